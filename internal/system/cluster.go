@@ -1,0 +1,63 @@
+package system
+
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+const (
+	// Sites is the roster, by site name. It defines "every site".
+	Sites Table[Site] = "site/"
+	// VoterSets has one record, called "". The leader keeps it equal to Raft's
+	// configuration, which is how replicas learn the voters.
+	VoterSets Table[VoterSet] = "voters"
+	// Restores has one record for each restore, by its History in decimal.
+	Restores Table[Restore] = "restore/"
+)
+
+// Site is a node as an operator enrolled it.
+type Site struct {
+	Name string `json:"name"`
+	// Address is the node's peer host:port.
+	Address       string `json:"address"`
+	Region        string `json:"region,omitempty"`
+	FailureDomain string `json:"failure_domain,omitempty"`
+	// Retired takes the site off the roster and revokes its certificates.
+	Retired bool `json:"retired,omitempty"`
+	// RevokedBefore revokes the site's certificates that were issued earlier.
+	RevokedBefore time.Time `json:"revoked_before,omitzero"`
+}
+
+// VoterSet is the voters, learners included.
+type VoterSet struct {
+	Leader string `json:"leader"`
+	Voters []Site `json:"voters"`
+}
+
+// Restore records that the indexes in (BackupIndex, FirstIndex) belong to a
+// history that was lost.
+type Restore struct {
+	BackupIndex uint64 `json:"backup_index"`
+	FirstIndex  uint64 `json:"first_index"`
+}
+
+// Genesis is a bundle's genesis.json. Every node takes its first peers from it,
+// and the first leader of a history commits it.
+type Genesis struct {
+	Voters []Site  `json:"voters"`
+	Sites  []Site  `json:"sites,omitempty"`
+	Tokens []Token `json:"tokens,omitempty"`
+}
+
+// BuildOps returns the operations that store the sites and tokens of g.
+func (g *Genesis) BuildOps() []kv.Op {
+	var ops []kv.Op
+	for _, site := range g.Sites {
+		ops = append(ops, Sites.Put(site.Name, site))
+	}
+	for _, token := range g.Tokens {
+		ops = append(ops, Tokens.Put(token.SecretHash, token))
+	}
+	return ops
+}

@@ -1,0 +1,27 @@
+package system
+
+// The policies that the leader enforces, each by its prefix.
+const (
+	Guards  Table[Guard]  = "guard/"
+	Freezes Table[Freeze] = "freeze/"
+)
+
+// Guard restricts the transactions that change keys under Prefix.
+type Guard struct {
+	Prefix string `json:"prefix"`
+	// Schema, if set, is the text of a JSON Schema that every value must match.
+	Schema        string `json:"schema,omitempty"`
+	MaxValueSize  int    `json:"max_value_size,omitempty"`
+	NoEmptyValues bool   `json:"no_empty_values,omitempty"`
+	// MaxDeletePercent and MaxAddPercent bound the keys that one transaction
+	// removes or creates, relative to the keys under Prefix before it. An empty
+	// prefix accepts any number of new keys.
+	MaxDeletePercent *int `json:"max_delete_percent,omitempty"`
+	MaxAddPercent    *int `json:"max_add_percent,omitempty"`
+}
+
+// Freeze refuses every change under Prefix, short of an override.
+type Freeze struct {
+	Prefix string `json:"prefix"`
+	Reason string `json:"reason,omitempty"`
+}

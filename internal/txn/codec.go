@@ -1,0 +1,62 @@
+package txn
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/wire"
+)
+
+// AppendRequest appends the encoding of request.
+func AppendRequest(buffer []byte, request *Request) []byte {
+	buffer = request.appendPreamble(wire.AppendBytes(wire.AppendBytes(buffer, request.ID), request.Token))
+	return kv.AppendOps(kv.AppendOps(buffer, request.Ops), request.ElseOps)
+}
+
+// ReadRequest reads what AppendRequest wrote. The request aliases the input.
+func ReadRequest(reader *wire.Reader) *Request {
+	const minConditionSize = 7
+	return &Request{
+		ID: reader.Text(), Token: reader.Text(), Message: reader.Text(), Override: reader.Bool(),
+		Conditions: wire.ReadList(reader, minConditionSize, readCondition),
+		Ops:        kv.ReadOps(reader), ElseOps: kv.ReadOps(reader),
+	}
+}
+
+// Digest fingerprints everything but ID and Token.
+func (r *Request) Digest() uint64 {
+	var digest xxhash.Digest
+	digest.Reset()
+	buffer := wire.AppendUvarints(r.appendPreamble(make([]byte, 0, 128)), uint64(len(r.Ops)))
+	_, _ = digest.Write(buffer) // Writing to a hash never fails.
+	for _, ops := range [...][]kv.Op{r.Ops, r.ElseOps} {
+		for _, op := range ops {
+			valueDigest := xxhash.Sum64(op.Value)
+			op.Value = nil
+			buffer = wire.AppendUvarints(kv.AppendOp(buffer[:0], &op), valueDigest)
+			_, _ = digest.Write(buffer)
+		}
+	}
+	return digest.Sum64()
+}
+
+func (r *Request) appendPreamble(buffer []byte) []byte {
+	buffer = wire.AppendBool(wire.AppendBytes(buffer, r.Message), r.Override)
+	return wire.AppendList(buffer, r.Conditions, appendCondition)
+}
+
+func appendCondition(buffer []byte, c *Condition) []byte {
+	buffer = wire.AppendUvarints(append(buffer, byte(c.Space), byte(c.Target), byte(c.Comparison)), c.Number)
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, c.Keys.Start), c.Keys.End), c.Value)
+}
+
+func readCondition(reader *wire.Reader) Condition {
+	return Condition{
+		Space:      kv.Space(reader.Enum(byte(kv.System))),
+		Target:     Target(reader.Enum(byte(KeyCount))),
+		Comparison: Comparison(reader.Enum(byte(Greater))),
+		Number:     reader.Uvarint(),
+		Keys:       kv.Range{Start: reader.Bytes(), End: reader.Bytes()},
+		Value:      reader.Bytes(),
+	}
+}
