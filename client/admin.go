@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/system"
+)
+
+func fetchList[T any](ctx context.Context, c *Client, path string, options []Option) ([]T, error) {
+	list, err := fetchJSON[apitypes.List[T]](ctx, c, newCall(kindRead, http.MethodGet, path, nil, options...))
+	c.ObserveIndex(list.Index)
+	return list.Items, err
+}
+
+func newPost(path string, body any) *call {
+	return newCall(kindWrite, http.MethodPost, path, apitypes.Marshal(body))
+}
+
+// AddSites enrols sites in one transaction, or updates their addresses and labels.
+func (c *Client) AddSites(ctx context.Context, sites []Site) (uint64, error) {
+	return c.commitWrite(ctx, newPost("/v1/sites", apitypes.List[Site]{Items: sites}))
+}
+
+// ListSites returns the roster, retired sites included.
+func (c *Client) ListSites(ctx context.Context, options ...Option) ([]Site, error) {
+	return fetchList[Site](ctx, c, "/v1/sites", options)
+}
+
+// RetireSite takes a site off the roster and revokes its certificates.
+func (c *Client) RetireSite(ctx context.Context, name string) (uint64, error) {
+	return c.commitWrite(ctx, newCall(kindWrite, http.MethodDelete, "/v1/sites/"+url.PathEscape(name), nil))
+}
+
+// RevokeCertificates revokes the certificates of a site issued before issuedBefore.
+func (c *Client) RevokeCertificates(ctx context.Context, name string, issuedBefore time.Time) (uint64, error) {
+	return c.commitWrite(ctx, newPost("/v1/sites/"+url.PathEscape(name)+"/revoke", apitypes.Revocation{IssuedBefore: issuedBefore}))
+}
+
+// CreateToken creates a token. Its secret is generated here, only its hash is
+// sent, and it cannot be retrieved later.
+func (c *Client) CreateToken(ctx context.Context, token Token) (CreatedToken, error) {
+	secret := system.GenerateSecret()
+	index, err := c.commitWrite(ctx, newPost("/v1/tokens", apitypes.TokenRequest{Token: token, SecretHash: system.HashSecret(secret)}))
+	if err != nil {
+		return CreatedToken{}, err
+	}
+	return CreatedToken{Index: index, Name: token.Name, Secret: secret}, nil
+}
+
+// ListTokens returns the valid tokens, without secrets.
+func (c *Client) ListTokens(ctx context.Context, options ...Option) ([]Token, error) {
+	return fetchList[Token](ctx, c, "/v1/tokens", options)
+}
+
+// RevokeToken deletes a token, which also ends its watches and connections.
+func (c *Client) RevokeToken(ctx context.Context, name string) (uint64, error) {
+	return c.commitWrite(ctx, newCall(kindWrite, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil))
+}
+
+// SetGuard creates or replaces the guard of guard.Prefix.
+func (c *Client) SetGuard(ctx context.Context, guard Guard) (uint64, error) {
+	return c.commitWrite(ctx, newPost("/v1/guards", guard))
+}
+
+// ListGuards returns every guard.
+func (c *Client) ListGuards(ctx context.Context, options ...Option) ([]Guard, error) {
+	return fetchList[Guard](ctx, c, "/v1/guards", options)
+}
+
+// DeleteGuard removes the guard of prefix.
+func (c *Client) DeleteGuard(ctx context.Context, prefix string) (uint64, error) {
+	return c.commitWrite(ctx, newCall(kindWrite, http.MethodDelete, "/v1/guards", nil, withParameter("prefix", prefix)))
+}
+
+// SetFreeze refuses every change under freeze.Prefix, short of an override.
+func (c *Client) SetFreeze(ctx context.Context, freeze Freeze) (uint64, error) {
+	return c.commitWrite(ctx, newPost("/v1/freezes", freeze))
+}
+
+// ListFreezes returns every freeze.
+func (c *Client) ListFreezes(ctx context.Context, options ...Option) ([]Freeze, error) {
+	return fetchList[Freeze](ctx, c, "/v1/freezes", options)
+}
+
+// DeleteFreeze removes the freeze of prefix.
+func (c *Client) DeleteFreeze(ctx context.Context, prefix string) (uint64, error) {
+	return c.commitWrite(ctx, newCall(kindWrite, http.MethodDelete, "/v1/freezes", nil, withParameter("prefix", prefix)))
+}
+
+// ListMembers returns the voters and learners, as the leader knows them.
+func (c *Client) ListMembers(ctx context.Context) ([]Member, error) {
+	list, err := fetchJSON[apitypes.List[Member]](ctx, c, newCall(kindQuery, http.MethodGet, "/v1/members", nil))
+	return list.Items, err
+}
+
+// AddMember adds a learner, which becomes a voter once it has caught up.
+func (c *Client) AddMember(ctx context.Context, member Member) ([]Member, error) {
+	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberAdd, Member: member})
+}
+
+// RemoveMember removes a voter.
+func (c *Client) RemoveMember(ctx context.Context, name string) ([]Member, error) {
+	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberRemove, Name: name})
+}
+
+// ReplaceMember replaces the voter called name by member.
+func (c *Client) ReplaceMember(ctx context.Context, name string, member Member) ([]Member, error) {
+	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberReplace, Name: name, Member: member})
+}
+
+// TransferLeadership makes the voter called name the leader.
+func (c *Client) TransferLeadership(ctx context.Context, name string) ([]Member, error) {
+	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberTransfer, Name: name})
+}
+
+func (c *Client) changeMembers(ctx context.Context, change apitypes.MemberChange) ([]Member, error) {
+	list, err := fetchJSON[apitypes.List[Member]](ctx, c, newPost("/v1/members", change))
+	return list.Items, err
+}

@@ -1,0 +1,152 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/net/http/httpguts"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/errcode"
+)
+
+const (
+	// defaultProbeTimeout allows a TLS handshake across the world with a lost packet.
+	defaultProbeTimeout = 2 * time.Second
+	// The attempt timeout is the backstop for a dead connection to a healthy node.
+	// It exceeds the server's own timeouts, and grows with the request's size.
+	baseAttemptTimeout = 30 * time.Second
+	minBytesPerSecond  = 256 << 10
+	maxErrorBodySize   = 1 << 20
+)
+
+var (
+	errEndpointHung   = errors.New("no response to the request or to a health check")
+	errAttemptTimeout = errors.New("no complete response within the attempt timeout")
+)
+
+// sendAttempt sends request to one endpoint. Every error it returns has a Code.
+func (c *Client) sendAttempt(ctx context.Context, endpoint string, request *call) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := baseAttemptTimeout + request.serverTimeout + time.Duration(len(request.body)/minBytesPerSecond)*time.Second
+	monitorContext, stopMonitor := context.WithCancel(ctx)
+	defer stopMonitor()
+	defer time.AfterFunc(c.probeTimeout, func() { c.monitorAttempt(monitorContext, endpoint, timeout, cancel) }).Stop()
+
+	// Each connection that the request got may have delivered it. net/http
+	// resends by itself if a reused connection fails, so there can be several.
+	var unansweredCount atomic.Int32
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { unansweredCount.Add(1) }}
+	httpRequest, err := c.buildRequest(httptrace.WithClientTrace(ctx, trace), endpoint, request)
+	if err != nil {
+		return errcode.New(InvalidRequest, "%v", err)
+	}
+	response, err := c.transport.RoundTrip(httpRequest)
+	if err == nil {
+		defer response.Body.Close()
+		if request.isStream && response.StatusCode == http.StatusOK {
+			stopMonitor()
+		}
+		if err = receiveResponse(request, response); err == nil {
+			return nil
+		}
+	}
+	if refusal, isCoded := errors.AsType[*Error](err); !isCoded {
+		if ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		err = errcode.New(Unreachable, "%s: %v", endpoint, err)
+	} else if refusal.Code != OutcomeUnknown && refusal.Code != Internal {
+		unansweredCount.Add(-1)
+	}
+	if request.kind == kindWrite && request.unknownCause == nil && unansweredCount.Load() > 0 {
+		request.unknownCause = err
+	}
+	return err
+}
+
+func (c *Client) buildRequest(ctx context.Context, endpoint string, request *call) (*http.Request, error) {
+	if !httpguts.ValidHeaderFieldValue(c.token) || !httpguts.ValidHeaderFieldValue(request.requestID) {
+		return nil, errors.New("the token or the request ID contains a control character")
+	}
+	if minIndex := max(request.minIndex, c.HighestIndex()); minIndex > 0 && request.kind == kindRead {
+		request.query.Set("min_index", strconv.FormatUint(minIndex, 10))
+	}
+	target := endpoint + request.path
+	if len(request.query) > 0 {
+		target += "?" + request.query.Encode()
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, request.method, target, bytes.NewReader(request.body))
+	if err != nil {
+		return nil, err
+	}
+	if c.token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	if request.requestID != "" {
+		httpRequest.Header.Set(apitypes.HeaderRequestID, request.requestID)
+	}
+	return httpRequest, nil
+}
+
+// receiveResponse returns an *Error only for an error that a node sent. Anything
+// else, such as a proxy's 502, leaves open whether a node got the request.
+func receiveResponse(request *call, response *http.Response) error {
+	request.header = response.Header
+	if response.StatusCode == http.StatusOK {
+		return request.receive(response)
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxErrorBodySize))
+	if err != nil {
+		return err
+	}
+	var decoded apitypes.ErrorResponse
+	if json.Unmarshal(body, &decoded) != nil || decoded.Error == nil || decoded.Error.Code == "" {
+		return fmt.Errorf("unexpected response %s: %.200q", response.Status, bytes.TrimSpace(body))
+	}
+	return decoded.Error
+}
+
+// monitorAttempt aborts a slow attempt once its endpoint stops answering health
+// checks, or at timeout. A fixed timeout alone would either abort large
+// transactions or fail over late.
+func (c *Client) monitorAttempt(ctx context.Context, endpoint string, timeout time.Duration, abort context.CancelCauseFunc) {
+	expired := time.After(timeout)
+	for {
+		if c.isHung(ctx, endpoint) {
+			abort(errEndpointHung)
+			return
+		}
+		select {
+		case <-time.After(c.probeTimeout):
+		case <-expired:
+			abort(errAttemptTimeout)
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// isHung reports whether a health check times out. A refused connection does not
+// count: a node that is shutting down still answers its open requests.
+func (c *Client) isHung(ctx context.Context, endpoint string) bool {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.probeTimeout, errEndpointHung)
+	defer cancel()
+	if probe, err := http.NewRequestWithContext(ctx, http.MethodHead, endpoint+"/healthz", nil); err == nil {
+		if response, err := c.transport.RoundTrip(probe); err == nil {
+			response.Body.Close()
+		}
+	}
+	return errors.Is(context.Cause(ctx), errEndpointHung)
+}

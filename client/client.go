@@ -1,0 +1,123 @@
+// Package client is the Go client of Epilog's HTTP API.
+//
+// A Client retries failed requests, fails over between endpoints, and never
+// reads older data than it has already written or read. A write that returns
+// OutcomeUnknown may still commit; after any other error nothing was applied.
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+)
+
+const (
+	// defaultRetryTimeout outlasts an election and the restart of a node.
+	defaultRetryTimeout = 30 * time.Second
+	// maxRetryTimeout keeps retries well inside the 10 minutes for which the
+	// cluster remembers request IDs.
+	maxRetryTimeout = 5 * time.Minute
+	// maxIdleConnections lets that many concurrent callers reuse connections.
+	maxIdleConnections = 1024
+	// idleConnectionTimeout is below the server's, so that the server does not
+	// close a connection just as a write is sent on it.
+	idleConnectionTimeout = time.Minute
+)
+
+// Config configures a Client.
+type Config struct {
+	// Endpoints are URLs or host:port pairs, in order of preference. A pair uses
+	// HTTPS, unless its host is loopback and TLS is nil.
+	Endpoints []string
+	Token     string
+	// TLS overrides the default TLS configuration, such as the trusted roots.
+	TLS *tls.Config
+	// RetryTimeout bounds the retries of one call, from its first failure. Every
+	// endpoint is tried at least once. The default is 30 s, the maximum 5 min.
+	RetryTimeout time.Duration
+	// ProbeTimeout detects a hung endpoint. A request that is unanswered for this
+	// long triggers a health check, and fails over if the check is unanswered for
+	// as long again. The default is 2 s.
+	ProbeTimeout time.Duration
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	endpoints    []string
+	token        string
+	retryTimeout time.Duration
+	probeTimeout time.Duration
+	transport    *http.Transport
+	// preferred is the position in endpoints at which calls start.
+	preferred    atomic.Int64
+	highestIndex atomic.Uint64
+}
+
+// New returns a Client. It opens no connection.
+func New(config Config) (*Client, error) {
+	if len(config.Endpoints) == 0 {
+		return nil, errors.New("no endpoints are configured")
+	}
+	c := &Client{
+		token:        strings.TrimSpace(config.Token),
+		retryTimeout: min(cmp.Or(config.RetryTimeout, defaultRetryTimeout), maxRetryTimeout),
+		probeTimeout: cmp.Or(config.ProbeTimeout, defaultProbeTimeout),
+		transport: &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			TLSClientConfig:     config.TLS,
+			MaxIdleConnsPerHost: maxIdleConnections,
+			IdleConnTimeout:     idleConnectionTimeout,
+			DisableCompression:  true,
+			DialContext:         (&net.Dialer{Timeout: baseAttemptTimeout}).DialContext,
+			TLSHandshakeTimeout: baseAttemptTimeout,
+		},
+	}
+	for _, endpoint := range config.Endpoints {
+		base, err := parseEndpoint(strings.TrimSpace(endpoint), config.TLS != nil)
+		if err != nil {
+			return nil, err
+		}
+		c.endpoints = append(c.endpoints, base)
+	}
+	return c, nil
+}
+
+func parseEndpoint(endpoint string, hasTLSConfig bool) (string, error) {
+	base := endpoint
+	if !strings.Contains(endpoint, "://") {
+		if base = "https://" + endpoint; !hasTLSConfig && apitypes.IsLoopbackHost(endpoint) {
+			base = "http://" + endpoint
+		}
+	}
+	parsed, err := url.Parse(base)
+	if err != nil || parsed.Host == "" || parsed.RawQuery != "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return "", fmt.Errorf("endpoint is %q, expected host:port or an http or https URL", endpoint)
+	}
+	return strings.TrimSuffix(base, "/"), nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+// HighestIndex returns the highest index that c has written or read. Every read
+// presents it as min_index. It is reset when a call returns HistoryMismatch.
+func (c *Client) HighestIndex() uint64 { return c.highestIndex.Load() }
+
+// ObserveIndex raises HighestIndex, for example to an index from another process.
+func (c *Client) ObserveIndex(index uint64) {
+	for {
+		current := c.highestIndex.Load()
+		if index <= current || c.highestIndex.CompareAndSwap(current, index) {
+			return
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"io"
+	"iter"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+)
+
+// GetResult is the state of one key.
+type GetResult struct {
+	Item Item
+	// Index and StalenessMs describe the state that was read. They are set with a
+	// NotFound error too. StalenessMs is nil if unknown.
+	Index       uint64
+	StalenessMs *int64
+}
+
+func buildKeyPath(key string) string { return "/v1/kv/" + url.PathEscape(key) }
+
+// Put sets key and returns the index of the write.
+func (c *Client) Put(ctx context.Context, key string, value []byte, options ...Option) (uint64, error) {
+	return c.commitOnce(ctx, newCall(kindWrite, http.MethodPut, buildKeyPath(key), value, options...))
+}
+
+// Delete removes key, if it exists, and returns an index at which it is absent.
+func (c *Client) Delete(ctx context.Context, key string, options ...Option) (uint64, error) {
+	return c.commitOnce(ctx, newCall(kindWrite, http.MethodDelete, buildKeyPath(key), nil, options...))
+}
+
+// Txn commits txn atomically and returns its index. A false condition is a
+// ConditionFailed error.
+func (c *Client) Txn(ctx context.Context, txn Txn) (uint64, error) {
+	return c.commitOnce(ctx, newCall(kindWrite, http.MethodPost, "/v1/txn", apitypes.EncodeTxn(txn), WithRequestID(txn.RequestID)))
+}
+
+// commitOnce executes a write under a request ID, so that retries apply once.
+func (c *Client) commitOnce(ctx context.Context, request *call) (uint64, error) {
+	if request.requestID == "" {
+		request.requestID = rand.Text()
+	}
+	return c.commitWrite(ctx, request)
+}
+
+func (c *Client) commitWrite(ctx context.Context, request *call) (uint64, error) {
+	result, err := fetchJSON[apitypes.WriteResult](ctx, c, request)
+	c.ObserveIndex(result.Index)
+	return result.Index, err
+}
+
+// Get returns the state of key, or a NotFound error.
+func (c *Client) Get(ctx context.Context, key string, options ...Option) (GetResult, error) {
+	result := GetResult{Item: Item{Key: key}}
+	request := newCall(kindRead, http.MethodGet, buildKeyPath(key), nil, options...)
+	request.receive = func(response *http.Response) (err error) {
+		if result.Item.ModIndex, err = strconv.ParseUint(response.Header.Get(apitypes.HeaderModIndex), 10, 64); err != nil {
+			return err
+		}
+		if expiry := response.Header.Get(apitypes.HeaderExpiresAt); expiry != "" {
+			if result.Item.ExpiresAt, err = time.Parse(time.RFC3339Nano, expiry); err != nil {
+				return err
+			}
+		}
+		result.Item.Value, err = io.ReadAll(response.Body)
+		return err
+	}
+	err := c.execute(ctx, request)
+	if err != nil && CodeOf(err) != NotFound {
+		return GetResult{}, err
+	}
+	result.Index, result.StalenessMs = parseIndex(request.header), parseStaleness(request.header)
+	c.ObserveIndex(result.Index)
+	return result, err
+}
+
+// parseIndex returns 0 if the header is missing.
+func parseIndex(header http.Header) uint64 {
+	index, _ := strconv.ParseUint(header.Get(apitypes.HeaderIndex), 10, 64)
+	return index
+}
+
+func parseStaleness(header http.Header) *int64 {
+	milliseconds, err := strconv.ParseInt(header.Get(apitypes.HeaderStaleness), 10, 64)
+	if err != nil {
+		return nil
+	}
+	return &milliseconds
+}
+
+func (c *Client) fetchPage(ctx context.Context, request *call) (Page, error) {
+	page, err := fetchJSON[Page](ctx, c, request)
+	if err != nil {
+		return Page{}, err
+	}
+	page.StalenessMs = parseStaleness(request.header)
+	c.ObserveIndex(page.Index)
+	return page, nil
+}
+
+// Read returns those of keys that exist, all at one index.
+func (c *Client) Read(ctx context.Context, keys []string, options ...Option) (Page, error) {
+	var body apitypes.ReadRequest
+	for _, key := range keys {
+		if utf8.ValidString(key) {
+			body.Keys = append(body.Keys, key)
+		} else {
+			body.KeysBase64 = append(body.KeysBase64, []byte(key))
+		}
+	}
+	return c.fetchPage(ctx, newCall(kindRead, http.MethodPost, "/v1/read", apitypes.Marshal(body), options...))
+}
+
+// ScanPage returns one page of the keys under prefix. cursor is "" for the first
+// page, then the Cursor of the previous one.
+func (c *Client) ScanPage(ctx context.Context, prefix, cursor string, options ...Option) (Page, error) {
+	request := newCall(kindRead, http.MethodGet, "/v1/scan", nil, options...)
+	request.query.Set("prefix", prefix)
+	if cursor != "" {
+		request.kind = kindQuery // The cursor fixes the index, whatever c has seen since.
+		request.query.Set("cursor", cursor)
+	}
+	return c.fetchPage(ctx, request)
+}
+
+// ScanPages yields every page of the keys under prefix, all at one index. There
+// is at least one page. An error ends the sequence.
+func (c *Client) ScanPages(ctx context.Context, prefix string, options ...Option) iter.Seq2[Page, error] {
+	const defaultPageSize = 10_000
+	options = append([]Option{WithLimit(defaultPageSize)}, options...)
+	return func(yield func(Page, error) bool) {
+		for cursor := ""; ; {
+			page, err := c.ScanPage(ctx, prefix, cursor, options...)
+			if cursor = page.Cursor; !yield(page, err) || cursor == "" {
+				return
+			}
+		}
+	}
+}
+
+// Scan yields the items under prefix in key order, all at one index. An error
+// ends the sequence.
+func (c *Client) Scan(ctx context.Context, prefix string, options ...Option) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for page, err := range c.ScanPages(ctx, prefix, options...) {
+			if err != nil {
+				yield(Item{}, err)
+				return
+			}
+			for _, item := range page.Items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// MatchPrefix returns the longest key under prefix with which prefix+subject
+// starts. The page has one item, or none.
+func (c *Client) MatchPrefix(ctx context.Context, prefix, subject string, options ...Option) (Page, error) {
+	options = append([]Option{withParameter("prefix", prefix), withParameter("subject", subject)}, options...)
+	return c.fetchPage(ctx, newCall(kindRead, http.MethodGet, "/v1/match/prefix", nil, options...))
+}
+
+// MatchCIDR returns the most specific network under prefix, such as
+// "block/10.0.0.0/8", that contains address. The page has one item, or none.
+func (c *Client) MatchCIDR(ctx context.Context, prefix string, address netip.Addr, options ...Option) (Page, error) {
+	options = append([]Option{withParameter("prefix", prefix), withParameter("address", address.String())}, options...)
+	return c.fetchPage(ctx, newCall(kindRead, http.MethodGet, "/v1/match/cidr", nil, options...))
+}
+
+// GetHistory returns the newest transactions that changed keys under prefix.
+func (c *Client) GetHistory(ctx context.Context, prefix string, options ...Option) (History, error) {
+	request := newCall(kindRead, http.MethodGet, "/v1/history", nil, options...)
+	request.query.Set("prefix", prefix)
+	return fetchJSON[History](ctx, c, request)
+}

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"strconv"
+	"time"
+)
+
+// Option adjusts one call. The server refuses an option that does not apply.
+type Option func(*call)
+
+func withParameter(name, value string) Option {
+	return func(c *call) { c.query.Set(name, value) }
+}
+
+func withNumber(name string, value uint64) Option {
+	return withParameter(name, strconv.FormatUint(value, 10))
+}
+
+// WithMinIndex makes a read wait until the node has applied index.
+func WithMinIndex(index uint64) Option { return func(c *call) { c.minIndex = index } }
+
+// WithTimeout sets how long one node waits, for example for the minimum index.
+func WithTimeout(timeout time.Duration) Option {
+	return func(c *call) {
+		c.serverTimeout = timeout
+		c.query.Set("timeout", timeout.String())
+	}
+}
+
+// WithMaxStaleness fails a read with TooStale unless a node is that fresh.
+func WithMaxStaleness(maximum time.Duration) Option {
+	return withParameter("max_staleness", maximum.String())
+}
+
+// WithLinearizable makes a read reflect every write acknowledged before it began.
+func WithLinearizable() Option { return withParameter("consistency", "linearizable") }
+
+// WithIndex reads the state at exactly index. History ends at index.
+func WithIndex(index uint64) Option {
+	return func(c *call) {
+		if c.kind == kindRead {
+			c.kind = kindQuery // The caller asks for older data on purpose.
+		}
+		withNumber("index", index)(c)
+	}
+}
+
+// WithLimit bounds the items in a scan page, or the entries of History.
+func WithLimit(limit int) Option { return withParameter("limit", strconv.Itoa(limit)) }
+
+// WithTTL makes the key of a Put expire.
+func WithTTL(ttl time.Duration) Option { return withParameter("ttl", ttl.String()) }
+
+// WithMessage records the reason for a Put or Delete.
+func WithMessage(message string) Option { return withParameter("message", message) }
+
+// WithRequestID replaces the random request ID of a Put or Delete, so that a
+// later call can settle an OutcomeUnknown.
+func WithRequestID(requestID string) Option { return func(c *call) { c.requestID = requestID } }

@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/hulvane/epilog/internal/errcode"
+)
+
+// The backoff between rounds over all endpoints. The maximum is small next to an
+// election, so that writes resume soon after one.
+const (
+	minBackoff = 20 * time.Millisecond
+	maxBackoff = 500 * time.Millisecond
+)
+
+// callKind selects the retry rules of a call.
+type callKind uint8
+
+const (
+	// kindQuery changes nothing and reads no keys.
+	kindQuery callKind = iota
+	// kindRead presents the client's highest index.
+	kindRead
+	// kindWrite can have an unknown outcome.
+	kindWrite
+)
+
+// call is one logical request, over all its attempts.
+type call struct {
+	kind          callKind
+	method, path  string
+	query         url.Values
+	body          []byte
+	requestID     string
+	minIndex      uint64
+	serverTimeout time.Duration
+	// isStream exempts the response body from the attempt timeout.
+	isStream bool
+	// receive consumes a successful response. If it fails, the attempt has failed.
+	receive func(*http.Response) error
+	// header is that of the last response.
+	header http.Header
+	// unknownCause is the first failure after which a write may still commit.
+	unknownCause error
+}
+
+func newCall(kind callKind, method, path string, body []byte, options ...Option) *call {
+	request := &call{kind: kind, method: method, path: path, body: body, query: url.Values{}}
+	for _, option := range options {
+		option(request)
+	}
+	return request
+}
+
+// fetchJSON executes request and decodes its response.
+func fetchJSON[T any](ctx context.Context, c *Client, request *call) (T, error) {
+	var result T
+	request.receive = func(response *http.Response) error {
+		var decoded T
+		if err := json.UnmarshalRead(response.Body, &decoded, jsontext.AllowDuplicateNames(true)); err != nil {
+			return err
+		}
+		result = decoded
+		_, _ = io.Copy(io.Discard, response.Body) // Reaching EOF makes the connection reusable.
+		return nil
+	}
+	err := c.execute(ctx, request)
+	return result, err
+}
+
+// execute sends request until it succeeds, fails definitively or runs out of time.
+func (c *Client) execute(ctx context.Context, request *call) error {
+	var deadline time.Time
+	var reported error
+	first, backoff := int(c.preferred.Load()), minBackoff
+	for attemptCount := 1; ; attemptCount++ {
+		position := (first + attemptCount - 1) % len(c.endpoints)
+		err := c.sendAttempt(ctx, c.endpoints[position], request)
+		code := errcode.Of(err)
+		if !canFailOver(code) {
+			if position != first {
+				c.preferred.Store(int64(position))
+			}
+			return c.finishCall(request, err)
+		}
+		// A node's refusal explains more than another node's closed port.
+		if reported == nil || code != Unreachable || errcode.Of(reported) == Unreachable && ctx.Err() == nil {
+			reported = err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(c.retryTimeout)
+		}
+		if attemptCount%len(c.endpoints) == 0 && ctx.Err() == nil {
+			if !isTransient(errcode.Of(reported)) || !time.Now().Before(deadline) {
+				return c.finishCall(request, reported)
+			}
+			sleepWithJitter(ctx, backoff)
+			backoff = min(2*backoff, maxBackoff)
+		}
+		if ctx.Err() != nil {
+			return fmt.Errorf("%w (%w)", c.finishCall(request, reported), ctx.Err())
+		}
+	}
+}
+
+// isTransient reports whether the same node may soon give another answer.
+func isTransient(code Code) bool {
+	return code == Unreachable || code == NoQuorum || code == OutcomeUnknown || code == NotReady || code == Overloaded
+}
+
+// canFailOver reports whether another node may give another answer.
+func canFailOver(code Code) bool {
+	return isTransient(code) || code == TooStale || code == IndexNotReached || code == Compacted || code == Internal
+}
+
+// finishCall returns the error of a call whose last relevant attempt returned err.
+func (c *Client) finishCall(request *call, err error) error {
+	code := errcode.Of(err)
+	if code == HistoryMismatch {
+		c.highestIndex.Store(0)
+	}
+	// Only a committed result settles an unknown outcome: a refusal says nothing
+	// about an earlier attempt that is still on its way.
+	if request.unknownCause == nil || err == nil || code == ConditionFailed {
+		return err
+	}
+	message := "the write may still commit: " + errcode.From(request.unknownCause).Message
+	if !errors.Is(err, request.unknownCause) {
+		message += "; a later attempt: " + err.Error()
+	}
+	if request.requestID != "" {
+		message += fmt.Sprintf("; retry with request ID %q", request.requestID)
+	}
+	return &Error{Code: OutcomeUnknown, Message: message}
+}
+
+func sleepWithJitter(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration/2 + rand.N(duration/2)):
+	case <-ctx.Done():
+	}
+}

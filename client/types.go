@@ -1,0 +1,85 @@
+package client
+
+import (
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/errcode"
+)
+
+//revive:disable:exported The aliased types carry the documentation.
+
+// The request and response types.
+type (
+	Item         = apitypes.Item
+	Page         = apitypes.Page
+	Op           = apitypes.Op
+	OpKind       = apitypes.OpKind
+	Condition    = apitypes.Condition
+	Txn          = apitypes.Txn
+	Commit       = apitypes.Commit
+	Event        = apitypes.Event
+	History      = apitypes.History
+	HistoryEntry = apitypes.HistoryEntry
+	Site         = apitypes.Site
+	Token        = apitypes.Token
+	CreatedToken = apitypes.CreatedToken
+	Guard        = apitypes.Guard
+	Freeze       = apitypes.Freeze
+	Member       = apitypes.Member
+	Status       = apitypes.Status
+	Parent       = apitypes.Parent
+	Disk         = apitypes.Disk
+	Catchup      = apitypes.Catchup
+	FleetStatus  = apitypes.FleetStatus
+	SiteStatus   = apitypes.SiteStatus
+	SiteState    = apitypes.SiteState
+	WaitResult   = apitypes.WaitResult
+	VerifyResult = apitypes.VerifyResult
+	SiteDigest   = apitypes.SiteDigest
+	Verdict      = apitypes.Verdict
+	Error        = errcode.Error
+	Code         = errcode.Code
+)
+
+//revive:enable:exported
+
+// The values of OpKind, SiteState and Verdict.
+const (
+	OpPut          = apitypes.OpPut
+	OpDelete       = apitypes.OpDelete
+	OpDeletePrefix = apitypes.OpDeletePrefix
+	OpDeleteRange  = apitypes.OpDeleteRange
+
+	SiteCurrent     = apitypes.SiteCurrent
+	SiteBehind      = apitypes.SiteBehind
+	SiteUnreachable = apitypes.SiteUnreachable
+
+	VerdictEqual      = apitypes.VerdictEqual
+	VerdictDifferent  = apitypes.VerdictDifferent
+	VerdictIncomplete = apitypes.VerdictIncomplete
+)
+
+// The error codes of the HTTP API.
+const (
+	NoQuorum        = errcode.NoQuorum
+	OutcomeUnknown  = errcode.OutcomeUnknown
+	IndexNotReached = errcode.IndexNotReached
+	TooStale        = errcode.TooStale
+	NotReady        = errcode.NotReady
+	ConditionFailed = errcode.ConditionFailed
+	HistoryMismatch = errcode.HistoryMismatch
+	Compacted       = errcode.Compacted
+	InvalidRequest  = errcode.InvalidRequest
+	Unauthenticated = errcode.Unauthenticated
+	Forbidden       = errcode.Forbidden
+	NotFound        = errcode.NotFound
+	TooLarge        = errcode.TooLarge
+	GuardFailed     = errcode.GuardFailed
+	Overloaded      = errcode.Overloaded
+	Internal        = errcode.Internal
+)
+
+// Unreachable is the client's own code: no endpoint answered, and nothing was applied.
+const Unreachable Code = "unreachable"
+
+// CodeOf returns the Code of err: "" for nil, Internal for an error without one.
+func CodeOf(err error) Code { return errcode.Of(err) }

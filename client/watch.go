@@ -1,0 +1,98 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"net/http"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+)
+
+// watch is the state of Watch across its connections.
+type watch struct {
+	client *Client
+	yield  func(Event, error) bool
+	// nextIndex is the first index not yet yielded, or 0 before a node chose one.
+	nextIndex uint64
+	isStopped bool
+}
+
+// Watch yields each transaction that changes keys under prefix, once and in
+// order, from fromIndex on; 0 starts after the node's current index. While
+// nothing changes it yields progress events. It resumes by itself on any
+// endpoint. An error ends the sequence: after Compacted or HistoryMismatch, scan
+// again and watch from the scan's index plus one.
+func (c *Client) Watch(ctx context.Context, prefix string, fromIndex uint64, options ...Option) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		w := &watch{client: c, yield: yield, nextIndex: fromIndex}
+		for {
+			request := newCall(kindRead, http.MethodGet, "/v1/watch", nil, options...)
+			request.query.Set("prefix", prefix)
+			withNumber("from_index", w.nextIndex)(request)
+			request.isStream, request.receive = true, w.receiveStream
+			if err := c.execute(ctx, request); err != nil {
+				yield(Event{}, err)
+				return
+			}
+			if w.isStopped {
+				return
+			}
+			sleepWithJitter(ctx, minBackoff)
+		}
+	}
+}
+
+// receiveStream yields events until the stream ends. A stream that delivered
+// anything counts as a success, so that the next one has a full retry timeout.
+func (w *watch) receiveStream(response *http.Response) error {
+	idleTimeout := apitypes.WatchProgressInterval + 2*w.client.probeTimeout
+	body := &idleTimeoutReader{response: response, timeout: idleTimeout}
+	decoder := jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true))
+	for lineCount := 0; !w.isStopped; lineCount++ {
+		event, err := readEvent(decoder)
+		if err != nil {
+			// After a restore the next index may be valid although the events
+			// already yielded are lost, so that error must not be retried.
+			if lineCount == 0 || CodeOf(err) == HistoryMismatch {
+				return err
+			}
+			return nil
+		}
+		w.nextIndex = max(w.nextIndex, event.Index+1)
+		w.client.ObserveIndex(event.Index)
+		w.isStopped = !w.yield(event, nil)
+	}
+	return nil
+}
+
+func readEvent(decoder *jsontext.Decoder) (Event, error) {
+	var line struct {
+		Event
+		apitypes.ErrorResponse
+	}
+	switch err := json.UnmarshalDecode(decoder, &line); {
+	case err != nil:
+		return Event{}, err
+	case line.Error != nil:
+		return Event{}, line.Error
+	case line.Index == 0:
+		return Event{}, errors.New("watch line has no index")
+	}
+	return line.Event, nil
+}
+
+// idleTimeoutReader fails a Read that blocks for timeout.
+type idleTimeoutReader struct {
+	response *http.Response
+	timeout  time.Duration
+}
+
+func (r *idleTimeoutReader) Read(buffer []byte) (int, error) {
+	defer time.AfterFunc(r.timeout, func() { r.response.Body.Close() }).Stop()
+	return r.response.Body.Read(buffer)
+}
