@@ -15,9 +15,9 @@ import (
 const (
 	// FormatVersion is the first byte of every block.
 	FormatVersion = 1
-	// MaxBodySize bounds a decompressed body: one largest value, and the batch
-	// that preceded it.
-	MaxBodySize = 18 << 20
+	// MaxBodySize bounds a decompressed body. The leader stays far below it, and
+	// splits larger transactions and values into fragments.
+	MaxBodySize = 4 << 20
 	// MaxSize bounds an encoded block, whose body may be incompressible.
 	MaxSize = MaxBodySize + 64<<10
 )

@@ -1,7 +1,6 @@
 package block
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -24,26 +23,6 @@ type Body struct {
 	Checkpoint bool
 	// Certificate, if set, vouches for an earlier checkpoint.
 	Certificate *Certificate
-}
-
-// Fragment is part of a large transaction. It is invisible until a Transaction
-// refers to its staging.
-type Fragment struct {
-	StagingID uint64
-	Ops       []kv.Op
-}
-
-// ExtendHash returns the hash of a staging after f, given its hash before. The
-// first fragment extends the zero Hash.
-func (f *Fragment) ExtendHash(previous Hash) Hash {
-	return sha256.Sum256(kv.AppendOps(append(make([]byte, 0, estimateSize(f.Ops)), previous[:]...), f.Ops))
-}
-
-// StagedReference commits the fragments of one staging.
-type StagedReference struct {
-	ID, FragmentCount uint64
-	// Hash is the result of Fragment.ExtendHash over the fragments, in order.
-	Hash Hash
 }
 
 // Certificate records that a majority of voters computed ManifestHash for the
@@ -120,7 +99,7 @@ func estimateSize(ops []kv.Op) int { return kv.SumSizes(ops) + 8*len(ops) + 96 }
 func (b *Body) compress() []byte {
 	capacity := 0
 	for i := range b.Fragments {
-		capacity += estimateSize(b.Fragments[i].Ops)
+		capacity += b.Fragments[i].estimateSize()
 	}
 	for i := range b.Transactions {
 		capacity += estimateSize(b.Transactions[i].Ops)
@@ -129,9 +108,7 @@ func (b *Body) compress() []byte {
 }
 
 func appendBody(buffer []byte, body *Body) []byte {
-	buffer = wire.AppendList(buffer, body.Fragments, func(buffer []byte, fragment *Fragment) []byte {
-		return kv.AppendOps(wire.AppendUvarints(buffer, fragment.StagingID), fragment.Ops)
-	})
+	buffer = wire.AppendList(buffer, body.Fragments, appendFragment)
 	buffer = wire.AppendList(buffer, body.Transactions, appendTransaction)
 	buffer = wire.AppendUvarints(wire.AppendUvarints(buffer, uint64(len(body.AbortedStagings))), body.AbortedStagings...)
 	buffer = wire.AppendBool(wire.AppendBool(buffer, body.Checkpoint), body.Certificate != nil)
@@ -142,11 +119,9 @@ func appendBody(buffer []byte, body *Body) []byte {
 }
 
 func readBody(reader *wire.Reader) *Body {
-	const minFragmentSize, minTransactionSize = 2, 8
+	const minFragmentSize, minTransactionSize = 3, 8
 	body := &Body{
-		Fragments: wire.ReadList(reader, minFragmentSize, func(reader *wire.Reader) Fragment {
-			return Fragment{StagingID: reader.Uvarint(), Ops: kv.ReadOps(reader)}
-		}),
+		Fragments:       wire.ReadList(reader, minFragmentSize, readFragment),
 		Transactions:    wire.ReadList(reader, minTransactionSize, readTransaction),
 		AbortedStagings: wire.ReadList(reader, 1, (*wire.Reader).Uvarint),
 		Checkpoint:      reader.Bool(),

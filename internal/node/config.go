@@ -1,0 +1,62 @@
+// Package node wires the store, gossip, catch-up and, on a voter, consensus
+// into one running node. It opens no client listener.
+package node
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/hulvane/epilog/internal/peer"
+)
+
+// The files of a bundle directory, beside the credentials.
+const (
+	GenesisFileName = "genesis.json"
+	WitnessFileName = "witness"
+)
+
+// Defaults for the zero values of Config.
+const (
+	DefaultLogRetention = 10 * time.Minute
+	// The uplinks are 200 Mbit/s and 1 Gbit/s, in bytes per second.
+	DefaultReplicaUplink = 25_000_000
+	DefaultVoterUplink   = 125_000_000
+)
+
+// Config configures a Node. The node's name comes from its certificate.
+type Config struct {
+	// Role must match the certificate.
+	Role peer.Role
+	// BundleDirectory holds the credentials and GenesisFileName.
+	BundleDirectory string
+	// DataDirectory holds only replicated state.
+	DataDirectory string
+	// Address is the peer host:port that other nodes use.
+	Address string
+	// ListenAddress is the host:port to bind. It defaults to Address if that is a
+	// loopback address, and otherwise to its port on every interface.
+	ListenAddress string
+	Region        string
+	// FailureDomain defaults to the host of Address.
+	FailureDomain string
+	LogRetention  time.Duration
+	// UplinkBytesPerSecond is the capacity of the node's link.
+	UplinkBytesPerSecond int
+	// MaxStaleness, if positive, fails every read and readiness above it.
+	MaxStaleness time.Duration
+	// ServeStaleOnStart serves a complete local state before reaching any peer.
+	ServeStaleOnStart bool
+	// IsolationFile, if set, drops all peer traffic while that file exists.
+	IsolationFile string
+	Logger        *slog.Logger
+
+	// The remaining fields apply to voters.
+
+	// WitnessPath defaults to WitnessFileName in BundleDirectory.
+	WitnessPath           string
+	PreferredLeaderRegion string
+	// MaxLogBytesPerSecond and MaxKeysPerSecond are the admission limits, in
+	// compressed log bytes and changed keys. 0 selects a limit that replicas on
+	// 200 Mbit/s links can relay, or a higher one while the roster is empty.
+	MaxLogBytesPerSecond, MaxKeysPerSecond int
+}
