@@ -15,21 +15,24 @@ type Table[T any] string
 // Key returns the key of the record called name.
 func (t Table[T]) Key(name string) []byte { return []byte(string(t) + name) }
 
+// Range returns the keys of every record.
+func (t Table[T]) Range() kv.Range { return kv.PrefixRange(t.Key("")) }
+
 // Get returns the record called name.
 func (t Table[T]) Get(state kv.Reader, name string) (record T, found bool, err error) {
 	item, found := state.GetItem(kv.System, t.Key(name))
 	if !found {
 		return record, false, nil
 	}
-	record, err = t.decodeItem(item)
+	record, err = t.Decode(item)
 	return record, err == nil, err
 }
 
 // List returns every record, ordered by name.
 func (t Table[T]) List(state kv.Reader) ([]T, error) {
 	var records []T
-	for item := range state.Scan(kv.System, kv.PrefixRange(t.Key(""))) {
-		record, err := t.decodeItem(item)
+	for item := range state.Scan(kv.System, t.Range()) {
+		record, err := t.Decode(item)
 		if err != nil {
 			return nil, err
 		}
@@ -52,7 +55,8 @@ func (t Table[T]) Delete(name string) kv.Op {
 	return kv.Op{Kind: kv.Delete, Space: kv.System, Key: t.Key(name)}
 }
 
-func (t Table[T]) decodeItem(item kv.Item) (record T, err error) {
+// Decode returns the record that item holds.
+func (t Table[T]) Decode(item kv.Item) (record T, err error) {
 	if err := json.Unmarshal(item.Value, &record); err != nil {
 		return record, fmt.Errorf("decode system record %q: %w", item.Key, err)
 	}

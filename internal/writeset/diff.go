@@ -1,0 +1,73 @@
+package writeset
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+// Change is what a Set does to one key.
+type Change struct {
+	Key []byte
+	// Previous is the key's item before the change, if Existed.
+	Previous         kv.Item
+	Existed, Deleted bool
+}
+
+// ScanPuts yields the puts that s leaves visible within keys.
+func (s *Set) ScanPuts(space kv.Space, keys kv.Range) iter.Seq[*kv.Op] {
+	return func(yield func(*kv.Op) bool) {
+		for _, p := range s.spaces[space].selectPoints(keys) {
+			if p.op.Kind == kv.Put && !yield(p.op) {
+				return
+			}
+		}
+	}
+}
+
+// Diff yields, in no particular order, each key within keys that s puts, or
+// deletes from state.
+func (s *Set) Diff(state kv.Reader, space kv.Space, keys kv.Range) iter.Seq[Change] {
+	set := &s.spaces[space]
+	return func(yield func(Change) bool) {
+		for _, p := range set.selectPoints(keys) {
+			change := Change{Key: p.op.Key, Deleted: p.op.Kind == kv.Delete}
+			change.Previous, change.Existed = state.GetItem(space, p.op.Key)
+			if (change.Existed || !change.Deleted) && !yield(change) {
+				return
+			}
+		}
+		for _, deleted := range set.selectRanges(keys) {
+			for item := range state.Scan(space, intersectRanges(deleted, keys)) {
+				_, isPoint := set.findPoint(item.Key)
+				if !isPoint && !yield(Change{Key: item.Key, Previous: item, Existed: true, Deleted: true}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Modifies reports whether s has a put or deletes a key that state holds.
+func (s *Set) Modifies(state kv.Reader) bool {
+	if s.hasPut {
+		return true
+	}
+	for space := range s.spaces {
+		for range s.Diff(state, kv.Space(space), kv.Range{}) {
+			return true
+		}
+	}
+	return false
+}
+
+func intersectRanges(a, b kv.Range) kv.Range {
+	if bytes.Compare(b.Start, a.Start) > 0 {
+		a.Start = b.Start
+	}
+	if len(b.End) > 0 && a.EndsAfter(b.End) {
+		a.End = b.End
+	}
+	return a
+}
