@@ -39,7 +39,7 @@ type Transaction struct {
 	// derive it from Modifies.
 	Index uint64
 	// Modifies is set if the transaction takes the next index. Otherwise its
-	// operations, if any, are the cluster's own upkeep of kv.System.
+	// operations, if any, are the cluster's own maintenance of kv.System.
 	Modifies        bool
 	ConditionFailed bool
 	// Override is set if an administrator bypassed guards and freezes.

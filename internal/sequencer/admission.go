@@ -1,0 +1,132 @@
+package sequencer
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+const (
+	// A relay sends up to six times the log, which fills a 200 Mbit/s link at the
+	// first rate. Without sites, only the voters' disks and links are the limit.
+	fleetLogBytesPerSecond, votersOnlyLogBytesPerSecond = 4_000_000, 100_000_000
+	fleetKeysPerSecond, votersOnlyKeysPerSecond         = 100_000, 500_000
+
+	// Every block costs every site packets and a signature check, so the interval
+	// between blocks grows with the roster, up to largeFleetSiteCount.
+	minBlockInterval, maxBlockInterval = 500 * time.Microsecond, 8 * time.Millisecond
+	largeFleetSiteCount                = 32
+
+	// maxBacklog is the burst that is admitted, as the time that the fleet needs
+	// for it. It covers the writes that queue up during an election.
+	maxBacklog = 500 * time.Millisecond
+	// adminReserve is further backlog that only administrators may use.
+	adminReserve = 250 * time.Millisecond
+	// tokenShare is the part of the capacity that one token can take.
+	tokenShare = 0.9
+	// writeRateBurst is how far a token may run ahead of its own WriteRate.
+	writeRateBurst = time.Second
+	// maxBackgroundDelay keeps staging and expiry moving under a constant backlog.
+	maxBackgroundDelay = 100 * time.Millisecond
+	// rangeDeleteKeyCount is the cost of a range tombstone, in keys. Applying one
+	// does not visit the keys that it covers.
+	rangeDeleteKeyCount = 20
+)
+
+// admission limits the log to what the fleet can carry. It converts bytes and
+// keys into the time that they take at the limits, and runs the generic cell
+// rate algorithm on that time, for the whole log and for each token.
+type admission struct {
+	bytesPerSecond, keysPerSecond float64
+	blockInterval                 time.Duration
+
+	total    account
+	accounts map[string]*account
+	// payers lists the accounts with usage in the open block.
+	payers             []*account
+	lastBackgroundTime time.Duration
+}
+
+type account struct {
+	// busyUntil is when everything charged so far is paid off.
+	busyUntil time.Duration
+	// rateBusyUntil is the same for a token's own WriteRate.
+	rateBusyUntil time.Duration
+	// size and keyCount are the usage in the open block.
+	size, keyCount int
+}
+
+func (a *admission) setLimits(settings Settings, siteCount int) {
+	bytesPerSecond, keysPerSecond := fleetLogBytesPerSecond, fleetKeysPerSecond
+	if siteCount == 0 {
+		bytesPerSecond, keysPerSecond = votersOnlyLogBytesPerSecond, votersOnlyKeysPerSecond
+	}
+	a.bytesPerSecond = float64(cmp.Or(settings.MaxLogBytesPerSecond, bytesPerSecond))
+	a.keysPerSecond = float64(cmp.Or(settings.MaxKeysPerSecond, keysPerSecond))
+	a.blockInterval = max(minBlockInterval, maxBlockInterval*time.Duration(siteCount)/largeFleetSiteCount)
+}
+
+func (a *admission) getAccount(secretHash string) *account {
+	if a.accounts[secretHash] == nil {
+		a.accounts[secretHash] = &account{}
+	}
+	return a.accounts[secretHash]
+}
+
+func (a *admission) admit(now time.Duration, w *writer, submission *Submission) error {
+	totalLimit := maxBacklog
+	if w.Admin {
+		totalLimit += adminReserve
+	}
+	if a.total.busyUntil-now > totalLimit || w.account.busyUntil-now > maxBacklog {
+		return errcode.New(errcode.Overloaded, "writes exceed the cluster's limit of %.0f log bytes/s or %.0f keys/s; retry later", a.bytesPerSecond, a.keysPerSecond)
+	}
+	if w.WriteRate > 0 {
+		if w.account.rateBusyUntil-now >= writeRateBurst {
+			return errcode.New(errcode.Overloaded, "token %q exceeds its write rate of %d keys/s; retry later", w.Name, w.WriteRate)
+		}
+		keyCount := max(1, len(submission.then.ops), len(submission.otherwise.ops))
+		w.account.rateBusyUntil = max(now, w.account.rateBusyUntil) + time.Duration(keyCount)*time.Second/time.Duration(w.WriteRate)
+	}
+	return nil
+}
+
+// addUsage records a part of the open block. payer is nil for background work.
+func (a *admission) addUsage(payer *account, size int, ops []kv.Op) {
+	keyCount := 0
+	for i := range ops {
+		if keyCount++; ops[i].Kind == kv.DeleteRange {
+			keyCount += rangeDeleteKeyCount - 1
+		}
+	}
+	a.total.size, a.total.keyCount = a.total.size+size, a.total.keyCount+keyCount
+	if payer != nil {
+		if payer.size == 0 {
+			a.payers = append(a.payers, payer)
+		}
+		payer.size, payer.keyCount = payer.size+size, payer.keyCount+keyCount
+	}
+}
+
+// chargeBlock charges the recorded usage, now that its compressed size is known.
+func (a *admission) chargeBlock(now time.Duration, size, compressedSize int) {
+	charge := func(payer *account, share float64) {
+		compressedBytes := float64(compressedSize) * float64(payer.size) / float64(max(size, 1))
+		seconds := max(compressedBytes/a.bytesPerSecond, float64(payer.keyCount)/a.keysPerSecond) / share
+		payer.busyUntil = max(now, payer.busyUntil) + time.Duration(seconds*float64(time.Second))
+		payer.size, payer.keyCount = 0, 0
+	}
+	charge(&a.total, 1)
+	for _, payer := range a.payers {
+		charge(payer, tokenShare)
+	}
+	a.payers = a.payers[:0]
+}
+
+// nextBackgroundTime returns when staging or expiry may next add to the log.
+// They use the capacity that ordinary writes leave.
+func (a *admission) nextBackgroundTime() time.Duration {
+	return min(a.total.busyUntil-maxBlockInterval, a.lastBackgroundTime+maxBackgroundDelay)
+}

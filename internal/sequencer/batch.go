@@ -1,0 +1,184 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/txn"
+	"github.com/hulvane/epilog/internal/writeset"
+)
+
+const (
+	// heartbeatInterval lets replicas tell an idle log from a silent parent.
+	heartbeatInterval = 250 * time.Millisecond
+	// fullBatchSize seals a block early. A relay forwards whole blocks, so their
+	// size adds to the latency of every hop.
+	fullBatchSize = 192 << 10
+	// maxInFlightSize bounds the sealed bytes that the leader has yet to apply.
+	maxInFlightSize = 32 << 20
+	// settleTimeout is how long a former leader waits to learn whether its last
+	// blocks committed. It covers an election.
+	settleTimeout = 2 * time.Second
+	// recordOverhead approximates the encoded size of a record beyond its strings.
+	recordOverhead = 8
+)
+
+// batch is the content of one block, and the replies that wait for it.
+type batch struct {
+	body block.Body
+	size int
+	// replies are valid only if this block commits: their results depend on the
+	// state before it, and on this node still having led when it was evaluated.
+	replies []Reply
+	// position is set by sealBlock.
+	position block.Position
+}
+
+func (b *batch) hasContent() bool {
+	return b.size > 0 || len(b.replies) > 0 || len(b.body.AbortedStagings) > 0 || b.body.Certificate != nil
+}
+
+func measureOps(ops []kv.Op) int { return kv.SumSizes(ops) + recordOverhead*len(ops) }
+
+// replyAfterCommit answers submission once the open block has committed.
+func (c *Core) replyAfterCommit(submission *Submission, result txn.Result, err error) {
+	c.open.replies = append(c.open.replies, Reply{Submission: submission, Result: result, Err: err})
+}
+
+// appendTransaction sequences transaction, whose net effect is that of writes in
+// order, and charges it to payer.
+func (c *Core) appendTransaction(transaction block.Transaction, payer *account, writes ...*writeset.Set) block.RequestRecord {
+	transaction.Index = c.lastIndex()
+	if transaction.Modifies {
+		transaction.Index++
+	}
+	size := measureOps(transaction.Ops) + len(transaction.RequestID) + len(transaction.Author) + len(transaction.Message) + 2*recordOverhead
+	c.open.body.Transactions = append(c.open.body.Transactions, transaction)
+	c.open.size += size
+	c.admission.addUsage(payer, size, transaction.Ops)
+	if transaction.RequestID != "" {
+		c.pendingRequests[transaction.RequestID] = transaction.RequestRecord()
+	}
+	for _, set := range writes {
+		c.state.Layers = append(c.state.Layers, writeset.Layer{Set: set, Sequence: c.head.Sequence + 1, Index: transaction.Index})
+		c.invalidateRecords(set)
+		c.jobs.markConflicts(set)
+	}
+	return transaction.RequestRecord()
+}
+
+// lastIndex returns the index after every sequenced transaction.
+func (c *Core) lastIndex() uint64 {
+	if transactions := c.open.body.Transactions; len(transactions) > 0 {
+		return transactions[len(transactions)-1].Index
+	}
+	return c.head.Index
+}
+
+func (c *Core) sealIfFull() {
+	if c.open.size >= fullBatchSize {
+		c.sealBlock()
+	}
+}
+
+func (c *Core) sealBlock() {
+	sealed := c.open
+	c.open = batch{}
+	proposal := block.Seal(c.head, c.term, c.blockTime, &sealed.body, c.settings.Signer)
+	sealed.position = proposal.Position()
+	c.head, c.lastSealTime = sealed.position, c.now
+	c.inFlight = append(c.inFlight, &sealed)
+	c.inFlightSize += sealed.size
+	c.admission.chargeBlock(c.now, sealed.size, len(proposal.Bytes()))
+	c.effects.Blocks = append(c.effects.Blocks, proposal)
+}
+
+// Advance replaces the applied state and answers the requests that it settles.
+// The Core reads state until the next Advance.
+func (c *Core) Advance(state State) {
+	applied := state.Position()
+	settledCount := 0
+	for settledCount < len(c.inFlight) && c.inFlight[settledCount].position.Compare(applied) <= 0 {
+		settledCount++
+	}
+	// By the hash chain, if the last settled block committed then all did.
+	allCommitted := settledCount > 0 && c.inFlight[settledCount-1].position == applied
+	for _, settled := range c.inFlight[:settledCount] {
+		var err error
+		if !allCommitted {
+			err = c.checkCommitted(settled.position)
+		}
+		c.finishBatch(settled, err)
+	}
+	c.inFlight = slices.Delete(c.inFlight, 0, settledCount)
+	c.state = c.state.Rebase(state, applied.Sequence)
+	if settledCount > 0 && !allCommitted || applied.Compare(c.head) > 0 {
+		c.StepDown(nil) // Another leader has extended the log.
+	}
+}
+
+var errOutcomeUnknown = errcode.New(errcode.OutcomeUnknown, "the leader lost its majority after proposing the write; retry with the same request_id")
+
+// checkCommitted returns nil if the applied log holds position, and ErrNotLeader
+// if it holds another block instead.
+func (c *Core) checkCommitted(position block.Position) error {
+	blocks, err := c.log.ReadBlocks(position.Sequence, 1)
+	switch {
+	case err != nil || len(blocks) == 0:
+		return errOutcomeUnknown
+	case blocks[0].Position() != position:
+		return ErrNotLeader
+	default:
+		return nil
+	}
+}
+
+// finishBatch sends the replies of a batch that committed, or else failure.
+func (c *Core) finishBatch(finished *batch, failure error) {
+	for _, reply := range finished.replies {
+		if failure != nil {
+			reply.Result, reply.Err = txn.Result{}, failure
+		}
+		c.reply(reply.Submission, reply.Result, reply.Err)
+	}
+	for i := range finished.body.Transactions {
+		delete(c.pendingRequests, finished.body.Transactions[i].RequestID)
+	}
+	if failure == nil {
+		c.jobs.forgetClosedStagings(&finished.body)
+	}
+	c.inFlightSize -= finished.size
+}
+
+// StepDown ends the leadership. refused, if not nil, is the first block that was
+// certainly not proposed. Keep calling Advance and Tick until IsFinished.
+func (c *Core) StepDown(refused *block.Block) {
+	if !c.hasSteppedDown {
+		c.hasSteppedDown, c.stepDownTime = true, c.now
+		c.finishBatch(&c.open, ErrNotLeader)
+		c.open = batch{}
+		c.cancelJobs()
+	}
+	if refused != nil {
+		c.failInFlight(refused.Sequence, ErrNotLeader)
+	}
+}
+
+func (c *Core) abandonInFlight() {
+	if c.now >= c.stepDownTime+settleTimeout {
+		c.failInFlight(0, errOutcomeUnknown)
+	}
+}
+
+func (c *Core) failInFlight(fromSequence uint64, failure error) {
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(sealed *batch) bool {
+		if sealed.position.Sequence < fromSequence {
+			return false
+		}
+		c.finishBatch(sealed, failure)
+		return true
+	})
+}

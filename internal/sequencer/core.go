@@ -1,0 +1,183 @@
+// Package sequencer is the leader's write path. It authorizes, admits and
+// evaluates requests, orders them, and seals their effects into blocks.
+package sequencer
+
+import (
+	"errors"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/txn"
+	"github.com/hulvane/epilog/internal/writeset"
+)
+
+// ErrNotLeader reports that a request was not applied and never will be, so it
+// may be sent to another leader.
+var ErrNotLeader = errors.New("not the leader")
+
+// State is one applied state of the store.
+type State interface {
+	kv.Reader
+	Position() block.Position
+	// Time is the Time of the last applied block.
+	Time() int64
+}
+
+// Log is the applied log. It is at least as new as the newest State.
+type Log interface {
+	FindRequest(requestID string) (block.RequestRecord, bool)
+	ReadBlocks(from uint64, maxBytes int) ([]*block.Block, error)
+}
+
+// Settings is the part of the configuration that outlasts a term.
+type Settings struct {
+	Signer block.Signer
+	// Genesis is committed by the first leader of a history.
+	Genesis system.Genesis
+	// CheckpointInterval is the longest time for which a change stays outside
+	// every checkpoint.
+	CheckpointInterval time.Duration
+	// The admission limits. 0 selects a default by the size of the roster.
+	MaxLogBytesPerSecond, MaxKeysPerSecond int
+}
+
+// Reply is the final answer to a Submission.
+type Reply struct {
+	Submission *Submission
+	Result     txn.Result
+	Err        error
+}
+
+// Effects is the work that a Core leaves to its caller.
+type Effects struct {
+	// Blocks must be proposed in order. Report a refusal with StepDown.
+	Blocks  []*block.Block
+	Replies []Reply
+	// Evaluations must each be run, on any goroutine, and then be passed to
+	// FinishEvaluation.
+	Evaluations []*Evaluation
+}
+
+// Core sequences the writes of one period of leadership. It performs no I/O and
+// is not safe for concurrent use. Call Tick after each batch of other calls.
+type Core struct {
+	settings Settings
+	log      Log
+	term     uint64
+	// now is monotonic. blockTime is in Unix nanoseconds and never decreases.
+	now       time.Duration
+	blockTime int64
+	effects   Effects
+
+	// state is the applied state plus every sequenced transaction.
+	state writeset.Stack
+	// head is the position after the last sealed block.
+	head     block.Position
+	open     batch
+	inFlight []*batch
+	// inFlightSize is the total size of inFlight, in uncompressed bytes.
+	inFlightSize int
+	lastSealTime time.Duration
+	// pendingRequests holds the request IDs in open and inFlight.
+	pendingRequests map[string]block.RequestRecord
+	// waitingCount counts the submissions without a reply.
+	waitingCount int
+
+	records   recordCache
+	admission admission
+	jobs      jobQueue
+	expiries  expiryQueue
+	lastMark  checkpointMark
+
+	hasSteppedDown bool
+	stepDownTime   time.Duration
+}
+
+// NewCore starts to lead in term. state must include every earlier proposal that
+// can still commit. predecessor is the node's previous Core, or nil.
+func NewCore(settings Settings, log Log, term uint64, state State, predecessor *Core, now time.Duration, unixTime int64) (*Core, error) {
+	c := &Core{
+		settings: settings, log: log, term: term, now: now, blockTime: max(unixTime, state.Time()),
+		state: writeset.Stack{Base: state}, head: state.Position(), lastSealTime: now - heartbeatInterval,
+		pendingRequests: map[string]block.RequestRecord{},
+		admission:       admission{accounts: map[string]*account{}},
+		expiries:        newExpiryQueue(),
+	}
+	if predecessor != nil && predecessor.term == term {
+		// Only a change of term aborts stagings implicitly.
+		c.open.body.AbortedStagings = predecessor.jobs.openStagings.Keys()
+		c.jobs.openStagings = predecessor.jobs.openStagings
+		predecessor.jobs = jobQueue{}
+	}
+	if err := c.startHistory(); err != nil {
+		return nil, err
+	}
+	c.updateLimits()
+	return c, nil
+}
+
+// SetTime advances the clocks that later calls use.
+func (c *Core) SetTime(now time.Duration, unixTime int64) {
+	c.now, c.blockTime = now, max(c.blockTime, unixTime)
+}
+
+// Tick does the work that is due and returns the effects of all calls since the
+// previous Tick.
+func (c *Core) Tick() Effects {
+	if c.hasSteppedDown {
+		c.abandonInFlight()
+	} else {
+		c.sealDueBlock()
+	}
+	effects := c.effects
+	c.effects = Effects{}
+	return effects
+}
+
+func (c *Core) sealDueBlock() {
+	isBackgroundDue := c.hasBackgroundWork() && c.now >= c.admission.nextBackgroundTime()
+	if isBackgroundDue {
+		c.admission.lastBackgroundTime = c.now
+		c.expireKeys()
+		c.stageFragment()
+	}
+	c.advanceJobs()
+	if isBackgroundDue && c.open.hasContent() || c.now >= c.nextSealTime() {
+		c.sealBlock()
+	}
+}
+
+// hasBackgroundWork leaves most of the in-flight limit to ordinary writes, which
+// also bounds how long they queue behind fragments for the disks.
+func (c *Core) hasBackgroundWork() bool {
+	return c.inFlightSize < maxInFlightSize/8 && (c.jobs.findStaging() >= 0 || c.hasDueExpiry())
+}
+
+func (c *Core) nextSealTime() time.Duration {
+	if c.open.hasContent() {
+		return c.lastSealTime + c.admission.blockInterval
+	}
+	return c.lastSealTime + heartbeatInterval
+}
+
+// NextDeadline returns when Tick next has work, if nothing else is called.
+func (c *Core) NextDeadline() time.Duration {
+	switch {
+	case c.hasSteppedDown:
+		return c.stepDownTime + settleTimeout
+	case c.hasBackgroundWork():
+		return min(c.nextSealTime(), c.admission.nextBackgroundTime())
+	default:
+		return c.nextSealTime()
+	}
+}
+
+// IsFinished reports whether c has stepped down and answered every submission.
+func (c *Core) IsFinished() bool { return c.hasSteppedDown && c.waitingCount == 0 }
+
+func (c *Core) reply(submission *Submission, result txn.Result, err error) {
+	c.waitingCount--
+	c.effects.Replies = append(c.effects.Replies, Reply{Submission: submission, Result: result, Err: err})
+}

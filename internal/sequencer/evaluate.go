@@ -1,0 +1,165 @@
+package sequencer
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/policy"
+	"github.com/hulvane/epilog/internal/txn"
+	"github.com/hulvane/epilog/internal/versions"
+	"github.com/hulvane/epilog/internal/writeset"
+)
+
+// Evaluation decides the outcome of one request from immutable inputs.
+type Evaluation struct {
+	submission           *Submission
+	writer               *writer
+	thenRules, elseRules policy.Rules
+	blockTime            int64
+	// sequenced is the leader's state when the evaluation of a job was issued.
+	sequenced writeset.Stack
+	decision
+}
+
+// decision is the outcome of an Evaluation.
+type decision struct {
+	// refusal, if set, is the reply, and nothing is logged.
+	refusal         error
+	conditionFailed bool
+	// ops is empty if the request modifies nothing. writes is its net effect.
+	ops      []kv.Op
+	size     int
+	writes   []*writeset.Set
+	expiries Expiries
+}
+
+func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
+	writer, err := c.findWriter(submission.Request.Token)
+	if err != nil {
+		return Evaluation{}, err
+	}
+	rules, err := c.loadRules()
+	if err != nil {
+		return Evaluation{}, err
+	}
+	evaluation := Evaluation{submission: submission, writer: writer, blockTime: c.blockTime, thenRules: rules.Match(submission.then.writes)}
+	if len(submission.otherwise.ops) > 0 {
+		evaluation.elseRules = rules.Match(submission.otherwise.writes)
+	}
+	return evaluation, nil
+}
+
+// Run evaluates the request. state must be at least as new as the Core's was
+// when it issued e. The result holds no reference into state.
+func (e *Evaluation) Run(state State) {
+	sequenced := e.sequenced.Rebase(state, state.Position().Sequence)
+	e.sequenced = writeset.Stack{}
+	e.decide(&sequenced)
+}
+
+func (e *Evaluation) decide(state kv.Reader) {
+	request := e.submission.Request
+	if e.refusal = e.writer.authorize(request); e.refusal != nil {
+		return
+	}
+	chosen, rules := e.submission.then, e.thenRules
+	if slices.ContainsFunc(request.Conditions, func(condition txn.Condition) bool { return !condition.Holds(state) }) {
+		chosen, rules, e.conditionFailed = e.submission.otherwise, e.elseRules, true
+	}
+	if !chosen.writes.Modifies(state) {
+		return
+	}
+	var versionOps []kv.Op
+	if versionOps, e.refusal = e.enforceRules(state, rules, chosen.writes); e.refusal != nil {
+		return
+	}
+	e.ops, e.writes = chosen.ops, []*writeset.Set{chosen.writes}
+	if len(versionOps) > 0 {
+		e.ops, e.writes = slices.Concat(e.ops, versionOps), append(e.writes, writeset.New(versionOps))
+	}
+	e.size = measureOps(e.ops)
+	for i := range chosen.ops {
+		e.expiries = e.expiries.add(chosen.ops[i].Key, chosen.ops[i].ExpiresAt, e.blockTime)
+	}
+	e.expiries.sort()
+}
+
+// enforceRules checks writes and returns the operations that record its versions.
+func (e *Evaluation) enforceRules(state kv.Reader, rules policy.Rules, writes *writeset.Set) (versionOps []kv.Op, err error) {
+	request := e.submission.Request
+	for _, rule := range rules {
+		if !request.Override {
+			if err := rule.Check(state, writes); err != nil {
+				return nil, err
+			}
+		}
+		if !rule.IsVersioned {
+			continue
+		}
+		version := versions.Version{Time: time.Unix(0, e.blockTime).UTC(), Author: e.writer.Name, Message: request.Message, Override: request.Override}
+		if versionOps, err = versions.AppendOps(versionOps, state, rule.Keys.Start, writes, version); err != nil {
+			return nil, err
+		}
+	}
+	return versionOps, nil
+}
+
+// listReads returns the keys on which the decision can depend, apart from the
+// token and the rules.
+func (e *Evaluation) listReads() []*writeset.Set {
+	var ranges []kv.Op
+	addRange := func(space kv.Space, keys kv.Range) {
+		ranges = append(ranges, kv.Op{Kind: kv.DeleteRange, Space: space, Key: keys.Start, End: keys.End})
+	}
+	for _, condition := range e.submission.Request.Conditions {
+		addRange(condition.Space, condition.Keys)
+	}
+	for _, rule := range slices.Concat(e.thenRules, e.elseRules) {
+		if rule.ReadsState() {
+			addRange(kv.User, rule.Keys)
+			addRange(kv.System, versions.CounterRange(rule.Keys.Start))
+		}
+	}
+	reads := []*writeset.Set{writeset.New(ranges)}
+	for _, candidate := range []branch{e.submission.then, e.submission.otherwise} {
+		if !candidate.writes.HasPut() {
+			reads = append(reads, candidate.writes) // Deletes modify only existing keys.
+		}
+	}
+	return reads
+}
+
+// hasSameInputs reports whether both evaluations have the same token and rules.
+func (e *Evaluation) hasSameInputs(other *Evaluation) bool {
+	return e.writer.Admin == other.writer.Admin && slices.Equal(e.writer.WritePrefixes, other.writer.WritePrefixes) &&
+		e.thenRules.Equal(other.thenRules) && e.elseRules.Equal(other.elseRules)
+}
+
+// limitedReader stops returning items once remainingCount is negative. The
+// caller must then discard whatever it computed.
+type limitedReader struct {
+	kv.Reader
+	remainingCount int
+}
+
+func (r *limitedReader) GetItem(space kv.Space, key []byte) (kv.Item, bool) {
+	if r.remainingCount--; r.remainingCount < 0 {
+		return kv.Item{}, false
+	}
+	return r.Reader.GetItem(space, key)
+}
+
+func (r *limitedReader) Scan(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
+	return func(yield func(kv.Item) bool) {
+		if r.remainingCount--; r.remainingCount < 0 {
+			return
+		}
+		for item := range r.Reader.Scan(space, keys) {
+			if r.remainingCount--; r.remainingCount < 0 || !yield(item) {
+				return
+			}
+		}
+	}
+}

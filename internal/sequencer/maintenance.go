@@ -1,0 +1,84 @@
+package sequencer
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/writeset"
+)
+
+const (
+	// checkpointMarks has one record, called "".
+	checkpointMarks system.Table[checkpointMark] = "checkpoint"
+	// maxIdleBlockCount lets a log of nothing but heartbeats be trimmed too. It is
+	// about seven hours and 20 MB.
+	maxIdleBlockCount = 100_000
+	// checkpointTimeout is how long a leader waits for its own store to write the
+	// previous checkpoint before it marks another anyway.
+	checkpointTimeout = 30 * time.Minute
+)
+
+// checkpointMark is the last block that asked for a checkpoint, or the start of
+// the history, for which Sequence is 0.
+type checkpointMark struct {
+	History  uint64 `json:"history"`
+	Sequence uint64 `json:"sequence"`
+	Index    uint64 `json:"index"`
+	Time     int64  `json:"time"`
+}
+
+// appendMaintenance sequences changes to system records that take no index.
+func (c *Core) appendMaintenance(ops ...kv.Op) {
+	c.appendTransaction(block.Transaction{Ops: ops}, nil, writeset.New(ops))
+}
+
+// startHistory commits the genesis records, unless an earlier leader has. A
+// large roster spans blocks; the mark comes last, so a successor repeats an
+// incomplete genesis, and no client write precedes it.
+func (c *Core) startHistory() (err error) {
+	if c.lastMark, _, err = checkpointMarks.Get(&c.state, ""); err != nil || c.lastMark.History == c.head.History {
+		return err
+	}
+	c.updateLimits()
+	const opsPerTransaction = 256
+	for ops := range slices.Chunk(c.settings.Genesis.BuildOps(), opsPerTransaction) {
+		c.appendMaintenance(ops...)
+		c.sealIfFull()
+	}
+	c.putMark(0)
+	return nil
+}
+
+func (c *Core) putMark(sequence uint64) {
+	c.lastMark = checkpointMark{History: c.head.History, Sequence: sequence, Index: c.lastIndex(), Time: c.blockTime}
+	c.appendMaintenance(checkpointMarks.Put("", c.lastMark))
+}
+
+// ConsiderCheckpoint marks a checkpoint position if one is due. newestSequence
+// is that of the local store's newest checkpoint. Call it periodically.
+func (c *Core) ConsiderCheckpoint(newestSequence uint64, isDeltaLarge bool) {
+	elapsed := time.Duration(c.blockTime - c.lastMark.Time)
+	if c.hasSteppedDown || newestSequence < c.lastMark.Sequence && elapsed < checkpointTimeout {
+		return
+	}
+	hasChanged := c.lastIndex() > c.lastMark.Index || c.head.Sequence-newestSequence > maxIdleBlockCount
+	if isDeltaLarge || hasChanged && elapsed >= c.settings.CheckpointInterval {
+		c.putMark(c.head.Sequence + 1)
+		c.open.body.Checkpoint = true
+	}
+}
+
+// AddCertificate logs that a majority of voters agree on a checkpoint.
+func (c *Core) AddCertificate(certificate block.Certificate) { c.open.body.Certificate = &certificate }
+
+// SetVoterSet logs voters, if the log holds a different set.
+func (c *Core) SetVoterSet(voters system.VoterSet) {
+	op := system.VoterSets.Put("", voters)
+	if item, _ := c.state.GetItem(op.Space, op.Key); !c.hasSteppedDown && !bytes.Equal(item.Value, op.Value) {
+		c.appendMaintenance(op)
+	}
+}
