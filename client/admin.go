@@ -91,6 +91,21 @@ func (c *Client) DeleteFreeze(ctx context.Context, prefix string) (uint64, error
 	return c.commitWrite(ctx, newCall(kindWrite, http.MethodDelete, "/v1/freezes", nil, withParameter("prefix", prefix)))
 }
 
+// MarkVersioned starts keeping the last versions of prefix, however old.
+func (c *Client) MarkVersioned(ctx context.Context, prefix string) (uint64, error) {
+	return c.commitWrite(ctx, newPost("/v1/versioned", VersionedPrefix{Prefix: prefix}))
+}
+
+// ListVersioned returns the prefixes whose versions are kept.
+func (c *Client) ListVersioned(ctx context.Context, options ...Option) ([]VersionedPrefix, error) {
+	return fetchList[VersionedPrefix](ctx, c, "/v1/versioned", options)
+}
+
+// UnmarkVersioned stops keeping versions of prefix and deletes those kept.
+func (c *Client) UnmarkVersioned(ctx context.Context, prefix string) (uint64, error) {
+	return c.commitWrite(ctx, newCall(kindWrite, http.MethodDelete, "/v1/versioned", nil, withParameter("prefix", prefix)))
+}
+
 // ListMembers returns the voters and learners, as the leader knows them.
 func (c *Client) ListMembers(ctx context.Context) ([]Member, error) {
 	list, err := fetchJSON[apitypes.List[Member]](ctx, c, newCall(kindQuery, http.MethodGet, "/v1/members", nil))

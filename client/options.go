@@ -45,6 +45,15 @@ func WithIndex(index uint64) Option {
 	}
 }
 
+// WithVersions extends a scan with WithIndex beyond what the node retains: to the
+// kept versions of a marked prefix, which omit keys that have expired since, and
+// to the log of the voters.
+func WithVersions() Option { return withParameter("versions", "true") }
+
+// WithProgressOnly makes Watch yield no operations, but a progress event as soon
+// as the node's index grows.
+func WithProgressOnly() Option { return withParameter("progress_only", "true") }
+
 // WithLimit bounds the items in a scan page, or the entries of History.
 func WithLimit(limit int) Option { return withParameter("limit", strconv.Itoa(limit)) }
 

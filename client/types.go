@@ -9,35 +9,36 @@ import (
 
 // The request and response types.
 type (
-	Item         = apitypes.Item
-	Page         = apitypes.Page
-	Op           = apitypes.Op
-	OpKind       = apitypes.OpKind
-	Condition    = apitypes.Condition
-	Txn          = apitypes.Txn
-	Commit       = apitypes.Commit
-	Event        = apitypes.Event
-	History      = apitypes.History
-	HistoryEntry = apitypes.HistoryEntry
-	Site         = apitypes.Site
-	Token        = apitypes.Token
-	CreatedToken = apitypes.CreatedToken
-	Guard        = apitypes.Guard
-	Freeze       = apitypes.Freeze
-	Member       = apitypes.Member
-	Status       = apitypes.Status
-	Parent       = apitypes.Parent
-	Disk         = apitypes.Disk
-	Catchup      = apitypes.Catchup
-	FleetStatus  = apitypes.FleetStatus
-	SiteStatus   = apitypes.SiteStatus
-	SiteState    = apitypes.SiteState
-	WaitResult   = apitypes.WaitResult
-	VerifyResult = apitypes.VerifyResult
-	SiteDigest   = apitypes.SiteDigest
-	Verdict      = apitypes.Verdict
-	Error        = errcode.Error
-	Code         = errcode.Code
+	Item            = apitypes.Item
+	Page            = apitypes.Page
+	Op              = apitypes.Op
+	OpKind          = apitypes.OpKind
+	Condition       = apitypes.Condition
+	Txn             = apitypes.Txn
+	Commit          = apitypes.Commit
+	Event           = apitypes.Event
+	History         = apitypes.History
+	HistoryEntry    = apitypes.HistoryEntry
+	Site            = apitypes.Site
+	Token           = apitypes.Token
+	CreatedToken    = apitypes.CreatedToken
+	Guard           = apitypes.Guard
+	Freeze          = apitypes.Freeze
+	VersionedPrefix = apitypes.VersionedPrefix
+	Member          = apitypes.Member
+	Status          = apitypes.Status
+	Parent          = apitypes.Parent
+	Disk            = apitypes.Disk
+	Catchup         = apitypes.Catchup
+	FleetStatus     = apitypes.FleetStatus
+	SiteStatus      = apitypes.SiteStatus
+	SiteState       = apitypes.SiteState
+	WaitResult      = apitypes.WaitResult
+	VerifyResult    = apitypes.VerifyResult
+	SiteDigest      = apitypes.SiteDigest
+	Verdict         = apitypes.Verdict
+	Error           = errcode.Error
+	Code            = errcode.Code
 )
 
 //revive:enable:exported

@@ -22,6 +22,11 @@ type List[T any] struct {
 	Items []T    `json:"items"`
 }
 
+// VersionedPrefix is a prefix whose last versions outlive the log.
+type VersionedPrefix struct {
+	Prefix string `json:"prefix"`
+}
+
 // Revocation is the body of POST /v1/sites/{name}/revoke.
 type Revocation struct {
 	// IssuedBefore selects the certificates to revoke.

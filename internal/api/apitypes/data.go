@@ -101,6 +101,8 @@ type Txn struct {
 	// commit. Both need an administrator's token.
 	Override bool     `json:"override,omitzero"`
 	Freeze   []Freeze `json:"freeze,omitempty"`
+	// KeepVersions marks a prefix, so that its last versions outlive the log.
+	KeepVersions *string `json:"keep_versions,omitzero"`
 }
 
 // WriteResult is the response to every write.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -37,10 +38,43 @@ func appendExpiry(buffer []byte, expiresAt time.Time) []byte {
 	return append(expiresAt.UTC().AppendFormat(append(buffer, `,"expires_at":"`...), time.RFC3339Nano), '"')
 }
 
+// SpillFunc takes the output so far and returns the buffer to continue with. It
+// lets a server send a large value without holding its whole encoding, which can
+// be six times its size.
+type SpillFunc func(buffer []byte) []byte
+
+func appendValue(buffer, value []byte, spill SpillFunc) []byte {
+	const pieceSize = 48 << 10 // A multiple of 3, so that base64 pieces concatenate.
+	if spill == nil || len(value) <= pieceSize {
+		return appendBytesMember(append(buffer, ','), "value", value)
+	}
+	if !utf8.Valid(value) {
+		buffer = append(buffer, `,"value_base64":"`...)
+		for piece := range slices.Chunk(value, pieceSize) {
+			buffer = spill(base64.StdEncoding.AppendEncode(buffer, piece))
+		}
+		return append(buffer, '"')
+	}
+	buffer = append(buffer, `,"value":"`...)
+	for len(value) > 0 {
+		length, start := min(pieceSize, len(value)), len(buffer)
+		for length < len(value) && !utf8.RuneStart(value[length]) {
+			length--
+		}
+		quoted, _ := jsontext.AppendQuote(buffer, value[:length]) // The piece is valid UTF-8.
+		buffer, value = spill(append(quoted[:start], quoted[start+1:len(quoted)-1]...)), value[length:]
+	}
+	return append(buffer, '"')
+}
+
 // AppendItem appends the JSON of an Item with these fields, without allocating.
 func AppendItem[T []byte | string](buffer []byte, key T, value []byte, modIndex uint64, expiresAt time.Time) []byte {
-	buffer = appendBytesMember(append(buffer, '{'), "key", key)
-	buffer = appendBytesMember(append(buffer, ','), "value", value)
+	return StreamItem(buffer, key, value, modIndex, expiresAt, nil)
+}
+
+// StreamItem is AppendItem with a SpillFunc.
+func StreamItem[T []byte | string](buffer []byte, key T, value []byte, modIndex uint64, expiresAt time.Time, spill SpillFunc) []byte {
+	buffer = appendValue(appendBytesMember(append(buffer, '{'), "key", key), value, spill)
 	if modIndex != 0 {
 		buffer = strconv.AppendUint(append(buffer, `,"mod_index":`...), modIndex, 10)
 	}
@@ -52,13 +86,13 @@ func (i Item) MarshalJSON() ([]byte, error) {
 	return AppendItem(nil, i.Key, i.Value, i.ModIndex, i.ExpiresAt), nil
 }
 
-// AppendJSON appends the JSON of op.
-func (op *Op) AppendJSON(buffer []byte) []byte {
+// AppendJSON appends the JSON of op. spill may be nil.
+func (op *Op) AppendJSON(buffer []byte, spill SpillFunc) []byte {
 	buffer = appendBytesMember(append(buffer, '{'), "op", string(op.Kind))
 	buffer = appendBytesMember(append(buffer, ','), "key", op.Key)
 	switch op.Kind {
 	case OpPut:
-		buffer = appendBytesMember(append(buffer, ','), "value", op.Value)
+		buffer = appendValue(buffer, op.Value, spill)
 	case OpDeleteRange:
 		buffer = appendBytesMember(append(buffer, ','), "end", op.End)
 	}
@@ -69,7 +103,7 @@ func (op *Op) AppendJSON(buffer []byte) []byte {
 }
 
 // MarshalJSON implements json.Marshaler.
-func (op Op) MarshalJSON() ([]byte, error) { return op.AppendJSON(nil), nil }
+func (op Op) MarshalJSON() ([]byte, error) { return op.AppendJSON(nil, nil), nil }
 
 // MarshalJSON implements json.Marshaler.
 func (c Condition) MarshalJSON() ([]byte, error) {
@@ -101,7 +135,7 @@ func EncodeTxn(t Txn) []byte {
 		if i > 0 {
 			buffer = append(buffer, ',')
 		}
-		buffer = ops[i].AppendJSON(buffer)
+		buffer = ops[i].AppendJSON(buffer, nil)
 	}
 	return append(buffer, "]}"...)
 }

@@ -29,11 +29,30 @@ type Status struct {
 	Catchup *Catchup `json:"catchup,omitempty"`
 	// Alarms lists conditions that need an operator, such as a cloned identity.
 	Alarms []string `json:"alarms,omitempty"`
+	// Counters is omitted from the reports in a FleetStatus.
+	Counters Counters `json:"counters,omitzero"`
+}
+
+// Counters holds a node's totals since it started.
+type Counters struct {
+	BytesSent       uint64 `json:"bytes_sent"`
+	BytesReceived   uint64 `json:"bytes_received"`
+	PacketsSent     uint64 `json:"packets_sent"`
+	PacketsReceived uint64 `json:"packets_received"`
+	// LogBytesApplied counts compressed bytes.
+	LogBytesApplied    uint64 `json:"log_bytes_applied"`
+	CatchupBytesServed uint64 `json:"catchup_bytes_served"`
+	CheckpointsWritten uint64 `json:"checkpoints_written"`
+	// The remaining fields are SWIM's. MembersDead is a current count, not a total.
+	Suspicions          uint64 `json:"suspicions"`
+	MembersDeclaredDead uint64 `json:"members_declared_dead"`
+	MembersDead         uint64 `json:"members_dead"`
 }
 
 // Parent is a peer that pushes the log to a node.
 type Parent struct {
 	Name        string  `json:"name"`
+	Region      string  `json:"region,omitempty"`
 	RoundTripMs float64 `json:"round_trip_ms"`
 	// Loss is the measured fraction of packets lost, from 0 to 1.
 	Loss float64 `json:"loss"`
