@@ -1,0 +1,96 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+// frameCompiler turns one block into a frame without changing the generation.
+type frameCompiler struct {
+	source *block.Block
+	// userKeys are the user keys whose operations are kept.
+	userKeys kv.Range
+	// stagings holds the open stagings as of the last compiled operation.
+	stagings map[uint64]stagingSummary
+	buffer   []byte
+}
+
+// compileFrame returns the encoded frame of source, which reuses g.frameBuffer.
+func (g *generation) compileFrame(source *block.Block, body *block.Body) ([]byte, error) {
+	c := frameCompiler{
+		source: source, userKeys: g.userKeys, stagings: map[uint64]stagingSummary{},
+		buffer: beginFrame(g.frameBuffer, source, body),
+	}
+	for id, open := range g.stagings {
+		if c.stagings[id] = open.stagingSummary; open.term != source.Term {
+			c.closeStaging(id, source.PreviousIndex)
+		}
+	}
+	for i := range body.Fragments {
+		c.addFragment(&body.Fragments[i])
+	}
+	for i := range body.Transactions {
+		if err := c.addTransaction(&body.Transactions[i]); err != nil {
+			return nil, err
+		}
+	}
+	for _, id := range body.AbortedStagings {
+		c.closeStaging(id, source.Index)
+	}
+	if records := encodeRequests(body.Transactions); records != nil {
+		c.addOp(source.Index, &kv.Op{
+			Space: requestSpace, Key: binary.BigEndian.AppendUint64(nil, source.Sequence),
+			Value: records, ExpiresAt: source.Time + int64(block.RequestRetention),
+		})
+	}
+	return finishFrame(c.buffer), nil
+}
+
+func (c *frameCompiler) isExcluded(op kv.Op) bool {
+	return op.Space == kv.User && !op.Overlaps(c.userKeys)
+}
+
+func (c *frameCompiler) addOp(index uint64, op *kv.Op) {
+	if !c.isExcluded(*op) {
+		c.buffer = appendFrameOp(c.buffer, op, index)
+	}
+}
+
+func (c *frameCompiler) addFragment(fragment *block.Fragment) {
+	previous := c.stagings[fragment.StagingID]
+	summary := stagingSummary{term: c.source.Term, fragmentCount: previous.fragmentCount + 1, hash: fragment.ExtendHash(previous.hash)}
+	c.stagings[fragment.StagingID] = summary
+	ops := fragment.Ops
+	if slices.ContainsFunc(ops, c.isExcluded) {
+		ops = slices.DeleteFunc(slices.Clone(ops), c.isExcluded)
+	}
+	c.addOp(c.source.PreviousIndex, &kv.Op{
+		Space: stagingSpace, Key: getFragmentKey(fragment.StagingID, summary.fragmentCount), Value: encodeFragment(summary, ops),
+	})
+}
+
+func (c *frameCompiler) addTransaction(transaction *block.Transaction) error {
+	if staged := transaction.Staged; staged != nil {
+		if actual := c.stagings[staged.ID]; actual.fragmentCount != staged.FragmentCount || actual.hash != staged.Hash {
+			return fmt.Errorf("staging %d has %d fragments with hash %s, expected %d with hash %s: %w",
+				staged.ID, actual.fragmentCount, actual.hash, staged.FragmentCount, staged.Hash, ErrDiverged)
+		}
+		c.addOp(transaction.Index, &kv.Op{Kind: commitStaging, Space: stagingSpace, Key: getStagingPrefix(staged.ID)})
+		c.closeStaging(staged.ID, transaction.Index)
+	}
+	for i := range transaction.Ops {
+		c.addOp(transaction.Index, &transaction.Ops[i])
+	}
+	return nil
+}
+
+func (c *frameCompiler) closeStaging(id, index uint64) {
+	if _, isOpen := c.stagings[id]; isOpen {
+		delete(c.stagings, id)
+		c.addOp(index, new(kv.DeletePrefix(stagingSpace, getStagingPrefix(id))))
+	}
+}

@@ -1,0 +1,79 @@
+package delta
+
+import "github.com/hulvane/epilog/internal/kv"
+
+const cursorBatchSize = 128
+
+// Cursor visits in order the keys that a layer puts or deletes individually.
+// It may also visit keys that are Unchanged in its snapshot.
+type Cursor struct {
+	snapshot *Snapshot
+	space    kv.Space
+	keys     kv.Range
+	reverse  bool
+	// batch[offset:count] are the next key IDs, copied so that no lock is held
+	// between calls.
+	batch         [cursorBatchSize]uint32
+	offset, count int
+	key           []byte
+	isValid       bool
+}
+
+// NewCursor returns a Cursor at the first key of keys, or the last if reverse is set.
+func (s *Snapshot) NewCursor(space kv.Space, keys kv.Range, reverse bool) *Cursor {
+	s.sortSpace(space)
+	cursor := &Cursor{snapshot: s, space: space, reverse: reverse}
+	cursor.Reset(keys)
+	return cursor
+}
+
+// Reset restarts the cursor on keys.
+func (c *Cursor) Reset(keys kv.Range) {
+	layer := c.snapshot.layer
+	order := &layer.orders[c.space]
+	c.keys, c.offset = keys, 0
+	order.mutex.RLock()
+	switch {
+	case len(order.pages) == 0:
+		c.count = 0
+	case c.reverse:
+		c.count = order.copyDescending(&layer.keys, keys.End, c.batch[:])
+	default:
+		c.count = order.copyAscending(&layer.keys, keys.Start, c.batch[:])
+	}
+	order.mutex.RUnlock()
+	c.loadKey()
+}
+
+func (c *Cursor) loadKey() {
+	if c.isValid = c.offset < c.count; c.isValid {
+		c.key = c.snapshot.layer.keys.getKey(c.batch[c.offset])
+		c.isValid = c.keys.Contains(c.key)
+	}
+}
+
+// IsValid reports whether the cursor is at a key.
+func (c *Cursor) IsValid() bool { return c.isValid }
+
+// Key returns the current key.
+func (c *Cursor) Key() []byte { return c.key }
+
+// Advance moves to the next key.
+func (c *Cursor) Advance() {
+	previous := c.key
+	c.offset++
+	c.loadKey()
+	// The last key of a full batch becomes the first of the next batch.
+	switch {
+	case !c.isValid || c.offset < cursorBatchSize-1:
+	case c.reverse:
+		c.Reset(kv.Range{Start: c.keys.Start, End: previous})
+	default:
+		c.Reset(kv.Range{Start: c.key, End: c.keys.End})
+	}
+}
+
+// MergeItem is Snapshot.MergeItem for the current key.
+func (c *Cursor) MergeItem(item *kv.Item) (State, error) {
+	return c.snapshot.mergeItem(c.space, c.batch[c.offset], item)
+}

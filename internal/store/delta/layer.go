@@ -1,0 +1,146 @@
+// Package delta indexes the changes made since a checkpoint.
+//
+// A Layer keeps every version of every key that it was given. Versions are
+// numbered in order, so a Snapshot is just a version limit: taking one copies
+// nothing, and any past index can be read. Keys and metadata are in pointer-free
+// memory; values stay in mapped files.
+package delta
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/mapped"
+)
+
+// SpaceCount is the number of key spaces: those of package kv, and two that are
+// private to the store.
+const SpaceCount = 4
+
+// version records one operation. It is immutable once published.
+type version struct {
+	index     uint64
+	expiresAt int64
+	// The value is files[file].Data[offset:offset+size].
+	file, offset, size, checksum uint32
+	// keyID indexes Layer.deletedRanges if kind is kv.DeleteRange.
+	keyID uint32
+	// previous and jump are older versions of the key, and depth counts them all.
+	// The jumps form a skew-binary list, which is searched in O(log depth).
+	previous, jump, depth uint32
+	// firstPut starts the run of puts, without a deletion, that this put ends.
+	firstPut uint32
+	kind     kv.OpKind
+	space    kv.Space
+}
+
+// Layer is a sequence of operations with non-decreasing indexes. Its methods
+// are for one writer; readers use snapshots concurrently.
+type Layer struct {
+	keys       keyTable
+	versions   arena[version]
+	tombstones [SpaceCount]tombstoneSet
+	orders     [SpaceCount]keyOrder
+	// commitIndex, if not 0, replaces the index of every version.
+	commitIndex uint64
+
+	files         []*mapped.Region
+	deletedRanges []kv.Range
+	tombstoneSize int64
+}
+
+// NewLayer returns an empty Layer.
+func NewLayer() *Layer {
+	layer, slots := &Layer{}, make([]atomic.Uint64, initialSlotCount)
+	layer.keys.slots.Store(&slots)
+	return layer
+}
+
+// Add records op at index. For a put, file holds a copy of op.Value at
+// valueOffset. Add retains no bytes of op.
+func (l *Layer) Add(op *kv.Op, index uint64, file *mapped.Region, valueOffset int) {
+	added := version{index: index, kind: op.Kind, space: op.Space}
+	if op.Kind == kv.DeleteRange {
+		l.addTombstone(added, kv.Range{Start: bytes.Clone(op.Key), End: bytes.Clone(op.End)})
+		return
+	}
+	added.expiresAt, added.checksum = op.ExpiresAt, mapped.Checksum(op.Value)
+	added.offset, added.size = uint32(valueOffset), uint32(len(op.Value))
+	l.addVersion(added, op.Key, file)
+}
+
+// AddLayer records every operation of source at index.
+func (l *Layer) AddLayer(source *Layer, index uint64) {
+	for id := uint32(1); id <= source.versions.last; id++ {
+		added := *source.versions.get(id)
+		added.index = index
+		if added.kind == kv.DeleteRange {
+			l.addTombstone(added, source.deletedRanges[added.keyID])
+		} else {
+			l.addVersion(added, source.keys.getKey(added.keyID), source.files[added.file])
+		}
+	}
+}
+
+// Commit assigns index to every operation. Nothing may be added afterwards, and
+// no snapshot may have been read before.
+func (l *Layer) Commit(index uint64) { l.commitIndex = index }
+
+func (l *Layer) addVersion(added version, key []byte, file *mapped.Region) {
+	if len(l.files) == 0 || l.files[len(l.files)-1] != file {
+		l.files = append(l.files, file)
+	}
+	id := l.versions.allocate(1)
+	added.file, added.keyID = uint32(len(l.files)-1), l.keys.intern(added.space, key, chunk.HashKey(key))
+	head := l.keys.getHead(added.keyID)
+	added.previous, added.jump, added.depth, added.firstPut = head.Load(), id, 0, id
+	if added.previous == 0 {
+		l.orders[added.space].newestKeyVersion.Store(id)
+	} else {
+		l.linkVersion(&added, key, id)
+	}
+	*l.versions.get(id) = added
+	head.Store(id)
+}
+
+// linkVersion derives the fields of added that depend on its predecessor.
+func (l *Layer) linkVersion(added *version, key []byte, id uint32) {
+	previous := l.versions.get(added.previous)
+	added.jump, added.depth = added.previous, previous.depth+1
+	if target := l.versions.get(previous.jump); previous.depth-target.depth == target.depth-l.versions.get(target.jump).depth {
+		added.jump = target.jump
+	}
+	if previous.kind == kv.Put && l.tombstones[added.space].findVersion(key, id) < added.previous {
+		added.firstPut = previous.firstPut
+	}
+}
+
+func (l *Layer) addTombstone(added version, keys kv.Range) {
+	if !keys.EndsAfter(keys.Start) {
+		return
+	}
+	id := l.versions.allocate(1)
+	added.keyID = uint32(len(l.deletedRanges))
+	*l.versions.get(id) = added
+	l.deletedRanges = append(l.deletedRanges, keys)
+	l.tombstones[added.space].add(keys, id)
+	const tombstoneOverhead = 256
+	l.tombstoneSize += int64(tombstoneOverhead + len(keys.Start) + len(keys.End))
+}
+
+// OpCount returns the number of recorded operations.
+func (l *Layer) OpCount() int { return int(l.versions.last) }
+
+// MemorySize estimates the bytes of anonymous memory in use.
+func (l *Layer) MemorySize() int64 {
+	const orderBytesPerKey = 8
+	return l.versions.sizeInBytes() + l.keys.words.sizeInBytes() + l.tombstoneSize +
+		int64(8*len(*l.keys.slots.Load())+orderBytesPerKey*l.keys.count)
+}
+
+// Snapshot returns the operations recorded so far.
+func (l *Layer) Snapshot() Snapshot {
+	return Snapshot{layer: l, files: l.files, limit: l.versions.last}
+}

@@ -1,0 +1,124 @@
+package delta
+
+import (
+	"cmp"
+	"fmt"
+	"sort"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store/mapped"
+)
+
+// State is what a layer knows about a key.
+type State uint8
+
+const (
+	// Unchanged means that older layers decide.
+	Unchanged State = iota
+	// Deleted means that the key is absent.
+	Deleted
+	// Recreated means that the key was deleted, then put.
+	Recreated
+	// Updated means that the key was only put. If it exists in older layers, its
+	// CreateIndex and Version continue from there.
+	Updated
+)
+
+// Snapshot is an immutable prefix of a Layer. It is safe for concurrent use.
+// Returned bytes are valid while the Snapshot is reachable.
+type Snapshot struct {
+	layer *Layer
+	files []*mapped.Region
+	limit uint32 // The newest visible version ID.
+}
+
+// Rewind returns the operations of s up to and including index.
+func (s Snapshot) Rewind(index uint64) Snapshot {
+	s.limit = uint32(sort.Search(int(s.limit), func(i int) bool {
+		return s.getIndex(s.layer.versions.get(uint32(i+1))) > index
+	}))
+	return s
+}
+
+func (s *Snapshot) getIndex(v *version) uint64 { return cmp.Or(s.layer.commitIndex, v.index) }
+
+// findPut returns the visible put of key, or else Unchanged or Deleted.
+func (s *Snapshot) findPut(space kv.Space, key []byte, keyID uint32) (*version, State) {
+	var id uint32
+	if keyID != 0 {
+		id = s.layer.keys.getHead(keyID).Load()
+	}
+	for id > s.limit {
+		if newer := s.layer.versions.get(id); newer.jump > s.limit && newer.jump != id {
+			id = newer.jump
+		} else {
+			id = newer.previous
+		}
+	}
+	if s.layer.tombstones[space].findVersion(key, s.limit) > id {
+		return nil, Deleted
+	}
+	if id == 0 {
+		return nil, Unchanged
+	}
+	if found := s.layer.versions.get(id); found.kind == kv.Put {
+		return found, Updated
+	}
+	return nil, Deleted
+}
+
+func (s *Snapshot) readValue(put *version) ([]byte, error) {
+	end := put.offset + put.size
+	value := s.files[put.file].Data[put.offset:end:end]
+	if mapped.Checksum(value) != put.checksum {
+		return nil, fmt.Errorf("verify delta value of index %d: %w", s.getIndex(put), mapped.ErrCorrupt)
+	}
+	return value, nil
+}
+
+// GetValue returns the value of key, whose chunk.HashKey is hash. It reports
+// Updated for a Recreated key too.
+func (s *Snapshot) GetValue(space kv.Space, key []byte, hash uint64) (value []byte, modIndex uint64, state State, err error) {
+	put, state := s.findPut(space, key, s.layer.keys.find(space, key, hash))
+	if put == nil {
+		return nil, 0, state, nil
+	}
+	value, err = s.readValue(put)
+	return value, s.getIndex(put), state, err
+}
+
+// MergeItem adds this layer's puts of item.Key, whose chunk.HashKey is hash, to
+// item. Callers start with a zero Version and visit layers from newest to oldest
+// until one reports Deleted or Recreated.
+func (s *Snapshot) MergeItem(space kv.Space, hash uint64, item *kv.Item) (State, error) {
+	return s.mergeItem(space, s.layer.keys.find(space, item.Key, hash), item)
+}
+
+func (s *Snapshot) mergeItem(space kv.Space, keyID uint32, item *kv.Item) (state State, err error) {
+	put, state := s.findPut(space, item.Key, keyID)
+	if put == nil {
+		return state, nil
+	}
+	if item.Version == 0 {
+		item.ModIndex, item.ExpiresAt = s.getIndex(put), put.expiresAt
+		item.Value, err = s.readValue(put)
+	}
+	first := s.layer.versions.get(put.firstPut)
+	item.CreateIndex = s.getIndex(first)
+	item.Version += uint64(put.depth-first.depth) + 1
+	if first.previous != 0 || s.layer.tombstones[space].findVersion(item.Key, put.firstPut) != 0 {
+		state = Recreated
+	}
+	return state, err
+}
+
+// FindDeletedRange returns a range around key in which older layers are hidden.
+func (s *Snapshot) FindDeletedRange(space kv.Space, key []byte) (kv.Range, bool) {
+	found := s.layer.tombstones[space].findSpan(key, s.limit)
+	return found.Range, found.tombstone != nil
+}
+
+// MayChange reports false only if no operation affects keys.
+func (s *Snapshot) MayChange(space kv.Space, keys kv.Range) bool {
+	return len(s.layer.tombstones[space].findOverlaps(keys)) > 0 || s.NewCursor(space, keys, false).IsValid()
+}

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/fsutil"
+)
+
+const (
+	catalogName      = "catalog"
+	generationPrefix = "generation-"
+	installName      = "install"
+	replayName       = "replay"
+)
+
+// disk makes every change to the store's files except those of the block log.
+type disk struct {
+	root        string
+	beforeWrite func() error // See Options.
+}
+
+func (d disk) getPath(name string) string { return filepath.Join(d.root, name) }
+
+func (d disk) getGenerationPath(number uint64, child string) string {
+	return filepath.Join(d.root, fmt.Sprint(generationPrefix, number), child)
+}
+
+func (d disk) getChunkDirectory(generation uint64) string {
+	return d.getGenerationPath(generation, "chunks")
+}
+
+func (d disk) runWrite(write func() error) error {
+	if d.beforeWrite != nil {
+		if err := d.beforeWrite(); err != nil {
+			return err
+		}
+	}
+	return write()
+}
+
+// writeFile replaces path atomically and durably.
+func (d disk) writeFile(path string, data []byte) error {
+	return d.runWrite(func() error { return fsutil.WriteFileAtomic(path, data, 0o600) })
+}
+
+// makeDirectory durably creates path and its missing parents.
+func (d disk) makeDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := d.makeDirectory(parent); err != nil {
+		return err
+	}
+	return d.runWrite(func() error { return errors.Join(os.MkdirAll(path, 0o700), fsutil.SyncDirectory(parent)) })
+}
+
+func (d disk) removeAll(path string) error {
+	return d.runWrite(func() error { return os.RemoveAll(path) })
+}
+
+// removeEntries removes the entries of directory whose paths are obsolete.
+func (d disk) removeEntries(directory string, isObsolete func(path string) bool) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if path := filepath.Join(directory, entry.Name()); isObsolete(path) {
+			err = errors.Join(err, d.removeAll(path))
+		}
+	}
+	return err
+}
+
+// linkChunk gives a chunk a second name. The caller syncs targetDirectory.
+func (d disk) linkChunk(sourceDirectory, targetDirectory string, hash block.Hash) error {
+	return d.runWrite(func() error {
+		return os.Link(getChunkPath(sourceDirectory, hash), getChunkPath(targetDirectory, hash))
+	})
+}
+
+// removeChunksExcept removes every file of directory but the chunks in kept.
+func (d disk) removeChunksExcept(directory string, kept chunkSizes) error {
+	keptPaths := make(map[string]bool, len(kept))
+	for hash := range kept {
+		keptPaths[getChunkPath(directory, hash)] = true
+	}
+	return d.removeEntries(directory, func(path string) bool { return !keptPaths[path] })
+}
+
+func getChunkPath(directory string, hash block.Hash) string {
+	return filepath.Join(directory, hash.String()+".chunk")
+}
+
+// readChunkFile returns the content of a chunk after verifying its hash.
+func readChunkFile(directory string, hash block.Hash) ([]byte, error) {
+	data, err := os.ReadFile(getChunkPath(directory, hash))
+	if err != nil {
+		return nil, err
+	}
+	if actual := block.Hash(sha256.Sum256(data)); actual != hash {
+		return nil, fmt.Errorf("chunk %s has hash %s: %w", hash, actual, ErrCorrupt)
+	}
+	return data, nil
+}

@@ -1,0 +1,195 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/blocklog"
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+// Event is what one transaction did to the watched keys. Its bytes stay valid,
+// but are shared between watchers and must not be modified.
+type Event struct {
+	Index                      uint64
+	Time                       int64
+	RequestID, Author, Message string
+	Override                   bool
+	// Ops holds the operations on kv.User that overlap the watched range. A
+	// DeleteRange keeps its own bounds.
+	Ops []kv.Op
+	// Changes is set for a Detailed watch. It omits keys that are absent both
+	// before and after the transaction.
+	Changes []Change
+}
+
+// Change is the net effect of a transaction on one key.
+type Change struct {
+	// Item has only Key and ModIndex if Deleted is set.
+	Item kv.Item
+	// Previous is nil if the key was absent.
+	Previous *kv.Item
+	Deleted  bool
+}
+
+type decodedBlock struct {
+	*block.Body
+	position block.Position
+	time     int64
+}
+
+func newDecodedBlock(source *block.Block, body *block.Body) *decodedBlock {
+	return &decodedBlock{Body: body, position: source.Position(), time: source.Time}
+}
+
+// estimateDecodedSize returns the heap bytes of opCount decoded operations with dataSize bytes.
+func estimateDecodedSize(dataSize, opCount int) int {
+	const fixedOverhead, overheadPerOp = 1024, 128
+	return fixedOverhead + dataSize + overheadPerOp*opCount
+}
+
+// estimateBodySize returns the heap bytes of body, given the size of its frame.
+func estimateBodySize(body *block.Body, frameSize int) int {
+	opCount := len(body.Transactions)
+	for i := range body.Transactions {
+		opCount += len(body.Transactions[i].Ops)
+		frameSize += 2 * len(body.Transactions[i].Message)
+	}
+	for i := range body.Fragments {
+		opCount += len(body.Fragments[i].Ops)
+	}
+	return estimateDecodedSize(frameSize, opCount)
+}
+
+// loadBlock returns an applied block. Only Apply fills the cache, so watchers
+// that read old blocks do not evict the recent ones.
+func (g *generation) loadBlock(sequence uint64) (*decodedBlock, error) {
+	if cached, found := g.blocks.get(sequence); found {
+		return cached, nil
+	}
+	blocks, err := g.readBlocks(sequence, 1)
+	if errors.Is(err, blocklog.ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", ErrCompacted, err) // The remedy is the same: list again.
+	}
+	if err != nil {
+		return nil, err
+	}
+	body, err := blocks[0].DecodeBody()
+	return newDecodedBlock(blocks[0], body), err
+}
+
+// selectOps returns the operations on the user keys in keys. It shares ops if it can.
+func selectOps(ops []kv.Op, keys kv.Range) (selected []kv.Op) {
+	for i := range ops {
+		switch {
+		case ops[i].Space != kv.User || !ops[i].Overlaps(keys):
+		case len(selected) == i:
+			selected = ops[: i+1 : i+1]
+		default:
+			selected = append(selected, ops[i])
+		}
+	}
+	return selected
+}
+
+// fragmentID names a fragment by the index at which it was committed.
+type fragmentID struct{ index, number uint64 }
+
+// loadStagedOps returns the staged operations on keys of a transaction in the
+// block at sequence. Its fragments are in the state just before it, which is the
+// cheaper source unless it takes a replay, and in the log unless they were trimmed.
+func (s *Store) loadStagedOps(ctx context.Context, g *generation, sequence uint64, transaction *block.Transaction, keys kv.Range) ([]kv.Op, error) {
+	if !g.view.Load().canRewind(transaction.Index - 1) {
+		if ops, err := g.searchStagedOps(sequence, transaction.Staged, keys); !errors.Is(err, ErrCompacted) {
+			return ops, err
+		}
+	}
+	view, err := s.AcquireAt(ctx, transaction.Index-1, keys)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	var selected []kv.Op
+	for number := uint64(1); number <= transaction.Staged.FragmentCount; number++ {
+		ops, err := g.fragments.getOrLoad(fragmentID{transaction.Index, number}, func() ([]kv.Op, int, error) {
+			item, _ := view.GetItem(stagingSpace, getFragmentKey(transaction.Staged.ID, number))
+			_, ops, err := decodeFragment(bytes.Clone(item.Value))
+			return ops, estimateDecodedSize(len(item.Value), len(ops)), errors.Join(view.Err(), err)
+		})
+		if err != nil {
+			return nil, err
+		}
+		selected = append(selected, selectOps(ops, keys)...)
+	}
+	return selected, nil
+}
+
+// searchStagedOps collects the fragments of staged from the log, backward from sequence.
+func (g *generation) searchStagedOps(sequence uint64, staged *block.StagedReference, keys kv.Range) ([]kv.Op, error) {
+	var parts [][]kv.Op
+	for ; uint64(len(parts)) < staged.FragmentCount; sequence-- {
+		source, err := g.loadBlock(sequence)
+		if err != nil {
+			return nil, err
+		}
+		for _, fragment := range slices.Backward(source.Fragments) {
+			if fragment.StagingID == staged.ID && uint64(len(parts)) < staged.FragmentCount {
+				parts = append(parts, selectOps(fragment.Ops, keys))
+			}
+		}
+	}
+	slices.Reverse(parts)
+	return slices.Concat(parts...), nil
+}
+
+// describeChanges compares the states around event, in the order of its operations.
+func (s *Store) describeChanges(ctx context.Context, event *Event, keys kv.Range) (changes []Change, err error) {
+	before, err := s.AcquireAt(ctx, event.Index-1, keys)
+	if err != nil {
+		return nil, err
+	}
+	defer before.Release()
+	after, err := s.AcquireAt(ctx, event.Index, keys)
+	if err != nil {
+		return nil, err
+	}
+	defer after.Release()
+
+	isDescribed := map[string]bool{}
+	describeKey := func(key []byte) {
+		if isDescribed[string(key)] {
+			return
+		}
+		isDescribed[string(key)] = true
+		previous, current := copyItem(before, key), copyItem(after, key)
+		if current != nil {
+			changes = append(changes, Change{Item: *current, Previous: previous})
+		} else if previous != nil {
+			changes = append(changes, Change{Item: kv.Item{Key: key, ModIndex: event.Index}, Previous: previous, Deleted: true})
+		}
+	}
+	for _, op := range event.Ops {
+		if op.Kind != kv.DeleteRange {
+			describeKey(op.Key)
+			continue
+		}
+		for item := range before.Scan(kv.User, intersectRanges(keys, op.Range())) {
+			describeKey(bytes.Clone(item.Key))
+		}
+	}
+	return changes, errors.Join(before.Err(), after.Err())
+}
+
+// copyItem returns the user item of key with its value on the heap, or nil.
+func copyItem(view *View, key []byte) *kv.Item {
+	item, found := view.GetItem(kv.User, key)
+	if !found {
+		return nil
+	}
+	item.Value = bytes.Clone(item.Value)
+	return &item
+}

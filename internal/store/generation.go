@@ -1,0 +1,236 @@
+package store
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/blocklog"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store/delta"
+)
+
+// generation is one base and the unbroken log after it, in a directory of their
+// own. A snapshot or a repair builds the next generation beside the current one.
+// AcquireAt builds temporary ones that have no log.
+type generation struct {
+	// These fields are constant or safe for concurrent use.
+	log       *blocklog.Log
+	userKeys  kv.Range      // The user keys whose changes are applied.
+	requests  *requestIndex // nil except on a voter.
+	health    *health
+	view      atomic.Pointer[View]
+	closed    chan struct{}
+	blocks    boundedCache[uint64, *decodedBlock]
+	fragments boundedCache[fragmentID, []kv.Op]
+	hub       watchHub
+
+	// The other fields are guarded by Store.applyMutex. A change to the catalog
+	// holds Store.filesMutex too, and its number is constant.
+	catalog
+	head     block.Position
+	headTime int64
+	// layers is oldest first. None has operations from both sides of a checkpoint.
+	layers []stackedLayer
+	// activeLayer is the last layer, or nil if the next operation starts one.
+	activeLayer *delta.Layer
+	stagings    map[uint64]*staging
+	frames      frameLog
+	// mark is the newest block that asked for a checkpoint.
+	mark checkpointMark
+	// certificates holds the latest certificates in the log, oldest first.
+	certificates []loggedCertificate
+	// frameBuffer and frame are reused from block to block.
+	frameBuffer []byte
+	frame       frame
+}
+
+type stackedLayer struct {
+	*delta.Layer
+	firstSequence uint64
+}
+
+type checkpointMark struct {
+	position  block.Position
+	blockTime int64
+	appliedAt time.Time
+}
+
+func (g *generation) isClosed() bool {
+	select {
+	case <-g.closed:
+		return true
+	default:
+		return false
+	}
+}
+
+func (g *generation) close() error {
+	close(g.closed)
+	g.frames.closeFile()
+	if g.log == nil {
+		return nil
+	}
+	return g.log.Close()
+}
+
+// syncLog treats a failed fsync as damage: the kernel may have dropped the
+// unwritten pages, so only a new log can be trusted.
+func (g *generation) syncLog() error {
+	err := g.log.Sync()
+	if !g.isClosed() {
+		g.health.reportDamage(err)
+	}
+	return err
+}
+
+// readBlocks is Log.ReadBlocks, except that an empty log counts as trimmed up to the head.
+func (g *generation) readBlocks(from uint64, maxBytes int) ([]*block.Block, error) {
+	head := g.view.Load().position
+	blocks, err := g.log.ReadBlocks(from, maxBytes)
+	if err == nil && len(blocks) == 0 && from <= head.Sequence {
+		err = fmt.Errorf("read block %d: %w", from, ErrCompacted)
+	}
+	return blocks, err
+}
+
+// classifyNonSuccessor returns the result of applying a block that does not follow the head.
+func (g *generation) classifyNonSuccessor(offered *block.Block) error {
+	switch {
+	case offered.History < g.head.History:
+		return nil
+	case offered.History > g.head.History || offered.Sequence > g.head.Sequence+1:
+		return ErrGap
+	case offered.Position() == g.head:
+		return nil
+	case offered.Sequence >= g.head.Sequence:
+		return ErrDiverged
+	}
+	// A block that is trimmed or unreadable cannot be compared.
+	if applied, err := g.loadBlock(offered.Sequence); err == nil && applied.position != offered.Position() {
+		return ErrDiverged
+	}
+	return nil
+}
+
+// applyBlock logs and applies the successor of the head, without publishing a
+// view. Everything that can fail precedes the first change.
+func (g *generation) applyBlock(next *block.Block) error {
+	// Far beyond any checkpoint threshold, and below the range of a layer's 32-bit IDs.
+	const maxLayerMemory = 12 << 30
+	if g.activeLayer != nil && g.activeLayer.MemorySize() > maxLayerMemory {
+		g.activeLayer = nil
+	}
+	body, err := next.DecodeBody()
+	if err != nil {
+		return err
+	}
+	encoded, err := g.compileFrame(next, body)
+	if err != nil {
+		return err
+	}
+	defer g.recycleFrame(encoded)
+	if err := g.frame.decode(encoded); err != nil {
+		return err
+	}
+	stored, err := g.frames.writeFrame(next.Sequence, encoded)
+	if err == nil {
+		err = g.appendToLog(next)
+	}
+	if err != nil {
+		return err
+	}
+	g.frames.commitFrame(stored)
+	g.applyFrame(stored)
+	g.blocks.add(next.Sequence, newDecodedBlock(next, body), estimateBodySize(body, len(encoded)))
+	return nil
+}
+
+// appendToLog appends next unless it is being replayed from the log.
+func (g *generation) appendToLog(next *block.Block) error {
+	if g.log == nil {
+		return nil
+	}
+	if last, _ := g.log.Last(); next.Sequence <= last.Sequence {
+		return nil
+	}
+	return g.frames.disk.runWrite(func() error { return g.log.Append(next) })
+}
+
+// recycleFrame keeps the buffers of a frame unless a large block inflated them.
+func (g *generation) recycleFrame(encoded []byte) {
+	const maxRetainedSize = 2 << 20
+	if g.frameBuffer = encoded; cap(encoded) > maxRetainedSize {
+		g.frameBuffer, g.frame = nil, frame{}
+	}
+}
+
+// applyFrame applies g.frame, which was decoded from stored.
+func (g *generation) applyFrame(stored storedBytes) {
+	g.head, g.headTime = g.frame.position, g.frame.time
+	for i := range g.frame.ops {
+		op := &g.frame.ops[i]
+		g.applyOp(op, stored.locate(op.Value))
+	}
+	if g.frame.certificate != nil {
+		g.addCertificate(loggedCertificate{*g.frame.certificate, g.head.Sequence})
+	}
+	if g.frame.isCheckpoint {
+		g.mark = checkpointMark{position: g.head, blockTime: g.headTime, appliedAt: time.Now()}
+		g.activeLayer = nil
+		g.frames.closeFile()
+	}
+}
+
+func (g *generation) applyOp(op *indexedOp, value storedBytes) {
+	switch {
+	case op.Kind == commitStaging:
+		g.commitStaging(parseStagingID(op.Key), op.index)
+		return
+	case op.Kind == kv.Put:
+		g.health.reportDamage(g.indexPrivateItem(op.Space, op.Key, value, op.ExpiresAt))
+	case op.Space == stagingSpace:
+		delete(g.stagings, parseStagingID(op.Key))
+	}
+	g.getActiveLayer().Add(&op.Op, op.index, value.file, value.offset)
+}
+
+// indexPrivateItem updates the in-memory index of a private key space.
+func (g *generation) indexPrivateItem(space kv.Space, key []byte, value storedBytes, expiresAt int64) error {
+	switch {
+	case space == stagingSpace:
+		return g.indexFragment(key, value)
+	case space == requestSpace && g.requests != nil:
+		return g.requests.addRecords(value.data, expiresAt)
+	}
+	return nil
+}
+
+func (g *generation) getActiveLayer() *delta.Layer {
+	if g.activeLayer == nil {
+		g.activeLayer = delta.NewLayer()
+		g.layers = append(g.layers, stackedLayer{g.activeLayer, g.head.Sequence})
+	}
+	return g.activeLayer
+}
+
+func (g *generation) measureLayerMemory() (size int64) {
+	for _, layer := range g.layers {
+		size += layer.MemorySize()
+	}
+	return size
+}
+
+func (g *generation) publishView() {
+	view := &View{
+		position: g.head, time: g.headTime, base: g.base, health: g.health,
+		layers: make([]viewLayer, len(g.layers)), replaced: make(chan struct{}),
+	}
+	for i, layer := range g.layers {
+		view.layers[len(g.layers)-1-i] = viewLayer{layer.Snapshot(), layer.firstSequence}
+	}
+	if previous := g.view.Swap(view); previous != nil {
+		close(previous.replaced)
+	}
+}

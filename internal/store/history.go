@@ -1,0 +1,144 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/blocklog"
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+const (
+	// A view that predates the base pins replaced chunks, so it is kept only while
+	// scan cursors keep using it, and never for much longer than a checkpoint period.
+	retainedViewIdleTimeout = 30 * time.Second
+	retainedViewMaxAge      = 10 * time.Minute
+	maxRetainedViews        = 4
+)
+
+// history holds views that reach indexes before the current base.
+type history struct {
+	// replaySlot admits one replay at a time, which bounds their memory and disk use.
+	replaySlot chan struct{}
+	mutex      sync.Mutex
+	views      []retainedView
+}
+
+type retainedView struct {
+	*View
+	keys              kv.Range // The user keys for which the view is valid.
+	createdAt, usedAt time.Time
+}
+
+func (h *history) retainView(view *View, keys kv.Range, usedAt time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.views) == maxRetainedViews {
+		slices.SortFunc(h.views, func(a, b retainedView) int { return a.usedAt.Compare(b.usedAt) })
+		h.views = slices.Delete(h.views, 0, 1)
+	}
+	h.views = append(h.views, retainedView{View: view, keys: cloneRange(keys), createdAt: usedAt, usedAt: usedAt})
+}
+
+func cloneRange(keys kv.Range) kv.Range {
+	return kv.Range{Start: slices.Clone(keys.Start), End: slices.Clone(keys.End)}
+}
+
+// findView returns the state at index in the history of newest, or nil if that needs a replay.
+func (h *history) findView(newest *View, index uint64, keys kv.Range) *View {
+	if newest.canRewind(index) {
+		return newest.rewind(index)
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for i := range h.views {
+		retained := &h.views[i]
+		if retained.position.History == newest.position.History && retained.canRewind(index) &&
+			retained.keys.Covers(keys) && retained.Err() == nil {
+			retained.usedAt = time.Now()
+			return retained.rewind(index)
+		}
+	}
+	return nil
+}
+
+// expireViews drops the views that have expired at now, and returns the size of their bases.
+func (h *history) expireViews(now time.Time) (size int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.views = slices.DeleteFunc(h.views, func(retained retainedView) bool {
+		isExpired := now.Sub(retained.usedAt) > retainedViewIdleTimeout || now.Sub(retained.createdAt) > retainedViewMaxAge
+		if isExpired {
+			size += retained.base.size
+		}
+		return isExpired
+	})
+	return size
+}
+
+// AcquireAt returns the state at exactly index, waiting for it if necessary.
+// The view is valid for the user keys in keys only. An index since the newest
+// checkpoint is cheap. For an older one a voter replays the log from an older
+// checkpoint, and a replica soon returns ErrCompacted. The caller must Release
+// the view.
+func (s *Store) AcquireAt(ctx context.Context, index uint64, keys kv.Range) (*View, error) {
+	if err := s.WaitIndex(ctx, index); err != nil {
+		return nil, err
+	}
+	if view := s.history.findView(s.Acquire(), index, keys); view != nil {
+		return view, nil
+	}
+	select {
+	case s.history.replaySlot <- struct{}{}:
+		defer func() { <-s.history.replaySlot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if view := s.history.findView(s.Acquire(), index, keys); view != nil {
+		return view, nil
+	}
+	replayed, err := s.replayInterval(ctx, index, keys)
+	if isDamage(err) || errors.Is(err, blocklog.ErrCorrupt) {
+		err = fmt.Errorf("%w (%s)", ErrCompacted, err.Error()) // The current state does not depend on those files.
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the state at index %d: %w", index, err)
+	}
+	s.history.retainView(replayed, keys, time.Now())
+	return replayed.rewind(index), nil
+}
+
+// replayInterval returns a view that can rewind to every index between the two
+// checkpoints around index, so that a watcher passing through needs one replay.
+func (s *Store) replayInterval(ctx context.Context, index uint64, keys kv.Range) (view *View, err error) {
+	current := s.lockGeneration()
+	checkpoints, lastIndex := current.checkpoints, current.base.newest.Index
+	s.applyMutex.Unlock()
+	for len(checkpoints) > 0 && checkpoints[len(checkpoints)-1].Position.Index > index {
+		lastIndex, checkpoints = checkpoints[len(checkpoints)-1].Position.Index, checkpoints[:len(checkpoints)-1]
+	}
+	if len(checkpoints) == 0 || !s.options.Voter {
+		return nil, ErrCompacted
+	}
+
+	// The mappings outlive the names of the temporary delta files.
+	directory := s.disk.getPath(replayName)
+	if err := s.disk.removeAll(directory); err != nil {
+		return nil, err
+	}
+	g, err := s.newGeneration(catalog{number: current.number, base: newBase(checkpoints[len(checkpoints)-1])}, directory, nil)
+	if err != nil {
+		return nil, err
+	}
+	g.userKeys = keys
+	err = g.replayBlocks(ctx, current.log, lastIndex)
+	g.publishView()
+	if view = g.view.Load(); err == nil && !view.canRewind(index) {
+		err = ErrCompacted
+	}
+	return view, errors.Join(err, view.Err(), g.close(), s.disk.removeAll(directory))
+}

@@ -1,0 +1,187 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/store/delta"
+)
+
+const (
+	// maintenanceInterval bounds the keys that a scan has to sort itself, about
+	// 300 at the reference write rate, and the delay before a checkpoint starts.
+	maintenanceInterval = 100 * time.Millisecond
+	// maintenanceRetryDelay keeps a full disk from causing a busy loop.
+	maintenanceRetryDelay = 2 * time.Second
+	// scrubInterval verifies a 3 GB base about every 20 minutes.
+	scrubInterval = time.Second
+	// urgentDeltaLoad ends jitter and pacing: writes are outrunning the checkpoint.
+	urgentDeltaLoad = 1.5
+)
+
+// Run writes checkpoints, trims the log, scrubs files and repairs what local
+// files can repair, until ctx ends. It logs and retries failures, and returns nil.
+func (s *Store) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	startTask := func(interval time.Duration, task func() error) {
+		group.Go(func() {
+			for sleepFor(ctx, interval) {
+				g := s.generation.Load()
+				if err := task(); err != nil && ctx.Err() == nil && !g.isClosed() {
+					s.options.Logger.Error("store maintenance failed", "error", err)
+					sleepFor(ctx, maintenanceRetryDelay)
+				}
+			}
+		})
+	}
+	scrub := scrubber{store: s}
+	startTask(scrubInterval, func() error { return scrub.runStep(ctx) })
+	startTask(maintenanceInterval, func() error { return s.maintainCheckpoints(ctx) })
+	startTask(maintenanceInterval, func() error {
+		s.sortNewKeys()
+		reclaimMappings(s.history.expireViews(time.Now()))
+		return nil
+	})
+	startTask(min(time.Second, max(s.options.Retention/10, maintenanceInterval)), s.trimLog)
+	group.Wait()
+	return nil
+}
+
+// sleepFor returns false if ctx has ended.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// reclaimMappings frees the disk space of removed files after a base of
+// baseSize bytes became unreachable. The collector does not see that space, so
+// it might not run for minutes.
+func reclaimMappings(baseSize int64) {
+	const minReclaimedSize = 32 << 20
+	if baseSize >= minReclaimedSize {
+		runtime.GC()
+	}
+}
+
+// sortNewKeys sorts the keys applied or staged since the last call.
+func (s *Store) sortNewKeys() {
+	var snapshots []delta.Snapshot
+	g := s.lockGeneration()
+	for _, layer := range g.layers {
+		snapshots = append(snapshots, layer.Snapshot())
+	}
+	for _, open := range g.stagings {
+		snapshots = append(snapshots, open.layer.Snapshot())
+	}
+	s.applyMutex.Unlock()
+	for i := range snapshots {
+		snapshots[i].SortKeys()
+	}
+}
+
+func (g *generation) isCheckpointPending() bool {
+	return g.mark.position.Sequence > g.base.oldest.Sequence
+}
+
+// measureDeltaLoad returns the size of the changes since the base, as a fraction
+// of the size that warrants a checkpoint. The limits grow with the base, so the
+// bytes that checkpoints write stay proportional to the bytes applied.
+func (s *Store) measureDeltaLoad() (load float64, isCheckpointPending bool) {
+	const (
+		minFileLimit, minMemoryLimit = 256 << 20, 64 << 20
+		memoryPerBaseKey             = 48
+		blockLimit                   = 500_000 // A day and a half of heartbeats.
+	)
+	g := s.lockGeneration()
+	defer s.applyMutex.Unlock()
+	return max(
+		float64(g.frames.getSize())/float64(max(minFileLimit, g.base.size/2)),
+		float64(g.measureLayerMemory())/float64(max(minMemoryLimit, memoryPerBaseKey*g.base.userKeyCount)),
+		float64(g.head.Sequence-g.base.oldest.Sequence)/blockLimit,
+	), g.isCheckpointPending()
+}
+
+// NeedsCheckpoint reports whether the leader should mark a checkpoint early: the
+// delta is large, and no checkpoint is waiting to be written.
+func (s *Store) NeedsCheckpoint() bool {
+	load, isPending := s.measureDeltaLoad()
+	return load >= 1 && !isPending
+}
+
+// waitUnlessUrgent sleeps until deadline, or until a checkpoint cannot wait.
+func (s *Store) waitUnlessUrgent(ctx context.Context, deadline time.Time) {
+	for time.Now().Before(deadline) {
+		if load, _ := s.measureDeltaLoad(); load >= urgentDeltaLoad || !sleepFor(ctx, min(time.Until(deadline), maintenanceInterval)) {
+			return
+		}
+	}
+}
+
+func (s *Store) maintainCheckpoints(ctx context.Context) error {
+	if s.Damaged() != nil {
+		return nil
+	}
+	err := s.dropOldCheckpoints()
+	if _, isPending := s.measureDeltaLoad(); !isPending {
+		return err
+	}
+	s.waitUnlessUrgent(ctx, time.Now().Add(rand.N(max(s.options.CheckpointJitter, 1))))
+
+	// A replica rewrites 3 GB in a minute with about a fifth of a core, and any
+	// base within two. Voters are faster, because the certificate waits for them.
+	bytesPerSecond := max(48<<20, s.Acquire().base.size/120)
+	if s.options.Voter {
+		bytesPerSecond *= 2
+	}
+	chunkStartedAt := time.Now()
+	return errors.Join(err, s.writeCheckpoint(ctx, defaultCheckpointStep, func(size int) {
+		s.waitUnlessUrgent(ctx, chunkStartedAt.Add(time.Duration(size)*time.Second/time.Duration(bytesPerSecond)))
+		chunkStartedAt = time.Now()
+	}))
+}
+
+// selectCheckpoints returns the checkpoints worth keeping at block time now. A
+// voter needs the last one that is older than Retention, and keeps later ones
+// only to bound the length of a replay.
+func (s *Store) selectCheckpoints(checkpoints []*Manifest, now int64) []*Manifest {
+	retention := int64(s.options.Retention)
+	for len(checkpoints) > 1 && (!s.options.Voter || checkpoints[1].Time < now-retention) {
+		checkpoints = checkpoints[1:]
+	}
+	checkpoints = slices.Clone(checkpoints)
+	if last := len(checkpoints) - 1; last >= 2 && checkpoints[last].Time-checkpoints[last-2].Time < retention/2 {
+		return slices.Delete(checkpoints, last-1, last)
+	}
+	return checkpoints
+}
+
+func (s *Store) dropOldCheckpoints() error {
+	g := s.generation.Load()
+	return s.changeFiles(g, func() error {
+		next := g.catalog
+		if next.checkpoints = s.selectCheckpoints(next.checkpoints, g.view.Load().time); len(next.checkpoints) == len(g.checkpoints) {
+			return nil
+		}
+		return s.replaceCatalog(g, next)
+	})
+}
+
+// trimLog drops the blocks that are outside Retention and precede every
+// checkpoint. It measures block time, so the local clock has no effect.
+func (s *Store) trimLog() error {
+	g := s.lockGeneration()
+	oldest, cutoff := g.base.oldest, time.Unix(0, g.headTime).Add(-s.options.Retention)
+	if len(g.checkpoints) > 0 {
+		oldest = g.checkpoints[0].Position
+	}
+	s.applyMutex.Unlock()
+	return g.log.Trim(oldest.Sequence+1, cutoff)
+}

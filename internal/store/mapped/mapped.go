@@ -1,0 +1,88 @@
+// Package mapped provides memory mappings that the garbage collector unmaps.
+//
+// A slice of a mapping does not keep it alive. Code that uses one must keep the
+// *Region reachable until its last access.
+package mapped
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrCorrupt reports stored bytes that are unreadable or fail their checksum.
+var ErrCorrupt = errors.New("stored data is corrupt")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum returns the CRC-32C of data.
+func Checksum(data []byte) uint32 { return crc32.Update(0, castagnoli, data) }
+
+// Region is one mapping. It is unmapped after it becomes unreachable.
+type Region struct{ Data []byte }
+
+// MapFile maps size bytes of file read-only. The size may exceed that of a file
+// that will grow. The mapping outlives the file's descriptor and name.
+func MapFile(file *os.File, size int) (*Region, error) {
+	data, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %d bytes of %s: %w", size, file.Name(), err)
+	}
+	return newRegion(data), nil
+}
+
+// Allocate returns size zeroed bytes. It prefers memory outside the Go heap,
+// which costs nothing until it is written and does not raise the heap target.
+func Allocate(size int) *Region {
+	const minMappedSize = 256 << 10
+	if size >= minMappedSize {
+		if data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err == nil {
+			return newRegion(data)
+		}
+	}
+	return &Region{Data: make([]byte, size)}
+}
+
+func newRegion(data []byte) *Region {
+	region := &Region{Data: data}
+	runtime.AddCleanup(region, func(data []byte) { _ = unix.Munmap(data) }, data)
+	return region
+}
+
+// DisableReadahead hints that a page fault should read one page only.
+func (r *Region) DisableReadahead() { r.advise(unix.MADV_RANDOM) }
+
+// Prefetch hints that the whole region is about to be read.
+func (r *Region) Prefetch() { r.advise(unix.MADV_WILLNEED) }
+
+func (r *Region) advise(advice int) {
+	_ = unix.Madvise(r.Data, advice) // A rejected hint affects speed only.
+	runtime.KeepAlive(r)
+}
+
+// Guard calls read and returns a memory fault as ErrCorrupt. Reading a mapping
+// faults after an I/O error or a truncation of its file.
+func Guard(read func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			err = ConvertFault(recovered)
+		}
+	}()
+	return read()
+}
+
+// ConvertFault returns the error for a recovered memory fault. It panics again
+// with any other value.
+func ConvertFault(recovered any) error {
+	fault, ok := recovered.(interface{ Addr() uintptr })
+	if !ok {
+		panic(recovered)
+	}
+	return fmt.Errorf("memory fault at mapped address %#x: %w", fault.Addr(), ErrCorrupt)
+}

@@ -1,0 +1,106 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/hulvane/epilog/internal/blocklog"
+	"github.com/hulvane/epilog/internal/fsutil"
+)
+
+// rebuildGeneration builds the next generation from the chunks of files, which
+// are in chunkDirectory, and switches to it. The current generation serves and
+// applies until then. source may be nil. The caller holds rebuildMutex.
+func (s *Store) rebuildGeneration(ctx context.Context, files catalog, chunkDirectory string, source BlockSource) error {
+	if s.generation.Load().isClosed() {
+		return ErrClosed
+	}
+	files.number = s.generation.Load().number + 1
+	next, err := s.prepareGeneration(files, chunkDirectory)
+	if err == nil {
+		if err = s.switchGeneration(ctx, next, source); err != nil {
+			err = errors.Join(err, next.close())
+		}
+	}
+	if err != nil {
+		return errors.Join(err, s.disk.removeAll(s.disk.getGenerationPath(files.number, "")))
+	}
+	if err := s.disk.removeAll(s.disk.getGenerationPath(files.number-1, "")); err != nil {
+		s.options.Logger.Warn("the replaced generation stays on disk until the next start", "error", err)
+	}
+	reclaimMappings(s.history.expireViews(time.Now().Add(retainedViewMaxAge)) + s.Acquire().base.size)
+	return nil
+}
+
+func (s *Store) prepareGeneration(files catalog, chunkDirectory string) (*generation, error) {
+	target := s.disk.getChunkDirectory(files.number)
+	if err := errors.Join(s.disk.removeAll(s.disk.getGenerationPath(files.number, "")), s.disk.makeDirectory(target)); err != nil {
+		return nil, err
+	}
+	for hash := range files.listLiveChunks(s.options.Voter) {
+		if err := s.disk.linkChunk(chunkDirectory, target, hash); err != nil {
+			return nil, err
+		}
+	}
+	if err := fsutil.SyncDirectory(target); err != nil {
+		return nil, err
+	}
+	return s.openGeneration(files)
+}
+
+// switchGeneration rolls next forward and makes it current, unless it ends up
+// behind the current generation or its own base.
+func (s *Store) switchGeneration(ctx context.Context, next *generation, source BlockSource) error {
+	// The first pass does nearly all the work, without blocking Apply.
+	current := s.generation.Load()
+	if err := next.rollForward(ctx, current, source); err != nil {
+		return err
+	}
+	return s.changeFiles(current, func() error {
+		s.applyMutex.Lock()
+		defer s.applyMutex.Unlock()
+		if err := next.rollForward(ctx, current, source); err != nil {
+			return err
+		}
+		if next.head.Compare(next.base.newest) < 0 || next.head.Compare(current.head) < 0 {
+			return fmt.Errorf("block %d of history %d is not available: %w", next.head.Sequence+1, next.head.History, ErrGap)
+		}
+		if err := s.disk.writeCatalog(next.catalog); err != nil {
+			// The failed write may have replaced the file.
+			return errors.Join(err, s.disk.writeCatalog(current.catalog))
+		}
+		next.publishView()
+		s.generation.Store(next)
+		close(current.view.Load().replaced)
+		_ = current.close() // Its files are about to be removed.
+		s.notifyApplied(next.head)
+		return nil
+	})
+}
+
+// rollForward durably applies every block that source, or the log of current, can add.
+func (g *generation) rollForward(ctx context.Context, current *generation, source BlockSource) error {
+	var sources []BlockSource
+	if source != nil {
+		sources = append(sources, source)
+	}
+	if current.view.Load().position.History == g.head.History {
+		sources = append(sources, current.log)
+	}
+	for hasAdvanced := true; hasAdvanced; {
+		hasAdvanced = false
+		for i, candidate := range sources {
+			start := g.head
+			err := g.replayBlocks(ctx, candidate, math.MaxUint64)
+			if err != nil && !errors.Is(err, ErrCompacted) && !errors.Is(err, blocklog.ErrCorrupt) {
+				return err
+			}
+			// Only a later source can close the gap before an earlier one.
+			hasAdvanced = i > 0 && g.head != start
+		}
+	}
+	return errors.Join(g.log.Sync(), g.health.getError())
+}

@@ -1,0 +1,202 @@
+package store
+
+import (
+	"bytes"
+	"iter"
+	"runtime/debug"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/delta"
+)
+
+// Scan implements kv.Reader.
+func (v *View) Scan(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
+	return scanner{view: v, space: space}.scan(keys)
+}
+
+// ScanReverse yields the items of keys in descending key order.
+func (v *View) ScanReverse(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
+	return scanner{view: v, space: space, reverse: true}.scan(keys)
+}
+
+// ScanExpiring yields the user items that have an expiry, in key order.
+func (v *View) ScanExpiring() iter.Seq[kv.Item] {
+	return scanner{view: v, space: kv.User, expiringOnly: true}.scan(kv.Range{})
+}
+
+// scanner merges the layers and the base of a view, one base range at a time.
+type scanner struct {
+	view                  *View
+	space                 kv.Space
+	reverse, expiringOnly bool
+
+	keys kv.Range // The scanned part of the current base range.
+	// cursors[i] belongs to view.layers[i]. Layers that the range includes have none.
+	cursors []*delta.Cursor
+	base    chunkCursor
+}
+
+func (s scanner) scan(keys kv.Range) iter.Seq[kv.Item] {
+	return func(yield func(kv.Item) bool) {
+		s, ranges := s, s.view.base.spaces[s.space]
+		defer s.view.Release()
+		index, step := findRange(ranges, keys.Start), 1
+		if s.reverse {
+			if index, step = len(ranges)-1, -1; len(keys.End) > 0 {
+				if index = findRange(ranges, keys.End); bytes.Equal(ranges[index].keys.Start, keys.End) {
+					index--
+				}
+			}
+		}
+		for ; 0 <= index && index < len(ranges) && ranges[index].keys.Overlaps(keys); index += step {
+			s.openRange(&ranges[index], keys)
+			var item kv.Item
+			for s.view.Err() == nil && s.readItem(&item) {
+				if !yield(item) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (s *scanner) openRange(source *baseRange, keys kv.Range) {
+	defer s.view.recoverFault(debug.SetPanicOnFault(true))
+	s.keys, s.cursors = intersectRanges(keys, source.keys), s.cursors[:0]
+	for i := range s.view.countLayersAfter(source.sequence) {
+		s.cursors = append(s.cursors, s.view.layers[i].NewCursor(s.space, s.keys, s.reverse))
+	}
+	s.base = chunkCursor{reverse: s.reverse}
+	if source.chunk != nil && (!s.expiringOnly || source.chunk.info.HasExpiry) {
+		s.base.file = source.chunk
+		s.view.health.reportDamage(s.base.reset(s.keys))
+	}
+}
+
+// readItem reads the next item of the current base range, if there is one.
+func (s *scanner) readItem(item *kv.Item) bool {
+	defer s.view.recoverFault(debug.SetPanicOnFault(true))
+	for {
+		key, found := s.findNextKey()
+		if !found {
+			return false
+		}
+		*item = kv.Item{Key: key}
+		err := s.consumeKey(item)
+		isSelected := item.Version != 0 && (!s.expiringOnly || item.ExpiresAt != 0)
+		if err == nil && isSelected && s.expiringOnly {
+			// A skipped chunk may hold the item's CreateIndex.
+			*item = kv.Item{Key: key}
+			err = s.view.mergeItem(s.space, item)
+		}
+		if s.view.health.reportDamage(err); err != nil || isSelected {
+			return err == nil
+		}
+	}
+}
+
+// findNextKey returns the first key, in scan order, at which a cursor stands.
+func (s *scanner) findNextKey() (key []byte, found bool) {
+	key, found = s.base.record.Key, s.base.isValid
+	for _, cursor := range s.cursors {
+		if cursor.IsValid() && (!found || bytes.Compare(cursor.Key(), key) < 0 != s.reverse) {
+			key, found = cursor.Key(), true
+		}
+	}
+	return key, found
+}
+
+// consumeKey completes item as View.mergeItem does, and moves every cursor past its key.
+func (s *scanner) consumeKey(item *kv.Item) error {
+	isComplete := false
+	for i, cursor := range s.cursors {
+		if cursor.IsValid() && bytes.Equal(cursor.Key(), item.Key) {
+			if !isComplete {
+				state, err := cursor.MergeItem(item)
+				if err != nil {
+					return err
+				}
+				isComplete = hidesOlderLayers(state)
+			}
+			cursor.Advance()
+		}
+		if deleted, found := s.view.layers[i].FindDeletedRange(s.space, item.Key); found {
+			return s.skipRange(s.cursors[i+1:], deleted)
+		}
+	}
+	if !s.base.isValid || !bytes.Equal(s.base.record.Key, item.Key) {
+		return nil
+	}
+	if !isComplete {
+		if err := mergeRecord(&s.base.record, item); err != nil {
+			return err
+		}
+	}
+	return s.base.advance()
+}
+
+// skipRange moves cursors, and the base's cursor, past the deleted keys.
+func (s *scanner) skipRange(cursors []*delta.Cursor, deleted kv.Range) error {
+	rest, bound := kv.Range{Start: deleted.End, End: s.keys.End}, deleted.End
+	if s.reverse {
+		rest, bound = kv.Range{Start: s.keys.Start, End: deleted.Start}, deleted.Start
+	}
+	if len(bound) == 0 { // No key remains.
+		rest = kv.Range{Start: []byte{0}, End: []byte{0}}
+	}
+	for _, cursor := range cursors {
+		if cursor.IsValid() && deleted.Contains(cursor.Key()) {
+			cursor.Reset(rest)
+		}
+	}
+	if s.base.isValid && deleted.Contains(s.base.record.Key) {
+		return s.base.reset(rest)
+	}
+	return nil
+}
+
+// chunkCursor visits the records of a chunk that are in keys.
+type chunkCursor struct {
+	file               *chunkFile
+	keys               kv.Range
+	reverse, isValid   bool
+	ordinal, stepCount int
+	record             chunk.Record
+}
+
+func (c *chunkCursor) reset(keys kv.Range) (err error) {
+	c.keys, c.isValid = keys, false
+	switch {
+	case !c.reverse:
+		c.ordinal, err = c.file.reader.CountBefore(keys.Start)
+		c.ordinal--
+	case len(keys.End) > 0:
+		c.ordinal, err = c.file.reader.CountBefore(keys.End)
+	default:
+		c.ordinal = c.file.reader.ItemCount()
+	}
+	if err != nil {
+		return err
+	}
+	return c.advance()
+}
+
+func (c *chunkCursor) advance() error {
+	// Chunks are mapped without readahead. A scan this long probably continues.
+	const stepsBeforePrefetch = 128
+	if c.stepCount++; c.stepCount == stepsBeforePrefetch {
+		c.file.region.Prefetch()
+	}
+	if c.reverse {
+		c.ordinal--
+	} else {
+		c.ordinal++
+	}
+	if c.isValid = false; c.ordinal < 0 || c.ordinal >= c.file.reader.ItemCount() {
+		return nil
+	}
+	err := c.file.reader.ReadRecord(c.ordinal, &c.record)
+	c.isValid = err == nil && c.keys.Contains(c.record.Key)
+	return err
+}

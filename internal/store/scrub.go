@@ -1,0 +1,135 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/store/mapped"
+)
+
+// scrubStepSize is about how many bytes of chunks, and of frames, one step verifies.
+const scrubStepSize = 1 << 20
+
+// scrubber finds damage in data that nobody reads, and attempts local repairs.
+type scrubber struct {
+	store *Store
+	// The next step starts at these positions, and wraps around at the end.
+	chunkIndex    int
+	deltaSequence uint64
+	deltaOffset   int
+	// generation is the number that the fields above and needsSnapshot refer to.
+	generation    uint64
+	needsSnapshot bool
+}
+
+func (c *scrubber) runStep(ctx context.Context) error {
+	g := c.store.generation.Load()
+	if g.number != c.generation {
+		*c = scrubber{store: c.store, generation: g.number}
+	}
+	if g.health.getError() == nil {
+		g.health.reportDamage(c.verifyFrames(g))
+		return c.verifyChunks(g)
+	}
+	if c.needsSnapshot {
+		return nil
+	}
+	err := c.store.repairLocally(ctx, g)
+	if c.needsSnapshot = isDamage(err) || errors.Is(err, ErrGap) || errors.Is(err, ErrDiverged); c.needsSnapshot {
+		c.store.options.Logger.Warn("store needs a snapshot from peers", "reason", err)
+		return nil
+	}
+	return err
+}
+
+func (c *scrubber) verifyChunks(g *generation) error {
+	chunks := slices.Collect(g.view.Load().base.scanChunks())
+	for size, count := 0, 0; size < scrubStepSize && count < len(chunks); count++ {
+		c.chunkIndex = (c.chunkIndex + 1) % len(chunks)
+		data, err := c.store.readOwnChunk(g, chunks[c.chunkIndex].info.Hash)
+		if err != nil && !isDamage(err) {
+			return err
+		}
+		size += len(data)
+		c.store.scrubbedBytes.Add(uint64(len(data)))
+	}
+	return nil
+}
+
+// readOwnChunk reads a chunk of g, and reports damage if the base needs the chunk.
+func (s *Store) readOwnChunk(g *generation, hash block.Hash) ([]byte, error) {
+	// Files exist before a base names them and are removed after it is replaced.
+	before := g.view.Load().base
+	data, err := readChunkFile(s.disk.getChunkDirectory(g.number), hash)
+	if isDamage(err) && before == g.view.Load().base && !g.isClosed() {
+		for file := range before.scanChunks() {
+			if file.info.Hash == hash {
+				g.health.reportDamage(err)
+			}
+		}
+	}
+	return data, err
+}
+
+func (c *scrubber) verifyFrames(g *generation) error {
+	c.store.applyMutex.Lock()
+	files := slices.Clone(g.frames.files)
+	c.store.applyMutex.Unlock()
+	if len(files) == 0 {
+		return nil
+	}
+	file := files[max(0, slices.IndexFunc(files, func(file deltaFile) bool { return file.firstSequence >= c.deltaSequence }))]
+	if file.firstSequence != c.deltaSequence {
+		c.deltaSequence, c.deltaOffset = file.firstSequence, 0
+	}
+	defer runtime.KeepAlive(file.region)
+	return mapped.Guard(func() error {
+		// A CRC costs a tenth of a chunk's SHA-256.
+		for end := min(file.size, c.deltaOffset+10*scrubStepSize); c.deltaOffset < end; {
+			encoded, err := sliceFrame(file.region.Data[c.deltaOffset:file.size])
+			if err != nil {
+				return fmt.Errorf("scrub %s at offset %d: %w", g.frames.getPath(file.firstSequence), c.deltaOffset, err)
+			}
+			c.deltaOffset += len(encoded)
+			c.store.scrubbedBytes.Add(uint64(len(encoded)))
+		}
+		if c.deltaOffset == file.size {
+			c.deltaSequence, c.deltaOffset = c.deltaSequence+1, 0
+		}
+		return nil
+	})
+}
+
+// repairLocally rebuilds a damaged generation from its chunks and log. That
+// cures damaged delta files and a failed fsync without any peer.
+func (s *Store) repairLocally(ctx context.Context, damaged *generation) error {
+	s.rebuildMutex.Lock()
+	defer s.rebuildMutex.Unlock()
+	var files catalog
+	// The round trip copies the base without its mappings.
+	err := s.changeFiles(damaged, func() (err error) {
+		files, err = decodeCatalog(damaged.encode())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// The new log starts at the base, so older checkpoints are of no use.
+	files.checkpoints = files.checkpoints[max(0, len(files.checkpoints)-1):]
+	directory := s.disk.getChunkDirectory(files.number)
+	for hash := range files.listLiveChunks(s.options.Voter) {
+		if _, err := readChunkFile(directory, hash); err != nil || ctx.Err() != nil {
+			return errors.Join(err, ctx.Err())
+		}
+	}
+	if err := s.rebuildGeneration(ctx, files, directory, nil); err != nil {
+		return fmt.Errorf("repair store: %w", err)
+	}
+	s.localRepairs.Add(1)
+	s.options.Logger.Info("repaired the store from its own checkpoint and log")
+	return nil
+}

@@ -1,0 +1,45 @@
+package store
+
+import "time"
+
+// Stats holds the store's gauges, and its counters since Open.
+type Stats struct {
+	// BaseKeys counts the user keys in the base, without later changes.
+	BaseKeys, BaseBytes int64
+	// DeltaBytes counts the uncompressed changes since the base, and
+	// DeltaMemoryBytes the anonymous memory that indexes them.
+	DeltaBytes, DeltaMemoryBytes int64
+	LogBytes                     int64
+	// DiskBytes counts the chunk, delta and log files, without a pending snapshot.
+	DiskBytes            int64
+	Layers, OpenStagings int
+
+	CheckpointSequence, CheckpointsWritten uint64
+	LastCheckpointDuration                 time.Duration
+	IsCheckpointPending                    bool
+
+	ScrubbedBytes, LocalRepairs uint64
+	IsDamaged                   bool
+}
+
+// Stats returns the current statistics.
+func (s *Store) Stats() Stats {
+	g := s.lockGeneration()
+	stats := Stats{
+		BaseKeys: g.base.userKeyCount, BaseBytes: g.base.size,
+		Layers: len(g.layers), OpenStagings: len(g.stagings),
+		CheckpointSequence: g.base.oldest.Sequence, IsCheckpointPending: g.isCheckpointPending(),
+		CheckpointsWritten: s.checkpointsWritten.Load(), LastCheckpointDuration: time.Duration(s.checkpointDuration.Load()),
+		ScrubbedBytes: s.scrubbedBytes.Load(), LocalRepairs: s.localRepairs.Load(), IsDamaged: g.health.getError() != nil,
+	}
+	stats.DeltaBytes, stats.DeltaMemoryBytes = g.frames.getSize(), g.measureLayerMemory()
+	files := g.catalog
+	s.applyMutex.Unlock()
+
+	stats.LogBytes = g.log.SizeFrom(0)
+	stats.DiskBytes = stats.DeltaBytes + stats.LogBytes
+	for _, size := range files.listLiveChunks(s.options.Voter) {
+		stats.DiskBytes += int64(size)
+	}
+	return stats
+}

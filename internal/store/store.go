@@ -1,0 +1,226 @@
+// Package store holds a node's replicated state: a base of immutable chunk
+// files, the block log, and layers that index the changes since the base. Each
+// applied block publishes an immutable View. docs/storage.md describes the design.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/blocklog"
+	"github.com/hulvane/epilog/internal/store/mapped"
+)
+
+// DefaultRetention is the default of Options.Retention.
+const DefaultRetention = 10 * time.Minute
+
+var (
+	// ErrGap reports that blocks between the store's head and a block are missing.
+	ErrGap = errors.New("earlier blocks are missing")
+	// ErrDiverged reports a block that contradicts the store's hash chain.
+	ErrDiverged = errors.New("hash chain diverged")
+	// ErrCompacted reports an index or sequence that is no longer retained.
+	ErrCompacted = blocklog.ErrCompacted
+	// ErrCorrupt is wrapped by every report of damage.
+	ErrCorrupt = mapped.ErrCorrupt
+	// ErrUnknownVersion reports data that a newer release wrote.
+	ErrUnknownVersion = errors.New("unknown store format version")
+	// ErrClosed reports a call after Close.
+	ErrClosed = errors.New("store is closed")
+)
+
+// Options configures a Store.
+type Options struct {
+	// Directory belongs to this Store alone.
+	Directory string
+	// Retention is the least block time that the log covers.
+	Retention time.Duration
+	// Voter indexes request IDs, and keeps the older checkpoints that AcquireAt
+	// needs to reach every index within Retention.
+	Voter bool
+	// CheckpointJitter bounds the random delay before a checkpoint is written.
+	CheckpointJitter time.Duration
+	// OnApply is called, in order, once each new position is readable. It must
+	// not block, and may only read views and the log.
+	OnApply func(block.Position)
+	Logger  *slog.Logger
+
+	// beforeWrite lets tests fail or observe each change to the disk.
+	beforeWrite func() error
+}
+
+// Store is the replicated state of one node. It is safe for concurrent use.
+type Store struct {
+	options Options
+	disk    disk
+	// generation is replaced while holding all three mutexes below.
+	generation atomic.Pointer[generation]
+
+	// The mutexes are acquired in this order.
+	rebuildMutex sync.Mutex // Held while the next generation is built.
+	filesMutex   sync.Mutex // Held while the catalog or chunk files change.
+	applyMutex   sync.Mutex // Guards the mutable fields of the generation.
+
+	installer atomic.Pointer[Installer]
+	history   history
+
+	checkpointsWritten, localRepairs, scrubbedBytes atomic.Uint64
+	checkpointDuration                              atomic.Int64
+}
+
+// Open opens or creates the store in options.Directory. Damage does not fail
+// it: the store then recovers an earlier state, or reports Damaged.
+func Open(options Options) (*Store, error) {
+	options.Retention = cmp.Or(options.Retention, DefaultRetention)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s := &Store{options: options, disk: disk{root: options.Directory, beforeWrite: options.beforeWrite}}
+	s.history.replaySlot = make(chan struct{}, 1)
+	recovered, err := s.recoverGeneration()
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)
+	}
+	s.generation.Store(recovered)
+	return s, nil
+}
+
+// Close syncs the log and releases the files. Acquired views stay readable.
+func (s *Store) Close() error {
+	s.filesMutex.Lock()
+	defer s.filesMutex.Unlock()
+	g := s.lockGeneration()
+	defer s.applyMutex.Unlock()
+	if g.isClosed() {
+		return nil
+	}
+	return errors.Join(g.log.Sync(), g.close())
+}
+
+// lockGeneration acquires applyMutex and returns the current generation.
+func (s *Store) lockGeneration() *generation {
+	s.applyMutex.Lock()
+	return s.generation.Load()
+}
+
+// useGeneration calls use until no snapshot replaced the generation meanwhile.
+func (s *Store) useGeneration(use func(*generation) error) error {
+	for {
+		g := s.generation.Load()
+		err := use(g)
+		if !g.isClosed() {
+			return err
+		}
+		if g == s.generation.Load() {
+			return ErrClosed
+		}
+	}
+}
+
+// Apply appends a committed block to the log, without fsync, and publishes the
+// view after it. It ignores a block at or before the head. It returns ErrGap
+// for a block beyond the next one and ErrDiverged for one of another hash
+// chain. A failed Apply changes nothing.
+func (s *Store) Apply(committed *block.Block) error {
+	g := s.lockGeneration()
+	defer s.applyMutex.Unlock()
+	var err error
+	switch {
+	case g.isClosed():
+		err = ErrClosed
+	case committed.Follows(g.head):
+		if err = g.applyBlock(committed); err == nil {
+			g.publishView()
+			s.notifyApplied(g.head)
+		}
+	default:
+		err = g.classifyNonSuccessor(committed)
+	}
+	if err != nil {
+		return fmt.Errorf("apply block %d of history %d (head is %d of history %d): %w",
+			committed.Sequence, committed.History, g.head.Sequence, g.head.History, err)
+	}
+	return nil
+}
+
+func (s *Store) notifyApplied(position block.Position) {
+	if s.options.OnApply != nil {
+		s.options.OnApply(position)
+	}
+}
+
+// Sync makes the applied blocks durable and returns the position that it covered.
+func (s *Store) Sync() (position block.Position, err error) {
+	err = s.useGeneration(func(g *generation) error {
+		position = g.view.Load().position
+		return g.syncLog()
+	})
+	if err != nil {
+		return block.Position{}, err
+	}
+	return position, nil
+}
+
+// Acquire returns the newest view. The caller must Release it.
+func (s *Store) Acquire() *View { return s.generation.Load().view.Load() }
+
+// Head returns the position of the newest view.
+func (s *Store) Head() block.Position { return s.Acquire().position }
+
+// Changed returns a channel that is closed when the next view is published.
+// Call it before reading the state that it is to watch.
+func (s *Store) Changed() <-chan struct{} { return s.Acquire().replaced }
+
+// WaitIndex blocks until the store has applied index or ctx ends.
+func (s *Store) WaitIndex(ctx context.Context, index uint64) error {
+	for view := s.Acquire(); view.position.Index < index; view = s.Acquire() {
+		select {
+		case <-view.replaced:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// FirstSequence returns the first sequence in the log, or the next one to be
+// applied if the log is empty.
+func (s *Store) FirstSequence() uint64 {
+	g := s.generation.Load()
+	next := g.view.Load().position.Sequence + 1
+	if first, ok := g.log.First(); ok {
+		return first.Sequence
+	}
+	return next
+}
+
+// ReadBlocks returns consecutive blocks from sequence from; see blocklog.Log.ReadBlocks.
+func (s *Store) ReadBlocks(from uint64, maxBytes int) (blocks []*block.Block, err error) {
+	err = s.useGeneration(func(g *generation) (err error) {
+		blocks, err = g.readBlocks(from, maxBytes)
+		return err
+	})
+	return blocks, err
+}
+
+// SizeFrom returns the bytes of the retained blocks at or after sequence.
+func (s *Store) SizeFrom(sequence uint64) int64 { return s.generation.Load().log.SizeFrom(sequence) }
+
+// FindRequest returns the outcome of a request applied within
+// block.RequestRetention. Only a voter finds any. A miss is reliable only while
+// Damaged returns nil.
+func (s *Store) FindRequest(requestID string) (block.RequestRecord, bool) {
+	if requests := s.generation.Load().requests; requests != nil {
+		return requests.find(requestID)
+	}
+	return block.RequestRecord{}, false
+}
+
+// Damaged returns the first damage detected, or nil. The store then serves no
+// reads until Run repairs it from local files or a snapshot is installed.
+func (s *Store) Damaged() error { return s.Acquire().Err() }

@@ -1,0 +1,182 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"runtime/debug"
+	"sync/atomic"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/delta"
+	"github.com/hulvane/epilog/internal/store/mapped"
+)
+
+// View is the immutable state at one position. It is safe for concurrent use.
+//
+// The keys and values that it returns point into memory mappings. They must not
+// be modified, nor used after Release. A read that meets damage finds nothing,
+// so check Err after reading and before using the result.
+type View struct {
+	layers   []viewLayer // Newest first.
+	base     *base
+	health   *health
+	position block.Position
+	time     int64
+	// replaced is closed when the next view is published. It is nil in a past view.
+	replaced chan struct{}
+}
+
+type viewLayer struct {
+	delta.Snapshot
+	firstSequence uint64
+}
+
+// health holds the first damage found in a generation.
+type health struct {
+	damage atomic.Pointer[error]
+	logger *slog.Logger
+}
+
+func (h *health) getError() error {
+	if damage := h.damage.Load(); damage != nil {
+		return *damage
+	}
+	return nil
+}
+
+// reportDamage records cause unless it is nil.
+func (h *health) reportDamage(cause error) {
+	if cause != nil {
+		h.recordDamage(cause)
+	}
+}
+
+func (h *health) recordDamage(cause error) {
+	if !errors.Is(cause, ErrCorrupt) {
+		cause = fmt.Errorf("%w: %w", cause, ErrCorrupt)
+	}
+	if h.damage.CompareAndSwap(nil, &cause) {
+		h.logger.Error("store damage detected", "error", cause)
+	}
+}
+
+// Release ends the use of the view and of the bytes that it returned. Mappings
+// stay alive while a view that uses them is reachable, so acquiring and
+// releasing write no shared memory.
+func (v *View) Release() { runtime.KeepAlive(v) }
+
+// Position returns the position of the view. A past view from AcquireAt may lie
+// inside a block, so it has only History and Index.
+func (v *View) Position() block.Position { return v.position }
+
+// Time returns the leader's clock at Position in Unix nanoseconds, or 0 in a past view.
+func (v *View) Time() int64 { return v.time }
+
+// Err returns an error that wraps ErrCorrupt once damage has been detected.
+func (v *View) Err() error { return v.health.getError() }
+
+// recoverFault is deferred around reads of mapped files; see mapped.Guard.
+func (v *View) recoverFault(previousSetting bool) {
+	debug.SetPanicOnFault(previousSetting)
+	if recovered := recover(); recovered != nil {
+		v.health.reportDamage(mapped.ConvertFault(recovered))
+	}
+}
+
+// Get returns the value of a user key. It does not allocate.
+func (v *View) Get(key []byte) (value []byte, modIndex uint64, found bool) {
+	defer v.recoverFault(debug.SetPanicOnFault(true))
+	hash := chunk.HashKey(key)
+	// A layer that the base already includes holds the same value, so unlike
+	// GetItem this need not find the base range first.
+	for i := range v.layers {
+		value, modIndex, state, err := v.layers[i].GetValue(kv.User, key, hash)
+		if v.health.reportDamage(err); state != delta.Unchanged {
+			return value, modIndex, state != delta.Deleted && err == nil
+		}
+	}
+	var record chunk.Record
+	ranges := v.base.spaces[kv.User]
+	isPresent, err := ranges[findRange(ranges, key)].findRecord(key, hash, &record)
+	if isPresent {
+		err = record.VerifyValue()
+	}
+	if v.health.reportDamage(err); !isPresent || err != nil {
+		return nil, 0, false
+	}
+	return record.Value, record.ModIndex, true
+}
+
+// GetItem implements kv.Reader. The item's Key is key itself.
+func (v *View) GetItem(space kv.Space, key []byte) (kv.Item, bool) {
+	defer v.recoverFault(debug.SetPanicOnFault(true))
+	item := kv.Item{Key: key}
+	if err := v.mergeItem(space, &item); err != nil || item.Version == 0 {
+		v.health.reportDamage(err)
+		return kv.Item{}, false
+	}
+	return item, true
+}
+
+// mergeItem completes item from its Key. Its Version stays 0 if the key is absent.
+func (v *View) mergeItem(space kv.Space, item *kv.Item) error {
+	ranges, hash := v.base.spaces[space], chunk.HashKey(item.Key)
+	source := &ranges[findRange(ranges, item.Key)]
+	for i := range v.countLayersAfter(source.sequence) {
+		if state, err := v.layers[i].MergeItem(space, hash, item); err != nil || hidesOlderLayers(state) {
+			return err
+		}
+	}
+	var record chunk.Record
+	if found, err := source.findRecord(item.Key, hash, &record); !found {
+		return err
+	}
+	return mergeRecord(&record, item)
+}
+
+func hidesOlderLayers(state delta.State) bool {
+	return state == delta.Deleted || state == delta.Recreated
+}
+
+// mergeRecord is delta.Snapshot.MergeItem for an item of the base.
+func mergeRecord(record *chunk.Record, item *kv.Item) (err error) {
+	if item.Version == 0 {
+		item.Value, item.ModIndex, item.ExpiresAt = record.Value, record.ModIndex, record.ExpiresAt
+		err = record.VerifyValue()
+	}
+	item.CreateIndex = record.CreateIndex
+	item.Version += record.Version
+	return err
+}
+
+// countLayersAfter returns the number of layers after the checkpoint at sequence.
+func (v *View) countLayersAfter(sequence uint64) (count int) {
+	for count < len(v.layers) && v.layers[count].firstSequence > sequence {
+		count++
+	}
+	return count
+}
+
+// canRewind reports whether the view's layers reach back to index.
+func (v *View) canRewind(index uint64) bool {
+	return v.base.newest.Index <= index && index <= v.position.Index
+}
+
+// rewind returns the view at an index for which canRewind holds.
+func (v *View) rewind(index uint64) *View {
+	if index == v.position.Index {
+		return v
+	}
+	past := &View{
+		layers: make([]viewLayer, len(v.layers)), base: v.base, health: v.health,
+		position: block.Position{History: v.position.History, Index: index},
+	}
+	for i, layer := range v.layers {
+		past.layers[i] = viewLayer{layer.Rewind(index), layer.firstSequence}
+	}
+	return past
+}

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+const (
+	// progressInterval spaces batches without events. It costs 10,000 quiet
+	// watchers 10,000 wakeups per second.
+	progressInterval = time.Second
+	// A batch ends with the block that takes it past maxBatchSize bytes.
+	maxBatchSize = 1 << 20
+)
+
+// WatchOptions selects the events of a Watcher.
+type WatchOptions struct {
+	Range kv.Range
+	// FromIndex is the first index delivered. It may be in the future.
+	FromIndex uint64
+	// Detailed fills Event.Changes. It reaches back only as far as AcquireAt.
+	Detailed bool
+}
+
+// Watcher reads transactions from the log at its own pace. It holds no
+// resources between calls, and is not safe for concurrent use.
+type Watcher struct {
+	store   *Store
+	options WatchOptions
+	// position is the last block that was read. Its Hash is not maintained.
+	position block.Position
+	// reportedIndex was returned at reportedAt.
+	reportedIndex uint64
+	reportedAt    time.Time
+	// hasReachedHead is set once a batch has ended at the newest block.
+	hasReachedHead bool
+}
+
+// Watch returns a Watcher, or ErrCompacted if the log no longer has options.FromIndex.
+func (s *Store) Watch(options WatchOptions) (*Watcher, error) {
+	options.FromIndex, options.Range = max(options.FromIndex, block.Origin.Index+1), cloneRange(options.Range)
+	w := &Watcher{store: s, options: options, reportedAt: time.Now()}
+	err := s.useGeneration(func(g *generation) error {
+		if w.position = g.view.Load().position; options.FromIndex > w.position.Index {
+			return nil
+		}
+		sequence, err := g.log.FindIndex(options.FromIndex)
+		w.position.Sequence, w.position.Index = sequence-1, options.FromIndex-1
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("watch from index %d: %w", options.FromIndex, err)
+	}
+	return w, nil
+}
+
+// Next blocks until it can return the next events, in index order. Every event
+// up to progressIndex has then been returned; that also holds with an error.
+//
+// It returns no events when it first reaches the newest block, and afterwards
+// at most once per second if only progressIndex advanced. It returns
+// ErrCompacted rather than skip an event. After ctx.Err() it may be called again.
+func (w *Watcher) Next(ctx context.Context) (events []Event, progressIndex uint64, err error) {
+	for {
+		g, start := w.store.generation.Load(), w.position
+		head := g.view.Load().position
+		events, err = w.readEvents(ctx, g, head)
+		if g.isClosed() || g != w.store.generation.Load() {
+			// The batch may mix two generations, so it is read again.
+			if w.position = start; g == w.store.generation.Load() {
+				return nil, start.Index, ErrClosed
+			}
+			continue
+		}
+		isAtHead := w.position.Sequence >= head.Sequence
+		hasProgress := w.position.Index > w.reportedIndex && time.Since(w.reportedAt) >= progressInterval
+		if len(events) > 0 || err == nil && (hasProgress || isAtHead && !w.hasReachedHead) {
+			w.reportedIndex, w.reportedAt, w.hasReachedHead = w.position.Index, time.Now(), w.hasReachedHead || isAtHead
+			return events, w.position.Index, nil // The next call meets any error again.
+		}
+		if err == nil {
+			err = ctx.Err()
+		}
+		if err != nil {
+			return nil, w.position.Index, err
+		}
+		if isAtHead {
+			w.position = g.waitForChange(ctx, w.options.Range, w.position)
+		}
+	}
+}
+
+// readEvents advances w.position by a bounded number of whole blocks, up to head.
+func (w *Watcher) readEvents(ctx context.Context, g *generation, head block.Position) (events []Event, err error) {
+	const maxBlocksPerBatch = 256
+	if head.History != w.position.History {
+		return nil, fmt.Errorf("history %d replaced history %d: %w", head.History, w.position.History, ErrCompacted)
+	}
+	if head.Index <= max(w.position.Index, w.options.FromIndex-1) {
+		w.position = head // No block in between matters, even if it was trimmed.
+	}
+	lastSequence := min(head.Sequence, w.position.Sequence+maxBlocksPerBatch)
+	for size := 0; size < maxBatchSize && w.position.Sequence < lastSequence; {
+		source, err := g.loadBlock(w.position.Sequence + 1)
+		if err != nil {
+			return events, err
+		}
+		previousCount := len(events)
+		for i := range source.Transactions {
+			event, err := w.buildEvent(ctx, g, source, &source.Transactions[i])
+			if err != nil {
+				return events[:previousCount], err
+			}
+			if len(event.Ops) > 0 {
+				events, size = append(events, event), size+estimateEventSize(&event)
+			}
+		}
+		w.position = source.position
+	}
+	return events, nil
+}
+
+func estimateEventSize(event *Event) int {
+	size := kv.SumSizes(event.Ops)
+	for _, change := range event.Changes {
+		if change.Previous != nil {
+			size += len(change.Previous.Value)
+		}
+	}
+	return estimateDecodedSize(size, len(event.Ops)+len(event.Changes))
+}
+
+// buildEvent returns an event without Ops if transaction does not concern the watcher.
+func (w *Watcher) buildEvent(ctx context.Context, g *generation, source *decodedBlock, transaction *block.Transaction) (event Event, err error) {
+	if !transaction.Modifies || transaction.Index < w.options.FromIndex {
+		return event, nil
+	}
+	event = Event{
+		Index: transaction.Index, Time: source.time, RequestID: transaction.RequestID, Author: transaction.Author,
+		Message: transaction.Message, Override: transaction.Override, Ops: selectOps(transaction.Ops, w.options.Range),
+	}
+	if transaction.Staged != nil {
+		staged, err := w.store.loadStagedOps(ctx, g, source.position.Sequence, transaction, w.options.Range)
+		if err != nil {
+			return event, err
+		}
+		event.Ops = append(staged, event.Ops...)
+	}
+	if w.options.Detailed && len(event.Ops) > 0 {
+		event.Changes, err = w.store.describeChanges(ctx, &event, w.options.Range)
+	}
+	return event, err
+}
