@@ -1,0 +1,161 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/policy"
+	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/txn"
+)
+
+// maxUpdateAttempts bounds the retries of an update that races with updates
+// through other nodes.
+const maxUpdateAttempts = 16
+
+// memberChangeTimeout covers an election and the several commits of a replacement.
+const memberChangeTimeout = 20 * time.Second
+
+// planFunc returns the operations that an administrative change needs in state.
+type planFunc func(state kv.Reader) ([]kv.Op, error)
+
+// updateTable commits the result of plan, provided that table is still as plan
+// saw it. Plans describe a target state, so repeating an update is harmless.
+func updateTable[T any](ctx context.Context, s *Service, caller *Caller, table system.Table[T], message string, plan planFunc) (uint64, error) {
+	if err := cmp.Or(caller.CheckAdmin(), s.node.Ready()); err != nil {
+		return 0, err
+	}
+	for range maxUpdateAttempts {
+		if err := s.syncWithLeader(ctx, DefaultReadTimeout); err != nil {
+			return 0, err
+		}
+		request, index, err := s.planUpdate(table.Range(), plan)
+		if err != nil || len(request.Ops) == 0 {
+			return index, err
+		}
+		request.Message = message[:min(len(message), txn.MaxMessageSize)]
+		result, err := s.Write(ctx, caller, request)
+		if err != nil {
+			return 0, err
+		}
+		if !result.ConditionFailed {
+			// The change is committed either way. Waiting lets the caller's next
+			// request to this node see it.
+			_ = s.waitForIndex(ctx, result.Index, DefaultReadTimeout)
+			return result.Index, nil
+		}
+	}
+	return 0, errcode.New(errcode.Overloaded, "%s: %d attempts conflicted with concurrent changes", message, maxUpdateAttempts)
+}
+
+func (s *Service) planUpdate(keys kv.Range, plan planFunc) (*txn.Request, uint64, error) {
+	view := s.store.Acquire()
+	defer view.Release()
+	ops, err := plan(view)
+	var keyCount uint64
+	for range view.Scan(kv.System, keys) {
+		keyCount++
+	}
+	index := view.Position().Index
+	return &txn.Request{Ops: ops, Conditions: RequireUnchanged(kv.System, keys, index, keyCount)}, index, cmp.Or(checkIntact(view), err)
+}
+
+func listRecords[T any](read *Read, table system.Table[T]) ([]T, error) {
+	records, err := table.List(read.view)
+	return records, cmp.Or(read.Err(), err)
+}
+
+// listPolicies omits the policies of prefixes that are hidden from the caller.
+func listPolicies[T any](read *Read, table system.Table[T], getPrefix func(T) string) ([]T, error) {
+	records, err := listRecords(read, table)
+	return slices.DeleteFunc(records, func(record T) bool {
+		return !read.caller.readsAll && !slices.ContainsFunc(read.caller.readGrant, kv.PrefixRange([]byte(getPrefix(record))).Overlaps)
+	}), err
+}
+
+func setPolicy[T any](ctx context.Context, s *Service, caller *Caller, table system.Table[T], noun, prefix string, record T) (uint64, error) {
+	return updateTable(ctx, s, caller, table, "set "+noun+" "+prefix, func(kv.Reader) ([]kv.Op, error) {
+		return []kv.Op{table.Put(prefix, record)}, nil
+	})
+}
+
+func deletePolicy[T any](ctx context.Context, s *Service, caller *Caller, table system.Table[T], noun, prefix string, ops ...kv.Op) (uint64, error) {
+	return updateTable(ctx, s, caller, table, "delete "+noun+" "+prefix, func(state kv.Reader) ([]kv.Op, error) {
+		if _, found := state.GetItem(kv.System, table.Key(prefix)); !found {
+			return nil, errcode.New(errcode.NotFound, "prefix %q has no %s", prefix, noun)
+		}
+		return ops, nil
+	})
+}
+
+// ListGuards returns the guards on keys that the caller may read.
+func (r *Read) ListGuards() ([]system.Guard, error) {
+	return listPolicies(r, system.Guards, func(guard system.Guard) string { return guard.Prefix })
+}
+
+// SetGuard creates or replaces a guard.
+func (s *Service) SetGuard(ctx context.Context, caller *Caller, guard system.Guard) (uint64, error) {
+	isNegative := func(limit *int) bool { return limit != nil && *limit < 0 }
+	if guard.MaxValueSize < 0 || isNegative(guard.MaxDeletePercent) || isNegative(guard.MaxAddPercent) {
+		return 0, errcode.New(errcode.InvalidRequest, "max_value_size, max_delete_percent and max_add_percent must not be negative")
+	}
+	if guard.Schema != "" {
+		if _, err := policy.CompileSchema(guard.Schema); err != nil {
+			return 0, errcode.New(errcode.InvalidRequest, "schema: %s", errcode.From(err).Message)
+		}
+	}
+	return setPolicy(ctx, s, caller, system.Guards, "guard", guard.Prefix, guard)
+}
+
+// DeleteGuard removes the guard of prefix.
+func (s *Service) DeleteGuard(ctx context.Context, caller *Caller, prefix string) (uint64, error) {
+	return deletePolicy(ctx, s, caller, system.Guards, "guard", prefix)
+}
+
+// ListFreezes returns the freezes of keys that the caller may read.
+func (r *Read) ListFreezes() ([]system.Freeze, error) {
+	return listPolicies(r, system.Freezes, func(freeze system.Freeze) string { return freeze.Prefix })
+}
+
+// SetFreeze creates or replaces a freeze.
+func (s *Service) SetFreeze(ctx context.Context, caller *Caller, freeze system.Freeze) (uint64, error) {
+	return setPolicy(ctx, s, caller, system.Freezes, "freeze", freeze.Prefix, freeze)
+}
+
+// DeleteFreeze removes the freeze of prefix.
+func (s *Service) DeleteFreeze(ctx context.Context, caller *Caller, prefix string) (uint64, error) {
+	return deletePolicy(ctx, s, caller, system.Freezes, "freeze", prefix)
+}
+
+// ChangeMembers lists or changes the voters, and returns them.
+func (s *Service) ChangeMembers(ctx context.Context, caller *Caller, change apitypes.MemberChange) ([]apitypes.Member, error) {
+	timeout := DefaultReadTimeout
+	if change.Action != apitypes.MemberList {
+		if err := cmp.Or(caller.CheckAdmin(), validateMemberChange(&change)); err != nil {
+			return nil, err
+		}
+		timeout = memberChangeTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	change.Token = caller.secret
+	return s.leader.ChangeMembers(ctx, change)
+}
+
+func validateMemberChange(change *apitypes.MemberChange) error {
+	switch change.Action {
+	case apitypes.MemberAdd:
+		return validateNode(change.Member.Name, change.Member.Address)
+	case apitypes.MemberReplace:
+		return cmp.Or(validateName(change.Name), validateNode(change.Member.Name, change.Member.Address))
+	case apitypes.MemberRemove, apitypes.MemberTransfer:
+		return validateName(change.Name)
+	default:
+		return errcode.New(errcode.InvalidRequest, `action is %.64q, expected "add", "remove", "replace" or "transfer"`, change.Action)
+	}
+}

@@ -1,0 +1,83 @@
+package service
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+const (
+	// SmallRequestSize is the largest request in the first tier of the budget.
+	SmallRequestSize = 64 << 10
+	// minReservation accounts for the fixed cost of a request.
+	minReservation = 2 << 10
+	// reservationTimeout lets a burst of large requests queue, and refuses a
+	// sustained overload well before clients time out.
+	reservationTimeout = 10 * time.Second
+	maxWaitersPerTier  = 1024
+)
+
+// budgetTier admits the requests of one size class. The classes are separate so
+// that an urgent change or a rule set never queues behind a bulk import.
+type budgetTier struct {
+	maxRequestSize, capacity   int64
+	available                  *semaphore.Weighted
+	reservedBytes, waiterCount atomic.Int64
+}
+
+func newBudget() []*budgetTier {
+	tiers := []*budgetTier{
+		{maxRequestSize: SmallRequestSize, capacity: 32 << 20},
+		{maxRequestSize: kv.MaxValueSize, capacity: 4 * kv.MaxValueSize},
+		{maxRequestSize: math.MaxInt64, capacity: kv.MaxTransactionSize},
+	}
+	for _, tier := range tiers {
+		tier.available = semaphore.NewWeighted(tier.capacity)
+	}
+	return tiers
+}
+
+// Reservation is a share of the memory budget.
+type Reservation struct {
+	tier *budgetTier
+	size int64
+}
+
+// Reserve admits a request of size bytes to the budget that all protocols share,
+// or fails with Overloaded. Call it after authenticating and before reading the
+// request, and release the reservation after answering.
+func (s *Service) Reserve(ctx context.Context, size int64) (Reservation, error) {
+	tier := s.budget[slices.IndexFunc(s.budget, func(tier *budgetTier) bool { return size <= tier.maxRequestSize })]
+	size = min(max(size, minReservation), tier.capacity)
+	if !tier.available.TryAcquire(size) && !tier.waitForCapacity(ctx, size) {
+		s.budgetRefusals.Add(1)
+		return Reservation{}, errcode.New(errcode.Overloaded, "requests of this size already fill their memory budget of %d bytes; retry later", tier.capacity)
+	}
+	tier.reservedBytes.Add(size)
+	return Reservation{tier, size}, nil
+}
+
+func (t *budgetTier) waitForCapacity(ctx context.Context, size int64) bool {
+	defer t.waiterCount.Add(-1)
+	if t.waiterCount.Add(1) > maxWaitersPerTier {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
+	defer cancel()
+	return t.available.Acquire(ctx, size) == nil
+}
+
+// Release returns r to the budget. It does nothing for the zero Reservation.
+func (r Reservation) Release() {
+	if r.tier != nil {
+		r.tier.reservedBytes.Add(-r.size)
+		r.tier.available.Release(r.size)
+	}
+}

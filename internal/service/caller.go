@@ -1,0 +1,163 @@
+package service
+
+import (
+	"context"
+	"crypto/sha256"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/system"
+)
+
+const (
+	maxCachedCallers      = 10_000
+	tokenLookupsPerSecond = 20
+	// tokenLookupTimeout covers a round trip to the leader from any region, and
+	// bounds how long a cut-off node takes to refuse an unknown token.
+	tokenLookupTimeout = time.Second
+)
+
+type secretHash [sha256.Size]byte
+
+// Caller is an authenticated client. A connection may keep it: every read and
+// watch checks that its token is still valid. It is safe for concurrent use.
+type Caller struct {
+	secret    string
+	token     system.Token
+	readGrant system.Grant
+	readsAll  bool
+	// recordKey and recordModIndex identify the token's record in kv.System.
+	recordKey      []byte
+	recordModIndex uint64
+	// validIndex is an index at which that record was seen.
+	validIndex atomic.Uint64
+}
+
+// Anonymous is a client without a token on a loopback listener, or in process.
+// It may read every key and change nothing.
+var Anonymous = &Caller{readsAll: true}
+
+var errTokenRequired = errcode.New(errcode.Unauthenticated, "this request needs a token")
+
+// Name returns the name of the caller's token, or "" for Anonymous.
+func (c *Caller) Name() string { return c.token.Name }
+
+// CheckWriter refuses a caller that can write nothing. Adapters call it before
+// they read a large request. The leader authorizes each operation.
+func (c *Caller) CheckWriter() error {
+	switch {
+	case c == Anonymous:
+		return errTokenRequired
+	case !c.token.Admin && len(c.token.WritePrefixes) == 0:
+		return errcode.New(errcode.Forbidden, "token %q is read-only", c.token.Name)
+	}
+	return nil
+}
+
+// CheckAdmin refuses a caller that is not an administrator.
+func (c *Caller) CheckAdmin() error {
+	switch {
+	case c == Anonymous:
+		return errTokenRequired
+	case !c.token.Admin:
+		return errcode.New(errcode.Forbidden, "token %q is not an administrator's", c.token.Name)
+	}
+	return nil
+}
+
+func (c *Caller) checkKey(key []byte) error {
+	if c.readsAll || c.readGrant.AllowsKey(key) {
+		return nil
+	}
+	return errcode.New(errcode.Forbidden, "token %q may not read key %q", c.token.Name, string(key))
+}
+
+func (c *Caller) checkRange(keys kv.Range) error {
+	if c.readsAll || c.readGrant.AllowsRange(keys) {
+		return nil
+	}
+	return errcode.New(errcode.Forbidden, "token %q may not read every key of the range that starts at %q", c.token.Name, string(keys.Start))
+}
+
+// checkPrefix is checkRange(kv.PrefixRange(prefix)) without the allocation. The
+// granted ranges are prefixes, so one that holds prefix holds every key under it.
+func (c *Caller) checkPrefix(prefix []byte) error { return c.checkKey(prefix) }
+
+// checkValid fails if the token was revoked. It costs one lookup per index.
+func (c *Caller) checkValid(view *store.View, index uint64) error {
+	if c == Anonymous || c.validIndex.Load() == index {
+		return nil
+	}
+	if item, found := view.GetItem(kv.System, c.recordKey); found && item.ModIndex == c.recordModIndex {
+		c.validIndex.Store(index)
+		return nil
+	}
+	if err := checkIntact(view); err != nil {
+		return err
+	}
+	return errcode.New(errcode.Unauthenticated, "token %q was revoked", c.token.Name)
+}
+
+// CheckCaller returns an Unauthenticated error once the token of caller is
+// revoked. An adapter closes the caller's connection on that code.
+func (s *Service) CheckCaller(caller *Caller) error {
+	view := s.store.Acquire()
+	defer view.Release()
+	return caller.checkValid(view, view.Position().Index)
+}
+
+// Authenticate returns the Caller whose token has this secret.
+func (s *Service) Authenticate(ctx context.Context, secret string) (*Caller, error) {
+	if secret == "" {
+		return nil, errTokenRequired
+	}
+	hash := secretHash(sha256.Sum256([]byte(secret)))
+	s.callersMutex.RLock()
+	cached := s.callers[hash]
+	s.callersMutex.RUnlock()
+	if cached != nil && s.CheckCaller(cached) == nil {
+		return cached, nil
+	}
+	readyErr := s.node.Ready()
+	caller, err := s.loadCaller(hash, secret)
+	if errcode.Of(err) != errcode.Unauthenticated {
+		return caller, err
+	}
+	if readyErr != nil {
+		return nil, readyErr // A node that is catching up does not know every token.
+	}
+	// The token may have been created a moment ago through another node.
+	if s.tokenLookups.Allow() && s.syncWithLeader(ctx, tokenLookupTimeout) == nil {
+		caller, err = s.loadCaller(hash, secret)
+	}
+	if err != nil {
+		s.authenticationFailures.Add(1)
+	}
+	return caller, err
+}
+
+func (s *Service) loadCaller(hash secretHash, secret string) (*Caller, error) {
+	view := s.store.Acquire()
+	defer view.Release()
+	token, err := system.Authenticate(view, secret)
+	if damage := checkIntact(view); damage != nil {
+		return nil, damage
+	} else if err != nil {
+		return nil, err
+	}
+	caller := &Caller{secret: secret, token: token, readGrant: token.ReadGrant(), recordKey: system.Tokens.Key(system.HashSecret(secret))}
+	caller.readsAll = caller.readGrant.AllowsRange(kv.Range{})
+	item, _ := view.GetItem(kv.System, caller.recordKey)
+	caller.recordModIndex = item.ModIndex
+
+	s.callersMutex.Lock()
+	defer s.callersMutex.Unlock()
+	if len(s.callers) >= maxCachedCallers {
+		clear(s.callers)
+	}
+	s.callers[hash] = caller
+	return caller, nil
+}

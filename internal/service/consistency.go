@@ -1,0 +1,212 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/system"
+)
+
+// DefaultReadTimeout is the freshness promise: a connected node has applied any
+// commit by then.
+const DefaultReadTimeout = 3 * time.Second
+
+// ReadOptions selects the state that a read sees. The zero value selects the
+// node's current state.
+type ReadOptions struct {
+	// MinIndex makes the read wait until the node has applied that index.
+	MinIndex uint64
+	// Linearizable makes it wait for every write that was acknowledged before.
+	Linearizable bool
+	// Timeout bounds each of those waits. 0 selects DefaultReadTimeout.
+	Timeout time.Duration
+	// MaxStaleness, if positive, bounds the staleness of the node.
+	MaxStaleness time.Duration
+	// Index, if set, selects the state at exactly that index. Only Keys may then
+	// be read; the smaller the range, the cheaper the state is to rebuild.
+	Index uint64
+	Keys  kv.Range
+}
+
+// Freshness says how new a state is.
+type Freshness struct {
+	Index uint64
+	// Staleness bounds how long ago the state was the newest committed one.
+	Staleness        time.Duration
+	IsStalenessKnown bool
+}
+
+// GetFreshness describes the node's current state, ready or not.
+func (s *Service) GetFreshness() Freshness {
+	staleness, known := s.node.Staleness()
+	return Freshness{Index: s.store.Head().Index, Staleness: staleness, IsStalenessKnown: known}
+}
+
+// OpenRead returns the state that options select. Unless it has to wait or
+// rebuild a past state, it neither locks nor allocates.
+func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOptions) (Read, error) {
+	if err := s.node.Ready(); err != nil {
+		return Read{}, err
+	}
+	if options.Linearizable || options.MinIndex|options.Index != 0 {
+		if err := s.waitForState(ctx, options); err != nil {
+			return Read{}, err
+		}
+	}
+	// The bound is taken first: it then holds for any later view too.
+	staleness, known := s.node.Staleness()
+	view := s.store.Acquire()
+	read := Read{Freshness: Freshness{view.Position().Index, staleness, known}, view: view, caller: caller}
+	err := caller.checkValid(view, read.Index)
+	if err == nil && s.maxStaleness|options.MaxStaleness != 0 {
+		err = cmp.Or(read.checkStaleness(options.MaxStaleness, "max_staleness"), read.checkStaleness(s.maxStaleness, "the node's maximum"))
+	}
+	if err == nil && options.MinIndex|options.Index != 0 {
+		err = s.checkIndexes(&read, options)
+	}
+	if err != nil {
+		view.Release()
+		return Read{}, err
+	}
+	if options.Index != 0 && options.Index != read.Index {
+		view.Release()
+		return s.openPastRead(ctx, caller, options.Index, options.Keys)
+	}
+	return read, nil
+}
+
+// openPastRead reports an unknown staleness: nothing bounds when index was replaced.
+func (s *Service) openPastRead(ctx context.Context, caller *Caller, index uint64, keys kv.Range) (Read, error) {
+	view, err := s.store.AcquireAt(ctx, index, keys)
+	if err != nil {
+		return Read{}, convertStoreError(err, index)
+	}
+	return Read{Freshness: Freshness{Index: index}, view: view, caller: caller}, nil
+}
+
+func (f *Freshness) checkStaleness(maximum time.Duration, limitName string) error {
+	switch {
+	case maximum <= 0 || f.IsStalenessKnown && f.Staleness <= maximum:
+		return nil
+	case f.IsStalenessKnown:
+		return errcode.New(errcode.TooStale, "staleness is %v, over %s of %v", f.Staleness.Round(time.Millisecond), limitName, maximum)
+	default:
+		return errcode.New(errcode.TooStale, "staleness is unknown, so it may be over %s of %v", limitName, maximum)
+	}
+}
+
+func (s *Service) checkIndexes(read *Read, options *ReadOptions) error {
+	if err := cmp.Or(s.checkHistory(read.view, options.MinIndex), s.checkHistory(read.view, options.Index)); err != nil {
+		return err
+	}
+	// A snapshot of another history may have replaced the state since the wait.
+	if index := max(options.MinIndex, options.Index); read.Index < index {
+		return errcode.New(errcode.IndexNotReached, "applied index is %d, below index %d", read.Index, index)
+	}
+	return nil
+}
+
+func (s *Service) waitForState(ctx context.Context, options *ReadOptions) error {
+	timeout := cmp.Or(options.Timeout, DefaultReadTimeout)
+	if options.Linearizable {
+		if err := s.syncWithLeader(ctx, timeout); err != nil {
+			return err
+		}
+	}
+	return s.waitForIndex(ctx, max(options.MinIndex, options.Index), timeout)
+}
+
+func (s *Service) waitForIndex(ctx context.Context, index uint64, timeout time.Duration) error {
+	if s.store.Head().Index >= index {
+		return nil
+	}
+	ctx, cancel := s.limitWait(ctx, timeout)
+	defer cancel()
+	if s.store.WaitIndex(ctx, index) == nil {
+		return nil
+	}
+	return s.explainTimeout(index, timeout)
+}
+
+func (s *Service) explainTimeout(index uint64, timeout time.Duration) error {
+	if s.draining.Err() != nil {
+		return errDraining
+	}
+	return errcode.New(errcode.IndexNotReached, "applied index is %d and did not reach %d within the timeout of %v", s.store.Head().Index, index, timeout)
+}
+
+// syncWithLeader waits until the store holds every write acknowledged so far.
+func (s *Service) syncWithLeader(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	target, err := s.leader.ReadPosition(ctx)
+	if err != nil {
+		return err
+	}
+	for {
+		// Comparing indexes, not sequences, avoids waiting for a heartbeat block.
+		changed, head := s.store.Changed(), s.store.Head()
+		if head.History > target.History || head.History == target.History && head.Index >= target.Index {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return s.explainTimeout(target.Index, timeout)
+		}
+	}
+}
+
+// restoreList caches the restores that led to one history.
+type restoreList struct {
+	history  uint64
+	restores []system.Restore
+}
+
+// checkHistory fails if index belongs to a history that a restore discarded.
+func (s *Service) checkHistory(view *store.View, index uint64) error {
+	history := view.Position().History
+	if history == 1 {
+		return nil
+	}
+	list := s.restores.Load()
+	if list == nil || list.history != history {
+		restores, err := system.Restores.List(view)
+		if err = cmp.Or(checkIntact(view), err); err != nil {
+			return err
+		}
+		list = &restoreList{history, restores}
+		if _, isComplete := view.GetItem(kv.System, system.Restores.Key(strconv.FormatUint(history, 10))); isComplete {
+			s.restores.Store(list)
+		}
+	}
+	for _, restore := range list.restores {
+		if restore.BackupIndex < index && index < restore.FirstIndex {
+			return errcode.New(errcode.HistoryMismatch, "index %d was lost when the cluster was restored from a backup at index %d; the new history starts at index %d",
+				index, restore.BackupIndex, restore.FirstIndex)
+		}
+	}
+	return nil
+}
+
+// checkIntact fails if reading view has detected damage.
+func checkIntact(view *store.View) error {
+	if err := view.Err(); err != nil {
+		return errcode.New(errcode.NotReady, "the local state is damaged and is being repaired: %v", err)
+	}
+	return nil
+}
+
+// convertStoreError gives a code to a failure to read the past at index.
+func convertStoreError(err error, index uint64) error {
+	if errors.Is(err, store.ErrCompacted) {
+		return errcode.New(errcode.Compacted, "index %d is older than the log that this node retains", index)
+	}
+	return errcode.New(errcode.NotReady, "read the log at index %d: %v", index, err)
+}

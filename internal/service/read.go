@@ -1,0 +1,80 @@
+package service
+
+import (
+	"iter"
+	"net/netip"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/match"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// Read is one immutable state, as one caller may see it. Its methods check the
+// caller's rights and the state's integrity. The bytes that they return are valid
+// until Release and must not be modified.
+type Read struct {
+	Freshness
+	view   *store.View
+	caller *Caller
+}
+
+// Release ends the read.
+func (r *Read) Release() { r.view.Release() }
+
+// Err fails once any read of the state has detected damage. An adapter that sends
+// part of a scan before the scan returns must call it first.
+func (r *Read) Err() error { return checkIntact(r.view) }
+
+// Get returns the value of key. It is the fastest lookup.
+func (r *Read) Get(key []byte) (value []byte, modIndex uint64, found bool, err error) {
+	if err := r.caller.checkKey(key); err != nil {
+		return nil, 0, false, err
+	}
+	value, modIndex, found = r.view.Get(key)
+	return value, modIndex, found, r.Err()
+}
+
+// GetItem returns the value of key with all its metadata.
+func (r *Read) GetItem(key []byte) (kv.Item, bool, error) {
+	if err := r.caller.checkKey(key); err != nil {
+		return kv.Item{}, false, err
+	}
+	item, found := r.view.GetItem(kv.User, key)
+	return item, found, r.Err()
+}
+
+// Scan calls visit for the items of keys, in ascending order, until it returns false.
+func (r *Read) Scan(keys kv.Range, visit func(kv.Item) bool) error {
+	return r.visitItems(keys, r.view.Scan(kv.User, keys), visit)
+}
+
+// ScanReverse is Scan in descending order.
+func (r *Read) ScanReverse(keys kv.Range, visit func(kv.Item) bool) error {
+	return r.visitItems(keys, r.view.ScanReverse(kv.User, keys), visit)
+}
+
+func (r *Read) visitItems(keys kv.Range, items iter.Seq[kv.Item], visit func(kv.Item) bool) error {
+	if err := r.caller.checkRange(keys); err != nil {
+		return err
+	}
+	items(visit)
+	return r.Err()
+}
+
+// MatchPrefix is match.LongestPrefix.
+func (r *Read) MatchPrefix(prefix, subject []byte) (match.Route, bool, error) {
+	if err := r.caller.checkPrefix(prefix); err != nil {
+		return match.Route{}, false, err
+	}
+	route, found := match.LongestPrefix(r.view, prefix, subject)
+	return route, found, r.Err()
+}
+
+// MatchCIDR is match.CIDR.
+func (r *Read) MatchCIDR(prefix []byte, address netip.Addr) (match.Network, bool, error) {
+	if err := r.caller.checkPrefix(prefix); err != nil {
+		return match.Network{}, false, err
+	}
+	network, found := match.CIDR(r.view, prefix, address)
+	return network, found, r.Err()
+}

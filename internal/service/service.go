@@ -1,0 +1,147 @@
+// Package service is the one layer under every client protocol. It owns
+// readiness, authentication, read rights, consistency options and the memory
+// budget, so that an adapter only translates. Its errors carry an errcode.Code.
+package service
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/txn"
+)
+
+// Node is the local node. Every read calls Ready and Staleness, so neither may
+// lock or allocate while the node is ready.
+type Node interface {
+	// Ready returns a NotReady error while the node must not answer reads.
+	Ready() error
+	Staleness() (bound time.Duration, known bool)
+	Status() apitypes.Status
+}
+
+// Leader reaches the current leader, wherever it is.
+type Leader interface {
+	Write(ctx context.Context, request *txn.Request) (txn.Result, error)
+	// ReadPosition returns a position at or after every write acknowledged so far.
+	ReadPosition(ctx context.Context) (block.Position, error)
+	ChangeMembers(ctx context.Context, change apitypes.MemberChange) ([]apitypes.Member, error)
+}
+
+// Fleet observes the other nodes. *fleet.Fleet implements it. At the deadline of
+// ctx, WaitIndex and VerifyState return what they have.
+type Fleet interface {
+	GetStatus(ctx context.Context) (apitypes.FleetStatus, error)
+	WaitIndex(ctx context.Context, index uint64) (apitypes.WaitResult, error)
+	VerifyState(ctx context.Context) (apitypes.VerifyResult, error)
+	// ScanVoter returns a voter's first items of keys at index, at most limit.
+	ScanVoter(ctx context.Context, index uint64, keys kv.Range, limit int) (items []kv.Item, hasMore bool, err error)
+}
+
+// Config configures a Service.
+type Config struct {
+	Store  *store.Store
+	Node   Node
+	Leader Leader
+	Fleet  Fleet
+	// MaxStaleness, if positive, applies to every read and to CheckReady.
+	MaxStaleness time.Duration
+}
+
+// Service is safe for concurrent use.
+type Service struct {
+	store        *store.Store
+	node         Node
+	leader       Leader
+	fleet        Fleet
+	maxStaleness time.Duration
+
+	callersMutex sync.RWMutex
+	callers      map[secretHash]*Caller
+	// tokenLookups limits the leader round trips that unknown tokens can cause.
+	tokenLookups *rate.Limiter
+	restores     atomic.Pointer[restoreList]
+	budget       []*budgetTier
+
+	draining   context.Context
+	startDrain context.CancelFunc
+
+	watchCount, authenticationFailures, budgetRefusals atomic.Int64
+}
+
+// New returns a Service.
+func New(config Config) *Service {
+	s := &Service{
+		store: config.Store, node: config.Node, leader: config.Leader, fleet: config.Fleet, maxStaleness: config.MaxStaleness,
+		callers:      map[secretHash]*Caller{},
+		tokenLookups: rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
+		budget:       newBudget(),
+	}
+	s.draining, s.startDrain = context.WithCancel(context.Background())
+	return s
+}
+
+var errDraining = errcode.New(errcode.NotReady, "the node is shutting down")
+
+// Drain begins a shutdown: CheckReady fails, and watches and other long waits end
+// with NotReady, so that their clients fail over. Other requests still succeed.
+func (s *Service) Drain() { s.startDrain() }
+
+// limitWait returns a context that ends after timeout, or at Drain.
+func (s *Service) limitWait(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	stop := context.AfterFunc(s.draining, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// CheckReady returns nil if the node should receive traffic.
+func (s *Service) CheckReady() error {
+	if s.draining.Err() != nil {
+		return errDraining
+	}
+	read, err := s.OpenRead(context.Background(), Anonymous, &ReadOptions{})
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	return read.Err()
+}
+
+// GetStatus returns the node's status, with Ready as CheckReady reports it.
+func (s *Service) GetStatus() apitypes.Status {
+	status := s.node.Status()
+	status.Ready, status.NotReadyReason = true, ""
+	if err := s.CheckReady(); err != nil {
+		status.Ready, status.NotReadyReason = false, errcode.From(err).Message
+	}
+	return status
+}
+
+// Stats holds a Service's gauges and counters.
+type Stats struct {
+	OpenWatches, ReservedBytes             int64
+	AuthenticationFailures, BudgetRefusals int64
+}
+
+// Stats returns the current gauges and counters.
+func (s *Service) Stats() Stats {
+	stats := Stats{
+		OpenWatches:            s.watchCount.Load(),
+		AuthenticationFailures: s.authenticationFailures.Load(), BudgetRefusals: s.budgetRefusals.Load(),
+	}
+	for _, tier := range s.budget {
+		stats.ReservedBytes += tier.reservedBytes.Load()
+	}
+	return stats
+}

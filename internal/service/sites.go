@@ -1,0 +1,141 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/system"
+)
+
+// maxClockSkew is how far ahead of this node's clock a revocation may be dated.
+// A later date would also revoke the certificate that replaces the revoked one.
+const maxClockSkew = 5 * time.Minute
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,127}$`)
+
+func validateName(name string) error {
+	if !namePattern.MatchString(name) {
+		return errcode.New(errcode.InvalidRequest, "name is %.160q, expected a match of %s", name, namePattern)
+	}
+	return nil
+}
+
+func validateNode(name, address string) error {
+	if err := validateName(name); err != nil {
+		return err
+	}
+	host, portText, _ := net.SplitHostPort(address) // A failure leaves both empty.
+	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 || host == "" {
+		return errcode.New(errcode.InvalidRequest, "address of %s is %.300q, expected host:port", name, address)
+	}
+	return nil
+}
+
+// ListSites returns the roster, retired sites included.
+func (r *Read) ListSites() ([]system.Site, error) { return listRecords(r, system.Sites) }
+
+// AddSites enrols sites, or updates their addresses and labels. It never makes a
+// revoked certificate valid again.
+func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.Site) (uint64, error) {
+	return updateTable(ctx, s, caller, system.Sites, fmt.Sprintf("add %d sites", len(sites)), func(state kv.Reader) ([]kv.Op, error) {
+		var ops []kv.Op
+		isListed := make(map[string]bool, len(sites))
+		for _, site := range sites {
+			if isListed[site.Name] {
+				return nil, errcode.New(errcode.InvalidRequest, "site %s is listed twice", site.Name)
+			}
+			isListed[site.Name] = true
+			existing, _, err := system.Sites.Get(state, site.Name)
+			if err == nil {
+				err = mergeSite(&site, existing)
+			}
+			if err != nil {
+				return nil, err
+			}
+			if site != existing {
+				ops = append(ops, system.Sites.Put(site.Name, site))
+			}
+		}
+		return ops, nil
+	})
+}
+
+// mergeSite validates site and carries over the revocations of existing.
+func mergeSite(site *system.Site, existing system.Site) error {
+	if err := validateNode(site.Name, site.Address); err != nil {
+		return err
+	}
+	switch {
+	case site.Retired && !existing.Retired:
+		return errcode.New(errcode.InvalidRequest, "site %s cannot be retired by adding it", site.Name)
+	case site.RevokedBefore.After(existing.RevokedBefore):
+		return validateRevocationTime(site.RevokedBefore)
+	case existing.Retired && !site.Retired:
+		return errcode.New(errcode.InvalidRequest, "site %s is retired; enrol it under a new name, or set revoked_before so that its old certificates stay revoked", site.Name)
+	}
+	site.RevokedBefore = existing.RevokedBefore
+	return nil
+}
+
+func validateRevocationTime(issuedBefore time.Time) error {
+	if issuedBefore.IsZero() || time.Until(issuedBefore) > maxClockSkew {
+		return errcode.New(errcode.InvalidRequest, "the revocation time %s is missing or in the future", issuedBefore.Format(time.RFC3339))
+	}
+	return nil
+}
+
+// findNode returns the roster's record of name, or else the voter's.
+func findNode(state kv.Reader, name string) (site system.Site, isVoter bool, err error) {
+	site, found, err := system.Sites.Get(state, name)
+	if err != nil {
+		return site, false, err
+	}
+	voterSet, _, err := system.VoterSets.Get(state, "")
+	for _, voter := range voterSet.Voters {
+		if voter.Name == name {
+			if !found {
+				site = voter
+			}
+			return site, true, nil
+		}
+	}
+	if err == nil && !found {
+		err = errcode.New(errcode.NotFound, "site %.160q is not on the roster", name)
+	}
+	return site, false, err
+}
+
+// RetireSite takes a site off the roster and revokes its certificates.
+func (s *Service) RetireSite(ctx context.Context, caller *Caller, name string) (uint64, error) {
+	return updateTable(ctx, s, caller, system.Sites, "retire site "+name, func(state kv.Reader) ([]kv.Op, error) {
+		site, isVoter, err := findNode(state, name)
+		if isVoter {
+			return nil, errcode.New(errcode.InvalidRequest, "%s is a voter; remove the member first", name)
+		} else if err != nil || site.Retired {
+			return nil, err
+		}
+		site.Retired = true
+		return []kv.Op{system.Sites.Put(name, site)}, nil
+	})
+}
+
+// RevokeCertificates revokes the certificates of a node issued before issuedBefore.
+func (s *Service) RevokeCertificates(ctx context.Context, caller *Caller, name string, issuedBefore time.Time) (uint64, error) {
+	if err := validateRevocationTime(issuedBefore); err != nil {
+		return 0, err
+	}
+	return updateTable(ctx, s, caller, system.Sites, "revoke certificates of "+name, func(state kv.Reader) ([]kv.Op, error) {
+		site, _, err := findNode(state, name)
+		if err != nil || !issuedBefore.After(site.RevokedBefore) {
+			return nil, err
+		}
+		site.RevokedBefore = issuedBefore.UTC()
+		return []kv.Op{system.Sites.Put(name, site)}, nil
+	})
+}

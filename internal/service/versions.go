@@ -1,0 +1,70 @@
+package service
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/versions"
+)
+
+// ScanFunc calls visit for items in ascending key order until it returns false.
+type ScanFunc func(visit func(kv.Item) bool) error
+
+// FindVersion returns the scan of keys at an index for which OpenRead returned
+// Compacted. It rebuilds the state from the kept versions in current, which omit
+// the keys that have expired since, or else fetches it from a voter, batchSize
+// items at a time. The scan is valid until current is released.
+func (s *Service) FindVersion(ctx context.Context, current *Read, keys kv.Range, index uint64, batchSize int) (ScanFunc, error) {
+	if err := current.caller.checkRange(keys); err != nil {
+		return nil, err
+	}
+	items, err := versions.ScanAt(current.view, keys, index)
+	if err = cmp.Or(current.Err(), err); errcode.Of(err) == errcode.Compacted {
+		return func(visit func(kv.Item) bool) error { return s.scanVoter(ctx, keys, index, batchSize, visit) }, nil
+	}
+	return func(visit func(kv.Item) bool) error {
+		items(visit)
+		return current.Err()
+	}, err
+}
+
+func (s *Service) scanVoter(ctx context.Context, keys kv.Range, index uint64, batchSize int, visit func(kv.Item) bool) error {
+	for {
+		items, hasMore, err := s.fleet.ScanVoter(ctx, index, keys, batchSize)
+		if err != nil {
+			return err
+		}
+		for _, item := range items {
+			if !visit(item) {
+				return nil
+			}
+		}
+		if !hasMore {
+			return nil
+		}
+		keys.Start = kv.KeyRange(items[len(items)-1].Key).End
+	}
+}
+
+// ListVersioned returns the marked prefixes that hold keys the caller may read.
+func (r *Read) ListVersioned() ([]apitypes.VersionedPrefix, error) {
+	marks, err := listPolicies(r, versions.Marks, func(prefix []byte) string { return string(prefix) })
+	prefixes := make([]apitypes.VersionedPrefix, len(marks))
+	for i, mark := range marks {
+		prefixes[i].Prefix = string(mark)
+	}
+	return prefixes, err
+}
+
+// MarkVersioned starts keeping the versions of a prefix.
+func (s *Service) MarkVersioned(ctx context.Context, caller *Caller, marked apitypes.VersionedPrefix) (uint64, error) {
+	return setPolicy(ctx, s, caller, versions.Marks, "version mark", marked.Prefix, []byte(marked.Prefix))
+}
+
+// UnmarkVersioned stops keeping the versions of prefix and deletes those kept.
+func (s *Service) UnmarkVersioned(ctx context.Context, caller *Caller, prefix string) (uint64, error) {
+	return deletePolicy(ctx, s, caller, versions.Marks, "version mark", prefix, versions.BuildUnmarkOps([]byte(prefix))...)
+}

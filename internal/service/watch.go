@@ -1,0 +1,112 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// Watch follows the changes of a range of keys. It is not safe for concurrent use.
+type Watch struct {
+	// Start describes the node's state when the watch was opened.
+	Start Freshness
+	// Progress says that every change up to its Index has been returned. Its
+	// staleness is known while the watch keeps up with the node.
+	Progress Freshness
+
+	service *Service
+	caller  *Caller
+	// watcher is nil for a watch of the index alone.
+	watcher      *store.Watcher
+	history      uint64
+	maxStaleness time.Duration
+}
+
+// WatchOptions selects what a Watch returns. A FromIndex of 0 starts after the
+// state that ReadOptions selects.
+type WatchOptions struct {
+	store.WatchOptions
+	// ProgressOnly makes Next return no events, as soon as the node's index grows.
+	ProgressOnly bool
+}
+
+// OpenWatch starts a watch. The MaxStaleness of readOptions applies throughout.
+func (s *Service) OpenWatch(ctx context.Context, caller *Caller, options WatchOptions, readOptions *ReadOptions) (*Watch, error) {
+	read, err := s.OpenRead(ctx, caller, readOptions)
+	if err != nil {
+		return nil, err
+	}
+	defer read.Release()
+	options.FromIndex = cmp.Or(options.FromIndex, read.Index+1)
+	if err := cmp.Or(caller.checkRange(options.Range), s.checkHistory(read.view, options.FromIndex-1), s.checkHistory(read.view, options.FromIndex)); err != nil {
+		return nil, err
+	}
+	watch := &Watch{
+		Start: read.Freshness, Progress: Freshness{Index: options.FromIndex - 1},
+		service: s, caller: caller, history: read.view.Position().History, maxStaleness: readOptions.MaxStaleness,
+	}
+	if options.ProgressOnly || options.FromIndex > read.Index {
+		watch.Progress = read.Freshness
+	}
+	if !options.ProgressOnly {
+		if watch.watcher, err = s.store.Watch(options.WatchOptions); err != nil {
+			return nil, convertStoreError(err, options.FromIndex)
+		}
+	}
+	s.watchCount.Add(1)
+	return watch, nil
+}
+
+// Close ends the watch. Call it exactly once.
+func (w *Watch) Close() { w.service.watchCount.Add(-1) }
+
+// Next returns the next whole transactions and advances Progress. It returns none
+// after apitypes.WatchProgressInterval. It fails for the same reasons as a read,
+// such as a revoked token, and with NotReady once the service drains.
+func (w *Watch) Next(ctx context.Context) ([]store.Event, error) {
+	waitContext, cancel := context.WithTimeout(ctx, apitypes.WatchProgressInterval)
+	defer cancel()
+	events, progressIndex, storeErr := w.waitForEvents(waitContext)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if w.service.draining.Err() != nil {
+		return nil, errDraining
+	}
+	read, err := w.service.OpenRead(ctx, w.caller, &ReadOptions{MaxStaleness: w.maxStaleness})
+	if err != nil {
+		return nil, err
+	}
+	defer read.Release()
+	if read.view.Position().History != w.history {
+		return nil, errcode.New(errcode.HistoryMismatch, "the cluster was restored from a backup during the watch")
+	}
+	if storeErr != nil && waitContext.Err() == nil {
+		return nil, convertStoreError(storeErr, w.Progress.Index+1)
+	}
+	w.Progress = Freshness{Index: max(progressIndex, w.Progress.Index)}
+	if w.Progress.Index >= read.Index {
+		w.Progress = read.Freshness
+	}
+	return events, nil
+}
+
+func (w *Watch) waitForEvents(ctx context.Context) ([]store.Event, uint64, error) {
+	if w.watcher != nil {
+		return w.watcher.Next(ctx)
+	}
+	err := w.service.store.WaitIndex(ctx, w.Progress.Index+1)
+	return nil, w.service.store.Head().Index, err
+}
+
+// DescribeCommit returns who made the transaction of event, when and why.
+func DescribeCommit(event *store.Event) apitypes.Commit {
+	return apitypes.Commit{
+		Index: event.Index, Time: time.Unix(0, event.Time).UTC(),
+		Author: event.Author, Message: event.Message, RequestID: event.RequestID, Override: event.Override,
+	}
+}

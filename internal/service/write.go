@@ -1,0 +1,58 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/txn"
+)
+
+// The default timeout of a write covers two elections, plus staging at a quarter
+// of the slowest default admission rate.
+const (
+	baseWriteTimeout        = 5 * time.Second
+	minStagedBytesPerSecond = 1 << 20
+	minStagedOpsPerSecond   = 25_000
+)
+
+// Write commits request as caller. A false condition is reported in the result,
+// not as an error. The local node may apply the write after Write returns. If ctx
+// has no deadline, one is chosen from the size of request.
+func (s *Service) Write(ctx context.Context, caller *Caller, request *txn.Request) (txn.Result, error) {
+	if err := cmp.Or(caller.CheckWriter(), request.Validate()); err != nil {
+		return txn.Result{}, err
+	}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		seconds := request.Size()/minStagedBytesPerSecond + (len(request.Ops)+len(request.ElseOps))/minStagedOpsPerSecond
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, baseWriteTimeout+time.Duration(seconds)*time.Second)
+		defer cancel()
+	}
+	request.Token = caller.secret
+	return s.leader.Write(ctx, request)
+}
+
+// RequireUnchanged returns the conditions that keys, which numbered keyCount at
+// index, have not changed since: none was put, and so none was deleted either.
+func RequireUnchanged(space kv.Space, keys kv.Range, index, keyCount uint64) []txn.Condition {
+	return []txn.Condition{
+		{Space: space, Keys: keys, Target: txn.ModIndex, Comparison: txn.Less, Number: index + 1},
+		{Space: space, Keys: keys, Target: txn.KeyCount, Comparison: txn.Equal, Number: keyCount},
+	}
+}
+
+// CountKeys returns the number of user keys in keys at index.
+func (s *Service) CountKeys(ctx context.Context, caller *Caller, keys kv.Range, index uint64) (keyCount uint64, err error) {
+	read, err := s.OpenRead(ctx, caller, &ReadOptions{Index: index, Keys: keys})
+	if err != nil {
+		return 0, err
+	}
+	defer read.Release()
+	err = read.Scan(keys, func(kv.Item) bool {
+		keyCount++
+		return true
+	})
+	return keyCount, err
+}
