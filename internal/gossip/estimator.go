@@ -1,0 +1,109 @@
+package gossip
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// initialLoss sizes parity until loss has been measured.
+	initialLoss = 0.05
+	// A loss sample covers at least this time and this many shards.
+	lossSampleInterval = time.Second
+	minLossSampleCount = 200
+	// maxCounterStep is the longest run of lost shards that counts as loss. A
+	// longer one is an outage, against which parity does not help.
+	maxCounterStep = 32
+	// congestionDelay is the mean queueing delay above which loss is attributed
+	// to congestion.
+	congestionDelay = 30 * time.Millisecond
+
+	// A maintenance interval is part of a burst if it brings burstFactor times
+	// the mean bytes and at least minBurstBytes. Queues upstream may take
+	// burstHoldTime to drain afterwards.
+	burstFactor   = 2
+	minBurstBytes = 128 << 10
+	burstHoldTime = time.Second
+
+	minRepairDelay = 3 * time.Millisecond
+	maxRepairDelay = 100 * time.Millisecond
+)
+
+// durationEstimator keeps a moving mean and deviation, as TCP does for round trips.
+type durationEstimator struct {
+	mean, deviation time.Duration
+	hasSample       bool
+}
+
+func (e *durationEstimator) addSample(sample time.Duration) {
+	if !e.hasSample {
+		*e = durationEstimator{mean: sample, deviation: sample / 8, hasSample: true}
+	}
+	e.deviation += ((sample - e.mean).Abs() - e.deviation) / 4
+	e.mean += (sample - e.mean) / 8
+}
+
+func (e *durationEstimator) getUpperBound() time.Duration { return e.mean + 4*e.deviation }
+
+// inboundEstimator measures the pushed stream that a node receives.
+type inboundEstimator struct {
+	// loss estimates the random packet loss, without that of congestion.
+	loss                         float64
+	sampleCount                  int
+	sampledAt                    time.Duration
+	expectedCount, receivedCount int
+	// queueingDelay is the mean excess of round trips to parents over their minimum.
+	queueingDelay time.Duration
+
+	intervalBytes, meanIntervalBytes int
+	burstUntil                       time.Duration
+
+	// assemblyTime is the time from the first shard of a block to its completion.
+	assemblyTime  durationEstimator
+	meanBlockSize int
+}
+
+func (e *inboundEstimator) countShard(from *neighbor, s *shard) {
+	e.intervalBytes += len(s.data)
+	switch step := int(int16(s.counter - from.receivedCounter)); {
+	case step > maxCounterStep || step < -maxCounterStep:
+		from.receivedCounter = s.counter
+	case step > 0:
+		from.receivedCounter = s.counter
+		e.expectedCount += step
+		e.receivedCount++
+	case step < 0:
+		// A reordered shard, which was counted as lost.
+		e.receivedCount++
+	}
+}
+
+// update runs once in each maintenance interval.
+func (e *inboundEstimator) update(now time.Duration) {
+	if e.intervalBytes > max(minBurstBytes, burstFactor*e.meanIntervalBytes) {
+		e.burstUntil = now + burstHoldTime
+	}
+	e.meanIntervalBytes += (e.intervalBytes - e.meanIntervalBytes) / 128
+	e.intervalBytes = 0
+	if now-e.sampledAt < lossSampleInterval || e.expectedCount < minLossSampleCount {
+		return
+	}
+	sample := max(0, 1-float64(e.receivedCount)/float64(e.expectedCount))
+	// More parity would worsen loss that comes with a higher rate or with queues.
+	if isCongested := e.burstUntil > e.sampledAt || e.queueingDelay > congestionDelay; !isCongested || sample < e.loss {
+		e.sampleCount++
+		e.loss += (sample - e.loss) / float64(min(e.sampleCount, 4))
+	}
+	e.sampledAt, e.expectedCount, e.receivedCount = now, 0, 0
+}
+
+func (e *inboundEstimator) isBursting(now time.Duration) bool { return now < e.burstUntil }
+
+func (e *inboundEstimator) getLossRate() lossRate {
+	return lossRate(min(math.Round(e.loss/lossRateUnit), maxLossRate))
+}
+
+// getRepairDelay returns how long the next pushed shard of a block may take.
+func (e *inboundEstimator) getRepairDelay() time.Duration {
+	return min(max(e.assemblyTime.getUpperBound(), minRepairDelay), maxRepairDelay)
+}
