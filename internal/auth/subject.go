@@ -18,6 +18,9 @@ import (
 // field for: the issue time in nanoseconds, and a voter's endorsement.
 const attributeScheme = "epilog"
 
+// MaxNameSize admits any DNS name and keeps a handshake flight within one packet.
+const MaxNameSize = 253
+
 // Subject is what a node certificate states about its holder.
 type Subject struct {
 	Name     string
@@ -34,8 +37,8 @@ func parseSubject(certificate *x509.Certificate) (subject Subject, endorsement [
 	subject.Name = certificate.Subject.CommonName
 	subject.Role = peer.Role(strings.Join(certificate.Subject.OrganizationalUnit, ","))
 	switch {
-	case subject.Name == "":
-		return Subject{}, nil, errors.New("node name is empty")
+	case subject.Name == "" || len(subject.Name) > MaxNameSize:
+		return Subject{}, nil, fmt.Errorf("node name has %d bytes, expected 1 to %d", len(subject.Name), MaxNameSize)
 	case subject.Role != peer.Voter && subject.Role != peer.Replica:
 		return Subject{}, nil, fmt.Errorf("node %q has role %q, expected %s or %s", subject.Name, subject.Role, peer.Voter, peer.Replica)
 	case len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != attributeScheme:

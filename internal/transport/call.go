@@ -1,0 +1,222 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/transport/reliable"
+	"github.com/hulvane/epilog/internal/wire"
+)
+
+const (
+	// maxHandlerSize bounds the memory of running handlers: handlerOverhead for
+	// each goroutine, plus its request unless the receive budget covers that. One
+	// peer may use half of it.
+	maxHandlerSize  = 256 << 20
+	handlerOverhead = 4 << 10
+	// maxErrorTextSize keeps a handler's error a small message.
+	maxErrorTextSize = 16 << 10
+)
+
+// CallHandler answers a request, which it owns. It must not modify the response
+// afterwards. ctx ends when the caller cancels or becomes unreachable. The
+// caller receives the text of an error, and the code of an *errcode.Error.
+type CallHandler = func(ctx context.Context, from Identity, request []byte) ([]byte, error)
+
+// HandleCalls sets the handler of channel; nil removes it. It runs at most once
+// per call, on its own goroutine.
+func (e *Endpoint) HandleCalls(channel Channel, handler CallHandler) {
+	e.callHandlers[channel].Store(&handler)
+}
+
+// Call sends request, which the caller must not modify afterwards, and waits for
+// the response, for the end of ctx, or until the peer is unreachable. Calls are
+// unordered. The error wraps ErrNotSent if the handler certainly never runs.
+func (e *Endpoint) Call(ctx context.Context, to netip.AddrPort, channel Channel, request []byte) ([]byte, error) {
+	return e.performCall(ctx, to, reliable.Header{Kind: reliable.KindRequest, Channel: uint8(channel)}, request)
+}
+
+// CallBulk is Call with a response that uses only spare bandwidth.
+func (e *Endpoint) CallBulk(ctx context.Context, to netip.AddrPort, channel Channel, request []byte) ([]byte, error) {
+	return e.performCall(ctx, to, reliable.Header{Kind: reliable.KindBulkRequest, Channel: uint8(channel)}, request)
+}
+
+func getMaxCallSize(channel Channel) int {
+	if channel == ChannelForward {
+		return MaxForwardSize
+	}
+	return MaxMessageSize
+}
+
+type pendingCall struct {
+	exchange *exchange
+	request  reliable.Outgoing
+	// done receives one result, from whoever removes the call from exchange.calls.
+	done chan callResult
+}
+
+type callResult struct {
+	message reliable.Incoming
+	err     error
+}
+
+// classifyError adds ErrNotSent to cause if it applies. The request must have
+// been withdrawn.
+func (c *pendingCall) classifyError(cause error) error {
+	if c.request.IsSent() {
+		return cause
+	}
+	return fmt.Errorf("%w: %w", ErrNotSent, cause)
+}
+
+func (e *Endpoint) performCall(ctx context.Context, to netip.AddrPort, header reliable.Header, request []byte) ([]byte, error) {
+	call := &pendingCall{request: reliable.Outgoing{Header: header, Payload: request}, done: make(chan callResult, 1)}
+	var result callResult
+	if err := e.startCall(ctx, to, call); err != nil {
+		result.err = call.classifyError(err)
+	} else {
+		select {
+		case result = <-call.done:
+		case <-ctx.Done():
+			call.cancelRequest(ctx.Err())
+			result = <-call.done
+		}
+	}
+	defer result.message.Reservation.Release()
+	switch payload := result.message.TakePayload(); {
+	case result.err != nil:
+		return nil, fmt.Errorf("call %v: %w", to, result.err)
+	case result.message.Kind == reliable.KindRejection:
+		return nil, fmt.Errorf("call %v: %w: %s", to, ErrNotSent, payload)
+	case result.message.Kind == reliable.KindError:
+		return nil, fmt.Errorf("call %v: %w", to, decodeHandlerError(payload))
+	default:
+		return payload, nil
+	}
+}
+
+func (e *Endpoint) startCall(ctx context.Context, to netip.AddrPort, call *pendingCall) error {
+	if err := errors.Join(ctx.Err(), checkPayloadSize(call.request.Payload, getMaxCallSize(Channel(call.request.Channel)))); err != nil {
+		return err
+	}
+	l, err := e.lockLink(to)
+	if err != nil {
+		return err
+	}
+	defer l.mutex.Unlock()
+	x := l.getExchangeLocked()
+	x.lastCallID++
+	call.exchange, call.request.ID = x, x.lastCallID
+	if err := x.conn.Send(&call.request); err != nil {
+		return err
+	}
+	x.calls[call.request.ID] = call
+	l.scheduleFlushLocked()
+	return nil
+}
+
+func (c *pendingCall) cancelRequest(cause error) {
+	x := c.exchange
+	x.link.mutex.Lock()
+	defer x.link.mutex.Unlock()
+	if x.calls[c.request.ID] != nil {
+		delete(x.calls, c.request.ID)
+		x.conn.Cancel(&c.request)
+		c.done <- callResult{err: c.classifyError(cause)}
+		x.link.scheduleFlushLocked()
+	}
+}
+
+func (x *exchange) receiveResult(message reliable.Incoming) {
+	call := x.calls[message.ID]
+	if call == nil {
+		message.Reservation.Release()
+		return
+	}
+	delete(x.calls, message.ID)
+	call.done <- callResult{message: message}
+}
+
+func getHandlerCharge(request *reliable.Incoming) int {
+	if request.Reservation != nil {
+		return handlerOverhead
+	}
+	return handlerOverhead + request.Size
+}
+
+func (x *exchange) receiveRequest(request reliable.Incoming) {
+	e, from, charge := x.link.endpoint, x.sender, getHandlerCharge(&request)
+	handler := e.callHandlers[request.Channel].Load()
+	var rejection string
+	switch {
+	case handler == nil || *handler == nil:
+		rejection = fmt.Sprintf("the peer has no handler for channel %d", request.Channel)
+	case x.handlerSize+charge > maxHandlerSize/2 || e.handlerSize.Load()+int64(charge) > maxHandlerSize:
+		rejection = "the peer has too many calls in progress"
+	case x.handlers[request.ID] != nil:
+		rejection = fmt.Sprintf("call ID %d is in use", request.ID)
+	}
+	if rejection != "" {
+		request.Reservation.Release()
+		x.conn.SendControl(reliable.Header{Kind: reliable.KindRejection, ID: request.ID}, []byte(rejection))
+		return
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	x.handlers[request.ID] = cancel
+	x.addHandlerSize(charge)
+	e.goroutines.Go(func() {
+		defer cancel()
+		response, err := (*handler)(ctx, *from, request.TakePayload())
+		x.finishRequest(ctx, &request, response, err)
+	})
+}
+
+func (x *exchange) addHandlerSize(delta int) {
+	x.handlerSize += delta
+	x.link.endpoint.handlerSize.Add(int64(delta))
+}
+
+func (x *exchange) finishRequest(ctx context.Context, request *reliable.Incoming, response []byte, err error) {
+	request.Reservation.Release()
+	x.link.mutex.Lock()
+	defer x.link.mutex.Unlock()
+	delete(x.handlers, request.ID)
+	x.addHandlerSize(-getHandlerCharge(request))
+	if ctx.Err() != nil {
+		// The caller cancelled, or the exchange was reset.
+		return
+	}
+	if err == nil {
+		err = checkPayloadSize(response, getMaxCallSize(Channel(request.Channel)))
+	}
+	if err == nil {
+		err = x.conn.Send(&reliable.Outgoing{
+			Header:  reliable.Header{Kind: reliable.KindResponse, Channel: request.Channel, ID: request.ID},
+			Payload: response, IsBackground: request.Kind == reliable.KindBulkRequest,
+		})
+	}
+	if err != nil {
+		x.conn.SendControl(reliable.Header{Kind: reliable.KindError, ID: request.ID}, encodeHandlerError(err))
+	}
+	x.link.scheduleFlushLocked()
+}
+
+func encodeHandlerError(err error) []byte {
+	code, text := "", err.Error()
+	if coded, ok := errors.AsType[*errcode.Error](err); ok {
+		code, text = string(coded.Code), coded.Message
+	}
+	return append(wire.AppendBytes(nil, code), text[:min(len(text), maxErrorTextSize)]...)
+}
+
+func decodeHandlerError(payload []byte) error {
+	reader := wire.NewReader(payload)
+	code, text := reader.Text(), string(reader.Rest())
+	if code == "" {
+		return errors.New(text)
+	}
+	return &errcode.Error{Code: errcode.Code(code), Message: text}
+}

@@ -1,0 +1,193 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/hulvane/epilog/internal/transport/secure"
+	"github.com/hulvane/epilog/internal/transport/udp"
+)
+
+const (
+	// handshakeTimeout allows about ten transmissions of a flight.
+	handshakeTimeout = 3 * time.Second
+	// handshakeTick is the resolution of the handshake timers.
+	handshakeTick = 25 * time.Millisecond
+	// maintenanceInterval is how long a revoked peer keeps its session at most.
+	maintenanceInterval = 2 * time.Second
+	// maxQueuedPackets holds the answers when a thousand peers are dialed at once.
+	maxQueuedPackets = 4096
+	// maxHintRate bounds the unknown-session packets per second.
+	maxHintRate = 2000
+)
+
+var errSuperseded = errors.New("the link changed during the handshake")
+
+// handshaker runs all handshakes and the periodic maintenance on one goroutine,
+// which keeps public-key cryptography off the receive path.
+type handshaker struct {
+	endpoint *Endpoint
+	// packets holds everything but the data packets of known sessions.
+	packets chan udp.Packet
+
+	requestMutex sync.Mutex
+	// requests holds each link at most once.
+	requests   []*link
+	hasRequest chan struct{}
+
+	// The remaining fields belong to the goroutine.
+	dials map[*link]*dial
+	// accepts holds acceptCount handshakes in total, the oldest first.
+	accepts     map[*link][]*accept
+	acceptCount int
+	cookieKey   [32]byte
+	hintLimiter *rate.Limiter
+}
+
+// attempt is what both sides keep during a handshake.
+type attempt struct {
+	link      *link
+	id        secure.SessionID
+	startedAt time.Duration
+	// handshake is nil once it has completed or failed.
+	handshake *secure.Handshake
+	// flight is the packet to send again.
+	flight []byte
+}
+
+func (a *attempt) closeHandshake() {
+	if a.handshake != nil {
+		a.handshake.Close()
+		a.handshake = nil
+	}
+}
+
+func newHandshaker(e *Endpoint) *handshaker {
+	h := &handshaker{
+		endpoint: e, packets: make(chan udp.Packet, maxQueuedPackets), hasRequest: make(chan struct{}, 1),
+		dials: map[*link]*dial{}, accepts: map[*link][]*accept{}, hintLimiter: rate.NewLimiter(maxHintRate, maxHintRate),
+	}
+	_, _ = rand.Read(h.cookieKey[:])
+	return h
+}
+
+// enqueuePacket copies packet, or drops it if the queue is full.
+func (h *handshaker) enqueuePacket(packet udp.Packet) {
+	select {
+	case h.packets <- udp.Packet{From: packet.From, Data: bytes.Clone(packet.Data)}:
+	default:
+	}
+}
+
+func (h *handshaker) run() {
+	e := h.endpoint
+	maintenance := time.NewTicker(maintenanceInterval)
+	defer maintenance.Stop()
+	certificate := e.config.Credentials.TLSCertificate().Leaf
+	var tick <-chan time.Time
+	for {
+		select {
+		case packet := <-h.packets:
+			h.receivePacket(packet)
+		case <-h.hasRequest:
+			h.startRequestedDial()
+		case <-tick:
+			tick = nil
+			h.advanceDials(e.now())
+			h.expireAccepts(e.now() - handshakeTimeout)
+		case <-maintenance.C:
+			previous := certificate
+			certificate = e.config.Credentials.TLSCertificate().Leaf
+			hasNewCertificate, wallTime, now := !certificate.Equal(previous), time.Now(), e.now()
+			for _, l := range e.listLinks() {
+				l.maintainSessions(hasNewCertificate, wallTime, now)
+			}
+		case <-e.closed:
+			for _, d := range h.dials {
+				d.closeHandshake()
+			}
+			h.expireAccepts(e.now())
+			return
+		}
+		if tick == nil && len(h.dials)+h.acceptCount > 0 {
+			tick = time.After(handshakeTick)
+		}
+	}
+}
+
+func (h *handshaker) receivePacket(packet udp.Packet) {
+	header, _ := secure.ParseHeader(packet.Data)
+	// l may be nil, which finds no dial, accept or session.
+	l := h.endpoint.findLink(packet.From)
+	switch header.Type {
+	case secure.TypeData:
+		h.receiveEarlyData(l, header.SessionID, packet)
+	case secure.TypeHello:
+		h.receiveHello(l, header.SessionID, packet)
+	case secure.TypeFinish:
+		h.receiveFinish(l, header.SessionID, packet)
+	case secure.TypeUnknownSession:
+		h.receiveHint(l, header.SessionID)
+	case secure.TypeReply, secure.TypeRetry:
+		if d := h.dials[l]; d != nil && d.id == header.SessionID && d.handshake != nil {
+			h.receiveAnswer(d, header.Type, packet.Data)
+		}
+	}
+}
+
+// establishSession completes a's handshake with packet and gives the session to
+// the link. announce runs before any data packet of the session is sent.
+func (h *handshaker) establishSession(a *attempt, packet []byte, announce func(s *session, finish []byte)) error {
+	e, l := h.endpoint, a.link
+	keys, finish, err := a.handshake.Complete(packet)
+	a.closeHandshake()
+	var s *session
+	if err == nil {
+		s = &session{Session: keys, establishedAt: e.now(), rekeyAt: e.now() + rekeyAge, identity: Identity{
+			Name: keys.Peer.Name, Role: keys.Peer.Role, Address: l.address, IssuedAt: keys.Peer.IssuedAt,
+		}}
+		if !e.isTrusted(s, time.Now()) {
+			err = fmt.Errorf("certificate of %q is revoked", keys.Peer.Name)
+		}
+	}
+	if err != nil {
+		e.counters.handshakesRejected.Add(1)
+		e.logWarning("rejected a peer's handshake", l.address, err)
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.addSessionLocked(s, a.startedAt) {
+		return errSuperseded
+	}
+	e.counters.handshakes.Add(1)
+	announce(s, finish)
+	l.sendPendingLocked(s)
+	return nil
+}
+
+// hasSession accepts a nil link.
+func hasSession(l *link, id secure.SessionID) bool {
+	if l == nil {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.findSessionLocked(id) != nil
+}
+
+func (h *handshaker) sendPacket(to netip.AddrPort, packet []byte, copyCount int) {
+	batch := batches.Get().(*udp.Batch)
+	defer batches.Put(batch)
+	for range copyCount {
+		batch.Commit(append(batch.NextBuffer(), packet...))
+	}
+	h.endpoint.sendBatch(to, batch)
+}

@@ -1,0 +1,74 @@
+package transport_test
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/transporttest"
+)
+
+const (
+	oneWayDelay = 30 * time.Millisecond
+	roundTrip   = 2 * oneWayDelay
+	echoChannel = transport.ChannelForward
+)
+
+// pair is a client and an echo server.
+type pair struct {
+	*transporttest.Network
+	client, server *transport.Endpoint
+}
+
+// runPair runs test in virtual time, so its durations count round trips and do
+// not depend on the machine's speed.
+func runPair(t *testing.T, conditions transporttest.Conditions, test func(*testing.T, *pair)) {
+	synctest.Test(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(t)
+		conditions.Delay = oneWayDelay
+		network.SetConditions(conditions)
+		p := &pair{network, network.Listen("client", peer.Replica), network.Listen("server", peer.Voter)}
+		p.server.HandleCalls(echoChannel, echoRequest)
+		test(t, p)
+	})
+}
+
+// newLoopbackPair uses real sockets.
+func newLoopbackPair(t testing.TB) *pair {
+	network := transporttest.NewNetwork(t)
+	listen := func(name string) *transport.Endpoint {
+		return network.ListenWith(transport.Config{Address: "127.0.0.1:0", Credentials: network.Credentials(name, peer.Voter)})
+	}
+	p := &pair{network, listen("client"), listen("server")}
+	p.server.HandleCalls(echoChannel, echoRequest)
+	return p
+}
+
+func echoRequest(_ context.Context, _ transport.Identity, request []byte) ([]byte, error) {
+	return request, nil
+}
+
+func (p *pair) callServer(ctx context.Context, request []byte) ([]byte, error) {
+	return p.client.Call(ctx, p.server.LocalAddress(), echoChannel, request)
+}
+
+// checkEcho returns the duration of a successful call of size bytes.
+func (p *pair) checkEcho(t testing.TB, size int) time.Duration {
+	t.Helper()
+	request, start := generatePayload(size), time.Now()
+	if response, err := p.callServer(t.Context(), request); err != nil || !bytes.Equal(response, request) {
+		t.Errorf("echo of %d bytes returned %d other bytes, error %v", size, len(response), err)
+	}
+	return time.Since(start)
+}
+
+func generatePayload(size int) []byte {
+	payload := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size), byte(size >> 8)}).Read(payload)
+	return payload
+}

@@ -1,0 +1,112 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/hulvane/epilog/internal/transport/reliable"
+	"github.com/hulvane/epilog/internal/transport/secure"
+	"github.com/hulvane/epilog/internal/transport/udp"
+)
+
+// The first byte of a frame. Lower values are the channel of a datagram; higher
+// ones belong to package reliable.
+const (
+	framePing = reliable.ChannelCount + iota
+	framePong
+	// frameConfirm tells the initiator that its finish packet arrived.
+	frameConfirm
+	frameClose
+)
+
+// receiveErrorPause keeps a persistent socket error from spinning.
+const receiveErrorPause = 10 * time.Millisecond
+
+func (e *Endpoint) receivePackets() {
+	for {
+		packets, err := e.socket.Receive()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			e.logWarning("receiving peer packets failed", e.LocalAddress(), err)
+			time.Sleep(receiveErrorPause)
+		case !e.isIsolated.Load():
+			e.receiveBatch(packets)
+		}
+	}
+}
+
+func (e *Endpoint) receiveBatch(packets []udp.Packet) {
+	e.receiveMutex.Lock()
+	defer e.receiveMutex.Unlock()
+	now, size := e.now(), 0
+	for _, packet := range packets {
+		size += len(packet.Data)
+		if header, ok := secure.ParseHeader(packet.Data); !ok {
+			e.counters.packetsRejected.Add(1)
+		} else if header.Type != secure.TypeData || !e.receiveData(header.SessionID, packet, now) {
+			e.handshaker.enqueuePacket(packet)
+		}
+	}
+	e.counters.packetsReceived.Add(uint64(len(packets)))
+	e.counters.bytesReceived.Add(uint64(size))
+}
+
+// receiveData returns false if the packet's session is unknown. The caller
+// holds receiveMutex.
+func (e *Endpoint) receiveData(id secure.SessionID, packet udp.Packet, now time.Duration) bool {
+	l := e.findLink(packet.From)
+	if l == nil {
+		return false
+	}
+	s, frame := l.openPacket(id, packet.Data, now)
+	switch {
+	case s == nil:
+		return false
+	case frame == nil:
+		e.counters.packetsRejected.Add(1)
+	case frame[0] < reliable.ChannelCount:
+		if handler := e.datagramHandlers[frame[0]].Load(); handler != nil {
+			(*handler)(s.identity, frame[1:])
+		}
+	case frame[0] == framePing:
+		l.answerPing(s, frame[1:])
+	}
+	return true
+}
+
+// openPacket decrypts packet and handles the frames that change link state.
+func (l *link) openPacket(id secure.SessionID, packet []byte, now time.Duration) (*session, []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	s := l.findSessionLocked(id)
+	if s == nil {
+		return nil, nil
+	}
+	frame, advance := s.Open(packet)
+	if frame == nil {
+		return s, nil
+	}
+	s.isConfirmed, l.lastReceivedAt = true, now
+	l.probe.recordPacket(advance, now)
+	var err error
+	switch {
+	case frame[0] == framePong:
+		err = l.receivePongLocked(frame[1:], now)
+	case frame[0] == frameClose:
+		l.closeLocked(errPeerClosed)
+	case frame[0] > frameClose:
+		x := l.getExchangeLocked()
+		x.sender = &s.identity
+		err = x.conn.Receive(frame, now)
+		l.scheduleFlushLocked()
+	}
+	if err != nil {
+		l.endpoint.logWarning("peer violated the transport protocol", l.address, err)
+		l.closeLocked(fmt.Errorf("%w: %w", ErrUnreachable, err))
+	}
+	return s, frame
+}

@@ -1,0 +1,239 @@
+package reliable
+
+import "time"
+
+// rateProfile holds the constants of one class. Rates are in bytes per second.
+type rateProfile struct {
+	initialRate, minRate float64
+	// targetDelay is the queueing delay above which the class slows down. The
+	// class with the lower target yields.
+	targetDelay time.Duration
+	// burstDuration is how late a timer may fire without costing throughput.
+	burstDuration time.Duration
+}
+
+var (
+	foregroundProfile = rateProfile{initialRate: 12.5e6, minRate: 1e6, targetDelay: 30 * time.Millisecond, burstDuration: 10 * time.Millisecond}
+	backgroundProfile = rateProfile{initialRate: 1.25e6, minRate: 64e3, targetDelay: 5 * time.Millisecond, burstDuration: 4 * time.Millisecond}
+)
+
+const (
+	fullPacketSize = 1280
+	// pacingQuantum is the least sending time per wake-up, which keeps system
+	// calls batched.
+	pacingQuantum = time.Millisecond
+
+	// An interval ends after intervalDuration's worth of bytes, but at least
+	// minIntervalSize, or after a pause of intervalDuration.
+	intervalDuration = 20 * time.Millisecond
+	minIntervalSize  = 8 * fullPacketSize
+
+	// Overshooting by growthFactor for a 300 ms round trip queues 9 ms. The
+	// additive growthStep makes competing senders converge on equal shares.
+	growthFactor = 1.03
+	growthStep   = 30e3
+	// backoffFactor leaves the queue empty now and then, which keeps every
+	// sender's base delay true.
+	backoffFactor = 0.93
+
+	startupProbeGain = 2
+	steadyProbeGain  = 1.5
+	// probePauseRounds rounds without congestion precede the next probe.
+	probePauseRounds = 6
+)
+
+// rateController paces one class and chooses its rate from queueing delay and
+// from loss that depends on the rate.
+//
+// It sends in short intervals of constant rate and judges each when all of its
+// packets are resolved. Every adjustment is relative to the judged interval's
+// rate, so adjustments do not compound within a round trip. Large increases are
+// first tried for a single interval, a probe: doubling for a whole round trip,
+// as slow start does, would queue that round trip's worth of data.
+type rateController struct {
+	*rateProfile
+	// capacity estimates this sender's share of the bottleneck. The sending rate
+	// is capacity*(1-drainFraction).
+	capacity, drainFraction float64
+
+	// tokens is how many bytes could be sent at refilledAt; it may be negative.
+	tokens     float64
+	refilledAt time.Duration
+	// current is nil between intervals.
+	current *interval
+	// wasLimited is whether the last interval was limited by its rate.
+	wasLimited bool
+
+	probeGain float64
+	// nextProbeAt is Never while a probe awaits judgement.
+	nextProbeAt time.Duration
+
+	baseDelay minFilter
+	// Queueing delays of the newest acknowledgement and the last judged interval.
+	latestDelay, previousDelay time.Duration
+	loss                       lossClassifier
+}
+
+type interval struct {
+	rate       float64
+	lastSentAt time.Duration
+	// remainingSize counts down from plannedSize.
+	plannedSize, remainingSize              int
+	packetCount, unresolvedCount, lostCount int
+	// delay is the least queueing delay in the second half. A minimum ignores
+	// jitter and scheduling delays.
+	delay                      time.Duration
+	isProbe, isPaced, isClosed bool
+}
+
+// isLimited reports whether the interval shows that the path can bear its rate.
+func (i *interval) isLimited() bool { return i.isPaced && i.remainingSize <= 0 }
+
+// rateSample ties a packet to its interval.
+type rateSample struct {
+	interval       *interval
+	isInSecondHalf bool
+}
+
+func newRateController(profile *rateProfile) rateController {
+	return rateController{rateProfile: profile, capacity: profile.initialRate, probeGain: startupProbeGain}
+}
+
+func (c *rateController) getRate() float64 {
+	if c.current != nil {
+		return c.current.rate
+	}
+	return max(c.capacity*(1-c.drainFraction), c.minRate)
+}
+
+func (c *rateController) getWindow(roundTrip time.Duration) int {
+	return 2*ackPacketCount*fullPacketSize + int(1.5*c.capacity*(roundTrip+maxAckDelay+intervalDuration).Seconds())
+}
+
+// canSend reports whether the pacer admits a packet that may borrow allowance bytes.
+func (c *rateController) canSend(allowance int, now time.Duration) bool {
+	if now > c.refilledAt {
+		rate := c.getRate()
+		c.tokens = min(c.tokens+rate*(now-c.refilledAt).Seconds(), rate*c.burstDuration.Seconds())
+		c.refilledAt = now
+	}
+	isAdmitted := c.tokens+float64(allowance) >= 0
+	if !isAdmitted && c.current != nil {
+		c.current.isPaced = true
+	}
+	return isAdmitted
+}
+
+func (c *rateController) getSendTime(allowance int) time.Duration {
+	deficit := -c.tokens - float64(allowance)
+	if deficit <= 0 {
+		return 0
+	}
+	return c.refilledAt + time.Duration(deficit/c.getRate()*float64(time.Second)) + pacingQuantum
+}
+
+func (c *rateController) recordSend(size int, now time.Duration) rateSample {
+	c.tokens -= float64(size)
+	if c.current != nil && now-c.current.lastSentAt > 2*intervalDuration {
+		c.abandonInterval()
+	}
+	if c.current == nil {
+		c.openInterval(now)
+	}
+	i := c.current
+	i.lastSentAt = now
+	i.packetCount++
+	i.unresolvedCount++
+	if i.remainingSize -= size; i.remainingSize <= 0 {
+		i.isClosed, c.wasLimited, c.current = true, i.isLimited(), nil
+	}
+	return rateSample{interval: i, isInSecondHalf: 2*i.remainingSize < i.plannedSize}
+}
+
+// abandonInterval discards an interval in which the sender ran out of data.
+func (c *rateController) abandonInterval() {
+	if c.current.isProbe {
+		c.nextProbeAt = 0
+	}
+	c.current = nil
+}
+
+func (c *rateController) openInterval(now time.Duration) {
+	i := &interval{rate: c.getRate(), delay: Never}
+	if c.wasLimited && now >= c.nextProbeAt {
+		i.isProbe, i.rate, c.nextProbeAt = true, i.rate*c.probeGain, Never
+	}
+	i.plannedSize = max(int(i.rate*intervalDuration.Seconds()), minIntervalSize)
+	i.remainingSize, c.current = i.plannedSize, i
+}
+
+// recordDelay takes a one-way delay that includes the offset between two clocks.
+func (c *rateController) recordDelay(oneWayDelay, now time.Duration) {
+	c.latestDelay = oneWayDelay - c.baseDelay.addSample(oneWayDelay, now)
+}
+
+func (c *rateController) recordOutcome(sample rateSample, isLost bool, roundTrip, now time.Duration) {
+	i := sample.interval
+	if isLost {
+		i.lostCount++
+	} else if sample.isInSecondHalf {
+		i.delay = min(i.delay, c.latestDelay)
+	}
+	if i.unresolvedCount--; i.unresolvedCount > 0 || !i.isClosed {
+		return
+	}
+	if i.delay == Never {
+		i.delay = c.latestDelay
+	}
+	// A round is the time from a decision until its effect has been judged.
+	round := roundTrip + 2*intervalDuration
+	if i.isProbe {
+		c.judgeProbe(i, round, now)
+	} else {
+		c.judgeInterval(i, round, now)
+	}
+	c.previousDelay = i.delay
+}
+
+// getDeliveryRatio returns the receive rate over the send rate of packets that
+// were sent during duration while their delay grew by delayIncrease.
+func getDeliveryRatio(duration float64, delayIncrease time.Duration) float64 {
+	return duration / max(duration+delayIncrease.Seconds(), duration/2)
+}
+
+func (c *rateController) judgeProbe(i *interval, round, now time.Duration) {
+	ratio := getDeliveryRatio(float64(i.plannedSize)/i.rate/2, i.delay) * c.loss.getSurvivalRatio(i.lostCount, i.packetCount)
+	if i.isLimited() {
+		// A probe displaces competing traffic, so its delivery rate overstates the
+		// spare capacity. Squaring the ratio compensates.
+		c.capacity = max(c.capacity, i.rate*ratio*ratio)
+	}
+	c.nextProbeAt = now
+	if ratio < 0.85 {
+		c.pauseProbing(round, now)
+	}
+}
+
+func (c *rateController) pauseProbing(round, now time.Duration) {
+	c.probeGain, c.nextProbeAt = steadyProbeGain, max(c.nextProbeAt, now+probePauseRounds*round)
+}
+
+func (c *rateController) judgeInterval(i *interval, round, now time.Duration) {
+	c.drainFraction = 0
+	switch survivalRatio := c.loss.addInterval(i); {
+	case min(i.delay, c.previousDelay) > c.targetDelay:
+		deliveryRate := i.rate * survivalRatio * getDeliveryRatio(float64(i.plannedSize)/i.rate, i.delay-c.previousDelay)
+		c.capacity = min(c.capacity, (c.capacity+backoffFactor*deliveryRate)/2)
+		c.drainFraction = min(i.delay.Seconds()/round.Seconds()/2, 0.5)
+		c.pauseProbing(round, now)
+	case survivalRatio < 1:
+		c.capacity = min(c.capacity, backoffFactor*i.rate*max(survivalRatio, 0.5))
+		c.pauseProbing(round, now)
+	case i.isLimited() && i.delay <= c.targetDelay:
+		c.capacity = max(c.capacity, min(i.rate, c.capacity)*growthFactor+growthStep)
+	}
+	if c.capacity < c.minRate {
+		// Delay that persists at the minimum rate is a longer route, not a queue.
+		c.capacity, c.baseDelay = c.minRate, minFilter{}
+	}
+}

@@ -1,0 +1,77 @@
+// Package secure turns a TLS 1.3 handshake into keys for datagrams. It defines
+// the outer packet format and performs no I/O.
+package secure
+
+import (
+	"encoding/binary"
+
+	"github.com/hulvane/epilog/internal/transport/udp"
+)
+
+// Version is the first byte of every packet.
+const Version = 1
+
+// PacketType is the second byte of every packet.
+type PacketType byte
+
+// The packet types of docs/transport.md.
+const (
+	TypeData PacketType = iota
+	TypeHello
+	TypeReply
+	TypeFinish
+	TypeRetry
+	TypeUnknownSession
+)
+
+const (
+	headerSize     = 6
+	dataHeaderSize = headerSize + 8
+	tagSize        = 16
+	// MaxFrameSize is the most plaintext in one packet.
+	MaxFrameSize = udp.MaxPacketSize - dataHeaderSize - tagSize
+
+	// minHelloSize limits a reply to three times the size of its cause, the
+	// amplification bound of RFC 9000.
+	minHelloSize = udp.MaxPacketSize/3 + 1
+	// minFlightSize is less than any certificate, and more than any packet that
+	// a reply or a finish can cause before it is authenticated.
+	minFlightSize = 128
+)
+
+var minPacketSizes = [...]int{
+	TypeData: dataHeaderSize + 1 + tagSize, TypeHello: minHelloSize, TypeReply: minFlightSize,
+	TypeFinish: minFlightSize, TypeRetry: headerSize + len(Cookie{}), TypeUnknownSession: headerSize,
+}
+
+// SessionID distinguishes the sessions between two addresses. The initiator
+// chooses it at random.
+type SessionID uint32
+
+// Cookie proves that an initiator receives packets at its source address.
+type Cookie [16]byte
+
+// Header starts every packet.
+type Header struct {
+	Type      PacketType
+	SessionID SessionID
+}
+
+// ParseHeader returns false if packet has another version, an unknown type, or
+// an invalid size for its type. The other functions of this package accept only
+// packets that passed it.
+func ParseHeader(packet []byte) (Header, bool) {
+	if len(packet) < headerSize || len(packet) > udp.MaxPacketSize || packet[0] != Version ||
+		int(packet[1]) >= len(minPacketSizes) || len(packet) < minPacketSizes[packet[1]] {
+		return Header{}, false
+	}
+	return Header{Type: PacketType(packet[1]), SessionID: SessionID(binary.LittleEndian.Uint32(packet[2:]))}, true
+}
+
+// Append appends the encoded header.
+func (h Header) Append(buffer []byte) []byte {
+	return binary.LittleEndian.AppendUint32(append(buffer, Version, byte(h.Type)), uint32(h.SessionID))
+}
+
+// CookieField returns the cookie inside a hello or retry packet.
+func CookieField(packet []byte) *Cookie { return (*Cookie)(packet[headerSize:]) }

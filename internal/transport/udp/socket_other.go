@@ -1,0 +1,5 @@
+//go:build !linux
+
+package udp
+
+func enableBatching(socket *portableSocket) Socket { return socket }
