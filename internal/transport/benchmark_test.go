@@ -46,7 +46,7 @@ func BenchmarkCall(b *testing.B) {
 
 func BenchmarkCallBulk(b *testing.B) {
 	p, chunk := newLoopbackPair(b), generatePayload(2<<20)
-	p.server.HandleCalls(transport.ChannelCatchup, func(context.Context, transport.Identity, []byte) ([]byte, error) { return chunk, nil })
+	p.server.HandleCalls(transport.ChannelCatchup, respondWith(chunk))
 	b.SetBytes(int64(len(chunk)))
 	runConcurrently(b, 4, func() error {
 		_, err := p.client.CallBulk(b.Context(), p.server.LocalAddress(), transport.ChannelCatchup, nil)

@@ -22,7 +22,8 @@ const (
 )
 
 // CallHandler answers a request, which it owns. It must not modify the response
-// afterwards. ctx ends when the caller cancels or becomes unreachable. The
+// afterwards. ctx ends when the caller cancels or becomes unreachable, and
+// otherwise on return or, for CallBulk, once the response has arrived. The
 // caller receives the text of an error, and the code of an *errcode.Error.
 type CallHandler = func(ctx context.Context, from Identity, request []byte) ([]byte, error)
 
@@ -168,7 +169,6 @@ func (x *exchange) receiveRequest(request reliable.Incoming) {
 	x.handlers[request.ID] = cancel
 	x.addHandlerSize(charge)
 	e.goroutines.Go(func() {
-		defer cancel()
 		response, err := (*handler)(ctx, *from, request.TakePayload())
 		x.finishRequest(ctx, &request, response, err)
 	})
@@ -183,25 +183,39 @@ func (x *exchange) finishRequest(ctx context.Context, request *reliable.Incoming
 	request.Reservation.Release()
 	x.link.mutex.Lock()
 	defer x.link.mutex.Unlock()
-	delete(x.handlers, request.ID)
+	defer x.link.scheduleFlushLocked()
 	x.addHandlerSize(-getHandlerCharge(request))
 	if ctx.Err() != nil {
 		// The caller cancelled, or the exchange was reset.
+		x.removeHandler(request.ID)
 		return
 	}
 	if err == nil {
-		err = checkPayloadSize(response, getMaxCallSize(Channel(request.Channel)))
-	}
-	if err == nil {
-		err = x.conn.Send(&reliable.Outgoing{
-			Header:  reliable.Header{Kind: reliable.KindResponse, Channel: request.Channel, ID: request.ID},
-			Payload: response, IsBackground: request.Kind == reliable.KindBulkRequest,
-		})
+		err = x.sendResponse(request.Header, response)
 	}
 	if err != nil {
 		x.conn.SendControl(reliable.Header{Kind: reliable.KindError, ID: request.ID}, encodeHandlerError(err))
 	}
-	x.link.scheduleFlushLocked()
+	if err != nil || request.Kind != reliable.KindBulkRequest {
+		x.removeHandler(request.ID)
+	}
+}
+
+func (x *exchange) sendResponse(request reliable.Header, payload []byte) error {
+	if err := checkPayloadSize(payload, getMaxCallSize(Channel(request.Channel))); err != nil {
+		return err
+	}
+	response := &reliable.Outgoing{Header: request, Payload: payload, IsBackground: request.Kind == reliable.KindBulkRequest}
+	response.Kind = reliable.KindResponse
+	if response.IsBackground {
+		response.OnDone = func() { x.removeHandler(request.ID) }
+	}
+	return x.conn.Send(response)
+}
+
+func (x *exchange) removeHandler(id uint64) {
+	x.handlers[id]()
+	delete(x.handlers, id)
 }
 
 func encodeHandlerError(err error) []byte {

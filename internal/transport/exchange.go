@@ -20,7 +20,7 @@ type exchange struct {
 
 	lastCallID uint64
 	calls      map[uint64]*pendingCall
-	// handlers holds the running handlers of the peer's calls.
+	// handlers holds the peer's calls whose contexts have not been released.
 	handlers    map[uint64]context.CancelFunc
 	handlerSize int
 }

@@ -72,3 +72,7 @@ func generatePayload(size int) []byte {
 	_, _ = rand.NewChaCha8([32]byte{byte(size), byte(size >> 8)}).Read(payload)
 	return payload
 }
+
+func respondWith(response []byte) transport.CallHandler {
+	return func(context.Context, transport.Identity, []byte) ([]byte, error) { return response, nil }
+}

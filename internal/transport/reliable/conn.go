@@ -119,6 +119,7 @@ func (c *Conn) Cancel(request *Outgoing) {
 
 func (c *Conn) markDelivered(message *Outgoing) {
 	message.isDelivered = true
+	message.notifyDone()
 	if message.isCancelled {
 		c.Cancel(message)
 	}

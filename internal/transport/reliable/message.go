@@ -48,6 +48,8 @@ type Outgoing struct {
 	Payload []byte
 	// IsBackground makes the message yield to all other traffic.
 	IsBackground bool
+	// OnDone, if set, runs when a response is delivered or the peer cancels it.
+	OnDone func()
 
 	lane *lane
 	// isSent is set once every byte was in a group, so the peer may have it.
@@ -65,6 +67,12 @@ func (m *Outgoing) IsSent() bool { return m.isSent }
 
 // queueSize includes the bookkeeping, so that empty messages are bounded too.
 func (m *Outgoing) queueSize() int { return len(m.Payload) + 96 }
+
+func (m *Outgoing) notifyDone() {
+	if m.OnDone != nil {
+		m.OnDone()
+	}
+}
 
 func (m *Outgoing) remainingSize() int { return len(m.Payload) - m.offset }
 

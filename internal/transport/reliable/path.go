@@ -12,6 +12,8 @@ const (
 	// maxRoundTrip discards the part of a sample that a paused process added.
 	maxRoundTrip             = 2 * time.Second
 	maxRetransmissionTimeout = time.Second
+	// minReorderWindow can be generous because parity hides most losses.
+	minReorderWindow = 25 * time.Millisecond
 	// minLossSampleCount is how many packets make a loss measurement.
 	minLossSampleCount = 32
 )
@@ -56,12 +58,12 @@ func (p *Path) getLossBound() float64 {
 // getLossDelay returns the age at which a packet counts as lost, not reordered,
 // once a later one is acknowledged.
 func (p *Path) getLossDelay() time.Duration {
-	return max(p.RoundTrip, p.latest) + max(2*time.Millisecond, p.RoundTrip/16, 4*p.deviation)
+	return max(p.RoundTrip, p.latest) + max(minReorderWindow, 4*p.deviation)
 }
 
 // getRetransmissionTimeout backs off only to a quarter of the maximum, so that
 // traffic resumes soon after a short partition.
 func (p *Path) getRetransmissionTimeout(timeoutCount int) time.Duration {
-	timeout := p.getLossDelay() + 2*maxAckDelay
+	timeout := p.getLossDelay() + maxAckDelay
 	return min(max(timeout, min(timeout<<min(timeoutCount, 4), maxRetransmissionTimeout/4)), maxRetransmissionTimeout)
 }

@@ -36,8 +36,10 @@ const (
 	// sender's base delay true.
 	backoffFactor = 0.93
 
-	startupProbeGain = 2
-	steadyProbeGain  = 1.5
+	// A probe queues up to (gain-1)*intervalDuration. Congestion resets the gain to
+	// the minimum, and each successful probe squares it.
+	minProbeGain = 1.25
+	maxProbeGain = 2
 	// probePauseRounds rounds without congestion precede the next probe.
 	probePauseRounds = 6
 )
@@ -68,7 +70,7 @@ type rateController struct {
 	// nextProbeAt is Never while a probe awaits judgement.
 	nextProbeAt time.Duration
 
-	baseDelay minFilter
+	delay delayEstimator
 	// Queueing delays of the newest acknowledgement and the last judged interval.
 	latestDelay, previousDelay time.Duration
 	loss                       lossClassifier
@@ -96,7 +98,7 @@ type rateSample struct {
 }
 
 func newRateController(profile *rateProfile) rateController {
-	return rateController{rateProfile: profile, capacity: profile.initialRate, probeGain: startupProbeGain}
+	return rateController{rateProfile: profile, capacity: profile.initialRate, probeGain: maxProbeGain}
 }
 
 func (c *rateController) getRate() float64 {
@@ -169,7 +171,7 @@ func (c *rateController) openInterval(now time.Duration) {
 
 // recordDelay takes a one-way delay that includes the offset between two clocks.
 func (c *rateController) recordDelay(oneWayDelay, now time.Duration) {
-	c.latestDelay = oneWayDelay - c.baseDelay.addSample(oneWayDelay, now)
+	c.latestDelay = c.delay.addSample(oneWayDelay, now)
 }
 
 func (c *rateController) recordOutcome(sample rateSample, isLost bool, roundTrip, now time.Duration) {
@@ -208,14 +210,14 @@ func (c *rateController) judgeProbe(i *interval, round, now time.Duration) {
 		// spare capacity. Squaring the ratio compensates.
 		c.capacity = max(c.capacity, i.rate*ratio*ratio)
 	}
-	c.nextProbeAt = now
-	if ratio < 0.85 {
+	c.nextProbeAt, c.probeGain = now, min(c.probeGain*c.probeGain, maxProbeGain)
+	if ratio < 0.9 {
 		c.pauseProbing(round, now)
 	}
 }
 
 func (c *rateController) pauseProbing(round, now time.Duration) {
-	c.probeGain, c.nextProbeAt = steadyProbeGain, max(c.nextProbeAt, now+probePauseRounds*round)
+	c.probeGain, c.nextProbeAt = minProbeGain, max(c.nextProbeAt, now+probePauseRounds*round)
 }
 
 func (c *rateController) judgeInterval(i *interval, round, now time.Duration) {
@@ -234,6 +236,6 @@ func (c *rateController) judgeInterval(i *interval, round, now time.Duration) {
 	}
 	if c.capacity < c.minRate {
 		// Delay that persists at the minimum rate is a longer route, not a queue.
-		c.capacity, c.baseDelay = c.minRate, minFilter{}
+		c.capacity, c.delay = c.minRate, delayEstimator{}
 	}
 }

@@ -5,26 +5,35 @@ import (
 	"time"
 )
 
-// baseDelayPeriod bounds the error from clock drift: 2 ms at 100 ppm.
-const baseDelayPeriod = 10 * time.Second
+const (
+	// baseDelayPeriod bounds the error from clock drift: 2 ms at 100 ppm.
+	baseDelayPeriod = 10 * time.Second
+	// maxJitter keeps a long stall from hiding queues afterwards.
+	maxJitter = 20 * time.Millisecond
+)
 
-// minFilter tracks the minimum of the samples of the last one or two periods.
-type minFilter struct {
-	current, previous time.Duration
+// delayEstimator derives queueing delay from one-way delays.
+type delayEstimator struct {
+	// The base delay is the minimum over the current and the previous period.
+	currentMin, previousMin time.Duration
 	// periodEnd is zero before the first sample.
 	periodEnd time.Duration
+	// jitter is the mean difference between consecutive samples. A queue changes
+	// too slowly to add much to it.
+	jitter, lastSample time.Duration
 }
 
-// addSample returns the minimum, including sample.
-func (f *minFilter) addSample(sample, now time.Duration) time.Duration {
-	if now >= f.periodEnd {
-		if f.periodEnd == 0 || now >= f.periodEnd+baseDelayPeriod {
-			f.current = sample
-		}
-		f.previous, f.current, f.periodEnd = f.current, sample, now+baseDelayPeriod
+// addSample returns the part of sample that neither the base delay nor jitter explains.
+func (e *delayEstimator) addSample(sample, now time.Duration) time.Duration {
+	if e.periodEnd == 0 || now >= e.periodEnd+baseDelayPeriod {
+		*e = delayEstimator{currentMin: sample, lastSample: sample}
 	}
-	f.current = min(f.current, sample)
-	return min(f.current, f.previous)
+	if now >= e.periodEnd {
+		e.previousMin, e.currentMin, e.periodEnd = e.currentMin, sample, now+baseDelayPeriod
+	}
+	e.jitter += (min((sample-e.lastSample).Abs(), maxJitter) - e.jitter) / 16
+	e.currentMin, e.lastSample = min(e.currentMin, sample), sample
+	return max(0, sample-min(e.currentMin, e.previousMin)-2*e.jitter)
 }
 
 // lossSampleCount packets measure 5% loss with a standard deviation of 1%.

@@ -67,6 +67,7 @@ func (l *lane) removeTransfer(m *Outgoing) {
 
 func (c *Conn) abortTransfer(m *Outgoing) {
 	m.lane.removeTransfer(m)
+	m.notifyDone()
 	if m.transferID != 0 {
 		c.SendControl(Header{Kind: kindAbort, ID: m.transferID}, nil)
 	}
