@@ -1,0 +1,18 @@
+// Command epilog-bench measures an Epilog fleet under load and faults, and
+// checks its answers. See docs/benchmarking.md.
+package main
+
+import (
+	"github.com/hulvane/epilog/internal/bench/command"
+	"github.com/hulvane/epilog/internal/bench/driver"
+	"github.com/hulvane/epilog/internal/bench/driver/epilog"
+)
+
+// grammar adds the commands that apply only to Epilog to those shared with the peers.
+type grammar struct {
+	command.Commands
+}
+
+func main() {
+	command.Main(&grammar{}, "Measure an Epilog fleet under load and faults, and check its answers.", driver.Registry{"epilog": epilog.New})
+}

@@ -1,0 +1,70 @@
+package command
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/hulvane/epilog/internal/bench/dataset"
+	"github.com/hulvane/epilog/internal/bench/driver"
+	"github.com/hulvane/epilog/internal/bench/host"
+	"github.com/hulvane/epilog/internal/bench/plan"
+)
+
+type throughputCommand struct {
+	serverFlags
+	Voters    int           `default:"5" help:"Number of voters."`
+	Writers   int           `default:"500" help:"Concurrent writers, each with one put in flight."`
+	ValueSize int           `default:"700" help:"Bytes in each value."`
+	Duration  time.Duration `default:"10s" help:"How long to write."`
+	TempDir   string        `type:"existingdir" placeholder:"DIR" help:"Where to keep the voters' data during the run. It should be on a real disk (default: the temporary directory)."`
+	JSON      bool          `name:"json" help:"Print JSON instead of text."`
+}
+
+func (*throughputCommand) Help() string {
+	return "Example:\n\n  epilog-bench throughput --writers 500 --duration 30s"
+}
+
+func (c *throughputCommand) Run(ctx context.Context, registry driver.Registry) error {
+	directory, err := os.MkdirTemp(c.TempDir, "epilog-bench-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	config, err := c.createDeployment(ctx, registry, directory)
+	if err != nil {
+		return err
+	}
+	result, err := host.MeasureThroughput(ctx, config, host.ThroughputOptions{WriterCount: c.Writers, ValueSize: c.ValueSize, Duration: c.Duration})
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(result)
+	} else {
+		_, err = fmt.Printf("%s, %d voters, %d writers: %.0f writes/s, p50 %.1f ms, p99 %.1f ms; %.1f server cores, %.1f generator cores\n",
+			c.System, c.Voters, c.Writers, result.WritesPerSecond, result.P50Ms, result.P99Ms, result.ServerCores, result.GeneratorCores)
+	}
+	if result.Errors.Count > 0 {
+		return fmt.Errorf("%d writes failed, first with: %s", result.Errors.Count, result.Errors.Examples[0])
+	}
+	return err
+}
+
+func (c *throughputCommand) createDeployment(ctx context.Context, registry driver.Registry, directory string) (host.Config, error) {
+	p, err := plan.PlaceNodes(plan.Settings{
+		System: c.System, Dataset: dataset.Dataset{Seed: 1, KeyCount: 100, MeanItemSize: 750},
+		LogRetention: 10 * time.Minute, BasePort: c.BasePort, ServerArguments: c.ServerArgs,
+	}, []plan.Host{{Address: "127.0.0.1", Region: "local", VoterCount: c.Voters}})
+	if err != nil {
+		return host.Config{}, err
+	}
+	planDirectory := filepath.Join(directory, "plan")
+	if err := c.savePlan(ctx, registry, p, planDirectory); err != nil {
+		return host.Config{}, err
+	}
+	return c.openDeployment(registry, p, planDirectory, filepath.Join(directory, "work"))
+}

@@ -1,0 +1,42 @@
+package host
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+)
+
+// NewChildAttributes gives a child its own process group and ends it with its parent.
+func NewChildAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// readProcessUsage returns zero values if the process has exited. See proc(5).
+func readProcessUsage(pid int) (usage processUsage) {
+	// utime, stime, cutime and cstime, counted from the field after the command name.
+	const firstTimeField, timeFieldCount, clockTick = 11, 4, 10 * time.Millisecond
+	if fields := readProcessFields(pid, "stat"); len(fields) >= firstTimeField+timeFieldCount {
+		for _, ticks := range fields[firstTimeField:][:timeFieldCount] {
+			usage.cpu += time.Duration(ticks) * clockTick
+		}
+	}
+	const residentField, sharedField = 1, 2
+	if fields := readProcessFields(pid, "statm"); len(fields) > sharedField {
+		usage.anonymousBytes = (fields[residentField] - fields[sharedField]) * int64(os.Getpagesize())
+	}
+	return usage
+}
+
+// readProcessFields returns the fields after the command name, if the file has
+// one. A field that is not a number is 0.
+func readProcessFields(pid int, fileName string) (fields []int64) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, fileName))
+	for field := range bytes.FieldsSeq(text[bytes.LastIndexByte(text, ')')+1:]) {
+		number, _ := strconv.ParseInt(string(field), 10, 64)
+		fields = append(fields, number)
+	}
+	return fields
+}

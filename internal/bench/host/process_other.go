@@ -1,0 +1,10 @@
+//go:build !linux
+
+package host
+
+import "syscall"
+
+// NewChildAttributes gives a child its own process group.
+func NewChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+func readProcessUsage(int) processUsage { return processUsage{} }

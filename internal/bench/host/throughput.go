@@ -1,0 +1,132 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/bench/dataset"
+	"github.com/hulvane/epilog/internal/bench/record"
+	"github.com/hulvane/epilog/internal/bench/workload"
+)
+
+// ThroughputOptions describes a closed loop of one-key puts to uniformly random keys.
+type ThroughputOptions struct {
+	WriterCount int
+	ValueSize   int
+	Duration    time.Duration
+}
+
+// Throughput is the result of MeasureThroughput.
+type Throughput struct {
+	WritesPerSecond float64 `json:"writes_per_second"`
+	P50Ms           float64 `json:"p50_ms"`
+	P99Ms           float64 `json:"p99_ms"`
+	// ServerCores is the CPU use of all voters together.
+	ServerCores    float64         `json:"server_cores"`
+	GeneratorCores float64         `json:"generator_cores"`
+	Errors         record.Messages `json:"errors"`
+}
+
+// MeasureThroughput starts the host's nodes, writes to their leader as fast as it
+// acknowledges, and stops them. The plan's windows are not used.
+func MeasureThroughput(ctx context.Context, config Config, options ThroughputOptions) (Throughput, error) {
+	if options.WriterCount < 1 || options.ValueSize < dataset.MinValueSize || options.Duration <= 0 {
+		return Throughput{}, fmt.Errorf("options are %+v, expected positive values and a ValueSize of at least %d", options, dataset.MinValueSize)
+	}
+	if err := Preload(ctx, config); err != nil {
+		return Throughput{}, err
+	}
+	var runners []*nodeRunner
+	for _, node := range config.Plan.GetHostNodes(config.HostIndex) {
+		runner := newNodeRunner(config, node, timeline{time.Now()})
+		runner.startNode()
+		defer runner.stopNode()
+		defer runner.client.Close()
+		runners = append(runners, runner)
+	}
+	leader, err := waitForLeader(ctx, runners)
+	if err != nil {
+		return Throughput{}, err
+	}
+
+	loop := closedLoop{ThroughputOptions: options, leader: leader}
+	initialServerCPU, initialGeneratorCPU := readTotalCPU(runners)
+	start := time.Now()
+	var writers sync.WaitGroup
+	for i := range options.WriterCount {
+		writers.Go(func() { loop.sendWrites(ctx, start, rand.New(rand.NewPCG(config.Plan.Dataset.Seed, uint64(i)))) })
+	}
+	writers.Wait()
+	seconds := time.Since(start).Seconds()
+	serverCPU, generatorCPU := readTotalCPU(runners)
+	return Throughput{
+		WritesPerSecond: float64(loop.latency.Count()) / seconds,
+		P50Ms:           loop.latency.GetQuantile(0.5).Seconds() * 1000,
+		P99Ms:           loop.latency.GetQuantile(0.99).Seconds() * 1000,
+		ServerCores:     (serverCPU - initialServerCPU).Seconds() / seconds,
+		GeneratorCores:  (generatorCPU - initialGeneratorCPU).Seconds() / seconds,
+		Errors:          loop.errors,
+	}, ctx.Err()
+}
+
+func readTotalCPU(runners []*nodeRunner) (servers, generator time.Duration) {
+	for _, runner := range runners {
+		if running := runner.process.Load(); running != nil {
+			servers += readProcessUsage(running.Pid).cpu
+		}
+	}
+	return servers, readProcessUsage(os.Getpid()).cpu
+}
+
+// waitForLeader returns the node that has led for several consecutive polls,
+// since leadership may move once just after the first election.
+func waitForLeader(ctx context.Context, runners []*nodeRunner) (*nodeRunner, error) {
+	const pollInterval, stablePollCount, maxPollCount = 500 * time.Millisecond, 8, 120
+	leadingPollCounts := make([]int, len(runners))
+	for poll := 0; poll < maxPollCount && sleep(ctx, pollInterval); poll++ {
+		for i, runner := range runners {
+			if status, err := runner.getStatus(ctx); err != nil || !status.IsLeader {
+				leadingPollCounts[i] = 0
+			} else if leadingPollCounts[i]++; leadingPollCounts[i] == stablePollCount {
+				return runner, nil
+			}
+		}
+	}
+	return nil, errors.Join(fmt.Errorf("no stable leader within %v", maxPollCount*pollInterval), ctx.Err())
+}
+
+type closedLoop struct {
+	ThroughputOptions
+	leader      *nodeRunner
+	lastVersion atomic.Uint64
+
+	mutex   sync.Mutex
+	latency record.Histogram
+	errors  record.Messages
+}
+
+func (l *closedLoop) sendWrites(ctx context.Context, start time.Time, random *rand.Rand) {
+	const keyCount = 1_000_000
+	p := l.leader.Plan
+	for time.Since(start) < l.Duration && ctx.Err() == nil {
+		change := workload.Change{Key: dataset.NewKeyID(random.Uint64N(keyCount), dataset.Inserted), ValueSize: l.ValueSize}
+		transaction := workload.Transaction{Version: l.lastVersion.Add(1), Changes: []workload.Change{change}}
+		sentAt := time.Now()
+		attemptContext, cancel := context.WithTimeout(ctx, writeAttemptTimeout)
+		_, err := l.leader.client.Write(attemptContext, formatRequestID(p, transaction), buildOps(p.Dataset, transaction))
+		cancel()
+		l.mutex.Lock()
+		if err != nil {
+			l.errors.Addf("%v", err)
+		} else {
+			l.latency.AddDuration(time.Since(sentAt), 1)
+		}
+		l.mutex.Unlock()
+	}
+}

@@ -1,0 +1,160 @@
+package plan
+
+import (
+	"cmp"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	randomKillInterval = 10 * time.Second
+	randomKillDuration = 20 * time.Second
+	// faultSpacing lets a node recover before a random kill or after one.
+	faultSpacing = 30 * time.Second
+)
+
+// PlaceNodes returns a plan with nodes, but without windows or faults.
+func PlaceNodes(settings Settings, hosts []Host) (*Plan, error) {
+	p := &Plan{ID: cryptorand.Text()[:10], CreatedAt: time.Now().UTC(), Settings: settings, Hosts: hosts, WriterHostIndex: findWriterHost(hosts)}
+	if p.WriterHostIndex < 0 {
+		return nil, errors.New("no host has a voter")
+	}
+	p.addNodes(Voter, func(host Host) int { return host.VoterCount })
+	p.addNodes(Replica, func(host Host) int { return host.ReplicaCount })
+	return p, p.validate()
+}
+
+func findWriterHost(hosts []Host) int {
+	return slices.IndexFunc(hosts, func(host Host) bool { return host.VoterCount > 0 })
+}
+
+// New places nodes on hosts and schedules the windows' faults. Equal arguments
+// give equal plans, apart from ID and CreatedAt.
+func New(settings Settings, hosts []Host, windows []Window) (*Plan, error) {
+	if settings.ChangesPerSecond <= 0 || settings.StartupTime <= 0 {
+		return nil, fmt.Errorf("the change rate is %d and the startup time is %v, expected both to be positive", settings.ChangesPerSecond, settings.StartupTime)
+	}
+	// Client listeners are on loopback, so the writer can fail over only within its host.
+	hosts = slices.Clone(hosts)
+	if i := findWriterHost(hosts); i >= 0 && hosts[i].VoterCount+hosts[i].ReplicaCount == 1 {
+		hosts[i].ReplicaCount = 1
+	}
+	p, err := PlaceNodes(settings, hosts)
+	if err != nil {
+		return nil, err
+	}
+
+	random := rand.New(rand.NewPCG(settings.Dataset.Seed, 2))
+	p.Windows = []Window{{Name: "startup", Duration: settings.StartupTime, WarmUp: true}}
+	for _, window := range append([]Window{{Name: "warm-up", Duration: settings.WarmUpTime, WarmUp: true}}, windows...) {
+		if err := p.addWindow(window, random); err != nil {
+			return nil, fmt.Errorf("window %q: %w", window.Name, err)
+		}
+	}
+	for _, fault := range p.Faults {
+		if fault.End() > p.End() {
+			return nil, fmt.Errorf("the %s fault at %v ends at %v, after the last window at %v", fault.Action, fault.At, fault.End(), p.End())
+		}
+	}
+	for _, window := range p.Windows {
+		p.addRandomKills(window, random)
+	}
+	slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	return p, nil
+}
+
+func (p *Plan) validate() error {
+	switch lastPort := p.BasePort + len(p.Nodes)*PortsPerNode; {
+	case p.BasePort < 1 || lastPort > math.MaxUint16:
+		return fmt.Errorf("%d nodes need ports %d to %d, expected ports in [1, 65535]", len(p.Nodes), p.BasePort, lastPort)
+	case p.Loss < 0 || p.Loss >= 1:
+		return fmt.Errorf("loss is %v, expected a fraction in [0, 1)", p.Loss)
+	}
+	return p.Dataset.Validate()
+}
+
+func (p *Plan) addNodes(role Role, getCount func(Host) int) {
+	number := 0
+	for hostIndex, host := range p.Hosts {
+		for range getCount(host) {
+			number++
+			p.Nodes = append(p.Nodes, Node{
+				Name: fmt.Sprintf("%s-%d", role, number), Role: role, Region: host.Region,
+				HostIndex: hostIndex, Address: host.Address, FirstPort: p.BasePort + 1 + len(p.Nodes)*PortsPerNode,
+				HasReadLoad: role == Replica && p.ReadsPerSecond > 0 && p.ReadEvery > 0 && number%p.ReadEvery == 0,
+			})
+		}
+	}
+}
+
+func (p *Plan) addWindow(window Window, random *rand.Rand) error {
+	if window.Name == "" || window.Duration <= 0 {
+		return fmt.Errorf("duration is %v, expected a name and a positive duration", window.Duration)
+	}
+	window.Start = p.End()
+	window.Load.ChangesPerSecond = cmp.Or(window.Load.ChangesPerSecond, p.ChangesPerSecond)
+	for _, fault := range window.Faults {
+		if err := fault.validate(window); err != nil {
+			return err
+		}
+		if fault.Nodes = p.selectNodes(fault, random); len(fault.Nodes) == 0 {
+			return fmt.Errorf("the %s fault at %v (regions %v) selects no node", fault.Action, fault.At, fault.Regions)
+		}
+		fault.At += window.Start
+		p.Faults = append(p.Faults, fault)
+	}
+	window.Faults = nil
+	p.Windows = append(p.Windows, window)
+	return nil
+}
+
+func (p *Plan) selectNodes(fault Fault, random *rand.Rand) []string {
+	isRandom := fault.Count > 0 || fault.Fraction > 0
+	var names []string
+	for _, node := range p.Nodes {
+		if node.Role == cmp.Or(fault.Role, Replica) && (!isRandom || !p.isWriterFallback(node)) &&
+			(len(fault.Regions) == 0 || slices.Contains(fault.Regions, node.Region)) &&
+			(len(fault.Nodes) == 0 || slices.Contains(fault.Nodes, node.Name)) {
+			names = append(names, node.Name)
+		}
+	}
+	if !isRandom {
+		return names
+	}
+	random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	return names[:min(len(names), max(fault.Count, int(math.Ceil(fault.Fraction*float64(len(names))))))]
+}
+
+// isWriterFallback reports whether node is a replica that the writer fails over
+// to. Random faults skip it, since they would measure the writer's host instead of the fleet.
+func (p *Plan) isWriterFallback(node Node) bool {
+	return node.Role == Replica && node.HostIndex == p.WriterHostIndex
+}
+
+func (p *Plan) addRandomKills(window Window, random *rand.Rand) {
+	// A replica must be back before the final digests are taken.
+	end := min(window.End(), p.End()-randomKillDuration)
+	for at := window.Start + randomKillInterval/2; window.RandomKills && at < end; at += randomKillInterval {
+		kill := Fault{Action: Kill, At: at, Duration: randomKillDuration}
+		disturbed := map[string]bool{}
+		for _, other := range p.Faults {
+			if other.OnlyIf == "" && other.At < kill.End()+faultSpacing && at < other.End()+faultSpacing {
+				for _, name := range other.Nodes {
+					disturbed[name] = true
+				}
+			}
+		}
+		candidates := p.FilterNodes(func(node Node) bool {
+			return node.Role == Replica && !p.isWriterFallback(node) && !disturbed[node.Name]
+		})
+		if len(candidates) > 0 {
+			kill.Nodes = []string{candidates[random.IntN(len(candidates))].Name}
+			p.Faults = append(p.Faults, kill)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package plan
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// The link rates of the reference scenario.
+const (
+	ReplicaBitsPerSecond = 200e6
+	VoterBitsPerSecond   = 1e9
+)
+
+var (
+	referenceRegions = []string{"us-east", "us-west", "europe", "south-america", "japan", "singapore"}
+	// referenceRoundTrips is in milliseconds, by position in referenceRegions.
+	// Only the upper triangle is used.
+	referenceRoundTrips = [][]time.Duration{
+		{20, 60, 80, 120, 160, 220},
+		{0, 20, 140, 180, 100, 170},
+		{0, 0, 20, 190, 220, 160},
+		{0, 0, 0, 20, 260, 320},
+		{0, 0, 0, 0, 20, 70},
+		{0, 0, 0, 0, 0, 20},
+	}
+)
+
+// GetReferenceRoundTrip returns the round trip between two regions of the
+// reference scenario, or 0 if it lacks one of them.
+func GetReferenceRoundTrip(region, otherRegion string) time.Duration {
+	i, j := slices.Index(referenceRegions, region), slices.Index(referenceRegions, otherRegion)
+	if i < 0 || j < 0 {
+		return 0
+	}
+	return referenceRoundTrips[min(i, j)][max(i, j)] * time.Millisecond
+}
+
+// Host is one machine.
+type Host struct {
+	// Address is the host name or IP address at which other hosts reach it.
+	Address      string `json:"address"`
+	Region       string `json:"region"`
+	VoterCount   int    `json:"voter_count"`
+	ReplicaCount int    `json:"replica_count"`
+}
+
+// BuildReferenceHosts spreads voters over the first three reference regions and
+// replicas over all six. Each node has its own host, except that the first
+// replica shares the writer's. voterCount must be positive.
+func BuildReferenceHosts(voterCount, replicaCount int, getAddress func(hostIndex int) string) []Host {
+	const voterRegionCount = 3
+	var hosts []Host
+	for i := range voterCount {
+		hosts = append(hosts, Host{Address: getAddress(len(hosts)), Region: referenceRegions[i%voterRegionCount], VoterCount: 1})
+	}
+	hosts[0].ReplicaCount = 1
+	for i := 1; i < replicaCount; i++ {
+		hosts = append(hosts, Host{Address: getAddress(len(hosts)), Region: referenceRegions[i%len(referenceRegions)], ReplicaCount: 1})
+	}
+	return hosts
+}
+
+// ParseHosts reads CSV with the header "address,region,voters,replicas".
+func ParseHosts(input io.Reader) ([]Host, error) {
+	reader := csv.NewReader(input)
+	reader.Comment, reader.TrimLeadingSpace = '#', true
+	rows, err := reader.ReadAll()
+	if err != nil {
+		return nil, fmt.Errorf("parse host list: %w", err)
+	}
+	if len(rows) == 0 || !slices.Equal(rows[0], []string{"address", "region", "voters", "replicas"}) {
+		return nil, errors.New(`the host list must start with the header "address,region,voters,replicas"`)
+	}
+	var hosts []Host
+	for hostIndex, row := range rows[1:] {
+		voterCount, voterErr := strconv.ParseUint(row[2], 10, 8)
+		replicaCount, replicaErr := strconv.ParseUint(row[3], 10, 10)
+		if row[0] == "" || row[1] == "" || voterErr != nil || replicaErr != nil || voterCount+replicaCount == 0 {
+			return nil, fmt.Errorf("host %d is %q, expected an address, a region and at least one node", hostIndex, row)
+		}
+		hosts = append(hosts, Host{row[0], row[1], int(voterCount), int(replicaCount)})
+	}
+	return hosts, nil
+}
+
+// NetworkState is what the network must do from At until the next state.
+type NetworkState struct {
+	At   time.Duration
+	Loss float64
+	// Partitions are the Isolate and Cut faults in force.
+	Partitions []Fault
+}
+
+// GetNetworkSchedule returns the initial state of the network and each change.
+func (p *Plan) GetNetworkSchedule() []NetworkState {
+	getLoss := func(windowIndex int) float64 {
+		if windowIndex < len(p.Windows) && p.Windows[windowIndex].Loss != nil {
+			return *p.Windows[windowIndex].Loss
+		}
+		return p.Loss
+	}
+	changeTimes := []time.Duration{0}
+	for i, window := range p.Windows {
+		if getLoss(i) != getLoss(i+1) {
+			changeTimes = append(changeTimes, window.End())
+		}
+	}
+	var partitions []Fault
+	for _, fault := range p.Faults {
+		if fault.Action == Isolate || fault.Action == Cut {
+			partitions = append(partitions, fault)
+			changeTimes = append(changeTimes, fault.At, fault.End())
+		}
+	}
+	slices.Sort(changeTimes)
+	var states []NetworkState
+	for _, at := range slices.Compact(changeTimes) {
+		active := slices.DeleteFunc(slices.Clone(partitions), func(fault Fault) bool { return at < fault.At || at >= fault.End() })
+		states = append(states, NetworkState{at, getLoss(p.FindWindow(at)), active})
+	}
+	return states
+}
