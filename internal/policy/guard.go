@@ -42,7 +42,9 @@ func newCompiledGuard(guard system.Guard) *compiledGuard {
 	})}
 }
 
-func (g *compiledGuard) limitsShares() bool { return g.MaxAddPercent != nil || g.MaxDeletePercent != nil }
+func (g *compiledGuard) limitsShares() bool {
+	return g.MaxAddPercent != nil || g.MaxDeletePercent != nil
+}
 
 func (g *compiledGuard) check(state kv.Reader, writes *writeset.Set, keys kv.Range) error {
 	for op := range writes.ScanPuts(kv.User, keys) {

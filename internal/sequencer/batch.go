@@ -147,9 +147,6 @@ func (c *Core) finishBatch(finished *batch, failure error) {
 	for i := range finished.body.Transactions {
 		delete(c.pendingRequests, finished.body.Transactions[i].RequestID)
 	}
-	if failure == nil {
-		c.jobs.forgetClosedStagings(&finished.body)
-	}
 	c.inFlightSize -= finished.size
 }
 

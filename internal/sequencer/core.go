@@ -60,7 +60,7 @@ type Effects struct {
 	Evaluations []*Evaluation
 }
 
-// Core sequences the writes of one period of leadership. It performs no I/O and
+// Core sequences the writes of one term. It performs no I/O and
 // is not safe for concurrent use. Call Tick after each batch of other calls.
 type Core struct {
 	settings Settings
@@ -96,20 +96,14 @@ type Core struct {
 }
 
 // NewCore starts to lead in term. state must include every earlier proposal that
-// can still commit. predecessor is the node's previous Core, or nil.
-func NewCore(settings Settings, log Log, term uint64, state State, predecessor *Core, now time.Duration, unixTime int64) (*Core, error) {
+// can still commit.
+func NewCore(settings Settings, log Log, term uint64, state State, now time.Duration, unixTime int64) (*Core, error) {
 	c := &Core{
 		settings: settings, log: log, term: term, now: now, blockTime: max(unixTime, state.Time()),
 		state: writeset.Stack{Base: state}, head: state.Position(), lastSealTime: now - heartbeatInterval,
 		pendingRequests: map[string]block.RequestRecord{},
 		admission:       admission{accounts: map[string]*account{}},
 		expiries:        newExpiryQueue(),
-	}
-	if predecessor != nil && predecessor.term == term {
-		// Only a change of term aborts stagings implicitly.
-		c.open.body.AbortedStagings = predecessor.jobs.openStagings.Keys()
-		c.jobs.openStagings = predecessor.jobs.openStagings
-		predecessor.jobs = jobQueue{}
 	}
 	if err := c.startHistory(); err != nil {
 		return nil, err
@@ -144,7 +138,7 @@ func (c *Core) sealDueBlock() {
 		c.stageFragment()
 	}
 	c.advanceJobs()
-	if isBackgroundDue && c.open.hasContent() || c.now >= c.nextSealTime() {
+	if isBackgroundDue && c.open.size > maxInlineSize || c.now >= c.nextSealTime() {
 		c.sealBlock()
 	}
 }

@@ -3,8 +3,6 @@ package sequencer
 import (
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
@@ -39,11 +37,11 @@ type jobQueue struct {
 	lockHolder *job
 	// deferred holds the submissions that wait for lockHolder.
 	deferred []*Submission
-	// openStagings holds the staging IDs whose commit or abort is not yet applied.
-	openStagings btree.Set[uint64]
 }
 
-func (j *job) readsAnyOf(writes *writeset.Set) bool { return slices.ContainsFunc(j.reads, writes.Intersects) }
+func (j *job) readsAnyOf(writes *writeset.Set) bool {
+	return slices.ContainsFunc(j.reads, writes.Intersects)
+}
 
 func (q *jobQueue) findByRequestID(id string) *job {
 	for _, candidate := range q.jobs {

@@ -53,23 +53,11 @@ func (c *Core) stageFragment() {
 	j := c.jobs.jobs[index]
 	c.jobs.jobs = append(slices.Delete(c.jobs.jobs, index, index+1), j)
 	if j.staging.reference == nil {
-		// A block holds one fragment, so its sequence is a unique ID.
+		// A first fragment is large enough to end its block, so this ID is unique.
 		j.staging.reference = &block.StagedReference{ID: c.head.Sequence + 1}
-		c.jobs.openStagings.Insert(j.staging.reference.ID)
 	}
 	fragment, size := j.staging.takeFragment()
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
 	c.admission.addUsage(nil, size, fragment.Ops)
-}
-
-func (q *jobQueue) forgetClosedStagings(applied *block.Body) {
-	for i := range applied.Transactions {
-		if staged := applied.Transactions[i].Staged; staged != nil {
-			q.openStagings.Delete(staged.ID)
-		}
-	}
-	for _, id := range applied.AbortedStagings {
-		q.openStagings.Delete(id)
-	}
 }

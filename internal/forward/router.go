@@ -1,0 +1,119 @@
+package forward
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/txn"
+)
+
+const (
+	// leaderTimeout is how long a request waits for a leader. It covers an
+	// election, and the news of it reaching a replica.
+	leaderTimeout = 2500 * time.Millisecond
+	// routePollInterval adds at most this to the write gap at a failover.
+	routePollInterval = 20 * time.Millisecond
+	// firstRouteCheckDelay exceeds most calls, which then never poll.
+	firstRouteCheckDelay = 250 * time.Millisecond
+)
+
+// Router is a Leader that passes each operation to the current leader.
+type Router struct {
+	// Local is used while this node leads. It is nil on a replica.
+	Local    Leader
+	Endpoint *transport.Endpoint
+	GetRoute func() Route
+}
+
+// Write implements Leader.
+func (r *Router) Write(ctx context.Context, request *txn.Request) (result txn.Result, err error) {
+	isUnsettled := false
+	err = r.callLeader(ctx, func(ctx context.Context, leader Leader) (isRetryable bool, err error) {
+		if request.ID == "" && leader != r.Local {
+			// The ID makes it safe to retry when the leader's response is lost.
+			identified := *request
+			identified.ID, request = rand.Text(), &identified
+		}
+		result, err = leader.Write(ctx, request)
+		isUnknown := errors.Is(err, errNoResponse) || errcode.Of(err) == errcode.OutcomeUnknown
+		isUnsettled = isUnsettled || isUnknown
+		return isUnknown && request.ID != "", err
+	})
+	if err != nil && isUnsettled && errcode.Of(err) != errcode.OutcomeUnknown {
+		err = errcode.New(errcode.OutcomeUnknown, "the write may still commit; retry with the same request_id (last attempt: %s)", errcode.From(err).Message)
+	}
+	return result, err
+}
+
+// ReadPosition implements Leader.
+func (r *Router) ReadPosition(ctx context.Context) (position block.Position, err error) {
+	err = r.callLeader(ctx, func(ctx context.Context, leader Leader) (isRetryable bool, err error) {
+		if position, err = leader.ReadPosition(ctx); errors.Is(err, errNoResponse) {
+			err = errcode.New(errcode.NoQuorum, "%v", err)
+		}
+		return false, err
+	})
+	return position, err
+}
+
+// ChangeMembers implements Leader.
+func (r *Router) ChangeMembers(ctx context.Context, change apitypes.MemberChange) (members []apitypes.Member, err error) {
+	// The change itself can move the leadership, which must not cancel it.
+	err = r.callLeader(ctx, func(_ context.Context, leader Leader) (isRetryable bool, err error) {
+		if members, err = leader.ChangeMembers(ctx, change); errors.Is(err, errNoResponse) {
+			err = errcode.New(errcode.OutcomeUnknown, "%v; list the members to see whether the change applied", err)
+		}
+		return false, err
+	})
+	return members, err
+}
+
+type attemptFunc func(ctx context.Context, leader Leader) (isRetryable bool, err error)
+
+// callLeader repeats attempt, for up to leaderTimeout after its first failure,
+// while it is retryable or fails with NoQuorum.
+func (r *Router) callLeader(ctx context.Context, attempt attemptFunc) error {
+	var deadline time.Time
+	for {
+		isRetryable, err := r.attemptOnce(ctx, attempt)
+		if !isRetryable && errcode.Of(err) != errcode.NoQuorum {
+			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(leaderTimeout)
+		} else if time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(routePollInterval):
+		}
+	}
+}
+
+func (r *Router) attemptOnce(ctx context.Context, attempt attemptFunc) (isRetryable bool, err error) {
+	route := r.GetRoute()
+	switch {
+	case route == Route{}:
+		return false, errcode.New(errcode.NoQuorum, "this node knows no leader: a majority of voters is down or unreachable")
+	case route.IsLocal:
+		return attempt(ctx, r.Local)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// A dead leader never responds, so the call ends when the route changes.
+	defer time.AfterFunc(firstRouteCheckDelay, func() {
+		for ctx.Err() == nil && r.GetRoute() == route {
+			time.Sleep(routePollInterval)
+		}
+		cancel()
+	}).Stop()
+	return attempt(ctx, remoteLeader{endpoint: r.Endpoint, address: route.Address})
+}

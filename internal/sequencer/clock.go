@@ -1,0 +1,50 @@
+package sequencer
+
+import "time"
+
+const (
+	// clockSampleInterval spans several heartbeats, so that network jitter is a
+	// small part of it.
+	clockSampleInterval = 2 * time.Second
+	// clockSlewDivisor lets block time gain or lose 10% to approach the wall clock.
+	clockSlewDivisor = 10
+)
+
+// clock produces block time. Expiry, request IDs and log retention depend on it,
+// so it must not follow a wall clock that jumps, or a new leader's that is wrong.
+// It continues the log's time at the rate of the monotonic clock, and slews
+// toward the wall clock. Only a voter that has not seen a live log starts from
+// its wall clock.
+type clock struct {
+	isSet bool
+	// unixTime is the block time at the monotonic time updatedAt.
+	unixTime  int64
+	updatedAt time.Duration
+
+	sampledLogTime int64
+	sampledAt      time.Duration
+}
+
+// observeLog follows the time of another leader's blocks while it advances at
+// the rate of real time, which it does not during a replay or an outage.
+func (c *clock) observeLog(now time.Duration, logTime int64) {
+	elapsed := now - c.sampledAt
+	if elapsed < clockSampleInterval {
+		return
+	}
+	if (time.Duration(logTime-c.sampledLogTime) - elapsed).Abs() < clockSampleInterval/4 {
+		c.isSet, c.unixTime, c.updatedAt = true, logTime, now
+	}
+	c.sampledLogTime, c.sampledAt = logTime, now
+}
+
+func (c *clock) readTime(now time.Duration, wallTime int64) int64 {
+	if !c.isSet {
+		c.isSet, c.unixTime, c.updatedAt = true, wallTime, now
+	}
+	elapsed := int64(now - c.updatedAt)
+	c.unixTime, c.updatedAt = c.unixTime+elapsed, now
+	maxSlew := elapsed / clockSlewDivisor
+	c.unixTime += min(max(wallTime-c.unixTime, -maxSlew), maxSlew)
+	return c.unixTime
+}

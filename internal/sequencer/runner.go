@@ -1,0 +1,284 @@
+package sequencer
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/txn"
+)
+
+const (
+	// maintenanceInterval bounds the delay of a checkpoint mark or a new voter set.
+	maintenanceInterval = 250 * time.Millisecond
+	submissionQueueSize = 1024
+)
+
+// Config configures a Runner.
+type Config struct {
+	Settings
+	Store *store.Store
+	// Propose appends a block to the Raft log. An error means that it did not.
+	Propose func(term uint64, proposal *block.Block) error
+	// GetVoterSet returns Raft's current configuration.
+	GetVoterSet func() system.VoterSet
+	Logger      *slog.Logger
+}
+
+// Runner drives a Core for each term in which this voter leads.
+type Runner struct {
+	config    Config
+	startTime time.Time
+
+	// leadingTerm is 0 while this voter does not lead.
+	leadingTerm       atomic.Uint64
+	leadershipChanged chan struct{}
+	// clockOffset is block time minus monotonic time, or 0 while no Core leads.
+	clockOffset atomic.Int64
+	submissions chan *Submission
+	// results carries the outcomes of background work to the loop.
+	results chan func()
+	stopped chan struct{}
+
+	// The remaining fields belong to the loop.
+	view                *store.View
+	clock               clock
+	core                *Core
+	coreTerm            uint64
+	nextMaintenanceTime time.Duration
+	nextExpiryScanTime  time.Duration
+	background          sync.WaitGroup
+}
+
+// NewRunner returns a Runner that does not lead.
+func NewRunner(config Config) *Runner {
+	return &Runner{
+		config: config, startTime: time.Now(), leadershipChanged: make(chan struct{}, 1),
+		submissions: make(chan *Submission, submissionQueueSize), results: make(chan func()), stopped: make(chan struct{}),
+	}
+}
+
+// SetLeadership reports that this voter leads term and has applied every earlier
+// proposal, or that it stopped leading. It never blocks.
+func (r *Runner) SetLeadership(term uint64, isLeading bool) {
+	if !isLeading {
+		term = 0
+	}
+	r.leadingTerm.Store(term)
+	select {
+	case r.leadershipChanged <- struct{}{}:
+	default:
+	}
+}
+
+// Write commits request. Its error is ErrNotLeader or has an errcode.Code.
+func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
+	clockOffset := r.clockOffset.Load()
+	if clockOffset == 0 {
+		return txn.Result{}, ErrNotLeader
+	}
+	submission, err := Prepare(request, clockOffset+int64(time.Since(r.startTime)))
+	if err != nil {
+		return txn.Result{}, err
+	}
+	submission.replies = make(chan Reply, 1)
+	select {
+	case r.submissions <- submission:
+	case <-ctx.Done():
+		return txn.Result{}, errcode.New(errcode.Overloaded, "the leader did not accept the write before the request ended")
+	case <-r.stopped:
+		return txn.Result{}, ErrNotLeader
+	}
+	select {
+	case reply := <-submission.replies:
+		return reply.Result, reply.Err
+	case <-ctx.Done():
+	case <-r.stopped:
+	}
+	return txn.Result{}, errcode.New(errcode.OutcomeUnknown, "the request or the leader ended before the write committed; retry with the same request_id")
+}
+
+// AddCertificate logs certificate if this voter leads.
+func (r *Runner) AddCertificate(certificate block.Certificate) {
+	r.runInLoop(func() {
+		if r.core != nil {
+			r.core.AddCertificate(certificate)
+		}
+	})
+}
+
+func (r *Runner) runInLoop(function func()) {
+	select {
+	case r.results <- function:
+	case <-r.stopped:
+	}
+}
+
+// Run sequences writes until ctx ends.
+func (r *Runner) Run(ctx context.Context) error {
+	storeChanged := r.config.Store.Changed()
+	r.view = r.config.Store.Acquire()
+	defer func() {
+		close(r.stopped)
+		r.background.Wait()
+		r.view.Release()
+	}()
+	timer := time.NewTimer(maintenanceInterval)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+		case <-r.leadershipChanged:
+			r.updateLeadership()
+		case <-storeChanged:
+			storeChanged = r.config.Store.Changed()
+			r.refreshView()
+		case handleResult := <-r.results:
+			handleResult()
+		case submission := <-r.submissions:
+			r.updateTime()
+			r.submit(submission)
+			for range len(r.submissions) {
+				r.submit(<-r.submissions)
+			}
+		}
+		timer.Reset(r.tickCore())
+	}
+}
+
+func (r *Runner) submit(submission *Submission) {
+	if r.core == nil || r.core.hasSteppedDown {
+		submission.replies <- Reply{Err: ErrNotLeader}
+		return
+	}
+	r.core.Submit(submission)
+}
+
+func (r *Runner) refreshView() {
+	previous := r.view
+	r.view = r.config.Store.Acquire()
+	if r.core != nil {
+		r.core.Advance(r.view)
+	}
+	previous.Release()
+}
+
+// updateTime passes the current time to the Core, and returns its monotonic part.
+func (r *Runner) updateTime() time.Duration {
+	wallTime := time.Now()
+	now := wallTime.Sub(r.startTime)
+	var unixTime, clockOffset int64
+	if r.core != nil && !r.core.hasSteppedDown {
+		unixTime = max(r.clock.readTime(now, wallTime.UnixNano()), r.core.blockTime)
+		clockOffset = unixTime - int64(now)
+		r.clock.unixTime = unixTime
+	} else {
+		r.clock.observeLog(now, r.view.Time())
+	}
+	if r.clockOffset.Store(clockOffset); r.core != nil {
+		r.core.SetTime(now, unixTime)
+	}
+	return now
+}
+
+func (r *Runner) updateLeadership() {
+	term := r.leadingTerm.Load()
+	if term == r.coreTerm {
+		return
+	}
+	r.coreTerm = term
+	r.refreshView()
+	now := r.updateTime()
+	if r.core != nil {
+		r.core.StepDown(nil)
+	}
+	if term == 0 {
+		return
+	}
+	if r.core != nil {
+		r.core.failInFlight(0, errOutcomeUnknown)
+		r.tickCore()
+	}
+	core, err := NewCore(r.config.Settings, r.config.Store, term, r.view, now, r.clock.readTime(now, time.Now().UnixNano()))
+	if err != nil {
+		r.config.Logger.Error("cannot sequence writes", "term", term, "error", err)
+		return
+	}
+	r.core, r.nextMaintenanceTime, r.nextExpiryScanTime = core, now, now
+}
+
+// tickCore carries out the Core's effects and returns the time until its next
+// deadline.
+func (r *Runner) tickCore() time.Duration {
+	now, core := r.updateTime(), r.core
+	if core == nil {
+		return clockSampleInterval
+	}
+	if !core.hasSteppedDown {
+		r.runMaintenance(now)
+	}
+	effects := core.Tick()
+	for _, reply := range effects.Replies {
+		reply.Submission.replies <- reply
+	}
+	for _, evaluation := range effects.Evaluations {
+		r.readInBackground(func(view *store.View) func() {
+			evaluation.Run(view)
+			return func() { core.FinishEvaluation(evaluation) }
+		})
+	}
+	for _, proposal := range effects.Blocks {
+		// A decision that was based on damaged data must not enter the log.
+		if r.view.Err() != nil || r.config.Propose(core.term, proposal) != nil {
+			core.StepDown(proposal)
+			return 0
+		}
+	}
+	if core.IsFinished() {
+		return clockSampleInterval
+	}
+	return core.NextDeadline() - time.Since(r.startTime)
+}
+
+func (r *Runner) runMaintenance(now time.Duration) {
+	core := r.core
+	if now >= r.nextMaintenanceTime {
+		r.nextMaintenanceTime = now + maintenanceInterval
+		core.SetVoterSet(r.config.GetVoterSet())
+		var newestSequence uint64
+		if manifest, found := r.config.Store.NewestCheckpoint(); found {
+			newestSequence = manifest.Position.Sequence
+		}
+		core.ConsiderCheckpoint(newestSequence, r.config.Store.NeedsCheckpoint())
+	}
+	if now >= r.nextExpiryScanTime {
+		r.nextExpiryScanTime = now + ExpiryScanInterval
+		blockTime := core.blockTime
+		r.readInBackground(func(view *store.View) func() {
+			expiries := CollectExpiries(view.ScanExpiring(), blockTime)
+			return func() { core.AddExpiries(expiries) }
+		})
+	}
+}
+
+// readInBackground calls read on its own goroutine, then the function that read
+// returns in the loop.
+func (r *Runner) readInBackground(read func(*store.View) func()) {
+	core := r.core
+	r.background.Go(func() {
+		view := r.config.Store.Acquire()
+		handleResult := read(view)
+		if view.Err() != nil {
+			handleResult = func() { core.StepDown(nil) }
+		}
+		view.Release()
+		r.runInLoop(handleResult)
+	})
+}
