@@ -123,7 +123,7 @@ func (l *Log) recoverSegment(source segmentFile, buffer []byte) (accepted bool, 
 		if !first.Follows(previous.head) {
 			return false, nil
 		}
-		next.first, next.sealed = previous.first, append(previous.sealed, previous.active)
+		next.first, next.sealed = previous.first, append(slices.Clip(previous.sealed), previous.active)
 	}
 	l.current.Store(&next)
 	if source.size == scanned.size() {

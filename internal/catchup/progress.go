@@ -1,0 +1,108 @@
+package catchup
+
+import "time"
+
+// Phase is the current step of a catch-up.
+type Phase string
+
+// The phases. A catch-up ends with PhaseReplaying, and may skip the two before it.
+const (
+	PhaseIdle        Phase = "idle"
+	PhaseSearching   Phase = "searching"
+	PhaseDownloading Phase = "downloading"
+	PhaseInstalling  Phase = "installing"
+	PhaseReplaying   Phase = "replaying"
+)
+
+// Progress describes the catch-up in progress. Bytes are compressed, as transferred.
+type Progress struct {
+	Phase Phase
+	// TotalBytes is an estimate that improves as data arrives.
+	ReceivedBytes, TotalBytes uint64
+	BytesPerSecond            float64
+	// TimeLeft is the remaining transfer time, or zero while the rate is unknown.
+	TimeLeft time.Duration
+	// SourceCount is the number of peers with a transfer in flight.
+	SourceCount int
+}
+
+const (
+	rateSampleInterval = 500 * time.Millisecond
+	// rateSampleWeight averages the rate over about three seconds.
+	rateSampleWeight = 0.2
+	// assumedBlockSize estimates the log before any is received.
+	assumedBlockSize = 4 << 10
+)
+
+// volume relates received bytes to the units they carried: blocks, or uncompressed bytes.
+type volume struct{ bytes, units uint64 }
+
+func (v *volume) add(bytes, units uint64) { v.bytes, v.units = v.bytes+bytes, v.units+units }
+
+func (v *volume) estimateBytes(units uint64, assumedBytesPerUnit float64) float64 {
+	if v.units == 0 {
+		return float64(units) * assumedBytesPerUnit
+	}
+	return float64(units) * float64(v.bytes) / float64(v.units)
+}
+
+// meter measures one attempt's transfers.
+type meter struct {
+	log, chunks    volume
+	sampledAt      time.Duration
+	sampledBytes   uint64
+	bytesPerSecond float64
+}
+
+func (m *meter) sampleRate(now time.Duration) {
+	if now-m.sampledAt < rateSampleInterval {
+		return
+	}
+	total := m.log.bytes + m.chunks.bytes
+	sample := float64(total-m.sampledBytes) / (now - m.sampledAt).Seconds()
+	if m.sampledBytes == 0 {
+		m.bytesPerSecond = sample
+	}
+	m.bytesPerSecond += rateSampleWeight * (sample - m.bytesPerSecond)
+	m.sampledAt, m.sampledBytes = now, total
+}
+
+// Progress returns the state as of the last Advance.
+func (c *Core) Progress() Progress {
+	if c.attempt == nil {
+		return Progress{Phase: PhaseIdle}
+	}
+	var blockCount, chunkBytes uint64
+	for _, gap := range c.gaps {
+		blockCount += gap.CountBlocks()
+	}
+	for _, missing := range c.chunks {
+		chunkBytes += c.installation.Chunks[missing.key.number].Size
+	}
+	measured := &c.attempt.meter
+	missingBytes := measured.log.estimateBytes(blockCount, assumedBlockSize) + measured.chunks.estimateBytes(chunkBytes, 1.0/assumedCompressionRatio)
+	progress := Progress{
+		Phase: c.getPhase(), ReceivedBytes: measured.log.bytes + measured.chunks.bytes, BytesPerSecond: measured.bytesPerSecond,
+		SourceCount: c.sources.selectSlots(func(s *source) bool { return s.transferCount > 0 }).count(),
+	}
+	progress.TotalBytes = progress.ReceivedBytes + uint64(missingBytes)
+	// A stalled transfer's rate decays towards zero, and its estimate means nothing.
+	const minBytesPerSecond = 1 << 10
+	if progress.BytesPerSecond >= minBytesPerSecond {
+		progress.TimeLeft = time.Duration(missingBytes / progress.BytesPerSecond * float64(time.Second))
+	}
+	return progress
+}
+
+func (c *Core) getPhase() Phase {
+	switch {
+	case c.control.Kind == Install:
+		return PhaseInstalling
+	case c.installation != nil:
+		return PhaseDownloading
+	case c.needsSnapshot() || len(c.pieces) > 0 && c.pieces[0].holders == 0:
+		return PhaseSearching
+	default:
+		return PhaseReplaying
+	}
+}

@@ -1,0 +1,178 @@
+package catchup
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// maxTransfers of about 1 MB each fill 200 Mbit/s at a 320 ms round trip, and
+	// bound the receiver's memory.
+	maxTransfers          = 8
+	maxTransfersPerSource = 4
+	// slowTransferTime is several times what a transfer takes on a shared
+	// 200 Mbit/s link. A slower source is used only when no other one can be.
+	slowTransferTime = 2 * time.Second
+
+	// initialImporterCount copies of each item enter a region that has none.
+	initialImporterCount = 3
+	// starvationTimeout is how long a receiver with nothing to fetch waits for its
+	// neighbors, about two polls, before it doubles the importer count.
+	starvationTimeout = 600 * time.Millisecond
+	// maxShortGapPieces is about 40 s of log under load. So little is fetched from
+	// wherever it is, without waiting for neighbors.
+	maxShortGapPieces = 32
+)
+
+// transfer is a FetchChunk or FetchLog in flight.
+type transfer struct {
+	id        uint64
+	key       itemKey
+	source    *source
+	startedAt time.Duration
+}
+
+func (c *Core) scheduleTransfers(now time.Duration) {
+	for _, running := range c.transfers {
+		running.source.isSlow = running.source.isSlow || now-running.startedAt > slowTransferTime
+	}
+	fast := c.sources.selectSlots(func(s *source) bool { return !s.isSlow })
+	// The first pass disregards slow sources, so it also requests again the items
+	// that are in flight from them.
+	for _, considered := range [...]slotMask{fast, c.sources.getOccupiedSlots()} {
+		for len(c.transfers) < maxTransfers {
+			chosen, holders := c.chooseItem(now, considered)
+			if chosen == nil {
+				break
+			}
+			c.startTransfer(now, chosen, holders)
+		}
+		if fast == c.sources.getOccupiedSlots() {
+			break
+		}
+	}
+	c.handleStarvation(now, fast)
+}
+
+// chooseItem returns the next item to fetch from the considered sources, and
+// those of them that may be asked for it now. Log comes before chunks, since
+// sources trim it. Then the item that is rarest in the region comes first.
+func (c *Core) chooseItem(now time.Duration, considered slotMask) (best *item, bestHolders slotMask) {
+	ready := considered & c.sources.selectSlots(func(s *source) bool {
+		return now >= s.busyUntil && s.transferCount < maxTransfersPerSource && (!s.isSlow || s.transferCount == 0)
+	})
+	const chunkCost, duplicateCost = 1 << 8, 1 << 9
+	bestCost := math.MaxInt
+	for missing := range c.scanItems() {
+		if missing.holders&ready == 0 {
+			continue
+		}
+		holders := c.keepBestTier(missing.holders & considered)
+		cost := (holders & c.sources.tierSlots[nearTier]).count()
+		isImport := cost == 0
+		if missing.key.kind == FetchChunk {
+			cost += chunkCost
+		}
+		if cost >= bestCost || holders&ready == 0 || isImport && !c.mayImport(missing) {
+			continue
+		}
+		requested := c.findRequestedSlots(missing.key)
+		if requested != 0 {
+			cost += duplicateCost
+		}
+		if cost < bestCost && requested&considered == 0 && requested.count() < 2 {
+			best, bestHolders, bestCost = missing, holders&ready, cost
+		}
+	}
+	return best, bestHolders
+}
+
+func (c *Core) keepBestTier(holders slotMask) slotMask {
+	for _, mask := range &c.sources.tierSlots {
+		if holders&mask != 0 {
+			return holders & mask
+		}
+	}
+	return 0
+}
+
+// mayImport reports whether this node may fetch the item from a voter or another region.
+func (c *Core) mayImport(missing *item) bool {
+	isShortGap := c.installation == nil && c.local.Log.getLast().Last-c.local.Head.Sequence <= maxShortGapPieces*pieceLength
+	return isShortGap || c.getImportRank(missing) <= c.attempt.importerCount
+}
+
+func (c *Core) findRequestedSlots(key itemKey) (mask slotMask) {
+	for _, running := range c.transfers {
+		if running.key == key {
+			mask |= running.source.slot
+		}
+	}
+	return mask
+}
+
+// startTransfer requests the item from the least used of holders.
+func (c *Core) startTransfer(now time.Duration, missing *item, holders slotMask) {
+	var from *source
+	for candidate := range c.sources.scan(holders) {
+		if from == nil || cmp.Or(cmp.Compare(candidate.transferCount, from.transferCount), cmp.Compare(candidate.receivedBytes, from.receivedBytes)) < 0 {
+			from = candidate
+		}
+	}
+	action := Action{Request: Request{Kind: missing.key.kind, Span: missing.span}, Peer: from.info}
+	if action.Kind == FetchChunk {
+		chunk := c.installation.Chunks[missing.key.number]
+		action.Hash, action.ChunkSize = chunk.Hash, chunk.Size
+	}
+	from.transferCount++
+	c.transfers = append(c.transfers, transfer{id: c.startAction(action).ID, key: missing.key, source: from, startedAt: now})
+}
+
+func (c *Core) finishTransfer(now time.Duration, index int, result Result) {
+	finished := c.transfers[index]
+	c.transfers = slices.Delete(c.transfers, index, index+1)
+	finished.source.transferCount--
+	if result.Outcome != Succeeded {
+		return
+	}
+	finished.source.receivedBytes += result.Bytes
+	finished.source.isSlow = now-finished.startedAt > slowTransferTime
+	c.cancelTransfers(func(duplicate transfer) bool { return duplicate.key == finished.key })
+	if finished.key.kind == FetchLog {
+		c.attempt.meter.log.add(result.Bytes, result.BlockCount)
+		return
+	}
+	c.attempt.meter.chunks.add(result.Bytes, c.installation.Chunks[finished.key.number].Size)
+	c.chunks = slices.DeleteFunc(c.chunks, func(missing item) bool { return missing.key == finished.key })
+}
+
+func (c *Core) cancelTransfers(predicate func(transfer) bool) {
+	c.transfers = slices.DeleteFunc(c.transfers, func(running transfer) bool {
+		if !predicate(running) {
+			return false
+		}
+		running.source.transferCount--
+		c.cancelAction(running.id)
+		return true
+	})
+}
+
+// handleStarvation widens the search while no fast source is sending anything:
+// the designated importers may be dead, or the sample of sources unlucky.
+func (c *Core) handleStarvation(now time.Duration, fast slotMask) {
+	isComplete := len(c.pieces)+len(c.chunks) == 0 && (c.installation != nil || !c.needsSnapshot())
+	isReceiving := slices.ContainsFunc(c.transfers, func(t transfer) bool { return t.source.slot&fast != 0 })
+	if isComplete || isReceiving || len(c.transfers) == maxTransfers || c.control.ID != 0 {
+		c.attempt.starvedSince = now
+	}
+	if now-c.attempt.starvedSince < starvationTimeout {
+		return
+	}
+	c.attempt.starvedSince = now
+	c.replaceUselessSources()
+	if c.sources.find(c.holdsMissingItem) != nil {
+		c.attempt.importerCount = min(2*c.attempt.importerCount, math.MaxInt32)
+	}
+}
