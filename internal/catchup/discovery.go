@@ -62,11 +62,13 @@ func (c *Core) maintainSources(now time.Duration) {
 	}
 }
 
-// canReplicasSupplyAll reports whether every missing item is at a replica that is not slow.
+// canReplicasSupplyAll reports whether every missing item is at a replica that is
+// not slow, or at so many slow ones that this node's own link must be the cause.
 func (c *Core) canReplicasSupplyAll() bool {
-	replicas := c.sources.selectSlots(func(s *source) bool { return s.tier != voterTier && !s.isSlow })
+	const minSlowHolders = 3
+	fast := c.sources.selectSlots(func(s *source) bool { return !s.isSlow })
 	for missing := range c.scanItems() {
-		if missing.holders&replicas == 0 {
+		if replicas := missing.holders &^ c.sources.tierSlots[voterTier]; replicas&fast == 0 && replicas.count() < minSlowHolders {
 			return false
 		}
 	}

@@ -1,0 +1,156 @@
+package rejoin
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/catchup"
+	"github.com/hulvane/epilog/internal/peer"
+)
+
+// node models a store, a spool and an installer around a Core. Chunk i covers
+// the same key range in every checkpoint, and always differs between two.
+type node struct {
+	simulation                     *simulation
+	info                           peer.Info
+	region                         int
+	bytesPerSecond                 float64
+	checkpointDelay                time.Duration
+	isDead, isCorrupt, isRejoining bool
+
+	core *catchup.Core
+	// requests are the Core's unanswered actions.
+	requests  map[uint64]*request
+	contacted map[*node]bool
+
+	// head is the applied sequence while the node is behind, and zero once it
+	// follows the live log.
+	head      uint64
+	currentAt time.Duration
+	fetched   catchup.Spans
+	// target is the installation's newest checkpoint, and chunkSequences the
+	// checkpoint that supplied each key range. Zero means none.
+	target         uint64
+	chunkSequences []uint64
+
+	uplink, downlink         link
+	servedBytes, queuedBytes float64
+}
+
+// encodeHash names a chunk, or with index 0 also a manifest.
+func encodeHash(sequence uint64, index int) (hash block.Hash) {
+	binary.LittleEndian.PutUint64(hash[:], sequence)
+	binary.LittleEndian.PutUint64(hash[8:], uint64(index))
+	return hash
+}
+
+func decodeHash(hash block.Hash) (sequence uint64, index int) {
+	return binary.LittleEndian.Uint64(hash[:]), int(binary.LittleEndian.Uint64(hash[8:]))
+}
+
+func toPosition(sequence uint64) block.Position {
+	return block.Position{History: 1, Sequence: sequence}
+}
+
+func (n *node) getHead() uint64 {
+	if n.head == 0 {
+		return n.simulation.getLiveSequence()
+	}
+	return n.head
+}
+
+func (n *node) getCheckpointSequence() uint64 {
+	return n.simulation.findCheckpoint(n.getHead() - countBlocks(n.checkpointDelay))
+}
+
+func (n *node) listLog() catchup.Spans {
+	retained := catchup.Span{First: min(n.getHead()-countBlocks(retention), n.getCheckpointSequence()+1), Last: n.getHead()}
+	live := catchup.Span{First: startSequence, Last: n.simulation.getLiveSequence()}
+	if n.head == 0 {
+		return catchup.Spans{retained}
+	}
+	return catchup.MergeSpans(append([]catchup.Span{retained, live}, n.fetched...))
+}
+
+func (n *node) hasChunk(sequence uint64, index int) bool {
+	return n.chunkSequences[index] == sequence || n.getCheckpointSequence() == sequence
+}
+
+func (n *node) buildOffer(poll catchup.Request) catchup.Offer {
+	checkpoint := n.getCheckpointSequence()
+	offer := catchup.Offer{Head: toPosition(n.getHead()), Log: n.listLog(), Checkpoint: n.simulation.summarizeCheckpoint(checkpoint)}
+	if first := max(poll.Span.First, offer.Log[0].First); first <= checkpoint {
+		offer.SkippedLogBytes = (checkpoint + 1 - first) * blockSize
+	}
+	if sequence, _ := decodeHash(poll.Hash); sequence != 0 {
+		offer.Chunks = catchup.NewBitmap(len(n.chunkSequences))
+		for index, held := range n.chunkSequences {
+			if sequence == held || sequence == checkpoint {
+				offer.Chunks.Add(index)
+			}
+		}
+	}
+	return offer
+}
+
+func (n *node) describeInstallation() *catchup.Installation {
+	if n.target == 0 {
+		return nil
+	}
+	installation := &catchup.Installation{Target: n.simulation.summarizeCheckpoint(n.target), OldestSequence: n.target}
+	for index, sequence := range n.chunkSequences {
+		installation.Chunks = append(installation.Chunks, catchup.Chunk{Hash: encodeHash(n.target, index), Size: rawChunkSize, Missing: sequence == 0})
+		if sequence != 0 {
+			installation.OldestSequence = min(installation.OldestSequence, sequence)
+		}
+	}
+	return installation
+}
+
+// applyAction changes the node's disk for an action that succeeded.
+func (n *node) applyAction(action catchup.Action, result *catchup.Result) {
+	sequence, index := decodeHash(action.Hash)
+	switch action.Kind {
+	case catchup.FetchLog:
+		n.fetched = catchup.MergeSpans(append(n.fetched, catchup.Span{First: action.Span.First, Last: action.Span.First + result.BlockCount - 1}))
+	case catchup.FetchChunk:
+		n.chunkSequences[index] = sequence
+	case catchup.FetchCheckpoint:
+		n.target = sequence
+		result.Installation = n.describeInstallation()
+	case catchup.DropCheckpoints:
+		for index, held := range n.chunkSequences {
+			if held < action.Span.First {
+				n.chunkSequences[index] = 0
+			}
+		}
+		if n.target < action.Span.First {
+			n.target = 0
+		}
+		result.Installation = n.describeInstallation()
+	case catchup.Install:
+		span, _ := n.listLog().FindSpan(n.describeInstallation().OldestSequence + 1)
+		if slices.Contains(n.chunkSequences, 0) || span.Last < n.target {
+			n.simulation.err = fmt.Errorf("%s installed checkpoint %d with a missing chunk or block", n.info.Name, n.target)
+		}
+		n.head, n.target = span.Last, 0
+		n.simulation.installCount++
+	}
+}
+
+// advanceCore applies the spooled log, then performs the Core's actions.
+func (n *node) advanceCore() {
+	log := n.listLog()
+	if span, found := log.FindSpan(n.head); found {
+		if n.head = span.Last; n.head == n.simulation.getLiveSequence() {
+			n.head, n.currentAt = 0, n.simulation.now
+		}
+	}
+	n.core.SetLocalState(catchup.LocalState{Head: toPosition(n.getHead()), History: 1, Log: log})
+	for _, action := range n.core.Advance(n.simulation.now) {
+		n.startAction(action)
+	}
+}
