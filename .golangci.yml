@@ -3,6 +3,7 @@ linters:
   default: standard
   enable:
     - bodyclose
+    - depguard
     - errorlint
     - gocritic
     - misspell
@@ -10,6 +11,17 @@ linters:
     - revive
     - unconvert
     - unparam
+  settings:
+    depguard:
+      rules:
+        consensus:
+          files:
+            - "**/internal/consensus/**"
+          deny:
+            - pkg: github.com/hulvane/epilog/internal/membership
+              desc: a false suspicion must not be able to cause an election
+            - pkg: github.com/hulvane/epilog/internal/gossip
+              desc: gossip must not be able to cause an election or change the voter set
   exclusions:
     presets:
       - std-error-handling

@@ -1,0 +1,362 @@
+package consensus
+
+import (
+	"hash/crc32"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/block/blocktest"
+)
+
+// wanRoundTrips holds milliseconds between the voters a to e.
+var wanRoundTrips = [5][5]time.Duration{
+	{0, 20, 60, 80, 140},
+	{20, 0, 60, 80, 140},
+	{60, 60, 0, 140, 80},
+	{80, 80, 140, 0, 140},
+	{140, 140, 80, 140, 0},
+}
+
+// testCluster runs Cores in virtual time, with a write load, and checks safety at
+// every event.
+type testCluster struct {
+	t      testing.TB
+	random *rand.Rand
+	now    time.Duration
+	timers []testTimer
+	voters []*testVoter
+
+	config CoreConfig
+	loss   float64
+	// isReordering also reorders and loses the messages that the transport would
+	// deliver in order.
+	isReordering bool
+	blockedLinks map[[2]string]bool
+	linkFreeAt   map[[2]string]time.Duration
+
+	// committed[i] has the sequence genesis.Sequence+1+i, and committedAt[i] is
+	// when a voter first reported it.
+	genesis         block.Position
+	committed       []*block.Block
+	committedAt     []time.Duration
+	leaders         map[uint64]string
+	trafficChecksum uint32
+}
+
+type testTimer struct {
+	deadline time.Duration
+	callback func()
+}
+
+type testVoter struct {
+	name  string
+	index int
+	// core is nil while the voter is down.
+	core *Core
+	disk DiskState
+	// writes are not durable yet.
+	writes                   []Write
+	isSyncing, isDiskStalled bool
+	store                    StoreState
+	pausedUntil              time.Duration
+	leadingTerm              uint64
+	proposed                 block.Position
+}
+
+func buildTestMember(name string) Member {
+	return Member{Name: name, Address: "127.0.0.1:1", Region: "region-" + name}
+}
+
+// newTestCluster returns stopped voters, one for each letter of names.
+func newTestCluster(t testing.TB, seed uint64, names string) *testCluster {
+	c := &testCluster{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), genesis: block.Origin, leaders: map[uint64]string{},
+		config:       CoreConfig{RetainedEntryCount: 30},
+		blockedLinks: map[[2]string]bool{}, linkFreeAt: map[[2]string]time.Duration{},
+	}
+	for _, name := range strings.Split(names, "") {
+		c.config.InitialMembers = append(c.config.InitialMembers, buildTestMember(name))
+		c.addVoter(name).disk.Witness.Permission = PermissionBootstrap
+	}
+	return c
+}
+
+func startTestCluster(t testing.TB, seed uint64) *testCluster {
+	c := newTestCluster(t, seed, "abcde")
+	c.startVoters("abcde")
+	c.waitForConvergence()
+	return c
+}
+
+func (c *testCluster) addVoter(name string) *testVoter {
+	voter := &testVoter{name: name, index: len(c.voters), store: StoreState{Head: block.Origin, Durable: block.Origin}}
+	c.voters = append(c.voters, voter)
+	return voter
+}
+
+func (c *testCluster) selectVoters(names string) []*testVoter {
+	return slices.DeleteFunc(slices.Clone(c.voters), func(voter *testVoter) bool { return !strings.Contains(names, voter.name) })
+}
+
+func (c *testCluster) getVoter(name string) *testVoter { return c.voters[name[0]-'a'] }
+
+func (c *testCluster) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(c.random.Int64N(int64(limit)))
+}
+
+func (c *testCluster) scheduleTimer(delay time.Duration, callback func()) {
+	index := sort.Search(len(c.timers), func(i int) bool { return c.timers[i].deadline > c.now+delay })
+	c.timers = slices.Insert(c.timers, index, testTimer{c.now + delay, callback})
+}
+
+// scheduleInput calls input unless the voter's current process has ended by then.
+func (c *testCluster) scheduleInput(voter *testVoter, delay time.Duration, input func()) {
+	core := voter.core
+	c.scheduleTimer(delay, func() {
+		switch {
+		case core == nil || voter.core != core:
+		case c.now < voter.pausedUntil:
+			c.scheduleInput(voter, voter.pausedUntil-c.now, input)
+		default:
+			input()
+			c.dispatchEffects(voter)
+		}
+	})
+}
+
+func (c *testCluster) schedulePeriodically(voter *testVoter, interval time.Duration, input func()) {
+	var repeatInput func()
+	repeatInput = func() {
+		input()
+		c.scheduleInput(voter, interval, repeatInput)
+	}
+	c.scheduleInput(voter, c.drawDuration(interval), repeatInput)
+}
+
+func (c *testCluster) startVoters(names string) {
+	for _, voter := range c.selectVoters(names) {
+		if voter.core != nil {
+			continue
+		}
+		config := c.config
+		config.Name, config.Rand = voter.name, rand.New(rand.NewPCG(c.random.Uint64(), 0))
+		disk := voter.disk
+		disk.Log = disk.Log.Clone()
+		var err error
+		if voter.core, err = NewCore(config, disk, voter.store.Head, c.now); err != nil {
+			c.t.Fatal(err)
+		}
+		c.dispatchEffects(voter)
+		c.schedulePeriodically(voter, TickInterval, func() { voter.core.Tick(c.now) })
+		c.schedulePeriodically(voter, 40*time.Millisecond, func() { c.proposeBlock(voter) })
+		c.schedulePeriodically(voter, 300*time.Millisecond, func() { // Gossip and catch-up.
+			if len(c.committed) > 0 && !voter.store.Failing {
+				voter.store.Head = c.committed[len(c.committed)-1].Position()
+			}
+			voter.core.ReportStore(c.now, voter.store)
+		})
+	}
+}
+
+// crashVoters simulates a power loss: any prefix of the unsynced Writes reaches
+// the Log, and none reaches the Witness.
+func (c *testCluster) crashVoters(names string) {
+	for _, voter := range c.selectVoters(names) {
+		for _, write := range voter.writes[:c.random.IntN(len(voter.writes)+1)] {
+			voter.disk.Log.Apply(write)
+		}
+		voter.core, voter.writes, voter.isSyncing, voter.leadingTerm = nil, nil, false, 0
+		voter.store.Head = voter.store.Durable
+	}
+}
+
+func (c *testCluster) proposeBlock(voter *testVoter) {
+	if voter.leadingTerm == 0 {
+		return
+	}
+	sealed := block.Seal(voter.proposed, voter.leadingTerm, int64(c.now), &block.Body{}, blocktest.Key{})
+	if voter.core.Propose(c.now, voter.leadingTerm, sealed) == nil {
+		voter.proposed = sealed.Position()
+	}
+}
+
+func (c *testCluster) dispatchEffects(voter *testVoter) {
+	effects := voter.core.TakeEffects()
+	for _, message := range effects.Messages {
+		c.sendMessage(voter, message)
+	}
+	voter.writes = append(voter.writes, effects.Writes...)
+	c.syncDisk(voter)
+	for _, event := range effects.Events {
+		c.handleEvent(voter, event)
+	}
+	if effects.SyncStore {
+		voter.store.Durable = voter.store.Head
+	}
+	if effects.SyncStore || len(effects.Events) > 0 {
+		voter.core.ReportStore(c.now, voter.store)
+		c.dispatchEffects(voter)
+	}
+}
+
+func (c *testCluster) syncDisk(voter *testVoter) {
+	count := len(voter.writes)
+	if voter.isSyncing || voter.isDiskStalled || count == 0 {
+		return
+	}
+	voter.isSyncing = true
+	c.scheduleInput(voter, c.drawDuration(4*time.Millisecond), func() {
+		for _, write := range voter.writes[:count] {
+			if write.Marker != nil && write.Marker.Position.Compare(voter.store.Durable) > 0 {
+				c.t.Fatalf("%s: marker at block %d, store durable at %d", voter.name, write.Marker.Position.Sequence, voter.store.Durable.Sequence)
+			}
+			if write.ID != 0 {
+				voter.disk.Damage = nil
+			}
+			voter.disk.Log.Apply(write)
+			voter.disk.Witness.Apply(write)
+		}
+		voter.writes, voter.isSyncing = voter.writes[count:], false
+		voter.core.CompleteWrites(c.now, count)
+	})
+}
+
+func (c *testCluster) sendMessage(from *testVoter, message Message) {
+	to, link := c.getVoter(message.To), [2]string{from.name, message.To}
+	c.trafficChecksum = crc32.Update(c.trafficChecksum, castagnoliTable, message.Payload)
+	if c.blockedLinks[link] {
+		return
+	}
+	delay := wanRoundTrips[from.index%5][to.index%5] * time.Millisecond / 2
+	// Rejections are routine here: IDs change while messages are in flight.
+	deliverMessage := func() { _ = to.core.Receive(c.now, from.name, message.Payload) }
+	if !message.Datagram && !c.isReordering {
+		if c.random.Float64() < c.loss*c.loss {
+			delay *= 3 // Parity did not suffice, so the transport retransmits.
+		}
+		c.linkFreeAt[link] = max(c.linkFreeAt[link], c.now+delay)
+		c.scheduleInput(to, c.linkFreeAt[link]-c.now, deliverMessage)
+		return
+	}
+	for range 2 {
+		jitter := c.drawDuration(5 * time.Millisecond)
+		if c.isReordering && c.random.IntN(50) == 0 {
+			jitter = c.drawDuration(3 * time.Second)
+		}
+		if c.random.Float64() >= c.loss {
+			c.scheduleInput(to, delay+jitter, deliverMessage)
+		}
+	}
+}
+
+func (c *testCluster) handleEvent(voter *testVoter, event Event) {
+	switch {
+	case event.Committed != nil:
+		offset := int(event.Committed.Sequence - c.genesis.Sequence - 1)
+		if offset == len(c.committed) {
+			c.committed, c.committedAt = append(c.committed, event.Committed), append(c.committedAt, c.now)
+		}
+		if c.committed[offset].Hash() != event.Committed.Hash() {
+			c.t.Fatalf("%s committed a second block %d", voter.name, event.Committed.Sequence)
+		}
+		if event.Committed.Follows(voter.store.Head) && !voter.store.Failing {
+			voter.store.Head = event.Committed.Position()
+		}
+	case event.Confirmation != nil:
+		next := int(event.Confirmation.Position.Sequence - c.genesis.Sequence)
+		if next < len(c.committed) && c.committedAt[next] < event.Confirmation.AsOf {
+			c.t.Fatalf("%s confirmed %+v, but the next block committed at %s", voter.name, event.Confirmation, c.committedAt[next])
+		}
+	case event.Leadership.Leading:
+		if other := c.leaders[event.Leadership.Term]; other != "" {
+			c.t.Fatalf("%s and %s both lead term %d", other, voter.name, event.Leadership.Term)
+		}
+		c.leaders[event.Leadership.Term] = voter.name
+		voter.leadingTerm, voter.proposed = event.Leadership.Term, voter.store.Head
+		c.proposeBlock(voter)
+	default:
+		voter.leadingTerm = 0
+	}
+}
+
+func (c *testCluster) advanceTime(duration time.Duration) {
+	end := c.now + duration
+	for len(c.timers) > 0 && c.timers[0].deadline <= end {
+		timer := c.timers[0]
+		c.now, c.timers = timer.deadline, c.timers[1:]
+		timer.callback()
+	}
+	c.now = end
+}
+
+func (c *testCluster) waitUntil(timeout time.Duration, description string, condition func() bool) {
+	c.t.Helper()
+	for deadline := c.now + timeout; !condition(); c.advanceTime(TickInterval) {
+		if c.now < deadline {
+			continue
+		}
+		for _, voter := range c.voters {
+			if voter.core != nil {
+				c.t.Logf("%s: %+v %+v", voter.name, voter.core.Status(), voter.core.Stats())
+			}
+		}
+		c.t.Fatalf("timed out after %s waiting for %s", timeout, description)
+	}
+}
+
+// findLeader returns the leading voter with the highest term, or nil.
+func (c *testCluster) findLeader() (leader *testVoter) {
+	for _, voter := range c.voters {
+		if voter.leadingTerm != 0 && (leader == nil || voter.leadingTerm > leader.leadingTerm) {
+			leader = voter
+		}
+	}
+	return leader
+}
+
+// waitForConvergence waits until every running voter votes and commits new blocks.
+func (c *testCluster) waitForConvergence() {
+	c.t.Helper()
+	target := c.genesis.Sequence + uint64(len(c.committed)) + 20
+	c.waitUntil(30*time.Second, "convergence", func() bool {
+		return c.findLeader() != nil && !slices.ContainsFunc(c.voters, func(voter *testVoter) bool {
+			return voter.core != nil && (voter.core.Status().Recovering || voter.core.log.applied.Position.Sequence < target)
+		})
+	})
+}
+
+func (c *testCluster) moveLeadership(name string) {
+	c.t.Helper()
+	if err := c.findLeader().core.TransferLeadership(c.now, name); err != nil {
+		c.t.Fatal(err)
+	}
+	c.waitUntil(2*time.Second, "leader "+name, func() bool { return c.findLeader() == c.getVoter(name) })
+	c.waitForConvergence()
+}
+
+// blockLinks drops what any of senders sends to any of recipients.
+func (c *testCluster) blockLinks(senders, recipients string) {
+	for _, from := range senders {
+		for _, to := range recipients {
+			c.blockedLinks[[2]string{string(from), string(to)}] = true
+		}
+	}
+}
+
+func (c *testCluster) partitionVoters(left, right string) {
+	c.blockLinks(left, right)
+	c.blockLinks(right, left)
+}
+
+func (c *testCluster) assertNoElection(duration time.Duration) {
+	c.t.Helper()
+	expected := len(c.leaders)
+	if c.advanceTime(duration); len(c.leaders) != expected {
+		c.t.Fatalf("%d leaders were elected within %s, expected none: %v", len(c.leaders)-expected, duration, c.leaders)
+	}
+}

@@ -1,0 +1,238 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"github.com/hulvane/epilog/internal/fsutil"
+	"github.com/hulvane/epilog/internal/wire"
+)
+
+const (
+	identityFileName   = "identity"
+	markerFileName     = "marker"
+	walDirectoryPrefix = "wal-"
+)
+
+// disk stores a voter's Log and Witness. It is not safe for concurrent use.
+type disk struct {
+	directory string
+	lock      *fileutil.LockedFile
+	identity  fileIdentity
+
+	// log and witness include every staged Write. The entries share their memory
+	// with Core's.
+	log     Log
+	witness Witness
+	// firstUnsavedIndex is the lowest staged entry index, or 0.
+	firstUnsavedIndex uint64
+	isMarkerUnsaved   bool
+	// needsRewrite is set if the WAL cannot be continued: it was replaced, or a
+	// write failed and left its tail and the page cache in an unknown state.
+	needsRewrite bool
+
+	// generation numbers the WAL directory that the marker file names.
+	generation uint64
+	// wal is nil until the first rewrite, and while one is due.
+	wal         *walWriter
+	witnessFile witnessFile
+}
+
+// createDirectory durably creates path and its missing parents.
+func createDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := createDirectory(parent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, fileutil.PrivateDirMode); err != nil {
+		return err
+	}
+	return fsutil.SyncDirectory(parent)
+}
+
+// lockDirectory locks the identity file of directory, creating both if needed.
+func lockDirectory(directory string) (*fileutil.LockedFile, error) {
+	if err := createDirectory(directory); err != nil {
+		return nil, err
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(directory, identityFileName), os.O_WRONLY|os.O_CREATE, fileutil.PrivateFileMode)
+	if errors.Is(err, fileutil.ErrLocked) {
+		return nil, fmt.Errorf("directory %s is in use by a running voter; stop it first: %w", directory, err)
+	}
+	return lock, err
+}
+
+// openDisk reads the Log and the Witness, and changes neither.
+func openDisk(directory, witnessPath string) (*disk, DiskState, error) {
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return nil, DiskState{}, err
+	}
+	d := &disk{directory: directory, lock: lock, witnessFile: witnessFile{path: witnessPath}}
+	state, err := d.readState()
+	if err != nil {
+		return nil, DiskState{}, errors.Join(err, lock.Close())
+	}
+	d.witness = state.Witness
+	return d, state, nil
+}
+
+func (d *disk) readState() (state DiskState, err error) {
+	if d.identity, err = readFileIdentity(d.lock.File); err != nil {
+		return state, err
+	}
+	record, err := readWitness(d.witnessFile.path)
+	if err != nil {
+		return state, err
+	}
+	state.Witness = record.Witness
+	if state.Log, err = d.readLog(); errors.Is(err, errUnsupportedVersion) || errors.Is(err, fs.ErrPermission) {
+		return state, err
+	} else if err != nil {
+		state.Damage = fmt.Errorf("the Raft log is damaged: %w", err)
+	}
+	if record.identity != d.identity {
+		if record.Permission == PermissionVouched {
+			state.Witness.Permission = PermissionNormal // The operator vouched for other files.
+		}
+		if record.ID != 0 && state.Log.ID != 0 {
+			state.Damage = fmt.Errorf("directory %s is a copy of the one that the witness file describes", d.directory)
+		}
+	}
+	return state, nil
+}
+
+// readLog returns the readable prefix of the Log, also with an error.
+func (d *disk) readLog() (Log, error) {
+	path := filepath.Join(d.directory, markerFileName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Log{}, nil
+	} else if err != nil {
+		return Log{}, err
+	}
+	log, generation, err := decodeMarkerFile(data)
+	if err != nil {
+		return Log{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	d.generation = generation
+	err = readWAL(d.getWALDirectory(), &log)
+	return log, err
+}
+
+func encodeMarkerFile(log *Log, generation uint64) []byte {
+	return encodeFrame(appendMarker(wire.AppendUvarints(nil, log.ID, generation), log.Marker))
+}
+
+func decodeMarkerFile(data []byte) (log Log, generation uint64, err error) {
+	content, err := decodeFrame(data)
+	if err != nil {
+		return log, 0, err
+	}
+	reader := wire.NewReader(content)
+	log.ID, generation = reader.Uvarint(), reader.Uvarint()
+	log.Marker, err = decodeMarker(reader.Rest())
+	return log, generation, err
+}
+
+func (d *disk) getWALDirectory() string {
+	return filepath.Join(d.directory, fmt.Sprintf("%s%d", walDirectoryPrefix, d.generation))
+}
+
+// stageWrite adds write to what the next flushWrites makes durable.
+func (d *disk) stageWrite(write Write) {
+	d.log.Apply(write)
+	d.witness.Apply(write)
+	d.needsRewrite = d.needsRewrite || write.ID != 0
+	d.isMarkerUnsaved = d.isMarkerUnsaved || write.Marker != nil
+	if len(write.Entries) > 0 && (d.firstUnsavedIndex == 0 || write.Entries[0].GetIndex() < d.firstUnsavedIndex) {
+		d.firstUnsavedIndex = write.Entries[0].GetIndex()
+	}
+}
+
+// flushWrites makes the staged Writes durable, normally with one sync. After an
+// error it may be called again.
+func (d *disk) flushWrites() error {
+	var err error
+	if d.needsRewrite {
+		err = d.rewriteLog()
+	} else if d.wal != nil {
+		err = d.extendLog()
+	}
+	if d.needsRewrite = err != nil; d.needsRewrite {
+		return fmt.Errorf("write Raft log: %w", err)
+	}
+	d.firstUnsavedIndex, d.isMarkerUnsaved = 0, false
+	return d.witnessFile.updateRecord(d.witness, d.identity)
+}
+
+func (d *disk) extendLog() error {
+	savedCount := uint64(len(d.log.Entries))
+	if d.firstUnsavedIndex != 0 {
+		savedCount = d.firstUnsavedIndex - d.log.Marker.Index - 1
+	}
+	if err := d.wal.saveEntries(d.log.HardState, d.log.Entries[savedCount:]); err != nil || !d.isMarkerUnsaved {
+		return err
+	}
+	if err := d.writeMarkerFile(); err != nil {
+		return err
+	}
+	return d.wal.purgeSegments(d.log.Marker.Index)
+}
+
+// rewriteLog writes the Log to a new WAL directory, and switches to it by
+// replacing the marker file. This also disposes of a torn tail.
+func (d *disk) rewriteLog() error {
+	// The old WAL is being replaced, so an error from closing it is irrelevant.
+	_ = d.closeWAL()
+	d.generation++
+	created, err := createWAL(d.getWALDirectory(), &d.log)
+	if err != nil {
+		d.generation--
+		return err
+	}
+	d.wal = created
+	// After an error here the marker file may name either generation, so the next
+	// attempt uses a third.
+	if err := errors.Join(d.lock.Sync(), d.writeMarkerFile()); err != nil {
+		return err
+	}
+	return d.removeOldGenerations()
+}
+
+func (d *disk) writeMarkerFile() error {
+	return fsutil.WriteFileAtomic(filepath.Join(d.directory, markerFileName), encodeMarkerFile(&d.log, d.generation), fileutil.PrivateFileMode)
+}
+
+func (d *disk) removeOldGenerations() error {
+	entries, err := os.ReadDir(d.directory)
+	for _, entry := range entries {
+		if path := filepath.Join(d.directory, entry.Name()); strings.HasPrefix(entry.Name(), walDirectoryPrefix) && path != d.getWALDirectory() {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
+func (d *disk) closeWAL() error {
+	if d.wal == nil {
+		return nil
+	}
+	err := d.wal.Close()
+	d.wal = nil
+	return err
+}
+
+// Close releases the files.
+func (d *disk) Close() error {
+	return errors.Join(d.closeWAL(), d.witnessFile.closeFile(), d.lock.Close())
+}

@@ -1,0 +1,184 @@
+package consensus
+
+import (
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	heartbeatInterval = 50 * time.Millisecond
+	// electionTimeout is eight heartbeats. It leaves 600 ms of a one-second write
+	// gap for four round trips: pre-vote, vote, empty entry and first block.
+	electionTimeout = 400 * time.Millisecond
+	// leaderLeaseDuration is how long after a leader's message a voter ignores
+	// pre-votes. It is below electionTimeout by more than voters differ in when
+	// they last heard a failed leader. Safety does not depend on it.
+	leaderLeaseDuration = 250 * time.Millisecond
+	// campaignStagger separates the campaigns of consecutive ranks by more than a
+	// one-way delay, so that votes are rarely split.
+	campaignStagger = 100 * time.Millisecond
+	// failingStoreCampaignDelay lets every other voter campaign first. A voter
+	// with a failing store still campaigns, because it may have the longest log.
+	failingStoreCampaignDelay = 3 * time.Second
+	// maxElectionBackoff bounds the multiples of electionTimeout that terms
+	// without a leader add, for disks and links slower than that timeout.
+	maxElectionBackoff = 8
+	// maxSchedulingMargin bounds how far late ticks extend the timeouts.
+	maxSchedulingMargin = 2 * time.Second
+	// roundTripResolution keeps jitter from reordering the ranks.
+	roundTripResolution = 20 * time.Millisecond
+)
+
+type electionState struct {
+	// term and leaderID mirror Raft's. leaderTerm is the last term with a leader.
+	term, leaderID, leaderTerm uint64
+	leaderContactAt            time.Duration
+	// The election timer started at timerStartedAt and is extended by jitter.
+	timerStartedAt, jitter time.Duration
+	lastTickAt             time.Duration
+	// schedulingMargin extends the failure timeouts on a CPU-starved host.
+	schedulingMargin time.Duration
+}
+
+// measureSchedulingDelay sets schedulingMargin to a multiple of the longest
+// recent delay of a tick: a process that is not scheduled cannot tell its own
+// delay from a peer's failure.
+func (c *Core) measureSchedulingDelay() {
+	const delayMultiple, decayDivisor = 4, 20
+	elapsed := c.now - c.election.lastTickAt
+	margin := max(c.election.schedulingMargin-elapsed/decayDivisor, delayMultiple*(elapsed-heartbeatInterval), 0)
+	c.election.lastTickAt, c.election.schedulingMargin = c.now, min(margin, maxSchedulingMargin)
+}
+
+func (c *Core) resetElectionTimer(maxJitter time.Duration) {
+	c.election.timerStartedAt, c.election.jitter = c.now, 0
+	if maxJitter > 0 {
+		c.election.jitter = time.Duration(c.config.Rand.Int64N(int64(maxJitter)))
+	}
+}
+
+// deferToCandidate restarts the election timer when response grants a vote.
+func (c *Core) deferToCandidate(response *raftpb.Message) {
+	if kind := response.GetType(); (kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp) && !response.GetReject() {
+		// Only the first pre-vote counts, or a candidate that cannot receive
+		// would postpone every other campaign forever.
+		if kind == raftpb.MsgVoteResp || c.election.jitter == 0 {
+			c.resetElectionTimer(campaignStagger)
+		}
+	}
+}
+
+func (c *Core) tickElection() {
+	election := &c.election
+	elapsed, timeout := c.now-election.timerStartedAt, electionTimeout+election.schedulingMargin
+	isOnlyVoter := c.log.isVoter() && c.log.applied.Configuration.computeQuorumSize() == 1
+	if isOnlyVoter && len(c.pendingWrites) == 0 && c.isStoreUsable() {
+		timeout = 0
+	}
+	if elapsed < timeout {
+		return
+	}
+	if election.leaderID != raft.None {
+		mustSucceed(c.log.node.ForgetLeader())
+		c.observeRole()
+	}
+	timeout += election.jitter + time.Duration(c.computeRank())*campaignStagger
+	timeout += time.Duration(min(max(election.term-election.leaderTerm, 1)-1, maxElectionBackoff)) * electionTimeout
+	if !c.isStoreUsable() {
+		timeout += failingStoreCampaignDelay
+	}
+	if elapsed >= timeout && c.canCampaign() {
+		c.resetElectionTimer(campaignStagger)
+		mustSucceed(c.log.node.Campaign())
+		c.observeRole()
+	}
+}
+
+func (c *Core) canCampaign() bool {
+	return c.log != nil && c.log.isVoter() && !c.isStopping && !c.isDiskStalled()
+}
+
+func (c *Core) isStoreUsable() bool {
+	head, applied := c.store.Head, c.log.applied.Position
+	hasDiverged := head.Compare(applied) == 0 && head != applied
+	return !c.store.Failing && !hasDiverged && head.Compare(c.log.compacted) >= 0 && c.log.retainedBytes <= maxRetainedBytes
+}
+
+// computeRank returns how many voters should campaign before this one.
+func (c *Core) computeRank() int {
+	self, _ := c.newest.findMember(c.config.Name)
+	return c.newest.countMembers(func(member Member) bool {
+		response := c.getRecentResponse(member.Name)
+		return response != nil && response.canLead && !response.isLeader && c.compareCandidates(member, self) < 0
+	})
+}
+
+// compareCandidates orders the better leader first: by PreferredRegion, then by
+// commit latency.
+func (c *Core) compareCandidates(a, b Member) int {
+	if c.isPreferred(a) != c.isPreferred(b) {
+		if c.isPreferred(a) {
+			return -1
+		}
+		return 1
+	}
+	getLatency := func(member Member) time.Duration {
+		if response := c.getRecentResponse(member.Name); response != nil {
+			return response.quorumRoundTrip
+		}
+		return c.probes.quorumRoundTrip
+	}
+	return cmp.Or(cmp.Compare(getLatency(a), getLatency(b)), cmp.Compare(a.Name, b.Name))
+}
+
+func (c *Core) isPreferred(member Member) bool {
+	return c.config.PreferredRegion != "" && member.Region == c.config.PreferredRegion
+}
+
+func (c *Core) isElectionMessageRefused(message *raftpb.Message) bool {
+	candidateLog := entryID{term: message.GetLogTerm(), index: message.GetIndex()}
+	switch message.GetType() {
+	case raftpb.MsgPreVote:
+		lease := leaderLeaseDuration + c.election.schedulingMargin
+		hasLeader := c.leader != nil || c.election.leaderID != raft.None && c.now-c.election.leaderContactAt < lease
+		return hasLeader || c.mayLackAcknowledgedEntries(candidateLog)
+	case raftpb.MsgVote:
+		return c.mayLackAcknowledgedEntries(candidateLog)
+	case raftpb.MsgPreVoteResp:
+		// Winning the pre-vote would make this voter vote for itself.
+		return !message.GetReject() && c.mayLackAcknowledgedEntries(c.log.getLastEntry())
+	case raftpb.MsgTimeoutNow:
+		return !c.canCampaign()
+	default:
+		return false
+	}
+}
+
+// observeRole reacts to a change of Raft's term, role or leader.
+func (c *Core) observeRole() {
+	status, election := c.log.node.BasicStatus(), &c.election
+	isLeader, isNewTerm := status.RaftState == raft.StateLeader, status.GetTerm() != election.term
+	if c.leader != nil && !isLeader {
+		c.stopLeading("a higher term started")
+		c.leader = nil
+	}
+	election.term, election.leaderID = status.GetTerm(), status.Lead
+	if isNewTerm {
+		c.resetElectionTimer(campaignStagger)
+		if status.RaftState == raft.StateCandidate {
+			c.stats.Elections++
+		}
+	}
+	if status.Lead != raft.None && election.leaderTerm != election.term {
+		election.leaderTerm = election.term
+		c.stats.LeaderChanges++
+		leader, _ := c.findID(status.Lead)
+		c.logger.Info("leader elected", "leader", leader.Name, "term", election.term)
+	}
+	if c.leader == nil && isLeader {
+		c.leader = newLeaderState(c.now)
+	}
+}

@@ -1,0 +1,308 @@
+package consensus
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/hulvane/epilog/internal/block"
+)
+
+const (
+	// quorumTimeout is how long a leader goes on without responses from a
+	// majority: electionTimeout and one long round trip.
+	quorumTimeout = 600 * time.Millisecond
+	// diskStallTimeout is far above a healthy sync, also of the largest block.
+	diskStallTimeout = 800 * time.Millisecond
+	// storeFailureTimeout gives catch-up time to close a short gap.
+	storeFailureTimeout = 500 * time.Millisecond
+	// progressTimeout ends a leadership that commits or applies nothing although
+	// work is outstanding and no error is reported. It is long, because the cause
+	// may affect every voter alike.
+	progressTimeout = 5 * time.Second
+	// transferTimeout covers a last replication round trip and MsgTimeoutNow,
+	// with retransmissions.
+	transferTimeout = time.Second
+	// markerRetryInterval paces the retransmission of a marker, which its
+	// recipient does not acknowledge before its store has caught up.
+	markerRetryInterval = time.Second
+	// A follower has caught up if it holds what was committed one to two
+	// lagSampleIntervals ago.
+	lagSampleInterval = 500 * time.Millisecond
+	// preferredRegionDelay is how long a voter in PreferredRegion must be able to
+	// lead, without interruption, before it receives the leadership.
+	preferredRegionDelay = 5 * time.Second
+)
+
+// leaderPhase only advances within a term.
+type leaderPhase int
+
+const (
+	// leaderElected waits until the store has applied all earlier terms.
+	leaderElected leaderPhase = iota
+	leaderAccepting
+	leaderResigning
+)
+
+type leaderState struct {
+	phase                                        leaderPhase
+	electedAt, nextHeartbeatAt, transferDeadline time.Duration
+	// initial is the position before the first accepted block, proposed after the last.
+	initial, proposed block.Position
+	isChangePending   bool
+	followers         map[uint64]followerState
+	// lagSamples are the commit indexes at the last two samples, oldest first.
+	lagSamples      [2]uint64
+	nextLagSampleAt time.Duration
+	storeUsableAt   time.Duration
+	commits, store  progressTimer
+	reads           readState
+}
+
+type followerState struct {
+	isCaughtUp bool
+	// ineligibleAt is the last time at which the follower could not have led.
+	ineligibleAt time.Duration
+	markerSentAt time.Duration
+}
+
+// progressTimer measures how long a sequence number has stayed below a target.
+type progressTimer struct {
+	sequence   uint64
+	advancedAt time.Duration
+}
+
+func (p *progressTimer) measureStall(now time.Duration, sequence, target uint64) time.Duration {
+	if sequence != p.sequence || sequence >= target {
+		p.sequence, p.advancedAt = sequence, now
+	}
+	return now - p.advancedAt
+}
+
+func newLeaderState(now time.Duration) *leaderState {
+	return &leaderState{
+		electedAt: now, storeUsableAt: now,
+		commits: progressTimer{advancedAt: now}, store: progressTimer{advancedAt: now},
+	}
+}
+
+func (c *Core) isLeading() bool { return c.leader != nil && c.leader.phase == leaderAccepting }
+
+// Propose appends proposed, which must follow the previous proposal, or the
+// store's head for the first one of term. Any error wraps ErrNotLeader and means
+// that neither this block nor a later one of term is appended.
+func (c *Core) Propose(now time.Duration, term uint64, proposed *block.Block) error {
+	c.now = now
+	if !c.isLeading() || term != c.election.term {
+		return ErrNotLeader
+	}
+	var err error
+	switch size := len(proposed.Bytes()); {
+	case size > block.MaxSize:
+		err = fmt.Errorf("size %d exceeds the limit of %d bytes", size, block.MaxSize)
+	case !proposed.Follows(c.leader.proposed):
+		err = fmt.Errorf("it does not follow block %d", c.leader.proposed.Sequence)
+	default:
+		err = c.log.node.Propose(proposed.Bytes())
+	}
+	if err != nil {
+		err = fmt.Errorf("propose block %d: %w", proposed.Sequence, err)
+		c.stepDown(err.Error())
+		return fmt.Errorf("%w: %w", ErrNotLeader, err)
+	}
+	c.leader.proposed = proposed.Position()
+	c.stats.ProposedBlocks++
+	return nil
+}
+
+// TransferLeadership starts a transfer to the voter called name, or to the best
+// successor if name is empty.
+func (c *Core) TransferLeadership(now time.Duration, name string) error {
+	c.now = now
+	if !c.isLeading() {
+		return ErrNotLeader
+	}
+	if name == c.config.Name {
+		return nil
+	}
+	successor, found := c.findSuccessor(func(member Member) bool { return name == "" || member.Name == name })
+	switch {
+	case found:
+		c.startTransfer(successor, "a transfer was requested")
+		return nil
+	case name == "":
+		return fmt.Errorf("%w: no other voter is reachable and caught up", ErrInvalidChange)
+	default:
+		return fmt.Errorf("%w: %q is not a reachable, caught-up voter", ErrInvalidChange, name)
+	}
+}
+
+// BeginShutdown keeps this voter from leading again. It reports whether a
+// transfer is in progress, for which the caller should keep running briefly.
+func (c *Core) BeginShutdown(now time.Duration) bool {
+	c.now, c.isStopping = now, true
+	if c.leader != nil && c.leader.phase != leaderResigning {
+		c.resignLeadership("the voter is stopping")
+	}
+	return c.leader != nil
+}
+
+// announceLeadership continues from the store's head. The store is ahead of the
+// log if this leader is already deposed, and then nothing it proposes commits;
+// or after Vouch, and then it holds committed blocks that every Raft log lost.
+func (c *Core) announceLeadership() {
+	applied := c.log.applied
+	if c.leader.phase == leaderElected && applied.Term == c.election.term &&
+		c.store.Head.Compare(applied.Position) >= 0 && c.isStoreUsable() {
+		c.leader.phase, c.leader.initial, c.leader.proposed = leaderAccepting, c.store.Head, c.store.Head
+		c.leader.lagSamples = [2]uint64{applied.Index, applied.Index}
+		c.emitEvent(Event{Leadership: &Leadership{Term: c.election.term, Leading: true}})
+	}
+}
+
+func (c *Core) stopLeading(reason string) {
+	if c.leader.phase != leaderResigning {
+		c.logger.Info("leadership ends", "term", c.election.term, "reason", reason)
+	}
+	if c.isLeading() {
+		c.emitEvent(Event{Leadership: &Leadership{Term: c.election.term}})
+	}
+	c.leader.phase, c.leader.reads = leaderResigning, readState{}
+}
+
+// stepDown makes the leader a follower. The library has no call for that, but a
+// message of the next term has this effect, and raising a term is always safe.
+func (c *Core) stepDown(reason string) {
+	c.stopLeading(reason)
+	c.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(c.log.id), Term: new(c.election.term + 1)})
+}
+
+func (c *Core) startTransfer(successor Member, reason string) {
+	c.stopLeading(reason)
+	c.leader.transferDeadline = c.now + transferTimeout
+	c.log.node.TransferLeader(successor.ID)
+}
+
+func (c *Core) resignLeadership(reason string) {
+	if successor, found := c.findSuccessor(func(Member) bool { return true }); found {
+		c.startTransfer(successor, reason)
+	} else {
+		c.stepDown(reason)
+	}
+}
+
+// findSuccessor returns the best voter that matches and could lead now.
+func (c *Core) findSuccessor(matches func(Member) bool) (best Member, found bool) {
+	for _, member := range c.log.applied.Configuration.Members {
+		if c.isEligibleSuccessor(member) && matches(member) && (!found || c.compareCandidates(member, best) < 0) {
+			best, found = member, true
+		}
+	}
+	return best, found
+}
+
+func (c *Core) isEligibleSuccessor(member Member) bool {
+	response := c.getRecentResponse(member.Name)
+	return !member.Learner && response != nil && response.canLead && c.leader.followers[member.ID].isCaughtUp
+}
+
+// isResponsive reports whether member has recently answered this leader.
+func (c *Core) isResponsive(member Member) bool {
+	return c.hasRespondedAfter(member, c.now-quorumTimeout-c.election.schedulingMargin)
+}
+
+func (c *Core) hasRespondedAfter(member Member, since time.Duration) bool {
+	peer := c.probes.peers[member.Name]
+	return member.ID == c.log.id || peer != nil && peer.id == member.ID && peer.respondedAt > since
+}
+
+func (c *Core) isDiskStalled() bool {
+	return len(c.pendingWrites) > 0 && c.now-c.pendingWrites[0].issuedAt > diskStallTimeout+c.election.schedulingMargin
+}
+
+func (c *Core) tickLeader() {
+	leader, margin := c.leader, c.election.schedulingMargin
+	if c.now-leader.electedAt >= quorumTimeout+margin && !c.log.applied.Configuration.hasQuorum(c.isResponsive) {
+		c.stepDown("no majority responds")
+		return
+	}
+	if c.now >= leader.nextHeartbeatAt {
+		leader.nextHeartbeatAt = c.now + heartbeatInterval - TickInterval/2
+		c.log.node.Tick()
+	}
+	c.updateFollowers()
+	if leader.phase == leaderResigning {
+		if c.now >= leader.transferDeadline+margin {
+			c.stepDown("the transfer timed out")
+		}
+		return
+	}
+	if fault := c.detectLeaderFault(); fault != "" {
+		c.resignLeadership(fault)
+	} else if c.isLeading() {
+		c.promoteLearner()
+		c.moveToPreferredRegion()
+	}
+}
+
+// detectLeaderFault returns why another voter should lead, or "".
+func (c *Core) detectLeaderFault() string {
+	leader, committed := c.leader, c.log.applied.Position.Sequence
+	if c.isStoreUsable() {
+		leader.storeUsableAt = c.now
+	}
+	switch {
+	case c.isStopping:
+		return "the voter is stopping"
+	case c.now-leader.storeUsableAt > storeFailureTimeout:
+		return "the store cannot apply committed blocks"
+	case c.isDiskStalled() && c.log.hardState.Commit > c.log.getLastEntry().index:
+		return "the disk is stalled while those of a majority are not"
+	case leader.store.measureStall(c.now, c.store.Head.Sequence, committed) > progressTimeout:
+		return "the store is stalled"
+	case leader.commits.measureStall(c.now, committed, leader.proposed.Sequence) > progressTimeout:
+		return "no majority makes entries durable"
+	default:
+		return ""
+	}
+}
+
+func (c *Core) updateFollowers() {
+	leader := c.leader
+	if c.now >= leader.nextLagSampleAt {
+		leader.nextLagSampleAt = c.now + lagSampleInterval
+		leader.lagSamples = [2]uint64{leader.lagSamples[1], c.log.applied.Index}
+	}
+	followers := make(map[uint64]followerState, len(leader.followers))
+	c.log.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		member, _ := c.log.applied.Configuration.findID(id)
+		follower, isKnown := leader.followers[id]
+		follower.isCaughtUp = c.isResponsive(member) && progress.Match >= max(leader.lagSamples[0], 1)
+		if !isKnown || !c.isEligibleSuccessor(member) {
+			follower.ineligibleAt = c.now
+		}
+		if !isKnown || progress.State != tracker.StateSnapshot {
+			follower.markerSentAt = c.now
+		} else if c.now-follower.markerSentAt > markerRetryInterval {
+			follower.markerSentAt = c.now
+			c.log.node.ReportSnapshot(id, raft.SnapshotFailure)
+		}
+		followers[id] = follower
+	})
+	leader.followers = followers
+}
+
+func (c *Core) moveToPreferredRegion() {
+	if self, _ := c.findID(c.log.id); c.isPreferred(self) || c.leader.isChangePending {
+		return
+	}
+	successor, found := c.findSuccessor(func(member Member) bool {
+		return c.isPreferred(member) && c.now-c.leader.followers[member.ID].ineligibleAt >= preferredRegionDelay
+	})
+	if found {
+		c.startTransfer(successor, "a voter in the preferred region can lead")
+	}
+}

@@ -1,0 +1,265 @@
+package consensus
+
+import (
+	"fmt"
+	"io"
+	stdlog "log"
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hulvane/epilog/internal/block"
+)
+
+const (
+	maxAppendBytes = 1 << 20
+	// The replication window per follower: 100 MB/s, or a block every 0.1 ms, at
+	// a round trip of 160 ms.
+	maxInflightBytes    = 16 << 20
+	maxInflightMessages = 2048
+	// maxUncommittedBytes is far above what admission control lets through.
+	maxUncommittedBytes = 512 << 20
+	// maxPendingWriteCount bounds the queue in front of a stalled disk.
+	maxPendingWriteCount = 8192
+)
+
+// raftLog is the Raft instance of one ID, with its in-memory log.
+type raftLog struct {
+	// MemoryStorage holds the durable entries.
+	*raft.MemoryStorage
+	id   uint64
+	node *raft.RawNode
+	// hardState and acknowledged are those of the newest Write.
+	hardState    HardState
+	acknowledged Acknowledgement
+	// applied describes the last committed entry that Core has handled. The store
+	// may be behind or ahead of it.
+	applied Marker
+	// retained has one element for each applied entry that is not compacted.
+	retained      []retainedEntry
+	retainedBytes int
+	// compacted is the position from which this log can bring a store up to date.
+	compacted       block.Position
+	pendingMarker   *pendingMarker
+	nextStoreSyncAt time.Duration
+}
+
+// pendingWrite is a Write in progress, with the messages that must wait for it.
+type pendingWrite struct {
+	issuedAt time.Duration
+	// log is the instance that waits for the Write, or nil.
+	log       *raftLog
+	snapshot  *raftpb.Snapshot
+	entries   []*raftpb.Entry
+	responses []*raftpb.Message
+}
+
+// Snapshot implements raft.Storage. A marker costs nothing to build, so it is
+// always the newest one, which names every learner.
+func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) { return l.applied.buildSnapshot(), nil }
+
+// getLastEntry returns the last durable entry.
+func (l *raftLog) getLastEntry() entryID {
+	index, err := l.LastIndex()
+	mustSucceed(err)
+	term, err := l.Term(index)
+	mustSucceed(err)
+	return entryID{term: term, index: index}
+}
+
+func (l *raftLog) isVoter() bool {
+	self, found := l.applied.Configuration.findID(l.id)
+	return found && !self.Learner && l.applied.Index > 0
+}
+
+// computeCommitIndex returns the highest index that log proves to be committed.
+// The stored one is not synced, and a voter that is two member changes behind
+// could count a quorum that does not intersect the current one. A leader
+// proposes a change only after the previous one has committed.
+func computeCommitIndex(log *Log) uint64 {
+	commit, previousChange := max(min(log.HardState.Commit, log.getLastIndex()), log.Marker.Index), uint64(0)
+	for _, entry := range log.Entries {
+		if entry.GetType() == raftpb.EntryConfChange {
+			commit, previousChange = max(commit, previousChange), entry.GetIndex()
+		}
+	}
+	return commit
+}
+
+// startRaft starts a Raft instance on log. Its first Write stores log again,
+// because what a killed process left in the page cache may not be durable.
+func (c *Core) startRaft(log Log, acknowledged Acknowledgement) {
+	log.HardState.Commit = computeCommitIndex(&log)
+	c.log = &raftLog{
+		MemoryStorage: raft.NewMemoryStorage(), id: log.ID, hardState: log.HardState,
+		acknowledged: acknowledged, applied: log.Marker, compacted: log.Marker.Position,
+	}
+	if log.Marker.Index > 0 {
+		mustSucceed(c.log.ApplySnapshot(log.Marker.buildSnapshot()))
+	}
+	mustSucceed(c.log.Append(log.Entries))
+	mustSucceed(c.log.SetHardState(log.HardState.buildProto()))
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: log.ID, Storage: c.log, AsyncStorageWrites: true,
+		// Only a leader is ticked, once per heartbeat. Core runs the election,
+		// quorum and transfer timeouts, which keeps crypto/rand out of them.
+		HeartbeatTick: 1, ElectionTick: math.MaxInt32,
+		PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		MaxSizePerMsg: maxAppendBytes, MaxUncommittedEntriesSize: maxUncommittedBytes,
+		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		Logger: &raft.DefaultLogger{Logger: stdlog.New(io.Discard, "", 0)},
+	})
+	mustSucceed(err)
+	c.log.node = node
+	c.recovery.startIndex, c.recovery.isCurrent = log.getLastIndex(), false
+	c.election.term, c.election.leaderTerm, c.election.leaderID = log.HardState.Term, log.HardState.Term, 0
+	c.adoptConfiguration(log.Marker.Configuration)
+	c.issueWrite(Write{
+		ID: log.ID, Marker: &log.Marker, Entries: slices.Clone(log.Entries), HardState: log.HardState, Acknowledged: acknowledged,
+	}, pendingWrite{})
+}
+
+func (c *Core) issueWrite(write Write, pending pendingWrite) {
+	pending.issuedAt = c.now
+	c.pendingWrites = append(c.pendingWrites, pending)
+	c.effects.Writes = append(c.effects.Writes, write)
+}
+
+func (c *Core) handleReady(ready raft.Ready) {
+	c.recordReadStates(ready.ReadStates)
+	var voteRequests []*raftpb.Message
+	var committed *raftpb.Message
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageAppend:
+			c.appendToLog(message)
+		case raftpb.MsgStorageApply:
+			committed = message
+		case raftpb.MsgVote:
+			voteRequests = append(voteRequests, message)
+		default:
+			c.sendRaftMessage(message)
+		}
+	}
+	if len(voteRequests) > 0 {
+		// A candidate that won before its own term was durable could crash and
+		// win the same term again.
+		c.issueWrite(Write{}, pendingWrite{log: c.log, responses: voteRequests})
+	}
+	if committed != nil {
+		c.applyEntries(committed)
+	}
+}
+
+func (c *Core) appendToLog(message *raftpb.Message) {
+	log := c.log
+	if message.GetTerm() != 0 {
+		log.hardState = HardState{Term: message.GetTerm(), Vote: message.GetVote(), Commit: message.GetCommit()}
+	}
+	if log.acknowledged.Term != log.hardState.Term {
+		log.acknowledged = Acknowledgement{Term: log.hardState.Term}
+	}
+	log.acknowledged.Vote = log.hardState.Vote
+	for _, response := range message.GetResponses() {
+		log.acknowledged.addResponse(response)
+	}
+	write := Write{Entries: message.GetEntries(), HardState: log.hardState, Acknowledged: log.acknowledged}
+	if snapshot := message.GetSnapshot(); snapshot != nil {
+		write.ID, write.Marker = log.id, c.installMarker(snapshot)
+	}
+	c.issueWrite(write, pendingWrite{
+		log: log, snapshot: message.GetSnapshot(), entries: message.GetEntries(), responses: message.GetResponses(),
+	})
+}
+
+// addResponse adds what message acknowledges. Raft sends only these two types
+// after a sync.
+func (a *Acknowledgement) addResponse(message *raftpb.Message) {
+	kind := message.GetType()
+	if kind != raftpb.MsgAppResp && kind != raftpb.MsgVoteResp || message.GetReject() || message.GetTerm() < a.Term {
+		return
+	}
+	if message.GetTerm() > a.Term {
+		*a = Acknowledgement{Term: message.GetTerm()}
+	}
+	if kind == raftpb.MsgVoteResp {
+		a.Vote = message.GetTo()
+	} else {
+		a.Index = max(a.Index, message.GetIndex())
+	}
+}
+
+// CompleteWrites reports that the oldest count outstanding Writes are durable.
+func (c *Core) CompleteWrites(now time.Duration, count int) {
+	c.now = now
+	for _, write := range c.pendingWrites[:count] {
+		if write.log == nil || write.log != c.log {
+			continue
+		}
+		if write.snapshot != nil {
+			mustSucceed(c.log.ApplySnapshot(write.snapshot))
+		}
+		mustSucceed(c.log.Append(write.entries))
+		for _, response := range write.responses {
+			c.deferToCandidate(response)
+			if response.GetTo() == c.log.id {
+				c.stepMessage(response)
+			} else {
+				c.sendRaftMessage(response)
+			}
+		}
+	}
+	c.pendingWrites = slices.Delete(c.pendingWrites, 0, count)
+}
+
+// isBacklogged reports whether message must be dropped to bound the memory in
+// front of a stalled disk or store. The leader sends it again.
+func (c *Core) isBacklogged(message *raftpb.Message) bool {
+	if len(c.pendingWrites) >= maxPendingWriteCount {
+		return !raft.IsResponseMsg(message.GetType()) && message.GetType() != raftpb.MsgHeartbeat
+	}
+	return len(message.GetEntries()) > 0 && c.log.retainedBytes > maxRetainedBytes
+}
+
+func (c *Core) applyEntries(message *raftpb.Message) {
+	for _, entry := range message.GetEntries() {
+		if err := c.applyEntry(entry); err != nil {
+			c.revokeID(fmt.Errorf("committed entry %d is invalid: %w", entry.GetIndex(), err))
+			return
+		}
+	}
+	for _, response := range message.GetResponses() {
+		c.stepMessage(response)
+	}
+	c.checkOwnMembership()
+}
+
+func (c *Core) applyEntry(entry *raftpb.Entry) error {
+	log := c.log
+	committed, members, err := decodeEntry(entry)
+	switch {
+	case err != nil:
+		return err
+	case members != nil:
+		c.applyMembers(entry.GetIndex(), members)
+	case committed != nil:
+		// A block may skip ahead: see announceLeadership.
+		if previous := committed.Previous(); previous != log.applied.Position && previous.Compare(log.applied.Position) <= 0 {
+			return fmt.Errorf("block %d does not follow block %d", committed.Sequence, log.applied.Position.Sequence)
+		}
+		log.applied.Position = committed.Position()
+		if log.applied.Position.Compare(c.startHead) > 0 {
+			c.stats.CommittedBlocks++
+			c.emitEvent(Event{Committed: committed})
+		}
+	}
+	log.applied.Index, log.applied.Term = entry.GetIndex(), entry.GetTerm()
+	log.retainEntry(len(entry.GetData()))
+	if entry.GetIndex() > c.recovery.startIndex && entry.GetTerm() == c.election.term {
+		c.recovery.isCurrent = true
+	}
+	return nil
+}

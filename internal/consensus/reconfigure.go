@@ -1,0 +1,161 @@
+package consensus
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// ChangeMembers proposes to remove the member called removedName, to add added
+// as a learner, or with both to replace one by the other. The change has
+// committed once HasPendingChange is false within the same leadership. A leader
+// that is to be removed transfers its leadership and returns ErrNotLeader.
+func (c *Core) ChangeMembers(now time.Duration, removedName string, added *Member) error {
+	c.now = now
+	if !c.isLeading() {
+		return ErrNotLeader
+	}
+	if c.leader.isChangePending {
+		return ErrChangePending
+	}
+	next, err := planChange(c.log.applied.Configuration, removedName, added)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
+	}
+	if !next.hasQuorum(c.isResponsive) {
+		return fmt.Errorf("%w: fewer than %d reachable voters would remain", ErrInvalidChange, next.computeQuorumSize())
+	}
+	if removedName == c.config.Name {
+		if err := c.TransferLeadership(now, ""); err != nil {
+			return err
+		}
+		return ErrNotLeader
+	}
+	c.proposeConfiguration(next)
+	return nil
+}
+
+// HasPendingChange reports whether this leader's last member change is uncommitted.
+func (c *Core) HasPendingChange() bool { return c.leader != nil && c.leader.isChangePending }
+
+func planChange(current Configuration, removedName string, added *Member) (Configuration, error) {
+	removed, found := current.findMember(removedName)
+	if !found && (removedName != "" || added == nil) {
+		return current, fmt.Errorf("no member is called %q", removedName)
+	}
+	next := current.replaceMember(removedName)
+	if added != nil {
+		if _, _, err := net.SplitHostPort(added.Address); err != nil {
+			return current, fmt.Errorf("member %s: %w", added.Name, err)
+		}
+		if existing, exists := current.findMember(added.Name); exists && !found && existing.Address == added.Address {
+			return current, nil // A retried addition.
+		}
+		next = current.replaceMember(removedName, buildLearner(*added, 0, removed))
+	}
+	return next, validateMembers(next.Members)
+}
+
+// buildLearner returns member as a learner with the given id, which will take
+// over the vote of predecessor.
+func buildLearner(member Member, id uint64, predecessor Member) Member {
+	member.ID, member.Learner, member.RetiredID = id, true, predecessor.RetiredID
+	if !predecessor.Learner {
+		member.RetiredID = predecessor.ID
+	}
+	return member
+}
+
+// proposeConfiguration appends an entry that holds the whole member list.
+// Invariant: the voter IDs of next differ from the applied ones by at most one.
+func (c *Core) proposeConfiguration(next Configuration) {
+	if err := c.log.node.ProposeConfChange(&raftpb.ConfChange{Context: appendMembers(nil, next.Members)}); err != nil {
+		c.stepDown(fmt.Sprintf("propose member change: %v", err))
+		return
+	}
+	c.leader.isChangePending = true
+}
+
+// admitLearner gives the member called name the new ID that request asks for.
+func (c *Core) admitLearner(name string, request *probe) {
+	if !c.isLeading() || c.leader.isChangePending {
+		return
+	}
+	// A request that was sent under an older Configuration may be a delayed one.
+	current := c.log.applied.Configuration
+	member, found := current.findMember(name)
+	if !found || member.ID == request.joinID || request.configuration.compare(current) != 0 {
+		return
+	}
+	// The other voters must prove a majority after the request. An entry appended
+	// without one would commit after `epilog member vouch`, and retire the ID that
+	// the operator vouched for.
+	requester := c.ensurePeer(name)
+	if requester.joinID != request.joinID {
+		requester.joinID, requester.joinRequestedAt = request.joinID, c.now
+	}
+	if !current.hasQuorum(func(voter Member) bool {
+		return voter.Name != name && c.hasRespondedAfter(voter, requester.joinRequestedAt+probeInterval)
+	}) {
+		return
+	}
+	if next := current.replaceMember(name, buildLearner(member, request.joinID, member)); validateMembers(next.Members) == nil {
+		c.proposeConfiguration(next)
+	}
+}
+
+// promoteLearner advances one caught-up learner by one step: it removes the
+// RetiredID, or else makes the learner a voter. The second step has priority, so
+// that concurrent recoveries shrink the voter set by at most one.
+func (c *Core) promoteLearner() {
+	if c.leader.isChangePending {
+		return
+	}
+	current := c.log.applied.Configuration
+	var learner Member
+	for _, member := range current.Members {
+		if member.Learner && c.leader.followers[member.ID].isCaughtUp && (learner.ID == 0 || member.RetiredID == 0) {
+			learner = member
+		}
+	}
+	if learner.ID != 0 {
+		learner.Learner, learner.RetiredID = learner.RetiredID != 0, 0
+		c.proposeConfiguration(current.replaceMember(learner.Name, learner))
+	}
+}
+
+// applyMembers passes the difference to the committed member list on to Raft.
+func (c *Core) applyMembers(index uint64, members []Member) {
+	current := &c.log.applied.Configuration
+	previous := current.buildConfState()
+	current.Index, current.Members = index, members
+	next := current.buildConfState()
+
+	applyDifference := func(kind raftpb.ConfChangeType, ids, excluded []uint64) {
+		for _, id := range ids {
+			if !slices.Contains(excluded, id) {
+				c.log.node.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id})
+			}
+		}
+	}
+	applyDifference(raftpb.ConfChangeAddNode, next.Voters, previous.Voters)
+	applyDifference(raftpb.ConfChangeAddLearnerNode, next.Learners, previous.Learners)
+	applyDifference(raftpb.ConfChangeRemoveNode,
+		slices.Concat(previous.Voters, previous.Learners), slices.Concat(next.Voters, next.Learners))
+
+	if c.leader != nil {
+		c.leader.isChangePending = false
+		c.probes.nextAt = c.now // Only a probe tells a new learner that it was admitted.
+	}
+	c.adoptConfiguration(*current)
+}
+
+func (c *Core) adoptConfiguration(configuration Configuration) {
+	if configuration.Index > 0 && configuration.compare(c.newest) > 0 {
+		c.newest = configuration
+		c.logger.Info("voter configuration", "index", configuration.Index, "members", configuration.Members)
+	}
+}

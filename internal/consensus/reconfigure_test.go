@@ -1,0 +1,111 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+// changeMembers retries at the current leader, as a client would.
+func (c *testCluster) changeMembers(removedName string, added *Member) {
+	c.t.Helper()
+	c.waitUntil(5*time.Second, "an accepted member change", func() bool {
+		return c.findLeader() != nil && c.findLeader().core.ChangeMembers(c.now, removedName, added) == nil
+	})
+	c.advanceTime(time.Second)
+}
+
+func (c *testCluster) assertVoters(expected string) {
+	c.t.Helper()
+	c.waitForConvergence()
+	actual := ""
+	for _, member := range c.findLeader().core.Status().Members {
+		if !member.Learner {
+			actual += member.Name
+		}
+	}
+	if actual != expected {
+		c.t.Fatalf("voters = %s, expected %s", actual, expected)
+	}
+}
+
+func TestMembersAreAddedReplacedAndRemoved(t *testing.T) {
+	c := startTestCluster(t, 1)
+	added := c.addVoter("f")
+	c.addVoter("g")
+	c.startVoters("f")
+	c.advanceTime(3 * time.Second)
+	if status := added.core.Status(); !status.Recovering || len(status.Members) != 5 {
+		t.Fatalf("status before AddMember = %+v, expected a non-member", status)
+	}
+	c.changeMembers("", new(buildTestMember("f")))
+	c.changeMembers("", new(buildTestMember("f")))
+	c.assertVoters("abcdef")
+
+	c.moveLeadership("a")
+	c.changeMembers("a", nil)
+	c.assertNoElection(3 * time.Second)
+	c.crashVoters("ab")
+	c.assertVoters("bcdef")
+
+	c.changeMembers("b", new(buildTestMember("g")))
+	c.startVoters("g")
+	c.assertVoters("cdefg")
+}
+
+func TestLaggingVoterElectsMemberMissingFromItsLog(t *testing.T) {
+	c := newTestCluster(t, 1, "abcde")
+	c.addVoter("f")
+	c.startVoters("abcde")
+	c.waitForConvergence()
+	c.crashVoters("e")
+	c.waitForConvergence()
+	c.changeMembers("d", new(buildTestMember("f")))
+	c.crashVoters("d")
+	c.startVoters("f")
+	c.assertVoters("abcef")
+	c.waitForConvergence()
+
+	c.crashVoters("ab")
+	c.getVoter("c").core.BeginShutdown(c.now)
+	c.startVoters("e")
+	c.waitUntil(10*time.Second, "leader f", func() bool { return c.findLeader() == c.getVoter("f") })
+}
+
+func TestInvalidMemberChangesAreRefused(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.moveLeadership("a")
+	c.crashVoters("de")
+	c.advanceTime(2 * time.Second)
+	core := c.findLeader().core
+	for name, err := range map[string]error{
+		"unknown name":              core.ChangeMembers(c.now, "z", nil),
+		"removal loses quorum":      core.ChangeMembers(c.now, "b", nil),
+		"replacement loses quorum":  core.ChangeMembers(c.now, "b", new(buildTestMember("f"))),
+		"name in use":               core.ChangeMembers(c.now, "", &Member{Name: "b", Address: "127.0.0.1:2"}),
+		"replacement's name in use": core.ChangeMembers(c.now, "d", new(buildTestMember("b"))),
+		"address without port":      core.ChangeMembers(c.now, "", &Member{Name: "f", Address: "127.0.0.1"}),
+		"transfer to stopped voter": core.TransferLeadership(c.now, "d"),
+	} {
+		if !errors.Is(err, ErrInvalidChange) {
+			t.Errorf("%s: error = %v, expected ErrInvalidChange", name, err)
+		}
+	}
+}
+
+func TestRecoveryKeepsQuorumSize(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.moveLeadership("a")
+	c.crashVoters("de")
+	for _, voter := range c.selectVoters("de") {
+		voter.disk.Log, voter.store.Failing = Log{}, true
+	}
+	c.startVoters("de")
+	c.advanceTime(5 * time.Second)
+	c.crashVoters("c")
+	c.advanceTime(time.Second)
+	expected := len(c.committed)
+	if c.advanceTime(5 * time.Second); len(c.committed) != expected {
+		t.Errorf("two of five voters committed %d blocks", len(c.committed)-expected)
+	}
+}

@@ -1,0 +1,233 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// foundingTerm is the term and the index of a new cluster's first Marker. A
+// higher term needs a pre-vote, so it proves that a majority has a Raft log.
+const foundingTerm = 1
+
+// phase says whether, and why not, a voter takes part in Raft.
+type phase int
+
+const (
+	// phaseFounding has PermissionBootstrap and waits for a majority like itself.
+	phaseFounding phase = iota
+	// phaseVerifying has a Log that matches its Witness, and asks its peers.
+	phaseVerifying
+	// phaseRejoining does not trust its disk and asks the leader for a new ID. It
+	// leaves the disk unchanged until then, so an operator can still vouch for it.
+	phaseRejoining
+	// phaseAdopting was vouched for without a Log, and learns its ID from a peer.
+	phaseAdopting
+	phaseActive
+)
+
+type recoveryState struct {
+	phase     phase
+	startedAt time.Duration
+	// cause and joinID are set in phaseRejoining.
+	cause  error
+	joinID uint64
+	// isFormed: the disk or a peer has shown that this history had an election.
+	isFormed bool
+	// vouched is the Witness of a disk that an operator vouched for, or nil.
+	vouched *Witness
+	// isCurrent: an entry of the current term beyond startIndex, the last index at
+	// the start, has committed, so the log holds whatever was acknowledged earlier.
+	startIndex uint64
+	isCurrent  bool
+}
+
+// inspectDisk chooses the first phase.
+func (c *Core) inspectDisk(disk DiskState) {
+	log, witness := disk.Log, disk.Witness
+	if log.ID != 0 && log.Marker.Configuration.History < c.store.Head.History {
+		log, disk.Damage = Log{}, nil // A restore has made this log obsolete.
+	}
+	c.newest.History = c.store.Head.History
+	_, isFounder := c.newest.findMember(c.config.Name)
+	c.recovery.isFormed = log.HardState.Term > foundingTerm
+
+	switch {
+	case witness.Permission == PermissionBootstrap && isFounder && !c.recovery.isFormed && disk.Damage == nil:
+		c.recovery.phase = phaseFounding
+	case witness.Permission == PermissionVouched:
+		c.logger.Warn("an operator has vouched for this voter's disk")
+		c.recovery.phase, c.recovery.vouched = phaseAdopting, &witness
+		if log.ID != 0 && log.ID == cmp.Or(witness.ID, log.ID) {
+			c.startVouched(log)
+		}
+	default:
+		if err := cmp.Or(disk.Damage, checkWitness(witness, &log)); err != nil {
+			c.adoptConfiguration(log.Marker.Configuration)
+			c.startRejoin(err)
+			return
+		}
+		c.recovery.phase = phaseVerifying
+		c.startRaft(log, witness.Acknowledged)
+	}
+}
+
+func checkWitness(witness Witness, log *Log) error {
+	switch {
+	case log.ID == 0:
+		return errors.New("the data directory has no Raft log")
+	case witness.Permission == PermissionRevoked:
+		return fmt.Errorf("a peer has shown that the Raft log of ID %d is incomplete", witness.ID)
+	case witness.ID == 0:
+		return errors.New("the witness file is missing, unreadable or was replaced by an unused one")
+	case witness.ID != log.ID:
+		return fmt.Errorf("the Raft log belongs to ID %d, the witness file to ID %d", log.ID, witness.ID)
+	default:
+		return checkAcknowledgement(witness.Acknowledged, log.HardState, log.getLastIndex())
+	}
+}
+
+// startVouched votes with log. The term and vote of the witness still apply, so
+// that the voter does not vote twice in a term.
+func (c *Core) startVouched(log Log) {
+	if acknowledged := c.recovery.vouched.Acknowledged; acknowledged.Term > log.HardState.Term {
+		log.HardState.Term, log.HardState.Vote = acknowledged.Term, acknowledged.Vote
+	} else if acknowledged.Term == log.HardState.Term {
+		log.HardState.Vote = cmp.Or(log.HardState.Vote, acknowledged.Vote)
+	}
+	c.recovery.phase = phaseVerifying
+	c.startRaft(log, Acknowledgement{Term: log.HardState.Term, Vote: log.HardState.Vote})
+}
+
+// startRejoin stops using the current ID.
+func (c *Core) startRejoin(cause error) {
+	c.logger.Warn("this voter does not vote until it has rejoined under a new ID", "cause", cause)
+	if c.leader != nil {
+		c.stopLeading(cause.Error())
+	}
+	c.recovery.isFormed = c.isFormed()
+	c.log, c.leader, c.recovery.vouched = nil, nil, nil
+	c.recovery.phase, c.recovery.cause, c.recovery.joinID = phaseRejoining, cause, c.config.Rand.Uint64N(maxID)+1
+	c.stats.Recoveries++
+}
+
+// revokeID is startRejoin for a cause that the next start could not see on disk.
+func (c *Core) revokeID(cause error) {
+	c.startRejoin(cause)
+	c.issueWrite(Write{Revoke: true}, pendingWrite{})
+}
+
+func (c *Core) isFormed() bool {
+	return c.recovery.isFormed || c.log != nil && c.election.term > foundingTerm
+}
+
+func (c *Core) checkPeerAcknowledgement(from string, message *probe) {
+	if c.log == nil || message.acknowledgedID != c.log.id || c.recovery.vouched != nil {
+		return
+	}
+	if err := checkAcknowledgement(message.acknowledged, c.log.hardState, c.log.getLastEntry().index); err != nil {
+		c.revokeID(fmt.Errorf("%w to %s", err, from))
+	}
+}
+
+func (c *Core) checkOwnMembership() {
+	if c.log == nil {
+		return
+	}
+	if history := c.log.applied.Configuration.History; c.newest.History > history {
+		c.startRejoin(fmt.Errorf("the cluster is in history %d, the Raft log in history %d", c.newest.History, history))
+	} else if self, _ := c.newest.findMember(c.config.Name); self.ID != c.log.id {
+		c.startRejoin(fmt.Errorf("ID %d is not the ID of member %s", c.log.id, c.config.Name))
+	}
+}
+
+// mayLackAcknowledgedEntries reports whether a vote for a candidate whose log
+// ends at last could lose a write. Only a leader knows what a voter has
+// acknowledged, and only until it restarts. So a voter that has just started,
+// perhaps from an old image of its whole machine, assumes that it acknowledged
+// everything that any reachable voter holds.
+func (c *Core) mayLackAcknowledgedEntries(last entryID) bool {
+	return !c.recovery.isCurrent && c.countResponses(func(response *probe) bool { return response.lastEntry.compare(last) > 0 }) > 0
+}
+
+func (c *Core) advanceRecovery() {
+	c.checkOwnMembership()
+	self, _ := c.newest.findMember(c.config.Name)
+	emptyLog := Log{ID: self.ID, Marker: Marker{Configuration: c.newest}, HardState: HardState{Term: foundingTerm + 1}}
+	switch c.recovery.phase {
+	case phaseFounding:
+		c.foundCluster(self)
+	case phaseVerifying:
+		hasLeader := c.countResponses(func(response *probe) bool { return response.isLeader }) > 0
+		if c.hasAskedAllPeers() && (hasLeader || c.newest.countMembers(c.isReachable) >= c.newest.computeQuorumSize()) {
+			c.activateVoter()
+		}
+	case phaseRejoining:
+		if self.ID == c.recovery.joinID {
+			c.startRaft(emptyLog, Acknowledgement{})
+			c.activateVoter()
+		}
+	case phaseAdopting:
+		if c.newest.Index > 0 && self.ID != 0 && c.hasAskedAllPeers() {
+			c.startVouched(emptyLog)
+		}
+	case phaseActive:
+	}
+}
+
+// hasAskedAllPeers reports whether each peer has answered or had the time to.
+func (c *Core) hasAskedAllPeers() bool {
+	return c.newest.countMembers(c.isReachable) == len(c.newest.Members) ||
+		c.now-c.recovery.startedAt >= probeTimeout+c.election.schedulingMargin
+}
+
+// foundCluster creates the Raft log once a majority, and no reachable peer to
+// the contrary, says that no election has taken place.
+func (c *Core) foundCluster(self Member) {
+	if c.recovery.isFormed || c.newest.Index > foundingTerm || self.ID == 0 {
+		c.revokeID(errors.New("the cluster was formed without this data directory"))
+		return
+	}
+	genesis := c.store.Durable
+	founderCount := 1 + c.countResponses(func(response *probe) bool { return response.isFounding && response.genesis == genesis })
+	aheadCount := c.countResponses(func(response *probe) bool { return response.genesis.Compare(genesis) > 0 })
+	if founderCount < c.newest.computeQuorumSize() || aheadCount > 0 || !c.hasAskedAllPeers() {
+		return
+	}
+	configuration := Configuration{History: genesis.History, Index: foundingTerm, Members: c.newest.Members}
+	c.startRaft(Log{
+		ID: self.ID, HardState: HardState{Term: foundingTerm},
+		Marker: Marker{Index: foundingTerm, Term: foundingTerm, Position: genesis, Configuration: configuration},
+	}, Acknowledgement{Term: foundingTerm})
+	c.activateVoter()
+}
+
+func (c *Core) activateVoter() {
+	c.logger.Info("Raft starts", "id", c.log.id, "term", c.election.term, "last_index", c.recovery.startIndex)
+	c.recovery.phase, c.recovery.cause, c.recovery.joinID = phaseActive, nil, 0
+	c.resetElectionTimer(0)
+}
+
+// describeRecovery returns why this node does not vote, or "" if it does.
+func (c *Core) describeRecovery() string {
+	self, isMember := c.newest.findMember(c.config.Name)
+	switch phase := c.recovery.phase; {
+	case !isMember:
+		return fmt.Sprintf("%s is not a member; add it with `epilog member add`", c.config.Name)
+	case phase == phaseFounding:
+		return fmt.Sprintf("waiting for %d of %d voters to start with the same data and form the cluster",
+			c.newest.computeQuorumSize(), len(c.newest.Members))
+	case phase == phaseVerifying:
+		return "waiting for a majority of voters to report what this voter has acknowledged"
+	case phase == phaseAdopting:
+		return "waiting for a voter with a Raft log to report this voter's ID"
+	case phase == phaseRejoining:
+		return fmt.Sprintf("%v; waiting for a majority of voters to admit this voter under a new ID. If no majority can return, "+
+			"stop this voter and run `epilog member vouch`, which can lose acknowledged writes", c.recovery.cause)
+	case self.Learner:
+		return "catching up as a learner"
+	default:
+		return ""
+	}
+}

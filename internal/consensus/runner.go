@@ -1,0 +1,224 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+// Store is the state machine that committed blocks are applied to. Gossip and
+// catch-up may advance it too. If it also has a method Damaged() error, a voter
+// does not lead while that reports an error.
+type Store interface {
+	// Apply ignores a block that the store already has.
+	Apply(*block.Block) error
+	// Sync makes the store durable up to the returned position.
+	Sync() (block.Position, error)
+	Head() block.Position
+	// Changed returns a channel that is closed when Head next changes.
+	Changed() <-chan struct{}
+}
+
+// Config configures a Runner. The callbacks are required. They run in order on
+// one goroutine, with no lock held, and must not block.
+type Config struct {
+	Name string
+	// Directory holds the Raft log. WitnessPath must be outside the data directory.
+	Directory, WitnessPath string
+	// InitialMembers is as in CoreConfig.
+	InitialMembers []Member
+	// Endpoint must stay open until Run has returned.
+	Endpoint        Endpoint
+	Store           Store
+	PreferredRegion string
+	// OnCommit receives each committed block before it is applied.
+	OnCommit func(*block.Block)
+	// OnConfirm reports that nothing beyond position was committed at asOf.
+	OnConfirm func(position block.Position, asOf time.Time)
+	// OnLeadership reports true, at most once per term, when the store has applied
+	// all earlier terms, and false when that leadership ends.
+	OnLeadership func(term uint64, leading bool)
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Runner runs a Core on a real network and disk. It is safe for concurrent use.
+type Runner struct {
+	config    Config
+	logger    *slog.Logger
+	startTime time.Time
+	network   *network
+	disk      *disk
+
+	// Core bounds both queues: see isBacklogged.
+	writes        *workQueue[Write]
+	blocks        *workQueue[*block.Block]
+	effectsSignal signal
+	syncSignal    signal
+	// stopped is closed when Run no longer dispatches effects.
+	stopped chan struct{}
+
+	// mutex guards the fields below. No I/O or callback runs under it.
+	mutex sync.Mutex
+	core  *Core
+	store storeTracker
+	// reads holds the callers of ReadPosition by their round.
+	reads map[uint64]*pendingRead
+}
+
+// NewRunner opens the Raft directory, which stays locked until Run returns or
+// Close is called.
+func NewRunner(config Config) (*Runner, error) {
+	if config.Directory == "" || config.WitnessPath == "" {
+		return nil, fmt.Errorf("consensus requires Directory (%q) and WitnessPath (%q)", config.Directory, config.WitnessPath)
+	}
+	opened, state, err := openDisk(config.Directory, config.WitnessPath)
+	if err != nil {
+		return nil, fmt.Errorf("open Raft directory: %w", err)
+	}
+	core, err := NewCore(CoreConfig{
+		Name: config.Name, InitialMembers: config.InitialMembers, PreferredRegion: config.PreferredRegion,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
+	}, state, config.Store.Head(), 0)
+	if err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	r := &Runner{
+		config: config, logger: core.logger, startTime: time.Now(), disk: opened, core: core,
+		network: newNetwork(config.Endpoint, core.logger),
+		writes:  newWorkQueue[Write](), blocks: newWorkQueue[*block.Block](),
+		effectsSignal: newSignal(), syncSignal: newSignal(),
+		stopped: make(chan struct{}), reads: map[uint64]*pendingRead{}, store: storeTracker{head: core.startHead},
+	}
+	r.syncStore()
+	return r, nil
+}
+
+// Close releases the files of a Runner whose Run was never called.
+func (r *Runner) Close() error { return r.disk.Close() }
+
+// Run takes part in the cluster until ctx is cancelled. A leader then transfers
+// its leadership before Run returns.
+func (r *Runner) Run(ctx context.Context) error {
+	r.mutex.Lock()
+	r.startTime = time.Now().Add(-r.core.now) // Time before Run counts toward no timeout.
+	r.mutex.Unlock()
+	r.config.Endpoint.HandleDatagrams(transport.ChannelRaft, r.receivePayload)
+	r.config.Endpoint.HandleMessages(transport.ChannelRaft, r.receivePayload)
+
+	workerContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var workers sync.WaitGroup
+	for _, runLoop := range []func(context.Context){r.runCore, r.runDisk, r.runApply, r.runStoreSync, r.runResolver} {
+		workers.Go(func() { runLoop(workerContext) })
+	}
+	<-ctx.Done()
+	r.transferBeforeShutdown(workerContext)
+	cancel()
+	workers.Wait()
+	return r.disk.Close()
+}
+
+func (r *Runner) transferBeforeShutdown(ctx context.Context) {
+	var isTransferring bool
+	r.updateCore(func(now time.Duration) { isTransferring = r.core.BeginShutdown(now) })
+	if !isTransferring {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
+	defer cancel()
+	if _, err := r.waitForSuccessor(ctx); err != nil {
+		r.logger.Info("stopping without a known successor", "error", err)
+	}
+}
+
+// updateCore passes input to the Core and schedules the dispatch of its effects.
+func (r *Runner) updateCore(update func(now time.Duration)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(time.Since(r.startTime))
+	r.effectsSignal.notify()
+}
+
+func (r *Runner) receivePayload(from transport.Identity, payload []byte) {
+	select {
+	case <-r.stopped:
+		return
+	default:
+	}
+	if from.Role != peer.Voter {
+		r.updateCore(func(time.Duration) { r.core.stats.RejectedMessages++ })
+		return
+	}
+	r.network.recordSource(from)
+	var err error
+	r.updateCore(func(now time.Duration) { err = r.core.Receive(now, from.Name, payload) })
+	if err != nil {
+		r.logger.Debug("consensus message rejected", "error", err)
+	}
+}
+
+func (r *Runner) runCore(ctx context.Context) {
+	defer close(r.stopped)
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			r.dispatchEffects() // Reports the end of the leadership.
+			return
+		case <-ticker.C:
+			r.updateCore(r.core.Tick)
+		case <-r.effectsSignal:
+			r.dispatchEffects()
+		}
+	}
+}
+
+func (r *Runner) dispatchEffects() {
+	r.mutex.Lock()
+	effects := r.core.TakeEffects()
+	r.mutex.Unlock()
+
+	r.writes.pushItems(effects.Writes...)
+	for _, event := range effects.Events {
+		switch {
+		case event.Committed != nil:
+			r.config.OnCommit(event.Committed)
+			r.blocks.pushItems(event.Committed)
+		case event.Confirmation != nil:
+			r.config.OnConfirm(event.Confirmation.Position, r.startTime.Add(event.Confirmation.AsOf))
+			r.completeReads(event)
+		default:
+			r.config.OnLeadership(event.Leadership.Term, event.Leadership.Leading)
+			r.completeReads(event)
+		}
+	}
+	for _, message := range effects.Messages {
+		r.network.sendMessage(message)
+	}
+	if effects.SyncStore {
+		r.syncSignal.notify()
+	}
+}
+
+// Status returns the voter's view of the cluster.
+func (r *Runner) Status() Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.Status()
+}
+
+// Stats returns the counters and gauges.
+func (r *Runner) Stats() Stats {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.Stats()
+}

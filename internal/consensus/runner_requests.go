@@ -1,0 +1,162 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+)
+
+// errStopped reports that Run returned during a request.
+var errStopped = errors.New("the voter has stopped")
+
+// pendingRead is shared by all callers of ReadPosition in one round.
+type pendingRead struct {
+	// done is closed once position or err is set.
+	done     chan struct{}
+	position block.Position
+	err      error
+}
+
+// Propose appends proposed to the log without waiting for I/O. Any error wraps
+// ErrNotLeader: neither this block nor a later one of term is appended.
+func (r *Runner) Propose(term uint64, proposed *block.Block) (err error) {
+	r.updateCore(func(now time.Duration) { err = r.core.Propose(now, term, proposed) })
+	return err
+}
+
+// ReadPosition returns a committed position that includes every block committed
+// before the call, or ErrNotLeader. The store may not have applied it yet.
+func (r *Runner) ReadPosition(ctx context.Context) (block.Position, error) {
+	var read *pendingRead
+	var err error
+	r.updateCore(func(now time.Duration) {
+		var round uint64
+		if round, err = r.core.RequestRead(now); err != nil {
+			return
+		}
+		if r.reads[round] == nil {
+			r.reads[round] = &pendingRead{done: make(chan struct{})}
+		}
+		read = r.reads[round]
+	})
+	if err != nil {
+		return block.Position{}, err
+	}
+	select {
+	case <-read.done:
+		return read.position, read.err
+	case <-ctx.Done():
+		return block.Position{}, ctx.Err()
+	}
+}
+
+// completeReads answers the reads that a Confirmation or Leadership decides.
+func (r *Runner) completeReads(event Event) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for round, read := range r.reads {
+		switch {
+		case event.Confirmation != nil && round <= event.Confirmation.Round:
+			read.position = event.Confirmation.Position
+		case event.Leadership != nil && !event.Leadership.Leading:
+			read.err = ErrNotLeader
+		default:
+			continue
+		}
+		close(read.done)
+		delete(r.reads, round)
+	}
+}
+
+// AddMember commits member as a learner, which is promoted once it has started
+// and caught up. Repeating a call is harmless.
+func (r *Runner) AddMember(ctx context.Context, member Member) error {
+	return r.changeMembers(ctx, "", &member)
+}
+
+// RemoveMember commits the removal of the member called name. For the leader's
+// own name it transfers the leadership and returns ErrNotLeader.
+func (r *Runner) RemoveMember(ctx context.Context, name string) error {
+	return r.changeMembers(ctx, name, nil)
+}
+
+// ReplaceMember is RemoveMember and AddMember in one step, which keeps the
+// quorum size. member may reuse name.
+func (r *Runner) ReplaceMember(ctx context.Context, name string, member Member) error {
+	if name == "" {
+		return fmt.Errorf("%w: the name of the member to replace is empty", ErrInvalidChange)
+	}
+	return r.changeMembers(ctx, name, &member)
+}
+
+func (r *Runner) changeMembers(ctx context.Context, removedName string, added *Member) error {
+	var term uint64
+	err := r.pollCore(ctx, func(now time.Duration) (bool, error) {
+		term = r.core.election.term
+		err := r.core.ChangeMembers(now, removedName, added)
+		return !errors.Is(err, ErrChangePending), err
+	})
+	if err != nil {
+		return err
+	}
+	err = r.pollCore(ctx, func(time.Duration) (bool, error) {
+		if r.core.leader == nil || r.core.election.term != term {
+			return true, fmt.Errorf("the leadership of term %d ended", term)
+		}
+		return !r.core.HasPendingChange(), nil
+	})
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	return nil
+}
+
+// TransferLeadership makes the voter called name the leader, or the best
+// successor if name is empty, and waits for its election.
+func (r *Runner) TransferLeadership(ctx context.Context, name string) (err error) {
+	r.updateCore(func(now time.Duration) { err = r.core.TransferLeadership(now, name) })
+	if err != nil {
+		return err
+	}
+	successor, err := r.waitForSuccessor(ctx)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
+	}
+	if name != "" && successor != name {
+		return fmt.Errorf("transfer leadership to %s: %s was elected instead", name, successor)
+	}
+	return nil
+}
+
+// waitForSuccessor returns the name of the leader after a transfer.
+func (r *Runner) waitForSuccessor(ctx context.Context) (name string, err error) {
+	err = r.pollCore(ctx, func(time.Duration) (bool, error) {
+		status := r.core.Status()
+		name = status.Leader.Name
+		return status.IsLeader || name != "" && name != r.config.Name, nil
+	})
+	return name, err
+}
+
+// pollCore calls check under the mutex once per tick, until it is done, and
+// returns its last error. Only rare administrative requests wait this way.
+func (r *Runner) pollCore(ctx context.Context, check func(now time.Duration) (isDone bool, err error)) error {
+	for {
+		var isDone bool
+		var err error
+		r.updateCore(func(now time.Duration) { isDone, err = check(now) })
+		if isDone {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.stopped:
+			return errStopped
+		case <-time.After(TickInterval):
+		}
+	}
+}

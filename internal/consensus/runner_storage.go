@@ -1,0 +1,143 @@
+package consensus
+
+import (
+	"context"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+)
+
+const (
+	// diskRetryInterval paces the rewrites of the Raft log on a full disk.
+	diskRetryInterval = 500 * time.Millisecond
+	// storePollInterval paces the retries of Apply and the checks for damage.
+	storePollInterval = 100 * time.Millisecond
+	// storeSyncInterval keeps each sync of the store small: a large one delays the
+	// WAL's syncs on the same file system.
+	storeSyncInterval = time.Second
+)
+
+// storeTracker merges what the apply and sync goroutines know about the store.
+type storeTracker struct {
+	head, durable     block.Position
+	applyErr, syncErr error
+}
+
+func (r *Runner) reportStore(update func(*storeTracker)) {
+	r.updateCore(func(now time.Duration) {
+		update(&r.store)
+		r.core.ReportStore(now, StoreState{
+			Head: r.store.head, Durable: r.store.durable, Failing: r.store.applyErr != nil || r.store.syncErr != nil,
+		})
+	})
+}
+
+// runDisk makes all queued Writes durable with one sync.
+func (r *Runner) runDisk(ctx context.Context) {
+	for r.writes.signal.wait(ctx, nil) {
+		writes := r.writes.takeItems()
+		if len(writes) == 0 {
+			continue
+		}
+		for _, write := range writes {
+			r.disk.stageWrite(write)
+		}
+		startTime := time.Now()
+		if !r.flushUntilDurable(ctx) {
+			return
+		}
+		duration := time.Since(startTime)
+		r.updateCore(func(now time.Duration) {
+			r.core.stats.DiskWrites++
+			r.core.stats.DiskWriteTime += duration
+			r.core.CompleteWrites(now, len(writes))
+		})
+	}
+}
+
+// flushUntilDurable retries until ctx is cancelled. To Core, a failing disk is a
+// stalled one: nothing is acknowledged meanwhile.
+func (r *Runner) flushUntilDurable(ctx context.Context) bool {
+	var previous error
+	for {
+		err := r.disk.flushWrites()
+		r.logTransition("write to the Raft log", previous, err)
+		if previous = err; err == nil {
+			return true
+		}
+		r.updateCore(func(time.Duration) { r.core.stats.DiskErrors++ })
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(diskRetryInterval):
+		}
+	}
+}
+
+// logTransition logs the first failure of operation, and its recovery.
+func (r *Runner) logTransition(operation string, previous, current error) {
+	if previous == nil && current != nil {
+		r.logger.Warn("operation failed and is being retried", "operation", operation, "error", current)
+	} else if previous != nil && current == nil {
+		r.logger.Info("operation succeeds again", "operation", operation)
+	}
+}
+
+// runApply applies committed blocks, and reports each change of the store.
+func (r *Runner) runApply(ctx context.Context) {
+	ticker := time.NewTicker(storePollInterval)
+	defer ticker.Stop()
+	var backlog []*block.Block
+	var previous error
+	for ctx.Err() == nil {
+		changed := r.config.Store.Changed()
+		backlog = append(backlog, r.blocks.takeItems()...)
+		err := r.checkStoreDamage()
+		if err == nil && len(backlog) > 0 {
+			if err = r.config.Store.Apply(backlog[0]); err == nil {
+				backlog[0], backlog = nil, backlog[1:]
+			}
+		}
+		head := r.config.Store.Head()
+		r.reportStore(func(store *storeTracker) { store.head, store.applyErr = head, err })
+		r.logTransition("apply a committed block", previous, err)
+		if previous = err; err == nil && len(backlog) > 0 {
+			continue
+		}
+		for len(backlog) > 0 && backlog[0].History < head.History {
+			backlog[0], backlog = nil, backlog[1:]
+		}
+		select {
+		case <-ctx.Done():
+		case <-r.blocks.signal:
+		case <-changed:
+		case <-ticker.C:
+		}
+	}
+}
+
+func (r *Runner) checkStoreDamage() error {
+	if store, reportsDamage := r.config.Store.(interface{ Damaged() error }); reportsDamage {
+		return store.Damaged()
+	}
+	return nil
+}
+
+func (r *Runner) runStoreSync(ctx context.Context) {
+	ticker := time.NewTicker(storeSyncInterval)
+	defer ticker.Stop()
+	for r.syncSignal.wait(ctx, ticker.C) {
+		r.syncStore()
+	}
+}
+
+func (r *Runner) syncStore() {
+	durable, err := r.config.Store.Sync()
+	var previous error
+	r.reportStore(func(store *storeTracker) {
+		if previous, store.syncErr = store.syncErr, err; err == nil {
+			store.durable = durable
+		}
+	})
+	r.logTransition("sync the store", previous, err)
+}

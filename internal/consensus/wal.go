@@ -1,0 +1,173 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/hulvane/epilog/internal/fsutil"
+)
+
+const (
+	// walSegmentBytes replaces etcd's 64 MB, of which it preallocates two.
+	walSegmentBytes = 8 << 20
+	walMetadata     = "epilog"
+)
+
+func init() { wal.SegmentSizeBytes = walSegmentBytes }
+
+// walWriter appends to one etcd WAL directory.
+type walWriter struct {
+	*wal.WAL
+	directory string
+	saved     HardState
+}
+
+// createWAL durably writes log to directory, replacing any content.
+func createWAL(directory string, log *Log) (*walWriter, error) {
+	if err := os.RemoveAll(directory); err != nil {
+		return nil, err
+	}
+	created, err := wal.Create(nil, directory, []byte(walMetadata))
+	if err != nil {
+		return nil, err
+	}
+	writer := &walWriter{WAL: created, directory: directory, saved: log.HardState}
+	if err := writer.saveEntries(log.HardState, log.Entries); err != nil {
+		return nil, errors.Join(err, writer.Close(), os.RemoveAll(directory))
+	}
+	return writer, nil
+}
+
+// saveEntries appends entries and state. It syncs unless only Commit changed.
+func (w *walWriter) saveEntries(state HardState, entries []*raftpb.Entry) error {
+	if len(entries) == 0 && state == w.saved {
+		return nil
+	}
+	if len(entries) > 0 && state.Term != w.saved.Term {
+		// etcd writes the state last. A torn write must not leave a new leader's
+		// truncation in a log that is still in the old term.
+		if err := w.Save(HardState{Term: state.Term, Vote: state.Vote, Commit: w.saved.Commit}.buildProto(), nil); err != nil {
+			return err
+		}
+	}
+	records := make([]*raftpb.Entry, len(entries))
+	for i, entry := range entries {
+		if records[i] = entry; entry.Data == nil { // See readEntryRecord.
+			records[i] = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type, Data: []byte{}}
+		}
+	}
+	w.saved = state
+	return w.Save(state.buildProto(), records)
+}
+
+// purgeSegments removes the segments that hold only entries before index.
+func (w *walWriter) purgeSegments(index uint64) error {
+	paths, err := listSegments(w.directory)
+	if err := errors.Join(err, w.ReleaseLockTo(index)); err != nil {
+		return err
+	}
+	for _, path := range paths {
+		// The WAL keeps the segments that it still needs locked.
+		segment, err := fileutil.TryLockFile(path, os.O_WRONLY, fileutil.PrivateFileMode)
+		if errors.Is(err, fileutil.ErrLocked) {
+			break
+		} else if err != nil {
+			return err
+		}
+		// One sync per removal keeps the remaining segments consecutive.
+		if err := errors.Join(os.Remove(path), segment.Close(), fsutil.SyncDirectory(w.directory)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listSegments returns the paths of the segments in directory, oldest first.
+func listSegments(directory string) ([]string, error) {
+	paths, err := fileutil.ReadDir(directory, fileutil.WithExt(".wal"))
+	for i, name := range paths {
+		paths[i] = filepath.Join(directory, name)
+	}
+	return paths, err
+}
+
+// readWAL adds the records in directory to log, up to the first invalid one. A
+// torn tail is no error: the witness shows whether it was acknowledged. Unlike
+// wal.ReadAll, it modifies no file, keeps the valid prefix and does not panic.
+func readWAL(directory string, log *Log) error {
+	paths, err := listSegments(directory)
+	if err != nil {
+		return err
+	}
+	var segments []fileutil.FileReader
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		segments = append(segments, fileutil.NewFileReader(file))
+	}
+	decoder, record := wal.NewDecoder(segments...), &walpb.Record{}
+	for err == nil {
+		if err = decoder.Decode(record); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil
+		} else if err == nil {
+			err = readRecord(decoder, record, log)
+		}
+	}
+	return fmt.Errorf("read %s after index %d: %w", directory, log.getLastIndex(), err)
+}
+
+func readRecord(decoder wal.Decoder, record *walpb.Record, log *Log) error {
+	switch kind := record.GetType(); {
+	case kind == wal.EntryType:
+		return readEntryRecord(record.GetData(), log)
+	case kind == wal.StateType:
+		state := &raftpb.HardState{}
+		if err := proto.Unmarshal(record.GetData(), state); err != nil {
+			return err
+		}
+		if len(state.ProtoReflect().GetUnknown()) > 0 {
+			return errors.New("state record has unknown fields")
+		}
+		log.HardState = HardState{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()}
+	case kind == wal.CrcType:
+		if previous := decoder.LastCRC(); previous != 0 && previous != record.GetCrc() {
+			return fmt.Errorf("segment continues checksum %08x, expected %08x", record.GetCrc(), previous)
+		}
+		decoder.UpdateCRC(record.GetCrc())
+	case kind == wal.SnapshotType, kind == wal.MetadataType && string(record.GetData()) == walMetadata:
+	default:
+		return fmt.Errorf("unexpected record of type %d", kind)
+	}
+	return nil
+}
+
+func readEntryRecord(data []byte, log *Log) error {
+	entry := &raftpb.Entry{}
+	switch err := proto.Unmarshal(data, entry); {
+	case err != nil:
+		return err
+	case entry.Data == nil:
+		// etcd's checksum omits the record type, and one flipped bit turns a state
+		// record into a valid entry. Only real entries have the Data field.
+		return fmt.Errorf("entry %d has no data field", entry.GetIndex())
+	case entry.GetIndex() > log.getLastIndex()+1:
+		return fmt.Errorf("entry has index %d, expected at most %d", entry.GetIndex(), log.getLastIndex()+1)
+	case entry.GetIndex() <= log.Marker.Index:
+		log.Entries = nil // Like any entry, it supersedes those after it.
+	default:
+		log.Apply(Write{Entries: []*raftpb.Entry{entry}})
+	}
+	return nil
+}
