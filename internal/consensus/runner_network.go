@@ -65,9 +65,8 @@ func (n *network) sendMessage(message Message) {
 		return
 	}
 	if message.Datagram && len(message.Payload) <= transport.MaxDatagramPayload {
-		// Two copies turn 20% loss into 4%. Separate calls keep them in separate packets.
-		n.endpoint.SendDatagrams(address, transport.ChannelRaft, message.Payload)
-		n.endpoint.SendDatagrams(address, transport.ChannelRaft, message.Payload)
+		// Two copies turn 20% loss into 4%.
+		n.endpoint.SendDatagrams(address, transport.ChannelRaft, message.Payload, message.Payload)
 	} else if err := n.endpoint.SendMessage(address, transport.ChannelRaft, message.Payload); err != nil {
 		// Raft detects the gap with its next heartbeat and sends the entries again.
 		n.logger.Debug("consensus message dropped", "to", message.To, "error", err)
