@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"os"
@@ -13,13 +14,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"github.com/hulvane/epilog/internal/auth"
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/block/blocktest"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
 
 // testTimeout is generous, for loaded machines.
@@ -69,10 +71,12 @@ func newPositionStore() *positionStore {
 
 // runnerCluster runs Runners on loopback sockets and real files.
 type runnerCluster struct {
-	t         testing.TB
-	authority *auth.Authority
-	members   []Member
-	voters    []*runnerVoter
+	t       testing.TB
+	network *transporttest.Network
+	// isInMemory selects network instead of loopback sockets.
+	isInMemory bool
+	members    []Member
+	voters     []*runnerVoter
 	// committed is at the newest committed block. hashes maps each sequence to
 	// its block.Hash.
 	committed *positionStore
@@ -92,9 +96,7 @@ type runnerVoter struct {
 }
 
 func newRunnerCluster(t testing.TB, voterCount int) *runnerCluster {
-	authority, err := auth.NewAuthority()
-	requireNoError(t, err)
-	c := &runnerCluster{t: t, authority: authority, committed: newPositionStore()}
+	c := &runnerCluster{t: t, network: transporttest.NewNetwork(t), committed: newPositionStore()}
 	for range voterCount {
 		c.members = append(c.members, c.addVoter().member)
 	}
@@ -102,11 +104,12 @@ func newRunnerCluster(t testing.TB, voterCount int) *runnerCluster {
 }
 
 func (c *runnerCluster) openEndpoint(name string, role peer.Role) *transport.Endpoint {
-	credentials, err := c.authority.Issue(name, role)
+	if c.isInMemory {
+		return c.network.Listen(name, role)
+	}
+	endpoint, err := transport.Listen(transport.Config{Address: "127.0.0.1:0", Credentials: c.network.Credentials(name, role)})
 	requireNoError(c.t, err)
-	endpoint, err := transport.Listen(transport.Config{Address: "127.0.0.1:0", Credentials: credentials})
-	requireNoError(c.t, err)
-	c.t.Cleanup(func() { endpoint.Close() })
+	c.t.Cleanup(func() { requireNoError(c.t, endpoint.Close()) })
 	return endpoint
 }
 
@@ -219,7 +222,10 @@ func TestRunnerCommitsReadsAndRestarts(t *testing.T) {
 	c := newRunnerCluster(t, 3)
 	c.startVoters(c.voters...)
 	c.waitForVoters(c.voters...)
-	c.commitBlocks(140, 256<<10)
+	c.commitBlocks(4, 256<<10)
+	for range 9 {
+		c.commitBlocks(defaultRetainedEntryCount/4, 1)
+	}
 	c.callLeader(func(leader *runnerVoter, _ *blocktest.Chain) error {
 		position, err := leader.ReadPosition(t.Context())
 		if expected := c.committed.Head(); err == nil && (position != expected || leader.confirmed.Load() != expected.Sequence) {
@@ -228,7 +234,7 @@ func TestRunnerCommitsReadsAndRestarts(t *testing.T) {
 		return err
 	})
 	for _, voter := range c.voters {
-		c.waitUntil("compaction", func() bool { return voter.Stats().RetainedBytes <= 2*retainedBytesTarget })
+		c.waitUntil("compaction", func() bool { return voter.Stats().RetainedEntries <= 2*defaultRetainedEntryCount })
 	}
 	for _, voter := range c.voters {
 		voter.stopRunner()
@@ -307,6 +313,40 @@ func TestRunnerRejectsReplicaIdentity(t *testing.T) {
 	if count := voter.Stats().Recoveries; count != 0 {
 		t.Errorf("Recoveries = %d after a replica's probe, expected 0", count)
 	}
+}
+
+var lossDuration = flag.Duration("loss-duration", 5*time.Second, "virtual time at 20% loss in TestRunnerOnLossyWAN")
+
+// The real transport runs in virtual time, with round trips of 20, 60, 80 and
+// 140 ms from the first voter.
+func TestRunnerOnLossyWAN(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newRunnerCluster(t, 0)
+		c.isInMemory = true
+		for _, delay := range []time.Duration{5, 5, 25, 35, 65} {
+			voter := c.addVoter()
+			c.members = append(c.members, voter.member)
+			c.network.SetLink(voter.endpoint.LocalAddress(), transporttest.Link{Delay: delay * time.Millisecond})
+		}
+		c.network.SetConditions(transporttest.Conditions{Loss: 0.2})
+		c.startVoters(c.voters...)
+		c.waitForVoters(c.voters...)
+		leader := c.commitBlocks(1, 100)
+		term := leader.Status().Term
+		for startTime := time.Now(); time.Since(startTime) < *lossDuration; {
+			c.commitBlocks(4, 2000)
+		}
+		if actual := c.commitBlocks(1, 100).Status().Term; actual != term {
+			t.Fatalf("term = %d, expected %d", actual, term)
+		}
+
+		c.network.SetConditions(transporttest.Conditions{Loss: 0.05})
+		leader.endpoint.SetIsolated(true)
+		startTime := time.Now()
+		c.commitBlocks(1, 100)
+		t.Logf("write gap after the leader's failure: %d ms", time.Since(startTime).Milliseconds())
+	})
 }
 
 // BenchmarkCommit measures Propose to OnCommit on five voters that share a disk.

@@ -114,7 +114,7 @@ func readWAL(directory string, log *Log) error {
 		if err != nil {
 			return err
 		}
-		defer file.Close()
+		defer func() { _ = file.Close() }()
 		segments = append(segments, fileutil.NewFileReader(file))
 	}
 	decoder, record := wal.NewDecoder(segments...), &walpb.Record{}

@@ -194,12 +194,12 @@ func PrepareBootstrap(witnessPath string) error {
 // Vouch lets the stopped voter with the given Raft directory vote under its old
 // ID at its next start, with whatever the directory holds. That loses every
 // acknowledged write that no voter of the resulting majority holds.
-func Vouch(directory, witnessPath string) error {
+func Vouch(directory, witnessPath string) (err error) {
 	lock, err := lockDirectory(directory)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer func() { err = errors.Join(err, lock.Close()) }()
 	record, err := readWitness(witnessPath)
 	if err != nil {
 		return err
