@@ -48,6 +48,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, stepSize int, pace func(siz
 		}
 		return errors.Join(ctx.Err(), file.open(c.writer.directory))
 	}}
+	c.writer.builder.SizeShift = s.options.chunkSizeShift
 	if err := c.writeSpaces(stepSize); err != nil {
 		if c.hasOrphans && !g.isClosed() { // On a full disk, Apply needs their space.
 			err = errors.Join(err, s.changeFiles(g, func() error { return s.removeDeadChunks(g) }))
@@ -188,6 +189,7 @@ func (s *Store) replaceCatalog(g *generation, next catalog) error {
 	g.publishView()
 	s.applyMutex.Unlock()
 
+	g.liveChunks.Store(new(next.listLiveChunks(s.options.Voter)))
 	err := s.removeDeadChunks(g)
 	for _, path := range obsoletePaths {
 		err = errors.Join(err, s.disk.removeAll(path))
@@ -197,5 +199,5 @@ func (s *Store) replaceCatalog(g *generation, next catalog) error {
 
 // removeDeadChunks must not run while a checkpoint has uncommitted chunks.
 func (s *Store) removeDeadChunks(g *generation) error {
-	return s.disk.removeChunksExcept(s.disk.getChunkDirectory(g.number), g.listLiveChunks(s.options.Voter))
+	return s.disk.removeChunksExcept(s.disk.getChunkDirectory(g.number), *g.liveChunks.Load())
 }

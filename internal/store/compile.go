@@ -62,14 +62,18 @@ func (c *frameCompiler) addOp(index uint64, op *kv.Op) {
 
 func (c *frameCompiler) addFragment(fragment *block.Fragment) {
 	previous := c.stagings[fragment.StagingID]
-	summary := stagingSummary{term: c.source.Term, fragmentCount: previous.fragmentCount + 1, hash: fragment.ExtendHash(previous.hash)}
+	ops, pending := fragment.Assemble(previous.pending)
+	summary := stagingSummary{
+		term: c.source.Term, fragmentCount: previous.fragmentCount + 1, hash: fragment.ExtendHash(previous.hash), pending: pending,
+	}
 	c.stagings[fragment.StagingID] = summary
-	ops := fragment.Ops
 	if slices.ContainsFunc(ops, c.isExcluded) {
 		ops = slices.DeleteFunc(slices.Clone(ops), c.isExcluded)
 	}
+	summary.pending = fragment.PartialValue
+	stored := storedFragment{stagingSummary: summary, extendsPending: len(fragment.Ops) == 0, ops: ops}
 	c.addOp(c.source.PreviousIndex, &kv.Op{
-		Space: stagingSpace, Key: getFragmentKey(fragment.StagingID, summary.fragmentCount), Value: encodeFragment(summary, ops),
+		Space: stagingSpace, Key: getFragmentKey(fragment.StagingID, summary.fragmentCount), Value: stored.encode(),
 	})
 }
 

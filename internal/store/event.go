@@ -103,12 +103,14 @@ type fragmentID struct{ index, number uint64 }
 // block at sequence. Its fragments are in the state just before it, which is the
 // cheaper source unless it takes a replay, and in the log unless they were trimmed.
 func (s *Store) loadStagedOps(ctx context.Context, g *generation, sequence uint64, transaction *block.Transaction, keys kv.Range) ([]kv.Op, error) {
-	if !g.view.Load().canRewind(transaction.Index - 1) {
+	index := transaction.Index - 1
+	if !g.view.Load().canRewind(index) {
 		if ops, err := g.searchStagedOps(sequence, transaction.Staged, keys); !errors.Is(err, ErrCompacted) {
 			return ops, err
 		}
 	}
-	view, err := s.AcquireAt(ctx, transaction.Index-1, keys)
+	// The cache is shared, so the view must hold the operations on every key.
+	view, err := s.AcquireAt(ctx, index, kv.Range{})
 	if err != nil {
 		return nil, err
 	}
@@ -117,8 +119,8 @@ func (s *Store) loadStagedOps(ctx context.Context, g *generation, sequence uint6
 	for number := uint64(1); number <= transaction.Staged.FragmentCount; number++ {
 		ops, err := g.fragments.getOrLoad(fragmentID{transaction.Index, number}, func() ([]kv.Op, int, error) {
 			item, _ := view.GetItem(stagingSpace, getFragmentKey(transaction.Staged.ID, number))
-			_, ops, err := decodeFragment(bytes.Clone(item.Value))
-			return ops, estimateDecodedSize(len(item.Value), len(ops)), errors.Join(view.Err(), err)
+			fragment, err := decodeFragment(bytes.Clone(item.Value))
+			return fragment.ops, estimateDecodedSize(len(item.Value), len(fragment.ops)), errors.Join(view.Err(), err)
 		})
 		if err != nil {
 			return nil, err
@@ -128,22 +130,39 @@ func (s *Store) loadStagedOps(ctx context.Context, g *generation, sequence uint6
 	return selected, nil
 }
 
-// searchStagedOps collects the fragments of staged from the log, backward from sequence.
-func (g *generation) searchStagedOps(sequence uint64, staged *block.StagedReference, keys kv.Range) ([]kv.Op, error) {
-	var parts [][]kv.Op
-	for ; uint64(len(parts)) < staged.FragmentCount; sequence-- {
+// searchStagedOps reads the fragments of staged from the log up to lastSequence.
+// It searches backward for the first one, then assembles them in order.
+func (g *generation) searchStagedOps(lastSequence uint64, staged *block.StagedReference, keys kv.Range) (selected []kv.Op, err error) {
+	loadFragments := func(sequence uint64) ([]block.Fragment, error) {
 		source, err := g.loadBlock(sequence)
 		if err != nil {
 			return nil, err
 		}
-		for _, fragment := range slices.Backward(source.Fragments) {
-			if fragment.StagingID == staged.ID && uint64(len(parts)) < staged.FragmentCount {
-				parts = append(parts, selectOps(fragment.Ops, keys))
-			}
+		return slices.DeleteFunc(slices.Clone(source.Fragments), func(f block.Fragment) bool { return f.StagingID != staged.ID }), nil
+	}
+	var sequences []uint64
+	for sequence, count := lastSequence, uint64(0); count < staged.FragmentCount; sequence-- {
+		fragments, err := loadFragments(sequence)
+		if err != nil {
+			return nil, err
+		}
+		if count += uint64(len(fragments)); len(fragments) > 0 {
+			sequences = append(sequences, sequence)
 		}
 	}
-	slices.Reverse(parts)
-	return slices.Concat(parts...), nil
+	var pending []byte
+	for _, sequence := range slices.Backward(sequences) {
+		fragments, err := loadFragments(sequence)
+		if err != nil {
+			return nil, err
+		}
+		for _, fragment := range fragments {
+			var ops []kv.Op
+			ops, pending = fragment.Assemble(pending)
+			selected = append(selected, selectOps(ops, keys)...)
+		}
+	}
+	return selected, nil
 }
 
 // describeChanges compares the states around event, in the order of its operations.

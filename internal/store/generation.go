@@ -16,15 +16,18 @@ import (
 // AcquireAt builds temporary ones that have no log.
 type generation struct {
 	// These fields are constant or safe for concurrent use.
-	log       *blocklog.Log
-	userKeys  kv.Range      // The user keys whose changes are applied.
-	requests  *requestIndex // nil except on a voter.
-	health    *health
-	view      atomic.Pointer[View]
-	closed    chan struct{}
-	blocks    boundedCache[uint64, *decodedBlock]
-	fragments boundedCache[fragmentID, []kv.Op]
-	hub       watchHub
+	log        *blocklog.Log
+	userKeys   kv.Range      // The user keys whose changes are applied.
+	requests   *requestIndex // nil except on a voter.
+	health     *health
+	view       atomic.Pointer[View]
+	liveChunks atomic.Pointer[chunkSizes] // The result of listLiveChunks.
+	closed     chan struct{}
+	blocks     boundedCache[uint64, *decodedBlock]
+	fragments  boundedCache[fragmentID, []kv.Op]
+	hub        watchHub
+
+	minStackedOpCount int
 
 	// The other fields are guarded by Store.applyMutex. A change to the catalog
 	// holds Store.filesMutex too, and its number is constant.

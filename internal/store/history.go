@@ -57,7 +57,8 @@ func (h *history) findView(newest *View, index uint64, keys kv.Range) *View {
 	defer h.mutex.Unlock()
 	for i := range h.views {
 		retained := &h.views[i]
-		if retained.position.History == newest.position.History && retained.canRewind(index) &&
+		// Blocks after the view may have staged more at its last index.
+		if retained.position.History == newest.position.History && retained.canRewind(index) && index < retained.position.Index &&
 			retained.keys.Covers(keys) && retained.Err() == nil {
 			retained.usedAt = time.Now()
 			return retained.rewind(index)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,7 @@ func (s *Store) recoverGeneration() (*generation, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(s.disk.removeLeftovers(files.number),
-		s.disk.removeChunksExcept(s.disk.getChunkDirectory(files.number), files.listLiveChunks(s.options.Voter)))
+	err = errors.Join(s.disk.removeLeftovers(files.number), s.removeDeadChunks(g))
 	if err == nil {
 		err = g.recoverChanges()
 	}
@@ -88,6 +88,7 @@ func (s *Store) newGeneration(files catalog, deltaDirectory string, requests *re
 		catalog: files, head: files.base.oldest, headTime: files.base.oldestTime, requests: requests,
 		frames: frameLog{disk: s.disk, directory: deltaDirectory}, stagings: map[uint64]*staging{},
 		health: &health{logger: s.options.Logger}, closed: make(chan struct{}),
+		minStackedOpCount: cmp.Or(s.options.minStackedOpCount, defaultMinStackedOpCount),
 	}
 	if err := s.disk.makeDirectory(deltaDirectory); err != nil {
 		return nil, err
@@ -95,6 +96,7 @@ func (s *Store) newGeneration(files catalog, deltaDirectory string, requests *re
 	if err := g.base.openChunks(s.disk.getChunkDirectory(files.number), g.health); err != nil {
 		return nil, err
 	}
+	g.liveChunks.Store(new(files.listLiveChunks(s.options.Voter)))
 	g.publishView()
 	g.health.reportDamage(mapped.Guard(g.indexPrivateSpaces))
 	return g, nil

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/block"
@@ -93,8 +92,7 @@ func (s *Store) HasChunk(hash block.Hash) bool {
 	if installer := s.installer.Load(); installer != nil && installer.hasChunk(hash) {
 		return true
 	}
-	_, err := os.Stat(getChunkPath(s.disk.getChunkDirectory(s.generation.Load().number), hash))
-	return err == nil
+	return (*s.generation.Load().liveChunks.Load())[hash] > 0
 }
 
 // ReadChunk returns the verified content of a chunk of a checkpoint or of the

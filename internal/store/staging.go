@@ -10,10 +10,15 @@ import (
 	"github.com/hulvane/epilog/internal/wire"
 )
 
+// defaultMinStackedOpCount operations take a few milliseconds to copy; see commitStaging.
+const defaultMinStackedOpCount = 16 << 10
+
 // stagingSummary describes a staging up to one of its fragments.
 type stagingSummary struct {
 	term, fragmentCount uint64
 	hash                block.Hash
+	// pending is the start of the next operation's value; see block.Fragment.Assemble.
+	pending []byte
 }
 
 // staging is an uncommitted large transaction, indexed as its fragments arrive.
@@ -31,25 +36,38 @@ func getFragmentKey(id, number uint64) []byte {
 
 func parseStagingID(key []byte) uint64 { return wire.NewReader(key).Uint64() }
 
-func encodeFragment(summary stagingSummary, ops []kv.Op) []byte {
-	const summarySize, overheadPerOp = 64, 8
-	buffer := make([]byte, 0, summarySize+kv.SumSizes(ops)+overheadPerOp*len(ops))
-	return kv.AppendOps(append(wire.AppendUvarints(buffer, summary.term, summary.fragmentCount), summary.hash[:]...), ops)
+// storedFragment is a value of stagingSpace.
+type storedFragment struct {
+	// The summary's pending holds only the bytes that this fragment added.
+	stagingSummary
+	extendsPending bool
+	ops            []kv.Op // Their values are complete.
 }
 
-func decodeFragment(encoded []byte) (stagingSummary, []kv.Op, error) {
+func (f *storedFragment) encode() []byte {
+	const summarySize, overheadPerOp = 64, 8
+	buffer := make([]byte, 0, summarySize+len(f.pending)+kv.SumSizes(f.ops)+overheadPerOp*len(f.ops))
+	buffer = append(wire.AppendUvarints(buffer, f.term, f.fragmentCount), f.hash[:]...)
+	return kv.AppendOps(wire.AppendBool(wire.AppendBytes(buffer, f.pending), f.extendsPending), f.ops)
+}
+
+func decodeFragment(encoded []byte) (storedFragment, error) {
 	reader := wire.NewReader(encoded)
-	summary := stagingSummary{term: reader.Uvarint(), fragmentCount: reader.Uvarint(), hash: block.ReadHash(reader)}
-	ops := kv.ReadOps(reader)
-	if err := reader.Finish(); err != nil {
-		return summary, nil, fmt.Errorf("decode staged fragment: %w: %w", ErrCorrupt, err)
+	fragment := storedFragment{
+		stagingSummary: stagingSummary{
+			term: reader.Uvarint(), fragmentCount: reader.Uvarint(), hash: block.ReadHash(reader), pending: reader.Bytes(),
+		},
+		extendsPending: reader.Bool(), ops: kv.ReadOps(reader),
 	}
-	return summary, ops, nil
+	if err := reader.Finish(); err != nil {
+		return storedFragment{}, fmt.Errorf("decode staged fragment: %w: %w", ErrCorrupt, err)
+	}
+	return fragment, nil
 }
 
 // indexFragment adds an item of stagingSpace to the layer of its staging.
 func (g *generation) indexFragment(key []byte, value storedBytes) error {
-	summary, ops, err := decodeFragment(value.data)
+	fragment, err := decodeFragment(value.data)
 	if err != nil {
 		return err
 	}
@@ -57,8 +75,12 @@ func (g *generation) indexFragment(key []byte, value storedBytes) error {
 	if g.stagings[id] == nil {
 		g.stagings[id] = &staging{layer: delta.NewLayer()}
 	}
-	open := g.stagings[id]
-	open.stagingSummary = summary
+	open, ops := g.stagings[id], fragment.ops
+	if !fragment.extendsPending {
+		open.pending = nil
+	}
+	open.term, open.fragmentCount, open.hash = fragment.term, fragment.fragmentCount, fragment.hash
+	open.pending = append(open.pending, fragment.pending...)
 	for i := range ops {
 		open.layer.Add(&ops[i], 0, value.file, value.locate(ops[i].Value).offset)
 	}
@@ -68,14 +90,13 @@ func (g *generation) indexFragment(key []byte, value storedBytes) error {
 // commitStaging makes a staging visible at index. Stacking its layer takes
 // constant time, but adds a probe to every read until the next checkpoint. So a
 // small staging is copied into the active layer instead, and the size that
-// counts as small doubles with every second layer. With kv.MaxTransactionOps,
-// that bounds the stack at 13 layers, plus one per pending checkpoint.
+// counts as small doubles with every second layer. Stagings of a million
+// operations thus stack at most 13 layers, plus one per pending checkpoint.
 func (g *generation) commitStaging(id, index uint64) {
-	const minStackedOpCount = 16 << 10 // Copying this many takes about 2 ms.
 	committed := g.stagings[id]
 	switch {
 	case committed == nil: // The staging had no fragments.
-	case committed.layer.OpCount()>>(len(g.layers)/2) < minStackedOpCount:
+	case committed.layer.OpCount()>>(len(g.layers)/2) < g.minStackedOpCount:
 		g.getActiveLayer().AddLayer(committed.layer, index)
 	default:
 		committed.layer.Commit(index)

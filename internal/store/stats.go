@@ -33,12 +33,11 @@ func (s *Store) Stats() Stats {
 		ScrubbedBytes: s.scrubbedBytes.Load(), LocalRepairs: s.localRepairs.Load(), IsDamaged: g.health.getError() != nil,
 	}
 	stats.DeltaBytes, stats.DeltaMemoryBytes = g.frames.getSize(), g.measureLayerMemory()
-	files := g.catalog
 	s.applyMutex.Unlock()
 
 	stats.LogBytes = g.log.SizeFrom(0)
 	stats.DiskBytes = stats.DeltaBytes + stats.LogBytes
-	for _, size := range files.listLiveChunks(s.options.Voter) {
+	for _, size := range *g.liveChunks.Load() {
 		stats.DiskBytes += int64(size)
 	}
 	return stats

@@ -54,6 +54,8 @@ type Options struct {
 
 	// beforeWrite lets tests fail or observe each change to the disk.
 	beforeWrite func() error
+	// These let tests reach many chunks and layers with little data.
+	chunkSizeShift, minStackedOpCount int
 }
 
 // Store is the replicated state of one node. It is safe for concurrent use.
@@ -208,8 +210,8 @@ func (s *Store) ReadBlocks(from uint64, maxBytes int) (blocks []*block.Block, er
 	return blocks, err
 }
 
-// SizeFrom returns the bytes of the retained blocks at or after sequence.
-func (s *Store) SizeFrom(sequence uint64) int64 { return s.generation.Load().log.SizeFrom(sequence) }
+// LogSizeFrom returns the bytes of the retained blocks at or after sequence.
+func (s *Store) LogSizeFrom(sequence uint64) int64 { return s.generation.Load().log.SizeFrom(sequence) }
 
 // FindRequest returns the outcome of a request applied within
 // block.RequestRetention. Only a voter finds any. A miss is reliable only while

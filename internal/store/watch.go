@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
@@ -22,6 +24,9 @@ type WatchOptions struct {
 	Range kv.Range
 	// FromIndex is the first index delivered. It may be in the future.
 	FromIndex uint64
+	// ToIndex, if not 0, is the last index delivered. Once Next has reported it as
+	// progress, it returns at once and without events.
+	ToIndex uint64
 	// Detailed fills Event.Changes. It reaches back only as far as AcquireAt.
 	Detailed bool
 }
@@ -43,6 +48,7 @@ type Watcher struct {
 // Watch returns a Watcher, or ErrCompacted if the log no longer has options.FromIndex.
 func (s *Store) Watch(options WatchOptions) (*Watcher, error) {
 	options.FromIndex, options.Range = max(options.FromIndex, block.Origin.Index+1), cloneRange(options.Range)
+	options.ToIndex = cmp.Or(options.ToIndex, math.MaxUint64)
 	w := &Watcher{store: s, options: options, reportedAt: time.Now()}
 	err := s.useGeneration(func(g *generation) error {
 		if w.position = g.view.Load().position; options.FromIndex > w.position.Index {
@@ -65,28 +71,35 @@ func (s *Store) Watch(options WatchOptions) (*Watcher, error) {
 // at most once per second if only progressIndex advanced. It returns
 // ErrCompacted rather than skip an event. After ctx.Err() it may be called again.
 func (w *Watcher) Next(ctx context.Context) (events []Event, progressIndex uint64, err error) {
+	events, err = w.waitForBatch(ctx)
+	return events, min(w.position.Index, w.options.ToIndex), err
+}
+
+func (w *Watcher) isFinished() bool { return w.position.Index >= w.options.ToIndex }
+
+func (w *Watcher) waitForBatch(ctx context.Context) ([]Event, error) {
 	for {
 		g, start := w.store.generation.Load(), w.position
 		head := g.view.Load().position
-		events, err = w.readEvents(ctx, g, head)
+		events, err := w.readEvents(ctx, g, head)
 		if g.isClosed() || g != w.store.generation.Load() {
 			// The batch may mix two generations, so it is read again.
 			if w.position = start; g == w.store.generation.Load() {
-				return nil, start.Index, ErrClosed
+				return nil, ErrClosed
 			}
 			continue
 		}
 		isAtHead := w.position.Sequence >= head.Sequence
 		hasProgress := w.position.Index > w.reportedIndex && time.Since(w.reportedAt) >= progressInterval
-		if len(events) > 0 || err == nil && (hasProgress || isAtHead && !w.hasReachedHead) {
+		if len(events) > 0 || err == nil && (hasProgress || w.isFinished() || isAtHead && !w.hasReachedHead) {
 			w.reportedIndex, w.reportedAt, w.hasReachedHead = w.position.Index, time.Now(), w.hasReachedHead || isAtHead
-			return events, w.position.Index, nil // The next call meets any error again.
+			return events, nil // The next call meets any error again.
 		}
 		if err == nil {
 			err = ctx.Err()
 		}
 		if err != nil {
-			return nil, w.position.Index, err
+			return nil, err
 		}
 		if isAtHead {
 			w.position = g.waitForChange(ctx, w.options.Range, w.position)
@@ -104,7 +117,7 @@ func (w *Watcher) readEvents(ctx context.Context, g *generation, head block.Posi
 		w.position = head // No block in between matters, even if it was trimmed.
 	}
 	lastSequence := min(head.Sequence, w.position.Sequence+maxBlocksPerBatch)
-	for size := 0; size < maxBatchSize && w.position.Sequence < lastSequence; {
+	for size := 0; size < maxBatchSize && w.position.Sequence < lastSequence && !w.isFinished(); {
 		source, err := g.loadBlock(w.position.Sequence + 1)
 		if err != nil {
 			return events, err
@@ -136,7 +149,7 @@ func estimateEventSize(event *Event) int {
 
 // buildEvent returns an event without Ops if transaction does not concern the watcher.
 func (w *Watcher) buildEvent(ctx context.Context, g *generation, source *decodedBlock, transaction *block.Transaction) (event Event, err error) {
-	if !transaction.Modifies || transaction.Index < w.options.FromIndex {
+	if !transaction.Modifies || transaction.Index < w.options.FromIndex || transaction.Index > w.options.ToIndex {
 		return event, nil
 	}
 	event = Event{

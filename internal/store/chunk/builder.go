@@ -49,6 +49,9 @@ func selectBucket(hash uint64, bucketCount int) int {
 
 // Builder encodes chunks. The zero value is ready for use.
 type Builder struct {
+	// SizeShift divides the chunk size by a power of two. It is 0 except in tests.
+	SizeShift int
+
 	data    []byte
 	offsets []uint32
 	hashes  []uint64
@@ -72,8 +75,8 @@ func (b *Builder) Add(item *kv.Item) (isBoundary bool) {
 	b.data = append(b.data, item.Value...)
 	b.offsets, b.hashes = append(b.offsets, uint32(start)), append(b.hashes, hash)
 
-	size := len(b.data)
-	return size >= forcedBoundarySize || size >= minBoundarySize && int(hash%meanBoundaryGap) < size-start
+	size, recordSize := len(b.data)<<b.SizeShift, (len(b.data)-start)<<b.SizeShift
+	return size >= forcedBoundarySize || size >= minBoundarySize && int(hash%meanBoundaryGap) < recordSize
 }
 
 // Finish returns the encoded chunk, which is valid until the next Add.

@@ -1,0 +1,209 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+const (
+	// testChunkSizeShift gives chunks of about 600 bytes, and testStepSize a commit after two.
+	testChunkSizeShift = 12
+	testStepSize       = 1200
+	testTimeout        = time.Minute
+)
+
+// testingT is what *testing.T, *testing.B and *rapid.T have in common.
+type testingT interface {
+	Helper()
+	Fatalf(format string, arguments ...any)
+	Cleanup(func())
+	Context() context.Context
+}
+
+func requireNoError(t testingT, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("unexpected error: %v", err)
+	}
+}
+
+// requireEqual compares printed forms, so that nil and empty slices are equal.
+func requireEqual[T any](t testingT, subject string, actual, expected T) {
+	t.Helper()
+	if fmt.Sprint(actual) != fmt.Sprint(expected) {
+		t.Fatalf("%s =\n%v\nexpected\n%v", subject, actual, expected)
+	}
+}
+
+func requireItems(t testingT, subject string, actual, expected []kv.Item) {
+	t.Helper()
+	if !slices.EqualFunc(actual, expected, areItemsEqual) {
+		t.Fatalf("%s =\n%v\nexpected\n%v", subject, actual, expected)
+	}
+}
+
+func areItemsEqual(a, b kv.Item) bool {
+	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && a.ModIndex == b.ModIndex &&
+		a.CreateIndex == b.CreateIndex && a.Version == b.Version && a.ExpiresAt == b.ExpiresAt
+}
+
+// openStore opens a store with small chunks and layers.
+func openStore(t testingT, options Options) *Store {
+	t.Helper()
+	options.chunkSizeShift, options.minStackedOpCount = testChunkSizeShift, 4
+	s, err := Open(options)
+	requireNoError(t, err)
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+func reopenStore(t testingT, s *Store) *Store {
+	t.Helper()
+	requireNoError(t, s.Close())
+	return openStore(t, s.options)
+}
+
+func copyDirectory(t *testing.T, source string) string {
+	t.Helper()
+	target := filepath.Join(t.TempDir(), "store")
+	requireNoError(t, os.CopyFS(target, os.DirFS(source)))
+	return target
+}
+
+func listFiles(t *testing.T, directory, pattern string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, pattern))
+	requireNoError(t, err)
+	return paths
+}
+
+func waitUntil(t testingT, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+// applyLog applies the blocks of m that s lacks.
+func applyLog(t testingT, s *Store, m *model) {
+	t.Helper()
+	for _, next := range m.blocks[s.Head().Sequence:] {
+		requireNoError(t, s.Apply(next))
+	}
+}
+
+func writePendingCheckpoint(t testingT, s *Store) {
+	t.Helper()
+	requireNoError(t, s.writeCheckpoint(t.Context(), testStepSize, func(int) {}))
+}
+
+// addCertifiedCheckpoint extends the log by random blocks, a checkpoint and its certificate.
+func addCertifiedCheckpoint(t testingT, s *Store, m *model, blockCount int) Checkpoint {
+	t.Helper()
+	m.extendLog(blockCount, true)
+	applyLog(t, s, m)
+	writePendingCheckpoint(t, s)
+	manifest, _ := s.NewestCheckpoint()
+	m.sealRandomBlock(block.Body{Certificate: &block.Certificate{Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash()}})
+	applyLog(t, s, m)
+	certified, _ := s.CertifiedCheckpoint()
+	requireEqual(t, "certified manifest", certified.Manifest, manifest)
+	return certified
+}
+
+// checkView compares every way of reading keys with the model.
+func checkView(t testingT, view *View, m *model, keys kv.Range) {
+	t.Helper()
+	defer view.Release()
+	state := m.states[view.Position().Index]
+	for _, space := range []kv.Space{kv.User, kv.System} {
+		expected := state.listItems(space, keys)
+		requireItems(t, "Scan", slices.Collect(view.Scan(space, keys)), expected)
+		slices.Reverse(expected)
+		requireItems(t, "ScanReverse", slices.Collect(view.ScanReverse(space, keys)), expected)
+	}
+	for range 40 {
+		if key := m.drawKey(); keys.Contains(key) {
+			expected, isExpected := state[kv.User][string(key)]
+			item, _ := view.GetItem(kv.User, key)
+			requireItems(t, "GetItem", []kv.Item{item}, []kv.Item{expected})
+			if value, modIndex, found := view.Get(key); found != isExpected || modIndex != expected.ModIndex || !bytes.Equal(value, expected.Value) {
+				t.Fatalf("Get(%q) = %q, %d, %v, expected %v", key, value, modIndex, found, expected)
+			}
+		}
+	}
+	requireNoError(t, view.Err())
+}
+
+// checkHead compares the newest view and the request records with the model.
+func checkHead(t testingT, s *Store, m *model) {
+	t.Helper()
+	view := s.Acquire()
+	defer view.Release()
+	checkView(t, view, m, kv.Range{})
+	checkView(t, view, m, m.drawRange())
+	expiring := slices.DeleteFunc(m.states[view.Position().Index].listItems(kv.User, kv.Range{}), func(item kv.Item) bool { return item.ExpiresAt == 0 })
+	requireItems(t, "ScanExpiring", slices.Collect(view.ScanExpiring()), expiring)
+	for _, request := range m.requests {
+		isApplied := request.sequence <= view.Position().Sequence
+		isRequired := s.options.Voter && isApplied && view.Time()-m.blocks[request.sequence-1].Time <= int64(block.RequestRetention)
+		if record, found := s.FindRequest(request.id); found && (!isApplied || record != request.record) || !found && isRequired {
+			t.Fatalf("FindRequest(%s) = %v, %v, expected %v", request.id, record, found, request)
+		}
+	}
+}
+
+// checkWatch compares the events of a watcher, up to the head, with the model.
+func checkWatch(t testingT, s *Store, m *model, options WatchOptions) error {
+	t.Helper()
+	options.ToIndex = s.Head().Index
+	watcher, err := s.Watch(options)
+	for next := max(options.FromIndex, 2); err == nil && next <= options.ToIndex; {
+		var events []Event
+		var progressIndex uint64
+		events, progressIndex, err = watcher.Next(t.Context())
+		for ; next <= progressIndex; next++ {
+			ops := slices.DeleteFunc(slices.Clone(m.ops[next]), func(op kv.Op) bool { return op.Space != kv.User || !op.Overlaps(options.Range) })
+			if len(ops) == 0 {
+				continue
+			}
+			if len(events) == 0 || events[0].Index != next {
+				t.Fatalf("events %v do not start at index %d", events, next)
+			}
+			requireEqual(t, "event operations", kv.AppendOps(nil, events[0].Ops), kv.AppendOps(nil, ops))
+			if options.Detailed {
+				checkChanges(t, m, events[0], options.Range)
+			}
+			events = events[1:]
+		}
+		requireEqual(t, "surplus events", events, nil)
+	}
+	return err
+}
+
+// checkChanges requires that the changes of event turn the state before it into the state after it.
+func checkChanges(t testingT, m *model, event Event, keys kv.Range) {
+	t.Helper()
+	state := m.states[event.Index-1].applyOps(nil, 0)
+	for _, change := range event.Changes {
+		previous, found := state[kv.User][string(change.Item.Key)]
+		if found != (change.Previous != nil) || found && !areItemsEqual(previous, *change.Previous) || change.Item.ModIndex != event.Index {
+			t.Fatalf("change %v at index %d does not follow %v", change, event.Index, previous)
+		}
+		if state[kv.User][string(change.Item.Key)] = change.Item; change.Deleted {
+			delete(state[kv.User], string(change.Item.Key))
+		}
+	}
+	requireItems(t, "state after changes", state.listItems(kv.User, keys), m.states[event.Index].listItems(kv.User, keys))
+}

@@ -1,0 +1,182 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+// modelState is the reference implementation of one state: a map per space.
+type modelState [2]map[string]kv.Item
+
+func (m modelState) applyOps(ops []kv.Op, index uint64) modelState {
+	next := modelState{maps.Clone(m[0]), maps.Clone(m[1])}
+	for _, op := range ops {
+		items := next[op.Space]
+		if op.Kind != kv.Put {
+			maps.DeleteFunc(items, func(key string, _ kv.Item) bool { return op.Range().Contains([]byte(key)) })
+			continue
+		}
+		item, found := items[string(op.Key)]
+		if !found {
+			item = kv.Item{Key: op.Key, CreateIndex: index}
+		}
+		item.Value, item.ExpiresAt, item.ModIndex, item.Version = op.Value, op.ExpiresAt, index, item.Version+1
+		items[string(op.Key)] = item
+	}
+	return next
+}
+
+func (m modelState) listItems(space kv.Space, keys kv.Range) (items []kv.Item) {
+	for _, key := range slices.Sorted(maps.Keys(m[space])) {
+		if keys.Contains([]byte(key)) {
+			items = append(items, m[space][key])
+		}
+	}
+	return items
+}
+
+type modelStaging struct {
+	reference block.StagedReference
+	ops       []kv.Op
+	pending   []byte
+}
+
+type modelRequest struct {
+	id       string
+	record   block.RequestRecord
+	sequence uint64
+}
+
+// model generates a random log and records every state that it passes through.
+type model struct {
+	random   *rand.Rand
+	chain    *blocktest.Chain
+	blocks   []*block.Block
+	states   map[uint64]modelState // By index.
+	ops      map[uint64][]kv.Op    // By index.
+	requests []modelRequest
+	stagings map[uint64]*modelStaging
+}
+
+func newModel(seed uint64) *model {
+	return &model{
+		random: rand.New(rand.NewPCG(seed, 0)), chain: blocktest.NewChain(), stagings: map[uint64]*modelStaging{},
+		states: map[uint64]modelState{1: {{}, {}}}, ops: map[uint64][]kv.Op{},
+	}
+}
+
+// drawKey draws from a small set in which many keys are prefixes or direct successors of others.
+func (m *model) drawKey() []byte {
+	key := make([]byte, min(3, m.random.IntN(12)))
+	for i := range key {
+		key[i] = "\x00ab\xff"[m.random.IntN(4)]
+	}
+	return key
+}
+
+func (m *model) drawRange() kv.Range {
+	if m.random.IntN(3) > 0 {
+		return kv.PrefixRange(m.drawKey())
+	}
+	return kv.Range{Start: m.drawKey(), End: m.drawKey()}
+}
+
+func (m *model) drawValue() []byte {
+	return bytes.Repeat([]byte{byte(m.random.Int())}, m.random.IntN(40))
+}
+
+func (m *model) drawOps() (ops []kv.Op) {
+	for range m.random.IntN(12) {
+		op := kv.Op{Key: m.drawKey(), Space: kv.Space(m.random.IntN(8) / 7)}
+		switch choice := m.random.IntN(30); {
+		case choice == 0:
+			keys := m.drawRange()
+			op.Kind, op.Key, op.End = kv.DeleteRange, keys.Start, keys.End
+		case choice < 4:
+			op.Kind = kv.Delete
+		default:
+			op.Value, op.ExpiresAt = m.drawValue(), max(0, int64(choice)-27)
+		}
+		ops = append(ops, op)
+	}
+	return ops
+}
+
+func (m *model) drawFragment() block.Fragment {
+	fragment := block.Fragment{StagingID: m.random.Uint64N(3), Ops: m.drawOps()}
+	if m.stagings[fragment.StagingID] == nil {
+		m.stagings[fragment.StagingID] = &modelStaging{reference: block.StagedReference{ID: fragment.StagingID}}
+	}
+	open := m.stagings[fragment.StagingID]
+	if m.random.IntN(4) == 0 {
+		fragment.PartialValue = m.drawValue()
+	}
+	if len(open.pending) > 0 && len(fragment.Ops) > 0 && fragment.Ops[0].Kind != kv.Put {
+		fragment.Ops = nil
+	}
+	ops, pending := fragment.Assemble(open.pending)
+	open.ops, open.pending = append(open.ops, ops...), pending
+	open.reference.FragmentCount, open.reference.Hash = open.reference.FragmentCount+1, fragment.ExtendHash(open.reference.Hash)
+	return fragment
+}
+
+// drawTransaction returns a transaction that follows the one at index.
+func (m *model) drawTransaction(index uint64) block.Transaction {
+	transaction := block.Transaction{
+		Index: index, RequestID: fmt.Sprint("request-", len(m.requests)), RequestDigest: m.random.Uint64(),
+		ConditionFailed: m.random.IntN(8) == 0,
+	}
+	if !transaction.ConditionFailed {
+		transaction.Index, transaction.Modifies, transaction.Ops = index+1, true, m.drawOps()
+		ops := transaction.Ops
+		if open := m.stagings[m.random.Uint64N(9)]; open != nil && len(open.pending) == 0 {
+			transaction.Staged, ops = &open.reference, slices.Concat(open.ops, ops)
+			delete(m.stagings, open.reference.ID)
+		}
+		m.ops[index+1], m.states[index+1] = ops, m.states[index].applyOps(ops, index+1)
+	}
+	m.requests = append(m.requests, modelRequest{transaction.RequestID, transaction.RequestRecord(), m.chain.Head.Sequence + 1})
+	return transaction
+}
+
+// sealRandomBlock adds random content to body and seals it.
+func (m *model) sealRandomBlock(body block.Body) *block.Block {
+	m.chain.Time += m.random.Int64N(int64(20 * time.Second))
+	if m.random.IntN(30) == 0 {
+		m.chain.Term++
+		clear(m.stagings)
+	}
+	for range m.random.IntN(3) {
+		body.Fragments = append(body.Fragments, m.drawFragment())
+	}
+	for index, count := m.chain.Head.Index, m.random.IntN(3); len(body.Transactions) < count; {
+		transaction := m.drawTransaction(index)
+		body.Transactions, index = append(body.Transactions, transaction), transaction.Index
+	}
+	if id := m.random.Uint64N(40); id < 4 {
+		body.AbortedStagings = []uint64{id}
+		delete(m.stagings, id)
+	}
+	m.blocks = append(m.blocks, m.chain.SealBody(&body))
+	return m.blocks[len(m.blocks)-1]
+}
+
+// extendLog seals count blocks, the last of which is a checkpoint if endsInCheckpoint is set.
+func (m *model) extendLog(count int, endsInCheckpoint bool) {
+	for i := range count {
+		m.sealRandomBlock(block.Body{Checkpoint: endsInCheckpoint && i == count-1})
+	}
+}
+
+// ReadBlocks implements BlockSource.
+func (m *model) ReadBlocks(from uint64, _ int) ([]*block.Block, error) {
+	return m.blocks[min(int(from)-1, len(m.blocks)):], nil
+}
