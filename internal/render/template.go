@@ -1,0 +1,130 @@
+package render
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strings"
+	"text/template"
+)
+
+// unescapedMarker encloses the description of a storedText that a template
+// printed without escaping it. It is random so that no stored value equals it.
+var unescapedMarker = rand.Text()
+
+// wordPattern matches text that no configuration syntax splits or interprets.
+var wordPattern = regexp.MustCompile(`^[\pL\pN_.:/@+\[\]-]+$`)
+
+// storedText is a key or value as a template sees it.
+type storedText string
+
+// String returns t if it is a single plain word. A Stringer cannot fail, so for
+// other text it returns a marker that fails the whole output.
+func (t storedText) String() string {
+	if wordPattern.MatchString(string(t)) {
+		return string(t)
+	}
+	return fmt.Sprintf("%s%.200q%[1]s", unescapedMarker, string(t))
+}
+
+// storedNull is JSON's null: false in a condition, and not printable.
+type storedNull string
+
+func (storedNull) String() string { return unescapedMarker + "null" + unescapedMarker }
+
+func (storedNull) MarshalJSON() ([]byte, error) { return []byte("null"), nil }
+
+type templateItem struct{ Key, FullKey, Value storedText }
+
+type templateData struct {
+	Prefix string
+	Index  uint64
+	Items  []templateItem
+}
+
+var templateFunctions = template.FuncMap{
+	"raw":      unwrapText,
+	"nginx":    func(value any) (string, error) { return quoteNginx(unwrapText(value)) },
+	"haproxy":  func(value any) (string, error) { return quoteHAProxy(unwrapText(value)) },
+	"json":     encodeJSON,
+	"fromJSON": decodeJSON,
+}
+
+// ParseTemplate returns a Formatter that executes a text/template. Stored text
+// that is not a plain word must pass through an escaping function.
+func ParseTemplate(name, text string) (Formatter, error) {
+	parsed, err := template.New(name).Funcs(templateFunctions).Option("missingkey=error").Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	return func(snapshot *Snapshot) ([]byte, error) {
+		data := templateData{Prefix: snapshot.Prefix, Index: snapshot.Index, Items: make([]templateItem, len(snapshot.Items))}
+		for i, item := range snapshot.Items {
+			data.Items[i] = templateItem{storedText(item.Key), storedText(snapshot.Prefix + item.Key), storedText(item.Value)}
+		}
+		var output bytes.Buffer
+		if err := parsed.Execute(&output, data); err != nil {
+			return nil, err
+		}
+		if parts := bytes.SplitN(output.Bytes(), []byte(unescapedMarker), 3); len(parts) > 1 {
+			return nil, fmt.Errorf("template %s prints %.500s unescaped; pipe it through nginx, haproxy, json or raw", name, parts[1])
+		}
+		return output.Bytes(), nil
+	}, nil
+}
+
+func unwrapText(value any) string {
+	if text, ok := value.(storedText); ok {
+		return string(text)
+	}
+	return fmt.Sprint(value)
+}
+
+// quoteHAProxy returns one argument of an HAProxy configuration line. Nothing
+// is interpreted between single quotes.
+func quoteHAProxy(text string) (string, error) {
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'", checkPrintable(text)
+}
+
+func encodeJSON(value any) (string, error) {
+	text, err := json.Marshal(value)
+	return string(text), err
+}
+
+func decodeJSON(value any) (any, error) {
+	text := unwrapText(value)
+	decoder := json.NewDecoder(strings.NewReader(text))
+	decoder.UseNumber()
+	var decoded any
+	if !json.Valid([]byte(text)) || decoder.Decode(&decoded) != nil {
+		return nil, fmt.Errorf("value %.200q is not JSON", text)
+	}
+	return wrapStrings(decoded)
+}
+
+// wrapStrings converts the strings in a decoded JSON value to storedText.
+// Member names must remain strings for .name to work, so they must be words.
+func wrapStrings(value any) (_ any, err error) {
+	switch value := value.(type) {
+	case nil: // A template would print nil as "<no value>".
+		return storedNull(""), nil
+	case string:
+		return storedText(value), nil
+	case []any:
+		for i := 0; i < len(value) && err == nil; i++ {
+			value[i], err = wrapStrings(value[i])
+		}
+	case map[string]any:
+		for name, member := range value {
+			if !wordPattern.MatchString(name) {
+				return nil, fmt.Errorf("JSON member name %.200q is not a plain word", name)
+			}
+			if value[name], err = wrapStrings(member); err != nil {
+				break
+			}
+		}
+	}
+	return value, err
+}

@@ -1,0 +1,253 @@
+package ruleset
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/textfile"
+)
+
+// Format is the syntax of a file.
+type Format string
+
+// The formats. AutoFormat chooses by extension. With Files, each file is one
+// value, and its path inside the directory is the key.
+const (
+	AutoFormat Format = "auto"
+	JSONLines  Format = "jsonl"
+	JSON       Format = "json"
+	YAML       Format = "yaml"
+	CSV        Format = "csv"
+	List       Format = "list"
+	Files      Format = "files"
+)
+
+// StandardInput is the path that selects standard input.
+const StandardInput = "-"
+
+// maxDirectoryDepth stops a cycle of symbolic links.
+const maxDirectoryDepth = 32
+
+var (
+	formatsByExtension = map[string]Format{
+		".jsonl": JSONLines, ".ndjson": JSONLines, ".json": JSON, ".yaml": YAML, ".yml": YAML, ".csv": CSV, ".tsv": CSV,
+		".txt": List, ".list": List, ".blocklist": List, ".hosts": List, ".netset": List, ".ipset": List,
+	}
+	recordPattern      = regexp.MustCompile(`^\s*\{\s*"(key|value)(_base64)?"\s*:`)
+	documentPattern    = regexp.MustCompile(`^\s*(\{|\[\s*["{\]])`)
+	ignoredFilePattern = regexp.MustCompile(`(?i)^(\.|~\$|readme(\.|$)|thumbs\.db$|desktop\.ini$)|(~|\.bak|\.orig|\.swp)$`)
+)
+
+// InputError reports a file that cannot be read or is not a valid rule set.
+type InputError struct {
+	Path string
+	Err  error
+}
+
+func (e *InputError) Error() string { return describePath(e.Path) + ": " + e.Err.Error() }
+
+func (e *InputError) Unwrap() error { return e.Err }
+
+func describePath(path string) string {
+	if path == StandardInput {
+		return "standard input"
+	}
+	return path
+}
+
+// Source is a file, the files of a directory tree, or standard input.
+type Source struct {
+	// Progress, if set, receives a copy of the bytes as they are read.
+	Progress io.Writer
+
+	root    string
+	paths   []string
+	size    int64
+	stdin   io.Reader
+	options Options
+}
+
+// OpenSource lists the files at path. In a directory it skips hidden files,
+// READMEs and editors' backups. stdin is read if path is StandardInput.
+func OpenSource(path string, stdin io.Reader, options Options) (*Source, error) {
+	source := &Source{root: path, stdin: stdin, options: options}
+	if path == StandardInput {
+		source.paths = []string{path}
+	} else if err := source.addPath(path, 0); err != nil {
+		return nil, &InputError{Path: path, Err: err}
+	}
+	if options.Format == Files && slices.Contains(source.paths, path) {
+		return nil, &InputError{Path: path, Err: errors.New("--format=files needs a directory")}
+	}
+	return source, nil
+}
+
+// addPath follows symbolic links, as a mounted Kubernetes ConfigMap requires.
+func (s *Source) addPath(path string, depth int) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() {
+		s.paths, s.size = append(s.paths, path), s.size+info.Size()
+		return nil
+	}
+	if depth == maxDirectoryDepth {
+		return fmt.Errorf("directory %s is nested more than %d levels deep", path, maxDirectoryDepth)
+	}
+	children, err := os.ReadDir(path)
+	for i := 0; i < len(children) && err == nil; i++ {
+		if name := children[i].Name(); !ignoredFilePattern.MatchString(name) {
+			err = s.addPath(filepath.Join(path, name), depth+1)
+		}
+	}
+	return err
+}
+
+// Size returns the total size of the files in bytes, or 0 for a pipe.
+func (s *Source) Size() int64 { return s.size }
+
+// location is where an entry was read: a line of Source.paths[file].
+type location struct{ file, line int }
+
+// scanEntries calls visit with each entry in input order. It returns the first
+// error of visit unchanged, and any other as an *InputError.
+func (s *Source) scanEntries(visit func(Entry, location) error) error {
+	for file, path := range s.paths {
+		var visitErr error
+		fileParser := &parser{Options: s.options, visit: func(entry Entry, line int) error {
+			visitErr = visit(entry, location{file, line})
+			return visitErr
+		}}
+		if err := s.parseFile(fileParser, path); err != nil {
+			return cmp.Or(visitErr, error(&InputError{Path: path, Err: err}))
+		}
+	}
+	return nil
+}
+
+func (s *Source) parseFile(fileParser *parser, path string) error {
+	input := s.stdin
+	if path != StandardInput {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		input = file
+	}
+	if s.Progress != nil {
+		input = io.TeeReader(input, s.Progress)
+	}
+	if s.options.Format != Files {
+		return fileParser.parseText(bufio.NewReaderSize(input, 256<<10), filepath.Ext(path))
+	}
+	value, readErr := io.ReadAll(io.LimitReader(input, kv.MaxValueSize+1))
+	key, pathErr := filepath.Rel(s.root, path)
+	if err := errors.Join(readErr, pathErr); err != nil {
+		return err
+	}
+	return fileParser.addEntry(Entry{Key: filepath.ToSlash(key), Value: string(value)}, 1, RelativeKeys)
+}
+
+func (p *parser) parseText(input io.Reader, extension string) error {
+	text := bufio.NewReader(textfile.Decode(input))
+	head, err := text.Peek(text.Size())
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if err != nil && len(bytes.TrimSpace(head)) == 0 {
+		return nil
+	}
+	format := p.Format
+	if format == "" || format == AutoFormat {
+		format = detectFormat(strings.ToLower(extension), head)
+	}
+	switch format {
+	case JSONLines:
+		return p.parseJSONLines(text)
+	case JSON:
+		return p.parseJSON(text)
+	case YAML:
+		return p.parseYAML(text)
+	case CSV:
+		return p.parseCSV(text)
+	case List:
+		return p.parseList(text)
+	}
+	return fmt.Errorf("extension %q is not a known format; pass --format with jsonl, json, yaml, csv, list or files", extension)
+}
+
+// detectFormat returns the format of a file that starts with head, or "".
+func detectFormat(extension string, head []byte) Format {
+	switch {
+	case recordPattern.Match(head): // Such as the output of `export > dump.json`.
+		return JSONLines
+	case extension != "":
+		return formatsByExtension[extension]
+	case documentPattern.Match(head):
+		return JSON
+	}
+	return List
+}
+
+// Load returns the entries in key order. It refuses duplicate keys, and input
+// that one transaction cannot hold.
+func (s *Source) Load() ([]Entry, error) {
+	type locatedEntry struct {
+		Entry
+		location
+	}
+	var located []locatedEntry
+	var budget transactionBudget
+	err := s.scanEntries(func(entry Entry, at location) error {
+		located = append(located, locatedEntry{entry, at})
+		return budget.addEntry(&entry)
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(located, func(a, b locatedEntry) int {
+		return cmp.Or(strings.Compare(a.Key, b.Key), a.file-b.file, a.line-b.line)
+	})
+	entries := make([]Entry, len(located))
+	for i, entry := range located {
+		if i > 0 && entry.Key == located[i-1].Key {
+			return nil, s.describeDuplicate(entry.Key, located[i-1].location, entry.location)
+		}
+		entries[i] = entry.Entry
+	}
+	return entries, nil
+}
+
+func (s *Source) describeDuplicate(key string, first, second location) error {
+	origin := fmt.Sprintf("line %d", first.line)
+	if first.file != second.file {
+		origin += " of " + s.paths[first.file]
+	}
+	return &InputError{Path: s.paths[second.file], Err: textfile.Errorf(second.line, "duplicate key %q, first on %s", key, origin)}
+}
+
+// transactionBudget counts entries against the limits of one transaction.
+type transactionBudget struct{ entryCount, byteCount int }
+
+func (b *transactionBudget) addEntry(entry *Entry) error {
+	b.entryCount++
+	b.byteCount += len(entry.Key) + len(entry.Value)
+	if b.entryCount > kv.MaxTransactionOps || b.byteCount > kv.MaxTransactionSize {
+		return errcode.New(errcode.TooLarge, "input exceeds the transaction limit of %d keys and %d MiB; `epilog import --non-atomic` writes it in several transactions",
+			kv.MaxTransactionOps, kv.MaxTransactionSize>>20)
+	}
+	return nil
+}

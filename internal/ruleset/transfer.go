@@ -1,0 +1,168 @@
+package ruleset
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/api/apitypes"
+)
+
+// A non-atomic import keeps maxPendingBatches transactions in flight, which
+// covers a commit's latency, and each is small enough not to delay other writes.
+const (
+	maxBatchSize      = 512 << 10
+	maxBatchKeys      = 2000
+	maxPendingBatches = 16
+)
+
+// Transfer is the result of an import or export.
+type Transfer struct {
+	// Index is the export's index, or that of the import's last transaction.
+	Index    uint64 `json:"index"`
+	KeyCount int    `json:"key_count"`
+}
+
+// Import writes the unexpired entries of source in one transaction, which is
+// template plus their operations. The last of several entries for a key wins.
+func Import(ctx context.Context, connection *client.Client, source *Source, template client.Txn) (Transfer, error) {
+	var budget transactionBudget
+	now := time.Now()
+	err := source.scanEntries(func(entry Entry, _ location) error {
+		if entry.HasExpired(now) {
+			return nil
+		}
+		template.Ops = append(template.Ops, entry.buildOp(now))
+		return budget.addEntry(&entry)
+	})
+	if err != nil || len(template.Ops) == 0 {
+		return Transfer{}, err
+	}
+	index, err := commitWhenAdmitted(ctx, connection, template)
+	return Transfer{Index: index, KeyCount: len(template.Ops)}, err
+}
+
+// commitWhenAdmitted retries for as long as the cluster answers Overloaded. The
+// client backs off between attempts.
+func commitWhenAdmitted(ctx context.Context, connection *client.Client, txn client.Txn) (uint64, error) {
+	for {
+		index, err := connection.Txn(ctx, txn)
+		if client.CodeOf(err) != client.Overloaded || ctx.Err() != nil {
+			return index, err
+		}
+	}
+}
+
+// batch is one transaction of a non-atomic import.
+type batch struct {
+	ops       []client.Op
+	keys      map[string]bool
+	byteCount int
+	// index and err are valid once done is closed.
+	done  chan struct{}
+	index uint64
+	err   error
+}
+
+func newBatch() *batch { return &batch{keys: map[string]bool{}, done: make(chan struct{})} }
+
+// pipeline commits batches concurrently.
+type pipeline struct {
+	commit  func([]client.Op) (uint64, error)
+	current *batch
+	// Invariant: no key is in two of current and pending, so the order in which
+	// the pending batches commit does not matter.
+	pending []*batch
+	result  Transfer
+}
+
+// ImportNonAtomic is Import in many transactions, with bounded memory. After an
+// error, part of the input may have been written.
+func ImportNonAtomic(ctx context.Context, connection *client.Client, source *Source, template client.Txn) (Transfer, error) {
+	p := &pipeline{current: newBatch(), commit: func(ops []client.Op) (uint64, error) {
+		txn := template
+		txn.Ops = ops
+		return commitWhenAdmitted(ctx, connection, txn)
+	}}
+	err := source.scanEntries(func(entry Entry, _ location) error {
+		if now := time.Now(); !entry.HasExpired(now) {
+			return p.addOp(entry.buildOp(now))
+		}
+		return nil
+	})
+	if err == nil {
+		err = p.sendBatch()
+	}
+	for len(p.pending) > 0 {
+		if waitErr := p.waitOldest(); err == nil {
+			err = waitErr
+		}
+	}
+	if err != nil {
+		return p.result, fmt.Errorf("import stopped with %d keys written: %w", p.result.KeyCount, err)
+	}
+	return p.result, nil
+}
+
+func (p *pipeline) addOp(op client.Op) error {
+	for slices.ContainsFunc(p.pending, func(pending *batch) bool { return pending.keys[op.Key] }) {
+		if err := p.waitOldest(); err != nil {
+			return err
+		}
+	}
+	p.current.ops, p.current.keys[op.Key] = append(p.current.ops, op), true
+	p.current.byteCount += len(op.Key) + len(op.Value)
+	if p.current.byteCount < maxBatchSize && len(p.current.ops) < maxBatchKeys {
+		return nil
+	}
+	return p.sendBatch()
+}
+
+func (p *pipeline) sendBatch() error {
+	sent := p.current
+	if len(sent.ops) == 0 {
+		return nil
+	}
+	p.current, p.pending = newBatch(), append(p.pending, sent)
+	go func() {
+		defer close(sent.done)
+		sent.index, sent.err = p.commit(sent.ops)
+	}()
+	if len(p.pending) < maxPendingBatches {
+		return nil
+	}
+	return p.waitOldest()
+}
+
+func (p *pipeline) waitOldest() error {
+	oldest := p.pending[0]
+	p.pending = slices.Delete(p.pending, 0, 1)
+	if <-oldest.done; oldest.err == nil {
+		p.result = Transfer{Index: max(p.result.Index, oldest.index), KeyCount: p.result.KeyCount + len(oldest.ops)}
+	}
+	return oldest.err
+}
+
+// Export writes the keys under prefix at one index as JSON Lines, in key order.
+// Equal states give equal bytes.
+func Export(ctx context.Context, connection *client.Client, prefix string, output io.Writer, options ...client.Option) (Transfer, error) {
+	var result Transfer
+	var buffer []byte
+	for page, err := range connection.ScanPages(ctx, prefix, options...) {
+		if err != nil {
+			return result, err
+		}
+		buffer = buffer[:0]
+		for _, item := range page.Items {
+			buffer = append(apitypes.AppendItem(buffer, item.Key, item.Value, 0, item.ExpiresAt), '\n')
+		}
+		if _, err := output.Write(buffer); err != nil {
+			return result, err
+		}
+		result = Transfer{Index: page.Index, KeyCount: result.KeyCount + len(page.Items)}
+	}
+	return result, nil
+}

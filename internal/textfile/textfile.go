@@ -1,0 +1,116 @@
+// Package textfile reads line-oriented and CSV files as editors and
+// spreadsheets save them, and reports errors by line number.
+package textfile
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// maxLineSize fits a 16 MiB value in which JSON escapes every byte.
+const maxLineSize = 100 << 20
+
+// ErrEncoding reports bytes that are not text in a supported encoding.
+var ErrEncoding = errors.New("text is not valid UTF-8; save the file as UTF-8, or as UTF-16 with a byte-order mark")
+
+// LineError is an error at a line of a file. The first line is 1.
+type LineError struct {
+	Line int
+	Err  error
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
+
+func (e *LineError) Unwrap() error { return e.Err }
+
+// Errorf returns a *LineError with a formatted cause.
+func Errorf(line int, format string, arguments ...any) error {
+	return &LineError{Line: line, Err: fmt.Errorf(format, arguments...)}
+}
+
+// Decode removes a byte-order mark from input and, if it marks UTF-16,
+// converts the text to UTF-8. Other input passes through unchanged.
+func Decode(input io.Reader) io.Reader {
+	buffered := bufio.NewReader(input)
+	// The UTF-8 decoder would replace invalid bytes, which must be reported.
+	if head, _ := buffered.Peek(3); string(head) == "\ufeff" {
+		_, _ = buffered.Discard(len(head))
+		return buffered
+	}
+	return transform.NewReader(buffered, unicode.BOMOverride(transform.Nop))
+}
+
+// IsText reports whether text is UTF-8 without NUL bytes, which indicate
+// UTF-16 without a byte-order mark or a binary file.
+func IsText(text []byte) bool { return utf8.Valid(text) && bytes.IndexByte(text, 0) < 0 }
+
+// ScanLines calls visit with each line of input, which may end in LF, CRLF or
+// CR. text is valid only during the call.
+func ScanLines(input io.Reader, visit func(line int, text []byte) error) error {
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(make([]byte, 64<<10), maxLineSize)
+	scanner.Split(newLineSplitter())
+	line := 1
+	for ; scanner.Scan(); line++ {
+		if !IsText(scanner.Bytes()) {
+			return &LineError{Line: line, Err: ErrEncoding}
+		}
+		if err := visit(line, scanner.Bytes()); err != nil {
+			return err
+		}
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return Errorf(line, "line is longer than %d bytes", maxLineSize)
+	}
+	return scanner.Err()
+}
+
+// ReadAll returns input, which must be text of at most maxSize bytes.
+func ReadAll(input io.Reader, maxSize int) ([]byte, error) {
+	text, err := io.ReadAll(io.LimitReader(input, int64(maxSize)+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxSize {
+		return nil, fmt.Errorf("file is larger than %d bytes", maxSize)
+	}
+	if !bytes.Contains(text, []byte("\n")) {
+		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
+	}
+	if !IsText(text) {
+		return nil, ScanLines(bytes.NewReader(text), func(int, []byte) error { return nil })
+	}
+	return text, nil
+}
+
+func newLineSplitter() bufio.SplitFunc {
+	// searched is the length of the current line known to hold no terminator. It
+	// keeps a long line that arrives in small reads linear.
+	searched := 0
+	return func(data []byte, atEOF bool) (int, []byte, error) {
+		end := len(data)
+		if index := bytes.IndexByte(data[searched:], '\n'); index >= 0 {
+			end = searched + index
+		}
+		if index := bytes.IndexByte(data[searched:end], '\r'); index >= 0 {
+			end = searched + index
+		}
+		rest := data[end:]
+		if len(data) == 0 || !atEOF && (len(rest) == 0 || string(rest) == "\r") {
+			searched = end
+			return 0, nil, nil
+		}
+		searched = 0
+		if bytes.HasPrefix(rest, []byte("\r\n")) {
+			return end + 2, data[:end], nil
+		}
+		return min(end+1, len(data)), data[:end], nil
+	}
+}
