@@ -1,17 +1,19 @@
 package gossip
 
 import (
-	"bytes"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/hulvane/epilog/internal/erasure"
 )
 
 // contribution records who sent a shard that an assembly used.
 type contribution struct {
-	sender *neighbor
-	group  int
-	index  uint8
+	sender   *neighbor
+	group    int
+	index    uint8
+	checksum uint64
 }
 
 // assembly collects the shards that claim one size for one block. Nothing in it
@@ -51,7 +53,7 @@ func (a *assembly) addShard(sender *neighbor, s *shard) bool {
 	if decoder.MissingCount() == 0 || decoder.HasShard(int(s.index)) || decoder.AddShard(int(s.index), s.data) != nil {
 		return false
 	}
-	a.contributions = append(a.contributions, contribution{sender, s.group, s.index})
+	a.contributions = append(a.contributions, contribution{sender, s.group, s.index, xxhash.Sum64(s.data)})
 	if decoder.MissingCount() == 0 {
 		a.incompleteCount--
 	}
@@ -81,22 +83,16 @@ func (a *assembly) hasOneSender() bool {
 	return !slices.ContainsFunc(a.contributions, func(c contribution) bool { return c.sender != a.creator })
 }
 
-// findWrongSenders returns who contributed a shard that the verified block does
-// not have. A complete assembly encodes back to exactly the shards that it used,
-// so those need not be kept.
+// findWrongSenders returns who contributed a shard that is not one of the verified
+// block.
 func (a *assembly) findWrongSenders(verified []byte) (senders []*neighbor) {
 	if a.blockSize != len(verified) {
 		return []*neighbor{a.creator}
 	}
-	if a.incompleteCount > 0 {
-		return nil
-	}
-	rebuilt := a.joinGroups()
-	var actual, expected []byte
+	var expected []byte
 	for _, c := range a.contributions {
-		actual = appendShardData(actual[:0], rebuilt, c.group, c.index)
 		expected = appendShardData(expected[:0], verified, c.group, c.index)
-		if !bytes.Equal(actual, expected) && !slices.Contains(senders, c.sender) {
+		if xxhash.Sum64(expected) != c.checksum && !slices.Contains(senders, c.sender) {
 			senders = append(senders, c.sender)
 		}
 	}

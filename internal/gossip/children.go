@@ -29,7 +29,7 @@ const (
 // isLeaf reports whether the node accepts no children. A node with a parent of
 // higher rank in its region must not, or a cycle could form.
 func (c *Core) isLeaf() bool {
-	if c.config.DisablePush {
+	if c.config.DisablePush || c.jump.isDiverged {
 		return true
 	}
 	if c.config.Self.Role == peer.Voter {

@@ -20,6 +20,8 @@ const (
 	// maintenanceInterval is the resolution of every timeout except those of
 	// repair and pacing, which have their own deadlines.
 	maintenanceInterval = 50 * time.Millisecond
+	// tickLatenessWindow is the number of ticks over which lateness is averaged.
+	tickLatenessWindow = 16
 
 	// never and longAgo are times with room for arithmetic.
 	never   = time.Duration(math.MaxInt64 / 4)
@@ -81,7 +83,9 @@ type Core struct {
 	jump       jumpState
 
 	maintenanceAt time.Duration
-	counters      Counters
+	// tickLateness is the moving mean of how late maintenance runs.
+	tickLateness time.Duration
+	counters     Counters
 	// controlBuffer is reused for every message other than a shard.
 	controlBuffer []byte
 }
@@ -167,6 +171,7 @@ func (c *Core) Tick(now time.Duration) {
 		if now-c.maintenanceAt > silenceTimeout/2 {
 			c.restartTimeouts()
 		}
+		c.tickLateness += (min(now-c.maintenanceAt, lagTimeout) - c.tickLateness) / tickLatenessWindow
 		c.maintenanceAt = now + maintenanceInterval
 		c.inbound.update(now)
 		c.expireNeighbors()
@@ -194,6 +199,12 @@ func (c *Core) restartTimeouts() {
 	}
 }
 
+// getStarvation returns how late this process runs, without the effect of a
+// single pause.
+func (c *Core) getStarvation() time.Duration {
+	return max(0, c.tickLateness-lagTimeout/tickLatenessWindow)
+}
+
 // NoteApplied records the position of the store's newest view.
 func (c *Core) NoteApplied(now time.Duration, position block.Position) {
 	c.now = now
@@ -206,7 +217,6 @@ func (c *Core) NoteApplied(now time.Duration, position block.Position) {
 		c.restartWindow(position)
 	}
 	c.staleness.noteApplied(position)
-	c.updateCurrency()
 }
 
 // NextDelivery returns the next block for the store, or nil. It returns the same

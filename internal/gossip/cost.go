@@ -38,7 +38,9 @@ const (
 	minLagBlocks = 5
 )
 
-func (n *neighbor) predictArrival() time.Duration { return n.summary.delay + n.minRoundTrip/2 }
+func (n *neighbor) predictArrival() time.Duration {
+	return n.summary.delay + n.summary.starvation + n.minRoundTrip/2
+}
 
 // isDetour reports whether a link from n is outside the rank order.
 func (c *Core) isDetour(n *neighbor) bool { return !n.isVoter && !c.isPredecessor(n) }

@@ -13,8 +13,8 @@ const (
 	// gapExpiry drops a gap that receives no shard, such as one of a false claim.
 	gapExpiry = 5 * time.Second
 	// These limits bound unverified bytes. One peer cannot exhaust the total.
-	maxAssemblyBytes        = 128 << 20
-	maxAssemblyBytesPerPeer = 40 << 20
+	maxAssemblyBytes        = 64 << 20
+	maxAssemblyBytesPerPeer = 24 << 20
 	// assemblyOverhead is charged for each assembly, to bound their number.
 	assemblyOverhead = 8 << 10
 )

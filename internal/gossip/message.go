@@ -87,6 +87,8 @@ type summary struct {
 	first, heldBeyond uint64
 	// delay estimates the time from commit to arrival, or is unknownDelay.
 	delay time.Duration
+	// starvation is how late the node's process runs for lack of CPU.
+	starvation time.Duration
 	// detourCount is the most links outside the rank order on a path from a voter.
 	detourCount uint8
 	isLeader    bool
@@ -98,7 +100,7 @@ func appendSummary(buffer []byte, s *summary) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.labels.region)
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.labels.failureDomain)
 	buffer = wire.AppendUvarints(block.AppendPosition(buffer, s.head), s.first, s.heldBeyond)
-	buffer = append(appendDuration(buffer, s.delay), s.detourCount)
+	buffer = append(appendDuration(appendDuration(buffer, s.delay), s.starvation), s.detourCount)
 	return wire.AppendBool(wire.AppendBool(buffer, s.isLeader), s.isLeaf)
 }
 
@@ -106,8 +108,8 @@ func readSummary(reader *wire.Reader) summary {
 	return summary{
 		labels: labels{region: reader.Uint32(), failureDomain: reader.Uint32()},
 		head:   block.ReadPosition(reader), first: reader.Uvarint(), heldBeyond: reader.Uvarint(),
-		delay: readDuration(reader, unknownDelay), detourCount: reader.Enum(maxDetourCount),
-		isLeader: reader.Bool(), isLeaf: reader.Bool(),
+		delay: readDuration(reader, unknownDelay), starvation: readDuration(reader, unknownDelay),
+		detourCount: reader.Enum(maxDetourCount), isLeader: reader.Bool(), isLeaf: reader.Bool(),
 	}
 }
 

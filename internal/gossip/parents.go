@@ -93,7 +93,8 @@ func (c *Core) electEntry() {
 	for _, n := range c.neighbors.all {
 		switch {
 		case !c.isPredecessor(n):
-		case n.isUnreachable || n.summary.isLeaf || n.lateness > unhealthyLateness || c.now < n.bannedUntil:
+		case n.isUnreachable || n.summary.isLeaf || c.now < n.bannedUntil ||
+			n.lateness+n.summary.starvation > unhealthyLateness+c.getStarvation():
 			unhealthyCount++
 		case c.isUsable(n):
 			healthyCount++

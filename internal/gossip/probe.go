@@ -51,7 +51,8 @@ func (p *prober) getSlot(nonce uint64) *sentProbe { return &p.sent[nonce%uint64(
 func (c *Core) buildSummary() summary {
 	return summary{
 		labels: c.labels, head: c.window.head, first: c.window.first, heldBeyond: c.window.getHeldBeyond(),
-		delay: c.upstream.delay, detourCount: c.upstream.detourCount, isLeader: c.voter.isLeader, isLeaf: c.isLeaf(),
+		delay: c.upstream.delay, starvation: c.getStarvation(), detourCount: c.upstream.detourCount,
+		isLeader: c.voter.isLeader, isLeaf: c.isLeaf(),
 	}
 }
 
@@ -166,10 +167,16 @@ func (c *Core) sampleForExploration() *peer.Info {
 	switch draw := c.config.Random.IntN(4); {
 	case draw == 0 || c.upstream.delay == unknownDelay || c.now-c.staleness.newest.asOf > 2*time.Second:
 		return c.sampleAnyPeer()
-	case c.upstream.isEntry && (draw > 1 || c.candidates.predecessorCount == 0):
+	case c.isEntryOrStandby() && (draw > 1 || c.candidates.predecessorCount == 0):
 		return c.sampleVoter()
 	}
 	return c.samplePredecessor()
+}
+
+// isEntryOrStandby includes the replicas that are next in rank. They keep the
+// voters' offers at hand, which saves a long round trip when entries fail.
+func (c *Core) isEntryOrStandby() bool {
+	return c.upstream.isEntry || c.candidates.predecessorCount < 2*entryCount
 }
 
 func (c *Core) searchCandidates() {

@@ -23,7 +23,7 @@ const (
 
 	// maxQueuedPushBytes bounds the blocks that await a push. The oldest are
 	// dropped, and children pull them elsewhere.
-	maxQueuedPushBytes = 48 << 20
+	maxQueuedPushBytes = 32 << 20
 	// Pulls beyond these limits are dropped, and the asker tries another holder.
 	maxQueuedResponses        = 1024
 	maxQueuedResponsesPerPeer = 256

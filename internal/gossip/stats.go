@@ -3,6 +3,8 @@ package gossip
 import (
 	"slices"
 	"time"
+
+	"github.com/hulvane/epilog/internal/peer"
 )
 
 // Counters only grow while a process runs. Bytes are datagram payloads, without
@@ -31,7 +33,8 @@ type Counters struct {
 
 // Parent describes a peer that pushes to this node.
 type Parent struct {
-	Name string
+	// Region is empty for a parent that is not among the peers of SetPeers.
+	Name, Region string
 	// StripeCount is how many of the five stripes it pushes.
 	StripeCount int
 	RoundTrip   time.Duration
@@ -69,9 +72,19 @@ func (c *Core) Stats() Stats {
 		index := slices.IndexFunc(stats.Parents, func(p Parent) bool { return p.Name == source.parent.name })
 		if index < 0 {
 			index = len(stats.Parents)
-			stats.Parents = append(stats.Parents, Parent{Name: source.parent.name, RoundTrip: source.parent.roundTrip.mean})
+			stats.Parents = append(stats.Parents, c.describeParent(source.parent))
 		}
 		stats.Parents[index].StripeCount++
 	}
 	return stats
+}
+
+func (c *Core) describeParent(n *neighbor) Parent {
+	parent := Parent{Name: n.name, RoundTrip: n.roundTrip.mean}
+	if c.isLocal(n) {
+		parent.Region = c.config.Self.Region
+	} else if index := slices.IndexFunc(c.candidates.all, func(info peer.Info) bool { return info.Name == n.name }); index >= 0 {
+		parent.Region = c.candidates.all[index].Region
+	}
+	return parent
 }

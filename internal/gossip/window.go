@@ -11,7 +11,7 @@ const (
 	// is further behind jumps, and catch-up fills the gap at background priority.
 	windowRetention = 5 * time.Second
 	// maxWindowBytes bounds the window, also while the store accepts nothing.
-	maxWindowBytes = 96 << 20
+	maxWindowBytes = 64 << 20
 	// heldBlockOverhead is the memory of a held block beyond its encoding.
 	heldBlockOverhead = 512
 )

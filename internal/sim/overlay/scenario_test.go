@@ -41,9 +41,6 @@ var scenarios = []scenario{
 	{name: "jitter", configure: func(c *Config) {
 		c.Conditions = simnet.Conditions{Loss: 0.05, Duplication: 0.02, Reordering: 0.05, Jitter: 5 * time.Millisecond}
 	}},
-	{name: "interval-5ms", load: Load{650_000, 5 * time.Millisecond}},
-	{name: "interval-20ms", load: Load{650_000, 20 * time.Millisecond}},
-	{name: "incompressible", disturb: func(f *Fleet) { f.Load.BytesPerSecond = 2_300_000 }},
 	{name: "one-voter", configure: func(c *Config) { c.VoterCount = 1 }},
 	{name: "no-region-labels", configure: func(c *Config) { c.OmitRegionLabels = true }},
 	{name: "four-per-host", configure: func(c *Config) { c.NodesPerDomain = 4 }},
@@ -66,6 +63,16 @@ var scenarios = []scenario{
 			restartNode(f, node, 6*time.Second)
 		}
 	}},
+}
+
+const largestValueSize = block.MaxBodySize - 1024
+
+// loadScenarios run as benchmarks only.
+var loadScenarios = []scenario{
+	{name: "interval-5ms", load: Load{650_000, 5 * time.Millisecond}},
+	{name: "interval-20ms", load: Load{650_000, 20 * time.Millisecond}},
+	{name: "incompressible", disturb: func(f *Fleet) { f.Load.BytesPerSecond = 2_300_000 }},
+	{name: "largest-block", disturb: commitRuleSet(1, largestValueSize, 1)},
 	{name: "rule-set-2MB-in-64KB", disturb: commitRuleSet(2<<20, 64<<10, 20e6)},
 	{name: "rule-set-2MB-in-256KB", disturb: commitRuleSet(2<<20, 256<<10, 20e6)},
 	{name: "rule-set-2MB-paced", disturb: commitRuleSet(2<<20, 32<<10, 3e6)},
@@ -178,8 +185,7 @@ func runBenchmark(b *testing.B, s scenario, replicaCount int) {
 }
 
 func BenchmarkScenario(b *testing.B) {
-	largestBlock := scenario{name: "largest-block", disturb: commitRuleSet(block.MaxBodySize-1024, block.MaxBodySize-1024, 1)}
-	for _, s := range append(slices.Clone(scenarios), largestBlock) {
+	for _, s := range slices.Concat(scenarios, loadScenarios) {
 		b.Run(s.name, func(b *testing.B) { runBenchmark(b, s, 900) })
 	}
 }
