@@ -1,0 +1,103 @@
+package bundle
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/system"
+)
+
+// Enrolment is the result of AddSites.
+type Enrolment struct {
+	Added     int `json:"added"`
+	Updated   int `json:"updated"`
+	Unchanged int `json:"unchanged"`
+	// Retired names the sites that were skipped because they are retired.
+	Retired []string `json:"skipped_retired"`
+}
+
+// AddSites puts sites on the roster of a running cluster and writes their
+// bundles. Repeating it completes an interrupted run and changes nothing else.
+func (d *Deployment) AddSites(ctx context.Context, connection *client.Client, sites []system.Site) (Enrolment, error) {
+	var result Enrolment
+	voters, roster, err := d.fetchNodes(ctx, connection)
+	if err != nil {
+		return result, err
+	}
+	var accepted, changed []system.Site
+	for _, site := range sites {
+		index := slices.IndexFunc(roster, func(existing system.Site) bool { return existing.Name == site.Name })
+		switch {
+		case index < 0:
+			result.Added++
+			roster, changed = append(roster, site), append(changed, site)
+		case roster[index].Retired:
+			result.Retired = append(result.Retired, site.Name)
+			continue
+		case roster[index].Address == site.Address && roster[index].Region == site.Region && roster[index].FailureDomain == site.FailureDomain:
+			result.Unchanged++
+		default:
+			result.Updated++
+			roster[index], changed = site, append(changed, site)
+		}
+		accepted = append(accepted, site)
+	}
+	roster = removeRetired(roster)
+	if err := validateSites(voters, roster); err != nil {
+		return result, errcode.New(errcode.InvalidRequest, "%v", err)
+	}
+	if len(changed) > 0 {
+		if _, err := connection.AddSites(ctx, changed); err != nil {
+			return result, err
+		}
+	}
+	return result, d.writeReplicas(accepted, voters, roster)
+}
+
+// AddVoter writes the bundle of voter and adds it to a running cluster, in place
+// of the voter called replacedName unless that is empty.
+func (d *Deployment) AddVoter(ctx context.Context, connection *client.Client, voter system.Site, replacedName string) ([]client.Member, error) {
+	voters, roster, err := d.fetchNodes(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	// A voter with the same name and address is the result of an earlier attempt.
+	others := slices.DeleteFunc(voters, func(other system.Site) bool {
+		return other.Name == replacedName || other.Name == voter.Name && other.Address == voter.Address
+	})
+	if err := validateSites(append(slices.Clone(others), voter), removeRetired(roster)); err != nil {
+		return nil, errcode.New(errcode.InvalidRequest, "%v", err)
+	}
+	if err := d.writeJoiningVoter(voter, others); err != nil {
+		return nil, err
+	}
+	member := client.Member{Name: voter.Name, Address: voter.Address, Region: voter.Region}
+	if replacedName == "" {
+		return connection.AddMember(ctx, member)
+	}
+	return connection.ReplaceMember(ctx, replacedName, member)
+}
+
+// fetchNodes returns the cluster's voters and roster, after checking that the
+// cluster is that of d.
+func (d *Deployment) fetchNodes(ctx context.Context, connection *client.Client) (voters, roster []system.Site, err error) {
+	members, err := connection.ListMembers(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, member := range members {
+		voters = append(voters, system.Site{Name: member.Name, Address: member.Address, Region: member.Region})
+	}
+	if !slices.ContainsFunc(voters, func(voter system.Site) bool { return d.readConfig(voter.Name).Address == voter.Address }) {
+		return nil, nil, fmt.Errorf("%s has no bundle for any voter of the cluster at these endpoints; check --dir and --endpoints", d.directory)
+	}
+	roster, err = connection.ListSites(ctx, client.WithLinearizable())
+	return voters, roster, err
+}
+
+func removeRetired(sites []system.Site) []system.Site {
+	return slices.DeleteFunc(sites, func(site system.Site) bool { return site.Retired })
+}
