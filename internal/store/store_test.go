@@ -137,7 +137,7 @@ func TestCreateWritesKnownManifest(t *testing.T) {
 func TestCreateRefusesUnorderedItems(t *testing.T) {
 	t.Parallel()
 	err := Create(t.TempDir(), block.Origin, 0, func(yield func(kv.Space, kv.Item) bool) {
-		_ = yield(kv.User, kv.Item{Key: []byte("a")}) && yield(kv.User, kv.Item{Key: []byte("a")})
+		_ = yield(kv.User, kv.Item{Key: []byte("a")}) && yield(kv.User, kv.Item{Key: []byte("a"), Version: 2})
 	})
 	if err == nil {
 		t.Error("Create accepted a repeated key")

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+func flipBit(t *testing.T, path string, offset int) {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	requireNoError(t, err)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	requireNoError(t, err)
+	_, err = file.WriteAt([]byte{data[offset%len(data)] ^ 1<<(offset%8)}, int64(offset%len(data)))
+	requireNoError(t, errors.Join(err, file.Close()))
+}
+
+// checkNothingWrongIsServed requires every read to be correct unless the view reports damage.
+func checkNothingWrongIsServed(t *testing.T, s *Store, m *model) {
+	t.Helper()
+	view := s.Acquire()
+	defer view.Release()
+	expected := m.states[view.Position().Index].listItems(kv.User, kv.Range{})
+	if m.random.IntN(2) == 0 {
+		for _, item := range expected {
+			if value, _, found := view.Get(item.Key); view.Err() == nil && (!found || !slices.Equal(value, item.Value)) {
+				t.Fatalf("Get(%q) = %q, %v, expected %q", item.Key, value, found, item.Value)
+			}
+		}
+	}
+	if actual := slices.Collect(view.Scan(kv.User, kv.Range{})); view.Err() == nil {
+		requireItems(t, "Scan", actual, expected)
+	}
+}
+
+func TestDamagedFileIsNeverServedAndIsRepaired(t *testing.T) {
+	t.Parallel()
+	m, source := newModel(7), openStore(t, Options{Directory: t.TempDir()})
+	checkpoint := addCertifiedCheckpoint(t, source, m, 25)
+	m.extendLog(8, false)
+	applyLog(t, source, m)
+	damages := []func(path string){
+		func(path string) { flipBit(t, path, m.random.Int()) },
+		func(path string) { flipBit(t, path, m.random.Int()) },
+		func(path string) { requireNoError(t, os.Truncate(path, 0)) },
+		func(path string) { requireNoError(t, os.Remove(path)) },
+	}
+	for _, path := range append(listFiles(t, source.options.Directory, "*/*/*"), source.disk.getPath(catalogName)) {
+		name, err := filepath.Rel(source.options.Directory, path)
+		requireNoError(t, err)
+		for i := range 2 * len(damages) {
+			s := openStore(t, Options{Directory: copyDirectory(t, source.options.Directory), Voter: true})
+			if damages[i/2](filepath.Join(s.options.Directory, name)); i%2 == 0 {
+				s = reopenStore(t, s)
+			}
+			checkNothingWrongIsServed(t, s, m)
+			if err := checkWatch(t, s, m, WatchOptions{}); !errors.Is(err, ErrCompacted) && !errors.Is(err, ErrCorrupt) {
+				requireNoError(t, err)
+			}
+
+			// The first step detects the damage, and the second repairs what it can.
+			scrub := scrubber{store: s}
+			requireNoError(t, errors.Join(scrub.runStep(t.Context()), scrub.runStep(t.Context())))
+			isChunk := filepath.Ext(name) == ".chunk"
+			requireEqual(t, "damage remains in "+name, s.Damaged() != nil, isChunk)
+			if isChunk {
+				installer, count, err := transferChunks(source, s, checkpoint, nil)
+				requireNoError(t, errors.Join(err, installer.Finish(t.Context(), nil)))
+				requireEqual(t, "transferred chunks", count, 1)
+			}
+			applyLog(t, s, m)
+			checkHead(t, s, m)
+			requireNoError(t, s.Close())
+		}
+	}
+}
+
+func TestLostLogDuringCheckpointIsDamage(t *testing.T) {
+	t.Parallel()
+	m, s := newModel(7), openStore(t, Options{Directory: t.TempDir()})
+	m.extendLog(30, true)
+	applyLog(t, s, m)
+	var directory string
+	requireNoError(t, s.writeCheckpoint(t.Context(), 1, func(int) {}))
+	m.extendLog(10, true)
+	applyLog(t, s, m)
+	requireNoError(t, s.writeCheckpoint(t.Context(), 1, func(int) { directory = copyDirectory(t, s.options.Directory) }))
+	requireNoError(t, os.RemoveAll(listFiles(t, directory, "*/log")[0]))
+	if err := openStore(t, Options{Directory: directory}).Damaged(); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("Damaged() = %v, expected ErrCorrupt for a base of two checkpoints without the log between them", err)
+	}
+}
+
+func TestCertificateMismatchIsDamage(t *testing.T) {
+	t.Parallel()
+	for _, isCheckpointFirst := range []bool{false, true} {
+		m, s := newModel(1), openStore(t, Options{Directory: t.TempDir()})
+		m.extendLog(5, true)
+		if applyLog(t, s, m); isCheckpointFirst {
+			writePendingCheckpoint(t, s)
+		}
+		requireNoError(t, s.Apply(m.sealRandomBlock(block.Body{Certificate: &block.Certificate{Sequence: 5, ManifestHash: block.Hash{1}}})))
+		writePendingCheckpoint(t, s)
+		requireNoError(t, (&scrubber{store: s}).runStep(t.Context()))
+		if _, isCertified := s.CertifiedCheckpoint(); isCertified || s.Damaged() == nil || reopenStore(t, s).Damaged() == nil {
+			t.Errorf("isCheckpointFirst=%v: the mismatch is not reported, or not after a restart", isCheckpointFirst)
+		}
+	}
+}
+
+func TestOpenRefusesNewerFormat(t *testing.T) {
+	t.Parallel()
+	s := openStore(t, Options{Directory: t.TempDir()})
+	addCertifiedCheckpoint(t, s, newModel(1), 5)
+	requireNoError(t, errors.Join(s.Close(), s.disk.writeFile(s.disk.getPath(catalogName), sealEnvelope(formatVersion+1, nil))))
+	expected := listFiles(t, s.options.Directory, "*/*/*")
+	if _, err := Open(s.options); !errors.Is(err, ErrUnknownVersion) {
+		t.Errorf("Open error = %v, expected ErrUnknownVersion", err)
+	}
+	requireEqual(t, "files", listFiles(t, s.options.Directory, "*/*/*"), expected)
+}

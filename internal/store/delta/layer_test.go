@@ -1,0 +1,60 @@
+package delta
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/mapped"
+)
+
+// The store's model test covers the semantics on few keys. These tests cover the
+// structures that only many keys or versions reach.
+
+func TestCursorCrossesPagesAndBatchesDuringInserts(t *testing.T) {
+	const keyCount = 20_000
+	layer, file, random := NewLayer(), &mapped.Region{}, rand.New(rand.NewPCG(1, 2))
+	formatKey := func(number int) []byte { return fmt.Appendf(nil, "%05d", number) }
+	for _, number := range random.Perm(keyCount) {
+		layer.Add(&kv.Op{Key: formatKey(number)}, 2, file, 0)
+	}
+	snapshot := layer.Snapshot()
+	for round := range 20 {
+		first, reverse := random.IntN(keyCount), round%2 == 0
+		end := min(keyCount, first+random.IntN(3000))
+		var actual, expected []string
+		for number := first; number < end; number++ {
+			expected = append(expected, string(formatKey(number)))
+		}
+		for cursor := snapshot.NewCursor(kv.User, kv.Range{Start: formatKey(first), End: formatKey(end)}, reverse); cursor.IsValid(); cursor.Advance() {
+			if state, _ := cursor.MergeItem(&kv.Item{Key: cursor.Key()}); state == Updated {
+				actual = append(actual, string(cursor.Key()))
+			}
+			layer.Add(&kv.Op{Key: append(formatKey(random.IntN(keyCount)), 'x')}, 3, file, 0)
+			new(layer.Snapshot()).SortKeys()
+		}
+		if reverse {
+			slices.Reverse(actual)
+		}
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("keys %d to %d, reverse=%v: visited %d keys, expected %d in order", first, end, reverse, len(actual), len(expected))
+		}
+	}
+}
+
+func TestRewindFindsEveryVersionOfLongestKey(t *testing.T) {
+	const versionCount = 5000
+	layer, file, key := NewLayer(), &mapped.Region{}, make([]byte, kv.MaxKeySize)
+	for index := uint64(1); index <= versionCount; index++ {
+		layer.Add(&kv.Op{Key: key}, index, file, 0)
+	}
+	for index := range uint64(versionCount + 1) {
+		past, item := layer.Snapshot().Rewind(index), kv.Item{Key: key}
+		if _, err := past.MergeItem(kv.User, chunk.HashKey(key), &item); err != nil || item.ModIndex != index || item.Version != index {
+			t.Fatalf("at index %d: ModIndex %d, Version %d, error %v", index, item.ModIndex, item.Version, err)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+// transferChunks gives target the missing chunks of checkpoint that isSelected accepts, and counts them.
+func transferChunks(source, target *Store, checkpoint Checkpoint, isSelected func() bool) (installer *Installer, count int, err error) {
+	if installer, err = target.OpenInstaller(); err != nil {
+		return nil, 0, err
+	}
+	err = installer.AddCheckpoint(checkpoint)
+	for _, info := range installer.MissingChunks(checkpoint.Manifest) {
+		if err == nil && (isSelected == nil || isSelected()) {
+			data, readError := source.ReadChunk(info.Hash)
+			count, err = count+1, errors.Join(readError, installer.AddChunk(data))
+		}
+	}
+	return installer, count, err
+}
+
+func TestSnapshotCombinesCheckpoints(t *testing.T) {
+	t.Parallel()
+	mixedCount := 0
+	for seed := range uint64(12) {
+		m := newModel(seed)
+		source, target := openStore(t, Options{Directory: t.TempDir()}), openStore(t, Options{Directory: t.TempDir(), Voter: true})
+		m.extendLog(5, false)
+		applyLog(t, target, m)
+		for range 3 {
+			_, _, err := transferChunks(source, target, addCertifiedCheckpoint(t, source, m, 25), func() bool { return m.random.IntN(2) == 0 })
+			requireNoError(t, err)
+			target = reopenStore(t, target)
+			checkHead(t, target, m)
+		}
+		newest := addCertifiedCheckpoint(t, source, m, 25)
+		installer, _, err := transferChunks(source, target, newest, nil)
+		requireNoError(t, err)
+		requireEqual(t, "IsComplete", installer.IsComplete(), true)
+		if first, last := installer.LogRange(); first != last {
+			mixedCount++
+			if err := installer.Finish(t.Context(), nil); !errors.Is(err, ErrGap) || target.Head().Sequence != 5 {
+				t.Fatalf("Finish without blocks: error %v and head %d, expected ErrGap and 5", err, target.Head().Sequence)
+			}
+		}
+		watcher, err := target.Watch(WatchOptions{FromIndex: target.Head().Index + 1})
+		m.extendLog(5, false)
+		requireNoError(t, errors.Join(err, installer.Finish(t.Context(), m)))
+		if _, _, err := watcher.Next(t.Context()); !errors.Is(err, ErrCompacted) {
+			t.Fatalf("Next across a snapshot: error %v, expected ErrCompacted", err)
+		}
+		checkHead(t, target, m)
+
+		target = reopenStore(t, target)
+		requireEqual(t, "head", target.Head(), m.chain.Head)
+		writePendingCheckpoint(t, target)
+		checkHead(t, target, m)
+		certified, _ := target.CertifiedCheckpoint()
+		requireEqual(t, "manifest", *certified.Manifest, *newest.Manifest)
+	}
+	if mixedCount == 0 {
+		t.Error("no seed produced a snapshot from several checkpoints")
+	}
+}
+
+func TestInstallerServesOnlyVerifiedChunks(t *testing.T) {
+	t.Parallel()
+	m, source, target := newModel(1), openStore(t, Options{Directory: t.TempDir()}), openStore(t, Options{Directory: t.TempDir()})
+	older, checkpoint := addCertifiedCheckpoint(t, source, m, 5), addCertifiedCheckpoint(t, source, m, 20)
+	installer, _, err := transferChunks(source, target, checkpoint, nil)
+	requireNoError(t, err)
+	if installer.AddCheckpoint(Checkpoint{Manifest: older.Manifest, Certificate: checkpoint.Certificate}) == nil {
+		t.Error("AddCheckpoint accepted the certificate of another manifest")
+	}
+	info := checkpoint.Manifest.Chunks[0]
+	data, err := target.ReadChunk(info.Hash)
+	requireNoError(t, err)
+	requireEqual(t, "HasChunk", target.HasChunk(info.Hash), true)
+	if err := installer.AddChunk(data[1:]); !errors.Is(err, ErrUnexpectedChunk) {
+		t.Errorf("AddChunk error = %v, expected ErrUnexpectedChunk", err)
+	}
+
+	flipBit(t, getChunkPath(installer.chunkDirectory, info.Hash), 20)
+	if _, err := target.ReadChunk(info.Hash); !errors.Is(err, ErrChunkNotFound) {
+		t.Errorf("ReadChunk error = %v, expected ErrChunkNotFound", err)
+	}
+	installer, err = reopenStore(t, target).OpenInstaller()
+	requireNoError(t, err)
+	requireEqual(t, "missing after a restart", installer.MissingChunks(checkpoint.Manifest), []ChunkInfo{info})
+	requireNoError(t, installer.DropBefore(checkpoint.Manifest.Position.Sequence+1))
+	requireEqual(t, "missing after DropBefore", len(installer.MissingChunks(checkpoint.Manifest)), len(checkpoint.Manifest.Chunks))
+}
+
+func TestSnapshotSwitchesToHigherHistory(t *testing.T) {
+	t.Parallel()
+	m, target := newModel(1), openStore(t, Options{Directory: t.TempDir(), Voter: true})
+	lost := addCertifiedCheckpoint(t, target, m, 20)
+	_, _, err := transferChunks(target, target, lost, nil)
+	requireNoError(t, err)
+
+	chain, directory := blocktest.NewChain(), t.TempDir()
+	chain.Head = block.Position{History: 2, Sequence: 3, Index: 1000}
+	restored := kv.Item{Key: []byte("restored"), Value: []byte("value"), ModIndex: 2, CreateIndex: 2, Version: 1}
+	requireNoError(t, Create(directory, chain.Head, chain.Time, func(yield func(kv.Space, kv.Item) bool) { yield(kv.User, restored) }))
+	source := openStore(t, Options{Directory: directory})
+	manifest, _ := source.NewestCheckpoint()
+	requireNoError(t, source.Apply(chain.SealBody(&block.Body{Certificate: &block.Certificate{Sequence: 3, ManifestHash: manifest.Hash()}})))
+	checkpoint, _ := source.CertifiedCheckpoint()
+
+	installer, _, err := transferChunks(source, target, checkpoint, nil)
+	requireNoError(t, errors.Join(err, installer.Finish(t.Context(), source), target.Apply(m.sealRandomBlock(block.Body{}))))
+	requireEqual(t, "head", target.Head(), chain.Head)
+	requireItems(t, "items", slices.Collect(target.Acquire().Scan(kv.User, kv.Range{})), []kv.Item{restored})
+	if _, err := target.AcquireAt(t.Context(), 5, kv.Range{}); !errors.Is(err, ErrCompacted) {
+		t.Errorf("AcquireAt in the lost history: error %v, expected ErrCompacted", err)
+	}
+	if _, found := target.FindRequest(m.requests[0].id); found || installer.AddCheckpoint(lost) == nil {
+		t.Error("the store still accepts a request ID or checkpoint of the lost history")
+	}
+}

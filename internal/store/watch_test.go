@@ -1,0 +1,77 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+func TestLiveWatchersMissNothing(t *testing.T) {
+	t.Parallel()
+	m, s := newModel(11), openStore(t, Options{Directory: t.TempDir()})
+	m.extendLog(300, false)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	var watchers sync.WaitGroup
+	for range 50 {
+		options := WatchOptions{Range: m.drawRange(), FromIndex: 2 + m.random.Uint64N(20), ToIndex: m.chain.Head.Index}
+		var expected []uint64
+		for index := options.FromIndex; index <= options.ToIndex; index++ {
+			if slices.ContainsFunc(m.ops[index], func(op kv.Op) bool { return op.Space == kv.User && op.Overlaps(options.Range) }) {
+				expected = append(expected, index)
+			}
+		}
+		watcher, err := s.Watch(options)
+		requireNoError(t, err)
+		watchers.Go(func() {
+			var actual []uint64
+			for progressIndex := uint64(0); progressIndex < options.ToIndex && err == nil; {
+				var events []Event
+				events, progressIndex, err = watcher.Next(ctx)
+				for _, event := range events {
+					actual = append(actual, event.Index)
+				}
+			}
+			if err != nil || !slices.Equal(actual, expected) {
+				t.Errorf("watch %q: indexes %v and error %v, expected %v", options.Range, actual, err, expected)
+			}
+		})
+	}
+	hub := &s.generation.Load().hub
+	for i, next := range m.blocks {
+		if i%10 == 0 {
+			waitUntil(t, "a watcher sleeps", func() bool {
+				hub.mutex.Lock()
+				defer hub.mutex.Unlock()
+				return len(hub.waiters) > 0
+			})
+		}
+		requireNoError(t, s.Apply(next))
+	}
+	watchers.Wait()
+}
+
+func TestQuietWatcherReportsProgressAndClose(t *testing.T) {
+	t.Parallel()
+	s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
+	watcher, err := s.Watch(WatchOptions{Range: kv.PrefixRange([]byte("quiet/"))})
+	requireNoError(t, err)
+	for range 2 {
+		if events, progressIndex, err := watcher.Next(t.Context()); len(events) > 0 || progressIndex != chain.Head.Index || err != nil {
+			t.Fatalf("Next = %v, %d, %v, expected only progress to %d", events, progressIndex, err, chain.Head.Index)
+		}
+		requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("busy", ""))))
+	}
+	go s.Close()
+	for err == nil {
+		_, _, err = watcher.Next(t.Context())
+	}
+	if !errors.Is(err, ErrClosed) {
+		t.Errorf("Next error = %v, expected ErrClosed", err)
+	}
+}
