@@ -30,6 +30,8 @@ type Chunk struct {
 	Hash    block.Hash
 	Size    uint64
 	Missing bool
+	// IsPrerequisite is set if no other chunk of the manifest counts until this one has arrived.
+	IsPrerequisite bool
 }
 
 // Installation is an unfinished snapshot on disk.

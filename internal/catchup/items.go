@@ -110,6 +110,9 @@ func (c *Core) updatePieces() {
 	previous := c.pieces
 	c.gaps, c.pieces = gaps, make([]item, 0, len(previous))
 	for span := range splitIntoPieces(gaps) {
+		if c.local.SpoolFull && len(c.pieces) > 0 {
+			break // The first piece extends a run of the spool instead of adding one.
+		}
 		for len(previous) > 0 && previous[0].span.First < span.First {
 			previous = previous[1:]
 		}

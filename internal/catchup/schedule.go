@@ -72,7 +72,7 @@ func (c *Core) chooseItem(now time.Duration, considered slotMask) (best *item, b
 		holders := c.keepBestTier(missing.holders & considered)
 		cost := (holders & c.sources.tierSlots[nearTier]).count()
 		isImport := cost == 0
-		if missing.key.kind == FetchChunk {
+		if missing.key.kind == FetchChunk && !c.installation.Chunks[missing.key.number].IsPrerequisite {
 			cost += chunkCost
 		}
 		if cost >= bestCost || holders&ready == 0 || isImport && !c.mayImport(missing) {

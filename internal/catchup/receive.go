@@ -1,0 +1,185 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/wire"
+)
+
+// transferTimeout ends a transfer from a source that answers polls but sends
+// nothing. It lets maxTransfers incompressible chunks share 1 Mbit/s.
+const transferTimeout = 5 * time.Minute
+
+// checkpointTimeout is shorter, because a manifest is small and is requested
+// from one source at a time.
+const checkpointTimeout = 20 * time.Second
+
+// errLocal marks a failure that is not the source's fault.
+var errLocal = errors.New("local failure")
+
+func markLocal(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errLocal, err)
+}
+
+// performAction runs one action to its end.
+func (r *Runner) performAction(ctx context.Context, action Action) Result {
+	result := Result{ID: action.ID}
+	var err error
+	switch {
+	case action.Kind == Install:
+		err = markLocal(r.installSnapshot(ctx))
+	case action.Kind == DropCheckpoints && action.Span.First == math.MaxUint64:
+		err = markLocal(r.installer.Abort())
+	case action.Kind == DropCheckpoints:
+		r.config.Logger.Warn("discarding downloaded chunks whose log is no longer available", "before_sequence", action.Span.First)
+		err = markLocal(r.installer.DropBefore(action.Span.First))
+	default:
+		err = r.requestFromPeer(ctx, action, &result)
+	}
+	if errors.Is(err, errLocal) {
+		result.Outcome = FailedLocally
+		if ctx.Err() == nil {
+			r.config.Logger.Error("catch-up step failed and will be retried", "error", err)
+			r.cache.clear() // The disk may be full.
+		}
+	} else if err != nil {
+		// A cancelled chunk may be refused only because its checkpoint was dropped.
+		if result.Outcome = Invalid; ctx.Err() == nil {
+			r.invalidResponses.Add(1)
+			r.config.Logger.Warn("catch-up source sent invalid data", "peer", action.Peer.Name, "error", err)
+		}
+	}
+	if action.Kind == FetchCheckpoint || action.Kind == DropCheckpoints || action.Kind == Install {
+		result.Installation = r.describeInstallation()
+		oldest, _ := r.installer.LogRange()
+		r.spool.trimThrough(oldest)
+	}
+	return result
+}
+
+// requestFromPeer fills in result. It returns an error for an invalid response or a local failure.
+func (r *Runner) requestFromPeer(ctx context.Context, action Action, result *Result) error {
+	call, timeout := r.config.Endpoint.CallBulk, transferTimeout
+	switch action.Kind {
+	case Poll:
+		call, timeout = r.config.Endpoint.Call, PollTimeout
+	case FetchCheckpoint:
+		timeout = checkpointTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := call(ctx, action.Peer.Address, transport.ChannelCatchup, encodeRequest(action.Request))
+	if err != nil {
+		r.config.Logger.Debug("catch-up source did not answer", "peer", action.Peer.Name, "error", err)
+		result.Outcome = Unreachable
+		return nil
+	}
+	reader := wire.NewReader(response)
+	switch result.Outcome = Outcome(reader.Enum(byte(Unavailable))); {
+	case result.Outcome != Succeeded:
+		result.Redirects = readRedirects(reader)
+		return reader.Err()
+	case action.Kind == Poll:
+		result.Offer = readOffer(reader)
+		return reader.Err()
+	}
+	result.Bytes = uint64(len(response))
+	r.receivedBytes.Add(result.Bytes)
+	switch action.Kind {
+	case FetchCheckpoint:
+		err = r.acceptCheckpoint(action, reader)
+	case FetchChunk:
+		if err = r.acceptChunk(action, reader); err == nil {
+			r.cache.addResponse(action.Hash, response)
+		}
+	default:
+		result.BlockCount, err = r.acceptBlocks(action, reader)
+	}
+	return err
+}
+
+// acceptCheckpoint trusts a manifest only through a voter-signed block that certifies it.
+func (r *Runner) acceptCheckpoint(action Action, reader *wire.Reader) error {
+	certificate, certificateError := block.Parse(reader.Bytes())
+	manifest, manifestError := store.DecodeManifest(reader.Rest())
+	if err := errors.Join(certificateError, manifestError); err != nil {
+		return err
+	}
+	checkpoint := store.Checkpoint{Manifest: manifest, Certificate: certificate}
+	if err := certificate.Verify(r.config.Verifier); err != nil {
+		return err
+	}
+	if err := checkpoint.Check(); err != nil {
+		return err
+	}
+	if actual := summarizeCheckpoint(checkpoint); actual != action.Checkpoint {
+		return fmt.Errorf("received checkpoint %v, expected %v", actual, action.Checkpoint)
+	}
+	return markLocal(r.installer.AddCheckpoint(checkpoint))
+}
+
+func (r *Runner) acceptChunk(action Action, reader *wire.Reader) error {
+	chunk, err := readChunk(reader, int(action.ChunkSize))
+	if err != nil {
+		return err
+	}
+	if err := r.installer.AddChunk(chunk); err != nil && !errors.Is(err, store.ErrUnexpectedChunk) {
+		return markLocal(err)
+	} else if err != nil || !r.config.Store.HasChunk(action.Hash) {
+		return fmt.Errorf("the %d received bytes are not chunk %s", len(chunk), action.Hash)
+	}
+	return nil
+}
+
+func (r *Runner) acceptBlocks(action Action, reader *wire.Reader) (uint64, error) {
+	blocks, err := readBlocks(reader, action.Request, r.config.Verifier)
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		err = markLocal(r.spool.addBlock(blocks[i]))
+	}
+	sendSignal(r.spoolChanged)
+	return uint64(len(blocks)), err
+}
+
+func (r *Runner) installSnapshot(ctx context.Context) error {
+	oldest, newest := r.installer.LogRange()
+	err := r.installer.Finish(ctx, r.spool)
+	r.isStoreLogUnreadable.Store(errors.Is(err, store.ErrGap))
+	if err != nil {
+		r.discardDivergedSpool(err)
+		return err
+	}
+	r.snapshotsInstalled.Add(1)
+	r.config.Logger.Info("installed a snapshot", "history", newest.History,
+		"oldest_checkpoint", oldest.Sequence, "newest_checkpoint", newest.Sequence, "index", r.config.Store.Head().Index)
+	sendSignal(r.spoolChanged)
+	return nil
+}
+
+func (r *Runner) describeInstallation() *Installation {
+	checkpoints := r.installer.Checkpoints()
+	if len(checkpoints) == 0 {
+		return nil
+	}
+	target := checkpoints[len(checkpoints)-1]
+	isMissing := map[block.Hash]bool{}
+	for _, info := range r.installer.MissingChunks(target.Manifest) {
+		isMissing[info.Hash] = true
+	}
+	oldest, _ := r.installer.LogRange()
+	installation := &Installation{Target: r.checkpoints.addCheckpoint(target), OldestSequence: oldest.Sequence}
+	for _, info := range target.Manifest.Chunks {
+		chunk := Chunk{Hash: info.Hash, Size: uint64(info.Size), Missing: isMissing[info.Hash], IsPrerequisite: info.IsPrerequisite()}
+		installation.Chunks = append(installation.Chunks, chunk)
+	}
+	return installation
+}

@@ -1,0 +1,207 @@
+package catchup
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/wire"
+)
+
+const (
+	// frameSize takes about a millisecond to compress.
+	frameSize = 256 << 10
+	// A log response ends with the block that reaches logResponseSize.
+	logResponseSize = 2 << 20
+	logReadSize     = 128 << 10
+	// checkpointRefreshInterval keeps polls off the store's apply lock.
+	checkpointRefreshInterval = 200 * time.Millisecond
+	// maxKnownCheckpoints covers the manifests that receivers may still be on.
+	maxKnownCheckpoints = 4
+)
+
+// knownCheckpoint caches a manifest's hash and size.
+type knownCheckpoint struct {
+	store.Checkpoint
+	summary CheckpointSummary
+}
+
+func summarizeCheckpoint(checkpoint store.Checkpoint) CheckpointSummary {
+	manifest := checkpoint.Manifest
+	return CheckpointSummary{Position: manifest.Position, ManifestHash: manifest.Hash(), Size: uint64(manifest.Size())}
+}
+
+// checkpointIndex remembers the checkpoints of which this node may hold chunks.
+type checkpointIndex struct {
+	mutex       sync.Mutex
+	known       []knownCheckpoint
+	stored      CheckpointSummary
+	refreshedAt time.Time
+}
+
+func (x *checkpointIndex) addCheckpoint(added store.Checkpoint) CheckpointSummary {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, known := range x.known {
+		if known.Manifest == added.Manifest {
+			return known.summary
+		}
+	}
+	x.known = slices.Insert(x.known[:min(len(x.known), maxKnownCheckpoints-1)], 0, knownCheckpoint{added, summarizeCheckpoint(added)})
+	return x.known[0].summary
+}
+
+func (x *checkpointIndex) findCheckpoint(manifestHash block.Hash) (store.Checkpoint, bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, known := range x.known {
+		if known.summary.ManifestHash == manifestHash {
+			return known.Checkpoint, true
+		}
+	}
+	return store.Checkpoint{}, false
+}
+
+// getStoredCheckpoint returns the store's certified checkpoint, or the zero value.
+func (x *checkpointIndex) getStoredCheckpoint(source *store.Store) CheckpointSummary {
+	x.mutex.Lock()
+	stored, isFresh := x.stored, time.Since(x.refreshedAt) < checkpointRefreshInterval
+	x.mutex.Unlock()
+	if isFresh {
+		return stored
+	}
+	stored = CheckpointSummary{}
+	if checkpoint, found := source.CertifiedCheckpoint(); found {
+		stored = x.addCheckpoint(checkpoint)
+	}
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.stored, x.refreshedAt = stored, time.Now()
+	return stored
+}
+
+// serveCall answers a peer. A response starts with its Outcome.
+func (r *Runner) serveCall(ctx context.Context, from transport.Identity, encoded []byte) ([]byte, error) {
+	request, err := decodeRequest(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if request.Kind == Poll {
+		return appendOffer([]byte{byte(Succeeded)}, r.buildOffer(request)), nil
+	}
+	r.mutex.Lock()
+	redirects, admitted := r.core.AdmitTransfer(from.Name)
+	r.mutex.Unlock()
+	if !admitted {
+		r.refusedTransfers.Add(1)
+		return appendRedirects([]byte{byte(Busy)}, redirects), nil
+	}
+	// ctx ends once the response has arrived or was abandoned.
+	defer context.AfterFunc(ctx, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.core.ReleaseTransfer()
+	})
+	response := r.buildTransfer(ctx, request)
+	if response == nil {
+		return []byte{byte(Unavailable)}, nil
+	}
+	r.mutex.Lock()
+	delay := r.core.PaceTransfer(r.getTime(), len(response))
+	r.mutex.Unlock()
+	// The wait outlasts a cancellation, so that cancelled requests cannot reserve
+	// the uplink further ahead than the admitted ones.
+	time.Sleep(delay)
+	r.servedBytes.Add(uint64(len(response)))
+	return response, nil
+}
+
+func (r *Runner) buildOffer(request Request) Offer {
+	local, source := r.readLocalState(), r.config.Store
+	offer := Offer{Head: local.Head, Checkpoint: r.checkpoints.getStoredCheckpoint(source)}
+	if local.History == request.History {
+		offer.Log = local.Log
+		offer.SkippedLogBytes = uint64(max(0, source.LogSizeFrom(request.Span.First)-source.LogSizeFrom(offer.Checkpoint.Position.Sequence+1)))
+	}
+	if checkpoint, found := r.checkpoints.findCheckpoint(request.Hash); found {
+		r.cache.extendLifetime()
+		offer.Chunks = NewBitmap(len(checkpoint.Manifest.Chunks))
+		for index := range checkpoint.Manifest.Chunks {
+			if source.HasChunk(checkpoint.Manifest.Chunks[index].Hash) {
+				offer.Chunks.Add(index)
+			}
+		}
+	}
+	return offer
+}
+
+// buildTransfer returns a successful response, or nil if the data is not here.
+func (r *Runner) buildTransfer(ctx context.Context, request Request) []byte {
+	switch request.Kind {
+	case FetchLog:
+		return r.buildLogResponse(request)
+	case FetchChunk:
+		if response, found := r.cache.findResponse(request.Hash); found {
+			return response
+		}
+		return r.compressChunk(ctx, request.Hash)
+	default:
+		checkpoint, found := r.checkpoints.findCheckpoint(request.Hash)
+		if !found {
+			return nil
+		}
+		return append(wire.AppendBytes([]byte{byte(Succeeded)}, checkpoint.Certificate.Bytes()), checkpoint.Manifest.Encode()...)
+	}
+}
+
+func (r *Runner) buildLogResponse(request Request) (response []byte) {
+	for next := request.Span.First; next <= request.Span.Last; {
+		// The spool is read first, because blocks move from it to the store.
+		blocks, _ := r.spool.ReadBlocks(next, logReadSize)
+		if len(blocks) == 0 {
+			blocks, _ = r.config.Store.ReadBlocks(next, logReadSize)
+		}
+		if len(blocks) == 0 || blocks[0].History != request.History {
+			break
+		}
+		if response == nil {
+			response = []byte{byte(Succeeded)}
+		}
+		for _, served := range blocks {
+			if next > request.Span.Last || len(response) >= logResponseSize {
+				return response
+			}
+			response, next = wire.AppendBytes(response, served.Bytes()), next+1
+		}
+	}
+	return response
+}
+
+// compressChunk uses at most half of each compression slot's core. Go has no
+// goroutine priorities; sleeping after each frame lets gossip and reads run
+// within a millisecond, even on one core.
+func (r *Runner) compressChunk(ctx context.Context, hash block.Hash) []byte {
+	select {
+	case r.compressionSlots <- struct{}{}:
+		defer func() { <-r.compressionSlots }()
+	case <-ctx.Done():
+		return nil
+	}
+	chunk, err := r.config.Store.ReadChunk(hash)
+	if err != nil {
+		return nil
+	}
+	response := append(make([]byte, 0, len(chunk)/assumedCompressionRatio), byte(Succeeded))
+	for frame := range slices.Chunk(chunk, frameSize) {
+		start := time.Now()
+		response = wire.AppendBytes(response, wire.Compress(frame))
+		time.Sleep(time.Since(start))
+	}
+	r.compressedChunks.Add(1)
+	r.cache.addResponse(hash, response)
+	return response
+}
