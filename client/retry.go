@@ -82,6 +82,7 @@ func fetchJSON[T any](ctx context.Context, c *Client, request *call) (T, error) 
 func (c *Client) execute(ctx context.Context, request *call) error {
 	var deadline time.Time
 	var reported error
+	var hasTransientRefusal bool
 	first, backoff := int(c.preferred.Load()), minBackoff
 	for attemptCount := 1; ; attemptCount++ {
 		position := (first + attemptCount - 1) % len(c.endpoints)
@@ -97,15 +98,16 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 		if reported == nil || code != Unreachable || errcode.Of(reported) == Unreachable && ctx.Err() == nil {
 			reported = err
 		}
+		hasTransientRefusal = hasTransientRefusal || isTransient(code) && code != Unreachable
 		if deadline.IsZero() {
 			deadline = time.Now().Add(c.retryTimeout)
 		}
 		if attemptCount%len(c.endpoints) == 0 && ctx.Err() == nil {
-			if !isTransient(errcode.Of(reported)) || !time.Now().Before(deadline) {
+			if !hasTransientRefusal && !isTransient(errcode.Of(reported)) || !time.Now().Before(deadline) {
 				return c.finishCall(request, reported)
 			}
 			sleepWithJitter(ctx, backoff)
-			backoff = min(2*backoff, maxBackoff)
+			backoff, hasTransientRefusal = min(2*backoff, maxBackoff), false
 		}
 		if ctx.Err() != nil {
 			return fmt.Errorf("%w (%w)", c.finishCall(request, reported), ctx.Err())

@@ -114,7 +114,7 @@ func (s *Service) SetGuard(ctx context.Context, caller *Caller, guard system.Gua
 
 // DeleteGuard removes the guard of prefix.
 func (s *Service) DeleteGuard(ctx context.Context, caller *Caller, prefix string) (uint64, error) {
-	return deletePolicy(ctx, s, caller, system.Guards, "guard", prefix)
+	return deletePolicy(ctx, s, caller, system.Guards, "guard", prefix, system.Guards.Delete(prefix))
 }
 
 // ListFreezes returns the freezes of keys that the caller may read.
@@ -129,7 +129,7 @@ func (s *Service) SetFreeze(ctx context.Context, caller *Caller, freeze system.F
 
 // DeleteFreeze removes the freeze of prefix.
 func (s *Service) DeleteFreeze(ctx context.Context, caller *Caller, prefix string) (uint64, error) {
-	return deletePolicy(ctx, s, caller, system.Freezes, "freeze", prefix)
+	return deletePolicy(ctx, s, caller, system.Freezes, "freeze", prefix, system.Freezes.Delete(prefix))
 }
 
 // ChangeMembers lists or changes the voters, and returns them.

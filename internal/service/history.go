@@ -30,7 +30,7 @@ func (s *Service) ListHistory(ctx context.Context, read *Read, prefix []byte, la
 	windowSize, isLogStartNear := uint64(limit), false
 	for lastIndex > block.Origin.Index && len(history.Entries) < limit && windowSize > 0 {
 		windowSize = min(windowSize, lastIndex-block.Origin.Index)
-		entries, err := s.readHistoryWindow(ctx, store.WatchOptions{Range: keys, FromIndex: lastIndex - windowSize + 1}, lastIndex, limit-len(history.Entries))
+		entries, err := s.readHistoryWindow(ctx, store.WatchOptions{Range: keys, FromIndex: lastIndex - windowSize + 1, ToIndex: lastIndex}, limit-len(history.Entries))
 		if errors.Is(err, store.ErrCompacted) {
 			windowSize, isLogStartNear = windowSize/2, true
 			continue
@@ -53,14 +53,13 @@ func (s *Service) ListHistory(ctx context.Context, read *Read, prefix []byte, la
 	return history, err
 }
 
-// readHistoryWindow returns the last limit entries of window up to lastIndex, newest first.
-func (s *Service) readHistoryWindow(ctx context.Context, window store.WatchOptions, lastIndex uint64, limit int) ([]apitypes.HistoryEntry, error) {
+// readHistoryWindow returns the last limit entries of window, newest first.
+func (s *Service) readHistoryWindow(ctx context.Context, window store.WatchOptions, limit int) ([]apitypes.HistoryEntry, error) {
 	watcher, err := s.store.Watch(window)
 	var entries []apitypes.HistoryEntry
-	for progressIndex := uint64(0); err == nil && progressIndex < lastIndex; {
+	for progressIndex := uint64(0); err == nil && progressIndex < window.ToIndex; {
 		var events []store.Event
 		events, progressIndex, err = watcher.Next(ctx)
-		events = slices.DeleteFunc(events, func(event store.Event) bool { return event.Index > lastIndex })
 		for i := max(0, len(events)-limit); i < len(events); i++ {
 			entries = append(entries, summarizeEvent(&events[i]))
 		}

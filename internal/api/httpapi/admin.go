@@ -30,21 +30,26 @@ func serveList[T any](list func(*service.Read) ([]T, error)) func(*exchange) err
 // The empty prefix covers every key, so it must never result from an omission.
 var errPrefixMissing = errcode.New(errcode.InvalidRequest, "prefix is missing; an empty prefix selects every key")
 
+// decodePolicy decodes a record that must have the member "prefix".
+func decodePolicy[T any](encoded jsontext.Value) (record T, err error) {
+	var required struct {
+		Prefix *string `json:"prefix"`
+	}
+	if err = decodeStrictly(encoded, &record); err == nil && (json.Unmarshal(encoded, &required) != nil || required.Prefix == nil) {
+		err = errPrefixMissing
+	}
+	return record, err
+}
+
 func serveSetPolicy[T any](change changeFunc[T]) func(*exchange) error {
 	return func(x *exchange) error {
 		body, err := readJSON[jsontext.Value](x)
 		if err != nil {
 			return err
 		}
-		var record T
-		if err := decodeStrictly(body, &record); err != nil {
+		record, err := decodePolicy[T](body)
+		if err != nil {
 			return err
-		}
-		var required struct {
-			Prefix *string `json:"prefix"`
-		}
-		if json.Unmarshal(body, &required) != nil || required.Prefix == nil {
-			return errPrefixMissing
 		}
 		return x.sendIndex(change(x.service, x.request.Context(), x.caller, record))
 	}

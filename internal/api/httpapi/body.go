@@ -126,7 +126,7 @@ func convertJSONError(err error) error {
 		cause := cmp.Or(semantic.Err, fmt.Errorf("unexpected JSON %v", semantic.JSONKind))
 		return errcode.New(errcode.InvalidRequest, "at %.200q: %.400v", semantic.JSONPointer, cause)
 	}
-	return errcode.New(errcode.InvalidRequest, "invalid JSON: %.200v", err)
+	return errcode.New(errcode.InvalidRequest, "%.400v", err)
 }
 
 // discardBody reads the rest of a refused request. Many clients send the whole

@@ -41,12 +41,18 @@ type opDecoder struct {
 func decodeTxn(body io.Reader) (apitypes.Txn, []kv.Op, error) {
 	var decoded struct {
 		apitypes.Txn
-		Decoder opDecoder `json:"ops"`
+		Decoder        opDecoder        `json:"ops"`
+		EncodedFreezes []jsontext.Value `json:"freeze"`
 	}
 	decoded.Decoder = opDecoder{body: body, partLimit: maxMemberJSONSize}
 	err := convertJSONError(json.UnmarshalRead(&decoded.Decoder, &decoded, json.RejectUnknownMembers(true)))
 	if err == nil && !decoded.Decoder.isPresent {
 		err = errcode.New(errcode.InvalidRequest, `member "ops" is missing`)
+	}
+	for i := 0; i < len(decoded.EncodedFreezes) && err == nil; i++ {
+		var freeze apitypes.Freeze
+		freeze, err = decodePolicy[apitypes.Freeze](decoded.EncodedFreezes[i])
+		decoded.Freeze = append(decoded.Freeze, freeze)
 	}
 	return decoded.Txn, decoded.Decoder.ops, err
 }
@@ -69,10 +75,11 @@ func (d *opDecoder) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	}
 	for d.isPresent, d.partLimit = true, maxOpJSONSize; decoder.PeekKind() != ']'; d.partSize = 0 {
 		var op apitypes.Op
-		if err := op.UnmarshalJSONFrom(decoder); err != nil {
-			return err
+		err := convertJSONError(op.UnmarshalJSONFrom(decoder))
+		if err == nil {
+			err = d.addOp(&op)
 		}
-		if err := d.addOp(&op); err != nil {
+		if err != nil {
 			return errcode.New(errcode.Of(err), "ops[%d]: %s", len(d.ops), errcode.From(err).Message)
 		}
 	}

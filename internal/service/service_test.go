@@ -1,0 +1,221 @@
+package service_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/servicetest"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/versions"
+)
+
+func expectCode(t *testing.T, operation string, err error, expected errcode.Code) {
+	t.Helper()
+	if errcode.Of(err) != expected {
+		t.Fatalf("%s: error %v, expected code %q", operation, err, expected)
+	}
+}
+
+func readKey(node *servicetest.Node, caller *service.Caller, key []byte, options service.ReadOptions) error {
+	read, err := node.Service.OpenRead(context.Background(), caller, &options)
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	_, _, _, err = read.Get(key)
+	return err
+}
+
+func createReader(t testing.TB, node *servicetest.Node) *service.Caller {
+	caller, err := node.Service.Authenticate(t.Context(), node.CreateToken(apitypes.Token{Name: "reader", ReadPrefixes: []string{"a/"}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return caller
+}
+
+func TestPlainReadDoesNotAllocate(t *testing.T) {
+	node, key := servicetest.Start(t, servicetest.Options{MaxStaleness: time.Second}), []byte("a/1")
+	caller, index := createReader(t, node), node.CommitOps(blocktest.Put("a/1", "x"))
+	var err error
+	allocationCount := testing.AllocsPerRun(10_000, func() { err = readKey(node, caller, key, service.ReadOptions{MinIndex: index}) })
+	if allocationCount != 0 || err != nil {
+		t.Fatalf("%v allocations, error %v, expected neither", allocationCount, err)
+	}
+}
+
+func BenchmarkRead(b *testing.B) {
+	node, key := servicetest.Start(b, servicetest.Options{}), []byte("a/1")
+	caller := createReader(b, node)
+	node.CommitOps(blocktest.Put("a/1", "x"))
+	for name, read := range map[string]func(){
+		"store":     func() { node.Store.Acquire().Get(key) },
+		"anonymous": func() { _ = readKey(node, service.Anonymous, key, service.ReadOptions{}) },
+		"token":     func() { _ = readKey(node, caller, key, service.ReadOptions{}) },
+		"options":   func() { _ = readKey(node, caller, key, service.ReadOptions{MinIndex: 2, MaxStaleness: time.Second}) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			b.RunParallel(func(iterations *testing.PB) {
+				for iterations.Next() {
+					read()
+				}
+			})
+		})
+	}
+}
+
+func TestRevocationEndsReadsAndWatches(t *testing.T) {
+	node := servicetest.Start(t, servicetest.Options{})
+	caller := createReader(t, node)
+	index := node.CommitOps(blocktest.Put("a/1", "x"))
+	expectCode(t, "granted key", readKey(node, caller, []byte("a/1"), service.ReadOptions{}), "")
+	expectCode(t, "other key", readKey(node, caller, []byte("b"), service.ReadOptions{}), errcode.Forbidden)
+	options := service.WatchOptions{WatchOptions: store.WatchOptions{Range: kv.PrefixRange([]byte("a/"))}}
+	watch, err := node.Service.OpenWatch(t.Context(), caller, options, &service.ReadOptions{})
+	expectCode(t, "open watch", err, "")
+	defer watch.Close()
+
+	_, err = node.Service.RevokeToken(t.Context(), node.Admin, "reader")
+	expectCode(t, "revoke", err, "")
+	node.CommitOps(blocktest.Put("a/1", "secret"))
+	_, err = watch.Next(t.Context())
+	expectCode(t, "watch", err, errcode.Unauthenticated)
+	expectCode(t, "read", readKey(node, caller, []byte("a/1"), service.ReadOptions{}), errcode.Unauthenticated)
+	expectCode(t, "past read", readKey(node, caller, []byte("a/1"), service.ReadOptions{Index: index}), errcode.Unauthenticated)
+}
+
+func TestNodeMaximumGovernsReadsWatchesAndReadiness(t *testing.T) {
+	node := servicetest.Start(t, servicetest.Options{MaxStaleness: time.Second})
+	watch, err := node.Service.OpenWatch(t.Context(), service.Anonymous, service.WatchOptions{}, &service.ReadOptions{})
+	expectCode(t, "open watch", err, "")
+	defer watch.Close()
+	for _, staleness := range []time.Duration{2 * time.Second, servicetest.UnknownStaleness} {
+		node.SetStaleness(staleness)
+		expectCode(t, "read", readKey(node, service.Anonymous, []byte("a"), service.ReadOptions{MaxStaleness: time.Hour}), errcode.TooStale)
+		expectCode(t, "readiness", node.Service.CheckReady(), errcode.TooStale)
+	}
+	_, err = watch.Next(t.Context())
+	expectCode(t, "watch", err, errcode.TooStale)
+}
+
+func TestLostIndexesAreHistoryMismatch(t *testing.T) {
+	directory, record := filepath.Join(t.TempDir(), "store"), system.Restores.Put("2", system.Restore{BackupIndex: 10, FirstIndex: 100})
+	err := store.Create(directory, block.Position{History: 2, Sequence: 1, Index: 100}, time.Now().UnixNano(), func(yield func(kv.Space, kv.Item) bool) {
+		yield(kv.System, kv.Item{Key: record.Key, Value: record.Value, ModIndex: 100, CreateIndex: 100, Version: 1})
+	})
+	expectCode(t, "create", err, "")
+	node := servicetest.Start(t, servicetest.Options{Directory: directory})
+	for index, expected := range map[uint64]errcode.Code{10: "", 11: errcode.HistoryMismatch, 99: errcode.HistoryMismatch, 100: ""} {
+		expectCode(t, fmt.Sprint("min_index ", index), readKey(node, service.Anonymous, []byte("a"), service.ReadOptions{MinIndex: index}), expected)
+	}
+	expectCode(t, "index", readKey(node, service.Anonymous, []byte("a"), service.ReadOptions{Index: 50}), errcode.HistoryMismatch)
+	_, err = node.Service.OpenWatch(t.Context(), service.Anonymous, service.WatchOptions{WatchOptions: store.WatchOptions{FromIndex: 50}}, &service.ReadOptions{})
+	expectCode(t, "watch", err, errcode.HistoryMismatch)
+	_, err = node.Service.WaitFleet(t.Context(), service.Anonymous, 50, time.Second)
+	expectCode(t, "wait", err, errcode.HistoryMismatch)
+}
+
+func TestLargeRequestsDoNotBlockSmallerOnes(t *testing.T) {
+	node := servicetest.Start(t, servicetest.Options{})
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, size := range []int64{2 * kv.MaxTransactionSize, kv.MaxValueSize, 100} {
+		reservation, err := node.Service.Reserve(ended, size)
+		expectCode(t, fmt.Sprint("reserve ", size), err, "")
+		defer reservation.Release()
+	}
+	_, err := node.Service.Reserve(ended, kv.MaxValueSize+1)
+	expectCode(t, "second large request", err, errcode.Overloaded)
+}
+
+func TestConcurrentUpdatesKeepTokenNamesUnique(t *testing.T) {
+	node := servicetest.Start(t, servicetest.Options{})
+	var group sync.WaitGroup
+	var successCount atomic.Int32
+	for range 8 {
+		group.Go(func() {
+			if _, err := node.Service.CreateToken(t.Context(), node.Admin, apitypes.TokenRequest{Token: apitypes.Token{Name: "same", Admin: true}}); err == nil {
+				successCount.Add(1)
+			}
+		})
+	}
+	if group.Wait(); successCount.Load() != 1 {
+		t.Fatalf("%d tokens were created under one name", successCount.Load())
+	}
+}
+
+// listAllHistory follows NextIndex to the end.
+func listAllHistory(t *testing.T, node *servicetest.Node, prefix string, limit int) (indexes []uint64, isCompacted bool) {
+	read, err := node.Service.OpenRead(t.Context(), service.Anonymous, &service.ReadOptions{})
+	expectCode(t, "open read", err, "")
+	defer read.Release()
+	for lastIndex := uint64(0); ; {
+		history, err := node.Service.ListHistory(t.Context(), &read, []byte(prefix), lastIndex, limit)
+		expectCode(t, "history", err, "")
+		for _, entry := range history.Entries {
+			indexes = append(indexes, entry.Index)
+		}
+		if lastIndex = history.NextIndex; lastIndex == 0 {
+			slices.Reverse(indexes)
+			return indexes, history.Compacted
+		}
+	}
+}
+
+func TestHistoryPagesAreComplete(t *testing.T) {
+	node := servicetest.Start(t, servicetest.Options{})
+	var expected []uint64
+	for i := range 120 {
+		if i%7 < 2 {
+			expected = append(expected, node.CommitOps(blocktest.Put("a/1", fmt.Sprint(i))))
+		} else {
+			node.CommitOps(blocktest.Put("b", fmt.Sprint(i)))
+		}
+	}
+	for _, limit := range []int{1, 5, len(expected), 1000} {
+		if actual, isCompacted := listAllHistory(t, node, "a/", limit); !slices.Equal(actual, expected) || isCompacted {
+			t.Errorf("limit %d: indexes %v, compacted %t, expected %v", limit, actual, isCompacted, expected)
+		}
+	}
+}
+
+func TestKeptVersionsOutliveTheLog(t *testing.T) {
+	node, keys := servicetest.Start(t, servicetest.Options{Retention: 100 * time.Millisecond}), kv.PrefixRange([]byte("a/"))
+	first := node.CommitOps(blocktest.Put("a/1", "old"), versions.BuildMarkOp(keys.Start))
+	second := node.CommitOps(blocktest.Put("a/1", "new"), blocktest.Put("a/2", "new"))
+	node.WaitUntil("the log is trimmed", func() bool {
+		node.CommitOps(blocktest.Put("b", time.Now().String()))
+		_, err := node.Store.Watch(store.WatchOptions{FromIndex: second})
+		return err != nil
+	})
+	third := node.CommitOps(blocktest.Put("a/3", "new"))
+	_, err := node.Service.OpenWatch(t.Context(), service.Anonymous, service.WatchOptions{WatchOptions: store.WatchOptions{FromIndex: first}}, &service.ReadOptions{})
+	expectCode(t, "watch", err, errcode.Compacted)
+	if actual, isCompacted := listAllHistory(t, node, "a/", 2); !slices.Equal(actual, []uint64{first, second, third}) || !isCompacted {
+		t.Errorf("history has indexes %v, compacted %t, expected %d, %d and %d", actual, isCompacted, first, second, third)
+	}
+
+	current, err := node.Service.OpenRead(t.Context(), service.Anonymous, &service.ReadOptions{})
+	expectCode(t, "open read", err, "")
+	defer current.Release()
+	scan, err := node.Service.FindVersion(t.Context(), &current, keys, first, 10)
+	expectCode(t, "find version", err, "")
+	var actual string
+	if err := scan(func(item kv.Item) bool { actual += fmt.Sprintf("%s=%s;", item.Key, item.Value); return true }); err != nil || actual != "a/1=old;" {
+		t.Errorf("version %d is %q, %v, expected a/1=old;", first, actual, err)
+	}
+}

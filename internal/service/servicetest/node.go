@@ -1,0 +1,168 @@
+// Package servicetest runs a service.Service over a real store and sequencer,
+// without Raft or a network, for the tests of protocol adapters and clients.
+package servicetest
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/sequencer"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/txn"
+)
+
+const (
+	// AdminToken is the secret of the token "admin".
+	AdminToken = "epilog_test_admin"
+	// Name is the name of the node, which is the only voter.
+	Name = "voter-1"
+	// UnknownStaleness is an argument of SetStaleness.
+	UnknownStaleness time.Duration = -1
+)
+
+// Options configures Start.
+type Options struct {
+	// Directory holds the store. It defaults to a new temporary directory.
+	Directory string
+	// Retention is also the checkpoint interval. It defaults to an hour.
+	Retention    time.Duration
+	MaxStaleness time.Duration
+	Fleet        service.Fleet
+}
+
+// Node is a cluster of one voter. It implements service.Node and service.Leader.
+type Node struct {
+	*sequencer.Runner
+	Service *service.Service
+	Store   *store.Store
+	// Admin is the caller of AdminToken.
+	Admin *service.Caller
+	// IsNotReady makes Ready fail.
+	IsNotReady atomic.Bool
+
+	t         testing.TB
+	staleness atomic.Int64
+}
+
+// Start returns a Node that is ready and leads. It stops at the end of the test.
+func Start(t testing.TB, options Options) *Node {
+	t.Helper()
+	if options.Directory == "" {
+		options.Directory = t.TempDir()
+	}
+	if options.Retention == 0 {
+		options.Retention = time.Hour
+	}
+	logger := slog.New(slog.DiscardHandler)
+	opened, err := store.Open(store.Options{Directory: options.Directory, Retention: options.Retention, Voter: true, Logger: logger})
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := &Node{Store: opened, t: t, Runner: sequencer.NewRunner(sequencer.Config{
+		Settings: sequencer.Settings{
+			Signer: blocktest.Key{}, CheckpointInterval: options.Retention, MaxLogBytesPerSecond: 1 << 30, MaxKeysPerSecond: 1 << 30,
+			Genesis: system.Genesis{Tokens: []system.Token{{Name: "admin", SecretHash: system.HashSecret(AdminToken), Admin: true}}},
+		},
+		Store: opened, Logger: logger,
+		Propose: func(_ uint64, proposal *block.Block) error { return opened.Apply(proposal) },
+		GetVoterSet: func() system.VoterSet {
+			return system.VoterSet{Leader: Name, Voters: []system.Site{{Name: Name, Address: "voter-1.invalid:7000"}}}
+		},
+	})}
+	n.Service = service.New(service.Config{Store: opened, Node: n, Leader: n, Fleet: options.Fleet, MaxStaleness: options.MaxStaleness})
+
+	var group sync.WaitGroup
+	for _, run := range []func(context.Context) error{opened.Run, n.Run} {
+		group.Go(func() { _ = run(t.Context()) }) // A failure shows in the test's own requests.
+	}
+	t.Cleanup(func() {
+		group.Wait()
+		opened.Close()
+	})
+	n.SetLeadership(1, true)
+	n.WaitUntil("the voter set is committed", func() bool {
+		view := opened.Acquire()
+		defer view.Release()
+		_, found := view.GetItem(kv.System, system.VoterSets.Key(""))
+		return found
+	})
+	if n.Admin, err = n.Service.Authenticate(t.Context(), AdminToken); err != nil {
+		t.Fatal(err)
+	}
+	return n
+}
+
+// WaitUntil polls condition, and fails the test if it stays false for a minute.
+func (n *Node) WaitUntil(description string, condition func() bool) {
+	n.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			n.t.Fatalf("timed out waiting until %s", description)
+		}
+	}
+}
+
+// CommitOps commits one transaction as the administrator and returns its index.
+func (n *Node) CommitOps(ops ...kv.Op) uint64 {
+	n.t.Helper()
+	result, err := n.Service.Write(n.t.Context(), n.Admin, &txn.Request{Ops: ops})
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return result.Index
+}
+
+// CreateToken returns the secret of a new token.
+func (n *Node) CreateToken(token apitypes.Token) string {
+	n.t.Helper()
+	created, err := n.Service.CreateToken(n.t.Context(), n.Admin, apitypes.TokenRequest{Token: token})
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return created.Secret
+}
+
+// SetStaleness sets what Staleness returns. It is 0 at first.
+func (n *Node) SetStaleness(staleness time.Duration) { n.staleness.Store(int64(staleness)) }
+
+// Staleness implements service.Node.
+func (n *Node) Staleness() (time.Duration, bool) {
+	staleness := time.Duration(n.staleness.Load())
+	return staleness, staleness != UnknownStaleness
+}
+
+// Ready implements service.Node.
+func (n *Node) Ready() error {
+	if n.IsNotReady.Load() {
+		return errcode.New(errcode.NotReady, "catching up")
+	}
+	return nil
+}
+
+// Status implements service.Node.
+func (n *Node) Status() apitypes.Status {
+	index := n.Store.Head().Index
+	return apitypes.Status{
+		Name: Name, Role: "voter", Ready: n.Ready() == nil, IsLeader: true, Term: 1,
+		AppliedIndex: index, KnownCommitIndex: index, StalenessMs: apitypes.ToMilliseconds(n.Staleness()),
+	}
+}
+
+// ReadPosition implements service.Leader.
+func (n *Node) ReadPosition(context.Context) (block.Position, error) { return n.Store.Head(), nil }
+
+// ChangeMembers implements service.Leader. It changes nothing.
+func (n *Node) ChangeMembers(context.Context, apitypes.MemberChange) ([]apitypes.Member, error) {
+	return []apitypes.Member{{Name: Name, IsLeader: true}}, nil
+}
