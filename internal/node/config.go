@@ -3,7 +3,10 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
+	"net/netip"
+	"path/filepath"
 	"time"
 
 	"github.com/hulvane/epilog/internal/peer"
@@ -13,6 +16,13 @@ import (
 const (
 	GenesisFileName = "genesis.json"
 	WitnessFileName = "witness"
+)
+
+// The subdirectories of a data directory.
+const (
+	StoreDirectoryName   = "store"
+	catchupDirectoryName = "catchup"
+	raftDirectoryName    = "raft"
 )
 
 // Defaults for the zero values of Config.
@@ -33,7 +43,7 @@ type Config struct {
 	DataDirectory string
 	// Address is the peer host:port that other nodes use.
 	Address string
-	// ListenAddress is the host:port to bind. It defaults to Address if that is a
+	// ListenAddress is the ip:port to bind. It defaults to Address if that is a
 	// loopback address, and otherwise to its port on every interface.
 	ListenAddress string
 	Region        string
@@ -59,4 +69,28 @@ type Config struct {
 	// compressed log bytes and changed keys. 0 selects a limit that replicas on
 	// 200 Mbit/s links can relay, or a higher one while the roster is empty.
 	MaxLogBytesPerSecond, MaxKeysPerSecond int
+}
+
+func (c Config) withDefaults() Config {
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.LogRetention = cmp.Or(c.LogRetention, DefaultLogRetention)
+	c.WitnessPath = cmp.Or(c.WitnessPath, filepath.Join(c.BundleDirectory, WitnessFileName))
+	if c.Role == peer.Voter {
+		c.UplinkBytesPerSecond = cmp.Or(c.UplinkBytesPerSecond, DefaultVoterUplink)
+	}
+	c.UplinkBytesPerSecond = cmp.Or(c.UplinkBytesPerSecond, DefaultReplicaUplink)
+	return c
+}
+
+// getDefaultListenAddress binds every interface, because the advertised address
+// of a host behind NAT is on none of them.
+func getDefaultListenAddress(advertised netip.AddrPort) netip.AddrPort {
+	switch {
+	case advertised.Addr().IsLoopback():
+		return advertised
+	case advertised.Addr().Is4():
+		return netip.AddrPortFrom(netip.IPv4Unspecified(), advertised.Port())
+	default:
+		return netip.AddrPortFrom(netip.IPv6Unspecified(), advertised.Port())
+	}
 }

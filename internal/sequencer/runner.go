@@ -41,6 +41,7 @@ type Runner struct {
 	leadershipChanged chan struct{}
 	// clockOffset is block time minus monotonic time, or 0 while no Core leads.
 	clockOffset atomic.Int64
+	endedTerm   atomic.Uint64
 	submissions chan *Submission
 	// results carries the outcomes of background work to the loop.
 	results chan func()
@@ -76,6 +77,9 @@ func (r *Runner) SetLeadership(term uint64, isLeading bool) {
 	default:
 	}
 }
+
+// GetEndedTerm returns the last term in which the Runner stopped sequencing.
+func (r *Runner) GetEndedTerm() uint64 { return r.endedTerm.Load() }
 
 // Write commits request. Its error is ErrNotLeader or has an errcode.Code.
 func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
@@ -180,6 +184,7 @@ func (r *Runner) updateTime() time.Duration {
 		clockOffset = unixTime - int64(now)
 		r.clock.unixTime = unixTime
 	} else {
+		r.endedTerm.Store(r.coreTerm)
 		r.clock.observeLog(now, r.view.Time())
 	}
 	if r.clockOffset.Store(clockOffset); r.core != nil {
@@ -193,7 +198,7 @@ func (r *Runner) updateLeadership() {
 	if term == r.coreTerm {
 		return
 	}
-	r.coreTerm = term
+	defer func() { r.coreTerm = term }()
 	r.refreshView()
 	now := r.updateTime()
 	if r.core != nil {
@@ -236,7 +241,7 @@ func (r *Runner) tickCore() time.Duration {
 	}
 	for _, proposal := range effects.Blocks {
 		// A decision that was based on damaged data must not enter the log.
-		if r.view.Err() != nil || r.config.Propose(core.term, proposal) != nil {
+		if r.view.Err() != nil || r.config.Store.Damaged() != nil || r.config.Propose(core.term, proposal) != nil {
 			core.StepDown(proposal)
 			return 0
 		}

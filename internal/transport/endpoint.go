@@ -38,6 +38,7 @@ const (
 	ChannelCatchup
 	ChannelFleet
 	ChannelCheckpoint
+	ChannelInstance
 )
 
 // Payload limits in bytes.

@@ -68,9 +68,12 @@ type Disk struct {
 
 // Catchup is the progress of a transfer.
 type Catchup struct {
-	Phase      string `json:"phase"`
-	DoneBytes  int64  `json:"done_bytes"`
-	TotalBytes int64  `json:"total_bytes"`
+	Phase          string `json:"phase"`
+	DoneBytes      int64  `json:"done_bytes"`
+	TotalBytes     int64  `json:"total_bytes"`
+	BytesPerSecond int64  `json:"bytes_per_second"`
+	// SecondsLeft is 0 while the rate is unknown.
+	SecondsLeft float64 `json:"seconds_left"`
 }
 
 // ToMilliseconds rounds an upper bound up, or returns nil unless it is known.

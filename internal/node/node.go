@@ -1,0 +1,234 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hulvane/epilog/internal/auth"
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/catchup"
+	"github.com/hulvane/epilog/internal/fleet"
+	"github.com/hulvane/epilog/internal/forward"
+	"github.com/hulvane/epilog/internal/gossip"
+	"github.com/hulvane/epilog/internal/membership"
+	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+// Node is one voter or replica.
+type Node struct {
+	config      Config
+	self        peer.Info
+	startTime   time.Time
+	credentials *auth.Credentials
+
+	store      *store.Store
+	endpoint   *transport.Endpoint
+	directory  *directory
+	clones     cloneDetector
+	gossip     *gossip.Runner
+	catchup    *catchup.Runner
+	membership *membership.Membership
+	service    *service.Service
+	// voter is nil on a replica.
+	voter *voter
+	// endpoints is endpoint and, on a voter, the consensus endpoint.
+	endpoints []*transport.Endpoint
+	// closers release what Open acquired. They run in reverse order.
+	closers []func() error
+
+	// hasCaughtUp stays set: a node that is cut off later keeps serving.
+	hasCaughtUp     atomic.Bool
+	logBytesApplied atomic.Uint64
+	// blockTerm is the term of the last delivered block.
+	blockTerm atomic.Uint64
+	// deliverError is the failure of the last delivery, such as a full disk.
+	deliverError atomic.Pointer[error]
+}
+
+// Open loads the node's state and binds its peer ports. The caller must then
+// call Run, which releases them.
+func Open(config Config) (*Node, error) {
+	n := &Node{config: config.withDefaults(), startTime: time.Now()}
+	for _, openPart := range []func() error{n.loadIdentity, n.openStore, n.openReplication, n.openService} {
+		if err := openPart(); err != nil {
+			return nil, errors.Join(err, n.closeParts())
+		}
+	}
+	return n, nil
+}
+
+func (n *Node) loadIdentity() (err error) {
+	if n.credentials, err = auth.LoadCredentials(n.config.BundleDirectory); err != nil {
+		return err
+	}
+	if role := n.credentials.Role(); role != n.config.Role {
+		return fmt.Errorf("the certificate of %s is for a %s, not a %s", n.credentials.Name(), role, n.config.Role)
+	}
+	address, err := resolveAddress(context.Background(), n.config.Address)
+	if err != nil {
+		return fmt.Errorf("resolve the node's own address: %w", err)
+	}
+	n.self = peer.Info{
+		Name: n.credentials.Name(), Role: n.config.Role, Region: n.config.Region, Address: address,
+		FailureDomain: cmp.Or(n.config.FailureDomain, address.Addr().String()),
+	}
+	return nil
+}
+
+func (n *Node) openStore() (err error) {
+	if err := os.MkdirAll(n.config.DataDirectory, 0o700); err != nil {
+		return err
+	}
+	// Replicas spread their checkpoints, so that few relays are busy at once.
+	// Voters start at once: a checkpoint cannot be served before they certify it.
+	jitter := n.config.LogRetention / 4
+	if n.config.Role == peer.Voter {
+		jitter = 0
+	}
+	n.store, err = store.Open(store.Options{
+		Directory: filepath.Join(n.config.DataDirectory, StoreDirectoryName), Retention: n.config.LogRetention,
+		Voter: n.config.Role == peer.Voter, CheckpointJitter: jitter, Logger: n.config.Logger,
+		OnApply: func(position block.Position) {
+			if n.gossip != nil { // It is nil during recovery.
+				n.gossip.NoteApplied(position)
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.store.Close)
+	n.hasCaughtUp.Store(n.config.ServeStaleOnStart && n.hasCaughtUpBefore())
+	n.directory, err = loadDirectory(filepath.Join(n.config.BundleDirectory, GenesisFileName), n.store)
+	return err
+}
+
+func (n *Node) openReplication() (err error) {
+	listenAddress := getDefaultListenAddress(n.self.Address)
+	if n.config.ListenAddress != "" {
+		if listenAddress, err = netip.ParseAddrPort(n.config.ListenAddress); err != nil {
+			return fmt.Errorf("listen address %q: %w", n.config.ListenAddress, err)
+		}
+	}
+	if n.endpoint, err = n.openEndpoint(listenAddress, n.checkPeer); err != nil {
+		return err
+	}
+	n.clones.serveInstanceID(n.endpoint, n.self.Name)
+	uplink, logger := int64(n.config.UplinkBytesPerSecond), n.config.Logger
+	n.catchup, err = catchup.NewRunner(catchup.Config{
+		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store,
+		Directory: filepath.Join(n.config.DataDirectory, catchupDirectoryName), EgressBytesPerSecond: uplink, Logger: logger,
+	})
+	if err != nil {
+		return err
+	}
+	n.gossip = gossip.NewRunner(gossip.Config{
+		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Log: n.store, Deliver: n.deliverBlock,
+		EgressBytesPerSecond: uplink, Logger: logger,
+	})
+	n.membership, err = membership.New(membership.Config{
+		Self: n.self, Endpoint: n.endpoint, Directory: n.config.DataDirectory, OnChange: n.directory.noteMembersChanged, Logger: logger,
+	})
+	if err == nil && n.config.Role == peer.Voter {
+		n.voter, err = openVoter(n, peer.ConsensusAddress(listenAddress))
+	}
+	return err
+}
+
+func (n *Node) openEndpoint(address netip.AddrPort, isRevoked func(transport.Identity) bool) (*transport.Endpoint, error) {
+	endpoint, err := transport.Listen(transport.Config{Address: address.String(), Credentials: n.credentials, IsRevoked: isRevoked, Logger: n.config.Logger})
+	if err != nil {
+		return nil, err
+	}
+	n.endpoints, n.closers = append(n.endpoints, endpoint), append(n.closers, endpoint.Close)
+	return endpoint, nil
+}
+
+// checkPeer reports whether identity is revoked. The transport calls it for every
+// session, which also shows the addresses that each name uses.
+func (n *Node) checkPeer(identity transport.Identity) bool {
+	isRevoked := n.directory.isRevoked(identity)
+	if !isRevoked {
+		n.clones.noteSession(identity)
+	}
+	return isRevoked
+}
+
+func (n *Node) openService() error {
+	router := &forward.Router{Endpoint: n.endpoint, GetRoute: n.getReplicaRoute}
+	if n.voter != nil {
+		router = &forward.Router{Local: n.voter, Endpoint: n.voter.endpoint, GetRoute: n.voter.getRoute}
+	}
+	fleetView := fleet.New(fleet.Config{Name: n.self.Name, Endpoint: n.endpoint, Store: n.store, Status: n.Status, Liveness: n.getLiveness})
+	n.closers = append(n.closers, func() error { fleetView.Close(); return nil })
+	n.service = service.New(service.Config{Store: n.store, Node: n, Leader: router, Fleet: fleetView, MaxStaleness: n.config.MaxStaleness})
+	return nil
+}
+
+// Service returns the layer that client protocols use.
+func (n *Node) Service() *service.Service { return n.service }
+
+// Run replicates until ctx ends or a part fails, and then closes the node.
+func (n *Node) Run(ctx context.Context) error {
+	// A stopping leader hands over first, and needs the other parts until then.
+	partsContext, stopParts := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopParts()
+	parts, partsContext := errgroup.WithContext(partsContext)
+	for _, runPart := range n.listParts() {
+		parts.Go(func() error { return runPart(partsContext) })
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	context.AfterFunc(partsContext, stop)
+
+	var err error
+	if n.voter != nil {
+		err = n.voter.consensus.Run(ctx)
+	} else {
+		<-ctx.Done()
+	}
+	stopParts()
+	return errors.Join(err, parts.Wait(), n.closeParts())
+}
+
+func (n *Node) closeParts() (err error) {
+	for _, closePart := range slices.Backward(n.closers) {
+		err = errors.Join(err, closePart())
+	}
+	return err
+}
+
+func (n *Node) deliverBlock(delivered *block.Block) error {
+	if err := n.catchup.Deliver(delivered); err != nil {
+		n.deliverError.Store(&err)
+		return err
+	}
+	n.deliverError.Store(nil)
+	n.blockTerm.Store(delivered.Term)
+	n.logBytesApplied.Add(uint64(len(delivered.Bytes())))
+	return nil
+}
+
+// getReplicaRoute trusts the log's leader only while a majority has recently
+// confirmed it. A write to a leader that is gone has an unknown outcome, where
+// the client could have had a definite refusal.
+func (n *Node) getReplicaRoute() forward.Route {
+	const maxRouteStaleness = 3 * time.Second
+	if staleness, isKnown := n.Staleness(); !isKnown || staleness > maxRouteStaleness {
+		return forward.Route{}
+	}
+	return n.directory.getRoute(n.directory.getLeader().Address)
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"os"
+	"time"
+)
+
+// How often a node polls what has no change notification.
+const (
+	// settingsInterval bounds the delay of a revocation or a renewed certificate.
+	settingsInterval  = time.Second
+	isolationInterval = 50 * time.Millisecond
+	// leaderInterval bounds how long a written checkpoint cannot be served.
+	leaderInterval     = 250 * time.Millisecond
+	cloneCheckInterval = 5 * time.Second
+)
+
+// part runs until its context ends. An error stops the node.
+type part func(context.Context) error
+
+func (n *Node) listParts() []part {
+	parts := []part{
+		n.store.Run, n.gossip.Run, n.catchup.Run, n.membership.Run, n.awaitCatchUp,
+		n.repeatTask("refresh peers", settingsInterval, n.refreshPeers),
+		n.repeatTask("reload credentials", settingsInterval, func(context.Context) error { return n.credentials.Reload() }),
+		n.repeatTask("check identities", cloneCheckInterval, func(ctx context.Context) error { return n.clones.checkSessions(ctx, n.endpoint) }),
+	}
+	if n.config.IsolationFile != "" {
+		parts = append(parts, n.repeatTask("poll the isolation file", isolationInterval, n.pollIsolationFile))
+	}
+	if n.voter != nil {
+		parts = append(parts, n.voter.sequencer.Run,
+			n.repeatTask("certify checkpoint", leaderInterval, n.voter.certifyCheckpoint),
+			n.repeatTask("resign", leaderInterval, n.voter.resignIfStuck))
+	}
+	return parts
+}
+
+// repeatTask returns a part that calls task at once and then every interval, and
+// logs each new error.
+func (n *Node) repeatTask(description string, interval time.Duration, task func(context.Context) error) part {
+	return func(ctx context.Context) error {
+		ticks, lastFailure := time.Tick(interval), ""
+		for {
+			if err := task(ctx); err == nil {
+				lastFailure = ""
+			} else if err.Error() != lastFailure && ctx.Err() == nil {
+				lastFailure = err.Error()
+				n.config.Logger.Warn("periodic task failed", "task", description, "error", err)
+			}
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-ticks:
+			}
+		}
+	}
+}
+
+func (n *Node) pollIsolationFile(context.Context) error {
+	_, err := os.Stat(n.config.IsolationFile)
+	for _, endpoint := range n.endpoints {
+		endpoint.SetIsolated(err == nil)
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/buildinfo"
+	"github.com/hulvane/epilog/internal/catchup"
+	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/gossip"
+	"github.com/hulvane/epilog/internal/membership"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+// Stats holds the counters and gauges of every part.
+type Stats struct {
+	Store      store.Stats
+	Transport  transport.Stats
+	Gossip     gossip.Stats
+	Catchup    catchup.Stats
+	Membership membership.Stats
+	// Consensus and ConsensusTransport are zero on a replica.
+	Consensus          consensus.Stats
+	ConsensusTransport transport.Stats
+}
+
+// Stats returns the current counters and gauges.
+func (n *Node) Stats() Stats {
+	stats := Stats{
+		Store: n.store.Stats(), Transport: n.endpoint.Stats(), Gossip: n.gossip.Stats(),
+		Catchup: n.catchup.Stats(), Membership: n.membership.Stats(),
+	}
+	if n.voter != nil {
+		stats.Consensus, stats.ConsensusTransport = n.voter.consensus.Stats(), n.voter.endpoint.Stats()
+	}
+	return stats
+}
+
+// Status returns the node's report on itself. The service adds its readiness.
+func (n *Node) Status() apitypes.Status {
+	staleness := apitypes.ToMilliseconds(n.Staleness())
+	head, stats := n.store.Head(), n.Stats()
+	status := apitypes.Status{
+		Name: n.self.Name, Role: string(n.self.Role), Region: n.self.Region, Version: buildinfo.GetVersion(), StartedAt: n.startTime,
+		Leader: n.directory.getLeader().Name, Term: n.blockTerm.Load(), History: head.History,
+		AppliedIndex: head.Index, KnownCommitIndex: max(head.Index, n.gossip.KnownHead().Index), StalenessMs: staleness,
+		SnapshotsInstalled: stats.Catchup.SnapshotsInstalled, ChildCount: stats.Gossip.ChildCount,
+		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats), Alarms: n.clones.listAlarms(),
+	}
+	for _, parent := range stats.Gossip.Parents {
+		status.Parents = append(status.Parents, apitypes.Parent{
+			Name: parent.Name, Region: parent.Region, Loss: stats.Gossip.Loss,
+			RoundTripMs: float64(parent.RoundTrip) / float64(time.Millisecond),
+		})
+	}
+	if stats.Gossip.IsDiverged {
+		status.Alarms = append(status.Alarms, "the local log differs from the signed log of the peers")
+	}
+	if n.voter != nil {
+		raft := n.voter.consensus.Status()
+		status.IsLeader, status.Leader, status.Term = raft.IsLeader, raft.Leader.Name, raft.Term
+		if raft.Recovering {
+			status.Alarms = append(status.Alarms, "not voting: "+raft.Reason)
+		}
+	}
+	return status
+}
+
+func (n *Node) describeDisk(stats *Stats) apitypes.Disk {
+	disk := apitypes.Disk{UsedBytes: stats.Store.DiskBytes + stats.Catchup.SpoolBytes}
+	var filesystem unix.Statfs_t
+	if unix.Statfs(n.config.DataDirectory, &filesystem) == nil {
+		disk.FreeBytes = int64(filesystem.Bavail * uint64(filesystem.Bsize))
+	}
+	if err := n.store.Damaged(); err != nil {
+		disk.Error = err.Error()
+	} else if err := n.deliverError.Load(); err != nil {
+		disk.Error = (*err).Error()
+	}
+	return disk
+}
+
+func (n *Node) describeCatchup() *apitypes.Catchup {
+	progress := n.catchup.Progress()
+	if progress.Phase == catchup.PhaseIdle {
+		return nil
+	}
+	return &apitypes.Catchup{
+		Phase: string(progress.Phase), DoneBytes: int64(progress.ReceivedBytes), TotalBytes: int64(progress.TotalBytes),
+		BytesPerSecond: int64(progress.BytesPerSecond), SecondsLeft: progress.TimeLeft.Seconds(),
+	}
+}
+
+func (n *Node) sumCounters(stats *Stats) apitypes.Counters {
+	peers, voters := stats.Transport, stats.ConsensusTransport
+	return apitypes.Counters{
+		BytesSent: peers.BytesSent + voters.BytesSent, BytesReceived: peers.BytesReceived + voters.BytesReceived,
+		PacketsSent: peers.PacketsSent + voters.PacketsSent, PacketsReceived: peers.PacketsReceived + voters.PacketsReceived,
+		LogBytesApplied: n.logBytesApplied.Load(), CatchupBytesServed: stats.Catchup.ServedBytes,
+		CheckpointsWritten: stats.Store.CheckpointsWritten, Suspicions: stats.Membership.Suspicions,
+		MembersDeclaredDead: stats.Membership.Deaths, MembersDead: uint64(stats.Membership.DeadMembers),
+	}
+}

@@ -1,0 +1,173 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/forward"
+	"github.com/hulvane/epilog/internal/sequencer"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/txn"
+)
+
+// memberChangeTimeout covers an election and a few commits.
+const memberChangeTimeout = 15 * time.Second
+
+// voter is what a voter has beyond a replica. It implements forward.Leader.
+type voter struct {
+	name      string
+	store     *store.Store
+	directory *directory
+	endpoint  *transport.Endpoint
+	consensus *consensus.Runner
+	sequencer *sequencer.Runner
+	certified certification
+}
+
+// Vouch lets a stopped voter vote again with the disk that it has.
+func Vouch(config Config) error {
+	return consensus.Vouch(filepath.Join(config.DataDirectory, raftDirectoryName), config.withDefaults().WitnessPath)
+}
+
+func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
+	v = &voter{name: n.self.Name, store: n.store, directory: n.directory}
+	if v.endpoint, err = n.openEndpoint(listenAddress, n.directory.isRevoked); err != nil {
+		return nil, err
+	}
+	var members []consensus.Member
+	for _, site := range n.directory.genesis.Voters {
+		members = append(members, consensus.Member{Name: site.Name, Address: site.Address, Region: site.Region})
+	}
+	v.consensus, err = consensus.NewRunner(consensus.Config{
+		Name: v.name, Directory: filepath.Join(n.config.DataDirectory, raftDirectoryName), WitnessPath: n.config.WitnessPath,
+		InitialMembers: members, Endpoint: v.endpoint, Store: n.store, PreferredRegion: n.config.PreferredLeaderRegion,
+		OnCommit: n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
+		OnLeadership: func(term uint64, isLeading bool) {
+			n.gossip.SetLeader(isLeading)
+			v.sequencer.SetLeadership(term, isLeading)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	v.sequencer = sequencer.NewRunner(sequencer.Config{
+		Store: n.store, Propose: v.consensus.Propose, GetVoterSet: v.getVoterSet, Logger: n.config.Logger,
+		Settings: sequencer.Settings{
+			Signer: n.credentials, Genesis: n.directory.genesis, CheckpointInterval: n.config.LogRetention,
+			MaxLogBytesPerSecond: n.config.MaxLogBytesPerSecond, MaxKeysPerSecond: n.config.MaxKeysPerSecond,
+		},
+	})
+	forward.Serve(v.endpoint, v)
+	v.endpoint.HandleCalls(transport.ChannelCheckpoint, v.serveCheckpointDigest)
+	return v, nil
+}
+
+func (v *voter) getRoute() forward.Route {
+	leader := v.consensus.Status().Leader
+	if leader.Name == v.name {
+		return forward.Route{IsLocal: true}
+	}
+	return v.directory.getRoute(leader.Address)
+}
+
+func (v *voter) getVoterSet() system.VoterSet {
+	voterSet := system.VoterSet{Leader: v.name}
+	for _, member := range v.consensus.Status().Members {
+		voterSet.Voters = append(voterSet.Voters, system.Site{Name: member.Name, Address: member.Address, Region: member.Region})
+	}
+	return voterSet
+}
+
+// resignIfStuck passes the leadership on when the sequencer has given up a term
+// that Raft still grants it, as it does after reading damaged data.
+func (v *voter) resignIfStuck(ctx context.Context) error {
+	if status := v.consensus.Status(); !status.IsLeader || status.Term != v.sequencer.GetEndedTerm() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
+	defer cancel()
+	return v.consensus.TransferLeadership(ctx, "")
+}
+
+// Write implements forward.Leader.
+func (v *voter) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
+	result, err := v.sequencer.Write(ctx, request)
+	return result, v.classifyError(err)
+}
+
+// ReadPosition implements forward.Leader.
+func (v *voter) ReadPosition(ctx context.Context) (block.Position, error) {
+	position, err := v.consensus.ReadPosition(ctx)
+	if err != nil {
+		err = errcode.New(errcode.NoQuorum, "voter %s could not confirm its leadership: %v", v.name, err)
+	}
+	return position, err
+}
+
+// ChangeMembers implements forward.Leader.
+func (v *voter) ChangeMembers(ctx context.Context, change apitypes.MemberChange) ([]apitypes.Member, error) {
+	if change.Action != apitypes.MemberList {
+		if err := v.applyMemberChange(ctx, change); err != nil {
+			return nil, v.classifyError(err)
+		}
+	}
+	status := v.consensus.Status()
+	members := make([]apitypes.Member, len(status.Members))
+	for i, member := range status.Members {
+		members[i] = apitypes.Member{
+			Name: member.Name, ID: member.ID, Address: member.Address, Region: member.Region,
+			Learner: member.Learner, IsLeader: member.Name == status.Leader.Name,
+		}
+	}
+	return members, nil
+}
+
+func (v *voter) applyMemberChange(ctx context.Context, change apitypes.MemberChange) error {
+	view := v.store.Acquire()
+	token, err := system.Authenticate(view, change.Token)
+	if view.Release(); err != nil {
+		return err
+	}
+	if !token.Admin {
+		return errcode.New(errcode.Forbidden, "token %q may not change the voters", token.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
+	defer cancel()
+	member := consensus.Member{Name: change.Member.Name, Address: change.Member.Address, Region: change.Member.Region}
+	switch change.Action {
+	case apitypes.MemberAdd:
+		return v.consensus.AddMember(ctx, member)
+	case apitypes.MemberRemove:
+		return v.consensus.RemoveMember(ctx, change.Name)
+	case apitypes.MemberReplace:
+		return v.consensus.ReplaceMember(ctx, change.Name, member)
+	case apitypes.MemberTransfer:
+		return v.consensus.TransferLeadership(ctx, change.Name)
+	default:
+		return errcode.New(errcode.InvalidRequest, "unknown member action %q", change.Action)
+	}
+}
+
+func (v *voter) classifyError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, sequencer.ErrNotLeader), errors.Is(err, consensus.ErrNotLeader):
+		return errcode.New(errcode.NoQuorum, "voter %s does not lead a majority", v.name)
+	case errors.Is(err, consensus.ErrInvalidChange):
+		return errcode.New(errcode.InvalidRequest, "%v", err)
+	case errors.Is(err, consensus.ErrOutcomeUnknown), errors.Is(err, context.DeadlineExceeded):
+		return errcode.New(errcode.OutcomeUnknown, "%v", err)
+	default:
+		return err
+	}
+}
