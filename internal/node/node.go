@@ -127,7 +127,7 @@ func (n *Node) openReplication() (err error) {
 		return err
 	}
 	n.clones.serveInstanceID(n.endpoint, n.self.Name)
-	uplink, logger := int64(n.config.UplinkBytesPerSecond), n.config.Logger
+	uplink, logger := int64(cmp.Or(n.config.UplinkBytesPerSecond, getDefaultUplink(n.self))), n.config.Logger
 	n.catchup, err = catchup.NewRunner(catchup.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store,
 		Directory: filepath.Join(n.config.DataDirectory, catchupDirectoryName), EgressBytesPerSecond: uplink, Logger: logger,
@@ -137,7 +137,7 @@ func (n *Node) openReplication() (err error) {
 	}
 	n.gossip = gossip.NewRunner(gossip.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Log: n.store, Deliver: n.deliverBlock,
-		EgressBytesPerSecond: uplink, Logger: logger,
+		EgressBytesPerSecond: getGossipShare(n.self.Role, uplink), Logger: logger,
 	})
 	n.membership, err = membership.New(membership.Config{
 		Self: n.self, Endpoint: n.endpoint, Directory: n.config.DataDirectory, OnChange: n.directory.noteMembersChanged, Logger: logger,
