@@ -3,12 +3,16 @@ package transport_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
 
 // runConcurrently calls operation b.N times from workerCount goroutines.
@@ -86,5 +90,37 @@ func BenchmarkSendDatagrams(b *testing.B) {
 				return nil
 			})
 		})
+	}
+}
+
+// BenchmarkIdleLink reports the heap memory of one end of an idle link.
+func BenchmarkIdleLink(b *testing.B) {
+	const sideCount = 30
+	measureHeap := func() float64 {
+		time.Sleep(time.Second)
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return float64(stats.HeapAlloc) / (2 * sideCount * sideCount)
+	}
+	for b.Loop() {
+		network := transporttest.NewNetwork(b)
+		var endpoints [2 * sideCount]*transport.Endpoint
+		for i := range endpoints {
+			endpoints[i] = network.Listen(fmt.Sprint("site-", i), peer.Replica)
+			endpoints[i].HandleCalls(echoChannel, echoRequest)
+		}
+		baseline := measureHeap()
+		for _, unit := range []string{"B/datagram-link", "B/call-link"} {
+			for i := range sideCount * sideCount {
+				p := &pair{network, endpoints[i/sideCount], endpoints[sideCount+i%sideCount]}
+				p.client.SendDatagrams(p.server.LocalAddress(), transport.ChannelGossip, nil)
+				if unit == "B/call-link" {
+					p.checkEcho(b, 1)
+				}
+			}
+			b.ReportMetric(measureHeap()-baseline, unit)
+		}
 	}
 }

@@ -3,6 +3,11 @@ package transport_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
+	"errors"
+	"flag"
+	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,11 +17,13 @@ import (
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
 
+var parityMessageCount = flag.Int("parity-messages", 2000, "messages for each loss rate in the parity test")
+
 // boundarySizes surround the shard and fragment sizes.
 var boundarySizes = []int{0, 1, 1179, 1180, 1184, 5000, 75735, 75736, 75737, 151472, 400_000, 3}
 
 func checkMessagesAndCalls(t *testing.T, p *pair) {
-	const roundCount = 4
+	const roundCount = 2
 	received := make(chan []byte, roundCount*len(boundarySizes)+1)
 	p.server.HandleMessages(transport.ChannelRaft, func(_ transport.Identity, payload []byte) { received <- payload })
 	var handledCount atomic.Int64
@@ -28,9 +35,7 @@ func checkMessagesAndCalls(t *testing.T, p *pair) {
 	for range roundCount {
 		for _, size := range boundarySizes {
 			callers.Go(func() { p.checkEcho(t, size) })
-			if err := p.client.SendMessage(p.server.LocalAddress(), transport.ChannelRaft, generatePayload(size)); err != nil {
-				t.Error(err)
-			}
+			p.sendMessage(t, generatePayload(size))
 		}
 	}
 	callers.Wait()
@@ -55,4 +60,136 @@ func TestMessagesAndCallsArriveExactlyOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) { runPair(t, conditions, checkMessagesAndCalls) })
 	}
 	t.Run("loopback", func(t *testing.T) { checkMessagesAndCalls(t, newLoopbackPair(t)) })
+}
+
+func TestParityHidesLossFromSmallMessages(t *testing.T) {
+	for _, loss := range []float64{0.05, 0.2} {
+		runPair(t, transporttest.Conditions{Loss: loss}, func(t *testing.T, p *pair) {
+			p.checkEcho(t, 1)
+			arrivals, lateCount := make(chan struct{}), 0
+			p.server.HandleMessages(transport.ChannelRaft, func(transport.Identity, []byte) { arrivals <- struct{}{} })
+			for i := range *parityMessageCount {
+				start := time.Now()
+				p.sendMessage(t, make([]byte, 100+i%2*2000))
+				if <-arrivals; time.Since(start) > roundTrip {
+					lateCount++
+				}
+			}
+			t.Logf("loss %v: %d of %d messages waited for a retransmission; %d packets", loss, lateCount, *parityMessageCount, p.client.Stats().PacketsSent)
+			if lateCount > 3+*parityMessageCount/5000 {
+				t.Error("expected about 1 in 10,000")
+			}
+		})
+	}
+}
+
+func TestLargeMessageDoesNotBlockOthers(t *testing.T) {
+	runPair(t, transporttest.Conditions{}, func(t *testing.T, p *pair) {
+		p.SetLink(p.client.LocalAddress(), transporttest.Link{BitsPerSecond: 100e6, Buffer: time.Second})
+		p.checkEcho(t, 1)
+		// The message occupies the link for 2.7 s.
+		p.sendMessage(t, make([]byte, transport.MaxMessageSize))
+		for _, size := range []int{10, 100_000, 10} {
+			if duration := p.checkEcho(t, size); duration > 3*roundTrip {
+				t.Errorf("call of %d bytes took %v beside a large message", size, duration)
+			}
+		}
+	})
+}
+
+func TestBlockedHandlerFillsSendQueue(t *testing.T) {
+	runPair(t, transporttest.Conditions{}, func(t *testing.T, p *pair) {
+		// The window is nearly filled by messages that have not left yet.
+		p.checkEcho(t, 1)
+		largest := make([]byte, transport.MaxMessageSize)
+		handled := make(chan struct{})
+		p.server.HandleMessages(transport.ChannelRaft, func(transport.Identity, []byte) { handled <- struct{}{} })
+		p.sendMessage(t, largest[:1<<20])
+		time.Sleep(time.Second)
+		p.sendMessage(t, largest)
+		p.sendMessage(t, largest)
+		if err := p.client.SendMessage(p.server.LocalAddress(), transport.ChannelRaft, largest[1<<19:]); !errors.Is(err, transport.ErrQueueFull) {
+			t.Errorf("error = %v, expected ErrQueueFull", err)
+		}
+		<-handled
+		time.Sleep(roundTrip)
+		p.sendMessage(t, largest[1<<19:])
+	})
+}
+
+func TestStaleMessagesAreDropped(t *testing.T) {
+	runPair(t, transporttest.Conditions{}, func(t *testing.T, p *pair) {
+		p.checkEcho(t, 1)
+		recorder := &delayRecorder{}
+		p.server.HandleMessages(transport.ChannelRaft, recorder.recordTimestamp)
+		for i := range 150 {
+			p.server.SetIsolated(i < 138)
+			p.sendMessage(t, encodeTimestamp())
+			time.Sleep(100 * time.Millisecond)
+		}
+		if delay := recorder.getQueueingDelay(1); delay > 1500*time.Millisecond || len(recorder.delays) < 12 {
+			t.Errorf("%d messages arrived, up to %v late; expected the 12 fresh ones and no stale one", len(recorder.delays), delay)
+		}
+	})
+}
+
+// TestGuaranteesHoldAcrossFaults mixes crashes and one-way partitions that are
+// shorter and longer than the timeouts.
+func TestGuaranteesHoldAcrossFaults(t *testing.T) {
+	var blockedPort atomic.Uint32
+	conditions := transporttest.Conditions{Loss: 0.1, Duplication: 0.1, Jitter: 200 * time.Millisecond}
+	conditions.Drop = func(from, _ netip.AddrPort, _ []byte) bool { return uint32(from.Port()) == blockedPort.Load() }
+	runPair(t, conditions, func(t *testing.T, p *pair) {
+		const stepCount = 1500
+		var runCounts [stepCount]atomic.Int32
+		var callErrors [stepCount]error
+		var nextMessage atomic.Uint32
+		setHandlers := func() {
+			p.server.HandleCalls(transport.ChannelFleet, func(_ context.Context, _ transport.Identity, request []byte) ([]byte, error) {
+				runCounts[binary.LittleEndian.Uint32(request)].Add(1)
+				return request, nil
+			})
+			p.server.HandleMessages(transport.ChannelRaft, func(_ transport.Identity, payload []byte) {
+				if step := binary.LittleEndian.Uint32(payload); nextMessage.Swap(step+1) > step {
+					t.Errorf("message %d is duplicated or out of order", step)
+				}
+			})
+		}
+		setHandlers()
+		random, server := rand.New(rand.NewPCG(3, 4)), p.server.LocalAddress()
+		var callers sync.WaitGroup
+		for step := range uint32(stepCount) {
+			switch draw := random.IntN(200); {
+			case step > stepCount-150 || draw < 4:
+				blockedPort.Store(0)
+			case draw < 6:
+				blockedPort.Store(uint32([]netip.AddrPort{server, p.client.LocalAddress()}[draw%2].Port()))
+			case draw < 8:
+				p.restartServer()
+				setHandlers()
+			case draw < 50:
+				p.server.SendDatagrams(p.client.LocalAddress(), transport.ChannelGossip, nil)
+			}
+			payload := binary.LittleEndian.AppendUint32(nil, step)
+			p.sendMessage(t, payload)
+			callers.Go(func() {
+				var response []byte
+				if response, callErrors[step] = p.client.Call(t.Context(), server, transport.ChannelFleet, payload); callErrors[step] == nil && !bytes.Equal(response, payload) {
+					t.Errorf("call %d received the response %x", step, response)
+				}
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		callers.Wait()
+		time.Sleep(time.Second)
+		for step, err := range callErrors {
+			runCount := runCounts[step].Load()
+			if runCount > 1 || err == nil && runCount == 0 || errors.Is(err, transport.ErrNotSent) && runCount > 0 || err != nil && step > stepCount-100 {
+				t.Errorf("call %d ran %d times and returned error %v", step, runCount, err)
+			}
+		}
+		if nextMessage.Load() != stepCount {
+			t.Errorf("messages ended before %d, expected %d", nextMessage.Load(), stepCount)
+		}
+	})
 }

@@ -76,3 +76,49 @@ func generatePayload(size int) []byte {
 func respondWith(response []byte) transport.CallHandler {
 	return func(context.Context, transport.Identity, []byte) ([]byte, error) { return response, nil }
 }
+
+func blockUntilCancelled(contexts chan<- context.Context) transport.CallHandler {
+	return func(ctx context.Context, _ transport.Identity, _ []byte) ([]byte, error) {
+		contexts <- ctx
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+}
+
+// startLongPoll returns once the handler of a call that never finishes is running.
+func (p *pair) startLongPoll(ctx context.Context) (<-chan error, context.Context) {
+	callError := make(chan error, 1)
+	contexts := make(chan context.Context, 1)
+	p.server.HandleCalls(transport.ChannelFleet, blockUntilCancelled(contexts))
+	go func() {
+		_, err := p.client.Call(ctx, p.server.LocalAddress(), transport.ChannelFleet, nil)
+		callError <- err
+	}()
+	return callError, <-contexts
+}
+
+// restartServer replaces the server without letting it notify the client.
+func (p *pair) restartServer() {
+	p.server = p.ListenAt(p.server.LocalAddress(), "server", peer.Voter)
+	p.server.HandleCalls(echoChannel, echoRequest)
+}
+
+func (p *pair) sendMessage(t *testing.T, payload []byte) {
+	t.Helper()
+	if err := p.client.SendMessage(p.server.LocalAddress(), transport.ChannelRaft, payload); err != nil {
+		t.Error(err)
+	}
+}
+
+type datagram struct {
+	from    transport.Identity
+	payload []byte
+}
+
+func collectDatagrams(endpoint *transport.Endpoint) chan datagram {
+	received := make(chan datagram, 100)
+	endpoint.HandleDatagrams(transport.ChannelGossip, func(from transport.Identity, payload []byte) {
+		received <- datagram{from, bytes.Clone(payload)}
+	})
+	return received
+}

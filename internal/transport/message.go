@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/transport/reliable"
 )
@@ -12,6 +13,8 @@ const (
 	// messageWindowSize bounds the messages of one peer and channel between
 	// SendMessage and the end of their handler.
 	messageWindowSize = 3 * MaxMessageSize
+	// maxInboxSize bounds what all peers together queue for a blocked handler.
+	maxInboxSize = 4 * messageWindowSize
 	// creditThreshold is how much the receiver consumes before it says so.
 	creditThreshold = 1 << 20
 )
@@ -116,6 +119,10 @@ func (x *exchange) receiveMessage(message reliable.Incoming) error {
 		message.Reservation.Release()
 		return fmt.Errorf("message %d on channel %d is outside the window", message.ID, message.Channel)
 	}
+	if e.inboxes[message.Channel].size.Load() > maxInboxSize {
+		message.Reservation.Release()
+		return fmt.Errorf("the handler of channel %d is more than %d bytes behind", message.Channel, maxInboxSize)
+	}
 	if message.ID > s.nextReceiveSequence {
 		// A predecessor may be waiting for this very memory. The window still
 		// bounds the message.
@@ -135,9 +142,11 @@ func (x *exchange) receiveMessage(message reliable.Incoming) error {
 // inbox feeds one channel's handler from a goroutine that exists only while
 // there are messages.
 type inbox struct {
-	mutex   sync.Mutex
-	handler func(Identity, []byte)
-	// queue is bounded by the senders' windows.
+	// size is the charge of the messages whose handler has not returned.
+	size atomic.Int64
+
+	mutex     sync.Mutex
+	handler   func(Identity, []byte)
 	queue     []delivery
 	isRunning bool
 }
@@ -152,6 +161,7 @@ func (b *inbox) addDelivery(e *Endpoint, d delivery) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.queue = append(b.queue, d)
+	b.size.Add(int64(getMessageCharge(d.Size)))
 	if !b.isRunning {
 		b.isRunning = true
 		e.goroutines.Go(b.dispatchMessages)
@@ -172,6 +182,7 @@ func (b *inbox) dispatchMessages() {
 				handler(*queue[i].from, queue[i].TakePayload())
 			}
 			queue[i].returnCredit()
+			b.size.Add(-int64(getMessageCharge(queue[i].Size)))
 			queue[i] = delivery{}
 		}
 	}

@@ -105,7 +105,7 @@ func (l *link) openPacket(id secure.SessionID, packet []byte, now time.Duration)
 		l.scheduleFlushLocked()
 	}
 	if err != nil {
-		l.endpoint.logWarning("peer violated the transport protocol", l.address, err)
+		l.endpoint.logWarning("dropped the connection to a peer", l.address, err)
 		l.closeLocked(fmt.Errorf("%w: %w", ErrUnreachable, err))
 	}
 	return s, frame

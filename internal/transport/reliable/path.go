@@ -58,7 +58,7 @@ func (p *Path) getLossBound() float64 {
 // getLossDelay returns the age at which a packet counts as lost, not reordered,
 // once a later one is acknowledged.
 func (p *Path) getLossDelay() time.Duration {
-	return max(p.RoundTrip, p.latest) + max(minReorderWindow, 4*p.deviation)
+	return min(max(p.RoundTrip, p.latest)+max(minReorderWindow, 4*p.deviation), maxRetransmissionTimeout)
 }
 
 // getRetransmissionTimeout backs off only to a quarter of the maximum, so that

@@ -13,7 +13,7 @@ type rateProfile struct {
 }
 
 var (
-	foregroundProfile = rateProfile{initialRate: 12.5e6, minRate: 1e6, targetDelay: 30 * time.Millisecond, burstDuration: 10 * time.Millisecond}
+	foregroundProfile = rateProfile{initialRate: 25e6, minRate: 1e6, targetDelay: 30 * time.Millisecond, burstDuration: 10 * time.Millisecond}
 	backgroundProfile = rateProfile{initialRate: 1.25e6, minRate: 64e3, targetDelay: 5 * time.Millisecond, burstDuration: 4 * time.Millisecond}
 )
 
@@ -34,7 +34,8 @@ const (
 	growthStep   = 30e3
 	// backoffFactor leaves the queue empty now and then, which keeps every
 	// sender's base delay true.
-	backoffFactor = 0.93
+	backoffFactor    = 0.93
+	maxDrainFraction = 0.6
 
 	// A probe queues up to (gain-1)*intervalDuration. Congestion resets the gain to
 	// the minimum, and each successful probe squares it.
@@ -162,7 +163,7 @@ func (c *rateController) abandonInterval() {
 
 func (c *rateController) openInterval(now time.Duration) {
 	i := &interval{rate: c.getRate(), delay: Never}
-	if c.wasLimited && now >= c.nextProbeAt {
+	if c.wasLimited && now >= c.nextProbeAt && c.previousDelay <= c.targetDelay/2 {
 		i.isProbe, i.rate, c.nextProbeAt = true, i.rate*c.probeGain, Never
 	}
 	i.plannedSize = max(int(i.rate*intervalDuration.Seconds()), minIntervalSize)
@@ -170,9 +171,17 @@ func (c *rateController) openInterval(now time.Duration) {
 }
 
 // recordDelay takes a one-way delay that includes the offset between two clocks.
-func (c *rateController) recordDelay(oneWayDelay, now time.Duration) {
-	c.latestDelay = c.delay.addSample(oneWayDelay, now)
+// A queue slows the sender at once but only while it lasts, so a false signal
+// costs little; capacity changes only on the evidence of whole intervals.
+func (c *rateController) recordDelay(oneWayDelay, roundTrip, now time.Duration) {
+	c.latestDelay, c.drainFraction = c.delay.addSample(oneWayDelay, now), 0
+	if c.latestDelay > c.targetDelay {
+		c.drainFraction = min(c.latestDelay.Seconds()/getRound(roundTrip-c.latestDelay).Seconds()/1.5, maxDrainFraction)
+	}
 }
+
+// getRound returns the time from a decision until its effect has been judged.
+func getRound(roundTrip time.Duration) time.Duration { return max(roundTrip, 0) + 2*intervalDuration }
 
 func (c *rateController) recordOutcome(sample rateSample, isLost bool, roundTrip, now time.Duration) {
 	i := sample.interval
@@ -187,9 +196,7 @@ func (c *rateController) recordOutcome(sample rateSample, isLost bool, roundTrip
 	if i.delay == Never {
 		i.delay = c.latestDelay
 	}
-	// A round is the time from a decision until its effect has been judged.
-	round := roundTrip + 2*intervalDuration
-	if i.isProbe {
+	if round := getRound(roundTrip); i.isProbe {
 		c.judgeProbe(i, round, now)
 	} else {
 		c.judgeInterval(i, round, now)
@@ -208,7 +215,7 @@ func (c *rateController) judgeProbe(i *interval, round, now time.Duration) {
 	if i.isLimited() {
 		// A probe displaces competing traffic, so its delivery rate overstates the
 		// spare capacity. Squaring the ratio compensates.
-		c.capacity = max(c.capacity, i.rate*ratio*ratio)
+		c.capacity = max(c.capacity, backoffFactor*i.rate*ratio*ratio)
 	}
 	c.nextProbeAt, c.probeGain = now, min(c.probeGain*c.probeGain, maxProbeGain)
 	if ratio < 0.9 {
@@ -221,17 +228,15 @@ func (c *rateController) pauseProbing(round, now time.Duration) {
 }
 
 func (c *rateController) judgeInterval(i *interval, round, now time.Duration) {
-	c.drainFraction = 0
 	switch survivalRatio := c.loss.addInterval(i); {
 	case min(i.delay, c.previousDelay) > c.targetDelay:
 		deliveryRate := i.rate * survivalRatio * getDeliveryRatio(float64(i.plannedSize)/i.rate, i.delay-c.previousDelay)
 		c.capacity = min(c.capacity, (c.capacity+backoffFactor*deliveryRate)/2)
-		c.drainFraction = min(i.delay.Seconds()/round.Seconds()/2, 0.5)
 		c.pauseProbing(round, now)
 	case survivalRatio < 1:
 		c.capacity = min(c.capacity, backoffFactor*i.rate*max(survivalRatio, 0.5))
 		c.pauseProbing(round, now)
-	case i.isLimited() && i.delay <= c.targetDelay:
+	case (i.isLimited() || c.capacity < c.initialRate) && i.delay <= c.targetDelay/2:
 		c.capacity = max(c.capacity, min(i.rate, c.capacity)*growthFactor+growthStep)
 	}
 	if c.capacity < c.minRate {

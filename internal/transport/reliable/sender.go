@@ -85,7 +85,7 @@ func (s *sender) receiveAck(ack *acknowledgement, now time.Duration) error {
 	if newest.group != nil {
 		s.conn.path.AddRoundTrip(now - newest.sentAt - ack.delay)
 	}
-	s.rate.recordDelay(ack.receivedAt-newest.sentAt, now)
+	s.rate.recordDelay(ack.receivedAt-newest.sentAt, s.conn.path.RoundTrip, now)
 	s.largestAcked, s.timeoutCount = max(s.largestAcked, largest), 0
 	for i := range covered {
 		if covered[i].group != nil && ack.received.Contains(s.firstNumber+uint64(i)) {

@@ -18,9 +18,9 @@ type delayEstimator struct {
 	currentMin, previousMin time.Duration
 	// periodEnd is zero before the first sample.
 	periodEnd time.Duration
-	// jitter is the mean difference between consecutive samples. A queue changes
-	// too slowly to add much to it.
-	jitter, lastSample time.Duration
+	// jitter is the mean part of a change that the next sample reverses. A queue
+	// grows and drains over many samples, so it adds little.
+	jitter, lastSample, lastChange time.Duration
 }
 
 // addSample returns the part of sample that neither the base delay nor jitter explains.
@@ -31,9 +31,13 @@ func (e *delayEstimator) addSample(sample, now time.Duration) time.Duration {
 	if now >= e.periodEnd {
 		e.previousMin, e.currentMin, e.periodEnd = e.currentMin, sample, now+baseDelayPeriod
 	}
-	e.jitter += (min((sample-e.lastSample).Abs(), maxJitter) - e.jitter) / 16
-	e.currentMin, e.lastSample = min(e.currentMin, sample), sample
-	return max(0, sample-min(e.currentMin, e.previousMin)-2*e.jitter)
+	change, reversal := sample-e.lastSample, time.Duration(0)
+	if (change < 0) != (e.lastChange < 0) {
+		reversal = min(change.Abs(), e.lastChange.Abs(), maxJitter)
+	}
+	e.jitter += (reversal - e.jitter) / 16
+	e.currentMin, e.lastSample, e.lastChange = min(e.currentMin, sample), sample, change
+	return max(0, sample-min(e.currentMin, e.previousMin)-3*e.jitter)
 }
 
 // lossSampleCount packets measure 5% loss with a standard deviation of 1%.
