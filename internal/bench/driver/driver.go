@@ -82,10 +82,26 @@ type Client interface {
 	GetValues(ctx context.Context, keys []string) (values [][]byte, err error)
 	// Read reads keys at one index.
 	Read(ctx context.Context, keys []string, minIndex uint64) (values [][]byte, index uint64, err error)
-	// Scan visits the items under prefix in any order.
+	// Scan visits the items under prefix in any order. It returns
+	// errors.ErrUnsupported if the node cannot read its own copy without the others.
 	Scan(ctx context.Context, prefix string, minIndex uint64, visit func(key string, value []byte)) (index uint64, err error)
 	GetStatus(ctx context.Context) (Status, error)
 	Close()
+}
+
+// PollProgress implements Client.WatchProgress with empty reads. Its precision
+// suffices for a voter, whose progress is not part of any latency.
+func PollProgress(ctx context.Context, client Client, report func(index uint64)) error {
+	const pollInterval = 200 * time.Millisecond
+	var highestIndex uint64
+	for ; ; time.Sleep(pollInterval) {
+		_, index, err := client.Read(ctx, nil, 0)
+		if err != nil {
+			return err
+		}
+		highestIndex = max(highestIndex, index)
+		report(highestIndex)
+	}
 }
 
 // Counter names a number that only grows during the life of a process.

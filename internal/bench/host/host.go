@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"strconv"
 	"sync"
 	"time"
@@ -92,7 +91,7 @@ func Run(ctx context.Context, config Config, startTime time.Time) error {
 
 func followPlan(ctx context.Context, config Config, clock timeline) (*record.Host, *record.Writer, error) {
 	hasWriter := config.HostIndex == config.Plan.WriterHostIndex
-	hostRecord := &record.Host{Index: config.HostIndex, CoreCount: runtime.NumCPU(), SharesClock: config.SharesClock || hasWriter}
+	hostRecord := &record.Host{Index: config.HostIndex, SharesClock: config.SharesClock || hasWriter}
 	runContext, cancel := context.WithDeadline(ctx, clock.start.Add(config.Plan.End()+plan.DrainTime))
 	defer cancel()
 	var tasks sync.WaitGroup
@@ -107,6 +106,7 @@ func followPlan(ctx context.Context, config Config, clock timeline) (*record.Hos
 		runners, clients = append(runners, runner), append(clients, runner.client)
 		tasks.Go(func() { runner.run(runContext) })
 	}
+	tasks.Go(func() { hostRecord.BusyPercent = measureMachineLoad(runContext, config.Plan.Windows, clock) })
 	initialUsage := readProcessUsage(os.Getpid())
 	var writerRecord *record.Writer
 	if hasWriter {
@@ -128,19 +128,15 @@ func startClockSync(ctx context.Context, config Config, clock timeline, tasks *s
 	if config.SharesClock {
 		return nil
 	}
-	address := net.JoinHostPort(config.Plan.Hosts[config.Plan.WriterHostIndex].Address, strconv.Itoa(config.Plan.BasePort))
+	writerAddress := config.Plan.Hosts[config.Plan.WriterHostIndex].Address
 	if config.HostIndex == config.Plan.WriterHostIndex {
-		// A host's own name may resolve to an address that the others do not use.
-		if !net.ParseIP(config.Plan.Hosts[config.HostIndex].Address).IsLoopback() {
-			address = ":" + strconv.Itoa(config.Plan.BasePort)
-		}
-		socket, err := net.ListenPacket("udp", address)
+		socket, err := net.ListenPacket("udp", plan.FormatListenAddress(writerAddress, config.Plan.BasePort))
 		if err == nil {
 			tasks.Go(func() { clocksync.ServeTime(ctx, socket, clock.start) })
 		}
 		return err
 	}
-	connection, err := net.Dial("udp", address)
+	connection, err := net.Dial("udp", net.JoinHostPort(writerAddress, strconv.Itoa(config.Plan.BasePort)))
 	if err == nil {
 		tasks.Go(func() { hostRecord.ClockSamples = clocksync.CollectSamples(ctx, connection, clock.start) })
 	}

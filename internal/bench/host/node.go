@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -68,13 +69,16 @@ func (r *nodeRunner) finish(ctx context.Context) record.Node {
 	final := new(record.FinalState)
 	var err error
 	final.Index, err = r.client.Scan(ctx, "", 0, func(key string, value []byte) { final.Digest.AddItem([]byte(key), value) })
-	if err != nil {
-		r.reportFailure(fmt.Errorf("scan final state: %w", err))
-		final = nil
-	}
 	r.client.Close()
 	r.stopNode()
-	r.record.Final = final
+	switch {
+	case err == nil:
+		r.record.Final = final
+	case errors.Is(err, errors.ErrUnsupported):
+		r.record.ScanUnsupported = true
+	default:
+		r.reportFailure(fmt.Errorf("scan final state: %w", err))
+	}
 	slices.SortFunc(r.record.Samples, func(a, b record.Sample) int { return cmp.Compare(a.Index, b.Index) })
 	return r.record
 }

@@ -30,13 +30,32 @@ func readProcessUsage(pid int) (usage processUsage) {
 	return usage
 }
 
-// readProcessFields returns the fields after the command name, if the file has
-// one. A field that is not a number is 0.
-func readProcessFields(pid int, fileName string) (fields []int64) {
+// readProcessFields returns the fields after the command name, if the file has one.
+func readProcessFields(pid int, fileName string) []int64 {
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, fileName))
-	for field := range bytes.FieldsSeq(text[bytes.LastIndexByte(text, ')')+1:]) {
-		number, _ := strconv.ParseInt(string(field), 10, 64)
-		fields = append(fields, number)
+	return parseFields(text[bytes.LastIndexByte(text, ')')+1:])
+}
+
+// readMachineTicks returns the time of all cores since boot.
+func readMachineTicks() (idle, total int64) {
+	const idleField, ioWaitField, stealField = 4, 5, 8
+	text, _ := os.ReadFile("/proc/stat")
+	line, _, _ := bytes.Cut(text, []byte{'\n'})
+	fields := parseFields(line)
+	if len(fields) <= stealField {
+		return 0, 0
 	}
-	return fields
+	for _, ticks := range fields[:stealField+1] {
+		total += ticks
+	}
+	return fields[idleField] + fields[ioWaitField], total
+}
+
+// parseFields returns 0 for a field that is not a number.
+func parseFields(text []byte) (numbers []int64) {
+	for field := range bytes.FieldsSeq(text) {
+		number, _ := strconv.ParseInt(string(field), 10, 64)
+		numbers = append(numbers, number)
+	}
+	return numbers
 }

@@ -8,3 +8,5 @@ import "syscall"
 func NewChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
 func readProcessUsage(int) processUsage { return processUsage{} }
+
+func readMachineTicks() (idle, total int64) { return 0, 0 }

@@ -134,11 +134,12 @@ func (r *reader) runChecks(ctx context.Context) {
 		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)
 		samples, err := checks[round%len(checks)](requestContext, minIndex)
 		cancel()
-		if errors.Is(err, driver.ErrWrongAnswer) {
+		switch {
+		case errors.Is(err, driver.ErrWrongAnswer):
 			r.reportWrongAnswer(err)
-		} else if err != nil {
+		case err != nil:
 			r.updateRecord(func(node *record.Node) { node.Checks.RefusalCount++ })
-		} else if len(samples) > 0 {
+		case len(samples) > 0:
 			r.recordSamples(samples, minIndex)
 		}
 	}

@@ -57,6 +57,20 @@ func (n Node) GetPeerAddress(portOffset int) string {
 	return net.JoinHostPort(n.Address, strconv.Itoa(n.FirstPort+portOffset))
 }
 
+// GetListenAddress returns the address to bind for GetPeerAddress.
+func (n Node) GetListenAddress(portOffset int) string {
+	return FormatListenAddress(n.Address, n.FirstPort+portOffset)
+}
+
+// FormatListenAddress keeps a loopback hostAddress and otherwise selects every
+// interface, since a host's own name may resolve to an address that the others do not use.
+func FormatListenAddress(hostAddress string, port int) string {
+	if !net.ParseIP(hostAddress).IsLoopback() {
+		hostAddress = "0.0.0.0"
+	}
+	return net.JoinHostPort(hostAddress, strconv.Itoa(port))
+}
+
 // GetLoopbackAddress returns one of the node's ports as its own host reaches it.
 func (n Node) GetLoopbackAddress(portOffset int) string {
 	return net.JoinHostPort("127.0.0.1", strconv.Itoa(n.FirstPort+portOffset))
@@ -106,7 +120,12 @@ type Plan struct {
 }
 
 // End returns when the last window ends.
-func (p *Plan) End() time.Duration { return p.Windows[len(p.Windows)-1].End() }
+func (p *Plan) End() time.Duration {
+	if len(p.Windows) == 0 {
+		return 0
+	}
+	return p.Windows[len(p.Windows)-1].End()
+}
 
 // FindWindow returns the index of the window that contains at, or len(p.Windows) after the last.
 func (p *Plan) FindWindow(at time.Duration) int {
@@ -157,8 +176,21 @@ func Load(directory string) (*Plan, error) {
 	if err := json.Unmarshal(data, &p); err != nil {
 		return nil, fmt.Errorf("parse %s: %w", path, err)
 	}
-	if len(p.Windows) == 0 || len(p.Nodes) == 0 || p.WriterHostIndex < 0 || p.WriterHostIndex >= len(p.Hosts) {
-		return nil, fmt.Errorf("%s lacks windows, nodes or a writer's host", path)
+	if len(p.Nodes) == 0 || p.WriterHostIndex < 0 || p.WriterHostIndex >= len(p.Hosts) {
+		return nil, fmt.Errorf("%s lacks nodes or a writer's host", path)
 	}
 	return &p, p.validate()
+}
+
+// LoadNode reads a plan and finds one of its nodes.
+func LoadNode(directory, nodeName string) (*Plan, Node, error) {
+	p, err := Load(directory)
+	if err != nil {
+		return nil, Node{}, err
+	}
+	i := slices.IndexFunc(p.Nodes, func(node Node) bool { return node.Name == nodeName })
+	if i < 0 {
+		return nil, Node{}, fmt.Errorf("plan %s has no node %q", p.ID, nodeName)
+	}
+	return p, p.Nodes[i], nil
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -38,6 +39,15 @@ func GetReferenceRoundTrip(region, otherRegion string) time.Duration {
 		return 0
 	}
 	return referenceRoundTrips[min(i, j)][max(i, j)] * time.Millisecond
+}
+
+// GetNearestVoters returns the voters with the shortest reference round trip to node.
+func (p *Plan) GetNearestVoters(node Node) []Node {
+	compare := func(a, b Node) int {
+		return cmp.Compare(GetReferenceRoundTrip(a.Region, node.Region), GetReferenceRoundTrip(b.Region, node.Region))
+	}
+	nearest := slices.MinFunc(p.GetVoters(), compare)
+	return p.FilterNodes(func(other Node) bool { return other.Role == Voter && compare(other, nearest) == 0 })
 }
 
 // Host is one machine.

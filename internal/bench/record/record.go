@@ -27,12 +27,13 @@ type File struct {
 // Host is what one host observed.
 type Host struct {
 	Index        int                `json:"index"`
-	CoreCount    int                `json:"core_count"`
 	ClockSamples []clocksync.Sample `json:"clock_samples,omitempty"`
 	// SharesClock is set if the host has the writer's clock.
 	SharesClock bool `json:"shares_clock,omitempty"`
 	// ObserverCPU is the CPU time of the benchmark's own process.
 	ObserverCPU time.Duration `json:"observer_cpu"`
+	// BusyPercent is the use of all the machine's cores in each window.
+	BusyPercent []int `json:"busy_percent"`
 	// Resolution is set by Encode. Progress times are rounded up to a multiple of it.
 	Resolution time.Duration `json:"resolution"`
 	Nodes      []Node        `json:"nodes"`
@@ -55,6 +56,8 @@ type Node struct {
 	Failures Messages `json:"failures,omitzero"`
 	// Final is nil if the node could not be scanned after the run.
 	Final *FinalState `json:"final,omitempty"`
+	// ScanUnsupported is set if that is a limit of the system, not a failure.
+	ScanUnsupported bool `json:"scan_unsupported,omitempty"`
 }
 
 // Progress says that a node served Index at time At.

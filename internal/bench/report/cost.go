@@ -11,6 +11,9 @@ import (
 // Cost holds the figures that come from process accounting and the nodes' counters.
 type Cost struct {
 	Groups []GroupCost `json:"groups"`
+	// MachineBusyPercent is the CPU use of a node's whole machine in its busiest
+	// window. Near 100, latencies measure the wait for a core.
+	MachineBusyPercent Spread `json:"machine_busy_percent"`
 	// Elections is the growth of the voters' term.
 	Elections uint64   `json:"elections"`
 	Leaders   []string `json:"leaders"`
@@ -64,12 +67,15 @@ func (a *analysis) summarizeCost(windowIndexes []int) Cost {
 	cost := Cost{Elections: a.countElections(windowIndexes), RoundTripsMs: a.summarizeRoundTrips()}
 	var fleet, allVoters record.Usage
 	var voters, replicas, readReplicas []record.Usage
-	var deadMembers, snapshotsServed []float64
+	var busyPercents, deadMembers, snapshotsServed []float64
 	for _, node := range a.nodes {
 		var usage record.Usage
+		var busyPercent int
 		for _, i := range windowIndexes {
 			addUsage(&usage, node.observed.Usage[i])
+			busyPercent = max(busyPercent, node.busyPercent[i])
 		}
+		busyPercents = append(busyPercents, float64(busyPercent))
 		addUsage(&fleet, usage)
 		switch {
 		case node.Role == plan.Voter:
@@ -90,7 +96,7 @@ func (a *analysis) summarizeCost(windowIndexes []int) Cost {
 		summarizeGroup("replicas without reads", replicas), summarizeGroup("replicas with reads", readReplicas), summarizeGroup("voters", voters),
 	}, func(group GroupCost) bool { return group.NodeCount == 0 })
 	cost.Counters, cost.FailedReadCount = fleet.Counters, fleet.FailedReadCount
-	cost.DeadMembers, cost.SnapshotsServed = newSpread(deadMembers), newSpread(snapshotsServed)
+	cost.MachineBusyPercent, cost.DeadMembers, cost.SnapshotsServed = newSpread(busyPercents), newSpread(deadMembers), newSpread(snapshotsServed)
 	cost.VoterServedShare = divideOrZero(float64(allVoters.Counters[driver.BytesServed]), float64(fleet.Counters[driver.BytesServed]))
 	cost.MeasuredLoss = divideOrZero(float64(fleet.LossPermille)/1000, float64(fleet.LossSampleCount))
 	cost.ReadLatency = buildDistribution(int(fleet.ReadLatency.Count()), fleet.ReadLatency.GetQuantile)

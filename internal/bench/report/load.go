@@ -19,6 +19,8 @@ type node struct {
 	plan.Node
 	observed record.Node
 	outages  []outage
+	// busyPercent is record.Host.BusyPercent of the node's host.
+	busyPercent []int
 	// lateCounts counts, for each window, the commits later than 3 s here.
 	lateCounts []int
 }
@@ -80,7 +82,7 @@ func (r *Report) collectNodes(hosts map[int]*record.Host) []*node {
 	var nodes []*node
 	for _, planned := range r.plan.Nodes {
 		var records []record.Node
-		if host := hosts[planned.HostIndex]; host != nil {
+		if host := hosts[planned.HostIndex]; host != nil && len(host.BusyPercent) == len(r.plan.Windows) {
 			records = host.Nodes
 		}
 		i := slices.IndexFunc(records, func(observed record.Node) bool {
@@ -91,7 +93,9 @@ func (r *Report) collectNodes(hosts map[int]*record.Host) []*node {
 			continue
 		}
 		convertTimes(&records[i], estimates[planned.HostIndex])
-		nodes = append(nodes, &node{Node: planned, observed: records[i], lateCounts: make([]int, len(r.plan.Windows))})
+		nodes = append(nodes, &node{
+			Node: planned, observed: records[i], busyPercent: hosts[planned.HostIndex].BusyPercent, lateCounts: make([]int, len(r.plan.Windows)),
+		})
 	}
 	return nodes
 }
