@@ -60,7 +60,7 @@ func (r *Runner) runApplier(ctx context.Context) {
 func (r *Runner) applySpooledBlocks(ctx context.Context) error {
 	for target := r.config.Store; ctx.Err() == nil && target.Damaged() == nil; {
 		head := target.Head()
-		if !r.isStoreLogUnreadable.Load() {
+		if r.unreadableSequence.Load() == 0 {
 			r.spool.trimThrough(head)
 		}
 		blocks, _ := r.spool.ReadBlocks(head.Sequence+1, applyBatchSize) // What is unreadable is fetched.

@@ -96,7 +96,11 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 func (c *Core) applyOutcome(now time.Duration, from *source, result Result) {
 	switch result.Outcome {
 	case Busy:
-		from.busyUntil = now + busyRetryDelay/2 + time.Duration(c.random.Int64N(int64(busyRetryDelay)))
+		if now >= from.busyUntil {
+			delay := busyRetryDelay/2 + time.Duration(c.random.Int64N(int64(busyRetryDelay)))
+			from.busyUntil, from.busyTime = now+delay, from.busyTime+delay
+			from.isSlow = from.isSlow || from.busyTime > slowTransferTime
+		}
 		for _, candidate := range c.sources.candidates[nearTier] {
 			if c.sources.tierSlots[nearTier].count() < maxNearSourceCount && slices.Contains(result.Redirects, candidate.Name) {
 				c.sources.addSource(now, nearTier, candidate)

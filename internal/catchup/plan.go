@@ -89,14 +89,14 @@ func (c *Core) chooseCheckpointSource(now time.Duration, current slotMask) (best
 	useful, bestCount := current&c.sources.selectSlots(c.offersUsefulCheckpoint), 0
 	for candidate := range c.sources.scan(useful) {
 		offered := candidate.offer.Checkpoint
+		if isTarget := c.installation != nil && offered == c.installation.Target; !isTarget && candidate.busyUntil > now {
+			continue
+		}
 		count := (useful & c.sources.selectSlots(func(s *source) bool { return s.offer.Checkpoint == offered })).count()
 		if best == nil || cmp.Or(cmp.Compare(count, bestCount), offered.Position.Compare(best.offer.Checkpoint.Position),
-			cmp.Compare(max(best.busyUntil, now), max(candidate.busyUntil, now)), cmp.Compare(best.tier, candidate.tier)) > 0 {
+			cmp.Compare(best.tier, candidate.tier)) > 0 {
 			best, bestCount = candidate, count
 		}
-	}
-	if best == nil || best.busyUntil > now {
-		return nil
 	}
 	return best
 }

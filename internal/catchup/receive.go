@@ -153,11 +153,14 @@ func (r *Runner) acceptBlocks(action Action, reader *wire.Reader) (uint64, error
 func (r *Runner) installSnapshot(ctx context.Context) error {
 	oldest, newest := r.installer.LogRange()
 	err := r.installer.Finish(ctx, r.spool)
-	r.isStoreLogUnreadable.Store(errors.Is(err, store.ErrGap))
+	if errors.Is(err, store.ErrGap) {
+		r.unreadableSequence.Store(r.config.Store.Head().Sequence)
+	}
 	if err != nil {
 		r.discardDivergedSpool(err)
 		return err
 	}
+	r.unreadableSequence.Store(0)
 	r.snapshotsInstalled.Add(1)
 	r.config.Logger.Info("installed a snapshot", "history", newest.History,
 		"oldest_checkpoint", oldest.Sequence, "newest_checkpoint", newest.Sequence, "index", r.config.Store.Head().Index)

@@ -67,9 +67,9 @@ type Runner struct {
 	compressionSlots chan struct{}
 	// stateChanged wakes the Core, and spoolChanged the applier.
 	stateChanged, spoolChanged chan struct{}
-	// isStoreLogUnreadable is set after an installation lacked a block that the
-	// store's log should have had. That log is then fetched too.
-	isStoreLogUnreadable atomic.Bool
+	// unreadableSequence is the store's head when an installation lacked a block
+	// that the store's log should have had, or 0. The log up to it is fetched too.
+	unreadableSequence atomic.Uint64
 
 	// mutex guards core. It is never held during I/O.
 	mutex sync.Mutex
@@ -79,8 +79,8 @@ type Runner struct {
 	compressedChunks, refusedTransfers, invalidResponses atomic.Uint64
 }
 
-// NewRunner recovers the spool. Deliver works at once; gaps are closed and peers
-// are served while Run runs.
+// NewRunner recovers the spool and starts to serve peers. Run closes gaps, and
+// releases the Runner's resources when it returns.
 func NewRunner(config Config) (*Runner, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	recovered, err := openSpool(filepath.Join(config.Directory, "spool"))
@@ -95,6 +95,7 @@ func NewRunner(config Config) (*Runner, error) {
 		core: NewCore(config.Self, float64(config.EgressBytesPerSecond), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 	}
 	r.cache.clear()
+	config.Endpoint.HandleCalls(transport.ChannelCatchup, r.serveCall)
 	return r, nil
 }
 
@@ -124,7 +125,6 @@ func (r *Runner) Stats() Stats {
 // Run resumes an interrupted catch-up, then receives and serves until ctx ends.
 func (r *Runner) Run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, r.spool.close()) }()
-	r.config.Endpoint.HandleCalls(transport.ChannelCatchup, r.serveCall)
 	defer r.config.Endpoint.HandleCalls(transport.ChannelCatchup, nil)
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -171,7 +171,7 @@ func (r *Runner) driveCore(ctx context.Context, workers *sync.WaitGroup) {
 		interval := TickInterval
 		if progress.Phase == PhaseIdle {
 			interval = idleInterval
-			r.isStoreLogUnreadable.Store(false)
+			r.unreadableSequence.Store(0)
 		}
 		select {
 		case result := <-results:
@@ -204,8 +204,8 @@ func (r *Runner) readLocalState() LocalState {
 	if spooled.history == state.History {
 		state.Log = spooled.spans
 	}
-	if state.Head.History == state.History && !r.isStoreLogUnreadable.Load() {
-		state.Log = append(state.Log, Span{source.FirstSequence(), state.Head.Sequence})
+	if state.Head.History == state.History {
+		state.Log = append(state.Log, Span{max(source.FirstSequence(), r.unreadableSequence.Load()+1), state.Head.Sequence})
 	}
 	state.Log = MergeSpans(state.Log)
 	return state

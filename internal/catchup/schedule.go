@@ -138,7 +138,7 @@ func (c *Core) finishTransfer(now time.Duration, index int, result Result) {
 		return
 	}
 	finished.source.receivedBytes += result.Bytes
-	finished.source.isSlow = now-finished.startedAt > slowTransferTime
+	finished.source.isSlow, finished.source.busyTime = now-finished.startedAt > slowTransferTime, 0
 	c.cancelTransfers(func(duplicate transfer) bool { return duplicate.key == finished.key })
 	if finished.key.kind == FetchLog {
 		c.attempt.meter.log.add(result.Bytes, result.BlockCount)

@@ -42,7 +42,9 @@ type source struct {
 	nextPollAt, busyUntil time.Duration
 	transferCount         int
 	receivedBytes         uint64
-	// isSlow is set if a transfer in flight, or the last one, exceeded slowTransferTime.
+	// busyTime is the time spent waiting after refusals since the last transfer.
+	busyTime time.Duration
+	// isSlow is set if busyTime, a transfer in flight or the last one exceeded slowTransferTime.
 	isSlow bool
 }
 
