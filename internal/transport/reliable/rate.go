@@ -13,7 +13,7 @@ type rateProfile struct {
 }
 
 var (
-	foregroundProfile = rateProfile{initialRate: 25e6, minRate: 1e6, targetDelay: 30 * time.Millisecond, burstDuration: 10 * time.Millisecond}
+	foregroundProfile = rateProfile{initialRate: 12.5e6, minRate: 1e6, targetDelay: 30 * time.Millisecond, burstDuration: 10 * time.Millisecond}
 	backgroundProfile = rateProfile{initialRate: 1.25e6, minRate: 64e3, targetDelay: 5 * time.Millisecond, burstDuration: 4 * time.Millisecond}
 )
 
