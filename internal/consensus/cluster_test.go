@@ -13,13 +13,14 @@ import (
 	"github.com/hulvane/epilog/internal/block/blocktest"
 )
 
-// wanRoundTrips holds milliseconds between the voters a to e.
+// wanRoundTrips holds milliseconds between a and b in us-east, c and d in
+// us-west, and e in europe.
 var wanRoundTrips = [5][5]time.Duration{
-	{0, 20, 60, 80, 140},
-	{20, 0, 60, 80, 140},
-	{60, 60, 0, 140, 80},
-	{80, 80, 140, 0, 140},
-	{140, 140, 80, 140, 0},
+	{0, 20, 60, 60, 80},
+	{20, 0, 60, 60, 80},
+	{60, 60, 0, 20, 140},
+	{60, 60, 20, 0, 140},
+	{80, 80, 140, 140, 0},
 }
 
 // testCluster runs Cores in virtual time, with a write load, and checks safety at
@@ -33,6 +34,7 @@ type testCluster struct {
 
 	config CoreConfig
 	loss   float64
+	isIdle bool
 	// isReordering also reorders and loses the messages that the transport would
 	// deliver in order.
 	isReordering bool
@@ -176,7 +178,7 @@ func (c *testCluster) crashVoters(names string) {
 }
 
 func (c *testCluster) proposeBlock(voter *testVoter) {
-	if voter.leadingTerm == 0 {
+	if voter.leadingTerm == 0 || c.isIdle {
 		return
 	}
 	sealed := block.Seal(voter.proposed, voter.leadingTerm, int64(c.now), &block.Body{}, blocktest.Key{})

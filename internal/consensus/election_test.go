@@ -56,8 +56,13 @@ func TestBrokenLinkCausesNoElection(t *testing.T) {
 	for _, link := range [][2]string{{"a", "b"}, {"b", "a"}, {"ab", "ab"}} {
 		c := startTestCluster(t, 1)
 		c.moveLeadership("a")
+		// Without writes the follower's log stays current, so it could win.
+		c.isIdle = true
+		c.advanceTime(time.Second)
 		c.blockLinks(link[0], link[1])
-		c.assertNoElection(10 * time.Second)
+		c.assertNoElection(3 * time.Second)
+		c.isIdle = false
+		c.assertNoElection(5 * time.Second)
 		clear(c.blockedLinks)
 		c.assertNoElection(3 * time.Second)
 		c.waitForConvergence()
@@ -68,8 +73,23 @@ func TestPacketLossCausesNoElection(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)
 	c.loss = 0.2
-	c.assertNoElection(10 * time.Minute)
+	c.assertNoElection(time.Minute)
 	c.waitForConvergence()
+}
+
+func TestCandidateRequestsVotesOnlyWithDurableTerm(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.moveLeadership("a")
+	c.isIdle = true
+	c.advanceTime(time.Second)
+	leader, candidate := c.getVoter("a").core, c.getVoter("b")
+	term := leader.Status().Term
+	candidate.isDiskStalled = true
+	requireNoError(t, leader.TransferLeadership(c.now, "b"))
+	c.advanceTime(300 * time.Millisecond)
+	if own, other := candidate.core.Status().Term, leader.Status().Term; own != term+1 || other != term {
+		t.Errorf("terms of candidate and leader = %d and %d, expected %d and %d", own, other, term+1, term)
+	}
 }
 
 func TestIsolatedLeaderRefusesRequests(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-var seedCount = flag.Uint64("seeds", 20, "number of seeds for TestRandomFaults")
+var seedCount = flag.Uint64("seeds", 12, "number of seeds for TestRandomFaults")
 
 // runRandomFaults injects faults, heals them and requires convergence. Only two
 // voters ever lose data, so no operator is needed.

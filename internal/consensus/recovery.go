@@ -192,7 +192,7 @@ func (c *Core) foundCluster(self Member) {
 	genesis := c.store.Durable
 	founderCount := 1 + c.countResponses(func(response *probe) bool { return response.isFounding && response.genesis == genesis })
 	aheadCount := c.countResponses(func(response *probe) bool { return response.genesis.Compare(genesis) > 0 })
-	if founderCount < c.newest.computeQuorumSize() || aheadCount > 0 || !c.hasAskedAllPeers() {
+	if founderCount < c.newest.computeQuorumSize() || aheadCount > 0 || c.store.Failing || !c.hasAskedAllPeers() {
 		return
 	}
 	configuration := Configuration{History: genesis.History, Index: foundingTerm, Members: c.newest.Members}
