@@ -104,6 +104,8 @@ func (r *record) decodeMember(decoder *jsontext.Decoder, member memberSet, isBas
 		r.unchangedSince, err = readUint(decoder)
 	case memberKeyCount:
 		r.keyCount, err = readUint(decoder)
+	case memberValue:
+		r.value, err = readValue(decoder, isBase64)
 	default:
 		var text []byte
 		if text, err = readBytes(decoder, isBase64); err == nil {
@@ -121,8 +123,6 @@ func (r *record) setText(member memberSet, text []byte) (err error) {
 		}
 	case memberKey:
 		r.key = string(text)
-	case memberValue:
-		r.value = append([]byte{}, text...)
 	case memberEnd:
 		r.end = string(text)
 	case memberPrefix:
@@ -141,23 +141,35 @@ func (r *record) setText(member memberSet, text []byte) (err error) {
 
 // readBytes reads a string. The result is valid until the decoder's next call.
 func readBytes(decoder *jsontext.Decoder, isBase64 bool) ([]byte, error) {
+	text, _, err := readString(decoder, isBase64)
+	return text, err
+}
+
+// readValue reads a string into memory of its own. The result is not nil.
+func readValue(decoder *jsontext.Decoder, isBase64 bool) ([]byte, error) {
+	text, isCopy, err := readString(decoder, isBase64)
+	if !isCopy {
+		text = bytes.Clone(text)
+	}
+	return text, err
+}
+
+func readString(decoder *jsontext.Decoder, isBase64 bool) (text []byte, isCopy bool, err error) {
 	quoted, err := decoder.ReadValue()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	if quoted[0] != '"' {
-		return nil, errors.New("expected a string")
+		return nil, false, errors.New("expected a string")
 	}
-	text := []byte(quoted[1 : len(quoted)-1])
-	if bytes.IndexByte(text, '\\') >= 0 {
-		if text, err = jsontext.AppendUnquote(make([]byte, 0, len(quoted)), quoted); err != nil {
-			return nil, err
-		}
+	text = quoted[1 : len(quoted)-1]
+	if isCopy = bytes.IndexByte(text, '\\') >= 0; isCopy {
+		text, err = jsontext.AppendUnquote(make([]byte, 0, len(text)), quoted)
 	}
-	if isBase64 {
-		return base64.StdEncoding.AppendDecode(nil, text)
+	if isBase64 && err == nil {
+		text, err = base64.StdEncoding.AppendDecode([]byte{}, text)
 	}
-	return text, nil
+	return text, isCopy || isBase64, err
 }
 
 func readUint(decoder *jsontext.Decoder) (uint64, error) {

@@ -246,11 +246,11 @@ func (r *repeatingReader) Read(buffer []byte) (int, error) {
 
 func TestEndlessTransactionIsRefused(t *testing.T) {
 	for start, unit := range map[string]string{
-		`{"message":"`:     strings.Repeat("x", 1<<16),
-		`{"ops":[{"key":"`: strings.Repeat("x", 1<<16),
-		`{"conditions":[`:  `{"key":"` + strings.Repeat("x", 1000) + `","mod_index":0},`,
+		`{"message":"`:    strings.Repeat("x", 1<<16),
+		`{"ops":[`:        `{"op":"delete","key":"` + strings.Repeat("x", kv.MaxKeySize+1) + `"},`,
+		`{"conditions":[`: `{"key":"` + strings.Repeat("x", 1000) + `","mod_index":0},`,
 	} {
-		if _, _, err := decodeTxn(io.MultiReader(strings.NewReader(start), &repeatingReader{unit: unit})); errcode.Of(err) != errcode.TooLarge {
+		if _, _, err := decodeTxn(io.MultiReader(strings.NewReader(start), &repeatingReader{unit: unit}), -1); errcode.Of(err) != errcode.TooLarge {
 			t.Errorf("%s...: error %v, expected too_large", start, err)
 		}
 	}
@@ -259,7 +259,7 @@ func TestEndlessTransactionIsRefused(t *testing.T) {
 func FuzzDecodeTxn(f *testing.F) {
 	f.Add(`{"request_id":"r","conditions":[{"prefix":"","unchanged_since":1}],"ops":[{"op":"put","key_base64":"/w==","value":"\n","ttl":"1s"},{"op":"delete_prefix","key":""}]}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		_, ops, err := decodeTxn(strings.NewReader(body))
+		_, ops, err := decodeTxn(strings.NewReader(body), int64(len(body)))
 		var reference struct {
 			Ops []any `json:"ops"`
 		}
@@ -301,7 +301,7 @@ func BenchmarkDecodeTxn(b *testing.B) {
 	}
 	body := string(apitypes.EncodeTxn(apitypes.Txn{Ops: ops}))
 	for name, decode := range map[string]func() error{
-		"streaming": func() error { _, _, err := decodeTxn(strings.NewReader(body)); return err },
+		"streaming": func() error { _, _, err := decodeTxn(strings.NewReader(body), int64(len(body))); return err },
 		"encoding-json": func() error {
 			var decoded struct {
 				Ops []struct{ Op, Key, Value string }

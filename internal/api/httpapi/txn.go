@@ -23,6 +23,8 @@ const (
 	maxMemberJSONSize = 8 << 20
 	// maxReadAhead keeps the decoder from reading one part on another's allowance.
 	maxReadAhead = 64 << 10
+	// The size of the first sampledOpCount operations predicts the total count.
+	sampledOpCount = 1024
 )
 
 // opDecoder decodes the member "ops" while the body arrives, so that the body is
@@ -30,6 +32,8 @@ const (
 // also the reader of that body.
 type opDecoder struct {
 	body io.Reader
+	// bodySize is negative if unknown.
+	bodySize int64
 	// partSize is the bytes read for the current part, which may have partLimit.
 	partSize, partLimit int64
 	ops                 []kv.Op
@@ -38,13 +42,13 @@ type opDecoder struct {
 }
 
 // decodeTxn returns the operations of a transaction apart from its other members.
-func decodeTxn(body io.Reader) (apitypes.Txn, []kv.Op, error) {
+func decodeTxn(body io.Reader, bodySize int64) (apitypes.Txn, []kv.Op, error) {
 	var decoded struct {
 		apitypes.Txn
 		Decoder        opDecoder        `json:"ops"`
 		EncodedFreezes []jsontext.Value `json:"freeze"`
 	}
-	decoded.Decoder = opDecoder{body: body, partLimit: maxMemberJSONSize}
+	decoded.Decoder = opDecoder{body: body, bodySize: bodySize, partLimit: maxMemberJSONSize}
 	err := convertJSONError(json.UnmarshalRead(&decoded.Decoder, &decoded, json.RejectUnknownMembers(true)))
 	if err == nil && !decoded.Decoder.isPresent {
 		err = errcode.New(errcode.InvalidRequest, `member "ops" is missing`)
@@ -82,6 +86,11 @@ func (d *opDecoder) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		if err != nil {
 			return errcode.New(errcode.Of(err), "ops[%d]: %s", len(d.ops), errcode.From(err).Message)
 		}
+		if len(d.ops) == sampledOpCount {
+			// Growing by append would copy a million operations five times.
+			estimate := d.bodySize * sampledOpCount / decoder.InputOffset()
+			d.ops = slices.Grow(d.ops, int(min(max(estimate, 0), kv.MaxTransactionOps)))
+		}
 	}
 	d.partLimit = maxMemberJSONSize
 	_, err := decoder.ReadToken()
@@ -108,9 +117,6 @@ func (d *opDecoder) addOp(decoded *apitypes.Op) error {
 	}
 	if err := txn.ValidateOp(&op); err != nil {
 		return err
-	}
-	if len(d.ops) == cap(d.ops) {
-		d.ops = slices.Grow(d.ops, len(d.ops)) // append alone would copy a million operations five times.
 	}
 	d.ops = append(d.ops, op)
 	return nil

@@ -59,7 +59,7 @@ func serveTxn(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	decoded, ops, err := decodeTxn(body)
+	decoded, ops, err := decodeTxn(body, x.request.ContentLength)
 	if err != nil {
 		return err
 	}
