@@ -1,0 +1,102 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+)
+
+// listener is the bound socket of one protocol.
+type listener struct {
+	net.Listener
+	protocol
+	// isLoopback says that clients may read without a token.
+	isLoopback bool
+	// tlsConfig is set unless the protocol runs in plain text. The frontend applies it.
+	tlsConfig *tls.Config
+}
+
+// openListeners returns what it has opened, even with an error.
+func openListeners(config *Config, logger *slog.Logger) ([]*listener, error) {
+	tlsConfig, err := loadTLSConfig(config.TLSCertFile, config.TLSKeyFile, logger)
+	if err != nil {
+		return nil, err
+	}
+	var listeners []*listener
+	for _, row := range config.listProtocols() {
+		if row.address == "" {
+			continue
+		}
+		opened, err := openListener(row, tlsConfig)
+		if err != nil {
+			return listeners, fmt.Errorf("%s listener: %w", row.name, err)
+		}
+		listeners = append(listeners, opened)
+	}
+	return listeners, nil
+}
+
+func openListener(row protocol, tlsConfig *tls.Config) (*listener, error) {
+	address, err := net.ResolveTCPAddr("tcp", row.address)
+	if err != nil {
+		return nil, err
+	}
+	if !address.IP.IsLoopback() && tlsConfig == nil {
+		return nil, fmt.Errorf("address %s is not loopback, so it needs a TLS certificate and key", row.address)
+	}
+	socket, err := net.ListenTCP("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &listener{Listener: socket, protocol: row, isLoopback: address.IP.IsLoopback(), tlsConfig: tlsConfig}, nil
+}
+
+// certificateReloadInterval bounds how often handshakes read the files again.
+const certificateReloadInterval = time.Second
+
+// certificateFiles serves the newest valid content of a certificate and its key.
+type certificateFiles struct {
+	certificatePath, keyPath string
+	logger                   *slog.Logger
+
+	mutex     sync.Mutex
+	current   *tls.Certificate
+	checkedAt time.Time
+	isFailing bool
+}
+
+// loadTLSConfig returns nil if both paths are empty.
+func loadTLSConfig(certificatePath, keyPath string, logger *slog.Logger) (*tls.Config, error) {
+	if certificatePath == "" && keyPath == "" {
+		return nil, nil
+	} else if certificatePath == "" || keyPath == "" {
+		return nil, errors.New("TLS needs both a certificate file and a key file")
+	}
+	certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+	if err != nil {
+		return nil, fmt.Errorf("load the TLS certificate %s: %w", certificatePath, err)
+	}
+	files := &certificateFiles{certificatePath: certificatePath, keyPath: keyPath, logger: logger, current: &certificate}
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: files.getCertificate}, nil
+}
+
+func (f *certificateFiles) getCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if time.Since(f.checkedAt) < certificateReloadInterval {
+		return f.current, nil
+	}
+	// Between the two writes of a rotation the files do not match.
+	certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)
+	if err == nil {
+		f.current = &certificate
+	} else if !f.isFailing {
+		f.logger.Warn("keeping the previous TLS certificate", "path", f.certificatePath, "error", err)
+	}
+	f.checkedAt, f.isFailing = time.Now(), err != nil
+	return f.current, nil
+}
