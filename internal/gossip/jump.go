@@ -44,9 +44,12 @@ func (c *Core) considerJump() {
 	holderCount := 0
 	for _, n := range ahead {
 		if n.holdsBlock(next) {
-			c.jump.availableAt = c.now
 			holderCount++
 		}
+	}
+	// If no neighbor is ahead, the block is still on its way to all of them.
+	if holderCount > 0 || len(ahead) == 0 {
+		c.jump.availableAt = c.now
 	}
 	timeout := unavailableTimeout
 	if !c.jump.hasProgressed {

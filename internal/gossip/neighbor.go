@@ -48,7 +48,9 @@ type neighbor struct {
 	summary                     summary
 	offer                       offer
 	heardAt, summaryAt, offerAt time.Duration
-	roundTrip                   durationEstimator
+	// delayChangedAt is when summary.delay last moved by more than half of replacementMargin.
+	delayChangedAt time.Duration
+	roundTrip      durationEstimator
 	// minRoundTrip follows decreases at once and increases slowly.
 	minRoundTrip time.Duration
 

@@ -22,6 +22,10 @@ const (
 	// for a gain above replacementMargin.
 	replacementInterval = 200 * time.Millisecond
 	replacementMargin   = 5 * time.Millisecond
+	// A change upstream, such as a new leader, reaches the summaries of one tier
+	// within settlingTime. Until then only a gain above urgentGain is real.
+	settlingTime = 600 * time.Millisecond
+	urgentGain   = 100 * time.Millisecond
 )
 
 // stripeSource is who pushes one stripe. A replacement is grafted before the
@@ -136,9 +140,15 @@ func (c *Core) replaceWorstParent() {
 			continue
 		}
 		candidate, cost := c.findBestCandidate(stripe)
-		if gain := c.getParentCost(source.parent, stripe) - cost; gain > bestGain {
+		gain := c.getParentCost(source.parent, stripe) - cost
+		if gain > bestGain && (gain > urgentGain || c.now-source.parent.delayChangedAt > settlingTime) {
 			best, bestGain, bestStripe = candidate, gain, stripe
 		}
+	}
+	if best != nil && c.now-best.offerAt > 2*replacementInterval && bestGain <= urgentGain {
+		// The gain may only reflect an old summary.
+		c.sendProbe(best)
+		return
 	}
 	u.stripes[bestStripe].pending = best
 	c.syncSubscription(best)

@@ -12,6 +12,9 @@ const (
 	refreshInterval = 100 * time.Millisecond
 	// explorationInterval separates the probes of random peers.
 	explorationInterval = 300 * time.Millisecond
+	// cutOffStaleness is the staleness at which the parents seem to be cut off too,
+	// so that only peers of the whole fleet are explored.
+	cutOffStaleness = 1500 * time.Millisecond
 	// A node that lacks parents probes searchWidth peers at once. The interval
 	// doubles up to maxSearchInterval while that does not help.
 	searchWidth       = 8
@@ -164,8 +167,10 @@ func (c *Core) refreshUpstream() {
 }
 
 func (c *Core) sampleForExploration() *peer.Info {
+	isCutOff := c.upstream.delay == unknownDelay || c.now-c.staleness.newest.asOf > cutOffStaleness
+	isOnDetour := c.upstream.isEntry && c.upstream.detourCount > 0
 	switch draw := c.config.Random.IntN(4); {
-	case draw == 0 || c.upstream.delay == unknownDelay || c.now-c.staleness.newest.asOf > 2*time.Second:
+	case draw == 0 || isCutOff || (isOnDetour && draw == 2):
 		return c.sampleAnyPeer()
 	case c.isEntryOrStandby() && (draw > 1 || c.candidates.predecessorCount == 0):
 		return c.sampleVoter()
@@ -230,6 +235,9 @@ func (c *Core) handleReply(from *neighbor, message *reply) {
 
 // handleSummary is the anti-entropy step: it schedules pulls for what from holds.
 func (c *Core) handleSummary(from *neighbor, received *summary) {
+	if (received.delay - from.summary.delay).Abs() > replacementMargin/2 {
+		from.delayChangedAt = c.now
+	}
 	from.summary, from.summaryAt = *received, c.now
 	from.summary.isLeader = received.isLeader && from.isVoter
 	if c.window.contradicts(received.head) {

@@ -14,6 +14,7 @@ import (
 
 var (
 	seedFlag     = flag.Uint64("seed", 1, "seed of every simulation")
+	settleFlag   = flag.Duration("settle", 0, "simulated time from the start of a disturbance to the measurement")
 	durationFlag = flag.Duration("duration", 10*time.Second, "simulated time that each benchmark measures")
 )
 
@@ -152,6 +153,9 @@ func runScenario(t testing.TB, s scenario, config Config, warmup, duration time.
 	fleet.RunFor(min(warmup, 2*time.Second))
 	if s.disturb != nil {
 		s.disturb(fleet)
+	}
+	if *settleFlag > 0 {
+		fleet.RunFor(*settleFlag)
 	}
 	return measureFleet(t, fleet, duration)
 }
