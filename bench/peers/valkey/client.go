@@ -90,8 +90,8 @@ func (c client) Scan(ctx context.Context, prefix string, _ uint64, visit func(ke
 	const batchSize = 2000
 	var keys []string
 	cursor := c.pool.Scan(ctx, 0, "", batchSize).Iterator()
-	for cursor.Next(ctx) {
-		if key := cursor.Val(); key != IndexKey && strings.HasPrefix(key, prefix) {
+	for key := range cursor.Vals(ctx) {
+		if key != IndexKey && strings.HasPrefix(key, prefix) {
 			keys = append(keys, key)
 		}
 	}
