@@ -90,11 +90,19 @@ func (r *Router) callLeader(ctx context.Context, attempt attemptFunc) error {
 		} else if time.Now().After(deadline) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !awaitNextPoll(ctx) {
 			return err
-		case <-time.After(routePollInterval):
 		}
+	}
+}
+
+// awaitNextPoll returns false if ctx ends first.
+func awaitNextPoll(ctx context.Context) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(routePollInterval):
+		return true
 	}
 }
 
@@ -110,8 +118,8 @@ func (r *Router) attemptOnce(ctx context.Context, attempt attemptFunc) (isRetrya
 	defer cancel()
 	// A dead leader never responds, so the call ends when the route changes.
 	defer time.AfterFunc(firstRouteCheckDelay, func() {
-		for ctx.Err() == nil && r.GetRoute() == route {
-			time.Sleep(routePollInterval)
+		for isActive := true; isActive && r.GetRoute() == route; {
+			isActive = awaitNextPoll(ctx)
 		}
 		cancel()
 	}).Stop()
