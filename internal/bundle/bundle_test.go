@@ -126,6 +126,7 @@ func TestSitesAreValidated(t *testing.T) {
 		requireErrorText(t, err, expected)
 	}
 	requireErrorText(t, validateSites(testLayout.Voters, []system.Site{{Name: "a", Address: "127.0.0.1:1001"}}), "voter and a both use")
+	requireErrorText(t, validateSites(testLayout.Voters, []system.Site{{Name: "a", Address: "h:1", Region: "East"}}), "only in case")
 }
 
 func FuzzParseSites(f *testing.F) {

@@ -82,8 +82,8 @@ func validateSites(voters, replicas []system.Site) error {
 	return nil
 }
 
-// claimSet maps each name and each host:port in use to its node. Names are in
-// lower case, because some file systems ignore case.
+// claimSet maps each name and each host:port in use to its node, and each region
+// to its spelling. Names are in lower case, because some file systems ignore case.
 type claimSet map[string]string
 
 // addSite validates site, and claims its name and portCount consecutive ports.
@@ -100,6 +100,11 @@ func (c claimSet) addSite(site system.Site, portCount int) error {
 			return fmt.Errorf("label %q of %s exceeds %d bytes or contains an invisible character", label, site.Name, maxLabelSize)
 		}
 	}
+	regionKey := "region " + strings.ToLower(site.Region)
+	if spelling, found := c[regionKey]; found && spelling != site.Region {
+		return fmt.Errorf("region %q of %s differs from region %q only in case", site.Region, site.Name, spelling)
+	}
+	c[regionKey] = site.Region
 	host, port, ok := parseAddress(site.Address)
 	if !ok || port+portCount > 1<<16 {
 		return fmt.Errorf("address %q of %s is invalid: expected the host:port at which peers reach it", site.Address, site.Name)

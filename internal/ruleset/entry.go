@@ -44,8 +44,9 @@ type Options struct {
 	Prefix string
 	Format Format
 	Keys   KeyMode
-	// ListValue is the value of a key that a list names without one.
-	ListValue string
+	// ListValue is the value of a key that a list names without one. The default
+	// is "1", but a CSV file without its value column needs an explicit one.
+	ListValue *string
 	// KeyColumn and ValueColumn name the columns of a CSV file.
 	KeyColumn, ValueColumn string
 	// TTL applies to each entry that has no expiry of its own.
@@ -56,6 +57,13 @@ type Options struct {
 type parser struct {
 	Options
 	visit func(entry Entry, line int) error
+}
+
+func (p *parser) getListValue() string {
+	if p.ListValue == nil {
+		return "1"
+	}
+	return *p.ListValue
 }
 
 // addEntry completes and validates entry, then passes it to visit. defaultMode

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -107,6 +108,9 @@ func simplifyJSONError(err error) error {
 	if syntactic, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		if errors.Is(err, jsontext.ErrDuplicateName) {
 			return fmt.Errorf("duplicate key %q", syntactic.JSONPointer.LastToken())
+		}
+		if text := syntactic.Err.Error(); strings.Contains(text, "character '/'") || strings.Contains(text, "character ','") {
+			return fmt.Errorf("%w (JSON allows neither comments nor trailing commas)", syntactic.Err)
 		}
 		return syntactic.Err
 	}
@@ -212,5 +216,5 @@ func (p *parser) addJSONElement(document *jsonDocument) error {
 	if err != nil {
 		return &textfile.LineError{Line: line, Err: err}
 	}
-	return p.addEntry(Entry{Key: key, Value: p.ListValue}, line, RelativeKeys)
+	return p.addEntry(Entry{Key: key, Value: p.getListValue()}, line, RelativeKeys)
 }

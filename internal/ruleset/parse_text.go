@@ -13,8 +13,8 @@ import (
 	"github.com/hulvane/epilog/internal/textfile"
 )
 
-// parseCSV reads a table with a key column and a value column. A table with
-// only a key column is a list. Spaces around a field are not part of it.
+// parseCSV reads a table with a key column and a value column. Spaces around a
+// field are not part of it.
 func (p *parser) parseCSV(input io.Reader) error {
 	keyName, valueName := cmp.Or(p.KeyColumn, "key"), cmp.Or(p.ValueColumn, "value")
 	table, err := textfile.OpenTable(input, keyName)
@@ -24,15 +24,15 @@ func (p *parser) parseCSV(input io.Reader) error {
 		return err
 	}
 	keyColumn, valueColumn := table.FindColumn(keyName), table.FindColumn(valueName)
-	if valueColumn < 0 && (len(table.Columns()) > 1 || p.ValueColumn != "") {
-		return fmt.Errorf("header has no column %q; pass --value-column with one of %q", valueName, table.Columns())
+	if valueColumn < 0 && (p.ListValue == nil || p.ValueColumn != "") {
+		return fmt.Errorf("header %q has no column %q; pass --value-column, or --value to give every key the same value", table.Columns(), valueName)
 	}
 	ttlColumn := table.FindColumn("ttl")
 	if ttlColumn == keyColumn || ttlColumn == valueColumn {
 		ttlColumn = -1
 	}
 	return table.ScanRows(func(row textfile.Row) error {
-		entry := Entry{Key: strings.TrimSpace(row.Field(keyColumn)), Value: p.ListValue}
+		entry := Entry{Key: strings.TrimSpace(row.Field(keyColumn)), Value: p.getListValue()}
 		if valueColumn >= 0 {
 			entry.Value = strings.TrimSpace(row.Field(valueColumn))
 		}
@@ -52,7 +52,7 @@ func (p *parser) parseList(input io.Reader) error {
 			return &textfile.LineError{Line: line, Err: err}
 		}
 		for _, key := range keys {
-			if err := p.addTypedEntry(Entry{Key: key, Value: p.ListValue}, line); err != nil {
+			if err := p.addTypedEntry(Entry{Key: key, Value: p.getListValue()}, line); err != nil {
 				return err
 			}
 		}

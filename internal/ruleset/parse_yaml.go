@@ -79,7 +79,7 @@ func (p *parser) addYAMLElement(element *yaml.Node, line int) error {
 		if err := checkScalarTag(element); err != nil {
 			return err
 		}
-		return p.addEntry(Entry{Key: element.Value, Value: p.ListValue}, line, RelativeKeys)
+		return p.addEntry(Entry{Key: element.Value, Value: p.getListValue()}, line, RelativeKeys)
 	}
 	text, err := convertToJSON(element)
 	if err != nil {

@@ -194,6 +194,8 @@ func detectFormat(extension string, head []byte) Format {
 	switch {
 	case recordPattern.Match(head): // Such as the output of `export > dump.json`.
 		return JSONLines
+	case formatsByExtension[extension] == JSONLines && bytes.HasPrefix(head, []byte("[")):
+		return JSON
 	case extension != "":
 		return formatsByExtension[extension]
 	case documentPattern.Match(head):

@@ -30,7 +30,7 @@ func writeFiles(t *testing.T, files map[string]string) string {
 
 // loadPairs returns the entries at path as space-separated key=value pairs.
 func loadPairs(path string, options Options) (string, error) {
-	options.Prefix, options.ListValue = cmp.Or(options.Prefix, "p/"), "1"
+	options.Prefix = cmp.Or(options.Prefix, "p/")
 	source, err := OpenSource(path, nil, options)
 	if err != nil {
 		return "", err
@@ -66,7 +66,8 @@ var validFiles = []fileCase{
 	{name: "full.yaml", content: "p/a: b", options: Options{Keys: FullKeys}, expected: "p/a=b"},
 	{name: "TABLE.CSV", content: "Value;Key;TTL\n\"x;y\"; a ;\n;b;1s\n", expected: "p/a=x;y p/b=@1s"},
 	{name: "columns.csv", content: "host,backend\na,b\n", options: Options{KeyColumn: "Host", ValueColumn: "backend"}, expected: "p/a=b"},
-	{name: "keys.csv", content: "key\na\n", expected: "p/a=1"},
+	{name: "keys.csv", content: "key,note\na,b\n", options: Options{ListValue: new("deny")}, expected: "p/a=deny"},
+	{name: "array.jsonl", content: `[{"key":"p/a","value":"b"}]`, expected: "p/a=b"},
 	{name: "drop.txt", content: "; header\n! title, 2024\n1.2.3.0/24 ; SBL1\n\n\t::1\u00a0# note\n// end", expected: "p/1.2.3.0/24=1 p/::1=1"},
 	{name: "hosts", content: "127.0.0.1 localhost\nff02::1 ip6-allnodes\n0.0.0.0 a.example b.example # ads\n", expected: "p/a.example=1 p/b.example=1"},
 	{name: "empty.json", content: "\n"},
@@ -95,7 +96,7 @@ var invalidFiles = []fileCase{
 	{name: "invisible.txt", content: "a\u200b\n", expected: "line 1: key \"a\\u200b\" contains an invisible"},
 	{name: "long.txt", content: strings.Repeat("a", kv.MaxKeySize), expected: "line 1: key has 4098 bytes"},
 	{name: "headerless.csv", content: "a,b\n", expected: "no header row"},
-	{name: "columns.csv", content: "key,backend\na,b\n", expected: "pass --value-column"},
+	{name: "columns.csv", content: "key\na\n", expected: "pass --value-column"},
 	{name: "empty-key.csv", content: "key,value\n,b\n", expected: "line 2: key is empty"},
 	{name: "rules.xlsx", content: "PK", expected: "not a known format"},
 }

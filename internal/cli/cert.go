@@ -1,0 +1,146 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/bundle"
+)
+
+type certCommand struct {
+	List     certListCommand   `cmd:"" aliases:"inspect" help:"List the certificates and when they expire."`
+	Renew    certRenewCommand  `cmd:"" help:"Give nodes new keys and certificates."`
+	Revoke   certRevokeCommand `cmd:"" help:"Revoke a node's certificates from before its last renewal."`
+	RotateCA certRotateCommand `cmd:"" name:"rotate-ca" help:"Replace the cluster's certificate authority, in three stages."`
+}
+
+// distributionAdvice takes the path of a bundle. A voter's witness changes on its
+// host, so copying the whole bundle again would make that voter distrust its disk.
+const distributionAdvice = "Copy %s/*.pem, and no other file, into the bundle on each node's host. Nodes load them without a restart."
+
+type certListCommand struct {
+	directoryFlags
+	ExpiresWithin time.Duration `help:"Exit with code 9 if a certificate expires within this time."`
+	outputFlags
+}
+
+func (*certListCommand) Help() string {
+	return `--dir may also be one node's bundle, on that node's host.
+
+Example:
+
+	epilog cert list --dir deployment --expires-within 720h`
+}
+
+func (c *certListCommand) Run(streams *console) error {
+	if err := c.resolveDirectory(streams); err != nil {
+		return err
+	}
+	certificates, err := bundle.ListCertificates(c.Dir)
+	if err != nil {
+		return err
+	}
+	err = printTable(streams, c.outputFlags, certificates, "NAME ROLE EXPIRES DAYS-LEFT ISSUER", func(certificate bundle.Certificate) []any {
+		return []any{certificate.Name, certificate.Role, formatTime(certificate.ExpiresAt), int(time.Until(certificate.ExpiresAt).Hours() / 24), certificate.Issuer}
+	})
+	for _, certificate := range certificates {
+		if time.Until(certificate.ExpiresAt) < c.ExpiresWithin {
+			return newExitError(exitCheckFailed, "certificate %s expires at %s", certificate.Path, formatTime(certificate.ExpiresAt))
+		}
+	}
+	return err
+}
+
+type certRenewCommand struct {
+	Names []string `arg:"" optional:"" name:"name" help:"Nodes to renew."`
+	All   bool     `help:"Renew every node."`
+	directoryFlags
+}
+
+func (*certRenewCommand) Help() string {
+	return `Works offline. The old certificates stay valid until 'epilog cert revoke'.
+
+Examples:
+
+	epilog cert renew fra-1 --dir deployment
+	epilog cert renew --all --dir deployment`
+}
+
+func (c *certRenewCommand) Run(streams *console) error {
+	if c.All == (len(c.Names) > 0) {
+		return newExitError(exitUsage, "expected either names of nodes or --all")
+	}
+	deployment, err := c.openDeployment(streams)
+	if err != nil {
+		return err
+	}
+	renewedCount, err := deployment.RenewCertificates(c.Names)
+	if err != nil {
+		return err
+	}
+	return streams.printLine("Renewed %s.\n"+distributionAdvice, english.Plural(renewedCount, "certificate", ""), bundle.BuildPath(c.Dir, "NAME"))
+}
+
+type certRevokeCommand struct {
+	Name string `arg:"" help:"Node whose earlier certificates to revoke."`
+	deploymentFlags
+}
+
+func (*certRevokeCommand) Help() string {
+	return `Use it after renewing a node whose key was exposed. Peers then accept only the certificate that is now in its bundle, and later ones.
+
+Example:
+
+	epilog cert revoke fra-1 --dir deployment`
+}
+
+func (c *certRevokeCommand) Run(ctx context.Context, streams *console) error {
+	deployment, connection, err := c.openAndConnect(streams)
+	if err != nil {
+		return err
+	}
+	issuedAt, err := deployment.ReadIssueTime(c.Name)
+	if err != nil {
+		return err
+	}
+	index, err := connection.RevokeCertificates(ctx, c.Name, issuedAt)
+	if err != nil {
+		return err
+	}
+	return c.printResult(streams, apitypes.WriteResult{Index: index}, "index %d: revoked the certificates of %s issued before %s", index, c.Name, formatTime(issuedAt))
+}
+
+type certRotateCommand struct {
+	Stage string `arg:"" enum:"prepare,activate,finish" help:"One of ${enum}, in that order."`
+	directoryFlags
+}
+
+func (*certRotateCommand) Help() string {
+	return `prepare makes every bundle trust a new authority beside the old one. activate reissues every certificate from the new one. finish removes the old one. Each stage works offline, and its files must reach every node before those of the next stage reach any.
+
+Example:
+
+	epilog cert rotate-ca prepare --dir deployment`
+}
+
+func (c *certRotateCommand) Run(streams *console) error {
+	deployment, err := c.openDeployment(streams)
+	if err != nil {
+		return err
+	}
+	stage := map[string]struct {
+		run              func() error
+		result, nextStep string
+	}{
+		"prepare":  {deployment.PrepareRotation, "Every bundle trusts both authorities.", "Then run `epilog cert rotate-ca activate`."},
+		"activate": {deployment.ActivateRotation, "The new authority has reissued every certificate.", "Then wait for twice the log retention, and run `epilog cert rotate-ca finish`."},
+		"finish":   {deployment.FinishRotation, "Every bundle trusts only the new authority.", "That completes the rotation."},
+	}[c.Stage]
+	if err := stage.run(); err != nil {
+		return err
+	}
+	return streams.printLine("%s\n"+distributionAdvice+"\n%s", stage.result, bundle.BuildPath(c.Dir, "NAME"), stage.nextStep)
+}

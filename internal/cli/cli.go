@@ -1,0 +1,119 @@
+// Package cli defines the commands of the epilog binary. Each command parses
+// flags, calls another package and prints the result.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/alecthomas/kong"
+	"github.com/willabides/kongplete"
+)
+
+type rootCommand struct {
+	Dev     devCommand     `cmd:"" group:"Run nodes:" help:"Run a whole cluster on this machine, and try faults on it."`
+	Init    initCommand    `cmd:"" group:"Run nodes:" help:"Create the credentials and configuration of a new cluster."`
+	Voter   voterCommand   `cmd:"" group:"Run nodes:" help:"Run a voter."`
+	Replica replicaCommand `cmd:"" group:"Run nodes:" help:"Run a site's replica."`
+
+	Put    putCommand    `cmd:"" group:"Data:" help:"Set a key."`
+	Get    getCommand    `cmd:"" group:"Data:" help:"Print the value of a key."`
+	Del    delCommand    `cmd:"" group:"Data:" help:"Delete a key, or every key under a prefix."`
+	List   listCommand   `cmd:"" group:"Data:" help:"Print the keys under a prefix."`
+	Txn    txnCommand    `cmd:"" group:"Data:" help:"Commit several conditional changes atomically."`
+	Watch  watchCommand  `cmd:"" group:"Data:" help:"Print the changes under a prefix as they commit."`
+	Import importCommand `cmd:"" group:"Data:" help:"Write the keys of a file, and keep all others."`
+	Export exportCommand `cmd:"" group:"Data:" help:"Print keys as JSON Lines, all at one index."`
+
+	Apply    applyCommand    `cmd:"" group:"Rule sets:" help:"Make a prefix equal to a file or directory, in one transaction."`
+	Diff     diffCommand     `cmd:"" group:"Rule sets:" help:"Show what apply would change."`
+	History  historyCommand  `cmd:"" group:"Rule sets:" help:"Show who changed a prefix, when and why."`
+	Rollback rollbackCommand `cmd:"" group:"Rule sets:" help:"Return a prefix to its state at an earlier index."`
+	Render   renderCommand   `cmd:"" group:"Rule sets:" help:"Keep a configuration file equal to a prefix."`
+	Guard    guardCommand    `cmd:"" group:"Rule sets:" help:"Make the leader refuse implausible changes to a prefix."`
+	Freeze   freezeCommand   `cmd:"" group:"Rule sets:" help:"Make the leader refuse every change to a prefix."`
+
+	Site   siteCommand   `cmd:"" group:"Fleet:" help:"Add, list and retire sites."`
+	Status statusCommand `cmd:"" group:"Fleet:" help:"Show how current each site is, and why one is behind."`
+	Wait   waitCommand   `cmd:"" group:"Fleet:" help:"Wait until every site has applied an index."`
+	Verify verifyCommand `cmd:"" group:"Fleet:" help:"Check that every site holds the same data."`
+
+	Member     memberCommand     `cmd:"" group:"Administration:" help:"List and change the voters."`
+	Token      tokenCommand      `cmd:"" group:"Administration:" help:"Create, list and revoke client tokens."`
+	Cert       certCommand       `cmd:"" group:"Administration:" help:"Inspect, renew and revoke node certificates, and rotate their authority."`
+	Version    versionCommand    `cmd:"" group:"Administration:" help:"Print the version."`
+	Completion completionCommand `cmd:"" group:"Administration:" help:"Print the script that enables completion in a shell."`
+}
+
+const rootHelp = `Examples:
+
+	epilog dev
+	epilog put routes/api 10.0.0.1:8080
+	epilog get routes/api
+
+` + exitCodeHelp
+
+// Run executes the command that arguments select, and returns its exit code.
+func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	streams := &console{stdin: stdin, stdout: stdout, stderr: stderr}
+	parser := newParser(stdout, stderr)
+	kongplete.Complete(parser)
+	if len(arguments) == 0 || arguments[0] == "help" {
+		arguments = append(arguments[min(1, len(arguments)):], "--help")
+	}
+	parsed, err := parser.Parse(arguments)
+	if err != nil {
+		path := parser.Model.Name
+		if parseErr, ok := errors.AsType[*kong.ParseError](err); ok && parseErr.Context != nil && parseErr.Context.Selected() != nil {
+			path = parseErr.Context.Selected().FullPath()
+		}
+		streams.printNotice("epilog: %v\nRun '%s --help' for usage.", err, path)
+		return exitUsage
+	}
+	parsed.BindTo(ctx, (*context.Context)(nil))
+	if err := parsed.Run(streams); err != nil {
+		streams.printNotice("epilog: %v%s", err, suggestRemedy(err))
+		return chooseExitCode(err)
+	}
+	return 0
+}
+
+func newParser(stdout, stderr io.Writer) *kong.Kong {
+	return kong.Must(&rootCommand{},
+		kong.Name("epilog"),
+		kong.Description("Epilog is a replicated configuration store for edge fleets."),
+		kong.Writers(stdout, stderr),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 120}),
+		kong.Help(printHelp),
+		kong.PostBuild(func(parser *kong.Kong) error {
+			parser.Model.Detail = rootHelp
+			addNodeVariables(parser.Model)
+			return nil
+		}),
+	)
+}
+
+type completionCommand struct {
+	Shell string `arg:"" enum:"bash,zsh,fish" help:"One of ${enum}."`
+}
+
+func (*completionCommand) Help() string {
+	return `Examples:
+
+	echo 'source <(epilog completion bash)' >> ~/.bashrc
+	epilog completion fish > ~/.config/fish/completions/epilog.fish`
+}
+
+// In each script the shell runs epilog with COMP_LINE set, which kongplete answers.
+var completionScripts = map[string]string{
+	"bash": "complete -o default -C epilog epilog",
+	"zsh":  "autoload -U +X bashcompinit && bashcompinit\ncomplete -o default -C epilog epilog",
+	"fish": "function __complete_epilog\n    set -lx COMP_LINE (commandline -cp)\n    epilog\nend\ncomplete -c epilog -a '(__complete_epilog)'",
+}
+
+func (c *completionCommand) Run(streams *console) error {
+	_, err := fmt.Fprintln(streams.stdout, completionScripts[c.Shell])
+	return err
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/bundle"
+	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/internal/peer"
+)
+
+var (
+	examplePattern = regexp.MustCompile(`(?m)^\t(?:.*\| )?epilog ([^|<>\n]*)`)
+	wordPattern    = regexp.MustCompile(`'[^']*'|\S+`)
+)
+
+func TestEveryCommandHasAnExampleThatParses(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, name := range []string{"voter-1", "fra-1"} {
+		writeConfigFile(t, name, "address: 127.0.0.1:1")
+	}
+	for _, command := range newParser(io.Discard, io.Discard).Model.Leaves(false) {
+		examples := examplePattern.FindAllStringSubmatch(strings.ReplaceAll(command.Detail, "\\\n", ""), -1)
+		if len(examples) == 0 {
+			t.Errorf("%s has no example", command.FullPath())
+		}
+		for _, example := range examples {
+			parsed, err := newParser(io.Discard, io.Discard).Parse(wordPattern.FindAllString(example[1], -1))
+			if err != nil || parsed.Selected().FullPath() != command.FullPath() {
+				t.Errorf("example %q does not select %s: %v", example[1], command.FullPath(), err)
+			}
+		}
+	}
+}
+
+func writeConfigFile(t *testing.T, directory, content string) string {
+	t.Helper()
+	path := filepath.Join(directory, bundle.ConfigFile)
+	if err := errors.Join(os.MkdirAll(directory, 0o700), os.WriteFile(path, []byte(content), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+func TestFlagOverridesVariableOverridesFile(t *testing.T) {
+	directory := t.TempDir()
+	t.Setenv("EPILOG_CONFIG", writeConfigFile(t, directory,
+		"address: file:1\nregion: file\nfailure-domain: file\ndata-dir: state\nlog-retention: 90s\nuplink-mbit: 50\nserve-stale-on-start: true\n"))
+	t.Setenv("EPILOG_REGION", "variable")
+	t.Setenv("EPILOG_FAILURE_DOMAIN", "variable")
+	parsed, err := newParser(io.Discard, io.Discard).Parse([]string{"replica", "--failure-domain", "flag"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	settings := parsed.Selected().Target.Interface().(replicaCommand).Config
+	actual, err := settings.BuildNodeConfig(peer.Replica)
+	expected := node.Config{
+		Role: peer.Replica, BundleDirectory: directory, DataDirectory: filepath.Join(directory, "state"), Address: "file:1",
+		Region: "variable", FailureDomain: "flag", LogRetention: 90 * time.Second, UplinkBytesPerSecond: 6_250_000, ServeStaleOnStart: true,
+	}
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("configuration = %+v, error = %v, expected %+v", actual, err, expected)
+	}
+}

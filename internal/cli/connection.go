@@ -1,0 +1,232 @@
+package cli
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/bundle"
+	"github.com/hulvane/epilog/internal/devcluster"
+)
+
+// defaultEndpoint is the default --http of a node on this host.
+const defaultEndpoint = "127.0.0.1:7100"
+
+// clientFlags is embedded by each command that calls a cluster.
+type clientFlags struct {
+	outputFlags
+	Endpoints    []string      `group:"Connection:" env:"EPILOG_ENDPOINTS" placeholder:"HOST:PORT" help:"Addresses or URLs of nodes (default: the running 'epilog dev', or else 127.0.0.1:7100)."`
+	Node         string        `group:"Connection:" placeholder:"NAME" help:"Use only this node of the running 'epilog dev'."`
+	Token        string        `group:"Connection:" env:"EPILOG_TOKEN" placeholder:"SECRET" help:"Token to authenticate with."`
+	TokenFile    string        `group:"Connection:" env:"EPILOG_TOKEN_FILE" placeholder:"FILE" help:"File that holds the token. It takes precedence over --token."`
+	TLSCA        string        `group:"Connection:" name:"tls-ca" env:"EPILOG_TLS_CA" placeholder:"FILE" help:"Authority of the nodes' --tls-cert (default: the system's)."`
+	RetryTimeout time.Duration `group:"Connection:" env:"EPILOG_RETRY_TIMEOUT" default:"10s" help:"How long to retry a request that fails."`
+}
+
+// connect returns a client. Its connections end with the process.
+func (f *clientFlags) connect(streams *console) (*client.Client, error) {
+	config := client.Config{Endpoints: f.Endpoints, Token: f.Token, RetryTimeout: max(f.RetryTimeout, time.Nanosecond)}
+	err := f.readCredentials(&config)
+	if err == nil {
+		err = f.addDevDefaults(streams, &config)
+	}
+	if err != nil {
+		return nil, newExitError(exitUsage, "%w", err)
+	}
+	connection, err := client.New(config)
+	if err != nil {
+		return nil, newExitError(exitUsage, "%w", err)
+	}
+	return connection, nil
+}
+
+func (f *clientFlags) readCredentials(config *client.Config) error {
+	if f.TokenFile != "" {
+		content, err := os.ReadFile(f.TokenFile)
+		if err != nil {
+			return err
+		}
+		config.Token = string(content)
+	}
+	if f.TLSCA == "" {
+		return nil
+	}
+	content, err := os.ReadFile(f.TLSCA)
+	if err != nil {
+		return err
+	}
+	config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+	if !config.TLS.RootCAs.AppendCertsFromPEM(content) {
+		return fmt.Errorf("--tls-ca %s holds no PEM certificate", f.TLSCA)
+	}
+	return nil
+}
+
+// addDevDefaults completes config from a running `epilog dev`, whose token goes
+// only to its own nodes.
+func (f *clientFlags) addDevDefaults(streams *console, config *client.Config) error {
+	if len(f.Endpoints) > 0 {
+		if f.Node != "" {
+			return fmt.Errorf("--node %s selects a node of `epilog dev`, and cannot be combined with --endpoints or EPILOG_ENDPOINTS", f.Node)
+		}
+		for _, cluster := range devcluster.ListRunning() {
+			if cluster.HasEndpoints(f.Endpoints) {
+				config.Token = cmp.Or(config.Token, cluster.AdminToken)
+			}
+		}
+		return nil
+	}
+	cluster := findDevCluster(streams)
+	if cluster == nil && f.Node != "" {
+		return fmt.Errorf("--node %s needs a running `epilog dev`; for another cluster, pass the node's address to --endpoints", f.Node)
+	} else if cluster == nil {
+		config.Endpoints = []string{defaultEndpoint}
+		return nil
+	}
+	config.Endpoints, config.Token = cluster.ListEndpoints(), cmp.Or(config.Token, cluster.AdminToken)
+	if f.Node == "" {
+		return nil
+	}
+	node, err := cluster.FindNode(f.Node)
+	if err == nil {
+		config.Endpoints = []string{node.HTTP}
+	}
+	return err
+}
+
+// findDevCluster returns the running `epilog dev`, or nil.
+func findDevCluster(streams *console) *devcluster.Description {
+	running := devcluster.ListRunning()
+	if len(running) == 0 {
+		return nil
+	}
+	if len(running) > 1 {
+		streams.printNotice("%d local clusters are running; using %s", len(running), running[0].Directory)
+	}
+	return running[0]
+}
+
+// runWrite connects, calls write and prints the index of its commit.
+func (f *clientFlags) runWrite(streams *console, write func(*client.Client) (uint64, error)) error {
+	connection, err := f.connect(streams)
+	if err != nil {
+		return err
+	}
+	index, err := write(connection)
+	if err != nil {
+		return err
+	}
+	return f.printResult(streams, apitypes.WriteResult{Index: index}, "index %d", index)
+}
+
+// runListing connects, calls fetch and prints its records as printTable does.
+func runListing[T any](streams *console, flags *clientFlags, fetch func(*client.Client) ([]T, error), header string, buildRow func(T) []any) error {
+	connection, err := flags.connect(streams)
+	if err != nil {
+		return err
+	}
+	records, err := fetch(connection)
+	if err != nil {
+		return err
+	}
+	return printTable(streams, flags.outputFlags, records, header, buildRow)
+}
+
+// readFlags is embedded by each command that reads keys.
+type readFlags struct {
+	MinIndex     uint64        `group:"Consistency:" placeholder:"INDEX" help:"Never read a state older than this index."`
+	Timeout      time.Duration `group:"Consistency:" help:"How long a node waits for --min-index (default: 3s)."`
+	MaxStaleness time.Duration `group:"Consistency:" help:"Fail if the node may be further behind than this."`
+	Linearizable bool          `group:"Consistency:" help:"Reflect every acknowledged write. Needs a majority of voters."`
+	Index        uint64        `group:"Consistency:" placeholder:"INDEX" help:"Read the state at exactly this index."`
+}
+
+func (f *readFlags) buildOptions() []client.Option {
+	options := []client.Option{client.WithMinIndex(f.MinIndex)}
+	if f.Timeout != 0 {
+		options = append(options, client.WithTimeout(f.Timeout))
+	}
+	if f.MaxStaleness != 0 {
+		options = append(options, client.WithMaxStaleness(f.MaxStaleness))
+	}
+	if f.Linearizable {
+		options = append(options, client.WithLinearizable())
+	}
+	if f.Index != 0 {
+		options = append(options, client.WithIndex(f.Index))
+	}
+	return options
+}
+
+// writeFlags is embedded by each command that changes keys.
+type writeFlags struct {
+	Message  string `short:"m" placeholder:"TEXT" help:"Reason for the change, shown by 'epilog history'."`
+	Override bool   `help:"Bypass guards and freezes. Needs an administrator's token, and is recorded."`
+}
+
+// annotateTxn adds the flags to txn.
+func (f *writeFlags) annotateTxn(txn client.Txn) client.Txn {
+	txn.Message, txn.Override = cmp.Or(f.Message, txn.Message), f.Override || txn.Override
+	return txn
+}
+
+// directoryFlags is embedded by each command that uses a deployment directory.
+type directoryFlags struct {
+	Dir string `env:"EPILOG_DIR" placeholder:"DIR" help:"Directory from 'epilog init' (default: that of the running 'epilog dev')."`
+}
+
+func (f *directoryFlags) resolveDirectory(streams *console) error {
+	if f.Dir != "" {
+		return nil
+	}
+	cluster := findDevCluster(streams)
+	if cluster == nil {
+		return newExitError(exitUsage, "--dir is missing; pass the directory that `epilog init` created")
+	}
+	f.Dir = devcluster.BuildDeploymentPath(cluster.Directory)
+	return nil
+}
+
+func (f *directoryFlags) openDeployment(streams *console) (*bundle.Deployment, error) {
+	if err := f.resolveDirectory(streams); err != nil {
+		return nil, err
+	}
+	return bundle.Open(f.Dir)
+}
+
+// deploymentFlags is embedded by each command that uses both a deployment
+// directory and its running cluster.
+type deploymentFlags struct {
+	directoryFlags
+	clientFlags
+}
+
+// openAndConnect defaults the token to the deployment's.
+func (f *deploymentFlags) openAndConnect(streams *console) (*bundle.Deployment, *client.Client, error) {
+	if f.Dir == "" && len(f.Endpoints) > 0 {
+		return nil, nil, newExitError(exitUsage, "--dir is missing; pass the directory that `epilog init` created for these endpoints")
+	}
+	deployment, err := f.openDeployment(streams)
+	if err != nil {
+		return nil, nil, err
+	}
+	if f.Token == "" {
+		f.Token, _ = bundle.ReadAdminToken(f.Dir) // An operator may keep the token elsewhere.
+	}
+	connection, err := f.connect(streams)
+	return deployment, connection, err
+}
+
+// optionalPrefix accepts a prefix as an argument, or as the flag that the
+// rule-set commands use.
+type optionalPrefix struct {
+	Argument string `arg:"" optional:"" name:"prefix" help:"Key prefix (default: every key)."`
+	Flag     string `name:"prefix" placeholder:"PREFIX" help:"The same as the argument."`
+}
+
+func (p *optionalPrefix) getPrefix() string { return cmp.Or(p.Argument, p.Flag) }

@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/ruleset"
+	"github.com/hulvane/epilog/internal/terminal"
+	"github.com/hulvane/epilog/internal/textfile"
+)
+
+// console is a command's standard streams. Results go to stdout; progress,
+// questions and notices go to stderr.
+type console struct {
+	stdin          io.Reader
+	stdout, stderr io.Writer
+}
+
+func (c *console) printNotice(format string, arguments ...any) {
+	fmt.Fprintln(c.stderr, terminal.EscapeLines(fmt.Sprintf(format, arguments...)))
+}
+
+func (c *console) printLine(format string, arguments ...any) error {
+	_, err := fmt.Fprintln(c.stdout, terminal.EscapeLines(fmt.Sprintf(format, arguments...)))
+	return err
+}
+
+func printJSON(output io.Writer, value any) error {
+	_, err := output.Write(append(terminal.EscapeJSON(apitypes.Marshal(value)), '\n'))
+	return err
+}
+
+// openStdin returns stdin as a reader that fails once ctx ends, so that SIGINT
+// interrupts a command that waits for input.
+func (c *console) openStdin(ctx context.Context) io.Reader {
+	reader, writer := io.Pipe()
+	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
+	go func() {
+		_, err := io.Copy(writer, c.stdin)
+		writer.CloseWithError(err)
+	}()
+	return reader
+}
+
+// readInput returns the content of a file, or of stdin if path is "-".
+func (c *console) readInput(ctx context.Context, path string, maxSize int) ([]byte, error) {
+	var input io.Reader
+	if path == ruleset.StandardInput {
+		input = c.openStdin(ctx)
+	} else {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, newExitError(exitUsage, "%w", err)
+		}
+		defer file.Close()
+		input = file
+	}
+	content, err := io.ReadAll(io.LimitReader(input, int64(maxSize)+1))
+	if len(content) > maxSize {
+		return nil, newExitError(exitUsage, "input exceeds the limit of %d bytes", maxSize)
+	}
+	return content, err
+}
+
+// readText is readInput for text that must not be empty. It returns UTF-8.
+func (c *console) readText(ctx context.Context, path string, maxSize int) ([]byte, error) {
+	content, err := c.readInput(ctx, path, maxSize)
+	if err != nil {
+		return nil, err
+	}
+	if len(content) == 0 {
+		return nil, newExitError(exitUsage, "input %q is empty", path)
+	}
+	return io.ReadAll(textfile.Decode(bytes.NewReader(content)))
+}
+
+// outputFlags is embedded by each command that prints data.
+type outputFlags struct {
+	JSON bool `name:"json" help:"Print JSON."`
+}
+
+// printResult prints value with --json, and otherwise the formatted line.
+func (f outputFlags) printResult(streams *console, value any, format string, arguments ...any) error {
+	if f.JSON {
+		return printJSON(streams.stdout, value)
+	}
+	return streams.printLine(format, arguments...)
+}
+
+// printTable prints records as a JSON array, or as rows below the space-separated header.
+func printTable[T any](streams *console, flags outputFlags, records []T, header string, buildRow func(T) []any) error {
+	if flags.JSON {
+		return printJSON(streams.stdout, records)
+	}
+	table := terminal.NewTable(streams.stdout, strings.Fields(header)...)
+	for _, record := range records {
+		table.AddRow(buildRow(record)...)
+	}
+	return table.Flush()
+}
+
+// confirmFlags is embedded by each command that can destroy much at once.
+type confirmFlags struct {
+	Yes bool `short:"y" help:"Do not ask for confirmation."`
+}
+
+// confirm returns nil if the user accepts consequence. Without a terminal, only
+// --yes accepts it.
+func (f confirmFlags) confirm(ctx context.Context, streams *console, consequence string) error {
+	if f.Yes {
+		return nil
+	}
+	if !terminal.IsTerminal(streams.stdin) || !terminal.IsTerminal(streams.stderr) {
+		return newExitError(exitRefused, "this would %s; pass --yes to confirm", consequence)
+	}
+	fmt.Fprintf(streams.stderr, "This will %s. Continue? [y/N] ", terminal.Escape(consequence))
+	answer, _ := bufio.NewReader(streams.openStdin(ctx)).ReadString('\n') // Any failure declines.
+	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+		return newExitError(exitRefused, "not confirmed; nothing was changed")
+	}
+	return nil
+}
+
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.UTC().Format(time.RFC3339)
+}
+
+func formatMilliseconds(milliseconds *int64) string {
+	if milliseconds == nil {
+		return "unknown"
+	}
+	duration := time.Duration(*milliseconds) * time.Millisecond
+	if duration >= 10*time.Second {
+		duration = duration.Round(time.Second)
+	}
+	return duration.String()
+}
+
+// describeAuthor marks a commit that bypassed guards.
+func describeAuthor(commit *client.Commit) string {
+	if commit.Override {
+		return commit.Author + " (override)"
+	}
+	return commit.Author
+}

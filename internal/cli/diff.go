@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/ruleset"
+	"github.com/hulvane/epilog/internal/terminal"
+)
+
+// planRecord is the JSON form of a ruleset.Plan.
+type planRecord struct {
+	Index uint64 `json:"index"`
+	ruleset.Summary
+	Changes []changeRecord `json:"changes,omitzero"`
+}
+
+type changeRecord struct {
+	Action ruleset.Action `json:"action"`
+	Old    *client.Item   `json:"old,omitzero"`
+	New    *client.Item   `json:"new,omitzero"`
+}
+
+func describeChange(change *ruleset.Change, now time.Time) changeRecord {
+	record := changeRecord{Action: change.Action, Old: change.Stored}
+	if change.Action == ruleset.Delete {
+		return record
+	}
+	record.New = &client.Item{Key: change.Desired.Key, Value: []byte(change.Desired.Value)}
+	if change.Desired.TTL != 0 {
+		record.New.ExpiresAt = now.Add(change.Desired.TTL)
+	} else if change.Desired.ExpiresAt != 0 {
+		record.New.ExpiresAt = time.Unix(0, change.Desired.ExpiresAt)
+	}
+	return record
+}
+
+func printPlan(destination io.Writer, plan *ruleset.Plan, flags outputFlags, summaryOnly bool) error {
+	record := planRecord{Index: plan.BaseIndex, Summary: plan.Summary}
+	if !summaryOnly {
+		now := time.Now()
+		record.Changes = make([]changeRecord, len(plan.Changes))
+		for i := range plan.Changes {
+			record.Changes[i] = describeChange(&plan.Changes[i], now)
+		}
+	}
+	if flags.JSON {
+		return printJSON(destination, record)
+	}
+	output := bufio.NewWriter(destination)
+	for _, change := range record.Changes {
+		printDiffLine(output, '-', change.Old)
+		printDiffLine(output, '+', change.New)
+	}
+	fmt.Fprintf(output, "compared with index %d: %s\n", plan.BaseIndex, plan.Summary)
+	return output.Flush()
+}
+
+func printDiffLine(output io.Writer, sign rune, item *client.Item) {
+	if item == nil {
+		return
+	}
+	fmt.Fprintf(output, "%c %s = %s%s\n", sign, terminal.Escape(item.Key), terminal.Escape(string(item.Value)), describeExpiry(item.ExpiresAt))
+}
+
+// describeExpiry returns the text to append to a value that expires, or "".
+func describeExpiry(expiresAt time.Time) string {
+	if expiresAt.IsZero() {
+		return ""
+	}
+	return " (expires " + formatTime(expiresAt) + ")"
+}

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/ruleset"
+)
+
+type historyCommand struct {
+	Show   historyShowCommand   `cmd:"" default:"withargs" help:"List the commits under a prefix, newest first (the default)."`
+	Mark   historyMarkCommand   `cmd:"" help:"Keep the last 20 versions of a prefix, however old. apply does this by itself."`
+	Unmark historyUnmarkCommand `cmd:"" help:"Stop keeping versions of a prefix, and delete those kept."`
+	Marks  historyMarksCommand  `cmd:"" help:"List the prefixes whose versions are kept."`
+}
+
+type historyShowCommand struct {
+	Prefix string `placeholder:"PREFIX" help:"Key prefix (default: every key)."`
+	Limit  uint   `short:"n" default:"20" help:"Number of commits to list."`
+	clientFlags
+}
+
+func (*historyShowCommand) Help() string {
+	return `Each index is a target for 'epilog rollback'.
+
+Examples:
+
+	epilog history --prefix routes/
+	epilog history --prefix routes/ --limit 100 --json`
+}
+
+func (c *historyShowCommand) Run(ctx context.Context, streams *console) error {
+	fetch := func(connection *client.Client) ([]client.HistoryEntry, error) {
+		return ruleset.ListHistory(ctx, connection, c.Prefix, int(min(c.Limit, math.MaxInt32)))
+	}
+	return runListing(streams, &c.clientFlags, fetch, "INDEX TIME AUTHOR CHANGES MESSAGE", func(entry client.HistoryEntry) []any {
+		return []any{entry.Index, formatTime(entry.Time), describeAuthor(&entry.Commit), summarizeChanges(&entry), entry.Message}
+	})
+}
+
+// summarizeChanges names the key of a single change, and counts those of a larger commit.
+func summarizeChanges(entry *client.HistoryEntry) string {
+	counts := []int{entry.PutCount, entry.DeleteCount, entry.DeleteRangeCount}
+	var parts []string
+	for i, kind := range []string{"put", "delete", "range delete"} {
+		if counts[i] == 1 && counts[0]+counts[1]+counts[2] == 1 && len(entry.Keys) == 1 {
+			return fmt.Sprintf("%s %.60s", kind, entry.Keys[0])
+		}
+		if counts[i] > 0 {
+			parts = append(parts, english.Plural(counts[i], kind, ""))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+type historyMarkCommand struct{ policyFlags }
+
+func (*historyMarkCommand) Help() string { return "Example:\n\n\tepilog history mark --prefix limits/" }
+
+func (c *historyMarkCommand) Run(ctx context.Context, streams *console) error {
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.MarkVersioned(ctx, c.Prefix) })
+}
+
+type historyUnmarkCommand struct{ policyFlags }
+
+func (*historyUnmarkCommand) Help() string {
+	return "Example:\n\n\tepilog history unmark --prefix limits/"
+}
+
+func (c *historyUnmarkCommand) Run(ctx context.Context, streams *console) error {
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.UnmarkVersioned(ctx, c.Prefix) })
+}
+
+type historyMarksCommand struct{ clientFlags }
+
+func (*historyMarksCommand) Help() string { return "Example:\n\n\tepilog history marks" }
+
+func (c *historyMarksCommand) Run(ctx context.Context, streams *console) error {
+	fetch := func(connection *client.Client) ([]client.VersionedPrefix, error) {
+		return connection.ListVersioned(ctx)
+	}
+	return runListing(streams, &c.clientFlags, fetch, "PREFIX", func(mark client.VersionedPrefix) []any { return []any{strconv.Quote(mark.Prefix)} })
+}

@@ -1,0 +1,155 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/bundle"
+	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/internal/peer"
+)
+
+type memberCommand struct {
+	List     memberListCommand     `cmd:"" default:"withargs" help:"List the voters (the default)."`
+	Add      memberAddCommand      `cmd:"" help:"Add a voter and write its bundle."`
+	Remove   memberRemoveCommand   `cmd:"" help:"Remove a voter."`
+	Replace  memberReplaceCommand  `cmd:"" help:"Replace a voter by a new one, and write that one's bundle."`
+	Transfer memberTransferCommand `cmd:"" help:"Make a voter the leader."`
+	Vouch    memberVouchCommand    `cmd:"" help:"Let a stopped voter vote again with a disk that it cannot verify."`
+}
+
+const memberHeader = "NAME ADDRESS REGION ROLE"
+
+func buildMemberRow(member client.Member) []any {
+	role := "voter"
+	if member.IsLeader {
+		role = "leader"
+	} else if member.Learner {
+		role = "learner"
+	}
+	return []any{member.Name, member.Address, member.Region, role}
+}
+
+type memberListCommand struct{ clientFlags }
+
+func (*memberListCommand) Help() string { return "Example:\n\n\tepilog member list" }
+
+func (c *memberListCommand) Run(ctx context.Context, streams *console) error {
+	fetch := func(connection *client.Client) ([]client.Member, error) { return connection.ListMembers(ctx) }
+	return runListing(streams, &c.clientFlags, fetch, memberHeader, buildMemberRow)
+}
+
+// newVoterFlags is embedded by member add and member replace.
+type newVoterFlags struct {
+	Name    string `arg:"" help:"Name of the new voter."`
+	Address string `required:"" placeholder:"HOST:PORT" help:"Its peer address. It also uses the next port."`
+	Region  string `placeholder:"REGION" help:"Its region."`
+	deploymentFlags
+}
+
+func (f *newVoterFlags) addVoter(ctx context.Context, streams *console, replacedName string) error {
+	deployment, connection, err := f.openAndConnect(streams)
+	if err != nil {
+		return err
+	}
+	members, err := deployment.AddVoter(ctx, connection, client.Site{Name: f.Name, Address: f.Address, Region: f.Region}, replacedName)
+	if err != nil {
+		return err
+	}
+	err = printTable(streams, f.outputFlags, members, memberHeader, buildMemberRow)
+	streams.printNotice("Copy %s to its host, and start it there. It votes once it has caught up:\n  epilog voter --config %s/epilog.yaml --data-dir /var/lib/epilog",
+		bundle.BuildPath(f.Dir, f.Name), f.Name)
+	return err
+}
+
+type memberAddCommand struct{ newVoterFlags }
+
+func (*memberAddCommand) Help() string {
+	return `The new voter joins as a learner, and is promoted once it runs and has caught up.
+
+Example:
+
+	epilog member add voter-6 --address 10.0.6.10:7400 --region east --dir deployment`
+}
+
+func (c *memberAddCommand) Run(ctx context.Context, streams *console) error {
+	return c.addVoter(ctx, streams, "")
+}
+
+type memberReplaceCommand struct {
+	Old string `arg:"" help:"Voter to remove."`
+	newVoterFlags
+}
+
+func (*memberReplaceCommand) Help() string {
+	return `Use it when a voter's host is lost. A voter that only lost its disk rejoins by itself.
+
+Example:
+
+	epilog member replace voter-3 voter-6 --address 10.0.6.10:7400 --dir deployment`
+}
+
+func (c *memberReplaceCommand) Run(ctx context.Context, streams *console) error {
+	return c.addVoter(ctx, streams, c.Old)
+}
+
+type memberRemoveCommand struct {
+	Name string `arg:"" help:"Voter to remove."`
+	clientFlags
+}
+
+func (*memberRemoveCommand) Help() string { return "Example:\n\n\tepilog member remove voter-6" }
+
+func (c *memberRemoveCommand) Run(ctx context.Context, streams *console) error {
+	remove := func(connection *client.Client) ([]client.Member, error) { return connection.RemoveMember(ctx, c.Name) }
+	return runListing(streams, &c.clientFlags, remove, memberHeader, buildMemberRow)
+}
+
+type memberTransferCommand struct {
+	Name string `arg:"" help:"The next leader."`
+	clientFlags
+}
+
+func (*memberTransferCommand) Help() string { return "Example:\n\n\tepilog member transfer voter-2" }
+
+func (c *memberTransferCommand) Run(ctx context.Context, streams *console) error {
+	transfer := func(connection *client.Client) ([]client.Member, error) {
+		return connection.TransferLeadership(ctx, c.Name)
+	}
+	return runListing(streams, &c.clientFlags, transfer, memberHeader, buildMemberRow)
+}
+
+type memberVouchCommand struct {
+	Config  string `required:"" env:"EPILOG_CONFIG" placeholder:"FILE" help:"The voter's configuration file."`
+	DataDir string `env:"EPILOG_DATA_DIR" placeholder:"DIR" help:"Its data directory, unless that file names it."`
+	Witness string `env:"EPILOG_WITNESS" placeholder:"FILE" help:"Its witness, if the voter runs with --witness."`
+	confirmFlags
+}
+
+func (*memberVouchCommand) Help() string {
+	return `A last resort, for when no majority is left to repair a voter whose disk is empty, damaged or older than its witness. Run it on that voter's host while the voter is stopped. Acknowledged writes that only the missing voters held are lost.
+
+Example:
+
+	epilog member vouch --config voter-3/epilog.yaml --data-dir /var/lib/epilog`
+}
+
+func (c *memberVouchCommand) Run(ctx context.Context, streams *console) error {
+	settings, err := bundle.LoadConfig(c.Config)
+	if err != nil {
+		return newExitError(exitUsage, "%w", err)
+	}
+	settings.DataDir, settings.Witness = cmp.Or(c.DataDir, settings.DataDir), cmp.Or(c.Witness, settings.Witness)
+	config, err := settings.BuildNodeConfig(peer.Voter)
+	if err != nil {
+		return newExitError(exitUsage, "%w", err)
+	}
+	if err := c.confirm(ctx, streams, "let the voter in "+config.DataDirectory+" vote with an unverified disk, which can lose acknowledged writes"); err != nil {
+		return err
+	}
+	if err := node.Vouch(config); err != nil {
+		return err
+	}
+	return streams.printLine("The voter trusts %s at its next start.", config.DataDirectory)
+}

@@ -1,0 +1,144 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/hulvane/epilog/client"
+)
+
+const maxSchemaSize = 1 << 20
+
+type guardCommand struct {
+	Set    guardSetCommand    `cmd:"" help:"Create or replace the guard of a prefix."`
+	List   guardListCommand   `cmd:"" help:"List the guards."`
+	Remove guardRemoveCommand `cmd:"" help:"Remove the guard of a prefix."`
+}
+
+// policyFlags is embedded by each command that changes a setting of a prefix.
+type policyFlags struct {
+	Prefix string `required:"" placeholder:"PREFIX" help:"Key prefix; an empty one means every key."`
+	clientFlags
+}
+
+type guardSetCommand struct {
+	policyFlags
+	Schema           string `placeholder:"FILE" help:"JSON Schema that every value must match."`
+	MaxValueSize     int    `placeholder:"BYTES" help:"Largest allowed value."`
+	NoEmptyValues    bool   `help:"Refuse empty values."`
+	MaxDeletePercent *int   `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may delete."`
+	MaxAddPercent    *int   `placeholder:"PERCENT" help:"Most keys that one transaction may add, relative to those present."`
+}
+
+func (*guardSetCommand) Help() string {
+	return `The leader enforces a guard for every protocol. An administrator can bypass it with --override, which history records.
+
+Examples:
+
+	epilog guard set --prefix block/ --max-delete-percent 20 --max-add-percent 50
+	epilog guard set --prefix routes/ --schema route.schema.json --no-empty-values`
+}
+
+func (c *guardSetCommand) Run(ctx context.Context, streams *console) error {
+	guard := client.Guard{
+		Prefix: c.Prefix, MaxValueSize: c.MaxValueSize, NoEmptyValues: c.NoEmptyValues,
+		MaxDeletePercent: c.MaxDeletePercent, MaxAddPercent: c.MaxAddPercent,
+	}
+	if c.Schema != "" {
+		schema, err := streams.readText(ctx, c.Schema, maxSchemaSize)
+		if err != nil {
+			return err
+		}
+		guard.Schema = string(schema)
+	}
+	if guard == (client.Guard{Prefix: c.Prefix}) {
+		return newExitError(exitUsage, "the guard would have no rule; see `epilog guard set --help`")
+	}
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.SetGuard(ctx, guard) })
+}
+
+type guardListCommand struct{ clientFlags }
+
+func (*guardListCommand) Help() string { return "Example:\n\n\tepilog guard list" }
+
+func (c *guardListCommand) Run(ctx context.Context, streams *console) error {
+	fetch := func(connection *client.Client) ([]client.Guard, error) { return connection.ListGuards(ctx) }
+	return runListing(streams, &c.clientFlags, fetch, "PREFIX RULES", func(guard client.Guard) []any {
+		return []any{strconv.Quote(guard.Prefix), describeGuard(&guard)}
+	})
+}
+
+func describeGuard(guard *client.Guard) string {
+	var rules []string
+	if guard.Schema != "" {
+		rules = append(rules, "JSON Schema")
+	}
+	if guard.MaxValueSize != 0 {
+		rules = append(rules, fmt.Sprintf("values up to %d bytes", guard.MaxValueSize))
+	}
+	if guard.NoEmptyValues {
+		rules = append(rules, "no empty values")
+	}
+	if guard.MaxDeletePercent != nil {
+		rules = append(rules, fmt.Sprintf("delete up to %d%%", *guard.MaxDeletePercent))
+	}
+	if guard.MaxAddPercent != nil {
+		rules = append(rules, fmt.Sprintf("add up to %d%%", *guard.MaxAddPercent))
+	}
+	return strings.Join(rules, ", ")
+}
+
+type guardRemoveCommand struct{ policyFlags }
+
+func (*guardRemoveCommand) Help() string { return "Example:\n\n\tepilog guard remove --prefix block/" }
+
+func (c *guardRemoveCommand) Run(ctx context.Context, streams *console) error {
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.DeleteGuard(ctx, c.Prefix) })
+}
+
+type freezeCommand struct {
+	Set    freezeSetCommand    `cmd:"" default:"withargs" help:"Freeze a prefix (the default)."`
+	List   freezeListCommand   `cmd:"" help:"List the frozen prefixes."`
+	Remove freezeRemoveCommand `cmd:"" help:"Allow changes to a prefix again."`
+}
+
+type freezeSetCommand struct {
+	policyFlags
+	Reason string `short:"m" placeholder:"TEXT" help:"Shown to each writer that is refused."`
+}
+
+func (*freezeSetCommand) Help() string {
+	return `An administrator can still write with --override.
+
+Example:
+
+	epilog freeze --prefix routes/ --reason 'incident 4711'`
+}
+
+func (c *freezeSetCommand) Run(ctx context.Context, streams *console) error {
+	freeze := client.Freeze{Prefix: c.Prefix, Reason: c.Reason}
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.SetFreeze(ctx, freeze) })
+}
+
+type freezeListCommand struct{ clientFlags }
+
+func (*freezeListCommand) Help() string { return "Example:\n\n\tepilog freeze list" }
+
+func (c *freezeListCommand) Run(ctx context.Context, streams *console) error {
+	fetch := func(connection *client.Client) ([]client.Freeze, error) { return connection.ListFreezes(ctx) }
+	return runListing(streams, &c.clientFlags, fetch, "PREFIX REASON", func(freeze client.Freeze) []any {
+		return []any{strconv.Quote(freeze.Prefix), freeze.Reason}
+	})
+}
+
+type freezeRemoveCommand struct{ policyFlags }
+
+func (*freezeRemoveCommand) Help() string {
+	return "Example:\n\n\tepilog freeze remove --prefix routes/"
+}
+
+func (c *freezeRemoveCommand) Run(ctx context.Context, streams *console) error {
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.DeleteFreeze(ctx, c.Prefix) })
+}

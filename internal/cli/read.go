@@ -1,0 +1,166 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/terminal"
+)
+
+type getCommand struct {
+	Key string `arg:"" help:"Key to read."`
+	readFlags
+	clientFlags
+}
+
+func (*getCommand) Help() string {
+	return `A pipe or file receives exactly the value's bytes. A terminal receives them with control characters escaped. The exit code is 3 if the key does not exist.
+
+Examples:
+
+	epilog get routes/api
+	epilog get routes/api --min-index 42 --max-staleness 5s --json`
+}
+
+func (c *getCommand) Run(ctx context.Context, streams *console) error {
+	connection, err := c.connect(streams)
+	if err != nil {
+		return err
+	}
+	result, err := connection.Get(ctx, c.Key, c.buildOptions()...)
+	switch {
+	case err != nil:
+		return err
+	case c.JSON:
+		return printGetResult(streams.stdout, &result)
+	case terminal.IsTerminal(streams.stdout):
+		return streams.printLine("%s", strings.TrimSuffix(string(result.Item.Value), "\n"))
+	}
+	_, err = streams.stdout.Write(result.Item.Value)
+	return err
+}
+
+// printGetResult prints the item's JSON object with two more members.
+func printGetResult(output io.Writer, result *client.GetResult) error {
+	item := bytes.TrimSuffix(apitypes.Marshal(result.Item), []byte("}"))
+	_, err := fmt.Fprintf(output, "%s,\"index\":%d,\"staleness_ms\":%s}\n", terminal.EscapeJSON(item), result.Index, apitypes.Marshal(result.StalenessMs))
+	return err
+}
+
+type listCommand struct {
+	optionalPrefix
+	KeysOnly bool `help:"Omit the values from text output."`
+	Limit    uint `short:"n" placeholder:"COUNT" help:"Stop after this many keys."`
+	readFlags
+	clientFlags
+}
+
+func (*listCommand) Help() string {
+	return `Prints one key and its value per line, separated by a tab, in key order and all at one index. Control characters are escaped; --json prints JSON Lines with the exact bytes.
+
+Examples:
+
+	epilog list routes/
+	epilog list --keys-only --limit 20`
+}
+
+func (c *listCommand) Run(ctx context.Context, streams *console) error {
+	const maxPageSize = 10_000
+	connection, err := c.connect(streams)
+	if err != nil {
+		return err
+	}
+	options := c.buildOptions()
+	if c.Limit != 0 {
+		options = append(options, client.WithLimit(int(min(c.Limit, maxPageSize))))
+	}
+	output := bufio.NewWriter(streams.stdout)
+	var keyCount uint
+	for item, err := range connection.Scan(ctx, c.getPrefix(), options...) {
+		if err == nil {
+			err = c.printItem(output, &item)
+		}
+		if keyCount++; err != nil || keyCount == c.Limit {
+			return errors.Join(err, output.Flush())
+		}
+	}
+	return output.Flush()
+}
+
+func (c *listCommand) printItem(output io.Writer, item *client.Item) error {
+	if c.JSON {
+		return printJSON(output, item)
+	}
+	line := terminal.Escape(item.Key)
+	if !c.KeysOnly {
+		line += "\t" + terminal.Escape(string(item.Value))
+	}
+	_, err := fmt.Fprintln(output, line)
+	return err
+}
+
+type watchCommand struct {
+	optionalPrefix
+	FromIndex uint64 `placeholder:"INDEX" help:"First index to print (default: the next commit)."`
+	Count     uint   `short:"n" placeholder:"COUNT" help:"Stop after this many transactions."`
+	clientFlags
+}
+
+func (*watchCommand) Help() string {
+	return `Prints each transaction whole, once and in order, also across the failure of a node. With --json, each is one line.
+
+Examples:
+
+	epilog watch routes/
+	epilog watch routes/ --from-index 42 --json`
+}
+
+func (c *watchCommand) Run(ctx context.Context, streams *console) error {
+	connection, err := c.connect(streams)
+	if err != nil {
+		return err
+	}
+	var eventCount uint
+	for event, err := range connection.Watch(ctx, c.getPrefix(), c.FromIndex) {
+		switch {
+		case ctx.Err() != nil: // An interrupt is the ordinary end of a watch.
+			return nil
+		case err != nil:
+			return err
+		case event.Progress:
+			continue
+		case c.JSON:
+			err = printJSON(streams.stdout, event)
+		default:
+			err = printEvent(streams.stdout, &event)
+		}
+		if eventCount++; err != nil || eventCount == c.Count {
+			return err
+		}
+	}
+	return nil
+}
+
+func printEvent(destination io.Writer, event *client.Event) error {
+	output := bufio.NewWriter(destination)
+	heading := fmt.Sprintf("index %d  %s  %s  %s", event.Index, formatTime(event.Time), describeAuthor(&event.Commit), event.Message)
+	fmt.Fprintln(output, terminal.Escape(strings.TrimSpace(heading)))
+	for _, op := range event.Ops {
+		line := fmt.Sprintf("  %s %s", op.Kind, op.Key)
+		switch op.Kind {
+		case client.OpPut:
+			line += " = " + string(op.Value) + describeExpiry(op.ExpiresAt)
+		case client.OpDeleteRange:
+			line += " up to " + op.End
+		}
+		fmt.Fprintln(output, terminal.Escape(line))
+	}
+	return output.Flush()
+}

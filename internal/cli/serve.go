@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/hulvane/epilog/internal/bundle"
+	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/server"
+)
+
+// minThreadCount keeps a page fault in the memory-mapped store, which blocks its
+// thread without telling the Go scheduler, from stalling Raft and gossip on a
+// host with one or two cores.
+const minThreadCount = 4
+
+// nodeFlags is embedded by voter and replica. A flag takes precedence over its
+// EPILOG_* variable, and that over the configuration file.
+type nodeFlags struct {
+	ConfigPath string `name:"config" placeholder:"FILE" help:"Configuration file: the epilog.yaml of the node's bundle."`
+	bundle.Config
+}
+
+// addNodeVariables gives each flag of nodeFlags its environment variable.
+func addNodeVariables(application *kong.Application) {
+	for _, command := range application.Children {
+		if role := peer.Role(command.Name); role == peer.Voter || role == peer.Replica {
+			for _, flag := range command.Flags {
+				flag.Envs = []string{"EPILOG_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
+				flag.Tag.Envs = flag.Envs
+			}
+		}
+	}
+}
+
+// BeforeResolve makes kong take unset flags from the configuration file.
+func (*nodeFlags) BeforeResolve(parsed *kong.Context) error {
+	flags := parsed.Flags()
+	path, _ := parsed.FlagValue(flags[slices.IndexFunc(flags, func(flag *kong.Flag) bool { return flag.Name == "config" })]).(string)
+	if path == "" {
+		return nil
+	}
+	settings, err := bundle.LoadConfig(path)
+	parsed.AddResolver(kong.ResolverFunc(func(_ *kong.Context, _ *kong.Path, flag *kong.Flag) (any, error) {
+		if text, _ := settings.FindValue(flag.Name); text != "" && os.Getenv(flag.Envs[0]) == "" {
+			return text, nil
+		}
+		return nil, nil
+	}))
+	return err
+}
+
+func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Role) error {
+	config, err := f.BuildNodeConfig(role)
+	if err != nil {
+		return newExitError(exitUsage, "%w", err)
+	}
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(f.LogLevel)); err != nil {
+		return err
+	}
+	config.Logger = newLogger(streams.stderr, level, f.LogFormat == "json")
+	slog.SetDefault(config.Logger)
+	if runtime.GOMAXPROCS(0) < minThreadCount && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(minThreadCount)
+	}
+	return server.Run(ctx, server.Config{Node: config, HTTP: f.HTTP, TLSCertFile: f.TLSCert, TLSKeyFile: f.TLSKey})
+}
+
+func newLogger(output io.Writer, level slog.Level, asJSON bool) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if asJSON {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}
+
+const nodeSettingsHelp = `Each flag is also a key of the configuration file, where paths are relative to that file. A flag overrides its variable, which overrides the file.
+
+`
+
+type voterCommand struct{ nodeFlags }
+
+func (*voterCommand) Help() string {
+	return nodeSettingsHelp + `Example:
+
+	epilog voter --config voter-1/epilog.yaml --data-dir /var/lib/epilog`
+}
+
+func (c *voterCommand) Run(ctx context.Context, streams *console) error {
+	return c.runNode(ctx, streams, peer.Voter)
+}
+
+type replicaCommand struct{ nodeFlags }
+
+func (*replicaCommand) Help() string {
+	return nodeSettingsHelp + `Example:
+
+	epilog replica --config fra-1/epilog.yaml --data-dir /var/lib/epilog \
+	    --resp 127.0.0.1:6379`
+}
+
+func (c *replicaCommand) Run(ctx context.Context, streams *console) error {
+	return c.runNode(ctx, streams, peer.Replica)
+}

@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path/filepath"
+	"strings"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/bundle"
+	"github.com/hulvane/epilog/internal/terminal"
+)
+
+type initCommand struct {
+	Dir          string `required:"" env:"EPILOG_DIR" placeholder:"DIR" help:"Directory to create."`
+	Voters       string `required:"" placeholder:"FILE" help:"CSV file of the voters, usually five."`
+	Sites        string `placeholder:"FILE" help:"CSV file of the first sites. 'epilog site add' adds more."`
+	LeaderRegion string `placeholder:"REGION" help:"Region in which the leader should run (default: that of the first voter)."`
+	outputFlags
+}
+
+func (*initCommand) Help() string {
+	return `Works offline. It writes a certificate authority, an administrator's token, and one bundle per node to copy to that node's host. Keep the directory private.
+
+Each CSV file has the header name,address,region,failure_domain; the last two columns are optional. The address is the host and UDP port at which other nodes reach the node. A voter also uses the next port.
+
+Example:
+
+	cat > voters.csv <<'END'
+	name,address,region
+	voter-1,10.0.1.10:7400,east
+	voter-2,10.0.2.10:7400,central
+	voter-3,10.0.3.10:7400,west
+	END
+	epilog init --dir deployment --voters voters.csv`
+}
+
+func (c *initCommand) Run(streams *console) error {
+	layout, err := c.readLayout()
+	if err != nil {
+		return newExitError(exitUsage, "%w", err)
+	}
+	progress := terminal.StartSpinner(streams.stderr, "writing bundles")
+	err = bundle.Init(c.Dir, layout)
+	if progress.Stop(); err != nil {
+		return err
+	}
+	result := map[string]any{"directory": c.Dir, "voters": len(layout.Voters), "sites": len(layout.Sites)}
+	return c.printResult(streams, result, `Created bundles for %d voters and %d sites. The administrator's token is in %s.
+Copy %s to the host of each node, and start it there:
+  epilog voter --config NAME/epilog.yaml --data-dir /var/lib/epilog
+  epilog replica --config NAME/epilog.yaml --data-dir /var/lib/epilog`,
+		len(layout.Voters), len(layout.Sites), filepath.Join(c.Dir, bundle.AdminTokenFile), bundle.BuildPath(c.Dir, "NAME"))
+}
+
+func (c *initCommand) readLayout() (layout bundle.Layout, err error) {
+	layout.LeaderRegion = c.LeaderRegion
+	if layout.Voters, err = bundle.ReadSites(c.Voters); err == nil && c.Sites != "" {
+		layout.Sites, err = bundle.ReadSites(c.Sites)
+	}
+	if err != nil {
+		return layout, err
+	}
+	return layout, layout.Validate()
+}
+
+type siteCommand struct {
+	Add    siteAddCommand    `cmd:"" help:"Put sites on the roster and write their bundles."`
+	List   siteListCommand   `cmd:"" help:"List the roster."`
+	Retire siteRetireCommand `cmd:"" help:"Take a site off the roster and revoke its certificates."`
+}
+
+type siteAddCommand struct {
+	Name          string `arg:"" optional:"" help:"Name of one site."`
+	Address       string `placeholder:"HOST:PORT" help:"Its peer address."`
+	Region        string `placeholder:"REGION" help:"Its region."`
+	FailureDomain string `placeholder:"LABEL" help:"Its failure domain (default: its host)."`
+	From          string `placeholder:"FILE" help:"CSV file of sites, with the header name,address,region,failure_domain."`
+	deploymentFlags
+}
+
+func (*siteAddCommand) Help() string {
+	return `The cluster must be running. The command is safe to repeat: an existing site keeps its credentials and takes the new address and labels, and a retired one is skipped.
+
+Examples:
+
+	epilog site add fra-1 --address 10.1.0.5:7400 --region europe --dir deployment
+	epilog site add --from sites.csv --dir deployment`
+}
+
+func (c *siteAddCommand) readSites() ([]client.Site, error) {
+	site := client.Site{Name: c.Name, Address: c.Address, Region: c.Region, FailureDomain: c.FailureDomain}
+	switch {
+	case c.From != "" && site == client.Site{}:
+		return bundle.ReadSites(c.From)
+	case c.From == "" && c.Name != "" && c.Address != "":
+		return []client.Site{site}, nil
+	}
+	return nil, errors.New("expected either a name with --address, or --from")
+}
+
+func (c *siteAddCommand) Run(ctx context.Context, streams *console) error {
+	sites, err := c.readSites()
+	if err != nil {
+		return newExitError(exitUsage, "%w", err)
+	}
+	deployment, connection, err := c.openAndConnect(streams)
+	if err != nil {
+		return err
+	}
+	progress := terminal.StartSpinner(streams.stderr, "adding sites")
+	result, err := deployment.AddSites(ctx, connection, sites)
+	if progress.Stop(); err != nil {
+		return err
+	}
+	if len(result.Retired) > 0 && c.From == "" {
+		return newExitError(exitUsage, "site %q is retired and its certificates are revoked; choose another name", c.Name)
+	} else if len(result.Retired) > 0 {
+		streams.printNotice("Skipped retired sites: %s", strings.Join(result.Retired, ", "))
+	}
+	return c.printResult(streams, result, "%d added, %d updated, %d unchanged. Copy %s to its host, and start it there:\n  epilog replica --config %s/epilog.yaml --data-dir /var/lib/epilog",
+		result.Added, result.Updated, result.Unchanged, bundle.BuildPath(c.Dir, cmp.Or(c.Name, "NAME")), cmp.Or(c.Name, "NAME"))
+}
+
+type siteListCommand struct{ clientFlags }
+
+func (*siteListCommand) Help() string { return "Example:\n\n\tepilog site list" }
+
+func (c *siteListCommand) Run(ctx context.Context, streams *console) error {
+	fetch := func(connection *client.Client) ([]client.Site, error) { return connection.ListSites(ctx) }
+	return runListing(streams, &c.clientFlags, fetch, "NAME ADDRESS REGION FAILURE-DOMAIN STATE", func(site client.Site) []any {
+		state := "active"
+		if site.Retired {
+			state = "retired"
+		}
+		return []any{site.Name, site.Address, site.Region, site.FailureDomain, state}
+	})
+}
+
+type siteRetireCommand struct {
+	Name string `arg:"" help:"Site to retire."`
+	clientFlags
+}
+
+func (*siteRetireCommand) Help() string {
+	return `Its peers disconnect it, and wait, status and verify no longer count it. The name cannot be used again.
+
+Example:
+
+	epilog site retire fra-1`
+}
+
+func (c *siteRetireCommand) Run(ctx context.Context, streams *console) error {
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.RetireSite(ctx, c.Name) })
+}

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/ruleset"
+	"github.com/hulvane/epilog/internal/terminal"
+)
+
+// inputFlags is embedded by each command that reads a rule set.
+type inputFlags struct {
+	Format      ruleset.Format  `group:"Input:" enum:"auto,jsonl,json,yaml,csv,list,files" default:"auto" help:"One of ${enum}. auto goes by the extension; files makes each file of a directory one value."`
+	Keys        ruleset.KeyMode `group:"Input:" enum:"auto,full,relative" default:"auto" help:"Whether keys are full or relative to --prefix. auto means full in {key, value} records and relative elsewhere."`
+	Value       *string         `group:"Input:" placeholder:"TEXT" help:"Value of each key of a plain list (default: 1), or of a CSV file without a value column."`
+	KeyColumn   string          `group:"Input:" placeholder:"NAME" help:"CSV column of the keys (default: key)."`
+	ValueColumn string          `group:"Input:" placeholder:"NAME" help:"CSV column of the values (default: value)."`
+	TTL         time.Duration   `group:"Input:" name:"ttl" help:"Time to live of each key that has none of its own."`
+}
+
+func (f *inputFlags) openSource(ctx context.Context, streams *console, path, prefix string) (*ruleset.Source, error) {
+	var stdin io.Reader
+	if path == ruleset.StandardInput {
+		stdin = streams.openStdin(ctx)
+	}
+	return ruleset.OpenSource(path, stdin, ruleset.Options{
+		Prefix: prefix, Format: f.Format, Keys: f.Keys, ListValue: f.Value, KeyColumn: f.KeyColumn, ValueColumn: f.ValueColumn, TTL: f.TTL,
+	})
+}
+
+type importCommand struct {
+	Path      string `arg:"" optional:"" default:"-" help:"File or directory (default: standard input)."`
+	NonAtomic bool   `help:"Stream the input in many transactions, without a size limit. Readers see it arrive in parts."`
+	Prefix    string `placeholder:"PREFIX" help:"Prefix of every key; see --keys."`
+	writeFlags
+	inputFlags
+	clientFlags
+}
+
+func (*importCommand) Help() string {
+	return `The import is one transaction of up to 1,000,000 keys and 256 MiB. Larger input needs --non-atomic, which is safe to repeat after a failure. If a key appears twice, the last value wins.
+
+Examples:
+
+	epilog import rules.jsonl
+	zcat dump.jsonl.gz | epilog import --non-atomic`
+}
+
+func (c *importCommand) Run(ctx context.Context, streams *console) error {
+	connection, err := c.connect(streams)
+	if err != nil {
+		return err
+	}
+	source, err := c.openSource(ctx, streams, c.Path, c.Prefix)
+	if err != nil {
+		return err
+	}
+	importSource := ruleset.Import
+	if c.NonAtomic {
+		importSource = ruleset.ImportNonAtomic
+	}
+	progress := terminal.StartByteProgress(streams.stderr, "importing", source.Size())
+	source.Progress = progress
+	result, err := importSource(ctx, connection, source, c.annotateTxn(client.Txn{}))
+	progress.Stop()
+	if err != nil {
+		return err
+	}
+	if result.KeyCount == 0 {
+		return c.printResult(streams, result, "the input has no keys")
+	}
+	return c.printResult(streams, result, "index %d: %d keys imported", result.Index, result.KeyCount)
+}
+
+type exportCommand struct {
+	optionalPrefix
+	Output string `short:"o" placeholder:"FILE" help:"Write this file, which appears only once complete, and print a summary."`
+	readFlags
+	clientFlags
+}
+
+func (*exportCommand) Help() string {
+	return `Each line is {"key", "value"}, in key order, so equal states give equal bytes. To export one node's copy, pass only its address to --endpoints.
+
+Examples:
+
+	epilog export routes/ --output routes.jsonl
+	epilog export --node replica-1 --min-index 42 | sha256sum`
+}
+
+func (c *exportCommand) Run(ctx context.Context, streams *console) error {
+	if c.Output == "" || c.Output == "-" {
+		_, err := c.exportKeys(ctx, streams, streams.stdout)
+		return err
+	}
+	if info, err := os.Lstat(c.Output); err == nil && !info.Mode().IsRegular() {
+		return newExitError(exitUsage, "--output %s is not a regular file; redirect standard output instead", c.Output)
+	}
+	file, err := renameio.NewPendingFile(c.Output, renameio.WithTempDir(filepath.Dir(c.Output)), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	result, err := c.exportKeys(ctx, streams, file)
+	if err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return c.printResult(streams, result, "index %d: %d keys exported", result.Index, result.KeyCount)
+}
+
+func (c *exportCommand) exportKeys(ctx context.Context, streams *console, output io.Writer) (ruleset.Transfer, error) {
+	connection, err := c.connect(streams)
+	if err != nil {
+		return ruleset.Transfer{}, err
+	}
+	if !terminal.IsTerminal(output) {
+		progress := terminal.StartByteProgress(streams.stderr, "exporting", 0)
+		defer progress.Stop()
+		output = io.MultiWriter(output, progress)
+	}
+	return ruleset.Export(ctx, connection, c.getPrefix(), output, c.buildOptions()...)
+}

@@ -1,0 +1,149 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/ruleset"
+	"github.com/hulvane/epilog/internal/terminal"
+)
+
+// commitFlags is embedded by each command that commits one given transaction.
+type commitFlags struct {
+	writeFlags
+	RequestID string `name:"request-id" placeholder:"ID" help:"Apply at most once, however often the command is repeated within 10 minutes."`
+	clientFlags
+}
+
+func (f *commitFlags) commitTxn(ctx context.Context, streams *console, txn client.Txn) error {
+	txn.RequestID = cmp.Or(f.RequestID, txn.RequestID)
+	return f.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.Txn(ctx, f.annotateTxn(txn)) })
+}
+
+func buildSingleOpTxn(op client.Op, modIndex *uint64) client.Txn {
+	txn := client.Txn{Ops: []client.Op{op}}
+	if modIndex != nil {
+		txn.Conditions = []client.Condition{{Key: op.Key, ModIndex: *modIndex}}
+	}
+	return txn
+}
+
+type putCommand struct {
+	Key        string        `arg:"" help:"Key to set."`
+	Value      *string       `arg:"" optional:"" help:"Its value (default: standard input). Put -- before a value that starts with a dash."`
+	File       string        `short:"f" placeholder:"FILE" help:"Read the value from this file."`
+	TTL        time.Duration `name:"ttl" help:"Delete the key after this time."`
+	IfModIndex *uint64       `placeholder:"INDEX" help:"Fail unless the key was last set at this index; 0 means that it is absent."`
+	commitFlags
+}
+
+func (*putCommand) Help() string {
+	return `Prints the index of the commit.
+
+Examples:
+
+	epilog put routes/api 10.0.0.1:8080
+	epilog put block/203.0.113.7 1 --ttl 1h -m 'credential stuffing'
+	epilog put pages/maintenance --file maintenance.html`
+}
+
+func (c *putCommand) Run(ctx context.Context, streams *console) error {
+	value, err := c.readValue(ctx, streams)
+	if err != nil {
+		return err
+	}
+	return c.commitTxn(ctx, streams, buildSingleOpTxn(client.Op{Kind: client.OpPut, Key: c.Key, Value: value, TTL: c.TTL}, c.IfModIndex))
+}
+
+func (c *putCommand) readValue(ctx context.Context, streams *console) (value []byte, err error) {
+	switch {
+	case c.Value != nil && c.File != "":
+		return nil, newExitError(exitUsage, "pass either a value or --file, not both")
+	case c.Value != nil:
+		return []byte(*c.Value), nil
+	case c.File != "":
+		return streams.readInput(ctx, c.File, kv.MaxValueSize)
+	case !terminal.IsTerminal(streams.stdin):
+		value, err = streams.readInput(ctx, ruleset.StandardInput, kv.MaxValueSize)
+	}
+	// An unset variable in a script must not silently empty a key.
+	if err == nil && len(value) == 0 {
+		err = newExitError(exitUsage, "the value of key %q is missing; pass it as an argument ('' if empty), with --file, or on standard input", c.Key)
+	}
+	return value, err
+}
+
+type delCommand struct {
+	Key        string  `arg:"" optional:"" help:"Key to delete."`
+	Prefix     *string `placeholder:"PREFIX" help:"Delete every key under this prefix instead, after confirmation."`
+	IfModIndex *uint64 `placeholder:"INDEX" help:"Fail unless the key was last set at this index."`
+	confirmFlags
+	commitFlags
+}
+
+func (*delCommand) Help() string {
+	return `Deleting a key that does not exist succeeds.
+
+Examples:
+
+	epilog del routes/api
+	epilog del --prefix staging/ --yes`
+}
+
+func (c *delCommand) Validate() error {
+	if (c.Key == "") == (c.Prefix == nil) {
+		return errors.New("expected either a key or --prefix")
+	}
+	if c.Prefix != nil && c.IfModIndex != nil {
+		return errors.New("--if-mod-index cannot be combined with --prefix")
+	}
+	return nil
+}
+
+func (c *delCommand) Run(ctx context.Context, streams *console) error {
+	op := client.Op{Kind: client.OpDelete, Key: c.Key}
+	if c.Prefix != nil {
+		if err := c.confirm(ctx, streams, fmt.Sprintf("delete every key under prefix %q", *c.Prefix)); err != nil {
+			return err
+		}
+		op = client.Op{Kind: client.OpDeletePrefix, Key: *c.Prefix}
+	}
+	return c.commitTxn(ctx, streams, buildSingleOpTxn(op, c.IfModIndex))
+}
+
+type txnCommand struct {
+	File string `arg:"" optional:"" default:"-" help:"File that holds the transaction as JSON (default: standard input)."`
+	commitFlags
+}
+
+func (*txnCommand) Help() string {
+	return `The input is the body of POST /v1/txn. An op is put, delete or delete_prefix. A condition with mod_index 0 requires that the key is absent.
+
+Example:
+
+	epilog txn <<'END'
+	{"conditions": [{"key": "routes/new", "mod_index": 0}],
+	 "ops": [{"op": "put", "key": "routes/new", "value": "10.0.0.2:8080"},
+	         {"op": "delete", "key": "routes/old"}]}
+	END`
+}
+
+func (c *txnCommand) Run(ctx context.Context, streams *console) error {
+	// JSON syntax and base64 make a transaction's text larger than its data.
+	content, err := streams.readText(ctx, c.File, 2*kv.MaxTransactionSize)
+	if err != nil {
+		return err
+	}
+	var txn client.Txn
+	if err := json.Unmarshal(content, &txn, json.RejectUnknownMembers(true)); err != nil {
+		return newExitError(exitUsage, "parse transaction: %w", err)
+	}
+	return c.commitTxn(ctx, streams, txn)
+}
