@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// A relay sends up to six times the log, which fills a 200 Mbit/s link at the
+	// A relay sends about five times the log, most of a 200 Mbit/s link at the
 	// first rate. Without sites, only the voters' disks and links are the limit.
-	fleetLogBytesPerSecond, votersOnlyLogBytesPerSecond = 4_000_000, 100_000_000
+	fleetLogBytesPerSecond, votersOnlyLogBytesPerSecond = 3_500_000, 100_000_000
 	fleetKeysPerSecond, votersOnlyKeysPerSecond         = 100_000, 500_000
 
 	// Every block costs every site packets and a signature check, so the interval
 	// between blocks grows with the roster, up to largeFleetSiteCount.
-	minBlockInterval, maxBlockInterval = 500 * time.Microsecond, 8 * time.Millisecond
+	minBlockInterval, maxBlockInterval = 500 * time.Microsecond, 10 * time.Millisecond
 	largeFleetSiteCount                = 32
 
 	// maxBacklog is the burst that is admitted, as the time that the fleet needs

@@ -27,7 +27,7 @@ const (
 	// records and undoPrefix are followed by formatName. An undo record then has
 	// the user key, and holds its previous item, or nothing if it was absent.
 	records    system.Table[Version] = "version/"
-	undoPrefix                       = "undo/"
+	undoPrefix string                = "undo/"
 )
 
 // Version describes one transaction on a marked prefix.
