@@ -69,6 +69,7 @@ func (v *Verification) verifyFinalStates(h *history, nodes []*node) {
 			expected = final
 		}
 		switch {
+		case node.observed.ScanUnsupported:
 		case final == nil:
 			v.MissingRecords.Addf("no final digest of %s", node.Name)
 		case final.Digest == expected.Digest:
