@@ -89,10 +89,19 @@ func configureInterfaces(address netip.Addr) error {
 		setInterfaceOption(socket, deviceName, unix.SIOCSIFADDR, address.AsSlice()),
 		setInterfaceOption(socket, deviceName, unix.SIOCSIFNETMASK, []byte{255, 255, 0, 0}),
 		setInterfaceOption(socket, deviceName, unix.SIOCSIFMTU, uint32(MTU)),
-		setInterfaceOption(socket, deviceName, unix.SIOCSIFTXQLEN, uint32(deviceQueueLength)),
+		lengthenQueue(socket),
 		setInterfaceOption(socket, deviceName, unix.SIOCSIFFLAGS, uint16(unix.IFF_UP|unix.IFF_NOARP)),
 		unix.Close(socket),
 	)
+}
+
+// lengthenQueue keeps the default length in a user namespace, which lacks the privilege.
+func lengthenQueue(socket int) error {
+	err := setInterfaceOption(socket, deviceName, unix.SIOCSIFTXQLEN, uint32(deviceQueueLength))
+	if errors.Is(err, unix.EPERM) {
+		return nil
+	}
+	return err
 }
 
 func setInterfaceOption(descriptor int, interfaceName string, option uint, value any) error {
