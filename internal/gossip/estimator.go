@@ -17,6 +17,8 @@ const (
 	// congestionDelay is the mean queueing delay above which loss is attributed
 	// to congestion.
 	congestionDelay = 30 * time.Millisecond
+	// congestionHoldTime bridges the moments in which a full queue drains.
+	congestionHoldTime = 2 * time.Second
 
 	// A maintenance interval is part of a burst if it brings burstFactor times
 	// the mean bytes and at least minBurstBytes. Queues upstream may take
@@ -52,8 +54,11 @@ type inboundEstimator struct {
 	sampleCount                  int
 	sampledAt                    time.Duration
 	expectedCount, receivedCount int
+	// wasSteep is set if the previous sample was far above loss.
+	wasSteep bool
 	// queueingDelay is the mean excess of round trips to parents over their minimum.
-	queueingDelay time.Duration
+	queueingDelay  time.Duration
+	congestedUntil time.Duration
 
 	intervalBytes, meanIntervalBytes int
 	burstUntil                       time.Duration
@@ -83,6 +88,9 @@ func (e *inboundEstimator) update(now time.Duration) {
 	if e.intervalBytes > max(minBurstBytes, burstFactor*e.meanIntervalBytes) {
 		e.burstUntil = now + burstHoldTime
 	}
+	if e.queueingDelay > congestionDelay {
+		e.congestedUntil = now + congestionHoldTime
+	}
 	e.meanIntervalBytes += (e.intervalBytes - e.meanIntervalBytes) / 128
 	e.intervalBytes = 0
 	if now-e.sampledAt < lossSampleInterval || e.expectedCount < minLossSampleCount {
@@ -90,7 +98,11 @@ func (e *inboundEstimator) update(now time.Duration) {
 	}
 	sample := max(0, 1-float64(e.receivedCount)/float64(e.expectedCount))
 	// More parity would worsen loss that comes with a higher rate or with queues.
-	if isCongested := e.burstUntil > e.sampledAt || e.queueingDelay > congestionDelay; !isCongested || sample < e.loss {
+	// A steep rise must last two samples, since queueing delay is measured later.
+	isSteep := sample > 2*e.loss+0.01
+	isRandom := e.burstUntil <= e.sampledAt && !e.isCongested(now) && (!isSteep || e.wasSteep)
+	e.wasSteep = isSteep
+	if isRandom || sample < e.loss {
 		e.sampleCount++
 		e.loss += (sample - e.loss) / float64(min(e.sampleCount, 4))
 	}
@@ -98,6 +110,8 @@ func (e *inboundEstimator) update(now time.Duration) {
 }
 
 func (e *inboundEstimator) isBursting(now time.Duration) bool { return now < e.burstUntil }
+
+func (e *inboundEstimator) isCongested(now time.Duration) bool { return now < e.congestedUntil }
 
 func (e *inboundEstimator) getLossRate() lossRate {
 	return lossRate(min(math.Round(e.loss/lossRateUnit), maxLossRate))

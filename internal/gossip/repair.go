@@ -12,6 +12,9 @@ const (
 	// maxRequestedBytes bounds the pulled bytes in flight. It carries 4 MB/s over
 	// a round trip of 250 ms.
 	maxRequestedBytes = 1 << 20
+	// congestedRequestedBytes applies instead while pulled shards would displace
+	// pushed ones from a full link.
+	congestedRequestedBytes = 16 << 10
 	// claimDelay is how long push may take to bring a block that a peer already
 	// holds. It exceeds the difference in delay between any two regions.
 	claimDelay = 300 * time.Millisecond
@@ -37,6 +40,9 @@ type parkedPull struct {
 func (c *Core) requestRepairs() {
 	c.gaps.repairAt = never
 	budget, pushedAt := maxRequestedBytes, longAgo
+	if c.inbound.isCongested(c.now) && c.upstream.delay != unknownDelay {
+		budget = max(congestedRequestedBytes, 2*c.inbound.meanBlockSize)
+	}
 	visitGap := func(id blockID) {
 		g := c.gaps.byID[id]
 		if g == nil {
@@ -80,7 +86,7 @@ func (c *Core) pullGap(id blockID, g *gap) {
 		return
 	}
 	c.sendPull(holder, id, g)
-	if g.requestedBytes <= maxHedgedBytes && c.upstream.delay != unknownDelay {
+	if g.requestedBytes <= maxHedgedBytes && c.upstream.delay != unknownDelay && !c.inbound.isCongested(c.now) {
 		for _, n := range c.selectHedges(id, holder) {
 			c.sendPull(n, id, g)
 		}

@@ -155,7 +155,7 @@ func (c *Core) flushShards() {
 
 func (c *Core) sendPushStep(t *transfer) (isDone bool) {
 	blockSize := len(t.block.Bytes())
-	if t.childIndex < len(c.children) {
+	if t.childIndex < len(c.children) && !c.isPushObsolete(t, c.children[t.childIndex]) {
 		child := c.children[t.childIndex]
 		// The rotation spreads the shards that do not divide evenly over all stripes.
 		rotation := int(t.block.Sequence%stripeCount) + t.step
@@ -172,6 +172,12 @@ func (c *Core) sendPushStep(t *transfer) (isDone bool) {
 		t.step++
 	}
 	return t.step == countGroups(blockSize)
+}
+
+// isPushObsolete reports whether child has got the block elsewhere while t was
+// queued. Skipping such pushes drains a backlog sooner.
+func (c *Core) isPushObsolete(t *transfer, child *neighbor) bool {
+	return c.now > t.queuedAt && child.summary.head.Compare(t.block.Position()) >= 0
 }
 
 func (c *Core) sendRepairStep(t *transfer) (isDone bool) {
