@@ -135,7 +135,7 @@ func (s *Store) maintainCheckpoints(ctx context.Context) error {
 	}
 	s.waitUnlessUrgent(ctx, time.Now().Add(rand.N(max(s.options.CheckpointJitter, 1))))
 
-	// A replica rewrites 3 GB in a minute with about a fifth of a core, and any
+	// A replica rewrites 3 GB in a minute with about a third of a core, and any
 	// base within two. Voters are faster, because the certificate waits for them.
 	bytesPerSecond := max(48<<20, s.Acquire().base.size/120)
 	if s.options.Voter {

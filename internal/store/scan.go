@@ -184,9 +184,9 @@ func (c *chunkCursor) reset(keys kv.Range) (err error) {
 
 func (c *chunkCursor) advance() error {
 	// Chunks are mapped without readahead. A scan this long probably continues.
-	const stepsBeforePrefetch = 128
-	if c.stepCount++; c.stepCount == stepsBeforePrefetch {
-		c.file.region.Prefetch()
+	const stepsBeforeReadahead = 128
+	if c.stepCount++; c.stepCount == stepsBeforeReadahead {
+		c.file.region.StartReadahead()
 	}
 	if c.reverse {
 		c.ordinal--

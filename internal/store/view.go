@@ -90,9 +90,17 @@ func (v *View) recoverFault(previousSetting bool) {
 // Get returns the value of a user key. It does not allocate.
 func (v *View) Get(key []byte) (value []byte, modIndex uint64, found bool) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
-	hash := chunk.HashKey(key)
-	// A layer that the base already includes holds the same value, so unlike
-	// GetItem this need not find the base range first.
+	// A read is a chain of cache misses. Prefetching overlaps those of the layers
+	// with the search for the base range and with the miss on its bucket.
+	hash, ranges := chunk.HashKey(key), v.base.spaces[kv.User]
+	for i := range v.layers {
+		v.layers[i].PrefetchKey(hash)
+	}
+	source := &ranges[findRange(ranges, key)]
+	if source.chunk != nil {
+		source.chunk.reader.PrefetchKey(hash)
+	}
+	// A layer that the range already includes holds the same value, so it need not be skipped.
 	for i := range v.layers {
 		value, modIndex, state, err := v.layers[i].GetValue(kv.User, key, hash)
 		if v.health.reportDamage(err); state != delta.Unchanged {
@@ -100,8 +108,7 @@ func (v *View) Get(key []byte) (value []byte, modIndex uint64, found bool) {
 		}
 	}
 	var record chunk.Record
-	ranges := v.base.spaces[kv.User]
-	isPresent, err := ranges[findRange(ranges, key)].findRecord(key, hash, &record)
+	isPresent, err := source.findRecord(key, hash, &record)
 	if isPresent {
 		err = record.VerifyValue()
 	}

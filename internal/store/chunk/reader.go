@@ -46,6 +46,13 @@ func NewReader(data []byte, itemCount int) (Reader, error) {
 // ItemCount returns the number of items.
 func (r *Reader) ItemCount() int { return len(r.offsets) / 4 }
 
+// PrefetchKey speeds up an imminent Find of the key that has hash.
+func (r *Reader) PrefetchKey(hash uint64) {
+	if bucketCount := len(r.buckets) / bucketSize; bucketCount > 0 {
+		mapped.PrefetchStart(r.buckets[selectBucket(hash, bucketCount)*bucketSize:][:bucketSize])
+	}
+}
+
 // Find reads the item of key into record. hash must be HashKey(key).
 func (r *Reader) Find(key []byte, hash uint64, record *Record) (found bool, err error) {
 	bucketCount := len(r.buckets) / bucketSize
@@ -63,6 +70,7 @@ func (r *Reader) Find(key []byte, hash uint64, record *Record) (found bool, err 
 			if littleEndian.Uint16(bucket[2*slot:]) != uint16(hash) {
 				continue
 			}
+			mapped.PrefetchStart(r.records[min(int(offset), len(r.records)):])
 			if !r.decodeRecord(int(offset), record) {
 				return false, newCorruptionError("record at offset", int(offset))
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"sort"
+	"unsafe"
 
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/store/mapped"
@@ -70,10 +71,17 @@ func (s *Snapshot) findPut(space kv.Space, key []byte, keyID uint32) (*version, 
 func (s *Snapshot) readValue(put *version) ([]byte, error) {
 	end := put.offset + put.size
 	value := s.files[put.file].Data[put.offset:end:end]
+	mapped.PrefetchStart(value)
 	if mapped.Checksum(value) != put.checksum {
 		return nil, fmt.Errorf("verify delta value of index %d: %w", s.getIndex(put), mapped.ErrCorrupt)
 	}
 	return value, nil
+}
+
+// PrefetchKey speeds up an imminent read of the key that has hash.
+func (s *Snapshot) PrefetchKey(hash uint64) {
+	slots := *s.layer.keys.slots.Load()
+	mapped.PrefetchLines(unsafe.Pointer(&slots[selectSlot(hash, len(slots))]), 1)
 }
 
 // GetValue returns the value of key, whose chunk.HashKey is hash. It reports

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +23,13 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Checksum returns the CRC-32C of data.
 func Checksum(data []byte) uint32 { return crc32.Update(0, castagnoli, data) }
+
+// PrefetchStart calls PrefetchLines on as much of data as a typical item takes.
+// Beyond that, the hardware prefetcher has caught up.
+func PrefetchStart(data []byte) {
+	const maxSize = 1024
+	PrefetchLines(unsafe.Pointer(unsafe.SliceData(data)), min(len(data), maxSize))
+}
 
 // Region is one mapping. It is unmapped after it becomes unreachable.
 type Region struct{ Data []byte }
@@ -57,8 +65,8 @@ func newRegion(data []byte) *Region {
 // DisableReadahead hints that a page fault should read one page only.
 func (r *Region) DisableReadahead() { r.advise(unix.MADV_RANDOM) }
 
-// Prefetch hints that the whole region is about to be read.
-func (r *Region) Prefetch() { r.advise(unix.MADV_WILLNEED) }
+// StartReadahead hints that the whole region is about to be read.
+func (r *Region) StartReadahead() { r.advise(unix.MADV_WILLNEED) }
 
 func (r *Region) advise(advice int) {
 	_ = unix.Madvise(r.Data, advice) // A rejected hint affects speed only.
