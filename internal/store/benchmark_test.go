@@ -168,7 +168,7 @@ func BenchmarkImport(b *testing.B) {
 		load, s := newWorkload(*benchmarkKeyCount, *benchmarkValueSize), openBenchmarkStore(b, b.TempDir())
 		startMaintenance(b, s)
 		var longestCommit time.Duration
-		var peakMemory float64
+		var peakMemory, checkpointCount float64
 		for number := 0; number < load.keyCount; {
 			reference := block.StagedReference{ID: uint64(number)}
 			for end := min(load.keyCount, number+min(kv.MaxTransactionOps, kv.MaxTransactionSize/(40+load.meanValueSize))); number < end; {
@@ -179,7 +179,11 @@ func BenchmarkImport(b *testing.B) {
 				reference.FragmentCount, reference.Hash = reference.FragmentCount+1, fragment.ExtendHash(reference.Hash)
 				requireNoError(b, s.Apply(load.chain.SealBody(&block.Body{Fragments: []block.Fragment{fragment}})))
 			}
-			commit := load.chain.SealBody(&block.Body{Transactions: []block.Transaction{{Modifies: true, Staged: &reference}}, Checkpoint: s.NeedsCheckpoint()})
+			isCheckpoint := s.NeedsCheckpoint()
+			if isCheckpoint {
+				checkpointCount++
+			}
+			commit := load.chain.SealBody(&block.Body{Transactions: []block.Transaction{{Modifies: true, Staged: &reference}}, Checkpoint: isCheckpoint})
 			startedAt := time.Now()
 			requireNoError(b, s.Apply(commit))
 			longestCommit, peakMemory = max(longestCommit, time.Since(startedAt)), max(peakMemory, readAnonymousMiB())
@@ -187,7 +191,7 @@ func BenchmarkImport(b *testing.B) {
 		waitUntil(b, "the last checkpoint is written", func() bool { return !s.Stats().IsCheckpointPending })
 		b.ReportMetric(longestCommit.Seconds()*1e3, "longest-commit-ms")
 		b.ReportMetric(peakMemory, "anonymous-MiB")
-		b.ReportMetric(float64(s.Stats().CheckpointsWritten), "checkpoints")
+		b.ReportMetric(checkpointCount, "checkpoints")
 		requireNoError(b, s.Close())
 	}
 }

@@ -11,8 +11,9 @@ import (
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
-// scrubStepSize is about how many bytes of chunks, and of frames, one step verifies.
-const scrubStepSize = 1 << 20
+// A step verifies at least these many bytes. At one step per second, that is a
+// full-size chunk, and more frames than the reference write rate adds.
+const scrubbedChunkBytesPerStep, scrubbedFrameBytesPerStep = 1 << 20, 3 << 20
 
 // scrubber finds damage in data that nobody reads, and attempts local repairs.
 type scrubber struct {
@@ -48,7 +49,7 @@ func (c *scrubber) runStep(ctx context.Context) error {
 
 func (c *scrubber) verifyChunks(g *generation) error {
 	chunks := slices.Collect(g.view.Load().base.scanChunks())
-	for size, count := 0, 0; size < scrubStepSize && count < len(chunks); count++ {
+	for size, count := 0, 0; size < scrubbedChunkBytesPerStep && count < len(chunks); count++ {
 		c.chunkIndex = (c.chunkIndex + 1) % len(chunks)
 		data, err := c.store.readOwnChunk(g, chunks[c.chunkIndex].info.Hash)
 		if err != nil && !isDamage(err) {
@@ -88,8 +89,7 @@ func (c *scrubber) verifyFrames(g *generation) error {
 	}
 	defer runtime.KeepAlive(file.region)
 	return mapped.Guard(func() error {
-		// A CRC costs a tenth of a chunk's SHA-256.
-		for end := min(file.size, c.deltaOffset+10*scrubStepSize); c.deltaOffset < end; {
+		for end := min(file.size, c.deltaOffset+scrubbedFrameBytesPerStep); c.deltaOffset < end; {
 			encoded, err := sliceFrame(file.region.Data[c.deltaOffset:file.size])
 			if err != nil {
 				return fmt.Errorf("scrub %s at offset %d: %w", g.frames.getPath(file.firstSequence), c.deltaOffset, err)
