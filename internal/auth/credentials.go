@@ -3,6 +3,7 @@ package auth
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -128,6 +129,16 @@ func (c *Credentials) Name() string { return c.current.Load().subject.Name }
 
 // Role returns the node's role.
 func (c *Credentials) Role() peer.Role { return c.current.Load().subject.Role }
+
+// Fingerprint identifies the current certificate and set of trusted authorities.
+func (c *Credentials) Fingerprint() string {
+	m, digest := c.current.Load(), sha256.New()
+	digest.Write(m.certificate.Raw)
+	for _, authority := range m.authorities {
+		digest.Write(authority.Raw)
+	}
+	return fmt.Sprintf("%.8x", digest.Sum(nil))
+}
 
 // TLSCertificate returns the current certificate and key for a peer handshake.
 func (c *Credentials) TLSCertificate() *tls.Certificate {

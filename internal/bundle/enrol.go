@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/auth"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/system"
 )
@@ -79,6 +80,29 @@ func (d *Deployment) AddVoter(ctx context.Context, connection *client.Client, vo
 		return connection.AddMember(ctx, member)
 	}
 	return connection.ReplaceMember(ctx, replacedName, member)
+}
+
+// ListOutdatedNodes returns the nodes that do not currently report the
+// credentials in their bundles, each with the cause as its Reason.
+func ListOutdatedNodes(ctx context.Context, connection *client.Client, directory string) ([]client.SiteStatus, error) {
+	fleet, err := connection.GetFleetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var outdated []client.SiteStatus
+	for _, site := range fleet.Sites {
+		switch expected, err := auth.LoadCredentials(BuildPath(directory, site.Name)); {
+		case err != nil:
+			site.Reason = err.Error()
+		case site.State == client.SiteUnreachable || site.Report == nil:
+		case site.Report.CredentialsFingerprint != expected.Fingerprint():
+			site.Reason = "its loaded certificates differ from those in its bundle"
+		default:
+			continue
+		}
+		outdated = append(outdated, site)
+	}
+	return outdated, nil
 }
 
 // fetchNodes returns the cluster's voters and roster, after checking that the

@@ -75,7 +75,7 @@ func (f *publishFlags) publishPlan(ctx context.Context, streams *console, connec
 		}
 	}
 	result := publication{Index: plan.BaseIndex, PreviousIndex: plan.BaseIndex, Summary: plan.Summary}
-	if len(plan.Changes) > 0 || len(freezes) > 0 {
+	if plan.NeedsCommit() || len(freezes) > 0 {
 		var err error
 		progress := terminal.StartSpinner(streams.stderr, fmt.Sprintf("committing %d changes", len(plan.Changes)))
 		result.Index, err = plan.Commit(ctx, connection, f.annotateTxn(client.Txn{Freeze: freezes}))

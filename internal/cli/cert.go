@@ -13,13 +13,14 @@ import (
 type certCommand struct {
 	List     certListCommand   `cmd:"" aliases:"inspect" help:"List the certificates and when they expire."`
 	Renew    certRenewCommand  `cmd:"" help:"Give nodes new keys and certificates."`
+	Check    certCheckCommand  `cmd:"" help:"Check that every running node has loaded the certificates in its bundle."`
 	Revoke   certRevokeCommand `cmd:"" help:"Revoke a node's certificates from before its last renewal."`
 	RotateCA certRotateCommand `cmd:"" name:"rotate-ca" help:"Replace the cluster's certificate authority, in three stages."`
 }
 
 // distributionAdvice takes the path of a bundle. A voter's witness changes on its
 // host, so copying the whole bundle again would make that voter distrust its disk.
-const distributionAdvice = "Copy %s/*.pem, and no other file, into the bundle on each node's host. Nodes load them without a restart."
+const distributionAdvice = "Copy %s/*.pem, and no other file, into the bundle on each node's host. Nodes load them without a restart;\n`epilog cert check` confirms that all have."
 
 type certListCommand struct {
 	directoryFlags
@@ -82,6 +83,36 @@ func (c *certRenewCommand) Run(streams *console) error {
 		return err
 	}
 	return streams.printLine("Renewed %s.\n"+distributionAdvice, english.Plural(renewedCount, "certificate", ""), bundle.BuildPath(c.Dir, "NAME"))
+}
+
+type certCheckCommand struct{ deploymentFlags }
+
+func (*certCheckCommand) Help() string {
+	return `Run it after distributing renewed files, and between the stages of a rotation. It lists the nodes that are unreachable or have other certificates, and then exits with code 9.
+
+Example:
+
+	epilog cert check --dir deployment`
+}
+
+func (c *certCheckCommand) Run(ctx context.Context, streams *console) error {
+	_, connection, err := c.openAndConnect(streams)
+	if err != nil {
+		return err
+	}
+	outdated, err := bundle.ListOutdatedNodes(ctx, connection, c.Dir)
+	if err != nil {
+		return err
+	}
+	if c.JSON || len(outdated) == 0 {
+		err = c.printResult(streams, outdated, "every node has loaded the certificates in its bundle")
+	} else {
+		err = printSites(streams, outdated)
+	}
+	if len(outdated) > 0 {
+		return newExitError(exitCheckFailed, "not confirmed by %s", joinSiteNames(outdated))
+	}
+	return err
 }
 
 type certRevokeCommand struct {

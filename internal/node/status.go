@@ -49,6 +49,7 @@ func (n *Node) Status() apitypes.Status {
 		AppliedIndex: head.Index, KnownCommitIndex: max(head.Index, n.gossip.KnownHead().Index), StalenessMs: staleness,
 		SnapshotsInstalled: stats.Catchup.SnapshotsInstalled, ChildCount: stats.Gossip.ChildCount,
 		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats), Alarms: n.clones.listAlarms(),
+		CredentialsFingerprint: n.credentials.Fingerprint(),
 	}
 	for _, parent := range stats.Gossip.Parents {
 		status.Parents = append(status.Parents, apitypes.Parent{

@@ -56,7 +56,12 @@ type Plan struct {
 	Changes   []Change
 	Summary
 	desired []Entry
+	// isBaseNewest is set if BaseIndex was the newest index when it was read.
+	isBaseNewest bool
 }
+
+// NeedsCommit is false if the prefix is already known to be as desired.
+func (p *Plan) NeedsCommit() bool { return len(p.Changes) > 0 || !p.isBaseNewest }
 
 // BuildPlan compares the keys under prefix with desired, which must be in key
 // order and is retained. It reads them at baseIndex, or at the newest committed
@@ -64,12 +69,12 @@ type Plan struct {
 func BuildPlan(ctx context.Context, connection *client.Client, prefix string, desired []Entry, baseIndex uint64) (*Plan, error) {
 	now := time.Now()
 	desired = slices.DeleteFunc(desired, func(entry Entry) bool { return entry.HasExpired(now) })
-	plan := &Plan{Prefix: prefix, desired: desired}
-	consistency := client.WithLinearizable()
+	plan := &Plan{Prefix: prefix, desired: desired, isBaseNewest: baseIndex == 0}
+	consistency := []client.Option{client.WithLinearizable()}
 	if baseIndex != 0 {
-		consistency = client.WithIndex(baseIndex)
+		consistency = []client.Option{client.WithIndex(baseIndex), client.WithVersions()}
 	}
-	for page, err := range connection.ScanPages(ctx, prefix, consistency) {
+	for page, err := range connection.ScanPages(ctx, prefix, consistency...) {
 		if err != nil {
 			return nil, fmt.Errorf("read prefix %q: %w", prefix, err)
 		}

@@ -44,12 +44,15 @@ func TestDeploymentLifecycle(t *testing.T) {
 
 	for _, stage := range []string{"prepare", "activate", "finish"} {
 		shell.RequireSuccess("cert", "rotate-ca", stage)
-		// A restarted replica has this stage's files, so it connects only once the
-		// running voter has loaded those of the previous stage.
-		requireEqual(t, "exit code of the replica", replica.Terminate().ExitCode, 0)
-		replica = startNode("replica", "s1")
+		testcluster.WaitUntil(t, "the nodes load stage "+stage, func() bool { return shell.RunCommand("cert", "check").ExitCode == 0 })
 		shell.RequireSuccess("wait", shell.RequireCommit("put", "k", stage))
 	}
+	shell.RequireSuccess("cert", "revoke", "s1")
+	requireEqual(t, "exit code of the replica", replica.Terminate().ExitCode, 0)
+	shell.RequireSuccess("cert", "renew", "s1")
+	shell.RequireExit(9, "not confirmed by s1", "cert", "check")
+	startNode("replica", "s1")
+	shell.RequireSuccess("wait", shell.RequireCommit("put", "k", "after the rotation"))
 	requireEqual(t, "authority count", strings.Count(shell.RequireSuccess("cert", "list"), "authority"), 1)
 	shell.RequireExit(9, "expires at", "cert", "list", "--dir", "d/nodes/s1", "--expires-within", "100000h")
 	shell.RequireExit(0, "all 2 nodes are equal", "verify")

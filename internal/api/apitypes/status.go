@@ -27,6 +27,8 @@ type Status struct {
 	Disk               Disk      `json:"disk"`
 	// Catchup is set while the node fetches a log range or a snapshot.
 	Catchup *Catchup `json:"catchup,omitempty"`
+	// CredentialsFingerprint identifies the certificate files that the node has loaded.
+	CredentialsFingerprint string `json:"credentials_fingerprint,omitempty"`
 	// Alarms lists conditions that need an operator, such as a cloned identity.
 	Alarms []string `json:"alarms,omitempty"`
 	// Counters is omitted from the reports in a FleetStatus.
