@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/auth"
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/catchup"
@@ -172,7 +173,11 @@ func (n *Node) openService() error {
 	if n.voter != nil {
 		router = &forward.Router{Local: n.voter, Endpoint: n.voter.endpoint, GetRoute: n.voter.getRoute}
 	}
-	fleetView := fleet.New(fleet.Config{Name: n.self.Name, Endpoint: n.endpoint, Store: n.store, Status: n.Status, Liveness: n.getLiveness})
+	// Only the service's status includes readiness, and a peer may poll before it exists.
+	isOpen := make(chan struct{})
+	defer close(isOpen)
+	getStatus := func() apitypes.Status { <-isOpen; return n.service.GetStatus() }
+	fleetView := fleet.New(fleet.Config{Name: n.self.Name, Endpoint: n.endpoint, Store: n.store, Status: getStatus, Liveness: n.getLiveness})
 	n.closers = append(n.closers, func() error { fleetView.Close(); return nil })
 	n.service = service.New(service.Config{Store: n.store, Node: n, Leader: router, Fleet: fleetView, MaxStaleness: n.config.MaxStaleness})
 	return nil
