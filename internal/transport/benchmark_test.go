@@ -3,10 +3,12 @@ package transport_test
 import (
 	"context"
 	"fmt"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -123,4 +125,30 @@ func BenchmarkIdleLink(b *testing.B) {
 			b.ReportMetric(measureHeap()-baseline, unit)
 		}
 	}
+}
+
+// BenchmarkRelayLoad imitates a replica at full write load: every 5 ms it sends
+// 5 shards to each of 4 children. The result includes the children's CPU time.
+func BenchmarkRelayLoad(b *testing.B) {
+	measureCPU := func() float64 {
+		var usage syscall.Rusage
+		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+			b.Fatal(err)
+		}
+		return float64(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	p, shards := newLoopbackPair(b), slices.Repeat([][]byte{generatePayload(transport.MaxDatagramPayload)}, 5)
+	var children [4]netip.AddrPort
+	for i := range children {
+		children[i] = listenOnLoopback(p.Network, fmt.Sprint("child-", i)).LocalAddress()
+	}
+	start := measureCPU()
+	for b.Loop() {
+		for _, child := range children {
+			p.client.SendDatagrams(child, transport.ChannelGossip, shards...)
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	b.ReportMetric((measureCPU()-start)/float64(b.Elapsed()), "cores")
+	b.ReportMetric(float64(p.client.Stats().PacketsSent)/b.Elapsed().Seconds(), "packets/s")
 }

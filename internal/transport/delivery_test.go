@@ -99,7 +99,6 @@ func TestLargeMessageDoesNotBlockOthers(t *testing.T) {
 
 func TestBlockedHandlerFillsSendQueue(t *testing.T) {
 	runPair(t, transporttest.Conditions{}, func(t *testing.T, p *pair) {
-		// The window is nearly filled by messages that have not left yet.
 		p.checkEcho(t, 1)
 		largest := make([]byte, transport.MaxMessageSize)
 		handled := make(chan struct{})

@@ -102,6 +102,7 @@ type Endpoint struct {
 	socket     udp.Socket
 	startedAt  time.Time
 	budget     *reliable.Budget
+	uplink     reliable.Uplink
 	handshaker *handshaker
 	isIsolated atomic.Bool
 	counters   counters

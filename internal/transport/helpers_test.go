@@ -38,13 +38,14 @@ func runPair(t *testing.T, conditions transporttest.Conditions, test func(*testi
 	})
 }
 
+func listenOnLoopback(network *transporttest.Network, name string) *transport.Endpoint {
+	return network.ListenWith(transport.Config{Address: "127.0.0.1:0", Credentials: network.Credentials(name, peer.Voter)})
+}
+
 // newLoopbackPair uses real sockets.
 func newLoopbackPair(t testing.TB) *pair {
 	network := transporttest.NewNetwork(t)
-	listen := func(name string) *transport.Endpoint {
-		return network.ListenWith(transport.Config{Address: "127.0.0.1:0", Credentials: network.Credentials(name, peer.Voter)})
-	}
-	p := &pair{network, listen("client"), listen("server")}
+	p := &pair{network, listenOnLoopback(network, "client"), listenOnLoopback(network, "server")}
 	p.server.HandleCalls(echoChannel, echoRequest)
 	return p
 }

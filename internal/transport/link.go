@@ -167,6 +167,7 @@ func (l *link) sealFrameLocked(s *session, batch *udp.Batch, frame []byte) {
 	batch.Commit(s.Seal(batch.NextBuffer(), frame))
 	batch.AllowOffload = l.path.Loss() < maxOffloadLoss
 	l.probe.sentCount++
+	l.endpoint.uplink.RecordFrame(frame)
 }
 
 func getFrameBuffer(batch *udp.Batch) []byte { return secure.FrameBuffer(batch.NextBuffer()) }

@@ -48,6 +48,7 @@ type Handler interface {
 type Conn struct {
 	path    *Path
 	budget  *Budget
+	uplink  *Uplink
 	handler Handler
 	err     error
 
@@ -65,8 +66,8 @@ type Conn struct {
 }
 
 // NewConn returns a Conn that updates path's round trip and reads its loss.
-func NewConn(path *Path, budget *Budget, handler Handler) *Conn {
-	c := &Conn{path: path, budget: budget, handler: handler}
+func NewConn(path *Path, budget *Budget, uplink *Uplink, handler Handler) *Conn {
+	c := &Conn{path: path, budget: budget, uplink: uplink, handler: handler}
 	foreground, background := &c.senders[classForeground], &c.senders[classBackground]
 	*foreground = sender{class: classForeground, conn: c, rate: newRateController(&foregroundProfile)}
 	*background = sender{class: classBackground, conn: c, rate: newRateController(&backgroundProfile)}

@@ -24,14 +24,15 @@ const (
 	pacingQuantum = time.Millisecond
 
 	// An interval ends after intervalDuration's worth of bytes, but at least
-	// minIntervalSize, or after a pause of intervalDuration.
+	// minIntervalSize, or after a pause of twice that duration.
 	intervalDuration = 20 * time.Millisecond
 	minIntervalSize  = 8 * fullPacketSize
 
 	// Overshooting by growthFactor for a 300 ms round trip queues 9 ms. The
 	// additive growthStep makes competing senders converge on equal shares.
-	growthFactor = 1.03
-	growthStep   = 30e3
+	growthFactor    = 1.03
+	growthStep      = 30e3
+	maxGrowthFactor = 1.05
 	// backoffFactor leaves the queue empty now and then, which keeps every
 	// sender's base delay true.
 	backoffFactor    = 0.93
@@ -41,6 +42,8 @@ const (
 	// the minimum, and each successful probe squares it.
 	minProbeGain = 1.25
 	maxProbeGain = 2
+	// minProbeSize makes a probe's queue measurable on a slow link.
+	minProbeSize = 32 * fullPacketSize
 	// probePauseRounds rounds without congestion precede the next probe.
 	probePauseRounds = 6
 )
@@ -80,6 +83,8 @@ type rateController struct {
 type interval struct {
 	rate       float64
 	lastSentAt time.Duration
+	// waitDuration is the sending time lost to the Uplink.
+	waitDuration time.Duration
 	// remainingSize counts down from plannedSize.
 	plannedSize, remainingSize              int
 	packetCount, unresolvedCount, lostCount int
@@ -91,6 +96,14 @@ type interval struct {
 
 // isLimited reports whether the interval shows that the path can bear its rate.
 func (i *interval) isLimited() bool { return i.isPaced && i.remainingSize <= 0 }
+
+// getDuration returns the planned sending time in seconds.
+func (i *interval) getDuration() float64 { return float64(i.plannedSize) / i.rate }
+
+// getAchievedRate discounts the time spent waiting for the Uplink.
+func (i *interval) getAchievedRate() float64 {
+	return float64(i.plannedSize) / (i.getDuration() + i.waitDuration.Seconds())
+}
 
 // rateSample ties a packet to its interval.
 type rateSample struct {
@@ -135,6 +148,12 @@ func (c *rateController) getSendTime(allowance int) time.Duration {
 	return c.refilledAt + time.Duration(deficit/c.getRate()*float64(time.Second)) + pacingQuantum
 }
 
+func (c *rateController) recordWait(duration time.Duration) {
+	if c.current != nil {
+		c.current.waitDuration += max(duration, 0)
+	}
+}
+
 func (c *rateController) recordSend(size int, now time.Duration) rateSample {
 	c.tokens -= float64(size)
 	if c.current != nil && now-c.current.lastSentAt > 2*intervalDuration {
@@ -162,11 +181,11 @@ func (c *rateController) abandonInterval() {
 }
 
 func (c *rateController) openInterval(now time.Duration) {
-	i := &interval{rate: c.getRate(), delay: Never}
+	i, minSize := &interval{rate: c.getRate(), delay: Never}, minIntervalSize
 	if c.wasLimited && now >= c.nextProbeAt && c.previousDelay <= c.targetDelay/2 {
-		i.isProbe, i.rate, c.nextProbeAt = true, i.rate*c.probeGain, Never
+		i.isProbe, i.rate, c.nextProbeAt, minSize = true, i.rate*c.probeGain, Never, minProbeSize
 	}
-	i.plannedSize = max(int(i.rate*intervalDuration.Seconds()), minIntervalSize)
+	i.plannedSize = max(int(i.rate*intervalDuration.Seconds()), minSize)
 	i.remainingSize, c.current = i.plannedSize, i
 }
 
@@ -211,14 +230,21 @@ func getDeliveryRatio(duration float64, delayIncrease time.Duration) float64 {
 }
 
 func (c *rateController) judgeProbe(i *interval, round, now time.Duration) {
-	ratio := getDeliveryRatio(float64(i.plannedSize)/i.rate/2, i.delay) * c.loss.getSurvivalRatio(i.lostCount, i.packetCount)
+	ratio := getDeliveryRatio(i.getDuration()/2, i.delay) * c.loss.getSurvivalRatio(i.lostCount, i.packetCount)
+	previousCapacity := c.capacity
 	if i.isLimited() {
 		// A probe displaces competing traffic, so its delivery rate overstates the
 		// spare capacity. Squaring the ratio compensates.
-		c.capacity = max(c.capacity, backoffFactor*i.rate*ratio*ratio)
+		c.capacity = max(c.capacity, backoffFactor*i.getAchievedRate()*ratio*ratio)
 	}
-	c.nextProbeAt, c.probeGain = now, min(c.probeGain*c.probeGain, maxProbeGain)
-	if ratio < 0.9 {
+	c.nextProbeAt = now
+	switch {
+	case ratio >= 0.9:
+		c.probeGain = min(c.probeGain*c.probeGain, maxProbeGain)
+	case c.capacity > previousCapacity:
+		// The delay may have been noise, so a smaller probe follows at once.
+		c.probeGain = minProbeGain
+	default:
 		c.pauseProbing(round, now)
 	}
 }
@@ -230,14 +256,15 @@ func (c *rateController) pauseProbing(round, now time.Duration) {
 func (c *rateController) judgeInterval(i *interval, round, now time.Duration) {
 	switch survivalRatio := c.loss.addInterval(i); {
 	case min(i.delay, c.previousDelay) > c.targetDelay:
-		deliveryRate := i.rate * survivalRatio * getDeliveryRatio(float64(i.plannedSize)/i.rate, i.delay-c.previousDelay)
+		deliveryRate := i.rate * survivalRatio * getDeliveryRatio(i.getDuration(), i.delay-c.previousDelay)
 		c.capacity = min(c.capacity, (c.capacity+backoffFactor*deliveryRate)/2)
 		c.pauseProbing(round, now)
 	case survivalRatio < 1:
 		c.capacity = min(c.capacity, backoffFactor*i.rate*max(survivalRatio, 0.5))
 		c.pauseProbing(round, now)
 	case (i.isLimited() || c.capacity < c.initialRate) && i.delay <= c.targetDelay/2:
-		c.capacity = max(c.capacity, min(i.rate, c.capacity)*growthFactor+growthStep)
+		rate := min(i.getAchievedRate(), c.capacity)
+		c.capacity = max(c.capacity, min(rate*growthFactor+growthStep, rate*maxGrowthFactor))
 	}
 	if c.capacity < c.minRate {
 		// Delay that persists at the minimum rate is a longer route, not a queue.

@@ -34,6 +34,12 @@ type sender struct {
 	timeoutCount int
 	// timeoutCredit is how many shards may ignore the pacer and the window.
 	timeoutCredit int
+
+	// A background sender may send uplinkCredit bytes from uplinkReadyAt on.
+	uplinkCredit  int
+	uplinkReadyAt time.Duration
+	// uplinkMark starts the current sample.
+	uplinkMark uplinkMark
 }
 
 type sentPacket struct {
@@ -41,8 +47,10 @@ type sentPacket struct {
 	group  *group
 	sample rateSample
 	sentAt time.Duration
-	size   uint16
-	index  uint8
+	// uplinkOffset is how many bytes the host had sent before.
+	uplinkOffset int64
+	size         uint16
+	index        uint8
 }
 
 // hasWindow stops a paced sender whose acknowledgements have stopped.
@@ -68,7 +76,12 @@ func (s *sender) appendShard(buffer []byte, g *group, now time.Duration) []byte 
 	s.lastSentAt = now
 	s.sent = append(s.sent, sentPacket{
 		group: g, sample: s.rate.recordSend(size, now), sentAt: now, size: uint16(size), index: uint8(index),
+		uplinkOffset: s.conn.uplink.sentSize.Load(),
 	})
+	if s.class == classBackground {
+		s.uplinkCredit -= size
+		s.conn.uplink.backgroundSize.Add(int64(size))
+	}
 	return buffer
 }
 
@@ -86,6 +99,9 @@ func (s *sender) receiveAck(ack *acknowledgement, now time.Duration) error {
 		s.conn.path.AddRoundTrip(now - newest.sentAt - ack.delay)
 	}
 	s.rate.recordDelay(ack.receivedAt-newest.sentAt, s.conn.path.RoundTrip, now)
+	if s.class == classBackground {
+		s.sampleUplink(uplinkMark{newest.uplinkOffset, newest.sentAt, ack.receivedAt, s.rate.latestDelay}, now)
+	}
 	s.largestAcked, s.timeoutCount = max(s.largestAcked, largest), 0
 	for i := range covered {
 		if covered[i].group != nil && ack.received.Contains(s.firstNumber+uint64(i)) {
