@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// maxAdmittedTransfers bounds a source's memory, and the wait of an admitted
-	// transfer to about 0.4 s at 200 Mbit/s.
-	maxAdmittedTransfers = 8
+	// maxPacingDelay keeps the wait of an admitted transfer well below slowTransferTime.
+	maxPacingDelay = 400 * time.Millisecond
+	// maxAdmittedTransfers bounds a source's memory.
+	maxAdmittedTransfers = 16
 	maxRedirects         = 4
 	// The shares of the uplink that catch-up payload may take. The rest is for
 	// packet headers, retransmissions, gossip and, on a voter, Raft. On a link that
@@ -40,8 +41,8 @@ func newAdmission(role peer.Role, egressBytesPerSecond float64) admission {
 // AdmitTransfer decides whether to serve any request but a Poll. If it admits,
 // call ReleaseTransfer once the response has left. Otherwise answer Busy with
 // redirects.
-func (a *admission) AdmitTransfer(receiverName string) (redirects []string, admitted bool) {
-	if a.admittedCount >= maxAdmittedTransfers {
+func (a *admission) AdmitTransfer(now time.Duration, receiverName string) (redirects []string, admitted bool) {
+	if a.admittedCount >= maxAdmittedTransfers || a.idleAt-now > maxPacingDelay {
 		return a.recentReceivers, false
 	}
 	a.admittedCount++

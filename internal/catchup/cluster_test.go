@@ -25,11 +25,13 @@ import (
 // testCluster runs real stores and Runners on loopback sockets. The test seals
 // the blocks and delivers them, in place of consensus and gossip.
 type testCluster struct {
-	t         *testing.T
-	authority *transporttest.Network
-	chain     *blocktest.Chain
-	random    *rand.Rand
-	nodes     []*testNode
+	t      *testing.T
+	listen func(peer.Info) *transport.Endpoint
+	// egressBytesPerSecond applies to the nodes started afterwards.
+	egressBytesPerSecond int64
+	chain                *blocktest.Chain
+	random               *rand.Rand
+	nodes                []*testNode
 }
 
 type testNode struct {
@@ -50,7 +52,17 @@ func requireNoError(t testing.TB, err error) {
 
 func newTestCluster(t *testing.T) *testCluster {
 	t.Parallel()
-	return &testCluster{t: t, authority: transporttest.NewNetwork(t), chain: blocktest.NewChain(), random: rand.New(rand.NewPCG(1, 1))}
+	authority := transporttest.NewNetwork(t)
+	return newClusterOnNetwork(t, func(info peer.Info) *transport.Endpoint {
+		credentials := authority.Credentials(info.Name, info.Role)
+		endpoint, err := transport.Listen(transport.Config{Address: "127.0.0.1:0", Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})
+		requireNoError(t, err)
+		return endpoint
+	})
+}
+
+func newClusterOnNetwork(t *testing.T, listen func(peer.Info) *transport.Endpoint) *testCluster {
+	return &testCluster{t: t, listen: listen, chain: blocktest.NewChain(), random: rand.New(rand.NewPCG(1, 1))}
 }
 
 func (c *testCluster) addNode(role peer.Role) *testNode {
@@ -62,13 +74,15 @@ func (c *testCluster) addNode(role peer.Role) *testNode {
 
 func (c *testCluster) startNode(node *testNode) {
 	logger := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", node.info.Name)
-	credentials := c.authority.Credentials(node.info.Name, node.info.Role)
-	endpoint, err := transport.Listen(transport.Config{Address: "127.0.0.1:0", Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})
-	requireNoError(c.t, err)
+	endpoint := c.listen(node.info)
+	var err error
 	node.info.Address = endpoint.LocalAddress()
 	node.store, err = store.Open(store.Options{Directory: filepath.Join(node.directory, "store"), Retention: time.Minute, Logger: logger})
 	requireNoError(c.t, err)
-	node.Runner, err = NewRunner(Config{Self: node.info, Endpoint: endpoint, Verifier: blocktest.Key{}, Store: node.store, Directory: node.directory, Logger: logger})
+	node.Runner, err = NewRunner(Config{
+		Self: node.info, Endpoint: endpoint, Verifier: blocktest.Key{}, Store: node.store,
+		Directory: node.directory, EgressBytesPerSecond: c.egressBytesPerSecond, Logger: logger,
+	})
 	requireNoError(c.t, err)
 
 	ctx, cancel := context.WithCancel(context.Background())

@@ -53,6 +53,8 @@ type Core struct {
 type attempt struct {
 	// importerCount is how many nodes of the region may fetch each item from outside it.
 	importerCount int
+	// responseSize is a moving average, in bytes.
+	responseSize float64
 	// Each time is when its condition was last false.
 	starvedSince, lacksReplicaSince, lacksLogSince time.Duration
 	meter                                          meter
@@ -104,7 +106,7 @@ func (c *Core) Advance(now time.Duration) []Action {
 		if c.attempt == nil {
 			c.attempt = &attempt{
 				importerCount: initialImporterCount, starvedSince: now, lacksReplicaSince: now, lacksLogSince: now,
-				meter: meter{sampledAt: now},
+				responseSize: windowSize / initialTransfers, meter: meter{sampledAt: now},
 			}
 		}
 		c.updatePieces()

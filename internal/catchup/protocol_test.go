@@ -87,16 +87,21 @@ func TestSpoolAcceptsAnyOrderAndSurvivesRestart(t *testing.T) {
 func TestSourceAdmitsRedirectsAndPaces(t *testing.T) {
 	core := NewCore(peer.Info{Role: peer.Voter}, 2000, nil)
 	for i := range maxAdmittedTransfers {
-		_, admitted := core.AdmitTransfer("early")
-		if delay, expected := core.PaceTransfer(0, 1000), time.Duration(i)*time.Second; !admitted || delay != expected {
+		_, admitted := core.AdmitTransfer(0, "early")
+		if delay, expected := core.PaceTransfer(0, 1), time.Duration(i)*time.Millisecond; !admitted || delay != expected {
 			t.Fatalf("transfer %d: admitted = %v, delay = %v, expected %v", i, admitted, delay, expected)
 		}
 	}
-	if redirects, admitted := core.AdmitTransfer("late"); admitted || !slices.Equal(redirects, []string{"early"}) {
+	if redirects, admitted := core.AdmitTransfer(0, "late"); admitted || !slices.Equal(redirects, []string{"early"}) {
 		t.Errorf("admitted = %v, redirects = %v, expected a redirect to early", admitted, redirects)
 	}
 	core.ReleaseTransfer()
-	if _, admitted := core.AdmitTransfer("late"); !admitted {
+	if _, admitted := core.AdmitTransfer(0, "late"); !admitted {
 		t.Error("a released slot was not reused")
+	}
+	core.ReleaseTransfer()
+	core.PaceTransfer(0, 1000)
+	if _, admitted := core.AdmitTransfer(0, "late"); admitted {
+		t.Error("admitted a transfer behind a backlog of one second")
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // transferTimeout ends a transfer from a source that answers polls but sends
-// nothing. It lets maxTransfers incompressible chunks share 1 Mbit/s.
+// nothing. A whole window arrives within it at 1 Mbit/s.
 const transferTimeout = 5 * time.Minute
 
 // checkpointTimeout is shorter, because a manifest is small and is requested
@@ -129,6 +129,8 @@ func (r *Runner) acceptCheckpoint(action Action, reader *wire.Reader) error {
 }
 
 func (r *Runner) acceptChunk(action Action, reader *wire.Reader) error {
+	r.decompressionSlots <- struct{}{}
+	defer func() { <-r.decompressionSlots }()
 	chunk, err := readChunk(reader, int(action.ChunkSize))
 	if err != nil {
 		return err

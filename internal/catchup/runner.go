@@ -25,6 +25,8 @@ const (
 	progressLogInterval = 5 * time.Second
 	// coresPerCompressionSlot leaves most of a larger host to reads.
 	coresPerCompressionSlot = 4
+	// decompressionSlotCount bounds the uncompressed chunks in memory, and still overlaps their fsyncs.
+	decompressionSlotCount = 4
 )
 
 // Config configures a Runner.
@@ -61,10 +63,11 @@ type Runner struct {
 	startedAt time.Time
 	spool     *spool
 	// installer is set when Run starts, and used only by actions.
-	installer        *store.Installer
-	cache            chunkCache
-	checkpoints      checkpointIndex
-	compressionSlots chan struct{}
+	installer   *store.Installer
+	cache       chunkCache
+	checkpoints checkpointIndex
+	// The slots are semaphores.
+	compressionSlots, decompressionSlots chan struct{}
 	// stateChanged wakes the Core, and spoolChanged the applier.
 	stateChanged, spoolChanged chan struct{}
 	// unreadableSequence is the store's head when an installation lacked a block
@@ -89,9 +92,10 @@ func NewRunner(config Config) (*Runner, error) {
 	}
 	r := &Runner{
 		config: config, startedAt: time.Now(), spool: recovered,
-		cache:            chunkCache{directory: filepath.Join(config.Directory, "compressed")},
-		compressionSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCompressionSlot)),
-		stateChanged:     make(chan struct{}, 1), spoolChanged: make(chan struct{}, 1),
+		cache:              chunkCache{directory: filepath.Join(config.Directory, "compressed")},
+		compressionSlots:   make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCompressionSlot)),
+		decompressionSlots: make(chan struct{}, decompressionSlotCount),
+		stateChanged:       make(chan struct{}, 1), spoolChanged: make(chan struct{}, 1),
 		core: NewCore(config.Self, float64(config.EgressBytesPerSecond), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 	}
 	r.cache.clear()

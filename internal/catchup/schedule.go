@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	// maxTransfers of about 1 MB each fill 200 Mbit/s at a 320 ms round trip, and
-	// bound the receiver's memory.
-	maxTransfers          = 8
-	maxTransfersPerSource = 4
+	// windowSize is the bytes to keep requested. A distant transfer takes about
+	// three round trips under loss, and this fills 200 Mbit/s for that long.
+	windowSize                                   = 16 << 20
+	minTransfers, initialTransfers, maxTransfers = 6, 24, 36
+	// windowShareCount sources can fill the window.
+	windowShareCount = 3
 	// slowTransferTime is several times what a transfer takes on a shared
 	// 200 Mbit/s link. A slower source is used only when no other one can be.
 	slowTransferTime = 2 * time.Second
@@ -42,7 +44,7 @@ func (c *Core) scheduleTransfers(now time.Duration) {
 	// The first pass disregards slow sources, so it also requests again the items
 	// that are in flight from them.
 	for _, considered := range [...]slotMask{fast, c.sources.getOccupiedSlots()} {
-		for len(c.transfers) < maxTransfers {
+		for len(c.transfers) < c.getTransferLimit() {
 			chosen, holders := c.chooseItem(now, considered)
 			if chosen == nil {
 				break
@@ -56,12 +58,18 @@ func (c *Core) scheduleTransfers(now time.Duration) {
 	c.handleStarvation(now, fast)
 }
 
+// getTransferLimit returns how many responses of the recent size fit in the window.
+func (c *Core) getTransferLimit() int {
+	return min(max(int(windowSize/c.attempt.responseSize), minTransfers), maxTransfers)
+}
+
 // chooseItem returns the next item to fetch from the considered sources, and
 // those of them that may be asked for it now. Log comes before chunks, since
 // sources trim it. Then the item that is rarest in the region comes first.
 func (c *Core) chooseItem(now time.Duration, considered slotMask) (best *item, bestHolders slotMask) {
+	sourceLimit := c.getTransferLimit() / windowShareCount
 	ready := considered & c.sources.selectSlots(func(s *source) bool {
-		return now >= s.busyUntil && s.transferCount < maxTransfersPerSource && (!s.isSlow || s.transferCount == 0)
+		return now >= s.busyUntil && s.transferCount < sourceLimit && (!s.isSlow || s.transferCount == 0)
 	})
 	const chunkCost, duplicateCost = 1 << 8, 1 << 9
 	bestCost := math.MaxInt
@@ -137,6 +145,7 @@ func (c *Core) finishTransfer(now time.Duration, index int, result Result) {
 	if result.Outcome != Succeeded {
 		return
 	}
+	c.attempt.responseSize += (float64(max(result.Bytes, 1)) - c.attempt.responseSize) / minTransfers
 	finished.source.receivedBytes += result.Bytes
 	finished.source.isSlow, finished.source.busyTime = now-finished.startedAt > slowTransferTime, 0
 	c.cancelTransfers(func(duplicate transfer) bool { return duplicate.key == finished.key })
@@ -164,7 +173,7 @@ func (c *Core) cancelTransfers(predicate func(transfer) bool) {
 func (c *Core) handleStarvation(now time.Duration, fast slotMask) {
 	isComplete := len(c.pieces)+len(c.chunks) == 0 && (c.installation != nil || !c.needsSnapshot())
 	isReceiving := slices.ContainsFunc(c.transfers, func(t transfer) bool { return t.source.slot&fast != 0 })
-	if isComplete || isReceiving || len(c.transfers) == maxTransfers || c.control.ID != 0 {
+	if isComplete || isReceiving || len(c.transfers) >= c.getTransferLimit() || c.control.ID != 0 {
 		c.attempt.starvedSince = now
 	}
 	if now-c.attempt.starvedSince < starvationTimeout {

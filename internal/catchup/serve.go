@@ -94,7 +94,7 @@ func (r *Runner) serveCall(ctx context.Context, from transport.Identity, encoded
 		return appendOffer([]byte{byte(Succeeded)}, r.buildOffer(request)), nil
 	}
 	r.mutex.Lock()
-	redirects, admitted := r.core.AdmitTransfer(from.Name)
+	redirects, admitted := r.core.AdmitTransfer(r.getTime(), from.Name)
 	r.mutex.Unlock()
 	if !admitted {
 		r.refusedTransfers.Add(1)
@@ -113,8 +113,6 @@ func (r *Runner) serveCall(ctx context.Context, from transport.Identity, encoded
 	r.mutex.Lock()
 	delay := r.core.PaceTransfer(r.getTime(), len(response))
 	r.mutex.Unlock()
-	// The wait outlasts a cancellation, so that cancelled requests cannot reserve
-	// the uplink further ahead than the admitted ones.
 	time.Sleep(delay)
 	r.servedBytes.Add(uint64(len(response)))
 	return response, nil

@@ -75,7 +75,7 @@ func (n *node) serveRequest(served *request) {
 	send := func() { s.flows = append(s.flows, response) }
 	if s.WithoutAdmission {
 		send()
-	} else if redirects, admitted := n.core.AdmitTransfer(served.receiver.info.Name); admitted {
+	} else if redirects, admitted := n.core.AdmitTransfer(s.now, served.receiver.info.Name); admitted {
 		release = n.core.ReleaseTransfer
 		s.schedule(n.core.PaceTransfer(s.now, int(result.Bytes)), send)
 	} else {
