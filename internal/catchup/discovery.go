@@ -95,6 +95,11 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 // applyOutcome reacts to what a response says about its source.
 func (c *Core) applyOutcome(now time.Duration, from *source, result Result) {
 	switch result.Outcome {
+	case Succeeded:
+		hasSpareCandidate := c.sources.tierSlots[from.tier].count() < len(c.sources.candidates[from.tier])
+		if from.isSlow && from.transferCount == 0 && hasSpareCandidate {
+			c.removeSource(from)
+		}
 	case Busy:
 		if now >= from.busyUntil {
 			delay := busyRetryDelay/2 + time.Duration(c.random.Int64N(int64(busyRetryDelay)))

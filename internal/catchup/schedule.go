@@ -90,7 +90,7 @@ func (c *Core) chooseItem(now time.Duration, considered slotMask) (best *item, b
 		if requested != 0 {
 			cost += duplicateCost
 		}
-		if cost < bestCost && requested&considered == 0 && requested.count() < 2 {
+		if cost < bestCost && requested&considered == 0 {
 			best, bestHolders, bestCost = missing, holders&ready, cost
 		}
 	}
