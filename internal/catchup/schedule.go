@@ -14,6 +14,9 @@ const (
 	minTransfers, initialTransfers, maxTransfers = 6, 24, 36
 	// windowShareCount sources can fill the window.
 	windowShareCount = 3
+	// pipelineDepth transfers keep a path busy, which its congestion control needs
+	// to reach the link rate.
+	pipelineDepth = 4
 	// slowTransferTime is several times what a transfer takes on a shared
 	// 200 Mbit/s link. A slower source is used only when no other one can be.
 	slowTransferTime = 2 * time.Second
@@ -40,6 +43,7 @@ func (c *Core) scheduleTransfers(now time.Duration) {
 	for _, running := range c.transfers {
 		running.source.isSlow = running.source.isSlow || now-running.startedAt > slowTransferTime
 	}
+	c.cancelSlowTransfers()
 	fast := c.sources.selectSlots(func(s *source) bool { return !s.isSlow })
 	// The first pass disregards slow sources, so it also requests again the items
 	// that are in flight from them.
@@ -63,13 +67,39 @@ func (c *Core) getTransferLimit() int {
 	return min(max(int(windowSize/c.attempt.responseSize), minTransfers), maxTransfers)
 }
 
+// limitTransfers keeps a slow or unmeasured source from filling the window.
+func (s *source) limitTransfers(limit int) int {
+	switch {
+	case s.isSlow:
+		return 1
+	case s.receivedBytes == 0:
+		return min(limit, pipelineDepth)
+	default:
+		return limit
+	}
+}
+
+// cancelSlowTransfers leaves each slow source its oldest transfer, once another
+// source has shown that this node's own link is not the cause.
+func (c *Core) cancelSlowTransfers() {
+	if c.sources.find(func(s *source) bool { return !s.isSlow && s.receivedBytes > 0 }) == nil {
+		return
+	}
+	var seen slotMask
+	c.cancelTransfers(func(running transfer) bool {
+		isCancelled := running.source.isSlow && seen&running.source.slot != 0
+		seen |= running.source.slot
+		return isCancelled
+	})
+}
+
 // chooseItem returns the next item to fetch from the considered sources, and
 // those of them that may be asked for it now. Log comes before chunks, since
 // sources trim it. Then the item that is rarest in the region comes first.
 func (c *Core) chooseItem(now time.Duration, considered slotMask) (best *item, bestHolders slotMask) {
 	sourceLimit := c.getTransferLimit() / windowShareCount
 	ready := considered & c.sources.selectSlots(func(s *source) bool {
-		return now >= s.busyUntil && s.transferCount < sourceLimit && (!s.isSlow || s.transferCount == 0)
+		return now >= s.busyUntil && s.transferCount < s.limitTransfers(sourceLimit)
 	})
 	const chunkCost, duplicateCost = 1 << 8, 1 << 9
 	bestCost := math.MaxInt
@@ -121,11 +151,13 @@ func (c *Core) findRequestedSlots(key itemKey) (mask slotMask) {
 	return mask
 }
 
-// startTransfer requests the item from the least used of holders.
+// startTransfer requests the item from one of holders. It fills the pipelines of
+// the most used ones first, because a new path starts at a low rate.
 func (c *Core) startTransfer(now time.Duration, missing *item, holders slotMask) {
 	var from *source
 	for candidate := range c.sources.scan(holders) {
-		if from == nil || cmp.Or(cmp.Compare(candidate.transferCount, from.transferCount), cmp.Compare(candidate.receivedBytes, from.receivedBytes)) < 0 {
+		if from == nil || cmp.Or(cmp.Compare(candidate.transferCount/pipelineDepth, from.transferCount/pipelineDepth),
+			cmp.Compare(from.receivedBytes, candidate.receivedBytes), cmp.Compare(candidate.transferCount, from.transferCount)) < 0 {
 			from = candidate
 		}
 	}
