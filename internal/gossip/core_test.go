@@ -89,6 +89,14 @@ func TestStalenessCountsFromProbeAndWaitsForStore(t *testing.T) {
 	}
 }
 
+func TestReplyAfterPauseDoesNotPostponeRetries(t *testing.T) {
+	var n neighbor
+	n.addRoundTrip(7 * time.Second)
+	if timeout := n.getRetryTimeout(); timeout > 1100*time.Millisecond {
+		t.Errorf("retry timeout = %v, expected about a second at most", timeout)
+	}
+}
+
 func TestPushedIndexesStayBelowRepairIndexes(t *testing.T) {
 	if count := (subscription{loss: maxLossRate, isEntry: true}).countShards(maxGroupSize / maxShardSize); count > firstRepairIndex {
 		t.Errorf("a group has %d pushed shards, expected at most %d", count, firstRepairIndex)

@@ -55,8 +55,8 @@ func (c *Core) considerJump() {
 	if !c.jump.hasProgressed {
 		timeout = initialUnavailableTimeout
 	}
-	// Several holders outlast a stall, as when a largest block crosses slow links.
-	isStalled := c.now-c.jump.progressAt > stallTimeout && holderCount < 2
+	// A claim of several holders gets longer: a largest block may be in transit.
+	isStalled := c.now-c.jump.progressAt > stallTimeout*time.Duration(min(max(holderCount, 1), 3))
 	if c.now-c.jump.availableAt < timeout && !isStalled && !c.window.isFull() {
 		return
 	}

@@ -21,6 +21,8 @@ const (
 	solicitationTimeout = 10 * time.Second
 	// defaultRetryTimeout applies until a round trip has been measured.
 	defaultRetryTimeout = 200 * time.Millisecond
+	// maxRoundTrip covers a geostationary link. A longer sample measured a pause.
+	maxRoundTrip = 750 * time.Millisecond
 )
 
 // labels holds the hashes of a node's region and failure domain.
@@ -93,6 +95,7 @@ func (n *neighbor) holdsBlock(id blockID) bool {
 }
 
 func (n *neighbor) addRoundTrip(sample time.Duration) {
+	sample = min(sample, maxRoundTrip)
 	// A far smaller sample shows that the earlier ones included a handshake.
 	if !n.roundTrip.hasSample || sample < n.minRoundTrip*2/3 {
 		n.roundTrip, n.minRoundTrip = durationEstimator{}, sample
@@ -106,7 +109,7 @@ func (n *neighbor) getRetryTimeout() time.Duration {
 	if !n.roundTrip.hasSample {
 		return defaultRetryTimeout
 	}
-	return min(n.roundTrip.getUpperBound(), n.minRoundTrip+time.Second) + time.Millisecond
+	return min(n.roundTrip.getUpperBound(), n.minRoundTrip+silenceTimeout) + time.Millisecond
 }
 
 type neighborTable struct {

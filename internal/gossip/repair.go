@@ -86,13 +86,15 @@ func (c *Core) pullGap(id blockID, g *gap) {
 		return
 	}
 	c.sendPull(holder, id, g)
+	timeout := holder.getRetryTimeout()
 	if g.requestedBytes <= maxHedgedBytes && c.upstream.delay != unknownDelay && !c.inbound.isCongested(c.now) {
 		for _, n := range c.selectHedges(id, holder) {
 			c.sendPull(n, id, g)
+			timeout = min(timeout, n.getRetryTimeout())
 		}
 	}
 	// The backoff keeps repairs from adding to the congestion that caused them.
-	g.retryAt = c.now + holder.getRetryTimeout() + minRepairDelay<<min(g.attemptCount, 6)
+	g.retryAt = c.now + timeout + minRepairDelay<<min(g.attemptCount, 6)
 	g.attemptCount++
 	g.lastHolder = holder
 }
