@@ -44,5 +44,11 @@ shared 32-core AMD EPYC virtual machine. One run each. The first column is from 
 | Block signature check | | 72 µs |
 | Idle link after datagrams; after a call | | 2.8 KB; 4.7 KB |
 
+Two later runs of the 256-caller benchmark gave 104,000 and 106,000 calls/s on 4 cores, and 30,000 and 32,000 on one.
+
+`BenchmarkRelayLoad` sends 3,550 packets/s in bursts of five to four receivers. All five endpoints together used
+0.15-0.16 core on the loaded host. Half of the profile is system calls and futex wake-ups, and 8% is AES-GCM, so the
+number of bursts matters more than the number of bytes.
+
 Large payloads are copied three times (into a group, into a decoder, into the result). Pooling those buffers is the next
 gain. The portable socket is tested on Linux and only compiled for macOS.
