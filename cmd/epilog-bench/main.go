@@ -6,11 +6,13 @@ import (
 	"github.com/hulvane/epilog/internal/bench/command"
 	"github.com/hulvane/epilog/internal/bench/driver"
 	"github.com/hulvane/epilog/internal/bench/driver/epilog"
+	"github.com/hulvane/epilog/internal/bench/faults"
 )
 
 // grammar adds the commands that apply only to Epilog to those shared with the peers.
 type grammar struct {
 	command.Commands
+	Check faults.CheckCommand `cmd:"" help:"Load a running cluster and check every answer against the guarantees."`
 }
 
 func main() {
