@@ -12,6 +12,9 @@ const (
 	MaxValueSize       = 16 << 20
 	MaxTransactionOps  = 1_000_000
 	MaxTransactionSize = 256 << 20
+	// MaxSystemOps is a separate allowance, so that a transaction of the largest
+	// size can also mark and freeze its prefix.
+	MaxSystemOps = 100_000
 )
 
 // Space is an independent, ordered set of keys.

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/textfile"
 )
@@ -202,54 +201,4 @@ func detectFormat(extension string, head []byte) Format {
 		return JSON
 	}
 	return List
-}
-
-// Load returns the entries in key order. It refuses duplicate keys, and input
-// that one transaction cannot hold.
-func (s *Source) Load() ([]Entry, error) {
-	type locatedEntry struct {
-		Entry
-		location
-	}
-	var located []locatedEntry
-	var budget transactionBudget
-	err := s.scanEntries(func(entry Entry, at location) error {
-		located = append(located, locatedEntry{entry, at})
-		return budget.addEntry(&entry)
-	})
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(located, func(a, b locatedEntry) int {
-		return cmp.Or(strings.Compare(a.Key, b.Key), a.file-b.file, a.line-b.line)
-	})
-	entries := make([]Entry, len(located))
-	for i, entry := range located {
-		if i > 0 && entry.Key == located[i-1].Key {
-			return nil, s.describeDuplicate(entry.Key, located[i-1].location, entry.location)
-		}
-		entries[i] = entry.Entry
-	}
-	return entries, nil
-}
-
-func (s *Source) describeDuplicate(key string, first, second location) error {
-	origin := fmt.Sprintf("line %d", first.line)
-	if first.file != second.file {
-		origin += " of " + s.paths[first.file]
-	}
-	return &InputError{Path: s.paths[second.file], Err: textfile.Errorf(second.line, "duplicate key %q, first on %s", key, origin)}
-}
-
-// transactionBudget counts entries against the limits of one transaction.
-type transactionBudget struct{ entryCount, byteCount int }
-
-func (b *transactionBudget) addEntry(entry *Entry) error {
-	b.entryCount++
-	b.byteCount += len(entry.Key) + len(entry.Value)
-	if b.entryCount > kv.MaxTransactionOps || b.byteCount > kv.MaxTransactionSize {
-		return errcode.New(errcode.TooLarge, "input exceeds the transaction limit of %d keys and %d MiB; `epilog import --non-atomic` writes it in several transactions",
-			kv.MaxTransactionOps, kv.MaxTransactionSize>>20)
-	}
-	return nil
 }

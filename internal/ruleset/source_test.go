@@ -139,6 +139,23 @@ func TestLoadReadsDirectories(t *testing.T) {
 	}
 }
 
+func TestLoadMergesSortedRuns(t *testing.T) {
+	const keyCount = 3 * sortRunSize
+	var input strings.Builder
+	for i := range keyCount {
+		fmt.Fprintf(&input, "%06d\n", i*7919%keyCount)
+	}
+	source, _ := OpenSource(StandardInput, strings.NewReader(input.String()), Options{})
+	entries, err := source.Load()
+	if err != nil || len(entries) != keyCount || !slices.IsSortedFunc(entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) }) {
+		t.Errorf("%d entries, error = %v, expected %d in key order", len(entries), err, keyCount)
+	}
+	source, _ = OpenSource(StandardInput, strings.NewReader(input.String()+"000000"), Options{})
+	if _, err := source.Load(); !strings.HasSuffix(fmt.Sprint(err), "first on line 1") {
+		t.Errorf("error = %v, expected the duplicate of line 1", err)
+	}
+}
+
 func FuzzLoad(f *testing.F) {
 	for _, seed := range slices.Concat(validFiles, invalidFiles) {
 		f.Add(seed.content)

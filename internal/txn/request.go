@@ -49,6 +49,7 @@ func (r *Request) Size() int {
 
 // Validate returns an error that names the first limit or rule that r violates.
 func (r *Request) Validate() error {
+	systemOpCount := countSystemOps(r.Ops)
 	for _, limit := range [...]struct {
 		subject         string
 		actual, maximum int
@@ -56,7 +57,8 @@ func (r *Request) Validate() error {
 		{"request_id size in bytes", len(r.ID), MaxIDSize},
 		{"message size in bytes", len(r.Message), MaxMessageSize},
 		{"condition count", len(r.Conditions), MaxConditions},
-		{"operation count", len(r.Ops) + len(r.ElseOps), kv.MaxTransactionOps},
+		{"operation count", len(r.Ops) + len(r.ElseOps) - systemOpCount, kv.MaxTransactionOps},
+		{"system operation count", systemOpCount, kv.MaxSystemOps},
 		{"transaction size in bytes", r.Size(), kv.MaxTransactionSize},
 	} {
 		if limit.actual > limit.maximum {
@@ -71,6 +73,15 @@ func (r *Request) Validate() error {
 		}
 	}
 	return nil
+}
+
+func countSystemOps(ops []kv.Op) (count int) {
+	for i := range ops {
+		if ops[i].Space == kv.System {
+			count++
+		}
+	}
+	return count
 }
 
 // ValidateOp returns an error that names the first limit or rule that op violates.
