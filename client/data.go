@@ -177,7 +177,8 @@ func (c *Client) MatchCIDR(ctx context.Context, prefix string, address netip.Add
 	return c.fetchPage(ctx, newCall(kindRead, http.MethodGet, "/v1/match/cidr", nil, options...))
 }
 
-// GetHistory returns the newest transactions that changed keys under prefix.
+// GetHistory returns the newest transactions that changed keys under prefix. While
+// NextIndex is set, even on an empty page, WithIndex(NextIndex) returns older ones.
 func (c *Client) GetHistory(ctx context.Context, prefix string, options ...Option) (History, error) {
 	request := newCall(kindRead, http.MethodGet, "/v1/history", nil, options...)
 	request.query.Set("prefix", prefix)

@@ -24,8 +24,8 @@ func TestPlainTextNeedsLoopback(t *testing.T) {
 	}
 }
 
-// writeCertificate writes a self-signed certificate for localhost, and returns it.
-func writeCertificate(t *testing.T, certificatePath, keyPath string, serial int64) []byte {
+// writeCertificate writes a self-signed certificate for localhost.
+func writeCertificate(t *testing.T, certificatePath, keyPath string, serial int64) {
 	publicKey, privateKey, keyErr := ed25519.GenerateKey(rand.Reader)
 	template := &x509.Certificate{SerialNumber: big.NewInt(serial), DNSNames: []string{"localhost"}, NotAfter: time.Now().Add(time.Hour)}
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
@@ -35,7 +35,6 @@ func writeCertificate(t *testing.T, certificatePath, keyPath string, serial int6
 		os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	return encoded
 }
 
 func TestCertificateIsReloaded(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/block"
@@ -13,48 +14,74 @@ import (
 	"github.com/hulvane/epilog/internal/versions"
 )
 
-const historyKeyCount = 5
+const (
+	historyKeyCount = 5
+	// historyPageDuration ends a page early. The log has no index by key, so the
+	// history of a quiet prefix reads all of it, which can outlast a client's timeout.
+	historyPageDuration = 2 * time.Second
+	// A window doubles only if it took less than quickWindowDuration. One that meets
+	// many large transactions is abandoned at windowTimeout.
+	quickWindowDuration = 200 * time.Millisecond
+	windowTimeout       = 3 * time.Second
+)
 
-// ListHistory returns the newest limit transactions up to lastIndex that changed
-// keys under prefix: from the log, then from the kept versions of prefix. A
-// lastIndex of 0 selects the index of read.
-func (s *Service) ListHistory(ctx context.Context, read *Read, prefix []byte, lastIndex uint64, limit int) (history apitypes.History, err error) {
+// ListHistory returns the newest transactions up to lastIndex that changed keys
+// under prefix: from the log, then from the kept versions of prefix. A lastIndex
+// of 0 selects the index of read. Fewer than limit entries, or none, mean the end
+// only if NextIndex is 0.
+func (s *Service) ListHistory(ctx context.Context, read *Read, prefix []byte, lastIndex uint64, limit int) (apitypes.History, error) {
 	keys := kv.PrefixRange(prefix)
 	if err := cmp.Or(read.caller.checkRange(keys), s.checkHistory(read.view, lastIndex)); err != nil {
-		return history, err
+		return apitypes.History{}, err
 	}
-	// The log reads forward only. Windows that double toward the past make the
-	// cost proportional to the age of the oldest entry returned; once one fails,
-	// halving finds where the log starts.
-	lastIndex = min(cmp.Or(lastIndex, read.Index), read.Index)
-	windowSize, isLogStartNear := uint64(limit), false
-	for lastIndex > block.Origin.Index && len(history.Entries) < limit && windowSize > 0 {
-		windowSize = min(windowSize, lastIndex-block.Origin.Index)
-		entries, err := s.readHistoryWindow(ctx, store.WatchOptions{Range: keys, FromIndex: lastIndex - windowSize + 1, ToIndex: lastIndex}, limit-len(history.Entries))
-		if errors.Is(err, store.ErrCompacted) {
-			windowSize, isLogStartNear = windowSize/2, true
-			continue
-		} else if err != nil {
-			return history, convertStoreError(err, lastIndex)
-		}
-		history.Entries, lastIndex = append(history.Entries, entries...), lastIndex-windowSize
-		if !isLogStartNear {
-			windowSize *= 2
-		}
-	}
-	if windowSize == 0 {
-		history.Entries, err = appendVersions(history.Entries, read, prefix, lastIndex)
+	history := apitypes.History{NextIndex: min(cmp.Or(lastIndex, read.Index), read.Index)}
+	err := s.searchLog(ctx, &history, keys, limit)
+	if history.Compacted {
+		history.Entries, err = appendVersions(history.Entries, read, prefix, history.NextIndex)
 	}
 	if len(history.Entries) >= limit {
-		history.Entries, history.NextIndex = history.Entries[:limit], history.Entries[limit-1].Index-1
-	} else {
-		history.Compacted = windowSize == 0
+		history = apitypes.History{Entries: history.Entries[:limit], NextIndex: history.Entries[limit-1].Index - 1}
+	}
+	if history.Compacted || history.NextIndex <= block.Origin.Index {
+		history.NextIndex = 0
 	}
 	return history, err
 }
 
+// searchLog adds entries to history and lowers its NextIndex. The log reads
+// forward only. Windows that double toward the past make the cost proportional to
+// the age of the oldest entry; once one fails, halving finds where the log starts.
+func (s *Service) searchLog(ctx context.Context, history *apitypes.History, keys kv.Range, limit int) error {
+	pageStart, windowSize, isLogStartNear := time.Now(), uint64(1), false
+	for history.NextIndex > block.Origin.Index && len(history.Entries) < limit && !history.Compacted {
+		windowSize = min(windowSize, history.NextIndex-block.Origin.Index)
+		window, windowStart := store.WatchOptions{Range: keys, FromIndex: history.NextIndex - windowSize + 1, ToIndex: history.NextIndex}, time.Now()
+		switch entries, err := s.readHistoryWindow(ctx, window, limit-len(history.Entries)); {
+		case errors.Is(err, store.ErrCompacted):
+			history.Compacted, windowSize, isLogStartNear = windowSize == 1, windowSize/2, true
+		case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
+			windowSize = 1
+		case err != nil:
+			return convertStoreError(err, history.NextIndex)
+		default:
+			history.Entries, history.NextIndex = append(history.Entries, entries...), window.FromIndex-1
+			if time.Since(pageStart) > historyPageDuration {
+				return nil
+			} else if !isLogStartNear && time.Since(windowStart) < quickWindowDuration {
+				windowSize *= 2
+			}
+		}
+	}
+	return nil
+}
+
 // readHistoryWindow returns the last limit entries of window, newest first.
 func (s *Service) readHistoryWindow(ctx context.Context, window store.WatchOptions, limit int) ([]apitypes.HistoryEntry, error) {
+	if window.FromIndex < window.ToIndex {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, windowTimeout)
+		defer cancel()
+	}
 	watcher, err := s.store.Watch(window)
 	var entries []apitypes.HistoryEntry
 	for progressIndex := uint64(0); err == nil && progressIndex < window.ToIndex; {

@@ -83,8 +83,9 @@ func Start(t testing.TB, options Options) *Node {
 	n.Service = service.New(service.Config{Store: opened, Node: n, Leader: n, Fleet: options.Fleet, MaxStaleness: options.MaxStaleness})
 
 	var group sync.WaitGroup
+	ctx := t.Context()
 	for _, run := range []func(context.Context) error{opened.Run, n.Run} {
-		group.Go(func() { _ = run(t.Context()) }) // A failure shows in the test's own requests.
+		group.Go(func() { _ = run(ctx) }) // A failure shows in the test's own requests.
 	}
 	t.Cleanup(func() {
 		group.Wait()

@@ -102,7 +102,11 @@ func timeEndpoints() {
 		}
 	})
 	printMedian("history of 100", 20, func() { requireSuccess(c.GetHistory(ctx, "block/")) })
-	printMedian("history of three 1M txns", 3, func() { requireSuccess(c.GetHistory(ctx, "routes/")) })
+	printMedian("history of three 1M txns", 1, func() {
+		for index := c.HighestIndex(); index != 0; {
+			index = requireSuccess(c.GetHistory(ctx, "routes/", client.WithIndex(index))).NextIndex
+		}
+	})
 	printMedian("status", 100, func() { requireSuccess(c.GetStatus(ctx)) })
 	printMedian("fleet status", 20, func() { requireSuccess(c.GetFleetStatus(ctx)) })
 	printMedian("put and wait", 50, func() { requireSuccess(c.WaitFleet(ctx, requireSuccess(c.Put(ctx, "a", nil)), time.Minute)) })
