@@ -85,6 +85,10 @@ func TestCheckHistoryAcceptsValidHistories(t *testing.T) {
 			h.Connected = []Period{{"node-1", 0, 12 * time.Second}}
 			addRead(h, 15, Query{}, 2)
 		},
+		"past state on a connected node": func(h *History) {
+			h.Connected = []Period{{"node-1", 0, time.Minute}}
+			addRead(h, 15, Query{ExactIndex: 2}, 2)
+		},
 		"restore": func(h *History) {
 			addRestore(h)
 			addRead(h, 70, Query{Keys: []string{"r"}, Linearizable: true, MinIndex: 2}, 2).Index = 1000

@@ -47,7 +47,7 @@ func (a *analysis) checkRead(read *Read) {
 		// Two hosts' monotonic clocks may each be slewed by 0.05%.
 		requireIndex(Staleness, a.timeline.getIndexBefore(read.Start-bound-bound/1000), "which committed earlier than its staleness of "+bound.String()+" allows")
 	}
-	if isConnected {
+	if isConnected && read.ExactIndex == 0 {
 		requireIndex(Freshness, a.timeline.getIndexBefore(read.Start-FreshnessBound), "which committed more than "+FreshnessBound.String()+" before")
 	}
 }

@@ -36,6 +36,9 @@ func (w *Workload) chooseQuery(random *rand.Rand, features Features) checker.Que
 			keys = append(keys, fmt.Sprint(w.getRulePrefix(), i))
 		}
 		return checker.Query{Keys: keys}
+	case choice < 70:
+		// Old markers are served from a checkpoint, and other keys mostly from recent changes.
+		return checker.Query{Keys: []string{w.formatMarker(random.Uint64N(w.requestCount.Load() + 1))}}
 	default:
 		return checker.Query{Keys: []string{w.chooseRegister(random)}}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/bench/checker"
@@ -39,12 +40,16 @@ func (w *Workload) chooseGroup(random *rand.Rand) (prefix string, keys []string)
 
 func (w *Workload) getRulePrefix() string { return w.GetPrefix() + "rule/" }
 
+func (w *Workload) formatMarker(requestNumber uint64) string {
+	return fmt.Sprint(w.GetPrefix(), "marker/", requestNumber)
+}
+
 // newMarkedRequest returns a request that puts a marker: a key that nothing else
 // changes, so that the final state shows whether and where the request committed.
 func (w *Workload) newMarkedRequest() *checker.Request {
 	number := w.requestCount.Add(1)
 	request := &checker.Request{ID: fmt.Sprint(w.runID, "-", number)}
-	appendPut(request, fmt.Sprint(w.GetPrefix(), "marker/", number), "")
+	appendPut(request, w.formatMarker(number), "")
 	return request
 }
 
@@ -128,6 +133,16 @@ func (w *Workload) WriteOnce(endpoint Endpoint, name string, paddingSize int) ch
 	appendPut(request, w.GetPrefix()+name, generatePadding(w.newRandom(), paddingSize))
 	defer w.recordRequest(request)
 	return w.sendAttempt(endpoint, request)
+}
+
+// PrepareWrite returns a function that makes one more recorded attempt of the same request at each call.
+func (w *Workload) PrepareWrite() func(Endpoint) checker.Attempt {
+	request := w.newMarkedRequest()
+	record := sync.OnceFunc(func() { w.recordRequest(request) })
+	return func(endpoint Endpoint) checker.Attempt {
+		defer record()
+		return w.sendAttempt(endpoint, request)
+	}
 }
 
 // sendUntilSettled sends request to endpoint and, if that is safe, retries at
