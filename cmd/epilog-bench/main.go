@@ -12,7 +12,8 @@ import (
 // grammar adds the commands that apply only to Epilog to those shared with the peers.
 type grammar struct {
 	command.Commands
-	Check faults.CheckCommand `cmd:"" help:"Load a running cluster and check every answer against the guarantees."`
+	Faults faults.Command      `cmd:"" help:"Inject faults into local clusters under load, and check every answer."`
+	Check  faults.CheckCommand `cmd:"" help:"Load a running cluster and check every answer against the guarantees."`
 }
 
 func main() {

@@ -1,0 +1,160 @@
+package faults
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/hulvane/epilog/internal/bench/checker"
+)
+
+// outage is a reversible way to take nodes out of service.
+type outage struct{ begin, end func(*run, ...*node) }
+
+var (
+	crash        = outage{(*run).killNodes, (*run).startNodes}
+	pause        = outage{(*run).pauseNodes, (*run).resumeNodes}
+	gracefulStop = outage{(*run).stopNodes, (*run).startNodes}
+	partition    = outage{(*run).isolateNodes, func(r *run, _ ...*node) { r.healNetwork() }}
+	powerLoss    = outage{(*run).cutPower, (*run).startNodes}
+	inboundLoss  = outage{(*run).blockInbound, partition.end}
+	outboundLoss = outage{(*run).blockOutbound, partition.end}
+)
+
+func (r *run) startNodes(nodes ...*node) {
+	r.logEvent("start %v", nodes)
+	for _, n := range nodes {
+		r.requireNoError(r.runOnHost(n, n.Start))
+		n.isRunning = true
+	}
+}
+
+// beginFault records a fault that is about to affect nodes.
+func (r *run) beginFault(description string, nodes ...*node) {
+	r.checkProcesses()
+	r.logEvent("%s %v", description, nodes)
+	r.markDisturbed(nodes...)
+}
+
+func signalNodes(nodes []*node, signal syscall.Signal) {
+	for _, n := range nodes {
+		n.Signal(signal)
+	}
+}
+
+func (r *run) killNodes(nodes ...*node) {
+	r.beginFault("SIGKILL", nodes...)
+	signalNodes(nodes, syscall.SIGKILL) // All at once, since Kill waits for each exit.
+	for _, n := range nodes {
+		n.isRunning = false
+		n.Kill()
+	}
+}
+
+func (r *run) stopNodes(nodes ...*node) {
+	r.beginFault("SIGTERM", nodes...)
+	for _, n := range nodes {
+		n.isRunning = false
+		if n.Stop(); n.DescribeExit() != "exit status 0" {
+			r.reportFailure("%s ended with %q after SIGTERM, expected exit status 0", n, n.DescribeExit())
+		}
+	}
+}
+
+func (r *run) pauseNodes(nodes ...*node) {
+	r.beginFault("SIGSTOP", nodes...)
+	signalNodes(nodes, syscall.SIGSTOP)
+}
+
+func (r *run) resumeNodes(nodes ...*node) {
+	r.logEvent("SIGCONT %v", nodes)
+	signalNodes(nodes, syscall.SIGCONT)
+}
+
+// checkProcesses aborts the run if a node has exited by itself.
+func (r *run) checkProcesses() {
+	for _, n := range r.listNodes() {
+		select {
+		case <-n.Exited():
+			if n.isRunning {
+				r.abortRun("%s exited by itself (%s):\n%s", n, n.DescribeExit(), n.ReadLogTail())
+			}
+		default:
+		}
+	}
+}
+
+func (r *run) requireNetwork() {
+	if r.network == nil {
+		r.skipOnError(errors.New("network faults are unavailable on loopback"))
+	}
+}
+
+func listHostIndexes(nodes []*node) (indexes []int) {
+	for _, n := range nodes {
+		indexes = append(indexes, n.hostIndex)
+	}
+	return indexes
+}
+
+// isolateNodes leaves nodes connected only to each other. Clients still reach them.
+func (r *run) isolateNodes(nodes ...*node) {
+	r.beginFault("isolate", nodes...)
+	r.network.Partition(listHostIndexes(nodes), listHostIndexes(excludeNodes(r.listNodes(), nodes...)))
+}
+
+// breakLinks cuts n off from peers. All of them must stay fresh.
+func (r *run) breakLinks(n *node, peers ...*node) {
+	r.logEvent("break the links between %s and %v", n, peers)
+	r.network.Partition([]int{n.hostIndex}, listHostIndexes(peers))
+}
+
+func (r *run) blockInbound(nodes ...*node) {
+	r.beginFault("drop all packets to", nodes...)
+	r.network.BlockOneWay(listHostIndexes(r.listNodes()), listHostIndexes(nodes))
+}
+
+func (r *run) blockOutbound(nodes ...*node) {
+	r.beginFault("drop all packets from", nodes...)
+	r.network.BlockOneWay(listHostIndexes(nodes), listHostIndexes(r.listNodes()))
+}
+
+func (r *run) healNetwork() {
+	r.logEvent("heal the network")
+	r.network.Heal()
+}
+
+func (r *run) markDisturbed(nodes ...*node) {
+	for _, n := range nodes {
+		n.isHealthy = false
+	}
+	r.updateConnectedPeriods()
+}
+
+func countHealthy(nodes []*node) (count int) {
+	for _, n := range nodes {
+		if n.isHealthy {
+			count++
+		}
+	}
+	return count
+}
+
+// updateConnectedPeriods holds a node to the freshness promise while it and a majority of voters are healthy.
+func (r *run) updateConnectedPeriods() {
+	now, hasQuorum := r.workload.GetTime(), countHealthy(r.voters) > len(r.voters)/2
+	for _, n := range r.listNodes() {
+		if isConnected := n.isHealthy && hasQuorum; isConnected && n.connectedSince == 0 {
+			n.connectedSince = now
+		} else if !isConnected && n.connectedSince != 0 {
+			r.endConnectedPeriod(n, now)
+		}
+	}
+}
+
+func (r *run) endConnectedPeriod(n *node, now time.Duration) {
+	r.workload.InspectHistory(func(history *checker.History) {
+		history.Connected = append(history.Connected, checker.Period{Node: n.Name, Start: n.connectedSince, End: now})
+	})
+	n.connectedSince = 0
+}

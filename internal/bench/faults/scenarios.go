@@ -1,0 +1,89 @@
+package faults
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	defaultReplicaCount = 3
+	// shortRetention makes checkpoints frequent, and a snapshot necessary after an outage of seconds.
+	shortRetention = 2 * time.Second
+)
+
+// Scenario is a sequence of faults with its own expectations.
+type Scenario struct {
+	Name, Description string
+	// injectFaults runs under load. It must leave every node running and connected.
+	injectFaults func(*run)
+	// preparations run before the nodes start.
+	preparations []func(*run)
+	replicaCount int
+}
+
+func newScenario(name, description string, injectFaults func(*run), preparations ...func(*run)) Scenario {
+	return Scenario{Name: name, Description: description, injectFaults: injectFaults, preparations: preparations}
+}
+
+func (s Scenario) withReplicaCount(count int) Scenario {
+	s.replicaCount = count
+	return s
+}
+
+func (s Scenario) getReplicaCount() int { return cmp.Or(s.replicaCount, defaultReplicaCount) }
+
+func (r *run) useShortRetention() {
+	appendFlags(r.listNodes(), "--log-retention", shortRetention.String())
+}
+
+// ListScenarios returns every scenario.
+func ListScenarios() []Scenario {
+	network, retention, disks, clocks := (*run).requireNetwork, (*run).useShortRetention, (*run).mountDiskVolumes, (*run).useMovableClocks
+	return []Scenario{
+		newScenario("kill-leader", "SIGKILL of the leader, three times", crash.interruptLeader),
+		newScenario("pause-leader", "SIGSTOP of the leader, three times", pause.interruptLeader),
+		newScenario("isolate-leader", "Partition of the leader, three times", partition.interruptLeader, network),
+		newScenario("kill-two-voters", "SIGKILL of each pair of voters", crash.interruptVoterPairs),
+		newScenario("pause-two-voters", "SIGSTOP of each pair of voters", pause.interruptVoterPairs),
+		newScenario("kill-three-voters", "SIGKILL of a majority, with and without the leader", crash.interruptMajority),
+		newScenario("pause-three-voters", "SIGSTOP of a majority, with and without the leader", pause.interruptMajority),
+		newScenario("kill-all", "SIGKILL of every node", crash.interruptAll, retention),
+		newScenario("pause-all", "SIGSTOP of every node", pause.interruptAll),
+		newScenario("power-loss", "Unsynced writes are lost on two voters, on all five, then on every node", cutPowerRepeatedly, disks, retention),
+		newScenario("emptied-voter", "The only running voter with a write has its data directory emptied", emptyWriteHolder),
+		newScenario("rolled-back-voter", "The only running voter with a write is replaced by an older copy", replaceWriteHolder),
+		newScenario("two-rolled-back-voters", "Two voters with a write are rolled back while the third is down", rollBackTwoWriteHolders),
+		newScenario("rolled-back-machine", "A voter with a write is rolled back together with its witness", rollBackMachine),
+		newScenario("broken-link", "Each leader-follower link breaks in turn", breakLeaderLinks, network),
+		newScenario("send-only-leader", "The leader can send but not receive", inboundLoss.interruptLeader, network),
+		newScenario("receive-only-leader", "The leader can receive but not send", outboundLoss.interruptLeader, network),
+		newScenario("leader-with-replicas", "The leader reaches the replicas but no voter", separateLeaderFromVoters, network),
+		newScenario("disk-stall", "The disk of the leader, a follower and a replica stalls", stallDisks, disks),
+		newScenario("corrupt-log", "Flipped bits in the block log of voters and replicas", newCorruption("*.log"), retention),
+		newScenario("corrupt-chunk", "Flipped bits in checkpoint chunks", newCorruption("*.chunk"), retention),
+		newScenario("corrupt-all", "Flipped bits in every data file, the Raft log included", newCorruption("*"), retention),
+		newScenario("full-disk", "The disk of the leader and of a replica is full, also at a restart", fillDisks, (*run).mountMemoryVolumes, retention),
+		newScenario("island", "An island outlasts failure detection, and rejoins without its seeds", isolateBeyondTimeouts, network, retention).withReplicaCount(14),
+		newScenario("island-restart", "An island restarts while cut off", restartIsland, network).withReplicaCount(7),
+		newScenario("island-clock-jump", "An island's clocks move an hour either way", moveIslandClocks, network, clocks),
+		newScenario("leader-clock-jump", "The leader's clock moves an hour either way", moveLeaderClock, clocks, retention),
+		newScenario("idle", "No writes for 10 s", stopWrites),
+		newScenario("bare-majority-of-peers", "A replica reaches no voter and 12 of 23 peers, and loses all its parents", removeParents, network).withReplicaCount(19),
+		newScenario("overload", "Ten times the admitted write rate", exceedWriteRate, (*run).limitWriteRate),
+		newScenario("snapshot", "Watched nodes fall behind the retained log", outlastRetention, retention),
+		newScenario("rolling-restart", "SIGTERM and restart of each node", restartEachNode),
+		newScenario("member-changes", "Voters are added, replaced and removed, and leadership is transferred", changeMembers),
+		newScenario("random", "A minute of overlapping faults drawn from the seed", injectRandomFaults, network, retention),
+	}
+}
+
+// FindScenario returns the scenario with name.
+func FindScenario(name string) (Scenario, error) {
+	scenarios := ListScenarios()
+	if offset := slices.IndexFunc(scenarios, func(s Scenario) bool { return s.Name == name }); offset >= 0 {
+		return scenarios[offset], nil
+	}
+	return Scenario{}, fmt.Errorf("no scenario is named %q; --list shows them", name)
+}

@@ -1,0 +1,171 @@
+package faults
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/bench/checker"
+	"github.com/hulvane/epilog/internal/bench/netem"
+)
+
+// failureDetectionTimeout exceeds the longest time in which SWIM declares a member of a small cluster dead.
+const failureDetectionTimeout = 5 * time.Minute
+
+func breakLeaderLinks(r *run) {
+	voters := r.listVotersFromLeader()
+	expectedTerm := r.getStatus(voters[0]).Term
+	for _, follower := range voters[1:] {
+		r.breakLinks(voters[0], follower)
+		r.runLoad(observationDuration)
+		r.healNetwork()
+		r.waitForRecovery(follower)
+		for _, voter := range voters {
+			if term := r.getStatus(voter).Term; term != expectedTerm {
+				r.abortRun("%s is in term %d after the link to %s broke, expected term %d", voter, term, follower, expectedTerm)
+			}
+		}
+	}
+}
+
+// separateLeaderFromVoters gives the leader blocks that can reach replicas but can never commit.
+func separateLeaderFromVoters(r *run) {
+	separation := outage{end: partition.end, begin: func(r *run, leader ...*node) {
+		r.markDisturbed(leader...)
+		r.breakLinks(leader[0], excludeNodes(r.voters, leader...)...)
+	}}
+	separation.interruptLeader(r)
+}
+
+func (r *run) findNodes(names []struct{ Name string }) []*node {
+	return slices.DeleteFunc(r.listNodes(), func(n *node) bool { return !slices.Contains(names, struct{ Name string }{n.Name}) })
+}
+
+// listSeeds returns the nodes that the bundles of nodes name.
+func (r *run) listSeeds(nodes []*node) []*node {
+	var names []struct{ Name string }
+	for _, n := range nodes {
+		content, err := os.ReadFile(filepath.Join(n.getBundleDirectory(), "genesis.json"))
+		r.requireNoError(err)
+		var genesis struct{ Voters, Sites []struct{ Name string } }
+		r.requireNoError(json.Unmarshal(content, &genesis))
+		names = slices.Concat(names, genesis.Voters, genesis.Sites)
+	}
+	return r.findNodes(names)
+}
+
+func isolateBeyondTimeouts(r *run) {
+	island := r.replicas[len(r.replicas)-2:]
+	others, seeds := excludeNodes(r.listNodes(), island...), excludeNodes(r.listSeeds(island), island...)
+	contacts := excludeNodes(others, seeds...)
+	if len(contacts) == 0 {
+		r.abortRun("every node is a seed of %v; the scenario needs more replicas", island)
+	}
+	r.isolateNodes(island...)
+	start := r.workload.GetTime()
+	r.runLoad(observationDuration)
+	r.expectStaleReads(start, island...)
+	r.waitForDeadMembers(island, len(others))
+	r.waitForDeadMembers(contacts, len(island))
+	r.runLoad(deadMemberGossipDuration)
+	r.expectStaleReads(start, island...)
+
+	r.logEvent("connect %v to %v only", island, contacts)
+	hosts := listHostIndexes(slices.Concat(island, contacts))
+	r.network.UpdatePaths(func(from, to int, path *netem.Path) {
+		path.Blocked = path.Blocked && (!slices.Contains(hosts, from) || !slices.Contains(hosts, to))
+	})
+	index := r.waitForCommit(contacts[0])
+	for _, n := range island {
+		r.waitUntil(failureDetectionTimeout, n.Name+" has rejoined", func() bool {
+			read := r.readProbe(n, checker.Query{MinIndex: index, MaxStaleness: checker.FreshnessBound})
+			return read.ErrorCode == "" && r.getStatus(n).Counters.MembersDead < len(others)
+		})
+	}
+	r.healNetwork()
+}
+
+// deadMemberGossipDuration exceeds the 30 s for which memberlist still gossips to a dead member.
+const deadMemberGossipDuration = 35 * time.Second
+
+func (r *run) waitForDeadMembers(nodes []*node, deadCount int) {
+	for _, n := range nodes {
+		r.waitUntil(failureDetectionTimeout, fmt.Sprintf("%s counts %d dead members", n, deadCount), func() bool {
+			return r.getStatus(n).Counters.MembersDead >= deadCount
+		})
+	}
+}
+
+// restartIsland uses an island that is a majority of all nodes.
+func restartIsland(r *run) {
+	r.isolateNodes(r.replicas...)
+	r.waitForCommit(r.voters[0])
+	r.killNodes(r.replicas...)
+	r.emptyData(r.replicas[0])
+	r.startNodes(r.replicas...)
+	for deadline := time.Now().Add(4 * observationDuration); time.Now().Before(deadline); r.runLoad(pollInterval) {
+		for _, n := range r.replicas {
+			if r.getStatus(n).Ready || r.readProbe(n, checker.Query{}).ErrorCode == "" {
+				r.abortRun("%s became ready without contact with a voter", n)
+			}
+		}
+	}
+	for _, n := range r.replicas {
+		if read := r.readProbe(n, checker.Query{}); read.ErrorCode != "not_ready" {
+			r.reportFailure("%s gave %s, expected not_ready", n, describeStaleness(read))
+		}
+	}
+	r.healNetwork()
+}
+
+func moveIslandClocks(r *run) {
+	r.isolateNodes(r.replicas...)
+	start := r.workload.GetTime()
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		r.setClockOffset(offset, r.replicas...)
+		r.runLoad(observationDuration)
+		r.expectStaleReads(start, r.replicas...)
+	}
+	r.setClockOffset(-time.Hour, r.replicas[0])
+	r.healNetwork()
+	r.waitForRecovery(r.replicas...)
+	r.expectFreshReads(observationDuration, r.replicas...)
+}
+
+// moveLeaderClock repeats a request after each jump, since a request ID must
+// be remembered for 10 minutes whatever a clock says.
+func moveLeaderClock(r *run) {
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		sendAttempt := r.workload.PrepareWrite()
+		commitRequest := func() {
+			r.waitUntil(recoveryTimeout, "the repeated request is acknowledged", func() bool { return sendAttempt(r.replicas[0].getEndpoint()).Index != 0 })
+		}
+		commitRequest()
+		leader := r.waitForLeader()
+		r.setClockOffset(offset, leader)
+		r.expectFreshReads(observationDuration, r.listNodes()...)
+		commitRequest()
+		crash.interruptMinority(r, time.Second, leader)
+		commitRequest()
+	}
+}
+
+func removeParents(r *run) {
+	for _, replica := range r.shuffleNodes(r.replicas)[:4] {
+		peers := excludeNodes(r.listNodes(), replica)
+		blockedCount := (len(peers) - 1) / 2
+		var blocked []*node
+		r.waitUntil(recoveryTimeout, replica.Name+" has parents that leave it a majority of peers", func() bool {
+			parents := r.findNodes(r.getStatus(replica).Parents)
+			blocked = append(excludeNodes(parents, r.voters...), r.voters...)
+			return len(parents) > 0 && len(blocked) <= blockedCount
+		})
+		blocked = append(blocked, r.shuffleNodes(excludeNodes(peers, blocked...))...)
+		r.breakLinks(replica, blocked[:blockedCount]...)
+		r.expectFreshReads(2*observationDuration, replica)
+		r.healNetwork()
+	}
+}
