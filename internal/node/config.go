@@ -5,6 +5,7 @@ package node
 import (
 	"cmp"
 	"log/slog"
+	"net"
 	"net/netip"
 	"path/filepath"
 	"time"
@@ -45,8 +46,8 @@ type Config struct {
 	DataDirectory string
 	// Address is the peer host:port that other nodes use.
 	Address string
-	// ListenAddress is the ip:port to bind. It defaults to Address if that is a
-	// loopback address, and otherwise to its port on every interface.
+	// ListenAddress is the ip:port to bind. It defaults to Address if that is
+	// local, and otherwise to its port on every interface.
 	ListenAddress string
 	Region        string
 	// FailureDomain defaults to the host of Address.
@@ -80,11 +81,12 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
-// getDefaultListenAddress binds every interface, because the advertised address
-// of a host behind NAT is on none of them.
+// getDefaultListenAddress prefers the advertised address, so that a host with
+// several sends from the one that its peers know. Behind NAT it is not local.
 func getDefaultListenAddress(advertised netip.AddrPort) netip.AddrPort {
-	switch {
-	case advertised.Addr().IsLoopback():
+	switch probe, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(advertised.Addr(), 0))); {
+	case err == nil:
+		_ = probe.Close()
 		return advertised
 	case advertised.Addr().Is4():
 		return netip.AddrPortFrom(netip.IPv4Unspecified(), advertised.Port())
