@@ -35,7 +35,7 @@ type Config struct {
 	DataDir   string `yaml:"data-dir,omitempty" type:"path" placeholder:"DIR" help:"Directory for replicated state."`
 
 	Address       string `yaml:"address,omitempty" group:"Peers:" placeholder:"HOST:PORT" help:"UDP address at which other nodes reach this one. A voter also uses the next port."`
-	Listen        string `yaml:"listen,omitempty" group:"Peers:" placeholder:"HOST:PORT" help:"UDP address to bind (default: the port of --address on every interface)."`
+	Listen        string `yaml:"listen,omitempty" group:"Peers:" placeholder:"IP:PORT" help:"UDP address to bind (default: --address if it is local, else its port on every interface)."`
 	Region        string `yaml:"region,omitempty" group:"Peers:" help:"Nodes of one region prefer each other as peers."`
 	FailureDomain string `yaml:"failure-domain,omitempty" group:"Peers:" help:"Nodes with the same label avoid each other as peers (default: the host of --address)."`
 	UplinkMbit    int    `yaml:"uplink-mbit,omitempty" group:"Peers:" help:"Capacity of the node's link in Mbit/s (default: 1000 for a voter, 200 for a replica)."`
