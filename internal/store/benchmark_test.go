@@ -188,7 +188,11 @@ func BenchmarkImport(b *testing.B) {
 			requireNoError(b, s.Apply(commit))
 			longestCommit, peakMemory = max(longestCommit, time.Since(startedAt)), max(peakMemory, readAnonymousMiB())
 		}
-		waitUntil(b, "the last checkpoint is written", func() bool { return !s.Stats().IsCheckpointPending })
+		b.ReportMetric(b.Elapsed().Seconds(), "readable-s")
+		for s.Stats().IsCheckpointPending {
+			requireNoError(b, s.Damaged())
+			time.Sleep(maintenanceInterval)
+		}
 		b.ReportMetric(longestCommit.Seconds()*1e3, "longest-commit-ms")
 		b.ReportMetric(peakMemory, "anonymous-MiB")
 		b.ReportMetric(checkpointCount, "checkpoints")

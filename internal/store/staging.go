@@ -90,13 +90,15 @@ func (g *generation) indexFragment(key []byte, value storedBytes) error {
 // commitStaging makes a staging visible at index. Stacking its layer takes
 // constant time, but adds a probe to every read until the next checkpoint. So a
 // small staging is copied into the active layer instead, and the size that
-// counts as small doubles with every second layer. Stagings of a million
-// operations thus stack at most 13 layers, plus one per pending checkpoint.
+// counts as small grows with the stack. Copying a million operations stalls the
+// log for seconds, so that happens only when an import has far outrun checkpoints.
 func (g *generation) commitStaging(id, index uint64) {
+	const maxThresholdDoublings, maxLayers = 3, 64
+	threshold := g.minStackedOpCount << min(len(g.layers)/2, maxThresholdDoublings)
 	committed := g.stagings[id]
 	switch {
 	case committed == nil: // The staging had no fragments.
-	case committed.layer.OpCount()>>(len(g.layers)/2) < g.minStackedOpCount:
+	case committed.layer.OpCount() < threshold || len(g.layers) >= maxLayers:
 		g.getActiveLayer().AddLayer(committed.layer, index)
 	default:
 		committed.layer.Commit(index)
