@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -47,6 +48,10 @@ func Main(grammar any, description string, registry driver.Registry) {
 	stop()
 	parsed.FatalIfErrorf(err)
 }
+
+// reduceCollections spends memory to save CPU in a load generator, whose heap is
+// small and which may share a core with the servers.
+func reduceCollections() { debug.SetGCPercent(400) }
 
 type binaryFlag struct {
 	BinDir string `type:"existingdir" default:"${binary_directory}" placeholder:"DIR" help:"Directory of the server programs (default: that of this program)."`

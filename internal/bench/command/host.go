@@ -62,5 +62,6 @@ func (c *hostCommand) Run(ctx context.Context, registry driver.Registry) error {
 		return err
 	}
 	config.OutputDirectory, config.SharesClock = c.Output, c.SharedClock
+	reduceCollections()
 	return host.Run(ctx, config, time.Unix(c.Start, 0))
 }

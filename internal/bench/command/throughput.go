@@ -38,6 +38,7 @@ func (c *throughputCommand) Run(ctx context.Context, registry driver.Registry) e
 	if err != nil {
 		return err
 	}
+	reduceCollections()
 	result, err := host.MeasureThroughput(ctx, config, host.ThroughputOptions{WriterCount: c.Writers, ValueSize: c.ValueSize, Duration: c.Duration})
 	if err != nil {
 		return err

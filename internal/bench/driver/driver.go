@@ -89,6 +89,12 @@ type Client interface {
 	Close()
 }
 
+// LeadershipTaker is a Client that can make its voter the leader. The other
+// systems place their leader by themselves.
+type LeadershipTaker interface {
+	TakeLeadership(ctx context.Context) error
+}
+
 // PollProgress implements Client.WatchProgress with empty reads. Its precision
 // suffices for a voter, whose progress is not part of any latency.
 func PollProgress(ctx context.Context, client Client, report func(index uint64)) error {

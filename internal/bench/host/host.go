@@ -110,6 +110,7 @@ func followPlan(ctx context.Context, config Config, clock timeline) (*record.Hos
 	initialUsage := readProcessUsage(os.Getpid())
 	var writerRecord *record.Writer
 	if hasWriter {
+		tasks.Go(func() { runners[0].takeLeadership(runContext) })
 		writerRecord = runWriter(runContext, config.Plan, clients, clock)
 		writerRecord.Guarantees = config.System.GetGuarantees()
 	}

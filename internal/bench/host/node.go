@@ -134,3 +134,16 @@ func (r *nodeRunner) observeProgress(ctx context.Context) {
 		r.servedIndex.Store(0)
 	}
 }
+
+// takeLeadership moves the leader to this voter during the startup time, so
+// that runs do not differ by which voter won the first election.
+func (r *nodeRunner) takeLeadership(ctx context.Context) {
+	ctx, cancel := context.WithDeadline(ctx, r.clock.start.Add(r.Plan.StartupTime))
+	defer cancel()
+	taker, canTake := r.client.(driver.LeadershipTaker)
+	for canTake && sleep(ctx, time.Second) {
+		if status, err := r.getStatus(ctx); err == nil && !status.IsLeader {
+			_ = taker.TakeLeadership(ctx) // It is retried, and the report names the leaders.
+		}
+	}
+}

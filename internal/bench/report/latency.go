@@ -63,10 +63,12 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 		Commit:         newDistribution(collectLatencies(transactions, (*transaction).getAcknowledgementTime)),
 		SendDelay:      newDistribution(collectLatencies(transactions, func(t *transaction) time.Duration { return t.ScheduledAt + t.SendDelay })),
 		LateReplicas:   map[string]int{},
-		WriteGap:       Milliseconds(findWriteGap(transactions)),
 		BySize:         a.summarizeSizes(transactions),
 	}
 	latency.LaterThan1s, latency.LaterThan3s = countAbove(fleet, time.Second), countAbove(fleet, freshnessLimit)
+	for _, i := range windowIndexes {
+		latency.WriteGap = max(latency.WriteGap, Milliseconds(a.writeGaps[i]))
+	}
 	for _, region := range a.regions {
 		latency.ByRegion = append(latency.ByRegion, summarizeRegion(transactions, region))
 	}
@@ -126,10 +128,13 @@ func summarizeRegion(transactions []*transaction, region *regionArrivals) Region
 	return RegionLatency{region.name, newDistribution(totals), newDistribution(spreads)}
 }
 
-func findWriteGap(transactions []*transaction) (gap time.Duration) {
-	ordered := slices.SortedFunc(slices.Values(transactions), func(a, b *transaction) int {
-		return cmp.Compare(a.getAcknowledgementTime(), b.getAcknowledgementTime())
+// findWriteGaps returns the longest write gap that starts in each window. A gap
+// after the last window belongs to it.
+func (a *analysis) findWriteGaps() []time.Duration {
+	ordered := slices.SortedFunc(slices.Values(a.history.transactions), func(x, y *transaction) int {
+		return cmp.Compare(x.getAcknowledgementTime(), y.getAcknowledgementTime())
 	})
+	gaps := make([]time.Duration, len(a.plan.Windows))
 	waitingSince := never
 	for i, t := range slices.Backward(ordered) {
 		waitingSince = min(waitingSince, t.ScheduledAt)
@@ -137,7 +142,8 @@ func findWriteGap(transactions []*transaction) (gap time.Duration) {
 		if i > 0 {
 			start = max(start, ordered[i-1].getAcknowledgementTime())
 		}
-		gap = max(gap, getElapsed(start, t.getAcknowledgementTime()))
+		windowIndex := min(a.plan.FindWindow(start), len(gaps)-1)
+		gaps[windowIndex] = max(gaps[windowIndex], getElapsed(start, t.getAcknowledgementTime()))
 	}
-	return gap
+	return gaps
 }

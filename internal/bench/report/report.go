@@ -112,6 +112,7 @@ func Build(p *plan.Plan, recordPaths []string) (*Report, error) {
 	}
 	analysis := analysis{plan: p, history: history, nodes: nodes, compressionRatio: report.CompressionRatio}
 	analysis.computeArrivals()
+	analysis.writeGaps = analysis.findWriteGaps()
 
 	var measured []int
 	for i, window := range p.Windows {
@@ -135,6 +136,7 @@ type analysis struct {
 	nodes            []*node
 	compressionRatio float64
 	regions          []*regionArrivals
+	writeGaps        []time.Duration
 }
 
 func (a *analysis) summarizeWindows(name string, windowIndexes []int) Window {

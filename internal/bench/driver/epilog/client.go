@@ -34,6 +34,7 @@ const (
 // client speaks HTTP itself. The public Go client retries and raises minimum
 // indexes, which would hide the answers that the benchmark checks.
 type client struct {
+	nodeName  string
 	baseURL   string
 	transport *http.Transport
 	readToken func() ([]byte, error)
@@ -43,6 +44,7 @@ type client struct {
 
 func (s system) Connect(node plan.Node) driver.Client {
 	c := &client{
+		nodeName:  node.Name,
 		baseURL:   "http://" + node.GetLoopbackAddress(HTTPPortOffset),
 		transport: &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true},
 		readToken: sync.OnceValues(func() ([]byte, error) { return os.ReadFile(filepath.Join(s.getClusterDirectory(), "admin-token")) }),
@@ -75,7 +77,7 @@ func (c *client) openResponse(ctx context.Context, path string, body []byte) (io
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	if path == txnPath {
+	if path == txnPath || path == membersPath {
 		request.Header.Set("Authorization", "Bearer "+string(bytes.TrimSpace(token)))
 	}
 	response, err := c.transport.RoundTrip(request)
@@ -99,7 +101,13 @@ func (c *client) callAPI(ctx context.Context, path string, body []byte, result a
 	return json.UnmarshalRead(response, result)
 }
 
-const txnPath = "/v1/txn"
+// The requests that need the administrator's token.
+const txnPath, membersPath = "/v1/txn", "/v1/members"
+
+func (c *client) TakeLeadership(ctx context.Context) error {
+	change := apitypes.MemberChange{Action: apitypes.MemberTransfer, Name: c.nodeName}
+	return c.callAPI(ctx, membersPath, apitypes.Marshal(change), new(any))
+}
 
 func (c *client) Write(ctx context.Context, requestID string, ops []driver.Op) (uint64, error) {
 	txn := apitypes.Txn{RequestID: requestID, Ops: make([]apitypes.Op, len(ops))}
