@@ -46,6 +46,8 @@ type Config struct {
 	RESP    string `yaml:"resp,omitempty" name:"resp" group:"Clients:" placeholder:"HOST:PORT" help:"Address of the Redis protocol (default: off)."`
 	Etcd    string `yaml:"etcd,omitempty" group:"Clients:" placeholder:"HOST:PORT" help:"Address of the etcd v3 protocol (default: off)."`
 
+	RESPSocket string `yaml:"resp-socket,omitempty" name:"resp-socket" group:"Clients:" type:"path" placeholder:"FILE" help:"Unix socket of the Redis protocol, open to the node's user and group (default: off)."`
+
 	MaxStaleness      time.Duration `yaml:"max-staleness,omitempty" group:"Clients:" help:"Refuse reads while the node is staler than this (default: no limit)."`
 	ServeStaleOnStart bool          `yaml:"serve-stale-on-start,omitempty" group:"Clients:" help:"After a start, serve the local state before any peer is reachable."`
 

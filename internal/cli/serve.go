@@ -71,7 +71,10 @@ func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Rol
 	if runtime.GOMAXPROCS(0) < minThreadCount && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(minThreadCount)
 	}
-	return server.Run(ctx, server.Config{Node: config, HTTP: f.HTTP, TLSCertFile: f.TLSCert, TLSKeyFile: f.TLSKey})
+	return server.Run(ctx, server.Config{
+		Node: config, HTTP: f.HTTP, TLSCertFile: f.TLSCert, TLSKeyFile: f.TLSKey,
+		RESP: f.RESP, RESPSocket: f.RESPSocket,
+	})
 }
 
 func newLogger(output io.Writer, level slog.Level, asJSON bool) *slog.Logger {

@@ -41,6 +41,10 @@ func openListeners(config *Config, logger *slog.Logger) ([]*listener, error) {
 }
 
 func openListener(row protocol, tlsConfig *tls.Config) (*listener, error) {
+	if row.name == respSocketProtocol {
+		socket, err := listenOnUnixSocket(row.address)
+		return &listener{Listener: socket, protocol: row, isLoopback: true}, err
+	}
 	address, err := net.ResolveTCPAddr("tcp", row.address)
 	if err != nil {
 		return nil, err

@@ -27,6 +27,9 @@ type Config struct {
 	Node node.Config
 	// HTTP is the host:port of the HTTP API. It defaults to DefaultHTTPAddress.
 	HTTP string
+	// RESP is the host:port of the Redis protocol, and RESPSocket the path of a Unix
+	// socket for it. Each is off if empty.
+	RESP, RESPSocket string
 	// TLSCertFile and TLSKeyFile are PEM files that turn on TLS for the client
 	// listeners. An address other than loopback requires them. Changes to the files
 	// take effect without a restart.
@@ -53,6 +56,8 @@ type protocol struct {
 func (c *Config) listProtocols() []protocol {
 	return []protocol{
 		{"http", cmp.Or(c.HTTP, DefaultHTTPAddress), newHTTPFrontend},
+		{"resp", c.RESP, newRESPFrontend},
+		{respSocketProtocol, c.RESPSocket, newRESPFrontend},
 	}
 }
 

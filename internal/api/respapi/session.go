@@ -1,0 +1,139 @@
+package respapi
+
+import (
+	"errors"
+
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/service"
+)
+
+// flushSize is the size of the pending replies at which a pipeline pauses to send them.
+const flushSize = 48 << 10
+
+// session is the protocol state of one connection. It performs no socket I/O and
+// is not safe for concurrent use.
+type session struct {
+	server *Server
+	parser parser
+	reply  replyWriter
+	// caller is nil until a connection that needs a token has authenticated.
+	caller  *service.Caller
+	options service.ReadOptions
+	// read is shared by the commands of one call of executeRequests. All of them
+	// were received before it was opened.
+	read       service.Read
+	isReadOpen bool
+	// isClosing closes the connection after the pending replies.
+	isClosing bool
+	// multi is nil outside a MULTI block.
+	multi          *multiBlock
+	lastWriteIndex uint64
+	id             int64
+	name           string
+	keyBuffer      []byte
+}
+
+func (s *Server) newSession() *session {
+	created := &session{server: s, id: s.acceptedCount.Add(1), reply: replyWriter{buffer: s.newBuffer()}}
+	if s.config.IsLocal {
+		created.caller = service.Anonymous
+	}
+	return created
+}
+
+func (s *session) releaseBuffers() {
+	s.reply.discardAll()
+	s.endMulti()
+}
+
+// executeRequests executes the complete requests at the start of input, until
+// the replies reach flushSize. It returns the number of bytes consumed.
+func (s *session) executeRequests(input []byte) (consumed int) {
+	defer s.closeRead()
+	var commandCount int64
+	for !s.isClosing && len(s.reply.data) < flushSize {
+		size, err := s.parser.parseRequest(input[consumed:])
+		if err != nil {
+			s.failConnection(err)
+		}
+		if size == 0 {
+			break
+		}
+		if len(s.parser.arguments) > 0 {
+			start := len(s.reply.data)
+			s.finishReply(start, s.dispatchCommand(s.parser.arguments, input[consumed:consumed+size]))
+			commandCount++
+		}
+		consumed += size
+	}
+	s.parser.dropArguments()
+	s.server.commandCount.Add(commandCount)
+	return consumed
+}
+
+func (s *session) dispatchCommand(arguments [][]byte, encoded []byte) error {
+	selected, err := findCommand(arguments)
+	switch {
+	case err == nil && s.caller == nil && selected.class != classHandshake:
+		return redisError("NOAUTH Authentication required.")
+	case s.multi != nil && (err != nil || selected.class != classMulti):
+		return s.queueCommand(selected, encoded, err)
+	case err != nil:
+		return err
+	}
+	return s.runCommand(selected, arguments[1:])
+}
+
+func (s *session) runCommand(selected *command, arguments [][]byte) (err error) {
+	if selected.class == classLookup || selected.class == classRange {
+		err = s.openRead()
+	} else {
+		s.closeRead() // The command may wait, or change what later reads must see.
+	}
+	if selected.class == classWrite {
+		err = s.caller.CheckWriter()
+	}
+	if err != nil {
+		return err
+	}
+	return selected.execute(s, arguments)
+}
+
+// finishReply replaces the reply that starts at offset start if its command failed.
+func (s *session) finishReply(start int, err error) {
+	if err == nil {
+		if err = s.reply.overflow; err == nil {
+			return
+		}
+	}
+	s.server.errorCount.Add(1)
+	s.reply.replaceWithError(start, err)
+	if errcode.Of(err) == errcode.Unauthenticated && s.caller != nil && errcode.Of(s.server.service.CheckCaller(s.caller)) == errcode.Unauthenticated {
+		s.isClosing = true
+	}
+}
+
+// failConnection reports an error after which the next request cannot be found.
+func (s *session) failConnection(err error) {
+	s.isClosing = true
+	s.server.protocolErrorCount.Add(1)
+	if !errors.Is(err, errHTTPRequest) {
+		s.reply.replaceWithError(len(s.reply.data), err)
+	}
+}
+
+// openRead makes s.read valid.
+func (s *session) openRead() (err error) {
+	if !s.isReadOpen {
+		s.read, err = s.server.service.OpenRead(s.server.ctx, s.caller, &s.options)
+		s.isReadOpen = err == nil
+	}
+	return err
+}
+
+func (s *session) closeRead() {
+	if s.isReadOpen {
+		s.read.Release()
+		s.read, s.isReadOpen = service.Read{}, false
+	}
+}

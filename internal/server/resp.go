@@ -1,0 +1,43 @@
+package server
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"syscall"
+
+	"github.com/hulvane/epilog/internal/api/respapi"
+	"github.com/hulvane/epilog/internal/node"
+)
+
+const (
+	// respSocketProtocol names the one listener whose address is a path.
+	respSocketProtocol = "resp-socket"
+	unixSocketMode     = 0o660
+)
+
+func newRESPFrontend(localNode *node.Node, opened *listener, logger *slog.Logger) frontend {
+	return respapi.New(respapi.Config{Service: localNode.Service(), IsLocal: opened.isLoopback, TLS: opened.tlsConfig, Logger: logger})
+}
+
+// listenOnUnixSocket replaces a socket that a killed process left at path, but
+// never a live socket or another kind of file.
+func listenOnUnixSocket(path string) (net.Listener, error) {
+	if status, err := os.Lstat(path); err == nil && status.Mode().Type() == fs.ModeSocket {
+		if probe, err := net.Dial("unix", path); err == nil {
+			probe.Close()
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			os.Remove(path)
+		}
+	}
+	socket, err := net.Listen("unix", path)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(path, unixSocketMode); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return socket, nil
+}
