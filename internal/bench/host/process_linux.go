@@ -9,9 +9,11 @@ import (
 	"time"
 )
 
-// NewChildAttributes gives a child its own process group and ends it with its parent.
+// NewChildAttributes gives a child its own session and process group, and ends it
+// with its parent. Linux shares CPU between sessions first (see autogroup in
+// sched(7)), so a whole fleet in one session would weigh as much as one busy shell.
 func NewChildAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	return &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 }
 
 // readProcessUsage returns zero values if the process has exited. See proc(5).
