@@ -69,6 +69,7 @@ func ListScenarios() []Scenario {
 		newScenario("island-restart", "An island restarts while cut off", restartIsland, network).withReplicaCount(7),
 		newScenario("island-clock-jump", "An island's clocks move an hour either way", moveIslandClocks, network, clocks),
 		newScenario("leader-clock-jump", "The leader's clock moves an hour either way", moveLeaderClock, clocks, retention),
+		newScenario("restart-clock-jump", "Every voter restarts with its clock off by an hour", restartWithMovedClocks, clocks, retention),
 		newScenario("idle", "No writes for 10 s", stopWrites),
 		newScenario("bare-majority-of-peers", "A replica reaches no voter and 12 of 23 peers, and loses all its parents", removeParents, network).withReplicaCount(19),
 		newScenario("overload", "Ten times the admitted write rate", exceedWriteRate, (*run).limitWriteRate),

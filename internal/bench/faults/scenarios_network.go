@@ -135,21 +135,39 @@ func moveIslandClocks(r *run) {
 	r.expectFreshReads(observationDuration, r.replicas...)
 }
 
-// moveLeaderClock repeats a request after each jump, since a request ID must
-// be remembered for 10 minutes whatever a clock says.
+// commitRepeatableRequest commits a request, and returns a function that sends it
+// again. Its ID must be remembered for 10 minutes, whatever a clock says.
+func (r *run) commitRepeatableRequest() (repeatRequest func()) {
+	sendAttempt := r.workload.PrepareWrite()
+	repeatRequest = func() {
+		r.waitUntil(recoveryTimeout, "the repeatable request is acknowledged", func() bool { return sendAttempt(r.replicas[0].getEndpoint()).Index != 0 })
+	}
+	repeatRequest()
+	return repeatRequest
+}
+
 func moveLeaderClock(r *run) {
+	repeatRequest := r.commitRepeatableRequest()
 	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
-		sendAttempt := r.workload.PrepareWrite()
-		commitRequest := func() {
-			r.waitUntil(recoveryTimeout, "the repeated request is acknowledged", func() bool { return sendAttempt(r.replicas[0].getEndpoint()).Index != 0 })
-		}
-		commitRequest()
 		leader := r.waitForLeader()
 		r.setClockOffset(offset, leader)
 		r.expectFreshReads(observationDuration, r.listNodes()...)
-		commitRequest()
+		repeatRequest()
 		crash.interruptMinority(r, time.Second, leader)
-		commitRequest()
+		repeatRequest()
+	}
+}
+
+// restartWithMovedClocks models hardware clocks that are set to local time.
+func restartWithMovedClocks(r *run) {
+	repeatRequest := r.commitRepeatableRequest()
+	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
+		r.setClockOffset(offset, r.voters...)
+		r.killNodes(r.voters...)
+		r.startNodes(r.voters...)
+		r.waitForRecovery(r.listNodes()...)
+		r.expectFreshReads(observationDuration, r.listNodes()...)
+		repeatRequest()
 	}
 }
 
