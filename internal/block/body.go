@@ -10,7 +10,9 @@ import (
 )
 
 // RequestRetention is the least block time for which request IDs are remembered.
-const RequestRetention = 10 * time.Minute
+// Clients are promised 10 minutes. Block time can run 10% fast while it
+// approaches a wall clock, and the store ignores a small jump.
+const RequestRetention = 12 * time.Minute
 
 // Body is the content of a block. It holds effects only: applying it takes no
 // decision. A store applies Fragments, then Transactions, then AbortedStagings.

@@ -96,8 +96,9 @@ func (c *checkpointWriter) writeRange(space kv.Space, start []byte) (end []byte,
 		c.chunks[space] = append(c.chunks[space], source.chunk)
 		return source.keys.End, view.Err()
 	}
+	requestCutoff := view.getRequestCutoff(c.mark.blockTime)
 	for item := range view.Scan(space, source.keys) {
-		if space == requestSpace && item.ExpiresAt < c.mark.blockTime {
+		if space == requestSpace && item.ExpiresAt < requestCutoff {
 			continue
 		}
 		if err := c.writer.addItem(space, &item); err != nil {

@@ -41,10 +41,14 @@ func (g *generation) compileFrame(source *block.Block, body *block.Body) ([]byte
 	for _, id := range body.AbortedStagings {
 		c.closeStaging(id, source.Index)
 	}
+	expiresAt := source.Time + int64(block.RequestRetention)
+	if g.head != block.Origin && source.Time-g.headTime > maxBlockTimeStep {
+		c.addOp(source.Index, &kv.Op{Space: requestSpace, Key: requestHoldKey, ExpiresAt: expiresAt})
+	}
 	if records := encodeRequests(body.Transactions); records != nil {
 		c.addOp(source.Index, &kv.Op{
 			Space: requestSpace, Key: binary.BigEndian.AppendUint64(nil, source.Sequence),
-			Value: records, ExpiresAt: source.Time + int64(block.RequestRetention),
+			Value: records, ExpiresAt: expiresAt,
 		})
 	}
 	return finishFrame(c.buffer), nil

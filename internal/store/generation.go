@@ -176,6 +176,9 @@ func (g *generation) applyFrame(stored storedBytes) {
 		op := &g.frame.ops[i]
 		g.applyOp(op, stored.locate(op.Value))
 	}
+	if g.requests != nil {
+		g.requests.dropExpiredBuckets(g.headTime)
+	}
 	if g.frame.certificate != nil {
 		g.addCertificate(loggedCertificate{*g.frame.certificate, g.head.Sequence})
 	}

@@ -3,8 +3,10 @@ package store
 import (
 	"fmt"
 	"hash/maphash"
+	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/wire"
@@ -13,6 +15,24 @@ import (
 // requestBucketSpan trades lookups per request (five) against how long expired
 // records stay in memory.
 const requestBucketSpan = int64(block.RequestRetention / 4)
+
+// maxBlockTimeStep is the largest advance of block time that counts as elapsed.
+// A larger one is an outage or a leader that started with a wrong clock, which
+// the log cannot tell apart. So it begins a hold: no record expires for another
+// block.RequestRetention.
+const maxBlockTimeStep = int64(time.Minute)
+
+// requestHoldKey is the item of requestSpace that expires when the last hold
+// ends. Its value is empty, and it takes the unused sequence 0.
+var requestHoldKey = make([]byte, 8)
+
+// getRequestCutoff returns the time before which an item of requestSpace must expire to be dropped at blockTime.
+func (v *View) getRequestCutoff(blockTime int64) int64 {
+	if hold, found := v.GetItem(requestSpace, requestHoldKey); found && hold.ExpiresAt >= blockTime {
+		return math.MinInt64
+	}
+	return blockTime
+}
 
 // encodeRequests returns a value of requestSpace, or nil if no transaction has an ID.
 func encodeRequests(transactions []block.Transaction) (encoded []byte) {
@@ -58,6 +78,7 @@ type requestIndex struct {
 	seeds   [2]maphash.Seed
 	mutex   sync.RWMutex
 	buckets []requestBucket // Oldest first.
+	holdEnd int64
 }
 
 func newRequestIndex() *requestIndex {
@@ -68,16 +89,16 @@ func (r *requestIndex) hashID(id []byte) requestKey {
 	return requestKey{maphash.Bytes(r.seeds[0], id), maphash.Bytes(r.seeds[1], id)}
 }
 
-// addRecords indexes one item of requestSpace, and drops the buckets that had
-// expired when its block was sealed.
+// addRecords indexes one item of requestSpace.
 func (r *requestIndex) addRecords(encoded []byte, expiresAt int64) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if len(encoded) == 0 {
+		r.holdEnd = max(r.holdEnd, expiresAt)
+		return nil
+	}
 	if len(r.buckets) == 0 || r.buckets[len(r.buckets)-1].expiresAt < expiresAt {
 		r.buckets = append(r.buckets, requestBucket{expiresAt + requestBucketSpan, map[requestKey]packedRequest{}})
-	}
-	for len(r.buckets) > 1 && r.buckets[0].expiresAt < expiresAt-int64(block.RequestRetention) {
-		r.buckets = slices.Delete(r.buckets, 0, 1)
 	}
 	records, reader := r.buckets[len(r.buckets)-1].records, wire.NewReader(encoded)
 	for reader.Len() > 0 {
@@ -88,6 +109,14 @@ func (r *requestIndex) addRecords(encoded []byte, expiresAt int64) error {
 		return fmt.Errorf("decode request records: %w: %w", ErrCorrupt, err)
 	}
 	return nil
+}
+
+func (r *requestIndex) dropExpiredBuckets(blockTime int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for len(r.buckets) > 0 && max(r.buckets[0].expiresAt, r.holdEnd) < blockTime {
+		r.buckets = slices.Delete(r.buckets, 0, 1)
+	}
 }
 
 func (r *requestIndex) find(requestID string) (block.RequestRecord, bool) {
