@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
@@ -87,12 +88,23 @@ func newParser(stdout, stderr io.Writer) *kong.Kong {
 		kong.Writers(stdout, stderr),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 120}),
 		kong.Help(printHelp),
+		kong.KindMapper(reflect.String, kong.MapperFunc(decodeExactString)),
 		kong.PostBuild(func(parser *kong.Kong) error {
 			parser.Model.Detail = rootHelp
 			addNodeVariables(parser.Model)
 			return nil
 		}),
 	)
+}
+
+// decodeExactString replaces kong's string decoder, which turns bytes that are
+// not UTF-8 into U+FFFD and so would change keys and values.
+func decodeExactString(decoding *kong.DecodeContext, target reflect.Value) error {
+	token, err := decoding.Scan.PopValue("string")
+	if err == nil {
+		target.SetString(fmt.Sprint(token.Value))
+	}
+	return err
 }
 
 type completionCommand struct {

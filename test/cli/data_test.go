@@ -26,6 +26,10 @@ func TestKeyCommands(t *testing.T) {
 	cluster.RequireExit(2, `"condition"`, "txn", cluster.WriteFile("misspelled.json", `{"condition": [], "ops": []}`))
 	cluster.RequireExit(0, "  delete a/../b c\n", "watch", "a/", "--from-index", first, "--count", "2")
 
+	binary := cluster.RequireCommit("put", "\xff", "\xfe")
+	cluster.RequireExit(0, `{"key_base64":"/w==","value_base64":"/g=="`, "get", "\xff", "--json", "--min-index", binary)
+	cluster.RequireSuccess("del", "\xff", "--if-mod-index", binary)
+
 	cluster.RequireExit(6, "--yes", "del", "--prefix", "a/")
 	requireEqual(t, "keys", cluster.RequireSuccess("list", "--keys-only", "--linearizable"), "a/x\n")
 	last := cluster.RequireCommit("del", "--prefix", "a/", "--yes")
