@@ -40,11 +40,12 @@ type Config struct {
 	FailureDomain string `yaml:"failure-domain,omitempty" group:"Peers:" help:"Nodes with the same label avoid each other as peers (default: the host of --address)."`
 	UplinkMbit    int    `yaml:"uplink-mbit,omitempty" group:"Peers:" help:"Capacity of the node's link in Mbit/s (default: 1000 for a voter, 200 for a replica)."`
 
-	HTTP    string `yaml:"http,omitempty" name:"http" group:"Clients:" default:"127.0.0.1:7100" help:"Address of the HTTP API and the dashboard."`
-	TLSCert string `yaml:"tls-cert,omitempty" name:"tls-cert" group:"Clients:" type:"path" placeholder:"FILE" help:"Certificate of the client listeners. Required on an address other than loopback."`
-	TLSKey  string `yaml:"tls-key,omitempty" name:"tls-key" group:"Clients:" type:"path" placeholder:"FILE" help:"Private key of --tls-cert."`
-	RESP    string `yaml:"resp,omitempty" name:"resp" group:"Clients:" placeholder:"HOST:PORT" help:"Address of the Redis protocol (default: off)."`
-	Etcd    string `yaml:"etcd,omitempty" group:"Clients:" placeholder:"HOST:PORT" help:"Address of the etcd v3 protocol (default: off)."`
+	HTTP     string `yaml:"http,omitempty" name:"http" group:"Clients:" default:"127.0.0.1:7100" help:"Address of the HTTP API and the dashboard."`
+	TLSCert  string `yaml:"tls-cert,omitempty" name:"tls-cert" group:"Clients:" type:"path" placeholder:"FILE" help:"Certificate of the client listeners. Required on an address other than loopback."`
+	TLSKey   string `yaml:"tls-key,omitempty" name:"tls-key" group:"Clients:" type:"path" placeholder:"FILE" help:"Private key of --tls-cert."`
+	RESP     string `yaml:"resp,omitempty" name:"resp" group:"Clients:" placeholder:"HOST:PORT" help:"Address of the Redis protocol (default: off)."`
+	Etcd     string `yaml:"etcd,omitempty" group:"Clients:" placeholder:"HOST:PORT" help:"Address of the etcd v3 protocol (default: off)."`
+	EtcdMode string `yaml:"etcd-mode,omitempty" group:"Clients:" enum:",cache,linearizable" default:"" placeholder:"MODE" help:"Contract of --etcd: cache (local reads, no writes; a replica's default) or linearizable (etcd's own; a voter's default)."`
 
 	RESPSocket string `yaml:"resp-socket,omitempty" name:"resp-socket" group:"Clients:" type:"path" placeholder:"FILE" help:"Unix socket of the Redis protocol, open to the node's user and group (default: off)."`
 

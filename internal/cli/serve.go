@@ -11,6 +11,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/hulvane/epilog/internal/api/etcdapi"
 	"github.com/hulvane/epilog/internal/bundle"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/server"
@@ -73,7 +74,7 @@ func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Rol
 	}
 	return server.Run(ctx, server.Config{
 		Node: config, HTTP: f.HTTP, TLSCertFile: f.TLSCert, TLSKeyFile: f.TLSKey,
-		RESP: f.RESP, RESPSocket: f.RESPSocket,
+		RESP: f.RESP, RESPSocket: f.RESPSocket, Etcd: f.Etcd, EtcdMode: etcdapi.Mode(f.EtcdMode),
 	})
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hulvane/epilog/internal/api/etcdapi"
 	"github.com/hulvane/epilog/internal/node"
 )
 
@@ -30,6 +31,10 @@ type Config struct {
 	// RESP is the host:port of the Redis protocol, and RESPSocket the path of a Unix
 	// socket for it. Each is off if empty.
 	RESP, RESPSocket string
+	// Etcd is the host:port of the etcd v3 protocol, which is off if it is empty.
+	// EtcdMode defaults according to the node's role.
+	Etcd     string
+	EtcdMode etcdapi.Mode
 	// TLSCertFile and TLSKeyFile are PEM files that turn on TLS for the client
 	// listeners. An address other than loopback requires them. Changes to the files
 	// take effect without a restart.
@@ -56,6 +61,7 @@ type protocol struct {
 func (c *Config) listProtocols() []protocol {
 	return []protocol{
 		{"http", cmp.Or(c.HTTP, DefaultHTTPAddress), newHTTPFrontend},
+		{"etcd", c.Etcd, c.newEtcdFrontend},
 		{"resp", c.RESP, newRESPFrontend},
 		{respSocketProtocol, c.RESPSocket, newRESPFrontend},
 	}

@@ -25,6 +25,9 @@ func (r *Read) Release() { r.view.Release() }
 // part of a scan before the scan returns must call it first.
 func (r *Read) Err() error { return checkIntact(r.view) }
 
+// CheckRange fails unless the caller may read every key of keys.
+func (r *Read) CheckRange(keys kv.Range) error { return r.caller.checkRange(keys) }
+
 // Get returns the value of key. It is the fastest lookup.
 func (r *Read) Get(key []byte) (value []byte, modIndex uint64, found bool, err error) {
 	if err := r.caller.checkKey(key); err != nil {

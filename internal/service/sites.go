@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -39,6 +40,12 @@ func validateNode(name, address string) error {
 
 // ListSites returns the roster, retired sites included.
 func (r *Read) ListSites() ([]system.Site, error) { return listRecords(r, system.Sites) }
+
+// ListVoters returns the voters that this state records. It does not ask the leader.
+func (r *Read) ListVoters() ([]system.Site, error) {
+	voterSet, _, err := system.VoterSets.Get(r.view, "")
+	return voterSet.Voters, cmp.Or(r.Err(), err)
+}
 
 // AddSites enrols sites, or updates their addresses and labels. It never makes a
 // revoked certificate valid again.

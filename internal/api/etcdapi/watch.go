@@ -1,0 +1,253 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+const (
+	// noWatchID marks a response that concerns no watch, or all of them.
+	noWatchID = -1
+	// maxWatchesPerStream bounds the goroutines of one stream.
+	maxWatchesPerStream = 16 << 10
+	// reconnectDelay holds back the failure of a stream, because older clients reopen
+	// it at once, without backoff.
+	reconnectDelay = 100 * time.Millisecond
+)
+
+// watchStream multiplexes watches, each with its own goroutine, over one stream.
+type watchStream struct {
+	call *call
+	// ctx ends with the stream. Its cause is the stream's error.
+	ctx     context.Context
+	abort   context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	// mutex serializes sending, and guards the fields below and watch.sentIndex.
+	mutex   sync.Mutex
+	stream  grpc.ServerStream
+	watches map[int64]*watch
+	nextID  int64
+	// barrier is set while a progress request is unanswered.
+	barrier *progressBarrier
+}
+
+// progressBarrier aligns the watches of a stream at one index. A client resumes
+// all of them after the revision of a progress response, so each must have sent
+// every event up to that index and none beyond it.
+type progressBarrier struct {
+	index uint64
+	// lagging includes every watch that has not reached index.
+	lagging  []*watch
+	released chan struct{}
+}
+
+func (c *call) serveWatch(stream grpc.ServerStream) error {
+	s := &watchStream{call: c, stream: stream, watches: map[int64]*watch{}}
+	s.ctx, s.abort = context.WithCancelCause(c.ctx)
+	defer context.AfterFunc(c.server.stopping, func() { s.abort(rpctypes.ErrGRPCStopped) })()
+	requests := make(chan *pb.WatchRequest)
+	go s.receiveRequests(requests)
+	for s.ctx.Err() == nil {
+		select {
+		case request := <-requests:
+			s.handleRequest(request)
+		case <-s.ctx.Done():
+		}
+	}
+	s.workers.Wait()
+	if c.ctx.Err() == nil {
+		time.Sleep(reconnectDelay)
+	}
+	return context.Cause(s.ctx)
+}
+
+func (s *watchStream) receiveRequests(requests chan<- *pb.WatchRequest) {
+	for {
+		request := &pb.WatchRequest{}
+		if err := s.stream.RecvMsg(request); errors.Is(err, io.EOF) {
+			return // The watches continue after the client's last request.
+		} else if err != nil {
+			s.abort(err)
+			return
+		}
+		select {
+		case requests <- request:
+		case <-s.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *watchStream) handleRequest(request *pb.WatchRequest) {
+	switch request := request.RequestUnion.(type) {
+	case *pb.WatchRequest_CreateRequest:
+		s.createWatch(request.CreateRequest)
+	case *pb.WatchRequest_CancelRequest:
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if w := s.watches[request.CancelRequest.WatchId]; w != nil {
+			s.cancelWatchLocked(w, &pb.WatchResponse{})
+		}
+	case *pb.WatchRequest_ProgressRequest:
+		select {
+		case <-s.raiseBarrier():
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+func (s *watchStream) sendLocked(response *pb.WatchResponse, index uint64) {
+	if s.ctx.Err() != nil {
+		return // An earlier response may be missing.
+	}
+	response.Header = s.call.server.newHeader(index)
+	if err := s.stream.SendMsg(response); err != nil {
+		s.abort(err)
+	}
+}
+
+func (s *watchStream) createWatch(request *pb.WatchCreateRequest) {
+	if len(request.Key) == 0 {
+		request.Key = []byte{0}
+	}
+	keys := convertRange(request.Key, request.RangeEnd)
+	if reason := s.findRefusalReason(request, keys); reason != "" {
+		s.refuseWatch(reason)
+		return
+	}
+	source, err := s.call.service.OpenWatch(s.ctx, s.call.caller,
+		service.WatchOptions{WatchOptions: store.WatchOptions{Range: keys, FromIndex: uint64(request.StartRevision), Detailed: true}},
+		&service.ReadOptions{MinIndex: s.call.minIndex, MaxStaleness: s.call.maxStaleness})
+	switch errcode.Of(err) {
+	case "":
+		w := s.addWatch(request, source.Start.Index, source.Progress.Index)
+		s.workers.Go(func() {
+			defer source.Close()
+			s.handleWatchError(w, w.forwardEvents(source))
+		})
+	case errcode.Compacted, errcode.HistoryMismatch:
+		// Clients expect the creation to succeed, and a cancellation to follow.
+		s.handleWatchError(s.addWatch(request, s.call.service.GetFreshness().Index, 0), err)
+	case errcode.Forbidden, errcode.Unauthenticated:
+		s.refuseWatch(convertError(err).Error())
+	default:
+		s.abort(err)
+	}
+}
+
+// findRefusalReason returns etcd's text for an invalid request, or "".
+func (s *watchStream) findRefusalReason(request *pb.WatchCreateRequest, keys kv.Range) string {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case request.StartRevision < 0:
+		return rpctypes.ErrCompacted.Error()
+	case !keys.EndsAfter(keys.Start):
+		return "mvcc: watcher range is empty"
+	case request.WatchId != 0 && s.watches[request.WatchId] != nil:
+		return "mvcc: duplicate watch ID provided on the WatchStream"
+	case len(s.watches) >= maxWatchesPerStream:
+		return rpctypes.ErrTooManyRequests.Error()
+	}
+	return ""
+}
+
+func (s *watchStream) refuseWatch(reason string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sendLocked(&pb.WatchResponse{WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason}, s.call.service.GetFreshness().Index)
+}
+
+// addWatch assigns request.WatchId if it is 0, and confirms the creation.
+func (s *watchStream) addWatch(request *pb.WatchCreateRequest, currentIndex, sentIndex uint64) *watch {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if request.WatchId == 0 {
+		for s.watches[s.nextID] != nil {
+			s.nextID++
+		}
+		request.WatchId = s.nextID
+		s.nextID++
+	}
+	w := &watch{stream: s, request: request, sentIndex: sentIndex, sentAt: time.Now()}
+	w.ctx, w.cancel = context.WithCancel(s.ctx)
+	s.watches[request.WatchId] = w
+	s.sendLocked(&pb.WatchResponse{WatchId: request.WatchId, Created: true}, currentIndex)
+	return w
+}
+
+// handleWatchError cancels w if err is final. Otherwise it aborts the stream, which
+// makes the client reconnect and resume.
+func (s *watchStream) handleWatchError(w *watch, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if w.ctx.Err() != nil {
+		return
+	}
+	switch errcode.Of(err) {
+	case errcode.Compacted, errcode.HistoryMismatch:
+		s.cancelWatchLocked(w, &pb.WatchResponse{CompactRevision: int64(s.call.service.GetFreshness().Index)})
+	case errcode.Unauthenticated:
+		s.abort(rpctypes.ErrGRPCPermissionDenied) // A client would retry an invalid token forever.
+	default:
+		s.abort(err)
+	}
+}
+
+func (s *watchStream) cancelWatchLocked(w *watch, response *pb.WatchResponse) {
+	w.cancel()
+	delete(s.watches, w.request.WatchId)
+	response.WatchId, response.Canceled = w.request.WatchId, true
+	s.sendLocked(response, w.sentIndex)
+	s.releaseBarrierLocked()
+}
+
+// raiseBarrier starts to answer a progress request with the current index. The
+// returned channel is closed once that is done.
+func (s *watchStream) raiseBarrier() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	released := make(chan struct{})
+	s.barrier = &progressBarrier{index: s.call.service.GetFreshness().Index, released: released}
+	for _, w := range s.watches {
+		if w.sentIndex < s.barrier.index {
+			s.barrier.lagging = append(s.barrier.lagging, w)
+		}
+	}
+	s.releaseBarrierLocked()
+	return released
+}
+
+// releaseBarrierLocked answers the progress request once no watch is behind it.
+func (s *watchStream) releaseBarrierLocked() {
+	barrier := s.barrier
+	if barrier == nil {
+		return
+	}
+	for ; len(barrier.lagging) > 0; barrier.lagging = barrier.lagging[1:] {
+		if w := barrier.lagging[0]; w.sentIndex < barrier.index && w.ctx.Err() == nil {
+			return
+		}
+	}
+	s.barrier = nil
+	close(barrier.released)
+	for _, w := range s.watches {
+		if !w.canResumeAfter(barrier.index) {
+			return // etcd leaves this request unanswered too.
+		}
+	}
+	s.sendLocked(&pb.WatchResponse{WatchId: noWatchID}, barrier.index)
+}
