@@ -36,6 +36,9 @@ const (
 // executable is the path of the binary that Main built.
 var executable string
 
+// GetExecutable returns the path of the binary that Main built.
+func GetExecutable() string { return executable }
+
 // Main builds the epilog binary, runs the tests and returns their exit code.
 func Main(m *testing.M) int {
 	directory, err := os.MkdirTemp("", "epilog-test")

@@ -165,6 +165,10 @@ func TestCheckHistoryRejectsInvalidHistories(t *testing.T) {
 		{"final state unreadable", Convergence, func(h *History) { h.Reads[1].ErrorCode = "not_ready" }},
 		{"scan out of order", Protocol, func(h *History) { slices.Reverse(h.Reads[0].Items) }},
 		{"valid request called invalid", Protocol, func(h *History) { h.Requests[3].Attempts[0].ErrorCode = "invalid_request" }},
+		{"listener never answers", Coverage, func(h *History) {
+			read := addRead(h, 15, Query{}, 0)
+			read.Protocol, read.ErrorCode = "resp", "not_sent"
+		}},
 		{"empty history", Coverage, func(h *History) { *h = History{} }},
 	}
 	for _, test := range tests {

@@ -124,8 +124,24 @@ func (a *analysis) checkFinalReads() {
 		readsByIndex[read.Index] = read
 		a.checkDurability(read)
 	}
-	if len(readsByIndex) == 0 || len(a.log) == 0 {
-		a.addViolation(Coverage, "the history has %d commits and %d final states, expected at least 1 of each", len(a.log), len(readsByIndex))
+	a.checkCoverage(len(readsByIndex))
+}
+
+// checkCoverage rejects a history that passes only because too little succeeded.
+func (a *analysis) checkCoverage(finalStateCount int) {
+	if finalStateCount == 0 || len(a.log) == 0 {
+		a.addViolation(Coverage, "the history has %d commits and %d final states, expected at least 1 of each", len(a.log), finalStateCount)
+	}
+	type endpoint struct{ node, protocol string }
+	hasAnswered := map[endpoint]bool{}
+	for _, read := range a.Reads {
+		key := endpoint{read.Node, read.Protocol}
+		hasAnswered[key] = hasAnswered[key] || read.ErrorCode == ""
+	}
+	for key, isCovered := range hasAnswered {
+		if !isCovered {
+			a.addViolation(Coverage, "no %s read succeeded at %s", key.protocol, key.node)
+		}
 	}
 }
 

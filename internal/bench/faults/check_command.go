@@ -4,6 +4,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -40,7 +41,7 @@ func (f LoadFlags) startWorkload(ctx context.Context, endpoints []load.Endpoint)
 
 // CheckCommand is "epilog-bench check".
 type CheckCommand struct {
-	Endpoints     []string      `env:"EPILOG_ENDPOINTS" help:"Comma-separated URLs or host:port pairs. A pair uses HTTPS unless it is on loopback."`
+	Endpoints     []string      `env:"EPILOG_ENDPOINTS" help:"Comma-separated host:port pairs of HTTP listeners, or URLs with http, https, resp, etcd or etcd-cache. TLS is the default except on loopback without --tls-ca."`
 	Token         string        `env:"EPILOG_TOKEN" help:"Token that may read and write under epilog-check/."`
 	TLSCA         string        `name:"tls-ca" env:"EPILOG_TLS_CA" placeholder:"FILE" help:"Authority of the nodes' TLS certificates."`
 	Duration      time.Duration `default:"1m" help:"Duration of the load."`
@@ -135,13 +136,18 @@ func (c *CheckCommand) openClient(address string, tlsConfig *tls.Config) (load.C
 		return nil, err
 	}
 	isLoopback := parsed.Hostname() == "localhost" || net.ParseIP(parsed.Hostname()).IsLoopback()
-	dial := new(net.Dialer).DialContext
-	switch {
-	case parsed.Scheme == "http" || parsed.Scheme == "" && isLoopback:
-		return load.NewHTTPClient("http://"+parsed.Host, c.Token, dial, nil), nil
-	case parsed.Scheme == "https" || parsed.Scheme == "":
-		return load.NewHTTPClient("https://"+parsed.Host, c.Token, dial, tlsConfig), nil
+	dial, dialRESP, httpScheme := new(net.Dialer).DialContext, (&tls.Dialer{Config: tlsConfig}).DialContext, "https"
+	if isLoopback && c.TLSCA == "" {
+		dialRESP, httpScheme, tlsConfig = dial, "http", nil
+	}
+	switch scheme := cmp.Or(parsed.Scheme, httpScheme); scheme {
+	case "http", "https":
+		return load.NewHTTPClient(scheme+"://"+parsed.Host, c.Token, dial, tlsConfig), nil
+	case "resp":
+		return load.NewRESPClient(parsed.Host, c.Token, dialRESP), nil
+	case "etcd", "etcd-cache":
+		return load.NewEtcdClient(parsed.Host, c.Token, dial, tlsConfig, scheme == "etcd-cache")
 	default:
-		return nil, fmt.Errorf("the scheme is %q, expected http or https", parsed.Scheme)
+		return nil, fmt.Errorf("the scheme is %q, expected http, https, resp, etcd or etcd-cache", scheme)
 	}
 }

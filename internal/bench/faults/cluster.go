@@ -159,7 +159,7 @@ func (r *run) installNodes(nodes ...*node) (endpoints []load.Endpoint) {
 			dial = r.network.Host(n.hostIndex).DialContext
 		}
 		n.http = load.NewHTTPClient("http://"+n.HTTP, r.token, dial, nil)
-		endpoints = append(endpoints, n.getEndpoint())
+		endpoints = append(endpoints, n.getEndpoint(), load.Endpoint{Node: n.Name, Client: load.NewRESPClient(n.RESP, r.token, dial)})
 	}
 	return endpoints
 }
@@ -178,19 +178,17 @@ func (r *run) runOnHost(n *node, action func() error) error {
 	return r.network.Host(n.hostIndex).RunInside(action)
 }
 
-// runEpilog runs a command that must succeed, as a client of the first replica, and returns its output.
-func (r *run) runEpilog(arguments ...string) (output []byte) {
+// runEpilog runs a command that must succeed, as a client of the first replica.
+func (r *run) runEpilog(arguments ...string) {
 	r.logEvent("epilog %s", strings.Join(arguments, " "))
-	var errorOutput strings.Builder
+	var output []byte
 	command := exec.CommandContext(r.ctx, r.Executable, arguments...)
 	command.Env = []string{"HOME=" + r.Directory, "EPILOG_ENDPOINTS=" + r.replicas[0].HTTP, "EPILOG_TOKEN=" + r.token}
-	command.Stderr = &errorOutput
 	err := r.runOnHost(r.replicas[0], func() (err error) {
-		output, err = command.Output()
+		output, err = command.CombinedOutput()
 		return err
 	})
 	if err != nil {
-		r.abortRun("epilog %s: %v: %s%s", strings.Join(arguments, " "), err, output, &errorOutput)
+		r.abortRun("epilog %s: %v: %s", strings.Join(arguments, " "), err, output)
 	}
-	return output
 }

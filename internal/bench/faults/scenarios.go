@@ -65,7 +65,7 @@ func ListScenarios() []Scenario {
 		newScenario("corrupt-chunk", "Flipped bits in checkpoint chunks", newCorruption("*.chunk"), retention),
 		newScenario("corrupt-all", "Flipped bits in every data file, the Raft log included", newCorruption("*"), retention),
 		newScenario("full-disk", "The disk of the leader and of a replica is full, also at a restart", fillDisks, (*run).mountMemoryVolumes, retention),
-		newScenario("island", "An island outlasts failure detection, and rejoins without its seeds", isolateBeyondTimeouts, network, retention).withReplicaCount(14),
+		newScenario("island", "An island outlasts failure detection, and rejoins without its seeds", isolateBeyondTimeouts, network, retention).withReplicaCount(19),
 		newScenario("island-restart", "An island restarts while cut off", restartIsland, network).withReplicaCount(7),
 		newScenario("island-clock-jump", "An island's clocks move an hour either way", moveIslandClocks, network, clocks),
 		newScenario("leader-clock-jump", "The leader's clock moves an hour either way", moveLeaderClock, clocks, retention),

@@ -91,10 +91,18 @@ func restartEachNode(r *run) {
 
 // outlastRetention pauses a voter and a replica, so that their watches stay open across the snapshot.
 func outlastRetention(r *run) {
+	// Beside the block log, the Raft log and gossip's memory must lose the missed blocks.
+	const maxRaftLogSize, largeValueSize, gossipWindowDuration = 32 << 20, 1 << 20, 6 * time.Second
 	nodes := []*node{r.listVotersFromLeader()[1], r.replicas[0]}
 	r.pauseNodes(nodes...)
 	r.runLoad(signalDelay)
 	missedIndex := r.waitForCommit(r.replicas[1])
+	for writtenSize := 0; writtenSize < maxRaftLogSize*2; writtenSize += largeValueSize {
+		r.waitUntil(recoveryTimeout, "a large value commits", func() bool {
+			return r.workload.WriteOnce(r.replicas[1].getEndpoint(), "large", largeValueSize).Index != 0
+		})
+	}
+	r.runLoad(gossipWindowDuration)
 	for _, source := range excludeNodes(r.listNodes(), nodes...) {
 		r.waitUntil(recoveryTimeout, source.Name+" has trimmed the missed log", func() bool { return r.isCompacted(source, missedIndex) })
 	}
