@@ -39,6 +39,7 @@ type keyMaterial struct {
 	certificate *x509.Certificate
 	key         ed25519.PrivateKey
 	endorsement []byte
+	expiresAt   time.Time
 	authorities []*x509.Certificate
 	roots       *x509.CertPool
 	// endorsedKeys is the set of verified endorsedKey values. Only an authority
@@ -55,8 +56,12 @@ func newKeyMaterial(certificate *x509.Certificate, key ed25519.PrivateKey, autho
 	if m.subject, m.endorsement, err = parseSubject(certificate); err != nil {
 		return nil, err
 	}
-	_, err = m.verifyCertificate(certificate)
-	return m, err
+	verified, err := m.verifyCertificate(certificate)
+	if err != nil {
+		return nil, err
+	}
+	m.expiresAt = slices.MinFunc([]time.Time{certificate.NotAfter, verified.issuer.NotAfter}, time.Time.Compare)
+	return m, nil
 }
 
 func parseKeyMaterial(authorityContent, certificateContent, keyContent []byte) (*keyMaterial, error) {
@@ -129,6 +134,9 @@ func (c *Credentials) Name() string { return c.current.Load().subject.Name }
 
 // Role returns the node's role.
 func (c *Credentials) Role() peer.Role { return c.current.Load().subject.Role }
+
+// ExpiresAt returns when the certificate or its issuer expires.
+func (c *Credentials) ExpiresAt() time.Time { return c.current.Load().expiresAt }
 
 // Fingerprint identifies the current certificate and set of trusted authorities.
 func (c *Credentials) Fingerprint() string {

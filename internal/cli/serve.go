@@ -73,7 +73,7 @@ func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Rol
 		runtime.GOMAXPROCS(minThreadCount)
 	}
 	return server.Run(ctx, server.Config{
-		Node: config, HTTP: f.HTTP, TLSCertFile: f.TLSCert, TLSKeyFile: f.TLSKey,
+		Node: config, HTTP: f.HTTP, Metrics: f.Metrics, TLSCertFile: f.TLSCert, TLSKeyFile: f.TLSKey,
 		RESP: f.RESP, RESPSocket: f.RESPSocket, Etcd: f.Etcd, EtcdMode: etcdapi.Mode(f.EtcdMode),
 	})
 }

@@ -22,7 +22,10 @@ type Stats struct {
 	Gossip     gossip.Stats
 	Catchup    catchup.Stats
 	Membership membership.Stats
-	// Consensus and ConsensusTransport are zero on a replica.
+	// CertificateExpiry is when peers start to refuse the loaded credentials.
+	CertificateExpiry time.Time
+	// The remaining fields are zero on a replica.
+	ConsensusStatus    consensus.Status
 	Consensus          consensus.Stats
 	ConsensusTransport transport.Stats
 }
@@ -31,10 +34,11 @@ type Stats struct {
 func (n *Node) Stats() Stats {
 	stats := Stats{
 		Store: n.store.Stats(), Transport: n.endpoint.Stats(), Gossip: n.gossip.Stats(),
-		Catchup: n.catchup.Stats(), Membership: n.membership.Stats(),
+		Catchup: n.catchup.Stats(), Membership: n.membership.Stats(), CertificateExpiry: n.credentials.ExpiresAt(),
 	}
 	if n.voter != nil {
 		stats.Consensus, stats.ConsensusTransport = n.voter.consensus.Stats(), n.voter.endpoint.Stats()
+		stats.ConsensusStatus = n.voter.consensus.Status()
 	}
 	return stats
 }

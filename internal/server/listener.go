@@ -49,7 +49,9 @@ func openListener(row protocol, tlsConfig *tls.Config) (*listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !address.IP.IsLoopback() && tlsConfig == nil {
+	if row.name == metricsProtocol {
+		tlsConfig = nil
+	} else if !address.IP.IsLoopback() && tlsConfig == nil {
 		return nil, fmt.Errorf("address %s is not loopback, so it needs a TLS certificate and key", row.address)
 	}
 	socket, err := net.ListenTCP("tcp", address)

@@ -3,13 +3,11 @@ package server
 import (
 	"errors"
 	"io/fs"
-	"log/slog"
 	"net"
 	"os"
 	"syscall"
 
 	"github.com/hulvane/epilog/internal/api/respapi"
-	"github.com/hulvane/epilog/internal/node"
 )
 
 const (
@@ -18,8 +16,10 @@ const (
 	unixSocketMode     = 0o660
 )
 
-func newRESPFrontend(localNode *node.Node, opened *listener, logger *slog.Logger) frontend {
-	return respapi.New(respapi.Config{Service: localNode.Service(), IsLocal: opened.isLoopback, TLS: opened.tlsConfig, Logger: logger})
+func newRESPFrontend(shared *backend, opened *listener) frontend {
+	server := respapi.New(respapi.Config{Service: shared.service, IsLocal: opened.isLoopback, TLS: opened.tlsConfig, Logger: shared.logger})
+	shared.metrics.AddRESP(opened.name, server)
+	return server
 }
 
 // listenOnUnixSocket replaces a socket that a killed process left at path, but

@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/api/etcdapi"
+	"github.com/hulvane/epilog/internal/metrics"
 	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/internal/service"
 )
 
 const (
@@ -35,6 +37,9 @@ type Config struct {
 	// EtcdMode defaults according to the node's role.
 	Etcd     string
 	EtcdMode etcdapi.Mode
+	// Metrics is the host:port of a listener for /metrics alone, which is off if it
+	// is empty. It reveals no keys, so it uses neither TLS nor tokens on any address.
+	Metrics string
 	// TLSCertFile and TLSKeyFile are PEM files that turn on TLS for the client
 	// listeners. An address other than loopback requires them. Changes to the files
 	// take effect without a restart.
@@ -55,7 +60,14 @@ type protocol struct {
 	name string
 	// address is empty if the protocol is turned off.
 	address     string
-	newFrontend func(*node.Node, *listener, *slog.Logger) frontend
+	newFrontend func(*backend, *listener) frontend
+}
+
+// backend is what the frontends of one node share.
+type backend struct {
+	service *service.Service
+	metrics *metrics.Registry
+	logger  *slog.Logger
 }
 
 func (c *Config) listProtocols() []protocol {
@@ -64,6 +76,7 @@ func (c *Config) listProtocols() []protocol {
 		{"etcd", c.Etcd, c.newEtcdFrontend},
 		{"resp", c.RESP, newRESPFrontend},
 		{respSocketProtocol, c.RESPSocket, newRESPFrontend},
+		{metricsProtocol, c.Metrics, newMetricsFrontend},
 	}
 }
 
@@ -94,9 +107,10 @@ func Run(ctx context.Context, config Config) error {
 		nodeResult <- localNode.Run(nodeContext)
 		stop(nil)
 	}()
+	shared := &backend{service: localNode.Service(), metrics: metrics.NewRegistry(localNode), logger: logger}
 	frontends := make([]frontend, len(listeners))
 	for i, opened := range listeners {
-		frontends[i] = opened.newFrontend(localNode, opened, logger)
+		frontends[i] = opened.newFrontend(shared, opened)
 		logger.Info("listening for clients", "protocol", opened.name, "address", opened.Addr(), "tls", opened.tlsConfig != nil)
 		go func() {
 			stop(fmt.Errorf("%w: %s: %w", errListenerFailed, opened.name, frontends[i].Serve(opened.Listener)))

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/errcode"
@@ -23,6 +24,9 @@ type Config struct {
 	// without a token.
 	IsLoopback bool
 	Mounts     []Mount
+	// NewLatencyRecorder, if set, is called once for each endpoint, such as
+	// "GET /v1/kv/*". Its result receives the duration of each request.
+	NewLatencyRecorder func(endpoint string) func(time.Duration)
 }
 
 // Mount attaches a handler for GET and HEAD requests.
@@ -32,7 +36,9 @@ type Mount struct {
 	// IsPublic exempts the handler from the token that reads need. It must then
 	// reveal nothing about the cluster.
 	IsPublic bool
-	Handler  http.Handler
+	// NeedsAdmin reserves the handler for administrators.
+	NeedsAdmin bool
+	Handler    http.Handler
 }
 
 // access is who may use a route.
@@ -56,6 +62,8 @@ type route struct {
 	serve      func(*exchange) error
 	// isMount leaves the query to the mounted handler.
 	isMount bool
+	// recordLatency is nil without Config.NewLatencyRecorder.
+	recordLatency func(time.Duration)
 }
 
 // Handler is an http.Handler. It does its own routing, because http.ServeMux
@@ -83,7 +91,15 @@ func New(config Config) *Handler {
 		if mount.IsPublic {
 			mounted.access = accessPublic
 		}
+		if mount.NeedsAdmin {
+			mounted.access = accessAdmin
+		}
 		h.routes = append(h.routes, mounted)
+	}
+	if config.NewLatencyRecorder != nil {
+		for i, timed := range h.routes {
+			h.routes[i].recordLatency = config.NewLatencyRecorder(timed.method + " " + timed.pattern)
+		}
 	}
 	return h
 }
@@ -139,6 +155,9 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 
 func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 	defer func() { x.reservation.Release() }()
+	if matched.recordLatency != nil {
+		defer func(start time.Time) { matched.recordLatency(time.Since(start)) }(time.Now())
+	}
 	if err := h.authorize(x, matched.access); err != nil {
 		return err
 	}

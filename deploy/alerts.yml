@@ -1,0 +1,100 @@
+# Prometheus alert rules. docs/operations.md says what to do for each alert.
+#
+# They expect one scrape job per cluster, with a name that starts with "epilog".
+groups:
+  - name: epilog-cluster
+    rules:
+      - alert: EpilogNoLeader
+        expr: group by (job) (up{job=~"epilog.*"}) unless on (job) epilog_consensus_is_leader == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No voter of {{ $labels.job }} leads, so writes are refused."
+      - alert: EpilogVoterMissing
+        expr: >-
+          max by (job) (epilog_consensus_members and epilog_consensus_is_leader == 1)
+          - sum by (job) (epilog_consensus_voting * epilog_consensus_has_leader) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Voters of {{ $labels.job }} that are down, cut off or recovering: {{ $value }}."
+      - alert: EpilogFrequentElections
+        expr: max by (job) (increase(epilog_consensus_leader_changes_total[15m])) > 10
+        labels: {severity: warning}
+        annotations:
+          summary: "The leader of {{ $labels.job }} changed over 10 times in 15 minutes."
+      - alert: EpilogFleetStale
+        expr: avg by (job) (epilog_staleness_seconds > bool 3) > 0.1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the nodes of {{ $labels.job }} are over 3 s stale."
+      - alert: EpilogOverloaded
+        expr: sum by (job) (rate(epilog_client_errors_total{code=~"overloaded|ResourceExhausted"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} refuses {{ $value | humanize }} requests per second as overloaded."
+
+  - name: epilog-node
+    rules:
+      - alert: EpilogNodeDown
+        expr: up{job=~"epilog.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: EpilogNodeStale
+        expr: epilog_staleness_seconds > 3 and epilog_ready == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} serves data that is over 3 s stale."
+      - alert: EpilogNodeNotReady
+        expr: epilog_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses reads."
+      - alert: EpilogLogDiverged
+        expr: epilog_gossip_diverged == 1 or increase(epilog_gossip_hash_mismatches_total[10m]) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has seen two different blocks at one log position."
+      - alert: EpilogNodeAlarm
+        expr: epilog_alarms > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports an alarm, such as a cloned identity."
+      - alert: EpilogDiskFailing
+        expr: epilog_disk_failing == 1 or increase(epilog_consensus_disk_errors_total[2m]) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its data, or has found damage."
+      - alert: EpilogDiskSpaceLow
+        # A snapshot is installed beside the current state.
+        expr: epilog_disk_free_bytes < epilog_store_base_bytes + 2 ^ 30
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanize1024 }}B free, too little for a snapshot."
+      - alert: EpilogVoterDiskSlow
+        expr: rate(epilog_consensus_disk_write_seconds_total[5m]) / rate(epilog_consensus_disk_writes_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A synced write on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+      - alert: EpilogHighPacketLoss
+        expr: epilog_gossip_loss_ratio > 0.15
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} loses {{ $value | humanizePercentage }} of its peers' packets."
+      - alert: EpilogCertificateExpiring
+        expr: epilog_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The peer certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

@@ -1,0 +1,62 @@
+// Package operations tests monitoring, backup and restore on real processes.
+package operations
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/devcluster"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// fetchPage returns the status and the body of a GET request, or 0 if it fails.
+func fetchPage(t *testing.T, address, path, token string) (status int, body string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+path, nil)
+	requireNoError(t, err)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := (&http.Client{Timeout: testcluster.Timeout}).Do(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	requireNoError(t, err)
+	return response.StatusCode, string(content)
+}
+
+func requirePage(t *testing.T, address, path, token string, expectedStatus int) string {
+	t.Helper()
+	status, body := fetchPage(t, address, path, token)
+	if status != expectedStatus {
+		t.Fatalf("GET %s%s returned %d, expected %d: %.300s", address, path, status, expectedStatus, body)
+	}
+	return body
+}
+
+// startNodes starts stopped nodes and waits until each serves reads.
+func startNodes(t *testing.T, nodes ...*devcluster.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		requireNoError(t, node.Start())
+	}
+	for _, node := range nodes {
+		testcluster.WaitUntil(t, node.Name+" is ready", func() bool {
+			status, _ := fetchPage(t, node.HTTP, "/readyz", "")
+			return status == http.StatusOK
+		})
+	}
+}
