@@ -7,13 +7,15 @@ import (
 	"github.com/hulvane/epilog/internal/bench/driver"
 	"github.com/hulvane/epilog/internal/bench/driver/epilog"
 	"github.com/hulvane/epilog/internal/bench/faults"
+	"github.com/hulvane/epilog/internal/sim/cluster"
 )
 
 // grammar adds the commands that apply only to Epilog to those shared with the peers.
 type grammar struct {
 	command.Commands
-	Faults faults.Command      `cmd:"" help:"Inject faults into local clusters under load, and check every answer."`
-	Check  faults.CheckCommand `cmd:"" help:"Load a running cluster and check every answer against the guarantees."`
+	Faults   faults.Command      `cmd:"" help:"Inject faults into local clusters under load, and check every answer."`
+	Check    faults.CheckCommand `cmd:"" help:"Load a running cluster and check every answer against the guarantees."`
+	Simulate cluster.Command     `cmd:"" help:"Run the production protocols in a deterministic simulation with faults."`
 }
 
 func main() {

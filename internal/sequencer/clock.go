@@ -10,12 +10,12 @@ const (
 	clockSlewDivisor = 10
 )
 
-// clock produces block time. Expiry, request IDs and log retention depend on it,
+// Clock produces block time. Expiry, request IDs and log retention depend on it,
 // so it must not follow a wall clock that jumps, or a new leader's that is wrong.
 // It continues the log's time at the rate of the monotonic clock, and slews
 // toward the wall clock. Only a voter that has not seen a live log starts from
 // its wall clock.
-type clock struct {
+type Clock struct {
 	isSet bool
 	// unixTime is the block time at the monotonic time updatedAt.
 	unixTime  int64
@@ -25,9 +25,9 @@ type clock struct {
 	sampledAt      time.Duration
 }
 
-// observeLog follows the time of another leader's blocks while it advances at
+// ObserveLog follows the time of another leader's blocks while it advances at
 // the rate of real time, which it does not during a replay or an outage.
-func (c *clock) observeLog(now time.Duration, logTime int64) {
+func (c *Clock) ObserveLog(now time.Duration, logTime int64) {
 	elapsed := now - c.sampledAt
 	if elapsed < clockSampleInterval {
 		return
@@ -38,7 +38,8 @@ func (c *clock) observeLog(now time.Duration, logTime int64) {
 	c.sampledLogTime, c.sampledAt = logTime, now
 }
 
-func (c *clock) readTime(now time.Duration, wallTime int64) int64 {
+// ReadTime returns the block time at the monotonic time now, in Unix nanoseconds.
+func (c *Clock) ReadTime(now time.Duration, wallTime int64) int64 {
 	if !c.isSet {
 		c.isSet, c.unixTime, c.updatedAt = true, wallTime, now
 	}
@@ -48,3 +49,6 @@ func (c *clock) readTime(now time.Duration, wallTime int64) int64 {
 	c.unixTime += min(max(wallTime-c.unixTime, -maxSlew), maxSlew)
 	return c.unixTime
 }
+
+// AdvanceTo makes the clock continue from unixTime if the last ReadTime returned less.
+func (c *Clock) AdvanceTo(unixTime int64) { c.unixTime = max(c.unixTime, unixTime) }

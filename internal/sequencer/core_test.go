@@ -73,7 +73,7 @@ func TestRepliesWaitForTheStateTheyDependOn(t *testing.T) {
 
 func TestFormerLeaderSettlesItsProposals(t *testing.T) {
 	sealForeign := func(h *harness) *block.Block {
-		return block.Seal(h.state.position, 2, 0, &block.Body{}, blocktest.Key{})
+		return block.Seal(h.state.Position(), 2, 0, &block.Body{}, blocktest.Key{})
 	}
 	tests := []struct {
 		name     string
@@ -109,8 +109,8 @@ func TestSmallWriteOvertakesStagedTransaction(t *testing.T) {
 	large := h.submitRequest(txn.Request{ID: "large", Ops: ops})
 	h.runFor(100 * time.Millisecond)
 	retry := h.submitRequest(txn.Request{ID: "large", Ops: ops})
-	if result := h.writeOps(blocktest.Put("urgent", "1")); result.Index != 2 || len(h.stagings) != 1 {
-		t.Fatalf("urgent write has index %d with %d open stagings, expected 2 and 1", result.Index, len(h.stagings))
+	if result := h.writeOps(blocktest.Put("urgent", "1")); result.Index != 2 || h.state.CountOpenStagings() != 1 {
+		t.Fatalf("urgent write has index %d with %d open stagings, expected 2 and 1", result.Index, h.state.CountOpenStagings())
 	}
 	if h.awaitReply(large).Result.Index != 3 || h.awaitReply(retry).Result.Index != 3 {
 		t.Fatalf("replies = %v, expected index 3 for both attempts", h.replies)
@@ -128,8 +128,8 @@ func TestStagedConditionIsEvaluatedAtCommit(t *testing.T) {
 	large := h.submitRequest(txn.Request{Conditions: []txn.Condition{{Keys: kv.PrefixRange([]byte("set/")), Target: txn.KeyCount}}, Ops: buildPuts("set/", 2000, 700)})
 	h.runFor(100 * time.Millisecond)
 	h.writeOps(blocktest.Put("set/other", "1"))
-	if reply := h.awaitReply(large); !reply.Result.ConditionFailed || len(h.listItems("set/")) != 1 || len(h.stagings) != 0 {
-		t.Errorf("reply = %+v with %d open stagings, expected a failed condition and an abort", reply, len(h.stagings))
+	if reply := h.awaitReply(large); !reply.Result.ConditionFailed || len(h.listItems("set/")) != 1 || h.state.CountOpenStagings() != 0 {
+		t.Errorf("reply = %+v with %d open stagings, expected a failed condition and an abort", reply, h.state.CountOpenStagings())
 	}
 }
 
@@ -173,11 +173,11 @@ func TestCheckpointIsMarkedOnlyAfterChanges(t *testing.T) {
 
 func TestClockIgnoresWallClockJumps(t *testing.T) {
 	const logStart = int64(1000 * time.Hour)
-	var blockClock clock
+	var blockClock Clock
 	for now := time.Duration(0); now <= 10*time.Second; now += heartbeatInterval {
-		blockClock.observeLog(now, logStart+int64(now))
+		blockClock.ObserveLog(now, logStart+int64(now))
 	}
-	if actual := time.Duration(blockClock.readTime(20*time.Second, logStart+int64(time.Hour)) - logStart); actual != 21*time.Second {
+	if actual := time.Duration(blockClock.ReadTime(20*time.Second, logStart+int64(time.Hour)) - logStart); actual != 21*time.Second {
 		t.Errorf("block time after 20 s = %v, expected 21 s under a wall clock one hour ahead", actual)
 	}
 }

@@ -9,37 +9,20 @@ import (
 	"github.com/hulvane/epilog/internal/block/blocktest"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/kv/kvtest"
 	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/txn"
 )
 
 const adminSecret, writerSecret = "admin-secret", "writer-secret"
 
-type modelState struct {
-	kvtest.Model
-	position block.Position
-	time     int64
-}
-
-func (s modelState) Position() block.Position { return s.position }
-func (s modelState) Time() int64              { return s.time }
-
-type modelStaging struct {
-	reference block.StagedReference
-	ops       []kv.Op
-	pending   []byte
-}
-
 // harness plays Raft and the store for one Core, in virtual time.
 type harness struct {
 	*testing.T
 	core     *Core
 	now      time.Duration
-	state    modelState
+	state    blocktest.State
 	log      []*block.Block
 	requests map[string]block.RequestRecord
-	stagings map[uint64]modelStaging
 
 	// While isStalled, blocks stay in proposed.
 	isStalled bool
@@ -49,8 +32,8 @@ type harness struct {
 
 func newHarness(t *testing.T) *harness {
 	h := &harness{
-		T: t, state: modelState{position: block.Origin}, replies: map[*Submission]Reply{},
-		requests: map[string]block.RequestRecord{}, stagings: map[uint64]modelStaging{},
+		T: t, state: blocktest.NewState(), replies: map[*Submission]Reply{},
+		requests: map[string]block.RequestRecord{},
 	}
 	h.electLeader(1)
 	h.runFor(time.Millisecond)
@@ -102,38 +85,16 @@ func (h *harness) runFor(duration time.Duration) {
 
 func (h *harness) applyBlocks(blocks ...*block.Block) {
 	for _, next := range blocks {
-		body, err := next.DecodeBody()
-		if err != nil || !next.Follows(h.state.position) || len(next.Bytes()) > 512<<10 {
+		state, transactions, err := h.state.ApplyBlock(next)
+		if err != nil || len(next.Bytes()) > 512<<10 {
 			h.Fatalf("invalid block %+v of %d bytes: %v", next.Header, len(next.Bytes()), err)
 		}
-		for _, fragment := range body.Fragments {
-			staging := h.stagings[fragment.StagingID]
-			ops, pending := fragment.Assemble(staging.pending)
-			h.stagings[fragment.StagingID] = modelStaging{ops: append(staging.ops, ops...), pending: pending, reference: block.StagedReference{
-				ID: fragment.StagingID, FragmentCount: staging.reference.FragmentCount + 1, Hash: fragment.ExtendHash(staging.reference.Hash),
-			}}
+		for _, transaction := range transactions {
+			h.requests[transaction.RequestID] = transaction.RequestRecord()
 		}
-		for _, transaction := range body.Transactions {
-			h.applyTransaction(transaction)
-		}
-		for _, id := range body.AbortedStagings {
-			delete(h.stagings, id)
-		}
-		h.state.position, h.state.time, h.log = next.Position(), next.Time, append(h.log, next)
+		h.state, h.log = state, append(h.log, next)
 	}
 	h.core.Advance(h.state)
-}
-
-func (h *harness) applyTransaction(transaction block.Transaction) {
-	var staging modelStaging
-	if staged := transaction.Staged; staged != nil {
-		if staging = h.stagings[staged.ID]; staging.reference != *staged {
-			h.Fatalf("staged reference %+v, expected %+v", staged, staging.reference)
-		}
-		delete(h.stagings, staged.ID)
-	}
-	h.state.Model = h.state.ApplyOps(transaction.Index, slices.Concat(staging.ops, transaction.Ops))
-	h.requests[transaction.RequestID] = transaction.RequestRecord()
 }
 
 func (h *harness) submitRequest(request txn.Request) *Submission {

@@ -108,7 +108,7 @@ func TestVersionsReconstructEarlierStates(t *testing.T) {
 	}
 	for index, expected := range states {
 		items, err := versions.ScanAt(h.state, kv.PrefixRange(prefix), index)
-		if index+versions.RetainedCount < h.state.position.Index {
+		if index+versions.RetainedCount < h.state.Position().Index {
 			if errcode.Of(err) != errcode.Compacted {
 				t.Errorf("index %d: error = %v, expected compacted", index, err)
 			}

@@ -49,7 +49,7 @@ type Runner struct {
 
 	// The remaining fields belong to the loop.
 	view                *store.View
-	clock               clock
+	clock               Clock
 	core                *Core
 	coreTerm            uint64
 	nextMaintenanceTime time.Duration
@@ -180,12 +180,12 @@ func (r *Runner) updateTime() time.Duration {
 	now := wallTime.Sub(r.startTime)
 	var unixTime, clockOffset int64
 	if r.core != nil && !r.core.hasSteppedDown {
-		unixTime = max(r.clock.readTime(now, wallTime.UnixNano()), r.core.blockTime)
+		unixTime = max(r.clock.ReadTime(now, wallTime.UnixNano()), r.core.blockTime)
 		clockOffset = unixTime - int64(now)
-		r.clock.unixTime = unixTime
+		r.clock.AdvanceTo(unixTime)
 	} else {
 		r.endedTerm.Store(r.coreTerm)
-		r.clock.observeLog(now, r.view.Time())
+		r.clock.ObserveLog(now, r.view.Time())
 	}
 	if r.clockOffset.Store(clockOffset); r.core != nil {
 		r.core.SetTime(now, unixTime)
@@ -211,7 +211,7 @@ func (r *Runner) updateLeadership() {
 		r.core.failInFlight(0, errOutcomeUnknown)
 		r.tickCore()
 	}
-	core, err := NewCore(r.config.Settings, r.config.Store, term, r.view, now, r.clock.readTime(now, time.Now().UnixNano()))
+	core, err := NewCore(r.config.Settings, r.config.Store, term, r.view, now, r.clock.ReadTime(now, time.Now().UnixNano()))
 	if err != nil {
 		r.config.Logger.Error("cannot sequence writes", "term", term, "error", err)
 		return

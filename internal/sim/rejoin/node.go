@@ -1,14 +1,13 @@
 package rejoin
 
 import (
-	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/catchup"
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/sim/installer"
 )
 
 // node models a store, a spool and an installer around a Core. Chunk i covers
@@ -31,24 +30,10 @@ type node struct {
 	head      uint64
 	currentAt time.Duration
 	fetched   catchup.Spans
-	// target is the installation's newest checkpoint, and chunkSequences the
-	// checkpoint that supplied each key range. Zero means none.
-	target         uint64
-	chunkSequences []uint64
+	installer installer.Model
 
 	uplink, downlink         link
 	servedBytes, queuedBytes float64
-}
-
-// encodeHash names a chunk, or with index 0 also a manifest.
-func encodeHash(sequence uint64, index int) (hash block.Hash) {
-	binary.LittleEndian.PutUint64(hash[:], sequence)
-	binary.LittleEndian.PutUint64(hash[8:], uint64(index))
-	return hash
-}
-
-func decodeHash(hash block.Hash) (sequence uint64, index int) {
-	return binary.LittleEndian.Uint64(hash[:]), int(binary.LittleEndian.Uint64(hash[8:]))
 }
 
 func toPosition(sequence uint64) block.Position {
@@ -76,7 +61,7 @@ func (n *node) listLog() catchup.Spans {
 }
 
 func (n *node) hasChunk(sequence uint64, index int) bool {
-	return n.chunkSequences[index] == sequence || n.getCheckpointSequence() == sequence
+	return n.installer.ChunkSequences[index] == sequence || n.getCheckpointSequence() == sequence
 }
 
 func (n *node) buildOffer(poll catchup.Request) catchup.Offer {
@@ -85,58 +70,30 @@ func (n *node) buildOffer(poll catchup.Request) catchup.Offer {
 	if first := max(poll.Span.First, offer.Log[0].First); first <= checkpoint {
 		offer.SkippedLogBytes = (checkpoint + 1 - first) * blockSize
 	}
-	if sequence, _ := decodeHash(poll.Hash); sequence != 0 {
-		offer.Chunks = catchup.NewBitmap(len(n.chunkSequences))
-		for index, held := range n.chunkSequences {
-			if sequence == held || sequence == checkpoint {
-				offer.Chunks.Add(index)
-			}
-		}
-	}
+	offer.Chunks = n.installer.BuildBitmap(poll.Hash, func(sequence uint64, index int) bool {
+		return sequence == checkpoint || sequence == n.installer.ChunkSequences[index]
+	})
 	return offer
 }
 
 func (n *node) describeInstallation() *catchup.Installation {
-	if n.target == 0 {
-		return nil
-	}
-	installation := &catchup.Installation{Target: n.simulation.summarizeCheckpoint(n.target), OldestSequence: n.target}
-	for index, sequence := range n.chunkSequences {
-		installation.Chunks = append(installation.Chunks, catchup.Chunk{Hash: encodeHash(n.target, index), Size: rawChunkSize, Missing: sequence == 0})
-		if sequence != 0 {
-			installation.OldestSequence = min(installation.OldestSequence, sequence)
-		}
-	}
-	return installation
+	return n.installer.DescribeInstallation(n.simulation.summarizeCheckpoint)
 }
 
 // applyAction changes the node's disk for an action that succeeded.
 func (n *node) applyAction(action catchup.Action, result *catchup.Result) {
-	sequence, index := decodeHash(action.Hash)
+	n.installer.ApplyRequest(action.Request)
 	switch action.Kind {
 	case catchup.FetchLog:
 		n.fetched = catchup.MergeSpans(append(n.fetched, catchup.Span{First: action.Span.First, Last: action.Span.First + result.BlockCount - 1}))
-	case catchup.FetchChunk:
-		n.chunkSequences[index] = sequence
-	case catchup.FetchCheckpoint:
-		n.target = sequence
-		result.Installation = n.describeInstallation()
-	case catchup.DropCheckpoints:
-		for index, held := range n.chunkSequences {
-			if held < action.Span.First {
-				n.chunkSequences[index] = 0
-			}
-		}
-		if n.target < action.Span.First {
-			n.target = 0
-		}
+	case catchup.FetchCheckpoint, catchup.DropCheckpoints:
 		result.Installation = n.describeInstallation()
 	case catchup.Install:
 		span, _ := n.listLog().FindSpan(n.describeInstallation().OldestSequence + 1)
-		if slices.Contains(n.chunkSequences, 0) || span.Last < n.target {
-			n.simulation.err = fmt.Errorf("%s installed checkpoint %d with a missing chunk or block", n.info.Name, n.target)
+		if !n.installer.IsComplete() || span.Last < n.installer.Target {
+			n.simulation.err = fmt.Errorf("%s installed checkpoint %d with a missing chunk or block", n.info.Name, n.installer.Target)
 		}
-		n.head, n.target = span.Last, 0
+		n.head, n.installer.Target = span.Last, 0
 		n.simulation.installCount++
 	}
 }

@@ -3,6 +3,7 @@ package rejoin
 import (
 	"github.com/hulvane/epilog/internal/catchup"
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/sim/installer"
 )
 
 // request is an action in progress.
@@ -86,7 +87,7 @@ func (n *node) serveRequest(served *request) {
 
 func (n *node) buildResult(served catchup.Request) (result catchup.Result) {
 	s := n.simulation
-	sequence, index := decodeHash(served.Hash)
+	sequence, index := installer.DecodeHash(served.Hash)
 	switch served.Kind {
 	case catchup.Poll:
 		isHidden := n.isRejoining && s.WithoutPeerServing || !n.isRejoining && n.info.Role == peer.Replica && s.WithoutReplicaSources

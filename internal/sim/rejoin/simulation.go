@@ -9,6 +9,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/catchup"
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/sim/installer"
 )
 
 // The reference load. Sizes are compressed, except rawChunkSize.
@@ -89,7 +90,7 @@ func (s *simulation) findCheckpoint(sequence uint64) uint64 {
 }
 
 func (s *simulation) summarizeCheckpoint(sequence uint64) catchup.CheckpointSummary {
-	return catchup.CheckpointSummary{Position: toPosition(sequence), ManifestHash: encodeHash(sequence, 0), Size: uint64(s.ChunkCount) * rawChunkSize}
+	return catchup.CheckpointSummary{Position: toPosition(sequence), ManifestHash: installer.EncodeHash(sequence, 0), Size: uint64(s.ChunkCount) * rawChunkSize}
 }
 
 func (s *simulation) createFleet() {
@@ -118,7 +119,7 @@ func (s *simulation) addNode(role peer.Role, region int) *node {
 	added := &node{
 		simulation: s, info: peer.Info{Name: fmt.Sprint(role, len(s.nodes)), Role: role}, region: region,
 		bytesPerSecond: s.ReplicaBytesPerSecond, checkpointDelay: time.Duration(s.random.Int64N(int64(maxCheckpointDelay))),
-		chunkSequences: make([]uint64, s.ChunkCount),
+		installer: installer.New(s.ChunkCount),
 	}
 	if added.info.Region = fmt.Sprint(region); s.WithoutRegions {
 		added.info.Region = ""
