@@ -25,7 +25,7 @@ import (
 type LoadFlags struct {
 	Seed      uint64 `default:"1" help:"Seed of the workload and of random faults."`
 	WriteRate int    `default:"200" help:"Most transactions per second."`
-	ReadRate  int    `default:"40" help:"Most reads per second at each endpoint."`
+	ReadRate  int    `default:"20" help:"Most reads per second at each endpoint."`
 }
 
 func (f LoadFlags) checkRates() error {

@@ -159,7 +159,15 @@ func (r *run) installNodes(nodes ...*node) (endpoints []load.Endpoint) {
 			dial = r.network.Host(n.hostIndex).DialContext
 		}
 		n.http = load.NewHTTPClient("http://"+n.HTTP, r.token, dial, nil)
-		endpoints = append(endpoints, n.getEndpoint(), load.Endpoint{Node: n.Name, Client: load.NewRESPClient(n.RESP, r.token, dial)})
+		isEtcdCache := !n.isVoter && n.hostIndex%2 == 1
+		if !isEtcdCache {
+			n.Command = append(n.Command, "--etcd-mode", "linearizable")
+		}
+		etcd, err := load.NewEtcdClient(n.Etcd, r.token, dial, nil, isEtcdCache)
+		r.requireNoError(err)
+		for _, client := range []load.Client{n.http, load.NewRESPClient(n.RESP, r.token, dial), etcd} {
+			endpoints = append(endpoints, load.Endpoint{Node: n.Name, Client: client})
+		}
 	}
 	return endpoints
 }
