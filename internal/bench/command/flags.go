@@ -32,7 +32,7 @@ type scenarioFlags struct {
 	ChangesPerSecond int           `default:"3000" help:"Puts and deletes per second."`
 	ReadsPerSecond   int           `default:"6700" help:"Reads per second at each replica with read load."`
 	ReadEvery        int           `default:"${read_every=1}" help:"Give read load to every Nth replica; 0 for none."`
-	ReadProtocol     string        `enum:"http,resp" default:"http" help:"Protocol of the read load on Epilog: ${enum}."`
+	ReadProtocol     string        `enum:"http,resp" default:"${read_protocol=resp}" help:"Protocol of the read load on Epilog: ${enum}."`
 	Loss             float64       `default:"0.05" help:"Fraction of packets lost in each direction."`
 	LogRetention     time.Duration `default:"10m" help:"How long nodes keep the log."`
 	StartupTime      time.Duration `default:"${startup_time=30s}" help:"Time for the nodes to start, before any write."`

@@ -115,9 +115,10 @@ func (p *Plan) addWindow(window Window, random *rand.Rand) error {
 
 func (p *Plan) selectNodes(fault Fault, random *rand.Rand) []string {
 	isRandom := fault.Count > 0 || fault.Fraction > 0
+	skipsFallback := fault.Action != Isolate && len(fault.Nodes) == 0
 	var names []string
 	for _, node := range p.Nodes {
-		if node.Role == cmp.Or(fault.Role, Replica) && (!isRandom || !p.isWriterFallback(node)) &&
+		if node.Role == cmp.Or(fault.Role, Replica) && (!skipsFallback || !p.isWriterFallback(node)) &&
 			(len(fault.Regions) == 0 || slices.Contains(fault.Regions, node.Region)) &&
 			(len(fault.Nodes) == 0 || slices.Contains(fault.Nodes, node.Name)) {
 			names = append(names, node.Name)
@@ -131,7 +132,8 @@ func (p *Plan) selectNodes(fault Fault, random *rand.Rand) []string {
 }
 
 // isWriterFallback reports whether node is a replica that the writer fails over
-// to. Random faults skip it, since they would measure the writer's host instead of the fleet.
+// to. A fault spares it unless it names it: without a node to write to, the run
+// would measure the writer's host instead of the fleet.
 func (p *Plan) isWriterFallback(node Node) bool {
 	return node.Role == Replica && node.HostIndex == p.WriterHostIndex
 }

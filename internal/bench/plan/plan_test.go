@@ -38,6 +38,9 @@ func TestEveryBuiltInScenarioIsValidAndRepeatable(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
+		if slices.ContainsFunc(first.Faults, func(fault Fault) bool { return slices.Contains(fault.Nodes, "replica-1") }) {
+			t.Errorf("%s: a fault selects the writer's fallback", name)
+		}
 		if second, _ := buildPlan(name); !reflect.DeepEqual(first.Faults, second.Faults) {
 			t.Errorf("%s: two plans from one seed have different faults", name)
 		}

@@ -55,6 +55,9 @@ const (
 	Cut Action = "cut"
 )
 
+// SuspendsEligibility reports whether the action stops or isolates its nodes.
+func (a Action) SuspendsEligibility() bool { return a == Kill || a == Isolate }
+
 // Condition restricts a fault to the nodes that meet it when the fault starts.
 type Condition string
 

@@ -52,7 +52,7 @@ func (n *node) findRecoveries(p *plan.Plan, h *history) {
 func (n *node) applyEligibility(scheduledAt, arrival time.Duration) time.Duration {
 	for i := range n.outages {
 		switch o := &n.outages[i]; {
-		case o.Action == plan.Starve || o.eligibleAt <= scheduledAt:
+		case !o.Action.SuspendsEligibility() || o.eligibleAt <= scheduledAt:
 		case o.Start <= scheduledAt:
 			return 0
 		default:
@@ -86,7 +86,7 @@ func (a *analysis) summarizeRecoveries(windowIndexes []int) (recoveries []Recove
 		var neededBytes float64
 		for _, node := range a.nodes {
 			for _, o := range node.outages {
-				if o.Action != plan.Starve && o.needsSnapshot == (kind == "snapshot") && slices.Contains(windowIndexes, a.findEndWindow(o)) {
+				if o.Action.SuspendsEligibility() && o.needsSnapshot == (kind == "snapshot") && slices.Contains(windowIndexes, a.findEndWindow(o)) {
 					serving, current = append(serving, getElapsed(o.End, o.servingAt)), append(current, getElapsed(o.End, o.currentAt))
 					neededBytes = max(neededBytes, a.estimateNeededBytes(o))
 				}

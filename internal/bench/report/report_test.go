@@ -139,6 +139,7 @@ func TestEligibility(t *testing.T) {
 		{"the deadline ends the recovery", func(r *fakeRun) { r.addOutage(plan.Isolate, false); r.stallReplica(10, 52) }, 7 * time.Second},
 		{"a snapshot has a later deadline", func(r *fakeRun) { r.addOutage(plan.Kill, true); r.stallReplica(10, 52) }, fleetLatency},
 		{"a starved replica stays eligible", func(r *fakeRun) { r.addOutage(plan.Starve, false); r.stallReplica(10, 15) }, 5 * time.Second},
+		{"a replica with other paths stays eligible", func(r *fakeRun) { r.addOutage(plan.Cut, false); r.stallReplica(10, 15) }, 5 * time.Second},
 		{"a commit that never arrives", func(r *fakeRun) { r.replica.Progress = r.replica.Progress[:100] }, never},
 		{"a write that never commits", func(r *fakeRun) { r.writer.Outcomes[500] = record.Outcome{} }, never},
 		{"a clock offset is corrected", func(r *fakeRun) {
