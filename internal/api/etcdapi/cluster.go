@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"net"
 	"strings"
 
@@ -96,11 +97,12 @@ func (c *call) listVoters() ([]system.Site, error) {
 
 func (c *call) newReadOnlyError() error {
 	voters, _ := c.listVoters() // The refusal is the same on a node that is not ready.
-	alternatives := []string{"send writes to a voter"}
-	for _, voter := range voters {
+	names := make([]string, len(voters))
+	for i, voter := range voters {
 		host, _, _ := net.SplitHostPort(voter.Address)
-		alternatives = append(alternatives, "["+voter.Name+" at "+host+"]")
+		names[i] = voter.Name + " at " + host
 	}
-	return status.Errorf(codes.FailedPrecondition, "epilog: this endpoint is a read-only cache; %s, or start this node with --etcd-mode=linearizable",
-		strings.Join(alternatives, " "))
+	return status.Errorf(codes.FailedPrecondition,
+		"epilog: this endpoint is a read-only cache; send writes to a voter (%s), or start this node with --etcd-mode=linearizable",
+		cmp.Or(strings.Join(names, ", "), "see `epilog member list`"))
 }

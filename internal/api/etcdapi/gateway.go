@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -149,6 +150,14 @@ func (g *gatewayStream) RecvMsg(message any) error {
 }
 
 func (g *gatewayStream) SendMsg(message any) error {
+	if encoded, isEncoded := message.(encodedRange); isEncoded {
+		defer encoded.Free()
+		response := &pb.RangeResponse{}
+		if err := proto.Unmarshal(encoded.ReadOnlyData(), response); err != nil {
+			return fmt.Errorf("decode the response: %w", err)
+		}
+		message = response
+	}
 	text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(message.(proto.Message))
 	if err != nil {
 		return fmt.Errorf("encode the response: %w", err)

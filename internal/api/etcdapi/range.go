@@ -66,10 +66,12 @@ func validateRange(request *pb.RangeRequest) error {
 	return nil
 }
 
-func (c *call) serveRange(request *pb.RangeRequest) (response *pb.RangeResponse, err error) {
+func (c *call) serveRange(request *pb.RangeRequest) (response encodedRange, err error) {
 	err = c.useRangeState(request, func(read *service.Read, currentIndex uint64) error {
 		result, err := c.selectItems(read, request)
-		response = result.buildResponse(c.server.newHeader(currentIndex))
+		if err == nil {
+			response = result.encodeResponse(c.server.memberID, currentIndex)
+		}
 		return err
 	})
 	return response, err

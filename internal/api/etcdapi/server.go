@@ -17,6 +17,8 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/hulvane/epilog/internal/peer"
@@ -98,7 +100,7 @@ func New(config Config) *Server {
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection), grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
-		grpc.UnknownServiceHandler(s.refuseUnsupportedMethod),
+		grpc.UnknownServiceHandler(s.refuseUnsupportedMethod), grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(proto.Name)}),
 	)
 	methods := s.listMethods()
 	registerMethods(s.grpc, methods)

@@ -16,6 +16,8 @@ import (
 const (
 	// maxTxnDepth bounds the recursion, and how often collectTxnWrites sorts a key.
 	maxTxnDepth = 16
+	// maxTxnCount bounds the nested transactions. Each is checked against every delete.
+	maxTxnCount = 1024
 	// maxTxnReads bounds the comparisons and the operations that read. Each may scan.
 	maxTxnReads = txn.MaxConditions
 )
@@ -28,6 +30,7 @@ type txnSummary struct {
 	// needsPlanning is set if the Txn is not expressible as one txn.Request.
 	needsPlanning bool
 	maxRevision   int64
+	txnCount      int
 	// readRanges holds the keys that the comparisons or the response depend on.
 	readRanges []kv.Range
 }
@@ -42,7 +45,7 @@ func summarizeTxn(request *pb.TxnRequest) (*txnSummary, error) {
 }
 
 func (s *txnSummary) addTxn(request *pb.TxnRequest, depth int) error {
-	if depth > maxTxnDepth {
+	if s.txnCount++; depth > maxTxnDepth || s.txnCount > maxTxnCount {
 		return rpctypes.ErrGRPCTooManyOps
 	}
 	for _, comparison := range request.Compare {
@@ -149,34 +152,40 @@ func collectTxnWrites(request *pb.TxnRequest) (writtenKeys, error) {
 	}, cmp.Or(successErr, failureErr)
 }
 
+// collectBranchWrites accepts what etcd's check misses: overlaps with an unbounded
+// delete, and between a nested Txn's put and a later nested Txn's delete.
 func collectBranchWrites(ops []*pb.RequestOp) (written writtenKeys, err error) {
-	for _, op := range ops {
-		switch op := op.Request.(type) {
-		case *pb.RequestOp_RequestPut:
-			written.puts = append(written.puts, op.RequestPut.Key)
-		case *pb.RequestOp_RequestDeleteRange:
-			// etcd's check takes an unbounded range for an empty one, and so accepts it.
-			if keys := convertRange(op.RequestDeleteRange.Key, op.RequestDeleteRange.RangeEnd); len(keys.End) > 0 {
-				written.deletes = append(written.deletes, keys)
-			}
-		case *pb.RequestOp_RequestTxn:
-			nested, err := collectTxnWrites(op.RequestTxn)
-			if err != nil {
-				return written, err
-			}
-			written.puts, written.deletes = append(written.puts, nested.puts...), append(written.deletes, nested.deletes...)
+	var directPuts [][]byte
+	for _, op := range convertOps(ops) {
+		if op.Kind == kv.Put {
+			directPuts = append(directPuts, op.Key)
+		} else if keys := op.Range(); len(keys.End) > 0 {
+			written.deletes = append(written.deletes, keys)
 		}
 	}
-	putCount := len(written.puts)
-	written.puts = sortDistinct(written.puts)
-	containsPut := func(keys kv.Range) bool {
-		index, _ := slices.BinarySearchFunc(written.puts, keys.Start, bytes.Compare)
-		return index < len(written.puts) && keys.Contains(written.puts[index])
+	for _, op := range ops {
+		if op.GetRequestTxn() == nil {
+			continue
+		}
+		nested, err := collectTxnWrites(op.GetRequestTxn())
+		if err != nil || written.deletesAny(nested.puts) {
+			return written, rpctypes.ErrGRPCDuplicateKey
+		}
+		written.puts, written.deletes = append(written.puts, nested.puts...), append(written.deletes, nested.deletes...)
 	}
-	if len(written.puts) < putCount || slices.ContainsFunc(written.deletes, containsPut) {
+	putCount := len(written.puts) + len(directPuts)
+	written.puts = sortDistinct(append(written.puts, directPuts...))
+	if len(written.puts) < putCount || written.deletesAny(sortDistinct(directPuts)) {
 		return written, rpctypes.ErrGRPCDuplicateKey
 	}
 	return written, nil
+}
+
+func (w *writtenKeys) deletesAny(sortedKeys [][]byte) bool {
+	return slices.ContainsFunc(w.deletes, func(keys kv.Range) bool {
+		index, _ := slices.BinarySearchFunc(sortedKeys, keys.Start, bytes.Compare)
+		return index < len(sortedKeys) && keys.Contains(sortedKeys[index])
+	})
 }
 
 func sortDistinct(keys [][]byte) [][]byte {

@@ -68,8 +68,9 @@ func (c *call) serveWatch(stream grpc.ServerStream) error {
 		}
 	}
 	s.workers.Wait()
-	if c.ctx.Err() == nil {
-		time.Sleep(reconnectDelay)
+	select {
+	case <-c.ctx.Done():
+	case <-time.After(reconnectDelay):
 	}
 	return context.Cause(s.ctx)
 }
