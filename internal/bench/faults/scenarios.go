@@ -61,11 +61,12 @@ func ListScenarios() []Scenario {
 		newScenario("receive-only-leader", "The leader can receive but not send", outboundLoss.interruptLeader, network),
 		newScenario("leader-with-replicas", "The leader reaches the replicas but no voter", separateLeaderFromVoters, network),
 		newScenario("disk-stall", "The disk of the leader, a follower and a replica stalls", stallDisks, disks),
+		newScenario("disk-failure", "Every disk operation of the leader, a follower and a replica fails", failDisks, disks, retention),
 		newScenario("corrupt-log", "Flipped bits in the block log of voters and replicas", newCorruption("*.log"), retention),
 		newScenario("corrupt-chunk", "Flipped bits in checkpoint chunks", newCorruption("*.chunk"), retention),
 		newScenario("corrupt-all", "Flipped bits in every data file, the Raft log included", newCorruption("*"), retention),
 		newScenario("full-disk", "The disk of the leader and of a replica is full, also at a restart", fillDisks, (*run).mountMemoryVolumes, retention),
-		newScenario("island", "An island outlasts failure detection, and rejoins without its seeds", isolateBeyondTimeouts, network, retention).withReplicaCount(19),
+		newScenario("island", "An island outlasts failure detection, and rejoins without its seeds", isolateBeyondTimeouts, network, retention, (*run).seedWithVotersOnly).withReplicaCount(4),
 		newScenario("island-restart", "An island restarts while cut off", restartIsland, network).withReplicaCount(7),
 		newScenario("island-clock-jump", "An island's clocks move an hour either way", moveIslandClocks, network, clocks),
 		newScenario("leader-clock-jump", "The leader's clock moves an hour either way", moveLeaderClock, clocks, retention),
@@ -76,7 +77,9 @@ func ListScenarios() []Scenario {
 		newScenario("snapshot", "Watched nodes fall behind the retained log", outlastRetention, retention),
 		newScenario("rolling-restart", "SIGTERM and restart of each node", restartEachNode),
 		newScenario("member-changes", "Voters are added, replaced and removed, and leadership is transferred", changeMembers),
+		newScenario("backup-restore", "A backup taken under load is restored while replicas run or are cut off", restoreBackup, network),
 		newScenario("random", "A minute of overlapping faults drawn from the seed", injectRandomFaults, network, retention),
+		newScenario("random-power-loss", "The same, and every crash loses unsynced writes", injectRandomFaults, network, retention, disks),
 	}
 }
 

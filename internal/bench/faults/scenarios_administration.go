@@ -1,6 +1,66 @@
 package faults
 
-import "time"
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/hulvane/epilog/internal/bench/checker"
+)
+
+// restoreBackup restores a bare majority of voters. The other voters, the running
+// replicas and one that is cut off meanwhile must leave the old history by themselves.
+func restoreBackup(r *run) {
+	backupPath, planPath := filepath.Join(r.Directory, "state.backup"), filepath.Join(r.Directory, "plan.json")
+	r.runEpilog("backup", "--output", backupPath)
+	r.runLoad(warmUpDuration)
+	isolated, lostIndex := r.replicas[1], r.waitForCommit(r.replicas[0])
+	r.isolateNodes(isolated)
+	resumeWrites := r.workload.PauseWrites()
+	defer resumeWrites()
+	r.runLoad(observationDuration) // Writes with an unknown outcome commit or expire.
+
+	restore := checker.Restore{Start: r.workload.GetTime()}
+	r.killNodes(r.voters...)
+	r.runEpilog("restore", "plan", backupPath, "--output", planPath)
+	restore.BackupIndex, restore.FirstIndex = r.readRestorePlan(planPath)
+	for _, n := range r.shuffleNodes(r.voters)[:quorumSize] {
+		r.runEpilog(append([]string{"restore", backupPath, "--plan", planPath, "--overwrite"}, n.listStateFlags()...)...)
+	}
+	restore.End = r.workload.GetTime()
+	r.workload.InspectHistory(func(history *checker.History) { history.Restores = append(history.Restores, restore) })
+	r.startNodes(r.voters...)
+	r.waitForHistoryMismatch(lostIndex, excludeNodes(r.listNodes(), isolated)...)
+
+	resumeWrites()
+	r.waitForRecovery(excludeNodes(r.listNodes(), isolated)...)
+	r.runLoad(observationDuration)
+	r.expectStaleReads(restore.Start, isolated)
+	r.healNetwork()
+	r.waitForHistoryMismatch(lostIndex, isolated)
+	r.waitForFullMembership()
+	crash.interruptAll(r)
+}
+
+func (r *run) readRestorePlan(path string) (backupIndex, firstIndex uint64) {
+	var plan struct {
+		Backup     struct{ Index uint64 }
+		FirstIndex uint64 `json:"first_index"`
+	}
+	content, err := os.ReadFile(path)
+	r.requireNoError(errors.Join(err, json.Unmarshal(content, &plan)))
+	return plan.Backup.Index, plan.FirstIndex
+}
+
+func (r *run) waitForHistoryMismatch(lostIndex uint64, nodes ...*node) {
+	for _, n := range nodes {
+		r.waitUntil(recoveryTimeout, n.Name+" refuses a lost index with history_mismatch", func() bool {
+			return r.readProbe(n, checker.Query{MinIndex: lostIndex}).ErrorCode == "history_mismatch"
+		})
+	}
+}
 
 func changeMembers(r *run) {
 	target := r.listVotersFromLeader()[1]

@@ -99,6 +99,15 @@ func stallDisks(r *run) {
 	}
 }
 
+func failDisks(r *run) {
+	for _, n := range append(r.listVotersFromLeader()[:2], r.replicas[0]) {
+		r.beginFault("I/O errors on the disk of", n)
+		r.requireNoError(n.volume.sendRequest(shutdownRequest, noLogFlush))
+		r.expectProgressWithout(n)
+		powerLoss.interruptMinority(r, 0, n)
+	}
+}
+
 func fillDisks(r *run) {
 	for _, restarts := range []bool{false, true} {
 		for _, n := range []*node{r.waitForLeader(), r.replicas[0]} {

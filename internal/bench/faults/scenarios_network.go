@@ -2,6 +2,7 @@ package faults
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,8 +13,9 @@ import (
 	"github.com/hulvane/epilog/internal/bench/netem"
 )
 
-// failureDetectionTimeout exceeds the longest time in which SWIM declares a member of a small cluster dead.
-const failureDetectionTimeout = 5 * time.Minute
+// failureDetectionTimeout exceeds the time in which SWIM declares seven members
+// dead. A node whose probes fail slows them to one in 40 s, and a suspicion lasts up to 120 s.
+const failureDetectionTimeout = 8 * time.Minute
 
 func breakLeaderLinks(r *run) {
 	voters := r.listVotersFromLeader()
@@ -44,26 +46,22 @@ func (r *run) findNodes(names []struct{ Name string }) []*node {
 	return slices.DeleteFunc(r.listNodes(), func(n *node) bool { return !slices.Contains(names, struct{ Name string }{n.Name}) })
 }
 
-// listSeeds returns the nodes that the bundles of nodes name.
-func (r *run) listSeeds(nodes []*node) []*node {
-	var names []struct{ Name string }
-	for _, n := range nodes {
-		content, err := os.ReadFile(filepath.Join(n.getBundleDirectory(), "genesis.json"))
-		r.requireNoError(err)
-		var genesis struct{ Voters, Sites []struct{ Name string } }
-		r.requireNoError(json.Unmarshal(content, &genesis))
-		names = slices.Concat(names, genesis.Voters, genesis.Sites)
+// seedWithVotersOnly removes the other replicas from each replica's bundle, as if they were enrolled later.
+func (r *run) seedWithVotersOnly() {
+	for _, n := range r.replicas {
+		path := filepath.Join(r.getDeploymentDirectory(), "nodes", n.Name, "genesis.json")
+		content, err := os.ReadFile(path)
+		var genesis map[string]any
+		r.requireNoError(errors.Join(err, json.Unmarshal(content, &genesis)))
+		delete(genesis, "sites")
+		content, err = json.Marshal(genesis)
+		r.requireNoError(errors.Join(err, os.WriteFile(path, content, 0o600)))
 	}
-	return r.findNodes(names)
 }
 
 func isolateBeyondTimeouts(r *run) {
-	island := r.replicas[len(r.replicas)-2:]
-	others, seeds := excludeNodes(r.listNodes(), island...), excludeNodes(r.listSeeds(island), island...)
-	contacts := excludeNodes(others, seeds...)
-	if len(contacts) == 0 {
-		r.abortRun("every node is a seed of %v; the scenario needs more replicas", island)
-	}
+	island, contacts := r.replicas[:2], r.replicas[2:]
+	others := slices.Concat(r.voters, contacts)
 	r.isolateNodes(island...)
 	start := r.workload.GetTime()
 	r.runLoad(observationDuration)

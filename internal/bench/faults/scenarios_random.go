@@ -21,8 +21,8 @@ func injectRandomFaults(r *run) {
 			remaining = append([]*node{leader}, excludeNodes(remaining, leader)...)
 		}
 		outages := []outage{
-			crash, pause, gracefulStop, partition, inboundLoss, outboundLoss,
-			{(*run).damageDisk, crash.end}, {(*run).crashDuringStart, crash.end}, {(*run).degradeLinks, (*run).restoreLinks},
+			pause, gracefulStop, partition, inboundLoss, outboundLoss, {(*run).degradeLinks, (*run).restoreLinks},
+			{(*run).crashHosts, crash.end}, {(*run).damageDisk, crash.end}, {(*run).crashRepeatedly, crash.end},
 		}
 		var endings []func()
 		for _, offset := range r.random.Perm(len(outages))[:1+r.random.IntN(3)] {
@@ -41,24 +41,37 @@ func injectRandomFaults(r *run) {
 	}
 }
 
-// damageDisk kills nodes, and empties or corrupts the data of the first.
+// crashHosts is a power loss if the nodes have volumes, and otherwise SIGKILL.
+func (r *run) crashHosts(nodes ...*node) {
+	if nodes[0].volume != nil {
+		r.cutPower(nodes...)
+	} else {
+		r.killNodes(nodes...)
+	}
+}
+
+// damageDisk crashes nodes, and empties or corrupts the data of the first.
 func (r *run) damageDisk(nodes ...*node) {
-	r.killNodes(nodes...)
+	r.crashHosts(nodes...)
 	patterns := []string{"*.log", "*.chunk", "*.wal", "*"}
 	if choice := r.random.IntN(len(patterns) + 1); choice < len(patterns) {
 		r.corruptFiles(nodes[0], patterns[choice], 1)
 	} else {
 		r.emptyData(nodes[0])
 	}
+	r.interruptRecovery(r.random.IntN(3), nodes)
 }
 
-// crashDuringStart kills nodes, and again while they recover.
-func (r *run) crashDuringStart(nodes ...*node) {
-	r.killNodes(nodes...)
-	for range 3 {
+func (r *run) crashRepeatedly(nodes ...*node) {
+	r.crashHosts(nodes...)
+	r.interruptRecovery(3, nodes)
+}
+
+func (r *run) interruptRecovery(crashCount int, nodes []*node) {
+	for range crashCount {
 		r.startNodes(nodes...)
-		r.runLoad(r.drawDuration(300 * time.Millisecond))
-		r.killNodes(nodes...)
+		r.runLoad(r.drawDuration(time.Millisecond + r.drawDuration(2*time.Second))) // Mostly early in the start.
+		r.crashHosts(nodes...)
 	}
 }
 
