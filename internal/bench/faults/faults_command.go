@@ -95,7 +95,8 @@ func (c *Command) runOnce(ctx context.Context, scenario Scenario, seed uint64) (
 	}
 	start := time.Now()
 	result := RunScenario(ctx, scenario, options)
-	details := fmt.Sprintf("longest write gap %.2f s; host stalls: %s", result.LongestWriteGap.Seconds(), result.HostStalls)
+	details := fmt.Sprintf("longest write gap %.2f s; longest wait %.1f s, until %s; host stalls: %s",
+		result.LongestWriteGap.Seconds(), result.LongestWait.Seconds(), result.LongestWaitEvent, result.HostStalls)
 	switch {
 	case result.SkipReason != "" && len(result.Failures) == 0:
 		verdict, details, err = "SKIP", result.SkipReason, os.RemoveAll(options.Directory)

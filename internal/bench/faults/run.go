@@ -51,6 +51,9 @@ type Result struct {
 	Events []string
 	// LongestWriteGap is the longest time between two acknowledgements.
 	LongestWriteGap time.Duration
+	// LongestWait is the longest time that the scenario waited for one event, LongestWaitEvent.
+	LongestWait      time.Duration
+	LongestWaitEvent string
 	HostStalls
 }
 
@@ -211,10 +214,14 @@ func (r *run) runLoad(duration time.Duration) {
 }
 
 func (r *run) waitUntil(timeout time.Duration, description string, condition func() bool) {
-	for deadline := time.Now().Add(timeout); !condition(); r.runLoad(pollInterval) {
-		if time.Now().After(deadline) {
+	start := time.Now()
+	for ; !condition(); r.runLoad(pollInterval) {
+		if time.Since(start) > timeout {
 			r.abortRun("timeout of %s while waiting until %s", timeout, description)
 		}
+	}
+	if duration := time.Since(start); duration > r.result.LongestWait {
+		r.result.LongestWait, r.result.LongestWaitEvent = duration, description
 	}
 	r.logEvent("%s", description)
 }

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/bench/netem"
@@ -31,6 +32,9 @@ func injectRandomFaults(r *run) {
 			outages[offset].begin(r, nodes...)
 			endings = append(endings, func() { outages[offset].end(r, nodes...) })
 			r.runLoad(r.drawDuration(2 * time.Second))
+		}
+		if countHealthy(r.voters) >= quorumSize {
+			r.waitForCommit(r.voters[slices.IndexFunc(r.voters, func(n *node) bool { return n.isHealthy })])
 		}
 		for _, offset := range r.random.Perm(len(endings)) {
 			r.runLoad(r.drawDuration(time.Second))
