@@ -21,6 +21,10 @@ type Read struct {
 // Release ends the read.
 func (r *Read) Release() { r.view.Release() }
 
+// Owner returns a value that, while it is reachable, keeps the returned bytes valid
+// without a Release.
+func (r *Read) Owner() any { return r.view }
+
 // Err fails once any read of the state has detected damage. An adapter that sends
 // part of a scan before the scan returns must call it first.
 func (r *Read) Err() error { return checkIntact(r.view) }
@@ -35,6 +39,17 @@ func (r *Read) Get(key []byte) (value []byte, modIndex uint64, found bool, err e
 	}
 	value, modIndex, found = r.view.Get(key)
 	return value, modIndex, found, r.Err()
+}
+
+// GetBatch is Get for up to store.MaxBatchSize keys, and faster than a Get of each.
+func (r *Read) GetBatch(lookups []store.Lookup) error {
+	for i := range lookups {
+		if err := r.caller.checkKey(lookups[i].Key); err != nil {
+			return err
+		}
+	}
+	r.view.GetBatch(lookups)
+	return r.Err()
 }
 
 // GetItem returns the value of key with all its metadata.

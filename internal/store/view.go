@@ -90,16 +90,11 @@ func (v *View) recoverFault(previousSetting bool) {
 // Get returns the value of a user key. It does not allocate.
 func (v *View) Get(key []byte) (value []byte, modIndex uint64, found bool) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
-	// A read is a chain of cache misses. Prefetching overlaps those of the layers
-	// with the search for the base range and with the miss on its bucket.
-	hash, ranges := chunk.HashKey(key), v.base.spaces[kv.User]
-	for i := range v.layers {
-		v.layers[i].PrefetchKey(hash)
-	}
-	source := &ranges[findRange(ranges, key)]
-	if source.chunk != nil {
-		source.chunk.reader.PrefetchKey(hash)
-	}
+	hash, source := v.startLookup(key)
+	return v.finishLookup(key, hash, source)
+}
+
+func (v *View) finishLookup(key []byte, hash uint64, source *baseRange) (value []byte, modIndex uint64, found bool) {
 	// A layer that the range already includes holds the same value, so it need not be skipped.
 	for i := range v.layers {
 		value, modIndex, state, err := v.layers[i].GetValue(kv.User, key, hash)

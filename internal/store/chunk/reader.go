@@ -53,6 +53,22 @@ func (r *Reader) PrefetchKey(hash uint64) {
 	}
 }
 
+// PrefetchRecord speeds up that Find further, once the bucket has been loaded.
+func (r *Reader) PrefetchRecord(hash uint64) {
+	bucketCount := len(r.buckets) / bucketSize
+	if bucketCount == 0 {
+		return
+	}
+	bucket := (*[bucketSize]byte)(r.buckets[selectBucket(hash, bucketCount)*bucketSize:])
+	for slot := range slotsPerBucket {
+		if littleEndian.Uint16(bucket[2*slot:]) == uint16(hash) {
+			offset := littleEndian.Uint32(bucket[bucketOffsetsStart+4*slot:])
+			mapped.PrefetchStart(r.records[min(int(offset), len(r.records)):])
+			return
+		}
+	}
+}
+
 // Find reads the item of key into record. hash must be HashKey(key).
 func (r *Reader) Find(key []byte, hash uint64, record *Record) (found bool, err error) {
 	bucketCount := len(r.buckets) / bucketSize

@@ -1,0 +1,55 @@
+package delta
+
+import (
+	"unsafe"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store/mapped"
+)
+
+// MaxPrefetchCount typical values fit in the first-level cache.
+const MaxPrefetchCount = 16
+
+// PrefetchValues speeds up imminent reads of the keys that have hashes. It skips
+// hashes[i] if isFound[i] is set, and sets that if the layer probably has the key.
+func (s *Snapshot) PrefetchValues(hashes []uint64, isFound []bool) {
+	const typicalKeySize = 128
+	var keyIDs, versionIDs [MaxPrefetchCount]uint32
+	keys := &s.layer.keys
+	for i, hash := range hashes {
+		if isFound[i] {
+			continue
+		}
+		if keyIDs[i] = keys.findByHash(hash); keyIDs[i] != 0 {
+			isFound[i] = true
+			mapped.PrefetchLines(unsafe.Pointer(keys.getHead(keyIDs[i])), typicalKeySize)
+		}
+	}
+	for i, keyID := range keyIDs[:len(hashes)] {
+		if keyID == 0 {
+			continue
+		}
+		if id := keys.getHead(keyID).Load(); id != 0 && id <= s.limit {
+			versionIDs[i] = id
+			mapped.PrefetchLines(unsafe.Pointer(s.layer.versions.get(id)), int(unsafe.Sizeof(version{})))
+		}
+	}
+	for _, id := range versionIDs[:len(hashes)] {
+		if id == 0 {
+			continue
+		}
+		if put := s.layer.versions.get(id); put.kind == kv.Put {
+			mapped.PrefetchStart(s.files[put.file].Data[put.offset:][:put.size])
+		}
+	}
+}
+
+// findByHash returns the ID of the first key whose slot matches hash, or 0.
+func (t *keyTable) findByHash(hash uint64) uint32 {
+	slots := *t.slots.Load()
+	for index := selectSlot(hash, len(slots)); ; index = (index + 1) & (len(slots) - 1) {
+		if slot := slots[index].Load(); slot == 0 || slot>>32 == hash>>32 {
+			return uint32(slot)
+		}
+	}
+}
