@@ -12,6 +12,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/hulvane/epilog/internal/api/etcdapi"
+	"github.com/hulvane/epilog/internal/api/respapi"
 	"github.com/hulvane/epilog/internal/bundle"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/server"
@@ -69,8 +70,12 @@ func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Rol
 	}
 	config.Logger = newLogger(streams.stderr, level, f.LogFormat == "json")
 	slog.SetDefault(config.Logger)
-	if runtime.GOMAXPROCS(0) < minThreadCount && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(minThreadCount)
+	threadCount := runtime.GOMAXPROCS(0)
+	if f.RESP != "" || f.RESPSocket != "" {
+		threadCount += respapi.SpareProcessorCount
+	}
+	if threadCount = max(threadCount, minThreadCount); threadCount != runtime.GOMAXPROCS(0) && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(threadCount)
 	}
 	return server.Run(ctx, server.Config{
 		Node: config, HTTP: f.HTTP, Metrics: f.Metrics, TLSCertFile: f.TLSCert, TLSKeyFile: f.TLSKey,

@@ -39,15 +39,22 @@ func (b *buffer) growTo(size int) error {
 	capacity := min(max(size+size/8, 2*cap(b.data)), maxBufferSize)
 	if size <= unmeteredBufferSize {
 		capacity = min(capacity, unmeteredBufferSize)
-	} else {
-		if charge := int64(capacity - b.chargedSize); b.budgetUsed.Add(charge) > bufferBudgetSize {
-			b.budgetUsed.Add(-charge)
-			return errcode.New(errcode.Overloaded, "large requests and replies already fill their memory budget of %d bytes; retry later", bufferBudgetSize)
-		}
-		b.chargedSize = capacity
+	} else if !b.chargeBudget(capacity) {
+		return errcode.New(errcode.Overloaded, "large requests and replies already fill their memory budget of %d bytes; retry later", bufferBudgetSize)
 	}
 	b.data = append(make([]byte, 0, capacity), b.data...)
 	return nil
+}
+
+func (b *buffer) chargeBudget(capacity int) bool {
+	for charge := int64(capacity - b.chargedSize); ; {
+		if used := b.budgetUsed.Load(); used+charge > bufferBudgetSize {
+			return false
+		} else if b.budgetUsed.CompareAndSwap(used, used+charge) {
+			b.chargedSize = capacity
+			return true
+		}
+	}
 }
 
 // discardPrefix removes the first size bytes, and returns a large buffer to the

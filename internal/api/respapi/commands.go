@@ -18,6 +18,7 @@ const (
 	classRange                          // Reads any number of keys from session.read.
 	classWrite                          // Waits for the leader.
 	classConnection                     // Reads no keys and never waits.
+	classStatus                         // Reads no keys, but takes the locks of other components.
 	classHandshake                      // Allowed before authentication.
 	classMulti                          // Starts or ends a MULTI block.
 )
@@ -81,7 +82,7 @@ func init() {
 		"CLIENT":  {classConnection, 1, unlimited, executeClient},
 		"CONFIG":  {classConnection, 2, unlimited, executeConfig},
 		"COMMAND": {classConnection, 0, unlimited, executeCommand},
-		"INFO":    {classConnection, 0, 16, executeInfo},
+		"INFO":    {classStatus, 0, 16, executeInfo},
 
 		"EPILOG.INDEX":        {classLookup, 0, 0, executeIndex},
 		"EPILOG.STALENESS":    {classLookup, 0, 0, executeStaleness},

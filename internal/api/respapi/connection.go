@@ -3,14 +3,19 @@ package respapi
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"github.com/hulvane/epilog/internal/errcode"
 )
 
 const (
-	minReadSize = 4 << 10
+	minReadSize, busyReadSize = 4 << 10, 16 << 10
+	// eventLoopThreshold consecutive quick commands outweigh the ten system calls of
+	// moving to an event loop and back.
+	eventLoopThreshold = 32
 	// maxHandshakeSize bounds a request before authentication.
 	maxHandshakeSize = 8 << 10
 	// handshakeTimeout allows TLS and AUTH across the world at 20% loss.
@@ -20,28 +25,56 @@ const (
 	transferTimeout = 30 * time.Second
 )
 
-// connection drives a session with blocking I/O.
+// socket is a net.Conn, or an *os.File after an event loop has returned it.
+type socket interface {
+	io.ReadWriteCloser
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
+}
+
+// connection is a session and its I/O.
 type connection struct {
 	*session
-	socket net.Conn
+	socket socket
 	// input holds the received bytes that have not been executed.
 	input buffer
 	// readDeadline is zero unless a handshake or a large request is in progress.
-	readDeadline time.Time
+	readDeadline    time.Time
+	canUseEventLoop bool
 }
 
-func (s *Server) serveSocket(socket net.Conn) {
-	c := &connection{session: s.newSession(), socket: socket, input: s.newBuffer()}
+func (s *Server) serveSocket(accepted net.Conn) {
+	c := &connection{session: s.newSession(), socket: accepted, input: s.newBuffer()}
 	if s.config.TLS != nil {
-		c.socket = tls.Server(socket, s.config.TLS)
+		c.socket = tls.Server(accepted, s.config.TLS)
 	}
-	defer context.AfterFunc(s.ctx, func() { socket.Close() })()
-	defer context.AfterFunc(s.draining, func() { _ = socket.SetReadDeadline(time.Now()) })()
-	defer c.socket.Close()
-	defer c.input.discardAll()
-	defer c.releaseBuffers()
-	for c.receiveInput() && c.answerInput() {
+	_, hasDescriptor := c.socket.(syscall.Conn)
+	c.canUseEventLoop = hasEventLoops && hasDescriptor && variant != "goroutine"
+	for c.serveWithBlockingIO() && c.input.reserveSpace(busyReadSize) == nil {
+		c.mustNotWait = true
+		c.canUseEventLoop = s.eventLoops.serveConnection(c) == nil && s.draining.Err() == nil
+		c.mustNotWait, c.quickCommandCount, c.readDeadline = false, 0, time.Time{}
 	}
+	c.socket.Close()
+	c.input.discardAll()
+	c.releaseBuffers()
+}
+
+// serveWithBlockingIO returns false if the connection must close, and true if it
+// should move to an event loop.
+func (c *connection) serveWithBlockingIO() bool {
+	current := c.socket
+	defer context.AfterFunc(c.server.ctx, func() { current.Close() })()
+	defer context.AfterFunc(c.server.draining, func() { _ = current.SetReadDeadline(time.Now()) })()
+	for c.sendReplies() && c.answerInput(c.sendReplies) && c.updateReadDeadline() == nil {
+		if c.canUseEventLoop && c.quickCommandCount >= eventLoopThreshold && len(c.input.data) == 0 && c.multi == nil {
+			return true
+		}
+		if !c.receiveInput() {
+			break
+		}
+	}
+	return false
 }
 
 // receiveInput adds to c.input. It returns false if the connection must close.
@@ -79,21 +112,20 @@ func (c *connection) updateReadDeadline() error {
 	return c.socket.SetReadDeadline(c.readDeadline)
 }
 
-// answerInput answers every complete request. It returns false if the connection must close.
-func (c *connection) answerInput() bool {
-	for offset := 0; ; {
-		size := c.executeRequests(c.input.data[offset:])
-		offset += size
-		if !c.sendReplies() {
+// answerInput answers every complete request, unless sendReplies returns false.
+func (c *connection) answerInput(sendReplies func() bool) (canContinue bool) {
+	offset := 0
+	for size := 1; size > 0 && offset < len(c.input.data); {
+		size = c.executeRequests(c.input.data[offset:])
+		if offset += size; !sendReplies() {
+			c.input.discardPrefix(offset)
 			return false
 		}
-		if size == 0 || offset == len(c.input.data) {
-			if c.input.discardPrefix(offset); offset > 0 && c.input.chargedSize > 0 {
-				c.readDeadline = time.Time{} // The next large request gets its own.
-			}
-			return true
-		}
 	}
+	if c.input.discardPrefix(offset); offset > 0 && c.input.chargedSize > 0 {
+		c.readDeadline = time.Time{} // The next large request gets its own.
+	}
+	return true
 }
 
 // sendReplies returns false if the connection must close.

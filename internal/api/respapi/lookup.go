@@ -2,25 +2,34 @@ package respapi
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/store"
 )
 
-func executeGet(s *session, keys [][]byte) error {
-	for _, key := range keys {
-		value, _, found, err := s.read.Get(key)
-		if err != nil || s.reply.overflow != nil {
-			return err
-		}
-		s.reply.writeOptional(value, found)
-	}
-	return nil
+func executeGet(s *session, arguments [][]byte) error {
+	value, _, found, err := s.read.Get(arguments[0])
+	s.reply.writeOptional(value, found)
+	return err
 }
 
 func executeMGet(s *session, keys [][]byte) error {
 	s.reply.writeArray(len(keys))
-	return executeGet(s, keys)
+	var lookups [store.MaxBatchSize]store.Lookup
+	for batch := range slices.Chunk(keys, len(lookups)) {
+		for i, key := range batch {
+			lookups[i].Key = key
+		}
+		if err := s.read.GetBatch(lookups[:len(batch)]); err != nil || s.reply.overflow != nil {
+			return err
+		}
+		for i := range batch {
+			s.reply.writeOptional(lookups[i].Value, lookups[i].Found)
+		}
+	}
+	return nil
 }
 
 func executeExists(s *session, keys [][]byte) error {

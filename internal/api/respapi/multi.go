@@ -55,7 +55,7 @@ func (s *session) queueCommand(selected *command, encoded []byte, lookupErr erro
 
 func (m *multiBlock) addRequest(class commandClass, encoded []byte, argumentCount int) error {
 	switch {
-	case class == classConnection || class == classHandshake:
+	case class != classLookup && class != classRange && class != classWrite:
 		return errcode.New(errcode.InvalidRequest, "only commands that read or write keys are allowed inside MULTI")
 	case m.commandCount > 0 && m.isWrite != (class == classWrite):
 		return errcode.New(errcode.InvalidRequest, "a MULTI block cannot mix reads and writes; use POST /v1/txn for a conditional transaction")

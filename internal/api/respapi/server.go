@@ -17,6 +17,9 @@ import (
 )
 
 const (
+	// SpareProcessorCount is how many of GOMAXPROCS never run an event loop. A process
+	// that adds them to its number of cores can serve reads on every core.
+	SpareProcessorCount = 2
 	// maxConnections is the default of Redis.
 	maxConnections = 10_000
 	// acceptRetryInterval paces Accept while the process is out of descriptors.
@@ -45,6 +48,7 @@ type Server struct {
 	goroutines sync.WaitGroup
 	startMutex sync.Mutex
 
+	eventLoops eventLoopGroup
 	cursors    cursorTable
 	budgetUsed atomic.Int64
 
@@ -66,6 +70,9 @@ func (s *Server) newBuffer() buffer { return buffer{budgetUsed: &s.budgetUsed} }
 // Serve accepts connections until Shutdown or Close, and then returns net.ErrClosed.
 func (s *Server) Serve(listener net.Listener) error {
 	context.AfterFunc(s.draining, func() { listener.Close() })
+	if variant == "redcon" && s.config.IsLocal {
+		return s.serveWithRedcon(listener)
+	}
 	s.startMutex.Lock()
 	if s.draining.Err() != nil {
 		s.startMutex.Unlock()

@@ -25,6 +25,10 @@ type session struct {
 	isReadOpen bool
 	// isClosing closes the connection after the pending replies.
 	isClosing bool
+	// quickCommandCount counts the commands since the last one that was not quick.
+	quickCommandCount int
+	// mustNotWait is set while an event loop drives the session.
+	mustNotWait bool
 	// multi is nil outside a MULTI block.
 	multi          *multiBlock
 	lastWriteIndex uint64
@@ -49,39 +53,60 @@ func (s *session) releaseBuffers() {
 // executeRequests executes the complete requests at the start of input, until
 // the replies reach flushSize. It returns the number of bytes consumed.
 func (s *session) executeRequests(input []byte) (consumed int) {
-	defer s.closeRead()
-	var commandCount int64
-	for !s.isClosing && len(s.reply.data) < flushSize {
-		size, err := s.parser.parseRequest(input[consumed:])
-		if err != nil {
-			s.failConnection(err)
-		}
-		if size == 0 {
-			break
-		}
-		if len(s.parser.arguments) > 0 {
-			start := len(s.reply.data)
-			s.finishReply(start, s.dispatchCommand(s.parser.arguments, input[consumed:consumed+size]))
-			commandCount++
+	totalCount := 0
+	for consumed < len(input) && !s.isClosing && len(s.reply.data) < flushSize {
+		size, count := s.executeGets(input[consumed:])
+		if s.quickCommandCount += count; size == 0 {
+			if size, count = s.executeRequest(input[consumed:]), 1; size == 0 {
+				break
+			}
 		}
 		consumed += size
+		totalCount += count
 	}
+	s.closeRead()
 	s.parser.dropArguments()
-	s.server.commandCount.Add(commandCount)
+	s.server.commandCount.Add(int64(totalCount))
 	return consumed
 }
 
-func (s *session) dispatchCommand(arguments [][]byte, encoded []byte) error {
+// executeRequest returns 0 if the first request is incomplete or invalid, or is
+// not quick while mustNotWait is set.
+func (s *session) executeRequest(input []byte) (consumed int) {
+	size, err := s.parser.parseRequest(input)
+	if err != nil {
+		s.failConnection(err)
+	}
+	arguments, start := s.parser.arguments, len(s.reply.data)
+	if size == 0 || len(arguments) == 0 {
+		return size
+	}
 	selected, err := findCommand(arguments)
+	if s.quickCommandCount++; err != nil || !s.isQuick(selected.class) {
+		if s.quickCommandCount = 0; s.mustNotWait {
+			return 0
+		}
+	}
 	switch {
 	case err == nil && s.caller == nil && selected.class != classHandshake:
-		return redisError("NOAUTH Authentication required.")
+		err = redisError("NOAUTH Authentication required.")
 	case s.multi != nil && (err != nil || selected.class != classMulti):
-		return s.queueCommand(selected, encoded, err)
-	case err != nil:
-		return err
+		err = s.queueCommand(selected, input[:size], err)
+	case err == nil:
+		err = s.runCommand(selected, arguments[1:])
 	}
-	return s.runCommand(selected, arguments[1:])
+	s.finishReply(start, err)
+	return size
+}
+
+// isQuick reports whether a command of class neither waits nor scans.
+func (s *session) isQuick(class commandClass) bool {
+	return s.caller != nil && (class == classLookup || class == classConnection || class == classMulti) && !s.mustWaitToRead() &&
+		(s.multi == nil || !s.multi.isWrite && len(s.multi.requests.data) <= busyReadSize)
+}
+
+func (s *session) mustWaitToRead() bool {
+	return !s.isReadOpen && (s.options.Linearizable || s.options.MinIndex != 0 && s.options.MinIndex > s.server.service.GetFreshness().Index)
 }
 
 func (s *session) runCommand(selected *command, arguments [][]byte) (err error) {
