@@ -30,6 +30,7 @@ type Commands struct {
 	Host       hostCommand       `cmd:"" help:"Run one host's part of a plan and write its record files."`
 	Report     reportCommand     `cmd:"" help:"Verify the record files of a run and print its figures."`
 	Throughput throughputCommand `cmd:"" help:"Measure durable writes per second with all voters on this machine."`
+	Reads      readsCommand      `cmd:"" help:"Measure the reads of one replica during writes."`
 	Dataset    datasetCommand    `cmd:"" help:"Print the initial data as JSON Lines for 'epilog import'."`
 }
 

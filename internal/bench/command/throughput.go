@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/hulvane/epilog/internal/bench/dataset"
@@ -56,16 +55,8 @@ func (c *throughputCommand) Run(ctx context.Context, registry driver.Registry) e
 }
 
 func (c *throughputCommand) createDeployment(ctx context.Context, registry driver.Registry, directory string) (host.Config, error) {
-	p, err := plan.PlaceNodes(plan.Settings{
+	return c.deployOnLoopback(ctx, registry, directory, plan.Settings{
 		System: c.System, Dataset: dataset.Dataset{Seed: 1, KeyCount: 100, MeanItemSize: 750},
 		LogRetention: 10 * time.Minute, BasePort: c.BasePort, ServerArguments: c.ServerArgs,
-	}, []plan.Host{{Address: "127.0.0.1", Region: "local", VoterCount: c.Voters}})
-	if err != nil {
-		return host.Config{}, err
-	}
-	planDirectory := filepath.Join(directory, "plan")
-	if err := c.savePlan(ctx, registry, p, planDirectory); err != nil {
-		return host.Config{}, err
-	}
-	return c.openDeployment(registry, p, planDirectory, filepath.Join(directory, "work"))
+	}, c.Voters, 0)
 }

@@ -119,7 +119,7 @@ func (l *closedLoop) sendWrites(ctx context.Context, start time.Time, random *ra
 		transaction := workload.Transaction{Version: l.lastVersion.Add(1), Changes: []workload.Change{change}}
 		sentAt := time.Now()
 		attemptContext, cancel := context.WithTimeout(ctx, writeAttemptTimeout)
-		_, err := l.leader.client.Write(attemptContext, formatRequestID(p, transaction), buildOps(p.Dataset, transaction))
+		_, err := l.leader.client.Write(attemptContext, formatRequestID(p, transaction), BuildOps(p.Dataset, transaction))
 		cancel()
 		l.mutex.Lock()
 		if err != nil {

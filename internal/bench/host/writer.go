@@ -71,7 +71,7 @@ func runWriter(ctx context.Context, p *plan.Plan, clients []driver.Client, clock
 // commitTransaction retries with one request ID until an attempt succeeds or ctx ends.
 func (w *writer) commitTransaction(ctx context.Context, transaction workload.Transaction) {
 	sendDelay := w.clock.now() - transaction.ScheduledAt
-	requestID, ops := formatRequestID(w.plan, transaction), buildOps(w.plan.Dataset, transaction)
+	requestID, ops := formatRequestID(w.plan, transaction), BuildOps(w.plan.Dataset, transaction)
 	for delay := time.Duration(0); sleep(ctx, delay); delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
 		failoverCount := w.failoverCount.Load()
 		attemptContext, cancel := context.WithTimeout(ctx, writeAttemptTimeout)
@@ -100,7 +100,8 @@ func formatRequestID(p *plan.Plan, transaction workload.Transaction) string {
 	return p.ID + "-" + strconv.FormatUint(transaction.Version, 10)
 }
 
-func buildOps(data dataset.Dataset, transaction workload.Transaction) []driver.Op {
+// BuildOps returns the keys and values of transaction.
+func BuildOps(data dataset.Dataset, transaction workload.Transaction) []driver.Op {
 	// AppendValue writes one rule past the end before it truncates.
 	const spareCapacity = 160
 	ops := make([]driver.Op, len(transaction.Changes))

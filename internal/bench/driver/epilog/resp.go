@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -57,15 +58,15 @@ func (r *respReader) exchangeBatch(keys []string) (values [][]byte, err error) {
 	}
 	values = make([][]byte, len(keys))
 	for i := range values {
-		if values[i], err = readBulkString(r.replies); err != nil {
+		if values[i], err = ReadBulkString(r.replies, nil); err != nil {
 			return nil, err
 		}
 	}
 	return values, nil
 }
 
-// readBulkString returns nil for a null reply.
-func readBulkString(replies *bufio.Reader) ([]byte, error) {
+// ReadBulkString returns nil for a null reply. It reuses buffer if the value fits.
+func ReadBulkString(replies *bufio.Reader, buffer []byte) ([]byte, error) {
 	line, err := replies.ReadSlice('\n')
 	if err != nil {
 		return nil, err
@@ -77,7 +78,7 @@ func readBulkString(replies *bufio.Reader) ([]byte, error) {
 	if size == -1 {
 		return nil, nil
 	}
-	value := make([]byte, size+len("\r\n"))
+	value := slices.Grow(buffer[:0], size+len("\r\n"))[:size+len("\r\n")]
 	_, err = io.ReadFull(replies, value)
 	return value[:size], err
 }

@@ -1,0 +1,89 @@
+package reads
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/hulvane/epilog/internal/bench/record"
+)
+
+// sample is one round of one case.
+type sample struct {
+	// keyCount is the number of keys that were read, scanned or delivered in elapsed.
+	keyCount uint64
+	elapsed  time.Duration
+	// latency has one entry per request, or per pipeline of requests.
+	latency     record.Histogram
+	serverCores float64
+	note        string
+}
+
+type rowKey struct {
+	caseName, system string
+	coreCount        int
+}
+
+// results holds the samples of each row, and the rows in the order of their first sample.
+type results struct {
+	rows    []rowKey
+	samples map[rowKey][]sample
+}
+
+func (r *results) addSample(key rowKey, added sample) {
+	slog.Info("measured", "case", key.caseName, "system", key.system, "cores", key.coreCount, "result", added.formatResult())
+	if r.samples == nil {
+		r.samples = map[rowKey][]sample{}
+	}
+	if r.samples[key] == nil {
+		r.rows = append(r.rows, key)
+	}
+	r.samples[key] = append(r.samples[key], added)
+}
+
+// formatResult returns a rate, or the duration of a case that reads no keys.
+func (s *sample) formatResult() string {
+	if s.keyCount == 0 {
+		return fmt.Sprintf("%.2fs", s.elapsed.Seconds())
+	}
+	rate := float64(s.keyCount) / s.elapsed.Seconds() / 1000
+	if rate < 100 {
+		return fmt.Sprintf("%.1fk", rate)
+	}
+	return fmt.Sprintf("%.0fk", rate)
+}
+
+func (r *results) print(output io.Writer) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "case\tsystem\tcores\tkeys/s by round\tp50/p99/p99.9 ms\tcores used")
+	for _, key := range r.rows {
+		var rounds []string
+		var latency record.Histogram
+		var serverCores float64
+		samples := r.samples[key]
+		for _, round := range samples {
+			rounds = append(rounds, round.formatResult())
+			latency.Merge(round.latency)
+			serverCores += round.serverCores / float64(len(samples))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%.2f\t%s\n",
+			key.caseName, key.system, key.coreCount, strings.Join(rounds, " "), formatQuantiles(latency), serverCores, samples[0].note)
+	}
+}
+
+func formatQuantiles(latency record.Histogram) string {
+	if latency.Count() == 0 {
+		return "-"
+	}
+	getMilliseconds := func(quantile float64) float64 { return latency.GetQuantile(quantile).Seconds() * 1000 }
+	return fmt.Sprintf("%.2f/%.2f/%.2f", getMilliseconds(0.5), getMilliseconds(0.99), getMilliseconds(0.999))
+}
+
+func (s *sample) merge(other sample) {
+	s.keyCount += other.keyCount
+	s.latency.Merge(other.latency)
+}
