@@ -46,7 +46,7 @@ func (r *Router) Write(ctx context.Context, request *txn.Request) (result txn.Re
 		return isUnknown && request.ID != "", err
 	})
 	if err != nil && isUnsettled && errcode.Of(err) != errcode.OutcomeUnknown {
-		err = errcode.New(errcode.OutcomeUnknown, "the write may still commit; retry with the same request_id (last attempt: %s)", errcode.From(err).Message)
+		err = errcode.New(errcode.OutcomeUnknown, "an attempt got no answer from the leader; retry with the same request_id (last attempt: %s)", errcode.From(err).Message)
 	}
 	return result, err
 }

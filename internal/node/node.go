@@ -216,6 +216,11 @@ func (n *Node) closeParts() (err error) {
 	return err
 }
 
+func (n *Node) publishBlock(committed *block.Block) {
+	n.gossip.Publish(committed)
+	n.logBytesApplied.Add(uint64(len(committed.Bytes())))
+}
+
 func (n *Node) deliverBlock(delivered *block.Block) error {
 	if err := n.catchup.Deliver(delivered); err != nil {
 		n.deliverError.Store(&err)

@@ -50,7 +50,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v.consensus, err = consensus.NewRunner(consensus.Config{
 		Name: v.name, Directory: filepath.Join(n.config.DataDirectory, raftDirectoryName), WitnessPath: n.config.WitnessPath,
 		InitialMembers: members, Endpoint: v.endpoint, Store: n.store, PreferredRegion: n.config.PreferredLeaderRegion,
-		OnCommit: n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
+		OnCommit: n.publishBlock, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		OnLeadership: func(term uint64, isLeading bool) {
 			n.gossip.SetLeader(isLeading)
 			v.sequencer.SetLeadership(term, isLeading)

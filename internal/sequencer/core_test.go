@@ -133,6 +133,20 @@ func TestStagedConditionIsEvaluatedAtCommit(t *testing.T) {
 	}
 }
 
+func TestBacklogDelaysOnlyLargeTransactions(t *testing.T) {
+	h := newHarness(t)
+	h.core.SetBacklogged(true)
+	large := h.submitRequest(txn.Request{Ops: buildPuts("set/", 500, 700)})
+	h.runFor(time.Second)
+	if h.writeOps(blocktest.Put("urgent", "1")); h.hasReply(large) || h.state.CountOpenStagings() > 0 {
+		t.Fatal("a staging started during the backlog")
+	}
+	h.core.SetBacklogged(false)
+	if reply := h.awaitReply(large); !reply.Result.Modified {
+		t.Errorf("reply = %+v, expected a commit", reply)
+	}
+}
+
 func TestAdmissionLimitsRunawayWriterAndSparesOperator(t *testing.T) {
 	h := newHarness(t)
 	const duration = 3 * time.Second

@@ -37,6 +37,8 @@ type jobQueue struct {
 	lockHolder *job
 	// deferred holds the submissions that wait for lockHolder.
 	deferred []*Submission
+	// isPaused keeps new stagings from starting.
+	isPaused bool
 }
 
 func (j *job) readsAnyOf(writes *writeset.Set) bool {

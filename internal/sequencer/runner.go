@@ -257,6 +257,7 @@ func (r *Runner) runMaintenance(now time.Duration) {
 	if now >= r.nextMaintenanceTime {
 		r.nextMaintenanceTime = now + maintenanceInterval
 		core.SetVoterSet(r.config.GetVoterSet())
+		core.SetBacklogged(r.config.Store.IsBacklogged())
 		var newestSequence uint64
 		if manifest, found := r.config.Store.NewestCheckpoint(); found {
 			newestSequence = manifest.Position.Sequence

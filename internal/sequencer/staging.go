@@ -40,8 +40,14 @@ func (s *staging) takeFragment() (fragment block.Fragment, size int) {
 
 // findStaging returns the index of the first job with a fragment to send, or -1.
 func (q *jobQueue) findStaging() int {
-	return slices.IndexFunc(q.jobs, func(j *job) bool { return len(j.staging.remaining) > 0 })
+	return slices.IndexFunc(q.jobs, func(j *job) bool {
+		return len(j.staging.remaining) > 0 && (!q.isPaused || j.staging.reference != nil)
+	})
 }
+
+// SetBacklogged delays large transactions while checkpoints lag, which bounds the
+// memory of every node during an import. Small writes continue.
+func (c *Core) SetBacklogged(isBacklogged bool) { c.jobs.isPaused = isBacklogged }
 
 // stageFragment adds at most one fragment to the open block. Jobs take turns, so
 // a rule set does not wait for an import.

@@ -116,6 +116,13 @@ func (s *Store) NeedsCheckpoint() bool {
 	return load >= 1 && !isPending
 }
 
+// IsBacklogged reports whether writes have outrun the pending checkpoint so far
+// that bulk writes should wait for it.
+func (s *Store) IsBacklogged() bool {
+	load, isPending := s.measureDeltaLoad()
+	return load >= 2*urgentDeltaLoad && isPending
+}
+
 // waitUnlessUrgent sleeps until deadline, or until a checkpoint cannot wait.
 func (s *Store) waitUnlessUrgent(ctx context.Context, deadline time.Time) {
 	for time.Now().Before(deadline) {

@@ -12,18 +12,18 @@ host=1
 for name in $source $receiver; do
   ip netns add "$name"
   ip link set "$name" netns "$name"
-  ip -n "$name" address add "10.77.0.$((host++))/24" dev "$name"
+  ip -n "$name" address add "192.0.2.$((host++))/24" dev "$name"
   ip -n "$name" link set "$name" txqueuelen 5000 up
 done
 tc -n $source qdisc add dev $source root tbf rate 200mbit burst 32kb latency 200ms
 mode=udp
 if [ "$protocol" != udp ]; then
   mode=tcp
-  ip -n $source route add 10.77.0.2 dev $source congctl "$protocol"
+  ip -n $source route add 192.0.2.2 dev $source congctl "$protocol"
 fi
 "$binary" -mode authority -directory "$directory"
-ip netns exec $source "$binary" -mode source -directory "$directory" -local 10.77.0.1:7000 -remote 10.77.0.2:7000 &
+ip netns exec $source "$binary" -mode source -directory "$directory" -local 192.0.2.1:7000 -remote 192.0.2.2:7000 &
 sleep 0.3
 echo "$protocol x$flow_count, $round_trip ms: $(ip netns exec $receiver "$binary" -mode $mode -flows "$flow_count" \
-  -directory "$directory" -local 10.77.0.2:7000 -remote 10.77.0.1:7000)"
+  -directory "$directory" -local 192.0.2.2:7000 -remote 192.0.2.1:7000)"
 wait $!
