@@ -42,6 +42,8 @@ type rootCommand struct {
 	Verify verifyCommand `cmd:"" group:"Fleet:" help:"Check that every site holds the same data."`
 
 	Member     memberCommand     `cmd:"" group:"Administration:" help:"List and change the voters."`
+	Backup     backupCommand     `cmd:"" group:"Administration:" help:"Save the cluster's whole state to a file, from any running node."`
+	Restore    restoreCommand    `cmd:"" group:"Administration:" help:"Start a new history from a backup."`
 	Token      tokenCommand      `cmd:"" group:"Administration:" help:"Create, list and revoke client tokens."`
 	Cert       certCommand       `cmd:"" group:"Administration:" help:"Inspect, renew and revoke node certificates, and rotate their authority."`
 	Version    versionCommand    `cmd:"" group:"Administration:" help:"Print the version."`

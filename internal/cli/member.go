@@ -3,6 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
+	"os"
+	"path/filepath"
+	"syscall"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/bundle"
@@ -120,10 +123,32 @@ func (c *memberTransferCommand) Run(ctx context.Context, streams *console) error
 	return runListing(streams, &c.clientFlags, transfer, memberHeader, buildMemberRow)
 }
 
-type memberVouchCommand struct {
+// stoppedVoterFlags is embedded by each command that changes a stopped voter's files.
+type stoppedVoterFlags struct {
 	Config  string `required:"" env:"EPILOG_CONFIG" placeholder:"FILE" help:"The voter's configuration file."`
 	DataDir string `env:"EPILOG_DATA_DIR" placeholder:"DIR" help:"Its data directory, unless that file names it."`
 	Witness string `env:"EPILOG_WITNESS" placeholder:"FILE" help:"Its witness, if the voter runs with --witness."`
+}
+
+func (f *stoppedVoterFlags) loadNodeConfig() (config node.Config, err error) {
+	settings, err := bundle.LoadConfig(f.Config)
+	if err == nil {
+		settings.DataDir, settings.Witness = cmp.Or(f.DataDir, settings.DataDir), cmp.Or(f.Witness, settings.Witness)
+		config, err = settings.BuildNodeConfig(peer.Voter)
+	}
+	if err != nil {
+		return config, newExitError(exitUsage, "%w", err)
+	}
+	for _, path := range []string{config.DataDirectory, filepath.Dir(config.GetWitnessPath())} {
+		if status, err := os.Stat(path); err == nil && os.Geteuid() == 0 && status.Sys().(*syscall.Stat_t).Uid != 0 {
+			return config, newExitError(exitUsage, "run this command as the owner of %s: the voter could not read files that root creates", path)
+		}
+	}
+	return config, nil
+}
+
+type memberVouchCommand struct {
+	stoppedVoterFlags
 	confirmFlags
 }
 
@@ -136,14 +161,9 @@ Example:
 }
 
 func (c *memberVouchCommand) Run(ctx context.Context, streams *console) error {
-	settings, err := bundle.LoadConfig(c.Config)
+	config, err := c.loadNodeConfig()
 	if err != nil {
-		return newExitError(exitUsage, "%w", err)
-	}
-	settings.DataDir, settings.Witness = cmp.Or(c.DataDir, settings.DataDir), cmp.Or(c.Witness, settings.Witness)
-	config, err := settings.BuildNodeConfig(peer.Voter)
-	if err != nil {
-		return newExitError(exitUsage, "%w", err)
+		return err
 	}
 	if err := c.confirm(ctx, streams, "let the voter in "+config.DataDirectory+" vote with an unverified disk, which can lose acknowledged writes"); err != nil {
 		return err

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -58,6 +59,10 @@ func createDirectory(path string) error {
 	}
 	return fsutil.SyncDirectory(parent)
 }
+
+// LockDirectory keeps a voter from starting in its Raft directory until the result
+// is closed. It fails if that voter is running.
+func LockDirectory(directory string) (io.Closer, error) { return lockDirectory(directory) }
 
 // lockDirectory locks the identity file of directory, creating both if needed.
 func lockDirectory(directory string) (*fileutil.LockedFile, error) {

@@ -137,7 +137,10 @@ func (c *Core) receiveProbe(from string, reader *wire.Reader) error {
 	if err != nil {
 		return fmt.Errorf("decode probe: %w", err)
 	}
-	c.adoptConfiguration(message.configuration)
+	previousHistory := c.newest.History
+	if c.adoptConfiguration(message.configuration); c.newest.History > previousHistory {
+		c.forgetHistory()
+	}
 	if message.configuration.History >= c.newest.History {
 		c.recovery.isFormed = c.recovery.isFormed || message.isFormed
 		c.checkPeerAcknowledgement(from, message)

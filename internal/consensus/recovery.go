@@ -142,6 +142,15 @@ func (c *Core) checkOwnMembership() {
 	}
 }
 
+// forgetHistory drops what this voter knew of a history that a restore has
+// replaced. Founders have the same IDs in every history, so its old elections and
+// acknowledgements would make them distrust their restored disks.
+func (c *Core) forgetHistory() {
+	c.checkOwnMembership()
+	c.recovery.isFormed = false
+	clear(c.probes.peers)
+}
+
 // mayLackAcknowledgedEntries reports whether a vote for a candidate whose log
 // ends at last could lose a write. Only a leader knows what a voter has
 // acknowledged, and only until it restarts. So a voter that has just started,

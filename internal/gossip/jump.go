@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
@@ -57,10 +58,12 @@ func (c *Core) considerJump() {
 	}
 	// A claim of several holders gets longer: a largest block may be in transit.
 	isStalled := c.now-c.jump.progressAt > stallTimeout*time.Duration(min(max(holderCount, 1), 3))
-	if c.now-c.jump.availableAt < timeout && !isStalled && !c.window.isFull() {
+	canFillGap := c.now-c.jump.availableAt < timeout && !isStalled && !c.window.isFull()
+	// A restore supersedes this history even while surviving voters extend it.
+	if canFillGap && !slices.ContainsFunc(ahead, func(n *neighbor) bool { return n.summary.head.History > head.History }) {
 		return
 	}
-	if hasLaterBlock {
+	if hasLaterBlock && !canFillGap {
 		c.jumpTo(c.window.findNewestRun())
 	} else if c.now >= c.jump.retargetAt {
 		c.jump.target = getBlockID(ahead[c.config.Random.IntN(len(ahead))].summary.head)

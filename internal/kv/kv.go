@@ -17,6 +17,12 @@ const (
 	MaxSystemOps = 100_000
 )
 
+// Limits on an item of any Space. An undo record in System wraps a user item.
+const (
+	MaxStoredKeySize   = MaxKeySize + 128
+	MaxStoredValueSize = MaxValueSize + 128
+)
+
 // Space is an independent, ordered set of keys.
 type Space uint8
 

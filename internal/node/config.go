@@ -22,8 +22,8 @@ const (
 // The subdirectories of a data directory.
 const (
 	StoreDirectoryName   = "store"
-	catchupDirectoryName = "catchup"
-	raftDirectoryName    = "raft"
+	CatchupDirectoryName = "catchup"
+	RaftDirectoryName    = "raft"
 )
 
 // Defaults for the zero values of Config.
@@ -77,8 +77,13 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.LogRetention = cmp.Or(c.LogRetention, DefaultLogRetention)
-	c.WitnessPath = cmp.Or(c.WitnessPath, filepath.Join(c.BundleDirectory, WitnessFileName))
+	c.WitnessPath = c.GetWitnessPath()
 	return c
+}
+
+// GetWitnessPath returns WitnessPath or its default.
+func (c Config) GetWitnessPath() string {
+	return cmp.Or(c.WitnessPath, filepath.Join(c.BundleDirectory, WitnessFileName))
 }
 
 // getDefaultListenAddress prefers the advertised address, so that a host with

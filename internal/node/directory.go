@@ -3,10 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
-	"encoding/json"
-	"fmt"
 	"net/netip"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -58,19 +55,28 @@ type resolution struct {
 }
 
 func loadDirectory(genesisPath string, localStore *store.Store) (*directory, error) {
-	d := &directory{store: localStore}
-	encoded, err := os.ReadFile(genesisPath)
-	if err == nil {
-		err = json.Unmarshal(encoded, &d.genesis)
-	}
+	genesis, err := system.ReadGenesis(genesisPath)
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", genesisPath, err)
+		return nil, err
 	}
+	d := &directory{store: localStore, genesis: genesis}
 	d.roster.Store(&roster{voters: d.genesis.Voters, sites: d.genesis.Sites})
 	d.leader.Store(&leaderRecord{})
 	d.needsRefresh.Store(true)
 	_ = d.reloadRoster() // A damaged store must still find the peers that repair it.
 	return d, nil
+}
+
+// listFounders returns the voters with which the voter called name forms or finds
+// its cluster: those of a restore that it took part in, or else its bundle's.
+func (d *directory) listFounders(name string) []system.Site {
+	view := d.store.Acquire()
+	defer view.Release()
+	restore, _, _ := system.FindRestore(view, view.Position().History) // A damaged store founds nothing.
+	if slices.ContainsFunc(restore.Voters, func(voter system.Site) bool { return voter.Name == name }) {
+		return restore.Voters
+	}
+	return d.genesis.Voters
 }
 
 func (d *directory) noteMembersChanged() { d.needsRefresh.Store(true) }

@@ -131,7 +131,7 @@ func (n *Node) openReplication() (err error) {
 	uplink, logger := int64(cmp.Or(n.config.UplinkBytesPerSecond, getDefaultUplink(n.self))), n.config.Logger
 	n.catchup, err = catchup.NewRunner(catchup.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store,
-		Directory: filepath.Join(n.config.DataDirectory, catchupDirectoryName), EgressBytesPerSecond: uplink, Logger: logger,
+		Directory: filepath.Join(n.config.DataDirectory, CatchupDirectoryName), EgressBytesPerSecond: uplink, Logger: logger,
 	})
 	if err != nil {
 		return err

@@ -35,7 +35,7 @@ type voter struct {
 
 // Vouch lets a stopped voter vote again with the disk that it has.
 func Vouch(config Config) error {
-	return consensus.Vouch(filepath.Join(config.DataDirectory, raftDirectoryName), config.withDefaults().WitnessPath)
+	return consensus.Vouch(filepath.Join(config.DataDirectory, RaftDirectoryName), config.GetWitnessPath())
 }
 
 func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
@@ -44,11 +44,11 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		return nil, err
 	}
 	var members []consensus.Member
-	for _, site := range n.directory.genesis.Voters {
+	for _, site := range n.directory.listFounders(v.name) {
 		members = append(members, consensus.Member{Name: site.Name, Address: site.Address, Region: site.Region})
 	}
 	v.consensus, err = consensus.NewRunner(consensus.Config{
-		Name: v.name, Directory: filepath.Join(n.config.DataDirectory, raftDirectoryName), WitnessPath: n.config.WitnessPath,
+		Name: v.name, Directory: filepath.Join(n.config.DataDirectory, RaftDirectoryName), WitnessPath: n.config.WitnessPath,
 		InitialMembers: members, Endpoint: v.endpoint, Store: n.store, PreferredRegion: n.config.PreferredLeaderRegion,
 		OnCommit: n.publishBlock, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		OnLeadership: func(term uint64, isLeading bool) {

@@ -34,7 +34,7 @@ type Log interface {
 // Settings is the part of the configuration that outlasts a term.
 type Settings struct {
 	Signer block.Signer
-	// Genesis is committed by the first leader of a history.
+	// Genesis is committed by the first leader of a history that no restore began.
 	Genesis system.Genesis
 	// CheckpointInterval is the longest time for which a change stays outside
 	// every checkpoint.

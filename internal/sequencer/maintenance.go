@@ -44,6 +44,13 @@ func (c *Core) startHistory() (err error) {
 		return err
 	}
 	c.updateLimits()
+	// A backup has its own records. Genesis would revive revoked tokens and sites.
+	if _, isRestored, err := system.FindRestore(&c.state, c.head.History); err != nil {
+		return err
+	} else if isRestored {
+		c.putMark(0)
+		return nil
+	}
 	const opsPerTransaction = 256
 	for ops := range slices.Chunk(c.settings.Genesis.BuildOps(), opsPerTransaction) {
 		c.appendMaintenance(ops...)

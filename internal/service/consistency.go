@@ -169,6 +169,13 @@ type restoreList struct {
 	restores []system.Restore
 }
 
+// CheckIndex returns HistoryMismatch if the node knows that a restore lost index.
+func (s *Service) CheckIndex(index uint64) error {
+	view := s.store.Acquire()
+	defer view.Release()
+	return s.checkHistory(view, index)
+}
+
 // checkHistory fails if index belongs to a history that a restore discarded.
 func (s *Service) checkHistory(view *store.View, index uint64) error {
 	history := view.Position().History

@@ -70,6 +70,7 @@ type Service struct {
 	tokenLookups *rate.Limiter
 	restores     atomic.Pointer[restoreList]
 	budget       []*budgetTier
+	backupMutex  sync.Mutex
 
 	draining   context.Context
 	startDrain context.CancelFunc

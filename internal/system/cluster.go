@@ -1,6 +1,10 @@
 package system
 
 import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strconv"
 	"time"
 
 	"github.com/hulvane/epilog/internal/kv"
@@ -40,14 +44,33 @@ type VoterSet struct {
 type Restore struct {
 	BackupIndex uint64 `json:"backup_index"`
 	FirstIndex  uint64 `json:"first_index"`
+	// Voters found the new history.
+	Voters []Site `json:"voters,omitempty"`
+}
+
+// FindRestore returns the restore that began history, if one did.
+func FindRestore(state kv.Reader, history uint64) (Restore, bool, error) {
+	return Restores.Get(state, strconv.FormatUint(history, 10))
 }
 
 // Genesis is a bundle's genesis.json. Every node takes its first peers from it,
-// and the first leader of a history commits it.
+// and the first leader of a new cluster commits it.
 type Genesis struct {
 	Voters []Site  `json:"voters"`
 	Sites  []Site  `json:"sites,omitempty"`
 	Tokens []Token `json:"tokens,omitempty"`
+}
+
+// ReadGenesis reads a genesis.json.
+func ReadGenesis(path string) (genesis Genesis, err error) {
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &genesis)
+	}
+	if err != nil {
+		return Genesis{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	return genesis, nil
 }
 
 // BuildOps returns the operations that store the sites and tokens of g.

@@ -3,6 +3,7 @@
 package system
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 
@@ -17,6 +18,9 @@ func (t Table[T]) Key(name string) []byte { return []byte(string(t) + name) }
 
 // Range returns the keys of every record.
 func (t Table[T]) Range() kv.Range { return kv.PrefixRange(t.Key("")) }
+
+// Contains reports whether key is in Range.
+func (t Table[T]) Contains(key []byte) bool { return bytes.HasPrefix(key, []byte(t)) }
 
 // Get returns the record called name.
 func (t Table[T]) Get(state kv.Reader, name string) (record T, found bool, err error) {

@@ -5,7 +5,10 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
+
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/hulvane/epilog/internal/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
@@ -59,4 +62,12 @@ func startNodes(t *testing.T, nodes ...*devcluster.Node) {
 			return status == http.StatusOK
 		})
 	}
+}
+
+// decompressBackup returns the records of a backup file.
+func decompressBackup(t *testing.T, content string) string {
+	t.Helper()
+	records, err := zstd.DecodeTo(nil, []byte(strings.TrimPrefix(content, "EPILOG BACKUP\n\x01")))
+	requireNoError(t, err)
+	return string(records)
 }

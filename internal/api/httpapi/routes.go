@@ -23,6 +23,7 @@ func buildRoutes() []route {
 	add("GET /v1/match/cidr", accessReader, read+"index prefix address", serveMatchCIDR)
 	add("GET /v1/watch", accessReader, read+"prefix from_index progress_only", serveWatch)
 	add("GET /v1/history", accessReader, read+"index prefix limit", serveHistory)
+	add("GET /v1/backup", accessAdmin, read, serveBackup)
 
 	add("GET /healthz", accessPublic, "", serveHealth)
 	add("GET /readyz", accessPublic, "", serveReadiness)

@@ -93,6 +93,9 @@ func (x *exchange) convertConditions(conditions []apitypes.Condition) ([]txn.Con
 			converted = append(converted, txn.RequireModIndex(kv.User, key, condition.ModIndex))
 			continue
 		}
+		if err := x.service.CheckIndex(condition.UnchangedSince); err != nil {
+			return nil, err
+		}
 		keys := kv.PrefixRange([]byte(condition.Prefix))
 		if condition.KeyCount == nil {
 			keyCount, err := x.service.CountKeys(x.request.Context(), x.caller, keys, condition.UnchangedSince)

@@ -1,0 +1,126 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/backup"
+	"github.com/hulvane/epilog/internal/fsutil"
+	"github.com/hulvane/epilog/internal/terminal"
+)
+
+// maxBackupStaleness outlasts an election, and keeps a scheduled backup from
+// saving the same old state of a cut-off node again and again.
+const maxBackupStaleness = time.Minute
+
+type backupCommand struct {
+	Create backupCreateCommand `cmd:"" default:"withargs" help:"Save the cluster's whole state to a file (the default)."`
+	Verify backupVerifyCommand `cmd:"" help:"Check that a backup file is complete and intact."`
+}
+
+type backupCreateCommand struct {
+	Output     string `short:"o" required:"" placeholder:"FILE" help:"File to write. It appears only once it is complete and verified."`
+	MinIndex   uint64 `placeholder:"INDEX" help:"Never save a state older than this index."`
+	AllowStale bool   `help:"Accept a node that is over a minute stale, such as a replica that has outlived the voters."`
+	clientFlags
+}
+
+func (*backupCreateCommand) Help() string {
+	return `Any node serves a backup while it runs. The file holds every key, the roster, guards, freezes, kept versions and the hashes of the tokens, all at one index. It needs an administrator's token.
+
+Example:
+
+	epilog backup --output monday.backup`
+}
+
+func (c *backupCreateCommand) Run(ctx context.Context, streams *console) error {
+	if status, err := os.Lstat(c.Output); c.Output == "-" || err == nil && !status.Mode().IsRegular() {
+		return newExitError(exitUsage, "--output %s is not a regular file", c.Output)
+	}
+	directory := filepath.Dir(c.Output)
+	file, err := renameio.NewPendingFile(c.Output, renameio.WithTempDir(directory), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	summary, err := c.downloadBackup(ctx, streams, file.File)
+	if client.CodeOf(err) == client.TooStale && !c.AllowStale {
+		return fmt.Errorf("%w; use another node, or pass --allow-stale", err)
+	} else if err != nil {
+		return err
+	}
+	if err := errors.Join(file.CloseAtomicallyReplace(), fsutil.SyncDirectory(directory)); err != nil {
+		return err
+	}
+	return c.printResult(streams, summary, "Saved %s.", describeBackup(summary))
+}
+
+func (c *backupCreateCommand) downloadBackup(ctx context.Context, streams *console, file *os.File) (backup.Summary, error) {
+	connection, err := c.connect(streams)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	options := []client.Option{client.WithMinIndex(c.MinIndex)}
+	if !c.AllowStale {
+		options = append(options, client.WithMaxStaleness(maxBackupStaleness))
+	}
+	progress := terminal.StartByteProgress(streams.stderr, "saving", 0)
+	defer progress.Stop()
+	return connection.Backup(ctx, func() (io.Writer, error) {
+		return io.MultiWriter(io.NewOffsetWriter(file, 0), progress), file.Truncate(0)
+	}, options...)
+}
+
+func describeBackup(summary backup.Summary) string {
+	return fmt.Sprintf("%d keys at index %d, as of %s", summary.KeyCount, summary.Index, formatTime(summary.Time))
+}
+
+// backupArgument is embedded by each command that reads a backup.
+type backupArgument struct {
+	Path string `arg:"" name:"backup" help:"File that 'epilog backup' wrote."`
+}
+
+// readBackup passes the file to read, with progress, until ctx ends.
+func readBackup[T any](ctx context.Context, streams *console, path string, read func(io.Reader) (T, error)) (result T, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return result, newExitError(exitUsage, "%w", err)
+	}
+	defer file.Close()
+	defer context.AfterFunc(ctx, func() { file.Close() })()
+	status, err := file.Stat()
+	if err != nil {
+		return result, err
+	}
+	progress := terminal.StartByteProgress(streams.stderr, "reading the backup", status.Size())
+	defer progress.Stop()
+	if result, err = read(io.TeeReader(file, progress)); err != nil && ctx.Err() != nil {
+		return result, ctx.Err()
+	} else if errors.Is(err, backup.ErrInvalid) {
+		return result, newExitError(exitUsage, "%s: %w", path, err)
+	}
+	return result, err
+}
+
+type backupVerifyCommand struct {
+	backupArgument
+	outputFlags
+}
+
+func (*backupVerifyCommand) Help() string { return "Example:\n\n\tepilog backup verify monday.backup" }
+
+func (c *backupVerifyCommand) Run(ctx context.Context, streams *console) error {
+	summary, err := readBackup(ctx, streams, c.Path, backup.Verify)
+	if err != nil {
+		return err
+	}
+	return c.printResult(streams, summary, "The backup is intact: %s.", describeBackup(summary))
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/hulvane/epilog/internal/fsutil"
+	"github.com/hulvane/epilog/internal/restore"
+)
+
+// The bounds on a secret that an operator supplies. The lower one is 128 bits in
+// base64, because every site holds the secret's unsalted hash.
+const minSecretLength, maxSecretLength = 22, 1024
+
+type restoreCommand struct {
+	Plan  restorePlanCommand  `cmd:"" help:"Step 1, once: verify a backup and plan the history that starts from it."`
+	Apply restoreApplyCommand `cmd:"" default:"withargs" help:"Step 2, on each stopped voter: replace its data as planned (the default)."`
+}
+
+type restorePlanCommand struct {
+	backupArgument
+	Output         string   `short:"o" required:"" placeholder:"FILE" help:"Plan file to create."`
+	Voters         string   `placeholder:"FILE" help:"CSV file of the new voters, as for 'epilog init' (default: the voters in the backup)."`
+	RevokeToken    []string `placeholder:"NAME" help:"Leave out these tokens, such as those revoked after the backup."`
+	AdminTokenFile string   `placeholder:"FILE" help:"Add an administrator's token with the secret in this file."`
+	AfterIndex     uint64   `placeholder:"INDEX" help:"Start beyond this index (default: derived from the clock)."`
+	outputFlags
+}
+
+func (*restorePlanCommand) Help() string {
+	return `Works offline and changes no node. Every voter needs the same plan, which is valid for 24 hours.
+
+Examples:
+
+	epilog restore plan monday.backup --output plan.json
+	epilog restore plan monday.backup --output plan.json --voters voters.csv --revoke-token deploy-bot`
+}
+
+func (c *restorePlanCommand) Run(ctx context.Context, streams *console) error {
+	if _, err := os.Lstat(c.Output); err == nil {
+		return newExitError(exitRefused, "%s already exists; copy it to the remaining voters, or delete it and apply the new plan to all of them", c.Output)
+	}
+	options, err := c.readOptions(ctx, streams)
+	if err != nil {
+		return newExitError(exitUsage, "%w", err)
+	}
+	plan, err := readBackup(ctx, streams, c.Path, func(input io.Reader) (*restore.Plan, error) { return restore.CreatePlan(input, options, time.Now()) })
+	if err != nil {
+		return err
+	}
+	if err := fsutil.WriteFileAtomic(c.Output, plan.Encode(), 0o644); err != nil {
+		return err
+	}
+	var voters, tokens []string
+	for _, voter := range plan.Voters {
+		voters = append(voters, fmt.Sprintf("%s (%s)", voter.Name, voter.Address))
+	}
+	for _, token := range plan.Tokens {
+		tokens = append(tokens, token.Name)
+	}
+	return c.printResult(streams, plan, `Plan %s restores %s. Later writes are lost.
+  First index:  %d
+  Voters:       %s
+  Valid tokens: %s
+Stop every voter. Copy both files to each voter above, and run there:
+  epilog restore %s --plan %s --config NAME/epilog.yaml --data-dir /var/lib/epilog`,
+		plan.ID, describeBackup(plan.Backup), plan.FirstIndex, strings.Join(voters, ", "), strings.Join(tokens, ", "), c.Path, c.Output)
+}
+
+func (c *restorePlanCommand) readOptions(ctx context.Context, streams *console) (options restore.Options, err error) {
+	options = restore.Options{RevokedTokens: c.RevokeToken, AfterIndex: c.AfterIndex}
+	if c.Voters != "" {
+		layout, err := (&initCommand{Voters: c.Voters}).readLayout()
+		if err != nil {
+			return options, err
+		}
+		options.Voters = layout.Voters
+	}
+	if c.AdminTokenFile != "" {
+		content, err := streams.readText(ctx, c.AdminTokenFile, maxSecretLength)
+		if err != nil {
+			return options, err
+		}
+		words := strings.Fields(string(content))
+		if len(words) != 1 || len(words[0]) < minSecretLength {
+			return options, fmt.Errorf("--admin-token-file must hold one random secret of at least %d characters", minSecretLength)
+		}
+		options.AdminSecret = words[0]
+	}
+	return options, nil
+}
+
+type restoreApplyCommand struct {
+	backupArgument
+	Plan string `placeholder:"FILE" help:"File that 'epilog restore plan' wrote. Required."`
+	stoppedVoterFlags
+	Overwrite bool `help:"Replace existing data. It is kept in a subdirectory of the data directory."`
+	outputFlags
+}
+
+func (*restoreApplyCommand) Help() string {
+	return `A restore starts a new history: every write after the backup is lost, and every replica switches to the restored state by itself. Run 'epilog restore plan' once, then this command on each voter, as the voter's user.
+
+Example:
+
+	epilog restore monday.backup --plan plan.json --config voter-1/epilog.yaml --data-dir /var/lib/epilog`
+}
+
+func (c *restoreApplyCommand) Run(ctx context.Context, streams *console) error {
+	if c.Plan == "" {
+		return newExitError(exitUsage, "--plan is missing; run `epilog restore plan %s --output plan.json` once, and pass that file on every voter", c.Path)
+	}
+	plan, err := restore.LoadPlan(c.Plan, time.Now())
+	if err != nil {
+		return newExitError(exitUsage, "%w", err)
+	}
+	config, err := c.loadNodeConfig()
+	if err != nil {
+		return err
+	}
+	result, err := readBackup(ctx, streams, c.Path, func(input io.Reader) (restore.Result, error) { return plan.Apply(input, config, c.Overwrite) })
+	if errors.Is(err, restore.ErrDataExists) {
+		return newExitError(exitRefused, "%w; pass --overwrite to replace it", err)
+	} else if err != nil {
+		return err
+	}
+	if result.ReplacedDirectory != "" {
+		defer streams.printNotice("The previous data is in %s. Delete it once the cluster runs.", result.ReplacedDirectory)
+	}
+	return c.printResult(streams, result, "Restored %s with plan %s. The cluster forms once %d of %d voters run with this plan.",
+		result.Voter, plan.ID, len(plan.Voters)/2+1, len(plan.Voters))
+}

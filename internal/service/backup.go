@@ -1,0 +1,25 @@
+package service
+
+import (
+	"cmp"
+	"io"
+	"time"
+
+	"github.com/hulvane/epilog/internal/backup"
+	"github.com/hulvane/epilog/internal/errcode"
+)
+
+// WriteBackup writes the state of read, for an administrator. A node writes one
+// backup at a time, because each takes a core and pins a checkpoint's files.
+func (s *Service) WriteBackup(read *Read, output io.Writer) error {
+	if err := read.caller.CheckAdmin(); err != nil {
+		return err
+	}
+	if !s.backupMutex.TryLock() {
+		return errcode.New(errcode.Overloaded, "the node is writing another backup")
+	}
+	defer s.backupMutex.Unlock()
+	header := backup.Header{History: read.view.Position().History, Index: read.Index, Time: time.Unix(0, read.view.Time())}
+	err := backup.Write(output, header, read.view)
+	return cmp.Or(read.Err(), err)
+}
