@@ -12,7 +12,7 @@ Local profile: five voters and 60 replicas in six emulated regions, 5% loss, 3,0
 the leader were killed and restarted. Scaled down: 40,000 keys instead of 4M, and read load on 5 replicas of 60.
 
 **This is one run on a busy machine**: a 32-vCPU AMD EPYC guest with one disk for all 65 nodes, 78% and then 94% busy,
-more than half of that with other work. The emulator delivered 11% of packets more than 5 ms late, and the nodes last
+partly with other work. The emulator delivered 11% of packets more than 5 ms late, and the nodes last
 measured 37 ms inside a region instead of 20. Rerun the baseline beside any commit that is compared with it.
 
 | | Replica kills, 90 s | Leader kill, 30 s | Both |

@@ -2,7 +2,7 @@
 
 The headline needs, for each of about 2M transactions, the time at which the last of 900 replicas served it. Each observer
 shares one core with its replicas, all records must fit in 64 MiB, hosts have different clocks, and any wrong answer must
-show. All figures here are from a shared 32-vCPU AMD EPYC guest that was 69-94% busy, so CPU costs are pessimistic.
+show. All figures here are from a shared 32-vCPU AMD EPYC guest that was 64-94% busy, so CPU costs are pessimistic.
 
 ## What an observer records
 
@@ -29,8 +29,10 @@ Values come from templates with random fields, not from a corpus, whose repeats 
 at 776 MB/s on one core, and a 3 GB checkpoint takes 9 s on one core (written to memory). The compression ratio is 4.57,
 against 4.0 for the storage experiment's data.
 
-The read load over HTTP is expensive: 0.24 core in the generator for 6,700 reads/s, and 0.22 more in the replica, even
-at 16 reads a request. One-core hosts should use RESP.
+We expected RESP to make the read load cheap. At 6,700 reads/s and 16 to a round trip, a host's observer took 0.24 core
+over HTTP and 0.19-0.28 over RESP; the profile showed system calls and wakeups, not parsing. At 64 to a round trip it took
+0.12, so that is the default on real hosts. A read's latency is that of its whole batch. The final scan of 3 GB takes 54 s
+when observer and replica share one core.
 
 ## The emulated network
 
@@ -54,6 +56,9 @@ backlog from the window before looked like a gap of 7.9 s while writes were bein
 "First becomes current" needs a definition that does not ask the product: we use the first moment at which a replica serves
 everything acknowledged more than 500 ms earlier. Eligibility is decided at a transaction's scheduled time. If a replica
 is killed while a transaction is overdue there, the wait until the kill counts, so a kill cannot hide a stall.
+
+The first version excused a region that had lost only its paths to the voters, as if it were isolated. The sample count per
+region gave that away. With the fix, that window's p99 was 1,193 ms instead of 190 (12 replicas, 500 changes/s).
 
 Hosts exchange no commands, so "kill the busiest sources" cannot rank them. Each host applies a threshold instead.
 
@@ -82,3 +87,7 @@ most 20,000 keys, mostly three at a time, with BBR.
 A first NATS run without loss gave 6,289 / 8,933 with 20 s of startup and 5 s of warm-up, probably because the mirrors were
 still copying the initial data. The table's run had 30 s and 15 s. Its tail comes in short spikes; we suspect BBR's periodic
 round-trip probe, so CUBIC should be tried too when there is no loss.
+
+Durable writes/s with five voters on one host and 500 writers, alternately for 8 s each (`throughput --duration 8s`), were
+20,831 / 10,586 / 9,727 for Epilog at `c9873dd` and 6,751 / 5,991 / 8,126 for etcd 3.7.4. The machine's load average was
+67-83, so the ratio needs a quiet rerun.

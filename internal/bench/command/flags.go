@@ -32,6 +32,7 @@ type scenarioFlags struct {
 	ChangesPerSecond int           `default:"3000" help:"Puts and deletes per second."`
 	ReadsPerSecond   int           `default:"6700" help:"Reads per second at each replica with read load."`
 	ReadEvery        int           `default:"${read_every=1}" help:"Give read load to every Nth replica; 0 for none."`
+	ReadBatchSize    int           `default:"${read_batch_size=64}" help:"Reads in each round trip."`
 	ReadProtocol     string        `enum:"http,resp" default:"${read_protocol=resp}" help:"Protocol of the read load on Epilog: ${enum}."`
 	Loss             float64       `default:"0.05" help:"Fraction of packets lost in each direction."`
 	LogRetention     time.Duration `default:"10m" help:"How long nodes keep the log."`
@@ -50,7 +51,7 @@ func (f scenarioFlags) buildPlan(hosts []plan.Host, profile string, maxRecordSiz
 	}
 	return plan.New(plan.Settings{
 		System: f.System, Profile: profile, Dataset: f.getDataset(), ChangesPerSecond: f.ChangesPerSecond,
-		ReadsPerSecond: f.ReadsPerSecond, ReadEvery: f.ReadEvery, ReadProtocol: f.ReadProtocol,
+		ReadsPerSecond: f.ReadsPerSecond, ReadEvery: f.ReadEvery, ReadBatchSize: f.ReadBatchSize, ReadProtocol: f.ReadProtocol,
 		Loss: f.Loss, LogRetention: f.LogRetention, StartupTime: f.StartupTime, WarmUpTime: f.WarmUpTime,
 		BasePort: f.BasePort, ServerArguments: f.ServerArgs, MaxRecordSize: maxRecordSize,
 	}, hosts, windows)

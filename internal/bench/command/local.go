@@ -20,7 +20,7 @@ import (
 type localCommand struct {
 	Voters   int           `default:"5" help:"Number of voters."`
 	Replicas int           `default:"60" help:"Number of replicas, spread over six regions."`
-	Flags    scenarioFlags `embed:"" set:"keys=40000" set:"scenario=baseline" set:"read_every=11" set:"read_protocol=http" set:"startup_time=10s" set:"warm_up_time=10s"` //nolint:staticcheck // kong takes one tag per variable.
+	Flags    scenarioFlags `embed:"" set:"keys=40000" set:"scenario=baseline" set:"read_every=11" set:"read_batch_size=16" set:"read_protocol=http" set:"startup_time=10s" set:"warm_up_time=10s"` //nolint:staticcheck // kong takes one tag per variable.
 	Output   string        `type:"path" placeholder:"DIR" help:"New directory for the plan, logs, records and report (default: a temporary one, which is kept)."`
 	JSON     bool          `name:"json" help:"Print JSON instead of text."`
 }

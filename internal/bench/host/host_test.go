@@ -118,7 +118,7 @@ func (s *fakeSystem) Scan(ctx context.Context, prefix string, minIndex uint64, v
 func newConfig(t *testing.T, defect string) Config {
 	kill := plan.Fault{Action: plan.Kill, At: time.Second, Duration: time.Second, Empty: true, Nodes: []string{"replica-2"}}
 	p, err := plan.New(plan.Settings{
-		Dataset: dataset.Dataset{Seed: 1, KeyCount: 200, MeanItemSize: 200}, ChangesPerSecond: 1000, ReadsPerSecond: 200, ReadEvery: 1,
+		Dataset: dataset.Dataset{Seed: 1, KeyCount: 200, MeanItemSize: 200}, ChangesPerSecond: 1000, ReadsPerSecond: 200, ReadEvery: 1, ReadBatchSize: 16,
 		StartupTime: 2 * time.Second, WarmUpTime: time.Millisecond, BasePort: 7000,
 	}, []plan.Host{{Address: "127.0.0.1", Region: "test", VoterCount: 1, ReplicaCount: 2}},
 		[]plan.Window{{Name: "test", Duration: 3 * time.Second, Faults: []plan.Fault{kill}}})

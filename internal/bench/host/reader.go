@@ -14,9 +14,7 @@ import (
 )
 
 const (
-	// readBatchSize reads share one round trip, so that the generator costs less
-	// than the server whose core it shares.
-	readBatchSize = 16
+	checkKeyCount = 16
 	checkInterval = 100 * time.Millisecond
 	// maxIndexLead is how far a checking read's minimum index may be ahead of the
 	// node: some tens of milliseconds of writes, so that the read has to wait.
@@ -48,10 +46,10 @@ func newReader(runner *nodeRunner, stream int) *reader {
 }
 
 // drawKeys returns distinct, skewed keys, about 40% of them absent.
-func (r *reader) drawKeys() []dataset.KeyID {
+func (r *reader) drawKeys(count int) []dataset.KeyID {
 	classes := [10]dataset.Class{dataset.Missing, dataset.Missing, dataset.Missing, dataset.Inserted} // The rest are Initial.
-	ids := make([]dataset.KeyID, 0, readBatchSize)
-	for len(ids) < readBatchSize {
+	ids := make([]dataset.KeyID, 0, count)
+	for len(ids) < count {
 		id := dataset.NewKeyID(r.Plan.Dataset.DrawRow(r.random), classes[r.random.IntN(len(classes))])
 		if !slices.Contains(ids, id) {
 			ids = append(ids, id)
@@ -86,7 +84,7 @@ func (r *reader) validateValues(ids []dataset.KeyID, values [][]byte, index uint
 
 // runLoad sends the open-loop read load while the node serves.
 func (r *reader) runLoad(ctx context.Context) {
-	interval := time.Second * readBatchSize / time.Duration(r.Plan.ReadsPerSecond)
+	interval := time.Second * time.Duration(r.Plan.ReadBatchSize) / time.Duration(r.Plan.ReadsPerSecond)
 	for scheduledAt := r.Plan.StartupTime; scheduledAt < r.Plan.End() && ctx.Err() == nil; scheduledAt += interval {
 		// Waiting behind an earlier batch counts as latency. A late timer does not.
 		start := scheduledAt
@@ -97,17 +95,17 @@ func (r *reader) runLoad(ctx context.Context) {
 		if r.servedIndex.Load() == 0 {
 			continue
 		}
-		ids := r.drawKeys()
+		ids := r.drawKeys(r.Plan.ReadBatchSize)
 		values, err := r.client.GetValues(ctx, r.formatKeys(ids))
 		latency := r.clock.now() - start
 		if errors.Is(err, driver.ErrWrongAnswer) {
 			r.reportWrongAnswer(err)
 		}
 		if err != nil {
-			r.updateUsage(scheduledAt, func(usage *record.Usage) { usage.FailedReadCount += readBatchSize })
+			r.updateUsage(scheduledAt, func(usage *record.Usage) { usage.FailedReadCount += uint64(len(ids)) })
 			continue
 		}
-		r.updateUsage(scheduledAt, func(usage *record.Usage) { usage.ReadLatency.AddDuration(latency, readBatchSize) })
+		r.updateUsage(scheduledAt, func(usage *record.Usage) { usage.ReadLatency.AddDuration(latency, uint64(len(ids))) })
 		r.validateValues(ids, values, 0)
 	}
 }
@@ -173,7 +171,7 @@ func (r *reader) readKeys(ctx context.Context, ids []dataset.KeyID, minIndex uin
 }
 
 func (r *reader) readRandomKeys(ctx context.Context, minIndex uint64) ([]record.Sample, error) {
-	return r.readKeys(ctx, r.drawKeys(), minIndex)
+	return r.readKeys(ctx, r.drawKeys(checkKeyCount), minIndex)
 }
 
 // readLargeRuleSet reads both ends of the large rule set and one key between them.

@@ -16,6 +16,8 @@ const (
 	randomKillDuration = 20 * time.Second
 	// faultSpacing lets a node recover before a random kill or after one.
 	faultSpacing = 30 * time.Second
+	// maxReadBatchSize distinct keys can be drawn from the smallest data set.
+	maxReadBatchSize = 128
 )
 
 // PlaceNodes returns a plan with nodes, but without windows or faults.
@@ -72,6 +74,8 @@ func (p *Plan) validate() error {
 	switch lastPort := p.BasePort + len(p.Nodes)*PortsPerNode; {
 	case p.BasePort < 1 || lastPort > math.MaxUint16:
 		return fmt.Errorf("%d nodes need ports %d to %d, expected ports in [1, 65535]", len(p.Nodes), p.BasePort, lastPort)
+	case p.ReadsPerSecond > 0 && (p.ReadBatchSize < 1 || p.ReadBatchSize > maxReadBatchSize):
+		return fmt.Errorf("the read batch size is %d, expected 1 to %d", p.ReadBatchSize, maxReadBatchSize)
 	case p.Loss < 0 || p.Loss >= 1:
 		return fmt.Errorf("loss is %v, expected a fraction in [0, 1)", p.Loss)
 	}
