@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"strings"
@@ -37,22 +38,28 @@ type call struct {
 	responseSize, reservedSize int64
 }
 
-func (s *Server) startCall(ctx context.Context) (c *call, err error) {
-	c = &call{ctx: ctx, server: s, service: s.config.Service}
-	if c.caller, err = s.identifyCaller(ctx); err != nil {
-		return nil, err
+func (s *Server) startCall(ctx context.Context) (*call, error) {
+	c := &call{ctx: ctx, server: s, service: s.config.Service}
+	return c, c.readMetadata(func(key string) string { return getMetadata(ctx, key) })
+}
+
+// readMetadata authenticates the call and parses its options.
+func (c *call) readMetadata(getValue func(key string) string) (err error) {
+	secret := cmp.Or(getValue(rpctypes.TokenFieldNameGRPC), getValue(rpctypes.TokenFieldNameSwagger))
+	if c.caller, err = c.server.identifyCaller(c.ctx, secret); err != nil {
+		return err
 	}
-	if text := getMetadata(ctx, minIndexKey); text != "" {
+	if text := getValue(minIndexKey); text != "" {
 		if c.minIndex, err = strconv.ParseUint(text, 10, 63); err != nil {
-			return nil, errcode.New(errcode.InvalidRequest, "%s is %.40q, expected an index", minIndexKey, text)
+			return errcode.New(errcode.InvalidRequest, "%s is %.40q, expected an index", minIndexKey, text)
 		}
 	}
-	if text := getMetadata(ctx, maxStalenessKey); text != "" {
+	if text := getValue(maxStalenessKey); text != "" {
 		if c.maxStaleness, err = time.ParseDuration(text); err != nil || c.maxStaleness <= 0 {
-			return nil, errcode.New(errcode.InvalidRequest, "%s is %.40q, expected a positive duration such as 5s", maxStalenessKey, text)
+			return errcode.New(errcode.InvalidRequest, "%s is %.40q, expected a positive duration such as 5s", maxStalenessKey, text)
 		}
 	}
-	return c, nil
+	return nil
 }
 
 func getMetadata(ctx context.Context, key string) string {
@@ -62,14 +69,10 @@ func getMetadata(ctx context.Context, key string) string {
 	return ""
 }
 
-func (s *Server) identifyCaller(ctx context.Context) (*service.Caller, error) {
-	secret := getMetadata(ctx, rpctypes.TokenFieldNameGRPC)
-	if secret == "" {
-		secret = strings.TrimPrefix(getMetadata(ctx, rpctypes.TokenFieldNameSwagger), "Bearer ")
-	}
+func (s *Server) identifyCaller(ctx context.Context, secret string) (*service.Caller, error) {
 	switch {
 	case secret != "":
-		return s.config.Service.Authenticate(ctx, secret)
+		return s.config.Service.Authenticate(ctx, strings.TrimPrefix(secret, "Bearer "))
 	case s.config.IsLoopback:
 		return service.Anonymous, nil
 	default:
@@ -111,17 +114,16 @@ func (c *call) openRead(isSerializable bool, maxRevision int64) (service.Read, e
 	}
 	read, err := c.service.OpenRead(c.ctx, c.caller, &options)
 	if err == nil {
-		c.reportStaleness(read.Freshness)
+		_ = grpc.SetHeader(c.ctx, metadata.MD{stalenessKey: {formatStaleness(read.Freshness)}}) // Neither transport fails it.
 	} else if errcode.Of(err) == errcode.IndexNotReached && options.MinIndex > c.minIndex {
 		err = rpctypes.ErrGRPCFutureRev
 	}
 	return read, err
 }
 
-func (c *call) reportStaleness(freshness service.Freshness) {
-	text := "unknown"
+func formatStaleness(freshness service.Freshness) string {
 	if milliseconds := apitypes.ToMilliseconds(freshness.Staleness, freshness.IsStalenessKnown); milliseconds != nil {
-		text = strconv.FormatInt(*milliseconds, 10)
+		return strconv.FormatInt(*milliseconds, 10)
 	}
-	_ = grpc.SetHeader(c.ctx, metadata.MD{stalenessKey: {text}}) // It fails only if the client has left.
+	return "unknown"
 }

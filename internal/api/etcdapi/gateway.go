@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/api/grpcserver"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/service"
 )
@@ -89,9 +90,9 @@ func (s *Server) serveGatewayCall(m method, stream *gatewayStream, request *http
 
 // readBody reads a large body only from a client that may use the store.
 func (s *Server) readBody(stream *gatewayStream, request *http.Request) ([]byte, error) {
-	maxSize, sizeErr := int64(maxRequestSize), rpctypes.ErrGRPCRequestTooLarge
-	if caller, err := s.identifyCaller(stream.ctx); err != nil {
-		maxSize, sizeErr = maxHeaderSize, err // Enough for Authenticate.
+	maxSize, sizeErr := int64(grpcserver.MaxRequestSize), rpctypes.ErrGRPCRequestTooLarge
+	if caller, err := s.identifyCaller(stream.ctx, getMetadata(stream.ctx, rpctypes.TokenFieldNameSwagger)); err != nil {
+		maxSize, sizeErr = grpcserver.MaxHeaderSize, err // Enough for Authenticate.
 	} else if caller == service.Anonymous && request.Host != "" && !apitypes.IsLoopbackHost(request.Host) {
 		// A web page can point its own DNS name at loopback, but cannot change the Host header.
 		return nil, status.Errorf(codes.PermissionDenied, "epilog: Host is %.200q; without a token it must be localhost or a loopback address", request.Host)
@@ -150,10 +151,9 @@ func (g *gatewayStream) RecvMsg(message any) error {
 }
 
 func (g *gatewayStream) SendMsg(message any) error {
-	if encoded, isEncoded := message.(encodedRange); isEncoded {
-		defer encoded.Free()
+	if encoded, isEncoded := message.(grpcserver.Encoded); isEncoded {
 		response := &pb.RangeResponse{}
-		if err := proto.Unmarshal(encoded.ReadOnlyData(), response); err != nil {
+		if err := proto.Unmarshal(encoded, response); err != nil {
 			return fmt.Errorf("decode the response: %w", err)
 		}
 		message = response

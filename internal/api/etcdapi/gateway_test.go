@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/api/grpcserver"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -59,7 +60,7 @@ func TestGateway(t *testing.T) {
 	}
 	requireResponse(f.callGateway(f.ctx, "GET", base+"/version", "", ""), 200, `"etcdcluster":"3.7.0"`)
 	requireResponse(f.callGateway(f.ctx, "POST", base+"/v3/kv/put", "", `{"key":"YQ=="}`), 400, "user name is empty")
-	requireResponse(f.callGateway(f.ctx, "POST", base+"/v3/kv/range", "", strings.Repeat(" ", maxRequestSize+1)), 400, "too large")
+	requireResponse(f.callGateway(f.ctx, "POST", base+"/v3/kv/range", "", strings.Repeat(" ", grpcserver.MaxRequestSize+1)), 400, "too large")
 	requireResponse(f.callGateway(f.ctx, "POST", "http://other.invalid/v3/kv/range", "", `{"key":"YQ=="}`), 403, "Host")
 	f.IsNotReady.Store(true)
 	requireResponse(f.callGateway(f.ctx, "GET", base+"/health", "", ""), 503, `"health":"false"`)

@@ -17,9 +17,8 @@ const (
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
-// acceptConnections passes HTTP/2 connections to gRPC's own transport, which is
-// much faster than its net/http adapter, and the others to the gateway.
-func (s *Server) acceptConnections(socket net.Listener, grpcQueue, gatewayQueue *connectionQueue) error {
+// acceptConnections passes HTTP/2 connections to gRPC, and the others to the gateway.
+func (s *Server) acceptConnections(socket net.Listener, gatewayQueue *connectionQueue) error {
 	tlsConfig := s.config.TLS.Clone()
 	if tlsConfig != nil {
 		// gRPC clients offer only h2. Those that offer both, such as curl, need the gateway.
@@ -30,7 +29,7 @@ func (s *Server) acceptConnections(socket net.Listener, grpcQueue, gatewayQueue 
 		connection, err := socket.Accept()
 		switch {
 		case err == nil:
-			go s.routeConnection(connection, grpcQueue, gatewayQueue)
+			go s.routeConnection(connection, gatewayQueue)
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:
@@ -40,7 +39,7 @@ func (s *Server) acceptConnections(socket net.Listener, grpcQueue, gatewayQueue 
 	}
 }
 
-func (s *Server) routeConnection(connection net.Conn, grpcQueue, gatewayQueue *connectionQueue) {
+func (s *Server) routeConnection(connection net.Conn, gatewayQueue *connectionQueue) {
 	ctx, cancel := context.WithTimeout(s.stopping, handshakeTimeout)
 	defer cancel()
 	cancelClose := context.AfterFunc(ctx, func() { connection.Close() })
@@ -48,15 +47,26 @@ func (s *Server) routeConnection(connection net.Conn, grpcQueue, gatewayQueue *c
 	if _, err := io.ReadFull(connection, prefix); err != nil || !cancelClose() {
 		return
 	}
-	queue := gatewayQueue
+	connection = &prefixedConnection{Conn: connection, prefix: prefix}
 	if string(prefix) == http2Preface {
-		queue = grpcQueue
+		s.serveGRPC(connection)
+		return
 	}
 	select {
-	case queue.connections <- &prefixedConnection{Conn: connection, prefix: prefix}:
-	case <-queue.closed:
+	case gatewayQueue.connections <- connection:
+	case <-gatewayQueue.closed:
 		connection.Close()
 	}
+}
+
+func (s *Server) serveGRPC(connection net.Conn) {
+	if !s.connectionSlots.TryAcquire(1) { // Shutdown is waiting for all of them.
+		connection.Close()
+		return
+	}
+	defer s.connectionSlots.Release(1)
+	defer context.AfterFunc(s.closing, func() { connection.Close() })()
+	s.grpc.ServeConnection(s.stopping, connection)
 }
 
 // prefixedConnection replays the bytes that routeConnection has consumed.

@@ -4,9 +4,12 @@ import (
 	"context"
 	"strings"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/hulvane/epilog/internal/api/grpcserver"
 )
 
 // method is one supported RPC. Exactly one of its handlers is set.
@@ -31,21 +34,13 @@ func (s *Server) listMethods() []method {
 	}
 }
 
-func registerMethods(server *grpc.Server, methods []method) {
-	services := map[string]*grpc.ServiceDesc{}
+func (s *Server) newGRPCServer(methods []method) *grpcserver.Server {
+	server := &grpcserver.Server{Methods: map[string]*grpcserver.Method{}, Unknown: grpcserver.Method{Stream: s.refuseUnsupportedMethod}}
 	for _, m := range methods {
-		if services[m.service] == nil {
-			services[m.service] = &grpc.ServiceDesc{ServiceName: "etcdserverpb." + m.service}
-		}
-		if description := services[m.service]; m.unary != nil {
-			description.Methods = append(description.Methods, grpc.MethodDesc{MethodName: m.name, Handler: m.unary})
-		} else {
-			description.Streams = append(description.Streams, grpc.StreamDesc{StreamName: m.name, Handler: m.stream, ServerStreams: true, ClientStreams: true})
-		}
+		server.Methods["/etcdserverpb."+m.service+"/"+m.name] = &grpcserver.Method{Unary: m.unary, Stream: m.stream}
 	}
-	for _, description := range services {
-		server.RegisterService(description, nil)
-	}
+	server.Methods[pb.KV_Range_FullMethodName].Inline = s.answerRangeInline
+	return server
 }
 
 func adaptUnary[Request, Response any](s *Server, serve func(*call, *Request) (Response, error)) grpc.MethodHandler {

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
+	"github.com/hulvane/epilog/internal/api/grpcserver"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/service"
@@ -66,11 +67,11 @@ func validateRange(request *pb.RangeRequest) error {
 	return nil
 }
 
-func (c *call) serveRange(request *pb.RangeRequest) (response encodedRange, err error) {
+func (c *call) serveRange(request *pb.RangeRequest) (response grpcserver.Encoded, err error) {
 	err = c.useRangeState(request, func(read *service.Read, currentIndex uint64) error {
 		result, err := c.selectItems(read, request)
 		if err == nil {
-			response = result.encodeResponse(c.server.memberID, currentIndex)
+			response = result.appendResponse(nil, c.server.memberID, currentIndex)
 		}
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -16,11 +17,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/keepalive"
 
+	"github.com/hulvane/epilog/internal/api/grpcserver"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/service"
 )
@@ -38,20 +36,10 @@ const (
 )
 
 const (
-	// maxRequestSize is twice etcd's default. gRPC reads a message before the memory
-	// budget can admit it, so larger requests must use the HTTP API.
-	maxRequestSize = 4 << 20
-	// maxStreamsPerConnection bounds the goroutines of one client, which queues the rest.
-	maxStreamsPerConnection = 1024
-	// minPingInterval is half of CoreDNS's keepalive interval.
-	minPingInterval = 2500 * time.Millisecond
-	// keepaliveInterval is how soon the watches of a vanished client are released.
-	keepaliveInterval = time.Minute
 	// handshakeTimeout allows a TLS handshake and a header across the world at 20% loss.
 	handshakeTimeout = 15 * time.Second
 	// idleTimeout exceeds that of common HTTP clients, so they close first.
-	idleTimeout   = 5 * time.Minute
-	maxHeaderSize = 16 << 10
+	idleTimeout = 5 * time.Minute
 )
 
 // Config configures a Server.
@@ -70,13 +58,16 @@ type Config struct {
 type Server struct {
 	config   Config
 	memberID uint64
-	grpc     *grpc.Server
+	grpc     *grpcserver.Server
 	gateway  *http.Server
-	// responseBudget bounds the bytes of the large responses under construction.
+	// responseBudget bounds the bytes of the large responses that are being built or sent.
 	responseBudget *semaphore.Weighted
 
-	stopping  context.Context
-	startStop context.CancelFunc
+	// stopping ends at Shutdown or Close, and closing only at Close.
+	stopping, closing     context.Context
+	startStop, startClose context.CancelFunc
+	// connectionSlots has one unit taken for each open gRPC connection.
+	connectionSlots *semaphore.Weighted
 
 	requestCount atomic.Uint64
 	errorsMutex  sync.Mutex
@@ -91,21 +82,15 @@ func New(config Config) *Server {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{
-		config: config, memberID: computeMemberID(nodeStatus.Name),
+		config: config, memberID: computeMemberID(nodeStatus.Name), connectionSlots: semaphore.NewWeighted(math.MaxInt64),
 		responseBudget: semaphore.NewWeighted(responseBudgetSize), errorCounts: map[string]uint64{},
 	}
-	s.stopping, s.startStop = context.WithCancel(context.Background())
-	s.grpc = grpc.NewServer(
-		grpc.MaxRecvMsgSize(maxRequestSize), grpc.MaxHeaderListSize(maxHeaderSize),
-		grpc.MaxConcurrentStreams(maxStreamsPerConnection), grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval}),
-		grpc.UnknownServiceHandler(s.refuseUnsupportedMethod), grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(proto.Name)}),
-	)
+	s.closing, s.startClose = context.WithCancel(context.Background())
+	s.stopping, s.startStop = context.WithCancel(s.closing)
 	methods := s.listMethods()
-	registerMethods(s.grpc, methods)
+	s.grpc = s.newGRPCServer(methods)
 	s.gateway = &http.Server{
-		Handler: s.newGateway(methods), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
+		Handler: s.newGateway(methods), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: grpcserver.MaxHeaderSize,
 		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
 	return s
@@ -116,35 +101,24 @@ func New(config Config) *Server {
 func (s *Server) Serve(socket net.Listener) error {
 	defer socket.Close()
 	defer context.AfterFunc(s.stopping, func() { socket.Close() })()
-	grpcQueue, gatewayQueue := newConnectionQueue(socket.Addr()), newConnectionQueue(socket.Addr())
-	// Each of these fails only once it has been stopped.
-	go func() { _ = s.grpc.Serve(grpcQueue) }()
-	go func() { _ = s.gateway.Serve(gatewayQueue) }()
-	return s.acceptConnections(socket, grpcQueue, gatewayQueue)
+	gatewayQueue := newConnectionQueue(socket.Addr())
+	go func() { _ = s.gateway.Serve(gatewayQueue) }() // It fails only once it has been stopped.
+	return s.acceptConnections(socket, gatewayQueue)
 }
 
 // Shutdown stops accepting, ends the watches so that their clients reconnect,
 // and waits for the other requests until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.startStop()
-	stopped := make(chan struct{})
-	go func() {
-		s.grpc.GracefulStop()
-		close(stopped)
-	}()
-	err := s.gateway.Shutdown(ctx)
-	select {
-	case <-stopped:
+	if err := cmp.Or(s.gateway.Shutdown(ctx), s.connectionSlots.Acquire(ctx, math.MaxInt64)); err != nil {
 		return err
-	case <-ctx.Done():
-		return ctx.Err()
 	}
+	return s.Close()
 }
 
 // Close drops every connection.
 func (s *Server) Close() error {
-	s.startStop()
-	s.grpc.Stop()
+	s.startClose()
 	return s.gateway.Close()
 }
 

@@ -279,16 +279,15 @@ func TestLargeRanges(t *testing.T) {
 	}
 }
 
-func FuzzEncodeResponse(f *testing.F) {
+func FuzzAppendResponse(f *testing.F) {
 	f.Add([]byte("key"), []byte{}, uint64(0), uint8(0))
 	f.Add([]byte("key"), make([]byte, 20_000), uint64(math.MaxInt64), uint8(3))
 	f.Fuzz(func(t *testing.T, key, value []byte, index uint64, itemCount uint8) {
 		item := kv.Item{Key: key, Value: value, ModIndex: index, CreateIndex: index / 2, Version: index / 3}
 		result := rangeResult{items: slices.Repeat([]kv.Item{item}, int(itemCount)), count: int64(index / 5), hasMore: itemCount%2 == 1}
 		server, actual := &Server{memberID: ^index}, &pb.RangeResponse{}
-		encoded := result.encodeResponse(server.memberID, index)
-		defer encoded.Free()
-		if err := proto.Unmarshal(encoded.ReadOnlyData(), actual); err != nil || !proto.Equal(actual, result.buildResponse(server.newHeader(index))) {
+		encoded := result.appendResponse(nil, server.memberID, index)
+		if err := proto.Unmarshal(encoded, actual); err != nil || !proto.Equal(actual, result.buildResponse(server.newHeader(index))) {
 			t.Fatalf("decoded response = %v, %v, expected that of buildResponse", actual, err)
 		}
 	})

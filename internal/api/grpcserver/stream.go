@@ -1,0 +1,199 @@
+package grpcserver
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+var errStreamClosed = status.Error(codes.Canceled, "the stream is closed")
+
+// stream is one call. It implements the methods of grpc.ServerStream and
+// grpc.ServerTransportStream that are defined here. Exported methods lock the
+// connection's mutex, and the others require it.
+type stream struct {
+	grpc.ServerStream // Always nil.
+
+	connection                    *connection
+	id                            uint32
+	path                          string
+	method                        *Method
+	requestHeader, responseHeader []hpack.HeaderField
+
+	// ctx and cancel are set when the handler starts.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	// input holds the bytes that RecvMsg has not consumed.
+	input        []byte
+	inputChanged sync.Cond
+	sendWindow   int
+
+	isInputEnded, isHandlerRunning, isHeaderSent, isClosed bool
+}
+
+// splitMessage returns the first message of input, or nil if it is incomplete.
+func splitMessage(input []byte) (message, rest []byte, err error) {
+	if len(input) < prefixSize {
+		return nil, input, nil
+	}
+	switch size := int(binary.BigEndian.Uint32(input[1:])); {
+	case input[0] != 0:
+		return nil, input, status.Error(codes.Unimplemented, "compressed messages are not supported")
+	case size > MaxRequestSize:
+		return nil, input, status.Errorf(codes.ResourceExhausted, "request size in bytes is %d, over the limit of %d", size, MaxRequestSize)
+	case len(input) < prefixSize+size:
+		return nil, input, nil
+	default:
+		return input[prefixSize:][:size], input[prefixSize+size:], nil
+	}
+}
+
+// receiveData answers the call inline or starts its handler, once that is possible.
+func (s *stream) receiveData(data []byte, isLast bool) {
+	if s.isInputEnded = isLast; isLast && len(s.input) == 0 && !s.isHandlerRunning && s.answerInline(data) {
+		return
+	}
+	s.input, s.connection.unreadSize = append(s.input, data...), s.connection.unreadSize+len(data)
+	if s.isHandlerRunning {
+		s.inputChanged.Broadcast()
+	} else if _, _, err := splitMessage(s.input); err != nil || isLast || s.method.Stream != nil {
+		s.startHandler()
+	}
+}
+
+func (s *stream) answerInline(input []byte) (isAnswered bool) {
+	request, _, _ := splitMessage(input) // The handler reports any error.
+	if request == nil || s.method.Inline == nil {
+		return false
+	}
+	response, header := s.method.Inline(s.requestHeader, request, s.connection.inlineBuffer[:0])
+	// This goroutine receives the window updates, so it must not wait for one.
+	if response == nil || prefixSize+len(response) > s.getSendWindow() {
+		return false
+	}
+	s.connection.inlineBuffer = response
+	s.encodeHeader(header)
+	s.writeHeaderBlock(false)
+	s.sendStatus(s.writeMessage(response))
+	return true
+}
+
+func (s *stream) startHandler() {
+	c, incoming := s.connection, make(metadata.MD, len(s.requestHeader))
+	for _, field := range s.requestHeader {
+		incoming[field.Name] = append(incoming[field.Name], field.Value)
+	}
+	s.ctx, s.cancel = context.WithCancel(grpc.NewContextWithServerTransportStream(metadata.NewIncomingContext(c.ctx, incoming), transportStream{s}))
+	s.isHandlerRunning = true
+	c.goroutines.Go(func() {
+		err := runMethod(s.method, s)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		s.isHandlerRunning = false
+		s.sendStatus(err)
+		c.requestFlush()
+	})
+}
+
+func runMethod(method *Method, call grpc.ServerStream) error {
+	if method.Stream != nil {
+		return method.Stream(nil, call)
+	}
+	response, err := method.Unary(nil, call.Context(), call.RecvMsg, nil)
+	if err != nil {
+		return err
+	}
+	return call.SendMsg(response)
+}
+
+func (s *stream) Context() context.Context { return s.ctx }
+
+func (s *stream) Method() string { return s.path }
+
+// SetHeader adds to the header, which is sent with the first message.
+func (s *stream) SetHeader(header metadata.MD) error {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	for name, values := range header {
+		for _, value := range values {
+			s.responseHeader = append(s.responseHeader, hpack.HeaderField{Name: name, Value: value})
+		}
+	}
+	return nil
+}
+
+// transportStream exists because the two interfaces of a stream disagree on SetTrailer.
+type transportStream struct{ *stream }
+
+func (transportStream) SetTrailer(metadata.MD) error { return errors.ErrUnsupported }
+
+func (s *stream) RecvMsg(target any) error {
+	s.connection.mutex.Lock()
+	message, err := s.consumeMessage()
+	s.connection.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	if err := proto.Unmarshal(message, target.(proto.Message)); err != nil {
+		return status.Errorf(codes.InvalidArgument, "decode the request: %v", err)
+	}
+	return nil
+}
+
+func (s *stream) consumeMessage() ([]byte, error) {
+	c := s.connection
+	for ; !s.isClosed; s.inputChanged.Wait() {
+		switch message, rest, err := splitMessage(s.input); {
+		case err != nil:
+			return nil, err
+		case message != nil:
+			if s.input, c.unreadSize = rest, c.unreadSize-prefixSize-len(message); len(rest) == 0 {
+				s.input = nil
+			}
+			if !s.isInputEnded {
+				err = c.framer.WriteWindowUpdate(s.id, uint32(prefixSize+len(message)))
+				c.requestFlush()
+			}
+			return message, err
+		case !s.isInputEnded:
+		case len(s.input) == 0 && s.method.Stream != nil:
+			return nil, io.EOF
+		default:
+			return nil, status.Error(codes.InvalidArgument, "the request is truncated")
+		}
+	}
+	return nil, errStreamClosed
+}
+
+// SendMsg sends a proto.Message or an Encoded. It must not be called concurrently.
+func (s *stream) SendMsg(message any) (err error) {
+	encoded, isEncoded := message.(Encoded)
+	if !isEncoded {
+		if encoded, err = proto.Marshal(message.(proto.Message)); err != nil {
+			return status.Errorf(codes.Internal, "encode the response: %v", err)
+		}
+	}
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	if s.isClosed {
+		return errStreamClosed
+	}
+	if !s.isHeaderSent {
+		s.encodeHeader(s.responseHeader...)
+		s.writeHeaderBlock(false)
+	}
+	if s.method.Stream != nil { // A unary response is flushed with its status.
+		defer s.connection.requestFlush()
+	}
+	return s.writeMessage(encoded)
+}
