@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hulvane/epilog/internal/bench/checker"
@@ -92,16 +94,12 @@ func restartEachNode(r *run) {
 // outlastRetention pauses a voter and a replica, so that their watches stay open across the snapshot.
 func outlastRetention(r *run) {
 	// Beside the block log, the Raft log and gossip's memory must lose the missed blocks.
-	const maxRaftLogSize, largeValueSize, gossipWindowDuration = 32 << 20, 1 << 20, 6 * time.Second
+	const gossipWindowDuration = 6 * time.Second
 	nodes := []*node{r.listVotersFromLeader()[1], r.replicas[0]}
 	r.pauseNodes(nodes...)
 	r.runLoad(signalDelay)
 	missedIndex := r.waitForCommit(r.replicas[1])
-	for writtenSize := 0; writtenSize < maxRaftLogSize*2; writtenSize += largeValueSize {
-		r.waitUntil(recoveryTimeout, "a large value commits", func() bool {
-			return r.workload.WriteOnce(r.replicas[1].getEndpoint(), "large", largeValueSize).Index != 0
-		})
-	}
+	r.overflowRaftLog(r.replicas[1])
 	r.runLoad(gossipWindowDuration)
 	for _, source := range excludeNodes(r.listNodes(), nodes...) {
 		r.waitUntil(recoveryTimeout, source.Name+" has trimmed the missed log", func() bool { return r.isCompacted(source, missedIndex) })
@@ -112,6 +110,24 @@ func outlastRetention(r *run) {
 		r.waitUntil(recoveryTimeout, n.Name+" reports a snapshot", func() bool { return r.getStatus(n).SnapshotsInstalled > 0 })
 	}
 	r.runLoad(observationDuration)
+}
+
+// overflowRaftLog commits more than the 32 MiB that the Raft log keeps. Padding compresses to about 60%.
+func (r *run) overflowRaftLog(n *node) {
+	const valueSize, valueCount, writerCount = 64 << 10, 1000, 8
+	var committedCount atomic.Int64
+	r.waitUntil(3*recoveryTimeout, "64 MB of values have committed", func() bool {
+		var group sync.WaitGroup
+		for range writerCount {
+			group.Go(func() {
+				for committedCount.Load() < valueCount && r.workload.WriteOnce(n.getEndpoint(), "large", valueSize).Index != 0 {
+					committedCount.Add(1)
+				}
+			})
+		}
+		group.Wait()
+		return committedCount.Load() >= valueCount
+	})
 }
 
 // isCompacted reports whether n refuses to watch from index.
