@@ -44,6 +44,8 @@ type Workload struct {
 	mutex     sync.Mutex
 	history   checker.History
 	endpoints []Endpoint
+	// writerCounts holds the number of unfinished writes that began at each node.
+	writerCounts map[string]int
 	// highestIndex is the highest index in any acknowledgement.
 	highestIndex uint64
 	// watchIndexes holds the index that each endpoint's watcher has reached.
@@ -52,7 +54,10 @@ type Workload struct {
 
 // Start starts the clients. The caller must call Finish, which closes the endpoints.
 func Start(ctx context.Context, config Config) *Workload {
-	w := &Workload{config: config, runID: cryptorand.Text()[:6], epoch: time.Now(), watchIndexes: map[Endpoint]uint64{}}
+	w := &Workload{
+		config: config, runID: cryptorand.Text()[:6], epoch: time.Now(),
+		writerCounts: map[string]int{}, watchIndexes: map[Endpoint]uint64{},
+	}
 	w.watchContext, w.stopWatches = context.WithCancel(ctx)
 	w.loadContext, w.stopLoad = context.WithCancel(w.watchContext)
 	w.AddEndpoints(config.Endpoints)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,10 +67,23 @@ func generatePadding(random *rand.Rand, size int) string {
 	return string(padding)
 }
 
+// acquireWriteEndpoint returns an endpoint of a node with the fewest writers. With
+// a uniform choice, all writers would soon wait at a faulty node and the load would stop.
+func (w *Workload) acquireWriteEndpoint(random *rand.Rand) (chosen Endpoint) {
+	endpoints := w.listEndpoints(func(features Features) bool { return features.Writes })
+	random.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+	w.withLock(func() {
+		chosen = slices.MinFunc(endpoints, func(a, b Endpoint) int { return w.writerCounts[a.Node] - w.writerCounts[b.Node] })
+		w.writerCounts[chosen.Node]++
+	})
+	return chosen
+}
+
 func (w *Workload) sendRandomWrite(random *rand.Rand) {
 	w.writeGate.RLock()
 	defer w.writeGate.RUnlock()
-	endpoint := w.chooseEndpoint(random, func(features Features) bool { return features.Writes })
+	endpoint := w.acquireWriteEndpoint(random)
+	defer w.withLock(func() { w.writerCounts[endpoint.Node]-- })
 	features, request, abandon := endpoint.GetFeatures(), w.newMarkedRequest(), abandonProbability
 	register := w.chooseRegister(random)
 	groupPrefix, groupKeys := w.chooseGroup(random)
@@ -97,7 +111,7 @@ func (w *Workload) sendRandomWrite(random *rand.Rand) {
 	if index := w.sendUntilSettled(random, endpoint, request, abandon); index != 0 && random.IntN(4) == 0 {
 		// Reading at once, elsewhere, races with the commit's dissemination.
 		reader := w.chooseEndpoint(random, func(Features) bool { return true })
-		w.Read(reader, checker.Query{Keys: []string{request.Ops[0].Key}, MinIndex: index})
+		w.loadGroup.Go(func() { w.Read(reader, checker.Query{Keys: []string{request.Ops[0].Key}, MinIndex: index}) })
 	}
 }
 
