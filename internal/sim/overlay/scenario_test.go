@@ -14,6 +14,7 @@ import (
 
 var (
 	seedFlag     = flag.Uint64("seed", 1, "seed of every simulation")
+	warmupFlag   = flag.Duration("warmup", 30*time.Second, "simulated time in which the overlay of a benchmark forms")
 	settleFlag   = flag.Duration("settle", 0, "simulated time from the start of a disturbance to the measurement")
 	durationFlag = flag.Duration("duration", 10*time.Second, "simulated time that each benchmark measures")
 )
@@ -172,7 +173,7 @@ func measureFleet(t testing.TB, fleet *Fleet, duration time.Duration) Report {
 func runBenchmark(b *testing.B, s scenario, replicaCount int) {
 	var r Report
 	for b.Loop() {
-		r = runScenario(b, s, buildConfig(replicaCount, simnet.RegionCount), 30*time.Second, *durationFlag)
+		r = runScenario(b, s, buildConfig(replicaCount, simnet.RegionCount), *warmupFlag, *durationFlag)
 	}
 	for unit, value := range map[string]time.Duration{
 		"p50": r.P50, "p99": r.P99, "max": r.Max, "staleness": r.MaxStaleness, "recovery": r.SlowestRecovery,
