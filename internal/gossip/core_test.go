@@ -72,6 +72,18 @@ func TestDeliveryOrder(t *testing.T) {
 	}
 }
 
+// After log damage, a voter's store can end before its compacted Raft log starts.
+func TestBlocksFromRaftAreDeliveredAfterGap(t *testing.T) {
+	core, afterGap := newTestCore(peer.Voter), sealBlocks(3)[2]
+	core.Publish(0, afterGap)
+	for now := time.Duration(0); now < 2*stallTimeout; now += maintenanceInterval {
+		core.Tick(now)
+	}
+	if actual := core.NextDelivery(); actual != afterGap {
+		t.Errorf("NextDelivery() = %v, expected block %d", actual, afterGap.Sequence)
+	}
+}
+
 func TestStalenessCountsFromProbeAndWaitsForStore(t *testing.T) {
 	core, first := newTestCore(peer.Replica), sealBlocks(1)[0]
 	response := reply{nonce: core.probes.nextNonce, confirmed: first.Position(), confirmedAge: time.Second}

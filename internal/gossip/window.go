@@ -134,7 +134,13 @@ func (w *window) getNextDelivery() *block.Block {
 	if consumed := selectNewer(w.applied, w.delivered); consumed.History == w.head.History {
 		sequence = max(sequence, consumed.Sequence+1)
 	}
-	if w.received.History != w.head.History || sequence > min(w.head.Sequence, w.received.Sequence) {
+	// Raft cannot apply its blocks to a store that lacks those before the window,
+	// and only a delivery tells catch-up about that gap.
+	last := w.received
+	if w.applied.Compare(block.Position{History: w.head.History, Sequence: w.first - 1}) < 0 {
+		last = w.head
+	}
+	if last.History != w.head.History || sequence > min(w.head.Sequence, last.Sequence) {
 		return nil
 	}
 	return w.blocks[sequence].block
