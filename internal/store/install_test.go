@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/block/blocktest"
@@ -123,4 +124,28 @@ func TestSnapshotSwitchesToHigherHistory(t *testing.T) {
 	if _, found := target.FindRequest(m.requests[0].id); found || installer.AddCheckpoint(lost) == nil {
 		t.Error("the store still accepts a request ID or checkpoint of the lost history")
 	}
+}
+
+func TestVoterKeepsCertifiedCheckpointBeyondRetention(t *testing.T) {
+	t.Parallel()
+	m, voter := newModel(1), openStore(t, Options{Directory: t.TempDir(), Voter: true, Retention: time.Nanosecond})
+	trimStore := func() {
+		m.extendLog(5, false)
+		applyLog(t, voter, m)
+		requireNoError(t, errors.Join(voter.dropOldCheckpoints(), voter.trimLog()))
+	}
+	expected := addCertifiedCheckpoint(t, voter, m, 5).Manifest
+	for range 2 {
+		m.extendLog(5, true)
+		applyLog(t, voter, m)
+		writePendingCheckpoint(t, voter)
+		trimStore()
+	}
+	actual, _ := voter.CertifiedCheckpoint()
+	requireEqual(t, "certified manifest", actual.Manifest, expected)
+	requireEqual(t, "first sequence", voter.FirstSequence(), expected.Position.Sequence+1)
+
+	expected = addCertifiedCheckpoint(t, voter, m, 5).Manifest
+	trimStore()
+	requireEqual(t, "first sequence after the next certificate", voter.FirstSequence(), expected.Position.Sequence+1)
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/store/delta"
 )
 
@@ -157,17 +158,35 @@ func (s *Store) maintainCheckpoints(ctx context.Context) error {
 
 // selectCheckpoints returns the checkpoints worth keeping at block time now. A
 // voter needs the last one that is older than Retention, and keeps later ones
-// only to bound the length of a replay.
+// only to bound the length of a replay. It also keeps the newest certified one:
+// peers accept no other, and certifying another may need those peers' votes.
 func (s *Store) selectCheckpoints(checkpoints []*Manifest, now int64) []*Manifest {
-	retention := int64(s.options.Retention)
-	for len(checkpoints) > 1 && (!s.options.Voter || checkpoints[1].Time < now-retention) {
-		checkpoints = checkpoints[1:]
+	retention, first, last := int64(s.options.Retention), 0, len(checkpoints)-1
+	for first < last && (!s.options.Voter || checkpoints[first+1].Time < now-retention) {
+		first++
 	}
-	checkpoints = slices.Clone(checkpoints)
-	if last := len(checkpoints) - 1; last >= 2 && checkpoints[last].Time-checkpoints[last-2].Time < retention/2 {
-		return slices.Delete(checkpoints, last-1, last)
+	certified := s.findNewestCertified(checkpoints)
+	var selected []*Manifest
+	for index, manifest := range checkpoints {
+		isRedundant := index > first && index == last-1 && checkpoints[last].Time-checkpoints[last-2].Time < retention/2
+		if index >= first && !isRedundant || s.options.Voter && manifest == certified {
+			selected = append(selected, manifest)
+		}
 	}
-	return checkpoints
+	return selected
+}
+
+// findNewestCertified returns nil if there is none. The empty store needs no certificate.
+func (s *Store) findNewestCertified(checkpoints []*Manifest) *Manifest {
+	certificates := s.lockGeneration().certificates
+	s.applyMutex.Unlock()
+	for _, manifest := range slices.Backward(checkpoints) {
+		certifies := func(certificate loggedCertificate) bool { return certificate.Sequence == manifest.Position.Sequence }
+		if manifest.Position == block.Origin || slices.ContainsFunc(certificates, certifies) {
+			return manifest
+		}
+	}
+	return nil
 }
 
 func (s *Store) dropOldCheckpoints() error {

@@ -84,7 +84,7 @@ func Start(t testing.TB, options Options) *Node {
 
 	var group sync.WaitGroup
 	ctx := t.Context()
-	for _, run := range []func(context.Context) error{opened.Run, n.Run} {
+	for _, run := range []func(context.Context) error{opened.Run, n.Run, n.certifyCheckpoints} {
 		group.Go(func() { _ = run(ctx) }) // A failure shows in the test's own requests.
 	}
 	t.Cleanup(func() {
@@ -166,4 +166,22 @@ func (n *Node) ReadPosition(context.Context) (block.Position, error) { return n.
 // ChangeMembers implements service.Leader. It changes nothing.
 func (n *Node) ChangeMembers(context.Context, apitypes.MemberChange) ([]apitypes.Member, error) {
 	return []apitypes.Member{{Name: Name, IsLeader: true}}, nil
+}
+
+// certifyCheckpoints lets the store trim its log, which a voter keeps from the
+// newest certified checkpoint on.
+func (n *Node) certifyCheckpoints(ctx context.Context) error {
+	var certified *store.Manifest
+	for {
+		changed := n.Store.Changed()
+		if newest, _ := n.Store.NewestCheckpoint(); newest != certified {
+			certified = newest
+			n.AddCertificate(block.Certificate{Sequence: newest.Position.Sequence, ManifestHash: newest.Hash()})
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		}
+	}
 }

@@ -28,14 +28,16 @@ type storeModel struct {
 	first, base, durable, head uint64
 	// newestBase is the newest checkpoint that supplies a key range.
 	newestBase uint64
-	// checkpoints holds the complete checkpoints, oldest first.
+	// checkpoints holds the complete checkpoints, oldest first. 0 is the empty store.
 	checkpoints []uint64
 	isDamaged   bool
 	spool       catchup.Spans
 	installer   installer.Model
 }
 
-func newStoreModel() storeModel { return storeModel{first: 1, installer: installer.New(chunkCount)} }
+func newStoreModel() storeModel {
+	return storeModel{first: 1, checkpoints: []uint64{0}, installer: installer.New(chunkCount)}
+}
 
 func (m *storeModel) clone() storeModel {
 	cloned := *m
@@ -125,9 +127,14 @@ func (p *process) maintainStore() {
 		store.checkpoints, store.base, store.newestBase, store.durable = append(store.checkpoints, mark), mark, mark, store.head
 	}
 	cutoff := p.getState().Time() - int64(p.settings.CheckpointInterval)
-	for len(store.checkpoints) > 1 && (p.voter == nil || commits[store.checkpoints[1]].state.Time() < cutoff) {
-		store.checkpoints = store.checkpoints[1:]
+	certified := p.findCertifiedCheckpoint()
+	var kept []uint64
+	for index, sequence := range store.checkpoints {
+		if index == len(store.checkpoints)-1 || p.voter != nil && (sequence == certified || commits[store.checkpoints[index+1]].state.Time() >= cutoff) {
+			kept = append(kept, sequence)
+		}
 	}
+	store.checkpoints = kept
 	oldest := store.base
 	if len(store.checkpoints) > 0 {
 		oldest = store.checkpoints[0]

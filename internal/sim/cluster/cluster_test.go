@@ -1,0 +1,70 @@
+package cluster
+
+import (
+	"io"
+	"testing"
+	"time"
+)
+
+func TestFixedSeedsPass(t *testing.T) {
+	t.Parallel()
+	total := summary{counts: map[string]int{}}
+	for seed := range uint64(20) {
+		report := Run(Config{Seed: seed})
+		if total.addReport(report); report.Violation != nil {
+			t.Error(report.Violation)
+		}
+	}
+	for _, event := range []string{
+		"writes acknowledged", "writes refused", "writes with an unknown outcome", "staged transactions committed", "keys expired",
+		"linearizable reads", "snapshots installed", "log ranges fetched", "member changes", "torn WAL writes", "crashes with data loss on a voter",
+	} {
+		if total.counts[event] == 0 {
+			t.Errorf("the count of %q is 0, expected the seeds to cover it", event)
+		}
+	}
+}
+
+func TestFleetWithRelaysPasses(t *testing.T) {
+	t.Parallel()
+	if report := Run(Config{Seed: 1, ReplicaCount: 40, FaultDuration: 8 * time.Second}); report.Violation != nil {
+		t.Error(report.Violation)
+	}
+}
+
+func TestSeedDeterminesTraceDigest(t *testing.T) {
+	t.Parallel()
+	var previous uint64
+	for seed := range uint64(2) {
+		first, second := Run(Config{Seed: seed}).Digest, Run(Config{Seed: seed, Trace: io.Discard}).Digest
+		if first != second || first == previous {
+			t.Errorf("digests of seed %d = %x and %x, expected them to be equal and not the previous seed's %x", seed, first, second, previous)
+		}
+		previous = first
+	}
+}
+
+func TestChecksDetectSeededBugs(t *testing.T) {
+	t.Parallel()
+	const maxSeedCount = 200
+	for bug, expected := range map[seededBug]string{
+		bugAcknowledgeBeforeSync: checkDurability,
+		bugPublishBeforeCommit:   checkCommittedPrefix,
+		bugForgetRequestIDs:      checkRetries,
+		bugRefuseUnknownOutcome:  checkRefusedWrites,
+		bugConfirmAtCompletion:   checkStaleness,
+		bugReadyAtStart:          checkReadiness,
+		bugSkipExpiryScan:        checkExpiry,
+	} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(maxSeedCount) {
+				if violation := Run(Config{Seed: seed, bug: bug}).Violation; violation != nil && violation.Check == expected {
+					t.Log(violation)
+					return
+				}
+			}
+			t.Errorf("the check passed on %d seeds", maxSeedCount)
+		})
+	}
+}
