@@ -66,6 +66,7 @@ type Runner struct {
 	installer   *store.Installer
 	cache       chunkCache
 	checkpoints checkpointIndex
+	trust       trustCache
 	// The slots are semaphores.
 	compressionSlots, decompressionSlots chan struct{}
 	// stateChanged wakes the Core, and spoolChanged the applier.

@@ -121,8 +121,15 @@ func (r *Runner) serveCall(ctx context.Context, from transport.Identity, encoded
 func (r *Runner) buildOffer(request Request) Offer {
 	local, source := r.readLocalState(), r.config.Store
 	offer := Offer{Head: local.Head, Checkpoint: r.checkpoints.getStoredCheckpoint(source)}
+	untrusted := r.FindLastUntrustedBlock()
+	if offer.Checkpoint.Position.Compare(untrusted) < 0 {
+		offer.Checkpoint = CheckpointSummary{}
+	}
 	if local.History == request.History {
-		offer.Log = local.Log
+		for i := 0; i < len(local.Log) && untrusted.History == local.History; i++ {
+			local.Log[i].First = max(local.Log[i].First, untrusted.Sequence+1)
+		}
+		offer.Log = MergeSpans(local.Log)
 		offer.SkippedLogBytes = uint64(max(0, source.LogSizeFrom(request.Span.First)-source.LogSizeFrom(offer.Checkpoint.Position.Sequence+1)))
 	}
 	if checkpoint, found := r.checkpoints.findCheckpoint(request.Hash); found {

@@ -59,6 +59,22 @@ func (v *voter) certifyCheckpoint(ctx context.Context) error {
 	return nil
 }
 
+// replaceUntrustedCheckpoint marks, on the leader, a new checkpoint if peers can no
+// longer verify the log after its newest one, as after a rotation of the authority.
+func (n *Node) replaceUntrustedCheckpoint(context.Context) error {
+	if !n.voter.consensus.Status().IsLeader {
+		return nil
+	}
+	var newest block.Position
+	if manifest, found := n.store.NewestCheckpoint(); found {
+		newest = manifest.Position
+	}
+	if newest.Compare(n.catchup.FindLastUntrustedBlock()) < 0 {
+		n.voter.sequencer.RequestCheckpoint(newest.Sequence)
+	}
+	return nil
+}
+
 // findMajorityDigest returns the zero digest if no majority agrees.
 func (v *voter) findMajorityDigest(ctx context.Context, members []consensus.Member) checkpointDigest {
 	ctx, cancel := context.WithTimeout(ctx, digestCallTimeout)

@@ -32,6 +32,7 @@ func (n *Node) listParts() []part {
 	if n.voter != nil {
 		parts = append(parts, n.voter.sequencer.Run,
 			n.repeatTask("certify checkpoint", leaderInterval, n.voter.certifyCheckpoint),
+			n.repeatTask("replace untrusted checkpoint", settingsInterval, n.replaceUntrustedCheckpoint),
 			n.repeatTask("resign", leaderInterval, n.voter.resignIfStuck))
 	}
 	return parts

@@ -67,13 +67,13 @@ func (c *Core) putMark(sequence uint64) {
 
 // ConsiderCheckpoint marks a checkpoint position if one is due. newestSequence
 // is that of the local store's newest checkpoint. Call it periodically.
-func (c *Core) ConsiderCheckpoint(newestSequence uint64, isDeltaLarge bool) {
+func (c *Core) ConsiderCheckpoint(newestSequence uint64, isUrgent bool) {
 	elapsed := time.Duration(c.blockTime - c.lastMark.Time)
 	if c.hasSteppedDown || newestSequence < c.lastMark.Sequence && elapsed < checkpointTimeout {
 		return
 	}
 	hasChanged := c.lastIndex() > c.lastMark.Index || c.head.Sequence-newestSequence > maxIdleBlockCount
-	if isDeltaLarge || hasChanged && elapsed >= c.settings.CheckpointInterval {
+	if isUrgent || hasChanged && elapsed >= c.settings.CheckpointInterval {
 		c.putMark(c.head.Sequence + 1)
 		c.open.body.Checkpoint = true
 	}

@@ -117,6 +117,16 @@ func (r *Runner) AddCertificate(certificate block.Certificate) {
 	})
 }
 
+// RequestCheckpoint marks a checkpoint if this voter leads, unless one after
+// newestSequence is marked already.
+func (r *Runner) RequestCheckpoint(newestSequence uint64) {
+	r.runInLoop(func() {
+		if r.core != nil {
+			r.core.ConsiderCheckpoint(newestSequence, true)
+		}
+	})
+}
+
 func (r *Runner) runInLoop(function func()) {
 	select {
 	case r.results <- function:
