@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/auth"
 	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/system"
 )
 
@@ -65,6 +66,7 @@ func (d *Deployment) AddVoter(ctx context.Context, connection *client.Client, vo
 	if err != nil {
 		return nil, err
 	}
+	isMember := slices.ContainsFunc(voters, func(other system.Site) bool { return other.Name == voter.Name })
 	// A voter with the same name and address is the result of an earlier attempt.
 	others := slices.DeleteFunc(voters, func(other system.Site) bool {
 		return other.Name == replacedName || other.Name == voter.Name && other.Address == voter.Address
@@ -75,11 +77,29 @@ func (d *Deployment) AddVoter(ctx context.Context, connection *client.Client, vo
 	if err := d.writeJoiningVoter(voter, others); err != nil {
 		return nil, err
 	}
+	// An existing bundle may hold the key of an earlier voter of that name.
+	if !isMember || voter.Name == replacedName {
+		if err := d.issueCredentials(voter.Name, peer.Voter); err != nil {
+			return nil, err
+		}
+	}
 	member := client.Member{Name: voter.Name, Address: voter.Address, Region: voter.Region}
 	if replacedName == "" {
 		return connection.AddMember(ctx, member)
 	}
-	return connection.ReplaceMember(ctx, replacedName, member)
+	members, err := connection.ReplaceMember(ctx, replacedName, member)
+	if err != nil || voter.Name != replacedName {
+		return members, err
+	}
+	// The leader revokes a name that leaves, but cannot tell two certificates of one name apart.
+	issuedAt, err := d.ReadIssueTime(voter.Name)
+	if err == nil {
+		_, err = connection.RevokeCertificates(ctx, voter.Name, issuedAt)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%[1]s is replaced, but its old certificate may still be valid; run `epilog cert revoke %[1]s`: %[2]w", voter.Name, err)
+	}
+	return members, nil
 }
 
 // ListOutdatedNodes returns the nodes that do not currently report the

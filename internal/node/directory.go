@@ -39,7 +39,7 @@ type directory struct {
 type roster struct {
 	fingerprint   uint64
 	voters, sites []system.Site
-	// revoked holds, by name, the sites with any revoked certificate.
+	// revoked holds, by name, the nodes with any revoked certificate.
 	revoked map[string]system.Site
 }
 
@@ -86,8 +86,10 @@ func (d *directory) reloadRoster() error {
 	defer view.Release()
 	voterItem, hasVoters := view.GetItem(kv.System, system.VoterSets.Key(""))
 	fingerprint := xxhash.Sum64(voterItem.Value)
-	for item := range view.Scan(kv.System, system.Sites.Range()) {
-		fingerprint += xxhash.Sum64(item.Value)
+	for _, keys := range []kv.Range{system.Sites.Range(), system.Revocations.Range()} {
+		for item := range view.Scan(kv.System, keys) {
+			fingerprint += xxhash.Sum64(item.Value)
+		}
 	}
 	if !hasVoters || fingerprint == d.roster.Load().fingerprint || view.Err() != nil {
 		return view.Err()
@@ -103,6 +105,16 @@ func (d *directory) reloadRoster() error {
 	for _, site := range loaded.sites {
 		if site.Retired || !site.RevokedBefore.IsZero() {
 			loaded.revoked[site.Name] = site
+		}
+	}
+	revocations, err := system.Revocations.List(view)
+	if err != nil {
+		return err
+	}
+	for _, revocation := range revocations {
+		if site := loaded.revoked[revocation.Name]; revocation.IssuedBefore.After(site.RevokedBefore) {
+			site.RevokedBefore = revocation.IssuedBefore
+			loaded.revoked[revocation.Name] = site
 		}
 	}
 	d.roster.Store(loaded)

@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/forward"
+	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/sequencer"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/system"
@@ -119,6 +120,9 @@ func (v *voter) ChangeMembers(ctx context.Context, change apitypes.MemberChange)
 		if err := v.applyMemberChange(ctx, change); err != nil {
 			return nil, v.classifyError(err)
 		}
+		if err := v.revokeFormerVoter(ctx, change); err != nil {
+			return nil, err
+		}
 	}
 	status := v.consensus.Status()
 	members := make([]apitypes.Member, len(status.Members))
@@ -155,6 +159,20 @@ func (v *voter) applyMemberChange(ctx context.Context, change apitypes.MemberCha
 	default:
 		return errcode.New(errcode.InvalidRequest, "unknown member action %q", change.Action)
 	}
+}
+
+// revokeFormerVoter revokes the certificates of the voter that change has removed.
+// They would still let their holder send Raft probes and signed blocks.
+func (v *voter) revokeFormerVoter(ctx context.Context, change apitypes.MemberChange) error {
+	if change.Action != apitypes.MemberRemove && (change.Action != apitypes.MemberReplace || change.Name == change.Member.Name) {
+		return nil
+	}
+	revocation := system.Revocations.Put(change.Name, system.Revocation{Name: change.Name, IssuedBefore: time.Now().UTC()})
+	if _, err := v.Write(ctx, &txn.Request{Token: change.Token, Message: "revoke certificates of " + change.Name, Ops: []kv.Op{revocation}}); err != nil {
+		return errcode.New(errcode.OutcomeUnknown, "%[1]s is no longer a voter, but its certificates may still be valid (%[2]v); "+
+			"run `epilog cert renew %[1]s`, then `epilog cert revoke %[1]s`", change.Name, err)
+	}
+	return nil
 }
 
 func (v *voter) classifyError(err error) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -97,34 +98,26 @@ func validateRevocationTime(issuedBefore time.Time) error {
 	return nil
 }
 
-// findNode returns the roster's record of name, or else the voter's.
-func findNode(state kv.Reader, name string) (site system.Site, isVoter bool, err error) {
+func findSite(state kv.Reader, name string) (system.Site, error) {
 	site, found, err := system.Sites.Get(state, name)
-	if err != nil {
-		return site, false, err
-	}
-	voterSet, _, err := system.VoterSets.Get(state, "")
-	for _, voter := range voterSet.Voters {
-		if voter.Name == name {
-			if !found {
-				site = voter
-			}
-			return site, true, nil
-		}
-	}
 	if err == nil && !found {
 		err = errcode.New(errcode.NotFound, "site %.160q is not on the roster", name)
 	}
-	return site, false, err
+	return site, err
 }
 
 // RetireSite takes a site off the roster and revokes its certificates.
 func (s *Service) RetireSite(ctx context.Context, caller *Caller, name string) (uint64, error) {
 	return updateTable(ctx, s, caller, system.Sites, "retire site "+name, func(state kv.Reader) ([]kv.Op, error) {
-		site, isVoter, err := findNode(state, name)
-		if isVoter {
-			return nil, errcode.New(errcode.InvalidRequest, "%s is a voter; remove the member first", name)
-		} else if err != nil || site.Retired {
+		voterSet, _, err := system.VoterSets.Get(state, "")
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(voterSet.Voters, func(voter system.Site) bool { return voter.Name == name }) {
+			return nil, errcode.New(errcode.InvalidRequest, "%s is a voter; removing the member revokes its certificates", name)
+		}
+		site, err := findSite(state, name)
+		if err != nil || site.Retired {
 			return nil, err
 		}
 		site.Retired = true
@@ -133,16 +126,28 @@ func (s *Service) RetireSite(ctx context.Context, caller *Caller, name string) (
 }
 
 // RevokeCertificates revokes the certificates of a node issued before issuedBefore.
+// The node need not be on the roster or a voter any more.
 func (s *Service) RevokeCertificates(ctx context.Context, caller *Caller, name string, issuedBefore time.Time) (uint64, error) {
-	if err := validateRevocationTime(issuedBefore); err != nil {
+	if err := cmp.Or(validateName(name), validateRevocationTime(issuedBefore)); err != nil {
 		return 0, err
 	}
-	return updateTable(ctx, s, caller, system.Sites, "revoke certificates of "+name, func(state kv.Reader) ([]kv.Op, error) {
-		site, _, err := findNode(state, name)
+	message := "revoke certificates of " + name
+	index, err := updateTable(ctx, s, caller, system.Sites, message, func(state kv.Reader) ([]kv.Op, error) {
+		site, err := findSite(state, name)
 		if err != nil || !issuedBefore.After(site.RevokedBefore) {
 			return nil, err
 		}
 		site.RevokedBefore = issuedBefore.UTC()
 		return []kv.Op{system.Sites.Put(name, site)}, nil
+	})
+	if errcode.Of(err) != errcode.NotFound {
+		return index, err
+	}
+	return updateTable(ctx, s, caller, system.Revocations, message, func(state kv.Reader) ([]kv.Op, error) {
+		existing, _, err := system.Revocations.Get(state, name)
+		if err != nil || !issuedBefore.After(existing.IssuedBefore) {
+			return nil, err
+		}
+		return []kv.Op{system.Revocations.Put(name, system.Revocation{Name: name, IssuedBefore: issuedBefore.UTC()})}, nil
 	})
 }

@@ -16,6 +16,9 @@ const (
 	// VoterSets has one record, called "". The leader keeps it equal to Raft's
 	// configuration, which is how replicas learn the voters.
 	VoterSets Table[VoterSet] = "voters"
+	// Revocations holds, by name, the revocations of nodes that are not on the
+	// roster: voters and former voters.
+	Revocations Table[Revocation] = "revocation/"
 	// Restores has one record for each restore, by its History in decimal.
 	Restores Table[Restore] = "restore/"
 )
@@ -31,6 +34,12 @@ type Site struct {
 	Retired bool `json:"retired,omitempty"`
 	// RevokedBefore revokes the site's certificates that were issued earlier.
 	RevokedBefore time.Time `json:"revoked_before,omitzero"`
+}
+
+// Revocation revokes the certificates of a node that were issued before a time.
+type Revocation struct {
+	Name         string    `json:"name"`
+	IssuedBefore time.Time `json:"issued_before"`
 }
 
 // VoterSet is the voters, learners included.
