@@ -167,7 +167,7 @@ func (c *certRotateCommand) Run(streams *console) error {
 		result, nextStep string
 	}{
 		"prepare":  {deployment.PrepareRotation, "Every bundle trusts both authorities.", "Then run `epilog cert rotate-ca activate`."},
-		"activate": {deployment.ActivateRotation, "The new authority has reissued every certificate.", "Then wait for twice the log retention, and run `epilog cert rotate-ca finish`."},
+		"activate": {deployment.ActivateRotation, "The new authority has reissued every certificate.", "Then run `epilog cert rotate-ca finish`."},
 		"finish":   {deployment.FinishRotation, "Every bundle trusts only the new authority.", "That completes the rotation."},
 	}[c.Stage]
 	if err := stage.run(); err != nil {

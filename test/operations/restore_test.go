@@ -186,6 +186,7 @@ func TestRestoreOnOtherVotersSupersedesARunningMajority(t *testing.T) {
 	added := &devcluster.Node{Name: "voter-4", HTTP: address, DataDirectory: filepath.Join(r.WorkingDirectory, "data")}
 	r.RequireSuccess("member", "add", added.Name, "--address", address, "--dir", devcluster.BuildDeploymentPath(r.Directory))
 	r.RequireSuccess("member", "remove", added.Name)
+	r.RequireSuccess("cert", "renew", added.Name, "--dir", devcluster.BuildDeploymentPath(r.Directory)) // The removal revoked it.
 	r.RequireCommit("put", "key", "lost")
 
 	r.createPlan("unchanged.json")
