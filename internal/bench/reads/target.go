@@ -38,7 +38,7 @@ type Layout struct {
 var Layouts = map[string]Layout{
 	// Epilog's third node is the embedded replica, and later the receiver of a snapshot.
 	// The admission limits are raised for Options.InitialChangeCount.
-	Epilog: {1, 2, epilog.RESPPortOffset, epilogEtcdPortOffset, []string{"--max-log-mbit=150", "--max-keys-per-second=80000"}},
+	Epilog: {1, 2, epilog.RESPPortOffset, epilogEtcdPortOffset, []string{"--max-log-mbit=200", "--max-keys-per-second=100000"}},
 	// The backlog spares a restarted replica a full resynchronization.
 	Valkey: {VoterCount: 1, ReplicaCount: 1, arguments: []string{"--repl-backlog-size", "4gb"}},
 	Etcd:   {VoterCount: 2, etcdPortOffset: 1},

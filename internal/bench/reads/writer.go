@@ -57,6 +57,7 @@ func (w *writer) sendMerged(ctx context.Context, transactions ...workload.Transa
 // sendInBulk commits the next changeCount changes as fast as they are admitted.
 func (w *writer) sendInBulk(ctx context.Context, changeCount int) error {
 	const mergedCount, concurrency = 32, 16
+	const maxAttempts, retryDelay = 200, 50 * time.Millisecond
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(concurrency)
 	for changeCount > 0 && ctx.Err() == nil {
@@ -65,16 +66,17 @@ func (w *writer) sendInBulk(ctx context.Context, changeCount int) error {
 			transactions[i], _ = w.takeNext()
 			changeCount -= len(transactions[i].Changes)
 		}
-		w.startWrite(ctx, writes, transactions...)
+		writes.Go(func() (err error) {
+			for range maxAttempts {
+				if _, err = w.sendMerged(ctx, transactions...); err == nil || ctx.Err() != nil {
+					break
+				}
+				time.Sleep(retryDelay)
+			}
+			return err
+		})
 	}
 	return writes.Wait()
-}
-
-func (w *writer) startWrite(ctx context.Context, writes *errgroup.Group, transactions ...workload.Transaction) {
-	writes.Go(func() error {
-		_, err := w.sendMerged(ctx, transactions...)
-		return err
-	})
 }
 
 // startLoad follows the schedule in real time until stop, which fails if a write
@@ -92,7 +94,11 @@ func (w *writer) startLoad(ctx context.Context) (stop func() error) {
 				return fmt.Errorf("writes are %v behind their schedule, over the limit of %v", delay, maxDelay)
 			}
 			time.Sleep(-delay)
-			w.startWrite(ctx, writes, transaction)
+			due := transaction
+			writes.Go(func() error {
+				_, err := w.sendMerged(ctx, due)
+				return err
+			})
 		}
 		return nil
 	})
