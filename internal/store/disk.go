@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
@@ -101,8 +102,29 @@ func readChunkFile(directory string, hash block.Hash) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if actual := block.Hash(sha256.Sum256(data)); actual != hash {
-		return nil, fmt.Errorf("chunk %s has hash %s: %w", hash, actual, ErrCorrupt)
+	if err := compareChunkHash(sha256.Sum256(data), hash); err != nil {
+		return nil, err
 	}
 	return data, nil
+}
+
+// verifyChunkFile checks a chunk like readChunkFile, without holding it in memory.
+func verifyChunkFile(directory string, hash block.Hash) error {
+	file, err := os.Open(getChunkPath(directory, hash))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	digest := sha256.New()
+	if _, err := io.Copy(digest, file); err != nil {
+		return err
+	}
+	return compareChunkHash(block.Hash(digest.Sum(nil)), hash)
+}
+
+func compareChunkHash(actual, expected block.Hash) error {
+	if actual != expected {
+		return fmt.Errorf("chunk %s has hash %s: %w", expected, actual, ErrCorrupt)
+	}
+	return nil
 }

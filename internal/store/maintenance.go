@@ -19,7 +19,7 @@ const (
 	maintenanceInterval = 100 * time.Millisecond
 	// maintenanceRetryDelay keeps a full disk from causing a busy loop.
 	maintenanceRetryDelay = 2 * time.Second
-	// scrubInterval verifies a 3 GB base about every 20 minutes.
+	// scrubInterval also bounds the delay before a local repair.
 	scrubInterval = time.Second
 	// urgentDeltaLoad ends jitter and pacing: writes are outrunning the checkpoint.
 	urgentDeltaLoad = 1.5

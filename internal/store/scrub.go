@@ -11,8 +11,8 @@ import (
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
-// A step verifies at least these many bytes. At one step per second, that is a
-// full-size chunk, and more frames than the reference write rate adds.
+// A step verifies these many bytes on average. At one step per second, that is a
+// 3 GB base in 50 minutes, and more frames than the reference write rate adds.
 const scrubbedChunkBytesPerStep, scrubbedFrameBytesPerStep = 1 << 20, 3 << 20
 
 // scrubber finds damage in data that nobody reads, and attempts local repairs.
@@ -22,6 +22,8 @@ type scrubber struct {
 	chunkIndex    int
 	deltaSequence uint64
 	deltaOffset   int
+	// chunkBudget is negative while earlier steps have verified more than their share.
+	chunkBudget int
 	// generation is the number that the fields above and needsSnapshot refer to.
 	generation    uint64
 	needsSnapshot bool
@@ -48,24 +50,35 @@ func (c *scrubber) runStep(ctx context.Context) error {
 }
 
 func (c *scrubber) verifyChunks(g *generation) error {
+	if c.chunkBudget = min(c.chunkBudget, 0) + scrubbedChunkBytesPerStep; c.chunkBudget <= 0 {
+		return nil
+	}
 	chunks := slices.Collect(g.view.Load().base.scanChunks())
-	for size, count := 0, 0; size < scrubbedChunkBytesPerStep && count < len(chunks); count++ {
+	for count := 0; c.chunkBudget > 0 && count < len(chunks); count++ {
 		c.chunkIndex = (c.chunkIndex + 1) % len(chunks)
-		data, err := c.store.readOwnChunk(g, chunks[c.chunkIndex].info.Hash)
-		if err != nil && !isDamage(err) {
+		info := chunks[c.chunkIndex].info
+		if err := c.store.useOwnChunk(g, info.Hash, verifyChunkFile); err != nil && !isDamage(err) {
 			return err
 		}
-		size += len(data)
-		c.store.scrubbedBytes.Add(uint64(len(data)))
+		c.chunkBudget -= int(info.Size)
+		c.store.scrubbedBytes.Add(uint64(info.Size))
 	}
 	return nil
 }
 
-// readOwnChunk reads a chunk of g, and reports damage if the base needs the chunk.
-func (s *Store) readOwnChunk(g *generation, hash block.Hash) ([]byte, error) {
+func (s *Store) readOwnChunk(g *generation, hash block.Hash) (data []byte, err error) {
+	err = s.useOwnChunk(g, hash, func(directory string, hash block.Hash) (err error) {
+		data, err = readChunkFile(directory, hash)
+		return err
+	})
+	return data, err
+}
+
+// useOwnChunk calls read on a chunk of g, and reports damage if the base needs the chunk.
+func (s *Store) useOwnChunk(g *generation, hash block.Hash, read func(directory string, hash block.Hash) error) error {
 	// Files exist before a base names them and are removed after it is replaced.
 	before := g.view.Load().base
-	data, err := readChunkFile(s.disk.getChunkDirectory(g.number), hash)
+	err := read(s.disk.getChunkDirectory(g.number), hash)
 	if isDamage(err) && before == g.view.Load().base && !g.isClosed() {
 		for file := range before.scanChunks() {
 			if file.info.Hash == hash {
@@ -73,7 +86,7 @@ func (s *Store) readOwnChunk(g *generation, hash block.Hash) ([]byte, error) {
 			}
 		}
 	}
-	return data, err
+	return err
 }
 
 func (c *scrubber) verifyFrames(g *generation) error {
@@ -122,7 +135,7 @@ func (s *Store) repairLocally(ctx context.Context, damaged *generation) error {
 	files.checkpoints = files.checkpoints[max(0, len(files.checkpoints)-1):]
 	directory := s.disk.getChunkDirectory(files.number)
 	for hash := range files.listLiveChunks(s.options.Voter) {
-		if _, err := readChunkFile(directory, hash); err != nil || ctx.Err() != nil {
+		if err := verifyChunkFile(directory, hash); err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
 	}
