@@ -73,6 +73,9 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 }
 
 func (v *voter) getRoute() forward.Route {
+	if v.sequencer.IsLeading() {
+		return forward.Route{IsLocal: true} // Status would take Raft's mutex for every write.
+	}
 	leader := v.consensus.Status().Leader
 	if leader.Name == v.name {
 		return forward.Route{IsLocal: true}

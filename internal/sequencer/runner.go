@@ -14,11 +14,8 @@ import (
 	"github.com/hulvane/epilog/internal/txn"
 )
 
-const (
-	// maintenanceInterval bounds the delay of a checkpoint mark or a new voter set.
-	maintenanceInterval = 250 * time.Millisecond
-	submissionQueueSize = 1024
-)
+// maintenanceInterval bounds the delay of a checkpoint mark or a new voter set.
+const maintenanceInterval = 250 * time.Millisecond
 
 // Config configures a Runner.
 type Config struct {
@@ -42,7 +39,7 @@ type Runner struct {
 	// clockOffset is block time minus monotonic time, or 0 while no Core leads.
 	clockOffset atomic.Int64
 	endedTerm   atomic.Uint64
-	submissions chan *Submission
+	submissions submissionQueue
 	// results carries the outcomes of background work to the loop.
 	results chan func()
 	stopped chan struct{}
@@ -61,7 +58,7 @@ type Runner struct {
 func NewRunner(config Config) *Runner {
 	return &Runner{
 		config: config, startTime: time.Now(), leadershipChanged: make(chan struct{}, 1),
-		submissions: make(chan *Submission, submissionQueueSize), results: make(chan func()), stopped: make(chan struct{}),
+		submissions: submissionQueue{added: make(chan struct{}, 1)}, results: make(chan func()), stopped: make(chan struct{}),
 	}
 }
 
@@ -81,6 +78,9 @@ func (r *Runner) SetLeadership(term uint64, isLeading bool) {
 // GetEndedTerm returns the last term in which the Runner stopped sequencing.
 func (r *Runner) GetEndedTerm() uint64 { return r.endedTerm.Load() }
 
+// IsLeading reports, without a lock, whether the Runner sequences writes.
+func (r *Runner) IsLeading() bool { return r.leadingTerm.Load() != 0 && r.clockOffset.Load() != 0 }
+
 // Write commits request. Its error is ErrNotLeader or has an errcode.Code.
 func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
 	clockOffset := r.clockOffset.Load()
@@ -92,20 +92,19 @@ func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, e
 		return txn.Result{}, err
 	}
 	submission.replies = make(chan Reply, 1)
-	select {
-	case r.submissions <- submission:
-	case <-ctx.Done():
+	if ctx.Err() != nil {
 		return txn.Result{}, errcode.New(errcode.Overloaded, "the leader did not accept the write before the request ended")
-	case <-r.stopped:
-		return txn.Result{}, ErrNotLeader
 	}
+	if err := r.submissions.addSubmission(submission); err != nil {
+		return txn.Result{}, err
+	}
+	// Every writer would lock r.stopped here, so answerRemaining replies instead.
 	select {
 	case reply := <-submission.replies:
 		return reply.Result, reply.Err
 	case <-ctx.Done():
-	case <-r.stopped:
 	}
-	return txn.Result{}, errcode.New(errcode.OutcomeUnknown, "the request or the leader ended before the write committed; retry with the same request_id")
+	return txn.Result{}, errcode.New(errcode.OutcomeUnknown, "the request ended before the write committed; retry with the same request_id")
 }
 
 // AddCertificate logs certificate if this voter leads.
@@ -140,6 +139,7 @@ func (r *Runner) Run(ctx context.Context) error {
 	r.view = r.config.Store.Acquire()
 	defer func() {
 		close(r.stopped)
+		r.answerRemaining()
 		r.background.Wait()
 		r.view.Release()
 	}()
@@ -156,23 +156,40 @@ func (r *Runner) Run(ctx context.Context) error {
 			r.refreshView()
 		case handleResult := <-r.results:
 			handleResult()
-		case submission := <-r.submissions:
+		case <-r.submissions.added:
 			r.updateTime()
-			r.submit(submission)
-			for range len(r.submissions) {
-				r.submit(<-r.submissions)
-			}
+			r.submitQueued()
 		}
 		timer.Reset(r.tickCore())
 	}
 }
 
-func (r *Runner) submit(submission *Submission) {
-	if r.core == nil || r.core.hasSteppedDown {
-		submission.replies <- Reply{Err: ErrNotLeader}
-		return
+func (r *Runner) submitQueued() {
+	for _, submission := range r.submissions.takeSubmissions() {
+		if r.core == nil || r.core.hasSteppedDown {
+			submission.replies <- Reply{Err: ErrNotLeader}
+		} else {
+			r.core.Submit(submission)
+		}
 	}
-	r.core.Submit(submission)
+}
+
+// answerRemaining replies to every submission when the loop has ended.
+func (r *Runner) answerRemaining() {
+	r.clockOffset.Store(0)
+	if r.core != nil {
+		r.core.StepDown(nil)
+		r.core.failInFlight(0, errOutcomeUnknown)
+		sendReplies(r.core.Tick().Replies)
+	}
+	r.submissions.close()
+	r.submitQueued()
+}
+
+func sendReplies(replies []Reply) {
+	for _, reply := range replies {
+		reply.Submission.replies <- reply
+	}
 }
 
 func (r *Runner) refreshView() {
@@ -240,9 +257,7 @@ func (r *Runner) tickCore() time.Duration {
 		r.runMaintenance(now)
 	}
 	effects := core.Tick()
-	for _, reply := range effects.Replies {
-		reply.Submission.replies <- reply
-	}
+	sendReplies(effects.Replies)
 	for _, evaluation := range effects.Evaluations {
 		r.readInBackground(func(view *store.View) func() {
 			evaluation.Run(view)
