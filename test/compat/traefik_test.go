@@ -9,11 +9,15 @@ import (
 	"net/http/httptest"
 	"os"
 	"regexp"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/hulvane/epilog/internal/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -72,8 +76,8 @@ func sendTraffic(t *testing.T, address string) (stop func()) {
 func TestTraefikRoutesThroughSwapsAndRestarts(t *testing.T) {
 	t.Parallel()
 	requireProgram(t, "traefik")
-	cluster, address := testcluster.Start(t, 1, 1), testcluster.FormatAddress(testcluster.ReservePorts(t))
-	replica := cluster.Nodes[1]
+	cluster := testcluster.Start(t, 1, 1, func(options *devcluster.Options) { options.LogRetention = time.Second })
+	replica, address := cluster.Nodes[1], testcluster.FormatAddress(testcluster.ReservePorts(t))
 	ruleSets := map[string]string{"blue": preparePool(t, cluster, "blue"), "green": preparePool(t, cluster, "green")}
 	active, standby := "green", "blue"
 	swapPools := func() {
@@ -108,6 +112,7 @@ func TestTraefikRoutesThroughSwapsAndRestarts(t *testing.T) {
 
 // runEmptyAndIsolated runs the replica without data or peers for long enough that
 // Traefik reconnects, and then stops it. An empty answer would remove every route.
+// Meanwhile the revision from which Traefik will resume its watch is compacted.
 func runEmptyAndIsolated(t *testing.T, cluster *testcluster.Cluster) {
 	const reconnectTime = 3 * time.Second
 	replica := cluster.Nodes[1]
@@ -116,6 +121,14 @@ func runEmptyAndIsolated(t *testing.T, cluster *testcluster.Cluster) {
 		t.Fatal(err)
 	}
 	time.Sleep(reconnectTime)
+	voter := newEtcdClient(t, cluster.Nodes[0].Etcd, "")
+	missedRevision, _ := strconv.ParseInt(cluster.RequireCommit("put", "other", "1", "--endpoints", cluster.Nodes[0].HTTP), 10, 64)
+	testcluster.WaitUntil(t, "the missed revision is compacted", func() bool {
+		cluster.RequireCommit("put", "other", "2", "--endpoints", cluster.Nodes[0].HTTP)
+		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
+		defer cancel()
+		return (<-voter.Watch(ctx, "other", clientv3.WithRev(missedRevision))).CompactRevision > 0
+	})
 	replica.Stop()
 	if err := cluster.SetIsolated(replica.Name, false); err != nil {
 		t.Fatal(err)
