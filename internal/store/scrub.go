@@ -60,7 +60,7 @@ func (c *scrubber) verifyChunks(g *generation) error {
 		if err := c.store.useOwnChunk(g, info.Hash, verifyChunkFile); err != nil && !isDamage(err) {
 			return err
 		}
-		c.chunkBudget -= int(info.Size)
+		c.chunkBudget -= info.Size
 		c.store.scrubbedBytes.Add(uint64(info.Size))
 	}
 	return nil
