@@ -11,6 +11,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/wire"
 )
 
 // wanRoundTrips holds milliseconds between a and b in us-east, c and d in
@@ -68,6 +69,7 @@ type testVoter struct {
 	pausedUntil              time.Duration
 	leadingTerm              uint64
 	proposed                 block.Position
+	inboundEntryCount        int
 }
 
 func buildTestMember(name string) Member {
@@ -240,6 +242,9 @@ func (c *testCluster) sendMessage(from *testVoter, message Message) {
 	if !message.Datagram && !c.isReordering {
 		if c.random.Float64() < c.loss*c.loss {
 			delay *= 3 // Parity did not suffice, so the transport retransmits.
+		}
+		if _, decoded, err := decodeRaftMessage(wire.NewReader(message.Payload[1:])); err == nil {
+			to.inboundEntryCount += len(decoded.GetEntries())
 		}
 		c.linkFreeAt[link] = max(c.linkFreeAt[link], c.now+delay)
 		c.scheduleInput(to, c.linkFreeAt[link]-c.now, deliverMessage)

@@ -334,9 +334,31 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 	}
 	kind := message.GetType()
 	isOrdered := kind == raftpb.MsgApp || kind == raftpb.MsgAppResp || kind == raftpb.MsgSnap || kind == raftpb.MsgTimeoutNow
-	c.effects.Messages = append(c.effects.Messages, Message{
-		To: recipient.Name, Payload: encodeRaftMessage(c.log.applied.Configuration.History, message), Datagram: !isOrdered,
-	})
+	payload := encodeRaftMessage(c.log.applied.Configuration.History, message)
+	if kind != raftpb.MsgApp || c.admitAppend(message, len(payload)) {
+		c.effects.Messages = append(c.effects.Messages, Message{To: recipient.Name, Payload: payload, Datagram: !isOrdered})
+	}
+}
+
+// admitAppend refuses an early repetition of a large append. Until a follower has
+// acknowledged one, Raft repeats it for every heartbeat response, of which a
+// resumed follower sends hundreds. The transport would deliver every copy before
+// any new entry.
+func (c *Core) admitAppend(message *raftpb.Message, size int) bool {
+	// repeatInterval lets maxAppendBytes cross a link at the transport's lowest rate.
+	const largeSize, repeatInterval = 2 << 10, time.Second
+	if c.leader == nil || size < largeSize {
+		return true
+	}
+	follower, isKnown := c.leader.followers[message.GetTo()]
+	if follower.appendIndex == message.GetIndex() && c.now < follower.appendRepeatAt {
+		return false
+	}
+	if isKnown {
+		follower.appendIndex, follower.appendRepeatAt = message.GetIndex(), c.now+repeatInterval
+		c.leader.followers[message.GetTo()] = follower
+	}
+	return true
 }
 
 func (c *Core) emitEvent(event Event) { c.effects.Events = append(c.effects.Events, event) }

@@ -69,6 +69,20 @@ func TestBrokenLinkCausesNoElection(t *testing.T) {
 	}
 }
 
+func TestVoterPausedDuringElectionReceivesBacklogOnce(t *testing.T) {
+	c := newTestCluster(t, 1, "abcde")
+	c.config.RetainedEntryCount = 1000
+	c.startVoters("abcde")
+	c.waitForConvergence()
+	paused, firstMissed := c.findLeader(), len(c.committed)
+	paused.pausedUntil, paused.inboundEntryCount = c.now+5*time.Second, 0
+	c.advanceTime(5 * time.Second)
+	c.waitForConvergence()
+	if missedCount := len(c.committed) - firstMissed; paused.inboundEntryCount >= 2*missedCount {
+		t.Errorf("%s received %d entries, expected about the %d that it missed", paused.name, paused.inboundEntryCount, missedCount)
+	}
+}
+
 func TestPacketLossCausesNoElection(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, 1)

@@ -67,6 +67,9 @@ type followerState struct {
 	// ineligibleAt is the last time at which the follower could not have led.
 	ineligibleAt time.Duration
 	markerSentAt time.Duration
+	// The last large append followed appendIndex, and may be repeated from appendRepeatAt on.
+	appendIndex    uint64
+	appendRepeatAt time.Duration
 }
 
 // progressTimer measures how long a sequence number has stayed below a target.
