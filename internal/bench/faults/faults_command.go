@@ -20,6 +20,7 @@ type Command struct {
 	BinDir    string   `type:"existingdir" default:"${binary_directory}" placeholder:"DIR" help:"Directory of the epilog program (default: that of this program)."`
 	Output    string   `type:"existingdir" placeholder:"DIR" help:"Where to create each run's directory, which is kept if the run fails (default: the temporary directory)."`
 	Verbose   bool     `short:"v" help:"Print the events and counts of passing runs too."`
+	Keep      bool     `help:"Keep the directories of passing runs too."`
 	LoadFlags
 }
 
@@ -103,8 +104,11 @@ func (c *Command) runOnce(ctx context.Context, scenario Scenario, seed uint64) (
 	case !result.HasPassed():
 		verdict, details = "FAIL", fmt.Sprintf("see %s\n%s", options.Directory, result)
 	default:
-		if verdict, err = "PASS", os.RemoveAll(options.Directory); c.Verbose {
+		if verdict = "PASS"; c.Verbose {
 			details += "\n" + result.String()
+		}
+		if !c.Keep {
+			err = os.RemoveAll(options.Directory)
 		}
 	}
 	fmt.Printf("%s %-24s seed %d, %3.0f s: %s\n", verdict, scenario.Name, seed, time.Since(start).Seconds(), details)
