@@ -115,7 +115,11 @@ func TestNodeMaximumGovernsReadsWatchesAndReadiness(t *testing.T) {
 func TestLostIndexesAreHistoryMismatch(t *testing.T) {
 	directory, record := filepath.Join(t.TempDir(), "store"), system.Restores.Put("2", system.Restore{BackupIndex: 10, FirstIndex: 100})
 	err := store.Create(directory, block.Position{History: 2, Sequence: 1, Index: 100}, time.Now().UnixNano(), func(yield func(kv.Space, kv.Item) bool) {
+
 		yield(kv.System, kv.Item{Key: record.Key, Value: record.Value, ModIndex: 100, CreateIndex: 100, Version: 1})
+		admin := system.Tokens.Put(system.HashSecret(servicetest.AdminToken), system.Token{Name: "admin", Admin: true})
+		yield(kv.System, kv.Item{Key: admin.Key, Value: admin.Value})
+
 	})
 	expectCode(t, "create", err, "")
 	node := servicetest.Start(t, servicetest.Options{Directory: directory})
