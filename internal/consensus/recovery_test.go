@@ -170,16 +170,35 @@ func TestRestoreOnMajorityStartsNewHistory(t *testing.T) {
 	for _, voter := range c.voters {
 		voter.store.Head = c.committed[len(c.committed)-1].Position()
 	}
-	c.genesis, c.committed, c.committedAt = block.Position{History: 2, Sequence: 7, Index: 1000}, nil, nil
-	clear(c.leaders)
-	for _, voter := range c.selectVoters("abc") {
-		voter.store = StoreState{Head: c.genesis, Durable: c.genesis}
-		voter.disk.Witness = Witness{Permission: PermissionBootstrap}
-	}
+	c.restoreVoters("abc")
 	c.startVoters("abcde")
 	c.waitForConvergence()
 	if history := c.getVoter("e").disk.Log.Marker.Position.History; history != 2 {
 		t.Errorf("history of e = %d, expected 2", history)
+	}
+}
+
+func TestRunningSurvivorsDoNotDisturbRestoredVoters(t *testing.T) {
+	for seed := range uint64(20) {
+		c := startTestCluster(t, seed)
+		c.moveLeadership("e") // It then holds acknowledgements from the founders' IDs.
+		c.crashVoters("abc")
+		c.advanceTime(2 * time.Second)
+		c.restoreVoters("abc")
+		for _, name := range []string{"a", "b", "c"} {
+			c.startVoters(name)
+			c.advanceTime(c.drawDuration(time.Second))
+		}
+		c.waitForConvergence()
+	}
+}
+
+func (c *testCluster) restoreVoters(names string) {
+	c.genesis, c.committed, c.committedAt = block.Position{History: 2, Sequence: 7, Index: 1000}, nil, nil
+	clear(c.leaders)
+	for _, voter := range c.selectVoters(names) {
+		voter.store = StoreState{Head: c.genesis, Durable: c.genesis}
+		voter.disk.Witness = Witness{Permission: PermissionBootstrap}
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/hulvane/epilog/internal/api/httpapi"
+	"github.com/hulvane/epilog/internal/dashboard"
 )
 
 const (
@@ -43,6 +44,8 @@ func newHTTPFrontend(shared *backend, opened *listener) frontend {
 	handler := httpapi.New(httpapi.Config{
 		Service: shared.service, IsLoopback: opened.isLoopback, NewLatencyRecorder: shared.metrics.NewLatencyRecorder,
 		Mounts: []httpapi.Mount{
+			{Pattern: "/", IsPublic: true, Handler: http.HandlerFunc(dashboard.ServeFile)},
+			{Pattern: "/assets/*", IsPublic: true, Handler: http.HandlerFunc(dashboard.ServeFile)},
 			{Pattern: "/metrics", Handler: shared.metrics},
 			{Pattern: "/debug/pprof/profile", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Profile)},
 			{Pattern: "/debug/pprof/trace", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Trace)},

@@ -1,0 +1,32 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a voter stops at minute 10, and the leader loses its majority at minute 20
+    interval: 1m
+    input_series:
+      - {series: 'up{job="epilog", instance="a"}', values: 1+0x30}
+      - {series: 'up{job="epilog", instance="b"}', values: 1+0x9 0+0x20}
+      - {series: 'epilog_consensus_members{job="epilog", instance="a"}', values: 2+0x30}
+      - {series: 'epilog_consensus_is_leader{job="epilog", instance="a"}', values: 1+0x19 0+0x10}
+      - {series: 'epilog_consensus_has_leader{job="epilog", instance="a"}', values: 1+0x19 0+0x10}
+      - {series: 'epilog_consensus_has_leader{job="epilog", instance="b"}', values: 1+0x9 stale}
+      - {series: 'epilog_consensus_voting{job="epilog", instance="a"}', values: 1+0x30}
+      - {series: 'epilog_consensus_voting{job="epilog", instance="b"}', values: 1+0x9 stale}
+      - {series: 'epilog_ready{job="epilog", instance="a"}', values: 1+0x30}
+      - {series: 'epilog_staleness_seconds{job="epilog", instance="a"}', values: 0.2+0x19 60+60x10}
+    promql_expr_test:
+      - expr: &firing group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="EpilogNodeDown"}', value: 1}
+          - {labels: '{alertname="EpilogVoterMissing"}', value: 1}
+      - expr: *firing
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="EpilogNodeDown"}', value: 1}
+          - {labels: '{alertname="EpilogNoLeader"}', value: 1}
+          - {labels: '{alertname="EpilogFleetStale"}', value: 1}
+          - {labels: '{alertname="EpilogNodeStale"}', value: 1}

@@ -1,0 +1,9 @@
+import js from "@eslint/js";
+import globals from "globals";
+
+export default [
+  js.configs.recommended,
+  { rules: { eqeqeq: "error", "no-shadow": "error", "no-var": "error", "prefer-const": "error" } },
+  { files: ["assets/*.js", "browser/*.js"], languageOptions: { globals: globals.browser } },
+  { files: ["browser/*.js"], languageOptions: { globals: globals.node } },
+];
