@@ -57,6 +57,11 @@ Half-size shards take 18 ms off p99 for 82% more packets. Packets are what costs
 full size. Extra parity for entries showed no gain in 500 blocks. It stays because by calculation up to 0.4% of blocks
 would otherwise fail at one of the 18 entries, and a region with one replica has no local peer to repair from.
 
+With 36 replicas, half are entries, and that parity put the fleet over its byte budget. Entries in regions of 4 to 13
+replicas, which have a local peer to repair from and one hop left, now go without it. Over three runs of 40 s
+(`Growth/36`), bytes fell from 1.86 to 1.68 and the busiest voter from 17 to 14 times the log; p99 went from 126 ms to
+126-128 ms.
+
 ## Decided by reasoning, not built
 
 - **Static rank instead of measured levels.** Levels that follow the parents count to infinity when entries die. A hash
@@ -79,6 +84,7 @@ One second (100 blocks), without kills, 8 s after a cold start. The overlay is s
 | 100 | 136 / 141 | 3 | 845 | 1.76 | 18.1 |
 | 1,000 | 157 / 172 | 5 | 1,039 | 1.67 | 16.0 |
 | 3,000 | 161 / 202 | 6 | 1,062 | 1.66 | 17.6 |
+| 10,000 | 182 / 215 | 7 | 1,055 | 1.65 | 17.1 |
 
 ## Real processes
 

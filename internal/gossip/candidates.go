@@ -58,6 +58,10 @@ func (l *candidateList) findTierStart(rank uint64) int {
 	return start
 }
 
+func (l *candidateList) hasThirdTier() bool {
+	return len(l.local) > entryCount+entryCount*maxReplicaStripes/stripeCount
+}
+
 // The sample functions return nil if there is no such candidate.
 
 func (c *Core) sampleAnyPeer() *peer.Info {

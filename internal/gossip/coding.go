@@ -25,9 +25,9 @@ const (
 
 	// The accepted probabilities that random loss leaves a group incomplete.
 	// Inside a region that costs one short round trip at one replica.
-	localFailureProbability = 2e-4
-	entryFailureProbability = 2e-6
-	pullFailureProbability  = 1e-2
+	localFailureProbability    = 2e-4
+	criticalFailureProbability = 2e-6
+	pullFailureProbability     = 1e-2
 )
 
 // stripeSet has one bit for each stripe.
@@ -54,8 +54,8 @@ func (l lossRate) countParity(dataCount int, failureProbability float64) int {
 // a shard, which shows the child that its parent is alive.
 func (s subscription) countShards(dataCount int) int {
 	failureProbability := localFailureProbability
-	if s.isEntry {
-		failureProbability = entryFailureProbability
+	if s.isCritical {
+		failureProbability = criticalFailureProbability
 	}
 	parityCount := max(s.loss.countParity(dataCount, failureProbability), (dataCount+2)/(stripeCount-1))
 	return max(dataCount+parityCount, stripeCount)

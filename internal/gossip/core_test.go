@@ -110,7 +110,7 @@ func TestReplyAfterPauseDoesNotPostponeRetries(t *testing.T) {
 }
 
 func TestPushedIndexesStayBelowRepairIndexes(t *testing.T) {
-	if count := (subscription{loss: maxLossRate, isEntry: true}).countShards(maxGroupSize / maxShardSize); count > firstRepairIndex {
+	if count := (subscription{loss: maxLossRate, isCritical: true}).countShards(maxGroupSize / maxShardSize); count > firstRepairIndex {
 		t.Errorf("a group has %d pushed shards, expected at most %d", count, firstRepairIndex)
 	}
 }

@@ -117,8 +117,8 @@ func readSummary(reader *wire.Reader) summary {
 type subscription struct {
 	stripes stripeSet
 	loss    lossRate
-	// isEntry asks for more parity, because a whole region waits for the child.
-	isEntry bool
+	// isCritical asks for more parity; see Core.isCritical.
+	isCritical bool
 }
 
 // probe asks for a reply, and replaces the sender's subscription: it is a graft,
@@ -131,12 +131,12 @@ type probe struct {
 
 func appendProbe(buffer []byte, p *probe) []byte {
 	buffer = appendSummary(binary.LittleEndian.AppendUint64(append(buffer, byte(kindProbe)), p.nonce), &p.summary)
-	return wire.AppendBool(append(buffer, byte(p.subscription.stripes), byte(p.subscription.loss)), p.subscription.isEntry)
+	return wire.AppendBool(append(buffer, byte(p.subscription.stripes), byte(p.subscription.loss)), p.subscription.isCritical)
 }
 
 func readProbe(reader *wire.Reader) probe {
 	return probe{nonce: reader.Uint64(), summary: readSummary(reader), subscription: subscription{
-		stripes: stripeSet(reader.Enum(allStripes)), loss: lossRate(reader.Enum(maxLossRate)), isEntry: reader.Bool(),
+		stripes: stripeSet(reader.Enum(allStripes)), loss: lossRate(reader.Enum(maxLossRate)), isCritical: reader.Bool(),
 	}}
 }
 

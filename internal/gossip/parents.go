@@ -67,6 +67,12 @@ func (u *upstream) hasVacancy() bool { return slices.Contains(u.stripes[:], stri
 
 func (c *Core) needsParents() bool { return !c.config.DisablePush && !c.voter.isSource }
 
+// isCritical reports whether a repair at this node is costly. That holds for an
+// entry that has few local peers to repair from, or whose children relay further.
+func (c *Core) isCritical() bool {
+	return c.upstream.isEntry && (len(c.candidates.local) <= entryCount || c.candidates.hasThirdTier())
+}
+
 func (c *Core) needsCandidates() bool {
 	u := &c.upstream
 	return c.needsParents() && (u.hasVacancy() || u.needsPredecessors || (u.isEntry && u.delay == unknownDelay))

@@ -61,7 +61,7 @@ func (c *Core) buildSummary() summary {
 
 func (c *Core) sendProbe(to *neighbor) {
 	message := probe{nonce: c.probes.nextNonce, summary: c.buildSummary(), subscription: subscription{
-		stripes: c.upstream.getStripes(to), loss: c.inbound.getLossRate(), isEntry: c.upstream.isEntry,
+		stripes: c.upstream.getStripes(to), loss: c.inbound.getLossRate(), isCritical: c.isCritical(),
 	}}
 	c.probes.nextNonce++
 	*c.probes.getSlot(message.nonce) = sentProbe{message.nonce, to, c.now}

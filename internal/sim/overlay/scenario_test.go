@@ -196,7 +196,7 @@ func BenchmarkScenario(b *testing.B) {
 }
 
 func BenchmarkGrowth(b *testing.B) {
-	for _, replicaCount := range []int{100, 1000, 3000, 10_000} {
+	for _, replicaCount := range []int{36, 100, 1000, 3000, 10_000} {
 		b.Run(fmt.Sprint(replicaCount), func(b *testing.B) { runBenchmark(b, scenario{}, replicaCount) })
 	}
 }
