@@ -30,6 +30,8 @@ type node struct {
 
 	store    storeModel
 	raftDisk consensus.DiskState
+	// intactWitness is what the witness file would hold without faults.
+	intactWitness consensus.Witness
 	// backup is an older copy of the data directory.
 	backup struct {
 		store   storeModel

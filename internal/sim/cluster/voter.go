@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
@@ -119,6 +120,7 @@ func (v *voterDriver) syncWAL() {
 		for _, write := range v.unsyncedWrites[:count] {
 			v.saveWrite(write)
 			v.raftDisk.Witness.Apply(write)
+			v.intactWitness.Apply(write)
 		}
 		v.unsyncedWrites, v.isSyncing = v.unsyncedWrites[count:], false
 		if v.config.bug != bugAcknowledgeBeforeSync {
@@ -129,8 +131,17 @@ func (v *voterDriver) syncWAL() {
 }
 
 func (v *voterDriver) saveWrite(write consensus.Write) {
-	if v.raftDisk.Log.Apply(write); write.ID != 0 {
-		v.raftDisk.Damage = nil
+	log := &v.raftDisk.Log
+	if marker := write.Marker; marker != nil && marker.Position.Sequence > max(log.Marker.Position.Sequence, v.store.durable) {
+		v.failCheck(checkDurability, "%s compacts its Raft log to block %d, but its store is synced to block %d", v.info.Name, marker.Position.Sequence, v.store.durable)
+	}
+	if log.Apply(write); write.ID == 0 {
+		return
+	}
+	v.raftDisk.Damage = nil
+	acknowledged, lastIndex := v.intactWitness.Acknowledged, log.Marker.Index+uint64(len(log.Entries))
+	if log.ID == v.intactWitness.ID && cmp.Or(cmp.Compare(log.HardState.Term, acknowledged.Term), cmp.Compare(lastIndex, acknowledged.Index)) < 0 {
+		v.failCheck(checkDurability, "%s keeps its ID at term %d and index %d, but acknowledged %+v", v.info.Name, log.HardState.Term, lastIndex, acknowledged)
 	}
 }
 
