@@ -7,6 +7,7 @@ import (
 	"net/netip"
 
 	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/transport/reliable"
 	"github.com/hulvane/epilog/internal/wire"
 )
@@ -59,6 +60,15 @@ type pendingCall struct {
 	done chan callResult
 }
 
+var errNotVoter = errors.New("the peer at this address is not a voter")
+
+// requiresVoter reports whether the request may hold a client's token, or the
+// response is trusted without a signature. An address does not prove a role.
+func (c *pendingCall) requiresVoter() bool {
+	channel := Channel(c.request.Channel)
+	return channel == ChannelForward || channel == ChannelCheckpoint
+}
+
 type callResult struct {
 	message reliable.Incoming
 	err     error
@@ -108,6 +118,9 @@ func (e *Endpoint) startCall(ctx context.Context, to netip.AddrPort, call *pendi
 		return err
 	}
 	defer l.mutex.Unlock()
+	if call.requiresVoter() && len(l.sessions) > 0 && l.sessions[0].Peer.Role != peer.Voter {
+		return errNotVoter
+	}
 	x := l.getExchangeLocked()
 	x.lastCallID++
 	call.exchange, call.request.ID = x, x.lastCallID

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
@@ -133,6 +134,18 @@ func TestBulkContextLastsUntilResponseEnds(t *testing.T) {
 		}
 		if sent := p.server.Stats().BytesSent; sent > size*3/2 {
 			t.Errorf("server sent %d bytes, expected it to abandon the cancelled response", sent)
+		}
+	})
+}
+
+func TestForwardedCallsReachOnlyVoters(t *testing.T) {
+	runPair(t, transporttest.Conditions{}, func(t *testing.T, p *pair) {
+		replica := p.Listen("replica", peer.Replica)
+		replica.HandleCalls(transport.ChannelForward, echoRequest)
+		for _, state := range []string{"without a session", "with a session"} {
+			if _, err := p.client.Call(t.Context(), replica.LocalAddress(), transport.ChannelForward, []byte("token")); !errors.Is(err, transport.ErrNotSent) {
+				t.Errorf("%s: error = %v, expected ErrNotSent", state, err)
+			}
 		}
 	})
 }

@@ -2,11 +2,13 @@ package transport
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/transport/reliable"
 	"github.com/hulvane/epilog/internal/transport/secure"
 	"github.com/hulvane/epilog/internal/transport/udp"
@@ -114,6 +116,9 @@ func (l *link) addSessionLocked(s *session, startedAt time.Duration) bool {
 	case len(l.sessions) == 0:
 		l.boundAt, l.path.RoundTrip = s.establishedAt, s.establishedAt-startedAt
 		l.endpoint.counters.sessions.Add(1)
+		if x := l.exchange; x != nil && s.Peer.Role != peer.Voter && slices.ContainsFunc(slices.Collect(maps.Values(x.calls)), (*pendingCall).requiresVoter) {
+			l.resetExchangeLocked(errNotVoter) // Nothing has been sent, so the peer has no state to reset.
+		}
 	case s.PeerLinkID != l.sessions[0].PeerLinkID || s.Peer.Name != l.sessions[0].Peer.Name || s.Peer.Role != l.sessions[0].Peer.Role:
 		// A handshake proves that its peer was alive after startedAt. Only then
 		// is that peer certain to be the successor of the one seen at boundAt.

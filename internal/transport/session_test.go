@@ -45,7 +45,7 @@ func TestSimultaneousOpensUnderLoss(t *testing.T) {
 		durations := make([]time.Duration, 100)
 		var callers sync.WaitGroup
 		for i := 0; i < len(durations); i += 2 {
-			other := p.Listen(fmt.Sprint("site-", i), peer.Replica)
+			other := p.Listen(fmt.Sprint("site-", i), peer.Voter)
 			other.HandleCalls(echoChannel, echoRequest)
 			callers.Go(func() { durations[i] = (&pair{p.Network, other, p.server}).checkEcho(t, 10) })
 			callers.Go(func() { durations[i+1] = (&pair{p.Network, p.server, other}).checkEcho(t, 10) })
