@@ -31,7 +31,23 @@ type Authority struct {
 }
 
 // NewAuthority creates the authority of a new cluster.
-func NewAuthority() (*Authority, error) {
+func NewAuthority() (*Authority, error) { return newAuthority(rand.Text()) }
+
+// NewSuccessor creates the authority that replaces a in the same cluster.
+func (a *Authority) NewSuccessor() (*Authority, error) {
+	return newAuthority(getClusterID(a.certificate))
+}
+
+// getClusterID reads a URI name, which unlike the subject is not copied into each
+// node certificate and handshake.
+func getClusterID(authority *x509.Certificate) string {
+	if len(authority.URIs) == 0 {
+		return ""
+	}
+	return authority.URIs[0].Opaque
+}
+
+func newAuthority(clusterID string) (*Authority, error) {
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
@@ -39,6 +55,7 @@ func NewAuthority() (*Authority, error) {
 	now := time.Now()
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: "Epilog cluster " + rand.Text()},
+		URIs:    []*url.URL{{Scheme: attributeScheme, Opaque: clusterID}},
 		// Backdated so that it is valid on hosts whose clocks are behind.
 		NotBefore:             now.AddDate(-1, 0, 0),
 		NotAfter:              now.AddDate(authorityLifetimeYears, 0, 0),

@@ -117,6 +117,9 @@ func (c *Credentials) Reload() error {
 	return nil
 }
 
+// ClusterID identifies the cluster. A rotation of the authority does not change it.
+func (c *Credentials) ClusterID() string { return getClusterID(c.current.Load().authorities[0]) }
+
 // Save writes ca.pem, node.pem and node-key.pem, creating directory if necessary.
 func (c *Credentials) Save(directory string) error {
 	m := c.current.Load()

@@ -136,7 +136,7 @@ func (d *Deployment) ReadIssueTime(name string) (time.Time, error) {
 func (d *Deployment) PrepareRotation() error {
 	nextDirectory := filepath.Join(d.directory, nextAuthorityDirectory)
 	if !pathExists(filepath.Join(nextDirectory, auth.AuthorityFile)) {
-		next, err := auth.NewAuthority()
+		next, err := d.authority.NewSuccessor()
 		if err != nil {
 			return err
 		}

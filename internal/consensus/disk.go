@@ -3,7 +3,6 @@ package consensus
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -45,28 +44,9 @@ type disk struct {
 	witnessFile witnessFile
 }
 
-// createDirectory durably creates path and its missing parents.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(filepath.Clean(path))
-	if err := createDirectory(parent); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(path, fileutil.PrivateDirMode); err != nil {
-		return err
-	}
-	return fsutil.SyncDirectory(parent)
-}
-
-// LockDirectory keeps a voter from starting in its Raft directory until the result
-// is closed. It fails if that voter is running.
-func LockDirectory(directory string) (io.Closer, error) { return lockDirectory(directory) }
-
 // lockDirectory locks the identity file of directory, creating both if needed.
 func lockDirectory(directory string) (*fileutil.LockedFile, error) {
-	if err := createDirectory(directory); err != nil {
+	if err := fsutil.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
 	lock, err := fileutil.TryLockFile(filepath.Join(directory, identityFileName), os.O_WRONLY|os.O_CREATE, fileutil.PrivateFileMode)

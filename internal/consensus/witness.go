@@ -105,7 +105,7 @@ func readWitness(path string) (witnessRecord, error) {
 
 // replaceWitness atomically and durably writes record to every slot.
 func replaceWitness(path string, record witnessRecord) error {
-	if err := createDirectory(filepath.Dir(path)); err != nil {
+	if err := fsutil.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
 	slot := make([]byte, witnessSlotSize)

@@ -29,3 +29,15 @@ func SyncDirectory(path string) error {
 	}
 	return errors.Join(directory.Sync(), directory.Close())
 }
+
+// CreateDirectory durably creates path and its missing parents, for this user only.
+func CreateDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if err := CreateDirectory(parent); err != nil {
+		return err
+	}
+	return errors.Join(os.MkdirAll(path, 0o700), SyncDirectory(parent))
+}

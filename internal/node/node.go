@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -63,7 +62,7 @@ type Node struct {
 // call Run, which releases them.
 func Open(config Config) (*Node, error) {
 	n := &Node{config: config.withDefaults(), startTime: time.Now()}
-	for _, openPart := range []func() error{n.loadIdentity, n.openStore, n.openReplication, n.openService} {
+	for _, openPart := range []func() error{n.loadIdentity, n.claimDataDirectory, n.openStore, n.openReplication, n.openService} {
 		if err := openPart(); err != nil {
 			return nil, errors.Join(err, n.closeParts())
 		}
@@ -90,9 +89,6 @@ func (n *Node) loadIdentity() (err error) {
 }
 
 func (n *Node) openStore() (err error) {
-	if err := os.MkdirAll(n.config.DataDirectory, 0o700); err != nil {
-		return err
-	}
 	// Replicas spread their checkpoints, so that few relays are busy at once.
 	// Voters start at once: a checkpoint cannot be served before they certify it.
 	jitter := n.config.LogRetention / 4

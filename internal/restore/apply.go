@@ -38,7 +38,7 @@ func (p *Plan) Apply(input io.Reader, config node.Config, overwrite bool) (resul
 	if result.Voter, err = p.checkVoter(config); err != nil {
 		return result, err
 	}
-	lock, err := consensus.LockDirectory(filepath.Join(config.DataDirectory, node.RaftDirectoryName))
+	lock, err := node.LockDataDirectory(config.DataDirectory)
 	if err != nil {
 		return result, err
 	}
@@ -130,7 +130,7 @@ func replaceData(dataDirectory, stagingDirectory string) (replacedDirectory stri
 	if replacedDirectory, err = os.MkdirTemp(dataDirectory, "replaced-"); err != nil {
 		return "", err
 	}
-	for _, name := range []string{node.CatchupDirectoryName, node.StoreDirectoryName, node.RaftDirectoryName} {
+	for _, name := range []string{node.CatchupDirectoryName, node.StoreDirectoryName, node.RaftDirectoryName, node.ClusterFileName} {
 		if err := os.Rename(filepath.Join(dataDirectory, name), filepath.Join(replacedDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
@@ -141,9 +141,8 @@ func replaceData(dataDirectory, stagingDirectory string) (replacedDirectory stri
 	if err := errors.Join(fsutil.SyncDirectory(replacedDirectory), fsutil.SyncDirectory(dataDirectory)); err != nil {
 		return "", err
 	}
-	// A single file is the lock that Apply created in an empty data directory.
-	if paths, _ := fs.Glob(os.DirFS(replacedDirectory), "*/*"); len(paths) == 1 {
-		return "", os.RemoveAll(replacedDirectory)
+	if os.Remove(replacedDirectory) == nil { // It was empty.
+		return "", nil
 	}
 	return replacedDirectory, nil
 }

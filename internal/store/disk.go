@@ -54,11 +54,7 @@ func (d disk) makeDirectory(path string) error {
 	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	parent := filepath.Dir(filepath.Clean(path))
-	if err := d.makeDirectory(parent); err != nil {
-		return err
-	}
-	return d.runWrite(func() error { return errors.Join(os.MkdirAll(path, 0o700), fsutil.SyncDirectory(parent)) })
+	return d.runWrite(func() error { return fsutil.CreateDirectory(path) })
 }
 
 func (d disk) removeAll(path string) error {

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/gofrs/flock"
+
+	"github.com/hulvane/epilog/internal/fsutil"
+)
+
+// ClusterFileName is the file of a data directory that names its cluster. It holds
+// the cluster's ID on two lines, which tells another cluster from a damaged file.
+const ClusterFileName = "cluster-id"
+
+// LockDataDirectory creates directory if needed, and keeps every other node and
+// restore out of it until the result is closed.
+func LockDataDirectory(directory string) (io.Closer, error) {
+	if err := fsutil.CreateDirectory(directory); err != nil {
+		return nil, err
+	}
+	lock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	if isLocked, err := lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
+	} else if !isLocked {
+		return nil, fmt.Errorf("data directory %s is in use by a running node; stop it first", directory)
+	}
+	return lock, nil
+}
+
+// claimDataDirectory must precede every other access: recovery truncates and
+// removes files that a running node has mapped.
+func (n *Node) claimDataDirectory() error {
+	lock, err := LockDataDirectory(n.config.DataDirectory)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, lock.Close)
+	return checkCluster(n.config.DataDirectory, n.credentials.ClusterID())
+}
+
+// checkCluster refuses the data of another cluster, and otherwise records clusterID.
+// A longer log of another cluster would pass for one that is ahead of the peers,
+// and be served as current.
+func checkCluster(directory, clusterID string) error {
+	path := filepath.Join(directory, ClusterFileName)
+	content, _ := os.ReadFile(path) // A missing or unreadable file is replaced.
+	switch recorded := strings.Fields(string(content)); {
+	case len(recorded) != 2 || recorded[0] != recorded[1]:
+		return fsutil.WriteFileAtomic(path, []byte(strings.Repeat(clusterID+"\n", 2)), 0o600)
+	case recorded[0] != clusterID:
+		return fmt.Errorf("data directory %s belongs to cluster %s, but the bundle to cluster %s; use another directory or empty it", directory, recorded[0], clusterID)
+	}
+	return nil
+}

@@ -1,0 +1,23 @@
+package recovery_test
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+func TestNodeRefusesDataDirectoryOfAnotherProcessOrCluster(t *testing.T) {
+	t.Parallel()
+	previous, current := testcluster.Start(t, 1, 1), testcluster.Start(t, 1, 1)
+	replica := current.Nodes[1]
+	anyPorts := []string{"--http", "127.0.0.1:0", "--resp", "127.0.0.1:0", "--etcd", "127.0.0.1:0"}
+	current.RequireExit(1, "in use by a running node", slices.Concat(replica.Command[1:], anyPorts)...)
+
+	killNodes(previous)
+	replica.Kill()
+	requireNoError(t, os.RemoveAll(replica.DataDirectory))
+	requireNoError(t, os.Rename(previous.Nodes[1].DataDirectory, replica.DataDirectory))
+	current.RequireExit(1, "belongs to cluster", replica.Command[1:]...)
+}
