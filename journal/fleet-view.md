@@ -27,8 +27,8 @@ Only the last was built; the figures for the others are arithmetic.
   since a site can lose its disk. An index that the asked node has not applied is never sent, or one mistyped index would
   prolong everybody's polls.
 - Each response starts with the responder's name. Without that, a roster entry with another site's address is "current".
-- `verify` fixes one index, and each site hashes its past view at that index, so writes continue. System records are left
-  out because upkeep changes them without taking an index.
+- `verify` fixes one index, and each site hashes its past view at that index, so writes continue. The voter set and the
+  checkpoint mark are left out because the leader changes them without taking an index.
 
 ## Measurements
 

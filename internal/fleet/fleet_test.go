@@ -182,6 +182,17 @@ func TestVerifyComparesOneIndex(t *testing.T) {
 	expectVerdicts(time.Minute, "different: equal different different")
 }
 
+func TestVerifyComparesPolicies(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 2, 2)
+	fork := *f.chain
+	f.applyBlock(f.chain.SealOps(system.Freezes.Put("a", system.Freeze{Prefix: "a"})), f.nodes[0])
+	f.applyBlock(fork.SealOps(system.Freezes.Put("b", system.Freeze{Prefix: "b"})), f.nodes[1])
+	if result, err := f.nodes[0].VerifyState(f.withTimeout(time.Minute)); err != nil || result.Verdict != apitypes.VerdictDifferent {
+		t.Errorf("result %+v, %v, expected a difference", result, err)
+	}
+}
+
 func TestScanVoterReadsAPastState(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 2, 2)

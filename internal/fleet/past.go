@@ -8,9 +8,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/wire"
 )
 
@@ -55,8 +57,13 @@ func (p *pastReader) readState(ctx context.Context, index uint64, keys kv.Range,
 	return cmp.Or(ctx.Err(), view.Err())
 }
 
-// appendDigest hashes every user key with its value and metadata. System records
-// are left out: upkeep changes them without taking an index.
+// digestedTables are the system records that administrators set. The leader changes
+// the others without taking an index, so two nodes at one index may differ in them.
+var digestedTables = []kv.Range{
+	system.Freezes.Range(), system.Guards.Range(), system.Revocations.Range(), system.Sites.Range(), system.Tokens.Range(),
+}
+
+// appendDigest hashes every user key and digestedTables, with values and metadata.
 func (p *pastReader) appendDigest(ctx context.Context, response []byte, index uint64) ([]byte, error) {
 	const cancellationCheckInterval = 4096
 	hash, keyCount := sha256.New(), uint64(0)
@@ -67,6 +74,13 @@ func (p *pastReader) appendDigest(ctx context.Context, response []byte, index ui
 				break
 			}
 			_, _ = output.Write(appendItem(output.AvailableBuffer(), &item)) // Writing to a hash never fails.
+		}
+		for _, table := range digestedTables {
+			for item := range view.Scan(kv.System, table) {
+				if index > block.Origin.Index { // The genesis records take no index either.
+					_, _ = output.Write(appendItem(output.AvailableBuffer(), &item))
+				}
+			}
 		}
 		_ = output.Flush()
 	})
