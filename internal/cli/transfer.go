@@ -44,7 +44,7 @@ type importCommand struct {
 }
 
 func (*importCommand) Help() string {
-	return `The import is one transaction of up to 1,000,000 keys and 256 MiB. Larger input needs --non-atomic, which is safe to repeat after a failure. If a key appears twice, the last value wins.
+	return `The import is one transaction of up to 1,000,000 keys and 256 MiB, and refuses a key that appears twice. Larger input needs --non-atomic, which keeps the last value of such a key and is safe to repeat after a failure.
 
 Examples:
 

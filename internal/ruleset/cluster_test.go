@@ -66,6 +66,13 @@ func TestNonAtomicImportKeepsLastValueUnderOverload(t *testing.T) {
 	}
 }
 
+func TestImportRefusesDuplicateKey(t *testing.T) {
+	source, _ := OpenSource(StandardInput, strings.NewReader(strings.Repeat(`{"key":"a","value":"1"}`+"\n", 2)), Options{})
+	if _, err := Import(t.Context(), nil, source, client.Txn{}); err == nil || !strings.Contains(err.Error(), "first on line 1") {
+		t.Errorf("error = %v, expected the lines of the duplicate", err)
+	}
+}
+
 func TestRollbackPlanRespectsExpiry(t *testing.T) {
 	// The leader's clock is an hour ahead of the local one.
 	leaderTime := time.Now().Add(time.Hour)

@@ -27,17 +27,15 @@ type Transfer struct {
 }
 
 // Import writes the unexpired entries of source in one transaction, which is
-// template plus their operations. The last of several entries for a key wins.
+// template plus their operations. It refuses a duplicate key.
 func Import(ctx context.Context, connection *client.Client, source *Source, template client.Txn) (Transfer, error) {
-	var budget transactionBudget
+	entries, err := source.Load()
 	now := time.Now()
-	err := source.scanEntries(func(entry Entry, _ location) error {
-		if entry.HasExpired(now) {
-			return nil
+	for i := range entries {
+		if !entries[i].HasExpired(now) {
+			template.Ops = append(template.Ops, entries[i].buildOp(now))
 		}
-		template.Ops = append(template.Ops, entry.buildOp(now))
-		return budget.addEntry(&entry)
-	})
+	}
 	if err != nil || len(template.Ops) == 0 {
 		return Transfer{}, err
 	}
@@ -79,8 +77,8 @@ type pipeline struct {
 	result  Transfer
 }
 
-// ImportNonAtomic is Import in many transactions, with bounded memory. After an
-// error, part of the input may have been written.
+// ImportNonAtomic is Import in many transactions, with bounded memory. The last of
+// several entries for a key wins. After an error, part of the input may have been written.
 func ImportNonAtomic(ctx context.Context, connection *client.Client, source *Source, template client.Txn) (Transfer, error) {
 	p := &pipeline{current: newBatch(), commit: func(ops []client.Op) (uint64, error) {
 		txn := template
