@@ -43,5 +43,5 @@ in distant regions.
 
 ## Not covered
 
-A peer with valid credentials can understate its bound; preventing that needs the leader to sign every replica's nonce. A
-monotonic clock that stops during suspend hides the suspended time from the bound until the replica has caught up.
+A peer with valid credentials can understate its bound; preventing that needs the leader to sign every replica's nonce.
+Go's monotonic clock stops during suspend, which at first hid that time from the bound; see [design-review.md](design-review.md).

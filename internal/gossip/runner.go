@@ -50,8 +50,8 @@ type Config struct {
 // Runner drives a Core with a transport endpoint and the monotonic clock. Its
 // methods are safe for concurrent use.
 type Runner struct {
-	config    Config
-	startedAt time.Time
+	config Config
+	clock  *clock
 
 	// mutex guards core, timer and timerDeadline.
 	mutex         sync.Mutex
@@ -76,7 +76,7 @@ type Runner struct {
 // NewRunner returns a Runner that handles the gossip channel of config.Endpoint.
 func NewRunner(config Config) *Runner {
 	r := &Runner{
-		config: config, startedAt: time.Now(), timer: time.NewTimer(0),
+		config: config, clock: newClock(readSuspendedSinceBoot), timer: time.NewTimer(0),
 		published: make(chan *block.Block, publishQueueSize), deliverable: make(chan struct{}, 1),
 	}
 	r.core = NewCore(CoreConfig{
@@ -138,10 +138,10 @@ func (r *Runner) runTick() {
 func (r *Runner) updateCore(update func(now time.Duration)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	update(time.Since(r.startedAt))
+	update(r.clock.readTime())
 	if deadline := r.core.NextDeadline(); deadline != r.timerDeadline {
 		r.timerDeadline = deadline
-		r.timer.Reset(deadline - time.Since(r.startedAt))
+		r.timer.Reset(deadline - r.clock.readTime())
 	}
 	r.exportState()
 	if r.core.NextDelivery() != nil {
@@ -238,7 +238,9 @@ func (r *Runner) Publish(committed *block.Block) {
 // Confirm records, on the leader, that position was the newest committed state at
 // asOf, which must carry a monotonic clock reading. It never blocks.
 func (r *Runner) Confirm(position block.Position, asOf time.Time) {
-	r.confirmed.Store(&confirmation{position, asOf.Sub(r.startedAt)})
+	if converted, isValid := r.clock.convertTime(asOf); isValid {
+		r.confirmed.Store(&confirmation{position, converted})
+	}
 }
 
 // SetLeader records whether this voter leads. It never blocks.
@@ -252,12 +254,12 @@ func (r *Runner) NoteApplied(position block.Position) { r.applied.Store(&positio
 // is acquired after the call.
 func (r *Runner) Staleness() (time.Duration, bool) {
 	asOf := time.Duration(r.appliedAsOf.Load())
-	return computeStaleness(time.Since(r.startedAt), asOf)
+	return computeStaleness(r.clock.readTime(), asOf)
 }
 
 // IsCurrent is Core.IsCurrent without a lock.
 func (r *Runner) IsCurrent() bool {
-	return time.Since(r.startedAt) < time.Duration(r.currentUntil.Load())
+	return r.clock.readTime() < time.Duration(r.currentUntil.Load())
 }
 
 // KnownHead is Core.KnownHead without a lock.
