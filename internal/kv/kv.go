@@ -20,7 +20,7 @@ const (
 // Limits on an item of any Space. An undo record in System wraps a user item.
 const (
 	MaxStoredKeySize   = MaxKeySize + 128
-	MaxStoredValueSize = MaxValueSize + 128
+	MaxStoredValueSize = MaxValueSize + MaxStoredKeySize
 )
 
 // Space is an independent, ordered set of keys.

@@ -98,6 +98,14 @@ func TestExpiryDeletesOnlyKeysThatStillExpire(t *testing.T) {
 	}
 }
 
+func listVersion(state kv.Reader, keys kv.Range, index uint64) (items []kv.Item, err error) {
+	scan, err := versions.ScanAt(state, keys, index)
+	if err == nil {
+		err = scan(func(item kv.Item) bool { items = append(items, item); return true })
+	}
+	return items, err
+}
+
 func TestVersionsReconstructEarlierStates(t *testing.T) {
 	h, random, prefix := newHarness(t), rand.New(rand.NewPCG(1, 0)), []byte("app/")
 	states := map[uint64][]kv.Item{}
@@ -107,13 +115,22 @@ func TestVersionsReconstructEarlierStates(t *testing.T) {
 		states[index] = h.listItems("app/")
 	}
 	for index, expected := range states {
-		items, err := versions.ScanAt(h.state, kv.PrefixRange(prefix), index)
+		items, err := listVersion(h.state, kv.PrefixRange(prefix), index)
 		if index+versions.RetainedCount < h.state.Position().Index {
 			if errcode.Of(err) != errcode.Compacted {
 				t.Errorf("index %d: error = %v, expected compacted", index, err)
 			}
-		} else if err != nil || !reflect.DeepEqual(slices.Collect(items), expected) {
+			continue
+		}
+		if err != nil || !reflect.DeepEqual(items, expected) {
 			t.Errorf("index %d: reconstructed state differs (error %v)", index, err)
+		}
+		// Each page of a scan starts and ends inside some undo record.
+		for page := range slices.Chunk(expected, 7) {
+			keys := kv.Range{Start: page[0].Key, End: kv.KeyRange(page[len(page)-1].Key).End}
+			if items, err := listVersion(h.state, keys, index); err != nil || !reflect.DeepEqual(items, page) {
+				t.Errorf("index %d: the page from key %q differs (error %v)", index, keys.Start, err)
+			}
 		}
 	}
 	h.writeOps(versions.BuildUnmarkOps(prefix)...)

@@ -11,7 +11,7 @@ import (
 )
 
 // ScanFunc calls visit for items in ascending key order until it returns false.
-type ScanFunc func(visit func(kv.Item) bool) error
+type ScanFunc = versions.ScanFunc
 
 // FindVersion returns the scan of keys at an index for which OpenRead returned
 // Compacted. It rebuilds the state from the kept versions in current, which omit
@@ -21,13 +21,13 @@ func (s *Service) FindVersion(ctx context.Context, current *Read, keys kv.Range,
 	if err := current.caller.checkRange(keys); err != nil {
 		return nil, err
 	}
-	items, err := versions.ScanAt(current.view, keys, index)
+	scan, err := versions.ScanAt(current.view, keys, index)
 	if err = cmp.Or(current.Err(), err); errcode.Of(err) == errcode.Compacted {
 		return func(visit func(kv.Item) bool) error { return s.scanVoter(ctx, keys, index, batchSize, visit) }, nil
 	}
 	return func(visit func(kv.Item) bool) error {
-		items(visit)
-		return current.Err()
+		err := scan(visit)
+		return cmp.Or(current.Err(), err)
 	}, err
 }
 

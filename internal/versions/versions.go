@@ -10,9 +10,9 @@ import (
 	"iter"
 	"time"
 
+	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/system"
-	"github.com/hulvane/epilog/internal/wire"
 	"github.com/hulvane/epilog/internal/writeset"
 )
 
@@ -24,8 +24,8 @@ const (
 	Marks system.Table[[]byte] = "versioned/"
 	// lastNumbers holds, by prefix, the number of its newest version.
 	lastNumbers system.Table[uint64] = "version-number/"
-	// records and undoPrefix are followed by formatName. An undo record then has
-	// the user key, and holds its previous item, or nothing if it was absent.
+	// records and undoPrefix are followed by formatName. An undo record lists user
+	// keys with their previous items, and its own key ends with the last of them.
 	records    system.Table[Version] = "version/"
 	undoPrefix string                = "undo/"
 )
@@ -92,19 +92,20 @@ func AppendOps(ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set
 	}
 	number++
 	name := formatName(prefix, number)
+	undo := undoWriter{keyPrefix: []byte(undoPrefix + name), ops: ops}
 	for change := range writes.Diff(state, kv.User, kv.PrefixRange(prefix)) {
-		undo := kv.Op{Space: kv.System, Key: append([]byte(undoPrefix+name), change.Key...)}
-		if previous := change.Previous; change.Existed {
-			undo.Value = wire.AppendUvarints(nil, previous.ModIndex, previous.CreateIndex, previous.Version, uint64(previous.ExpiresAt))
-			undo.Value = append(undo.Value, previous.Value...)
+		if undo.addChange(&change); undo.totalSize > MaxUndoSize {
+			return nil, errcode.New(errcode.TooLarge,
+				"the previous version of prefix %q is over the limit of %d bytes; change it in parts, or stop keeping its versions", prefix, MaxUndoSize)
 		}
-		if ops = append(ops, undo); change.Deleted {
+		if change.Deleted {
 			version.DeleteCount++
 		} else {
 			version.PutCount++
 		}
 	}
-	if number > 1 && version.PutCount+version.DeleteCount == 0 {
+	undo.flushEntries(len(undo.entries))
+	if ops = undo.ops; number > 1 && version.PutCount+version.DeleteCount == 0 {
 		return ops, nil
 	}
 	ops = append(ops, records.Put(name, version), lastNumbers.Put(string(prefix), number))

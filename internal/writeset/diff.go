@@ -26,26 +26,33 @@ func (s *Set) ScanPuts(space kv.Space, keys kv.Range) iter.Seq[*kv.Op] {
 	}
 }
 
-// Diff yields, in no particular order, each key within keys that s puts, or
-// deletes from state.
+// Diff yields, in key order, each key within keys that s puts, or deletes from state.
 func (s *Set) Diff(state kv.Reader, space kv.Space, keys kv.Range) iter.Seq[Change] {
 	set := &s.spaces[space]
 	return func(yield func(Change) bool) {
-		for _, p := range set.selectPoints(keys) {
-			change := Change{Key: p.op.Key, Deleted: p.op.Kind == kv.Delete}
-			change.Previous, change.Existed = state.GetItem(space, p.op.Key)
-			if (change.Existed || !change.Deleted) && !yield(change) {
-				return
+		points := set.selectPoints(keys)
+		// A nil end yields all remaining points.
+		yieldPointsBefore := func(end []byte) bool {
+			for ; len(points) > 0 && (kv.Range{End: end}).EndsAfter(points[0].op.Key); points = points[1:] {
+				change := Change{Key: points[0].op.Key, Deleted: points[0].op.Kind == kv.Delete}
+				change.Previous, change.Existed = state.GetItem(space, change.Key)
+				if (change.Existed || !change.Deleted) && !yield(change) {
+					return false
+				}
 			}
+			return true
 		}
 		for _, deleted := range set.selectRanges(keys) {
 			for item := range state.Scan(space, intersectRanges(deleted, keys)) {
-				_, isPoint := set.findPoint(item.Key)
-				if !isPoint && !yield(Change{Key: item.Key, Previous: item, Existed: true, Deleted: true}) {
+				if _, isPoint := set.findPoint(item.Key); isPoint {
+					continue
+				}
+				if !yieldPointsBefore(item.Key) || !yield(Change{Key: item.Key, Previous: item, Existed: true, Deleted: true}) {
 					return
 				}
 			}
 		}
+		yieldPointsBefore(nil)
 	}
 }
 

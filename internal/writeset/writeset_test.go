@@ -72,7 +72,7 @@ func TestDiffListsExactlyTheChangedKeys(t *testing.T) {
 			}
 		}
 		set := New(ops)
-		actual := slices.SortedFunc(set.Diff(before, kv.User, keys), func(a, b Change) int { return bytes.Compare(a.Key, b.Key) })
+		actual := slices.Collect(set.Diff(before, kv.User, keys))
 		if !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("seed %d: Diff = %v, expected %v", seed, actual, expected)
 		}
