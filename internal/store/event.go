@@ -103,6 +103,9 @@ type fragmentID struct{ index, number uint64 }
 // block at sequence. Its fragments are in the state just before it, which is the
 // cheaper source unless it takes a replay, and in the log unless they were trimmed.
 func (s *Store) loadStagedOps(ctx context.Context, g *generation, sequence uint64, transaction *block.Transaction, keys kv.Range) ([]kv.Op, error) {
+	if g.view.Load().findPossibleChange(keys, sequence) > sequence {
+		return nil, nil
+	}
 	index := transaction.Index - 1
 	if !g.view.Load().canRewind(index) {
 		if ops, err := g.searchStagedOps(sequence, transaction.Staged, keys); !errors.Is(err, ErrCompacted) {
@@ -115,7 +118,7 @@ func (s *Store) loadStagedOps(ctx context.Context, g *generation, sequence uint6
 		return nil, err
 	}
 	defer view.Release()
-	var selected []kv.Op
+	var selected [][]kv.Op
 	for number := uint64(1); number <= transaction.Staged.FragmentCount; number++ {
 		ops, err := g.fragments.getOrLoad(fragmentID{transaction.Index, number}, func() ([]kv.Op, int, error) {
 			item, _ := view.GetItem(stagingSpace, getFragmentKey(transaction.Staged.ID, number))
@@ -125,44 +128,41 @@ func (s *Store) loadStagedOps(ctx context.Context, g *generation, sequence uint6
 		if err != nil {
 			return nil, err
 		}
-		selected = append(selected, selectOps(ops, keys)...)
+		selected = append(selected, selectOps(ops, keys))
 	}
-	return selected, nil
+	return slices.Concat(selected...), nil
 }
 
-// searchStagedOps reads the fragments of staged from the log up to lastSequence.
-// It searches backward for the first one, then assembles them in order.
-func (g *generation) searchStagedOps(lastSequence uint64, staged *block.StagedReference, keys kv.Range) (selected []kv.Op, err error) {
-	loadFragments := func(sequence uint64) ([]block.Fragment, error) {
+// searchStagedOps reads the fragments of staged from the log, backward from
+// lastSequence, and assembles those that hold a part of an operation on keys.
+func (g *generation) searchStagedOps(lastSequence uint64, staged *block.StagedReference, keys kv.Range) ([]kv.Op, error) {
+	var relevant []block.Fragment
+	needsPartialValue := false
+	for sequence, count := lastSequence, uint64(0); count < staged.FragmentCount; sequence-- {
 		source, err := g.loadBlock(sequence)
 		if err != nil {
 			return nil, err
 		}
-		return slices.DeleteFunc(slices.Clone(source.Fragments), func(f block.Fragment) bool { return f.StagingID != staged.ID }), nil
-	}
-	var sequences []uint64
-	for sequence, count := lastSequence, uint64(0); count < staged.FragmentCount; sequence-- {
-		fragments, err := loadFragments(sequence)
-		if err != nil {
-			return nil, err
+		for _, fragment := range slices.Backward(source.Fragments) {
+			if fragment.StagingID != staged.ID {
+				continue
+			}
+			if count++; needsPartialValue || len(selectOps(fragment.Ops, keys)) > 0 {
+				relevant = append(relevant, fragment)
+			}
+			if len(fragment.Ops) > 0 {
+				needsPartialValue = len(selectOps(fragment.Ops[:1], keys)) > 0
+			}
 		}
-		if count += uint64(len(fragments)); len(fragments) > 0 {
-			sequences = append(sequences, sequence)
-		}
 	}
+	var selected [][]kv.Op
+	var ops []kv.Op
 	var pending []byte
-	for _, sequence := range slices.Backward(sequences) {
-		fragments, err := loadFragments(sequence)
-		if err != nil {
-			return nil, err
-		}
-		for _, fragment := range fragments {
-			var ops []kv.Op
-			ops, pending = fragment.Assemble(pending)
-			selected = append(selected, selectOps(ops, keys)...)
-		}
+	for _, fragment := range slices.Backward(relevant) {
+		ops, pending = fragment.Assemble(pending)
+		selected = append(selected, selectOps(ops, keys))
 	}
-	return selected, nil
+	return slices.Concat(selected...), nil
 }
 
 // describeChanges compares the states around event, in the order of its operations.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
@@ -17,6 +18,9 @@ const (
 	progressInterval = time.Second
 	// A batch ends with the block that takes it past maxBatchSize bytes.
 	maxBatchSize = 1 << 20
+	// A watcher that is fewer blocks behind reads them from the cache, instead of
+	// asking the layers which ones it can skip.
+	minSkippedBlockCount = 8
 )
 
 // WatchOptions selects the events of a Watcher.
@@ -116,6 +120,11 @@ func (w *Watcher) readEvents(ctx context.Context, g *generation, head block.Posi
 	if head.Index <= max(w.position.Index, w.options.FromIndex-1) {
 		w.position = head // No block in between matters, even if it was trimmed.
 	}
+	if w.position.Sequence+minSkippedBlockCount < head.Sequence {
+		// The last block without a change is still read, to learn its index.
+		lastUnchanged := min(head.Sequence, g.view.Load().findPossibleChange(w.options.Range, w.position.Sequence+1)-1)
+		w.position.Sequence = max(w.position.Sequence+1, lastUnchanged) - 1
+	}
 	lastSequence := min(head.Sequence, w.position.Sequence+maxBlocksPerBatch)
 	for size := 0; size < maxBatchSize && w.position.Sequence < lastSequence && !w.isFinished(); {
 		source, err := g.loadBlock(w.position.Sequence + 1)
@@ -135,6 +144,21 @@ func (w *Watcher) readEvents(ctx context.Context, g *generation, head block.Posi
 		w.position = source.position
 	}
 	return events, nil
+}
+
+// findPossibleChange returns the first block, from sequence on, that may have an
+// operation on the user keys in keys. The layers rule out blocks between the base and v.
+func (v *View) findPossibleChange(keys kv.Range, sequence uint64) uint64 {
+	if sequence <= v.base.oldest.Sequence {
+		return sequence
+	}
+	defer v.Release()
+	for i, layer := range slices.Backward(v.layers) {
+		if endsEarlier := i > 0 && v.layers[i-1].firstSequence < sequence; !endsEarlier && layer.MayChange(kv.User, keys) {
+			return max(sequence, layer.firstSequence)
+		}
+	}
+	return max(sequence, v.position.Sequence+1)
 }
 
 func estimateEventSize(event *Event) int {
