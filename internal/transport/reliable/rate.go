@@ -14,7 +14,7 @@ type rateProfile struct {
 
 var (
 	foregroundProfile = rateProfile{initialRate: 12.5e6, minRate: 1e6, targetDelay: 30 * time.Millisecond, burstDuration: 10 * time.Millisecond}
-	backgroundProfile = rateProfile{initialRate: 1.25e6, minRate: 64e3, targetDelay: 5 * time.Millisecond, burstDuration: 4 * time.Millisecond}
+	backgroundProfile = rateProfile{initialRate: 1.25e6, minRate: 64e3, targetDelay: 10 * time.Millisecond, burstDuration: 4 * time.Millisecond}
 )
 
 const (
@@ -65,6 +65,8 @@ type rateController struct {
 	// tokens is how many bytes could be sent at refilledAt; it may be negative.
 	tokens     float64
 	refilledAt time.Duration
+	// burst gets samples only in the background class.
+	burst burstSizer
 	// current is nil between intervals.
 	current *interval
 	// wasLimited is whether the last interval was limited by its rate.
@@ -123,14 +125,14 @@ func (c *rateController) getRate() float64 {
 }
 
 func (c *rateController) getWindow(roundTrip time.Duration) int {
-	return 2*ackPacketCount*fullPacketSize + int(1.5*c.capacity*(roundTrip+maxAckDelay+intervalDuration).Seconds())
+	return 2*ackPacketCount*fullPacketSize + c.burst.size + int(1.5*c.capacity*(roundTrip+maxAckDelay+intervalDuration).Seconds())
 }
 
 // canSend reports whether the pacer admits a packet that may borrow allowance bytes.
 func (c *rateController) canSend(allowance int, now time.Duration) bool {
 	if now > c.refilledAt {
 		rate := c.getRate()
-		c.tokens = min(c.tokens+rate*(now-c.refilledAt).Seconds(), rate*c.burstDuration.Seconds())
+		c.tokens = min(c.tokens+rate*(now-c.refilledAt).Seconds(), rate*(c.burstDuration+c.burst.getQuantum(rate)-pacingQuantum).Seconds())
 		c.refilledAt = now
 	}
 	isAdmitted := c.tokens+float64(allowance) >= 0
@@ -145,7 +147,7 @@ func (c *rateController) getSendTime(allowance int) time.Duration {
 	if deficit <= 0 {
 		return 0
 	}
-	return c.refilledAt + time.Duration(deficit/c.getRate()*float64(time.Second)) + pacingQuantum
+	return c.refilledAt + time.Duration(deficit/c.getRate()*float64(time.Second)) + c.burst.getQuantum(c.getRate())
 }
 
 func (c *rateController) recordWait(duration time.Duration) {

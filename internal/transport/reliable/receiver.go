@@ -13,6 +13,8 @@ const (
 	// Parity, not a prompt acknowledgement, is what keeps latency low.
 	ackPacketCount = 16
 	maxAckDelay    = 10 * time.Millisecond
+	// bulkAckPacketCount gives bulk data one acknowledgement per burst.
+	bulkAckPacketCount = maxBurstSize / fullPacketSize
 
 	laneCount = 3
 	// decoderOverhead approximates the memory of an empty decoder.
@@ -38,15 +40,15 @@ type receiver struct {
 
 type ackState struct {
 	acknowledgement
-	pendingCount int
-	pendingSince time.Duration
+	pendingCount, maxPendingCount int
+	pendingSince                  time.Duration
 }
 
 func (s *ackState) getDeadline() time.Duration {
 	switch {
 	case s.pendingCount == 0:
 		return Never
-	case s.pendingCount >= ackPacketCount:
+	case s.pendingCount >= s.maxPendingCount:
 		return 0
 	}
 	return s.pendingSince + maxAckDelay

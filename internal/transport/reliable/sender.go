@@ -30,6 +30,8 @@ type sender struct {
 	largestAcked uint64
 
 	lastSentAt time.Duration
+	// burstOffset is how many bytes were sent at lastSentAt.
+	burstOffset uint32
 	// timeoutCount counts the timeouts since the last acknowledgement.
 	timeoutCount int
 	// timeoutCredit is how many shards may ignore the pacer and the window.
@@ -49,8 +51,10 @@ type sentPacket struct {
 	sentAt time.Duration
 	// uplinkOffset is how many bytes the host had sent before.
 	uplinkOffset int64
-	size         uint16
-	index        uint8
+	// burstOffset is how many bytes were sent before it in the same wake-up.
+	burstOffset uint32
+	size        uint16
+	index       uint8
 }
 
 // hasWindow stops a paced sender whose acknowledgements have stopped.
@@ -73,11 +77,14 @@ func (s *sender) appendShard(buffer []byte, g *group, now time.Duration) []byte 
 	g.used.add(index)
 	g.inFlightCount++
 	s.inFlightSize += size
-	s.lastSentAt = now
+	if now != s.lastSentAt {
+		s.lastSentAt, s.burstOffset = now, 0
+	}
 	s.sent = append(s.sent, sentPacket{
 		group: g, sample: s.rate.recordSend(size, now), sentAt: now, size: uint16(size), index: uint8(index),
-		uplinkOffset: s.conn.uplink.sentSize.Load(),
+		uplinkOffset: s.conn.uplink.sentSize.Load(), burstOffset: s.burstOffset,
 	})
+	s.burstOffset += uint32(size)
 	if s.class == classBackground {
 		s.uplinkCredit -= size
 		s.conn.uplink.backgroundSize.Add(int64(size))
@@ -100,6 +107,7 @@ func (s *sender) receiveAck(ack *acknowledgement, now time.Duration) error {
 	}
 	s.rate.recordDelay(ack.receivedAt-newest.sentAt, s.conn.path.RoundTrip, now)
 	if s.class == classBackground {
+		s.rate.burst.addSample(int(newest.burstOffset), s.rate.delay.getRawDelay())
 		s.sampleUplink(uplinkMark{newest.uplinkOffset, newest.sentAt, ack.receivedAt, s.rate.latestDelay}, now)
 	}
 	s.largestAcked, s.timeoutCount = max(s.largestAcked, largest), 0

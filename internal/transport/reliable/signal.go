@@ -37,7 +37,12 @@ func (e *delayEstimator) addSample(sample, now time.Duration) time.Duration {
 	}
 	e.jitter += (reversal - e.jitter) / 16
 	e.currentMin, e.lastSample, e.lastChange = min(e.currentMin, sample), sample, change
-	return max(0, sample-min(e.currentMin, e.previousMin)-3*e.jitter)
+	return max(0, e.getRawDelay()-3*e.jitter)
+}
+
+// getRawDelay returns the last sample's excess over the base delay, with its jitter.
+func (e *delayEstimator) getRawDelay() time.Duration {
+	return e.lastSample - min(e.currentMin, e.previousMin)
 }
 
 // lossSampleCount packets measure 5% loss with a standard deviation of 1%.
