@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/fsutil"
 )
 
 const (
@@ -21,7 +22,8 @@ const (
 
 // chunkCache keeps compressed chunks on disk while peers are downloading a
 // snapshot, so that a node compresses a chunk at most once, and never one that
-// it received. Any failure is a cache miss. It is safe for concurrent use.
+// it received. Its files stay out of the page cache, which local reads need.
+// Any failure is a cache miss. It is safe for concurrent use.
 type chunkCache struct {
 	directory string
 
@@ -48,7 +50,7 @@ func (c *chunkCache) addResponse(hash block.Hash, response []byte) {
 	}
 	c.mutex.Unlock()
 	if isAdded && os.MkdirAll(c.directory, 0o700) == nil {
-		_ = os.WriteFile(filepath.Join(c.directory, hash.String()), response, 0o600) // A partial file fails its checksum.
+		_ = fsutil.WriteFileUncached(filepath.Join(c.directory, hash.String()), response, 0o600) // A partial file fails its checksum.
 	}
 }
 
@@ -59,7 +61,7 @@ func (c *chunkCache) findResponse(hash block.Hash) ([]byte, bool) {
 	if !isCached {
 		return nil, false
 	}
-	response, err := os.ReadFile(filepath.Join(c.directory, hash.String()))
+	response, err := fsutil.ReadFileUncached(filepath.Join(c.directory, hash.String()))
 	return response, err == nil && xxhash.Sum64(response) == checksum
 }
 

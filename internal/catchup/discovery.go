@@ -14,7 +14,8 @@ const (
 	voterSourceCount   = 3
 
 	// A source that is catching up gains items all the time. A current one is
-	// polled only to notice its death or its next checkpoint.
+	// polled only to notice its death or its next checkpoint, and so is any while
+	// the known offers fill the window.
 	receiverPollInterval = 250 * time.Millisecond
 	currentPollInterval  = time.Second
 
@@ -83,7 +84,7 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 		}
 	}
 	switch {
-	case c.isCurrent(polled) && c.holdsMissingItem(polled):
+	case (c.isCurrent(polled) || len(c.transfers) >= c.getTransferLimit()) && c.holdsMissingItem(polled):
 		polled.nextPollAt = now + currentPollInterval
 	case c.isCurrent(polled) || polled.tier == nearTier:
 		polled.nextPollAt = now + receiverPollInterval

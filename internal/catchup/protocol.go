@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"math"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/wire"
@@ -108,11 +109,11 @@ func readBlocks(reader *wire.Reader, request Request, verifier block.Verifier) (
 	return blocks, nil
 }
 
-// readChunk decompresses the frames of a chunk of size bytes.
-func readChunk(reader *wire.Reader, size int) ([]byte, error) {
-	chunk := make([]byte, 0, size)
+// readChunk decompresses the frames of a chunk of size bytes, reusing buffer.
+func readChunk(buffer []byte, reader *wire.Reader, size int) ([]byte, error) {
+	chunk := slices.Grow(buffer[:0], size)
 	for len(chunk) < size {
-		frame, err := wire.Decompress(reader.Bytes(), size-len(chunk))
+		frame, err := wire.DecompressInto(chunk[len(chunk):], reader.Bytes(), size-len(chunk))
 		if err != nil {
 			return nil, err
 		}

@@ -33,7 +33,7 @@ func FuzzReadTransfer(f *testing.F) {
 		if err == nil && (len(blocks) != 1 || !bytes.Equal(blocks[0].Bytes(), sealed.Bytes())) {
 			t.Error("accepted a block that was not sealed")
 		}
-		if chunk, err := readChunk(wire.NewReader(data), len("chunk")); err == nil && len(chunk) != len("chunk") {
+		if chunk, err := readChunk(nil, wire.NewReader(data), len("chunk")); err == nil && len(chunk) != len("chunk") {
 			t.Errorf("accepted a chunk of %d bytes", len(chunk))
 		}
 		if names := readRedirects(wire.NewReader(data)); len(names) > maxRedirects {

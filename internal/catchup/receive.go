@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
@@ -128,13 +129,18 @@ func (r *Runner) acceptCheckpoint(action Action, reader *wire.Reader) error {
 	return markLocal(r.installer.AddCheckpoint(checkpoint))
 }
 
+var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func (r *Runner) acceptChunk(action Action, reader *wire.Reader) error {
 	r.decompressionSlots <- struct{}{}
 	defer func() { <-r.decompressionSlots }()
-	chunk, err := readChunk(reader, int(action.ChunkSize))
+	buffer := chunkBuffers.Get().(*[]byte)
+	defer chunkBuffers.Put(buffer)
+	chunk, err := readChunk(*buffer, reader, int(action.ChunkSize))
 	if err != nil {
 		return err
 	}
+	*buffer = chunk
 	if err := r.installer.AddChunk(chunk); err != nil && !errors.Is(err, store.ErrUnexpectedChunk) {
 		return markLocal(err)
 	} else if err != nil || !r.config.Store.HasChunk(action.Hash) {

@@ -20,6 +20,8 @@ const (
 	// slowTransferTime is several times what a transfer takes on a shared
 	// 200 Mbit/s link. A slower source is used only when no other one can be.
 	slowTransferTime = 2 * time.Second
+	// maxSlowTransferTime lets a receiver replace its sources if all are slow.
+	maxSlowTransferTime = 8 * time.Second
 
 	// initialImporterCount copies of each item enter a region that has none.
 	initialImporterCount = 3
@@ -41,7 +43,7 @@ type transfer struct {
 
 func (c *Core) scheduleTransfers(now time.Duration) {
 	for _, running := range c.transfers {
-		running.source.isSlow = running.source.isSlow || now-running.startedAt > slowTransferTime
+		running.source.isSlow = running.source.isSlow || now-running.startedAt > c.getSlowTransferTime()
 	}
 	c.cancelSlowTransfers()
 	fast := c.sources.selectSlots(func(s *source) bool { return !s.isSlow })
@@ -65,6 +67,17 @@ func (c *Core) scheduleTransfers(now time.Duration) {
 // getTransferLimit returns how many responses of the recent size fit in the window.
 func (c *Core) getTransferLimit() int {
 	return min(max(int(windowSize/c.attempt.responseSize), minTransfers), maxTransfers)
+}
+
+// getSlowTransferTime returns the duration beyond which a transfer marks its source
+// as slow. On a receiver that its own CPU, disk or link limits, a transfer from any
+// source takes windowSize over the total rate (Little's law).
+func (c *Core) getSlowTransferTime() time.Duration {
+	rate := c.attempt.meter.bytesPerSecond
+	if rate < 1 {
+		return slowTransferTime
+	}
+	return min(max(time.Duration(2*windowSize/rate*float64(time.Second)), slowTransferTime), maxSlowTransferTime)
 }
 
 // limitTransfers keeps a slow or unmeasured source from filling the window.
@@ -179,7 +192,7 @@ func (c *Core) finishTransfer(now time.Duration, index int, result Result) {
 	}
 	c.attempt.responseSize += (float64(max(result.Bytes, 1)) - c.attempt.responseSize) / minTransfers
 	finished.source.receivedBytes += result.Bytes
-	finished.source.isSlow, finished.source.busyTime = now-finished.startedAt > slowTransferTime, 0
+	finished.source.isSlow, finished.source.busyTime = now-finished.startedAt > c.getSlowTransferTime(), 0
 	c.cancelTransfers(func(duplicate transfer) bool { return duplicate.key == finished.key })
 	if finished.key.kind == FetchLog {
 		c.attempt.meter.log.add(result.Bytes, result.BlockCount)

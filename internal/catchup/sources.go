@@ -44,7 +44,8 @@ type source struct {
 	receivedBytes         uint64
 	// busyTime is the time spent waiting after refusals since the last transfer.
 	busyTime time.Duration
-	// isSlow is set if busyTime, a transfer in flight or the last one exceeded slowTransferTime.
+	// isSlow is set if busyTime exceeded slowTransferTime, or a transfer in flight or
+	// the last one exceeded getSlowTransferTime.
 	isSlow bool
 }
 
