@@ -22,6 +22,9 @@ type Link struct {
 	Buffer time.Duration
 	// Delay adds to Conditions.Delay.
 	Delay time.Duration
+	// MaxStall models a host that shares its CPU: for half of the time, in periods of
+	// random length up to MaxStall, the socket is not read.
+	MaxStall time.Duration
 }
 
 // enqueuePacket returns when a packet that reaches the link at arrival leaves
@@ -47,6 +50,8 @@ type Socket struct {
 
 	link                               Link
 	uplinkBusyUntil, downlinkBusyUntil time.Time
+	// The current or next stall.
+	stallStart, stallEnd time.Time
 	// inTransit has not reached the downlink; queued has. Both are sorted by dueAt.
 	inTransit, queued []scheduledPacket
 }
@@ -152,6 +157,9 @@ func (s *Socket) takeDuePackets() (packets []udp.Packet, wait time.Duration, err
 		return nil, 0, net.ErrClosed
 	}
 	now := time.Now()
+	if stall := s.advanceStall(now); stall > 0 {
+		return nil, stall, nil
+	}
 	for ; len(s.inTransit) > 0 && !s.inTransit[0].dueAt.After(now); s.inTransit = s.inTransit[1:] {
 		packet := s.inTransit[0]
 		if dueAt, ok := s.link.enqueuePacket(&s.downlinkBusyUntil, packet.dueAt, len(packet.Data)); ok {
@@ -168,6 +176,18 @@ func (s *Socket) takeDuePackets() (packets []udp.Packet, wait time.Duration, err
 		}
 	}
 	return packets, wait, nil
+}
+
+// advanceStall returns the remaining time of the current stall, or zero.
+func (s *Socket) advanceStall(now time.Time) time.Duration {
+	if limit := int64(s.link.MaxStall); limit > 0 && !now.Before(s.stallEnd) {
+		s.stallStart = now.Add(time.Duration(s.network.random.Int64N(limit)))
+		s.stallEnd = s.stallStart.Add(time.Duration(s.network.random.Int64N(limit)))
+	}
+	if now.Before(s.stallStart) {
+		return 0
+	}
+	return max(s.stallEnd.Sub(now), 0)
 }
 
 // Close implements udp.Socket.

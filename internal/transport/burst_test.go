@@ -1,0 +1,67 @@
+package transport_test
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/transporttest"
+)
+
+// burstCounter counts full packets, and the distinct times at which each sender sent some.
+type burstCounter struct {
+	lastSentAt              map[netip.AddrPort]time.Time
+	packetCount, burstCount atomic.Int64
+}
+
+func (c *burstCounter) countPacket(from, _ netip.AddrPort, packet []byte) (isDropped bool) {
+	if now := time.Now(); len(packet) > transport.MaxDatagramPayload {
+		if c.packetCount.Add(1); !now.Equal(c.lastSentAt[from]) {
+			c.lastSentAt[from] = now
+			c.burstCount.Add(1)
+		}
+	}
+	return false
+}
+
+func TestBulkBatchesPacketsDespiteSchedulingDelay(t *testing.T) {
+	const sourceCount, callsPerSource, linkBitsPerSecond, duration = 4, 4, 100e6, 6 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		network, counter := transporttest.NewNetwork(t), &burstCounter{lastSentAt: map[netip.AddrPort]time.Time{}}
+		network.SetConditions(transporttest.Conditions{Loss: 0.05, Delay: 10 * time.Millisecond, Drop: counter.countPacket})
+		link := transporttest.Link{BitsPerSecond: linkBitsPerSecond, Buffer: 200 * time.Millisecond, MaxStall: 30 * time.Millisecond}
+		receiver := network.Listen("receiver", peer.Replica)
+		network.SetLink(receiver.LocalAddress(), link)
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		var receivedSize atomic.Int64
+		var workers sync.WaitGroup
+		for index := range sourceCount {
+			source := network.Listen(fmt.Sprint("source-", index), peer.Replica)
+			network.SetLink(source.LocalAddress(), link)
+			source.HandleCalls(transport.ChannelCatchup, respondWith(generatePayload(512<<10)))
+			for range callsPerSource {
+				workers.Go(func() {
+					for ctx.Err() == nil {
+						response, _ := receiver.CallBulk(ctx, source.LocalAddress(), transport.ChannelCatchup, nil)
+						receivedSize.Add(int64(len(response)))
+					}
+				})
+			}
+		}
+		workers.Wait()
+		utilization := 8 * float64(receivedSize.Load()) / duration.Seconds() / linkBitsPerSecond
+		packetsPerBurst := float64(counter.packetCount.Load()) / float64(counter.burstCount.Load())
+		t.Logf("link utilization %.2f, %.1f packets per burst", utilization, packetsPerBurst)
+		if utilization < 0.6 || packetsPerBurst < 4.5 {
+			t.Error("expected a utilization of at least 0.6 and at least 4.5 packets per burst")
+		}
+	})
+}
