@@ -40,7 +40,8 @@ func (s *Server) newGateway(methods []method) http.Handler {
 	for _, prefix := range []string{"/v3/", "/v3beta/"} {
 		for _, m := range methods {
 			mux.HandleFunc("POST "+prefix+m.gatewayPath, func(writer http.ResponseWriter, request *http.Request) {
-				stream := &gatewayStream{writer: writer, isStreaming: m.stream != nil}
+				stream := &gatewayStream{writer: writer, isStreaming: m.stream != nil, budget: &s.grpc.Budget, reservation: s.grpc.Budget.NewReservation()}
+				defer stream.reservation.Release()
 				if err := s.serveGatewayCall(m, stream, request); err != nil {
 					stream.sendError(err)
 				}
@@ -83,7 +84,9 @@ func (s *Server) serveGatewayCall(m method, stream *gatewayStream, request *http
 	}
 	response, err := m.unary(nil, stream.ctx, func(message any) error { return decodeJSON(body, message) }, nil)
 	if err == nil {
-		_ = stream.SendMsg(response) // It fails only if the client has left.
+		if err = stream.SendMsg(response); stream.hasStarted {
+			return nil // It then fails only if the client has left.
+		}
 	}
 	return err
 }
@@ -99,14 +102,23 @@ func (s *Server) readBody(stream *gatewayStream, request *http.Request) ([]byte,
 	}
 	controller := http.NewResponseController(stream.writer)
 	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout)) // A closed connection fails the read too.
-	body, err := io.ReadAll(http.MaxBytesReader(stream.writer, request.Body, maxSize))
+	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(stream.writer, request.Body, maxSize), jsonMeter{&stream.reservation}))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, sizeErr
+	} else if status.Code(err) == codes.ResourceExhausted {
+		return nil, err
 	} else if err != nil {
 		return nil, errcode.New(errcode.InvalidRequest, "read the request body: %v", err)
 	}
 	_ = controller.SetReadDeadline(time.Time{})
 	return body, nil
+}
+
+// jsonMeter reserves memory for the text written to it, and for its decoded form.
+type jsonMeter struct{ reservation *grpcserver.Reservation }
+
+func (m jsonMeter) Write(text []byte) (int, error) {
+	return len(text), m.reservation.Grow(2*len(text) + bytes.Count(text, []byte("{"))*grpcserver.MessageOverhead)
 }
 
 // decodeJSON follows etcd: it ignores unknown fields, and takes no text for "{}".
@@ -130,6 +142,9 @@ type gatewayStream struct {
 	grpc.ServerStream
 	ctx    context.Context
 	writer http.ResponseWriter
+	// reservation is the share of budget that covers the request.
+	budget      *grpcserver.Budget
+	reservation grpcserver.Reservation
 	// transport collects the metadata of grpc.SetHeader.
 	transport runtime.ServerTransportStream
 	// A streaming method reads a sequence of requests, and wraps each response.
@@ -162,6 +177,11 @@ func (g *gatewayStream) SendMsg(message any) error {
 	if err != nil {
 		return fmt.Errorf("encode the response: %w", err)
 	}
+	reservation, err := g.budget.ReserveResponse(len(text))
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
 	if g.isStreaming {
 		return g.writeLine(http.StatusOK, map[string]json.RawMessage{"result": text})
 	}

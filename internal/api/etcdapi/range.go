@@ -23,7 +23,7 @@ const (
 	responseBudgetSize = 2 * maxResponseSize
 	// chunkSize is the target size of a streamed message, and the unit of reservations
 	// from the response budget.
-	chunkSize = 1 << 20
+	chunkSize = grpcserver.MaxChargedResponseSize
 	// itemOverhead approximates the memory of an item apart from its key and value.
 	itemOverhead = 128
 )

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
@@ -22,6 +23,8 @@ const (
 	noWatchID = -1
 	// maxWatchesPerStream bounds the goroutines of one stream.
 	maxWatchesPerStream = 16 << 10
+	// maxWatchRequestSize bounds what each watch retains: two keys and the options.
+	maxWatchRequestSize = 3 * kv.MaxKeySize
 	// reconnectDelay holds back the failure of a stream, because older clients reopen
 	// it at once, without backoff.
 	reconnectDelay = 100 * time.Millisecond
@@ -142,7 +145,7 @@ func (s *watchStream) createWatch(request *pb.WatchCreateRequest) {
 	case errcode.Compacted, errcode.HistoryMismatch:
 		// Clients expect the creation to succeed, and a cancellation to follow.
 		s.handleWatchError(s.addWatch(request, s.call.service.GetFreshness().Index, 0), err)
-	case errcode.Forbidden, errcode.Unauthenticated:
+	case errcode.Forbidden, errcode.Unauthenticated, errcode.Overloaded:
 		s.refuseWatch(convertError(err).Error())
 	default:
 		s.abort(err)
@@ -160,6 +163,8 @@ func (s *watchStream) findRefusalReason(request *pb.WatchCreateRequest, keys kv.
 		return "mvcc: watcher range is empty"
 	case request.WatchId != 0 && s.watches[request.WatchId] != nil:
 		return "mvcc: duplicate watch ID provided on the WatchStream"
+	case proto.Size(request) > maxWatchRequestSize:
+		return rpctypes.ErrRequestTooLarge.Error()
 	case len(s.watches) >= maxWatchesPerStream:
 		return rpctypes.ErrTooManyRequests.Error()
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 var (
@@ -62,8 +65,13 @@ func (c *connection) readFrames() error {
 		if err == nil {
 			err = c.handleFrame(frame)
 		} else if failure, isStreamError := errors.AsType[http2.StreamError](err); isStreamError {
+			if failure.StreamID%2 == 1 { // A malformed header uses up its stream ID.
+				c.lastStreamID = max(c.lastStreamID, failure.StreamID)
+			}
 			c.closeStream(c.streams[failure.StreamID])
 			err = c.framer.WriteRSTStream(failure.StreamID, failure.Code)
+		} else if errors.Is(err, http2.ErrFrameTooLarge) {
+			err = http2.ConnectionError(http2.ErrCodeFrameSize)
 		}
 		c.mutex.Unlock()
 		if err != nil {
@@ -73,6 +81,10 @@ func (c *connection) readFrames() error {
 }
 
 func (c *connection) handleFrame(frame http2.Frame) error {
+	if header := frame.Header(); header.StreamID > c.lastStreamID &&
+		(header.Type == http2.FrameData || header.Type == http2.FrameRSTStream || header.Type == http2.FrameWindowUpdate) {
+		return errProtocol // The stream was never opened.
+	}
 	switch frame := frame.(type) {
 	case *http2.MetaHeadersFrame:
 		return c.handleHeaders(frame)
@@ -137,10 +149,24 @@ func (c *connection) handleHeaders(frame *http2.MetaHeadersFrame) error {
 	}
 	s := &stream{connection: c, id: frame.StreamID, path: frame.PseudoValue("path"), requestHeader: frame.Fields, sendWindow: c.initialSendWindow}
 	s.method, s.inputChanged.L = cmp.Or(c.server.Methods[s.path], &c.server.Unknown), &c.mutex
+	s.reservation = c.server.Budget.NewReservation()
 	c.streams[s.id] = s
-	if frame.Truncated {
+	size, isGRPC := callOverhead, false
+	for _, field := range frame.Fields {
+		size += int(field.Size())
+		isGRPC = isGRPC || field.Name == "content-type" && strings.HasPrefix(field.Value, contentType)
+	}
+	switch {
+	case frame.Truncated:
 		s.sendStatus(status.Errorf(codes.InvalidArgument, "metadata size in bytes is over the limit of %d", MaxHeaderSize))
-	} else {
+	case !isGRPC:
+		// Any other client, such as a health check, would take gRPC's status 200 for success.
+		c.encodeField(":status", "415")
+		s.isHeaderSent = true
+		s.sendStatus(status.Error(codes.InvalidArgument, "content-type is not "+contentType))
+	case s.reservation.Grow(size) != nil:
+		s.sendStatus(errRequestOverBudget)
+	default:
 		s.receiveData(nil, frame.StreamEnded())
 	}
 	return nil
@@ -183,13 +209,37 @@ func (c *connection) closeStream(s *stream) {
 		c.windowChanged.Broadcast()
 		return
 	}
+	s.reservation.Release()
 	delete(c.streams, s.id)
 	c.finishDrain()
+}
+
+// enforceTimeouts samples the connection, which spares each call a timer.
+func (c *connection) enforceTimeouts() {
+	var previousStreamID uint32
+	for activeAt := time.Now(); time.Since(activeAt) < idleTimeout; {
+		if !syncutil.Sleep(c.ctx, stallTimeout) {
+			return
+		}
+		c.mutex.Lock()
+		if len(c.streams) > 0 || c.lastStreamID != previousStreamID {
+			activeAt, previousStreamID = time.Now(), c.lastStreamID
+		}
+		for _, s := range c.streams {
+			s.checkInputStall()
+		}
+		c.mutex.Unlock()
+		c.requestFlush()
+	}
+	c.startDrain()
 }
 
 func (c *connection) startDrain() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if c.isDraining {
+		return // A second GOAWAY must not name a higher stream ID.
+	}
 	c.isDraining = true
 	_ = c.framer.WriteGoAway(c.lastStreamID, http2.ErrCodeNo, nil) // See deadlineWriter.
 	c.requestFlush()

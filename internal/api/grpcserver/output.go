@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+const contentType = "application/grpc"
+
 // maxStatusMessageSize keeps the trailers, once escaped, within one frame.
 const maxStatusMessageSize = 2 << 10
 
@@ -68,7 +70,7 @@ func (c *connection) encodeField(name, value string) {
 func (s *stream) encodeHeader(metadata ...hpack.HeaderField) {
 	c := s.connection
 	c.encodeField(":status", "200")
-	c.encodeField("content-type", "application/grpc")
+	c.encodeField("content-type", contentType)
 	for _, field := range metadata {
 		field.Sensitive = true // Keeps changing values out of the compression table.
 		_ = c.headerEncoder.WriteField(field)

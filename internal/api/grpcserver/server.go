@@ -42,9 +42,12 @@ const (
 
 	readBufferSize, writeBufferSize = 16 << 10, 32 << 10
 
-	// stallTimeout is how long a client may withhold its preface or refuse output. It
-	// is far above any network delay, and bounds how long a response occupies memory.
+	// stallTimeout is how long a client may withhold its preface or the rest of a
+	// message, or refuse output. It is far above any network delay, and bounds how
+	// long a message occupies memory.
 	stallTimeout = time.Minute
+	// idleTimeout ends a connection without calls. A gRPC client reconnects on demand.
+	idleTimeout = 30 * time.Minute
 	// lingerTimeout lets the client close a drained connection first. Closing it with
 	// unread input would reset it, and could discard the last responses.
 	lingerTimeout = time.Second
@@ -68,6 +71,8 @@ type Server struct {
 	Methods map[string]*Method
 	// Unknown handles every other path.
 	Unknown Method
+	// Budget is shared by all connections.
+	Budget Budget
 }
 
 // ServeConnection serves socket until it fails or is closed, and then closes it and
@@ -85,6 +90,7 @@ func (s *Server) ServeConnection(draining context.Context, socket net.Conn) {
 	err := c.exchangePrefaces(input)
 	if err == nil {
 		defer context.AfterFunc(draining, c.startDrain)()
+		c.goroutines.Go(c.enforceTimeouts)
 		err = c.readFrames()
 	}
 	c.close(err)

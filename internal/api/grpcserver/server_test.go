@@ -205,6 +205,7 @@ func FuzzServeConnection(f *testing.F) {
 		framer := http2.NewFramer(&frames, nil)
 		if err := errors.Join(
 			hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: ":path", Value: path}),
+			hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: "content-type", Value: contentType}),
 			framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 3}, http2.Setting{ID: http2.SettingHeaderTableSize}),
 			framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true}),
 			framer.WriteDataPadded(1, true, []byte{0, 0, 0, 0, 3, 10, 1, 7}, []byte{0}),
@@ -221,6 +222,9 @@ func FuzzServeConnection(f *testing.F) {
 			_, _ = client.Write(append([]byte(http2.ClientPreface), frames...))
 			client.Close()
 		}()
-		echoServer.ServeConnection(t.Context(), server)
+		fresh := Server{Methods: echoServer.Methods, Unknown: echoServer.Unknown}
+		if fresh.ServeConnection(t.Context(), server); fresh.Budget.usedSize.Load() != 0 {
+			t.Errorf("%d bytes stay reserved", fresh.Budget.usedSize.Load())
+		}
 	})
 }

@@ -38,6 +38,12 @@ type stream struct {
 	inputChanged sync.Cond
 	sendWindow   int
 
+	// reservation covers the stream, input and, with decodedSize, the last request.
+	reservation Reservation
+	decodedSize int
+	// wasInputIncomplete is set by checkInputStall, until a message is consumed.
+	wasInputIncomplete bool
+
 	isInputEnded, isHandlerRunning, isHeaderSent, isClosed bool
 }
 
@@ -63,12 +69,26 @@ func (s *stream) receiveData(data []byte, isLast bool) {
 	if s.isInputEnded = isLast; isLast && len(s.input) == 0 && !s.isHandlerRunning && s.answerInline(data) {
 		return
 	}
+	if len(data) > 0 && s.reservation.Grow(len(data)) != nil {
+		s.sendStatus(errRequestOverBudget)
+		return
+	}
 	s.input, s.connection.unreadSize = append(s.input, data...), s.connection.unreadSize+len(data)
 	if s.isHandlerRunning {
 		s.inputChanged.Broadcast()
 	} else if _, _, err := splitMessage(s.input); err != nil || isLast || s.method.Stream != nil {
 		s.startHandler()
 	}
+}
+
+// checkInputStall ends the call if it already awaited the same message at the previous check.
+func (s *stream) checkInputStall() {
+	message, _, _ := splitMessage(s.input)
+	isIncomplete := message == nil && (len(s.input) > 0 || !s.isHandlerRunning)
+	if isIncomplete && s.wasInputIncomplete {
+		s.sendStatus(status.Errorf(codes.InvalidArgument, "the request is incomplete after %v", stallTimeout))
+	}
+	s.wasInputIncomplete = isIncomplete
 }
 
 func (s *stream) answerInline(input []byte) (isAnswered bool) {
@@ -144,10 +164,31 @@ func (s *stream) RecvMsg(target any) error {
 	if err != nil {
 		return err
 	}
-	if err := proto.Unmarshal(message, target.(proto.Message)); err != nil {
+	decoded := target.(proto.Message)
+	if err := s.reserveDecoded(len(message), countMessages(message, decoded.ProtoReflect().Descriptor(), 0)); err != nil {
+		return err
+	}
+	if err := (proto.UnmarshalOptions{RecursionLimit: maxMessageDepth}).Unmarshal(message, decoded); err != nil {
 		return status.Errorf(codes.InvalidArgument, "decode the request: %v", err)
 	}
 	return nil
+}
+
+// reserveDecoded replaces the reservation of the previous request. That of the
+// consumed input now covers the decoded bytes.
+func (s *stream) reserveDecoded(size, messageCount int) error {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	if s.isClosed {
+		return errStreamClosed
+	}
+	s.reservation.shrink(s.decodedSize)
+	s.decodedSize, s.wasInputIncomplete = prefixSize+size, false
+	err := s.reservation.Grow(messageCount * MessageOverhead)
+	if err == nil {
+		s.decodedSize += messageCount * MessageOverhead
+	}
+	return err
 }
 
 func (s *stream) consumeMessage() ([]byte, error) {
@@ -183,6 +224,11 @@ func (s *stream) SendMsg(message any) (err error) {
 			return status.Errorf(codes.Internal, "encode the response: %v", err)
 		}
 	}
+	reservation, err := s.connection.server.Budget.ReserveResponse(len(encoded))
+	if err != nil {
+		return err
+	}
+	defer reservation.Release()
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	if s.isClosed {

@@ -1,0 +1,27 @@
+// Package syncutil holds the two waiting primitives that the standard library lacks.
+package syncutil
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for duration or the end of ctx. It returns false if ctx has ended.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	if duration > 0 {
+		select {
+		case <-time.After(duration):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// Notify wakes the receiver of signals, which must have a capacity of 1. It never
+// blocks: notifications that have not been received yet coalesce.
+func Notify(signals chan<- struct{}) {
+	select {
+	case signals <- struct{}{}:
+	default:
+	}
+}
