@@ -32,16 +32,18 @@ type budgetTier struct {
 	reservedBytes, waiterCount atomic.Int64
 }
 
-func newBudget() []*budgetTier {
-	tiers := []*budgetTier{
-		{maxRequestSize: SmallRequestSize, capacity: 32 << 20},
-		{maxRequestSize: kv.MaxValueSize, capacity: 4 * kv.MaxValueSize},
-		{maxRequestSize: math.MaxInt64, capacity: kv.MaxTransactionSize},
+func newBudgetTier(maxRequestSize, capacity int64) *budgetTier {
+	return &budgetTier{maxRequestSize: maxRequestSize, capacity: capacity, available: semaphore.NewWeighted(capacity)}
+}
+
+func newWriteBudget() []*budgetTier {
+	return []*budgetTier{
+		newBudgetTier(SmallRequestSize, 32<<20), newBudgetTier(kv.MaxValueSize, 4*kv.MaxValueSize), newBudgetTier(math.MaxInt64, kv.MaxTransactionSize),
 	}
-	for _, tier := range tiers {
-		tier.available = semaphore.NewWeighted(tier.capacity)
-	}
-	return tiers
+}
+
+func newReadBudget() []*budgetTier {
+	return []*budgetTier{newBudgetTier(SmallRequestSize, 32<<20), newBudgetTier(math.MaxInt64, 16<<20)}
 }
 
 // Reservation is a share of the memory budget.
@@ -50,11 +52,21 @@ type Reservation struct {
 	size int64
 }
 
-// Reserve admits a request of size bytes to the budget that all protocols share,
+// Reserve admits a write of size bytes to the budget that all protocols share,
 // or fails with Overloaded. Call it after authenticating and before reading the
 // request, and release the reservation after answering.
 func (s *Service) Reserve(ctx context.Context, size int64) (Reservation, error) {
-	tier := s.budget[slices.IndexFunc(s.budget, func(tier *budgetTier) bool { return size <= tier.maxRequestSize })]
+	return s.reserveFrom(ctx, s.writeBudget, size)
+}
+
+// ReserveRead is Reserve for a read. Reads have their own budget, because they need
+// no token on loopback and may wait long for an index, and must not block writes.
+func (s *Service) ReserveRead(ctx context.Context, size int64) (Reservation, error) {
+	return s.reserveFrom(ctx, s.readBudget, size)
+}
+
+func (s *Service) reserveFrom(ctx context.Context, budget []*budgetTier, size int64) (Reservation, error) {
+	tier := budget[slices.IndexFunc(budget, func(tier *budgetTier) bool { return size <= tier.maxRequestSize })]
 	size = min(max(size, minReservation), tier.capacity)
 	if !tier.available.TryAcquire(size) && !tier.waitForCapacity(ctx, size) {
 		s.budgetRefusals.Add(1)

@@ -5,6 +5,7 @@ package service
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,7 +70,8 @@ type Service struct {
 	// tokenLookups limits the leader round trips that unknown tokens can cause.
 	tokenLookups *rate.Limiter
 	restores     atomic.Pointer[restoreList]
-	budget       []*budgetTier
+	writeBudget  []*budgetTier
+	readBudget   []*budgetTier
 	backupMutex  sync.Mutex
 
 	draining   context.Context
@@ -84,7 +86,8 @@ func New(config Config) *Service {
 		store: config.Store, node: config.Node, leader: config.Leader, fleet: config.Fleet, maxStaleness: config.MaxStaleness,
 		callers:      map[secretHash]*Caller{},
 		tokenLookups: rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
-		budget:       newBudget(),
+		writeBudget:  newWriteBudget(),
+		readBudget:   newReadBudget(),
 	}
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	return s
@@ -141,7 +144,7 @@ func (s *Service) Stats() Stats {
 		OpenWatches:            s.watchCount.Load(),
 		AuthenticationFailures: s.authenticationFailures.Load(), BudgetRefusals: s.budgetRefusals.Load(),
 	}
-	for _, tier := range s.budget {
+	for _, tier := range slices.Concat(s.writeBudget, s.readBudget) {
 		stats.ReservedBytes += tier.reservedBytes.Load()
 	}
 	return stats

@@ -75,7 +75,11 @@ func (x *exchange) openBody(subject string, limit int64) (body io.Reader, err er
 			size = int64(len(head))
 		}
 	}
-	x.reservation, err = x.service.Reserve(x.request.Context(), size)
+	reserve := x.service.Reserve
+	if x.access == accessReader {
+		reserve = x.service.ReserveRead
+	}
+	x.reservation, err = reserve(x.request.Context(), size)
 	return body, err
 }
 

@@ -125,6 +125,7 @@ type exchange struct {
 	writer  http.ResponseWriter
 	request *http.Request
 	caller  *service.Caller
+	access  access
 	// wildcard is the decoded part of the path that the route's "*" matched.
 	wildcard    string
 	query       query
@@ -158,7 +159,7 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 	if matched.recordLatency != nil {
 		defer func(start time.Time) { matched.recordLatency(time.Since(start)) }(time.Now())
 	}
-	if err := h.authorize(x, matched.access); err != nil {
+	if err := h.authorize(x); err != nil {
 		return err
 	}
 	if !matched.isMount {
@@ -178,7 +179,7 @@ func (h *Handler) findRoute(x *exchange) (*route, error) {
 	for i := range h.routes {
 		candidate := &h.routes[i]
 		if wildcard, isMatch := matchPattern(candidate.pattern, path); isMatch && candidate.method == method {
-			x.wildcard = wildcard
+			x.wildcard, x.access = wildcard, candidate.access
 			return candidate, nil
 		} else if isMatch {
 			allowed[candidate.method] = true
@@ -203,14 +204,14 @@ func matchPattern(pattern, path string) (wildcard string, isMatch bool) {
 	return strings.CutSuffix(wildcard, suffix)
 }
 
-func (h *Handler) authorize(x *exchange, required access) (err error) {
-	if required == accessPublic {
+func (h *Handler) authorize(x *exchange) (err error) {
+	if x.access == accessPublic {
 		return nil
 	}
 	if x.caller, err = h.authenticate(x.request); err != nil {
 		return err
 	}
-	switch required {
+	switch x.access {
 	case accessWriter:
 		return x.caller.CheckWriter()
 	case accessAdmin:

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/hulvane/epilog/internal/block/blocktest"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -319,4 +321,17 @@ func BenchmarkDecodeTxn(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestWaitingReadsDoNotBlockWrites(t *testing.T) {
+	f := newFixture(t)
+	const readCount = 32 << 20 / service.SmallRequestSize
+	body := fmt.Sprintf("%*s", service.SmallRequestSize, `{"keys":["a"]}`)
+	var reads sync.WaitGroup
+	for range readCount {
+		reads.Go(func() { f.expectResponse("", "POST /v1/read?min_index=2&timeout=30s "+body, 200, `"value":"1"`) })
+	}
+	f.WaitUntil("the reads fill their budget", func() bool { return f.Service.Stats().ReservedBytes == readCount*service.SmallRequestSize })
+	f.expectResponse(admin, "PUT /v1/kv/a 1", 200, "")
+	reads.Wait()
 }
