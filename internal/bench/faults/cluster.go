@@ -54,11 +54,13 @@ func (n *node) String() string { return n.Name }
 
 func (n *node) getBundleDirectory() string { return filepath.Join(n.directory, "bundle") }
 
+func (n *node) getConfigPath() string { return filepath.Join(n.getBundleDirectory(), "epilog.yaml") }
+
 func (n *node) getEndpoint() load.Endpoint { return load.Endpoint{Node: n.Name, Client: n.http} }
 
 // listStateFlags returns the flags that name the node's configuration and data.
 func (n *node) listStateFlags() []string {
-	return []string{"--config", filepath.Join(n.getBundleDirectory(), "epilog.yaml"), "--data-dir", n.DataDirectory}
+	return []string{"--config", n.getConfigPath(), "--data-dir", n.DataDirectory}
 }
 
 // excludeNodes returns nodes without those in excluded.

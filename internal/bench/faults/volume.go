@@ -114,8 +114,13 @@ func (r *run) cutPower(nodes ...*node) {
 	}
 	r.killNodes(nodes...)
 	for _, n := range nodes {
-		r.requireNoError(n.volume.unmountFileSystem())
-		r.requireNoError(n.volume.mountFileSystem())
+		// While another mount namespace holds a copy of the mount, mounting yields the shut-down instance again.
+		r.waitUntil(recoveryTimeout, "the disk of "+n.Name+" is readable", func() bool {
+			r.requireNoError(n.volume.unmountFileSystem())
+			r.requireNoError(n.volume.mountFileSystem())
+			_, err := os.ReadFile(n.getConfigPath())
+			return err == nil
+		})
 	}
 }
 
