@@ -103,3 +103,14 @@ func (r Range) Covers(other Range) bool {
 func (r Range) IsSingleKey() bool {
 	return len(r.End) == len(r.Start)+1 && r.End[len(r.Start)] == 0 && bytes.HasPrefix(r.End, r.Start)
 }
+
+// Intersect returns the keys that are in both of two overlapping ranges.
+func (r Range) Intersect(other Range) Range {
+	if bytes.Compare(other.Start, r.Start) > 0 {
+		r.Start = other.Start
+	}
+	if len(other.End) > 0 && r.EndsAfter(other.End) {
+		r.End = other.End
+	}
+	return r
+}

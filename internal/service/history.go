@@ -83,6 +83,10 @@ func (s *Service) readHistoryWindow(ctx context.Context, window store.WatchOptio
 		defer cancel()
 	}
 	watcher, err := s.store.Watch(window)
+	if err != nil {
+		return nil, err
+	}
+	defer watcher.Release()
 	var entries []apitypes.HistoryEntry
 	for progressIndex := uint64(0); err == nil && progressIndex < window.ToIndex; {
 		var events []store.Event

@@ -3,12 +3,16 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/store"
 )
+
+// maxWatchCount is ten times the tested load. One etcd connection could open millions.
+const maxWatchCount = 100_000
 
 // Watch follows the changes of a range of keys. It is not safe for concurrent use.
 type Watch struct {
@@ -57,12 +61,20 @@ func (s *Service) OpenWatch(ctx context.Context, caller *Caller, options WatchOp
 			return nil, convertStoreError(err, options.FromIndex)
 		}
 	}
-	s.watchCount.Add(1)
+	if s.watchCount.Add(1) > maxWatchCount {
+		watch.Close()
+		return nil, errcode.New(errcode.Overloaded, "the node is at its limit of %d watches", maxWatchCount)
+	}
 	return watch, nil
 }
 
 // Close ends the watch. Call it exactly once.
-func (w *Watch) Close() { w.service.watchCount.Add(-1) }
+func (w *Watch) Close() {
+	w.service.watchCount.Add(-1)
+	if w.watcher != nil {
+		w.watcher.Release()
+	}
+}
 
 // Next returns the next whole transactions and advances Progress. It returns none
 // after apitypes.WatchProgressInterval. It fails for the same reasons as a read,
@@ -70,7 +82,7 @@ func (w *Watch) Close() { w.service.watchCount.Add(-1) }
 func (w *Watch) Next(ctx context.Context) ([]store.Event, error) {
 	waitContext, cancel := context.WithTimeout(ctx, apitypes.WatchProgressInterval)
 	defer cancel()
-	events, progressIndex, storeErr := w.waitForEvents(waitContext)
+	events, progressIndex, storeErr := w.waitForEvents(ctx, waitContext)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -85,7 +97,7 @@ func (w *Watch) Next(ctx context.Context) ([]store.Event, error) {
 	if read.view.Position().History != w.history {
 		return nil, errcode.New(errcode.HistoryMismatch, "the cluster was restored from a backup during the watch")
 	}
-	if storeErr != nil && waitContext.Err() == nil {
+	if storeErr != nil && !errors.Is(storeErr, context.DeadlineExceeded) {
 		return nil, convertStoreError(storeErr, w.Progress.Index+1)
 	}
 	w.Progress = Freshness{Index: max(progressIndex, w.Progress.Index)}
@@ -95,11 +107,11 @@ func (w *Watch) Next(ctx context.Context) ([]store.Event, error) {
 	return events, nil
 }
 
-func (w *Watch) waitForEvents(ctx context.Context) ([]store.Event, uint64, error) {
+func (w *Watch) waitForEvents(ctx, waitContext context.Context) ([]store.Event, uint64, error) {
 	if w.watcher != nil {
-		return w.watcher.Next(ctx)
+		return w.watcher.NextUntil(ctx, waitContext)
 	}
-	err := w.service.store.WaitIndex(ctx, w.Progress.Index+1)
+	err := w.service.store.WaitIndex(waitContext, w.Progress.Index+1)
 	return nil, w.service.store.Head().Index, err
 }
 

@@ -113,17 +113,6 @@ func findRange(ranges []baseRange, key []byte) int {
 	return low
 }
 
-// intersectRanges returns the keys that are in both of two overlapping ranges.
-func intersectRanges(a, b kv.Range) kv.Range {
-	if bytes.Compare(b.Start, a.Start) > 0 {
-		a.Start = b.Start
-	}
-	if len(b.End) > 0 && a.EndsAfter(b.End) {
-		a.End = b.End
-	}
-	return a
-}
-
 // findRecord reads the item of key into record.
 func (r *baseRange) findRecord(key []byte, hash uint64, record *chunk.Record) (bool, error) {
 	if r.chunk == nil {

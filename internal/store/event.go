@@ -36,6 +36,15 @@ type Change struct {
 	Deleted  bool
 }
 
+func (c *Change) estimateSize() int {
+	const overhead = 256
+	size := overhead + len(c.Item.Key) + len(c.Item.Value)
+	if c.Previous != nil {
+		size += len(c.Previous.Value)
+	}
+	return size
+}
+
 type decodedBlock struct {
 	*block.Body
 	position block.Position
@@ -102,13 +111,14 @@ type fragmentID struct{ index, number uint64 }
 // loadStagedOps returns the staged operations on keys of a transaction in the
 // block at sequence. Its fragments are in the state just before it, which is the
 // cheaper source unless it takes a replay, and in the log unless they were trimmed.
-func (s *Store) loadStagedOps(ctx context.Context, g *generation, sequence uint64, transaction *block.Transaction, keys kv.Range) ([]kv.Op, error) {
+func (s *Store) loadStagedOps(ctx context.Context, g *generation, sequence uint64, transaction *block.Transaction, keys kv.Range, lease *eventLease) ([]kv.Op, error) {
 	if g.view.Load().findPossibleChange(keys, sequence) > sequence {
 		return nil, nil
 	}
+	lease.fragmentCount = transaction.Staged.FragmentCount
 	index := transaction.Index - 1
 	if !g.view.Load().canRewind(index) {
-		if ops, err := g.searchStagedOps(sequence, transaction.Staged, keys); !errors.Is(err, ErrCompacted) {
+		if ops, err := g.searchStagedOps(sequence, transaction.Staged, keys, lease); !errors.Is(err, ErrCompacted) {
 			return ops, err
 		}
 	}
@@ -125,17 +135,20 @@ func (s *Store) loadStagedOps(ctx context.Context, g *generation, sequence uint6
 			fragment, err := decodeFragment(bytes.Clone(item.Value))
 			return fragment.ops, estimateDecodedSize(len(item.Value), len(fragment.ops)), errors.Join(view.Err(), err)
 		})
+		if ops = selectOps(ops, keys); err == nil {
+			err = lease.addOps(ops)
+		}
 		if err != nil {
 			return nil, err
 		}
-		selected = append(selected, selectOps(ops, keys))
+		selected = append(selected, ops)
 	}
 	return slices.Concat(selected...), nil
 }
 
 // searchStagedOps reads the fragments of staged from the log, backward from
 // lastSequence, and assembles those that hold a part of an operation on keys.
-func (g *generation) searchStagedOps(lastSequence uint64, staged *block.StagedReference, keys kv.Range) ([]kv.Op, error) {
+func (g *generation) searchStagedOps(lastSequence uint64, staged *block.StagedReference, keys kv.Range, lease *eventLease) ([]kv.Op, error) {
 	var relevant []block.Fragment
 	needsPartialValue := false
 	for sequence, count := lastSequence, uint64(0); count < staged.FragmentCount; sequence-- {
@@ -148,6 +161,9 @@ func (g *generation) searchStagedOps(lastSequence uint64, staged *block.StagedRe
 				continue
 			}
 			if count++; needsPartialValue || len(selectOps(fragment.Ops, keys)) > 0 {
+				if err := errors.Join(lease.addSize(len(fragment.PartialValue)), lease.addOps(selectOps(fragment.Ops, keys))); err != nil {
+					return nil, err
+				}
 				relevant = append(relevant, fragment)
 			}
 			if len(fragment.Ops) > 0 {
@@ -166,7 +182,7 @@ func (g *generation) searchStagedOps(lastSequence uint64, staged *block.StagedRe
 }
 
 // describeChanges compares the states around event, in the order of its operations.
-func (s *Store) describeChanges(ctx context.Context, event *Event, keys kv.Range) (changes []Change, err error) {
+func (s *Store) describeChanges(ctx context.Context, event *Event, keys kv.Range, lease *eventLease) (changes []Change, err error) {
 	before, err := s.AcquireAt(ctx, event.Index-1, keys)
 	if err != nil {
 		return nil, err
@@ -179,25 +195,31 @@ func (s *Store) describeChanges(ctx context.Context, event *Event, keys kv.Range
 	defer after.Release()
 
 	isDescribed := map[string]bool{}
-	describeKey := func(key []byte) {
+	describeKey := func(key []byte) error {
 		if isDescribed[string(key)] {
-			return
+			return nil
 		}
 		isDescribed[string(key)] = true
-		previous, current := copyItem(before, key), copyItem(after, key)
-		if current != nil {
-			changes = append(changes, Change{Item: *current, Previous: previous})
-		} else if previous != nil {
-			changes = append(changes, Change{Item: kv.Item{Key: key, ModIndex: event.Index}, Previous: previous, Deleted: true})
+		change := Change{Item: kv.Item{Key: key, ModIndex: event.Index}, Previous: copyItem(before, key), Deleted: true}
+		if current := copyItem(after, key); current != nil {
+			change.Item, change.Deleted = *current, false
+		} else if change.Previous == nil {
+			return nil
 		}
+		changes = append(changes, change)
+		return lease.addSize(change.estimateSize())
 	}
 	for _, op := range event.Ops {
 		if op.Kind != kv.DeleteRange {
-			describeKey(op.Key)
+			if err := describeKey(op.Key); err != nil {
+				return nil, err
+			}
 			continue
 		}
-		for item := range before.Scan(kv.User, intersectRanges(keys, op.Range())) {
-			describeKey(bytes.Clone(item.Key))
+		for item := range before.Scan(kv.User, keys.Intersect(op.Range())) {
+			if err := describeKey(bytes.Clone(item.Key)); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return changes, errors.Join(before.Err(), after.Err())

@@ -86,7 +86,7 @@ func clipRanges(ranges []baseRange, gaps []kv.Range) (parts []baseRange) {
 			if !gap.EndsAfter(part.keys.Start) {
 				break
 			}
-			part.keys, part.isClipped = intersectRanges(part.keys, gap), !gap.Covers(part.keys)
+			part.keys, part.isClipped = part.keys.Intersect(gap), !gap.Covers(part.keys)
 			parts = append(parts, part)
 		}
 	}

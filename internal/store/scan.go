@@ -63,7 +63,7 @@ func (s scanner) scan(keys kv.Range) iter.Seq[kv.Item] {
 
 func (s *scanner) openRange(source *baseRange, keys kv.Range) {
 	defer s.view.recoverFault(debug.SetPanicOnFault(true))
-	s.keys, s.cursors = intersectRanges(keys, source.keys), s.cursors[:0]
+	s.keys, s.cursors = keys.Intersect(source.keys), s.cursors[:0]
 	for i := range s.view.countLayersAfter(source.sequence) {
 		s.cursors = append(s.cursors, s.view.layers[i].NewCursor(s.space, s.keys, s.reverse))
 	}

@@ -35,8 +35,8 @@ type WatchOptions struct {
 	Detailed bool
 }
 
-// Watcher reads transactions from the log at its own pace. It holds no
-// resources between calls, and is not safe for concurrent use.
+// Watcher reads transactions from the log at its own pace. It is not safe for
+// concurrent use.
 type Watcher struct {
 	store   *Store
 	options WatchOptions
@@ -47,6 +47,7 @@ type Watcher struct {
 	reportedAt    time.Time
 	// hasReachedHead is set once a batch has ended at the newest block.
 	hasReachedHead bool
+	lease          eventLease
 }
 
 // Watch returns a Watcher, or ErrCompacted if the log no longer has options.FromIndex.
@@ -75,13 +76,27 @@ func (s *Store) Watch(options WatchOptions) (*Watcher, error) {
 // at most once per second if only progressIndex advanced. It returns
 // ErrCompacted rather than skip an event. After ctx.Err() it may be called again.
 func (w *Watcher) Next(ctx context.Context) (events []Event, progressIndex uint64, err error) {
-	events, err = w.waitForBatch(ctx)
+	return w.NextUntil(ctx, ctx)
+}
+
+// NextUntil is Next, but stops waiting when waitContext ends. Only ctx ends a replay
+// of the log, which the next call would have to start again.
+func (w *Watcher) NextUntil(ctx, waitContext context.Context) (events []Event, progressIndex uint64, err error) {
+	w.Release()
+	w.lease = eventLease{budget: w.store.eventBudget, waitContext: waitContext}
+	if events, err = w.waitForBatch(ctx, waitContext); len(events) == 0 {
+		w.Release()
+	}
 	return events, min(w.position.Index, w.options.ToIndex), err
 }
 
+// Release gives the memory budget of the last events to other watchers, as the next
+// call of Next also does.
+func (w *Watcher) Release() { w.lease.release() }
+
 func (w *Watcher) isFinished() bool { return w.position.Index >= w.options.ToIndex }
 
-func (w *Watcher) waitForBatch(ctx context.Context) ([]Event, error) {
+func (w *Watcher) waitForBatch(ctx, waitContext context.Context) ([]Event, error) {
 	for {
 		g, start := w.store.generation.Load(), w.position
 		head := g.view.Load().position
@@ -100,13 +115,13 @@ func (w *Watcher) waitForBatch(ctx context.Context) ([]Event, error) {
 			return events, nil // The next call meets any error again.
 		}
 		if err == nil {
-			err = ctx.Err()
+			err = waitContext.Err()
 		}
 		if err != nil {
 			return nil, err
 		}
 		if isAtHead {
-			w.position = g.waitForChange(ctx, w.options.Range, w.position)
+			w.position = g.waitForChange(waitContext, w.options.Range, w.position)
 		}
 	}
 }
@@ -162,13 +177,11 @@ func (v *View) findPossibleChange(keys kv.Range, sequence uint64) uint64 {
 }
 
 func estimateEventSize(event *Event) int {
-	size := kv.SumSizes(event.Ops)
-	for _, change := range event.Changes {
-		if change.Previous != nil {
-			size += len(change.Previous.Value)
-		}
+	size := estimateDecodedSize(kv.SumSizes(event.Ops), len(event.Ops))
+	for i := range event.Changes {
+		size += event.Changes[i].estimateSize()
 	}
-	return estimateDecodedSize(size, len(event.Ops)+len(event.Changes))
+	return size
 }
 
 // buildEvent returns an event without Ops if transaction does not concern the watcher.
@@ -181,14 +194,14 @@ func (w *Watcher) buildEvent(ctx context.Context, g *generation, source *decoded
 		Message: transaction.Message, Override: transaction.Override, Ops: selectOps(transaction.Ops, w.options.Range),
 	}
 	if transaction.Staged != nil {
-		staged, err := w.store.loadStagedOps(ctx, g, source.position.Sequence, transaction, w.options.Range)
+		staged, err := w.store.loadStagedOps(ctx, g, source.position.Sequence, transaction, w.options.Range, &w.lease)
 		if err != nil {
 			return event, err
 		}
 		event.Ops = append(staged, event.Ops...)
 	}
 	if w.options.Detailed && len(event.Ops) > 0 {
-		event.Changes, err = w.store.describeChanges(ctx, &event, w.options.Range)
+		event.Changes, err = w.store.describeChanges(ctx, &event, w.options.Range, &w.lease)
 	}
 	return event, err
 }

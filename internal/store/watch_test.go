@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/block/blocktest"
 	"github.com/hulvane/epilog/internal/kv"
 )
@@ -73,5 +76,39 @@ func TestQuietWatcherReportsProgressAndClose(t *testing.T) {
 	}
 	if !errors.Is(err, ErrClosed) {
 		t.Errorf("Next error = %v, expected ErrClosed", err)
+	}
+}
+
+func TestOnlyLargeEventsWaitForTheBudget(t *testing.T) {
+	t.Parallel()
+	s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
+	requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("large", strings.Repeat("v", maxBatchSize)), blocktest.Put("small", ""))))
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	countEvents := func(key string) int {
+		watcher, err := s.Watch(WatchOptions{Range: kv.KeyRange([]byte(key)), Detailed: true})
+		requireNoError(t, err)
+		defer watcher.Release()
+		events, _, _ := watcher.NextUntil(t.Context(), ended)
+		return len(events)
+	}
+	requireEqual(t, "large events", countEvents("large"), 1)
+	requireEqual(t, "the budget is free again", s.eventBudget.TryAcquire(eventBudgetSize), true)
+	requireEqual(t, "large events without budget", countEvents("large"), 0)
+	requireEqual(t, "small events without budget", countEvents("small"), 1)
+}
+
+func TestWatchReplayOutlastsTheWait(t *testing.T) {
+	t.Parallel()
+	s, chain := openStore(t, Options{Directory: t.TempDir(), Voter: true, Retention: 100 * 365 * 24 * time.Hour}), blocktest.NewChain()
+	requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("a", ""))))
+	requireNoError(t, s.Apply(chain.SealBody(&block.Body{Checkpoint: true})))
+	writePendingCheckpoint(t, s)
+	watcher, err := reopenStore(t, s).Watch(WatchOptions{Detailed: true})
+	requireNoError(t, err)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if events, _, err := watcher.NextUntil(t.Context(), ended); len(events) != 1 {
+		t.Errorf("NextUntil = %v, %v, expected the event before the checkpoint", events, err)
 	}
 }

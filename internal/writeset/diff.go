@@ -1,7 +1,6 @@
 package writeset
 
 import (
-	"bytes"
 	"iter"
 
 	"github.com/hulvane/epilog/internal/kv"
@@ -43,7 +42,7 @@ func (s *Set) Diff(state kv.Reader, space kv.Space, keys kv.Range) iter.Seq[Chan
 			return true
 		}
 		for _, deleted := range set.selectRanges(keys) {
-			for item := range state.Scan(space, intersectRanges(deleted, keys)) {
+			for item := range state.Scan(space, deleted.Intersect(keys)) {
 				if _, isPoint := set.findPoint(item.Key); isPoint {
 					continue
 				}
@@ -67,14 +66,4 @@ func (s *Set) Modifies(state kv.Reader) bool {
 		}
 	}
 	return false
-}
-
-func intersectRanges(a, b kv.Range) kv.Range {
-	if bytes.Compare(b.Start, a.Start) > 0 {
-		a.Start = b.Start
-	}
-	if len(b.End) > 0 && a.EndsAfter(b.End) {
-		a.End = b.End
-	}
-	return a
 }
