@@ -25,7 +25,9 @@ type base struct {
 	oldest, newest block.Position
 	oldestTime     int64
 
-	size, userKeyCount int64 // Set by computeTotals.
+	// computeTotals sets the remaining fields.
+	size, userKeyCount int64
+	userIndex          rangeIndex
 }
 
 // baseRange says that chunk holds the items of keys as of block sequence.
@@ -135,7 +137,7 @@ func (b *base) scanChunks() iter.Seq[*chunkFile] {
 }
 
 func (b *base) computeTotals() {
-	b.size, b.userKeyCount = 0, 0
+	b.size, b.userKeyCount, b.userIndex = 0, 0, buildRangeIndex(b.spaces[kv.User])
 	for file := range b.scanChunks() {
 		b.size += int64(file.info.Size)
 		if file.info.Space == kv.User {

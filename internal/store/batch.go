@@ -48,7 +48,7 @@ func (v *View) startLookup(key []byte) (hash uint64, source *baseRange) {
 	for i := range v.layers {
 		v.layers[i].PrefetchKey(hash)
 	}
-	source = &ranges[findRange(ranges, key)]
+	source = &ranges[v.base.userIndex.findRange(ranges, key)]
 	if source.chunk != nil {
 		source.chunk.reader.PrefetchKey(hash)
 	}

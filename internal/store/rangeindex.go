@@ -1,0 +1,58 @@
+package store
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// keyHead is the first bytes of a key as big-endian words, padded with zeros.
+// Unequal heads are in the same order as their keys.
+type keyHead [4]uint64
+
+func buildKeyHead(key []byte) (head keyHead) {
+	var padded [8 * len(head)]byte
+	if len(key) < len(padded) {
+		copy(padded[:], key)
+		key = padded[:]
+	}
+	for i := range head {
+		head[i] = binary.BigEndian.Uint64(key[8*i:])
+	}
+	return head
+}
+
+// rangeIndex speeds up findRange. It holds the head of the end of each range but
+// the last, contiguously, and is searched without unpredictable branches.
+type rangeIndex []keyHead
+
+func buildRangeIndex(ranges []baseRange) rangeIndex {
+	index := make(rangeIndex, len(ranges)-1)
+	for i := range index {
+		index[i] = buildKeyHead(ranges[i].keys.End)
+	}
+	return index
+}
+
+// findRange equals the function findRange for the ranges that x was built from.
+func (x rangeIndex) findRange(ranges []baseRange, key []byte) int {
+	if len(x) == 0 {
+		return 0
+	}
+	head, low := buildKeyHead(key), 0
+	for count := len(x); count > 1; count -= count >> 1 {
+		low += count >> 1 & -x[low+count>>1-1].compareLess(&head)
+	}
+	if low += x[low].compareLess(&head); low < len(x) && x[low] == head {
+		return low + findRange(ranges[low:], key)
+	}
+	return low
+}
+
+// compareLess returns 1 if h is less than other, and otherwise 0.
+func (h *keyHead) compareLess(other *keyHead) int {
+	_, borrow := bits.Sub64(h[3], other[3], 0)
+	_, borrow = bits.Sub64(h[2], other[2], borrow)
+	_, borrow = bits.Sub64(h[1], other[1], borrow)
+	_, borrow = bits.Sub64(h[0], other[0], borrow)
+	return int(borrow)
+}

@@ -1,0 +1,34 @@
+package store
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestRangeIndexEqualsFindRange(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	drawKey := func() []byte {
+		key := bytes.Repeat([]byte{1}, random.IntN(40))
+		for range random.IntN(4) {
+			key = append(key, []byte{0, 1, 2, 0xff}[random.IntN(4)])
+		}
+		return key
+	}
+	for chunkCount := range 100 {
+		chunks := make([]*chunkFile, chunkCount)
+		for i := range chunks {
+			chunks[i] = &chunkFile{info: ChunkInfo{LastKey: drawKey()}}
+		}
+		slices.SortFunc(chunks, func(a, b *chunkFile) int { return bytes.Compare(a.info.LastKey, b.info.LastKey) })
+		ranges := buildRanges(chunks, 1)
+		index := buildRangeIndex(ranges)
+		for range 1000 {
+			key := drawKey()
+			if actual, expected := index.findRange(ranges, key), findRange(ranges, key); actual != expected {
+				t.Fatalf("range of %q among %d = %d, expected %d", key, len(ranges), actual, expected)
+			}
+		}
+	}
+}
