@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -91,6 +92,9 @@ func (g *eventLoopGroup) addMember(member *loopMember) error {
 // runLoop returns once the loop has no members.
 func (g *eventLoopGroup) runLoop(loop *eventLoop, server *Server) {
 	defer unix.Close(loop.epollDescriptor)
+	if variant != "noslice" {
+		shortenTimeSlice()
+	}
 	var events [maxEventsPerWait]unix.EpollEvent
 	var ready [maxEventsPerWait]*loopMember
 	for {
@@ -107,6 +111,17 @@ func (g *eventLoopGroup) runLoop(loop *eventLoop, server *Server) {
 				g.mutex.Unlock()
 			}
 		}
+	}
+}
+
+// shortenTimeSlice dedicates a thread to the calling goroutine. From Linux 6.12 on,
+// that thread preempts background work when it wakes, without a larger share of the CPU.
+func shortenTimeSlice() {
+	const timeSlice = 500 * time.Microsecond
+	runtime.LockOSThread() // The thread ends with the goroutine.
+	if attributes, err := unix.SchedGetAttr(0, 0); err == nil && attributes.Policy == unix.SCHED_NORMAL {
+		attributes.Runtime = uint64(timeSlice)
+		_ = unix.SchedSetAttr(0, attributes, 0) // A rejected hint affects latency only.
 	}
 }
 

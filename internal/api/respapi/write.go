@@ -96,6 +96,7 @@ func (s *session) commitBatch(batch *writeBatch) error {
 		return err
 	}
 	s.lastWriteIndex, s.options.MinIndex = result.Index, max(s.options.MinIndex, result.Index)
+	s.waitForLocalApply(result.Index)
 	switch {
 	case result.ConditionFailed:
 		s.reply.writeNull()
@@ -105,6 +106,15 @@ func (s *session) commitBatch(batch *writeBatch) error {
 		return s.writeBatchReplies(batch, result)
 	}
 	return nil
+}
+
+// waitForLocalApply lets a client read its write on another connection of its pool.
+// After a timeout the write is acknowledged anyway, and only this connection waits for it.
+func (s *session) waitForLocalApply(index uint64) {
+	const timeout = time.Second // Clients retry a write after about 3 s.
+	if read, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{MinIndex: index, Timeout: timeout}); err == nil {
+		read.Release()
+	}
 }
 
 func (s *session) writeBatchReplies(batch *writeBatch, result txn.Result) error {
