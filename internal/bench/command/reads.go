@@ -26,7 +26,7 @@ type readsCommand struct {
 	Duration         time.Duration  `default:"3s" help:"Length of one measurement."`
 	ChangesPerSecond int            `default:"3000" help:"Puts and deletes per second during every measurement."`
 	InitialChanges   int            `default:"900000" help:"Changes that Epilog applies first. The default is half of a checkpoint period."`
-	BasePort         int            `default:"7000" help:"First port. Each system takes 30."`
+	BasePort         int            `default:"7000" help:"First port. Each system takes 210."`
 	TempDir          string         `type:"existingdir" placeholder:"DIR" help:"Where to keep the data during the run (default: the temporary directory)."`
 }
 
@@ -35,7 +35,7 @@ func (*readsCommand) Help() string {
 }
 
 func (c *readsCommand) Run(ctx context.Context, registry driver.Registry) error {
-	const portsPerSystem = 30
+	const portsPerSystem = 210
 	directory, err := os.MkdirTemp(c.TempDir, "epilog-bench-")
 	if err != nil {
 		return err

@@ -1,5 +1,5 @@
 // Package reads measures the reads of one replica while it applies writes, beside
-// other systems on the same cores. It verifies the answers. It needs Linux and taskset.
+// other systems on as many cores. It verifies the answers. It needs Linux and taskset.
 package reads
 
 import (
@@ -52,7 +52,9 @@ type benchmark struct {
 	Options
 	targets []*target
 	results results
-	// The measured node has the first CPUs, the other nodes the next, and this process the rest.
+	// Each measured node has maxCoreCount CPUs, because an idle Valkey keeps its I/O
+	// threads spinning. The other nodes share the next CPUs, and this process has the rest.
+	maxCoreCount                 int
 	otherNodeCPUs, generatorCPUs cpuSet
 	// fail ends the run with a cause, such as a crashed server.
 	fail context.CancelCauseFunc
@@ -64,7 +66,7 @@ func Run(ctx context.Context, deployments []host.Config, options Options, output
 	b := &benchmark{Options: options}
 	ctx, b.fail = context.WithCancelCause(ctx)
 	defer b.fail(nil)
-	if err := b.divideCPUs(ctx); err != nil {
+	if err := b.divideCPUs(ctx, len(deployments)); err != nil {
 		return err
 	}
 	var preparations errgroup.Group
@@ -87,14 +89,15 @@ func Run(ctx context.Context, deployments []host.Config, options Options, output
 	return err
 }
 
-func (b *benchmark) divideCPUs(ctx context.Context) error {
+func (b *benchmark) divideCPUs(ctx context.Context, systemCount int) error {
 	if len(b.CoreCounts) == 0 || min(slices.Min(b.CoreCounts), b.RoundCount, b.ChangesPerSecond) < 1 || b.Duration <= 0 {
 		return fmt.Errorf("options are %+v, expected positive core counts, rounds, duration and change rate", b.Options)
 	}
-	measuredCount := max(slices.Max(b.CoreCounts), latencyCoreCount)
+	b.maxCoreCount = max(slices.Max(b.CoreCounts), latencyCoreCount)
+	measuredCount := systemCount * b.maxCoreCount
 	restCount := runtime.NumCPU() - measuredCount
 	if restCount < 2 {
-		return fmt.Errorf("the machine has %d CPUs, expected %d for the measured node and at least 2 more", runtime.NumCPU(), measuredCount)
+		return fmt.Errorf("the machine has %d CPUs, expected %d for the measured nodes and at least 2 more", runtime.NumCPU(), measuredCount)
 	}
 	b.otherNodeCPUs = cpuSet{measuredCount, max(1, restCount/5)}
 	b.generatorCPUs = cpuSet{measuredCount + b.otherNodeCPUs.count, restCount - b.otherNodeCPUs.count}

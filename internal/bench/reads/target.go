@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -38,7 +39,9 @@ type Layout struct {
 var Layouts = map[string]Layout{
 	// Epilog's third node is the embedded replica, and later the receiver of a snapshot.
 	// The admission limits are raised for Options.InitialChangeCount.
-	Epilog: {1, 2, epilog.RESPPortOffset, epilogEtcdPortOffset, []string{"--max-log-mbit=200", "--max-keys-per-second=100000"}},
+	// The leader batches by the size of the roster. 32 sites, of which 30 never start, make
+	// it batch as for a large fleet.
+	Epilog: {1, 32, epilog.RESPPortOffset, epilogEtcdPortOffset, []string{"--max-log-mbit=200", "--max-keys-per-second=100000"}},
 	// The backlog spares a restarted replica a full resynchronization.
 	Valkey: {VoterCount: 1, ReplicaCount: 1, arguments: []string{"--repl-backlog-size", "4gb"}},
 	Etcd:   {VoterCount: 2, etcdPortOffset: 1},
@@ -54,8 +57,11 @@ type target struct {
 	reader  driver.Client
 	writer  *writer
 	servers map[plan.Node]host.Server
+	// firstCPU starts the CPUs that only replica uses.
+	firstCPU int
 	// warmCoreCount is the core count of replica, or 0 unless it has been warmed up.
 	warmCoreCount    int
+	lastRestart      sample
 	numberedKeyCount uint64
 	keySourceCount   atomic.Uint64
 }
@@ -63,14 +69,15 @@ type target struct {
 func newTarget(b *benchmark, deployment host.Config) *target {
 	nodes := deployment.Plan.Nodes
 	return &target{
-		Config: deployment, benchmark: b, layout: Layouts[deployment.Plan.System], primary: nodes[0], replica: nodes[1],
+		Config: deployment, benchmark: b, firstCPU: len(b.targets) * b.maxCoreCount,
+		layout: Layouts[deployment.Plan.System], primary: nodes[0], replica: nodes[1],
 		reader: deployment.System.Connect(nodes[1]), servers: map[plan.Node]host.Server{},
 		writer: newWriter(deployment.System.Connect(nodes[0]), deployment.Plan.Dataset, b.ChangesPerSecond),
 	}
 }
 
 func (t *target) prepare(ctx context.Context) error {
-	if err := host.Preload(ctx, t.Config); err != nil {
+	if err := cmp.Or(t.removeAbsentNodes(ctx), host.Preload(ctx, t.Config)); err != nil {
 		return err
 	}
 	for _, node := range t.Plan.Nodes {
@@ -89,6 +96,20 @@ func (t *target) prepare(ctx context.Context) error {
 		return fmt.Errorf("prepare %s: %w", t.Plan.System, err)
 	}
 	return pinProcess(ctx, t.servers[t.primary].PID(), t.benchmark.otherNodeCPUs)
+}
+
+// removeAbsentNodes drops the sites that never start from the plan. It holds their
+// peer ports until ctx ends, so that probes of them reach no other program.
+func (t *target) removeAbsentNodes(ctx context.Context) error {
+	const maxRunningCount = 3
+	for ; len(t.Plan.Nodes) > maxRunningCount; t.Plan.Nodes = t.Plan.Nodes[:len(t.Plan.Nodes)-1] {
+		socket, err := net.ListenPacket("udp", t.Plan.Nodes[len(t.Plan.Nodes)-1].GetPeerAddress(epilog.PeerPortOffset))
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { socket.Close() })
+	}
+	return nil
 }
 
 func (t *target) getSpareNode() plan.Node { return t.Plan.Nodes[2] }
@@ -132,7 +153,7 @@ func (t *target) restartReplica(ctx context.Context, coreCount int, arguments ..
 	t.reader.Close()
 	t.reader, t.warmCoreCount = t.System.Connect(t.replica), 0
 	start := time.Now()
-	if err := t.restartNode(t.replica, cpuSet{0, coreCount}, arguments...); err != nil {
+	if err := t.restartNode(t.replica, cpuSet{t.firstCPU, coreCount}, arguments...); err != nil {
 		return sample{}, err
 	}
 	id := dataset.NewKeyID(0, dataset.Initial)
