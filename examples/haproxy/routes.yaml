@@ -1,0 +1,2 @@
+shop.test: blue
+api.test: green

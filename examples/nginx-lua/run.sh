@@ -1,0 +1,19 @@
+#!/usr/bin/env bash
+# Runs nginx, and `epilog render` for its map of redirects, until interrupted.
+set -euo pipefail
+
+address=${REPLICA_RESP:-127.0.0.1:7116}
+directory=$(mktemp -d)
+chmod 755 "$directory"
+trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -r "$directory"' EXIT
+for file in nginx.conf route.lua; do
+  sed -e "s|\${NGINX_MODULES}|${NGINX_MODULES:-/usr/lib/nginx/modules}|; s|\${PROXY_PORT}|${PROXY_PORT:-8080}|" \
+    -e "s|\${REPLICA_HOST}|${address%:*}|; s|\${REPLICA_PORT}|${address##*:}|" "$(dirname "$0")/$file" >"$directory/$file"
+done
+
+nginx=(nginx -e stderr -p "$directory" -c nginx.conf)
+render=(epilog render --prefix edge/redirects/ --format nginx-map --output "$directory/redirects.map")
+"${render[@]}" --once
+"${nginx[@]}" &
+"${render[@]}" --reload "${nginx[*]} -s reload" &
+wait -n
