@@ -14,8 +14,8 @@ import (
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
-func startReplica(t *testing.T, options servicetest.Options) (*Replica, *servicetest.Node) {
-	node := servicetest.Start(t, options)
+func startReplica(t *testing.T) (*Replica, *servicetest.Node) {
+	node := servicetest.Start(t, servicetest.Options{})
 	started := start(node.Service, func(ctx context.Context) error {
 		<-ctx.Done()
 		return nil
@@ -36,7 +36,7 @@ func requireView(t *testing.T, r *Replica) View {
 }
 
 func TestLookupsDoNotAllocate(t *testing.T) {
-	r, _ := startReplica(t, servicetest.Options{})
+	r, _ := startReplica(t)
 	address := netip.MustParseAddr("10.1.2.3")
 	count := testing.AllocsPerRun(1000, func() {
 		view := requireView(t, r)
@@ -55,7 +55,7 @@ func TestLookupsDoNotAllocate(t *testing.T) {
 }
 
 func TestViewsAreImmutable(t *testing.T) {
-	r, node := startReplica(t, servicetest.Options{})
+	r, node := startReplica(t)
 	view := requireView(t, r)
 	node.CommitOps(kv.DeletePrefix(kv.User, nil), buildPut("route/b.com/", "red"))
 	var actual string
@@ -70,7 +70,7 @@ func TestViewsAreImmutable(t *testing.T) {
 func TestBytesOutliveTheirViewAndFiles(t *testing.T) {
 	var value Bytes
 	t.Run("read, then close the store and delete its directory", func(t *testing.T) {
-		r, _ := startReplica(t, servicetest.Options{})
+		r, _ := startReplica(t)
 		value, _, _ = requireView(t, r).Get("route/a.com/")
 	})
 	for range 20 {
@@ -81,7 +81,7 @@ func TestBytesOutliveTheirViewAndFiles(t *testing.T) {
 }
 
 func TestViewFailsUnlessItsRequirementsHold(t *testing.T) {
-	r, node := startReplica(t, servicetest.Options{})
+	r, node := startReplica(t)
 	requireCode := func(options ViewOptions, expected Code) {
 		t.Helper()
 		if _, err := r.ViewWith(t.Context(), options); CodeOf(err) != expected {
@@ -104,7 +104,7 @@ func TestViewFailsUnlessItsRequirementsHold(t *testing.T) {
 }
 
 func TestWatchYieldsWholeTransactionsUntilClose(t *testing.T) {
-	r, node := startReplica(t, servicetest.Options{})
+	r, node := startReplica(t)
 	view := requireView(t, r)
 	node.CommitOps(buildPut("other", ""))
 	index := node.CommitOps(kv.DeletePrefix(kv.User, []byte("route/")), buildPut("route/a.com/", "r"))

@@ -95,13 +95,13 @@ func (c *testClient) readReply() string {
 	line = strings.TrimSuffix(line, "\r\n")
 	count, _ := strconv.Atoi(line[1:])
 	switch {
-	case count >= 0 && strings.Contains("$=", line[:1]):
+	case count >= 0 && strings.ContainsAny(line[:1], "$="):
 		content := make([]byte, count+2)
 		if _, err := io.ReadFull(c.replies, content); err != nil {
 			c.t.Fatal(err)
 		}
 		return string(content[:count])
-	case strings.Contains("*~%", line[:1]):
+	case strings.ContainsAny(line[:1], "*~%"):
 		if line[0] == '%' {
 			count *= 2
 		}

@@ -158,7 +158,7 @@ func sendOnSchedule(ctx context.Context, connections []openLoopConnection, keys 
 		c := &connections[i%len(connections)]
 		c.addCommand("GET", 1)
 		read := scheduledRead{c.addKey(keys), scheduledAt}
-		for time.Now().Before(scheduledAt) { //nolint:revive // A timer would add up to 1 ms.
+		for time.Now().Before(scheduledAt) { // A timer would add up to 1 ms.
 		}
 		if err := c.sendRequests(); err != nil {
 			return err
