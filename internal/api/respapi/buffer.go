@@ -16,6 +16,8 @@ const (
 	bufferBudgetSize = 256 << 20
 )
 
+var errOverBudget = errcode.New(errcode.Overloaded, "large requests and replies already fill their memory budget of %d bytes; retry later", bufferBudgetSize)
+
 // buffer is a byte slice whose growth is charged to a budget.
 type buffer struct {
 	data []byte
@@ -40,7 +42,7 @@ func (b *buffer) growTo(size int) error {
 	if size <= unmeteredBufferSize {
 		capacity = min(capacity, unmeteredBufferSize)
 	} else if !b.chargeBudget(capacity) {
-		return errcode.New(errcode.Overloaded, "large requests and replies already fill their memory budget of %d bytes; retry later", bufferBudgetSize)
+		return errOverBudget
 	}
 	b.data = append(make([]byte, 0, capacity), b.data...)
 	return nil

@@ -83,11 +83,14 @@ func executeExec(s *session, _ [][]byte) error {
 		return redisError("EXECABORT Transaction discarded because of previous errors.")
 	}
 	s.reply.writeArray(block.commandCount)
-	var queued parser
+	queued := parser{argumentCharge: s.server.newBuffer()}
+	defer queued.argumentCharge.discardAll()
 	for requests := block.requests.data; len(requests) > 0 && s.reply.overflow == nil; {
-		// Both calls succeeded when the request was queued.
-		size, _ := queued.parseRequest(requests)
-		selected, _ := findCommand(queued.arguments)
+		size, err := queued.parseRequest(requests)
+		if err != nil {
+			return err
+		}
+		selected, _ := findCommand(queued.arguments) // It succeeded when the request was queued.
 		if err := s.runCommand(selected, queued.arguments[1:]); err != nil {
 			return err
 		}

@@ -12,6 +12,9 @@ const (
 	// maxArgumentCount allows an MSET of 100,000 keys.
 	maxArgumentCount = 200_001
 	maxInlineSize    = 8 << 10
+	// Beyond unmeteredArgumentCount, each argument is charged argumentOverhead to the
+	// budget: six bytes of input become a slice, and in a write an operation.
+	unmeteredArgumentCount, argumentOverhead = 1024, 64
 	// maxLengthDigits keeps a length far from integer overflow.
 	maxLengthDigits = 10
 )
@@ -31,6 +34,8 @@ type parser struct {
 	arguments [][]byte
 	// In an incomplete array, missingCount elements start at resumeOffset.
 	resumeOffset, missingCount int
+	// argumentCharge has no data. It charges arguments to the budget.
+	argumentCharge buffer
 }
 
 // parseRequest returns the size of the request at the start of input, or 0 if it
@@ -42,6 +47,7 @@ func (p *parser) parseRequest(input []byte) (size int, err error) {
 	if input[0] != '*' {
 		return p.parseInline(input)
 	}
+	isResumed := p.missingCount > 0
 	for ; p.missingCount > 0; p.missingCount-- {
 		_, next, err := parseBulkString(input, p.resumeOffset)
 		if next == 0 {
@@ -55,6 +61,16 @@ func (p *parser) parseRequest(input []byte) (size int, err error) {
 	}
 	if count > maxArgumentCount {
 		return 0, errcode.New(errcode.TooLarge, "argument count is %d, over the limit of %d", count, maxArgumentCount)
+	}
+	if count > unmeteredArgumentCount {
+		if !isResumed { // Nothing is allocated until the request is complete.
+			p.resumeOffset, p.missingCount = offset, count
+			return p.parseRequest(input)
+		}
+		if !p.argumentCharge.chargeBudget(count * argumentOverhead) {
+			return 0, errOverBudget
+		}
+		p.arguments = make([][]byte, count)
 	}
 	p.arguments = p.arguments[:0]
 	for ; count > 0; count-- {
@@ -129,6 +145,7 @@ func (p *parser) dropArguments() {
 	const maxRetainedCount = 128
 	if cap(p.arguments) > maxRetainedCount {
 		p.arguments = nil
+		p.argumentCharge.discardAll()
 	}
 	clear(p.arguments[:cap(p.arguments)])
 }

@@ -3,6 +3,7 @@ package respapi
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/kv"
@@ -130,6 +132,20 @@ func TestStalledClientsHoldBoundedMemoryAndDelayNobody(t *testing.T) {
 		c.Close()
 	}
 	f.WaitUntil("the budget is free", func() bool { return f.server.Stats().LargeBufferBytes == 0 })
+}
+
+func TestManyArgumentsAreChargedToTheBudget(t *testing.T) {
+	var used atomic.Int64
+	input, p := []byte(encodeRequest(make([]string, unmeteredArgumentCount+1)...)), parser{argumentCharge: buffer{budgetUsed: &used}}
+	if size, err := p.parseRequest(input); size != len(input) || used.Load() == 0 {
+		t.Errorf("size = %d, %v with %d bytes charged, expected %d and a charge", size, err, used.Load(), len(input))
+	}
+	if p.dropArguments(); used.Swap(bufferBudgetSize) != 0 {
+		t.Error("dropArguments kept the charge")
+	}
+	if _, err := p.parseRequest(input); !errors.Is(err, errOverBudget) {
+		t.Errorf("error with a full budget = %v, expected %v", err, errOverBudget)
+	}
 }
 
 func TestShutdownAnswersOpenRequests(t *testing.T) {

@@ -39,6 +39,7 @@ type session struct {
 
 func (s *Server) newSession() *session {
 	created := &session{server: s, id: s.acceptedCount.Add(1), reply: replyWriter{buffer: s.newBuffer()}}
+	created.parser.argumentCharge = s.newBuffer()
 	if s.config.IsLocal {
 		created.caller = service.Anonymous
 	}
