@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // The backoff between rounds over all endpoints. The maximum is small next to an
@@ -147,8 +148,5 @@ func (c *Client) finishCall(request *call, err error) error {
 }
 
 func sleepWithJitter(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration/2 + rand.N(duration/2)):
-	case <-ctx.Done():
-	}
+	syncutil.Sleep(ctx, duration/2+rand.N(duration/2))
 }

@@ -39,7 +39,7 @@ func writeKey(directory, name string, key ed25519.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fsutil.CreateDirectory(directory); err != nil {
 		return err
 	}
 	content := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded})

@@ -37,9 +37,7 @@ type segmentFile struct {
 func (l *Log) recoverSegments() error {
 	files, err := listSegmentFiles(l.directory)
 	if errors.Is(err, os.ErrNotExist) {
-		if err = os.MkdirAll(l.directory, 0o700); err == nil {
-			err = fsutil.SyncDirectory(filepath.Dir(l.directory))
-		}
+		err = fsutil.CreateDirectory(l.directory)
 	}
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -26,8 +25,6 @@ const (
 	defaultSegmentSize = 16 << 20
 	maxSegmentSize     = defaultSegmentSize + recordHeaderSize + block.MaxSize
 )
-
-var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // entry is the in-memory index of one record.
 type entry struct {
@@ -95,7 +92,7 @@ func (s *segment) readBlock(sequence uint64) (*block.Block, error) {
 func appendSegmentHeader(buffer []byte, version uint32) []byte {
 	start := len(buffer)
 	buffer = binary.LittleEndian.AppendUint32(append(buffer, segmentMagic...), version)
-	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], checksumTable))
+	return binary.LittleEndian.AppendUint32(buffer, wire.Checksum(buffer[start:]))
 }
 
 // parseSegmentHeader returns the format version. The header's checksum tells a
@@ -114,7 +111,7 @@ func appendRecord(buffer []byte, appended *block.Block) []byte {
 		buffer = binary.LittleEndian.AppendUint64(buffer, field)
 	}
 	buffer = append(buffer, appended.Bytes()...)
-	binary.LittleEndian.PutUint32(buffer[start:], crc32.Checksum(buffer[start+4:], checksumTable))
+	binary.LittleEndian.PutUint32(buffer[start:], wire.Checksum(buffer[start+4:]))
 	return buffer
 }
 
@@ -125,6 +122,6 @@ func parseRecord(data []byte, expectedSequence uint64) (parsed entry, encoded []
 	parsed = entry{index: reader.Uint64(), time: int64(reader.Uint64())}
 	encoded = reader.Fixed(int(length))
 	valid = reader.Err() == nil && sequence == expectedSequence &&
-		checksum == crc32.Checksum(data[4:recordHeaderSize+len(encoded)], checksumTable)
+		checksum == wire.Checksum(data[4:recordHeaderSize+len(encoded)])
 	return parsed, encoded, valid
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // ErrSpoolFull reports a live block that must be delivered again later.
@@ -31,9 +32,9 @@ func (r *Runner) Deliver(delivered *block.Block) error {
 		return fmt.Errorf("spool block %d: %w", delivered.Sequence, err)
 	}
 	if len(state.spans) == 0 {
-		sendSignal(r.stateChanged)
+		syncutil.Notify(r.stateChanged)
 	}
-	sendSignal(r.spoolChanged)
+	syncutil.Notify(r.spoolChanged)
 	return nil
 }
 

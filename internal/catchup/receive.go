@@ -10,6 +10,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/wire"
 )
@@ -154,7 +155,7 @@ func (r *Runner) acceptBlocks(action Action, reader *wire.Reader) (uint64, error
 	for i := 0; i < len(blocks) && err == nil; i++ {
 		err = markLocal(r.spool.addBlock(blocks[i]))
 	}
-	sendSignal(r.spoolChanged)
+	syncutil.Notify(r.spoolChanged)
 	return uint64(len(blocks)), err
 }
 
@@ -172,7 +173,7 @@ func (r *Runner) installSnapshot(ctx context.Context) error {
 	r.snapshotsInstalled.Add(1)
 	r.config.Logger.Info("installed a snapshot", "history", newest.History,
 		"oldest_checkpoint", oldest.Sequence, "newest_checkpoint", newest.Sequence, "index", r.config.Store.Head().Index)
-	sendSignal(r.spoolChanged)
+	syncutil.Notify(r.spoolChanged)
 	return nil
 }
 

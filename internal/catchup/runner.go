@@ -16,6 +16,7 @@ import (
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -140,10 +141,7 @@ func (r *Runner) Run(ctx context.Context) (err error) {
 			break
 		}
 		r.config.Logger.Error("catch-up cannot start and will be retried", "error", err)
-		select {
-		case <-time.After(localRetryDelay):
-		case <-ctx.Done():
-		}
+		syncutil.Sleep(ctx, localRetryDelay)
 	}
 	return nil
 }
@@ -217,13 +215,6 @@ func (r *Runner) readLocalState() LocalState {
 }
 
 func (r *Runner) getTime() time.Duration { return time.Since(r.startedAt) }
-
-func sendSignal(signals chan<- struct{}) {
-	select {
-	case signals <- struct{}{}:
-	default:
-	}
-}
 
 // progressReporter logs the start, the progress and the end of each catch-up.
 type progressReporter struct {

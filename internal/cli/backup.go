@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/backup"
-	"github.com/hulvane/epilog/internal/fsutil"
 	"github.com/hulvane/epilog/internal/terminal"
 )
 
@@ -42,22 +40,12 @@ Example:
 }
 
 func (c *backupCreateCommand) Run(ctx context.Context, streams *console) error {
-	if status, err := os.Lstat(c.Output); c.Output == "-" || err == nil && !status.Mode().IsRegular() {
-		return newExitError(exitUsage, "--output %s is not a regular file", c.Output)
-	}
-	directory := filepath.Dir(c.Output)
-	file, err := renameio.NewPendingFile(c.Output, renameio.WithTempDir(directory), renameio.WithPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }()
-	summary, err := c.downloadBackup(ctx, streams, file.File)
+	summary, err := writeOutputFile(c.Output, renameio.WithPermissions(0o600), func(file *os.File) (backup.Summary, error) {
+		return c.downloadBackup(ctx, streams, file)
+	})
 	if client.CodeOf(err) == client.TooStale && !c.AllowStale {
 		return fmt.Errorf("%w; use another node, or pass --allow-stale", err)
 	} else if err != nil {
-		return err
-	}
-	if err := errors.Join(file.CloseAtomicallyReplace(), fsutil.SyncDirectory(directory)); err != nil {
 		return err
 	}
 	return c.printResult(streams, summary, "Saved %s.", describeBackup(summary))

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/fsutil"
 	"github.com/hulvane/epilog/internal/ruleset"
 	"github.com/hulvane/epilog/internal/terminal"
 )
@@ -99,19 +101,10 @@ func (c *exportCommand) Run(ctx context.Context, streams *console) error {
 		_, err := c.exportKeys(ctx, streams, streams.stdout)
 		return err
 	}
-	if info, err := os.Lstat(c.Output); err == nil && !info.Mode().IsRegular() {
-		return newExitError(exitUsage, "--output %s is not a regular file; redirect standard output instead", c.Output)
-	}
-	file, err := renameio.NewPendingFile(c.Output, renameio.WithTempDir(filepath.Dir(c.Output)), renameio.WithExistingPermissions())
+	result, err := writeOutputFile(c.Output, renameio.WithExistingPermissions(), func(file *os.File) (ruleset.Transfer, error) {
+		return c.exportKeys(ctx, streams, file)
+	})
 	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }()
-	result, err := c.exportKeys(ctx, streams, file)
-	if err != nil {
-		return err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
 	return c.printResult(streams, result, "index %d: %d keys exported", result.Index, result.KeyCount)
@@ -128,4 +121,21 @@ func (c *exportCommand) exportKeys(ctx context.Context, streams *console, output
 		output = io.MultiWriter(output, progress)
 	}
 	return ruleset.Export(ctx, connection, c.getPrefix(), output, c.buildOptions()...)
+}
+
+// writeOutputFile durably replaces the --output at path, if write succeeds.
+func writeOutputFile[T any](path string, permissions renameio.Option, write func(*os.File) (T, error)) (result T, err error) {
+	if status, err := os.Lstat(path); path == "-" || err == nil && !status.Mode().IsRegular() {
+		return result, newExitError(exitUsage, "--output %s is not a regular file", path)
+	}
+	directory := filepath.Dir(path)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), permissions)
+	if err != nil {
+		return result, err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if result, err = write(file.File); err != nil {
+		return result, err
+	}
+	return result, errors.Join(file.CloseAtomicallyReplace(), fsutil.SyncDirectory(directory))
 }

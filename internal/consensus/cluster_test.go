@@ -232,7 +232,7 @@ func (c *testCluster) syncDisk(voter *testVoter) {
 
 func (c *testCluster) sendMessage(from *testVoter, message Message) {
 	to, link := c.getVoter(message.To), [2]string{from.name, message.To}
-	c.trafficChecksum = crc32.Update(c.trafficChecksum, castagnoliTable, message.Payload)
+	c.trafficChecksum = crc32.Update(c.trafficChecksum, crc32.IEEETable, message.Payload)
 	if c.blockedLinks[link] {
 		return
 	}

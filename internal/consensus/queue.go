@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // signal wakes one goroutine. Notifications coalesce.
@@ -12,10 +14,7 @@ type signal chan struct{}
 func newSignal() signal { return make(signal, 1) }
 
 func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(s)
 }
 
 // wait returns true after a notification or a tick, and false once ctx is done.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -100,10 +101,8 @@ func (r *Runner) runResolver(ctx context.Context) {
 				lookups.Go(func() { r.network.resolveMember(ctx, member) })
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !syncutil.Sleep(ctx, probeInterval) {
 			return
-		case <-time.After(probeInterval):
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const (
@@ -66,10 +67,8 @@ func (r *Runner) flushUntilDurable(ctx context.Context) bool {
 			return true
 		}
 		r.updateCore(func(time.Duration) { r.core.stats.DiskErrors++ })
-		select {
-		case <-ctx.Done():
+		if !syncutil.Sleep(ctx, diskRetryInterval) {
 			return false
-		case <-time.After(diskRetryInterval):
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -28,19 +27,17 @@ const (
 // errUnsupportedVersion reports an intact file from another release.
 var errUnsupportedVersion = errors.New("unsupported disk format version")
 
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
 // encodeFrame adds a version, a length and a checksum to content.
 func encodeFrame(content []byte) []byte {
 	frame := wire.AppendBytes([]byte{diskFormatVersion}, content)
-	return binary.LittleEndian.AppendUint32(frame, crc32.Checksum(frame, castagnoliTable))
+	return binary.LittleEndian.AppendUint32(frame, wire.Checksum(frame))
 }
 
 // decodeFrame returns the content of the frame at the start of data.
 func decodeFrame(data []byte) ([]byte, error) {
 	reader := wire.NewReader(data)
 	version, content := reader.Byte(), reader.Bytes()
-	actual := crc32.Checksum(data[:len(data)-reader.Len()], castagnoliTable)
+	actual := wire.Checksum(data[:len(data)-reader.Len()])
 	if expected := reader.Uint32(); actual != expected {
 		reader.Failf("checksum %08x, expected %08x", actual, expected)
 	}

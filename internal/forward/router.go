@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/txn"
 )
@@ -90,19 +91,9 @@ func (r *Router) callLeader(ctx context.Context, attempt attemptFunc) error {
 		} else if time.Now().After(deadline) {
 			return err
 		}
-		if !awaitNextPoll(ctx) {
+		if !syncutil.Sleep(ctx, routePollInterval) {
 			return err
 		}
-	}
-}
-
-// awaitNextPoll returns false if ctx ends first.
-func awaitNextPoll(ctx context.Context) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(routePollInterval):
-		return true
 	}
 }
 
@@ -119,7 +110,7 @@ func (r *Router) attemptOnce(ctx context.Context, attempt attemptFunc) (isRetrya
 	// A dead leader never responds, so the call ends when the route changes.
 	defer time.AfterFunc(firstRouteCheckDelay, func() {
 		for isActive := true; isActive && r.GetRoute() == route; {
-			isActive = awaitNextPoll(ctx)
+			isActive = syncutil.Sleep(ctx, routePollInterval)
 		}
 		cancel()
 	}).Stop()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -145,10 +146,7 @@ func (r *Runner) updateCore(update func(now time.Duration)) {
 	}
 	r.exportState()
 	if r.core.NextDelivery() != nil {
-		select {
-		case r.deliverable <- struct{}{}:
-		default:
-		}
+		syncutil.Notify(r.deliverable)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -145,7 +146,7 @@ func (n *testNode) SendDatagrams(to netip.AddrPort, _ transport.Channel, payload
 func (n *testNode) Call(ctx context.Context, to netip.AddrPort, _ transport.Channel, request []byte) ([]byte, error) {
 	for ctx.Err() == nil {
 		receiver, delay := n.routePacket(to)
-		if waitFor(ctx, 2*delay) && receiver != nil {
+		if syncutil.Sleep(ctx, 2*delay) && receiver != nil {
 			response, err := receiver.handleCall(ctx, transport.Identity{Address: n.info.Address}, request)
 			n.fleet.sentBytes.Add(int64(len(request) + len(response)))
 			return response, err

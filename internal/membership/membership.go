@@ -19,6 +19,7 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -172,7 +173,7 @@ func (m *Membership) rejoinMissingPeers(ctx context.Context, list *memberlist.Me
 				m.joins.Add(1)
 			}
 		}
-		if !waitFor(ctx, rejoinInterval/2+rand.N(rejoinInterval)) {
+		if !syncutil.Sleep(ctx, rejoinInterval/2+rand.N(rejoinInterval)) {
 			return
 		}
 	}
@@ -181,28 +182,18 @@ func (m *Membership) rejoinMissingPeers(ctx context.Context, list *memberlist.Me
 func (m *Membership) savePeers() {
 	if err := m.table.savePeers(m.config.Directory); err != nil {
 		m.config.Logger.Warn("cannot save the known peers", "error", err)
-		sendSignal(m.table.peersChanged)
+		syncutil.Notify(m.table.peersChanged)
 	}
 }
 
 // runOnSignal calls action after each signal, at most once per interval.
 func runOnSignal(ctx context.Context, signals <-chan struct{}, interval time.Duration, action func()) {
-	for running := true; running; running = waitFor(ctx, interval) {
+	for running := true; running; running = syncutil.Sleep(ctx, interval) {
 		select {
 		case <-signals:
 			action()
 		case <-ctx.Done():
 		}
-	}
-}
-
-// waitFor reports whether duration passed before ctx ended.
-func waitFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/fsutil"
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/wire"
 )
 
@@ -42,13 +43,6 @@ func newTable(self peer.Info) *table {
 	return &table{
 		membersChanged: make(chan struct{}, 1), peersChanged: make(chan struct{}, 1),
 		members: map[string]Member{self.Name: {Info: self, Alive: true}},
-	}
-}
-
-func sendSignal(signals chan<- struct{}) {
-	select {
-	case signals <- struct{}{}:
-	default:
 	}
 }
 
@@ -130,13 +124,13 @@ func (t *table) recordMember(node *memberlist.Node, alive bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.members[info.Name].Info != info {
-		sendSignal(t.peersChanged)
+		syncutil.Notify(t.peersChanged)
 	}
 	if !alive {
 		t.deathCount++
 	}
 	t.members[info.Name] = Member{Info: info, Alive: alive}
-	sendSignal(t.membersChanged)
+	syncutil.Notify(t.membersChanged)
 }
 
 // loadPeers adds the remembered peers as dead members. It runs before the table is shared.
@@ -163,7 +157,7 @@ func (t *table) savePeers(directory string) error {
 		peers = append(peers, member.Info)
 	}
 	data, err := json.Marshal(peers)
-	if err = errors.Join(err, os.MkdirAll(directory, 0o700)); err != nil {
+	if err = errors.Join(err, fsutil.CreateDirectory(directory)); err != nil {
 		return err
 	}
 	return fsutil.WriteFileAtomic(filepath.Join(directory, peersFileName), data, 0o600)

@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/fsutil"
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/wire"
 )
 
@@ -51,10 +52,8 @@ func (n *Node) checkCaughtUp() bool {
 // and records that for ServeStaleOnStart.
 func (n *Node) awaitCatchUp(ctx context.Context) error {
 	for !n.checkCaughtUp() {
-		select {
-		case <-ctx.Done():
+		if !syncutil.Sleep(ctx, readinessInterval) {
 			return nil
-		case <-time.After(readinessInterval):
 		}
 	}
 	n.config.Logger.Info("node is ready", "index", n.store.Head().Index, "elapsed", time.Since(n.startTime))

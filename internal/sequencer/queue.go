@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // submissionQueue carries submissions from any goroutine to a Runner's loop.
@@ -28,10 +29,7 @@ func (q *submissionQueue) addSubmission(submission *Submission) error {
 	case queuedCount >= maxWaitingCount:
 		return errcode.New(errcode.Overloaded, "the leader is at its limit of %d writes waiting for evaluation", maxWaitingCount)
 	case queuedCount == 0:
-		select {
-		case q.added <- struct{}{}:
-		default:
-		}
+		syncutil.Notify(q.added)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/txn"
 )
@@ -69,10 +70,7 @@ func (r *Runner) SetLeadership(term uint64, isLeading bool) {
 		term = 0
 	}
 	r.leadingTerm.Store(term)
-	select {
-	case r.leadershipChanged <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(r.leadershipChanged)
 }
 
 // GetEndedTerm returns the last term in which the Runner stopped sequencing.

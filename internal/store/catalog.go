@@ -7,7 +7,6 @@ import (
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/store/mapped"
 	"github.com/hulvane/epilog/internal/wire"
 )
 
@@ -50,7 +49,7 @@ func (c *catalog) listLiveChunks(isVoter bool) chunkSizes {
 // prefix is the same in every version, which tells a newer file from a damaged one.
 func sealEnvelope(version byte, payload []byte) []byte {
 	sealed := append([]byte{0, 0, 0, 0, version}, payload...)
-	binary.LittleEndian.PutUint32(sealed, mapped.Checksum(sealed[4:]))
+	binary.LittleEndian.PutUint32(sealed, wire.Checksum(sealed[4:]))
 	return sealed
 }
 
@@ -58,7 +57,7 @@ func sealEnvelope(version byte, payload []byte) []byte {
 func openEnvelope(sealed []byte) (*wire.Reader, error) {
 	reader := wire.NewReader(sealed)
 	checksum, version := reader.Uint32(), reader.Byte()
-	if reader.Err() != nil || checksum != mapped.Checksum(sealed[4:]) {
+	if reader.Err() != nil || checksum != wire.Checksum(sealed[4:]) {
 		return nil, fmt.Errorf("verify file checksum: %w", ErrCorrupt)
 	}
 	if version != formatVersion {

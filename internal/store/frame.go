@@ -70,7 +70,7 @@ func appendFrameOp(buffer []byte, op *kv.Op, index uint64) []byte {
 
 func finishFrame(buffer []byte) []byte {
 	binary.LittleEndian.PutUint32(buffer[4:], uint32(len(buffer)))
-	binary.LittleEndian.PutUint32(buffer, mapped.Checksum(buffer[4:]))
+	binary.LittleEndian.PutUint32(buffer, wire.Checksum(buffer[4:]))
 	return buffer
 }
 
@@ -78,7 +78,7 @@ func finishFrame(buffer []byte) []byte {
 func sliceFrame(data []byte) ([]byte, error) {
 	reader := wire.NewReader(data)
 	checksum, size := reader.Uint32(), int(reader.Uint32())
-	if size < framePrefixSize || size > len(data) || mapped.Checksum(data[4:size]) != checksum {
+	if size < framePrefixSize || size > len(data) || wire.Checksum(data[4:size]) != checksum {
 		return nil, fmt.Errorf("verify delta frame: %w", ErrCorrupt)
 	}
 	return data[:size], nil

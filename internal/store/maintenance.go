@@ -11,6 +11,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/store/delta"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const (
@@ -31,11 +32,11 @@ func (s *Store) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	startTask := func(interval time.Duration, task func() error) {
 		group.Go(func() {
-			for sleepFor(ctx, interval) {
+			for syncutil.Sleep(ctx, interval) {
 				g := s.generation.Load()
 				if err := task(); err != nil && ctx.Err() == nil && !g.isClosed() {
 					s.options.Logger.Error("store maintenance failed", "error", err)
-					sleepFor(ctx, maintenanceRetryDelay)
+					syncutil.Sleep(ctx, maintenanceRetryDelay)
 				}
 			}
 		})
@@ -51,15 +52,6 @@ func (s *Store) Run(ctx context.Context) error {
 	startTask(min(time.Second, max(s.options.Retention/10, maintenanceInterval)), s.trimLog)
 	group.Wait()
 	return nil
-}
-
-// sleepFor returns false if ctx has ended.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // reclaimMappings frees the disk space of removed files after a base of
@@ -127,7 +119,7 @@ func (s *Store) IsBacklogged() bool {
 // waitUnlessUrgent sleeps until deadline, or until a checkpoint cannot wait.
 func (s *Store) waitUnlessUrgent(ctx context.Context, deadline time.Time) {
 	for time.Now().Before(deadline) {
-		if load, _ := s.measureDeltaLoad(); load >= urgentDeltaLoad || !sleepFor(ctx, min(time.Until(deadline), maintenanceInterval)) {
+		if load, _ := s.measureDeltaLoad(); load >= urgentDeltaLoad || !syncutil.Sleep(ctx, min(time.Until(deadline), maintenanceInterval)) {
 			return
 		}
 	}

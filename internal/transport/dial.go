@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/transport/secure"
 )
 
@@ -41,10 +42,7 @@ func (h *handshaker) requestDial(l *link) {
 }
 
 func (h *handshaker) signalRequest() {
-	select {
-	case h.hasRequest <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(h.hasRequest)
 }
 
 // startRequestedDial starts one dial, so that answers are handled between the

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 )
 
 // ErrMalformed reports bytes that do not follow their format.
@@ -163,3 +164,8 @@ func ReadList[T any](r *Reader, minElementSize int, readElement func(*Reader) T)
 	}
 	return elements
 }
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum returns the CRC-32C of data.
+func Checksum(data []byte) uint32 { return crc32.Update(0, castagnoliTable, data) }

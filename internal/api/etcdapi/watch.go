@@ -16,6 +16,7 @@ import (
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const (
@@ -71,10 +72,7 @@ func (c *call) serveWatch(stream grpc.ServerStream) error {
 		}
 	}
 	s.workers.Wait()
-	select {
-	case <-c.ctx.Done():
-	case <-time.After(reconnectDelay):
-	}
+	syncutil.Sleep(c.ctx, reconnectDelay)
 	return context.Cause(s.ctx)
 }
 

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/status"
+
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const contentType = "application/grpc"
@@ -46,10 +48,7 @@ func (c *connection) flushOutput() {
 
 // requestFlush leaves the write to runFlusher, so that concurrent handlers share it.
 func (c *connection) requestFlush() {
-	select {
-	case c.flushRequests <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(c.flushRequests)
 }
 
 func (c *connection) runFlusher() {

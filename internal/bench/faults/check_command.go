@@ -19,6 +19,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/bench/checker"
 	"github.com/hulvane/epilog/internal/bench/faults/load"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // LoadFlags are the workload's settings.
@@ -89,7 +90,7 @@ func (c *CheckCommand) recordHistory(ctx context.Context) (*checker.History, err
 		return nil, err
 	}
 	workload := c.startWorkload(ctx, endpoints)
-	for workload.GetTime() < c.Duration && load.Sleep(ctx, min(progressInterval, c.Duration-workload.GetTime())) {
+	for workload.GetTime() < c.Duration && syncutil.Sleep(ctx, min(progressInterval, c.Duration-workload.GetTime())) {
 		slog.Info("running", "prefix", workload.GetPrefix(), "elapsed", workload.GetTime().Round(time.Second), "acknowledged_index", workload.GetHighestIndex())
 	}
 	history := workload.Finish(c.SettleTimeout)

@@ -15,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/internal/bench/checker"
 	"github.com/hulvane/epilog/internal/bench/faults/load"
 	"github.com/hulvane/epilog/internal/bench/netem"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const (
@@ -208,7 +209,7 @@ func (r *run) skipOnError(err error) {
 
 // runLoad lets the workload run for duration.
 func (r *run) runLoad(duration time.Duration) {
-	load.Sleep(r.ctx, duration)
+	syncutil.Sleep(r.ctx, duration)
 	r.requireNoError(r.ctx.Err())
 	r.checkProcesses()
 }

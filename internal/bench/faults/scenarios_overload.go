@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/bench/checker"
-	"github.com/hulvane/epilog/internal/bench/faults/load"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const (
@@ -48,7 +48,7 @@ func exceedWriteRate(r *run) {
 	group.Go(func() {
 		// The load is open-loop: a slow response does not lower the offered rate.
 		for i := range attempts {
-			load.Sleep(r.ctx, time.Until(start.Add(time.Duration(i)*time.Second/overloadRate)))
+			syncutil.Sleep(r.ctx, time.Until(start.Add(time.Duration(i)*time.Second/overloadRate)))
 			group.Go(func() {
 				attempts[i] = r.workload.WriteOnce(nodes[i%len(nodes)].getEndpoint(), fmt.Sprint("overload/", i%100), overloadPaddingSize)
 			})

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hulvane/epilog/internal/bench/faults/load"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // HostStalls holds the longest delays of the machine that ran a scenario. They
@@ -26,7 +26,7 @@ func startStallProbes(directory string) (stop func() HostStalls) {
 	var stalls HostStalls
 	var group sync.WaitGroup
 	group.Go(func() {
-		for start := time.Now(); load.Sleep(ctx, timerInterval); start = time.Now() {
+		for start := time.Now(); syncutil.Sleep(ctx, timerInterval); start = time.Now() {
 			stalls.Scheduling = max(stalls.Scheduling, time.Since(start)-timerInterval)
 		}
 	})
@@ -37,7 +37,7 @@ func startStallProbes(directory string) (stop func() HostStalls) {
 			return
 		}
 		defer file.Close()
-		for err == nil && load.Sleep(ctx, syncInterval) {
+		for err == nil && syncutil.Sleep(ctx, syncInterval) {
 			start := time.Now()
 			_, err = file.Write([]byte{0})
 			stalls.DiskSync = max(stalls.DiskSync, time.Since(start))

@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/hulvane/epilog/internal/bench/faults/load"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // volumeSize holds a voter's WAL segments and a few minutes of the workload.
@@ -152,7 +152,7 @@ func (r *run) fillDisk(n *node) (release func()) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
-		for load.Sleep(ctx, time.Millisecond) {
+		for syncutil.Sleep(ctx, time.Millisecond) {
 			_ = writeUntilFull() // It ends with ENOSPC.
 		}
 	})

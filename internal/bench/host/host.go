@@ -19,6 +19,7 @@ import (
 	"github.com/hulvane/epilog/internal/bench/plan"
 	"github.com/hulvane/epilog/internal/bench/record"
 	"github.com/hulvane/epilog/internal/fsutil"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // Config selects one host of a deployment.
@@ -40,18 +41,7 @@ func (t timeline) now() time.Duration { return time.Since(t.start) }
 
 // sleepUntil reports whether the time at was reached before ctx ended.
 func (t timeline) sleepUntil(ctx context.Context, at time.Duration) bool {
-	return sleep(ctx, at-t.now())
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
+	return syncutil.Sleep(ctx, at-t.now())
 }
 
 // Run preloads unless Preload has, starts the host's nodes at startTime, follows

@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/bench/driver"
 	"github.com/hulvane/epilog/internal/bench/plan"
 	"github.com/hulvane/epilog/internal/bench/record"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const (
@@ -121,7 +122,7 @@ func (r *nodeRunner) reportWrongAnswer(err error) {
 
 // observeProgress records when the node first serves each index.
 func (r *nodeRunner) observeProgress(ctx context.Context) {
-	for sleep(ctx, reconnectInterval) {
+	for syncutil.Sleep(ctx, reconnectInterval) {
 		// A failure shows in the record as missing progress.
 		_ = r.client.WatchProgress(ctx, func(index uint64) {
 			event := record.Progress{At: r.clock.now(), Index: index}
@@ -141,7 +142,7 @@ func (r *nodeRunner) takeLeadership(ctx context.Context) {
 	ctx, cancel := context.WithDeadline(ctx, r.clock.start.Add(r.Plan.StartupTime))
 	defer cancel()
 	taker, canTake := r.client.(driver.LeadershipTaker)
-	for canTake && sleep(ctx, time.Second) {
+	for canTake && syncutil.Sleep(ctx, time.Second) {
 		if status, err := r.getStatus(ctx); err == nil && !status.IsLeader {
 			_ = taker.TakeLeadership(ctx) // It is retried, and the report names the leaders.
 		}

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // process is one life of a node.
@@ -81,9 +83,9 @@ func (p *process) kill() {
 func (p *process) starve(ctx context.Context) {
 	const stoppedTime, runningTime = 95 * time.Millisecond, 5 * time.Millisecond
 	for ctx.Err() == nil && p.Signal(syscall.SIGSTOP) == nil {
-		sleep(ctx, stoppedTime)
+		syncutil.Sleep(ctx, stoppedTime)
 		_ = p.Signal(syscall.SIGCONT) // If the process has exited, the loop ends.
-		sleep(ctx, runningTime)
+		syncutil.Sleep(ctx, runningTime)
 	}
 }
 

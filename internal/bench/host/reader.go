@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/bench/dataset"
 	"github.com/hulvane/epilog/internal/bench/driver"
 	"github.com/hulvane/epilog/internal/bench/record"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const (
@@ -124,7 +125,7 @@ func (r *reader) runChecks(ctx context.Context) {
 	// highestIndex survives the node's restarts, as a client's would.
 	var highestIndex uint64
 	r.clock.sleepUntil(ctx, r.Plan.StartupTime)
-	for round := 0; r.clock.now() < r.Plan.End() && sleep(ctx, checkInterval); round++ {
+	for round := 0; r.clock.now() < r.Plan.End() && syncutil.Sleep(ctx, checkInterval); round++ {
 		var minIndex uint64
 		if highestIndex = max(highestIndex, r.servedIndex.Load()); guarantees.MinIndex && r.random.IntN(2) == 0 {
 			minIndex = highestIndex + r.random.Uint64N(maxIndexLead)

@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/bench/dataset"
 	"github.com/hulvane/epilog/internal/bench/record"
 	"github.com/hulvane/epilog/internal/bench/workload"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // ThroughputOptions describes a closed loop of one-key puts to uniformly random keys.
@@ -89,7 +90,7 @@ func readTotalCPU(runners []*nodeRunner) (servers, generator time.Duration) {
 func waitForLeader(ctx context.Context, runners []*nodeRunner) (*nodeRunner, error) {
 	const pollInterval, stablePollCount, maxPollCount = 500 * time.Millisecond, 8, 120
 	leadingPollCounts := make([]int, len(runners))
-	for poll := 0; poll < maxPollCount && sleep(ctx, pollInterval); poll++ {
+	for poll := 0; poll < maxPollCount && syncutil.Sleep(ctx, pollInterval); poll++ {
 		for i, runner := range runners {
 			if status, err := runner.getStatus(ctx); err != nil || !status.IsLeader {
 				leadingPollCounts[i] = 0

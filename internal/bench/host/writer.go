@@ -14,6 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/bench/plan"
 	"github.com/hulvane/epilog/internal/bench/record"
 	"github.com/hulvane/epilog/internal/bench/workload"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const (
@@ -72,7 +73,7 @@ func runWriter(ctx context.Context, p *plan.Plan, clients []driver.Client, clock
 func (w *writer) commitTransaction(ctx context.Context, transaction workload.Transaction) {
 	sendDelay := w.clock.now() - transaction.ScheduledAt
 	requestID, ops := formatRequestID(w.plan, transaction), BuildOps(w.plan.Dataset, transaction)
-	for delay := time.Duration(0); sleep(ctx, delay); delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
+	for delay := time.Duration(0); syncutil.Sleep(ctx, delay); delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
 		failoverCount := w.failoverCount.Load()
 		attemptContext, cancel := context.WithTimeout(ctx, writeAttemptTimeout)
 		index, err := w.clients[failoverCount%uint64(len(w.clients))].Write(attemptContext, requestID, ops)

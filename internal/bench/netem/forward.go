@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const (
@@ -104,10 +106,7 @@ func (h *Host) enqueuePacket(p *packet) bool {
 	}
 	heap.Push(&h.inbound, p)
 	if h.inbound[0] == p {
-		select {
-		case h.wake <- struct{}{}:
-		default:
-		}
+		syncutil.Notify(h.wake)
 	}
 	return true
 }

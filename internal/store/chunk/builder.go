@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/store/mapped"
 	"github.com/hulvane/epilog/internal/wire"
 )
 
@@ -70,8 +69,8 @@ func (b *Builder) Add(item *kv.Item) (isBoundary bool) {
 	b.data = append(b.data, item.Key...)
 	header := b.data[start:]
 	littleEndian.PutUint32(header[4:], uint32(len(header)))
-	littleEndian.PutUint32(header[8:], mapped.Checksum(item.Value))
-	littleEndian.PutUint32(header, mapped.Checksum(header[4:]))
+	littleEndian.PutUint32(header[8:], wire.Checksum(item.Value))
+	littleEndian.PutUint32(header, wire.Checksum(header[4:]))
 	b.data = append(b.data, item.Value...)
 	b.offsets, b.hashes = append(b.offsets, uint32(start)), append(b.hashes, hash)
 
@@ -107,6 +106,6 @@ func (b *Builder) fillBuckets(buckets []byte) {
 		usedSlots[index]++
 	}
 	for ; len(buckets) > 0; buckets = buckets[bucketSize:] {
-		littleEndian.PutUint32(buckets[bucketChecksumOffset:], mapped.Checksum(buckets[:bucketChecksumOffset]))
+		littleEndian.PutUint32(buckets[bucketChecksumOffset:], wire.Checksum(buckets[:bucketChecksumOffset]))
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/store/mapped"
+	"github.com/hulvane/epilog/internal/wire"
 )
 
 // Reader reads one chunk. Every byte that decides a result is checksummed on
@@ -23,7 +24,7 @@ type Record struct {
 
 // VerifyValue must succeed before Value is used.
 func (r *Record) VerifyValue() error {
-	if mapped.Checksum(r.Value) != r.valueChecksum {
+	if wire.Checksum(r.Value) != r.valueChecksum {
 		return newCorruptionError("value of record", int(r.ordinal))
 	}
 	return nil
@@ -75,7 +76,7 @@ func (r *Reader) Find(key []byte, hash uint64, record *Record) (found bool, err 
 	index := selectBucket(hash, bucketCount)
 	for range bucketCount {
 		bucket := (*[bucketSize]byte)(r.buckets[index*bucketSize:])
-		if mapped.Checksum(bucket[:bucketChecksumOffset]) != littleEndian.Uint32(bucket[bucketChecksumOffset:]) {
+		if wire.Checksum(bucket[:bucketChecksumOffset]) != littleEndian.Uint32(bucket[bucketChecksumOffset:]) {
 			return false, newCorruptionError("bucket", index)
 		}
 		for slot := range slotsPerBucket {
@@ -133,7 +134,7 @@ func (r *Reader) decodeRecord(offset int, record *Record) bool {
 	}
 	data := r.records[offset:]
 	headerSize := int(littleEndian.Uint32(data[4:]))
-	if headerSize < recordPrefixSize || headerSize > len(data) || mapped.Checksum(data[4:headerSize]) != littleEndian.Uint32(data) {
+	if headerSize < recordPrefixSize || headerSize > len(data) || wire.Checksum(data[4:headerSize]) != littleEndian.Uint32(data) {
 		return false
 	}
 	var fields [6]uint64

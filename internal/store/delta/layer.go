@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/mapped"
+	"github.com/hulvane/epilog/internal/wire"
 )
 
 // SpaceCount is the number of key spaces: those of package kv, and two that are
@@ -66,7 +67,7 @@ func (l *Layer) Add(op *kv.Op, index uint64, file *mapped.Region, valueOffset in
 		l.addTombstone(added, kv.Range{Start: bytes.Clone(op.Key), End: bytes.Clone(op.End)})
 		return
 	}
-	added.expiresAt, added.checksum = op.ExpiresAt, mapped.Checksum(op.Value)
+	added.expiresAt, added.checksum = op.ExpiresAt, wire.Checksum(op.Value)
 	added.offset, added.size = uint32(valueOffset), uint32(len(op.Value))
 	l.addVersion(added, op.Key, file)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/store/mapped"
+	"github.com/hulvane/epilog/internal/wire"
 )
 
 // State is what a layer knows about a key.
@@ -72,7 +73,7 @@ func (s *Snapshot) readValue(put *version) ([]byte, error) {
 	end := put.offset + put.size
 	value := s.files[put.file].Data[put.offset:end:end]
 	mapped.PrefetchStart(value)
-	if mapped.Checksum(value) != put.checksum {
+	if wire.Checksum(value) != put.checksum {
 		return nil, fmt.Errorf("verify delta value of index %d: %w", s.getIndex(put), mapped.ErrCorrupt)
 	}
 	return value, nil

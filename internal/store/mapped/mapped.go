@@ -7,7 +7,6 @@ package mapped
 import (
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -18,11 +17,6 @@ import (
 
 // ErrCorrupt reports stored bytes that are unreadable or fail their checksum.
 var ErrCorrupt = errors.New("stored data is corrupt")
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// Checksum returns the CRC-32C of data.
-func Checksum(data []byte) uint32 { return crc32.Update(0, castagnoli, data) }
 
 // PrefetchStart calls PrefetchLines on as much of data as a typical item takes.
 // Beyond that, the hardware prefetcher has caught up.

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/transport/udp"
 )
 
@@ -125,10 +126,7 @@ func (n *Network) routePacket(from, to netip.AddrPort, packet []byte, departure 
 }
 
 func (s *Socket) signalChange() {
-	select {
-	case s.changed <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(s.changed)
 }
 
 // Receive implements udp.Socket.

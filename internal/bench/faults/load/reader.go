@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/bench/checker"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const (
@@ -96,7 +97,7 @@ func (w *Workload) sendQuery(endpoint Endpoint, query checker.Query, timeout tim
 func (w *Workload) readFinalState(endpoint Endpoint, lastIndex uint64) {
 	query := checker.Query{Prefix: w.GetPrefix(), MinIndex: lastIndex}
 	read := w.sendQuery(endpoint, query, finalReadTimeout)
-	for read.ErrorCode != "" && Sleep(w.watchContext, retryInterval) {
+	for read.ErrorCode != "" && syncutil.Sleep(w.watchContext, retryInterval) {
 		// The node's last error says more than that of a cancelled call.
 		if next := w.sendQuery(endpoint, query, finalReadTimeout); w.watchContext.Err() == nil {
 			w.recordRead(read)
@@ -104,7 +105,7 @@ func (w *Workload) readFinalState(endpoint Endpoint, lastIndex uint64) {
 		}
 	}
 	for read.ErrorCode == "" && w.getWatchIndex(endpoint) < lastIndex {
-		if !Sleep(w.watchContext, retryInterval) {
+		if !syncutil.Sleep(w.watchContext, retryInterval) {
 			read.ErrorCode = codeNoResponse
 			read.ErrorMessage = fmt.Sprintf("its %s watch is at index %d, expected %d", read.Protocol, w.getWatchIndex(endpoint), lastIndex)
 		}
@@ -125,7 +126,7 @@ func (w *Workload) advanceWatchIndex(endpoint Endpoint, index uint64) {
 // runWatcher follows the workload's keys as a mirror would: it resumes after an
 // error, and takes a new starting index from a read when the node says so.
 func (w *Workload) runWatcher(endpoint Endpoint) {
-	for mustList := true; w.watchContext.Err() == nil; Sleep(w.watchContext, retryInterval) {
+	for mustList := true; w.watchContext.Err() == nil; syncutil.Sleep(w.watchContext, retryInterval) {
 		if mustList {
 			read := w.Read(endpoint, checker.Query{Prefix: w.GetPrefix() + "group/"})
 			if read.ErrorCode != "" {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/bench/checker"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // retryInterval keeps a client of a dead node from spinning.
@@ -156,7 +157,7 @@ func (w *Workload) startLoop(meanInterval time.Duration, step func(*rand.Rand)) 
 		for w.loadContext.Err() == nil {
 			next := time.Now().Add(time.Duration(2 * random.Float64() * float64(meanInterval)))
 			step(random)
-			Sleep(w.loadContext, time.Until(next))
+			syncutil.Sleep(w.loadContext, time.Until(next))
 		}
 	})
 }
@@ -181,13 +182,4 @@ func (w *Workload) timeCall(endpoint Endpoint, timeout time.Duration, exchange f
 	call.ErrorCode, call.ErrorMessage = describeError(exchange(ctx))
 	call.End = w.GetTime()
 	return call
-}
-
-// Sleep waits for duration, and reports whether ctx is still active.
-func Sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/bench/checker"
+	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const (
@@ -175,7 +176,7 @@ func (w *Workload) sendUntilSettled(random *rand.Rand, endpoint Endpoint, reques
 			}
 			return attempt.Index
 		}
-		if random.Float64() < abandonProbability || !Sleep(w.watchContext, retryInterval) {
+		if random.Float64() < abandonProbability || !syncutil.Sleep(w.watchContext, retryInterval) {
 			return 0
 		}
 	}
