@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/hulvane/epilog/internal/fsutil"
+	"github.com/hulvane/epilog/internal/peer"
 )
 
 // ClusterFileName is the file of a data directory that names its cluster. It holds
@@ -34,12 +36,22 @@ func LockDataDirectory(directory string) (io.Closer, error) {
 // claimDataDirectory must precede every other access: recovery truncates and
 // removes files that a running node has mapped.
 func (n *Node) claimDataDirectory() error {
+	if n.config.Role == peer.Voter && containsPath(n.config.DataDirectory, n.config.WitnessPath) {
+		return fmt.Errorf("witness file %s is inside data directory %s, so it could not detect a rollback; use a separate data directory", n.config.WitnessPath, n.config.DataDirectory)
+	}
 	lock, err := LockDataDirectory(n.config.DataDirectory)
 	if err != nil {
 		return err
 	}
 	n.closers = append(n.closers, lock.Close)
 	return checkCluster(n.config.DataDirectory, n.credentials.ClusterID())
+}
+
+func containsPath(directory, path string) bool {
+	directory, directoryErr := filepath.Abs(directory)
+	path, pathErr := filepath.Abs(path)
+	relative, err := filepath.Rel(directory, path)
+	return errors.Join(directoryErr, pathErr, err) == nil && filepath.IsLocal(relative)
 }
 
 // checkCluster refuses the data of another cluster, and otherwise records clusterID.

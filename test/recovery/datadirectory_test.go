@@ -8,7 +8,7 @@ import (
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
-func TestNodeRefusesDataDirectoryOfAnotherProcessOrCluster(t *testing.T) {
+func TestNodeRefusesUnsafeDataDirectory(t *testing.T) {
 	t.Parallel()
 	previous, current := testcluster.Start(t, 1, 1), testcluster.Start(t, 1, 1)
 	replica := current.Nodes[1]
@@ -16,6 +16,8 @@ func TestNodeRefusesDataDirectoryOfAnotherProcessOrCluster(t *testing.T) {
 	current.RequireExit(1, "in use by a running node", slices.Concat(replica.Command[1:], anyPorts)...)
 
 	killNodes(previous)
+	previous.RequireExit(1, "could not detect a rollback", slices.Concat(previous.Nodes[0].Command[1:], []string{"--data-dir", previous.Directory})...)
+
 	replica.Kill()
 	requireNoError(t, os.RemoveAll(replica.DataDirectory))
 	requireNoError(t, os.Rename(previous.Nodes[1].DataDirectory, replica.DataDirectory))
