@@ -65,7 +65,7 @@ The two snapshot bugs violated no check at first: the scenario had not forced a 
 |---|---|---|
 | `freshness` without any fault | Reads of a past index were held to it. | They are exempt, and must return exactly that index. |
 | `snapshot` saw no snapshot | Raft's log and gossip's memory outlast a 2 s retention. | It writes 64 MB and waits longer during the pause. |
-| `island` timed out after 5 minutes | Two isolated nodes had not declared all 22 others dead. memberlist slows a node whose probes fail, by up to eight times. | Seven others and 8 minutes, with the same condition. A run takes about 6.5 minutes. |
+| `island` timed out after 5 minutes | Two isolated nodes had not declared all 22 others dead. memberlist slows a node whose probes fail, by up to eight times. | Seven others and 8 minutes, with the same condition. Two runs took 321 and 391 s. |
 | `overload` exceeded 200 MiB, with 262 | Voters had gained a fixed 256 MiB of heap headroom. Growth was 79 and 100 MiB in two runs before that. | The same limit, with `GOGC=100`, which turns the headroom off. |
 | Two independent runs got `EIO` on a freshly mounted disk in the same second | Probably another process had copied the mount namespace, which keeps a shut-down file system alive. | The runner mounts again until the disk is readable. |
 
@@ -84,7 +84,13 @@ The 32-core machine ran other work, at load averages of 40 to 140. No safety che
   timeout. Later runs had none, and their slowest commits took 256 and 595 ms. Forwarded writes cross the network before the
   leader refuses them, so clear refusals need the CPU and bandwidth to carry the whole offered load.
 
+## Result
+
+After both fixes, all 38 scenarios passed on one build, as did ten further runs of the random ones. One wait for a commit
+took 7.1 s, while one voter, probably the leader, lost 40% of its packets and delayed them by up to 500 ms. Nothing replaces
+a leader whose links are only degraded.
+
 ## Unexplained
 
-Once, in `corrupt-all`, a voter took 13.9 s to serve every key again. It took at most 2.9 s in four more runs, and the
+Once, in `corrupt-all`, a voter took 13.9 s to serve every key again. It took at most 4.2 s in five more runs, and the
 slow run's logs were not kept. `--keep` exists because of that.
