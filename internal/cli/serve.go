@@ -77,9 +77,6 @@ func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Rol
 	if threadCount = max(threadCount, minThreadCount); threadCount != runtime.GOMAXPROCS(0) && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(threadCount)
 	}
-	if role == peer.Voter && os.Getenv("GOGC") == "" {
-		maintainHeapHeadroom(defaultGCPercent)
-	}
 	return server.Run(ctx, server.Config{
 		Node: config, HTTP: f.HTTP, Metrics: f.Metrics, TLSCertFile: f.TLSCert, TLSKeyFile: f.TLSKey,
 		RESP: f.RESP, RESPSocket: f.RESPSocket, Etcd: f.Etcd, EtcdMode: etcdapi.Mode(f.EtcdMode),
