@@ -17,6 +17,7 @@ type throughputCommand struct {
 	serverFlags
 	Voters    int           `default:"5" help:"Number of voters."`
 	Writers   int           `default:"500" help:"Concurrent writers, each with one put in flight."`
+	Protocol  string        `enum:"http,resp,etcd" default:"http" help:"Protocol of the writes to Epilog: ${enum}."`
 	ValueSize int           `default:"700" help:"Bytes in each value."`
 	Duration  time.Duration `default:"10s" help:"How long to write."`
 	TempDir   string        `type:"existingdir" placeholder:"DIR" help:"Where to keep the voters' data during the run. It should be on a real disk (default: the temporary directory)."`
@@ -57,6 +58,6 @@ func (c *throughputCommand) Run(ctx context.Context, registry driver.Registry) e
 func (c *throughputCommand) createDeployment(ctx context.Context, registry driver.Registry, directory string) (host.Config, error) {
 	return c.deployOnLoopback(ctx, registry, directory, plan.Settings{
 		System: c.System, Dataset: dataset.Dataset{Seed: 1, KeyCount: 100, MeanItemSize: 750},
-		LogRetention: 10 * time.Minute, BasePort: c.BasePort, ServerArguments: c.ServerArgs,
+		LogRetention: 10 * time.Minute, BasePort: c.BasePort, ServerArguments: c.ServerArgs, WriteProtocol: c.Protocol,
 	}, c.Voters, 0)
 }

@@ -88,6 +88,8 @@ type Settings struct {
 	ReadsPerSecond int    `json:"reads_per_second"`
 	ReadEvery      int    `json:"read_every"`
 	ReadProtocol   string `json:"read_protocol"`
+	// WriteProtocol is set by the throughput benchmark only.
+	WriteProtocol string `json:"write_protocol,omitempty"`
 	// ReadBatchSize reads share one round trip, whose wakeups cost more than the reads.
 	ReadBatchSize int `json:"read_batch_size"`
 	// Loss is the probability that the network drops a packet, in each direction.

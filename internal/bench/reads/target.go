@@ -23,8 +23,6 @@ const (
 	// startTimeout is several times what etcd needs to index 4 million keys on one core.
 	startTimeout = 5 * time.Minute
 	pollInterval = 10 * time.Millisecond
-	// epilogEtcdPortOffset is a port that the fleet benchmark leaves unused.
-	epilogEtcdPortOffset = 4
 )
 
 // Layout is how a system is deployed. The first node takes the writes, and the
@@ -41,7 +39,7 @@ var Layouts = map[string]Layout{
 	// The admission limits are raised for Options.InitialChangeCount.
 	// The leader batches by the size of the roster. 32 sites, of which 30 never start, make
 	// it batch as for a large fleet.
-	Epilog: {1, 32, epilog.RESPPortOffset, epilogEtcdPortOffset, []string{"--max-log-mbit=200", "--max-keys-per-second=100000"}},
+	Epilog: {1, 32, epilog.RESPPortOffset, epilog.EtcdPortOffset, []string{"--max-log-mbit=200", "--max-keys-per-second=100000"}},
 	// The backlog spares a restarted replica a full resynchronization.
 	Valkey: {VoterCount: 1, ReplicaCount: 1, arguments: []string{"--repl-backlog-size", "4gb"}},
 	Etcd:   {VoterCount: 2, etcdPortOffset: 1},
@@ -145,7 +143,7 @@ func (t *target) restartNode(node plan.Node, cpus cpuSet, arguments ...string) e
 func (t *target) restartReplica(ctx context.Context, coreCount int, arguments ...string) (sample, error) {
 	switch t.Plan.System {
 	case Epilog:
-		arguments = append(arguments, "--etcd", t.replica.GetLoopbackAddress(epilogEtcdPortOffset))
+		arguments = append(arguments, "--etcd", t.replica.GetLoopbackAddress(epilog.EtcdPortOffset))
 	case Valkey:
 		arguments = append(arguments, "--io-threads", strconv.Itoa(coreCount))
 	}

@@ -40,11 +40,14 @@ type client struct {
 	readToken func() ([]byte, error)
 	// resp is nil unless the read load uses RESP.
 	resp *respReader
+	// keyWriter is nil if writes use HTTP.
+	keyWriter keyWriter
 }
 
 func (s system) Connect(node plan.Node) driver.Client {
 	c := &client{
 		nodeName:  node.Name,
+		keyWriter: s.newKeyWriter(node),
 		baseURL:   "http://" + node.GetLoopbackAddress(HTTPPortOffset),
 		transport: &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true},
 		readToken: sync.OnceValues(func() ([]byte, error) { return os.ReadFile(filepath.Join(s.getClusterDirectory(), "admin-token")) }),
@@ -59,6 +62,9 @@ func (c *client) Close() {
 	c.transport.CloseIdleConnections()
 	if c.resp != nil {
 		c.resp.close()
+	}
+	if c.keyWriter != nil {
+		c.keyWriter.close()
 	}
 }
 
@@ -110,6 +116,13 @@ func (c *client) TakeLeadership(ctx context.Context) error {
 }
 
 func (c *client) Write(ctx context.Context, requestID string, ops []driver.Op) (uint64, error) {
+	if c.keyWriter != nil && len(ops) == 1 && ops[0].Value != nil {
+		token, err := c.readToken()
+		if err == nil {
+			err = c.keyWriter.putValue(ctx, string(bytes.TrimSpace(token)), ops[0])
+		}
+		return 0, err
+	}
 	txn := apitypes.Txn{RequestID: requestID, Ops: make([]apitypes.Op, len(ops))}
 	for i, op := range ops {
 		txn.Ops[i] = apitypes.Op{Kind: apitypes.OpPut, Key: op.Key, Value: op.Value}

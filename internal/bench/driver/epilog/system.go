@@ -21,6 +21,7 @@ const (
 	PeerPortOffset = 0
 	HTTPPortOffset = 2
 	RESPPortOffset = 3
+	EtcdPortOffset = 4
 )
 
 type system struct{ driver.Deployment }
@@ -78,7 +79,10 @@ func (s system) BuildCommand(node plan.Node) *exec.Cmd {
 		"--data-dir", s.GetDataDirectory(node), "--http", node.GetLoopbackAddress(HTTPPortOffset),
 		"--log-retention", s.Plan.LogRetention.String(),
 	}
-	if s.usesRESP() {
+	if s.Plan.WriteProtocol == "etcd" {
+		arguments = append(arguments, "--etcd", node.GetLoopbackAddress(EtcdPortOffset))
+	}
+	if s.usesRESP() || s.Plan.WriteProtocol == "resp" {
 		arguments = append(arguments, "--resp", node.GetLoopbackAddress(RESPPortOffset))
 	}
 	return exec.Command(s.getBinaryPath(), append(arguments, s.Plan.ServerArguments...)...)
