@@ -18,6 +18,9 @@ const (
 	// between blocks grows with the roster, up to largeFleetSiteCount.
 	minBlockInterval, maxBlockInterval = 500 * time.Microsecond, 10 * time.Millisecond
 	largeFleetSiteCount                = 32
+	// pipelinedBlockInterval is the least interval while an earlier block has yet
+	// to commit. Each block costs every voter a sync, whatever its size.
+	pipelinedBlockInterval = 2 * time.Millisecond
 
 	// maxBacklog is the burst that is admitted, as the time that the fleet needs
 	// for it. It covers the writes that queue up during an election.

@@ -150,10 +150,14 @@ func (c *Core) hasBackgroundWork() bool {
 }
 
 func (c *Core) nextSealTime() time.Duration {
-	if c.open.hasContent() {
+	switch {
+	case !c.open.hasContent():
+		return c.lastSealTime + heartbeatInterval
+	case len(c.inFlight) > 0:
+		return c.lastSealTime + max(c.admission.blockInterval, pipelinedBlockInterval)
+	default:
 		return c.lastSealTime + c.admission.blockInterval
 	}
-	return c.lastSealTime + heartbeatInterval
 }
 
 // NextDeadline returns when Tick next has work, if nothing else is called.
