@@ -166,7 +166,7 @@ func (c *Core) advanceRecovery() {
 	emptyLog := Log{ID: self.ID, Marker: Marker{Configuration: c.newest}, HardState: HardState{Term: foundingTerm + 1}}
 	switch c.recovery.phase {
 	case phaseFounding:
-		c.foundCluster(self)
+		c.bootstrapCluster(self)
 	case phaseVerifying:
 		hasLeader := c.countResponses(func(response *probe) bool { return response.isLeader }) > 0
 		if c.hasAskedAllPeers() && (hasLeader || c.newest.countMembers(c.isReachable) >= c.newest.computeQuorumSize()) {
@@ -191,9 +191,9 @@ func (c *Core) hasAskedAllPeers() bool {
 		c.now-c.recovery.startedAt >= probeTimeout+c.election.schedulingMargin
 }
 
-// foundCluster creates the Raft log once a majority, and no reachable peer to
+// bootstrapCluster creates the Raft log once a majority, and no reachable peer to
 // the contrary, says that no election has taken place.
-func (c *Core) foundCluster(self Member) {
+func (c *Core) bootstrapCluster(self Member) {
 	if c.recovery.isFormed || c.newest.Index > foundingTerm || self.ID == 0 {
 		c.revokeID(errors.New("the cluster was formed without this data directory"))
 		return

@@ -51,7 +51,7 @@ func (c *Core) replyAfterCommit(submission *Submission, result txn.Result, err e
 // appendTransaction sequences transaction, whose net effect is that of writes in
 // order, and charges it to payer.
 func (c *Core) appendTransaction(transaction block.Transaction, payer *account, writes ...*writeset.Set) block.RequestRecord {
-	transaction.Index = c.lastIndex()
+	transaction.Index = c.getLastIndex()
 	if transaction.Modifies {
 		transaction.Index++
 	}
@@ -70,8 +70,8 @@ func (c *Core) appendTransaction(transaction block.Transaction, payer *account, 
 	return transaction.RequestRecord()
 }
 
-// lastIndex returns the index after every sequenced transaction.
-func (c *Core) lastIndex() uint64 {
+// getLastIndex returns the index after every sequenced transaction.
+func (c *Core) getLastIndex() uint64 {
 	if transactions := c.open.body.Transactions; len(transactions) > 0 {
 		return transactions[len(transactions)-1].Index
 	}

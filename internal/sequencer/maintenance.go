@@ -61,7 +61,7 @@ func (c *Core) startHistory() (err error) {
 }
 
 func (c *Core) putMark(sequence uint64) {
-	c.lastMark = checkpointMark{History: c.head.History, Sequence: sequence, Index: c.lastIndex(), Time: c.blockTime}
+	c.lastMark = checkpointMark{History: c.head.History, Sequence: sequence, Index: c.getLastIndex(), Time: c.blockTime}
 	c.appendMaintenance(checkpointMarks.Put("", c.lastMark))
 }
 
@@ -72,7 +72,7 @@ func (c *Core) ConsiderCheckpoint(newestSequence uint64, isUrgent bool) {
 	if c.hasSteppedDown || newestSequence < c.lastMark.Sequence && elapsed < checkpointTimeout {
 		return
 	}
-	hasChanged := c.lastIndex() > c.lastMark.Index || c.head.Sequence-newestSequence > maxIdleBlockCount
+	hasChanged := c.getLastIndex() > c.lastMark.Index || c.head.Sequence-newestSequence > maxIdleBlockCount
 	if isUrgent || hasChanged && elapsed >= c.settings.CheckpointInterval {
 		c.putMark(c.head.Sequence + 1)
 		c.open.body.Checkpoint = true

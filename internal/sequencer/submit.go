@@ -152,7 +152,7 @@ func buildResult(record block.RequestRecord) txn.Result {
 // its operations.
 func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedReference, submissions ...*Submission) {
 	request := evaluation.submission.Request
-	result := txn.Result{Index: c.lastIndex(), ConditionFailed: evaluation.conditionFailed}
+	result := txn.Result{Index: c.getLastIndex(), ConditionFailed: evaluation.conditionFailed}
 	if evaluation.refusal != nil {
 		result = txn.Result{}
 	} else if len(evaluation.ops) > 0 || request.ID != "" {

@@ -96,7 +96,7 @@ func (d Dataset) AppendKey(buffer []byte, id KeyID) []byte {
 	if id.Class() == RuleSetMember {
 		return appendDigits(AppendRuleSetPrefix(buffer, int(row/LargeRuleSetKeyCount)), row%LargeRuleSetKeyCount, 5)
 	}
-	hash := mix(d.Seed ^ mix(row))
+	hash := mixBits(d.Seed ^ mixBits(row))
 	buffer = appendDigits(append(buffer, d.findNamespace(id).prefix...), row, 9)
 	buffer = append(buffer, 'a'+byte(id.Class()), '/')
 	buffer = append(buffer, words[hash%uint64(len(words))]...)
@@ -133,8 +133,8 @@ func (d Dataset) GenerateItems() iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// mix is one step of SplitMix64.
-func mix(state uint64) uint64 {
+// mixBits is one step of SplitMix64.
+func mixBits(state uint64) uint64 {
 	state += 0x9e3779b97f4a7c15
 	state = (state ^ state>>30) * 0xbf58476d1ce4e5b9
 	state = (state ^ state>>27) * 0x94d049bb133111eb

@@ -15,7 +15,7 @@ type Digest struct {
 // AddItem adds one item to the set.
 func (d *Digest) AddItem(key, value []byte) {
 	d.KeyCount++
-	d.Sum += mix(mix(xxhash.Sum64(key)) ^ xxhash.Sum64(value))
+	d.Sum += mixBits(mixBits(xxhash.Sum64(key)) ^ xxhash.Sum64(value))
 }
 
 // MeasureCompressionRatio compresses evenly spaced runs of 64 KiB of items with

@@ -55,7 +55,7 @@ func (d Dataset) ChooseValueSize(id KeyID, version uint64) int {
 		// The mean of 2^doublings * (1 + fraction), in thousandths.
 		meanScale = 2941
 	)
-	hash := mix(mix(d.Seed+version) ^ uint64(id))
+	hash := mixBits(mixBits(d.Seed+version) ^ uint64(id))
 	scale := 1000 + int(hash%1000)
 	hash /= 1000
 	for doublings := 0; doublings < maxDoublings && hash%3 == 0; doublings++ {
@@ -70,10 +70,10 @@ func (d Dataset) ChooseValueSize(id KeyID, version uint64) int {
 // that the key has at version.
 func (d Dataset) AppendValue(buffer []byte, id KeyID, version uint64, size int) []byte {
 	end := len(buffer) + size
-	state := mix(mix(mix(d.Seed^uint64(size))+version) ^ uint64(id))
+	state := mixBits(mixBits(mixBits(d.Seed^uint64(size))+version) ^ uint64(id))
 	buffer = append(strconv.AppendUint(append(buffer, versionPrefix...), version, 10), ',')
 	if d.Incompressible {
-		for ; len(buffer) < end; state = mix(state) {
+		for ; len(buffer) < end; state = mixBits(state) {
 			buffer = binary.LittleEndian.AppendUint64(buffer, state)
 		}
 		return buffer[:end]
@@ -85,7 +85,7 @@ func (d Dataset) AppendValue(buffer []byte, id KeyID, version uint64, size int) 
 	appendRule := d.findNamespace(id).appendRule
 	for separator := ""; ; separator = "," {
 		length := len(buffer)
-		state = mix(state)
+		state = mixBits(state)
 		buffer = appendRule(append(buffer, separator...), state)
 		if len(buffer) > end-len(notePrefix)-tagWidth-len(suffix) {
 			buffer = buffer[:length]
@@ -94,7 +94,7 @@ func (d Dataset) AppendValue(buffer []byte, id KeyID, version uint64, size int) 
 	}
 	buffer = appendHex(append(buffer, notePrefix...), state, tagWidth)
 	for len(buffer) < end {
-		state = mix(state)
+		state = mixBits(state)
 		buffer = appendWord(append(buffer, ' '), state)
 	}
 	return append(buffer[:end-len(suffix)], suffix...)
@@ -125,7 +125,7 @@ func appendRateLimitRule(buffer []byte, entropy uint64) []byte {
 }
 
 func appendRouteRule(buffer []byte, entropy uint64) []byte {
-	buffer = appendHex(append(buffer, `{"id":"`...), mix(^entropy), 16)
+	buffer = appendHex(append(buffer, `{"id":"`...), mixBits(^entropy), 16)
 	buffer = appendWord(append(buffer, `","match":"/`...), entropy)
 	buffer = appendWord(append(buffer, '/'), entropy>>4)
 	buffer = appendWord(append(buffer, `","origin":"`...), entropy>>8)

@@ -74,7 +74,7 @@ func ListScenarios() []Scenario {
 		newScenario("idle", "No writes for 10 s", stopWrites),
 		newScenario("bare-majority-of-peers", "A replica reaches no voter and 12 of 23 peers, and loses all its parents", removeParents, network).withReplicaCount(19),
 		newScenario("overload", "Ten times the admitted write rate", exceedWriteRate, (*run).limitWriteRate, (*run).disableHeapHeadroom),
-		newScenario("snapshot", "Watched nodes fall behind the retained log", outlastRetention, retention),
+		newScenario("snapshot", "Watched nodes fall behind the retained log", exceedRetention, retention),
 		newScenario("rolling-restart", "SIGTERM and restart of each node", restartEachNode),
 		newScenario("member-changes", "Voters are added, replaced and removed, and leadership is transferred", changeMembers),
 		newScenario("backup-restore", "A backup taken under load is restored while replicas run or are cut off", restoreBackup, network),

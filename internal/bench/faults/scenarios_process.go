@@ -91,8 +91,8 @@ func restartEachNode(r *run) {
 	}
 }
 
-// outlastRetention pauses a voter and a replica, so that their watches stay open across the snapshot.
-func outlastRetention(r *run) {
+// exceedRetention pauses a voter and a replica, so that their watches stay open across the snapshot.
+func exceedRetention(r *run) {
 	// Beside the block log, the Raft log and gossip's memory must lose the missed blocks.
 	const gossipWindowDuration = 6 * time.Second
 	nodes := []*node{r.listVotersFromLeader()[1], r.replicas[0]}

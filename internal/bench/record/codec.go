@@ -49,7 +49,7 @@ func Encode(file File, maxSize int) (data []byte, err error) {
 		for i := range host.Nodes {
 			node := &host.Nodes[i]
 			node.Progress = roundProgress(node.Progress, reduction.resolution)
-			node.Samples = thinSamples(node.Samples, reduction.maxSampleCount)
+			node.Samples = reduceSamples(node.Samples, reduction.maxSampleCount)
 		}
 		file.Host = &host
 		if data, err = encodeSections(file); err != nil || maxSize <= 0 || len(data) <= maxSize {
@@ -74,7 +74,7 @@ func roundProgress(events []Progress, resolution time.Duration) []Progress {
 	return rounded
 }
 
-func thinSamples(samples []Sample, maxCount int) []Sample {
+func reduceSamples(samples []Sample, maxCount int) []Sample {
 	kept := make([]Sample, min(len(samples), maxCount))
 	for i := range kept {
 		kept[i] = samples[i*len(samples)/len(kept)]
