@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,6 +25,7 @@ type frameClient struct {
 	*http2.Framer
 	// received holds the response header fields as "name=value", and each GOAWAY's code.
 	received []string
+	mutex    sync.Mutex
 }
 
 func connectFrames(t *testing.T, server *Server) *frameClient {
@@ -34,6 +36,7 @@ func connectFrames(t *testing.T, server *Server) *frameClient {
 	client.ReadMetaHeaders = hpack.NewDecoder(headerTableSize, nil)
 	go func() {
 		for frame, err := client.ReadFrame(); err == nil; frame, err = client.ReadFrame() {
+			client.mutex.Lock()
 			switch frame := frame.(type) {
 			case *http2.MetaHeadersFrame:
 				for _, field := range frame.Fields {
@@ -42,6 +45,7 @@ func connectFrames(t *testing.T, server *Server) *frameClient {
 			case *http2.GoAwayFrame:
 				client.received = append(client.received, frame.ErrCode.String())
 			}
+			client.mutex.Unlock()
 		}
 	}()
 	_, err := io.WriteString(socket, http2.ClientPreface)
@@ -61,6 +65,8 @@ func (c *frameClient) openStream(t *testing.T, streamContentType string) {
 
 func (c *frameClient) hasReceived(format string, arguments ...any) bool {
 	synctest.Wait()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return slices.Contains(c.received, fmt.Sprintf(format, arguments...))
 }
 
