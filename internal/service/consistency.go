@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"strconv"
 	"time"
 
 	"github.com/hulvane/epilog/internal/errcode"
@@ -189,9 +188,7 @@ func (s *Service) checkHistory(view *store.View, index uint64) error {
 			return err
 		}
 		list = &restoreList{history, restores}
-		if _, isComplete := view.GetItem(kv.System, system.Restores.Key(strconv.FormatUint(history, 10))); isComplete {
-			s.restores.Store(list)
-		}
+		s.restores.Store(list) // The first state of a history already has all of its records.
 	}
 	for _, restore := range list.restores {
 		if restore.BackupIndex < index && index < restore.FirstIndex {
