@@ -81,7 +81,11 @@ func (p *Plan) checkVoter(config node.Config) (string, error) {
 	if planned := p.Voters[index].Address; planned != config.Address {
 		return "", fmt.Errorf("%s has the address %s, but %s in the plan; create a plan with --voters", name, config.Address, planned)
 	}
-	return name, nil
+	verified, err := credentials.VerifyPeer(credentials.TLSCertificate().Leaf)
+	if err == nil && verified.IssuedAt.Before(p.RevokedBefore[name]) {
+		err = fmt.Errorf("the backup revokes this certificate of %s; replace it with `epilog cert renew %[1]s`", name)
+	}
+	return name, err
 }
 
 func (p *Plan) checkExistingStore(directory string, overwrite bool) error {

@@ -33,6 +33,8 @@ type Plan struct {
 	Voters     []system.Site  `json:"voters"`
 	// Tokens replace those of the backup.
 	Tokens []system.Token `json:"tokens"`
+	// RevokedBefore holds, by node, the time before which the backup revokes certificates.
+	RevokedBefore map[string]time.Time `json:"revoked_before,omitempty"`
 	// ID is a prefix of the hash of the other fields.
 	ID string `json:"id"`
 }
@@ -51,7 +53,7 @@ type Options struct {
 
 // CreatePlan verifies the backup in input and plans its restore at the time now.
 func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, err error) {
-	plan = &Plan{CreatedAt: now.UTC()}
+	plan = &Plan{CreatedAt: now.UTC(), RevokedBefore: map[string]time.Time{}}
 	if plan.Backup, err = backup.Read(input, plan.collectRecord); err != nil {
 		return nil, err
 	}
@@ -80,8 +82,22 @@ func (p *Plan) collectRecord(space kv.Space, item kv.Item) error {
 		voterSet, err := system.VoterSets.Decode(item)
 		p.Voters = voterSet.Voters
 		return err
+	case system.Sites.Contains(item.Key):
+		site, err := system.Sites.Decode(item)
+		p.addRevocation(site.Name, site.RevokedBefore)
+		return err
+	case system.Revocations.Contains(item.Key):
+		revocation, err := system.Revocations.Decode(item)
+		p.addRevocation(revocation.Name, revocation.IssuedBefore)
+		return err
 	}
 	return nil
+}
+
+func (p *Plan) addRevocation(name string, issuedBefore time.Time) {
+	if issuedBefore.After(p.RevokedBefore[name]) {
+		p.RevokedBefore[name] = issuedBefore
+	}
 }
 
 func (p *Plan) changeTokens(options Options) error {

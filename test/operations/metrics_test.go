@@ -19,6 +19,15 @@ func readRepositoryFile(t *testing.T, path string) string {
 	return string(content)
 }
 
+func TestEveryAlertIsDocumented(t *testing.T) {
+	manual := readRepositoryFile(t, "docs/operations.md")
+	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "deploy/alerts.yml"), -1) {
+		if !strings.Contains(manual, "| `"+match[1]+"` |") {
+			t.Errorf("docs/operations.md has no row for the alert %s", match[1])
+		}
+	}
+}
+
 func TestMetricsAndProfiles(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 1)

@@ -181,20 +181,21 @@ func TestSurvivingVoterCannotDisturbTheNewHistory(t *testing.T) {
 func TestRestoreOnOtherVotersSupersedesARunningMajority(t *testing.T) {
 	r := startRecovery(t, 3, 1)
 	replica, address := r.Nodes[3], testcluster.FormatAddress(testcluster.ReservePorts(t))
-	r.RequireSuccess("backup", "--output", backupFile, "--min-index", r.RequireCommit("put", "key", "saved"))
-	// This leaves the bundle of a voter that neither the backup nor any node knows.
+	// This leaves the bundle of a voter that is not a member.
 	added := &devcluster.Node{Name: "voter-4", HTTP: address, DataDirectory: filepath.Join(r.WorkingDirectory, "data")}
 	r.RequireSuccess("member", "add", added.Name, "--address", address, "--dir", devcluster.BuildDeploymentPath(r.Directory))
 	r.RequireSuccess("member", "remove", added.Name)
+	r.RequireSuccess("backup", "--output", backupFile, "--min-index", r.RequireCommit("put", "key", "saved"))
 	r.RequireSuccess("cert", "renew", added.Name, "--dir", devcluster.BuildDeploymentPath(r.Directory)) // The removal revoked it.
 	r.RequireCommit("put", "key", "lost")
 
-	r.createPlan("unchanged.json")
-	r.RequireExit(1, "not a voter of the plan", r.buildRestoreCommand("unchanged.json", added)...)
 	r.createPlan("mistyped.json", "--voters", r.WriteFile("voters.csv", "name,address\nvoter-4,"+replica.Peer))
 	r.RequireExit(1, "has the address "+address, r.buildRestoreCommand("mistyped.json", added)...)
 	plan := r.createPlan("plan.json", "--voters", r.WriteFile("voters.csv", "name,address\nvoter-4,"+address),
 		"--revoke-token", "admin", "--admin-token-file", r.WriteFile("new-token", "a-new-secret-of-sufficient-length\n"))
+	r.RequireExit(1, "not a voter of the plan", r.buildRestoreCommand("plan.json", r.Nodes[0])...)
+	r.RequireExit(1, "revokes this certificate", r.buildRestoreCommand("plan.json", added)...)
+	r.RequireSuccess("cert", "renew", added.Name, "--dir", devcluster.BuildDeploymentPath(r.Directory))
 	r.RequireExit(0, `{"voter":"voter-4"}`, r.buildRestoreCommand("plan.json", added, "--json")...)
 	r.StartCommand("", "voter", "--config", r.getConfigPath(added.Name), "--data-dir", added.DataDirectory, "--http", added.HTTP)
 	r.waitForHistory(plan.History, added, replica)

@@ -24,6 +24,7 @@ export async function trackNextCommit(prefix) {
       const elapsedMs = Math.max(performance.now() - startMs, 1);
       samples.push({ elapsedMs, share: result.reached_count / Math.max(result.site_count, 1) });
       drawChart(samples.map((sample) => `${(100 * sample.elapsedMs) / elapsedMs},${100 - 100 * sample.share}`).join(" "));
+      getElement("spread-duration").textContent = formatDuration(elapsedMs);
       markWaitingSites(new Set(result.behind.map((site) => site.name)));
       const lastIncrease = samples.find((sample) => sample.share === samples.at(-1)?.share);
       const timing = isLive ? ` within ${formatDuration(lastIncrease?.elapsedMs)}` : "";

@@ -1,0 +1,23 @@
+# deploy/release sets the variables.
+name: epilog
+version: ${VERSION}
+arch: ${GOARCH}
+section: database
+maintainer: The Epilog authors <hulvane@users.noreply.github.com>
+homepage: https://github.com/hulvane/epilog
+description: |-
+  replicated configuration store for edge fleets
+  Voters agree on one history of writes, and gossip spreads it to a read replica at every site.
+depends: [passwd]
+contents:
+  - {src: "${BINARY}", dst: /usr/bin/epilog, expand: true}
+  - {src: deploy/epilog@.service, dst: /usr/lib/systemd/system/epilog@.service}
+  - {src: deploy/sysctl.conf, dst: /usr/lib/sysctl.d/10-epilog.conf}
+  - {src: deploy/alerts.yml, dst: /usr/share/epilog/alerts.yml}
+  - {src: "${STAGING}/completion.bash", dst: /usr/share/bash-completion/completions/epilog, expand: true}
+  - {src: "${STAGING}/completion.fish", dst: /usr/share/fish/vendor_completions.d/epilog.fish, expand: true}
+  - {src: docs/, dst: /usr/share/doc/epilog}
+  - {src: LICENSE, dst: /usr/share/doc/epilog/copyright}
+scripts:
+  postinstall: deploy/debian/postinst
+  preremove: deploy/debian/prerm
