@@ -16,7 +16,7 @@ import (
 )
 
 type statusCommand struct {
-	Stale bool   `xor:"view" help:"List only the sites that are behind or unreachable, and exit with code 9 if there are any."`
+	Stale bool   `xor:"view" help:"List only the sites that are behind, are unreachable or report an alarm, and exit with code 9 if there are any."`
 	Site  string `xor:"view" placeholder:"NAME" help:"Show one site in detail: parents, loss, disk and catch-up."`
 	clientFlags
 }
@@ -57,7 +57,10 @@ func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus) e
 	siteCount := len(fleet.Sites)
 	stale := slices.DeleteFunc(slices.Clone(fleet.Sites), func(site client.SiteStatus) bool { return site.State == client.SiteCurrent })
 	if c.Stale {
-		fleet.Sites = stale
+		// A voter that does not vote is current, yet a rolling restart must wait for it.
+		fleet.Sites = slices.DeleteFunc(fleet.Sites, func(site client.SiteStatus) bool {
+			return site.State == client.SiteCurrent && (site.Report == nil || len(site.Report.Alarms) == 0)
+		})
 	}
 	var tableErr, staleErr error
 	if !c.JSON && len(fleet.Sites) > 0 {
@@ -65,6 +68,8 @@ func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus) e
 	}
 	if c.Stale && len(stale) > 0 {
 		staleErr = newExitError(exitCheckFailed, "not current: %s", joinSiteNames(stale))
+	} else if c.Stale && len(fleet.Sites) > 0 {
+		staleErr = newExitError(exitCheckFailed, "alarms at: %s", joinSiteNames(fleet.Sites))
 	}
 	return errors.Join(tableErr, staleErr, c.printResult(streams, fleet, "index %d, leader %s, %d of %d nodes current",
 		fleet.Index, cmp.Or(fleet.Leader, "unknown"), siteCount-len(stale), siteCount))

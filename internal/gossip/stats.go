@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ type Counters struct {
 type Parent struct {
 	// Region is empty for a parent that is not among the peers of SetPeers.
 	Name, Region string
+	Address      netip.AddrPort
 	// StripeCount is how many of the five stripes it pushes.
 	StripeCount int
 	RoundTrip   time.Duration
@@ -80,7 +82,7 @@ func (c *Core) Stats() Stats {
 }
 
 func (c *Core) describeParent(n *neighbor) Parent {
-	parent := Parent{Name: n.name, RoundTrip: n.roundTrip.mean}
+	parent := Parent{Name: n.name, Address: n.address, RoundTrip: n.roundTrip.mean}
 	if c.isLocal(n) {
 		parent.Region = c.config.Self.Region
 	} else if index := slices.IndexFunc(c.candidates.all, func(info peer.Info) bool { return info.Name == n.name }); index >= 0 {

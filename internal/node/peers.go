@@ -54,7 +54,8 @@ func (d *directory) resolveNames(ctx context.Context) {
 }
 
 func (n *Node) publishPeers() {
-	if !n.directory.needsRefresh.Swap(false) {
+	isSuperseded := n.gossip.KnownHead().History > n.store.Head().History
+	if !n.directory.needsRefresh.Swap(false) && !isSuperseded {
 		return
 	}
 	current, byName := n.directory.roster.Load(), map[string]peer.Info{}
@@ -75,6 +76,16 @@ func (n *Node) publishPeers() {
 	for _, member := range n.membership.Members() {
 		if _, isEnrolled := byName[member.Name]; member.Alive || !isEnrolled {
 			addPeer(member.Info)
+		}
+	}
+	// A restore may have moved the voters, and membership accepts a new address
+	// only once it has declared the old one dead, which can take minutes.
+	if isSuperseded {
+		for _, parent := range n.gossip.Stats().Parents {
+			if info, found := byName[parent.Name]; found {
+				info.Address = parent.Address
+				addPeer(info)
+			}
 		}
 	}
 	n.gossip.SetPeers(slices.Collect(maps.Values(byName)))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -210,6 +211,22 @@ func TestRestoreOnOtherVotersSupersedesARunningMajority(t *testing.T) {
 			t.Errorf("%s holds %s, expected the restored value", node.Name, actual)
 		}
 	}
+}
+
+func TestRestoreFromASurvivingReplicaOnANewHost(t *testing.T) {
+	r := startRecovery(t, 1, 1)
+	voter, replica, address := r.Nodes[0], r.Nodes[1], testcluster.FormatAddress(testcluster.ReservePorts(t))
+	r.RequireSuccess("wait", r.RequireCommit("put", "key", "saved"))
+	voter.Kill()
+	requireNoError(t, os.RemoveAll(voter.DataDirectory))
+	requireNoError(t, os.WriteFile(r.getConfigPath(voter.Name), []byte("address: "+address), 0o600))
+
+	r.RequireSuccess("backup", "--output", backupFile, "--allow-stale")
+	plan := r.createPlan("plan.json", "--voters", r.WriteFile("voters.csv", "name,address\n"+voter.Name+","+address))
+	r.RequireSuccess(r.buildRestoreCommand("plan.json", voter)...)
+	startNodes(t, voter)
+	r.waitForHistory(plan.History, replica)
+	r.RequireExit(0, "saved", "get", "key", "--endpoints", replica.HTTP, "--linearizable")
 }
 
 func TestBackupAndRestoreRefuseMisuseWithoutEffect(t *testing.T) {

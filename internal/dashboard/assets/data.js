@@ -80,7 +80,7 @@ export function showChangesError(message) {
 
 /** @param {HistoryEntry} entry */
 function createChangeRow(entry) {
-  const counts = Object.entries({ put: entry.put_count, deleted: entry.delete_count, "ranges deleted": entry.delete_range_count })
+  const counts = Object.entries({ put: entry.put_count, deleted: entry.delete_count, "deleted by range": entry.delete_range_count })
     .filter(([, count]) => count > 0)
     .map(([label, count]) => `${formatCount(count)} ${label}`);
   return createElement(
