@@ -187,7 +187,6 @@ func TestRestoreOnOtherVotersSupersedesARunningMajority(t *testing.T) {
 	r.RequireSuccess("member", "add", added.Name, "--address", address, "--dir", devcluster.BuildDeploymentPath(r.Directory))
 	r.RequireSuccess("member", "remove", added.Name)
 	r.RequireSuccess("backup", "--output", backupFile, "--min-index", r.RequireCommit("put", "key", "saved"))
-	r.RequireSuccess("cert", "renew", added.Name, "--dir", devcluster.BuildDeploymentPath(r.Directory)) // The removal revoked it.
 	r.RequireCommit("put", "key", "lost")
 
 	r.createPlan("mistyped.json", "--voters", r.WriteFile("voters.csv", "name,address\nvoter-4,"+replica.Peer))
