@@ -32,7 +32,9 @@ func TestCommands(t *testing.T) {
 	allUpdated := fmt.Sprint(*keyCount, " updated")
 
 	var firstIndex string
-	logDuration(t, "apply, new prefix", func() { firstIndex = cluster.RequireCommit("apply", "--prefix", rulePrefix, first, "-m", "first version") })
+	logDuration(t, "apply, new prefix", func() {
+		firstIndex = cluster.RequireCommit("apply", "--prefix", rulePrefix, first, "-m", "first version")
+	})
 	timeCommand(t, cluster, "apply, no difference", fmt.Sprint(*keyCount, " unchanged"), "apply", "--prefix", rulePrefix, first)
 	timeCommand(t, cluster, "diff, all changed", allUpdated, "diff", "--prefix", rulePrefix, second)
 	timeCommand(t, cluster, "apply, all changed", allUpdated, "apply", "--prefix", rulePrefix, second)
