@@ -1,6 +1,11 @@
 package delta
 
-import "github.com/hulvane/epilog/internal/kv"
+import (
+	"unsafe"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store/mapped"
+)
 
 const cursorBatchSize = 128
 
@@ -62,6 +67,7 @@ func (c *Cursor) Key() []byte { return c.key }
 func (c *Cursor) Advance() {
 	previous := c.key
 	c.offset++
+	c.prefetchAhead()
 	c.loadKey()
 	// The last key of a full batch becomes the first of the next batch.
 	switch {
@@ -70,6 +76,25 @@ func (c *Cursor) Advance() {
 		c.Reset(kv.Range{Start: c.keys.Start, End: previous})
 	default:
 		c.Reset(kv.Range{Start: c.key, End: c.keys.End})
+	}
+}
+
+// prefetchAhead overlaps the cache misses of a scan. Keys, versions and values are
+// stored in order of arrival, and each is found through the one before.
+func (c *Cursor) prefetchAhead() {
+	const distance = 3
+	if c.offset+3*distance >= c.count {
+		return
+	}
+	s, ahead := c.snapshot, c.batch[c.offset:]
+	mapped.PrefetchLines(unsafe.Pointer(s.layer.keys.getHead(ahead[3*distance])), 1)
+	if id := s.layer.keys.getHead(ahead[2*distance]).Load(); id <= s.limit {
+		mapped.PrefetchLines(unsafe.Pointer(s.layer.versions.get(id)), 2*int(unsafe.Sizeof(version{})))
+	}
+	if id := s.layer.keys.getHead(ahead[distance]).Load(); id <= s.limit {
+		if v := s.layer.versions.get(id); v.size > 0 {
+			mapped.PrefetchStart(s.files[v.file].Data[v.offset:][:v.size])
+		}
 	}
 }
 
