@@ -58,3 +58,31 @@ func TestRewindFindsEveryVersionOfLongestKey(t *testing.T) {
 		}
 	}
 }
+
+func TestCursorOrdersKeysOfManyPages(t *testing.T) {
+	const keyCount = 20 * maxPageLength
+	shuffled := rand.New(rand.NewPCG(1, 1)).Perm(keyCount)
+	for name, getNumber := range map[string]func(int) int{
+		"ascending":  func(i int) int { return i },
+		"descending": func(i int) int { return keyCount - 1 - i },
+		"shuffled":   func(i int) int { return shuffled[i] },
+	} {
+		layer := NewLayer()
+		for i := range keyCount {
+			layer.Add(&kv.Op{Kind: kv.Delete, Key: fmt.Appendf(nil, "%06d", getNumber(i))}, 2, nil, 0)
+			if snapshot := layer.Snapshot(); shuffled[i]%50 == 0 {
+				snapshot.SortKeys()
+			}
+		}
+		snapshot, count := layer.Snapshot(), 0
+		for cursor := snapshot.NewCursor(kv.User, kv.Range{}, false); cursor.IsValid(); cursor.Advance() {
+			if expected := fmt.Sprintf("%06d", count); string(cursor.Key()) != expected {
+				t.Fatalf("%s: key is %q, expected %q", name, cursor.Key(), expected)
+			}
+			count++
+		}
+		if count != keyCount {
+			t.Errorf("%s: visited %d keys, expected %d", name, count, keyCount)
+		}
+	}
+}

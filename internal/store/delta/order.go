@@ -6,14 +6,17 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
 const (
 	maxPageLength = 512
-	// sortBatchSize versions hold keyOrder.mutex for well under a millisecond.
-	sortBatchSize = 256
+	// sortBatchSize versions hold keyOrder.mutex for well under a millisecond, and
+	// the keys that their searches compare fit in the CPU's cache.
+	sortBatchSize = 32
 )
 
 // keyOrder sorts the keys of one space. The layer's writer never takes its
@@ -39,12 +42,15 @@ func (s *Snapshot) sortSpace(space kv.Space) {
 	target := min(s.limit, order.newestKeyVersion.Load())
 	for order.sortedVersion.Load() < target {
 		order.mutex.Lock()
-		id := order.sortedVersion.Load()
+		id, keyIDs := order.sortedVersion.Load(), make([]uint32, 0, sortBatchSize)
 		for end := min(target, id+sortBatchSize); id < end; {
 			id++
 			if v := s.layer.versions.get(id); v.space == space && v.kind != kv.DeleteRange && v.previous == 0 {
-				order.insert(&s.layer.keys, v.keyID)
+				keyIDs = append(keyIDs, v.keyID)
 			}
+		}
+		if len(keyIDs) > 0 {
+			order.insertKeys(&s.layer.keys, keyIDs)
 		}
 		order.sortedVersion.Store(id)
 		order.mutex.Unlock()
@@ -58,18 +64,54 @@ func (o *keyOrder) locate(keys *keyTable, key []byte) (page, offset int) {
 	return page, sort.Search(len(keyIDs), func(i int) bool { return bytes.Compare(keys.getKey(keyIDs[i]), key) >= 0 })
 }
 
-func (o *keyOrder) insert(keys *keyTable, keyID uint32) {
-	if len(o.pages) == 0 {
-		o.pages = [][]uint32{{keyID}}
+// insertKeys adds at most sortBatchSize new keys, and reorders keyIDs.
+func (o *keyOrder) insertKeys(keys *keyTable, keyIDs []uint32) {
+	compareKeys := func(a, b uint32) int { return bytes.Compare(keys.getKey(a), keys.getKey(b)) }
+	if slices.SortFunc(keyIDs, compareKeys); len(o.pages) == 0 {
+		o.pages = [][]uint32{slices.Clone(keyIDs)}
 		return
 	}
-	page, offset := o.locate(keys, keys.getKey(keyID))
-	keyIDs := slices.Insert(o.pages[page], offset, keyID)
-	if len(keyIDs) == maxPageLength {
-		upperHalf := append(make([]uint32, 0, maxPageLength), keyIDs[maxPageLength/2:]...)
-		o.pages, keyIDs = slices.Insert(o.pages, page+1, upperHalf), keyIDs[:maxPageLength/2]
+	pages := searchInLockstep(keys, keyIDs, len(o.pages), func(_, page int) uint32 { return o.pages[page][0] })
+	offsets := searchInLockstep(keys, keyIDs, maxPageLength, func(search, offset int) uint32 {
+		page := o.pages[pages[search]]
+		return page[min(offset, len(page)-1)]
+	})
+	for i, keyID := range keyIDs {
+		// Only a key before all others has no smaller candidate to follow.
+		if page := o.pages[pages[i]]; compareKeys(page[0], keyID) < 0 {
+			offsets[i] = min(offsets[i]+1, len(page))
+		}
 	}
-	o.pages[page] = keyIDs
+	// Going backward, no insertion or split moves a position that is still needed.
+	for i, keyID := range slices.Backward(keyIDs) {
+		page := slices.Insert(o.pages[pages[i]], offsets[i], keyID)
+		if isLastForPage := i == 0 || pages[i-1] != pages[i]; isLastForPage && len(page) > maxPageLength-sortBatchSize {
+			upperHalf := append(make([]uint32, 0, maxPageLength), page[len(page)/2:]...)
+			o.pages, page = slices.Insert(o.pages, pages[i]+1, upperHalf), page[:len(page)/2]
+		}
+		o.pages[pages[i]] = page
+	}
+}
+
+// searchInLockstep returns, for each of keyIDs, the last of count sorted candidates
+// whose key is smaller, or else 0. One binary search waits for each cache miss in
+// turn, while these overlap theirs.
+func searchInLockstep(keys *keyTable, keyIDs []uint32, count int, getCandidate func(search, index int) uint32) (results [sortBatchSize]int) {
+	var candidates [sortBatchSize]uint32
+	for ; count > 1; count -= count / 2 {
+		for search := range keyIDs {
+			candidates[search] = getCandidate(search, results[search]+count/2)
+		}
+		for search := range keyIDs {
+			mapped.PrefetchLines(unsafe.Pointer(keys.getHead(candidates[search])), 1)
+		}
+		for search, keyID := range keyIDs {
+			if bytes.Compare(keys.getKey(candidates[search]), keys.getKey(keyID)) < 0 {
+				results[search] += count / 2
+			}
+		}
+	}
+	return results
 }
 
 // copyAscending fills batch with the first key IDs from start on, and returns their count.
