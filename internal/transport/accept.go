@@ -91,7 +91,7 @@ func (h *handshaker) startAccept(id secure.SessionID, hello udp.Packet) {
 }
 
 func (h *handshaker) receiveFinish(l *link, id secure.SessionID, finish udp.Packet) {
-	if a := h.findAccept(l, id); a != nil {
+	if a := h.findAccept(l, id); a != nil && secure.MatchesReply(finish.Data, a.flight) {
 		if a.handshake == nil {
 			return
 		}

@@ -226,3 +226,36 @@ func TestPathStatsMeasureDatagramTraffic(t *testing.T) {
 		}
 	})
 }
+
+// A responder that was descheduled past handshakeTimeout finds a copy of the hello
+// queued before the finish, and answers it with new keys.
+func TestFinishOfForgottenHandshakeIsNotRejected(t *testing.T) {
+	flights := make(chan []byte, 100)
+	var dropsFinish atomic.Bool
+	conditions := transporttest.Conditions{Drop: func(_, _ netip.AddrPort, packet []byte) bool {
+		header, _ := secure.ParseHeader(packet)
+		if dropsFinish.Load() && (header.Type == secure.TypeHello || header.Type == secure.TypeFinish) {
+			flights <- bytes.Clone(packet)
+		}
+		return dropsFinish.Load() && header.Type == secure.TypeFinish
+	}}
+	for name, loseHandshake := range map[string]func(*pair){
+		"timeout": func(*pair) { time.Sleep(4 * time.Second) },
+		"restart": (*pair).restartServer,
+	} {
+		runPair(t, conditions, func(t *testing.T, p *pair) {
+			dropsFinish.Store(true)
+			p.client.SendDatagrams(p.server.LocalAddress(), transport.ChannelGossip, nil)
+			time.Sleep(2 * roundTrip)
+			loseHandshake(p)
+			dropsFinish.Store(false)
+			for range len(flights) {
+				p.InjectPacket(p.client.LocalAddress(), p.server.LocalAddress(), <-flights)
+			}
+			time.Sleep(3 * roundTrip)
+			if duration, stats := p.checkEcho(t, 10), p.server.Stats(); duration > 3*roundTrip || stats.HandshakesRejected != 0 {
+				t.Errorf("%s: call took %v after %d rejected handshakes, expected at most three round trips and 0", name, duration, stats.HandshakesRejected)
+			}
+		})
+	}
+}

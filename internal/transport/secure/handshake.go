@@ -1,7 +1,9 @@
 package secure
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -16,6 +18,9 @@ const (
 	// protocolName puts Version under the handshake's authentication.
 	protocolName  = "epilog/1"
 	exporterLabel = "EXPORTER-epilog-packet-keys"
+	// replyDigestSize only prevents accidents. TLS authenticates the transcript.
+	replyDigestSize = 8
+	maxFlightSize   = udp.MaxPacketSize - replyDigestSize
 )
 
 // Handshake is one side of a mutually authenticated TLS 1.3 handshake whose
@@ -76,7 +81,20 @@ func (h *Handshake) Complete(packet []byte) (session *Session, finish []byte, er
 	if !h.isInitiator {
 		sealing, opening = opening, sealing
 	}
+	finish = append(finish, computeReplyDigest(packet)...)
 	return h.session, finish, errors.Join(h.session.sealer.setKey(sealing), h.session.opener.setKey(opening))
+}
+
+// MatchesReply reports whether finish answers reply. The session ID cannot tell:
+// a responder that has forgotten a handshake answers a late copy of its hello with
+// another reply.
+func MatchesReply(finish, reply []byte) bool {
+	return bytes.HasSuffix(finish, computeReplyDigest(reply))
+}
+
+func computeReplyDigest(reply []byte) []byte {
+	digest := sha256.Sum256(reply)
+	return digest[:replyDigestSize]
 }
 
 // Close ends the goroutine that crypto/tls runs during a handshake.
@@ -137,9 +155,9 @@ func (h *Handshake) appendFlight(packet []byte) ([]byte, error) {
 	}
 	packet = wire.AppendBytes(packet, messages[tls.QUICEncryptionLevelInitial])
 	packet = wire.AppendBytes(packet, messages[tls.QUICEncryptionLevelHandshake])
-	if len(packet) > udp.MaxPacketSize {
+	if len(packet) > maxFlightSize {
 		return nil, fmt.Errorf("handshake packet has %d bytes, expected at most %d: the node certificate is too large",
-			len(packet), udp.MaxPacketSize)
+			len(packet), maxFlightSize)
 	}
 	return packet, nil
 }
