@@ -73,7 +73,7 @@ func ListScenarios() []Scenario {
 		newScenario("restart-clock-jump", "Every voter restarts with its clock off by an hour", restartWithMovedClocks, clocks, retention),
 		newScenario("idle", "No writes for 10 s", stopWrites),
 		newScenario("bare-majority-of-peers", "A replica reaches no voter and 12 of 23 peers, and loses all its parents", removeParents, network).withReplicaCount(19),
-		newScenario("overload", "Ten times the admitted write rate", exceedWriteRate, (*run).limitWriteRate, (*run).disableHeapHeadroom),
+		newScenario("overload", "Ten times the admitted write rate", exceedWriteRate, (*run).limitWriteRate),
 		newScenario("snapshot", "Watched nodes fall behind the retained log", exceedRetention, retention),
 		newScenario("rolling-restart", "SIGTERM and restart of each node", restartEachNode),
 		newScenario("member-changes", "Voters are added, replaced and removed, and leadership is transferred", changeMembers),

@@ -27,14 +27,6 @@ func (r *run) limitWriteRate() {
 	appendFlags(r.voters, "--max-log-mbit", strconv.Itoa(admittedMegabits))
 }
 
-// disableHeapHeadroom makes resident memory follow retained memory. Without
-// GOGC, a voter lets 256 MiB of garbage accumulate, which would hide a queue.
-func (r *run) disableHeapHeadroom() {
-	for _, n := range r.voters {
-		n.Command = append([]string{"env", "GOGC=100"}, n.Command...)
-	}
-}
-
 func exceedWriteRate(r *run) {
 	nodes := r.listNodes()
 	initialSizes := make([]int, len(nodes))
