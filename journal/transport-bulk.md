@@ -25,6 +25,8 @@ port and no second security setup, so it is the only bulk path.
 
 ## The controller
 
+These figures predate bursts and the 10 ms delay target; see [catch-up-one-core.md](catch-up-one-core.md).
+
 Slow start would queue up to a round trip of data, so large increases are tried for one 20 ms interval first. The signal
 is one-way delay, because in a swarm the reverse path carries bulk data too.
 

@@ -32,7 +32,7 @@ func (c *burstCounter) countPacket(from, _ netip.AddrPort, packet []byte) (isDro
 }
 
 func TestBulkBatchesPacketsDespiteSchedulingDelay(t *testing.T) {
-	const sourceCount, callsPerSource, linkBitsPerSecond, duration = 4, 4, 100e6, 6 * time.Second
+	const sourceCount, callsPerSource, linkBitsPerSecond, duration = 8, 2, 200e6, 3 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		network, counter := transporttest.NewNetwork(t), &burstCounter{lastSentAt: map[netip.AddrPort]time.Time{}}
 		network.SetConditions(transporttest.Conditions{Loss: 0.05, Delay: 10 * time.Millisecond, Drop: counter.countPacket})
@@ -60,8 +60,9 @@ func TestBulkBatchesPacketsDespiteSchedulingDelay(t *testing.T) {
 		utilization := 8 * float64(receivedSize.Load()) / duration.Seconds() / linkBitsPerSecond
 		packetsPerBurst := float64(counter.packetCount.Load()) / float64(counter.burstCount.Load())
 		t.Logf("link utilization %.2f, %.1f packets per burst", utilization, packetsPerBurst)
-		if utilization < 0.6 || packetsPerBurst < 4.5 {
-			t.Error("expected a utilization of at least 0.6 and at least 4.5 packets per burst")
+		// Waking every millisecond gives 2.9 packets per burst.
+		if utilization < 0.6 || packetsPerBurst < 3.5 {
+			t.Error("expected a utilization of at least 0.6 and at least 3.5 packets per burst")
 		}
 	})
 }
