@@ -72,15 +72,17 @@ func TestDeliveryOrder(t *testing.T) {
 	}
 }
 
-// After log damage, a voter's store can end before its compacted Raft log starts.
-func TestBlocksFromRaftAreDeliveredAfterGap(t *testing.T) {
-	core, afterGap := newTestCore(peer.Voter), sealBlocks(3)[2]
-	core.Publish(0, afterGap)
-	for now := time.Duration(0); now < 2*stallTimeout; now += maintenanceInterval {
-		core.Tick(now)
-	}
-	if actual := core.NextDelivery(); actual != afterGap {
-		t.Errorf("NextDelivery() = %v, expected block %d", actual, afterGap.Sequence)
+func TestBlocksThatRaftCannotApplyAreDelivered(t *testing.T) {
+	blocks := sealBlocks(3)
+	for name, expected := range map[string]*block.Block{"damaged store": blocks[0], "store before the Raft log": blocks[2]} {
+		core := newTestCore(peer.Voter)
+		core.Publish(0, expected)
+		for now := time.Duration(0); now < 2*stallTimeout; now += maintenanceInterval {
+			core.Tick(now)
+		}
+		if actual := core.NextDelivery(); actual != expected {
+			t.Errorf("%s: NextDelivery() = %v, expected block %d", name, actual, expected.Sequence)
+		}
 	}
 }
 

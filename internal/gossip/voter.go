@@ -43,6 +43,7 @@ func (c *Core) maintainVoter() {
 	if c.config.Self.Role != peer.Voter {
 		return
 	}
+	c.window.releaseOverdueBlocks(c.now - raftLagTimeout)
 	if v.isLeader || c.now-v.markAt >= raftLagTimeout {
 		v.isSource = v.isLeader || v.published.Compare(v.mark) >= 0
 		v.mark, v.markAt = c.window.received, c.now

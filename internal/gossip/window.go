@@ -32,8 +32,8 @@ type window struct {
 
 	applied, delivered block.Position
 	// received is the newest block that came from a peer. Later blocks came from
-	// Raft, which applies them itself.
-	received block.Position
+	// Raft, which applies them itself, and are delivered only up to overdue.
+	received, overdue block.Position
 }
 
 func newWindow(applied block.Position) window {
@@ -129,17 +129,25 @@ func (w *window) trim(now time.Duration) {
 	}
 }
 
-func (w *window) getNextDelivery() *block.Block {
-	sequence := w.first
+// getNextUnconsumed returns the first sequence that is neither applied nor delivered.
+func (w *window) getNextUnconsumed() uint64 {
 	if consumed := selectNewer(w.applied, w.delivered); consumed.History == w.head.History {
-		sequence = max(sequence, consumed.Sequence+1)
+		return max(w.first, consumed.Sequence+1)
 	}
-	// Raft cannot apply its blocks to a store that lacks those before the window,
-	// and only a delivery tells catch-up about that gap.
-	last := w.received
-	if w.applied.Compare(block.Position{History: w.head.History, Sequence: w.first - 1}) < 0 {
-		last = w.head
+	return w.first
+}
+
+// releaseOverdueBlocks lets the blocks from Raft be delivered if one that was added
+// before deadline is still not applied. Raft cannot apply to a store that has a gap
+// or is damaged, and catch-up learns of the live log only from deliveries.
+func (w *window) releaseOverdueBlocks(deadline time.Duration) {
+	if sequence := w.getNextUnconsumed(); sequence <= w.head.Sequence && w.blocks[sequence].addedAt < deadline {
+		w.overdue = w.head
 	}
+}
+
+func (w *window) getNextDelivery() *block.Block {
+	sequence, last := w.getNextUnconsumed(), selectNewer(w.received, w.overdue)
 	if last.History != w.head.History || sequence > min(w.head.Sequence, last.Sequence) {
 		return nil
 	}
