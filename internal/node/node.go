@@ -99,7 +99,8 @@ func (n *Node) openStore() (err error) {
 		Directory: filepath.Join(n.config.DataDirectory, StoreDirectoryName), Retention: n.config.LogRetention,
 		Voter: n.config.Role == peer.Voter, CheckpointJitter: jitter, Logger: n.config.Logger,
 		OnApply: func(position block.Position) {
-			if n.gossip != nil { // It is nil during recovery.
+			n.deliverError.Store(nil) // On a voter, Raft may apply the block whose delivery failed.
+			if n.gossip != nil {      // It is nil during recovery.
 				n.gossip.NoteApplied(position)
 			}
 		},
