@@ -15,8 +15,12 @@ import (
 	"github.com/hulvane/epilog/internal/txn"
 )
 
-// maintenanceInterval bounds the delay of a checkpoint mark or a new voter set.
-const maintenanceInterval = 250 * time.Millisecond
+const (
+	// maintenanceInterval bounds the delay of a checkpoint mark or a new voter set.
+	maintenanceInterval = 250 * time.Millisecond
+	// Fewer replies take less time than starting a thread for them.
+	minBackgroundReplyCount = 32
+)
 
 // Config configures a Runner.
 type Config struct {
@@ -253,6 +257,11 @@ func (r *Runner) tickCore() time.Duration {
 	}
 	if !core.hasSteppedDown {
 		r.runMaintenance(now)
+	}
+	if replies := core.effects.Replies; len(replies) >= minBackgroundReplyCount {
+		// The writers of the last block are woken while the loop seals the next.
+		core.effects.Replies = nil
+		r.background.Go(func() { sendReplies(replies) })
 	}
 	effects := core.Tick()
 	sendReplies(effects.Replies)
