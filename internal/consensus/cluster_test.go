@@ -24,6 +24,8 @@ var wanRoundTrips = [5][5]time.Duration{
 	{80, 80, 140, 140, 0},
 }
 
+const slowLinkJitter = 700 * time.Millisecond
+
 // testCluster runs Cores in virtual time, with a write load, and checks safety at
 // every event.
 type testCluster struct {
@@ -35,7 +37,9 @@ type testCluster struct {
 
 	config CoreConfig
 	loss   float64
-	isIdle bool
+	// Each message to or from a voter in slowVoters is delayed by up to slowLinkJitter.
+	slowVoters string
+	isIdle     bool
 	// isReordering also reorders and loses the messages that the transport would
 	// deliver in order.
 	isReordering bool
@@ -237,6 +241,9 @@ func (c *testCluster) sendMessage(from *testVoter, message Message) {
 		return
 	}
 	delay := wanRoundTrips[from.index%5][to.index%5] * time.Millisecond / 2
+	if strings.ContainsAny(c.slowVoters, from.name+to.name) {
+		delay += c.drawDuration(slowLinkJitter)
+	}
 	// Rejections are routine here: IDs change while messages are in flight.
 	deliverMessage := func() { _ = to.core.Receive(c.now, from.name, message.Payload) }
 	if !message.Datagram && !c.isReordering {

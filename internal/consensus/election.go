@@ -20,9 +20,10 @@ const (
 	// campaignStagger separates the campaigns of consecutive ranks by more than a
 	// one-way delay, so that votes are rarely split.
 	campaignStagger = 100 * time.Millisecond
-	// failingStoreCampaignDelay lets every other voter campaign first. A voter
-	// with a failing store still campaigns, because it may have the longest log.
-	failingStoreCampaignDelay = 3 * time.Second
+	// impairedCampaignDelay lets every other voter campaign first. A voter
+	// with a failing store or degraded links still campaigns, because it may have
+	// the longest log.
+	impairedCampaignDelay = 3 * time.Second
 	// maxElectionBackoff bounds the multiples of electionTimeout that terms
 	// without a leader add, for disks and links slower than that timeout.
 	maxElectionBackoff = 8
@@ -41,6 +42,8 @@ type electionState struct {
 	lastTickAt             time.Duration
 	// schedulingMargin extends the failure timeouts on a CPU-starved host.
 	schedulingMargin time.Duration
+	// degradedUntil ends the period in which other voters should lead instead.
+	degradedUntil time.Duration
 }
 
 // measureSchedulingDelay sets schedulingMargin to a multiple of the longest
@@ -87,8 +90,8 @@ func (c *Core) tickElection() {
 	}
 	timeout += election.jitter + time.Duration(c.computeRank())*campaignStagger
 	timeout += time.Duration(min(max(election.term-election.leaderTerm, 1)-1, maxElectionBackoff)) * electionTimeout
-	if !c.isStoreUsable() {
-		timeout += failingStoreCampaignDelay
+	if !c.isStoreUsable() || c.isDegraded() {
+		timeout += impairedCampaignDelay
 	}
 	if elapsed >= timeout && c.canCampaign() {
 		c.resetElectionTimer(campaignStagger)
@@ -180,5 +183,8 @@ func (c *Core) observeRole() {
 	}
 	if c.leader == nil && isLeader {
 		c.leader = newLeaderState(c.now)
+		for _, peer := range c.probes.peers {
+			peer.unanswered = 0 // The outage before this election says nothing about the links now.
+		}
 	}
 }

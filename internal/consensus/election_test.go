@@ -52,6 +52,34 @@ func TestFaultyLeaderIsReplaced(t *testing.T) {
 	}
 }
 
+func TestLeaderWithSlowLinksIsReplacedUntilTheyRecover(t *testing.T) {
+	for seed := range uint64(5) {
+		c := newTestCluster(t, seed, "abcde")
+		c.config.PreferredRegion = "region-a"
+		c.startVoters("abcde")
+		isPreferredLeading := func() bool { return c.findLeader() == c.getVoter("a") }
+		c.waitUntil(10*time.Second, "leader a", isPreferredLeading)
+		c.waitForConvergence()
+		if duration := c.measureWriteGap(func(*testVoter) { c.slowVoters = "a" }); duration > 4*time.Second {
+			t.Errorf("seed %d: the leader was replaced after %s, expected at most 4s", seed, duration)
+		}
+		if c.assertNoElection(3 * degradedHoldDuration); isPreferredLeading() {
+			t.Errorf("seed %d: a leads again with slow links", seed)
+		}
+		c.slowVoters = ""
+		c.waitUntil(30*time.Second, "leader a", isPreferredLeading)
+	}
+}
+
+func TestSlowLinksCauseNoElectionWithoutBetterLeader(t *testing.T) {
+	for _, slowVoters := range []string{"bc", "bcd", "abcde"} {
+		c := startTestCluster(t, 1)
+		c.moveLeadership("a")
+		c.slowVoters = slowVoters
+		c.assertNoElection(30 * time.Second)
+	}
+}
+
 func TestBrokenLinkCausesNoElection(t *testing.T) {
 	for _, link := range [][2]string{{"a", "b"}, {"b", "a"}, {"ab", "ab"}} {
 		c := startTestCluster(t, 1)

@@ -59,6 +59,7 @@ type leaderState struct {
 	nextLagSampleAt time.Duration
 	storeUsableAt   time.Duration
 	commits, store  progressTimer
+	latency         latencyTimer
 	reads           readState
 }
 
@@ -245,6 +246,10 @@ func (c *Core) tickLeader() {
 	}
 	if fault := c.detectLeaderFault(); fault != "" {
 		c.resignLeadership(fault)
+	} else if c.isSlowedByOwnLinks() {
+		// A transfer would have to cross the same links, behind every queued entry.
+		c.markDegraded()
+		c.stepDown("commits are slow, and another voter has better links to a majority")
 	} else if c.isLeading() {
 		c.promoteLearner()
 		c.moveToPreferredRegion()

@@ -33,6 +33,7 @@ type peerState struct {
 	response   *probe
 	receivedAt time.Duration
 	roundTrip  time.Duration
+	unanswered probeWindow
 	// acknowledged and respondedAt describe the Raft responses from id.
 	id           uint64
 	acknowledged Acknowledgement
@@ -90,8 +91,12 @@ func (c *Core) sendProbes() {
 		_, isMember := c.newest.findMember(name)
 		return !isMember
 	})
+	if c.isDegraded() && c.hasDegradedLinks() {
+		c.markDegraded()
+	}
 	for _, member := range c.newest.Members {
 		if member.Name != c.config.Name {
+			c.ensurePeer(member.Name).unanswered.recordProbe()
 			c.sendProbe(member.Name, probe{nonce: c.probes.nonce, sentAt: c.now})
 		}
 	}
@@ -122,7 +127,8 @@ func (c *Core) sendProbe(to string, message probe) {
 	}
 	if c.canCampaign() {
 		message.lastEntry = c.log.getLastEntry()
-		message.canLead = c.recovery.phase == phaseActive && c.isStoreUsable() && c.newest.hasQuorum(c.isReachable)
+		message.canLead = c.recovery.phase == phaseActive && c.isStoreUsable() && !c.isDegraded() && c.newest.hasQuorum(c.isReachable)
+		message.quorumMissCount = c.countQuorumMisses()
 	}
 	if peer := c.probes.peers[to]; peer != nil {
 		message.acknowledgedID, message.acknowledged = peer.id, peer.acknowledged
@@ -149,7 +155,10 @@ func (c *Core) receiveProbe(from string, reader *wire.Reader) error {
 		message.lastEntry, message.isLeader, message.canLead = entryID{}, false, false
 	}
 	if _, isMember := c.newest.findMember(from); isMember && message.isResponse && message.nonce == c.probes.nonce {
-		c.ensurePeer(from).recordResponse(c.now, message)
+		peer := c.ensurePeer(from)
+		if peer.recordResponse(c.now, message); c.now-message.sentAt < missedProbeTimeout {
+			peer.unanswered.recordResponse(c.probes.nextAt - probeInterval - message.sentAt)
+		}
 	}
 	c.advanceRecovery()
 	if message.joinID != 0 {
