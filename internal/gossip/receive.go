@@ -64,6 +64,12 @@ func (c *Core) completeAssembly(id blockID, g *gap, complete *assembly) {
 	c.inbound.meanBlockSize += (complete.blockSize - c.inbound.meanBlockSize) / 8
 	c.window.received = selectNewer(c.window.received, opened.Position())
 	c.acceptBlock(opened)
+	if g.attemptCount > 0 && len(complete.groups) > 1 {
+		// Repairs have overtaken a parent. The new head makes it skip the rest of its push.
+		for _, parent := range c.filterNeighbors(func(n *neighbor) bool { return n.requested != 0 }) {
+			c.sendProbe(parent)
+		}
+	}
 }
 
 // rejectAssembly discards an assembly that failed verification, and pulls the

@@ -149,7 +149,8 @@ func (c *Core) sendPull(to *neighbor, id blockID, g *gap) {
 func (g *gap) addMissingRanges(request *pull, a *assembly) {
 	request.blockSize, g.requestedBytes = a.blockSize, 0
 	largestCount := 0
-	for group := 0; group < len(a.groups) && len(request.ranges) < maxPullRanges && g.requestedBytes < maxRequestedBytes; group++ {
+	// A late parent pushes from the first group, so pulls start at the last.
+	for group := len(a.groups) - 1; group >= 0 && len(request.ranges) < maxPullRanges && g.requestedBytes < maxRequestedBytes; group-- {
 		if count := a.countMissingShards(group); count > 0 {
 			count += request.loss.countParity(count, pullFailureProbability)
 			request.ranges = append(request.ranges, shardRange{group: group, offset: g.nextOffset, count: uint8(count)})

@@ -58,9 +58,7 @@ func TestLargestBlockNeedsNoCatchUp(t *testing.T) {
 	report := measureFleet(t, fleet, time.Second)
 	requireAtMost(t, "latency", report.Max, freshnessPromise)
 	requireAtMost(t, "jumps", report.JumpCount, 0)
-	// Parents complete this block far apart, so a child may pull up to 0.75 of it
-	// from the first and then receive the other pushes (1.25 in all) too.
-	requireAtMost(t, "bytes per log byte", report.PayloadRatio, 2)
+	requireAtMost(t, "bytes per log byte", report.PayloadRatio, 1.7)
 }
 
 func TestSameSeedGivesSameReport(t *testing.T) {
