@@ -162,8 +162,10 @@ func (r *Runner) acceptBlocks(action Action, reader *wire.Reader) (uint64, error
 func (r *Runner) installSnapshot(ctx context.Context) error {
 	oldest, newest := r.installer.LogRange()
 	err := r.installer.Finish(ctx, r.spool)
-	if errors.Is(err, store.ErrGap) {
-		r.unreadableSequence.Store(r.config.Store.Head().Sequence)
+	if head := r.config.Store.Head().Sequence; errors.Is(err, store.ErrGap) && r.unreadableSequence.Swap(head) == 0 && head != 0 {
+		// This is no failure, and during localRetryDelay peers could trim that log.
+		r.config.Logger.Warn("the local log is unreadable and will be fetched from peers", "reason", err)
+		return nil
 	}
 	if err != nil {
 		r.discardDivergedSpool(err)
