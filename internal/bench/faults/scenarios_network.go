@@ -13,9 +13,13 @@ import (
 	"github.com/hulvane/epilog/internal/bench/netem"
 )
 
-// failureDetectionTimeout exceeds the time in which SWIM declares seven members
-// dead. A node whose probes fail slows them to one in 40 s, and a suspicion lasts up to 120 s.
-const failureDetectionTimeout = 8 * time.Minute
+const (
+	// failureDetectionTimeout only bounds the length of the partition. A node whose
+	// probes fail slows them to one in 40 s, so 22 members take 15 minutes, and the
+	// last suspicion lasts up to 3 more.
+	failureDetectionTimeout = 25 * time.Minute
+	rejoinTimeout           = 5 * time.Minute
+)
 
 func breakLeaderLinks(r *run) {
 	voters := r.listVotersFromLeader()
@@ -30,6 +34,26 @@ func breakLeaderLinks(r *run) {
 				r.abortRun("%s is in term %d after the link to %s broke, expected term %d", voter, term, follower, expectedTerm)
 			}
 		}
+	}
+}
+
+// degradeLeaderLinks requires every write to commit promptly once the voters have had time to react.
+func degradeLeaderLinks(r *run) {
+	const jitter = 500 * time.Millisecond
+	for _, path := range []netem.Path{{Jitter: jitter, Loss: 0.4}, {Jitter: jitter}, {Delay: 30 * time.Millisecond, Loss: 0.5}} {
+		voters := r.listVotersFromLeader()
+		r.beginFault(fmt.Sprintf("set %+v on the links of", path), voters[0])
+		r.setPaths(voters[:1], path)
+		r.runLoad(observationDuration)
+		for deadline := time.Now().Add(observationDuration); time.Now().Before(deadline); r.runLoad(pollInterval) {
+			if attempt := r.writeProbe(voters[1]); attempt.Outcome != checker.Committed {
+				r.reportFailure("a write through %s gave %s after %s, expected a commit", voters[1], attempt.ErrorCode, attempt.End-attempt.Start)
+				break
+			}
+		}
+		r.logEvent("%s leads: %t", voters[0], r.getStatus(voters[0]).IsLeader)
+		r.restoreLinks(voters[0])
+		r.waitForRecovery(voters[0])
 	}
 }
 
@@ -78,7 +102,7 @@ func isolateBeyondTimeouts(r *run) {
 	})
 	index := r.waitForCommit(contacts[0])
 	for _, n := range island {
-		r.waitUntil(failureDetectionTimeout, n.Name+" has rejoined", func() bool {
+		r.waitUntil(rejoinTimeout, n.Name+" has rejoined", func() bool {
 			read := r.readProbe(n, checker.Query{MinIndex: index, MaxStaleness: checker.FreshnessBound})
 			return read.ErrorCode == "" && r.getStatus(n).Counters.MembersDead < len(others)
 		})
