@@ -133,14 +133,24 @@ func checkView(t testingT, view *View, m *model, keys kv.Range) {
 		slices.Reverse(expected)
 		requireItems(t, "ScanReverse", slices.Collect(view.ScanReverse(space, keys)), expected)
 	}
+	var lookups []Lookup
 	for range 40 {
 		if key := m.drawKey(); keys.Contains(key) {
+			lookups = append(lookups, Lookup{Key: key})
 			expected, isExpected := state[kv.User][string(key)]
 			item, _ := view.GetItem(kv.User, key)
 			requireItems(t, "GetItem", []kv.Item{item}, []kv.Item{expected})
 			if value, modIndex, found := view.Get(key); found != isExpected || modIndex != expected.ModIndex || !bytes.Equal(value, expected.Value) {
 				t.Fatalf("Get(%q) = %q, %d, %v, expected %v", key, value, modIndex, found, expected)
 			}
+		}
+	}
+	for batch := range slices.Chunk(lookups, MaxBatchSize) {
+		view.GetBatch(batch)
+	}
+	for _, lookup := range lookups {
+		if expected, isExpected := state[kv.User][string(lookup.Key)]; lookup.Found != isExpected || !bytes.Equal(lookup.Value, expected.Value) {
+			t.Fatalf("GetBatch of %q = %q, %v, expected %v", lookup.Key, lookup.Value, lookup.Found, expected)
 		}
 	}
 	requireNoError(t, view.Err())
