@@ -15,12 +15,8 @@ import (
 	"github.com/hulvane/epilog/internal/txn"
 )
 
-const (
-	// maintenanceInterval bounds the delay of a checkpoint mark or a new voter set.
-	maintenanceInterval = 250 * time.Millisecond
-	// Fewer replies take less time than starting a thread for them.
-	minBackgroundReplyCount = 32
-)
+// maintenanceInterval bounds the delay of a checkpoint mark or a new voter set.
+const maintenanceInterval = 250 * time.Millisecond
 
 // Config configures a Runner.
 type Config struct {
@@ -257,11 +253,6 @@ func (r *Runner) tickCore() time.Duration {
 	}
 	if !core.hasSteppedDown {
 		r.runMaintenance(now)
-	}
-	if replies := core.effects.Replies; len(replies) >= minBackgroundReplyCount {
-		// The writers of the last block are woken while the loop seals the next.
-		core.effects.Replies = nil
-		r.background.Go(func() { sendReplies(replies) })
 	}
 	effects := core.Tick()
 	sendReplies(effects.Replies)
