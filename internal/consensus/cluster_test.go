@@ -39,7 +39,9 @@ type testCluster struct {
 	loss   float64
 	// Each message to or from a voter in slowVoters is delayed by up to slowLinkJitter.
 	slowVoters string
-	isIdle     bool
+	// Half of the datagrams to or from a voter in lossyVoters are lost.
+	lossyVoters string
+	isIdle      bool
 	// isReordering also reorders and loses the messages that the transport would
 	// deliver in order.
 	isReordering bool
@@ -262,7 +264,8 @@ func (c *testCluster) sendMessage(from *testVoter, message Message) {
 		if c.isReordering && c.random.IntN(50) == 0 {
 			jitter = c.drawDuration(3 * time.Second)
 		}
-		if c.random.Float64() >= c.loss {
+		isLost := strings.ContainsAny(c.lossyVoters, from.name+to.name) && c.random.IntN(2) == 0
+		if c.random.Float64() >= c.loss && !isLost {
 			c.scheduleInput(to, delay+jitter, deliverMessage)
 		}
 	}

@@ -183,8 +183,5 @@ func (c *Core) observeRole() {
 	}
 	if c.leader == nil && isLeader {
 		c.leader = newLeaderState(c.now)
-		for _, peer := range c.probes.peers {
-			peer.unanswered = 0 // The outage before this election says nothing about the links now.
-		}
 	}
 }

@@ -52,21 +52,23 @@ func TestFaultyLeaderIsReplaced(t *testing.T) {
 	}
 }
 
-func TestLeaderWithSlowLinksIsReplacedUntilTheyRecover(t *testing.T) {
-	for seed := range uint64(5) {
+func TestLeaderWithDegradedLinksIsReplacedUntilTheyRecover(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
 		c := newTestCluster(t, seed, "abcde")
+		degradedVoters := []*string{&c.slowVoters, &c.lossyVoters}[seed%2]
 		c.config.PreferredRegion = "region-a"
 		c.startVoters("abcde")
 		isPreferredLeading := func() bool { return c.findLeader() == c.getVoter("a") }
 		c.waitUntil(10*time.Second, "leader a", isPreferredLeading)
 		c.waitForConvergence()
-		if duration := c.measureWriteGap(func(*testVoter) { c.slowVoters = "a" }); duration > 4*time.Second {
+		if duration := c.measureWriteGap(func(*testVoter) { *degradedVoters = "a" }); duration > 4*time.Second {
 			t.Errorf("seed %d: the leader was replaced after %s, expected at most 4s", seed, duration)
 		}
 		if c.assertNoElection(3 * degradedHoldDuration); isPreferredLeading() {
-			t.Errorf("seed %d: a leads again with slow links", seed)
+			t.Errorf("seed %d: a leads again with degraded links", seed)
 		}
-		c.slowVoters = ""
+		*degradedVoters = ""
 		c.waitUntil(30*time.Second, "leader a", isPreferredLeading)
 	}
 }

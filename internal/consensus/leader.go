@@ -59,7 +59,6 @@ type leaderState struct {
 	nextLagSampleAt time.Duration
 	storeUsableAt   time.Duration
 	commits, store  progressTimer
-	latency         latencyTimer
 	reads           readState
 }
 
@@ -246,10 +245,10 @@ func (c *Core) tickLeader() {
 	}
 	if fault := c.detectLeaderFault(); fault != "" {
 		c.resignLeadership(fault)
-	} else if c.isSlowedByOwnLinks() {
+	} else if c.now-leader.electedAt > probeWindowDuration+margin && c.hasDegradedLinks() {
 		// A transfer would have to cross the same links, behind every queued entry.
 		c.markDegraded()
-		c.stepDown("commits are slow, and another voter has better links to a majority")
+		c.stepDown("another voter has much better links to a majority")
 	} else if c.isLeading() {
 		c.promoteLearner()
 		c.moveToPreferredRegion()

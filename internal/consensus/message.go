@@ -45,8 +45,8 @@ type probe struct {
 	joinID uint64
 	// quorumRoundTrip is the sender's commit latency if it succeeded the leader.
 	quorumRoundTrip time.Duration
-	// quorumMissCount is the sender's countQuorumMisses.
-	quorumMissCount uint64
+	// quorumQuality is the sender's computeQuorumQuality.
+	quorumQuality uint64
 	// lastEntry ends the sender's log. It is zero if the sender cannot campaign.
 	lastEntry entryID
 	// acknowledged is what the sender received from the recipient's acknowledgedID.
@@ -62,7 +62,7 @@ func encodeProbe(p *probe) []byte {
 		buffer = wire.AppendBool(buffer, flag)
 	}
 	buffer = wire.AppendUvarints(buffer, p.nonce, uint64(p.sentAt), p.joinID, uint64(p.quorumRoundTrip),
-		p.quorumMissCount, p.lastEntry.term, p.lastEntry.index, p.acknowledgedID)
+		p.quorumQuality, p.lastEntry.term, p.lastEntry.index, p.acknowledgedID)
 	buffer = block.AppendPosition(appendAcknowledgement(buffer, p.acknowledged), p.genesis)
 	return appendConfiguration(buffer, p.configuration)
 }
@@ -72,7 +72,7 @@ func decodeProbe(reader *wire.Reader) (*probe, error) {
 		isResponse: reader.Bool(), isFounding: reader.Bool(), isFormed: reader.Bool(),
 		isLeader: reader.Bool(), canLead: reader.Bool(),
 		nonce: reader.Uvarint(), sentAt: time.Duration(reader.Uvarint()),
-		joinID: reader.Uvarint(), quorumRoundTrip: time.Duration(reader.Uvarint()), quorumMissCount: reader.Uvarint(),
+		joinID: reader.Uvarint(), quorumRoundTrip: time.Duration(reader.Uvarint()), quorumQuality: reader.Uvarint(),
 		lastEntry:      entryID{term: reader.Uvarint(), index: reader.Uvarint()},
 		acknowledgedID: reader.Uvarint(), acknowledged: readAcknowledgement(reader),
 		genesis: block.ReadPosition(reader), configuration: readConfiguration(reader),

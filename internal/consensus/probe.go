@@ -24,16 +24,17 @@ type probeState struct {
 	nonce           uint64
 	nextAt          time.Duration
 	quorumRoundTrip time.Duration
+	quorumQualities probeWindow
 	// peers holds members other than this voter, by name.
 	peers map[string]*peerState
 }
 
 type peerState struct {
 	// response is the last answer to a probe of this process, or nil.
-	response   *probe
-	receivedAt time.Duration
-	roundTrip  time.Duration
-	unanswered probeWindow
+	response       *probe
+	receivedAt     time.Duration
+	roundTrip      time.Duration
+	responseCounts probeWindow
 	// acknowledged and respondedAt describe the Raft responses from id.
 	id           uint64
 	acknowledged Acknowledgement
@@ -91,14 +92,15 @@ func (c *Core) sendProbes() {
 		_, isMember := c.newest.findMember(name)
 		return !isMember
 	})
-	if c.isDegraded() && c.hasDegradedLinks() {
-		c.markDegraded()
-	}
 	for _, member := range c.newest.Members {
 		if member.Name != c.config.Name {
-			c.ensurePeer(member.Name).unanswered.recordProbe()
+			c.ensurePeer(member.Name).responseCounts.recordProbe()
 			c.sendProbe(member.Name, probe{nonce: c.probes.nonce, sentAt: c.now})
 		}
+	}
+	c.probes.quorumQualities.recordProbe()
+	if c.probes.quorumQualities[0] = c.computeQuorumQuality(); c.isDegraded() && c.hasDegradedLinks() {
+		c.markDegraded()
 	}
 }
 
@@ -128,7 +130,7 @@ func (c *Core) sendProbe(to string, message probe) {
 	if c.canCampaign() {
 		message.lastEntry = c.log.getLastEntry()
 		message.canLead = c.recovery.phase == phaseActive && c.isStoreUsable() && !c.isDegraded() && c.newest.hasQuorum(c.isReachable)
-		message.quorumMissCount = c.countQuorumMisses()
+		message.quorumQuality = c.probes.quorumQualities[0]
 	}
 	if peer := c.probes.peers[to]; peer != nil {
 		message.acknowledgedID, message.acknowledged = peer.id, peer.acknowledged
@@ -156,9 +158,8 @@ func (c *Core) receiveProbe(from string, reader *wire.Reader) error {
 	}
 	if _, isMember := c.newest.findMember(from); isMember && message.isResponse && message.nonce == c.probes.nonce {
 		peer := c.ensurePeer(from)
-		if peer.recordResponse(c.now, message); c.now-message.sentAt < missedProbeTimeout {
-			peer.unanswered.recordResponse(c.probes.nextAt - probeInterval - message.sentAt)
-		}
+		peer.recordResponse(c.now, message)
+		peer.responseCounts.recordResponse(c.now, message.sentAt, c.probes.nextAt-probeInterval)
 	}
 	c.advanceRecovery()
 	if message.joinID != 0 {
