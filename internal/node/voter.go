@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/netip"
 	"path/filepath"
 	"time"
@@ -32,6 +33,7 @@ type voter struct {
 	consensus *consensus.Runner
 	sequencer *sequencer.Runner
 	certified certification
+	logger    *slog.Logger
 }
 
 // Vouch lets a stopped voter vote again with the disk that it has.
@@ -40,7 +42,7 @@ func Vouch(config Config) error {
 }
 
 func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
-	v = &voter{name: n.self.Name, store: n.store, directory: n.directory}
+	v = &voter{name: n.self.Name, store: n.store, directory: n.directory, logger: n.config.Logger}
 	if v.endpoint, err = n.openEndpoint(listenAddress, n.directory.isRevoked); err != nil {
 		return nil, err
 	}
@@ -61,7 +63,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		return nil, err
 	}
 	v.sequencer = sequencer.NewRunner(sequencer.Config{
-		Store: n.store, Propose: v.consensus.Propose, GetVoterSet: v.getVoterSet, Logger: n.config.Logger,
+		Store: n.store, Propose: v.consensus.Propose, GetVoterSet: v.getVoterSet, FetchMajorityTime: v.fetchMajorityTime, Logger: n.config.Logger,
 		Settings: sequencer.Settings{
 			Signer: n.credentials, Genesis: n.directory.genesis, CheckpointInterval: n.config.LogRetention,
 			MaxLogBytesPerSecond: n.config.MaxLogBytesPerSecond, MaxKeysPerSecond: n.config.MaxKeysPerSecond,
@@ -69,6 +71,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	})
 	forward.Serve(v.endpoint, v)
 	v.endpoint.HandleCalls(transport.ChannelCheckpoint, v.serveCheckpointDigest)
+	v.endpoint.HandleCalls(transport.ChannelClock, serveWallTime)
 	return v, nil
 }
 

@@ -14,7 +14,7 @@ const (
 // so it must not follow a wall clock that jumps, or a new leader's that is wrong.
 // It continues the log's time at the rate of the monotonic clock, and slews
 // toward the wall clock. Only a voter that has not seen a live log starts from
-// its wall clock.
+// a wall clock.
 type Clock struct {
 	isSet bool
 	// unixTime is the block time at the monotonic time updatedAt.

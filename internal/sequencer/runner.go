@@ -26,7 +26,10 @@ type Config struct {
 	Propose func(term uint64, proposal *block.Block) error
 	// GetVoterSet returns Raft's current configuration.
 	GetVoterSet func() system.VoterSet
-	Logger      *slog.Logger
+	// FetchMajorityTime returns a wall time that a majority of voters has reached. It
+	// may block briefly, and is called only if this voter leads before seeing a live log.
+	FetchMajorityTime func() time.Time
+	Logger            *slog.Logger
 }
 
 // Runner drives a Core for each term in which this voter leads.
@@ -236,7 +239,12 @@ func (r *Runner) updateLeadership() {
 		r.core.failInFlight(0, errOutcomeUnknown)
 		r.tickCore()
 	}
-	core, err := NewCore(r.config.Settings, r.config.Store, term, r.view, now, r.clock.ReadTime(now, time.Now().UnixNano()))
+	wallTime := time.Now()
+	// An empty store has no key to expire, and no time that would bound a slow peer's.
+	if !r.clock.isSet && r.view.Time() != 0 {
+		wallTime, now = r.config.FetchMajorityTime(), time.Since(r.startTime)
+	}
+	core, err := NewCore(r.config.Settings, r.config.Store, term, r.view, now, r.clock.ReadTime(now, wallTime.UnixNano()))
 	if err != nil {
 		r.config.Logger.Error("cannot sequence writes", "term", term, "error", err)
 		return

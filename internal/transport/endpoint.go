@@ -39,6 +39,7 @@ const (
 	ChannelFleet
 	ChannelCheckpoint
 	ChannelInstance
+	ChannelClock
 )
 
 // Payload limits in bytes.

@@ -70,6 +70,7 @@ func Start(t testing.TB, options Options) *Node {
 		t.Fatal(err)
 	}
 	n := &Node{Store: opened, t: t, Runner: sequencer.NewRunner(sequencer.Config{
+		FetchMajorityTime: time.Now,
 		Settings: sequencer.Settings{
 			Signer: blocktest.Key{}, CheckpointInterval: options.Retention, MaxLogBytesPerSecond: 1 << 30, MaxKeysPerSecond: 1 << 30,
 			Genesis: system.Genesis{Tokens: []system.Token{{Name: "admin", SecretHash: system.HashSecret(AdminToken), Admin: true}}},
