@@ -92,5 +92,7 @@ a leader whose links are only degraded.
 
 ## Unexplained
 
+A later [audit](fault-test-audit.md) found the cause of this, and judged the test changes above.
+
 Once, in `corrupt-all`, a voter took 13.9 s to serve every key again. It took at most 4.2 s in five more runs, and the
 slow run's logs were not kept. `--keep` exists because of that.

@@ -1,12 +1,27 @@
 package store
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/block/blocktest"
 )
+
+func TestRequestIDsLastTenMinutesOfFastBlockTime(t *testing.T) {
+	t.Parallel()
+	chain, s := blocktest.NewChain(), openStore(t, Options{Directory: t.TempDir(), Voter: true})
+	// The first period outlasts any hold after the step from the empty store's time.
+	for second := range 1801 {
+		chain.Time += int64(1100 * time.Millisecond)
+		requireNoError(t, s.Apply(chain.SealBody(&block.Body{Transactions: []block.Transaction{{Index: chain.Head.Index, RequestID: strconv.Itoa(second)}}})))
+	}
+	for id, expected := range map[string]bool{"900": false, "1200": true} {
+		_, found := s.FindRequest(id)
+		requireEqual(t, "request of second "+id+" found", found, expected)
+	}
+}
 
 func TestRequestIDsSurviveJumpOfBlockTime(t *testing.T) {
 	t.Parallel()

@@ -140,3 +140,14 @@ func describeStaleness(read *checker.Read) string {
 		return "a staleness of " + read.Staleness.String()
 	}
 }
+
+// expectNoElection requires every voter to stay in its term during action.
+func (r *run) expectNoElection(action func()) {
+	expected := r.getStatus(r.waitForLeader()).Term
+	action()
+	for _, voter := range r.voters {
+		if term := r.getStatus(voter).Term; term != expected {
+			r.abortRun("%s is in term %d, expected no election after term %d", voter, term, expected)
+		}
+	}
+}

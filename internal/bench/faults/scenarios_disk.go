@@ -70,6 +70,13 @@ func rollBackTwoWriteHolders(r *run) {
 	r.expectWaitForIntactHolder(holders[:1], holders[1:], others)
 }
 
+func emptyTwoWriteHolders(r *run) {
+	holders, others := r.commitOnBareMajority()
+	r.emptyData(holders[1])
+	r.emptyData(holders[2])
+	r.expectWaitForIntactHolder(holders[:1], holders[1:], others)
+}
+
 // rollBackMachine leaves one other holder reachable, without which the rollback is undetectable.
 func rollBackMachine(r *run) {
 	holders, others := r.commitOnBareMajority()

@@ -193,6 +193,43 @@ func restartWithMovedClocks(r *run) {
 	}
 }
 
+// restartWithLeaderClockAhead models a power outage after which two hardware clocks are wrong.
+func restartWithLeaderClockAhead(r *run) {
+	const maxRestartCount = 10
+	hasKey := func(key string) bool {
+		var page struct{ Items []struct{} }
+		_, err := r.fetchJSON(r.replicas[0], "/v1/scan?prefix="+key, &page)
+		r.requireNoError(err)
+		return len(page.Items) > 0
+	}
+	r.runEpilog("put", "expiry/long", "value", "--ttl", "30m")
+	r.runEpilog("put", "expiry/short", "value", "--ttl", observationDuration.String())
+	ahead := r.listVotersFromLeader()[:2]
+	r.setClockOffset(time.Hour, ahead...)
+	for restartCount := 0; restartCount == 0 || !slices.Contains(ahead, r.waitForLeader()); restartCount++ {
+		if restartCount == maxRestartCount {
+			r.abortRun("none of %v led after %d restarts", ahead, restartCount)
+		}
+		r.killNodes(r.voters...)
+		r.startNodes(r.voters...)
+		r.waitForRecovery(r.listNodes()...)
+	}
+	r.runLoad(observationDuration + checker.FreshnessBound)
+	if hasLong, hasShort := hasKey("expiry/long"), hasKey("expiry/short"); !hasLong || hasShort {
+		r.reportFailure("the unexpired key exists: %t, and the expired one: %t; expected true and false", hasLong, hasShort)
+	}
+}
+
+func loseManyPackets(r *run) {
+	path := emulatedPath
+	path.Loss = 0.2
+	r.expectNoElection(func() {
+		r.setPaths(r.listNodes(), path)
+		r.expectFreshReads(time.Minute, r.listNodes()...)
+	})
+	r.restoreLinks(r.listNodes()...)
+}
+
 func removeParents(r *run) {
 	for _, replica := range r.shuffleNodes(r.replicas)[:4] {
 		peers := excludeNodes(r.listNodes(), replica)

@@ -94,17 +94,27 @@ func restartEachNode(r *run) {
 // exceedRetention pauses a voter and a replica, so that their watches stay open across the snapshot.
 func exceedRetention(r *run) {
 	// Beside the block log, the Raft log and gossip's memory must lose the missed blocks.
-	const gossipWindowDuration = 6 * time.Second
 	nodes := []*node{r.listVotersFromLeader()[1], r.replicas[0]}
 	r.pauseNodes(nodes...)
 	r.runLoad(signalDelay)
 	missedIndex := r.waitForCommit(r.replicas[1])
 	r.overflowRaftLog(r.replicas[1])
 	r.runLoad(gossipWindowDuration)
-	for _, source := range excludeNodes(r.listNodes(), nodes...) {
+	r.waitForCompaction(missedIndex, excludeNodes(r.listNodes(), nodes...))
+	r.resumeNodes(nodes...)
+	r.waitForSnapshots(nodes)
+}
+
+// gossipWindowDuration exceeds the time for which gossip keeps a block in memory.
+const gossipWindowDuration = 6 * time.Second
+
+func (r *run) waitForCompaction(missedIndex uint64, sources []*node) {
+	for _, source := range sources {
 		r.waitUntil(recoveryTimeout, source.Name+" has trimmed the missed log", func() bool { return r.isCompacted(source, missedIndex) })
 	}
-	r.resumeNodes(nodes...)
+}
+
+func (r *run) waitForSnapshots(nodes []*node) {
 	r.waitForRecovery(nodes...)
 	for _, n := range nodes {
 		r.waitUntil(recoveryTimeout, n.Name+" reports a snapshot", func() bool { return r.getStatus(n).SnapshotsInstalled > 0 })
@@ -141,4 +151,17 @@ func (r *run) isCompacted(n *node, index uint64) bool {
 func stopWrites(r *run) {
 	defer r.workload.PauseWrites()()
 	r.expectFreshReads(2*observationDuration, r.listNodes()...)
+}
+
+// rejoinManyReplicas leaves it to the freshness check that the other nodes do not stall.
+func rejoinManyReplicas(r *run) {
+	sources, returning := r.replicas[:defaultReplicaCount], r.replicas[defaultReplicaCount:]
+	r.expectNoElection(func() {
+		r.killNodes(returning...)
+		missedIndex := r.waitForCommit(sources[0])
+		r.runLoad(gossipWindowDuration)
+		r.waitForCompaction(missedIndex, excludeNodes(r.listNodes(), returning...))
+		r.startNodes(returning...)
+		r.waitForSnapshots(returning)
+	})
 }
