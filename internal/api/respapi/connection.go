@@ -49,7 +49,7 @@ func (s *Server) serveSocket(accepted net.Conn) {
 		c.socket = tls.Server(accepted, s.config.TLS)
 	}
 	_, hasDescriptor := c.socket.(syscall.Conn)
-	c.canUseEventLoop = hasEventLoops && hasDescriptor && variant != "goroutine"
+	c.canUseEventLoop = hasEventLoops && hasDescriptor
 	for c.serveWithBlockingIO() && c.input.reserveSpace(busyReadSize) == nil {
 		c.mustNotWait = true
 		c.canUseEventLoop = s.eventLoops.serveConnection(c) == nil && s.draining.Err() == nil

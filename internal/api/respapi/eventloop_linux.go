@@ -92,9 +92,7 @@ func (g *eventLoopGroup) addMember(member *loopMember) error {
 // runLoop returns once the loop has no members.
 func (g *eventLoopGroup) runLoop(loop *eventLoop, server *Server) {
 	defer unix.Close(loop.epollDescriptor)
-	if variant != "noslice" {
-		shortenTimeSlice()
-	}
+	shortenTimeSlice()
 	var events [maxEventsPerWait]unix.EpollEvent
 	var ready [maxEventsPerWait]*loopMember
 	for {

@@ -70,9 +70,6 @@ func (s *Server) newBuffer() buffer { return buffer{budgetUsed: &s.budgetUsed} }
 // Serve accepts connections until Shutdown or Close, and then returns net.ErrClosed.
 func (s *Server) Serve(listener net.Listener) error {
 	context.AfterFunc(s.draining, func() { listener.Close() })
-	if variant == "redcon" && s.config.IsLocal {
-		return s.serveWithRedcon(listener)
-	}
 	s.startMutex.Lock()
 	if s.draining.Err() != nil {
 		s.startMutex.Unlock()
