@@ -60,8 +60,9 @@ Those 8 cores also generate the keys, replicate and run the writer, and each rea
 | One write to 10,000 HTTP watchers, twice a second, 4 cores | 85 / 312 / 371 |
 | The same on 1 core, which it saturates | 441 / 7,054 / 8,389 |
 
-Latency during snapshot serving is **not measured**. In that run (0.18 / 2.1 / 4.5) the voter served all but 6 MB. The case now
-limits the voter's uplink, and has not been repeated at full size.
+Latency during snapshot serving is **not measured**. In that run (0.18 / 2.1 / 4.5) the voter served all but 6 MB. With the voter's
+uplink limited to 60 Mbit/s and a tenth of the data, the voter still served everything, in 23 s. Before the roster had 30
+absent sites, the replica did serve a small snapshot, so they probably keep the receiver from finding the one live replica.
 
 | Restart to serving, s, one run | Epilog | Valkey | etcd |
 |---|---|---|---|

@@ -27,17 +27,16 @@ func (b *benchmark) measureLatencies(ctx context.Context) error {
 		name       string
 		systems    []string
 		roundCount int
-		prepare    func(*target, context.Context) error
 		activity   activityFunc
 	}{
-		{"latency-apply", []string{Epilog, Valkey}, b.RoundCount, nil, waitForDuration},
-		{"latency-snapshot", []string{Epilog}, 1, (*target).limitVoterUplink, waitForSnapshot},
-		{"latency-checkpoint", []string{Epilog}, 1, (*target).shortenRetention, waitForCheckpoint},
+		{"latency-apply", []string{Epilog, Valkey}, b.RoundCount, waitForDuration},
+		{"latency-snapshot", []string{Epilog}, 1, waitForSnapshot},
+		{"latency-checkpoint", []string{Epilog}, 1, waitForCheckpoint},
 	} {
 		targets := b.selectTargets(selected.name, selected.systems...)
 		err := assignCores(ctx, targets, latencyCoreCount)
-		if err == nil && len(targets) > 0 && selected.prepare != nil {
-			err = selected.prepare(targets[0], ctx)
+		if err == nil && len(targets) > 0 && selected.name == "latency-checkpoint" {
+			err = targets[0].shortenRetention(ctx)
 		}
 		if err == nil {
 			err = b.runRounds(ctx, selected.name, latencyCoreCount, selected.roundCount, targets, measureLatencyDuring(selected.activity))
@@ -85,16 +84,7 @@ func (t *target) shortenRetention(ctx context.Context) error {
 	if err := t.warmUp(ctx); err != nil {
 		return err
 	}
-	return t.restartPrimary(ctx, shortRetention)
-}
-
-// limitVoterUplink leaves most of a snapshot for the measured replica to serve.
-func (t *target) limitVoterUplink(ctx context.Context) error {
-	return t.restartPrimary(ctx, "--uplink-mbit=60")
-}
-
-func (t *target) restartPrimary(ctx context.Context, argument string) error {
-	if err := t.restartNode(t.primary, t.benchmark.otherNodeCPUs, argument); err != nil {
+	if err := t.restartNode(t.primary, t.benchmark.otherNodeCPUs, shortRetention); err != nil {
 		return err
 	}
 	return t.waitUntilCurrent(ctx, t.replica)
