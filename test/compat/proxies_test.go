@@ -127,7 +127,7 @@ func TestHAProxyFollowsARenderedMap(t *testing.T) {
 
 func TestEmbeddedReplicaIsASiteOfTheFleet(t *testing.T) {
 	p := prepareProxy(t, "edge/", "nginx-lua/rules.jsonl")
-	program, deployment := filepath.Join(t.TempDir(), "proxy"), devcluster.BuildDeploymentPath(p.Description.Directory)
+	program, deployment := filepath.Join(t.TempDir(), "proxy"), devcluster.BuildDeploymentPath(p.Directory)
 	if output, err := exec.Command("go", "-C", repositoryRoot, "build", "-buildvcs=false", "-o", program, "./examples/embedded-replica").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -70,10 +71,7 @@ func TestGoRedisReadsItsOwnWritesOverAUnixSocket(t *testing.T) {
 				t.Fatalf("%v after a write with error %v, expected %q", actual, err, value)
 			}
 		}
-		var keys []string
-		for cursor := client.Scan(ctx, 0, "p/*", 10).Iterator(); cursor.Next(ctx); {
-			keys = append(keys, cursor.Val())
-		}
+		keys := slices.Collect(client.Scan(ctx, 0, "p/*", 10).Iterator().Vals(ctx))
 		if count, err := client.Del(ctx, append(keys, "absent")...).Result(); count != roundCount*keysPerRound {
 			t.Fatalf("DEL of the scanned keys = %d, %v, expected %d", count, err, roundCount*keysPerRound)
 		}
