@@ -33,7 +33,7 @@ const (
 	ChannelGossip Channel = iota
 	ChannelMembership
 	ChannelRaft
-	ChannelRecovery
+	_ // Unassigned.
 	ChannelForward
 	ChannelCatchup
 	ChannelFleet
