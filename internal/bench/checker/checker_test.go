@@ -182,6 +182,37 @@ func TestCheckHistoryRejectsInvalidHistories(t *testing.T) {
 	}
 }
 
+func TestFreshnessCoversFailedReads(t *testing.T) {
+	// Index 3 was acknowledged at 11 s, and index 5 first seen at 25 s.
+	for _, test := range []struct {
+		query     Query
+		errorCode string
+		isAllowed bool
+	}{
+		{Query{}, "no_response", false},
+		{Query{}, "not_sent", false},
+		{Query{}, "internal", false},
+		{Query{}, "too_stale", false},
+		{Query{}, "compacted", false},
+		{Query{MaxStaleness: FreshnessBound}, "too_stale", false},
+		{Query{MaxStaleness: time.Second}, "too_stale", true},
+		{Query{MinIndex: 3}, "index_not_reached", false},
+		{Query{MinIndex: 5}, "index_not_reached", true},
+		{Query{MinIndex: 2}, "history_mismatch", false},
+		{Query{MinIndex: 3}, "history_mismatch", true},
+		{Query{ExactIndex: 2}, "compacted", true},
+		{Query{Linearizable: true}, "no_quorum", true},
+	} {
+		history := buildValidHistory()
+		addRestore(history)
+		history.Connected = []Period{{"node-1", 0, time.Minute}}
+		addRead(history, 26, test.query, 0).ErrorCode = test.errorCode
+		if report := CheckHistory(history); (report.Violations[Freshness].Count == 0) != test.isAllowed {
+			t.Errorf("%s for %+v: expected isAllowed = %t:\n%s", test.errorCode, test.query, test.isAllowed, report)
+		}
+	}
+}
+
 func TestLoadHistoryReturnsSavedHistory(t *testing.T) {
 	expected, path := buildValidHistory(), filepath.Join(t.TempDir(), "history.json.gz")
 	expected.Reads[0].Staleness = new(time.Duration(0))

@@ -163,6 +163,10 @@ type Restore struct {
 	BackupIndex, FirstIndex uint64
 }
 
+func (r Restore) hasLostIndex(index uint64) bool {
+	return r.BackupIndex < index && index < r.FirstIndex
+}
+
 // ParseRequestID returns the ID of the request that wrote value.
 func ParseRequestID(value string) string {
 	id, _, _ := strings.Cut(value, ":")

@@ -20,8 +20,8 @@ func (a *analysis) checkRead(read *Read) {
 		return period.Node == read.Node && period.Start+FreshnessBound <= read.Start && read.End <= period.End
 	})
 	if read.ErrorCode != "" {
-		if isConnected && read.ErrorCode == "not_ready" && !read.Linearizable {
-			a.addViolation(Freshness, "%s failed on a connected node: %s", read.describe(), read.ErrorMessage)
+		if isConnected && !a.isErrorAllowed(read) {
+			a.addViolation(Freshness, "%s failed on a connected node: %s: %s", read.describe(), read.ErrorCode, read.ErrorMessage)
 		}
 		return
 	}
@@ -52,6 +52,26 @@ func (a *analysis) checkRead(read *Read) {
 	}
 }
 
+// isErrorAllowed reports whether a node that keeps the freshness promise may fail read as it did.
+func (a *analysis) isErrorAllowed(read *Read) bool {
+	if read.Linearizable {
+		return true // It needs a leader, which a connected node need not reach.
+	}
+	requiredIndex := max(read.MinIndex, read.ExactIndex)
+	switch read.ErrorCode {
+	case "too_stale":
+		return 0 < read.MaxStaleness && read.MaxStaleness < FreshnessBound
+	case "compacted":
+		return read.ExactIndex != 0
+	case "history_mismatch":
+		return slices.ContainsFunc(a.Restores, func(restore Restore) bool { return restore.hasLostIndex(requiredIndex) })
+	case "index_not_reached":
+		return requiredIndex > a.timeline.getIndexBefore(read.Start-FreshnessBound)
+	default:
+		return false
+	}
+}
+
 // getStalenessBound returns the staleness that a successful read stated or implied.
 func (a *analysis) getStalenessBound(read *Read) (time.Duration, bool) {
 	if read.Staleness == nil {
@@ -65,7 +85,7 @@ func (a *analysis) getStalenessBound(read *Read) (time.Duration, bool) {
 
 func (a *analysis) checkLostIndex(read *Read) {
 	for _, restore := range a.Restores {
-		if restore.BackupIndex < read.MinIndex && read.MinIndex < restore.FirstIndex && read.Index >= restore.FirstIndex {
+		if restore.hasLostIndex(read.MinIndex) && read.Index >= restore.FirstIndex {
 			a.addViolation(MinIndex, "%s accepted min_index %d, which a restore lost", read.describe(), read.MinIndex)
 		}
 	}
