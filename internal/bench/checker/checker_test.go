@@ -89,6 +89,12 @@ func TestCheckHistoryAcceptsValidHistories(t *testing.T) {
 			h.Connected = []Period{{"node-1", 0, time.Minute}}
 			addRead(h, 15, Query{ExactIndex: 2}, 2)
 		},
+		"past etcd revision without a leader": func(h *History) {
+			h.Connected = []Period{{"node-1", 0, time.Minute}}
+			read := addRead(h, 15, Query{ExactIndex: 2}, 0)
+			read.Protocol, read.ErrorCode = "etcd", "no_response"
+			addRead(h, 15, Query{}, 3).Protocol = "etcd"
+		},
 		"restore": func(h *History) {
 			addRestore(h)
 			addRead(h, 70, Query{Keys: []string{"r"}, Linearizable: true, MinIndex: 2}, 2).Index = 1000

@@ -54,8 +54,11 @@ func (a *analysis) checkRead(read *Read) {
 
 // isErrorAllowed reports whether a node that keeps the freshness promise may fail read as it did.
 func (a *analysis) isErrorAllowed(read *Read) bool {
-	if read.Linearizable {
-		return true // It needs a leader, which a connected node need not reach.
+	// A connected node need not reach the leader. The workload's etcd reads of a
+	// past revision are not serializable, so they can need the leader too.
+	isLeaderError := read.ErrorCode == "no_quorum" || read.ErrorCode == "no_response"
+	if read.Linearizable || read.Protocol == "etcd" && read.ExactIndex != 0 && isLeaderError {
+		return true
 	}
 	requiredIndex := max(read.MinIndex, read.ExactIndex)
 	switch read.ErrorCode {
