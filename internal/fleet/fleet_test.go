@@ -18,6 +18,7 @@ import (
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 	"github.com/hulvane/epilog/internal/wire"
 )
@@ -180,6 +181,29 @@ func TestVerifyComparesOneIndex(t *testing.T) {
 	f.applyBlock(f.chain.SealOps(blocktest.Put("b", "3")), f.nodes[0])
 	f.applyBlock(fork.SealOps(blocktest.Put("b", "4")), f.nodes[1:]...)
 	expectVerdicts(time.Minute, "different: equal different different")
+}
+
+func TestVerifySurvivesTimeoutOfAnEarlierCall(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 2, 2)
+	requireEqualVerdict := func() {
+		if result, err := f.nodes[0].VerifyState(t.Context()); err != nil || result.Verdict != apitypes.VerdictEqual {
+			t.Fatalf("result %+v, %v, expected the verdict equal", result, err)
+		}
+	}
+	requireEqualVerdict()
+	remote := f.nodes[1].config.Endpoint
+	remote.SetIsolated(true)
+	go func() {
+		// The messages fill the send window, and the call fails with them after 5 s.
+		for range 1000 {
+			_ = f.nodes[0].config.Endpoint.SendMessage(remote.LocalAddress(), transport.ChannelFleet, make([]byte, 8<<10))
+		}
+		_, _ = f.nodes[0].config.Endpoint.Call(t.Context(), remote.LocalAddress(), transport.ChannelFleet, nil)
+		remote.SetIsolated(false)
+	}()
+	time.Sleep(4500 * time.Millisecond)
+	requireEqualVerdict()
 }
 
 func TestVerifyComparesPolicies(t *testing.T) {

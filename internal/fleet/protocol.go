@@ -59,9 +59,9 @@ func decodeRequest(encoded []byte) (request, error) {
 
 // callSite returns a reader of what the method of r returned at target.
 func (f *Fleet) callSite(ctx context.Context, target *site, r request) (*wire.Reader, error) {
+	start := time.Now()
 	response, err := f.sendRequest(ctx, target, r)
-	if errcode.Of(err) == errcode.Internal && !errors.Is(err, transport.ErrNotSent) && ctx.Err() == nil {
-		// The first call after a site restarts fails, because its session is gone.
+	if isRetryable(err, time.Since(start)) && ctx.Err() == nil {
 		response, err = f.sendRequest(ctx, target, r)
 	}
 	if err != nil {
@@ -73,6 +73,19 @@ func (f *Fleet) callSite(ctx context.Context, target *site, r request) (*wire.Re
 		return nil, fmt.Errorf("the node at %s is called %.128q", target.address, name)
 	}
 	return reader, nil
+}
+
+// isRetryable reports whether a call that failed after duration may have met a
+// site that has just returned.
+func isRetryable(err error, duration time.Duration) bool {
+	// minProbeDuration spans two retransmissions. A request that failed sooner
+	// may have been queued behind older traffic, and shared its timeout.
+	const minProbeDuration = 2 * time.Second
+	if errors.Is(err, transport.ErrNotSent) {
+		return errors.Is(err, transport.ErrUnreachable) && duration < minProbeDuration
+	}
+	// The first call after a site restarts fails, because its session is gone.
+	return errcode.Of(err) == errcode.Internal
 }
 
 func (f *Fleet) sendRequest(ctx context.Context, target *site, r request) ([]byte, error) {
