@@ -6,7 +6,7 @@ overlapped each other; the load average reached 275. No completed check found a 
 | Commit | Run | Result |
 |---|---|---|
 | 6e91ddc | Simulator, 2,000 seeds | All passed |
-| 6e91ddc | `island` | PASS |
+| 6e91ddc | `island` | Passed, in 1,751 s |
 | 6e91ddc | The other 43 scenarios, seed 1 | 42 passed; **`overload` failed** |
 | 6e91ddc | The same without `small-island`, seed 2, saving every history | 41 passed; **`overload` failed** |
 | ca3bae7 | 43 scenarios, seed 1, with the stricter `freshness` | 41 passed; **`pause-three-voters` and `bare-majority-of-peers` failed** |
