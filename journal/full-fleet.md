@@ -39,3 +39,18 @@ fetch short gaps in order from current replicas, stop polling once nothing is mi
 reports alive, and pause a checkpoint while behind. They pass their tests and 200 simulator seeds, but were never run on
 the fleet, so they are kept as [patches](experiments/rejoin-patches) and not applied. The first raises the copies that
 enter a region from 4.5 to 150 in the model.
+
+## Forty minutes behind, with the full data
+
+[The report](reports/full-data-outage.txt), at 682d703, **failed**: three of twelve returning replicas were not current after
+five minutes. The other 39 nodes had the expected digest. One replica alone needed 142 s and a voter 91 s. Each fetched
+1.2 GB, against 0.83 GB when we had rehearsed with emptied replicas just after a start, which hid two more costs: a replica
+keeps its old state until the switch, so its disk peaked at 12.5 GiB, and read p99 on the one-core hosts reached 5 s in that
+window. Whether those reads were at sources or at receivers is not known.
+
+## On seven separate hosts, from the Debian package
+
+- All seven exports of the imported 4M keys had the input file's SHA-256. One was repeated, because we had stopped its node
+  in mid-export; the command reported that as an error.
+- Power loss under `epilog-bench check`: two voters, then all five twice. It passed, with 4,860 acknowledged writes.
+- A rolling restart of all seven nodes failed none of 1,048 `epilog put` commands.
