@@ -1,7 +1,8 @@
 package checker
 
 import (
-	"strings"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -78,6 +79,7 @@ func (a *analysis) collectRegisterReads() registerHistories {
 // collectRegisterWrites adds the writes to the keys in histories. A request with
 // an unknown outcome counts only if a client saw its effect.
 func (a *analysis) collectRegisterWrites(histories registerHistories) {
+	sortedKeys := slices.Sorted(maps.Keys(histories))
 	for _, request := range a.Requests {
 		var end time.Duration
 		if acknowledged := request.FindAttempt(Committed); acknowledged != nil {
@@ -87,14 +89,15 @@ func (a *analysis) collectRegisterWrites(histories registerHistories) {
 		} else {
 			continue
 		}
-		for key := range histories {
-			if value, isWritten := findWrittenValue(request.Ops, key); isWritten {
-				step := registerStep{newValue: &value}
-				if request.Condition != nil && request.Condition.Key == key {
-					step.requiredValue = &request.Condition.Value
-				}
-				histories.addStep(key, step, request.Attempts[0].Start, end)
+		for key, value := range computeWrittenValues(request.Ops, sortedKeys) {
+			if histories[key] == nil {
+				continue
 			}
+			step := registerStep{newValue: &value}
+			if request.Condition != nil && request.Condition.Key == key {
+				step.requiredValue = &request.Condition.Value
+			}
+			histories.addStep(key, step, request.Attempts[0].Start, end)
 		}
 	}
 	for _, restore := range a.Restores {
@@ -102,13 +105,4 @@ func (a *analysis) collectRegisterWrites(histories registerHistories) {
 			histories.addStep(key, registerStep{newValue: new(a.model.getVersion(key, restore.BackupIndex).value)}, restore.Start, restore.End)
 		}
 	}
-}
-
-func findWrittenValue(ops []Op, key string) (value string, isWritten bool) {
-	for _, op := range ops {
-		if op.Key == key || op.Kind == DeletePrefix && strings.HasPrefix(key, op.Key) {
-			value, isWritten = op.Value, true
-		}
-	}
-	return value, isWritten
 }

@@ -24,7 +24,8 @@ func (v version) matchesItem(item Item) bool {
 // model is a multi-version store built by replaying the committed requests.
 type model struct {
 	// versions of a key ascend by fromIndex, and the first is absent from index 0.
-	versions   map[string][]version
+	versions map[string][]version
+	// sortedKeys are the keys that any committed request names.
 	sortedKeys []string
 	// effectDigests holds DigestOps of each transaction's net effect.
 	effectDigests map[uint64]uint64
@@ -60,19 +61,25 @@ func (m *model) applyRestore(restore Restore) {
 	}
 }
 
-func (m *model) applyOps(index uint64, ops []Op) {
+// computeWrittenValues returns the value that ops leave in each key that they
+// write. A prefix delete writes those of sortedKeys that it covers.
+func computeWrittenValues(ops []Op, sortedKeys []string) map[string]string {
 	values := map[string]string{}
 	for _, op := range ops {
 		if op.Kind != DeletePrefix {
 			values[op.Key] = op.Value
 			continue
 		}
-		for _, key := range m.listKeys(op.Key) {
+		for _, key := range selectKeys(sortedKeys, op.Key) {
 			values[key] = ""
 		}
 	}
+	return values
+}
+
+func (m *model) applyOps(index uint64, ops []Op) {
 	var effects []Op
-	for key, value := range values {
+	for key, value := range computeWrittenValues(ops, m.sortedKeys) {
 		if value != "" {
 			effects = append(effects, Op{Put, key, value})
 			m.versions[key] = append(m.versions[key], version{index, index, value})
@@ -84,10 +91,10 @@ func (m *model) applyOps(index uint64, ops []Op) {
 	m.effectDigests[index] = DigestOps(effects)
 }
 
-// listKeys returns the keys under prefix that any committed request names.
-func (m *model) listKeys(prefix string) []string {
-	start, _ := slices.BinarySearch(m.sortedKeys, prefix)
-	rest := m.sortedKeys[start:]
+// selectKeys returns those of sortedKeys that start with prefix.
+func selectKeys(sortedKeys []string, prefix string) []string {
+	start, _ := slices.BinarySearch(sortedKeys, prefix)
+	rest := sortedKeys[start:]
 	return rest[:sort.Search(len(rest), func(i int) bool { return !strings.HasPrefix(rest[i], prefix) })]
 }
 
@@ -108,7 +115,7 @@ func (m *model) getVersion(key string, index uint64) version {
 func (m *model) listClaims(read *Read) []Item {
 	keys := read.Keys
 	if len(keys) == 0 {
-		keys = m.listKeys(read.Prefix)
+		keys = selectKeys(m.sortedKeys, read.Prefix)
 	}
 	isPresent := make(map[string]bool, len(read.Items))
 	for _, item := range read.Items {
