@@ -2,8 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"sync"
@@ -22,8 +20,6 @@ const (
 	maintenanceRetryDelay = 2 * time.Second
 	// scrubInterval also bounds the delay before a local repair.
 	scrubInterval = time.Second
-	// urgentDeltaLoad ends jitter and pacing: writes are outrunning the checkpoint.
-	urgentDeltaLoad = 1.5
 )
 
 // Run writes checkpoints, trims the log, scrubs files and repairs what local
@@ -78,74 +74,6 @@ func (s *Store) sortNewKeys() {
 	for i := range snapshots {
 		snapshots[i].SortKeys()
 	}
-}
-
-func (g *generation) isCheckpointPending() bool {
-	return g.mark.position.Sequence > g.base.oldest.Sequence
-}
-
-// measureDeltaLoad returns the size of the changes since the base, as a fraction
-// of the size that warrants a checkpoint. The limits grow with the base, so the
-// bytes that checkpoints write stay proportional to the bytes applied.
-func (s *Store) measureDeltaLoad() (load float64, isCheckpointPending bool) {
-	const (
-		minFileLimit, minMemoryLimit = 256 << 20, 64 << 20
-		memoryPerBaseKey             = 48
-		blockLimit                   = 500_000 // A day and a half of heartbeats.
-	)
-	g := s.lockGeneration()
-	defer s.applyMutex.Unlock()
-	return max(
-		float64(g.frames.getSize())/float64(max(minFileLimit, g.base.size/2)),
-		float64(g.measureLayerMemory())/float64(max(minMemoryLimit, memoryPerBaseKey*g.base.userKeyCount)),
-		float64(g.head.Sequence-g.base.oldest.Sequence)/blockLimit,
-	), g.isCheckpointPending()
-}
-
-// NeedsCheckpoint reports whether the leader should mark a checkpoint early: the
-// delta is large, and no checkpoint is waiting to be written.
-func (s *Store) NeedsCheckpoint() bool {
-	load, isPending := s.measureDeltaLoad()
-	return load >= 1 && !isPending
-}
-
-// IsBacklogged reports whether writes have outrun the pending checkpoint so far
-// that bulk writes should wait for it.
-func (s *Store) IsBacklogged() bool {
-	load, isPending := s.measureDeltaLoad()
-	return load >= 2*urgentDeltaLoad && isPending
-}
-
-// waitUnlessUrgent sleeps until deadline, or until a checkpoint cannot wait.
-func (s *Store) waitUnlessUrgent(ctx context.Context, deadline time.Time) {
-	for time.Now().Before(deadline) {
-		if load, _ := s.measureDeltaLoad(); load >= urgentDeltaLoad || !syncutil.Sleep(ctx, min(time.Until(deadline), maintenanceInterval)) {
-			return
-		}
-	}
-}
-
-func (s *Store) maintainCheckpoints(ctx context.Context) error {
-	if s.Damaged() != nil {
-		return nil
-	}
-	err := s.dropOldCheckpoints()
-	if _, isPending := s.measureDeltaLoad(); !isPending {
-		return err
-	}
-	s.waitUnlessUrgent(ctx, time.Now().Add(rand.N(max(s.options.CheckpointJitter, 1))))
-
-	// A replica rewrites 3 GB in a minute with about a third of a core, and any
-	// base within two. Voters are faster, because the certificate waits for them.
-	bytesPerSecond := max(48<<20, s.Acquire().base.size/120)
-	if s.options.Voter {
-		bytesPerSecond *= 2
-	}
-	chunkStartedAt := time.Now()
-	return errors.Join(err, s.writeCheckpoint(ctx, defaultCheckpointStep, func(size int) {
-		s.waitUnlessUrgent(ctx, chunkStartedAt.Add(time.Duration(size)*time.Second/time.Duration(bytesPerSecond)))
-		chunkStartedAt = time.Now()
-	}))
 }
 
 // selectCheckpoints returns the checkpoints worth keeping at block time now. A
