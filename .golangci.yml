@@ -5,6 +5,7 @@ linters:
     - bodyclose
     - depguard
     - errorlint
+    - forbidigo
     - gocritic
     - misspell
     - nolintlint
@@ -22,6 +23,10 @@ linters:
               desc: a false suspicion must not be able to cause an election
             - pkg: github.com/hulvane/epilog/internal/gossip
               desc: gossip must not be able to cause an election or change the voter set
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: it can crash under -race; call virtualtime.RunTest
   exclusions:
     presets:
       - std-error-handling

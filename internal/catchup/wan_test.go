@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/hulvane/epilog/internal/bench/dataset"
@@ -15,6 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
@@ -41,7 +41,7 @@ func TestCatchUpOverLossyLinks(t *testing.T) {
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				data := dataset.Dataset{Seed: 1, KeyCount: *keyCount, MeanItemSize: 750}
 				cluster := startLossyCluster(t, data, test.sourceRegion, test.needsSnapshot)
 				var receivers []*testNode

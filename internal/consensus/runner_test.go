@@ -14,12 +14,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/block/blocktest"
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
@@ -321,7 +321,7 @@ var lossDuration = flag.Duration("loss-duration", 5*time.Second, "virtual time a
 // 140 ms from the first voter.
 func TestRunnerOnLossyWAN(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		c := newRunnerCluster(t, 0)
 		c.isInMemory = true
 		for _, delay := range []time.Duration{5, 5, 25, 35, 65} {

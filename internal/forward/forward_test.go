@@ -4,13 +4,13 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 	"github.com/hulvane/epilog/internal/txn"
 )
@@ -41,7 +41,7 @@ func TestWriteAcrossLeaderChange(t *testing.T) {
 		{"no response, then overloaded", true, errcode.Overloaded, errcode.OutcomeUnknown},
 	}
 	for _, test := range tests {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			network := transporttest.NewNetwork(t)
 			first, second := network.Listen("first", peer.Voter), network.Listen("second", peer.Voter)
 			var silentID atomic.Value
@@ -77,7 +77,7 @@ func TestWriteAcrossLeaderChange(t *testing.T) {
 }
 
 func TestUnreachableLeaderIsDefiniteRefusal(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		network := transporttest.NewNetwork(t)
 		site, leader := network.Listen("site", peer.Replica), network.Listen("leader", peer.Voter)
 		leader.SetIsolated(true)

@@ -6,11 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/hashicorp/memberlist"
 
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/wire"
 )
 
@@ -19,7 +19,7 @@ var fleetSize = flag.Int("nodes", 20, "number of nodes in the fleet tests")
 func TestLossCausesNoDeath(t *testing.T) {
 	for _, loss := range []float64{0.05, 0.2} {
 		t.Run(fmt.Sprint(loss), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				const duration = 10 * time.Minute
 				fleet := startFleet(t, *fleetSize, loss)
 				t.Log("converged after", fleet.waitForAliveCount(fleet.nodes, *fleetSize, 5*time.Minute))
@@ -43,7 +43,7 @@ func TestLossCausesNoDeath(t *testing.T) {
 func TestHealedPartitionRevivesEveryMember(t *testing.T) {
 	for _, duration := range []time.Duration{time.Minute, 3 * time.Minute, 15 * time.Minute} {
 		t.Run(duration.String(), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtualtime.RunTest(t, func(t *testing.T) {
 				fleet := startFleet(t, *fleetSize, 0.05)
 				fleet.waitForAliveCount(fleet.nodes, *fleetSize, 5*time.Minute)
 				fleet.setSide(fleet.nodes[*fleetSize*7/10:], 1)
@@ -66,7 +66,7 @@ func TestHealedPartitionRevivesEveryMember(t *testing.T) {
 }
 
 func TestRestartedIslandRejoinsWithoutSeeds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		fleet := startFleet(t, 10, 0.05)
 		seeds, mainland, island := fleet.nodes[:2], fleet.nodes[2:7], fleet.nodes[7:]
 		fleet.waitForAliveCount(fleet.nodes, 10, time.Minute)

@@ -3,8 +3,9 @@ package node
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 )
 
 func TestSelectClockOffset(t *testing.T) {
@@ -21,7 +22,7 @@ func TestSelectClockOffset(t *testing.T) {
 		"no majority answers":         {[]time.Duration{-hour}, -hour},
 	}
 	for name, test := range tests {
-		synctest.Test(t, func(t *testing.T) {
+		virtualtime.RunTest(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), clockTolerance)
 			defer cancel()
 			offsets := make(chan time.Duration, len(test.offsets))

@@ -12,8 +12,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 )
 
 func TestPlainTextNeedsLoopback(t *testing.T) {
@@ -38,7 +39,7 @@ func writeCertificate(t *testing.T, certificatePath, keyPath string, serial int6
 }
 
 func TestCertificateIsReloaded(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		certificatePath, keyPath := filepath.Join(t.TempDir(), "cert.pem"), filepath.Join(t.TempDir(), "key.pem")
 		writeCertificate(t, certificatePath, keyPath, 1)
 		config, err := loadTLSConfig(certificatePath, keyPath, slog.New(slog.DiscardHandler))

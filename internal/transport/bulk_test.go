@@ -9,10 +9,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
@@ -169,7 +169,7 @@ func TestBulkFillsLinkWithoutQueueing(t *testing.T) {
 	for _, scenario := range listBulkScenarios() {
 		t.Run(scenario.String(), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, scenario.checkDownload)
+			virtualtime.RunTest(t, scenario.checkDownload)
 		})
 	}
 }

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
@@ -33,7 +33,7 @@ func (c *burstCounter) countPacket(from, _ netip.AddrPort, packet []byte) (isDro
 
 func TestBulkBatchesPacketsDespiteSchedulingDelay(t *testing.T) {
 	const sourceCount, callsPerSource, linkBitsPerSecond, duration = 8, 2, 200e6, 3 * time.Second
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		network, counter := transporttest.NewNetwork(t), &burstCounter{lastSentAt: map[netip.AddrPort]time.Time{}}
 		network.SetConditions(transporttest.Conditions{Loss: 0.05, Delay: 10 * time.Millisecond, Drop: counter.countPacket})
 		link := transporttest.Link{BitsPerSecond: linkBitsPerSecond, Buffer: 200 * time.Millisecond, MaxStall: 30 * time.Millisecond}

@@ -5,10 +5,10 @@ import (
 	"context"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
@@ -28,7 +28,7 @@ type pair struct {
 // runPair runs test in virtual time, so its durations count round trips and do
 // not depend on the machine's speed.
 func runPair(t *testing.T, conditions transporttest.Conditions, test func(*testing.T, *pair)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		network := transporttest.NewNetwork(t)
 		conditions.Delay = oneWayDelay
 		network.SetConditions(conditions)

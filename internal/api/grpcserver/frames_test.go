@@ -18,6 +18,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 )
 
 // frameClient sends what a gRPC client would not. It must run in virtual time.
@@ -71,7 +73,7 @@ func (c *frameClient) hasReceived(format string, arguments ...any) bool {
 }
 
 func TestIncompleteRequestsShareOneBudgetAndExpire(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const partSize = 2 * smallCallSize
 		server := &Server{Methods: echoServer.Methods}
 		other := server.Budget.NewReservation()
@@ -99,7 +101,7 @@ func TestIncompleteRequestsShareOneBudgetAndExpire(t *testing.T) {
 }
 
 func TestProtocolViolationsAreReported(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		for expected, send := range map[string]func(*frameClient){
 			":status=415":      func(c *frameClient) { c.openStream(t, "application/json") },
 			"PROTOCOL_ERROR":   func(c *frameClient) { _ = c.WriteData(1, true, nil) },

@@ -26,6 +26,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 )
 
 const failureMessage = "100% \n é"
@@ -62,7 +64,7 @@ var echoServer = Server{
 // The client keeps HTTP/2's small initial windows.
 func runWithClient(t *testing.T, test func(t *testing.T, client *grpc.ClientConn, startDrain func())) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		socket := bufconn.Listen(1 << 20)
 		draining, startDrain := context.WithCancel(t.Context())
 		var server sync.WaitGroup
