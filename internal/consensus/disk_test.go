@@ -218,3 +218,16 @@ func TestCopiedDirectoryNeedsVouch(t *testing.T) {
 		t.Error("Vouch applies to a later copy")
 	}
 }
+
+// A voter has such a log after it has installed a marker.
+func TestLogWithoutEntriesKeepsTermAndVote(t *testing.T) {
+	d := createTestDisk(t)
+	marker, vote := d.log.Marker, d.log.ID
+	marker.Index, marker.Term = 50, 3
+	d.stageWrite(Write{
+		ID: d.log.ID, Marker: &marker, HardState: HardState{Term: 3, Vote: vote, Commit: 50},
+		Acknowledged: Acknowledgement{Term: 3, Vote: vote, Index: 50},
+	})
+	requireNoError(t, d.flushWrites())
+	d.assertRecoversLog()
+}

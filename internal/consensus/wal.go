@@ -28,7 +28,8 @@ func init() { wal.SegmentSizeBytes = walSegmentBytes }
 type walWriter struct {
 	*wal.WAL
 	directory string
-	saved     HardState
+	// saved is the last state in this directory.
+	saved HardState
 }
 
 // createWAL durably writes log to directory, replacing any content.
@@ -40,7 +41,7 @@ func createWAL(directory string, log *Log) (*walWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := &walWriter{WAL: created, directory: directory, saved: log.HardState}
+	writer := &walWriter{WAL: created, directory: directory}
 	if err := writer.saveEntries(log.HardState, log.Entries); err != nil {
 		return nil, errors.Join(err, writer.Close(), os.RemoveAll(directory))
 	}
