@@ -76,6 +76,7 @@ type testVoter struct {
 	leadingTerm              uint64
 	proposed                 block.Position
 	inboundEntryCount        int
+	confirmedRound           uint64
 }
 
 func buildTestMember(name string) Member {
@@ -285,6 +286,7 @@ func (c *testCluster) handleEvent(voter *testVoter, event Event) {
 			voter.store.Head = event.Committed.Position()
 		}
 	case event.Confirmation != nil:
+		voter.confirmedRound = event.Confirmation.Round
 		next := int(event.Confirmation.Position.Sequence - c.genesis.Sequence)
 		if next < len(c.committed) && c.committedAt[next] < event.Confirmation.AsOf {
 			c.t.Fatalf("%s confirmed %+v, but the next block committed at %s", voter.name, event.Confirmation, c.committedAt[next])

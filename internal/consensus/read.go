@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 
@@ -26,7 +27,7 @@ type readState struct {
 type readRound struct {
 	number    uint64
 	startedAt time.Duration
-	// commitIndex is that of startedAt. It is 0 until a majority has responded.
+	// commitIndex is at least that of startedAt. It is 0 until a majority has responded.
 	commitIndex uint64
 }
 
@@ -55,14 +56,17 @@ func (c *Core) startReadRound() {
 	}
 }
 
+// recordReadStates lets each answer count for all earlier rounds too. Raft never
+// answers those that are in flight when the leader becomes the only member.
 func (c *Core) recordReadStates(states []raft.ReadState) {
-	if !c.isLeading() || len(c.leader.reads.rounds) == 0 {
+	if !c.isLeading() {
 		return
 	}
 	rounds := c.leader.reads.rounds
 	for _, state := range states {
-		if number := binary.LittleEndian.Uint64(state.RequestCtx); number >= rounds[0].number {
-			rounds[number-rounds[0].number].commitIndex = state.Index
+		number := binary.LittleEndian.Uint64(state.RequestCtx)
+		for i := 0; i < len(rounds) && rounds[i].number <= number; i++ {
+			rounds[i].commitIndex = cmp.Or(rounds[i].commitIndex, state.Index)
 		}
 	}
 }

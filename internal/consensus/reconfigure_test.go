@@ -109,3 +109,17 @@ func TestRecoveryKeepsQuorumSize(t *testing.T) {
 		t.Errorf("two of five voters committed %d blocks", len(c.committed)-expected)
 	}
 }
+
+// Raft never answers the rounds that are in flight when the last follower is removed.
+func TestReadsAreConfirmedAfterRemovalOfLastFollower(t *testing.T) {
+	c := newTestCluster(t, 1, "ab")
+	c.startVoters("ab")
+	c.waitForConvergence()
+	c.moveLeadership("a")
+	leader := c.findLeader()
+	c.schedulePeriodically(leader, minReadInterval, func() { _, _ = leader.core.RequestRead(c.now) })
+	c.changeMembers("b", nil)
+	round, err := leader.core.RequestRead(c.now)
+	requireNoError(t, err)
+	c.waitUntil(time.Second, "a confirmation", func() bool { return leader.confirmedRound >= round })
+}
