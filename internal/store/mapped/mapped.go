@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -57,13 +58,19 @@ func newRegion(data []byte) *Region {
 }
 
 // DisableReadahead hints that a page fault should read one page only.
-func (r *Region) DisableReadahead() { r.advise(unix.MADV_RANDOM) }
+func (r *Region) DisableReadahead() { r.advise(r.Data, unix.MADV_RANDOM) }
 
 // StartReadahead hints that the whole region is about to be read.
-func (r *Region) StartReadahead() { r.advise(unix.MADV_WILLNEED) }
+func (r *Region) StartReadahead() {
+	// Linux truncates each request to the device's readahead window, by default this size.
+	const windowSize = 128 << 10
+	for window := range slices.Chunk(r.Data, windowSize) {
+		r.advise(window, unix.MADV_WILLNEED)
+	}
+}
 
-func (r *Region) advise(advice int) {
-	_ = unix.Madvise(r.Data, advice) // A rejected hint affects speed only.
+func (r *Region) advise(pages []byte, advice int) {
+	_ = unix.Madvise(pages, advice) // A rejected hint affects speed only.
 	runtime.KeepAlive(r)
 }
 
