@@ -208,6 +208,8 @@ func (c *Core) Receive(now time.Duration, from string, payload []byte) error {
 		err = c.receiveRaftMessage(from, reader)
 	case kind == kindProbe:
 		err = c.receiveProbe(from, reader)
+	case kind == kindAcknowledgement:
+		err = c.receiveAcknowledgement(from, reader)
 	default:
 		err = fmt.Errorf("unknown kind %d", kind)
 	}
@@ -241,6 +243,8 @@ func (c *Core) TakeEffects() Effects {
 	if c.leader != nil {
 		c.announceLeadership()
 		c.confirmReads()
+	} else if c.recovery.phase == phaseActive {
+		c.reportEarlyCommits()
 	}
 	effects := c.effects
 	c.effects = Effects{}
@@ -277,16 +281,23 @@ func (c *Core) findID(id uint64) (Member, bool) {
 	return c.log.applied.Configuration.findID(id)
 }
 
+func (c *Core) verifySender(name string, history, id uint64) error {
+	if expected := c.log.applied.Configuration.History; history != expected {
+		return fmt.Errorf("history %d, expected %d", history, expected)
+	}
+	if sender, found := c.findID(id); !found || sender.Name != name {
+		return fmt.Errorf("sender ID %d does not belong to a member of that name", id)
+	}
+	return nil
+}
+
 func (c *Core) receiveRaftMessage(from string, reader *wire.Reader) error {
 	history, message, err := decodeRaftMessage(reader)
 	if err != nil || c.recovery.phase != phaseActive {
 		return err
 	}
-	if expected := c.log.applied.Configuration.History; history != expected {
-		return fmt.Errorf("history %d, expected %d", history, expected)
-	}
-	if sender, found := c.findID(message.GetFrom()); !found || sender.Name != from {
-		return fmt.Errorf("sender ID %d does not belong to a member of that name", message.GetFrom())
+	if err := c.verifySender(from, history, message.GetFrom()); err != nil {
+		return err
 	}
 	if message.GetTo() != c.log.id {
 		return fmt.Errorf("recipient ID %d, expected %d", message.GetTo(), c.log.id)

@@ -49,6 +49,7 @@ func FuzzReceive(f *testing.F) {
 		}
 	}
 	f.Add(encodeProbe(&probe{joinID: 7, configuration: c.voters[0].core.newest}))
+	f.Add([]byte{kindAcknowledgement, 1, 2, 1, 100})
 
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		c := startPair(t)

@@ -15,8 +15,9 @@ import (
 
 // The first byte of a payload. A changed format takes a new value.
 const (
-	kindRaft  = 1
-	kindProbe = 2
+	kindRaft            = 1
+	kindProbe           = 2
+	kindAcknowledgement = 3
 )
 
 // entryID identifies a Raft entry.

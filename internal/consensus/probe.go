@@ -51,6 +51,15 @@ func (c *Core) ensurePeer(name string) *peerState {
 	return c.probes.peers[name]
 }
 
+// ensurePeerID also forgets what the peer acknowledged under another ID.
+func (c *Core) ensurePeerID(name string, id uint64) *peerState {
+	peer := c.ensurePeer(name)
+	if peer.id != id {
+		peer.id, peer.acknowledged, peer.respondedAt = id, Acknowledgement{}, 0
+	}
+	return peer
+}
+
 // getRecentResponse returns nil if the peer called name is unreachable.
 func (c *Core) getRecentResponse(name string) *probe {
 	if peer := c.probes.peers[name]; peer != nil && c.now-peer.receivedAt < probeTimeout+c.election.schedulingMargin {
@@ -75,10 +84,7 @@ func (c *Core) recordContact(name string, message *raftpb.Message) {
 	if !raft.IsResponseMsg(message.GetType()) {
 		return
 	}
-	peer := c.ensurePeer(name)
-	if peer.id != message.GetFrom() {
-		peer.id, peer.acknowledged = message.GetFrom(), Acknowledgement{}
-	}
+	peer := c.ensurePeerID(name, message.GetFrom())
 	peer.respondedAt = c.now
 	peer.acknowledged.addResponse(message)
 }

@@ -38,6 +38,10 @@ type raftLog struct {
 	// applied describes the last committed entry that Core has handled. The store
 	// may be behind or ahead of it.
 	applied Marker
+	// shared is the newest durable acknowledgement, and reportedIndex the last entry
+	// reported as committed, which may be beyond applied.
+	shared        entryID
+	reportedIndex uint64
 	// retained has one element for each applied entry that is not compacted.
 	retained      []retainedEntry
 	retainedBytes int
@@ -178,23 +182,21 @@ func (c *Core) appendToLog(message *raftpb.Message) {
 // addResponse adds what message acknowledges. Raft sends only these two types
 // after a sync.
 func (a *Acknowledgement) addResponse(message *raftpb.Message) {
-	kind := message.GetType()
-	if kind != raftpb.MsgAppResp && kind != raftpb.MsgVoteResp || message.GetReject() || message.GetTerm() < a.Term {
-		return
+	if isAppendAccepted(message) {
+		a.merge(Acknowledgement{Term: message.GetTerm(), Index: message.GetIndex()})
+	} else if message.GetType() == raftpb.MsgVoteResp && !message.GetReject() {
+		a.merge(Acknowledgement{Term: message.GetTerm(), Vote: message.GetTo()})
 	}
-	if message.GetTerm() > a.Term {
-		*a = Acknowledgement{Term: message.GetTerm()}
-	}
-	if kind == raftpb.MsgVoteResp {
-		a.Vote = message.GetTo()
-	} else {
-		a.Index = max(a.Index, message.GetIndex())
-	}
+}
+
+func isAppendAccepted(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp && !message.GetReject()
 }
 
 // CompleteWrites reports that the oldest count outstanding Writes are durable.
 func (c *Core) CompleteWrites(now time.Duration, count int) {
 	c.now = now
+	var lastAccepted *raftpb.Message
 	for _, write := range c.pendingWrites[:count] {
 		if write.log == nil || write.log != c.log {
 			continue
@@ -205,12 +207,18 @@ func (c *Core) CompleteWrites(now time.Duration, count int) {
 		mustSucceed(c.log.Append(write.entries))
 		for _, response := range write.responses {
 			c.deferToCandidate(response)
+			if isAppendAccepted(response) {
+				lastAccepted = response
+			}
 			if response.GetTo() == c.log.id {
 				c.stepMessage(response)
 			} else {
 				c.sendRaftMessage(response)
 			}
 		}
+	}
+	if lastAccepted != nil {
+		c.shareAcknowledgement(lastAccepted)
 	}
 	c.pendingWrites = slices.Delete(c.pendingWrites, 0, count)
 }
@@ -251,10 +259,7 @@ func (c *Core) applyEntry(entry *raftpb.Entry) error {
 			return fmt.Errorf("block %d does not follow block %d", committed.Sequence, log.applied.Position.Sequence)
 		}
 		log.applied.Position = committed.Position()
-		if log.applied.Position.Compare(c.startHead) > 0 {
-			c.stats.CommittedBlocks++
-			c.emitEvent(Event{Committed: committed})
-		}
+		c.reportCommit(entry.GetIndex(), committed)
 	}
 	log.applied.Index, log.applied.Term = entry.GetIndex(), entry.GetTerm()
 	log.retainEntry(len(entry.GetData()))

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/hulvane/epilog/internal/block"
 )
 
 const (
@@ -29,6 +31,9 @@ type readRound struct {
 	startedAt time.Duration
 	// commitIndex is at least that of startedAt. It is 0 until a majority has responded.
 	commitIndex uint64
+	// proposed is the last block before startedAt. A follower may have reported it as
+	// committed by then, although commitIndex does not cover it.
+	proposed block.Position
 }
 
 // RequestRead asks for a linearizable position. The first Confirmation whose
@@ -51,7 +56,7 @@ func (c *Core) startReadRound() {
 	if elapsed >= confirmInterval || reads.isRequested && (len(reads.rounds) == 0 || elapsed >= minReadInterval) {
 		c.readRound++
 		reads.isRequested, reads.startedAt = false, c.now
-		reads.rounds = append(reads.rounds, readRound{number: c.readRound, startedAt: c.now})
+		reads.rounds = append(reads.rounds, readRound{number: c.readRound, startedAt: c.now, proposed: c.leader.proposed})
 		c.log.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, c.readRound))
 	}
 }
@@ -77,6 +82,9 @@ func (c *Core) confirmReads() {
 		round, position := reads.rounds[0], c.log.applied.Position
 		if position.Compare(c.leader.initial) < 0 {
 			position = c.leader.initial
+		}
+		if position.Compare(round.proposed) < 0 {
+			return
 		}
 		reads.rounds = reads.rounds[1:]
 		c.emitEvent(Event{Confirmation: &Confirmation{Round: round.number, Position: position, AsOf: round.startedAt}})

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -49,6 +50,14 @@ type Acknowledgement struct {
 	// Index is the highest index acknowledged during Term. Unlike the last
 	// index of the log, it never decreases within a term.
 	Index uint64
+}
+
+func (a *Acknowledgement) merge(other Acknowledgement) {
+	if other.Term > a.Term {
+		*a = other
+	} else if other.Term == a.Term {
+		a.Vote, a.Index = cmp.Or(other.Vote, a.Vote), max(a.Index, other.Index)
+	}
 }
 
 // Permission overrides the comparison of a Witness with its Log.

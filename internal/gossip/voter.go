@@ -11,8 +11,6 @@ const (
 	// raftLagTimeout is how long Raft may trail gossip before a voter subscribes
 	// like a replica. It exceeds a retransmission between distant voters.
 	raftLagTimeout = 500 * time.Millisecond
-	// defaultFollowerDelay is a follower's delay until it has heard a leader.
-	defaultFollowerDelay = 50 * time.Millisecond
 )
 
 type voterState struct {
@@ -48,22 +46,9 @@ func (c *Core) maintainVoter() {
 		v.isSource = v.isLeader || v.published.Compare(v.mark) >= 0
 		v.mark, v.markAt = c.window.received, c.now
 	}
-	if !v.isSource {
-		return
-	}
-	u.detourCount = 0
-	leader, roundTrip := c.findCheapestNeighbor(func(n *neighbor) time.Duration {
-		if n.summary.isLeader && n.roundTrip.hasSample && c.isUsable(n) {
-			return n.minRoundTrip
-		}
-		return never
-	})
-	switch {
-	case v.isLeader:
-		u.delay = 0
-	case leader != nil:
-		u.delay = min(roundTrip/2, remotePenalty)
-	case u.delay == unknownDelay:
-		u.delay = defaultFollowerDelay
+	if v.isSource {
+		// Voters learn of a commit at about the same time. A child measures the
+		// difference as lateness.
+		u.delay, u.detourCount = 0, 0
 	}
 }

@@ -62,7 +62,7 @@ func (f *Fleet) Head() block.Position { return f.chain.Head }
 func (f *Fleet) hasLeader() bool { return f.leader != nil && f.leader.Core != nil }
 
 // CommitBlock commits an incompressible block of about size bytes, if there is a
-// leader. Each follower learns of it after half a round trip.
+// leader. The first voter learns of it now.
 func (f *Fleet) CommitBlock(size int) {
 	if !f.hasLeader() {
 		return
@@ -75,12 +75,9 @@ func (f *Fleet) CommitBlock(size int) {
 	record := &commit{block: sealed, time: f.Now(), lastAppliedAt: f.Now()}
 	f.commits = append(f.commits, record)
 	f.commitsBySize[len(sealed.Bytes())] = append(f.commitsBySize[len(sealed.Bytes())], record)
-	for _, voter := range f.Voters {
-		at := f.Now()
-		if voter != f.leader {
-			at += simnet.RoundTrip(f.leader.Host.Region, voter.Host.Region) / 2
-		}
-		voter.scheduleInput(at, func(now time.Duration) {
+	delays := f.computeCommitDelays()
+	for i, voter := range f.Voters {
+		voter.scheduleInput(f.Now()+delays[i]-slices.Min(delays), func(now time.Duration) {
 			if voter.IsRaftStalled {
 				return
 			}
@@ -90,6 +87,26 @@ func (f *Fleet) CommitBlock(size int) {
 			}
 		})
 	}
+}
+
+// computeCommitDelays returns, for each voter, the time from a proposal until it
+// has the acknowledgements of a majority.
+func (f *Fleet) computeCommitDelays() (delays []time.Duration) {
+	getOneWayDelay := func(from, to *Node) time.Duration {
+		if from == to {
+			return 0
+		}
+		return simnet.RoundTrip(from.Host.Region, to.Host.Region) / 2
+	}
+	for _, voter := range f.Voters {
+		var arrivals []time.Duration
+		for _, sender := range f.Voters {
+			arrivals = append(arrivals, getOneWayDelay(f.leader, sender)+getOneWayDelay(sender, voter))
+		}
+		slices.Sort(arrivals)
+		delays = append(delays, arrivals[len(arrivals)/2])
+	}
+	return delays
 }
 
 func (f *Fleet) generateLoad() {

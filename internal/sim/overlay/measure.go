@@ -15,7 +15,7 @@ const drainTimeout = 30 * time.Second
 // Report has the figures of one measurement. Traffic figures cover the nodes that
 // ran throughout it.
 type Report struct {
-	// The percentiles of the time from commit until the last replica has applied.
+	// The percentiles of the time from the first voter's commit until the last replica has applied.
 	P50, P99, Max time.Duration
 	// PayloadRatio and WireRatio are the bytes that the mean replica received for
 	// each log byte, without and with simnet.PacketOverhead.
