@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -54,7 +55,7 @@ type benchmark struct {
 	results results
 	// Each measured node has maxCoreCount CPUs, because an idle Valkey keeps its I/O
 	// threads spinning. The other nodes share the next CPUs, and this process has the rest.
-	maxCoreCount                 int
+	firstCPU, maxCoreCount       int
 	otherNodeCPUs, generatorCPUs cpuSet
 	// fail ends the run with a cause, such as a crashed server.
 	fail context.CancelCauseFunc
@@ -99,9 +100,18 @@ func (b *benchmark) divideCPUs(ctx context.Context, systemCount int) error {
 	if restCount < 2 {
 		return fmt.Errorf("the machine has %d CPUs, expected %d for the measured nodes and at least 2 more", runtime.NumCPU(), measuredCount)
 	}
-	b.otherNodeCPUs = cpuSet{measuredCount, max(1, restCount/5)}
-	b.generatorCPUs = cpuSet{measuredCount + b.otherNodeCPUs.count, restCount - b.otherNodeCPUs.count}
+	b.firstCPU = findFirstAllowedCPU()
+	b.otherNodeCPUs = cpuSet{b.firstCPU + measuredCount, max(1, restCount/5)}
+	b.generatorCPUs = cpuSet{b.otherNodeCPUs.first + b.otherNodeCPUs.count, restCount - b.otherNodeCPUs.count}
 	return pinSelf(ctx, b.generatorCPUs)
+}
+
+// findFirstAllowedCPU lets `taskset --cpu-list FIRST-LAST` confine a whole run.
+func findFirstAllowedCPU() (first int) {
+	status, _ := os.ReadFile("/proc/self/status") // Without it, the first CPU is 0.
+	_, list, _ := strings.Cut(string(status), "Cpus_allowed_list:")
+	_, _ = fmt.Sscanf(list, "%d", &first)
+	return first
 }
 
 func pinSelf(ctx context.Context, cpus cpuSet) error {

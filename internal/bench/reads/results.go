@@ -17,9 +17,10 @@ type sample struct {
 	keyCount uint64
 	elapsed  time.Duration
 	// latency has one entry per request, or per pipeline of requests.
-	latency     record.Histogram
-	serverCores float64
-	note        string
+	latency record.Histogram
+	// generatorCores is the CPU use of this process, which includes the writer.
+	serverCores, generatorCores float64
+	note                        string
 }
 
 type rowKey struct {
@@ -59,19 +60,22 @@ func (s *sample) formatResult() string {
 func (r *results) print(output io.Writer) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "case\tsystem\tcores\tkeys/s by round\tp50/p99/p99.9 ms\tcores used")
+	fmt.Fprintln(table, "case\tsystem\tcores\tkeys/s by round\tp50/p99/p99.9 ms\tworst round's p99\tserver/generator cores")
 	for _, key := range r.rows {
 		var rounds []string
 		var latency record.Histogram
-		var serverCores float64
+		var serverCores, generatorCores float64
+		var worstP99 time.Duration
 		samples := r.samples[key]
 		for _, round := range samples {
 			rounds = append(rounds, round.formatResult())
 			latency.Merge(round.latency)
+			worstP99 = max(worstP99, round.latency.GetQuantile(0.99))
 			serverCores += round.serverCores / float64(len(samples))
+			generatorCores += round.generatorCores / float64(len(samples))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%.2f\t%s\n",
-			key.caseName, key.system, key.coreCount, strings.Join(rounds, " "), formatQuantiles(latency), serverCores, samples[0].note)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%.2f\t%.2f/%.1f\t%s\n", key.caseName, key.system, key.coreCount,
+			strings.Join(rounds, " "), formatQuantiles(latency), worstP99.Seconds()*1000, serverCores, generatorCores, samples[0].note)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -28,7 +29,10 @@ const (
 // Layout is how a system is deployed. The first node takes the writes, and the
 // second, which only follows it, is measured.
 type Layout struct {
-	VoterCount, ReplicaCount       int
+	VoterCount, ReplicaCount int
+	// AbsentReplicaCount sites never start. They are in another region, so that no node
+	// waits for them as its parents or sources.
+	AbsentReplicaCount             int
 	respPortOffset, etcdPortOffset int
 	arguments                      []string
 }
@@ -39,7 +43,7 @@ var Layouts = map[string]Layout{
 	// The admission limits are raised for Options.InitialChangeCount.
 	// The leader batches by the size of the roster. 32 sites, of which 30 never start, make
 	// it batch as for a large fleet.
-	Epilog: {1, 32, epilog.RESPPortOffset, epilog.EtcdPortOffset, []string{"--max-log-mbit=200", "--max-keys-per-second=100000"}},
+	Epilog: {1, 2, 30, epilog.RESPPortOffset, epilog.EtcdPortOffset, []string{"--max-log-mbit=200", "--max-keys-per-second=100000"}},
 	// The backlog spares a restarted replica a full resynchronization.
 	Valkey: {VoterCount: 1, ReplicaCount: 1, arguments: []string{"--repl-backlog-size", "4gb"}},
 	Etcd:   {VoterCount: 2, etcdPortOffset: 1},
@@ -59,7 +63,6 @@ type target struct {
 	firstCPU int
 	// warmCoreCount is the core count of replica, or 0 unless it has been warmed up.
 	warmCoreCount    int
-	lastRestart      sample
 	numberedKeyCount uint64
 	keySourceCount   atomic.Uint64
 }
@@ -67,7 +70,7 @@ type target struct {
 func newTarget(b *benchmark, deployment host.Config) *target {
 	nodes := deployment.Plan.Nodes
 	return &target{
-		Config: deployment, benchmark: b, firstCPU: len(b.targets) * b.maxCoreCount,
+		Config: deployment, benchmark: b, firstCPU: b.firstCPU + len(b.targets)*b.maxCoreCount,
 		layout: Layouts[deployment.Plan.System], primary: nodes[0], replica: nodes[1],
 		reader: deployment.System.Connect(nodes[1]), servers: map[plan.Node]host.Server{},
 		writer: newWriter(deployment.System.Connect(nodes[0]), deployment.Plan.Dataset, b.ChangesPerSecond),
@@ -221,8 +224,9 @@ type measureFunc func(ctx context.Context, measured *target) (sample, error)
 
 func (t *target) measureDuringWrites(ctx context.Context, measure measureFunc) (sample, error) {
 	stopWrites := t.writer.startLoad(ctx)
-	start, initialCPUTime := time.Now(), t.readCPUTime()
+	start, initialCPUTime, initialGeneratorTime := time.Now(), t.readCPUTime(), host.ReadCPUTime(os.Getpid())
 	result, err := measure(ctx, t)
+	result.generatorCores = (host.ReadCPUTime(os.Getpid()) - initialGeneratorTime).Seconds() / time.Since(start).Seconds()
 	result.serverCores = cmp.Or(result.serverCores, (t.readCPUTime()-initialCPUTime).Seconds()/time.Since(start).Seconds())
 	return result, cmp.Or(err, stopWrites(), ctx.Err())
 }

@@ -63,11 +63,14 @@ func (b *benchmark) measureThroughputs(ctx context.Context) error {
 func (b *benchmark) measureRestarts(ctx context.Context, coreCount int) error {
 	const caseName = "restart"
 	targets := b.selectTargets(caseName, Epilog, Valkey, Etcd)
-	if err := assignCores(ctx, targets, coreCount); err != nil {
-		return err
-	}
-	for _, measured := range targets {
-		b.results.addSample(rowKey{caseName, measured.Plan.System, coreCount}, measured.lastRestart)
+	for range b.RoundCount {
+		for _, measured := range targets {
+			result, err := measured.restartReplica(ctx, coreCount)
+			if err != nil {
+				return err
+			}
+			b.results.addSample(rowKey{caseName, measured.Plan.System, coreCount}, result)
+		}
 	}
 	return nil
 }
@@ -80,8 +83,8 @@ func assignCores(ctx context.Context, targets []*target, coreCount int) error {
 		if measured.warmCoreCount == coreCount {
 			continue
 		}
-		restarts.Go(func() (err error) {
-			measured.lastRestart, err = measured.restartReplica(ctx, coreCount)
+		restarts.Go(func() error {
+			_, err := measured.restartReplica(ctx, coreCount)
 			if measured.warmCoreCount = coreCount; err != nil {
 				return err
 			}
