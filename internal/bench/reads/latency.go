@@ -1,13 +1,16 @@
 package reads
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/hulvane/epilog/internal/bench/dataset"
 	"github.com/hulvane/epilog/internal/bench/driver"
@@ -24,22 +27,23 @@ const (
 
 func (b *benchmark) measureLatencies(ctx context.Context) error {
 	for _, selected := range []struct {
-		name       string
-		systems    []string
-		roundCount int
-		activity   activityFunc
+		name                  string
+		systems               []string
+		coreCount, roundCount int
+		activity              activityFunc
 	}{
-		{"latency-apply", []string{Epilog, Valkey}, b.RoundCount, waitForDuration},
-		{"latency-snapshot", []string{Epilog}, 1, waitForSnapshot},
-		{"latency-checkpoint", []string{Epilog}, 1, waitForCheckpoint},
+		{"latency-one-core", []string{Epilog, Valkey}, 1, b.RoundCount, waitForDuration},
+		{"latency-apply", []string{Epilog, Valkey}, latencyCoreCount, b.RoundCount, waitForDuration},
+		{"latency-snapshot", []string{Epilog}, latencyCoreCount, 1, waitForSnapshot},
+		{"latency-checkpoint", []string{Epilog}, latencyCoreCount, 1, waitForCheckpoint},
 	} {
 		targets := b.selectTargets(selected.name, selected.systems...)
-		err := assignCores(ctx, targets, latencyCoreCount)
+		err := assignCores(ctx, targets, selected.coreCount)
 		if err == nil && len(targets) > 0 && selected.name == "latency-checkpoint" {
 			err = targets[0].shortenRetention(ctx)
 		}
 		if err == nil {
-			err = b.runRounds(ctx, selected.name, latencyCoreCount, selected.roundCount, targets, measureLatencyDuring(selected.activity))
+			err = b.runRounds(ctx, selected.name, selected.coreCount, selected.roundCount, targets, measureLatencyDuring(selected.activity))
 		}
 		if err != nil {
 			return err
@@ -109,75 +113,94 @@ type scheduledRead struct {
 	scheduledAt time.Time
 }
 
-// openLoopConnection holds the reads that await their replies.
-type openLoopConnection struct {
-	*respConnection
-	pending chan scheduledRead
+// openLoop sends GETs on a fixed schedule, and times each from its scheduled send, so
+// a stall counts for every read that it delays. It never sleeps: waking an idle
+// virtual CPU can take longer than a server takes to answer.
+type openLoop struct {
+	connections [latencyConnectionCount]*respConnection
+	descriptors [latencyConnectionCount]unix.PollFd
+	// pending holds the reads of each connection that await their replies.
+	pending [latencyConnectionCount][]scheduledRead
+	keys    *keySource
 	result  sample
 }
 
-// measureLatencyDuring sends GETs on a fixed schedule, and times each from its
-// scheduled send, so a stall counts for every read that it delays.
 func measureLatencyDuring(activity activityFunc) measureFunc {
-	return func(ctx context.Context, measured *target) (total sample, err error) {
+	return func(ctx context.Context, measured *target) (sample, error) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
+		loop := &openLoop{keys: measured.newKeySource(mixed)}
+		if err := loop.openConnections(ctx, measured); err != nil {
+			return sample{}, err
+		}
 		tasks, ctx := errgroup.WithContext(ctx)
-		connections := make([]openLoopConnection, latencyConnectionCount)
-		for i := range connections {
-			if connections[i].respConnection, err = measured.dialRESP(ctx); err != nil {
-				return total, err
-			}
-		}
-		for i := range connections {
-			connections[i].pending = make(chan scheduledRead, latencyReadsPerSecond)
-			tasks.Go(func() error { return connections[i].receiveReplies(measured.newKeySource(mixed)) })
-		}
 		sending, stopSending := context.WithCancel(ctx)
 		tasks.Go(func() (err error) {
 			defer stopSending()
-			total.note, err = activity(ctx, measured)
+			loop.result.note, err = activity(ctx, measured)
 			return err
 		})
-		start := time.Now()
-		tasks.Go(func() error { return sendOnSchedule(sending, connections, measured.newKeySource(mixed)) })
-		err = tasks.Wait()
-		total.elapsed = time.Since(start)
-		for i := range connections {
-			total.merge(connections[i].result)
-		}
-		return total, err
+		tasks.Go(func() error { return loop.runSchedule(ctx, sending) })
+		err := tasks.Wait()
+		return loop.result, err
 	}
 }
 
-func sendOnSchedule(ctx context.Context, connections []openLoopConnection, keys *keySource) error {
-	for i := range connections {
-		defer close(connections[i].pending)
-	}
-	for i, scheduledAt := 0, time.Now(); ctx.Err() == nil; i, scheduledAt = i+1, scheduledAt.Add(time.Second/latencyReadsPerSecond) {
-		c := &connections[i%len(connections)]
-		c.addCommand("GET", 1)
-		read := scheduledRead{c.addKey(keys), scheduledAt}
-		for time.Now().Before(scheduledAt) { // A timer would add up to 1 ms.
-		}
-		if err := c.sendRequests(); err != nil {
+func (l *openLoop) openConnections(ctx context.Context, measured *target) (err error) {
+	for i := range l.connections {
+		if l.connections[i], err = measured.dialRESP(ctx); err != nil {
 			return err
 		}
-		select {
-		case c.pending <- read:
-		case <-ctx.Done():
+		raw, err := l.connections[i].socket.(syscall.Conn).SyscallConn()
+		if err == nil {
+			err = raw.Control(func(descriptor uintptr) { l.descriptors[i] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN} })
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (c *openLoopConnection) receiveReplies(keys *keySource) error {
-	for read := range c.pending {
-		if err := c.verifyValues(keys, read.id); err != nil {
-			return err
+// runSchedule returns once sending has ended and every read is answered.
+func (l *openLoop) runSchedule(ctx, sending context.Context) (err error) {
+	const interval = time.Second / latencyReadsPerSecond
+	start, sentCount := time.Now(), 0
+	for err == nil && (sending.Err() == nil || l.result.keyCount < uint64(sentCount)) {
+		if scheduledAt := start.Add(time.Duration(sentCount) * interval); sending.Err() == nil && time.Since(scheduledAt) >= 0 {
+			err = l.sendRead(sentCount%len(l.connections), scheduledAt)
+			sentCount++
 		}
-		c.result.keyCount++
-		c.result.latency.AddDuration(time.Since(read.scheduledAt), 1)
+		err = cmp.Or(err, l.receiveReplies(), ctx.Err())
+	}
+	l.result.elapsed = time.Since(start)
+	return err
+}
+
+func (l *openLoop) sendRead(index int, scheduledAt time.Time) error {
+	c := l.connections[index]
+	c.addCommand("GET", 1)
+	l.pending[index] = append(l.pending[index], scheduledRead{c.addKey(l.keys), scheduledAt})
+	return c.sendRequests()
+}
+
+// receiveReplies verifies the replies that have started to arrive.
+func (l *openLoop) receiveReplies() error {
+	if _, err := unix.Poll(l.descriptors[:], 0); errors.Is(err, unix.EINTR) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for i, c := range l.connections {
+		for isReadable := l.descriptors[i].Revents != 0; isReadable && len(l.pending[i]) > 0; isReadable = c.replies.Buffered() > 0 {
+			read := l.pending[i][0]
+			if err := c.verifyValues(l.keys, read.id); err != nil {
+				return err
+			}
+			l.pending[i] = l.pending[i][1:]
+			l.result.keyCount++
+			l.result.latency.AddDuration(time.Since(read.scheduledAt), 1)
+		}
 	}
 	return nil
 }
