@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
@@ -88,6 +90,109 @@ func TestUnreachableLeaderIsDefiniteRefusal(t *testing.T) {
 			}
 		}
 	})
+}
+
+// startRouter returns a Router on a replica whose leader is write.
+func startRouter(t *testing.T, write writeFunc) *Router {
+	network := transporttest.NewNetwork(t)
+	leader := network.Listen("leader", peer.Voter)
+	Serve(leader, write)
+	return &Router{Endpoint: network.Listen("site", peer.Replica), GetRoute: func() Route { return Route{Address: leader.LocalAddress()} }}
+}
+
+func buildRequest(token string, valueSize int) *txn.Request {
+	return &txn.Request{Token: token, Ops: []kv.Op{{Kind: kv.Put, Key: []byte("key"), Value: make([]byte, valueSize)}}}
+}
+
+// offerWrites starts 300 writes of 16 KiB in 3 s, each with a timeout of 1 s, and
+// counts their error codes.
+func offerWrites(ctx context.Context, router *Router) map[errcode.Code]int {
+	codes := make([]errcode.Code, 300)
+	var writers sync.WaitGroup
+	for i := range codes {
+		writers.Go(func() {
+			time.Sleep(time.Duration(i) * 10 * time.Millisecond)
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			_, err := router.Write(ctx, buildRequest("runaway", 16<<10))
+			codes[i] = errcode.Of(err)
+		})
+	}
+	writers.Wait()
+	counts := map[errcode.Code]int{}
+	for _, code := range codes {
+		counts[code]++
+	}
+	return counts
+}
+
+func TestWriteOutlastsForgottenLeader(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var isForgotten atomic.Bool
+		router := startRouter(t, func(context.Context, *txn.Request) (txn.Result, error) {
+			isForgotten.Store(true)
+			time.Sleep(2 * firstRouteCheckDelay)
+			return txn.Result{}, errcode.New(errcode.Overloaded, "refused")
+		})
+		route := router.GetRoute()
+		router.GetRoute = func() Route {
+			if isForgotten.Load() {
+				return Route{}
+			}
+			return route
+		}
+		if _, err := router.Write(t.Context(), &txn.Request{}); errcode.Of(err) != errcode.Overloaded {
+			t.Errorf("error = %v, expected the leader's refusal", err)
+		}
+	})
+}
+
+func TestRefusedWritesStopBeingForwarded(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var refusedCount atomic.Int32
+		router := startRouter(t, func(_ context.Context, request *txn.Request) (txn.Result, error) {
+			if request.Token != "runaway" || request.Size() < 1<<10 {
+				return txn.Result{}, nil
+			}
+			refusedCount.Add(1)
+			return txn.Result{}, errcode.New(errcode.Overloaded, "refused")
+		})
+		if counts := offerWrites(t.Context(), router); len(counts) != 1 || refusedCount.Load() < 10 || refusedCount.Load() > 15 {
+			t.Errorf("codes = %v with %d writes forwarded, expected only overloaded and 4 a second", counts, refusedCount.Load())
+		}
+		for _, request := range []*txn.Request{buildRequest("operator", 16<<10), buildRequest("runaway", 1)} {
+			if _, err := router.Write(t.Context(), request); err != nil {
+				t.Errorf("write of %d bytes with token %q: %v", request.Size(), request.Token, err)
+			}
+		}
+	})
+}
+
+func TestSlowLeaderCausesRefusalsInsteadOfTimeouts(t *testing.T) {
+	for _, test := range []struct {
+		name              string
+		concurrency       int
+		duration          time.Duration
+		isRefusalExpected bool
+	}{
+		{"slower than the load", 1, 25 * time.Millisecond, true},
+		{"only distant", 300, 500 * time.Millisecond, false},
+	} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			slots := make(chan struct{}, test.concurrency)
+			router := startRouter(t, func(context.Context, *txn.Request) (txn.Result, error) {
+				slots <- struct{}{}
+				time.Sleep(test.duration)
+				<-slots
+				return txn.Result{}, nil
+			})
+			_, err := router.Write(t.Context(), &txn.Request{})
+			counts := offerWrites(t.Context(), router)
+			if err != nil || counts[errcode.OutcomeUnknown] > 0 || counts[""] < 80 || counts[errcode.Overloaded] > 0 != test.isRefusalExpected {
+				t.Errorf("%s: codes = %v after error %v, expected commits, no unknown outcome, and refusals: %t", test.name, counts, err, test.isRefusalExpected)
+			}
+		})
+	}
 }
 
 func FuzzHandleCall(f *testing.F) {

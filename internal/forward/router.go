@@ -22,6 +22,8 @@ const (
 	routePollInterval = 20 * time.Millisecond
 	// firstRouteCheckDelay exceeds most calls, which then never poll.
 	firstRouteCheckDelay = 250 * time.Millisecond
+	// callOverhead approximates the bytes that a call takes beyond its request.
+	callOverhead = 128
 )
 
 // Router is a Leader that passes each operation to the current leader.
@@ -30,6 +32,9 @@ type Router struct {
 	Local    Leader
 	Endpoint *transport.Endpoint
 	GetRoute func() Route
+
+	throttle throttle
+	backlog  backlog
 }
 
 // Write implements Leader.
@@ -41,13 +46,36 @@ func (r *Router) Write(ctx context.Context, request *txn.Request) (result txn.Re
 			identified := *request
 			identified.ID, request = rand.Text(), &identified
 		}
-		result, err = leader.Write(ctx, request)
+		result, err = r.sendWrite(ctx, leader, request)
 		isUnknown := errors.Is(err, errNoResponse) || errcode.Of(err) == errcode.OutcomeUnknown
 		isUnsettled = isUnsettled || isUnknown
 		return isUnknown && request.ID != "", err
 	})
 	if err != nil && isUnsettled && errcode.Of(err) != errcode.OutcomeUnknown {
 		err = errcode.New(errcode.OutcomeUnknown, "an attempt got no answer from the leader; retry with the same request_id (last attempt: %s)", errcode.From(err).Message)
+	}
+	return result, err
+}
+
+var errCongested = errcode.New(errcode.Overloaded, "the leader answers this node's writes too slowly for the request's timeout; retry later")
+
+// sendWrite makes one attempt. It refuses most of the writes that the leader would
+// refuse or answer too late, because only an unsent write has a certain outcome.
+func (r *Router) sendWrite(ctx context.Context, leader Leader, request *txn.Request) (txn.Result, error) {
+	remote, isRemote := leader.(remoteLeader)
+	if !isRemote {
+		return leader.Write(ctx, request)
+	}
+	call := trackedCall{leader: remote.address, startTime: time.Now(), size: request.Size() + callOverhead}
+	if err := r.throttle.checkRequest(request.Token, call.size); err != nil {
+		return txn.Result{}, err
+	}
+	if deadline, _ := ctx.Deadline(); r.backlog.startCall(call, deadline) {
+		r.throttle.chargeRequest(request.Token, call.size, errCongested)
+	}
+	result, err := leader.Write(ctx, request)
+	if r.backlog.finishCall(call, err == nil); errcode.Of(err) == errcode.Overloaded {
+		r.throttle.chargeRequest(request.Token, call.size, err)
 	}
 	return result, err
 }
@@ -107,12 +135,19 @@ func (r *Router) attemptOnce(ctx context.Context, attempt attemptFunc) (isRetrya
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	// A dead leader never responds, so the call ends when the route changes.
+	// A dead leader never responds, so the call ends when it has a successor.
 	defer time.AfterFunc(firstRouteCheckDelay, func() {
-		for isActive := true; isActive && r.GetRoute() == route; {
+		for isActive := true; isActive && !r.hasSuccessor(route); {
 			isActive = syncutil.Sleep(ctx, routePollInterval)
 		}
 		cancel()
 	}).Stop()
 	return attempt(ctx, remoteLeader{endpoint: r.Endpoint, address: route.Address})
+}
+
+// hasSuccessor reports whether a leader other than that of route is known. An
+// unknown route proves nothing: a node that misses heartbeats forgets a live leader.
+func (r *Router) hasSuccessor(route Route) bool {
+	current := r.GetRoute()
+	return current != route && current != Route{}
 }

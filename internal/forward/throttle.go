@@ -1,0 +1,57 @@
+package forward
+
+import (
+	"maps"
+	"sync"
+	"time"
+)
+
+const (
+	// throttledBytesPerSecond is how much a node forwards for a token whose writes
+	// fail from overload. Forwarded writes share the leader's link with Raft.
+	throttledBytesPerSecond = 64 << 10
+	// maxThrottleDuration is below the backlog at which the leader starts to refuse
+	// writes, so the log does not become idle meanwhile.
+	maxThrottleDuration = 400 * time.Millisecond
+)
+
+// throttle refuses writes before they are forwarded, so that an overload does not
+// congest the path to the leader. It is safe for concurrent use.
+type throttle struct {
+	mutex sync.Mutex
+	// refusals is keyed by token. Adding a token removes the expired entries.
+	refusals map[string]refusal
+}
+
+type refusal struct {
+	err       error
+	expiresAt time.Time
+	// minSize exempts much smaller requests, for which the leader may have room.
+	minSize int
+}
+
+// checkRequest returns an error if token may not forward size bytes now.
+func (t *throttle) checkRequest(token string, size int) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if last, found := t.refusals[token]; found && size >= last.minSize && time.Now().Before(last.expiresAt) {
+		return last.err
+	}
+	return nil
+}
+
+// chargeRequest refuses the requests of token with err for as long as size bytes
+// take at throttledBytesPerSecond.
+func (t *throttle) chargeRequest(token string, size int, err error) {
+	now, duration := time.Now(), time.Duration(size)*time.Second/throttledBytesPerSecond
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if last, found := t.refusals[token]; found {
+		duration += max(last.expiresAt.Sub(now), 0)
+	} else if t.refusals == nil {
+		t.refusals = map[string]refusal{}
+	} else {
+		maps.DeleteFunc(t.refusals, func(_ string, old refusal) bool { return old.expiresAt.Before(now) })
+	}
+	t.refusals[token] = refusal{err: err, expiresAt: now.Add(min(duration, maxThrottleDuration)), minSize: size / 2}
+}
