@@ -22,6 +22,9 @@ const (
 	// to commit. Each block costs every voter a sync, whatever its size.
 	pipelinedBlockInterval = 2 * time.Millisecond
 
+	// Bounds on the uncompressed size of a full block; see getFullBlockSize.
+	minFullBlockSize, maxFullBlockSize = 16 << 10, 192 << 10
+
 	// maxBacklog is the burst that is admitted, as the time that the fleet needs
 	// for it. It covers the writes that queue up during an election.
 	maxBacklog = 500 * time.Millisecond
@@ -31,8 +34,11 @@ const (
 	tokenShare = 0.9
 	// writeRateBurst is how far a token may run ahead of its own WriteRate.
 	writeRateBurst = time.Second
-	// maxBackgroundDelay keeps staging and expiry moving under a constant backlog.
-	maxBackgroundDelay = 100 * time.Millisecond
+	// Staging and expiry fill the log up to backgroundFillShare of the byte limit.
+	// The rest is the relays' slack: a queue at any of them delays urgent writes.
+	backgroundFillShare = 0.6
+	// minBackgroundShare of the capacity keeps them moving under any other load.
+	minBackgroundShare = 1.0 / 3
 	// rangeDeleteKeyCount is the cost of a range tombstone, in keys. Applying one
 	// does not visit the keys that it covers.
 	rangeDeleteKeyCount = 20
@@ -43,13 +49,19 @@ const (
 // rate algorithm on that time, for the whole log and for each token.
 type admission struct {
 	bytesPerSecond, keysPerSecond float64
-	blockInterval                 time.Duration
+	// fillBytesPerSecond is the log rate up to which background work adds to it.
+	fillBytesPerSecond float64
+	blockInterval      time.Duration
+	// compressionRatio is that of the last block that was not small.
+	compressionRatio float64
 
-	total    account
-	accounts map[string]*account
+	// total and fill are both the whole log, at their respective byte rates.
+	total, fill account
+	// background pays for staging and expiry.
+	background account
+	accounts   map[string]*account
 	// payers lists the accounts with usage in the open block.
-	payers             []*account
-	lastBackgroundTime time.Duration
+	payers []*account
 }
 
 type account struct {
@@ -62,11 +74,12 @@ type account struct {
 }
 
 func (a *admission) setLimits(settings Settings, siteCount int) {
-	bytesPerSecond, keysPerSecond := fleetLogBytesPerSecond, fleetKeysPerSecond
+	bytesPerSecond, keysPerSecond, fillShare := fleetLogBytesPerSecond, fleetKeysPerSecond, backgroundFillShare
 	if siteCount == 0 {
-		bytesPerSecond, keysPerSecond = votersOnlyLogBytesPerSecond, votersOnlyKeysPerSecond
+		bytesPerSecond, keysPerSecond, fillShare = votersOnlyLogBytesPerSecond, votersOnlyKeysPerSecond, 1
 	}
 	a.bytesPerSecond = float64(cmp.Or(settings.MaxLogBytesPerSecond, bytesPerSecond))
+	a.fillBytesPerSecond = a.bytesPerSecond * fillShare
 	a.keysPerSecond = float64(cmp.Or(settings.MaxKeysPerSecond, keysPerSecond))
 	a.blockInterval = max(minBlockInterval, maxBlockInterval*time.Duration(siteCount)/largeFleetSiteCount)
 }
@@ -96,7 +109,7 @@ func (a *admission) admit(now time.Duration, w *writer, submission *Submission) 
 	return nil
 }
 
-// addUsage records a part of the open block. payer is nil for background work.
+// addUsage records a part of the open block. payer is nil for maintenance.
 func (a *admission) addUsage(payer *account, size int, ops []kv.Op) {
 	keyCount := 0
 	for i := range ops {
@@ -115,21 +128,41 @@ func (a *admission) addUsage(payer *account, size int, ops []kv.Op) {
 
 // chargeBlock charges the recorded usage, now that its compressed size is known.
 func (a *admission) chargeBlock(now time.Duration, size, compressedSize int) {
-	charge := func(payer *account, share float64) {
+	charge := func(payer *account, bytesPerSecond, share float64) {
 		compressedBytes := float64(compressedSize) * float64(payer.size) / float64(max(size, 1))
-		seconds := max(compressedBytes/a.bytesPerSecond, float64(payer.keyCount)/a.keysPerSecond) / share
+		seconds := max(compressedBytes/bytesPerSecond, float64(payer.keyCount)/a.keysPerSecond) / share
 		payer.busyUntil = max(now, payer.busyUntil) + time.Duration(seconds*float64(time.Second))
 		payer.size, payer.keyCount = 0, 0
 	}
-	charge(&a.total, 1)
-	for _, payer := range a.payers {
-		charge(payer, tokenShare)
+	// No write is refused for these two accounts, so their debts need other bounds.
+	a.fill = account{busyUntil: min(a.fill.busyUntil, now+maxBacklog), size: a.total.size, keyCount: a.total.keyCount}
+	if a.background.size > 0 {
+		a.background.busyUntil = now
 	}
-	a.payers = a.payers[:0]
+	charge(&a.fill, a.fillBytesPerSecond, 1)
+	charge(&a.total, a.bytesPerSecond, 1)
+	for _, payer := range a.payers {
+		if payer == &a.background {
+			charge(payer, a.bytesPerSecond, minBackgroundShare)
+		} else {
+			charge(payer, a.bytesPerSecond, tokenShare)
+		}
+	}
+	if a.payers = a.payers[:0]; size >= minFullBlockSize {
+		a.compressionRatio = float64(size) / float64(compressedSize)
+	}
+}
+
+// getFullBlockSize returns the uncompressed size that ends a fragment or a block:
+// what compresses to one maxBlockInterval of log. A relay forwards whole blocks, so
+// their size adds to the latency of every hop.
+func (a *admission) getFullBlockSize() int {
+	size := a.fillBytesPerSecond * maxBlockInterval.Seconds() * max(a.compressionRatio, 1)
+	return int(min(max(size, minFullBlockSize), maxFullBlockSize))
 }
 
 // nextBackgroundTime returns when staging or expiry may next add to the log.
-// They use the capacity that ordinary writes leave.
 func (a *admission) nextBackgroundTime() time.Duration {
-	return min(a.total.busyUntil-maxBlockInterval, a.lastBackgroundTime+maxBackgroundDelay)
+	const timerTolerance = maxBlockInterval / 2
+	return min(a.fill.busyUntil-timerTolerance, a.background.busyUntil)
 }

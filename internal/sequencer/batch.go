@@ -14,9 +14,6 @@ import (
 const (
 	// heartbeatInterval lets replicas tell an idle log from a silent parent.
 	heartbeatInterval = 250 * time.Millisecond
-	// fullBatchSize seals a block early. A relay forwards whole blocks, so their
-	// size adds to the latency of every hop.
-	fullBatchSize = 192 << 10
 	// maxInFlightSize bounds the sealed bytes that the leader has yet to apply.
 	maxInFlightSize = 32 << 20
 	// settleTimeout is how long a former leader waits to learn whether its last
@@ -79,7 +76,7 @@ func (c *Core) getLastIndex() uint64 {
 }
 
 func (c *Core) sealIfFull() {
-	if c.open.size >= fullBatchSize {
+	if c.open.size >= c.admission.getFullBlockSize() {
 		c.sealBlock()
 	}
 }

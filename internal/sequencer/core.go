@@ -131,14 +131,12 @@ func (c *Core) Tick() Effects {
 }
 
 func (c *Core) sealDueBlock() {
-	isBackgroundDue := c.hasBackgroundWork() && c.now >= c.admission.nextBackgroundTime()
-	if isBackgroundDue {
-		c.admission.lastBackgroundTime = c.now
+	if c.hasBackgroundWork() && c.now >= c.admission.nextBackgroundTime() {
 		c.expireKeys()
 		c.stageFragment()
 	}
 	c.advanceJobs()
-	if isBackgroundDue && c.open.size > maxInlineSize || c.now >= c.nextSealTime() {
+	if c.sealIfFull(); len(c.open.body.Fragments) > 0 || c.now >= c.nextSealTime() {
 		c.sealBlock()
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -162,12 +163,41 @@ func TestAdmissionLimitsRunawayWriterAndSparesOperator(t *testing.T) {
 			t.Fatalf("operator's write failed: %v", err)
 		}
 	}
-	logSize := 0
-	for _, applied := range h.log {
-		logSize += len(applied.Bytes())
-	}
+	logSize, _ := h.measureLog()
 	if share := float64(logSize) / duration.Seconds() / fleetLogBytesPerSecond; share < 0.8 || share > 1.2 {
 		t.Errorf("log rate is %.2f of the limit", share)
+	}
+}
+
+func TestStagingLeavesSlackAndAlwaysProgresses(t *testing.T) {
+	for _, test := range []struct{ ordinaryShare, expectedShare float64 }{
+		{0.01, backgroundFillShare}, {0.2, backgroundFillShare}, {0.6, 0.6 + minBackgroundShare},
+	} {
+		h := newHarness(t)
+		h.submitRequest(txn.Request{Ops: buildPuts("set/", 4000, 700)})
+		ordinaryOps := buildPuts("app/", 1, int(test.ordinaryShare*fleetLogBytesPerSecond/1000))
+		for h.now < time.Second {
+			h.submitRequest(txn.Request{Token: writerSecret, Ops: ordinaryOps})
+			h.runFor(time.Millisecond)
+		}
+		logSize, largestSize := h.measureLog()
+		if share := float64(logSize) / fleetLogBytesPerSecond; math.Abs(share-test.expectedShare) > 0.05 || largestSize > 48<<10 {
+			t.Errorf("%+v: log rate is %.2f of the limit, and the largest block has %d bytes", test, share, largestSize)
+		}
+	}
+}
+
+func TestBurstIsSplitByCompressedSize(t *testing.T) {
+	for _, randomSize := range []int{150, 700} {
+		h := newHarness(t)
+		for _, op := range buildPuts("app/", 1000, 700) {
+			clear(op.Value[randomSize:])
+			h.submitRequest(txn.Request{Ops: []kv.Op{op}})
+		}
+		h.runFor(20 * time.Millisecond)
+		if _, largestSize := h.measureLog(); largestSize < 18<<10 || largestSize > 24<<10 {
+			t.Errorf("%d random bytes per value: the largest block has %d bytes, expected about 21,000", randomSize, largestSize)
+		}
 	}
 }
 

@@ -102,6 +102,6 @@ func (c *Core) expireKeys() {
 		}
 	}
 	if len(ops) > 0 {
-		c.appendTransaction(block.Transaction{Modifies: true, Author: ExpiryAuthor, Ops: ops}, nil, writeset.New(ops))
+		c.appendTransaction(block.Transaction{Modifies: true, Author: ExpiryAuthor, Ops: ops}, &c.admission.background, writeset.New(ops))
 	}
 }

@@ -141,3 +141,10 @@ func (h *harness) writeOps(ops ...kv.Op) txn.Result {
 func (h *harness) listItems(prefix string) []kv.Item {
 	return slices.Collect(h.state.Scan(kv.User, kv.PrefixRange([]byte(prefix))))
 }
+
+func (h *harness) measureLog() (totalSize, largestBlockSize int) {
+	for _, applied := range h.log {
+		totalSize, largestBlockSize = totalSize+len(applied.Bytes()), max(largestBlockSize, len(applied.Bytes()))
+	}
+	return totalSize, largestBlockSize
+}

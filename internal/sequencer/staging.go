@@ -7,9 +7,6 @@ import (
 	"github.com/hulvane/epilog/internal/kv"
 )
 
-// fragmentSize is the uncompressed size at which a fragment ends.
-const fragmentSize = 128 << 10
-
 // staging splits the operations of one transaction into fragments.
 type staging struct {
 	remaining []kv.Op
@@ -19,7 +16,7 @@ type staging struct {
 	reference *block.StagedReference
 }
 
-func (s *staging) takeFragment() (fragment block.Fragment, size int) {
+func (s *staging) takeFragment(fragmentSize int) (fragment block.Fragment, size int) {
 	fragment.StagingID = s.reference.ID
 	for len(s.remaining) > 0 && size < fragmentSize {
 		op := s.remaining[0]
@@ -59,11 +56,11 @@ func (c *Core) stageFragment() {
 	j := c.jobs.jobs[index]
 	c.jobs.jobs = append(slices.Delete(c.jobs.jobs, index, index+1), j)
 	if j.staging.reference == nil {
-		// A first fragment is large enough to end its block, so this ID is unique.
+		// A fragment ends its block, so this ID is unique.
 		j.staging.reference = &block.StagedReference{ID: c.head.Sequence + 1}
 	}
-	fragment, size := j.staging.takeFragment()
+	fragment, size := j.staging.takeFragment(c.admission.getFullBlockSize())
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
-	c.admission.addUsage(nil, size, fragment.Ops)
+	c.admission.addUsage(&c.admission.background, size, fragment.Ops)
 }

@@ -9,11 +9,11 @@ import (
 	"github.com/hulvane/epilog/internal/txn"
 )
 
-// The default timeout of a write covers two elections, plus staging at a quarter
-// of the slowest default admission rate.
+// The default timeout of a write covers two elections, plus staging at less than
+// the share of the default admission limits that it is guaranteed.
 const (
 	baseWriteTimeout        = 5 * time.Second
-	minStagedBytesPerSecond = 1 << 20
+	minStagedBytesPerSecond = 512 << 10
 	minStagedOpsPerSecond   = 25_000
 )
 
