@@ -17,7 +17,7 @@ type throughputCommand struct {
 	serverFlags
 	Voters    int           `default:"5" help:"Number of voters."`
 	Writers   int           `default:"500" help:"Concurrent writers, each with one put in flight."`
-	Protocol  string        `enum:"http,resp,etcd" default:"http" help:"Protocol of the writes to Epilog: ${enum}."`
+	Protocol  string        `enum:"http,http-txn,resp,etcd" default:"http" help:"Protocol of the writes to Epilog: ${enum}. http is PUT /v1/kv, and http-txn is POST /v1/txn through Go's HTTP client."`
 	ValueSize int           `default:"700" help:"Bytes in each value."`
 	Duration  time.Duration `default:"10s" help:"How long to write."`
 	TempDir   string        `type:"existingdir" placeholder:"DIR" help:"Where to keep the voters' data during the run. It should be on a real disk (default: the temporary directory)."`

@@ -40,7 +40,7 @@ type client struct {
 	readToken func() ([]byte, error)
 	// resp is nil unless the read load uses RESP.
 	resp *respReader
-	// keyWriter is nil if writes use HTTP.
+	// keyWriter is nil if writes use POST /v1/txn.
 	keyWriter keyWriter
 }
 
@@ -90,12 +90,19 @@ func (c *client) openResponse(ctx context.Context, path string, body []byte) (io
 	if err != nil {
 		return nil, err
 	}
-	if response.StatusCode != http.StatusOK {
-		defer response.Body.Close()
-		text, _ := io.ReadAll(io.LimitReader(response.Body, 4<<10)) // The status alone suffices.
-		return nil, fmt.Errorf("status %d: %s", response.StatusCode, bytes.TrimSpace(text))
+	if err := checkStatus(response); err != nil {
+		response.Body.Close()
+		return nil, err
 	}
 	return response.Body, nil
+}
+
+func checkStatus(response *http.Response) error {
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 4<<10)) // The status alone suffices.
+	return fmt.Errorf("status %d: %s", response.StatusCode, bytes.TrimSpace(text))
 }
 
 func (c *client) callAPI(ctx context.Context, path string, body []byte, result any) error {
@@ -119,7 +126,7 @@ func (c *client) Write(ctx context.Context, requestID string, ops []driver.Op) (
 	if c.keyWriter != nil && len(ops) == 1 && ops[0].Value != nil {
 		token, err := c.readToken()
 		if err == nil {
-			err = c.keyWriter.putValue(ctx, string(bytes.TrimSpace(token)), ops[0])
+			err = c.keyWriter.putValue(ctx, string(bytes.TrimSpace(token)), requestID, ops[0])
 		}
 		return 0, err
 	}

@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"net"
+	"net/http"
+	"net/url"
 	"sync"
-	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -17,18 +19,20 @@ import (
 	"github.com/hulvane/epilog/internal/bench/plan"
 )
 
-// keyWriter puts one key over a protocol without request IDs, which suits only the
-// throughput benchmark. It is safe for concurrent use.
+// keyWriter puts one key and does not return its index, which suits only the
+// throughput benchmark. Only HTTP sends requestID. It is safe for concurrent use.
 type keyWriter interface {
-	putValue(ctx context.Context, token string, op driver.Op) error
+	putValue(ctx context.Context, token, requestID string, op driver.Op) error
 	close()
 }
 
-// newKeyWriter returns nil if writes use HTTP.
+// newKeyWriter returns nil if writes use POST /v1/txn.
 func (s system) newKeyWriter(node plan.Node) keyWriter {
 	switch s.Plan.WriteProtocol {
+	case "http":
+		return socketWriter{node.GetLoopbackAddress(HTTPPortOffset), make(chan *putConnection, maxIdleConnections), (*putConnection).putOverHTTP}
 	case "resp":
-		return respWriter{address: node.GetLoopbackAddress(RESPPortOffset), idle: make(chan *respConnection, maxIdleConnections)}
+		return socketWriter{node.GetLoopbackAddress(RESPPortOffset), make(chan *putConnection, maxIdleConnections), (*putConnection).putOverRESP}
 	case "etcd":
 		return etcdWriter{connect: sync.OnceValues(func() (*grpc.ClientConn, error) {
 			return grpc.NewClient(node.GetLoopbackAddress(EtcdPortOffset), grpc.WithTransportCredentials(insecure.NewCredentials()))
@@ -43,7 +47,7 @@ type etcdWriter struct {
 	connect func() (*grpc.ClientConn, error)
 }
 
-func (w etcdWriter) putValue(ctx context.Context, token string, op driver.Op) error {
+func (w etcdWriter) putValue(ctx context.Context, token, _ string, op driver.Op) error {
 	connection, err := w.connect()
 	if err != nil {
 		return err
@@ -59,46 +63,29 @@ func (w etcdWriter) close() {
 	}
 }
 
-// respWriter has one connection for each concurrent put.
-type respWriter struct {
+// socketWriter has one connection for each concurrent put, and no goroutine of its
+// own. An http.Transport would cost nearly as much CPU as the leader.
+type socketWriter struct {
 	address string
-	idle    chan *respConnection
+	idle    chan *putConnection
+	sendPut func(connection *putConnection, token, requestID string, op driver.Op) error
 }
 
-type respConnection struct {
-	net.Conn
-	replies *bufio.Reader
-}
-
-// sendCommand sends a formatted command and requires the reply OK.
-func (c *respConnection) sendCommand(format string, arguments ...any) error {
-	if err := c.SetDeadline(time.Now().Add(respTimeout)); err != nil {
-		return err
-	}
-	if _, err := fmt.Fprintf(c, format, arguments...); err != nil {
-		return err
-	}
-	line, err := c.replies.ReadSlice('\n')
-	if err == nil && string(line) != "+OK\r\n" {
-		err = fmt.Errorf("reply is %.200q, expected OK", line)
-	}
-	return err
-}
-
-func (w respWriter) putValue(ctx context.Context, token string, op driver.Op) (err error) {
-	var connection *respConnection
+func (w socketWriter) putValue(ctx context.Context, token, requestID string, op driver.Op) error {
+	var connection *putConnection
 	select {
 	case connection = <-w.idle:
 	default:
-		var socket net.Conn
-		if socket, err = new(net.Dialer).DialContext(ctx, "tcp", w.address); err != nil {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", w.address)
+		if err != nil {
 			return err
 		}
-		connection = &respConnection{Conn: socket, replies: bufio.NewReader(socket)}
-		err = connection.sendCommand("*2\r\n$4\r\nAUTH\r\n$%d\r\n%s\r\n", len(token), token)
+		connection = &putConnection{Conn: socket, replies: bufio.NewReader(socket)}
 	}
+	deadline, _ := ctx.Deadline()
+	err := connection.SetDeadline(deadline)
 	if err == nil {
-		err = connection.sendCommand("*3\r\n$3\r\nSET\r\n$%d\r\n%s\r\n$%d\r\n%s\r\n", len(op.Key), op.Key, len(op.Value), op.Value)
+		err = w.sendPut(connection, token, requestID, op)
 	}
 	if err == nil {
 		select {
@@ -111,8 +98,52 @@ func (w respWriter) putValue(ctx context.Context, token string, op driver.Op) (e
 	return err
 }
 
-func (w respWriter) close() {
+func (w socketWriter) close() {
 	for range len(w.idle) {
 		(<-w.idle).Close()
 	}
+}
+
+type putConnection struct {
+	net.Conn
+	replies         *bufio.Reader
+	isAuthenticated bool
+}
+
+func (c *putConnection) putOverHTTP(token, requestID string, op driver.Op) error {
+	const format = "PUT /v1/kv/%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s"
+	if _, err := fmt.Fprintf(c, format, url.PathEscape(op.Key), token, requestID, len(op.Value), op.Value); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(c.replies, nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if err = checkStatus(response); err == nil {
+		_, err = io.Copy(io.Discard, response.Body)
+	}
+	return err
+}
+
+func (c *putConnection) putOverRESP(token, _ string, op driver.Op) error {
+	if !c.isAuthenticated {
+		if err := c.sendCommand("*2\r\n$4\r\nAUTH\r\n$%d\r\n%s\r\n", len(token), token); err != nil {
+			return err
+		}
+		c.isAuthenticated = true
+	}
+	return c.sendCommand("*3\r\n$3\r\nSET\r\n$%d\r\n%s\r\n$%d\r\n%s\r\n", len(op.Key), op.Key, len(op.Value), op.Value)
+}
+
+// sendCommand sends a formatted RESP command and requires the reply OK.
+func (c *putConnection) sendCommand(format string, arguments ...any) error {
+	if _, err := fmt.Fprintf(c, format, arguments...); err != nil {
+		return err
+	}
+	line, err := c.replies.ReadSlice('\n')
+	if err == nil && string(line) != "+OK\r\n" {
+		err = fmt.Errorf("reply is %.200q, expected OK", line)
+	}
+	return err
 }
