@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/syncutil"
 )
@@ -11,6 +13,9 @@ import (
 const (
 	// diskRetryInterval paces the rewrites of the Raft log on a full disk.
 	diskRetryInterval = 500 * time.Millisecond
+	// slowWriteDuration exceeds a whole commit across a continent. The mean duration
+	// in Stats hides such writes.
+	slowWriteDuration = 100 * time.Millisecond
 	// storePollInterval paces the retries of Apply and the checks for damage.
 	storePollInterval = 100 * time.Millisecond
 	// storeSyncInterval keeps each sync of the store small: a large one delays the
@@ -35,6 +40,7 @@ func (r *Runner) reportStore(update func(*storeTracker)) {
 
 // runDisk makes all queued Writes durable with one sync.
 func (r *Runner) runDisk(ctx context.Context) {
+	slowWrites := rate.Sometimes{Interval: 5 * time.Second}
 	for r.writes.signal.wait(ctx, nil) {
 		writes := r.writes.takeItems()
 		if len(writes) == 0 {
@@ -48,6 +54,9 @@ func (r *Runner) runDisk(ctx context.Context) {
 			return
 		}
 		duration := time.Since(startTime)
+		if duration > slowWriteDuration {
+			slowWrites.Do(func() { r.logger.Warn("a write to the Raft log was slow", "duration", duration) })
+		}
 		r.updateCore(func(now time.Duration) {
 			r.core.stats.DiskWrites++
 			r.core.stats.DiskWriteTime += duration
