@@ -5,6 +5,7 @@ package ruleset
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"strings"
 	"time"
 	"unicode"
@@ -88,6 +89,12 @@ func (p *parser) addEntry(entry Entry, line int, defaultMode KeyMode) error {
 func (p *parser) resolveKey(key string, defaultMode KeyMode) (string, error) {
 	isExplicit := p.Keys == FullKeys || p.Keys == RelativeKeys
 	isFull := p.Keys == FullKeys || !isExplicit && defaultMode == FullKeys
+	if !isExplicit && !isFull {
+		var err error
+		if key, err = canonicalizeNetwork(key); err != nil {
+			return "", err
+		}
+	}
 	hasPrefix := strings.HasPrefix(key, p.Prefix)
 	switch {
 	case key == "":
@@ -102,6 +109,24 @@ func (p *parser) resolveKey(key string, defaultMode KeyMode) (string, error) {
 		return "", fmt.Errorf("key %.200q would become %.200q; end the prefix with a separator such as /, or pass --keys=relative", key, p.Prefix+key)
 	}
 	return p.Prefix + key, nil
+}
+
+// canonicalizeNetwork returns an IP address or network in the only form that
+// match.CIDR finds, and any other key unchanged.
+func canonicalizeNetwork(key string) (string, error) {
+	if strings.Trim(key, "0123456789abcdefABCDEF.:/") != "" || !strings.ContainsAny(key, ":/") {
+		return key, nil
+	}
+	if network, err := netip.ParsePrefix(key); err == nil {
+		if network != network.Masked() {
+			return "", fmt.Errorf("network %s has host bits set, so no address would match it; write %s, or pass --keys=relative to keep it", key, network.Masked())
+		}
+		return network.String(), nil
+	}
+	if address, err := netip.ParseAddr(key); err == nil {
+		return address.String(), nil
+	}
+	return key, nil
 }
 
 func isAlphanumeric(character byte) bool {

@@ -70,6 +70,8 @@ var validFiles = []fileCase{
 	{name: "array.jsonl", content: `[{"key":"p/a","value":"b"}]`, expected: "p/a=b"},
 	{name: "drop.txt", content: "; header\n! title, 2024\n1.2.3.0/24 ; SBL1\n\n\t::1\u00a0# note\n// end", expected: "p/1.2.3.0/24=1 p/::1=1"},
 	{name: "hosts", content: "127.0.0.1 localhost\nff02::1 ip6-allnodes\n0.0.0.0 a.example b.example # ads\n", expected: "p/a.example=1 p/b.example=1"},
+	{name: "ipv6.txt", content: "2001:DB8:0::/32\n2001:0db8::0001\nAB:CD\n", expected: "p/2001:db8::/32=1 p/2001:db8::1=1 p/AB:CD=1"},
+	{name: "exact.txt", content: "192.0.2.7/24\n::A\n", options: Options{Keys: RelativeKeys}, expected: "p/192.0.2.7/24=1 p/::A=1"},
 	{name: "empty.json", content: "\n"},
 }
 
@@ -92,6 +94,7 @@ var invalidFiles = []fileCase{
 	{name: "octal.yaml", content: "a: {n: 010}", expected: `line 1: "010" is not a JSON number`},
 	{name: "cycle.yaml", content: "a: &x [*x]", expected: "levels of nesting"},
 	{name: "words.txt", content: "a\n404 Not Found\n", expected: "line 2: \"404 Not Found\" has several words"},
+	{name: "host-bits.txt", content: "192.0.2.7/24\n", expected: "line 1: network 192.0.2.7/24 has host bits set"},
 	{name: "page.txt", content: "<html>\n", expected: "line 1: entry"},
 	{name: "invisible.txt", content: "a\u200b\n", expected: "line 1: key \"a\\u200b\" contains an invisible"},
 	{name: "long.txt", content: strings.Repeat("a", kv.MaxKeySize), expected: "line 1: key has 4098 bytes"},
