@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/errcode"
 )
 
 // GetResult is the state of one key.
@@ -75,6 +76,9 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (GetRes
 	err := c.execute(ctx, request)
 	if err != nil && CodeOf(err) != NotFound {
 		return GetResult{}, err
+	} else if err != nil && request.header.Get(apitypes.HeaderIndex) == "" {
+		// The node read no key, so it is the path that does not exist.
+		return GetResult{}, errcode.New(InvalidRequest, "%s; check the path in the endpoint's URL", errcode.From(err).Message)
 	}
 	result.Index, result.StalenessMs = parseIndex(request.header), parseStaleness(request.header)
 	c.ObserveIndex(result.Index)
