@@ -117,6 +117,7 @@ var invalidSiteRows = map[string]string{
 	"a,10.0.0.1":               `line 2: address "10.0.0.1" of a is invalid`,
 	"a,10.0.0.256:1":           "line 2: address",
 	"a,0.0.0.0:1":              "line 2: address",
+	"a,[fe80::1%eth0]:1":       "line 2: address",
 	"a,h:65536":                "line 2: address",
 }
 

@@ -23,6 +23,7 @@ import (
 	"github.com/hulvane/epilog/internal/node"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/textfile"
 )
 
 // The names in a deployment directory, beside the authority's files.
@@ -210,6 +211,24 @@ func runConcurrently[T any](elements []T, process func(T) error) error {
 
 // ReadAdminToken returns the secret of the token that Init created.
 func ReadAdminToken(directory string) (string, error) {
-	content, err := os.ReadFile(filepath.Join(directory, AdminTokenFile))
-	return strings.TrimSpace(string(content)), err
+	return ReadTokenFile(filepath.Join(directory, AdminTokenFile))
+}
+
+// ReadTokenFile returns the token in the text file at path.
+func ReadTokenFile(path string) (string, error) {
+	const maxSize = 4 << 10
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	content, err := textfile.ReadAll(textfile.Decode(file), maxSize)
+	if err != nil {
+		return "", fmt.Errorf("token file %s: %w", path, err)
+	}
+	token := strings.TrimSpace(string(content))
+	if token == "" {
+		return "", fmt.Errorf("token file %s is empty", path)
+	}
+	return token, nil
 }

@@ -126,7 +126,7 @@ func parseAddress(address string) (canonicalHost string, port int, ok bool) {
 		return "", 0, false
 	}
 	if ip, err := netip.ParseAddr(host); err == nil {
-		return ip.String(), int(number), !ip.IsUnspecified()
+		return ip.String(), int(number), !ip.IsUnspecified() && ip.Zone() == ""
 	}
 	return strings.ToLower(host), int(number), hostPattern.MatchString(host)
 }

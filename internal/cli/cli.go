@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"strings"
 
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
@@ -65,9 +66,14 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	kongplete.Complete(parser)
 	if len(arguments) == 0 || arguments[0] == "help" {
 		arguments = append(arguments[min(1, len(arguments)):], "--help")
+	} else if arguments[0] == "--version" {
+		arguments = append([]string{"version"}, arguments[1:]...)
 	}
 	parsed, err := parser.Parse(arguments)
 	if err != nil {
+		if strings.HasPrefix(arguments[0], "-") {
+			err = fmt.Errorf("%w; flags go after the command", err)
+		}
 		path := parser.Model.Name
 		if parseErr, ok := errors.AsType[*kong.ParseError](err); ok && parseErr.Context != nil && parseErr.Context.Selected() != nil {
 			path = parseErr.Context.Selected().FullPath()

@@ -47,11 +47,10 @@ func (f *clientFlags) connect(streams *console) (*client.Client, error) {
 
 func (f *clientFlags) readCredentials(config *client.Config) error {
 	if f.TokenFile != "" {
-		content, err := os.ReadFile(f.TokenFile)
-		if err != nil {
+		var err error
+		if config.Token, err = bundle.ReadTokenFile(f.TokenFile); err != nil {
 			return err
 		}
-		config.Token = string(content)
 	}
 	if f.TLSCA == "" {
 		return nil

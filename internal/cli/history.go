@@ -67,13 +67,19 @@ func (c *historyMarkCommand) Run(ctx context.Context, streams *console) error {
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.MarkVersioned(ctx, c.Prefix) })
 }
 
-type historyUnmarkCommand struct{ policyFlags }
+type historyUnmarkCommand struct {
+	policyFlags
+	confirmFlags
+}
 
 func (*historyUnmarkCommand) Help() string {
 	return "Example:\n\n\tepilog history unmark --prefix limits/"
 }
 
 func (c *historyUnmarkCommand) Run(ctx context.Context, streams *console) error {
+	if err := c.confirm(ctx, streams, fmt.Sprintf("delete the kept versions of prefix %q", c.Prefix)); err != nil {
+		return err
+	}
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.UnmarkVersioned(ctx, c.Prefix) })
 }
 

@@ -30,10 +30,11 @@ type guardSetCommand struct {
 	NoEmptyValues    bool   `help:"Refuse empty values."`
 	MaxDeletePercent *int   `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may delete."`
 	MaxAddPercent    *int   `placeholder:"PERCENT" help:"Most keys that one transaction may add, relative to those present."`
+	confirmFlags
 }
 
 func (*guardSetCommand) Help() string {
-	return `The leader enforces a guard for every protocol. An administrator can bypass it with --override, which history records.
+	return `The leader enforces a guard for every protocol. An administrator can bypass it with --override, which history records. The flags replace all rules of the prefix, and omitting an existing one needs confirmation.
 
 Examples:
 
@@ -56,7 +57,28 @@ func (c *guardSetCommand) Run(ctx context.Context, streams *console) error {
 	if guard == (client.Guard{Prefix: c.Prefix}) {
 		return newExitError(exitUsage, "the guard would have no rule; see `epilog guard set --help`")
 	}
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.SetGuard(ctx, guard) })
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
+		if err := c.confirmRemovedRules(ctx, streams, connection, guard); err != nil {
+			return 0, err
+		}
+		return connection.SetGuard(ctx, guard)
+	})
+}
+
+// confirmRemovedRules asks before next replaces a guard with a rule that next lacks.
+func (c *guardSetCommand) confirmRemovedRules(ctx context.Context, streams *console, connection *client.Client, next client.Guard) error {
+	guards, err := connection.ListGuards(ctx)
+	for _, current := range guards {
+		removesRule := current.Schema != "" && next.Schema == "" ||
+			current.MaxValueSize != 0 && next.MaxValueSize == 0 ||
+			current.NoEmptyValues && !next.NoEmptyValues ||
+			current.MaxDeletePercent != nil && next.MaxDeletePercent == nil ||
+			current.MaxAddPercent != nil && next.MaxAddPercent == nil
+		if current.Prefix == next.Prefix && removesRule {
+			return c.confirm(ctx, streams, fmt.Sprintf("replace the rules of prefix %q (%s) with only: %s", next.Prefix, describeGuard(&current), describeGuard(&next)))
+		}
+	}
+	return err
 }
 
 type guardListCommand struct{ clientFlags }

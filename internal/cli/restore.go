@@ -67,6 +67,7 @@ func (c *restorePlanCommand) Run(ctx context.Context, streams *console) error {
   First index:  %d
   Voters:       %s
   Valid tokens: %s
+Every node that trusts these voters' certificates will replace its data. For a drill, use bundles from a new "epilog init".
 Stop every voter. Copy both files to each voter above, and run there:
   epilog restore %s --plan %s --config NAME/epilog.yaml --data-dir /var/lib/epilog`,
 		plan.ID, describeBackup(plan.Backup), plan.FirstIndex, strings.Join(voters, ", "), strings.Join(tokens, ", "), c.Path, c.Output)

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/hulvane/epilog/client"
@@ -20,6 +21,7 @@ type tokenCreateCommand struct {
 	Write     []string `sep:"none" placeholder:"PREFIX" help:"Allow reads and writes under this prefix. Repeatable."`
 	Admin     bool     `help:"Allow everything, including administration and --override."`
 	WriteRate int      `placeholder:"KEYS" help:"Limit of changed keys per second (default: a share of the cluster's rate)."`
+	confirmFlags
 	clientFlags
 }
 
@@ -35,6 +37,12 @@ Examples:
 func (c *tokenCreateCommand) Run(ctx context.Context, streams *console) error {
 	if !c.Admin && len(c.Read)+len(c.Write) == 0 {
 		return newExitError(exitUsage, "token %q would have no rights; pass --read, --write or --admin", c.Name)
+	}
+	// An unset variable in a script must not silently grant every key.
+	if !c.Admin && (slices.Contains(c.Read, "") || slices.Contains(c.Write, "")) {
+		if err := c.confirm(ctx, streams, fmt.Sprintf("give token %q access to every key, because a prefix is empty", c.Name)); err != nil {
+			return err
+		}
 	}
 	connection, err := c.connect(streams)
 	if err != nil {

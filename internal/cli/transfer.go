@@ -131,7 +131,7 @@ func writeOutputFile[T any](path string, permissions renameio.Option, write func
 	directory := filepath.Dir(path)
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), permissions)
 	if err != nil {
-		return result, err
+		return result, newExitError(exitUsage, "cannot create --output %s: %w", path, err)
 	}
 	defer func() { _ = file.Cleanup() }()
 	if result, err = write(file.File); err != nil {

@@ -18,6 +18,8 @@ func TestKeyCommands(t *testing.T) {
 	cluster.RequireExit(0, `"mod_index":`+first+`,"index":`, "get", "a/../b c", "--json")
 	cluster.RequireExit(4, "condition_failed", "put", "a/../b c", "two", "--if-mod-index", "0")
 	cluster.RequireExit(3, "not_found", "get", "absent")
+	cluster.RequireExit(2, "no endpoint has the path", "get", "a/../b c", "--endpoints", "http://"+cluster.Nodes[0].HTTP+"/v1")
+	cluster.RequireExit(2, "after the command", "--json", "get", "absent")
 	cluster.RequireExit(2, "is missing", "put", "a/no-value")
 	cluster.RequireExit(5, "unauthenticated", "put", "a/x", "1", "--token", "wrong")
 
@@ -69,6 +71,25 @@ func TestTokenRights(t *testing.T) {
 	cluster.RequireExit(5, "forbidden", "put", "limits/a", "1", "--token-file", tokenFile)
 	cluster.RequireExit(0, `write "routes/"`, "token", "list")
 	cluster.RequireExit(0, `"author":"bot"`, "history", "--prefix", "routes/", "--json")
+	windowsFile := cluster.WriteFile("windows", "\ufeff"+strings.TrimSpace(cluster.ReadFile("token"))+"\r\n")
+	cluster.RequireSuccess("put", "routes/b", "1", "--token-file", windowsFile)
+	cluster.RequireExit(2, "is empty", "put", "routes/b", "1", "--token-file", cluster.WriteFile("empty", "\n"))
 	cluster.RequireSuccess("token", "revoke", "bot")
 	cluster.RequireExit(5, "unauthenticated", "put", "routes/a", "2", "--token-file", tokenFile)
+}
+
+func TestRemovingProtectionNeedsConfirmation(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	cluster.RequireSuccess("history", "mark", "--prefix", "r/")
+	cluster.RequireSuccess("guard", "set", "--prefix", "r/", "--max-value-size", "10")
+	cluster.RequireSuccess("guard", "set", "--prefix", "r/", "--max-value-size", "20", "--no-empty-values")
+	for _, arguments := range [][]string{
+		{"guard", "set", "--prefix", "r/", "--max-delete-percent", "20"},
+		{"history", "unmark", "--prefix", "r/"},
+		{"token", "create", "bot", "--write", ""},
+	} {
+		cluster.RequireExit(6, "--yes", arguments...)
+		cluster.RequireSuccess(append(arguments, "--yes")...)
+	}
 }
