@@ -15,6 +15,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/testutil"
 )
 
 // testSegmentSize gives segments of three test blocks.
@@ -22,12 +23,7 @@ const testSegmentSize = 400
 
 var distantFuture = time.Unix(0, math.MaxInt64)
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testutil.RequireNoError
 
 // sealBlocks returns blocks 1 to count. Those with an odd sequence take an index.
 func sealBlocks(count int) (blocks []*block.Block) {

@@ -12,14 +12,8 @@ import (
 	"github.com/hulvane/epilog/internal/auth"
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/testutil"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireErrorText(t *testing.T, err error, expected string) {
 	t.Helper()
@@ -36,9 +30,9 @@ var testLayout = Layout{
 func createDeployment(t *testing.T) *Deployment {
 	t.Helper()
 	directory := t.TempDir()
-	requireNoError(t, Init(directory, testLayout))
+	testutil.RequireNoError(t, Init(directory, testLayout))
 	deployment, err := Open(directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return deployment
 }
 
@@ -49,7 +43,7 @@ func TestInitKeepsSecretsOutOfReplicaBundles(t *testing.T) {
 		t.Errorf("leader region = %q, expected that of the first voter", region)
 	}
 	secret, err := ReadAdminToken(d.directory)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	paths, _ := filepath.Glob(filepath.Join(BuildPath(d.directory, "site"), "*"))
 	var names []string
 	for _, path := range paths {
@@ -66,12 +60,12 @@ func TestInitKeepsSecretsOutOfReplicaBundles(t *testing.T) {
 func TestRewrittenBundleKeepsCredentialsAndSettings(t *testing.T) {
 	d := createDeployment(t)
 	directory := BuildPath(d.directory, "site")
-	requireNoError(t, os.WriteFile(filepath.Join(directory, ConfigFile), []byte("address: 127.0.0.1:2000\ndata_dir: state\nlog-retention: 5m\n"), 0o600))
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, ConfigFile), []byte("address: 127.0.0.1:2000\ndata_dir: state\nlog-retention: 5m\n"), 0o600))
 	issuedAt, err := d.ReadIssueTime("site")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 
 	moved := []system.Site{{Name: "site", Address: "[::1]:3000", Region: "no"}}
-	requireNoError(t, d.writeReplicas(moved, testLayout.Voters, moved))
+	testutil.RequireNoError(t, d.writeReplicas(moved, testLayout.Voters, moved))
 	expected := Config{BundleDir: directory, DataDir: filepath.Join(directory, "state"), Address: "[::1]:3000", Region: "no", LogRetention: 5 * time.Minute}
 	if actual := d.readConfig("site"); actual != expected {
 		t.Errorf("configuration = %+v, expected %+v", actual, expected)
@@ -87,21 +81,21 @@ func TestAuthorityRotationKeepsMutualTrust(t *testing.T) {
 	var nodes []*auth.Credentials
 	for _, name := range []string{"voter", "site"} {
 		credentials, err := auth.LoadCredentials(BuildPath(d.directory, name))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		nodes = append(nodes, credentials)
 	}
 	original := nodes[0].TLSCertificate().Leaf
 	requireErrorText(t, d.ActivateRotation(), "no rotation is prepared")
-	requireNoError(t, d.PrepareRotation())
+	testutil.RequireNoError(t, d.PrepareRotation())
 	requireErrorText(t, d.FinishRotation(), "still from the old authority")
 	for _, runStage := range []func() error{d.PrepareRotation, d.ActivateRotation, d.ActivateRotation, d.FinishRotation} {
-		requireNoError(t, runStage())
+		testutil.RequireNoError(t, runStage())
 		// The nodes receive each stage at different times.
 		for _, updated := range nodes {
-			requireNoError(t, updated.Reload())
+			testutil.RequireNoError(t, updated.Reload())
 			for i, verifier := range nodes {
 				_, err := verifier.VerifyPeer(nodes[1-i].TLSCertificate().Leaf)
-				requireNoError(t, errors.Join(err, verifier.Verify(block.Hash{}, nodes[0].Sign(block.Hash{}))))
+				testutil.RequireNoError(t, errors.Join(err, verifier.Verify(block.Hash{}, nodes[0].Sign(block.Hash{}))))
 			}
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
@@ -43,12 +44,7 @@ type testNode struct {
 	stop func()
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testutil.RequireNoError
 
 func newTestCluster(t *testing.T) *testCluster {
 	t.Parallel()
@@ -171,11 +167,7 @@ func (c *testCluster) compactLog(sources ...*testNode) {
 
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatal("timed out waiting until", description)
-		}
-	}
+	testutil.WaitUntil(c.t, description, condition)
 }
 
 // waitUntilCurrent keeps writing until the node has the same state as the first node.

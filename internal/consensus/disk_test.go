@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/testutil"
 )
 
 type testDisk struct {
@@ -19,12 +20,7 @@ type testDisk struct {
 	witnessPath string
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var requireNoError = testutil.RequireNoError
 
 func createTestDisk(t *testing.T) *testDisk {
 	root := t.TempDir()

@@ -20,6 +20,7 @@ import (
 	"github.com/hulvane/epilog/internal/block/blocktest"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
@@ -169,11 +170,7 @@ func (c *runnerCluster) startVoters(voters ...*runnerVoter) {
 
 func (c *runnerCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timed out waiting for %s", description)
-		}
-	}
+	testutil.WaitUntil(c.t, description, condition)
 }
 
 // callLeader retries request until it succeeds at a leader, which it returns.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/testutil"
 )
 
 const (
@@ -23,18 +24,12 @@ const (
 
 // testingT is what *testing.T, *testing.B and *rapid.T have in common.
 type testingT interface {
-	Helper()
-	Fatalf(format string, arguments ...any)
+	testutil.T
 	Cleanup(func())
 	Context() context.Context
 }
 
-func requireNoError(t testingT, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
+var requireNoError = testutil.RequireNoError
 
 // requireEqual compares printed forms, so that nil and empty slices are equal.
 func requireEqual[T any](t testingT, subject string, actual, expected T) {
@@ -86,14 +81,7 @@ func listFiles(t *testing.T, directory, pattern string) []string {
 	return paths
 }
 
-func waitUntil(t testingT, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
+var waitUntil = testutil.WaitUntil
 
 // applyLog applies the blocks of m that s lacks.
 func applyLog(t testingT, s *Store, m *model) {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -45,7 +44,8 @@ func TestRollingRestartFailsNoWriteAndNoWatch(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		expectedCount := writeCount.Load() + 20
 		testcluster.WaitUntil(t, "writes succeed", func() bool { return writeCount.Load() >= expectedCount })
-		restartNode(t, node)
+		node.Stop()
+		testcluster.StartNodes(t, node)
 	}
 	stopWriting()
 	writers.Wait()
@@ -67,17 +67,6 @@ func watchConsecutiveIndexes(ctx context.Context, c *client.Client, lastIndex *a
 		}
 	}
 	return nil
-}
-
-func restartNode(t *testing.T, node *devcluster.Node) {
-	node.Stop()
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
-	defer cancel()
-	if err := node.Start(); err != nil {
-		t.Fatal(err)
-	} else if err := node.WaitReady(ctx); err != nil {
-		t.Fatal(err)
-	}
 }
 
 func TestPausedSiteIsLeftAndNamed(t *testing.T) {

@@ -10,24 +10,17 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/hulvane/epilog/internal/devcluster"
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
 func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // fetchPage returns the status and the body of a GET request, or 0 if it fails.
 func fetchPage(t *testing.T, address, path, token string) (status int, body string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+path, nil)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
@@ -37,7 +30,7 @@ func fetchPage(t *testing.T, address, path, token string) (status int, body stri
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return response.StatusCode, string(content)
 }
 
@@ -50,24 +43,10 @@ func requirePage(t *testing.T, address, path, token string, expectedStatus int) 
 	return body
 }
 
-// startNodes starts stopped nodes and waits until each serves reads.
-func startNodes(t *testing.T, nodes ...*devcluster.Node) {
-	t.Helper()
-	for _, node := range nodes {
-		requireNoError(t, node.Start())
-	}
-	for _, node := range nodes {
-		testcluster.WaitUntil(t, node.Name+" is ready", func() bool {
-			status, _ := fetchPage(t, node.HTTP, "/readyz", "")
-			return status == http.StatusOK
-		})
-	}
-}
-
 // decompressBackup returns the records of a backup file.
 func decompressBackup(t *testing.T, content string) string {
 	t.Helper()
 	records, err := zstd.DecodeTo(nil, []byte(strings.TrimPrefix(content, "EPILOG BACKUP\n\x01")))
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return string(records)
 }

@@ -9,13 +9,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
 func readRepositoryFile(t *testing.T, path string) string {
 	t.Helper()
 	content, err := os.ReadFile("../../" + path)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return string(content)
 }
 
@@ -34,7 +35,7 @@ func TestMetricsAndProfiles(t *testing.T) {
 	voter, replica, metricsAddress := cluster.Nodes[0], cluster.Nodes[1], testcluster.FormatAddress(testcluster.ReservePorts(t))
 	voter.Stop()
 	voter.Command = append(voter.Command, "--metrics", metricsAddress)
-	startNodes(t, voter)
+	testcluster.StartNodes(t, voter)
 	index := cluster.RequireCommit("put", "private-key", "private-value", "--endpoints", voter.HTTP)
 	requirePage(t, voter.HTTP, "/v1/kv/private-key?min_index="+index, "", http.StatusOK)
 	requirePage(t, voter.HTTP, "/v1/kv/private-key?unknown=1", "", http.StatusBadRequest)

@@ -17,6 +17,7 @@ import (
 	"github.com/hulvane/epilog/internal/bundle"
 	"github.com/hulvane/epilog/internal/devcluster"
 	"github.com/hulvane/epilog/internal/restore"
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -36,7 +37,7 @@ func startRecovery(t *testing.T, voterCount, replicaCount int) *recovery {
 func (r *recovery) createPlan(planFile string, flags ...string) (plan restore.Plan) {
 	r.t.Helper()
 	output := r.RequireSuccess(append([]string{"restore", "plan", backupFile, "--output", planFile, "--json"}, flags...)...)
-	requireNoError(r.t, json.Unmarshal([]byte(output), &plan))
+	testutil.RequireNoError(r.t, json.Unmarshal([]byte(output), &plan))
 	return plan
 }
 
@@ -81,7 +82,7 @@ func openWatch(t *testing.T, connection *client.Client) (waitForError func() err
 	next, stop := iter.Pull2(connection.Watch(ctx, "", 0))
 	t.Cleanup(func() { cancel(); stop() })
 	_, err, _ := next()
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	return func() error {
 		for err == nil {
 			_, err, _ = next()
@@ -109,11 +110,11 @@ func TestRestoreMovesTheWholeFleetToANewHistory(t *testing.T) {
 	lostIndex := r.RequireCommit("put", "routes/a", "lost")
 	r.RequireSuccess("wait", lostIndex)
 	_, err := reader.Get(t.Context(), "routes/a")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	stopped.Stop()
 	plan := r.createPlan("plan.json")
 	r.restoreVoters("plan.json", voters...)
-	startNodes(t, append(slices.Clone(voters), stopped)...)
+	testcluster.StartNodes(t, append(slices.Clone(voters), stopped)...)
 	r.waitForHistory(plan.History, r.Nodes[:5]...)
 
 	for _, node := range r.Nodes[:5] {
@@ -165,7 +166,7 @@ func TestSurvivingVoterCannotDisturbTheNewHistory(t *testing.T) {
 			t.Fatalf("plan %+v does not follow plan %+v", plan, previous)
 		}
 		r.restoreVoters(planFile, restored...)
-		startNodes(t, restored...)
+		testcluster.StartNodes(t, restored...)
 		r.waitForHistory(plan.History, r.Nodes...)
 		r.RequireExit(0, "saved", "get", "key", "--endpoints", survivor.HTTP, "--linearizable")
 		r.RequireExit(3, "history_mismatch", "get", "key", "--min-index", lostIndex)
@@ -217,13 +218,13 @@ func TestRestoreFromASurvivingReplicaOnANewHost(t *testing.T) {
 	voter, replica, address := r.Nodes[0], r.Nodes[1], testcluster.FormatAddress(testcluster.ReservePorts(t))
 	r.RequireSuccess("wait", r.RequireCommit("put", "key", "saved"))
 	voter.Kill()
-	requireNoError(t, os.RemoveAll(voter.DataDirectory))
-	requireNoError(t, os.WriteFile(r.getConfigPath(voter.Name), []byte("address: "+address), 0o600))
+	testutil.RequireNoError(t, os.RemoveAll(voter.DataDirectory))
+	testutil.RequireNoError(t, os.WriteFile(r.getConfigPath(voter.Name), []byte("address: "+address), 0o600))
 
 	r.RequireSuccess("backup", "--output", backupFile, "--allow-stale")
 	plan := r.createPlan("plan.json", "--voters", r.WriteFile("voters.csv", "name,address\n"+voter.Name+","+address))
 	r.RequireSuccess(r.buildRestoreCommand("plan.json", voter)...)
-	startNodes(t, voter)
+	testcluster.StartNodes(t, voter)
 	r.waitForHistory(plan.History, replica)
 	r.RequireExit(0, "saved", "get", "key", "--endpoints", replica.HTTP, "--linearizable")
 }
@@ -256,9 +257,9 @@ func TestBackupAndRestoreRefuseMisuseWithoutEffect(t *testing.T) {
 
 	replica.Stop()
 	replica.Command = append(replica.Command, "--serve-stale-on-start")
-	startNodes(t, replica)
+	testcluster.StartNodes(t, replica)
 	r.RequireExit(7, "--allow-stale", "backup", "--output", backupFile, "--endpoints", replica.HTTP)
 	r.RequireSuccess("backup", "--output", backupFile, "--allow-stale")
-	startNodes(t, voter)
+	testcluster.StartNodes(t, voter)
 	r.RequireExit(0, "kept", "get", "key", "--linearizable")
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/bundle"
 	"github.com/hulvane/epilog/internal/devcluster"
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -19,8 +20,8 @@ func TestReplicasCatchUpAfterAuthorityRotation(t *testing.T) {
 	behind, emptied := cluster.Nodes[2], cluster.Nodes[3]
 	behind.Stop()
 	olderCopy := t.TempDir()
-	requireNoError(t, os.CopyFS(olderCopy, os.DirFS(behind.DataDirectory)))
-	startNodes(t, behind)
+	testutil.RequireNoError(t, os.CopyFS(olderCopy, os.DirFS(behind.DataDirectory)))
+	testcluster.StartNodes(t, behind)
 	for _, stage := range []string{"prepare", "activate", "finish"} {
 		cluster.RequireCommit("put", "before-"+stage, "value")
 		cluster.RequireSuccess("cert", "rotate-ca", stage)
@@ -28,10 +29,10 @@ func TestReplicasCatchUpAfterAuthorityRotation(t *testing.T) {
 	}
 	killNodes(cluster)
 	for _, replica := range []*devcluster.Node{behind, emptied} {
-		requireNoError(t, os.RemoveAll(replica.DataDirectory))
+		testutil.RequireNoError(t, os.RemoveAll(replica.DataDirectory))
 	}
-	requireNoError(t, os.CopyFS(behind.DataDirectory, os.DirFS(olderCopy)))
-	startNodes(t, cluster.Nodes...)
+	testutil.RequireNoError(t, os.CopyFS(behind.DataDirectory, os.DirFS(olderCopy)))
+	testcluster.StartNodes(t, cluster.Nodes...)
 	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "after", "value"))
 	cluster.RequireExit(0, "all 4 nodes are equal", "verify")
 }
@@ -47,7 +48,7 @@ func TestMemberChangesRevokeOldCertificates(t *testing.T) {
 			// As on its own host, the voter runs from a copy of its bundle.
 			former.Stop()
 			oldBundle := t.TempDir()
-			requireNoError(t, os.CopyFS(oldBundle, os.DirFS(bundle.BuildPath(deployment, former.Name))))
+			testutil.RequireNoError(t, os.CopyFS(oldBundle, os.DirFS(bundle.BuildPath(deployment, former.Name))))
 			oldProcess := cluster.StartCommand("", "voter", "--config", filepath.Join(oldBundle, bundle.ConfigFile),
 				"--data-dir", former.DataDirectory, "--http", former.HTTP)
 			testcluster.WaitUntil(t, "the voter is current", func() bool { return receivesWrites(cluster, former) })
@@ -64,7 +65,7 @@ func TestMemberChangesRevokeOldCertificates(t *testing.T) {
 			if action == "remove" {
 				cluster.RequireSuccess("member", "add", former.Name, "--address", former.Peer)
 			}
-			startNodes(t, former)
+			testcluster.StartNodes(t, former)
 			cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "after"))
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -17,7 +18,7 @@ func TestVotersRecoverBlocksThatRaftHasCompacted(t *testing.T) {
 	damaged, connection := cluster.Nodes[1:], cluster.NewClient()
 	readMarker := func(index int) string {
 		content, err := os.ReadFile(filepath.Join(damaged[index].DataDirectory, "raft", "marker"))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return string(content)
 	}
 	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "before"))
@@ -26,20 +27,20 @@ func TestVotersRecoverBlocksThatRaftHasCompacted(t *testing.T) {
 	testcluster.WaitUntil(t, "Raft has compacted", func() bool {
 		_, _ = random.Read(value) // It never fails.
 		_, err := connection.Put(t.Context(), "large", value)
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		return readMarker(0) != initialMarkers[0] && readMarker(1) != initialMarkers[1]
 	})
 	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "large", "replaced"))
 	killNodes(cluster)
 	for _, voter := range damaged {
 		segments, err := filepath.Glob(filepath.Join(voter.DataDirectory, "store", "*", "log", "*.log"))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		content, err := os.ReadFile(segments[0])
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		content[1<<20] ^= 1
-		requireNoError(t, os.WriteFile(segments[0], content, 0o600))
+		testutil.RequireNoError(t, os.WriteFile(segments[0], content, 0o600))
 	}
-	startNodes(t, cluster.Nodes...)
+	testcluster.StartNodes(t, cluster.Nodes...)
 	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "after"))
 	cluster.RequireExit(0, "all 3 nodes are equal", "verify")
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -19,7 +20,7 @@ func TestNodeRefusesUnsafeDataDirectory(t *testing.T) {
 	previous.RequireExit(1, "could not detect a rollback", slices.Concat(previous.Nodes[0].Command[1:], []string{"--data-dir", previous.Directory})...)
 
 	replica.Kill()
-	requireNoError(t, os.RemoveAll(replica.DataDirectory))
-	requireNoError(t, os.Rename(previous.Nodes[1].DataDirectory, replica.DataDirectory))
+	testutil.RequireNoError(t, os.RemoveAll(replica.DataDirectory))
+	testutil.RequireNoError(t, os.Rename(previous.Nodes[1].DataDirectory, replica.DataDirectory))
 	current.RequireExit(1, "belongs to cluster", replica.Command[1:]...)
 }

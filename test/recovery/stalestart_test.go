@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -39,12 +40,12 @@ func TestServeStaleOnStartServesOnlyCompleteState(t *testing.T) {
 	}
 
 	killNodes(cluster)
-	requireNoError(t, replica.Start())
+	testutil.RequireNoError(t, replica.Start())
 	requireBody("", "stored value")
 	requireBody("?max_staleness=1h", "too_stale")
 
 	replica.Kill()
-	requireNoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "store")))
-	requireNoError(t, replica.Start())
+	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "store")))
+	testutil.RequireNoError(t, replica.Start())
 	requireBody("", "not_ready")
 }

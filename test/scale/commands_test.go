@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -56,7 +57,7 @@ func TestRollbackBeyondLogRetention(t *testing.T) {
 	cluster := testcluster.Start(t, *voterCount, *replicaCount, withLogRetention(time.Second))
 	firstIndex := cluster.RequireCommit("apply", "--prefix", rulePrefix, first, "-m", "first version")
 	secondIndex, err := strconv.ParseUint(cluster.RequireCommit("apply", "--prefix", rulePrefix, second), 10, 64)
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	for _, node := range cluster.Nodes {
 		connection := cluster.NewClient(node)
 		testcluster.WaitUntil(t, node.Name+" has trimmed both versions from its log", func() bool {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -30,17 +31,17 @@ func TestMassExpiryDoesNotDelayOtherCommits(t *testing.T) {
 		commitCount++
 		sendTime, remainingCount := time.Now(), 0
 		index, err := writer.Put(t.Context(), "urgent", []byte(strconv.Itoa(commitCount)))
-		requireNoError(t, err)
+		testutil.RequireNoError(t, err)
 		for _, reader := range readers {
 			page, err := reader.Read(t.Context(), []string{formatKey(rulePrefix, 0), formatKey(rulePrefix, *keyCount-1)}, client.WithMinIndex(index))
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			remainingCount += len(page.Items)
 		}
 		longestDelay = max(longestDelay, time.Since(sendTime))
 		// A scan steps over every deleted key, so it would slow this loop if it ran earlier.
 		for i := 0; i < len(readers) && remainingCount == 0; i++ {
 			page, err := readers[i].ScanPage(t.Context(), rulePrefix, "", client.WithLimit(1))
-			requireNoError(t, err)
+			testutil.RequireNoError(t, err)
 			remainingCount = len(page.Items)
 		}
 		return remainingCount == 0

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -31,7 +32,7 @@ func TestOversizedRequestsAreRefusedInBoundedMemory(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 0)
 	node := cluster.Nodes[0]
 	// The server exits if an allocation fails.
-	requireNoError(t, unix.Prlimit(node.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: maxMemorySize, Max: maxMemorySize}, nil))
+	testutil.RequireNoError(t, unix.Prlimit(node.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: maxMemorySize, Max: maxMemorySize}, nil))
 	peakSize := trackPeakMemory(node)
 	for _, test := range []struct {
 		limitName, method, path string

@@ -17,6 +17,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/devcluster"
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -30,13 +31,6 @@ var (
 const rulePrefix = "rules/"
 
 func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func formatKey(prefix string, number int) string { return fmt.Sprintf("%s%010d", prefix, number) }
 
@@ -59,9 +53,9 @@ func writeRules(output io.Writer, prefix string, version int) error {
 func createRuleFile(t *testing.T, prefix string, version int) string {
 	t.Helper()
 	file, err := os.Create(filepath.Join(t.TempDir(), "rules.jsonl"))
-	requireNoError(t, err)
-	requireNoError(t, writeRules(file, prefix, version))
-	requireNoError(t, file.Close())
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, writeRules(file, prefix, version))
+	testutil.RequireNoError(t, file.Close())
 	return file.Name()
 }
 
@@ -125,12 +119,8 @@ func logDuration(t *testing.T, description string, operation func()) {
 	t.Logf("%s: %.2f s", description, time.Since(startTime).Seconds())
 }
 
-// restartNode kills node and returns once it serves reads again.
 func restartNode(t *testing.T, node *devcluster.Node) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)
-	defer cancel()
 	node.Kill()
-	requireNoError(t, node.Start())
-	requireNoError(t, node.WaitReady(ctx))
+	testcluster.StartNodes(t, node)
 }

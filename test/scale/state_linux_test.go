@@ -15,6 +15,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/devcluster"
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -42,7 +43,7 @@ func trackPeakMemory(node *devcluster.Node) *atomic.Uint64 {
 func readMetric(t *testing.T, node *devcluster.Node, name string) (value float64) {
 	t.Helper()
 	response, err := http.Get("http://" + node.HTTP + "/metrics")
-	requireNoError(t, err)
+	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
 		if _, err := fmt.Sscanf(lines.Text(), name+" %g", &value); err == nil {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/devcluster"
+	"github.com/hulvane/epilog/internal/testutil"
 )
 
 const (
@@ -155,5 +156,18 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timeout of %s while waiting until %s", Timeout, description)
 		}
+	}
+}
+
+// StartNodes starts stopped nodes, and returns once all of them serve reads.
+func StartNodes(t testing.TB, nodes ...*devcluster.Node) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	defer cancel()
+	for _, node := range nodes {
+		testutil.RequireNoError(t, node.Start())
+	}
+	for _, node := range nodes {
+		testutil.RequireNoError(t, node.WaitReady(ctx))
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/internal/txn"
 )
 
@@ -108,11 +109,7 @@ func Start(t testing.TB, options Options) *Node {
 // WaitUntil polls condition, and fails the test if it stays false for a minute.
 func (n *Node) WaitUntil(description string, condition func() bool) {
 	n.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			n.t.Fatalf("timed out waiting until %s", description)
-		}
-	}
+	testutil.WaitUntil(n.t, description, condition)
 }
 
 // CommitOps commits one transaction as the administrator and returns its index.
