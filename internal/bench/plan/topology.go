@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/hulvane/epilog/internal/sim/simnet"
 )
 
 // The link rates of the reference scenario.
@@ -17,19 +19,7 @@ const (
 	VoterBitsPerSecond   = 1e9
 )
 
-var (
-	referenceRegions = []string{"us-east", "us-west", "europe", "south-america", "japan", "singapore"}
-	// referenceRoundTrips is in milliseconds, by position in referenceRegions.
-	// Only the upper triangle is used.
-	referenceRoundTrips = [][]time.Duration{
-		{20, 60, 80, 120, 160, 220},
-		{0, 20, 140, 180, 100, 170},
-		{0, 0, 20, 190, 220, 160},
-		{0, 0, 0, 20, 260, 320},
-		{0, 0, 0, 0, 20, 70},
-		{0, 0, 0, 0, 0, 20},
-	}
-)
+var referenceRegions = simnet.RegionNames[:]
 
 // GetReferenceRoundTrip returns the round trip between two regions of the
 // reference scenario, or 0 if it lacks one of them.
@@ -38,7 +28,7 @@ func GetReferenceRoundTrip(region, otherRegion string) time.Duration {
 	if i < 0 || j < 0 {
 		return 0
 	}
-	return referenceRoundTrips[min(i, j)][max(i, j)] * time.Millisecond
+	return simnet.RoundTrip(simnet.Region(i), simnet.Region(j))
 }
 
 // GetNearestVoters returns the voters with the shortest reference round trip to node.

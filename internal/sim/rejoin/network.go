@@ -3,6 +3,8 @@ package rejoin
 import (
 	"slices"
 	"time"
+
+	"github.com/hulvane/epilog/internal/sim/simnet"
 )
 
 const (
@@ -13,19 +15,8 @@ const (
 	fairShareRounds = 3
 )
 
-// roundTripMilliseconds is indexed by region: us-east, us-west, europe,
-// south-america, japan, singapore.
-var roundTripMilliseconds = [...][6]time.Duration{
-	{20, 60, 80, 120, 160, 220},
-	{60, 20, 140, 180, 100, 170},
-	{80, 140, 20, 190, 220, 160},
-	{120, 180, 190, 20, 260, 320},
-	{160, 100, 220, 260, 20, 70},
-	{220, 170, 160, 320, 70, 20},
-}
-
 func getRoundTrip(a, b *node) time.Duration {
-	return roundTripMilliseconds[a.region][b.region] * time.Millisecond
+	return simnet.RoundTrip(simnet.Region(a.region), simnet.Region(b.region))
 }
 
 // link is one direction of a node's connection during a step.

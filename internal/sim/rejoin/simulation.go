@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/catchup"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/sim/installer"
+	"github.com/hulvane/epilog/internal/sim/simnet"
 )
 
 // The reference load. Sizes are compressed, except rawChunkSize.
@@ -97,7 +98,7 @@ func (s *simulation) createFleet() {
 	for _, region := range []int{0, 0, 1, 1, 2} {
 		s.addNode(peer.Voter, region).bytesPerSecond *= 5
 	}
-	replicaCount := s.ReplicasPerRegion * len(roundTripMilliseconds)
+	replicaCount := s.ReplicasPerRegion * simnet.RegionCount
 	for i := range replicaCount {
 		replica := s.addNode(peer.Replica, i/s.ReplicasPerRegion)
 		switch draw := s.random.Float64(); {

@@ -25,7 +25,8 @@ const (
 // VoterRegions has the region of each voter of the reference benchmark.
 var VoterRegions = [...]Region{USEast, USEast, USWest, USWest, Europe}
 
-var regionNames = [RegionCount]string{"us-east", "us-west", "europe", "south-america", "japan", "singapore"}
+// RegionNames is indexed by Region.
+var RegionNames = [RegionCount]string{"us-east", "us-west", "europe", "south-america", "japan", "singapore"}
 
 var roundTripMilliseconds = [RegionCount][RegionCount]int{
 	{20, 60, 80, 120, 160, 220},
@@ -36,7 +37,7 @@ var roundTripMilliseconds = [RegionCount][RegionCount]int{
 	{220, 170, 160, 320, 70, 20},
 }
 
-func (r Region) String() string { return regionNames[r] }
+func (r Region) String() string { return RegionNames[r] }
 
 // RoundTrip returns the round trip between hosts in two regions.
 func RoundTrip(a, b Region) time.Duration {
