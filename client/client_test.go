@@ -25,8 +25,8 @@ func startNode(t *testing.T) (*servicetest.Node, http.HandlerFunc) {
 	return node, httpapi.New(httpapi.Config{Service: node.Service, IsLoopback: true}).ServeHTTP
 }
 
-// connect returns an administrator's client with one endpoint for each handler.
-func connect(t *testing.T, config client.Config, handlers ...http.HandlerFunc) *client.Client {
+// connectClient returns an administrator's client with one endpoint for each handler.
+func connectClient(t *testing.T, config client.Config, handlers ...http.HandlerFunc) *client.Client {
 	for _, handler := range handlers {
 		server := httptest.NewServer(handler)
 		t.Cleanup(server.Close)
@@ -95,7 +95,7 @@ func TestWriteOutcomes(t *testing.T) {
 			if test.expectedCode != "" {
 				config.RetryTimeout = 100 * time.Millisecond
 			}
-			c := connect(t, config, serveInOrder(append([]http.HandlerFunc{serve}, test.attempts...)...))
+			c := connectClient(t, config, serveInOrder(append([]http.HandlerFunc{serve}, test.attempts...)...))
 			before := requireSuccess(c.GetStatus(t.Context())).AppliedIndex // The write reuses this connection.
 			_, err := c.Put(t.Context(), test.name, []byte("x"))
 			if commitCount := node.Store.Head().Index - before; client.CodeOf(err) != test.expectedCode || commitCount != test.expectedCommitCount {
@@ -108,7 +108,7 @@ func TestWriteOutcomes(t *testing.T) {
 func TestFailoverFromHungEndpoint(t *testing.T) {
 	_, serve := startNode(t)
 	var hungWriteCount atomic.Int32
-	c := connect(t, client.Config{ProbeTimeout: 300 * time.Millisecond}, func(w http.ResponseWriter, r *http.Request) {
+	c := connectClient(t, client.Config{ProbeTimeout: 300 * time.Millisecond}, func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut {
 			hungWriteCount.Add(1)
 		}
@@ -125,7 +125,7 @@ func TestFailoverFromHungEndpoint(t *testing.T) {
 func TestCanceledWriteIsUnknown(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	_, err := connect(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+	_, err := connectClient(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
 		cancel()
 		blockUntilCanceled(w, r)
 	}).Delete(ctx, "a", client.WithRequestID("r1"))
@@ -137,7 +137,7 @@ func TestCanceledWriteIsUnknown(t *testing.T) {
 func TestReadsNeverGoBackward(t *testing.T) {
 	_, serveCurrent := startNode(t)
 	_, serveLagging := startNode(t)
-	c := connect(t, client.Config{}, serveInOrder(serveCurrent, refuseWith(client.NotReady), serveCurrent), serveLagging)
+	c := connectClient(t, client.Config{}, serveInOrder(serveCurrent, refuseWith(client.NotReady), serveCurrent), serveLagging)
 	index := requireSuccess(c.Put(t.Context(), "a", []byte("x")))
 	if result, err := c.Get(t.Context(), "a", client.WithTimeout(time.Millisecond)); err != nil || result.Index != index {
 		t.Errorf("read at index %d, %v, expected index %d", result.Index, err, index)
@@ -157,7 +157,7 @@ func TestWatchResumesWithoutGapOrDuplicate(t *testing.T) {
 			finish(w, r)
 		}
 	}
-	c := connect(t, client.Config{ProbeTimeout: 200 * time.Millisecond},
+	c := connectClient(t, client.Config{ProbeTimeout: 200 * time.Millisecond},
 		serveInOrder(sendPartialStream(func(http.ResponseWriter, *http.Request) {}), sendPartialStream(blockUntilCanceled), blockUntilCanceled), serve)
 	expectedIndex := uint64(2)
 	for event, err := range c.Watch(t.Context(), "a/", expectedIndex) {
@@ -172,7 +172,7 @@ func TestWatchResumesWithoutGapOrDuplicate(t *testing.T) {
 
 func TestDataRoundTrip(t *testing.T) {
 	node, serve := startNode(t)
-	c, ctx := connect(t, client.Config{}, serve), t.Context()
+	c, ctx := connectClient(t, client.Config{}, serve), t.Context()
 	values := map[string][]byte{"a/../\xff ?#%": {0xff}, "a//": {}, "..": bytes.Repeat([]byte("é\x00"), 100_000), "b/10.0.0.0/8": []byte("x")}
 	for key, value := range values {
 		index := requireSuccess(c.Put(ctx, key, value, client.WithTTL(time.Hour)))
@@ -201,7 +201,7 @@ func TestDataRoundTrip(t *testing.T) {
 
 func TestAdministration(t *testing.T) {
 	_, serve := startNode(t)
-	c, ctx := connect(t, client.Config{}, serveInOrder(dropResponse(serve), serve)), t.Context()
+	c, ctx := connectClient(t, client.Config{}, serveInOrder(dropResponse(serve), serve)), t.Context()
 	expectCode := func(expected client.Code) func(any, error) {
 		return func(_ any, err error) {
 			t.Helper()

@@ -77,7 +77,7 @@ func Open(config Config) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the replica of ConfigFile %q: %w", config.ConfigFile, err)
 	}
-	return start(opened.Service(), opened.Run), nil
+	return startNode(opened.Service(), opened.Run), nil
 }
 
 func openNode(config Config) (*node.Node, error) {
@@ -94,7 +94,7 @@ func openNode(config Config) (*node.Node, error) {
 	return node.Open(nodeConfig)
 }
 
-func start(nodeService *service.Service, runNode func(context.Context) error) *Replica {
+func startNode(nodeService *service.Service, runNode func(context.Context) error) *Replica {
 	r := &Replica{service: nodeService, stopped: make(chan struct{})}
 	r.running, r.stop = context.WithCancel(context.Background())
 	context.AfterFunc(r.running, nodeService.Drain)

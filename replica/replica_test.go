@@ -16,7 +16,7 @@ import (
 
 func startReplica(t *testing.T) (*Replica, *servicetest.Node) {
 	node := servicetest.Start(t, servicetest.Options{})
-	started := start(node.Service, func(ctx context.Context) error {
+	started := startNode(node.Service, func(ctx context.Context) error {
 		<-ctx.Done()
 		return nil
 	})

@@ -37,5 +37,5 @@ func ServeFile(writer http.ResponseWriter, request *http.Request) {
 	header.Set("Content-Type", contentTypes[path.Ext(name)]+"; charset=utf-8")
 	header.Set("Content-Security-Policy", contentSecurityPolicy)
 	header.Set("Cache-Control", "no-cache")
-	_, _ = writer.Write(content) // The client is gone, so nobody is left to tell.
+	_, _ = writer.Write(content) // It fails only if the client has disconnected.
 }

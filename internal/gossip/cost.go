@@ -92,7 +92,7 @@ func (c *Core) getDomainPenalty(n *neighbor, stripe int) (penalty time.Duration)
 // findBestCandidate returns the cheapest new parent for stripe, or nil.
 func (c *Core) findBestCandidate(stripe int) (*neighbor, time.Duration) {
 	tierStart := c.candidates.findTierStart(c.rank)
-	return c.findCheapestNeighbor(func(n *neighbor) time.Duration {
+	return c.findLowestCostNeighbor(func(n *neighbor) time.Duration {
 		if c.now-n.offerAt > summaryLifetime || n == c.upstream.stripes[stripe].parent || !c.mayGraft(n) {
 			return never
 		}

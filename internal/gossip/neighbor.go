@@ -164,8 +164,8 @@ func (c *Core) filterNeighbors(isIncluded func(*neighbor) bool) (included []*nei
 	return included
 }
 
-// findCheapestNeighbor returns nil if every cost is never.
-func (c *Core) findCheapestNeighbor(getCost func(*neighbor) time.Duration) (cheapest *neighbor, lowestCost time.Duration) {
+// findLowestCostNeighbor returns nil if every cost is never.
+func (c *Core) findLowestCostNeighbor(getCost func(*neighbor) time.Duration) (cheapest *neighbor, lowestCost time.Duration) {
 	lowestCost = never
 	for _, n := range c.neighbors.all {
 		if cost := getCost(n); cost < lowestCost {

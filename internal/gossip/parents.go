@@ -63,7 +63,7 @@ func (u *upstream) getStripes(n *neighbor) (stripes stripeSet) {
 	return stripes
 }
 
-func (u *upstream) hasVacancy() bool { return slices.Contains(u.stripes[:], stripeSource{}) }
+func (u *upstream) hasUnassignedStripe() bool { return slices.Contains(u.stripes[:], stripeSource{}) }
 
 func (c *Core) needsParents() bool { return !c.config.DisablePush && !c.voter.isSource }
 
@@ -75,7 +75,7 @@ func (c *Core) isCritical() bool {
 
 func (c *Core) needsCandidates() bool {
 	u := &c.upstream
-	return c.needsParents() && (u.hasVacancy() || u.needsPredecessors || (u.isEntry && u.delay == unknownDelay))
+	return c.needsParents() && (u.hasUnassignedStripe() || u.needsPredecessors || (u.isEntry && u.delay == unknownDelay))
 }
 
 func (c *Core) maintainParents() {
@@ -88,7 +88,7 @@ func (c *Core) maintainParents() {
 	if c.needsParents() {
 		c.detectLaggingParents()
 		c.updateDelay()
-		c.fillVacancies()
+		c.assignParents()
 		c.replaceWorstParent()
 	}
 }
@@ -121,7 +121,7 @@ func (c *Core) electEntry() {
 		(c.candidates.predecessorCount-unhealthyCount < entryCount || c.now-u.coveredAt > entryTimeout)
 }
 
-func (c *Core) fillVacancies() {
+func (c *Core) assignParents() {
 	for stripe := range c.upstream.stripes {
 		if c.upstream.stripes[stripe] == (stripeSource{}) {
 			c.upstream.stripes[stripe].pending, _ = c.findBestCandidate(stripe)
@@ -196,6 +196,6 @@ func (c *Core) handlePrune(from *neighbor) {
 	from.offerAt = longAgo
 	c.dropParent(from)
 	if c.needsParents() {
-		c.fillVacancies()
+		c.assignParents()
 	}
 }

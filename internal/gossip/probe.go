@@ -147,7 +147,7 @@ func (c *Core) isSuspect(parent *neighbor) bool {
 // refreshUpstream probes a peer that is closer to the leader, for its staleness
 // bound and its summary.
 func (c *Core) refreshUpstream() {
-	target, _ := c.findCheapestNeighbor(func(n *neighbor) time.Duration {
+	target, _ := c.findLowestCostNeighbor(func(n *neighbor) time.Duration {
 		if n.requested != 0 || (c.voter.isSource && n.summary.isLeader && c.isUsable(n)) {
 			return n.probedAt
 		}
@@ -185,7 +185,7 @@ func (c *Core) isEntryOrStandby() bool {
 }
 
 func (c *Core) searchCandidates() {
-	needsRemoteParent := c.upstream.isEntry && (c.upstream.hasVacancy() || c.upstream.delay == unknownDelay)
+	needsRemoteParent := c.upstream.isEntry && (c.upstream.hasUnassignedStripe() || c.upstream.delay == unknownDelay)
 	if needsRemoteParent {
 		for _, voter := range c.candidates.voters {
 			c.probeCandidate(voter)

@@ -25,7 +25,7 @@ const (
 	// at once, so that a lost pull does not cost a second round trip.
 	maxHedgedBytes = 16 << 10
 	// A pull for a block that has not arrived waits for parkTimeout, since the
-	// asker may be closer to the voters than this node.
+	// requester may be closer to the voters than this node.
 	parkTimeout    = 200 * time.Millisecond
 	maxParkedPulls = 64
 )
@@ -102,7 +102,7 @@ func (c *Core) pullGap(id blockID, g *gap) {
 // selectHolder returns a near neighbor that holds id. It returns avoided only if
 // there is no other, and nil if there is none.
 func (c *Core) selectHolder(id blockID, avoided *neighbor) *neighbor {
-	holder, _ := c.findCheapestNeighbor(func(n *neighbor) time.Duration {
+	holder, _ := c.findLowestCostNeighbor(func(n *neighbor) time.Duration {
 		switch {
 		case !c.isUsable(n) || !n.holdsBlock(id):
 			return never
@@ -172,7 +172,7 @@ func (c *Core) handlePull(from *neighbor, request pull) {
 func (c *Core) answerParkedPulls(arrived *block.Block) {
 	c.gaps.parked = slices.DeleteFunc(c.gaps.parked, func(p parkedPull) bool {
 		isAnswered := p.request.id == getBlockID(arrived.Position())
-		// The asker also pulled from a holder, so a large response would be wasted.
+		// The requester also pulled from a holder, so a large response would be wasted.
 		if isAnswered && (len(p.request.ranges) > 0 || len(arrived.Bytes()) <= maxGroupSize) {
 			c.enqueueResponse(p.from, arrived, p.request)
 		}

@@ -24,7 +24,7 @@ const (
 	// maxQueuedPushBytes bounds the blocks that await a push. The oldest are
 	// dropped, and children pull them elsewhere.
 	maxQueuedPushBytes = 32 << 20
-	// Pulls beyond these limits are dropped, and the asker tries another holder.
+	// Pulls beyond these limits are dropped, and the requester tries another holder.
 	maxQueuedResponses        = 1024
 	maxQueuedResponsesPerPeer = 256
 	// maxResponseBacklog is the queueing delay at which pulls are dropped.

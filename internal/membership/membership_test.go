@@ -68,7 +68,7 @@ func TestHealedPartitionRevivesEveryMember(t *testing.T) {
 func TestRestartedIslandRejoinsWithoutSeeds(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		fleet := startFleet(t, 10, 0.05)
-		seeds, mainland, island := fleet.nodes[:2], fleet.nodes[2:7], fleet.nodes[7:]
+		seeds, majority, island := fleet.nodes[:2], fleet.nodes[2:7], fleet.nodes[7:]
 		fleet.waitForAliveCount(fleet.nodes, 10, time.Minute)
 		fleet.setSide(island, 1)
 		time.Sleep(20 * time.Minute)
@@ -77,11 +77,11 @@ func TestRestartedIslandRejoinsWithoutSeeds(t *testing.T) {
 			node.stop()
 		}
 		// Only the island's files can reconnect the two sides.
-		for _, node := range mainland {
+		for _, node := range majority {
 			if err := os.WriteFile(filepath.Join(node.directory, peersFileName), []byte("damaged"), 0o600); err != nil {
 				t.Fatal(err)
 			}
-			node.start(mainland[0].info)
+			node.start(majority[0].info)
 		}
 		for _, node := range island {
 			node.start(seeds[0].info, seeds[1].info)

@@ -60,8 +60,8 @@ type admission struct {
 	// background pays for staging and expiry.
 	background account
 	accounts   map[string]*account
-	// payers lists the accounts with usage in the open block.
-	payers []*account
+	// chargedAccounts lists the accounts with usage in the open block.
+	chargedAccounts []*account
 }
 
 type account struct {
@@ -109,8 +109,8 @@ func (a *admission) admit(now time.Duration, w *writer, submission *Submission) 
 	return nil
 }
 
-// addUsage records a part of the open block. payer is nil for maintenance.
-func (a *admission) addUsage(payer *account, size int, ops []kv.Op) {
+// addUsage records a part of the open block. chargedAccount is nil for maintenance.
+func (a *admission) addUsage(chargedAccount *account, size int, ops []kv.Op) {
 	keyCount := 0
 	for i := range ops {
 		if keyCount++; ops[i].Kind == kv.DeleteRange {
@@ -118,21 +118,21 @@ func (a *admission) addUsage(payer *account, size int, ops []kv.Op) {
 		}
 	}
 	a.total.size, a.total.keyCount = a.total.size+size, a.total.keyCount+keyCount
-	if payer != nil {
-		if payer.size == 0 {
-			a.payers = append(a.payers, payer)
+	if chargedAccount != nil {
+		if chargedAccount.size == 0 {
+			a.chargedAccounts = append(a.chargedAccounts, chargedAccount)
 		}
-		payer.size, payer.keyCount = payer.size+size, payer.keyCount+keyCount
+		chargedAccount.size, chargedAccount.keyCount = chargedAccount.size+size, chargedAccount.keyCount+keyCount
 	}
 }
 
 // chargeBlock charges the recorded usage, now that its compressed size is known.
 func (a *admission) chargeBlock(now time.Duration, size, compressedSize int) {
-	charge := func(payer *account, bytesPerSecond, share float64) {
-		compressedBytes := float64(compressedSize) * float64(payer.size) / float64(max(size, 1))
-		seconds := max(compressedBytes/bytesPerSecond, float64(payer.keyCount)/a.keysPerSecond) / share
-		payer.busyUntil = max(now, payer.busyUntil) + time.Duration(seconds*float64(time.Second))
-		payer.size, payer.keyCount = 0, 0
+	charge := func(chargedAccount *account, bytesPerSecond, share float64) {
+		compressedBytes := float64(compressedSize) * float64(chargedAccount.size) / float64(max(size, 1))
+		seconds := max(compressedBytes/bytesPerSecond, float64(chargedAccount.keyCount)/a.keysPerSecond) / share
+		chargedAccount.busyUntil = max(now, chargedAccount.busyUntil) + time.Duration(seconds*float64(time.Second))
+		chargedAccount.size, chargedAccount.keyCount = 0, 0
 	}
 	// No write is refused for these two accounts, so their debts need other bounds.
 	a.fill = account{busyUntil: min(a.fill.busyUntil, now+maxBacklog), size: a.total.size, keyCount: a.total.keyCount}
@@ -141,14 +141,14 @@ func (a *admission) chargeBlock(now time.Duration, size, compressedSize int) {
 	}
 	charge(&a.fill, a.fillBytesPerSecond, 1)
 	charge(&a.total, a.bytesPerSecond, 1)
-	for _, payer := range a.payers {
-		if payer == &a.background {
-			charge(payer, a.bytesPerSecond, minBackgroundShare)
+	for _, chargedAccount := range a.chargedAccounts {
+		if chargedAccount == &a.background {
+			charge(chargedAccount, a.bytesPerSecond, minBackgroundShare)
 		} else {
-			charge(payer, a.bytesPerSecond, tokenShare)
+			charge(chargedAccount, a.bytesPerSecond, tokenShare)
 		}
 	}
-	if a.payers = a.payers[:0]; size >= minFullBlockSize {
+	if a.chargedAccounts = a.chargedAccounts[:0]; size >= minFullBlockSize {
 		a.compressionRatio = float64(size) / float64(compressedSize)
 	}
 }

@@ -46,8 +46,8 @@ func (c *Core) replyAfterCommit(submission *Submission, result txn.Result, err e
 }
 
 // appendTransaction sequences transaction, whose net effect is that of writes in
-// order, and charges it to payer.
-func (c *Core) appendTransaction(transaction block.Transaction, payer *account, writes ...*writeset.Set) block.RequestRecord {
+// order, and charges it to chargedAccount.
+func (c *Core) appendTransaction(transaction block.Transaction, chargedAccount *account, writes ...*writeset.Set) block.RequestRecord {
 	transaction.Index = c.getLastIndex()
 	if transaction.Modifies {
 		transaction.Index++
@@ -55,7 +55,7 @@ func (c *Core) appendTransaction(transaction block.Transaction, payer *account, 
 	size := measureOps(transaction.Ops) + len(transaction.RequestID) + len(transaction.Author) + len(transaction.Message) + 2*recordOverhead
 	c.open.body.Transactions = append(c.open.body.Transactions, transaction)
 	c.open.size += size
-	c.admission.addUsage(payer, size, transaction.Ops)
+	c.admission.addUsage(chargedAccount, size, transaction.Ops)
 	if transaction.RequestID != "" {
 		c.pendingRequests[transaction.RequestID] = transaction.RequestRecord()
 	}

@@ -32,7 +32,7 @@ func (s *Store) recoverGeneration() (*generation, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(s.disk.removeLeftovers(files.number), s.removeDeadChunks(g))
+	err = errors.Join(s.disk.removeObsoleteFiles(files.number), s.removeDeadChunks(g))
 	if err == nil {
 		err = g.recoverChanges()
 	}
@@ -70,11 +70,11 @@ func (d disk) prepareEmptyRoot() error {
 	if err := d.makeDirectory(d.root); err != nil {
 		return err
 	}
-	return d.removeLeftovers(0)
+	return d.removeObsoleteFiles(0)
 }
 
-// removeLeftovers removes temporary files and every generation but keptGeneration.
-func (d disk) removeLeftovers(keptGeneration uint64) error {
+// removeObsoleteFiles removes temporary files and every generation but keptGeneration.
+func (d disk) removeObsoleteFiles(keptGeneration uint64) error {
 	return d.removeEntries(d.root, func(path string) bool {
 		name := filepath.Base(path)
 		return name == replayName || strings.HasPrefix(name, "."+catalogName) ||

@@ -78,7 +78,7 @@ func (x *exchange) sendBytes(status int, contentType []string, body []byte) {
 	x.setContentType(contentType)
 	x.writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
 	x.writer.WriteHeader(status)
-	_ = x.writeBytes(body) // The client is gone, so nobody is left to tell.
+	_ = x.writeBytes(body) // It fails only if the client has disconnected.
 }
 
 // sendResult sends result as JSON unless err is set, and returns err.

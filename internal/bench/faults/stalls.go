@@ -12,7 +12,7 @@ import (
 )
 
 // HostStalls holds the longest delays of the machine that ran a scenario. They
-// are evidence for judging a timing failure, and never change a verdict.
+// are evidence for diagnosing a timing failure, and never change a verdict.
 type HostStalls struct{ Scheduling, DiskSync time.Duration }
 
 func (s HostStalls) String() string {

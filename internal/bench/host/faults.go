@@ -15,8 +15,8 @@ import (
 
 // applyFaults applies and records the plan's faults for this node.
 func (r *nodeRunner) applyFaults(ctx context.Context) {
-	var starvers sync.WaitGroup
-	defer starvers.Wait()
+	var workers sync.WaitGroup
+	defer workers.Wait()
 	faults := slices.DeleteFunc(slices.Clone(r.Plan.Faults), func(fault plan.Fault) bool {
 		return !slices.Contains(fault.Nodes, r.node.Name)
 	})
@@ -29,7 +29,7 @@ func (r *nodeRunner) applyFaults(ctx context.Context) {
 		r.Logger.Info("fault starts", "node", r.node.Name, "action", fault.Action, "at", fault.At, "duration", fault.Duration)
 		outage := record.Outage{Action: fault.Action, Start: fault.At, End: fault.End(), Emptied: fault.Empty}
 		if running := r.process.Load(); fault.Action == plan.Starve && running != nil {
-			starvers.Go(func() {
+			workers.Go(func() {
 				ctx, cancel := context.WithDeadline(ctx, r.clock.start.Add(fault.End()))
 				defer cancel()
 				running.starve(ctx)

@@ -51,8 +51,8 @@ const (
 // rateController paces one class and chooses its rate from queueing delay and
 // from loss that depends on the rate.
 //
-// It sends in short intervals of constant rate and judges each when all of its
-// packets are resolved. Every adjustment is relative to the judged interval's
+// It sends in short intervals of constant rate and evaluates each when all of its
+// packets are resolved. Every adjustment is relative to the evaluated interval's
 // rate, so adjustments do not compound within a round trip. Large increases are
 // first tried for a single interval, a probe: doubling for a whole round trip,
 // as slow start does, would queue that round trip's worth of data.
@@ -73,11 +73,11 @@ type rateController struct {
 	wasLimited bool
 
 	probeGain float64
-	// nextProbeAt is Never while a probe awaits judgement.
+	// nextProbeAt is Never while a probe awaits evaluation.
 	nextProbeAt time.Duration
 
 	delay delayEstimator
-	// Queueing delays of the newest acknowledgement and the last judged interval.
+	// Queueing delays of the newest acknowledgement and the last evaluated interval.
 	latestDelay, previousDelay time.Duration
 	loss                       lossClassifier
 }
@@ -201,7 +201,7 @@ func (c *rateController) recordDelay(oneWayDelay, roundTrip, now time.Duration) 
 	}
 }
 
-// getRound returns the time from a decision until its effect has been judged.
+// getRound returns the time from a decision until its effect has been evaluated.
 func getRound(roundTrip time.Duration) time.Duration { return max(roundTrip, 0) + 2*intervalDuration }
 
 func (c *rateController) recordOutcome(sample rateSample, isLost bool, roundTrip, now time.Duration) {
@@ -218,9 +218,9 @@ func (c *rateController) recordOutcome(sample rateSample, isLost bool, roundTrip
 		i.delay = c.latestDelay
 	}
 	if round := getRound(roundTrip); i.isProbe {
-		c.judgeProbe(i, round, now)
+		c.evaluateProbe(i, round, now)
 	} else {
-		c.judgeInterval(i, round, now)
+		c.evaluateInterval(i, round, now)
 	}
 	c.previousDelay = i.delay
 }
@@ -231,7 +231,7 @@ func getDeliveryRatio(duration float64, delayIncrease time.Duration) float64 {
 	return duration / max(duration+delayIncrease.Seconds(), duration/2)
 }
 
-func (c *rateController) judgeProbe(i *interval, round, now time.Duration) {
+func (c *rateController) evaluateProbe(i *interval, round, now time.Duration) {
 	ratio := getDeliveryRatio(i.getDuration()/2, i.delay) * c.loss.getSurvivalRatio(i.lostCount, i.packetCount)
 	previousCapacity := c.capacity
 	if i.isLimited() {
@@ -255,7 +255,7 @@ func (c *rateController) pauseProbing(round, now time.Duration) {
 	c.probeGain, c.nextProbeAt = minProbeGain, max(c.nextProbeAt, now+probePauseRounds*round)
 }
 
-func (c *rateController) judgeInterval(i *interval, round, now time.Duration) {
+func (c *rateController) evaluateInterval(i *interval, round, now time.Duration) {
 	switch survivalRatio := c.loss.addInterval(i); {
 	case min(i.delay, c.previousDelay) > c.targetDelay:
 		deliveryRate := i.rate * survivalRatio * getDeliveryRatio(i.getDuration(), i.delay-c.previousDelay)

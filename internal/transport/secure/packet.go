@@ -28,8 +28,6 @@ const (
 	headerSize     = 6
 	dataHeaderSize = headerSize + 8
 	tagSize        = 16
-	// MaxFrameSize is the most plaintext in one packet.
-	MaxFrameSize = udp.MaxPacketSize - dataHeaderSize - tagSize
 
 	// minHelloSize limits a reply to three times the size of its cause, the
 	// amplification bound of RFC 9000.
