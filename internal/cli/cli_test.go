@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -67,5 +69,18 @@ func TestFlagOverridesVariableOverridesFile(t *testing.T) {
 	}
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("configuration = %+v, error = %v, expected %+v", actual, err, expected)
+	}
+}
+
+func TestTLSErrorsNameTheirRemedy(t *testing.T) {
+	secured, plain := httptest.NewTLSServer(http.NotFoundHandler()), httptest.NewServer(http.NotFoundHandler())
+	defer secured.Close()
+	defer plain.Close()
+	for endpoint, expected := range map[string]string{secured.URL: "--tls-ca", "https://" + plain.Listener.Addr().String(): "has no TLS"} {
+		var stderr strings.Builder
+		Run(t.Context(), []string{"get", "a", "--endpoints", endpoint, "--retry-timeout", "0s"}, nil, io.Discard, &stderr)
+		if !strings.Contains(stderr.String(), expected) {
+			t.Errorf("error for %s = %q, expected the text %q", endpoint, stderr.String(), expected)
+		}
 	}
 }

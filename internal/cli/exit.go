@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/ruleset"
@@ -80,6 +81,12 @@ func chooseExitCode(err error) int {
 func suggestRemedy(err error) string {
 	switch client.CodeOf(err) {
 	case client.Unreachable:
+		// The client keeps only the text of a connection's error.
+		if strings.Contains(err.Error(), "signed by unknown authority") {
+			return "\nPass --tls-ca with the authority of the node's tls-cert, or that certificate if it is self-signed. It is not the bundle's ca.pem."
+		} else if strings.Contains(err.Error(), "does not look like a TLS handshake") {
+			return "\nThat listener has no TLS. Start the endpoint with http://."
+		}
 		return "\nSet --endpoints or EPILOG_ENDPOINTS to a running node, or start a local cluster with `epilog dev`."
 	case client.Unauthenticated:
 		return "\nPass a token with --token, --token-file or EPILOG_TOKEN."
