@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -72,6 +73,7 @@ func (d *testDisk) readLastSegment() (path string, content []byte) {
 
 func (d *testDisk) matchesLog(actual Log) bool {
 	return actual.Marker.Index == d.log.Marker.Index && actual.HardState.Term == d.log.HardState.Term &&
+		actual.HardState.Vote == d.log.HardState.Vote &&
 		slices.EqualFunc(actual.Entries, d.log.Entries, func(a, b *raftpb.Entry) bool {
 			return a.GetTerm() == b.GetTerm() && a.GetIndex() == b.GetIndex() && bytes.Equal(a.GetData(), b.GetData())
 		})
@@ -226,4 +228,35 @@ func TestLogWithoutEntriesKeepsTermAndVote(t *testing.T) {
 	})
 	requireNoError(t, d.flushWrites())
 	d.assertRecoversLog()
+}
+
+// The simulations use Log.Apply as their disk, so the files must agree with it.
+func TestDiskRecoversRandomWrites(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Log("seed", seed)
+		random, d := rand.New(rand.NewPCG(seed, 0)), createTestDisk(t)
+		for range random.IntN(12) {
+			marker, state := d.log.Marker, d.log.HardState
+			retainedCount := random.Uint64N(uint64(len(d.log.Entries)) + 1)
+			switch random.IntN(6) {
+			case 0: // A vote.
+				d.stageWrite(Write{HardState: HardState{Term: state.Term + 1, Vote: 1 + random.Uint64N(5)}})
+			case 1: // A truncation.
+				d.stageEntry(state.Term+1, marker.Index+retainedCount+1, 0)
+			case 2: // A compaction.
+				marker.Index += retainedCount
+				d.stageWrite(Write{Marker: &marker})
+			case 3: // A received marker.
+				marker.Index += 100
+				d.stageWrite(Write{ID: d.log.ID, Marker: &marker, HardState: state})
+			default:
+				d.stageEntry(state.Term, d.log.getLastIndex()+1, 100)
+			}
+			if random.IntN(2) == 0 {
+				requireNoError(t, d.flushWrites())
+			}
+		}
+		requireNoError(t, d.flushWrites())
+		d.assertRecoversLog()
+	}
 }
