@@ -59,8 +59,29 @@ defect, nor did a search for mapped bytes that outlive their view. The gRPC serv
 oversized frames and other content types as the specifications require, and times out incomplete requests and idle
 connections. A flood of resets was already bounded, because a reset stream counts until its handler returns.
 
+## Second pass
+
+It followed the README and the operations and backup pages on a fresh clone, with typical mistakes, and reread each caveat.
+The comparison with the libraries' source did find three defects; see [library-use.md](library-use.md).
+
+| Defect, each reproduced | Change |
+|---|---|
+| A blocklist entry such as `2001:DB8::/32` or `192.0.2.7/24` was published and never matched. The API page excused it. | Rule files get the canonical spelling. Host bits are an error, because masking them would be a guess. Records and `put` keep exact keys. |
+| A second `guard set` dropped the first one's schema | It asks if a rule would be removed |
+| `token create --write ""`, as from an unset variable, granted every key | It asks, and so does `history unmark` |
+| An endpoint URL that ended in `/v1` made every key absent, with exit code 3 | The client requires the index header on a missing key |
+| An empty token file selected a local cluster's administrator token, and one with a byte-order mark was refused | The first is an error, and the second works |
+
+144 variants of rule files and site lists, with other encodings, separators and line endings, gave no silent misreading.
+
+Of 157 pairs of similar text, nearly all were import lists and constant blocks. A comparison of function bodies by their
+tokens was more useful. The real copies were the tests' assertions and node start, and three tables of the reference round
+trips. `gossip` still has default egress rates beside those of `node`; only simulations and tests use them.
+
 ## Left as it is
 
+- **A replica's etcd listener answers linearizable reads locally.** The proxies that use it ask for them and must work at a
+  site that is cut off. It refuses writes, so no client can miss its own.
 - **A diverged replica waits for an operator,** and serves its own state with growing staleness. It can diverge only after
   `member vouch` or a fault outside the promises, and may then hold the only copy of acknowledged writes. An automatic
   repair would destroy them.
