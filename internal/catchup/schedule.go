@@ -28,9 +28,9 @@ const (
 	// starvationTimeout is how long a receiver with nothing to fetch waits for its
 	// neighbors, about two polls, before it doubles the importer count.
 	starvationTimeout = 600 * time.Millisecond
-	// maxShortGapPieces is about 40 s of log under load. So little is fetched from
-	// wherever it is, without waiting for neighbors.
-	maxShortGapPieces = 32
+	// maxShortGapPieces is 60 s of log at 200 blocks a second, counting the live
+	// blocks in the spool. So little is fetched without waiting for neighbors.
+	maxShortGapPieces = 48
 )
 
 // transfer is a FetchChunk or FetchLog in flight.
@@ -109,19 +109,23 @@ func (c *Core) cancelSlowTransfers() {
 // chooseItem returns the next item to fetch from the considered sources, and
 // those of them that may be asked for it now. Log comes before chunks, since
 // sources trim it. Then the item that is rarest in the region comes first.
+// Preferred sources are asked in log order, so that replay overlaps the download.
 func (c *Core) chooseItem(now time.Duration, considered slotMask) (best *item, bestHolders slotMask) {
 	sourceLimit := c.getTransferLimit() / windowShareCount
 	ready := considered & c.sources.selectSlots(func(s *source) bool {
 		return now >= s.busyUntil && s.transferCount < s.limitTransfers(sourceLimit)
 	})
 	const chunkCost, duplicateCost = 1 << 8, 1 << 9
-	bestCost := math.MaxInt
+	bestCost, preferred := math.MaxInt, considered&c.selectPreferredSources()
 	for missing := range c.scanItems() {
 		if missing.holders&ready == 0 {
 			continue
 		}
 		holders := c.keepBestTier(missing.holders & considered)
 		cost := (holders & c.sources.tierSlots[nearTier]).count()
+		if missing.holders&preferred != 0 {
+			holders, cost = c.keepBestTier(missing.holders&preferred), 0
+		}
 		isImport := cost == 0
 		if missing.key.kind == FetchChunk && !c.installation.Chunks[missing.key.number].IsPrerequisite {
 			cost += chunkCost
@@ -140,6 +144,19 @@ func (c *Core) chooseItem(now time.Duration, considered slotMask) (best *item, b
 	return best, bestHolders
 }
 
+// selectPreferredSources returns the current replicas if the gap is short. Other
+// receivers need their CPU for replay, and sending costs as much as receiving.
+func (c *Core) selectPreferredSources() slotMask {
+	if !c.isGapShort() {
+		return 0
+	}
+	return c.sources.selectSlots(c.isCurrent) &^ c.sources.tierSlots[voterTier]
+}
+
+func (c *Core) isGapShort() bool {
+	return c.installation == nil && c.local.Log.getLast().Last-c.local.Head.Sequence <= maxShortGapPieces*pieceLength
+}
+
 func (c *Core) keepBestTier(holders slotMask) slotMask {
 	for _, mask := range &c.sources.tierSlots {
 		if holders&mask != 0 {
@@ -151,8 +168,7 @@ func (c *Core) keepBestTier(holders slotMask) slotMask {
 
 // mayImport reports whether this node may fetch the item from a voter or another region.
 func (c *Core) mayImport(missing *item) bool {
-	isShortGap := c.installation == nil && c.local.Log.getLast().Last-c.local.Head.Sequence <= maxShortGapPieces*pieceLength
-	return isShortGap || c.getImportRank(missing) <= c.attempt.importerCount
+	return c.isGapShort() || c.getImportRank(missing) <= c.attempt.importerCount
 }
 
 func (c *Core) findRequestedSlots(key itemKey) (mask slotMask) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/peer"
 )
 
@@ -32,5 +33,36 @@ func TestSlowSourceIsRelativeToReceiveRate(t *testing.T) {
 				t.Errorf("isSlow is %v after %v, expected %v", from.isSlow, test.transferTime, test.expectsSlow)
 			}
 		})
+	}
+}
+
+// newReceiverCore returns a Core that has applied block 1 and spooled the live span.
+func newReceiverCore(live Span, peers ...peer.Info) *Core {
+	core := NewCore(peer.Info{Name: "receiver", Role: peer.Replica}, 0, rand.New(rand.NewPCG(1, 1)))
+	core.SetPeers(peers)
+	core.SetLocalState(LocalState{Head: block.Position{History: 1, Sequence: 1}, History: 1, Log: MergeSpans([]Span{{1, 1}, live})})
+	return core
+}
+
+func TestOnlyShortGapPrefersCurrentReplicaToNearReceiver(t *testing.T) {
+	for expected, liveSequence := range map[string]uint64{"current": 10 * pieceLength, "neighbor": 2 * maxShortGapPieces * pieceLength} {
+		core := newReceiverCore(Span{liveSequence, liveSequence},
+			peer.Info{Name: "neighbor", Role: peer.Replica}, peer.Info{Name: "current", Role: peer.Replica, Region: "far"})
+		for _, poll := range core.Advance(0) {
+			offer := Offer{Head: block.Position{History: 1, Sequence: 1}, Log: Spans{{1, liveSequence}}}
+			if poll.Peer.Name == "current" {
+				offer.Head.Sequence = liveSequence
+			}
+			core.HandleResult(0, Result{ID: poll.ID, Offer: offer})
+		}
+		actions := core.Advance(0)
+		if len(actions) != pipelineDepth {
+			t.Fatalf("%d actions, expected %d", len(actions), pipelineDepth)
+		}
+		for index, action := range actions {
+			if action.Peer.Name != expected || action.Span.First/pieceLength != uint64(index) {
+				t.Errorf("requested %v from %s, expected piece %d from %s", action.Span, action.Peer.Name, index, expected)
+			}
+		}
 	}
 }
