@@ -49,6 +49,9 @@ func (c *Core) maintainSources(now time.Duration) {
 		c.sources.fillTier(now, voterTier, voterSourceCount)
 	}
 
+	if c.isDownloadComplete() {
+		return // Polls would take CPU from replay, here and at the neighbors.
+	}
 	request := Request{Kind: Poll}
 	if len(c.gaps) > 0 {
 		request.Span.First = c.gaps[0].First

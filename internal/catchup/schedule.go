@@ -229,12 +229,15 @@ func (c *Core) cancelTransfers(predicate func(transfer) bool) {
 	})
 }
 
+func (c *Core) isDownloadComplete() bool {
+	return len(c.pieces)+len(c.chunks) == 0 && (c.installation != nil || !c.needsSnapshot())
+}
+
 // handleStarvation widens the search while no fast source is sending anything:
 // the designated importers may be dead, or the sample of sources unlucky.
 func (c *Core) handleStarvation(now time.Duration, fast slotMask) {
-	isComplete := len(c.pieces)+len(c.chunks) == 0 && (c.installation != nil || !c.needsSnapshot())
 	isReceiving := slices.ContainsFunc(c.transfers, func(t transfer) bool { return t.source.slot&fast != 0 })
-	if isComplete || isReceiving || len(c.transfers) >= c.getTransferLimit() || c.control.ID != 0 {
+	if c.isDownloadComplete() || isReceiving || len(c.transfers) >= c.getTransferLimit() || c.control.ID != 0 {
 		c.attempt.starvedSince = now
 	}
 	if now-c.attempt.starvedSince < starvationTimeout {
