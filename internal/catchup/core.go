@@ -72,6 +72,14 @@ func NewCore(self peer.Info, egressBytesPerSecond float64, random *rand.Rand) *C
 // SetPeers replaces the candidate sources.
 func (c *Core) SetPeers(peers []peer.Info) { c.sources.setCandidates(c.self, peers, c.random) }
 
+// SetAlivePeers names the candidates to try first when a source is unreachable.
+func (c *Core) SetAlivePeers(names []string) {
+	c.sources.isAlive = make(map[string]bool, len(names))
+	for _, name := range names {
+		c.sources.isAlive[name] = true
+	}
+}
+
 // SetLocalState must be called before each Advance.
 func (c *Core) SetLocalState(state LocalState) {
 	if state.History != c.local.History {

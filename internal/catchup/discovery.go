@@ -115,8 +115,11 @@ func (c *Core) applyOutcome(now time.Duration, from *source, result Result) {
 				c.sources.addSource(now, nearTier, candidate)
 			}
 		}
-	case Unavailable, Unreachable:
+	case Unavailable:
 		c.excludeSource(from, now+shortExclusion)
+	case Unreachable:
+		c.excludeSource(from, now+shortExclusion)
+		c.sources.replaceUnreachableSource(now, from)
 	case Invalid:
 		c.excludeSource(from, now+invalidExclusion)
 	}

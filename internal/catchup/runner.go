@@ -112,6 +112,13 @@ func (r *Runner) SetPeers(peers []peer.Info) {
 	r.core.SetPeers(peers)
 }
 
+// SetAlivePeers names the candidates to try first when a source is unreachable.
+func (r *Runner) SetAlivePeers(names []string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.core.SetAlivePeers(names)
+}
+
 // Progress describes the catch-up in progress. Its Phase is PhaseIdle if there is none.
 func (r *Runner) Progress() Progress {
 	r.mutex.Lock()

@@ -57,6 +57,9 @@ type sourceSet struct {
 	// nearHashes are the name hashes of the near candidates.
 	nearHashes    []uint64
 	excludedUntil map[string]time.Duration
+	// isAlive holds the peers that membership reports alive. Each is removed once
+	// tried, so an outdated report cannot keep the rotation from the other candidates.
+	isAlive map[string]bool
 
 	slots [32]*source
 	// tierSlots partitions the occupied slots.
@@ -97,6 +100,19 @@ func (s *sourceSet) fillTier(now time.Duration, filled tier, count int) {
 	for tried := 0; tried < len(candidates) && s.tierSlots[filled].count() < count; tried++ {
 		s.addSource(now, filled, candidates[s.cursors[filled]])
 		s.cursors[filled] = (s.cursors[filled] + 1) % len(candidates)
+	}
+}
+
+// replaceUnreachableSource gives the slot of a removed source to an alive candidate
+// of its tier, if there is one. Rotation alone takes a PollTimeout for each absent peer.
+func (s *sourceSet) replaceUnreachableSource(now time.Duration, removed *source) {
+	delete(s.isAlive, removed.info.Name)
+	occupied := s.getOccupiedSlots()
+	for _, candidate := range s.candidates[removed.tier] {
+		if s.getOccupiedSlots() == occupied && s.isAlive[candidate.Name] {
+			delete(s.isAlive, candidate.Name)
+			s.addSource(now, removed.tier, candidate)
+		}
 	}
 }
 

@@ -72,8 +72,12 @@ func (n *Node) publishPeers() {
 	}
 	n.membership.SetSeeds(slices.Collect(maps.Values(byName)))
 
-	// A live member's own description is newer than its enrolment.
+	var aliveNames []string
 	for _, member := range n.membership.Members() {
+		if member.Alive {
+			aliveNames = append(aliveNames, member.Name)
+		}
+		// A live member's own description is newer than its enrolment.
 		if _, isEnrolled := byName[member.Name]; member.Alive || !isEnrolled {
 			addPeer(member.Info)
 		}
@@ -90,6 +94,7 @@ func (n *Node) publishPeers() {
 	}
 	n.gossip.SetPeers(slices.Collect(maps.Values(byName)))
 	n.catchup.SetPeers(slices.Collect(maps.Values(byName)))
+	n.catchup.SetAlivePeers(aliveNames)
 }
 
 func (d *directory) describeSite(site system.Site, role peer.Role) peer.Info {
