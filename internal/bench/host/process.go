@@ -92,10 +92,13 @@ func (p *process) starve(ctx context.Context) {
 // measureDiskUsage returns the bytes allocated to the files under directory.
 func measureDiskUsage(directory string) (total int64) {
 	const blockSize = 512
+	isCounted := map[uint64]bool{} // By inode, because an installation makes hard links.
 	// The server deletes files concurrently, so errors are expected.
 	_ = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {
-			total += info.Sys().(*syscall.Stat_t).Blocks * blockSize
+			if status := info.Sys().(*syscall.Stat_t); !isCounted[status.Ino] {
+				total, isCounted[status.Ino] = total+status.Blocks*blockSize, true
+			}
 		}
 		return nil
 	})
