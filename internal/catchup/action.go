@@ -50,7 +50,7 @@ type Offer struct {
 	Head block.Position
 	// Log is the blocks that the source holds of the requested History.
 	Log Spans
-	// Checkpoint is the one that the source's store is built on.
+	// Checkpoint is the one that the source is downloading, or else that its store is built on.
 	Checkpoint CheckpointSummary
 	// SkippedLogBytes is the size of the log from the requested sequence to Checkpoint.
 	SkippedLogBytes uint64
@@ -86,6 +86,8 @@ type Request struct {
 	History uint64
 	Span    Span
 	Hash    block.Hash
+	// BaseIndex lets a FetchChunk omit the items that the receiver has. The Runner sets it.
+	BaseIndex uint64
 }
 
 // Action is an effect that the Core's caller performs and answers with a Result.

@@ -18,6 +18,13 @@ const (
 	// is slower than configured, the transport's congestion control yields instead.
 	replicaEgressShare = 0.85
 	voterEgressShare   = 0.5
+
+	// A replica serves chunks worth snapshotQuota snapshots in a quotaPeriod, which is
+	// the deadline of a mass rejoin. Voters, the last resort, have no quota. Serving
+	// minQuotaSize uncompressed bytes takes a few seconds, and is always allowed.
+	snapshotQuota = 2.5
+	quotaPeriod   = 5 * time.Minute
+	minQuotaSize  = 256 << 20
 )
 
 // admission is the source's half of the Core.
@@ -29,13 +36,19 @@ type admission struct {
 	idleAt time.Duration
 	// recentReceivers is replaced, never modified, because responses retain it.
 	recentReceivers []string
+
+	hasQuota bool
+	// chargedSize is the uncompressed size of the chunks served in the period that ends at quotaResetAt.
+	chargedSize     uint64
+	quotaResetAt    time.Duration
+	snapshotsServed float64
 }
 
 func newAdmission(role peer.Role, egressBytesPerSecond float64) admission {
 	if role == peer.Voter {
 		return admission{bytesPerSecond: voterEgressShare * egressBytesPerSecond}
 	}
-	return admission{bytesPerSecond: replicaEgressShare * egressBytesPerSecond}
+	return admission{bytesPerSecond: replicaEgressShare * egressBytesPerSecond, hasQuota: true}
 }
 
 // AdmitTransfer decides whether to serve any request but a Poll. If it admits,
@@ -64,3 +77,21 @@ func (a *admission) PaceTransfer(now time.Duration, size int) time.Duration {
 
 // ReleaseTransfer ends a transfer that AdmitTransfer admitted.
 func (a *admission) ReleaseTransfer() { a.admittedCount-- }
+
+// HasChunkQuota reports whether to offer the chunks of a checkpoint of checkpointSize bytes.
+func (a *admission) HasChunkQuota(now time.Duration, checkpointSize uint64) bool {
+	return !a.hasQuota || now >= a.quotaResetAt || float64(a.chargedSize) < max(minQuotaSize, snapshotQuota*float64(checkpointSize))
+}
+
+// ChargeChunk reports whether to serve a chunk, and if so counts it against the quota.
+func (a *admission) ChargeChunk(now time.Duration, chunkSize, checkpointSize uint64) bool {
+	if !a.HasChunkQuota(now, checkpointSize) {
+		return false
+	}
+	if now >= a.quotaResetAt {
+		a.chargedSize, a.quotaResetAt = 0, now+quotaPeriod
+	}
+	a.chargedSize += chunkSize
+	a.snapshotsServed += float64(chunkSize) / float64(checkpointSize)
+	return true
+}

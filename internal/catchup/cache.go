@@ -20,9 +20,9 @@ const (
 	cacheLifetime = 10 * time.Second
 )
 
-// chunkCache keeps compressed chunks on disk while peers are downloading a
-// snapshot, so that a node compresses a chunk at most once, and never one that
-// it received. Its files stay out of the page cache, which local reads need.
+// chunkCache keeps the responses that an empty store received on disk while peers
+// are downloading a snapshot, so that other empty stores get them without another
+// compression. Its files stay out of the page cache, which local reads need.
 // Any failure is a cache miss. It is safe for concurrent use.
 type chunkCache struct {
 	directory string

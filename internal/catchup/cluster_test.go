@@ -40,6 +40,8 @@ type testNode struct {
 	info      peer.Info
 	directory string
 	store     *store.Store
+	// requestedHashes has a key for each hash that an intercepted request named.
+	requestedHashes sync.Map
 	// stop is nil while the node is stopped.
 	stop func()
 }
@@ -105,6 +107,7 @@ func (n *testNode) useSources(sources ...*testNode) {
 func (n *testNode) interceptResponses(rewrite func(request Request, response []byte) []byte) {
 	n.config.Endpoint.HandleCalls(transport.ChannelCatchup, func(ctx context.Context, from transport.Identity, encoded []byte) ([]byte, error) {
 		request, _ := decodeRequest(encoded)
+		n.requestedHashes.Store(request.Hash, true)
 		response, err := n.serveCall(ctx, from, encoded)
 		return rewrite(request, response), err
 	})

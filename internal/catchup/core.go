@@ -53,6 +53,8 @@ type Core struct {
 type attempt struct {
 	// importerCount is how many nodes of the region may fetch each item from outside it.
 	importerCount int
+	// hasRestarted is set once the installation was dropped for a newer checkpoint.
+	hasRestarted bool
 	// responseSize is a moving average, in bytes.
 	responseSize float64
 	// Each time is when its condition was last false.

@@ -89,6 +89,8 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 	switch {
 	case (c.isCurrent(polled) || len(c.transfers) >= c.getTransferLimit()) && c.holdsMissingItem(polled):
 		polled.nextPollAt = now + currentPollInterval
+	case polled.tier == farTier && c.isCurrent(polled) && c.lacksTarget(polled) && c.sources.hasSpareCandidate(farTier):
+		c.excludeSource(polled, now+shortExclusion)
 	case c.isCurrent(polled) || polled.tier == nearTier:
 		polled.nextPollAt = now + receiverPollInterval
 	default:
@@ -96,12 +98,17 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 	}
 }
 
+// lacksTarget reports whether a source that holds no missing item was asked for the missing chunks.
+func (c *Core) lacksTarget(s *source) bool {
+	return len(c.chunks) > 0 && c.control.ID == 0 && s.offerRequest.Hash == c.installation.Target.ManifestHash &&
+		s.offer.Checkpoint.Position.Compare(c.installation.Target.Position) <= 0
+}
+
 // applyOutcome reacts to what a response says about its source.
 func (c *Core) applyOutcome(now time.Duration, from *source, result Result) {
 	switch result.Outcome {
 	case Succeeded:
-		hasSpareCandidate := c.sources.tierSlots[from.tier].count() < len(c.sources.candidates[from.tier])
-		if from.isSlow && from.transferCount == 0 && hasSpareCandidate {
+		if from.isSlow && from.transferCount == 0 && c.sources.hasSpareCandidate(from.tier) {
 			c.removeSource(from)
 		}
 	case Busy:
@@ -125,17 +132,17 @@ func (c *Core) applyOutcome(now time.Duration, from *source, result Result) {
 	}
 }
 
-// replaceUselessSources makes room for one new candidate in each full tier.
-func (c *Core) replaceUselessSources() {
+// replaceIdleSources makes room for one new candidate in each full tier.
+func (c *Core) replaceIdleSources() {
 	for replacedTier, mask := range c.sources.tierSlots {
-		var useless []*source
+		var replaceable []*source
 		for candidate := range c.sources.scan(mask) {
 			if candidate.poll.ID == 0 && candidate.info.Name != c.control.Peer.Name && !c.holdsMissingItem(candidate) {
-				useless = append(useless, candidate)
+				replaceable = append(replaceable, candidate)
 			}
 		}
-		if len(useless) > 0 && mask.count() < len(c.sources.candidates[replacedTier]) {
-			c.removeSource(useless[c.random.IntN(len(useless))])
+		if len(replaceable) > 0 && c.sources.hasSpareCandidate(tier(replacedTier)) {
+			c.removeSource(replaceable[c.random.IntN(len(replaceable))])
 		}
 	}
 }

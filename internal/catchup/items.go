@@ -59,7 +59,7 @@ func (c *Core) offersItem(s *source, missing *item) bool {
 		return found
 	}
 	if target := &c.installation.Target; s.offerRequest.Hash != target.ManifestHash {
-		return s.offer.Checkpoint.ManifestHash == target.ManifestHash
+		return s.offer.Checkpoint.ManifestHash == target.ManifestHash && c.isCurrent(s)
 	}
 	return s.offer.Chunks.Contains(int(missing.key.number))
 }

@@ -32,7 +32,7 @@ func (c *Core) planInstallation(now time.Duration) {
 	case c.control.ID != 0:
 	case installation == nil:
 		best := c.chooseCheckpointSource(now, current)
-		if best != nil && (c.needsSnapshot() || lacksLogFor >= logSearchTimeout || c.isSnapshotSmaller(best)) {
+		if best != nil && (c.needsSnapshot() || lacksLogFor >= logSearchTimeout || c.sources.find(c.isSnapshotSmaller) != nil) {
 			c.fetchCheckpoint(best)
 		}
 	case installation.Target.Position.History < c.local.History,
@@ -45,10 +45,24 @@ func (c *Core) planInstallation(now time.Duration) {
 	case c.local.SpoolFull && installation.OldestSequence < installation.Target.Position.Sequence:
 		c.dropCheckpoints(installation.OldestSequence + 1)
 	case len(c.chunks) > 0:
-		if best := c.chooseCheckpointSource(now, current); best != nil && best.offer.Checkpoint != installation.Target {
+		best := c.chooseCheckpointSource(now, current)
+		if best == nil || best.offer.Checkpoint == installation.Target {
+			return
+		}
+		if c.mayRestart() {
+			c.attempt.hasRestarted = true
+			c.dropCheckpoints(math.MaxUint64)
+		} else {
 			c.fetchCheckpoint(best)
 		}
 	}
+}
+
+// mayRestart reports whether to start again at a newer checkpoint, instead of
+// combining both. A third of the chunks costs less than fetching and applying the
+// log between two checkpoints. It happens once, so a slow transfer still ends.
+func (c *Core) mayRestart() bool {
+	return c.installation == nil || !c.attempt.hasRestarted && 3*len(c.chunks) > 2*len(c.installation.Chunks)
 }
 
 // getSpliceSequence returns the least sequence at which the installation can
@@ -82,21 +96,33 @@ func (c *Core) offersUsefulCheckpoint(s *source) bool {
 	}
 }
 
-// chooseCheckpointSource returns the nearest source of the checkpoint that most
-// of the current sources offer, or nil. Following the majority keeps receivers
-// on one manifest, and away from one that few nodes have written yet.
+// chooseCheckpointSource returns the nearest source of the checkpoint to download,
+// or nil. At first that is the newest one that any replica has or is downloading,
+// which has the least log after it and is soon everywhere. Later it is the one that
+// most of the current sources offer.
 func (c *Core) chooseCheckpointSource(now time.Duration, current slotMask) (best *source) {
-	useful, bestCount := current&c.sources.selectSlots(c.offersUsefulCheckpoint), 0
+	offering := c.sources.selectSlots(c.offersUsefulCheckpoint)
+	useful, bestRank := current&offering, 0
+	if c.mayRestart() && useful != 0 {
+		useful = offering
+	}
 	for candidate := range c.sources.scan(useful) {
 		offered := candidate.offer.Checkpoint
-		if isTarget := c.installation != nil && offered == c.installation.Target; !isTarget && candidate.busyUntil > now {
-			continue
+		holders := useful & c.sources.selectSlots(func(s *source) bool { return s.offer.Checkpoint == offered })
+		rank := holders.count()
+		if c.mayRestart() {
+			// Only a checkpoint that voters alone have, while a replica is current, ranks lower.
+			if rank = 1; holders&^c.sources.tierSlots[voterTier] == 0 && useful&current&^c.sources.tierSlots[voterTier] != 0 {
+				rank = 0
+			}
 		}
-		count := (useful & c.sources.selectSlots(func(s *source) bool { return s.offer.Checkpoint == offered })).count()
-		if best == nil || cmp.Or(cmp.Compare(count, bestCount), offered.Position.Compare(best.offer.Checkpoint.Position),
-			cmp.Compare(best.tier, candidate.tier)) > 0 {
-			best, bestCount = candidate, count
+		if best == nil || cmp.Or(cmp.Compare(rank, bestRank), offered.Position.Compare(best.offer.Checkpoint.Position),
+			cmp.Compare(max(now, best.busyUntil), max(now, candidate.busyUntil)), cmp.Compare(best.tier, candidate.tier)) > 0 {
+			best, bestRank = candidate, rank
 		}
+	}
+	if best != nil && best.busyUntil > now {
+		return nil
 	}
 	return best
 }
@@ -104,7 +130,7 @@ func (c *Core) chooseCheckpointSource(now time.Duration, current slotMask) (best
 // isSnapshotSmaller compares the source's checkpoint with the missing log before it.
 func (c *Core) isSnapshotSmaller(s *source) bool {
 	skipped := Span{s.offerRequest.Span.First, s.offer.Checkpoint.Position.Sequence}
-	if len(c.gaps) == 0 || skipped.First > skipped.Last {
+	if len(c.gaps) == 0 || skipped.First > skipped.Last || !c.isCurrent(s) || s.offer.SkippedLogBytes <= minSkippedLogBytes {
 		return false
 	}
 	var missingCount uint64

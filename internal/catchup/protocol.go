@@ -18,7 +18,7 @@ const (
 )
 
 func encodeRequest(request Request) []byte {
-	buffer := wire.AppendUvarints([]byte{protocolVersion, byte(request.Kind)}, request.History, request.Span.First, request.Span.Last)
+	buffer := wire.AppendUvarints([]byte{protocolVersion, byte(request.Kind)}, request.History, request.Span.First, request.Span.Last, request.BaseIndex)
 	return append(buffer, request.Hash[:]...)
 }
 
@@ -29,7 +29,7 @@ func decodeRequest(encoded []byte) (Request, error) {
 	}
 	request := Request{
 		Kind: ActionKind(reader.Enum(byte(FetchLog))), History: reader.Uvarint(),
-		Span: Span{reader.Uvarint(), reader.Uvarint()}, Hash: block.ReadHash(reader),
+		Span: Span{reader.Uvarint(), reader.Uvarint()}, BaseIndex: reader.Uvarint(), Hash: block.ReadHash(reader),
 	}
 	return request, reader.Finish()
 }
@@ -109,15 +109,15 @@ func readBlocks(reader *wire.Reader, request Request, verifier block.Verifier) (
 	return blocks, nil
 }
 
-// readChunk decompresses the frames of a chunk of size bytes, reusing buffer.
-func readChunk(buffer []byte, reader *wire.Reader, size int) ([]byte, error) {
-	chunk := slices.Grow(buffer[:0], size)
-	for len(chunk) < size {
-		frame, err := wire.DecompressInto(chunk[len(chunk):], reader.Bytes(), size-len(chunk))
+// readDifference decompresses frames of at most maxSize bytes in all, reusing buffer.
+func readDifference(buffer []byte, reader *wire.Reader, maxSize int) ([]byte, error) {
+	difference := slices.Grow(buffer[:0], maxSize)
+	for reader.Len() > 0 {
+		frame, err := wire.DecompressInto(difference[len(difference):], reader.Bytes(), maxSize-len(difference))
 		if err != nil {
 			return nil, err
 		}
-		chunk = append(chunk, frame...)
+		difference = append(difference, frame...)
 	}
-	return chunk, reader.Finish()
+	return difference, reader.Finish()
 }

@@ -33,8 +33,8 @@ func FuzzReadTransfer(f *testing.F) {
 		if err == nil && (len(blocks) != 1 || !bytes.Equal(blocks[0].Bytes(), sealed.Bytes())) {
 			t.Error("accepted a block that was not sealed")
 		}
-		if chunk, err := readChunk(nil, wire.NewReader(data), len("chunk")); err == nil && len(chunk) != len("chunk") {
-			t.Errorf("accepted a chunk of %d bytes", len(chunk))
+		if difference, err := readDifference(nil, wire.NewReader(data), len("chunk")); err == nil && len(difference) > len("chunk") {
+			t.Errorf("accepted a difference of %d bytes", len(difference))
 		}
 		if names := readRedirects(wire.NewReader(data)); len(names) > maxRedirects {
 			t.Errorf("accepted %d redirects", len(names))

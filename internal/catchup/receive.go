@@ -45,6 +45,8 @@ func (r *Runner) performAction(ctx context.Context, action Action) Result {
 	case action.Kind == DropCheckpoints:
 		r.config.Logger.Warn("discarding downloaded chunks whose log is no longer available", "before_sequence", action.Span.First)
 		err = markLocal(r.installer.DropBefore(action.Span.First))
+	case action.Kind == FetchChunk:
+		err = r.fetchChunk(ctx, action, &result)
 	default:
 		err = r.requestFromPeer(ctx, action, &result)
 	}
@@ -101,7 +103,7 @@ func (r *Runner) requestFromPeer(ctx context.Context, action Action, result *Res
 	case FetchCheckpoint:
 		err = r.acceptCheckpoint(action, reader)
 	case FetchChunk:
-		if err = r.acceptChunk(action, reader); err == nil {
+		if err = r.acceptChunk(ctx, action, reader); err == nil && r.config.Store.Head() == block.Origin {
 			r.cache.addResponse(action.Hash, response)
 		}
 	default:
@@ -130,24 +132,35 @@ func (r *Runner) acceptCheckpoint(action Action, reader *wire.Reader) error {
 	return markLocal(r.installer.AddCheckpoint(checkpoint))
 }
 
-var chunkBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// fetchChunk requests only the items that the store lacks. If they do not give the
+// chunk, the store's own items may be the cause, so it requests all before it blames the source.
+func (r *Runner) fetchChunk(ctx context.Context, action Action, result *Result) error {
+	action.BaseIndex = r.installer.GetBaseIndex()
+	err := r.requestFromPeer(ctx, action, result)
+	if action.BaseIndex == 0 || !errors.Is(err, store.ErrUnexpectedChunk) {
+		return err
+	}
+	r.config.Logger.Debug("a difference did not give its chunk", "peer", action.Peer.Name, "error", err)
+	action.BaseIndex = 0
+	return r.requestFromPeer(ctx, action, result)
+}
 
-func (r *Runner) acceptChunk(action Action, reader *wire.Reader) error {
+var differenceBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (r *Runner) acceptChunk(ctx context.Context, action Action, reader *wire.Reader) error {
 	r.decompressionSlots <- struct{}{}
 	defer func() { <-r.decompressionSlots }()
-	buffer := chunkBuffers.Get().(*[]byte)
-	defer chunkBuffers.Put(buffer)
-	chunk, err := readChunk(*buffer, reader, int(action.ChunkSize))
+	buffer := differenceBuffers.Get().(*[]byte)
+	defer differenceBuffers.Put(buffer)
+	difference, err := readDifference(*buffer, reader, int(action.ChunkSize))
 	if err != nil {
 		return err
 	}
-	*buffer = chunk
-	if err := r.installer.AddChunk(chunk); err != nil && !errors.Is(err, store.ErrUnexpectedChunk) {
-		return markLocal(err)
-	} else if err != nil || !r.config.Store.HasChunk(action.Hash) {
-		return fmt.Errorf("the %d received bytes are not chunk %s", len(chunk), action.Hash)
+	*buffer = difference
+	if err = r.installer.AddChunk(ctx, action.Hash, difference); errors.Is(err, store.ErrUnexpectedChunk) {
+		return err
 	}
-	return nil
+	return markLocal(err)
 }
 
 func (r *Runner) acceptBlocks(action Action, reader *wire.Reader) (uint64, error) {
@@ -159,9 +172,24 @@ func (r *Runner) acceptBlocks(action Action, reader *wire.Reader) (uint64, error
 	return uint64(len(blocks)), err
 }
 
+// spliceSource is the part of the spool without which a snapshot cannot replace the
+// store. The rest is applied after the switch, when the old state has left the disk.
+type spliceSource struct {
+	runner           *Runner
+	newestCheckpoint block.Position
+}
+
+func (s spliceSource) ReadBlocks(from uint64, maxBytes int) ([]*block.Block, error) {
+	head := s.runner.config.Store.Head()
+	if from > s.newestCheckpoint.Sequence && (from > head.Sequence || head.History != s.newestCheckpoint.History) {
+		return nil, nil
+	}
+	return s.runner.spool.ReadBlocks(from, maxBytes)
+}
+
 func (r *Runner) installSnapshot(ctx context.Context) error {
 	oldest, newest := r.installer.LogRange()
-	err := r.installer.Finish(ctx, r.spool)
+	err := r.installer.Finish(ctx, spliceSource{r, newest})
 	if head := r.config.Store.Head().Sequence; errors.Is(err, store.ErrGap) && r.unreadableSequence.Swap(head) == 0 && head != 0 {
 		// This is no failure, and during localRetryDelay peers could trim that log.
 		r.config.Logger.Warn("the local log is unreadable and will be fetched from peers", "reason", err)
@@ -182,6 +210,7 @@ func (r *Runner) installSnapshot(ctx context.Context) error {
 func (r *Runner) describeInstallation() *Installation {
 	checkpoints := r.installer.Checkpoints()
 	if len(checkpoints) == 0 {
+		r.target.Store(nil)
 		return nil
 	}
 	target := checkpoints[len(checkpoints)-1]
@@ -191,6 +220,7 @@ func (r *Runner) describeInstallation() *Installation {
 	}
 	oldest, _ := r.installer.LogRange()
 	installation := &Installation{Target: r.checkpoints.addCheckpoint(target), OldestSequence: oldest.Sequence}
+	r.target.Store(new(installation.Target))
 	for _, info := range target.Manifest.Chunks {
 		chunk := Chunk{Hash: info.Hash, Size: uint64(info.Size), Missing: isMissing[info.Hash], IsPrerequisite: info.IsPrerequisite()}
 		installation.Chunks = append(installation.Chunks, chunk)

@@ -48,6 +48,8 @@ type Stats struct {
 	SnapshotsInstalled uint64
 	// ServedBytes and ReceivedBytes count manifests, chunks and log, as transferred.
 	ServedBytes, ReceivedBytes uint64
+	// SnapshotsServed sums each served chunk's share of its checkpoint.
+	SnapshotsServed float64
 	// CompressedChunks counts the served chunks that were not in the cache.
 	CompressedChunks uint64
 	// RefusedTransfers counts the requests that admission answered with Busy.
@@ -75,6 +77,8 @@ type Runner struct {
 	// unreadableSequence is the store's head when an installation lacked a block
 	// that the store's log should have had, or 0. The log up to it is fetched too.
 	unreadableSequence atomic.Uint64
+	// target is the checkpoint that is being downloaded, or nil.
+	target atomic.Pointer[CheckpointSummary]
 
 	// mutex guards core. It is never held during I/O.
 	mutex sync.Mutex
@@ -128,10 +132,13 @@ func (r *Runner) Progress() Progress {
 
 // Stats returns the current counters.
 func (r *Runner) Stats() Stats {
+	r.mutex.Lock()
+	snapshotsServed := r.core.snapshotsServed
+	r.mutex.Unlock()
 	return Stats{
 		SnapshotsInstalled: r.snapshotsInstalled.Load(), ServedBytes: r.servedBytes.Load(), ReceivedBytes: r.receivedBytes.Load(),
 		CompressedChunks: r.compressedChunks.Load(), RefusedTransfers: r.refusedTransfers.Load(),
-		InvalidResponses: r.invalidResponses.Load(), SpoolBytes: r.spool.getState().size,
+		InvalidResponses: r.invalidResponses.Load(), SpoolBytes: r.spool.getState().size, SnapshotsServed: snapshotsServed,
 	}
 }
 

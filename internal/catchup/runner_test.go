@@ -5,12 +5,16 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/block/blocktest"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/store"
@@ -109,7 +113,7 @@ func TestSnapshotMixesCheckpointsWhenSourceMovesOn(t *testing.T) {
 	cluster.compactLog(source)
 	cluster.waitUntilCurrent(receiver, 1)
 	newer, _ := source.store.NewestCheckpoint()
-	if _, wasServed := source.cache.findResponse(newer.Chunks[0].Hash); wasServed {
+	if _, wasRequested := source.requestedHashes.Load(newer.Chunks[0].Hash); wasRequested {
 		t.Error("a received key range was fetched again from the newer checkpoint")
 	}
 }
@@ -247,4 +251,51 @@ func TestFullSpoolRefusesLiveBlocksAndStillFinishes(t *testing.T) {
 	cluster.waitUntil("the refused block is applied", func() bool {
 		return receiver.Deliver(refused) == nil && receiver.store.Head() == refused.Position()
 	})
+}
+
+func TestSnapshotOmitsItemsThatReceiverHas(t *testing.T) {
+	cluster := newTestCluster(t)
+	source, receiver := cluster.addNode(peer.Replica), cluster.addNode(peer.Replica)
+	value := make([]byte, 256<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	cluster.commitBody(&block.Body{Transactions: []block.Transaction{{Modifies: true, Ops: []kv.Op{blocktest.Put("key2-large", string(value))}}}})
+	cluster.commitWrites(300)
+	receiver.stop()
+	cluster.commitWrites(300)
+	cluster.compactLog(source)
+	var chunkBytes atomic.Int64
+	source.interceptResponses(func(request Request, response []byte) []byte {
+		if request.Kind == FetchChunk {
+			chunkBytes.Add(int64(len(response)))
+		}
+		return response
+	})
+	cluster.startNode(receiver)
+	receiver.useSources(source)
+	cluster.waitUntilCurrent(receiver, 1)
+	if chunkBytes.Load() >= int64(len(value)) {
+		t.Errorf("chunks took %d bytes, expected fewer than the unchanged value's %d", chunkBytes.Load(), len(value))
+	}
+}
+
+func TestWholeChunkReplacesUnusableDifference(t *testing.T) {
+	cluster := newTestCluster(t)
+	source, receiver := cluster.addNode(peer.Replica), cluster.addNode(peer.Replica)
+	cluster.commitWrites(100)
+	receiver.stop()
+	cluster.commitWrites(100)
+	cluster.compactLog(source)
+	source.interceptResponses(func(request Request, response []byte) []byte {
+		if request.BaseIndex == 0 {
+			return response
+		}
+		request.BaseIndex = math.MaxUint64 // This omits items that the receiver lacks.
+		return source.buildTransfer(t.Context(), request)
+	})
+	cluster.startNode(receiver)
+	receiver.useSources(source)
+	cluster.waitUntilCurrent(receiver, 1)
+	if count := receiver.Stats().InvalidResponses; count != 0 {
+		t.Errorf("InvalidResponses = %d, expected 0", count)
+	}
 }

@@ -31,6 +31,8 @@ const (
 	// maxShortGapPieces is 60 s of log at 200 blocks a second, counting the live
 	// blocks in the spool. So little is fetched without waiting for neighbors.
 	maxShortGapPieces = 48
+	// maxSmallRegionSize replicas import only a few copies even if they share nothing.
+	maxSmallRegionSize = 8
 )
 
 // transfer is a FetchChunk or FetchLog in flight.
@@ -116,7 +118,7 @@ func (c *Core) chooseItem(now time.Duration, considered slotMask) (best *item, b
 		return now >= s.busyUntil && s.transferCount < s.limitTransfers(sourceLimit)
 	})
 	const chunkCost, duplicateCost = 1 << 8, 1 << 9
-	bestCost, preferred := math.MaxInt, considered&c.selectPreferredSources()
+	bestCost, preferred := math.MaxInt, considered&c.selectPreferredSources(now)
 	for missing := range c.scanItems() {
 		if missing.holders&ready == 0 {
 			continue
@@ -144,17 +146,20 @@ func (c *Core) chooseItem(now time.Duration, considered slotMask) (best *item, b
 	return best, bestHolders
 }
 
-// selectPreferredSources returns the current replicas if the gap is short. Other
-// receivers need their CPU for replay, and sending costs as much as receiving.
-func (c *Core) selectPreferredSources() slotMask {
-	if !c.isGapShort() {
+// selectPreferredSources returns the current replicas that are not busy, if imports
+// are cheap. Other receivers need their CPU, and sending costs as much as receiving.
+func (c *Core) selectPreferredSources(now time.Duration) slotMask {
+	if !c.areImportsCheap() {
 		return 0
 	}
-	return c.sources.selectSlots(c.isCurrent) &^ c.sources.tierSlots[voterTier]
+	return c.sources.selectSlots(func(s *source) bool { return s.tier != voterTier && c.isCurrent(s) && now >= s.busyUntil })
 }
 
-func (c *Core) isGapShort() bool {
-	return c.installation == nil && c.local.Log.getLast().Last-c.local.Head.Sequence <= maxShortGapPieces*pieceLength
+// areImportsCheap reports whether every node of the region may fetch everything from outside it.
+func (c *Core) areImportsCheap() bool {
+	isGapShort := c.installation == nil && c.local.Log.getLast().Last-c.local.Head.Sequence <= maxShortGapPieces*pieceLength
+	regionSize := len(c.sources.candidates[nearTier]) + 1
+	return isGapShort || regionSize <= maxSmallRegionSize && regionSize <= len(c.sources.candidates[farTier])
 }
 
 func (c *Core) keepBestTier(holders slotMask) slotMask {
@@ -168,7 +173,7 @@ func (c *Core) keepBestTier(holders slotMask) slotMask {
 
 // mayImport reports whether this node may fetch the item from a voter or another region.
 func (c *Core) mayImport(missing *item) bool {
-	return c.isGapShort() || c.getImportRank(missing) <= c.attempt.importerCount
+	return c.areImportsCheap() || c.getImportRank(missing) <= c.attempt.importerCount
 }
 
 func (c *Core) findRequestedSlots(key itemKey) (mask slotMask) {
@@ -244,7 +249,7 @@ func (c *Core) handleStarvation(now time.Duration, fast slotMask) {
 		return
 	}
 	c.attempt.starvedSince = now
-	c.replaceUselessSources()
+	c.replaceIdleSources()
 	if c.sources.find(c.holdsMissingItem) != nil {
 		c.attempt.importerCount = min(2*c.attempt.importerCount, math.MaxInt32)
 	}

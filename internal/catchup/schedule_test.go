@@ -46,6 +46,7 @@ func newReceiverCore(live Span, peers ...peer.Info) *Core {
 
 func TestOnlyShortGapPrefersCurrentReplicaToNearReceiver(t *testing.T) {
 	for expected, liveSequence := range map[string]uint64{"current": 10 * pieceLength, "neighbor": 2 * maxShortGapPieces * pieceLength} {
+		// One distant replica is too few for a region of two to import a long gap twice.
 		core := newReceiverCore(Span{liveSequence, liveSequence},
 			peer.Info{Name: "neighbor", Role: peer.Replica}, peer.Info{Name: "current", Role: peer.Replica, Region: "far"})
 		for _, poll := range core.Advance(0) {
@@ -62,6 +63,22 @@ func TestOnlyShortGapPrefersCurrentReplicaToNearReceiver(t *testing.T) {
 		for index, action := range actions {
 			if action.Peer.Name != expected || action.Span.First/pieceLength != uint64(index) {
 				t.Errorf("requested %v from %s, expected piece %d from %s", action.Span, action.Peer.Name, index, expected)
+			}
+		}
+	}
+}
+
+func TestOnlyReplicaHasChunkQuota(t *testing.T) {
+	const chunkSize, chunkCount = 2 << 20, 1000
+	for role, expected := range map[peer.Role]int{peer.Replica: snapshotQuota * chunkCount, peer.Voter: 4 * chunkCount} {
+		source := newAdmission(role, 0)
+		for _, now := range []time.Duration{0, quotaPeriod} {
+			servedCount := 0
+			for servedCount < 4*chunkCount && source.ChargeChunk(now, chunkSize, chunkCount*chunkSize) {
+				servedCount++
+			}
+			if servedCount != expected {
+				t.Errorf("a %v served %d chunks at %v, expected %d", role, servedCount, now, expected)
 			}
 		}
 	}

@@ -66,6 +66,18 @@ func (x *checkpointIndex) findCheckpoint(manifestHash block.Hash) (store.Checkpo
 	return store.Checkpoint{}, false
 }
 
+// findChunk returns a chunk of a known checkpoint, and that checkpoint's size.
+func (x *checkpointIndex) findChunk(hash block.Hash) (info store.ChunkInfo, checkpointSize uint64, found bool) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, known := range x.known {
+		if index := slices.IndexFunc(known.Manifest.Chunks, func(info store.ChunkInfo) bool { return info.Hash == hash }); index >= 0 {
+			return known.Manifest.Chunks[index], known.summary.Size, true
+		}
+	}
+	return info, 0, false
+}
+
 // getStoredCheckpoint returns the store's certified checkpoint, or the zero value.
 func (x *checkpointIndex) getStoredCheckpoint(source *store.Store) CheckpointSummary {
 	x.mutex.Lock()
@@ -121,6 +133,9 @@ func (r *Runner) serveCall(ctx context.Context, from transport.Identity, encoded
 func (r *Runner) buildOffer(request Request) Offer {
 	local, source := r.readLocalState(), r.config.Store
 	offer := Offer{Head: local.Head, Checkpoint: r.checkpoints.getStoredCheckpoint(source)}
+	if target := r.target.Load(); target != nil && target.Position.Compare(offer.Checkpoint.Position) > 0 {
+		offer.Checkpoint = *target
+	}
 	untrusted := r.FindLastUntrustedBlock()
 	if offer.Checkpoint.Position.Compare(untrusted) < 0 {
 		offer.Checkpoint = CheckpointSummary{}
@@ -132,7 +147,7 @@ func (r *Runner) buildOffer(request Request) Offer {
 		offer.Log = MergeSpans(local.Log)
 		offer.SkippedLogBytes = uint64(max(0, source.LogSizeFrom(request.Span.First)-source.LogSizeFrom(offer.Checkpoint.Position.Sequence+1)))
 	}
-	if checkpoint, found := r.checkpoints.findCheckpoint(request.Hash); found {
+	if checkpoint, found := r.checkpoints.findCheckpoint(request.Hash); found && r.hasChunkQuota(checkpoint.Manifest) {
 		r.cache.extendLifetime()
 		offer.Chunks = NewBitmap(len(checkpoint.Manifest.Chunks))
 		for index := range checkpoint.Manifest.Chunks {
@@ -144,16 +159,19 @@ func (r *Runner) buildOffer(request Request) Offer {
 	return offer
 }
 
+func (r *Runner) hasChunkQuota(manifest *store.Manifest) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.HasChunkQuota(r.getTime(), uint64(manifest.Size()))
+}
+
 // buildTransfer returns a successful response, or nil if the data is not here.
 func (r *Runner) buildTransfer(ctx context.Context, request Request) []byte {
 	switch request.Kind {
 	case FetchLog:
 		return r.buildLogResponse(request)
 	case FetchChunk:
-		if response, found := r.cache.findResponse(request.Hash); found {
-			return response
-		}
-		return r.compressChunk(ctx, request.Hash)
+		return r.buildChunkResponse(ctx, request)
 	default:
 		checkpoint, found := r.checkpoints.findCheckpoint(request.Hash)
 		if !found {
@@ -186,27 +204,45 @@ func (r *Runner) buildLogResponse(request Request) (response []byte) {
 	return response
 }
 
+func (r *Runner) buildChunkResponse(ctx context.Context, request Request) []byte {
+	info, checkpointSize, found := r.checkpoints.findChunk(request.Hash)
+	r.mutex.Lock()
+	isServed := found && r.core.ChargeChunk(r.getTime(), uint64(info.Size), checkpointSize)
+	r.mutex.Unlock()
+	if !isServed {
+		return nil
+	}
+	if request.BaseIndex == 0 {
+		if response, found := r.cache.findResponse(request.Hash); found {
+			return response
+		}
+	}
+	return r.compressChunk(ctx, info, request.BaseIndex)
+}
+
 // compressChunk uses at most half of each compression slot's core. Go has no
 // goroutine priorities; sleeping after each frame lets gossip and reads run
 // within a millisecond, even on one core.
-func (r *Runner) compressChunk(ctx context.Context, hash block.Hash) []byte {
+func (r *Runner) compressChunk(ctx context.Context, info store.ChunkInfo, baseIndex uint64) []byte {
 	select {
 	case r.compressionSlots <- struct{}{}:
 		defer func() { <-r.compressionSlots }()
 	case <-ctx.Done():
 		return nil
 	}
-	chunk, err := r.config.Store.ReadChunk(hash)
+	buffer := differenceBuffers.Get().(*[]byte)
+	defer differenceBuffers.Put(buffer)
+	difference, err := r.config.Store.AppendDifference((*buffer)[:0], info, baseIndex)
 	if err != nil {
 		return nil
 	}
-	response := append(make([]byte, 0, len(chunk)/assumedCompressionRatio), byte(Succeeded))
-	for frame := range slices.Chunk(chunk, frameSize) {
+	*buffer = difference
+	response := append(make([]byte, 0, len(difference)/assumedCompressionRatio), byte(Succeeded))
+	for frame := range slices.Chunk(difference, frameSize) {
 		start := time.Now()
 		response = wire.AppendBytes(response, wire.Compress(frame))
 		time.Sleep(time.Since(start))
 	}
 	r.compressedChunks.Add(1)
-	r.cache.addResponse(hash, response)
 	return response
 }

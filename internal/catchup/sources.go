@@ -94,6 +94,10 @@ func (s *sourceSet) getOccupiedSlots() slotMask {
 	return s.tierSlots[nearTier] | s.tierSlots[farTier] | s.tierSlots[voterTier]
 }
 
+func (s *sourceSet) hasSpareCandidate(checked tier) bool {
+	return s.tierSlots[checked].count() < len(s.candidates[checked])
+}
+
 // fillTier adds candidates in rotation until the tier has count sources.
 func (s *sourceSet) fillTier(now time.Duration, filled tier, count int) {
 	candidates := s.candidates[filled]

@@ -104,7 +104,7 @@ func (n *Node) sumCounters(stats *Stats) apitypes.Counters {
 	return apitypes.Counters{
 		BytesSent: peers.BytesSent + voters.BytesSent, BytesReceived: peers.BytesReceived + voters.BytesReceived,
 		PacketsSent: peers.PacketsSent + voters.PacketsSent, PacketsReceived: peers.PacketsReceived + voters.PacketsReceived,
-		LogBytesApplied: n.logBytesApplied.Load(), CatchupBytesServed: stats.Catchup.ServedBytes,
+		LogBytesApplied: n.logBytesApplied.Load(), CatchupBytesServed: stats.Catchup.ServedBytes, SnapshotsServed: stats.Catchup.SnapshotsServed,
 		CheckpointsWritten: stats.Store.CheckpointsWritten, Suspicions: stats.Membership.Suspicions,
 		MembersDeclaredDead: stats.Membership.Deaths, MembersDead: uint64(stats.Membership.DeadMembers),
 	}

@@ -98,7 +98,7 @@ func (c *checkpointWriter) writeRange(space kv.Space, start []byte) (end []byte,
 	}
 	requestCutoff := view.getRequestCutoff(c.mark.blockTime)
 	for item := range view.Scan(space, source.keys) {
-		if space == requestSpace && item.ExpiresAt < requestCutoff {
+		if space == requestSpace && item.ExpiresAt < requestCutoff && !c.mark.isLocal {
 			continue
 		}
 		if err := c.writer.addItem(space, &item); err != nil {

@@ -62,6 +62,9 @@ func (s *Store) measureDeltaLoad() (load float64, isCheckpointPending bool) {
 	)
 	g := s.lockGeneration()
 	defer s.applyMutex.Unlock()
+	if g.mark.isLocal && g.isCheckpointPending() {
+		return backloggedDeltaLoad, true // An installation waits for it.
+	}
 	return max(
 		float64(g.frames.getSize())/float64(max(minFileLimit, g.base.size/2)),
 		float64(g.measureLayerMemory())/float64(max(minMemoryLimit, memoryPerBaseKey*g.base.userKeyCount)),

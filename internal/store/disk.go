@@ -92,19 +92,11 @@ func getChunkPath(directory string, hash block.Hash) string {
 	return filepath.Join(directory, hash.String()+".chunk")
 }
 
-// readChunkFile returns the content of a chunk after verifying its hash.
-func readChunkFile(directory string, hash block.Hash) ([]byte, error) {
-	data, err := os.ReadFile(getChunkPath(directory, hash))
-	if err != nil {
-		return nil, err
-	}
-	if err := compareChunkHash(sha256.Sum256(data), hash); err != nil {
-		return nil, err
-	}
-	return data, nil
+func verifyChunk(data []byte, hash block.Hash) error {
+	return compareChunkHash(sha256.Sum256(data), hash)
 }
 
-// verifyChunkFile checks a chunk like readChunkFile, without holding it in memory.
+// verifyChunkFile checks a chunk's hash without holding it in memory.
 func verifyChunkFile(directory string, hash block.Hash) error {
 	file, err := os.Open(getChunkPath(directory, hash))
 	if err != nil {

@@ -58,6 +58,8 @@ type checkpointMark struct {
 	position  block.Position
 	blockTime int64
 	appliedAt time.Time
+	// isLocal is set if limitDiskUse chose the position, not the leader.
+	isLocal bool
 }
 
 func (g *generation) isClosed() bool {
@@ -182,11 +184,16 @@ func (g *generation) applyFrame(stored storedBytes) {
 	if g.frame.certificate != nil {
 		g.addCertificate(loggedCertificate{*g.frame.certificate, g.head.Sequence})
 	}
-	if g.frame.isCheckpoint {
-		g.mark = checkpointMark{position: g.head, blockTime: g.headTime, appliedAt: time.Now()}
-		g.activeLayer = nil
-		g.frames.closeFile()
+	// The base is the only record of a local checkpoint that a crash interrupted.
+	if g.frame.isCheckpoint || g.head.Sequence == g.base.newest.Sequence {
+		g.markCheckpoint(!g.frame.isCheckpoint)
 	}
+}
+
+func (g *generation) markCheckpoint(isLocal bool) {
+	g.mark = checkpointMark{position: g.head, blockTime: g.headTime, appliedAt: time.Now(), isLocal: isLocal}
+	g.activeLayer = nil
+	g.frames.closeFile()
 }
 
 func (g *generation) applyOp(op *indexedOp, value storedBytes) {

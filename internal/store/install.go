@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -14,8 +13,8 @@ import (
 	"github.com/hulvane/epilog/internal/wire"
 )
 
-// ErrUnexpectedChunk reports bytes that are no chunk of any added checkpoint.
-var ErrUnexpectedChunk = errors.New("chunk is in no manifest")
+// ErrUnexpectedChunk reports bytes that give no chunk of any added checkpoint.
+var ErrUnexpectedChunk = errors.New("unexpected chunk")
 
 // Installer assembles a snapshot from the chunks of one or more checkpoints of
 // one history. Each key range may come from a different checkpoint, so progress
@@ -73,9 +72,9 @@ func (n *Installer) resume() error {
 // verifyChunks rebuilds the set of received chunks from the intact files.
 func (n *Installer) verifyChunks() error {
 	intact := chunkSizes{}
-	for hash := range n.plan.listExpectedChunks() {
-		if data, err := readChunkFile(n.chunkDirectory, hash); err == nil {
-			intact[hash] = len(data)
+	for hash, size := range n.plan.listExpectedChunks() {
+		if verifyChunkFile(n.chunkDirectory, hash) == nil {
+			intact[hash] = size
 		}
 	}
 	n.updatePlan(func() { n.plan.received = intact })
@@ -162,31 +161,12 @@ func (n *Installer) adoptLocalChunks(manifest *Manifest) error {
 		if n.hasChunk(info.Hash) || disk.linkChunk(localDirectory, n.chunkDirectory, info.Hash) != nil {
 			continue
 		}
-		if _, err := readChunkFile(n.chunkDirectory, info.Hash); err == nil {
+		if verifyChunkFile(n.chunkDirectory, info.Hash) == nil {
 			n.updatePlan(func() { n.plan.received[info.Hash] = info.Size })
 		} else if err := disk.removeAll(getChunkPath(n.chunkDirectory, info.Hash)); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-// AddChunk durably stores a chunk. It returns ErrUnexpectedChunk unless an added
-// checkpoint lists the hash of data.
-func (n *Installer) AddChunk(data []byte) error {
-	hash := block.Hash(sha256.Sum256(data))
-	n.operationMutex.RLock()
-	defer n.operationMutex.RUnlock()
-	if !slices.ContainsFunc(n.plan.sources, func(source *installSource) bool { return source.chunks[hash] > 0 }) {
-		return fmt.Errorf("add chunk %s of %d bytes: %w", hash, len(data), ErrUnexpectedChunk)
-	}
-	if n.hasChunk(hash) {
-		return nil
-	}
-	if err := n.store.disk.writeFile(getChunkPath(n.chunkDirectory, hash), data); err != nil {
-		return err
-	}
-	n.updatePlan(func() { n.plan.received[hash] = len(data) })
 	return nil
 }
 
@@ -257,6 +237,9 @@ func (n *Installer) Finish(ctx context.Context, source BlockSource) error {
 	files, isComplete := n.plan.buildCatalog()
 	if !isComplete {
 		return errors.New("install snapshot: chunks are missing")
+	}
+	if err := n.limitDiskUse(ctx); err != nil {
+		return fmt.Errorf("install snapshot: %w", err)
 	}
 	n.store.rebuildMutex.Lock()
 	err := n.store.rebuildGeneration(ctx, files, n.chunkDirectory, source)

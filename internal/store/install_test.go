@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -19,8 +20,8 @@ func transferChunks(source, target *Store, checkpoint Checkpoint, isSelected fun
 	err = installer.AddCheckpoint(checkpoint)
 	for _, info := range installer.MissingChunks(checkpoint.Manifest) {
 		if err == nil && (isSelected == nil || isSelected()) {
-			data, readError := source.ReadChunk(info.Hash)
-			count, err = count+1, errors.Join(readError, installer.AddChunk(data))
+			difference, readError := source.AppendDifference(nil, info, installer.GetBaseIndex())
+			count, err = count+1, errors.Join(readError, installer.AddChunk(context.Background(), info.Hash, difference))
 		}
 	}
 	return installer, count, err
@@ -80,20 +81,24 @@ func TestInstallerServesOnlyVerifiedChunks(t *testing.T) {
 		t.Error("AddCheckpoint accepted the certificate of another manifest")
 	}
 	info := checkpoint.Manifest.Chunks[0]
-	data, err := target.ReadChunk(info.Hash)
+	data, err := target.AppendDifference(nil, info, 0)
 	requireNoError(t, err)
 	requireEqual(t, "HasChunk", target.HasChunk(info.Hash), true)
-	if err := installer.AddChunk(data[1:]); !errors.Is(err, ErrUnexpectedChunk) {
+	if err := installer.AddChunk(t.Context(), block.Hash{1}, data); !errors.Is(err, ErrUnexpectedChunk) {
 		t.Errorf("AddChunk error = %v, expected ErrUnexpectedChunk", err)
 	}
 
 	flipBit(t, getChunkPath(installer.chunkDirectory, info.Hash), 20)
-	if _, err := target.ReadChunk(info.Hash); !errors.Is(err, ErrChunkNotFound) {
+	if _, err := target.AppendDifference(nil, info, 0); !errors.Is(err, ErrChunkNotFound) {
 		t.Errorf("ReadChunk error = %v, expected ErrChunkNotFound", err)
 	}
 	installer, err = reopenStore(t, target).OpenInstaller()
 	requireNoError(t, err)
 	requireEqual(t, "missing after a restart", installer.MissingChunks(checkpoint.Manifest), []ChunkInfo{info})
+	data[len(data)-1] ^= 1
+	if err := installer.AddChunk(t.Context(), info.Hash, data); !errors.Is(err, ErrUnexpectedChunk) {
+		t.Errorf("AddChunk of a modified difference: error %v, expected ErrUnexpectedChunk", err)
+	}
 	requireNoError(t, installer.DropBefore(checkpoint.Manifest.Position.Sequence+1))
 	requireEqual(t, "missing after DropBefore", len(installer.MissingChunks(checkpoint.Manifest)), len(checkpoint.Manifest.Chunks))
 }

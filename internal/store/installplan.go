@@ -40,6 +40,20 @@ func (p *installPlan) listExpectedChunks() chunkSizes {
 	return expected
 }
 
+// findChunk returns a chunk of any source, and the key range that it covers there.
+func (p *installPlan) findChunk(hash block.Hash) (info ChunkInfo, keys kv.Range, found bool) {
+	for _, source := range slices.Backward(p.sources) {
+		for _, ranges := range source.base.spaces {
+			for i := range ranges {
+				if ranges[i].chunk != nil && ranges[i].chunk.info.Hash == hash {
+					return ranges[i].chunk.info, ranges[i].keys, true
+				}
+			}
+		}
+	}
+	return info, keys, false
+}
+
 func (p *installPlan) setSources(sources []*installSource) {
 	p.sources = sources
 	expected := p.listExpectedChunks()

@@ -66,14 +66,6 @@ func (c *scrubber) verifyChunks(g *generation) error {
 	return nil
 }
 
-func (s *Store) readOwnChunk(g *generation, hash block.Hash) (data []byte, err error) {
-	err = s.useOwnChunk(g, hash, func(directory string, hash block.Hash) (err error) {
-		data, err = readChunkFile(directory, hash)
-		return err
-	})
-	return data, err
-}
-
 // useOwnChunk calls read on a chunk of g, and reports damage if the base needs the chunk.
 func (s *Store) useOwnChunk(g *generation, hash block.Hash, read func(directory string, hash block.Hash) error) error {
 	// Files exist before a base names them and are removed after it is replaced.

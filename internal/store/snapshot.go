@@ -94,16 +94,3 @@ func (s *Store) HasChunk(hash block.Hash) bool {
 	}
 	return (*s.generation.Load().liveChunks.Load())[hash] > 0
 }
-
-// ReadChunk returns the verified content of a chunk of a checkpoint or of the
-// open Installer, or ErrChunkNotFound.
-func (s *Store) ReadChunk(hash block.Hash) ([]byte, error) {
-	data, err := s.readOwnChunk(s.generation.Load(), hash)
-	if installer := s.installer.Load(); err != nil && installer != nil {
-		data, err = readChunkFile(installer.chunkDirectory, hash)
-	}
-	if isDamage(err) {
-		return nil, fmt.Errorf("read chunk %s: %w", hash, ErrChunkNotFound)
-	}
-	return data, err
-}

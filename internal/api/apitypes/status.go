@@ -42,9 +42,10 @@ type Counters struct {
 	PacketsSent     uint64 `json:"packets_sent"`
 	PacketsReceived uint64 `json:"packets_received"`
 	// LogBytesApplied counts compressed bytes.
-	LogBytesApplied    uint64 `json:"log_bytes_applied"`
-	CatchupBytesServed uint64 `json:"catchup_bytes_served"`
-	CheckpointsWritten uint64 `json:"checkpoints_written"`
+	LogBytesApplied    uint64  `json:"log_bytes_applied"`
+	CatchupBytesServed uint64  `json:"catchup_bytes_served"`
+	SnapshotsServed    float64 `json:"snapshots_served"`
+	CheckpointsWritten uint64  `json:"checkpoints_written"`
 	// The remaining fields are SWIM's. MembersDead is a current count, not a total.
 	Suspicions          uint64 `json:"suspicions"`
 	MembersDeclaredDead uint64 `json:"members_declared_dead"`

@@ -124,6 +124,8 @@ const (
 	Checkpoints        Counter = "checkpoints"
 	Suspicions         Counter = "suspicions"
 	DeclaredDead       Counter = "declared_dead"
+	// SnapshotPermilleServed counts served chunks, in thousandths of their snapshot.
+	SnapshotPermilleServed Counter = "snapshot_permille_served"
 )
 
 // Status is what a node reports about itself.

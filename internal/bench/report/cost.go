@@ -21,7 +21,7 @@ type Cost struct {
 	Counters map[driver.Counter]uint64 `json:"counters"`
 	// DeadMembers is how many peers a node believed dead when the period ended.
 	DeadMembers Spread `json:"dead_members"`
-	// SnapshotsServed is the catch-up data that a node served, in compressed data sets.
+	// SnapshotsServed is the chunks that a node served, whole or as differences, in snapshots.
 	SnapshotsServed  Spread  `json:"snapshots_served"`
 	VoterServedShare float64 `json:"voter_served_share"`
 	// MeasuredLoss and RoundTripsMs are the nodes' own measurements of the paths
@@ -90,7 +90,7 @@ func (a *analysis) summarizeCost(windowIndexes []int) Cost {
 			cost.Leaders = append(cost.Leaders, node.Name+" ("+node.Region+")")
 		}
 		deadMembers = append(deadMembers, float64(usage.DeadMemberCount))
-		snapshotsServed = append(snapshotsServed, float64(usage.Counters[driver.BytesServed])/a.estimateSnapshotBytes())
+		snapshotsServed = append(snapshotsServed, float64(usage.Counters[driver.SnapshotPermilleServed])/1000)
 	}
 	cost.Groups = slices.DeleteFunc([]GroupCost{
 		summarizeGroup("replicas without reads", replicas), summarizeGroup("replicas with reads", readReplicas), summarizeGroup("voters", voters),

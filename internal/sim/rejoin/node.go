@@ -70,6 +70,9 @@ func (n *node) buildOffer(poll catchup.Request) catchup.Offer {
 	if first := max(poll.Span.First, offer.Log[0].First); first <= checkpoint {
 		offer.SkippedLogBytes = (checkpoint + 1 - first) * blockSize
 	}
+	if n.installer.Target > checkpoint {
+		offer.Checkpoint = n.simulation.summarizeCheckpoint(n.installer.Target)
+	}
 	offer.Chunks = n.installer.BuildBitmap(poll.Hash, func(sequence uint64, index int) bool {
 		return sequence == checkpoint || sequence == n.installer.ChunkSequences[index]
 	})

@@ -96,7 +96,7 @@ func (n *node) buildResult(served catchup.Request) (result catchup.Result) {
 		}
 		return result
 	case catchup.FetchCheckpoint:
-		if sequence == n.getCheckpointSequence() {
+		if sequence == n.getCheckpointSequence() || sequence == n.installer.Target {
 			result.Bytes = uint64(manifestEntrySize * s.ChunkCount)
 		}
 	case catchup.FetchChunk:

@@ -220,15 +220,16 @@ func (c *client) GetStatus(ctx context.Context) (driver.Status, error) {
 	status := driver.Status{
 		IsLeader: reported.IsLeader, Term: reported.Term, DeadMemberCount: int(counters.MembersDead),
 		Counters: map[driver.Counter]uint64{
-			driver.BytesSent:          counters.BytesSent,
-			driver.BytesReceived:      counters.BytesReceived,
-			driver.PacketsReceived:    counters.PacketsReceived,
-			driver.LogBytes:           counters.LogBytesApplied,
-			driver.BytesServed:        counters.CatchupBytesServed,
-			driver.SnapshotsInstalled: reported.SnapshotsInstalled,
-			driver.Checkpoints:        counters.CheckpointsWritten,
-			driver.Suspicions:         counters.Suspicions,
-			driver.DeclaredDead:       counters.MembersDeclaredDead,
+			driver.BytesSent:              counters.BytesSent,
+			driver.BytesReceived:          counters.BytesReceived,
+			driver.PacketsReceived:        counters.PacketsReceived,
+			driver.LogBytes:               counters.LogBytesApplied,
+			driver.BytesServed:            counters.CatchupBytesServed,
+			driver.SnapshotPermilleServed: uint64(1000 * counters.SnapshotsServed),
+			driver.SnapshotsInstalled:     reported.SnapshotsInstalled,
+			driver.Checkpoints:            counters.CheckpointsWritten,
+			driver.Suspicions:             counters.Suspicions,
+			driver.DeclaredDead:           counters.MembersDeclaredDead,
 		},
 	}
 	for _, parent := range reported.Parents {

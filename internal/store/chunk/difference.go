@@ -1,0 +1,138 @@
+package chunk
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/wire"
+)
+
+// ErrMissingItem reports a difference that omits an item which the base lacks.
+var ErrMissingItem = errors.New("the base lacks an item that the difference omits")
+
+// tagSize bytes of a key's hash stand for an omitted item. One deleted key in 16
+// million is mistaken for the next omitted one, which the chunk's hash then reveals.
+const tagSize = 3
+
+func computeTag(key []byte) [tagSize]byte {
+	hash := HashKey(key)
+	return [tagSize]byte{byte(hash), byte(hash >> 8), byte(hash >> 16)}
+}
+
+// AppendDifference appends the chunk's items, omitting those whose ModIndex is at
+// most baseIndex. Zero omits none. Checksums and tables, which do not compress,
+// are always omitted. docs/catch-up.md describes the format.
+func (r *Reader) AppendDifference(buffer []byte, baseIndex uint64) ([]byte, error) {
+	var record Record
+	var omittedCount uint64
+	start, tags := len(buffer), []byte(nil)
+	buffer = littleEndian.AppendUint32(buffer, 0)
+	for ordinal := range r.ItemCount() {
+		if err := r.ReadRecord(ordinal, &record); err != nil {
+			return nil, err
+		}
+		if baseIndex > 0 && record.ModIndex <= baseIndex {
+			tag := computeTag(record.Key)
+			tags, omittedCount = append(tags, tag[:]...), omittedCount+1
+			continue
+		}
+		if err := record.VerifyValue(); err != nil {
+			return nil, err
+		}
+		// ModIndex and CreateIndex are often equal.
+		createIndex := record.CreateIndex + 1
+		if record.CreateIndex == record.ModIndex {
+			createIndex = 0
+		}
+		buffer = wire.AppendUvarints(buffer, omittedCount, record.ModIndex, createIndex, record.Version, uint64(record.ExpiresAt))
+		buffer, omittedCount = wire.AppendBytes(wire.AppendBytes(buffer, record.Key), record.Value), 0
+	}
+	littleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-4))
+	return append(buffer, tags...), nil
+}
+
+// differenceDecoder merges a difference and the items of a base into a Builder.
+type differenceDecoder struct {
+	builder *Builder
+	maxSize int
+	items   *wire.Reader
+	tags    []byte
+	// next is the item that follows omittedCount omitted ones, if hasNext is set.
+	next         kv.Item
+	hasNext      bool
+	omittedCount uint64
+	// lastKey is the last key taken from items.
+	lastKey []byte
+}
+
+// ApplyDifference returns the chunk that difference describes, which is valid
+// until the next use of b. base yields the items in the chunk's key range, as of an
+// index from baseIndex to the chunk's. The caller must verify the result's hash.
+func (b *Builder) ApplyDifference(difference []byte, base iter.Seq[kv.Item], maxSize int) ([]byte, error) {
+	b.data, b.offsets, b.hashes = b.data[:0], b.offsets[:0], b.hashes[:0]
+	reader := wire.NewReader(difference)
+	d := differenceDecoder{builder: b, maxSize: maxSize, items: wire.NewReader(reader.Fixed(int(reader.Uint32()))), tags: reader.Rest()}
+	if len(d.tags)%tagSize != 0 {
+		reader.Failf("tags have %d bytes, expected a multiple of %d", len(d.tags), tagSize)
+	}
+	if err := reader.Err(); err != nil {
+		return nil, err
+	}
+	d.readItem()
+	if d.addChangedItems() {
+		for item := range base {
+			if !d.offerItem(&item) {
+				break
+			}
+		}
+	}
+	if err := d.items.Err(); err != nil {
+		return nil, err
+	}
+	if d.hasNext || len(d.tags) > 0 {
+		return nil, ErrMissingItem
+	}
+	return b.Finish(), nil
+}
+
+func (d *differenceDecoder) readItem() {
+	if d.hasNext = d.items.Len() > 0; !d.hasNext {
+		return
+	}
+	d.omittedCount = d.items.Uvarint()
+	d.next = kv.Item{
+		ModIndex: d.items.Uvarint(), CreateIndex: d.items.Uvarint() - 1, Version: d.items.Uvarint(),
+		ExpiresAt: int64(d.items.Uvarint()), Key: d.items.Bytes(), Value: d.items.Bytes(),
+	}
+	if d.next.CreateIndex+1 == 0 {
+		d.next.CreateIndex = d.next.ModIndex
+	}
+}
+
+func (d *differenceDecoder) addItem(item *kv.Item) {
+	if d.builder.Add(item); len(d.builder.data) > d.maxSize {
+		d.items.Failf("the chunk exceeds %d bytes", d.maxSize)
+	}
+}
+
+// addChangedItems adds the items up to the next omitted one, and reports whether there is one.
+func (d *differenceDecoder) addChangedItems() (needsBase bool) {
+	for d.hasNext && d.omittedCount == 0 && d.items.Err() == nil {
+		d.addItem(&d.next)
+		d.lastKey = d.next.Key
+		d.readItem()
+	}
+	return len(d.tags) > 0 && d.items.Err() == nil
+}
+
+// offerItem adds an item of the base unless it was replaced or deleted.
+func (d *differenceDecoder) offerItem(item *kv.Item) (needsBase bool) {
+	if d.lastKey != nil && bytes.Compare(item.Key, d.lastKey) <= 0 || computeTag(item.Key) != [tagSize]byte(d.tags) {
+		return true
+	}
+	d.addItem(item)
+	d.tags, d.omittedCount = d.tags[tagSize:], d.omittedCount-1
+	return d.addChangedItems()
+}
