@@ -16,12 +16,14 @@ const (
 
 	// Every block costs every site packets and a signature check, so the interval
 	// between blocks grows with the roster, up to largeFleetSiteCount.
-	minBlockInterval, maxBlockInterval = 500 * time.Microsecond, 10 * time.Millisecond
-	largeFleetSiteCount                = 32
+	minBlockInterval, maxBlockInterval = 500 * time.Microsecond, 20 * time.Millisecond
+	largeFleetSiteCount                = 64
 	// pipelinedBlockInterval is the least interval while an earlier block has yet
 	// to commit. Each block costs every voter a sync, whatever its size.
 	pipelinedBlockInterval = 2 * time.Millisecond
 
+	// fullBlockInterval separates full blocks while background work fills the log.
+	fullBlockInterval = 10 * time.Millisecond
 	// Bounds on the uncompressed size of a full block; see getFullBlockSize.
 	minFullBlockSize, maxFullBlockSize = 16 << 10, 192 << 10
 
@@ -154,15 +156,15 @@ func (a *admission) chargeBlock(now time.Duration, size, compressedSize int) {
 }
 
 // getFullBlockSize returns the uncompressed size that ends a fragment or a block:
-// what compresses to one maxBlockInterval of log. A relay forwards whole blocks, so
+// what compresses to one fullBlockInterval of log. A relay forwards whole blocks, so
 // their size adds to the latency of every hop.
 func (a *admission) getFullBlockSize() int {
-	size := a.fillBytesPerSecond * maxBlockInterval.Seconds() * max(a.compressionRatio, 1)
+	size := a.fillBytesPerSecond * fullBlockInterval.Seconds() * max(a.compressionRatio, 1)
 	return int(min(max(size, minFullBlockSize), maxFullBlockSize))
 }
 
 // nextBackgroundTime returns when staging or expiry may next add to the log.
 func (a *admission) nextBackgroundTime() time.Duration {
-	const timerTolerance = maxBlockInterval / 2
+	const timerTolerance = fullBlockInterval / 2
 	return min(a.fill.busyUntil-timerTolerance, a.background.busyUntil)
 }

@@ -25,7 +25,7 @@ type Load struct {
 }
 
 // ReferenceLoad is the log of the reference benchmark.
-var ReferenceLoad = Load{BytesPerSecond: 650_000, BlockInterval: 10 * time.Millisecond}
+var ReferenceLoad = Load{BytesPerSecond: 650_000, BlockInterval: 20 * time.Millisecond}
 
 type commit struct {
 	block *block.Block
