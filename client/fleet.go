@@ -18,9 +18,11 @@ func (c *Client) GetFleetStatus(ctx context.Context) (FleetStatus, error) {
 
 // WaitFleet returns once every site has applied index, or after timeout with
 // Complete false and the sites that are behind. To show progress, call it
-// repeatedly with a short timeout: the node remembers which sites are done.
-func (c *Client) WaitFleet(ctx context.Context, index uint64, timeout time.Duration) (WaitResult, error) {
-	return fetchJSON[WaitResult](ctx, c, newCall(kindQuery, http.MethodGet, "/v1/fleet/wait", nil, withNumber("index", index), WithTimeout(timeout)))
+// repeatedly with a short timeout and WithNamesOnly: the node remembers which
+// sites are done.
+func (c *Client) WaitFleet(ctx context.Context, index uint64, timeout time.Duration, options ...Option) (WaitResult, error) {
+	options = append([]Option{withNumber("index", index), WithTimeout(timeout)}, options...)
+	return fetchJSON[WaitResult](ctx, c, newCall(kindQuery, http.MethodGet, "/v1/fleet/wait", nil, options...))
 }
 
 // VerifyFleet compares the state of every site at one index. A site that has not

@@ -54,6 +54,10 @@ func WithVersions() Option { return withParameter("versions", "true") }
 // as the node's index grows.
 func WithProgressOnly() Option { return withParameter("progress_only", "true") }
 
+// WithNamesOnly makes WaitFleet fill BehindNames instead of Behind, which takes
+// about 1 KB for each site.
+func WithNamesOnly() Option { return withParameter("names_only", "true") }
+
 // WithLimit bounds the items in a scan page, or the entries of History.
 func WithLimit(limit int) Option { return withParameter("limit", strconv.Itoa(limit)) }
 

@@ -196,7 +196,7 @@ func waitForFleet(ctx context.Context, streams *console, connection *client.Clie
 func pollFleet(ctx context.Context, streams *console, connection *client.Client, index uint64, deadline time.Time) (client.WaitResult, error) {
 	// A call returns as soon as every site is done, so this only paces the bar.
 	const progressInterval = 250 * time.Millisecond
-	result, err := connection.WaitFleet(ctx, index, progressInterval)
+	result, err := connection.WaitFleet(ctx, index, progressInterval, client.WithNamesOnly())
 	if err != nil || result.Complete {
 		return result, err
 	}
@@ -205,7 +205,10 @@ func pollFleet(ctx context.Context, streams *console, connection *client.Client,
 	for shownCount := 0; err == nil && !result.Complete && time.Now().Before(deadline); {
 		progress.Add(result.ReachedCount - shownCount)
 		shownCount = result.ReachedCount
-		result, err = connection.WaitFleet(ctx, index, progressInterval)
+		result, err = connection.WaitFleet(ctx, index, progressInterval, client.WithNamesOnly())
+	}
+	if err == nil && !result.Complete {
+		return connection.WaitFleet(ctx, index, time.Millisecond) // Fetches the reasons.
 	}
 	return result, err
 }

@@ -44,7 +44,7 @@ interface WaitResult {
   complete: boolean;
   site_count: number;
   reached_count: number;
-  behind: Site[];
+  behind_names?: string[];
 }
 
 interface HistoryEntry {

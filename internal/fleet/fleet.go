@@ -2,7 +2,7 @@
 // whether it has applied an index, and whether its state equals the others'.
 //
 // The node that is asked polls the others directly, and only while someone asks.
-// Concurrent askers share the polls: at most one per site is in flight.
+// Concurrent requesters share the polls: at most one per site is in flight.
 package fleet
 
 import (
@@ -19,9 +19,16 @@ import (
 
 const (
 	// callsPerSecond bounds the calls of one node, whatever the size of the roster
-	// and the number of askers. The responses then take about 20 Mbit/s.
+	// and the number of requesters. The responses then take about 40 Mbit/s.
 	callsPerSecond = 2500
 	callBurst      = 250
+	// maxUnansweredCalls slows a node that cannot complete callsPerSecond, which
+	// would otherwise take its own queue for the silence of healthy sites. It allows
+	// that rate at a mean round trip of 200 ms.
+	maxUnansweredCalls = 512
+	// answerTimeout is how long a call counts as unanswered, so that dead sites do
+	// not stop the calls to others.
+	answerTimeout = time.Second
 )
 
 // Config configures a Fleet.
@@ -40,6 +47,8 @@ type Config struct {
 type Fleet struct {
 	config  Config
 	limiter *rate.Limiter
+	// unanswered is a semaphore of maxUnansweredCalls.
+	unanswered chan struct{}
 	// lifetime ends at Close, which then waits for tasks.
 	lifetime context.Context
 	stop     context.CancelFunc
@@ -54,7 +63,7 @@ type Fleet struct {
 
 // New returns a Fleet that already answers other nodes' calls.
 func New(config Config) *Fleet {
-	f := &Fleet{config: config, limiter: rate.NewLimiter(callsPerSecond, callBurst), roster: &roster{}}
+	f := &Fleet{config: config, limiter: rate.NewLimiter(callsPerSecond, callBurst), unanswered: make(chan struct{}, maxUnansweredCalls), roster: &roster{}}
 	f.lifetime, f.stop = context.WithCancel(context.Background())
 	f.past.store, f.past.slots = config.Store, make(chan struct{}, maxPastReads)
 	config.Endpoint.HandleCalls(transport.ChannelFleet, f.handleCall)
@@ -76,6 +85,25 @@ func (f *Fleet) addTaskLocked() bool {
 	}
 	f.tasks.Add(1)
 	return true
+}
+
+// waitForTurn returns when another call may start, or ctx ends. Call finish after
+// the call.
+func (f *Fleet) waitForTurn(ctx context.Context, isAnswerExpected bool) (finish func()) {
+	if f.limiter.Wait(ctx) != nil || !isAnswerExpected {
+		return func() {}
+	}
+	select {
+	case f.unanswered <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}
+	}
+	expiry := time.AfterFunc(answerTimeout, func() { <-f.unanswered })
+	return func() {
+		if expiry.Stop() {
+			<-f.unanswered
+		}
+	}
 }
 
 // getSweepDuration returns how long the rate limit takes to call every site once.

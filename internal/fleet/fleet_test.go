@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -51,7 +52,7 @@ func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
 		node.Fleet = New(Config{
 			Name: name, Endpoint: endpoint, Store: state, Liveness: func() map[string]bool { return map[string]bool{"node-0": false, "node-2": true} },
 			Status: func() apitypes.Status {
-				status := apitypes.Status{Name: name, Ready: true, AppliedIndex: state.Head().Index, StalenessMs: new(int64(100)), Parents: make([]apitypes.Parent, 4)}
+				status := buildReport(name, state.Head().Index)
 				if node.reportCount.Add(1); node.isDiskFull.Load() {
 					status.StalenessMs, status.Disk.Error = new(int64(9000)), "no space left"
 				}
@@ -66,6 +67,19 @@ func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
 	}
 	f.applyBlock(f.chain.SealOps(append(roster, system.Sites.Put("old", system.Site{Name: "old", Retired: true}))...), f.nodes...)
 	return f
+}
+
+// buildReport returns a healthy report of the usual size.
+func buildReport(name string, index uint64) apitypes.Status {
+	random, parents := rand.New(rand.NewPCG(1, index)), make([]apitypes.Parent, 5)
+	for i := range parents {
+		parents[i] = apitypes.Parent{Name: fmt.Sprint("replica-", random.IntN(1e4)), Region: "singapore", RoundTripMs: float64(random.IntN(1e8)) / 1e6, Loss: 100.0 / 2047}
+	}
+	return apitypes.Status{
+		Name: name, Role: "replica", Region: "singapore", Version: "v1.0.0", Ready: true, Leader: "node-0", StartedAt: time.Now(),
+		AppliedIndex: index, StalenessMs: new(int64(100)), Parents: parents,
+		Disk: apitypes.Disk{UsedBytes: 5 << 30, FreeBytes: 50 << 30}, CredentialsFingerprint: fmt.Sprintf("%x%x", random.Uint64(), random.Uint64()),
+	}
 }
 
 func openStore(t testing.TB) *store.Store {
@@ -120,6 +134,27 @@ func TestStatusExplainsLagAndAgesReports(t *testing.T) {
 	f.waitForStates(apitypes.SiteCurrent, apitypes.SiteBehind, apitypes.SiteCurrent)
 }
 
+func TestStatusDoesNotBlameSitesForItsOwnQueue(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, 1)
+	for range maxUnansweredCalls {
+		f.nodes[0].unanswered <- struct{}{}
+	}
+	time.AfterFunc(pollTimeout+maxHold, func() { <-f.nodes[0].unanswered })
+	if status, err := f.nodes[0].GetStatus(t.Context()); err != nil || status.Sites[0].State != apitypes.SiteCurrent {
+		t.Errorf("status %+v, %v, expected a current site", status, err)
+	}
+}
+
+func TestReportSizeIsLimitedAfterDecompression(t *testing.T) {
+	for _, size := range []int{maxReportSize - 1000, maxReportSize} {
+		encoded := appendReport(nil, 0, apitypes.Status{Name: strings.Repeat("a", size)})
+		if _, err := decodeReport(wire.NewReader(encoded), time.Now()); (err == nil) != (size < maxReportSize) {
+			t.Errorf("name of %d bytes: error = %v", size, err)
+		}
+	}
+}
+
 func TestSiteCannotAnswerForAnother(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 2, 2)
@@ -132,7 +167,7 @@ func TestSiteCannotAnswerForAnother(t *testing.T) {
 
 func TestWaitNamesSitesBehindAndSharesPolls(t *testing.T) {
 	t.Parallel()
-	const askerCount = 200
+	const requesterCount = 200
 	f := startFleet(t, 3, 3)
 	next := f.chain.SealOps(blocktest.Put("a", "1"))
 	f.applyBlock(next, f.nodes[:2]...)
@@ -144,17 +179,17 @@ func TestWaitNamesSitesBehindAndSharesPolls(t *testing.T) {
 	if result, err = f.nodes[0].WaitIndex(f.withTimeout(0), 99); err != nil || result.Complete || len(result.Behind) != 3 {
 		t.Fatalf("result %+v, %v, expected every site behind a future index", result, err)
 	}
-	var askers sync.WaitGroup
-	for range askerCount {
-		askers.Go(func() {
+	var requesters sync.WaitGroup
+	for range requesterCount {
+		requesters.Go(func() {
 			if result, err := f.nodes[0].WaitIndex(f.withTimeout(time.Minute), next.Index); !result.Complete {
 				t.Errorf("result %+v, %v, expected a complete one", result, err)
 			}
 		})
 	}
 	f.applyBlock(next, f.nodes[2])
-	if askers.Wait(); f.nodes[2].reportCount.Load() >= askerCount/2 {
-		t.Errorf("%d askers caused %d polls of one site", askerCount, f.nodes[2].reportCount.Load())
+	if requesters.Wait(); f.nodes[2].reportCount.Load() >= requesterCount/2 {
+		t.Errorf("%d requesters caused %d polls of one site", requesterCount, f.nodes[2].reportCount.Load())
 	}
 }
 
@@ -232,7 +267,7 @@ func TestScanVoterReadsAPastState(t *testing.T) {
 
 func FuzzDecoders(f *testing.F) {
 	f.Add(encodeRequest(request{method: methodScan, index: 3, limit: 1, keys: kv.PrefixRange([]byte("a"))}))
-	f.Add(append([]byte{0xff, 0xff, 0xff, 0xff, 0xff, 0x7f}, apitypes.Marshal(apitypes.Status{Catchup: &apitypes.Catchup{}})...))
+	f.Add(appendReport(nil, time.Hour, apitypes.Status{Catchup: &apitypes.Catchup{}}))
 	f.Add(wire.AppendList([]byte{1}, []kv.Item{{Key: []byte("a")}}, appendItem))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if decoded, err := decodeRequest(data); err == nil && decoded.method > methodScan {
@@ -243,36 +278,6 @@ func FuzzDecoders(f *testing.F) {
 		}
 		if observed, err := decodeReport(wire.NewReader(data), time.Now()); err == nil && *describeSite(enrolment{}, observed, time.Time{}).ReportAgeMs < 0 {
 			t.Error("accepted a report from the future")
-		}
-	})
-}
-
-// BenchmarkThousandSites runs every site in this process, with a round trip of
-// 200 ms and 5% loss each way.
-func BenchmarkThousandSites(b *testing.B) {
-	f := startFleet(b, 1000, 1)
-	f.network.SetConditions(transporttest.Conditions{Delay: 100 * time.Millisecond, Loss: 0.05})
-	b.Run("first status", func(b *testing.B) {
-		unreachableCount := 0
-		for i := 0; b.Loop(); i++ {
-			status, _ := f.nodes[i].GetStatus(b.Context())
-			unreachableCount += len(slices.DeleteFunc(status.Sites, func(s apitypes.SiteStatus) bool { return s.State == apitypes.SiteCurrent }))
-		}
-		b.ReportMetric(float64(unreachableCount)/float64(b.N), "unreachable/op")
-	})
-	b.Run("wait", func(b *testing.B) {
-		for b.Loop() {
-			f.applyBlock(f.chain.SealOps(blocktest.Put("a", "1")), f.nodes[0])
-			if result, err := f.nodes[0].WaitIndex(b.Context(), f.chain.Head.Index); !result.Complete {
-				b.Fatal(err)
-			}
-		}
-	})
-	b.Run("verify", func(b *testing.B) {
-		for b.Loop() {
-			if result, err := f.nodes[0].VerifyState(b.Context()); result.Verdict != apitypes.VerdictEqual {
-				b.Fatal(result.Verdict, err)
-			}
 		}
 	})
 }

@@ -1,26 +1,22 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/wire"
 )
 
 const (
 	// maxHold is how long a site delays its report for an index. It is short
 	// because status requests share the same poll.
 	maxHold = 500 * time.Millisecond
-	// pollTimeout covers the hold, a handshake and retransmissions across the world.
-	pollTimeout = 3 * time.Second
+	// pollTimeout covers a handshake and a round trip across the world, with
+	// retransmissions. A poll that the site may hold gets maxHold more.
+	pollTimeout = 2 * time.Second
 	// minPollInterval paces the repeated polls of a site that fails at once.
 	minPollInterval = 250 * time.Millisecond
-	maxReportSize   = 16 << 10
 )
 
 // observation is the outcome of the polls of one site so far.
@@ -52,7 +48,7 @@ type site struct {
 	awaitedUntil time.Time
 }
 
-// getAwaitedIndexLocked returns the index that askers still wait for, or 0.
+// getAwaitedIndexLocked returns the index that requesters still wait for, or 0.
 func (s *site) getAwaitedIndexLocked() uint64 {
 	if time.Now().After(s.awaitedUntil) {
 		s.awaitedIndex = 0
@@ -67,7 +63,7 @@ func (f *Fleet) startPollLocked(target *site) {
 	target.isPolling = true
 	go func() {
 		defer f.tasks.Done()
-		for f.limiter.Wait(f.lifetime) == nil {
+		for {
 			nextPollAt, shouldRepeat := f.pollOnce(target)
 			if !shouldRepeat {
 				return
@@ -79,10 +75,17 @@ func (f *Fleet) startPollLocked(target *site) {
 
 func (f *Fleet) pollOnce(target *site) (nextPollAt time.Time, shouldRepeat bool) {
 	f.mutex.Lock()
-	index := target.getAwaitedIndexLocked()
+	isAnswerExpected := target.err == nil
 	f.mutex.Unlock()
+	defer f.waitForTurn(f.lifetime, isAnswerExpected)()
 
-	ctx, cancel := context.WithTimeout(f.lifetime, pollTimeout)
+	f.mutex.Lock()
+	index, timeout := target.getAwaitedIndexLocked(), pollTimeout
+	f.mutex.Unlock()
+	if index != 0 {
+		timeout += maxHold
+	}
+	ctx, cancel := context.WithTimeout(f.lifetime, timeout)
 	defer cancel()
 	var result observation
 	sentAt := time.Now()
@@ -102,18 +105,8 @@ func (f *Fleet) pollOnce(target *site) (nextPollAt time.Time, shouldRepeat bool)
 		}
 	}
 	close(target.changed)
-	target.changed, target.isPolling = make(chan struct{}), target.getAwaitedIndexLocked() != 0
+	target.changed, target.isPolling = make(chan struct{}), target.getAwaitedIndexLocked() != 0 && f.lifetime.Err() == nil
 	return nextPollAt, target.isPolling
-}
-
-func decodeReport(response *wire.Reader, sentAt time.Time) (observation, error) {
-	held := time.Duration(min(response.Uvarint(), uint64(time.Since(sentAt))))
-	if response.Len() > maxReportSize {
-		response.Failf("report of %d bytes, over the limit of %d", response.Len(), maxReportSize)
-	}
-	result := observation{report: &apitypes.Status{}, reportedAt: sentAt.Add(held)}
-	err := json.Unmarshal(response.Rest(), result.report)
-	return result, cmp.Or(response.Err(), err)
 }
 
 // waitForSites returns once isDone has held for each site, or ctx ends. isDone is

@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/peer"
@@ -26,7 +25,7 @@ type method byte
 // A response is the responder's name, then what the method returns.
 const (
 	// methodStatus waits up to maxHold for index. It returns the nanoseconds that
-	// it waited, and the JSON of an apitypes.Status.
+	// it waited, and the compressed JSON of an apitypes.Status.
 	methodStatus method = iota
 	// methodDigest returns the key count and the digest of the state at index.
 	methodDigest
@@ -152,10 +151,7 @@ func (f *Fleet) appendStatus(ctx context.Context, response []byte, index uint64)
 	ctx, cancel := context.WithTimeout(ctx, maxHold)
 	defer cancel()
 	_ = f.config.Store.WaitIndex(ctx, index) // The report shows whether index was reached.
-	response = wire.AppendUvarints(response, uint64(time.Since(start)))
-	status := f.config.Status()
-	status.Counters = apitypes.Counters{}
-	return append(response, apitypes.Marshal(status)...)
+	return appendReport(response, time.Since(start), f.config.Status())
 }
 
 // describeFailure returns the reason that an operator sees for a failed call.

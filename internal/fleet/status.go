@@ -13,12 +13,10 @@ import (
 const (
 	// freshnessLimit is the staleness above which a site is behind.
 	freshnessLimit = 3 * time.Second
-	// reportReuse is how long askers share a report instead of polling again.
+	// reportReuse is how long requesters share a report instead of polling again.
 	reportReuse = 500 * time.Millisecond
-	// statusTimeout is how long GetStatus waits for a site that does not answer:
-	// a hold, a handshake and a round trip. A site whose last poll failed gets
-	// failedSiteTimeout, so that one dead site does not slow every request.
-	statusTimeout     = 2 * time.Second
+	// failedSiteTimeout is how long GetStatus waits for a site whose last poll failed,
+	// so that one dead site does not slow every request.
 	failedSiteTimeout = 300 * time.Millisecond
 	// highLoss is the packet loss that is worth naming as a cause.
 	highLoss = 0.15
@@ -30,16 +28,21 @@ func (f *Fleet) GetStatus(ctx context.Context) (apitypes.FleetStatus, error) {
 	if err != nil {
 		return apitypes.FleetStatus{}, err
 	}
-	start, sweepDuration := time.Now(), current.getSweepDuration()
-	oldest := start.Add(-reportReuse - sweepDuration)
-	f.visitSites(current.sites, func(s *site) {
+	start := time.Now()
+	oldest := start.Add(-reportReuse - current.getSweepDuration())
+	pollUnlessRecent := func(s *site) {
 		if !s.isRecent(oldest) {
 			f.startPollLocked(s)
 		}
+	}
+	f.visitSites(current.sites, pollUnlessRecent)
+	// Each poll has its own timeout, from its turn, so a slow sweep fails no site.
+	f.waitForSites(ctx, current.sites, func(s *site) bool {
+		if s.err == nil {
+			pollUnlessRecent(s) // A poll from before start may have brought an old report.
+		}
+		return s.err != nil || s.isRecent(oldest) || !s.isPolling
 	})
-	longContext, cancelLong := context.WithDeadline(ctx, start.Add(statusTimeout+sweepDuration))
-	defer cancelLong()
-	f.waitForSites(longContext, current.sites, func(s *site) bool { return s.err != nil || s.isRecent(oldest) })
 	shortContext, cancelShort := context.WithDeadline(ctx, start.Add(failedSiteTimeout))
 	defer cancelShort()
 	f.waitForSites(shortContext, current.sites, func(s *site) bool { return !s.isPolling || s.isRecent(oldest) })

@@ -17,10 +17,10 @@ type verification struct {
 	index uint64
 	sites []*site
 	// digests parallels sites. An entry without a Digest is not comparable.
-	digests    []apitypes.SiteDigest
-	askerCount int
-	cancel     context.CancelFunc
-	done       chan struct{}
+	digests        []apitypes.SiteDigest
+	requesterCount int
+	cancel         context.CancelFunc
+	done           chan struct{}
 }
 
 // VerifyState compares the digests of every site's state at one index. It returns
@@ -36,7 +36,7 @@ func (f *Fleet) VerifyState(ctx context.Context) (apitypes.VerifyResult, error) 
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if run.askerCount--; run.askerCount == 0 {
+	if run.requesterCount--; run.requesterCount == 0 {
 		f.endVerificationLocked(run)
 	}
 	return run.compareDigests(), nil
@@ -60,7 +60,7 @@ func (f *Fleet) joinVerification() (*verification, error) {
 		}
 		go f.collectDigests(ctx, f.verification)
 	}
-	f.verification.askerCount++
+	f.verification.requesterCount++
 	return f.verification, nil
 }
 
@@ -73,8 +73,10 @@ func (f *Fleet) endVerificationLocked(run *verification) {
 func (f *Fleet) collectDigests(ctx context.Context, run *verification) {
 	defer f.tasks.Done()
 	var calls sync.WaitGroup
-	for i := 0; i < len(run.sites) && f.limiter.Wait(ctx) == nil; i++ {
+	for i := 0; i < len(run.sites) && ctx.Err() == nil; i++ {
+		finishCall := f.waitForTurn(ctx, true)
 		calls.Go(func() {
+			defer finishCall()
 			digest := f.fetchDigest(ctx, run.sites[i], run.index)
 			f.mutex.Lock()
 			defer f.mutex.Unlock()

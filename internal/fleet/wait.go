@@ -11,9 +11,9 @@ import (
 const (
 	// waitReportLifetime is how long a report proves that a site has an index.
 	// Later, the site may have lost its disk. Reports are renewed at half of it, so
-	// that an asker that calls repeatedly never sees progress go backward.
+	// that a requester that calls repeatedly never sees progress go backward.
 	waitReportLifetime = 3 * time.Second
-	// waitLease is how long polls continue for an asker that has gone away.
+	// waitLease is how long polls continue for a requester that has gone away.
 	waitLease = 2 * time.Second
 )
 

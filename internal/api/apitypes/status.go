@@ -132,6 +132,16 @@ type WaitResult struct {
 	SiteCount    int          `json:"site_count"`
 	ReachedCount int          `json:"reached_count"`
 	Behind       []SiteStatus `json:"behind"`
+	// BehindNames replaces the content of Behind if the request has names_only.
+	BehindNames []string `json:"behind_names,omitempty"`
+}
+
+// KeepOnlyNames moves the sites of Behind to BehindNames.
+func (r *WaitResult) KeepOnlyNames() {
+	for i := range r.Behind {
+		r.BehindNames = append(r.BehindNames, r.Behind[i].Name)
+	}
+	r.Behind = r.Behind[:0]
 }
 
 // Verdict is the outcome of a comparison of state.

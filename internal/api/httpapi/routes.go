@@ -29,7 +29,7 @@ func buildRoutes() []route {
 	add("GET /readyz", accessPublic, "", serveReadiness)
 	add("GET /v1/status", accessReader, "", serveStatus)
 	add("GET /v1/fleet/status", accessReader, "", serveFleetStatus)
-	add("GET /v1/fleet/wait", accessReader, "index timeout", serveFleetWait)
+	add("GET /v1/fleet/wait", accessReader, "index timeout names_only", serveFleetWait)
 	add("POST /v1/fleet/verify", accessAdmin, "timeout", serveFleetVerify)
 
 	add("GET /v1/sites", accessReader, read, serveList((*service.Read).ListSites))

@@ -29,13 +29,18 @@ func serveFleetStatus(x *exchange) error {
 
 func serveFleetWait(x *exchange) error {
 	index, timeout := x.query.getUint("index"), cmp.Or(x.query.getTimeout(), defaultWaitTimeout)
+	isNamesOnly := x.query.getBool("names_only")
 	if index == 0 {
 		x.query.rejectParameter("index", "a positive integer")
 	}
 	if x.query.err != nil {
 		return x.query.err
 	}
-	return x.sendResult(x.service.WaitFleet(x.request.Context(), x.caller, index, timeout))
+	result, err := x.service.WaitFleet(x.request.Context(), x.caller, index, timeout)
+	if isNamesOnly {
+		result.KeepOnlyNames()
+	}
+	return x.sendResult(result, err)
 }
 
 func serveFleetVerify(x *exchange) error {

@@ -20,12 +20,12 @@ export async function trackNextCommit(prefix) {
   try {
     for (let isFinished = false; !isFinished; ) {
       /** @type {WaitResult} */
-      const result = await fetchJSON("fleet/wait", { index: String(index), timeout: sampleInterval });
+      const result = await fetchJSON("fleet/wait", { index: String(index), timeout: sampleInterval, names_only: "true" });
       const elapsedMs = Math.max(performance.now() - startMs, 1);
       samples.push({ elapsedMs, share: result.reached_count / Math.max(result.site_count, 1) });
       drawChart(samples.map((sample) => `${(100 * sample.elapsedMs) / elapsedMs},${100 - 100 * sample.share}`).join(" "));
       getElement("spread-duration").textContent = formatDuration(elapsedMs);
-      markWaitingSites(new Set(result.behind.map((site) => site.name)));
+      markWaitingSites(new Set(result.behind_names));
       const lastIncrease = samples.find((sample) => sample.share === samples.at(-1)?.share);
       const timing = isLive ? ` within ${formatDuration(lastIncrease?.elapsedMs)}` : "";
       getElement("spread-result").textContent = `${formatCount(result.reached_count)} of ${formatCount(result.site_count)} nodes confirmed${timing}.`;

@@ -87,6 +87,6 @@ export async function serveSyntheticFleet(page) {
     const share = spreadSteps[step++] ?? 1;
     const behind = sites.filter((site, index) => site.state !== "current" || hashNumber(index) > share);
     await new Promise((resolve) => setTimeout(resolve, 75));
-    await route.fulfill({ json: { complete: false, site_count: sites.length, reached_count: sites.length - behind.length, behind } });
+    await route.fulfill({ json: { complete: false, site_count: sites.length, reached_count: sites.length - behind.length, behind_names: behind.map((site) => site.name) } });
   });
 }
