@@ -86,7 +86,7 @@ func (s *Service) readHistoryWindow(ctx context.Context, window store.WatchOptio
 	if err != nil {
 		return nil, err
 	}
-	defer watcher.Release()
+	defer watcher.Close()
 	var entries []apitypes.HistoryEntry
 	for progressIndex := uint64(0); err == nil && progressIndex < window.ToIndex; {
 		var events []store.Event

@@ -72,7 +72,7 @@ func (s *Service) OpenWatch(ctx context.Context, caller *Caller, options WatchOp
 func (w *Watch) Close() {
 	w.service.watchCount.Add(-1)
 	if w.watcher != nil {
-		w.watcher.Release()
+		w.watcher.Close()
 	}
 }
 

@@ -61,23 +61,28 @@ func estimateDecodedSize(dataSize, opCount int) int {
 	return fixedOverhead + dataSize + overheadPerOp*opCount
 }
 
-// estimateBodySize returns the heap bytes of body, given the size of its frame.
-func estimateBodySize(body *block.Body, frameSize int) int {
-	opCount := len(body.Transactions)
+// estimateBodySize returns the heap bytes of body.
+func estimateBodySize(body *block.Body) int {
+	dataSize, opCount := 0, len(body.Transactions)
 	for i := range body.Transactions {
-		opCount += len(body.Transactions[i].Ops)
-		frameSize += 2 * len(body.Transactions[i].Message)
+		transaction := &body.Transactions[i]
+		opCount += len(transaction.Ops)
+		dataSize += kv.SumSizes(transaction.Ops) + 2*(len(transaction.Message)+len(transaction.RequestID)+len(transaction.Author))
 	}
 	for i := range body.Fragments {
 		opCount += len(body.Fragments[i].Ops)
+		dataSize += kv.SumSizes(body.Fragments[i].Ops)
 	}
-	return estimateDecodedSize(frameSize, opCount)
+	return estimateDecodedSize(dataSize, opCount)
 }
 
-// loadBlock returns an applied block. Only Apply fills the cache, so watchers
+// loadBlock returns an applied block. Only Apply fills g.blocks, so watchers
 // that read old blocks do not evict the recent ones.
 func (g *generation) loadBlock(sequence uint64) (*decodedBlock, error) {
 	if cached, found := g.blocks.get(sequence); found {
+		return cached, nil
+	}
+	if cached, found := g.oldBlocks.get(sequence); found {
 		return cached, nil
 	}
 	blocks, err := g.readBlocks(sequence, 1)
@@ -88,7 +93,12 @@ func (g *generation) loadBlock(sequence uint64) (*decodedBlock, error) {
 		return nil, err
 	}
 	body, err := blocks[0].DecodeBody()
-	return newDecodedBlock(blocks[0], body), err
+	if err != nil {
+		return nil, err
+	}
+	decoded := newDecodedBlock(blocks[0], body)
+	g.oldBlocks.add(sequence, decoded, estimateBodySize(body))
+	return decoded, nil
 }
 
 // selectOps returns the operations on the user keys in keys. It shares ops if it can.

@@ -25,7 +25,9 @@ type generation struct {
 	closed     chan struct{}
 	blocks     boundedCache[uint64, *decodedBlock]
 	fragments  boundedCache[fragmentID, []kv.Op]
-	hub        watchHub
+	// oldBlocks holds blocks that were read from the log, for watchers that lag together.
+	oldBlocks boundedCache[uint64, *decodedBlock]
+	hub       *watchHub
 
 	minStackedOpCount int
 
@@ -148,7 +150,7 @@ func (g *generation) applyBlock(next *block.Block) error {
 	}
 	g.frames.commitFrame(stored)
 	g.applyFrame(stored)
-	g.blocks.add(next.Sequence, newDecodedBlock(next, body), estimateBodySize(body, len(encoded)))
+	g.blocks.add(next.Sequence, newDecodedBlock(next, body), estimateBodySize(body))
 	return nil
 }
 

@@ -87,7 +87,7 @@ func (s *Store) newGeneration(files catalog, deltaDirectory string, requests *re
 	g := &generation{
 		catalog: files, head: files.base.oldest, headTime: files.base.oldestTime, requests: requests,
 		frames: frameLog{disk: s.disk, directory: deltaDirectory}, stagings: map[uint64]*staging{},
-		health: &health{logger: s.options.Logger}, closed: make(chan struct{}),
+		health: &health{logger: s.options.Logger}, closed: make(chan struct{}), hub: &watchHub{},
 		minStackedOpCount: cmp.Or(s.options.minStackedOpCount, defaultMinStackedOpCount),
 	}
 	if err := s.disk.makeDirectory(deltaDirectory); err != nil {

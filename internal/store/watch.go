@@ -36,7 +36,7 @@ type WatchOptions struct {
 }
 
 // Watcher reads transactions from the log at its own pace. It is not safe for
-// concurrent use.
+// concurrent use, and must be closed.
 type Watcher struct {
 	store   *Store
 	options WatchOptions
@@ -48,6 +48,8 @@ type Watcher struct {
 	// hasReachedHead is set once a batch has ended at the newest block.
 	hasReachedHead bool
 	lease          eventLease
+	// subscription is nil before the first Next.
+	subscription *subscription
 }
 
 // Watch returns a Watcher, or ErrCompacted if the log no longer has options.FromIndex.
@@ -82,23 +84,37 @@ func (w *Watcher) Next(ctx context.Context) (events []Event, progressIndex uint6
 // NextUntil is Next, but stops waiting when waitContext ends. Only ctx ends a replay
 // of the log, which the next call would have to start again.
 func (w *Watcher) NextUntil(ctx, waitContext context.Context) (events []Event, progressIndex uint64, err error) {
-	w.Release()
+	w.lease.release()
 	w.lease = eventLease{budget: w.store.eventBudget, waitContext: waitContext}
 	if events, err = w.waitForBatch(ctx, waitContext); len(events) == 0 {
-		w.Release()
+		w.lease.release()
 	}
 	return events, min(w.position.Index, w.options.ToIndex), err
 }
 
-// Release gives the memory budget of the last events to other watchers, as the next
-// call of Next also does.
-func (w *Watcher) Release() { w.lease.release() }
+// Close ends the watch. It gives the memory budget of the last events to other
+// watchers, as the next call of Next would.
+func (w *Watcher) Close() {
+	w.lease.release()
+	w.endSubscription()
+}
+
+func (w *Watcher) endSubscription() {
+	if w.subscription != nil {
+		w.subscription.removeWatcher()
+		w.subscription = nil
+	}
+}
 
 func (w *Watcher) isFinished() bool { return w.position.Index >= w.options.ToIndex }
 
 func (w *Watcher) waitForBatch(ctx, waitContext context.Context) ([]Event, error) {
 	for {
 		g, start := w.store.generation.Load(), w.position
+		if w.subscription == nil || w.subscription.hub != g.hub {
+			w.endSubscription()
+			w.subscription = g.addWatcher(w.options.Range)
+		}
 		head := g.view.Load().position
 		events, err := w.readEvents(ctx, g, head)
 		if g.isClosed() || g != w.store.generation.Load() {
@@ -121,7 +137,7 @@ func (w *Watcher) waitForBatch(ctx, waitContext context.Context) ([]Event, error
 			return nil, err
 		}
 		if isAtHead {
-			w.position = g.waitForChange(waitContext, w.options.Range, w.position)
+			w.subscription.waitForMatch(waitContext, w.position.Sequence, g.closed)
 		}
 	}
 }
@@ -135,13 +151,12 @@ func (w *Watcher) readEvents(ctx context.Context, g *generation, head block.Posi
 	if head.Index <= max(w.position.Index, w.options.FromIndex-1) {
 		w.position = head // No block in between matters, even if it was trimmed.
 	}
-	if w.position.Sequence+minSkippedBlockCount < head.Sequence {
+	if isCovered := g.skipBlocks(w.subscription, &w.position); !isCovered && w.position.Sequence+minSkippedBlockCount < head.Sequence {
 		// The last block without a change is still read, to learn its index.
 		lastUnchanged := min(head.Sequence, g.view.Load().findPossibleChange(w.options.Range, w.position.Sequence+1)-1)
 		w.position.Sequence = max(w.position.Sequence+1, lastUnchanged) - 1
 	}
-	lastSequence := min(head.Sequence, w.position.Sequence+maxBlocksPerBatch)
-	for size := 0; size < maxBatchSize && w.position.Sequence < lastSequence && !w.isFinished(); {
+	for size, count := 0, 0; size < maxBatchSize && count < maxBlocksPerBatch && w.position.Sequence < head.Sequence && !w.isFinished(); count++ {
 		source, err := g.loadBlock(w.position.Sequence + 1)
 		if err != nil {
 			return events, err
@@ -157,6 +172,7 @@ func (w *Watcher) readEvents(ctx context.Context, g *generation, head block.Posi
 			}
 		}
 		w.position = source.position
+		g.skipBlocks(w.subscription, &w.position)
 	}
 	return events, nil
 }

@@ -45,18 +45,49 @@ func TestLiveWatchersMissNothing(t *testing.T) {
 			}
 		})
 	}
-	hub := &s.generation.Load().hub
+	hub := s.generation.Load().hub
 	for i, next := range m.blocks {
 		if i%10 == 0 {
 			waitUntil(t, "a watcher sleeps", func() bool {
 				hub.mutex.Lock()
 				defer hub.mutex.Unlock()
-				return len(hub.waiters) > 0
+				hasWaiter := false
+				hub.visitOverlapping(kv.Range{}, func(s *subscription) { hasWaiter = hasWaiter || s.matched != nil })
+				return hasWaiter
 			})
 		}
 		requireNoError(t, s.Apply(next))
 	}
 	watchers.Wait()
+}
+
+func TestLaggingWatcherSkipsUnrelatedBlocks(t *testing.T) {
+	t.Parallel()
+	for _, matchCount := range []int{maxMatchCount, maxMatchCount + 3} {
+		s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
+		watcher, err := s.Watch(WatchOptions{Range: kv.KeyRange([]byte("watched"))})
+		requireNoError(t, err)
+		_, _, err = watcher.Next(t.Context())
+		requireNoError(t, err)
+		var actual, expected []uint64
+		for range matchCount {
+			requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("watched", ""))))
+			expected = append(expected, chain.Head.Index)
+			for range 3 {
+				requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("unrelated", ""))))
+			}
+		}
+		// One batch reads at most half of these blocks.
+		events, progressIndex, err := watcher.Next(t.Context())
+		for _, event := range events {
+			actual = append(actual, event.Index)
+		}
+		if err != nil || progressIndex != chain.Head.Index || !slices.Equal(actual, expected) {
+			t.Errorf("Next = %v, %d, %v, expected %v, %d", actual, progressIndex, err, expected, chain.Head.Index)
+		}
+		watcher.Close()
+		requireEqual(t, "subscriptions after Close", len(s.generation.Load().hub.subscriptions), 0)
+	}
 }
 
 func TestQuietWatcherReportsProgressAndClose(t *testing.T) {
@@ -88,7 +119,7 @@ func TestOnlyLargeEventsWaitForTheBudget(t *testing.T) {
 	countEvents := func(key string) int {
 		watcher, err := s.Watch(WatchOptions{Range: kv.KeyRange([]byte(key)), Detailed: true})
 		requireNoError(t, err)
-		defer watcher.Release()
+		defer watcher.Close()
 		events, _, _ := watcher.NextUntil(t.Context(), ended)
 		return len(events)
 	}

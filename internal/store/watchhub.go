@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -9,156 +11,232 @@ import (
 	"github.com/hulvane/epilog/internal/kv"
 )
 
-// watchHub lets watchers sleep through the blocks that do not concern them. One
-// goroutine, which exists only while some watcher waits, matches each block
-// against all of them in time proportional to the block's size.
+// maxMatchCount bounds the memory of a subscription to 2 KiB. A watcher that is more
+// matches behind reads every block.
+const maxMatchCount = 128
+
+// watchHub spares watchers the blocks that do not concern them, whether they wait or
+// lag. One goroutine, which exists only while there are subscriptions, matches each
+// block against all of them in time proportional to the block's size.
 type watchHub struct {
+	// mutex also guards the variable fields of each subscription.
 	mutex     sync.Mutex
 	isRunning bool
-	// Invariant: no block after a waiter's position, up to this one, concerns it.
+	// position is the last block that was matched.
 	position block.Position
-	// waiters groups the waiters by the length, then the bytes, of their prefix.
-	waiters map[int]map[string]map[*waiter]struct{}
+	// subscriptions is keyed by the length, then the bytes, of their prefix.
+	subscriptions map[int]map[string]map[rangeID]*subscription
 }
 
-type waiter struct {
-	keys   kv.Range
-	prefix string // Every key in keys starts with it.
-	// position is the last block that the watcher need not read. It is final once
-	// woken is closed.
-	position block.Position
-	woken    chan struct{}
-}
+type rangeID struct{ start, end string }
 
-// waitForChange blocks until a block after position may change keys, for at most
-// progressInterval. It returns the last block that certainly does not.
-func (g *generation) waitForChange(ctx context.Context, keys kv.Range, position block.Position) block.Position {
+// getPrefix returns bytes that every key of the range starts with.
+func (id rangeID) getPrefix() string {
 	length := 0
-	for length < min(len(keys.Start), len(keys.End)) && keys.Start[length] == keys.End[length] {
+	for length < min(len(id.start), len(id.end)) && id.start[length] == id.end[length] {
 		length++
 	}
-	w := &waiter{keys: keys, prefix: string(keys.Start[:length]), position: position, woken: make(chan struct{})}
-	if !g.addWaiter(w) {
-		return position
-	}
-	select {
-	case <-w.woken:
-		return w.position
-	case <-time.After(progressInterval):
-	case <-ctx.Done():
-	case <-g.closed:
-	}
-	g.hub.mutex.Lock()
-	defer g.hub.mutex.Unlock()
-	g.hub.wakeWaiter(w)
-	return w.position
+	return id.start[:length]
 }
 
-// addWaiter returns false if the hub has already passed blocks that w has not read.
-func (g *generation) addWaiter(w *waiter) bool {
-	h := &g.hub
+// subscription is shared by the watchers of one range.
+type subscription struct {
+	hub  *watchHub
+	id   rangeID
+	keys kv.Range
+
+	watcherCount int
+	// Invariant: matches lists, in order, every block after startSequence and up to
+	// hub.position that may change keys.
+	startSequence uint64
+	matches       []blockMatch
+	// matched is closed by the next match. It is nil unless a watcher has waited.
+	matched chan struct{}
+}
+
+// blockMatch is a block's sequence and the index of its predecessor.
+type blockMatch struct{ sequence, previousIndex uint64 }
+
+// addWatcher returns the subscription of keys, which it retains. The caller must call removeWatcher.
+func (g *generation) addWatcher(keys kv.Range) *subscription {
+	h, id := g.hub, rangeID{string(keys.Start), string(keys.End)}
+	prefix := id.getPrefix()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if !h.isRunning {
-		h.isRunning, h.position, h.waiters = true, w.position, map[int]map[string]map[*waiter]struct{}{}
-		go g.dispatchBlocks(w.position.Sequence + 1)
+		h.isRunning, h.position, h.subscriptions = true, g.view.Load().position, map[int]map[string]map[rangeID]*subscription{}
+		go g.runHub()
 	}
-	if w.position.Sequence < h.position.Sequence {
+	if h.subscriptions[len(prefix)] == nil {
+		h.subscriptions[len(prefix)] = map[string]map[rangeID]*subscription{}
+	}
+	groups := h.subscriptions[len(prefix)]
+	if groups[prefix] == nil {
+		groups[prefix] = map[rangeID]*subscription{}
+	}
+	if groups[prefix][id] == nil {
+		groups[prefix][id] = &subscription{hub: h, id: id, keys: keys, startSequence: h.position.Sequence}
+	}
+	groups[prefix][id].watcherCount++
+	return groups[prefix][id]
+}
+
+func (s *subscription) removeWatcher() {
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	if s.watcherCount--; s.watcherCount > 0 {
+		return
+	}
+	prefix := s.id.getPrefix()
+	groups := s.hub.subscriptions[len(prefix)]
+	if delete(groups[prefix], s.id); len(groups[prefix]) == 0 {
+		delete(groups, prefix)
+	}
+	if len(groups) == 0 {
+		delete(s.hub.subscriptions, len(prefix))
+	}
+}
+
+// skipBlocks advances position past the blocks that certainly do not change s.keys.
+// It returns false if position is older than the matches.
+func (g *generation) skipBlocks(s *subscription, position *block.Position) (isCovered bool) {
+	s.hub.mutex.Lock()
+	defer s.hub.mutex.Unlock()
+	g.advanceHub() // The hub's goroutine may be queued behind thousands of watchers.
+	switch i := s.findNextMatch(position.Sequence); {
+	case position.Sequence < s.startSequence:
 		return false
+	case i < len(s.matches):
+		position.Sequence, position.Index = s.matches[i].sequence-1, max(position.Index, s.matches[i].previousIndex)
+	case position.Sequence < s.hub.position.Sequence:
+		*position = s.hub.position
 	}
-	if h.waiters[len(w.prefix)] == nil {
-		h.waiters[len(w.prefix)] = map[string]map[*waiter]struct{}{}
-	}
-	groups := h.waiters[len(w.prefix)]
-	if groups[w.prefix] == nil {
-		groups[w.prefix] = map[*waiter]struct{}{}
-	}
-	groups[w.prefix][w] = struct{}{}
 	return true
 }
 
-// dispatchBlocks wakes waiters for the blocks from sequence on, until none waits.
-func (g *generation) dispatchBlocks(sequence uint64) {
-	for ; ; sequence++ {
-		for view := g.view.Load(); view.position.Sequence < sequence; view = g.view.Load() {
-			select {
-			case <-view.replaced:
-			case <-g.closed:
-				return
-			}
+func (s *subscription) findNextMatch(sequence uint64) int {
+	return sort.Search(len(s.matches), func(i int) bool { return s.matches[i].sequence > sequence })
+}
+
+// waitForMatch blocks until a block after sequence may change s.keys, for at most
+// progressInterval, or until closed is.
+func (s *subscription) waitForMatch(ctx context.Context, sequence uint64, closed <-chan struct{}) {
+	s.hub.mutex.Lock()
+	if s.matched == nil {
+		s.matched = make(chan struct{})
+	}
+	matched, mustWait := s.matched, sequence >= s.startSequence && s.findNextMatch(sequence) == len(s.matches)
+	s.hub.mutex.Unlock()
+	if mustWait {
+		select {
+		case <-matched:
+		case <-time.After(progressInterval):
+		case <-ctx.Done():
+		case <-closed:
 		}
-		if hasWaiters := g.hub.dispatchBlock(g.loadBlock(sequence)); !hasWaiters {
+	}
+}
+
+// addMatch records the block after hub.position, once.
+func (s *subscription) addMatch() {
+	added := blockMatch{s.hub.position.Sequence + 1, s.hub.position.Index}
+	if len(s.matches) > 0 && s.matches[len(s.matches)-1] == added {
+		return
+	}
+	if len(s.matches) == maxMatchCount {
+		s.startSequence = s.matches[0].sequence
+		s.matches = slices.Delete(s.matches, 0, 1)
+	}
+	s.matches = append(s.matches, added)
+	s.wakeWatchers()
+}
+
+func (s *subscription) wakeWatchers() {
+	if s.matched != nil {
+		close(s.matched)
+		s.matched = nil
+	}
+}
+
+// runHub matches each new block, until no subscription is left.
+func (g *generation) runHub() {
+	for {
+		g.hub.mutex.Lock()
+		replaced := g.advanceHub()
+		isRunning := len(g.hub.subscriptions) > 0
+		g.hub.isRunning = isRunning
+		g.hub.mutex.Unlock()
+		if !isRunning {
+			return
+		}
+		select {
+		case <-replaced:
+		case <-g.closed:
 			return
 		}
 	}
 }
 
-func (h *watchHub) dispatchBlock(next *decodedBlock, loadError error) (hasWaiters bool) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if loadError != nil {
-		h.wakeOverlapping(kv.Range{}) // Each watcher meets the error itself.
-	} else {
+// advanceHub matches the blocks up to the current view, and returns the channel that
+// the next view closes. The caller holds g.hub.mutex.
+func (g *generation) advanceHub() <-chan struct{} {
+	h, view := g.hub, g.view.Load()
+	for h.position.Sequence < view.position.Sequence {
+		next, err := g.loadBlock(h.position.Sequence + 1)
+		if err != nil {
+			h.restartAt(view.position) // Each watcher meets the error itself.
+			break
+		}
 		for i := range next.Transactions {
 			h.dispatchTransaction(&next.Transactions[i])
 		}
 		h.position = next.position
 	}
-	h.isRunning = len(h.waiters) > 0
-	return h.isRunning
+	return view.replaced
+}
+
+// restartAt leaves the blocks up to position for the watchers to read.
+func (h *watchHub) restartAt(position block.Position) {
+	h.position = position
+	h.visitOverlapping(kv.Range{}, func(s *subscription) {
+		s.startSequence, s.matches = position.Sequence, nil
+		s.wakeWatchers()
+	})
 }
 
 func (h *watchHub) dispatchTransaction(transaction *block.Transaction) {
 	if transaction.Staged != nil {
-		h.wakeOverlapping(kv.Range{})
+		h.visitOverlapping(kv.Range{}, (*subscription).addMatch)
 	}
 	for i := range transaction.Ops {
 		switch op := &transaction.Ops[i]; {
 		case op.Space != kv.User:
 		case op.Kind == kv.DeleteRange:
-			h.wakeOverlapping(op.Range())
+			h.visitOverlapping(op.Range(), (*subscription).addMatch)
 		default:
-			h.wakeContaining(op.Key)
+			h.matchKey(op.Key)
 		}
 	}
 }
 
-func (h *watchHub) wakeContaining(key []byte) {
-	for length, groups := range h.waiters {
-		for w := range groups[string(key[:min(length, len(key))])] {
-			if w.keys.Contains(key) {
-				h.wakeWaiter(w)
+func (h *watchHub) matchKey(key []byte) {
+	for length, groups := range h.subscriptions {
+		for _, s := range groups[string(key[:min(length, len(key))])] {
+			if s.keys.Contains(key) {
+				s.addMatch()
 			}
 		}
 	}
 }
 
-func (h *watchHub) wakeOverlapping(keys kv.Range) {
-	for _, groups := range h.waiters {
+func (h *watchHub) visitOverlapping(keys kv.Range, visit func(*subscription)) {
+	for _, groups := range h.subscriptions {
 		for _, group := range groups {
-			for w := range group {
-				if w.keys.Overlaps(keys) || keys.Covers(w.keys) {
-					h.wakeWaiter(w)
+			for _, s := range group {
+				if s.keys.Overlaps(keys) || keys.Covers(s.keys) {
+					visit(s)
 				}
 			}
 		}
 	}
-}
-
-// wakeWaiter removes and wakes w, unless that has happened already.
-func (h *watchHub) wakeWaiter(w *waiter) {
-	groups := h.waiters[len(w.prefix)]
-	if _, isWaiting := groups[w.prefix][w]; !isWaiting {
-		return
-	}
-	if delete(groups[w.prefix], w); len(groups[w.prefix]) == 0 {
-		delete(groups, w.prefix)
-	}
-	if len(groups) == 0 {
-		delete(h.waiters, len(w.prefix))
-	}
-	if h.position.Sequence > w.position.Sequence {
-		w.position = h.position
-	}
-	close(w.woken)
 }
