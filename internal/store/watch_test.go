@@ -52,7 +52,7 @@ func TestLiveWatchersMissNothing(t *testing.T) {
 				hub.mutex.Lock()
 				defer hub.mutex.Unlock()
 				hasWaiter := false
-				hub.visitOverlapping(kv.Range{}, func(s *subscription) { hasWaiter = hasWaiter || s.matched != nil })
+				hub.visitOverlapping(kv.Range{}, func(s *subscription) { hasWaiter = hasWaiter || len(s.waiters) > 0 })
 				return hasWaiter
 			})
 		}

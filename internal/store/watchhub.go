@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -26,6 +27,10 @@ type watchHub struct {
 	position block.Position
 	// subscriptions is keyed by the length, then the bytes, of their prefix.
 	subscriptions map[int]map[string]map[rangeID]*subscription
+	// Each waiter wakes the next once it runs. Waking 10,000 at once would put replication
+	// behind all of them in Go's run queue. Invariant: wakeQueue is empty if lastWoken is nil.
+	wakeQueue []*waiter
+	lastWoken *waiter
 }
 
 type rangeID struct{ start, end string }
@@ -50,8 +55,13 @@ type subscription struct {
 	// hub.position that may change keys.
 	startSequence uint64
 	matches       []blockMatch
-	// matched is closed by the next match. It is nil unless a watcher has waited.
-	matched chan struct{}
+	waiters       map[*waiter]struct{}
+}
+
+// waiter is one call of waitForMatch.
+type waiter struct {
+	woken       chan struct{}
+	hasReturned bool
 }
 
 // blockMatch is a block's sequence and the index of its predecessor.
@@ -75,7 +85,7 @@ func (g *generation) addWatcher(keys kv.Range) *subscription {
 		groups[prefix] = map[rangeID]*subscription{}
 	}
 	if groups[prefix][id] == nil {
-		groups[prefix][id] = &subscription{hub: h, id: id, keys: keys, startSequence: h.position.Sequence}
+		groups[prefix][id] = &subscription{hub: h, id: id, keys: keys, startSequence: h.position.Sequence, waiters: map[*waiter]struct{}{}}
 	}
 	groups[prefix][id].watcherCount++
 	return groups[prefix][id]
@@ -121,19 +131,25 @@ func (s *subscription) findNextMatch(sequence uint64) int {
 // waitForMatch blocks until a block after sequence may change s.keys, for at most
 // progressInterval, or until closed is.
 func (s *subscription) waitForMatch(ctx context.Context, sequence uint64, closed <-chan struct{}) {
-	s.hub.mutex.Lock()
-	if s.matched == nil {
-		s.matched = make(chan struct{})
+	h := s.hub
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if sequence < s.startSequence || s.findNextMatch(sequence) < len(s.matches) {
+		return
 	}
-	matched, mustWait := s.matched, sequence >= s.startSequence && s.findNextMatch(sequence) == len(s.matches)
-	s.hub.mutex.Unlock()
-	if mustWait {
-		select {
-		case <-matched:
-		case <-time.After(progressInterval):
-		case <-ctx.Done():
-		case <-closed:
-		}
+	w := &waiter{woken: make(chan struct{})}
+	s.waiters[w] = struct{}{}
+	h.mutex.Unlock()
+	select {
+	case <-w.woken:
+	case <-time.After(progressInterval):
+	case <-ctx.Done():
+	case <-closed:
+	}
+	h.mutex.Lock()
+	delete(s.waiters, w)
+	if w.hasReturned = true; h.lastWoken == w {
+		h.wakeNextWaiter()
 	}
 }
 
@@ -152,9 +168,19 @@ func (s *subscription) addMatch() {
 }
 
 func (s *subscription) wakeWatchers() {
-	if s.matched != nil {
-		close(s.matched)
-		s.matched = nil
+	h := s.hub
+	h.wakeQueue = slices.AppendSeq(h.wakeQueue, maps.Keys(s.waiters))
+	if clear(s.waiters); h.lastWoken == nil {
+		h.wakeNextWaiter()
+	}
+}
+
+func (h *watchHub) wakeNextWaiter() {
+	for h.lastWoken = nil; h.lastWoken == nil && len(h.wakeQueue) > 0; h.wakeQueue = h.wakeQueue[1:] {
+		if next := h.wakeQueue[0]; !next.hasReturned {
+			h.lastWoken = next
+			close(next.woken)
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -62,20 +63,20 @@ func (r *results) print(output io.Writer) {
 	defer table.Flush()
 	fmt.Fprintln(table, "case\tsystem\tcores\tkeys/s by round\tp50/p99/p99.9 ms\tworst round's p99\tserver/generator cores")
 	for _, key := range r.rows {
-		var rounds []string
+		var rounds, notes []string
 		var latency record.Histogram
 		var serverCores, generatorCores float64
 		var worstP99 time.Duration
 		samples := r.samples[key]
 		for _, round := range samples {
-			rounds = append(rounds, round.formatResult())
+			rounds, notes = append(rounds, round.formatResult()), append(notes, round.note)
 			latency.Merge(round.latency)
 			worstP99 = max(worstP99, round.latency.GetQuantile(0.99))
 			serverCores += round.serverCores / float64(len(samples))
 			generatorCores += round.generatorCores / float64(len(samples))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%.2f\t%.2f/%.1f\t%s\n", key.caseName, key.system, key.coreCount,
-			strings.Join(rounds, " "), formatQuantiles(latency), worstP99.Seconds()*1000, serverCores, generatorCores, samples[0].note)
+			strings.Join(rounds, " "), formatQuantiles(latency), worstP99.Seconds()*1000, serverCores, generatorCores, strings.Join(slices.Compact(notes), "; "))
 	}
 }
 

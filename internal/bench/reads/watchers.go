@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -49,15 +50,35 @@ func measureWatchers(ctx context.Context, measured *target) (sample, error) {
 		})
 	}
 	opened.Wait()
+	applyDelays := make([]time.Duration, probeCount)
 	tasks.Go(func() (err error) {
 		for i := 0; i < probeCount && err == nil; i++ {
 			time.Sleep(probeInterval)
 			_, err = measured.writer.client.Write(ctx, "", []driver.Op{{Key: probeKey, Value: strconv.AppendInt(nil, int64(time.Since(start)), 10)}})
+			tasks.Go(func() (err error) {
+				applyDelays[i], err = measured.measureApplyDelay(ctx)
+				return err
+			})
 		}
 		return err
 	})
 	err := tasks.Wait()
+	slices.Sort(applyDelays)
+	total.note = fmt.Sprintf("apply p50/max %d/%d ms", applyDelays[probeCount/2].Milliseconds(), applyDelays[probeCount-1].Milliseconds())
 	return total, err
+}
+
+// measureApplyDelay returns the time from a write's acknowledgement until the replica
+// serves it, while the replica delivers a probe.
+func (t *target) measureApplyDelay(ctx context.Context) (time.Duration, error) {
+	time.Sleep(probeInterval / 25)
+	index, err := t.writer.client.Write(ctx, "", []driver.Op{{Key: "unwatched", Value: []byte("0")}})
+	if err != nil {
+		return 0, err
+	}
+	start := time.Now()
+	_, _, err = t.reader.Read(ctx, nil, index)
+	return time.Since(start), err
 }
 
 // watchProbes receives probeCount probes, whose values are their send times since start.
