@@ -25,9 +25,6 @@ import (
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
 
-// testTimeout is generous, for loaded machines.
-const testTimeout = time.Minute
-
 // positionStore is a Store that keeps only its position.
 type positionStore struct {
 	mutex   sync.Mutex
