@@ -28,6 +28,8 @@ type base struct {
 	// computeTotals sets the remaining fields.
 	size, userKeyCount int64
 	userIndex          rangeIndex
+	// userReaders has the reader of each user range, which saves a lookup one cache miss.
+	userReaders []*chunk.Reader
 }
 
 // baseRange says that chunk holds the items of keys as of block sequence.
@@ -115,12 +117,13 @@ func findRange(ranges []baseRange, key []byte) int {
 	return low
 }
 
-// findRecord reads the item of key into record.
-func (r *baseRange) findRecord(key []byte, hash uint64, record *chunk.Record) (bool, error) {
+var emptyReader chunk.Reader
+
+func (r *baseRange) getReader() *chunk.Reader {
 	if r.chunk == nil {
-		return false, nil
+		return &emptyReader
 	}
-	return r.chunk.reader.Find(key, hash, record)
+	return &r.chunk.reader
 }
 
 // scanChunks yields the chunk of each range that has one.
@@ -138,6 +141,10 @@ func (b *base) scanChunks() iter.Seq[*chunkFile] {
 
 func (b *base) computeTotals() {
 	b.size, b.userKeyCount, b.userIndex = 0, 0, buildRangeIndex(b.spaces[kv.User])
+	b.userReaders = make([]*chunk.Reader, len(b.spaces[kv.User]))
+	for i := range b.userReaders {
+		b.userReaders[i] = b.spaces[kv.User][i].getReader()
+	}
 	for file := range b.scanChunks() {
 		b.size += int64(file.info.Size)
 		if file.info.Space == kv.User {

@@ -22,18 +22,22 @@ type Lookup struct {
 func (v *View) GetBatch(lookups []Lookup) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
 	var hashStorage [MaxBatchSize]uint64
-	var sources [MaxBatchSize]*baseRange
+	var sources [MaxBatchSize]*chunk.Reader
 	var isInDelta [MaxBatchSize]bool
 	hashes := hashStorage[:len(lookups)]
 	for i := range lookups {
-		hashes[i], sources[i] = v.startLookup(lookups[i].Key)
+		hashes[i] = chunk.HashKey(lookups[i].Key)
+		for j := range v.layers {
+			v.layers[j].PrefetchKey(hashes[i])
+		}
+		sources[i] = v.startLookup(lookups[i].Key, hashes[i])
 	}
 	for i := range v.layers {
 		v.layers[i].PrefetchValues(hashes, isInDelta[:])
 	}
 	for i, hash := range hashes {
-		if !isInDelta[i] && sources[i].chunk != nil {
-			sources[i].chunk.reader.PrefetchRecord(hash)
+		if !isInDelta[i] {
+			sources[i].PrefetchRecord(hash)
 		}
 	}
 	for i, hash := range hashes {
@@ -41,16 +45,9 @@ func (v *View) GetBatch(lookups []Lookup) {
 	}
 }
 
-// startLookup overlaps the cache misses on the layers' slots with the search for
-// the base range, and with the miss on its bucket.
-func (v *View) startLookup(key []byte) (hash uint64, source *baseRange) {
-	hash, ranges := chunk.HashKey(key), v.base.spaces[kv.User]
-	for i := range v.layers {
-		v.layers[i].PrefetchKey(hash)
-	}
-	source = &ranges[v.base.userIndex.findRange(ranges, key)]
-	if source.chunk != nil {
-		source.chunk.reader.PrefetchKey(hash)
-	}
-	return hash, source
+// startLookup returns the base's reader for key, and starts loading its bucket.
+func (v *View) startLookup(key []byte, hash uint64) *chunk.Reader {
+	source := v.base.userReaders[v.base.userIndex.findRange(v.base.spaces[kv.User], key)]
+	source.PrefetchKey(hash)
+	return source
 }

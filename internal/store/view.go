@@ -90,11 +90,11 @@ func (v *View) recoverFault(previousSetting bool) {
 // Get returns the value of a user key. It does not allocate.
 func (v *View) Get(key []byte) (value []byte, modIndex uint64, found bool) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
-	hash, source := v.startLookup(key)
-	return v.finishLookup(key, hash, source)
+	hash := chunk.HashKey(key)
+	return v.finishLookup(key, hash, v.startLookup(key, hash))
 }
 
-func (v *View) finishLookup(key []byte, hash uint64, source *baseRange) (value []byte, modIndex uint64, found bool) {
+func (v *View) finishLookup(key []byte, hash uint64, source *chunk.Reader) (value []byte, modIndex uint64, found bool) {
 	// A layer that the range already includes holds the same value, so it need not be skipped.
 	for i := range v.layers {
 		value, modIndex, state, err := v.layers[i].GetValue(kv.User, key, hash)
@@ -103,7 +103,7 @@ func (v *View) finishLookup(key []byte, hash uint64, source *baseRange) (value [
 		}
 	}
 	var record chunk.Record
-	isPresent, err := source.findRecord(key, hash, &record)
+	isPresent, err := source.Find(key, hash, &record)
 	if isPresent {
 		err = record.VerifyValue()
 	}
@@ -134,7 +134,7 @@ func (v *View) mergeItem(space kv.Space, item *kv.Item) error {
 		}
 	}
 	var record chunk.Record
-	if found, err := source.findRecord(item.Key, hash, &record); !found {
+	if found, err := source.getReader().Find(item.Key, hash, &record); !found {
 		return err
 	}
 	return mergeRecord(&record, item)
