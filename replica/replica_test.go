@@ -54,6 +54,23 @@ func TestLookupsDoNotAllocate(t *testing.T) {
 	}
 }
 
+func TestGetBatchEqualsGet(t *testing.T) {
+	r, _ := startReplica(t)
+	view, lookups := requireView(t, r), make([]Lookup, 40)
+	for i := range lookups {
+		lookups[i] = Lookup{Key: []byte([]string{"route/a.com/", "absent", "net/10.0.0.0/8"}[i%3]), Found: true}
+	}
+	var err error
+	if count := testing.AllocsPerRun(100, func() { err = view.GetBatch(lookups) }); count != 0 || err != nil {
+		t.Fatalf("GetBatch made %v allocations and returned %v, expected none and nil", count, err)
+	}
+	for _, actual := range lookups {
+		if value, found, _ := view.GetByBytes(actual.Key); actual.Found != found || !actual.Value.Equal(value.String()) {
+			t.Errorf("lookup of %q = %q, %v, expected %q, %v", actual.Key, actual.Value, actual.Found, value, found)
+		}
+	}
+}
+
 func TestViewsAreImmutable(t *testing.T) {
 	r, node := startReplica(t)
 	view := requireView(t, r)

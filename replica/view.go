@@ -4,11 +4,13 @@ import (
 	"context"
 	"iter"
 	"net/netip"
+	"slices"
 	"time"
 	"unsafe"
 
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 // View is the immutable state at one index: it holds whole transactions only, and
@@ -73,6 +75,31 @@ func (v View) GetByBytes(key []byte) (value Bytes, found bool, err error) {
 		return Bytes{}, false, err
 	}
 	return v.wrapBytes(data), true, nil
+}
+
+// Lookup is one key of GetBatch and its result.
+type Lookup struct {
+	Key   []byte
+	Value Bytes
+	Found bool
+}
+
+// GetBatch sets Value and Found in each of lookups. It is faster than a Get of each,
+// because their cache misses overlap. After an error, the results must not be used.
+func (v View) GetBatch(lookups []Lookup) error {
+	var results [store.MaxBatchSize]store.Lookup
+	for batch := range slices.Chunk(lookups, len(results)) {
+		for i := range batch {
+			results[i].Key = batch[i].Key
+		}
+		if err := v.read.GetBatch(results[:len(batch)]); err != nil {
+			return err
+		}
+		for i := range batch {
+			batch[i].Value, batch[i].Found = v.wrapBytes(results[i].Value), results[i].Found
+		}
+	}
+	return nil
 }
 
 // Route is the result of MatchPrefix.

@@ -18,23 +18,33 @@ import (
 
 const (
 	maxEmbeddedCoreCount = 8
-	// embeddedBatchSize reads are timed together. Verifying a value costs more than
+	// embeddedKeyCount reads are timed together. Verifying a value costs more than
 	// reading it, so all are checked for presence and the first for content.
-	embeddedBatchSize = 1000
+	embeddedKeyCount = 1024
 )
 
-func formatEmbeddedCase(keys distribution) string { return "embedded-" + string(keys) }
+// embeddedCase reads keys one at a time or, if isBatched is set, multiKeyCount at a time.
+type embeddedCase struct {
+	name      string
+	keys      distribution
+	isBatched bool
+}
+
+func (b *benchmark) selectEmbeddedCases() (cases []embeddedCase) {
+	for _, keys := range []distribution{uniform, skewed, absent} {
+		cases = append(cases, embeddedCase{"embedded1-" + string(keys), keys, false}, embeddedCase{"embedded16-" + string(keys), keys, true})
+	}
+	return slices.DeleteFunc(cases, func(c embeddedCase) bool { return len(b.selectTargets(c.name, Epilog)) == 0 })
+}
 
 // measureEmbedded runs the spare replica inside this process. Its replication, key
 // generation and the writer share the cores with the reads.
 func (b *benchmark) measureEmbedded(ctx context.Context) error {
-	selected := slices.DeleteFunc([]distribution{uniform, skewed, absent}, func(keys distribution) bool {
-		return len(b.selectTargets(formatEmbeddedCase(keys), Epilog)) == 0
-	})
+	selected := b.selectEmbeddedCases()
 	if len(selected) == 0 {
 		return nil
 	}
-	targets, coreCount := b.selectTargets(formatEmbeddedCase(selected[0]), Epilog), min(maxEmbeddedCoreCount, b.generatorCPUs.count)
+	targets, coreCount := b.selectTargets(selected[0].name, Epilog), min(maxEmbeddedCoreCount, b.generatorCPUs.count)
 	embedded, err := targets[0].openEmbedded(ctx)
 	if err != nil {
 		return err
@@ -43,10 +53,10 @@ func (b *benchmark) measureEmbedded(ctx context.Context) error {
 	if err = pinSelf(ctx, cpuSet{b.generatorCPUs.first, coreCount}); err == nil {
 		// The readers never block, so replication and the writer need processors of their own.
 		runtime.GOMAXPROCS(coreCount + 2)
-		_, err = measureEmbeddedReads(embedded, coreCount, uniform)(ctx, targets[0]) // The warm-up.
+		_, err = measureEmbeddedReads(embedded, coreCount, embeddedCase{keys: uniform})(ctx, targets[0]) // The warm-up.
 	}
 	for i := 0; i < len(selected) && err == nil; i++ {
-		err = b.runRounds(ctx, formatEmbeddedCase(selected[i]), coreCount, b.RoundCount, targets, measureEmbeddedReads(embedded, coreCount, selected[i]))
+		err = b.runRounds(ctx, selected[i].name, coreCount, b.RoundCount, targets, measureEmbeddedReads(embedded, coreCount, selected[i]))
 	}
 	return cmp.Or(err, embedded.Close(), pinSelf(ctx, b.generatorCPUs))
 }
@@ -67,10 +77,14 @@ func (t *target) openEmbedded(ctx context.Context) (*replica.Replica, error) {
 	return embedded, nil
 }
 
-// measureEmbeddedReads takes a new view for every read, the worst case.
-func measureEmbeddedReads(embedded *replica.Replica, readerCount int, keys distribution) measureFunc {
-	measure := loopClients(readerCount, keys, func(_ context.Context, _ *target, keys *keySource) (exchangeFunc, error) {
-		return func() (int, error) { return embeddedBatchSize, readBatch(embedded, keys) }, nil
+// measureEmbeddedReads takes a new view for every call, the worst case.
+func measureEmbeddedReads(embedded *replica.Replica, readerCount int, selected embeddedCase) measureFunc {
+	measure := loopClients(readerCount, selected.keys, func(_ context.Context, _ *target, keys *keySource) (exchangeFunc, error) {
+		if selected.isBatched {
+			lookups := make([]replica.Lookup, multiKeyCount)
+			return func() (int, error) { return embeddedKeyCount, readInBatches(embedded, keys, lookups) }, nil
+		}
+		return func() (int, error) { return embeddedKeyCount, readSingleKeys(embedded, keys) }, nil
 	})
 	return func(ctx context.Context, measured *target) (sample, error) {
 		start, initialCPUTime := time.Now(), host.ReadCPUTime(os.Getpid())
@@ -80,8 +94,8 @@ func measureEmbeddedReads(embedded *replica.Replica, readerCount int, keys distr
 	}
 }
 
-func readBatch(embedded *replica.Replica, keys *keySource) error {
-	for i := range embeddedBatchSize {
+func readSingleKeys(embedded *replica.Replica, keys *keySource) error {
+	for i := range embeddedKeyCount {
 		view, err := embedded.View()
 		if err != nil {
 			return err
@@ -90,6 +104,29 @@ func readBatch(embedded *replica.Replica, keys *keySource) error {
 		value, found, err := view.GetByBytes(key)
 		if err == nil && (i == 0 || found != (id.Class() == dataset.Initial)) {
 			err = value.Borrow(func(data []byte) error { return keys.verifyValue(id, data) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func readInBatches(embedded *replica.Replica, keys *keySource, lookups []replica.Lookup) error {
+	var ids [multiKeyCount]dataset.KeyID
+	for start := 0; start < embeddedKeyCount; start += len(ids) {
+		for i := range ids {
+			id, key := keys.drawKey()
+			ids[i], lookups[i].Key = id, append(lookups[i].Key[:0], key...)
+		}
+		view, err := embedded.View()
+		if err == nil {
+			err = view.GetBatch(lookups)
+		}
+		for i, id := range ids {
+			if err == nil && (start+i == 0 || lookups[i].Found != (id.Class() == dataset.Initial)) {
+				err = lookups[i].Value.Borrow(func(data []byte) error { return keys.verifyValue(id, data) })
+			}
 		}
 		if err != nil {
 			return err

@@ -23,12 +23,12 @@ func measureWithValkeyBenchmark(depth int) measureFunc {
 		if err := measured.addNumberedKeys(ctx, keyCount); err != nil {
 			return sample{}, err
 		}
-		// The program takes a request count. These rates make it run for about Duration.
-		connectionCount, typicalRate := clientCount, 250_000.0
+		// The program takes a request count. These rates per core make it run for about Duration.
+		connectionCount, typicalRate := clientCount, 60_000.0
 		if depth > 1 {
-			connectionCount, typicalRate = pipelinedClientCount, 2_500_000
+			connectionCount, typicalRate = pipelinedClientCount, 600_000
 		}
-		requestCount := uint64(typicalRate * measured.benchmark.Duration.Seconds())
+		requestCount := uint64(typicalRate * float64(measured.warmCoreCount) * measured.benchmark.Duration.Seconds())
 		_, port, _ := net.SplitHostPort(measured.getRESPAddress())
 		command := exec.CommandContext(ctx, filepath.Join(measured.BinaryDirectory, "valkey-benchmark"), "-p", port, "-t", "get", "--csv", "--threads", "8",
 			"-r", fmt.Sprint(keyCount), "-n", fmt.Sprint(requestCount), "-P", fmt.Sprint(depth), "-c", fmt.Sprint(connectionCount))
