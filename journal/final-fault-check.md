@@ -46,10 +46,20 @@ The first version of that rule was wrong, and failed `bare-majority-of-peers` on
 revision is not serializable, so a linearizable replica needs the leader for it. Commit 39a37bf exempts its timeout and
 `no_quorum`, and the saved history passes. Nobody else has reviewed that exemption.
 
-## The checker is slow on `island`
+## The checker was slow on `island`
 
 Both replicas installed a snapshot and caught up in 1.2 s, about 16 minutes into the run. Checking the history then took over 12
-minutes and 6 GB. A profile showed `collectRegisterWrites`, which compares every request with every key. This is not fixed.
+minutes and 6 GB. A profile showed `collectRegisterWrites`, which compared every request with every key.
+
+It now looks up each request's own keys. Commit f3afddd has both versions and a test that found Porcupine's input equal in
+5,000 seeded histories with 463,446 operations; the next commit removes the old one. Both also printed the same report for a
+saved `island` history. On three cores, a history of 185,000 commits from two nodes now takes at most 9 s and 1.4 GiB.
+
+That saved history is from a run that **failed**: seed 1, with all 24 nodes on three cores that also compiled and tested at low
+priority. The island rejoined in 3 s and the run took 925 s, but 19 of 473,615 reads violated `freshness`; no other check failed.
+In the example examined, a commit took 4.1 s to reach the last connected replica. The evidence points to CPU starvation: local
+reads then took 77 to 284 ms at the median, and the run had 74 leaders and committed 22 of its 200 transactions per second. It was
+not repeated with more cores. `small-island` passed on the same three cores.
 
 ## Review of test changes
 
