@@ -16,6 +16,11 @@ const (
 	cloneCheckInterval = 5 * time.Second
 )
 
+// logSyncInterval keeps a replica's writeback steady; consensus does that on a
+// voter. Left to the kernel, the log is written in bursts that stall every other
+// sync on the disk.
+const logSyncInterval = time.Second
+
 // part runs until its context ends. An error stops the node.
 type part func(context.Context) error
 
@@ -34,6 +39,8 @@ func (n *Node) listParts() []part {
 			n.repeatTask("certify checkpoint", leaderInterval, n.voter.certifyCheckpoint),
 			n.repeatTask("replace untrusted checkpoint", settingsInterval, n.replaceUntrustedCheckpoint),
 			n.repeatTask("resign", leaderInterval, n.voter.resignIfStuck))
+	} else {
+		parts = append(parts, n.repeatTask("sync the log", logSyncInterval, n.syncLog))
 	}
 	return parts
 }
@@ -57,6 +64,11 @@ func (n *Node) repeatTask(description string, interval time.Duration, task func(
 			}
 		}
 	}
+}
+
+func (n *Node) syncLog(context.Context) error {
+	_, err := n.store.Sync()
+	return err
 }
 
 func (n *Node) pollIsolationFile(context.Context) error {
