@@ -12,7 +12,9 @@ overlapped each other; the load average reached 275. No completed check found a 
 | ca3bae7 | 43 scenarios, seed 1, with the stricter `freshness` | 41 passed; **`pause-three-voters` and `bare-majority-of-peers` failed** |
 | 5739a22 | Those two, `pause-all`, `kill-three-voters` and `rolling-restart`, after the fixes | 5 of 5 passed |
 
-## `overload`: not fixed
+## `overload`: not fixed in this check
+
+[overload.md](overload.md) has the cause and the later changes.
 
 Of 15,570 writes, 24 (seed 1) and 88 (seed 2) got `outcome_unknown`. There was no election, and memory grew by at most 75 MiB.
 The evidence points to CPU starvation: reads that need no peer took up to 0.3 s and 1.5 s. Further runs varied the available CPU.

@@ -19,9 +19,9 @@ Only the last was built; the figures for the others are arithmetic.
 
 ## Design
 
-- At most one poll per site is in flight, shared by all askers, and a node starts at most 2,500 polls a second. A sweep of
-  10,000 sites therefore takes at least 4 s; that size was not run.
-- A report is dated by the asker's monotonic clock at the time it sent the poll, plus the time that the site says it held
+- At most one poll per site is in flight, shared by all requesters, and a node starts at most 2,500 polls a second. A sweep of
+  10,000 sites therefore takes at least 4 s.
+- A report is dated by the requester's monotonic clock at the time it sent the poll, plus the time that the site says it held
   it, capped by the time that passed. Displayed staleness is the reported one plus that age.
 - `wait` is the same poll with an index: the site holds it for up to 500 ms. A report proves an index for about 3 s only,
   since a site can lose its disk. An index that the asked node has not applied is never sent, or one mistyped index would
@@ -32,16 +32,37 @@ Only the last was built; the figures for the others are arithmetic.
 
 ## Measurements
 
-`go test -bench ThousandSites -cpu 4 -benchtime 3x ./internal/fleet`: 1,000 real transport endpoints in one process that share
-one small store, 200 ms round trip, 5% loss each way, on a busy shared 32-core host.
+`go test -run '^$' -bench Scale -benchtime 1x ./internal/fleet`: every site is a real transport endpoint in one process, on six
+cores of a shared host. The asked node is a replica in us-east with a 200 Mbit/s link, the reference round trips and 5% loss each
+way. Single runs; traffic is the asked node's. An arrow leads from the figure before the changes below.
 
-| Operation | Mean of 3 |
+| | Seconds | Packets sent and received | MB sent | MB received | MB to the client |
+|---|---|---|---|---|---|
+| **1,000 sites** | | | | | |
+| First `status`, with handshakes | 0.96 | 31,000 | 4.0 | 8.9 → 4.6 | 1.0 |
+| `status` | 0.53 | 19,000 | 0.6 | 5.5 → 1.8 | 1.0 |
+| `wait` | 0.52 | 15,000 | 0.5 | 5.0 → 1.6 | 0.44 → 0.005 |
+| First `status`, a third of the sites down | 2.45 | 26,000 | 5.1 | 5.4 → 2.7 | 0.7 |
+| **10,000 sites** | | | | | |
+| First `status` | 6.0 | 423,000 → 319,000 | 62 → 39 | 119 → 45 | 10.5 |
+| `status` | 4.2 | 172,000 | 5.2 | 55 → 18 | 10.5 |
+| `wait` | 4.1 | 156,000 | 4.9 | 49 → 16 | 62 → 0.9 |
+| First `status`, a third of the sites down | 6.1 → 10.7 | 283,000 | 57 | 54 → 27 | 7.5 |
+
+The asked node retains 4.9 MB for 1,000 sites and 45 to 57 MB for 10,000, sessions included. During the first `status` the
+goroutine stacks of the whole process grow by 14 and 123 MB. All costs are linear, and the time is the rate limit plus a round trip.
+
+| Change | Reason and gain |
 |---|---|
-| First status, including 999 handshakes | 1.13 s, no site wrongly unreachable |
-| `wait` for an index that every site has | 0.50 s |
-| `verify` | 0.51 s |
+| Reports are compressed with a fixed dictionary | The transport sends about six copies on a path of unknown loss. Reports took 105 Mbit/s, where we had assumed 20; now 34. |
+| Progress calls of `wait` fetch only names | Each had returned the last report of every pending site, four times a second. This is the last column. |
+| At most 512 calls are unanswered, and a poll's timeout starts when it is sent | A handshake costs the asked node 0.56 ms on one goroutine, so it fell behind the rate limit and reported 277 of 10,000 healthy sites as unreachable; now 0 in two runs. It lengthens the last row. |
 
-The last two are the rate limit (0.3 s) plus one round trip. On six real processes with 1M keys, `verify` took 0.46 s, and a
+In a third run, at a load average of 45, the first `status` still reported 173 of 1,000 and 6,112 of 10,000 healthy sites as
+unreachable, and the next one 1 and 399. By arithmetic that happens below about 250 handshakes a second. Before the changes, one
+`verify` of 10,000 sites was incomplete for a reason that was not recorded; both later ones were complete.
+
+On six real processes with 1M keys, `verify` took 0.46 s, and a
 put followed by `wait` 6.1 ms against 5.2 ms for the put alone.
 
 ## Known gaps

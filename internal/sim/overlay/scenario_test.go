@@ -78,6 +78,8 @@ var loadScenarios = []scenario{
 	{name: "rule-set-2MB-in-64KB", disturb: commitRuleSet(2<<20, 64<<10, 20e6)},
 	{name: "rule-set-2MB-in-256KB", disturb: commitRuleSet(2<<20, 256<<10, 20e6)},
 	{name: "rule-set-2MB-paced", disturb: commitRuleSet(2<<20, 32<<10, 3e6)},
+	{name: "staging", disturb: stageRuleSet(simnet.ReplicaLinkRate)},
+	{name: "staging-half-links", disturb: stageRuleSet(simnet.ReplicaLinkRate / 2)},
 	{name: "rule-set-7MB-in-64KB", disturb: commitRuleSet(7<<20, 64<<10, 20e6)},
 }
 
@@ -136,6 +138,20 @@ func commitRuleSet(size, fragmentSize int, bytesPerSecond float64) func(*Fleet) 
 		for offset := 0; offset < size; offset += fragmentSize {
 			f.ScheduleAfter(time.Duration(float64(offset)/bytesPerSecond*float64(time.Second)), func() { f.CommitBlock(fragmentSize) })
 		}
+	}
+}
+
+// stageRuleSet fills the log to the sequencer's default pace for 2 MiB of fragments.
+// The replicas do not know linkRate.
+func stageRuleSet(linkRate int64) func(*Fleet) {
+	const bytesPerSecond, blockCount = 2_100_000, 145
+	return func(f *Fleet) {
+		for _, node := range f.FilterReplicas(func(*Node) bool { return true }) {
+			node.Host.LinkRate = linkRate
+		}
+		f.Load = Load{}
+		commitRuleSet(blockCount*bytesPerSecond/100, bytesPerSecond/100, bytesPerSecond)(f)
+		f.ScheduleAfter(blockCount*time.Second/100, func() { f.Load = ReferenceLoad })
 	}
 }
 
