@@ -59,4 +59,4 @@ four times under skew and by a sixth without it. It was not built:
 - A source would scan 3 GB for each receiver, and deleted keys would need tombstones kept beyond retention.
 - Empty and damaged stores need the whole snapshot anyway, so it would be a second path.
 
-It would save about half a minute at 200 Mbit/s. Reconsider it for much slower or metered links.
+It would save about half a minute at 200 Mbit/s. [It was built later](catch-up-differences.md), when real hosts reached a quarter of that rate.

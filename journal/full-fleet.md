@@ -37,7 +37,7 @@ The flow model predicted 1.3 times the link-rate floor and has no CPU limit. Rea
 a packet costs about 60 µs on these hosts and rejoining replicas also serve each other. Four changes came out of the logs:
 fetch short gaps in order from current replicas, stop polling once nothing is missing, prefer sources that membership
 reports alive, and pause a checkpoint while behind. They pass their tests and 200 simulator seeds, but were never run on
-the fleet, so they are kept as [patches](experiments/rejoin-patches) and not applied. The first raises the copies that
+the fleet, so they were not applied at first; [three now are](catch-up-differences.md). The first raises the copies that
 enter a region from 4.5 to 150 in the model.
 
 ## Forty minutes behind, with the full data
