@@ -31,6 +31,7 @@ const (
 type admission struct {
 	// bytesPerSecond is zero if unlimited.
 	bytesPerSecond float64
+	throttle       throttle
 	admittedCount  int
 	// idleAt is when the paced responses will have left.
 	idleAt time.Duration
@@ -67,11 +68,12 @@ func (a *admission) AdmitTransfer(now time.Duration, receiverName string) (redir
 
 // PaceTransfer returns how long to delay an admitted response of size bytes.
 func (a *admission) PaceTransfer(now time.Duration, size int) time.Duration {
-	if a.bytesPerSecond == 0 {
-		return 0
+	duration := a.throttle.chargeBytes(size)
+	if a.bytesPerSecond > 0 {
+		duration = max(duration, time.Duration(float64(size)/a.bytesPerSecond*float64(time.Second)))
 	}
 	start := max(now, a.idleAt)
-	a.idleAt = start + time.Duration(float64(size)/a.bytesPerSecond*float64(time.Second))
+	a.idleAt = start + duration
 	return start - now
 }
 
@@ -83,7 +85,7 @@ func (a *admission) HasChunkQuota(now time.Duration, checkpointSize uint64) bool
 	return !a.hasQuota || now >= a.quotaResetAt || float64(a.chargedSize) < max(minQuotaSize, snapshotQuota*float64(checkpointSize))
 }
 
-// ChargeChunk reports whether to serve a chunk, and if so counts it against the quota.
+// ChargeChunk reports whether to serve a chunk, and if so counts it against the quota and the throttle.
 func (a *admission) ChargeChunk(now time.Duration, chunkSize, checkpointSize uint64) bool {
 	if !a.HasChunkQuota(now, checkpointSize) {
 		return false
@@ -92,6 +94,7 @@ func (a *admission) ChargeChunk(now time.Duration, chunkSize, checkpointSize uin
 		a.chargedSize, a.quotaResetAt = 0, now+quotaPeriod
 	}
 	a.chargedSize += chunkSize
+	a.idleAt = max(now, a.idleAt) + a.throttle.chargeBytes(int(chunkSize/chunkBytesPerSentByte))
 	a.snapshotsServed += float64(chunkSize) / float64(checkpointSize)
 	return true
 }

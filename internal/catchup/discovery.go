@@ -11,7 +11,9 @@ const (
 	// maxNearSourceCount leaves room for the peers that busy sources name.
 	maxNearSourceCount = 16
 	farSourceCount     = 4
-	voterSourceCount   = 3
+	// maxFarSourceCount throttled sources together still keep a small host busy.
+	maxFarSourceCount = 12
+	voterSourceCount  = 3
 
 	// A source that is catching up gains items all the time. A current one is
 	// polled only to notice its death or its next checkpoint, and so is any while
@@ -116,6 +118,9 @@ func (c *Core) applyOutcome(now time.Duration, from *source, result Result) {
 			delay := busyRetryDelay/2 + time.Duration(c.random.Int64N(int64(busyRetryDelay)))
 			from.busyUntil, from.busyTime = now+delay, from.busyTime+delay
 			from.isSlow = from.isSlow || from.busyTime > slowTransferTime
+			if from.tier == farTier && c.areImportsCheap() {
+				c.sources.fillTier(now, farTier, min(c.sources.tierSlots[farTier].count()+1, maxFarSourceCount))
+			}
 		}
 		for _, candidate := range c.sources.candidates[nearTier] {
 			if c.sources.tierSlots[nearTier].count() < maxNearSourceCount && slices.Contains(result.Redirects, candidate.Name) {

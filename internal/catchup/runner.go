@@ -40,7 +40,9 @@ type Config struct {
 	Directory string
 	// EgressBytesPerSecond is the whole uplink's rate. Zero means unlimited.
 	EgressBytesPerSecond int64
-	Logger               *slog.Logger
+	// ReadIdleTime is the function of that name, or nil to serve regardless of the host's CPU use.
+	ReadIdleTime func() time.Duration
+	Logger       *slog.Logger
 }
 
 // Stats holds counters since the start, and the spool's size.

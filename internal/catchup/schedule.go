@@ -82,12 +82,12 @@ func (c *Core) getSlowTransferTime() time.Duration {
 	return min(max(time.Duration(2*windowSize/rate*float64(time.Second)), slowTransferTime), maxSlowTransferTime)
 }
 
-// limitTransfers keeps a slow or unmeasured source from filling the window.
-func (s *source) limitTransfers(limit int) int {
+// limitTransfers keeps a slow, busy or unmeasured source from filling the window.
+func (s *source) limitTransfers(now time.Duration, limit int) int {
 	switch {
 	case s.isSlow:
 		return 1
-	case s.receivedBytes == 0:
+	case s.receivedBytes == 0 || s.wasRecentlyBusy(now):
 		return min(limit, pipelineDepth)
 	default:
 		return limit
@@ -111,11 +111,11 @@ func (c *Core) cancelSlowTransfers() {
 // chooseItem returns the next item to fetch from the considered sources, and
 // those of them that may be asked for it now. Log comes before chunks, since
 // sources trim it. Then the item that is rarest in the region comes first.
-// Preferred sources are asked in log order, so that replay overlaps the download.
+// Without a snapshot, preferred sources are asked in log order, so that replay overlaps the download.
 func (c *Core) chooseItem(now time.Duration, considered slotMask) (best *item, bestHolders slotMask) {
 	sourceLimit := c.getTransferLimit() / windowShareCount
 	ready := considered & c.sources.selectSlots(func(s *source) bool {
-		return now >= s.busyUntil && s.transferCount < s.limitTransfers(sourceLimit)
+		return now >= s.busyUntil && s.transferCount < s.limitTransfers(now, sourceLimit)
 	})
 	const chunkCost, duplicateCost = 1 << 8, 1 << 9
 	bestCost, preferred := math.MaxInt, considered&c.selectPreferredSources(now)
@@ -126,7 +126,9 @@ func (c *Core) chooseItem(now time.Duration, considered slotMask) (best *item, b
 		holders := c.keepBestTier(missing.holders & considered)
 		cost := (holders & c.sources.tierSlots[nearTier]).count()
 		if missing.holders&preferred != 0 {
-			holders, cost = c.keepBestTier(missing.holders&preferred), 0
+			if holders = c.keepBestTier(missing.holders & preferred); c.installation == nil {
+				cost = 0
+			}
 		}
 		isImport := cost == 0
 		if missing.key.kind == FetchChunk && !c.installation.Chunks[missing.key.number].IsPrerequisite {
@@ -152,7 +154,7 @@ func (c *Core) selectPreferredSources(now time.Duration) slotMask {
 	if !c.areImportsCheap() {
 		return 0
 	}
-	return c.sources.selectSlots(func(s *source) bool { return s.tier != voterTier && c.isCurrent(s) && now >= s.busyUntil })
+	return c.sources.selectSlots(func(s *source) bool { return s.tier != voterTier && c.isCurrent(s) && !s.wasRecentlyBusy(now) })
 }
 
 // areImportsCheap reports whether every node of the region may fetch everything from outside it.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/wire"
 )
@@ -105,6 +106,7 @@ func (r *Runner) serveCall(ctx context.Context, from transport.Identity, encoded
 	if request.Kind == Poll {
 		return appendOffer([]byte{byte(Succeeded)}, r.buildOffer(request)), nil
 	}
+	r.updateThrottle()
 	r.mutex.Lock()
 	redirects, admitted := r.core.AdmitTransfer(r.getTime(), from.Name)
 	r.mutex.Unlock()
@@ -125,9 +127,28 @@ func (r *Runner) serveCall(ctx context.Context, from transport.Identity, encoded
 	r.mutex.Lock()
 	delay := r.core.PaceTransfer(r.getTime(), len(response))
 	r.mutex.Unlock()
-	time.Sleep(delay)
+	if delay > 0 && !syncutil.Sleep(ctx, delay) {
+		return nil, ctx.Err()
+	}
 	r.servedBytes.Add(uint64(len(response)))
 	return response, nil
+}
+
+func (r *Runner) updateThrottle() {
+	r.mutex.Lock()
+	isDue, isCurrent := r.core.throttle.isSampleDue(r.getTime()), r.core.attempt == nil
+	r.mutex.Unlock()
+	if !isDue || r.config.ReadIdleTime == nil {
+		return
+	}
+	// A receiver's own catch-up leaves no idle time, and its neighbors depend on it.
+	var idleTime time.Duration
+	if isCurrent {
+		idleTime = r.config.ReadIdleTime()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.core.throttle.updateRate(r.getTime(), idleTime)
 }
 
 func (r *Runner) buildOffer(request Request) Offer {

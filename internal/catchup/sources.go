@@ -49,6 +49,10 @@ type source struct {
 	isSlow bool
 }
 
+func (s *source) wasRecentlyBusy(now time.Duration) bool {
+	return s.busyUntil > 0 && now < s.busyUntil+slowTransferTime
+}
+
 // sourceSet holds the known peers and the sample of them that is in use.
 type sourceSet struct {
 	// candidates are in random order. cursors point at the next one to try.

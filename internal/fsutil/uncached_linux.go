@@ -12,3 +12,11 @@ func evictPages(file *os.File) {
 	_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE|unix.SYNC_FILE_RANGE_WAIT_AFTER)
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
+
+// readWithoutCaching fills a prefix of data, and leaves the page cache as it was. It
+// returns 0 before Linux 6.14, or if the file system lacks support.
+func readWithoutCaching(file *os.File, data []byte) int {
+	const dontCacheFlag = 0x80 // RWF_DONTCACHE
+	count, _ := unix.Preadv2(int(file.Fd()), [][]byte{data}, 0, dontCacheFlag)
+	return max(count, 0)
+}

@@ -127,7 +127,7 @@ func (n *Node) openReplication() (err error) {
 	n.clones.serveInstanceID(n.endpoint, n.self.Name)
 	uplink, logger := int64(cmp.Or(n.config.UplinkBytesPerSecond, getDefaultUplink(n.self))), n.config.Logger
 	n.catchup, err = catchup.NewRunner(catchup.Config{
-		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store,
+		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, ReadIdleTime: catchup.ReadIdleTime,
 		Directory: filepath.Join(n.config.DataDirectory, CatchupDirectoryName), EgressBytesPerSecond: uplink, Logger: logger,
 	})
 	if err != nil {

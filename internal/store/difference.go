@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"os"
 	"slices"
 	"sync"
 
 	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/fsutil"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
 )
@@ -32,7 +32,7 @@ func (s *Store) AppendDifference(buffer []byte, info ChunkInfo, baseIndex uint64
 	*data = slices.Grow((*data)[:0], info.Size)[:info.Size]
 	encodeFile := func(directory string, hash block.Hash) error {
 		reader, err := chunk.NewReader(*data, info.ItemCount)
-		if err = errors.Join(err, readFileInto(getChunkPath(directory, hash), *data)); err == nil {
+		if err = errors.Join(err, readChunkInto(getChunkPath(directory, hash), *data)); err == nil {
 			difference, err = reader.AppendDifference(buffer, baseIndex)
 		}
 		return err
@@ -47,13 +47,9 @@ func (s *Store) AppendDifference(buffer []byte, info ChunkInfo, baseIndex uint64
 	return difference, err
 }
 
-func readFileInto(path string, data []byte) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if _, err = file.ReadAt(data, 0); errors.Is(err, io.EOF) {
+func readChunkInto(path string, data []byte) error {
+	err := fsutil.ReadFileInto(path, data)
+	if errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s has fewer than %d bytes: %w", path, len(data), ErrCorrupt)
 	}
 	return err

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package catchup
+
+import "time"
+
+// ReadIdleTime returns zero, which means that the cores' idle time is unknown.
+func ReadIdleTime() time.Duration { return 0 }

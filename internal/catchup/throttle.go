@@ -1,0 +1,60 @@
+package catchup
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// minIdleCores is the CPU that serving leaves unused on the host. Each read needs
+	// several wake-ups, so on a fully used core reads queue up for seconds. The host's
+	// idle time is the signal, because the kernel or a tunnel bears much of the cost.
+	minIdleCores = 0.2
+	// throttleInterval is 25 units of the kernel's idle counter.
+	throttleInterval = 250 * time.Millisecond
+	// minThrottledBytesPerSecond takes under a tenth of a core, and exceeds the reference log rate.
+	minThrottledBytesPerSecond = 1 << 20
+	// A step down outweighs a step up, so that an overload is brief.
+	throttleDecrease, throttleIncrease = 0.6, 1.2
+	// Reading chunkBytesPerSentByte bytes of a chunk costs about as much CPU as sending one.
+	chunkBytesPerSentByte = 16
+)
+
+// throttle adapts a source's rate to the idle CPU of its host. It performs no I/O.
+type throttle struct {
+	// bytesPerSecond is zero until the host is first short of CPU.
+	bytesPerSecond float64
+	// chargedBytes counts from sampledAt, when the host had been idle for idleTime.
+	chargedBytes        float64
+	sampledAt, idleTime time.Duration
+}
+
+func (t *throttle) isSampleDue(now time.Duration) bool { return now-t.sampledAt >= throttleInterval }
+
+// updateRate takes a result of ReadIdleTime.
+func (t *throttle) updateRate(now, idleTime time.Duration) {
+	if !t.isSampleDue(now) {
+		return
+	}
+	elapsed := now - t.sampledAt
+	if t.idleTime == 0 || idleTime == 0 || float64(idleTime-t.idleTime) >= minIdleCores*float64(elapsed) {
+		if t.bytesPerSecond > 0 {
+			t.bytesPerSecond *= math.Pow(throttleIncrease, float64(elapsed)/float64(throttleInterval))
+		}
+	} else {
+		rate := t.chargedBytes / elapsed.Seconds()
+		if t.bytesPerSecond > 0 {
+			rate = min(rate, t.bytesPerSecond)
+		}
+		t.bytesPerSecond = max(throttleDecrease*rate, minThrottledBytesPerSecond)
+	}
+	t.chargedBytes, t.sampledAt, t.idleTime = 0, now, idleTime
+}
+
+// chargeBytes returns the time that size bytes take at the present rate.
+func (t *throttle) chargeBytes(size int) time.Duration {
+	if t.chargedBytes += float64(size); t.bytesPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(float64(size) / t.bytesPerSecond * float64(time.Second))
+}

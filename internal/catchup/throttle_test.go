@@ -1,0 +1,41 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/peer"
+)
+
+func TestSourceLeavesIdleCPU(t *testing.T) {
+	const responseSize, step, duration = 100_000, time.Millisecond, 5 * time.Minute
+	tests := map[string]struct {
+		spareCores, bytesPerCoreSecond float64
+		minRate, maxRate               float64
+	}{
+		"idle host":                   {3, 100e6, 21e6, 22e6},
+		"one core, expensive packets": {0.6, 14e6, 2e6, (0.6 - minIdleCores) * 14e6},
+		"saturated by other programs": {0, 100e6, 1e6, 1.3e6},
+	}
+	for name, test := range tests {
+		source, idleTime := newAdmission(peer.Replica, 25e6), time.Second
+		var sendTimes []time.Duration
+		var sentBytes, pendingWork float64
+		for now := time.Duration(0); now < duration; now += step {
+			source.throttle.updateRate(now, idleTime)
+			if _, admitted := source.AdmitTransfer(now, "receiver"); admitted {
+				sendTimes = append(sendTimes, now+source.PaceTransfer(now, responseSize))
+			}
+			for ; len(sendTimes) > 0 && sendTimes[0] <= now; sendTimes = sendTimes[1:] {
+				sentBytes, pendingWork = sentBytes+responseSize, pendingWork+responseSize/test.bytesPerCoreSecond
+				source.ReleaseTransfer()
+			}
+			spare := test.spareCores * step.Seconds()
+			idleTime += time.Duration(max(0, spare-pendingWork) * float64(time.Second))
+			pendingWork = max(0, pendingWork-spare)
+		}
+		if rate := sentBytes / duration.Seconds(); rate < test.minRate || rate > test.maxRate {
+			t.Errorf("%s: served %.0f bytes/s, expected %.0f to %.0f", name, rate, test.minRate, test.maxRate)
+		}
+	}
+}
