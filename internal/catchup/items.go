@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// pieceLength is the number of blocks in a log piece: about 1 MB under load.
+	// pieceLength is the number of blocks in a log piece: up to 1.5 MB at the reference load.
 	// Pieces are aligned, so that all receivers divide the log alike.
-	pieceLength = 256
+	pieceLength = 128
 	// maxPieceCount is the window of pieces that may be fetched in any order:
 	// eleven minutes at 200 blocks a second.
 	maxPieceCount = 512

@@ -28,7 +28,7 @@ const (
 	// starvationTimeout is how long a receiver with nothing to fetch waits for its
 	// neighbors, about two polls, before it doubles the importer count.
 	starvationTimeout = 600 * time.Millisecond
-	// maxShortGapPieces is 60 s of log at 200 blocks a second, counting the live
+	// maxShortGapPieces is two minutes of a large fleet's log, counting the live
 	// blocks in the spool. So little is fetched without waiting for neighbors.
 	maxShortGapPieces = 48
 	// maxSmallRegionSize replicas import only a few copies even if they share nothing.

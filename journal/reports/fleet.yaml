@@ -5,11 +5,11 @@
 - name: outage
   duration: 1m
   faults: [{action: kill, duration: 1m, regions: [japan, singapore]}]
-- {name: rejoin-log, duration: 30s}
+- {name: rejoin-log, duration: 40s}
 - name: emptying
   duration: 3s
   faults: [{action: kill, duration: 3s, empty: true, regions: [japan, singapore]}]
-- {name: rejoin-snapshot, duration: 80s}
+- {name: rejoin-snapshot, duration: 100s}
 - {name: steady, duration: 10m, random_kills: true}
 - name: leader-kill
   duration: 10s
