@@ -1,0 +1,7 @@
+//go:build !linux
+
+package syncutil
+
+import "runtime"
+
+func yieldThread() { runtime.Gosched() }
