@@ -35,7 +35,7 @@ func (c *Core) isLeaf() bool {
 	if c.config.Self.Role == peer.Voter {
 		return !c.voter.isSource
 	}
-	return c.config.EgressBytesPerSecond < stripeEgress || slices.ContainsFunc(c.upstream.stripes[:], func(s stripeSource) bool {
+	return c.sender.bytesPerSecond < stripeEgress || slices.ContainsFunc(c.upstream.stripes[:], func(s stripeSource) bool {
 		return s.parent != nil && c.isLocal(s.parent) && c.isDetour(s.parent)
 	})
 }
@@ -47,7 +47,7 @@ func (c *Core) findCapacity(requester *neighbor) (spareCount int, evictable *nei
 		return 0, nil
 	}
 	isVoter := c.config.Self.Role == peer.Voter
-	budget := int(min(c.config.EgressBytesPerSecond/stripeEgress, maxVoterStripes))
+	budget := int(min(c.sender.bytesPerSecond/stripeEgress, maxVoterStripes))
 	spareCount, regionSpareCount := min(budget, maxReplicaStripes), maxVoterStripesPerRegion
 	if isVoter {
 		spareCount = max(budget, stripeCount)

@@ -38,9 +38,9 @@ type CoreConfig struct {
 	// Send transmits datagrams. It must neither retain them nor call the Core.
 	Send   func(to netip.AddrPort, payloads ...[]byte)
 	Random *rand.Rand
-	// EgressBytesPerSecond paces shards and limits the number of children. Zero
+	// UplinkBytesPerSecond paces shards and limits the number of children. Zero
 	// selects a default for the role and address of Self.
-	EgressBytesPerSecond int64
+	UplinkBytesPerSecond int64
 	// DisablePush leaves only anti-entropy. It saves the parity and adds seconds
 	// of latency (journal/overlay.md); it exists to test anti-entropy alone.
 	DisablePush bool
@@ -95,8 +95,8 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	if config.EgressBytesPerSecond <= 0 {
-		config.EgressBytesPerSecond = getDefaultEgress(config.Self)
+	if config.UplinkBytesPerSecond <= 0 {
+		config.UplinkBytesPerSecond = config.Self.GetDefaultUplink()
 	}
 	return &Core{
 		config: config, labels: hashLabels(config.Self), rank: computeRank(config.Self.Name), now: now,
@@ -105,7 +105,7 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 		neighbors:     neighborTable{byName: map[string]*neighbor{}},
 		probes:        prober{nextNonce: config.Random.Uint64()>>2 + 1},
 		upstream:      upstream{delay: unknownDelay, coveredAt: now},
-		sender:        sender{bytesPerSecond: config.EgressBytesPerSecond, busyUntil: longAgo},
+		sender:        sender{bytesPerSecond: getEgressRate(config.Self.Role, config.UplinkBytesPerSecond), busyUntil: longAgo},
 		inbound:       inboundEstimator{loss: initialLoss, sampledAt: now},
 		staleness:     newStalenessTracker(),
 		voter:         voterState{isSource: config.Self.Role == peer.Voter, published: config.Applied},

@@ -43,7 +43,7 @@ type Config struct {
 	// contiguous except after a jump. A failed call is retried.
 	Deliver func(*block.Block) error
 	// These fields are those of CoreConfig.
-	EgressBytesPerSecond int64
+	UplinkBytesPerSecond int64
 	DisablePush          bool
 	Logger               *slog.Logger
 }
@@ -86,7 +86,7 @@ func NewRunner(config Config) *Runner {
 			config.Endpoint.SendDatagrams(to, transport.ChannelGossip, payloads...)
 		},
 		Random:               rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		EgressBytesPerSecond: config.EgressBytesPerSecond, DisablePush: config.DisablePush, Logger: config.Logger,
+		UplinkBytesPerSecond: config.UplinkBytesPerSecond, DisablePush: config.DisablePush, Logger: config.Logger,
 	}, 0)
 	r.config.Logger = r.core.config.Logger
 	r.exportState()

@@ -8,12 +8,6 @@ import (
 )
 
 const (
-	// The default rates of shard bytes leave room for packet headers and other
-	// traffic on links of 200 Mbit/s and 1 Gbit/s. Loopback has no link to fill.
-	defaultReplicaEgress  = 21_000_000
-	defaultVoterEgress    = 80_000_000
-	defaultLoopbackEgress = 300_000_000
-
 	// An idle sender may send pacingBurst of its rate at once, up to
 	// maxBurstBytes, so that an ordinary block is never delayed.
 	pacingBurst   = 5 * time.Millisecond
@@ -31,14 +25,13 @@ const (
 	maxResponseBacklog = 100 * time.Millisecond
 )
 
-func getDefaultEgress(self peer.Info) int64 {
-	switch {
-	case self.Address.Addr().IsLoopback():
-		return defaultLoopbackEgress
-	case self.Role == peer.Voter:
-		return defaultVoterEgress
+// getEgressRate returns the bytes per second of uplink that shards may take. The rest
+// is for packet headers, other traffic and, on a voter, Raft.
+func getEgressRate(role peer.Role, uplink int64) int64 {
+	if role == peer.Voter {
+		return uplink * 64 / 100
 	}
-	return defaultReplicaEgress
+	return uplink * 84 / 100
 }
 
 // transfer is a queued block. It is sent in steps of one group to one peer.

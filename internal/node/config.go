@@ -26,15 +26,8 @@ const (
 	RaftDirectoryName    = "raft"
 )
 
-// Defaults for the zero values of Config.
-const (
-	DefaultLogRetention = 10 * time.Minute
-	// The uplinks are in bytes per second: 200 Mbit/s, 1 Gbit/s, and for a node on
-	// a loopback address, which has no link to fill, 3 Gbit/s.
-	DefaultReplicaUplink = 25_000_000
-	DefaultVoterUplink   = 125_000_000
-	loopbackUplink       = 375_000_000
-)
+// DefaultLogRetention replaces a zero Config.LogRetention.
+const DefaultLogRetention = 10 * time.Minute
 
 // Config configures a Node. The node's name comes from its certificate.
 type Config struct {
@@ -98,24 +91,4 @@ func getDefaultListenAddress(advertised netip.AddrPort) netip.AddrPort {
 	default:
 		return netip.AddrPortFrom(netip.IPv6Unspecified(), advertised.Port())
 	}
-}
-
-func getDefaultUplink(self peer.Info) int {
-	switch {
-	case self.Address.Addr().IsLoopback():
-		return loopbackUplink
-	case self.Role == peer.Voter:
-		return DefaultVoterUplink
-	default:
-		return DefaultReplicaUplink
-	}
-}
-
-// getGossipShare returns the part of uplink for shards. The rest is for packet
-// headers, other traffic and, on a voter, Raft.
-func getGossipShare(role peer.Role, uplink int64) int64 {
-	if role == peer.Voter {
-		return uplink * 64 / 100
-	}
-	return uplink * 84 / 100
 }

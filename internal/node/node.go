@@ -125,7 +125,7 @@ func (n *Node) openReplication() (err error) {
 		return err
 	}
 	n.clones.serveInstanceID(n.endpoint, n.self.Name)
-	uplink, logger := int64(cmp.Or(n.config.UplinkBytesPerSecond, getDefaultUplink(n.self))), n.config.Logger
+	uplink, logger := cmp.Or(int64(n.config.UplinkBytesPerSecond), n.self.GetDefaultUplink()), n.config.Logger
 	n.catchup, err = catchup.NewRunner(catchup.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, ReadIdleTime: catchup.ReadIdleTime,
 		Directory: filepath.Join(n.config.DataDirectory, CatchupDirectoryName), EgressBytesPerSecond: uplink, Logger: logger,
@@ -135,7 +135,7 @@ func (n *Node) openReplication() (err error) {
 	}
 	n.gossip = gossip.NewRunner(gossip.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Log: n.store, Deliver: n.deliverBlock,
-		EgressBytesPerSecond: getGossipShare(n.self.Role, uplink), Logger: logger,
+		UplinkBytesPerSecond: uplink, Logger: logger,
 	})
 	n.membership, err = membership.New(membership.Config{
 		Self: n.self, Endpoint: n.endpoint, Directory: n.config.DataDirectory, OnChange: n.directory.noteMembersChanged, Logger: logger,

@@ -29,6 +29,19 @@ type Info struct {
 	Address       netip.AddrPort `json:"address"`
 }
 
+// GetDefaultUplink returns the assumed capacity of the node's link, in bytes per second.
+func (i Info) GetDefaultUplink() int64 {
+	const bytesPerMegabit = 125_000
+	switch {
+	case i.Address.Addr().IsLoopback(): // There is no link to fill.
+		return 3000 * bytesPerMegabit
+	case i.Role == Voter:
+		return 1000 * bytesPerMegabit
+	default:
+		return 200 * bytesPerMegabit
+	}
+}
+
 // ConsensusAddress returns where the voter at peerAddress receives Raft
 // messages and forwarded writes: the next port.
 func ConsensusAddress(peerAddress netip.AddrPort) netip.AddrPort {
