@@ -17,6 +17,7 @@ type throughputCommand struct {
 	serverFlags
 	Voters    int           `default:"5" help:"Number of voters."`
 	Writers   int           `default:"500" help:"Concurrent writers, each with one put in flight."`
+	Clients   int           `default:"1" help:"Clients that the writers share. A gRPC client is one connection; the others open one for each writer."`
 	Protocol  string        `enum:"http,http-txn,resp,etcd" default:"http" help:"Protocol of the writes to Epilog: ${enum}. http is PUT /v1/kv, and http-txn is POST /v1/txn through Go's HTTP client."`
 	ValueSize int           `default:"700" help:"Bytes in each value."`
 	Duration  time.Duration `default:"10s" help:"How long to write."`
@@ -39,7 +40,7 @@ func (c *throughputCommand) Run(ctx context.Context, registry driver.Registry) e
 		return err
 	}
 	reduceCollections()
-	result, err := host.MeasureThroughput(ctx, config, host.ThroughputOptions{WriterCount: c.Writers, ValueSize: c.ValueSize, Duration: c.Duration})
+	result, err := host.MeasureThroughput(ctx, config, host.ThroughputOptions{WriterCount: c.Writers, ClientCount: c.Clients, ValueSize: c.ValueSize, Duration: c.Duration})
 	if err != nil {
 		return err
 	}

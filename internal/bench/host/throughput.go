@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/bench/dataset"
+	"github.com/hulvane/epilog/internal/bench/driver"
+	"github.com/hulvane/epilog/internal/bench/plan"
 	"github.com/hulvane/epilog/internal/bench/record"
 	"github.com/hulvane/epilog/internal/bench/workload"
 	"github.com/hulvane/epilog/internal/syncutil"
@@ -19,6 +21,8 @@ import (
 // ThroughputOptions describes a closed loop of one-key puts to uniformly random keys.
 type ThroughputOptions struct {
 	WriterCount int
+	// ClientCount clients are shared by the writers. A gRPC client has one connection.
+	ClientCount int
 	ValueSize   int
 	Duration    time.Duration
 }
@@ -37,7 +41,7 @@ type Throughput struct {
 // MeasureThroughput starts the host's nodes, writes to their leader as fast as it
 // acknowledges, and stops them. The plan's windows are not used.
 func MeasureThroughput(ctx context.Context, config Config, options ThroughputOptions) (Throughput, error) {
-	if options.WriterCount < 1 || options.ValueSize < dataset.MinValueSize || options.Duration <= 0 {
+	if min(options.WriterCount, options.ClientCount) < 1 || options.ValueSize < dataset.MinValueSize || options.Duration <= 0 {
 		return Throughput{}, fmt.Errorf("options are %+v, expected positive values and a ValueSize of at least %d", options, dataset.MinValueSize)
 	}
 	if err := Preload(ctx, config); err != nil {
@@ -56,24 +60,42 @@ func MeasureThroughput(ctx context.Context, config Config, options ThroughputOpt
 		return Throughput{}, err
 	}
 
-	loop := closedLoop{ThroughputOptions: options, leader: leader}
+	loop := closedLoop{ThroughputOptions: options, plan: config.Plan}
+	for range options.ClientCount {
+		client := config.System.Connect(leader.node)
+		defer client.Close()
+		loop.clients = append(loop.clients, client)
+	}
+	_, initialIndex, err := leader.client.Read(ctx, nil, 0)
+	if err != nil {
+		return Throughput{}, err
+	}
+	result := loop.runWriters(ctx, runners)
+	_, finalIndex, err := leader.client.Read(ctx, nil, 0)
+	if count := loop.latency.Count(); err == nil && result.Errors.Count == 0 && config.System.GetGuarantees().ExactlyOnce && finalIndex-initialIndex != count {
+		err = fmt.Errorf("%w: %d acknowledged writes moved the index from %d to %d", driver.ErrWrongAnswer, count, initialIndex, finalIndex)
+	}
+	return result, err
+}
+
+func (l *closedLoop) runWriters(ctx context.Context, runners []*nodeRunner) Throughput {
 	initialServerCPU, initialGeneratorCPU := readTotalCPU(runners)
 	start := time.Now()
 	var writers sync.WaitGroup
-	for i := range options.WriterCount {
-		writers.Go(func() { loop.sendWrites(ctx, start, rand.New(rand.NewPCG(config.Plan.Dataset.Seed, uint64(i)))) })
+	for i := range l.WriterCount {
+		writers.Go(func() { l.sendWrites(ctx, start, i) })
 	}
 	writers.Wait()
 	seconds := time.Since(start).Seconds()
 	serverCPU, generatorCPU := readTotalCPU(runners)
 	return Throughput{
-		WritesPerSecond: float64(loop.latency.Count()) / seconds,
-		P50Ms:           loop.latency.GetQuantile(0.5).Seconds() * 1000,
-		P99Ms:           loop.latency.GetQuantile(0.99).Seconds() * 1000,
+		WritesPerSecond: float64(l.latency.Count()) / seconds,
+		P50Ms:           l.latency.GetQuantile(0.5).Seconds() * 1000,
+		P99Ms:           l.latency.GetQuantile(0.99).Seconds() * 1000,
 		ServerCores:     (serverCPU - initialServerCPU).Seconds() / seconds,
 		GeneratorCores:  (generatorCPU - initialGeneratorCPU).Seconds() / seconds,
-		Errors:          loop.errors,
-	}, ctx.Err()
+		Errors:          l.errors,
+	}
 }
 
 func readTotalCPU(runners []*nodeRunner) (servers, generator time.Duration) {
@@ -104,7 +126,8 @@ func waitForLeader(ctx context.Context, runners []*nodeRunner) (*nodeRunner, err
 
 type closedLoop struct {
 	ThroughputOptions
-	leader      *nodeRunner
+	plan        *plan.Plan
+	clients     []driver.Client
 	lastVersion atomic.Uint64
 
 	mutex   sync.Mutex
@@ -112,22 +135,25 @@ type closedLoop struct {
 	errors  record.Messages
 }
 
-func (l *closedLoop) sendWrites(ctx context.Context, start time.Time, random *rand.Rand) {
+func (l *closedLoop) sendWrites(ctx context.Context, start time.Time, writerIndex int) {
 	const keyCount = 1_000_000
-	p := l.leader.Plan
+	client, random := l.clients[writerIndex%len(l.clients)], rand.New(rand.NewPCG(l.plan.Dataset.Seed, uint64(writerIndex)))
+	ctx, cancel := context.WithTimeout(ctx, l.Duration+writeAttemptTimeout)
+	defer cancel()
+	var latency record.Histogram
 	for time.Since(start) < l.Duration && ctx.Err() == nil {
 		change := workload.Change{Key: dataset.NewKeyID(random.Uint64N(keyCount), dataset.Inserted), ValueSize: l.ValueSize}
 		transaction := workload.Transaction{Version: l.lastVersion.Add(1), Changes: []workload.Change{change}}
 		sentAt := time.Now()
-		attemptContext, cancel := context.WithTimeout(ctx, writeAttemptTimeout)
-		_, err := l.leader.client.Write(attemptContext, formatRequestID(p, transaction), BuildOps(p.Dataset, transaction))
-		cancel()
-		l.mutex.Lock()
-		if err != nil {
-			l.errors.Addf("%v", err)
+		if _, err := client.Write(ctx, formatRequestID(l.plan, transaction), BuildOps(l.plan.Dataset, transaction)); err == nil {
+			latency.AddDuration(time.Since(sentAt), 1)
 		} else {
-			l.latency.AddDuration(time.Since(sentAt), 1)
+			l.mutex.Lock()
+			l.errors.Addf("%v", err)
+			l.mutex.Unlock()
 		}
-		l.mutex.Unlock()
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.latency.Merge(latency)
 }
