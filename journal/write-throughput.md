@@ -18,6 +18,16 @@ machine, where a synced write takes 0.25 ms. Runs alternate. Only the HTTP write
 
 The last row was taken with the reply goroutine described below.
 
+At `d633af8`, where HTTP is measured with `PUT` and a cheaper generator. The machine was not idle in the third round:
+
+| | Writes/s | Ratio of medians |
+|---|---|---|
+| etcd | 23,898, 24,196, 21,374 | |
+| `http` | 41,883, 45,965, 37,227 | 1.8 |
+| `http-txn` | 39,008, 41,745, 33,309 | 1.6 |
+| `resp` | 55,549, 57,025, 33,085 | 2.3 |
+| `etcd` | 35,209, 33,846, 29,705 | 1.4 |
+
 ## Changes
 
 Each line is over HTTP, and adds to the one above. The two tables are from different machines of the same kind.
