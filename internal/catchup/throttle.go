@@ -14,6 +14,9 @@ const (
 	throttleInterval = 250 * time.Millisecond
 	// minThrottledBytesPerSecond takes under a tenth of a core, and exceeds the reference log rate.
 	minThrottledBytesPerSecond = 1 << 20
+	// After throttleResetDelay without a request, a source starts again at the least rate.
+	// What it admits at full rate before one sample would overload a small host for seconds.
+	throttleResetDelay = 5 * time.Second
 	// A step down outweighs a step up, so that an overload is brief.
 	throttleDecrease, throttleIncrease = 0.6, 1.2
 	// Reading chunkBytesPerSentByte bytes of a chunk costs about as much CPU as sending one.
@@ -22,7 +25,7 @@ const (
 
 // throttle adapts a source's rate to the idle CPU of its host. It performs no I/O.
 type throttle struct {
-	// bytesPerSecond is zero until the host is first short of CPU.
+	// bytesPerSecond is zero, which means unlimited, if the idle time is unknown.
 	bytesPerSecond float64
 	// chargedBytes counts from sampledAt, when the host had been idle for idleTime.
 	chargedBytes        float64
@@ -36,16 +39,15 @@ func (t *throttle) updateRate(now, idleTime time.Duration) {
 	if !t.isSampleDue(now) {
 		return
 	}
-	elapsed := now - t.sampledAt
-	if t.idleTime == 0 || idleTime == 0 || float64(idleTime-t.idleTime) >= minIdleCores*float64(elapsed) {
-		if t.bytesPerSecond > 0 {
-			t.bytesPerSecond *= math.Pow(throttleIncrease, float64(elapsed)/float64(throttleInterval))
-		}
-	} else {
-		rate := t.chargedBytes / elapsed.Seconds()
-		if t.bytesPerSecond > 0 {
-			rate = min(rate, t.bytesPerSecond)
-		}
+	switch elapsed := now - t.sampledAt; {
+	case idleTime == 0:
+		t.bytesPerSecond = 0
+	case t.idleTime == 0 || elapsed > throttleResetDelay:
+		t.bytesPerSecond = minThrottledBytesPerSecond
+	case float64(idleTime-t.idleTime) >= minIdleCores*float64(elapsed):
+		t.bytesPerSecond *= math.Pow(throttleIncrease, float64(elapsed)/float64(throttleInterval))
+	default:
+		rate := min(t.chargedBytes/elapsed.Seconds(), t.bytesPerSecond)
 		t.bytesPerSecond = max(throttleDecrease*rate, minThrottledBytesPerSecond)
 	}
 	t.chargedBytes, t.sampledAt, t.idleTime = 0, now, idleTime

@@ -39,3 +39,32 @@ func TestSourceLeavesIdleCPU(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleSourceStartsAtTheLeastRate(t *testing.T) {
+	const responseSize = 100_000
+	source := newAdmission(peer.Replica, 25e6)
+	admitResponses := func(now time.Duration) (size int) {
+		source.throttle.updateRate(now, 3*now)
+		for {
+			if _, admitted := source.AdmitTransfer(now, "receiver"); !admitted {
+				return size
+			}
+			source.PaceTransfer(now, responseSize)
+			source.ReleaseTransfer()
+			size += responseSize
+		}
+	}
+	maxInitialSize := int(minThrottledBytesPerSecond*maxPacingDelay.Seconds()) + responseSize
+	for _, start := range []time.Duration{time.Minute, 2 * time.Minute} {
+		if size := admitResponses(start); size > maxInitialSize {
+			t.Errorf("admitted %d bytes at %v, expected at most %d", size, start, maxInitialSize)
+		}
+		lastSize := 0
+		for now := start; now < start+5*time.Second; now += throttleInterval {
+			lastSize = admitResponses(now)
+		}
+		if rate := float64(lastSize) / throttleInterval.Seconds(); rate < 20e6 {
+			t.Errorf("served %.0f bytes/s 5 s after %v, expected the full rate", rate, start)
+		}
+	}
+}

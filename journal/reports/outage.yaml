@@ -4,4 +4,4 @@
     {action: kill, duration: 41m20s, regions: [japan, singapore], count: 12}]}
 - {name: outage, duration: 27m}
 - {name: replica-and-voter, duration: 80s}
-- {name: twelve-replicas, duration: 4m30s}
+- {name: twelve-replicas, duration: 4m}
