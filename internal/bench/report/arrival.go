@@ -18,6 +18,8 @@ type regionArrivals struct {
 	name     string
 	replicas []*node
 	eligible []time.Duration
+	// lastReplicas holds the replica of each time in eligible.
+	lastReplicas []*node
 	// undisturbed omits the replicas that any fault touches in the transaction's window.
 	undisturbed []time.Duration
 }
@@ -37,6 +39,7 @@ func (a *analysis) computeArrivals() {
 	for _, region := range a.regions {
 		workers.Go(func() {
 			region.eligible = make([]time.Duration, len(a.history.committed))
+			region.lastReplicas = make([]*node, len(a.history.committed))
 			region.undisturbed = make([]time.Duration, len(a.history.committed))
 			for _, replica := range region.replicas {
 				a.addReplica(region, replica)
@@ -61,7 +64,9 @@ func (a *analysis) addReplica(region *regionArrivals, replica *node) {
 			arrival = progress[0].At
 		}
 		arrival = replica.applyEligibility(t.ScheduledAt, arrival)
-		region.eligible[rank] = max(region.eligible[rank], arrival)
+		if arrival > region.eligible[rank] {
+			region.eligible[rank], region.lastReplicas[rank] = arrival, replica
+		}
 		if !isDisturbed[t.windowIndex] {
 			region.undisturbed[rank] = max(region.undisturbed[rank], arrival)
 		}

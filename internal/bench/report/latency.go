@@ -2,6 +2,7 @@ package report
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -21,6 +22,8 @@ type Latency struct {
 	LaterThan1s  int            `json:"later_than_1s"`
 	LaterThan3s  int            `json:"later_than_3s"`
 	LateReplicas map[string]int `json:"late_replicas,omitempty"`
+	// TailHosts counts the commits at or above the p99 by the host of their last replica.
+	TailHosts map[string]int `json:"tail_hosts,omitempty"`
 	// Worst10s is the 10 s period with the highest p99.
 	Worst10s            Distribution `json:"worst_10s"`
 	Worst10sStartSecond int          `json:"worst_10s_start_second"`
@@ -66,6 +69,7 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 		BySize:         a.summarizeSizes(transactions),
 	}
 	latency.LaterThan1s, latency.LaterThan3s = countAbove(fleet, time.Second), countAbove(fleet, freshnessLimit)
+	latency.TailHosts = a.countTailHosts(transactions, time.Duration(latency.PublishToFleet.P99))
 	for _, i := range windowIndexes {
 		latency.WriteGap = max(latency.WriteGap, Milliseconds(a.writeGaps[i]))
 	}
@@ -85,6 +89,17 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 		}
 	}
 	return latency
+}
+
+func (a *analysis) countTailHosts(transactions []*transaction, minLatency time.Duration) map[string]int {
+	counts := map[string]int{}
+	for _, t := range transactions {
+		if arrival := a.getFleetArrival(t); t.isCommitted() && arrival != 0 && getElapsed(t.ScheduledAt, arrival) >= minLatency {
+			i := slices.IndexFunc(a.regions, func(region *regionArrivals) bool { return region.eligible[t.rank] == arrival })
+			counts[fmt.Sprint("host ", a.regions[i].lastReplicas[t.rank].HostIndex)]++
+		}
+	}
+	return counts
 }
 
 func countAbove(sorted []time.Duration, limit time.Duration) int {

@@ -77,14 +77,21 @@ func (r *Report) drawAxes(p *plot) {
 		p.drawLine(plotLeft, p.getY(tick), plotRight, p.getY(tick), "#e4e4e4")
 		p.drawText(plotLeft-8, p.getY(tick)+4, `text-anchor="end"`, tick.String())
 	}
-	for i, window := range r.plan.Windows[1:] {
-		// Labels alternate between two rows so that those of short windows do not collide.
-		x, offset := p.getX(window.Start), float64(i%2)*14
-		p.drawLine(x, plotTop-14-offset, x, plotBottom+4+offset, "#bbbbbb")
-		p.drawText(x+3, plotTop-4-offset, "", window.Name)
-		p.drawText(x, plotBottom+18+offset, `text-anchor="middle"`, window.Start.String())
+	const lineHeight, maxTimeLabels = 12, 12
+	for _, window := range r.plan.Windows[1:] {
+		x := p.getX(window.Start)
+		p.drawLine(x, plotTop, x, plotBottom, "#bbbbbb")
+		if window.End() == p.end || p.getX(window.End())-x >= lineHeight {
+			p.drawText(0, 0, fmt.Sprintf(`transform="translate(%.1f %.1f) rotate(90)"`, x+3, plotTop-24), window.Name)
+		}
 	}
-	p.drawText(plotRight, plotBottom+18, `text-anchor="end"`, p.end.String())
+	step := 15 * time.Second
+	for p.end-p.start > maxTimeLabels*step {
+		step *= 2
+	}
+	for at := p.start.Truncate(step) + step; at <= p.end; at += step {
+		p.drawText(p.getX(at), plotBottom+18, `text-anchor="middle"`, at.String())
+	}
 }
 
 // chooseTicks returns the 1-2-5 steps that enclose the finite latencies.

@@ -161,6 +161,15 @@ func TestEligibility(t *testing.T) {
 	}
 }
 
+func TestTailIsAttributedToTheStalledHost(t *testing.T) {
+	run := newFakeRun(t)
+	run.stallReplica(10, 12)
+	report, text := run.buildReport(t)
+	if hosts := report.Total.TailHosts; len(hosts) != 1 || hosts["host 1"] < report.Total.PublishToFleet.Count/100 {
+		t.Errorf("expected 1%% of the commits at host 1 in:\n%s", text)
+	}
+}
+
 func TestViolationsAreReported(t *testing.T) {
 	for expected, change := range map[string]func(*fakeRun){
 		"both acknowledged at index": func(r *fakeRun) { r.writer.Outcomes[9].Index++ },
