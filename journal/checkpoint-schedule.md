@@ -35,4 +35,4 @@ in any part of Apply.
 ## Result
 
 On 67 replicas, six to a host, with the jitter cut to 30 s so that most of a host's checkpoints overlap, p99 was 301 ms against 216
-without a checkpoint. [full-fleet.md](full-fleet.md) has the fleet's figure, which includes other changes.
+without a checkpoint. [full-fleet-second-run.md](full-fleet-second-run.md) has the fleet's figure, which includes other changes.
