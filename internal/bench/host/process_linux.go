@@ -38,19 +38,20 @@ func readProcessFields(pid int, fileName string) []int64 {
 	return parseFields(text[bytes.LastIndexByte(text, ')')+1:])
 }
 
-// readMachineTicks returns the time of all cores since boot.
-func readMachineTicks() (idle, total int64) {
+// ReadMachineTicks returns the time of all cores since boot. steal is the time that
+// they waited for a hypervisor.
+func ReadMachineTicks() (idle, steal, total int64) {
 	const idleField, ioWaitField, stealField = 4, 5, 8
 	text, _ := os.ReadFile("/proc/stat")
 	line, _, _ := bytes.Cut(text, []byte{'\n'})
 	fields := parseFields(line)
 	if len(fields) <= stealField {
-		return 0, 0
+		return 0, 0, 0
 	}
 	for _, ticks := range fields[:stealField+1] {
 		total += ticks
 	}
-	return fields[idleField] + fields[ioWaitField], total
+	return fields[idleField] + fields[ioWaitField], fields[stealField], total
 }
 
 // parseFields returns 0 for a field that is not a number.

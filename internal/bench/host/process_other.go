@@ -9,4 +9,5 @@ func NewChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Set
 
 func readProcessUsage(int) processUsage { return processUsage{} }
 
-func readMachineTicks() (idle, total int64) { return 0, 0 }
+// ReadMachineTicks returns zeros: only Linux is supported.
+func ReadMachineTicks() (idle, steal, total int64) { return 0, 0, 0 }

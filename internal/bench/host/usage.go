@@ -97,9 +97,9 @@ func (r *nodeRunner) getStatus(ctx context.Context) (driver.Status, error) {
 // measureMachineLoad returns how busy the machine's cores were in each window, in percent.
 func measureMachineLoad(ctx context.Context, windows []plan.Window, clock timeline) (percents []int) {
 	for _, window := range windows {
-		initialIdle, initialTotal := readMachineTicks()
+		initialIdle, _, initialTotal := ReadMachineTicks()
 		clock.sleepUntil(ctx, window.End())
-		idle, total := readMachineTicks()
+		idle, _, total := ReadMachineTicks()
 		elapsed := total - initialTotal
 		percents = append(percents, int(100*(elapsed-idle+initialIdle)/max(1, elapsed)))
 	}

@@ -21,7 +21,9 @@ type sample struct {
 	latency record.Histogram
 	// generatorCores is the CPU use of this process, which includes the writer.
 	serverCores, generatorCores float64
-	note                        string
+	// stealPercent is the share of the machine's busy time that it waited for a hypervisor.
+	stealPercent int64
+	note         string
 }
 
 type rowKey struct {
@@ -61,31 +63,34 @@ func (s *sample) formatResult() string {
 func (r *results) print(output io.Writer) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "case\tsystem\tcores\tkeys/s by round\tp50/p99/p99.9 ms\tworst round's p99\tserver/generator cores")
+	fmt.Fprintln(table, "case\tsystem\tcores\tkeys/s by round\tp50/p99/p99.9 ms\tp99 by round\tsteal % by round\tserver/generator cores")
 	for _, key := range r.rows {
-		var rounds, notes []string
+		var rounds, p99s, steals, notes []string
 		var latency record.Histogram
 		var serverCores, generatorCores float64
-		var worstP99 time.Duration
 		samples := r.samples[key]
 		for _, round := range samples {
 			rounds, notes = append(rounds, round.formatResult()), append(notes, round.note)
 			latency.Merge(round.latency)
-			worstP99 = max(worstP99, round.latency.GetQuantile(0.99))
+			p99s, steals = append(p99s, formatQuantiles(round.latency, 0.99)), append(steals, fmt.Sprint(round.stealPercent))
 			serverCores += round.serverCores / float64(len(samples))
 			generatorCores += round.generatorCores / float64(len(samples))
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%.2f\t%.2f/%.1f\t%s\n", key.caseName, key.system, key.coreCount,
-			strings.Join(rounds, " "), formatQuantiles(latency), worstP99.Seconds()*1000, serverCores, generatorCores, strings.Join(slices.Compact(notes), "; "))
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\t%s\t%.2f/%.1f\t%s\n", key.caseName, key.system, key.coreCount,
+			strings.Join(rounds, " "), formatQuantiles(latency, 0.5, 0.99, 0.999), strings.Join(p99s, " "), strings.Join(steals, " "),
+			serverCores, generatorCores, strings.Join(slices.Compact(notes), "; "))
 	}
 }
 
-func formatQuantiles(latency record.Histogram) string {
+func formatQuantiles(latency record.Histogram, quantiles ...float64) string {
 	if latency.Count() == 0 {
 		return "-"
 	}
-	getMilliseconds := func(quantile float64) float64 { return latency.GetQuantile(quantile).Seconds() * 1000 }
-	return fmt.Sprintf("%.2f/%.2f/%.2f", getMilliseconds(0.5), getMilliseconds(0.99), getMilliseconds(0.999))
+	var milliseconds []string
+	for _, quantile := range quantiles {
+		milliseconds = append(milliseconds, fmt.Sprintf("%.2f", latency.GetQuantile(quantile).Seconds()*1000))
+	}
+	return strings.Join(milliseconds, "/")
 }
 
 func (s *sample) merge(other sample) {
