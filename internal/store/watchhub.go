@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"maps"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -28,9 +29,10 @@ type watchHub struct {
 	// subscriptions is keyed by the length, then the bytes, of their prefix.
 	subscriptions map[int]map[string]map[rangeID]*subscription
 	// Each waiter wakes the next once it runs. Waking 10,000 at once would put replication
-	// behind all of them in Go's run queue. Invariant: wakeQueue is empty if lastWoken is nil.
-	wakeQueue []*waiter
-	lastWoken *waiter
+	// behind all of them in Go's run queue. wokenCount waiters have been woken and have not
+	// run. Invariant: wakeQueue is empty if wokenCount is below maxWokenCount.
+	wakeQueue                 []waiter
+	wokenCount, maxWokenCount int
 }
 
 type rangeID struct{ start, end string }
@@ -55,14 +57,11 @@ type subscription struct {
 	// hub.position that may change keys.
 	startSequence uint64
 	matches       []blockMatch
-	waiters       map[*waiter]struct{}
+	waiters       map[waiter]struct{}
 }
 
-// waiter is one call of waitForMatch.
-type waiter struct {
-	woken       chan struct{}
-	hasReturned bool
-}
+// waiter is closed to wake one call of waitForMatch.
+type waiter chan struct{}
 
 // blockMatch is a block's sequence and the index of its predecessor.
 type blockMatch struct{ sequence, previousIndex uint64 }
@@ -75,6 +74,7 @@ func (g *generation) addWatcher(keys kv.Range) *subscription {
 	defer h.mutex.Unlock()
 	if !h.isRunning {
 		h.isRunning, h.position, h.subscriptions = true, g.view.Load().position, map[int]map[string]map[rangeID]*subscription{}
+		h.maxWokenCount = max(1, runtime.GOMAXPROCS(0)/2) // The other processors stay free for apply and reads.
 		go g.runHub()
 	}
 	if h.subscriptions[len(prefix)] == nil {
@@ -85,7 +85,7 @@ func (g *generation) addWatcher(keys kv.Range) *subscription {
 		groups[prefix] = map[rangeID]*subscription{}
 	}
 	if groups[prefix][id] == nil {
-		groups[prefix][id] = &subscription{hub: h, id: id, keys: keys, startSequence: h.position.Sequence, waiters: map[*waiter]struct{}{}}
+		groups[prefix][id] = &subscription{hub: h, id: id, keys: keys, startSequence: h.position.Sequence, waiters: map[waiter]struct{}{}}
 	}
 	groups[prefix][id].watcherCount++
 	return groups[prefix][id]
@@ -137,20 +137,25 @@ func (s *subscription) waitForMatch(ctx context.Context, sequence uint64, closed
 	if sequence < s.startSequence || s.findNextMatch(sequence) < len(s.matches) {
 		return
 	}
-	w := &waiter{woken: make(chan struct{})}
+	w := make(waiter)
 	s.waiters[w] = struct{}{}
 	h.mutex.Unlock()
 	select {
-	case <-w.woken:
+	case <-w:
 	case <-time.After(progressInterval):
 	case <-ctx.Done():
 	case <-closed:
 	}
 	h.mutex.Lock()
-	delete(s.waiters, w)
-	if w.hasReturned = true; h.lastWoken == w {
-		h.wakeNextWaiter()
+	if _, isUnmatched := s.waiters[w]; isUnmatched {
+		delete(s.waiters, w)
+		return
 	}
+	h.mutex.Unlock()
+	<-w // Under overload every timeout expires, and must not let w overtake wakeQueue.
+	h.mutex.Lock()
+	h.wokenCount--
+	h.wakeQueuedWaiters()
 }
 
 // addMatch records the block after hub.position, once.
@@ -170,17 +175,14 @@ func (s *subscription) addMatch() {
 func (s *subscription) wakeWatchers() {
 	h := s.hub
 	h.wakeQueue = slices.AppendSeq(h.wakeQueue, maps.Keys(s.waiters))
-	if clear(s.waiters); h.lastWoken == nil {
-		h.wakeNextWaiter()
-	}
+	clear(s.waiters)
+	h.wakeQueuedWaiters()
 }
 
-func (h *watchHub) wakeNextWaiter() {
-	for h.lastWoken = nil; h.lastWoken == nil && len(h.wakeQueue) > 0; h.wakeQueue = h.wakeQueue[1:] {
-		if next := h.wakeQueue[0]; !next.hasReturned {
-			h.lastWoken = next
-			close(next.woken)
-		}
+func (h *watchHub) wakeQueuedWaiters() {
+	for ; h.wokenCount < h.maxWokenCount && len(h.wakeQueue) > 0; h.wakeQueue = h.wakeQueue[1:] {
+		h.wokenCount++
+		close(h.wakeQueue[0])
 	}
 }
 
