@@ -50,7 +50,7 @@ func (b *benchmark) measureEmbedded(ctx context.Context) error {
 		return err
 	}
 	defer embedded.Close()
-	if err = pinSelf(ctx, cpuSet{b.generatorCPUs.first, coreCount}); err == nil {
+	if err = cmp.Or(targets[0].loadPageCache(targets[0].getSpareNode()), pinSelf(ctx, cpuSet{b.generatorCPUs.first, coreCount})); err == nil {
 		// The readers never block, so replication and the writer need processors of their own.
 		runtime.GOMAXPROCS(coreCount + 2)
 		_, err = measureEmbeddedReads(embedded, coreCount, embeddedCase{keys: uniform})(ctx, targets[0]) // The warm-up.

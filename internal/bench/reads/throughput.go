@@ -2,11 +2,18 @@ package reads
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/hulvane/epilog/internal/bench/plan"
 )
 
 const (
@@ -80,10 +87,10 @@ func (b *benchmark) measureRestarts(ctx context.Context, coreCount int) error {
 func assignCores(ctx context.Context, targets []*target, coreCount int) error {
 	var restarts errgroup.Group
 	for _, measured := range targets {
-		if measured.warmCoreCount == coreCount {
-			continue
-		}
 		restarts.Go(func() error {
+			if measured.warmCoreCount == coreCount {
+				return measured.loadPageCache(measured.replica)
+			}
 			_, err := measured.restartReplica(ctx, coreCount)
 			if measured.warmCoreCount = coreCount; err != nil {
 				return err
@@ -99,8 +106,30 @@ func (t *target) warmUp(ctx context.Context) error {
 	if t.Plan.System == Etcd {
 		connect = connectForShortScans
 	}
-	_, err := loopClients(pipelinedClientCount, uniform, connect)(ctx, t)
+	err := t.loadPageCache(t.replica)
+	if err == nil {
+		_, err = loopClients(pipelinedClientCount, uniform, connect)(ctx, t)
+	}
 	return err
+}
+
+// loadPageCache reads the files of node. Some hosts evict pages that were idle during
+// other cases, even with free memory.
+func (t *target) loadPageCache(node plan.Node) error {
+	buffer := make([]byte, 1<<20)
+	return filepath.WalkDir(t.GetDataDirectory(node), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			var file *os.File
+			for file, err = os.Open(path); err == nil; {
+				_, err = file.Read(buffer)
+			}
+			file.Close()
+		}
+		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) { // The node removes obsolete files.
+			return nil
+		}
+		return err
+	})
 }
 
 // exchangeFunc sends one request or pipeline, and verifies the answer.
