@@ -6,37 +6,19 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/google/renameio/v2"
-
-	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // WriteFileAtomic durably replaces path: after a crash it holds either its old
 // content or data.
 func WriteFileAtomic(path string, data []byte, mode os.FileMode) error {
-	if err := replaceFile(path, data, mode); err != nil {
+	directory := filepath.Dir(path)
+	err := renameio.WriteFile(path, data, mode, renameio.WithTempDir(directory), renameio.WithStaticPermissions(mode))
+	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	return SyncDirectory(filepath.Dir(path))
-}
-
-// replaceFile writes in pieces: one write of megabytes can hold a CPU for over 10 ms.
-func replaceFile(path string, data []byte, mode os.FileMode) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(mode))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }()
-	var yielder syncutil.Yielder
-	for piece := range slices.Chunk(data, syncutil.YieldChunkSize) {
-		yielder.Yield()
-		if _, err := file.Write(piece); err != nil {
-			return err
-		}
-	}
-	return file.CloseAtomicallyReplace()
+	return SyncDirectory(directory)
 }
 
 // SyncDirectory makes the creations, renames and removals in path durable.

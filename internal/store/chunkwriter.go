@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"iter"
 	"os"
-	"slices"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
-	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 // chunkWriter cuts items, ordered by space and key, into durable chunk files.
@@ -24,7 +22,6 @@ type chunkWriter struct {
 
 	builder chunk.Builder
 	pending ChunkInfo // Describes the items in builder.
-	yielder syncutil.Yielder
 }
 
 func (w *chunkWriter) addItem(space kv.Space, item *kv.Item) error {
@@ -36,7 +33,6 @@ func (w *chunkWriter) addItem(space kv.Space, item *kv.Item) error {
 	w.pending.Space, w.pending.LastKey = space, append(w.pending.LastKey[:0], item.Key...)
 	w.pending.HasExpiry = w.pending.HasExpiry || item.ExpiresAt != 0
 	w.pending.ItemCount++
-	w.yielder.Yield()
 	if w.builder.Add(item) {
 		return w.flushChunk()
 	}
@@ -48,13 +44,7 @@ func (w *chunkWriter) flushChunk() error {
 		return nil
 	}
 	info, data := w.pending, w.builder.Finish()
-	hash := sha256.New()
-	for piece := range slices.Chunk(data, syncutil.YieldChunkSize) {
-		w.yielder.Yield()
-		hash.Write(piece)
-	}
-	info.Hash, info.Size = block.Hash(hash.Sum(nil)), len(data)
-	w.pending, w.yielder = ChunkInfo{}, syncutil.Yielder{}
+	info.Hash, info.Size, w.pending = sha256.Sum256(data), len(data), ChunkInfo{}
 	if err := w.disk.writeFile(getChunkPath(w.directory, info.Hash), data); err != nil {
 		return err
 	}

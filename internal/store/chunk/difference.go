@@ -6,7 +6,6 @@ import (
 	"iter"
 
 	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/wire"
 )
 
@@ -30,9 +29,7 @@ func (r *Reader) AppendDifference(buffer []byte, baseIndex uint64) ([]byte, erro
 	var omittedCount uint64
 	start, tags := len(buffer), []byte(nil)
 	buffer = littleEndian.AppendUint32(buffer, 0)
-	var yielder syncutil.Yielder
 	for ordinal := range r.ItemCount() {
-		yielder.Yield()
 		if err := r.ReadRecord(ordinal, &record); err != nil {
 			return nil, err
 		}

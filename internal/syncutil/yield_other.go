@@ -1,7 +1,0 @@
-//go:build !linux
-
-package syncutil
-
-import "runtime"
-
-func yieldThread() { runtime.Gosched() }
