@@ -1,5 +1,7 @@
 # The read path, beside Valkey and etcd
 
+[reports/reads.txt](reports/reads.txt) has newer runs than those below.
+
 ## Method
 
 Commit 8645abb on one virtual machine (AMD EPYC, 32 vCPUs), over loopback without TLS. 4M keys and 3 GB, with 3,000 changes/s
