@@ -34,6 +34,7 @@ type connection struct {
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
 	flushRequests chan struct{}
+	queued        responseQueue
 
 	// mutex guards the fields below, the framer's writing half, and every stream. It is
 	// held while writing to the socket, so a client that does not read is not read from.

@@ -55,6 +55,7 @@ func (c *connection) runFlusher() {
 	for {
 		select {
 		case <-c.flushRequests:
+			c.writeQueuedResponses()
 			c.flushOutput()
 		case <-c.ctx.Done():
 			return

@@ -95,6 +95,7 @@ func (s *Server) ServeConnection(draining context.Context, socket net.Conn) {
 	}
 	c.close(err)
 	c.goroutines.Wait()
+	c.writeQueuedResponses() // Releases the reservations of those that runFlusher left.
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {

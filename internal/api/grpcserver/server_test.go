@@ -56,7 +56,9 @@ func echoStream(_ any, stream grpc.ServerStream) (err error) {
 }
 
 var echoServer = Server{
-	Methods: map[string]*Method{"/echo/Unary": {Unary: echoUnary, Inline: echoInline}, "/echo/Stream": {Stream: echoStream}},
+	Methods: map[string]*Method{
+		"/echo/Unary": {Unary: echoUnary, Inline: echoInline}, "/echo/Handler": {Unary: echoUnary}, "/echo/Stream": {Stream: echoStream},
+	},
 	Unknown: Method{Stream: func(any, grpc.ServerStream) error { return status.Error(codes.Unimplemented, failureMessage) }},
 }
 
@@ -126,7 +128,7 @@ func TestConcurrentCallsShareTheWindows(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 2))
 		var group errgroup.Group
 		for range 3 * maxStreams {
-			path, size := []string{"/echo/Unary", "/echo/Stream"}[random.IntN(2)], random.IntN(1<<random.IntN(18))
+			path, size := []string{"/echo/Unary", "/echo/Handler", "/echo/Stream"}[random.IntN(3)], random.IntN(1<<random.IntN(18))
 			group.Go(func() error { return callEcho(t.Context(), client, path, size) })
 		}
 		requireSuccess(t, group.Wait())

@@ -19,7 +19,7 @@ var errStreamClosed = status.Error(codes.Canceled, "the stream is closed")
 
 // stream is one call. It implements the methods of grpc.ServerStream and
 // grpc.ServerTransportStream that are defined here. Exported methods lock the
-// connection's mutex, and the others require it.
+// connection's mutex, and the others require it unless they say otherwise.
 type stream struct {
 	grpc.ServerStream // Always nil.
 
@@ -98,42 +98,44 @@ func (s *stream) answerInline(input []byte) (isAnswered bool) {
 	}
 	response, header := s.method.Inline(s.requestHeader, request, s.connection.inlineBuffer[:0])
 	// This goroutine receives the window updates, so it must not wait for one.
-	if response == nil || prefixSize+len(response) > s.getSendWindow() {
+	if response == nil || !s.tryWriteResponse(response, header) {
 		return false
 	}
 	s.connection.inlineBuffer = response
-	s.encodeHeader(header)
-	s.writeHeaderBlock(false)
-	s.sendStatus(s.writeMessage(response))
+	s.sendStatus(nil)
 	return true
 }
 
 func (s *stream) startHandler() {
-	c, incoming := s.connection, make(metadata.MD, len(s.requestHeader))
+	c := s.connection
+	s.ctx, s.cancel = context.WithCancel(c.ctx)
+	if s.isHandlerRunning = true; s.method.Stream != nil {
+		c.goroutines.Go(func() {
+			s.addContextValues()
+			s.finishHandler(s.method.Stream(nil, s))
+		})
+		return
+	}
+	request, err := s.consumeMessage() // The input has ended or is invalid, so this does not wait.
+	c.goroutines.Go(func() { s.runUnary(request, err) })
+}
+
+// addContextValues runs on the handler's goroutine, without the mutex.
+func (s *stream) addContextValues() {
+	incoming := make(metadata.MD, len(s.requestHeader))
 	for _, field := range s.requestHeader {
 		incoming[field.Name] = append(incoming[field.Name], field.Value)
 	}
-	s.ctx, s.cancel = context.WithCancel(grpc.NewContextWithServerTransportStream(metadata.NewIncomingContext(c.ctx, incoming), transportStream{s}))
-	s.isHandlerRunning = true
-	c.goroutines.Go(func() {
-		err := runMethod(s.method, s)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		s.isHandlerRunning = false
-		s.sendStatus(err)
-		c.requestFlush()
-	})
+	s.ctx = grpc.NewContextWithServerTransportStream(metadata.NewIncomingContext(s.ctx, incoming), transportStream{s})
 }
 
-func runMethod(method *Method, call grpc.ServerStream) error {
-	if method.Stream != nil {
-		return method.Stream(nil, call)
-	}
-	response, err := method.Unary(nil, call.Context(), call.RecvMsg, nil)
-	if err != nil {
-		return err
-	}
-	return call.SendMsg(response)
+// finishHandler locks the mutex and ends the call with err.
+func (s *stream) finishHandler(err error) {
+	s.connection.mutex.Lock()
+	defer s.connection.mutex.Unlock()
+	s.isHandlerRunning = false
+	s.sendStatus(err)
+	s.connection.requestFlush()
 }
 
 func (s *stream) Context() context.Context { return s.ctx }
@@ -164,8 +166,13 @@ func (s *stream) RecvMsg(target any) error {
 	if err != nil {
 		return err
 	}
+	return decodeMessage(message, target, func(overhead int) error { return s.reserveDecoded(len(message), overhead) })
+}
+
+// decodeMessage first passes the memory that decoding adds to reserve.
+func decodeMessage(message []byte, target any, reserve func(overhead int) error) error {
 	decoded := target.(proto.Message)
-	if err := s.reserveDecoded(len(message), countMessages(message, decoded.ProtoReflect().Descriptor(), 0)); err != nil {
+	if err := reserve(MessageOverhead * countMessages(message, decoded.ProtoReflect().Descriptor(), 0)); err != nil {
 		return err
 	}
 	if err := (proto.UnmarshalOptions{RecursionLimit: maxMessageDepth}).Unmarshal(message, decoded); err != nil {
@@ -176,7 +183,7 @@ func (s *stream) RecvMsg(target any) error {
 
 // reserveDecoded replaces the reservation of the previous request. That of the
 // consumed input now covers the decoded bytes.
-func (s *stream) reserveDecoded(size, messageCount int) error {
+func (s *stream) reserveDecoded(size, overhead int) error {
 	s.connection.mutex.Lock()
 	defer s.connection.mutex.Unlock()
 	if s.isClosed {
@@ -184,9 +191,9 @@ func (s *stream) reserveDecoded(size, messageCount int) error {
 	}
 	s.reservation.shrink(s.decodedSize)
 	s.decodedSize, s.wasInputIncomplete = prefixSize+size, false
-	err := s.reservation.Grow(messageCount * MessageOverhead)
+	err := s.reservation.Grow(overhead)
 	if err == nil {
-		s.decodedSize += messageCount * MessageOverhead
+		s.decodedSize += overhead
 	}
 	return err
 }
@@ -216,13 +223,22 @@ func (s *stream) consumeMessage() ([]byte, error) {
 	return nil, errStreamClosed
 }
 
+func encodeMessage(message any) (Encoded, error) {
+	if encoded, isEncoded := message.(Encoded); isEncoded {
+		return encoded, nil
+	}
+	encoded, err := proto.Marshal(message.(proto.Message))
+	if err != nil {
+		return nil, status.Errorf(codes.Internal, "encode the response: %v", err)
+	}
+	return encoded, nil
+}
+
 // SendMsg sends a proto.Message or an Encoded. It must not be called concurrently.
-func (s *stream) SendMsg(message any) (err error) {
-	encoded, isEncoded := message.(Encoded)
-	if !isEncoded {
-		if encoded, err = proto.Marshal(message.(proto.Message)); err != nil {
-			return status.Errorf(codes.Internal, "encode the response: %v", err)
-		}
+func (s *stream) SendMsg(message any) error {
+	encoded, err := encodeMessage(message)
+	if err != nil {
+		return err
 	}
 	reservation, err := s.connection.server.Budget.ReserveResponse(len(encoded))
 	if err != nil {
