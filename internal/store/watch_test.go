@@ -6,12 +6,15 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/block/blocktest"
 	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
 )
 
 func TestLiveWatchersMissNothing(t *testing.T) {
@@ -88,6 +91,36 @@ func TestLaggingWatcherSkipsUnrelatedBlocks(t *testing.T) {
 		watcher.Close()
 		requireEqual(t, "subscriptions after Close", len(s.generation.Load().hub.subscriptions), 0)
 	}
+}
+
+func TestTimeoutDoesNotOvertakeTheWakeQueue(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		const waiterCount = 5
+		// Another waiter has been woken and has not run yet.
+		hub := &watchHub{wokenCount: 1, maxWokenCount: 1}
+		shared := &subscription{hub: hub, waiters: map[waiter]struct{}{}}
+		var returnedCount atomic.Int32
+		for range waiterCount {
+			go func() {
+				shared.waitForMatch(t.Context(), 0, nil)
+				returnedCount.Add(1)
+			}()
+		}
+		synctest.Wait()
+		hub.mutex.Lock()
+		shared.addMatch()
+		hub.mutex.Unlock()
+		time.Sleep(2 * progressInterval)
+		requireEqual(t, "waiters that overtook the queue", returnedCount.Load(), 0)
+
+		hub.mutex.Lock()
+		hub.wokenCount--
+		hub.wakeQueuedWaiters()
+		hub.mutex.Unlock()
+		synctest.Wait()
+		requireEqual(t, "returned waiters", returnedCount.Load(), waiterCount)
+		requireEqual(t, "wokenCount", hub.wokenCount, 0)
+	})
 }
 
 func TestQuietWatcherReportsProgressAndClose(t *testing.T) {
