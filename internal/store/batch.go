@@ -22,15 +22,22 @@ type Lookup struct {
 func (v *View) GetBatch(lookups []Lookup) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
 	var hashStorage [MaxBatchSize]uint64
+	var searches [MaxBatchSize]rangeSearch
 	var sources [MaxBatchSize]*chunk.Reader
 	var isInDelta [MaxBatchSize]bool
 	hashes := hashStorage[:len(lookups)]
 	for i := range lookups {
-		hashes[i] = chunk.HashKey(lookups[i].Key)
-		for j := range v.layers {
-			v.layers[j].PrefetchKey(hashes[i])
+		hashes[i], searches[i].key = chunk.HashKey(lookups[i].Key), lookups[i].Key
+	}
+	v.base.userIndex.findRanges(v.base.spaces[kv.User], searches[:len(lookups)])
+	// A prefetch waits for its page walk, so only those in a short loop overlap.
+	for i, hash := range hashes {
+		sources[i] = v.startLookup(searches[i].index, hash)
+	}
+	for i := range v.layers {
+		for _, hash := range hashes {
+			v.layers[i].PrefetchKey(hash)
 		}
-		sources[i] = v.startLookup(lookups[i].Key, hashes[i])
 	}
 	for i := range v.layers {
 		v.layers[i].PrefetchValues(hashes, isInDelta[:])
@@ -45,9 +52,9 @@ func (v *View) GetBatch(lookups []Lookup) {
 	}
 }
 
-// startLookup returns the base's reader for key, and starts loading its bucket.
-func (v *View) startLookup(key []byte, hash uint64) *chunk.Reader {
-	source := v.base.userReaders[v.base.userIndex.findRange(v.base.spaces[kv.User], key)]
+// startLookup returns the reader of a user range, and starts loading the bucket of hash.
+func (v *View) startLookup(rangeIndex int, hash uint64) *chunk.Reader {
+	source := v.base.userReaders[rangeIndex]
 	source.PrefetchKey(hash)
 	return source
 }

@@ -33,19 +33,31 @@ func buildRangeIndex(ranges []baseRange) rangeIndex {
 	return index
 }
 
-// findRange equals the function findRange for the ranges that x was built from.
-func (x rangeIndex) findRange(ranges []baseRange, key []byte) int {
-	if len(x) == 0 {
-		return 0
+// rangeSearch is one key of findRanges, which sets the other fields.
+type rangeSearch struct {
+	key   []byte
+	head  keyHead
+	index int
+}
+
+// findRanges sets each index to the result of findRange for the ranges that x was built
+// from. The searches advance in lockstep, so the CPU overlaps their dependent loads.
+func (x rangeIndex) findRanges(ranges []baseRange, searches []rangeSearch) {
+	for i := range searches {
+		searches[i].head, searches[i].index = buildKeyHead(searches[i].key), 0
 	}
-	head, low := buildKeyHead(key), 0
-	for count := len(x); count > 1; count -= count >> 1 {
-		low += count >> 1 & -x[low+count>>1-1].compareLess(&head)
+	// The result is one of the count ranges from index on.
+	for count := len(x) + 1; count > 1; count -= count >> 1 {
+		for i := range searches {
+			s := &searches[i]
+			s.index += count >> 1 & -x[s.index+count>>1-1].compareLess(&s.head)
+		}
 	}
-	if low += x[low].compareLess(&head); low < len(x) && x[low] == head {
-		return low + findRange(ranges[low:], key)
+	for i := range searches {
+		if s := &searches[i]; s.index < len(x) && x[s.index] == s.head {
+			s.index += findRange(ranges[s.index:], s.key)
+		}
 	}
-	return low
 }
 
 // compareLess returns 1 if h is less than other, and otherwise 0.

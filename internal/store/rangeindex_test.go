@@ -23,11 +23,14 @@ func TestRangeIndexEqualsFindRange(t *testing.T) {
 		}
 		slices.SortFunc(chunks, func(a, b *chunkFile) int { return bytes.Compare(a.info.LastKey, b.info.LastKey) })
 		ranges := buildRanges(chunks, 1)
-		index := buildRangeIndex(ranges)
-		for range 1000 {
-			key := drawKey()
-			if actual, expected := index.findRange(ranges, key), findRange(ranges, key); actual != expected {
-				t.Fatalf("range of %q among %d = %d, expected %d", key, len(ranges), actual, expected)
+		searches := make([]rangeSearch, 1000)
+		for i := range searches {
+			searches[i].key = drawKey()
+		}
+		buildRangeIndex(ranges).findRanges(ranges, searches)
+		for _, search := range searches {
+			if expected := findRange(ranges, search.key); search.index != expected {
+				t.Fatalf("range of %q among %d = %d, expected %d", search.key, len(ranges), search.index, expected)
 			}
 		}
 	}

@@ -90,8 +90,9 @@ func (v *View) recoverFault(previousSetting bool) {
 // Get returns the value of a user key. It does not allocate.
 func (v *View) Get(key []byte) (value []byte, modIndex uint64, found bool) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
-	hash := chunk.HashKey(key)
-	return v.finishLookup(key, hash, v.startLookup(key, hash))
+	hash, searches := chunk.HashKey(key), []rangeSearch{{key: key}}
+	v.base.userIndex.findRanges(v.base.spaces[kv.User], searches)
+	return v.finishLookup(key, hash, v.startLookup(searches[0].index, hash))
 }
 
 func (v *View) finishLookup(key []byte, hash uint64, source *chunk.Reader) (value []byte, modIndex uint64, found bool) {
