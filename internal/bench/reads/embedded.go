@@ -56,7 +56,7 @@ func (b *benchmark) measureEmbedded(ctx context.Context) error {
 		_, err = measureEmbeddedReads(embedded, coreCount, embeddedCase{keys: uniform})(ctx, targets[0]) // The warm-up.
 	}
 	for i := 0; i < len(selected) && err == nil; i++ {
-		err = b.runRounds(ctx, selected[i].name, coreCount, b.RoundCount, targets, measureEmbeddedReads(embedded, coreCount, selected[i]))
+		err = b.runRounds(ctx, selected[i].name, coreCount, targets, measureEmbeddedReads(embedded, coreCount, selected[i]))
 	}
 	return cmp.Or(err, embedded.Close(), pinSelf(ctx, b.generatorCPUs))
 }

@@ -27,15 +27,15 @@ const (
 
 func (b *benchmark) measureLatencies(ctx context.Context) error {
 	for _, selected := range []struct {
-		name                  string
-		systems               []string
-		coreCount, roundCount int
-		activity              activityFunc
+		name      string
+		systems   []string
+		coreCount int
+		activity  activityFunc
 	}{
-		{"latency-one-core", []string{Epilog, Valkey}, 1, b.RoundCount, waitForDuration},
-		{"latency-apply", []string{Epilog, Valkey}, latencyCoreCount, b.RoundCount, waitForDuration},
-		{"latency-snapshot", []string{Epilog}, latencyCoreCount, 1, waitForSnapshot},
-		{"latency-checkpoint", []string{Epilog}, latencyCoreCount, 1, waitForCheckpoint},
+		{"latency-one-core", []string{Epilog, Valkey}, 1, waitForDuration},
+		{"latency-apply", []string{Epilog, Valkey}, latencyCoreCount, waitForDuration},
+		{"latency-snapshot", []string{Epilog}, latencyCoreCount, waitForSnapshot},
+		{"latency-checkpoint", []string{Epilog}, latencyCoreCount, waitForCheckpoint},
 	} {
 		targets := b.selectTargets(selected.name, selected.systems...)
 		err := assignCores(ctx, targets, selected.coreCount)
@@ -43,7 +43,7 @@ func (b *benchmark) measureLatencies(ctx context.Context) error {
 			err = targets[0].shortenRetention(ctx)
 		}
 		if err == nil {
-			err = b.runRounds(ctx, selected.name, selected.coreCount, selected.roundCount, targets, measureLatencyDuring(selected.activity))
+			err = b.runRounds(ctx, selected.name, selected.coreCount, targets, measureLatencyDuring(selected.activity))
 		}
 		if err != nil {
 			return err
@@ -66,7 +66,8 @@ func waitForDuration(ctx context.Context, measured *target) (string, error) {
 // waitForSnapshot starts an empty replica, and waits until it serves reads.
 func waitForSnapshot(ctx context.Context, measured *target) (string, error) {
 	spare := measured.getSpareNode()
-	if err := os.RemoveAll(measured.GetDataDirectory(spare)); err != nil {
+	initial, err := measured.reader.GetStatus(ctx)
+	if err := cmp.Or(err, os.RemoveAll(measured.GetDataDirectory(spare))); err != nil {
 		return "", err
 	}
 	if err := measured.restartNode(spare, measured.benchmark.otherNodeCPUs); err != nil {
@@ -78,7 +79,7 @@ func waitForSnapshot(ctx context.Context, measured *target) (string, error) {
 		return "", err
 	}
 	status, err := measured.reader.GetStatus(ctx)
-	return fmt.Sprintf("served %d MB in %.0f s", status.Counters[driver.BytesServed]/1e6, time.Since(start).Seconds()), err
+	return fmt.Sprintf("served %d MB in %.0f s", (status.Counters[driver.BytesServed]-initial.Counters[driver.BytesServed])/1e6, time.Since(start).Seconds()), err
 }
 
 func (t *target) shortenRetention(ctx context.Context) error {
@@ -95,11 +96,15 @@ func (t *target) shortenRetention(ctx context.Context) error {
 }
 
 func waitForCheckpoint(ctx context.Context, measured *target) (string, error) {
+	initial, err := measured.reader.GetStatus(ctx)
+	if err != nil {
+		return "", err
+	}
 	start := time.Now()
-	err := measured.pollNode(ctx, measured.replica, func(ctx context.Context, client driver.Client) error {
+	err = measured.pollNode(ctx, measured.replica, func(ctx context.Context, client driver.Client) error {
 		time.Sleep(25 * pollInterval) // Frequent polls would be part of the load.
 		status, err := client.GetStatus(ctx)
-		if err == nil && status.Counters[driver.Checkpoints] == 0 {
+		if err == nil && status.Counters[driver.Checkpoints] == initial.Counters[driver.Checkpoints] {
 			err = errors.New("no checkpoint has been written")
 		}
 		return err

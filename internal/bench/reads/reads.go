@@ -134,9 +134,9 @@ func (b *benchmark) selectTargets(caseName string, systems ...string) []*target 
 	})
 }
 
-// runRounds calls measure under write load for each of targets in turn, roundCount times.
-func (b *benchmark) runRounds(ctx context.Context, caseName string, coreCount, roundCount int, targets []*target, measure measureFunc) error {
-	for range roundCount {
+// runRounds calls measure under write load for each of targets in turn, RoundCount times.
+func (b *benchmark) runRounds(ctx context.Context, caseName string, coreCount int, targets []*target, measure measureFunc) error {
+	for range b.RoundCount {
 		for _, measured := range targets {
 			result, err := measured.measureDuringWrites(ctx, measure)
 			if err != nil {

@@ -59,7 +59,7 @@ func (b *benchmark) measureThroughputs(ctx context.Context) error {
 			if err := assignCores(ctx, targets, coreCount); err != nil {
 				return err
 			}
-			if err := b.runRounds(ctx, selected.name, coreCount, b.RoundCount, targets, selected.measure); err != nil {
+			if err := b.runRounds(ctx, selected.name, coreCount, targets, selected.measure); err != nil {
 				return err
 			}
 		}
