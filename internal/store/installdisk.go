@@ -21,9 +21,8 @@ func (n *Installer) limitDiskUse(ctx context.Context) error {
 		limit /= 8 // The changes between the checkpoints are applied before the switch.
 	}
 	for !s.options.Voter && s.Damaged() == nil {
-		isPending, err := s.compactChanges(limit)
-		if !isPending || !n.isHalfReceived() {
-			return err
+		if isPending := s.compactChanges(limit); !isPending || !n.isHalfReceived() {
+			return nil
 		}
 		if !syncutil.Sleep(ctx, maintenanceInterval) {
 			return ctx.Err()
@@ -40,15 +39,16 @@ func (n *Installer) isHalfReceived() bool {
 
 // compactChanges takes the next step toward a delta and log of at most limit bytes,
 // and reports whether Run has yet to write the checkpoint.
-func (s *Store) compactChanges(limit int64) (isPending bool, err error) {
+func (s *Store) compactChanges(limit int64) (isPending bool) {
 	g := s.lockGeneration()
 	if g.mark.position != g.head && g.base.oldest != g.head && g.frames.getSize()+g.log.SizeFrom(0) > limit {
 		g.markCheckpoint(true)
 	}
 	isMarked, isPending, oldest := g.mark.position == g.head, g.isCheckpointPending(), g.base.oldest
 	s.applyMutex.Unlock()
-	if !isMarked {
-		return false, nil
+	if isMarked {
+		// A damaged log cannot be trimmed, and must not stop the installation that replaces it.
+		_ = g.log.Trim(oldest.Sequence+1, time.Unix(0, math.MaxInt64))
 	}
-	return isPending, g.log.Trim(oldest.Sequence+1, time.Unix(0, math.MaxInt64))
+	return isMarked && isPending
 }

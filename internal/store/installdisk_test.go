@@ -2,7 +2,7 @@ package store
 
 import (
 	"context"
-	"errors"
+	"os"
 	"testing"
 )
 
@@ -35,6 +35,21 @@ func TestInstallationFirstCompactsLargeChanges(t *testing.T) {
 	}
 }
 
+func TestInstallationReplacesLogThatCannotBeTrimmed(t *testing.T) {
+	t.Parallel()
+	m, source, replica := newModel(5), openStore(t, Options{Directory: t.TempDir()}), openStore(t, Options{Directory: t.TempDir()})
+	m.extendLog(30, true)
+	applyLog(t, replica, m)
+	writePendingCheckpoint(t, replica)
+	for _, path := range listFiles(t, replica.options.Directory, "*/log/*.log") {
+		requireNoError(t, os.Truncate(path, 100))
+	}
+	installer, _, err := transferChunks(source, replica, addCertifiedCheckpoint(t, source, m, 10), nil)
+	requireNoError(t, err)
+	requireNoError(t, installer.Finish(t.Context(), m))
+	requireEqual(t, "head", replica.Head(), source.Head())
+}
+
 // After a crash, the log may close the gap instead of the snapshot.
 func TestLogContinuesAfterInterruptedLocalCheckpoint(t *testing.T) {
 	t.Parallel()
@@ -51,10 +66,9 @@ func TestLogContinuesAfterInterruptedLocalCheckpoint(t *testing.T) {
 	addCertifiedCheckpoint(t, s, m, 30)
 	m.extendLog(30, false)
 	applyLog(t, s, m)
-	isPending, err := s.compactChanges(0)
-	requireEqual(t, "isPending", isPending, true)
+	requireEqual(t, "isPending", s.compactChanges(0), true)
 	isCrashing = true
-	requireNoError(t, errors.Join(err, s.writeCheckpoint(t.Context(), 1, func(int) {})))
+	requireNoError(t, s.writeCheckpoint(t.Context(), 1, func(int) {}))
 	isCrashing = false
 
 	expected := addCertifiedCheckpoint(t, source, m, 10).Manifest
