@@ -114,17 +114,21 @@ func (p *parser) resolveKey(key string, defaultMode KeyMode) (string, error) {
 // canonicalizeNetwork returns an IP address or network in the only form that
 // match.CIDR finds, and any other key unchanged.
 func canonicalizeNetwork(key string) (string, error) {
+	const mappedPrefixBits = 96 // IPv4-mapped addresses are ::ffff:0:0/96.
 	if strings.Trim(key, "0123456789abcdefABCDEF.:/") != "" || !strings.ContainsAny(key, ":/") {
 		return key, nil
 	}
 	if network, err := netip.ParsePrefix(key); err == nil {
+		if ipv4Bits := network.Bits() - mappedPrefixBits; network.Addr().Is4In6() && ipv4Bits >= 0 {
+			network = netip.PrefixFrom(network.Addr().Unmap(), ipv4Bits)
+		}
 		if network != network.Masked() {
 			return "", fmt.Errorf("network %s has host bits set, so no address would match it; write %s, or pass --keys=relative to keep it", key, network.Masked())
 		}
 		return network.String(), nil
 	}
 	if address, err := netip.ParseAddr(key); err == nil {
-		return address.String(), nil
+		return address.Unmap().String(), nil
 	}
 	return key, nil
 }

@@ -71,6 +71,7 @@ var validFiles = []fileCase{
 	{name: "drop.txt", content: "; header\n! title, 2024\n1.2.3.0/24 ; SBL1\n\n\t::1\u00a0# note\n// end", expected: "p/1.2.3.0/24=1 p/::1=1"},
 	{name: "hosts", content: "127.0.0.1 localhost\nff02::1 ip6-allnodes\n0.0.0.0 a.example b.example # ads\n", expected: "p/a.example=1 p/b.example=1"},
 	{name: "ipv6.txt", content: "2001:DB8:0::/32\n2001:0db8::0001\nAB:CD\n", expected: "p/2001:db8::/32=1 p/2001:db8::1=1 p/AB:CD=1"},
+	{name: "mapped.txt", content: "::ffff:192.0.2.7\n::FFFF:10.0.0.0/104\n", expected: "p/10.0.0.0/8=1 p/192.0.2.7=1"},
 	{name: "exact.txt", content: "192.0.2.7/24\n::A\n", options: Options{Keys: RelativeKeys}, expected: "p/192.0.2.7/24=1 p/::A=1"},
 	{name: "empty.json", content: "\n"},
 }
