@@ -24,7 +24,7 @@ func (*planCommand) Help() string {
 func (c *planCommand) Run(ctx context.Context, registry driver.Registry) error {
 	hosts, err := plan.ParseHosts(c.Hosts)
 	if err != nil {
-		return err
+		return fmt.Errorf("parse --hosts: %w", err)
 	}
 	if c.MaxRecordSize == 0 {
 		c.MaxRecordSize = 56 << 20 / max(1, len(hosts))

@@ -109,9 +109,14 @@ func TestInvalidScenariosAreRefused(t *testing.T) {
 
 func TestParseHosts(t *testing.T) {
 	const header = "address,region,voters,replicas\n"
-	hosts, err := ParseHosts(strings.NewReader(header + "a, east, 1, 0\n# A comment\nb,west,0,4\n"))
-	if expected := []Host{{"a", "east", 1, 0}, {"b", "west", 0, 4}}; err != nil || !slices.Equal(hosts, expected) {
-		t.Errorf("hosts = %v with error %v, expected %v", hosts, err, expected)
+	for _, input := range []string{
+		header + "a, east, 1, 0\n# A comment\nb,west,0,4\n",
+		"\ufeffRegion;Address;Note;Voters;Replicas\r\neast;a;x;1;0\r\n;;;;\r\nwest ;b;;0;4\r\n",
+	} {
+		hosts, err := ParseHosts(strings.NewReader(input))
+		if expected := []Host{{"a", "east", 1, 0}, {"b", "west", 0, 4}}; err != nil || !slices.Equal(hosts, expected) {
+			t.Errorf("%q: hosts = %v with error %v, expected %v", input, hosts, err, expected)
+		}
 	}
 	for _, input := range []string{"", "a,east,1,0\n", header + "a,east,0,0\n", header + "a,east,-1,2\n", header + "a,east\n"} {
 		if _, err := ParseHosts(strings.NewReader(input)); err == nil {

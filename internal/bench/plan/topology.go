@@ -2,15 +2,15 @@ package plan
 
 import (
 	"cmp"
-	"encoding/csv"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/hulvane/epilog/internal/sim/simnet"
+	"github.com/hulvane/epilog/internal/textfile"
 )
 
 // The link rates of the reference scenario.
@@ -65,27 +65,33 @@ func BuildReferenceHosts(voterCount, replicaCount int, getAddress func(hostIndex
 	return hosts
 }
 
-// ParseHosts reads CSV with the header "address,region,voters,replicas".
+// ParseHosts reads CSV with the columns address, region, voters and replicas.
 func ParseHosts(input io.Reader) ([]Host, error) {
-	reader := csv.NewReader(input)
-	reader.Comment, reader.TrimLeadingSpace = '#', true
-	rows, err := reader.ReadAll()
+	table, err := textfile.OpenTable(textfile.Decode(input), "address")
 	if err != nil {
-		return nil, fmt.Errorf("parse host list: %w", err)
+		return nil, err
 	}
-	if len(rows) == 0 || !slices.Equal(rows[0], []string{"address", "region", "voters", "replicas"}) {
-		return nil, errors.New(`the host list must start with the header "address,region,voters,replicas"`)
+	for _, column := range []string{"region", "voters", "replicas"} {
+		if table.FindColumn(column) < 0 {
+			return nil, fmt.Errorf("header %q has no column %q", table.Columns(), column)
+		}
 	}
 	var hosts []Host
-	for hostIndex, row := range rows[1:] {
-		voterCount, voterErr := strconv.ParseUint(row[2], 10, 8)
-		replicaCount, replicaErr := strconv.ParseUint(row[3], 10, 10)
-		if row[0] == "" || row[1] == "" || voterErr != nil || replicaErr != nil || voterCount+replicaCount == 0 {
-			return nil, fmt.Errorf("host %d is %q, expected an address, a region and at least one node", hostIndex, row)
+	err = table.ScanRows(func(row textfile.Row) error {
+		getField := func(column string) string { return strings.TrimSpace(row.Field(table.FindColumn(column))) }
+		voterCount, voterErr := strconv.ParseUint(getField("voters"), 10, 8)
+		replicaCount, replicaErr := strconv.ParseUint(getField("replicas"), 10, 10)
+		if voterErr != nil || replicaErr != nil || voterCount+replicaCount == 0 {
+			return textfile.Errorf(row.Line, "voters is %q and replicas is %q, expected integers up to 255 and 1023, not both 0", getField("voters"), getField("replicas"))
 		}
-		hosts = append(hosts, Host{row[0], row[1], int(voterCount), int(replicaCount)})
-	}
-	return hosts, nil
+		host := Host{getField("address"), getField("region"), int(voterCount), int(replicaCount)}
+		if host.Address == "" || host.Region == "" {
+			return textfile.Errorf(row.Line, "address or region is empty")
+		}
+		hosts = append(hosts, host)
+		return nil
+	})
+	return hosts, err
 }
 
 // NetworkState is what the network must do from At until the next state.
