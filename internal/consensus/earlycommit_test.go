@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"github.com/hulvane/epilog/internal/wire"
 )
 
 // startIdleCluster returns a cluster whose leader a has nothing in flight.
@@ -59,6 +61,30 @@ func TestFollowerDoesNotCommitBeyondPendingMemberChange(t *testing.T) {
 	c.blockLinks("bcde", "a")
 	if c.isCommittedWithin(leader, 300*time.Millisecond) {
 		t.Error("a block was committed by the quorum that preceded a member change")
+	}
+}
+
+// A later leader may still overwrite such an entry; see figure 8 of the Raft paper.
+func TestFollowerDoesNotCommitEntryAcknowledgedInLaterTerm(t *testing.T) {
+	for termOffset := range uint64(2) {
+		c, leader := startIdleCluster(t)
+		c.partitionVoters("ab", "cde")
+		if c.isCommittedWithin(leader, 55*time.Millisecond) {
+			t.Fatal("a block was committed that only a and b had synced")
+		}
+		follower := c.getVoter("b")
+		log := follower.core.log
+		log.shared.term += termOffset
+		for _, voter := range c.selectVoters("cd") {
+			payload := wire.AppendUvarints([]byte{kindAcknowledgement}, c.genesis.History, voter.disk.Log.ID, log.shared.term, log.shared.index)
+			if err := follower.core.Receive(c.now, voter.name, payload); err != nil {
+				t.Fatal(err)
+			}
+		}
+		c.dispatchEffects(follower)
+		if isCommitted := follower.store.Head == leader.proposed; isCommitted != (termOffset == 0) {
+			t.Errorf("isCommitted = %t with acknowledgements from %d terms after the entry's", isCommitted, termOffset)
+		}
 	}
 }
 

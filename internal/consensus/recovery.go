@@ -152,8 +152,8 @@ func (c *Core) forgetHistory() {
 }
 
 // mayLackAcknowledgedEntries reports whether a vote for a candidate whose log
-// ends at last could lose a write. Only a leader knows what a voter has
-// acknowledged, and only until it restarts. So a voter that has just started,
+// ends at last could lose a write. A voter's peers know what it has
+// acknowledged at most until they restart. So a voter that has just started,
 // perhaps from an old image of its whole machine, assumes that it acknowledged
 // everything that any reachable voter holds.
 func (c *Core) mayLackAcknowledgedEntries(last entryID) bool {

@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -62,6 +64,46 @@ func TestLiveWatchersMissNothing(t *testing.T) {
 		requireNoError(t, s.Apply(next))
 	}
 	watchers.Wait()
+}
+
+func TestInterruptedWatchersMissNothingAndLeaveNoState(t *testing.T) {
+	t.Parallel()
+	const keyCount, blockCount = 3, 600
+	s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
+	lastIndex := chain.Head.Index + blockCount
+	getKey := func(index uint64) string { return strconv.FormatUint(index%keyCount, 10) }
+	var watchers sync.WaitGroup
+	for number := range uint64(200) {
+		watchers.Go(func() {
+			nextIndex := block.Origin.Index + 1 + number%keyCount
+			watcher, err := s.Watch(WatchOptions{Range: kv.KeyRange([]byte(getKey(nextIndex))), FromIndex: nextIndex})
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer watcher.Close()
+			for deadline := time.Now().Add(testTimeout); nextIndex <= lastIndex; {
+				waitContext, cancel := context.WithTimeout(t.Context(), rand.N(2*time.Millisecond))
+				events, progressIndex, err := watcher.NextUntil(t.Context(), waitContext)
+				cancel()
+				for ; len(events) > 0 && events[0].Index == nextIndex; events = events[1:] {
+					nextIndex += keyCount
+				}
+				if len(events) > 0 || progressIndex >= nextIndex || time.Now().After(deadline) {
+					t.Errorf("NextUntil = %v, %d, %v, expected index %d next", events, progressIndex, err, nextIndex)
+					return
+				}
+			}
+		})
+	}
+	for chain.Head.Index < lastIndex {
+		requireNoError(t, s.Apply(chain.SealOps(blocktest.Put(getKey(chain.Head.Index+1), ""))))
+	}
+	watchers.Wait()
+	hub := s.generation.Load().hub
+	hub.mutex.Lock()
+	defer hub.mutex.Unlock()
+	requireEqual(t, "subscriptions, queued and woken waiters", []int{len(hub.subscriptions), len(hub.wakeQueue), hub.wokenCount}, []int{0, 0, 0})
 }
 
 func TestLaggingWatcherSkipsUnrelatedBlocks(t *testing.T) {
