@@ -98,7 +98,6 @@ func TestDiskPurgesCompactedSegments(t *testing.T) {
 	marker.Index, marker.Term = 29, 3
 	d.stageWrite(Write{Marker: &marker})
 	requireNoError(t, d.flushWrites())
-	requireNoError(t, d.wal.purge.Wait())
 	if paths, err := listSegments(d.getWALDirectory()); err != nil || len(paths) != 1 {
 		t.Errorf("segments = %v (error %v), expected one", paths, err)
 	}

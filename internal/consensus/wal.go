@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hulvane/epilog/internal/fsutil"
@@ -31,8 +30,6 @@ type walWriter struct {
 	directory string
 	// saved is the last state in this directory.
 	saved HardState
-	// purge runs at most one removeUnlockedSegments.
-	purge errgroup.Group
 }
 
 // createWAL durably writes log to directory, replacing any content.
@@ -73,25 +70,12 @@ func (w *walWriter) saveEntries(state HardState, entries []*raftpb.Entry) error 
 	return w.Save(state.buildProto(), records)
 }
 
-// purgeSegments starts to remove the segments that hold only entries before index,
-// and returns any error of the previous removal. Freeing a segment can take tens of
-// milliseconds, and all voters do it at about the same time, so commits must not wait.
+// purgeSegments removes the segments that hold only entries before index.
 func (w *walWriter) purgeSegments(index uint64) error {
-	if err := w.purge.Wait(); err != nil {
-		return err
-	}
 	paths, err := listSegments(w.directory)
 	if err := errors.Join(err, w.ReleaseLockTo(index)); err != nil {
 		return err
 	}
-	w.purge.Go(func() error { return w.removeUnlockedSegments(paths) })
-	return nil
-}
-
-// Close waits for the purge first, because it unlocks every segment.
-func (w *walWriter) Close() error { return errors.Join(w.purge.Wait(), w.WAL.Close()) }
-
-func (w *walWriter) removeUnlockedSegments(paths []string) error {
 	for _, path := range paths {
 		// The WAL keeps the segments that it still needs locked.
 		segment, err := fileutil.TryLockFile(path, os.O_WRONLY, fileutil.PrivateFileMode)

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/errcode"
@@ -76,12 +75,6 @@ type account struct {
 	size, keyCount int
 }
 
-// usage is the part of one block that an account pays for.
-type usage struct {
-	account        *account
-	size, keyCount int
-}
-
 func (a *admission) setLimits(settings Settings, siteCount int) {
 	bytesPerSecond, keysPerSecond, fillShare := fleetLogBytesPerSecond, fleetKeysPerSecond, backgroundFillShare
 	if siteCount == 0 {
@@ -135,39 +128,29 @@ func (a *admission) addUsage(chargedAccount *account, size int, ops []kv.Op) {
 	}
 }
 
-// takeUsages returns the recorded usages of the open block.
-func (a *admission) takeUsages() []usage {
-	usages := make([]usage, 0, 1+len(a.chargedAccounts))
-	for _, charged := range slices.Insert(a.chargedAccounts, 0, &a.total) {
-		usages = append(usages, usage{charged, charged.size, charged.keyCount})
-		charged.size, charged.keyCount = 0, 0
+// chargeBlock charges the recorded usage, now that its compressed size is known.
+func (a *admission) chargeBlock(now time.Duration, size, compressedSize int) {
+	charge := func(chargedAccount *account, bytesPerSecond, share float64) {
+		compressedBytes := float64(compressedSize) * float64(chargedAccount.size) / float64(max(size, 1))
+		seconds := max(compressedBytes/bytesPerSecond, float64(chargedAccount.keyCount)/a.keysPerSecond) / share
+		chargedAccount.busyUntil = max(now, chargedAccount.busyUntil) + time.Duration(seconds*float64(time.Second))
+		chargedAccount.size, chargedAccount.keyCount = 0, 0
 	}
-	a.chargedAccounts = nil
-	return usages
-}
-
-// chargeBlock charges the result of takeUsages, now that its compressed size is known.
-func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compressedSize int) {
-	charge := func(used usage, bytesPerSecond, share float64) {
-		compressedBytes := float64(compressedSize) * float64(used.size) / float64(max(size, 1))
-		seconds := max(compressedBytes/bytesPerSecond, float64(used.keyCount)/a.keysPerSecond) / share
-		used.account.busyUntil = max(now, used.account.busyUntil) + time.Duration(seconds*float64(time.Second))
+	// No write is refused for these two accounts, so their debts need other bounds.
+	a.fill = account{busyUntil: min(a.fill.busyUntil, now+maxBacklog), size: a.total.size, keyCount: a.total.keyCount}
+	if a.background.size > 0 {
+		a.background.busyUntil = now
 	}
-	// No write is refused for fill or background, so their debts need other bounds.
-	for _, used := range usages {
-		switch used.account {
-		case &a.total:
-			a.fill.busyUntil = min(a.fill.busyUntil, now+maxBacklog)
-			charge(usage{&a.fill, used.size, used.keyCount}, a.fillBytesPerSecond, 1)
-			charge(used, a.bytesPerSecond, 1)
-		case &a.background:
-			a.background.busyUntil = now
-			charge(used, a.bytesPerSecond, minBackgroundShare)
-		default:
-			charge(used, a.bytesPerSecond, tokenShare)
+	charge(&a.fill, a.fillBytesPerSecond, 1)
+	charge(&a.total, a.bytesPerSecond, 1)
+	for _, chargedAccount := range a.chargedAccounts {
+		if chargedAccount == &a.background {
+			charge(chargedAccount, a.bytesPerSecond, minBackgroundShare)
+		} else {
+			charge(chargedAccount, a.bytesPerSecond, tokenShare)
 		}
 	}
-	if size >= minFullBlockSize {
+	if a.chargedAccounts = a.chargedAccounts[:0]; size >= minFullBlockSize {
 		a.compressionRatio = float64(size) / float64(compressedSize)
 	}
 }

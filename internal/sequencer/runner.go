@@ -263,13 +263,7 @@ func (r *Runner) tickCore() time.Duration {
 		r.runMaintenance(now)
 	}
 	effects := core.Tick()
-	defer sendReplies(effects.Replies) // Waking the writers must not delay the next blocks.
-	for _, draft := range effects.Drafts {
-		r.background.Go(func() {
-			draft.Compress()
-			r.runInLoop(func() { core.SealDrafts(draft) })
-		})
-	}
+	sendReplies(effects.Replies)
 	for _, evaluation := range effects.Evaluations {
 		r.readInBackground(func(view *store.View) func() {
 			evaluation.Run(view)

@@ -58,7 +58,6 @@ func (s *Server) serveSocket(accepted net.Conn) {
 	c.socket.Close()
 	c.input.discardAll()
 	c.releaseBuffers()
-	c.cancel()
 }
 
 // serveWithBlockingIO returns false if the connection must close, and true if it

@@ -1,7 +1,6 @@
 package respapi
 
 import (
-	"context"
 	"errors"
 
 	"github.com/hulvane/epilog/internal/errcode"
@@ -15,9 +14,6 @@ const flushSize = 48 << 10
 // is not safe for concurrent use.
 type session struct {
 	server *Server
-	// ctx is a child of the server's, whose mutex every write's timeout would otherwise take.
-	ctx    context.Context
-	cancel context.CancelFunc
 	parser parser
 	reply  replyWriter
 	// caller is nil until a connection that needs a token has authenticated.
@@ -43,7 +39,6 @@ type session struct {
 
 func (s *Server) newSession() *session {
 	created := &session{server: s, id: s.acceptedCount.Add(1), reply: replyWriter{buffer: s.newBuffer()}}
-	created.ctx, created.cancel = context.WithCancel(s.ctx)
 	created.parser.argumentCharge = s.newBuffer()
 	if s.config.IsLocal {
 		created.caller = service.Anonymous

@@ -91,7 +91,7 @@ func (s *session) commitBatch(batch *writeBatch) error {
 	defer reservation.Release()
 	request := batch.Request
 	request.Ops = slices.Clone(batch.Ops)
-	result, err := s.server.service.Write(s.ctx, s.caller, &request)
+	result, err := s.server.service.Write(s.server.ctx, s.caller, &request)
 	if err != nil {
 		return err
 	}
