@@ -1,13 +1,97 @@
 # Durable writes per second against etcd
 
-The requirement is twice etcd's rate with five voters on one host, and the goal five times. **Epilog reaches 1.9 to 2.0 times over
-HTTP, 2.4 over RESP and 1.5 over etcd's own protocol.**
+The requirement is twice etcd's rate with five voters on one host, and the goal five times. **With default settings Epilog reaches
+2.1 times over HTTP `PUT`, 2.4 over RESP, 2.3 over etcd's protocol and 1.9 for JSON transactions. With both systems tuned for a
+shared host it reaches 1.5 to 1.9 times, and misses the requirement.**
 
-    epilog-bench throughput --duration 5s [--protocol resp|etcd]
+    epilog-bench throughput --duration 5s --protocol http|http-txn|resp|etcd
     epilog-peers throughput --duration 5s --system etcd
 
-There are 500 writers, each with one put of 700 bytes in flight. The host is an otherwise idle 32-core AMD EPYC virtual
-machine, where a synced write takes 0.25 ms. Runs alternate. Only the HTTP writes carry request IDs.
+There are 500 writers, each with one put of 700 bytes in flight. The host is a 32-core AMD EPYC virtual machine. Runs alternate.
+Only the HTTP writes carry request IDs. "Tuned" is `GOMAXPROCS=8 GOGC=400` for servers and generator, and for etcd also
+`--server-arg=--snapshot-count=100000`. In runs marked \*, the hypervisor stole over 8 CPU-seconds.
+
+| At `d19dbbd` | Default, writes/s | Ratio of medians | Tuned, writes/s | Ratio of medians |
+|---|---|---|---|---|
+| etcd | 21,384\*, 21,369, 24,297 | | 35,719, 35,770, 36,888 | |
+| `http` | 41,641\*, 45,033, 50,248 | 2.1 | 55,794, 57,063, 57,945 | 1.6 |
+| `http-txn` | 37,285, 40,459, 42,542 | 1.9 | 50,812, 52,500, 57,164 | 1.5 |
+| `resp` | 39,177\*, 52,385, 56,101 | 2.4 | 62,425, 68,682, 72,820 | 1.9 |
+| `etcd` | 41,721\*, 50,276, 50,162 | 2.3 | 56,355, 60,065, 65,707 | 1.7 |
+
+## Fairness to etcd
+
+I guessed that its one client connection limited etcd. It does not, but the Go runtime's defaults do when five members share
+32 cores. Its generator takes about 100 µs per write; Epilog's takes 60 to 85, and 145 for `http-txn`. Runs of 4 s:
+
+| etcd | Writes/s |
+|---|---|
+| Default | 23,332, 22,745 |
+| `--clients 8` | 22,034, 21,418 |
+| `--writers 2000` | 25,877, 25,914 |
+| Both | 24,681, 22,949 |
+| `GOGC=400` and `--snapshot-count=100000` | 26,248, 22,934 |
+| `GOMAXPROCS=8` | 29,038, 27,520 |
+| Tuned, but `GOMAXPROCS=12` | 32,142 |
+
+100 connections gave 19,661 beside a build. Fewer than 8 processors and etcd's backend batch flags were not tried.
+
+## Second round of changes
+
+Runs of 4 s. Each line adds to the one above.
+
+| RESP | Writes/s | Server cores, last run |
+|---|---|---|
+| Start | 44,138\*, 52,970, 52,549 | 11.2 |
+| Blocks compressed outside the sequencer's loop | 37,864\*, 40,177, 54,066 | 11.5 |
+| Blocks 1 ms apart, not 2 | 35,296\*, 54,484, 56,358 | 12.8 |
+| Old WAL segments removed in the background | 38,416\*, 54,549, 56,629 | 12.8 |
+| A context for each connection, so that timeouts share no mutex | 42,683\*, 54,631, 56,401 | 12.7 |
+| Blocks 0.5 ms apart | 43,027\*, 57,855, 59,043 | 13.5 |
+| 1 ms apart, with the transport's rate at least 200 MB/s | 40,693\*, 57,632, 53,252 | 12.8 |
+
+| | Start | The first four changes, at 0.5 ms |
+|---|---|---|
+| `http` | 46,108, 49,599, 45,194 | 48,667, 51,571, 45,357 |
+| `http-txn` | 39,690, 40,606, 37,992 | 39,292, 40,643, 30,307\* |
+| `resp`, 2,000 writers | 81,468, 87,603, 66,979\* | 85,947, 90,952, 60,173\* |
+| `http`, `GOMAXPROCS=12 GOGC=400`, at 1 ms | 58,244 | 68,428 |
+
+"Remove three write-path changes that did not pay" removed them. I had expected much more from the background removal: a trace showed
+all 500 writers waiting while the leader spent 33 ms removing segments, yet p99 stayed near 30 ms.
+
+| etcd protocol, one connection; compression outside the loop, 1 ms | Writes/s | Decision |
+|---|---|---|
+| Start | 27,331\*, 27,850, 32,400 | |
+| Unary responses queued and written in batches | 44,765, 47,412, 57,938 | Kept |
+| The same, with the handler's stack grown in advance | 42,394, 50,469, 55,915 | Not kept: growing it took 5% of the profile, against 8% before |
+
+Each call had taken its connection's mutex four times, and that mutex is held during socket writes: 83% of all mutex waiting was
+there. With eight connections the change gained nothing (50,802 and 49,984, one run).
+
+Decoding a small JSON body whole took 7.5 µs in a microbenchmark, against 7.2 µs streaming, so it was not kept.
+
+## What limits it
+
+Half of the cores are idle and no stage is saturated. With 500 writers, the rate is 500 divided by the latency, so five times
+the default etcd needs a round trip of 4.3 ms. Medians from one instrumented RESP run at 56,227 writes/s, with the first four changes:
+
+| Stage | ms |
+|---|---|
+| Compress and sign | 0.7 |
+| Reach a follower | 0.75 |
+| Wait for its previous sync | 0.4 |
+| Write and sync, with five voters on one disk | 1.0 |
+| Acknowledgements reach the leader | 0.7 |
+| Wait for apply, apply, notify the sequencer | 1.0 |
+| The rest of the 8.2: reply, client, request, evaluation, wait for the block | 3.7 |
+
+No stage dominates. The scheduler takes 14 to 20% of the leader's profile, and I attribute the slow hops on loopback to waking
+threads on virtual CPUs, without having isolated that. With 2,000 writers RESP reaches 3.1 to 3.4 times the default etcd.
+
+# First round
+
+The host was otherwise idle, and a synced write took 0.25 ms. "HTTP" in this round is today's `http-txn`.
 
 | | Writes/s | p99, ms | Cores: servers, generator |
 |---|---|---|---|
@@ -46,7 +130,7 @@ Each line is over HTTP, and adds to the one above. The two tables are from diffe
 
 A RESP write also scanned for restore records, 6% of the leader's profile, because they were not cached for a preloaded store.
 
-## What limits it
+## What seemed to limit it
 
 Single runs beside the third line of the first table:
 
