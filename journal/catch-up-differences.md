@@ -73,11 +73,30 @@ during replay, where it had run unpaced for 14-18 s. The delta limit is now six 
 was dropped. Commit 349a836 has it in `journal/experiments/rejoin-patches`.
 
 On ten shared cores, 10 of 30 replicas returning after 60 s took a median of 8.1 s and at most 10.3 s at that commit, and 6.7 s
-and 8.4 s now. That is one run each and includes unrelated changes. **It was not measured on the fleet.**
+and 8.4 s now. That is one run each and includes unrelated changes. [The second fleet run](full-fleet-second-run.md#mass-rejoin) has the figure for 300.
+
+## Forty real minutes
+
+[The scenario](reports/outage.yaml) ran at 0da8a61 with the same number of sources and receivers, and
+[**passed**](reports/full-data-outage-second.txt): no wrong answer, 25 equal digests, and no commit later than 864 ms. To save machine time, the 13
+replicas' hosts were created two minutes before the return and given the initial checkpoint, using a three-line change that lets
+`epilog-bench host` start late. The voter was really stopped. All returned in the worst phase, just after a checkpoint was marked.
+
+| | Fetched | Current after | Peak disk | In the failed run |
+|---|---|---|---|---|
+| Twelve replicas | 278-288 MB | 121 s at the median, 140 s at most | About 6,000 MiB | 264 s; three never |
+| The voter, now on one core instead of four | 564 MB | 139 s | At most 8,183 MiB | 91 s |
+| One replica, 80 s before the twelve | 647 MB | **195 s** | 7,971 MiB | 142 s |
+
+The other replicas' publish-to-fleet p99 was 211 ms, against 134 before. Read p99 was 101 ms while the one source with readers also wrote its
+checkpoint, and 18 ms over the twelve's window, instead of 5 s.
+
+**The single replica missed its 3 minutes.** It spent 50 s on ten minutes of log. When sources moved to the new checkpoint it had over a
+third of the old one, so it combined both. From 80 s the twelve shared its nine throttled sources, and its last 190 MB took 80 s. Applying
+the log took 35 s. The failed run had three times as many sources and no throttle. We kept the throttle, because reads at a source come first.
 
 ## Not solved
 
-- The throttle was not measured while sources write a checkpoint. They should then fall to 1 MiB/s, so run 2 would be slower.
-- Combining two checkpoints should peak at about 7.8 GiB. That is calculated, not measured.
+- Until the first chunk arrives, the progress estimate assumes whole chunks: it showed 1.96 GB for the 647 MB.
 - A restart with the full data spends up to 5 s opening its log and delta before it fetches anything.
 - A receiver reads and writes 3 GB whatever the difference, and replays ten minutes of log in 30-45 s.
