@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"sync"
 
 	"github.com/hulvane/epilog/internal/wire"
 )
@@ -93,12 +94,37 @@ type Block struct {
 
 // Seal returns the signed block that holds body and follows previous.
 func Seal(previous Position, term uint64, time int64, body *Body, signer Signer) *Block {
-	header := Header{
+	return NewDraft(previous, term, time, body).Seal(previous.Hash, signer)
+}
+
+// Draft is a block without its link to the hash chain, so several can be
+// compressed in parallel. It is safe for concurrent use.
+type Draft struct {
+	header       Header
+	compressBody func() []byte
+}
+
+// NewDraft returns the Draft that follows previous, whose Hash it ignores. body
+// must not change afterwards.
+func NewDraft(previous Position, term uint64, time int64, body *Body) *Draft {
+	return &Draft{compressBody: sync.OnceValue(body.compress), header: Header{
 		History: previous.History, Sequence: previous.Sequence + 1, Term: term,
-		PreviousIndex: previous.Index, Index: body.assignIndexes(previous.Index),
-		Time: time, PreviousHash: previous.Hash,
-	}
-	compressedBody := body.compress()
+		PreviousIndex: previous.Index, Index: body.assignIndexes(previous.Index), Time: time,
+	}}
+}
+
+// Position returns the position of the block, without its Hash.
+func (d *Draft) Position() Position {
+	return Position{History: d.header.History, Sequence: d.header.Sequence, Index: d.header.Index}
+}
+
+// Compress does most of the work of Seal in advance.
+func (d *Draft) Compress() { d.compressBody() }
+
+// Seal returns the signed block.
+func (d *Draft) Seal(previousHash Hash, signer Signer) *Block {
+	header, compressedBody := d.header, d.compressBody()
+	header.PreviousHash = previousHash
 	const headerAndSignatureSize = 256
 	encoded := append(make([]byte, 0, len(compressedBody)+headerAndSignatureSize), FormatVersion)
 	encoded = wire.AppendUvarints(encoded, header.History, header.Sequence, header.Term,

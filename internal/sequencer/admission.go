@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/errcode"
@@ -20,7 +21,7 @@ const (
 	largeFleetSiteCount                = 64
 	// pipelinedBlockInterval is the least interval while an earlier block has yet
 	// to commit. Each block costs every voter a sync, whatever its size.
-	pipelinedBlockInterval = 2 * time.Millisecond
+	pipelinedBlockInterval = time.Millisecond
 
 	// fullBlockInterval separates full blocks while background work fills the log.
 	fullBlockInterval = 10 * time.Millisecond
@@ -72,6 +73,12 @@ type account struct {
 	// rateBusyUntil is the same for a token's own WriteRate.
 	rateBusyUntil time.Duration
 	// size and keyCount are the usage in the open block.
+	size, keyCount int
+}
+
+// usage is the part of one block that an account pays for.
+type usage struct {
+	account        *account
 	size, keyCount int
 }
 
@@ -128,29 +135,39 @@ func (a *admission) addUsage(chargedAccount *account, size int, ops []kv.Op) {
 	}
 }
 
-// chargeBlock charges the recorded usage, now that its compressed size is known.
-func (a *admission) chargeBlock(now time.Duration, size, compressedSize int) {
-	charge := func(chargedAccount *account, bytesPerSecond, share float64) {
-		compressedBytes := float64(compressedSize) * float64(chargedAccount.size) / float64(max(size, 1))
-		seconds := max(compressedBytes/bytesPerSecond, float64(chargedAccount.keyCount)/a.keysPerSecond) / share
-		chargedAccount.busyUntil = max(now, chargedAccount.busyUntil) + time.Duration(seconds*float64(time.Second))
-		chargedAccount.size, chargedAccount.keyCount = 0, 0
+// takeUsages returns the recorded usages of the open block.
+func (a *admission) takeUsages() []usage {
+	usages := make([]usage, 0, 1+len(a.chargedAccounts))
+	for _, charged := range slices.Insert(a.chargedAccounts, 0, &a.total) {
+		usages = append(usages, usage{charged, charged.size, charged.keyCount})
+		charged.size, charged.keyCount = 0, 0
 	}
-	// No write is refused for these two accounts, so their debts need other bounds.
-	a.fill = account{busyUntil: min(a.fill.busyUntil, now+maxBacklog), size: a.total.size, keyCount: a.total.keyCount}
-	if a.background.size > 0 {
-		a.background.busyUntil = now
+	a.chargedAccounts = nil
+	return usages
+}
+
+// chargeBlock charges the result of takeUsages, now that its compressed size is known.
+func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compressedSize int) {
+	charge := func(used usage, bytesPerSecond, share float64) {
+		compressedBytes := float64(compressedSize) * float64(used.size) / float64(max(size, 1))
+		seconds := max(compressedBytes/bytesPerSecond, float64(used.keyCount)/a.keysPerSecond) / share
+		used.account.busyUntil = max(now, used.account.busyUntil) + time.Duration(seconds*float64(time.Second))
 	}
-	charge(&a.fill, a.fillBytesPerSecond, 1)
-	charge(&a.total, a.bytesPerSecond, 1)
-	for _, chargedAccount := range a.chargedAccounts {
-		if chargedAccount == &a.background {
-			charge(chargedAccount, a.bytesPerSecond, minBackgroundShare)
-		} else {
-			charge(chargedAccount, a.bytesPerSecond, tokenShare)
+	// No write is refused for fill or background, so their debts need other bounds.
+	for _, used := range usages {
+		switch used.account {
+		case &a.total:
+			a.fill.busyUntil = min(a.fill.busyUntil, now+maxBacklog)
+			charge(usage{&a.fill, used.size, used.keyCount}, a.fillBytesPerSecond, 1)
+			charge(used, a.bytesPerSecond, 1)
+		case &a.background:
+			a.background.busyUntil = now
+			charge(used, a.bytesPerSecond, minBackgroundShare)
+		default:
+			charge(used, a.bytesPerSecond, tokenShare)
 		}
 	}
-	if a.chargedAccounts = a.chargedAccounts[:0]; size >= minFullBlockSize {
+	if size >= minFullBlockSize {
 		a.compressionRatio = float64(size) / float64(compressedSize)
 	}
 }

@@ -30,8 +30,10 @@ type batch struct {
 	// replies are valid only if this block commits: their results depend on the
 	// state before it, and on this node still having led when it was evaluated.
 	replies []Reply
-	// position is set by sealBlock.
+	// closeBatch sets the remaining fields. SealDrafts adds position.Hash and clears draft.
 	position block.Position
+	draft    *block.Draft
+	usages   []usage
 }
 
 func (b *batch) hasContent() bool {
@@ -81,16 +83,33 @@ func (c *Core) sealIfFull() {
 	}
 }
 
-func (c *Core) sealBlock() {
-	sealed := c.open
-	c.open = batch{}
-	proposal := block.Seal(c.head, c.term, c.blockTime, &sealed.body, c.settings.Signer)
-	sealed.position = proposal.Position()
-	c.head, c.lastSealTime = sealed.position, c.now
-	c.inFlight = append(c.inFlight, &sealed)
-	c.inFlightSize += sealed.size
-	c.admission.chargeBlock(c.now, sealed.size, len(proposal.Bytes()))
-	c.effects.Blocks = append(c.effects.Blocks, proposal)
+// sealBlock seals the open batch at once, so that admission is charged for it
+// before the next decision.
+func (c *Core) sealBlock() { c.SealDrafts(c.closeBatch()) }
+
+// closeBatch fixes the content of the next block.
+func (c *Core) closeBatch() *block.Draft {
+	closed := c.open
+	closed.draft, closed.usages = block.NewDraft(c.head, c.term, c.blockTime, &closed.body), c.admission.takeUsages()
+	closed.position = closed.draft.Position()
+	c.open, c.head, c.lastSealTime = batch{}, closed.position, c.now
+	c.inFlight = append(c.inFlight, &closed)
+	c.inFlightSize += closed.size
+	return closed.draft
+}
+
+// SealDrafts turns the drafts up to last into blocks, unless they are sealed or
+// abandoned already.
+func (c *Core) SealDrafts(last *block.Draft) {
+	for _, closed := range c.inFlight {
+		if closed.draft == nil || closed.position.Compare(last.Position()) > 0 {
+			continue
+		}
+		proposal := closed.draft.Seal(c.sealed.Hash, c.settings.Signer)
+		closed.draft, closed.position, c.sealed = nil, proposal.Position(), proposal.Position()
+		c.admission.chargeBlock(c.now, closed.usages, closed.size, len(proposal.Bytes()))
+		c.effects.Blocks = append(c.effects.Blocks, proposal)
+	}
 }
 
 // Advance replaces the applied state and answers the requests that it settles.
@@ -154,6 +173,7 @@ func (c *Core) StepDown(refused *block.Block) {
 		c.hasSteppedDown, c.stepDownTime = true, c.now
 		c.finishBatch(&c.open, ErrNotLeader)
 		c.open = batch{}
+		c.failInFlight(c.sealed.Sequence+1, ErrNotLeader)
 		c.cancelJobs()
 	}
 	if refused != nil {

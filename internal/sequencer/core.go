@@ -58,6 +58,9 @@ type Effects struct {
 	// Evaluations must each be run, on any goroutine, and then be passed to
 	// FinishEvaluation.
 	Evaluations []*Evaluation
+	// Drafts must each be compressed, on any goroutine, and then be passed to
+	// SealDrafts.
+	Drafts []*block.Draft
 }
 
 // Core sequences the writes of one term. It performs no I/O and
@@ -73,10 +76,11 @@ type Core struct {
 
 	// state is the applied state plus every sequenced transaction.
 	state writeset.Stack
-	// head is the position after the last sealed block.
-	head     block.Position
-	open     batch
-	inFlight []*batch
+	// head is the position after the last closed batch, and sealed that after the
+	// last sealed one. Only sealed has a valid Hash.
+	head, sealed block.Position
+	open         batch
+	inFlight     []*batch
 	// inFlightSize is the total size of inFlight, in uncompressed bytes.
 	inFlightSize int
 	lastSealTime time.Duration
@@ -100,7 +104,7 @@ type Core struct {
 func NewCore(settings Settings, log Log, term uint64, state State, now time.Duration, unixTime int64) (*Core, error) {
 	c := &Core{
 		settings: settings, log: log, term: term, now: now, blockTime: max(unixTime, state.Time()),
-		state: writeset.Stack{Base: state}, head: state.Position(), lastSealTime: now - heartbeatInterval,
+		state: writeset.Stack{Base: state}, head: state.Position(), sealed: state.Position(), lastSealTime: now - heartbeatInterval,
 		pendingRequests: map[string]block.RequestRecord{},
 		admission:       admission{accounts: map[string]*account{}},
 		expiries:        newExpiryQueue(),
@@ -136,8 +140,10 @@ func (c *Core) sealDueBlock() {
 		c.stageFragment()
 	}
 	c.advanceJobs()
-	if c.sealIfFull(); len(c.open.body.Fragments) > 0 || c.now >= c.nextSealTime() {
+	if c.sealIfFull(); len(c.open.body.Fragments) > 0 {
 		c.sealBlock()
+	} else if c.now >= c.nextSealTime() {
+		c.effects.Drafts = append(c.effects.Drafts, c.closeBatch())
 	}
 }
 

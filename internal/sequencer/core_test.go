@@ -72,6 +72,30 @@ func TestRepliesWaitForTheStateTheyDependOn(t *testing.T) {
 	h.expectCode(create, errcode.InvalidRequest)
 }
 
+func TestDraftsAreSealedInOrderUntilStepDown(t *testing.T) {
+	h := newHarness(t)
+	var submissions []*Submission
+	var drafts []*block.Draft
+	for _, prefix := range []string{"a", "b", "c"} {
+		submissions = append(submissions, h.submitRequest(txn.Request{Ops: buildPuts(prefix, 1, 1)}))
+		h.now += maxBlockInterval
+		h.core.SetTime(h.now, int64(h.now))
+		drafts = append(drafts, h.core.Tick().Drafts...)
+	}
+	h.core.SealDrafts(drafts[1])
+	h.core.SealDrafts(drafts[0])
+	h.core.StepDown(nil)
+	h.core.SealDrafts(drafts[2])
+	for i, expected := range []error{nil, nil, ErrNotLeader} {
+		if err := h.awaitReply(submissions[i]).Err; !errors.Is(err, expected) {
+			t.Errorf("error of write %d = %v, expected %v", i, err, expected)
+		}
+	}
+	if items := h.listItems(""); len(items) != 2 {
+		t.Errorf("%d keys are committed, expected 2", len(items))
+	}
+}
+
 func TestFormerLeaderSettlesItsProposals(t *testing.T) {
 	sealForeign := func(h *harness) *block.Block {
 		return block.Seal(h.state.Position(), 2, 0, &block.Body{}, blocktest.Key{})

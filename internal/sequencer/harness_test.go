@@ -65,21 +65,29 @@ func (h *harness) ReadBlocks(from uint64, _ int) ([]*block.Block, error) { retur
 func (h *harness) runFor(duration time.Duration) {
 	for end := h.now + duration; h.now < end; h.now += time.Millisecond {
 		h.core.SetTime(h.now, int64(h.now))
-		effects := h.core.Tick()
-		for _, reply := range effects.Replies {
-			if _, isRepeated := h.replies[reply.Submission]; isRepeated {
-				h.Fatalf("second reply %+v", reply)
-			}
-			h.replies[reply.Submission] = reply
+		h.tickCore()
+	}
+}
+
+func (h *harness) tickCore() {
+	effects := h.core.Tick()
+	for _, reply := range effects.Replies {
+		if _, isRepeated := h.replies[reply.Submission]; isRepeated {
+			h.Fatalf("second reply %+v", reply)
 		}
-		for _, evaluation := range effects.Evaluations {
-			evaluation.Run(h.state)
-			h.core.FinishEvaluation(evaluation)
-		}
-		if h.proposed = append(h.proposed, effects.Blocks...); !h.isStalled {
-			h.applyBlocks(h.proposed...)
-			h.proposed = nil
-		}
+		h.replies[reply.Submission] = reply
+	}
+	for _, evaluation := range effects.Evaluations {
+		evaluation.Run(h.state)
+		h.core.FinishEvaluation(evaluation)
+	}
+	if h.proposed = append(h.proposed, effects.Blocks...); !h.isStalled {
+		h.applyBlocks(h.proposed...)
+		h.proposed = nil
+	}
+	for _, draft := range effects.Drafts {
+		h.core.SealDrafts(draft)
+		h.tickCore()
 	}
 }
 

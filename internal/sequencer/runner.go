@@ -263,7 +263,13 @@ func (r *Runner) tickCore() time.Duration {
 		r.runMaintenance(now)
 	}
 	effects := core.Tick()
-	sendReplies(effects.Replies)
+	defer sendReplies(effects.Replies) // Waking the writers must not delay the next blocks.
+	for _, draft := range effects.Drafts {
+		r.background.Go(func() {
+			draft.Compress()
+			r.runInLoop(func() { core.SealDrafts(draft) })
+		})
+	}
 	for _, evaluation := range effects.Evaluations {
 		r.readInBackground(func(view *store.View) func() {
 			evaluation.Run(view)

@@ -18,6 +18,8 @@ const (
 	digestCallTimeout = time.Second
 	// maxEvaluationDelay lets other writes conflict with a background evaluation.
 	maxEvaluationDelay = 30 * time.Millisecond
+	// maxCompressionDelay exceeds the interval between blocks, so drafts finish out of order.
+	maxCompressionDelay = 10 * time.Millisecond
 	// startUnixTime is the wall clock at the start of a run.
 	startUnixTime = 1_800_000_000 * time.Second
 )
@@ -132,6 +134,12 @@ func (v *voterDriver) tickSequencer() {
 				core.FinishEvaluation(evaluation)
 				v.tickSequencer()
 			})
+		})
+	}
+	for _, draft := range effects.Drafts {
+		v.scheduleAfter(v.drawDuration(maxCompressionDelay), func() {
+			core.SealDrafts(draft)
+			v.tickSequencer()
 		})
 	}
 	if !v.proposeBlocks(effects.Blocks) {
