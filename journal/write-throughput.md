@@ -60,6 +60,18 @@ Runs of 4 s. Each line adds to the one above.
 "Remove three write-path changes that did not pay" removed them. I had expected much more from the background removal: a trace showed
 all 500 writers waiting while the leader spent 33 ms removing segments, yet p99 stayed near 30 ms.
 
+Removing the first was a mistake: with the tuned settings it pays. "Restore compression outside the sequencer's loop" brought
+it back, with blocks 1 ms apart; the two were not timed apart there. The table at the top precedes that commit.
+
+| | Before | After |
+|---|---|---|
+| `http`, tuned, alternating | 55,407, 54,394, 54,969 on 10.2 cores | 54,810, 61,483, 62,655 on 11.5 cores |
+| `http-txn`, `resp`, `etcd`, tuned, one run each | | 48,466; 74,474; 58,916 |
+| `http`, `http-txn`, `resp`, `etcd`, default, one run each | | 51,062; 48,257; 46,862\*; 44,588\* |
+
+With it, `local --scenario fault-free:30s` passed with a publish-to-fleet p99 of 184 ms and a commit p50 and p99 of 75.7 and
+86.5 ms. That is one run, without one of the previous commit beside it. 1,000 simulator seeds passed.
+
 | etcd protocol, one connection; compression outside the loop, 1 ms | Writes/s | Decision |
 |---|---|---|
 | Start | 27,331\*, 27,850, 32,400 | |
