@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/syncutil"
@@ -14,7 +16,7 @@ import (
 )
 
 const (
-	// frameSize takes about a millisecond to compress.
+	// frameSize bytes are compressed as one zstd frame.
 	frameSize = 256 << 10
 	// A log response ends with the block that reaches logResponseSize.
 	logResponseSize = 2 << 20
@@ -242,7 +244,7 @@ func (r *Runner) buildChunkResponse(ctx context.Context, request Request) []byte
 }
 
 // compressChunk uses at most half of each compression slot's core. Go has no
-// goroutine priorities; sleeping after each frame lets gossip and reads run
+// goroutine priorities; sleeping after each step lets gossip and reads run
 // within a millisecond, even on one core.
 func (r *Runner) compressChunk(ctx context.Context, info store.ChunkInfo, baseIndex uint64) []byte {
 	select {
@@ -259,11 +261,16 @@ func (r *Runner) compressChunk(ctx context.Context, info store.ChunkInfo, baseIn
 	}
 	*buffer = difference
 	response := append(make([]byte, 0, len(difference)/assumedCompressionRatio), byte(Succeeded))
+	var compressed []byte
 	for frame := range slices.Chunk(difference, frameSize) {
-		start := time.Now()
-		response = wire.AppendBytes(response, wire.Compress(frame))
-		time.Sleep(time.Since(start))
+		compressed = wire.CompressInSteps(compressed, frame, sleepThread)
+		response = wire.AppendBytes(response, compressed)
 	}
 	r.compressedChunks.Add(1)
 	return response
+}
+
+// sleepThread is time.Sleep without its rounding up to a millisecond.
+func sleepThread(duration time.Duration) {
+	_, _ = unix.Select(0, nil, nil, nil, new(unix.NsecToTimeval(int64(duration)))) // A signal only shortens the sleep.
 }

@@ -1,9 +1,12 @@
 package wire
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -35,6 +38,8 @@ func (p *coderPool[T]) useCoder(newCoder func() *T, use func(*T)) {
 var (
 	encoders coderPool[zstd.Encoder]
 	decoders coderPool[zstd.Decoder]
+	// pausingEncoders is separate, so that Compress never waits for a pause.
+	pausingEncoders coderPool[zstd.Encoder]
 )
 
 // The constructors fail only on invalid options. Callers check a SHA-256, which
@@ -56,6 +61,26 @@ func Compress(data []byte) (compressed []byte) {
 		compressed = encoder.EncodeAll(data, make([]byte, 0, len(data)/2+32))
 	})
 	return compressed
+}
+
+// CompressInSteps is Compress for background work: it calls pause with the duration
+// of each step, which is a fraction of a millisecond. It overwrites buffer.
+func CompressInSteps(buffer, data []byte, pause func(time.Duration)) []byte {
+	if len(data) == 0 {
+		return Compress(data) // An empty stream would not state its size.
+	}
+	const stepSize = 64 << 10 // The encoder's block size.
+	compressed := bytes.NewBuffer(buffer[:0])
+	pausingEncoders.useCoder(newEncoder, func(encoder *zstd.Encoder) {
+		encoder.ResetContentSize(compressed, int64(len(data)))
+		for step := range slices.Chunk(data, stepSize) {
+			start := time.Now()
+			_, _ = encoder.Write(step) // Writes to a bytes.Buffer cannot fail.
+			pause(time.Since(start))
+		}
+		_ = encoder.Close()
+	})
+	return compressed.Bytes()
 }
 
 // Decompress reverses Compress. It refuses a result larger than maxSize before
