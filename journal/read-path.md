@@ -15,7 +15,7 @@ run 2, and mostly under 2% from run 4 on.
 | Target | Result | Verdict |
 |---|---|---|
 | p99 1 ms and p99.9 10 ms; goal p99.9 1 ms | Apply 0.22 and 0.79 ms; checkpoint 0.28 and 2.2 ms; snapshot p99 0.72 to 0.86 ms without steal, and 1.3 to 1.7 ms with 5% to 7% | Required met without steal, narrowly for snapshots; goal met during apply |
-| GET 1x Valkey on 4 cores; goal 2x | 1.3x at depth 1; 1.7x to 3.0x at depth 32 | Required met; goal at depth 32, but for uniform keys |
+| GET 1x Valkey on 4 cores; goal 2x | 1.1x to 1.3x at depth 1; 2.5x to 3.1x at depth 32 | Required met; goal met at depth 32 |
 | Goal 1x on 1 core | 0.93x to 1.0x at depth 1 (valkey-benchmark 0.70x); 1.1x to 1.3x at depth 32 | Met at depth 32 only |
 | etcd protocol 1.5x; goal 3x | 5.2x to 7.6x | Goal met |
 | In process 6M/s; goal 12M | `GetBatch` 9.1M uniform, 9.9M skewed; `Get` 4.8M and 5.6M | Required met by batches, **missed by single hits** |
@@ -28,13 +28,13 @@ page cache.
 
 | Against Valkey | Epilog, 1 core | Valkey | Ratio | Run | Epilog, 4 cores | Valkey | Ratio | Run |
 |---|---|---|---|---|---|---|---|---|
-| GET depth 32, uniform | 614 | 459 | 1.34 | 7 | 875 | 508 | 1.7 | 2 |
-| GET depth 32, skewed | 629 | 540 | 1.16 | 7 | 1148 | 483 | 2.4 | 2 |
-| GET depth 32, absent | 1121 | 925 | 1.21 | 7 | 1897 | 931 | 2.0 | 2 |
-| GET depth 1, uniform | 55 | 59 | 0.93 | 7 | 185 | 146 | 1.3 | 2 |
-| GET depth 1, skewed | 64 | 65 | 0.98 | 7 | 172 | 131 | 1.3 | 2 |
-| GET depth 1, absent | 74 | 74 | 1.00 | 2 | 205 | 159 | 1.3 | 2 |
-| MGET of 16, skewed | 564 | 502 | 1.12 | 7 | 953 | 631 | 1.5 | 2 |
+| GET depth 32, uniform | 614 | 459 | 1.34 | 7 | 2091 | 681 | 3.1 | 9 |
+| GET depth 32, skewed | 629 | 540 | 1.16 | 7 | 2411 | 828 | 2.9 | 9 |
+| GET depth 32, absent | 1121 | 925 | 1.21 | 7 | 4346 | 1737 | 2.5 | 9 |
+| GET depth 1, uniform | 55 | 59 | 0.93 | 7 | 238 | 201 | 1.18 | 9 |
+| GET depth 1, skewed | 64 | 65 | 0.98 | 7 | 266 | 235 | 1.13 | 9 |
+| GET depth 1, absent | 74 | 74 | 1.00 | 2 | 278 | 220 | 1.26 | 9 |
+| MGET of 16, skewed | 564 | 502 | 1.12 | 7 | 1743 | 892 | 2.0 | 9 |
 | valkey-benchmark, depth 32 | 512 | 448 | 1.14 | 2 | 2054 | 684 | 3.0 | 2 |
 | valkey-benchmark, depth 1 | 36 | 51 | 0.70 | 2 | 205 | 160 | 1.3 | 2 |
 
