@@ -168,4 +168,4 @@ func ReadList[T any](r *Reader, minElementSize int, readElement func(*Reader) T)
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Checksum returns the CRC-32C of data.
-func Checksum(data []byte) uint32 { return computeChecksum(data) }
+func Checksum(data []byte) uint32 { return crc32.Update(0, castagnoliTable, data) }
