@@ -187,12 +187,21 @@ func (c *Core) findRequestedSlots(key itemKey) (mask slotMask) {
 	return mask
 }
 
+// countFullPipelines gives an unmeasured source a depth of one. Its throttle starts at
+// the least rate, so a second response would wait for over a second.
+func (s *source) countFullPipelines() int {
+	if s.receivedBytes == 0 {
+		return s.transferCount
+	}
+	return s.transferCount / pipelineDepth
+}
+
 // startTransfer requests the item from one of holders. It fills the pipelines of
 // the most used ones first, because a new path starts at a low rate.
 func (c *Core) startTransfer(now time.Duration, missing *item, holders slotMask) {
 	var from *source
 	for candidate := range c.sources.scan(holders) {
-		if from == nil || cmp.Or(cmp.Compare(candidate.transferCount/pipelineDepth, from.transferCount/pipelineDepth),
+		if from == nil || cmp.Or(cmp.Compare(candidate.countFullPipelines(), from.countFullPipelines()),
 			cmp.Compare(from.receivedBytes, candidate.receivedBytes), cmp.Compare(candidate.transferCount, from.transferCount)) < 0 {
 			from = candidate
 		}

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
@@ -65,6 +66,26 @@ func TestOnlyShortGapPrefersCurrentReplicaToNearReceiver(t *testing.T) {
 				t.Errorf("requested %v from %s, expected piece %d from %s", action.Span, action.Peer.Name, index, expected)
 			}
 		}
+	}
+}
+
+func TestFirstRequestsGoToDifferentSources(t *testing.T) {
+	const sourceCount = 8
+	const liveSequence = sourceCount * pieceLength
+	var peers []peer.Info
+	for number := range sourceCount {
+		peers = append(peers, peer.Info{Name: strconv.Itoa(number), Role: peer.Replica})
+	}
+	core := newReceiverCore(Span{liveSequence, liveSequence}, peers...)
+	for _, poll := range core.Advance(0) {
+		core.HandleResult(0, Result{ID: poll.ID, Offer: Offer{Head: block.Position{History: 1, Sequence: liveSequence}, Log: Spans{{1, liveSequence}}}})
+	}
+	requestCounts := map[string]int{}
+	for _, action := range core.Advance(0) {
+		requestCounts[action.Peer.Name]++
+	}
+	if len(requestCounts) != sourceCount {
+		t.Errorf("requests by source are %v, expected one to each of %d", requestCounts, sourceCount)
 	}
 }
 
