@@ -82,12 +82,13 @@ func (c *Core) getSlowTransferTime() time.Duration {
 	return min(max(time.Duration(2*windowSize/rate*float64(time.Second)), slowTransferTime), maxSlowTransferTime)
 }
 
-// limitTransfers keeps a slow, busy or unmeasured source from filling the window.
+// limitTransfers keeps a slow, busy or unmeasured source from filling the window. An
+// unmeasured one would pace all of its first requests at its throttle's least rate.
 func (s *source) limitTransfers(now time.Duration, limit int) int {
 	switch {
-	case s.isSlow:
+	case s.isSlow || s.receivedBytes == 0:
 		return 1
-	case s.receivedBytes == 0 || s.wasRecentlyBusy(now):
+	case s.wasRecentlyBusy(now):
 		return min(limit, pipelineDepth)
 	default:
 		return limit
@@ -187,21 +188,12 @@ func (c *Core) findRequestedSlots(key itemKey) (mask slotMask) {
 	return mask
 }
 
-// countFullPipelines gives an unmeasured source a depth of one. Its throttle starts at
-// the least rate, so a second response would wait for over a second.
-func (s *source) countFullPipelines() int {
-	if s.receivedBytes == 0 {
-		return s.transferCount
-	}
-	return s.transferCount / pipelineDepth
-}
-
 // startTransfer requests the item from one of holders. It fills the pipelines of
 // the most used ones first, because a new path starts at a low rate.
 func (c *Core) startTransfer(now time.Duration, missing *item, holders slotMask) {
 	var from *source
 	for candidate := range c.sources.scan(holders) {
-		if from == nil || cmp.Or(cmp.Compare(candidate.countFullPipelines(), from.countFullPipelines()),
+		if from == nil || cmp.Or(cmp.Compare(candidate.transferCount/pipelineDepth, from.transferCount/pipelineDepth),
 			cmp.Compare(from.receivedBytes, candidate.receivedBytes), cmp.Compare(candidate.transferCount, from.transferCount)) < 0 {
 			from = candidate
 		}

@@ -58,8 +58,12 @@ func TestOnlyShortGapPrefersCurrentReplicaToNearReceiver(t *testing.T) {
 			core.HandleResult(0, Result{ID: poll.ID, Offer: offer})
 		}
 		actions := core.Advance(0)
-		if len(actions) != pipelineDepth {
-			t.Fatalf("%d actions, expected %d", len(actions), pipelineDepth)
+		if len(actions) != 1 {
+			t.Fatalf("%d actions for an unmeasured source, expected 1", len(actions))
+		}
+		core.sources.findByName(expected).receivedBytes = 1
+		if actions = append(actions, core.Advance(0)...); len(actions) < pipelineDepth {
+			t.Fatalf("%d actions, expected at least %d", len(actions), pipelineDepth)
 		}
 		for index, action := range actions {
 			if action.Peer.Name != expected || action.Span.First/pieceLength != uint64(index) {
