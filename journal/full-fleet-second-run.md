@@ -60,6 +60,11 @@ order, and the final scans were cut short. It was not run on the fleet.
 
 The two slow-start rows differ by no more than such runs vary, so the threshold stayed.
 
+**The slow start had a cost that this comparison hid.** In the local profile, a replica that had been down for 20 s became current after
+4 to 5 s instead of 1.6. It sent four requests of 1.4 MB to each of three sources, which paced all four at the starting rate. Preferring unused
+sources (d28a857) gained nothing, because only three had answered a poll by then. A source now gets one request until it has delivered, and two
+such replicas took 1.7 and 1.9 s.
+
 ## The detour
 
 The partition was applied 17 s late, from 54 s to about 70 s, so most of it fell into the rule-set window. Singapore lost its paths to all

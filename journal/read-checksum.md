@@ -13,7 +13,7 @@ method. Compare within a row only, because the machine's speed changed between r
 | AVX-512, masked load from before the input | Single, uniform | 5.32 | 5.64 |
 | | Batch, uniform | 6.60 | 6.22 |
 | | Batch, absent | 18.3 | 14.4 |
-| **AVX-512, load and expand (kept)** | Single, uniform | 5.29 | 5.58 |
+| **AVX-512, load and expand** | Single, uniform | 5.29 | 5.58 |
 | | Batch, uniform | 7.84 | 8.66 |
 | | Batch, skewed | 9.82 | 10.97 |
 | | Batch, absent | 18.3 | 18.9 |
@@ -27,3 +27,7 @@ implementation. Only an AMD Zen 4 was measured.
 a wait for the cache line before it. Loading from the input's first byte removed the loss.
 
 Dropping the value checksum was never an option: damage must not give a wrong answer.
+
+**Removed.** Commit b96a7bb has it, and d40a838 removes it. It was 55 lines of our own assembly for the check that guards every stored
+byte, only some test machines would run it, and its 5% to 10% is less than this machine drifts. Run 10, without it on a quiet host,
+was faster than run 6 with it for single hits.

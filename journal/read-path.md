@@ -21,6 +21,9 @@ run 2, and mostly under 2% from run 4 on.
 | In process 6M/s; goal 12M | `GetBatch` 9.1M uniform, 9.9M skewed; `Get` 4.8M and 5.6M | Required met by batches, **missed by single hits** |
 | Restart 2x faster than Valkey; goal 10x | 16x; 9.3x after 400,000 more keys | Goal met with a half-full delta |
 
+The table's runs 6 to 9 had [checksums in assembly](read-checksum.md). Run 10 is the final code, without them: `Get` 6.0M uniform and
+6.7M skewed, `GetBatch` 9.0M and 11.3M, and GET at depth 32 3.0x to 3.5x Valkey on 4 cores and 0.9x to 1.8x on one.
+
 ## Throughput
 
 Thousand keys per second, the median of three rounds. Run 2 precedes the faster batches and checksums, and had lost some of its
@@ -75,7 +78,7 @@ seven rounds of 0.1 s. Gains are of the medians.
 |---|---|---|
 | Batch: find all ranges first, then prefetch the buckets in a short loop | Uniform 13%, skewed 16%, absent 21% | Yes |
 | Batch: advance the range searches in lockstep | A further 9%, 12% and 15% | Yes |
-| [AVX-512 checksums](read-checksum.md) | Batched hits 10%, single hits 5% | Yes |
+| [AVX-512 checksums](read-checksum.md) | Batched hits 10%, single hits 5% | No |
 | Write a chunk with one call, so that ext4 caches it in huge pages | Single 4% to 5% in three pairs, batch none | Yes |
 | Prefetch the chunk's mean record size, or the record's exact size, instead of 1 KiB | -7% to 6% | No |
 | Prefetch a long value's remainder; prefetch the delta's slot before the range search | -4% to 2% | No |

@@ -1,7 +1,7 @@
 # Durable writes per second against etcd
 
 The requirement is twice etcd's rate with five voters on one host, and the goal five times. **With default settings Epilog reaches
-2.1 times over HTTP `PUT`, 2.4 over RESP, 2.3 over etcd's protocol and 1.9 for JSON transactions. With both systems tuned for a
+2.2 times over HTTP `PUT`, 2.5 over RESP, 2.2 over etcd's protocol and 1.8 for JSON transactions. With both systems tuned for a
 shared host it reaches 1.5 to 1.9 times, and misses the requirement.**
 
     epilog-bench throughput --duration 5s --protocol http|http-txn|resp|etcd
@@ -10,6 +10,14 @@ shared host it reaches 1.5 to 1.9 times, and misses the requirement.**
 There are 500 writers, each with one put of 700 bytes in flight. The host is a 32-core AMD EPYC virtual machine. Runs alternate.
 Only the HTTP writes carry request IDs. "Tuned" is `GOMAXPROCS=8 GOGC=400` for servers and generator, and for etcd also
 `--server-arg=--snapshot-count=100000`. In runs marked \*, the hypervisor stole over 8 CPU-seconds.
+
+| At `d40a838`, default settings, with no other work on the machine | Writes/s | Ratio of medians |
+|---|---|---|
+| etcd | 24,936, 24,667, 25,780 | |
+| `http` | 55,007, 56,036, 55,245 | 2.2 |
+| `http-txn` | 44,581, 48,330, 44,753 | 1.8 |
+| `resp` | 63,088, 70,099, 60,394 | 2.5 |
+| `etcd` | 48,087, 64,211, 55,067 | 2.2 |
 
 | At `d19dbbd` | Default, writes/s | Ratio of medians | Tuned, writes/s | Ratio of medians |
 |---|---|---|---|---|
