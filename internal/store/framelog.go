@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
@@ -29,8 +28,7 @@ type frameLog struct {
 	// No file holds frames from both sides of a checkpoint.
 	files []deltaFile
 	// active appends to the last file. If it is nil, the next frame starts a file.
-	// Only this field may be read without the store's applyMutex.
-	active atomic.Pointer[os.File]
+	active *os.File
 }
 
 func (l *frameLog) getPath(firstSequence uint64) string {
@@ -41,13 +39,13 @@ func (l *frameLog) getPath(firstSequence uint64) string {
 // It uses write calls, because a store to a mapping on a full disk is fatal.
 func (l *frameLog) writeFrame(sequence uint64, encoded []byte) (stored storedBytes, err error) {
 	err = l.disk.runWrite(func() error {
-		if l.active.Load() == nil || l.getLast().size+len(encoded) > len(l.getLast().region.Data) {
+		if l.active == nil || l.getLast().size+len(encoded) > len(l.getLast().region.Data) {
 			if err := l.createFile(sequence, max(deltaFileCapacity, len(encoded))); err != nil {
 				return err
 			}
 		}
 		stored = storedBytes{data: encoded, file: l.getLast().region, offset: l.getLast().size}
-		_, err := l.active.Load().WriteAt(encoded, int64(stored.offset))
+		_, err := l.active.WriteAt(encoded, int64(stored.offset))
 		return err
 	})
 	return stored, err
@@ -67,14 +65,14 @@ func (l *frameLog) createFile(sequence uint64, capacity int) error {
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	l.active.Store(file)
-	l.files = append(l.files, deltaFile{firstSequence: sequence, region: region})
+	l.active, l.files = file, append(l.files, deltaFile{firstSequence: sequence, region: region})
 	return nil
 }
 
 func (l *frameLog) closeFile() {
-	if file := l.active.Swap(nil); file != nil {
-		_ = file.Close() // Checksums catch a write that failed late.
+	if l.active != nil {
+		_ = l.active.Close() // Checksums catch a write that failed late.
+		l.active = nil
 	}
 }
 

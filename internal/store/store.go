@@ -17,7 +17,6 @@ import (
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/blocklog"
-	"github.com/hulvane/epilog/internal/fsutil"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
@@ -165,8 +164,6 @@ func (s *Store) notifyApplied(position block.Position) {
 func (s *Store) Sync() (position block.Position, err error) {
 	err = s.useGeneration(func(g *generation) error {
 		position = g.view.Load().position
-		// Left to the kernel, the delta is written in bursts that delay Raft's syncs.
-		defer fsutil.StartWriteback(g.frames.active.Load())
 		return g.syncLog()
 	})
 	if err != nil {
