@@ -52,7 +52,7 @@ All six runs passed with no wrong answer: 5.2M values validated in each, and the
 ## Unexplained commit stalls
 
 In every run, at both commits, commits stalled during the replica kills although there was no election. The longest
-write gap was 179 to 363 ms in five runs and 1,400 ms in run 2. The cause was not identified. One hypothesis is
+write gap was 179 to 363 ms in five runs and 1,400 ms in run 2. The cause was not identified then; see [commit-stalls.md](commit-stalls.md). One hypothesis is
 writeback on the shared disk delaying the voters' syncs, since the 65 logs together grow by about 175 MiB/s. Disk latency
 was not recorded in these runs, and three runs cannot show whether the long stall is specific to the newer commit.
 
