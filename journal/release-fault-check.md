@@ -35,3 +35,7 @@ No fault test was weakened since 349a836.
 The `freshness` exemption of 39a37bf is right for voters and linearizable replicas, which need the leader for such a read. It is
 **wider than necessary**: it also excuses a timeout at a replica in cache mode, which needs no leader. It excuses only errors on
 past revisions, so it cannot hide a wrong answer. It is unchanged.
+
+## After this check
+
+The author of the last changes ran the same 43 scenarios at a5eb667 and at 41dca47, which has the released server. All passed both times.
