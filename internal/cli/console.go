@@ -12,7 +12,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/ruleset"
+	"github.com/hulvane/epilog/internal/ruleset/input"
 	"github.com/hulvane/epilog/internal/terminal"
 	"github.com/hulvane/epilog/internal/textfile"
 )
@@ -52,18 +52,18 @@ func (c *console) openStdin(ctx context.Context) io.Reader {
 
 // readInput returns the content of a file, or of stdin if path is "-".
 func (c *console) readInput(ctx context.Context, path string, maxSize int) ([]byte, error) {
-	var input io.Reader
-	if path == ruleset.StandardInput {
-		input = c.openStdin(ctx)
+	var reader io.Reader
+	if path == input.StandardInput {
+		reader = c.openStdin(ctx)
 	} else {
 		file, err := os.Open(path)
 		if err != nil {
 			return nil, newExitError(exitUsage, "%w", err)
 		}
 		defer file.Close()
-		input = file
+		reader = file
 	}
-	content, err := io.ReadAll(io.LimitReader(input, int64(maxSize)+1))
+	content, err := io.ReadAll(io.LimitReader(reader, int64(maxSize)+1))
 	if len(content) > maxSize {
 		return nil, newExitError(exitUsage, "input exceeds the limit of %d bytes", maxSize)
 	}

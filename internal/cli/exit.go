@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/ruleset"
+	"github.com/hulvane/epilog/internal/ruleset/input"
 )
 
 // The exit codes. Scripts depend on these numbers.
@@ -63,7 +63,7 @@ func newExitError(exitCode int, format string, arguments ...any) error {
 func chooseExitCode(err error) int {
 	exitCode, isMapped := exitCodesByErrorCode[client.CodeOf(err)]
 	explicit, isExplicit := errors.AsType[*exitError](err)
-	_, isInput := errors.AsType[*ruleset.InputError](err)
+	_, isInput := errors.AsType[*input.Error](err)
 	switch {
 	case errors.Is(err, context.Canceled) && exitCode != exitOutcomeUnknown:
 		return exitInterrupted

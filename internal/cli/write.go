@@ -11,7 +11,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/ruleset"
+	"github.com/hulvane/epilog/internal/ruleset/input"
 	"github.com/hulvane/epilog/internal/terminal"
 )
 
@@ -71,7 +71,7 @@ func (c *putCommand) readValue(ctx context.Context, streams *console) (value []b
 	case c.File != "":
 		return streams.readInput(ctx, c.File, kv.MaxValueSize)
 	case !terminal.IsTerminal(streams.stdin):
-		value, err = streams.readInput(ctx, ruleset.StandardInput, kv.MaxValueSize)
+		value, err = streams.readInput(ctx, input.StandardInput, kv.MaxValueSize)
 	}
 	// An unset variable in a script must not silently empty a key.
 	if err == nil && len(value) == 0 {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/ruleset/input"
 )
 
 // startServer returns a client of a server that answers with respond's status and JSON.
@@ -53,13 +54,13 @@ func TestNonAtomicImportKeepsLastValueUnderOverload(t *testing.T) {
 		}
 		return http.StatusOK, apitypes.WriteResult{Index: 2}
 	})
-	var input strings.Builder
+	var text strings.Builder
 	expected := map[string]string{}
 	for i := range lineCount {
-		fmt.Fprintf(&input, `{"key":"%d","value":"%d"}`+"\n", i%keyCount, i)
+		fmt.Fprintf(&text, `{"key":"%d","value":"%d"}`+"\n", i%keyCount, i)
 		expected[strconv.Itoa(i%keyCount)] = strconv.Itoa(i)
 	}
-	source, _ := OpenSource(StandardInput, strings.NewReader(input.String()), Options{})
+	source, _ := input.OpenSource(input.StandardInput, strings.NewReader(text.String()), input.Options{})
 	result, err := ImportNonAtomic(t.Context(), connection, source, client.Txn{})
 	if err != nil || result.KeyCount != lineCount || !maps.Equal(stored, expected) {
 		t.Errorf("result = %+v, error = %v, expected %d keys and the last value of each", result, err, lineCount)
@@ -67,7 +68,7 @@ func TestNonAtomicImportKeepsLastValueUnderOverload(t *testing.T) {
 }
 
 func TestImportRefusesDuplicateKey(t *testing.T) {
-	source, _ := OpenSource(StandardInput, strings.NewReader(strings.Repeat(`{"key":"a","value":"1"}`+"\n", 2)), Options{})
+	source, _ := input.OpenSource(input.StandardInput, strings.NewReader(strings.Repeat(`{"key":"a","value":"1"}`+"\n", 2)), input.Options{})
 	if _, err := Import(t.Context(), nil, source, client.Txn{}); err == nil || !strings.Contains(err.Error(), "first on line 1") {
 		t.Errorf("error = %v, expected the lines of the duplicate", err)
 	}

@@ -98,7 +98,7 @@ func (p *Plan) mergeItem(stored *client.Item, desired []Entry) []Entry {
 		p.Deleted++
 		p.Changes = append(p.Changes, Change{Action: Delete, Stored: new(*stored)})
 		return desired
-	case desired[0].isStoredAs(stored):
+	case isStoredAs(&desired[0], stored):
 		p.Unchanged++
 	default:
 		p.Updated++
@@ -117,7 +117,7 @@ func (p *Plan) addEntries(entries []Entry) {
 
 // isStoredAs reports whether writing e would leave stored as it is. An entry
 // with a TTL always renews its key.
-func (e *Entry) isStoredAs(stored *client.Item) bool {
+func isStoredAs(e *Entry, stored *client.Item) bool {
 	if e.Value != string(stored.Value) || e.TTL != 0 || (e.ExpiresAt == 0) != stored.ExpiresAt.IsZero() {
 		return false
 	}
@@ -125,7 +125,7 @@ func (e *Entry) isStoredAs(stored *client.Item) bool {
 }
 
 // buildOp returns the operation that makes the key of e as desired at now.
-func (e *Entry) buildOp(now time.Time) client.Op {
+func buildOp(e *Entry, now time.Time) client.Op {
 	if e.HasExpired(now) {
 		return client.Op{Kind: client.OpDelete, Key: e.Key}
 	}
@@ -154,7 +154,7 @@ func (p *Plan) buildOps(now time.Time) []client.Op {
 	if len(p.Changes) > kv.MaxTransactionOps || p.EmptiesPrefix() {
 		ops := append(make([]client.Op, 0, 1+len(p.desired)), client.Op{Kind: client.OpDeletePrefix, Key: p.Prefix})
 		for i := range p.desired {
-			ops = append(ops, p.desired[i].buildOp(now))
+			ops = append(ops, buildOp(&p.desired[i], now))
 		}
 		return ops
 	}
@@ -163,7 +163,7 @@ func (p *Plan) buildOps(now time.Time) []client.Op {
 		if change.Action == Delete {
 			ops[i] = client.Op{Kind: client.OpDelete, Key: change.Stored.Key}
 		} else {
-			ops[i] = change.Desired.buildOp(now)
+			ops[i] = buildOp(change.Desired, now)
 		}
 	}
 	return ops

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/ruleset/input"
 )
 
 // A non-atomic import keeps maxPendingBatches transactions in flight, which
@@ -28,12 +29,12 @@ type Transfer struct {
 
 // Import writes the unexpired entries of source in one transaction, which is
 // template plus their operations. It refuses a duplicate key.
-func Import(ctx context.Context, connection *client.Client, source *Source, template client.Txn) (Transfer, error) {
+func Import(ctx context.Context, connection *client.Client, source *input.Source, template client.Txn) (Transfer, error) {
 	entries, err := source.Load()
 	now := time.Now()
 	for i := range entries {
 		if !entries[i].HasExpired(now) {
-			template.Ops = append(template.Ops, entries[i].buildOp(now))
+			template.Ops = append(template.Ops, buildOp(&entries[i], now))
 		}
 	}
 	if err != nil || len(template.Ops) == 0 {
@@ -79,15 +80,15 @@ type pipeline struct {
 
 // ImportNonAtomic is Import in many transactions, with bounded memory. The last of
 // several entries for a key wins. After an error, part of the input may have been written.
-func ImportNonAtomic(ctx context.Context, connection *client.Client, source *Source, template client.Txn) (Transfer, error) {
+func ImportNonAtomic(ctx context.Context, connection *client.Client, source *input.Source, template client.Txn) (Transfer, error) {
 	p := &pipeline{current: newBatch(), commit: func(ops []client.Op) (uint64, error) {
 		txn := template
 		txn.Ops = ops
 		return commitWhenAdmitted(ctx, connection, txn)
 	}}
-	err := source.scanEntries(func(entry Entry, _ location) error {
+	err := source.Scan(func(entry Entry) error {
 		if now := time.Now(); !entry.HasExpired(now) {
-			return p.addOp(entry.buildOp(now))
+			return p.addOp(buildOp(&entry, now))
 		}
 		return nil
 	})

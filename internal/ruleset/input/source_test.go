@@ -1,4 +1,4 @@
-package ruleset
+package input
 
 import (
 	"cmp"
@@ -123,8 +123,8 @@ func TestLoadNamesTheInvalidLine(t *testing.T) {
 	for _, test := range invalidFiles {
 		t.Run(test.name, func(t *testing.T) {
 			_, err := test.loadPairs(t)
-			if _, isInput := errors.AsType[*InputError](err); !isInput || !strings.Contains(err.Error(), test.expected) {
-				t.Errorf("error = %v, expected an InputError with %q", err, test.expected)
+			if _, isInput := errors.AsType[*Error](err); !isInput || !strings.Contains(err.Error(), test.expected) {
+				t.Errorf("error = %v, expected an Error with %q", err, test.expected)
 			}
 		})
 	}

@@ -1,4 +1,4 @@
-package ruleset
+package input
 
 import (
 	"cmp"
@@ -83,7 +83,7 @@ func (s *Source) describeDuplicate(key string, first, second location) error {
 	if first.file != second.file {
 		origin += " of " + s.paths[first.file]
 	}
-	return &InputError{Path: s.paths[second.file], Err: textfile.Errorf(second.line, "duplicate key %q, first on %s", key, origin)}
+	return &Error{Path: s.paths[second.file], Err: textfile.Errorf(second.line, "duplicate key %q, first on %s", key, origin)}
 }
 
 // transactionBudget counts entries against the limits of one transaction.

@@ -1,4 +1,4 @@
-package ruleset
+package input
 
 import (
 	"bufio"
@@ -48,15 +48,15 @@ var (
 	ignoredFilePattern = regexp.MustCompile(`(?i)^(\.|~\$|readme(\.|$)|thumbs\.db$|desktop\.ini$)|(~|\.bak|\.orig|\.swp)$`)
 )
 
-// InputError reports a file that cannot be read or is not a valid rule set.
-type InputError struct {
+// Error reports a file that cannot be read or is not a valid rule set.
+type Error struct {
 	Path string
 	Err  error
 }
 
-func (e *InputError) Error() string { return describePath(e.Path) + ": " + e.Err.Error() }
+func (e *Error) Error() string { return describePath(e.Path) + ": " + e.Err.Error() }
 
-func (e *InputError) Unwrap() error { return e.Err }
+func (e *Error) Unwrap() error { return e.Err }
 
 func describePath(path string) string {
 	if path == StandardInput {
@@ -84,10 +84,10 @@ func OpenSource(path string, stdin io.Reader, options Options) (*Source, error) 
 	if path == StandardInput {
 		source.paths = []string{path}
 	} else if err := source.addPath(path, 0); err != nil {
-		return nil, &InputError{Path: path, Err: err}
+		return nil, &Error{Path: path, Err: err}
 	}
 	if options.Format == Files && slices.Contains(source.paths, path) {
-		return nil, &InputError{Path: path, Err: errors.New("--format=files needs a directory")}
+		return nil, &Error{Path: path, Err: errors.New("--format=files needs a directory")}
 	}
 	return source, nil
 }
@@ -120,8 +120,13 @@ func (s *Source) Size() int64 { return s.size }
 // location is where an entry was read: a line of Source.paths[file].
 type location struct{ file, line int }
 
+// Scan calls visit with each entry in input order, duplicates included.
+func (s *Source) Scan(visit func(Entry) error) error {
+	return s.scanEntries(func(entry Entry, _ location) error { return visit(entry) })
+}
+
 // scanEntries calls visit with each entry in input order. It returns the first
-// error of visit unchanged, and any other as an *InputError.
+// error of visit unchanged, and any other as an *Error.
 func (s *Source) scanEntries(visit func(Entry, location) error) error {
 	for file, path := range s.paths {
 		var visitErr error
@@ -130,7 +135,7 @@ func (s *Source) scanEntries(visit func(Entry, location) error) error {
 			return visitErr
 		}}
 		if err := s.parseFile(fileParser, path); err != nil {
-			return cmp.Or(visitErr, error(&InputError{Path: path, Err: err}))
+			return cmp.Or(visitErr, error(&Error{Path: path, Err: err}))
 		}
 	}
 	return nil

@@ -1,0 +1,2 @@
+// Package input reads rule sets from files.
+package input
