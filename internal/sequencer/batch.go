@@ -62,7 +62,7 @@ func (c *Core) appendTransaction(transaction block.Transaction, chargedAccount *
 		c.pendingRequests[transaction.RequestID] = transaction.RequestRecord()
 	}
 	for _, set := range writes {
-		c.state.Layers = append(c.state.Layers, writeset.Layer{Set: set, Sequence: c.head.Sequence + 1, Index: transaction.Index})
+		c.state.Push(writeset.Layer{Set: set, Sequence: c.head.Sequence + 1, Index: transaction.Index})
 		c.invalidateRecords(set)
 		c.jobs.markConflicts(set)
 	}
@@ -130,7 +130,7 @@ func (c *Core) Advance(state State) {
 		c.finishBatch(settled, err)
 	}
 	c.inFlight = slices.Delete(c.inFlight, 0, settledCount)
-	c.state = c.state.Rebase(state, applied.Sequence)
+	c.state.Rebase(state, applied.Sequence)
 	if settledCount > 0 && !allCommitted || applied.Compare(c.head) > 0 {
 		c.StepDown(nil) // Another leader has extended the log.
 	}

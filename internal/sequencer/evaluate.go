@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -54,9 +53,9 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 // Run evaluates the request. state must be at least as new as the Core's was
 // when it issued e. The result holds no reference into state.
 func (e *Evaluation) Run(state State) {
-	sequenced := e.sequenced.Rebase(state, state.Position().Sequence)
+	e.sequenced.Rebase(state, state.Position().Sequence)
+	e.decide(&e.sequenced)
 	e.sequenced = writeset.Stack{}
-	e.decide(&sequenced)
 }
 
 func (e *Evaluation) decide(state kv.Reader) {
@@ -135,31 +134,4 @@ func (e *Evaluation) listReads() []*writeset.Set {
 func (e *Evaluation) hasSameInputs(other *Evaluation) bool {
 	return e.writer.Admin == other.writer.Admin && slices.Equal(e.writer.WritePrefixes, other.writer.WritePrefixes) &&
 		e.thenRules.Equal(other.thenRules) && e.elseRules.Equal(other.elseRules)
-}
-
-// limitedReader stops returning items once remainingCount is negative. The
-// caller must then discard whatever it computed.
-type limitedReader struct {
-	kv.Reader
-	remainingCount int
-}
-
-func (r *limitedReader) GetItem(space kv.Space, key []byte) (kv.Item, bool) {
-	if r.remainingCount--; r.remainingCount < 0 {
-		return kv.Item{}, false
-	}
-	return r.Reader.GetItem(space, key)
-}
-
-func (r *limitedReader) Scan(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
-	return func(yield func(kv.Item) bool) {
-		if r.remainingCount--; r.remainingCount < 0 {
-			return
-		}
-		for item := range r.Reader.Scan(space, keys) {
-			if r.remainingCount--; r.remainingCount < 0 || !yield(item) {
-				return
-			}
-		}
-	}
 }

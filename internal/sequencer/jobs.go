@@ -88,7 +88,7 @@ func (c *Core) startJob(j *job) {
 		c.finishJob(j, &Evaluation{submission: j.submissions[0], decision: decision{refusal: err}}, nil)
 		return
 	}
-	evaluation.sequenced = writeset.Stack{Layers: slices.Clone(c.state.Layers)}
+	evaluation.sequenced = c.state.CloneLayers()
 	j.evaluation, j.reads = &evaluation, evaluation.listReads()
 	c.effects.Evaluations = append(c.effects.Evaluations, j.evaluation)
 }

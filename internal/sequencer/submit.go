@@ -17,7 +17,7 @@ const (
 	// A request that is larger, or that reads more items, becomes a job, so that it
 	// does not delay the requests behind it.
 	maxInlineSize      = 96 << 10
-	maxInlineReadCount = 1000
+	maxInlineStepCount = 2000
 )
 
 // Submission is a valid request, prepared for a Core.
@@ -102,9 +102,11 @@ func (c *Core) processSubmission(submission *Submission) {
 		return
 	}
 	if submission.size <= maxInlineSize {
-		limited := &limitedReader{Reader: c.state.Base, remainingCount: maxInlineReadCount}
-		evaluation.decide(&writeset.Stack{Base: limited, Layers: c.state.Layers})
-		if limited.remainingCount >= 0 && evaluation.size <= maxInlineSize {
+		budget := kv.NewBudget(maxInlineStepCount)
+		c.state.Budget = budget
+		evaluation.decide(&c.state)
+		c.state.Budget = nil
+		if !budget.IsExhausted() && evaluation.size <= maxInlineSize {
 			c.commitDecision(&evaluation, nil, submission)
 			return
 		}

@@ -15,6 +15,11 @@ func (v *View) Scan(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
 	return scanner{view: v, space: space}.scan(keys)
 }
 
+// ScanWithBudget implements kv.BudgetedScanner.
+func (v *View) ScanWithBudget(space kv.Space, keys kv.Range, budget *kv.Budget) iter.Seq[kv.Item] {
+	return scanner{view: v, space: space, budget: budget}.scan(keys)
+}
+
 // ScanReverse yields the items of keys in descending key order.
 func (v *View) ScanReverse(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
 	return scanner{view: v, space: space, reverse: true}.scan(keys)
@@ -30,6 +35,8 @@ type scanner struct {
 	view                  *View
 	space                 kv.Space
 	reverse, expiringOnly bool
+	// budget pays for each skipped key, and for each base range that is read to its end.
+	budget *kv.Budget
 
 	keys kv.Range // The scanned part of the current base range.
 	// cursors[i] belongs to view.layers[i]. Layers that the range includes have none.
@@ -56,6 +63,9 @@ func (s scanner) scan(keys kv.Range) iter.Seq[kv.Item] {
 				if !yield(item) {
 					return
 				}
+			}
+			if !s.budget.ChargeKey(nil) {
+				return
 			}
 		}
 	}
@@ -92,6 +102,9 @@ func (s *scanner) readItem(item *kv.Item) bool {
 		}
 		if s.view.health.reportDamage(err); err != nil || isSelected {
 			return err == nil
+		}
+		if !s.budget.ChargeKey(nil) {
+			return false
 		}
 	}
 }

@@ -1,5 +1,3 @@
-// Package writeset summarizes the net effect of a transaction, so that the
-// leader can read through transactions that are sequenced but not yet applied.
 package writeset
 
 import (
@@ -31,8 +29,11 @@ type point struct {
 	op      *kv.Op
 	opIndex int32
 	// putCount counts the puts after the last delete, if followsDelete, or all.
-	putCount      int32
-	followsDelete bool
+	putCount int32
+	// In a merged Layer, modAge and createAge are how far the indexes of the last and
+	// of the first of those puts are below the Layer's Index.
+	modAge, createAge uint32
+	followsDelete     bool
 }
 
 // New returns the net effect of ops, which it retains.
@@ -101,16 +102,21 @@ func foldPoints(points []point) []point {
 func mergeRanges(rangeOps []point) []kv.Range {
 	var merged []kv.Range
 	for _, rangeOp := range rangeOps {
-		next, last := rangeOp.op.Range(), len(merged)-1
-		switch {
-		case !next.EndsAfter(next.Start): // An empty range deletes nothing.
-		case last < 0 || !merged[last].EndsAfter(next.Start):
-			merged = append(merged, next)
-		case !merged[last].Covers(next):
-			merged[last].End = next.End
-		}
+		merged = appendRange(merged, rangeOp.op.Range())
 	}
 	return merged
+}
+
+// appendRange adds next to sorted, disjoint ranges, none of which starts after it.
+func appendRange(ranges []kv.Range, next kv.Range) []kv.Range {
+	switch last := len(ranges) - 1; {
+	case !next.EndsAfter(next.Start): // An empty range deletes nothing.
+	case last < 0 || !ranges[last].EndsAfter(next.Start):
+		ranges = append(ranges, next)
+	case !ranges[last].Covers(next):
+		ranges[last].End = next.End
+	}
+	return ranges
 }
 
 // selectPoints returns the points within keys.
@@ -131,7 +137,8 @@ func (s *spaceSet) selectRanges(keys kv.Range) []kv.Range {
 }
 
 func (s *spaceSet) selectRangesAfter(key []byte) []kv.Range {
-	return s.deletedRanges[sort.Search(len(s.deletedRanges), func(i int) bool { return s.deletedRanges[i].EndsAfter(key) }):]
+	ranges := s.deletedRanges
+	return ranges[sort.Search(len(ranges), func(i int) bool { return ranges[i].EndsAfter(key) }):]
 }
 
 func (s *spaceSet) isInDeletedRange(key []byte) bool {
@@ -150,20 +157,49 @@ func (s *Set) HasPut() bool { return s.hasPut }
 // Overlaps reports whether s can change one of keys.
 func (s *Set) Overlaps(space kv.Space, keys kv.Range) bool { return s.spaces[space].overlaps(keys) }
 
-// Intersects reports whether both sets can change one key.
+// ContainsKey reports whether s can change key.
+func (s *Set) ContainsKey(space kv.Space, key []byte) bool { return s.spaces[space].containsKey(key) }
+
+// maxExactIntersectionSize is the number of entries that Intersects looks up in about a millisecond.
+const maxExactIntersectionSize = 4096
+
+// Intersects reports whether both sets can change one key. If both have more than
+// maxExactIntersectionSize entries, the smaller counts as the range that it spans,
+// so the cost is bounded and the result can be a false positive.
 func (s *Set) Intersects(other *Set) bool {
 	for space := range s.spaces {
 		small, large := &s.spaces[space], &other.spaces[space]
-		if len(small.points)+len(small.deletedRanges) > len(large.points)+len(large.deletedRanges) {
+		if small.countEntries() > large.countEntries() {
 			small, large = large, small
 		}
-		isInLarge := func(p point) bool {
-			_, found := large.findPoint(p.op.Key)
-			return found || large.isInDeletedRange(p.op.Key)
-		}
-		if slices.ContainsFunc(small.points, isInLarge) || slices.ContainsFunc(small.deletedRanges, large.overlaps) {
+		if small.intersects(large) {
 			return true
 		}
 	}
 	return false
+}
+
+func (s *spaceSet) intersects(other *spaceSet) bool {
+	if s.countEntries() <= maxExactIntersectionSize {
+		return slices.ContainsFunc(s.points, func(p point) bool { return other.containsKey(p.op.Key) }) ||
+			slices.ContainsFunc(s.deletedRanges, other.overlaps)
+	}
+	if last := len(s.points) - 1; last >= 0 {
+		if other.overlaps(kv.Range{Start: s.points[0].op.Key, End: kv.KeyRange(s.points[last].op.Key).End}) {
+			return true
+		}
+	}
+	last := len(s.deletedRanges) - 1
+	return last >= 0 && other.overlaps(kv.Range{Start: s.deletedRanges[0].Start, End: s.deletedRanges[last].End})
+}
+
+func (s *spaceSet) containsKey(key []byte) bool {
+	_, isPoint := s.findPoint(key)
+	return isPoint || s.isInDeletedRange(key)
+}
+
+func (s *spaceSet) countEntries() int { return len(s.points) + len(s.deletedRanges) }
+
+func (s *Set) countEntries() int {
+	return s.spaces[kv.User].countEntries() + s.spaces[kv.System].countEntries()
 }

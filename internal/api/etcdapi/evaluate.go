@@ -38,29 +38,23 @@ type evaluation struct {
 	// ops holds the writes so far, and inputs the keys that determined them.
 	ops    []kv.Op
 	inputs []kv.Range
-	// Layer i of stack holds ops[layerBounds[i]:layerBounds[i+1]].
+	// stack holds the first pushedCount of ops.
 	stack       writeset.Stack
-	layerBounds []int
+	pushedCount int
 }
 
 func (c *call) newEvaluation(read *service.Read) *evaluation {
-	e := &evaluation{call: c, base: userReader{read: read}, index: read.Index, layerBounds: []int{0}}
+	e := &evaluation{call: c, base: userReader{read: read}, index: read.Index}
 	e.stack.Base = &e.base
 	return e
 }
 
-// updateStack adds the newest ops to the stack. It merges layers of similar size, so
-// that alternating reads and writes do not take quadratic time.
+// updateStack adds the newest ops to the stack.
 func (e *evaluation) updateStack() {
-	count := len(e.stack.Layers)
-	if e.layerBounds[count] == len(e.ops) {
-		return
+	if e.pushedCount < len(e.ops) {
+		e.stack.Push(writeset.Layer{Set: writeset.New(e.ops[e.pushedCount:]), Index: e.base.read.Index + 1})
+		e.pushedCount = len(e.ops)
 	}
-	for count > 0 && e.layerBounds[count]-e.layerBounds[count-1] <= 2*(len(e.ops)-e.layerBounds[count]) {
-		count--
-	}
-	e.stack.Layers = append(e.stack.Layers[:count], writeset.Layer{Set: writeset.New(e.ops[e.layerBounds[count]:]), Index: e.base.read.Index + 1})
-	e.layerBounds = append(e.layerBounds[:count+1], len(e.ops))
 }
 
 func (e *evaluation) GetItem(key []byte) (kv.Item, bool, error) {
