@@ -11,7 +11,7 @@ const (
 	// settingsInterval bounds the delay of a revocation or a renewed certificate.
 	settingsInterval  = time.Second
 	isolationInterval = 50 * time.Millisecond
-	// leaderInterval bounds how long a written checkpoint cannot be served.
+	// leaderInterval bounds how long a voter leads without a sequencer.
 	leaderInterval     = 250 * time.Millisecond
 	cloneCheckInterval = 5 * time.Second
 )
@@ -35,10 +35,9 @@ func (n *Node) listParts() []part {
 		parts = append(parts, n.repeatTask("poll the isolation file", isolationInterval, n.pollIsolationFile))
 	}
 	if n.voter != nil {
-		parts = append(parts, n.voter.sequencer.Run,
-			n.repeatTask("certify checkpoint", leaderInterval, n.voter.certifyCheckpoint),
+		parts = append(parts, n.voter.sequencer.Run, n.voter.attester.Run,
 			n.repeatTask("replace untrusted checkpoint", settingsInterval, n.replaceUntrustedCheckpoint),
-			n.repeatTask("resign", leaderInterval, n.voter.resignIfStuck))
+			n.repeatTask("resign", leaderInterval, n.voter.transferLeadershipIfSequencerStopped))
 	} else {
 		parts = append(parts, n.repeatTask("sync the log", logSyncInterval, n.syncLog))
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/attestation"
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/errcode"
@@ -32,7 +33,7 @@ type voter struct {
 	endpoint  *transport.Endpoint
 	consensus *consensus.Runner
 	sequencer *sequencer.Runner
-	certified certification
+	attester  *attestation.Attester
 	logger    *slog.Logger
 }
 
@@ -57,6 +58,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		OnLeadership: func(term uint64, isLeading bool) {
 			n.gossip.SetLeader(isLeading)
 			v.sequencer.SetLeadership(term, isLeading)
+			v.attester.SetLeadership(isLeading)
 		},
 	})
 	if err != nil {
@@ -69,9 +71,11 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 			MaxLogBytesPerSecond: n.config.MaxLogBytesPerSecond, MaxKeysPerSecond: n.config.MaxKeysPerSecond,
 		},
 	})
+	v.attester = attestation.New(attestation.Config{
+		Store: n.store, ListPeers: v.listDigestPeers, Propose: v.proposeCertificate,
+	})
 	forward.Serve(v.endpoint, v)
-	v.endpoint.HandleCalls(transport.ChannelCheckpoint, v.serveCheckpointDigest)
-	v.endpoint.HandleCalls(transport.ChannelClock, serveWallTime)
+	v.serveQuorumQueries()
 	return v, nil
 }
 
@@ -94,9 +98,9 @@ func (v *voter) getVoterSet() system.VoterSet {
 	return voterSet
 }
 
-// resignIfStuck passes the leadership on when the sequencer has given up a term
-// that Raft still grants it, as it does after reading damaged data.
-func (v *voter) resignIfStuck(ctx context.Context) error {
+// transferLeadershipIfSequencerStopped passes the leadership on when the sequencer
+// has given up a term that Raft still grants it, as it does after reading damaged data.
+func (v *voter) transferLeadershipIfSequencerStopped(ctx context.Context) error {
 	if status := v.consensus.Status(); !status.IsLeader || status.Term != v.sequencer.GetEndedTerm() {
 		return nil
 	}

@@ -1,13 +1,12 @@
-package node
+package logtime
 
 import (
 	"context"
 	"encoding/binary"
+	"log/slog"
 	"slices"
 	"time"
 
-	"github.com/hulvane/epilog/internal/consensus"
-	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/wire"
 )
 
@@ -15,33 +14,35 @@ import (
 // also bounds the wait for them, and so the error that a slow response adds.
 const clockTolerance = time.Second
 
-func serveWallTime(context.Context, transport.Identity, []byte) ([]byte, error) {
-	return binary.LittleEndian.AppendUint64(nil, uint64(time.Now().UnixNano())), nil
+// Peer returns the result of EncodeWallTime on another voter.
+type Peer func(context.Context) ([]byte, error)
+
+// EncodeWallTime returns the local wall time as the response to a Peer call.
+func EncodeWallTime() []byte {
+	return binary.LittleEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))
 }
 
-// fetchMajorityTime returns the local wall time, or an earlier one if a majority of
-// the voters' clocks has not reached it. It errs toward the past, because block time
-// never decreases and an expiry cannot be undone.
-func (v *voter) fetchMajorityTime() time.Time {
+// FetchMajorityTime returns the local wall time, or an earlier one if a majority of
+// the voters' clocks has not reached it. peers are all other voting members.
+func FetchMajorityTime(peers []Peer, logger *slog.Logger) time.Time {
 	ctx, cancel := context.WithTimeout(context.Background(), clockTolerance)
 	defer cancel()
-	members := slices.DeleteFunc(v.consensus.Status().Members, func(member consensus.Member) bool { return member.Learner })
-	offsets := make(chan time.Duration, len(members))
-	for _, member := range members {
-		if member.Name == v.name {
-			continue
-		}
+	offsets := make(chan time.Duration, len(peers))
+	for _, fetchWallTime := range peers {
 		go func() {
-			response, err := v.endpoint.Call(ctx, v.directory.getRoute(member.Address).Address, transport.ChannelClock, nil)
+			response, err := fetchWallTime(ctx)
 			reader := wire.NewReader(response)
-			if unixTime := int64(reader.Uint64()); err == nil && reader.Finish() == nil {
+			unixTime := int64(reader.Uint64())
+			if err == nil && reader.Finish() == nil {
 				offsets <- time.Until(time.Unix(0, unixTime))
 			}
 		}()
 	}
-	offset := selectClockOffset(ctx, offsets, len(members)/2+1)
+	voterCount := len(peers) + 1
+	offset := selectClockOffset(ctx, offsets, voterCount/2+1)
 	if offset != 0 {
-		v.logger.Warn("this voter's wall clock is ahead of other voters', so block time starts from theirs", "offset", -offset)
+		logger.Warn("this voter's wall clock is ahead of other voters', so block time starts from theirs",
+			"offset", -offset)
 	}
 	return time.Now().Add(offset)
 }

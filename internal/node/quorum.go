@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/hulvane/epilog/internal/attestation"
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/logtime"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+// serveQuorumQueries answers the calls with which a leader polls the other voters.
+func (v *voter) serveQuorumQueries() {
+	serveChannel := func(channel transport.Channel, encodeResponse func() []byte) {
+		v.endpoint.HandleCalls(channel, func(context.Context, transport.Identity, []byte) ([]byte, error) {
+			return encodeResponse(), nil
+		})
+	}
+	serveChannel(transport.ChannelCheckpoint, v.attester.EncodeDigest)
+	serveChannel(transport.ChannelClock, logtime.EncodeWallTime)
+}
+
+// listPeerCalls returns, for each other voting member, a function that calls it on channel.
+func listPeerCalls[Call ~func(context.Context) ([]byte, error)](v *voter, channel transport.Channel) (calls []Call) {
+	for _, member := range v.consensus.Status().Members {
+		if member.Learner || member.Name == v.name {
+			continue
+		}
+		calls = append(calls, func(ctx context.Context) ([]byte, error) {
+			return v.endpoint.Call(ctx, v.directory.getRoute(member.Address).Address, channel, nil)
+		})
+	}
+	return calls
+}
+
+func (v *voter) fetchMajorityTime() time.Time {
+	return logtime.FetchMajorityTime(listPeerCalls[logtime.Peer](v, transport.ChannelClock), v.logger)
+}
+
+func (v *voter) listDigestPeers() []attestation.Peer {
+	return listPeerCalls[attestation.Peer](v, transport.ChannelCheckpoint)
+}
+
+// proposeCertificate reports whether the sequencer had started its term, and so took certificate.
+func (v *voter) proposeCertificate(certificate block.Certificate) bool {
+	if !v.sequencer.IsLeading() {
+		return false
+	}
+	v.sequencer.AddCertificate(certificate)
+	return true
+}
+
+// replaceUntrustedCheckpoint marks, on the leader, a new checkpoint if peers can no
+// longer verify the log after its newest one, as after a rotation of the authority.
+func (n *Node) replaceUntrustedCheckpoint(context.Context) error {
+	if !n.voter.consensus.Status().IsLeader {
+		return nil
+	}
+	var newest block.Position
+	if manifest, found := n.store.NewestCheckpoint(); found {
+		newest = manifest.Position
+	}
+	if newest.Compare(n.catchup.FindLastUntrustedBlock()) < 0 {
+		n.voter.sequencer.RequestCheckpoint(newest.Sequence)
+	}
+	return nil
+}
