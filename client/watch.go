@@ -63,8 +63,11 @@ func (w *watch) receiveStream(response *http.Response) error {
 			}
 			return nil
 		}
-		w.nextIndex = max(w.nextIndex, event.Index+1)
-		w.client.ObserveIndex(event.Index)
+		// A lower index only repeats the request's from_index, which may not be committed yet.
+		if event.Index >= w.nextIndex {
+			w.nextIndex = event.Index + 1
+			w.client.ObserveIndex(event.Index)
+		}
 		w.isStopped = !w.yield(event, nil)
 	}
 	return nil

@@ -18,8 +18,9 @@ const maxWatchCount = 100_000
 type Watch struct {
 	// Start describes the node's state when the watch was opened.
 	Start Freshness
-	// Progress says that every change up to its Index has been returned. Its
-	// staleness is known while the watch keeps up with the node.
+	// Progress says that every change up to its Index has been returned, so a client
+	// resumes after it. Its Index never decreases and is at least FromIndex-1, even on a
+	// node that lags behind that. Its staleness is known while the watch keeps up with the node.
 	Progress Freshness
 
 	service *Service
@@ -53,10 +54,10 @@ func (s *Service) OpenWatch(ctx context.Context, caller *Caller, options WatchOp
 		Start: read.Freshness, Progress: Freshness{Index: options.FromIndex - 1},
 		service: s, caller: caller, history: read.view.Position().History, maxStaleness: readOptions.MaxStaleness,
 	}
-	if options.ProgressOnly || options.FromIndex > read.Index {
-		watch.Progress = read.Freshness
-	}
-	if !options.ProgressOnly {
+	if options.ProgressOnly {
+		watch.advanceProgress(read.Index, read.Freshness)
+	} else {
+		watch.advanceProgress(0, read.Freshness)
 		if watch.watcher, err = s.store.Watch(options.WatchOptions); err != nil {
 			return nil, convertStoreError(err, options.FromIndex)
 		}
@@ -100,11 +101,17 @@ func (w *Watch) Next(ctx context.Context) ([]store.Event, error) {
 	if storeErr != nil && !errors.Is(storeErr, context.DeadlineExceeded) {
 		return nil, convertStoreError(storeErr, w.Progress.Index+1)
 	}
-	w.Progress = Freshness{Index: max(progressIndex, w.Progress.Index)}
-	if w.Progress.Index >= read.Index {
-		w.Progress = read.Freshness
-	}
+	w.advanceProgress(progressIndex, read.Freshness)
 	return events, nil
+}
+
+// advanceProgress raises Progress to index. The staleness bound of the node's state
+// also holds for any later index.
+func (w *Watch) advanceProgress(index uint64, node Freshness) {
+	w.Progress = Freshness{Index: max(index, w.Progress.Index)}
+	if w.Progress.Index >= node.Index {
+		w.Progress.Staleness, w.Progress.IsStalenessKnown = node.Staleness, node.IsStalenessKnown
+	}
 }
 
 func (w *Watch) waitForEvents(ctx, waitContext context.Context) ([]store.Event, uint64, error) {

@@ -62,7 +62,11 @@ func (e *etcdEndpoint) createWatch(request *pb.WatchCreateRequest) (*pb.WatchRes
 	if err := e.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}); err != nil {
 		return nil, err
 	}
-	return e.receiveControlResponse()
+	response, err := e.receiveControlResponse()
+	if request.StartRevision != 0 && err == nil {
+		response.Header = nil // etcd sends its current revision, and Epilog the one before the start.
+	}
+	return response, err
 }
 
 // receiveProgress repeats its request, because etcd ignores it while a watch is behind.

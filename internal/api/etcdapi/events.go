@@ -70,9 +70,10 @@ func (w *watch) advanceTo(index uint64, events []store.Event) (unsent []store.Ev
 		events, unsent = events[:count], events[count:]
 	}
 	w.sendEventsLocked(events)
-	w.sentIndex = index
-	if w.request.ProgressNotify && time.Since(w.sentAt) >= progressNotifyInterval && w.canResumeAfter(index) {
-		w.sendLocked(&pb.WatchResponse{}, index)
+	w.sentIndex = max(w.sentIndex, index)
+	isProgressDue := w.request.ProgressNotify && time.Since(w.sentAt) >= progressNotifyInterval
+	if isProgressDue && w.sentIndex <= s.call.service.GetFreshness().Index {
+		w.sendLocked(&pb.WatchResponse{}, w.sentIndex)
 	}
 	s.releaseBarrierLocked()
 	return unsent, released

@@ -135,14 +135,14 @@ func (s *watchStream) createWatch(request *pb.WatchCreateRequest) {
 		&service.ReadOptions{MinIndex: s.call.minIndex, MaxStaleness: s.call.maxStaleness})
 	switch errcode.Of(err) {
 	case "":
-		w := s.addWatch(request, source.Start.Index, source.Progress.Index)
+		w := s.addWatch(request, source.Progress.Index)
 		s.workers.Go(func() {
 			defer source.Close()
 			s.handleWatchError(w, w.forwardEvents(source))
 		})
 	case errcode.Compacted, errcode.HistoryMismatch:
 		// Clients expect the creation to succeed, and a cancellation to follow.
-		s.handleWatchError(s.addWatch(request, s.call.service.GetFreshness().Index, 0), err)
+		s.handleWatchError(s.addWatch(request, uint64(max(request.StartRevision, 1)-1)), err)
 	case errcode.Forbidden, errcode.Unauthenticated, errcode.Overloaded:
 		s.refuseWatch(convertError(err).Error())
 	default:
@@ -175,8 +175,9 @@ func (s *watchStream) refuseWatch(reason string) {
 	s.sendLocked(&pb.WatchResponse{WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason}, s.call.service.GetFreshness().Index)
 }
 
-// addWatch assigns request.WatchId if it is 0, and confirms the creation.
-func (s *watchStream) addWatch(request *pb.WatchCreateRequest, currentIndex, sentIndex uint64) *watch {
+// addWatch assigns request.WatchId if it is 0, and confirms the creation. Some clients
+// resume after the revision of that response, so it is sentIndex, not the current index.
+func (s *watchStream) addWatch(request *pb.WatchCreateRequest, sentIndex uint64) *watch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if request.WatchId == 0 {
@@ -189,7 +190,7 @@ func (s *watchStream) addWatch(request *pb.WatchCreateRequest, currentIndex, sen
 	w := &watch{stream: s, request: request, sentIndex: sentIndex, sentAt: time.Now()}
 	w.ctx, w.cancel = context.WithCancel(s.ctx)
 	s.watches[request.WatchId] = w
-	s.sendLocked(&pb.WatchResponse{WatchId: request.WatchId, Created: true}, currentIndex)
+	s.sendLocked(&pb.WatchResponse{WatchId: request.WatchId, Created: true}, sentIndex)
 	return w
 }
 

@@ -122,3 +122,15 @@ func TestCompactedRevision(t *testing.T) {
 		t.Errorf("watch response = %v, expected a compact revision above %d", response, revision)
 	}
 }
+
+func TestCreatedResponseHasTheRevisionToResumeAfter(t *testing.T) {
+	t.Parallel()
+	f := startLoopbackServer(t)
+	first, current := f.putKeys(1, "a"), f.putKeys(1, "a")
+	for startRevision, expected := range map[int64]int64{0: current, first: first - 1, current + 50: current + 49} {
+		created := f.receiveResponse(f.openStream("", &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: startRevision}))
+		if !created.Created || created.Header.Revision != expected {
+			t.Errorf("first response from revision %d = %v, expected revision %d", startRevision, created, expected)
+		}
+	}
+}
