@@ -42,7 +42,7 @@ func (r *Replica) ViewWith(ctx context.Context, options ViewOptions) (View, erro
 	if r.running.Err() != nil {
 		return View{}, errStopped
 	}
-	read, err := r.service.OpenRead(ctx, service.Anonymous, &service.ReadOptions{
+	read, err := r.service.OpenRead(ctx, service.LocalReader, &service.ReadOptions{
 		MinIndex: options.MinIndex, Linearizable: options.Linearizable, Timeout: options.Timeout, MaxStaleness: options.MaxStaleness,
 	})
 	return View{read}, err

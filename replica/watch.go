@@ -52,7 +52,7 @@ func (r *Replica) followChanges(ctx context.Context, options store.WatchOptions,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.running, cancel)()
-	watch, err := r.service.OpenWatch(ctx, service.Anonymous, service.WatchOptions{WatchOptions: options}, &service.ReadOptions{})
+	watch, err := r.service.OpenWatch(ctx, service.LocalReader, service.WatchOptions{WatchOptions: options}, &service.ReadOptions{})
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -67,7 +68,7 @@ func TestRewrittenBundleKeepsCredentialsAndSettings(t *testing.T) {
 	moved := []system.Site{{Name: "site", Address: "[::1]:3000", Region: "no"}}
 	testutil.RequireNoError(t, d.writeReplicas(moved, testLayout.Voters, moved))
 	expected := Config{BundleDir: directory, DataDir: filepath.Join(directory, "state"), Address: "[::1]:3000", Region: "no", LogRetention: 5 * time.Minute}
-	if actual := d.readConfig("site"); actual != expected {
+	if actual := d.readConfig("site"); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("configuration = %+v, expected %+v", actual, expected)
 	}
 	if actual, _ := d.ReadIssueTime("site"); !actual.Equal(issuedAt) {

@@ -50,6 +50,8 @@ type Config struct {
 	Metrics    string `yaml:"metrics,omitempty" group:"Clients:" placeholder:"HOST:PORT" help:"Address that serves only /metrics, without TLS or a token. It reveals no keys (default: off)."`
 	RESPSocket string `yaml:"resp-socket,omitempty" name:"resp-socket" group:"Clients:" type:"path" placeholder:"FILE" help:"Unix socket of the Redis protocol, open to the node's user and group (default: off)."`
 
+	AnonymousRead PrefixList `yaml:"anonymous-read,omitempty" group:"Clients:" placeholder:"PREFIX" help:"Key prefixes that loopback clients may read without a token, or '*' for everything (default: none)."`
+
 	MaxStaleness      time.Duration `yaml:"max-staleness,omitempty" group:"Clients:" help:"Refuse reads while the node is staler than this (default: no limit)."`
 	ServeStaleOnStart bool          `yaml:"serve-stale-on-start,omitempty" group:"Clients:" help:"After a start, serve the local state before any peer is reachable."`
 
@@ -111,12 +113,17 @@ func (c *Config) BuildNodeConfig(role peer.Role) (node.Config, error) {
 	case min(c.UplinkMbit, c.MaxLogMbit, c.MaxKeysPerSecond) < 0 || min(c.LogRetention, c.MaxStaleness) < 0:
 		return node.Config{}, errors.New("uplink-mbit, max-log-mbit, max-keys-per-second, log-retention and max-staleness cannot be negative")
 	}
+	anonymousPrefixes, err := c.AnonymousRead.parsePrefixes()
+	if err != nil {
+		return node.Config{}, fmt.Errorf("anonymous-read: %w", err)
+	}
 	return node.Config{
 		Role: role, BundleDirectory: c.BundleDir, DataDirectory: c.DataDir,
 		Address: c.Address, ListenAddress: c.Listen, Region: c.Region, FailureDomain: c.FailureDomain,
 		LogRetention: c.LogRetention, UplinkBytesPerSecond: c.UplinkMbit * bytesPerMegabit,
 		MaxStaleness: c.MaxStaleness, ServeStaleOnStart: c.ServeStaleOnStart, IsolationFile: c.IsolationFile,
-		WitnessPath: c.Witness, PreferredLeaderRegion: c.LeaderRegion,
+		AnonymousRead: anonymousPrefixes,
+		WitnessPath:   c.Witness, PreferredLeaderRegion: c.LeaderRegion,
 		MaxLogBytesPerSecond: c.MaxLogMbit * bytesPerMegabit, MaxKeysPerSecond: c.MaxKeysPerSecond,
 	}, nil
 }

@@ -21,10 +21,10 @@ import (
 type inputFlags struct {
 	Format      input.Format  `group:"Input:" enum:"auto,jsonl,json,yaml,csv,list,files" default:"auto" help:"One of ${enum}. auto goes by the extension; files makes each file of a directory one value."`
 	Keys        input.KeyMode `group:"Input:" enum:"auto,full,relative" default:"auto" help:"Whether keys are full or relative to --prefix. auto means full in {key, value} records and relative elsewhere."`
-	Value       *string         `group:"Input:" placeholder:"TEXT" help:"Value of each key of a plain list (default: 1), or of a CSV file without a value column."`
-	KeyColumn   string          `group:"Input:" placeholder:"NAME" help:"CSV column of the keys (default: key)."`
-	ValueColumn string          `group:"Input:" placeholder:"NAME" help:"CSV column of the values (default: value)."`
-	TTL         time.Duration   `group:"Input:" name:"ttl" help:"Time to live of each key that has none of its own."`
+	Value       *string       `group:"Input:" placeholder:"TEXT" help:"Value of each key of a plain list (default: 1), or of a CSV file without a value column."`
+	KeyColumn   string        `group:"Input:" placeholder:"NAME" help:"CSV column of the keys (default: key)."`
+	ValueColumn string        `group:"Input:" placeholder:"NAME" help:"CSV column of the values (default: value)."`
+	TTL         time.Duration `group:"Input:" name:"ttl" help:"Time to live of each key that has none of its own."`
 }
 
 func (f *inputFlags) openSource(ctx context.Context, streams *console, path, prefix string) (*input.Source, error) {

@@ -122,6 +122,7 @@ func (o *Options) describeNodes(l layout) []*Node {
 			o.Executable, string(node.Role),
 			"--config", filepath.Join(bundle.BuildPath(BuildDeploymentPath(o.Directory), site.Name), bundle.ConfigFile),
 			"--data-dir", node.DataDirectory, "--http", node.HTTP, "--resp", node.RESP, "--etcd", node.Etcd,
+			"--anonymous-read", bundle.AllPrefixes,
 			"--isolation-file", buildIsolationPath(o.Directory, site.Name),
 			// The defaults assume wide-area links; loopback is far faster.
 			"--uplink-mbit", "8000",

@@ -52,6 +52,8 @@ type Config struct {
 	MaxStaleness time.Duration
 	// ServeStaleOnStart serves a complete local state before reaching any peer.
 	ServeStaleOnStart bool
+	// AnonymousRead lists the prefixes that loopback clients may read without a token.
+	AnonymousRead []string
 	// IsolationFile, if set, drops all peer traffic while that file exists.
 	IsolationFile string
 	Logger        *slog.Logger

@@ -176,7 +176,10 @@ func (n *Node) openService() error {
 	getStatus := func() apitypes.Status { <-isOpen; return n.service.GetStatus() }
 	fleetView := fleet.New(fleet.Config{Name: n.self.Name, Endpoint: n.endpoint, Store: n.store, Status: getStatus, Liveness: n.getLiveness})
 	n.closers = append(n.closers, func() error { fleetView.Close(); return nil })
-	n.service = service.New(service.Config{Store: n.store, Node: n, Leader: router, Fleet: fleetView, MaxStaleness: n.config.MaxStaleness})
+	n.service = service.New(service.Config{
+		Store: n.store, Node: n, Leader: router, Fleet: fleetView,
+		MaxStaleness: n.config.MaxStaleness, AnonymousRead: n.config.AnonymousRead,
+	})
 	return nil
 }
 

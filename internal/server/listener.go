@@ -14,7 +14,7 @@ import (
 type listener struct {
 	net.Listener
 	protocol
-	// isLoopback says that clients may read without a token.
+	// isLoopback says that clients may read the prefixes of anonymous-read without a token.
 	isLoopback bool
 	// tlsConfig is set unless the protocol runs in plain text. The frontend applies it.
 	tlsConfig *tls.Config
@@ -43,7 +43,7 @@ func openListeners(config *Config, logger *slog.Logger) ([]*listener, error) {
 func openListener(row protocol, tlsConfig *tls.Config) (*listener, error) {
 	if row.name == respSocketProtocol {
 		socket, err := listenOnUnixSocket(row.address)
-		return &listener{Listener: socket, protocol: row, isLoopback: true}, err
+		return &listener{Listener: socket, protocol: row}, err
 	}
 	address, err := net.ResolveTCPAddr("tcp", row.address)
 	if err != nil {

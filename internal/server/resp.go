@@ -17,7 +17,10 @@ const (
 )
 
 func newRESPFrontend(shared *backend, opened *listener) frontend {
-	server := respapi.New(respapi.Config{Service: shared.service, IsLocal: opened.isLoopback, TLS: opened.tlsConfig, Logger: shared.logger})
+	server := respapi.New(respapi.Config{
+		Service: shared.service, IsLoopback: opened.isLoopback, IsUnixSocket: opened.name == respSocketProtocol,
+		TLS: opened.tlsConfig, Logger: shared.logger,
+	})
 	shared.metrics.AddRESP(opened.name, server)
 	return server
 }

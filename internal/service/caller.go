@@ -36,20 +36,54 @@ type Caller struct {
 	validIndex atomic.Uint64
 }
 
-// Anonymous is a client without a token on a loopback listener, or in process.
-// It may read every key and change nothing.
-var Anonymous = &Caller{readsAll: true}
+// LocalReader is a client that the operating system has authorized: the program
+// that embeds the node, or a client of its Unix socket. It may read every key and
+// change nothing.
+var LocalReader = &Caller{readsAll: true}
+
+// ErrAnonymousRead refuses a loopback client without a token.
+var ErrAnonymousRead = errcode.New(errcode.Unauthenticated,
+	"this request needs a token, because the node setting anonymous-read does not cover it")
 
 var errTokenRequired = errcode.New(errcode.Unauthenticated, "this request needs a token")
 
-// Name returns the name of the caller's token, or "" for Anonymous.
+func newLoopbackCaller(prefixes []string) *Caller {
+	grant := (&system.Token{ReadPrefixes: prefixes}).ReadGrant()
+	return &Caller{readGrant: grant, readsAll: grant.AllowsRange(kv.Range{})}
+}
+
+// GetLoopbackCaller returns the caller of a loopback client that sent no token. It
+// may read the prefixes of Config.AnonymousRead and change nothing.
+func (s *Service) GetLoopbackCaller() *Caller { return s.loopbackCaller }
+
+// HasToken reports whether the caller presented a token.
+func (c *Caller) HasToken() bool { return c.secret != "" }
+
+// Name returns the name of the caller's token, or "" if it has none.
 func (c *Caller) Name() string { return c.token.Name }
+
+// CheckReader refuses a caller that can read no key.
+func (c *Caller) CheckReader() error {
+	if c.HasToken() || c.readsAll || len(c.readGrant) > 0 {
+		return nil
+	}
+	return ErrAnonymousRead
+}
+
+// CheckRosterReader refuses a caller that may not see the other nodes. Their
+// records are under no prefix, so without a token that takes the right to read all.
+func (c *Caller) CheckRosterReader() error {
+	if c.HasToken() || c.readsAll {
+		return nil
+	}
+	return ErrAnonymousRead
+}
 
 // CheckWriter refuses a caller that can write nothing. Adapters call it before
 // they read a large request. The leader authorizes each operation.
 func (c *Caller) CheckWriter() error {
 	switch {
-	case c == Anonymous:
+	case !c.HasToken():
 		return errTokenRequired
 	case !c.token.Admin && len(c.token.WritePrefixes) == 0:
 		return errcode.New(errcode.Forbidden, "token %q is read-only", c.token.Name)
@@ -60,7 +94,7 @@ func (c *Caller) CheckWriter() error {
 // CheckAdmin refuses a caller that is not an administrator.
 func (c *Caller) CheckAdmin() error {
 	switch {
-	case c == Anonymous:
+	case !c.HasToken():
 		return errTokenRequired
 	case !c.token.Admin:
 		return errcode.New(errcode.Forbidden, "token %q is not an administrator's", c.token.Name)
@@ -72,6 +106,9 @@ func (c *Caller) checkKey(key []byte) error {
 	if c.readsAll || c.readGrant.AllowsKey(key) {
 		return nil
 	}
+	if !c.HasToken() {
+		return ErrAnonymousRead
+	}
 	return errcode.New(errcode.Forbidden, "token %q may not read key %q", c.token.Name, string(key))
 }
 
@@ -79,7 +116,11 @@ func (c *Caller) checkRange(keys kv.Range) error {
 	if c.readsAll || c.readGrant.AllowsRange(keys) {
 		return nil
 	}
-	return errcode.New(errcode.Forbidden, "token %q may not read every key of the range that starts at %q", c.token.Name, string(keys.Start))
+	if !c.HasToken() {
+		return ErrAnonymousRead
+	}
+	return errcode.New(errcode.Forbidden, "token %q may not read every key of the range that starts at %q",
+		c.token.Name, string(keys.Start))
 }
 
 // checkPrefix is checkRange(kv.PrefixRange(prefix)) without the allocation. The
@@ -88,7 +129,7 @@ func (c *Caller) checkPrefix(prefix []byte) error { return c.checkKey(prefix) }
 
 // checkValid fails if the token was revoked. It costs one lookup per index.
 func (c *Caller) checkValid(view *store.View, index uint64) error {
-	if c == Anonymous || c.validIndex.Load() == index {
+	if !c.HasToken() || c.validIndex.Load() == index {
 		return nil
 	}
 	if item, found := view.GetItem(kv.System, c.recordKey); found && item.ModIndex == c.recordModIndex {
@@ -148,7 +189,8 @@ func (s *Service) loadCaller(hash secretHash, secret string) (*Caller, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	caller := &Caller{secret: secret, token: token, readGrant: token.ReadGrant(), recordKey: system.Tokens.Key(system.HashSecret(secret))}
+	caller := &Caller{secret: secret, token: token, readGrant: token.ReadGrant()}
+	caller.recordKey = system.Tokens.Key(system.HashSecret(secret))
 	caller.readsAll = caller.readGrant.AllowsRange(kv.Range{})
 	item, _ := view.GetItem(kv.System, caller.recordKey)
 	caller.recordModIndex = item.ModIndex

@@ -55,6 +55,9 @@ type Config struct {
 	Fleet  Fleet
 	// MaxStaleness, if positive, applies to every read and to CheckReady.
 	MaxStaleness time.Duration
+	// AnonymousRead lists the prefixes that loopback clients may read without a
+	// token. The empty prefix covers every key.
+	AnonymousRead []string
 }
 
 // Service is safe for concurrent use.
@@ -65,8 +68,9 @@ type Service struct {
 	fleet        Fleet
 	maxStaleness time.Duration
 
-	callersMutex sync.RWMutex
-	callers      map[secretHash]*Caller
+	loopbackCaller *Caller
+	callersMutex   sync.RWMutex
+	callers        map[secretHash]*Caller
 	// tokenLookups limits the leader round trips that unknown tokens can cause.
 	tokenLookups *rate.Limiter
 	restores     atomic.Pointer[restoreList]
@@ -83,11 +87,13 @@ type Service struct {
 // New returns a Service.
 func New(config Config) *Service {
 	s := &Service{
-		store: config.Store, node: config.Node, leader: config.Leader, fleet: config.Fleet, maxStaleness: config.MaxStaleness,
-		callers:      map[secretHash]*Caller{},
-		tokenLookups: rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
-		writeBudget:  newWriteBudget(),
-		readBudget:   newReadBudget(),
+		store: config.Store, node: config.Node, leader: config.Leader, fleet: config.Fleet,
+		maxStaleness:   config.MaxStaleness,
+		loopbackCaller: newLoopbackCaller(config.AnonymousRead),
+		callers:        map[secretHash]*Caller{},
+		tokenLookups:   rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
+		writeBudget:    newWriteBudget(),
+		readBudget:     newReadBudget(),
 	}
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	return s
@@ -114,7 +120,7 @@ func (s *Service) CheckReady() error {
 	if s.draining.Err() != nil {
 		return errDraining
 	}
-	read, err := s.OpenRead(context.Background(), Anonymous, &ReadOptions{})
+	read, err := s.OpenRead(context.Background(), LocalReader, &ReadOptions{})
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func BenchmarkRead(b *testing.B) {
 	node.CommitOps(blocktest.Put("a/1", "x"))
 	for name, read := range map[string]func(){
 		"store":     func() { node.Store.Acquire().Get(key) },
-		"anonymous": func() { _ = readKey(node, service.Anonymous, key, service.ReadOptions{}) },
+		"anonymous": func() { _ = readKey(node, service.LocalReader, key, service.ReadOptions{}) },
 		"token":     func() { _ = readKey(node, caller, key, service.ReadOptions{}) },
 		"options":   func() { _ = readKey(node, caller, key, service.ReadOptions{MinIndex: 2, MaxStaleness: time.Second}) },
 	} {
@@ -100,12 +100,12 @@ func TestRevocationEndsReadsAndWatches(t *testing.T) {
 
 func TestNodeMaximumGovernsReadsWatchesAndReadiness(t *testing.T) {
 	node := servicetest.Start(t, servicetest.Options{MaxStaleness: time.Second})
-	watch, err := node.Service.OpenWatch(t.Context(), service.Anonymous, service.WatchOptions{}, &service.ReadOptions{})
+	watch, err := node.Service.OpenWatch(t.Context(), service.LocalReader, service.WatchOptions{}, &service.ReadOptions{})
 	expectCode(t, "open watch", err, "")
 	defer watch.Close()
 	for _, staleness := range []time.Duration{2 * time.Second, servicetest.UnknownStaleness} {
 		node.SetStaleness(staleness)
-		expectCode(t, "read", readKey(node, service.Anonymous, []byte("a"), service.ReadOptions{MaxStaleness: time.Hour}), errcode.TooStale)
+		expectCode(t, "read", readKey(node, service.LocalReader, []byte("a"), service.ReadOptions{MaxStaleness: time.Hour}), errcode.TooStale)
 		expectCode(t, "readiness", node.Service.CheckReady(), errcode.TooStale)
 	}
 	_, err = watch.Next(t.Context())
@@ -124,12 +124,12 @@ func TestLostIndexesAreHistoryMismatch(t *testing.T) {
 	expectCode(t, "create", err, "")
 	node := servicetest.Start(t, servicetest.Options{Directory: directory})
 	for index, expected := range map[uint64]errcode.Code{10: "", 11: errcode.HistoryMismatch, 99: errcode.HistoryMismatch, 100: ""} {
-		expectCode(t, fmt.Sprint("min_index ", index), readKey(node, service.Anonymous, []byte("a"), service.ReadOptions{MinIndex: index}), expected)
+		expectCode(t, fmt.Sprint("min_index ", index), readKey(node, service.LocalReader, []byte("a"), service.ReadOptions{MinIndex: index}), expected)
 	}
-	expectCode(t, "index", readKey(node, service.Anonymous, []byte("a"), service.ReadOptions{Index: 50}), errcode.HistoryMismatch)
-	_, err = node.Service.OpenWatch(t.Context(), service.Anonymous, service.WatchOptions{WatchOptions: store.WatchOptions{FromIndex: 50}}, &service.ReadOptions{})
+	expectCode(t, "index", readKey(node, service.LocalReader, []byte("a"), service.ReadOptions{Index: 50}), errcode.HistoryMismatch)
+	_, err = node.Service.OpenWatch(t.Context(), service.LocalReader, service.WatchOptions{WatchOptions: store.WatchOptions{FromIndex: 50}}, &service.ReadOptions{})
 	expectCode(t, "watch", err, errcode.HistoryMismatch)
-	_, err = node.Service.WaitFleet(t.Context(), service.Anonymous, 50, time.Second)
+	_, err = node.Service.WaitFleet(t.Context(), service.LocalReader, 50, time.Second)
 	expectCode(t, "wait", err, errcode.HistoryMismatch)
 }
 
@@ -164,7 +164,7 @@ func TestConcurrentUpdatesKeepTokenNamesUnique(t *testing.T) {
 
 // listAllHistory follows NextIndex to the end.
 func listAllHistory(t *testing.T, node *servicetest.Node, prefix string, limit int) (indexes []uint64, isCompacted bool) {
-	read, err := node.Service.OpenRead(t.Context(), service.Anonymous, &service.ReadOptions{})
+	read, err := node.Service.OpenRead(t.Context(), service.LocalReader, &service.ReadOptions{})
 	expectCode(t, "open read", err, "")
 	defer read.Release()
 	for lastIndex := uint64(0); ; {
@@ -207,13 +207,13 @@ func TestKeptVersionsOutliveTheLog(t *testing.T) {
 		return err != nil
 	})
 	third := node.CommitOps(blocktest.Put("a/3", "new"))
-	_, err := node.Service.OpenWatch(t.Context(), service.Anonymous, service.WatchOptions{WatchOptions: store.WatchOptions{FromIndex: first}}, &service.ReadOptions{})
+	_, err := node.Service.OpenWatch(t.Context(), service.LocalReader, service.WatchOptions{WatchOptions: store.WatchOptions{FromIndex: first}}, &service.ReadOptions{})
 	expectCode(t, "watch", err, errcode.Compacted)
 	if actual, isCompacted := listAllHistory(t, node, "a/", 2); !slices.Equal(actual, []uint64{first, second, third}) || !isCompacted {
 		t.Errorf("history has indexes %v, compacted %t, expected %d, %d and %d", actual, isCompacted, first, second, third)
 	}
 
-	current, err := node.Service.OpenRead(t.Context(), service.Anonymous, &service.ReadOptions{})
+	current, err := node.Service.OpenRead(t.Context(), service.LocalReader, &service.ReadOptions{})
 	expectCode(t, "open read", err, "")
 	defer current.Release()
 	scan, err := node.Service.FindVersion(t.Context(), &current, keys, first, 10)

@@ -13,7 +13,7 @@ func TestCloneIsReportedAndRetiringCutsBothOff(t *testing.T) {
 	r := startRecovery(t, 1, 1)
 	site, cloneAddress := r.Nodes[1], testcluster.FormatAddress(testcluster.ReservePorts(t))
 	r.StartCommand("", "replica", "--config", r.getConfigPath(site.Name), "--data-dir", filepath.Join(r.WorkingDirectory, "clone"),
-		"--address", cloneAddress, "--http", cloneAddress)
+		"--address", cloneAddress, "--http", cloneAddress, "--anonymous-read", "*")
 	testcluster.WaitUntil(t, "status --stale reports the clone", func() bool {
 		result := r.RunCommand("status", "--stale")
 		return result.ExitCode == 9 && strings.Contains(result.Stdout, "cloned identity: "+site.Name)

@@ -74,7 +74,7 @@ func (s *Server) identifyCaller(ctx context.Context, secret string) (*service.Ca
 	case secret != "":
 		return s.config.Service.Authenticate(ctx, strings.TrimPrefix(secret, "Bearer "))
 	case s.config.IsLoopback:
-		return service.Anonymous, nil
+		return s.config.Service.GetLoopbackCaller(), nil
 	default:
 		return nil, rpctypes.ErrGRPCUserEmpty
 	}

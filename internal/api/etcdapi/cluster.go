@@ -86,7 +86,11 @@ func (c *call) getClientURL() string {
 	return "http://" + address
 }
 
+// listVoters returns none to a caller that may not see them, so that its auto-sync still works.
 func (c *call) listVoters() ([]system.Site, error) {
+	if mayList := c.caller.CheckRosterReader() == nil; !mayList {
+		return nil, nil
+	}
 	read, err := c.service.OpenRead(c.ctx, c.caller, &service.ReadOptions{})
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/service"
 )
 
 // etcdErrors holds the errors that etcd's clients recognize by their text.
@@ -40,6 +41,9 @@ func convertError(err error) error {
 		return err
 	}
 	coded := errcode.From(err)
+	if errors.Is(err, service.ErrAnonymousRead) { // etcd's own errors cannot name the setting.
+		return status.Error(codes.Unauthenticated, "epilog: "+coded.Message)
+	}
 	if etcdError := etcdErrors[coded.Code]; etcdError != nil {
 		return etcdError
 	}

@@ -23,7 +23,6 @@ import (
 	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/api/grpcserver"
 	"github.com/hulvane/epilog/internal/errcode"
-	"github.com/hulvane/epilog/internal/service"
 )
 
 const (
@@ -96,7 +95,7 @@ func (s *Server) readBody(stream *gatewayStream, request *http.Request) ([]byte,
 	maxSize, sizeErr := int64(grpcserver.MaxRequestSize), rpctypes.ErrGRPCRequestTooLarge
 	if caller, err := s.identifyCaller(stream.ctx, getMetadata(stream.ctx, rpctypes.TokenFieldNameSwagger)); err != nil {
 		maxSize, sizeErr = grpcserver.MaxHeaderSize, err // Enough for Authenticate.
-	} else if caller == service.Anonymous && request.Host != "" && !apitypes.IsLoopbackHost(request.Host) {
+	} else if !caller.HasToken() && request.Host != "" && !apitypes.IsLoopbackHost(request.Host) {
 		// A web page can point its own DNS name at loopback, but cannot change the Host header.
 		return nil, status.Errorf(codes.PermissionDenied, "epilog: Host is %.200q; without a token it must be localhost or a loopback address", request.Host)
 	}

@@ -47,7 +47,7 @@ type Config struct {
 	Service *service.Service
 	// Mode defaults to Linearizable on a voter and to Cache on a replica.
 	Mode Mode
-	// IsLoopback lets clients read without a token.
+	// IsLoopback lets clients read the prefixes of anonymous-read without a token.
 	IsLoopback bool
 	// TLS is nil for plain text.
 	TLS    *tls.Config

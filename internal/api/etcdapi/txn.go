@@ -78,7 +78,7 @@ func (c *call) checkWrite(summary *txnSummary) error {
 	switch {
 	case c.server.config.Mode == Cache:
 		return c.newReadOnlyError()
-	case c.caller == service.Anonymous:
+	case !c.caller.HasToken():
 		return rpctypes.ErrGRPCUserEmpty
 	}
 	read, err := c.service.OpenRead(c.ctx, c.caller, &service.ReadOptions{})

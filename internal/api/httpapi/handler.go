@@ -20,8 +20,8 @@ import (
 // Config configures a Handler.
 type Config struct {
 	Service *service.Service
-	// IsLoopback says that only local processes can connect. They may then read
-	// without a token.
+	// IsLoopback says that only local processes can connect. They may then read the
+	// node's status and the prefixes of anonymous-read without a token.
 	IsLoopback bool
 	Mounts     []Mount
 	// NewLatencyRecorder, if set, is called once for each endpoint, such as
@@ -29,7 +29,8 @@ type Config struct {
 	NewLatencyRecorder func(endpoint string) func(time.Duration)
 }
 
-// Mount attaches a handler for GET and HEAD requests.
+// Mount attaches a handler for GET and HEAD requests. By default it has the access
+// rule of the node's status, so it must reveal no stored data.
 type Mount struct {
 	// Pattern is a path. A final "*" matches any remainder.
 	Pattern string
@@ -46,6 +47,10 @@ type access uint8
 
 const (
 	accessReader access = iota
+	// accessRoster is for the routes that describe other nodes.
+	accessRoster
+	// accessStatus is for the routes that hold no stored data. They are open on loopback.
+	accessStatus
 	accessWriter
 	accessAdmin
 	accessPublic
@@ -88,6 +93,7 @@ func New(config Config) *Handler {
 			mount.Handler.ServeHTTP(x.writer, x.request)
 			return nil
 		}}
+		mounted.access = accessStatus
 		if mount.IsPublic {
 			mounted.access = accessPublic
 		}
@@ -208,10 +214,19 @@ func (h *Handler) authorize(x *exchange) (err error) {
 	if x.access == accessPublic {
 		return nil
 	}
-	if x.caller, err = h.authenticate(x.request); err != nil {
+	x.caller, err = h.authenticate(x.request)
+	if x.access == accessStatus && h.isLoopback && errcode.Of(err) == errcode.NotReady {
+		// A node that is catching up cannot check the token, which the route does not need.
+		x.caller, err = h.admitWithoutToken(x.request)
+	}
+	if err != nil {
 		return err
 	}
 	switch x.access {
+	case accessReader:
+		return x.caller.CheckReader()
+	case accessRoster:
+		return x.caller.CheckRosterReader()
 	case accessWriter:
 		return x.caller.CheckWriter()
 	case accessAdmin:
@@ -224,12 +239,7 @@ func (h *Handler) authorize(x *exchange) (err error) {
 func (h *Handler) authenticate(request *http.Request) (*service.Caller, error) {
 	credentials := request.Header["Authorization"]
 	if len(credentials) == 0 && h.isLoopback {
-		// A web page can point a DNS name of its own at a loopback address, but it
-		// cannot change the Host header that the browser then sends.
-		if !apitypes.IsLoopbackHost(request.Host) && request.Host != "" {
-			return nil, errcode.New(errcode.Forbidden, "Host is %.200q; without a token it must be localhost or a loopback address", request.Host)
-		}
-		return service.Anonymous, nil
+		return h.admitWithoutToken(request)
 	}
 	if len(credentials) == 1 {
 		if scheme, secret, _ := strings.Cut(credentials[0], " "); strings.EqualFold(scheme, "Bearer") {
@@ -237,4 +247,14 @@ func (h *Handler) authenticate(request *http.Request) (*service.Caller, error) {
 		}
 	}
 	return nil, errcode.New(errcode.Unauthenticated, `this request needs the header "Authorization: Bearer TOKEN"`)
+}
+
+func (h *Handler) admitWithoutToken(request *http.Request) (*service.Caller, error) {
+	// A web page can point a DNS name of its own at a loopback address, but it
+	// cannot change the Host header that the browser then sends.
+	if !apitypes.IsLoopbackHost(request.Host) && request.Host != "" {
+		return nil, errcode.New(errcode.Forbidden,
+			"Host is %.200q; without a token it must be localhost or a loopback address", request.Host)
+	}
+	return h.service.GetLoopbackCaller(), nil
 }

@@ -27,12 +27,12 @@ func buildRoutes() []route {
 
 	add("GET /healthz", accessPublic, "", serveHealth)
 	add("GET /readyz", accessPublic, "", serveReadiness)
-	add("GET /v1/status", accessReader, "", serveStatus)
-	add("GET /v1/fleet/status", accessReader, "", serveFleetStatus)
-	add("GET /v1/fleet/wait", accessReader, "index timeout names_only", serveFleetWait)
+	add("GET /v1/status", accessStatus, "", serveStatus)
+	add("GET /v1/fleet/status", accessRoster, "", serveFleetStatus)
+	add("GET /v1/fleet/wait", accessRoster, "index timeout names_only", serveFleetWait)
 	add("POST /v1/fleet/verify", accessAdmin, "timeout", serveFleetVerify)
 
-	add("GET /v1/sites", accessReader, read, serveList((*service.Read).ListSites))
+	add("GET /v1/sites", accessRoster, read, serveList((*service.Read).ListSites))
 	add("POST /v1/sites", accessAdmin, "", serveAddSites)
 	add("DELETE /v1/sites/*", accessAdmin, "", serveDeleteByName((*service.Service).RetireSite))
 	add("POST /v1/sites/*/revoke", accessAdmin, "", serveRevokeCertificates)
@@ -48,7 +48,7 @@ func buildRoutes() []route {
 	add("GET /v1/versioned", accessReader, read, serveList((*service.Read).ListVersioned))
 	add("POST /v1/versioned", accessAdmin, "", serveSetPolicy((*service.Service).MarkVersioned))
 	add("DELETE /v1/versioned", accessAdmin, "prefix", serveDeleteByPrefix((*service.Service).UnmarkVersioned))
-	add("GET /v1/members", accessReader, "", serveListMembers)
+	add("GET /v1/members", accessRoster, "", serveListMembers)
 	add("POST /v1/members", accessAdmin, "", serveChangeMembers)
 	return routes
 }

@@ -179,7 +179,7 @@ func TestMultiKeyReadsSeeOneIndex(t *testing.T) {
 }
 
 func TestScanStaysAtOneIndexAcrossConnections(t *testing.T) {
-	f := startFixture(t, Config{IsLocal: true})
+	f := startFixture(t, Config{IsLoopback: true})
 	var pairs, expected, actual []string
 	for i := range 2*minScanCount + 1 {
 		key := fmt.Sprintf("p/%05d", i)

@@ -144,7 +144,7 @@ func (c *testClient) enterEventLoop() {
 func runInBothModes(t *testing.T, test func(*testing.T, *fixture, *testClient)) {
 	for _, mode := range []string{"goroutine", "event loop"} {
 		t.Run(mode, func(t *testing.T) {
-			f := startFixture(t, Config{IsLocal: true})
+			f := startFixture(t, Config{IsLoopback: true})
 			client := f.connect()
 			if mode == "event loop" {
 				client.enterEventLoop()

@@ -29,8 +29,10 @@ const (
 // Config configures a Server.
 type Config struct {
 	Service *service.Service
-	// IsLocal lets clients read without a token. Set it for loopback and Unix sockets.
-	IsLocal bool
+	// IsLoopback lets clients read the prefixes of anonymous-read without a token.
+	IsLoopback bool
+	// IsUnixSocket lets them read every key: the socket's file mode protects it.
+	IsUnixSocket bool
 	// TLS is nil for plain text.
 	TLS    *tls.Config
 	Logger *slog.Logger

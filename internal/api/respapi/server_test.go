@@ -20,7 +20,7 @@ import (
 )
 
 func TestInvalidInputClosesTheConnection(t *testing.T) {
-	f := startFixture(t, Config{IsLocal: true})
+	f := startFixture(t, Config{IsLoopback: true})
 	for input, expected := range map[string]string{
 		"POST / HTTP/1.1\r\nHost: localhost\r\n\r\nPING\r\n": "closed",
 		"GET /a HTTP/1.0\r\n\r\n":                            "closed",
@@ -68,7 +68,7 @@ func TestTLSListenerLimitsRequestsBeforeAuthentication(t *testing.T) {
 
 // Random fragments, large replies and scans move connections in and out of the event loops.
 func TestPipelinesKeepTheirOrder(t *testing.T) {
-	f := startFixture(t, Config{IsLocal: true})
+	f := startFixture(t, Config{IsLoopback: true})
 	large := strings.Repeat("v", 300<<10)
 	f.putPairs("a", "1", "b", "2", "large", large, "s/x", "")
 	rare := [][2]string{{"GET large", large}, {"SMEMBERS s", "*[x]"}, {"ECHO " + large, large}, {"UNKNOWN", "-ERR unknown command 'UNKNOWN'"}}
@@ -108,7 +108,7 @@ func TestPipelinesKeepTheirOrder(t *testing.T) {
 }
 
 func TestStalledClientsHoldBoundedMemoryAndDelayNobody(t *testing.T) {
-	f := startFixture(t, Config{IsLocal: true})
+	f := startFixture(t, Config{IsLoopback: true})
 	index := f.putPairs("large", strings.Repeat("v", kv.MaxValueSize))
 	active := f.connect()
 	active.runScript("MGET large large large large large => -ERR too_large...")
@@ -166,7 +166,7 @@ func TestShutdownAnswersOpenRequests(t *testing.T) {
 }
 
 func TestLookupsDoNotAllocate(t *testing.T) {
-	f := startFixture(t, Config{IsLocal: true})
+	f := startFixture(t, Config{IsLoopback: true})
 	f.putPairs("s/a", "1")
 	s := f.server.newSession()
 	input := []byte(strings.Repeat(encodeRequest("GET", "s/a"), 17) + encodeRequest("mget", "s/a", "b") + encodeRequest("SISMEMBER", "s", "a"))
@@ -178,7 +178,7 @@ func TestLookupsDoNotAllocate(t *testing.T) {
 // FuzzSession checks that no input panics, and that the replies do not depend on
 // how the input is fragmented.
 func FuzzSession(f *testing.F) {
-	node := startFixture(f, Config{IsLocal: true})
+	node := startFixture(f, Config{IsLoopback: true})
 	node.putPairs("a", "1", "s/a", "2", "s/10.0.0.0/8", "3")
 	f.Add([]byte(strings.Repeat(encodeRequest("GET", "a"), 3)+encodeRequest("MGET", "a", "")+"*0\r\n\r\nPING\n"), uint8(1))
 	f.Add([]byte("HELLO 3\nMULTI\nHGETALL s\nSCAN 0 MATCH s*[^b-c]\nEPILOG.MATCHCIDR s/ 10.0.0.1\nEXEC\n*1\r\n$-1\r\n"), uint8(7))

@@ -40,8 +40,10 @@ type session struct {
 func (s *Server) newSession() *session {
 	created := &session{server: s, id: s.acceptedCount.Add(1), reply: replyWriter{buffer: s.newBuffer()}}
 	created.parser.argumentCharge = s.newBuffer()
-	if s.config.IsLocal {
-		created.caller = service.Anonymous
+	if s.config.IsUnixSocket {
+		created.caller = service.LocalReader
+	} else if s.config.IsLoopback {
+		created.caller = s.service.GetLoopbackCaller()
 	}
 	return created
 }

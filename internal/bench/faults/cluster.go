@@ -135,6 +135,7 @@ func (r *run) describeNode(role string, number int) *node {
 	n.directory, n.LogPath = filepath.Join(r.Directory, "nodes", n.Name), filepath.Join(r.Directory, "logs", n.Name+".log")
 	n.DataDirectory = filepath.Join(n.directory, "data")
 	n.Command = append([]string{r.Executable, role, "--http", n.HTTP, "--resp", n.RESP, "--etcd", n.Etcd}, n.listStateFlags()...)
+	n.Command = append(n.Command, "--anonymous-read", "*")
 	return n
 }
 

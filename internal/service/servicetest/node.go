@@ -40,6 +40,8 @@ type Options struct {
 	Retention    time.Duration
 	MaxStaleness time.Duration
 	Fleet        service.Fleet
+	// AnonymousRead allows every key if it is nil.
+	AnonymousRead []string
 }
 
 // Node is a cluster of one voter. It implements service.Node and service.Leader.
@@ -65,6 +67,9 @@ func Start(t testing.TB, options Options) *Node {
 	if options.Retention == 0 {
 		options.Retention = time.Hour
 	}
+	if options.AnonymousRead == nil {
+		options.AnonymousRead = []string{""}
+	}
 	logger := slog.New(slog.DiscardHandler)
 	opened, err := store.Open(store.Options{Directory: options.Directory, Retention: options.Retention, Voter: true, Logger: logger})
 	if err != nil {
@@ -82,7 +87,10 @@ func Start(t testing.TB, options Options) *Node {
 			return system.VoterSet{Leader: Name, Voters: []system.Site{{Name: Name, Address: "voter-1.invalid:7000"}}}
 		},
 	})}
-	n.Service = service.New(service.Config{Store: opened, Node: n, Leader: n, Fleet: options.Fleet, MaxStaleness: options.MaxStaleness})
+	n.Service = service.New(service.Config{
+		Store: opened, Node: n, Leader: n, Fleet: options.Fleet,
+		MaxStaleness: options.MaxStaleness, AnonymousRead: options.AnonymousRead,
+	})
 
 	var group sync.WaitGroup
 	ctx := t.Context()

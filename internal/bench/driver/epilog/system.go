@@ -85,7 +85,10 @@ func (s system) BuildCommand(node plan.Node) *exec.Cmd {
 	if s.usesRESP() || s.Plan.WriteProtocol == "resp" {
 		arguments = append(arguments, "--resp", node.GetLoopbackAddress(RESPPortOffset))
 	}
-	return exec.Command(s.getBinaryPath(), append(arguments, s.Plan.ServerArguments...)...)
+	command := exec.Command(s.getBinaryPath(), append(arguments, s.Plan.ServerArguments...)...)
+	// The first release has no such flag, and ignores the variable.
+	command.Env = append(command.Environ(), "EPILOG_ANONYMOUS_READ=*")
+	return command
 }
 
 func (s system) usesRESP() bool { return s.Plan.ReadProtocol == "resp" }
