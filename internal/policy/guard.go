@@ -3,12 +3,14 @@ package policy
 import (
 	"bytes"
 	"fmt"
+	"net/netip"
 	"strings"
 	"sync"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
 
 	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/match"
 	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/writeset"
 )
@@ -32,24 +34,30 @@ func CompileSchema(text string) (*jsonschema.Schema, error) {
 
 type compiledGuard struct {
 	system.Guard
+	// modIndex is the index at which the guard was set.
+	modIndex uint64
 	// getSchema compiles on first use, so that reloading many rules is cheap.
 	getSchema func() (*jsonschema.Schema, error)
 }
 
-func newCompiledGuard(guard system.Guard) *compiledGuard {
-	return &compiledGuard{Guard: guard, getSchema: sync.OnceValues(func() (*jsonschema.Schema, error) {
+func newCompiledGuard(guard system.Guard, modIndex uint64) *compiledGuard {
+	return &compiledGuard{Guard: guard, modIndex: modIndex, getSchema: sync.OnceValues(func() (*jsonschema.Schema, error) {
 		return CompileSchema(guard.Schema)
 	})}
 }
 
 func (g *compiledGuard) limitsShares() bool {
-	return g.MaxAddPercent != nil || g.MaxDeletePercent != nil
+	return g.MaxAddPercent != nil || g.MaxDeletePercent != nil || g.MaxChangePercent != nil
 }
 
 func (g *compiledGuard) check(state kv.Reader, writes *writeset.Set, keys kv.Range) error {
 	for op := range writes.ScanPuts(kv.User, keys) {
 		if err := g.checkValue(op.Value); err != nil {
 			return fmt.Errorf("key %q: %w", op.Key, err)
+		}
+		if g.NetworkKeys && !isMatchableNetwork(op.Key[len(keys.Start):]) {
+			return fmt.Errorf("key %q is not the prefix followed by an IP address or network in canonical form, "+
+				"such as 192.0.2.0/24 or 2001:db8::/32, so no CIDR lookup would match it", op.Key)
 		}
 	}
 	if !g.limitsShares() {
@@ -66,7 +74,34 @@ func (g *compiledGuard) check(state kv.Reader, writes *writeset.Set, keys kv.Ran
 	if err := checkShare(state, keys, "deletes", deleteCount, g.MaxDeletePercent); err != nil {
 		return err
 	}
-	return checkShare(state, keys, "adds", addCount, g.MaxAddPercent)
+	if err := checkShare(state, keys, "adds", addCount, g.MaxAddPercent); err != nil || g.MaxChangePercent == nil {
+		return err
+	}
+	return checkShare(state, keys, "changes the values of", countChangedValues(state, writes, keys), g.MaxChangePercent)
+}
+
+func countChangedValues(state kv.Reader, writes *writeset.Set, keys kv.Range) (changeCount int) {
+	for op := range writes.ScanPuts(kv.User, keys) {
+		if item, found := state.GetItem(kv.User, op.Key); found && !bytes.Equal(item.Value, op.Value) {
+			changeCount++
+		}
+	}
+	return changeCount
+}
+
+// singleKey is a match.Getter that holds only itself.
+type singleKey []byte
+
+func (k singleKey) Get(key []byte) (value []byte, modIndex uint64, found bool) {
+	return nil, 0, bytes.Equal(key, k)
+}
+
+// isMatchableNetwork runs the lookup itself, so that the two cannot disagree.
+func isMatchableNetwork(name []byte) bool {
+	addressText, _, _ := bytes.Cut(name, []byte("/"))
+	address, err := netip.ParseAddr(string(addressText))
+	_, found := match.CIDR(singleKey(name), "", address)
+	return err == nil && found
 }
 
 func (g *compiledGuard) checkValue(value []byte) error {

@@ -1,5 +1,3 @@
-// Package policy holds what the leader enforces for a prefix: guards, freezes
-// and version keeping.
 package policy
 
 import (
@@ -48,7 +46,7 @@ func Load(state kv.Reader) (Rules, error) {
 		if err != nil {
 			return nil, err
 		}
-		getRule(item.Key[len(system.Guards):]).guard = newCompiledGuard(guard)
+		getRule(item.Key[len(system.Guards):]).guard = newCompiledGuard(guard, item.ModIndex)
 	}
 	for item := range state.Scan(kv.System, system.Freezes.Range()) {
 		freeze, err := system.Freezes.Decode(item)

@@ -66,8 +66,10 @@ func (e *Evaluation) decide(state kv.Reader) {
 	chosen, rules := e.submission.then, e.thenRules
 	if slices.ContainsFunc(request.Conditions, func(condition txn.Condition) bool { return !condition.Holds(state) }) {
 		chosen, rules, e.conditionFailed = e.submission.otherwise, e.elseRules, true
+	} else {
+		chosen, rules, e.refusal = e.resolveOps(state)
 	}
-	if !chosen.writes.Modifies(state) {
+	if e.refusal != nil || !chosen.writes.Modifies(state) {
 		return
 	}
 	var versionOps []kv.Op
@@ -98,6 +100,9 @@ func (e *Evaluation) enforceRules(state kv.Reader, rules policy.Rules, writes *w
 			continue
 		}
 		version := versions.Version{Time: time.Unix(0, e.blockTime).UTC(), Author: e.writer.Name, Message: request.Message, Override: request.Override}
+		if publication := request.Publication; publication != nil {
+			version.Tag, version.RestoredIndex = publication.Tag, publication.RestoredIndex
+		}
 		if versionOps, err = versions.AppendOps(versionOps, state, rule.Keys.Start, writes, version); err != nil {
 			return nil, err
 		}
@@ -115,6 +120,10 @@ func (e *Evaluation) listReads() []*writeset.Set {
 	for _, condition := range e.submission.Request.Conditions {
 		addRange(condition.Space, condition.Keys)
 	}
+	if publication := e.submission.Request.Publication; publication != nil {
+		addRange(kv.User, kv.PrefixRange(publication.Prefix))
+		addRange(kv.System, kv.PrefixRange(versions.Marks.Key(string(publication.Prefix))))
+	}
 	for _, rule := range slices.Concat(e.thenRules, e.elseRules) {
 		if rule.ReadsState() {
 			addRange(kv.User, rule.Keys)
@@ -123,7 +132,7 @@ func (e *Evaluation) listReads() []*writeset.Set {
 	}
 	reads := []*writeset.Set{writeset.New(ranges)}
 	for _, candidate := range []branch{e.submission.then, e.submission.otherwise} {
-		if !candidate.writes.HasPut() {
+		if !candidate.writes.HasPut() || e.submission.Request.KeepsPermanentKeys {
 			reads = append(reads, candidate.writes) // Deletes modify only existing keys.
 		}
 	}

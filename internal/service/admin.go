@@ -101,8 +101,10 @@ func (r *Read) ListGuards() ([]system.Guard, error) {
 // SetGuard creates or replaces a guard.
 func (s *Service) SetGuard(ctx context.Context, caller *Caller, guard system.Guard) (uint64, error) {
 	isNegative := func(limit *int) bool { return limit != nil && *limit < 0 }
-	if guard.MaxValueSize < 0 || isNegative(guard.MaxDeletePercent) || isNegative(guard.MaxAddPercent) {
-		return 0, errcode.New(errcode.InvalidRequest, "max_value_size, max_delete_percent and max_add_percent must not be negative")
+	limits := []*int{&guard.MaxValueSize, guard.MaxDeletePercent, guard.MaxAddPercent, guard.MaxChangePercent}
+	if slices.ContainsFunc(limits, isNegative) {
+		return 0, errcode.New(errcode.InvalidRequest,
+			"max_value_size, max_delete_percent, max_add_percent and max_change_percent must not be negative")
 	}
 	if guard.Schema != "" {
 		if _, err := policy.CompileSchema(guard.Schema); err != nil {

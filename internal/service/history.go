@@ -26,7 +26,7 @@ const (
 )
 
 // ListHistory returns the newest transactions up to lastIndex that changed keys
-// under prefix: from the log, then from the kept versions of prefix. A lastIndex
+// under prefix: from the log, then from the kept versions. A lastIndex
 // of 0 selects the index of read. Fewer than limit entries, or none, mean the end
 // only if NextIndex is 0.
 func (s *Service) ListHistory(ctx context.Context, read *Read, prefix []byte, lastIndex uint64, limit int) (apitypes.History, error) {
@@ -36,11 +36,16 @@ func (s *Service) ListHistory(ctx context.Context, read *Read, prefix []byte, la
 	}
 	history := apitypes.History{NextIndex: min(cmp.Or(lastIndex, read.Index), read.Index)}
 	err := s.searchLog(ctx, &history, keys, limit)
-	if history.Compacted {
-		history.Entries, err = appendVersions(history.Entries, read, prefix, history.NextIndex)
+	if err == nil {
+		err = labelAppliedVersions(history.Entries, read, prefix)
+	}
+	if err == nil && history.Compacted {
+		history.CompactedIndex = history.NextIndex
+		history.Entries, err = appendVersions(history.Entries, read, keys, history.NextIndex)
 	}
 	if len(history.Entries) >= limit {
-		history = apitypes.History{Entries: history.Entries[:limit], NextIndex: history.Entries[limit-1].Index - 1}
+		history.Entries, history.NextIndex = history.Entries[:limit], history.Entries[limit-1].Index-1
+		history.Compacted = false
 	}
 	if history.Compacted || history.NextIndex <= block.Origin.Index {
 		history.NextIndex = 0
@@ -118,15 +123,40 @@ func summarizeEvent(event *store.Event) apitypes.HistoryEntry {
 	return entry
 }
 
-func appendVersions(entries []apitypes.HistoryEntry, read *Read, prefix []byte, lastIndex uint64) ([]apitypes.HistoryEntry, error) {
-	kept, err := versions.List(read.view, prefix)
-	for _, version := range kept {
-		if version.Index <= lastIndex {
-			entries = append(entries, apitypes.HistoryEntry{
-				Commit:   apitypes.Commit{Index: version.Index, Time: version.Time, Author: version.Author, Message: version.Message, Override: version.Override},
-				PutCount: version.PutCount, DeleteCount: version.DeleteCount,
-			})
+// appendVersions appends the kept changes within keys up to lastIndex.
+func appendVersions(entries []apitypes.HistoryEntry, read *Read, keys kv.Range, lastIndex uint64) ([]apitypes.HistoryEntry, error) {
+	kept, err := versions.ListChanges(read.view, keys, historyKeyCount)
+	for i := range kept {
+		if kept[i].Index <= lastIndex {
+			entry := summarizeVersion(&kept[i].Version)
+			entry.Keys = kept[i].Keys
+			entries = append(entries, entry)
 		}
 	}
 	return entries, cmp.Or(read.Err(), err)
+}
+
+func summarizeVersion(version *versions.Version) apitypes.HistoryEntry {
+	return apitypes.HistoryEntry{
+		Commit: apitypes.Commit{
+			Index: version.Index, Time: version.Time, Author: version.Author, Message: version.Message,
+			Override: version.Override,
+		},
+		PutCount: version.PutCount, DeleteCount: version.DeleteCount,
+		Applied: version.IsApplied(), Tag: version.Tag, RestoredIndex: version.RestoredIndex,
+	}
+}
+
+// labelAppliedVersions adds what the log does not record to the entries that are
+// applied versions of prefix.
+func labelAppliedVersions(entries []apitypes.HistoryEntry, read *Read, prefix []byte) error {
+	kept, err := versions.List(read.view, prefix)
+	for _, version := range kept {
+		index := slices.IndexFunc(entries, func(entry apitypes.HistoryEntry) bool { return entry.Index == version.Index })
+		if index >= 0 {
+			entry := &entries[index]
+			entry.Applied, entry.Tag, entry.RestoredIndex = version.IsApplied(), version.Tag, version.RestoredIndex
+		}
+	}
+	return cmp.Or(read.Err(), err)
 }

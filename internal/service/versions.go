@@ -59,6 +59,26 @@ func (r *Read) ListVersioned() ([]apitypes.VersionedPrefix, error) {
 	return prefixes, err
 }
 
+// DescribeRuleSet returns the applied versions of prefix, and which of its keys are its own.
+func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
+	if err := r.caller.checkRange(kv.PrefixRange(prefix)); err != nil {
+		return apitypes.RuleSet{}, err
+	}
+	scope, scopeErr := versions.LoadScope(r.view, prefix)
+	kept, listErr := versions.List(r.view, prefix)
+	ruleSet := apitypes.RuleSet{Index: r.Index, OwnerIndexes: scope.OwnerIndexes}
+	ruleSet.Edited = len(kept) > 0 && !kept[0].IsApplied()
+	for _, nested := range scope.NestedPrefixes {
+		ruleSet.NestedPrefixes = append(ruleSet.NestedPrefixes, []byte(nested))
+	}
+	for i := range kept {
+		if kept[i].IsApplied() {
+			ruleSet.Versions = append(ruleSet.Versions, summarizeVersion(&kept[i]))
+		}
+	}
+	return ruleSet, cmp.Or(r.Err(), scopeErr, listErr)
+}
+
 // MarkVersioned starts keeping the versions of a prefix.
 func (s *Service) MarkVersioned(ctx context.Context, caller *Caller, marked apitypes.VersionedPrefix) (uint64, error) {
 	return setPolicy(ctx, s, caller, versions.Marks, "version mark", marked.Prefix, []byte(marked.Prefix))

@@ -18,6 +18,10 @@ type Guard struct {
 	// prefix accepts any number of new keys.
 	MaxDeletePercent *int `json:"max_delete_percent,omitempty"`
 	MaxAddPercent    *int `json:"max_add_percent,omitempty"`
+	// MaxChangePercent likewise bounds the existing keys that get another value.
+	MaxChangePercent *int `json:"max_change_percent,omitempty"`
+	// NetworkKeys requires of each key that is put that a CIDR lookup under Prefix can match it.
+	NetworkKeys bool `json:"network_keys,omitempty"`
 }
 
 // Freeze refuses every change under Prefix, short of an override.

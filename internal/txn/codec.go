@@ -10,7 +10,7 @@ import (
 // AppendRequest appends the encoding of request.
 func AppendRequest(buffer []byte, request *Request) []byte {
 	buffer = request.appendPreamble(wire.AppendBytes(wire.AppendBytes(buffer, request.ID), request.Token))
-	return kv.AppendOps(kv.AppendOps(buffer, request.Ops), request.ElseOps)
+	return request.appendOptions(kv.AppendOps(kv.AppendOps(buffer, request.Ops), request.ElseOps))
 }
 
 // ReadRequest reads what AppendRequest wrote. The request aliases the input.
@@ -20,6 +20,7 @@ func ReadRequest(reader *wire.Reader) *Request {
 		ID: reader.Text(), Token: reader.Text(), Message: reader.Text(), Override: reader.Bool(),
 		Conditions: wire.ReadList(reader, minConditionSize, readCondition),
 		Ops:        kv.ReadOps(reader), ElseOps: kv.ReadOps(reader),
+		Publication: readPublication(reader), KeepsPermanentKeys: reader.Bool(),
 	}
 }
 
@@ -37,7 +38,15 @@ func (r *Request) Digest() uint64 {
 			_, _ = digest.Write(buffer)
 		}
 	}
+	// Digests are stored, so that of a request without these options must not change.
+	if r.Publication != nil || r.KeepsPermanentKeys {
+		_, _ = digest.Write(r.appendOptions(buffer[:0]))
+	}
 	return digest.Sum64()
+}
+
+func (r *Request) appendOptions(buffer []byte) []byte {
+	return wire.AppendBool(appendPublication(buffer, r.Publication), r.KeepsPermanentKeys)
 }
 
 func (r *Request) appendPreamble(buffer []byte) []byte {

@@ -26,6 +26,10 @@ type Request struct {
 	Ops, ElseOps []kv.Op
 	// Override bypasses guards and freezes. It needs an administrator's token.
 	Override bool
+	// Publication, if set, makes Ops a version of a rule set.
+	Publication *Publication
+	// KeepsPermanentKeys skips each put of Ops that would make a permanent key expire.
+	KeepsPermanentKeys bool
 }
 
 // Result is the committed outcome of a Request.
@@ -49,7 +53,7 @@ func (r *Request) Size() int {
 
 // Validate returns an error that names the first limit or rule that r violates.
 func (r *Request) Validate() error {
-	systemOpCount := countSystemOps(r.Ops)
+	systemOpCount, impliedOpCount := countSystemOps(r.Ops), r.Publication.countImpliedOps()
 	for _, limit := range [...]struct {
 		subject         string
 		actual, maximum int
@@ -57,7 +61,7 @@ func (r *Request) Validate() error {
 		{"request_id size in bytes", len(r.ID), MaxIDSize},
 		{"message size in bytes", len(r.Message), MaxMessageSize},
 		{"condition count", len(r.Conditions), MaxConditions},
-		{"operation count", len(r.Ops) + len(r.ElseOps) - systemOpCount, kv.MaxTransactionOps},
+		{"operation count", len(r.Ops) + len(r.ElseOps) - systemOpCount - impliedOpCount, kv.MaxTransactionOps},
 		{"system operation count", systemOpCount, kv.MaxSystemOps},
 		{"transaction size in bytes", r.Size(), kv.MaxTransactionSize},
 	} {
@@ -72,7 +76,7 @@ func (r *Request) Validate() error {
 			}
 		}
 	}
-	return nil
+	return r.validatePublication()
 }
 
 func countSystemOps(ops []kv.Op) (count int) {

@@ -23,32 +23,64 @@ const (
 // undoWriter packs changes, which must come in key order, into undo records. A
 // record for each key would double the keys that every node has to index.
 type undoWriter struct {
+	version   *Version
 	keyPrefix []byte
 	ops       []kv.Op
-	totalSize int
+	// baseSize is the part of totalSize that belongs to the base of an edit.
+	totalSize, baseSize int
 	// entries is the value of the next record, and lastKey its last user key.
 	entries, lastKey []byte
+	// editPrefix is the result of formatEditPrefix, once needed.
+	editPrefix []byte
+}
+
+func newUndoWriter(version *Version, ops []kv.Op) undoWriter {
+	return undoWriter{version: version, keyPrefix: version.formatUndoPrefix(), ops: ops}
 }
 
 func (w *undoWriter) addChange(change *writeset.Change) {
-	previousSize := len(w.entries)
-	w.entries = wire.AppendBool(wire.AppendBytes(w.entries, change.Key), change.Existed)
-	if item := &change.Previous; change.Existed {
-		w.entries = wire.AppendUvarints(w.entries, item.ModIndex, item.CreateIndex, item.Version, uint64(item.ExpiresAt))
-		w.entries = wire.AppendBytes(w.entries, item.Value)
+	if change.Existed && change.Previous.ModIndex <= w.version.BaseIndex {
+		w.addBaseRecord(change)
+		return
 	}
-	if w.totalSize += len(w.entries) - previousSize; len(w.entries) > maxUndoRecordSize {
+	previousSize := len(w.entries)
+	w.entries = appendUndoEntry(w.entries, change)
+	w.totalSize += len(w.entries) - previousSize
+	if len(w.entries) > maxUndoRecordSize {
 		w.flushEntries(previousSize)
 	}
 	w.lastKey = change.Key
 }
 
+// addBaseRecord gives the entry a record of its own, because the records of all
+// edits of one base must be in key order together.
+func (w *undoWriter) addBaseRecord(change *writeset.Change) {
+	if w.editPrefix == nil {
+		w.editPrefix = formatEditPrefix(w.version.prefix, w.version.BaseIndex)
+	}
+	op := kv.Op{Space: kv.System, Key: slices.Concat(w.editPrefix, change.Key), Value: appendUndoEntry(nil, change)}
+	w.ops = append(w.ops, op)
+	w.totalSize += len(op.Value)
+	w.baseSize += op.Size()
+}
+
 // flushEntries makes a record of the first size bytes, which end with lastKey's entry.
 func (w *undoWriter) flushEntries(size int) {
 	if size > 0 {
-		w.ops = append(w.ops, kv.Op{Space: kv.System, Key: slices.Concat(w.keyPrefix, w.lastKey), Value: bytes.Clone(w.entries[:size])})
+		key := slices.Concat(w.keyPrefix, w.lastKey)
+		w.ops = append(w.ops, kv.Op{Space: kv.System, Key: key, Value: bytes.Clone(w.entries[:size])})
 		w.entries = append(w.entries[:0], w.entries[size:]...)
 	}
+}
+
+func appendUndoEntry(buffer []byte, change *writeset.Change) []byte {
+	buffer = wire.AppendBool(wire.AppendBytes(buffer, change.Key), change.Existed)
+	if !change.Existed {
+		return buffer
+	}
+	item := &change.Previous
+	buffer = wire.AppendUvarints(buffer, item.ModIndex, item.CreateIndex, item.Version, uint64(item.ExpiresAt))
+	return wire.AppendBytes(buffer, item.Value)
 }
 
 func readUndoEntry(reader *wire.Reader) writeset.Change {
@@ -62,27 +94,29 @@ func readUndoEntry(reader *wire.Reader) writeset.Change {
 	return change
 }
 
-// scanUndoEntries yields the changes of one version within keys. At a malformed
-// record it sets *failure and ends.
-func scanUndoEntries(state kv.Reader, name string, keys kv.Range, failure *error) iter.Seq2[[]byte, writeset.Change] {
-	undoKeys := kv.PrefixRange([]byte(undoPrefix + name))
+// undoEntry is a change, and the index of the version that made it.
+type undoEntry struct {
+	writeset.Change
+	index uint64
+}
+
+// scanUndoEntries yields the entries within keys of the records under keyPrefix.
+// At a malformed record it sets *failure and ends.
+func scanUndoEntries(state kv.Reader, keyPrefix []byte, keys kv.Range, failure *error) iter.Seq2[[]byte, undoEntry] {
+	undoKeys := kv.PrefixRange(keyPrefix)
 	undoKeys.Start = slices.Concat(undoKeys.Start, keys.Start)
-	return func(yield func([]byte, writeset.Change) bool) {
+	return func(yield func([]byte, undoEntry) bool) {
 		for record := range state.Scan(kv.System, undoKeys) {
 			for reader := wire.NewReader(record.Value); reader.Len() > 0; {
-				change := readUndoEntry(reader)
+				entry := undoEntry{Change: readUndoEntry(reader), index: record.ModIndex}
 				if err := reader.Err(); err != nil {
 					*failure = fmt.Errorf("decode undo record %q: %w", record.Key, err)
 					return
 				}
-				if !keys.EndsAfter(change.Key) || keys.Contains(change.Key) && !yield(change.Key, change) {
+				if !keys.EndsAfter(entry.Key) || keys.Contains(entry.Key) && !yield(entry.Key, entry) {
 					return
 				}
 			}
 		}
 	}
-}
-
-func restoreItem(change writeset.Change, _ kv.Item, _ bool) (kv.Item, bool) {
-	return change.Previous, change.Existed
 }

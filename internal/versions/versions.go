@@ -1,10 +1,6 @@
-// Package versions keeps the last versions of marked prefixes, however old, as
-// replicated undo records. A version is a transaction that changed the prefix.
-// Expiry creates none, because a rollback never revives an expired key.
 package versions
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"iter"
@@ -15,9 +11,6 @@ import (
 	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/writeset"
 )
-
-// RetainedCount is how many versions of a marked prefix are kept.
-const RetainedCount = 20
 
 const (
 	// Marks holds each marked prefix under its own name.
@@ -40,12 +33,44 @@ type Version struct {
 	Override    bool      `json:"override,omitempty"`
 	PutCount    int       `json:"put_count,omitempty"`
 	DeleteCount int       `json:"delete_count,omitempty"`
+	Tag         string    `json:"tag,omitempty"`
+	// RestoredIndex is the target of a rollback.
+	RestoredIndex uint64 `json:"restored_index,omitempty"`
+	// BaseIndex is 0 for an applied version. For an edit it is the index of the
+	// preceding applied version.
+	BaseIndex uint64 `json:"base_index,omitempty"`
+	// UndoSize is the bytes that it takes to return to the preceding applied version.
+	UndoSize int `json:"undo_size,omitempty"`
 
-	name string
+	prefix []byte
+	number uint64
 }
 
-// BuildMarkOp returns the operation that marks prefix. The transaction that
-// first holds it is the first version.
+// IsApplied reports whether v is an applied version, and not an edit.
+func (v *Version) IsApplied() bool { return v.BaseIndex == 0 }
+
+func (v *Version) hasChanges() bool { return v.PutCount+v.DeleteCount > 0 }
+
+func (v *Version) formatName() string {
+	return fmt.Sprintf("%s%d/", formatPrefixID(v.prefix), v.number)
+}
+
+// formatUndoPrefix returns the start of the keys of the undo records of v.
+func (v *Version) formatUndoPrefix() []byte { return []byte(undoPrefix + v.formatName()) }
+
+// formatEditPrefix returns the start of the keys of the undo records that edits
+// write for the applied version at baseIndex.
+func formatEditPrefix(prefix []byte, baseIndex uint64) []byte {
+	return fmt.Appendf(nil, "%s%sedits-%d/", undoPrefix, formatPrefixID(prefix), baseIndex)
+}
+
+func formatPrefixID(prefix []byte) string {
+	hash := sha256.Sum256(prefix)
+	return fmt.Sprintf("%x/", hash[:16])
+}
+
+// BuildMarkOp returns the operation that marks prefix, and that makes its
+// transaction an applied version.
 func BuildMarkOp(prefix []byte) kv.Op { return Marks.Put(string(prefix), prefix) }
 
 // BuildUnmarkOps returns the operations that unmark prefix and delete its
@@ -53,7 +78,7 @@ func BuildMarkOp(prefix []byte) kv.Op { return Marks.Put(string(prefix), prefix)
 func BuildUnmarkOps(prefix []byte) []kv.Op {
 	id := formatPrefixID(prefix)
 	return []kv.Op{
-		Marks.Delete(string(prefix)), lastNumbers.Delete(string(prefix)),
+		Marks.Delete(string(prefix)), lastNumbers.Delete(string(prefix)), ownerIndexes.Delete(string(prefix)),
 		kv.DeletePrefix(kv.System, records.Key(id)), kv.DeletePrefix(kv.System, []byte(undoPrefix+id)),
 	}
 }
@@ -74,29 +99,54 @@ var marksRange = Marks.Range()
 // CounterRange returns the system key that every new version of prefix changes.
 func CounterRange(prefix []byte) kv.Range { return kv.KeyRange(lastNumbers.Key(string(prefix))) }
 
-func formatPrefixID(prefix []byte) string {
-	hash := sha256.Sum256(prefix)
-	return fmt.Sprintf("%x/", hash[:16])
+// getVersion returns the version of prefix with number, if it is retained.
+func getVersion(state kv.Reader, prefix []byte, number uint64) (Version, bool, error) {
+	name := (&Version{prefix: prefix, number: number}).formatName()
+	item, found := state.GetItem(kv.System, records.Key(name))
+	if !found {
+		return Version{}, false, nil
+	}
+	version, err := records.Decode(item)
+	version.Index, version.prefix, version.number = item.ModIndex, prefix, number
+	return version, err == nil, err
 }
 
-func formatName(prefix []byte, number uint64) string {
-	return fmt.Sprintf("%s%d/", formatPrefixID(prefix), number)
+// linkVersion makes version the successor of the newest version of its prefix.
+func linkVersion(state kv.Reader, version *Version, isApplied bool) error {
+	lastNumber, _, err := lastNumbers.Get(state, string(version.prefix))
+	if err != nil {
+		return err
+	}
+	last, _, err := getVersion(state, version.prefix, lastNumber)
+	version.number, version.BaseIndex = lastNumber+1, last.Index
+	if !last.IsApplied() {
+		version.BaseIndex, version.UndoSize = last.BaseIndex, last.UndoSize
+	}
+	if isApplied {
+		version.BaseIndex = 0
+	} else {
+		version.Tag, version.RestoredIndex = "", 0 // They describe the rule set of another prefix.
+	}
+	return err
+}
+
+func putsRecord(writes *writeset.Set, key []byte) bool {
+	return writes.Overlaps(kv.System, kv.KeyRange(key))
 }
 
 // AppendOps appends the operations that record the effect of writes on prefix
-// as its next version, and drop the oldest one.
+// as its next version, and drop the versions that are no longer retained.
 func AppendOps(ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set, version Version) ([]kv.Op, error) {
-	number, _, err := lastNumbers.Get(state, string(prefix))
-	if err != nil {
+	version.prefix = prefix
+	if err := linkVersion(state, &version, putsRecord(writes, Marks.Key(string(prefix)))); err != nil {
 		return nil, err
 	}
-	number++
-	name := formatName(prefix, number)
-	undo := undoWriter{keyPrefix: []byte(undoPrefix + name), ops: ops}
+	undo := newUndoWriter(&version, ops)
 	for change := range writes.Diff(state, kv.User, kv.PrefixRange(prefix)) {
-		if undo.addChange(&change); undo.totalSize > MaxUndoSize {
-			return nil, errcode.New(errcode.TooLarge,
-				"the previous version of prefix %q is over the limit of %d bytes; change it in parts, or stop keeping its versions", prefix, MaxUndoSize)
+		undo.addChange(&change)
+		if undo.totalSize > MaxUndoSize {
+			return nil, errcode.New(errcode.TooLarge, "the previous version of prefix %q is over the limit of %d bytes; "+
+				"change it in parts, or stop keeping its versions", prefix, MaxUndoSize)
 		}
 		if change.Deleted {
 			version.DeleteCount++
@@ -105,27 +155,15 @@ func AppendOps(ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set
 		}
 	}
 	undo.flushEntries(len(undo.entries))
-	if ops = undo.ops; number > 1 && version.PutCount+version.DeleteCount == 0 {
-		return ops, nil
+	// A publication without changes still names the state, which may be the result of edits.
+	if version.number > 1 && !version.hasChanges() && !putsRecord(writes, ownerIndexes.Key(string(prefix))) {
+		return undo.ops, nil
 	}
-	ops = append(ops, records.Put(name, version), lastNumbers.Put(string(prefix), number))
-	if number > RetainedCount {
-		ops = appendDropOps(ops, state, formatName(prefix, number-RetainedCount))
+	if version.IsApplied() {
+		version.UndoSize += undo.totalSize
+	} else {
+		version.UndoSize += undo.baseSize
 	}
-	return ops, nil
-}
-
-func appendDropOps(ops []kv.Op, state kv.Reader, name string) []kv.Op {
-	// Range tombstones cost readers more than point deletes, so a stream of small
-	// versions must not create one each.
-	const maxPointDeleteCount = 64
-	ops = append(ops, records.Delete(name))
-	deleteAll, firstPointIndex := kv.DeletePrefix(kv.System, []byte(undoPrefix+name)), len(ops)
-	for item := range state.Scan(kv.System, deleteAll.Range()) {
-		if len(ops)-firstPointIndex == maxPointDeleteCount {
-			return append(ops[:firstPointIndex], deleteAll)
-		}
-		ops = append(ops, kv.Op{Kind: kv.Delete, Space: kv.System, Key: bytes.Clone(item.Key)})
-	}
-	return ops
+	ops = append(undo.ops, records.Put(version.formatName(), version), lastNumbers.Put(string(prefix), version.number))
+	return appendRetentionOps(ops, state, &version)
 }

@@ -103,6 +103,10 @@ type Txn struct {
 	Freeze   []Freeze `json:"freeze,omitempty"`
 	// KeepVersions marks a prefix, so that its last versions outlive the log.
 	KeepVersions *string `json:"keep_versions,omitzero"`
+	// RuleSet, if set, publishes Ops as a version of a rule set.
+	RuleSet *Publication `json:"rule_set,omitzero"`
+	// KeepPermanent skips each put with a TTL whose key exists without an expiry.
+	KeepPermanent bool `json:"keep_permanent,omitzero"`
 }
 
 // WriteResult is the response to every write.
@@ -139,6 +143,10 @@ type HistoryEntry struct {
 	DeleteRangeCount int `json:"delete_range_count"`
 	// Keys holds the keys of the first operations, for display.
 	Keys []string `json:"keys"`
+	// Applied is set for a kept applied version. RestoredIndex is the target of a rollback.
+	Applied       bool   `json:"applied,omitzero"`
+	Tag           string `json:"tag,omitempty"`
+	RestoredIndex uint64 `json:"restored_index,omitzero"`
 }
 
 // History is the response of GET /v1/history.
@@ -149,4 +157,6 @@ type History struct {
 	NextIndex uint64 `json:"next_index,omitzero"`
 	// Compacted is set if older entries have left this node's log.
 	Compacted bool `json:"compacted,omitzero"`
+	// CompactedIndex, unless 0, is the index up to which Entries holds only kept versions.
+	CompactedIndex uint64 `json:"compacted_index,omitzero"`
 }

@@ -22,6 +22,7 @@ func buildRoutes() []route {
 	add("GET /v1/match/prefix", accessReader, read+"index prefix subject", serveMatchPrefix)
 	add("GET /v1/match/cidr", accessReader, read+"index prefix address", serveMatchCIDR)
 	add("GET /v1/watch", accessReader, read+"prefix from_index progress_only", serveWatch)
+	add("GET /v1/ruleset", accessReader, read+"prefix", serveRuleSet)
 	add("GET /v1/history", accessReader, read+"index prefix limit", serveHistory)
 	add("GET /v1/backup", accessAdmin, read, serveBackup)
 

@@ -77,9 +77,16 @@ func serveTxn(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	return x.commitRequest(&txn.Request{
-		ID: cmp.Or(decoded.RequestID, headerID), Message: decoded.Message, Conditions: conditions, Ops: ops, Override: decoded.Override,
-	})
+	request := &txn.Request{
+		ID: cmp.Or(decoded.RequestID, headerID), Message: decoded.Message, Conditions: conditions, Ops: ops,
+		Override: decoded.Override, KeepsPermanentKeys: decoded.KeepPermanent,
+	}
+	if decoded.RuleSet != nil {
+		if err := x.addPublication(request, decoded.RuleSet); err != nil {
+			return err
+		}
+	}
+	return x.commitRequest(request)
 }
 
 func (x *exchange) convertConditions(conditions []apitypes.Condition) ([]txn.Condition, error) {

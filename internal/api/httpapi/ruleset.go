@@ -1,0 +1,44 @@
+package httpapi
+
+import (
+	"slices"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/txn"
+	"github.com/hulvane/epilog/internal/versions"
+)
+
+func serveRuleSet(x *exchange) error {
+	options, prefix := x.query.getReadOptions(), x.query.getPrefix()
+	read, err := x.openRead(&options)
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	return x.sendResult(read.DescribeRuleSet(prefix))
+}
+
+// addPublication makes request the publication that decoded describes.
+func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Publication) error {
+	if (decoded.Prefix == "") == (len(decoded.PrefixBase64) == 0) {
+		return errcode.New(errcode.InvalidRequest, `rule_set needs either "prefix" or "prefix_base64", and not an empty one`)
+	}
+	for _, index := range []uint64{decoded.RestoredIndex, decoded.NotPublishedSince, decoded.UnchangedSince} {
+		if err := x.service.CheckIndex(index); err != nil {
+			return err
+		}
+	}
+	prefix := append(decoded.PrefixBase64, decoded.Prefix...)
+	request.Publication = &txn.Publication{
+		Prefix: prefix, IsComplete: decoded.Complete, Prune: decoded.Prune, Tag: decoded.Tag,
+		RestoredIndex: decoded.RestoredIndex, NotPublishedSince: decoded.NotPublishedSince,
+		UnchangedSince: decoded.UnchangedSince, PermanentKeyCount: decoded.PermanentKeyCount,
+	}
+	request.Ops = append(request.Ops, versions.BuildMarkOp(prefix))
+	if decoded.Complete {
+		request.Ops = slices.Insert(request.Ops, 0, kv.DeletePrefix(kv.User, prefix))
+	}
+	return nil
+}

@@ -1,0 +1,8 @@
+// Package policy holds what the leader enforces for a prefix: guards, freezes,
+// version keeping, and which keys the publication of a rule set may change.
+//
+// Every function is a pure function of a state and a transaction. The sequencer
+// calls Load whenever IsChangedBy says so. For each request it resolves a
+// publication to its operations, selects rules with Match, and calls Check on each.
+// So guards and freezes judge what a publication really changes, not what it sent.
+package policy
