@@ -1,5 +1,13 @@
 // Package forward carries writes, read barriers and membership changes from any
 // node to the leader, and retries them across leader changes.
+//
+// A Router sends each request along the node's Route. When a request fails or is
+// slow, one pathFinder per Router probes for a path that works: the leader itself,
+// or a voter that relays to it. Waiting requests sleep until it has found one, so
+// the cost of an outage does not grow with their number.
+//
+// Invariants: a refusal means that no attempt was or will be applied; a write is
+// repeated only with a request ID; and a request is relayed at most once.
 package forward
 
 import (
@@ -19,6 +27,13 @@ type Leader interface {
 	// ReadPosition returns a position that includes every acknowledged write.
 	ReadPosition(ctx context.Context) (block.Position, error)
 	ChangeMembers(ctx context.Context, change apitypes.MemberChange) ([]apitypes.Member, error)
+}
+
+// LocalLeader is the Leader in a voter's own process.
+type LocalLeader interface {
+	Leader
+	// IsLeading reports whether Write accepts requests now.
+	IsLeading() bool
 }
 
 // Route is where a node believes the leader to be. The zero Route is unknown.

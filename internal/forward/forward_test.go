@@ -2,6 +2,7 @@ package forward
 
 import (
 	"context"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 	"github.com/hulvane/epilog/internal/txn"
 )
@@ -28,6 +30,19 @@ func (writeFunc) ReadPosition(context.Context) (block.Position, error) { return 
 
 func (writeFunc) ChangeMembers(_ context.Context, change apitypes.MemberChange) ([]apitypes.Member, error) {
 	return []apitypes.Member{change.Member}, nil
+}
+
+func (writeFunc) IsLeading() bool { return true }
+
+// serveLeader answers the calls that are forwarded to endpoint with write.
+func serveLeader(endpoint *transport.Endpoint, write writeFunc) *Router {
+	return NewRouter(Config{Local: write, Endpoint: endpoint, GetRoute: func() Route { return Route{IsLocal: true} }})
+}
+
+// newSiteRouter returns the Router of a replica that may relay through voters.
+func newSiteRouter(t *testing.T, site *transport.Endpoint, getRoute func() Route, voters ...netip.AddrPort) *Router {
+	t.Cleanup(func() { time.Sleep(detourLifetime) }) // The last search ends by then.
+	return NewRouter(Config{Endpoint: site, GetRoute: getRoute, ListVoters: func() []netip.AddrPort { return voters }})
 }
 
 func TestWriteAcrossLeaderChange(t *testing.T) {
@@ -47,14 +62,14 @@ func TestWriteAcrossLeaderChange(t *testing.T) {
 			network := transporttest.NewNetwork(t)
 			first, second := network.Listen("first", peer.Voter), network.Listen("second", peer.Voter)
 			var silentID atomic.Value
-			Serve(first, writeFunc(func(ctx context.Context, request *txn.Request) (txn.Result, error) {
+			serveLeader(first, writeFunc(func(ctx context.Context, request *txn.Request) (txn.Result, error) {
 				if test.isFirstSilent {
 					silentID.Store(request.ID)
 					<-ctx.Done()
 				}
 				return txn.Result{}, errcode.New(errcode.NoQuorum, "not the leader")
 			}))
-			Serve(second, writeFunc(func(_ context.Context, request *txn.Request) (txn.Result, error) {
+			serveLeader(second, writeFunc(func(_ context.Context, request *txn.Request) (txn.Result, error) {
 				if test.isFirstSilent && (request.ID == "" || request.ID != silentID.Load()) {
 					t.Errorf("%s: retry has request ID %q, expected %q", test.name, request.ID, silentID.Load())
 				}
@@ -64,12 +79,12 @@ func TestWriteAcrossLeaderChange(t *testing.T) {
 				return txn.Result{Index: 7}, nil
 			}))
 			electionTime := time.Now().Add(time.Second)
-			router := &Router{Endpoint: network.Listen("site", peer.Replica), GetRoute: func() Route {
+			router := newSiteRouter(t, network.Listen("site", peer.Replica), func() Route {
 				if time.Now().Before(electionTime) {
 					return Route{Address: first.LocalAddress()}
 				}
 				return Route{Address: second.LocalAddress()}
-			}}
+			})
 			result, err := router.Write(t.Context(), &txn.Request{})
 			if errcode.Of(err) != test.expected || err == nil && result.Index != 7 {
 				t.Errorf("%s: Write = %+v, %v, expected code %q", test.name, result, err, test.expected)
@@ -84,7 +99,7 @@ func TestUnreachableLeaderIsDefiniteRefusal(t *testing.T) {
 		site, leader := network.Listen("site", peer.Replica), network.Listen("leader", peer.Voter)
 		leader.SetIsolated(true)
 		for _, route := range []Route{{}, {Address: leader.LocalAddress()}} {
-			router := &Router{Endpoint: site, GetRoute: func() Route { return route }}
+			router := newSiteRouter(t, site, func() Route { return route })
 			if _, err := router.Write(t.Context(), &txn.Request{}); errcode.Of(err) != errcode.NoQuorum {
 				t.Errorf("route %+v: error = %v, expected no_quorum", route, err)
 			}
@@ -96,8 +111,8 @@ func TestUnreachableLeaderIsDefiniteRefusal(t *testing.T) {
 func startRouter(t *testing.T, write writeFunc) *Router {
 	network := transporttest.NewNetwork(t)
 	leader := network.Listen("leader", peer.Voter)
-	Serve(leader, write)
-	return &Router{Endpoint: network.Listen("site", peer.Replica), GetRoute: func() Route { return Route{Address: leader.LocalAddress()} }}
+	serveLeader(leader, write)
+	return newSiteRouter(t, network.Listen("site", peer.Replica), func() Route { return Route{Address: leader.LocalAddress()} })
 }
 
 func buildRequest(token string, valueSize int) *txn.Request {
@@ -131,11 +146,11 @@ func TestWriteOutlastsForgottenLeader(t *testing.T) {
 		var isForgotten atomic.Bool
 		router := startRouter(t, func(context.Context, *txn.Request) (txn.Result, error) {
 			isForgotten.Store(true)
-			time.Sleep(2 * firstRouteCheckDelay)
+			time.Sleep(2 * slowCallDuration)
 			return txn.Result{}, errcode.New(errcode.Overloaded, "refused")
 		})
-		route := router.GetRoute()
-		router.GetRoute = func() Route {
+		route := router.finder.getRoute()
+		router.finder.getRoute = func() Route {
 			if isForgotten.Load() {
 				return Route{}
 			}
@@ -195,13 +210,15 @@ func TestSlowLeaderCausesRefusalsInsteadOfTimeouts(t *testing.T) {
 	}
 }
 
-func FuzzHandleCall(f *testing.F) {
-	f.Add(txn.AppendRequest([]byte{formatVersion, methodWrite}, &txn.Request{ID: "id"}))
-	f.Add([]byte{formatVersion, methodReadPosition})
-	f.Add([]byte{formatVersion, methodChangeMembers, '{', '}'})
+func FuzzServeCall(f *testing.F) {
+	f.Add(txn.AppendRequest([]byte{formatVersion, 0, methodWrite}, &txn.Request{ID: "id"}))
+	f.Add([]byte{formatVersion, 0, methodReadPosition})
+	f.Add([]byte{formatVersion, 0, methodChangeMembers, '{', '}'})
 	leader := writeFunc(func(context.Context, *txn.Request) (txn.Result, error) { return txn.Result{}, nil })
+	router := &Router{local: leader}
 	f.Fuzz(func(t *testing.T, request []byte) {
-		if response, err := handleCall(t.Context(), leader, request); len(response) == 0 && errcode.Of(err) != errcode.InvalidRequest {
+		response, err := router.serveCall(t.Context(), transport.Identity{}, request)
+		if response == nil && errcode.Of(err) != errcode.InvalidRequest {
 			t.Errorf("no response, and error = %v, expected invalid_request", err)
 		}
 	})

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net/netip"
 
 	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/block"
@@ -15,24 +14,43 @@ import (
 	"github.com/hulvane/epilog/internal/wire"
 )
 
-// A request is formatVersion, a method, and the method's arguments.
-const formatVersion = 1
+// A request is formatVersion, a flag that allows relaying, a method, and the
+// method's arguments.
+const (
+	formatVersion   = 2
+	relayFlagOffset = 1
+)
 
 const (
 	methodWrite byte = iota
 	methodReadPosition
 	methodChangeMembers
+	methodProbe
 )
 
 // remoteLeader is the calling side of the protocol.
 type remoteLeader struct {
 	endpoint *transport.Endpoint
-	address  netip.AddrPort
+	path     path
+}
+
+// startRequest returns the header of a request, with room for argumentSize more bytes.
+func (l remoteLeader) startRequest(method byte, argumentSize int) []byte {
+	const headerSize = 3
+	header := append(make([]byte, 0, headerSize+argumentSize), formatVersion)
+	return append(wire.AppendBool(header, l.path.isRelay), method)
+}
+
+func (l remoteLeader) sendProbe(ctx context.Context) error {
+	return l.sendCall(ctx, l.startRequest(methodProbe, 0), func(*wire.Reader) {})
 }
 
 func (l remoteLeader) Write(ctx context.Context, request *txn.Request) (result txn.Result, err error) {
-	const fixedSize, opOverhead = 160, 8
-	encoded := append(make([]byte, 0, fixedSize+request.Size()+opOverhead*len(request.Ops)), formatVersion, methodWrite)
+	// The capacity is an upper bound, because growing would copy up to 256 MiB.
+	const maxOverhead = 24
+	size := len(request.ID) + len(request.Token) + len(request.Message) + request.Size() +
+		maxOverhead*(1+len(request.Ops)+len(request.ElseOps)+len(request.Conditions))
+	encoded := l.startRequest(methodWrite, size)
 	err = l.sendCall(ctx, txn.AppendRequest(encoded, request), func(response *wire.Reader) {
 		result = txn.Result{Index: response.Uvarint(), Modified: response.Bool(), ConditionFailed: response.Bool()}
 	})
@@ -40,7 +58,7 @@ func (l remoteLeader) Write(ctx context.Context, request *txn.Request) (result t
 }
 
 func (l remoteLeader) ReadPosition(ctx context.Context) (position block.Position, err error) {
-	err = l.sendCall(ctx, []byte{formatVersion, methodReadPosition}, func(response *wire.Reader) {
+	err = l.sendCall(ctx, l.startRequest(methodReadPosition, 0), func(response *wire.Reader) {
 		position = block.ReadPosition(response)
 	})
 	return position, err
@@ -51,71 +69,41 @@ func (l remoteLeader) ChangeMembers(ctx context.Context, change apitypes.MemberC
 	if err != nil {
 		return nil, err
 	}
-	err = l.sendCall(ctx, append([]byte{formatVersion, methodChangeMembers}, encoded...), func(response *wire.Reader) {
+	request := append(l.startRequest(methodChangeMembers, len(encoded)), encoded...)
+	err = l.sendCall(ctx, request, func(response *wire.Reader) {
 		readJSON(response, &members)
 	})
 	return members, err
 }
 
 func (l remoteLeader) sendCall(ctx context.Context, request []byte, readResponse func(*wire.Reader)) error {
-	response, err := l.endpoint.Call(ctx, l.address, transport.ChannelForward, request)
-	if err == nil {
-		reader := wire.NewReader(response)
-		readResponse(reader)
-		err = reader.Finish()
-	}
-	if _, isFromLeader := errors.AsType[*errcode.Error](err); err == nil || isFromLeader {
+	response, err := l.exchangeBytes(ctx, request)
+	if err != nil {
 		return err
 	}
-	if errors.Is(err, transport.ErrNotSent) {
-		return errcode.New(errcode.NoQuorum, "cannot reach the leader at %s: %v", l.address, err)
+	reader := wire.NewReader(response)
+	readResponse(reader)
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("%w at %s: %w", errNoResponse, l.path.Address, err)
 	}
-	return fmt.Errorf("%w at %s: %w", errNoResponse, l.address, err)
+	return nil
+}
+
+// exchangeBytes fails with the leader's error, with NoQuorum if request was not sent,
+// or with errNoResponse.
+func (l remoteLeader) exchangeBytes(ctx context.Context, request []byte) ([]byte, error) {
+	response, err := l.endpoint.Call(ctx, l.path.Address, transport.ChannelForward, request)
+	if _, isFromLeader := errors.AsType[*errcode.Error](err); err == nil || isFromLeader {
+		return response, err
+	}
+	if errors.Is(err, transport.ErrNotSent) {
+		return nil, errcode.New(errcode.NoQuorum, "cannot reach the leader at %s: %v", l.path.Address, err)
+	}
+	return nil, fmt.Errorf("%w at %s: %w", errNoResponse, l.path.Address, err)
 }
 
 func readJSON(reader *wire.Reader, target any) {
 	if err := json.Unmarshal(reader.Rest(), target); err != nil {
 		reader.Failf("%v", err)
 	}
-}
-
-// Serve answers the calls that other nodes forward to endpoint. Their identity
-// grants nothing: leader authorizes the client's token.
-func Serve(endpoint *transport.Endpoint, leader Leader) {
-	endpoint.HandleCalls(transport.ChannelForward, func(ctx context.Context, _ transport.Identity, request []byte) ([]byte, error) {
-		response, err := handleCall(ctx, leader, request)
-		if err != nil {
-			return nil, errcode.From(err)
-		}
-		return response, nil
-	})
-}
-
-func handleCall(ctx context.Context, leader Leader, encoded []byte) ([]byte, error) {
-	reader := wire.NewReader(encoded)
-	if version := reader.Byte(); version != formatVersion {
-		reader.Failf("format version %d, expected %d", version, formatVersion)
-	}
-	switch reader.Enum(methodChangeMembers) {
-	case methodWrite:
-		if request := txn.ReadRequest(reader); reader.Finish() == nil {
-			result, err := leader.Write(ctx, request)
-			return wire.AppendBool(wire.AppendBool(wire.AppendUvarints(nil, result.Index), result.Modified), result.ConditionFailed), err
-		}
-	case methodReadPosition:
-		if reader.Finish() == nil {
-			position, err := leader.ReadPosition(ctx)
-			return block.AppendPosition(nil, position), err
-		}
-	case methodChangeMembers:
-		var change apitypes.MemberChange
-		if readJSON(reader, &change); reader.Finish() == nil {
-			members, err := leader.ChangeMembers(ctx, change)
-			if err != nil {
-				return nil, err
-			}
-			return json.Marshal(members)
-		}
-	}
-	return nil, errcode.New(errcode.InvalidRequest, "decode forwarded request: %v", reader.Err())
 }

@@ -2,6 +2,7 @@ package forward
 
 import (
 	"maps"
+	"net/netip"
 	"sync"
 	"time"
 )
@@ -19,8 +20,14 @@ const (
 // congest the path to the leader. It is safe for concurrent use.
 type throttle struct {
 	mutex sync.Mutex
-	// refusals is keyed by token. Adding a token removes the expired entries.
-	refusals map[string]refusal
+	// Adding a key to refusals removes the expired entries.
+	refusals map[throttleKey]refusal
+}
+
+// throttleKey includes the leader, whose successor has no backlog.
+type throttleKey struct {
+	leader netip.AddrPort
+	token  string
 }
 
 type refusal struct {
@@ -30,28 +37,28 @@ type refusal struct {
 	minSize int
 }
 
-// checkRequest returns an error if token may not forward size bytes now.
-func (t *throttle) checkRequest(token string, size int) error {
+// checkRequest returns an error if sender may not forward size bytes now.
+func (t *throttle) checkRequest(sender throttleKey, size int) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if last, found := t.refusals[token]; found && size >= last.minSize && time.Now().Before(last.expiresAt) {
+	if last, found := t.refusals[sender]; found && size >= last.minSize && time.Now().Before(last.expiresAt) {
 		return last.err
 	}
 	return nil
 }
 
-// chargeRequest refuses the requests of token with err for as long as size bytes
+// chargeRequest refuses the requests of sender with err for as long as size bytes
 // take at throttledBytesPerSecond.
-func (t *throttle) chargeRequest(token string, size int, err error) {
+func (t *throttle) chargeRequest(sender throttleKey, size int, err error) {
 	now, duration := time.Now(), time.Duration(size)*time.Second/throttledBytesPerSecond
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if last, found := t.refusals[token]; found {
+	if last, found := t.refusals[sender]; found {
 		duration += max(last.expiresAt.Sub(now), 0)
 	} else if t.refusals == nil {
-		t.refusals = map[string]refusal{}
+		t.refusals = map[throttleKey]refusal{}
 	} else {
-		maps.DeleteFunc(t.refusals, func(_ string, old refusal) bool { return old.expiresAt.Before(now) })
+		maps.DeleteFunc(t.refusals, func(_ throttleKey, old refusal) bool { return old.expiresAt.Before(now) })
 	}
-	t.refusals[token] = refusal{err: err, expiresAt: now.Add(min(duration, maxThrottleDuration)), minSize: size / 2}
+	t.refusals[sender] = refusal{err: err, expiresAt: now.Add(min(duration, maxThrottleDuration)), minSize: size / 2}
 }

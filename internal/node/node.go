@@ -166,10 +166,11 @@ func (n *Node) checkPeer(identity transport.Identity) bool {
 }
 
 func (n *Node) openService() error {
-	router := &forward.Router{Endpoint: n.endpoint, GetRoute: n.getReplicaRoute}
+	routing := forward.Config{Endpoint: n.endpoint, GetRoute: n.getReplicaRoute, ListVoters: n.listVoterAddresses}
 	if n.voter != nil {
-		router = &forward.Router{Local: n.voter, Endpoint: n.voter.endpoint, GetRoute: n.voter.getRoute}
+		routing.Local, routing.Endpoint, routing.GetRoute = n.voter, n.voter.endpoint, n.voter.getRoute
 	}
+	router := forward.NewRouter(routing)
 	// Only the service's status includes readiness, and a peer may poll before it exists.
 	isOpen := make(chan struct{})
 	defer close(isOpen)
@@ -241,4 +242,14 @@ func (n *Node) getReplicaRoute() forward.Route {
 		return forward.Route{}
 	}
 	return n.directory.getRoute(n.directory.getLeader().Address)
+}
+
+// listVoterAddresses returns the consensus addresses of the other voters.
+func (n *Node) listVoterAddresses() (addresses []netip.AddrPort) {
+	for _, voter := range n.directory.roster.Load().voters {
+		if route := n.directory.getRoute(voter.Address); route.Address.IsValid() && voter.Name != n.self.Name {
+			addresses = append(addresses, route.Address)
+		}
+	}
+	return addresses
 }

@@ -25,7 +25,7 @@ import (
 // memberChangeTimeout covers an election and a few commits.
 const memberChangeTimeout = 15 * time.Second
 
-// voter is what a voter has beyond a replica. It implements forward.Leader.
+// voter is what a voter has beyond a replica. It implements forward.LocalLeader.
 type voter struct {
 	name      string
 	store     *store.Store
@@ -74,7 +74,6 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v.attester = attestation.New(attestation.Config{
 		Store: n.store, ListPeers: v.listDigestPeers, Propose: v.proposeCertificate,
 	})
-	forward.Serve(v.endpoint, v)
 	v.serveQuorumQueries()
 	return v, nil
 }
@@ -108,6 +107,9 @@ func (v *voter) transferLeadershipIfSequencerStopped(ctx context.Context) error 
 	defer cancel()
 	return v.consensus.TransferLeadership(ctx, "")
 }
+
+// IsLeading implements forward.LocalLeader.
+func (v *voter) IsLeading() bool { return v.sequencer.IsLeading() }
 
 // Write implements forward.Leader.
 func (v *voter) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
