@@ -23,7 +23,7 @@ func buildFullBody() *block.Body {
 		Fragments: []block.Fragment{{StagingID: 4, Ops: ops, PartialValue: []byte("x")}},
 		Transactions: []block.Transaction{
 			{Modifies: true, Override: true, RequestID: "r", RequestDigest: 7, Author: "deploy", Message: "m", Ops: ops},
-			{ConditionFailed: true, RequestID: "s"},
+			{ConditionFailed: true, RequestID: "s", IsRequestIDScoped: true},
 			{Modifies: true, Staged: &block.StagedReference{ID: 3, FragmentCount: 2, Hash: block.Hash{1}}},
 		},
 		AbortedStagings: []uint64{2}, Checkpoint: true, Certificate: &block.Certificate{Sequence: 1, ManifestHash: block.Hash{2}},

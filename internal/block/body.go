@@ -47,6 +47,9 @@ type Transaction struct {
 	// Override is set if an administrator bypassed guards and freezes.
 	Override  bool
 	RequestID string
+	// IsRequestIDScoped is set if RequestID is unique only among those of Author. It is
+	// clear in blocks of the first release, whose IDs were shared by all tokens.
+	IsRequestIDScoped bool
 	// RequestDigest tells a retry from a different request with the same ID.
 	RequestDigest   uint64
 	Author, Message string
@@ -59,6 +62,17 @@ type Transaction struct {
 type RequestRecord struct {
 	Digest, Index             uint64
 	Modifies, ConditionFailed bool
+}
+
+// BuildRequestKey returns the key under which the request ID of author is remembered.
+func BuildRequestKey(author, requestID string) string { return author + "\x00" + requestID }
+
+// RequestKey returns the key of t's RequestRecord, or "" if t has no RequestID.
+func (t *Transaction) RequestKey() string {
+	if t.IsRequestIDScoped {
+		return BuildRequestKey(t.Author, t.RequestID)
+	}
+	return t.RequestID
 }
 
 // RequestRecord returns what is remembered of t.RequestID.
@@ -134,10 +148,21 @@ func readBody(reader *wire.Reader) *Body {
 	return body
 }
 
+// The bits of a transaction's third byte.
+const (
+	optionOverride = 1 << iota
+	optionScopedRequestID
+)
+
 func appendTransaction(buffer []byte, t *Transaction) []byte {
-	for _, flag := range []bool{t.Modifies, t.ConditionFailed, t.Override} {
-		buffer = wire.AppendBool(buffer, flag)
+	var options byte
+	if t.Override {
+		options |= optionOverride
 	}
+	if t.IsRequestIDScoped {
+		options |= optionScopedRequestID
+	}
+	buffer = append(wire.AppendBool(wire.AppendBool(buffer, t.Modifies), t.ConditionFailed), options)
 	for _, text := range []string{t.Author, t.Message, t.RequestID} {
 		buffer = wire.AppendBytes(buffer, text)
 	}
@@ -151,10 +176,10 @@ func appendTransaction(buffer []byte, t *Transaction) []byte {
 }
 
 func readTransaction(reader *wire.Reader) Transaction {
-	t := Transaction{
-		Modifies: reader.Bool(), ConditionFailed: reader.Bool(), Override: reader.Bool(),
-		Author: reader.Text(), Message: reader.Text(), RequestID: reader.Text(),
-	}
+	t := Transaction{Modifies: reader.Bool(), ConditionFailed: reader.Bool()}
+	options := reader.Enum(optionOverride | optionScopedRequestID)
+	t.Override, t.IsRequestIDScoped = options&optionOverride != 0, options&optionScopedRequestID != 0
+	t.Author, t.Message, t.RequestID = reader.Text(), reader.Text(), reader.Text()
 	if t.RequestID != "" {
 		t.RequestDigest = reader.Uint64()
 	}

@@ -44,22 +44,27 @@ func measureOps(ops []kv.Op) int { return kv.SumSizes(ops) + recordOverhead*len(
 
 // replyAfterCommit answers submission once the open block has committed.
 func (c *Core) replyAfterCommit(submission *Submission, result txn.Result, err error) {
+	submission.releaseRequest()
+	c.uncommittedCount++
 	c.open.replies = append(c.open.replies, Reply{Submission: submission, Result: result, Err: err})
 }
 
 // appendTransaction sequences transaction, whose net effect is that of writes in
 // order, and charges it to chargedAccount.
-func (c *Core) appendTransaction(transaction block.Transaction, chargedAccount *account, writes ...*writeset.Set) block.RequestRecord {
+func (c *Core) appendTransaction(
+	transaction block.Transaction, chargedAccount *account, writes ...*writeset.Set,
+) block.RequestRecord {
 	transaction.Index = c.getLastIndex()
 	if transaction.Modifies {
 		transaction.Index++
 	}
-	size := measureOps(transaction.Ops) + len(transaction.RequestID) + len(transaction.Author) + len(transaction.Message) + 2*recordOverhead
+	size := measureOps(transaction.Ops) + 2*recordOverhead +
+		len(transaction.RequestID) + len(transaction.Author) + len(transaction.Message)
 	c.open.body.Transactions = append(c.open.body.Transactions, transaction)
 	c.open.size += size
 	c.admission.addUsage(chargedAccount, size, transaction.Ops)
 	if transaction.RequestID != "" {
-		c.pendingRequests[transaction.RequestID] = transaction.RequestRecord()
+		c.pendingRequests[transaction.RequestKey()] = transaction.RequestRecord()
 	}
 	for _, set := range writes {
 		c.state.Push(writeset.Layer{Set: set, Sequence: c.head.Sequence + 1, Index: transaction.Index})
@@ -131,12 +136,14 @@ func (c *Core) Advance(state State) {
 	}
 	c.inFlight = slices.Delete(c.inFlight, 0, settledCount)
 	c.state.Rebase(state, applied.Sequence)
+	c.appliedSequence = applied.Sequence
 	if settledCount > 0 && !allCommitted || applied.Compare(c.head) > 0 {
 		c.StepDown(nil) // Another leader has extended the log.
 	}
 }
 
-var errOutcomeUnknown = errcode.New(errcode.OutcomeUnknown, "the leader lost its majority after proposing the write; retry with the same request_id")
+var errOutcomeUnknown = errcode.New(errcode.OutcomeUnknown,
+	"the leader lost its majority after proposing the write; retry with the same request_id")
 
 // checkCommitted returns nil if the applied log holds position, and ErrNotLeader
 // if it holds another block instead.
@@ -161,8 +168,9 @@ func (c *Core) finishBatch(finished *batch, failure error) {
 		c.reply(reply.Submission, reply.Result, reply.Err)
 	}
 	for i := range finished.body.Transactions {
-		delete(c.pendingRequests, finished.body.Transactions[i].RequestID)
+		delete(c.pendingRequests, finished.body.Transactions[i].RequestKey())
 	}
+	c.uncommittedCount -= len(finished.replies)
 	c.inFlightSize -= finished.size
 }
 
@@ -174,7 +182,7 @@ func (c *Core) StepDown(refused *block.Block) {
 		c.finishBatch(&c.open, ErrNotLeader)
 		c.open = batch{}
 		c.failInFlight(c.sealed.Sequence+1, ErrNotLeader)
-		c.cancelJobs()
+		c.refuseUnsequenced()
 	}
 	if refused != nil {
 		c.failInFlight(refused.Sequence, ErrNotLeader)

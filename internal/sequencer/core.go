@@ -1,5 +1,3 @@
-// Package sequencer is the leader's write path. It authorizes, admits and
-// evaluates requests, orders them, and seals their effects into blocks.
 package sequencer
 
 import (
@@ -12,6 +10,9 @@ import (
 	"github.com/hulvane/epilog/internal/txn"
 	"github.com/hulvane/epilog/internal/writeset"
 )
+
+// cancelCheckInterval is the least time between two searches for requests whose client has gone.
+const cancelCheckInterval = 20 * time.Millisecond
 
 // ErrNotLeader reports that a request was not applied and never will be, so it
 // may be sent to another leader.
@@ -27,7 +28,8 @@ type State interface {
 
 // Log is the applied log. It is at least as new as the newest State.
 type Log interface {
-	FindRequest(requestID string) (block.RequestRecord, bool)
+	// FindRequest takes a block.Transaction's RequestKey.
+	FindRequest(requestKey string) (block.RequestRecord, bool)
 	ReadBlocks(from uint64, maxBytes int) ([]*block.Block, error)
 }
 
@@ -61,6 +63,9 @@ type Effects struct {
 	// Drafts must each be compressed, on any goroutine, and then be passed to
 	// SealDrafts.
 	Drafts []*block.Draft
+	// NeedsExpiryScan asks for a call of FinishExpiryScan with the result of
+	// CollectExpiries on the applied state, or on a newer one.
+	NeedsExpiryScan bool
 }
 
 // Core sequences the writes of one term. It performs no I/O and
@@ -75,7 +80,8 @@ type Core struct {
 	effects   Effects
 
 	// state is the applied state plus every sequenced transaction.
-	state writeset.Stack
+	state           writeset.Stack
+	appliedSequence uint64
 	// head is the position after the last closed batch, and sealed that after the
 	// last sealed one. Only sealed has a valid Hash.
 	head, sealed block.Position
@@ -84,16 +90,20 @@ type Core struct {
 	// inFlightSize is the total size of inFlight, in uncompressed bytes.
 	inFlightSize int
 	lastSealTime time.Duration
-	// pendingRequests holds the request IDs in open and inFlight.
+	// pendingRequests holds the request keys in open and inFlight.
 	pendingRequests map[string]block.RequestRecord
-	// waitingCount counts the submissions without a reply.
-	waitingCount int
+	// waitingCount counts the submissions without a reply, and uncommittedCount those
+	// of them in open and inFlight.
+	waitingCount, uncommittedCount int
+	nextCancelCheckTime            time.Duration
 
 	records   recordCache
 	admission admission
 	jobs      jobQueue
-	expiries  expiryQueue
-	lastMark  checkpointMark
+	deferred  deferredQueue
+	expiries  expirySchedule
+
+	lastCheckpointRequest checkpointRequest
 
 	hasSteppedDown bool
 	stepDownTime   time.Duration
@@ -104,10 +114,11 @@ type Core struct {
 func NewCore(settings Settings, log Log, term uint64, state State, now time.Duration, unixTime int64) (*Core, error) {
 	c := &Core{
 		settings: settings, log: log, term: term, now: now, blockTime: max(unixTime, state.Time()),
-		state: writeset.Stack{Base: state}, head: state.Position(), sealed: state.Position(), lastSealTime: now - heartbeatInterval,
+		state: writeset.Stack{Base: state}, appliedSequence: state.Position().Sequence,
+		head: state.Position(), sealed: state.Position(), lastSealTime: now - heartbeatInterval,
 		pendingRequests: map[string]block.RequestRecord{},
 		admission:       admission{accounts: map[string]*account{}},
-		expiries:        newExpiryQueue(),
+		expiries:        expirySchedule{current: newExpiryQueue(), nextScanTime: now},
 	}
 	if err := c.startHistory(); err != nil {
 		return nil, err
@@ -127,11 +138,23 @@ func (c *Core) Tick() Effects {
 	if c.hasSteppedDown {
 		c.abandonInFlight()
 	} else {
+		c.dropCancelled()
+		c.resumeDeferred()
+		c.requestExpiryScanIfDue()
 		c.sealDueBlock()
 	}
 	effects := c.effects
 	c.effects = Effects{}
 	return effects
+}
+
+// dropCancelled frees the queued requests whose client has gone.
+func (c *Core) dropCancelled() {
+	if c.now >= c.nextCancelCheckTime {
+		c.nextCancelCheckTime = c.now + cancelCheckInterval
+		c.refuseDeferred(errCancelled, (*Submission).isCancelled)
+		c.dropCancelledJobs()
+	}
 }
 
 func (c *Core) sealDueBlock() {
@@ -140,7 +163,8 @@ func (c *Core) sealDueBlock() {
 		c.stageFragment()
 	}
 	c.advanceJobs()
-	if c.sealIfFull(); len(c.open.body.Fragments) > 0 {
+	c.sealIfFull()
+	if len(c.open.body.Fragments) > 0 {
 		c.sealBlock()
 	} else if c.now >= c.nextSealTime() {
 		c.effects.Drafts = append(c.effects.Drafts, c.closeBatch())
@@ -150,7 +174,7 @@ func (c *Core) sealDueBlock() {
 // hasBackgroundWork leaves most of the in-flight limit to ordinary writes, which
 // also bounds how long they queue behind fragments for the disks.
 func (c *Core) hasBackgroundWork() bool {
-	return c.inFlightSize < maxInFlightSize/8 && (c.jobs.findStaging() >= 0 || c.hasDueExpiry())
+	return c.inFlightSize < maxInFlightSize/8 && (c.jobs.findStaging() != nil || c.findDueExpiries() != nil)
 }
 
 func (c *Core) nextSealTime() time.Duration {
@@ -166,14 +190,20 @@ func (c *Core) nextSealTime() time.Duration {
 
 // NextDeadline returns when Tick next has work, if nothing else is called.
 func (c *Core) NextDeadline() time.Duration {
-	switch {
-	case c.hasSteppedDown:
+	if c.hasSteppedDown {
 		return c.stepDownTime + settleTimeout
-	case c.hasBackgroundWork():
-		return min(c.nextSealTime(), c.admission.nextBackgroundTime())
-	default:
-		return c.nextSealTime()
 	}
+	if c.jobs.hasReleasedLock {
+		return c.now
+	}
+	deadline := c.nextSealTime()
+	if c.hasBackgroundWork() {
+		deadline = min(deadline, c.admission.nextBackgroundTime())
+	}
+	if resumeTime, isPossible := c.nextResumeTime(); isPossible {
+		deadline = min(deadline, max(resumeTime, c.now))
+	}
+	return deadline
 }
 
 // IsFinished reports whether c has stepped down and answered every submission.

@@ -229,7 +229,7 @@ func TestCheckpointIsMarkedOnlyAfterChanges(t *testing.T) {
 	h := newHarness(t)
 	isMarked := func() bool {
 		h.runFor(2 * time.Second)
-		h.core.ConsiderCheckpoint(h.core.lastMark.Sequence, false)
+		h.core.ConsiderCheckpoint(h.core.lastCheckpointRequest.Sequence, false)
 		return h.core.open.body.Checkpoint
 	}
 	isMarkedBefore := isMarked()

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -19,6 +20,11 @@ type Evaluation struct {
 	blockTime            int64
 	// sequenced is the leader's state when the evaluation of a job was issued.
 	sequenced writeset.Stack
+	// budget is unlimited. Cancelling it ends Run early.
+	budget *kv.Budget
+	// stagedOps is what the job had staged by then. Run sets startsWithStagedOps.
+	stagedOps           []kv.Op
+	startsWithStagedOps bool
 	decision
 }
 
@@ -28,10 +34,13 @@ type decision struct {
 	refusal         error
 	conditionFailed bool
 	// ops is empty if the request modifies nothing. writes is its net effect.
-	ops      []kv.Op
-	size     int
-	writes   []*writeset.Set
-	expiries Expiries
+	ops []kv.Op
+	// requestOpCount counts the leading ops that come from the request. The rest are
+	// derived from the state.
+	requestOpCount int
+	size           int
+	writes         []*writeset.Set
+	expiries       Expiries
 }
 
 func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
@@ -43,7 +52,8 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 	if err != nil {
 		return Evaluation{}, err
 	}
-	evaluation := Evaluation{submission: submission, writer: writer, blockTime: c.blockTime, thenRules: rules.Match(submission.then.writes)}
+	evaluation := Evaluation{submission: submission, writer: writer, blockTime: c.blockTime}
+	evaluation.thenRules = rules.Match(submission.then.writes)
 	if len(submission.otherwise.ops) > 0 {
 		evaluation.elseRules = rules.Match(submission.otherwise.writes)
 	}
@@ -54,17 +64,26 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 // when it issued e. The result holds no reference into state.
 func (e *Evaluation) Run(state State) {
 	e.sequenced.Rebase(state, state.Position().Sequence)
-	e.decide(&e.sequenced)
-	e.sequenced = writeset.Stack{}
+	e.sequenced.Budget = e.budget
+	e.refusal = e.writer.authorize(e.submission.Request)
+	if e.refusal == nil {
+		e.decide(&e.sequenced)
+	}
+	e.startsWithStagedOps = slices.EqualFunc(e.stagedOps, e.ops[:min(len(e.ops), len(e.stagedOps))], areOpsEqual)
+	e.sequenced, e.stagedOps = writeset.Stack{}, nil
 }
 
+func areOpsEqual(a, b kv.Op) bool {
+	return a.Kind == b.Kind && a.Space == b.Space && a.ExpiresAt == b.ExpiresAt &&
+		bytes.Equal(a.Key, b.Key) && bytes.Equal(a.End, b.End) && bytes.Equal(a.Value, b.Value)
+}
+
+// decide evaluates an authorized request.
 func (e *Evaluation) decide(state kv.Reader) {
 	request := e.submission.Request
-	if e.refusal = e.writer.authorize(request); e.refusal != nil {
-		return
-	}
 	chosen, rules := e.submission.then, e.thenRules
-	if slices.ContainsFunc(request.Conditions, func(condition txn.Condition) bool { return !condition.Holds(state) }) {
+	isFalse := func(condition txn.Condition) bool { return !condition.Holds(state) }
+	if slices.ContainsFunc(request.Conditions, isFalse) {
 		chosen, rules, e.conditionFailed = e.submission.otherwise, e.elseRules, true
 	} else {
 		chosen, rules, e.refusal = e.resolveOps(state)
@@ -76,15 +95,15 @@ func (e *Evaluation) decide(state kv.Reader) {
 	if versionOps, e.refusal = e.enforceRules(state, rules, chosen.writes); e.refusal != nil {
 		return
 	}
-	e.ops, e.writes = chosen.ops, []*writeset.Set{chosen.writes}
+	e.ops, e.requestOpCount, e.writes = chosen.ops, len(chosen.ops), []*writeset.Set{chosen.writes}
 	if len(versionOps) > 0 {
 		e.ops, e.writes = slices.Concat(e.ops, versionOps), append(e.writes, writeset.New(versionOps))
 	}
 	e.size = measureOps(e.ops)
 	for i := range chosen.ops {
-		e.expiries = e.expiries.add(chosen.ops[i].Key, chosen.ops[i].ExpiresAt, e.blockTime)
+		e.expiries.addKey(chosen.ops[i].Key, chosen.ops[i].ExpiresAt, e.blockTime)
 	}
-	e.expiries.sort()
+	e.expiries.sortEntries()
 }
 
 // enforceRules checks writes and returns the operations that record its versions.

@@ -1,13 +1,7 @@
 package sequencer
 
 import (
-	"bytes"
-	"cmp"
-	"iter"
-	"slices"
 	"time"
-
-	"github.com/tidwall/btree"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/kv"
@@ -17,91 +11,92 @@ import (
 const (
 	// ExpiryAuthor is the author of the transactions that delete expired keys.
 	ExpiryAuthor = "(expiry)"
-	// expiryHorizon bounds the memory for keys that are rewritten often: later
-	// expiries are left to a later scan.
-	expiryHorizon = 10 * time.Minute
-	// ExpiryScanInterval is how often a leader must pass the result of
-	// CollectExpiries to AddExpiries, starting when it is elected.
-	ExpiryScanInterval = expiryHorizon / 2
-	// maxExpiryLookupCount bounds the time that expiry takes in one block.
-	maxExpiryLookupCount = 1000
+	// expiryScanInterval is the longest time between two scans for expiring keys.
+	expiryScanInterval = expiryHorizon / 2
+	// minExpiryRescanSize is the memory that new expiries may take before a scan removes
+	// those of overwritten keys, unless the last scan's result was larger still.
+	minExpiryRescanSize = 32 << 20
+	// maxExpiryStepCount is the kv.Budget of expiry in one block.
+	maxExpiryStepCount = 1000
 )
 
-// expiry is a time at which to check a key. The key may have changed since.
-type expiry struct {
-	unixTime int64
-	key      []byte
-}
-
-// Expiries is a list of upcoming expiries in time order.
-type Expiries []expiry
-
-// CollectExpiries lists the items that expire soon after unixTime, or before it.
-func CollectExpiries(items iter.Seq[kv.Item], unixTime int64) Expiries {
-	var expiries Expiries
-	for item := range items {
-		expiries = expiries.add(item.Key, item.ExpiresAt, unixTime)
-	}
-	expiries.sort()
-	return expiries
-}
-
-func (e Expiries) add(key []byte, expiresAt, unixTime int64) Expiries {
-	if expiresAt == 0 || expiresAt > unixTime+int64(expiryHorizon) {
-		return e
-	}
-	return append(e, expiry{unixTime: expiresAt, key: bytes.Clone(key)})
-}
-
-func (e Expiries) sort() {
-	slices.SortFunc(e, func(a, b expiry) int { return cmp.Compare(a.unixTime, b.unixTime) })
-}
-
-// expiryQueue merges sorted lists, so adding a million keys takes constant time.
-type expiryQueue struct {
-	lists  *btree.BTreeG[expiryList]
-	lastID uint64
-}
-
-// expiryList is never empty. id makes it distinct from lists of the same time.
-type expiryList struct {
-	expiries Expiries
-	id       uint64
-}
-
-func newExpiryQueue() expiryQueue {
-	return expiryQueue{lists: btree.NewBTreeG(func(a, b expiryList) bool {
-		return cmp.Or(cmp.Compare(a.expiries[0].unixTime, b.expiries[0].unixTime), cmp.Compare(a.id, b.id)) < 0
-	})}
+// expirySchedule knows when to check each key. Every put with a time to live adds an
+// entry, and a scan of the store replaces the entries that were added before it. So the
+// memory follows the number of expiring keys, however often they are renewed.
+type expirySchedule struct {
+	current *expiryQueue
+	// replaced is nil between scans. It holds the entries of the blocks up to
+	// replacedSequence, and is served until the scan that includes them finishes.
+	replaced         *expiryQueue
+	replacedSequence uint64
+	isScanning       bool
+	nextScanTime     time.Duration
+	// scannedSize is the size of the last scan's result, and addedSize that of the later entries.
+	scannedSize, addedSize int
 }
 
 // AddExpiries schedules the deletion of keys. Duplicates are harmless.
 func (c *Core) AddExpiries(expiries Expiries) {
-	if len(expiries) > 0 {
-		c.expiries.lastID++
-		c.expiries.lists.Set(expiryList{expiries: expiries, id: c.expiries.lastID})
+	c.expiries.current.addEntries(expiries.entries)
+	c.expiries.addedSize += expiries.size
+}
+
+// requestExpiryScanIfDue sets Effects.NeedsExpiryScan once appliedSequence includes every
+// entry that the scan will replace.
+func (c *Core) requestExpiryScanIfDue() {
+	s := &c.expiries
+	if s.replaced == nil && (c.now >= s.nextScanTime || s.addedSize > max(s.scannedSize, minExpiryRescanSize)) {
+		s.replaced, s.replacedSequence, s.current = s.current, c.head.Sequence+1, newExpiryQueue()
+		s.nextScanTime, s.addedSize = c.now+expiryScanInterval, 0
+	}
+	if s.replaced != nil && !s.isScanning && c.appliedSequence >= s.replacedSequence {
+		s.isScanning, c.effects.NeedsExpiryScan = true, true
 	}
 }
 
-// hasDueExpiry is false while a job holds the lock, which expiry could violate.
-func (c *Core) hasDueExpiry() bool {
-	first, found := c.expiries.lists.Min()
-	return found && first.expiries[0].unixTime <= c.blockTime && c.jobs.lockHolder == nil
+// FinishExpiryScan takes the result of the scan that Effects.NeedsExpiryScan asked for.
+func (c *Core) FinishExpiryScan(expiries Expiries) {
+	s := &c.expiries
+	s.current.addEntries(expiries.entries)
+	s.replaced, s.isScanning, s.scannedSize = nil, false, expiries.size
 }
 
-// expireKeys adds one transaction that deletes keys whose time has come.
-func (c *Core) expireKeys() {
-	var ops []kv.Op
-	for lookupCount, size := 0, 0; lookupCount < maxExpiryLookupCount && size < maxInlineSize && c.hasDueExpiry(); lookupCount++ {
-		first, _ := c.expiries.lists.PopMin()
-		c.AddExpiries(first.expiries[1:])
-		key := first.expiries[0].key
-		if item, found := c.state.GetItem(kv.User, key); found && item.ExpiresAt != 0 && item.ExpiresAt <= c.blockTime {
-			ops = append(ops, kv.Op{Kind: kv.Delete, Key: key})
-			size += len(key)
+// findDueExpiries returns a queue whose first entry is due, or nil.
+func (c *Core) findDueExpiries() *expiryQueue {
+	for _, queue := range [...]*expiryQueue{c.expiries.replaced, c.expiries.current} {
+		if queue.isDue(c.blockTime) {
+			return queue
 		}
 	}
+	return nil
+}
+
+// expireKeys adds one transaction that deletes keys whose time has come. A key under a
+// job's lock waits for that job.
+func (c *Core) expireKeys() {
+	var ops []kv.Op
+	budget, size, isDeleted := kv.NewBudget(maxExpiryStepCount), 0, map[string]bool{}
+	for size < maxInlineSize && !budget.IsExhausted() {
+		queue := c.findDueExpiries()
+		if queue == nil {
+			break
+		}
+		due := queue.popEntry()
+		item, found := c.state.GetItem(kv.User, due.key)
+		budget.ChargeKey(item.Value)
+		if !found || item.ExpiresAt == 0 || item.ExpiresAt > c.blockTime || isDeleted[string(due.key)] {
+			continue
+		}
+		if holder := c.jobs.findKeyLockHolder(due.key); holder != nil {
+			holder.deferredExpiries.entries = append(holder.deferredExpiries.entries, due)
+			continue
+		}
+		ops = append(ops, kv.Op{Kind: kv.Delete, Key: due.key})
+		size += len(due.key)
+		isDeleted[string(due.key)] = true
+	}
 	if len(ops) > 0 {
-		c.appendTransaction(block.Transaction{Modifies: true, Author: ExpiryAuthor, Ops: ops}, &c.admission.background, writeset.New(ops))
+		transaction := block.Transaction{Modifies: true, Author: ExpiryAuthor, Ops: ops}
+		c.appendTransaction(transaction, &c.admission.background, writeset.New(ops))
 	}
 }

@@ -23,6 +23,8 @@ type harness struct {
 	state    blocktest.State
 	log      []*block.Block
 	requests map[string]block.RequestRecord
+	// transactions is the content of log.
+	transactions []blocktest.AppliedTransaction
 
 	// While isStalled, blocks stay in proposed.
 	isStalled bool
@@ -81,7 +83,11 @@ func (h *harness) tickCore() {
 		evaluation.Run(h.state)
 		h.core.FinishEvaluation(evaluation)
 	}
-	if h.proposed = append(h.proposed, effects.Blocks...); !h.isStalled {
+	if effects.NeedsExpiryScan {
+		h.core.FinishExpiryScan(CollectExpiries(h.state.Scan(kv.User, kv.Range{}), int64(h.now)))
+	}
+	h.proposed = append(h.proposed, effects.Blocks...)
+	if !h.isStalled {
 		h.applyBlocks(h.proposed...)
 		h.proposed = nil
 	}
@@ -98,9 +104,10 @@ func (h *harness) applyBlocks(blocks ...*block.Block) {
 			h.Fatalf("invalid block %+v of %d bytes: %v", next.Header, len(next.Bytes()), err)
 		}
 		for _, transaction := range transactions {
-			h.requests[transaction.RequestID] = transaction.RequestRecord()
+			h.requests[transaction.RequestKey()] = transaction.RequestRecord()
 		}
 		h.state, h.log = state, append(h.log, next)
+		h.transactions = append(h.transactions, transactions...)
 	}
 	h.core.Advance(h.state)
 }

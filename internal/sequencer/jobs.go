@@ -1,7 +1,9 @@
 package sequencer
 
 import (
+	"math"
 	"slices"
+	"time"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/errcode"
@@ -10,161 +12,259 @@ import (
 	"github.com/hulvane/epilog/internal/writeset"
 )
 
-// Bounds on the jobs that a leader holds at once.
 const (
-	maxJobCount = 64
-	maxJobsSize = kv.MaxTransactionSize * 3 / 2
+	// Bounds on the jobs that a leader holds at once: their number, the size of their
+	// requests, and the size of their decisions, which include previous versions.
+	maxJobCount      = 64
+	maxJobsSize      = kv.MaxTransactionSize * 3 / 2
+	maxDecisionsSize = kv.MaxTransactionSize * 4
+	// maxEvaluationCount bounds the cores and the memory that jobs without a lock use.
+	maxEvaluationCount = 4
+	// minRecheckInterval is the least time between two evaluations of a job without a lock.
+	minRecheckInterval = 50 * time.Millisecond
+	// maxRetryWait bounds how long a job outlives its last client. It covers a reconnection.
+	maxRetryWait = 5 * time.Second
 )
 
-// job is a request that is too large or too expensive to sequence at once. It
-// runs under optimistic concurrency control: it is evaluated in the background,
-// staged in fragments between other writes, and committed if nothing that it
-// read has changed. After a conflict it starts again holding the lock, which
-// defers the writes that would conflict, so it cannot starve.
+var (
+	errTooManyJobs = errcode.New(errcode.Overloaded,
+		"the leader is at its limit of %d large transactions or %d bytes in progress; retry later",
+		maxJobCount, maxJobsSize)
+	errDecisionsTooLarge = errcode.New(errcode.Overloaded,
+		"the large transactions in progress and their previous versions exceed %d bytes; retry later", maxDecisionsSize)
+)
+
+// job is a request that is too large or too expensive to sequence at once.
+//
+//  1. It is evaluated in the background, so a refused request is never staged.
+//  2. The request's own operations are staged between other writes. They do not depend
+//     on the state, so this longest step needs no lock and survives conflicts.
+//  3. It locks the keys that it read, and is evaluated again if one has changed.
+//  4. The operations derived from the state are staged, and it commits.
+//
+// A small request has nothing to stage without the lock, so it takes the lock first. The
+// writes behind it then wait instead of repeating the same expensive reads.
 type job struct {
 	// submissions is the request, then its retries.
 	submissions []*Submission
-	// evaluation is nil while the job waits for the lock.
-	evaluation  *Evaluation
-	isEvaluated bool
-	reads       []*writeset.Set
-	hasConflict bool
-	staging     staging
+	// requestKey is empty if the request has no ID.
+	requestKey string
+	// lastAwaitedTime is when a client was last seen waiting.
+	startTime, lastAwaitedTime time.Duration
+
+	phase jobPhase
+	// evaluation is the latest one, issued at evaluationTime. hasConflict is set once a
+	// key of its reads has changed.
+	evaluation     *Evaluation
+	evaluationTime time.Duration
+	reads          []*writeset.Set
+	hasConflict    bool
+	staging        staging
+
+	lock lockState
+	// blocker is the job that this one waits for while its lock is requested.
+	blocker *job
+	// deferred and deferredExpiries wait for this job's lock.
+	deferred         []deferredSubmission
+	deferredExpiries Expiries
 }
 
+type jobPhase uint8
+
+const (
+	phaseQueued jobPhase = iota // The job needs an evaluation.
+	phaseEvaluating
+	phaseEvaluated
+)
+
 type jobQueue struct {
-	jobs       []*job
-	lockHolder *job
-	// deferred holds the submissions that wait for lockHolder.
-	deferred []*Submission
+	// list is oldest first.
+	list []*job
+	// evaluationCount counts the evaluations that are running, also of dropped jobs.
+	evaluationCount int
+	// hasReleasedLock is set if a job may proceed that advanceJobs has already visited.
+	hasReleasedLock bool
 	// isPaused keeps new stagings from starting.
 	isPaused bool
 }
 
-func (j *job) readsAnyOf(writes *writeset.Set) bool {
-	return slices.ContainsFunc(j.reads, writes.Intersects)
-}
-
-func (q *jobQueue) findByRequestID(id string) *job {
-	for _, candidate := range q.jobs {
-		if candidate.submissions[0].Request.ID == id {
-			return candidate
+func (q *jobQueue) findByRequestKey(key string) *job {
+	for _, j := range q.list {
+		if j.requestKey == key {
+			return j
 		}
 	}
 	return nil
 }
 
-func (q *jobQueue) isLockedOut(submission *Submission) bool {
-	holder := q.lockHolder
-	return holder != nil && holder.submissions[0] != submission &&
-		(holder.readsAnyOf(submission.then.writes) || holder.readsAnyOf(submission.otherwise.writes))
-}
-
-func (q *jobQueue) markConflicts(writes *writeset.Set) {
-	for _, running := range q.jobs {
-		running.hasConflict = running.hasConflict || running.readsAnyOf(writes)
-	}
-}
-
-func (c *Core) addJob(submission *Submission) {
+// addJob takes the incomplete evaluation of a request.
+func (c *Core) addJob(evaluation Evaluation) {
+	submission := evaluation.submission
 	size := submission.size
-	for _, running := range c.jobs.jobs {
-		size += running.submissions[0].size
+	for _, j := range c.jobs.list {
+		size += j.submissions[0].size
 	}
-	if len(c.jobs.jobs) == maxJobCount || size > maxJobsSize {
-		c.reply(submission, txn.Result{}, errcode.New(errcode.Overloaded,
-			"the leader is at its limit of %d large transactions or %d bytes in progress; retry later", maxJobCount, maxJobsSize))
+	if len(c.jobs.list) == maxJobCount || size > maxJobsSize {
+		c.reply(submission, txn.Result{}, errTooManyJobs)
 		return
 	}
-	added := &job{submissions: []*Submission{submission}}
-	c.jobs.jobs = append(c.jobs.jobs, added)
-	c.startJob(added)
+	added := &job{submissions: []*Submission{submission}, startTime: c.now, lastAwaitedTime: c.now}
+	if id := submission.Request.ID; id != "" {
+		added.requestKey = block.BuildRequestKey(evaluation.writer.Name, id)
+	}
+	evaluation.decision = decision{}
+	added.evaluation, added.reads = &evaluation, evaluation.listReads()
+	c.jobs.list = append(c.jobs.list, added)
+	c.startEvaluation(added)
 }
 
-// startJob issues the evaluation of j against the current state.
-func (c *Core) startJob(j *job) {
+// advanceJobs moves each job as far as it can go.
+func (c *Core) advanceJobs() {
+	c.jobs.hasReleasedLock = false
+	for _, j := range slices.Clone(c.jobs.list) {
+		if j.phase == phaseEvaluated {
+			c.advanceEvaluatedJob(j)
+		}
+		if j.phase == phaseQueued {
+			c.startEvaluation(j)
+		}
+	}
+}
+
+func (c *Core) advanceEvaluatedJob(j *job) {
+	switch {
+	case j.evaluation.refusal != nil: // It was true when it was evaluated, and it is not logged.
+		c.finishJob(j)
+	case j.lock != lockHeld && j.hasOpsToStage():
+		if j.isRecheckDue(c.now) {
+			j.phase = phaseQueued
+		}
+	case !c.jobs.acquireLock(j):
+	case j.hasConflict:
+		j.phase = phaseQueued
+	case j.hasOpsToStage():
+	case !c.hasCurrentInputs(j):
+		j.phase = phaseQueued
+	default:
+		c.finishJob(j)
+	}
+}
+
+// isRecheckDue reports whether to stop staging and see if the conditions still hold. The
+// interval doubles each time, so constant conflicts cause few evaluations.
+func (j *job) isRecheckDue(now time.Duration) bool {
+	return j.hasConflict && len(j.submissions[0].Request.Conditions) > 0 &&
+		now-j.evaluationTime >= max(j.evaluationTime-j.startTime, minRecheckInterval)
+}
+
+// hasCurrentInputs reports whether the token and the rules of j, which its lock does not
+// cover, are still those of its evaluation.
+func (c *Core) hasCurrentInputs(j *job) bool {
+	current, err := c.newEvaluation(j.submissions[0])
+	return err == nil && current.hasSameInputs(j.evaluation)
+}
+
+// startEvaluation issues the evaluation of j against the current state.
+func (c *Core) startEvaluation(j *job) {
+	if j.lock != lockHeld {
+		hasRequestToStage := j.submissions[0].size > maxInlineSize
+		if c.jobs.evaluationCount >= maxEvaluationCount || !hasRequestToStage && !c.jobs.acquireLock(j) {
+			return
+		}
+	}
+	if j.lock == lockHeld && !c.hasCurrentInputs(j) {
+		c.releaseLock(j) // Other rules read other keys.
+	}
 	evaluation, err := c.newEvaluation(j.submissions[0])
 	if err != nil {
-		c.finishJob(j, &Evaluation{submission: j.submissions[0], decision: decision{refusal: err}}, nil)
+		j.evaluation = &Evaluation{submission: j.submissions[0], decision: decision{refusal: err}}
+		c.finishJob(j)
 		return
 	}
-	evaluation.sequenced = c.state.CloneLayers()
-	j.evaluation, j.reads = &evaluation, evaluation.listReads()
+	evaluation.sequenced, evaluation.budget = c.state.CloneLayers(), kv.NewBudget(math.MaxInt64)
+	evaluation.stagedOps = j.getStagedOps()
+	j.phase, j.evaluation, j.evaluationTime = phaseEvaluating, &evaluation, c.now
+	j.reads, j.hasConflict = evaluation.listReads(), false
+	c.jobs.evaluationCount++
 	c.effects.Evaluations = append(c.effects.Evaluations, j.evaluation)
 }
 
 // FinishEvaluation takes an Evaluation of Effects after its Run has returned.
 func (c *Core) FinishEvaluation(evaluation *Evaluation) {
-	for _, j := range c.jobs.jobs {
-		if j.evaluation != evaluation {
-			continue
-		}
-		if j.isEvaluated = true; evaluation.size > maxInlineSize {
-			j.staging.remaining = evaluation.ops
-		}
+	c.jobs.evaluationCount--
+	index := slices.IndexFunc(c.jobs.list, func(j *job) bool { return j.evaluation == evaluation })
+	if index < 0 {
+		return
+	}
+	j := c.jobs.list[index]
+	j.phase = phaseEvaluated
+	if !evaluation.startsWithStagedOps {
+		c.abortStaging(j)
+	}
+	if evaluation.size > maxInlineSize && c.jobs.measureDecisions() > maxDecisionsSize {
+		evaluation.decision = decision{refusal: errDecisionsTooLarge}
 	}
 }
 
-// advanceJobs restarts the jobs that have a conflict, commits those that are
-// completely staged, and grants the lock.
-func (c *Core) advanceJobs() {
-	for _, j := range slices.Clone(c.jobs.jobs) {
-		if !j.isEvaluated {
-			continue
+func (q *jobQueue) measureDecisions() (size int) {
+	for _, j := range q.list {
+		if j.phase == phaseEvaluated {
+			size += j.evaluation.size
 		}
-		isStaged := len(j.staging.remaining) == 0
-		if isStaged && !j.hasConflict {
-			if c.jobs.isLockedOut(j.submissions[0]) {
-				continue
+	}
+	return size
+}
+
+// finishJob sequences the decision of j.
+func (c *Core) finishJob(j *job) {
+	if j.evaluation.refusal != nil {
+		c.abortStaging(j)
+	}
+	c.removeJob(j)
+	c.commitDecision(j.evaluation, j.staging.reference, j.submissions...)
+}
+
+// dropJob answers the submissions of j with err, and sequences nothing.
+func (c *Core) dropJob(j *job, err error) {
+	if j.phase == phaseEvaluating {
+		j.evaluation.budget.Cancel()
+	}
+	c.removeJob(j)
+	for _, submission := range j.submissions {
+		c.reply(submission, txn.Result{}, err)
+	}
+}
+
+func (c *Core) removeJob(j *job) {
+	c.releaseLock(j)
+	c.jobs.list = slices.DeleteFunc(c.jobs.list, func(candidate *job) bool { return candidate == j })
+}
+
+// dropCancelledJobs drops the jobs that no client waits for. One with a request ID first
+// waits for a retry, for as long as it had run, because the retry continues its work.
+func (c *Core) dropCancelledJobs() {
+	for _, j := range slices.Clone(c.jobs.list) {
+		retries := slices.DeleteFunc(j.submissions[1:], func(retry *Submission) bool {
+			if !retry.isCancelled() {
+				return false
 			}
-			current, err := c.newEvaluation(j.submissions[0])
-			j.hasConflict = err != nil || !current.hasSameInputs(j.evaluation)
-		}
-		if j.hasConflict {
-			c.restartJob(j)
-		} else if isStaged {
-			c.finishJob(j, j.evaluation, j.staging.reference)
-		}
-	}
-	for c.jobs.lockHolder == nil {
-		index := slices.IndexFunc(c.jobs.jobs, func(j *job) bool { return j.evaluation == nil })
-		if index < 0 {
-			return
-		}
-		c.jobs.lockHolder = c.jobs.jobs[index]
-		c.startJob(c.jobs.lockHolder)
-	}
-}
-
-func (c *Core) restartJob(j *job) {
-	if reference := j.staging.reference; reference != nil {
-		c.open.body.AbortedStagings = append(c.open.body.AbortedStagings, reference.ID)
-	}
-	if *j = (job{submissions: j.submissions}); c.jobs.lockHolder == j {
-		c.startJob(j) // The lock does not cover tokens and rules.
-	}
-}
-
-func (c *Core) finishJob(j *job, evaluation *Evaluation, staged *block.StagedReference) {
-	c.jobs.jobs = slices.DeleteFunc(c.jobs.jobs, func(candidate *job) bool { return candidate == j })
-	c.commitDecision(evaluation, staged, j.submissions...)
-	if c.jobs.lockHolder == j {
-		deferred := c.jobs.deferred
-		c.jobs.lockHolder, c.jobs.deferred = nil, nil
-		for _, submission := range deferred {
-			c.processSubmission(submission)
+			c.reply(retry, txn.Result{}, errOutcomeUnknown)
+			return true
+		})
+		j.submissions = j.submissions[:1+len(retries)]
+		if len(retries) > 0 || !j.submissions[0].isCancelled() {
+			j.lastAwaitedTime = c.now
+		} else if j.requestKey == "" || c.now-j.lastAwaitedTime >= min(j.lastAwaitedTime-j.startTime, maxRetryWait) {
+			c.abortStaging(j)
+			c.dropJob(j, errCancelled)
 		}
 	}
 }
 
-// cancelJobs refuses every request that has no transaction record yet.
-func (c *Core) cancelJobs() {
-	submissions := c.jobs.deferred
-	for _, j := range c.jobs.jobs {
-		submissions = append(submissions, j.submissions...)
+// refuseUnsequenced answers every request that has no transaction record yet.
+func (c *Core) refuseUnsequenced() {
+	c.refuseDeferred(ErrNotLeader, func(*Submission) bool { return true })
+	for _, j := range slices.Clone(c.jobs.list) {
+		c.dropJob(j, ErrNotLeader)
 	}
-	for _, submission := range submissions {
-		c.reply(submission, txn.Result{}, ErrNotLeader)
-	}
-	c.jobs.jobs, c.jobs.lockHolder, c.jobs.deferred = nil, nil, nil
 }

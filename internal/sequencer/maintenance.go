@@ -12,19 +12,19 @@ import (
 )
 
 const (
-	// checkpointMarks has one record, called "".
-	checkpointMarks system.Table[checkpointMark] = "checkpoint"
+	// checkpointRequests has one record, called "".
+	checkpointRequests system.Table[checkpointRequest] = "checkpoint"
 	// maxIdleBlockCount lets a log of nothing but heartbeats be trimmed too. It is
 	// about seven hours and 20 MB.
 	maxIdleBlockCount = 100_000
 	// checkpointTimeout is how long a leader waits for its own store to write the
-	// previous checkpoint before it marks another anyway.
+	// previous checkpoint before it requests another anyway.
 	checkpointTimeout = 30 * time.Minute
 )
 
-// checkpointMark is the last block that asked for a checkpoint, or the start of
+// checkpointRequest is the last block that asked for a checkpoint, or the start of
 // the history, for which Sequence is 0.
-type checkpointMark struct {
+type checkpointRequest struct {
 	History  uint64 `json:"history"`
 	Sequence uint64 `json:"sequence"`
 	Index    uint64 `json:"index"`
@@ -37,10 +37,11 @@ func (c *Core) appendMaintenance(ops ...kv.Op) {
 }
 
 // startHistory commits the genesis records, unless an earlier leader has. A
-// large roster spans blocks; the mark comes last, so a successor repeats an
-// incomplete genesis, and no client write precedes it.
+// large roster spans blocks; the checkpoint request comes last, so a successor
+// repeats an incomplete genesis, and no client write precedes it.
 func (c *Core) startHistory() (err error) {
-	if c.lastMark, _, err = checkpointMarks.Get(&c.state, ""); err != nil || c.lastMark.History == c.head.History {
+	c.lastCheckpointRequest, _, err = checkpointRequests.Get(&c.state, "")
+	if err != nil || c.lastCheckpointRequest.History == c.head.History {
 		return err
 	}
 	c.updateLimits()
@@ -48,7 +49,7 @@ func (c *Core) startHistory() (err error) {
 	if _, isRestored, err := system.FindRestore(&c.state, c.head.History); err != nil {
 		return err
 	} else if isRestored {
-		c.putMark(0)
+		c.putCheckpointRequest(0)
 		return nil
 	}
 	const opsPerTransaction = 256
@@ -56,25 +57,27 @@ func (c *Core) startHistory() (err error) {
 		c.appendMaintenance(ops...)
 		c.sealIfFull()
 	}
-	c.putMark(0)
+	c.putCheckpointRequest(0)
 	return nil
 }
 
-func (c *Core) putMark(sequence uint64) {
-	c.lastMark = checkpointMark{History: c.head.History, Sequence: sequence, Index: c.getLastIndex(), Time: c.blockTime}
-	c.appendMaintenance(checkpointMarks.Put("", c.lastMark))
+func (c *Core) putCheckpointRequest(sequence uint64) {
+	c.lastCheckpointRequest = checkpointRequest{
+		History: c.head.History, Sequence: sequence, Index: c.getLastIndex(), Time: c.blockTime,
+	}
+	c.appendMaintenance(checkpointRequests.Put("", c.lastCheckpointRequest))
 }
 
-// ConsiderCheckpoint marks a checkpoint position if one is due. newestSequence
+// ConsiderCheckpoint requests a checkpoint if one is due. newestSequence
 // is that of the local store's newest checkpoint. Call it periodically.
 func (c *Core) ConsiderCheckpoint(newestSequence uint64, isUrgent bool) {
-	elapsed := time.Duration(c.blockTime - c.lastMark.Time)
-	if c.hasSteppedDown || newestSequence < c.lastMark.Sequence && elapsed < checkpointTimeout {
+	elapsed := time.Duration(c.blockTime - c.lastCheckpointRequest.Time)
+	if c.hasSteppedDown || newestSequence < c.lastCheckpointRequest.Sequence && elapsed < checkpointTimeout {
 		return
 	}
-	hasChanged := c.getLastIndex() > c.lastMark.Index || c.head.Sequence-newestSequence > maxIdleBlockCount
+	hasChanged := c.getLastIndex() > c.lastCheckpointRequest.Index || c.head.Sequence-newestSequence > maxIdleBlockCount
 	if isUrgent || hasChanged && elapsed >= c.settings.CheckpointInterval {
-		c.putMark(c.head.Sequence + 1)
+		c.putCheckpointRequest(c.head.Sequence + 1)
 		c.open.body.Checkpoint = true
 	}
 }

@@ -87,7 +87,6 @@ func TestExpiryDeletesOnlyKeysThatStillExpire(t *testing.T) {
 	}
 	h.writeOps(ops[:1500]...)
 	h.electLeader(2)
-	h.core.AddExpiries(CollectExpiries(h.state.Scan(kv.User, kv.Range{}), int64(h.now)))
 	h.writeOps(ops[1500:]...)
 	h.writeOps(blocktest.Put("ban/00007", "permanent"))
 	if h.runFor(900 * time.Millisecond); len(h.listItems("ban/")) != len(ops) {

@@ -9,14 +9,18 @@ import (
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/txn"
 )
 
-// maintenanceInterval bounds the delay of a checkpoint mark or a new voter set.
+// maintenanceInterval bounds the delay of a checkpoint request or a new voter set.
 const maintenanceInterval = 250 * time.Millisecond
+
+// The inline read budget must include the deleted keys that a scan of the store skips.
+var _ kv.BudgetedScanner = (*store.View)(nil)
 
 // Config configures a Runner.
 type Config struct {
@@ -54,7 +58,6 @@ type Runner struct {
 	core                *Core
 	coreTerm            uint64
 	nextMaintenanceTime time.Duration
-	nextExpiryScanTime  time.Duration
 	background          sync.WaitGroup
 }
 
@@ -62,7 +65,8 @@ type Runner struct {
 func NewRunner(config Config) *Runner {
 	return &Runner{
 		config: config, startTime: time.Now(), leadershipChanged: make(chan struct{}, 1),
-		submissions: submissionQueue{added: make(chan struct{}, 1)}, results: make(chan func()), stopped: make(chan struct{}),
+		submissions: submissionQueue{added: make(chan struct{}, 1)},
+		results:     make(chan func()), stopped: make(chan struct{}),
 	}
 }
 
@@ -94,7 +98,7 @@ func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, e
 	}
 	submission.replies = make(chan Reply, 1)
 	if ctx.Err() != nil {
-		return txn.Result{}, errcode.New(errcode.Overloaded, "the leader did not accept the write before the request ended")
+		return txn.Result{}, errCancelled
 	}
 	if err := r.submissions.addSubmission(submission); err != nil {
 		return txn.Result{}, err
@@ -105,7 +109,11 @@ func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, e
 		return reply.Result, reply.Err
 	case <-ctx.Done():
 	}
-	return txn.Result{}, errcode.New(errcode.OutcomeUnknown, "the request ended before the write committed; retry with the same request_id")
+	if submission.Cancel() {
+		return txn.Result{}, errCancelled
+	}
+	return txn.Result{}, errcode.New(errcode.OutcomeUnknown,
+		"the request ended before the write committed; retry with the same request_id")
 }
 
 // AddCertificate logs certificate if this voter leads.
@@ -159,14 +167,14 @@ func (r *Runner) Run(ctx context.Context) error {
 			handleResult()
 		case <-r.submissions.added:
 			r.updateTime()
-			r.submitQueued()
+			r.submitQueued(maxSubmissionsPerTick)
 		}
 		timer.Reset(r.tickCore())
 	}
 }
 
-func (r *Runner) submitQueued() {
-	for _, submission := range r.submissions.takeSubmissions() {
+func (r *Runner) submitQueued(maxCount int) {
+	for _, submission := range r.submissions.takeSubmissions(maxCount) {
 		if r.core == nil || r.core.hasSteppedDown {
 			submission.replies <- Reply{Err: ErrNotLeader}
 		} else {
@@ -184,7 +192,7 @@ func (r *Runner) answerRemaining() {
 		sendReplies(r.core.Tick().Replies)
 	}
 	r.submissions.close()
-	r.submitQueued()
+	r.submitQueued(maxQueuedCount)
 }
 
 func sendReplies(replies []Reply) {
@@ -215,7 +223,8 @@ func (r *Runner) updateTime() time.Duration {
 		r.endedTerm.Store(r.coreTerm)
 		r.clock.ObserveLog(now, r.view.Time())
 	}
-	if r.clockOffset.Store(clockOffset); r.core != nil {
+	r.clockOffset.Store(clockOffset)
+	if r.core != nil {
 		r.core.SetTime(now, unixTime)
 	}
 	return now
@@ -249,7 +258,7 @@ func (r *Runner) updateLeadership() {
 		r.config.Logger.Error("cannot sequence writes", "term", term, "error", err)
 		return
 	}
-	r.core, r.nextMaintenanceTime, r.nextExpiryScanTime = core, now, now
+	r.core, r.nextMaintenanceTime = core, now
 }
 
 // tickCore carries out the Core's effects and returns the time until its next
@@ -276,6 +285,13 @@ func (r *Runner) tickCore() time.Duration {
 			return func() { core.FinishEvaluation(evaluation) }
 		})
 	}
+	if effects.NeedsExpiryScan {
+		blockTime := core.blockTime
+		r.readInBackground(func(view *store.View) func() {
+			expiries := CollectExpiries(view.ScanExpiring(), blockTime)
+			return func() { core.FinishExpiryScan(expiries) }
+		})
+	}
 	for _, proposal := range effects.Blocks {
 		// A decision that was based on damaged data must not enter the log.
 		if r.view.Err() != nil || r.config.Store.Damaged() != nil || r.config.Propose(core.term, proposal) != nil {
@@ -300,14 +316,6 @@ func (r *Runner) runMaintenance(now time.Duration) {
 			newestSequence = manifest.Position.Sequence
 		}
 		core.ConsiderCheckpoint(newestSequence, r.config.Store.NeedsCheckpoint())
-	}
-	if now >= r.nextExpiryScanTime {
-		r.nextExpiryScanTime = now + ExpiryScanInterval
-		blockTime := core.blockTime
-		r.readInBackground(func(view *store.View) func() {
-			expiries := CollectExpiries(view.ScanExpiring(), blockTime)
-			return func() { core.AddExpiries(expiries) }
-		})
 	}
 }
 

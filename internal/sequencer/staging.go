@@ -1,25 +1,25 @@
 package sequencer
 
 import (
-	"slices"
-
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/kv"
 )
 
-// staging splits the operations of one transaction into fragments.
+// staging is the progress of splitting the operations of one transaction into fragments.
 type staging struct {
-	remaining []kv.Op
-	// valueOffset is how many bytes of the value of remaining[0] are staged.
-	valueOffset int
+	// opCount operations are staged, and valueOffset bytes of the value of the next.
+	opCount, valueOffset int
 	// reference covers the fragments so far. It is nil before the first.
 	reference *block.StagedReference
+	// lastSequence is the block of the last fragment.
+	lastSequence uint64
 }
 
-func (s *staging) takeFragment(fragmentSize int) (fragment block.Fragment, size int) {
+// takeFragment returns the next fragment of ops, which must extend those already staged.
+func (s *staging) takeFragment(ops []kv.Op, fragmentSize int) (fragment block.Fragment, size int) {
 	fragment.StagingID = s.reference.ID
-	for len(s.remaining) > 0 && size < fragmentSize {
-		op := s.remaining[0]
+	for s.opCount < len(ops) && size < fragmentSize {
+		op := ops[s.opCount]
 		op.Value = op.Value[s.valueOffset:]
 		if space := fragmentSize - size; op.Kind == kv.Put && len(op.Value) > max(space, fragmentSize/2) {
 			fragment.PartialValue, size = op.Value[:space], fragmentSize
@@ -28,38 +28,71 @@ func (s *staging) takeFragment(fragmentSize int) (fragment block.Fragment, size 
 		}
 		fragment.Ops = append(fragment.Ops, op)
 		size += op.Size() + recordOverhead
-		s.remaining, s.valueOffset = s.remaining[1:], 0
+		s.opCount, s.valueOffset = s.opCount+1, 0
 	}
 	s.reference.FragmentCount++
 	s.reference.Hash = fragment.ExtendHash(s.reference.Hash)
 	return fragment, size
 }
 
-// findStaging returns the index of the first job with a fragment to send, or -1.
-func (q *jobQueue) findStaging() int {
-	return slices.IndexFunc(q.jobs, func(j *job) bool {
-		return len(j.staging.remaining) > 0 && (!q.isPaused || j.staging.reference != nil)
-	})
+// getStageableOps returns the leading operations of j that may be staged now. Those that
+// depend on the state need the lock, or a conflict would discard the whole staging.
+func (j *job) getStageableOps() []kv.Op {
+	switch {
+	case j.phase != phaseEvaluated || j.evaluation.size <= maxInlineSize && j.staging.reference == nil:
+		return nil
+	case j.lock == lockHeld && !j.hasConflict:
+		return j.evaluation.ops
+	default:
+		return j.evaluation.ops[:j.evaluation.requestOpCount]
+	}
+}
+
+func (j *job) hasOpsToStage() bool { return j.staging.opCount < len(j.getStageableOps()) }
+
+// getStagedOps returns the operations that are staged in whole or in part.
+func (j *job) getStagedOps() []kv.Op {
+	if j.staging.reference == nil {
+		return nil
+	}
+	return j.evaluation.ops[:j.staging.opCount+min(j.staging.valueOffset, 1)]
+}
+
+func (c *Core) abortStaging(j *job) {
+	if reference := j.staging.reference; reference != nil {
+		c.open.body.AbortedStagings = append(c.open.body.AbortedStagings, reference.ID)
+	}
+	j.staging = staging{}
+}
+
+// findStaging returns the job that sends the next fragment, or nil. Jobs take turns, so a
+// rule set does not wait for an import.
+func (q *jobQueue) findStaging() (next *job) {
+	for _, j := range q.list {
+		isPaused := q.isPaused && j.staging.reference == nil && j.lock != lockHeld
+		if j.hasOpsToStage() && !isPaused && (next == nil || j.staging.lastSequence < next.staging.lastSequence) {
+			next = j
+		}
+	}
+	return next
 }
 
 // SetBacklogged delays large transactions while checkpoints lag, which bounds the
 // memory of every node during an import. Small writes continue.
 func (c *Core) SetBacklogged(isBacklogged bool) { c.jobs.isPaused = isBacklogged }
 
-// stageFragment adds at most one fragment to the open block. Jobs take turns, so
-// a rule set does not wait for an import.
+// stageFragment adds at most one fragment to the open block.
 func (c *Core) stageFragment() {
-	index := c.jobs.findStaging()
-	if index < 0 {
+	j := c.jobs.findStaging()
+	if j == nil {
 		return
 	}
-	j := c.jobs.jobs[index]
-	c.jobs.jobs = append(slices.Delete(c.jobs.jobs, index, index+1), j)
+	j.staging.lastSequence = c.head.Sequence + 1
 	if j.staging.reference == nil {
 		// A fragment ends its block, so this ID is unique.
-		j.staging.reference = &block.StagedReference{ID: c.head.Sequence + 1}
+		j.staging.reference = &block.StagedReference{ID: j.staging.lastSequence}
 	}
-	fragment, size := j.staging.takeFragment(c.admission.getFullBlockSize())
+	fragment, size := j.staging.takeFragment(j.getStageableOps(), c.admission.getFullBlockSize())
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
 	c.admission.addUsage(&c.admission.background, size, fragment.Ops)

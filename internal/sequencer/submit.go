@@ -1,74 +1,26 @@
 package sequencer
 
 import (
-	"slices"
-
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/txn"
-	"github.com/hulvane/epilog/internal/writeset"
 )
 
 const (
-	// maxWaitingCount bounds the unanswered submissions, and with them the layers
-	// that a read of the leader's state visits.
-	maxWaitingCount = 16384
-	// A request that is larger, or that reads more items, becomes a job, so that it
-	// does not delay the requests behind it.
+	// maxUncommittedCount bounds the submissions that wait for a block to commit.
+	maxUncommittedCount = 16384
+	// A request that is larger, or that needs more steps of a kv.Budget, becomes a job,
+	// so that it does not delay the requests behind it.
 	maxInlineSize      = 96 << 10
 	maxInlineStepCount = 2000
+	// maxSubmissionsPerTick bounds the requests that the loop evaluates before it
+	// next seals blocks and sends replies.
+	maxSubmissionsPerTick = 256
 )
 
-// Submission is a valid request, prepared for a Core.
-type Submission struct {
-	Request *txn.Request
-
-	digest          uint64
-	size            int
-	then, otherwise branch
-	// replies is where a Runner sends the Reply.
-	replies chan Reply
-}
-
-// branch is the operations for one outcome of the conditions.
-type branch struct {
-	ops    []kv.Op
-	writes *writeset.Set
-}
-
-// Prepare validates and indexes request, and counts its times to live from
-// unixTime. Its cost grows with the request, so call it outside the Core's loop.
-func Prepare(request *txn.Request, unixTime int64) (*Submission, error) {
-	if err := request.Validate(); err != nil {
-		return nil, err
-	}
-	submission := &Submission{
-		Request: request, then: prepareBranch(request.Ops, unixTime), otherwise: prepareBranch(request.ElseOps, unixTime),
-		size: request.Size() + recordOverhead*(len(request.Ops)+len(request.ElseOps)),
-	}
-	if request.ID != "" {
-		submission.digest = request.Digest()
-	}
-	return submission, nil
-}
-
-var emptyWrites = writeset.New(nil)
-
-func prepareBranch(ops []kv.Op, unixTime int64) branch {
-	if len(ops) == 0 {
-		return branch{writes: emptyWrites}
-	}
-	if slices.ContainsFunc(ops, func(op kv.Op) bool { return op.ExpiresAt != 0 }) {
-		ops = slices.Clone(ops) // The caller may retry with the same request.
-		for i := range ops {
-			if ops[i].ExpiresAt != 0 {
-				ops[i].ExpiresAt += unixTime
-			}
-		}
-	}
-	return branch{ops: ops, writes: writeset.New(ops)}
-}
+var errTooManyUncommitted = errcode.New(errcode.Overloaded,
+	"the leader is at its limit of %d writes or %d bytes waiting to commit", maxUncommittedCount, maxInFlightSize)
 
 // Submit sequences a request. Exactly one Reply follows.
 func (c *Core) Submit(submission *Submission) {
@@ -76,77 +28,82 @@ func (c *Core) Submit(submission *Submission) {
 	switch {
 	case c.hasSteppedDown:
 		c.reply(submission, txn.Result{}, ErrNotLeader)
-	case c.waitingCount > maxWaitingCount || c.inFlightSize > maxInFlightSize:
-		c.reply(submission, txn.Result{}, errcode.New(errcode.Overloaded,
-			"the leader is at its limit of %d writes or %d bytes waiting to commit", maxWaitingCount, maxInFlightSize))
+	case !c.hasCommitCapacity():
+		c.reply(submission, txn.Result{}, errTooManyUncommitted)
 	default:
-		c.processSubmission(submission)
+		c.processSubmission(submission, false)
 	}
 }
 
-func (c *Core) processSubmission(submission *Submission) {
+func (c *Core) hasCommitCapacity() bool {
+	return c.uncommittedCount < maxUncommittedCount && c.inFlightSize <= maxInFlightSize
+}
+
+// processSubmission answers, defers or sequences submission. isAdmitted is set if it
+// passed admission before it was deferred.
+func (c *Core) processSubmission(submission *Submission, isAdmitted bool) {
+	if submission.isCancelled() {
+		c.reply(submission, txn.Result{}, errCancelled)
+		return
+	}
 	evaluation, err := c.newEvaluation(submission)
+	if err == nil && submission.size <= maxInlineSize { // A larger request is authorized by its job.
+		err = evaluation.writer.authorize(submission.Request)
+	}
 	if err != nil {
 		c.replyAfterCommit(submission, txn.Result{}, err)
 		return
 	}
-	if c.answerRetry(submission) {
+	if c.answerRetry(submission, evaluation.writer) {
 		return
 	}
-	if c.jobs.isLockedOut(submission) {
-		c.jobs.deferred = append(c.jobs.deferred, submission)
+	if err := c.checkFirstAttempt(submission.Request); err != nil {
+		c.replyAfterCommit(submission, txn.Result{}, err)
 		return
 	}
-	if err := c.admission.admit(c.now, evaluation.writer, submission); err != nil {
-		c.reply(submission, txn.Result{}, err)
-		return
-	}
-	if submission.size <= maxInlineSize {
-		budget := kv.NewBudget(maxInlineStepCount)
-		c.state.Budget = budget
-		evaluation.decide(&c.state)
-		c.state.Budget = nil
-		if !budget.IsExhausted() && evaluation.size <= maxInlineSize {
-			c.commitDecision(&evaluation, nil, submission)
+	if !isAdmitted {
+		if err := c.admission.admit(c.now, evaluation.writer, submission); err != nil {
+			c.reply(submission, txn.Result{}, err)
 			return
 		}
 	}
-	c.addJob(submission)
-}
-
-// answerRetry handles a submission whose request ID is known.
-func (c *Core) answerRetry(submission *Submission) bool {
-	id := submission.Request.ID
-	if id == "" {
-		return false
-	}
-	record, isPending := c.pendingRequests[id]
-	running := c.jobs.findByRequestID(id)
-	if running != nil {
-		record.Digest = running.submissions[0].digest
-	} else if !isPending {
-		var isApplied bool
-		if record, isApplied = c.log.FindRequest(id); !isApplied {
-			return false
-		}
+	if holder := c.jobs.findLockHolder(submission); holder != nil {
+		c.deferSubmission(holder, deferredSubmission{submission, evaluation.writer.account})
+		return
 	}
 	switch {
-	case record.Digest != submission.digest:
-		c.replyAfterCommit(submission, txn.Result{}, errcode.New(errcode.InvalidRequest, "request_id %q was used for a different request", id))
-	case running != nil:
-		// Only the reply is needed, so many retries do not hold many copies.
-		submission.Request, submission.then, submission.otherwise = running.submissions[0].Request, branch{}, branch{}
-		running.submissions = append(running.submissions, submission)
-	case isPending:
-		c.replyAfterCommit(submission, buildResult(record), nil)
+	case !submission.claim():
+		c.reply(submission, txn.Result{}, errCancelled)
+	case c.decideInline(&evaluation):
+		c.commitDecision(&evaluation, nil, submission)
 	default:
-		c.reply(submission, buildResult(record), nil)
+		c.addJob(evaluation)
 	}
-	return true
 }
 
-func buildResult(record block.RequestRecord) txn.Result {
-	return txn.Result{Index: record.Index, Modified: record.Modifies, ConditionFailed: record.ConditionFailed}
+// checkFirstAttempt refuses a request that has no recorded result and cannot be evaluated.
+func (c *Core) checkFirstAttempt(request *txn.Request) error {
+	switch {
+	case request.IsRetryOnly:
+		return errcode.New(errcode.NotFound, "request_id %q has no recorded result", request.ID)
+	case request.BaseIndex > c.getLastIndex():
+		return errcode.New(errcode.InvalidRequest,
+			"a condition refers to index %d, but the newest index is %d", request.BaseIndex, c.getLastIndex())
+	default:
+		return nil
+	}
+}
+
+// decideInline reports whether evaluation was completed within the inline limits.
+func (c *Core) decideInline(evaluation *Evaluation) bool {
+	if evaluation.submission.size > maxInlineSize {
+		return false
+	}
+	budget := kv.NewBudget(maxInlineStepCount)
+	c.state.Budget = budget
+	evaluation.decide(&c.state)
+	c.state.Budget = nil
+	return !budget.IsExhausted() && evaluation.size <= maxInlineSize
 }
 
 // commitDecision sequences the outcome of evaluation, which must be valid for
@@ -160,7 +117,7 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 	} else if len(evaluation.ops) > 0 || request.ID != "" {
 		transaction := block.Transaction{
 			Modifies: len(evaluation.ops) > 0, ConditionFailed: evaluation.conditionFailed, Override: request.Override,
-			RequestID: request.ID, RequestDigest: evaluation.submission.digest,
+			RequestID: request.ID, IsRequestIDScoped: request.ID != "", RequestDigest: evaluation.submission.digest,
 			Author: evaluation.writer.Name, Message: request.Message, Staged: staged,
 		}
 		if staged == nil {

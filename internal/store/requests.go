@@ -38,7 +38,7 @@ func (v *View) getRequestCutoff(blockTime int64) int64 {
 func encodeRequests(transactions []block.Transaction) (encoded []byte) {
 	for i := range transactions {
 		if t := &transactions[i]; t.RequestID != "" {
-			encoded = wire.AppendUvarints(wire.AppendBytes(encoded, t.RequestID), t.RequestDigest, packOutcome(t))
+			encoded = wire.AppendUvarints(wire.AppendBytes(encoded, t.RequestKey()), t.RequestDigest, packOutcome(t))
 		}
 	}
 	return encoded

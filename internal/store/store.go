@@ -217,12 +217,12 @@ func (s *Store) ReadBlocks(from uint64, maxBytes int) (blocks []*block.Block, er
 // LogSizeFrom returns the bytes of the retained blocks at or after sequence.
 func (s *Store) LogSizeFrom(sequence uint64) int64 { return s.generation.Load().log.SizeFrom(sequence) }
 
-// FindRequest returns the outcome of a request applied within
-// block.RequestRetention. Only a voter finds any. A miss is reliable only while
-// Damaged returns nil.
-func (s *Store) FindRequest(requestID string) (block.RequestRecord, bool) {
+// FindRequest returns the outcome of the transaction with requestKey, if it was applied
+// within block.RequestRetention. Only a voter finds any. A miss is reliable only
+// while Damaged returns nil.
+func (s *Store) FindRequest(requestKey string) (block.RequestRecord, bool) {
 	if requests := s.generation.Load().requests; requests != nil {
-		return requests.find(requestID)
+		return requests.find(requestKey)
 	}
 	return block.RequestRecord{}, false
 }

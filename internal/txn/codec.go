@@ -9,7 +9,11 @@ import (
 
 // AppendRequest appends the encoding of request.
 func AppendRequest(buffer []byte, request *Request) []byte {
-	buffer = request.appendPreamble(wire.AppendBytes(wire.AppendBytes(buffer, request.ID), request.Token))
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, request.ID), request.Token)
+	buffer = wire.AppendBool(wire.AppendUvarints(buffer, request.BaseIndex), request.IsRetryOnly)
+	buffer = request.appendPreamble(buffer, func(buffer []byte, c *Condition) []byte {
+		return wire.AppendBool(appendCondition(buffer, c), c.IsNumberDerived)
+	})
 	return request.appendOptions(kv.AppendOps(kv.AppendOps(buffer, request.Ops), request.ElseOps))
 }
 
@@ -17,18 +21,27 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 func ReadRequest(reader *wire.Reader) *Request {
 	const minConditionSize = 7
 	return &Request{
-		ID: reader.Text(), Token: reader.Text(), Message: reader.Text(), Override: reader.Bool(),
+		ID: reader.Text(), Token: reader.Text(), BaseIndex: reader.Uvarint(), IsRetryOnly: reader.Bool(),
+		Message: reader.Text(), Override: reader.Bool(),
 		Conditions: wire.ReadList(reader, minConditionSize, readCondition),
 		Ops:        kv.ReadOps(reader), ElseOps: kv.ReadOps(reader),
 		Publication: readPublication(reader), KeepsPermanentKeys: reader.Bool(),
 	}
 }
 
-// Digest fingerprints everything but ID and Token.
+// Digest fingerprints what the client sent, apart from ID and Token. Digests are stored,
+// so the result for a request must never change.
 func (r *Request) Digest() uint64 {
 	var digest xxhash.Digest
 	digest.Reset()
-	buffer := wire.AppendUvarints(r.appendPreamble(make([]byte, 0, 128)), uint64(len(r.Ops)))
+	buffer := r.appendPreamble(make([]byte, 0, 128), func(buffer []byte, c *Condition) []byte {
+		sent := *c
+		if sent.IsNumberDerived {
+			sent.Number = 0
+		}
+		return appendCondition(buffer, &sent)
+	})
+	buffer = wire.AppendUvarints(buffer, uint64(len(r.Ops)))
 	_, _ = digest.Write(buffer) // Writing to a hash never fails.
 	for _, ops := range [...][]kv.Op{r.Ops, r.ElseOps} {
 		for _, op := range ops {
@@ -49,9 +62,9 @@ func (r *Request) appendOptions(buffer []byte) []byte {
 	return wire.AppendBool(appendPublication(buffer, r.Publication), r.KeepsPermanentKeys)
 }
 
-func (r *Request) appendPreamble(buffer []byte) []byte {
+func (r *Request) appendPreamble(buffer []byte, encodeCondition func([]byte, *Condition) []byte) []byte {
 	buffer = wire.AppendBool(wire.AppendBytes(buffer, r.Message), r.Override)
-	return wire.AppendList(buffer, r.Conditions, appendCondition)
+	return wire.AppendList(buffer, r.Conditions, encodeCondition)
 }
 
 func appendCondition(buffer []byte, c *Condition) []byte {
@@ -61,11 +74,12 @@ func appendCondition(buffer []byte, c *Condition) []byte {
 
 func readCondition(reader *wire.Reader) Condition {
 	return Condition{
-		Space:      kv.Space(reader.Enum(byte(kv.System))),
-		Target:     Target(reader.Enum(byte(KeyCount))),
-		Comparison: Comparison(reader.Enum(byte(Greater))),
-		Number:     reader.Uvarint(),
-		Keys:       kv.Range{Start: reader.Bytes(), End: reader.Bytes()},
-		Value:      reader.Bytes(),
+		Space:           kv.Space(reader.Enum(byte(kv.System))),
+		Target:          Target(reader.Enum(byte(KeyCount))),
+		Comparison:      Comparison(reader.Enum(byte(Greater))),
+		Number:          reader.Uvarint(),
+		Keys:            kv.Range{Start: reader.Bytes(), End: reader.Bytes()},
+		Value:           reader.Bytes(),
+		IsNumberDerived: reader.Bool(),
 	}
 }

@@ -42,6 +42,9 @@ type Condition struct {
 	Comparison Comparison
 	Number     uint64 // The operand, unless Target is Value.
 	Value      []byte
+	// IsNumberDerived is set if a node, not the client, supplied Number. A retry may
+	// reach a node that cannot, so Request.Digest leaves it out.
+	IsNumberDerived bool
 }
 
 // RequireModIndex returns the condition that key was last put at modIndex, or

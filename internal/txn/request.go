@@ -15,7 +15,7 @@ const (
 
 // Request is an atomic, conditional write.
 type Request struct {
-	// ID makes retries idempotent.
+	// ID makes retries idempotent. Each token name has its own IDs.
 	ID string
 	// Token is the client's secret. The leader authorizes it.
 	Token      string
@@ -30,6 +30,12 @@ type Request struct {
 	Publication *Publication
 	// KeepsPermanentKeys skips each put of Ops that would make a permanent key expire.
 	KeepsPermanentKeys bool
+	// BaseIndex is the highest index whose state a condition refers to. The leader
+	// refuses the request if that index does not exist yet.
+	BaseIndex uint64
+	// IsRetryOnly asks for the recorded result of ID. Without one the error is NotFound,
+	// and nothing is applied.
+	IsRetryOnly bool
 }
 
 // Result is the committed outcome of a Request.

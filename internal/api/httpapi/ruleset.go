@@ -29,6 +29,7 @@ func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Public
 		if err := x.service.CheckIndex(index); err != nil {
 			return err
 		}
+		request.BaseIndex = max(request.BaseIndex, index)
 	}
 	prefix := append(decoded.PrefixBase64, decoded.Prefix...)
 	request.Publication = &txn.Publication{

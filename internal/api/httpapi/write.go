@@ -8,7 +8,6 @@ import (
 	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/txn"
 	"github.com/hulvane/epilog/internal/versions"
@@ -73,45 +72,14 @@ func serveTxn(x *exchange) error {
 	if decoded.KeepVersions != nil {
 		ops = append(ops, versions.BuildMarkOp([]byte(*decoded.KeepVersions)))
 	}
-	conditions, err := x.convertConditions(decoded.Conditions)
-	if err != nil {
-		return err
-	}
 	request := &txn.Request{
-		ID: cmp.Or(decoded.RequestID, headerID), Message: decoded.Message, Conditions: conditions, Ops: ops,
-		Override: decoded.Override, KeepsPermanentKeys: decoded.KeepPermanent,
+		ID: cmp.Or(decoded.RequestID, headerID), Message: decoded.Message, Ops: ops, Override: decoded.Override,
+		KeepsPermanentKeys: decoded.KeepPermanent,
 	}
 	if decoded.RuleSet != nil {
 		if err := x.addPublication(request, decoded.RuleSet); err != nil {
 			return err
 		}
 	}
-	return x.commitRequest(request)
-}
-
-func (x *exchange) convertConditions(conditions []apitypes.Condition) ([]txn.Condition, error) {
-	var converted []txn.Condition
-	for _, condition := range conditions {
-		if condition.UnchangedSince == 0 {
-			key := []byte(condition.Key)
-			if err := validateKey(key); err != nil {
-				return nil, err
-			}
-			converted = append(converted, txn.RequireModIndex(kv.User, key, condition.ModIndex))
-			continue
-		}
-		if err := x.service.CheckIndex(condition.UnchangedSince); err != nil {
-			return nil, err
-		}
-		keys := kv.PrefixRange([]byte(condition.Prefix))
-		if condition.KeyCount == nil {
-			keyCount, err := x.service.CountKeys(x.request.Context(), x.caller, keys, condition.UnchangedSince)
-			if err != nil {
-				return nil, err
-			}
-			condition.KeyCount = &keyCount
-		}
-		converted = append(converted, service.RequireUnchanged(kv.User, keys, condition.UnchangedSince, *condition.KeyCount)...)
-	}
-	return converted, nil
+	return x.commitConditionally(request, decoded.Conditions)
 }

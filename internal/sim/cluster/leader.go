@@ -74,9 +74,6 @@ func (v *voterDriver) updateLeadership() {
 	// Submissions that the previous Core has not answered time out at their clients.
 	l.core, l.hasSteppedDown, l.responders = core, false, map[*sequencer.Submission]func(sequencer.Reply){}
 	l.certified = v.findCertifiedCheckpoint()
-	if v.config.bug != bugSkipExpiryScan {
-		core.AddExpiries(sequencer.CollectExpiries(state.Scan(kv.User, kv.Range{}), l.blockTime))
-	}
 	v.runLeaderMaintenance()
 }
 
@@ -134,6 +131,13 @@ func (v *voterDriver) tickSequencer() {
 				core.FinishEvaluation(evaluation)
 				v.tickSequencer()
 			})
+		})
+	}
+	if effects.NeedsExpiryScan && v.config.bug != bugSkipExpiryScan {
+		expiries := sequencer.CollectExpiries(v.getState().Scan(kv.User, kv.Range{}), l.blockTime)
+		v.scheduleAfter(v.drawDuration(maxEvaluationDelay), func() {
+			core.FinishExpiryScan(expiries)
+			v.tickSequencer()
 		})
 	}
 	for _, draft := range effects.Drafts {

@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
@@ -96,8 +97,9 @@ func (n *node) ReadBlocks(from uint64, _ int) ([]*block.Block, error) {
 }
 
 // FindRequest implements sequencer.Log.
-func (n *node) FindRequest(requestID string) (block.RequestRecord, bool) {
-	found := n.clients.writes[requestID]
+func (n *node) FindRequest(requestKey string) (block.RequestRecord, bool) {
+	// The clients share one token.
+	found := n.clients.writes[requestKey[strings.IndexByte(requestKey, 0)+1:]]
 	return found.record, found.sequence != 0 && found.sequence <= n.store.head && n.config.bug != bugForgetRequestIDs
 }
 
