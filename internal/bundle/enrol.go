@@ -1,6 +1,7 @@
 package bundle
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -32,6 +33,9 @@ func (d *Deployment) AddSites(ctx context.Context, connection *client.Client, si
 	var accepted, changed []system.Site
 	for _, site := range sites {
 		index := slices.IndexFunc(roster, func(existing system.Site) bool { return existing.Name == site.Name })
+		if index >= 0 {
+			site = inheritLabels(site, roster[index])
+		}
 		switch {
 		case index < 0:
 			result.Added++
@@ -59,6 +63,13 @@ func (d *Deployment) AddSites(ctx context.Context, connection *client.Client, si
 	return result, d.writeReplicas(accepted, voters, roster)
 }
 
+// inheritLabels returns site with each label that it omits taken from existing.
+func inheritLabels(site, existing system.Site) system.Site {
+	site.Region = cmp.Or(site.Region, existing.Region)
+	site.FailureDomain = cmp.Or(site.FailureDomain, existing.FailureDomain)
+	return site
+}
+
 // AddVoter writes the bundle of voter and adds it to a running cluster, in place
 // of the voter called replacedName unless that is empty.
 func (d *Deployment) AddVoter(ctx context.Context, connection *client.Client, voter system.Site, replacedName string) ([]client.Member, error) {
@@ -66,7 +77,11 @@ func (d *Deployment) AddVoter(ctx context.Context, connection *client.Client, vo
 	if err != nil {
 		return nil, err
 	}
-	isMember := slices.ContainsFunc(voters, func(other system.Site) bool { return other.Name == voter.Name })
+	memberIndex := slices.IndexFunc(voters, func(other system.Site) bool { return other.Name == voter.Name })
+	isMember := memberIndex >= 0
+	if isMember {
+		voter = inheritLabels(voter, voters[memberIndex])
+	}
 	// A voter with the same name and address is the result of an earlier attempt.
 	others := slices.DeleteFunc(voters, func(other system.Site) bool {
 		return other.Name == replacedName || other.Name == voter.Name && other.Address == voter.Address

@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/ruleset"
 	"github.com/hulvane/epilog/internal/terminal"
+	"github.com/hulvane/epilog/internal/txn"
 )
 
 // requiredPrefix is embedded by each command that acts on a whole rule set.
@@ -26,14 +27,26 @@ func (p nonEmptyPrefix) AfterApply() error {
 	return nil
 }
 
+// scopeFlags is embedded by apply, diff and rollback.
+type scopeFlags struct {
+	requiredPrefix
+	Prune bool `help:"Also delete nested rule sets and other writers' expiring keys."`
+}
+
+func (f *scopeFlags) buildOptions() ruleset.Options {
+	return ruleset.Options{Prefix: string(f.Prefix), Prune: f.Prune}
+}
+
 // planFlags is embedded by apply and diff.
 type planFlags struct {
 	Path string `arg:"" help:"File or directory, or - for standard input."`
-	requiredPrefix
+	scopeFlags
 	inputFlags
 }
 
-func (f *planFlags) buildPlan(ctx context.Context, streams *console, connection *client.Client, baseIndex uint64) (*ruleset.Plan, error) {
+func (f *planFlags) buildPlan(
+	ctx context.Context, streams *console, connection *client.Client, options ruleset.Options,
+) (*ruleset.Plan, error) {
 	source, err := f.openSource(ctx, streams, f.Path, string(f.Prefix))
 	if err != nil {
 		return nil, err
@@ -45,16 +58,53 @@ func (f *planFlags) buildPlan(ctx context.Context, streams *console, connection 
 	if err != nil {
 		return nil, err
 	}
-	return ruleset.BuildPlan(ctx, connection, string(f.Prefix), desired, baseIndex)
+	return ruleset.BuildPlan(ctx, connection, options, desired)
+}
+
+// waitFlags is embedded by each command that can follow its commit to the sites.
+type waitFlags struct {
+	Wait    bool          `help:"Wait until every site has the result, and name those that do not."`
+	Timeout time.Duration `default:"1m" help:"Time limit of --wait."`
+	clientFlags
+}
+
+// waitRecord is embedded by the result of each command with waitFlags.
+type waitRecord struct {
+	Wait *client.WaitResult `json:"wait,omitempty"`
+}
+
+func (r *waitRecord) setWait(result *client.WaitResult) { r.Wait = result }
+
+// commitRecord is a pointer to a struct that embeds waitRecord.
+type commitRecord interface{ setWait(*client.WaitResult) }
+
+// reportCommit prints summary, or record with --json, and waits for index with --wait.
+func (f *waitFlags) reportCommit(
+	ctx context.Context, streams *console, connection *client.Client, index uint64, summary string, record commitRecord,
+) error {
+	var printErr, waitErr error
+	if !f.JSON {
+		printErr = streams.printLine("index %d: %s", index, summary)
+	}
+	if f.Wait {
+		result, err := waitForFleet(ctx, streams, connection, index, f.Timeout, f.outputFlags)
+		record.setWait(result)
+		if err != nil {
+			// The commit has succeeded, so no failure of the wait may look retryable.
+			waitErr = newExitError(exitCheckFailed, "index %d is committed, but: %w", index, err)
+		}
+	}
+	if f.JSON {
+		printErr = printJSON(streams.stdout, record)
+	}
+	return errors.Join(printErr, waitErr)
 }
 
 // publishFlags is embedded by apply and rollback.
 type publishFlags struct {
 	writeFlags
 	confirmFlags
-	Wait    bool          `help:"Wait until every site has the result, and name those that do not."`
-	Timeout time.Duration `default:"1m" help:"Time limit of --wait."`
-	clientFlags
+	waitFlags
 }
 
 // publication is the result of apply and rollback.
@@ -63,56 +113,70 @@ type publication struct {
 	Index uint64 `json:"index"`
 	// PreviousIndex is an index to roll back to.
 	PreviousIndex uint64 `json:"previous_index"`
+	RestoredIndex uint64 `json:"restored_index,omitzero"`
 	ruleset.Summary
-	Wait *client.WaitResult `json:"wait,omitempty"`
+	waitRecord
 }
 
 // publishPlan commits plan, together with freezes.
-func (f *publishFlags) publishPlan(ctx context.Context, streams *console, connection *client.Client, plan *ruleset.Plan, freezes []client.Freeze) error {
-	if plan.EmptiesPrefix() {
-		if err := f.confirm(ctx, streams, fmt.Sprintf("delete all %d keys under prefix %q", plan.Deleted, plan.Prefix)); err != nil {
+func (f *publishFlags) publishPlan(
+	ctx context.Context, streams *console, connection *client.Client, plan *ruleset.Plan, freezes []client.Freeze,
+) error {
+	if consequence := describeLoss(plan); consequence != "" {
+		if err := f.confirm(ctx, streams, consequence); err != nil {
 			return err
 		}
 	}
-	result := publication{Index: plan.BaseIndex, PreviousIndex: plan.BaseIndex, Summary: plan.Summary}
-	if plan.NeedsCommit() || len(freezes) > 0 {
-		var err error
-		progress := terminal.StartSpinner(streams.stderr, fmt.Sprintf("committing %d changes", len(plan.Changes)))
-		result.Index, err = plan.Commit(ctx, connection, f.annotateTxn(client.Txn{Freeze: freezes}))
-		if progress.Stop(); err != nil {
-			return err
-		}
+	progress := terminal.StartSpinner(streams.stderr, fmt.Sprintf("committing %d changes", len(plan.Changes)))
+	index, isCommitted, err := plan.Commit(ctx, connection, f.annotateTxn(client.Txn{Freeze: freezes}))
+	progress.Stop()
+	if err != nil {
+		return err
 	}
-	var printErr, waitErr error
-	if !f.JSON {
-		printErr = streams.printLine("index %d: %s", result.Index, result.Summary)
+	result := &publication{Index: index, PreviousIndex: index, RestoredIndex: plan.RestoredIndex, Summary: plan.Summary}
+	if isCommitted {
+		result.PreviousIndex--
 	}
-	if f.Wait {
-		// The commit has succeeded, so no failure of the wait may look retryable.
-		if result.Wait, waitErr = waitForFleet(ctx, streams, connection, result.Index, f.Timeout, f.outputFlags); waitErr != nil {
-			waitErr = newExitError(exitCheckFailed, "index %d is committed, but: %w", result.Index, waitErr)
-		}
+	summary := plan.Summary.String()
+	if plan.RestoredIndex != 0 {
+		summary += fmt.Sprintf("; restored index %d", plan.RestoredIndex)
 	}
-	if f.JSON {
-		printErr = printJSON(streams.stdout, result)
-	}
-	return errors.Join(printErr, waitErr)
+	return f.reportCommit(ctx, streams, connection, index, summary, result)
 }
+
+// describeLoss returns the consequence of plan that needs confirmation, or "". A
+// rollback has no input that could be truncated, and must not wait in an incident.
+func describeLoss(plan *ruleset.Plan) string {
+	switch {
+	case plan.EmptiesRuleSet():
+		return fmt.Sprintf("delete all %d keys of the rule set %q", plan.Deleted, plan.Prefix)
+	case plan.LooksTruncated() && plan.RestoredIndex == 0:
+		return fmt.Sprintf("delete %d of the %d keys of the rule set %q, so the input may be truncated",
+			plan.OwnDeleteCount, plan.OwnKeyCount, plan.Prefix)
+	}
+	return ""
+}
+
+// versionTag is refused before the input is read.
+type versionTag string
+
+func (t versionTag) AfterApply() error { return txn.ValidateTag(string(t)) }
 
 type applyCommand struct {
 	planFlags
-	IfUnchangedSince uint64 `placeholder:"INDEX" help:"Fail if the prefix has changed since this index, such as the one that diff printed."`
+	Tag              versionTag `placeholder:"NAME" help:"Name this version, for 'epilog rollback --to NAME'."`
+	IfUnchangedSince uint64     `placeholder:"INDEX" help:"Fail if the rule set has changed since this index, such as the one that diff printed."`
 	publishFlags
 }
 
 func (*applyCommand) Help() string {
-	return `Sends only the difference, and deletes the keys under the prefix that the input lacks. Nothing is applied if a line is invalid or duplicated, or if another writer changes the prefix meanwhile. Emptying a prefix needs confirmation.
+	return `Deletes the keys that the input lacks, but keeps nested rule sets and other writers' expiring keys. Nothing is applied if a line is invalid. It needs confirmation to delete more than half of the keys and leave fewer than before.
 
 The input is JSON Lines of {"key", "value"} with full keys, or JSON, YAML, CSV or a plain list with keys relative to the prefix.
 
 Examples:
 
-	epilog apply --prefix routes/ routes.yaml -m 'move api to pool b' --wait
+	epilog apply --prefix routes/ routes.yaml -m 'move api to pool b' --tag v42 --wait
 	epilog apply --prefix block/ blocklists/`
 }
 
@@ -121,87 +185,11 @@ func (c *applyCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	plan, err := c.buildPlan(ctx, streams, connection, c.IfUnchangedSince)
+	options := c.buildOptions()
+	options.Tag, options.UnchangedSince = string(c.Tag), c.IfUnchangedSince
+	plan, err := c.buildPlan(ctx, streams, connection, options)
 	if err != nil {
 		return err
 	}
 	return c.publishPlan(ctx, streams, connection, plan, nil)
-}
-
-type diffCommand struct {
-	planFlags
-	Summary  bool `help:"Print only the counts."`
-	ExitCode bool `help:"Exit with code 9 if there is a difference."`
-	clientFlags
-}
-
-func (*diffCommand) Help() string {
-	return `A line that starts with - shows a stored value, and one with + its replacement.
-
-Examples:
-
-	epilog diff --prefix routes/ routes.yaml
-	epilog diff --prefix block/ blocklist.txt --summary --exit-code`
-}
-
-func (c *diffCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
-	}
-	plan, err := c.buildPlan(ctx, streams, connection, 0)
-	if err != nil {
-		return err
-	}
-	if err := printPlan(streams.stdout, plan, c.outputFlags, c.Summary); err != nil {
-		return err
-	}
-	if c.ExitCode && len(plan.Changes) > 0 {
-		return newExitError(exitCheckFailed, "prefix %q differs from the input", plan.Prefix)
-	}
-	return nil
-}
-
-type rollbackCommand struct {
-	requiredPrefix
-	To     uint64 `required:"" placeholder:"INDEX" help:"Index whose state to restore; see 'epilog history'."`
-	Freeze bool   `help:"Also freeze the prefix, in the same commit, so that automation cannot overwrite it."`
-	DryRun bool   `help:"Print the difference and change nothing."`
-	publishFlags
-}
-
-func (*rollbackCommand) Help() string {
-	return `The rollback is a new commit. It reaches any index in the retained log and, for a prefix that apply manages, the last 20 versions. Keys that have expired since are not restored.
-
-Examples:
-
-	epilog rollback --prefix routes/ --to 42 --dry-run
-	epilog rollback --prefix routes/ --to 42 --freeze --wait`
-}
-
-func (c *rollbackCommand) Run(ctx context.Context, streams *console) error {
-	if c.To == 0 {
-		return newExitError(exitUsage, "--to is 0, expected an index from `epilog history`")
-	}
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
-	}
-	progress := terminal.StartSpinner(streams.stderr, "comparing")
-	plan, err := ruleset.PlanRollback(ctx, connection, string(c.Prefix), c.To)
-	if progress.Stop(); err != nil {
-		return err
-	}
-	if c.DryRun {
-		return printPlan(streams.stdout, plan, c.outputFlags, false)
-	}
-	if c.Message != "" {
-		c.Message = ": " + c.Message
-	}
-	c.Message = fmt.Sprintf("rollback to index %d%s", c.To, c.Message)
-	var freezes []client.Freeze
-	if c.Freeze {
-		freezes = []client.Freeze{{Prefix: plan.Prefix, Reason: c.Message}}
-	}
-	return c.publishPlan(ctx, streams, connection, plan, freezes)
 }

@@ -117,6 +117,7 @@ func (c *certCheckCommand) Run(ctx context.Context, streams *console) error {
 
 type certRevokeCommand struct {
 	Name string `arg:"" help:"Node whose earlier certificates to revoke."`
+	confirmFlags
 	deploymentFlags
 }
 
@@ -129,6 +130,9 @@ Example:
 }
 
 func (c *certRevokeCommand) Run(ctx context.Context, streams *console) error {
+	if err := c.confirmOnTerminal(ctx, streams, "revoke the earlier certificates of "+c.Name); err != nil {
+		return err
+	}
 	deployment, connection, err := c.openAndConnect(streams)
 	if err != nil {
 		return err

@@ -118,7 +118,7 @@ func (f confirmFlags) confirm(ctx context.Context, streams *console, consequence
 	if f.Yes {
 		return nil
 	}
-	if !terminal.IsTerminal(streams.stdin) || !terminal.IsTerminal(streams.stderr) {
+	if !streams.isInteractive() {
 		return newExitError(exitRefused, "this would %s; pass --yes to confirm", consequence)
 	}
 	fmt.Fprintf(streams.stderr, "This will %s. Continue? [y/N] ", terminal.Escape(consequence))
@@ -127,6 +127,19 @@ func (f confirmFlags) confirm(ctx context.Context, streams *console, consequence
 		return newExitError(exitRefused, "not confirmed; nothing was changed")
 	}
 	return nil
+}
+
+// confirmOnTerminal is confirm for a command that affects only the one object that
+// it names. A script proceeds, because it must be able to revoke access at once.
+func (f confirmFlags) confirmOnTerminal(ctx context.Context, streams *console, consequence string) error {
+	if !streams.isInteractive() {
+		return nil
+	}
+	return f.confirm(ctx, streams, consequence)
+}
+
+func (c *console) isInteractive() bool {
+	return terminal.IsTerminal(c.stdin) && terminal.IsTerminal(c.stderr)
 }
 
 func formatTime(instant time.Time) string {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"time"
@@ -10,6 +11,43 @@ import (
 	"github.com/hulvane/epilog/internal/ruleset"
 	"github.com/hulvane/epilog/internal/terminal"
 )
+
+type diffCommand struct {
+	planFlags
+	Summary  bool `help:"Print only the counts."`
+	ExitCode bool `help:"Exit with code 9 if there is a difference."`
+	clientFlags
+}
+
+func (*diffCommand) Help() string {
+	return `A line that starts with - shows a stored value, and one with + its replacement.
+
+Examples:
+
+	epilog diff --prefix routes/ routes.yaml
+	epilog diff --prefix block/ blocklist.txt --summary --exit-code`
+}
+
+func (c *diffCommand) Run(ctx context.Context, streams *console) error {
+	connection, err := c.connect(streams)
+	if err != nil {
+		return err
+	}
+	plan, err := c.buildPlan(ctx, streams, connection, c.buildOptions())
+	if err != nil {
+		return err
+	}
+	if err := printPlan(streams.stdout, plan, c.outputFlags, c.Summary); err != nil {
+		return err
+	}
+	if consequence := describeLoss(plan); consequence != "" {
+		streams.printNotice("apply would ask for confirmation, because it would %s.", consequence)
+	}
+	if c.ExitCode && len(plan.Changes) > 0 {
+		return newExitError(exitCheckFailed, "prefix %q differs from the input", plan.Prefix)
+	}
+	return nil
+}
 
 // planRecord is the JSON form of a ruleset.Plan.
 type planRecord struct {

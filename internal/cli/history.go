@@ -21,8 +21,9 @@ type historyCommand struct {
 }
 
 type historyShowCommand struct {
-	Prefix string `placeholder:"PREFIX" help:"Key prefix (default: every key)."`
-	Limit  uint   `short:"n" default:"20" help:"Number of commits to list."`
+	Prefix  string `placeholder:"PREFIX" help:"Key prefix (default: every key)."`
+	Limit   uint   `short:"n" default:"20" help:"Number of commits to list."`
+	Applied bool   `help:"List only the kept versions from apply and rollback, and not the other writes between them."`
 	clientFlags
 }
 
@@ -32,16 +33,39 @@ func (*historyShowCommand) Help() string {
 Examples:
 
 	epilog history --prefix routes/
+	epilog history --prefix routes/ --applied
 	epilog history --prefix routes/ --limit 100 --json`
 }
 
 func (c *historyShowCommand) Run(ctx context.Context, streams *console) error {
-	fetch := func(connection *client.Client) ([]client.HistoryEntry, error) {
-		return ruleset.ListHistory(ctx, connection, c.Prefix, int(min(c.Limit, math.MaxInt32)))
+	var history client.History
+	fetch := func(connection *client.Client) (_ []client.HistoryEntry, err error) {
+		history, err = c.fetchHistory(ctx, connection)
+		return history.Entries, err
 	}
-	return runListing(streams, &c.clientFlags, fetch, "INDEX TIME AUTHOR CHANGES MESSAGE", func(entry client.HistoryEntry) []any {
-		return []any{entry.Index, formatTime(entry.Time), describeAuthor(&entry.Commit), summarizeChanges(&entry), entry.Message}
-	})
+	buildRow := func(entry client.HistoryEntry) []any {
+		author, changes := describeAuthor(&entry.Commit), summarizeChanges(&entry)
+		return []any{entry.Index, formatTime(entry.Time), author, entry.Tag, changes, entry.Message}
+	}
+	err := runListing(streams, &c.clientFlags, fetch, "INDEX TIME AUTHOR TAG CHANGES MESSAGE", buildRow)
+	if history.CompactedIndex != 0 {
+		streams.printNotice("The log up to index %d is no longer retained. Up to that index, only the kept versions of "+
+			"rule sets are listed, and other changes are no longer known.", history.CompactedIndex)
+	}
+	return err
+}
+
+func (c *historyShowCommand) fetchHistory(ctx context.Context, connection *client.Client) (client.History, error) {
+	limit := int(min(c.Limit, math.MaxInt32))
+	if !c.Applied {
+		return ruleset.ListHistory(ctx, connection, c.Prefix, limit)
+	}
+	ruleSet, err := connection.GetRuleSet(ctx, c.Prefix)
+	if err == nil && len(ruleSet.Versions) == 0 {
+		err = newExitError(exitNotFound,
+			"prefix %q has no applied version; `epilog history marks` lists those that do", c.Prefix)
+	}
+	return client.History{Entries: ruleSet.Versions[:min(limit, len(ruleSet.Versions))]}, err
 }
 
 // summarizeChanges names the key of a single change, and counts those of a larger commit.

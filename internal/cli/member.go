@@ -82,6 +82,7 @@ func (c *memberAddCommand) Run(ctx context.Context, streams *console) error {
 
 type memberReplaceCommand struct {
 	Old string `arg:"" help:"Voter to remove."`
+	confirmFlags
 	newVoterFlags
 }
 
@@ -94,17 +95,24 @@ Example:
 }
 
 func (c *memberReplaceCommand) Run(ctx context.Context, streams *console) error {
+	if err := c.confirmOnTerminal(ctx, streams, "remove voter "+c.Old+" and revoke its certificates"); err != nil {
+		return err
+	}
 	return c.addVoter(ctx, streams, c.Old)
 }
 
 type memberRemoveCommand struct {
 	Name string `arg:"" help:"Voter to remove."`
+	confirmFlags
 	clientFlags
 }
 
 func (*memberRemoveCommand) Help() string { return "Example:\n\n\tepilog member remove voter-6" }
 
 func (c *memberRemoveCommand) Run(ctx context.Context, streams *console) error {
+	if err := c.confirmOnTerminal(ctx, streams, "remove voter "+c.Name+" and revoke its certificates"); err != nil {
+		return err
+	}
 	remove := func(connection *client.Client) ([]client.Member, error) { return connection.RemoveMember(ctx, c.Name) }
 	return runListing(streams, &c.clientFlags, remove, memberHeader, buildMemberRow)
 }

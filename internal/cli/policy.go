@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -30,6 +31,8 @@ type guardSetCommand struct {
 	NoEmptyValues    bool   `help:"Refuse empty values."`
 	MaxDeletePercent *int   `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may delete."`
 	MaxAddPercent    *int   `placeholder:"PERCENT" help:"Most keys that one transaction may add, relative to those present."`
+	MaxChangePercent *int   `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may give another value."`
+	NetworkKeys      bool   `help:"Refuse a key that is not the prefix plus an IP address or network that CIDR lookups can match."`
 	confirmFlags
 }
 
@@ -38,14 +41,15 @@ func (*guardSetCommand) Help() string {
 
 Examples:
 
-	epilog guard set --prefix block/ --max-delete-percent 20 --max-add-percent 50
+	epilog guard set --prefix block/ --max-delete-percent 20 --max-add-percent 50 --network-keys
 	epilog guard set --prefix routes/ --schema route.schema.json --no-empty-values`
 }
 
 func (c *guardSetCommand) Run(ctx context.Context, streams *console) error {
 	guard := client.Guard{
 		Prefix: c.Prefix, MaxValueSize: c.MaxValueSize, NoEmptyValues: c.NoEmptyValues,
-		MaxDeletePercent: c.MaxDeletePercent, MaxAddPercent: c.MaxAddPercent,
+		MaxDeletePercent: c.MaxDeletePercent, MaxAddPercent: c.MaxAddPercent, MaxChangePercent: c.MaxChangePercent,
+		NetworkKeys: c.NetworkKeys,
 	}
 	if c.Schema != "" {
 		schema, err := streams.readText(ctx, c.Schema, maxSchemaSize)
@@ -67,18 +71,29 @@ func (c *guardSetCommand) Run(ctx context.Context, streams *console) error {
 
 // confirmRemovedRules asks before next replaces a guard with a rule that next lacks.
 func (c *guardSetCommand) confirmRemovedRules(ctx context.Context, streams *console, connection *client.Client, next client.Guard) error {
-	guards, err := connection.ListGuards(ctx)
-	for _, current := range guards {
-		removesRule := current.Schema != "" && next.Schema == "" ||
-			current.MaxValueSize != 0 && next.MaxValueSize == 0 ||
-			current.NoEmptyValues && !next.NoEmptyValues ||
-			current.MaxDeletePercent != nil && next.MaxDeletePercent == nil ||
-			current.MaxAddPercent != nil && next.MaxAddPercent == nil
-		if current.Prefix == next.Prefix && removesRule {
-			return c.confirm(ctx, streams, fmt.Sprintf("replace the rules of prefix %q (%s) with only: %s", next.Prefix, describeGuard(&current), describeGuard(&next)))
-		}
+	current, _, err := findGuard(ctx, connection, next.Prefix)
+	removesRule := current.Schema != "" && next.Schema == "" ||
+		current.MaxValueSize != 0 && next.MaxValueSize == 0 ||
+		current.NoEmptyValues && !next.NoEmptyValues ||
+		current.MaxDeletePercent != nil && next.MaxDeletePercent == nil ||
+		current.MaxAddPercent != nil && next.MaxAddPercent == nil ||
+		current.MaxChangePercent != nil && next.MaxChangePercent == nil ||
+		current.NetworkKeys && !next.NetworkKeys
+	if !removesRule {
+		return err
 	}
-	return err
+	return c.confirm(ctx, streams, fmt.Sprintf("replace the rules of prefix %q (%s) with only: %s",
+		next.Prefix, describeGuard(&current), describeGuard(&next)))
+}
+
+// findGuard reads linearizably, because a stale node would skip a confirmation.
+func findGuard(ctx context.Context, connection *client.Client, prefix string) (client.Guard, bool, error) {
+	guards, err := connection.ListGuards(ctx, client.WithLinearizable())
+	index := slices.IndexFunc(guards, func(guard client.Guard) bool { return guard.Prefix == prefix })
+	if index < 0 {
+		return client.Guard{}, false, err
+	}
+	return guards[index], true, nil
 }
 
 type guardListCommand struct{ clientFlags }
@@ -109,15 +124,33 @@ func describeGuard(guard *client.Guard) string {
 	if guard.MaxAddPercent != nil {
 		rules = append(rules, fmt.Sprintf("add up to %d%%", *guard.MaxAddPercent))
 	}
+	if guard.MaxChangePercent != nil {
+		rules = append(rules, fmt.Sprintf("change up to %d%%", *guard.MaxChangePercent))
+	}
+	if guard.NetworkKeys {
+		rules = append(rules, "network keys")
+	}
 	return strings.Join(rules, ", ")
 }
 
-type guardRemoveCommand struct{ policyFlags }
+type guardRemoveCommand struct {
+	policyFlags
+	confirmFlags
+}
 
 func (*guardRemoveCommand) Help() string { return "Example:\n\n\tepilog guard remove --prefix block/" }
 
 func (c *guardRemoveCommand) Run(ctx context.Context, streams *console) error {
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.DeleteGuard(ctx, c.Prefix) })
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
+		guard, found, err := findGuard(ctx, connection, c.Prefix)
+		if found {
+			err = c.confirm(ctx, streams, fmt.Sprintf("remove the guard of prefix %q (%s)", c.Prefix, describeGuard(&guard)))
+		}
+		if err != nil {
+			return 0, err
+		}
+		return connection.DeleteGuard(ctx, c.Prefix)
+	})
 }
 
 type freezeCommand struct {
@@ -155,12 +188,18 @@ func (c *freezeListCommand) Run(ctx context.Context, streams *console) error {
 	})
 }
 
-type freezeRemoveCommand struct{ policyFlags }
+type freezeRemoveCommand struct {
+	policyFlags
+	confirmFlags
+}
 
 func (*freezeRemoveCommand) Help() string {
 	return "Example:\n\n\tepilog freeze remove --prefix routes/"
 }
 
 func (c *freezeRemoveCommand) Run(ctx context.Context, streams *console) error {
+	if err := c.confirmOnTerminal(ctx, streams, fmt.Sprintf("let every writer change prefix %q again", c.Prefix)); err != nil {
+		return err
+	}
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.DeleteFreeze(ctx, c.Prefix) })
 }

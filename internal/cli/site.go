@@ -81,7 +81,7 @@ type siteAddCommand struct {
 }
 
 func (*siteAddCommand) Help() string {
-	return `The cluster must be running. The command is safe to repeat: an existing site keeps its credentials and takes the new address and labels, and a retired one is skipped.
+	return `The cluster must be running. The command is safe to repeat: an existing site keeps its credentials and takes the new address and the labels that are given, and a retired one is skipped.
 
 Examples:
 
@@ -140,6 +140,7 @@ func (c *siteListCommand) Run(ctx context.Context, streams *console) error {
 
 type siteRetireCommand struct {
 	Name string `arg:"" help:"Site to retire."`
+	confirmFlags
 	clientFlags
 }
 
@@ -152,5 +153,8 @@ Example:
 }
 
 func (c *siteRetireCommand) Run(ctx context.Context, streams *console) error {
+	if err := c.confirmOnTerminal(ctx, streams, "retire site "+c.Name+" permanently"); err != nil {
+		return err
+	}
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.RetireSite(ctx, c.Name) })
 }

@@ -82,11 +82,15 @@ func (c *tokenListCommand) Run(ctx context.Context, streams *console) error {
 
 type tokenRevokeCommand struct {
 	Name string `arg:"" help:"Name of the token."`
+	confirmFlags
 	clientFlags
 }
 
 func (*tokenRevokeCommand) Help() string { return "Example:\n\n\tepilog token revoke deploy-bot" }
 
 func (c *tokenRevokeCommand) Run(ctx context.Context, streams *console) error {
+	if err := c.confirmOnTerminal(ctx, streams, "revoke token "+c.Name+" permanently"); err != nil {
+		return err
+	}
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.RevokeToken(ctx, c.Name) })
 }

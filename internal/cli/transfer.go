@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -41,9 +42,17 @@ type importCommand struct {
 	Path      string `arg:"" optional:"" default:"-" help:"File or directory (default: standard input)."`
 	NonAtomic bool   `help:"Stream the input in many transactions, without a size limit. Readers see it arrive in parts."`
 	Prefix    string `placeholder:"PREFIX" help:"Prefix of every key; see --keys."`
+	// The default keeps a feed of temporary blocks from lifting a permanent one.
+	ExpirePermanent bool `help:"Let an entry with an expiry replace a permanent key, which otherwise stays as it is."`
 	writeFlags
 	inputFlags
-	clientFlags
+	waitFlags
+}
+
+// importRecord is the result of import.
+type importRecord struct {
+	ruleset.Transfer
+	waitRecord
 }
 
 func (*importCommand) Help() string {
@@ -51,7 +60,7 @@ func (*importCommand) Help() string {
 
 Examples:
 
-	epilog import rules.jsonl
+	epilog import rules.jsonl --wait
 	zcat dump.jsonl.gz | epilog import --non-atomic`
 }
 
@@ -70,15 +79,19 @@ func (c *importCommand) Run(ctx context.Context, streams *console) error {
 	}
 	progress := terminal.StartByteProgress(streams.stderr, "importing", source.Size())
 	source.Progress = progress
-	result, err := importSource(ctx, connection, source, c.annotateTxn(client.Txn{}))
+	result, err := importSource(ctx, connection, source, c.annotateTxn(client.Txn{KeepPermanent: !c.ExpirePermanent}))
 	progress.Stop()
 	if err != nil {
 		return err
 	}
-	if result.KeyCount == 0 {
+	if result.Index == 0 {
 		return c.printResult(streams, result, "the input has no keys")
 	}
-	return c.printResult(streams, result, "index %d: %d keys imported", result.Index, result.KeyCount)
+	summary := fmt.Sprintf("%d keys imported", result.KeyCount)
+	if result.KeptPermanentCount > 0 {
+		summary += fmt.Sprintf(", %d kept as they are because they are permanent", result.KeptPermanentCount)
+	}
+	return c.reportCommit(ctx, streams, connection, result.Index, summary, &importRecord{Transfer: result})
 }
 
 type exportCommand struct {

@@ -80,6 +80,8 @@ func TestRollbackPlanRespectsExpiry(t *testing.T) {
 	past, future := leaderTime.Add(-time.Minute), leaderTime.Add(time.Minute)
 	connection := startServer(t, func(request *http.Request) (int, any) {
 		switch {
+		case request.URL.Path == "/v1/ruleset":
+			return http.StatusOK, client.RuleSet{Index: 9}
 		case request.URL.Path == "/v1/history":
 			return http.StatusOK, client.History{Entries: []client.HistoryEntry{{Commit: client.Commit{Index: 9, Time: leaderTime}}}}
 		case request.URL.Query().Get("index") == "5":
@@ -89,12 +91,12 @@ func TestRollbackPlanRespectsExpiry(t *testing.T) {
 		}
 		return http.StatusOK, client.Page{Index: 9, Items: []client.Item{{Key: "added"}, {Key: "made-permanent"}, {Key: "same", ExpiresAt: future}}}
 	})
-	plan, err := PlanRollback(t.Context(), connection, "", 5)
+	plan, err := PlanRollback(t.Context(), connection, Options{Prune: true}, "5")
 	if err != nil {
 		t.Fatal(err)
 	}
 	var actual []string
-	for _, op := range plan.buildOps(leaderTime) {
+	for _, op := range plan.buildTxn(client.Txn{}, false, leaderTime).Ops {
 		actual = append(actual, fmt.Sprint(op.Kind, " ", op.Key, " ", op.TTL))
 	}
 	if expected := []string{"delete added 0s", "put deleted 1m0s", "put made-permanent 1m0s"}; !slices.Equal(actual, expected) {

@@ -1,4 +1,3 @@
-// Package ruleset imports, exports, compares and atomically applies sets of keys.
 package ruleset
 
 import "github.com/hulvane/epilog/internal/ruleset/input"

@@ -8,7 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/errcode"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/versions"
 )
 
 // expiryTolerance is how far two deadlines may differ and still be equal. A
@@ -39,132 +39,198 @@ type Summary struct {
 	Updated   int `json:"updated"`
 	Deleted   int `json:"deleted"`
 	Unchanged int `json:"unchanged"`
+	// KeptExpiring counts other writers' expiring keys, and KeptNested the keys of
+	// nested rule sets.
+	KeptExpiring int `json:"kept_expiring"`
+	KeptNested   int `json:"kept_nested"`
 }
 
 func (s Summary) String() string {
-	return fmt.Sprintf("%d added, %d updated, %d deleted, %d unchanged", s.Added, s.Updated, s.Deleted, s.Unchanged)
+	text := fmt.Sprintf("%d added, %d updated, %d deleted, %d unchanged", s.Added, s.Updated, s.Deleted, s.Unchanged)
+	if s.KeptExpiring > 0 {
+		text += fmt.Sprintf(", %d kept (expiring keys of other writers)", s.KeptExpiring)
+	}
+	if s.KeptNested > 0 {
+		text += fmt.Sprintf(", %d kept (nested rule sets)", s.KeptNested)
+	}
+	return text
 }
 
-// EmptiesPrefix reports whether keys are deleted and none remains.
-func (s Summary) EmptiesPrefix() bool { return s.Deleted > 0 && s.Added+s.Updated+s.Unchanged == 0 }
+// Options select the keys that a Plan may change, and its conditions.
+type Options struct {
+	Prefix string
+	// Prune includes nested rule sets and other writers' expiring keys.
+	Prune bool
+	// Tag names the resulting version.
+	Tag string
+	// UnchangedSince, unless 0, is the index to compare with, instead of the newest.
+	// The commit then fails if the rule set has changed since.
+	UnchangedSince uint64
+}
 
-// Plan is the changes, in key order, that make the keys under Prefix at
-// BaseIndex equal to a desired rule set.
+// Plan is the changes, in key order, that make the rule set under Prefix at
+// BaseIndex equal to a desired one.
 type Plan struct {
-	Prefix    string
+	Options
 	BaseIndex uint64
-	Changes   []Change
+	// RestoredIndex is the target of a rollback, and otherwise 0.
+	RestoredIndex uint64
+	Changes       []Change
 	Summary
-	desired []Entry
-	// isBaseNewest is set if BaseIndex was the newest index when it was read.
-	isBaseNewest bool
+	// OwnKeyCount counts the stored keys that belong to the rule set without Prune,
+	// and OwnDeleteCount those of them that the plan deletes.
+	OwnKeyCount, OwnDeleteCount int
+
+	ruleSet client.RuleSet
+	scope   versions.Scope
+	// desired is every key of the resulting rule set.
+	desired []*Entry
+	// permanentKeyCount counts the stored permanent keys that the plan may change.
+	permanentKeyCount uint64
 }
 
-// NeedsCommit is false if the prefix is already known to be as desired.
-func (p *Plan) NeedsCommit() bool { return len(p.Changes) > 0 || !p.isBaseNewest }
+// EmptiesRuleSet reports whether keys are deleted and none remains.
+func (p *Plan) EmptiesRuleSet() bool { return p.Deleted > 0 && len(p.desired) == 0 }
 
-// BuildPlan compares the keys under prefix with desired, which must be in key
-// order and is retained. It reads them at baseIndex, or at the newest committed
-// index if baseIndex is 0. Expired entries are not desired.
-func BuildPlan(ctx context.Context, connection *client.Client, prefix string, desired []Entry, baseIndex uint64) (*Plan, error) {
-	now := time.Now()
-	desired = slices.DeleteFunc(desired, func(entry Entry) bool { return entry.HasExpired(now) })
-	plan := &Plan{Prefix: prefix, desired: desired, isBaseNewest: baseIndex == 0}
-	consistency := []client.Option{client.WithLinearizable()}
-	if baseIndex != 0 {
-		consistency = []client.Option{client.WithIndex(baseIndex), client.WithVersions()}
+// LooksTruncated reports whether p deletes more than half of the rule set's own
+// keys and leaves fewer than before, as an input that was cut short does.
+func (p *Plan) LooksTruncated() bool {
+	return 2*p.OwnDeleteCount > p.OwnKeyCount && len(p.desired) < p.OwnKeyCount
+}
+
+// BuildPlan compares the rule set that options select with desired, which must be
+// in key order and is retained. Expired entries are not desired.
+func BuildPlan(ctx context.Context, connection *client.Client, options Options, desired []Entry) (*Plan, error) {
+	plan, err := newPlan(ctx, connection, options)
+	if err != nil {
+		return nil, err
 	}
-	for page, err := range connection.ScanPages(ctx, prefix, consistency...) {
-		if err != nil {
-			return nil, fmt.Errorf("read prefix %q: %w", prefix, err)
-		}
-		plan.BaseIndex = page.Index
-		for i := range page.Items {
-			desired = plan.mergeItem(&page.Items[i], desired)
-		}
+	return plan, plan.compareEntries(ctx, connection, desired)
+}
+
+func newPlan(ctx context.Context, connection *client.Client, options Options) (*Plan, error) {
+	ruleSet, err := connection.GetRuleSet(ctx, options.Prefix, client.WithLinearizable())
+	if err != nil {
+		return nil, fmt.Errorf("read prefix %q: %w", options.Prefix, err)
 	}
-	plan.addEntries(desired)
+	plan := &Plan{Options: options, ruleSet: ruleSet, scope: versions.Scope{OwnerIndexes: ruleSet.OwnerIndexes}}
+	for _, nested := range ruleSet.NestedPrefixes {
+		plan.scope.NestedPrefixes = append(plan.scope.NestedPrefixes, string(nested))
+	}
 	return plan, nil
 }
 
+func (p *Plan) compareEntries(ctx context.Context, connection *client.Client, desired []Entry) error {
+	now := time.Now()
+	desired = slices.DeleteFunc(desired, func(entry Entry) bool { return entry.HasExpired(now) })
+	p.desired = make([]*Entry, 0, len(desired))
+	consistency := []client.Option{client.WithLinearizable()}
+	if p.UnchangedSince != 0 {
+		consistency = []client.Option{client.WithIndex(p.UnchangedSince), client.WithVersions()}
+	}
+	for page, err := range connection.ScanPages(ctx, p.Prefix, consistency...) {
+		if err != nil {
+			return fmt.Errorf("read prefix %q: %w", p.Prefix, err)
+		}
+		p.BaseIndex = page.Index
+		for i := range page.Items {
+			if desired, err = p.mergeItem(&page.Items[i], desired); err != nil {
+				return err
+			}
+		}
+	}
+	return p.addEntries(desired)
+}
+
 // mergeItem plans every key up to that of stored, and returns the later entries.
-func (p *Plan) mergeItem(stored *client.Item, desired []Entry) []Entry {
-	for len(desired) > 0 && desired[0].Key < stored.Key {
-		p.addEntries(desired[:1])
-		desired = desired[1:]
+func (p *Plan) mergeItem(stored *client.Item, desired []Entry) ([]Entry, error) {
+	addedCount := 0
+	for addedCount < len(desired) && desired[addedCount].Key < stored.Key {
+		addedCount++
+	}
+	if err := p.addEntries(desired[:addedCount]); err != nil {
+		return nil, err
+	}
+	desired = desired[addedCount:]
+	if len(desired) == 0 || desired[0].Key != stored.Key {
+		return desired, p.planStoredKey(stored, nil)
+	}
+	return desired[1:], p.planStoredKey(stored, &desired[0])
+}
+
+// planStoredKey plans the key of stored. entry is nil if that key is not desired.
+func (p *Plan) planStoredKey(stored *client.Item, entry *Entry) error {
+	owner := p.scope.FindOwner(stored.Key, stored.ModIndex, !stored.ExpiresAt.IsZero())
+	isUnchanged := entry != nil && isStoredAs(entry, stored)
+	switch {
+	case owner == versions.OwnerRuleSet:
+		p.OwnKeyCount++
+	case p.Prune:
+	case owner == versions.OwnerNestedRuleSet:
+		p.KeptNested++
+		if entry == nil || isUnchanged {
+			return nil
+		}
+		return p.checkNestedChange(stored.Key)
+	// A rollback does not undo another writer's renewal of a key.
+	case entry == nil || p.RestoredIndex != 0 && entry.ExpiresAt != 0:
+		p.KeptExpiring++
+		return nil
+	}
+	if stored.ExpiresAt.IsZero() {
+		p.permanentKeyCount++
 	}
 	switch {
-	case len(desired) == 0 || desired[0].Key != stored.Key:
+	case entry == nil:
 		p.Deleted++
 		p.Changes = append(p.Changes, Change{Action: Delete, Stored: new(*stored)})
-		return desired
-	case isStoredAs(&desired[0], stored):
+		if owner == versions.OwnerRuleSet {
+			p.OwnDeleteCount++
+		}
+		return nil
+	case isUnchanged:
 		p.Unchanged++
 	default:
 		p.Updated++
-		p.Changes = append(p.Changes, Change{Action: Update, Stored: new(*stored), Desired: &desired[0]})
+		p.Changes = append(p.Changes, Change{Action: Update, Stored: new(*stored), Desired: entry})
 	}
-	return desired[1:]
+	p.desired = append(p.desired, entry)
+	return nil
 }
 
-func (p *Plan) addEntries(entries []Entry) {
-	p.Added += len(entries)
+func (p *Plan) addEntries(entries []Entry) error {
 	p.Changes = slices.Grow(p.Changes, len(entries))
 	for i := range entries {
+		if _, isNested := p.scope.FindNestedPrefix(entries[i].Key); isNested && !p.Prune {
+			if err := p.checkNestedChange(entries[i].Key); err != nil {
+				return err
+			}
+			continue
+		}
+		p.Added++
 		p.Changes = append(p.Changes, Change{Action: Add, Desired: &entries[i]})
+		p.desired = append(p.desired, &entries[i])
 	}
+	return nil
 }
 
-// isStoredAs reports whether writing e would leave stored as it is. An entry
+// checkNestedChange refuses an input that would change key in a nested rule set,
+// because skipping the entry would drop it silently. A rollback skips it.
+func (p *Plan) checkNestedChange(key string) error {
+	if p.RestoredIndex != 0 {
+		return nil
+	}
+	nested, _ := p.scope.FindNestedPrefix(key)
+	return errcode.New(errcode.InvalidRequest, "the input would change key %.200q of the nested rule set %q; "+
+		"apply it there, pass --prune to replace that rule set too, or end its separation with `epilog history unmark`",
+		key, nested)
+}
+
+// isStoredAs reports whether writing entry would leave stored as it is. An entry
 // with a TTL always renews its key.
-func isStoredAs(e *Entry, stored *client.Item) bool {
-	if e.Value != string(stored.Value) || e.TTL != 0 || (e.ExpiresAt == 0) != stored.ExpiresAt.IsZero() {
+func isStoredAs(entry *Entry, stored *client.Item) bool {
+	if entry.Value != string(stored.Value) || entry.TTL != 0 || (entry.ExpiresAt == 0) != stored.ExpiresAt.IsZero() {
 		return false
 	}
-	return e.ExpiresAt == 0 || stored.ExpiresAt.Sub(time.Unix(0, e.ExpiresAt)).Abs() <= expiryTolerance
-}
-
-// buildOp returns the operation that makes the key of e as desired at now.
-func buildOp(e *Entry, now time.Time) client.Op {
-	if e.HasExpired(now) {
-		return client.Op{Kind: client.OpDelete, Key: e.Key}
-	}
-	op := client.Op{Kind: client.OpPut, Key: e.Key, Value: []byte(e.Value), TTL: e.TTL}
-	if e.ExpiresAt != 0 {
-		op.TTL = time.Unix(0, e.ExpiresAt).Sub(now)
-	}
-	return op
-}
-
-// Commit carries out p in one transaction, which is txn plus the operations of
-// p. It fails if any key under the prefix has changed since BaseIndex.
-func (p *Plan) Commit(ctx context.Context, connection *client.Client, txn client.Txn) (uint64, error) {
-	keyCount := uint64(p.Updated + p.Deleted + p.Unchanged)
-	txn.Conditions = []client.Condition{{Prefix: p.Prefix, UnchangedSince: p.BaseIndex, KeyCount: &keyCount}}
-	txn.Ops, txn.KeepVersions = p.buildOps(time.Now()), &p.Prefix
-	index, err := connection.Txn(ctx, txn)
-	if client.CodeOf(err) == client.ConditionFailed {
-		err = errcode.New(errcode.ConditionFailed, "prefix %q has changed since index %d, so nothing was applied", p.Prefix, p.BaseIndex)
-	}
-	return index, err
-}
-
-func (p *Plan) buildOps(now time.Time) []client.Op {
-	// Replacing one large set by another can need more operations than either has keys.
-	if len(p.Changes) > kv.MaxTransactionOps || p.EmptiesPrefix() {
-		ops := append(make([]client.Op, 0, 1+len(p.desired)), client.Op{Kind: client.OpDeletePrefix, Key: p.Prefix})
-		for i := range p.desired {
-			ops = append(ops, buildOp(&p.desired[i], now))
-		}
-		return ops
-	}
-	ops := make([]client.Op, len(p.Changes))
-	for i, change := range p.Changes {
-		if change.Action == Delete {
-			ops[i] = client.Op{Kind: client.OpDelete, Key: change.Stored.Key}
-		} else {
-			ops[i] = buildOp(change.Desired, now)
-		}
-	}
-	return ops
+	return entry.ExpiresAt == 0 || stored.ExpiresAt.Sub(time.Unix(0, entry.ExpiresAt)).Abs() <= expiryTolerance
 }

@@ -25,6 +25,9 @@ type Transfer struct {
 	// Index is the export's index, or that of the import's last transaction.
 	Index    uint64 `json:"index"`
 	KeyCount int    `json:"key_count"`
+	// KeptPermanentCount counts the expiring entries that an import skipped because
+	// their keys are permanent. KeyCount excludes them.
+	KeptPermanentCount int `json:"kept_permanent,omitzero"`
 }
 
 // Import writes the unexpired entries of source in one transaction, which is
@@ -40,19 +43,46 @@ func Import(ctx context.Context, connection *client.Client, source *input.Source
 	if err != nil || len(template.Ops) == 0 {
 		return Transfer{}, err
 	}
-	index, err := commitWhenAdmitted(ctx, connection, template)
-	return Transfer{Index: index, KeyCount: len(template.Ops)}, err
+	return commitImport(ctx, connection, template)
 }
 
-// commitWhenAdmitted retries for as long as the cluster answers Overloaded. The
-// client backs off between attempts.
-func commitWhenAdmitted(ctx context.Context, connection *client.Client, txn client.Txn) (uint64, error) {
-	for {
-		index, err := connection.Txn(ctx, txn)
-		if client.CodeOf(err) != client.Overloaded || ctx.Err() != nil {
-			return index, err
+// commitImport commits txn, and counts its keys.
+func commitImport(ctx context.Context, connection *client.Client, txn client.Txn) (Transfer, error) {
+	var result Transfer
+	var err error
+	if txn.KeepPermanent {
+		txn.KeepPermanent = slices.ContainsFunc(txn.Ops, func(op client.Op) bool { return op.TTL != 0 })
+		if result.KeptPermanentCount, err = countPermanentKeys(ctx, connection, txn.Ops); err != nil {
+			return Transfer{}, err
 		}
 	}
+	result.KeyCount = len(txn.Ops) - result.KeptPermanentCount
+	result.Index, err = commitWhenAdmitted(ctx, connection, txn)
+	return result, err
+}
+
+// countPermanentKeys returns how many of ops would give an expiry to a permanent
+// key. It is for the report only: the leader decides which of them to skip.
+func countPermanentKeys(ctx context.Context, connection *client.Client, ops []client.Op) (keyCount int, err error) {
+	const keysPerRead = 10_000
+	var expiringKeys []string
+	for i := range ops {
+		if ops[i].TTL != 0 {
+			expiringKeys = append(expiringKeys, ops[i].Key)
+		}
+	}
+	for keys := range slices.Chunk(expiringKeys, keysPerRead) {
+		page, err := connection.Read(ctx, keys, client.WithLinearizable())
+		if err != nil {
+			return 0, fmt.Errorf("look for permanent keys: %w", err)
+		}
+		for i := range page.Items {
+			if page.Items[i].ExpiresAt.IsZero() {
+				keyCount++
+			}
+		}
+	}
+	return keyCount, nil
 }
 
 // batch is one transaction of a non-atomic import.
@@ -60,17 +90,17 @@ type batch struct {
 	ops       []client.Op
 	keys      map[string]bool
 	byteCount int
-	// index and err are valid once done is closed.
-	done  chan struct{}
-	index uint64
-	err   error
+	// result and err are valid once done is closed.
+	done   chan struct{}
+	result Transfer
+	err    error
 }
 
 func newBatch() *batch { return &batch{keys: map[string]bool{}, done: make(chan struct{})} }
 
 // pipeline commits batches concurrently.
 type pipeline struct {
-	commit  func([]client.Op) (uint64, error)
+	commit  func([]client.Op) (Transfer, error)
 	current *batch
 	// Invariant: no key is in two of current and pending, so the order in which
 	// the pending batches commit does not matter.
@@ -81,10 +111,10 @@ type pipeline struct {
 // ImportNonAtomic is Import in many transactions, with bounded memory. The last of
 // several entries for a key wins. After an error, part of the input may have been written.
 func ImportNonAtomic(ctx context.Context, connection *client.Client, source *input.Source, template client.Txn) (Transfer, error) {
-	p := &pipeline{current: newBatch(), commit: func(ops []client.Op) (uint64, error) {
+	p := &pipeline{current: newBatch(), commit: func(ops []client.Op) (Transfer, error) {
 		txn := template
 		txn.Ops = ops
-		return commitWhenAdmitted(ctx, connection, txn)
+		return commitImport(ctx, connection, txn)
 	}}
 	err := source.Scan(func(entry Entry) error {
 		if now := time.Now(); !entry.HasExpired(now) {
@@ -128,7 +158,7 @@ func (p *pipeline) sendBatch() error {
 	p.current, p.pending = newBatch(), append(p.pending, sent)
 	go func() {
 		defer close(sent.done)
-		sent.index, sent.err = p.commit(sent.ops)
+		sent.result, sent.err = p.commit(sent.ops)
 	}()
 	if len(p.pending) < maxPendingBatches {
 		return nil
@@ -139,8 +169,11 @@ func (p *pipeline) sendBatch() error {
 func (p *pipeline) waitOldest() error {
 	oldest := p.pending[0]
 	p.pending = slices.Delete(p.pending, 0, 1)
-	if <-oldest.done; oldest.err == nil {
-		p.result = Transfer{Index: max(p.result.Index, oldest.index), KeyCount: p.result.KeyCount + len(oldest.ops)}
+	<-oldest.done
+	if oldest.err == nil {
+		p.result.Index = max(p.result.Index, oldest.result.Index)
+		p.result.KeyCount += oldest.result.KeyCount
+		p.result.KeptPermanentCount += oldest.result.KeptPermanentCount
 	}
 	return oldest.err
 }
