@@ -83,6 +83,7 @@ func (c *Config) listProtocols() []protocol {
 // Run serves until ctx ends or a part fails. It then lets the open requests
 // finish before it stops the node, so that a graceful stop fails none of them.
 func Run(ctx context.Context, config Config) error {
+	limitGarbage(ctx)
 	logger := cmp.Or(config.Node.Logger, slog.Default())
 	// Listening comes first: a wrong address must not touch the data directory.
 	listeners, err := openListeners(&config, logger)

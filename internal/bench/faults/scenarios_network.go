@@ -27,6 +27,9 @@ func breakLeaderLinks(r *run) {
 	for _, follower := range voters[1:] {
 		r.breakLinks(voters[0], follower)
 		r.runLoad(observationDuration)
+		if attempt := r.writeProbe(follower); attempt.Outcome != checker.Committed {
+			r.reportFailure("a write through %s gave %s, expected a commit through a relay", follower, attempt.ErrorCode)
+		}
 		r.healNetwork()
 		r.waitForRecovery(follower)
 		for _, voter := range voters {
