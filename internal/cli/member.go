@@ -147,12 +147,18 @@ func (f *stoppedVoterFlags) loadNodeConfig() (config node.Config, err error) {
 	if err != nil {
 		return config, newExitError(exitUsage, "%w", err)
 	}
-	for _, path := range []string{config.DataDirectory, filepath.Dir(config.GetWitnessPath())} {
+	return config, checkOwner(config.DataDirectory, filepath.Dir(config.GetWitnessPath()))
+}
+
+// checkOwner keeps root from creating files in the directories of another user's node.
+func checkOwner(paths ...string) error {
+	for _, path := range paths {
 		if status, err := os.Stat(path); err == nil && os.Geteuid() == 0 && status.Sys().(*syscall.Stat_t).Uid != 0 {
-			return config, newExitError(exitUsage, "run this command as the owner of %s: the voter could not read files that root creates", path)
+			return newExitError(exitUsage,
+				"run this command as the owner of %s: the node could not read files that root creates", path)
 		}
 	}
-	return config, nil
+	return nil
 }
 
 type memberVouchCommand struct {

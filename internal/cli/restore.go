@@ -24,21 +24,28 @@ type restoreCommand struct {
 
 type restorePlanCommand struct {
 	backupArgument
-	Output         string   `short:"o" required:"" placeholder:"FILE" help:"Plan file to create."`
-	Voters         string   `placeholder:"FILE" help:"CSV file of the new voters, as for 'epilog init' (default: the voters in the backup)."`
-	RevokeToken    []string `placeholder:"NAME" help:"Leave out these tokens, such as those revoked after the backup."`
-	AdminTokenFile string   `placeholder:"FILE" help:"Add an administrator's token with the secret in this file."`
-	AfterIndex     uint64   `placeholder:"INDEX" help:"Start beyond this index (default: derived from the clock)."`
-	outputFlags
+	Output         string `short:"o" required:"" placeholder:"FILE" help:"Plan file to create."`
+	Voters         string `placeholder:"FILE" help:"CSV file of the new voters, as for 'epilog init' (default: the last known voters)."`
+	AdminTokenFile string `placeholder:"FILE" help:"Add an administrator's token with the secret in this file."`
+	AfterIndex     uint64 `placeholder:"INDEX" help:"Start beyond this index (default: derived from the clock)."`
+
+	LaterState  []string `group:"Revocations:" sep:"none" xor:"later" placeholder:"PATH" help:"Data directory of a stopped node, or a newer backup, that shows what was revoked. Repeatable."`
+	TrustBackup bool     `group:"Revocations:" xor:"later" help:"Make every token, site and certificate of the backup valid again."`
+	KeepToken   []string `group:"Revocations:" placeholder:"NAME" help:"Keep these tokens of the backup in any case."`
+	RevokeToken []string `group:"Revocations:" placeholder:"NAME" help:"Leave out these tokens of the backup in any case."`
+	confirmFlags
+	clientFlags
 }
 
 func (*restorePlanCommand) Help() string {
-	return `Works offline and changes no node. Every voter needs the same plan, which is valid for 24 hours.
+	return `Changes no node. Every voter needs the same plan, which is valid for 24 hours.
+
+Tokens, sites and certificates that were revoked after the backup stay revoked. The plan learns them from the newest state at --endpoints or in --later-state. Any surviving site will do. If there is none, the plan revokes all of them, after a confirmation.
 
 Examples:
 
-	epilog restore plan monday.backup --output plan.json
-	epilog restore plan monday.backup --output plan.json --voters voters.csv --revoke-token deploy-bot`
+	epilog restore plan monday.backup --output plan.json --endpoints 10.0.1.1:7100,10.0.1.2:7100
+	epilog restore plan monday.backup --output plan.json --later-state /var/lib/epilog --voters voters.csv`
 }
 
 func (c *restorePlanCommand) Run(ctx context.Context, streams *console) error {
@@ -49,8 +56,16 @@ func (c *restorePlanCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return newExitError(exitUsage, "%w", err)
 	}
-	plan, err := readBackup(ctx, streams, c.Path, func(input io.Reader) (*restore.Plan, error) { return restore.CreatePlan(input, options, time.Now()) })
-	if err != nil {
+	if options.LaterStates, err = c.readLaterStates(ctx, streams); err != nil {
+		return err
+	}
+	plan, err := readBackup(ctx, streams, c.Path, func(input io.Reader) (*restore.Plan, error) {
+		return restore.CreatePlan(input, options, time.Now())
+	})
+	if err != nil && !errors.Is(err, restore.ErrNoAdministrator) {
+		return err
+	}
+	if err := c.confirmAccess(ctx, streams, plan, err); err != nil {
 		return err
 	}
 	if err := fsutil.WriteFileAtomic(c.Output, plan.Encode(), 0o644); err != nil {
@@ -64,17 +79,21 @@ func (c *restorePlanCommand) Run(ctx context.Context, streams *console) error {
 		tokens = append(tokens, token.Name)
 	}
 	return c.printResult(streams, plan, `Plan %s restores %s. Later writes are lost.
-  First index:  %d
-  Voters:       %s
-  Valid tokens: %s
+  First index:    %d
+  Voters:         %s
+  Valid tokens:   %s
+%s
 Every node that trusts these voters' certificates will replace its data. For a drill, use bundles from a new "epilog init".
 Stop every voter. Copy both files to each voter above, and run there:
   epilog restore %s --plan %s --config NAME/epilog.yaml --data-dir /var/lib/epilog`,
-		plan.ID, describeBackup(plan.Backup), plan.FirstIndex, strings.Join(voters, ", "), strings.Join(tokens, ", "), c.Path, c.Output)
+		plan.ID, describeBackup(plan.Backup), plan.FirstIndex, strings.Join(voters, ", "), strings.Join(tokens, ", "),
+		describeRevocations(plan), c.Path, c.Output)
 }
 
 func (c *restorePlanCommand) readOptions(ctx context.Context, streams *console) (options restore.Options, err error) {
-	options = restore.Options{RevokedTokens: c.RevokeToken, AfterIndex: c.AfterIndex}
+	options = restore.Options{
+		TrustBackup: c.TrustBackup, RevokedTokens: c.RevokeToken, KeptTokens: c.KeepToken, AfterIndex: c.AfterIndex,
+	}
 	if c.Voters != "" {
 		layout, err := (&initCommand{Voters: c.Voters}).readLayout()
 		if err != nil {

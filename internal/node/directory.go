@@ -123,8 +123,9 @@ func (d *directory) reloadRoster() error {
 }
 
 func (d *directory) isRevoked(identity transport.Identity) bool {
-	site, found := d.roster.Load().revoked[identity.Name]
-	return found && (site.Retired || identity.IssuedAt.Before(site.RevokedBefore))
+	revoked := d.roster.Load().revoked
+	site, issuedAt := revoked[identity.Name], identity.IssuedAt
+	return site.Retired || issuedAt.Before(site.RevokedBefore) || issuedAt.Before(revoked[system.AllNodes].RevokedBefore)
 }
 
 // getLeader returns the leader that the applied log names, or the zero Site.

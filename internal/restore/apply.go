@@ -82,8 +82,8 @@ func (p *Plan) checkVoter(config node.Config) (string, error) {
 		return "", fmt.Errorf("%s has the address %s, but %s in the plan; create a plan with --voters", name, config.Address, planned)
 	}
 	verified, err := credentials.VerifyPeer(credentials.TLSCertificate().Leaf)
-	if err == nil && verified.IssuedAt.Before(p.RevokedBefore[name]) {
-		err = fmt.Errorf("the backup revokes this certificate of %s; replace it with `epilog cert renew %[1]s`", name)
+	if err == nil && p.RevokedBefore.isRevoked(name, verified.IssuedAt) {
+		err = fmt.Errorf("the plan revokes this certificate of %s; replace it with `epilog cert renew %[1]s`", name)
 	}
 	return name, err
 }
@@ -104,7 +104,11 @@ func (p *Plan) checkExistingStore(directory string, overwrite bool) error {
 		return fmt.Errorf("%s has reached index %d of history %d, and the plan starts at index %d of history %d; create a new plan with --after-index %d",
 			directory, head.Index, head.History, p.FirstIndex, p.History, head.Index+laggingIndexMargin)
 	}
-	return nil
+	state, err := readStoreAccess(existing, filepath.Dir(directory))
+	if err != nil {
+		return nil // So is a damaged one.
+	}
+	return p.checkRevocations(state)
 }
 
 // laggingIndexMargin is how far the lost leader may have been ahead of this voter.

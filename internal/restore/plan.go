@@ -1,12 +1,8 @@
-// Package restore starts a new history from a backup. CreatePlan makes every
-// choice once; Apply then gives each voter the same state from that plan.
 package restore
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -31,20 +27,34 @@ type Plan struct {
 	History    uint64         `json:"history"`
 	FirstIndex uint64         `json:"first_index"`
 	Voters     []system.Site  `json:"voters"`
+	// LaterState is the state whose revocations the plan keeps, or nil.
+	LaterState *AccessState `json:"later_state,omitempty"`
+	// IgnoredStates says why each other state could not serve as LaterState.
+	IgnoredStates []string `json:"ignored_states,omitempty"`
+	// TrustsBackup keeps the access rights of the backup as they are.
+	TrustsBackup bool `json:"trusts_backup,omitempty"`
 	// Tokens replace those of the backup.
 	Tokens []system.Token `json:"tokens"`
-	// RevokedBefore holds, by node, the time before which the backup revokes certificates.
-	RevokedBefore map[string]time.Time `json:"revoked_before,omitempty"`
+	// KeptTokens names the tokens for which the operator vouches, and RevokedTokens
+	// those of the backup that are left out.
+	KeptTokens    []string        `json:"kept_tokens,omitempty"`
+	RevokedTokens []string        `json:"revoked_tokens,omitempty"`
+	RetiredSites  []system.Site   `json:"retired_sites,omitempty"`
+	RevokedBefore revocationTimes `json:"revoked_before,omitempty"`
 	// ID is a prefix of the hash of the other fields.
 	ID string `json:"id"`
 }
 
 // Options are the operator's choices for CreatePlan. All are optional.
 type Options struct {
-	// Voters replace those of the backup.
+	// Voters replace those of the newest state.
 	Voters []system.Site
-	// RevokedTokens names tokens of the backup to leave out.
-	RevokedTokens []string
+	// LaterStates show what was revoked after the backup. The newest one counts.
+	LaterStates []*AccessState
+	// TrustBackup replaces LaterStates: the backup's access rights are to return.
+	TrustBackup bool
+	// RevokedTokens and KeptTokens name tokens of the backup to leave out or keep in any case.
+	RevokedTokens, KeptTokens []string
 	// AdminSecret is the secret of an administrator's token to add.
 	AdminSecret string
 	// AfterIndex is an index that the new history must start beyond.
@@ -52,71 +62,22 @@ type Options struct {
 }
 
 // CreatePlan verifies the backup in input and plans its restore at the time now.
+// With ErrNoAdministrator it also returns the incomplete plan.
 func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, err error) {
-	plan = &Plan{CreatedAt: now.UTC(), RevokedBefore: map[string]time.Time{}}
-	if plan.Backup, err = backup.Read(input, plan.collectRecord); err != nil {
+	saved, summary, err := ReadBackupAccess(input, "the backup")
+	if err != nil {
 		return nil, err
 	}
+	plan = &Plan{CreatedAt: now.UTC(), Backup: summary}
 	if plan.History, err = chooseHistory(plan.Backup.Header, options.AfterIndex, plan.CreatedAt); err != nil {
 		return nil, err
 	}
 	plan.FirstIndex = plan.History * indexesPerHistory
-	if len(options.Voters) > 0 {
-		plan.Voters = options.Voters
-	}
-	if err := plan.changeTokens(options); err != nil {
-		return nil, err
+	if err := plan.chooseAccess(saved, options); err != nil {
+		return plan, err
 	}
 	plan.ID = plan.computeID()
 	return plan, nil
-}
-
-func (p *Plan) collectRecord(space kv.Space, item kv.Item) error {
-	switch {
-	case space != kv.System:
-	case system.Tokens.Contains(item.Key):
-		token, err := system.Tokens.Decode(item)
-		p.Tokens = append(p.Tokens, token)
-		return err
-	case system.VoterSets.Contains(item.Key):
-		voterSet, err := system.VoterSets.Decode(item)
-		p.Voters = voterSet.Voters
-		return err
-	case system.Sites.Contains(item.Key):
-		site, err := system.Sites.Decode(item)
-		p.addRevocation(site.Name, site.RevokedBefore)
-		return err
-	case system.Revocations.Contains(item.Key):
-		revocation, err := system.Revocations.Decode(item)
-		p.addRevocation(revocation.Name, revocation.IssuedBefore)
-		return err
-	}
-	return nil
-}
-
-func (p *Plan) addRevocation(name string, issuedBefore time.Time) {
-	if issuedBefore.After(p.RevokedBefore[name]) {
-		p.RevokedBefore[name] = issuedBefore
-	}
-}
-
-func (p *Plan) changeTokens(options Options) error {
-	for _, name := range options.RevokedTokens {
-		if !slices.ContainsFunc(p.Tokens, func(token system.Token) bool { return token.Name == name }) {
-			return fmt.Errorf("the backup has no token %q", name)
-		}
-	}
-	secretHash := system.HashSecret(options.AdminSecret)
-	isSecretKnown := slices.ContainsFunc(p.Tokens, func(token system.Token) bool { return token.SecretHash == secretHash })
-	p.Tokens = slices.DeleteFunc(p.Tokens, func(token system.Token) bool { return slices.Contains(options.RevokedTokens, token.Name) })
-	if options.AdminSecret != "" && !isSecretKnown {
-		p.Tokens = append(p.Tokens, system.Token{Name: fmt.Sprint("restore-", p.History), SecretHash: secretHash, Admin: true, CreatedAt: p.CreatedAt})
-	}
-	if !slices.ContainsFunc(p.Tokens, func(token system.Token) bool { return token.Admin }) {
-		return errors.New("no administrator's token would remain; pass --admin-token-file with a new secret")
-	}
-	slices.SortFunc(p.Tokens, func(a, b system.Token) int { return cmp.Compare(a.Name, b.Name) })
-	return nil
 }
 
 // Encode returns the content of the plan's file.
@@ -162,6 +123,12 @@ func (p *Plan) buildRecords() []kv.Item {
 	}
 	for _, token := range p.Tokens {
 		ops = append(ops, system.Tokens.Put(token.SecretHash, token))
+	}
+	for _, site := range p.RetiredSites {
+		ops = append(ops, system.Sites.Put(site.Name, site))
+	}
+	for name, issuedBefore := range p.RevokedBefore {
+		ops = append(ops, system.Revocations.Put(name, system.Revocation{Name: name, IssuedBefore: issuedBefore}))
 	}
 	items := make([]kv.Item, len(ops))
 	for i, op := range ops {

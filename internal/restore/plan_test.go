@@ -82,8 +82,8 @@ func TestLoadPlanRefusesModifiedAndExpiredPlans(t *testing.T) {
 }
 
 func TestRevokedSecretIsNotAddedAgain(t *testing.T) {
-	plan := &Plan{Tokens: []system.Token{{Name: "admin", SecretHash: system.HashSecret("leaked"), Admin: true}}}
-	if err := plan.changeTokens(Options{RevokedTokens: []string{"admin"}, AdminSecret: "leaked"}); err == nil {
+	plan, saved := &Plan{}, []system.Token{{Name: "admin", SecretHash: system.HashSecret("leaked"), Admin: true}}
+	if err := plan.chooseTokens(saved, Options{RevokedTokens: []string{"admin"}, AdminSecret: "leaked"}); err == nil {
 		t.Errorf("tokens are %+v, expected an error for the lack of an administrator", plan.Tokens)
 	}
 }

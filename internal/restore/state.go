@@ -22,7 +22,7 @@ func (p *Plan) createStore(directory string, input io.Reader) error {
 	var summary backup.Summary
 	var readErr error
 	createErr := store.Create(directory, p.computePosition(), p.Backup.Time.UnixNano(), func(yield func(kv.Space, kv.Item) bool) {
-		merger := &recordMerger{records: p.buildRecords(), yield: yield}
+		merger := &recordMerger{records: p.buildRecords(), omitsRoster: p.RevokesAll(), yield: yield}
 		if summary, readErr = backup.Read(input, merger.mergeItem); readErr == nil {
 			for _, record := range merger.records {
 				merger.emitItem(kv.System, record)
@@ -42,13 +42,21 @@ func (p *Plan) createStore(directory string, input io.Reader) error {
 // recordMerger merges the records of a plan into the items of its backup.
 type recordMerger struct {
 	// records are those not emitted yet, ordered by key.
-	records []kv.Item
-	yield   func(kv.Space, kv.Item) bool
-	err     error
+	records     []kv.Item
+	omitsRoster bool
+	yield       func(kv.Space, kv.Item) bool
+	err         error
 }
 
 func (m *recordMerger) mergeItem(space kv.Space, item kv.Item) error {
 	isKept := space == kv.User || !system.Tokens.Contains(item.Key)
+	if space == kv.System && m.omitsRoster && system.Sites.Contains(item.Key) {
+		site, err := system.Sites.Decode(item)
+		if err != nil {
+			return err
+		}
+		isKept = site.Retired
+	}
 	for space == kv.System && len(m.records) > 0 && bytes.Compare(m.records[0].Key, item.Key) <= 0 {
 		record := m.records[0]
 		if m.records = m.records[1:]; !bytes.Equal(record.Key, item.Key) {

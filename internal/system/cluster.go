@@ -36,6 +36,9 @@ type Site struct {
 	RevokedBefore time.Time `json:"revoked_before,omitzero"`
 }
 
+// AllNodes is the Name of a Revocation that applies to every node.
+const AllNodes = "*"
+
 // Revocation revokes the certificates of a node that were issued before a time.
 type Revocation struct {
 	Name         string    `json:"name"`
