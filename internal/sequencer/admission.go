@@ -113,9 +113,19 @@ func (a *admission) admit(now time.Duration, w *writer, submission *Submission) 
 			return errcode.New(errcode.Overloaded, "token %q exceeds its write rate of %d keys/s; retry later", w.Name, w.WriteRate)
 		}
 		keyCount := max(1, len(submission.then.ops), len(submission.otherwise.ops))
-		w.account.rateBusyUntil = max(now, w.account.rateBusyUntil) + time.Duration(keyCount)*time.Second/time.Duration(w.WriteRate)
+		if submission.Request.Publication != nil {
+			keyCount = 1 // Its changes are known only after the evaluation; see commitDecision.
+		}
+		w.chargeWriteRate(now, keyCount)
 	}
 	return nil
+}
+
+func (w *writer) chargeWriteRate(now time.Duration, keyCount int) {
+	if w.WriteRate > 0 {
+		duration := time.Duration(keyCount) * time.Second / time.Duration(w.WriteRate)
+		w.account.rateBusyUntil = max(now, w.account.rateBusyUntil) + duration
+	}
 }
 
 // addUsage records a part of the open block. chargedAccount is nil for maintenance.

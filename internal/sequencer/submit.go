@@ -125,6 +125,9 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 		}
 		result = buildResult(c.appendTransaction(transaction, evaluation.writer.account, evaluation.writes...))
 		c.AddExpiries(evaluation.expiries)
+		if request.Publication != nil {
+			evaluation.writer.chargeWriteRate(c.now, len(evaluation.ops))
+		}
 	}
 	for _, submission := range submissions {
 		c.replyAfterCommit(submission, result, evaluation.refusal)

@@ -67,13 +67,15 @@ func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
 	scope, scopeErr := versions.LoadScope(r.view, prefix)
 	kept, listErr := versions.List(r.view, prefix)
 	ruleSet := apitypes.RuleSet{Index: r.Index, OwnerIndexes: scope.OwnerIndexes}
-	ruleSet.Edited = len(kept) > 0 && !kept[0].IsApplied()
 	for _, nested := range scope.NestedPrefixes {
 		ruleSet.NestedPrefixes = append(ruleSet.NestedPrefixes, []byte(nested))
 	}
 	for i := range kept {
-		if kept[i].IsApplied() {
+		// Format 1 stored edits like applied versions, but they did not put the mark.
+		if kept[i].IsApplied() && kept[i].Index <= scope.MarkIndex {
 			ruleSet.Versions = append(ruleSet.Versions, summarizeVersion(&kept[i]))
+		} else if i == 0 {
+			ruleSet.Edited = true
 		}
 	}
 	return ruleSet, cmp.Or(r.Err(), scopeErr, listErr)
