@@ -2,7 +2,6 @@ package recovery_test
 
 import (
 	"os"
-	"slices"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/testutil"
@@ -14,10 +13,11 @@ func TestNodeRefusesUnsafeDataDirectory(t *testing.T) {
 	previous, current := testcluster.Start(t, 1, 1), testcluster.Start(t, 1, 1)
 	replica := current.Nodes[1]
 	anyPorts := []string{"--http", "127.0.0.1:0", "--resp", "127.0.0.1:0", "--etcd", "127.0.0.1:0"}
-	current.RequireExit(1, "in use by a running node", slices.Concat(replica.Command[1:], anyPorts)...)
+	current.RequireExit(1, "in use by a running node", testcluster.ReplaceFlags(replica.Command[1:], anyPorts...)...)
 
 	killNodes(previous)
-	previous.RequireExit(1, "could not detect a rollback", slices.Concat(previous.Nodes[0].Command[1:], []string{"--data-dir", previous.Directory})...)
+	previous.RequireExit(1, "could not detect a rollback",
+		testcluster.ReplaceFlags(previous.Nodes[0].Command[1:], "--data-dir", previous.Directory)...)
 
 	replica.Kill()
 	testutil.RequireNoError(t, os.RemoveAll(replica.DataDirectory))

@@ -124,3 +124,16 @@ func (s *Shell) RequireCommit(arguments ...string) string {
 	}
 	return result.Index.String()
 }
+
+// ReplaceFlags returns a copy of command with other values for some of its flags,
+// because a command refuses a repeated flag. pairs alternates flags and values.
+func ReplaceFlags(command []string, pairs ...string) []string {
+	command = slices.Clone(command)
+	for pair := range slices.Chunk(pairs, 2) {
+		if index := slices.Index(command, pair[0]); index >= 0 {
+			command = slices.Delete(command, index, index+2)
+		}
+		command = append(command, pair...)
+	}
+	return command
+}
