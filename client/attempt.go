@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -34,8 +35,14 @@ var (
 	errAttemptTimeout = errors.New("no complete response within the attempt timeout")
 )
 
-// sendAttempt sends request to one endpoint. Every error it returns has a Code.
-func (c *Client) sendAttempt(ctx context.Context, endpoint string, request *call) error {
+// sendAttempt sends request to the endpoint at position. Every error it returns has a Code.
+func (c *Client) sendAttempt(ctx context.Context, position int, request *call) error {
+	if request.kind == kindFleet {
+		if err := c.checkEndpointFreshness(ctx, position); err != nil {
+			return err
+		}
+	}
+	endpoint := c.endpoints[position]
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timeout := baseAttemptTimeout + request.serverTimeout + time.Duration(len(request.body)/minBytesPerSecond)*time.Second
@@ -54,9 +61,13 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, request *call
 	response, err := c.transport.RoundTrip(httpRequest)
 	if err == nil {
 		defer response.Body.Close()
+		if err := c.checkResponseFreshness(ctx, position, request, response); err != nil {
+			return err
+		}
 		if request.isStream && response.StatusCode == http.StatusOK {
 			stopMonitor()
 		}
+		request.position = position
 		if err = receiveResponse(request, response); err == nil {
 			return nil
 		}
@@ -76,7 +87,8 @@ func (c *Client) sendAttempt(ctx context.Context, endpoint string, request *call
 }
 
 func (c *Client) buildRequest(ctx context.Context, endpoint string, request *call) (*http.Request, error) {
-	if !httpguts.ValidHeaderFieldValue(c.token) || !httpguts.ValidHeaderFieldValue(request.requestID) {
+	token := strings.TrimSpace(c.getToken())
+	if !httpguts.ValidHeaderFieldValue(token) || !httpguts.ValidHeaderFieldValue(request.requestID) {
 		return nil, errors.New("the token or the request ID contains a control character")
 	}
 	if minIndex := max(request.minIndex, c.HighestIndex()); minIndex > 0 && request.kind == kindRead {
@@ -90,8 +102,8 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	if err != nil {
 		return nil, err
 	}
-	if c.token != "" {
-		httpRequest.Header.Set("Authorization", "Bearer "+c.token)
+	if token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+token)
 	}
 	if request.requestID != "" {
 		httpRequest.Header.Set(apitypes.HeaderRequestID, request.requestID)

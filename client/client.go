@@ -1,7 +1,8 @@
 // Package client is the Go client of Epilog's HTTP API.
 //
-// A Client retries failed requests, fails over between endpoints, and never
-// reads older data than it has already written or read. A write that returns
+// A Client retries failed requests, fails over from endpoints that are down or
+// stale, and never reads older data than it has already written or read. If every
+// endpoint is stale, it reads the freshest and logs a warning. A write that returns
 // OutcomeUnknown may still commit; after any other error nothing was applied.
 package client
 
@@ -10,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
@@ -39,6 +41,9 @@ type Config struct {
 	// HTTPS, unless its host is loopback and TLS is nil.
 	Endpoints []string
 	Token     string
+	// GetToken, if set, replaces Token. It is called for each request, possibly
+	// concurrently, so that a token can be rotated.
+	GetToken func() string
 	// TLS overrides the default TLS configuration, such as the trusted roots.
 	TLS *tls.Config
 	// RetryTimeout bounds the retries of one call, from its first failure. Every
@@ -48,18 +53,24 @@ type Config struct {
 	// long triggers a health check, and fails over if the check is unanswered for
 	// as long again. The default is 2 s.
 	ProbeTimeout time.Duration
+	// Logger receives a warning when every endpoint becomes stale, and an
+	// informational record at each failover from a stale endpoint. The default is
+	// slog.Default().
+	Logger *slog.Logger
 }
 
 // Client is safe for concurrent use.
 type Client struct {
 	endpoints    []string
-	token        string
+	getToken     func() string
+	logger       *slog.Logger
 	retryTimeout time.Duration
 	probeTimeout time.Duration
 	transport    *http.Transport
 	// preferred is the position in endpoints at which calls start.
 	preferred    atomic.Int64
 	highestIndex atomic.Uint64
+	freshness    freshnessTracker
 }
 
 // New returns a Client. It opens no connection.
@@ -67,8 +78,12 @@ func New(config Config) (*Client, error) {
 	if len(config.Endpoints) == 0 {
 		return nil, errors.New("no endpoints are configured")
 	}
+	if config.GetToken == nil {
+		config.GetToken = func() string { return config.Token }
+	}
 	c := &Client{
-		token:        strings.TrimSpace(config.Token),
+		getToken:     config.GetToken,
+		logger:       cmp.Or(config.Logger, slog.Default()),
 		retryTimeout: min(cmp.Or(config.RetryTimeout, defaultRetryTimeout), maxRetryTimeout),
 		probeTimeout: cmp.Or(config.ProbeTimeout, defaultProbeTimeout),
 		transport: &http.Transport{

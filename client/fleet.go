@@ -11,9 +11,10 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	return fetchJSON[Status](ctx, c, newCall(kindQuery, http.MethodGet, "/v1/status", nil))
 }
 
-// GetFleetStatus returns the status of every voter and every site on the roster.
+// GetFleetStatus returns the status of every voter and every site on the roster, as a
+// current endpoint sees them if there is one.
 func (c *Client) GetFleetStatus(ctx context.Context) (FleetStatus, error) {
-	return fetchJSON[FleetStatus](ctx, c, newCall(kindQuery, http.MethodGet, "/v1/fleet/status", nil))
+	return fetchJSON[FleetStatus](ctx, c, newCall(kindFleet, http.MethodGet, "/v1/fleet/status", nil))
 }
 
 // WaitFleet returns once every site has applied index, or after timeout with
@@ -22,11 +23,11 @@ func (c *Client) GetFleetStatus(ctx context.Context) (FleetStatus, error) {
 // sites are done.
 func (c *Client) WaitFleet(ctx context.Context, index uint64, timeout time.Duration, options ...Option) (WaitResult, error) {
 	options = append([]Option{withNumber("index", index), WithTimeout(timeout)}, options...)
-	return fetchJSON[WaitResult](ctx, c, newCall(kindQuery, http.MethodGet, "/v1/fleet/wait", nil, options...))
+	return fetchJSON[WaitResult](ctx, c, newCall(kindFleet, http.MethodGet, "/v1/fleet/wait", nil, options...))
 }
 
 // VerifyFleet compares the state of every site at one index. A site that has not
 // answered after timeout makes the verdict VerdictIncomplete.
 func (c *Client) VerifyFleet(ctx context.Context, timeout time.Duration) (VerifyResult, error) {
-	return fetchJSON[VerifyResult](ctx, c, newCall(kindQuery, http.MethodPost, "/v1/fleet/verify", nil, WithTimeout(timeout)))
+	return fetchJSON[VerifyResult](ctx, c, newCall(kindFleet, http.MethodPost, "/v1/fleet/verify", nil, WithTimeout(timeout)))
 }

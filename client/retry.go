@@ -30,8 +30,11 @@ type callKind uint8
 const (
 	// kindQuery changes nothing and reads no keys.
 	kindQuery callKind = iota
-	// kindRead presents the client's highest index.
+	// kindRead presents the client's highest index, and avoids stale endpoints.
 	kindRead
+	// kindFleet asks a node about other nodes. It avoids stale endpoints, which are
+	// usually cut off from them.
+	kindFleet
 	// kindWrite can have an unknown outcome.
 	kindWrite
 )
@@ -49,8 +52,9 @@ type call struct {
 	isStream bool
 	// receive consumes a successful response. If it fails, the attempt has failed.
 	receive func(*http.Response) error
-	// header is that of the last response.
-	header http.Header
+	// header is that of the last response, and position that of its endpoint.
+	header   http.Header
+	position int
 	// unknownCause is the first failure after which a write may still commit.
 	unknownCause error
 }
@@ -66,17 +70,22 @@ func newCall(kind callKind, method, path string, body []byte, options ...Option)
 // fetchJSON executes request and decodes its response.
 func fetchJSON[T any](ctx context.Context, c *Client, request *call) (T, error) {
 	var result T
-	request.receive = func(response *http.Response) error {
+	request.receive = receiveJSON(&result)
+	err := c.execute(ctx, request)
+	return result, err
+}
+
+// receiveJSON returns a receive function that sets result only to a whole response.
+func receiveJSON[T any](result *T) func(*http.Response) error {
+	return func(response *http.Response) error {
 		var decoded T
 		if err := json.UnmarshalRead(response.Body, &decoded, jsontext.AllowDuplicateNames(true)); err != nil {
 			return err
 		}
-		result = decoded
+		*result = decoded
 		_, _ = io.Copy(io.Discard, response.Body) // Reaching EOF makes the connection reusable.
 		return nil
 	}
-	err := c.execute(ctx, request)
-	return result, err
 }
 
 // execute sends request until it succeeds, fails definitively or runs out of time.
@@ -84,10 +93,16 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 	var deadline time.Time
 	var reported error
 	var hasTransientRefusal bool
-	first, backoff := int(c.preferred.Load()), minBackoff
+	isTried, backoff := make([]bool, len(c.endpoints)), minBackoff
 	for attemptCount := 1; ; attemptCount++ {
-		position := (first + attemptCount - 1) % len(c.endpoints)
-		err := c.sendAttempt(ctx, c.endpoints[position], request)
+		// Each round tries every endpoint once, from the one that is preferred by then.
+		first := int(c.preferred.Load())
+		position := first
+		for isTried[position] {
+			position = (position + 1) % len(c.endpoints)
+		}
+		isTried[position] = true
+		err := c.sendAttempt(ctx, position, request)
 		code := errcode.Of(err)
 		if !canFailOver(code) {
 			if position != first {
@@ -108,6 +123,7 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 				return c.finishCall(request, reported)
 			}
 			sleepWithJitter(ctx, backoff)
+			clear(isTried)
 			backoff, hasTransientRefusal = min(2*backoff, maxBackoff), false
 		}
 		if ctx.Err() != nil {

@@ -34,7 +34,10 @@ func (c *Client) Watch(ctx context.Context, prefix string, fromIndex uint64, opt
 			request := newCall(kindRead, http.MethodGet, "/v1/watch", nil, options...)
 			request.query.Set("prefix", prefix)
 			withNumber("from_index", w.nextIndex)(request)
-			request.isStream, request.receive = true, w.receiveStream
+			request.isStream = true
+			request.receive = func(response *http.Response) error {
+				return w.receiveStream(response, c.startStreamMonitor(request.position, response))
+			}
 			if err := c.execute(ctx, request); err != nil {
 				yield(Event{}, err)
 				return
@@ -49,7 +52,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, fromIndex uint64, opt
 
 // receiveStream yields events until the stream ends. A stream that delivered
 // anything counts as a success, so that the next one has a full retry timeout.
-func (w *watch) receiveStream(response *http.Response) error {
+func (w *watch) receiveStream(response *http.Response, monitor streamMonitor) error {
 	idleTimeout := apitypes.WatchProgressInterval + 2*w.client.probeTimeout
 	body := &idleTimeoutReader{response: response, timeout: idleTimeout}
 	decoder := jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true))
@@ -68,6 +71,7 @@ func (w *watch) receiveStream(response *http.Response) error {
 			w.nextIndex = event.Index + 1
 			w.client.ObserveIndex(event.Index)
 		}
+		monitor.observeStaleness(event.StalenessMs)
 		w.isStopped = !w.yield(event, nil)
 	}
 	return nil

@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"log/slog"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/client"
@@ -30,7 +32,14 @@ type clientFlags struct {
 
 // connect returns a client. Its connections end with the process.
 func (f *clientFlags) connect(streams *console) (*client.Client, error) {
-	config := client.Config{Endpoints: f.Endpoints, Token: f.Token, RetryTimeout: max(f.RetryTimeout, time.Nanosecond)}
+	return f.connectWithLogger(streams, slog.New(warningHandler{streams}))
+}
+
+// connectWithLogger is connect for a command that has a log of its own.
+func (f *clientFlags) connectWithLogger(streams *console, logger *slog.Logger) (*client.Client, error) {
+	config := client.Config{
+		Endpoints: f.Endpoints, Token: f.Token, RetryTimeout: max(f.RetryTimeout, time.Nanosecond), Logger: logger,
+	}
 	err := f.readCredentials(&config)
 	if err == nil {
 		err = f.addDevDefaults(streams, &config)
@@ -48,7 +57,8 @@ func (f *clientFlags) connect(streams *console) (*client.Client, error) {
 func (f *clientFlags) readCredentials(config *client.Config) error {
 	if f.TokenFile != "" {
 		var err error
-		if config.Token, err = bundle.ReadTokenFile(f.TokenFile); err != nil {
+		config.GetToken, err = followTokenFile(f.TokenFile)
+		if err != nil {
 			return err
 		}
 	}
@@ -64,6 +74,28 @@ func (f *clientFlags) readCredentials(config *client.Config) error {
 		return fmt.Errorf("--tls-ca %s holds no PEM certificate", f.TLSCA)
 	}
 	return nil
+}
+
+// followTokenFile returns a function that reads the token at path. While the file
+// is missing or empty, as during a rotation, it returns the last token. A pipe is
+// read only once.
+func followTokenFile(path string) (func() string, error) {
+	token, err := bundle.ReadTokenFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	return func() string {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if status, err := os.Stat(path); err != nil || !status.Mode().IsRegular() {
+			return token
+		}
+		if newToken, err := bundle.ReadTokenFile(path); err == nil {
+			token = newToken
+		}
+		return token
+	}, nil
 }
 
 // addDevDefaults completes config from a running `epilog dev`, whose token goes

@@ -1,0 +1,214 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/errcode"
+)
+
+const (
+	// FreshnessLimit is the highest staleness at which an endpoint counts as
+	// current. A connected node stays below it.
+	FreshnessLimit = 3 * time.Second
+	// probeInterval spaces the probes of all endpoints while none is current.
+	probeInterval = time.Second
+)
+
+// endpointState is what an endpoint last said about its copy of the data.
+type endpointState struct {
+	// position is the endpoint's position in Client.endpoints.
+	position int
+	index    uint64
+	// stalenessMs is nil if unknown.
+	stalenessMs *int64
+}
+
+func (s endpointState) isCurrent() bool {
+	return s.stalenessMs != nil && *s.stalenessMs <= FreshnessLimit.Milliseconds()
+}
+
+func (s endpointState) formatStaleness() string {
+	if s.stalenessMs == nil {
+		return "unknown"
+	}
+	return (time.Duration(*s.stalenessMs) * time.Millisecond).Round(100 * time.Millisecond).String()
+}
+
+// probeResult is the outcome of asking every endpoint for its status.
+type probeResult struct {
+	// best is a current endpoint, or else the one with the highest index. Its
+	// index is 0 if none answered.
+	best       endpointState
+	finishedAt time.Time
+}
+
+// freshnessTracker is the state with which a Client avoids stale endpoints.
+type freshnessTracker struct {
+	probes    singleflight.Group
+	lastProbe atomic.Pointer[probeResult]
+	// hasWarned is set from the first stale answer accepted until the next current one.
+	hasWarned atomic.Bool
+}
+
+// checkResponseFreshness fails if response is stale and another endpoint is
+// fresher. A refusal is checked too, because a stale node does not know new keys
+// or tokens.
+func (c *Client) checkResponseFreshness(ctx context.Context, position int, request *call, response *http.Response) error {
+	if request.kind != kindRead || request.query.Has("consistency") {
+		return nil
+	}
+	if response.StatusCode > http.StatusNotFound || response.Header.Get(apitypes.HeaderStaleness) == "" {
+		return nil
+	}
+	return c.checkFreshness(ctx, endpointState{position, parseIndex(response.Header), parseStaleness(response.Header)})
+}
+
+// checkEndpointFreshness is checkResponseFreshness for a call whose response does
+// not report staleness. An endpoint that gives no status passes: the call itself
+// then finds out why.
+func (c *Client) checkEndpointFreshness(ctx context.Context, position int) error {
+	state, hasAnswered := c.fetchEndpointState(ctx, position)
+	if !hasAnswered {
+		return nil
+	}
+	return c.checkFreshness(ctx, state)
+}
+
+// checkFreshness returns nil if state is current, or if no endpoint is fresher, in
+// which case it logs a warning. Otherwise it makes a fresher endpoint the preferred
+// one and returns Unreachable, the code that any other endpoint's refusal overrides.
+func (c *Client) checkFreshness(ctx context.Context, state endpointState) error {
+	endpoint := c.endpoints[state.position]
+	if state.isCurrent() {
+		if c.freshness.hasWarned.Load() && c.freshness.hasWarned.Swap(false) {
+			c.logger.Info("an endpoint is current again", "endpoint", endpoint, "index", state.index)
+		}
+		return nil
+	}
+	best := c.findFreshestEndpoint(ctx)
+	switch {
+	case ctx.Err() != nil:
+		return errcode.New(Unreachable, "%s: %v", endpoint, context.Cause(ctx))
+	case best.position != state.position && (best.isCurrent() || best.index > state.index):
+		if int(c.preferred.Swap(int64(best.position))) != best.position {
+			c.logger.Info("failing over from a stale endpoint",
+				"endpoint", endpoint, "staleness", state.formatStaleness(), "next_endpoint", c.endpoints[best.position])
+		}
+		return errcode.New(Unreachable, "%s is stale at index %d", endpoint, state.index)
+	case !c.freshness.hasWarned.Swap(true):
+		c.logger.Warn("every reachable endpoint is stale, so the answer may be out of date",
+			"endpoint", endpoint, "index", state.index, "staleness", state.formatStaleness())
+	}
+	return nil
+}
+
+// findFreshestEndpoint probes the endpoints. While a recent probe has found none
+// current, it returns that result and repeats the probe in the background, so that
+// a site that is cut off does not wait for unreachable endpoints in every read.
+func (c *Client) findFreshestEndpoint(ctx context.Context) endpointState {
+	if len(c.endpoints) == 1 {
+		return endpointState{}
+	}
+	if last := c.freshness.lastProbe.Load(); last != nil && !last.best.isCurrent() {
+		age := time.Since(last.finishedAt)
+		if age >= probeInterval {
+			c.startProbe()
+		}
+		if age < probeInterval+2*c.probeTimeout {
+			return last.best
+		}
+	}
+	select {
+	case result := <-c.startProbe():
+		return result.Val.(endpointState)
+	case <-ctx.Done():
+		return endpointState{}
+	}
+}
+
+// startProbe runs probeEndpoints, unless it is running already.
+func (c *Client) startProbe() <-chan singleflight.Result {
+	return c.freshness.probes.DoChan("", func() (any, error) {
+		best := c.probeEndpoints()
+		c.freshness.lastProbe.Store(&probeResult{best: best, finishedAt: time.Now()})
+		return best, nil
+	})
+}
+
+// probeEndpoints asks all endpoints at once. It returns the first that is current,
+// or else the one with the highest index.
+func (c *Client) probeEndpoints() endpointState {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	states := make(chan endpointState, len(c.endpoints))
+	for position := range c.endpoints {
+		go func() {
+			state, _ := c.fetchEndpointState(ctx, position) // Without an answer, its index is 0.
+			states <- state
+		}()
+	}
+	var best endpointState
+	for range c.endpoints {
+		state := <-states
+		if state.isCurrent() {
+			return state
+		}
+		if state.index > best.index {
+			best = state
+		}
+	}
+	return best
+}
+
+// fetchEndpointState asks one endpoint for its status. An endpoint that is not
+// ready has no data to offer, so it gets index 0 and an unknown staleness.
+func (c *Client) fetchEndpointState(ctx context.Context, position int) (state endpointState, hasAnswered bool) {
+	ctx, cancel := context.WithTimeout(ctx, c.probeTimeout)
+	defer cancel()
+	var status Status
+	request := newCall(kindQuery, http.MethodGet, "/v1/status", nil)
+	request.receive = receiveJSON(&status)
+	if err := c.sendAttempt(ctx, position, request); err != nil || !status.Ready {
+		return endpointState{position: position}, err == nil
+	}
+	return endpointState{position, status.AppliedIndex, status.StalenessMs}, true
+}
+
+// streamMonitor ends a stream once its endpoint is stale and another is fresher.
+// It asks the endpoint only while the stream itself does not prove it current.
+type streamMonitor struct{ timer *time.Timer }
+
+// startStreamMonitor monitors response, which came from the endpoint at position,
+// until its request ends.
+func (c *Client) startStreamMonitor(position int, response *http.Response) streamMonitor {
+	ctx, timer := response.Request.Context(), time.NewTimer(FreshnessLimit)
+	go func() {
+		for {
+			select {
+			case <-timer.C:
+			case <-ctx.Done():
+				return
+			}
+			if c.checkEndpointFreshness(ctx, position) != nil {
+				response.Body.Close()
+				return
+			}
+			timer.Reset(FreshnessLimit)
+		}
+	}()
+	return streamMonitor{timer}
+}
+
+// observeStaleness schedules the next check for when stalenessMs, which is nil if
+// unknown, will exceed FreshnessLimit.
+func (m streamMonitor) observeStaleness(stalenessMs *int64) {
+	if stalenessMs != nil {
+		m.timer.Reset(FreshnessLimit - time.Duration(*stalenessMs)*time.Millisecond)
+	}
+}

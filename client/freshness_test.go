@@ -1,0 +1,148 @@
+package client_test
+
+import (
+	"log/slog"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/service/servicetest"
+)
+
+// logBuffer collects the lines of a logger.
+type logBuffer struct {
+	mutex sync.Mutex
+	text  strings.Builder
+}
+
+func (b *logBuffer) Write(line []byte) (int, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.text.Write(line)
+}
+
+func (b *logBuffer) countWarnings() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return strings.Count(b.text.String(), "level=WARN")
+}
+
+func newLoggedConfig() (client.Config, *logBuffer) {
+	log := &logBuffer{}
+	return client.Config{Logger: slog.New(slog.NewTextHandler(log, nil))}, log
+}
+
+// startNodeWithValues returns a node that has committed each value to the key "a".
+func startNodeWithValues(t *testing.T, staleness time.Duration, values ...string) (*servicetest.Node, http.HandlerFunc) {
+	node, serve := startNode(t)
+	for _, value := range values {
+		node.CommitOps(blocktest.Put("a", value))
+	}
+	node.SetStaleness(staleness)
+	return node, serve
+}
+
+func TestReadsUseTheFreshestEndpoint(t *testing.T) {
+	_, serveEmpty := startNodeWithValues(t, time.Hour)
+	_, serveOld := startNodeWithValues(t, time.Minute, "old")
+	_, serveUnknown := startNodeWithValues(t, servicetest.UnknownStaleness, "old")
+	_, serveNew := startNodeWithValues(t, 0, "old", "new")
+	tests := []struct {
+		name                 string
+		endpoints            []http.HandlerFunc
+		expectedValue        string
+		expectedWarningCount int
+	}{
+		{"stale value", []http.HandlerFunc{serveOld, serveNew}, "new", 0},
+		{"stale absence", []http.HandlerFunc{serveEmpty, serveOld, serveNew}, "new", 0},
+		{"unknown staleness", []http.HandlerFunc{serveUnknown, serveNew}, "new", 0},
+		{"hung endpoint in between", []http.HandlerFunc{serveOld, blockUntilCanceled, serveNew}, "new", 0},
+		{"all stale", []http.HandlerFunc{serveEmpty, serveOld, serveEmpty}, "old", 1},
+		{"others not ready", []http.HandlerFunc{serveOld, refuseWith(client.NotReady)}, "old", 1},
+		{"only endpoint", []http.HandlerFunc{serveOld}, "old", 1},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			config, log := newLoggedConfig()
+			c := connectClient(t, config, test.endpoints...)
+			for range 3 {
+				if result, err := c.Get(t.Context(), "a"); string(result.Item.Value) != test.expectedValue {
+					t.Fatalf("value = %q, error = %v, expected %q", result.Item.Value, err, test.expectedValue)
+				}
+			}
+			if count := log.countWarnings(); count != test.expectedWarningCount {
+				t.Errorf("warning count = %d, expected %d", count, test.expectedWarningCount)
+			}
+		})
+	}
+}
+
+func TestReadsDoNotProbeEachTimeWhileAllAreStale(t *testing.T) {
+	_, serveOld := startNodeWithValues(t, time.Minute, "old")
+	newNode, serveNew := startNodeWithValues(t, 0, "old", "new")
+	newNode.IsNotReady.Store(true)
+	var probeCount atomic.Int32
+	config, _ := newLoggedConfig()
+	c := connectClient(t, config, serveOld, func(w http.ResponseWriter, r *http.Request) {
+		probeCount.Add(1)
+		serveNew(w, r)
+	})
+	start := time.Now()
+	for range 100 {
+		requireSuccess(c.Get(t.Context(), "a"))
+	}
+	if count, limit := int(probeCount.Load()), 1+int(time.Since(start).Seconds()); count > limit {
+		t.Errorf("probe count = %d, expected at most %d", count, limit)
+	}
+	newNode.IsNotReady.Store(false)
+	newNode.WaitUntil("the client uses the recovered endpoint", func() bool {
+		return string(requireSuccess(c.Get(t.Context(), "a")).Item.Value) == "new"
+	})
+}
+
+func TestReadsSurviveTheLossOfTheFreshestStaleEndpoint(t *testing.T) {
+	_, serveOld := startNodeWithValues(t, time.Minute, "old")
+	_, serveNew := startNodeWithValues(t, time.Minute, "old", "new")
+	config, _ := newLoggedConfig()
+	c := connectClient(t, config, serveOld, serveInOrder(serveNew, refuseWith(client.NotReady)))
+	if result, err := c.Get(t.Context(), "a"); string(result.Item.Value) != "old" {
+		t.Errorf("value = %q, error = %v, expected the old value", result.Item.Value, err)
+	}
+}
+
+func TestWatchLeavesAnEndpointThatBecomesStale(t *testing.T) {
+	oldNode, serveOld := startNodeWithValues(t, 0, "old")
+	_, serveNew := startNodeWithValues(t, 0, "old", "new")
+	config, _ := newLoggedConfig()
+	progressCount := 0
+	for event, err := range connectClient(t, config, serveOld, serveNew).Watch(t.Context(), "a", 0) {
+		if progressCount++; err != nil || progressCount > 30 {
+			t.Fatalf("error = %v after %d progress events, expected the new value", err, progressCount)
+		}
+		if !event.Progress {
+			if value := string(event.Ops[0].Value); value != "new" {
+				t.Errorf("value = %q, expected new", value)
+			}
+			break
+		}
+		oldNode.SetStaleness(time.Minute)
+	}
+}
+
+func TestCurrentEndpointsRefusalOverridesAStaleAnswer(t *testing.T) {
+	_, serveOld := startNodeWithValues(t, time.Minute, "old")
+	_, serveNew := startNodeWithValues(t, 0, "old", "new")
+	config, _ := newLoggedConfig()
+	c := connectClient(t, config, serveOld, serveInOrder(serveNew, refuseWith(client.Compacted), serveNew))
+	for event, err := range c.Watch(t.Context(), "a", 2) {
+		if client.CodeOf(err) != client.Compacted {
+			t.Errorf("event = %+v, error = %v, expected compacted", event, err)
+		}
+		break
+	}
+}
