@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"io/fs"
 	"log/slog"
+	"strconv"
 	"time"
 
 	"github.com/hulvane/epilog/internal/render"
@@ -12,55 +15,78 @@ const maxTemplateSize = 16 << 20
 
 type renderCommand struct {
 	requiredPrefix
-	Output         string        `short:"o" required:"" type:"path" placeholder:"FILE" help:"File to keep current."`
-	Format         *string       `xor:"format" required:"" enum:"nginx-map,haproxy-map" placeholder:"FORMAT" help:"One of ${enum}."`
-	Template       string        `xor:"format" required:"" placeholder:"FILE" help:"Go text/template to render instead of a --format."`
-	Check          string        `placeholder:"COMMAND" help:"Shell command that must accept the new file before it is installed. EPILOG_RENDER_FILE holds its path."`
-	Reload         string        `placeholder:"COMMAND" help:"Shell command to run after the file has changed."`
-	CommandTimeout time.Duration `default:"1m" help:"Time limit of each command."`
-	MinInterval    time.Duration `default:"1s" help:"Least time between two updates."`
-	Once           bool          `help:"Render once and exit."`
-	AllowEmpty     bool          `help:"Render the prefix even if it has no keys."`
+	Output          string        `short:"o" required:"" type:"path" placeholder:"FILE" help:"File to keep current."`
+	Format          *string       `xor:"format" required:"" enum:"nginx-map,nginx-geo,haproxy-map,haproxy-ip-map" placeholder:"FORMAT" help:"One of ${enum}."`
+	Template        string        `xor:"format" required:"" placeholder:"FILE" help:"Go text/template to render instead of a --format."`
+	Mode            fileMode      `placeholder:"OCTAL" help:"Permissions of the file (default: those that it has, or 0600 if it is new)."`
+	NginxBucketSize int           `default:"64" help:"The map_hash_bucket_size of the nginx that loads an nginx-map."`
+	Check           string        `placeholder:"COMMAND" help:"Shell command that must accept the new file before it is installed. EPILOG_RENDER_FILE holds its path."`
+	Reload          string        `placeholder:"COMMAND" help:"Shell command to run after the file has changed."`
+	CommandTimeout  time.Duration `default:"1m" help:"Time limit of each command."`
+	MinInterval     time.Duration `default:"1s" help:"Least time between two updates."`
+	Once            bool          `help:"Render once and exit."`
+	AllowEmpty      bool          `help:"Render the prefix even if it has never had keys."`
 	clientFlags
 }
 
+// fileMode is permission bits, always in octal as for chmod.
+type fileMode struct{ permissions fs.FileMode }
+
+func (m *fileMode) UnmarshalText(text []byte) error {
+	bits, err := strconv.ParseUint(string(text), 8, 9)
+	if err != nil || bits&0o400 == 0 {
+		return fmt.Errorf("%q is not an octal mode that lets the owner read, such as 0640", text)
+	}
+	m.permissions = fs.FileMode(bits)
+	return nil
+}
+
 func (*renderCommand) Help() string {
-	return `Each version of the file holds the prefix at one index, and replaces the last by an atomic rename. If a key or value cannot be written safely, or the check fails, the last good file stays.
+	return `Each version of the file holds the prefix at one index, and replaces the last by an atomic rename. If a key or value cannot be written safely, the check fails, or every endpoint is behind the file, the last good file stays.
 
 Examples:
 
 	epilog render --prefix routes/ --format nginx-map \
 	    --output /etc/nginx/routes.map --reload 'nginx -s reload'
+	epilog render --prefix block/ --format haproxy-ip-map --allow-empty \
+	    --output /etc/haproxy/block.map --reload 'systemctl reload haproxy'
 	epilog render --prefix pools/ --template pools.tmpl --output pools.cfg \
 	    --check 'haproxy -c -f haproxy.cfg -f "$EPILOG_RENDER_FILE"' --once`
 }
 
 func (c *renderCommand) Run(ctx context.Context, streams *console) error {
-	// Without a lower bound, a failure that repeats at once would spin.
-	const shortestInterval = 10 * time.Millisecond
 	format, err := c.chooseFormatter(ctx, streams)
 	if err != nil {
 		return newExitError(exitUsage, "%w", err)
 	}
-	connection, err := c.connect(streams)
+	logger := newLogger(streams.stderr, slog.LevelInfo, c.JSON)
+	connection, err := c.connectWithLogger(streams, logger)
 	if err != nil {
 		return err
 	}
 	renderer := &render.Renderer{
-		Client: connection, Prefix: string(c.Prefix), Format: format, AllowEmpty: c.AllowEmpty, MinInterval: max(c.MinInterval, shortestInterval),
-		File:   render.File{Path: c.Output, CheckCommand: c.Check, ReloadCommand: c.Reload, CommandTimeout: c.CommandTimeout},
-		Logger: newLogger(streams.stderr, slog.LevelInfo, c.JSON),
+		Client: connection, Prefix: string(c.Prefix), Format: format, Logger: logger,
+		AllowEmpty: c.AllowEmpty, MinInterval: c.MinInterval, IsTokenRotated: c.TokenFile != "",
+		File: render.File{
+			Path: c.Output, Mode: c.Mode.permissions,
+			CheckCommand: c.Check, ReloadCommand: c.Reload, CommandTimeout: c.CommandTimeout,
+		},
 	}
-	if !c.Once {
-		return renderer.Run(ctx)
+	if c.Once {
+		return renderer.RenderOnce(ctx)
 	}
-	_, err = renderer.RenderOnce(ctx)
-	return err
+	return renderer.Run(ctx)
 }
 
 func (c *renderCommand) chooseFormatter(ctx context.Context, streams *console) (render.Formatter, error) {
+	if c.NginxBucketSize <= 0 {
+		return nil, fmt.Errorf("--nginx-bucket-size is %d, expected a positive number", c.NginxBucketSize)
+	}
 	if c.Format != nil {
-		return map[string]render.Formatter{"nginx-map": render.FormatNginxMap, "haproxy-map": render.FormatHAProxyMap}[*c.Format], nil
+		return map[string]render.Formatter{
+			"nginx-map": render.NewNginxMapFormatter(c.NginxBucketSize), "nginx-geo": render.FormatNginxGeo,
+			"haproxy-map": render.FormatHAProxyMap, "haproxy-ip-map": render.FormatHAProxyIPMap,
+		}[*c.Format], nil
 	}
 	text, err := streams.readText(ctx, c.Template, maxTemplateSize)
 	if err != nil {

@@ -1,105 +1,156 @@
 package render
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"syscall"
 	"time"
-
-	"github.com/google/renameio/v2"
-
-	"github.com/hulvane/epilog/internal/fsutil"
 )
 
-// FileVariable is the environment variable that gives a check command the path
-// of the candidate file, and a reload command the path of the installed file.
-const FileVariable = "EPILOG_RENDER_FILE"
+// errFileIsNewer reports that another process has rendered a later index.
+var errFileIsNewer = errors.New("the file is newer")
 
 // File is an output file and the shell commands that validate and activate it.
 type File struct {
+	// Path may be a symbolic link, whose target is then replaced.
 	Path string
+	// Mode, unless it is 0, overrides the permissions of the existing file, and
+	// newFileMode if there is none.
+	Mode fs.FileMode
 	// CheckCommand and ReloadCommand are optional.
 	CheckCommand, ReloadCommand string
 	// CommandTimeout bounds each command, so that one that hangs cannot stop updates.
 	CommandTimeout time.Duration
 }
 
-// Install checks content, renames it over the file and reloads. It does nothing
-// if the file already holds content and its reload succeeded.
-func (f *File) Install(ctx context.Context, content []byte) (changed bool, err error) {
-	existing, err := os.ReadFile(f.Path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
+// installResult describes an installation, also one that failed at the reload.
+type installResult struct {
+	isChanged bool
+	warnings  []string
+}
+
+// install formats snapshot, checks the result, renames it over the file and
+// reloads. If the file already has that content and its reload succeeded, it only
+// records the index. It fails with errFileIsNewer if a later index is recorded,
+// unless that is supersededIndex.
+func (f *File) install(
+	ctx context.Context, format Formatter, snapshot *Snapshot, supersededIndex uint64,
+) (result installResult, err error) {
+	path, err := resolveLinks(f.Path)
+	if err != nil {
+		return result, err
 	}
-	if changed = err != nil || !bytes.Equal(existing, content); changed {
-		if err := f.replaceContent(ctx, content); err != nil {
-			return false, err
+	candidate, err := writeCandidate(path, format, snapshot)
+	if err != nil {
+		return result, err
+	}
+	defer candidate.close()
+	result.warnings = candidate.warnings
+	if err := f.prepareCandidate(ctx, candidate); err != nil {
+		return result, fmt.Errorf("%s is unchanged: %w", f.Path, err)
+	}
+	if err := f.commitCandidate(candidate, snapshot, supersededIndex); err != nil {
+		return result, err
+	}
+	result.isChanged = candidate.isChanged
+	return result, f.reloadIfPending(ctx, path)
+}
+
+// prepareCandidate sets the metadata of the file that will be in use, and checks
+// the content if it is new.
+func (f *File) prepareCandidate(ctx context.Context, candidate *candidate) error {
+	if !candidate.isChanged {
+		return f.applyMode(candidate.existing)
+	}
+	if candidate.existing != nil {
+		if err := copyMetadata(candidate.File, candidate.existing); err != nil {
+			return err
 		}
 	}
-	if _, err := os.Stat(f.buildMarkerPath()); errors.Is(err, fs.ErrNotExist) {
-		return changed, nil
+	if err := f.applyMode(candidate.File); err != nil {
+		return err
 	}
-	if err := f.runCommand(ctx, f.ReloadCommand, f.Path); err != nil {
-		return changed, fmt.Errorf("%s is current, but the reload command failed: %w", f.Path, err)
+	if err := runCommand(ctx, f.CheckCommand, candidate.Name(), f.CommandTimeout); err != nil {
+		return fmt.Errorf("the check command failed: %w", err)
 	}
-	return changed, os.Remove(f.buildMarkerPath())
+	return candidate.Sync()
 }
 
-// buildMarkerPath names a file that exists from before the rename until the
-// reload succeeds, so that a restart repeats a failed or interrupted reload.
-func (f *File) buildMarkerPath() string {
-	return filepath.Join(filepath.Dir(f.Path), "."+filepath.Base(f.Path)+".reload-pending")
+func (f *File) applyMode(file *os.File) error {
+	if f.Mode == 0 {
+		return nil
+	}
+	return file.Chmod(f.Mode)
 }
 
-func (f *File) replaceContent(ctx context.Context, content []byte) error {
-	directory := filepath.Dir(f.Path)
-	candidate, err := renameio.NewPendingFile(f.Path,
-		renameio.WithTempDir(directory), renameio.WithPermissions(0o644), renameio.WithExistingPermissions())
+// commitCandidate records the index of snapshot and renames candidate, under a lock
+// on the directory that orders it with other processes that render the same file.
+func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, supersededIndex uint64) error {
+	directory, err := os.Open(filepath.Dir(candidate.path))
 	if err != nil {
 		return err
 	}
-	defer func() { _ = candidate.Cleanup() }()
-	if _, err := candidate.Write(content); err != nil {
+	defer directory.Close()
+	// Some network file systems cannot lock a directory. One process needs no lock.
+	_ = syscall.Flock(int(directory.Fd()), syscall.LOCK_EX)
+	defer func() { _ = syscall.Flock(int(directory.Fd()), syscall.LOCK_UN) }()
+
+	state, err := readFileState(candidate.path)
+	if err != nil {
 		return err
 	}
-	if err := f.runCommand(ctx, f.CheckCommand, candidate.Name()); err != nil {
-		return fmt.Errorf("%s is unchanged, because the check command failed: %w", f.Path, err)
+	if candidate.existing != nil && state.Index > snapshot.Index && state.Index != supersededIndex {
+		return fmt.Errorf("%s is at index %d, above index %d: %w", f.Path, state.Index, snapshot.Index, errFileIsNewer)
+	}
+	if !candidate.isChanged && !candidate.isExistingInstalled() {
+		return fmt.Errorf("another process has replaced %s meanwhile", f.Path)
+	}
+	if err := writeFileState(candidate.path, fileState{[]byte(snapshot.Prefix), snapshot.Index}); err != nil {
+		return err
+	}
+	if !candidate.isChanged {
+		return nil
 	}
 	if f.ReloadCommand != "" {
-		if err := os.WriteFile(f.buildMarkerPath(), nil, 0o600); err != nil {
+		if err := os.WriteFile(buildSiblingPath(candidate.path, reloadMarkerSuffix), nil, 0o600); err != nil {
 			return err
 		}
 	}
 	if err := candidate.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	return fsutil.SyncDirectory(directory)
+	return directory.Sync()
 }
 
-func (f *File) runCommand(ctx context.Context, script, path string) error {
-	if script == "" {
+// reloadIfPending runs the reload command if the file at resolvedPath awaits it.
+func (f *File) reloadIfPending(ctx context.Context, resolvedPath string) error {
+	markerPath := buildSiblingPath(resolvedPath, reloadMarkerSuffix)
+	if _, err := os.Stat(markerPath); f.ReloadCommand == "" || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, f.CommandTimeout)
-	defer cancel()
-	command := exec.CommandContext(ctx, "/bin/sh", "-c", script)
-	command.Env = append(os.Environ(), FileVariable+"="+path)
-	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	// A reload may start a daemon that inherits the output pipe and never closes it.
-	command.WaitDelay = time.Second
-	output, err := command.CombinedOutput()
-	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
-		return nil
+	if err := runCommand(ctx, f.ReloadCommand, f.Path, f.CommandTimeout); err != nil {
+		return fmt.Errorf("%s is current, but the reload command failed: %w", f.Path, err)
 	}
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-		return fmt.Errorf("%q exceeded the timeout of %s", script, f.CommandTimeout)
+	return os.RemoveAll(markerPath) // Another process may have removed it.
+}
+
+// readState returns the recorded state of the file, and whether it has content. A
+// file that is missing has no state.
+func (f *File) readState() (state fileState, hasContent bool, err error) {
+	path, err := resolveLinks(f.Path)
+	if err != nil {
+		return fileState{}, false, err
 	}
-	return fmt.Errorf("%q: %w: %.2000s", script, err, bytes.TrimSpace(output))
+	status, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fileState{}, false, nil
+	} else if err != nil {
+		return fileState{}, false, err
+	}
+	state, err = readFileState(path)
+	return state, status.Size() > 0, err
 }

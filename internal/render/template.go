@@ -59,19 +59,23 @@ func ParseTemplate(name, text string) (Formatter, error) {
 	if err != nil {
 		return nil, err
 	}
-	return func(snapshot *Snapshot) ([]byte, error) {
-		data := templateData{Prefix: snapshot.Prefix, Index: snapshot.Index, Items: make([]templateItem, len(snapshot.Items))}
+	return func(output *Output, snapshot *Snapshot) error {
+		data := templateData{Prefix: snapshot.Prefix, Index: snapshot.Index}
+		data.Items = make([]templateItem, len(snapshot.Items))
 		for i, item := range snapshot.Items {
-			data.Items[i] = templateItem{storedText(item.Key), storedText(snapshot.Prefix + item.Key), storedText(item.Value)}
+			fullKey := snapshot.Prefix + item.Key
+			data.Items[i] = templateItem{storedText(item.Key), storedText(fullKey), storedText(item.Value)}
 		}
-		var output bytes.Buffer
-		if err := parsed.Execute(&output, data); err != nil {
-			return nil, err
+		var content bytes.Buffer
+		if err := parsed.Execute(&content, data); err != nil {
+			return err
 		}
-		if parts := bytes.SplitN(output.Bytes(), []byte(unescapedMarker), 3); len(parts) > 1 {
-			return nil, fmt.Errorf("template %s prints %.500s unescaped; pipe it through nginx, haproxy, json or raw", name, parts[1])
+		if parts := bytes.SplitN(content.Bytes(), []byte(unescapedMarker), 3); len(parts) > 1 {
+			return fmt.Errorf("template %s prints %.500s unescaped; pipe it through nginx, haproxy, json or raw",
+				name, parts[1])
 		}
-		return output.Bytes(), nil
+		_, err := content.WriteTo(output)
+		return err
 	}, nil
 }
 
@@ -80,12 +84,6 @@ func unwrapText(value any) string {
 		return string(text)
 	}
 	return fmt.Sprint(value)
-}
-
-// quoteHAProxy returns one argument of an HAProxy configuration line. Nothing
-// is interpreted between single quotes.
-func quoteHAProxy(text string) (string, error) {
-	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'", checkPrintable(text)
 }
 
 func encodeJSON(value any) (string, error) {
@@ -121,7 +119,8 @@ func wrapStrings(value any) (_ any, err error) {
 			if !wordPattern.MatchString(name) {
 				return nil, fmt.Errorf("JSON member name %.200q is not a plain word", name)
 			}
-			if value[name], err = wrapStrings(member); err != nil {
+			value[name], err = wrapStrings(member)
+			if err != nil {
 				break
 			}
 		}

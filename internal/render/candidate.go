@@ -1,0 +1,92 @@
+package render
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	// newFileMode is private, because a rule set can hold secrets.
+	newFileMode = 0o600
+	// outputBufferSize makes system calls rare and still fits a core's cache.
+	outputBufferSize = 256 << 10
+)
+
+// candidate is the next version of the file at path.
+type candidate struct {
+	*renameio.PendingFile
+	path string
+	// existing is the current version, or nil.
+	existing *os.File
+	// isChanged is set once the content written differs from that of existing.
+	isChanged        bool
+	comparisonBuffer []byte
+	warnings         []string
+}
+
+// writeCandidate formats snapshot into a private temporary file beside path. It
+// holds neither that content nor the existing one in memory.
+func writeCandidate(path string, format Formatter, snapshot *Snapshot) (*candidate, error) {
+	if status, err := os.Stat(path); err == nil && !status.Mode().IsRegular() {
+		return nil, fmt.Errorf("%s is not a regular file", path)
+	}
+	existing, err := os.Open(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	c := &candidate{path: path, existing: existing, isChanged: existing == nil}
+	c.PendingFile, err = renameio.NewPendingFile(path,
+		renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(newFileMode))
+	if err != nil {
+		existing.Close()
+		return nil, err
+	}
+	output := &Output{Writer: bufio.NewWriterSize(writerFunc(c.writeAndCompare), outputBufferSize)}
+	if err := errors.Join(format(output, snapshot), output.Flush()); err != nil {
+		c.close()
+		return nil, err
+	}
+	if !c.isChanged {
+		_, err := existing.Read(make([]byte, 1))
+		c.isChanged = !errors.Is(err, io.EOF)
+	}
+	c.warnings = output.Warnings
+	return c, nil
+}
+
+func (c *candidate) writeAndCompare(data []byte) (int, error) {
+	if !c.isChanged {
+		if len(c.comparisonBuffer) < len(data) {
+			c.comparisonBuffer = make([]byte, len(data))
+		}
+		size, _ := io.ReadFull(c.existing, c.comparisonBuffer[:len(data)]) // What cannot be read differs.
+		c.isChanged = !bytes.Equal(c.comparisonBuffer[:size], data)
+	}
+	return c.Write(data)
+}
+
+// isExistingInstalled reports whether path still names the version that was compared.
+func (c *candidate) isExistingInstalled() bool {
+	compared, comparedErr := c.existing.Stat()
+	installed, installedErr := os.Stat(c.path)
+	return comparedErr == nil && installedErr == nil && os.SameFile(compared, installed)
+}
+
+// close removes the temporary file, unless it was renamed.
+func (c *candidate) close() {
+	_ = c.Cleanup()
+	c.existing.Close()
+}
+
+// writerFunc adapts a function to io.Writer.
+type writerFunc func([]byte) (int, error)
+
+func (write writerFunc) Write(data []byte) (int, error) { return write(data) }

@@ -1,0 +1,14 @@
+// Package render keeps a configuration file equal to the keys under a prefix.
+//
+// A Renderer scans the prefix once into a mirror, and then applies watch events to
+// it. After each change a Formatter writes a Snapshot of the mirror to a candidate
+// file, which File checks, renames over the output and activates.
+//
+// Invariants:
+//   - Each version of the file holds the whole prefix at one index.
+//   - The program that loads the file answers as Epilog's own lookup does. If a
+//     format cannot represent an item, the last good file stays.
+//   - The file never returns to an older index, even across processes: a state file
+//     beside it records the index before each rename.
+//   - Replacing the file changes its content and nothing else.
+package render

@@ -1,0 +1,111 @@
+package render
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+// maxHAProxyLineSize is below the buffer into which HAProxy reads a line,
+// tune.bufsize, 16384 bytes by default. It would parse the remainder of a longer
+// line as another entry.
+const maxHAProxyLineSize = 16000
+
+// FormatHAProxyMap writes an HAProxy map file with the longest keys first, because
+// map_end, map_sub, map_dir and map_dom return the first match. If every key is a
+// network, the file is that of FormatHAProxyIPMap.
+func FormatHAProxyMap(output *Output, snapshot *Snapshot) error {
+	hasText := slices.ContainsFunc(snapshot.Items, func(item Item) bool {
+		_, isNetwork := parseNetworkKey(item.Key)
+		return !isNetwork
+	})
+	if !hasText {
+		return FormatHAProxyIPMap(output, snapshot)
+	}
+	output.writeStrings(fileHeader)
+	for _, position := range orderByDescendingKeyLength(snapshot.Items) {
+		item := snapshot.Items[position]
+		if err := writeHAProxyLine(output, item); err != nil {
+			return snapshot.wrapItemError(item, err)
+		}
+	}
+	return nil
+}
+
+// orderByDescendingKeyLength returns the positions of items, by a stable counting sort.
+func orderByDescendingKeyLength(items []Item) []int32 {
+	var maxLength int
+	for _, item := range items {
+		maxLength = max(maxLength, len(item.Key))
+	}
+	offsetsByLength := make([]int32, maxLength+1)
+	for _, item := range items {
+		offsetsByLength[len(item.Key)]++
+	}
+	var offset int32
+	for length, count := range slices.Backward(offsetsByLength) {
+		offsetsByLength[length] = offset
+		offset += count
+	}
+	positions := make([]int32, len(items))
+	for position, item := range items {
+		positions[offsetsByLength[len(item.Key)]] = int32(position)
+		offsetsByLength[len(item.Key)]++
+	}
+	return positions
+}
+
+// FormatHAProxyIPMap writes an HAProxy map file for map_ip.
+//
+// HAProxy looks up an IPv4 address among the IPv6 networks too, in its mapped form,
+// so that ::/8 in a list of bogons would block every IPv4 client. A network that
+// contains the mapped range is therefore written as its parts outside that range.
+func FormatHAProxyIPMap(output *Output, snapshot *Snapshot) error {
+	output.writeStrings(fileHeader)
+	enclosingItemsByBits := map[int]Item{}
+	for network, item := range listNetworks(output, snapshot) {
+		if network.Contains(ipv4MappedRange.Addr()) {
+			enclosingItemsByBits[network.Bits()] = item
+		} else if err := writeHAProxyLine(output, item); err != nil {
+			return snapshot.wrapItemError(item, err)
+		}
+	}
+	var innermost Item
+	for bits := 1; bits <= ipv4MappedRange.Bits(); bits++ {
+		if item, found := enclosingItemsByBits[bits-1]; found {
+			innermost = item
+		}
+		part := findSiblingNetwork(netip.PrefixFrom(ipv4MappedRange.Addr(), bits).Masked()).String()
+		if innermost.Key == "" || snapshot.hasKey(part) {
+			continue
+		}
+		if err := writeHAProxyLine(output, Item{part, innermost.Value}); err != nil {
+			return snapshot.wrapItemError(innermost, err)
+		}
+	}
+	return nil
+}
+
+// writeHAProxyLine writes one entry of a map file. That syntax has no escapes.
+func writeHAProxyLine(output *Output, item Item) error {
+	switch size := len(item.Key) + len(item.Value); {
+	case item.Key == "" || item.Key[0] == '#' || strings.IndexByte(item.Key, ' ') >= 0:
+		return fmt.Errorf("map key %q is empty, starts with # or contains a space", item.Key)
+	case strings.HasPrefix(item.Value, " ") || strings.HasSuffix(item.Value, " "):
+		return fmt.Errorf("value %.200q starts or ends with a space, which HAProxy removes", item.Value)
+	case size > maxHAProxyLineSize:
+		return fmt.Errorf("key and value have %d bytes, over the limit of %d", size, maxHAProxyLineSize)
+	}
+	if err := checkPrintable(item.Key); err != nil {
+		return err
+	}
+	output.writeStrings(item.Key, " ", item.Value, "\n")
+	return checkPrintable(item.Value)
+}
+
+// quoteHAProxy returns one argument of an HAProxy configuration line. Nothing
+// is interpreted between single quotes.
+func quoteHAProxy(text string) (string, error) {
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'", checkPrintable(text)
+}

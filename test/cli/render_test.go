@@ -1,0 +1,97 @@
+package cli_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/testutil"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+// buildRenderCommand returns a command that renders the prefix r/ to the file r.map.
+func buildRenderCommand(arguments ...string) []string {
+	return append([]string{"render", "--prefix", "r/", "--format", "haproxy-map", "--output", "r.map"}, arguments...)
+}
+
+// waitForRenderedLines waits until r.map holds expected after its header.
+func waitForRenderedLines(t *testing.T, cluster *testcluster.Cluster, expected string) {
+	t.Helper()
+	testcluster.WaitUntil(t, "r.map holds "+expected, func() bool {
+		_, lines, hasHeader := strings.Cut(cluster.ReadFile("r.map"), "\n")
+		return hasHeader && lines == expected
+	})
+}
+
+func TestRenderRemovesTheLastKeyWhenItExpires(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	cluster.RequireSuccess("put", "r/192.0.2.1", "attack")
+	cluster.StartCommand("", buildRenderCommand()...)
+	waitForRenderedLines(t, cluster, "192.0.2.1 attack\n")
+	cluster.RequireSuccess("put", "r/192.0.2.1", "attack", "--ttl", "100ms")
+	waitForRenderedLines(t, cluster, "")
+}
+
+func TestRenderFailsOverAndNeverGoesBack(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1)
+	voter, replica := cluster.Nodes[0], cluster.Nodes[1]
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "r/a", "old"))
+	renderer := cluster.StartCommand("", buildRenderCommand("--endpoints", replica.HTTP+","+voter.HTTP)...)
+	waitForRenderedLines(t, cluster, "a old\n")
+	isolateUntilStale(t, cluster, replica)
+	cluster.RequireSuccess("put", "r/a", "new")
+	waitForRenderedLines(t, cluster, "a new\n")
+	requireEqual(t, "a logged failover", strings.Contains(renderer.Terminate().Stderr, "failing over"), true)
+
+	cluster.RequireExit(7, "may be newer than every endpoint",
+		buildRenderCommand("--once", "--endpoints", replica.HTTP, "--retry-timeout", "0")...)
+	requireEqual(t, "the file is still new", strings.HasSuffix(cluster.ReadFile("r.map"), "a new\n"), true)
+}
+
+func TestRenderReadsARotatedTokenFile(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	createToken := func(name string) string {
+		token, err := cluster.NewClient().CreateToken(t.Context(), client.Token{Name: name, ReadPrefixes: []string{"r/"}})
+		testutil.RequireNoError(t, err)
+		return token.Secret
+	}
+	cluster.RequireSuccess("put", "r/a", "1")
+	cluster.StartCommand("", buildRenderCommand("--token-file", cluster.WriteFile("token", createToken("first")))...)
+	waitForRenderedLines(t, cluster, "a 1\n")
+	_, err := cluster.NewClient().RevokeToken(t.Context(), "first")
+	testutil.RequireNoError(t, err)
+	cluster.RequireSuccess("put", "r/a", "2")
+	cluster.RequireExit(5, "", buildRenderCommand("--token-file", "token")...)
+	cluster.WriteFile("token", createToken("second"))
+	waitForRenderedLines(t, cluster, "a 2\n")
+}
+
+func TestRenderKeepsALinkAndADaemon(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	link := filepath.Join(cluster.WorkingDirectory, "r.map")
+	testutil.RequireNoError(t, os.Symlink("target.map", link))
+	requireTargetMode := func(expected os.FileMode) {
+		t.Helper()
+		status, err := os.Lstat(filepath.Join(cluster.WorkingDirectory, "target.map"))
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "mode", status.Mode(), expected)
+	}
+	cluster.RequireSuccess("put", "r/a", "1")
+	// The daemon logs more than a pipe holds once render has exited. It ends with the test's directory.
+	const daemon = `(while [ -e r.map ] && [ ! -e exited ]; do sleep 0.1; done
+		head -c 1000000 /dev/zero && echo yes >survived) &`
+	cluster.RequireSuccess(buildRenderCommand("--once", "--reload", daemon)...)
+	cluster.WriteFile("exited", "")
+	testcluster.WaitUntil(t, "the daemon has logged", func() bool { return cluster.ReadFile("survived") != "" })
+	requireTargetMode(0o600)
+
+	cluster.RequireExit(2, "octal", buildRenderCommand("--once", "--mode", "rw")...)
+	cluster.RequireSuccess(buildRenderCommand("--once", "--mode", "640")...)
+	requireTargetMode(0o640)
+}
