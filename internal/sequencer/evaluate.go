@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -22,8 +21,11 @@ type Evaluation struct {
 	sequenced writeset.Stack
 	// budget is unlimited. Cancelling it ends Run early.
 	budget *kv.Budget
+	// undoID is that of the job, or empty for an inline evaluation.
+	undoID string
 	// stagedOps is what the job had staged by then. Run sets startsWithStagedOps.
 	stagedOps           []kv.Op
+	isElseStaged        bool
 	startsWithStagedOps bool
 	decision
 }
@@ -35,12 +37,12 @@ type decision struct {
 	conditionFailed bool
 	// ops is empty if the request modifies nothing. writes is its net effect.
 	ops []kv.Op
-	// requestOpCount counts the leading ops that come from the request. The rest are
-	// derived from the state.
-	requestOpCount int
-	size           int
-	writes         []*writeset.Set
-	expiries       Expiries
+	// unlockedOpCount counts the leading ops that a job stages without its lock, because
+	// they outlast most conflicts: those of the request, and its own undo records.
+	unlockedOpCount int
+	size            int
+	writes          []*writeset.Set
+	expiries        Expiries
 }
 
 func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
@@ -69,13 +71,8 @@ func (e *Evaluation) Run(state State) {
 	if e.refusal == nil {
 		e.decide(&e.sequenced)
 	}
-	e.startsWithStagedOps = slices.EqualFunc(e.stagedOps, e.ops[:min(len(e.ops), len(e.stagedOps))], areOpsEqual)
+	e.startsWithStagedOps = e.reuseStagedOps(&e.sequenced)
 	e.sequenced, e.stagedOps = writeset.Stack{}, nil
-}
-
-func areOpsEqual(a, b kv.Op) bool {
-	return a.Kind == b.Kind && a.Space == b.Space && a.ExpiresAt == b.ExpiresAt &&
-		bytes.Equal(a.Key, b.Key) && bytes.Equal(a.End, b.End) && bytes.Equal(a.Value, b.Value)
 }
 
 // decide evaluates an authorized request.
@@ -95,8 +92,13 @@ func (e *Evaluation) decide(state kv.Reader) {
 	if versionOps, e.refusal = e.enforceRules(state, rules, chosen.writes); e.refusal != nil {
 		return
 	}
-	e.ops, e.requestOpCount, e.writes = chosen.ops, len(chosen.ops), []*writeset.Set{chosen.writes}
+	e.ops, e.unlockedOpCount, e.writes = chosen.ops, len(chosen.ops), []*writeset.Set{chosen.writes}
 	if len(versionOps) > 0 {
+		if e.undoID != "" {
+			var undoOpCount int
+			versionOps, undoOpCount = versions.MoveUndoOpsFirst(versionOps, e.undoID)
+			e.unlockedOpCount += undoOpCount
+		}
 		e.ops, e.writes = slices.Concat(e.ops, versionOps), append(e.writes, writeset.New(versionOps))
 	}
 	e.size = measureOps(e.ops)
@@ -107,7 +109,9 @@ func (e *Evaluation) decide(state kv.Reader) {
 }
 
 // enforceRules checks writes and returns the operations that record its versions.
-func (e *Evaluation) enforceRules(state kv.Reader, rules policy.Rules, writes *writeset.Set) (versionOps []kv.Op, err error) {
+func (e *Evaluation) enforceRules(
+	state kv.Reader, rules policy.Rules, writes *writeset.Set,
+) (versionOps []kv.Op, err error) {
 	request := e.submission.Request
 	for _, rule := range rules {
 		if !request.Override {
@@ -118,7 +122,10 @@ func (e *Evaluation) enforceRules(state kv.Reader, rules policy.Rules, writes *w
 		if !rule.IsVersioned {
 			continue
 		}
-		version := versions.Version{Time: time.Unix(0, e.blockTime).UTC(), Author: e.writer.Name, Message: request.Message, Override: request.Override}
+		version := versions.Version{
+			Time: time.Unix(0, e.blockTime).UTC(), Author: e.writer.Name, Message: request.Message,
+			Override: request.Override, UndoID: e.undoID,
+		}
 		if publication := request.Publication; publication != nil {
 			version.Tag, version.RestoredIndex = publication.Tag, publication.RestoredIndex
 		}

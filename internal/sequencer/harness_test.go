@@ -153,6 +153,12 @@ func (h *harness) writeOps(ops ...kv.Op) txn.Result {
 	return h.expectCode(txn.Request{Ops: ops}, "")
 }
 
+func (h *harness) findTransaction(index uint64) blocktest.AppliedTransaction {
+	return h.transactions[slices.IndexFunc(h.transactions, func(transaction blocktest.AppliedTransaction) bool {
+		return transaction.Index == index
+	})]
+}
+
 func (h *harness) listItems(prefix string) []kv.Item {
 	return slices.Collect(h.state.Scan(kv.User, kv.PrefixRange([]byte(prefix))))
 }

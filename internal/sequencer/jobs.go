@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const (
 	maxDecisionsSize = kv.MaxTransactionSize * 4
 	// maxEvaluationCount bounds the cores and the memory that jobs without a lock use.
 	maxEvaluationCount = 4
+	// maxLockedStagingSize is staged in about a tenth of a second.
+	maxLockedStagingSize = 256 << 10
 	// minRecheckInterval is the least time between two evaluations of a job without a lock.
 	minRecheckInterval = 50 * time.Millisecond
 	// maxRetryWait bounds how long a job outlives its last client. It covers a reconnection.
@@ -37,22 +40,24 @@ var (
 // job is a request that is too large or too expensive to sequence at once.
 //
 //  1. It is evaluated in the background, so a refused request is never staged.
-//  2. The request's own operations are staged between other writes. They do not depend
-//     on the state, so this longest step needs no lock and survives conflicts.
+//  2. Its operations and undo records are staged between other writes, without a lock.
 //  3. It locks the keys that it read, and is evaluated again if one has changed.
-//  4. The operations derived from the state are staged, and it commits.
+//  4. The difference from what is staged follows, with the version record, and it commits.
 //
-// A small request has nothing to stage without the lock, so it takes the lock first. The
-// writes behind it then wait instead of repeating the same expensive reads.
+// A small request takes the lock before step 1, so the writes behind it wait instead of
+// repeating the same expensive reads. It releases the lock for a long step 2.
 type job struct {
 	// submissions is the request, then its retries.
 	submissions []*Submission
 	// requestKey is empty if the request has no ID.
 	requestKey string
+	// undoID names the job's undo records. It is unique among the jobs that commit.
+	undoID string
 	// lastAwaitedTime is when a client was last seen waiting.
 	startTime, lastAwaitedTime time.Duration
 
-	phase jobPhase
+	phase            jobPhase
+	hasBeenEvaluated bool
 	// evaluation is the latest one, issued at evaluationTime. hasConflict is set once a
 	// key of its reads has changed.
 	evaluation     *Evaluation
@@ -80,6 +85,8 @@ const (
 type jobQueue struct {
 	// list is oldest first.
 	list []*job
+	// addedCount counts all jobs of the term.
+	addedCount uint64
 	// evaluationCount counts the evaluations that are running, also of dropped jobs.
 	evaluationCount int
 	// hasReleasedLock is set if a job may proceed that advanceJobs has already visited.
@@ -109,7 +116,14 @@ func (c *Core) addJob(evaluation Evaluation) {
 		return
 	}
 	added := &job{submissions: []*Submission{submission}, startTime: c.now, lastAwaitedTime: c.now}
+	c.jobs.addedCount++
+	added.undoID = fmt.Sprintf("%d.%d.%d", c.head.History, c.head.Sequence+1, c.jobs.addedCount)
 	if id := submission.Request.ID; id != "" {
+		// A retry can complete this job after its first client has gone.
+		if !submission.claim() {
+			c.reply(submission, txn.Result{}, errCancelled)
+			return
+		}
 		added.requestKey = block.BuildRequestKey(evaluation.writer.Name, id)
 	}
 	evaluation.decision = decision{}
@@ -182,7 +196,8 @@ func (c *Core) startEvaluation(j *job) {
 		return
 	}
 	evaluation.sequenced, evaluation.budget = c.state.CloneLayers(), kv.NewBudget(math.MaxInt64)
-	evaluation.stagedOps = j.getStagedOps()
+	evaluation.undoID, evaluation.stagedOps = j.undoID, j.getStagedOps()
+	evaluation.isElseStaged = j.evaluation.conditionFailed
 	j.phase, j.evaluation, j.evaluationTime = phaseEvaluating, &evaluation, c.now
 	j.reads, j.hasConflict = evaluation.listReads(), false
 	c.jobs.evaluationCount++
@@ -197,7 +212,10 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 		return
 	}
 	j := c.jobs.list[index]
-	j.phase = phaseEvaluated
+	if j.lock == lockHeld && !j.hasBeenEvaluated && evaluation.size > maxLockedStagingSize {
+		c.releaseLock(j)
+	}
+	j.phase, j.hasBeenEvaluated = phaseEvaluated, true
 	if !evaluation.startsWithStagedOps {
 		c.abortStaging(j)
 	}
@@ -217,8 +235,13 @@ func (q *jobQueue) measureDecisions() (size int) {
 
 // finishJob sequences the decision of j.
 func (c *Core) finishJob(j *job) {
-	if j.evaluation.refusal != nil {
+	isWithdrawn := j.requestKey == "" && !j.submissions[0].claim()
+	if isWithdrawn || j.evaluation.refusal != nil {
 		c.abortStaging(j)
+	}
+	if isWithdrawn {
+		c.dropJob(j, errCancelled)
+		return
 	}
 	c.removeJob(j)
 	c.commitDecision(j.evaluation, j.staging.reference, j.submissions...)

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -18,7 +19,8 @@ import (
 const largeValueSize = 100 << 10
 
 // startLockedJob returns a transaction on the versioned prefix app/ that has just begun
-// to block writes to it. It stages previous values for about three more seconds.
+// to block writes to it. It edits an applied version, so it stages the previous values
+// under its lock, for about three more seconds.
 func startLockedJob(h *harness) *Submission {
 	h.writeOps(append(buildPuts("app/", 60, largeValueSize), versions.BuildMarkOp([]byte("app/")))...)
 	large := h.submitRequest(txn.Request{Ops: buildPuts("app/", 60, 1)})
@@ -35,20 +37,57 @@ func startLockedJob(h *harness) *Submission {
 }
 
 func TestLargeTransactionIsStagedOnceWhileItsPrefixIsWritten(t *testing.T) {
-	const keyCount, maxWait = 50, 100 * time.Millisecond
-	h := newHarness(t)
-	h.writeOps(versions.BuildMarkOp([]byte("app/")))
-	large := h.submitRequest(txn.Request{Ops: buildPuts("app/", keyCount, largeValueSize)})
-	for !h.hasReply(large) {
-		startTime := h.now
-		h.writeOps(blocktest.Put("app/small", "1"))
-		if wait := h.now - startTime; wait > maxWait {
-			t.Fatalf("a write to the same prefix waited %v, expected at most %v", wait, maxWait)
-		}
-		h.runFor(10 * time.Millisecond)
+	const keyCount, valueSize, maxWait = 1000, 4000, 300 * time.Millisecond
+	prefix := []byte("app/")
+	stored, replacement := buildPuts("app/", keyCount, valueSize), buildPuts("app/", keyCount, valueSize-1)
+	deletePrefix := kv.DeletePrefix(kv.User, prefix)
+	publication := txn.Request{
+		Publication: &txn.Publication{Prefix: prefix, IsComplete: true},
+		Ops:         slices.Concat([]kv.Op{deletePrefix}, replacement, []kv.Op{versions.BuildMarkOp(prefix)}),
 	}
-	if logSize, _ := h.measureLog(); h.replies[large].Err != nil || logSize > keyCount*largeValueSize*11/10 {
-		t.Errorf("reply = %+v with %d bytes of log, expected one copy of the values", h.replies[large], logSize)
+	for _, test := range []struct {
+		name    string
+		request txn.Request
+		// copyCount is how often the log must hold keyCount values, as new or as previous ones.
+		copyCount int
+	}{
+		{"new keys", txn.Request{Ops: buildPuts("app/new/", keyCount, valueSize)}, 1},
+		{"overwrite", txn.Request{Ops: replacement}, 2},
+		{"delete prefix", txn.Request{Ops: []kv.Op{deletePrefix}}, 1},
+		{"publication", publication, 2},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			h := newHarness(t)
+			h.writeOps(versions.BuildMarkOp(prefix))
+			h.writeOps(stored...)
+			h.log = nil
+			large := h.submitRequest(test.request)
+			for i := 0; !h.hasReply(large); i++ {
+				startTime := h.now
+				h.writeOps(blocktest.Put(fmt.Sprint("app/small", i), "1"), blocktest.Put("app/00007", fmt.Sprint(i)))
+				if wait := h.now - startTime; wait > maxWait {
+					t.Fatalf("a write to the same prefix waited %v, expected at most %v", wait, maxWait)
+				}
+				h.runFor(50 * time.Millisecond)
+			}
+			logSize, _ := h.measureLog()
+			if reply := h.replies[large]; reply.Err != nil || logSize > test.copyCount*keyCount*valueSize*11/10 {
+				t.Errorf("reply = %+v with %d bytes of log, expected %d copies", reply, logSize, test.copyCount)
+			}
+			requireExactVersions(h, "app/", h.replies[large].Result.Index)
+		})
+	}
+}
+
+// requireExactVersions checks that the transaction at index recorded the state of prefix
+// just before it.
+func requireExactVersions(h *harness, prefix string, index uint64) {
+	h.Helper()
+	transaction := h.findTransaction(index)
+	keys := kv.PrefixRange([]byte(prefix))
+	actual, err := listVersion(transaction.After, keys, index-1)
+	if err != nil || !reflect.DeepEqual(actual, slices.Collect(transaction.Before.Scan(kv.User, keys))) {
+		h.Fatalf("the recorded state of %s before index %d differs (error %v)", prefix, index, err)
 	}
 }
 
@@ -167,13 +206,14 @@ func TestFalseConditionEndsStagingEarly(t *testing.T) {
 // the state had just before it.
 func TestConcurrentJobsRecordExactVersions(t *testing.T) {
 	prefixes := []string{"a/", "b/", "c/"}
-	for seed := range uint64(8) {
+	for seed := range uint64(12) {
 		h, random := newHarness(t), rand.New(rand.NewPCG(seed, 0))
 		for _, prefix := range prefixes {
 			h.writeOps(append(buildPuts(prefix, 5, 30<<10), versions.BuildMarkOp([]byte(prefix)))...)
 		}
 		firstCount := len(h.transactions)
 		var submissions []*Submission
+		requests := map[*Submission]txn.Request{}
 		for range 40 {
 			var ops []kv.Op
 			for range 1 + random.IntN(2) {
@@ -181,25 +221,79 @@ func TestConcurrentJobsRecordExactVersions(t *testing.T) {
 				ops = append(ops, kv.DeletePrefix(kv.User, []byte(prefix[:2+random.IntN(2)])))
 				ops = append(ops, buildPuts(prefix, 1+random.IntN(4), 1+random.IntN(2)*random.IntN(50<<10))...)
 			}
-			submissions = append(submissions, h.submitRequest(txn.Request{Ops: ops}))
+			request := txn.Request{Ops: ops}
+			if random.IntN(3) == 0 {
+				request = drawPublication(random, prefixes[random.IntN(len(prefixes))])
+			}
+			submission := h.submitRequest(request)
+			submissions, requests[submission] = append(submissions, submission), request
 			h.runFor(time.Duration(random.IntN(80)) * time.Millisecond)
 		}
 		for _, submission := range submissions {
 			if reply := h.awaitReply(submission); !reply.Result.Modified {
 				t.Fatalf("seed %d: reply = %+v, expected a commit", seed, reply)
 			}
+			requireEffect(h, requests[submission], h.replies[submission].Result.Index)
 		}
 		for _, transaction := range h.transactions[firstCount:] {
 			for _, prefix := range prefixes {
-				keys := kv.PrefixRange([]byte(prefix))
-				actual, err := listVersion(transaction.After, keys, transaction.Index-1)
-				if err != nil || !reflect.DeepEqual(actual, slices.Collect(transaction.Before.Scan(kv.User, keys))) {
-					t.Fatalf("seed %d: %s before index %d differs (error %v)", seed, prefix, transaction.Index, err)
-				}
+				requireExactVersions(h, prefix, transaction.Index)
 			}
 		}
 		if count := h.state.CountOpenStagings(); count > 0 {
 			t.Fatalf("seed %d: %d stagings remain open", seed, count)
+		}
+	}
+}
+
+func drawPublication(random *rand.Rand, prefix string) txn.Request {
+	ops := []kv.Op{kv.DeletePrefix(kv.User, []byte(prefix))}
+	for group := range 2 {
+		ops = append(ops, buildPuts(fmt.Sprint(prefix, group), random.IntN(5), (20+random.IntN(2))<<10)...)
+	}
+	return txn.Request{
+		Publication: &txn.Publication{Prefix: []byte(prefix), IsComplete: true},
+		Ops:         append(ops, versions.BuildMarkOp([]byte(prefix))),
+	}
+}
+
+// requireEffect checks that the transaction at index left the values that request asks for.
+func requireEffect(h *harness, request txn.Request, index uint64) {
+	h.Helper()
+	transaction := h.findTransaction(index)
+	actual := slices.Collect(transaction.After.Scan(kv.User, kv.Range{}))
+	expected := slices.Collect(transaction.Before.ApplyOps(index, request.Ops).Scan(kv.User, kv.Range{}))
+	if !slices.EqualFunc(actual, expected, func(a, b kv.Item) bool {
+		return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value)
+	}) {
+		h.Fatalf("index %d leaves %d keys that differ from the %d expected", index, len(actual), len(expected))
+	}
+}
+
+func TestPatchNeverCorrectsUserKeysOrForeignRecords(t *testing.T) {
+	put := blocktest.Put
+	putRecord := func(key, value string) kv.Op { return kv.Op{Space: kv.System, Key: []byte(key), Value: []byte(value)} }
+	deleteKey := func(space kv.Space, key string) kv.Op { return kv.Op{Kind: kv.Delete, Space: space, Key: []byte(key)} }
+	for _, test := range []struct {
+		name                      string
+		staged, desired, expected []kv.Op // A nil expected means that no patch is possible.
+	}{
+		{"added key", []kv.Op{put("b", "1")}, []kv.Op{put("a", "1"), put("b", "1")}, []kv.Op{put("a", "1")}},
+		{"changed record", []kv.Op{putRecord("a", "1")}, []kv.Op{putRecord("a", "2")}, []kv.Op{putRecord("a", "2")}},
+		{"obsolete record", []kv.Op{putRecord("a", "1")}, nil, []kv.Op{deleteKey(kv.System, "a")}},
+		{"key deleted meanwhile", []kv.Op{deleteKey(kv.User, "a")}, []kv.Op{put("b", "1")}, []kv.Op{put("b", "1")}},
+		{"changed key", []kv.Op{put("a", "1")}, []kv.Op{put("a", "2")}, nil},
+		{"obsolete put", []kv.Op{put("a", "1")}, nil, nil},
+		{"obsolete delete", []kv.Op{deleteKey(kv.User, "existing")}, nil, nil},
+		{"foreign record", []kv.Op{putRecord("existing", "1")}, nil, nil},
+		{"staged range", []kv.Op{kv.DeletePrefix(kv.User, []byte("a"))}, nil, nil},
+		{"desired range", []kv.Op{put("b", "1")}, []kv.Op{kv.DeletePrefix(kv.User, nil), put("b", "1")}, nil},
+	} {
+		patch, isPossible := buildPatch(test.staged, test.desired, func(op *kv.Op) bool {
+			return string(op.Key) != "existing"
+		})
+		if isPossible != (test.expected != nil) || !reflect.DeepEqual(patch, test.expected) {
+			t.Errorf("%s: patch = %v, %t, expected %v", test.name, patch, isPossible, test.expected)
 		}
 	}
 }

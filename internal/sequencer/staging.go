@@ -36,7 +36,7 @@ func (s *staging) takeFragment(ops []kv.Op, fragmentSize int) (fragment block.Fr
 }
 
 // getStageableOps returns the leading operations of j that may be staged now. Those that
-// depend on the state need the lock, or a conflict would discard the whole staging.
+// any conflict changes need the lock.
 func (j *job) getStageableOps() []kv.Op {
 	switch {
 	case j.phase != phaseEvaluated || j.evaluation.size <= maxInlineSize && j.staging.reference == nil:
@@ -44,7 +44,7 @@ func (j *job) getStageableOps() []kv.Op {
 	case j.lock == lockHeld && !j.hasConflict:
 		return j.evaluation.ops
 	default:
-		return j.evaluation.ops[:j.evaluation.requestOpCount]
+		return j.evaluation.ops[:j.evaluation.unlockedOpCount]
 	}
 }
 

@@ -72,12 +72,12 @@ func (c *Core) processSubmission(submission *Submission, isAdmitted bool) {
 		return
 	}
 	switch {
-	case !submission.claim():
-		c.reply(submission, txn.Result{}, errCancelled)
-	case c.decideInline(&evaluation):
+	case !c.decideInline(&evaluation):
+		c.addJob(evaluation)
+	case submission.claim():
 		c.commitDecision(&evaluation, nil, submission)
 	default:
-		c.addJob(evaluation)
+		c.reply(submission, txn.Result{}, errCancelled)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/wire"
 	"github.com/hulvane/epilog/internal/writeset"
@@ -45,11 +47,17 @@ func (w *undoWriter) addChange(change *writeset.Change) {
 	}
 	previousSize := len(w.entries)
 	w.entries = appendUndoEntry(w.entries, change)
-	w.totalSize += len(w.entries) - previousSize
+	entrySize := len(w.entries) - previousSize
+	w.totalSize += entrySize
 	if len(w.entries) > maxUndoRecordSize {
 		w.flushEntries(previousSize)
 	}
 	w.lastKey = change.Key
+	// Records also end at keys chosen by hash. So if an entry changes while a transaction
+	// is staged, the records after the next such key stay the same.
+	if xxhash.Sum64(change.Key)%maxUndoRecordSize < uint64(entrySize) {
+		w.flushEntries(len(w.entries))
+	}
 }
 
 // addBaseRecord gives the entry a record of its own, because the records of all

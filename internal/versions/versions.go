@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"iter"
@@ -41,6 +42,9 @@ type Version struct {
 	BaseIndex uint64 `json:"base_index,omitempty"`
 	// UndoSize is the bytes that it takes to return to the preceding applied version.
 	UndoSize int `json:"undo_size,omitempty"`
+	// UndoID, if set, replaces the version's number in the keys of its undo records. So
+	// a large transaction can stage them before it knows that number.
+	UndoID string `json:"undo_id,omitempty"`
 
 	prefix []byte
 	number uint64
@@ -56,7 +60,29 @@ func (v *Version) formatName() string {
 }
 
 // formatUndoPrefix returns the start of the keys of the undo records of v.
-func (v *Version) formatUndoPrefix() []byte { return []byte(undoPrefix + v.formatName()) }
+func (v *Version) formatUndoPrefix() []byte {
+	if v.UndoID != "" {
+		return []byte(undoPrefix + formatPrefixID(v.prefix) + formatUndoName(v.UndoID))
+	}
+	return []byte(undoPrefix + v.formatName())
+}
+
+func formatUndoName(undoID string) string { return "staged-" + undoID + "/" }
+
+// MoveUndoOpsFirst reorders results of AppendOps, whose versions have undoID, so that
+// they start with the undoOpCount records that no other transaction can write.
+func MoveUndoOpsFirst(ops []kv.Op, undoID string) (reordered []kv.Op, undoOpCount int) {
+	nameOffset, name := len(undoPrefix)+len(formatPrefixID(nil)), []byte(formatUndoName(undoID))
+	var others []kv.Op
+	for _, op := range ops {
+		if bytes.HasPrefix(op.Key, []byte(undoPrefix)) && bytes.HasPrefix(op.Key[nameOffset:], name) {
+			reordered = append(reordered, op)
+		} else {
+			others = append(others, op)
+		}
+	}
+	return append(reordered, others...), len(reordered)
+}
 
 // formatEditPrefix returns the start of the keys of the undo records that edits
 // write for the applied version at baseIndex.

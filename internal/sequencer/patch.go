@@ -1,0 +1,88 @@
+package sequencer
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/writeset"
+)
+
+// reuseStagedOps rewrites the decision of a repeated evaluation so that it starts with
+// e.stagedOps, and reports whether that is possible. Only a patch then remains to be
+// staged under the lock, in proportion to what other writers have changed.
+func (e *Evaluation) reuseStagedOps(state kv.Reader) bool {
+	commonCount := 0
+	for commonCount < min(len(e.ops), len(e.stagedOps)) && areOpsEqual(e.ops[commonCount], e.stagedOps[commonCount]) {
+		commonCount++
+	}
+	if commonCount == len(e.stagedOps) {
+		return true
+	}
+	// The job's reads cover the keys of obsolete operations only within one branch.
+	if commonCount > e.unlockedOpCount || len(e.ops) == 0 || e.conditionFailed != e.isElseStaged {
+		return false
+	}
+	isUnused := func(op *kv.Op) bool {
+		_, exists := state.GetItem(op.Space, op.Key)
+		return !exists && !slices.ContainsFunc(e.writes, func(set *writeset.Set) bool {
+			return set.ContainsKey(op.Space, op.Key)
+		})
+	}
+	patch, isPossible := buildPatch(e.stagedOps[commonCount:], e.ops[commonCount:e.unlockedOpCount], isUnused)
+	if isPossible {
+		e.ops = slices.Concat(e.stagedOps, patch, e.ops[e.unlockedOpCount:])
+		e.unlockedOpCount, e.size = len(e.stagedOps)+len(patch), measureOps(e.ops)
+	}
+	return isPossible
+}
+
+type opKey struct {
+	space kv.Space
+	key   string
+}
+
+// buildPatch returns the operations that, after staged, have the effect of desired.
+// isUnused reports whether the key of an operation is absent and stays so.
+//
+// Watchers see every user operation, so a staged one can never be corrected. A staged
+// system record can be overwritten, or deleted if no other transaction has written it.
+func buildPatch(staged, desired []kv.Op, isUnused func(*kv.Op) bool) (patch []kv.Op, isPossible bool) {
+	unmatched := make(map[opKey]*kv.Op, len(staged))
+	for i := range staged {
+		op := &staged[i]
+		key := opKey{op.Space, string(op.Key)}
+		if op.Kind == kv.DeleteRange || op.Space == kv.User && unmatched[key] != nil {
+			return nil, false
+		}
+		unmatched[key] = op
+	}
+	for _, op := range desired {
+		key := opKey{op.Space, string(op.Key)}
+		previous := unmatched[key]
+		delete(unmatched, key)
+		switch {
+		case previous != nil && areOpsEqual(*previous, op):
+		case op.Kind == kv.DeleteRange || previous != nil && op.Space == kv.User:
+			return nil, false
+		default:
+			patch = append(patch, op)
+		}
+	}
+	for i := range staged {
+		op := &staged[i]
+		switch {
+		case unmatched[opKey{op.Space, string(op.Key)}] != op:
+		case op.Kind == kv.Put && op.Space == kv.User || !isUnused(op):
+			return nil, false
+		case op.Kind == kv.Put:
+			patch = append(patch, kv.Op{Kind: kv.Delete, Space: op.Space, Key: op.Key})
+		}
+	}
+	return patch, true
+}
+
+func areOpsEqual(a, b kv.Op) bool {
+	return a.Kind == b.Kind && a.Space == b.Space && a.ExpiresAt == b.ExpiresAt &&
+		bytes.Equal(a.Key, b.Key) && bytes.Equal(a.End, b.End) && bytes.Equal(a.Value, b.Value)
+}
