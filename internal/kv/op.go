@@ -1,6 +1,10 @@
 package kv
 
-import "github.com/hulvane/epilog/internal/wire"
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/wire"
+)
 
 // OpKind selects what an Op does.
 type OpKind uint8
@@ -19,7 +23,10 @@ type Op struct {
 	Key       []byte
 	Value     []byte // Put only.
 	End       []byte // DeleteRange only.
-	ExpiresAt int64  // Put only; see Item.ExpiresAt and txn.Request.Ops.
+	ExpiresAt int64  // Put only, and never in a request; see Item.ExpiresAt.
+	// TTL is the time to live of a Put in a request. The leader replaces it by
+	// ExpiresAt, so AppendOp does not encode it.
+	TTL time.Duration
 }
 
 // DeletePrefix returns the operation that removes the keys starting with prefix.

@@ -45,8 +45,8 @@ func (w *writer) allowsOp(op *kv.Op) bool {
 		// A writer may start keeping versions of its own prefix, and nothing else.
 		prefix := bytes.TrimPrefix(op.Key, []byte(versions.Marks))
 		mark := versions.BuildMarkOp(prefix)
-		return op.Kind == kv.Put && op.ExpiresAt == 0 && bytes.Equal(op.Key, mark.Key) && bytes.Equal(op.Value, mark.Value) &&
-			w.writeGrant.AllowsRange(kv.PrefixRange(prefix))
+		return op.Kind == kv.Put && op.TTL == 0 && bytes.Equal(op.Key, mark.Key) &&
+			bytes.Equal(op.Value, mark.Value) && w.writeGrant.AllowsRange(kv.PrefixRange(prefix))
 	case op.Kind == kv.DeleteRange:
 		return w.writeGrant.AllowsRange(op.Range())
 	default:

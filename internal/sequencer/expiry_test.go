@@ -10,7 +10,7 @@ import (
 )
 
 func buildExpiringPut(key string, ttl time.Duration) kv.Op {
-	return kv.Op{Key: []byte(key), ExpiresAt: int64(ttl)}
+	return kv.Op{Key: []byte(key), TTL: ttl}
 }
 
 func TestKeyThatTwoScansFoundIsDeletedOnce(t *testing.T) {

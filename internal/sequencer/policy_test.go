@@ -83,7 +83,7 @@ func TestExpiryDeletesOnlyKeysThatStillExpire(t *testing.T) {
 	h := newHarness(t)
 	ops := buildPuts("ban/", 2500, 1)
 	for i := range ops {
-		ops[i].ExpiresAt = int64(time.Second)
+		ops[i].TTL = time.Second
 	}
 	h.writeOps(ops[:1500]...)
 	h.electLeader(2)

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/block/blocktest"
@@ -35,7 +36,7 @@ func TestRequestRecordsWithoutAuthorAnswerRetries(t *testing.T) {
 	h := newHarness(t)
 	request := txn.Request{
 		ID: "old", Message: "m", Conditions: []txn.Condition{txn.RequireModIndex(kv.User, []byte("a"), 0)},
-		Ops: []kv.Op{{Key: []byte("a"), Value: []byte("1"), ExpiresAt: 3600e9}},
+		Ops: []kv.Op{{Key: []byte("a"), Value: []byte("1"), TTL: time.Hour}},
 	}
 	h.applyBlocks(block.Seal(h.state.Position(), 1, 0, &block.Body{Transactions: []block.Transaction{{
 		Modifies: true, Author: "admin", RequestID: "old", RequestDigest: digestOfFirstRelease,

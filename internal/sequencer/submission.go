@@ -63,11 +63,11 @@ func prepareBranch(ops []kv.Op, unixTime int64) branch {
 	if len(ops) == 0 {
 		return branch{writes: emptyWrites}
 	}
-	if slices.ContainsFunc(ops, func(op kv.Op) bool { return op.ExpiresAt != 0 }) {
+	if slices.ContainsFunc(ops, func(op kv.Op) bool { return op.TTL != 0 }) {
 		ops = slices.Clone(ops) // The caller may retry with the same request.
 		for i := range ops {
-			if ops[i].ExpiresAt != 0 {
-				ops[i].ExpiresAt += unixTime
+			if ops[i].TTL != 0 {
+				ops[i].ExpiresAt, ops[i].TTL = unixTime+int64(ops[i].TTL), 0
 			}
 		}
 	}

@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"time"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hulvane/epilog/internal/kv"
@@ -14,7 +16,8 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 	buffer = request.appendPreamble(buffer, func(buffer []byte, c *Condition) []byte {
 		return wire.AppendBool(appendCondition(buffer, c), c.IsNumberDerived)
 	})
-	return request.appendOptions(kv.AppendOps(kv.AppendOps(buffer, request.Ops), request.ElseOps))
+	buffer = wire.AppendList(buffer, request.Ops, appendRequestOp)
+	return request.appendOptions(wire.AppendList(buffer, request.ElseOps, appendRequestOp))
 }
 
 // ReadRequest reads what AppendRequest wrote. The request aliases the input.
@@ -24,7 +27,7 @@ func ReadRequest(reader *wire.Reader) *Request {
 		ID: reader.Text(), Token: reader.Text(), BaseIndex: reader.Uvarint(), IsRetryOnly: reader.Bool(),
 		Message: reader.Text(), Override: reader.Bool(),
 		Conditions: wire.ReadList(reader, minConditionSize, readCondition),
-		Ops:        kv.ReadOps(reader), ElseOps: kv.ReadOps(reader),
+		Ops:        readRequestOps(reader), ElseOps: readRequestOps(reader),
 		Publication: readPublication(reader), KeepsPermanentKeys: reader.Bool(),
 	}
 }
@@ -47,7 +50,7 @@ func (r *Request) Digest() uint64 {
 		for _, op := range ops {
 			valueDigest := xxhash.Sum64(op.Value)
 			op.Value = nil
-			buffer = wire.AppendUvarints(kv.AppendOp(buffer[:0], &op), valueDigest)
+			buffer = wire.AppendUvarints(appendRequestOp(buffer[:0], &op), valueDigest)
 			_, _ = digest.Write(buffer)
 		}
 	}
@@ -56,6 +59,21 @@ func (r *Request) Digest() uint64 {
 		_, _ = digest.Write(r.appendOptions(buffer[:0]))
 	}
 	return digest.Sum64()
+}
+
+// appendRequestOp encodes the TTL of op where a block has its ExpiresAt.
+func appendRequestOp(buffer []byte, op *kv.Op) []byte {
+	encoded := *op
+	encoded.ExpiresAt = int64(op.TTL)
+	return kv.AppendOp(buffer, &encoded)
+}
+
+func readRequestOps(reader *wire.Reader) []kv.Op {
+	ops := kv.ReadOps(reader)
+	for i := range ops {
+		ops[i].TTL, ops[i].ExpiresAt = time.Duration(ops[i].ExpiresAt), 0
+	}
+	return ops
 }
 
 func (r *Request) appendOptions(buffer []byte) []byte {

@@ -21,8 +21,7 @@ type Request struct {
 	Token      string
 	Message    string
 	Conditions []Condition
-	// Ops apply if every condition holds, and ElseOps otherwise. In a request,
-	// ExpiresAt is a time to live in nanoseconds; the leader adds its clock.
+	// Ops apply if every condition holds, and ElseOps otherwise.
 	Ops, ElseOps []kv.Op
 	// Override bypasses guards and freezes. It needs an administrator's token.
 	Override bool
@@ -104,7 +103,9 @@ func ValidateOp(op *kv.Op) error {
 		return errcode.New(errcode.TooLarge, "key size in bytes is %d, over the limit of %d", max(len(op.Key), len(op.End)), kv.MaxKeySize)
 	case len(op.Value) > kv.MaxValueSize:
 		return errcode.New(errcode.TooLarge, "value size in bytes of key %q is %d, over the limit of %d", op.Key, len(op.Value), kv.MaxValueSize)
-	case op.ExpiresAt < 0 || op.ExpiresAt > maxTTLYears*nanosecondsPerYear:
+	case op.ExpiresAt != 0:
+		return errcode.New(errcode.InvalidRequest, "the put of key %q has an expiry time, expected a ttl", op.Key)
+	case op.TTL < 0 || op.TTL > maxTTLYears*nanosecondsPerYear:
 		return errcode.New(errcode.InvalidRequest, "ttl of key %q is negative or over %d years", op.Key, maxTTLYears)
 	}
 	return nil

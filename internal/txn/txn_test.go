@@ -49,7 +49,8 @@ func TestValidateEnforcesLimits(t *testing.T) {
 	}{
 		{"at the limits", Request{Ops: []kv.Op{largest}}, ""},
 		{"empty key", Request{ElseOps: []kv.Op{{}}}, errcode.InvalidRequest},
-		{"negative ttl", Request{Ops: []kv.Op{{Key: []byte("a"), ExpiresAt: -1}}}, errcode.InvalidRequest},
+		{"negative ttl", Request{Ops: []kv.Op{{Key: []byte("a"), TTL: -1}}}, errcode.InvalidRequest},
+		{"expiry time", Request{Ops: []kv.Op{{Key: []byte("a"), ExpiresAt: 1}}}, errcode.InvalidRequest},
 		{"long key", Request{Ops: []kv.Op{{Key: make([]byte, kv.MaxKeySize+1)}}}, errcode.TooLarge},
 		{"long value", Request{Ops: []kv.Op{{Key: []byte("a"), Value: append(largest.Value, 0)}}}, errcode.TooLarge},
 		{"long ID", Request{ID: strings.Repeat("a", MaxIDSize+1)}, errcode.TooLarge},

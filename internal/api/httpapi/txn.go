@@ -98,7 +98,7 @@ func (d *opDecoder) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 }
 
 func (d *opDecoder) addOp(decoded *apitypes.Op) error {
-	op := kv.Op{Kind: kv.Put, Key: []byte(decoded.Key), Value: decoded.Value, ExpiresAt: int64(decoded.TTL)}
+	op := kv.Op{Kind: kv.Put, Key: []byte(decoded.Key), Value: decoded.Value, TTL: decoded.TTL}
 	switch decoded.Kind {
 	case apitypes.OpDelete:
 		op.Kind = kv.Delete

@@ -25,7 +25,7 @@ func servePut(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	return x.commitOp(kv.Op{Kind: kv.Put, Key: key, Value: value, ExpiresAt: int64(ttl)})
+	return x.commitOp(kv.Op{Kind: kv.Put, Key: key, Value: value, TTL: ttl})
 }
 
 func serveDelete(x *exchange) error {

@@ -29,7 +29,7 @@ func executeSet(s *session, arguments [][]byte) error {
 			if keyword == "XX" {
 				conditions[0].Comparison = txn.NotEqual
 			}
-		case (keyword == "EX" || keyword == "PX") && op.ExpiresAt == 0 && len(options) > 1:
+		case (keyword == "EX" || keyword == "PX") && op.TTL == 0 && len(options) > 1:
 			unit := time.Second
 			if keyword == "PX" {
 				unit = time.Millisecond
@@ -38,7 +38,7 @@ func executeSet(s *session, arguments [][]byte) error {
 			if err != nil {
 				return err
 			}
-			op.ExpiresAt, options = int64(ttl), options[1:]
+			op.TTL, options = ttl, options[1:]
 		default:
 			return errcode.New(errcode.InvalidRequest, "syntax error at %q, expected SET key value [NX|XX] [EX seconds|PX milliseconds]", keyword)
 		}

@@ -98,7 +98,7 @@ func (s *simulation) drawOps(name string) []kv.Op {
 		case percentile < 15:
 			op = kv.Op{Kind: kv.DeleteRange, Key: op.Key, End: kv.PrefixRange(kv.PrefixRange(op.Key).End).End}
 		case percentile < 30:
-			op.ExpiresAt = 1 + int64(s.drawDuration(maxTimeToLive))
+			op.TTL = 1 + s.drawDuration(maxTimeToLive)
 		case percentile < 32:
 			op.Value = bytes.Repeat(op.Value, (minStagedSize+s.random.IntN(2*minStagedSize))/len(name))
 		case percentile < 35: // Incompressible, so that the block has several shards.

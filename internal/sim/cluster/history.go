@@ -190,6 +190,8 @@ func evaluateRequest(request *txn.Request, state kvtest.Model) (ops []kv.Op, con
 }
 
 // isSameOp allows for the leader's conversion of a time to live into a time.
-func isSameOp(a, b kv.Op) bool {
-	return a.Kind == b.Kind && bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && bytes.Equal(a.End, b.End) && (a.ExpiresAt == 0) == (b.ExpiresAt == 0)
+func isSameOp(requested, logged kv.Op) bool {
+	return requested.Kind == logged.Kind && bytes.Equal(requested.Key, logged.Key) &&
+		bytes.Equal(requested.Value, logged.Value) && bytes.Equal(requested.End, logged.End) &&
+		(requested.TTL == 0) == (logged.ExpiresAt == 0)
 }
