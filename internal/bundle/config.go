@@ -60,7 +60,7 @@ type Config struct {
 	LogFormat     string        `yaml:"log-format,omitempty" enum:"text,json" default:"text" help:"Format of log messages: ${enum}."`
 	IsolationFile string        `yaml:"isolation-file,omitempty" type:"path" hidden:"" help:"Drop all peer traffic while this file exists."`
 
-	Witness          string `yaml:"witness,omitempty" group:"Voters only:" type:"path" placeholder:"FILE" help:"File outside --data-dir that detects a lost or rolled-back disk (default: in --bundle-dir)."`
+	Witness          string `yaml:"witness,omitempty" group:"Voters only:" type:"path" placeholder:"FILE" help:"File outside --data-dir that detects a lost or rolled-back disk (default: in the directory <data-dir>-witness if it exists, else in --bundle-dir)."`
 	LeaderRegion     string `yaml:"leader-region,omitempty" group:"Voters only:" help:"Region in which the leader should run."`
 	MaxLogMbit       int    `yaml:"max-log-mbit,omitempty" group:"Voters only:" help:"Admitted write rate in Mbit/s of compressed log (default: what replicas on 200 Mbit/s links can relay)."`
 	MaxKeysPerSecond int    `yaml:"max-keys-per-second,omitempty" group:"Voters only:" help:"Admitted write rate in changed keys per second (default: automatic)."`

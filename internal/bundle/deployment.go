@@ -97,7 +97,7 @@ func Init(directory string, layout Layout) error {
 		if err := d.writeBundle(voter, peer.Voter, genesis, cmp.Or(layout.LeaderRegion, layout.Voters[0].Region)); err != nil {
 			return err
 		}
-		return consensus.PrepareBootstrap(filepath.Join(BuildPath(directory, voter.Name), node.WitnessFileName))
+		return consensus.PrepareBootstrap(filepath.Join(BuildPath(directory, voter.Name), node.InitialWitnessFileName))
 	})
 	if err != nil {
 		return err
@@ -132,7 +132,9 @@ func (d *Deployment) writeJoiningVoter(voter system.Site, others []system.Site) 
 	if err := d.writeBundle(voter, peer.Voter, system.Genesis{Voters: append(slices.Clone(others), voter)}, leaderRegion); err != nil {
 		return err
 	}
-	return os.RemoveAll(filepath.Join(BuildPath(d.directory, voter.Name), node.WitnessFileName))
+	path := BuildPath(d.directory, voter.Name)
+	return errors.Join(
+		os.RemoveAll(filepath.Join(path, node.InitialWitnessFileName)), os.RemoveAll(filepath.Join(path, node.WitnessFileName)))
 }
 
 // readConfig returns the settings of a bundle, or none if they cannot be read.

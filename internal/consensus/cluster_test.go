@@ -175,10 +175,11 @@ func (c *testCluster) startVoters(names string) {
 }
 
 // crashVoters simulates a power loss: any prefix of the unsynced Writes reaches
-// the Log, and none reaches the Witness.
+// the Log, and none advances the Witness.
 func (c *testCluster) crashVoters(names string) {
 	for _, voter := range c.selectVoters(names) {
 		for _, write := range voter.writes[:c.random.IntN(len(voter.writes)+1)] {
+			voter.disk.Witness.Retract(write, &voter.disk.Log)
 			voter.disk.Log.Apply(write)
 		}
 		voter.core, voter.writes, voter.isSyncing, voter.leadingTerm = nil, nil, false, 0
@@ -198,6 +199,9 @@ func (c *testCluster) proposeBlock(voter *testVoter) {
 
 func (c *testCluster) dispatchEffects(voter *testVoter) {
 	effects := voter.core.TakeEffects()
+	if effects.Failure != nil {
+		c.t.Fatalf("%s failed: %v", voter.name, effects.Failure)
+	}
 	for _, message := range effects.Messages {
 		c.sendMessage(voter, message)
 	}
@@ -223,14 +227,14 @@ func (c *testCluster) syncDisk(voter *testVoter) {
 	voter.isSyncing = true
 	c.scheduleInput(voter, c.drawDuration(4*time.Millisecond), func() {
 		for _, write := range voter.writes[:count] {
-			if write.Marker != nil && write.Marker.Position.Compare(voter.store.Durable) > 0 {
-				c.t.Fatalf("%s: marker at block %d, store durable at %d", voter.name, write.Marker.Position.Sequence, voter.store.Durable.Sequence)
+			if write.Snapshot != nil && write.Snapshot.Position.Compare(voter.store.Durable) > 0 {
+				c.t.Fatalf("%s: snapshot at block %d, store durable at %d", voter.name, write.Snapshot.Position.Sequence, voter.store.Durable.Sequence)
 			}
 			if write.ID != 0 {
 				voter.disk.Damage = nil
 			}
 			voter.disk.Log.Apply(write)
-			voter.disk.Witness.Apply(write)
+			voter.disk.Witness.Apply(write, &voter.disk.Log)
 		}
 		voter.writes, voter.isSyncing = voter.writes[count:], false
 		voter.core.CompleteWrites(c.now, count)

@@ -23,20 +23,20 @@ const (
 	storeSyncRequestInterval = 100 * time.Millisecond
 )
 
-// retainedEntry is an applied entry, with the Marker that could replace it.
+// retainedEntry is an applied entry, with the SnapshotMetadata that could replace it.
 type retainedEntry struct {
-	marker Marker
-	size   int
+	metadata SnapshotMetadata
+	size     int
 }
 
-// pendingMarker is a MsgSnap that waits for the store to be durable at position.
-type pendingMarker struct {
+// pendingSnapshot is a MsgSnap that waits for the store to be durable at position.
+type pendingSnapshot struct {
 	message  *raftpb.Message
 	position block.Position
 }
 
 func (l *raftLog) retainEntry(dataSize int) {
-	l.retained = append(l.retained, retainedEntry{marker: l.applied, size: dataSize + entryOverheadBytes})
+	l.retained = append(l.retained, retainedEntry{metadata: l.applied, size: dataSize + entryOverheadBytes})
 	l.retainedBytes += dataSize + entryOverheadBytes
 }
 
@@ -45,9 +45,9 @@ func (c *Core) needsCompaction() bool {
 }
 
 func (c *Core) requestStoreSync() {
-	pending := c.log.pendingMarker
-	isMarkerReached := pending != nil && c.store.Head.Compare(pending.position) >= 0
-	if (isMarkerReached || c.needsCompaction()) && c.now >= c.log.nextStoreSyncAt {
+	pending := c.log.pendingSnapshot
+	isSnapshotReached := pending != nil && c.store.Head.Compare(pending.position) >= 0
+	if (isSnapshotReached || c.needsCompaction()) && c.now >= c.log.nextStoreSyncAt {
 		c.log.nextStoreSyncAt = c.now + storeSyncRequestInterval
 		c.effects.SyncStore = true
 	}
@@ -61,7 +61,7 @@ func (c *Core) compactLog() {
 	log, count := c.log, 0
 	for _, entry := range log.retained {
 		isWithinTarget := len(log.retained)-count <= c.config.RetainedEntryCount && log.retainedBytes <= retainedBytesTarget
-		if isWithinTarget || !c.isStoreDurableAt(entry.marker.Position) {
+		if isWithinTarget || !c.isStoreDurableAt(entry.metadata.Position) {
 			break
 		}
 		log.retainedBytes -= entry.size
@@ -70,10 +70,10 @@ func (c *Core) compactLog() {
 	if count == 0 {
 		return
 	}
-	marker := log.retained[count-1].marker
-	log.retained, log.compacted = slices.Delete(log.retained, 0, count), marker.Position
-	mustSucceed(log.Compact(marker.Index))
-	c.issueWrite(Write{Marker: &marker}, pendingWrite{})
+	metadata := log.retained[count-1].metadata
+	log.retained, log.compacted = slices.Delete(log.retained, 0, count), metadata.Position
+	mustSucceed(log.Compact(metadata.Index))
+	c.issueWrite(Write{Snapshot: &metadata}, pendingWrite{})
 }
 
 // isStoreDurableAt also checks Head, which a repair can move below the last Sync.
@@ -81,35 +81,35 @@ func (c *Core) isStoreDurableAt(position block.Position) bool {
 	return c.store.Durable.Compare(position) >= 0 && c.store.Head.Compare(position) >= 0
 }
 
-func (c *Core) receiveMarker(message *raftpb.Message) error {
-	marker, err := decodeMarker(message.GetSnapshot().GetData())
+func (c *Core) receiveSnapshot(message *raftpb.Message) error {
+	metadata, err := decodeSnapshotMetadata(message.GetSnapshot().GetData())
 	if err != nil {
 		return err
 	}
-	message.Snapshot = marker.buildSnapshot()
-	// The first marker of a term stays: a store that trails the leader might
+	message.Snapshot = metadata.buildSnapshot()
+	// The first snapshot of a term stays: a store that trails the leader might
 	// never reach a position that advanced with each retransmission.
-	if pending := c.log.pendingMarker; pending == nil || message.GetTerm() > pending.message.GetTerm() {
-		c.log.pendingMarker = &pendingMarker{message: message, position: marker.Position}
+	if pending := c.log.pendingSnapshot; pending == nil || message.GetTerm() > pending.message.GetTerm() {
+		c.log.pendingSnapshot = &pendingSnapshot{message: message, position: metadata.Position}
 	}
-	c.acceptPendingMarker()
+	c.acceptPendingSnapshot()
 	return nil
 }
 
-func (c *Core) acceptPendingMarker() {
-	if pending := c.log.pendingMarker; pending != nil && c.isStoreDurableAt(pending.position) {
-		c.log.pendingMarker = nil
+func (c *Core) acceptPendingSnapshot() {
+	if pending := c.log.pendingSnapshot; pending != nil && c.isStoreDurableAt(pending.position) {
+		c.log.pendingSnapshot = nil
 		c.stepPeerMessage(pending.message)
 	}
 }
 
-// installMarker moves the applied state to a snapshot that Raft has accepted.
-func (c *Core) installMarker(snapshot *raftpb.Snapshot) *Marker {
-	marker, err := decodeMarker(snapshot.GetData())
+// installSnapshot moves the applied state to a snapshot that Raft has accepted.
+func (c *Core) installSnapshot(snapshot *raftpb.Snapshot) *SnapshotMetadata {
+	metadata, err := decodeSnapshotMetadata(snapshot.GetData())
 	mustSucceed(err)
-	c.log.applied, c.log.compacted = marker, marker.Position
+	c.log.applied, c.log.compacted = metadata, metadata.Position
 	c.log.retained, c.log.retainedBytes = nil, 0
-	c.adoptConfiguration(marker.Configuration)
-	c.stats.MarkersInstalled++
-	return &marker
+	c.adoptConfiguration(metadata.Configuration)
+	c.stats.SnapshotsInstalled++
+	return &metadata
 }

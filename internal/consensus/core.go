@@ -1,6 +1,3 @@
-// Package consensus makes the voters agree on one sequence of blocks with Raft,
-// and keeps a voter with an empty, damaged or old disk from voting. Core holds
-// every decision and performs no I/O; Runner connects it to sockets and disks.
 package consensus
 
 import (
@@ -11,8 +8,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/wire"
@@ -29,6 +24,9 @@ var (
 	ErrInvalidChange = errors.New("invalid member change")
 	// ErrChangePending reports that an earlier member change is uncommitted.
 	ErrChangePending = errors.New("another member change is in progress")
+	// errVoterUnavailable is an ErrInvalidChange that may only reflect the leader's
+	// outdated view of a voter, as just after an election or a promotion.
+	errVoterUnavailable = fmt.Errorf("%w", ErrInvalidChange)
 	// ErrOutcomeUnknown reports a member change or transfer that may still complete.
 	ErrOutcomeUnknown = errors.New("the outcome of the member change is unknown")
 )
@@ -97,6 +95,9 @@ type Effects struct {
 	Events []Event
 	// SyncStore asks for a sync of the store, followed by ReportStore.
 	SyncStore bool
+	// Failure reports an internal error, after which the Core takes no part in Raft.
+	// Its disk is intact, so the caller should exit and be started again.
+	Failure error
 }
 
 // Status is a voter's view of the cluster.
@@ -118,7 +119,7 @@ type Stats struct {
 	// LeaderChanges the terms in which it saw a leader.
 	Elections, LeaderChanges        uint64
 	ProposedBlocks, CommittedBlocks uint64
-	MarkersInstalled, Recoveries    uint64
+	SnapshotsInstalled, Recoveries  uint64
 	RejectedMessages                uint64
 	Term, CommitIndex               uint64
 	RetainedEntries, RetainedBytes  int
@@ -141,9 +142,11 @@ type Core struct {
 	// reported as committed again.
 	startHead block.Position
 
-	recovery recoveryState
-	probes   probeState
-	election electionState
+	recovery   recoveryState
+	probes     probeState
+	election   electionState
+	fetch      fetchState
+	scheduling schedulingMonitor
 	// newest is the newest Configuration applied here or reported by a peer.
 	newest Configuration
 	// pendingWrites are the Writes that CompleteWrites has not reported yet.
@@ -169,10 +172,10 @@ func NewCore(config CoreConfig, disk DiskState, head block.Position, now time.Du
 	c := &Core{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), now: now,
 		store: StoreState{Head: head, Durable: head}, startHead: head,
-		newest:   Configuration{Members: config.InitialMembers},
-		recovery: recoveryState{startedAt: now},
-		probes:   probeState{nonce: config.Rand.Uint64(), nextAt: now, peers: map[string]*peerState{}},
-		election: electionState{lastTickAt: now},
+		newest:     Configuration{Members: config.InitialMembers},
+		recovery:   recoveryState{startedAt: now},
+		probes:     probeState{nonce: config.Rand.Uint64(), nextAt: now, peers: map[string]*peerState{}},
+		scheduling: schedulingMonitor{lastTickAt: now},
 	}
 	c.inspectDisk(disk)
 	return c, nil
@@ -181,7 +184,7 @@ func NewCore(config CoreConfig, disk DiskState, head block.Position, now time.Du
 // Tick runs the timers.
 func (c *Core) Tick(now time.Duration) {
 	c.now = now
-	c.measureSchedulingDelay()
+	c.scheduling.recordTick(now)
 	c.sendProbes()
 	c.advanceRecovery()
 	if c.recovery.phase != phaseActive {
@@ -190,6 +193,7 @@ func (c *Core) Tick(now time.Duration) {
 	if c.leader != nil {
 		c.tickLeader()
 	} else {
+		c.requestFetch()
 		c.tickElection()
 	}
 	c.requestStoreSync()
@@ -210,6 +214,10 @@ func (c *Core) Receive(now time.Duration, from string, payload []byte) error {
 		err = c.receiveProbe(from, reader)
 	case kind == kindAcknowledgement:
 		err = c.receiveAcknowledgement(from, reader)
+	case kind == kindFetchRequest:
+		err = c.receiveFetchRequest(from, reader)
+	case kind == kindFetchResponse:
+		err = c.receiveFetchResponse(from, reader)
 	default:
 		err = fmt.Errorf("unknown kind %d", kind)
 	}
@@ -231,7 +239,7 @@ func (c *Core) ReportStore(now time.Duration, state StoreState) {
 		return
 	}
 	c.compactLog()
-	c.acceptPendingMarker()
+	c.acceptPendingSnapshot()
 }
 
 // TakeEffects returns the work that the input so far has caused.
@@ -279,97 +287,6 @@ func (c *Core) findID(id uint64) (Member, bool) {
 		return member, true
 	}
 	return c.log.applied.Configuration.findID(id)
-}
-
-func (c *Core) verifySender(name string, history, id uint64) error {
-	if expected := c.log.applied.Configuration.History; history != expected {
-		return fmt.Errorf("history %d, expected %d", history, expected)
-	}
-	if sender, found := c.findID(id); !found || sender.Name != name {
-		return fmt.Errorf("sender ID %d does not belong to a member of that name", id)
-	}
-	return nil
-}
-
-func (c *Core) receiveRaftMessage(from string, reader *wire.Reader) error {
-	history, message, err := decodeRaftMessage(reader)
-	if err != nil || c.recovery.phase != phaseActive {
-		return err
-	}
-	if err := c.verifySender(from, history, message.GetFrom()); err != nil {
-		return err
-	}
-	if message.GetTo() != c.log.id {
-		return fmt.Errorf("recipient ID %d, expected %d", message.GetTo(), c.log.id)
-	}
-	c.recordContact(from, message)
-
-	switch kind := message.GetType(); {
-	case kind == raftpb.MsgSnap:
-		return c.receiveMarker(message)
-	case kind == raftpb.MsgHeartbeat && message.GetCommit() > c.log.getLastEntry().index:
-		// A heartbeat's commit index is at most what its recipient acknowledged.
-		c.revokeID(fmt.Errorf("the Raft log ends at index %d, but %s holds an acknowledgement of index %d",
-			c.log.getLastEntry().index, from, message.GetCommit()))
-	case !c.isBacklogged(message) && !c.isElectionMessageRefused(message):
-		c.stepPeerMessage(message)
-	}
-	return nil
-}
-
-// stepPeerMessage passes message to Raft. The library panics if a peer's log
-// contradicts the local one; this voter then stops voting and rejoins.
-func (c *Core) stepPeerMessage(message *raftpb.Message) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			c.revokeID(fmt.Errorf("%s from ID %d contradicts the Raft log: %v", message.GetType(), message.GetFrom(), cause))
-		}
-	}()
-	c.stepMessage(message)
-	if message.GetFrom() == c.election.leaderID && message.GetTerm() == c.election.term {
-		c.election.leaderContactAt = c.now
-		c.resetElectionTimer(0)
-	}
-}
-
-func (c *Core) stepMessage(message *raftpb.Message) {
-	// Step fails only for a response from a removed member, which is obsolete.
-	_ = c.log.node.Step(message)
-	c.observeRole()
-}
-
-func (c *Core) sendRaftMessage(message *raftpb.Message) {
-	recipient, found := c.findID(message.GetTo())
-	if !found {
-		return
-	}
-	kind := message.GetType()
-	isOrdered := kind == raftpb.MsgApp || kind == raftpb.MsgAppResp || kind == raftpb.MsgSnap || kind == raftpb.MsgTimeoutNow
-	payload := encodeRaftMessage(c.log.applied.Configuration.History, message)
-	if kind != raftpb.MsgApp || c.admitAppend(message, len(payload)) {
-		c.effects.Messages = append(c.effects.Messages, Message{To: recipient.Name, Payload: payload, Datagram: !isOrdered})
-	}
-}
-
-// admitAppend refuses an early repetition of a large append. Until a follower has
-// acknowledged one, Raft repeats it for every heartbeat response, of which a
-// resumed follower sends hundreds. The transport would deliver every copy before
-// any new entry.
-func (c *Core) admitAppend(message *raftpb.Message, size int) bool {
-	// repeatInterval lets maxAppendBytes cross a link at the transport's lowest rate.
-	const largeSize, repeatInterval = 2 << 10, time.Second
-	if c.leader == nil || size < largeSize {
-		return true
-	}
-	follower, isKnown := c.leader.followers[message.GetTo()]
-	if follower.appendIndex == message.GetIndex() && c.now < follower.appendRepeatAt {
-		return false
-	}
-	if isKnown {
-		follower.appendIndex, follower.appendRepeatAt = message.GetIndex(), c.now+repeatInterval
-		c.leader.followers[message.GetTo()] = follower
-	}
-	return true
 }
 
 func (c *Core) emitEvent(event Event) { c.effects.Events = append(c.effects.Events, event) }

@@ -16,9 +16,19 @@ import (
 
 const (
 	identityFileName   = "identity"
-	markerFileName     = "marker"
+	snapshotFileName   = "marker"
 	walDirectoryPrefix = "wal-"
 )
+
+// Paths names the files of a voter.
+type Paths struct {
+	// Directory holds the Raft log.
+	Directory string
+	// Witness must be outside the data directory.
+	Witness string
+	// InitialWitness, if set, is read while Witness does not exist. It is never written.
+	InitialWitness string
+}
 
 // disk stores a voter's Log and Witness. It is not safe for concurrent use.
 type disk struct {
@@ -30,15 +40,19 @@ type disk struct {
 	// with Core's.
 	log     Log
 	witness Witness
+	// retracted is the durable witness, without the entries that staged Writes replace.
+	retracted Witness
 	// firstUnsavedIndex is the lowest staged entry index, or 0.
 	firstUnsavedIndex uint64
-	isMarkerUnsaved   bool
+	isSnapshotUnsaved bool
 	// needsRewrite is set if the WAL cannot be continued: it was replaced, or a
 	// write failed and left its tail and the page cache in an unknown state.
 	needsRewrite bool
 
-	// generation numbers the WAL directory that the marker file names.
+	// generation numbers the WAL directory that the snapshot file names.
 	generation uint64
+	// logVersion is the format version of the snapshot file that openDisk read, or 0.
+	logVersion byte
 	// wal is nil until the first rewrite, and while one is due.
 	wal         *walWriter
 	witnessFile witnessFile
@@ -57,34 +71,42 @@ func lockDirectory(directory string) (*fileutil.LockedFile, error) {
 }
 
 // openDisk reads the Log and the Witness, and changes neither.
-func openDisk(directory, witnessPath string) (*disk, DiskState, error) {
-	lock, err := lockDirectory(directory)
+func openDisk(paths Paths) (*disk, DiskState, error) {
+	lock, err := lockDirectory(paths.Directory)
 	if err != nil {
 		return nil, DiskState{}, err
 	}
-	d := &disk{directory: directory, lock: lock, witnessFile: witnessFile{path: witnessPath}}
-	state, err := d.readState()
+	d := &disk{directory: paths.Directory, lock: lock, witnessFile: witnessFile{path: paths.Witness}}
+	state, err := d.readState(paths)
 	if err != nil {
 		return nil, DiskState{}, errors.Join(err, lock.Close())
 	}
-	d.witness = state.Witness
+	d.log, d.witness, d.retracted = state.Log.Clone(), state.Witness, state.Witness
 	return d, state, nil
 }
 
-func (d *disk) readState() (state DiskState, err error) {
+func (d *disk) readState(paths Paths) (state DiskState, err error) {
 	if d.identity, err = readFileIdentity(d.lock.File); err != nil {
 		return state, err
 	}
-	record, err := readWitness(d.witnessFile.path)
+	record, err := readWitness(paths.Witness, paths.InitialWitness)
 	if err != nil {
 		return state, err
 	}
-	state.Witness = record.Witness
-	if state.Log, err = d.readLog(); errors.Is(err, errUnsupportedVersion) || errors.Is(err, fs.ErrPermission) {
+	state.Log, err = d.readLog()
+	if errors.Is(err, errUnsupportedVersion) || errors.Is(err, fs.ErrPermission) {
 		return state, err
 	} else if err != nil {
 		state.Damage = fmt.Errorf("the Raft log is damaged: %w", err)
 	}
+	if record.isVersion1 && record.ID != 0 {
+		if d.logVersion > 1 {
+			record = witnessRecord{} // The voter has since written another witness, which is lost.
+		} else if state.Log.HardState.Term > record.Acknowledged.Term {
+			record.Acknowledged.Index = 0 // See isVersion1.
+		}
+	}
+	state.Witness = record.Witness
 	if record.identity != d.identity {
 		if record.Permission == PermissionVouched {
 			state.Witness.Permission = PermissionNormal // The operator vouched for other files.
@@ -98,35 +120,35 @@ func (d *disk) readState() (state DiskState, err error) {
 
 // readLog returns the readable prefix of the Log, also with an error.
 func (d *disk) readLog() (Log, error) {
-	path := filepath.Join(d.directory, markerFileName)
+	path := filepath.Join(d.directory, snapshotFileName)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Log{}, nil
 	} else if err != nil {
 		return Log{}, err
 	}
-	log, generation, err := decodeMarkerFile(data)
+	log, generation, version, err := decodeSnapshotFile(data)
 	if err != nil {
 		return Log{}, fmt.Errorf("read %s: %w", path, err)
 	}
-	d.generation = generation
+	d.generation, d.logVersion = generation, version
 	err = readWAL(d.getWALDirectory(), &log)
 	return log, err
 }
 
-func encodeMarkerFile(log *Log, generation uint64) []byte {
-	return encodeFrame(appendMarker(wire.AppendUvarints(nil, log.ID, generation), log.Marker))
+func encodeSnapshotFile(log *Log, generation uint64) []byte {
+	return encodeFrame(appendSnapshotMetadata(wire.AppendUvarints(nil, log.ID, generation), log.Snapshot))
 }
 
-func decodeMarkerFile(data []byte) (log Log, generation uint64, err error) {
-	content, err := decodeFrame(data)
+func decodeSnapshotFile(data []byte) (log Log, generation uint64, version byte, err error) {
+	content, version, err := decodeFrame(data)
 	if err != nil {
-		return log, 0, err
+		return log, 0, 0, err
 	}
 	reader := wire.NewReader(content)
 	log.ID, generation = reader.Uvarint(), reader.Uvarint()
-	log.Marker, err = decodeMarker(reader.Rest())
-	return log, generation, err
+	log.Snapshot, err = decodeSnapshotMetadata(reader.Rest())
+	return log, generation, version, err
 }
 
 func (d *disk) getWALDirectory() string {
@@ -135,47 +157,75 @@ func (d *disk) getWALDirectory() string {
 
 // stageWrite adds write to what the next flushWrites makes durable.
 func (d *disk) stageWrite(write Write) {
+	d.retracted.Retract(write, &d.log)
 	d.log.Apply(write)
-	d.witness.Apply(write)
+	d.witness.Apply(write, &d.log)
 	d.needsRewrite = d.needsRewrite || write.ID != 0
-	d.isMarkerUnsaved = d.isMarkerUnsaved || write.Marker != nil
+	d.isSnapshotUnsaved = d.isSnapshotUnsaved || write.Snapshot != nil
 	if len(write.Entries) > 0 && (d.firstUnsavedIndex == 0 || write.Entries[0].GetIndex() < d.firstUnsavedIndex) {
 		d.firstUnsavedIndex = write.Entries[0].GetIndex()
 	}
 }
 
-// flushWrites makes the staged Writes durable, normally with one sync. After an
-// error it may be called again.
+// flushWrites makes the staged Writes durable, normally with one sync of the WAL and
+// then one of the witness. After an error it may be called again.
 func (d *disk) flushWrites() error {
-	var err error
+	for _, runStep := range d.listFlushSteps() {
+		if err := runStep(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listFlushSteps returns the steps that Witness describes. Each is durable when it returns.
+func (d *disk) listFlushSteps() [3]func() error {
+	return [...]func() error{d.retractWitness, d.saveLog, d.advanceWitness}
+}
+
+// retractWitness also converts a witness of version 1, before the log is converted.
+func (d *disk) retractWitness() error {
+	if d.retracted.ID != d.witness.ID || d.retracted.ID == 0 {
+		return nil
+	}
+	return d.witnessFile.updateRecord(d.retracted, d.identity)
+}
+
+func (d *disk) saveLog() (err error) {
 	if d.needsRewrite {
 		err = d.rewriteLog()
 	} else if d.wal != nil {
 		err = d.extendLog()
 	}
-	if d.needsRewrite = err != nil; d.needsRewrite {
+	d.needsRewrite = err != nil
+	if err != nil {
 		return fmt.Errorf("write Raft log: %w", err)
 	}
-	d.firstUnsavedIndex, d.isMarkerUnsaved = 0, false
+	d.firstUnsavedIndex, d.isSnapshotUnsaved = 0, false
+	return nil
+}
+
+func (d *disk) advanceWitness() error {
+	d.retracted = d.witness
 	return d.witnessFile.updateRecord(d.witness, d.identity)
 }
 
 func (d *disk) extendLog() error {
 	savedCount := uint64(len(d.log.Entries))
 	if d.firstUnsavedIndex != 0 {
-		savedCount = d.firstUnsavedIndex - d.log.Marker.Index - 1
+		savedCount = d.firstUnsavedIndex - d.log.Snapshot.Index - 1
 	}
-	if err := d.wal.saveEntries(d.log.HardState, d.log.Entries[savedCount:]); err != nil || !d.isMarkerUnsaved {
+	if err := d.wal.saveEntries(d.log.HardState, d.log.Entries[savedCount:]); err != nil || !d.isSnapshotUnsaved {
 		return err
 	}
-	if err := d.writeMarkerFile(); err != nil {
+	if err := d.writeSnapshotFile(); err != nil {
 		return err
 	}
-	return d.wal.purgeSegments(d.log.Marker.Index)
+	return d.wal.purgeSegments(d.log.Snapshot.Index)
 }
 
 // rewriteLog writes the Log to a new WAL directory, and switches to it by
-// replacing the marker file. This also disposes of a torn tail.
+// replacing the snapshot file. This also disposes of a torn tail.
 func (d *disk) rewriteLog() error {
 	// The old WAL is being replaced, so an error from closing it is irrelevant.
 	_ = d.closeWAL()
@@ -186,16 +236,16 @@ func (d *disk) rewriteLog() error {
 		return err
 	}
 	d.wal = created
-	// After an error here the marker file may name either generation, so the next
+	// After an error here the snapshot file may name either generation, so the next
 	// attempt uses a third.
-	if err := errors.Join(d.lock.Sync(), d.writeMarkerFile()); err != nil {
+	if err := errors.Join(d.lock.Sync(), d.writeSnapshotFile()); err != nil {
 		return err
 	}
 	return d.removeOldGenerations()
 }
 
-func (d *disk) writeMarkerFile() error {
-	return fsutil.WriteFileAtomic(filepath.Join(d.directory, markerFileName), encodeMarkerFile(&d.log, d.generation), fileutil.PrivateFileMode)
+func (d *disk) writeSnapshotFile() error {
+	return fsutil.WriteFileAtomic(filepath.Join(d.directory, snapshotFileName), encodeSnapshotFile(&d.log, d.generation), fileutil.PrivateFileMode)
 }
 
 func (d *disk) removeOldGenerations() error {

@@ -27,15 +27,17 @@ func createTestDisk(t *testing.T) *testDisk {
 	root := t.TempDir()
 	d := &testDisk{t: t, witnessPath: filepath.Join(root, "witness")}
 	var err error
-	d.disk, _, err = openDisk(filepath.Join(root, "raft"), d.witnessPath)
+	d.disk, _, err = openDisk(Paths{Directory: filepath.Join(root, "raft"), Witness: d.witnessPath})
 	requireNoError(t, err)
 	members := assignInitialIDs([]Member{buildTestMember("a")})
-	d.stageWrite(Write{ID: members[0].ID, HardState: HardState{Term: 1, Commit: 1}, Marker: &Marker{
+	d.stageWrite(Write{ID: members[0].ID, HardState: HardState{Term: 1, Commit: 1}, Snapshot: &SnapshotMetadata{
 		Index: 1, Term: 1, Position: block.Origin, Configuration: Configuration{History: 1, Index: 1, Members: members},
 	}})
 	requireNoError(t, d.flushWrites())
 	return d
 }
+
+func (d *testDisk) getPaths() Paths { return Paths{Directory: d.directory, Witness: d.witnessPath} }
 
 func (d *testDisk) stageEntry(term, index uint64, size int) {
 	entry := &raftpb.Entry{Term: &term, Index: &index}
@@ -44,7 +46,6 @@ func (d *testDisk) stageEntry(term, index uint64, size int) {
 	}
 	d.stageWrite(Write{
 		Entries: []*raftpb.Entry{entry}, HardState: HardState{Term: term, Commit: index},
-		Acknowledged: Acknowledgement{Term: term, Index: index},
 	})
 }
 
@@ -57,7 +58,7 @@ func (d *testDisk) appendEntries(count, size int) {
 
 // loadState returns what a restarted voter reads, and whether it trusts it.
 func (d *testDisk) loadState() (DiskState, bool) {
-	reopened, state, err := openDisk(d.directory, d.witnessPath)
+	reopened, state, err := openDisk(d.getPaths())
 	requireNoError(d.t, err)
 	requireNoError(d.t, reopened.Close())
 	return state, state.Damage == nil && checkWitness(state.Witness, &state.Log) == nil
@@ -72,7 +73,7 @@ func (d *testDisk) readLastSegment() (path string, content []byte) {
 }
 
 func (d *testDisk) matchesLog(actual Log) bool {
-	return actual.Marker.Index == d.log.Marker.Index && actual.HardState.Term == d.log.HardState.Term &&
+	return actual.Snapshot.Index == d.log.Snapshot.Index && actual.HardState.Term == d.log.HardState.Term &&
 		actual.HardState.Vote == d.log.HardState.Vote &&
 		slices.EqualFunc(actual.Entries, d.log.Entries, func(a, b *raftpb.Entry) bool {
 			return a.GetTerm() == b.GetTerm() && a.GetIndex() == b.GetIndex() && bytes.Equal(a.GetData(), b.GetData())
@@ -91,12 +92,12 @@ func (d *testDisk) assertRecoversLog() {
 func TestDiskPurgesCompactedSegments(t *testing.T) {
 	d := createTestDisk(t)
 	d.appendEntries(30, 1<<20)
-	// The marker is at the end of a truncation, whose old suffix must not return.
+	// The snapshot is at the end of a truncation, whose old suffix must not return.
 	d.stageEntry(3, 29, 0)
 	requireNoError(t, d.flushWrites())
-	marker := d.log.Marker
-	marker.Index, marker.Term = 29, 3
-	d.stageWrite(Write{Marker: &marker})
+	snapshot := d.log.Snapshot
+	snapshot.Index, snapshot.Term = 29, 3
+	d.stageWrite(Write{Snapshot: &snapshot})
 	requireNoError(t, d.flushWrites())
 	if paths, err := listSegments(d.getWALDirectory()); err != nil || len(paths) != 1 {
 		t.Errorf("segments = %v (error %v), expected one", paths, err)
@@ -132,7 +133,7 @@ func TestFlippedBitIsDetectedOrHarmless(t *testing.T) {
 	requireNoError(t, d.Close())
 	segmentPath, segment := d.readLastSegment()
 	requireNoError(t, os.Truncate(segmentPath, int64(len(bytes.TrimRight(segment, "\x00"))+32)))
-	for _, path := range []string{segmentPath, filepath.Join(d.directory, markerFileName)} {
+	for _, path := range []string{segmentPath, filepath.Join(d.directory, snapshotFileName)} {
 		content, err := os.ReadFile(path)
 		requireNoError(t, err)
 		for bit := range len(content) * 8 {
@@ -162,11 +163,9 @@ func TestTornWriteIsNotDamage(t *testing.T) {
 	d := createTestDisk(t)
 	d.appendEntries(4, 10)
 	path, before := d.readLastSegment()
-	witness, err := os.ReadFile(d.witnessPath)
-	requireNoError(t, err)
 	d.stageEntry(3, 3, 900)
 	d.stageEntry(3, 4, 1500)
-	requireNoError(t, errors.Join(d.flushWrites(), d.Close(), os.WriteFile(d.witnessPath, witness, 0o600)))
+	requireNoError(t, errors.Join(d.retractWitness(), d.saveLog(), d.Close()))
 	_, after := d.readLastSegment()
 
 	for subset := range 1 << sectorCount {
@@ -195,7 +194,7 @@ func TestTornWitnessSlotIsNotDamage(t *testing.T) {
 func TestCopiedDirectoryNeedsVouch(t *testing.T) {
 	d := createTestDisk(t)
 	d.appendEntries(3, 10)
-	if Vouch(d.directory, d.witnessPath) == nil {
+	if Vouch(d.getPaths()) == nil {
 		t.Error("Vouch succeeded on an open directory")
 	}
 	replaceByCopy := func() {
@@ -207,7 +206,7 @@ func TestCopiedDirectoryNeedsVouch(t *testing.T) {
 	if _, isTrusted := d.loadState(); isTrusted {
 		t.Error("a copied directory is trusted")
 	}
-	requireNoError(t, Vouch(d.directory, d.witnessPath))
+	requireNoError(t, Vouch(d.getPaths()))
 	if state, _ := d.loadState(); state.Witness.Permission != PermissionVouched || !d.matchesLog(state.Log) {
 		t.Errorf("witness = %+v, expected PermissionVouched and the whole log", state.Witness)
 	}
@@ -217,14 +216,13 @@ func TestCopiedDirectoryNeedsVouch(t *testing.T) {
 	}
 }
 
-// A voter has such a log after it has installed a marker.
+// A voter has such a log after it has installed a snapshot.
 func TestLogWithoutEntriesKeepsTermAndVote(t *testing.T) {
 	d := createTestDisk(t)
-	marker, vote := d.log.Marker, d.log.ID
-	marker.Index, marker.Term = 50, 3
+	snapshot, vote := d.log.Snapshot, d.log.ID
+	snapshot.Index, snapshot.Term = 50, 3
 	d.stageWrite(Write{
-		ID: d.log.ID, Marker: &marker, HardState: HardState{Term: 3, Vote: vote, Commit: 50},
-		Acknowledged: Acknowledgement{Term: 3, Vote: vote, Index: 50},
+		ID: d.log.ID, Snapshot: &snapshot, HardState: HardState{Term: 3, Vote: vote, Commit: 50},
 	})
 	requireNoError(t, d.flushWrites())
 	d.assertRecoversLog()
@@ -236,19 +234,20 @@ func TestDiskRecoversRandomWrites(t *testing.T) {
 		t.Log("seed", seed)
 		random, d := rand.New(rand.NewPCG(seed, 0)), createTestDisk(t)
 		for range random.IntN(12) {
-			marker, state := d.log.Marker, d.log.HardState
+			snapshot, state := d.log.Snapshot, d.log.HardState
 			retainedCount := random.Uint64N(uint64(len(d.log.Entries)) + 1)
 			switch random.IntN(6) {
 			case 0: // A vote.
 				d.stageWrite(Write{HardState: HardState{Term: state.Term + 1, Vote: 1 + random.Uint64N(5)}})
 			case 1: // A truncation.
-				d.stageEntry(state.Term+1, marker.Index+retainedCount+1, 0)
+				d.stageEntry(state.Term+1, snapshot.Index+retainedCount+1, 0)
 			case 2: // A compaction.
-				marker.Index += retainedCount
-				d.stageWrite(Write{Marker: &marker})
-			case 3: // A received marker.
-				marker.Index += 100
-				d.stageWrite(Write{ID: d.log.ID, Marker: &marker, HardState: state})
+				snapshot.Index += retainedCount
+				snapshot.Term = d.log.getTerm(snapshot.Index)
+				d.stageWrite(Write{Snapshot: &snapshot})
+			case 3: // A received snapshot.
+				snapshot.Index += 100
+				d.stageWrite(Write{ID: d.log.ID, Snapshot: &snapshot, HardState: state})
 			default:
 				d.stageEntry(state.Term, d.log.getLastIndex()+1, 100)
 			}

@@ -24,7 +24,8 @@ func (c *Core) shareAcknowledgement(response *raftpb.Message) {
 	}
 	log.shared = acknowledged
 	configuration := log.applied.Configuration
-	payload := wire.AppendUvarints([]byte{kindAcknowledgement}, configuration.History, log.id, acknowledged.term, acknowledged.index)
+	payload := appendAcknowledgement(wire.AppendUvarints([]byte{kindAcknowledgement}, configuration.History, log.id),
+		Acknowledgement{Term: acknowledged.term, Index: acknowledged.index, LogTerm: response.GetLogTerm()})
 	for _, member := range configuration.Members {
 		if !member.Learner && member.ID != log.id && member.ID != response.GetTo() {
 			c.effects.Messages = append(c.effects.Messages, Message{To: member.Name, Payload: payload, Datagram: true})
@@ -33,7 +34,7 @@ func (c *Core) shareAcknowledgement(response *raftpb.Message) {
 }
 
 func (c *Core) receiveAcknowledgement(from string, reader *wire.Reader) error {
-	history, id, acknowledged := reader.Uvarint(), reader.Uvarint(), Acknowledgement{Term: reader.Uvarint(), Index: reader.Uvarint()}
+	history, id, acknowledged := reader.Uvarint(), reader.Uvarint(), readAcknowledgement(reader)
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("decode acknowledgement: %w", err)
 	}

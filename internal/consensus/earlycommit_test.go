@@ -76,7 +76,8 @@ func TestFollowerDoesNotCommitEntryAcknowledgedInLaterTerm(t *testing.T) {
 		log := follower.core.log
 		log.shared.term += termOffset
 		for _, voter := range c.selectVoters("cd") {
-			payload := wire.AppendUvarints([]byte{kindAcknowledgement}, c.genesis.History, voter.disk.Log.ID, log.shared.term, log.shared.index)
+			payload := wire.AppendUvarints([]byte{kindAcknowledgement}, c.genesis.History, voter.disk.Log.ID)
+			payload = appendAcknowledgement(payload, Acknowledgement{Term: log.shared.term, Index: log.shared.index})
 			if err := follower.core.Receive(c.now, voter.name, payload); err != nil {
 				t.Fatal(err)
 			}

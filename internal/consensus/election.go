@@ -27,8 +27,6 @@ const (
 	// maxElectionBackoff bounds the multiples of electionTimeout that terms
 	// without a leader add, for disks and links slower than that timeout.
 	maxElectionBackoff = 8
-	// maxSchedulingMargin bounds how far late ticks extend the timeouts.
-	maxSchedulingMargin = 2 * time.Second
 	// roundTripResolution keeps jitter from reordering the ranks.
 	roundTripResolution = 20 * time.Millisecond
 )
@@ -39,21 +37,8 @@ type electionState struct {
 	leaderContactAt            time.Duration
 	// The election timer started at timerStartedAt and is extended by jitter.
 	timerStartedAt, jitter time.Duration
-	lastTickAt             time.Duration
-	// schedulingMargin extends the failure timeouts on a CPU-starved host.
-	schedulingMargin time.Duration
 	// degradedUntil ends the period in which other voters should lead instead.
 	degradedUntil time.Duration
-}
-
-// measureSchedulingDelay sets schedulingMargin to a multiple of the longest
-// recent delay of a tick: a process that is not scheduled cannot tell its own
-// delay from a peer's failure.
-func (c *Core) measureSchedulingDelay() {
-	const delayMultiple, decayDivisor = 4, 20
-	elapsed := c.now - c.election.lastTickAt
-	margin := max(c.election.schedulingMargin-elapsed/decayDivisor, delayMultiple*(elapsed-heartbeatInterval), 0)
-	c.election.lastTickAt, c.election.schedulingMargin = c.now, min(margin, maxSchedulingMargin)
 }
 
 func (c *Core) resetElectionTimer(maxJitter time.Duration) {
@@ -76,7 +61,7 @@ func (c *Core) deferToCandidate(response *raftpb.Message) {
 
 func (c *Core) tickElection() {
 	election := &c.election
-	elapsed, timeout := c.now-election.timerStartedAt, electionTimeout+election.schedulingMargin
+	elapsed, timeout := c.now-election.timerStartedAt, electionTimeout+c.scheduling.margin
 	isOnlyVoter := c.log.isVoter() && c.log.applied.Configuration.computeQuorumSize() == 1
 	if isOnlyVoter && len(c.pendingWrites) == 0 && c.isStoreUsable() {
 		timeout = 0
@@ -145,14 +130,14 @@ func (c *Core) isElectionMessageRefused(message *raftpb.Message) bool {
 	candidateLog := entryID{term: message.GetLogTerm(), index: message.GetIndex()}
 	switch message.GetType() {
 	case raftpb.MsgPreVote:
-		lease := leaderLeaseDuration + c.election.schedulingMargin
+		lease := leaderLeaseDuration + c.scheduling.margin
 		hasLeader := c.leader != nil || c.election.leaderID != raft.None && c.now-c.election.leaderContactAt < lease
-		return hasLeader || c.mayLackAcknowledgedEntries(candidateLog)
+		return hasLeader || c.withholdVote(candidateLog)
 	case raftpb.MsgVote:
-		return c.mayLackAcknowledgedEntries(candidateLog)
+		return c.withholdVote(candidateLog)
 	case raftpb.MsgPreVoteResp:
 		// Winning the pre-vote would make this voter vote for itself.
-		return !message.GetReject() && c.mayLackAcknowledgedEntries(c.log.getLastEntry())
+		return !message.GetReject() && c.withholdVote(c.log.getLastEntry())
 	case raftpb.MsgTimeoutNow:
 		return !c.canCampaign()
 	default:

@@ -224,3 +224,31 @@ func reportPercentiles(b *testing.B, samples []time.Duration) {
 		b.ReportMetric(samples[(len(samples)-1)*percentile/100].Seconds()*1000, fmt.Sprintf("p%d-ms", percentile))
 	}
 }
+
+func TestEarlierPauseDoesNotDelayFailover(t *testing.T) {
+	for seed := range uint64(3) {
+		c := startTestCluster(t, seed)
+		c.moveLeadership("a")
+		c.crashVoters("e")
+		c.getVoter("b").pausedUntil = c.now + 1500*time.Millisecond
+		c.assertNoElection(5 * time.Second)
+		if gap := c.measureWriteGap(func(*testVoter) { c.crashVoters("a") }); gap > time.Second {
+			t.Errorf("seed %d: write gap = %s, expected at most 1s", seed, gap)
+		}
+	}
+}
+
+func TestLeaderCountsItselfOnlyAfterItsSync(t *testing.T) {
+	c, leader := startIdleCluster(t)
+	c.crashVoters("de")
+	leader.isDiskStalled = true
+	committedCount := len(c.committed)
+	requireNoError(t, leader.core.Propose(c.now, leader.leadingTerm,
+		block.Seal(leader.proposed, leader.leadingTerm, 0, &block.Body{}, blocktest.Key{})))
+	c.advanceTime(500 * time.Millisecond)
+	if len(c.committed) != committedCount {
+		t.Fatal("a block was committed that only two of five voters had synced")
+	}
+	leader.isDiskStalled = false
+	c.waitUntil(time.Second, "the commit", func() bool { return len(c.committed) > committedCount })
+}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hulvane/epilog/internal/wire"
 )
 
 func buildHeartbeat(from, to *testVoter) *raftpb.Message {
@@ -46,10 +48,12 @@ func FuzzReceive(f *testing.F) {
 			message.Entries = []*raftpb.Entry{{Term: &last.term, Index: new(last.index + 1), Data: c.committed[0].Bytes()}}
 			message.Commit, message.Snapshot = new(last.index+1), from.core.log.applied.buildSnapshot()
 			f.Add(encodeRaftMessage(1, message))
+			f.Add(appendRaftMessage([]byte{kindFetchResponse, 9, 9}, 1, message))
 		}
 	}
 	f.Add(encodeProbe(&probe{joinID: 7, configuration: c.voters[0].core.newest}))
-	f.Add([]byte{kindAcknowledgement, 1, 2, 1, 100})
+	f.Add([]byte{kindAcknowledgement, 1, 2, 1, 0, 100, 1})
+	f.Add(wire.AppendUvarints([]byte{kindFetchRequest}, 1, c.voters[0].core.log.id, 1))
 
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		c := startPair(t)
@@ -69,19 +73,20 @@ func FuzzReceive(f *testing.F) {
 func FuzzDecodeFiles(f *testing.F) {
 	members := assignInitialIDs([]Member{buildTestMember("a")})
 	for _, frame := range [][]byte{
-		encodeMarkerFile(&Log{ID: 1, Marker: Marker{Configuration: Configuration{Members: members}}}, 3),
+		encodeSnapshotFile(&Log{ID: 1, Snapshot: SnapshotMetadata{Configuration: Configuration{Members: members}}}, 3),
 		encodeWitnessRecord(witnessRecord{Witness: Witness{ID: 1}, sequence: 2}),
 	} {
-		content, err := decodeFrame(frame)
+		content, _, err := decodeFrame(frame)
 		requireNoError(f, err)
 		f.Add(content)
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
 		for _, data := range [][]byte{content, encodeFrame(content)} {
-			if log, _, err := decodeMarkerFile(data); err == nil {
-				requireNoError(t, validateMembers(log.Marker.Configuration.Members))
+			if log, _, _, err := decodeSnapshotFile(data); err == nil {
+				requireNoError(t, validateMembers(log.Snapshot.Configuration.Members))
 			}
 			if record, err := decodeWitnessRecord(data); err == nil {
+				record.isVersion1 = false
 				if decoded, err := decodeWitnessRecord(encodeWitnessRecord(record)); err != nil || decoded != record {
 					t.Errorf("round trip = %+v (error %v), expected %+v", decoded, err, record)
 				}

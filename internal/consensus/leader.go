@@ -26,9 +26,9 @@ const (
 	// transferTimeout covers a last replication round trip and MsgTimeoutNow,
 	// with retransmissions.
 	transferTimeout = time.Second
-	// markerRetryInterval paces the retransmission of a marker, which its
+	// snapshotRetryInterval paces the retransmission of a snapshot, which its
 	// recipient does not acknowledge before its store has caught up.
-	markerRetryInterval = time.Second
+	snapshotRetryInterval = time.Second
 	// A follower has caught up if it holds what was committed one to two
 	// lagSampleIntervals ago.
 	lagSampleInterval = 500 * time.Millisecond
@@ -65,8 +65,8 @@ type leaderState struct {
 type followerState struct {
 	isCaughtUp bool
 	// ineligibleAt is the last time at which the follower could not have led.
-	ineligibleAt time.Duration
-	markerSentAt time.Duration
+	ineligibleAt   time.Duration
+	snapshotSentAt time.Duration
 	// The last large append followed appendIndex, and may be repeated from appendRepeatAt on.
 	appendIndex    uint64
 	appendRepeatAt time.Duration
@@ -132,14 +132,17 @@ func (c *Core) TransferLeadership(now time.Duration, name string) error {
 		return nil
 	}
 	successor, found := c.findSuccessor(func(member Member) bool { return name == "" || member.Name == name })
+	_, isMember := c.log.applied.Configuration.findMember(name)
 	switch {
 	case found:
 		c.startTransfer(successor, "a transfer was requested")
 		return nil
 	case name == "":
-		return fmt.Errorf("%w: no other voter is reachable and caught up", ErrInvalidChange)
+		return fmt.Errorf("%w: no other voter is reachable and caught up", errVoterUnavailable)
+	case !isMember:
+		return fmt.Errorf("%w: no member is called %q", ErrInvalidChange, name)
 	default:
-		return fmt.Errorf("%w: %q is not a reachable, caught-up voter", ErrInvalidChange, name)
+		return fmt.Errorf("%w: %q is not a reachable, caught-up voter", errVoterUnavailable, name)
 	}
 }
 
@@ -214,7 +217,7 @@ func (c *Core) isEligibleSuccessor(member Member) bool {
 
 // isResponsive reports whether member has recently answered this leader.
 func (c *Core) isResponsive(member Member) bool {
-	return c.hasRespondedAfter(member, c.now-quorumTimeout-c.election.schedulingMargin)
+	return c.hasRespondedAfter(member, c.now-quorumTimeout-c.scheduling.margin)
 }
 
 func (c *Core) hasRespondedAfter(member Member, since time.Duration) bool {
@@ -223,11 +226,11 @@ func (c *Core) hasRespondedAfter(member Member, since time.Duration) bool {
 }
 
 func (c *Core) isDiskStalled() bool {
-	return len(c.pendingWrites) > 0 && c.now-c.pendingWrites[0].issuedAt > diskStallTimeout+c.election.schedulingMargin
+	return len(c.pendingWrites) > 0 && c.now-c.pendingWrites[0].issuedAt > diskStallTimeout+c.scheduling.margin
 }
 
 func (c *Core) tickLeader() {
-	leader, margin := c.leader, c.election.schedulingMargin
+	leader, margin := c.leader, c.scheduling.margin
 	if c.now-leader.electedAt >= quorumTimeout+margin && !c.log.applied.Configuration.hasQuorum(c.isResponsive) {
 		c.stepDown("no majority responds")
 		return
@@ -292,9 +295,9 @@ func (c *Core) updateFollowers() {
 			follower.ineligibleAt = c.now
 		}
 		if !isKnown || progress.State != tracker.StateSnapshot {
-			follower.markerSentAt = c.now
-		} else if c.now-follower.markerSentAt > markerRetryInterval {
-			follower.markerSentAt = c.now
+			follower.snapshotSentAt = c.now
+		} else if c.now-follower.snapshotSentAt > snapshotRetryInterval {
+			follower.snapshotSentAt = c.now
 			c.log.node.ReportSnapshot(id, raft.SnapshotFailure)
 		}
 		followers[id] = follower

@@ -18,6 +18,8 @@ const (
 	kindRaft            = 1
 	kindProbe           = 2
 	kindAcknowledgement = 3
+	kindFetchRequest    = 4
+	kindFetchResponse   = 5
 )
 
 // entryID identifies a Raft entry.
@@ -26,6 +28,10 @@ type entryID struct{ term, index uint64 }
 func (e entryID) compare(other entryID) int {
 	return cmp.Or(cmp.Compare(e.term, other.term), cmp.Compare(e.index, other.index))
 }
+
+// matchesTerm reports whether a log that has term at e's index, or 0 for no entry,
+// holds e. A term of 0 in e matches any entry.
+func (e entryID) matchesTerm(term uint64) bool { return term != 0 && (e.term == 0 || e.term == term) }
 
 // probe is what voters tell each other outside Raft, as a request or a response.
 type probe struct {
@@ -82,15 +88,21 @@ func decodeProbe(reader *wire.Reader) (*probe, error) {
 }
 
 func appendAcknowledgement(buffer []byte, acknowledged Acknowledgement) []byte {
-	return wire.AppendUvarints(buffer, acknowledged.Term, acknowledged.Vote, acknowledged.Index)
+	return wire.AppendUvarints(buffer, acknowledged.Term, acknowledged.Vote, acknowledged.Index, acknowledged.LogTerm)
 }
 
 func readAcknowledgement(reader *wire.Reader) Acknowledgement {
-	return Acknowledgement{Term: reader.Uvarint(), Vote: reader.Uvarint(), Index: reader.Uvarint()}
+	return Acknowledgement{
+		Term: reader.Uvarint(), Vote: reader.Uvarint(), Index: reader.Uvarint(), LogTerm: reader.Uvarint(),
+	}
 }
 
 func encodeRaftMessage(history uint64, message *raftpb.Message) []byte {
-	payload, err := proto.MarshalOptions{}.MarshalAppend(wire.AppendUvarints([]byte{kindRaft}, history), message)
+	return appendRaftMessage([]byte{kindRaft}, history, message)
+}
+
+func appendRaftMessage(buffer []byte, history uint64, message *raftpb.Message) []byte {
+	payload, err := proto.MarshalOptions{}.MarshalAppend(wire.AppendUvarints(buffer, history), message)
 	mustSucceed(err)
 	return payload
 }

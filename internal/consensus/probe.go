@@ -62,7 +62,7 @@ func (c *Core) ensurePeerID(name string, id uint64) *peerState {
 
 // getRecentResponse returns nil if the peer called name is unreachable.
 func (c *Core) getRecentResponse(name string) *probe {
-	if peer := c.probes.peers[name]; peer != nil && c.now-peer.receivedAt < probeTimeout+c.election.schedulingMargin {
+	if peer := c.probes.peers[name]; peer != nil && c.now-peer.receivedAt < probeTimeout+c.scheduling.margin {
 		return peer.response
 	}
 	return nil

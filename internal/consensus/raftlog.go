@@ -32,12 +32,11 @@ type raftLog struct {
 	*raft.MemoryStorage
 	id   uint64
 	node *raft.RawNode
-	// hardState and acknowledged are those of the newest Write.
-	hardState    HardState
-	acknowledged Acknowledgement
+	// hardState is that of the newest Write.
+	hardState HardState
 	// applied describes the last committed entry that Core has handled. The store
 	// may be behind or ahead of it.
-	applied Marker
+	applied SnapshotMetadata
 	// shared is the newest durable acknowledgement, and reportedIndex the last entry
 	// reported as committed, which may be beyond applied.
 	shared        entryID
@@ -47,7 +46,7 @@ type raftLog struct {
 	retainedBytes int
 	// compacted is the position from which this log can bring a store up to date.
 	compacted       block.Position
-	pendingMarker   *pendingMarker
+	pendingSnapshot *pendingSnapshot
 	nextStoreSyncAt time.Duration
 }
 
@@ -61,7 +60,9 @@ type pendingWrite struct {
 	responses []*raftpb.Message
 }
 
-// Snapshot implements raft.Storage. A marker costs nothing to build, so it is
+func (w pendingWrite) changesLog() bool { return w.snapshot != nil || len(w.entries) > 0 }
+
+// Snapshot implements raft.Storage. A snapshot costs nothing to build, so it is
 // always the newest one, which names every learner.
 func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) { return l.applied.buildSnapshot(), nil }
 
@@ -74,6 +75,22 @@ func (l *raftLog) getLastEntry() entryID {
 	return entryID{term: term, index: index}
 }
 
+// getTerm returns the term of the durable entry at index, or 0 if it is compacted or absent.
+func (l *raftLog) getTerm(index uint64) uint64 {
+	term, err := l.Term(index)
+	if err != nil {
+		return 0
+	}
+	return term
+}
+
+// containsEntry is Log.containsEntry for the durable entries.
+func (l *raftLog) containsEntry(entry entryID) bool {
+	firstIndex, err := l.FirstIndex()
+	mustSucceed(err)
+	return entry.index < firstIndex || entry.matchesTerm(l.getTerm(entry.index))
+}
+
 func (l *raftLog) isVoter() bool {
 	self, found := l.applied.Configuration.findID(l.id)
 	return found && !self.Learner && l.applied.Index > 0
@@ -84,7 +101,7 @@ func (l *raftLog) isVoter() bool {
 // could count a quorum that does not intersect the current one. A leader
 // proposes a change only after the previous one has committed.
 func computeCommitIndex(log *Log) uint64 {
-	commit, previousChange := max(min(log.HardState.Commit, log.getLastIndex()), log.Marker.Index), uint64(0)
+	commit, previousChange := max(min(log.HardState.Commit, log.getLastIndex()), log.Snapshot.Index), uint64(0)
 	for _, entry := range log.Entries {
 		if entry.GetType() == raftpb.EntryConfChange {
 			commit, previousChange = max(commit, previousChange), entry.GetIndex()
@@ -95,14 +112,14 @@ func computeCommitIndex(log *Log) uint64 {
 
 // startRaft starts a Raft instance on log. Its first Write stores log again,
 // because what a killed process left in the page cache may not be durable.
-func (c *Core) startRaft(log Log, acknowledged Acknowledgement) {
+func (c *Core) startRaft(log Log) {
 	log.HardState.Commit = computeCommitIndex(&log)
 	c.log = &raftLog{
 		MemoryStorage: raft.NewMemoryStorage(), id: log.ID, hardState: log.HardState,
-		acknowledged: acknowledged, applied: log.Marker, compacted: log.Marker.Position,
+		applied: log.Snapshot, compacted: log.Snapshot.Position,
 	}
-	if log.Marker.Index > 0 {
-		mustSucceed(c.log.ApplySnapshot(log.Marker.buildSnapshot()))
+	if log.Snapshot.Index > 0 {
+		mustSucceed(c.log.ApplySnapshot(log.Snapshot.buildSnapshot()))
 	}
 	mustSucceed(c.log.Append(log.Entries))
 	mustSucceed(c.log.SetHardState(log.HardState.buildProto()))
@@ -120,9 +137,9 @@ func (c *Core) startRaft(log Log, acknowledged Acknowledgement) {
 	c.log.node = node
 	c.recovery.startIndex, c.recovery.isCurrent = log.getLastIndex(), false
 	c.election.term, c.election.leaderTerm, c.election.leaderID = log.HardState.Term, log.HardState.Term, 0
-	c.adoptConfiguration(log.Marker.Configuration)
+	c.adoptConfiguration(log.Snapshot.Configuration)
 	c.issueWrite(Write{
-		ID: log.ID, Marker: &log.Marker, Entries: slices.Clone(log.Entries), HardState: log.HardState, Acknowledged: acknowledged,
+		ID: log.ID, Snapshot: &log.Snapshot, Entries: slices.Clone(log.Entries), HardState: log.HardState,
 	}, pendingWrite{})
 }
 
@@ -163,16 +180,9 @@ func (c *Core) appendToLog(message *raftpb.Message) {
 	if message.GetTerm() != 0 {
 		log.hardState = HardState{Term: message.GetTerm(), Vote: message.GetVote(), Commit: message.GetCommit()}
 	}
-	if log.acknowledged.Term != log.hardState.Term {
-		log.acknowledged = Acknowledgement{Term: log.hardState.Term}
-	}
-	log.acknowledged.Vote = log.hardState.Vote
-	for _, response := range message.GetResponses() {
-		log.acknowledged.addResponse(response)
-	}
-	write := Write{Entries: message.GetEntries(), HardState: log.hardState, Acknowledged: log.acknowledged}
+	write := Write{Entries: message.GetEntries(), HardState: log.hardState}
 	if snapshot := message.GetSnapshot(); snapshot != nil {
-		write.ID, write.Marker = log.id, c.installMarker(snapshot)
+		write.ID, write.Snapshot = log.id, c.installSnapshot(snapshot)
 	}
 	c.issueWrite(write, pendingWrite{
 		log: log, snapshot: message.GetSnapshot(), entries: message.GetEntries(), responses: message.GetResponses(),
@@ -183,7 +193,7 @@ func (c *Core) appendToLog(message *raftpb.Message) {
 // after a sync.
 func (a *Acknowledgement) addResponse(message *raftpb.Message) {
 	if isAppendAccepted(message) {
-		a.merge(Acknowledgement{Term: message.GetTerm(), Index: message.GetIndex()})
+		a.merge(Acknowledgement{Term: message.GetTerm(), Index: message.GetIndex(), LogTerm: message.GetLogTerm()})
 	} else if message.GetType() == raftpb.MsgVoteResp && !message.GetReject() {
 		a.merge(Acknowledgement{Term: message.GetTerm(), Vote: message.GetTo()})
 	}
@@ -207,7 +217,9 @@ func (c *Core) CompleteWrites(now time.Duration, count int) {
 		mustSucceed(c.log.Append(write.entries))
 		for _, response := range write.responses {
 			c.deferToCandidate(response)
-			if isAppendAccepted(response) {
+			if isAppendAccepted(response) && response.GetTo() != fetchSenderID {
+				// Raft leaves this field unused. Peers need it to recognize a rolled-back log.
+				response.LogTerm = new(c.log.getTerm(response.GetIndex()))
 				lastAccepted = response
 			}
 			if response.GetTo() == c.log.id {
@@ -235,7 +247,8 @@ func (c *Core) isBacklogged(message *raftpb.Message) bool {
 func (c *Core) applyEntries(message *raftpb.Message) {
 	for _, entry := range message.GetEntries() {
 		if err := c.applyEntry(entry); err != nil {
-			c.revokeID(fmt.Errorf("committed entry %d is invalid: %w", entry.GetIndex(), err))
+			// The log is complete, and the next start finds this entry again if the cause remains.
+			c.startRejoin(fmt.Errorf("committed entry %d is invalid: %w", entry.GetIndex(), err))
 			return
 		}
 	}

@@ -26,7 +26,7 @@ func (c *Core) ChangeMembers(now time.Duration, removedName string, added *Membe
 		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
 	}
 	if !next.hasQuorum(c.isResponsive) {
-		return fmt.Errorf("%w: fewer than %d reachable voters would remain", ErrInvalidChange, next.computeQuorumSize())
+		return fmt.Errorf("%w: fewer than %d reachable voters would remain", errVoterUnavailable, next.computeQuorumSize())
 	}
 	if removedName == c.config.Name {
 		if err := c.TransferLeadership(now, ""); err != nil {

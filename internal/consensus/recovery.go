@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// foundingTerm is the term and the index of a new cluster's first Marker. A
+// foundingTerm is the term and the index of a new cluster's first snapshot. A
 // higher term needs a pre-vote, so it proves that a majority has a Raft log.
 const foundingTerm = 1
 
@@ -25,12 +25,14 @@ const (
 	// phaseAdopting was vouched for without a Log, and learns its ID from a peer.
 	phaseAdopting
 	phaseActive
+	// phaseFailed follows an internal error, and lasts until the process ends.
+	phaseFailed
 )
 
 type recoveryState struct {
 	phase     phase
 	startedAt time.Duration
-	// cause and joinID are set in phaseRejoining.
+	// cause is set in phaseRejoining and phaseFailed, joinID in phaseRejoining.
 	cause  error
 	joinID uint64
 	// isFormed: the disk or a peer has shown that this history had an election.
@@ -46,7 +48,7 @@ type recoveryState struct {
 // inspectDisk chooses the first phase.
 func (c *Core) inspectDisk(disk DiskState) {
 	log, witness := disk.Log, disk.Witness
-	if log.ID != 0 && log.Marker.Configuration.History < c.store.Head.History {
+	if log.ID != 0 && log.Snapshot.Configuration.History < c.store.Head.History {
 		log, disk.Damage = Log{}, nil // A restore has made this log obsolete.
 	}
 	c.newest.History = c.store.Head.History
@@ -64,27 +66,12 @@ func (c *Core) inspectDisk(disk DiskState) {
 		}
 	default:
 		if err := cmp.Or(disk.Damage, checkWitness(witness, &log)); err != nil {
-			c.adoptConfiguration(log.Marker.Configuration)
+			c.adoptConfiguration(log.Snapshot.Configuration)
 			c.startRejoin(err)
 			return
 		}
 		c.recovery.phase = phaseVerifying
-		c.startRaft(log, witness.Acknowledged)
-	}
-}
-
-func checkWitness(witness Witness, log *Log) error {
-	switch {
-	case log.ID == 0:
-		return errors.New("the data directory has no Raft log")
-	case witness.Permission == PermissionRevoked:
-		return fmt.Errorf("a peer has shown that the Raft log of ID %d is incomplete", witness.ID)
-	case witness.ID == 0:
-		return errors.New("the witness file is missing, unreadable or was replaced by an unused one")
-	case witness.ID != log.ID:
-		return fmt.Errorf("the Raft log belongs to ID %d, the witness file to ID %d", log.ID, witness.ID)
-	default:
-		return checkAcknowledgement(witness.Acknowledged, log.HardState, log.getLastIndex())
+		c.startRaft(log)
 	}
 }
 
@@ -97,19 +84,25 @@ func (c *Core) startVouched(log Log) {
 		log.HardState.Vote = cmp.Or(log.HardState.Vote, acknowledged.Vote)
 	}
 	c.recovery.phase = phaseVerifying
-	c.startRaft(log, Acknowledgement{Term: log.HardState.Term, Vote: log.HardState.Vote})
+	c.startRaft(log)
 }
 
 // startRejoin stops using the current ID.
 func (c *Core) startRejoin(cause error) {
 	c.logger.Warn("this voter does not vote until it has rejoined under a new ID", "cause", cause)
+	c.stopRaft(phaseRejoining, cause)
+	c.recovery.joinID = c.config.Rand.Uint64N(maxID) + 1
+	c.stats.Recoveries++
+}
+
+// stopRaft discards the Raft instance and enters next.
+func (c *Core) stopRaft(next phase, cause error) {
 	if c.leader != nil {
 		c.stopLeading(cause.Error())
 	}
 	c.recovery.isFormed = c.isFormed()
 	c.log, c.leader, c.recovery.vouched = nil, nil, nil
-	c.recovery.phase, c.recovery.cause, c.recovery.joinID = phaseRejoining, cause, c.config.Rand.Uint64N(maxID)+1
-	c.stats.Recoveries++
+	c.recovery.phase, c.recovery.cause = next, cause
 }
 
 // revokeID is startRejoin for a cause that the next start could not see on disk.
@@ -126,7 +119,12 @@ func (c *Core) checkPeerAcknowledgement(from string, message *probe) {
 	if c.log == nil || message.acknowledgedID != c.log.id || c.recovery.vouched != nil {
 		return
 	}
-	if err := checkAcknowledgement(message.acknowledged, c.log.hardState, c.log.getLastEntry().index); err != nil {
+	// A log that its witness has proved to be of a later term is newer than the
+	// acknowledgement, and may have replaced the entry since.
+	if c.log.hardState.Term > message.acknowledged.Term {
+		return
+	}
+	if err := checkAcknowledgement(message.acknowledged, c.log.hardState, c.log.containsEntry); err != nil {
 		c.revokeID(fmt.Errorf("%w to %s", err, from))
 	}
 }
@@ -151,19 +149,10 @@ func (c *Core) forgetHistory() {
 	clear(c.probes.peers)
 }
 
-// mayLackAcknowledgedEntries reports whether a vote for a candidate whose log
-// ends at last could lose a write. A voter's peers know what it has
-// acknowledged at most until they restart. So a voter that has just started,
-// perhaps from an old image of its whole machine, assumes that it acknowledged
-// everything that any reachable voter holds.
-func (c *Core) mayLackAcknowledgedEntries(last entryID) bool {
-	return !c.recovery.isCurrent && c.countResponses(func(response *probe) bool { return response.lastEntry.compare(last) > 0 }) > 0
-}
-
 func (c *Core) advanceRecovery() {
 	c.checkOwnMembership()
 	self, _ := c.newest.findMember(c.config.Name)
-	emptyLog := Log{ID: self.ID, Marker: Marker{Configuration: c.newest}, HardState: HardState{Term: foundingTerm + 1}}
+	emptyLog := Log{ID: self.ID, Snapshot: SnapshotMetadata{Configuration: c.newest}, HardState: HardState{Term: foundingTerm + 1}}
 	switch c.recovery.phase {
 	case phaseFounding:
 		c.bootstrapCluster(self)
@@ -174,21 +163,21 @@ func (c *Core) advanceRecovery() {
 		}
 	case phaseRejoining:
 		if self.ID == c.recovery.joinID {
-			c.startRaft(emptyLog, Acknowledgement{})
+			c.startRaft(emptyLog)
 			c.activateVoter()
 		}
 	case phaseAdopting:
 		if c.newest.Index > 0 && self.ID != 0 && c.hasAskedAllPeers() {
 			c.startVouched(emptyLog)
 		}
-	case phaseActive:
+	case phaseActive, phaseFailed:
 	}
 }
 
 // hasAskedAllPeers reports whether each peer has answered or had the time to.
 func (c *Core) hasAskedAllPeers() bool {
 	return c.newest.countMembers(c.isReachable) == len(c.newest.Members) ||
-		c.now-c.recovery.startedAt >= probeTimeout+c.election.schedulingMargin
+		c.now-c.recovery.startedAt >= probeTimeout+c.scheduling.margin
 }
 
 // bootstrapCluster creates the Raft log once a majority, and no reachable peer to
@@ -207,8 +196,8 @@ func (c *Core) bootstrapCluster(self Member) {
 	configuration := Configuration{History: genesis.History, Index: foundingTerm, Members: c.newest.Members}
 	c.startRaft(Log{
 		ID: self.ID, HardState: HardState{Term: foundingTerm},
-		Marker: Marker{Index: foundingTerm, Term: foundingTerm, Position: genesis, Configuration: configuration},
-	}, Acknowledgement{Term: foundingTerm})
+		Snapshot: SnapshotMetadata{Index: foundingTerm, Term: foundingTerm, Position: genesis, Configuration: configuration},
+	})
 	c.activateVoter()
 }
 
@@ -221,7 +210,10 @@ func (c *Core) activateVoter() {
 // describeRecovery returns why this node does not vote, or "" if it does.
 func (c *Core) describeRecovery() string {
 	self, isMember := c.newest.findMember(c.config.Name)
+	source, isFetching := c.findFetchSource()
 	switch phase := c.recovery.phase; {
+	case phase == phaseFailed:
+		return c.recovery.cause.Error()
 	case !isMember:
 		return fmt.Sprintf("%s is not a member; add it with `epilog member add`", c.config.Name)
 	case phase == phaseFounding:
@@ -236,6 +228,9 @@ func (c *Core) describeRecovery() string {
 			"stop this voter and run `epilog member vouch`, which can lose acknowledged writes", c.recovery.cause)
 	case self.Learner:
 		return "catching up as a learner"
+	case isFetching:
+		return fmt.Sprintf("fetching the Raft entries of %s, which this voter may have acknowledged before it started",
+			source.Name)
 	default:
 		return ""
 	}

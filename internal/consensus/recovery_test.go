@@ -75,16 +75,6 @@ func TestUntrustedDiskDoesNotVote(t *testing.T) {
 	}
 }
 
-func TestOlderMachineImageDefersToReachableFollower(t *testing.T) {
-	c, images := commitOnBareMajority(t)
-	c.getVoter("c").disk = images["c"]
-	c.partitionVoters("b", "de")
-	c.startVoters("bc")
-	c.assertNoCampaign("d", 10*time.Second)
-	clear(c.blockedLinks)
-	c.waitForConvergence()
-}
-
 func TestOlderMachineImageIsRevokedDurably(t *testing.T) {
 	c := startTestCluster(t, 1)
 	c.moveLeadership("a")
@@ -173,7 +163,7 @@ func TestRestoreOnMajorityStartsNewHistory(t *testing.T) {
 	c.restoreVoters("abc")
 	c.startVoters("abcde")
 	c.waitForConvergence()
-	if history := c.getVoter("e").disk.Log.Marker.Position.History; history != 2 {
+	if history := c.getVoter("e").disk.Log.Snapshot.Position.History; history != 2 {
 		t.Errorf("history of e = %d, expected 2", history)
 	}
 }
@@ -202,7 +192,7 @@ func (c *testCluster) restoreVoters(names string) {
 	}
 }
 
-func TestMarkerWaitsForStore(t *testing.T) {
+func TestSnapshotWaitsForStore(t *testing.T) {
 	c := startTestCluster(t, 1)
 	c.moveLeadership("a")
 	voter := c.getVoter("e")
@@ -214,12 +204,12 @@ func TestMarkerWaitsForStore(t *testing.T) {
 	voter.store.Failing = true
 	c.startVoters("e")
 	c.assertNoElection(5 * time.Second)
-	if count := voter.core.Stats().MarkersInstalled; count != 0 {
-		t.Errorf("MarkersInstalled = %d with a failing store, expected 0", count)
+	if count := voter.core.Stats().SnapshotsInstalled; count != 0 {
+		t.Errorf("SnapshotsInstalled = %d with a failing store, expected 0", count)
 	}
 	voter.store.Failing = false
 	c.waitForConvergence()
-	if stats := voter.core.Stats(); stats.MarkersInstalled == 0 || stats.Recoveries != 0 {
-		t.Errorf("stats = %+v, expected a marker and no recovery", stats)
+	if stats := voter.core.Stats(); stats.SnapshotsInstalled == 0 || stats.Recoveries != 0 {
+		t.Errorf("stats = %+v, expected a snapshot and no recovery", stats)
 	}
 }

@@ -30,9 +30,8 @@ type Store interface {
 // Config configures a Runner. The callbacks are required. They run in order on
 // one goroutine, with no lock held, and must not block.
 type Config struct {
-	Name string
-	// Directory holds the Raft log. WitnessPath must be outside the data directory.
-	Directory, WitnessPath string
+	Name  string
+	Paths Paths
 	// InitialMembers is as in CoreConfig.
 	InitialMembers []Member
 	// Endpoint must stay open until Run has returned.
@@ -65,6 +64,8 @@ type Runner struct {
 	syncSignal    signal
 	// stopped is closed when Run no longer dispatches effects.
 	stopped chan struct{}
+	// failure receives the Core's only Failure.
+	failure chan error
 
 	// mutex guards the fields below. No I/O or callback runs under it.
 	mutex sync.Mutex
@@ -77,10 +78,10 @@ type Runner struct {
 // NewRunner opens the Raft directory, which stays locked until Run returns or
 // Close is called.
 func NewRunner(config Config) (*Runner, error) {
-	if config.Directory == "" || config.WitnessPath == "" {
-		return nil, fmt.Errorf("consensus requires Directory (%q) and WitnessPath (%q)", config.Directory, config.WitnessPath)
+	if config.Paths.Directory == "" || config.Paths.Witness == "" {
+		return nil, fmt.Errorf("consensus requires Directory and Witness in Paths, got %+v", config.Paths)
 	}
-	opened, state, err := openDisk(config.Directory, config.WitnessPath)
+	opened, state, err := openDisk(config.Paths)
 	if err != nil {
 		return nil, fmt.Errorf("open Raft directory: %w", err)
 	}
@@ -96,7 +97,8 @@ func NewRunner(config Config) (*Runner, error) {
 		network: newNetwork(config.Endpoint, core.logger),
 		writes:  newWorkQueue[Write](), blocks: newWorkQueue[*block.Block](),
 		effectsSignal: newSignal(), syncSignal: newSignal(),
-		stopped: make(chan struct{}), reads: map[uint64]*pendingRead{}, store: storeTracker{head: core.startHead},
+		stopped: make(chan struct{}), failure: make(chan error, 1),
+		reads: map[uint64]*pendingRead{}, store: storeTracker{head: core.startHead},
 	}
 	r.syncStore()
 	return r, nil
@@ -105,8 +107,8 @@ func NewRunner(config Config) (*Runner, error) {
 // Close releases the files of a Runner whose Run was never called.
 func (r *Runner) Close() error { return r.disk.Close() }
 
-// Run takes part in the cluster until ctx is cancelled. A leader then transfers
-// its leadership before Run returns.
+// Run takes part in the cluster until ctx is cancelled, when a leader first transfers
+// its leadership, or until an internal error.
 func (r *Runner) Run(ctx context.Context) error {
 	r.mutex.Lock()
 	r.startTime = time.Now().Add(-r.core.now) // Time before Run counts toward no timeout.
@@ -119,11 +121,15 @@ func (r *Runner) Run(ctx context.Context) error {
 	for _, runLoop := range []func(context.Context){r.runCore, r.runDisk, r.runApply, r.runStoreSync, r.runResolver} {
 		workers.Go(func() { runLoop(workerContext) })
 	}
-	<-ctx.Done()
-	r.transferBeforeShutdown(workerContext)
+	var err error
+	select {
+	case <-ctx.Done():
+		r.transferBeforeShutdown(workerContext)
+	case err = <-r.failure:
+	}
 	cancel()
 	workers.Wait()
-	return r.disk.Close()
+	return errors.Join(err, r.disk.Close())
 }
 
 func (r *Runner) transferBeforeShutdown(ctx context.Context) {
@@ -206,6 +212,9 @@ func (r *Runner) dispatchEffects() {
 	}
 	if effects.SyncStore {
 		r.syncSignal.notify()
+	}
+	if effects.Failure != nil {
+		r.failure <- effects.Failure
 	}
 }
 

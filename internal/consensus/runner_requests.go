@@ -9,6 +9,10 @@ import (
 	"github.com/hulvane/epilog/internal/block"
 )
 
+// availabilityTimeout is how long a request waits for the leader to see a voter as
+// available. It covers a learner's last two promotion steps and a probe.
+const availabilityTimeout = 2 * time.Second
+
 // errStopped reports that Run returned during a request.
 var errStopped = errors.New("the voter has stopped")
 
@@ -94,10 +98,9 @@ func (r *Runner) ReplaceMember(ctx context.Context, name string, member Member) 
 
 func (r *Runner) changeMembers(ctx context.Context, removedName string, added *Member) error {
 	var term uint64
-	err := r.pollCore(ctx, func(now time.Duration) (bool, error) {
+	err := r.startChange(ctx, func(now time.Duration) error {
 		term = r.core.election.term
-		err := r.core.ChangeMembers(now, removedName, added)
-		return !errors.Is(err, ErrChangePending), err
+		return r.core.ChangeMembers(now, removedName, added)
 	})
 	if err != nil {
 		return err
@@ -116,8 +119,8 @@ func (r *Runner) changeMembers(ctx context.Context, removedName string, added *M
 
 // TransferLeadership makes the voter called name the leader, or the best
 // successor if name is empty, and waits for its election.
-func (r *Runner) TransferLeadership(ctx context.Context, name string) (err error) {
-	r.updateCore(func(now time.Duration) { err = r.core.TransferLeadership(now, name) })
+func (r *Runner) TransferLeadership(ctx context.Context, name string) error {
+	err := r.startChange(ctx, func(now time.Duration) error { return r.core.TransferLeadership(now, name) })
 	if err != nil {
 		return err
 	}
@@ -129,6 +132,16 @@ func (r *Runner) TransferLeadership(ctx context.Context, name string) (err error
 		return fmt.Errorf("transfer leadership to %s: %s was elected instead", name, successor)
 	}
 	return nil
+}
+
+// startChange repeats start while its refusal may be transient.
+func (r *Runner) startChange(ctx context.Context, start func(now time.Duration) error) error {
+	deadline := time.Now().Add(availabilityTimeout)
+	return r.pollCore(ctx, func(now time.Duration) (bool, error) {
+		err := start(now)
+		isTransient := errors.Is(err, ErrChangePending) || errors.Is(err, errVoterUnavailable) && time.Now().Before(deadline)
+		return !isTransient, err
+	})
 }
 
 // waitForSuccessor returns the name of the leader after a transfer.

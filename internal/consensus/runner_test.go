@@ -134,7 +134,7 @@ func (c *runnerCluster) recordCommit(committed *block.Block) {
 func (c *runnerCluster) startVoters(voters ...*runnerVoter) {
 	for _, voter := range voters {
 		config := Config{
-			Name: voter.member.Name, Directory: voter.directory, WitnessPath: voter.witnessPath,
+			Name: voter.member.Name, Paths: Paths{Directory: voter.directory, Witness: voter.witnessPath},
 			InitialMembers: c.members, Endpoint: voter.endpoint, Store: voter.store, OnCommit: c.recordCommit,
 			OnConfirm: func(position block.Position, _ time.Time) { voter.confirmed.Store(position.Sequence) },
 			OnLeadership: func(term uint64, leading bool) {
@@ -368,4 +368,19 @@ func BenchmarkCommit(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestRunnerTransfersRightAfterPromotion(t *testing.T) {
+	t.Parallel()
+	c := newRunnerCluster(t, 1)
+	first, second := c.voters[0], c.addVoter()
+	requireNoError(t, os.Remove(second.witnessPath))
+	c.startVoters(first, second)
+	c.callLeader(func(leader *runnerVoter, _ *blocktest.Chain) error {
+		return leader.AddMember(t.Context(), second.member)
+	})
+	c.waitUntil("the promotion", func() bool {
+		return !slices.ContainsFunc(first.Status().Members, func(member Member) bool { return member.Learner })
+	})
+	requireNoError(t, first.TransferLeadership(t.Context(), second.member.Name))
 }

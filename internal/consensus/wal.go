@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -22,7 +23,9 @@ const (
 	walMetadata     = "epilog"
 )
 
-func init() { wal.SegmentSizeBytes = walSegmentBytes }
+// setSegmentSize changes a global of etcd's package. Only a voter calls it, so a
+// program that embeds a replica keeps its own value.
+var setSegmentSize = sync.OnceFunc(func() { wal.SegmentSizeBytes = walSegmentBytes })
 
 // walWriter appends to one etcd WAL directory.
 type walWriter struct {
@@ -37,6 +40,7 @@ func createWAL(directory string, log *Log) (*walWriter, error) {
 	if err := os.RemoveAll(directory); err != nil {
 		return nil, err
 	}
+	setSegmentSize()
 	created, err := wal.Create(nil, directory, []byte(walMetadata))
 	if err != nil {
 		return nil, err
@@ -54,15 +58,16 @@ func (w *walWriter) saveEntries(state HardState, entries []*raftpb.Entry) error 
 		return nil
 	}
 	if len(entries) > 0 && state.Term != w.saved.Term {
-		// etcd writes the state last. A torn write must not leave a new leader's
-		// truncation in a log that is still in the old term.
+		// etcd writes the state last. A torn write must not leave entries whose term
+		// is above that of the log.
 		if err := w.Save(HardState{Term: state.Term, Vote: state.Vote, Commit: w.saved.Commit}.buildProto(), nil); err != nil {
 			return err
 		}
 	}
 	records := make([]*raftpb.Entry, len(entries))
 	for i, entry := range entries {
-		if records[i] = entry; entry.Data == nil { // See readEntryRecord.
+		records[i] = entry
+		if entry.Data == nil { // See readEntryRecord.
 			records[i] = &raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type, Data: []byte{}}
 		}
 	}
@@ -165,7 +170,7 @@ func readEntryRecord(data []byte, log *Log) error {
 		return fmt.Errorf("entry %d has no data field", entry.GetIndex())
 	case entry.GetIndex() > log.getLastIndex()+1:
 		return fmt.Errorf("entry has index %d, expected at most %d", entry.GetIndex(), log.getLastIndex()+1)
-	case entry.GetIndex() <= log.Marker.Index:
+	case entry.GetIndex() <= log.Snapshot.Index:
 		log.Entries = nil // Like any entry, it supersedes those after it.
 	default:
 		log.Apply(Write{Entries: []*raftpb.Entry{entry}})

@@ -42,6 +42,9 @@ type Config struct {
 	// Deliver receives verified blocks on one goroutine, in ascending order and
 	// contiguous except after a jump. A failed call is retried.
 	Deliver func(*block.Block) error
+	// OnDiverge, if not nil, is called repeatedly while a signed block contradicts the
+	// local log at head. It must not block.
+	OnDiverge func(head block.Position)
 	// These fields are those of CoreConfig.
 	UplinkBytesPerSecond int64
 	DisablePush          bool
@@ -145,6 +148,9 @@ func (r *Runner) updateCore(update func(now time.Duration)) {
 		r.timer.Reset(deadline - r.clock.readTime())
 	}
 	r.exportState()
+	if r.core.jump.isDiverged && r.core.window.isDiverged() && r.config.OnDiverge != nil {
+		r.config.OnDiverge(r.core.window.head)
+	}
 	if r.core.NextDelivery() != nil {
 		syncutil.Notify(r.deliverable)
 	}

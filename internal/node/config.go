@@ -7,17 +7,13 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"path/filepath"
 	"time"
 
 	"github.com/hulvane/epilog/internal/peer"
 )
 
-// The files of a bundle directory, beside the credentials.
-const (
-	GenesisFileName = "genesis.json"
-	WitnessFileName = "witness"
-)
+// GenesisFileName is a file of a bundle directory, beside the credentials.
+const GenesisFileName = "genesis.json"
 
 // The subdirectories of a data directory.
 const (
@@ -60,7 +56,7 @@ type Config struct {
 
 	// The remaining fields apply to voters.
 
-	// WitnessPath defaults to WitnessFileName in BundleDirectory.
+	// WitnessPath has the default of GetWitnessPath.
 	WitnessPath           string
 	PreferredLeaderRegion string
 	// MaxLogBytesPerSecond and MaxKeysPerSecond are the admission limits, in
@@ -74,11 +70,6 @@ func (c Config) withDefaults() Config {
 	c.LogRetention = cmp.Or(c.LogRetention, DefaultLogRetention)
 	c.WitnessPath = c.GetWitnessPath()
 	return c
-}
-
-// GetWitnessPath returns WitnessPath or its default.
-func (c Config) GetWitnessPath() string {
-	return cmp.Or(c.WitnessPath, filepath.Join(c.BundleDirectory, WitnessFileName))
 }
 
 // getDefaultListenAddress prefers the advertised address, so that a host with

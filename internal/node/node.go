@@ -35,6 +35,7 @@ type Node struct {
 	credentials *auth.Credentials
 
 	store      *store.Store
+	divergence *divergenceGuard
 	endpoint   *transport.Endpoint
 	directory  *directory
 	clones     cloneDetector
@@ -109,6 +110,7 @@ func (n *Node) openStore() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.store.Close)
+	n.divergence = loadDivergenceGuard(n.store, n.config.DataDirectory)
 	n.hasCaughtUp.Store(n.config.ServeStaleOnStart && n.hasCaughtUpBefore())
 	n.directory, err = loadDirectory(filepath.Join(n.config.BundleDirectory, GenesisFileName), n.store)
 	return err
@@ -135,7 +137,7 @@ func (n *Node) openReplication() (err error) {
 	}
 	n.gossip = gossip.NewRunner(gossip.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Log: n.store, Deliver: n.deliverBlock,
-		UplinkBytesPerSecond: uplink, Logger: logger,
+		OnDiverge: n.divergence.recordDivergence, UplinkBytesPerSecond: uplink, Logger: logger,
 	})
 	n.membership, err = membership.New(membership.Config{
 		Self: n.self, Endpoint: n.endpoint, Directory: n.config.DataDirectory, OnChange: n.directory.noteMembersChanged, Logger: logger,
@@ -224,6 +226,7 @@ func (n *Node) publishBlock(committed *block.Block) {
 
 func (n *Node) deliverBlock(delivered *block.Block) error {
 	if err := n.catchup.Deliver(delivered); err != nil {
+		n.divergence.recordError(err)
 		n.deliverError.Store(&err)
 		return err
 	}

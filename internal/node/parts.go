@@ -27,6 +27,7 @@ type part func(context.Context) error
 func (n *Node) listParts() []part {
 	parts := []part{
 		n.store.Run, n.gossip.Run, n.catchup.Run, n.membership.Run, n.awaitCatchUp,
+		n.repeatTask("record a divergence", readinessInterval, n.divergence.savePosition),
 		n.repeatTask("refresh peers", settingsInterval, n.refreshPeers),
 		n.repeatTask("reload credentials", settingsInterval, func(context.Context) error { return n.credentials.Reload() }),
 		n.repeatTask("check identities", cloneCheckInterval, func(ctx context.Context) error { return n.clones.checkSessions(ctx, n.endpoint) }),

@@ -61,7 +61,7 @@ func (n *Node) Status() apitypes.Status {
 			RoundTripMs: float64(parent.RoundTrip) / float64(time.Millisecond),
 		})
 	}
-	if stats.Gossip.IsDiverged {
+	if n.divergence.hasDiverged() {
 		status.Alarms = append(status.Alarms, "the local log differs from the signed log of the peers")
 	}
 	if n.voter != nil {

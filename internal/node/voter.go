@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
-	"path/filepath"
 	"time"
 
 	"github.com/hulvane/epilog/internal/api/apitypes"
@@ -37,11 +36,6 @@ type voter struct {
 	logger    *slog.Logger
 }
 
-// Vouch lets a stopped voter vote again with the disk that it has.
-func Vouch(config Config) error {
-	return consensus.Vouch(filepath.Join(config.DataDirectory, RaftDirectoryName), config.GetWitnessPath())
-}
-
 func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v = &voter{name: n.self.Name, store: n.store, directory: n.directory, logger: n.config.Logger}
 	if v.endpoint, err = n.openEndpoint(listenAddress, n.directory.isRevoked); err != nil {
@@ -52,8 +46,8 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		members = append(members, consensus.Member{Name: site.Name, Address: site.Address, Region: site.Region})
 	}
 	v.consensus, err = consensus.NewRunner(consensus.Config{
-		Name: v.name, Directory: filepath.Join(n.config.DataDirectory, RaftDirectoryName), WitnessPath: n.config.WitnessPath,
-		InitialMembers: members, Endpoint: v.endpoint, Store: n.store, PreferredRegion: n.config.PreferredLeaderRegion,
+		Name: v.name, Paths: n.config.buildConsensusPaths(),
+		InitialMembers: members, Endpoint: v.endpoint, Store: n.divergence, PreferredRegion: n.config.PreferredLeaderRegion,
 		OnCommit: n.publishBlock, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		OnLeadership: func(term uint64, isLeading bool) {
 			n.gossip.SetLeader(isLeading)

@@ -83,7 +83,7 @@ func (s *simulation) describeNodes(matches func(*node) bool) string {
 			p.readiness.isReady, staleness.Round(time.Millisecond), p.gossip.KnownHead().Sequence, p.catchup.core.Progress().Phase, n.findCertifiedCheckpoint(), n.store)
 		if p.voter != nil {
 			status := p.voter.core.Status()
-			line += fmt.Sprintf(", Raft marker %d, term %d, leader %q %s", n.raftDisk.Log.Marker.Position.Sequence, status.Term, status.Leader.Name, status.Reason)
+			line += fmt.Sprintf(", Raft snapshot %d, term %d, leader %q %s", n.raftDisk.Log.Snapshot.Position.Sequence, status.Term, status.Leader.Name, status.Reason)
 		}
 		lines = append(lines, line)
 	}

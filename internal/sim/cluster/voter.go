@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
@@ -58,6 +57,9 @@ func (v *voterDriver) receivePayload(from string, payload []byte) {
 // dispatchEffects follows each input to the consensus Core.
 func (v *voterDriver) dispatchEffects() {
 	effects := v.core.TakeEffects()
+	if effects.Failure != nil {
+		v.failCheck(checkConvergence, "%s failed: %v", v.info.Name, effects.Failure)
+	}
 	v.unsyncedWrites = append(v.unsyncedWrites, effects.Writes...)
 	v.syncWAL()
 	for _, event := range effects.Events {
@@ -119,8 +121,8 @@ func (v *voterDriver) syncWAL() {
 	v.scheduleAfter(max(v.walStalledUntil-v.Now(), 0)+v.drawDuration(v.maxSyncDelay), func() {
 		for _, write := range v.unsyncedWrites[:count] {
 			v.saveWrite(write)
-			v.raftDisk.Witness.Apply(write)
-			v.intactWitness.Apply(write)
+			v.raftDisk.Witness.Apply(write, &v.raftDisk.Log)
+			v.intactWitness.Apply(write, &v.raftDisk.Log)
 		}
 		v.unsyncedWrites, v.isSyncing = v.unsyncedWrites[count:], false
 		if v.config.bug != bugAcknowledgeBeforeSync {
@@ -132,16 +134,24 @@ func (v *voterDriver) syncWAL() {
 
 func (v *voterDriver) saveWrite(write consensus.Write) {
 	log := &v.raftDisk.Log
-	if marker := write.Marker; marker != nil && marker.Position.Sequence > max(log.Marker.Position.Sequence, v.store.durable) {
-		v.failCheck(checkDurability, "%s compacts its Raft log to block %d, but its store is synced to block %d", v.info.Name, marker.Position.Sequence, v.store.durable)
+	if snapshot := write.Snapshot; snapshot != nil && snapshot.Position.Sequence > max(log.Snapshot.Position.Sequence, v.store.durable) {
+		v.failCheck(checkDurability, "%s compacts its Raft log to block %d, but its store is synced to block %d", v.info.Name, snapshot.Position.Sequence, v.store.durable)
 	}
-	if log.Apply(write); write.ID == 0 {
+	v.raftDisk.Witness.Retract(write, log)
+	v.intactWitness.Retract(write, log)
+	log.Apply(write)
+	if write.ID == 0 {
 		return
 	}
 	v.raftDisk.Damage = nil
-	acknowledged, lastIndex := v.intactWitness.Acknowledged, log.Marker.Index+uint64(len(log.Entries))
-	if log.ID == v.intactWitness.ID && cmp.Or(cmp.Compare(log.HardState.Term, acknowledged.Term), cmp.Compare(lastIndex, acknowledged.Index)) < 0 {
-		v.failCheck(checkDurability, "%s keeps its ID at term %d and index %d, but acknowledged %+v", v.info.Name, log.HardState.Term, lastIndex, acknowledged)
+	acknowledged, lastIndex := v.intactWitness.Acknowledged, log.Snapshot.Index+uint64(len(log.Entries))
+	isComplete := log.HardState.Term >= acknowledged.Term && lastIndex >= acknowledged.Index
+	if isComplete && acknowledged.Index > log.Snapshot.Index {
+		isComplete = log.Entries[acknowledged.Index-log.Snapshot.Index-1].GetTerm() == acknowledged.LogTerm
+	}
+	if log.ID == v.intactWitness.ID && !isComplete {
+		v.failCheck(checkDurability, "%s keeps its ID at term %d and index %d, but acknowledged %+v",
+			v.info.Name, log.HardState.Term, lastIndex, acknowledged)
 	}
 }
 

@@ -1,0 +1,99 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// crashAfterReplacedTail lets the leader a append a long uncommitted tail, step down,
+// and replace it by fewer entries of the next leader. It crashes a, and returns its
+// disk from just before the replacement, which is already in the new leader's term.
+func crashAfterReplacedTail(t *testing.T) (*testCluster, DiskState) {
+	c := startTestCluster(t, 1)
+	c.moveLeadership("a")
+	former := c.getVoter("a")
+	c.partitionVoters("a", "bcde")
+	for range 100 {
+		c.proposeBlock(former)
+	}
+	c.isIdle = true
+	c.advanceTime(2 * time.Second)
+	image := former.copyDisk()
+	clear(c.blockedLinks)
+	c.isIdle = false
+	c.advanceTime(500 * time.Millisecond)
+	c.isIdle = true
+	c.advanceTime(500 * time.Millisecond)
+	c.crashVoters("a")
+	if log := former.disk.Log; log.HardState.Term != image.Log.HardState.Term || log.getLastIndex() >= image.Log.getLastIndex() {
+		t.Fatalf("log ends at %+v, index %d; expected the image's term and a lower index", log.HardState, log.getLastIndex())
+	}
+	c.isIdle = false
+	return c, image
+}
+
+func TestRollbackToUncommittedTailIsDetected(t *testing.T) {
+	tests := []struct {
+		name                         string
+		includesWitness, losesProbes bool
+	}{{"by the witness", false, false}, {"by a probe", true, false}, {"by a heartbeat", true, true}}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			c, image := crashAfterReplacedTail(t)
+			former := c.getVoter("a")
+			former.disk.Log = image.Log
+			if test.includesWitness {
+				former.disk.Witness = image.Witness
+			}
+			c.startVoters("a")
+			if test.losesProbes {
+				former.core.activateVoter()
+				for _, voter := range c.selectVoters("bcde") {
+					voter.core.ensurePeer("a").acknowledged = Acknowledgement{}
+				}
+			}
+			if count := former.core.Stats().Recoveries; (count == 0) != test.includesWitness {
+				t.Errorf("Recoveries = %d at the start", count)
+			}
+			c.waitForConvergence()
+			if former.disk.Log.ID == image.Log.ID {
+				t.Errorf("a votes under its old ID %d", image.Log.ID)
+			}
+		})
+	}
+}
+
+func TestPanicInRaftLeavesDiskTrusted(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.moveLeadership("a")
+	for _, voter := range c.selectVoters("bcd") {
+		heartbeat := buildHeartbeat(c.getVoter("a"), voter)
+		heartbeat.Type, heartbeat.LogTerm, heartbeat.Index = raftpb.MsgApp.Enum(), new(uint64(1)), new(uint64(1))
+		voter.core.log.node = nil // Raft's step dereferences it.
+		requireNoError(t, voter.core.Receive(c.now, "a", encodeRaftMessage(1, heartbeat)))
+		effects := voter.core.TakeEffects()
+		if effects.Failure == nil || len(effects.Writes) > 0 {
+			t.Errorf("%s: effects = %+v, expected a Failure and no Write", voter.name, effects)
+		}
+	}
+	c.crashVoters("bcd")
+	c.startVoters("bcd")
+	c.waitForConvergence()
+}
+
+func TestInvalidCommittedEntryRevokesNoID(t *testing.T) {
+	c := startTestCluster(t, 1)
+	leader := c.findLeader()
+	requireNoError(t, leader.core.log.node.Propose([]byte("not a block")))
+	c.advanceTime(time.Second)
+	if !leader.core.Status().Recovering {
+		t.Error("the leader continues after an invalid entry")
+	}
+	for _, voter := range c.voters {
+		if permission := voter.disk.Witness.Permission; permission != PermissionNormal {
+			t.Errorf("%s: permission = %d, expected PermissionNormal", voter.name, permission)
+		}
+	}
+}

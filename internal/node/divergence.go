@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/fsutil"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/wire"
+)
+
+// divergedFileName holds the position of divergenceGuard across restarts.
+const divergedFileName = "diverged"
+
+var errDiverged = errcode.New(errcode.NotReady,
+	"the node's log differs from the cluster's, so it may hold writes that never committed; "+
+		"stop the node, empty its data directory and start it again")
+
+// divergenceGuard keeps a node from answering once a committed block has contradicted
+// its store. No block of the cluster follows the contradicted position, so the store
+// passes it only after a snapshot or a restore has replaced its state.
+type divergenceGuard struct {
+	*store.Store
+	path string
+	// position is nil until a divergence. saved belongs to savePosition.
+	position atomic.Pointer[block.Position]
+	saved    *block.Position
+}
+
+func loadDivergenceGuard(guarded *store.Store, dataDirectory string) *divergenceGuard {
+	g := &divergenceGuard{Store: guarded, path: filepath.Join(dataDirectory, divergedFileName)}
+	encoded, err := os.ReadFile(g.path)
+	reader := wire.NewReader(encoded)
+	position := block.ReadPosition(reader)
+	if err == nil && reader.Finish() == nil { // Otherwise the peers reveal the divergence again.
+		g.saved = &position
+		g.position.Store(g.saved)
+	}
+	return g
+}
+
+// recordDivergence notes that the cluster's log does not contain position.
+func (g *divergenceGuard) recordDivergence(position block.Position) {
+	if recorded := g.position.Load(); recorded == nil || position.Compare(*recorded) > 0 {
+		g.position.Store(&position)
+	}
+}
+
+// recordError calls recordDivergence if err, from applying a block, shows one.
+func (g *divergenceGuard) recordError(err error) {
+	if errors.Is(err, store.ErrDiverged) {
+		g.recordDivergence(g.Head())
+	}
+}
+
+// Apply implements consensus.Store.
+func (g *divergenceGuard) Apply(committed *block.Block) error {
+	err := g.Store.Apply(committed)
+	g.recordError(err)
+	return err
+}
+
+func (g *divergenceGuard) hasDiverged() bool {
+	position := g.position.Load()
+	return position != nil && g.Head().Compare(*position) <= 0
+}
+
+func (g *divergenceGuard) savePosition(context.Context) error {
+	position := g.position.Load()
+	if position == g.saved {
+		return nil
+	}
+	if err := fsutil.WriteFileAtomic(g.path, block.AppendPosition(nil, *position), 0o600); err != nil {
+		return err
+	}
+	g.saved = position
+	return nil
+}
