@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/watch"
 )
 
 // Commit holds the Index, Time, Author and Message of a transaction.
@@ -37,7 +38,7 @@ type Change struct {
 // delays replication.
 func (r *Replica) Watch(ctx context.Context, prefix string, fromIndex uint64) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		options := store.WatchOptions{Range: kv.PrefixRange([]byte(prefix)), FromIndex: fromIndex, Detailed: true}
+		options := store.WatchOptions{Range: kv.PrefixRange([]byte(prefix)), FromIndex: fromIndex}
 		if err := r.followChanges(ctx, options, yield); err != nil {
 			if r.running.Err() != nil {
 				err = errStopped
@@ -52,28 +53,34 @@ func (r *Replica) followChanges(ctx context.Context, options store.WatchOptions,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.running, cancel)()
-	watch, err := r.service.OpenWatch(ctx, service.LocalReader, service.WatchOptions{WatchOptions: options}, &service.ReadOptions{})
+	source, err := r.service.OpenWatch(ctx, service.LocalReader, service.WatchOptions{WatchOptions: options}, &service.ReadOptions{})
 	if err != nil {
 		return err
 	}
-	defer watch.Close()
+	defer source.Close()
 	for {
-		events, err := watch.Next(ctx)
+		events, err := source.Next(ctx)
 		if err != nil {
 			return err
 		}
 		for i := range events {
-			if len(events[i].Changes) > 0 && !yield(copyEvent(&events[i]), nil) {
+			event, err := copyEvent(ctx, &events[i])
+			if err != nil {
+				return err
+			}
+			if len(event.Changes) > 0 && !yield(event, nil) {
 				return nil
 			}
 		}
 	}
 }
 
-func copyEvent(shared *store.Event) Event {
-	event := Event{Commit: service.DescribeCommit(shared), Changes: make([]Change, len(shared.Changes))}
-	for i, change := range shared.Changes {
-		event.Changes[i] = Change{Key: string(change.Item.Key), Value: bytes.Clone(change.Item.Value), Deleted: change.Deleted}
-	}
-	return event
+func copyEvent(ctx context.Context, source *watch.Event) (Event, error) {
+	event := Event{Commit: service.DescribeCommit(source)}
+	err := source.VisitChanges(ctx, func(change *watch.Change) bool {
+		copied := Change{Key: string(change.Item.Key), Value: bytes.Clone(change.Item.Value), Deleted: change.Deleted}
+		event.Changes = append(event.Changes, copied)
+		return true
+	})
+	return event, service.ConvertEventError(source, err)
 }

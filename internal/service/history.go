@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/watch"
 	"github.com/hulvane/epilog/internal/versions"
 )
 
@@ -94,10 +95,14 @@ func (s *Service) readHistoryWindow(ctx context.Context, window store.WatchOptio
 	defer watcher.Close()
 	var entries []apitypes.HistoryEntry
 	for progressIndex := uint64(0); err == nil && progressIndex < window.ToIndex; {
-		var events []store.Event
+		var events []watch.Event
 		events, progressIndex, err = watcher.Next(ctx)
 		for i := max(0, len(events)-limit); i < len(events); i++ {
-			entries = append(entries, summarizeEvent(&events[i]))
+			entry, err := summarizeEvent(ctx, &events[i])
+			if err != nil {
+				return nil, err
+			}
+			entries = append(entries, entry)
 		}
 		entries = entries[max(0, len(entries)-limit):]
 	}
@@ -105,10 +110,10 @@ func (s *Service) readHistoryWindow(ctx context.Context, window store.WatchOptio
 	return entries, err
 }
 
-func summarizeEvent(event *store.Event) apitypes.HistoryEntry {
+func summarizeEvent(ctx context.Context, event *watch.Event) (apitypes.HistoryEntry, error) {
 	entry := apitypes.HistoryEntry{Commit: DescribeCommit(event)}
-	for i := range event.Ops {
-		switch event.Ops[i].Kind {
+	err := event.VisitOps(ctx, func(op *kv.Op) bool {
+		switch op.Kind {
 		case kv.Put:
 			entry.PutCount++
 		case kv.Delete:
@@ -116,11 +121,12 @@ func summarizeEvent(event *store.Event) apitypes.HistoryEntry {
 		case kv.DeleteRange:
 			entry.DeleteRangeCount++
 		}
-		if i < historyKeyCount {
-			entry.Keys = append(entry.Keys, string(event.Ops[i].Key))
+		if len(entry.Keys) < historyKeyCount {
+			entry.Keys = append(entry.Keys, string(op.Key))
 		}
-	}
-	return entry
+		return true
+	})
+	return entry, err
 }
 
 // appendVersions appends the kept changes within keys up to lastIndex.

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"iter"
 	"net/netip"
 
@@ -28,6 +29,16 @@ func (r *Read) Owner() any { return r.view }
 // Err fails once any read of the state has detected damage. An adapter that sends
 // part of a scan before the scan returns must call it first.
 func (r *Read) Err() error { return checkIntact(r.view) }
+
+// Guard calls use, which must contain every access to the returned bytes. They are
+// memory-mapped, so a disk error while reading them again would end the process. Guard
+// instead ends use and fails like Err.
+func (r *Read) Guard(use func() error) error {
+	if err := r.view.Guard(use); err != nil {
+		return cmp.Or(r.Err(), err)
+	}
+	return nil
+}
 
 // CheckRange fails unless the caller may read every key of keys.
 func (r *Read) CheckRange(keys kv.Range) error { return r.caller.checkRange(keys) }

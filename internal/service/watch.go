@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/watch"
 )
 
 // maxWatchCount is ten times the tested load. One etcd connection could open millions.
@@ -26,7 +27,7 @@ type Watch struct {
 	service *Service
 	caller  *Caller
 	// watcher is nil for a watch of the index alone.
-	watcher      *store.Watcher
+	watcher      *watch.Watcher
 	history      uint64
 	maxStaleness time.Duration
 }
@@ -50,23 +51,23 @@ func (s *Service) OpenWatch(ctx context.Context, caller *Caller, options WatchOp
 	if err := cmp.Or(caller.checkRange(options.Range), s.checkHistory(read.view, options.FromIndex-1), s.checkHistory(read.view, options.FromIndex)); err != nil {
 		return nil, err
 	}
-	watch := &Watch{
+	opened := &Watch{
 		Start: read.Freshness, Progress: Freshness{Index: options.FromIndex - 1},
 		service: s, caller: caller, history: read.view.Position().History, maxStaleness: readOptions.MaxStaleness,
 	}
 	if options.ProgressOnly {
-		watch.advanceProgress(read.Index, read.Freshness)
+		opened.advanceProgress(read.Index, read.Freshness)
 	} else {
-		watch.advanceProgress(0, read.Freshness)
-		if watch.watcher, err = s.store.Watch(options.WatchOptions); err != nil {
+		opened.advanceProgress(0, read.Freshness)
+		if opened.watcher, err = s.store.Watch(options.WatchOptions); err != nil {
 			return nil, convertStoreError(err, options.FromIndex)
 		}
 	}
 	if s.watchCount.Add(1) > maxWatchCount {
-		watch.Close()
+		opened.Close()
 		return nil, errcode.New(errcode.Overloaded, "the node is at its limit of %d watches", maxWatchCount)
 	}
-	return watch, nil
+	return opened, nil
 }
 
 // Close ends the watch. Call it exactly once.
@@ -80,7 +81,7 @@ func (w *Watch) Close() {
 // Next returns the next whole transactions and advances Progress. It returns none
 // after apitypes.WatchProgressInterval. It fails for the same reasons as a read,
 // such as a revoked token, and with NotReady once the service drains.
-func (w *Watch) Next(ctx context.Context) ([]store.Event, error) {
+func (w *Watch) Next(ctx context.Context) ([]watch.Event, error) {
 	waitContext, cancel := context.WithTimeout(ctx, apitypes.WatchProgressInterval)
 	defer cancel()
 	events, progressIndex, storeErr := w.waitForEvents(ctx, waitContext)
@@ -114,7 +115,7 @@ func (w *Watch) advanceProgress(index uint64, node Freshness) {
 	}
 }
 
-func (w *Watch) waitForEvents(ctx, waitContext context.Context) ([]store.Event, uint64, error) {
+func (w *Watch) waitForEvents(ctx, waitContext context.Context) ([]watch.Event, uint64, error) {
 	if w.watcher != nil {
 		return w.watcher.NextUntil(ctx, waitContext)
 	}
@@ -122,8 +123,16 @@ func (w *Watch) waitForEvents(ctx, waitContext context.Context) ([]store.Event, 
 	return nil, w.service.store.Head().Index, err
 }
 
+// ConvertEventError gives a code to an error of one of event's methods. It returns nil for nil.
+func ConvertEventError(event *watch.Event, err error) error {
+	if err == nil || errors.Is(err, context.Canceled) {
+		return err
+	}
+	return convertStoreError(err, event.Index)
+}
+
 // DescribeCommit returns who made the transaction of event, when and why.
-func DescribeCommit(event *store.Event) apitypes.Commit {
+func DescribeCommit(event *watch.Event) apitypes.Commit {
 	return apitypes.Commit{
 		Index: event.Index, Time: time.Unix(0, event.Time).UTC(),
 		Author: event.Author, Message: event.Message, RequestID: event.RequestID, Override: event.Override,

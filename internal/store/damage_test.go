@@ -60,7 +60,7 @@ func TestDamagedFileIsNeverServedAndIsRepaired(t *testing.T) {
 				s = reopenStore(t, s)
 			}
 			checkNothingWrongIsServed(t, s, m)
-			if err := checkWatch(t, s, m, WatchOptions{}); !errors.Is(err, ErrCompacted) && !errors.Is(err, ErrCorrupt) {
+			if err := checkWatch(t, s, m, WatchOptions{}, false); !errors.Is(err, ErrCompacted) && !errors.Is(err, ErrCorrupt) {
 				requireNoError(t, err)
 			}
 

@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/blocklog"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/store/delta"
+	"github.com/hulvane/epilog/internal/store/watch"
 )
 
 // generation is one base and the unbroken log after it, in a directory of their
@@ -23,11 +24,11 @@ type generation struct {
 	view       atomic.Pointer[View]
 	liveChunks atomic.Pointer[chunkSizes] // The result of listLiveChunks.
 	closed     chan struct{}
-	blocks     boundedCache[uint64, *decodedBlock]
+	blocks     boundedCache[uint64, *watch.Block]
 	fragments  boundedCache[fragmentID, []kv.Op]
 	// oldBlocks holds blocks that were read from the log, for watchers that lag together.
-	oldBlocks boundedCache[uint64, *decodedBlock]
-	hub       *watchHub
+	oldBlocks boundedCache[uint64, *watch.Block]
+	hub       *watch.Hub
 
 	minStackedOpCount int
 
@@ -115,7 +116,7 @@ func (g *generation) classifyNonSuccessor(offered *block.Block) error {
 		return ErrDiverged
 	}
 	// A block that is trimmed or unreadable cannot be compared.
-	if applied, err := g.loadBlock(offered.Sequence); err == nil && applied.position != offered.Position() {
+	if applied, err := g.loadBlock(offered.Sequence); err == nil && applied.Position != offered.Position() {
 		return ErrDiverged
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store/watch"
 	"github.com/hulvane/epilog/internal/testutil"
 )
 
@@ -163,12 +164,12 @@ func checkHead(t testingT, s *Store, m *model) {
 }
 
 // checkWatch compares the events of a watcher, up to the head, with the model.
-func checkWatch(t testingT, s *Store, m *model, options WatchOptions) error {
+func checkWatch(t testingT, s *Store, m *model, options WatchOptions, checksChanges bool) error {
 	t.Helper()
 	options.ToIndex = s.Head().Index
 	watcher, err := s.Watch(options)
 	for next := max(options.FromIndex, 2); err == nil && next <= options.ToIndex; {
-		var events []Event
+		var events []watch.Event
 		var progressIndex uint64
 		events, progressIndex, err = watcher.Next(t.Context())
 		for ; next <= progressIndex; next++ {
@@ -179,9 +180,19 @@ func checkWatch(t testingT, s *Store, m *model, options WatchOptions) error {
 			if len(events) == 0 || events[0].Index != next {
 				t.Fatalf("events %v do not start at index %d", events, next)
 			}
-			requireEqual(t, "event operations", kv.AppendOps(nil, events[0].Ops), kv.AppendOps(nil, ops))
-			if options.Detailed {
-				checkChanges(t, m, events[0], options.Range)
+			var actual []kv.Op
+			err := events[0].VisitOps(t.Context(), func(op *kv.Op) bool {
+				actual = append(actual, *op)
+				return true
+			})
+			if err != nil {
+				return err
+			}
+			requireEqual(t, "event operations", kv.AppendOps(nil, actual), kv.AppendOps(nil, ops))
+			if checksChanges {
+				if err := checkChanges(t, m, &events[0], options.Range); err != nil {
+					return err
+				}
 			}
 			events = events[1:]
 		}
@@ -190,18 +201,36 @@ func checkWatch(t testingT, s *Store, m *model, options WatchOptions) error {
 	return err
 }
 
-// checkChanges requires that the changes of event turn the state before it into the state after it.
-func checkChanges(t testingT, m *model, event Event, keys kv.Range) {
+// checkChanges requires that the changes of event, in either order, turn the state before it into the state after it.
+func checkChanges(t testingT, m *model, event *watch.Event, keys kv.Range) error {
 	t.Helper()
-	state := m.states[event.Index-1].applyOps(nil, 0)
-	for _, change := range event.Changes {
-		previous, found := state[kv.User][string(change.Item.Key)]
-		if found != (change.Previous != nil) || found && !areItemsEqual(previous, *change.Previous) || change.Item.ModIndex != event.Index {
-			t.Fatalf("change %v at index %d does not follow %v", change, event.Index, previous)
+	for _, isSorted := range []bool{false, true} {
+		state, visitChanges := m.states[event.Index-1].applyOps(nil, 0), event.VisitChanges
+		if isSorted {
+			visitChanges = event.VisitSortedChanges
 		}
-		if state[kv.User][string(change.Item.Key)] = change.Item; change.Deleted {
-			delete(state[kv.User], string(change.Item.Key))
+		var changedKeys []string
+		err := visitChanges(t.Context(), func(change *watch.Change) bool {
+			item, key := change.Item, string(change.Item.Key)
+			previous, found := state[kv.User][key]
+			if found != (change.Previous != nil) || found && !areItemsEqual(previous, *change.Previous) ||
+				item.ModIndex != event.Index || slices.Contains(changedKeys, key) {
+				t.Fatalf("change %v at index %d repeats a key or does not follow %v", change, event.Index, previous)
+			}
+			item.Key, item.Value = slices.Clone(item.Key), slices.Clone(item.Value)
+			state[kv.User][key], changedKeys = item, append(changedKeys, key)
+			if change.Deleted {
+				delete(state[kv.User], key)
+			}
+			return true
+		})
+		if err != nil {
+			return err
 		}
+		if isSorted && !slices.IsSorted(changedKeys) {
+			t.Fatalf("keys %q of VisitSortedChanges are not sorted", changedKeys)
+		}
+		requireItems(t, "state after changes", state.listItems(kv.User, keys), m.states[event.Index].listItems(kv.User, keys))
 	}
-	requireItems(t, "state after changes", state.listItems(kv.User, keys), m.states[event.Index].listItems(kv.User, keys))
+	return nil
 }

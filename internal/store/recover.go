@@ -14,6 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/blocklog"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/store/mapped"
+	"github.com/hulvane/epilog/internal/store/watch"
 )
 
 // BlockSource supplies consecutive blocks, as blocklog.Log does.
@@ -87,9 +88,10 @@ func (s *Store) newGeneration(files catalog, deltaDirectory string, requests *re
 	g := &generation{
 		catalog: files, head: files.base.oldest, headTime: files.base.oldestTime, requests: requests,
 		frames: frameLog{disk: s.disk, directory: deltaDirectory}, stagings: map[uint64]*staging{},
-		health: &health{logger: s.options.Logger}, closed: make(chan struct{}), hub: &watchHub{},
+		health: &health{logger: s.options.Logger}, closed: make(chan struct{}),
 		minStackedOpCount: cmp.Or(s.options.minStackedOpCount, defaultMinStackedOpCount),
 	}
+	g.hub = watch.NewHub(watchedLog{g})
 	if err := s.disk.makeDirectory(deltaDirectory); err != nil {
 		return nil, err
 	}

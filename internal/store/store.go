@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/blocklog"
 	"github.com/hulvane/epilog/internal/store/mapped"
@@ -72,9 +70,8 @@ type Store struct {
 	filesMutex   sync.Mutex // Held while the catalog or chunk files change.
 	applyMutex   sync.Mutex // Guards the mutable fields of the generation.
 
-	installer   atomic.Pointer[Installer]
-	history     history
-	eventBudget *semaphore.Weighted
+	installer atomic.Pointer[Installer]
+	history   history
 
 	checkpointsWritten, localRepairs, scrubbedBytes atomic.Uint64
 	checkpointDuration                              atomic.Int64
@@ -86,7 +83,6 @@ func Open(options Options) (*Store, error) {
 	options.Retention = cmp.Or(options.Retention, DefaultRetention)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{options: options, disk: disk{root: options.Directory, beforeWrite: options.beforeWrite}}
-	s.eventBudget = semaphore.NewWeighted(eventBudgetSize)
 	s.history.replaySlot = make(chan struct{}, 1)
 	recovered, err := s.recoverGeneration()
 	if err != nil {

@@ -64,7 +64,7 @@ func (c *storeMachine) readHistory(t *rapid.T) {
 		requireEqual(t, "index", view.Position().Index, index)
 		checkView(t, view, c.model, keys)
 	}
-	watchError := checkWatch(t, c.store, c.model, WatchOptions{Range: keys, FromIndex: index + 1, Detailed: rapid.Bool().Draw(t, "detailed")})
+	watchError := checkWatch(t, c.store, c.model, WatchOptions{Range: keys, FromIndex: index + 1}, rapid.Bool().Draw(t, "detailed"))
 	for _, err := range []error{err, watchError} {
 		if isReachable || !errors.Is(err, ErrCompacted) {
 			requireNoError(t, err)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -85,6 +86,15 @@ func (v *View) recoverFault(previousSetting bool) {
 	if recovered := recover(); recovered != nil {
 		v.health.reportDamage(mapped.ConvertFault(recovered))
 	}
+}
+
+// Guard calls use, which may read the bytes of any view. Reading them faults if the
+// kernel has evicted their page and cannot read it again. Guard then ends use and records
+// the damage, where an unguarded fault ends the process. It returns Err if that is set.
+func (v *View) Guard(use func() error) (err error) {
+	defer func() { err = cmp.Or(v.Err(), err) }()
+	defer v.recoverFault(debug.SetPanicOnFault(true))
+	return use()
 }
 
 // Get returns the value of a user key. It does not allocate.

@@ -6,17 +6,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/block/blocktest"
 	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/store/watch"
 )
 
 func TestLiveWatchersMissNothing(t *testing.T) {
@@ -39,7 +36,7 @@ func TestLiveWatchersMissNothing(t *testing.T) {
 		watchers.Go(func() {
 			var actual []uint64
 			for progressIndex := uint64(0); progressIndex < options.ToIndex && err == nil; {
-				var events []Event
+				var events []watch.Event
 				events, progressIndex, err = watcher.Next(ctx)
 				for _, event := range events {
 					actual = append(actual, event.Index)
@@ -50,16 +47,9 @@ func TestLiveWatchersMissNothing(t *testing.T) {
 			}
 		})
 	}
-	hub := s.generation.Load().hub
 	for i, next := range m.blocks {
 		if i%10 == 0 {
-			waitUntil(t, "a watcher sleeps", func() bool {
-				hub.mutex.Lock()
-				defer hub.mutex.Unlock()
-				hasWaiter := false
-				hub.visitOverlapping(kv.Range{}, func(s *subscription) { hasWaiter = hasWaiter || len(s.waiters) > 0 })
-				return hasWaiter
-			})
+			waitUntil(t, "a watcher sleeps", func() bool { return getHubStats(s).SleepingCount > 0 })
 		}
 		requireNoError(t, s.Apply(next))
 	}
@@ -100,15 +90,14 @@ func TestInterruptedWatchersMissNothingAndLeaveNoState(t *testing.T) {
 		requireNoError(t, s.Apply(chain.SealOps(blocktest.Put(getKey(chain.Head.Index+1), ""))))
 	}
 	watchers.Wait()
-	hub := s.generation.Load().hub
-	hub.mutex.Lock()
-	defer hub.mutex.Unlock()
-	requireEqual(t, "subscriptions, queued and woken waiters", []int{len(hub.subscriptions), len(hub.wakeQueue), hub.wokenCount}, []int{0, 0, 0})
+	requireEqual(t, "hub", getHubStats(s), watch.HubStats{})
 }
+
+func getHubStats(s *Store) watch.HubStats { return s.generation.Load().hub.GetStats() }
 
 func TestLaggingWatcherSkipsUnrelatedBlocks(t *testing.T) {
 	t.Parallel()
-	for _, matchCount := range []int{maxMatchCount, maxMatchCount + 3} {
+	for _, matchCount := range []int{watch.MaxMatchCount, watch.MaxMatchCount + 3} {
 		s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
 		watcher, err := s.Watch(WatchOptions{Range: kv.KeyRange([]byte("watched"))})
 		requireNoError(t, err)
@@ -131,38 +120,8 @@ func TestLaggingWatcherSkipsUnrelatedBlocks(t *testing.T) {
 			t.Errorf("Next = %v, %d, %v, expected %v, %d", actual, progressIndex, err, expected, chain.Head.Index)
 		}
 		watcher.Close()
-		requireEqual(t, "subscriptions after Close", len(s.generation.Load().hub.subscriptions), 0)
+		requireEqual(t, "subscriptions after Close", getHubStats(s).RangeCount, 0)
 	}
-}
-
-func TestTimeoutDoesNotOvertakeTheWakeQueue(t *testing.T) {
-	virtualtime.RunTest(t, func(t *testing.T) {
-		const waiterCount = 5
-		// Another waiter has been woken and has not run yet.
-		hub := &watchHub{wokenCount: 1, maxWokenCount: 1}
-		shared := &subscription{hub: hub, waiters: map[waiter]struct{}{}}
-		var returnedCount atomic.Int32
-		for range waiterCount {
-			go func() {
-				shared.waitForMatch(t.Context(), 0, nil)
-				returnedCount.Add(1)
-			}()
-		}
-		synctest.Wait()
-		hub.mutex.Lock()
-		shared.addMatch()
-		hub.mutex.Unlock()
-		time.Sleep(2 * progressInterval)
-		requireEqual(t, "waiters that overtook the queue", returnedCount.Load(), 0)
-
-		hub.mutex.Lock()
-		hub.wokenCount--
-		hub.wakeQueuedWaiters()
-		hub.mutex.Unlock()
-		synctest.Wait()
-		requireEqual(t, "returned waiters", returnedCount.Load(), waiterCount)
-		requireEqual(t, "wokenCount", hub.wokenCount, 0)
-	})
 }
 
 func TestQuietWatcherReportsProgressAndClose(t *testing.T) {
@@ -185,36 +144,24 @@ func TestQuietWatcherReportsProgressAndClose(t *testing.T) {
 	}
 }
 
-func TestOnlyLargeEventsWaitForTheBudget(t *testing.T) {
-	t.Parallel()
-	s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
-	requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("large", strings.Repeat("v", maxBatchSize)), blocktest.Put("small", ""))))
-	ended, cancel := context.WithCancel(t.Context())
-	cancel()
-	countEvents := func(key string) int {
-		watcher, err := s.Watch(WatchOptions{Range: kv.KeyRange([]byte(key)), Detailed: true})
-		requireNoError(t, err)
-		defer watcher.Close()
-		events, _, _ := watcher.NextUntil(t.Context(), ended)
-		return len(events)
-	}
-	requireEqual(t, "large events", countEvents("large"), 1)
-	requireEqual(t, "the budget is free again", s.eventBudget.TryAcquire(eventBudgetSize), true)
-	requireEqual(t, "large events without budget", countEvents("large"), 0)
-	requireEqual(t, "small events without budget", countEvents("small"), 1)
-}
-
 func TestWatchReplayOutlastsTheWait(t *testing.T) {
 	t.Parallel()
 	s, chain := openStore(t, Options{Directory: t.TempDir(), Voter: true, Retention: 100 * 365 * 24 * time.Hour}), blocktest.NewChain()
 	requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("a", ""))))
 	requireNoError(t, s.Apply(chain.SealBody(&block.Body{Checkpoint: true})))
 	writePendingCheckpoint(t, s)
-	watcher, err := reopenStore(t, s).Watch(WatchOptions{Detailed: true})
+	watcher, err := reopenStore(t, s).Watch(WatchOptions{})
 	requireNoError(t, err)
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	if events, _, err := watcher.NextUntil(t.Context(), ended); len(events) != 1 {
-		t.Errorf("NextUntil = %v, %v, expected the event before the checkpoint", events, err)
+	events, _, err := watcher.NextUntil(t.Context(), ended)
+	if len(events) != 1 {
+		t.Fatalf("NextUntil = %v, %v, expected the event before the checkpoint", events, err)
 	}
+	var keys []string
+	requireNoError(t, events[0].VisitChanges(t.Context(), func(change *watch.Change) bool {
+		keys = append(keys, string(change.Item.Key))
+		return true
+	}))
+	requireEqual(t, "changed keys", keys, []string{"a"})
 }

@@ -9,7 +9,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/hulvane/epilog/internal/api/apitypes"
@@ -24,37 +23,34 @@ const (
 	stalenessKey    = "epilog-staleness-ms"
 )
 
-// call is one authenticated RPC.
+// call is one RPC.
 type call struct {
 	ctx     context.Context
 	server  *Server
 	service *service.Service
-	caller  *service.Caller
+	stream  stream
+	// caller is nil in a public method.
+	caller *service.Caller
 	// minIndex and maxStaleness come from the metadata.
 	minIndex     uint64
 	maxStaleness time.Duration
-	// responseSize counts the bytes of the response so far, and reservedSize those
-	// taken from Server.responseBudget.
-	responseSize, reservedSize int64
-}
-
-func (s *Server) startCall(ctx context.Context) (*call, error) {
-	c := &call{ctx: ctx, server: s, service: s.config.Service}
-	return c, c.readMetadata(func(key string) string { return getMetadata(ctx, key) })
+	// responseSize counts the bytes of the response so far; see growResponse.
+	responseSize        int
+	responseReservation reservation
 }
 
 // readMetadata authenticates the call and parses its options.
-func (c *call) readMetadata(getValue func(key string) string) (err error) {
-	secret := cmp.Or(getValue(rpctypes.TokenFieldNameGRPC), getValue(rpctypes.TokenFieldNameSwagger))
+func (c *call) readMetadata() (err error) {
+	secret := cmp.Or(getMetadata(c.ctx, rpctypes.TokenFieldNameGRPC), getMetadata(c.ctx, rpctypes.TokenFieldNameSwagger))
 	if c.caller, err = c.server.identifyCaller(c.ctx, secret); err != nil {
 		return err
 	}
-	if text := getValue(minIndexKey); text != "" {
+	if text := getMetadata(c.ctx, minIndexKey); text != "" {
 		if c.minIndex, err = strconv.ParseUint(text, 10, 63); err != nil {
 			return errcode.New(errcode.InvalidRequest, "%s is %.40q, expected an index", minIndexKey, text)
 		}
 	}
-	if text := getValue(maxStalenessKey); text != "" {
+	if text := getMetadata(c.ctx, maxStalenessKey); text != "" {
 		if c.maxStaleness, err = time.ParseDuration(text); err != nil || c.maxStaleness <= 0 {
 			return errcode.New(errcode.InvalidRequest, "%s is %.40q, expected a positive duration such as 5s", maxStalenessKey, text)
 		}
@@ -82,16 +78,17 @@ func (s *Server) identifyCaller(ctx context.Context, secret string) (*service.Ca
 
 // serveAuthenticate ignores the user name and returns the password itself as the
 // session token, which is therefore valid at every node and across restarts.
-func (s *Server) serveAuthenticate(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) { //nolint:revive // grpc.MethodHandler fixes the order.
-	var request pb.AuthenticateRequest
-	err := decode(&request)
-	if err == nil {
-		_, err = s.config.Service.Authenticate(ctx, request.Password)
-	}
+func (c *call) serveAuthenticate(request *pb.AuthenticateRequest) (*pb.AuthenticateResponse, error) {
+	_, err := c.service.Authenticate(c.ctx, request.Password)
 	if errcode.Of(err) == errcode.Unauthenticated {
 		err = rpctypes.ErrGRPCAuthFailed
 	}
-	return &pb.AuthenticateResponse{Header: s.newCurrentHeader(), Token: request.Password}, s.finishCall(err)
+	return &pb.AuthenticateResponse{Header: c.server.newCurrentHeader(), Token: request.Password}, err
+}
+
+// serveAuthStatus reports a constant revision, because no session token ever has to be renewed.
+func (c *call) serveAuthStatus(*pb.AuthStatusRequest) (*pb.AuthStatusResponse, error) {
+	return &pb.AuthStatusResponse{Header: c.server.newCurrentHeader(), Enabled: true, AuthRevision: 1}, nil
 }
 
 func (s *Server) newHeader(index uint64) *pb.ResponseHeader {
@@ -114,7 +111,7 @@ func (c *call) openRead(isSerializable bool, maxRevision int64) (service.Read, e
 	}
 	read, err := c.service.OpenRead(c.ctx, c.caller, &options)
 	if err == nil {
-		_ = grpc.SetHeader(c.ctx, metadata.MD{stalenessKey: {formatStaleness(read.Freshness)}}) // Neither transport fails it.
+		c.stream.setStaleness(formatStaleness(read.Freshness))
 	} else if errcode.Of(err) == errcode.IndexNotReached && options.MinIndex > c.minIndex {
 		err = rpctypes.ErrGRPCFutureRev
 	}

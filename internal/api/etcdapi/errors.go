@@ -54,6 +54,10 @@ func convertError(err error) error {
 	return status.Error(code, "epilog: "+coded.Error())
 }
 
+func newDecodingError(err error) error {
+	return errcode.New(errcode.InvalidRequest, "decode the request body: %.200s", err.Error())
+}
+
 // finishCall counts a call, and converts its error if it has one.
 func (s *Server) finishCall(err error) error {
 	s.requestCount.Add(1)

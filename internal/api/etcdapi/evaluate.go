@@ -69,6 +69,15 @@ func (e *evaluation) Scan(keys kv.Range, visit func(kv.Item) bool) error {
 	return e.base.err
 }
 
+// evaluateRequest is evaluateTxn for the outermost Txn. Its response holds no bytes of the store.
+func (e *evaluation) evaluateRequest(request *pb.TxnRequest) (response *pb.TxnResponse, err error) {
+	err = e.base.read.Guard(func() (err error) {
+		response, err = e.evaluateTxn(request)
+		return err
+	})
+	return response, err
+}
+
 // evaluateTxn follows etcd: the comparisons, even those of a nested Txn, see the
 // base, and the operations see the earlier operations.
 func (e *evaluation) evaluateTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {

@@ -1,26 +1,32 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"sort"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/service"
-	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/watch"
 )
 
 // progressNotifyInterval is far below etcd's 10 minutes, so that a quiet watch
 // resumes from a revision that is still retained.
 const progressNotifyInterval = 5 * time.Second
 
-// watch is one watch of a watchStream.
-type watch struct {
+// maxPrivateSize is the most bytes of one revision that a watch encodes for itself, and
+// so bounds what a stalled stream retains beside the shared revisions.
+const maxPrivateSize = 64 << 10
+
+// rangeWatch is one watch of a watchStream.
+type rangeWatch struct {
 	stream  *watchStream
 	request *pb.WatchCreateRequest
+	keys    kv.Range
+	format  eventFormat
 	// ctx ends when the watch or its stream is canceled.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -31,11 +37,13 @@ type watch struct {
 
 // canResumeAfter reports whether a client that resumes after index would get no
 // event from before its start revision.
-func (w *watch) canResumeAfter(index uint64) bool { return uint64(w.request.StartRevision) <= index+1 }
+func (w *rangeWatch) canResumeAfter(index uint64) bool {
+	return uint64(w.request.StartRevision) <= index+1
+}
 
 // forwardEvents runs until the watch fails or is canceled. It pulls from the log, so
 // a slow client delays only its own stream.
-func (w *watch) forwardEvents(source *service.Watch) error {
+func (w *rangeWatch) forwardEvents(source *service.Watch) error {
 	for {
 		events, err := source.Next(w.ctx)
 		if err != nil {
@@ -43,7 +51,11 @@ func (w *watch) forwardEvents(source *service.Watch) error {
 		}
 		for {
 			var released <-chan struct{}
-			if events, released = w.advanceTo(source.Progress.Index, events); released == nil {
+			events, released, err = w.advanceTo(source.Progress.Index, events)
+			if err != nil {
+				return err
+			}
+			if released == nil {
 				break
 			}
 			select {
@@ -57,71 +69,129 @@ func (w *watch) forwardEvents(source *service.Watch) error {
 
 // advanceTo sends events, which are all those up to index. If a barrier stops it
 // short, it returns the unsent events and the channel to wait for.
-func (w *watch) advanceTo(index uint64, events []store.Event) (unsent []store.Event, released <-chan struct{}) {
+func (w *rangeWatch) advanceTo(
+	index uint64, events []watch.Event,
+) (unsent []watch.Event, released <-chan struct{}, err error) {
 	s := w.stream
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if w.ctx.Err() != nil {
-		return nil, nil
+	if err := w.ctx.Err(); err != nil {
+		return nil, nil, err
 	}
 	if s.barrier != nil && s.barrier.index < index {
 		index, released = s.barrier.index, s.barrier.released
 		count := sort.Search(len(events), func(i int) bool { return events[i].Index > index })
 		events, unsent = events[:count], events[count:]
 	}
-	w.sendEventsLocked(events)
+	if err := w.sendEventsLocked(events); err != nil {
+		return nil, nil, err
+	}
 	w.sentIndex = max(w.sentIndex, index)
 	isProgressDue := w.request.ProgressNotify && time.Since(w.sentAt) >= progressNotifyInterval
 	if isProgressDue && w.sentIndex <= s.call.service.GetFreshness().Index {
-		w.sendLocked(&pb.WatchResponse{}, w.sentIndex)
+		w.sentAt = time.Now()
+		s.sendLocked(&pb.WatchResponse{WatchId: w.request.WatchId}, w.sentIndex)
 	}
 	s.releaseBarrierLocked()
-	return unsent, released
+	return unsent, released, nil
 }
 
-func (w *watch) sendLocked(response *pb.WatchResponse, index uint64) {
-	response.WatchId, w.sentAt = w.request.WatchId, time.Now()
-	w.stream.sendLocked(response, index)
-}
-
-// sendEventsLocked packs events into responses of about chunkSize. It splits a
-// revision only into fragments, and only if the client asked for them. The header
-// has the revision of the last event, because some clients resume from the header.
-func (w *watch) sendEventsLocked(events []store.Event) {
-	var pending []*mvccpb.Event
+// sendEventsLocked packs small revisions into responses of about maxPrivateSize, and sends
+// each large one by itself. If it fails, it has sent only whole revisions, in order.
+func (w *rangeWatch) sendEventsLocked(events []watch.Event) error {
+	var pending []byte
 	var pendingIndex uint64
-	pendingSize := 0
-	for _, event := range events {
-		for i := range event.Changes {
-			converted := w.convertChange(&event.Changes[i])
-			if converted == nil {
-				continue
-			}
-			size := itemOverhead + len(converted.Kv.Key) + len(converted.Kv.Value) + len(converted.PrevKv.GetKey()) + len(converted.PrevKv.GetValue())
-			if isFragment := pendingIndex == event.Index; len(pending) > 0 && pendingSize+size > chunkSize && (!isFragment || w.request.Fragment) {
-				w.sendLocked(&pb.WatchResponse{Events: pending, Fragment: isFragment}, pendingIndex)
-				pending, pendingSize = nil, 0
-			}
-			pending, pendingSize, pendingIndex = append(pending, converted), pendingSize+size, event.Index
+	sendPending := func() (err error) {
+		if len(pending) > 0 {
+			err = w.sendResponseLocked(pendingIndex, false, [][]byte{pending}, w.stream.call.sendEncoded)
+		}
+		pending = nil
+		return err
+	}
+	for i := range events {
+		event := &events[i]
+		extended, isLarge, err := w.appendRevision(pending, event)
+		if err != nil {
+			return cmp.Or(sendPending(), err)
+		}
+		if len(extended) > len(pending) {
+			pending, pendingIndex = extended, event.Index
+		}
+		if isLarge || len(pending) >= maxPrivateSize {
+			err = sendPending()
+		}
+		if err == nil && isLarge {
+			err = w.sendLargeRevisionLocked(event)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	if len(pending) > 0 {
-		w.sendLocked(&pb.WatchResponse{Events: pending}, pendingIndex)
-	}
+	return sendPending()
 }
 
-// convertChange returns nil if the watch filters change out.
-func (w *watch) convertChange(change *store.Change) *mvccpb.Event {
-	eventType, filter := mvccpb.Event_PUT, pb.WatchCreateRequest_NOPUT
-	if change.Deleted {
-		eventType, filter = mvccpb.Event_DELETE, pb.WatchCreateRequest_NODELETE
+// appendRevision appends the events of one revision, or nothing if it is over maxPrivateSize.
+func (w *rangeWatch) appendRevision(buffer []byte, event *watch.Event) (extended []byte, isLarge bool, err error) {
+	extended, size := buffer, 0
+	err = event.VisitChanges(w.ctx, func(change *watch.Change) bool {
+		size += maxEnvelopeSize + len(change.Item.Key) + len(change.Item.Value)
+		if w.format.includesPrevious && change.Previous != nil {
+			size += maxEnvelopeSize + len(change.Previous.Key) + len(change.Previous.Value)
+		}
+		isLarge = size > maxPrivateSize
+		if !isLarge {
+			extended = w.format.appendChange(extended, change)
+		}
+		return !isLarge
+	})
+	if isLarge {
+		extended = buffer
 	}
-	if slices.Contains(w.request.Filters, filter) {
-		return nil
+	return extended, isLarge, service.ConvertEventError(event, err)
+}
+
+// sendLargeRevisionLocked splits a revision only into fragments, and only if the client
+// asked for them. etcd's Go client drops other responses between fragments.
+func (w *rangeWatch) sendLargeRevisionLocked(event *watch.Event) error {
+	c := w.stream.call
+	revision, err := c.server.revisions.acquireRevision(w.ctx, event, w.keys, w.format)
+	if err != nil {
+		return err
 	}
-	event := &mvccpb.Event{Type: eventType, Kv: convertItem(&change.Item)}
-	if w.request.PrevKv && change.Previous != nil {
-		event.PrevKv = convertItem(change.Previous)
+	defer c.server.revisions.releaseRevision(revision)
+	// The revision has its own reservation.
+	send := func(parts ...[]byte) error { return c.stream.sendResponse(parts) }
+	for events := revision.selectEvents(w.keys); len(events) > 0; {
+		count := len(events)
+		if w.request.Fragment {
+			count = 1
+		}
+		if err := w.sendResponseLocked(event.Index, count < len(events), events[:count], send); err != nil {
+			return err
+		}
+		events = events[count:]
 	}
-	return event
+	return nil
+}
+
+// sendResponseLocked sends encoded events. index is the revision of the last one, and goes
+// in the header, because some clients resume from there.
+func (w *rangeWatch) sendResponseLocked(
+	index uint64, isFragment bool, events [][]byte, send func(parts ...[]byte) error,
+) error {
+	s := w.stream
+	if err := s.ctx.Err(); err != nil {
+		return err // An earlier response may be missing.
+	}
+	response := &pb.WatchResponse{Header: s.call.server.newHeader(index), WatchId: w.request.WatchId, Fragment: isFragment}
+	parts, err := w.format.encoding.encodeWatchResponse(response, events)
+	if err == nil {
+		err = send(parts...)
+	}
+	if err != nil {
+		s.abort(err)
+		return err
+	}
+	w.sentIndex, w.sentAt = index, time.Now()
+	return nil
 }

@@ -5,15 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -21,17 +19,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/api/grpcserver"
 	"github.com/hulvane/epilog/internal/errcode"
 )
 
-const (
-	// transferTimeout bounds the reading of a body and the writing of one message,
-	// so that a stalled client releases their memory.
-	transferTimeout = time.Minute
-	// maxJSONDepth allows maxTxnDepth transactions, each inside an operation.
-	maxJSONDepth = 2*maxTxnDepth + 8
-)
+// maxJSONDepth allows maxTxnDepth transactions, each inside an operation.
+const maxJSONDepth = 2*maxTxnDepth + 8
 
 // newGateway returns the handler of etcd's JSON mapping of methods.
 func (s *Server) newGateway(methods []method) http.Handler {
@@ -39,152 +31,136 @@ func (s *Server) newGateway(methods []method) http.Handler {
 	for _, prefix := range []string{"/v3/", "/v3beta/"} {
 		for _, m := range methods {
 			mux.HandleFunc("POST "+prefix+m.gatewayPath, func(writer http.ResponseWriter, request *http.Request) {
-				stream := &gatewayStream{writer: writer, isStreaming: m.stream != nil, budget: &s.grpc.Budget, reservation: s.grpc.Budget.NewReservation()}
-				defer stream.reservation.Release()
-				if err := s.serveGatewayCall(m, stream, request); err != nil {
+				stream := s.newGatewayStream(writer, request)
+				stream.isStreaming = m.isStreaming
+				if err := s.serveGatewayCall(&m, stream, request); err != nil {
 					stream.sendError(err)
 				}
 			})
 		}
 		mux.HandleFunc("POST "+prefix, func(writer http.ResponseWriter, request *http.Request) {
-			(&gatewayStream{writer: writer}).sendError(s.finishCall(newUnsupportedError(request.URL.Path)))
+			s.newGatewayStream(writer, request).sendError(s.finishCall(newUnsupportedError(request.URL.Path)))
 		})
 	}
-	mux.HandleFunc("GET /version", func(writer http.ResponseWriter, _ *http.Request) {
-		sendJSON(writer, http.StatusOK, map[string]string{"etcdserver": protocolVersion, "etcdcluster": protocolVersion, "storage": protocolVersion})
-	})
-	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, _ *http.Request) {
-		if err := s.config.Service.CheckReady(); err != nil {
-			sendJSON(writer, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": string(errcode.Of(err))})
-		} else {
-			sendJSON(writer, http.StatusOK, map[string]string{"health": "true", "reason": ""})
-		}
-	})
+	s.addHealthRoutes(mux)
 	return mux
 }
 
-func sendJSON(writer http.ResponseWriter, statusCode int, value any) {
-	_ = (&gatewayStream{writer: writer}).writeLine(statusCode, value) // It fails only if the client has left.
-}
-
-func (s *Server) serveGatewayCall(m method, stream *gatewayStream, request *http.Request) error {
+func (s *Server) serveGatewayCall(m *method, stream *gatewayStream, request *http.Request) (err error) {
 	incoming := metadata.Pairs(":authority", request.Host)
 	for _, key := range []string{rpctypes.TokenFieldNameSwagger, minIndexKey, maxStalenessKey} {
 		incoming.Set(key, request.Header.Values(key)...)
 	}
-	stream.ctx = grpc.NewContextWithServerTransportStream(metadata.NewIncomingContext(request.Context(), incoming), &stream.transport)
-	body, err := s.readBody(stream, request)
+	ctx := metadata.NewIncomingContext(request.Context(), incoming)
+	held := reservation{budget: &s.requestBudget}
+	defer held.release()
+	stream.body, err = stream.readBody(ctx, request, &held)
 	if err != nil {
 		return s.finishCall(err)
 	}
-	if stream.isStreaming {
-		stream.requests = json.NewDecoder(bytes.NewReader(body))
-		return m.stream(nil, stream)
-	}
-	response, err := m.unary(nil, stream.ctx, func(message any) error { return decodeJSON(body, message) }, nil)
-	if err == nil {
-		if err = stream.SendMsg(response); stream.hasStarted {
-			return nil // It then fails only if the client has left.
-		}
-	}
-	return err
+	stream.requests = json.NewDecoder(bytes.NewReader(stream.body))
+	return s.serveCall(ctx, m, stream)
 }
 
-// readBody reads a large body only from a client that may use the store.
-func (s *Server) readBody(stream *gatewayStream, request *http.Request) ([]byte, error) {
-	maxSize, sizeErr := int64(grpcserver.MaxRequestSize), rpctypes.ErrGRPCRequestTooLarge
-	if caller, err := s.identifyCaller(stream.ctx, getMetadata(stream.ctx, rpctypes.TokenFieldNameSwagger)); err != nil {
-		maxSize, sizeErr = grpcserver.MaxHeaderSize, err // Enough for Authenticate.
+// readBody reads a large body only from a client that may use the store, and makes held cover it.
+func (g *gatewayStream) readBody(ctx context.Context, request *http.Request, held *reservation) ([]byte, error) {
+	maxSize, sizeErr := int64(maxRequestSize), rpctypes.ErrGRPCRequestTooLarge
+	if caller, err := g.server.identifyCaller(ctx, getMetadata(ctx, rpctypes.TokenFieldNameSwagger)); err != nil {
+		maxSize, sizeErr = maxHeaderSize, err // Enough for Authenticate.
 	} else if !caller.HasToken() && request.Host != "" && !apitypes.IsLoopbackHost(request.Host) {
 		// A web page can point its own DNS name at loopback, but cannot change the Host header.
-		return nil, status.Errorf(codes.PermissionDenied, "epilog: Host is %.200q; without a token it must be localhost or a loopback address", request.Host)
+		return nil, status.Errorf(codes.PermissionDenied,
+			"epilog: Host is %.200q; without a token it must be localhost or a loopback address", request.Host)
 	}
-	controller := http.NewResponseController(stream.writer)
-	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout)) // A closed connection fails the read too.
-	body, err := io.ReadAll(io.TeeReader(http.MaxBytesReader(stream.writer, request.Body, maxSize), jsonMeter{&stream.reservation}))
+	if request.ContentLength >= 0 {
+		maxSize = min(maxSize, request.ContentLength)
+	}
+	if err := reserveRequest(ctx, held, int(maxSize), 1); err != nil {
+		return nil, err
+	}
+	body, err := g.readWithinTimeout(http.MaxBytesReader(g.writer, request.Body, maxSize), held)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, sizeErr
-	} else if status.Code(err) == codes.ResourceExhausted {
-		return nil, err
 	} else if err != nil {
 		return nil, errcode.New(errcode.InvalidRequest, "read the request body: %v", err)
 	}
-	_ = controller.SetReadDeadline(time.Time{})
-	return body, nil
+	return body, reserveRequest(ctx, held, len(body), bytes.Count(body, []byte("{")))
 }
 
-// jsonMeter reserves memory for the text written to it, and for its decoded form.
-type jsonMeter struct{ reservation *grpcserver.Reservation }
+func (g *gatewayStream) readWithinTimeout(body io.Reader, held *reservation) ([]byte, error) {
+	reader := &observedReader{reader: body}
+	if held.size > 0 {
+		defer held.budget.abortOnStall(&reader.clock, g.abort)()
+	}
+	defer time.AfterFunc(transferTimeout, g.abort).Stop()
+	return io.ReadAll(reader)
+}
 
-func (m jsonMeter) Write(text []byte) (int, error) {
-	return len(text), m.reservation.Grow(2*len(text) + bytes.Count(text, []byte("{"))*grpcserver.MessageOverhead)
+// observedReader records each read on clock.
+type observedReader struct {
+	reader io.Reader
+	clock  progressClock
+}
+
+func (r *observedReader) Read(buffer []byte) (int, error) {
+	defer r.clock.recordProgress()
+	return r.reader.Read(buffer)
 }
 
 // decodeJSON follows etcd: it ignores unknown fields, and takes no text for "{}".
-func decodeJSON(text []byte, message any) error {
+func decodeJSON(text []byte, message proto.Message) error {
 	if len(bytes.TrimSpace(text)) == 0 {
 		return nil
 	}
-	if err := (protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxJSONDepth}).Unmarshal(text, message.(proto.Message)); err != nil {
+	options := protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxJSONDepth}
+	if err := options.Unmarshal(text, message); err != nil {
 		return newDecodingError(err)
 	}
 	return nil
 }
 
-func newDecodingError(err error) error {
-	return errcode.New(errcode.InvalidRequest, "decode the request body: %.200s", err.Error())
-}
-
-// gatewayStream is a grpc.ServerStream over one HTTP request.
+// gatewayStream is the stream of one HTTP request.
 type gatewayStream struct {
-	// ServerStream is nil. Handlers use only the methods below.
-	grpc.ServerStream
-	ctx    context.Context
+	server *Server
 	writer http.ResponseWriter
-	// reservation is the share of budget that covers the request.
-	budget      *grpcserver.Budget
-	reservation grpcserver.Reservation
-	// transport collects the metadata of grpc.SetHeader.
-	transport runtime.ServerTransportStream
-	// A streaming method reads a sequence of requests, and wraps each response.
+	// abort closes the connection.
+	abort func()
+	body  []byte
+	// A streaming method reads a sequence of requests from body, and wraps each response.
 	isStreaming bool
 	requests    *json.Decoder
 	hasStarted  bool
 }
 
-func (g *gatewayStream) Context() context.Context { return g.ctx }
+func (s *Server) newGatewayStream(writer http.ResponseWriter, request *http.Request) *gatewayStream {
+	return &gatewayStream{server: s, writer: writer, abort: func() {
+		request.Context().Value(http.LocalAddrContextKey).(connectionAddress).connection.abort()
+	}}
+}
 
-func (g *gatewayStream) RecvMsg(message any) error {
+func (g *gatewayStream) getEncoding() encoding { return jsonEncoding{} }
+
+func (g *gatewayStream) setStaleness(text string) { g.writer.Header().Set(stalenessKey, text) }
+
+// receiveRequest reserves nothing, because serveGatewayCall covers the whole body.
+func (g *gatewayStream) receiveRequest(request proto.Message, _ *reservation) error {
+	if !g.isStreaming {
+		return decodeJSON(g.body, request)
+	}
 	var text json.RawMessage
 	if err := g.requests.Decode(&text); errors.Is(err, io.EOF) && g.requests.InputOffset() > 0 {
 		return err
 	} else if err != nil {
 		return newDecodingError(err)
 	}
-	return decodeJSON(text, message)
+	return decodeJSON(text, request)
 }
 
-func (g *gatewayStream) SendMsg(message any) error {
-	if encoded, isEncoded := message.(grpcserver.Encoded); isEncoded {
-		response := &pb.RangeResponse{}
-		if err := proto.Unmarshal(encoded, response); err != nil {
-			return fmt.Errorf("decode the response: %w", err)
-		}
-		message = response
-	}
-	text, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(message.(proto.Message))
-	if err != nil {
-		return fmt.Errorf("encode the response: %w", err)
-	}
-	reservation, err := g.budget.ReserveResponse(len(text))
-	if err != nil {
-		return err
-	}
-	defer reservation.Release()
+func (g *gatewayStream) sendResponse(parts [][]byte) error {
 	if g.isStreaming {
-		return g.writeLine(http.StatusOK, map[string]json.RawMessage{"result": text})
+		parts = slices.Concat([][]byte{[]byte(`{"result":`)}, parts, [][]byte{[]byte("}")})
 	}
-	return g.writeLine(http.StatusOK, json.RawMessage(text))
+	return g.writeLine(http.StatusOK, parts)
 }
 
 // sendError sends the fields of both the older and the current gateway of etcd.
@@ -198,23 +174,35 @@ func (g *gatewayStream) sendError(err error) {
 	} else {
 		body["error"] = failure.Message()
 	}
-	_ = g.writeLine(statusCode, body) // It fails only if the client has left.
+	g.writeValue(statusCode, body)
 }
 
-// writeLine sends value as one line of JSON. Only the first line's statusCode counts.
-func (g *gatewayStream) writeLine(statusCode int, value any) error {
-	controller := http.NewResponseController(g.writer)
-	_ = controller.SetWriteDeadline(time.Now().Add(transferTimeout)) // A closed connection fails the write too.
+func (g *gatewayStream) writeValue(statusCode int, value any) {
+	text, _ := json.Marshal(value)              // It holds only strings and numbers.
+	_ = g.writeLine(statusCode, [][]byte{text}) // It fails only if the client has left.
+}
+
+// writeLine sends parts as one line. Only the first line's statusCode counts.
+func (g *gatewayStream) writeLine(statusCode int, parts [][]byte) error {
 	if !g.hasStarted {
 		g.hasStarted = true
-		for key, values := range g.transport.Header() {
-			g.writer.Header()[http.CanonicalHeaderKey(key)] = values
-		}
 		g.writer.Header().Set("Content-Type", "application/json")
 		g.writer.WriteHeader(statusCode)
 	}
-	if err := json.NewEncoder(g.writer).Encode(value); err != nil || !g.isStreaming {
-		return err
+	var clock progressClock
+	if sumSizes(parts) > unmeteredSize {
+		defer g.server.responseBudget.abortOnStall(&clock, g.abort)()
 	}
-	return controller.Flush()
+	for _, part := range append(slices.Clip(parts), []byte("\n")) {
+		for piece := range slices.Chunk(part, pieceSize) {
+			if _, err := g.writer.Write(piece); err != nil {
+				return err
+			}
+			clock.recordProgress()
+		}
+	}
+	if !g.isStreaming {
+		return nil
+	}
+	return http.NewResponseController(g.writer).Flush()
 }

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/api/grpcserver"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -60,7 +59,7 @@ func TestGateway(t *testing.T) {
 	}
 	requireResponse(f.callGateway(f.ctx, "GET", base+"/version", "", ""), 200, `"etcdcluster":"3.7.0"`)
 	requireResponse(f.callGateway(f.ctx, "POST", base+"/v3/kv/put", "", `{"key":"YQ=="}`), 400, "user name is empty")
-	requireResponse(f.callGateway(f.ctx, "POST", base+"/v3/kv/range", "", strings.Repeat(" ", grpcserver.MaxRequestSize+1)), 400, "too large")
+	requireResponse(f.callGateway(f.ctx, "POST", base+"/v3/kv/range", "", strings.Repeat(" ", maxRequestSize+1)), 400, "too large")
 	requireResponse(f.callGateway(f.ctx, "POST", "http://other.invalid/v3/kv/range", "", `{"key":"YQ=="}`), 403, "Host")
 	f.IsNotReady.Store(true)
 	requireResponse(f.callGateway(f.ctx, "GET", base+"/health", "", ""), 503, `"health":"false"`)
@@ -91,7 +90,7 @@ func TestGatewayWatchStreamsLines(t *testing.T) {
 // FuzzGateway requires that any body gets JSON in response, and no internal error.
 func FuzzGateway(f *testing.F) {
 	server := startLoopbackServer(f)
-	methods := server.server.listMethods()
+	methods := listMethods()
 	for i, m := range methods {
 		f.Add(uint8(i), `{"create_request":{"range_end":"AA==","start_revision":1,"filters":["NOPUT"]}} {"progress_request":{}} {"cancel_request":{}}`)
 		for _, exchange := range gatewayExchanges {

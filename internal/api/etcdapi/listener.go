@@ -17,19 +17,18 @@ const (
 	acceptRetryDelay = 100 * time.Millisecond
 )
 
-// acceptConnections passes HTTP/2 connections to gRPC, and the others to the gateway.
-func (s *Server) acceptConnections(socket net.Listener, gatewayQueue *connectionQueue) error {
+// acceptConnections passes HTTP/2 connections to grpcQueue, and the others to gatewayQueue.
+func (s *Server) acceptConnections(socket net.Listener, grpcQueue, gatewayQueue *connectionQueue) error {
 	tlsConfig := s.config.TLS.Clone()
 	if tlsConfig != nil {
 		// gRPC clients offer only h2. Those that offer both, such as curl, need the gateway.
 		tlsConfig.NextProtos = []string{"http/1.1", "h2"}
-		socket = tls.NewListener(socket, tlsConfig)
 	}
 	for {
-		connection, err := socket.Accept()
+		accepted, err := socket.Accept()
 		switch {
 		case err == nil:
-			go s.routeConnection(connection, gatewayQueue)
+			go s.routeConnection(newConnection(accepted, tlsConfig), grpcQueue, gatewayQueue)
 		case errors.Is(err, net.ErrClosed):
 			return err
 		default:
@@ -39,50 +38,70 @@ func (s *Server) acceptConnections(socket net.Listener, gatewayQueue *connection
 	}
 }
 
-func (s *Server) routeConnection(connection net.Conn, gatewayQueue *connectionQueue) {
+func (s *Server) routeConnection(c *connection, grpcQueue, gatewayQueue *connectionQueue) {
 	ctx, cancel := context.WithTimeout(s.stopping, handshakeTimeout)
 	defer cancel()
-	cancelClose := context.AfterFunc(ctx, func() { connection.Close() })
-	prefix := make([]byte, len(http2Preface))
-	if _, err := io.ReadFull(connection, prefix); err != nil || !cancelClose() {
+	cancelAbort := context.AfterFunc(ctx, c.abort)
+	c.prefix = make([]byte, len(http2Preface))
+	if _, err := io.ReadFull(c.Conn, c.prefix); err != nil || !cancelAbort() {
 		return
 	}
-	connection = &prefixedConnection{Conn: connection, prefix: prefix}
-	if string(prefix) == http2Preface {
-		s.serveGRPC(connection)
-		return
+	queue := gatewayQueue
+	if string(c.prefix) == http2Preface {
+		queue = grpcQueue
 	}
 	select {
-	case gatewayQueue.connections <- connection:
-	case <-gatewayQueue.closed:
-		connection.Close()
+	case queue.connections <- c:
+	case <-queue.closed:
+		c.abort()
 	}
 }
 
-func (s *Server) serveGRPC(connection net.Conn) {
-	if !s.connectionSlots.TryAcquire(1) { // Shutdown is waiting for all of them.
-		connection.Close()
-		return
-	}
-	defer s.connectionSlots.Release(1)
-	defer context.AfterFunc(s.closing, func() { connection.Close() })()
-	s.grpc.ServeConnection(s.stopping, connection)
-}
-
-// prefixedConnection replays the bytes that routeConnection has consumed.
-type prefixedConnection struct {
+// connection is a client's connection after TLS.
+type connection struct {
 	net.Conn
-	prefix []byte
+	socket net.Conn
+	// prefix holds the bytes that routeConnection has consumed and Read has not replayed.
+	prefix    []byte
+	readClock progressClock
 }
 
-func (c *prefixedConnection) Read(buffer []byte) (int, error) {
+func newConnection(socket net.Conn, tlsConfig *tls.Config) *connection {
+	if tlsConfig == nil {
+		return &connection{Conn: socket, socket: socket}
+	}
+	return &connection{Conn: tls.Server(socket, tlsConfig), socket: socket}
+}
+
+// abort is Close without TLS's closing message, which could block.
+func (c *connection) abort() { c.socket.Close() }
+
+func (c *connection) Read(buffer []byte) (int, error) {
 	if len(c.prefix) == 0 {
+		defer c.readClock.recordProgress()
 		return c.Conn.Read(buffer)
 	}
 	size := copy(buffer, c.prefix)
 	c.prefix = c.prefix[size:]
 	return size, nil
 }
+
+// Write fails after transferTimeout. Its callers write at most pieceSize bytes at once.
+func (c *connection) Write(data []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
+}
+
+// connectionAddress lets a handler find its connection: both net/http and grpc-go put
+// the result of LocalAddr in the context of a call.
+type connectionAddress struct {
+	net.Addr
+	connection *connection
+}
+
+func (c *connection) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c} }
 
 // connectionQueue is a net.Listener for connections that were accepted elsewhere.
 type connectionQueue struct {

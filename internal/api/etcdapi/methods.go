@@ -2,75 +2,103 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
+	"io"
 	"strings"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/hulvane/epilog/internal/api/grpcserver"
+	"github.com/hulvane/epilog/internal/errcode"
 )
 
-// method is one supported RPC. Exactly one of its handlers is set.
+// maxOpenCalls bounds the goroutines and unmetered messages of all connections.
+const maxOpenCalls = 50_000
+
+// method is one supported RPC.
 type method struct {
 	service, name, gatewayPath string
-	unary                      grpc.MethodHandler
-	stream                     grpc.StreamHandler
+	serve                      func(*call) error
+	// isStreaming is set if it has more than one response, and isPublic if it needs no token.
+	isStreaming, isPublic bool
 }
 
-func (s *Server) listMethods() []method {
+func listMethods() []method {
+	unary := func(service, name, gatewayPath string, serve func(*call) error) method {
+		return method{service: service, name: name, gatewayPath: gatewayPath, serve: serve}
+	}
+	streaming := func(service, name, gatewayPath string, serve func(*call) error) method {
+		return method{service: service, name: name, gatewayPath: gatewayPath, serve: serve, isStreaming: true}
+	}
+	public := func(service, name, gatewayPath string, serve func(*call) error) method {
+		return method{service: service, name: name, gatewayPath: gatewayPath, serve: serve, isPublic: true}
+	}
 	return []method{
-		{"KV", "Range", "kv/range", adaptUnary(s, (*call).serveRange), nil},
-		{"KV", "RangeStream", "kv/rangestream", nil, s.adaptStream((*call).serveRangeStream)},
-		{"KV", "Put", "kv/put", adaptUnary(s, (*call).servePut), nil},
-		{"KV", "DeleteRange", "kv/deleterange", adaptUnary(s, (*call).serveDeleteRange), nil},
-		{"KV", "Txn", "kv/txn", adaptUnary(s, (*call).serveTxn), nil},
-		{"Watch", "Watch", "watch", nil, s.adaptStream((*call).serveWatch)},
-		{"Auth", "Authenticate", "auth/authenticate", s.serveAuthenticate, nil},
-		{"Maintenance", "Status", "maintenance/status", adaptUnary(s, (*call).serveStatus), nil},
-		{"Maintenance", "Alarm", "maintenance/alarm", adaptUnary(s, (*call).serveAlarm), nil},
-		{"Cluster", "MemberList", "cluster/member/list", adaptUnary(s, (*call).serveMemberList), nil},
+		unary("KV", "Range", "kv/range", adaptRequest((*call).serveRange)),
+		streaming("KV", "RangeStream", "kv/rangestream", adaptRequest((*call).serveRangeStream)),
+		unary("KV", "Put", "kv/put", adaptUnary((*call).servePut)),
+		unary("KV", "DeleteRange", "kv/deleterange", adaptUnary((*call).serveDeleteRange)),
+		unary("KV", "Txn", "kv/txn", adaptUnary((*call).serveTxn)),
+		streaming("Watch", "Watch", "watch", (*call).serveWatch),
+		public("Auth", "Authenticate", "auth/authenticate", adaptUnary((*call).serveAuthenticate)),
+		public("Auth", "AuthStatus", "auth/status", adaptUnary((*call).serveAuthStatus)),
+		unary("Maintenance", "Status", "maintenance/status", adaptUnary((*call).serveStatus)),
+		unary("Maintenance", "Alarm", "maintenance/alarm", adaptUnary((*call).serveAlarm)),
+		unary("Cluster", "MemberList", "cluster/member/list", adaptUnary((*call).serveMemberList)),
 	}
 }
 
-func (s *Server) newGRPCServer(methods []method) *grpcserver.Server {
-	server := &grpcserver.Server{Methods: map[string]*grpcserver.Method{}, Unknown: grpcserver.Method{Stream: s.refuseUnsupportedMethod}}
-	for _, m := range methods {
-		server.Methods["/etcdserverpb."+m.service+"/"+m.name] = &grpcserver.Method{Unary: m.unary, Stream: m.stream}
+// serveCall authenticates a call before it reads the request, and returns its gRPC status error.
+func (s *Server) serveCall(ctx context.Context, m *method, stream stream) error {
+	defer s.openCallCount.Add(-1)
+	if s.openCallCount.Add(1) > maxOpenCalls {
+		return s.finishCall(errcode.New(errcode.Overloaded, "the node is at its limit of %d open calls", maxOpenCalls))
 	}
-	server.Methods[pb.KV_Range_FullMethodName].Inline = s.answerRangeInline
-	return server
+	c := &call{
+		ctx: ctx, server: s, service: s.config.Service, stream: stream,
+		responseReservation: reservation{budget: &s.responseBudget},
+	}
+	defer c.responseReservation.release()
+	if !m.isPublic {
+		if err := c.readMetadata(); err != nil {
+			return s.finishCall(err)
+		}
+	}
+	return s.finishCall(m.serve(c))
 }
 
-func adaptUnary[Request, Response any](s *Server, serve func(*call, *Request) (Response, error)) grpc.MethodHandler {
-	return func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-		c, err := s.startCall(ctx)
-		if err != nil {
-			return nil, s.finishCall(err)
+// messagePointer is the pointer type of a generated message.
+type messagePointer[Message any] interface {
+	*Message
+	proto.Message
+}
+
+// adaptRequest returns the handler of a method with one request.
+func adaptRequest[Message any, Request messagePointer[Message]](serve func(*call, Request) error) func(*call) error {
+	return func(c *call) error {
+		request, held := Request(new(Message)), reservation{budget: &c.server.requestBudget}
+		defer held.release()
+		if err := c.stream.receiveRequest(request, &held); errors.Is(err, io.EOF) {
+			return newDecodingError(io.ErrUnexpectedEOF)
+		} else if err != nil {
+			return err
 		}
-		request := new(Request)
-		if err := decode(request); err != nil {
-			return nil, s.finishCall(err)
-		}
+		return serve(c, request)
+	}
+}
+
+// adaptUnary returns the handler of a method with one request and one response.
+func adaptUnary[Message any, Request messagePointer[Message], Response proto.Message](
+	serve func(*call, Request) (Response, error),
+) func(*call) error {
+	return adaptRequest(func(c *call, request Request) error {
 		response, err := serve(c, request)
-		return response, s.finishCall(err)
-	}
-}
-
-func (s *Server) adaptStream(serve func(*call, grpc.ServerStream) error) grpc.StreamHandler {
-	return func(_ any, stream grpc.ServerStream) error {
-		c, err := s.startCall(stream.Context())
-		if err == nil {
-			err = serve(c, stream)
+		if err != nil {
+			return err
 		}
-		return s.finishCall(err)
-	}
-}
-
-func (s *Server) refuseUnsupportedMethod(_ any, stream grpc.ServerStream) error {
-	name, _ := grpc.MethodFromServerStream(stream)
-	return s.finishCall(newUnsupportedError(name))
+		return c.sendMessage(response)
+	})
 }
 
 // newUnsupportedError names the alternative to a gRPC method, gateway path or option.

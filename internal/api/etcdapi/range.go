@@ -3,15 +3,12 @@ package etcdapi
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 
-	"github.com/hulvane/epilog/internal/api/grpcserver"
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/service"
@@ -19,11 +16,9 @@ import (
 
 const (
 	// maxResponseSize lets a client read what one transaction can write.
-	maxResponseSize    = kv.MaxTransactionSize + kv.MaxTransactionOps*itemOverhead
-	responseBudgetSize = 2 * maxResponseSize
-	// chunkSize is the target size of a streamed message, and the unit of reservations
-	// from the response budget.
-	chunkSize = grpcserver.MaxChargedResponseSize
+	maxResponseSize = kv.MaxTransactionSize + kv.MaxTransactionOps*itemOverhead
+	// chunkSize is the target size of a streamed message.
+	chunkSize = 1 << 20
 	// itemOverhead approximates the memory of an item apart from its key and value.
 	itemOverhead = 128
 )
@@ -67,15 +62,19 @@ func validateRange(request *pb.RangeRequest) error {
 	return nil
 }
 
-func (c *call) serveRange(request *pb.RangeRequest) (response grpcserver.Encoded, err error) {
-	err = c.useRangeState(request, func(read *service.Read, currentIndex uint64) error {
+func (c *call) serveRange(request *pb.RangeRequest) error {
+	var response []byte
+	err := c.useRangeState(request, func(read *service.Read, currentIndex uint64) error {
 		result, err := c.selectItems(read, request)
 		if err == nil {
-			response = result.appendResponse(nil, c.server.memberID, currentIndex)
+			response, err = c.stream.getEncoding().encodeRange(&result, c.server.newHeader(currentIndex))
 		}
 		return err
 	})
-	return response, err
+	if err != nil {
+		return err
+	}
+	return c.sendEncoded(response)
 }
 
 // useRangeState validates request and calls use with the state that it selects.
@@ -89,14 +88,14 @@ func (c *call) useRangeState(request *pb.RangeRequest, use func(read *service.Re
 	}
 	defer current.Release()
 	if request.Revision <= 0 {
-		return use(&current, current.Index)
+		return current.Guard(func() error { return use(&current, current.Index) })
 	}
 	past, err := c.openRevision(request, current.Index)
 	if err != nil {
 		return err
 	}
 	defer past.Release()
-	return use(&past, current.Index)
+	return past.Guard(func() error { return use(&past, current.Index) })
 }
 
 // openRevision returns the state at request.Revision, which must be positive.
@@ -115,6 +114,15 @@ type rangeResult struct {
 	hasMore bool
 }
 
+// estimateSize counts the keys and values, and overhead bytes for the response and for each item.
+func (r *rangeResult) estimateSize(overhead int) int {
+	size := overhead
+	for i := range r.items {
+		size += overhead + len(r.items[i].Key) + len(r.items[i].Value)
+	}
+	return size
+}
+
 func (r *rangeResult) buildResponse(header *pb.ResponseHeader) *pb.RangeResponse {
 	response := &pb.RangeResponse{Header: header, Count: r.count, More: r.hasMore, Kvs: make([]*mvccpb.KeyValue, len(r.items))}
 	for i := range r.items {
@@ -123,19 +131,13 @@ func (r *rangeResult) buildResponse(header *pb.ResponseHeader) *pb.RangeResponse
 	return response
 }
 
-// convertItem returns a KeyValue that aliases item.
-func convertItem(item *kv.Item) *mvccpb.KeyValue {
-	return &mvccpb.KeyValue{
-		Key: item.Key, Value: item.Value,
-		CreateRevision: int64(item.CreateIndex), ModRevision: int64(item.ModIndex), Version: int64(item.Version),
-	}
-}
-
 // copyItem returns a KeyValue that outlives the state of item.
 func copyItem(item kv.Item) *mvccpb.KeyValue {
 	buffer := slices.Concat(item.Key, item.Value)
-	item.Key, item.Value = buffer[:len(item.Key)], buffer[len(item.Key):]
-	return convertItem(&item)
+	return &mvccpb.KeyValue{
+		Key: buffer[:len(item.Key)], Value: buffer[len(item.Key):],
+		CreateRevision: int64(item.CreateIndex), ModRevision: int64(item.ModIndex), Version: int64(item.Version),
+	}
 }
 
 // selectItems filters, sorts and limits. With a limit it holds at most twice that
@@ -145,15 +147,20 @@ func (c *call) selectItems(source state, request *pb.RangeRequest) (rangeResult,
 	var sizeErr error
 	isScanOrder := hasScanOrder(request)
 	err := visitItems(source, request.Key, request.RangeEnd, func(item kv.Item) bool {
-		if result.count++; !isSelected(request, &item) {
+		result.count++
+		if !isSelected(request, &item) {
 			return true
 		}
 		if request.Limit <= 0 || int64(len(result.items)) < request.Limit {
 			sizeErr = c.growResponse(itemOverhead)
-		} else if result.hasMore = true; isScanOrder {
-			return true
-		} else if int64(len(result.items)/2) >= request.Limit {
-			result.items = sortAndLimit(result.items, request)
+		} else {
+			result.hasMore = true
+			if isScanOrder {
+				return true
+			}
+			if int64(len(result.items)/2) >= request.Limit {
+				result.items = sortAndLimit(result.items, request)
+			}
 		}
 		result.items = append(result.items, item)
 		return sizeErr == nil
@@ -164,14 +171,12 @@ func (c *call) selectItems(source state, request *pb.RangeRequest) (rangeResult,
 	if !isScanOrder {
 		result.items = sortAndLimit(result.items, request)
 	}
-	size := 0
-	for i := range result.items {
-		if request.KeysOnly {
+	if request.KeysOnly {
+		for i := range result.items {
 			result.items[i].Value = nil
 		}
-		size += len(result.items[i].Key) + len(result.items[i].Value)
 	}
-	if err := c.growResponse(size); err != nil {
+	if err := c.growResponse(result.estimateSize(0)); err != nil {
 		return rangeResult{}, err
 	}
 	return result, nil
@@ -215,49 +220,42 @@ func sortAndLimit(items []kv.Item, request *pb.RangeRequest) []kv.Item {
 	return items
 }
 
-// growResponse accounts for size more bytes of response. Beyond the first chunk
-// they are reserved until the call ends. It does not wait for the budget, because
-// calls that each hold a part of it would wait for each other.
+// growResponse accounts for size more bytes of response. Beyond unmeteredSize they are
+// reserved, in multiples of pieceSize, until the call ends.
 func (c *call) growResponse(size int) error {
-	if c.responseSize += int64(size); c.responseSize <= c.reservedSize+chunkSize {
+	c.responseSize += size
+	switch {
+	case c.responseSize <= max(unmeteredSize, c.responseReservation.size):
 		return nil
+	case c.responseSize > maxResponseSize:
+		return errcode.New(errcode.TooLarge,
+			"response size in bytes is over the limit of %d; set a limit or use RangeStream", maxResponseSize)
 	}
-	if c.responseSize > maxResponseSize {
-		return errcode.New(errcode.TooLarge, "response size in bytes is over the limit of %d; set a limit or use RangeStream", maxResponseSize)
-	}
-	budget, increment := c.server.responseBudget, c.responseSize-c.reservedSize
-	if !budget.TryAcquire(increment) {
-		return errcode.New(errcode.Overloaded, "large responses already fill their memory budget of %d bytes; retry later", responseBudgetSize)
-	}
-	c.reservedSize = c.responseSize
-	context.AfterFunc(c.ctx, func() { budget.Release(increment) })
-	return nil
+	return c.responseReservation.resize(c.ctx, (c.responseSize/pieceSize+1)*pieceSize)
 }
 
 // serveRangeStream sends a range of any size from one state, in bounded memory.
-func (c *call) serveRangeStream(stream grpc.ServerStream) error {
-	request := &pb.RangeRequest{}
-	if err := stream.RecvMsg(request); err != nil {
-		return err
-	}
+func (c *call) serveRangeStream(request *pb.RangeRequest) error {
 	return c.useRangeState(request, func(read *service.Read, currentIndex uint64) error {
 		if !hasScanOrder(request) {
 			return newUnsupportedError("RangeStream with a sort order")
 		}
-		return streamItems(stream, read, request, c.server.newHeader(currentIndex))
+		return c.streamItems(read, request, c.server.newHeader(currentIndex))
 	})
 }
 
-func streamItems(stream grpc.ServerStream, read *service.Read, request *pb.RangeRequest, header *pb.ResponseHeader) (sendErr error) {
+func (c *call) streamItems(read *service.Read, request *pb.RangeRequest, header *pb.ResponseHeader) (sendErr error) {
 	// Only the last message has the header and the totals.
 	last := &pb.RangeResponse{Header: header}
 	var selectedCount int64
 	pendingSize := 0
 	err := visitItems(read, request.Key, request.RangeEnd, func(item kv.Item) bool {
-		if last.Count++; !isSelected(request, &item) {
+		last.Count++
+		if !isSelected(request, &item) {
 			return true
 		}
-		if selectedCount++; request.Limit > 0 && selectedCount > request.Limit {
+		selectedCount++
+		if request.Limit > 0 && selectedCount > request.Limit {
 			last.More = true
 			return true
 		}
@@ -265,9 +263,10 @@ func streamItems(stream grpc.ServerStream, read *service.Read, request *pb.Range
 			item.Value = nil
 		}
 		last.Kvs = append(last.Kvs, copyItem(item))
-		if pendingSize += itemOverhead + len(item.Key) + len(item.Value); pendingSize >= chunkSize {
+		pendingSize += itemOverhead + len(item.Key) + len(item.Value)
+		if pendingSize >= chunkSize {
 			if sendErr = read.Err(); sendErr == nil {
-				sendErr = stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: last.Kvs}})
+				sendErr = c.sendMessage(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: last.Kvs}})
 			}
 			last.Kvs, pendingSize = nil, 0
 		}
@@ -276,5 +275,5 @@ func streamItems(stream grpc.ServerStream, read *service.Read, request *pb.Range
 	if err = cmp.Or(err, sendErr); err != nil {
 		return err
 	}
-	return stream.SendMsg(&pb.RangeStreamResponse{RangeResponse: last})
+	return c.sendMessage(&pb.RangeStreamResponse{RangeResponse: last})
 }

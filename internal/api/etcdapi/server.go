@@ -1,6 +1,3 @@
-// Package etcdapi serves the etcd v3 protocol, over gRPC and etcd's JSON gateway,
-// as an adapter over package service. A revision is an index. docs/etcd.md lists
-// the differences from etcd.
 package etcdapi
 
 import (
@@ -9,16 +6,14 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"maps"
-	"math"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 
-	"github.com/hulvane/epilog/internal/api/grpcserver"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/service"
 )
@@ -58,16 +53,16 @@ type Config struct {
 type Server struct {
 	config   Config
 	memberID uint64
-	grpc     *grpcserver.Server
+	grpc     *grpc.Server
 	gateway  *http.Server
-	// responseBudget bounds the bytes of the large responses that are being built or sent.
-	responseBudget *semaphore.Weighted
 
-	// stopping ends at Shutdown or Close, and closing only at Close.
-	stopping, closing     context.Context
-	startStop, startClose context.CancelFunc
-	// connectionSlots has one unit taken for each open gRPC connection.
-	connectionSlots *semaphore.Weighted
+	requestBudget, responseBudget memoryBudget
+	revisions                     *revisionCache
+	openCallCount                 atomic.Int64
+
+	// stopping ends at Shutdown or Close.
+	stopping  context.Context
+	startStop context.CancelFunc
 
 	requestCount atomic.Uint64
 	errorsMutex  sync.Mutex
@@ -82,16 +77,17 @@ func New(config Config) *Server {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{
-		config: config, memberID: computeMemberID(nodeStatus.Name), connectionSlots: semaphore.NewWeighted(math.MaxInt64),
-		responseBudget: semaphore.NewWeighted(responseBudgetSize), errorCounts: map[string]uint64{},
+		config: config, memberID: computeMemberID(nodeStatus.Name), errorCounts: map[string]uint64{},
+		requestBudget:  memoryBudget{subject: "requests", largeCapacity: maxRequestReservation},
+		responseBudget: memoryBudget{subject: "responses", largeCapacity: maxResponseReservation},
 	}
-	s.closing, s.startClose = context.WithCancel(context.Background())
-	s.stopping, s.startStop = context.WithCancel(s.closing)
-	methods := s.listMethods()
+	s.revisions = newRevisionCache(&s.responseBudget)
+	s.stopping, s.startStop = context.WithCancel(context.Background())
+	methods := listMethods()
 	s.grpc = s.newGRPCServer(methods)
 	s.gateway = &http.Server{
-		Handler: s.newGateway(methods), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: grpcserver.MaxHeaderSize,
-		ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		Handler: s.newGateway(methods), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: idleTimeout,
+		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
 	return s
 }
@@ -101,24 +97,35 @@ func New(config Config) *Server {
 func (s *Server) Serve(socket net.Listener) error {
 	defer socket.Close()
 	defer context.AfterFunc(s.stopping, func() { socket.Close() })()
-	gatewayQueue := newConnectionQueue(socket.Addr())
-	go func() { _ = s.gateway.Serve(gatewayQueue) }() // It fails only once it has been stopped.
-	return s.acceptConnections(socket, gatewayQueue)
+	grpcQueue, gatewayQueue := newConnectionQueue(socket.Addr()), newConnectionQueue(socket.Addr())
+	// Each fails only once it has been stopped.
+	go func() { _ = s.grpc.Serve(grpcQueue) }()
+	go func() { _ = s.gateway.Serve(gatewayQueue) }()
+	return s.acceptConnections(socket, grpcQueue, gatewayQueue)
 }
 
 // Shutdown stops accepting, ends the watches so that their clients reconnect,
 // and waits for the other requests until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.startStop()
-	if err := cmp.Or(s.gateway.Shutdown(ctx), s.connectionSlots.Acquire(ctx, math.MaxInt64)); err != nil {
+	drained := make(chan struct{})
+	go func() {
+		defer close(drained)
+		s.grpc.GracefulStop()
+	}()
+	err := s.gateway.Shutdown(ctx)
+	select {
+	case <-drained:
 		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return s.Close()
 }
 
 // Close drops every connection.
 func (s *Server) Close() error {
-	s.startClose()
+	s.startStop()
+	s.grpc.Stop()
 	return s.gateway.Close()
 }
 

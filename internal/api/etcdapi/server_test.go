@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -263,8 +262,11 @@ func TestLargeRanges(t *testing.T) {
 	expected, err := client.Range(f.ctx, request)
 	requireError(t, err, nil)
 	// This succeeds only once the first response has returned its reservation.
-	requireError(t, f.server.responseBudget.Acquire(f.ctx, responseBudgetSize), nil)
+	held := reservation{budget: &f.server.responseBudget}
+	requireError(t, held.resize(f.ctx, maxResponseReservation), nil)
 	requireStatus(t, getError(client.Range(f.ctx, request)), codes.ResourceExhausted, "memory budget")
+	requireError(t, getError(client.Range(f.ctx, &pb.RangeRequest{Key: []byte("a"), KeysOnly: true})), nil)
+	held.release()
 
 	stream, err := client.RangeStream(f.ctx, request)
 	requireError(t, err, nil)
@@ -277,18 +279,4 @@ func TestLargeRanges(t *testing.T) {
 	if chunkCount != 3 || !proto.Equal(merged, expected) {
 		t.Errorf("RangeStream sent %d keys in %d chunks, expected the response of Range in 3", len(merged.Kvs), chunkCount)
 	}
-}
-
-func FuzzAppendResponse(f *testing.F) {
-	f.Add([]byte("key"), []byte{}, uint64(0), uint8(0))
-	f.Add([]byte("key"), make([]byte, 20_000), uint64(math.MaxInt64), uint8(3))
-	f.Fuzz(func(t *testing.T, key, value []byte, index uint64, itemCount uint8) {
-		item := kv.Item{Key: key, Value: value, ModIndex: index, CreateIndex: index / 2, Version: index / 3}
-		result := rangeResult{items: slices.Repeat([]kv.Item{item}, int(itemCount)), count: int64(index / 5), hasMore: itemCount%2 == 1}
-		server, actual := &Server{memberID: ^index}, &pb.RangeResponse{}
-		encoded := result.appendResponse(nil, server.memberID, index)
-		if err := proto.Unmarshal(encoded, actual); err != nil || !proto.Equal(actual, result.buildResponse(server.newHeader(index))) {
-			t.Fatalf("decoded response = %v, %v, expected that of buildResponse", actual, err)
-		}
-	})
 }

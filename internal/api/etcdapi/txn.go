@@ -1,9 +1,7 @@
 package etcdapi
 
 import (
-	"context"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -16,12 +14,8 @@ import (
 	"github.com/hulvane/epilog/internal/txn"
 )
 
-const (
-	// maxPlanAttempts bounds the retries of a planned Txn whose inputs keep changing.
-	maxPlanAttempts = 64
-	// admissionTimeout is short because a waiting request already occupies memory.
-	admissionTimeout = 250 * time.Millisecond
-)
+// maxPlanAttempts bounds the retries of a planned Txn whose inputs keep changing.
+const maxPlanAttempts = 64
 
 func (c *call) servePut(request *pb.PutRequest) (*pb.PutResponse, error) {
 	response, err := c.serveOp(&pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}})
@@ -56,7 +50,7 @@ func (c *call) serveTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 			return nil, err
 		}
 		defer read.Release()
-		return c.newEvaluation(&read).evaluateTxn(request)
+		return c.newEvaluation(&read).evaluateRequest(request)
 	}
 	if err := c.checkWrite(summary); err != nil {
 		return nil, err
@@ -123,7 +117,7 @@ func (c *call) planTxn(request *pb.TxnRequest) (*txn.Request, error) {
 	}
 	defer read.Release()
 	trial := c.newEvaluation(&read)
-	if _, err := trial.evaluateTxn(request); err != nil {
+	if _, err := trial.evaluateRequest(request); err != nil {
 		return nil, err
 	}
 	c.responseSize = 0 // The response of the trial is discarded.
@@ -139,13 +133,11 @@ func (c *call) planTxn(request *pb.TxnRequest) (*txn.Request, error) {
 }
 
 func (c *call) commitRequest(request *txn.Request) (txn.Result, error) {
-	ctx, cancel := context.WithTimeout(c.ctx, admissionTimeout)
-	reservation, err := c.service.Reserve(ctx, int64(request.Size()))
-	cancel()
+	admission, err := c.service.Reserve(c.ctx, int64(request.Size()))
 	if err != nil {
 		return txn.Result{}, err
 	}
-	defer reservation.Release()
+	defer admission.Release()
 	return c.service.Write(c.ctx, c.caller, request)
 }
 
@@ -164,7 +156,8 @@ func (c *call) describeCommit(request *pb.TxnRequest, summary *txnSummary, resul
 		put := &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: &pb.PutResponse{Header: header}}}
 		return &pb.TxnResponse{Header: header, Succeeded: !result.ConditionFailed, Responses: slices.Repeat([]*pb.ResponseOp{put}, len(branch))}, nil
 	}
-	if options.Index = result.Index; result.Modified {
+	options.Index = result.Index
+	if result.Modified {
 		options.Index--
 	}
 	if len(summary.readRanges) > 0 {
@@ -175,7 +168,7 @@ func (c *call) describeCommit(request *pb.TxnRequest, summary *txnSummary, resul
 		return nil, err
 	}
 	defer read.Release()
-	return c.newEvaluation(&read).evaluateTxn(request)
+	return c.newEvaluation(&read).evaluateRequest(request)
 }
 
 func selectBranch(request *pb.TxnRequest, succeeded bool) []*pb.RequestOp {

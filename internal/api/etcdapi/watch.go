@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/hulvane/epilog/internal/errcode"
@@ -39,10 +39,9 @@ type watchStream struct {
 	abort   context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	// mutex serializes sending, and guards the fields below and watch.sentIndex.
+	// mutex serializes sending, and guards the fields below and rangeWatch.sentIndex.
 	mutex   sync.Mutex
-	stream  grpc.ServerStream
-	watches map[int64]*watch
+	watches map[int64]*rangeWatch
 	nextID  int64
 	// barrier is set while a progress request is unanswered.
 	barrier *progressBarrier
@@ -54,12 +53,12 @@ type watchStream struct {
 type progressBarrier struct {
 	index uint64
 	// lagging includes every watch that has not reached index.
-	lagging  []*watch
+	lagging  []*rangeWatch
 	released chan struct{}
 }
 
-func (c *call) serveWatch(stream grpc.ServerStream) error {
-	s := &watchStream{call: c, stream: stream, watches: map[int64]*watch{}}
+func (c *call) serveWatch() error {
+	s := &watchStream{call: c, watches: map[int64]*rangeWatch{}}
 	s.ctx, s.abort = context.WithCancelCause(c.ctx)
 	defer context.AfterFunc(c.server.stopping, func() { s.abort(rpctypes.ErrGRPCStopped) })()
 	requests := make(chan *pb.WatchRequest)
@@ -78,22 +77,41 @@ func (c *call) serveWatch(stream grpc.ServerStream) error {
 
 func (s *watchStream) receiveRequests(requests chan<- *pb.WatchRequest) {
 	for {
-		request := &pb.WatchRequest{}
-		if err := s.stream.RecvMsg(request); errors.Is(err, io.EOF) {
+		if err := s.receiveRequest(requests); errors.Is(err, io.EOF) {
 			return // The watches continue after the client's last request.
 		} else if err != nil {
 			s.abort(err)
 			return
 		}
-		select {
-		case requests <- request:
-		case <-s.ctx.Done():
-			return
-		}
+	}
+}
+
+// oversizedWatchRequest replaces a request over maxWatchRequestSize, so that a stalled
+// stream retains no large request.
+var oversizedWatchRequest = &pb.WatchRequest{}
+
+func (s *watchStream) receiveRequest(requests chan<- *pb.WatchRequest) error {
+	request, held := &pb.WatchRequest{}, reservation{budget: &s.call.server.requestBudget}
+	err := s.call.stream.receiveRequest(request, &held)
+	held.release()
+	if err != nil {
+		return err
+	}
+	if proto.Size(request) > maxWatchRequestSize {
+		request = oversizedWatchRequest
+	}
+	select {
+	case requests <- request:
+		return nil
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
 	}
 }
 
 func (s *watchStream) handleRequest(request *pb.WatchRequest) {
+	if request == oversizedWatchRequest {
+		s.refuseWatch(rpctypes.ErrRequestTooLarge.Error())
+	}
 	switch request := request.RequestUnion.(type) {
 	case *pb.WatchRequest_CreateRequest:
 		s.createWatch(request.CreateRequest)
@@ -116,7 +134,7 @@ func (s *watchStream) sendLocked(response *pb.WatchResponse, index uint64) {
 		return // An earlier response may be missing.
 	}
 	response.Header = s.call.server.newHeader(index)
-	if err := s.stream.SendMsg(response); err != nil {
+	if err := s.call.sendMessage(response); err != nil {
 		s.abort(err)
 	}
 }
@@ -131,18 +149,18 @@ func (s *watchStream) createWatch(request *pb.WatchCreateRequest) {
 		return
 	}
 	source, err := s.call.service.OpenWatch(s.ctx, s.call.caller,
-		service.WatchOptions{WatchOptions: store.WatchOptions{Range: keys, FromIndex: uint64(request.StartRevision), Detailed: true}},
+		service.WatchOptions{WatchOptions: store.WatchOptions{Range: keys, FromIndex: uint64(request.StartRevision)}},
 		&service.ReadOptions{MinIndex: s.call.minIndex, MaxStaleness: s.call.maxStaleness})
 	switch errcode.Of(err) {
 	case "":
-		w := s.addWatch(request, source.Progress.Index)
+		w := s.addWatch(request, keys, source.Progress.Index)
 		s.workers.Go(func() {
 			defer source.Close()
 			s.handleWatchError(w, w.forwardEvents(source))
 		})
 	case errcode.Compacted, errcode.HistoryMismatch:
 		// Clients expect the creation to succeed, and a cancellation to follow.
-		s.handleWatchError(s.addWatch(request, uint64(max(request.StartRevision, 1)-1)), err)
+		s.handleWatchError(s.addWatch(request, keys, uint64(max(request.StartRevision, 1)-1)), err)
 	case errcode.Forbidden, errcode.Unauthenticated, errcode.Overloaded:
 		s.refuseWatch(convertError(err).Error())
 	default:
@@ -161,8 +179,6 @@ func (s *watchStream) findRefusalReason(request *pb.WatchCreateRequest, keys kv.
 		return "mvcc: watcher range is empty"
 	case request.WatchId != 0 && s.watches[request.WatchId] != nil:
 		return "mvcc: duplicate watch ID provided on the WatchStream"
-	case proto.Size(request) > maxWatchRequestSize:
-		return rpctypes.ErrRequestTooLarge.Error()
 	case len(s.watches) >= maxWatchesPerStream:
 		return rpctypes.ErrTooManyRequests.Error()
 	}
@@ -177,7 +193,7 @@ func (s *watchStream) refuseWatch(reason string) {
 
 // addWatch assigns request.WatchId if it is 0, and confirms the creation. Some clients
 // resume after the revision of that response, so it is sentIndex, not the current index.
-func (s *watchStream) addWatch(request *pb.WatchCreateRequest, sentIndex uint64) *watch {
+func (s *watchStream) addWatch(request *pb.WatchCreateRequest, keys kv.Range, sentIndex uint64) *rangeWatch {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if request.WatchId == 0 {
@@ -187,7 +203,12 @@ func (s *watchStream) addWatch(request *pb.WatchCreateRequest, sentIndex uint64)
 		request.WatchId = s.nextID
 		s.nextID++
 	}
-	w := &watch{stream: s, request: request, sentIndex: sentIndex, sentAt: time.Now()}
+	w := &rangeWatch{stream: s, request: request, keys: keys, sentIndex: sentIndex, sentAt: time.Now()}
+	w.format = eventFormat{
+		encoding: s.call.stream.getEncoding(), includesPrevious: request.PrevKv,
+		omitsPuts:    slices.Contains(request.Filters, pb.WatchCreateRequest_NOPUT),
+		omitsDeletes: slices.Contains(request.Filters, pb.WatchCreateRequest_NODELETE),
+	}
 	w.ctx, w.cancel = context.WithCancel(s.ctx)
 	s.watches[request.WatchId] = w
 	s.sendLocked(&pb.WatchResponse{WatchId: request.WatchId, Created: true}, sentIndex)
@@ -196,7 +217,7 @@ func (s *watchStream) addWatch(request *pb.WatchCreateRequest, sentIndex uint64)
 
 // handleWatchError cancels w if err is final. Otherwise it aborts the stream, which
 // makes the client reconnect and resume.
-func (s *watchStream) handleWatchError(w *watch, err error) {
+func (s *watchStream) handleWatchError(w *rangeWatch, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if w.ctx.Err() != nil {
@@ -205,6 +226,12 @@ func (s *watchStream) handleWatchError(w *watch, err error) {
 	switch errcode.Of(err) {
 	case errcode.Compacted, errcode.HistoryMismatch:
 		s.cancelWatchLocked(w, &pb.WatchResponse{CompactRevision: int64(s.call.service.GetFreshness().Index)})
+	case errcode.TooLarge:
+		// The remedy is the same: read everything again. A client that instead resumes at
+		// CompactRevision must start after the revision, which is at most the current one.
+		s.call.server.config.Logger.Warn("canceled an etcd watch at a revision that is too large for one response",
+			"after_index", w.sentIndex, "error", err)
+		s.cancelWatchLocked(w, &pb.WatchResponse{CompactRevision: int64(s.call.service.GetFreshness().Index + 1)})
 	case errcode.Unauthenticated:
 		s.abort(rpctypes.ErrGRPCPermissionDenied) // A client would retry an invalid token forever.
 	default:
@@ -212,7 +239,7 @@ func (s *watchStream) handleWatchError(w *watch, err error) {
 	}
 }
 
-func (s *watchStream) cancelWatchLocked(w *watch, response *pb.WatchResponse) {
+func (s *watchStream) cancelWatchLocked(w *rangeWatch, response *pb.WatchResponse) {
 	w.cancel()
 	delete(s.watches, w.request.WatchId)
 	response.WatchId, response.Canceled = w.request.WatchId, true

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"strconv"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/watch"
 )
 
 const defaultHistoryLimit, maxHistoryLimit = 100, 1000
@@ -22,29 +24,31 @@ func serveWatch(x *exchange) error {
 	if x.query.err != nil {
 		return x.query.err
 	}
-	watch, err := x.service.OpenWatch(ctx, x.caller, options, &readOptions)
+	source, err := x.service.OpenWatch(ctx, x.caller, options, &readOptions)
 	if err != nil {
 		return err
 	}
-	defer watch.Close()
-	x.setFreshness(watch.Start)
+	defer source.Close()
+	x.setFreshness(source.Start)
 	x.setContentType(typeLines)
 	if x.request.Method == http.MethodHead {
 		return nil
 	}
 	output := &stream{exchange: x}
 	if options.FromIndex == 0 || options.ProgressOnly {
-		output.writeProgress(watch.Progress) // It tells the client where to resume.
+		output.writeProgress(source.Progress) // It tells the client where to resume.
 	}
 	for output.err == nil && http.NewResponseController(x.writer).Flush() == nil {
-		switch events, err := watch.Next(ctx); {
-		case err != nil:
+		events, err := source.Next(ctx)
+		if err == nil {
+			err = output.writeEvents(ctx, events)
+		}
+		if err != nil {
 			output.write(encodeError(err))
 			return nil
-		case len(events) == 0:
-			output.writeProgress(watch.Progress)
-		default:
-			output.writeEvents(events)
+		}
+		if len(events) == 0 {
+			output.writeProgress(source.Progress)
 		}
 	}
 	return nil
@@ -58,22 +62,41 @@ func (s *stream) writeProgress(progress service.Freshness) {
 	s.write(append(line, "}\n"...))
 }
 
-func (s *stream) writeEvents(events []store.Event) {
+// writeEvents sends a line for each event, through a buffer of constant size. If it
+// cannot read an event it returns the error, or aborts the response if a part of that
+// line has been sent.
+func (s *stream) writeEvents(ctx context.Context, events []watch.Event) error {
 	defer s.borrowBuffer()() // An idle watch holds no buffer.
+	defer func() { s.write(s.buffer) }()
 	for i := range events {
-		event := &events[i]
-		commit := apitypes.Marshal(service.DescribeCommit(event))
-		s.buffer = append(append(s.buffer, commit[:len(commit)-1]...), `,"ops":[`...)
-		for j := 0; j < len(event.Ops) && s.err == nil; j++ {
-			if j > 0 {
-				s.buffer = append(s.buffer, ',')
-			}
-			op := describeOp(&event.Ops[j])
-			s.buffer = s.spill(op.AppendJSON(s.buffer, s.spill))
+		lineStart, isLineStarted := len(s.buffer), false
+		spill := func(buffer []byte) []byte {
+			rest := s.spill(buffer)
+			isLineStarted = isLineStarted || len(rest) < len(buffer)
+			return rest
 		}
+		if err := s.appendEvent(ctx, &events[i], spill); err != nil && isLineStarted {
+			panic(http.ErrAbortHandler)
+		} else if err != nil {
+			s.buffer = s.buffer[:lineStart]
+			return service.ConvertEventError(&events[i], err)
+		}
+	}
+	return nil
+}
+
+func (s *stream) appendEvent(ctx context.Context, event *watch.Event, spill apitypes.SpillFunc) error {
+	commit, separator := apitypes.Marshal(service.DescribeCommit(event)), ""
+	s.buffer = append(append(s.buffer, commit[:len(commit)-1]...), `,"ops":[`...)
+	err := event.VisitOps(ctx, func(op *kv.Op) bool {
+		described := describeOp(op)
+		s.buffer, separator = spill(described.AppendJSON(append(s.buffer, separator...), spill)), ","
+		return s.err == nil
+	})
+	if err == nil {
 		s.buffer = append(s.buffer, "]}\n"...)
 	}
-	s.write(s.buffer)
+	return err
 }
 
 func describeOp(op *kv.Op) apitypes.Op {

@@ -1,4 +1,4 @@
-package store
+package watch
 
 import (
 	"context"
@@ -13,14 +13,15 @@ import (
 	"github.com/hulvane/epilog/internal/kv"
 )
 
-// maxMatchCount bounds the memory of a subscription to 2 KiB. A watcher that is more
+// MaxMatchCount bounds the memory of a subscription to 2 KiB. A watcher that is more
 // matches behind reads every block.
-const maxMatchCount = 128
+const MaxMatchCount = 128
 
-// watchHub spares watchers the blocks that do not concern them, whether they wait or
+// Hub spares watchers the blocks that do not concern them, whether they wait or
 // lag. One goroutine, which exists only while there are subscriptions, matches each
 // block against all of them in time proportional to the block's size.
-type watchHub struct {
+type Hub struct {
+	log Log
 	// mutex also guards the variable fields of each subscription.
 	mutex     sync.Mutex
 	isRunning bool
@@ -33,6 +34,29 @@ type watchHub struct {
 	// run. Invariant: wakeQueue is empty if wokenCount is below maxWokenCount.
 	wakeQueue                 []waiter
 	wokenCount, maxWokenCount int
+}
+
+// NewHub returns the hub of log. It does not use log until a watcher subscribes.
+func NewHub(log Log) *Hub { return &Hub{log: log} }
+
+// HubStats describes a Hub at one moment.
+type HubStats struct {
+	// RangeCount counts the distinct watched ranges.
+	RangeCount int
+	// SleepingCount watchers wait for a match. WakingCount have one, and have not run yet.
+	SleepingCount, WakingCount int
+}
+
+// GetStats takes time proportional to the number of ranges.
+func (h *Hub) GetStats() HubStats {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	stats := HubStats{WakingCount: len(h.wakeQueue) + h.wokenCount}
+	h.visitOverlapping(kv.Range{}, func(s *subscription) {
+		stats.RangeCount++
+		stats.SleepingCount += len(s.waiters)
+	})
+	return stats
 }
 
 type rangeID struct{ start, end string }
@@ -48,7 +72,7 @@ func (id rangeID) getPrefix() string {
 
 // subscription is shared by the watchers of one range.
 type subscription struct {
-	hub  *watchHub
+	hub  *Hub
 	id   rangeID
 	keys kv.Range
 
@@ -67,15 +91,16 @@ type waiter chan struct{}
 type blockMatch struct{ sequence, previousIndex uint64 }
 
 // addWatcher returns the subscription of keys, which it retains. The caller must call removeWatcher.
-func (g *generation) addWatcher(keys kv.Range) *subscription {
-	h, id := g.hub, rangeID{string(keys.Start), string(keys.End)}
+func (h *Hub) addWatcher(keys kv.Range) *subscription {
+	id := rangeID{string(keys.Start), string(keys.End)}
 	prefix := id.getPrefix()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if !h.isRunning {
-		h.isRunning, h.position, h.subscriptions = true, g.view.Load().position, map[int]map[string]map[rangeID]*subscription{}
+		h.isRunning, h.subscriptions = true, map[int]map[string]map[rangeID]*subscription{}
+		h.position, _ = h.log.GetHead()
 		h.maxWokenCount = max(1, runtime.GOMAXPROCS(0)/2) // The other processors stay free for apply and reads.
-		go g.runHub()
+		go h.runMatcher()
 	}
 	if h.subscriptions[len(prefix)] == nil {
 		h.subscriptions[len(prefix)] = map[string]map[rangeID]*subscription{}
@@ -85,7 +110,9 @@ func (g *generation) addWatcher(keys kv.Range) *subscription {
 		groups[prefix] = map[rangeID]*subscription{}
 	}
 	if groups[prefix][id] == nil {
-		groups[prefix][id] = &subscription{hub: h, id: id, keys: keys, startSequence: h.position.Sequence, waiters: map[waiter]struct{}{}}
+		groups[prefix][id] = &subscription{
+			hub: h, id: id, keys: keys, startSequence: h.position.Sequence, waiters: map[waiter]struct{}{},
+		}
 	}
 	groups[prefix][id].watcherCount++
 	return groups[prefix][id]
@@ -94,12 +121,14 @@ func (g *generation) addWatcher(keys kv.Range) *subscription {
 func (s *subscription) removeWatcher() {
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
-	if s.watcherCount--; s.watcherCount > 0 {
+	s.watcherCount--
+	if s.watcherCount > 0 {
 		return
 	}
 	prefix := s.id.getPrefix()
 	groups := s.hub.subscriptions[len(prefix)]
-	if delete(groups[prefix], s.id); len(groups[prefix]) == 0 {
+	delete(groups[prefix], s.id)
+	if len(groups[prefix]) == 0 {
 		delete(groups, prefix)
 	}
 	if len(groups) == 0 {
@@ -109,10 +138,10 @@ func (s *subscription) removeWatcher() {
 
 // skipBlocks advances position past the blocks that certainly do not change s.keys.
 // It returns false if position is older than the matches.
-func (g *generation) skipBlocks(s *subscription, position *block.Position) (isCovered bool) {
+func (s *subscription) skipBlocks(position *block.Position) (isCovered bool) {
 	s.hub.mutex.Lock()
 	defer s.hub.mutex.Unlock()
-	g.advanceHub() // The hub's goroutine may be queued behind thousands of watchers.
+	s.hub.matchNewBlocks() // The hub's goroutine may be queued behind thousands of watchers.
 	switch i := s.findNextMatch(position.Sequence); {
 	case position.Sequence < s.startSequence:
 		return false
@@ -164,7 +193,7 @@ func (s *subscription) addMatch() {
 	if len(s.matches) > 0 && s.matches[len(s.matches)-1] == added {
 		return
 	}
-	if len(s.matches) == maxMatchCount {
+	if len(s.matches) == MaxMatchCount {
 		s.startSequence = s.matches[0].sequence
 		s.matches = slices.Delete(s.matches, 0, 1)
 	}
@@ -179,52 +208,52 @@ func (s *subscription) wakeWatchers() {
 	h.wakeQueuedWaiters()
 }
 
-func (h *watchHub) wakeQueuedWaiters() {
+func (h *Hub) wakeQueuedWaiters() {
 	for ; h.wokenCount < h.maxWokenCount && len(h.wakeQueue) > 0; h.wakeQueue = h.wakeQueue[1:] {
 		h.wokenCount++
 		close(h.wakeQueue[0])
 	}
 }
 
-// runHub matches each new block, until no subscription is left.
-func (g *generation) runHub() {
+// runMatcher matches each new block, until no subscription is left.
+func (h *Hub) runMatcher() {
 	for {
-		g.hub.mutex.Lock()
-		replaced := g.advanceHub()
-		isRunning := len(g.hub.subscriptions) > 0
-		g.hub.isRunning = isRunning
-		g.hub.mutex.Unlock()
+		h.mutex.Lock()
+		replaced := h.matchNewBlocks()
+		isRunning := len(h.subscriptions) > 0
+		h.isRunning = isRunning
+		h.mutex.Unlock()
 		if !isRunning {
 			return
 		}
 		select {
 		case <-replaced:
-		case <-g.closed:
+		case <-h.log.Closed():
 			return
 		}
 	}
 }
 
-// advanceHub matches the blocks up to the current view, and returns the channel that
-// the next view closes. The caller holds g.hub.mutex.
-func (g *generation) advanceHub() <-chan struct{} {
-	h, view := g.hub, g.view.Load()
-	for h.position.Sequence < view.position.Sequence {
-		next, err := g.loadBlock(h.position.Sequence + 1)
+// matchNewBlocks matches the blocks up to the head, and returns the channel that the
+// next block closes. The caller holds h.mutex.
+func (h *Hub) matchNewBlocks() <-chan struct{} {
+	head, replaced := h.log.GetHead()
+	for h.position.Sequence < head.Sequence {
+		next, err := h.log.LoadBlock(h.position.Sequence + 1)
 		if err != nil {
-			h.restartAt(view.position) // Each watcher meets the error itself.
+			h.restartAt(head) // Each watcher meets the error itself.
 			break
 		}
 		for i := range next.Transactions {
 			h.dispatchTransaction(&next.Transactions[i])
 		}
-		h.position = next.position
+		h.position = next.Position
 	}
-	return view.replaced
+	return replaced
 }
 
 // restartAt leaves the blocks up to position for the watchers to read.
-func (h *watchHub) restartAt(position block.Position) {
+func (h *Hub) restartAt(position block.Position) {
 	h.position = position
 	h.visitOverlapping(kv.Range{}, func(s *subscription) {
 		s.startSequence, s.matches = position.Sequence, nil
@@ -232,7 +261,7 @@ func (h *watchHub) restartAt(position block.Position) {
 	})
 }
 
-func (h *watchHub) dispatchTransaction(transaction *block.Transaction) {
+func (h *Hub) dispatchTransaction(transaction *block.Transaction) {
 	if transaction.Staged != nil {
 		h.visitOverlapping(kv.Range{}, (*subscription).addMatch)
 	}
@@ -247,7 +276,7 @@ func (h *watchHub) dispatchTransaction(transaction *block.Transaction) {
 	}
 }
 
-func (h *watchHub) matchKey(key []byte) {
+func (h *Hub) matchKey(key []byte) {
 	for length, groups := range h.subscriptions {
 		for _, s := range groups[string(key[:min(length, len(key))])] {
 			if s.keys.Contains(key) {
@@ -257,7 +286,7 @@ func (h *watchHub) matchKey(key []byte) {
 	}
 }
 
-func (h *watchHub) visitOverlapping(keys kv.Range, visit func(*subscription)) {
+func (h *Hub) visitOverlapping(keys kv.Range, visit func(*subscription)) {
 	for _, groups := range h.subscriptions {
 		for _, group := range groups {
 			for _, s := range group {

@@ -1,0 +1,131 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/store/watch"
+)
+
+// stagedOps implements watch.StagedOps. Between calls it retains no view and no fragment.
+type stagedOps struct {
+	store *Store
+	// The block at position committed staged at index.
+	position block.Position
+	index    uint64
+	staged   block.StagedReference
+	keys     kv.Range
+	// logged is the result of searchLog, once isLogSearched is set.
+	logged        []loggedFragment
+	isLogSearched bool
+}
+
+// loggedFragment locates a fragment: the sequence of its block, and its ordinal there.
+type loggedFragment struct {
+	sequence uint64
+	ordinal  int
+}
+
+// fragmentID names a fragment by the index at which it was committed.
+type fragmentID struct{ index, number uint64 }
+
+// VisitFragments has two sources. The fragments are in the state just before the commit,
+// which is cheaper unless it takes a replay, and in the log unless they were trimmed.
+func (s *stagedOps) VisitFragments(ctx context.Context, visit func([]kv.Op) bool) error {
+	g := s.store.generation.Load()
+	if err := watch.CheckHistory(g.view.Load().position, s.position.History); err != nil {
+		return err
+	}
+	visitSelected := func(ops []kv.Op) bool {
+		selected := watch.SelectOps(ops, s.keys)
+		return len(selected) == 0 || visit(selected)
+	}
+	if !g.view.Load().canRewind(s.index - 1) {
+		if err := s.searchLog(ctx, g); err == nil {
+			return s.visitLog(g, visitSelected)
+		} else if !errors.Is(err, ErrCompacted) {
+			return err
+		}
+	}
+	return s.visitState(ctx, g, visitSelected)
+}
+
+func (s *stagedOps) visitState(ctx context.Context, g *generation, visit func([]kv.Op) bool) error {
+	// The cache is shared, so the view must hold the operations on every key.
+	view, err := s.store.AcquireAt(ctx, s.index-1, kv.Range{})
+	if err != nil {
+		return err
+	}
+	defer view.Release()
+	for number := uint64(1); number <= s.staged.FragmentCount; number++ {
+		ops, err := g.fragments.getOrLoad(fragmentID{s.index, number}, func() ([]kv.Op, int, error) {
+			return loadFragment(view, getFragmentKey(s.staged.ID, number))
+		})
+		if err != nil || !visit(ops) {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadFragment copies the operations of a stored fragment to the heap, and returns their size there.
+func loadFragment(view *View, key []byte) (ops []kv.Op, size int, err error) {
+	err = view.Guard(func() error {
+		item, _ := view.GetItem(stagingSpace, key)
+		fragment, err := decodeFragment(bytes.Clone(item.Value))
+		ops, size = fragment.ops, estimateDecodedSize(len(item.Value), len(fragment.ops))
+		return err
+	})
+	return ops, size, err
+}
+
+// searchLog reads backward from the commit, and sets s.logged to the fragments that hold
+// a part of an operation on s.keys.
+func (s *stagedOps) searchLog(ctx context.Context, g *generation) error {
+	if s.isLogSearched {
+		return nil
+	}
+	var found []loggedFragment
+	needsPartialValue := false
+	for sequence, count := s.position.Sequence, uint64(0); count < s.staged.FragmentCount; sequence-- {
+		source, err := g.loadBlock(sequence)
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		for ordinal, fragment := range slices.Backward(source.Fragments) {
+			if fragment.StagingID != s.staged.ID {
+				continue
+			}
+			count++
+			if needsPartialValue || len(watch.SelectOps(fragment.Ops, s.keys)) > 0 {
+				found = append(found, loggedFragment{sequence, ordinal})
+			}
+			if len(fragment.Ops) > 0 {
+				needsPartialValue = len(watch.SelectOps(fragment.Ops[:1], s.keys)) > 0
+			}
+		}
+	}
+	slices.Reverse(found)
+	s.logged, s.isLogSearched = found, true
+	return nil
+}
+
+func (s *stagedOps) visitLog(g *generation, visit func([]kv.Op) bool) error {
+	var ops []kv.Op
+	var pending []byte
+	for _, location := range s.logged {
+		source, err := g.loadBlock(location.sequence)
+		if err != nil {
+			return err
+		}
+		ops, pending = source.Fragments[location.ordinal].Assemble(pending)
+		if !visit(ops) {
+			break
+		}
+	}
+	return nil
+}

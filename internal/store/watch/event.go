@@ -1,0 +1,189 @@
+package watch
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+// Event is one transaction with operations on the watched keys. Its methods read the
+// store, so they can fail after some calls of visit, and the caller must then discard
+// the event. They stop when visit returns false. An Event is not safe for concurrent use.
+type Event struct {
+	Index                      uint64
+	Time                       int64
+	RequestID, Author, Message string
+	Override                   bool
+
+	store   Store
+	history uint64
+	keys    kv.Range
+	// staged precedes ops. It is nil unless it has an operation on keys.
+	staged StagedOps
+	ops    []kv.Op
+}
+
+// Change is the net effect of a transaction on one key. It and its bytes are valid only
+// during the call that receives it.
+type Change struct {
+	// Item has only Key and ModIndex if Deleted is set.
+	Item kv.Item
+	// Previous is nil if the key was absent.
+	Previous *kv.Item
+	Deleted  bool
+}
+
+// VisitOps visits the operations on kv.User that overlap the watched range. A
+// DeleteRange keeps its own bounds. The bytes stay valid and must not be modified.
+func (e *Event) VisitOps(ctx context.Context, visit func(*kv.Op) bool) (err error) {
+	canContinue := true
+	visitAll := func(ops []kv.Op) bool {
+		for i := 0; i < len(ops) && canContinue; i++ {
+			canContinue = visit(&ops[i])
+		}
+		return canContinue
+	}
+	if e.staged != nil {
+		err = e.staged.VisitFragments(ctx, visitAll)
+	}
+	if err == nil {
+		visitAll(e.ops)
+	}
+	return err
+}
+
+// VisitChanges visits each changed key once, in the order of the operations. It omits
+// keys that are absent both before and after the transaction. It retains the keys that
+// it has visited, and reaches back only as far as Store.AcquireState.
+func (e *Event) VisitChanges(ctx context.Context, visit func(*Change) bool) error {
+	return e.compareStates(ctx, func(states *comparison) error {
+		isVisited := map[string]bool{}
+		visitKey := func(key []byte) bool {
+			if isVisited[string(key)] || !states.findChange(key) {
+				return true
+			}
+			isVisited[string(key)] = true
+			return visit(&states.change)
+		}
+		return e.VisitOps(ctx, func(op *kv.Op) bool {
+			if op.Kind != kv.DeleteRange {
+				return visitKey(op.Key)
+			}
+			for item := range states.before.Scan(kv.User, e.keys.Intersect(op.Range())) {
+				if !visitKey(item.Key) {
+					return false
+				}
+			}
+			return true
+		})
+	})
+}
+
+// VisitSortedChanges is VisitChanges in ascending key order. It retains the keys of the
+// operations, but not those that a DeleteRange covers.
+func (e *Event) VisitSortedChanges(ctx context.Context, visit func(*Change) bool) error {
+	keys, ranges, err := e.listSortedTargets(ctx)
+	if err != nil {
+		return err
+	}
+	return e.compareStates(ctx, func(states *comparison) error {
+		for key := range mergeKeys(keys, ranges, states.before) {
+			if states.findChange(key) && !visit(&states.change) {
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// listSortedTargets returns the distinct keys of the puts and deletes in ascending
+// order, and the deleted ranges by ascending start.
+func (e *Event) listSortedTargets(ctx context.Context) (keys [][]byte, ranges []kv.Range, err error) {
+	err = e.VisitOps(ctx, func(op *kv.Op) bool {
+		// The clones let the values of a fragment be collected.
+		if op.Kind == kv.DeleteRange {
+			ranges = append(ranges, cloneRange(e.keys.Intersect(op.Range())))
+		} else {
+			keys = append(keys, bytes.Clone(op.Key))
+		}
+		return true
+	})
+	slices.SortFunc(keys, bytes.Compare)
+	slices.SortFunc(ranges, func(a, b kv.Range) int { return bytes.Compare(a.Start, b.Start) })
+	return slices.CompactFunc(keys, bytes.Equal), ranges, err
+}
+
+// mergeKeys yields, once each and in ascending order, keys and those that state has in ranges.
+func mergeKeys(keys [][]byte, ranges []kv.Range, state State) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var unscanned kv.Range
+		for _, deleted := range ranges {
+			if !deleted.EndsAfter(unscanned.Start) {
+				continue
+			}
+			for item := range state.Scan(kv.User, deleted.Intersect(unscanned)) {
+				for ; len(keys) > 0 && bytes.Compare(keys[0], item.Key) <= 0; keys = keys[1:] {
+					if !bytes.Equal(keys[0], item.Key) && !yield(keys[0]) {
+						return
+					}
+				}
+				if !yield(item.Key) {
+					return
+				}
+			}
+			if len(deleted.End) == 0 {
+				break
+			}
+			unscanned.Start = deleted.End
+		}
+		slices.Values(keys)(yield)
+	}
+}
+
+// comparison holds the states around a transaction, and the result of findChange.
+type comparison struct {
+	before, after State
+	change        Change
+	previous      kv.Item
+}
+
+// findChange sets c.change, unless key is absent from both states.
+func (c *comparison) findChange(key []byte) (found bool) {
+	previous, wasPresent := c.before.GetItem(kv.User, key)
+	current, isPresent := c.after.GetItem(kv.User, key)
+	if !isPresent {
+		current = kv.Item{Key: key, ModIndex: c.after.Position().Index}
+	}
+	c.change, c.previous = Change{Item: current, Deleted: !isPresent}, previous
+	if wasPresent {
+		c.change.Previous = &c.previous
+	}
+	return wasPresent || isPresent
+}
+
+func (e *Event) compareStates(ctx context.Context, compare func(*comparison) error) error {
+	before, err := e.store.AcquireState(ctx, e.Index-1, e.keys)
+	if err != nil {
+		return err
+	}
+	defer before.Release()
+	after, err := e.store.AcquireState(ctx, e.Index, e.keys)
+	if err != nil {
+		return err
+	}
+	defer after.Release()
+	if err := cmp.Or(CheckHistory(before.Position(), e.history), CheckHistory(after.Position(), e.history)); err != nil {
+		return err
+	}
+	return before.Guard(func() error {
+		return after.Guard(func() error { return compare(&comparison{before: before, after: after}) })
+	})
+}
+
+func cloneRange(keys kv.Range) kv.Range {
+	return kv.Range{Start: slices.Clone(keys.Start), End: slices.Clone(keys.End)}
+}
