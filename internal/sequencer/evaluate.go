@@ -23,10 +23,14 @@ type Evaluation struct {
 	budget *kv.Budget
 	// undoID is that of the job, or empty for an inline evaluation.
 	undoID string
-	// stagedOps is what the job had staged by then. Run sets startsWithStagedOps.
-	stagedOps           []kv.Op
-	isElseStaged        bool
+	// stagedOps is what the job had staged by then. isElseStaged is set if
+	// that came from ElseOps.
+	stagedOps    []kv.Op
+	isElseStaged bool
+	// Run sets these. unstagedSize is that of the operations that the job has yet to
+	// stage, and could stage without its lock.
 	startsWithStagedOps bool
+	unstagedSize        int
 	decision
 }
 
@@ -38,7 +42,7 @@ type decision struct {
 	// ops is empty if the request modifies nothing. writes is its net effect.
 	ops []kv.Op
 	// unlockedOpCount counts the leading ops that a job stages without its lock, because
-	// they outlast most conflicts: those of the request, and its own undo records.
+	// they outlast most conflicts: those of the request, and the undo records.
 	unlockedOpCount int
 	size            int
 	writes          []*writeset.Set
@@ -72,6 +76,11 @@ func (e *Evaluation) Run(state State) {
 		e.decide(&e.sequenced)
 	}
 	e.startsWithStagedOps = e.reuseStagedOps(&e.sequenced)
+	stagedCount := 0
+	if e.startsWithStagedOps {
+		stagedCount = min(len(e.stagedOps), e.unlockedOpCount)
+	}
+	e.unstagedSize = measureOps(e.ops[stagedCount:e.unlockedOpCount])
 	e.sequenced, e.stagedOps = writeset.Stack{}, nil
 }
 
@@ -96,7 +105,7 @@ func (e *Evaluation) decide(state kv.Reader) {
 	if len(versionOps) > 0 {
 		if e.undoID != "" {
 			var undoOpCount int
-			versionOps, undoOpCount = versions.MoveUndoOpsFirst(versionOps, e.undoID)
+			versionOps, undoOpCount = versions.MoveUndoOpsFirst(versionOps)
 			e.unlockedOpCount += undoOpCount
 		}
 		e.ops, e.writes = slices.Concat(e.ops, versionOps), append(e.writes, writeset.New(versionOps))

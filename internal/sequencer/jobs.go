@@ -45,7 +45,8 @@ var (
 //  4. The difference from what is staged follows, with the version record, and it commits.
 //
 // A small request takes the lock before step 1, so the writes behind it wait instead of
-// repeating the same expensive reads. It releases the lock for a long step 2.
+// repeating the same expensive reads. A job that finds much left to stage after an
+// evaluation releases its lock and returns to step 2.
 type job struct {
 	// submissions is the request, then its retries.
 	submissions []*Submission
@@ -56,8 +57,7 @@ type job struct {
 	// lastAwaitedTime is when a client was last seen waiting.
 	startTime, lastAwaitedTime time.Duration
 
-	phase            jobPhase
-	hasBeenEvaluated bool
+	phase jobPhase
 	// evaluation is the latest one, issued at evaluationTime. hasConflict is set once a
 	// key of its reads has changed.
 	evaluation     *Evaluation
@@ -65,6 +65,8 @@ type job struct {
 	reads          []*writeset.Set
 	hasConflict    bool
 	staging        staging
+	// roundSize is what the job last set out to stage without its lock, or math.MaxInt.
+	roundSize int
 
 	lock lockState
 	// blocker is the job that this one waits for while its lock is requested.
@@ -115,7 +117,7 @@ func (c *Core) addJob(evaluation Evaluation) {
 		c.reply(submission, txn.Result{}, errTooManyJobs)
 		return
 	}
-	added := &job{submissions: []*Submission{submission}, startTime: c.now, lastAwaitedTime: c.now}
+	added := &job{submissions: []*Submission{submission}, startTime: c.now, lastAwaitedTime: c.now, roundSize: math.MaxInt}
 	c.jobs.addedCount++
 	added.undoID = fmt.Sprintf("%d.%d.%d", c.head.History, c.head.Sequence+1, c.jobs.addedCount)
 	if id := submission.Request.ID; id != "" {
@@ -212,10 +214,15 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 		return
 	}
 	j := c.jobs.list[index]
-	if j.lock == lockHeld && !j.hasBeenEvaluated && evaluation.size > maxLockedStagingSize {
+	j.phase = phaseEvaluated
+	// Each round of staging without the lock is at most half of the last, so they end.
+	isRoundUseful := evaluation.unstagedSize > maxLockedStagingSize && evaluation.unstagedSize <= j.roundSize/2
+	if j.lock == lockHeld && isRoundUseful {
 		c.releaseLock(j)
 	}
-	j.phase, j.hasBeenEvaluated = phaseEvaluated, true
+	if j.lock != lockHeld && (isRoundUseful || j.roundSize == math.MaxInt) {
+		j.roundSize = evaluation.unstagedSize
+	}
 	if !evaluation.startsWithStagedOps {
 		c.abortStaging(j)
 	}

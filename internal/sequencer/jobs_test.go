@@ -19,11 +19,14 @@ import (
 const largeValueSize = 100 << 10
 
 // startLockedJob returns a transaction on the versioned prefix app/ that has just begun
-// to block writes to it. It edits an applied version, so it stages the previous values
-// under its lock, for about three more seconds.
+// to block writes to it. Its condition became false, so it stages its other branch under
+// its lock, for about three more seconds.
 func startLockedJob(h *harness) *Submission {
-	h.writeOps(append(buildPuts("app/", 60, largeValueSize), versions.BuildMarkOp([]byte("app/")))...)
-	large := h.submitRequest(txn.Request{Ops: buildPuts("app/", 60, 1)})
+	h.writeOps(versions.BuildMarkOp([]byte("app/")))
+	large := h.submitRequest(txn.Request{
+		Conditions: []txn.Condition{txn.RequireModIndex(kv.User, []byte("app/probe"), 0)},
+		Ops:        buildPuts("app/", 1, 1), ElseOps: buildPuts("app/", 60, largeValueSize),
+	})
 	for {
 		probe := h.submitRequest(txn.Request{Ops: []kv.Op{blocktest.Put("app/probe", "1")}})
 		h.runFor(50 * time.Millisecond)
@@ -50,21 +53,28 @@ func TestLargeTransactionIsStagedOnceWhileItsPrefixIsWritten(t *testing.T) {
 		request txn.Request
 		// copyCount is how often the log must hold keyCount values, as new or as previous ones.
 		copyCount int
+		// isApplied makes the stored keys part of an applied version.
+		isApplied bool
 	}{
-		{"new keys", txn.Request{Ops: buildPuts("app/new/", keyCount, valueSize)}, 1},
-		{"overwrite", txn.Request{Ops: replacement}, 2},
-		{"delete prefix", txn.Request{Ops: []kv.Op{deletePrefix}}, 1},
-		{"publication", publication, 2},
+		{"new keys", txn.Request{Ops: buildPuts("app/new/", keyCount, valueSize)}, 1, false},
+		{"overwrite", txn.Request{Ops: replacement}, 2, false},
+		{"overwrite of an applied version", txn.Request{Ops: replacement}, 2, true},
+		{"delete prefix", txn.Request{Ops: []kv.Op{deletePrefix}}, 1, true},
+		{"publication", publication, 2, true},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			h := newHarness(t)
 			h.writeOps(versions.BuildMarkOp(prefix))
 			h.writeOps(stored...)
+			if test.isApplied {
+				h.writeOps(versions.BuildMarkOp(prefix), blocktest.Put("app/applied", "1"))
+			}
+			baseIndex := h.state.Position().Index
 			h.log = nil
 			large := h.submitRequest(test.request)
 			for i := 0; !h.hasReply(large); i++ {
 				startTime := h.now
-				h.writeOps(blocktest.Put(fmt.Sprint("app/small", i), "1"), blocktest.Put("app/00007", fmt.Sprint(i)))
+				h.writeOps(blocktest.Put(fmt.Sprint("app/small", i), "1"), blocktest.Put(fmt.Sprintf("app/%05d", i/4), "1"))
 				if wait := h.now - startTime; wait > maxWait {
 					t.Fatalf("a write to the same prefix waited %v, expected at most %v", wait, maxWait)
 				}
@@ -74,20 +84,25 @@ func TestLargeTransactionIsStagedOnceWhileItsPrefixIsWritten(t *testing.T) {
 			if reply := h.replies[large]; reply.Err != nil || logSize > test.copyCount*keyCount*valueSize*11/10 {
 				t.Errorf("reply = %+v with %d bytes of log, expected %d copies", reply, logSize, test.copyCount)
 			}
-			requireExactVersions(h, "app/", h.replies[large].Result.Index)
+			index := h.replies[large].Result.Index
+			for _, pastIndex := range []uint64{index - 1, index - 5} {
+				requireExactVersion(h, "app/", index, pastIndex)
+			}
+			if test.isApplied {
+				requireExactVersion(h, "app/", index, baseIndex)
+			}
 		})
 	}
 }
 
-// requireExactVersions checks that the transaction at index recorded the state of prefix
-// just before it.
-func requireExactVersions(h *harness, prefix string, index uint64) {
+// requireExactVersion checks that the state at index reproduces prefix as of pastIndex.
+func requireExactVersion(h *harness, prefix string, index, pastIndex uint64) {
 	h.Helper()
-	transaction := h.findTransaction(index)
 	keys := kv.PrefixRange([]byte(prefix))
-	actual, err := listVersion(transaction.After, keys, index-1)
-	if err != nil || !reflect.DeepEqual(actual, slices.Collect(transaction.Before.Scan(kv.User, keys))) {
-		h.Fatalf("the recorded state of %s before index %d differs (error %v)", prefix, index, err)
+	actual, err := listVersion(h.findTransaction(index).After, keys, pastIndex)
+	expected := slices.Collect(h.findTransaction(pastIndex).After.Scan(kv.User, keys))
+	if err != nil || !reflect.DeepEqual(actual, expected) {
+		h.Fatalf("at index %d, the recorded state of %s at index %d differs (error %v)", index, prefix, pastIndex, err)
 	}
 }
 
@@ -109,9 +124,9 @@ func TestLockDelaysNothingOutsideItsKeys(t *testing.T) {
 
 func TestKeyUnderALockExpiresAfterIt(t *testing.T) {
 	h := newHarness(t)
-	h.writeOps(buildExpiringPut("app/ban", 5*time.Second))
+	h.writeOps(buildExpiringPut("app/ban", 2*time.Second))
 	large := startLockedJob(h)
-	if len(h.listItems("app/ban")) != 1 || h.awaitReply(large).Err != nil || h.now < 5*time.Second {
+	if len(h.listItems("app/ban")) != 1 || h.awaitReply(large).Err != nil || h.now < 2*time.Second {
 		t.Fatalf("the lock ended at %v, expected it to span the key's expiry", h.now)
 	}
 	h.runFor(100 * time.Millisecond)
@@ -211,7 +226,7 @@ func TestConcurrentJobsRecordExactVersions(t *testing.T) {
 		for _, prefix := range prefixes {
 			h.writeOps(append(buildPuts(prefix, 5, 30<<10), versions.BuildMarkOp([]byte(prefix)))...)
 		}
-		firstCount := len(h.transactions)
+		firstCount, firstIndex := len(h.transactions), h.state.Position().Index
 		var submissions []*Submission
 		requests := map[*Submission]txn.Request{}
 		for range 40 {
@@ -237,7 +252,11 @@ func TestConcurrentJobsRecordExactVersions(t *testing.T) {
 		}
 		for _, transaction := range h.transactions[firstCount:] {
 			for _, prefix := range prefixes {
-				requireExactVersions(h, prefix, transaction.Index)
+				for _, distance := range []uint64{1, 6} {
+					if pastIndex := transaction.Index - distance; transaction.Index >= firstIndex+distance {
+						requireExactVersion(h, prefix, transaction.Index, pastIndex)
+					}
+				}
 			}
 		}
 		if count := h.state.CountOpenStagings(); count > 0 {
@@ -267,33 +286,5 @@ func requireEffect(h *harness, request txn.Request, index uint64) {
 		return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value)
 	}) {
 		h.Fatalf("index %d leaves %d keys that differ from the %d expected", index, len(actual), len(expected))
-	}
-}
-
-func TestPatchNeverCorrectsUserKeysOrForeignRecords(t *testing.T) {
-	put := blocktest.Put
-	putRecord := func(key, value string) kv.Op { return kv.Op{Space: kv.System, Key: []byte(key), Value: []byte(value)} }
-	deleteKey := func(space kv.Space, key string) kv.Op { return kv.Op{Kind: kv.Delete, Space: space, Key: []byte(key)} }
-	for _, test := range []struct {
-		name                      string
-		staged, desired, expected []kv.Op // A nil expected means that no patch is possible.
-	}{
-		{"added key", []kv.Op{put("b", "1")}, []kv.Op{put("a", "1"), put("b", "1")}, []kv.Op{put("a", "1")}},
-		{"changed record", []kv.Op{putRecord("a", "1")}, []kv.Op{putRecord("a", "2")}, []kv.Op{putRecord("a", "2")}},
-		{"obsolete record", []kv.Op{putRecord("a", "1")}, nil, []kv.Op{deleteKey(kv.System, "a")}},
-		{"key deleted meanwhile", []kv.Op{deleteKey(kv.User, "a")}, []kv.Op{put("b", "1")}, []kv.Op{put("b", "1")}},
-		{"changed key", []kv.Op{put("a", "1")}, []kv.Op{put("a", "2")}, nil},
-		{"obsolete put", []kv.Op{put("a", "1")}, nil, nil},
-		{"obsolete delete", []kv.Op{deleteKey(kv.User, "existing")}, nil, nil},
-		{"foreign record", []kv.Op{putRecord("existing", "1")}, nil, nil},
-		{"staged range", []kv.Op{kv.DeletePrefix(kv.User, []byte("a"))}, nil, nil},
-		{"desired range", []kv.Op{put("b", "1")}, []kv.Op{kv.DeletePrefix(kv.User, nil), put("b", "1")}, nil},
-	} {
-		patch, isPossible := buildPatch(test.staged, test.desired, func(op *kv.Op) bool {
-			return string(op.Key) != "existing"
-		})
-		if isPossible != (test.expected != nil) || !reflect.DeepEqual(patch, test.expected) {
-			t.Errorf("%s: patch = %v, %t, expected %v", test.name, patch, isPossible, test.expected)
-		}
 	}
 }

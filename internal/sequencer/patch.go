@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/versions"
 	"github.com/hulvane/epilog/internal/writeset"
 )
 
@@ -23,13 +24,13 @@ func (e *Evaluation) reuseStagedOps(state kv.Reader) bool {
 	if commonCount > e.unlockedOpCount || len(e.ops) == 0 || e.conditionFailed != e.isElseStaged {
 		return false
 	}
-	isUnused := func(op *kv.Op) bool {
-		_, exists := state.GetItem(op.Space, op.Key)
-		return !exists && !slices.ContainsFunc(e.writes, func(set *writeset.Set) bool {
-			return set.ContainsKey(op.Space, op.Key)
-		})
+	revertOp := func(op *kv.Op) ([]kv.Op, bool) {
+		if slices.ContainsFunc(e.writes, func(set *writeset.Set) bool { return set.ContainsKey(op.Space, op.Key) }) {
+			return nil, false
+		}
+		return buildRevertOps(state, op)
 	}
-	patch, isPossible := buildPatch(e.stagedOps[commonCount:], e.ops[commonCount:e.unlockedOpCount], isUnused)
+	patch, isPossible := buildPatch(e.stagedOps[commonCount:], e.ops[commonCount:e.unlockedOpCount], revertOp)
 	if isPossible {
 		e.ops = slices.Concat(e.stagedOps, patch, e.ops[e.unlockedOpCount:])
 		e.unlockedOpCount, e.size = len(e.stagedOps)+len(patch), measureOps(e.ops)
@@ -43,11 +44,9 @@ type opKey struct {
 }
 
 // buildPatch returns the operations that, after staged, have the effect of desired.
-// isUnused reports whether the key of an operation is absent and stays so.
-//
-// Watchers see every user operation, so a staged one can never be corrected. A staged
-// system record can be overwritten, or deleted if no other transaction has written it.
-func buildPatch(staged, desired []kv.Op, isUnused func(*kv.Op) bool) (patch []kv.Op, isPossible bool) {
+// revertOp cancels a staged operation whose key desired does not change. Watchers see
+// every user operation, so only a system record can be overwritten.
+func buildPatch(staged, desired []kv.Op, revertOp func(*kv.Op) ([]kv.Op, bool)) (patch []kv.Op, isPossible bool) {
 	unmatched := make(map[opKey]*kv.Op, len(staged))
 	for i := range staged {
 		op := &staged[i]
@@ -71,15 +70,34 @@ func buildPatch(staged, desired []kv.Op, isUnused func(*kv.Op) bool) (patch []kv
 	}
 	for i := range staged {
 		op := &staged[i]
-		switch {
-		case unmatched[opKey{op.Space, string(op.Key)}] != op:
-		case op.Kind == kv.Put && op.Space == kv.User || !isUnused(op):
-			return nil, false
-		case op.Kind == kv.Put:
-			patch = append(patch, kv.Op{Kind: kv.Delete, Space: op.Space, Key: op.Key})
+		if unmatched[opKey{op.Space, string(op.Key)}] != op {
+			continue
 		}
+		reverts, isPossible := revertOp(op)
+		if !isPossible {
+			return nil, false
+		}
+		patch = append(patch, reverts...)
 	}
 	return patch, true
+}
+
+// buildRevertOps returns the operations that, after op, leave its key as it is in state.
+func buildRevertOps(state kv.Reader, op *kv.Op) (reverts []kv.Op, isPossible bool) {
+	item, exists := state.GetItem(op.Space, op.Key)
+	switch {
+	case !exists && op.Kind == kv.Delete:
+		return nil, true
+	case op.Space == kv.User:
+		return nil, false
+	case !exists:
+		return []kv.Op{{Kind: kv.Delete, Space: kv.System, Key: op.Key}}, true
+	}
+	rewrite, isPossible := versions.BuildRewriteOp(item)
+	if isPossible && areOpsEqual(rewrite, *op) {
+		return nil, true // An earlier patch has reverted it.
+	}
+	return []kv.Op{rewrite}, isPossible
 }
 
 func areOpsEqual(a, b kv.Op) bool {

@@ -16,6 +16,7 @@
 //   - Any other record belongs to the version that replaced the item.
 //
 // Invariant: an item was live from its own ModIndex until the ModIndex of its undo
-// record. The state at an index is therefore the current and the stored items
+// record, or the index in its entry if BuildRewriteOp has put the record again.
+// The state at an index is therefore the current and the stored items
 // whose interval contains that index, in whichever records they are.
 package versions

@@ -81,25 +81,42 @@ func (w *undoWriter) flushEntries(size int) {
 	}
 }
 
+// The byte that follows the key of an undo entry.
+const (
+	entryAbsent byte = iota
+	entryExisted
+	// entryExistedWithIndex is followed by the index of the change, which is otherwise
+	// the ModIndex of the record.
+	entryExistedWithIndex
+)
+
 func appendUndoEntry(buffer []byte, change *writeset.Change) []byte {
-	buffer = wire.AppendBool(wire.AppendBytes(buffer, change.Key), change.Existed)
+	buffer = wire.AppendBytes(buffer, change.Key)
 	if !change.Existed {
-		return buffer
+		return append(buffer, entryAbsent)
 	}
-	item := &change.Previous
+	return appendPreviousItem(append(buffer, entryExisted), &change.Previous)
+}
+
+func appendPreviousItem(buffer []byte, item *kv.Item) []byte {
 	buffer = wire.AppendUvarints(buffer, item.ModIndex, item.CreateIndex, item.Version, uint64(item.ExpiresAt))
 	return wire.AppendBytes(buffer, item.Value)
 }
 
-func readUndoEntry(reader *wire.Reader) writeset.Change {
-	change := writeset.Change{Key: reader.Bytes(), Existed: reader.Bool()}
+func readUndoEntry(reader *wire.Reader, recordIndex uint64) undoEntry {
+	change := writeset.Change{Key: reader.Bytes()}
+	kind := reader.Enum(entryExistedWithIndex)
+	if kind == entryExistedWithIndex {
+		recordIndex = reader.Uvarint()
+	}
+	change.Existed = kind != entryAbsent
 	if change.Existed {
 		change.Previous = kv.Item{
 			Key: change.Key, ModIndex: reader.Uvarint(), CreateIndex: reader.Uvarint(), Version: reader.Uvarint(),
 			ExpiresAt: int64(reader.Uvarint()), Value: reader.Bytes(),
 		}
 	}
-	return change
+	return undoEntry{Change: change, index: recordIndex}
 }
 
 // undoEntry is a change, and the index of the version that made it.
@@ -116,7 +133,7 @@ func scanUndoEntries(state kv.Reader, keyPrefix []byte, keys kv.Range, failure *
 	return func(yield func([]byte, undoEntry) bool) {
 		for record := range state.Scan(kv.System, undoKeys) {
 			for reader := wire.NewReader(record.Value); reader.Len() > 0; {
-				entry := undoEntry{Change: readUndoEntry(reader), index: record.ModIndex}
+				entry := readUndoEntry(reader, record.ModIndex)
 				if err := reader.Err(); err != nil {
 					*failure = fmt.Errorf("decode undo record %q: %w", record.Key, err)
 					return

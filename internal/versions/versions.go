@@ -1,7 +1,6 @@
 package versions
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"iter"
@@ -62,26 +61,9 @@ func (v *Version) formatName() string {
 // formatUndoPrefix returns the start of the keys of the undo records of v.
 func (v *Version) formatUndoPrefix() []byte {
 	if v.UndoID != "" {
-		return []byte(undoPrefix + formatPrefixID(v.prefix) + formatUndoName(v.UndoID))
+		return []byte(undoPrefix + formatPrefixID(v.prefix) + "staged-" + v.UndoID + "/")
 	}
 	return []byte(undoPrefix + v.formatName())
-}
-
-func formatUndoName(undoID string) string { return "staged-" + undoID + "/" }
-
-// MoveUndoOpsFirst reorders results of AppendOps, whose versions have undoID, so that
-// they start with the undoOpCount records that no other transaction can write.
-func MoveUndoOpsFirst(ops []kv.Op, undoID string) (reordered []kv.Op, undoOpCount int) {
-	nameOffset, name := len(undoPrefix)+len(formatPrefixID(nil)), []byte(formatUndoName(undoID))
-	var others []kv.Op
-	for _, op := range ops {
-		if bytes.HasPrefix(op.Key, []byte(undoPrefix)) && bytes.HasPrefix(op.Key[nameOffset:], name) {
-			reordered = append(reordered, op)
-		} else {
-			others = append(others, op)
-		}
-	}
-	return append(reordered, others...), len(reordered)
 }
 
 // formatEditPrefix returns the start of the keys of the undo records that edits

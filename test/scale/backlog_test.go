@@ -33,7 +33,7 @@ const (
 // BenchmarkWritesThroughFaults sends 3,000 changes/s to a versioned prefix through one
 // replica, without retries, while five voters suffer a series of faults. It fails if a
 // write to another prefix waits over 3 s while a majority is up, or the load does not
-// recover. It takes about three minutes:
+// recover. It takes about five minutes:
 //
 //	go test ./test/scale -run '^$' -bench WritesThroughFaults -benchtime 1x -v
 func BenchmarkWritesThroughFaults(b *testing.B) {
@@ -73,7 +73,13 @@ func BenchmarkWritesThroughFaults(b *testing.B) {
 		time.Sleep(5 * time.Second)
 		testcluster.StartNodes(b, leader)
 	})
-	for seed, name := range []string{"80 MB of new keys", "80 MB over those keys"} {
+	for seed, name := range []string{"80 MB of new keys", "80 MB over those keys", "80 MB over an applied version"} {
+		if seed == 2 {
+			_, err := admin.Txn(b.Context(), client.Txn{
+				KeepVersions: new(versionedPrefix), Ops: []client.Op{{Kind: client.OpPut, Key: versionedPrefix + "applied"}},
+			})
+			testutil.RequireNoError(b, err)
+		}
 		ops := buildLargeOps(uint64(seed))
 		load.measurePhase(name, func() {
 			_, err := admin.Txn(b.Context(), client.Txn{Ops: ops})
