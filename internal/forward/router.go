@@ -105,7 +105,7 @@ func (r *Router) sendWrite(ctx context.Context, through path, request *txn.Reque
 	}
 	result, err := r.getLeader(through).Write(ctx, request)
 	r.backlog.finishCall(call, err == nil)
-	if errcode.Of(err) == errcode.Overloaded {
+	if isThrottlingNeeded(err, call.size) {
 		r.throttle.chargeRequest(sender, call.size, err)
 	}
 	return result, err

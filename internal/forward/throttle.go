@@ -5,6 +5,9 @@ import (
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/txn"
 )
 
 const (
@@ -14,7 +17,18 @@ const (
 	// maxThrottleDuration is below the backlog at which the leader starts to refuse
 	// writes, so the log does not become idle meanwhile.
 	maxThrottleDuration = 400 * time.Millisecond
+	// maxUnthrottledSize is the largest write that is forwarded although its keys are locked.
+	maxUnthrottledSize = 4 << 10
 )
+
+// isThrottlingNeeded reports whether the leader's answer to a write of size bytes
+// throttles its token. Locked keys must not get the token's other small writes refused.
+func isThrottlingNeeded(err error, size int) bool {
+	if errcode.Of(err) != errcode.Overloaded {
+		return false
+	}
+	return size > maxUnthrottledSize || *errcode.From(err) != *txn.ErrKeysLocked
+}
 
 // throttle refuses writes before they are forwarded, so that an overload does not
 // congest the path to the leader. It is safe for concurrent use.

@@ -4,17 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/txn"
 )
 
 // maxDeferredSize bounds the writes that wait for locks; the last one may exceed it. It
 // is half of a node's budget for small requests, so they cannot keep out other writes.
 const maxDeferredSize = 16 << 20
-
-var errTooManyDeferred = errcode.New(errcode.Overloaded,
-	"a large transaction is committing to these keys, and %d bytes of writes already wait for it; retry later",
-	maxDeferredSize)
 
 // deferredSubmission has passed admission, which has yet to charge its account.
 type deferredSubmission struct {
@@ -32,7 +27,7 @@ type deferredQueue struct {
 
 func (c *Core) deferSubmission(holder *job, submission deferredSubmission) {
 	if c.deferred.size >= maxDeferredSize {
-		c.reply(submission.Submission, txn.Result{}, errTooManyDeferred)
+		c.reply(submission.Submission, txn.Result{}, txn.ErrKeysLocked)
 		return
 	}
 	c.deferred.size += submission.measureMemory()

@@ -13,6 +13,12 @@ const (
 	MaxConditions  = 10_000
 )
 
+// ErrKeysLocked is an overload of a request's keys only. The leader has room for other writes.
+var ErrKeysLocked = &errcode.Error{
+	Code:    errcode.Overloaded,
+	Message: "a large transaction is committing to these keys, and too many writes already wait for it; retry later",
+}
+
 // Request is an atomic, conditional write.
 type Request struct {
 	// ID makes retries idempotent. Each token name has its own IDs.
