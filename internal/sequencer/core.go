@@ -11,9 +11,6 @@ import (
 	"github.com/hulvane/epilog/internal/writeset"
 )
 
-// cancelCheckInterval is the least time between two searches for requests whose client has gone.
-const cancelCheckInterval = 20 * time.Millisecond
-
 // ErrNotLeader reports that a request was not applied and never will be, so it
 // may be sent to another leader.
 var ErrNotLeader = errors.New("not the leader")
@@ -146,15 +143,6 @@ func (c *Core) Tick() Effects {
 	effects := c.effects
 	c.effects = Effects{}
 	return effects
-}
-
-// dropCancelled frees the queued requests whose client has gone.
-func (c *Core) dropCancelled() {
-	if c.now >= c.nextCancelCheckTime {
-		c.nextCancelCheckTime = c.now + cancelCheckInterval
-		c.refuseDeferred(errCancelled, (*Submission).isCancelled)
-		c.dropCancelledJobs()
-	}
 }
 
 func (c *Core) sealDueBlock() {

@@ -25,8 +25,6 @@ const (
 	maxLockedStagingSize = 256 << 10
 	// minRecheckInterval is the least time between two evaluations of a job without a lock.
 	minRecheckInterval = 50 * time.Millisecond
-	// maxRetryWait bounds how long a job outlives its last client. It covers a reconnection.
-	maxRetryWait = 5 * time.Second
 )
 
 var (
@@ -254,47 +252,7 @@ func (c *Core) finishJob(j *job) {
 	c.commitDecision(j.evaluation, j.staging.reference, j.submissions...)
 }
 
-// dropJob answers the submissions of j with err, and sequences nothing.
-func (c *Core) dropJob(j *job, err error) {
-	if j.phase == phaseEvaluating {
-		j.evaluation.budget.Cancel()
-	}
-	c.removeJob(j)
-	for _, submission := range j.submissions {
-		c.reply(submission, txn.Result{}, err)
-	}
-}
-
 func (c *Core) removeJob(j *job) {
 	c.releaseLock(j)
 	c.jobs.list = slices.DeleteFunc(c.jobs.list, func(candidate *job) bool { return candidate == j })
-}
-
-// dropCancelledJobs drops the jobs that no client waits for. One with a request ID first
-// waits for a retry, for as long as it had run, because the retry continues its work.
-func (c *Core) dropCancelledJobs() {
-	for _, j := range slices.Clone(c.jobs.list) {
-		retries := slices.DeleteFunc(j.submissions[1:], func(retry *Submission) bool {
-			if !retry.isCancelled() {
-				return false
-			}
-			c.reply(retry, txn.Result{}, errOutcomeUnknown)
-			return true
-		})
-		j.submissions = j.submissions[:1+len(retries)]
-		if len(retries) > 0 || !j.submissions[0].isCancelled() {
-			j.lastAwaitedTime = c.now
-		} else if j.requestKey == "" || c.now-j.lastAwaitedTime >= min(j.lastAwaitedTime-j.startTime, maxRetryWait) {
-			c.abortStaging(j)
-			c.dropJob(j, errCancelled)
-		}
-	}
-}
-
-// refuseUnsequenced answers every request that has no transaction record yet.
-func (c *Core) refuseUnsequenced() {
-	c.refuseDeferred(ErrNotLeader, func(*Submission) bool { return true })
-	for _, j := range slices.Clone(c.jobs.list) {
-		c.dropJob(j, ErrNotLeader)
-	}
 }

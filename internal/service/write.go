@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/txn"
 )
@@ -44,7 +45,9 @@ func RequireUnchanged(space kv.Space, keys kv.Range, index, keyCount uint64) []t
 }
 
 // CountKeys returns the number of user keys in keys at index.
-func (s *Service) CountKeys(ctx context.Context, caller *Caller, keys kv.Range, index uint64) (keyCount uint64, err error) {
+func (s *Service) CountKeys(
+	ctx context.Context, caller *Caller, keys kv.Range, index uint64,
+) (keyCount uint64, err error) {
 	read, err := s.OpenRead(ctx, caller, &ReadOptions{Index: index, Keys: keys})
 	if err != nil {
 		return 0, err
@@ -52,7 +55,10 @@ func (s *Service) CountKeys(ctx context.Context, caller *Caller, keys kv.Range, 
 	defer read.Release()
 	err = read.Scan(keys, func(kv.Item) bool {
 		keyCount++
-		return true
+		return ctx.Err() == nil
 	})
+	if err == nil && ctx.Err() != nil {
+		err = errcode.New(errcode.Overloaded, "the request ended while the keys from %q were counted", keys.Start)
+	}
 	return keyCount, err
 }

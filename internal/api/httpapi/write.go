@@ -33,7 +33,9 @@ func serveDelete(x *exchange) error {
 }
 
 func (x *exchange) commitOp(op kv.Op) error {
-	return x.commitRequest(&txn.Request{ID: x.request.Header.Get(apitypes.HeaderRequestID), Message: x.query.Get("message"), Ops: []kv.Op{op}})
+	return x.commitRequest(&txn.Request{
+		ID: x.request.Header.Get(apitypes.HeaderRequestID), Message: x.query.Get("message"), Ops: []kv.Op{op},
+	})
 }
 
 func (x *exchange) commitRequest(request *txn.Request) error {
