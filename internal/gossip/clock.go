@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -8,17 +9,29 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// minSuspension is far above the noise of comparing two clocks. Shorter suspensions
-// are counted once their sum reaches it.
-const minSuspension = time.Millisecond
+const (
+	// minClockStep is far above the noise of comparing two clocks. Smaller differences
+	// are counted once their sum reaches it.
+	minClockStep = time.Millisecond
+	// clockSampleInterval bounds how long a slew goes unnoticed.
+	clockSampleInterval = 100 * time.Millisecond
+	// A slewed clock loses at most 1/maxSlewDivisor of the time that it shows. Linux
+	// allows a rate of 90%, and chrony by default uses 91.7% until its error is gone.
+	maxSlewDivisor = 8
+	// maxUnnoticedSlew is what a clock may have lost that it has not yet added.
+	maxUnnoticedSlew = clockSampleInterval/maxSlewDivisor + minClockStep
+)
 
-// clock is a monotonic clock that, unlike Go's, counts the time in which the machine
-// was suspended. That time takes a system call to read, so it is read only when the
-// wall clock has moved against Go's clock, which every suspension causes.
+// clock is a monotonic clock that adds what Go's clock misses: the time in which the
+// machine was suspended, and what it lost while an NTP daemon slowed it. Those take
+// system calls to read, so they are read every clockSampleInterval, and when the wall
+// clock has moved against Go's clock, which every suspension causes.
 type clock struct {
 	startedAt time.Time
 	// readSuspended returns how long the machine has been suspended since startedAt.
 	readSuspended func() time.Duration
+	// readSlew returns how far the hardware's clock is ahead of Go's.
+	readSlew func() time.Duration
 	// mutex serializes the writers of sample.
 	mutex  sync.Mutex
 	sample atomic.Pointer[clockSample]
@@ -26,56 +39,76 @@ type clock struct {
 
 // clockSample relates the clocks. awake, here and below, is Go's time since startedAt.
 type clockSample struct {
+	takenAt time.Duration
 	// wallOffset is the elapsed wall time minus awake.
 	wallOffset time.Duration
 	// suspended never decreases. It last grew before the awake time resumedAt.
 	suspended, resumedAt time.Duration
+	// slewLoss sums the increases of readSlew up to its value slew. A clock that
+	// runs fast only overstates staleness, so decreases are not subtracted.
+	slew, slewLoss time.Duration
 }
 
 func newClock(readSuspendedSinceBoot func() time.Duration) *clock {
 	initial := readSuspendedSinceBoot()
-	c := &clock{startedAt: time.Now(), readSuspended: func() time.Duration { return readSuspendedSinceBoot() - initial }}
-	c.sample.Store(&clockSample{})
+	c := &clock{startedAt: time.Now(), readSlew: readSlewSinceBoot}
+	c.readSuspended = func() time.Duration { return readSuspendedSinceBoot() - initial }
+	c.sample.Store(&clockSample{slew: c.readSlew()})
 	return c
 }
 
 // readTime returns the time since startedAt.
 func (c *clock) readTime() time.Duration {
 	now := time.Now()
-	return c.addSuspended(now.Sub(c.startedAt), time.Duration(now.UnixNano()-c.startedAt.UnixNano()))
+	return c.addMissedTime(now.Sub(c.startedAt), time.Duration(now.UnixNano()-c.startedAt.UnixNano()))
 }
 
-func (c *clock) addSuspended(awake, wallElapsed time.Duration) time.Duration {
-	if sample := c.sample.Load(); (wallElapsed - awake - sample.wallOffset).Abs() < minSuspension {
-		return awake + sample.suspended
+func (c *clock) addMissedTime(awake, wallElapsed time.Duration) time.Duration {
+	sample := c.sample.Load()
+	if (wallElapsed-awake-sample.wallOffset).Abs() >= minClockStep || awake-sample.takenAt >= clockSampleInterval {
+		sample = c.takeSample(awake, wallElapsed)
 	}
+	return awake + sample.suspended + sample.slewLoss
+}
+
+func (c *clock) takeSample(awake, wallElapsed time.Duration) *clockSample {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	next := *c.sample.Load()
-	next.wallOffset = wallElapsed - awake
-	if suspended := c.readSuspended(); suspended >= next.suspended+minSuspension {
+	next.takenAt, next.wallOffset = awake, wallElapsed-awake
+	if suspended := c.readSuspended(); suspended >= next.suspended+minClockStep {
 		next.suspended, next.resumedAt = suspended, time.Since(c.startedAt)
 	}
+	if slew := c.readSlew(); (slew - next.slew).Abs() >= minClockStep {
+		next.slew, next.slewLoss = slew, next.slewLoss+max(slew-next.slew, 0)
+	}
 	c.sample.Store(&next)
-	return awake + next.suspended
+	return &next
 }
 
-// convertTime converts a past reading of Go's clock. It returns false if that may
-// precede a suspension.
+// convertTime converts a past reading of Go's clock, erring toward the past. It
+// returns false if the reading may precede a suspension.
 func (c *clock) convertTime(past time.Time) (time.Duration, bool) {
 	awake, sample := past.Sub(c.startedAt), c.sample.Load()
-	return awake + sample.suspended, awake >= sample.resumedAt
+	laterLoss := min(sample.slewLoss, max(sample.takenAt-awake, 0)/maxSlewDivisor)
+	return awake + sample.suspended + sample.slewLoss - laterLoss, awake >= sample.resumedAt
 }
 
-// readSuspendedSinceBoot returns 0 if the system lacks one of the two clocks.
-func readSuspendedSinceBoot() (suspended time.Duration) {
+func readSuspendedSinceBoot() time.Duration { return readClockDifference(bootClockID, awakeClockID) }
+
+func readSlewSinceBoot() time.Duration { return readClockDifference(unslewedClockID, awakeClockID) }
+
+// readClockDifference returns 0 if the system lacks one of the two clocks.
+func readClockDifference(firstID, secondID int32) time.Duration {
 	// A delay between the two readings can only lower their difference.
 	const attemptCount = 3
-	for range attemptCount {
-		var total, awake unix.Timespec
-		if unix.ClockGettime(bootClockID, &total) == nil && unix.ClockGettime(awakeClockID, &awake) == nil {
-			suspended = max(suspended, time.Duration(total.Nano()-awake.Nano()))
+	var differences [attemptCount]time.Duration
+	for i := range differences {
+		var first, second unix.Timespec
+		if unix.ClockGettime(firstID, &first) != nil || unix.ClockGettime(secondID, &second) != nil {
+			return 0
 		}
+		differences[i] = time.Duration(first.Nano() - second.Nano())
 	}
-	return suspended
+	return slices.Max(differences[:])
 }

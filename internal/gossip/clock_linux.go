@@ -2,4 +2,4 @@ package gossip
 
 import "golang.org/x/sys/unix"
 
-const bootClockID, awakeClockID = unix.CLOCK_BOOTTIME, unix.CLOCK_MONOTONIC
+const bootClockID, awakeClockID, unslewedClockID = unix.CLOCK_BOOTTIME, unix.CLOCK_MONOTONIC, unix.CLOCK_MONOTONIC_RAW

@@ -26,9 +26,11 @@ type confirmation struct {
 	asOf     time.Duration
 }
 
-// addDriftMargin allows for a monotonic clock that runs 0.1% slow, twice what NTP
-// slews.
-func addDriftMargin(elapsed time.Duration) time.Duration { return elapsed + elapsed/1000 }
+// addDriftMargin allows for an oscillator that runs 0.1% slow, and for a slew that
+// the clock has not noticed yet.
+func addDriftMargin(elapsed time.Duration) time.Duration {
+	return elapsed + elapsed/1000 + min(elapsed/maxSlewDivisor, maxUnnoticedSlew)
+}
 
 // stalenessTracker moves each confirmation from unverified (beyond the head) to
 // unapplied (beyond the store) to appliedAsOf.
