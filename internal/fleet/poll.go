@@ -37,7 +37,8 @@ func (o *observation) isRecent(oldest time.Time) bool {
 
 type site struct {
 	enrolment
-	resolved atomic.Pointer[resolvedAddress]
+	resolved         atomic.Pointer[resolvedAddress]
+	hasSessionFailed atomic.Bool
 
 	observation
 	// changed is closed and replaced at the end of each poll.

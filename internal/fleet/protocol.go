@@ -87,13 +87,19 @@ func isRetryable(err error, duration time.Duration) bool {
 	return errcode.Of(err) == errcode.Internal
 }
 
-func (f *Fleet) sendRequest(ctx context.Context, target *site, r request) ([]byte, error) {
+func (f *Fleet) sendRequest(ctx context.Context, target *site, r request) (response []byte, err error) {
 	if target.name == f.config.Name {
 		return f.handleCall(ctx, transport.Identity{}, encodeRequest(r))
 	}
-	address, err := target.resolveAddress(ctx)
-	if err != nil {
-		return nil, err
+	// A session reaches a site behind NAT, or one that has moved. After a failure the
+	// enrolled address has its turn, since the session may be that of a stopped process.
+	address, usesSession := f.config.Endpoint.FindSessionAddress(target.name)
+	usesSession = usesSession && !target.hasSessionFailed.Load()
+	defer func() { target.hasSessionFailed.Store(usesSession && err != nil && !errors.Is(err, context.Canceled)) }()
+	if !usesSession {
+		if address, err = target.resolveAddress(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if r.method == methodScan {
 		return f.config.Endpoint.CallBulk(ctx, address, transport.ChannelFleet, encodeRequest(r))

@@ -82,6 +82,9 @@ type Stats struct {
 type Membership struct {
 	config Config
 	table  *table
+	// address is the one to advertise, and addressChanged signals a new one.
+	address        atomic.Pointer[netip.AddrPort]
+	addressChanged chan struct{}
 
 	suspicions, refutations, joins atomic.Uint64
 }
@@ -92,7 +95,8 @@ func New(config Config) (*Membership, error) {
 	if size := len(encodeMetadata(config.Self)); size > memberlist.MetaMaxSize {
 		return nil, fmt.Errorf("role, region and failure domain take %d bytes, limit is %d", size, memberlist.MetaMaxSize)
 	}
-	m := &Membership{config: config, table: newTable(config.Self)}
+	m := &Membership{config: config, table: newTable(config.Self), addressChanged: make(chan struct{}, 1)}
+	m.address.Store(&config.Self.Address)
 	if err := m.table.loadPeers(config.Directory); err != nil {
 		config.Logger.Warn("ignoring the remembered peers", "error", err)
 	}
@@ -101,6 +105,14 @@ func New(config Config) (*Membership, error) {
 
 // SetSeeds replaces the peers to contact in addition to the remembered ones.
 func (m *Membership) SetSeeds(seeds []peer.Info) { m.table.setSeeds(seeds) }
+
+// SetAddress changes the address that this node advertises. Its peers accept the
+// new one once they have declared the old one dead.
+func (m *Membership) SetAddress(address netip.AddrPort) {
+	if *m.address.Swap(&address) != address {
+		syncutil.Notify(m.addressChanged)
+	}
+}
 
 // Members returns every known node, this one included, sorted by name.
 func (m *Membership) Members() []Member { return m.table.listMembers() }
@@ -115,7 +127,21 @@ func (m *Membership) Stats() Stats {
 // Run takes part in the protocol until ctx ends. It announces no departure: most
 // stops are restarts, which end before the suspicion timeout.
 func (m *Membership) Run(ctx context.Context) error {
-	adapter := newTransportAdapter(ctx, m.config.Self, m.config.Endpoint)
+	for {
+		if err := m.runList(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
+		m.table.markOthersDead(m.config.Self.Name)
+	}
+}
+
+// runList runs one memberlist, whose address is fixed, until SetAddress or the end of ctx.
+func (m *Membership) runList(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	self := m.config.Self
+	self.Address = *m.address.Load()
+	adapter := newTransportAdapter(ctx, self, m.config.Endpoint)
 	list, err := memberlist.Create(m.buildListConfig(adapter))
 	if err != nil {
 		return fmt.Errorf("start membership: %w", err)
@@ -126,6 +152,11 @@ func (m *Membership) Run(ctx context.Context) error {
 	if m.config.OnChange != nil {
 		workers.Go(func() { runOnSignal(ctx, m.table.membersChanged, notifyInterval, m.config.OnChange) })
 	}
+	select {
+	case <-m.addressChanged:
+	case <-ctx.Done():
+	}
+	cancel()
 	workers.Wait()
 	if len(m.table.peersChanged) > 0 {
 		m.savePeers()

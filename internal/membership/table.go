@@ -60,6 +60,15 @@ func (t *table) listMembers() []Member {
 	return members
 }
 
+// markOthersDead makes every other member a peer to rejoin, as after a start.
+func (t *table) markOthersDead(selfName string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for name, member := range t.members {
+		t.members[name] = Member{Info: member.Info, Alive: name == selfName}
+	}
+}
+
 func (t *table) countMembers() Stats {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -1,14 +1,7 @@
 // Package peer describes the nodes of a cluster to each other.
 package peer
 
-import (
-	"context"
-	"fmt"
-	"net"
-	"net/netip"
-	"slices"
-	"strconv"
-)
+import "net/netip"
 
 // Role is what a node's certificate allows it to do.
 type Role string
@@ -46,22 +39,4 @@ func (i Info) GetDefaultUplink() int64 {
 // messages and forwarded writes: the next port.
 func ConsensusAddress(peerAddress netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(peerAddress.Addr(), peerAddress.Port()+1)
-}
-
-// Resolve looks up a "host:port" address, preferring IPv4.
-func Resolve(ctx context.Context, address string) (netip.AddrPort, error) {
-	host, portText, err := net.SplitHostPort(address)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	port, err := strconv.ParseUint(portText, 10, 16)
-	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("address %s: invalid port %q", address, portText)
-	}
-	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	if err != nil {
-		return netip.AddrPort{}, err
-	}
-	index := slices.IndexFunc(addresses, func(candidate netip.Addr) bool { return candidate.Unmap().Is4() })
-	return netip.AddrPortFrom(addresses[max(index, 0)].Unmap(), uint16(port)), nil
 }

@@ -52,12 +52,36 @@ func (h *handshaker) receiveHello(l *link, id secure.SessionID, hello udp.Packet
 	case (h.acceptCount >= cookieAcceptCount || addressCount >= cookieAddressAcceptCount) && !h.hasValidCookie(hello):
 		cookie := h.computeCookie(hello.From, h.endpoint.now())
 		h.sendPacket(hello.From, append(secure.Header{Type: secure.TypeRetry, SessionID: id}.Append(nil), cookie[:]...), 1)
-	case h.acceptCount < maxAcceptCount:
+	case h.acceptCount < maxAcceptCount || h.evictForHost(getHostPrefix(hello.From)):
 		h.startAccept(id, hello)
 		if len(h.accepts[l]) > maxAddressAcceptCount {
 			h.endAccept(h.accepts[l][0])
 		}
 	}
+}
+
+// getHostPrefix returns the addresses that one host can use: it has every port,
+// and with IPv6 a whole /64.
+func getHostPrefix(address netip.AddrPort) netip.Prefix {
+	const maxPrefixBits = 64
+	return netip.PrefixFrom(address.Addr(), min(address.Addr().BitLen(), maxPrefixBits)).Masked()
+}
+
+// evictForHost ends the oldest handshake of the host that has the most, if that
+// has more than its share beside host. A fixed limit for each host would instead
+// slow many nodes behind one address.
+func (h *handshaker) evictForHost(host netip.Prefix) bool {
+	var largest []*accept
+	for _, accepts := range h.hostAccepts {
+		if len(accepts) > len(largest) {
+			largest = accepts
+		}
+	}
+	if len(largest) <= len(h.hostAccepts[host])+1 {
+		return false
+	}
+	h.endAccept(largest[0])
+	return true
 }
 
 func (h *handshaker) computeCookie(address netip.AddrPort, now time.Duration) secure.Cookie {
@@ -82,6 +106,8 @@ func (h *handshaker) startAccept(id secure.SessionID, hello udp.Packet) {
 	a := &accept{attempt: attempt{link: l, id: id, startedAt: e.now()}}
 	h.accepts[l] = append(h.accepts[l], a)
 	h.acceptCount++
+	host := getHostPrefix(l.address)
+	h.hostAccepts[host] = append(h.hostAccepts[host], a)
 	if a.handshake, a.flight, err = secure.Respond(e.config.Credentials, id, l.id, hello.Data); err != nil {
 		e.counters.packetsRejected.Add(1)
 		h.endAccept(a)
@@ -152,13 +178,21 @@ func (h *handshaker) endAccept(a *accept) {
 	l := a.link
 	a.closeHandshake()
 	h.acceptCount--
-	if h.accepts[l] = slices.DeleteFunc(h.accepts[l], func(other *accept) bool { return other == a }); len(h.accepts[l]) > 0 {
+	removeAccept(h.hostAccepts, getHostPrefix(l.address), a)
+	removeAccept(h.accepts, l, a)
+	if len(h.accepts[l]) > 0 {
 		return
 	}
-	delete(h.accepts, l)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.sessions) == 0 && !l.isDialing {
 		l.closeLocked(errHandshakeTimeout)
+	}
+}
+
+func removeAccept[Key comparable](accepts map[Key][]*accept, key Key, removed *accept) {
+	accepts[key] = slices.DeleteFunc(accepts[key], func(other *accept) bool { return other == removed })
+	if len(accepts[key]) == 0 {
+		delete(accepts, key)
 	}
 }

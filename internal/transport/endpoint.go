@@ -89,8 +89,11 @@ type Config struct {
 	// Address is the "host:port" to bind.
 	Address string
 	// Socket, if set, is used instead of binding Address.
-	Socket      udp.Socket
-	Credentials *auth.Credentials
+	Socket udp.Socket
+	// UseBothIPVersions lets an endpoint that is bound to an IPv4 address reach IPv6
+	// peers, and the reverse, from a second socket with an ephemeral port.
+	UseBothIPVersions bool
+	Credentials       *auth.Credentials
 	// IsRevoked, if set, is asked at each handshake and every few seconds for
 	// each session. It must be quick.
 	IsRevoked func(Identity) bool
@@ -99,14 +102,17 @@ type Config struct {
 
 // Endpoint is one node's end of the peer network. It is safe for concurrent use.
 type Endpoint struct {
-	config     Config
-	socket     udp.Socket
-	startedAt  time.Time
-	budget     *reliable.Budget
-	uplink     reliable.Uplink
-	handshaker *handshaker
-	isIsolated atomic.Bool
-	counters   counters
+	config      Config
+	sockets     socketSet
+	startedAt   time.Time
+	budget      *reliable.Budget
+	uplink      reliable.Uplink
+	handshaker  *handshaker
+	isIsolated  atomic.Bool
+	counters    counters
+	sendFailure atomic.Pointer[SendFailure]
+	// sessionAddresses maps the name of a peer to the address of its newest session.
+	sessionAddresses sync.Map
 	// warnings keeps a misconfigured peer from flooding the log.
 	warnings rate.Sometimes
 
@@ -142,18 +148,15 @@ func Listen(config Config) (*Endpoint, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	e := &Endpoint{
-		config: config, socket: socket, startedAt: time.Now(), budget: reliable.NewBudget(receiveBudgetSize),
+		config: config, startedAt: time.Now(), budget: reliable.NewBudget(receiveBudgetSize),
 		warnings: rate.Sometimes{First: 5, Interval: 10 * time.Second},
 		links:    map[netip.AddrPort]*link{}, closed: make(chan struct{}),
 	}
 	e.handshaker = newHandshaker(e)
-	e.goroutines.Go(e.receivePackets)
+	e.sockets.bound.Store(e.startSocket(socket))
 	e.goroutines.Go(e.handshaker.run)
 	return e, nil
 }
-
-// LocalAddress returns the bound address.
-func (e *Endpoint) LocalAddress() netip.AddrPort { return e.socket.LocalAddress() }
 
 // SetIsolated makes the endpoint drop all packets in both directions, or stop
 // doing so.
@@ -175,7 +178,7 @@ func (e *Endpoint) Close() (err error) {
 			l.notifyAndClose()
 		}
 		close(e.closed)
-		err = errors.Join(e.socket.Close(), e.waitForGoroutines())
+		err = errors.Join(e.sockets.closeAll(), e.waitForGoroutines())
 	})
 	return err
 }
@@ -247,9 +250,11 @@ func (e *Endpoint) sendBatch(to netip.AddrPort, batch *udp.Batch) {
 	if batch.Len() > 0 && !e.isIsolated.Load() {
 		e.counters.packetsSent.Add(uint64(batch.Len()))
 		e.counters.bytesSent.Add(uint64(batch.Size()))
-		if e.socket.Send(to, batch) != nil {
-			e.counters.sendErrors.Add(1)
+		socket, err := e.selectSocket(to.Addr())
+		if err == nil {
+			err = socket.Send(to, batch)
 		}
+		e.recordSend(to, err)
 	}
 	batch.Reset()
 }

@@ -47,6 +47,8 @@ type handshaker struct {
 	// accepts holds acceptCount handshakes in total, the oldest first.
 	accepts     map[*link][]*accept
 	acceptCount int
+	// hostAccepts holds the same handshakes by getHostPrefix, the oldest first.
+	hostAccepts map[netip.Prefix][]*accept
 	cookieKey   [32]byte
 	hintLimiter *rate.Limiter
 }
@@ -72,7 +74,8 @@ func (a *attempt) closeHandshake() {
 func newHandshaker(e *Endpoint) *handshaker {
 	h := &handshaker{
 		endpoint: e, packets: make(chan udp.Packet, maxQueuedPackets), hasRequest: make(chan struct{}, 1),
-		dials: map[*link]*dial{}, accepts: map[*link][]*accept{}, hintLimiter: rate.NewLimiter(maxHintRate, maxHintRate),
+		dials: map[*link]*dial{}, accepts: map[*link][]*accept{}, hostAccepts: map[netip.Prefix][]*accept{},
+		hintLimiter: rate.NewLimiter(maxHintRate, maxHintRate),
 	}
 	_, _ = rand.Read(h.cookieKey[:])
 	return h
@@ -168,6 +171,7 @@ func (h *handshaker) establishSession(a *attempt, packet []byte, announce func(s
 		return errSuperseded
 	}
 	e.counters.handshakes.Add(1)
+	e.sessionAddresses.Store(s.identity.Name, l.address)
 	announce(s, finish)
 	l.sendPendingLocked(s)
 	return nil

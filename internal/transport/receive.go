@@ -24,14 +24,14 @@ const (
 // receiveErrorPause keeps a persistent socket error from spinning.
 const receiveErrorPause = 10 * time.Millisecond
 
-func (e *Endpoint) receivePackets() {
+func (e *Endpoint) receivePackets(socket udp.Socket) {
 	for {
-		packets, err := e.socket.Receive()
+		packets, err := socket.Receive()
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
-			e.logWarning("receiving peer packets failed", e.LocalAddress(), err)
+			e.logWarning("receiving peer packets failed", socket.LocalAddress(), err)
 			time.Sleep(receiveErrorPause)
 		case !e.isIsolated.Load():
 			e.receiveBatch(packets)
@@ -91,6 +91,7 @@ func (l *link) openPacket(id secure.SessionID, packet []byte, now time.Duration)
 		return s, nil
 	}
 	s.isConfirmed, l.lastReceivedAt = true, now
+	l.endpoint.counters.packetsAuthenticated.Add(1)
 	l.probe.recordPacket(advance, now)
 	var err error
 	switch {

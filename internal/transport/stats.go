@@ -24,6 +24,7 @@ type counters struct {
 	packetsSent, packetsReceived, bytesSent, bytesReceived atomic.Uint64
 	packetsRejected, sendErrors, datagramsDropped          atomic.Uint64
 	retransmissions, handshakes, handshakesRejected        atomic.Uint64
+	packetsAuthenticated                                   atomic.Uint64
 	sessions                                               atomic.Int64
 }
 

@@ -2,6 +2,7 @@ package udp
 
 import (
 	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"os"
 	"sync"
@@ -151,6 +152,8 @@ func (s *batchSocket) Receive() ([]Packet, error) {
 	return s.received, nil
 }
 
+var errFiltered = fmt.Errorf("a packet filter on this host dropped the packet: %w", unix.EPERM)
+
 // sendState is the scratch memory of one Send call.
 type sendState struct {
 	messageVector
@@ -189,6 +192,7 @@ func (s *batchSocket) Send(to netip.AddrPort, batch *Batch) error {
 	defer sendStates.Put(state)
 	state.destination = encodeAddress(to)
 	offload, offloadFailed := batch.AllowOffload && s.canOffload.Load(), false
+	var filterErr error
 	for start := 0; start < batch.Len(); {
 		state.buildMessages(batch, start, offload)
 		// Unlike Write, Control takes no lock, so senders run in parallel.
@@ -200,7 +204,7 @@ func (s *batchSocket) Send(to netip.AddrPort, batch *Batch) error {
 			start = state.endIndexes[state.count-1]
 		case errno == unix.EPERM:
 			// A packet filter dropped the first message only.
-			start = state.endIndexes[0]
+			start, filterErr = state.endIndexes[0], errFiltered
 		case offload && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
 			offload, offloadFailed = false, true
 		default:
@@ -211,5 +215,5 @@ func (s *batchSocket) Send(to netip.AddrPort, batch *Batch) error {
 		// The same packets passed without offload, so the device lacks it.
 		s.canOffload.Store(false)
 	}
-	return nil
+	return filterErr
 }

@@ -1,0 +1,55 @@
+package transport
+
+import (
+	"errors"
+	"net/netip"
+	"syscall"
+	"time"
+)
+
+// SendFailure is a send that the kernel refused for another reason than congestion.
+type SendFailure struct {
+	From, To netip.AddrPort
+	Err      error
+	Time     time.Time
+}
+
+// Connectivity is the evidence of whether peers are reachable, and if not, why.
+type Connectivity struct {
+	// PacketsAuthenticated counts the received packets that belonged to a session.
+	PacketsReceived, PacketsAuthenticated, HandshakesRejected uint64
+	// SendFailure is the last one, or nil once a send to its destination has succeeded.
+	SendFailure *SendFailure
+	IsIsolated  bool
+}
+
+// GetConnectivity returns the current evidence.
+func (e *Endpoint) GetConnectivity() Connectivity {
+	c := &e.counters
+	return Connectivity{
+		PacketsReceived: c.packetsReceived.Load(), PacketsAuthenticated: c.packetsAuthenticated.Load(),
+		HandshakesRejected: c.handshakesRejected.Load(), SendFailure: e.sendFailure.Load(), IsIsolated: e.isIsolated.Load(),
+	}
+}
+
+func (e *Endpoint) recordSend(to netip.AddrPort, err error) {
+	if err == nil {
+		if failure := e.sendFailure.Load(); failure != nil && failure.To == to {
+			e.sendFailure.CompareAndSwap(failure, nil)
+		}
+		return
+	}
+	e.counters.sendErrors.Add(1)
+	if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.ENOBUFS) {
+		e.sendFailure.Store(&SendFailure{From: e.LocalAddress(), To: to, Err: err, Time: time.Now()})
+	}
+}
+
+// FindSessionAddress returns the address of the newest session with the peer called
+// name. It reaches a peer that is behind NAT or has moved, while that peer sends.
+func (e *Endpoint) FindSessionAddress(name string) (address netip.AddrPort, found bool) {
+	stored, _ := e.sessionAddresses.Load(name)
+	address, _ = stored.(netip.AddrPort)
+	_, found = e.PathStats(address)
+	return address, found
+}
