@@ -39,8 +39,9 @@ func (c *Client) Delete(ctx context.Context, key string, options ...Option) (uin
 
 // Txn commits txn atomically and returns its index. A false condition is a
 // ConditionFailed error.
-func (c *Client) Txn(ctx context.Context, txn Txn) (uint64, error) {
-	return c.commitOnce(ctx, newCall(kindWrite, http.MethodPost, "/v1/txn", apitypes.EncodeTxn(txn), WithRequestID(txn.RequestID)))
+func (c *Client) Txn(ctx context.Context, txn Txn, options ...Option) (uint64, error) {
+	options = append([]Option{WithRequestID(txn.RequestID)}, options...)
+	return c.commitOnce(ctx, newCall(kindWrite, http.MethodPost, "/v1/txn", apitypes.EncodeTxn(txn), options...))
 }
 
 // commitOnce executes a write under a request ID, so that retries apply once.

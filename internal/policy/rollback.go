@@ -35,7 +35,7 @@ func (rules Rules) ExemptRollback(state kv.Reader, rollback *txn.Publication, wr
 		if rule.guard != nil && rule.guard.modIndex < undoneIndex {
 			exempted[i].guard = nil
 		}
-		if writes.Overlaps(kv.System, kv.KeyRange(system.Freezes.Key(string(rule.Keys.Start)))) {
+		if writes.ContainsKey(kv.System, system.Freezes.Key(string(rule.Keys.Start))) {
 			exempted[i].freeze = nil
 		}
 	}
@@ -77,7 +77,7 @@ func restoresState(state kv.Reader, keys kv.Range, index uint64, writes *writese
 			isRestored = bytes.Equal(puts[0].Value, item.Value) && (puts[0].ExpiresAt == 0) == (item.ExpiresAt == 0)
 			puts = puts[1:]
 		} else {
-			isRestored = item.ExpiresAt != 0 || !writes.Overlaps(kv.User, kv.KeyRange(item.Key))
+			isRestored = item.ExpiresAt != 0 || !writes.ContainsKey(kv.User, item.Key)
 		}
 		return isRestored
 	})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/txn"
 	"github.com/hulvane/epilog/internal/versions"
 )
 
@@ -26,9 +27,10 @@ func (p *Plan) Commit(ctx context.Context, connection *client.Client, txn client
 	}
 	// The changes are not worth an attempt if they are most of the rule set.
 	isComplete := 2*len(p.Changes) > len(p.desired)
-	index, err := commitWhenAdmitted(ctx, connection, p.buildTxn(txn, isComplete, time.Now()))
+	timeout := client.WithTimeout(p.estimateTimeout())
+	index, err := commitWhenAdmitted(ctx, connection, p.buildTxn(txn, isComplete, time.Now()), timeout)
 	if client.CodeOf(err) == client.ConditionFailed && !isComplete && p.UnchangedSince == 0 {
-		index, err = commitWhenAdmitted(ctx, connection, p.buildTxn(txn, true, time.Now()))
+		index, err = commitWhenAdmitted(ctx, connection, p.buildTxn(txn, true, time.Now()), timeout)
 	}
 	switch {
 	case client.CodeOf(err) != client.ConditionFailed:
@@ -41,6 +43,21 @@ func (p *Plan) Commit(ctx context.Context, connection *client.Client, txn client
 			p.Prefix, p.ruleSet.Index)
 	}
 	return index, err == nil, err
+}
+
+// estimateTimeout replaces the node's estimate from the request's size, which
+// misses the keys that the leader deletes and the previous values that it logs.
+func (p *Plan) estimateTimeout() time.Duration {
+	size := 0
+	for _, entry := range p.desired {
+		size += len(entry.Key) + len(entry.Value)
+	}
+	for i := range p.Changes {
+		if stored := p.Changes[i].Stored; stored != nil {
+			size += len(stored.Key) + len(stored.Value)
+		}
+	}
+	return txn.EstimateTimeout(size, len(p.desired)+p.Deleted)
 }
 
 // isCurrentVersion reports whether the desired rule set is both the stored one and
@@ -121,9 +138,11 @@ func buildOp(entry *Entry, now time.Time) client.Op {
 
 // commitWhenAdmitted retries for as long as the cluster answers Overloaded. The
 // client backs off between attempts.
-func commitWhenAdmitted(ctx context.Context, connection *client.Client, txn client.Txn) (uint64, error) {
+func commitWhenAdmitted(
+	ctx context.Context, connection *client.Client, txn client.Txn, options ...client.Option,
+) (uint64, error) {
 	for {
-		index, err := connection.Txn(ctx, txn)
+		index, err := connection.Txn(ctx, txn, options...)
 		if client.CodeOf(err) != client.Overloaded || ctx.Err() != nil {
 			return index, err
 		}

@@ -71,8 +71,8 @@ func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
 		ruleSet.NestedPrefixes = append(ruleSet.NestedPrefixes, []byte(nested))
 	}
 	for i := range kept {
-		// Format 1 stored edits like applied versions, but they did not put the mark.
-		if kept[i].IsApplied() && kept[i].Index <= scope.MarkIndex {
+		// Format 1 stored edits like applied versions, but without a size, and they did not put the mark.
+		if kept[i].IsApplied() && (kept[i].UndoSize > 0 || kept[i].Index <= scope.MarkIndex) {
 			ruleSet.Versions = append(ruleSet.Versions, summarizeVersion(&kept[i]))
 		} else if i == 0 {
 			ruleSet.Edited = true

@@ -3,19 +3,10 @@ package service
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/txn"
-)
-
-// The default timeout of a write covers two elections, plus staging at less than
-// the share of the default admission limits that it is guaranteed.
-const (
-	baseWriteTimeout        = 5 * time.Second
-	minStagedBytesPerSecond = 512 << 10
-	minStagedOpsPerSecond   = 25_000
 )
 
 // Write commits request as caller. A false condition is reported in the result,
@@ -26,9 +17,9 @@ func (s *Service) Write(ctx context.Context, caller *Caller, request *txn.Reques
 		return txn.Result{}, err
 	}
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		seconds := request.Size()/minStagedBytesPerSecond + (len(request.Ops)+len(request.ElseOps))/minStagedOpsPerSecond
+		timeout := txn.EstimateTimeout(request.Size(), len(request.Ops)+len(request.ElseOps))
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, baseWriteTimeout+time.Duration(seconds)*time.Second)
+		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
 	request.Token = caller.secret

@@ -3,7 +3,8 @@
 // such a prefix, and any node reads a state back with ScanAt.
 //
 // A version is a transaction that changed the prefix. It is an applied version if
-// it also puts the prefix's mark, as apply and rollback do, and otherwise an edit.
+// it also puts the prefix's mark, as apply and rollback do, or if it deletes the
+// whole prefix. Any other version is an edit.
 // Expiry creates no version, because a rollback never revives an expired key.
 // The last RetainedCount versions are kept, and also the last RetainedCount
 // applied ones, so no number of edits displaces an applied version.

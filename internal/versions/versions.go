@@ -138,19 +138,17 @@ func linkVersion(state kv.Reader, version *Version, isApplied bool) error {
 	return err
 }
 
-func putsRecord(writes *writeset.Set, key []byte) bool {
-	return writes.Overlaps(kv.System, kv.KeyRange(key))
-}
-
 // AppendOps appends the operations that record the effect of writes on prefix
 // as its next version, and drop the versions that are no longer retained.
 func AppendOps(ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set, version Version) ([]kv.Op, error) {
 	version.prefix = prefix
-	if err := linkVersion(state, &version, putsRecord(writes, Marks.Key(string(prefix)))); err != nil {
+	keys := kv.PrefixRange(prefix)
+	isApplied := writes.ContainsKey(kv.System, Marks.Key(string(prefix))) || writes.DeletesRange(kv.User, keys)
+	if err := linkVersion(state, &version, isApplied); err != nil {
 		return nil, err
 	}
 	undo := newUndoWriter(&version, ops)
-	for change := range writes.Diff(state, kv.User, kv.PrefixRange(prefix)) {
+	for change := range writes.Diff(state, kv.User, keys) {
 		undo.addChange(&change)
 		if undo.totalSize > MaxUndoSize {
 			return nil, errcode.New(errcode.TooLarge, "the previous version of prefix %q is over the limit of %d bytes; "+
@@ -164,7 +162,7 @@ func AppendOps(ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set
 	}
 	undo.flushEntries(len(undo.entries))
 	// A publication without changes still names the state, which may be the result of edits.
-	if version.number > 1 && !version.hasChanges() && !putsRecord(writes, ownerIndexes.Key(string(prefix))) {
+	if version.number > 1 && !version.hasChanges() && !writes.ContainsKey(kv.System, ownerIndexes.Key(string(prefix))) {
 		return undo.ops, nil
 	}
 	if version.IsApplied() {

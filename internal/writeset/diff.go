@@ -55,6 +55,12 @@ func (s *Set) Diff(state kv.Reader, space kv.Space, keys kv.Range) iter.Seq[Chan
 	}
 }
 
+// DeletesRange reports whether s removes every key within keys before its puts.
+func (s *Set) DeletesRange(space kv.Space, keys kv.Range) bool {
+	ranges := s.spaces[space].selectRanges(keys)
+	return len(ranges) == 1 && ranges[0].Covers(keys)
+}
+
 // Modifies reports whether s has a put or deletes a key that state holds.
 func (s *Set) Modifies(state kv.Reader) bool {
 	if s.hasPut {

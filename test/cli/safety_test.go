@@ -166,6 +166,10 @@ func TestRollbackToNamedVersions(t *testing.T) {
 	cluster.RequireSuccess(append(rollBack, "v1", "--freeze")...)
 	requireKeys(t, cluster, "r/", "a=1")
 
+	cluster.RequireSuccess("del", "--prefix", "r/", "--yes", "--override")
+	cluster.RequireSuccess(append(rollBack, "previous", "--freeze")...)
+	requireKeys(t, cluster, "r/", "a=1")
+
 	cluster.RequireExit(3, `the tag "v3"`, append(rollBack, "v3")...)
 	cluster.RequireExit(2, "--to is", append(rollBack, "0")...)
 	for _, tag := range []string{"", "42", "previous", "a b"} {
