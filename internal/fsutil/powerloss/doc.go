@@ -1,0 +1,14 @@
+// Package powerloss shows a test what a power loss would leave of a directory.
+//
+// It observes the real fsync and fdatasync calls of the test process and of its
+// children, so it covers files that libraries write and knows no file format. It
+// needs Linux 5.7 and no privileges.
+//
+// Its model is the least that POSIX promises. Syncing a file makes that file's
+// content durable, and syncing a directory makes that directory's entries durable.
+// Every other change may survive or not, independently for each file and entry.
+// Torn writes are not modelled, and no other call, such as syncfs, counts as a sync.
+//
+// A test creates a Disk, runs the code under test in Disk.Root, takes a Snapshot at
+// any instant, and recovers from the directories that Snapshot.WriteImage builds.
+package powerloss

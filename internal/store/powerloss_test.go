@@ -1,0 +1,92 @@
+package store
+
+import (
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/fsutil/powerloss"
+	"github.com/hulvane/epilog/internal/kv"
+)
+
+// TestPowerLossBeforeEverySync names no file, so it holds for any layout on disk.
+func TestPowerLossBeforeEverySync(t *testing.T) {
+	t.Parallel()
+	for name, isVoter := range map[string]bool{"replica": false, "voter": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario, disk, random := newFaultScenario(t), powerloss.NewDisk(t), rand.New(rand.NewPCG(1, 2))
+			options := Options{Directory: filepath.Join(disk.Root, "store"), Voter: isVoter, Retention: time.Minute}
+			s := openStore(t, options)
+			// A completed checkpoint or snapshot is durable, and so is every block up to it.
+			var checkpointSequence, syncedSequence uint64
+			checkImages := func(snapshots ...*powerloss.Snapshot) {
+				for _, snapshot := range snapshots {
+					for image := range snapshot.ScanImages(t, random, 1) {
+						options.Directory = filepath.Join(image, "store")
+						checkRecovery(t, options, scenario.model, max(checkpointSequence, syncedSequence), checkpointSequence)
+					}
+				}
+			}
+			runStep := func(step func() error) {
+				snapshots := disk.RecordSyncs(func() { requireNoError(t, step()) })
+				checkImages(snapshots...)
+				if manifest, found := s.NewestCheckpoint(); found {
+					checkpointSequence = manifest.Position.Sequence
+				}
+				checkImages(disk.TakeSnapshot())
+			}
+			for i, step := range scenario.listSteps(t, s, new(uint64)) {
+				head := s.Head()
+				// Only the checkpoint's own sync may precede it, so that its absence shows.
+				runStep(func() error { return s.writeCheckpoint(t.Context(), testStepSize, func(int) {}) })
+				runStep(step)
+				if isInstalled := s.Head().Sequence > head.Sequence+1; isInstalled || i%5 == 0 {
+					if !isInstalled {
+						runStep(func() error { _, err := s.Sync(); return err })
+					}
+					syncedSequence = s.Head().Sequence
+					checkImages(disk.TakeSnapshot())
+				}
+			}
+			scenario.checkFinalState(t, s)
+			scenario.model.extendLog(3, false)
+			applyLog(t, s, scenario.model)
+			runStep(s.Close)
+			syncedSequence = scenario.model.chain.Head.Sequence
+			checkImages(disk.TakeSnapshot())
+		})
+	}
+}
+
+// checkRecovery requires an undamaged store that has reached both sequences and equals the model.
+func checkRecovery(t *testing.T, options Options, m *model, minHeadSequence, minCheckpointSequence uint64) {
+	t.Helper()
+	recovered := openStore(t, options)
+	requireNoError(t, recovered.Damaged())
+	if sequence := recovered.Head().Sequence; sequence < minHeadSequence {
+		t.Fatalf("recovered sequence %d, expected at least %d", sequence, minHeadSequence)
+	}
+	// A replica has no whole checkpoint while it writes the next one in place.
+	if manifest, found := recovered.NewestCheckpoint(); found && manifest.Position.Sequence < minCheckpointSequence {
+		t.Fatalf("recovered checkpoint %d, expected at least %d", manifest.Position.Sequence, minCheckpointSequence)
+	}
+	checkHead(t, recovered, m)
+	requireNoError(t, recovered.Close())
+}
+
+func TestCreatedStoreSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
+	disk, position := powerloss.NewDisk(t), block.Position{History: 2, Sequence: 10, Index: 7}
+	item := kv.Item{Key: []byte("key"), Value: []byte("value"), ModIndex: 3, CreateIndex: 3, Version: 1}
+	scanItems := func(yield func(kv.Space, kv.Item) bool) { yield(kv.User, item) }
+	requireNoError(t, Create(filepath.Join(disk.Root, "store"), position, 1, scanItems))
+	image := disk.TakeSnapshot().WriteImage(t, powerloss.KeepSynced)
+	view := openStore(t, Options{Directory: filepath.Join(image, "store"), Voter: true}).Acquire()
+	defer view.Release()
+	requireEqual(t, "position", view.Position(), position)
+	requireItems(t, "items", slices.Collect(view.Scan(kv.User, kv.Range{})), []kv.Item{item})
+}
