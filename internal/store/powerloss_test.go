@@ -27,16 +27,15 @@ func TestPowerLossBeforeEverySync(t *testing.T) {
 				for _, snapshot := range snapshots {
 					for image := range snapshot.ScanImages(t, random, 1) {
 						options.Directory = filepath.Join(image, "store")
-						checkRecovery(t, options, scenario.model, max(checkpointSequence, syncedSequence), checkpointSequence)
+						minHeadSequence := max(checkpointSequence, syncedSequence)
+						checkRecovery(t, options, scenario.model, minHeadSequence, checkpointSequence)
 					}
 				}
 			}
 			runStep := func(step func() error) {
 				snapshots := disk.RecordSyncs(func() { requireNoError(t, step()) })
 				checkImages(snapshots...)
-				if manifest, found := s.NewestCheckpoint(); found {
-					checkpointSequence = manifest.Position.Sequence
-				}
+				checkpointSequence = max(checkpointSequence, getCheckpointSequence(s))
 				checkImages(disk.TakeSnapshot())
 			}
 			for i, step := range scenario.listSteps(t, s, new(uint64)) {
@@ -62,6 +61,13 @@ func TestPowerLossBeforeEverySync(t *testing.T) {
 	}
 }
 
+func getCheckpointSequence(s *Store) uint64 {
+	if manifest, found := s.NewestCheckpoint(); found {
+		return manifest.Position.Sequence
+	}
+	return 0
+}
+
 // checkRecovery requires an undamaged store that has reached both sequences and equals the model.
 func checkRecovery(t *testing.T, options Options, m *model, minHeadSequence, minCheckpointSequence uint64) {
 	t.Helper()
@@ -71,8 +77,9 @@ func checkRecovery(t *testing.T, options Options, m *model, minHeadSequence, min
 		t.Fatalf("recovered sequence %d, expected at least %d", sequence, minHeadSequence)
 	}
 	// A replica has no whole checkpoint while it writes the next one in place.
-	if manifest, found := recovered.NewestCheckpoint(); found && manifest.Position.Sequence < minCheckpointSequence {
-		t.Fatalf("recovered checkpoint %d, expected at least %d", manifest.Position.Sequence, minCheckpointSequence)
+	sequence := getCheckpointSequence(recovered)
+	if sequence < minCheckpointSequence && (options.Voter || sequence > 0) {
+		t.Fatalf("recovered checkpoint %d, expected at least %d", sequence, minCheckpointSequence)
 	}
 	checkHead(t, recovered, m)
 	requireNoError(t, recovered.Close())

@@ -1,0 +1,39 @@
+package node
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/forward"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+// The tests are in package node_test, because they need package bundle, which imports this one.
+
+// GetLeaderInterface returns what other nodes call, without the checks of their service.
+func (n *Node) GetLeaderInterface() forward.Leader { return n.voter }
+
+func (n *Node) GetStore() *store.Store { return n.store }
+
+func (n *Node) IsSequencing() bool { return n.voter.sequencer.IsLeading() }
+
+func (n *Node) GetTerm() uint64 { return n.voter.consensus.Status().Term }
+
+// ProposeForeignBlock bypasses the sequencer, which gives up its term when the block commits.
+func (n *Node) ProposeForeignBlock() error {
+	view := n.store.Acquire()
+	defer view.Release()
+	chain := blocktest.Chain{Head: view.Position(), Term: n.GetTerm(), Time: view.Time(), Signer: n.credentials}
+	return n.voter.consensus.Propose(chain.Term, chain.SealBody(&block.Body{}))
+}
+
+// ReportWallTime makes the voter tell its peers that its clock shows wallTime.
+func (n *Node) ReportWallTime(wallTime time.Time) {
+	n.voter.endpoint.HandleCalls(transport.ChannelClock, func(context.Context, transport.Identity, []byte) ([]byte, error) {
+		return binary.LittleEndian.AppendUint64(nil, uint64(wallTime.UnixNano())), nil
+	})
+}

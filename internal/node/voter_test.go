@@ -1,0 +1,134 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/bundle"
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/testutil"
+	"github.com/hulvane/epilog/internal/txn"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+// voterCluster is three voters in the test's process.
+type voterCluster struct {
+	t          *testing.T
+	configs    []node.Config
+	adminToken string
+	nodes      []*node.Node
+	stopNodes  func()
+}
+
+func startVoters(t *testing.T) *voterCluster {
+	t.Parallel()
+	c, directory, basePort := &voterCluster{t: t}, t.TempDir(), testcluster.ReservePorts(t)
+	var voters []system.Site
+	for i := range 3 {
+		voter := system.Site{Name: fmt.Sprint("voter-", i), Address: testcluster.FormatAddress(basePort + 2*i)}
+		voters = append(voters, voter)
+		c.configs = append(c.configs, node.Config{
+			Role: peer.Voter, Address: voter.Address, BundleDirectory: bundle.BuildPath(directory, voter.Name),
+			DataDirectory: t.TempDir(), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		})
+	}
+	testutil.RequireNoError(t, bundle.Init(directory, bundle.Layout{Voters: voters}))
+	secret, err := os.ReadFile(filepath.Join(directory, bundle.AdminTokenFile))
+	testutil.RequireNoError(t, err)
+	c.adminToken = strings.TrimSpace(string(secret))
+	c.startNodes(func(*node.Node) {})
+	return c
+}
+
+func (c *voterCluster) startNodes(prepareNode func(*node.Node)) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var group sync.WaitGroup
+	c.nodes, c.stopNodes = nil, func() { cancel(); group.Wait() }
+	c.t.Cleanup(c.stopNodes)
+	for _, config := range c.configs {
+		opened, err := node.Open(config)
+		testutil.RequireNoError(c.t, err)
+		prepareNode(opened)
+		c.nodes = append(c.nodes, opened)
+		group.Go(func() {
+			if err := opened.Run(ctx); err != nil {
+				c.t.Error(err)
+			}
+		})
+	}
+}
+
+// commitOp retries until op commits, and returns the leader.
+func (c *voterCluster) commitOp(op kv.Op) (leader *node.Node) {
+	c.t.Helper()
+	testutil.WaitUntil(c.t, "a write commits", func() bool {
+		index := slices.IndexFunc(c.nodes, (*node.Node).IsSequencing)
+		if index < 0 {
+			return false
+		}
+		leader = c.nodes[index]
+		_, err := leader.GetLeaderInterface().Write(c.t.Context(), &txn.Request{Token: c.adminToken, Ops: []kv.Op{op}})
+		return err == nil
+	})
+	return leader
+}
+
+// A forwarding node may have an outdated token table, so the leader must check again.
+func TestLeaderRefusesMemberChangesOfOtherTokens(t *testing.T) {
+	c, writerSecret := startVoters(t), system.GenerateSecret()
+	writer := system.Token{Name: "writer", SecretHash: system.HashSecret(writerSecret)}
+	leader := c.commitOp(system.Tokens.Put(writer.SecretHash, writer)).GetLeaderInterface()
+	expectedCodes := map[string]errcode.Code{writerSecret: errcode.Forbidden, "unknown": errcode.Unauthenticated}
+	for secret, expected := range expectedCodes {
+		for _, change := range []apitypes.MemberChange{
+			{Action: apitypes.MemberTransfer},
+			{Action: apitypes.MemberAdd, Member: apitypes.Member{Name: "voter-3", Address: c.configs[0].Address}},
+			{Action: apitypes.MemberReplace, Name: "voter-1", Member: apitypes.Member{Name: "voter-3"}},
+			{Action: apitypes.MemberRemove, Name: "voter-1"},
+		} {
+			change.Token = secret
+			if _, err := leader.ChangeMembers(t.Context(), change); errcode.Of(err) != expected {
+				t.Fatalf("member %s: error = %v, expected %v", change.Action, err, expected)
+			}
+		}
+	}
+}
+
+func TestWritesResumeAfterSequencerStops(t *testing.T) {
+	c := startVoters(t)
+	leader := c.commitOp(blocktest.Put("key", "before"))
+	term := leader.GetTerm()
+	_ = leader.ProposeForeignBlock() // It fails if a heartbeat is in flight, and Raft then steps down by itself.
+	testutil.WaitUntil(t, "another term begins", func() bool { return leader.GetTerm() > term })
+	c.commitOp(blocktest.Put("key", "after"))
+}
+
+func TestBlockTimeResumesFromMajorityTime(t *testing.T) {
+	const downtime = 3 * time.Second
+	c := startVoters(t)
+	c.commitOp(blocktest.Put("key", "before"))
+	c.stopNodes()
+	stopTime := time.Now()
+	time.Sleep(downtime)
+	// Whichever voter leads, its clock is ahead of both peers'.
+	c.startNodes(func(n *node.Node) { n.ReportWallTime(stopTime) })
+	view := c.commitOp(blocktest.Put("key", "after")).GetStore().Acquire()
+	defer view.Release()
+	if lag := time.Since(time.Unix(0, view.Time())); lag < downtime/3 {
+		t.Errorf("block time is %v behind the leader's clock, expected about %v", lag, downtime)
+	}
+}
