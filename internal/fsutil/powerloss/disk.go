@@ -93,6 +93,13 @@ func (d *Disk) TakeSnapshot() *Snapshot {
 	return d.buildSnapshot()
 }
 
+// CutPower undoes every unsynced change in Root itself, for programs that would refuse
+// a copy. Nothing may be using Root. The Disk is inaccurate afterwards.
+func (d *Disk) CutPower() {
+	d.t.Helper()
+	testutil.RequireNoError(d.t, d.TakeSnapshot().revertDirectory(d.Root, d.root))
+}
+
 // RecordSyncs calls action, and returns the disk's state just before each sync
 // that happened meanwhile. Those are the instants at which most is unsynced.
 func (d *Disk) RecordSyncs(action func()) []*Snapshot {

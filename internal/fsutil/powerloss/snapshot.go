@@ -85,7 +85,7 @@ func (s *Snapshot) writeDirectory(path string, directory *inode, survives Surviv
 }
 
 func writeFile(path string, mode os.FileMode, content version) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}
@@ -94,6 +94,25 @@ func writeFile(path string, mode os.FileMode, content version) error {
 		err = errors.Join(err, writeError)
 	}
 	return errors.Join(err, file.Truncate(content.size), file.Close())
+}
+
+// revertDirectory undoes the unsynced changes in place, so that synced files keep their inodes.
+func (s *Snapshot) revertDirectory(path string, directory *inode) (err error) {
+	state := s.states[directory]
+	for name, child := range state.current.entries {
+		if child != state.durable.entries[name] {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(path, name)))
+		}
+	}
+	for name, child := range state.durable.entries {
+		switch childPath := filepath.Join(path, name); {
+		case child.mode.IsDir():
+			err = errors.Join(err, os.MkdirAll(childPath, child.mode.Perm()), s.revertDirectory(childPath, child))
+		default:
+			err = errors.Join(err, writeFile(childPath, child.mode, s.states[child].durable))
+		}
+	}
+	return err
 }
 
 // ListUnsynced returns the paths, relative to the root, of the existing files and
