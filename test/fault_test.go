@@ -21,7 +21,7 @@ func TestGuaranteesHoldUnderFaults(t *testing.T) {
 			result := faults.RunScenario(t.Context(), scenario, faults.Options{
 				Executable: testcluster.GetExecutable(), Directory: t.ArtifactDir(), LoopbackPort: testcluster.ReservePorts(t),
 				// These rates leave most of two cores to the other packages' tests.
-				LoadFlags: faults.LoadFlags{Seed: 1, WriteRate: 50, ReadRate: 4},
+				LoadFlags: faults.LoadFlags{Seed: 1, WriteRate: 50, ReadRate: 4, FeedRate: 200},
 			})
 			if !result.HasPassed() {
 				t.Errorf("-artifacts keeps the history and the nodes' logs\n%s", result)

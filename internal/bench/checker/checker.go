@@ -25,6 +25,8 @@ const (
 	Watches         Check = "watches"
 	Staleness       Check = "staleness"
 	Freshness       Check = "freshness"
+	Availability    Check = "availability"
+	Expiry          Check = "expiry"
 	Convergence     Check = "convergence"
 	Protocol        Check = "protocol"
 	Coverage        Check = "coverage"
@@ -100,6 +102,10 @@ func CheckHistory(history *History) *Report {
 	for _, watch := range a.Watches {
 		a.checkWatch(watch)
 	}
+	for _, write := range a.ExpiringWrites {
+		a.checkExpiringWrite(write)
+	}
+	a.checkAvailability()
 	a.checkFinalReads()
 	a.checkLinearizability()
 	return &a.Report

@@ -92,7 +92,7 @@ func TestCheckHistoryAcceptsValidHistories(t *testing.T) {
 		"past etcd revision without a leader": func(h *History) {
 			h.Connected = []Period{{"node-1", 0, time.Minute}}
 			read := addRead(h, 15, Query{ExactIndex: 2}, 0)
-			read.Protocol, read.ErrorCode = "etcd", "no_response"
+			read.Protocol, read.ErrorCode, read.NeedsLeader = "etcd", "no_response", true
 			addRead(h, 15, Query{}, 3).Protocol = "etcd"
 		},
 		"restore": func(h *History) {
@@ -207,12 +207,17 @@ func TestFreshnessCoversFailedReads(t *testing.T) {
 		{Query{MinIndex: 2}, "history_mismatch", false},
 		{Query{MinIndex: 3}, "history_mismatch", true},
 		{Query{ExactIndex: 2}, "compacted", true},
+		{Query{ExactIndex: 2}, "no_response", false},
 		{Query{Linearizable: true}, "no_quorum", true},
+		{Query{Linearizable: true}, "no_response", true},
+		{Query{Linearizable: true}, "not_ready", false},
+		{Query{Linearizable: true}, "internal", false},
 	} {
 		history := buildValidHistory()
 		addRestore(history)
 		history.Connected = []Period{{"node-1", 0, time.Minute}}
-		addRead(history, 26, test.query, 0).ErrorCode = test.errorCode
+		read := addRead(history, 26, test.query, 0)
+		read.ErrorCode, read.NeedsLeader, read.Protocol = test.errorCode, test.query.Linearizable, "etcd"
 		if report := CheckHistory(history); (report.Violations[Freshness].Count == 0) != test.isAllowed {
 			t.Errorf("%s for %+v: expected isAllowed = %t:\n%s", test.errorCode, test.query, test.isAllowed, report)
 		}

@@ -26,7 +26,11 @@ type History struct {
 	Watches  []*Watch
 	// Connected lists the periods in which the freshness promise applies.
 	Connected []Period
-	Restores  []Restore
+	// Healthy lists the periods without any fault in the cluster, in which operations must succeed.
+	Healthy  []Period
+	Restores []Restore
+	// ExpiringWrites put keys with a TTL, outside the prefix of the other requests.
+	ExpiringWrites []*ExpiringWrite
 }
 
 // OpKind is the kind of an Op, spelled as in the HTTP API.
@@ -129,6 +133,8 @@ type Read struct {
 	Query
 	Answer
 	Protocol string
+	// NeedsLeader says that the node may have to ask the leader before it answers.
+	NeedsLeader bool `json:",omitempty"`
 	// IsFinal marks a scan of all the workload's keys after the last fault and write.
 	IsFinal bool `json:",omitempty"`
 }
@@ -150,10 +156,29 @@ type Watch struct {
 	Events    []Event
 }
 
-// Period is a time in which Node ran, had caught up and could reach a majority of healthy peers.
+// Period is a time in which a promise applies to Node.
 type Period struct {
 	Node       string
 	Start, End time.Duration
+}
+
+func (p Period) containsCall(call Call) bool {
+	return p.Node == call.Node && p.Start <= call.Start && call.End <= p.End
+}
+
+// ExpiringWrite is one attempt to put KeyCount new keys with a TTL.
+type ExpiringWrite struct {
+	Call
+	KeyCount int
+	TTL      time.Duration
+	// Probes are linearizable reads of one of the keys, after the acknowledgement.
+	Probes []ExpiryProbe `json:",omitempty"`
+}
+
+// ExpiryProbe is a read of a key that has a TTL.
+type ExpiryProbe struct {
+	Call
+	IsPresent bool
 }
 
 // Restore records that a new history began at FirstIndex with the state of

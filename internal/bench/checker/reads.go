@@ -54,14 +54,11 @@ func (a *analysis) checkRead(read *Read) {
 
 // isErrorAllowed reports whether a node that keeps the freshness promise may fail read as it did.
 func (a *analysis) isErrorAllowed(read *Read) bool {
-	// A connected node need not reach the leader. The workload's etcd reads of a
-	// past revision are not serializable, so they can need the leader too.
-	isLeaderError := read.ErrorCode == "no_quorum" || read.ErrorCode == "no_response"
-	if read.Linearizable || read.Protocol == "etcd" && read.ExactIndex != 0 && isLeaderError {
-		return true
-	}
 	requiredIndex := max(read.MinIndex, read.ExactIndex)
 	switch read.ErrorCode {
+	case "no_quorum", "no_response":
+		// A connected node need not reach the leader. checkAvailability bounds these failures.
+		return read.NeedsLeader
 	case "too_stale":
 		return 0 < read.MaxStaleness && read.MaxStaleness < FreshnessBound
 	case "compacted":
@@ -69,7 +66,8 @@ func (a *analysis) isErrorAllowed(read *Read) bool {
 	case "history_mismatch":
 		return slices.ContainsFunc(a.Restores, func(restore Restore) bool { return restore.hasLostIndex(requiredIndex) })
 	case "index_not_reached":
-		return requiredIndex > a.timeline.getIndexBefore(read.Start-FreshnessBound)
+		// A linearizable read waits for the leader's newest index.
+		return read.Linearizable || requiredIndex > a.timeline.getIndexBefore(read.Start-FreshnessBound)
 	default:
 		return false
 	}

@@ -27,17 +27,25 @@ type LoadFlags struct {
 	Seed      uint64 `default:"1" help:"Seed of the workload and of random faults."`
 	WriteRate int    `default:"200" help:"Most transactions per second."`
 	ReadRate  int    `default:"20" help:"Most reads per second at each endpoint."`
+	FeedRate  int    `default:"1000" help:"Expiring keys put per second. Each is two changes."`
 }
 
 func (f LoadFlags) checkRates() error {
-	if f.WriteRate < 1 || f.ReadRate < 1 {
-		return fmt.Errorf("--write-rate is %d and --read-rate is %d, expected at least 1 each", f.WriteRate, f.ReadRate)
+	if f.WriteRate < 1 || f.ReadRate < 1 || f.FeedRate < 0 {
+		return fmt.Errorf("--write-rate is %d, --read-rate is %d and --feed-rate is %d, expected at least 1, 1 and 0",
+			f.WriteRate, f.ReadRate, f.FeedRate)
 	}
 	return nil
 }
 
-func (f LoadFlags) startWorkload(ctx context.Context, endpoints []load.Endpoint) *load.Workload {
-	return load.Start(ctx, load.Config{Endpoints: endpoints, Seed: f.Seed, WriteRate: f.WriteRate, ReadRate: f.ReadRate})
+// defaultFeedBatchSize keeps the clients' cost low enough to run many scenarios at once.
+const defaultFeedBatchSize = 10
+
+func (f LoadFlags) startWorkload(ctx context.Context, endpoints []load.Endpoint, feedBatchSize int) *load.Workload {
+	return load.Start(ctx, load.Config{
+		Endpoints: endpoints, Seed: f.Seed, WriteRate: f.WriteRate, ReadRate: f.ReadRate,
+		FeedRate: f.FeedRate, FeedBatchSize: feedBatchSize,
+	})
 }
 
 // CheckCommand is "epilog-bench check".
@@ -89,7 +97,7 @@ func (c *CheckCommand) recordHistory(ctx context.Context) (*checker.History, err
 	if err := errors.Join(err, c.checkRates()); err != nil {
 		return nil, err
 	}
-	workload := c.startWorkload(ctx, endpoints)
+	workload := c.startWorkload(ctx, endpoints, defaultFeedBatchSize)
 	for workload.GetTime() < c.Duration && syncutil.Sleep(ctx, min(progressInterval, c.Duration-workload.GetTime())) {
 		slog.Info("running", "prefix", workload.GetPrefix(), "elapsed", workload.GetTime().Round(time.Second), "acknowledged_index", workload.GetHighestIndex())
 	}

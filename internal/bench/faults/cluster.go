@@ -46,8 +46,8 @@ type node struct {
 	isRunning bool
 	// isHealthy is false from a fault until the node has caught up again.
 	isHealthy bool
-	// connectedSince is the start of the node's open checker.Period, or 0.
-	connectedSince time.Duration
+	// connectedSince and healthySince are the starts of the node's open checker.Periods, or 0.
+	connectedSince, healthySince time.Duration
 }
 
 func (n *node) String() string { return n.Name }

@@ -59,7 +59,7 @@ func (r *run) waitForRecovery(nodes ...*node) {
 			return r.readProbe(n, checker.Query{MinIndex: index, MaxStaleness: checker.FreshnessBound}).ErrorCode == ""
 		})
 		n.isHealthy = true
-		r.updateConnectedPeriods()
+		r.updatePeriods()
 	}
 }
 

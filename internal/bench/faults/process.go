@@ -3,9 +3,6 @@ package faults
 import (
 	"errors"
 	"syscall"
-	"time"
-
-	"github.com/hulvane/epilog/internal/bench/checker"
 )
 
 // outage is a reversible way to take nodes out of service.
@@ -106,6 +103,7 @@ func (r *run) isolateNodes(nodes ...*node) {
 // breakLinks cuts n off from peers. All of them must stay fresh.
 func (r *run) breakLinks(n *node, peers ...*node) {
 	r.logEvent("break the links between %s and %v", n, peers)
+	r.setImpaired(true)
 	r.network.Partition([]int{n.hostIndex}, listHostIndexes(peers))
 }
 
@@ -122,39 +120,5 @@ func (r *run) blockOutbound(nodes ...*node) {
 func (r *run) healNetwork() {
 	r.logEvent("heal the network")
 	r.network.Heal()
-}
-
-func (r *run) markDisturbed(nodes ...*node) {
-	for _, n := range nodes {
-		n.isHealthy = false
-	}
-	r.updateConnectedPeriods()
-}
-
-func countHealthy(nodes []*node) (count int) {
-	for _, n := range nodes {
-		if n.isHealthy {
-			count++
-		}
-	}
-	return count
-}
-
-// updateConnectedPeriods holds a node to the freshness promise while it and a majority of voters are healthy.
-func (r *run) updateConnectedPeriods() {
-	now, hasQuorum := r.workload.GetTime(), countHealthy(r.voters) > len(r.voters)/2
-	for _, n := range r.listNodes() {
-		if isConnected := n.isHealthy && hasQuorum; isConnected && n.connectedSince == 0 {
-			n.connectedSince = now
-		} else if !isConnected && n.connectedSince != 0 {
-			r.endConnectedPeriod(n, now)
-		}
-	}
-}
-
-func (r *run) endConnectedPeriod(n *node, now time.Duration) {
-	r.workload.InspectHistory(func(history *checker.History) {
-		history.Connected = append(history.Connected, checker.Period{Node: n.Name, Start: n.connectedSince, End: now})
-	})
-	n.connectedSince = 0
+	r.setImpaired(false)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -86,11 +87,16 @@ type run struct {
 	voters, replicas []*node
 	token            string
 	workload         *load.Workload
+	feedBatchSize    int
+	// isImpaired is set during a fault that leaves every node healthy, such as a broken link.
+	isImpaired bool
 }
 
 // RunScenario starts a cluster, runs scenario under load, and checks the history.
 func RunScenario(ctx context.Context, scenario Scenario, options Options) *Result {
-	r := &run{Options: options, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0))}
+	r := &run{
+		Options: options, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0)), feedBatchSize: defaultFeedBatchSize,
+	}
 	r.reportError(os.MkdirAll(r.Directory, 0o700))
 	stopProbes := startStallProbes(r.Directory)
 	isComplete := runAbortable(func() {
@@ -98,6 +104,8 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) *Resul
 		scenario.injectFaults(r)
 		r.waitForRecovery(r.listNodes()...)
 		r.waitForFullMembership()
+		r.setImpaired(false)
+		r.runLoad(observationDuration) // Every kind of operation must succeed again.
 		r.runEpilog("verify")
 	})
 	var history *checker.History
@@ -141,23 +149,25 @@ func (r *run) startCluster(scenario Scenario) {
 	endpoints := r.installNodes(r.listNodes()...)
 	r.startNodes(r.listNodes()...)
 	r.waitForFullMembership()
-	r.workload = r.startWorkload(r.ctx, endpoints)
+	r.workload = r.startWorkload(r.ctx, endpoints, r.feedBatchSize)
 	r.waitForRecovery(r.listNodes()...)
+	r.enableVersions()
 	r.runLoad(warmUpDuration)
+}
+
+func (r *run) enableVersions() {
+	for _, prefix := range r.workload.ListVersionedPrefixes() {
+		r.waitUntil(recoveryTimeout, prefix+" is versioned", func() bool {
+			input := map[string]string{"prefix": prefix}
+			_, err := r.replicas[0].http.ExchangeJSON(r.ctx, http.MethodPost, "/v1/versioned", input, new(any))
+			return err == nil
+		})
+	}
 }
 
 func (r *run) evaluateHistory(history *checker.History) {
 	r.result.Report = checker.CheckHistory(history)
-	var times []time.Duration
-	for _, request := range history.Requests {
-		if attempt := request.FindAttempt(checker.Committed); attempt != nil {
-			times = append(times, attempt.End)
-		}
-	}
-	slices.Sort(times)
-	for i := 1; i < len(times); i++ {
-		r.result.LongestWriteGap = max(r.result.LongestWriteGap, times[i]-times[i-1])
-	}
+	r.result.LongestWriteGap = findLongestGap(listCommitTimes(history))
 	if !r.result.HasPassed() {
 		r.reportError(history.Save(filepath.Join(r.Directory, "history.json.gz")))
 		r.reportError(os.WriteFile(filepath.Join(r.Directory, "result.txt"), []byte(r.result.String()), 0o600))

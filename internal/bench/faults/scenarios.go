@@ -79,6 +79,8 @@ func ListScenarios() []Scenario {
 		newScenario("idle", "No writes for 10 s", stopWrites),
 		newScenario("bare-majority-of-peers", "A replica reaches no voter and 12 of 23 peers, and loses all its parents", removeParents, network).withReplicaCount(19),
 		newScenario("overload", "Ten times the admitted write rate", exceedWriteRate, (*run).limitWriteRate),
+		newScenario("backlog", "3,000 single puts/s on a versioned prefix, through failovers and an 80 MB transaction",
+			createBacklogs, (*run).sendFeedAsSinglePuts),
 		newScenario("snapshot", "Watched nodes fall behind the retained log", exceedRetention, retention),
 		newScenario("mass-rejoin", "Six of nine replicas need a snapshot at once", rejoinManyReplicas, retention).withReplicaCount(9),
 		newScenario("rolling-restart", "SIGTERM and restart of each node", restartEachNode),

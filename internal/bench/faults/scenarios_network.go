@@ -227,6 +227,7 @@ func loseManyPackets(r *run) {
 	path := emulatedPath
 	path.Loss = 0.2
 	r.expectNoElection(func() {
+		r.setImpaired(true)
 		r.setPaths(r.listNodes(), path)
 		r.expectFreshReads(time.Minute, r.listNodes()...)
 	})

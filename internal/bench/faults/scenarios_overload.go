@@ -28,6 +28,7 @@ func (r *run) limitWriteRate() {
 }
 
 func exceedWriteRate(r *run) {
+	r.setImpaired(true)
 	nodes := r.listNodes()
 	initialSizes := make([]int, len(nodes))
 	for i, n := range nodes {

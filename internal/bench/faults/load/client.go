@@ -35,6 +35,8 @@ type Features struct {
 	// RequestIDs make a retry safe.
 	RequestIDs        bool
 	LinearizableReads bool
+	// PastReadsNeedLeader says that a read at a past index is linearizable too.
+	PastReadsNeedLeader bool
 	// Ranges are scans at one index, reads at a past index, and watches.
 	Ranges bool
 }

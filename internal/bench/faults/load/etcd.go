@@ -56,7 +56,10 @@ func NewEtcdClient(address, token string, dial DialFunc, tlsConfig *tls.Config, 
 }
 
 func (c *etcdClient) GetFeatures() Features {
-	return Features{Protocol: "etcd", Writes: !c.isCache, Transactions: !c.isCache, LinearizableReads: !c.isCache, Ranges: true}
+	return Features{
+		Protocol: "etcd", Ranges: true,
+		Writes: !c.isCache, Transactions: !c.isCache, LinearizableReads: !c.isCache, PastReadsNeedLeader: !c.isCache,
+	}
 }
 
 func (c *etcdClient) Close() { c.connection.Close() }

@@ -25,8 +25,13 @@ type HTTPClient struct {
 
 // NewHTTPClient returns a client of the node at baseURL. tlsConfig may be nil.
 func NewHTTPClient(baseURL, token string, dial DialFunc, tlsConfig *tls.Config) *HTTPClient {
-	const maxIdleConnections = 256
+	// The feed keeps hundreds of requests in flight during a failover. A dial into a network
+	// namespace needs a thread of its own, and thousands of those would stall this process.
+	const maxIdleConnections, maxConcurrentDials = 2048, 8
+	dialSlots := make(chan struct{}, maxConcurrentDials)
 	dialOrRefuse := func(ctx context.Context, network, address string) (net.Conn, error) {
+		dialSlots <- struct{}{}
+		defer func() { <-dialSlots }()
 		connection, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, &Error{codeNotSent, err.Error()}

@@ -79,7 +79,9 @@ func (w *Workload) recordRead(read *checker.Read) {
 }
 
 func (w *Workload) sendQuery(endpoint Endpoint, query checker.Query, timeout time.Duration) *checker.Read {
-	read := &checker.Read{Query: query, Protocol: endpoint.GetFeatures().Protocol}
+	features := endpoint.GetFeatures()
+	needsLeader := query.Linearizable || query.ExactIndex != 0 && features.PastReadsNeedLeader
+	read := &checker.Read{Query: query, Protocol: features.Protocol, NeedsLeader: needsLeader}
 	read.Call = w.timeCall(endpoint, timeout, func(ctx context.Context) error {
 		answer, err := endpoint.Read(ctx, query)
 		if err == nil {

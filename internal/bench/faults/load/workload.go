@@ -24,6 +24,8 @@ type Config struct {
 	// WriteRate is the most requests per second of all writers together, and
 	// ReadRate the most reads per second at each endpoint.
 	WriteRate, ReadRate int
+	// FeedRate is the number of expiring keys that are put each second, FeedBatchSize in each request.
+	FeedRate, FeedBatchSize int
 }
 
 // Workload is a running set of clients. It is safe for concurrent use.
@@ -66,6 +68,9 @@ func Start(ctx context.Context, config Config) *Workload {
 		w.startLoop(writerCount*time.Second/time.Duration(config.WriteRate), w.sendRandomWrite)
 	}
 	w.startLoop(ruleSetInterval, w.replaceRuleSet)
+	if config.FeedRate > 0 {
+		w.loadGroup.Go(w.runFeed)
+	}
 	return w
 }
 
