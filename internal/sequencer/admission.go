@@ -9,6 +9,9 @@ import (
 	"github.com/hulvane/epilog/internal/kv"
 )
 
+// LargeFleetSiteCount is the roster size from which blocks have their longest interval.
+const LargeFleetSiteCount = 64
+
 const (
 	// A relay sends about five times the log, most of a 200 Mbit/s link at the
 	// first rate. Without sites, only the voters' disks and links are the limit.
@@ -16,9 +19,8 @@ const (
 	fleetKeysPerSecond, votersOnlyKeysPerSecond         = 100_000, 500_000
 
 	// Every block costs every site packets and a signature check, so the interval
-	// between blocks grows with the roster, up to largeFleetSiteCount.
+	// between blocks grows with the roster, up to LargeFleetSiteCount.
 	minBlockInterval, maxBlockInterval = 500 * time.Microsecond, 20 * time.Millisecond
-	largeFleetSiteCount                = 64
 	// pipelinedBlockInterval is the least interval while an earlier block has yet
 	// to commit. Each block costs every voter a sync, whatever its size.
 	pipelinedBlockInterval = time.Millisecond
@@ -90,7 +92,7 @@ func (a *admission) setLimits(settings Settings, siteCount int) {
 	a.bytesPerSecond = float64(cmp.Or(settings.MaxLogBytesPerSecond, bytesPerSecond))
 	a.fillBytesPerSecond = a.bytesPerSecond * fillShare
 	a.keysPerSecond = float64(cmp.Or(settings.MaxKeysPerSecond, keysPerSecond))
-	a.blockInterval = max(minBlockInterval, maxBlockInterval*time.Duration(siteCount)/largeFleetSiteCount)
+	a.blockInterval = max(minBlockInterval, maxBlockInterval*time.Duration(siteCount)/LargeFleetSiteCount)
 }
 
 func (a *admission) getAccount(secretHash string) *account {

@@ -62,7 +62,7 @@ func (c *Core) invalidateRecords(writes *writeset.Set) {
 func (c *Core) updateLimits() {
 	siteCount := 0
 	for range c.state.Scan(kv.System, system.Sites.Range()) {
-		if siteCount++; siteCount == largeFleetSiteCount {
+		if siteCount++; siteCount == LargeFleetSiteCount {
 			break
 		}
 	}

@@ -143,9 +143,6 @@ var errNoResponse = errcode.New(errcode.OutcomeUnknown, "the leader did not resp
 // checkReply compares what a client is told with the history.
 func (s *simulation) checkReply(w *write, reply sequencer.Reply) {
 	name, code := w.request.Message, errcode.Of(reply.Err)
-	if code == errcode.OutcomeUnknown && s.config.bug == bugRefuseUnknownOutcome {
-		code = errcode.Overloaded
-	}
 	switch {
 	case reply.Err == nil:
 		s.countEvent("writes acknowledged")

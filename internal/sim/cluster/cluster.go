@@ -28,8 +28,6 @@ const (
 	// defaultFaultDuration outlasts the gossip window and the longest retention.
 	defaultFaultDuration = 15 * time.Second
 	adminSecret          = "simulated-admin"
-	// maxRosterSize is where the sequencer reaches its longest block interval.
-	maxRosterSize = 32
 )
 
 // Config describes one run. The seed chooses everything else.
@@ -41,23 +39,7 @@ type Config struct {
 	FaultDuration time.Duration
 	// Trace, if not nil, receives the faults and the nodes' logs.
 	Trace io.Writer
-
-	bug seededBug
 }
-
-// seededBug is a deliberate error in a driver, with which tests show that a check
-// can fail.
-type seededBug int
-
-const (
-	bugAcknowledgeBeforeSync seededBug = iota + 1
-	bugPublishBeforeCommit
-	bugForgetRequestIDs
-	bugRefuseUnknownOutcome
-	bugConfirmAtCompletion
-	bugReadyAtStart
-	bugSkipExpiryScan
-)
 
 // Report is the outcome of a run.
 type Report struct {
@@ -163,9 +145,15 @@ func (s *simulation) addNodes() {
 		}
 	}
 	for i := range replicaCount {
-		if replica := s.addNode(peer.Replica, simnet.Region(i%regionCount), simnet.ReplicaLinkRate); i < maxRosterSize {
-			s.settings.Genesis.Sites = append(s.settings.Genesis.Sites, system.Site{Name: replica.info.Name})
-		}
+		s.addNode(peer.Replica, simnet.Region(i%regionCount), simnet.ReplicaLinkRate)
+	}
+	// The sequencer only counts the roster's sites, so they need not be the simulated replicas.
+	siteCount := min(drawElement(s, replicaCount, sequencer.LargeFleetSiteCount), sequencer.LargeFleetSiteCount)
+	for i := range siteCount {
+		s.settings.Genesis.Sites = append(s.settings.Genesis.Sites, system.Site{Name: fmt.Sprint("site", i)})
+	}
+	if siteCount == sequencer.LargeFleetSiteCount {
+		s.countEvent("runs with the longest block interval")
 	}
 	s.logger.Info("cluster", "founders", founderCount, "spares", spareCount, "replicas", replicaCount, "regions", regionCount,
 		"retention", s.settings.CheckpointInterval, "retained_entries", s.consensusConfig.RetainedEntryCount, "max_sync_delay", s.maxSyncDelay)

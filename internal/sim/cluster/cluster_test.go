@@ -1,13 +1,30 @@
 package cluster
 
 import (
+	"flag"
 	"io"
 	"testing"
 	"time"
 )
 
+var searchedCheck = flag.String("search", "", "run seeds until this check fails, as test/mutation does")
+
+// searchViolation fails the test at the first violation of check. A seeded bug may also violate others.
+func searchViolation(t *testing.T, check string) {
+	const maxSeedCount = 400
+	for seed := range uint64(maxSeedCount) {
+		if violation := Run(Config{Seed: seed}).Violation; violation != nil && violation.Check == check {
+			t.Fatal(violation)
+		}
+	}
+}
+
 func TestFixedSeedsPass(t *testing.T) {
 	t.Parallel()
+	if *searchedCheck != "" {
+		searchViolation(t, *searchedCheck)
+		return
+	}
 	total := summary{counts: map[string]int{}}
 	for seed := range uint64(20) {
 		report := Run(Config{Seed: seed})
@@ -18,6 +35,7 @@ func TestFixedSeedsPass(t *testing.T) {
 	for _, event := range []string{
 		"writes acknowledged", "writes refused", "writes with an unknown outcome", "staged transactions committed", "keys expired",
 		"linearizable reads", "snapshots installed", "log ranges fetched", "member changes", "torn WAL writes", "crashes with data loss on a voter",
+		"runs with the longest block interval",
 	} {
 		if total.counts[event] == 0 {
 			t.Errorf("the count of %q is 0, expected the seeds to cover it", event)
@@ -41,30 +59,5 @@ func TestSeedDeterminesTraceDigest(t *testing.T) {
 			t.Errorf("digests of seed %d = %x and %x, expected them to be equal and not the previous seed's %x", seed, first, second, previous)
 		}
 		previous = first
-	}
-}
-
-func TestChecksDetectSeededBugs(t *testing.T) {
-	t.Parallel()
-	const maxSeedCount = 200
-	for bug, expected := range map[seededBug]string{
-		bugAcknowledgeBeforeSync: checkDurability,
-		bugPublishBeforeCommit:   checkCommittedPrefix,
-		bugForgetRequestIDs:      checkRetries,
-		bugRefuseUnknownOutcome:  checkRefusedWrites,
-		bugConfirmAtCompletion:   checkStaleness,
-		bugReadyAtStart:          checkReadiness,
-		bugSkipExpiryScan:        checkExpiry,
-	} {
-		t.Run(expected, func(t *testing.T) {
-			t.Parallel()
-			for seed := range uint64(maxSeedCount) {
-				if violation := Run(Config{Seed: seed, bug: bug}).Violation; violation != nil && violation.Check == expected {
-					t.Log(violation)
-					return
-				}
-			}
-			t.Errorf("the check passed on %d seeds", maxSeedCount)
-		})
 	}
 }

@@ -133,7 +133,7 @@ func (v *voterDriver) tickSequencer() {
 			})
 		})
 	}
-	if effects.NeedsExpiryScan && v.config.bug != bugSkipExpiryScan {
+	if effects.NeedsExpiryScan {
 		expiries := sequencer.CollectExpiries(v.getState().Scan(kv.User, kv.Range{}), l.blockTime)
 		v.scheduleAfter(v.drawDuration(maxEvaluationDelay), func() {
 			core.FinishExpiryScan(expiries)
@@ -168,9 +168,6 @@ func (v *voterDriver) proposeBlocks(proposals []*block.Block) bool {
 		if v.dispatchEffects(); err != nil {
 			v.leadership.stepDown(proposal)
 			return false
-		}
-		if v.config.bug == bugPublishBeforeCommit {
-			v.gossip.Publish(v.readClock(), proposal)
 		}
 	}
 	return true

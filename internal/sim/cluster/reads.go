@@ -34,7 +34,7 @@ func (p *process) checkReads() {
 			p.failCheck(checkStaleness, "%s at block %d reports %v, actual %v", p.info.Name, p.store.head, reported, actual)
 		}
 	}
-	if !p.readiness.isReady && p.history.commits[p.store.head].leaderName != "" && (p.gossip.IsCurrent(now) || p.config.bug == bugReadyAtStart) {
+	if !p.readiness.isReady && p.history.commits[p.store.head].leaderName != "" && p.gossip.IsCurrent(now) {
 		p.becomeReady()
 	}
 }

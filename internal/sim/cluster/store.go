@@ -100,7 +100,7 @@ func (n *node) ReadBlocks(from uint64, _ int) ([]*block.Block, error) {
 func (n *node) FindRequest(requestKey string) (block.RequestRecord, bool) {
 	// The clients share one token.
 	found := n.clients.writes[requestKey[strings.IndexByte(requestKey, 0)+1:]]
-	return found.record, found.sequence != 0 && found.sequence <= n.store.head && n.config.bug != bugForgetRequestIDs
+	return found.record, found.sequence != 0 && found.sequence <= n.store.head
 }
 
 // applyBlock reports whether the store has the block afterwards.

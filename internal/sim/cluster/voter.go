@@ -71,10 +71,6 @@ func (v *voterDriver) dispatchEffects() {
 	if effects.SyncStore {
 		v.syncStore()
 	}
-	if v.config.bug == bugAcknowledgeBeforeSync && len(effects.Writes) > 0 {
-		v.core.CompleteWrites(v.readClock(), len(effects.Writes))
-		v.dispatchEffects()
-	}
 }
 
 func (v *voterDriver) handleEvent(event consensus.Event) {
@@ -86,9 +82,6 @@ func (v *voterDriver) handleEvent(event consensus.Event) {
 		v.scheduleApply()
 	case event.Confirmation != nil:
 		v.completeReads(event.Confirmation)
-		if v.config.bug == bugConfirmAtCompletion {
-			event.Confirmation.AsOf = v.readClock()
-		}
 		v.readiness.isInformed = true
 		v.gossip.Confirm(v.readClock(), event.Confirmation.Position, event.Confirmation.AsOf)
 	default:
@@ -125,9 +118,7 @@ func (v *voterDriver) syncWAL() {
 			v.intactWitness.Apply(write, &v.raftDisk.Log)
 		}
 		v.unsyncedWrites, v.isSyncing = v.unsyncedWrites[count:], false
-		if v.config.bug != bugAcknowledgeBeforeSync {
-			v.core.CompleteWrites(v.readClock(), count)
-		}
+		v.core.CompleteWrites(v.readClock(), count)
 		v.dispatchEffects()
 	})
 }

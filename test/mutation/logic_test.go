@@ -1,0 +1,105 @@
+package mutation
+
+import (
+	"fmt"
+	"testing"
+)
+
+// mutation replaces the only match of pattern in a package.
+type mutation struct{ packageName, pattern, replacement string }
+
+// insertStatement returns the mutation that starts a function or method with statement.
+func insertStatement(packageName, function, statement string) mutation {
+	return mutation{packageName, `(?m)^func (\([^)]*\) )?` + function + `\((?s:.*?)\)[^\n{]* \{`, "$0 " + statement + ";"}
+}
+
+// returnEarly returns the mutation that makes a function return results at once.
+func returnEarly(packageName, function, results string) mutation {
+	return insertStatement(packageName, function, "if true { return "+results+" }")
+}
+
+func TestTestsDetectMutations(t *testing.T) {
+	const noQuorum = `block.Position{}, errcode.New(errcode.NoQuorum, "mutated")`
+	tree := loadSourceTree(t)
+	for name, test := range map[string]struct {
+		mutation
+		testPackage, testPattern, expectedText string
+	}{
+		"every linearizable read gets no_quorum": {
+			returnEarly("node", "ReadPosition", noQuorum), "test", "UnderFaults/kill-leader", "VIOLATED availability",
+		},
+		"no key expires": {
+			returnEarly("sequencer", "findDueExpiries", "nil"), "test", "UnderFaults/kill-leader", "VIOLATED expiry",
+		},
+		"a damaged store proposes": {
+			mutation{"sequencer", `if r\.view\.Err\(\) != nil \|\| r\.config\.Store\.\w+\(\) != nil \|\|`, "if"},
+			"sequencer", "DamagedStore", "isProposed = true",
+		},
+		"one voter certifies a checkpoint": {
+			mutation{"attestation", `> voterCount/2`, "> 0"}, "attestation", "NeedsMajority", "certificates =",
+		},
+		"a voter without a sequencer keeps leading": {
+			returnEarly("node", "transferLeadershipIfSequencerStopped", "nil"),
+			"node", "SequencerStops", "another term begins",
+		},
+		"a new leader does not ask for the majority's time": {
+			returnEarly("node", "fetchMajorityTime", "time.Now()"), "node", "MajorityTime", "behind the leader's clock",
+		},
+		"the sequencer ignores the majority's time": {
+			mutation{"sequencer", `r\.config\.FetchMajorityTime\(\)`, "time.Now()"},
+			"node", "MajorityTime", "behind the leader's clock",
+		},
+		"any token changes the voters": {
+			mutation{"node", `!token\.Admin`, "false"}, "node", "MemberChanges", "expected forbidden",
+		},
+		"a replica never syncs its log": {
+			returnEarly("node", "syncLog", "nil"), "test/recovery", "StaleStateAfterPowerLoss", "the replica syncs value",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tests := detector{tree.findDirectory(t, test.testPackage), []string{"-run", test.testPattern}, test.expectedText}
+			requireDetection(t, tree.applyMutation(t, test.mutation), tests)
+		})
+	}
+}
+
+func TestSimulatorDetectsMutations(t *testing.T) {
+	const sendResponses = `for _, response := range pending.responses {
+		if response.GetTo() != c.log.id { c.sendRaftMessage(response) }
+	}`
+	tree := loadSourceTree(t)
+	for name, test := range map[string]struct {
+		mutation
+		check string
+	}{
+		"a follower acknowledges before its sync": {insertStatement("consensus", "issueWrite", sendResponses), "durability"},
+		"a proposal counts as committed": {
+			mutation{"consensus", `c\.stats\.ProposedBlocks\+\+`, "$0; c.emitEvent(Event{Committed: proposed})"}, "durability",
+		},
+		"a read needs no quorum": {
+			mutation{"consensus", `readRound\{number: c\.readRound,`, "$0 commitIndex: 1,"}, "linearizable reads",
+		},
+		"a confirmation dates from its completion": {
+			mutation{"consensus", `AsOf: round\.startedAt`, "AsOf: c.now"}, "staleness",
+		},
+		"committed request IDs are forgotten": {
+			returnEarly("sequencer", "findAppliedRequest", "block.RequestRecord{}, false"), "retries",
+		},
+		"an unknown outcome is reported as a refusal": {
+			mutation{"sequencer", `(errOutcomeUnknown = errcode\.New\()errcode\.OutcomeUnknown`, "${1}errcode.Overloaded"},
+			"refused writes",
+		},
+		"a new leader finds no expiring key": {
+			insertStatement("sequencer", "FinishExpiryScan", "expiries = Expiries{}"), "expiry",
+		},
+		"a node is current from its start": {
+			mutation{"gossip", `return now < c\.staleness\.getCurrentUntil\(\)`, "return true"}, "readiness",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			arguments := []string{"-run", "TestFixedSeedsPass", "-search", test.check}
+			search := detector{tree.findDirectory(t, "cluster"), arguments, fmt.Sprintf("check %q failed", test.check)}
+			requireDetection(t, tree.applyMutation(t, test.mutation), search)
+		})
+	}
+}
