@@ -12,7 +12,7 @@ import (
 
 // Read is one immutable state, as one caller may see it. Its methods check the
 // caller's rights and the state's integrity. The bytes that they return are valid
-// until Release and must not be modified.
+// until Release, must not be modified, and must be read only inside Guard.
 type Read struct {
 	Freshness
 	view   *store.View
@@ -22,9 +22,9 @@ type Read struct {
 // Release ends the read.
 func (r *Read) Release() { r.view.Release() }
 
-// Owner returns a value that, while it is reachable, keeps the returned bytes valid
+// Owner returns the view that, while it is reachable, keeps the returned bytes valid
 // without a Release.
-func (r *Read) Owner() any { return r.view }
+func (r *Read) Owner() *store.View { return r.view }
 
 // Err fails once any read of the state has detected damage. An adapter that sends
 // part of a scan before the scan returns must call it first.

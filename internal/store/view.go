@@ -88,13 +88,23 @@ func (v *View) recoverFault(previousSetting bool) {
 	}
 }
 
-// Guard calls use, which may read the bytes of any view. Reading them faults if the
-// kernel has evicted their page and cannot read it again. Guard then ends use and records
-// the damage, where an unguarded fault ends the process. It returns Err if that is set.
+// CatchFault calls use, which may read the bytes of any view. Reading them faults if the
+// kernel has evicted their page and cannot read it again. CatchFault then ends use, and
+// records and returns the damage. Any other fault on a mapping ends the process.
+func (v *View) CatchFault(use func()) error {
+	err := mapped.Guard(func() error {
+		use()
+		return nil
+	})
+	v.health.reportDamage(err)
+	return err
+}
+
+// Guard is CatchFault for a function that also looks up keys. It returns Err if that is
+// set, and otherwise the error of use.
 func (v *View) Guard(use func() error) (err error) {
-	defer func() { err = cmp.Or(v.Err(), err) }()
-	defer v.recoverFault(debug.SetPanicOnFault(true))
-	return use()
+	_ = v.CatchFault(func() { err = use() }) // Err reports it.
+	return cmp.Or(v.Err(), err)
 }
 
 // Get returns the value of a user key. It does not allocate.

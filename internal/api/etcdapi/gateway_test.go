@@ -27,6 +27,7 @@ var gatewayExchanges = []struct {
 	{"/v3/kv/rangestream", `{"key":"YQ=="}`, 200, `{"result":{"range_response":`},
 	{"/v3/kv/deleterange", `{"key":"YQ==","prev_kv":true}`, 200, `"deleted":"1"`},
 	{"/v3/maintenance/status", ``, 200, `"version":"3.7.0"`},
+	{"/v3/auth/status", ``, 200, `"enabled":true`},
 	{"/v3/maintenance/alarm", `{}`, 200, `"header"`},
 	{"/v3/cluster/member/list", `{}`, 200, `"clientURLs":["http://localhost:2379"]`},
 	{"/v3/lease/grant", `{"TTL":5}`, 501, "epilog put --ttl"},
@@ -61,7 +62,10 @@ func TestGateway(t *testing.T) {
 	requireResponse(f.callGateway(f.ctx, "POST", base+"/v3/kv/put", "", `{"key":"YQ=="}`), 400, "user name is empty")
 	requireResponse(f.callGateway(f.ctx, "POST", base+"/v3/kv/range", "", strings.Repeat(" ", maxRequestSize+1)), 400, "too large")
 	requireResponse(f.callGateway(f.ctx, "POST", "http://other.invalid/v3/kv/range", "", `{"key":"YQ=="}`), 403, "Host")
+	requireResponse(f.callGateway(f.ctx, "GET", base+"/readyz?verbose", "", ""), 200, "[+]linearizable_read ok\nok\n")
 	f.IsNotReady.Store(true)
+	requireResponse(f.callGateway(f.ctx, "GET", base+"/livez", "", ""), 200, "ok\n")
+	requireResponse(f.callGateway(f.ctx, "GET", base+"/readyz", "", ""), 503, "[-]serializable_read failed: not_ready")
 	requireResponse(f.callGateway(f.ctx, "GET", base+"/health", "", ""), 503, `"health":"false"`)
 	requireResponse(f.callGateway(f.ctx, "POST", base+"/v3/kv/range", "", `{"key":"YQ=="}`), 503, "not_ready")
 }

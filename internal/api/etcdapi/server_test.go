@@ -167,6 +167,11 @@ func TestModesWithoutLeader(t *testing.T) {
 	requireStatus(t, getError(linearizable.Put(f.ctx, "a", "1")), codes.Unknown, "outcome_unknown")
 	requireError(t, getError(linearizable.Txn(f.ctx).Then(clientv3.OpGet("a")).Commit()), rpctypes.ErrNoLeader)
 	requireError(t, getError(linearizable.Get(f.ctx, "a", clientv3.WithSerializable())), nil)
+	for path, expected := range map[string]int{"/readyz": 503, "/readyz?exclude=linearizable_read": 200, "/livez": 200} {
+		if actual := f.callGateway(f.ctx, "GET", path, "", ""); actual.Code != expected {
+			t.Errorf("GET %s = %d %s, expected %d", path, actual.Code, actual.Body, expected)
+		}
+	}
 
 	requireStatus(t, getError(cache.Put(f.ctx, "a", "2")), codes.FailedPrecondition, "voter-1 at voter-1.invalid")
 	requireError(t, cache.Sync(f.ctx), nil)

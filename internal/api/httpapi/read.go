@@ -68,14 +68,41 @@ func serveGet(x *exchange) error {
 		x.sendBytes(http.StatusNotFound, typeJSON, keyNotFoundBody)
 		return nil
 	}
+	return x.sendValue(&read, &item)
+}
+
+// sendValue copies the value through a buffer, because HTTP/2 reads what it is given on
+// another goroutine, which read.Guard does not cover.
+func (x *exchange) sendValue(read *service.Read, item *kv.Item) error {
+	output := &stream{exchange: x}
+	defer output.borrowBuffer()()
+	for rest := item.Value; output.err == nil && (len(rest) > 0 || !output.isStarted); {
+		piece := output.buffer[:min(len(rest), cap(output.buffer))]
+		err := read.Guard(func() error {
+			rest = rest[copy(piece, rest):]
+			return nil
+		})
+		switch {
+		case err != nil && output.isStarted:
+			panic(http.ErrAbortHandler) // The status is sent, so only a broken response can report the failure.
+		case err != nil:
+			return err
+		case !output.isStarted:
+			x.describeValue(item)
+		}
+		output.write(piece)
+	}
+	return nil
+}
+
+func (x *exchange) describeValue(item *kv.Item) {
+	x.setContentType(typeBinary)
 	header := x.writer.Header()
-	header["Content-Security-Policy"] = sandbox
+	header["Content-Security-Policy"], header["Content-Length"] = sandbox, []string{strconv.Itoa(len(item.Value))}
 	header[apitypes.HeaderModIndex] = []string{strconv.FormatUint(item.ModIndex, 10)}
 	if item.ExpiresAt != 0 {
 		header.Set(apitypes.HeaderExpiresAt, convertExpiry(item.ExpiresAt).Format(time.RFC3339Nano))
 	}
-	x.sendBytes(http.StatusOK, typeBinary, item.Value)
-	return nil
 }
 
 func serveRead(x *exchange) error {
@@ -189,7 +216,7 @@ func (x *exchange) sendPage(read *service.Read, fill func(*pageWriter) error) er
 	defer page.borrowBuffer()()
 	x.setContentType(typeJSON)
 	page.buffer = append(appendIndexMember(page.buffer, read.Index), `,"items":[`...)
-	err := fill(page)
+	err := read.Guard(func() error { return fill(page) })
 	if err = cmp.Or(err, page.err); err != nil && page.isStarted {
 		panic(http.ErrAbortHandler) // The status is sent, so only a broken response can report the failure.
 	} else if err != nil {

@@ -2,13 +2,19 @@ package httpapi
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 	"github.com/hulvane/epilog/internal/testutil"
 )
@@ -55,5 +61,57 @@ func TestWatchAtALaggingNodeNeverMovesTheClientBack(t *testing.T) {
 		if line.Index != fromIndex || line.Progress != isProgressOnly {
 			t.Errorf("line with progress_only=%t is %+v, expected index %d", isProgressOnly, line, fromIndex)
 		}
+	}
+}
+
+// stalledWriter stops at the first write of operations, until ctx ends.
+type stalledWriter struct {
+	*httptest.ResponseRecorder
+	ctx          context.Context
+	stalledCount *atomic.Int32
+}
+
+func (w stalledWriter) Write(data []byte) (int, error) {
+	if len(data) < writeSize {
+		return len(data), nil
+	}
+	w.stalledCount.Add(1)
+	<-w.ctx.Done()
+	return 0, w.ctx.Err()
+}
+
+func measureHeapSize() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func TestStalledWatchersNeitherDelayOthersNorHoldTheTransaction(t *testing.T) {
+	const stalledCount, keyCount, valueSize = 40, 40_000, 100
+	f := newFixture(t)
+	ops := make([]kv.Op, keyCount)
+	for i := range ops {
+		ops[i] = blocktest.Put(fmt.Sprint("block/", i), strings.Repeat("v", valueSize))
+	}
+	query, heapSize := fmt.Sprint("from_index=", f.CommitOps(ops...)), measureHeapSize()
+
+	var count atomic.Int32
+	var watchers sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	defer watchers.Wait()
+	defer cancel()
+	for range stalledCount {
+		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/v1/watch?"+query, nil)
+		watchers.Go(func() { f.handler.ServeHTTP(stalledWriter{httptest.NewRecorder(), ctx, &count}, request) })
+	}
+	f.WaitUntil("a watcher stalls", func() bool { return count.Load() > 0 })
+	// A watch that waits for anything sends a progress line first.
+	if line := f.openWatch(query)(); len(line.Ops) != keyCount {
+		t.Errorf("first line has %d operations, expected %d", len(line.Ops), keyCount)
+	}
+	f.WaitUntil("every watcher stalls", func() bool { return count.Load() == stalledCount })
+	if growth, limit := measureHeapSize()-heapSize, stalledCount<<20; growth > limit {
+		t.Errorf("the heap grew by %d bytes, expected at most %d", growth, limit)
 	}
 }

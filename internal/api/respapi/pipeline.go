@@ -31,13 +31,21 @@ func (s *session) executeGets(input []byte) (consumed, commandCount int) {
 	if count < 2 || s.mustWaitToRead() || s.openRead() != nil || s.read.GetBatch(lookups[:count]) != nil {
 		return 0, 0
 	}
-	for ; commandCount < count && len(s.reply.data) < flushSize; commandCount++ {
-		lookup := &lookups[commandCount]
-		if s.reply.reserveSpace(maxHeaderSize+len(lookup.Value)) != nil {
-			break
+	replyStart := len(s.reply.data)
+	err := s.read.Guard(func() error {
+		for ; commandCount < count && len(s.reply.data) < flushSize; commandCount++ {
+			lookup := &lookups[commandCount]
+			if s.reply.reserveSpace(maxHeaderSize+len(lookup.Value)) != nil {
+				break
+			}
+			s.reply.writeOptional(lookup.Value, lookup.Found)
+			consumed += sizes[commandCount]
 		}
-		s.reply.writeOptional(lookup.Value, lookup.Found)
-		consumed += sizes[commandCount]
+		return nil
+	})
+	if err != nil {
+		s.reply.data = s.reply.data[:replyStart]
+		return 0, 0
 	}
 	return consumed, commandCount
 }

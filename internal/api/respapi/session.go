@@ -124,6 +124,9 @@ func (s *session) runCommand(selected *command, arguments [][]byte) (err error) 
 	if err != nil {
 		return err
 	}
+	if s.isReadOpen {
+		return s.read.Guard(func() error { return selected.execute(s, arguments) })
+	}
 	return selected.execute(s, arguments)
 }
 

@@ -55,6 +55,7 @@ type Node struct {
 	IsNotReady atomic.Bool
 
 	t         testing.TB
+	directory string
 	staleness atomic.Int64
 }
 
@@ -75,7 +76,7 @@ func Start(t testing.TB, options Options) *Node {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n := &Node{Store: opened, t: t, Runner: sequencer.NewRunner(sequencer.Config{
+	n := &Node{Store: opened, t: t, directory: options.Directory, Runner: sequencer.NewRunner(sequencer.Config{
 		FetchMajorityTime: time.Now,
 		Settings: sequencer.Settings{
 			Signer: blocktest.Key{}, CheckpointInterval: options.Retention, MaxLogBytesPerSecond: 1 << 30, MaxKeysPerSecond: 1 << 30,
