@@ -3,11 +3,12 @@ package textfile
 import (
 	"bufio"
 	"bytes"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -19,23 +20,31 @@ const headerSearchSize = 64 << 10
 
 const separators = ",;\t|"
 
+var quotedPattern = regexp.MustCompile(`"[^"]*"`)
+
 // ErrNoHeader reports a CSV file in which no row names the required column.
 var ErrNoHeader = errors.New("no header row")
 
 // Table reads the rows of a CSV file. It skips the title rows above the header,
 // empty rows, repeated headers, and lines that start with #.
 type Table struct {
-	reader *csv.Reader
+	// Titles holds the lines above the header, except comments and empty lines.
+	Titles []Row
+	// VisitComment, if set, receives each comment that has a field for every column,
+	// and so could be a row.
+	VisitComment func(Row) error
+
+	records *recordReader
 	// columns holds the normalized header.
 	columns []string
-	// headerLine is the number of lines before those that reader counts.
-	headerLine int
 }
 
 // Row is one record of a Table.
 type Row struct {
 	Line   int
 	fields []string
+	// isQuoted is empty if no field is quoted.
+	isQuoted []bool
 }
 
 // Field returns the text in column, or "" if column is negative.
@@ -46,68 +55,121 @@ func (r Row) Field(column int) string {
 	return r.fields[column]
 }
 
-// OpenTable finds the first row of input that names requiredColumn. That row
-// also determines the separator: a comma, semicolon, tab or vertical bar.
-func OpenTable(input io.Reader, requiredColumn string) (*Table, error) {
+// IsQuoted reports whether the field in column was written between quotes.
+func (r Row) IsQuoted(column int) bool {
+	return column >= 0 && column < len(r.isQuoted) && r.isQuoted[column]
+}
+
+// CountFields returns the number of fields up to the last that is not empty.
+func (r Row) CountFields() int { return len(trimEmptyFields(r.fields)) }
+
+// OpenTable finds the first row of input that names one of keyColumns. That row
+// also determines the separator: a comma, semicolon, tab or vertical bar. A
+// comment can be the header if no other row is.
+func OpenTable(input io.Reader, keyColumns ...string) (*Table, error) {
+	buffered, lines, err := peekLines(input)
+	if err != nil {
+		return nil, err
+	}
+	for _, inComments := range []bool{false, true} {
+		for i, text := range lines {
+			if isComment(text) != inComments {
+				continue
+			}
+			if columns, separator := parseHeader(text, keyColumns); columns != nil {
+				return newTable(buffered, lines[:i+1], columns, separator)
+			}
+		}
+	}
+	if index := slices.IndexFunc(lines, func(text []byte) bool { return !IsText(text) }); index >= 0 {
+		return nil, &LineError{Line: index + 1, Err: ErrEncoding}
+	}
+	return nil, fmt.Errorf("%w names the column %q", ErrNoHeader, keyColumns[0])
+}
+
+// OpenTableWithoutHeader names the columns "1", "2" and so on. The first row
+// determines their number, and its first separator is that of the file.
+func OpenTableWithoutHeader(input io.Reader) (*Table, error) {
+	buffered, lines, err := peekLines(input)
+	if err != nil {
+		return nil, err
+	}
+	separator, columns := ',', []string{"1"}
+	if index := slices.IndexFunc(lines, hasContent); index >= 0 {
+		if unquoted := quotedPattern.ReplaceAll(lines[index], nil); bytes.ContainsAny(unquoted, separators) {
+			separator = rune(unquoted[bytes.IndexAny(unquoted, separators)])
+		}
+		for len(columns) < len(splitLine(lines[index], separator)) {
+			columns = append(columns, strconv.Itoa(len(columns)+1))
+		}
+	}
+	return &Table{records: newRecordReader(buffered, separator, 0), columns: columns}, nil
+}
+
+// peekLines returns a reader of input, and the complete lines at its start.
+func peekLines(input io.Reader) (*bufio.Reader, [][]byte, error) {
 	buffered := bufio.NewReaderSize(input, headerSearchSize)
 	head, err := buffered.Peek(headerSearchSize)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+		return nil, nil, err
 	}
 	if bytes.Contains(head, []byte("\r")) && !bytes.Contains(head, []byte("\n")) {
-		return OpenTable(transform.NewReader(buffered, carriageReturnConverter{}), requiredColumn)
+		return peekLines(transform.NewReader(buffered, carriageReturnConverter{}))
 	}
-	line, offset := 0, 0
-	for text := range bytes.Lines(head) {
-		line, offset = line+1, offset+len(text)
-		if offset < headerSearchSize && !IsText(text) {
-			return nil, &LineError{Line: line, Err: ErrEncoding}
-		}
-		if columns, separator := parseHeader(text, requiredColumn); columns != nil {
-			_, _ = buffered.Discard(offset)
-			return newTable(buffered, columns, separator, line)
-		}
+	if end := bytes.LastIndexByte(head, '\n'); err == nil && end >= 0 {
+		head = head[:end+1]
 	}
-	return nil, fmt.Errorf("%w names the column %q", ErrNoHeader, requiredColumn)
+	return buffered, slices.Collect(bytes.Lines(head)), nil
 }
 
-func newTable(input io.Reader, columns []string, separator rune, headerLine int) (*Table, error) {
+func isComment(line []byte) bool { return bytes.HasPrefix(line, []byte("#")) }
+
+// hasContent is false for a comment, an empty row, and the line by which a file
+// tells Excel its separator.
+func hasContent(line []byte) bool {
+	return !isComment(line) && !bytes.HasPrefix(line, []byte("sep=")) && len(bytes.Trim(line, separators+" \r\n\"")) > 0
+}
+
+// newTable returns the table whose header is the last of lines, the start of input.
+func newTable(input *bufio.Reader, lines [][]byte, columns []string, separator rune) (*Table, error) {
 	for i, name := range columns {
 		if name != "" && slices.Index(columns, name) < i {
-			return nil, Errorf(headerLine, "column %q appears twice", name)
+			return nil, Errorf(len(lines), "column %q appears twice", name)
 		}
 	}
-	reader := newCSVReader(input, separator)
-	reader.Comment = '#'
-	return &Table{reader: reader, columns: columns, headerLine: headerLine}, nil
+	table := &Table{columns: columns, records: newRecordReader(input, separator, len(lines))}
+	for i, text := range lines {
+		if !IsText(text) {
+			return nil, &LineError{Line: i + 1, Err: ErrEncoding}
+		}
+		if i < len(lines)-1 && hasContent(text) {
+			table.Titles = append(table.Titles, Row{Line: i + 1, fields: splitLine(text, separator)})
+		}
+		_, _ = input.Discard(len(text))
+	}
+	return table, nil
 }
 
-func newCSVReader(input io.Reader, separator rune) *csv.Reader {
-	reader := csv.NewReader(input)
-	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
-	return reader
-}
-
-func parseHeader(text []byte, requiredColumn string) (columns []string, separator rune) {
+func parseHeader(text []byte, keyColumns []string) (columns []string, separator rune) {
 	for _, separator := range separators {
-		fields, err := newCSVReader(bytes.NewReader(text), separator).Read()
-		if columns := normalizeColumns(fields); err == nil && slices.Contains(columns, normalizeColumn(requiredColumn)) {
+		columns := normalizeColumns(splitLine(bytes.TrimPrefix(text, []byte("#")), separator))
+		if slices.ContainsFunc(keyColumns, func(name string) bool { return slices.Contains(columns, NormalizeColumn(name)) }) {
 			return columns, separator
 		}
 	}
 	return nil, 0
 }
 
-// normalizeColumn makes "Failure Domain" and "failure_domain" equal.
-func normalizeColumn(name string) string {
-	isSeparator := func(r rune) bool { return r == '_' || r == '-' || unicode.IsSpace(r) }
+// NormalizeColumn makes "Failure Domain" and "failure_domain" equal.
+func NormalizeColumn(name string) string {
+	isSeparator := func(r rune) bool { return r == '_' || r == '-' || r == '\ufeff' || unicode.IsSpace(r) }
 	return strings.ToLower(strings.Join(strings.FieldsFunc(name, isSeparator), "_"))
 }
 
 func normalizeColumns(fields []string) []string {
 	var columns []string
 	for _, field := range trimEmptyFields(fields) {
-		columns = append(columns, normalizeColumn(field))
+		columns = append(columns, NormalizeColumn(field))
 	}
 	return columns
 }
@@ -123,41 +185,44 @@ func trimEmptyFields(fields []string) []string {
 func (t *Table) Columns() []string { return t.columns }
 
 // FindColumn returns the index of the column called name, or -1.
-func (t *Table) FindColumn(name string) int { return slices.Index(t.columns, normalizeColumn(name)) }
+func (t *Table) FindColumn(name string) int { return slices.Index(t.columns, NormalizeColumn(name)) }
 
 // ScanRows calls visit with each row. Every row has a field for each column.
 func (t *Table) ScanRows(visit func(Row) error) error {
 	for {
-		fields, err := t.reader.Read()
+		row, err := t.records.readRow(t.checkComment)
 		if errors.Is(err, io.EOF) {
 			return nil
-		}
-		if parseErr, ok := errors.AsType[*csv.ParseError](err); ok {
-			return &LineError{Line: t.headerLine + parseErr.StartLine, Err: parseErr.Err}
-		}
-		if err != nil {
+		} else if err != nil {
 			return err
 		}
-		line, _ := t.reader.FieldPos(0)
-		line += t.headerLine
-		usedCount := len(trimEmptyFields(fields))
-		switch {
-		case usedCount == 0 || t.isHeader(fields):
+		switch usedCount := row.CountFields(); {
+		case usedCount == 0 || t.isHeader(row.fields):
 			continue
-		case slices.ContainsFunc(fields, func(field string) bool { return !IsText([]byte(field)) }):
-			return &LineError{Line: line, Err: ErrEncoding}
-		case usedCount > len(t.columns) || len(fields) < len(t.columns):
-			return Errorf(line, "row has %d fields, expected %d as in the header; quote a field that contains %q",
-				len(fields), len(t.columns), t.reader.Comma)
+		case usedCount > len(t.columns) || len(row.fields) < len(t.columns):
+			return Errorf(row.Line, "row has %d fields, expected %d; quote a field that contains %q",
+				len(row.fields), len(t.columns), t.records.Comma)
 		}
-		if err := visit(Row{Line: line, fields: fields}); err != nil {
+		if err := visit(row); err != nil {
 			return err
 		}
 	}
 }
 
+func (t *Table) checkComment(line int, text []byte) error {
+	if t.VisitComment == nil {
+		return nil
+	}
+	row := Row{Line: line, fields: splitLine(text, t.records.Comma)}
+	if row.CountFields() > len(t.columns) || len(row.fields) < len(t.columns) {
+		return nil
+	}
+	return t.VisitComment(row)
+}
+
 func (t *Table) isHeader(fields []string) bool {
-	return len(t.columns) > 1 && normalizeColumn(fields[0]) == t.columns[0] && slices.Equal(normalizeColumns(fields), t.columns)
+	return len(t.columns) > 1 && t.columns[0] != "1" && NormalizeColumn(fields[0]) == t.columns[0] &&
+		slices.Equal(normalizeColumns(fields), t.columns)
 }
 
 // carriageReturnConverter replaces each CR with LF and keeps all other bytes,

@@ -1,8 +1,10 @@
 package textfile
 
 import (
+	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -51,6 +53,10 @@ func TestTableReadsSpreadsheetOutput(t *testing.T) {
 		{"unclosed quote", "x\nname,unit_price\na,\"1\nb,2\n", "line 3: extraneous or missing"},
 		{"duplicate column", "name,Name\n", `line 1: column "name" appears twice`},
 		{"Latin-1", "\ufeffname\na\ncaf\xe9\n", "line 3: text is not valid UTF-8"},
+		{"quotes in an unquoted field", "name\tunit_price\na\t{\"b\": \"c\"}\n", `2:a={"b": "c"}`},
+		{"text after a closing quote", "name,unit_price\na,\"1\" x\nb,\"2\"\n", "line 2: extraneous or missing"},
+		{"header in a comment", "# Prices\n# name,unit_price\na,1\n", "3:a=1"},
+		{"comment that names a column", "# id, name\nname,unit_price\na,1\n", "3:a=1"},
 		{"no header", "a,1\n", "no header row"},
 	}
 	for _, test := range tests {
@@ -68,4 +74,28 @@ func TestTableReadsSpreadsheetOutput(t *testing.T) {
 			}
 		})
 	}
+}
+
+// FuzzRecordReader checks that valid CSV gives the fields and lines of csv.Reader.
+func FuzzRecordReader(f *testing.F) {
+	for _, seed := range []string{"a,b\n", "# \"\n\n \"a\"\"\r\nb\",\r\n\"\"", "a,\"b", "a\"b, \n"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		strict, reader := csv.NewReader(strings.NewReader(text)), newRecordReader(strings.NewReader(text), ',', 0)
+		strict.Comment, strict.FieldsPerRecord, strict.TrimLeadingSpace = '#', -1, true
+		for IsText([]byte(text)) {
+			row, err := reader.readRow(func(int, []byte) error { return nil })
+			expected, strictErr := strict.Read()
+			if strictErr != nil {
+				if errors.Is(strictErr, io.EOF) != errors.Is(err, io.EOF) {
+					t.Fatalf("error = %v, expected %v", err, strictErr)
+				}
+				return
+			}
+			if line, _ := strict.FieldPos(0); err != nil || row.Line != line || !slices.Equal(row.fields, expected) {
+				t.Fatalf("row = %+v, error = %v, expected %q on line %d", row, err, expected, line)
+			}
+		}
+	})
 }

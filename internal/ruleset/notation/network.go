@@ -1,0 +1,174 @@
+package notation
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go4.org/netipx"
+)
+
+// mappedPrefixBits is the length of ::ffff:0:0/96, the IPv4-mapped addresses.
+const mappedPrefixBits = 96
+
+var (
+	dottedQuadPattern = regexp.MustCompile(`^\d{1,3}(\.\d{1,3}){3}$`)
+	wildcardPattern   = regexp.MustCompile(`^((?:\d{1,3}\.){1,3})(?:\*|[xX]{1,3})(?:\.(?:\*|[xX]{1,3})){0,2}$`)
+	// hardwareIDPattern matches an EUI-64 or a World Wide Name, which also parses as IPv6.
+	hardwareIDPattern = regexp.MustCompile(`^[[:xdigit:]]{2}(:[[:xdigit:]]{2}){7}$`)
+
+	errNotAddress = errors.New("is not an address")
+)
+
+// IsNetwork reports whether text is an address, network or range in a known notation.
+func IsNetwork(text string) bool {
+	names, _ := Rules{Widen: true}.convertNetwork(cleanName(text), true)
+	return names != nil
+}
+
+// convertNetwork returns the canonical networks that text denotes. It returns
+// neither names nor an error if text is not in a notation for networks.
+func (r Rules) convertNetwork(text string, isListEntry bool) (names []string, err error) {
+	// Without a digit, text such as Face::Add is more likely an identifier.
+	if !isListEntry && !strings.ContainsAny(text, "0123456789") {
+		return nil, nil
+	}
+	if addressText, maskText, hasMask := strings.Cut(text, "/"); hasMask {
+		names, err = r.convertMasked(addressText, maskText, isListEntry)
+	} else if first, last, isRange := strings.Cut(text, "-"); isRange && !strings.Contains(first, "%") {
+		names, err = convertRange(first, last, isListEntry)
+	} else if match := wildcardPattern.FindStringSubmatch(text); match != nil {
+		if dotCount := strings.Count(text, "."); dotCount == 3 || isListEntry && dotCount < 3 {
+			octetCount := strings.Count(match[1], ".")
+			addressText := match[1] + strings.Repeat("0.", 3-octetCount) + "0"
+			names, err = r.convertMasked(addressText, strconv.Itoa(8*octetCount), isListEntry)
+		}
+	} else {
+		names, err = r.convertAddress(text, isListEntry)
+	}
+	if errors.Is(err, errNotAddress) {
+		return nil, nil
+	}
+	return names, err
+}
+
+func (r Rules) convertAddress(text string, isListEntry bool) ([]string, error) {
+	address, err := parseAddress(text, isListEntry)
+	if err != nil {
+		return nil, err
+	}
+	names := []string{address.Unmap().WithZone("").String()}
+	if address.Zone() != "" {
+		return r.widenName(names, "has a zone")
+	}
+	return names, nil
+}
+
+// parseAddress also accepts brackets, and leading zeros that cannot mean octal.
+func parseAddress(text string, isListEntry bool) (netip.Addr, error) {
+	if text = strings.TrimSpace(text); strings.HasPrefix(text, "[") && strings.HasSuffix(text, "]") {
+		text = text[1 : len(text)-1]
+	}
+	if address, err := netip.ParseAddr(text); err == nil && !hardwareIDPattern.MatchString(text) {
+		return address, nil
+	}
+	if !dottedQuadPattern.MatchString(text) {
+		return netip.Addr{}, errNotAddress
+	}
+	var octets [4]byte
+	// Outside a list, 1.02.03.04 may be a version.
+	isAmbiguous := !isListEntry
+	for i, digits := range strings.Split(text, ".") {
+		octet, err := strconv.ParseUint(digits, 10, 8)
+		if err != nil {
+			return netip.Addr{}, errNotAddress
+		}
+		octets[i], isAmbiguous = byte(octet), isAmbiguous || digits[0] == '0' && octet > 7
+	}
+	// Lists that pad every octet to three digits are decimal.
+	if isAmbiguous && len(text) != len("000.000.000.000") {
+		return netip.Addr{}, fmt.Errorf("has a leading zero, which some programs read as octal; write %s if it is decimal",
+			netip.AddrFrom4(octets))
+	}
+	return netip.AddrFrom4(octets), nil
+}
+
+func (r Rules) convertMasked(addressText, maskText string, isListEntry bool) ([]string, error) {
+	address, err := parseAddress(addressText, isListEntry)
+	if err != nil {
+		return nil, err
+	}
+	bitCount, isMask := parseMask(strings.TrimSpace(maskText))
+	if !isMask || bitCount > address.BitLen() || address.Is6() && strings.Contains(maskText, ".") {
+		return nil, errNotAddress
+	}
+	if address.Is4In6() && bitCount >= mappedPrefixBits {
+		address, bitCount = address.Unmap(), bitCount-mappedPrefixBits
+	}
+	network := netip.PrefixFrom(address, bitCount)
+	names := []string{network.Masked().String()}
+	switch {
+	case network != network.Masked() && (bitCount == 0 || address.Is4In6()):
+		return nil, fmt.Errorf("has host bits set, and its mask selects all of %s", names[0])
+	case network != network.Masked():
+		return r.widenName(names, "has host bits set")
+	case address.Zone() != "":
+		return r.widenName(names, "has a zone")
+	}
+	return names, nil
+}
+
+// parseMask returns the prefix length of "24", "255.255.255.0" or "0.0.0.255".
+func parseMask(text string) (bitCount int, isMask bool) {
+	if number, err := strconv.ParseUint(text, 10, 8); err == nil {
+		return int(number), true
+	}
+	address, err := parseAddress(text, true)
+	if err != nil || !address.Is4() {
+		return 0, false
+	}
+	mask := binary.BigEndian.Uint32(address.AsSlice())
+	for _, candidate := range []uint32{mask, ^mask} {
+		if ones := bits.OnesCount32(candidate); ones == bits.LeadingZeros32(^candidate) {
+			return ones, true
+		}
+	}
+	return 0, false
+}
+
+// convertRange returns the fewest networks that cover an inclusive range. In a
+// list, lastText may be only the last octet.
+func convertRange(firstText, lastText string, isListEntry bool) ([]string, error) {
+	first, err := parseAddress(firstText, isListEntry)
+	if err != nil {
+		return nil, err
+	}
+	if octet, err := strconv.ParseUint(lastText, 10, 8); err == nil && isListEntry && first.Is4() {
+		octets := first.As4()
+		octets[3] = byte(octet)
+		lastText = netip.AddrFrom4(octets).String()
+	}
+	last, err := parseAddress(lastText, isListEntry)
+	if err != nil {
+		return nil, err
+	}
+	networks := netipx.IPRangeFrom(first.Unmap(), last.Unmap()).Prefixes()
+	isMapped := func(network netip.Prefix) bool { return network.Addr().Is4In6() }
+	if len(networks) == 0 || last.Zone() != "" || slices.ContainsFunc(networks, isMapped) {
+		return nil, errors.New("is not a valid range; expected the lower address first, and both of one family")
+	}
+	names := make([]string, len(networks))
+	for i, network := range networks {
+		names[i] = network.String()
+		if network.IsSingleIP() {
+			names[i] = network.Addr().String()
+		}
+	}
+	return names, nil
+}

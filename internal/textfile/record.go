@@ -1,0 +1,95 @@
+package textfile
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"io"
+	"strings"
+	"unicode"
+)
+
+// recordReader is a csv.Reader that also reports comments and which fields were
+// quoted. A quote inside an unquoted field is text, as in the JSON value of a TSV
+// file, but a field that starts with a quote must be quoted correctly.
+type recordReader struct {
+	*csv.Reader
+	// unparsed holds the input from the end of the last record, which is at offset.
+	unparsed bytes.Buffer
+	offset   int64
+	// lineCount is the number of lines before unparsed.
+	lineCount int
+}
+
+func newRecordReader(input io.Reader, separator rune, lineCount int) *recordReader {
+	reader := &recordReader{lineCount: lineCount}
+	reader.Reader = newCSVReader(io.TeeReader(input, &reader.unparsed), separator)
+	reader.Comment = '#'
+	return reader
+}
+
+func newCSVReader(input io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(input)
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+	reader.LazyQuotes = true
+	return reader
+}
+
+// splitLine returns the fields of one line.
+func splitLine(text []byte, separator rune) []string {
+	fields, _ := newCSVReader(bytes.NewReader(text), separator).Read() // With LazyQuotes, only io.EOF is possible.
+	return fields
+}
+
+// readRow returns the next record or io.EOF, after passing the comments that
+// precede it to visitComment.
+func (r *recordReader) readRow(visitComment func(line int, text []byte) error) (Row, error) {
+	fields, readErr := r.Read()
+	text := r.unparsed.Next(int(r.InputOffset() - r.offset))
+	r.offset = r.InputOffset()
+	for line := range bytes.Lines(text) {
+		if isComment(line) {
+			if err := visitComment(r.lineCount+1, line); err != nil {
+				return Row{}, err
+			}
+		} else if string(line) != "\n" && string(line) != "\r\n" {
+			break
+		}
+		text, r.lineCount = text[len(line):], r.lineCount+1
+	}
+	if readErr != nil {
+		return Row{}, readErr
+	}
+	row := Row{Line: r.lineCount + 1, fields: fields}
+	r.lineCount += bytes.Count(text, []byte("\n"))
+	var err error
+	if !IsText(text) {
+		err = ErrEncoding
+	} else if bytes.IndexByte(text, '"') >= 0 {
+		row.isQuoted, err = r.findQuotedFields(strings.ReplaceAll(string(text), "\r\n", "\n"), fields)
+	}
+	if err != nil {
+		return row, &LineError{Line: row.Line, Err: err}
+	}
+	return row, nil
+}
+
+// findQuotedFields compares fields with the text that they were parsed from.
+func (r *recordReader) findQuotedFields(text string, fields []string) ([]bool, error) {
+	isQuoted := make([]bool, len(fields))
+	for i, field := range fields {
+		if r.TrimLeadingSpace {
+			text = strings.TrimLeftFunc(text, unicode.IsSpace)
+		}
+		isQuoted[i] = strings.HasPrefix(text, `"`)
+		if isQuoted[i] {
+			field = `"` + strings.ReplaceAll(field, `"`, `""`) + `"`
+		}
+		rest, isWellFormed := strings.CutPrefix(text, field)
+		if !isWellFormed {
+			return nil, errors.New(`extraneous or missing " in a quoted field; write "" for a quote inside it`)
+		}
+		text = strings.TrimPrefix(rest, string(r.Comma))
+	}
+	return isQuoted, nil
+}
