@@ -16,6 +16,7 @@ import (
 
 type getCommand struct {
 	Key string `arg:"" help:"Key to read."`
+	keyFlags
 	readFlags
 	clientFlags
 }
@@ -34,7 +35,14 @@ func (c *getCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	result, err := connection.Get(ctx, c.Key, c.buildOptions()...)
+	keys, err := c.findStoredKeys(ctx, streams, connection, c.Key, c.buildOptions()...)
+	if err != nil {
+		return err
+	}
+	if len(keys) > 1 {
+		return newExitError(exitUsage, "key %q stands for the keys %q; get one of them", c.Key, keys)
+	}
+	result, err := connection.Get(ctx, keys[0], c.buildOptions()...)
 	switch {
 	case err != nil:
 		return err

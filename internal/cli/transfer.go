@@ -7,36 +7,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/fsutil"
 	"github.com/hulvane/epilog/internal/ruleset"
-	"github.com/hulvane/epilog/internal/ruleset/input"
 	"github.com/hulvane/epilog/internal/terminal"
 )
-
-// inputFlags is embedded by each command that reads a rule set.
-type inputFlags struct {
-	Format      input.Format  `group:"Input:" enum:"auto,jsonl,json,yaml,csv,list,files" default:"auto" help:"One of ${enum}. auto goes by the extension; files makes each file of a directory one value."`
-	Keys        input.KeyMode `group:"Input:" enum:"auto,full,relative" default:"auto" help:"Whether keys are full or relative to --prefix. auto means full in {key, value} records and relative elsewhere."`
-	Value       *string       `group:"Input:" placeholder:"TEXT" help:"Value of each key of a plain list (default: 1), or of a CSV file without a value column."`
-	KeyColumn   string        `group:"Input:" placeholder:"NAME" help:"CSV column of the keys (default: key)."`
-	ValueColumn string        `group:"Input:" placeholder:"NAME" help:"CSV column of the values (default: value)."`
-	TTL         time.Duration `group:"Input:" name:"ttl" help:"Time to live of each key that has none of its own."`
-}
-
-func (f *inputFlags) openSource(ctx context.Context, streams *console, path, prefix string) (*input.Source, error) {
-	var stdin io.Reader
-	if path == input.StandardInput {
-		stdin = streams.openStdin(ctx)
-	}
-	return input.OpenSource(path, stdin, input.Options{
-		Prefix: prefix, Format: f.Format, Keys: f.Keys, ListValue: f.Value, KeyColumn: f.KeyColumn, ValueColumn: f.ValueColumn, TTL: f.TTL,
-	})
-}
 
 type importCommand struct {
 	Path      string `arg:"" optional:"" default:"-" help:"File or directory (default: standard input)."`
@@ -56,11 +34,12 @@ type importRecord struct {
 }
 
 func (*importCommand) Help() string {
-	return `The import is one transaction of up to 1,000,000 keys and 256 MiB, and refuses a key that appears twice. Larger input needs --non-atomic, which keeps the last value of such a key and is safe to repeat after a failure.
+	return `The import is one transaction of up to 1,000,000 keys and 256 MiB, and refuses a key that has two different values. Larger input needs --non-atomic, which keeps the last value of such a key and is safe to repeat after a failure.
 
 Examples:
 
 	epilog import rules.jsonl --wait
+	consul kv export routes/ | epilog import --format consul
 	zcat dump.jsonl.gz | epilog import --non-atomic`
 }
 
@@ -102,7 +81,7 @@ type exportCommand struct {
 }
 
 func (*exportCommand) Help() string {
-	return `Each line is {"key", "value"}, in key order, so equal states give equal bytes. To export one node's copy, pass only its address to --endpoints.
+	return `Each line is {"key", "value"}, in key order, so equal states give equal bytes, and import restores exactly these keys. To export one node's copy, pass only its address to --endpoints.
 
 Examples:
 

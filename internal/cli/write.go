@@ -19,12 +19,18 @@ import (
 type commitFlags struct {
 	writeFlags
 	RequestID string `name:"request-id" placeholder:"ID" help:"Apply at most once, however often the command is repeated within 10 minutes."`
+	keyFlags
 	clientFlags
 }
 
 func (f *commitFlags) commitTxn(ctx context.Context, streams *console, txn client.Txn) error {
 	txn.RequestID = cmp.Or(f.RequestID, txn.RequestID)
-	return f.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.Txn(ctx, f.annotateTxn(txn)) })
+	return f.runWrite(streams, func(connection *client.Client) (uint64, error) {
+		if err := f.normalizeTxn(ctx, streams, connection, &txn); err != nil {
+			return 0, err
+		}
+		return connection.Txn(ctx, f.annotateTxn(txn))
+	})
 }
 
 func buildSingleOpTxn(op client.Op, modIndex *uint64) client.Txn {

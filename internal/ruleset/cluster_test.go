@@ -67,8 +67,9 @@ func TestNonAtomicImportKeepsLastValueUnderOverload(t *testing.T) {
 	}
 }
 
-func TestImportRefusesDuplicateKey(t *testing.T) {
-	source, _ := input.OpenSource(input.StandardInput, strings.NewReader(strings.Repeat(`{"key":"a","value":"1"}`+"\n", 2)), input.Options{})
+func TestImportRefusesTwoValuesOfOneKey(t *testing.T) {
+	const records = `{"key":"a","value":"1"}` + "\n" + `{"key":"a","value":"2"}`
+	source, _ := input.OpenSource(input.StandardInput, strings.NewReader(records), input.Options{})
 	if _, err := Import(t.Context(), nil, source, client.Txn{}); err == nil || !strings.Contains(err.Error(), "first on line 1") {
 		t.Errorf("error = %v, expected the lines of the duplicate", err)
 	}

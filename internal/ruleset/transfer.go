@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/api/apitypes"
 	"github.com/hulvane/epilog/internal/ruleset/input"
 )
 
@@ -31,7 +30,7 @@ type Transfer struct {
 }
 
 // Import writes the unexpired entries of source in one transaction, which is
-// template plus their operations. It refuses a duplicate key.
+// template plus their operations. It refuses a key that has two values.
 func Import(ctx context.Context, connection *client.Client, source *input.Source, template client.Txn) (Transfer, error) {
 	entries, err := source.Load()
 	now := time.Now()
@@ -189,7 +188,7 @@ func Export(ctx context.Context, connection *client.Client, prefix string, outpu
 		}
 		buffer = buffer[:0]
 		for _, item := range page.Items {
-			buffer = append(apitypes.AppendItem(buffer, item.Key, item.Value, 0, item.ExpiresAt), '\n')
+			buffer = input.AppendRecord(buffer, item.Key, item.Value, item.ExpiresAt)
 		}
 		if _, err := output.Write(buffer); err != nil {
 			return result, err

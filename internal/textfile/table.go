@@ -28,6 +28,8 @@ var ErrNoHeader = errors.New("no header row")
 // Table reads the rows of a CSV file. It skips the title rows above the header,
 // empty rows, repeated headers, and lines that start with #.
 type Table struct {
+	// HeaderLine is the line of the header or, without one, of the first row.
+	HeaderLine int
 	// Titles holds the lines above the header, except comments and empty lines.
 	Titles []Row
 	// VisitComment, if set, receives each comment that has a field for every column,
@@ -95,7 +97,8 @@ func OpenTableWithoutHeader(input io.Reader) (*Table, error) {
 		return nil, err
 	}
 	separator, columns := ',', []string{"1"}
-	if index := slices.IndexFunc(lines, hasContent); index >= 0 {
+	index := slices.IndexFunc(lines, hasContent)
+	if index >= 0 {
 		if unquoted := quotedPattern.ReplaceAll(lines[index], nil); bytes.ContainsAny(unquoted, separators) {
 			separator = rune(unquoted[bytes.IndexAny(unquoted, separators)])
 		}
@@ -103,7 +106,12 @@ func OpenTableWithoutHeader(input io.Reader) (*Table, error) {
 			columns = append(columns, strconv.Itoa(len(columns)+1))
 		}
 	}
-	return &Table{records: newRecordReader(buffered, separator, 0), columns: columns}, nil
+	skippedCount := 0
+	if len(lines) > 0 && bytes.HasPrefix(lines[0], []byte("sep=")) {
+		_, _ = buffered.Discard(len(lines[0]))
+		skippedCount++
+	}
+	return &Table{HeaderLine: index + 1, records: newRecordReader(buffered, separator, skippedCount), columns: columns}, nil
 }
 
 // peekLines returns a reader of input, and the complete lines at its start.
@@ -137,7 +145,7 @@ func newTable(input *bufio.Reader, lines [][]byte, columns []string, separator r
 			return nil, Errorf(len(lines), "column %q appears twice", name)
 		}
 	}
-	table := &Table{columns: columns, records: newRecordReader(input, separator, len(lines))}
+	table := &Table{HeaderLine: len(lines), columns: columns, records: newRecordReader(input, separator, len(lines))}
 	for i, text := range lines {
 		if !IsText(text) {
 			return nil, &LineError{Line: i + 1, Err: ErrEncoding}

@@ -18,7 +18,7 @@ func TestApplyAndRollback(t *testing.T) {
 	requireEqual(t, "index of an apply without changes", cluster.RequireCommit("apply", "--prefix", "r/", good), goodIndex)
 
 	cluster.RequireExit(9, "- r/a = 1\n- r/c = 3\n+ r/c = 4\n+ r/d = 5\n", "diff", "--prefix", "r/", bad, "--exit-code")
-	cluster.RequireExit(2, "line 3: duplicate key", "apply", "--prefix", "r/", cluster.WriteFile("duplicate.txt", "x\ny\nx\n"))
+	cluster.RequireExit(2, "line 3: duplicate key", "apply", "--prefix", "r/", cluster.WriteFile("two.yaml", "x: 1\ny: 1\nx: 2\n"))
 	cluster.RequireExit(6, "delete all 3 keys", "apply", "--prefix", "r/", cluster.WriteFile("empty.txt", "# generated\n"))
 	cluster.RequireExit(2, "--prefix is empty", "apply", "--prefix", "", good)
 	requireEqual(t, "keys after refusals", listKeys(), goodKeys)

@@ -1,2 +1,14 @@
-// Package input reads rule sets from files.
+// Package input reads rule sets from files, directories and standard input.
+//
+// OpenSource lists the files. Source.Load returns their entries in key order, and
+// Source.Scan streams them. Each parse_*.go file reads one syntax and passes what
+// it finds to parser.addEntry, which applies the rules that all formats share: the
+// prefix, the spelling of addresses and hosts (package notation), and the limits.
+//
+// Invariants:
+//   - An entry does what its author meant, or is refused with its line and the
+//     way to proceed.
+//   - Whatever is converted or left out, other than comments and layout, is
+//     reported through Options.Notify.
+//   - Reading what AppendRecord wrote gives the same bytes, for every key.
 package input

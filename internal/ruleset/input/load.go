@@ -3,9 +3,11 @@ package input
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
@@ -24,40 +26,83 @@ func compareEntries(a, b *locatedEntry) int {
 	return cmp.Or(strings.Compare(a.Key, b.Key), a.file-b.file, a.line-b.line)
 }
 
-// Load returns the entries in key order. It refuses duplicate keys, and input
-// that one transaction cannot hold.
+// Load returns the entries in key order, each key once. It refuses a key that has
+// two values, and input that one transaction cannot hold.
 func (s *Source) Load() ([]Entry, error) {
-	runs, err := s.readSortedRuns()
+	sorter := &entrySorter{source: s, now: time.Now()}
+	defer sorter.sorters.Wait()
+	if err := s.scanEntries(sorter.addEntry); err != nil {
+		return nil, err
+	}
+	located, err := sorter.mergeEntries()
 	if err != nil {
 		return nil, err
 	}
-	located := mergeRuns(runs)
 	entries := make([]Entry, len(located))
 	for i, entry := range located {
-		if i > 0 && entry.Key == located[i-1].Key {
-			return nil, s.describeDuplicate(entry.Key, located[i-1].location, entry.location)
-		}
 		entries[i] = entry.Entry
 	}
 	return entries, nil
 }
 
-// readSortedRuns returns at least one run. Each is sorted while the next is parsed.
-func (s *Source) readSortedRuns() (runs [][]*locatedEntry, err error) {
-	var sorters sync.WaitGroup
-	defer sorters.Wait()
-	var budget transactionBudget
-	var run []*locatedEntry
-	err = s.scanEntries(func(entry Entry, at location) error {
-		if full := run; len(full) == sortRunSize {
-			sorters.Go(func() { slices.SortFunc(full, compareEntries) })
-			runs, run = append(runs, full), make([]*locatedEntry, 0, sortRunSize)
+// entrySorter sorts each run of entries while the next is parsed.
+type entrySorter struct {
+	source  *Source
+	now     time.Time
+	sorters sync.WaitGroup
+	// runs are sorted once sorters is done. current is not sorted.
+	runs    [][]*locatedEntry
+	current []*locatedEntry
+	// size counts runs and current, including the duplicates that they still hold.
+	size transactionSize
+}
+
+func (s *entrySorter) addEntry(entry Entry, at location) error {
+	if full := s.current; len(full) == sortRunSize {
+		s.sorters.Go(func() { slices.SortFunc(full, compareEntries) })
+		s.runs, s.current = append(s.runs, full), make([]*locatedEntry, 0, sortRunSize)
+	}
+	s.current = append(s.current, &locatedEntry{entry, at})
+	s.size.addEntry(&entry)
+	// Duplicates do not count toward the limits. The margin keeps merges infrequent.
+	if s.size.exceedsPercent(125) {
+		_, err := s.mergeEntries()
+		return err
+	}
+	return nil
+}
+
+// mergeEntries replaces all entries by one run without duplicates, and returns it.
+func (s *entrySorter) mergeEntries() ([]*locatedEntry, error) {
+	slices.SortFunc(s.current, compareEntries)
+	s.sorters.Wait()
+	merged := mergeRuns(append(s.runs, s.current))
+	unique := merged[:0]
+	s.size = transactionSize{}
+	for _, entry := range merged {
+		if len(unique) == 0 || unique[len(unique)-1].Key != entry.Key {
+			unique = append(unique, entry)
+			s.size.addEntry(&entry.Entry)
+		} else if first := unique[len(unique)-1]; first.Value != entry.Value {
+			return nil, s.source.describeConflict(first, entry)
+		} else if computeLifetime(&entry.Entry, s.now) > computeLifetime(&first.Entry, s.now) {
+			first.Entry = entry.Entry
 		}
-		run = append(run, &locatedEntry{entry, at})
-		return budget.addEntry(&entry)
-	})
-	slices.SortFunc(run, compareEntries)
-	return append(runs, run), err
+	}
+	clear(merged[len(unique):])
+	s.runs, s.current = [][]*locatedEntry{unique}, nil
+	if s.size.exceedsPercent(100) {
+		return nil, errcode.New(errcode.TooLarge, "input exceeds the transaction limit of %d keys and %d MiB; "+
+			"`epilog import --non-atomic` writes it in several transactions", kv.MaxTransactionOps, kv.MaxTransactionSize>>20)
+	}
+	return unique, nil
+}
+
+func computeLifetime(entry *Entry, now time.Time) time.Duration {
+	if entry.ExpiresAt != 0 {
+		return time.Unix(0, entry.ExpiresAt).Sub(now)
+	}
+	return cmp.Or(entry.TTL, math.MaxInt64)
 }
 
 func mergeRuns(runs [][]*locatedEntry) []*locatedEntry {
@@ -78,23 +123,24 @@ func mergeRuns(runs [][]*locatedEntry) []*locatedEntry {
 	return append(append(merged, left...), right...)
 }
 
-func (s *Source) describeDuplicate(key string, first, second location) error {
-	origin := fmt.Sprintf("line %d", first.line)
+func (s *Source) describeConflict(first, second *locatedEntry) error {
+	firstLocation := fmt.Sprintf("line %d", first.line)
 	if first.file != second.file {
-		origin += " of " + s.paths[first.file]
+		firstLocation += " of " + s.paths[first.file]
 	}
-	return &Error{Path: s.paths[second.file], Err: textfile.Errorf(second.line, "duplicate key %q, first on %s", key, origin)}
+	return &Error{Path: s.paths[second.file], Err: textfile.Errorf(second.line,
+		"duplicate key %.200q, first on %s, has two values: %.60q and %.60q; remove one",
+		first.Key, firstLocation, first.Value, second.Value)}
 }
 
-// transactionBudget counts entries against the limits of one transaction.
-type transactionBudget struct{ entryCount, byteCount int }
+// transactionSize counts entries against the limits of one transaction.
+type transactionSize struct{ entryCount, byteCount int64 }
 
-func (b *transactionBudget) addEntry(entry *Entry) error {
-	b.entryCount++
-	b.byteCount += len(entry.Key) + len(entry.Value)
-	if b.entryCount > kv.MaxTransactionOps || b.byteCount > kv.MaxTransactionSize {
-		return errcode.New(errcode.TooLarge, "input exceeds the transaction limit of %d keys and %d MiB; `epilog import --non-atomic` writes it in several transactions",
-			kv.MaxTransactionOps, kv.MaxTransactionSize>>20)
-	}
-	return nil
+func (t *transactionSize) addEntry(entry *Entry) {
+	t.entryCount++
+	t.byteCount += int64(len(entry.Key) + len(entry.Value))
+}
+
+func (t *transactionSize) exceedsPercent(percent int64) bool {
+	return t.entryCount*100 > kv.MaxTransactionOps*percent || t.byteCount*100 > kv.MaxTransactionSize*percent
 }

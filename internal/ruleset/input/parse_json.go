@@ -5,138 +5,71 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
-	"time"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/textfile"
 )
 
-// maxDocumentSize bounds a JSON or YAML file, which is parsed in memory. It
-// leaves room for the syntax around the largest transaction.
+// maxDocumentSize bounds a file that is parsed in memory. It leaves room for the
+// syntax around the largest transaction.
 const maxDocumentSize = 2 * kv.MaxTransactionSize
 
-// record is one line of JSON Lines. Other members, such as the mod_index that
-// `list --json` prints, are ignored.
-type record struct {
-	Key         *string        `json:"key"`
-	KeyBase64   []byte         `json:"key_base64"`
-	Value       jsontext.Value `json:"value"`
-	ValueBase64 []byte         `json:"value_base64"`
-	TTL         string         `json:"ttl"`
-	ExpiresAt   time.Time      `json:"expires_at"`
-}
-
-func (p *parser) parseJSONLines(input io.Reader) error {
-	return textfile.ScanLines(input, func(line int, text []byte) error {
-		text = bytes.TrimSpace(text)
-		if len(text) == 0 || text[0] == '#' || bytes.HasPrefix(text, []byte("//")) {
-			return nil
-		}
-		return p.addRecord(text, line)
-	})
-}
-
-func (p *parser) addRecord(text []byte, line int) error {
-	entry, err := decodeRecord(text)
-	if err != nil {
-		return &textfile.LineError{Line: line, Err: err}
-	}
-	return p.addEntry(entry, line, FullKeys)
-}
-
-func decodeRecord(text []byte) (entry Entry, err error) {
-	var fields record
-	if err := json.Unmarshal(text, &fields); err != nil {
-		return entry, fmt.Errorf(`expected {"key": "...", "value": "..."}: %w`, simplifyJSONError(err))
-	}
-	switch {
-	case (fields.Key == nil) == (fields.KeyBase64 == nil):
-		return entry, errors.New(`record needs exactly one of "key" and "key_base64"`)
-	case (fields.Value == nil) == (fields.ValueBase64 == nil):
-		return entry, errors.New(`record needs exactly one of "value" and "value_base64"`)
-	}
-	entry = Entry{Key: string(fields.KeyBase64), Value: string(fields.ValueBase64)}
-	if fields.Key != nil {
-		entry.Key = *fields.Key
-	}
-	if fields.Value != nil {
-		if entry.Value, err = decodeJSONValue(fields.Value); err != nil {
-			return entry, err
-		}
-	}
-	entry.TTL, entry.ExpiresAt, err = fields.decodeExpiry()
-	return entry, err
-}
-
-func (r *record) decodeExpiry() (ttl time.Duration, expiresAt int64, err error) {
-	switch {
-	case r.TTL != "" && !r.ExpiresAt.IsZero():
-		return 0, 0, errors.New(`record has both "ttl" and "expires_at"`)
-	case r.TTL != "":
-		if ttl, err = time.ParseDuration(r.TTL); err != nil || ttl <= 0 {
-			return 0, 0, fmt.Errorf(`ttl is %q, expected a positive duration such as "30s"`, r.TTL)
-		}
-	case !r.ExpiresAt.IsZero():
-		if expiresAt = r.ExpiresAt.UnixNano(); expiresAt <= 0 || !time.Unix(0, expiresAt).Equal(r.ExpiresAt) {
-			return 0, 0, fmt.Errorf("expires_at %s is out of range", r.ExpiresAt.Format(time.RFC3339))
-		}
-	}
-	return ttl, expiresAt, nil
-}
-
 // decodeJSONValue returns the content of a string, or any other value as
-// compact JSON with its numbers as written. It may modify value.
+// compact JSON with its numbers as written.
 func decodeJSONValue(value jsontext.Value) (string, error) {
 	switch value.Kind() {
 	case 'n':
 		return "", errors.New(`value is null; write "" for an empty value`)
 	case '"':
-		text, err := jsontext.AppendUnquote(nil, value)
+		var buffer [256]byte
+		text, err := jsontext.AppendUnquote(buffer[:0], value)
 		return string(text), err
 	default:
-		err := value.Compact()
+		value = value.Clone()
+		err := value.Compact(jsontext.AllowDuplicateNames(false))
 		return string(value), err
 	}
 }
 
-// simplifyJSONError removes Go type names and byte offsets from err.
+// simplifyJSONError removes byte offsets from err.
 func simplifyJSONError(err error) error {
-	if syntactic, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
-		if errors.Is(err, jsontext.ErrDuplicateName) {
-			return fmt.Errorf("duplicate key %q", syntactic.JSONPointer.LastToken())
-		}
-		if text := syntactic.Err.Error(); strings.Contains(text, "character '/'") || strings.Contains(text, "character ','") {
-			return fmt.Errorf("%w (JSON allows neither comments nor trailing commas)", syntactic.Err)
-		}
-		return syntactic.Err
+	syntactic, isSyntactic := errors.AsType[*jsontext.SyntacticError](err)
+	if !isSyntactic {
+		return err
 	}
-	if semantic, ok := errors.AsType[*json.SemanticError](err); ok {
-		if semantic.JSONPointer == "" {
-			return errors.New("record is not an object")
-		}
-		return fmt.Errorf("member %q has an invalid type or format", semantic.JSONPointer.LastToken())
+	if errors.Is(err, jsontext.ErrDuplicateName) {
+		return fmt.Errorf("duplicate key %q", syntactic.JSONPointer.LastToken())
 	}
-	return err
+	if text := syntactic.Err.Error(); strings.Contains(text, "character '/'") || strings.Contains(text, "character ','") {
+		return fmt.Errorf("%w (JSON allows neither comments nor trailing commas)", syntactic.Err)
+	}
+	return syntactic.Err
 }
 
-// jsonDocument decodes one JSON text and tracks line numbers.
+// jsonDocument decodes JSON text and tracks line numbers. It allows an object to
+// repeat a name, because Load compares the values of equal keys.
 type jsonDocument struct {
 	*jsontext.Decoder
 	text []byte
-	// newlineCount is the number of newlines in text[:offset].
-	offset, newlineCount int
+	// line is the line at text[offset].
+	offset, line int
+}
+
+func newJSONDocument(text []byte, firstLine int) *jsonDocument {
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(text), jsontext.AllowDuplicateNames(true))
+	return &jsonDocument{Decoder: decoder, text: text, line: firstLine}
 }
 
 // findLine returns the line at offset. Offsets must not decrease.
 func (d *jsonDocument) findLine(offset int64) int {
 	end := max(d.offset, min(int(offset), len(d.text)))
-	d.newlineCount += bytes.Count(d.text[d.offset:end], []byte("\n"))
+	d.line += bytes.Count(d.text[d.offset:end], []byte("\n"))
 	d.offset = end
-	return d.newlineCount + 1
+	return d.line
 }
 
 func (d *jsonDocument) locateError(err error) error {
@@ -147,13 +80,48 @@ func (d *jsonDocument) locateError(err error) error {
 	return &textfile.LineError{Line: d.findLine(offset), Err: simplifyJSONError(err)}
 }
 
-// readElement returns a copy of the next value or member name, and its line.
+func (d *jsonDocument) isAtEnd() bool { return len(bytes.TrimSpace(d.text[d.InputOffset():])) == 0 }
+
+func (d *jsonDocument) isAtCollection() bool { return d.PeekKind() == '{' || d.PeekKind() == '[' }
+
+// readElement returns the next value or member name, and its line. The value is
+// valid until the next read.
 func (d *jsonDocument) readElement() (jsontext.Value, int, error) {
 	value, err := d.ReadValue()
 	if err != nil {
 		return nil, 0, d.locateError(err)
 	}
-	return value.Clone(), d.findLine(d.InputOffset() - int64(len(value))), nil
+	return value, d.findLine(d.InputOffset() - int64(len(value))), nil
+}
+
+// readText is readElement followed by decodeJSONValue.
+func (d *jsonDocument) readText() (string, int, error) {
+	element, line, err := d.readElement()
+	if err != nil {
+		return "", 0, err
+	}
+	text, err := decodeJSONValue(element)
+	if err != nil {
+		err = &textfile.LineError{Line: line, Err: simplifyJSONError(err)}
+	}
+	return text, line, err
+}
+
+// scanCollection reads the next object or array. Each call of readNext must read
+// one member or element.
+func (d *jsonDocument) scanCollection(readNext func() error) error {
+	if _, err := d.ReadToken(); err != nil {
+		return d.locateError(err)
+	}
+	for d.PeekKind() != '}' && d.PeekKind() != ']' {
+		if err := readNext(); err != nil {
+			return err
+		}
+	}
+	if _, err := d.ReadToken(); err != nil {
+		return d.locateError(err)
+	}
+	return nil
 }
 
 // parseJSON reads an object of keys and values, or an array of keys or records.
@@ -162,59 +130,72 @@ func (p *parser) parseJSON(input io.Reader) error {
 	if err != nil {
 		return err
 	}
-	document := &jsonDocument{Decoder: jsontext.NewDecoder(bytes.NewReader(text)), text: text}
-	opening, err := document.ReadToken()
-	if err != nil {
-		return document.locateError(err)
-	}
-	addNext, closing := p.addJSONMember, jsontext.Kind('}')
-	if opening.Kind() == '[' {
-		addNext, closing = p.addJSONElement, ']'
-	} else if opening.Kind() != '{' {
-		return document.locateError(errors.New("expected an object or an array"))
-	}
-	for document.PeekKind() != closing {
-		if err := addNext(document); err != nil {
-			return err
+	document := newJSONDocument(text, 1)
+	switch document.PeekKind() {
+	case '{':
+		var shape documentShape
+		err = document.scanCollection(func() error { return p.addJSONMember(document, &shape) })
+		p.noteShape(shape)
+	case '[':
+		err = document.scanCollection(func() error { return p.addJSONElement(document) })
+	default:
+		if _, _, err = document.readElement(); err == nil {
+			err = document.locateError(errors.New("expected an object or an array"))
 		}
 	}
-	if _, err := document.ReadToken(); err != nil {
-		return document.locateError(err)
-	}
-	if _, err := document.ReadToken(); !errors.Is(err, io.EOF) {
+	if err == nil && !document.isAtEnd() {
+		document.findLine(int64(len(text) - len(bytes.TrimLeft(text[document.InputOffset():], " \t\r\n"))))
 		return document.locateError(errors.New("text follows the JSON document; pass --format=jsonl for JSON Lines"))
 	}
-	return nil
+	return err
 }
 
-func (p *parser) addJSONMember(document *jsonDocument) error {
-	name, line, err := document.readElement()
+func (p *parser) addJSONMember(document *jsonDocument, shape *documentShape) error {
+	key, line, err := document.readText()
 	if err != nil {
 		return err
 	}
-	element, _, err := document.readElement()
-	if err != nil {
-		return err
-	}
-	key, keyErr := decodeJSONValue(name)
-	value, valueErr := decodeJSONValue(element)
-	if err := errors.Join(keyErr, valueErr); err != nil {
-		return &textfile.LineError{Line: line, Err: err}
-	}
-	return p.addEntry(Entry{Key: key, Value: value}, line, RelativeKeys)
+	shape.addMember(key, line, document.isAtCollection())
+	return p.flattenJSON(document, Entry{Key: key}, origin{line: line})
 }
 
 func (p *parser) addJSONElement(document *jsonDocument) error {
-	element, line, err := document.readElement()
+	if kind := document.PeekKind(); kind != '"' && kind != '0' {
+		return p.addRecordElement(document)
+	}
+	key, line, err := document.readText()
 	if err != nil {
 		return err
 	}
-	if element.Kind() != '"' && element.Kind() != '0' {
-		return p.addRecord(element, line)
+	return p.addEntry(Entry{Key: key, Value: p.getListValue()}, origin{line: line, kind: listEntry})
+}
+
+// flattenJSON adds the next value of document as that of entry or, with Flatten,
+// each of its scalars below entry.Key.
+func (p *parser) flattenJSON(document *jsonDocument, entry Entry, from origin) (err error) {
+	if !p.Flatten || !document.isAtCollection() {
+		if entry.Value, _, err = document.readText(); err != nil {
+			return err
+		}
+		return p.addEntry(entry, from)
 	}
-	key, err := decodeJSONValue(element)
-	if err != nil {
-		return &textfile.LineError{Line: line, Err: err}
+	isArray, childCount := document.PeekKind() == '[', 0
+	err = document.scanCollection(func() (err error) {
+		name, line := strconv.Itoa(childCount), document.findLine(document.InputOffset())
+		if !isArray {
+			if name, line, err = document.readText(); err != nil {
+				return err
+			}
+		}
+		childCount++
+		child, childOrigin, err := buildChild(entry, from, name, line, isArray)
+		if err != nil {
+			return err
+		}
+		return p.flattenJSON(document, child, childOrigin)
+	})
+	if err != nil || childCount > 0 {
+		return err
 	}
-	return p.addEntry(Entry{Key: key, Value: p.getListValue()}, line, RelativeKeys)
+	return p.addEmptyCollection(entry, from, isArray)
 }

@@ -2,7 +2,6 @@ package input
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -12,24 +11,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/textfile"
-)
-
-// Format is the syntax of a file.
-type Format string
-
-// The formats. AutoFormat chooses by extension. With Files, each file is one
-// value, and its path inside the directory is the key.
-const (
-	AutoFormat Format = "auto"
-	JSONLines  Format = "jsonl"
-	JSON       Format = "json"
-	YAML       Format = "yaml"
-	CSV        Format = "csv"
-	List       Format = "list"
-	Files      Format = "files"
 )
 
 // StandardInput is the path that selects standard input.
@@ -38,15 +22,8 @@ const StandardInput = "-"
 // maxDirectoryDepth stops a cycle of symbolic links.
 const maxDirectoryDepth = 32
 
-var (
-	formatsByExtension = map[string]Format{
-		".jsonl": JSONLines, ".ndjson": JSONLines, ".json": JSON, ".yaml": YAML, ".yml": YAML, ".csv": CSV, ".tsv": CSV,
-		".txt": List, ".list": List, ".blocklist": List, ".hosts": List, ".netset": List, ".ipset": List,
-	}
-	recordPattern      = regexp.MustCompile(`^\s*\{\s*"(key|value)(_base64)?"\s*:`)
-	documentPattern    = regexp.MustCompile(`^\s*(\{|\[\s*["{\]])`)
-	ignoredFilePattern = regexp.MustCompile(`(?i)^(\.|~\$|readme(\.|$)|thumbs\.db$|desktop\.ini$)|(~|\.bak|\.orig|\.swp)$`)
-)
+var ignoredFilePattern = regexp.MustCompile(
+	`(?i)^(\.|~\$|readme(\.|$)|thumbs\.db$|desktop\.ini$)|(~|\.bak|\.orig|\.swp)$`)
 
 // Error reports a file that cannot be read or is not a valid rule set.
 type Error struct {
@@ -70,11 +47,13 @@ type Source struct {
 	// Progress, if set, receives a copy of the bytes as they are read.
 	Progress io.Writer
 
-	root    string
-	paths   []string
-	size    int64
-	stdin   io.Reader
-	options Options
+	root  string
+	paths []string
+	// skippedPaths are the ignored files that could have been meant as input.
+	skippedPaths []string
+	size         int64
+	stdin        io.Reader
+	options      Options
 }
 
 // OpenSource lists the files at path. In a directory it skips hidden files,
@@ -109,6 +88,8 @@ func (s *Source) addPath(path string, depth int) error {
 	for i := 0; i < len(children) && err == nil; i++ {
 		if name := children[i].Name(); !ignoredFilePattern.MatchString(name) {
 			err = s.addPath(filepath.Join(path, name), depth+1)
+		} else if s.options.Format == Files && !strings.HasPrefix(name, ".git") && !strings.HasPrefix(name, "..") {
+			s.skippedPaths = append(s.skippedPaths, filepath.Join(path, name))
 		}
 	}
 	return err
@@ -128,14 +109,25 @@ func (s *Source) Scan(visit func(Entry) error) error {
 // scanEntries calls visit with each entry in input order. It returns the first
 // error of visit unchanged, and any other as an *Error.
 func (s *Source) scanEntries(visit func(Entry, location) error) error {
+	notices := &noticeSet{byFormat: map[string]*notice{}}
+	if len(s.skippedPaths) > 0 {
+		text := s.skippedPaths[0] + ": a hidden file, README or backup is left out"
+		notices.ordered = append(notices.ordered, &notice{text: text, count: len(s.skippedPaths)})
+	}
 	for file, path := range s.paths {
 		var visitErr error
-		fileParser := &parser{Options: s.options, visit: func(entry Entry, line int) error {
+		fileParser := &parser{Options: s.options, path: path, notices: notices, now: time.Now()}
+		fileParser.visit = func(entry Entry, line int) error {
 			visitErr = visit(entry, location{file, line})
 			return visitErr
-		}}
+		}
 		if err := s.parseFile(fileParser, path); err != nil {
 			return cmp.Or(visitErr, error(&Error{Path: path, Err: err}))
+		}
+	}
+	for _, notice := range notices.ordered {
+		if s.options.Notify != nil {
+			s.options.Notify(notice.String())
 		}
 	}
 	return nil
@@ -162,48 +154,5 @@ func (s *Source) parseFile(fileParser *parser, path string) error {
 	if err := errors.Join(readErr, pathErr); err != nil {
 		return err
 	}
-	return fileParser.addEntry(Entry{Key: filepath.ToSlash(key), Value: string(value)}, 1, RelativeKeys)
-}
-
-func (p *parser) parseText(input io.Reader, extension string) error {
-	text := bufio.NewReader(textfile.Decode(input))
-	head, err := text.Peek(text.Size())
-	if err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	if err != nil && len(bytes.TrimSpace(head)) == 0 {
-		return nil
-	}
-	format := p.Format
-	if format == "" || format == AutoFormat {
-		format = detectFormat(strings.ToLower(extension), head)
-	}
-	switch format {
-	case JSONLines:
-		return p.parseJSONLines(text)
-	case JSON:
-		return p.parseJSON(text)
-	case YAML:
-		return p.parseYAML(text)
-	case CSV:
-		return p.parseCSV(text)
-	case List:
-		return p.parseList(text)
-	}
-	return fmt.Errorf("extension %q is not a known format; pass --format with jsonl, json, yaml, csv, list or files", extension)
-}
-
-// detectFormat returns the format of a file that starts with head, or "".
-func detectFormat(extension string, head []byte) Format {
-	switch {
-	case recordPattern.Match(head): // Such as the output of `export > dump.json`.
-		return JSONLines
-	case formatsByExtension[extension] == JSONLines && bytes.HasPrefix(head, []byte("[")):
-		return JSON
-	case extension != "":
-		return formatsByExtension[extension]
-	case documentPattern.Match(head):
-		return JSON
-	}
-	return List
+	return fileParser.addEntry(Entry{Key: filepath.ToSlash(key), Value: string(value)}, origin{line: 1})
 }

@@ -41,6 +41,16 @@ func (r Rules) NormalizeKey(key string) ([]string, error) {
 	return r.normalizeTail(key, start, listPrefixPattern.MatchString(key))
 }
 
+// FindStoredKeys is NormalizeKey for reading and deleting. Instead of refusing a
+// key, it returns what a list would have stored for it, if anything.
+func (r Rules) FindStoredKeys(key string) []string {
+	keys, err := r.NormalizeKey(key)
+	if err != nil {
+		keys, _ = r.normalizeTail(key, findName(key), true)
+	}
+	return keys
+}
+
 // NormalizeEntry returns the names to store for an entry of a list.
 func (r Rules) NormalizeEntry(entry string) ([]string, error) {
 	if r.Exact || isPlainName(entry) {
