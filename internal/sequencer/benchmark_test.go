@@ -34,8 +34,11 @@ func startRunner(b *testing.B, commitLatency time.Duration) func(ops ...kv.Op) e
 	admin := system.Token{Name: "admin", SecretHash: system.HashSecret(adminSecret), Admin: true}
 	runner := NewRunner(Config{
 		Settings: Settings{
-			Signer: blocktest.Key{}, CheckpointInterval: time.Hour, MaxLogBytesPerSecond: 1 << 30, MaxKeysPerSecond: 1 << 30,
-			Genesis: system.Genesis{Tokens: []system.Token{admin}},
+			Signer:               blocktest.Key{},
+			CheckpointInterval:   time.Hour,
+			MaxLogBytesPerSecond: 1 << 30,
+			MaxKeysPerSecond:     1 << 30,
+			Genesis:              system.Genesis{Tokens: []system.Token{admin}},
 		},
 		Store: opened, Logger: logger, FetchMajorityTime: time.Now,
 		GetVoterSet: func() system.VoterSet { return system.VoterSet{} },
@@ -138,7 +141,10 @@ func BenchmarkPutBesideScanOfDeletedKeys(b *testing.B) {
 	var isStopping atomic.Bool
 	var group sync.WaitGroup
 	group.Go(func() {
-		for !isStopping.Load() && commitOps(kv.DeletePrefix(kv.User, []byte("app/"))) == nil {
+		for !isStopping.Load() {
+			if err := commitOps(kv.DeletePrefix(kv.User, []byte("app/"))); err != nil {
+				b.Error(err)
+			}
 		}
 	})
 	for b.Loop() {

@@ -47,7 +47,11 @@ func TestOnlyModifyingTransactionsTakeAnIndex(t *testing.T) {
 func TestRepliesWaitForTheStateTheyDependOn(t *testing.T) {
 	h := newHarness(t)
 	h.isStalled = true
-	create := txn.Request{ID: "first", Conditions: []txn.Condition{txn.RequireModIndex(kv.User, []byte("a"), 0)}, Ops: []kv.Op{blocktest.Put("a", "1")}}
+	create := txn.Request{
+		ID:         "first",
+		Conditions: []txn.Condition{txn.RequireModIndex(kv.User, []byte("a"), 0)},
+		Ops:        []kv.Op{blocktest.Put("a", "1")},
+	}
 	first, retry := h.submitRequest(create), h.submitRequest(create)
 	create.ID = "second"
 	second := h.submitRequest(create)
@@ -135,7 +139,11 @@ func TestSmallWriteOvertakesStagedTransaction(t *testing.T) {
 	h.runFor(100 * time.Millisecond)
 	retry := h.submitRequest(txn.Request{ID: "large", Ops: ops})
 	if result := h.writeOps(blocktest.Put("urgent", "1")); result.Index != 2 || h.state.CountOpenStagings() != 1 {
-		t.Fatalf("urgent write has index %d with %d open stagings, expected 2 and 1", result.Index, h.state.CountOpenStagings())
+		t.Fatalf(
+			"urgent write has index %d with %d open stagings, expected 2 and 1",
+			result.Index,
+			h.state.CountOpenStagings(),
+		)
 	}
 	if h.awaitReply(large).Result.Index != 3 || h.awaitReply(retry).Result.Index != 3 {
 		t.Fatalf("replies = %v, expected index 3 for both attempts", h.replies)
@@ -150,11 +158,23 @@ func TestSmallWriteOvertakesStagedTransaction(t *testing.T) {
 
 func TestStagedConditionIsEvaluatedAtCommit(t *testing.T) {
 	h := newHarness(t)
-	large := h.submitRequest(txn.Request{Conditions: []txn.Condition{{Keys: kv.PrefixRange([]byte("set/")), Target: txn.KeyCount}}, Ops: buildPuts("set/", 2000, 700)})
+	large := h.submitRequest(
+		txn.Request{
+			Conditions: []txn.Condition{{Keys: kv.PrefixRange([]byte("set/")), Target: txn.KeyCount}},
+			Ops:        buildPuts("set/", 2000, 700),
+		},
+	)
 	h.runFor(100 * time.Millisecond)
 	h.writeOps(blocktest.Put("set/other", "1"))
-	if reply := h.awaitReply(large); !reply.Result.ConditionFailed || len(h.listItems("set/")) != 1 || h.state.CountOpenStagings() != 0 {
-		t.Errorf("reply = %+v with %d open stagings, expected a failed condition and an abort", reply, h.state.CountOpenStagings())
+	if reply := h.awaitReply(
+		large,
+	); !reply.Result.ConditionFailed || len(h.listItems("set/")) != 1 ||
+		h.state.CountOpenStagings() != 0 {
+		t.Errorf(
+			"reply = %+v with %d open stagings, expected a failed condition and an abort",
+			reply,
+			h.state.CountOpenStagings(),
+		)
 	}
 }
 
@@ -205,7 +225,10 @@ func TestStagingLeavesSlackAndAlwaysProgresses(t *testing.T) {
 			h.runFor(time.Millisecond)
 		}
 		logSize, largestSize := h.measureLog()
-		if share := float64(logSize) / fleetLogBytesPerSecond; math.Abs(share-test.expectedShare) > 0.05 || largestSize > 48<<10 {
+		if share := float64(
+			logSize,
+		) / fleetLogBytesPerSecond; math.Abs(share-test.expectedShare) > 0.05 ||
+			largestSize > 48<<10 {
 			t.Errorf("%+v: log rate is %.2f of the limit, and the largest block has %d bytes", test, share, largestSize)
 		}
 	}
@@ -220,7 +243,11 @@ func TestBurstIsSplitByCompressedSize(t *testing.T) {
 		}
 		h.runFor(20 * time.Millisecond)
 		if _, largestSize := h.measureLog(); largestSize < 18<<10 || largestSize > 24<<10 {
-			t.Errorf("%d random bytes per value: the largest block has %d bytes, expected about 21,000", randomSize, largestSize)
+			t.Errorf(
+				"%d random bytes per value: the largest block has %d bytes, expected about 21,000",
+				randomSize,
+				largestSize,
+			)
 		}
 	}
 }
@@ -245,7 +272,9 @@ func TestClockIgnoresWallClockJumps(t *testing.T) {
 	for now := time.Duration(0); now <= 10*time.Second; now += heartbeatInterval {
 		blockClock.ObserveLog(now, logStart+int64(now))
 	}
-	if actual := time.Duration(blockClock.ReadTime(20*time.Second, logStart+int64(time.Hour)) - logStart); actual != 21*time.Second {
+	if actual := time.Duration(
+		blockClock.ReadTime(20*time.Second, logStart+int64(time.Hour)) - logStart,
+	); actual != 21*time.Second {
 		t.Errorf("block time after 20 s = %v, expected 21 s under a wall clock one hour ahead", actual)
 	}
 }

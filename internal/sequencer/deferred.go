@@ -37,7 +37,8 @@ func (c *Core) deferSubmission(holder *job, submission deferredSubmission) {
 // nextResumeTime returns when the first released submission may be processed. Released
 // submissions use only half of the admitted burst, so that they get no new write refused.
 func (c *Core) nextResumeTime() (resumeTime time.Duration, isPossible bool) {
-	if len(c.deferred.released) == 0 || c.uncommittedCount > maxUncommittedCount/2 || c.inFlightSize > maxInFlightSize/2 {
+	isBacklogged := c.uncommittedCount > maxUncommittedCount/2 || c.inFlightSize > maxInFlightSize/2
+	if len(c.deferred.released) == 0 || isBacklogged {
 		return 0, false
 	}
 	return max(c.admission.total.busyUntil, c.deferred.released[0].account.busyUntil) - maxBacklog/2, true

@@ -87,7 +87,8 @@ func (e *Evaluation) Run(state State) {
 // decide evaluates an authorized request.
 func (e *Evaluation) decide(state kv.Reader) {
 	request := e.submission.Request
-	chosen, rules := e.submission.then, e.thenRules
+	var chosen branch
+	var rules policy.Rules
 	isFalse := func(condition txn.Condition) bool { return !condition.Holds(state) }
 	if slices.ContainsFunc(request.Conditions, isFalse) {
 		chosen, rules, e.conditionFailed = e.submission.otherwise, e.elseRules, true
@@ -177,5 +178,6 @@ func (e *Evaluation) listReads() []*writeset.Set {
 // hasSameInputs reports whether both evaluations have the same token and rules.
 func (e *Evaluation) hasSameInputs(other *Evaluation) bool {
 	return e.writer.Admin == other.writer.Admin && slices.Equal(e.writer.WritePrefixes, other.writer.WritePrefixes) &&
+		slices.Equal(e.writer.ReadPrefixes, other.writer.ReadPrefixes) &&
 		e.thenRules.Equal(other.thenRules) && e.elseRules.Equal(other.elseRules)
 }

@@ -115,7 +115,12 @@ func (c *Core) addJob(evaluation Evaluation) {
 		c.reply(submission, txn.Result{}, errTooManyJobs)
 		return
 	}
-	added := &job{submissions: []*Submission{submission}, startTime: c.now, lastAwaitedTime: c.now, roundSize: math.MaxInt}
+	added := &job{
+		submissions:     []*Submission{submission},
+		startTime:       c.now,
+		lastAwaitedTime: c.now,
+		roundSize:       math.MaxInt,
+	}
 	c.jobs.addedCount++
 	added.undoID = fmt.Sprintf("%d.%d.%d", c.head.History, c.head.Sequence+1, c.jobs.addedCount)
 	if id := submission.Request.ID; id != "" {

@@ -74,7 +74,10 @@ func TestLargeTransactionIsStagedOnceWhileItsPrefixIsWritten(t *testing.T) {
 			large := h.submitRequest(test.request)
 			for i := 0; !h.hasReply(large); i++ {
 				startTime := h.now
-				h.writeOps(blocktest.Put(fmt.Sprint("app/small", i), "1"), blocktest.Put(fmt.Sprintf("app/%05d", i/4), "1"))
+				h.writeOps(
+					blocktest.Put(fmt.Sprint("app/small", i), "1"),
+					blocktest.Put(fmt.Sprintf("app/%05d", i/4), "1"),
+				)
 				if wait := h.now - startTime; wait > maxWait {
 					t.Fatalf("a write to the same prefix waited %v, expected at most %v", wait, maxWait)
 				}

@@ -30,7 +30,10 @@ func TestTokenRights(t *testing.T) {
 	expectCode(kv.DeletePrefix(kv.User, []byte("app")), errcode.Forbidden)
 	expectCode(system.Freezes.Delete("app/"), errcode.Forbidden)
 	h.expectCode(txn.Request{Token: writerSecret, Ops: []kv.Op{put}, Override: true}, errcode.Forbidden)
-	h.expectCode(txn.Request{Token: writerSecret, Conditions: []txn.Condition{txn.RequireModIndex(kv.User, []byte("other"), 0)}}, errcode.Forbidden)
+	h.expectCode(
+		txn.Request{Token: writerSecret, Conditions: []txn.Condition{txn.RequireModIndex(kv.User, []byte("other"), 0)}},
+		errcode.Forbidden,
+	)
 
 	h.writeOps(system.Tokens.Put(hash, system.Token{SecretHash: hash, WritePrefixes: []string{""}, WriteRate: 10}))
 	h.expectCode(txn.Request{Token: writerSecret, Ops: buildPuts("app/", 20, 1)}, "")
@@ -59,12 +62,26 @@ func TestGuardsAndFreezes(t *testing.T) {
 		{"not JSON", schema, buildPuts("other", 1, 9), buildPuts("app/", 1, 9)},
 		{"size", buildGuard(system.Guard{MaxValueSize: 4}), buildPuts("app/", 1, 4), buildPuts("app/", 1, 5)},
 		{"empty", buildGuard(system.Guard{NoEmptyValues: true}), buildPuts("app/", 1, 1), buildPuts("app/", 1, 0)},
-		{"additions", buildGuard(system.Guard{MaxAddPercent: new(10)}), buildPuts("app/", 2200, 1), buildPuts("app/", 2421, 1)},
 		{
-			"deletions", buildGuard(system.Guard{MaxDeletePercent: new(50)}),
-			append([]kv.Op{kv.DeletePrefix(kv.User, nil)}, buildPuts("app/", 1000, 1)...), []kv.Op{kv.DeletePrefix(kv.User, []byte("a"))},
+			"additions",
+			buildGuard(system.Guard{MaxAddPercent: new(10)}),
+			buildPuts("app/", 2200, 1),
+			buildPuts("app/", 2421, 1),
 		},
-		{"freeze", system.Freezes.Put("app/", system.Freeze{}), buildPuts("other", 1, 1), []kv.Op{kv.DeletePrefix(kv.User, nil)}},
+		{
+			"deletions",
+			buildGuard(system.Guard{MaxDeletePercent: new(50)}),
+			append(
+				[]kv.Op{kv.DeletePrefix(kv.User, nil)},
+				buildPuts("app/", 1000, 1)...),
+			[]kv.Op{kv.DeletePrefix(kv.User, []byte("a"))},
+		},
+		{
+			"freeze",
+			system.Freezes.Put("app/", system.Freeze{}),
+			buildPuts("other", 1, 1),
+			[]kv.Op{kv.DeletePrefix(kv.User, nil)},
+		},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -109,8 +126,14 @@ func TestVersionsReconstructEarlierStates(t *testing.T) {
 	h, random, prefix := newHarness(t), rand.New(rand.NewPCG(1, 0)), []byte("app/")
 	states := map[uint64][]kv.Item{}
 	for range 2 * versions.RetainedCount {
-		ops := []kv.Op{versions.BuildMarkOp(prefix), kv.DeletePrefix(kv.User, fmt.Appendf(nil, "app/%d", random.IntN(4)))}
-		index := h.writeOps(append(ops, buildPuts(fmt.Sprint("app/", random.IntN(4)), 1+random.IntN(150), 1+random.IntN(2000))...)...).Index
+		ops := []kv.Op{
+			versions.BuildMarkOp(prefix),
+			kv.DeletePrefix(kv.User, fmt.Appendf(nil, "app/%d", random.IntN(4))),
+		}
+		index := h.writeOps(
+			append(
+				ops,
+				buildPuts(fmt.Sprint("app/", random.IntN(4)), 1+random.IntN(150), 1+random.IntN(2000))...)...).Index
 		states[index] = h.listItems("app/")
 	}
 	for index, expected := range states {

@@ -16,7 +16,11 @@ import (
 func buildPublication(publication txn.Publication, puts ...kv.Op) txn.Request {
 	publication.Prefix, publication.IsComplete = []byte("app/"), true
 	ops := slices.Concat([]kv.Op{kv.DeletePrefix(kv.User, publication.Prefix)}, puts)
-	return txn.Request{Token: writerSecret, Publication: &publication, Ops: append(ops, versions.BuildMarkOp(publication.Prefix))}
+	return txn.Request{
+		Token:       writerSecret,
+		Publication: &publication,
+		Ops:         append(ops, versions.BuildMarkOp(publication.Prefix)),
+	}
 }
 
 func TestPublicationChangesAndChargesOnlyTheDifference(t *testing.T) {
@@ -25,7 +29,8 @@ func TestPublicationChangesAndChargesOnlyTheDifference(t *testing.T) {
 	h.writeOps(system.Tokens.Put(hash, system.Token{SecretHash: hash, WritePrefixes: []string{"app/"}, WriteRate: 100}))
 	h.expectCode(buildPublication(txn.Publication{}, buildPuts("app/", 1999, 1)...), "")
 	items := h.listItems("app/")
-	if len(items) != 1999 || slices.ContainsFunc(items, func(item kv.Item) bool { return item.ModIndex != firstIndex }) {
+	if len(items) != 1999 ||
+		slices.ContainsFunc(items, func(item kv.Item) bool { return item.ModIndex != firstIndex }) {
 		t.Errorf("%d keys remain, expected 1999 with their earlier mod_index", len(items))
 	}
 	h.expectCode(buildPublication(txn.Publication{}, buildPuts("app/", 1999, 2)...), "")

@@ -253,7 +253,8 @@ func (r *Runner) updateLeadership() {
 	if !r.clock.isSet && r.view.Time() != 0 {
 		wallTime, now = r.config.FetchMajorityTime(), time.Since(r.startTime)
 	}
-	core, err := NewCore(r.config.Settings, r.config.Store, term, r.view, now, r.clock.ReadTime(now, wallTime.UnixNano()))
+	unixTime := r.clock.ReadTime(now, wallTime.UnixNano())
+	core, err := NewCore(r.config.Settings, r.config.Store, term, r.view, now, unixTime)
 	if err != nil {
 		r.config.Logger.Error("cannot sequence writes", "term", term, "error", err)
 		return

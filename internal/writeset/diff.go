@@ -46,7 +46,8 @@ func (s *Set) Diff(state kv.Reader, space kv.Space, keys kv.Range) iter.Seq[Chan
 				if _, isPoint := set.findPoint(item.Key); isPoint {
 					continue
 				}
-				if !yieldPointsBefore(item.Key) || !yield(Change{Key: item.Key, Previous: item, Existed: true, Deleted: true}) {
+				change := Change{Key: item.Key, Previous: item, Existed: true, Deleted: true}
+				if !yieldPointsBefore(item.Key) || !yield(change) {
 					return
 				}
 			}

@@ -91,7 +91,8 @@ func foldPoints(points []point) []point {
 			next.putCount, next.followsDelete = folded[last].putCount, folded[last].followsDelete
 			folded = folded[:last]
 		}
-		if next.putCount++; next.op.Kind == kv.Delete {
+		next.putCount++
+		if next.op.Kind == kv.Delete {
 			next.putCount, next.followsDelete = 0, true
 		}
 		folded = append(folded, next)

@@ -76,7 +76,10 @@ func BenchmarkWritesThroughFaults(b *testing.B) {
 	for seed, name := range []string{"80 MB of new keys", "80 MB over those keys", "80 MB over an applied version"} {
 		if seed == 2 {
 			_, err := admin.Txn(b.Context(), client.Txn{
-				KeepVersions: new(versionedPrefix), Ops: []client.Op{{Kind: client.OpPut, Key: versionedPrefix + "applied"}},
+				KeepVersions: new(
+					versionedPrefix,
+				),
+				Ops: []client.Op{{Kind: client.OpPut, Key: versionedPrefix + "applied"}},
 			})
 			testutil.RequireNoError(b, err)
 		}
@@ -242,10 +245,12 @@ func (l *writeLoad) measurePhase(name string, causeFault func()) {
 		if probe.endTime.IsZero() {
 			probe.endTime = time.Now()
 		}
-		longestProbeWait = max(longestProbeWait, min(probe.endTime.Sub(probe.startTime), probe.endTime.Sub(l.majorityTime)))
+		wait := min(probe.endTime.Sub(probe.startTime), probe.endTime.Sub(l.majorityTime))
+		longestProbeWait = max(longestProbeWait, wait)
 	}
 	share, latency := summarizeSamples(selectSamples(l.changes, startTime, endTime))
-	recoveredShare, recoveredLatency := summarizeSamples(selectSamples(l.changes, endTime.Add(-recoveryTime/2), endTime))
+	lastChanges := selectSamples(l.changes, endTime.Add(-recoveryTime/2), endTime)
+	recoveredShare, recoveredLatency := summarizeSamples(lastChanges)
 	l.b.Logf("%-36s %5.1f s: unrelated writes waited up to %4.2f s; %5.1f%% of changes committed, p99 %4d ms; "+
 		"after recovery %5.1f%%, p99 %4d ms", name, faultDuration.Seconds(), longestProbeWait.Seconds(),
 		100*share, latency.Milliseconds(), 100*recoveredShare, recoveredLatency.Milliseconds())

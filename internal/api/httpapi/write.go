@@ -50,7 +50,8 @@ func (x *exchange) commitRequest(request *txn.Request) error {
 	}
 	result, err := x.service.Write(ctx, x.caller, request)
 	if err == nil && result.ConditionFailed {
-		return errcode.New(errcode.ConditionFailed, "a condition is false at index %d; nothing was applied", result.Index)
+		return errcode.New(errcode.ConditionFailed,
+			"a condition is false at index %d; nothing was applied", result.Index)
 	}
 	return x.sendIndex(result.Index, err)
 }
