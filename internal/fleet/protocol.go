@@ -94,7 +94,8 @@ func (f *Fleet) sendRequest(ctx context.Context, target *site, r request) (respo
 	// A session reaches a site behind NAT, or one that has moved. After a failure the
 	// enrolled address has its turn, since the session may be that of a stopped process.
 	address, usesSession := f.config.Endpoint.FindSessionAddress(target.name)
-	usesSession = usesSession && !target.hasSessionFailed.Load()
+	// A voter's newest session may be with its consensus port.
+	usesSession = usesSession && target.role == peer.Replica && !target.hasSessionFailed.Load()
 	defer func() { target.hasSessionFailed.Store(usesSession && err != nil && !errors.Is(err, context.Canceled)) }()
 	if !usesSession {
 		if address, err = target.resolveAddress(ctx); err != nil {
