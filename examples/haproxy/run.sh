@@ -1,16 +1,23 @@
 #!/usr/bin/env bash
-# Runs HAProxy, and `epilog render` for its map of routes, until interrupted.
+# Runs HAProxy, and `epilog render` for its maps of routes and blocks, until interrupted.
+# shellcheck disable=SC2016 # epilog render runs the quoted commands in a shell.
 set -euo pipefail
 
 directory=$(mktemp -d)
 trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -r "$directory"' EXIT
-HAPROXY_CONFIG=$(dirname "$0")/haproxy.cfg
-export HAPROXY_CONFIG ROUTES_MAP=$directory/routes.map PID_FILE=$directory/haproxy.pid PROXY_PORT=${PROXY_PORT:-8080}
+EXAMPLE_DIRECTORY=$(dirname "$0")
+export EXAMPLE_DIRECTORY HAPROXY_CONFIG=$EXAMPLE_DIRECTORY/haproxy.cfg PROXY_PORT=${PROXY_PORT:-8080}
+export MASTER_SOCKET=$directory/master.sock ROUTES_MAP=$directory/routes.map BLOCK_MAP=$directory/block.map
 
-# shellcheck disable=SC2016 # epilog render runs the commands in a shell.
-check='ROUTES_MAP=$EPILOG_RENDER_FILE haproxy -c -q -f "$HAPROXY_CONFIG"' reload='kill -USR2 "$(cat "$PID_FILE")"'
-render=(epilog render --prefix hosts/ --format haproxy-map --output "$ROUTES_MAP" --check "$check")
-"${render[@]}" --once
-haproxy -W -db -f "$HAPROXY_CONFIG" -p "$PID_FILE" &
-"${render[@]}" --reload "$reload" &
+render_routes=(epilog render --prefix hosts/ --format haproxy-map --output "$ROUTES_MAP"
+  --check 'ROUTES_MAP=$EPILOG_RENDER_FILE BLOCK_MAP=/dev/null haproxy -c -q -f "$HAPROXY_CONFIG"')
+render_blocks=(epilog render --prefix block/ --format haproxy-ip-map --output "$BLOCK_MAP" --allow-empty
+  --check 'BLOCK_MAP=$EPILOG_RENDER_FILE haproxy -c -q -f "$HAPROXY_CONFIG"')
+reload='"$EXAMPLE_DIRECTORY/reload.sh" "$MASTER_SOCKET"'
+
+"${render_routes[@]}" --once
+"${render_blocks[@]}" --once
+haproxy -W -db -f "$HAPROXY_CONFIG" -S "$MASTER_SOCKET" &
+"${render_routes[@]}" --reload "$reload" &
+"${render_blocks[@]}" --reload "$reload" &
 wait -n

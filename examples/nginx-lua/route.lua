@@ -7,6 +7,10 @@ local function fail_request(message)
     return ngx.exit(ngx.HTTP_SERVICE_UNAVAILABLE)
 end
 
+local function is_error(reply)
+    return type(reply) == "table" and reply[1] == false
+end
+
 local client = redis:new()
 client:set_timeout(5000)
 -- With --resp-socket: client:connect("unix:/run/epilog/resp.sock")
@@ -15,12 +19,20 @@ if not is_connected then
     return fail_request(err)
 end
 if not rawget(redis, "epilog.matchprefix") then
-    redis.add_commands("epilog.matchprefix")
+    redis.add_commands("epilog.matchcidr", "epilog.matchprefix")
+end
+-- The token is optional if the replica's anonymous-read lists edge/.
+local token = os.getenv("EPILOG_TOKEN")
+if token and token ~= "" and client:get_reused_times() == 0 then
+    local is_authenticated, err = client:auth(token)
+    if not is_authenticated then
+        return fail_request(err)
+    end
 end
 
 client:init_pipeline()
 client:multi()
-client:sismember("edge/blocklist", ngx.var.remote_addr)
+client["epilog.matchcidr"](client, "edge/blocklist/", ngx.var.remote_addr)
 client["epilog.matchprefix"](client, "edge/routes/", ngx.var.host .. ngx.var.uri)
 client:exec()
 local replies, err = client:commit_pipeline()
@@ -30,10 +42,12 @@ end
 client:set_keepalive(60000, 64)
 
 -- A replica that is not ready answers {false, message}, never "no such route".
-local is_blocked, route = unpack(replies[#replies])
-if is_blocked == false then
+local block, route = unpack(replies[#replies])
+if block == false then
     return fail_request(route)
-elseif is_blocked == 1 then
+elseif is_error(block) or is_error(route) then
+    return fail_request(is_error(block) and block[2] or route[2])
+elseif block ~= ngx.null then
     return ngx.exit(ngx.HTTP_FORBIDDEN)
 elseif route == ngx.null then
     return ngx.exit(ngx.HTTP_NOT_FOUND)

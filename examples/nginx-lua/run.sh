@@ -12,7 +12,8 @@ for file in nginx.conf route.lua; do
 done
 
 nginx=(nginx -e stderr -p "$directory" -c nginx.conf)
-render=(epilog render --prefix edge/redirects/ --format nginx-map --output "$directory/redirects.map")
+render=(epilog render --prefix edge/redirects/ --format nginx-map --nginx-bucket-size 256 --allow-empty
+  --output "$directory/redirects.map")
 "${render[@]}" --once
 "${nginx[@]}" &
 "${render[@]}" --reload "${nginx[*]} -s reload" &

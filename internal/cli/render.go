@@ -49,7 +49,7 @@ Examples:
 	epilog render --prefix routes/ --format nginx-map \
 	    --output /etc/nginx/routes.map --reload 'nginx -s reload'
 	epilog render --prefix block/ --format haproxy-ip-map --allow-empty \
-	    --output /etc/haproxy/block.map --reload 'systemctl reload haproxy'
+	    --output block.map --mode 0640 --reload ./reload.sh
 	epilog render --prefix pools/ --template pools.tmpl --output pools.cfg \
 	    --check 'haproxy -c -f haproxy.cfg -f "$EPILOG_RENDER_FILE"' --once`
 }

@@ -138,12 +138,12 @@ func (m *mirror) deleteRange(start, end string) (isChanged bool) {
 func (m *mirror) copyTo(snapshot *Snapshot) (hasHeldKeys bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	clear(snapshot.Items)
 	items := slices.Grow(snapshot.Items[:0], m.values.Len())
 	m.values.Scan(func(key, value string) bool {
 		items = append(items, Item{key, value})
 		return true
 	})
+	clear(items[len(items):cap(items)]) // Deleted keys must not stay reachable.
 	*snapshot = Snapshot{Prefix: m.prefix, Index: m.index, Items: items}
 	return m.hasHeldKeys
 }

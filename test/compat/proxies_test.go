@@ -13,7 +13,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/devcluster"
+	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -32,10 +34,14 @@ func prepareProxy(t *testing.T, prefix, rulesPath string) *exampleProxy {
 	return &exampleProxy{cluster, t, cluster.Nodes[1], testcluster.ReservePorts(t)}
 }
 
-func (p *exampleProxy) startScript(path string) {
+// startScript runs an example with a token that can read only readPrefixes.
+func (p *exampleProxy) startScript(path string, readPrefixes ...string) {
+	token, err := p.NewClient().CreateToken(p.t.Context(), client.Token{Name: "proxy", ReadPrefixes: readPrefixes})
+	testutil.RequireNoError(p.t, err)
+	p.RequireSuccess("wait", fmt.Sprint(token.Index))
 	startProgram(p.t, []string{
 		"PATH=" + filepath.Dir(p.replica.Command[0]) + ":" + os.Getenv("PATH"), "PROXY_PORT=" + strconv.Itoa(p.port),
-		"REPLICA_RESP=" + p.replica.RESP, "EPILOG_ENDPOINTS=" + p.replica.HTTP,
+		"REPLICA_RESP=" + p.replica.RESP, "EPILOG_ENDPOINTS=" + p.replica.HTTP, "EPILOG_TOKEN=" + token.Secret,
 	}, getExamplePath(path))
 }
 
@@ -81,24 +87,26 @@ func (p *exampleProxy) commitEverywhere(arguments ...string) {
 	p.RequireSuccess("wait", p.RequireCommit(arguments...))
 }
 
-// checkEdgeRules exercises the routes of nginx-lua/rules.jsonl, and the blocklist with blockedClient.
-func (p *exampleProxy) checkEdgeRules(blockedClient string) {
+// checkEdgeRules exercises the routes and the blocklist of nginx-lua/rules.jsonl.
+func (p *exampleProxy) checkEdgeRules() {
 	p.waitForAnswer("shop.test/", "blue")
 	for range 50 { // Enough for a pooled connection to move to an event loop.
 		p.requireAnswer("shop.test/api/orders", "green")
 		p.requireAnswer("other.test/", "404")
 	}
-	p.commitEverywhere("put", "edge/blocklist/"+blockedClient, "test")
-	p.requireAnswer("shop.test/", "403")
-	p.commitEverywhere("del", "edge/blocklist/"+blockedClient)
-	p.requireAnswer("shop.test/", "blue")
+	for _, key := range []string{"edge/blocklist/127.0.0.1", "edge/blocklist/127.0.0.0/8"} {
+		p.commitEverywhere("put", key, "")
+		p.requireAnswer("shop.test/", "403")
+		p.commitEverywhere("del", key)
+		p.requireAnswer("shop.test/", "blue")
+	}
 }
 
 func TestNginxRoutesWithLuaAndARenderedMap(t *testing.T) {
 	requireProgram(t, "nginx")
 	p := prepareProxy(t, "edge/", "nginx-lua/rules.jsonl")
-	p.startScript("nginx-lua/run.sh")
-	p.checkEdgeRules("127.0.0.1")
+	p.startScript("nginx-lua/run.sh", "edge/")
+	p.checkEdgeRules()
 
 	p.requireAnswer("shop.test/sale", "https://shop.test/offers")
 	const location = `https://shop.test/"; include other; #`
@@ -115,14 +123,27 @@ func TestNginxRoutesWithLuaAndARenderedMap(t *testing.T) {
 
 func TestHAProxyFollowsARenderedMap(t *testing.T) {
 	requireProgram(t, "haproxy")
+	requireProgram(t, "socat")
 	p := prepareProxy(t, "hosts/", "haproxy/routes.yaml")
-	p.startScript("haproxy/run.sh")
+	p.startScript("haproxy/run.sh", "hosts/", "block/")
 	p.waitForAnswer("api.test/", "green")
 	p.requireAnswer("other.test/", "404")
 	for i, pools := 0, [2]string{"blue", "green"}; i < 3; i++ {
 		p.RequireSuccess("put", "hosts/shop.test", pools[1-i%2])
 		p.waitForAnswer("shop.test/", pools[1-i%2], pools[i%2])
 	}
+
+	// The route changes while HAProxy is still loading a large blocklist.
+	blocks := []client.Op{{Kind: client.OpPut, Key: "block/127.0.0.0/8"}}
+	for i := range 50_000 {
+		blocks = append(blocks, client.Op{Kind: client.OpPut, Key: fmt.Sprintf("block/10.0.%d.%d", i/256, i%256)})
+	}
+	_, err := p.NewClient().Txn(t.Context(), client.Txn{Ops: blocks})
+	testutil.RequireNoError(t, err)
+	p.RequireSuccess("put", "hosts/shop.test", "blue")
+	p.waitForAnswer("shop.test/", "403", "green", "blue")
+	p.RequireSuccess("del", "--prefix", "block/", "--yes")
+	p.waitForAnswer("shop.test/", "blue", "403", "green")
 }
 
 func TestEmbeddedReplicaIsASiteOfTheFleet(t *testing.T) {
@@ -133,7 +154,7 @@ func TestEmbeddedReplicaIsASiteOfTheFleet(t *testing.T) {
 	}
 	p.RequireSuccess("site", "add", "proxy-1", "--dir", deployment, "--address", testcluster.FormatAddress(p.port+1))
 	startProgram(t, nil, program, "-config", filepath.Join(deployment, "nodes/proxy-1/epilog.yaml"), "-data-dir", t.TempDir(), "-listen", testcluster.FormatAddress(p.port))
-	p.checkEdgeRules("127.0.0.0/8")
+	p.checkEdgeRules()
 	for _, node := range p.Nodes {
 		node.Kill()
 	}
