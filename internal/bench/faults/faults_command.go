@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +16,8 @@ import (
 type Command struct {
 	Scenarios []string `arg:"" optional:"" help:"Scenarios to run (default: all)."`
 	List      bool     `help:"List the scenarios."`
-	Parallel  int      `default:"1" help:"Scenarios to run at once. Allow two cores for each."`
+	Sample    bool     `help:"Keep only the first scenario of each family of faults, as CI does."`
+	Parallel  int      `default:"1" help:"Scenarios to run at once. Allow four cores for each."`
 	Repeat    int      `default:"1" help:"Runs of each scenario, with consecutive seeds."`
 	BinDir    string   `type:"existingdir" default:"${binary_directory}" placeholder:"DIR" help:"Directory of the epilog program (default: that of this program)."`
 	Output    string   `type:"existingdir" placeholder:"DIR" help:"Where to create each run's directory, which is kept if the run fails (default: the temporary directory)."`
@@ -39,7 +41,7 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	if c.List {
 		for _, scenario := range scenarios {
-			fmt.Printf("%-24s %s\n", scenario.Name, scenario.Description)
+			fmt.Printf("%-18s %-24s %s\n", scenario.Family, scenario.Name, scenario.Description)
 		}
 		return nil
 	}
@@ -81,6 +83,9 @@ func (c *Command) selectScenarios() (scenarios []Scenario, err error) {
 	}
 	if scenarios == nil {
 		scenarios = ListScenarios()
+	}
+	if c.Sample {
+		scenarios = slices.CompactFunc(scenarios, func(a, b Scenario) bool { return a.Family == b.Family })
 	}
 	return scenarios, c.checkRates()
 }

@@ -15,7 +15,7 @@ const (
 
 // Scenario is a sequence of faults with its own expectations.
 type Scenario struct {
-	Name, Description string
+	Name, Family, Description string
 	// injectFaults runs under load. It must leave every node running and connected.
 	injectFaults func(*run)
 	// preparations run before the nodes start.
@@ -38,57 +38,137 @@ func (r *run) useShortRetention() {
 	appendFlags(r.listNodes(), "--log-retention", shortRetention.String())
 }
 
-// ListScenarios returns every scenario.
-func ListScenarios() []Scenario {
-	network, retention, disks, clocks := (*run).requireNetwork, (*run).useShortRetention, (*run).mountDiskVolumes, (*run).useMovableClocks
-	return []Scenario{
-		newScenario("kill-leader", "SIGKILL of the leader, three times", crash.interruptLeader),
-		newScenario("pause-leader", "SIGSTOP of the leader, three times", pause.interruptLeader),
-		newScenario("isolate-leader", "Partition of the leader, three times", partition.interruptLeader, network),
-		newScenario("kill-two-voters", "SIGKILL of each pair of voters", crash.interruptVoterPairs),
-		newScenario("pause-two-voters", "SIGSTOP of each pair of voters", pause.interruptVoterPairs),
-		newScenario("kill-three-voters", "SIGKILL of a majority, with and without the leader", crash.interruptMajority),
-		newScenario("pause-three-voters", "SIGSTOP of a majority, with and without the leader", pause.interruptMajority),
-		newScenario("kill-all", "SIGKILL of every node", crash.interruptAll, retention),
-		newScenario("pause-all", "SIGSTOP of every node", pause.interruptAll),
-		newScenario("power-loss", "Unsynced writes are lost on two voters, on all five, then on every node", cutPowerRepeatedly, disks, retention),
-		newScenario("emptied-voter", "The only running voter with a write has its data directory emptied", emptyWriteHolder),
-		newScenario("rolled-back-voter", "The only running voter with a write is replaced by an older copy", replaceWriteHolder),
-		newScenario("two-rolled-back-voters", "Two voters with a write are rolled back while the third is down", rollBackTwoWriteHolders),
-		newScenario("two-emptied-voters", "Two voters with a write are emptied while the third is down", emptyTwoWriteHolders),
-		newScenario("rolled-back-machine", "A voter with a write is rolled back together with its witness", rollBackMachine),
-		newScenario("broken-link", "Each leader-follower link breaks in turn", breakLeaderLinks, network),
-		newScenario("send-only-leader", "The leader can send but not receive", inboundLoss.interruptLeader, network),
-		newScenario("receive-only-leader", "The leader can receive but not send", outboundLoss.interruptLeader, network),
-		newScenario("lossy-leader", "The leader's links are very lossy or slow, but not broken", degradeLeaderLinks, network),
-		newScenario("leader-with-replicas", "The leader reaches the replicas but no voter", separateLeaderFromVoters, network),
-		newScenario("disk-stall", "The disk of the leader, a follower and a replica stalls", stallDisks, disks),
-		newScenario("disk-failure", "Every disk operation of the leader, a follower and a replica fails", failDisks, disks, retention),
-		newScenario("corrupt-log", "Flipped bits in the block log of voters and replicas", newCorruption("*.log"), retention),
-		newScenario("corrupt-chunk", "Flipped bits in checkpoint chunks", newCorruption("*.chunk"), retention),
-		newScenario("corrupt-all", "Flipped bits in every data file, the Raft log included", newCorruption("*"), retention),
-		newScenario("full-disk", "The disk of the leader and of a replica is full, also at a restart", fillDisks, (*run).mountMemoryVolumes, retention),
-		newScenario("island", "An island outlasts failure detection, and rejoins without its seeds", isolateBeyondTimeouts, network, retention, (*run).seedWithVotersOnly).withReplicaCount(19),
-		newScenario("small-island", "The same among 9 nodes instead of 24, in a third of the time", isolateBeyondTimeouts, network, retention, (*run).seedWithVotersOnly).withReplicaCount(4),
-		newScenario("island-restart", "An island restarts while cut off", restartIsland, network).withReplicaCount(7),
-		newScenario("island-clock-jump", "An island's clocks move an hour either way", moveIslandClocks, network, clocks),
-		newScenario("leader-clock-jump", "The leader's clock moves an hour either way", moveLeaderClock, clocks, retention),
-		newScenario("restart-clock-jump", "Every voter restarts with its clock off by an hour", restartWithMovedClocks, clocks, retention),
-		newScenario("expiry", "Keys expire on time after a restart under a leader whose clock is an hour ahead", restartWithLeaderClockAhead, clocks),
-		newScenario("heavy-loss", "Every link loses 20% of its packets", loseManyPackets, network),
-		newScenario("idle", "No writes for 10 s", stopWrites),
-		newScenario("bare-majority-of-peers", "A replica reaches no voter and 12 of 23 peers, and loses all its parents", removeParents, network).withReplicaCount(19),
-		newScenario("overload", "Ten times the admitted write rate", exceedWriteRate, (*run).limitWriteRate),
-		newScenario("backlog", "3,000 single puts/s on a versioned prefix, through failovers and an 80 MB transaction",
-			createBacklogs, (*run).sendFeedAsSinglePuts),
-		newScenario("snapshot", "Watched nodes fall behind the retained log", exceedRetention, retention),
-		newScenario("mass-rejoin", "Six of nine replicas need a snapshot at once", rejoinManyReplicas, retention).withReplicaCount(9),
-		newScenario("rolling-restart", "SIGTERM and restart of each node", restartEachNode),
-		newScenario("member-changes", "Voters are added, replaced and removed, and leadership is transferred", changeMembers),
-		newScenario("backup-restore", "A backup taken under load is restored while replicas run or are cut off", restoreBackup, network),
-		newScenario("random", "A minute of overlapping faults drawn from the seed", injectRandomFaults, network, retention),
-		newScenario("random-power-loss", "The same, and every crash loses unsynced writes", injectRandomFaults, network, retention, disks),
+// family is the scenarios with one kind of fault. CI runs the first of each family.
+type family struct {
+	name      string
+	scenarios []Scenario
+}
+
+func listFamilies() []family {
+	network, retention := (*run).requireNetwork, (*run).useShortRetention
+	disks, clocks := (*run).mountDiskVolumes, (*run).useMovableClocks
+	return []family{
+		{"crash", []Scenario{
+			newScenario("kill-three-voters", "SIGKILL of a majority, with and without the leader",
+				crash.interruptMajority),
+			newScenario("kill-leader", "SIGKILL of the leader, three times", crash.interruptLeader),
+			newScenario("kill-two-voters", "SIGKILL of each pair of voters", crash.interruptVoterPairs),
+			newScenario("kill-all", "SIGKILL of every node", crash.interruptAll, retention),
+		}},
+		{"pause", []Scenario{
+			newScenario("pause-leader", "SIGSTOP of the leader, three times", pause.interruptLeader),
+			newScenario("pause-two-voters", "SIGSTOP of each pair of voters", pause.interruptVoterPairs),
+			newScenario("pause-three-voters", "SIGSTOP of a majority, with and without the leader",
+				pause.interruptMajority),
+			newScenario("pause-all", "SIGSTOP of every node", pause.interruptAll),
+		}},
+		{"power loss", []Scenario{
+			newScenario("power-loss", "Unsynced writes are lost on two voters, on all five, then on every node",
+				cutPowerRepeatedly, disks, retention),
+		}},
+		{"lost data", []Scenario{
+			newScenario("rolled-back-machine", "A voter with a write is rolled back together with its witness",
+				rollBackMachine),
+			newScenario("emptied-voter", "The only running voter with a write has its data directory emptied",
+				emptyWriteHolder),
+			newScenario("two-emptied-voters", "Two voters with a write are emptied while the third is down",
+				emptyTwoWriteHolders),
+			newScenario("rolled-back-voter", "The only running voter with a write is replaced by an older copy",
+				replaceWriteHolder),
+			newScenario("two-rolled-back-voters", "Two voters with a write are rolled back while the third is down",
+				rollBackTwoWriteHolders),
+		}},
+		{"partition", []Scenario{
+			newScenario("leader-with-replicas", "The leader reaches the replicas but no voter",
+				separateLeaderFromVoters, network),
+			newScenario("isolate-leader", "Partition of the leader, three times", partition.interruptLeader, network),
+			newScenario("island", "An island outlasts failure detection, and rejoins without its seeds",
+				isolateBeyondTimeouts, network, retention, (*run).seedWithVotersOnly).withReplicaCount(19),
+			newScenario("small-island", "The same among 9 nodes instead of 24, in a third of the time",
+				isolateBeyondTimeouts, network, retention, (*run).seedWithVotersOnly).withReplicaCount(4),
+			newScenario("island-restart", "An island restarts while cut off",
+				restartIsland, network).withReplicaCount(7),
+		}},
+		{"partial partition", []Scenario{
+			newScenario("broken-link", "Each leader-follower link breaks in turn", breakLeaderLinks, network),
+			newScenario("send-only-leader", "The leader can send but not receive",
+				inboundLoss.interruptLeader, network),
+			newScenario("receive-only-leader", "The leader can receive but not send",
+				outboundLoss.interruptLeader, network),
+			newScenario("bare-majority-of-peers", "A replica reaches no voter and 12 of 23 peers, and loses all its parents",
+				removeParents, network).withReplicaCount(19),
+		}},
+		{"packet loss", []Scenario{
+			newScenario("lossy-leader", "The leader's links are very lossy or slow, but not broken",
+				degradeLeaderLinks, network),
+			newScenario("heavy-loss", "Every link loses 20% of its packets", loseManyPackets, network),
+		}},
+		{"disk stall", []Scenario{
+			newScenario("disk-stall", "The disk of the leader, a follower and a replica stalls", stallDisks, disks),
+		}},
+		{"disk error", []Scenario{
+			newScenario("full-disk", "The disk of the leader and of a replica is full, also at a restart",
+				fillDisks, (*run).mountMemoryVolumes, retention),
+			newScenario("disk-failure", "Every disk operation of the leader, a follower and a replica fails",
+				failDisks, disks, retention),
+		}},
+		{"corruption", []Scenario{
+			newScenario("corrupt-all", "Flipped bits in every data file, the Raft log included",
+				newCorruption("*"), retention),
+			newScenario("corrupt-log", "Flipped bits in the block log of voters and replicas",
+				newCorruption("*.log"), retention),
+			newScenario("corrupt-chunk", "Flipped bits in checkpoint chunks", newCorruption("*.chunk"), retention),
+		}},
+		{"clock", []Scenario{
+			newScenario("expiry", "Keys expire on time after a restart under a leader whose clock is an hour ahead",
+				restartWithLeaderClockAhead, clocks),
+			newScenario("island-clock-jump", "An island's clocks move an hour either way",
+				moveIslandClocks, network, clocks),
+			newScenario("leader-clock-jump", "The leader's clock moves an hour either way",
+				moveLeaderClock, clocks, retention),
+			newScenario("restart-clock-jump", "Every voter restarts with its clock off by an hour",
+				restartWithMovedClocks, clocks, retention),
+		}},
+		{"backlog", []Scenario{
+			newScenario("backlog", "3,000 single puts/s on a versioned prefix, through failovers and an 80 MB transaction",
+				createBacklogs, (*run).sendFeedAsSinglePuts),
+		}},
+		{"load", []Scenario{
+			newScenario("overload", "Ten times the admitted write rate", exceedWriteRate, (*run).limitWriteRate),
+			newScenario("idle", "No writes for 10 s", stopWrites),
+		}},
+		{"catch-up", []Scenario{
+			newScenario("mass-rejoin", "Six of nine replicas need a snapshot at once",
+				rejoinManyReplicas, retention).withReplicaCount(9),
+			newScenario("snapshot", "Watched nodes fall behind the retained log", exceedRetention, retention),
+		}},
+		{"administration", []Scenario{
+			newScenario("member-changes", "Voters are added, replaced and removed, and leadership is transferred",
+				changeMembers),
+			newScenario("rolling-restart", "SIGTERM and restart of each node", restartEachNode),
+		}},
+		{"restore", []Scenario{
+			newScenario("backup-restore", "A backup taken under load is restored while replicas run or are cut off",
+				restoreBackup, network),
+		}},
+		{"random", []Scenario{
+			newScenario("random-power-loss", "The same, and every crash loses unsynced writes",
+				injectRandomFaults, network, retention, disks),
+			newScenario("random", "A minute of overlapping faults drawn from the seed",
+				injectRandomFaults, network, retention),
+		}},
 	}
+}
+
+// ListScenarios returns every scenario.
+func ListScenarios() (scenarios []Scenario) {
+	for _, next := range listFamilies() {
+		for _, scenario := range next.scenarios {
+			scenario.Family = next.name
+			scenarios = append(scenarios, scenario)
+		}
+	}
+	return scenarios
 }
 
 // FindScenario returns the scenario with name.
