@@ -84,7 +84,8 @@ func TestReplicaServesStaleStateAfterPowerLoss(t *testing.T) {
 		})
 	}
 	testcluster.WaitUntil(t, "the replica syncs its files outside the store", func() bool {
-		return !slices.ContainsFunc(disk.TakeSnapshot().ListUnsynced(), func(path string) bool {
+		_, err := os.Stat(filepath.Join(replica.DataDirectory, "caught-up"))
+		return err == nil && !slices.ContainsFunc(disk.TakeSnapshot().ListUnsynced(), func(path string) bool {
 			path = filepath.Join(disk.Root, path)
 			isCache := filepath.Base(path) == node.CatchupDirectoryName
 			return filepath.Dir(path) == replica.DataDirectory && !isCache
