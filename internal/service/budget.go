@@ -18,6 +18,9 @@ const (
 	SmallRequestSize = 64 << 10
 	// minReservation accounts for the fixed cost of a request.
 	minReservation = 2 << 10
+	// minLargeWriteReservation admits 32 large writes at once. The leader refuses those
+	// beyond its own limit on their number, so a burst must queue here.
+	minLargeWriteReservation = 2 << 20
 	// reservationTimeout lets a burst of large requests queue, and refuses a
 	// sustained overload well before clients time out.
 	reservationTimeout = 10 * time.Second
@@ -27,23 +30,29 @@ const (
 // budgetTier admits the requests of one size class. The classes are separate so
 // that an urgent change or a rule set never queues behind a bulk import.
 type budgetTier struct {
-	maxRequestSize, capacity   int64
-	available                  *semaphore.Weighted
-	reservedBytes, waiterCount atomic.Int64
+	maxRequestSize, minSize, capacity int64
+	available                         *semaphore.Weighted
+	reservedBytes, waiterCount        atomic.Int64
 }
 
-func newBudgetTier(maxRequestSize, capacity int64) *budgetTier {
-	return &budgetTier{maxRequestSize: maxRequestSize, capacity: capacity, available: semaphore.NewWeighted(capacity)}
+func newBudgetTier(maxRequestSize, minSize, capacity int64) *budgetTier {
+	return &budgetTier{
+		maxRequestSize: maxRequestSize, minSize: minSize, capacity: capacity, available: semaphore.NewWeighted(capacity),
+	}
 }
 
 func newWriteBudget() []*budgetTier {
 	return []*budgetTier{
-		newBudgetTier(SmallRequestSize, 32<<20), newBudgetTier(kv.MaxValueSize, 4*kv.MaxValueSize), newBudgetTier(math.MaxInt64, kv.MaxTransactionSize),
+		newBudgetTier(SmallRequestSize, minReservation, 32<<20),
+		newBudgetTier(kv.MaxValueSize, minLargeWriteReservation, 4*kv.MaxValueSize),
+		newBudgetTier(math.MaxInt64, minLargeWriteReservation, kv.MaxTransactionSize),
 	}
 }
 
 func newReadBudget() []*budgetTier {
-	return []*budgetTier{newBudgetTier(SmallRequestSize, 32<<20), newBudgetTier(math.MaxInt64, 16<<20)}
+	return []*budgetTier{
+		newBudgetTier(SmallRequestSize, minReservation, 32<<20), newBudgetTier(math.MaxInt64, minReservation, 16<<20),
+	}
 }
 
 // Reservation is a share of the memory budget.
@@ -67,7 +76,7 @@ func (s *Service) ReserveRead(ctx context.Context, size int64) (Reservation, err
 
 func (s *Service) reserveFrom(ctx context.Context, budget []*budgetTier, size int64) (Reservation, error) {
 	tier := budget[slices.IndexFunc(budget, func(tier *budgetTier) bool { return size <= tier.maxRequestSize })]
-	size = min(max(size, minReservation), tier.capacity)
+	size = min(max(size, tier.minSize), tier.capacity)
 	if !tier.available.TryAcquire(size) && !tier.waitForCapacity(ctx, size) {
 		s.budgetRefusals.Add(1)
 		return Reservation{}, errcode.New(errcode.Overloaded, "requests of this size already fill their memory budget of %d bytes; retry later", tier.capacity)

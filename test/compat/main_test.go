@@ -39,9 +39,13 @@ func getExamplePath(name string) string { return filepath.Join(repositoryRoot, "
 // EPILOG_REQUIRE_CLIENTS is set, as it is in CI.
 func requireProgram(t testing.TB, name string) {
 	t.Helper()
-	if _, err := exec.LookPath(name); err == nil {
-		return
+	if _, err := exec.LookPath(name); err != nil {
+		reportMissingClient(t, name)
 	}
+}
+
+func reportMissingClient(t testing.TB, name string) {
+	t.Helper()
 	if os.Getenv("EPILOG_REQUIRE_CLIENTS") != "" {
 		t.Fatalf("%s is not installed", name)
 	}

@@ -2,18 +2,26 @@ package etcdapi
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/servicetest"
+	"github.com/hulvane/epilog/internal/txn"
 )
 
 func listKeys(prefix string, count int) []string {
@@ -93,4 +101,44 @@ func TestStalledWatchersShareOneCopyOfARevision(t *testing.T) {
 	}
 	f.requireRevision("block/", revision, keyCount)
 	f.requireRevision("block/2", revision, 1111)
+}
+
+func TestConcurrentLargePutsSucceed(t *testing.T) {
+	t.Parallel()
+	f := startLoopbackServer(t)
+	client := f.newClient(servicetest.AdminToken)
+	for putCount, valueSize := range map[int]int{1000: 50 << 10, 200: 256 << 10} {
+		var group errgroup.Group
+		value := strings.Repeat("v", valueSize)
+		for _, key := range listKeys("", putCount) {
+			group.Go(func() error { return getError(client.Put(f.ctx, key, value)) })
+		}
+		requireError(t, group.Wait(), nil)
+	}
+}
+
+// overloadedLeader refuses the first attempts of its writes.
+type overloadedLeader struct {
+	*servicetest.Node
+	remainingRefusals atomic.Int32
+}
+
+func (l *overloadedLeader) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
+	if l.remainingRefusals.Add(-1) >= 0 {
+		return txn.Result{}, errcode.New(errcode.Overloaded, "over the write rate")
+	}
+	return l.Node.Write(ctx, request)
+}
+
+func TestWriteOutlastsABriefOverload(t *testing.T) {
+	t.Parallel()
+	leader := &overloadedLeader{Node: servicetest.Start(t, servicetest.Options{})}
+	leader.remainingRefusals.Store(2)
+	overloaded := service.New(service.Config{Store: leader.Store, Node: leader, Leader: leader})
+	f := startServer(t, leader.Node, Config{Service: overloaded})
+	expected := int64(f.Store.Head().Index + 1)
+	response, err := f.newClient(servicetest.AdminToken).Put(f.ctx, "a", "")
+	if err != nil || response.Header.Revision != expected {
+		t.Errorf("Put = %v, %v, expected revision %d", response, err, expected)
+	}
 }

@@ -1,7 +1,9 @@
 package etcdapi
 
 import (
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -11,11 +13,18 @@ import (
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/kv"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/syncutil"
 	"github.com/hulvane/epilog/internal/txn"
 )
 
-// maxPlanAttempts bounds the retries of a planned Txn whose inputs keep changing.
-const maxPlanAttempts = 64
+const (
+	// maxPlanAttempts bounds the retries of a planned Txn whose inputs keep changing.
+	maxPlanAttempts = 64
+	// A write that the leader refuses as overloaded is repeated for overloadTimeout, with a
+	// random delay whose bound doubles from minOverloadDelay to maxOverloadDelay.
+	overloadTimeout                    = 10 * time.Second
+	minOverloadDelay, maxOverloadDelay = 100 * time.Millisecond, time.Second
+)
 
 func (c *call) servePut(request *pb.PutRequest) (*pb.PutResponse, error) {
 	response, err := c.serveOp(&pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}})
@@ -132,13 +141,25 @@ func (c *call) planTxn(request *pb.TxnRequest) (*txn.Request, error) {
 	return planned, trial.base.err
 }
 
+// commitRequest absorbs a burst above the cluster's write rate, because etcd's clients do
+// not repeat a refused write. The reservation bounds the writes that wait.
 func (c *call) commitRequest(request *txn.Request) (txn.Result, error) {
 	admission, err := c.service.Reserve(c.ctx, int64(request.Size()))
 	if err != nil {
 		return txn.Result{}, err
 	}
 	defer admission.Release()
-	return c.service.Write(c.ctx, c.caller, request)
+	deadline := time.Now().Add(overloadTimeout)
+	for maxDelay := minOverloadDelay; ; maxDelay = min(2*maxDelay, maxOverloadDelay) {
+		result, err := c.service.Write(c.ctx, c.caller, request)
+		if errcode.Of(err) != errcode.Overloaded || time.Now().After(deadline) {
+			return result, err
+		}
+		syncutil.Sleep(c.ctx, rand.N(maxDelay))
+		if c.ctx.Err() != nil || c.server.stopping.Err() != nil {
+			return result, err
+		}
+	}
 }
 
 // describeCommit returns the response of a committed request. It waits for the
