@@ -137,7 +137,7 @@ func (f *publishFlags) publishPlan(
 	if isCommitted {
 		result.PreviousIndex--
 	}
-	summary := plan.Summary.String()
+	summary := plan.String()
 	if plan.RestoredIndex != 0 {
 		summary += fmt.Sprintf("; restored index %d", plan.RestoredIndex)
 	}

@@ -49,8 +49,8 @@ func (c *historyShowCommand) Run(ctx context.Context, streams *console) error {
 	}
 	err := runListing(streams, &c.clientFlags, fetch, "INDEX TIME AUTHOR TAG CHANGES MESSAGE", buildRow)
 	if history.CompactedIndex != 0 {
-		streams.printNotice("The log up to index %d is no longer retained. Up to that index, only the kept versions of "+
-			"rule sets are listed, and other changes are no longer known.", history.CompactedIndex)
+		streams.printNotice("The log up to index %d is no longer retained. Up to that index, only the kept "+
+			"versions of rule sets are listed, and other changes are no longer known.", history.CompactedIndex)
 	}
 	return err
 }

@@ -144,7 +144,8 @@ func (c *guardRemoveCommand) Run(ctx context.Context, streams *console) error {
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
 		guard, found, err := findGuard(ctx, connection, c.Prefix)
 		if found {
-			err = c.confirm(ctx, streams, fmt.Sprintf("remove the guard of prefix %q (%s)", c.Prefix, describeGuard(&guard)))
+			consequence := fmt.Sprintf("remove the guard of prefix %q (%s)", c.Prefix, describeGuard(&guard))
+			err = c.confirm(ctx, streams, consequence)
 		}
 		if err != nil {
 			return 0, err
@@ -198,7 +199,7 @@ func (*freezeRemoveCommand) Help() string {
 }
 
 func (c *freezeRemoveCommand) Run(ctx context.Context, streams *console) error {
-	if err := c.confirmOnTerminal(ctx, streams, fmt.Sprintf("let every writer change prefix %q again", c.Prefix)); err != nil {
+	if err := c.confirmOnTerminal(ctx, streams, fmt.Sprintf("unfreeze prefix %q", c.Prefix)); err != nil {
 		return err
 	}
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.DeleteFreeze(ctx, c.Prefix) })

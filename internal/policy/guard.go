@@ -41,9 +41,8 @@ type compiledGuard struct {
 }
 
 func newCompiledGuard(guard system.Guard, modIndex uint64) *compiledGuard {
-	return &compiledGuard{Guard: guard, modIndex: modIndex, getSchema: sync.OnceValues(func() (*jsonschema.Schema, error) {
-		return CompileSchema(guard.Schema)
-	})}
+	getSchema := sync.OnceValues(func() (*jsonschema.Schema, error) { return CompileSchema(guard.Schema) })
+	return &compiledGuard{Guard: guard, modIndex: modIndex, getSchema: getSchema}
 }
 
 func (g *compiledGuard) limitsShares() bool {

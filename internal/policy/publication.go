@@ -29,7 +29,9 @@ func (r *ruleSet) containsItem(item *kv.Item) bool {
 // ResolvePublication returns the operations that carry out publication in state.
 // ops is those of its request, and writes their net effect. The result holds no
 // reference into state.
-func ResolvePublication(state kv.Reader, publication *txn.Publication, ops []kv.Op, writes *writeset.Set) ([]kv.Op, error) {
+func ResolvePublication(
+	state kv.Reader, publication *txn.Publication, ops []kv.Op, writes *writeset.Set,
+) ([]kv.Op, error) {
 	scope, err := versions.LoadScope(state, publication.Prefix)
 	if err != nil {
 		return nil, err

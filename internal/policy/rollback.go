@@ -17,7 +17,9 @@ import (
 // guard that let the undone changes in, and each freeze that writes sets again.
 // The kept versions must confirm that writes restores the earlier state. If they
 // do not retain it, only an administrator is believed, who could override anyway.
-func (rules Rules) ExemptRollback(state kv.Reader, rollback *txn.Publication, writes *writeset.Set, isAdmin bool) (Rules, error) {
+func (rules Rules) ExemptRollback(
+	state kv.Reader, rollback *txn.Publication, writes *writeset.Set, isAdmin bool,
+) (Rules, error) {
 	var undoneIndex uint64
 	if slices.ContainsFunc(rules, func(rule *Rule) bool { return rule.guard != nil }) {
 		var err error

@@ -27,10 +27,13 @@ func (p *Plan) Commit(ctx context.Context, connection *client.Client, txn client
 	}
 	// The changes are not worth an attempt if they are most of the rule set.
 	isComplete := 2*len(p.Changes) > len(p.desired)
-	timeout := client.WithTimeout(p.estimateTimeout())
-	index, err := commitWhenAdmitted(ctx, connection, p.buildTxn(txn, isComplete, time.Now()), timeout)
+	commitTxn := func(isComplete bool) (uint64, error) {
+		built := p.buildTxn(txn, isComplete, time.Now())
+		return commitWhenAdmitted(ctx, connection, built, client.WithTimeout(p.estimateTimeout(built.Ops)))
+	}
+	index, err := commitTxn(isComplete)
 	if client.CodeOf(err) == client.ConditionFailed && !isComplete && p.UnchangedSince == 0 {
-		index, err = commitWhenAdmitted(ctx, connection, p.buildTxn(txn, true, time.Now()), timeout)
+		index, err = commitTxn(true)
 	}
 	switch {
 	case client.CodeOf(err) != client.ConditionFailed:
@@ -47,17 +50,17 @@ func (p *Plan) Commit(ctx context.Context, connection *client.Client, txn client
 
 // estimateTimeout replaces the node's estimate from the request's size, which
 // misses the keys that the leader deletes and the previous values that it logs.
-func (p *Plan) estimateTimeout() time.Duration {
+func (p *Plan) estimateTimeout(ops []client.Op) time.Duration {
 	size := 0
-	for _, entry := range p.desired {
-		size += len(entry.Key) + len(entry.Value)
+	for i := range ops {
+		size += len(ops[i].Key) + len(ops[i].Value)
 	}
 	for i := range p.Changes {
 		if stored := p.Changes[i].Stored; stored != nil {
 			size += len(stored.Key) + len(stored.Value)
 		}
 	}
-	return txn.EstimateTimeout(size, len(p.desired)+p.Deleted)
+	return txn.EstimateTimeout(size, len(ops)+p.Deleted)
 }
 
 // isCurrentVersion reports whether the desired rule set is both the stored one and

@@ -130,7 +130,9 @@ func summarizeEvent(ctx context.Context, event *watch.Event) (apitypes.HistoryEn
 }
 
 // appendVersions appends the kept changes within keys up to lastIndex.
-func appendVersions(entries []apitypes.HistoryEntry, read *Read, keys kv.Range, lastIndex uint64) ([]apitypes.HistoryEntry, error) {
+func appendVersions(
+	entries []apitypes.HistoryEntry, read *Read, keys kv.Range, lastIndex uint64,
+) ([]apitypes.HistoryEntry, error) {
 	kept, err := versions.ListChanges(read.view, keys, historyKeyCount)
 	for i := range kept {
 		if kept[i].Index <= lastIndex {
@@ -158,8 +160,8 @@ func summarizeVersion(version *versions.Version) apitypes.HistoryEntry {
 func labelAppliedVersions(entries []apitypes.HistoryEntry, read *Read, prefix []byte) error {
 	kept, err := versions.List(read.view, prefix)
 	for _, version := range kept {
-		index := slices.IndexFunc(entries, func(entry apitypes.HistoryEntry) bool { return entry.Index == version.Index })
-		if index >= 0 {
+		isVersion := func(entry apitypes.HistoryEntry) bool { return entry.Index == version.Index }
+		if index := slices.IndexFunc(entries, isVersion); index >= 0 {
 			entry := &entries[index]
 			entry.Applied, entry.Tag, entry.RestoredIndex = version.IsApplied(), version.Tag, version.RestoredIndex
 		}

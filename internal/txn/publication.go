@@ -70,7 +70,7 @@ func (r *Request) validatePublication() error {
 		op := &ops[i]
 		if op.Space == kv.User && (op.Kind == kv.DeleteRange || !keys.Contains(op.Key)) {
 			return errcode.New(errcode.InvalidRequest,
-				"the operation on %q is not a put or a delete of one key under the rule set's prefix %q", op.Key, p.Prefix)
+				"the operation on %q is not a put or a delete of one key under prefix %q", op.Key, p.Prefix)
 		}
 	}
 	if p.IsComplete && (len(ops) == 0 || ops[0].Kind != kv.DeleteRange || !bytes.Equal(ops[0].Key, p.Prefix)) {

@@ -45,7 +45,9 @@ func ListChanges(state kv.Reader, keys kv.Range, maxKeyCount int) ([]Changes, er
 	return slices.CompactFunc(listed, func(a, b Changes) bool { return a.Index == b.Index }), nil
 }
 
-func describeChanges(state kv.Reader, versions []Version, version *Version, keys kv.Range, maxKeyCount int) (Changes, error) {
+func describeChanges(
+	state kv.Reader, versions []Version, version *Version, keys kv.Range, maxKeyCount int,
+) (Changes, error) {
 	changes, isWhole := Changes{Version: *version}, keys.Covers(kv.PrefixRange(version.prefix))
 	if isWhole && version.PutCount+version.DeleteCount > maxKeyCount {
 		return changes, nil

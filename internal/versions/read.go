@@ -60,7 +60,8 @@ func FindVersions(state kv.Reader, keys kv.Range, index uint64) ([]Version, erro
 		}
 	}
 	return nil, errcode.New(errcode.Compacted,
-		"index %d is older than the retained log, and is not a kept version of any marked prefix of %q", index, keys.Start)
+		"index %d is older than the retained log, and is not a kept version of any marked prefix of %q",
+		index, keys.Start)
 }
 
 // retainsIndex reports whether the state at index is that just before or just

@@ -151,8 +151,8 @@ func AppendOps(ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set
 	for change := range writes.Diff(state, kv.User, keys) {
 		undo.addChange(&change)
 		if undo.totalSize > MaxUndoSize {
-			return nil, errcode.New(errcode.TooLarge, "the previous version of prefix %q is over the limit of %d bytes; "+
-				"change it in parts, or stop keeping its versions", prefix, MaxUndoSize)
+			return nil, errcode.New(errcode.TooLarge, "the previous version of prefix %q is over the limit "+
+				"of %d bytes; change it in parts, or stop keeping its versions", prefix, MaxUndoSize)
 		}
 		if change.Deleted {
 			version.DeleteCount++
@@ -170,6 +170,7 @@ func AppendOps(ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set
 	} else {
 		version.UndoSize += undo.baseSize
 	}
-	ops = append(undo.ops, records.Put(version.formatName(), version), lastNumbers.Put(string(prefix), version.number))
-	return appendRetentionOps(ops, state, &version)
+	undo.ops = append(undo.ops,
+		records.Put(version.formatName(), version), lastNumbers.Put(string(prefix), version.number))
+	return appendRetentionOps(undo.ops, state, &version)
 }

@@ -151,14 +151,16 @@ func TestFormat1VersionsStayReadable(t *testing.T) {
 		f.state = f.state.ApplyOps(record.ModIndex, []kv.Op{op})
 	}
 	scope, err := LoadScope(f.state, testPrefix)
-	if err != nil || scope.FindOwner("r/own", 3, true) != OwnerRuleSet || scope.FindOwner("r/ban", 4, true) != OwnerOtherWriter {
+	if err != nil || scope.FindOwner("r/own", 3, true) != OwnerRuleSet ||
+		scope.FindOwner("r/ban", 4, true) != OwnerOtherWriter {
 		t.Errorf("scope = %+v, error = %v, expected that only the last apply owns expiring keys", scope, err)
 	}
 	for range 2 * RetainedCount {
 		f.commitOps(buildPut("r/a", "edited"), buildPut("r/b", "edited"))
 	}
 	f.commitOps(buildPut("r/own", "applied"), BuildMarkOp(testPrefix))
-	for index, expected := range map[uint64]string{1: "", 2: "r/a=1 r/b=1 ", 3: "r/a=2 r/own=1 ", 4: "r/a=2 r/ban=1 r/own=1 "} {
+	states := map[uint64]string{1: "", 2: "r/a=1 r/b=1 ", 3: "r/a=2 r/own=1 ", 4: "r/a=2 r/ban=1 r/own=1 "}
+	for index, expected := range states {
 		items, err := f.readItems(index)
 		var actual strings.Builder
 		for _, item := range items {

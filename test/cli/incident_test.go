@@ -140,8 +140,9 @@ func TestRollbackFreezesAtTheFirstAttempt(t *testing.T) {
 	const keyCount = 100_000
 	cluster := testcluster.Start(t, 1, 1)
 	connection := cluster.NewClient()
-	goodIndex := cluster.RequireCommit("apply", "--prefix", blockPrefix, writeBlocklist(cluster, "good.txt", 0, keyCount))
-	cluster.RequireSuccess("apply", "--prefix", blockPrefix, "good.txt", "--value", "bad")
+	list := writeBlocklist(cluster, "good.txt", 0, keyCount)
+	goodIndex := cluster.RequireCommit("apply", "--prefix", blockPrefix, list)
+	cluster.RequireSuccess("apply", "--prefix", blockPrefix, list, "--value", "bad")
 
 	writers := startIncident(t, connection)
 	start := time.Now()

@@ -77,7 +77,8 @@ func TestApplyAsksAboutATruncatedInput(t *testing.T) {
 	cluster.RequireExit(0, "would ask for confirmation", "diff", "--prefix", "b/", truncated)
 	cluster.RequireExit(0, "202 added, 0 updated, 202 deleted",
 		"apply", "--prefix", "b/", writeBlocklist(cluster, "replaced.txt", 300, 502))
-	cluster.RequireExit(0, "1101 deleted", "apply", "--prefix", "b/", "--prune", writeBlocklist(cluster, "half.txt", 300, 401))
+	cluster.RequireExit(0, "1101 deleted",
+		"apply", "--prefix", "b/", "--prune", writeBlocklist(cluster, "half.txt", 300, 401))
 	cluster.RequireSuccess("apply", "--prefix", "b/", truncated, "--yes")
 	requireKeys(t, cluster, "b/", "10.0.0.0=1")
 }
@@ -111,11 +112,14 @@ func TestExpiringKeysAreNoConflict(t *testing.T) {
 	applyText(cluster, "r/", "a: 1\nb: 1\nc: 1\n")
 	reviewedIndex := cluster.RequireCommit("put", "r/brief", "1", "--ttl", "200ms")
 	cluster.RequireSuccess("put", "r/ban", "1", "--ttl", "1h")
-	testcluster.WaitUntil(t, "the key expires", func() bool { return cluster.RunCommand("get", "r/brief").ExitCode == 3 })
+	testcluster.WaitUntil(t, "the key expires", func() bool {
+		return cluster.RunCommand("get", "r/brief").ExitCode == 3
+	})
 	reviewedIndex = applyText(cluster, "r/", "a: 2\nb: 1\nc: 1\n", "--if-unchanged-since", reviewedIndex)
 	requireKeys(t, cluster, "r/", "a=2 b=1 ban=1 c=1")
 	cluster.RequireSuccess("del", "r/b")
-	cluster.RequireExit(4, "has changed", "apply", "--prefix", "r/", "rules.yaml", "--if-unchanged-since", reviewedIndex)
+	cluster.RequireExit(4, "has changed",
+		"apply", "--prefix", "r/", "rules.yaml", "--if-unchanged-since", reviewedIndex)
 }
 
 func TestGuardDoesNotRefuseTheRollbackOfWhatItAllowed(t *testing.T) {
@@ -186,7 +190,8 @@ func TestImportKeepsPermanentKeys(t *testing.T) {
 	cluster.RequireSuccess("put", "b/10.0.0.1", "permanent")
 	importFeed := []string{"import", "--prefix", "b/", "--ttl", "1h", writeBlocklist(cluster, "feed.txt", 0, 3)}
 	for _, flag := range []string{"--non-atomic", "--wait"} {
-		cluster.RequireExit(0, "2 keys imported, 1 kept as they are because they are permanent", append(importFeed, flag)...)
+		cluster.RequireExit(0, "2 keys imported, 1 kept as they are because they are permanent",
+			append(importFeed, flag)...)
 		requireKeys(t, cluster, "b/", "10.0.0.0=1 10.0.0.1=permanent 10.0.0.2=1")
 		requireEqual(t, "the repeated key is permanent", isPermanent("b/10.0.0.1"), true)
 		requireEqual(t, "a new key is permanent", isPermanent("b/10.0.0.2"), false)
@@ -250,8 +255,9 @@ func TestSiteAddKeepsOmittedLabels(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 0)
 	port := testcluster.ReservePorts(t)
 	addSite := []string{"site", "add", "fra-1", "--dir", devcluster.BuildDeploymentPath(cluster.Directory), "--address"}
-	cluster.RequireSuccess(append(addSite, testcluster.FormatAddress(port), "--region", "europe", "--failure-domain", "rack-7")...)
+	cluster.RequireSuccess(append(addSite, testcluster.FormatAddress(port),
+		"--region", "europe", "--failure-domain", "rack-7")...)
 	cluster.RequireExit(0, "1 updated", append(addSite, testcluster.FormatAddress(port+1))...)
-	cluster.RequireExit(0, `"address":"`+testcluster.FormatAddress(port+1)+`","region":"europe","failure_domain":"rack-7"`,
-		"site", "list", "--json")
+	expected := `"address":"` + testcluster.FormatAddress(port+1) + `","region":"europe","failure_domain":"rack-7"`
+	cluster.RequireExit(0, expected, "site", "list", "--json")
 }

@@ -23,7 +23,7 @@ func serveRuleSet(x *exchange) error {
 // addPublication makes request the publication that decoded describes.
 func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Publication) error {
 	if (decoded.Prefix == "") == (len(decoded.PrefixBase64) == 0) {
-		return errcode.New(errcode.InvalidRequest, `rule_set needs either "prefix" or "prefix_base64", and not an empty one`)
+		return errcode.New(errcode.InvalidRequest, `rule_set needs one nonempty "prefix" or "prefix_base64"`)
 	}
 	for _, index := range []uint64{decoded.RestoredIndex, decoded.NotPublishedSince, decoded.UnchangedSince} {
 		if err := x.service.CheckIndex(index); err != nil {
@@ -31,7 +31,7 @@ func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Public
 		}
 		request.BaseIndex = max(request.BaseIndex, index)
 	}
-	prefix := append(decoded.PrefixBase64, decoded.Prefix...)
+	prefix := slices.Concat(decoded.PrefixBase64, []byte(decoded.Prefix))
 	request.Publication = &txn.Publication{
 		Prefix: prefix, IsComplete: decoded.Complete, Prune: decoded.Prune, Tag: decoded.Tag,
 		RestoredIndex: decoded.RestoredIndex, NotPublishedSince: decoded.NotPublishedSince,
