@@ -59,7 +59,9 @@ type freshnessTracker struct {
 // checkResponseFreshness fails if response is stale and another endpoint is
 // fresher. A refusal is checked too, because a stale node does not know new keys
 // or tokens.
-func (c *Client) checkResponseFreshness(ctx context.Context, position int, request *call, response *http.Response) error {
+func (c *Client) checkResponseFreshness(
+	ctx context.Context, position int, request *call, response *http.Response,
+) error {
 	if request.kind != kindRead || request.query.Has("consistency") {
 		return nil
 	}
@@ -173,7 +175,7 @@ func (c *Client) fetchEndpointState(ctx context.Context, position int) (state en
 	defer cancel()
 	var status Status
 	request := newCall(kindQuery, http.MethodGet, "/v1/status", nil)
-	request.receive = receiveJSON(&status)
+	receiveJSON(request, &status)
 	if err := c.sendAttempt(ctx, position, request); err != nil || !status.Ready {
 		return endpointState{position: position}, err == nil
 	}

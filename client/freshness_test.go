@@ -38,7 +38,9 @@ func newLoggedConfig() (client.Config, *logBuffer) {
 }
 
 // startNodeWithValues returns a node that has committed each value to the key "a".
-func startNodeWithValues(t *testing.T, staleness time.Duration, values ...string) (*servicetest.Node, http.HandlerFunc) {
+func startNodeWithValues(
+	t *testing.T, staleness time.Duration, values ...string,
+) (*servicetest.Node, http.HandlerFunc) {
 	node, serve := startNode(t)
 	for _, value := range values {
 		node.CommitOps(blocktest.Put("a", value))

@@ -70,14 +70,14 @@ func newCall(kind callKind, method, path string, body []byte, options ...Option)
 // fetchJSON executes request and decodes its response.
 func fetchJSON[T any](ctx context.Context, c *Client, request *call) (T, error) {
 	var result T
-	request.receive = receiveJSON(&result)
+	receiveJSON(request, &result)
 	err := c.execute(ctx, request)
 	return result, err
 }
 
-// receiveJSON returns a receive function that sets result only to a whole response.
-func receiveJSON[T any](result *T) func(*http.Response) error {
-	return func(response *http.Response) error {
+// receiveJSON makes request decode its response into result, if it arrives whole.
+func receiveJSON[T any](request *call, result *T) {
+	request.receive = func(response *http.Response) error {
 		var decoded T
 		if err := json.UnmarshalRead(response.Body, &decoded, jsontext.AllowDuplicateNames(true)); err != nil {
 			return err

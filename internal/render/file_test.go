@@ -103,10 +103,11 @@ func TestInstallFollowsSymbolicLinks(t *testing.T) {
 	file := newTestFile(t)
 	testutil.RequireNoError(t, errors.Join(os.MkdirAll("releases/1", 0o700), os.Symlink("releases/1", "current"),
 		os.Symlink("current/link", file.Path), os.Symlink("../target", "current/link")))
-	for _, content := range []string{"while the target is missing", "while it exists"} {
+	for _, content := range []string{"created", "replaced"} {
 		testutil.RequireNoError(t, installContent(t, file, 1, content))
-		if link, _ := os.Readlink(file.Path); link != "current/link" || readFile("releases/target") != content {
-			t.Errorf("link = %q, target = %q, expected the same link and %q", link, readFile("releases/target"), content)
+		link, _ := os.Readlink(file.Path)
+		if target := readFile("releases/target"); link != "current/link" || target != content {
+			t.Errorf("link = %q, target = %q, expected the same link and %q", link, target, content)
 		}
 	}
 }

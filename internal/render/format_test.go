@@ -24,7 +24,8 @@ func checkFormat(t *testing.T, format Formatter, expected string, items ...Item)
 	}
 	actual := strings.TrimSuffix(strings.TrimPrefix(content.String(), fileHeader), "\n")
 	if actual != expected || (err != nil) != (expected == "") {
-		t.Errorf("items %.200q: content = %s, error = %v, expected %s", items, actual, err, cmp.Or(expected, "an error"))
+		t.Errorf("items %.200q: content = %s, error = %v, expected %s",
+			items, actual, err, cmp.Or(expected, "an error"))
 	}
 	return strings.Join(output.Warnings, "\n")
 }
@@ -101,7 +102,8 @@ type singleKey string
 func (k singleKey) Get(key []byte) ([]byte, uint64, bool) { return nil, 0, string(key) == string(k) }
 
 func FuzzNetworkKeyAgreesWithLookup(f *testing.F) {
-	seeds := "10.0.0.0/8 10.0.0.1/8 10.0.0.0/08 10.0.0.0/+8 010.0.0.1 ::/0 ::1 0::1 fe80::1%eth0 ::ffff:1.2.3.4 ::ffff:0:0/96 A::"
+	seeds := "10.0.0.0/8 10.0.0.1/8 10.0.0.0/08 10.0.0.0/+8 010.0.0.1 ::/0 ::1 0::1 fe80::1%eth0 " +
+		"::ffff:1.2.3.4 ::ffff:0:0/96 A::"
 	for key := range strings.FieldsSeq(seeds) {
 		f.Add(key)
 	}
@@ -110,7 +112,8 @@ func FuzzNetworkKeyAgreesWithLookup(f *testing.F) {
 		address, _ := netip.ParseAddr(addressText)
 		expected, isExpected := match.CIDR(singleKey(key), "", address)
 		if actual, isValid := parseNetworkKey(key); isValid != isExpected || isValid && actual != expected.Network {
-			t.Errorf("key %q: network = %v, valid = %t, expected %v, %t", key, actual, isValid, expected.Network, isExpected)
+			t.Errorf("key %q: network = %v, valid = %t, expected %v, %t",
+				key, actual, isValid, expected.Network, isExpected)
 		}
 	})
 }

@@ -31,7 +31,9 @@ type mirror struct {
 }
 
 // scanPrefix returns a mirror of the state that options select.
-func scanPrefix(ctx context.Context, connection *client.Client, prefix string, options ...client.Option) (*mirror, error) {
+func scanPrefix(
+	ctx context.Context, connection *client.Client, prefix string, options ...client.Option,
+) (*mirror, error) {
 	m := &mirror{prefix: prefix, changed: make(chan struct{}, 1)}
 	for page, err := range connection.ScanPages(ctx, prefix, options...) {
 		if err != nil {

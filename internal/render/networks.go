@@ -56,8 +56,8 @@ func listNetworks(output *Output, snapshot *Snapshot) iter.Seq2[netip.Prefix, It
 			}
 		}
 		if invalidCount > 0 {
-			output.addWarning("omitted %d keys that are not addresses or networks in canonical form and so never match, "+
-				"such as %.200q", invalidCount, firstInvalidKey)
+			output.addWarning("omitted %d keys that are not addresses or networks in canonical form "+
+				"and so never match, such as %.200q", invalidCount, firstInvalidKey)
 		}
 	}
 }

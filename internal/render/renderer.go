@@ -150,11 +150,13 @@ func (r *Renderer) followMirror(ctx context.Context, m *mirror) error {
 func (r *Renderer) installMirror(ctx context.Context, m *mirror) error {
 	r.isPrefixKnown = m.copyTo(&r.snapshot) || r.isPrefixKnown
 	if !r.isPrefixKnown && !r.AllowEmpty {
-		return fmt.Errorf("prefix %q has no keys at index %d; pass --allow-empty to render it", r.Prefix, r.snapshot.Index)
+		return fmt.Errorf("prefix %q has no keys at index %d; pass --allow-empty to render it",
+			r.Prefix, r.snapshot.Index)
 	}
 	result, err := r.File.install(ctx, r.Format, &r.snapshot, r.supersededIndex)
 	if result.isChanged {
-		r.Logger.Info("rendered file", "path", r.File.Path, "index", r.snapshot.Index, "key_count", len(r.snapshot.Items))
+		r.Logger.Info("rendered file",
+			"path", r.File.Path, "index", r.snapshot.Index, "key_count", len(r.snapshot.Items))
 	}
 	for _, warning := range result.warnings {
 		if !slices.Contains(r.loggedWarnings, warning) {

@@ -205,7 +205,8 @@ func BenchmarkRenderOneChangeInAMillion(b *testing.B) {
 				putKey(number, strings.Repeat("v", 70))
 			}
 			renderer := &Renderer{
-				Format: test.format, File: File{Path: filepath.Join(b.TempDir(), "map")}, Logger: slog.New(slog.DiscardHandler),
+				Format: test.format, File: File{Path: filepath.Join(b.TempDir(), "map")},
+				Logger: slog.New(slog.DiscardHandler),
 			}
 			for version := 0; b.Loop(); version++ {
 				putKey(500_000, fmt.Sprint(version))

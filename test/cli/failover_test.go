@@ -37,6 +37,8 @@ func TestReadsFailOverFromAnIsolatedEndpoint(t *testing.T) {
 		cluster.RequireExit(0, "warning: every reachable endpoint is stale",
 			append(strings.Fields(command), "--endpoints", replica.HTTP)...)
 	}
+	newToken := cluster.WriteFile("token", cluster.RequireSuccess("token", "create", "reader", "--read", "r/"))
+	cluster.RequireExit(0, "new", "get", "r/a", "--token-file", newToken, endpoints)
 	cluster.RequireExit(0, "1 of 2 nodes current", "status", endpoints)
 	cluster.RequireExit(0, "warning: every reachable endpoint is stale", "status", "--endpoints", replica.HTTP)
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
@@ -56,9 +55,7 @@ func TestRenderReadsARotatedTokenFile(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
 	createToken := func(name string) string {
-		token, err := cluster.NewClient().CreateToken(t.Context(), client.Token{Name: name, ReadPrefixes: []string{"r/"}})
-		testutil.RequireNoError(t, err)
-		return token.Secret
+		return cluster.RequireSuccess("token", "create", name, "--read", "r/")
 	}
 	cluster.RequireSuccess("put", "r/a", "1")
 	cluster.StartCommand("", buildRenderCommand("--token-file", cluster.WriteFile("token", createToken("first")))...)

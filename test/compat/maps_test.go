@@ -163,14 +163,17 @@ func (m *mapTest) drawRoutes(extraKeys ...string) (keys, subjects []string) {
 		"shop", "Shop", "api", ".", "/", ".example.com", "*", "~", `\`, `"`, ";", "$x", "{", "(", "é", "É", "x#",
 		strings.Repeat("long", 12),
 	}
-	keys = append(extraKeys, "default", "DEFAULT", "include", "hostnames", "volatile", "~.*", `\Q`, `\t`, "*.example.com",
-		".example.com", "example.com", "shop.example.com", strings.Repeat("k", 46), strings.Repeat("k", 47),
-		strings.Repeat("k", 4000))
+	keys = slices.Concat(extraKeys, []string{
+		"default", "DEFAULT", "include", "hostnames", "volatile", "~.*", `\Q`, `\t`,
+		"*.example.com", ".example.com", "example.com", "shop.example.com",
+		strings.Repeat("k", 46), strings.Repeat("k", 47), strings.Repeat("k", 4000),
+	})
 	for range 500 {
 		keys = append(keys, m.drawText(3, parts...)+m.drawText(3, parts...))
 	}
 	for _, key := range keys {
-		subjects = append(subjects, key, key+m.drawText(2, parts...), m.drawText(2, parts...)+key, m.drawText(4, parts...))
+		subjects = append(subjects,
+			key, key+m.drawText(2, parts...), m.drawText(2, parts...)+key, m.drawText(4, parts...))
 	}
 	return keys, subjects
 }
@@ -193,7 +196,8 @@ func TestHAProxyWordMapsReturnTheLongestKey(t *testing.T) {
 	for _, test := range [][2]string{{"map_dom", "."}, {"map_dir", "/"}} {
 		converter, delimiter := test[0], test[1]
 		drawWords := func(maxCount int) string {
-			return strings.Join(strings.Fields(m.drawText(maxCount, "a ", "ab ", "shop ", "com ", "example ")), delimiter)
+			words := strings.Fields(m.drawText(maxCount, "a ", "ab ", "shop ", "com ", "example "))
+			return strings.Join(words, delimiter)
 		}
 		var keys, subjects []string
 		for range 60 {
