@@ -38,6 +38,9 @@ The log names the setting and `--nginx-bucket-size`, which move the keys into th
 not measured. Keys that differ only in case, which stopped all updates before, become case-sensitive expressions. Making every key
 case-sensitive would need an expression for each, so nginx's indifference to case remains.
 
+The number of keys is a second limit, which the file cannot work around. With the default `map_hash_max_size`, 1,000,000 host names
+load with a warning and 3,500,000 do not; with the value that the log names, they do.
+
 ## Never going back
 
 The index cannot be in the file: templates have no header, and equal rule sets must give equal files or every commit reloads. An
@@ -64,5 +67,6 @@ voter. There were three alternating runs of three changes each, on 32 cores at a
 | Mirror, `nginx-map` | 0.35 s | 0.26 to 0.70 s | 317 to 330 MiB |
 
 What remains is linear in the file. In the first profile of `BenchmarkRenderOneChangeInAMillion`, about 60 ms of each rendering went
-to checking bytes, 55 ms to system calls, 55 ms to assembling lines and 30 ms to copying the tree. Not tried: keeping formatted lines,
+to checking bytes, 55 ms to system calls, 55 ms to assembling lines and 30 ms to copying the tree. Unrolling the byte check four times
+gained nothing (34 to 42 ns for 70 bytes, against 29 to 35) and was removed. Not tried: keeping formatted lines,
 which would double the memory, or copying the unchanged ranges of the old file.

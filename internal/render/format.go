@@ -84,10 +84,6 @@ var classesByByte = func() (table [256]byteClasses) {
 }()
 
 func classifyBytes(text string) (classes byteClasses) {
-	// Independent lookups overlap, so four for each iteration are about twice as fast.
-	for ; len(text) >= 4; text = text[4:] {
-		classes |= classesByByte[text[0]] | classesByByte[text[1]] | classesByByte[text[2]] | classesByByte[text[3]]
-	}
 	for i := range len(text) {
 		classes |= classesByByte[text[i]]
 	}
