@@ -64,6 +64,7 @@ func (f *Fleet) callSite(ctx context.Context, target *site, r request) (*wire.Re
 		response, err = f.sendRequest(ctx, target, r)
 	}
 	if err != nil {
+		target.resolved.Store(nil) // The site may have moved.
 		return nil, err
 	}
 	// Otherwise one node could answer for every site that has its address.

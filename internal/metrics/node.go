@@ -41,6 +41,10 @@ func writeStatus(w sampleWriter, status *apitypes.Status) {
 	w.addGauge("node_info", "The node's identity, as labels.", 1, "name", status.Name, "role", status.Role, "region", status.Region, "version", status.Version)
 	w.addFlag("ready", "1 if the node answers reads.", status.Ready)
 	w.addGauge("staleness_seconds", "Upper bound on the age of the applied state; +Inf if unknown.", staleness)
+	if status.StalenessEstimateMs != nil {
+		staleness = float64(*status.StalenessEstimateMs) / 1000
+	}
+	w.addGauge("staleness_estimate_seconds", "That bound, or an estimate from the wall clock while it is unknown.", staleness)
 	w.addGauge("history", "Number of the applied history, which only a restore changes.", float64(status.History))
 	w.addGauge("applied_index", "Index of the applied state.", float64(status.AppliedIndex))
 	w.addGauge("known_commit_index", "Highest committed index that the node has heard of.", float64(status.KnownCommitIndex))

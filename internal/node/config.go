@@ -5,8 +5,6 @@ package node
 import (
 	"cmp"
 	"log/slog"
-	"net"
-	"net/netip"
 	"time"
 
 	"github.com/hulvane/epilog/internal/peer"
@@ -70,18 +68,4 @@ func (c Config) withDefaults() Config {
 	c.LogRetention = cmp.Or(c.LogRetention, DefaultLogRetention)
 	c.WitnessPath = c.GetWitnessPath()
 	return c
-}
-
-// getDefaultListenAddress prefers the advertised address, so that a host with
-// several sends from the one that its peers know. Behind NAT it is not local.
-func getDefaultListenAddress(advertised netip.AddrPort) netip.AddrPort {
-	switch probe, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(advertised.Addr(), 0))); {
-	case err == nil:
-		_ = probe.Close()
-		return advertised
-	case advertised.Addr().Is4():
-		return netip.AddrPortFrom(netip.IPv4Unspecified(), advertised.Port())
-	default:
-		return netip.AddrPortFrom(netip.IPv6Unspecified(), advertised.Port())
-	}
 }

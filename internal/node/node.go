@@ -21,9 +21,12 @@ import (
 	"github.com/hulvane/epilog/internal/forward"
 	"github.com/hulvane/epilog/internal/gossip"
 	"github.com/hulvane/epilog/internal/membership"
+	"github.com/hulvane/epilog/internal/node/roster"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/syncutil"
+	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -37,12 +40,19 @@ type Node struct {
 	store      *store.Store
 	divergence *divergenceGuard
 	endpoint   *transport.Endpoint
-	directory  *directory
-	clones     cloneDetector
 	gossip     *gossip.Runner
 	catchup    *catchup.Runner
 	membership *membership.Membership
 	service    *service.Service
+
+	genesis        system.Genesis
+	peerRegistry   *roster.Registry
+	clones         *roster.CloneDetector
+	connectivity   roster.ConnectivityMonitor
+	membersChanged chan struct{}
+	// binding belongs to followOwnAddress once the node runs.
+	binding roster.Binding
+
 	// voter is nil on a replica.
 	voter *voter
 	// endpoints is endpoint and, on a voter, the consensus endpoint.
@@ -51,8 +61,10 @@ type Node struct {
 	closers []func() error
 
 	// hasCaughtUp stays set: a node that is cut off later keeps serving.
-	hasCaughtUp     atomic.Bool
-	logBytesApplied atomic.Uint64
+	hasCaughtUp atomic.Bool
+	// confirmedAtStart is when the state was last confirmed before this start, or zero.
+	confirmedAtStart time.Time
+	logBytesApplied  atomic.Uint64
 	// blockTerm is the term of the last delivered block.
 	blockTerm atomic.Uint64
 	// deliverError is the failure of the last delivery, such as a full disk.
@@ -63,7 +75,9 @@ type Node struct {
 // call Run, which releases them.
 func Open(config Config) (*Node, error) {
 	n := &Node{config: config.withDefaults(), startTime: time.Now()}
-	for _, openPart := range []func() error{n.loadIdentity, n.claimDataDirectory, n.openStore, n.openReplication, n.openService} {
+	for _, openPart := range []func() error{
+		n.loadIdentity, n.claimDataDirectory, n.openStore, n.openRoster, n.openReplication, n.openService,
+	} {
 		if err := openPart(); err != nil {
 			return nil, errors.Join(err, n.closeParts())
 		}
@@ -77,14 +91,6 @@ func (n *Node) loadIdentity() (err error) {
 	}
 	if role := n.credentials.Role(); role != n.config.Role {
 		return fmt.Errorf("the certificate of %s is for a %s, not a %s", n.credentials.Name(), role, n.config.Role)
-	}
-	address, err := resolveAddress(context.Background(), n.config.Address)
-	if err != nil {
-		return fmt.Errorf("resolve the node's own address: %w", err)
-	}
-	n.self = peer.Info{
-		Name: n.credentials.Name(), Role: n.config.Role, Region: n.config.Region, Address: address,
-		FailureDomain: cmp.Or(n.config.FailureDomain, address.Addr().String()),
 	}
 	return nil
 }
@@ -111,22 +117,15 @@ func (n *Node) openStore() (err error) {
 	}
 	n.closers = append(n.closers, n.store.Close)
 	n.divergence = loadDivergenceGuard(n.store, n.config.DataDirectory)
-	n.hasCaughtUp.Store(n.config.ServeStaleOnStart && n.hasCaughtUpBefore())
-	n.directory, err = loadDirectory(filepath.Join(n.config.BundleDirectory, GenesisFileName), n.store)
-	return err
+	n.loadCaughtUpRecord()
+	return nil
 }
 
 func (n *Node) openReplication() (err error) {
-	listenAddress := getDefaultListenAddress(n.self.Address)
-	if n.config.ListenAddress != "" {
-		if listenAddress, err = netip.ParseAddrPort(n.config.ListenAddress); err != nil {
-			return fmt.Errorf("listen address %q: %w", n.config.ListenAddress, err)
-		}
-	}
-	if n.endpoint, err = n.openEndpoint(listenAddress, n.checkPeer); err != nil {
+	if n.endpoint, err = n.openEndpoint(n.binding.Listen, n.recordSession); err != nil {
 		return err
 	}
-	n.clones.serveInstanceID(n.endpoint, n.self.Name)
+	roster.ServeInstanceID(n.endpoint, n.self.Name)
 	uplink, logger := cmp.Or(int64(n.config.UplinkBytesPerSecond), n.self.GetDefaultUplink()), n.config.Logger
 	n.catchup, err = catchup.NewRunner(catchup.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, ReadIdleTime: catchup.ReadIdleTime,
@@ -140,31 +139,13 @@ func (n *Node) openReplication() (err error) {
 		OnDiverge: n.divergence.recordDivergence, UplinkBytesPerSecond: uplink, Logger: logger,
 	})
 	n.membership, err = membership.New(membership.Config{
-		Self: n.self, Endpoint: n.endpoint, Directory: n.config.DataDirectory, OnChange: n.directory.noteMembersChanged, Logger: logger,
+		Self: n.self, Endpoint: n.endpoint, Directory: n.config.DataDirectory, Logger: logger,
+		OnChange: func() { syncutil.Notify(n.membersChanged) },
 	})
 	if err == nil && n.config.Role == peer.Voter {
-		n.voter, err = openVoter(n, peer.ConsensusAddress(listenAddress))
+		n.voter, err = openVoter(n, peer.ConsensusAddress(n.binding.Listen))
 	}
 	return err
-}
-
-func (n *Node) openEndpoint(address netip.AddrPort, isRevoked func(transport.Identity) bool) (*transport.Endpoint, error) {
-	endpoint, err := transport.Listen(transport.Config{Address: address.String(), Credentials: n.credentials, IsRevoked: isRevoked, Logger: n.config.Logger})
-	if err != nil {
-		return nil, err
-	}
-	n.endpoints, n.closers = append(n.endpoints, endpoint), append(n.closers, endpoint.Close)
-	return endpoint, nil
-}
-
-// checkPeer reports whether identity is revoked. The transport calls it for every
-// session, which also shows the addresses that each name uses.
-func (n *Node) checkPeer(identity transport.Identity) bool {
-	isRevoked := n.directory.isRevoked(identity)
-	if !isRevoked {
-		n.clones.noteSession(identity)
-	}
-	return isRevoked
 }
 
 func (n *Node) openService() error {
@@ -181,7 +162,7 @@ func (n *Node) openService() error {
 	n.closers = append(n.closers, func() error { fleetView.Close(); return nil })
 	n.service = service.New(service.Config{
 		Store: n.store, Node: n, Leader: router, Fleet: fleetView,
-		MaxStaleness: n.config.MaxStaleness, AnonymousRead: n.config.AnonymousRead,
+		MaxStaleness: n.config.MaxStaleness, EstimateStaleness: n.estimateStaleness, AnonymousRead: n.config.AnonymousRead,
 	})
 	return nil
 }
@@ -244,14 +225,14 @@ func (n *Node) getReplicaRoute() forward.Route {
 	if staleness, isKnown := n.Staleness(); !isKnown || staleness > maxRouteStaleness {
 		return forward.Route{}
 	}
-	return n.directory.getRoute(n.directory.getLeader().Address)
+	return forward.Route{Address: n.peerRegistry.GetConsensusAddress(n.peerRegistry.GetLeader().Address)}
 }
 
 // listVoterAddresses returns the consensus addresses of the other voters.
 func (n *Node) listVoterAddresses() (addresses []netip.AddrPort) {
-	for _, voter := range n.directory.roster.Load().voters {
-		if route := n.directory.getRoute(voter.Address); route.Address.IsValid() && voter.Name != n.self.Name {
-			addresses = append(addresses, route.Address)
+	for _, voter := range n.peerRegistry.ListVoters() {
+		if address := n.peerRegistry.GetConsensusAddress(voter.Address); address.IsValid() && voter.Name != n.self.Name {
+			addresses = append(addresses, address)
 		}
 	}
 	return addresses

@@ -8,12 +8,11 @@ import (
 
 // How often a node polls what has no change notification.
 const (
-	// settingsInterval bounds the delay of a revocation or a renewed certificate.
+	// settingsInterval bounds the delay of a renewed certificate or a changed address.
 	settingsInterval  = time.Second
 	isolationInterval = 50 * time.Millisecond
 	// leaderInterval bounds how long a voter leads without a sequencer.
-	leaderInterval     = 250 * time.Millisecond
-	cloneCheckInterval = 5 * time.Second
+	leaderInterval = 250 * time.Millisecond
 )
 
 // logSyncInterval keeps a replica's writeback steady; consensus does that on a
@@ -26,11 +25,13 @@ type part func(context.Context) error
 
 func (n *Node) listParts() []part {
 	parts := []part{
-		n.store.Run, n.gossip.Run, n.catchup.Run, n.membership.Run, n.awaitCatchUp,
+		n.store.Run, n.gossip.Run, n.catchup.Run, n.membership.Run, n.recordCatchUp,
 		n.repeatTask("record a divergence", readinessInterval, n.divergence.savePosition),
-		n.repeatTask("refresh peers", settingsInterval, n.refreshPeers),
+		n.peerRegistry.Run, n.publishPeers,
+		func(ctx context.Context) error { return n.clones.Run(ctx, n.endpoint, n.config.Logger) },
+		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),
+		n.repeatTask("observe connectivity", settingsInterval, n.observeConnectivity),
 		n.repeatTask("reload credentials", settingsInterval, func(context.Context) error { return n.credentials.Reload() }),
-		n.repeatTask("check identities", cloneCheckInterval, func(ctx context.Context) error { return n.clones.checkSessions(ctx, n.endpoint) }),
 	}
 	if n.config.IsolationFile != "" {
 		parts = append(parts, n.repeatTask("poll the isolation file", isolationInterval, n.pollIsolationFile))

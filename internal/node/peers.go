@@ -3,105 +3,170 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
-	"math/rand/v2"
+	"net"
+	"net/netip"
+	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/hulvane/epilog/internal/node/roster"
 	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/transport"
 )
 
-const (
-	// Writes depend on the voters' addresses. A site that moves announces itself
-	// through membership, so its name is rarely looked up.
-	voterResolveInterval, siteResolveInterval = 30 * time.Second, time.Hour
-	// maxSiteLookupCount limits the name lookups of one refresh, which every node
-	// of a fleet makes.
-	maxSiteLookupCount = 32
-)
+// startResolveTimeout keeps a site that is cut off from its name service from
+// waiting long at its start. It moves to its own address once that is known.
+const startResolveTimeout = 2 * time.Second
 
-// refreshPeers tells gossip, catch-up and membership which peers exist.
-func (n *Node) refreshPeers(ctx context.Context) error {
-	err := n.directory.reloadRoster()
-	n.publishPeers() // A slow name service must not delay the remembered peers.
-	n.directory.resolveNames(ctx)
-	n.publishPeers()
-	return err
+// openRoster loads the peers, and with them chooses the node's own addresses.
+func (n *Node) openRoster() (err error) {
+	n.genesis, err = system.ReadGenesis(filepath.Join(n.config.BundleDirectory, GenesisFileName))
+	if err != nil {
+		return err
+	}
+	n.peerRegistry = roster.NewRegistry(roster.Config{
+		Self: system.Site{Name: n.credentials.Name(), Address: n.config.Address}, Store: n.store,
+		Genesis: n.genesis, Logger: n.config.Logger,
+	})
+	n.clones, n.connectivity.Logger = roster.NewCloneDetector(), n.config.Logger
+	n.membersChanged = make(chan struct{}, 1)
+	if _, err := netip.ParseAddrPort(n.config.Address); err != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), startResolveTimeout)
+		defer cancel()
+		n.peerRegistry.ResolveNames(ctx)
+	}
+	if n.binding, err = n.chooseBinding(); err != nil {
+		return err
+	}
+	n.logBinding()
+	n.binding.Secondary = netip.AddrPort{} // The first followOwnAddress binds it.
+	host := n.binding.Advertised.Addr().String()
+	if n.binding.Advertised.Addr().IsUnspecified() {
+		host, _, _ = net.SplitHostPort(n.config.Address) // chooseBinding has parsed it.
+	}
+	n.self = peer.Info{
+		Name: n.credentials.Name(), Role: n.config.Role, Region: n.config.Region, Address: n.binding.Advertised,
+		FailureDomain: cmp.Or(n.config.FailureDomain, host),
+	}
+	return nil
 }
 
-func (d *directory) resolveNames(ctx context.Context) {
-	current := d.roster.Load()
-	var addresses []string
-	for _, site := range current.sites {
-		if !site.Retired && time.Since(d.getResolution(site.Address).attemptTime) > siteResolveInterval {
-			addresses = append(addresses, site.Address)
-		}
+func (n *Node) chooseBinding() (roster.Binding, error) {
+	binding, err := n.peerRegistry.ChooseBinding()
+	if err != nil || n.config.ListenAddress == "" {
+		return binding, err
 	}
-	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	addresses = addresses[:min(len(addresses), maxSiteLookupCount)]
-	for _, voter := range current.voters {
-		if cached := d.getResolution(voter.Address); !cached.address.IsValid() || time.Since(cached.attemptTime) > voterResolveInterval {
-			addresses = append(addresses, voter.Address)
-		}
+	binding.Secondary, binding.Reason = netip.AddrPort{}, ""
+	if binding.Listen, err = netip.ParseAddrPort(n.config.ListenAddress); err != nil {
+		return binding, fmt.Errorf("listen address %q: %w", n.config.ListenAddress, err)
 	}
-	var lookups sync.WaitGroup
-	for _, address := range addresses {
-		lookups.Go(func() { d.updateResolution(ctx, address) })
-	}
-	lookups.Wait()
+	return binding, nil
 }
 
-func (n *Node) publishPeers() {
-	isSuperseded := n.gossip.KnownHead().History > n.store.Head().History
-	if !n.directory.needsRefresh.Swap(false) && !isSuperseded {
-		return
+func (n *Node) logBinding() {
+	if b := n.binding; b.Reason == "" {
+		n.config.Logger.Info("listening for peers", "address", b.Listen, "advertised", b.Advertised)
+	} else {
+		n.config.Logger.Info("listening for peers on every interface",
+			"port", b.Listen.Port(), "advertised", b.Advertised, "reason", b.Reason)
 	}
-	current, byName := n.directory.roster.Load(), map[string]peer.Info{}
-	addPeer := func(info peer.Info) {
-		if info.Address.IsValid() && info.Name != n.self.Name && !current.revoked[info.Name].Retired {
-			byName[info.Name] = info
-		}
-	}
-	for _, site := range current.sites {
-		addPeer(n.directory.describeSite(site, peer.Replica))
-	}
-	for _, site := range current.voters {
-		addPeer(n.directory.describeSite(site, peer.Voter))
-	}
-	n.membership.SetSeeds(slices.Collect(maps.Values(byName)))
+}
 
-	var aliveNames []string
-	for _, member := range n.membership.Members() {
-		if member.Alive {
-			aliveNames = append(aliveNames, member.Name)
+func (n *Node) openEndpoint(address netip.AddrPort, isRevoked func(transport.Identity) bool) (*transport.Endpoint, error) {
+	endpoint, err := transport.Listen(transport.Config{
+		Address: address.String(), UseBothIPVersions: n.config.ListenAddress == "" && !address.Addr().IsLoopback(),
+		Credentials: n.credentials, IsRevoked: isRevoked, Logger: n.config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.endpoints, n.closers = append(n.endpoints, endpoint), append(n.closers, endpoint.Close)
+	return endpoint, nil
+}
+
+// followOwnAddress moves the node when the host's addresses or its DNS record change.
+func (n *Node) followOwnAddress(context.Context) error {
+	binding, err := n.chooseBinding()
+	if err != nil || binding == n.binding {
+		return err
+	}
+	if binding.Listen != n.binding.Listen || binding.Secondary != n.binding.Secondary {
+		n.binding.Listen = netip.AddrPort{} // A failure leaves nothing bound.
+		err = n.endpoint.Rebind(binding.Listen, binding.Secondary)
+		if n.voter != nil {
+			listen, secondary := peer.ConsensusAddress(binding.Listen), peer.ConsensusAddress(binding.Secondary)
+			err = errors.Join(err, n.voter.endpoint.Rebind(listen, secondary))
 		}
-		// A live member's own description is newer than its enrolment.
-		if _, isEnrolled := byName[member.Name]; member.Alive || !isEnrolled {
-			addPeer(member.Info)
+		if err != nil {
+			return err
 		}
 	}
-	// A restore may have moved the voters, and membership accepts a new address
-	// only once it has declared the old one dead, which can take minutes.
-	if isSuperseded {
-		for _, parent := range n.gossip.Stats().Parents {
-			if info, found := byName[parent.Name]; found {
-				info.Address = parent.Address
-				addPeer(info)
+	n.binding = binding
+	n.membership.SetAddress(binding.Advertised)
+	n.logBinding()
+	return nil
+}
+
+func (n *Node) observeConnectivity(context.Context) error {
+	n.connectivity.Observe(roster.Observation{
+		Connectivity: n.endpoint.GetConnectivity(), Time: time.Now(),
+		HasPeers: n.peerRegistry.HasPeers(), NameError: n.peerRegistry.CheckVoterNames(),
+	})
+	return nil
+}
+
+// recordSession reports whether identity is revoked. The transport calls it for
+// every session, which also shows the addresses that each name uses.
+func (n *Node) recordSession(identity transport.Identity) (isRevoked bool) {
+	if n.peerRegistry.IsRevoked(identity) {
+		return true
+	}
+	n.clones.RecordSession(identity)
+	return false
+}
+
+// publishPeers tells gossip, catch-up and membership which peers exist, at each change.
+func (n *Node) publishPeers(ctx context.Context) error {
+	for ticks := time.Tick(settingsInterval); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-n.peerRegistry.Changed():
+		case <-n.membersChanged:
+		case <-ticks:
+			if !n.isHistorySuperseded() {
+				continue
 			}
 		}
+		n.membership.SetSeeds(slices.Collect(maps.Values(n.peerRegistry.ListPeers(nil))))
+		peers := n.peerRegistry.ListPeers(n.membership.Members())
+		if n.isHistorySuperseded() {
+			n.adoptParentAddresses(peers)
+		}
+		n.gossip.SetPeers(slices.Collect(maps.Values(peers)))
+		n.catchup.SetPeers(slices.Collect(maps.Values(peers)))
+		liveness := n.getLiveness()
+		maps.DeleteFunc(liveness, func(_ string, isAlive bool) bool { return !isAlive })
+		n.catchup.SetAlivePeers(slices.Sorted(maps.Keys(liveness)))
 	}
-	n.gossip.SetPeers(slices.Collect(maps.Values(byName)))
-	n.catchup.SetPeers(slices.Collect(maps.Values(byName)))
-	n.catchup.SetAlivePeers(aliveNames)
 }
 
-func (d *directory) describeSite(site system.Site, role peer.Role) peer.Info {
-	address := d.getResolution(site.Address).address
-	return peer.Info{
-		Name: site.Name, Role: role, Region: site.Region, Address: address,
-		FailureDomain: cmp.Or(site.FailureDomain, address.Addr().String()),
+func (n *Node) isHistorySuperseded() bool {
+	return n.gossip.KnownHead().History > n.store.Head().History
+}
+
+// adoptParentAddresses follows voters that a restore has moved. Membership accepts a
+// new address only once it has declared the old one dead, which can take minutes.
+func (n *Node) adoptParentAddresses(peers map[string]peer.Info) {
+	for _, parent := range n.gossip.Stats().Parents {
+		if info, found := peers[parent.Name]; found {
+			info.Address = parent.Address
+			peers[parent.Name] = info
+		}
 	}
 }
 

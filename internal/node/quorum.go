@@ -28,7 +28,7 @@ func listPeerCalls[Call ~func(context.Context) ([]byte, error)](v *voter, channe
 			continue
 		}
 		calls = append(calls, func(ctx context.Context) ([]byte, error) {
-			return v.endpoint.Call(ctx, v.directory.getRoute(member.Address).Address, channel, nil)
+			return v.endpoint.Call(ctx, v.peerRegistry.GetConsensusAddress(member.Address), channel, nil)
 		})
 	}
 	return calls

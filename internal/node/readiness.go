@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"time"
@@ -14,8 +15,11 @@ import (
 )
 
 const (
-	// caughtUpFileName holds a position at which the node was current.
-	caughtUpFileName  = "caught-up"
+	// caughtUpFileName holds a position at which the node was current. Since version 2
+	// a later position follows, and the wall time at which that was last confirmed.
+	caughtUpFileName = "caught-up"
+	// caughtUpInterval bounds how much a crash adds to the estimate of staleness.
+	caughtUpInterval  = 10 * time.Second
 	readinessInterval = 50 * time.Millisecond
 )
 
@@ -27,6 +31,9 @@ func (n *Node) Ready() error {
 		return errDiverged
 	}
 	if !n.checkCaughtUp() {
+		if cause := n.connectivity.GetCause(); cause != "" {
+			return errcode.New(errcode.NotReady, "the node has not caught up, because no peer is reachable: %s", cause)
+		}
 		return errCatchingUp
 	}
 	if err := n.store.Damaged(); err != nil {
@@ -44,37 +51,70 @@ func (n *Node) checkCaughtUp() bool {
 		return true
 	}
 	// Before the first leader's records, the state has no tokens and no roster.
-	isCurrent := n.gossip.IsCurrent() && n.directory.getLeader().Name != ""
+	isCurrent := n.gossip.IsCurrent() && n.peerRegistry.GetLeader().Name != ""
 	if isCurrent {
 		n.hasCaughtUp.Store(true)
 	}
 	return isCurrent
 }
 
-// awaitCatchUp notices that the node has caught up even if nothing reads from it,
-// and records that for ServeStaleOnStart.
-func (n *Node) awaitCatchUp(ctx context.Context) error {
+// estimateStaleness returns how long ago the state was last confirmed before this
+// start. It is no bound, because only the wall clock runs while the node is down.
+func (n *Node) estimateStaleness() (estimate time.Duration, isKnown bool) {
+	estimate = time.Since(n.confirmedAtStart)
+	if n.confirmedAtStart.IsZero() || estimate < 0 { // A host without a hardware clock starts in the past.
+		return 0, false
+	}
+	return max(estimate, time.Since(n.startTime)), true
+}
+
+// recordCatchUp notices that the node has caught up even if nothing reads from it,
+// and from then on keeps caughtUpFileName up to date.
+func (n *Node) recordCatchUp(ctx context.Context) error {
 	for !n.checkCaughtUp() {
 		if !syncutil.Sleep(ctx, readinessInterval) {
 			return nil
 		}
 	}
-	n.config.Logger.Info("node is ready", "index", n.store.Head().Index, "elapsed", time.Since(n.startTime))
-	position, err := n.store.Sync()
-	if err == nil {
-		err = fsutil.WriteFileAtomic(filepath.Join(n.config.DataDirectory, caughtUpFileName), block.AppendPosition(nil, position), 0o600)
-	}
-	if err != nil {
-		n.config.Logger.Warn("cannot record that the state is complete", "error", err)
-	}
-	return nil
+	completePosition := n.store.Head()
+	n.config.Logger.Info("node is ready", "index", completePosition.Index, "elapsed", time.Since(n.startTime))
+	save := func(context.Context) error { return n.saveCaughtUpRecord(completePosition) }
+	err := n.repeatTask("record that the state is complete", caughtUpInterval, save)(ctx)
+	_ = save(ctx) // A failure leaves the previous record, which only raises the estimate.
+	return err
 }
 
-// hasCaughtUpBefore reports whether the local state is complete. An interrupted
+func (n *Node) saveCaughtUpRecord(completePosition block.Position) error {
+	// The time is taken first: it then holds for the later position too.
+	now := time.Now()
+	staleness, isKnown := n.Staleness()
+	if !isKnown {
+		return nil
+	}
+	position, err := n.store.Sync()
+	if err != nil {
+		return err
+	}
+	encoded := block.AppendPosition(block.AppendPosition(nil, completePosition), position)
+	encoded = binary.LittleEndian.AppendUint64(encoded, uint64(now.Add(-staleness).UnixNano()))
+	return fsutil.WriteFileAtomic(filepath.Join(n.config.DataDirectory, caughtUpFileName), encoded, 0o600)
+}
+
+// loadCaughtUpRecord accepts the local state only if it is complete. An interrupted
 // first replay of the log leaves a state that is consistent but nearly empty.
-func (n *Node) hasCaughtUpBefore() bool {
+func (n *Node) loadCaughtUpRecord() {
 	encoded, err := os.ReadFile(filepath.Join(n.config.DataDirectory, caughtUpFileName))
 	reader := wire.NewReader(encoded)
-	position := block.ReadPosition(reader)
-	return err == nil && reader.Finish() == nil && n.store.Head().Compare(position) >= 0
+	completePosition := block.ReadPosition(reader)
+	view := n.store.Acquire()
+	defer view.Release()
+	if err != nil || reader.Err() != nil || view.Position().Compare(completePosition) < 0 {
+		return
+	}
+	n.hasCaughtUp.Store(n.config.ServeStaleOnStart)
+	confirmedPosition, confirmedAt := block.ReadPosition(reader), int64(reader.Uint64())
+	if reader.Finish() != nil || view.Position().Compare(confirmedPosition) < 0 {
+		confirmedAt = view.Time() // The leader's time of the last block is the next best.
+	}
+	n.confirmedAtStart = time.Unix(0, confirmedAt)
 }

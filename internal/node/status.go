@@ -49,10 +49,10 @@ func (n *Node) Status() apitypes.Status {
 	head, stats := n.store.Head(), n.Stats()
 	status := apitypes.Status{
 		Name: n.self.Name, Role: string(n.self.Role), Region: n.self.Region, Version: buildinfo.GetVersion(), StartedAt: n.startTime,
-		Leader: n.directory.getLeader().Name, Term: n.blockTerm.Load(), History: head.History,
+		Leader: n.peerRegistry.GetLeader().Name, Term: n.blockTerm.Load(), History: head.History,
 		AppliedIndex: head.Index, KnownCommitIndex: max(head.Index, n.gossip.KnownHead().Index), StalenessMs: staleness,
 		SnapshotsInstalled: stats.Catchup.SnapshotsInstalled, ChildCount: stats.Gossip.ChildCount,
-		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats), Alarms: n.clones.listAlarms(),
+		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats), Alarms: n.clones.ListAlarms(),
 		CredentialsFingerprint: n.credentials.Fingerprint(),
 	}
 	for _, parent := range stats.Gossip.Parents {

@@ -14,6 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/errcode"
 	"github.com/hulvane/epilog/internal/forward"
 	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/node/roster"
 	"github.com/hulvane/epilog/internal/sequencer"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/system"
@@ -26,23 +27,23 @@ const memberChangeTimeout = 15 * time.Second
 
 // voter is what a voter has beyond a replica. It implements forward.LocalLeader.
 type voter struct {
-	name      string
-	store     *store.Store
-	directory *directory
-	endpoint  *transport.Endpoint
-	consensus *consensus.Runner
-	sequencer *sequencer.Runner
-	attester  *attestation.Attester
-	logger    *slog.Logger
+	name         string
+	store        *store.Store
+	peerRegistry *roster.Registry
+	endpoint     *transport.Endpoint
+	consensus    *consensus.Runner
+	sequencer    *sequencer.Runner
+	attester     *attestation.Attester
+	logger       *slog.Logger
 }
 
 func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
-	v = &voter{name: n.self.Name, store: n.store, directory: n.directory, logger: n.config.Logger}
-	if v.endpoint, err = n.openEndpoint(listenAddress, n.directory.isRevoked); err != nil {
+	v = &voter{name: n.self.Name, store: n.store, peerRegistry: n.peerRegistry, logger: n.config.Logger}
+	if v.endpoint, err = n.openEndpoint(listenAddress, n.peerRegistry.IsRevoked); err != nil {
 		return nil, err
 	}
 	var members []consensus.Member
-	for _, site := range n.directory.listFounders(v.name) {
+	for _, site := range n.peerRegistry.ListFounders() {
 		members = append(members, consensus.Member{Name: site.Name, Address: site.Address, Region: site.Region})
 	}
 	v.consensus, err = consensus.NewRunner(consensus.Config{
@@ -61,7 +62,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v.sequencer = sequencer.NewRunner(sequencer.Config{
 		Store: n.store, Propose: v.consensus.Propose, GetVoterSet: v.getVoterSet, FetchMajorityTime: v.fetchMajorityTime, Logger: n.config.Logger,
 		Settings: sequencer.Settings{
-			Signer: n.credentials, Genesis: n.directory.genesis, CheckpointInterval: n.config.LogRetention,
+			Signer: n.credentials, Genesis: n.genesis, CheckpointInterval: n.config.LogRetention,
 			MaxLogBytesPerSecond: n.config.MaxLogBytesPerSecond, MaxKeysPerSecond: n.config.MaxKeysPerSecond,
 		},
 	})
@@ -80,7 +81,7 @@ func (v *voter) getRoute() forward.Route {
 	if leader.Name == v.name {
 		return forward.Route{IsLocal: true}
 	}
-	return v.directory.getRoute(leader.Address)
+	return forward.Route{Address: v.peerRegistry.GetConsensusAddress(leader.Address)}
 }
 
 func (v *voter) getVoterSet() system.VoterSet {

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -12,40 +13,51 @@ import (
 // probePort is any valid port: connecting a UDP socket sends nothing.
 const probePort = 9
 
-// Resolve looks up a "host:port" address. Among several results it prefers those
-// to which this host has a route, and among those IPv4.
+// Resolve returns the first result of ResolveAll.
 func Resolve(ctx context.Context, address string) (netip.AddrPort, error) {
-	host, portText, err := net.SplitHostPort(address)
+	addresses, err := ResolveAll(ctx, address)
 	if err != nil {
 		return netip.AddrPort{}, err
+	}
+	return addresses[0], nil
+}
+
+// ResolveAll looks up a "host:port" address. The results to which this host has a
+// route come first, and among those IPv4.
+func ResolveAll(ctx context.Context, address string) ([]netip.AddrPort, error) {
+	host, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
 	}
 	port, err := strconv.ParseUint(portText, 10, 16)
 	if err != nil {
-		return netip.AddrPort{}, fmt.Errorf("address %s: invalid port %q", address, portText)
+		return nil, fmt.Errorf("address %s: invalid port %q", address, portText)
 	}
 	candidates, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	if err != nil {
-		return netip.AddrPort{}, err
+		return nil, err
 	}
-	return netip.AddrPortFrom(selectAddress(candidates), uint16(port)), nil
+	addresses := make([]netip.AddrPort, len(candidates))
+	for i, candidate := range candidates {
+		addresses[i] = netip.AddrPortFrom(candidate.Unmap(), uint16(port))
+	}
+	// The order of a round-robin record must not move a node.
+	slices.SortFunc(addresses, func(a, b netip.AddrPort) int {
+		return cmp.Or(rankAddress(a.Addr())-rankAddress(b.Addr()), a.Compare(b))
+	})
+	return addresses, nil
 }
 
-// selectAddress takes a loopback address last: the hosts file often adds one to
-// the host's own name.
-func selectAddress(candidates []netip.Addr) netip.Addr {
-	getRank := func(candidate netip.Addr) (rank int) {
-		if candidate.IsLoopback() {
-			rank += 4
-		}
-		if !FindSourceAddress(candidate).IsValid() {
-			rank += 2
-		}
-		if !candidate.Is4() {
-			rank++
-		}
-		return rank
+// rankAddress puts loopback last: the hosts file often adds it to the host's own name.
+func rankAddress(address netip.Addr) int {
+	switch {
+	case address.IsLoopback():
+		return 2
+	case !FindSourceAddress(address).IsValid():
+		return 1
+	default:
+		return 0
 	}
-	return slices.MinFunc(candidates, func(a, b netip.Addr) int { return getRank(a.Unmap()) - getRank(b.Unmap()) }).Unmap()
 }
 
 // FindSourceAddress returns the address from which this host sends to destination,

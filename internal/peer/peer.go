@@ -36,7 +36,10 @@ func (i Info) GetDefaultUplink() int64 {
 }
 
 // ConsensusAddress returns where the voter at peerAddress receives Raft
-// messages and forwarded writes: the next port.
+// messages and forwarded writes: the next port. An invalid address stays as it is.
 func ConsensusAddress(peerAddress netip.AddrPort) netip.AddrPort {
+	if !peerAddress.IsValid() {
+		return peerAddress
+	}
 	return netip.AddrPortFrom(peerAddress.Addr(), peerAddress.Port()+1)
 }

@@ -27,25 +27,12 @@ type AccessState struct {
 	tokens        []system.Token
 	voters        []system.Site
 	retiredSites  []system.Site
-	revokedBefore revocationTimes
-}
-
-// revocationTimes holds, by node name, the time before which certificates are revoked.
-type revocationTimes map[string]time.Time
-
-func (r revocationTimes) addRevocation(name string, issuedBefore time.Time) {
-	if issuedBefore.After(r[name]) {
-		r[name] = issuedBefore
-	}
-}
-
-func (r revocationTimes) isRevoked(name string, issuedAt time.Time) bool {
-	return issuedAt.Before(r[name]) || issuedAt.Before(r[system.AllNodes])
+	revokedBefore system.RevocationTimes
 }
 
 // ReadBackupAccess verifies the backup in input and returns its AccessState.
 func ReadBackupAccess(input io.Reader, source string) (*AccessState, backup.Summary, error) {
-	state := &AccessState{Source: source, revokedBefore: revocationTimes{}}
+	state := &AccessState{Source: source, revokedBefore: system.RevocationTimes{}}
 	summary, err := backup.Read(input, state.collectRecord)
 	state.Index, state.Time = summary.Index, summary.Time
 	return state, summary, err
@@ -75,7 +62,7 @@ func readStoreAccess(opened *store.Store, source string) (*AccessState, error) {
 	defer view.Release()
 	state := &AccessState{
 		Source: source, Index: view.Position().Index, Time: time.Unix(0, view.Time()).UTC(),
-		revokedBefore: revocationTimes{},
+		revokedBefore: system.RevocationTimes{},
 	}
 	var err error
 	for _, keys := range []kv.Range{
@@ -101,14 +88,14 @@ func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 		return err
 	case system.Sites.Contains(item.Key):
 		site, err := system.Sites.Decode(item)
-		s.revokedBefore.addRevocation(site.Name, site.RevokedBefore)
+		s.revokedBefore.AddRevocation(site.Name, site.RevokedBefore)
 		if site.Retired {
 			s.retiredSites = append(s.retiredSites, site)
 		}
 		return err
 	case system.Revocations.Contains(item.Key):
 		revocation, err := system.Revocations.Decode(item)
-		s.revokedBefore.addRevocation(revocation.Name, revocation.IssuedBefore)
+		s.revokedBefore.AddRevocation(revocation.Name, revocation.IssuedBefore)
 		return err
 	}
 	return nil

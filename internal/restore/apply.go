@@ -82,7 +82,7 @@ func (p *Plan) checkVoter(config node.Config) (string, error) {
 		return "", fmt.Errorf("%s has the address %s, but %s in the plan; create a plan with --voters", name, config.Address, planned)
 	}
 	verified, err := credentials.VerifyPeer(credentials.TLSCertificate().Leaf)
-	if err == nil && p.RevokedBefore.isRevoked(name, verified.IssuedAt) {
+	if err == nil && p.RevokedBefore.IsRevoked(name, verified.IssuedAt) {
 		err = fmt.Errorf("the plan revokes this certificate of %s; replace it with `epilog cert renew %[1]s`", name)
 	}
 	return name, err

@@ -37,10 +37,10 @@ type Plan struct {
 	Tokens []system.Token `json:"tokens"`
 	// KeptTokens names the tokens for which the operator vouches, and RevokedTokens
 	// those of the backup that are left out.
-	KeptTokens    []string        `json:"kept_tokens,omitempty"`
-	RevokedTokens []string        `json:"revoked_tokens,omitempty"`
-	RetiredSites  []system.Site   `json:"retired_sites,omitempty"`
-	RevokedBefore revocationTimes `json:"revoked_before,omitempty"`
+	KeptTokens    []string               `json:"kept_tokens,omitempty"`
+	RevokedTokens []string               `json:"revoked_tokens,omitempty"`
+	RetiredSites  []system.Site          `json:"retired_sites,omitempty"`
+	RevokedBefore system.RevocationTimes `json:"revoked_before,omitempty"`
 	// ID is a prefix of the hash of the other fields.
 	ID string `json:"id"`
 }

@@ -31,10 +31,10 @@ func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
 	if later := p.LaterState; later != nil {
 		p.Voters, p.RetiredSites = later.voters, later.retiredSites
 		for name, issuedBefore := range later.revokedBefore {
-			p.RevokedBefore.addRevocation(name, issuedBefore)
+			p.RevokedBefore.AddRevocation(name, issuedBefore)
 		}
 	} else if p.RevokesAll() {
-		p.RevokedBefore.addRevocation(system.AllNodes, p.CreatedAt)
+		p.RevokedBefore.AddRevocation(system.AllNodes, p.CreatedAt)
 	}
 	if len(options.Voters) > 0 {
 		p.Voters = options.Voters
@@ -102,7 +102,7 @@ func (p *Plan) checkRevocations(existing *AccessState) error {
 		}
 	}
 	for name, issuedBefore := range existing.revokedBefore {
-		if !p.RevokedBefore.isRevoked(name, issuedBefore.Add(-1)) {
+		if !p.RevokedBefore.IsRevoked(name, issuedBefore.Add(-1)) {
 			revoked = append(revoked, "certificates of "+name)
 		}
 	}

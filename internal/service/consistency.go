@@ -47,6 +47,15 @@ func (s *Service) GetFreshness() Freshness {
 	return Freshness{Index: s.store.Head().Index, Staleness: staleness, IsStalenessKnown: known}
 }
 
+// EstimateStaleness returns an estimate from the wall clock, for as long as the
+// node has no bound after its start.
+func (s *Service) EstimateStaleness() (estimate time.Duration, isKnown bool) {
+	if _, hasBound := s.node.Staleness(); hasBound || s.estimateStaleness == nil {
+		return 0, false
+	}
+	return s.estimateStaleness()
+}
+
 // OpenRead returns the state that options select. Unless it has to wait or
 // rebuild a past state, it neither locks nor allocates.
 func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOptions) (Read, error) {
@@ -64,7 +73,7 @@ func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOpt
 	read := Read{Freshness: Freshness{view.Position().Index, staleness, known}, view: view, caller: caller}
 	err := caller.checkValid(view, read.Index)
 	if err == nil && s.maxStaleness|options.MaxStaleness != 0 {
-		err = cmp.Or(read.checkStaleness(options.MaxStaleness, "max_staleness"), read.checkStaleness(s.maxStaleness, "the node's maximum"))
+		err = cmp.Or(read.checkStaleness(options.MaxStaleness, "max_staleness"), s.checkOwnMaxStaleness(read.Freshness))
 	}
 	if err == nil && options.MinIndex|options.Index != 0 {
 		err = s.checkIndexes(&read, options)
@@ -87,6 +96,14 @@ func (s *Service) openPastRead(ctx context.Context, caller *Caller, index uint64
 		return Read{}, convertStoreError(err, index)
 	}
 	return Read{Freshness: Freshness{Index: index}, view: view, caller: caller}, nil
+}
+
+// checkOwnMaxStaleness accepts an estimate, unlike a client's max_staleness, which is a promise.
+func (s *Service) checkOwnMaxStaleness(freshness Freshness) error {
+	if !freshness.IsStalenessKnown && s.estimateStaleness != nil {
+		freshness.Staleness, freshness.IsStalenessKnown = s.estimateStaleness()
+	}
+	return freshness.checkStaleness(s.maxStaleness, "the node's maximum")
 }
 
 func (f *Freshness) checkStaleness(maximum time.Duration, limitName string) error {

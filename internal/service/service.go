@@ -55,6 +55,9 @@ type Config struct {
 	Fleet  Fleet
 	// MaxStaleness, if positive, applies to every read and to CheckReady.
 	MaxStaleness time.Duration
+	// EstimateStaleness, if set, stands in for an unknown staleness against
+	// MaxStaleness. It may neither lock nor allocate.
+	EstimateStaleness func() (estimate time.Duration, isKnown bool)
 	// AnonymousRead lists the prefixes that loopback clients may read without a
 	// token. The empty prefix covers every key.
 	AnonymousRead []string
@@ -67,6 +70,8 @@ type Service struct {
 	leader       Leader
 	fleet        Fleet
 	maxStaleness time.Duration
+	// estimateStaleness may be nil.
+	estimateStaleness func() (time.Duration, bool)
 
 	loopbackCaller *Caller
 	callersMutex   sync.RWMutex
@@ -88,12 +93,13 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		store: config.Store, node: config.Node, leader: config.Leader, fleet: config.Fleet,
-		maxStaleness:   config.MaxStaleness,
-		loopbackCaller: newLoopbackCaller(config.AnonymousRead),
-		callers:        map[secretHash]*Caller{},
-		tokenLookups:   rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
-		writeBudget:    newWriteBudget(),
-		readBudget:     newReadBudget(),
+		maxStaleness:      config.MaxStaleness,
+		estimateStaleness: config.EstimateStaleness,
+		loopbackCaller:    newLoopbackCaller(config.AnonymousRead),
+		callers:           map[secretHash]*Caller{},
+		tokenLookups:      rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
+		writeBudget:       newWriteBudget(),
+		readBudget:        newReadBudget(),
 	}
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	return s
@@ -131,6 +137,7 @@ func (s *Service) CheckReady() error {
 // GetStatus returns the node's status, with Ready as CheckReady reports it.
 func (s *Service) GetStatus() apitypes.Status {
 	status := s.node.Status()
+	status.StalenessEstimateMs = apitypes.ToMilliseconds(s.EstimateStaleness())
 	status.Ready, status.NotReadyReason = true, ""
 	if err := s.CheckReady(); err != nil {
 		status.Ready, status.NotReadyReason = false, errcode.From(err).Message

@@ -45,6 +45,21 @@ type Revocation struct {
 	IssuedBefore time.Time `json:"issued_before"`
 }
 
+// RevocationTimes holds, by node name, the time before which certificates are revoked.
+type RevocationTimes map[string]time.Time
+
+// AddRevocation never makes a certificate valid again.
+func (r RevocationTimes) AddRevocation(name string, issuedBefore time.Time) {
+	if issuedBefore.After(r[name]) {
+		r[name] = issuedBefore
+	}
+}
+
+// IsRevoked reports whether the certificate of name that was issued at issuedAt is revoked.
+func (r RevocationTimes) IsRevoked(name string, issuedAt time.Time) bool {
+	return issuedAt.Before(r[name]) || issuedAt.Before(r[AllNodes])
+}
+
 // VoterSet is the voters, learners included.
 type VoterSet struct {
 	Leader string `json:"leader"`

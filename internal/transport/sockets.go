@@ -15,8 +15,8 @@ type socketSet struct {
 	// mutex serializes opening and closing.
 	mutex    sync.Mutex
 	isClosed bool
-	// bound is never nil. secondary is nil until the first packet to an address
-	// of the IP version that bound lacks.
+	// bound is never nil. secondary serves the IP version that bound lacks. Unless
+	// Rebind names its address, it is opened for the first packet that needs it.
 	bound, secondary atomic.Pointer[boundSocket]
 }
 
@@ -33,21 +33,30 @@ func (e *Endpoint) startSocket(socket udp.Socket) *boundSocket {
 // LocalAddress returns the bound address.
 func (e *Endpoint) LocalAddress() netip.AddrPort { return e.sockets.bound.Load().address }
 
-// Rebind moves the endpoint to another local address. Its peers start new sessions
-// by themselves. After a failure nothing is bound, and the caller must try again.
-func (e *Endpoint) Rebind(address netip.AddrPort) error {
+// Rebind moves the endpoint to another local address and, if secondary is valid, to
+// one of the other IP version too. Its peers start new sessions by themselves. After
+// a failure the caller must try again.
+func (e *Endpoint) Rebind(address, secondary netip.AddrPort) error {
 	s := &e.sockets
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
 		return ErrClosed
 	}
-	_ = s.bound.Load().Close() // It holds the port, unless an earlier Rebind has closed it.
-	socket, err := udp.Listen(address.String())
+	_ = s.closeSocketsLocked() // They hold the port, unless a failed Rebind has closed them.
+	err := e.bindSocketLocked(&s.bound, address.String())
+	if err == nil && secondary.IsValid() {
+		err = e.bindSocketLocked(&s.secondary, secondary.String())
+	}
+	return err
+}
+
+func (e *Endpoint) bindSocketLocked(target *atomic.Pointer[boundSocket], address string) error {
+	socket, err := udp.Listen(address)
 	if err != nil {
 		return fmt.Errorf("listen for peers: %w", err)
 	}
-	s.bound.Store(e.startSocket(socket))
+	target.Store(e.startSocket(socket))
 	return nil
 }
 
@@ -68,11 +77,9 @@ func (e *Endpoint) selectSocket(destination netip.Addr) (udp.Socket, error) {
 		return nil, ErrClosed
 	}
 	if s.secondary.Load() == nil {
-		socket, err := udp.Listen(":0")
-		if err != nil {
+		if err := e.bindSocketLocked(&s.secondary, ":0"); err != nil {
 			return nil, err
 		}
-		s.secondary.Store(e.startSocket(socket))
 	}
 	return s.secondary.Load(), nil
 }
@@ -81,8 +88,12 @@ func (s *socketSet) closeAll() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
+	return s.closeSocketsLocked()
+}
+
+func (s *socketSet) closeSocketsLocked() error {
 	err := s.bound.Load().Close()
-	if secondary := s.secondary.Load(); secondary != nil {
+	if secondary := s.secondary.Swap(nil); secondary != nil {
 		err = errors.Join(err, secondary.Close())
 	}
 	return err

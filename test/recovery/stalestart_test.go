@@ -5,10 +5,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/testutil"
+	"github.com/hulvane/epilog/internal/wire"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -48,4 +52,60 @@ func TestServeStaleOnStartServesOnlyCompleteState(t *testing.T) {
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(replica.DataDirectory, "store")))
 	testutil.RequireNoError(t, replica.Start())
 	requireBody("", "not_ready")
+}
+
+func TestOwnMaxStalenessUsesTheEstimateAfterAStart(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1)
+	replica := cluster.Nodes[1]
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "stored value"))
+	recordPath := filepath.Join(replica.DataDirectory, "caught-up")
+	testcluster.WaitUntil(t, "the replica records that it has caught up", func() bool {
+		_, err := os.Stat(recordPath)
+		return err == nil
+	})
+	replica.Stop()
+	stoppedAt := time.Now()
+	cluster.Nodes[0].Kill()
+	command := append(slices.Clone(replica.Command), "--serve-stale-on-start", "--max-staleness")
+	readAfterStart := func(maxStaleness, query string) (response *http.Response) {
+		t.Helper()
+		replica.Stop()
+		replica.Command = append(command, maxStaleness)
+		testutil.RequireNoError(t, replica.Start())
+		testcluster.WaitUntil(t, "the replica responds", func() bool {
+			var err error
+			if response, err = http.Get("http://" + replica.HTTP + "/v1/kv/key" + query); err == nil {
+				response.Body.Close()
+			}
+			return err == nil
+		})
+		return response
+	}
+	expectEstimate := func() {
+		t.Helper()
+		downtime := time.Since(stoppedAt)
+		response := readAfterStart("24h", "")
+		estimate, _ := time.ParseDuration(response.Header.Get("Epilog-Staleness-Estimate-Ms") + "ms")
+		bound := response.Header.Get("Epilog-Staleness-Ms")
+		if response.StatusCode != http.StatusOK || bound != "unknown" || estimate < downtime || estimate > time.Hour {
+			t.Errorf("status %d, bound %s and estimate %v, expected 200, unknown and at least %v",
+				response.StatusCode, bound, estimate, downtime)
+		}
+	}
+
+	expectEstimate()
+	for maxStaleness, query := range map[string]string{"1ms": "", "24h": "?max_staleness=24h"} {
+		if status := readAfterStart(maxStaleness, query).StatusCode; status != http.StatusServiceUnavailable {
+			t.Errorf("status with max-staleness %s and query %q = %d, expected 503", maxStaleness, query, status)
+		}
+	}
+	expectEstimate() // A start without a peer does not renew the record.
+
+	replica.Stop()
+	record, err := os.ReadFile(recordPath)
+	testutil.RequireNoError(t, err)
+	version1 := block.AppendPosition(nil, block.ReadPosition(wire.NewReader(record)))
+	testutil.RequireNoError(t, os.WriteFile(recordPath, version1, 0o600))
+	expectEstimate()
 }

@@ -12,9 +12,11 @@ import (
 const (
 	HeaderIndex     = "Epilog-Index"
 	HeaderStaleness = "Epilog-Staleness-Ms"
-	HeaderModIndex  = "Epilog-Mod-Index"
-	HeaderExpiresAt = "Epilog-Expires-At"
-	HeaderRequestID = "Idempotency-Key"
+	// HeaderStalenessEstimate accompanies an unknown staleness after a node's start.
+	HeaderStalenessEstimate = "Epilog-Staleness-Estimate-Ms"
+	HeaderModIndex          = "Epilog-Mod-Index"
+	HeaderExpiresAt         = "Epilog-Expires-At"
+	HeaderRequestID         = "Idempotency-Key"
 )
 
 // WatchProgressInterval is the longest that a watch stays silent.

@@ -19,12 +19,14 @@ type Status struct {
 	AppliedIndex     uint64 `json:"applied_index"`
 	KnownCommitIndex uint64 `json:"known_commit_index"`
 	// StalenessMs is nil while the staleness is unknown; see ToMilliseconds.
-	StalenessMs        *int64    `json:"staleness_ms"`
-	SnapshotsInstalled uint64    `json:"snapshots_installed"`
-	StartedAt          time.Time `json:"started_at,omitzero"`
-	Parents            []Parent  `json:"parents,omitempty"`
-	ChildCount         int       `json:"child_count"`
-	Disk               Disk      `json:"disk"`
+	StalenessMs *int64 `json:"staleness_ms"`
+	// StalenessEstimateMs is set only while StalenessMs is nil. It comes from the wall clock.
+	StalenessEstimateMs *int64    `json:"staleness_estimate_ms,omitempty"`
+	SnapshotsInstalled  uint64    `json:"snapshots_installed"`
+	StartedAt           time.Time `json:"started_at,omitzero"`
+	Parents             []Parent  `json:"parents,omitempty"`
+	ChildCount          int       `json:"child_count"`
+	Disk                Disk      `json:"disk"`
 	// Catchup is set while the node fetches a log range or a snapshot.
 	Catchup *Catchup `json:"catchup,omitempty"`
 	// CredentialsFingerprint identifies the certificate files that the node has loaded.

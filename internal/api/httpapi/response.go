@@ -53,6 +53,9 @@ func (x *exchange) setFreshness(freshness service.Freshness) {
 	values := []string{strconv.FormatUint(freshness.Index, 10), "unknown"}
 	if milliseconds := apitypes.ToMilliseconds(freshness.Staleness, freshness.IsStalenessKnown); milliseconds != nil {
 		values[1] = strconv.FormatInt(*milliseconds, 10)
+	} else if estimate := apitypes.ToMilliseconds(x.service.EstimateStaleness()); estimate != nil &&
+		freshness.Index == x.service.GetFreshness().Index {
+		x.writer.Header().Set(apitypes.HeaderStalenessEstimate, strconv.FormatInt(*estimate, 10))
 	}
 	header := x.writer.Header()
 	header[apitypes.HeaderIndex], header[apitypes.HeaderStaleness] = values[:1:1], values[1:]

@@ -1,0 +1,52 @@
+package roster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/membership"
+	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/system"
+)
+
+// ListPeers returns, by name, the other nodes whose address is known: those of the
+// roster, and members that are not retired. A live member's own description is
+// newer than its enrolment, unless it does not know its own address.
+func (r *Registry) ListPeers(members []membership.Member) map[string]peer.Info {
+	current, peers := r.snapshot.Load(), map[string]peer.Info{}
+	addPeer := func(info peer.Info) {
+		if info.Address.IsValid() && info.Name != r.config.Self.Name && !current.isRetired[info.Name] {
+			peers[info.Name] = info
+		}
+	}
+	for _, site := range current.sites {
+		addPeer(r.describeSite(site, peer.Replica))
+	}
+	for _, voter := range current.voters {
+		addPeer(r.describeSite(voter, peer.Voter))
+	}
+	for _, member := range members {
+		enrolled, isEnrolled := peers[member.Name]
+		advertised := member.Address.Addr()
+		isUsable := !advertised.IsUnspecified() && (!advertised.IsLoopback() || enrolled.Address.Addr().IsLoopback())
+		if !isEnrolled || member.Alive && isUsable {
+			addPeer(member.Info)
+		}
+	}
+	return peers
+}
+
+// HasPeers reports whether the roster names another node, resolved or not.
+func (r *Registry) HasPeers() bool {
+	current := r.snapshot.Load()
+	isOther := func(site system.Site) bool { return site.Name != r.config.Self.Name }
+	return slices.ContainsFunc(current.voters, isOther) || slices.ContainsFunc(current.sites, isOther)
+}
+
+func (r *Registry) describeSite(site system.Site, role peer.Role) peer.Info {
+	address := r.getResolution(site.Address).address
+	return peer.Info{
+		Name: site.Name, Role: role, Region: site.Region, Address: address,
+		FailureDomain: cmp.Or(site.FailureDomain, address.Addr().String()),
+	}
+}

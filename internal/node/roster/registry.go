@@ -1,0 +1,180 @@
+package roster
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/syncutil"
+	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+// minReloadInterval paces the scans of the roster, since every block changes the
+// store. It bounds the delay of a revocation.
+const minReloadInterval = time.Second
+
+// Config configures a Registry.
+type Config struct {
+	// Self is the local node, with the host:port of its configuration.
+	Self  system.Site
+	Store *store.Store
+	// Genesis supplies the peers until the store has a roster.
+	Genesis system.Genesis
+	// Resolve defaults to peer.ResolveAll.
+	Resolve ResolveFunc
+	Logger  *slog.Logger
+}
+
+// Registry caches what the log says about other nodes. It is safe for concurrent use.
+type Registry struct {
+	config   Config
+	snapshot atomic.Pointer[snapshot]
+	leader   atomic.Pointer[leaderRecord]
+	// resolutions maps a host:port to its resolution.
+	resolutions sync.Map
+	// changed wakes the owner, and namesChanged the resolver.
+	changed, namesChanged chan struct{}
+}
+
+// snapshot is an immutable copy of the site, voter and revocation records.
+type snapshot struct {
+	fingerprint   uint64
+	voters, sites []system.Site
+	isRetired     map[string]bool
+	revokedBefore system.RevocationTimes
+}
+
+type leaderRecord struct {
+	encodedVoterSet []byte
+	leader          system.Site
+}
+
+// NewRegistry returns a Registry with the roster of the store's current state.
+func NewRegistry(config Config) *Registry {
+	if config.Resolve == nil {
+		config.Resolve = peer.ResolveAll
+	}
+	r := &Registry{config: config, changed: make(chan struct{}, 1), namesChanged: make(chan struct{}, 1)}
+	r.snapshot.Store(&snapshot{voters: config.Genesis.Voters, sites: config.Genesis.Sites})
+	r.leader.Store(&leaderRecord{})
+	_ = r.reloadSnapshot() // Run reports a failure.
+	syncutil.Notify(r.changed)
+	return r
+}
+
+// Changed signals, to one receiver, that the roster or an address has changed.
+func (r *Registry) Changed() <-chan struct{} { return r.changed }
+
+// Run follows the store and the name service until ctx ends.
+func (r *Registry) Run(ctx context.Context) error {
+	var resolver sync.WaitGroup
+	defer resolver.Wait()
+	resolver.Go(func() { r.runResolver(ctx) })
+	for isFailing := false; ; {
+		storeChanged := r.config.Store.Changed()
+		err := r.reloadSnapshot()
+		if err != nil && !isFailing {
+			r.config.Logger.Warn("cannot read the roster; keeping the previous one", "error", err)
+		}
+		isFailing = err != nil
+		if !syncutil.Sleep(ctx, minReloadInterval) {
+			return nil
+		}
+		select {
+		case <-storeChanged:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (r *Registry) reloadSnapshot() error {
+	view := r.config.Store.Acquire()
+	defer view.Release()
+	voterItem, hasVoters := view.GetItem(kv.System, system.VoterSets.Key(""))
+	fingerprint := xxhash.Sum64(voterItem.Value)
+	for _, keys := range []kv.Range{system.Sites.Range(), system.Revocations.Range()} {
+		for item := range view.Scan(kv.System, keys) {
+			fingerprint += xxhash.Sum64(item.Value)
+		}
+	}
+	if !hasVoters || fingerprint == r.snapshot.Load().fingerprint || view.Err() != nil {
+		return view.Err()
+	}
+	voterSet, voterErr := system.VoterSets.Decode(voterItem)
+	sites, siteErr := system.Sites.List(view)
+	revocations, revocationErr := system.Revocations.List(view)
+	if err := errors.Join(voterErr, siteErr, revocationErr, view.Err()); err != nil {
+		return err
+	}
+	loaded := &snapshot{
+		fingerprint: fingerprint, voters: voterSet.Voters,
+		isRetired: map[string]bool{}, revokedBefore: system.RevocationTimes{},
+	}
+	for _, site := range sites {
+		loaded.revokedBefore.AddRevocation(site.Name, site.RevokedBefore)
+		if site.Retired {
+			loaded.isRetired[site.Name] = true
+		} else {
+			loaded.sites = append(loaded.sites, site)
+		}
+	}
+	for _, revocation := range revocations {
+		loaded.revokedBefore.AddRevocation(revocation.Name, revocation.IssuedBefore)
+	}
+	r.snapshot.Store(loaded)
+	syncutil.Notify(r.changed)
+	syncutil.Notify(r.namesChanged)
+	return nil
+}
+
+// IsRevoked reports whether identity is a retired site or has a revoked certificate.
+func (r *Registry) IsRevoked(identity transport.Identity) bool {
+	current := r.snapshot.Load()
+	return current.isRetired[identity.Name] || current.revokedBefore.IsRevoked(identity.Name, identity.IssuedAt)
+}
+
+// ListVoters returns the voters, learners included. The caller must not modify them.
+func (r *Registry) ListVoters() []system.Site { return r.snapshot.Load().voters }
+
+// ListFounders returns the voters with which the local voter forms or finds its
+// cluster: those of a restore that it took part in, or else those of Genesis.
+func (r *Registry) ListFounders() []system.Site {
+	view := r.config.Store.Acquire()
+	defer view.Release()
+	restore, _, _ := system.FindRestore(view, view.Position().History) // An unreadable record selects Genesis.
+	if slices.ContainsFunc(restore.Voters, func(voter system.Site) bool { return voter.Name == r.config.Self.Name }) {
+		return restore.Voters
+	}
+	return r.config.Genesis.Voters
+}
+
+// GetLeader returns the leader that the applied log names, or the zero Site.
+func (r *Registry) GetLeader() system.Site {
+	view := r.config.Store.Acquire()
+	defer view.Release()
+	item, _ := view.GetItem(kv.System, system.VoterSets.Key(""))
+	if cached := r.leader.Load(); bytes.Equal(cached.encodedVoterSet, item.Value) {
+		return cached.leader
+	}
+	record := &leaderRecord{encodedVoterSet: bytes.Clone(item.Value)}
+	voterSet, _ := system.VoterSets.Decode(item) // Run reports an invalid record.
+	for _, voter := range voterSet.Voters {
+		if voter.Name == voterSet.Leader {
+			record.leader = voter
+		}
+	}
+	r.leader.Store(record)
+	return record.leader
+}

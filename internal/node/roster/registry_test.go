@@ -1,0 +1,162 @@
+package roster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/membership"
+	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/service/servicetest"
+	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/transporttest"
+)
+
+// newRegistry returns the Registry of the site "self" at address, after committing ops.
+func newRegistry(t *testing.T, address string, resolve ResolveFunc, ops ...kv.Op) (*Registry, *servicetest.Node) {
+	node := servicetest.Start(t, servicetest.Options{})
+	if len(ops) > 0 {
+		node.CommitOps(ops...)
+	}
+	return NewRegistry(Config{
+		Self: system.Site{Name: "self", Address: address}, Store: node.Store,
+		Resolve: resolve, Logger: slog.New(slog.DiscardHandler),
+	}), node
+}
+
+func resolveFrom(records map[string]string) ResolveFunc {
+	return func(_ context.Context, address string) ([]netip.AddrPort, error) {
+		if record := records[address]; record != "" {
+			return []netip.AddrPort{netip.MustParseAddrPort(record)}, nil
+		}
+		return nil, errors.New("no such host")
+	}
+}
+
+func putSite(site system.Site) kv.Op { return system.Sites.Put(site.Name, site) }
+
+func TestRevocationsApplyWhileTheNameServiceHangs(t *testing.T) {
+	registry, node := newRegistry(t, "self.test:1", func(context.Context, string) ([]netip.AddrPort, error) {
+		<-t.Context().Done()
+		return nil, t.Context().Err()
+	})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { _ = registry.Run(t.Context()) })
+	epoch := time.Unix(1e9, 0)
+	node.CommitOps(
+		putSite(system.Site{Name: "retired", Retired: true}),
+		putSite(system.Site{Name: "renewed", RevokedBefore: epoch.Add(2)}),
+		system.Revocations.Put("former", system.Revocation{Name: "former", IssuedBefore: epoch.Add(2)}),
+		system.Revocations.Put(system.AllNodes, system.Revocation{Name: system.AllNodes, IssuedBefore: epoch}),
+	)
+	node.WaitUntil("the site is retired", func() bool { return registry.IsRevoked(transport.Identity{Name: "retired"}) })
+	for _, test := range []struct {
+		name      string
+		issuedAt  time.Duration
+		isRevoked bool
+	}{
+		{"retired", 9, true}, {"renewed", 1, true}, {"renewed", 2, false}, {"former", 1, true}, {"former", 2, false},
+		{"other", -1, true}, {"other", 0, false},
+	} {
+		identity := transport.Identity{Name: test.name, IssuedAt: epoch.Add(test.issuedAt)}
+		if actual := registry.IsRevoked(identity); actual != test.isRevoked {
+			t.Errorf("%+v: IsRevoked = %t", test, actual)
+		}
+	}
+}
+
+func TestFailedLookupKeepsThePreviousAddress(t *testing.T) {
+	records := map[string]string{}
+	registry, _ := newRegistry(t, "192.0.2.1:1", resolveFrom(records))
+	voterAddress := registry.GetLeader().Address
+	registry.ResolveNames(t.Context())
+	if registry.CheckVoterNames() == nil || registry.GetConsensusAddress(voterAddress).IsValid() {
+		t.Error("a name without a record has an address, or no error")
+	}
+	records[voterAddress] = "192.0.2.2:7000"
+	registry.ResolveNames(t.Context())
+	clear(records)
+	registry.updateResolution(t.Context(), voterAddress)
+	actual, err := registry.GetConsensusAddress(voterAddress), registry.CheckVoterNames()
+	if actual.String() != "192.0.2.2:7001" || err != nil {
+		t.Errorf("address = %v, error = %v, expected 192.0.2.2:7001", actual, err)
+	}
+}
+
+func TestListPeersPrefersALiveMembersUsableAddress(t *testing.T) {
+	const enrolled = "192.0.2.2:1"
+	registry, _ := newRegistry(t, "192.0.2.1:1", resolveFrom(nil),
+		putSite(system.Site{Name: "site", Address: enrolled}),
+		putSite(system.Site{Name: "retired", Address: enrolled, Retired: true}))
+	for _, test := range []struct {
+		name, advertised string
+		isAlive          bool
+		expected         string
+	}{
+		{"site", "192.0.2.3:1", true, "192.0.2.3:1"},
+		{"site", "192.0.2.3:1", false, enrolled},
+		{"site", "127.0.1.1:1", true, enrolled},
+		{"site", "0.0.0.0:1", true, enrolled},
+		{"unenrolled", "192.0.2.3:1", false, "192.0.2.3:1"},
+		{"retired", "192.0.2.3:1", true, ""},
+		{"self", "192.0.2.3:1", true, ""},
+	} {
+		info := peer.Info{Name: test.name, Address: netip.MustParseAddrPort(test.advertised)}
+		actual := registry.ListPeers([]membership.Member{{Info: info, Alive: test.isAlive}})[test.name].Address
+		if expected, _ := netip.ParseAddrPort(test.expected); actual != expected {
+			t.Errorf("%+v: address = %v", test, actual)
+		}
+	}
+}
+
+func TestChooseBindingListensOnLoopbackOnlyForALocalCluster(t *testing.T) {
+	const wildcard = "0.0.0.0:7400"
+	for _, test := range []struct{ address, record, voterRecord, expected string }{
+		{"127.0.0.1:7400", "", "", "127.0.0.1:7400"},
+		{"localhost:7400", "127.0.0.1:7400", "", "127.0.0.1:7400"},
+		{"self.test:7400", "127.0.0.1:7400", "127.0.0.1:1", "127.0.0.1:7400"},
+		{"self.test:7400", "127.0.1.1:7400", "", wildcard},
+		{"unresolved.test:7400", "", "127.0.0.1:1", wildcard},
+	} {
+		records := map[string]string{"voter-1.invalid:7000": test.voterRecord, test.address: test.record}
+		registry, _ := newRegistry(t, test.address, resolveFrom(records))
+		registry.ResolveNames(t.Context())
+		binding, err := registry.ChooseBinding()
+		if err != nil || binding.Listen.String() != test.expected || (binding.Reason != "") != (test.expected == wildcard) {
+			t.Errorf("%+v: binding = %+v, error = %v", test, binding, err)
+		}
+	}
+}
+
+func TestCloneNeedsTwoRunningProcesses(t *testing.T) {
+	virtualtime.RunTest(t, testCloneNeedsTwoRunningProcesses)
+}
+
+func testCloneNeedsTwoRunningProcesses(t *testing.T) {
+	network, detector := transporttest.NewNetwork(t), NewCloneDetector()
+	local := network.Listen("local", peer.Replica)
+	var addresses []netip.AddrPort
+	for _, name := range []string{"cloned", "cloned", "moved", "successor"} {
+		endpoint := network.Listen(name, peer.Replica)
+		ServeInstanceID(endpoint, name)
+		addresses = append(addresses, endpoint.LocalAddress())
+	}
+	// Another node has taken over the previous address of "moved".
+	for i, name := range []string{"cloned", "cloned", "moved", "moved"} {
+		detector.RecordSession(transport.Identity{Name: name, Address: addresses[i]})
+	}
+	expected := []string{fmt.Sprintf("cloned identity: cloned runs at %v", addresses[:2])}
+	if actual := detector.findClones(t.Context(), local); !slices.Equal(actual, expected) {
+		t.Errorf("alarms = %q, expected %q", actual, expected)
+	}
+}

@@ -1,0 +1,120 @@
+package roster
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/syncutil"
+)
+
+const (
+	// resolveTimeout covers one retry of the system's resolver.
+	resolveTimeout = 10 * time.Second
+	// A result is reused for this long. Writes depend on the voters' addresses. A site
+	// that moves announces itself through membership, so its name is rarely looked up.
+	ownLifetime, voterLifetime, siteLifetime = 5 * time.Second, 30 * time.Second, time.Hour
+	// resolveInterval separates the rounds of lookups.
+	resolveInterval = time.Second
+	// maxSiteLookupCount limits the lookups of one round, which every node of a fleet makes.
+	maxSiteLookupCount = 32
+)
+
+// ResolveFunc looks up a host:port. Without an error it returns at least one address, the best first.
+type ResolveFunc func(ctx context.Context, address string) ([]netip.AddrPort, error)
+
+type resolution struct {
+	// address is the last successful result, or invalid.
+	address netip.AddrPort
+	// alternatives are the other addresses of that result.
+	alternatives []netip.AddrPort
+	// err is the failure of the last attempt, if any.
+	err         error
+	attemptedAt time.Time
+}
+
+func (r *Registry) getResolution(address string) resolution {
+	if literal, err := netip.ParseAddrPort(address); err == nil {
+		return resolution{address: netip.AddrPortFrom(literal.Addr().Unmap(), literal.Port()), attemptedAt: time.Now()}
+	}
+	cached, _ := r.resolutions.Load(address)
+	found, _ := cached.(resolution)
+	return found
+}
+
+// GetConsensusAddress returns where the voter with the peer host:port address
+// receives Raft messages and writes. It is invalid until the name has been resolved.
+func (r *Registry) GetConsensusAddress(address string) netip.AddrPort {
+	return peer.ConsensusAddress(r.getResolution(address).address)
+}
+
+// CheckVoterNames returns the failed lookups of the voters that have no address.
+func (r *Registry) CheckVoterNames() (err error) {
+	for _, voter := range r.ListVoters() {
+		if cached := r.getResolution(voter.Address); !cached.address.IsValid() {
+			err = errors.Join(err, cached.err)
+		}
+	}
+	return err
+}
+
+func (r *Registry) runResolver(ctx context.Context) {
+	for ticks := time.Tick(resolveInterval); ; {
+		r.ResolveNames(ctx)
+		select {
+		case <-ticks:
+		case <-r.namesChanged:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// ResolveNames looks up the names that are due. Run calls it by itself.
+func (r *Registry) ResolveNames(ctx context.Context) {
+	current := r.snapshot.Load()
+	var addresses []string
+	for _, site := range current.sites {
+		if time.Since(r.getResolution(site.Address).attemptedAt) > siteLifetime {
+			addresses = append(addresses, site.Address)
+		}
+	}
+	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	addresses = addresses[:min(len(addresses), maxSiteLookupCount)]
+	addIfDue := func(address string, lifetime time.Duration) {
+		if cached := r.getResolution(address); !cached.address.IsValid() || time.Since(cached.attemptedAt) > lifetime {
+			addresses = append(addresses, address)
+		}
+	}
+	for _, voter := range current.voters {
+		addIfDue(voter.Address, voterLifetime)
+	}
+	addIfDue(r.config.Self.Address, ownLifetime)
+
+	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
+	defer cancel()
+	var lookups sync.WaitGroup
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
+		lookups.Go(func() { r.updateResolution(ctx, address) })
+	}
+	lookups.Wait()
+}
+
+func (r *Registry) updateResolution(ctx context.Context, address string) {
+	previous := r.getResolution(address)
+	updated := previous
+	resolved, err := r.config.Resolve(ctx, address)
+	if err == nil {
+		updated.address, updated.alternatives = resolved[0], resolved[1:]
+	}
+	updated.err, updated.attemptedAt = err, time.Now()
+	r.resolutions.Store(address, updated)
+	if updated.address != previous.address {
+		syncutil.Notify(r.changed)
+	}
+}
