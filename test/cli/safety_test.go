@@ -227,13 +227,12 @@ func TestGuardsOnValueChangesAndNetworkKeys(t *testing.T) {
 
 func TestRepeatedFlagIsAnError(t *testing.T) {
 	t.Parallel()
-	shell := testcluster.NewShell(t)
+	shell, endpoint := testcluster.NewShell(t), testcluster.FormatAddress(testcluster.ReservePorts(t))
 	for _, command := range []string{
 		"apply --prefix a/ --prefix b/ rules.yaml", "del --prefix=a/ --prefix=b/ --yes", "list a/ --prefix b/",
 		"put a 1 --ttl 1s --ttl 1h", "put a 1 -m first --message second", "rollback --prefix a/ --to 2 --to 3",
 		"history --prefix a/ --prefix b/", "freeze --prefix a/ --prefix b/",
 	} {
-		endpoint := testcluster.FormatAddress(testcluster.ReservePorts(t))
 		arguments := append(strings.Fields(command), "--endpoints", endpoint, "--retry-timeout", "0s")
 		shell.RequireExit(2, "more than once", arguments...)
 	}
