@@ -204,6 +204,10 @@ func checkWatch(t testingT, s *Store, m *model, options WatchOptions, checksChan
 // checkChanges requires that the changes of event, in either order, turn the state before it into the state after it.
 func checkChanges(t testingT, m *model, event *watch.Event, keys kv.Range) error {
 	t.Helper()
+	span, err := event.FindSpan(t.Context())
+	if err != nil {
+		return err
+	}
 	for _, isSorted := range []bool{false, true} {
 		state, visitChanges := m.states[event.Index-1].applyOps(nil, 0), event.VisitChanges
 		if isSorted {
@@ -216,6 +220,9 @@ func checkChanges(t testingT, m *model, event *watch.Event, keys kv.Range) error
 			if found != (change.Previous != nil) || found && !areItemsEqual(previous, *change.Previous) ||
 				item.ModIndex != event.Index || slices.Contains(changedKeys, key) {
 				t.Fatalf("change %v at index %d repeats a key or does not follow %v", change, event.Index, previous)
+			}
+			if !span.Contains(item.Key) {
+				t.Fatalf("key %q is outside the span %q", key, span)
 			}
 			item.Key, item.Value = slices.Clone(item.Key), slices.Clone(item.Value)
 			state[kv.User][key], changedKeys = item, append(changedKeys, key)

@@ -39,7 +39,7 @@ func TestStalledWatcherIsDisconnectedWhenAnotherNeedsItsMemory(t *testing.T) {
 	const valueSize, keyCount = 1 << 20, 12
 	for name, stallWatch := range map[string]func(f *fixture, revision int64) (readRest func() error){
 		"gateway": func(f *fixture, revision int64) func() error {
-			rest := f.stallGatewayWatch(revision)
+			rest := f.stallGatewayWatch("", revision)
 			return func() error { return getError(io.Copy(io.Discard, rest)) }
 		},
 		"gRPC": func(f *fixture, revision int64) func() error {

@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"bufio"
 	"context"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
@@ -32,12 +33,13 @@ func listKeys(prefix string, count int) []string {
 	return keys
 }
 
-// stallGatewayWatch watches every key from revision, and stops reading within its first events.
-func (f *fixture) stallGatewayWatch(revision int64) io.Reader {
+// stallGatewayWatch watches the keys from start on, and stops reading within its first events.
+func (f *fixture) stallGatewayWatch(start string, revision int64) io.Reader {
 	socket, err := net.Dial("tcp", f.address)
 	requireError(f.t, err, nil)
 	f.t.Cleanup(func() { socket.Close() })
-	body := fmt.Sprintf(`{"create_request":{"range_end":"AA==","start_revision":%d}}`, revision)
+	body := fmt.Sprintf(`{"create_request":{"key":%q,"range_end":"AA==","start_revision":%d}}`,
+		base64.StdEncoding.EncodeToString([]byte(start)), revision)
 	_, err = fmt.Fprintf(socket, "POST /v3/watch HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 	requireError(f.t, err, nil)
 	response, err := http.ReadResponse(bufio.NewReader(socket), nil) //nolint:bodyclose // The cleanup closes its socket.
@@ -91,9 +93,9 @@ func TestStalledWatchersShareOneCopyOfARevision(t *testing.T) {
 	f := startLoopbackServer(t)
 	revision := f.putKeys(valueSize, listKeys("block/", keyCount)...)
 	heapSize := measureHeapSize()
-	for range stalledCount {
+	for i := range stalledCount {
 		f.stallGRPCWatch(revision)
-		f.stallGatewayWatch(revision)
+		f.stallGatewayWatch(strings.Repeat("a", stalledCount-i), revision) // Each range is wider than those before.
 	}
 	// The store's cache of fragments, one copy in each encoding, and the connections.
 	if growth, limit := measureHeapSize()-heapSize, 5*keyCount*valueSize; growth > limit {

@@ -61,7 +61,7 @@ func newRevisionCache(budget *memoryBudget) *revisionCache {
 }
 
 // encodedRevision holds the events of one revision on keys. They are in key order, so it
-// serves every watch of a range within keys.
+// serves every watch whose events are all within keys.
 type encodedRevision struct {
 	id             revisionID
 	keys           kv.Range
@@ -88,7 +88,15 @@ func (c *revisionCache) acquireRevision(
 	ctx context.Context, event *watch.Event, keys kv.Range, format eventFormat,
 ) (*encodedRevision, error) {
 	for ctx.Err() == nil {
-		revision, isNew := c.referenceRevision(revisionID{event.Index, format}, keys)
+		id := revisionID{event.Index, format}
+		revision, isNew := c.referenceRevision(id, keys, nil)
+		if revision == nil {
+			span, err := event.FindSpan(ctx)
+			if err != nil {
+				return nil, service.ConvertEventError(event, err)
+			}
+			revision, isNew = c.referenceRevision(id, keys, &span)
+		}
 		if isNew {
 			c.encodeRevision(ctx, revision, event)
 		}
@@ -108,14 +116,24 @@ func (c *revisionCache) acquireRevision(
 	return nil, ctx.Err()
 }
 
-func (c *revisionCache) referenceRevision(id revisionID, keys kv.Range) (revision *encodedRevision, isNew bool) {
+// referenceRevision finds a revision with every event on keys, or adds one that the caller
+// must encode. span is the part of keys that has events. It is costly to find, so it may
+// be nil, and the result is then nil if it depends on span.
+func (c *revisionCache) referenceRevision(
+	id revisionID, keys kv.Range, span *kv.Range,
+) (revision *encodedRevision, isNew bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	needsSpan := false
 	for _, revision := range c.revisions[id] {
-		if revision.keys.Covers(keys) {
+		if revision.keys.Covers(*cmp.Or(span, &keys)) {
 			revision.referenceCount++
 			return revision, false
 		}
+		needsSpan = needsSpan || span == nil && revision.keys.Overlaps(keys)
+	}
+	if needsSpan {
+		return nil, false
 	}
 	revision = &encodedRevision{
 		id: id, keys: keys, referenceCount: 1, encoded: make(chan struct{}), reservation: reservation{budget: c.budget},

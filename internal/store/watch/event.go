@@ -56,6 +56,27 @@ func (e *Event) VisitOps(ctx context.Context, visit func(*kv.Op) bool) (err erro
 	return err
 }
 
+// FindSpan returns the smallest range that holds every watched key that an operation names or covers.
+func (e *Event) FindSpan(ctx context.Context) (span kv.Range, err error) {
+	isFirst := true
+	err = e.VisitOps(ctx, func(op *kv.Op) bool {
+		switch {
+		case isFirst:
+			span, isFirst = op.Range(), false
+		case op.Kind == kv.DeleteRange || !span.Contains(op.Key):
+			added := op.Range()
+			if bytes.Compare(added.Start, span.Start) < 0 {
+				span.Start = added.Start
+			}
+			if len(span.End) > 0 && added.EndsAfter(span.End) {
+				span.End = added.End
+			}
+		}
+		return true
+	})
+	return cloneRange(span.Intersect(e.keys)), err
+}
+
 // VisitChanges visits each changed key once, in the order of the operations. It omits
 // keys that are absent both before and after the transaction. It retains the keys that
 // it has visited, and reaches back only as far as Store.AcquireState.
