@@ -19,9 +19,9 @@ linters:
           files:
             - "**/internal/consensus/**"
           deny:
-            - pkg: github.com/hulvane/epilog/internal/membership
+            - pkg: github.com/hulvane/epilog/internal/replication/membership
               desc: a false suspicion must not be able to cause an election
-            - pkg: github.com/hulvane/epilog/internal/gossip
+            - pkg: github.com/hulvane/epilog/internal/replication/gossip
               desc: gossip must not be able to cause an election or change the voter set
     forbidigo:
       forbid:

@@ -6,8 +6,8 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 func fetchList[T any](ctx context.Context, c *Client, path string, options []Option) ([]T, error) {

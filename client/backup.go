@@ -5,7 +5,7 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/hulvane/epilog/internal/backup"
+	"github.com/hulvane/epilog/internal/model/backup"
 )
 
 // BackupSummary describes a verified backup.

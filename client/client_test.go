@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/api/httpapi"
-	"github.com/hulvane/epilog/internal/block/blocktest"
+	httpapi "github.com/hulvane/epilog/internal/api/http"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 const (

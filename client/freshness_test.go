@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 

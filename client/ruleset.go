@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 type (

@@ -1,8 +1,8 @@
 package client
 
 import (
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 //revive:disable:exported The aliased types carry the documentation.

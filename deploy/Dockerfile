@@ -7,7 +7,7 @@ COPY . .
 ARG TARGETARCH
 ARG VERSION
 RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath -o /epilog \
-      -ldflags "-s -w -X github.com/hulvane/epilog/internal/buildinfo.releaseVersion=$VERSION" ./cmd/epilog \
+      -ldflags "-s -w -X github.com/hulvane/epilog/internal/base/buildinfo.releaseVersion=$VERSION" ./cmd/epilog \
     && mkdir /data
 
 FROM scratch

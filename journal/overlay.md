@@ -16,7 +16,7 @@ Unless marked otherwise, figures are **simulated**: the production state machine
 log-normal blocks every 10 ms, no CPU cost, instant catch-up. Times are from commit until the last replica has applied.
 Each cell is one run of 5 s (500 blocks) with seed 1, so differences of 10 ms at p99 are noise. One replica is killed
 each second, ten times the reference rate. Bytes include 60 bytes of headers per packet. Commands are in
-[docs/gossip.md](../docs/gossip.md). Commit d73f0fa has the script that builds the other designs; cb86ce5 removes it.
+[docs/gossip.md](../docs/design/gossip.md). Commit d73f0fa has the script that builds the other designs; cb86ce5 removes it.
 
 ## Options
 

@@ -12,12 +12,12 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/bundle"
-	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node"
-	"github.com/hulvane/epilog/internal/peer"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 const readinessPollInterval = 10 * time.Millisecond

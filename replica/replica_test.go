@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -140,7 +140,7 @@ func TestPackageLinksNoClientListener(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, excluded := range []string{"/internal/cli", "/internal/server", "/etcdapi", "/respapi", "/httpapi", "/kong"} {
+	for _, excluded := range []string{"/internal/cli", "/internal/node/server", "/etcdapi", "/respapi", "/httpapi", "/kong"} {
 		if strings.Contains(string(output), excluded+"\n") {
 			t.Errorf("package replica depends on %s", excluded)
 		}

@@ -8,7 +8,7 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store"
 )

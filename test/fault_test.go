@@ -1,11 +1,11 @@
-// Package test runs the fault scenarios that need no privileges. docs/fault-testing.md has the others.
+// Package test runs the fault scenarios that need no privileges. docs/design/fault-testing.md has the others.
 package test
 
 import (
 	"os"
 	"testing"
 
-	"github.com/hulvane/epilog/internal/bench/faults"
+	"github.com/hulvane/epilog/internal/harness/faults"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 

@@ -1,13 +1,13 @@
 // Command epilog-bench measures an Epilog fleet under load and faults, and
-// checks its answers. See docs/benchmarking.md.
+// checks its answers. See docs/design/benchmarking.md.
 package main
 
 import (
-	"github.com/hulvane/epilog/internal/bench/command"
-	"github.com/hulvane/epilog/internal/bench/driver"
-	"github.com/hulvane/epilog/internal/bench/driver/epilog"
-	"github.com/hulvane/epilog/internal/bench/faults"
-	"github.com/hulvane/epilog/internal/sim/cluster"
+	"github.com/hulvane/epilog/internal/harness/bench/command"
+	"github.com/hulvane/epilog/internal/harness/bench/driver"
+	"github.com/hulvane/epilog/internal/harness/bench/driver/epilog"
+	"github.com/hulvane/epilog/internal/harness/faults"
+	"github.com/hulvane/epilog/internal/harness/sim/cluster"
 )
 
 // grammar adds the commands that apply only to Epilog to those shared with the peers.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/ruleset"
-	"github.com/hulvane/epilog/internal/terminal"
-	"github.com/hulvane/epilog/internal/txn"
+	"github.com/hulvane/epilog/internal/cli/ruleset"
+	"github.com/hulvane/epilog/internal/cli/terminal"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // requiredPrefix is embedded by each command that acts on a whole rule set.

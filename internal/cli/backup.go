@@ -11,8 +11,8 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/backup"
-	"github.com/hulvane/epilog/internal/terminal"
+	"github.com/hulvane/epilog/internal/cli/terminal"
+	"github.com/hulvane/epilog/internal/model/backup"
 )
 
 // maxBackupStaleness outlasts an election, and keeps a scheduled backup from

@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/bundle"
+	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node"
-	"github.com/hulvane/epilog/internal/peer"
 )
 
 var (

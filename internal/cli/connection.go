@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/bundle"
-	"github.com/hulvane/epilog/internal/devcluster"
+	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // defaultEndpoint is the default --http of a node on this host.

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/ruleset/input"
-	"github.com/hulvane/epilog/internal/terminal"
-	"github.com/hulvane/epilog/internal/textfile"
+	"github.com/hulvane/epilog/internal/cli/ruleset/input"
+	"github.com/hulvane/epilog/internal/cli/terminal"
+	"github.com/hulvane/epilog/internal/cli/textfile"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // console is a command's standard streams. Results go to stdout; progress,

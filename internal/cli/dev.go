@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hulvane/epilog/internal/devcluster"
-	"github.com/hulvane/epilog/internal/terminal"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/internal/cli/terminal"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/ruleset/input"
+	"github.com/hulvane/epilog/internal/cli/ruleset/input"
 )
 
 // The exit codes. Scripts depend on these numbers.

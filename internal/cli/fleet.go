@@ -12,7 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/terminal"
+	"github.com/hulvane/epilog/internal/cli/terminal"
 )
 
 type statusCommand struct {

@@ -10,7 +10,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/ruleset"
+	"github.com/hulvane/epilog/internal/cli/ruleset"
 )
 
 type historyCommand struct {

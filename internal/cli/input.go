@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/hulvane/epilog/internal/ruleset/input"
-	"github.com/hulvane/epilog/internal/terminal"
+	"github.com/hulvane/epilog/internal/cli/ruleset/input"
+	"github.com/hulvane/epilog/internal/cli/terminal"
 )
 
 // inputFlags is embedded by each command that reads a rule set.

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/ruleset/input"
-	"github.com/hulvane/epilog/internal/ruleset/notation"
+	"github.com/hulvane/epilog/internal/cli/ruleset/input"
+	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 )
 
 // keyFlags is embedded by each command that takes keys as people write them.

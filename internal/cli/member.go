@@ -8,9 +8,9 @@ import (
 	"syscall"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/bundle"
+	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node"
-	"github.com/hulvane/epilog/internal/peer"
 )
 
 type memberCommand struct {

@@ -10,8 +10,8 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/terminal"
+	"github.com/hulvane/epilog/internal/cli/terminal"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 type getCommand struct {

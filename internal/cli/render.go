@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/hulvane/epilog/internal/render"
+	"github.com/hulvane/epilog/internal/cli/render"
 )
 
 const maxTemplateSize = 16 << 20

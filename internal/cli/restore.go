@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hulvane/epilog/internal/fsutil"
-	"github.com/hulvane/epilog/internal/restore"
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/cli/restore"
 )
 
 // The bounds on a secret that an operator supplies. The lower one is 128 bits in

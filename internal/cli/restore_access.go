@@ -12,8 +12,8 @@ import (
 	"sync"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/restore"
-	"github.com/hulvane/epilog/internal/terminal"
+	"github.com/hulvane/epilog/internal/cli/restore"
+	"github.com/hulvane/epilog/internal/cli/terminal"
 )
 
 const laterStateAdvice = "nothing shows what was revoked after the backup " +

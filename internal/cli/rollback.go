@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/ruleset"
-	"github.com/hulvane/epilog/internal/terminal"
+	"github.com/hulvane/epilog/internal/cli/ruleset"
+	"github.com/hulvane/epilog/internal/cli/terminal"
 )
 
 type rollbackCommand struct {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/hulvane/epilog/internal/api/etcdapi"
-	"github.com/hulvane/epilog/internal/api/respapi"
-	"github.com/hulvane/epilog/internal/bundle"
-	"github.com/hulvane/epilog/internal/peer"
-	"github.com/hulvane/epilog/internal/server"
+	etcdapi "github.com/hulvane/epilog/internal/api/etcd"
+	respapi "github.com/hulvane/epilog/internal/api/resp"
+	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/node/server"
 )
 
 // minThreadCount keeps a page fault in the memory-mapped store, which blocks its

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node"
-	"github.com/hulvane/epilog/internal/peer"
 )
 
 func parseReplicaConfig(arguments []string) (node.Config, error) {

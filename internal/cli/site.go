@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/bundle"
-	"github.com/hulvane/epilog/internal/terminal"
+	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/cli/terminal"
 )
 
 type initCommand struct {

@@ -11,9 +11,9 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/fsutil"
-	"github.com/hulvane/epilog/internal/ruleset"
-	"github.com/hulvane/epilog/internal/terminal"
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/cli/ruleset"
+	"github.com/hulvane/epilog/internal/cli/terminal"
 )
 
 type importCommand struct {

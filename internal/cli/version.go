@@ -3,7 +3,7 @@ package cli
 import (
 	"runtime"
 
-	"github.com/hulvane/epilog/internal/buildinfo"
+	"github.com/hulvane/epilog/internal/base/buildinfo"
 )
 
 type versionCommand struct{ outputFlags }

@@ -10,9 +10,9 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/ruleset/input"
-	"github.com/hulvane/epilog/internal/terminal"
+	"github.com/hulvane/epilog/internal/cli/ruleset/input"
+	"github.com/hulvane/epilog/internal/cli/terminal"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // commitFlags is embedded by each command that commits one given transaction.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/block/blocktest"
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // wanRoundTrips holds milliseconds between a and b in us-east, c and d in

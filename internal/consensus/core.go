@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // TickInterval is how often to call Core.Tick. No commit waits for a tick.

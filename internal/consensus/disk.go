@@ -10,8 +10,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
-	"github.com/hulvane/epilog/internal/fsutil"
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 const (

@@ -15,6 +15,6 @@
 //   - Only a peer's proof of a lost entry revokes an ID durably. An internal error
 //     stops the Core and leaves the disk as it is.
 //
-// docs/consensus.md gives the argument, and TestDiskFaultSearch searches for
+// docs/design/consensus.md gives the argument, and TestDiskFaultSearch searches for
 // counterexamples.
 package consensus

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // startIdleCluster returns a cluster whose leader a has nothing in flight.

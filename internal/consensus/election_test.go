@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
 )
 
 // measureWriteGap returns the virtual time from fault to the first committed

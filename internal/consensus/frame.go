@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // diskFormatVersion starts the snapshot file and each witness slot. Version 1 differs

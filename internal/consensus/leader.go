@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/hulvane/epilog/internal/fsutil/powerloss"
+	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
 )
 
 func TestNewDirectoriesSurvivePowerLoss(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hulvane/epilog/internal/syncutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
 )
 
 // signal wakes one goroutine. Notifications coalesce.

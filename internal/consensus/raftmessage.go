@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 func (c *Core) verifySender(name string, history, id uint64) error {

@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 func (v *testVoter) copyDisk() DiskState {

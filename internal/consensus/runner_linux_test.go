@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
 )
 
 func TestRunnerRecoversFromFullDisk(t *testing.T) {

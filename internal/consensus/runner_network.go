@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hulvane/epilog/internal/peer"
-	"github.com/hulvane/epilog/internal/syncutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
 )
 

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 // availabilityTimeout is how long a request waits for the leader to see a voter as

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
 )
 
 // failSyncs redirects this process's descriptors of the files under directory whose

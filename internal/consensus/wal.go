@@ -14,7 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/hulvane/epilog/internal/fsutil"
+	"github.com/hulvane/epilog/internal/base/fsutil"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/hulvane/epilog/internal/fsutil"
-	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/model/peer"
 )
 
 // ClusterFileName is the file of a data directory that names its cluster. It holds

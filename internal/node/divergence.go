@@ -7,11 +7,11 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/errcode"
-	"github.com/hulvane/epilog/internal/fsutil"
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store"
-	"github.com/hulvane/epilog/internal/wire"
 )
 
 // divergedFileName holds the position of divergenceGuard across restarts.

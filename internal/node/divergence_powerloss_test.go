@@ -3,9 +3,9 @@ package node
 import (
 	"testing"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/fsutil/powerloss"
-	"github.com/hulvane/epilog/internal/testutil"
+	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 func TestDivergenceSurvivesPowerLoss(t *testing.T) {

@@ -13,21 +13,21 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/auth"
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/catchup"
-	"github.com/hulvane/epilog/internal/fleet"
-	"github.com/hulvane/epilog/internal/forward"
-	"github.com/hulvane/epilog/internal/gossip"
-	"github.com/hulvane/epilog/internal/membership"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/leader/forward"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node/roster"
-	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/replication/catchup"
+	"github.com/hulvane/epilog/internal/replication/gossip"
+	"github.com/hulvane/epilog/internal/replication/membership"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/fleet"
 	"github.com/hulvane/epilog/internal/store"
-	"github.com/hulvane/epilog/internal/syncutil"
-	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/auth"
 )
 
 // Node is one voter or replica.

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node/roster"
-	"github.com/hulvane/epilog/internal/peer"
-	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/transport"
 )
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/hulvane/epilog/internal/attestation"
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/logtime"
+	"github.com/hulvane/epilog/internal/leader/attestation"
+	"github.com/hulvane/epilog/internal/leader/logtime"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/transport"
 )
 

@@ -5,12 +5,12 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/buildinfo"
-	"github.com/hulvane/epilog/internal/catchup"
+	"github.com/hulvane/epilog/internal/base/buildinfo"
 	"github.com/hulvane/epilog/internal/consensus"
-	"github.com/hulvane/epilog/internal/gossip"
-	"github.com/hulvane/epilog/internal/membership"
+	"github.com/hulvane/epilog/internal/replication/catchup"
+	"github.com/hulvane/epilog/internal/replication/gossip"
+	"github.com/hulvane/epilog/internal/replication/membership"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
 )

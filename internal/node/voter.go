@@ -7,19 +7,19 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/attestation"
-	"github.com/hulvane/epilog/internal/block"
 	"github.com/hulvane/epilog/internal/consensus"
-	"github.com/hulvane/epilog/internal/errcode"
-	"github.com/hulvane/epilog/internal/forward"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/leader/attestation"
+	"github.com/hulvane/epilog/internal/leader/forward"
+	"github.com/hulvane/epilog/internal/leader/sequencer"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/node/roster"
-	"github.com/hulvane/epilog/internal/sequencer"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
-	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/transport"
-	"github.com/hulvane/epilog/internal/txn"
 )
 
 // memberChangeTimeout covers an election and a few commits.

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/errcode"
-	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/policy"
-	"github.com/hulvane/epilog/internal/system"
-	"github.com/hulvane/epilog/internal/txn"
+	"github.com/hulvane/epilog/internal/leader/policy"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // maxUpdateAttempts bounds the retries of an update that races with updates

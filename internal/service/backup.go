@@ -5,8 +5,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/hulvane/epilog/internal/backup"
-	"github.com/hulvane/epilog/internal/errcode"
+	"github.com/hulvane/epilog/internal/model/backup"
+	"github.com/hulvane/epilog/internal/model/errcode"
 )
 
 // WriteBackup writes the state of read, for an administrator. A node writes one

@@ -6,10 +6,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/hulvane/epilog/internal/errcode"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
-	"github.com/hulvane/epilog/internal/system"
 )
 
 // DefaultReadTimeout is the freshness promise: a connected node has applied any

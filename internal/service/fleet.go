@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/hulvane/epilog/internal/api/apitypes"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // GetFleetStatus returns the status of every node. It works on a node that is not

@@ -5,8 +5,8 @@ import (
 	"iter"
 	"net/netip"
 
-	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/match"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service/match"
 	"github.com/hulvane/epilog/internal/store"
 )
 

@@ -12,12 +12,12 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/errcode"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
-	"github.com/hulvane/epilog/internal/txn"
 )
 
 // Node is the local node. Every read calls Ready and Staleness, so neither may

@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/hulvane/epilog/internal/errcode"
-	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // maxClockSkew is how far ahead of this node's clock a revocation may be dated.

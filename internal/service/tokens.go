@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hulvane/epilog/internal/api/apitypes"
-	"github.com/hulvane/epilog/internal/errcode"
-	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 var secretHashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)

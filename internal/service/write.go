@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/hulvane/epilog/internal/errcode"
-	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/txn"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // Write commits request as caller. A false condition is reported in the result,

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // catalog is the root of the store's files. Replacing its file is the commit

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // defaultCheckpointStep is how many bytes of new chunks a checkpoint writes

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 func flipBit(t *testing.T, path string, offset int) {

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hulvane/epilog/internal/blocklog"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/blocklog"
 )
 
 const (

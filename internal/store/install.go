@@ -9,8 +9,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // ErrUnexpectedChunk reports bytes that give no chunk of any added checkpoint.

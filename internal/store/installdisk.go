@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/hulvane/epilog/internal/syncutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
 )
 
 // limitDiskUse keeps a replica's disk under about 2.7 times its base during an

@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // IsPrerequisite reports whether the chunk holds open stagings. The log after a

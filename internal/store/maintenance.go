@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/delta"
-	"github.com/hulvane/epilog/internal/syncutil"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"crypto/sha256"
 	"fmt"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/delta"
-	"github.com/hulvane/epilog/internal/wire"
 )
 
 // formatVersion covers manifests, chunks, delta files and the catalog.

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/fsutil/powerloss"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // TestPowerLossBeforeEverySync names no file, so it holds for any layout on disk.

@@ -7,8 +7,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/hulvane/epilog/internal/blocklog"
-	"github.com/hulvane/epilog/internal/fsutil"
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/store/blocklog"
 )
 
 // rebuildGeneration builds the next generation from the chunks of files, which

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // requestBucketSpan trades lookups per request (five) against how long expired

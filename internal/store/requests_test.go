@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
 )
 
 func TestRequestIDsLastTenMinutesOfFastBlockTime(t *testing.T) {

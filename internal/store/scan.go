@@ -5,7 +5,7 @@ import (
 	"iter"
 	"runtime/debug"
 
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/delta"
 )

@@ -7,7 +7,7 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/hulvane/epilog/internal/block"
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 // ErrChunkNotFound reports a chunk of which the store has no intact copy.

@@ -1,6 +1,6 @@
 // Package store holds a node's replicated state: a base of immutable chunk
 // files, the block log, and layers that index the changes since the base. Each
-// applied block publishes an immutable View. docs/storage.md describes the design.
+// applied block publishes an immutable View. docs/design/storage.md describes the design.
 package store
 
 import (
@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/blocklog"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/store/blocklog"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 

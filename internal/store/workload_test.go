@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/block/blocktest"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // workload generates 40-byte keys and JSON-like values of log-normal size.

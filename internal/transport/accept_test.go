@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport/secure"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/peer"
-	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )

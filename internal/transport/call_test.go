@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/errcode"
-	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )

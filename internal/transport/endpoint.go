@@ -1,6 +1,6 @@
 // Package transport carries all traffic between nodes over one UDP socket per
 // Endpoint: unreliable datagrams, ordered messages, calls and bulk responses,
-// all mutually authenticated and encrypted. docs/transport.md describes it.
+// all mutually authenticated and encrypted. docs/design/transport.md describes it.
 package transport
 
 import (
@@ -18,8 +18,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/hulvane/epilog/internal/auth"
-	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/transport/auth"
 	"github.com/hulvane/epilog/internal/transport/reliable"
 	"github.com/hulvane/epilog/internal/transport/udp"
 )

@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/transport/udp"
-	"github.com/hulvane/epilog/internal/wire"
 )
 
 const (

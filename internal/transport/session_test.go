@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/auth"
-	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/auth"
 	"github.com/hulvane/epilog/internal/transport/secure"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )

@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/testutil"
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 

@@ -22,9 +22,9 @@ func runCheck(t *testing.T, directory string, environment []string, name string,
 
 func TestDashboard(t *testing.T) {
 	requireProgram(t, "chromium")
-	requireProgram(t, filepath.Join(repositoryRoot, "internal/dashboard/node_modules/.bin/playwright-core"))
+	requireProgram(t, filepath.Join(repositoryRoot, "internal/node/dashboard/node_modules/.bin/playwright-core"))
 	cluster := testcluster.Start(t, 3, 2)
-	runCheck(t, "internal/dashboard", []string{"EPILOG_CLUSTER=" + filepath.Join(cluster.Directory, "cluster.json")}, "npm", "test")
+	runCheck(t, "internal/node/dashboard", []string{"EPILOG_CLUSTER=" + filepath.Join(cluster.Directory, "cluster.json")}, "npm", "test")
 }
 
 func TestAlertRules(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hulvane/epilog/internal/testutil"
+	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
 var isMutating = flag.Bool("mutate", false, "compile each mutation and run the tests that must detect it")

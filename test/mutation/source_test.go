@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hulvane/epilog/internal/testutil"
+	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
 // sourceFile is a Go file that is not a test.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
-	"github.com/hulvane/epilog/internal/testutil"
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 

@@ -14,10 +14,10 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/bundle"
-	"github.com/hulvane/epilog/internal/devcluster"
-	"github.com/hulvane/epilog/internal/restore"
-	"github.com/hulvane/epilog/internal/testutil"
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/internal/cli/restore"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 

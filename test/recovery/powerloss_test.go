@@ -7,12 +7,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/hulvane/epilog/internal/bundle"
-	"github.com/hulvane/epilog/internal/devcluster"
-	"github.com/hulvane/epilog/internal/fsutil/powerloss"
+	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/internal/node"
 	"github.com/hulvane/epilog/internal/store"
-	"github.com/hulvane/epilog/internal/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/testutil"
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/testutil"
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 

@@ -8,7 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/hulvane/epilog/internal/bench/driver"
+	"github.com/hulvane/epilog/internal/harness/bench/driver"
 )
 
 // maxRequestSize admits the 7 MB rule set.

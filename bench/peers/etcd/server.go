@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
-	"github.com/hulvane/epilog/internal/bench/plan"
+	"github.com/hulvane/epilog/internal/harness/bench/plan"
 )
 
 // ServerCommand runs etcd's own main function.

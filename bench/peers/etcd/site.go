@@ -13,7 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/hulvane/epilog/bench/peers/valkey"
-	"github.com/hulvane/epilog/internal/bench/plan"
+	"github.com/hulvane/epilog/internal/harness/bench/plan"
 )
 
 // SiteCommand runs one site. It serves its copy on loopback by the few Redis

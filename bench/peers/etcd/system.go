@@ -22,9 +22,9 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/hulvane/epilog/bench/peers/valkey"
-	"github.com/hulvane/epilog/internal/bench/dataset"
-	"github.com/hulvane/epilog/internal/bench/driver"
-	"github.com/hulvane/epilog/internal/bench/plan"
+	"github.com/hulvane/epilog/internal/harness/bench/dataset"
+	"github.com/hulvane/epilog/internal/harness/bench/driver"
+	"github.com/hulvane/epilog/internal/harness/bench/plan"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"github.com/nats-io/nats-server/v2/server"
 	"github.com/nats-io/nats.go/jetstream"
 
-	"github.com/hulvane/epilog/internal/bench/driver"
-	"github.com/hulvane/epilog/internal/bench/plan"
+	"github.com/hulvane/epilog/internal/harness/bench/driver"
+	"github.com/hulvane/epilog/internal/harness/bench/plan"
 )
 
 // ServerCommand runs one NATS server and creates its part of the bucket.

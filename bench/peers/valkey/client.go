@@ -9,7 +9,7 @@ import (
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/logging"
 
-	"github.com/hulvane/epilog/internal/bench/driver"
+	"github.com/hulvane/epilog/internal/harness/bench/driver"
 )
 
 // IndexKey names a counter of transactions, and the channel on which each

@@ -8,7 +8,7 @@ import (
 	"errors"
 	"os"
 
-	"github.com/hulvane/epilog/internal/bench/plan"
+	"github.com/hulvane/epilog/internal/harness/bench/plan"
 )
 
 // The markers of the RDB format.

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hulvane/epilog/internal/syncutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/transport"
 )
 

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/hulvane/epilog/internal/membership"
-	"github.com/hulvane/epilog/internal/peer"
-	"github.com/hulvane/epilog/internal/system"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/replication/membership"
 )
 
 // ListPeers returns, by name, the other nodes whose address is known: those of the

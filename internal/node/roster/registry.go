@@ -12,11 +12,11 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
-	"github.com/hulvane/epilog/internal/syncutil"
-	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/transport"
 )
 

@@ -11,12 +11,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/membership"
-	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/replication/membership"
 	"github.com/hulvane/epilog/internal/service/servicetest"
-	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
-	"github.com/hulvane/epilog/internal/system"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )

@@ -1,5 +1,5 @@
 // Package chunk implements the immutable, sorted files of a checkpoint. A
-// chunk's bytes depend on its items only. docs/storage.md describes the format.
+// chunk's bytes depend on its items only. docs/design/storage.md describes the format.
 package chunk
 
 import (
@@ -7,8 +7,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // These constants are part of the format: changing one changes manifest hashes.

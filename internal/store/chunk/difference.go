@@ -5,8 +5,8 @@ import (
 	"errors"
 	"iter"
 
-	"github.com/hulvane/epilog/internal/kv"
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // ErrMissingItem reports a difference that omits an item which the base lacks.
@@ -23,7 +23,7 @@ func computeTag(key []byte) [tagSize]byte {
 
 // AppendDifference appends the chunk's items, omitting those whose ModIndex is at
 // most baseIndex. Zero omits none. Checksums and tables, which do not compress,
-// are always omitted. docs/catch-up.md describes the format.
+// are always omitted. docs/design/catch-up.md describes the format.
 func (r *Reader) AppendDifference(buffer []byte, baseIndex uint64) ([]byte, error) {
 	var record Record
 	var omittedCount uint64

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 const testBaseIndex = 10

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/mapped"
-	"github.com/hulvane/epilog/internal/wire"
 )
 
 // Reader reads one chunk. Every byte that decides a result is checksummed on

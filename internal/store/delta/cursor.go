@@ -3,7 +3,7 @@ package delta
 import (
 	"unsafe"
 
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 

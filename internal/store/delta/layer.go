@@ -10,10 +10,10 @@ import (
 	"bytes"
 	"sync/atomic"
 
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/mapped"
-	"github.com/hulvane/epilog/internal/wire"
 )
 
 // SpaceCount is the number of key spaces: those of package kv, and two that are

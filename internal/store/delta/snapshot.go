@@ -6,9 +6,9 @@ import (
 	"sort"
 	"unsafe"
 
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/mapped"
-	"github.com/hulvane/epilog/internal/wire"
 )
 
 // State is what a layer knows about a key.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // tombstone is one range deletion.

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/hulvane/epilog/internal/fsutil"
+	"github.com/hulvane/epilog/internal/base/fsutil"
 )
 
 func TestReadaheadReachesLastPage(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // Event is one transaction with operations on the watched keys. Its methods read the

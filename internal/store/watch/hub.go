@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // MaxMatchCount bounds the memory of a subscription to 2 KiB. A watcher that is more

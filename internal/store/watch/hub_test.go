@@ -6,7 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/hulvane/epilog/internal/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 )
 
 func TestTimeoutDoesNotOvertakeTheWakeQueue(t *testing.T) {

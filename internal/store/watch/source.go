@@ -3,8 +3,8 @@ package watch
 import (
 	"context"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // Store is what a Watcher needs of a store. It is safe for concurrent use.

@@ -7,9 +7,9 @@ import (
 	"math"
 	"time"
 
-	"github.com/hulvane/epilog/internal/block"
-	"github.com/hulvane/epilog/internal/blocklog"
-	"github.com/hulvane/epilog/internal/kv"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/blocklog"
 )
 
 const (

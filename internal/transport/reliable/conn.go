@@ -13,7 +13,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // Never is the deadline of a Conn that needs no timer.

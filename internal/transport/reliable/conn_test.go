@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 const testBudgetSize = 500_000

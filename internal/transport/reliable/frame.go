@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/transport/replay"
-	"github.com/hulvane/epilog/internal/wire"
 )
 
 // The low bit of a frame's first byte is its class.

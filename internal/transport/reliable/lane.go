@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hulvane/epilog/internal/erasure"
+	"github.com/hulvane/epilog/internal/transport/erasure"
 )
 
 const (

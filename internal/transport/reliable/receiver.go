@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hulvane/epilog/internal/erasure"
-	"github.com/hulvane/epilog/internal/wire"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/transport/erasure"
 )
 
 const (

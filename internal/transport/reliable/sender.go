@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/hulvane/epilog/internal/erasure"
+	"github.com/hulvane/epilog/internal/transport/erasure"
 )
 
 const (

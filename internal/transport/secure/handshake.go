@@ -9,9 +9,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/hulvane/epilog/internal/auth"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/transport/auth"
 	"github.com/hulvane/epilog/internal/transport/udp"
-	"github.com/hulvane/epilog/internal/wire"
 )
 
 const (

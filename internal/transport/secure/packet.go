@@ -14,7 +14,7 @@ const Version = 1
 // PacketType is the second byte of every packet.
 type PacketType byte
 
-// The packet types of docs/transport.md.
+// The packet types of docs/design/transport.md.
 const (
 	TypeData PacketType = iota
 	TypeHello

@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/auth"
-	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/auth"
 )
 
 // Conditions apply to each packet independently.

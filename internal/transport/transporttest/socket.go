@@ -8,7 +8,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/hulvane/epilog/internal/syncutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/transport/udp"
 )
 

@@ -15,9 +15,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/hulvane/epilog/internal/auth"
-	"github.com/hulvane/epilog/internal/peer"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/auth"
 )
 
 const (

@@ -1,0 +1,74 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/service"
+)
+
+// etcdErrors holds the errors that etcd's clients recognize by their text.
+var etcdErrors = map[errcode.Code]error{
+	errcode.NoQuorum:        rpctypes.ErrGRPCNoLeader,
+	errcode.Compacted:       rpctypes.ErrGRPCCompacted,
+	errcode.HistoryMismatch: rpctypes.ErrGRPCCompacted, // The remedy is the same: read everything again.
+	errcode.Unauthenticated: rpctypes.ErrGRPCInvalidAuthToken,
+	errcode.Forbidden:       rpctypes.ErrGRPCPermissionDenied,
+}
+
+// statusCodes holds the other errors after which nothing was applied. The rest
+// become codes.Unknown. They must not become Unavailable, which gRPC defines as
+// retryable, nor DeadlineExceeded or Canceled, after which etcd's Go client
+// repeats even a write.
+var statusCodes = map[errcode.Code]codes.Code{
+	errcode.NotReady:        codes.Unavailable,
+	errcode.TooStale:        codes.Unavailable,
+	errcode.IndexNotReached: codes.Unavailable,
+	errcode.InvalidRequest:  codes.InvalidArgument,
+	errcode.TooLarge:        codes.InvalidArgument,
+	errcode.GuardFailed:     codes.FailedPrecondition,
+	errcode.Overloaded:      codes.ResourceExhausted,
+}
+
+// convertError returns the gRPC status error for a non-nil err.
+func convertError(err error) error {
+	if _, isStatus := status.FromError(err); isStatus {
+		return err
+	}
+	coded := errcode.From(err)
+	if errors.Is(err, service.ErrAnonymousRead) { // etcd's own errors cannot name the setting.
+		return status.Error(codes.Unauthenticated, "epilog: "+coded.Message)
+	}
+	if etcdError := etcdErrors[coded.Code]; etcdError != nil {
+		return etcdError
+	}
+	code, found := statusCodes[coded.Code]
+	if !found {
+		code = codes.Unknown
+	}
+	return status.Error(code, "epilog: "+coded.Error())
+}
+
+func newDecodingError(err error) error {
+	return errcode.New(errcode.InvalidRequest, "decode the request body: %.200s", err.Error())
+}
+
+// finishCall counts a call, and converts its error if it has one.
+func (s *Server) finishCall(err error) error {
+	s.requestCount.Add(1)
+	if err == nil {
+		return nil
+	}
+	converted := convertError(err)
+	if !errors.Is(err, context.Canceled) && status.Code(err) != codes.Canceled { // That is how a client ends a watch stream.
+		s.errorsMutex.Lock()
+		defer s.errorsMutex.Unlock()
+		s.errorCounts[status.Code(converted).String()]++
+	}
+	return converted
+}

@@ -1,0 +1,172 @@
+package etcd
+
+import (
+	"cmp"
+	"iter"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service"
+)
+
+// userReader is a kv.Reader of the user keys of a read. It keeps the first error.
+type userReader struct {
+	read *service.Read
+	err  error
+}
+
+func (r *userReader) GetItem(_ kv.Space, key []byte) (kv.Item, bool) {
+	item, found, err := r.read.GetItem(key)
+	r.err = cmp.Or(r.err, err)
+	return item, found
+}
+
+func (r *userReader) Scan(_ kv.Space, keys kv.Range) iter.Seq[kv.Item] {
+	return func(yield func(kv.Item) bool) { r.err = cmp.Or(r.err, r.read.Scan(keys, yield)) }
+}
+
+// evaluation runs a Txn on an immutable base, without committing it. It implements
+// state for the point that it has reached.
+type evaluation struct {
+	call *call
+	base userReader
+	// index is that of base until an operation has changed a key, and then one more.
+	index uint64
+	// ops holds the writes so far, and inputs the keys that determined them.
+	ops    []kv.Op
+	inputs []kv.Range
+	// stack holds the first pushedCount of ops.
+	stack       writeset.Stack
+	pushedCount int
+}
+
+func (c *call) newEvaluation(read *service.Read) *evaluation {
+	e := &evaluation{call: c, base: userReader{read: read}, index: read.Index}
+	e.stack.Base = &e.base
+	return e
+}
+
+// updateStack adds the newest ops to the stack.
+func (e *evaluation) updateStack() {
+	if e.pushedCount < len(e.ops) {
+		e.stack.Push(writeset.Layer{Set: writeset.New(e.ops[e.pushedCount:]), Index: e.base.read.Index + 1})
+		e.pushedCount = len(e.ops)
+	}
+}
+
+func (e *evaluation) GetItem(key []byte) (kv.Item, bool, error) {
+	e.updateStack()
+	item, found := e.stack.GetItem(kv.User, key)
+	return item, found, e.base.err
+}
+
+func (e *evaluation) Scan(keys kv.Range, visit func(kv.Item) bool) error {
+	e.updateStack()
+	e.stack.Scan(kv.User, keys)(visit)
+	return e.base.err
+}
+
+// evaluateRequest is evaluateTxn for the outermost Txn. Its response holds no bytes of the store.
+func (e *evaluation) evaluateRequest(request *pb.TxnRequest) (response *pb.TxnResponse, err error) {
+	err = e.base.read.Guard(func() (err error) {
+		response, err = e.evaluateTxn(request)
+		return err
+	})
+	return response, err
+}
+
+// evaluateTxn follows etcd: the comparisons, even those of a nested Txn, see the
+// base, and the operations see the earlier operations.
+func (e *evaluation) evaluateTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	response := &pb.TxnResponse{Succeeded: true}
+	for i := 0; i < len(request.Compare) && response.Succeeded; i++ {
+		condition := convertComparison(request.Compare[i])
+		response.Succeeded, e.inputs = condition.Holds(&e.base), append(e.inputs, condition.Keys)
+		if err := cmp.Or(e.base.err, e.call.ctx.Err()); err != nil {
+			return nil, err
+		}
+	}
+	for _, op := range selectBranch(request, response.Succeeded) {
+		opResponse, err := e.evaluateOp(op)
+		if err = cmp.Or(err, e.call.ctx.Err()); err != nil {
+			return nil, err
+		}
+		response.Responses = append(response.Responses, opResponse)
+	}
+	response.Header = e.newHeader()
+	return response, nil
+}
+
+func (e *evaluation) newHeader() *pb.ResponseHeader { return e.call.server.newHeader(e.index) }
+
+func (e *evaluation) evaluateOp(op *pb.RequestOp) (*pb.ResponseOp, error) {
+	switch request := op.Request.(type) {
+	case *pb.RequestOp_RequestRange:
+		response, err := e.evaluateRange(request.RequestRange)
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: response}}, err
+	case *pb.RequestOp_RequestPut:
+		response, err := e.evaluatePut(request.RequestPut)
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: response}}, err
+	case *pb.RequestOp_RequestDeleteRange:
+		response, err := e.evaluateDeletion(request.RequestDeleteRange)
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: response}}, err
+	default:
+		response, err := e.evaluateTxn(op.GetRequestTxn())
+		return &pb.ResponseOp{Response: &pb.ResponseOp_ResponseTxn{ResponseTxn: response}}, err
+	}
+}
+
+func (e *evaluation) evaluateRange(request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	var source state = e
+	if request.Revision > 0 {
+		past, err := e.call.openRevision(request, e.base.read.Index)
+		if err != nil {
+			return nil, err
+		}
+		defer past.Release()
+		source = &past
+	}
+	result, err := e.call.selectItems(source, request)
+	return result.buildResponse(e.newHeader()), err
+}
+
+func (e *evaluation) evaluatePut(request *pb.PutRequest) (*pb.PutResponse, error) {
+	response, op := &pb.PutResponse{}, kv.Op{Kind: kv.Put, Key: request.Key, Value: request.Value}
+	if request.PrevKv {
+		previous, err := e.evaluateRange(&pb.RangeRequest{Key: request.Key})
+		if err != nil {
+			return nil, err
+		} else if previous.Count > 0 {
+			response.PrevKv = previous.Kvs[0]
+		}
+	}
+	if requiresKey(request) {
+		previous, found, err := e.GetItem(request.Key)
+		if err != nil || !found {
+			return nil, cmp.Or(err, rpctypes.ErrGRPCKeyNotFound)
+		}
+		if e.inputs = append(e.inputs, op.Range()); request.IgnoreValue {
+			if err := e.call.growResponse(len(previous.Value)); err != nil {
+				return nil, err
+			}
+			op.Value = copyItem(previous).Value
+		}
+	}
+	e.ops, e.index = append(e.ops, op), e.base.read.Index+1
+	response.Header = e.newHeader()
+	return response, nil
+}
+
+func (e *evaluation) evaluateDeletion(request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	previous, err := e.evaluateRange(&pb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd, CountOnly: !request.PrevKv})
+	if err != nil {
+		return nil, err
+	}
+	if e.ops = append(e.ops, convertDeletion(request)); previous.Count > 0 {
+		e.index = e.base.read.Index + 1
+	}
+	return &pb.DeleteRangeResponse{Header: e.newHeader(), Deleted: previous.Count, PrevKvs: previous.Kvs}, nil
+}

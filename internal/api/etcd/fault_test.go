@@ -1,0 +1,31 @@
+package etcd
+
+import (
+	"net/http/httptest"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/service"
+)
+
+func TestDiskErrorWhileEncodingFailsOnlyTheCall(t *testing.T) {
+	t.Parallel()
+	f := startLoopbackServer(t)
+	f.putKeys(100, "a")
+	c := &call{
+		ctx: f.ctx, server: f.server, service: f.Service, caller: f.Admin,
+		stream: &gatewayStream{writer: httptest.NewRecorder()},
+	}
+	request := &pb.RangeRequest{Key: []byte("a")}
+	err := c.useRangeState(request, func(read *service.Read, index uint64) error {
+		result, err := c.selectItems(read, request)
+		requireError(t, err, nil)
+		f.TruncateFiles()
+		return getError(protobufEncoding{}.encodeRange(&result, f.server.newHeader(index)))
+	})
+	if errcode.Of(err) != errcode.NotReady || f.Store.Damaged() == nil {
+		t.Errorf("error = %v and damage = %v, expected not_ready and damage", err, f.Store.Damaged())
+	}
+}

@@ -1,0 +1,132 @@
+package etcd
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// http2Preface starts every HTTP/2 connection and no HTTP/1 request.
+	http2Preface = "PRI "
+	// acceptRetryDelay avoids a busy loop while the process has no free descriptor.
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+// acceptConnections passes HTTP/2 connections to grpcQueue, and the others to gatewayQueue.
+func (s *Server) acceptConnections(socket net.Listener, grpcQueue, gatewayQueue *connectionQueue) error {
+	tlsConfig := s.config.TLS.Clone()
+	if tlsConfig != nil {
+		// gRPC clients offer only h2. Those that offer both, such as curl, need the gateway.
+		tlsConfig.NextProtos = []string{"http/1.1", "h2"}
+	}
+	for {
+		accepted, err := socket.Accept()
+		switch {
+		case err == nil:
+			go s.routeConnection(newConnection(accepted, tlsConfig), grpcQueue, gatewayQueue)
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.config.Logger.Warn("cannot accept an etcd client", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) routeConnection(c *connection, grpcQueue, gatewayQueue *connectionQueue) {
+	ctx, cancel := context.WithTimeout(s.stopping, handshakeTimeout)
+	defer cancel()
+	cancelAbort := context.AfterFunc(ctx, c.abort)
+	c.prefix = make([]byte, len(http2Preface))
+	if _, err := io.ReadFull(c.Conn, c.prefix); err != nil || !cancelAbort() {
+		return
+	}
+	queue := gatewayQueue
+	if string(c.prefix) == http2Preface {
+		queue = grpcQueue
+	}
+	select {
+	case queue.connections <- c:
+	case <-queue.closed:
+		c.abort()
+	}
+}
+
+// connection is a client's connection after TLS.
+type connection struct {
+	net.Conn
+	socket net.Conn
+	// prefix holds the bytes that routeConnection has consumed and Read has not replayed.
+	prefix    []byte
+	readClock progressClock
+}
+
+func newConnection(socket net.Conn, tlsConfig *tls.Config) *connection {
+	if tlsConfig == nil {
+		return &connection{Conn: socket, socket: socket}
+	}
+	return &connection{Conn: tls.Server(socket, tlsConfig), socket: socket}
+}
+
+// abort is Close without TLS's closing message, which could block.
+func (c *connection) abort() { c.socket.Close() }
+
+func (c *connection) Read(buffer []byte) (int, error) {
+	if len(c.prefix) == 0 {
+		defer c.readClock.recordProgress()
+		return c.Conn.Read(buffer)
+	}
+	size := copy(buffer, c.prefix)
+	c.prefix = c.prefix[size:]
+	return size, nil
+}
+
+// Write fails after transferTimeout. Its callers write at most pieceSize bytes at once.
+func (c *connection) Write(data []byte) (int, error) {
+	if err := c.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Write(data)
+}
+
+// connectionAddress lets a handler find its connection: both net/http and grpc-go put
+// the result of LocalAddr in the context of a call.
+type connectionAddress struct {
+	net.Addr
+	connection *connection
+}
+
+func (c *connection) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c} }
+
+// connectionQueue is a net.Listener for connections that were accepted elsewhere.
+type connectionQueue struct {
+	address     net.Addr
+	connections chan net.Conn
+	closed      chan struct{}
+	closeOnce   sync.Once
+}
+
+func newConnectionQueue(address net.Addr) *connectionQueue {
+	return &connectionQueue{address: address, connections: make(chan net.Conn), closed: make(chan struct{})}
+}
+
+func (q *connectionQueue) Accept() (net.Conn, error) {
+	select {
+	case connection := <-q.connections:
+		return connection, nil
+	case <-q.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (q *connectionQueue) Close() error {
+	q.closeOnce.Do(func() { close(q.closed) })
+	return nil
+}
+
+func (q *connectionQueue) Addr() net.Addr { return q.address }

@@ -1,0 +1,279 @@
+package etcd
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service"
+)
+
+const (
+	// maxResponseSize lets a client read what one transaction can write.
+	maxResponseSize = kv.MaxTransactionSize + kv.MaxTransactionOps*itemOverhead
+	// chunkSize is the target size of a streamed message.
+	chunkSize = 1 << 20
+	// itemOverhead approximates the memory of an item apart from its key and value.
+	itemOverhead = 128
+)
+
+// state is what a Range reads: a *service.Read, or the state inside a transaction.
+type state interface {
+	GetItem(key []byte) (kv.Item, bool, error)
+	Scan(keys kv.Range, visit func(kv.Item) bool) error
+}
+
+// convertRange translates etcd's notation: no end is one key, and "\x00" is unbounded.
+func convertRange(key, end []byte) kv.Range {
+	switch string(end) {
+	case "":
+		return kv.KeyRange(key)
+	case "\x00":
+		return kv.Range{Start: key}
+	default:
+		return kv.Range{Start: key, End: end}
+	}
+}
+
+func visitItems(source state, key, end []byte, visit func(kv.Item) bool) error {
+	if len(end) > 0 {
+		return source.Scan(convertRange(key, end), visit)
+	}
+	item, found, err := source.GetItem(key)
+	if found && err == nil {
+		visit(item)
+	}
+	return err
+}
+
+func validateRange(request *pb.RangeRequest) error {
+	switch {
+	case len(request.Key) == 0:
+		return rpctypes.ErrGRPCEmptyKey
+	case request.SortOrder < 0 || request.SortOrder > pb.RangeRequest_DESCEND || request.SortTarget < 0 || request.SortTarget > pb.RangeRequest_VALUE:
+		return rpctypes.ErrGRPCInvalidSortOption
+	}
+	return nil
+}
+
+func (c *call) serveRange(request *pb.RangeRequest) error {
+	var response []byte
+	err := c.useRangeState(request, func(read *service.Read, currentIndex uint64) error {
+		result, err := c.selectItems(read, request)
+		if err == nil {
+			response, err = c.stream.getEncoding().encodeRange(&result, c.server.newHeader(currentIndex))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.sendEncoded(response)
+}
+
+// useRangeState validates request and calls use with the state that it selects.
+func (c *call) useRangeState(request *pb.RangeRequest, use func(read *service.Read, currentIndex uint64) error) error {
+	if err := validateRange(request); err != nil {
+		return err
+	}
+	current, err := c.openRead(request.Serializable, request.Revision)
+	if err != nil {
+		return err
+	}
+	defer current.Release()
+	if request.Revision <= 0 {
+		return current.Guard(func() error { return use(&current, current.Index) })
+	}
+	past, err := c.openRevision(request, current.Index)
+	if err != nil {
+		return err
+	}
+	defer past.Release()
+	return past.Guard(func() error { return use(&past, current.Index) })
+}
+
+// openRevision returns the state at request.Revision, which must be positive.
+func (c *call) openRevision(request *pb.RangeRequest, currentIndex uint64) (service.Read, error) {
+	if uint64(request.Revision) > currentIndex {
+		return service.Read{}, rpctypes.ErrGRPCFutureRev
+	}
+	return c.service.OpenRead(c.ctx, c.caller, &service.ReadOptions{Index: uint64(request.Revision), Keys: convertRange(request.Key, request.RangeEnd)})
+}
+
+// rangeResult is the answer to a Range. Its items alias the state that was read.
+type rangeResult struct {
+	items []kv.Item
+	// count ignores the limit and the revision filters, as in etcd.
+	count   int64
+	hasMore bool
+}
+
+// estimateSize counts the keys and values, and overhead bytes for the response and for each item.
+func (r *rangeResult) estimateSize(overhead int) int {
+	size := overhead
+	for i := range r.items {
+		size += overhead + len(r.items[i].Key) + len(r.items[i].Value)
+	}
+	return size
+}
+
+func (r *rangeResult) buildResponse(header *pb.ResponseHeader) *pb.RangeResponse {
+	response := &pb.RangeResponse{Header: header, Count: r.count, More: r.hasMore, Kvs: make([]*mvccpb.KeyValue, len(r.items))}
+	for i := range r.items {
+		response.Kvs[i] = copyItem(r.items[i])
+	}
+	return response
+}
+
+// copyItem returns a KeyValue that outlives the state of item.
+func copyItem(item kv.Item) *mvccpb.KeyValue {
+	buffer := slices.Concat(item.Key, item.Value)
+	return &mvccpb.KeyValue{
+		Key: buffer[:len(item.Key)], Value: buffer[len(item.Key):],
+		CreateRevision: int64(item.CreateIndex), ModRevision: int64(item.ModIndex), Version: int64(item.Version),
+	}
+}
+
+// selectItems filters, sorts and limits. With a limit it holds at most twice that
+// many items, whatever the size of the range.
+func (c *call) selectItems(source state, request *pb.RangeRequest) (rangeResult, error) {
+	var result rangeResult
+	var sizeErr error
+	isScanOrder := hasScanOrder(request)
+	err := visitItems(source, request.Key, request.RangeEnd, func(item kv.Item) bool {
+		result.count++
+		if !isSelected(request, &item) {
+			return true
+		}
+		if request.Limit <= 0 || int64(len(result.items)) < request.Limit {
+			sizeErr = c.growResponse(itemOverhead)
+		} else {
+			result.hasMore = true
+			if isScanOrder {
+				return true
+			}
+			if int64(len(result.items)/2) >= request.Limit {
+				result.items = sortAndLimit(result.items, request)
+			}
+		}
+		result.items = append(result.items, item)
+		return sizeErr == nil
+	})
+	if err = cmp.Or(err, sizeErr); err != nil {
+		return rangeResult{}, err
+	}
+	if !isScanOrder {
+		result.items = sortAndLimit(result.items, request)
+	}
+	if request.KeysOnly {
+		for i := range result.items {
+			result.items[i].Value = nil
+		}
+	}
+	if err := c.growResponse(result.estimateSize(0)); err != nil {
+		return rangeResult{}, err
+	}
+	return result, nil
+}
+
+func hasScanOrder(request *pb.RangeRequest) bool {
+	return request.SortTarget == pb.RangeRequest_KEY && request.SortOrder != pb.RangeRequest_DESCEND
+}
+
+func isSelected(request *pb.RangeRequest, item *kv.Item) bool {
+	isWithin := func(index uint64, minimum, maximum int64) bool {
+		return int64(index) >= minimum && (maximum == 0 || int64(index) <= maximum)
+	}
+	return !request.CountOnly && isWithin(item.ModIndex, request.MinModRevision, request.MaxModRevision) &&
+		isWithin(item.CreateIndex, request.MinCreateRevision, request.MaxCreateRevision)
+}
+
+var comparators = [...]func(a, b kv.Item) int{
+	pb.RangeRequest_KEY:     func(a, b kv.Item) int { return bytes.Compare(a.Key, b.Key) },
+	pb.RangeRequest_VERSION: func(a, b kv.Item) int { return cmp.Compare(a.Version, b.Version) },
+	pb.RangeRequest_CREATE:  func(a, b kv.Item) int { return cmp.Compare(a.CreateIndex, b.CreateIndex) },
+	pb.RangeRequest_MOD:     func(a, b kv.Item) int { return cmp.Compare(a.ModIndex, b.ModIndex) },
+	pb.RangeRequest_VALUE:   func(a, b kv.Item) int { return bytes.Compare(a.Value, b.Value) },
+}
+
+// sortAndLimit breaks ties by ascending key.
+func sortAndLimit(items []kv.Item, request *pb.RangeRequest) []kv.Item {
+	compare, sign := comparators[request.SortTarget], 1
+	if request.SortOrder == pb.RangeRequest_DESCEND {
+		sign = -1
+	}
+	slices.SortFunc(items, func(a, b kv.Item) int {
+		if order := compare(a, b); order != 0 {
+			return sign * order
+		}
+		return bytes.Compare(a.Key, b.Key)
+	})
+	if request.Limit > 0 && int64(len(items)) > request.Limit {
+		return items[:request.Limit]
+	}
+	return items
+}
+
+// growResponse accounts for size more bytes of response. Beyond unmeteredSize they are
+// reserved, in multiples of pieceSize, until the call ends.
+func (c *call) growResponse(size int) error {
+	c.responseSize += size
+	switch {
+	case c.responseSize <= max(unmeteredSize, c.responseReservation.size):
+		return nil
+	case c.responseSize > maxResponseSize:
+		return errcode.New(errcode.TooLarge,
+			"response size in bytes is over the limit of %d; set a limit or use RangeStream", maxResponseSize)
+	}
+	return c.responseReservation.resize(c.ctx, (c.responseSize/pieceSize+1)*pieceSize)
+}
+
+// serveRangeStream sends a range of any size from one state, in bounded memory.
+func (c *call) serveRangeStream(request *pb.RangeRequest) error {
+	return c.useRangeState(request, func(read *service.Read, currentIndex uint64) error {
+		if !hasScanOrder(request) {
+			return newUnsupportedError("RangeStream with a sort order")
+		}
+		return c.streamItems(read, request, c.server.newHeader(currentIndex))
+	})
+}
+
+func (c *call) streamItems(read *service.Read, request *pb.RangeRequest, header *pb.ResponseHeader) (sendErr error) {
+	// Only the last message has the header and the totals.
+	last := &pb.RangeResponse{Header: header}
+	var selectedCount int64
+	pendingSize := 0
+	err := visitItems(read, request.Key, request.RangeEnd, func(item kv.Item) bool {
+		last.Count++
+		if !isSelected(request, &item) {
+			return true
+		}
+		selectedCount++
+		if request.Limit > 0 && selectedCount > request.Limit {
+			last.More = true
+			return true
+		}
+		if request.KeysOnly {
+			item.Value = nil
+		}
+		last.Kvs = append(last.Kvs, copyItem(item))
+		pendingSize += itemOverhead + len(item.Key) + len(item.Value)
+		if pendingSize >= chunkSize {
+			if sendErr = read.Err(); sendErr == nil {
+				sendErr = c.sendMessage(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: last.Kvs}})
+			}
+			last.Kvs, pendingSize = nil, 0
+		}
+		return sendErr == nil
+	})
+	if err = cmp.Or(err, sendErr); err != nil {
+		return err
+	}
+	return c.sendMessage(&pb.RangeStreamResponse{RangeResponse: last})
+}

@@ -1,0 +1,145 @@
+package etcd
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/service"
+)
+
+// Mode selects the consistency contract of a Server.
+type Mode string
+
+const (
+	// Linearizable is etcd's contract: writes are accepted, and a read consults the
+	// leader unless it is marked serializable.
+	Linearizable Mode = "linearizable"
+	// Cache answers every read from the local state. It refuses writes, so that no
+	// client can write and then read an older value at one endpoint.
+	Cache Mode = "cache"
+)
+
+const (
+	// handshakeTimeout allows a TLS handshake and a header across the world at 20% loss.
+	handshakeTimeout = 15 * time.Second
+	// idleTimeout exceeds that of common HTTP clients, so they close first.
+	idleTimeout = 5 * time.Minute
+)
+
+// Config configures a Server.
+type Config struct {
+	Service *service.Service
+	// Mode defaults to Linearizable on a voter and to Cache on a replica.
+	Mode Mode
+	// IsLoopback lets clients read the prefixes of anonymous-read without a token.
+	IsLoopback bool
+	// TLS is nil for plain text.
+	TLS    *tls.Config
+	Logger *slog.Logger
+}
+
+// Server serves one listener.
+type Server struct {
+	config   Config
+	memberID uint64
+	grpc     *grpc.Server
+	gateway  *http.Server
+
+	requestBudget, responseBudget memoryBudget
+	revisions                     *revisionCache
+	openCallCount                 atomic.Int64
+
+	// stopping ends at Shutdown or Close.
+	stopping  context.Context
+	startStop context.CancelFunc
+
+	requestCount atomic.Uint64
+	errorsMutex  sync.Mutex
+	errorCounts  map[string]uint64
+}
+
+// New returns a Server. The caller must call Shutdown or Close.
+func New(config Config) *Server {
+	nodeStatus := config.Service.GetStatus()
+	if config.Mode == "" && nodeStatus.Role == string(peer.Replica) {
+		config.Mode = Cache
+	}
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Server{
+		config: config, memberID: computeMemberID(nodeStatus.Name), errorCounts: map[string]uint64{},
+		requestBudget:  memoryBudget{subject: "requests", largeCapacity: maxRequestReservation},
+		responseBudget: memoryBudget{subject: "responses", largeCapacity: maxResponseReservation},
+	}
+	s.revisions = newRevisionCache(&s.responseBudget)
+	s.stopping, s.startStop = context.WithCancel(context.Background())
+	methods := listMethods()
+	s.grpc = s.newGRPCServer(methods)
+	s.gateway = &http.Server{
+		Handler: s.newGateway(methods), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: idleTimeout,
+		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	return s
+}
+
+// Serve accepts gRPC and gateway connections until Shutdown or Close. It closes
+// socket, and always returns an error.
+func (s *Server) Serve(socket net.Listener) error {
+	defer socket.Close()
+	defer context.AfterFunc(s.stopping, func() { socket.Close() })()
+	grpcQueue, gatewayQueue := newConnectionQueue(socket.Addr()), newConnectionQueue(socket.Addr())
+	// Each fails only once it has been stopped.
+	go func() { _ = s.grpc.Serve(grpcQueue) }()
+	go func() { _ = s.gateway.Serve(gatewayQueue) }()
+	return s.acceptConnections(socket, grpcQueue, gatewayQueue)
+}
+
+// Shutdown stops accepting, ends the watches so that their clients reconnect,
+// and waits for the other requests until ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.startStop()
+	drained := make(chan struct{})
+	go func() {
+		defer close(drained)
+		s.grpc.GracefulStop()
+	}()
+	err := s.gateway.Shutdown(ctx)
+	select {
+	case <-drained:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Close drops every connection.
+func (s *Server) Close() error {
+	s.startStop()
+	s.grpc.Stop()
+	return s.gateway.Close()
+}
+
+// Stats holds a Server's counters.
+type Stats struct {
+	// Requests counts the finished calls and streams.
+	Requests uint64
+	// Errors counts the failed ones by the name of their gRPC status code.
+	Errors map[string]uint64
+}
+
+// Stats returns the current counters.
+func (s *Server) Stats() Stats {
+	s.errorsMutex.Lock()
+	defer s.errorsMutex.Unlock()
+	return Stats{Requests: s.requestCount.Load(), Errors: maps.Clone(s.errorCounts)}
+}

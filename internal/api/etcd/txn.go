@@ -1,0 +1,250 @@
+package etcd
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service"
+)
+
+const (
+	// maxPlanAttempts bounds the retries of a planned Txn whose inputs keep changing.
+	maxPlanAttempts = 64
+	// A write that the leader refuses as overloaded is repeated for overloadTimeout, with a
+	// random delay whose bound doubles from minOverloadDelay to maxOverloadDelay.
+	overloadTimeout                    = 10 * time.Second
+	minOverloadDelay, maxOverloadDelay = 100 * time.Millisecond, time.Second
+)
+
+func (c *call) servePut(request *pb.PutRequest) (*pb.PutResponse, error) {
+	response, err := c.serveOp(&pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}})
+	return response.GetResponsePut(), err
+}
+
+func (c *call) serveDeleteRange(request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	response, err := c.serveOp(&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}})
+	return response.GetResponseDeleteRange(), err
+}
+
+func (c *call) serveOp(op *pb.RequestOp) (*pb.ResponseOp, error) {
+	response, err := c.serveTxn(&pb.TxnRequest{Success: []*pb.RequestOp{op}})
+	if err != nil {
+		return nil, err
+	}
+	return response.Responses[0], nil
+}
+
+// serveTxn commits first. It then computes the response by evaluating request on
+// the local state just before the commit, so the leader never sends values back.
+func (c *call) serveTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	summary, err := summarizeTxn(request)
+	if err != nil {
+		return nil, err
+	}
+	if !summary.hasWrite {
+		// Comparisons alone have no way to ask for a serializable read.
+		isSerializable := !summary.hasLinearizableRead && len(request.Success)+len(request.Failure) > 0
+		read, err := c.openRead(isSerializable, summary.maxRevision)
+		if err != nil {
+			return nil, err
+		}
+		defer read.Release()
+		return c.newEvaluation(&read).evaluateRequest(request)
+	}
+	if err := c.checkWrite(summary); err != nil {
+		return nil, err
+	}
+	result, err := c.commitTxn(request, summary)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.describeCommit(request, summary, result)
+	if err != nil {
+		return nil, status.Errorf(codes.Unknown, "epilog: the request was applied at revision %d, but its response is unavailable: %v", result.Index, err)
+	}
+	return response, nil
+}
+
+// checkWrite refuses, before anything is applied, a write whose response this node
+// could not compute or the caller may not see.
+func (c *call) checkWrite(summary *txnSummary) error {
+	switch {
+	case c.server.config.Mode == Cache:
+		return c.newReadOnlyError()
+	case !c.caller.HasToken():
+		return rpctypes.ErrGRPCUserEmpty
+	}
+	read, err := c.service.OpenRead(c.ctx, c.caller, &service.ReadOptions{})
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	for _, keys := range summary.readRanges {
+		if err := read.CheckRange(keys); err != nil {
+			return err
+		}
+	}
+	return c.caller.CheckWriter()
+}
+
+func (c *call) commitTxn(request *pb.TxnRequest, summary *txnSummary) (txn.Result, error) {
+	if !summary.needsPlanning {
+		direct := &txn.Request{Ops: convertOps(request.Success), ElseOps: convertOps(request.Failure)}
+		for _, comparison := range request.Compare {
+			direct.Conditions = append(direct.Conditions, convertComparison(comparison))
+		}
+		return c.commitRequest(direct)
+	}
+	for range maxPlanAttempts {
+		planned, err := c.planTxn(request)
+		if err != nil {
+			return txn.Result{}, err
+		}
+		if result, err := c.commitRequest(planned); err != nil || !result.ConditionFailed {
+			return result, err
+		}
+	}
+	return txn.Result{}, errcode.New(errcode.Overloaded, "%d attempts conflicted with concurrent changes of the compared keys", maxPlanAttempts)
+}
+
+// planTxn evaluates request on the newest state. It returns the resulting writes,
+// on the condition that the keys that determined them have not changed.
+func (c *call) planTxn(request *pb.TxnRequest) (*txn.Request, error) {
+	read, err := c.service.OpenRead(c.ctx, c.caller, &service.ReadOptions{Linearizable: true})
+	if err != nil {
+		return nil, err
+	}
+	defer read.Release()
+	trial := c.newEvaluation(&read)
+	if _, err := trial.evaluateRequest(request); err != nil {
+		return nil, err
+	}
+	c.responseSize = 0 // The response of the trial is discarded.
+	planned := &txn.Request{Ops: trial.ops}
+	for _, keys := range trial.inputs {
+		var keyCount uint64
+		for range trial.base.Scan(kv.User, keys) {
+			keyCount++
+		}
+		planned.Conditions = append(planned.Conditions, service.RequireUnchanged(kv.User, keys, read.Index, keyCount)...)
+	}
+	return planned, trial.base.err
+}
+
+// commitRequest absorbs a burst above the cluster's write rate, because etcd's clients do
+// not repeat a refused write. The reservation bounds the writes that wait.
+func (c *call) commitRequest(request *txn.Request) (txn.Result, error) {
+	admission, err := c.service.Reserve(c.ctx, int64(request.Size()))
+	if err != nil {
+		return txn.Result{}, err
+	}
+	defer admission.Release()
+	deadline := time.Now().Add(overloadTimeout)
+	for maxDelay := minOverloadDelay; ; maxDelay = min(2*maxDelay, maxOverloadDelay) {
+		result, err := c.service.Write(c.ctx, c.caller, request)
+		if errcode.Of(err) != errcode.Overloaded || time.Now().After(deadline) {
+			return result, err
+		}
+		syncutil.Sleep(c.ctx, rand.N(maxDelay))
+		if c.ctx.Err() != nil || c.server.stopping.Err() != nil {
+			return result, err
+		}
+	}
+}
+
+// describeCommit returns the response of a committed request. It waits for the
+// local apply, as etcd does, so that a serializable read here then sees the write.
+func (c *call) describeCommit(request *pb.TxnRequest, summary *txnSummary, result txn.Result) (*pb.TxnResponse, error) {
+	options := service.ReadOptions{MinIndex: result.Index}
+	branch := selectBranch(request, !result.ConditionFailed)
+	readsState := func(op *pb.RequestOp) bool { return op.GetRequestPut() == nil || op.GetRequestPut().PrevKv }
+	if !summary.needsPlanning && !slices.ContainsFunc(branch, readsState) {
+		// The response is known even if this node fails to apply the commit in time.
+		if read, err := c.service.OpenRead(c.ctx, c.caller, &options); err == nil {
+			read.Release()
+		}
+		header := c.server.newHeader(result.Index)
+		put := &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: &pb.PutResponse{Header: header}}}
+		return &pb.TxnResponse{Header: header, Succeeded: !result.ConditionFailed, Responses: slices.Repeat([]*pb.ResponseOp{put}, len(branch))}, nil
+	}
+	options.Index = result.Index
+	if result.Modified {
+		options.Index--
+	}
+	if len(summary.readRanges) > 0 {
+		options.Keys = summary.mergeReadRanges()
+	}
+	read, err := c.service.OpenRead(c.ctx, c.caller, &options)
+	if err != nil {
+		return nil, err
+	}
+	defer read.Release()
+	return c.newEvaluation(&read).evaluateRequest(request)
+}
+
+func selectBranch(request *pb.TxnRequest, succeeded bool) []*pb.RequestOp {
+	if succeeded {
+		return request.Success
+	}
+	return request.Failure
+}
+
+func convertOps(branch []*pb.RequestOp) (ops []kv.Op) {
+	for _, op := range branch {
+		if put := op.GetRequestPut(); put != nil {
+			ops = append(ops, kv.Op{Kind: kv.Put, Key: put.Key, Value: put.Value})
+		} else if deletion := op.GetRequestDeleteRange(); deletion != nil {
+			ops = append(ops, convertDeletion(deletion))
+		}
+	}
+	return ops
+}
+
+func convertDeletion(request *pb.DeleteRangeRequest) kv.Op {
+	if len(request.RangeEnd) == 0 {
+		return kv.Op{Kind: kv.Delete, Key: request.Key}
+	}
+	return kv.Op{Kind: kv.DeleteRange, Key: request.Key, End: convertRange(request.Key, request.RangeEnd).End}
+}
+
+var comparisons = [...]txn.Comparison{
+	pb.Compare_EQUAL: txn.Equal, pb.Compare_NOT_EQUAL: txn.NotEqual, pb.Compare_LESS: txn.Less, pb.Compare_GREATER: txn.Greater,
+}
+
+func convertComparison(comparison *pb.Compare) txn.Condition {
+	condition := txn.Condition{Keys: convertRange(comparison.Key, comparison.RangeEnd), Comparison: comparisons[comparison.Result]}
+	var operand int64
+	switch comparison.Target {
+	case pb.Compare_VALUE:
+		condition.Target, condition.Value = txn.Value, comparison.GetValue()
+	case pb.Compare_VERSION:
+		condition.Target, operand = txn.Version, comparison.GetVersion()
+	case pb.Compare_CREATE:
+		condition.Target, operand = txn.CreateIndex, comparison.GetCreateRevision()
+	case pb.Compare_MOD:
+		condition.Target, operand = txn.ModIndex, comparison.GetModRevision()
+	case pb.Compare_LEASE:
+		operand = comparison.GetLease()
+	}
+	if operand >= 0 && comparison.Target != pb.Compare_LEASE {
+		condition.Number = uint64(operand)
+		return condition
+	}
+	// Every lease is 0 and no property is negative, so the result is a constant. It is
+	// expressed through the key count of one key, which is never 2.
+	constant := txn.Condition{Keys: kv.KeyRange(comparison.Key), Target: txn.KeyCount, Comparison: txn.Equal, Number: 2}
+	if [...]bool{txn.Equal: operand == 0, txn.NotEqual: operand != 0, txn.Less: operand > 0, txn.Greater: operand < 0}[condition.Comparison] {
+		constant.Comparison = txn.NotEqual
+	}
+	return constant
+}

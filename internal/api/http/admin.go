@@ -1,0 +1,112 @@
+package http
+
+import (
+	"context"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+// changeFunc is a method of service.Service that commits an administrative change.
+type changeFunc[T any] func(*service.Service, context.Context, *service.Caller, T) (uint64, error)
+
+func serveList[T any](list func(*service.Read) ([]T, error)) func(*exchange) error {
+	return func(x *exchange) error {
+		read, err := x.openRange(kv.Range{})
+		if err != nil {
+			return err
+		}
+		defer read.Release()
+		items, err := list(&read)
+		return x.sendResult(apitypes.List[T]{Index: read.Index, Items: items}, err)
+	}
+}
+
+// The empty prefix covers every key, so it must never result from an omission.
+var errPrefixMissing = errcode.New(errcode.InvalidRequest, "prefix is missing; an empty prefix selects every key")
+
+// decodePolicy decodes a record that must have the member "prefix".
+func decodePolicy[T any](encoded jsontext.Value) (record T, err error) {
+	var required struct {
+		Prefix *string `json:"prefix"`
+	}
+	if err = decodeStrictly(encoded, &record); err == nil && (json.Unmarshal(encoded, &required) != nil || required.Prefix == nil) {
+		err = errPrefixMissing
+	}
+	return record, err
+}
+
+func serveSetPolicy[T any](change changeFunc[T]) func(*exchange) error {
+	return func(x *exchange) error {
+		body, err := readJSON[jsontext.Value](x)
+		if err != nil {
+			return err
+		}
+		record, err := decodePolicy[T](body)
+		if err != nil {
+			return err
+		}
+		return x.sendIndex(change(x.service, x.request.Context(), x.caller, record))
+	}
+}
+
+func serveDeleteByPrefix(change changeFunc[string]) func(*exchange) error {
+	return func(x *exchange) error {
+		if !x.query.Has("prefix") {
+			return errPrefixMissing
+		}
+		return x.sendIndex(change(x.service, x.request.Context(), x.caller, x.query.Get("prefix")))
+	}
+}
+
+func serveDeleteByName(change changeFunc[string]) func(*exchange) error {
+	return func(x *exchange) error {
+		return x.sendIndex(change(x.service, x.request.Context(), x.caller, x.wildcard))
+	}
+}
+
+func serveAddSites(x *exchange) error {
+	sites, err := readJSON[apitypes.List[apitypes.Site]](x)
+	if err != nil {
+		return err
+	}
+	return x.sendIndex(x.service.AddSites(x.request.Context(), x.caller, sites.Items))
+}
+
+func serveRevokeCertificates(x *exchange) error {
+	revocation, err := readJSON[apitypes.Revocation](x)
+	if err != nil {
+		return err
+	}
+	return x.sendIndex(x.service.RevokeCertificates(x.request.Context(), x.caller, x.wildcard, revocation.IssuedBefore))
+}
+
+func serveCreateToken(x *exchange) error {
+	request, err := readJSON[apitypes.TokenRequest](x)
+	if err != nil {
+		return err
+	}
+	return x.sendResult(x.service.CreateToken(x.request.Context(), x.caller, request))
+}
+
+func serveListMembers(x *exchange) error {
+	return x.sendMembers(apitypes.MemberChange{Action: apitypes.MemberList})
+}
+
+func serveChangeMembers(x *exchange) error {
+	change, err := readJSON[apitypes.MemberChange](x)
+	if err != nil {
+		return err
+	}
+	return x.sendMembers(change)
+}
+
+func (x *exchange) sendMembers(change apitypes.MemberChange) error {
+	members, err := x.service.ChangeMembers(x.request.Context(), x.caller, change)
+	return x.sendResult(apitypes.List[apitypes.Member]{Items: members}, err)
+}

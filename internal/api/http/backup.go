@@ -1,0 +1,29 @@
+package http
+
+import (
+	"net/http"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+func serveBackup(x *exchange) error {
+	read, err := x.openRange(kv.Range{})
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	x.setContentType(typeBinary)
+	output := &stream{exchange: x}
+	if err = x.service.WriteBackup(&read, output); err != nil && output.isStarted {
+		panic(http.ErrAbortHandler) // The status is sent, so only a broken response can report the failure.
+	}
+	return err
+}
+
+// Write implements io.Writer, without buffering.
+func (s *stream) Write(data []byte) (int, error) {
+	if s.write(data); s.err != nil {
+		return 0, s.err
+	}
+	return len(data), nil
+}

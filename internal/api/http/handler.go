@@ -1,0 +1,260 @@
+// Package http serves the HTTP API of docs/api.md over a service.Service.
+//
+// To add an endpoint, add a row to buildRoutes. A page or handler that lives in
+// another package, such as /metrics, is attached with Config.Mounts.
+package http
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+// Config configures a Handler.
+type Config struct {
+	Service *service.Service
+	// IsLoopback says that only local processes can connect. They may then read the
+	// node's status and the prefixes of anonymous-read without a token.
+	IsLoopback bool
+	Mounts     []Mount
+	// NewLatencyRecorder, if set, is called once for each endpoint, such as
+	// "GET /v1/kv/*". Its result receives the duration of each request.
+	NewLatencyRecorder func(endpoint string) func(time.Duration)
+}
+
+// Mount attaches a handler for GET and HEAD requests. By default it has the access
+// rule of the node's status, so it must reveal no stored data.
+type Mount struct {
+	// Pattern is a path. A final "*" matches any remainder.
+	Pattern string
+	// IsPublic exempts the handler from the token that reads need. It must then
+	// reveal nothing about the cluster.
+	IsPublic bool
+	// NeedsAdmin reserves the handler for administrators.
+	NeedsAdmin bool
+	Handler    http.Handler
+}
+
+// access is who may use a route.
+type access uint8
+
+const (
+	accessReader access = iota
+	// accessRoster is for the routes that describe other nodes.
+	accessRoster
+	// accessStatus is for the routes that hold no stored data. They are open on loopback.
+	accessStatus
+	accessWriter
+	accessAdmin
+	accessPublic
+)
+
+type route struct {
+	method string
+	// pattern is a path with at most one "*", which matches any bytes.
+	pattern string
+	access  access
+	// parameters lists the query parameters. Any other is refused, because a
+	// misspelled min_index would silently weaken a read.
+	parameters []string
+	serve      func(*exchange) error
+	// isMount leaves the query to the mounted handler.
+	isMount bool
+	// recordLatency is nil without Config.NewLatencyRecorder.
+	recordLatency func(time.Duration)
+}
+
+// Handler is an http.Handler. It does its own routing, because http.ServeMux
+// cleans paths and keys are never normalized.
+type Handler struct {
+	service    *service.Service
+	isLoopback bool
+	routes     []route
+	// requestCount and errorCounts count all requests and the failed ones.
+	requestCount atomic.Uint64
+	errorCounts  map[errcode.Code]*atomic.Uint64
+}
+
+// New returns a Handler.
+func New(config Config) *Handler {
+	h := &Handler{service: config.Service, isLoopback: config.IsLoopback, routes: buildRoutes(), errorCounts: map[errcode.Code]*atomic.Uint64{}}
+	for code := range statusByCode {
+		h.errorCounts[code] = new(atomic.Uint64)
+	}
+	for _, mount := range config.Mounts {
+		mounted := route{method: http.MethodGet, pattern: mount.Pattern, isMount: true, serve: func(x *exchange) error {
+			mount.Handler.ServeHTTP(x.writer, x.request)
+			return nil
+		}}
+		mounted.access = accessStatus
+		if mount.IsPublic {
+			mounted.access = accessPublic
+		}
+		if mount.NeedsAdmin {
+			mounted.access = accessAdmin
+		}
+		h.routes = append(h.routes, mounted)
+	}
+	if config.NewLatencyRecorder != nil {
+		for i, timed := range h.routes {
+			h.routes[i].recordLatency = config.NewLatencyRecorder(timed.method + " " + timed.pattern)
+		}
+	}
+	return h
+}
+
+// Stats holds a Handler's counters.
+type Stats struct {
+	Requests uint64
+	Errors   map[errcode.Code]uint64
+}
+
+// Stats returns the current counters.
+func (h *Handler) Stats() Stats {
+	stats := Stats{Requests: h.requestCount.Load(), Errors: map[errcode.Code]uint64{}}
+	for code, count := range h.errorCounts {
+		stats.Errors[code] = count.Load()
+	}
+	return stats
+}
+
+// exchange is one request and its response.
+type exchange struct {
+	service *service.Service
+	writer  http.ResponseWriter
+	request *http.Request
+	caller  *service.Caller
+	access  access
+	// wildcard is the decoded part of the path that the route's "*" matched.
+	wildcard    string
+	query       query
+	reservation service.Reservation
+	// isBodyConsumed is set once the request body has been read to its end.
+	isBodyConsumed bool
+}
+
+// ServeHTTP implements http.Handler.
+func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	h.requestCount.Add(1)
+	writer.Header()["X-Content-Type-Options"] = noSniff
+	x := &exchange{service: h.service, writer: writer, request: request}
+	matched, err := h.findRoute(x)
+	if err == nil {
+		if err = h.serveRoute(x, matched); err == nil {
+			return
+		}
+		if slices.Contains(matched.parameters, "min_index") && writer.Header()[apitypes.HeaderIndex] == nil {
+			x.setFreshness(h.service.GetFreshness())
+		}
+	}
+	if count := h.errorCounts[errcode.Of(err)]; count != nil {
+		count.Add(1)
+	}
+	x.sendError(err)
+}
+
+func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
+	defer func() { x.reservation.Release() }()
+	if matched.recordLatency != nil {
+		defer func(start time.Time) { matched.recordLatency(time.Since(start)) }(time.Now())
+	}
+	if err := h.authorize(x); err != nil {
+		return err
+	}
+	if !matched.isMount {
+		if x.query, err = parseQuery(x.request.URL.RawQuery, matched.parameters); err != nil {
+			return err
+		}
+	}
+	return matched.serve(x)
+}
+
+func (h *Handler) findRoute(x *exchange) (*route, error) {
+	method, path := x.request.Method, x.request.URL.Path
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	allowed := map[string]bool{}
+	for i := range h.routes {
+		candidate := &h.routes[i]
+		if wildcard, isMatch := matchPattern(candidate.pattern, path); isMatch && candidate.method == method {
+			x.wildcard, x.access = wildcard, candidate.access
+			return candidate, nil
+		} else if isMatch {
+			allowed[candidate.method] = true
+		}
+	}
+	if len(allowed) == 0 {
+		return nil, errcode.New(errcode.NotFound, "no endpoint has the path %.200q", path)
+	}
+	methods := strings.Join(slices.Sorted(maps.Keys(allowed)), ", ")
+	x.writer.Header().Set("Allow", methods)
+	return nil, errcode.New(errcode.InvalidRequest, "method is %.20s, expected one of %s", method, methods)
+}
+
+func matchPattern(pattern, path string) (wildcard string, isMatch bool) {
+	prefix, suffix, hasWildcard := strings.Cut(pattern, "*")
+	if !hasWildcard {
+		return "", path == pattern
+	}
+	if wildcard, isMatch = strings.CutPrefix(path, prefix); !isMatch {
+		return "", false
+	}
+	return strings.CutSuffix(wildcard, suffix)
+}
+
+func (h *Handler) authorize(x *exchange) (err error) {
+	if x.access == accessPublic {
+		return nil
+	}
+	x.caller, err = h.authenticate(x.request)
+	if x.access == accessStatus && h.isLoopback && errcode.Of(err) == errcode.NotReady {
+		// A node that is catching up cannot check the token, which the route does not need.
+		x.caller, err = h.admitWithoutToken(x.request)
+	}
+	if err != nil {
+		return err
+	}
+	switch x.access {
+	case accessReader:
+		return x.caller.CheckReader()
+	case accessRoster:
+		return x.caller.CheckRosterReader()
+	case accessWriter:
+		return x.caller.CheckWriter()
+	case accessAdmin:
+		return x.caller.CheckAdmin()
+	default:
+		return nil
+	}
+}
+
+func (h *Handler) authenticate(request *http.Request) (*service.Caller, error) {
+	credentials := request.Header["Authorization"]
+	if len(credentials) == 0 && h.isLoopback {
+		return h.admitWithoutToken(request)
+	}
+	if len(credentials) == 1 {
+		if scheme, secret, _ := strings.Cut(credentials[0], " "); strings.EqualFold(scheme, "Bearer") {
+			return h.service.Authenticate(request.Context(), strings.TrimSpace(secret))
+		}
+	}
+	return nil, errcode.New(errcode.Unauthenticated, `this request needs the header "Authorization: Bearer TOKEN"`)
+}
+
+func (h *Handler) admitWithoutToken(request *http.Request) (*service.Caller, error) {
+	// A web page can point a DNS name of its own at a loopback address, but it
+	// cannot change the Host header that the browser then sends.
+	if !apitypes.IsLoopbackHost(request.Host) && request.Host != "" {
+		return nil, errcode.New(errcode.Forbidden,
+			"Host is %.200q; without a token it must be localhost or a loopback address", request.Host)
+	}
+	return h.service.GetLoopbackCaller(), nil
+}

@@ -1,0 +1,235 @@
+package http
+
+import (
+	"bytes"
+	"cmp"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+const maxReadKeyCount = 100_000
+
+// keyNotFoundBody is prepared once, because many edge reads are misses.
+var keyNotFoundBody = encodeError(errcode.New(errcode.NotFound, "the key does not exist"))
+
+func validateKey(key []byte) error { return txn.ValidateOp(&kv.Op{Kind: kv.Delete, Key: key}) }
+
+func convertExpiry(unixNanoseconds int64) time.Time {
+	if unixNanoseconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, unixNanoseconds).UTC()
+}
+
+// openRead reports an invalid parameter, or opens the state that options select
+// and describes it in the response headers.
+func (x *exchange) openRead(options *service.ReadOptions) (service.Read, error) {
+	if x.query.err != nil {
+		return service.Read{}, x.query.err
+	}
+	read, err := x.service.OpenRead(x.request.Context(), x.caller, options)
+	if err == nil {
+		x.setFreshness(read.Freshness)
+	}
+	return read, err
+}
+
+// openRange is openRead with the query's options, for a read within keys.
+func (x *exchange) openRange(keys kv.Range) (service.Read, error) {
+	options := x.query.getReadOptions()
+	options.Keys = keys
+	return x.openRead(&options)
+}
+
+func serveGet(x *exchange) error {
+	key := []byte(x.wildcard)
+	if err := validateKey(key); err != nil {
+		return err
+	}
+	read, err := x.openRange(kv.KeyRange(key))
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	item, found, err := read.GetItem(key)
+	if err != nil {
+		return err
+	}
+	if !found {
+		x.sendBytes(http.StatusNotFound, typeJSON, keyNotFoundBody)
+		return nil
+	}
+	return x.sendValue(&read, &item)
+}
+
+// sendValue copies the value through a buffer, because HTTP/2 reads what it is given on
+// another goroutine, which read.Guard does not cover.
+func (x *exchange) sendValue(read *service.Read, item *kv.Item) error {
+	output := &stream{exchange: x}
+	defer output.borrowBuffer()()
+	for rest := item.Value; output.err == nil && (len(rest) > 0 || !output.isStarted); {
+		piece := output.buffer[:min(len(rest), cap(output.buffer))]
+		err := read.Guard(func() error {
+			rest = rest[copy(piece, rest):]
+			return nil
+		})
+		switch {
+		case err != nil && output.isStarted:
+			panic(http.ErrAbortHandler) // The status is sent, so only a broken response can report the failure.
+		case err != nil:
+			return err
+		case !output.isStarted:
+			x.describeValue(item)
+		}
+		output.write(piece)
+	}
+	return nil
+}
+
+func (x *exchange) describeValue(item *kv.Item) {
+	x.setContentType(typeBinary)
+	header := x.writer.Header()
+	header["Content-Security-Policy"], header["Content-Length"] = sandbox, []string{strconv.Itoa(len(item.Value))}
+	header[apitypes.HeaderModIndex] = []string{strconv.FormatUint(item.ModIndex, 10)}
+	if item.ExpiresAt != 0 {
+		header.Set(apitypes.HeaderExpiresAt, convertExpiry(item.ExpiresAt).Format(time.RFC3339Nano))
+	}
+}
+
+func serveRead(x *exchange) error {
+	keys, err := readKeys(x)
+	if err != nil {
+		return err
+	}
+	span := kv.KeyRange(nil)
+	if len(keys) > 0 {
+		span = kv.Range{Start: slices.MinFunc(keys, bytes.Compare), End: kv.KeyRange(slices.MaxFunc(keys, bytes.Compare)).End}
+	}
+	read, err := x.openRange(span)
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	return x.sendPage(&read, func(page *pageWriter) error {
+		for _, key := range keys {
+			if item, found, err := read.GetItem(key); err != nil || found && !page.addItem(item) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func readKeys(x *exchange) ([][]byte, error) {
+	request, err := readJSON[apitypes.ReadRequest](x)
+	keyCount := len(request.Keys) + len(request.KeysBase64)
+	switch {
+	case err != nil:
+		return nil, err
+	case request.Keys == nil && request.KeysBase64 == nil:
+		return nil, errcode.New(errcode.InvalidRequest, `member "keys" is missing`)
+	case keyCount > maxReadKeyCount:
+		return nil, newLimitError("key count", int64(keyCount), maxReadKeyCount)
+	}
+	keys := make([][]byte, 0, keyCount)
+	for _, key := range request.Keys {
+		keys = append(keys, []byte(key))
+	}
+	keys = append(keys, request.KeysBase64...)
+	for _, key := range keys {
+		if err := validateKey(key); err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}
+
+func serveMatchPrefix(x *exchange) error {
+	subject := []byte(x.query.Get("subject"))
+	if !x.query.Has("subject") {
+		x.query.rejectParameter("subject", "the text to match")
+	}
+	return serveMatch(x, func(read *service.Read, prefix []byte) ([]byte, bool, error) {
+		route, found, err := read.MatchPrefix(prefix, subject)
+		return subject[:route.Length], found, err
+	})
+}
+
+func serveMatchCIDR(x *exchange) error {
+	address, err := netip.ParseAddr(x.query.Get("address"))
+	if err != nil {
+		x.query.rejectParameter("address", "an IPv4 or IPv6 address")
+	}
+	return serveMatch(x, func(read *service.Read, prefix []byte) ([]byte, bool, error) {
+		network, found, err := read.MatchCIDR(prefix, address)
+		return network.AppendName(nil), found, err
+	})
+}
+
+// serveMatch sends the item whose key is the prefix and the suffix that findSuffix returns.
+func serveMatch(x *exchange, findSuffix func(read *service.Read, prefix []byte) ([]byte, bool, error)) error {
+	prefix := x.query.getPrefix()
+	read, err := x.openRange(kv.PrefixRange(prefix))
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	return x.sendPage(&read, func(page *pageWriter) error {
+		suffix, found, err := findSuffix(&read, prefix)
+		if err != nil || !found {
+			return err
+		}
+		item, _, err := read.GetItem(slices.Concat(prefix, suffix))
+		page.addItem(item)
+		return err
+	})
+}
+
+// pageWriter streams an apitypes.Page.
+type pageWriter struct {
+	stream
+	itemCount int
+	cursor    string
+}
+
+// addItem reports whether the response can continue.
+func (p *pageWriter) addItem(item kv.Item) bool {
+	if p.itemCount++; p.itemCount > 1 {
+		p.buffer = append(p.buffer, ',')
+	}
+	p.buffer = p.spill(apitypes.StreamItem(p.buffer, item.Key, item.Value, item.ModIndex, convertExpiry(item.ExpiresAt), p.spill))
+	return p.err == nil
+}
+
+// sendPage sends the items of read that fill adds.
+func (x *exchange) sendPage(read *service.Read, fill func(*pageWriter) error) error {
+	page := &pageWriter{stream: stream{exchange: x, checkIntact: read.Err}}
+	defer page.borrowBuffer()()
+	x.setContentType(typeJSON)
+	page.buffer = append(appendIndexMember(page.buffer, read.Index), `,"items":[`...)
+	err := read.Guard(func() error { return fill(page) })
+	if err = cmp.Or(err, page.err); err != nil && page.isStarted {
+		panic(http.ErrAbortHandler) // The status is sent, so only a broken response can report the failure.
+	} else if err != nil {
+		return err
+	}
+	page.buffer = append(page.buffer, ']')
+	if page.cursor != "" {
+		page.buffer = strconv.AppendQuote(append(page.buffer, `,"cursor":`...), page.cursor)
+	}
+	if page.buffer = append(page.buffer, "}\n"...); page.isStarted {
+		page.write(page.buffer)
+	} else {
+		x.sendBytes(http.StatusOK, typeJSON, page.buffer)
+	}
+	return nil
+}

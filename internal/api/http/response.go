@@ -1,0 +1,169 @@
+package http
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+const (
+	// A client must accept each writeSize bytes within writeTimeout. That bounds
+	// how long a stalled one holds a view.
+	writeSize    = 64 << 10
+	writeTimeout = 30 * time.Second
+)
+
+// Header values that all responses share, to save their allocation.
+var (
+	noSniff    = []string{"nosniff"}
+	noStore    = []string{"no-store"}
+	sandbox    = []string{"sandbox"}
+	typeJSON   = []string{"application/json"}
+	typeLines  = []string{"application/x-ndjson"}
+	typeBinary = []string{"application/octet-stream"}
+)
+
+var statusByCode = map[errcode.Code]int{
+	errcode.NoQuorum:        http.StatusServiceUnavailable,
+	errcode.OutcomeUnknown:  http.StatusGatewayTimeout,
+	errcode.IndexNotReached: http.StatusGatewayTimeout,
+	errcode.TooStale:        http.StatusServiceUnavailable,
+	errcode.NotReady:        http.StatusServiceUnavailable,
+	errcode.ConditionFailed: http.StatusConflict,
+	errcode.HistoryMismatch: http.StatusConflict,
+	errcode.Compacted:       http.StatusGone,
+	errcode.InvalidRequest:  http.StatusBadRequest,
+	errcode.Unauthenticated: http.StatusUnauthorized,
+	errcode.Forbidden:       http.StatusForbidden,
+	errcode.NotFound:        http.StatusNotFound,
+	errcode.TooLarge:        http.StatusRequestEntityTooLarge,
+	errcode.GuardFailed:     http.StatusUnprocessableEntity,
+	errcode.Overloaded:      http.StatusTooManyRequests,
+	errcode.Internal:        http.StatusInternalServerError,
+}
+
+func (x *exchange) setFreshness(freshness service.Freshness) {
+	values := []string{strconv.FormatUint(freshness.Index, 10), "unknown"}
+	if milliseconds := apitypes.ToMilliseconds(freshness.Staleness, freshness.IsStalenessKnown); milliseconds != nil {
+		values[1] = strconv.FormatInt(*milliseconds, 10)
+	} else if estimate := apitypes.ToMilliseconds(x.service.EstimateStaleness()); estimate != nil &&
+		freshness.Index == x.service.GetFreshness().Index {
+		x.writer.Header().Set(apitypes.HeaderStalenessEstimate, strconv.FormatInt(*estimate, 10))
+	}
+	header := x.writer.Header()
+	header[apitypes.HeaderIndex], header[apitypes.HeaderStaleness] = values[:1:1], values[1:]
+}
+
+func (x *exchange) setContentType(contentType []string) {
+	header := x.writer.Header()
+	header["Content-Type"], header["Cache-Control"] = contentType, noStore
+}
+
+func (x *exchange) writeBytes(data []byte) error {
+	controller := http.NewResponseController(x.writer)
+	for piece := range slices.Chunk(data, 2*writeSize) {
+		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // Only test recorders lack deadlines.
+		if _, err := x.writer.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *exchange) sendBytes(status int, contentType []string, body []byte) {
+	x.setContentType(contentType)
+	x.writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	x.writer.WriteHeader(status)
+	_ = x.writeBytes(body) // It fails only if the client has disconnected.
+}
+
+// sendResult sends result as JSON unless err is set, and returns err.
+func (x *exchange) sendResult(result any, err error) error {
+	if err == nil {
+		x.sendBytes(http.StatusOK, typeJSON, append(apitypes.Marshal(result), '\n'))
+	}
+	return err
+}
+
+// sendIndex is sendResult for an apitypes.WriteResult.
+func (x *exchange) sendIndex(index uint64, err error) error {
+	if err == nil {
+		x.sendBytes(http.StatusOK, typeJSON, append(appendIndexMember(make([]byte, 0, 32), index), "}\n"...))
+	}
+	return err
+}
+
+func appendIndexMember(buffer []byte, index uint64) []byte {
+	return strconv.AppendUint(append(buffer, `{"index":`...), index, 10)
+}
+
+func encodeError(err error) []byte {
+	return append(apitypes.Marshal(apitypes.ErrorResponse{Error: errcode.From(err)}), '\n')
+}
+
+func (x *exchange) sendError(err error) {
+	code, header := errcode.Of(err), x.writer.Header()
+	status := cmp.Or(statusByCode[code], http.StatusInternalServerError)
+	switch {
+	case code == errcode.Unauthenticated:
+		header.Set("WWW-Authenticate", "Bearer")
+	case code == errcode.Overloaded:
+		header.Set("Retry-After", "1")
+	case header["Allow"] != nil:
+		status = http.StatusMethodNotAllowed
+	}
+	if x.request.ContentLength != 0 && !x.isBodyConsumed && x.request.ProtoMajor == 1 {
+		header.Set("Connection", "close")
+		defer x.discardBody()
+	}
+	x.sendBytes(status, typeJSON, encodeError(err))
+}
+
+// stream sends a response of any size through a buffer of about writeSize.
+type stream struct {
+	exchange *exchange
+	buffer   []byte
+	// checkIntact, if set, must succeed before any bytes leave.
+	checkIntact func() error
+	isStarted   bool
+	// err is the first failure. Output after it is dropped.
+	err error
+}
+
+var streamBuffers = sync.Pool{New: func() any { return new([2 * writeSize]byte) }}
+
+// borrowBuffer gives s a pooled buffer until the returned function is called.
+func (s *stream) borrowBuffer() (release func()) {
+	array := streamBuffers.Get().(*[2 * writeSize]byte)
+	s.buffer = array[:0]
+	return func() {
+		s.buffer = nil
+		streamBuffers.Put(array)
+	}
+}
+
+// spill is an apitypes.SpillFunc.
+func (s *stream) spill(buffer []byte) []byte {
+	if len(buffer) < writeSize {
+		return buffer
+	}
+	s.write(buffer)
+	return buffer[:0]
+}
+
+func (s *stream) write(data []byte) {
+	if s.err == nil && s.checkIntact != nil {
+		s.err = s.checkIntact()
+	}
+	if s.err == nil {
+		s.isStarted = true
+		s.err = s.exchange.writeBytes(data)
+	}
+}

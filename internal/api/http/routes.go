@@ -1,0 +1,55 @@
+package http
+
+import (
+	"strings"
+
+	"github.com/hulvane/epilog/internal/service"
+)
+
+func buildRoutes() []route {
+	const read = "min_index timeout max_staleness consistency "
+	var routes []route
+	add := func(endpoint string, access access, parameters string, serve func(*exchange) error) {
+		method, pattern, _ := strings.Cut(endpoint, " ")
+		routes = append(routes, route{method: method, pattern: pattern, access: access, parameters: strings.Fields(parameters), serve: serve})
+	}
+	add("GET /v1/kv/*", accessReader, read+"index", serveGet)
+	add("PUT /v1/kv/*", accessWriter, "timeout message ttl", servePut)
+	add("DELETE /v1/kv/*", accessWriter, "timeout message", serveDelete)
+	add("POST /v1/txn", accessWriter, "timeout", serveTxn)
+	add("POST /v1/read", accessReader, read+"index", serveRead)
+	add("GET /v1/scan", accessReader, read+"index prefix limit cursor versions", serveScan)
+	add("GET /v1/match/prefix", accessReader, read+"index prefix subject", serveMatchPrefix)
+	add("GET /v1/match/cidr", accessReader, read+"index prefix address", serveMatchCIDR)
+	add("GET /v1/watch", accessReader, read+"prefix from_index progress_only", serveWatch)
+	add("GET /v1/ruleset", accessReader, read+"prefix", serveRuleSet)
+	add("GET /v1/history", accessReader, read+"index prefix limit", serveHistory)
+	add("GET /v1/backup", accessAdmin, read, serveBackup)
+
+	add("GET /healthz", accessPublic, "", serveHealth)
+	add("GET /readyz", accessPublic, "", serveReadiness)
+	add("GET /v1/status", accessStatus, "", serveStatus)
+	add("GET /v1/fleet/status", accessRoster, "", serveFleetStatus)
+	add("GET /v1/fleet/wait", accessRoster, "index timeout names_only", serveFleetWait)
+	add("POST /v1/fleet/verify", accessAdmin, "timeout", serveFleetVerify)
+
+	add("GET /v1/sites", accessRoster, read, serveList((*service.Read).ListSites))
+	add("POST /v1/sites", accessAdmin, "", serveAddSites)
+	add("DELETE /v1/sites/*", accessAdmin, "", serveDeleteByName((*service.Service).RetireSite))
+	add("POST /v1/sites/*/revoke", accessAdmin, "", serveRevokeCertificates)
+	add("GET /v1/tokens", accessAdmin, read, serveList((*service.Read).ListTokens))
+	add("POST /v1/tokens", accessAdmin, "", serveCreateToken)
+	add("DELETE /v1/tokens/*", accessAdmin, "", serveDeleteByName((*service.Service).RevokeToken))
+	add("GET /v1/guards", accessReader, read, serveList((*service.Read).ListGuards))
+	add("POST /v1/guards", accessAdmin, "", serveSetPolicy((*service.Service).SetGuard))
+	add("DELETE /v1/guards", accessAdmin, "prefix", serveDeleteByPrefix((*service.Service).DeleteGuard))
+	add("GET /v1/freezes", accessReader, read, serveList((*service.Read).ListFreezes))
+	add("POST /v1/freezes", accessAdmin, "", serveSetPolicy((*service.Service).SetFreeze))
+	add("DELETE /v1/freezes", accessAdmin, "prefix", serveDeleteByPrefix((*service.Service).DeleteFreeze))
+	add("GET /v1/versioned", accessReader, read, serveList((*service.Read).ListVersioned))
+	add("POST /v1/versioned", accessAdmin, "", serveSetPolicy((*service.Service).MarkVersioned))
+	add("DELETE /v1/versioned", accessAdmin, "prefix", serveDeleteByPrefix((*service.Service).UnmarkVersioned))
+	add("GET /v1/members", accessRoster, "", serveListMembers)
+	add("POST /v1/members", accessAdmin, "", serveChangeMembers)
+	return routes
+}

@@ -1,0 +1,97 @@
+package http
+
+import (
+	"bytes"
+	"encoding/base64"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/service"
+)
+
+const (
+	defaultScanLimit, maxScanLimit = 1000, 1_000_000
+	// maxPageSize ends a page early, so that a client can hold any page in memory.
+	maxPageSize = 64 << 20
+)
+
+// encodeCursor returns the cursor of the page that starts at key. A cursor holds
+// no server state, so any node can continue a scan.
+func encodeCursor(index uint64, prefixLength int, key []byte) string {
+	return base64.RawURLEncoding.EncodeToString(wire.AppendBytes(wire.AppendUvarints(nil, index, uint64(prefixLength)), key))
+}
+
+// scanRequest is the parameters of one page.
+type scanRequest struct {
+	service.ReadOptions
+	prefix []byte
+	limit  int
+}
+
+// applyCursor narrows r to the rest of the scan that returned cursor.
+func (r *scanRequest) applyCursor(cursor string) error {
+	decoded, err := base64.RawURLEncoding.DecodeString(cursor)
+	reader := wire.NewReader(decoded)
+	index, prefixLength, key := reader.Uvarint(), reader.Uvarint(), reader.Bytes()
+	switch {
+	case err != nil || reader.Finish() != nil || index == 0 || len(key) > kv.MaxKeySize || prefixLength > uint64(len(key)):
+		return errcode.New(errcode.InvalidRequest, "cursor was not returned by a scan")
+	case len(r.prefix) > 0 && !bytes.Equal(r.prefix, key[:prefixLength]):
+		return errcode.New(errcode.InvalidRequest, "cursor continues a scan of prefix %q, not of %q", key[:prefixLength], r.prefix)
+	case r.Index != 0 && r.Index != index || r.MinIndex > index:
+		return errcode.New(errcode.InvalidRequest, "cursor continues a scan at index %d, which contradicts index or min_index", index)
+	}
+	r.prefix, r.Index, r.Linearizable = key[:prefixLength], index, false
+	r.Keys = kv.Range{Start: key, End: kv.PrefixRange(r.prefix).End}
+	return nil
+}
+
+func serveScan(x *exchange) error {
+	options := &scanRequest{x.query.getReadOptions(), x.query.getPrefix(), x.query.getLimit(defaultScanLimit, maxScanLimit)}
+	options.Keys = kv.PrefixRange(options.prefix)
+	useVersions := x.query.getBool("versions")
+	if cursor := x.query.Get("cursor"); cursor != "" {
+		if err := options.applyCursor(cursor); err != nil {
+			return err
+		}
+	}
+	read, err := x.openRead(&options.ReadOptions)
+	if useVersions && errcode.Of(err) == errcode.Compacted {
+		return serveVersionScan(x, options)
+	} else if err != nil {
+		return err
+	}
+	defer read.Release()
+	return x.sendPage(&read, func(page *pageWriter) error {
+		return read.Scan(options.Keys, page.limitItems(read.Index, options))
+	})
+}
+
+func serveVersionScan(x *exchange, options *scanRequest) error {
+	current, err := x.openRead(&service.ReadOptions{MinIndex: options.Index})
+	if err != nil {
+		return err
+	}
+	defer current.Release()
+	scan, err := x.service.FindVersion(x.request.Context(), &current, options.Keys, options.Index, options.limit+1)
+	if err != nil {
+		return err
+	}
+	current.Freshness = service.Freshness{Index: options.Index}
+	x.setFreshness(current.Freshness)
+	return x.sendPage(&current, func(page *pageWriter) error { return scan(page.limitItems(options.Index, options)) })
+}
+
+// limitItems returns a visitor that fills the page, then sets its cursor.
+func (p *pageWriter) limitItems(index uint64, options *scanRequest) func(kv.Item) bool {
+	size := 0
+	return func(item kv.Item) bool {
+		if p.itemCount == options.limit || size >= maxPageSize {
+			p.cursor = encodeCursor(index, len(options.prefix), item.Key)
+			return false
+		}
+		size += len(item.Key) + len(item.Value)
+		return p.addItem(item)
+	}
+}

@@ -1,0 +1,123 @@
+package http
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+const (
+	// maxTxnBodySize leaves room for JSON's escapes, base64 and member names.
+	maxTxnBodySize = 2 * kv.MaxTransactionSize
+	// The decoder buffers each JSON value whole, so the parts of the body have
+	// limits too. An escape takes up to six bytes for one.
+	maxOpJSONSize     = 6*(kv.MaxValueSize+kv.MaxKeySize) + maxReadAhead
+	maxMemberJSONSize = 8 << 20
+	// maxReadAhead keeps the decoder from reading one part on another's allowance.
+	maxReadAhead = 64 << 10
+	// The size of the first sampledOpCount operations predicts the total count.
+	sampledOpCount = 1024
+)
+
+// opDecoder decodes the member "ops" while the body arrives, so that the body is
+// never held in memory and a limit is reported as soon as it is passed. It is
+// also the reader of that body.
+type opDecoder struct {
+	body io.Reader
+	// bodySize is negative if unknown.
+	bodySize int64
+	// partSize is the bytes read for the current part, which may have partLimit.
+	partSize, partLimit int64
+	ops                 []kv.Op
+	size                int
+	isPresent           bool
+}
+
+// decodeTxn returns the operations of a transaction apart from its other members.
+func decodeTxn(body io.Reader, bodySize int64) (apitypes.Txn, []kv.Op, error) {
+	var decoded struct {
+		apitypes.Txn
+		Decoder        opDecoder        `json:"ops"`
+		EncodedFreezes []jsontext.Value `json:"freeze"`
+	}
+	decoded.Decoder = opDecoder{body: body, bodySize: bodySize, partLimit: maxMemberJSONSize}
+	err := convertJSONError(json.UnmarshalRead(&decoded.Decoder, &decoded, json.RejectUnknownMembers(true)))
+	if err == nil && !decoded.Decoder.isPresent {
+		err = errcode.New(errcode.InvalidRequest, `member "ops" is missing`)
+	}
+	for i := 0; i < len(decoded.EncodedFreezes) && err == nil; i++ {
+		var freeze apitypes.Freeze
+		freeze, err = decodePolicy[apitypes.Freeze](decoded.EncodedFreezes[i])
+		decoded.Freeze = append(decoded.Freeze, freeze)
+	}
+	return decoded.Txn, decoded.Decoder.ops, err
+}
+
+func (d *opDecoder) Read(buffer []byte) (int, error) {
+	if d.partSize > d.partLimit {
+		return 0, newLimitError("JSON size in bytes of one operation, or of the members beside ops,", d.partSize, d.partLimit)
+	}
+	count, err := d.body.Read(buffer[:min(len(buffer), maxReadAhead)])
+	d.partSize += int64(count)
+	return count, err
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (d *opDecoder) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if token, err := decoder.ReadToken(); err != nil {
+		return err
+	} else if token.Kind() != '[' {
+		return errors.New("expected an array")
+	}
+	for d.isPresent, d.partLimit = true, maxOpJSONSize; decoder.PeekKind() != ']'; d.partSize = 0 {
+		var op apitypes.Op
+		err := convertJSONError(op.UnmarshalJSONFrom(decoder))
+		if err == nil {
+			err = d.addOp(&op)
+		}
+		if err != nil {
+			return errcode.New(errcode.Of(err), "ops[%d]: %s", len(d.ops), errcode.From(err).Message)
+		}
+		if len(d.ops) == sampledOpCount {
+			// Growing by append would copy a million operations five times.
+			estimate := d.bodySize * sampledOpCount / decoder.InputOffset()
+			d.ops = slices.Grow(d.ops, int(min(max(estimate, 0), kv.MaxTransactionOps)))
+		}
+	}
+	d.partLimit = maxMemberJSONSize
+	_, err := decoder.ReadToken()
+	return err
+}
+
+func (d *opDecoder) addOp(decoded *apitypes.Op) error {
+	op := kv.Op{Kind: kv.Put, Key: []byte(decoded.Key), Value: decoded.Value, TTL: decoded.TTL}
+	switch decoded.Kind {
+	case apitypes.OpDelete:
+		op.Kind = kv.Delete
+	case apitypes.OpDeletePrefix:
+		op = kv.DeletePrefix(kv.User, op.Key)
+	case apitypes.OpDeleteRange:
+		op.Kind, op.End = kv.DeleteRange, []byte(decoded.End)
+	}
+	switch d.size += op.Size(); {
+	case !decoded.ExpiresAt.IsZero():
+		return errcode.New(errcode.InvalidRequest, `a request sets an expiry with "ttl", not "expires_at"`)
+	case len(d.ops) == kv.MaxTransactionOps:
+		return newLimitError("operation count", kv.MaxTransactionOps+1, kv.MaxTransactionOps)
+	case d.size > kv.MaxTransactionSize:
+		return newLimitError("transaction size in bytes", int64(d.size), kv.MaxTransactionSize)
+	}
+	if err := txn.ValidateOp(&op); err != nil {
+		return err
+	}
+	d.ops = append(d.ops, op)
+	return nil
+}

@@ -1,0 +1,127 @@
+package http
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"strconv"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/watch"
+)
+
+const defaultHistoryLimit, maxHistoryLimit = 100, 1000
+
+func serveWatch(x *exchange) error {
+	ctx, readOptions := x.request.Context(), x.query.getReadOptions()
+	options := service.WatchOptions{
+		WatchOptions: store.WatchOptions{Range: kv.PrefixRange(x.query.getPrefix()), FromIndex: x.query.getUint("from_index")},
+		ProgressOnly: x.query.getBool("progress_only"),
+	}
+	if x.query.err != nil {
+		return x.query.err
+	}
+	source, err := x.service.OpenWatch(ctx, x.caller, options, &readOptions)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	x.setFreshness(source.Start)
+	x.setContentType(typeLines)
+	if x.request.Method == http.MethodHead {
+		return nil
+	}
+	output := &stream{exchange: x}
+	if options.FromIndex == 0 || options.ProgressOnly {
+		output.writeProgress(source.Progress) // It tells the client where to resume.
+	}
+	for output.err == nil && http.NewResponseController(x.writer).Flush() == nil {
+		events, err := source.Next(ctx)
+		if err == nil {
+			err = output.writeEvents(ctx, events)
+		}
+		if err != nil {
+			output.write(encodeError(err))
+			return nil
+		}
+		if len(events) == 0 {
+			output.writeProgress(source.Progress)
+		}
+	}
+	return nil
+}
+
+func (s *stream) writeProgress(progress service.Freshness) {
+	line := append(appendIndexMember(make([]byte, 0, 80), progress.Index), `,"progress":true`...)
+	if milliseconds := apitypes.ToMilliseconds(progress.Staleness, progress.IsStalenessKnown); milliseconds != nil {
+		line = strconv.AppendInt(append(line, `,"staleness_ms":`...), *milliseconds, 10)
+	}
+	s.write(append(line, "}\n"...))
+}
+
+// writeEvents sends a line for each event, through a buffer of constant size. If it
+// cannot read an event it returns the error, or aborts the response if a part of that
+// line has been sent.
+func (s *stream) writeEvents(ctx context.Context, events []watch.Event) error {
+	defer s.borrowBuffer()() // An idle watch holds no buffer.
+	defer func() { s.write(s.buffer) }()
+	for i := range events {
+		lineStart, isLineStarted := len(s.buffer), false
+		spill := func(buffer []byte) []byte {
+			rest := s.spill(buffer)
+			isLineStarted = isLineStarted || len(rest) < len(buffer)
+			return rest
+		}
+		if err := s.appendEvent(ctx, &events[i], spill); err != nil && isLineStarted {
+			panic(http.ErrAbortHandler)
+		} else if err != nil {
+			s.buffer = s.buffer[:lineStart]
+			return service.ConvertEventError(&events[i], err)
+		}
+	}
+	return nil
+}
+
+func (s *stream) appendEvent(ctx context.Context, event *watch.Event, spill apitypes.SpillFunc) error {
+	commit, separator := apitypes.Marshal(service.DescribeCommit(event)), ""
+	s.buffer = append(append(s.buffer, commit[:len(commit)-1]...), `,"ops":[`...)
+	err := event.VisitOps(ctx, func(op *kv.Op) bool {
+		described := describeOp(op)
+		s.buffer, separator = spill(described.AppendJSON(append(s.buffer, separator...), spill)), ","
+		return s.err == nil
+	})
+	if err == nil {
+		s.buffer = append(s.buffer, "]}\n"...)
+	}
+	return err
+}
+
+func describeOp(op *kv.Op) apitypes.Op {
+	described := apitypes.Op{Key: string(op.Key)}
+	switch {
+	case op.Kind == kv.Put:
+		described.Kind, described.Value, described.ExpiresAt = apitypes.OpPut, op.Value, convertExpiry(op.ExpiresAt)
+	case op.Kind == kv.Delete:
+		described.Kind = apitypes.OpDelete
+	case bytes.Equal(op.End, kv.PrefixRange(op.Key).End):
+		described.Kind = apitypes.OpDeletePrefix
+	default:
+		described.Kind, described.End = apitypes.OpDeleteRange, string(op.End)
+	}
+	return described
+}
+
+func serveHistory(x *exchange) error {
+	options, prefix, limit := x.query.getReadOptions(), x.query.getPrefix(), x.query.getLimit(defaultHistoryLimit, maxHistoryLimit)
+	lastIndex := options.Index
+	options.Index = 0
+	read, err := x.openRead(&options)
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	return x.sendResult(x.service.ListHistory(x.request.Context(), &read, prefix, lastIndex, limit))
+}

@@ -1,0 +1,117 @@
+package http
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service/servicetest"
+)
+
+// watchLine holds the members of a watch's line that the tests check.
+type watchLine struct {
+	Index    uint64
+	Progress bool
+	Ops      []struct{ Key string }
+}
+
+// openWatch returns a function that reads the next line of a watch.
+func (f *fixture) openWatch(query string) (readLine func() watchLine) {
+	server := httptest.NewServer(f.handler)
+	f.t.Cleanup(server.Close)
+	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, server.URL+"/v1/watch?"+query, nil)
+	testutil.RequireNoError(f.t, err)
+	request.Header.Set("Authorization", "Bearer "+servicetest.AdminToken)
+	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The cleanup closes it.
+	testutil.RequireNoError(f.t, err)
+	f.t.Cleanup(func() { response.Body.Close() })
+	lines := bufio.NewReader(response.Body)
+	return func() (line watchLine) {
+		text, err := lines.ReadBytes('\n')
+		testutil.RequireNoError(f.t, err)
+		testutil.RequireNoError(f.t, json.Unmarshal(text, &line))
+		return line
+	}
+}
+
+func TestWatchAtALaggingNodeNeverMovesTheClientBack(t *testing.T) {
+	t.Parallel()
+	for _, isProgressOnly := range []bool{false, true} {
+		f := newFixture(t)
+		fromIndex := f.CommitOps(blocktest.Put("a", "")) + 4
+		readLine := f.openWatch(fmt.Sprintf("from_index=%d&progress_only=%t", fromIndex, isProgressOnly))
+		line := readLine()
+		for f.Store.Head().Index < fromIndex {
+			f.CommitOps(blocktest.Put("a", ""))
+		}
+		for line.Index == fromIndex-1 && line.Progress {
+			line = readLine()
+		}
+		if line.Index != fromIndex || line.Progress != isProgressOnly {
+			t.Errorf("line with progress_only=%t is %+v, expected index %d", isProgressOnly, line, fromIndex)
+		}
+	}
+}
+
+// stalledWriter stops at the first write of operations, until ctx ends.
+type stalledWriter struct {
+	*httptest.ResponseRecorder
+	ctx          context.Context
+	stalledCount *atomic.Int32
+}
+
+func (w stalledWriter) Write(data []byte) (int, error) {
+	if len(data) < writeSize {
+		return len(data), nil
+	}
+	w.stalledCount.Add(1)
+	<-w.ctx.Done()
+	return 0, w.ctx.Err()
+}
+
+func measureHeapSize() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func TestStalledWatchersNeitherDelayOthersNorHoldTheTransaction(t *testing.T) {
+	const stalledCount, keyCount, valueSize = 40, 40_000, 100
+	f := newFixture(t)
+	ops := make([]kv.Op, keyCount)
+	for i := range ops {
+		ops[i] = blocktest.Put(fmt.Sprint("block/", i), strings.Repeat("v", valueSize))
+	}
+	query, heapSize := fmt.Sprint("from_index=", f.CommitOps(ops...)), measureHeapSize()
+
+	var count atomic.Int32
+	var watchers sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	defer watchers.Wait()
+	defer cancel()
+	for range stalledCount {
+		request := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost/v1/watch?"+query, nil)
+		watchers.Go(func() { f.handler.ServeHTTP(stalledWriter{httptest.NewRecorder(), ctx, &count}, request) })
+	}
+	f.WaitUntil("a watcher stalls", func() bool { return count.Load() > 0 })
+	// A watch that waits for anything sends a progress line first.
+	if line := f.openWatch(query)(); len(line.Ops) != keyCount {
+		t.Errorf("first line has %d operations, expected %d", len(line.Ops), keyCount)
+	}
+	f.WaitUntil("every watcher stalls", func() bool { return count.Load() == stalledCount })
+	if growth, limit := measureHeapSize()-heapSize, stalledCount<<20; growth > limit {
+		t.Errorf("the heap grew by %d bytes, expected at most %d", growth, limit)
+	}
+}

@@ -1,0 +1,88 @@
+package http
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+func servePut(x *exchange) error {
+	key, ttl := []byte(x.wildcard), x.query.getDuration("ttl")
+	if ttl <= time.Nanosecond && x.query.Has("ttl") {
+		x.query.rejectParameter("ttl", `a positive duration such as "30s"`)
+	}
+	if err := cmp.Or(validateKey(key), x.query.err); err != nil {
+		return err
+	}
+	value, err := x.readBody("value size in bytes", kv.MaxValueSize)
+	if err != nil {
+		return err
+	}
+	return x.commitOp(kv.Op{Kind: kv.Put, Key: key, Value: value, TTL: ttl})
+}
+
+func serveDelete(x *exchange) error {
+	return x.commitOp(kv.Op{Kind: kv.Delete, Key: []byte(x.wildcard)})
+}
+
+func (x *exchange) commitOp(op kv.Op) error {
+	return x.commitRequest(&txn.Request{
+		ID: x.request.Header.Get(apitypes.HeaderRequestID), Message: x.query.Get("message"), Ops: []kv.Op{op},
+	})
+}
+
+func (x *exchange) commitRequest(request *txn.Request) error {
+	ctx, timeout := x.request.Context(), x.query.getTimeout()
+	if x.query.err != nil {
+		return x.query.err
+	}
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	result, err := x.service.Write(ctx, x.caller, request)
+	if err == nil && result.ConditionFailed {
+		return errcode.New(errcode.ConditionFailed,
+			"a condition is false at index %d; nothing was applied", result.Index)
+	}
+	return x.sendIndex(result.Index, err)
+}
+
+func serveTxn(x *exchange) error {
+	body, err := x.openBody(bodySizeSubject, maxTxnBodySize)
+	if err != nil {
+		return err
+	}
+	decoded, ops, err := decodeTxn(body, x.request.ContentLength)
+	if err != nil {
+		return err
+	}
+	headerID := x.request.Header.Get(apitypes.HeaderRequestID)
+	if headerID != "" && decoded.RequestID != "" && headerID != decoded.RequestID {
+		return errcode.New(errcode.InvalidRequest, "request_id differs from the header %s", apitypes.HeaderRequestID)
+	}
+	for _, freeze := range decoded.Freeze {
+		ops = append(ops, system.Freezes.Put(freeze.Prefix, freeze))
+	}
+	if decoded.KeepVersions != nil {
+		ops = append(ops, versions.BuildMarkOp([]byte(*decoded.KeepVersions)))
+	}
+	request := &txn.Request{
+		ID: cmp.Or(decoded.RequestID, headerID), Message: decoded.Message, Ops: ops, Override: decoded.Override,
+		KeepsPermanentKeys: decoded.KeepPermanent,
+	}
+	if decoded.RuleSet != nil {
+		if err := x.addPublication(request, decoded.RuleSet); err != nil {
+			return err
+		}
+	}
+	return x.commitConditionally(request, decoded.Conditions)
+}

@@ -1,0 +1,117 @@
+package resp
+
+import (
+	"bytes"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// A set or hash is a view of the keys under a prefix: member m of the collection
+// "blocklist" is the key "blocklist/m".
+
+func checkPrefixSize(prefix []byte) error {
+	if len(prefix) > kv.MaxKeySize {
+		return errcode.New(errcode.TooLarge, "prefix size in bytes is %d, over the limit of %d", len(prefix), kv.MaxKeySize)
+	}
+	return nil
+}
+
+// buildMemberKey returns a key that is valid until the next call.
+func (s *session) buildMemberKey(collection, member []byte) ([]byte, error) {
+	if err := checkPrefixSize(collection); err != nil {
+		return nil, err
+	}
+	s.keyBuffer = append(s.keyBuffer[:0], collection...)
+	if !bytes.HasSuffix(collection, []byte("/")) && !bytes.HasSuffix(collection, []byte(":")) {
+		s.keyBuffer = append(s.keyBuffer, '/')
+	}
+	// A member that is truncated here still makes a key too long to exist.
+	s.keyBuffer = append(s.keyBuffer, member[:min(len(member), kv.MaxKeySize)]...)
+	return s.keyBuffer, nil
+}
+
+// lookUpMembers calls write for each member in arguments[1:] of the collection arguments[0].
+func (s *session) lookUpMembers(arguments [][]byte, write func(value []byte, found bool)) error {
+	for _, member := range arguments[1:] {
+		key, err := s.buildMemberKey(arguments[0], member)
+		if err != nil {
+			return err
+		}
+		value, _, found, err := s.read.Get(key)
+		if err != nil || s.reply.overflow != nil {
+			return err
+		}
+		write(value, found)
+	}
+	return nil
+}
+
+func executeIsMember(s *session, arguments [][]byte) error {
+	return s.lookUpMembers(arguments, func(_ []byte, found bool) { s.reply.writeFlag(found) })
+}
+
+func executeSMIsMember(s *session, arguments [][]byte) error {
+	s.reply.writeArray(len(arguments) - 1)
+	return executeIsMember(s, arguments)
+}
+
+func executeHGet(s *session, arguments [][]byte) error {
+	return s.lookUpMembers(arguments, s.reply.writeOptional)
+}
+
+func executeHMGet(s *session, arguments [][]byte) error {
+	s.reply.writeArray(len(arguments) - 1)
+	return executeHGet(s, arguments)
+}
+
+func (s *session) scanMembers(collection []byte, visit func(member, value []byte)) error {
+	prefix, err := s.buildMemberKey(collection, nil)
+	if err != nil {
+		return err
+	}
+	return s.read.Scan(kv.PrefixRange(prefix), func(item kv.Item) bool {
+		visit(item.Key[len(prefix):], item.Value)
+		return s.reply.overflow == nil
+	})
+}
+
+func (s *session) countMembers(collection []byte) (count int, err error) {
+	err = s.scanMembers(collection, func(_, _ []byte) { count++ })
+	return count, err
+}
+
+func (s *session) writeMembers(collection []byte, writeHeader func(count int), writeMember func(member, value []byte)) error {
+	start, count := len(s.reply.data), 0
+	err := s.scanMembers(collection, func(member, value []byte) {
+		writeMember(member, value)
+		count++
+	})
+	s.reply.insertAt(start, func() { writeHeader(count) })
+	return err
+}
+
+func executeMemberCount(s *session, arguments [][]byte) error {
+	count, err := s.countMembers(arguments[0])
+	s.reply.writeInteger(int64(count))
+	return err
+}
+
+func executeSMembers(s *session, arguments [][]byte) error {
+	return s.writeMembers(arguments[0], s.reply.writeSet, func(member, _ []byte) { s.reply.writeBulk(member) })
+}
+
+func executeHKeys(s *session, arguments [][]byte) error {
+	return s.writeMembers(arguments[0], s.reply.writeArray, func(member, _ []byte) { s.reply.writeBulk(member) })
+}
+
+func executeHVals(s *session, arguments [][]byte) error {
+	return s.writeMembers(arguments[0], s.reply.writeArray, func(_, value []byte) { s.reply.writeBulk(value) })
+}
+
+func executeHGetAll(s *session, arguments [][]byte) error {
+	return s.writeMembers(arguments[0], s.reply.writeMap, func(member, value []byte) {
+		s.reply.writeBulk(member)
+		s.reply.writeBulk(value)
+	})
+}

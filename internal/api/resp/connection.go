@@ -1,0 +1,143 @@
+package resp
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"syscall"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+)
+
+const (
+	minReadSize, busyReadSize = 4 << 10, 16 << 10
+	// eventLoopThreshold consecutive quick commands outweigh the ten system calls of
+	// moving to an event loop and back.
+	eventLoopThreshold = 32
+	// maxHandshakeSize bounds a request before authentication.
+	maxHandshakeSize = 8 << 10
+	// handshakeTimeout allows TLS and AUTH across the world at 20% loss.
+	handshakeTimeout = 15 * time.Second
+	// transferTimeout bounds how long a slow client holds a share of the memory
+	// budget. It allows the largest request or reply at 20 Mbit/s.
+	transferTimeout = 30 * time.Second
+)
+
+// socket is a net.Conn, or an *os.File after an event loop has returned it.
+type socket interface {
+	io.ReadWriteCloser
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
+}
+
+// connection is a session and its I/O.
+type connection struct {
+	*session
+	socket socket
+	// input holds the received bytes that have not been executed.
+	input buffer
+	// readDeadline is zero unless a handshake or a large request is in progress.
+	readDeadline    time.Time
+	canUseEventLoop bool
+}
+
+func (s *Server) serveSocket(accepted net.Conn) {
+	c := &connection{session: s.newSession(), socket: accepted, input: s.newBuffer()}
+	if s.config.TLS != nil {
+		c.socket = tls.Server(accepted, s.config.TLS)
+	}
+	_, hasDescriptor := c.socket.(syscall.Conn)
+	c.canUseEventLoop = hasEventLoops && hasDescriptor
+	for c.serveWithBlockingIO() && c.input.reserveSpace(busyReadSize) == nil {
+		c.mustNotWait = true
+		c.canUseEventLoop = s.eventLoops.serveConnection(c) == nil && s.draining.Err() == nil
+		c.mustNotWait, c.quickCommandCount, c.readDeadline = false, 0, time.Time{}
+	}
+	c.socket.Close()
+	c.input.discardAll()
+	c.releaseBuffers()
+}
+
+// serveWithBlockingIO returns false if the connection must close, and true if it
+// should move to an event loop.
+func (c *connection) serveWithBlockingIO() bool {
+	current := c.socket
+	defer context.AfterFunc(c.server.ctx, func() { current.Close() })()
+	defer context.AfterFunc(c.server.draining, func() { _ = current.SetReadDeadline(time.Now()) })()
+	for c.sendReplies() && c.answerInput(c.sendReplies) && c.updateReadDeadline() == nil {
+		if c.canUseEventLoop && c.quickCommandCount >= eventLoopThreshold && len(c.input.data) == 0 && c.multi == nil {
+			return true
+		}
+		if !c.receiveInput() {
+			break
+		}
+	}
+	return false
+}
+
+// receiveInput adds to c.input. It returns false if the connection must close.
+func (c *connection) receiveInput() bool {
+	err := c.input.reserveSpace(minReadSize)
+	if c.caller == nil && len(c.input.data) > maxHandshakeSize {
+		err = errcode.New(errcode.Unauthenticated, "a request before AUTH is limited to %d bytes", maxHandshakeSize)
+	}
+	if err != nil {
+		c.failConnection(err)
+		return c.sendReplies()
+	}
+	// Shutdown sets a deadline after it ends draining, so it is never overwritten unseen.
+	if c.updateReadDeadline() != nil || c.server.draining.Err() != nil {
+		return false
+	}
+	data := c.input.data
+	size, err := c.socket.Read(data[len(data):cap(data)])
+	c.input.data = data[:len(data)+size]
+	return size > 0 || err == nil
+}
+
+func (c *connection) updateReadDeadline() error {
+	needsDeadline := c.caller == nil || c.input.chargedSize > 0 || c.multi != nil && c.multi.requests.chargedSize > 0
+	switch {
+	case needsDeadline != c.readDeadline.IsZero():
+		return nil
+	case c.caller == nil:
+		c.readDeadline = time.Now().Add(handshakeTimeout)
+	case needsDeadline:
+		c.readDeadline = time.Now().Add(transferTimeout)
+	default:
+		c.readDeadline = time.Time{}
+	}
+	return c.socket.SetReadDeadline(c.readDeadline)
+}
+
+// answerInput answers every complete request, unless sendReplies returns false.
+func (c *connection) answerInput(sendReplies func() bool) (canContinue bool) {
+	offset := 0
+	for size := 1; size > 0 && offset < len(c.input.data); {
+		size = c.executeRequests(c.input.data[offset:])
+		if offset += size; !sendReplies() {
+			c.input.discardPrefix(offset)
+			return false
+		}
+	}
+	if c.input.discardPrefix(offset); offset > 0 && c.input.chargedSize > 0 {
+		c.readDeadline = time.Time{} // The next large request gets its own.
+	}
+	return true
+}
+
+// sendReplies returns false if the connection must close.
+func (c *connection) sendReplies() bool {
+	if len(c.reply.data) > 0 {
+		if c.socket.SetWriteDeadline(time.Now().Add(transferTimeout)) != nil {
+			return false
+		}
+		if _, err := c.socket.Write(c.reply.data); err != nil {
+			return false
+		}
+		c.reply.discardAll()
+	}
+	return !c.isClosing
+}

@@ -1,0 +1,112 @@
+package resp
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+func executeGet(s *session, arguments [][]byte) error {
+	value, _, found, err := s.read.Get(arguments[0])
+	s.reply.writeOptional(value, found)
+	return err
+}
+
+func executeMGet(s *session, keys [][]byte) error {
+	s.reply.writeArray(len(keys))
+	var lookups [store.MaxBatchSize]store.Lookup
+	for batch := range slices.Chunk(keys, len(lookups)) {
+		for i, key := range batch {
+			lookups[i].Key = key
+		}
+		if err := s.read.GetBatch(lookups[:len(batch)]); err != nil || s.reply.overflow != nil {
+			return err
+		}
+		for i := range batch {
+			s.reply.writeOptional(lookups[i].Value, lookups[i].Found)
+		}
+	}
+	return nil
+}
+
+func executeExists(s *session, keys [][]byte) error {
+	var count int64
+	for _, key := range keys {
+		if _, _, found, err := s.read.Get(key); err != nil {
+			return err
+		} else if found {
+			count++
+		}
+	}
+	s.reply.writeInteger(count)
+	return nil
+}
+
+func executeType(s *session, arguments [][]byte) error {
+	_, _, found, err := s.read.Get(arguments[0])
+	if found {
+		s.reply.writeLine("+string")
+	} else {
+		s.reply.writeLine("+none")
+	}
+	return err
+}
+
+func executeStrLen(s *session, arguments [][]byte) error {
+	value, _, _, err := s.read.Get(arguments[0])
+	s.reply.writeInteger(int64(len(value)))
+	return err
+}
+
+func executeTTL(s *session, arguments [][]byte) error { return s.writeTTL(arguments[0], time.Second) }
+
+func executePTTL(s *session, arguments [][]byte) error {
+	return s.writeTTL(arguments[0], time.Millisecond)
+}
+
+func (s *session) writeTTL(key []byte, unit time.Duration) error {
+	const noExpiry, noKey = -1, -2
+	item, found, err := s.read.GetItem(key)
+	switch {
+	case !found:
+		s.reply.writeInteger(noKey)
+	case item.ExpiresAt == 0:
+		s.reply.writeInteger(noExpiry)
+	default:
+		s.reply.writeInteger(int64(max(0, time.Until(time.Unix(0, item.ExpiresAt)).Round(unit)/unit)))
+	}
+	return err
+}
+
+func executeMatchPrefix(s *session, arguments [][]byte) error {
+	route, found, err := s.read.MatchPrefix(arguments[0], arguments[1])
+	s.writeMatch(arguments[1][:route.Length], route.Value, found)
+	return err
+}
+
+func executeMatchCIDR(s *session, arguments [][]byte) error {
+	address, err := netip.ParseAddr(string(arguments[1]))
+	if err != nil {
+		return errcode.New(errcode.InvalidRequest, "address is %.64q, expected an IPv4 or IPv6 address", arguments[1])
+	}
+	if err := checkPrefixSize(arguments[0]); err != nil {
+		return err
+	}
+	network, found, err := s.read.MatchCIDR(arguments[0], address)
+	s.keyBuffer = network.AppendName(s.keyBuffer[:0])
+	s.writeMatch(s.keyBuffer, network.Value, found)
+	return err
+}
+
+func (s *session) writeMatch(name, value []byte, found bool) {
+	if !found {
+		s.reply.writeNull()
+		return
+	}
+	s.reply.writeArray(2)
+	s.reply.writeBulk(name)
+	s.reply.writeBulk(value)
+}

@@ -1,0 +1,152 @@
+// Package resp serves the Redis protocol, RESP2 and RESP3, as a thin adapter
+// over package service. docs/redis.md lists the commands.
+package resp
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/service"
+)
+
+const (
+	// SpareProcessorCount is how many of GOMAXPROCS never run an event loop. A process
+	// that adds them to its number of cores can serve reads on every core.
+	SpareProcessorCount = 2
+	// maxConnections is the default of Redis.
+	maxConnections = 10_000
+	// acceptRetryInterval paces Accept while the process is out of descriptors.
+	acceptRetryInterval = 100 * time.Millisecond
+)
+
+// Config configures a Server.
+type Config struct {
+	Service *service.Service
+	// IsLoopback lets clients read the prefixes of anonymous-read without a token.
+	IsLoopback bool
+	// IsUnixSocket lets them read every key: the socket's file mode protects it.
+	IsUnixSocket bool
+	// TLS is nil for plain text.
+	TLS    *tls.Config
+	Logger *slog.Logger
+}
+
+// Server serves one listener.
+type Server struct {
+	config  Config
+	service *service.Service
+	// ctx ends at Close, and draining at Shutdown or Close.
+	ctx, draining      context.Context
+	cancel, startDrain context.CancelFunc
+	// goroutines counts Serve and the connections. startMutex orders the start of
+	// Serve with Shutdown.
+	goroutines sync.WaitGroup
+	startMutex sync.Mutex
+
+	eventLoops eventLoopGroup
+	cursors    cursorTable
+	budgetUsed atomic.Int64
+
+	openCount, acceptedCount, refusedCount       atomic.Int64
+	commandCount, errorCount, protocolErrorCount atomic.Int64
+}
+
+// New returns a Server.
+func New(config Config) *Server {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	s := &Server{config: config, service: config.Service}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.draining, s.startDrain = context.WithCancel(s.ctx)
+	return s
+}
+
+func (s *Server) newBuffer() buffer { return buffer{budgetUsed: &s.budgetUsed} }
+
+// Serve accepts connections until Shutdown or Close, and then returns net.ErrClosed.
+func (s *Server) Serve(listener net.Listener) error {
+	context.AfterFunc(s.draining, func() { listener.Close() })
+	s.startMutex.Lock()
+	if s.draining.Err() != nil {
+		s.startMutex.Unlock()
+		return net.ErrClosed
+	}
+	s.goroutines.Add(1)
+	s.startMutex.Unlock()
+	defer s.goroutines.Done()
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return err
+		case err != nil:
+			s.config.Logger.Warn("cannot accept a RESP connection", "error", err)
+			time.Sleep(acceptRetryInterval)
+		case s.openCount.Load() >= maxConnections:
+			s.refuseSocket(socket)
+		default:
+			s.openCount.Add(1)
+			s.goroutines.Go(func() {
+				defer s.openCount.Add(-1)
+				s.serveSocket(socket)
+			})
+		}
+	}
+}
+
+func (s *Server) refuseSocket(socket net.Conn) {
+	s.refusedCount.Add(1)
+	if s.config.TLS == nil {
+		_, _ = socket.Write([]byte("-ERR max number of clients reached\r\n")) // An empty send buffer cannot block.
+	}
+	socket.Close()
+}
+
+// Shutdown stops accepting, and closes each connection once it has answered the
+// requests that it has read. It returns when all are closed or ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.startMutex.Lock()
+	s.startDrain()
+	s.startMutex.Unlock()
+	finished := make(chan struct{})
+	go func() {
+		s.goroutines.Wait()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Close drops every connection and waits for their goroutines.
+func (s *Server) Close() error {
+	s.cancel()
+	return s.Shutdown(context.Background())
+}
+
+// Stats holds a Server's gauges and counters.
+type Stats struct {
+	OpenConnections, AcceptedConnections, RefusedConnections int64
+	// Errors counts error replies, and ProtocolErrors the connections closed for invalid input.
+	Commands, Errors, ProtocolErrors int64
+	// LargeBufferBytes is the memory of the requests and replies over 64 KiB.
+	LargeBufferBytes int64
+}
+
+// Stats returns the current gauges and counters.
+func (s *Server) Stats() Stats {
+	return Stats{
+		OpenConnections: s.openCount.Load(), AcceptedConnections: s.acceptedCount.Load(), RefusedConnections: s.refusedCount.Load(),
+		Commands: s.commandCount.Load(), Errors: s.errorCount.Load(), ProtocolErrors: s.protocolErrorCount.Load(),
+		LargeBufferBytes: s.budgetUsed.Load(),
+	}
+}

@@ -1,0 +1,170 @@
+package resp
+
+import (
+	"errors"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/service"
+)
+
+// flushSize is the size of the pending replies at which a pipeline pauses to send them.
+const flushSize = 48 << 10
+
+// session is the protocol state of one connection. It performs no socket I/O and
+// is not safe for concurrent use.
+type session struct {
+	server *Server
+	parser parser
+	reply  replyWriter
+	// caller is nil until a connection that needs a token has authenticated.
+	caller  *service.Caller
+	options service.ReadOptions
+	// read is shared by the commands of one call of executeRequests. All of them
+	// were received before it was opened.
+	read       service.Read
+	isReadOpen bool
+	// isClosing closes the connection after the pending replies.
+	isClosing bool
+	// quickCommandCount counts the commands since the last one that was not quick.
+	quickCommandCount int
+	// mustNotWait is set while an event loop drives the session.
+	mustNotWait bool
+	// multi is nil outside a MULTI block.
+	multi          *multiBlock
+	lastWriteIndex uint64
+	id             int64
+	name           string
+	keyBuffer      []byte
+}
+
+func (s *Server) newSession() *session {
+	created := &session{server: s, id: s.acceptedCount.Add(1), reply: replyWriter{buffer: s.newBuffer()}}
+	created.parser.argumentCharge = s.newBuffer()
+	if s.config.IsUnixSocket {
+		created.caller = service.LocalReader
+	} else if s.config.IsLoopback {
+		created.caller = s.service.GetLoopbackCaller()
+	}
+	return created
+}
+
+func (s *session) releaseBuffers() {
+	s.reply.discardAll()
+	s.endMulti()
+}
+
+// executeRequests executes the complete requests at the start of input, until
+// the replies reach flushSize. It returns the number of bytes consumed.
+func (s *session) executeRequests(input []byte) (consumed int) {
+	totalCount := 0
+	for consumed < len(input) && !s.isClosing && len(s.reply.data) < flushSize {
+		size, count := s.executeGets(input[consumed:])
+		if s.quickCommandCount += count; size == 0 {
+			if size, count = s.executeRequest(input[consumed:]), 1; size == 0 {
+				break
+			}
+		}
+		consumed += size
+		totalCount += count
+	}
+	s.closeRead()
+	s.parser.dropArguments()
+	s.server.commandCount.Add(int64(totalCount))
+	return consumed
+}
+
+// executeRequest returns 0 if the first request is incomplete or invalid, or is
+// not quick while mustNotWait is set.
+func (s *session) executeRequest(input []byte) (consumed int) {
+	size, err := s.parser.parseRequest(input)
+	if err != nil {
+		s.failConnection(err)
+	}
+	arguments, start := s.parser.arguments, len(s.reply.data)
+	if size == 0 || len(arguments) == 0 {
+		return size
+	}
+	selected, err := findCommand(arguments)
+	if s.quickCommandCount++; err != nil || !s.isQuick(selected.class) {
+		if s.quickCommandCount = 0; s.mustNotWait {
+			return 0
+		}
+	}
+	switch {
+	case err == nil && s.caller == nil && selected.class != classHandshake:
+		err = redisError("NOAUTH Authentication required.")
+	case s.multi != nil && (err != nil || selected.class != classMulti):
+		err = s.queueCommand(selected, input[:size], err)
+	case err == nil:
+		err = s.runCommand(selected, arguments[1:])
+	}
+	s.finishReply(start, err)
+	return size
+}
+
+// isQuick reports whether a command of class neither waits nor scans.
+func (s *session) isQuick(class commandClass) bool {
+	return s.caller != nil && (class == classLookup || class == classConnection || class == classMulti) && !s.mustWaitToRead() &&
+		(s.multi == nil || !s.multi.isWrite && len(s.multi.requests.data) <= busyReadSize)
+}
+
+func (s *session) mustWaitToRead() bool {
+	return !s.isReadOpen && (s.options.Linearizable || s.options.MinIndex != 0 && s.options.MinIndex > s.server.service.GetFreshness().Index)
+}
+
+func (s *session) runCommand(selected *command, arguments [][]byte) (err error) {
+	if selected.class == classLookup || selected.class == classRange {
+		err = s.openRead()
+	} else {
+		s.closeRead() // The command may wait, or change what later reads must see.
+	}
+	if selected.class == classWrite {
+		err = s.caller.CheckWriter()
+	}
+	if err != nil {
+		return err
+	}
+	if s.isReadOpen {
+		return s.read.Guard(func() error { return selected.execute(s, arguments) })
+	}
+	return selected.execute(s, arguments)
+}
+
+// finishReply replaces the reply that starts at offset start if its command failed.
+func (s *session) finishReply(start int, err error) {
+	if err == nil {
+		if err = s.reply.overflow; err == nil {
+			return
+		}
+	}
+	s.server.errorCount.Add(1)
+	s.reply.replaceWithError(start, err)
+	if errcode.Of(err) == errcode.Unauthenticated && s.caller != nil && errcode.Of(s.server.service.CheckCaller(s.caller)) == errcode.Unauthenticated {
+		s.isClosing = true
+	}
+}
+
+// failConnection reports an error after which the next request cannot be found.
+func (s *session) failConnection(err error) {
+	s.isClosing = true
+	s.server.protocolErrorCount.Add(1)
+	if !errors.Is(err, errHTTPRequest) {
+		s.reply.replaceWithError(len(s.reply.data), err)
+	}
+}
+
+// openRead makes s.read valid.
+func (s *session) openRead() (err error) {
+	if !s.isReadOpen {
+		s.read, err = s.server.service.OpenRead(s.server.ctx, s.caller, &s.options)
+		s.isReadOpen = err == nil
+	}
+	return err
+}
+
+func (s *session) closeRead() {
+	if s.isReadOpen {
+		s.read.Release()
+		s.read, s.isReadOpen = service.Read{}, false
+	}
+}

@@ -1,0 +1,229 @@
+package bundle
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/transport/auth"
+)
+
+// nextAuthorityDirectory holds the new authority while a rotation is under way.
+const nextAuthorityDirectory = "next-ca"
+
+// Certificate describes a certificate file.
+type Certificate struct {
+	Name string `json:"name"`
+	// Role is "voter", "replica" or "authority".
+	Role      string    `json:"role"`
+	Issuer    string    `json:"issuer"`
+	ExpiresAt time.Time `json:"expires_at"`
+	Path      string    `json:"path"`
+}
+
+// ListCertificates describes the certificates in a deployment directory or in
+// one bundle. It reads no private key.
+func ListCertificates(directory string) ([]Certificate, error) {
+	paths := []string{auth.AuthorityFile, auth.NodeFile}
+	if names, err := listBundles(directory); err == nil {
+		paths = []string{auth.AuthorityFile}
+		for _, name := range names {
+			paths = append(paths, filepath.Join(NodesDirectory, name, auth.NodeFile))
+		}
+	}
+	var all []Certificate
+	for _, path := range paths {
+		certificates, err := readCertificates(filepath.Join(directory, path))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, certificates...)
+	}
+	return all, nil
+}
+
+// readCertificates returns at least one certificate.
+func readCertificates(path string) ([]Certificate, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var certificates []Certificate
+	for pemBlock, rest := pem.Decode(content); pemBlock != nil; pemBlock, rest = pem.Decode(rest) {
+		parsed, err := x509.ParseCertificate(pemBlock.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("parse %s: %w", path, err)
+		}
+		role := strings.Join(parsed.Subject.OrganizationalUnit, ",")
+		if parsed.IsCA {
+			role = "authority"
+		}
+		certificates = append(certificates, Certificate{
+			Name: parsed.Subject.CommonName, Role: role, Issuer: parsed.Issuer.CommonName, ExpiresAt: parsed.NotAfter, Path: path,
+		})
+	}
+	if len(certificates) == 0 {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return certificates, nil
+}
+
+func listBundles(directory string) ([]string, error) {
+	children, err := os.ReadDir(filepath.Join(directory, NodesDirectory))
+	var names []string
+	for _, child := range children {
+		if child.IsDir() {
+			names = append(names, child.Name())
+		}
+	}
+	return names, err
+}
+
+func (d *Deployment) issueCredentials(name string, role peer.Role) error {
+	credentials, err := d.authority.Issue(name, role)
+	if err != nil {
+		return err
+	}
+	return credentials.Save(BuildPath(d.directory, name))
+}
+
+// RenewCertificates replaces the keys and certificates in the bundles of names,
+// or in every bundle if names is empty. It returns the number of bundles.
+func (d *Deployment) RenewCertificates(names []string) (int, error) {
+	all, err := listBundles(d.directory)
+	if err != nil {
+		return 0, err
+	}
+	if len(names) == 0 {
+		names = all
+	}
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	for _, name := range names {
+		if !slices.Contains(all, name) {
+			return 0, fmt.Errorf("%s has no bundle called %q", d.directory, name)
+		}
+	}
+	return len(names), runConcurrently(names, func(name string) error {
+		current, err := readCertificates(filepath.Join(BuildPath(d.directory, name), auth.NodeFile))
+		if err != nil {
+			return err
+		}
+		return d.issueCredentials(name, peer.Role(current[0].Role))
+	})
+}
+
+// ReadIssueTime returns when the certificate in the bundle of name was issued.
+func (d *Deployment) ReadIssueTime(name string) (time.Time, error) {
+	credentials, err := auth.LoadCredentials(BuildPath(d.directory, name))
+	if err != nil {
+		return time.Time{}, err
+	}
+	verified, err := credentials.VerifyPeer(credentials.TLSCertificate().Leaf)
+	return verified.IssuedAt, err
+}
+
+// PrepareRotation is the first stage of replacing the authority: it creates the
+// next one and makes every bundle trust both. Each stage is safe to repeat.
+func (d *Deployment) PrepareRotation() error {
+	nextDirectory := filepath.Join(d.directory, nextAuthorityDirectory)
+	if !pathExists(filepath.Join(nextDirectory, auth.AuthorityFile)) {
+		next, err := d.authority.NewSuccessor()
+		if err != nil {
+			return err
+		}
+		if err := next.Save(nextDirectory); err != nil {
+			return err
+		}
+	}
+	trusted, next, err := d.readRotationFiles(auth.AuthorityFile)
+	if err != nil {
+		return err
+	}
+	if !bytes.Contains(trusted, next) {
+		trusted = append(trusted, next...)
+	}
+	return d.writeTrustedAuthorities(trusted)
+}
+
+// ActivateRotation is the second stage: the next authority reissues every
+// certificate.
+func (d *Deployment) ActivateRotation() error {
+	trusted, next, err := d.readRotationFiles(auth.AuthorityFile)
+	if err != nil || !bytes.Contains(trusted, next) {
+		return errors.New("no rotation is prepared; run `epilog cert rotate-ca prepare` first")
+	}
+	_, nextKey, err := d.readRotationFiles(auth.AuthorityKeyFile)
+	if err != nil {
+		return err
+	}
+	if err := fsutil.WriteFileAtomic(filepath.Join(d.directory, auth.AuthorityKeyFile), nextKey, 0o600); err != nil {
+		return err
+	}
+	if d.authority, err = auth.LoadAuthority(d.directory); err != nil {
+		return err
+	}
+	_, err = d.RenewCertificates(nil)
+	return err
+}
+
+// FinishRotation is the last stage: every bundle trusts only the new authority.
+func (d *Deployment) FinishRotation() error {
+	nextDirectory := filepath.Join(d.directory, nextAuthorityDirectory)
+	next, err := readCertificates(filepath.Join(nextDirectory, auth.AuthorityFile))
+	if err != nil {
+		return fmt.Errorf("no rotation is under way: %w", err)
+	}
+	certificates, err := ListCertificates(d.directory)
+	if err != nil {
+		return err
+	}
+	for _, certificate := range certificates {
+		if certificate.Role != "authority" && certificate.Issuer != next[0].Name {
+			return fmt.Errorf("the certificate of %s is still from the old authority; run `epilog cert rotate-ca activate` first", certificate.Name)
+		}
+	}
+	_, trusted, err := d.readRotationFiles(auth.AuthorityFile)
+	if err != nil {
+		return err
+	}
+	if err := d.writeTrustedAuthorities(trusted); err != nil {
+		return err
+	}
+	return os.RemoveAll(nextDirectory)
+}
+
+// readRotationFiles returns the current and the next authority's file called name.
+func (d *Deployment) readRotationFiles(name string) (current, next []byte, err error) {
+	current, currentErr := os.ReadFile(filepath.Join(d.directory, name))
+	next, nextErr := os.ReadFile(filepath.Join(d.directory, nextAuthorityDirectory, name))
+	return current, next, errors.Join(currentErr, nextErr)
+}
+
+// writeTrustedAuthorities writes the deployment's own file last, so that its
+// content shows that every bundle has been updated.
+func (d *Deployment) writeTrustedAuthorities(content []byte) error {
+	names, err := listBundles(d.directory)
+	if err != nil {
+		return err
+	}
+	err = runConcurrently(names, func(name string) error {
+		return writeIfChanged(filepath.Join(BuildPath(d.directory, name), auth.AuthorityFile), content)
+	})
+	if err != nil {
+		return err
+	}
+	if err := writeIfChanged(filepath.Join(d.directory, auth.AuthorityFile), content); err != nil {
+		return err
+	}
+	d.authority, err = auth.LoadAuthority(d.directory)
+	return err
+}

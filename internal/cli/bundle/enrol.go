@@ -1,0 +1,162 @@
+package bundle
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/transport/auth"
+)
+
+// Enrolment is the result of AddSites.
+type Enrolment struct {
+	Added     int `json:"added"`
+	Updated   int `json:"updated"`
+	Unchanged int `json:"unchanged"`
+	// Retired names the sites that were skipped because they are retired.
+	Retired []string `json:"skipped_retired"`
+}
+
+// AddSites puts sites on the roster of a running cluster and writes their
+// bundles. Repeating it completes an interrupted run and changes nothing else.
+func (d *Deployment) AddSites(ctx context.Context, connection *client.Client, sites []system.Site) (Enrolment, error) {
+	var result Enrolment
+	voters, roster, err := d.fetchNodes(ctx, connection)
+	if err != nil {
+		return result, err
+	}
+	var accepted, changed []system.Site
+	for _, site := range sites {
+		index := slices.IndexFunc(roster, func(existing system.Site) bool { return existing.Name == site.Name })
+		if index >= 0 {
+			site = inheritLabels(site, roster[index])
+		}
+		switch {
+		case index < 0:
+			result.Added++
+			roster, changed = append(roster, site), append(changed, site)
+		case roster[index].Retired:
+			result.Retired = append(result.Retired, site.Name)
+			continue
+		case roster[index].Address == site.Address && roster[index].Region == site.Region && roster[index].FailureDomain == site.FailureDomain:
+			result.Unchanged++
+		default:
+			result.Updated++
+			roster[index], changed = site, append(changed, site)
+		}
+		accepted = append(accepted, site)
+	}
+	roster = removeRetired(roster)
+	if err := validateSites(voters, roster); err != nil {
+		return result, errcode.New(errcode.InvalidRequest, "%v", err)
+	}
+	if len(changed) > 0 {
+		if _, err := connection.AddSites(ctx, changed); err != nil {
+			return result, err
+		}
+	}
+	return result, d.writeReplicas(accepted, voters, roster)
+}
+
+// inheritLabels returns site with each label that it omits taken from existing.
+func inheritLabels(site, existing system.Site) system.Site {
+	site.Region = cmp.Or(site.Region, existing.Region)
+	site.FailureDomain = cmp.Or(site.FailureDomain, existing.FailureDomain)
+	return site
+}
+
+// AddVoter writes the bundle of voter and adds it to a running cluster, in place
+// of the voter called replacedName unless that is empty.
+func (d *Deployment) AddVoter(ctx context.Context, connection *client.Client, voter system.Site, replacedName string) ([]client.Member, error) {
+	voters, roster, err := d.fetchNodes(ctx, connection)
+	if err != nil {
+		return nil, err
+	}
+	memberIndex := slices.IndexFunc(voters, func(other system.Site) bool { return other.Name == voter.Name })
+	isMember := memberIndex >= 0
+	if isMember {
+		voter = inheritLabels(voter, voters[memberIndex])
+	}
+	// A voter with the same name and address is the result of an earlier attempt.
+	others := slices.DeleteFunc(voters, func(other system.Site) bool {
+		return other.Name == replacedName || other.Name == voter.Name && other.Address == voter.Address
+	})
+	if err := validateSites(append(slices.Clone(others), voter), removeRetired(roster)); err != nil {
+		return nil, errcode.New(errcode.InvalidRequest, "%v", err)
+	}
+	if err := d.writeJoiningVoter(voter, others); err != nil {
+		return nil, err
+	}
+	// An existing bundle may hold the key of an earlier voter of that name.
+	if !isMember || voter.Name == replacedName {
+		if err := d.issueCredentials(voter.Name, peer.Voter); err != nil {
+			return nil, err
+		}
+	}
+	member := client.Member{Name: voter.Name, Address: voter.Address, Region: voter.Region}
+	if replacedName == "" {
+		return connection.AddMember(ctx, member)
+	}
+	members, err := connection.ReplaceMember(ctx, replacedName, member)
+	if err != nil || voter.Name != replacedName {
+		return members, err
+	}
+	// The leader revokes a name that leaves, but cannot tell two certificates of one name apart.
+	issuedAt, err := d.ReadIssueTime(voter.Name)
+	if err == nil {
+		_, err = connection.RevokeCertificates(ctx, voter.Name, issuedAt)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%[1]s is replaced, but its old certificate may still be valid; run `epilog cert revoke %[1]s`: %[2]w", voter.Name, err)
+	}
+	return members, nil
+}
+
+// ListOutdatedNodes returns the nodes that do not currently report the
+// credentials in their bundles, each with the cause as its Reason.
+func ListOutdatedNodes(ctx context.Context, connection *client.Client, directory string) ([]client.SiteStatus, error) {
+	fleet, err := connection.GetFleetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var outdated []client.SiteStatus
+	for _, site := range fleet.Sites {
+		switch expected, err := auth.LoadCredentials(BuildPath(directory, site.Name)); {
+		case err != nil:
+			site.Reason = err.Error()
+		case site.State == client.SiteUnreachable || site.Report == nil:
+		case site.Report.CredentialsFingerprint != expected.Fingerprint():
+			site.Reason = "its loaded certificates differ from those in its bundle"
+		default:
+			continue
+		}
+		outdated = append(outdated, site)
+	}
+	return outdated, nil
+}
+
+// fetchNodes returns the cluster's voters and roster, after checking that the
+// cluster is that of d.
+func (d *Deployment) fetchNodes(ctx context.Context, connection *client.Client) (voters, roster []system.Site, err error) {
+	members, err := connection.ListMembers(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, member := range members {
+		voters = append(voters, system.Site{Name: member.Name, Address: member.Address, Region: member.Region})
+	}
+	if !slices.ContainsFunc(voters, func(voter system.Site) bool { return d.readConfig(voter.Name).Address == voter.Address }) {
+		return nil, nil, fmt.Errorf("%s has no bundle for any voter of the cluster at these endpoints; check --dir and --endpoints", d.directory)
+	}
+	roster, err = connection.ListSites(ctx, client.WithLinearizable())
+	return voters, roster, err
+}
+
+func removeRetired(sites []system.Site) []system.Site {
+	return slices.DeleteFunc(sites, func(site system.Site) bool { return site.Retired })
+}

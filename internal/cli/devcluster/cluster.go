@@ -1,0 +1,161 @@
+// Package devcluster runs a whole cluster on loopback, one process per node,
+// for `epilog dev` and for black-box tests.
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hulvane/epilog/internal/cli/bundle"
+)
+
+// DescriptionFile is the name of a cluster's Description in its directory.
+const DescriptionFile = "cluster.json"
+
+// Options configure Start.
+type Options struct {
+	// Directory holds the cluster. If it already does, Start resumes that cluster.
+	Directory string
+	// Executable is the absolute path of the epilog binary.
+	Executable string
+	// VoterCount, ReplicaCount and BasePort default to those of the existing
+	// cluster, or to 5, 6 and 7100.
+	VoterCount, ReplicaCount *int
+	BasePort                 int
+	LogRetention             time.Duration
+}
+
+// Description is the content of DescriptionFile.
+type Description struct {
+	Directory  string `json:"-"`
+	AdminToken string `json:"admin_token"`
+	// Nodes holds the voters, then the replicas.
+	Nodes []*Node `json:"nodes"`
+}
+
+// ReadDescription describes the cluster that last started in directory.
+func ReadDescription(directory string) (*Description, error) {
+	description := &Description{Directory: directory}
+	return description, readJSON(filepath.Join(directory, DescriptionFile), description)
+}
+
+// ListEndpoints returns the HTTP address of each node.
+func (d *Description) ListEndpoints() []string {
+	endpoints := make([]string, len(d.Nodes))
+	for i, node := range d.Nodes {
+		endpoints[i] = node.HTTP
+	}
+	return endpoints
+}
+
+// FindNode returns the node called name.
+func (d *Description) FindNode(name string) (*Node, error) {
+	var names []string
+	for _, node := range d.Nodes {
+		if node.Name == name {
+			return node, nil
+		}
+		names = append(names, node.Name)
+	}
+	return nil, fmt.Errorf("the local cluster has no node %q; its nodes are %s", name, strings.Join(names, ", "))
+}
+
+// SetIsolated cuts a node off from its peers, or reconnects it. Its client
+// listeners stay reachable. The node notices at its next poll of a file.
+func (d *Description) SetIsolated(name string, isolated bool) error {
+	if _, err := d.FindNode(name); err != nil {
+		return err
+	}
+	if isolated {
+		return os.WriteFile(buildIsolationPath(d.Directory, name), nil, 0o600)
+	}
+	return os.RemoveAll(buildIsolationPath(d.Directory, name))
+}
+
+// Cluster is a local cluster that this process started.
+type Cluster struct {
+	Description
+	lock *flock.Flock
+}
+
+// Start creates or resumes a cluster. It returns once every node is ready and
+// DescriptionFile is written. ctx bounds only the start.
+func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
+	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{Description: Description{Directory: options.Directory}, lock: flock.New(filepath.Join(options.Directory, "dev.lock"))}
+	if locked, err := cluster.lock.TryLock(); err != nil {
+		return nil, err
+	} else if !locked {
+		return nil, fmt.Errorf("another `epilog dev` is running in %s", options.Directory)
+	}
+	if err = cluster.prepareNodes(&options); err == nil {
+		err = cluster.startNodes(ctx)
+	}
+	if err != nil {
+		cluster.Stop()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) prepareNodes(options *Options) error {
+	chosen, exists, err := options.chooseLayout()
+	if err != nil {
+		return err
+	}
+	// Scripts take the appearance of DescriptionFile to mean that nodes are ready.
+	if err := errors.Join(os.RemoveAll(filepath.Join(c.Directory, DescriptionFile)), options.preserveExecutable()); err != nil {
+		return err
+	}
+	c.Nodes = options.describeNodes(chosen)
+	if err := checkPortsFree(c.Nodes); err != nil {
+		return err
+	}
+	if !exists {
+		if err := chosen.createDeployment(c.Directory); err != nil {
+			return err
+		}
+	}
+	c.AdminToken, err = bundle.ReadAdminToken(BuildDeploymentPath(c.Directory))
+	return err
+}
+
+func (c *Cluster) startNodes(ctx context.Context) error {
+	for _, node := range c.Nodes {
+		if err := errors.Join(c.SetIsolated(node.Name, false), node.Start()); err != nil {
+			return err
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, node := range c.Nodes {
+		group.Go(func() error { return node.WaitReady(ctx) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return writeJSON(filepath.Join(c.Directory, DescriptionFile), &c.Description)
+}
+
+// Stop stops every node that this process started. The directory stays.
+func (c *Cluster) Stop() {
+	var group sync.WaitGroup
+	for _, node := range c.Nodes {
+		group.Go(node.Stop)
+	}
+	group.Wait()
+	c.lock.Close()
+}

@@ -1,0 +1,198 @@
+package devcluster
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// PortsPerNode is the number of consecutive ports of each node. Over TCP they
+// serve HTTP, RESP and etcd; over UDP the first two serve peers.
+const PortsPerNode = 3
+
+// The layout of a new cluster where Options leaves it open.
+const (
+	defaultVoterCount   = 5
+	defaultReplicaCount = 6
+	defaultBasePort     = 7100
+)
+
+const layoutFile = "layout.json"
+
+var regions = []string{"east", "central", "west"}
+
+// layout is what stays fixed for the life of a cluster.
+type layout struct {
+	VoterCount   int `json:"voters"`
+	ReplicaCount int `json:"replicas"`
+	BasePort     int `json:"base_port"`
+}
+
+// BuildDeploymentPath returns the directory of the authority and the bundles of
+// the cluster in directory.
+func BuildDeploymentPath(directory string) string { return filepath.Join(directory, "config") }
+
+func buildIsolationPath(directory, name string) string {
+	return filepath.Join(bundle.BuildPath(BuildDeploymentPath(directory), name), "isolated")
+}
+
+func formatLoopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+// listSites returns the voters, then the replicas.
+func (l *layout) listSites() []system.Site {
+	sites := make([]system.Site, l.VoterCount+l.ReplicaCount)
+	for i := range sites {
+		name := fmt.Sprintf("%s-%d", peer.Voter, i+1)
+		if i >= l.VoterCount {
+			name = fmt.Sprintf("%s-%d", peer.Replica, i-l.VoterCount+1)
+		}
+		sites[i] = system.Site{Name: name, Address: formatLoopback(l.BasePort + i*PortsPerNode), Region: regions[i%len(regions)], FailureDomain: name}
+	}
+	return sites
+}
+
+// chooseLayout returns the layout of the cluster in o.Directory, or of a new one.
+func (o *Options) chooseLayout() (chosen layout, exists bool, err error) {
+	stored := layout{VoterCount: defaultVoterCount, ReplicaCount: defaultReplicaCount, BasePort: cmp.Or(o.BasePort, defaultBasePort)}
+	err = readJSON(filepath.Join(BuildDeploymentPath(o.Directory), layoutFile), &stored)
+	if exists = err == nil; !exists && !errors.Is(err, fs.ErrNotExist) {
+		return chosen, false, err
+	}
+	chosen = layout{*cmp.Or(o.VoterCount, &stored.VoterCount), *cmp.Or(o.ReplicaCount, &stored.ReplicaCount), stored.BasePort}
+	basePort, nodeCount := cmp.Or(o.BasePort, stored.BasePort), chosen.VoterCount+chosen.ReplicaCount
+	switch {
+	case exists && chosen != stored:
+		return chosen, true, fmt.Errorf("%s holds a cluster of %d voters and %d replicas; omit --voters and --replicas to resume it, or choose another --data-dir",
+			o.Directory, stored.VoterCount, stored.ReplicaCount)
+	case chosen.VoterCount < 1 || chosen.ReplicaCount < 0:
+		return chosen, exists, fmt.Errorf("--voters is %d and --replicas is %d, expected at least 1 and 0", chosen.VoterCount, chosen.ReplicaCount)
+	case basePort < 1 || nodeCount < 1 || nodeCount > (1<<16-basePort)/PortsPerNode:
+		return chosen, exists, fmt.Errorf("%d nodes with %d ports each from --base-port %d do not fit in ports 1 to 65535", nodeCount, PortsPerNode, basePort)
+	}
+	return chosen, exists, nil
+}
+
+// createDeployment writes the deployment atomically, so that an interrupted
+// first run leaves no partial cluster.
+func (l *layout) createDeployment(directory string) error {
+	staging, err := os.MkdirTemp(directory, ".config")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(staging)
+	sites := l.listSites()
+	if err := bundle.Init(staging, bundle.Layout{Voters: sites[:l.VoterCount], Sites: sites[l.VoterCount:]}); err != nil {
+		return err
+	}
+	if err := writeJSON(filepath.Join(staging, layoutFile), l); err != nil {
+		return err
+	}
+	if err := os.Rename(staging, BuildDeploymentPath(directory)); err != nil {
+		return err
+	}
+	return fsutil.SyncDirectory(directory)
+}
+
+// describeNodes returns the nodes of l, not yet started. Peer addresses are part
+// of the replicated state, so a new base port moves only the client listeners.
+func (o *Options) describeNodes(l layout) []*Node {
+	var nodes []*Node
+	for i, site := range l.listSites() {
+		port := cmp.Or(o.BasePort, l.BasePort) + i*PortsPerNode
+		node := &Node{
+			Name: site.Name, Role: peer.Replica, Peer: site.Address,
+			DataDirectory: filepath.Join(o.Directory, "data", site.Name), LogPath: filepath.Join(o.Directory, "logs", site.Name+".log"),
+			HTTP: formatLoopback(port), RESP: formatLoopback(port + 1), Etcd: formatLoopback(port + 2),
+		}
+		if i < l.VoterCount {
+			node.Role = peer.Voter
+		}
+		node.Command = []string{
+			o.Executable, string(node.Role),
+			"--config", filepath.Join(bundle.BuildPath(BuildDeploymentPath(o.Directory), site.Name), bundle.ConfigFile),
+			"--data-dir", node.DataDirectory, "--http", node.HTTP, "--resp", node.RESP, "--etcd", node.Etcd,
+			"--anonymous-read", bundle.AllPrefixes,
+			"--isolation-file", buildIsolationPath(o.Directory, site.Name),
+			// The defaults assume wide-area links; loopback is far faster.
+			"--uplink-mbit", "8000",
+		}
+		if node.Role == peer.Voter {
+			node.Command = append(node.Command, "--max-log-mbit", "192", "--max-keys-per-second", "300000")
+		}
+		if o.LogRetention != 0 {
+			node.Command = append(node.Command, "--log-retention", o.LogRetention.String())
+		}
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+// checkPortsFree fails if another process serves a client address of nodes. Its
+// answers could otherwise pass for a node's readiness.
+func checkPortsFree(nodes []*Node) error {
+	for _, node := range nodes {
+		for _, address := range []string{node.HTTP, node.RESP, node.Etcd} {
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return fmt.Errorf("%w; stop the process that uses this port of %s, or choose another --base-port", err, node.Name)
+			}
+			listener.Close()
+		}
+	}
+	return nil
+}
+
+// IsTemporaryExecutable reports whether `go run` built path, in its temporary
+// directory or its cache.
+func IsTemporaryExecutable(path string) bool {
+	const cacheEntryNameSize = 64 + len("-d") // A SHA-256 in hexadecimal, and a suffix.
+	parent := filepath.Base(filepath.Dir(path))
+	return parent == "exe" && strings.Contains(path, "go-build") || len(parent) == cacheEntryNameSize && strings.HasSuffix(parent, "-d")
+}
+
+// preserveExecutable copies an executable that `go run` will delete into the
+// cluster's directory, so that each Node.Command keeps working.
+func (o *Options) preserveExecutable() error {
+	if !IsTemporaryExecutable(o.Executable) {
+		return nil
+	}
+	content, err := os.ReadFile(o.Executable)
+	if err != nil {
+		return err
+	}
+	o.Executable = filepath.Join(o.Directory, "bin", "epilog")
+	if err := os.MkdirAll(filepath.Dir(o.Executable), 0o700); err != nil {
+		return err
+	}
+	return fsutil.WriteFileAtomic(o.Executable, content, 0o755)
+}
+
+func readJSON(path string, value any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(content, value); err != nil {
+		return fmt.Errorf("parse %s: %w", path, err)
+	}
+	return nil
+}
+
+func writeJSON(path string, value any) error {
+	content, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return fsutil.WriteFileAtomic(path, append(content, '\n'), 0o600)
+}

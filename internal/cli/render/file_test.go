@@ -1,0 +1,155 @@
+package render
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+)
+
+// newTestFile changes to a new directory, and returns a File in it.
+func newTestFile(t *testing.T) *File {
+	t.Chdir(t.TempDir())
+	return &File{Path: "routes.map", CommandTimeout: time.Minute}
+}
+
+func installContent(t *testing.T, file *File, index uint64, content string) error {
+	format := func(output *Output, _ *Snapshot) error {
+		output.writeStrings(content)
+		return nil
+	}
+	_, err := file.install(t.Context(), format, &Snapshot{Index: index}, 0)
+	return err
+}
+
+func readFile(path string) string {
+	content, _ := os.ReadFile(path)
+	return string(content)
+}
+
+func requireMode(t *testing.T, path string, expected fs.FileMode) {
+	t.Helper()
+	status, err := os.Lstat(path)
+	testutil.RequireNoError(t, err)
+	if status.Mode() != expected {
+		t.Errorf("mode of %s = %v, expected %v", path, status.Mode(), expected)
+	}
+}
+
+func TestInstallChecksRenamesAndReloads(t *testing.T) {
+	file := newTestFile(t)
+	file.CheckCommand = `! grep -q invalid "$EPILOG_RENDER_FILE"`
+	const reload = `cat "$EPILOG_RENDER_FILE" >> reloads`
+	steps := []struct {
+		name, content, reloadCommand, expectedFile, expectedReloads string
+		expectsError                                                bool
+	}{
+		{"first version", "a", reload, "a", "a", false},
+		{"same content", "a", reload, "a", "a", false},
+		{"failed check", "invalid", reload, "a", "a", true},
+		{"failed reload", "bc", "false", "bc", "a", true},
+		{"repeated reload", "bc", reload, "bc", "abc", false},
+		{"shorter content", "b", reload, "b", "abcb", false},
+		{"longer content", "bd", reload, "bd", "abcbbd", false},
+	}
+	for _, step := range steps {
+		file.ReloadCommand = step.reloadCommand
+		err := installContent(t, file, 1, step.content)
+		content, reloads := readFile(file.Path), readFile("reloads")
+		if (err != nil) != step.expectsError || content != step.expectedFile || reloads != step.expectedReloads {
+			t.Fatalf("file = %q, reloads = %q, error = %v, expected %+v", content, reloads, err, step)
+		}
+	}
+	if hidden, _ := filepath.Glob(".*"); !slices.Equal(hidden, []string{".routes.map.state"}) {
+		t.Errorf("hidden files = %q, expected only the state", hidden)
+	}
+	file.CheckCommand, file.CommandTimeout = "sleep 600", 10*time.Millisecond
+	if err := installContent(t, file, 1, "c"); err == nil || !strings.Contains(err.Error(), "timeout") {
+		t.Errorf("error = %v, expected a timeout", err)
+	}
+}
+
+func TestInstallRefusesAnOlderIndex(t *testing.T) {
+	file := newTestFile(t)
+	testutil.RequireNoError(t, installContent(t, file, 10, "a"))
+	testutil.RequireNoError(t, installContent(t, file, 12, "a"))
+	if err := installContent(t, file, 11, "b"); !errors.Is(err, errFileIsNewer) || readFile(file.Path) != "a" {
+		t.Errorf("error = %v, file = %q, expected a refusal and no change", err, readFile(file.Path))
+	}
+}
+
+func TestInstallSetsTheMode(t *testing.T) {
+	file := newTestFile(t)
+	testutil.RequireNoError(t, installContent(t, file, 1, "secret"))
+	requireMode(t, file.Path, 0o600)
+	file.Mode = 0o664
+	testutil.RequireNoError(t, installContent(t, file, 1, "secret"))
+	requireMode(t, file.Path, 0o664)
+	file.Mode = 0
+	testutil.RequireNoError(t, installContent(t, file, 1, "other"))
+	requireMode(t, file.Path, 0o664)
+}
+
+func TestInstallFollowsSymbolicLinks(t *testing.T) {
+	file := newTestFile(t)
+	testutil.RequireNoError(t, errors.Join(os.MkdirAll("releases/1", 0o700), os.Symlink("releases/1", "current"),
+		os.Symlink("current/link", file.Path), os.Symlink("../target", "current/link")))
+	for _, content := range []string{"created", "replaced"} {
+		testutil.RequireNoError(t, installContent(t, file, 1, content))
+		link, _ := os.Readlink(file.Path)
+		if target := readFile("releases/target"); link != "current/link" || target != content {
+			t.Errorf("link = %q, target = %q, expected the same link and %q", link, target, content)
+		}
+	}
+}
+
+func TestInstallKeepsOwnerAndAttributes(t *testing.T) {
+	file := newTestFile(t)
+	testutil.RequireNoError(t, installContent(t, file, 1, "a"))
+	owner, group := os.Geteuid(), os.Getegid()
+	if owner == 0 {
+		owner, group = 1234, 5678
+	}
+	testutil.RequireNoError(t, os.Chown(file.Path, owner, group))
+	hasAttributes := unix.Setxattr(file.Path, "user.label", []byte("edge"), 0) == nil
+	testutil.RequireNoError(t, installContent(t, file, 1, "b"))
+
+	status, err := os.Stat(file.Path)
+	testutil.RequireNoError(t, err)
+	if details := status.Sys().(*syscall.Stat_t); int(details.Uid) != owner || int(details.Gid) != group {
+		t.Errorf("owner = %d:%d, expected %d:%d", details.Uid, details.Gid, owner, group)
+	}
+	label := make([]byte, len("edge"))
+	if _, err := unix.Getxattr(file.Path, "user.label", label); hasAttributes && string(label) != "edge" {
+		t.Errorf("attribute = %q, error = %v, expected edge", label, err)
+	}
+}
+
+func TestInstallRefusesWhatARenameWouldBreak(t *testing.T) {
+	file := newTestFile(t)
+	testutil.RequireNoError(t, installContent(t, file, 1, "a"))
+	testutil.RequireNoError(t,
+		errors.Join(os.Link(file.Path, "linked"), syscall.Mkfifo("pipe", 0o600), os.Symlink("loop", "loop")))
+	for path, expected := range map[string]string{"linked": "hard links", "pipe": "not a regular", "loop": "too many"} {
+		file.Path = path
+		if err := installContent(t, file, 1, "b"); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("path %s: error = %v, expected %q", path, err, expected)
+		}
+	}
+}
+
+func TestCommandErrorQuotesBoundedOutput(t *testing.T) {
+	err := runCommand(t.Context(), "echo reason >&2; head -c 1000000 /dev/zero; exit 1", "", time.Minute)
+	if err == nil || !strings.Contains(err.Error(), ": reason") || len(err.Error()) > 2*maxCommandOutputSize {
+		t.Errorf("error = %.200v, expected the start of the output", err)
+	}
+}

@@ -1,0 +1,119 @@
+package render
+
+import (
+	"bufio"
+	"cmp"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/service/match"
+)
+
+// checkFormat compares the lines after the header with expected, which is empty
+// for an error. It returns the warnings.
+func checkFormat(t *testing.T, format Formatter, expected string, items ...Item) string {
+	t.Helper()
+	var content strings.Builder
+	output := &Output{Writer: bufio.NewWriter(&content)}
+	err := format(output, &Snapshot{Prefix: "p/", Items: items})
+	if err == nil {
+		err = output.Flush()
+	} else {
+		content.Reset()
+	}
+	actual := strings.TrimSuffix(strings.TrimPrefix(content.String(), fileHeader), "\n")
+	if actual != expected || (err != nil) != (expected == "") {
+		t.Errorf("items %.200q: content = %s, error = %v, expected %s",
+			items, actual, err, cmp.Or(expected, "an error"))
+	}
+	return strings.Join(output.Warnings, "\n")
+}
+
+func TestMapsEscapeOrRefuseSyntax(t *testing.T) {
+	// An empty expectation is an error.
+	tests := []struct {
+		item           Item
+		nginx, haproxy string
+	}{
+		{Item{"a.example", "pool-1"}, `"a.example" "pool-1";`, "a.example pool-1"},
+		{Item{"a", `x"; include /etc/*; \`}, `"a" "x\"; include /etc/*; \\";`, `a x"; include /etc/*; \`},
+		{Item{"default", "x"}, `"\\default" "x";`, "default x"},
+		{Item{"~.*", "x"}, `"\\~.*" "x";`, "~.* x"},
+		{Item{"a", "$http_cookie"}, "", "a $http_cookie"},
+		{Item{"a b", "x"}, `"a b" "x";`, ""},
+		{Item{"#a", "x"}, `"#a" "x";`, ""},
+		{Item{"a", " x"}, `"a" " x";`, ""},
+		{Item{"a", "x\nb y"}, "", ""},
+		{Item{"a\tb", "x"}, "", ""},
+		{Item{"a\xff", "x"}, "", ""},
+		{Item{"a", strings.Repeat("x", 20000)}, "", ""},
+		{Item{strings.Repeat("k", 4094), "x"}, "", strings.Repeat("k", 4094) + " x"},
+	}
+	for _, test := range tests {
+		checkFormat(t, NewNginxMapFormatter(64), test.nginx, test.item)
+		checkFormat(t, FormatHAProxyMap, test.haproxy, test.item)
+	}
+}
+
+func TestHAProxyMapPutsSpecificKeysFirst(t *testing.T) {
+	checkFormat(t, FormatHAProxyMap, "shop.example.com shop\na.example.com a\nb.example.com b\nexample.com root",
+		Item{"a.example.com", "a"}, Item{"b.example.com", "b"}, Item{"example.com", "root"},
+		Item{"shop.example.com", "shop"})
+}
+
+func TestNginxMapAvoidsWhatItsHashTableRefuses(t *testing.T) {
+	fitting, long := strings.Repeat("k", 46), strings.Repeat("k", 47)
+	if warnings := checkFormat(t, NewNginxMapFormatter(64), `"`+fitting+`" "x";`, Item{fitting, "x"}); warnings != "" {
+		t.Errorf("warnings = %q, expected none", warnings)
+	}
+	warnings := checkFormat(t, NewNginxMapFormatter(64), `"~*^`+long+`\\z" "x";`, Item{long, "x"})
+	if !strings.Contains(warnings, "map_hash_bucket_size 128;") {
+		t.Errorf("warnings = %q, expected map_hash_bucket_size 128", warnings)
+	}
+	checkFormat(t, NewNginxMapFormatter(128), `"`+long+`" "x";`, Item{long, "x"})
+	checkFormat(t, NewNginxMapFormatter(64), `"~^A\\.\\z" "1";`+"\n"+`"B" "2";`+"\n"+`"~^a\\.\\z" "3";`,
+		Item{"A.", "1"}, Item{"B", "2"}, Item{"a.", "3"})
+}
+
+func TestNetworkFormatsOmitKeysThatNeverMatch(t *testing.T) {
+	items := []Item{
+		{"10.0.0.0/8", "a $b"}, {"10.0.0.1", "bare"}, {"10.0.0.1/32", "shadowed"}, {"10.0.0.1/8", "host bits"},
+		{"2001:DB8::1", "upper case"}, {"::ffff:10.0.0.2", "mapped"}, {"default", "word"},
+	}
+	for _, warnings := range []string{
+		checkFormat(t, FormatNginxGeo, "10.0.0.0/8 \"a $b\";\n10.0.0.1 \"bare\";", items...),
+		checkFormat(t, FormatHAProxyIPMap, "10.0.0.0/8 a $b\n10.0.0.1 bare", items...),
+	} {
+		if !strings.Contains(warnings, "omitted 4 keys") || !strings.Contains(warnings, "p/10.0.0.1/8") {
+			t.Errorf("warnings = %q, expected 4 omitted keys and the first of them", warnings)
+		}
+	}
+}
+
+func TestHAProxyNetworksExcludeMappedIPv4Addresses(t *testing.T) {
+	checkFormat(t, FormatHAProxyMap, "::fffc:0:0/95 inner\n::fff8:0:0/94 outer\n::fffe:0:0/96 outer",
+		Item{"::fff8:0:0/93", "outer"}, Item{"::fffc:0:0/95", "inner"})
+}
+
+// singleKey is a match.Getter that holds one key.
+type singleKey string
+
+func (k singleKey) Get(key []byte) ([]byte, uint64, bool) { return nil, 0, string(key) == string(k) }
+
+func FuzzNetworkKeyAgreesWithLookup(f *testing.F) {
+	seeds := "10.0.0.0/8 10.0.0.1/8 10.0.0.0/08 10.0.0.0/+8 010.0.0.1 ::/0 ::1 0::1 fe80::1%eth0 " +
+		"::ffff:1.2.3.4 ::ffff:0:0/96 A::"
+	for key := range strings.FieldsSeq(seeds) {
+		f.Add(key)
+	}
+	f.Fuzz(func(t *testing.T, key string) {
+		addressText, _, _ := strings.Cut(key, "/")
+		address, _ := netip.ParseAddr(addressText)
+		expected, isExpected := match.CIDR(singleKey(key), "", address)
+		if actual, isValid := parseNetworkKey(key); isValid != isExpected || isValid && actual != expected.Network {
+			t.Errorf("key %q: network = %v, valid = %t, expected %v, %t",
+				key, actual, isValid, expected.Network, isExpected)
+		}
+	})
+}

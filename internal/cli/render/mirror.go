@@ -1,0 +1,151 @@
+package render
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// mirror is a copy of the keys under a prefix at one index. It is safe for
+// concurrent use.
+type mirror struct {
+	prefix string
+	// changed is signaled after the scan, and after each event that changes a key or a value.
+	changed chan struct{}
+
+	mutex sync.Mutex
+	index uint64
+	// values is keyed without the prefix.
+	values btree.Map[string, string]
+	// hasHeldKeys is set once any state of the mirror has had a key.
+	hasHeldKeys bool
+}
+
+// scanPrefix returns a mirror of the state that options select.
+func scanPrefix(
+	ctx context.Context, connection *client.Client, prefix string, options ...client.Option,
+) (*mirror, error) {
+	m := &mirror{prefix: prefix, changed: make(chan struct{}, 1)}
+	for page, err := range connection.ScanPages(ctx, prefix, options...) {
+		if err != nil {
+			return nil, err
+		}
+		m.index = page.Index
+		for _, scanned := range page.Items {
+			item := m.copyItem(scanned.Key, scanned.Value)
+			m.values.Load(item.Key, item.Value)
+		}
+	}
+	m.hasHeldKeys = m.values.Len() > 0
+	syncutil.Notify(m.changed)
+	return m, nil
+}
+
+// followPrefix applies watch events until it fails or ctx ends. Only one call may
+// run at a time.
+func (m *mirror) followPrefix(ctx context.Context, connection *client.Client) error {
+	for event, err := range connection.Watch(ctx, m.prefix, m.index+1) {
+		if err == nil {
+			err = m.applyEvent(&event)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.New("the watch ended")
+}
+
+// copyItem puts the key and the value into one allocation, so that they are
+// adjacent in memory when they are formatted.
+func (m *mirror) copyItem(fullKey string, value []byte) Item {
+	key := strings.TrimPrefix(fullKey, m.prefix)
+	var text strings.Builder
+	text.Grow(len(key) + len(value))
+	text.WriteString(key)
+	text.Write(value)
+	return Item{text.String()[:len(key)], text.String()[len(key):]}
+}
+
+// applyEvent applies one whole transaction. After an error the mirror is unchanged.
+func (m *mirror) applyEvent(event *client.Event) error {
+	knownKinds := []client.OpKind{client.OpPut, client.OpDelete, client.OpDeletePrefix, client.OpDeleteRange}
+	for i := range event.Ops {
+		if kind := event.Ops[i].Kind; !slices.Contains(knownKinds, kind) {
+			return fmt.Errorf("the transaction at index %d has the unknown operation %q", event.Index, kind)
+		}
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for i := range event.Ops {
+		if m.applyOp(&event.Ops[i]) {
+			syncutil.Notify(m.changed)
+		}
+	}
+	m.index = max(m.index, event.Index)
+	m.hasHeldKeys = m.hasHeldKeys || m.values.Len() > 0
+	return nil
+}
+
+func (m *mirror) applyOp(op *client.Op) (isChanged bool) {
+	switch op.Kind {
+	case client.OpPut:
+		item := m.copyItem(op.Key, op.Value)
+		previous, found := m.values.Get(item.Key)
+		if found && previous == item.Value {
+			return false
+		}
+		m.values.Delete(item.Key) // Set would keep the old key, and with it the old value's memory.
+		m.values.Set(item.Key, item.Value)
+		return true
+	case client.OpDelete:
+		_, found := m.values.Delete(strings.TrimPrefix(op.Key, m.prefix))
+		return found
+	case client.OpDeletePrefix:
+		return m.deleteRange(op.Key, string(kv.PrefixRange([]byte(op.Key)).End))
+	default:
+		return m.deleteRange(op.Key, op.End)
+	}
+}
+
+// deleteRange deletes the full keys from start to the exclusive end, which is
+// unbounded if empty. The range overlaps the prefix, and may extend beyond it.
+func (m *mirror) deleteRange(start, end string) (isChanged bool) {
+	relativeStart := strings.TrimPrefix(max(start, m.prefix), m.prefix)
+	relativeEnd, isBounded := strings.CutPrefix(end, m.prefix)
+	var keys []string
+	m.values.Ascend(relativeStart, func(key, _ string) bool {
+		if isBounded && key >= relativeEnd {
+			return false
+		}
+		keys = append(keys, key)
+		return true
+	})
+	for _, key := range keys {
+		m.values.Delete(key)
+	}
+	return len(keys) > 0
+}
+
+// copyTo overwrites snapshot with the current state, and reuses its memory. It
+// reports whether any state of the mirror has had a key.
+func (m *mirror) copyTo(snapshot *Snapshot) (hasHeldKeys bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	items := slices.Grow(snapshot.Items[:0], m.values.Len())
+	m.values.Scan(func(key, value string) bool {
+		items = append(items, Item{key, value})
+		return true
+	})
+	clear(items[len(items):cap(items)]) // Deleted keys must not stay reachable.
+	*snapshot = Snapshot{Prefix: m.prefix, Index: m.index, Items: items}
+	return m.hasHeldKeys
+}

@@ -1,0 +1,168 @@
+package render
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+)
+
+const (
+	// installRetryInterval spaces the attempts to install a rule set that failed, in
+	// case the cause was outside the rule set. A new commit is tried without this delay.
+	installRetryInterval = 5 * time.Second
+	// readRetryInterval spaces the attempts to scan or watch the prefix.
+	readRetryInterval = time.Second
+)
+
+// Renderer writes the keys under Prefix to File. It is not safe for concurrent use.
+type Renderer struct {
+	Client *client.Client
+	Prefix string
+	Format Formatter
+	File   File
+	// AllowEmpty renders a prefix that is not known to have had keys, which is
+	// otherwise an error: a mistyped prefix must not remove every route.
+	AllowEmpty bool
+	// MinInterval is the least time between two renderings. It bounds the rate
+	// of reloads under a stream of commits.
+	MinInterval time.Duration
+	// IsTokenRotated says that the client's token can change, so that Run outlasts
+	// the refusal of a token that has worked before.
+	IsTokenRotated bool
+	Logger         *slog.Logger
+
+	// snapshot keeps its memory between renderings.
+	snapshot Snapshot
+	// isPrefixKnown is set once Prefix has had keys, or File was rendered from it.
+	isPrefixKnown bool
+	// supersededIndex is a recorded index that the cluster's history does not contain.
+	supersededIndex uint64
+	loggedWarnings  []string
+}
+
+// RenderOnce makes the file equal to the prefix at one index.
+func (r *Renderer) RenderOnce(ctx context.Context) error {
+	m, err := r.loadMirror(ctx)
+	if err != nil {
+		return err
+	}
+	err = r.installMirror(ctx, m)
+	if errors.Is(err, errFileIsNewer) {
+		r.Logger.Info("another process has rendered a later index", "path", r.File.Path)
+		return nil
+	}
+	return err
+}
+
+// Run keeps the file current until ctx ends. After a failure it keeps the last
+// good file and retries, unless the token is refused and cannot change.
+func (r *Renderer) Run(ctx context.Context) error {
+	var m *mirror
+	var hasLoaded bool
+	for ctx.Err() == nil {
+		var err error
+		if m == nil {
+			m, err = r.loadMirror(ctx)
+		}
+		if err == nil {
+			hasLoaded = true
+			err = r.followMirror(ctx, m)
+		}
+		switch code := client.CodeOf(err); {
+		case ctx.Err() != nil:
+			return nil
+		case code == client.Unauthenticated || code == client.Forbidden:
+			if !r.IsTokenRotated || !hasLoaded {
+				return err
+			}
+		case code == client.Compacted || code == client.HistoryMismatch || code == client.Internal:
+			m = nil // The watch cannot resume.
+		}
+		r.Logger.Error("cannot read the prefix; the file stays as it is", "prefix", r.Prefix, "error", err)
+		syncutil.Sleep(ctx, readRetryInterval)
+	}
+	return nil
+}
+
+// loadMirror scans a state of the prefix that is not older than the file.
+func (r *Renderer) loadMirror(ctx context.Context) (*mirror, error) {
+	state, hasContent, err := r.File.readState()
+	if err != nil {
+		return nil, err
+	}
+	bound := client.WithMinIndex(state.Index)
+	if state.Index == 0 && hasContent {
+		// The file's index is unknown, so only a current state is sure to be as new.
+		bound = client.WithMaxStaleness(client.FreshnessLimit)
+	}
+	m, err := scanPrefix(ctx, r.Client, r.Prefix, bound)
+	code := client.CodeOf(err)
+	if code == client.IndexNotReached || code == client.HistoryMismatch {
+		// Either every endpoint is behind, or the cluster was restored or replaced.
+		// A state that the leader confirms is right in both cases.
+		m, _ = scanPrefix(ctx, r.Client, r.Prefix, client.WithLinearizable()) // The first error explains more.
+	}
+	switch {
+	case m == nil && hasContent && (code == client.IndexNotReached || code == client.TooStale):
+		return nil, fmt.Errorf("%s is unchanged, because it may be newer than every endpoint: %w", r.File.Path, err)
+	case m == nil:
+		return nil, err
+	case m.index < state.Index:
+		r.supersededIndex = state.Index
+	case state.Index != 0 && string(state.Prefix) == r.Prefix:
+		r.isPrefixKnown = true
+	}
+	return m, nil
+}
+
+// followMirror installs m after each change, until the watch fails. Events are
+// applied meanwhile, so a slow command delays only the next rendering.
+func (r *Renderer) followMirror(ctx context.Context, m *mirror) error {
+	watchResult := make(chan error, 1)
+	go func() { watchResult <- m.followPrefix(ctx, r.Client) }()
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-m.changed:
+		case <-retry:
+		case err := <-watchResult:
+			if retry != nil {
+				syncutil.Notify(m.changed)
+			}
+			return err
+		}
+		nextStart := time.Now().Add(r.MinInterval)
+		retry = nil
+		if err := r.installMirror(ctx, m); err != nil && ctx.Err() == nil {
+			r.Logger.Error("render failed", "index", r.snapshot.Index, "error", err)
+			retry = time.After(installRetryInterval)
+		}
+		syncutil.Sleep(ctx, time.Until(nextStart))
+	}
+}
+
+func (r *Renderer) installMirror(ctx context.Context, m *mirror) error {
+	r.isPrefixKnown = m.copyTo(&r.snapshot) || r.isPrefixKnown
+	if !r.isPrefixKnown && !r.AllowEmpty {
+		return fmt.Errorf("prefix %q has no keys at index %d; pass --allow-empty to render it",
+			r.Prefix, r.snapshot.Index)
+	}
+	result, err := r.File.install(ctx, r.Format, &r.snapshot, r.supersededIndex)
+	if result.isChanged {
+		r.Logger.Info("rendered file",
+			"path", r.File.Path, "index", r.snapshot.Index, "key_count", len(r.snapshot.Items))
+	}
+	for _, warning := range result.warnings {
+		if !slices.Contains(r.loggedWarnings, warning) {
+			r.Logger.Warn(warning, "path", r.File.Path)
+		}
+	}
+	r.loggedWarnings = result.warnings
+	return err
+}

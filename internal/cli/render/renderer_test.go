@@ -1,0 +1,217 @@
+package render
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	httpapi "github.com/hulvane/epilog/internal/api/http"
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service/servicetest"
+)
+
+// testNode is a node with an HTTP listener.
+type testNode struct {
+	*servicetest.Node
+	t         testing.TB
+	server    *httptest.Server
+	scanCount atomic.Int32
+	// isLogCompacted makes the next watch fail with Compacted.
+	isLogCompacted atomic.Bool
+}
+
+func startNode(t testing.TB) *testNode {
+	node := &testNode{Node: servicetest.Start(t, servicetest.Options{}), t: t}
+	handler := httpapi.New(httpapi.Config{Service: node.Service, IsLoopback: true})
+	node.server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/scan" {
+			node.scanCount.Add(1)
+		} else if r.URL.Path == "/v1/watch" && node.isLogCompacted.Swap(false) {
+			http.Error(w, `{"error":{"code":"compacted","message":"injected"}}`, http.StatusGone)
+			return
+		}
+		handler.ServeHTTP(w, r)
+	}))
+	t.Cleanup(node.server.Close)
+	return node
+}
+
+// newRenderer returns a Renderer of the prefix "p/" with a client of its own.
+func (n *testNode) newRenderer(path string) *Renderer {
+	logger := slog.New(slog.DiscardHandler)
+	connection, err := client.New(client.Config{
+		Endpoints: []string{n.server.URL}, Token: servicetest.AdminToken, Logger: logger,
+	})
+	testutil.RequireNoError(n.t, err)
+	n.t.Cleanup(connection.Close)
+	return &Renderer{Client: connection, Prefix: "p/", Format: FormatHAProxyMap, File: File{Path: path}, Logger: logger}
+}
+
+func runUntilCleanup(t testing.TB, renderer *Renderer) {
+	var group sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	group.Go(func() {
+		if err := renderer.Run(ctx); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Cleanup(func() {
+		cancel()
+		group.Wait()
+	})
+}
+
+func waitForLines(t *testing.T, path, expected string) {
+	t.Helper()
+	testutil.WaitUntil(t, "the file holds "+expected, func() bool { return readFile(path) == fileHeader+expected })
+}
+
+func deleteKey(key string) kv.Op { return kv.Op{Kind: kv.Delete, Key: []byte(key)} }
+
+func TestMirrorEqualsAScanAfterRandomTransactions(t *testing.T) {
+	node := startNode(t)
+	connection, random := node.newRenderer("").Client, rand.New(rand.NewPCG(1, 2))
+	drawKey := func() string {
+		return []string{"o", "p", "p/", "p/", "p/", "p/", "p0"}[random.IntN(7)] +
+			[]string{"", "a", "a/1", "a/2", "b", "\xff", "\xff\xff"}[random.IntN(7)]
+	}
+	m, err := scanPrefix(t.Context(), connection, "p/")
+	testutil.RequireNoError(t, err)
+	for range 300 {
+		ops := []client.Op{{Kind: client.OpPut, Key: "p/counter", Value: fmt.Append(nil, m.index)}}
+		for range 4 {
+			start, end := drawKey(), drawKey()
+			switch choice := random.IntN(12); {
+			case choice == 0:
+				ops = append(ops, client.Op{Kind: client.OpDeletePrefix, Key: start})
+			case choice == 1 && start < end:
+				ops = append(ops, client.Op{Kind: client.OpDeleteRange, Key: start, End: end})
+			case choice == 2:
+				ops = append(ops, client.Op{Kind: client.OpDelete, Key: start})
+			default:
+				ops = append(ops, client.Op{Kind: client.OpPut, Key: start, Value: []byte(end)})
+			}
+		}
+		random.Shuffle(len(ops), func(i, j int) { ops[i], ops[j] = ops[j], ops[i] })
+		ops = append(ops, client.Op{Kind: client.OpPut, Key: "p/z", Value: fmt.Append(nil, m.index)})
+		index, err := connection.Txn(t.Context(), client.Txn{Ops: ops})
+		testutil.RequireNoError(t, err)
+		for event, err := range connection.Watch(t.Context(), "p/", m.index+1) {
+			testutil.RequireNoError(t, err)
+			testutil.RequireNoError(t, m.applyEvent(&event))
+			if event.Index >= index {
+				break
+			}
+		}
+		scanned, err := scanPrefix(t.Context(), connection, "p/")
+		testutil.RequireNoError(t, err)
+		var actual, expected Snapshot
+		m.copyTo(&actual)
+		scanned.copyTo(&expected)
+		if !slices.Equal(actual.Items, expected.Items) {
+			t.Fatalf("after %+v: items = %q, expected %q", ops, actual.Items, expected.Items)
+		}
+	}
+}
+
+func TestRunScansOnceUnlessTheLogIsCompacted(t *testing.T) {
+	t.Parallel()
+	node, path := startNode(t), filepath.Join(t.TempDir(), "map")
+	runUntilCleanup(t, node.newRenderer(path))
+	for i := range 3 {
+		node.CommitOps(blocktest.Put("p/a", fmt.Sprint(i)))
+		waitForLines(t, path, fmt.Sprintf("a %d\n", i))
+	}
+	node.isLogCompacted.Store(true)
+	node.server.CloseClientConnections()
+	node.WaitUntil("the watch is refused", func() bool { return !node.isLogCompacted.Load() })
+	node.CommitOps(deleteKey("p/a"))
+	waitForLines(t, path, "")
+	if count := node.scanCount.Load(); count != 2 {
+		t.Errorf("scan count = %d, expected 2", count)
+	}
+}
+
+func TestOnlyAPrefixThatHasHadKeysRendersEmpty(t *testing.T) {
+	node, path := startNode(t), filepath.Join(t.TempDir(), "map")
+	node.CommitOps(blocktest.Put("p/a", "1"))
+	testutil.RequireNoError(t, node.newRenderer(path).RenderOnce(t.Context()))
+	mistyped := node.newRenderer(path)
+	mistyped.Prefix = "q/"
+	if err := mistyped.RenderOnce(t.Context()); err == nil || readFile(path) != fileHeader+"a 1\n" {
+		t.Errorf("error = %v, file = %q, expected a refusal of the mistyped prefix", err, readFile(path))
+	}
+	node.CommitOps(deleteKey("p/a"))
+	testutil.RequireNoError(t, node.newRenderer(path).RenderOnce(t.Context()))
+	waitForLines(t, path, "")
+}
+
+func TestFileOfUnknownIndexNeedsACurrentState(t *testing.T) {
+	node, path := startNode(t), filepath.Join(t.TempDir(), "map")
+	node.CommitOps(blocktest.Put("p/a", "old"))
+	node.SetStaleness(time.Hour)
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("a new\n"), 0o600))
+	if err := node.newRenderer(path).RenderOnce(t.Context()); client.CodeOf(err) != client.TooStale {
+		t.Errorf("error = %v, file = %q, expected too_stale", err, readFile(path))
+	}
+	testutil.RequireNoError(t, os.Remove(path))
+	testutil.RequireNoError(t, node.newRenderer(path).RenderOnce(t.Context()))
+	waitForLines(t, path, "a old\n")
+}
+
+func TestFileFollowsAReplacedCluster(t *testing.T) {
+	t.Parallel()
+	node, path := startNode(t), filepath.Join(t.TempDir(), "map")
+	node.CommitOps(blocktest.Put("p/a", "new"))
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("a old\n"), 0o600))
+	testutil.RequireNoError(t, writeFileState(path, fileState{[]byte("p/"), 1_000_000}))
+	testutil.RequireNoError(t, node.newRenderer(path).RenderOnce(t.Context()))
+	waitForLines(t, path, "a new\n")
+}
+
+// BenchmarkRenderOneChangeInAMillion measures from an event to the renamed file.
+func BenchmarkRenderOneChangeInAMillion(b *testing.B) {
+	const hostKey, networkKey = "p/host-%03d-%03d-%03d.example.com", "p/10.%d.%d.%d"
+	tests := []struct {
+		name, keyFormat string
+		format          Formatter
+	}{
+		{"haproxy-map", hostKey, FormatHAProxyMap}, {"nginx-map", hostKey, NewNginxMapFormatter(64)},
+		{"haproxy-ip-map", networkKey, FormatHAProxyIPMap}, {"nginx-geo", networkKey, FormatNginxGeo},
+	}
+	for _, test := range tests {
+		b.Run(test.name, func(b *testing.B) {
+			m := &mirror{prefix: "p/"}
+			putKey := func(number int, value string) {
+				key := fmt.Sprintf(test.keyFormat, number>>16, number>>8&0xff, number&0xff)
+				op := client.Op{Kind: client.OpPut, Key: key, Value: []byte(value)}
+				testutil.RequireNoError(b, m.applyEvent(&client.Event{Ops: []client.Op{op}}))
+			}
+			for number := range 1_000_000 {
+				putKey(number, strings.Repeat("v", 70))
+			}
+			renderer := &Renderer{
+				Format: test.format, File: File{Path: filepath.Join(b.TempDir(), "map")},
+				Logger: slog.New(slog.DiscardHandler),
+			}
+			for version := 0; b.Loop(); version++ {
+				putKey(500_000, fmt.Sprint(version))
+				testutil.RequireNoError(b, renderer.installMirror(b.Context(), m))
+			}
+		})
+	}
+}

@@ -1,0 +1,120 @@
+package restore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/backup"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// AccessState holds the records of one state that say who may connect.
+type AccessState struct {
+	// Source names the node, directory or file that held the state.
+	Source string    `json:"source"`
+	Index  uint64    `json:"index"`
+	Time   time.Time `json:"time"`
+
+	tokens        []system.Token
+	voters        []system.Site
+	retiredSites  []system.Site
+	revokedBefore system.RevocationTimes
+}
+
+// ReadBackupAccess verifies the backup in input and returns its AccessState.
+func ReadBackupAccess(input io.Reader, source string) (*AccessState, backup.Summary, error) {
+	state := &AccessState{Source: source, revokedBefore: system.RevocationTimes{}}
+	summary, err := backup.Read(input, state.collectRecord)
+	state.Index, state.Time = summary.Index, summary.Time
+	return state, summary, err
+}
+
+// ReadDirectoryAccess returns the AccessState in the data directory of a stopped node.
+func ReadDirectoryAccess(dataDirectory string) (*AccessState, error) {
+	storeDirectory := filepath.Join(dataDirectory, node.StoreDirectoryName)
+	if _, err := os.Stat(storeDirectory); err != nil {
+		return nil, fmt.Errorf("%s is not the data directory of a node: %w", dataDirectory, err)
+	}
+	lock, err := node.LockDataDirectory(dataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	opened, err := store.Open(store.Options{Directory: storeDirectory, Voter: true})
+	if err != nil {
+		return nil, err
+	}
+	defer opened.Close()
+	return readStoreAccess(opened, dataDirectory)
+}
+
+func readStoreAccess(opened *store.Store, source string) (*AccessState, error) {
+	view := opened.Acquire()
+	defer view.Release()
+	state := &AccessState{
+		Source: source, Index: view.Position().Index, Time: time.Unix(0, view.Time()).UTC(),
+		revokedBefore: system.RevocationTimes{},
+	}
+	var err error
+	for _, keys := range []kv.Range{
+		system.Tokens.Range(), system.VoterSets.Range(), system.Sites.Range(), system.Revocations.Range(),
+	} {
+		for item := range view.Scan(kv.System, keys) {
+			err = errors.Join(err, state.collectRecord(kv.System, item))
+		}
+	}
+	return state, errors.Join(err, view.Err())
+}
+
+func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
+	switch {
+	case space != kv.System:
+	case system.Tokens.Contains(item.Key):
+		token, err := system.Tokens.Decode(item)
+		s.tokens = append(s.tokens, token)
+		return err
+	case system.VoterSets.Contains(item.Key):
+		voterSet, err := system.VoterSets.Decode(item)
+		s.voters = voterSet.Voters
+		return err
+	case system.Sites.Contains(item.Key):
+		site, err := system.Sites.Decode(item)
+		s.revokedBefore.AddRevocation(site.Name, site.RevokedBefore)
+		if site.Retired {
+			s.retiredSites = append(s.retiredSites, site)
+		}
+		return err
+	case system.Revocations.Contains(item.Key):
+		revocation, err := system.Revocations.Decode(item)
+		s.revokedBefore.AddRevocation(revocation.Name, revocation.IssuedBefore)
+		return err
+	}
+	return nil
+}
+
+// acceptsToken reports whether s has token, with the same rights.
+func (s *AccessState) acceptsToken(token system.Token) bool {
+	return slices.ContainsFunc(s.tokens, func(other system.Token) bool { return reflect.DeepEqual(other, token) })
+}
+
+// checkFollows fails unless s is a state of the cluster of earlier, and no older.
+// A backup does not name its cluster, so a shared token or voter identifies it.
+func (s *AccessState) checkFollows(earlier *AccessState) error {
+	isVoter := func(voter system.Site) bool { return slices.Contains(s.voters, voter) }
+	switch {
+	case s.Index < earlier.Index:
+		return fmt.Errorf("%s is at index %d, before the backup's index %d", s.Source, s.Index, earlier.Index)
+	case !slices.ContainsFunc(earlier.tokens, s.acceptsToken) && !slices.ContainsFunc(earlier.voters, isVoter):
+		return fmt.Errorf("%s shares no token and no voter with the backup, so it is of another cluster", s.Source)
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package restore
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport/auth"
+)
+
+const stagingDirectoryName = "restoring"
+
+// ErrDataExists reports a data directory that Apply may not overwrite.
+var ErrDataExists = errors.New("the data directory is not empty")
+
+// Result is the outcome of Apply.
+type Result struct {
+	Voter string `json:"voter"`
+	// ReplacedDirectory holds the previous data, if there was any.
+	ReplacedDirectory string `json:"replaced_directory,omitempty"`
+}
+
+// Apply makes the stopped voter of config a founder of the planned history. It
+// changes the voter's state only once it has verified the whole backup in input.
+// After an interruption it can be repeated.
+func (p *Plan) Apply(input io.Reader, config node.Config, overwrite bool) (result Result, err error) {
+	if result.Voter, err = p.checkVoter(config); err != nil {
+		return result, err
+	}
+	lock, err := node.LockDataDirectory(config.DataDirectory)
+	if err != nil {
+		return result, err
+	}
+	defer lock.Close()
+	if err := p.checkExistingStore(filepath.Join(config.DataDirectory, node.StoreDirectoryName), overwrite); err != nil {
+		return result, err
+	}
+	stagingDirectory := filepath.Join(config.DataDirectory, stagingDirectoryName)
+	if err := os.RemoveAll(stagingDirectory); err != nil {
+		return result, err
+	}
+	defer os.RemoveAll(stagingDirectory)
+	if err := p.createStore(stagingDirectory, input); err != nil {
+		return result, err
+	}
+	if err := p.updateGenesis(filepath.Join(config.BundleDirectory, node.GenesisFileName)); err != nil {
+		return result, err
+	}
+	if result.ReplacedDirectory, err = replaceData(config.DataDirectory, stagingDirectory); err != nil {
+		return result, err
+	}
+	// This comes last: with any other store, the permission would found another cluster.
+	return result, consensus.PrepareBootstrap(config.GetWitnessPath())
+}
+
+// checkVoter returns the name of the voter of config, if the plan applies to it.
+func (p *Plan) checkVoter(config node.Config) (string, error) {
+	credentials, err := auth.LoadCredentials(config.BundleDirectory)
+	if err != nil {
+		return "", err
+	}
+	name := credentials.Name()
+	if credentials.Role() != peer.Voter {
+		return "", fmt.Errorf("%s is a replica; restore only the voters, and the replicas follow", name)
+	}
+	index := slices.IndexFunc(p.Voters, func(voter system.Site) bool { return voter.Name == name })
+	if index < 0 {
+		return "", fmt.Errorf("%s is not a voter of the plan; to change the voters, create a plan with --voters", name)
+	}
+	if planned := p.Voters[index].Address; planned != config.Address {
+		return "", fmt.Errorf("%s has the address %s, but %s in the plan; create a plan with --voters", name, config.Address, planned)
+	}
+	verified, err := credentials.VerifyPeer(credentials.TLSCertificate().Leaf)
+	if err == nil && p.RevokedBefore.IsRevoked(name, verified.IssuedAt) {
+		err = fmt.Errorf("the plan revokes this certificate of %s; replace it with `epilog cert renew %[1]s`", name)
+	}
+	return name, err
+}
+
+func (p *Plan) checkExistingStore(directory string, overwrite bool) error {
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if !overwrite {
+		return fmt.Errorf("%w: %s exists", ErrDataExists, directory)
+	}
+	existing, err := store.Open(store.Options{Directory: directory, Voter: true})
+	if err != nil {
+		return nil // An unreadable store is a reason to restore.
+	}
+	defer existing.Close()
+	// Starting a history twice would give two different blocks at one position.
+	if head := existing.Head(); head != p.computePosition() && (head.History >= p.History || head.Index >= p.FirstIndex) {
+		return fmt.Errorf("%s has reached index %d of history %d, and the plan starts at index %d of history %d; create a new plan with --after-index %d",
+			directory, head.Index, head.History, p.FirstIndex, p.History, head.Index+laggingIndexMargin)
+	}
+	state, err := readStoreAccess(existing, filepath.Dir(directory))
+	if err != nil {
+		return nil // So is a damaged one.
+	}
+	return p.checkRevocations(state)
+}
+
+// laggingIndexMargin is how far the lost leader may have been ahead of this voter.
+const laggingIndexMargin = 1_000_000_000
+
+// updateGenesis lets the voter find the new voters even after it loses its disk.
+func (p *Plan) updateGenesis(path string) error {
+	genesis, err := system.ReadGenesis(path)
+	isKnown := func(planned system.Site) bool {
+		return slices.ContainsFunc(genesis.Voters, func(voter system.Site) bool { return voter.Name == planned.Name && voter.Address == planned.Address })
+	}
+	if err != nil || !slices.ContainsFunc(p.Voters, func(planned system.Site) bool { return !isKnown(planned) }) {
+		return err
+	}
+	genesis.Voters = p.Voters
+	encoded, err := json.MarshalIndent(genesis, "", "  ")
+	if err != nil {
+		return err
+	}
+	return fsutil.WriteFileAtomic(path, append(encoded, '\n'), 0o644)
+}
+
+// replaceData installs the store in stagingDirectory. It keeps a previous store
+// and Raft log, which may hold the only copy of writes after the backup, and
+// returns their directory.
+func replaceData(dataDirectory, stagingDirectory string) (replacedDirectory string, err error) {
+	if replacedDirectory, err = os.MkdirTemp(dataDirectory, "replaced-"); err != nil {
+		return "", err
+	}
+	for _, name := range []string{node.CatchupDirectoryName, node.StoreDirectoryName, node.RaftDirectoryName, node.ClusterFileName} {
+		if err := os.Rename(filepath.Join(dataDirectory, name), filepath.Join(replacedDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
+		}
+	}
+	if err := os.Rename(stagingDirectory, filepath.Join(dataDirectory, node.StoreDirectoryName)); err != nil {
+		return "", err
+	}
+	if err := errors.Join(fsutil.SyncDirectory(replacedDirectory), fsutil.SyncDirectory(dataDirectory)); err != nil {
+		return "", err
+	}
+	if os.Remove(replacedDirectory) == nil { // It was empty.
+		return "", nil
+	}
+	return replacedDirectory, nil
+}

@@ -1,0 +1,139 @@
+package restore
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/backup"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// planLifetime covers a slow recovery, and keeps a plan from being reused in the
+// next one, where its history would no longer be the highest.
+const planLifetime = 24 * time.Hour
+
+// Plan describes the start of a new history. It holds no secret.
+type Plan struct {
+	CreatedAt  time.Time      `json:"created_at"`
+	Backup     backup.Summary `json:"backup"`
+	History    uint64         `json:"history"`
+	FirstIndex uint64         `json:"first_index"`
+	Voters     []system.Site  `json:"voters"`
+	// LaterState is the state whose revocations the plan keeps, or nil.
+	LaterState *AccessState `json:"later_state,omitempty"`
+	// IgnoredStates says why each other state could not serve as LaterState.
+	IgnoredStates []string `json:"ignored_states,omitempty"`
+	// TrustsBackup keeps the access rights of the backup as they are.
+	TrustsBackup bool `json:"trusts_backup,omitempty"`
+	// Tokens replace those of the backup.
+	Tokens []system.Token `json:"tokens"`
+	// KeptTokens names the tokens for which the operator vouches, and RevokedTokens
+	// those of the backup that are left out.
+	KeptTokens    []string               `json:"kept_tokens,omitempty"`
+	RevokedTokens []string               `json:"revoked_tokens,omitempty"`
+	RetiredSites  []system.Site          `json:"retired_sites,omitempty"`
+	RevokedBefore system.RevocationTimes `json:"revoked_before,omitempty"`
+	// ID is a prefix of the hash of the other fields.
+	ID string `json:"id"`
+}
+
+// Options are the operator's choices for CreatePlan. All are optional.
+type Options struct {
+	// Voters replace those of the newest state.
+	Voters []system.Site
+	// LaterStates show what was revoked after the backup. The newest one counts.
+	LaterStates []*AccessState
+	// TrustBackup replaces LaterStates: the backup's access rights are to return.
+	TrustBackup bool
+	// RevokedTokens and KeptTokens name tokens of the backup to leave out or keep in any case.
+	RevokedTokens, KeptTokens []string
+	// AdminSecret is the secret of an administrator's token to add.
+	AdminSecret string
+	// AfterIndex is an index that the new history must start beyond.
+	AfterIndex uint64
+}
+
+// CreatePlan verifies the backup in input and plans its restore at the time now.
+// With ErrNoAdministrator it also returns the incomplete plan.
+func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, err error) {
+	saved, summary, err := ReadBackupAccess(input, "the backup")
+	if err != nil {
+		return nil, err
+	}
+	plan = &Plan{CreatedAt: now.UTC(), Backup: summary}
+	if plan.History, err = chooseHistory(plan.Backup.Header, options.AfterIndex, plan.CreatedAt); err != nil {
+		return nil, err
+	}
+	plan.FirstIndex = plan.History * indexesPerHistory
+	if err := plan.chooseAccess(saved, options); err != nil {
+		return plan, err
+	}
+	plan.ID = plan.computeID()
+	return plan, nil
+}
+
+// Encode returns the content of the plan's file.
+func (p *Plan) Encode() []byte {
+	encoded, _ := json.MarshalIndent(p, "", "  ") // Only a year beyond 9999 fails, and no valid ID results.
+	return append(encoded, '\n')
+}
+
+// LoadPlan reads a plan, and checks that it is unmodified and valid at now.
+func LoadPlan(path string, now time.Time) (*Plan, error) {
+	plan := &Plan{}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	if err := json.NewDecoder(file).Decode(plan); err != nil || plan.ID != plan.computeID() {
+		return nil, fmt.Errorf("%s is not an unmodified file from `epilog restore plan` of this release", path)
+	}
+	if age := now.Sub(plan.CreatedAt); age > planLifetime || age < -maxClockSkew {
+		return nil, fmt.Errorf("%s is valid for %v from %s, and this host's clock reads %s; create a new plan for all voters, or correct the clock",
+			path, planLifetime, plan.CreatedAt.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+	}
+	return plan, nil
+}
+
+// computePosition returns the position at which the history starts. Its hash
+// covers the whole plan, so voters with different plans never form a cluster.
+func (p *Plan) computePosition() block.Position {
+	content := *p
+	content.ID = ""
+	return block.Position{History: p.History, Sequence: 1, Index: p.FirstIndex, Hash: sha256.Sum256(content.Encode())}
+}
+
+func (p *Plan) computeID() string { return fmt.Sprintf("%.12s", p.computePosition().Hash) }
+
+// buildRecords returns the system records that the plan sets, ordered by key.
+func (p *Plan) buildRecords() []kv.Item {
+	ops := []kv.Op{
+		// Without a leader's name, no node is ready before the new cluster has formed.
+		system.VoterSets.Put("", system.VoterSet{Voters: p.Voters}),
+		system.Restores.Put(strconv.FormatUint(p.History, 10), system.Restore{BackupIndex: p.Backup.Index, FirstIndex: p.FirstIndex, Voters: p.Voters}),
+	}
+	for _, token := range p.Tokens {
+		ops = append(ops, system.Tokens.Put(token.SecretHash, token))
+	}
+	for _, site := range p.RetiredSites {
+		ops = append(ops, system.Sites.Put(site.Name, site))
+	}
+	for name, issuedBefore := range p.RevokedBefore {
+		ops = append(ops, system.Revocations.Put(name, system.Revocation{Name: name, IssuedBefore: issuedBefore}))
+	}
+	items := make([]kv.Item, len(ops))
+	for i, op := range ops {
+		items[i] = kv.Item{Key: op.Key, Value: op.Value, ModIndex: p.FirstIndex, CreateIndex: p.FirstIndex, Version: 1}
+	}
+	slices.SortFunc(items, func(a, b kv.Item) int { return slices.Compare(a.Key, b.Key) })
+	return items
+}

@@ -1,0 +1,115 @@
+package restore
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// ErrNoAdministrator reports a plan that would leave no administrator's token.
+var ErrNoAdministrator = errors.New("no administrator's token would remain")
+
+// RevokesAll reports whether nothing showed what was revoked after the backup. The
+// plan then revokes every certificate, empties the roster, and keeps only the
+// tokens that the operator named.
+func (p *Plan) RevokesAll() bool { return p.LaterState == nil && !p.TrustsBackup }
+
+// chooseAccess sets the voters, revocations and tokens from the state of the backup.
+func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
+	p.Voters, p.RevokedBefore, p.TrustsBackup = saved.voters, saved.revokedBefore, options.TrustBackup
+	for _, later := range options.LaterStates {
+		if err := later.checkFollows(saved); err != nil {
+			p.IgnoredStates = append(p.IgnoredStates, err.Error())
+		} else if p.LaterState == nil || later.Index > p.LaterState.Index {
+			p.LaterState = later
+		}
+	}
+	if later := p.LaterState; later != nil {
+		p.Voters, p.RetiredSites = later.voters, later.retiredSites
+		for name, issuedBefore := range later.revokedBefore {
+			p.RevokedBefore.AddRevocation(name, issuedBefore)
+		}
+	} else if p.RevokesAll() {
+		p.RevokedBefore.AddRevocation(system.AllNodes, p.CreatedAt)
+	}
+	if len(options.Voters) > 0 {
+		p.Voters = options.Voters
+	}
+	return p.chooseTokens(saved.tokens, options)
+}
+
+func (p *Plan) chooseTokens(saved []system.Token, options Options) error {
+	for _, name := range slices.Concat(options.RevokedTokens, options.KeptTokens) {
+		if !slices.ContainsFunc(saved, func(token system.Token) bool { return token.Name == name }) {
+			return fmt.Errorf("the backup has no token %q", name)
+		}
+	}
+	secretHash, isSecretKnown := system.HashSecret(options.AdminSecret), false
+	for _, token := range saved {
+		isSecretKnown = isSecretKnown || token.SecretHash == secretHash
+		isValid := p.TrustsBackup || token.SecretHash == secretHash
+		if p.LaterState != nil {
+			isValid = p.LaterState.acceptsToken(token)
+		}
+		switch {
+		case slices.Contains(options.RevokedTokens, token.Name):
+			p.RevokedTokens = append(p.RevokedTokens, token.Name)
+		case slices.Contains(options.KeptTokens, token.Name):
+			p.Tokens, p.KeptTokens = append(p.Tokens, token), append(p.KeptTokens, token.Name)
+		case isValid:
+			p.Tokens = append(p.Tokens, token)
+		default:
+			p.RevokedTokens = append(p.RevokedTokens, token.Name)
+		}
+	}
+	if options.AdminSecret != "" && !isSecretKnown {
+		name := fmt.Sprint("restore-", p.History)
+		p.Tokens = append(p.Tokens, system.Token{Name: name, SecretHash: secretHash, Admin: true, CreatedAt: p.CreatedAt})
+		p.KeptTokens = append(p.KeptTokens, name)
+	}
+	slices.SortFunc(p.Tokens, func(a, b system.Token) int { return cmp.Compare(a.Name, b.Name) })
+	slices.Sort(p.RevokedTokens)
+	if !slices.ContainsFunc(p.Tokens, func(token system.Token) bool { return token.Admin }) {
+		return ErrNoAdministrator
+	}
+	return nil
+}
+
+// checkRevocations fails if the state that a voter is about to lose has revoked
+// something that p accepts. That state may be newer than the one that p is based on.
+func (p *Plan) checkRevocations(existing *AccessState) error {
+	planned := &AccessState{Index: p.Backup.Index, tokens: p.Tokens, voters: p.Voters}
+	if p.LaterState != nil {
+		planned.Index = p.LaterState.Index + 1
+	}
+	if isLater := existing.checkFollows(planned) == nil; p.TrustsBackup || !isLater {
+		return nil
+	}
+	var revoked []string
+	for _, token := range p.Tokens {
+		if !existing.acceptsToken(token) && !slices.Contains(p.KeptTokens, token.Name) {
+			revoked = append(revoked, "token "+token.Name)
+		}
+	}
+	for _, site := range existing.retiredSites {
+		isRetired := slices.ContainsFunc(p.RetiredSites, func(other system.Site) bool { return other.Name == site.Name })
+		if !isRetired && !p.RevokesAll() {
+			revoked = append(revoked, "site "+site.Name)
+		}
+	}
+	for name, issuedBefore := range existing.revokedBefore {
+		if !p.RevokedBefore.IsRevoked(name, issuedBefore.Add(-1)) {
+			revoked = append(revoked, "certificates of "+name)
+		}
+	}
+	if len(revoked) == 0 {
+		return nil
+	}
+	slices.Sort(revoked)
+	return fmt.Errorf("%s has revoked what the plan accepts (%s); create a new plan for all voters with --later-state %[1]s",
+		existing.Source, strings.Join(revoked, ", "))
+}

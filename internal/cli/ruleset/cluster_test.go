@@ -1,0 +1,106 @@
+package ruleset
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/cli/ruleset/input"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+// startServer returns a client of a server that answers with respond's status and JSON.
+func startServer(t *testing.T, respond func(*http.Request) (int, any)) *client.Client {
+	t.Helper()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		status, body := respond(request)
+		writer.WriteHeader(status)
+		_, _ = writer.Write(apitypes.Marshal(body))
+	}))
+	t.Cleanup(server.Close)
+	connection, err := client.New(client.Config{Endpoints: []string{server.URL}, RetryTimeout: time.Nanosecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return connection
+}
+
+func TestNonAtomicImportKeepsLastValueUnderOverload(t *testing.T) {
+	const keyCount, lineCount = 3 * maxBatchKeys, 10*maxBatchKeys + 1
+	var mutex sync.Mutex
+	stored, random := map[string]string{}, rand.New(rand.NewPCG(1, 2))
+	connection := startServer(t, func(request *http.Request) (int, any) {
+		var txn client.Txn
+		if err := json.NewDecoder(request.Body).Decode(&txn); err != nil {
+			t.Error(err)
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if random.IntN(3) > 0 {
+			return http.StatusTooManyRequests, apitypes.ErrorResponse{Error: &client.Error{Code: client.Overloaded}}
+		}
+		for _, op := range txn.Ops {
+			stored[op.Key] = string(op.Value)
+		}
+		return http.StatusOK, apitypes.WriteResult{Index: 2}
+	})
+	var text strings.Builder
+	expected := map[string]string{}
+	for i := range lineCount {
+		fmt.Fprintf(&text, `{"key":"%d","value":"%d"}`+"\n", i%keyCount, i)
+		expected[strconv.Itoa(i%keyCount)] = strconv.Itoa(i)
+	}
+	source, _ := input.OpenSource(input.StandardInput, strings.NewReader(text.String()), input.Options{})
+	result, err := ImportNonAtomic(t.Context(), connection, source, client.Txn{})
+	if err != nil || result.KeyCount != lineCount || !maps.Equal(stored, expected) {
+		t.Errorf("result = %+v, error = %v, expected %d keys and the last value of each", result, err, lineCount)
+	}
+}
+
+func TestImportRefusesTwoValuesOfOneKey(t *testing.T) {
+	const records = `{"key":"a","value":"1"}` + "\n" + `{"key":"a","value":"2"}`
+	source, _ := input.OpenSource(input.StandardInput, strings.NewReader(records), input.Options{})
+	if _, err := Import(t.Context(), nil, source, client.Txn{}); err == nil || !strings.Contains(err.Error(), "first on line 1") {
+		t.Errorf("error = %v, expected the lines of the duplicate", err)
+	}
+}
+
+func TestRollbackPlanRespectsExpiry(t *testing.T) {
+	// The leader's clock is an hour ahead of the local one.
+	leaderTime := time.Now().Add(time.Hour)
+	past, future := leaderTime.Add(-time.Minute), leaderTime.Add(time.Minute)
+	connection := startServer(t, func(request *http.Request) (int, any) {
+		switch {
+		case request.URL.Path == "/v1/ruleset":
+			return http.StatusOK, client.RuleSet{Index: 9}
+		case request.URL.Path == "/v1/history":
+			return http.StatusOK, client.History{Entries: []client.HistoryEntry{{Commit: client.Commit{Index: 9, Time: leaderTime}}}}
+		case request.URL.Query().Get("index") == "5":
+			return http.StatusOK, client.Page{Index: 5, Items: []client.Item{
+				{Key: "deleted", ExpiresAt: future}, {Key: "expired", ExpiresAt: past}, {Key: "made-permanent", ExpiresAt: future}, {Key: "same", ExpiresAt: future},
+			}}
+		}
+		return http.StatusOK, client.Page{Index: 9, Items: []client.Item{{Key: "added"}, {Key: "made-permanent"}, {Key: "same", ExpiresAt: future}}}
+	})
+	plan, err := PlanRollback(t.Context(), connection, Options{Prune: true}, "5")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var actual []string
+	for _, op := range plan.buildTxn(client.Txn{}, false, leaderTime).Ops {
+		actual = append(actual, fmt.Sprint(op.Kind, " ", op.Key, " ", op.TTL))
+	}
+	if expected := []string{"delete added 0s", "put deleted 1m0s", "put made-permanent 1m0s"}; !slices.Equal(actual, expected) {
+		t.Errorf("operations = %q, expected %q", actual, expected)
+	}
+}

@@ -1,0 +1,61 @@
+package input
+
+import (
+	"strings"
+
+	"github.com/hulvane/epilog/internal/cli/textfile"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// buildChild returns the entry for the member or array index called name below parent.
+func buildChild(parent Entry, from origin, name string, line int, isArray bool) (Entry, origin, error) {
+	if name == "" || len(parent.Key) > kv.MaxKeySize {
+		return parent, from, textfile.Errorf(line, "a key below %.200q is empty or longer than %d bytes",
+			parent.Key, kv.MaxKeySize)
+	}
+	parent.Key, from.line, from.kind = strings.TrimSuffix(parent.Key, "/")+"/"+name, line, ordinaryKey
+	if isArray {
+		from.kind = exactKey // The index in 10.0.0.1/0 is not a prefix length.
+	}
+	return parent, from, nil
+}
+
+// addEmptyCollection keeps an empty mapping as a key, because its presence can be
+// a setting, as with Traefik's "tls: {}". An empty array has no such use.
+func (p *parser) addEmptyCollection(entry Entry, from origin, isArray bool) error {
+	if isArray {
+		p.addNotice(from.line, "%.200q is an empty array, and gives no key", entry.Key)
+		return nil
+	}
+	p.addNotice(from.line, "%.200q is an empty mapping, and is stored with an empty value", entry.Key)
+	entry.Value = ""
+	return p.addEntry(entry, from)
+}
+
+// documentShape summarizes the top-level members of a mapping.
+type documentShape struct {
+	scalarCount, collectionCount int
+	firstKey                     string
+	firstLine                    int
+}
+
+func (s *documentShape) addMember(key string, line int, isCollection bool) {
+	if s.firstLine == 0 {
+		s.firstKey, s.firstLine = key, line
+	}
+	if isCollection {
+		s.collectionCount++
+	} else {
+		s.scalarCount++
+	}
+}
+
+// noteShape points to --flatten if a document is only a few large collections, as
+// a program's configuration file is.
+func (p *parser) noteShape(shape documentShape) {
+	const maxSectionCount = 4
+	if !p.Flatten && shape.scalarCount == 0 && shape.collectionCount > 0 && shape.collectionCount <= maxSectionCount {
+		p.addNotice(shape.firstLine, "all of %.200q is stored as one JSON value; --flatten makes each nested value a key",
+			shape.firstKey)
+	}
+}

@@ -1,0 +1,146 @@
+package input
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/cli/textfile"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// sortRunSize keeps the keys of one run in the processor's cache.
+const sortRunSize = 16 << 10
+
+type locatedEntry struct {
+	Entry
+	location
+}
+
+func compareEntries(a, b *locatedEntry) int {
+	return cmp.Or(strings.Compare(a.Key, b.Key), a.file-b.file, a.line-b.line)
+}
+
+// Load returns the entries in key order, each key once. It refuses a key that has
+// two values, and input that one transaction cannot hold.
+func (s *Source) Load() ([]Entry, error) {
+	sorter := &entrySorter{source: s, now: time.Now()}
+	defer sorter.sorters.Wait()
+	if err := s.scanEntries(sorter.addEntry); err != nil {
+		return nil, err
+	}
+	located, err := sorter.mergeEntries()
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]Entry, len(located))
+	for i, entry := range located {
+		entries[i] = entry.Entry
+	}
+	return entries, nil
+}
+
+// entrySorter sorts each run of entries while the next is parsed.
+type entrySorter struct {
+	source  *Source
+	now     time.Time
+	sorters sync.WaitGroup
+	// runs are sorted once sorters is done. current is not sorted.
+	runs    [][]*locatedEntry
+	current []*locatedEntry
+	// size counts runs and current, including the duplicates that they still hold.
+	size transactionSize
+}
+
+func (s *entrySorter) addEntry(entry Entry, at location) error {
+	if full := s.current; len(full) == sortRunSize {
+		s.sorters.Go(func() { slices.SortFunc(full, compareEntries) })
+		s.runs, s.current = append(s.runs, full), make([]*locatedEntry, 0, sortRunSize)
+	}
+	s.current = append(s.current, &locatedEntry{entry, at})
+	s.size.addEntry(&entry)
+	// Duplicates do not count toward the limits. The margin keeps merges infrequent.
+	if s.size.exceedsPercent(125) {
+		_, err := s.mergeEntries()
+		return err
+	}
+	return nil
+}
+
+// mergeEntries replaces all entries by one run without duplicates, and returns it.
+func (s *entrySorter) mergeEntries() ([]*locatedEntry, error) {
+	slices.SortFunc(s.current, compareEntries)
+	s.sorters.Wait()
+	merged := mergeRuns(append(s.runs, s.current))
+	unique := merged[:0]
+	s.size = transactionSize{}
+	for _, entry := range merged {
+		if len(unique) == 0 || unique[len(unique)-1].Key != entry.Key {
+			unique = append(unique, entry)
+			s.size.addEntry(&entry.Entry)
+		} else if first := unique[len(unique)-1]; first.Value != entry.Value {
+			return nil, s.source.describeConflict(first, entry)
+		} else if computeLifetime(&entry.Entry, s.now) > computeLifetime(&first.Entry, s.now) {
+			first.Entry = entry.Entry
+		}
+	}
+	clear(merged[len(unique):])
+	s.runs, s.current = [][]*locatedEntry{unique}, nil
+	if s.size.exceedsPercent(100) {
+		return nil, errcode.New(errcode.TooLarge, "input exceeds the transaction limit of %d keys and %d MiB; "+
+			"`epilog import --non-atomic` writes it in several transactions", kv.MaxTransactionOps, kv.MaxTransactionSize>>20)
+	}
+	return unique, nil
+}
+
+func computeLifetime(entry *Entry, now time.Time) time.Duration {
+	if entry.ExpiresAt != 0 {
+		return time.Unix(0, entry.ExpiresAt).Sub(now)
+	}
+	return cmp.Or(entry.TTL, math.MaxInt64)
+}
+
+func mergeRuns(runs [][]*locatedEntry) []*locatedEntry {
+	if len(runs) == 1 {
+		return runs[0]
+	}
+	firstHalf := make(chan []*locatedEntry, 1)
+	go func() { firstHalf <- mergeRuns(runs[:len(runs)/2]) }()
+	right := mergeRuns(runs[len(runs)/2:])
+	left := <-firstHalf
+	merged := make([]*locatedEntry, 0, len(left)+len(right))
+	for len(left) > 0 && len(right) > 0 {
+		if compareEntries(left[0], right[0]) > 0 {
+			left, right = right, left
+		}
+		merged, left = append(merged, left[0]), left[1:]
+	}
+	return append(append(merged, left...), right...)
+}
+
+func (s *Source) describeConflict(first, second *locatedEntry) error {
+	firstLocation := fmt.Sprintf("line %d", first.line)
+	if first.file != second.file {
+		firstLocation += " of " + s.paths[first.file]
+	}
+	return &Error{Path: s.paths[second.file], Err: textfile.Errorf(second.line,
+		"duplicate key %.200q, first on %s, has two values: %.60q and %.60q; remove one",
+		first.Key, firstLocation, first.Value, second.Value)}
+}
+
+// transactionSize counts entries against the limits of one transaction.
+type transactionSize struct{ entryCount, byteCount int64 }
+
+func (t *transactionSize) addEntry(entry *Entry) {
+	t.entryCount++
+	t.byteCount += int64(len(entry.Key) + len(entry.Value))
+}
+
+func (t *transactionSize) exceedsPercent(percent int64) bool {
+	return t.entryCount*100 > kv.MaxTransactionOps*percent || t.byteCount*100 > kv.MaxTransactionSize*percent
+}

@@ -1,0 +1,129 @@
+package input
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
+	"github.com/hulvane/epilog/internal/cli/textfile"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+// metadataPattern matches the last line of Spamhaus's lists.
+var metadataPattern = regexp.MustCompile(`^\{\s*"type"\s*:\s*"metadata"`)
+
+// AppendRecord appends the line of JSON Lines that is read back as exactly these
+// arguments. A key that reading would convert or refuse is marked as exact.
+func AppendRecord(buffer []byte, key string, value []byte, expiresAt time.Time) []byte {
+	buffer = apitypes.AppendItem(buffer, key, value, 0, expiresAt)
+	if converted, err := (notation.Rules{}).NormalizeKey(key); converted != nil || err != nil {
+		buffer = append(buffer[:len(buffer)-len("}")], `,"exact_key":true}`...)
+	}
+	return append(buffer, '\n')
+}
+
+func (p *parser) parseJSONLines(input io.Reader) error {
+	return textfile.ScanLines(input, func(line int, text []byte) error {
+		// Concatenating files leaves their byte-order marks at the start of lines.
+		text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
+		if len(text) == 0 || text[0] == '#' || bytes.HasPrefix(text, []byte("//")) {
+			return nil
+		}
+		if bytes.HasPrefix(text, []byte(`{"t`)) && metadataPattern.Match(text) && !bytes.Contains(text, []byte(`"key`)) {
+			return nil
+		}
+		return p.addJSONRecord(text, line)
+	})
+}
+
+// recordDecoder holds what the JSON records of one file share.
+type recordDecoder struct {
+	decoder jsontext.Decoder
+	source  bytes.Buffer
+	// roles is indexed by a member's name as written, with its quotes.
+	roles map[string]role
+}
+
+// maxCachedRoles bounds recordDecoder.roles if records have ever new members.
+const maxCachedRoles = 1000
+
+func (p *parser) addJSONRecord(text []byte, line int) error {
+	var fields record
+	if err := p.decodeRecord(&fields, text, line); err != nil {
+		return &textfile.LineError{Line: line, Err: simplifyJSONError(err)}
+	}
+	if foreignRoles[p.Format] != nil {
+		return p.addForeignRecord(&fields, line)
+	}
+	return p.addRecord(&fields, origin{line: line, isFull: true})
+}
+
+func (p *parser) decodeRecord(fields *record, text []byte, line int) error {
+	p.records.source = *bytes.NewBuffer(text)
+	decoder := &p.records.decoder
+	decoder.Reset(&p.records.source)
+	if opening, err := decoder.ReadToken(); err != nil || opening.Kind() != '{' {
+		return fmt.Errorf(`%.100q is not a record such as {"key": "...", "value": "..."}; pass --format for another format`,
+			text)
+	}
+	for decoder.PeekKind() != '}' {
+		name, err := decoder.ReadValue()
+		if err != nil {
+			return err
+		}
+		role, err := p.findMemberRole(name, line)
+		if err != nil {
+			return err
+		}
+		value, err := decoder.ReadValue()
+		if err == nil && role != ignoredRole {
+			err = p.setMember(fields, role, value)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if _, err := decoder.ReadToken(); err != nil || int(decoder.InputOffset()) == len(text) {
+		return err
+	}
+	return errors.New("text follows the record; expected one record on each line, without a comma")
+}
+
+func (p *parser) findMemberRole(quotedName jsontext.Value, line int) (role, error) {
+	if cached, found := p.records.roles[string(quotedName)]; found {
+		return cached, nil
+	}
+	name, err := decodeJSONValue(quotedName)
+	if err != nil {
+		return 0, err
+	}
+	if err := p.checkForeignMember(name); err != nil {
+		return 0, err
+	}
+	if p.records.roles == nil || len(p.records.roles) == maxCachedRoles {
+		p.records.roles = map[string]role{}
+	}
+	found, err := p.findRole(name, line)
+	p.records.roles[string(quotedName)] = found
+	return found, err
+}
+
+func (p *parser) setMember(fields *record, role role, value jsontext.Value) error {
+	// Consul writes an empty value as null.
+	if value.Kind() == 'n' && role != valueRole && role != namedValueRole {
+		return nil
+	}
+	if fields.has[role] {
+		return errors.New("record has two members whose names differ only in case or punctuation")
+	}
+	text, err := decodeJSONValue(value)
+	fields.setField(role, text)
+	fields.isNested[role] = value.Kind() == '{' || value.Kind() == '['
+	return err
+}

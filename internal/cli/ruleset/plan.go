@@ -1,0 +1,236 @@
+package ruleset
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/model/errcode"
+)
+
+// expiryTolerance is how far two deadlines may differ and still be equal. A
+// deadline is written as a time to live, so it moves by the commit's latency.
+const expiryTolerance = 5 * time.Second
+
+// Action is what a Change does to its key.
+type Action string
+
+// The actions.
+const (
+	Add    Action = "add"
+	Update Action = "update"
+	Delete Action = "delete"
+)
+
+// Change is one difference between the stored and the desired rule set.
+type Change struct {
+	Action Action
+	// Stored is nil for Add, and Desired for Delete.
+	Stored  *client.Item
+	Desired *Entry
+}
+
+// Summary counts the keys of a Plan by what happens to them.
+type Summary struct {
+	Added     int `json:"added"`
+	Updated   int `json:"updated"`
+	Deleted   int `json:"deleted"`
+	Unchanged int `json:"unchanged"`
+	// KeptExpiring counts other writers' expiring keys, and KeptNested the keys of
+	// nested rule sets.
+	KeptExpiring int `json:"kept_expiring"`
+	KeptNested   int `json:"kept_nested"`
+}
+
+func (s Summary) String() string {
+	text := fmt.Sprintf("%d added, %d updated, %d deleted, %d unchanged", s.Added, s.Updated, s.Deleted, s.Unchanged)
+	if s.KeptExpiring > 0 {
+		text += fmt.Sprintf(", %d kept (expiring keys of other writers)", s.KeptExpiring)
+	}
+	if s.KeptNested > 0 {
+		text += fmt.Sprintf(", %d kept (nested rule sets)", s.KeptNested)
+	}
+	return text
+}
+
+// Options select the keys that a Plan may change, and its conditions.
+type Options struct {
+	Prefix string
+	// Prune includes nested rule sets and other writers' expiring keys.
+	Prune bool
+	// Tag names the resulting version.
+	Tag string
+	// UnchangedSince, unless 0, is the index to compare with, instead of the newest.
+	// The commit then fails if the rule set has changed since.
+	UnchangedSince uint64
+}
+
+// Plan is the changes, in key order, that make the rule set under Prefix at
+// BaseIndex equal to a desired one.
+type Plan struct {
+	Options
+	BaseIndex uint64
+	// RestoredIndex is the target of a rollback, and otherwise 0.
+	RestoredIndex uint64
+	Changes       []Change
+	Summary
+	// OwnKeyCount counts the stored keys that belong to the rule set without Prune,
+	// and OwnDeleteCount those of them that the plan deletes.
+	OwnKeyCount, OwnDeleteCount int
+
+	ruleSet client.RuleSet
+	scope   versions.Scope
+	// desired is every key of the resulting rule set.
+	desired []*Entry
+	// permanentKeyCount counts the stored permanent keys that the plan may change.
+	permanentKeyCount uint64
+}
+
+// EmptiesRuleSet reports whether keys are deleted and none remains.
+func (p *Plan) EmptiesRuleSet() bool { return p.Deleted > 0 && len(p.desired) == 0 }
+
+// LooksTruncated reports whether p deletes more than half of the rule set's own
+// keys and leaves fewer than before, as an input that was cut short does.
+func (p *Plan) LooksTruncated() bool {
+	return 2*p.OwnDeleteCount > p.OwnKeyCount && len(p.desired) < p.OwnKeyCount
+}
+
+// BuildPlan compares the rule set that options select with desired, which must be
+// in key order and is retained. Expired entries are not desired.
+func BuildPlan(ctx context.Context, connection *client.Client, options Options, desired []Entry) (*Plan, error) {
+	plan, err := newPlan(ctx, connection, options)
+	if err != nil {
+		return nil, err
+	}
+	return plan, plan.compareEntries(ctx, connection, desired)
+}
+
+func newPlan(ctx context.Context, connection *client.Client, options Options) (*Plan, error) {
+	ruleSet, err := connection.GetRuleSet(ctx, options.Prefix, client.WithLinearizable())
+	if err != nil {
+		return nil, fmt.Errorf("read prefix %q: %w", options.Prefix, err)
+	}
+	plan := &Plan{Options: options, ruleSet: ruleSet, scope: versions.Scope{OwnerIndexes: ruleSet.OwnerIndexes}}
+	for _, nested := range ruleSet.NestedPrefixes {
+		plan.scope.NestedPrefixes = append(plan.scope.NestedPrefixes, string(nested))
+	}
+	return plan, nil
+}
+
+func (p *Plan) compareEntries(ctx context.Context, connection *client.Client, desired []Entry) error {
+	now := time.Now()
+	desired = slices.DeleteFunc(desired, func(entry Entry) bool { return entry.HasExpired(now) })
+	p.desired = make([]*Entry, 0, len(desired))
+	consistency := []client.Option{client.WithLinearizable()}
+	if p.UnchangedSince != 0 {
+		consistency = []client.Option{client.WithIndex(p.UnchangedSince), client.WithVersions()}
+	}
+	for page, err := range connection.ScanPages(ctx, p.Prefix, consistency...) {
+		if err != nil {
+			return fmt.Errorf("read prefix %q: %w", p.Prefix, err)
+		}
+		p.BaseIndex = page.Index
+		for i := range page.Items {
+			if desired, err = p.mergeItem(&page.Items[i], desired); err != nil {
+				return err
+			}
+		}
+	}
+	return p.addEntries(desired)
+}
+
+// mergeItem plans every key up to that of stored, and returns the later entries.
+func (p *Plan) mergeItem(stored *client.Item, desired []Entry) ([]Entry, error) {
+	addedCount := 0
+	for addedCount < len(desired) && desired[addedCount].Key < stored.Key {
+		addedCount++
+	}
+	if err := p.addEntries(desired[:addedCount]); err != nil {
+		return nil, err
+	}
+	desired = desired[addedCount:]
+	if len(desired) == 0 || desired[0].Key != stored.Key {
+		return desired, p.planStoredKey(stored, nil)
+	}
+	return desired[1:], p.planStoredKey(stored, &desired[0])
+}
+
+// planStoredKey plans the key of stored. entry is nil if that key is not desired.
+func (p *Plan) planStoredKey(stored *client.Item, entry *Entry) error {
+	owner := p.scope.FindOwner(stored.Key, stored.ModIndex, !stored.ExpiresAt.IsZero())
+	isUnchanged := entry != nil && isStoredAs(entry, stored)
+	switch {
+	case owner == versions.OwnerRuleSet:
+		p.OwnKeyCount++
+	case p.Prune:
+	case owner == versions.OwnerNestedRuleSet:
+		p.KeptNested++
+		if entry == nil || isUnchanged {
+			return nil
+		}
+		return p.checkNestedChange(stored.Key)
+	// A rollback does not undo another writer's renewal of a key.
+	case entry == nil || p.RestoredIndex != 0 && entry.ExpiresAt != 0:
+		p.KeptExpiring++
+		return nil
+	}
+	if stored.ExpiresAt.IsZero() {
+		p.permanentKeyCount++
+	}
+	switch {
+	case entry == nil:
+		p.Deleted++
+		p.Changes = append(p.Changes, Change{Action: Delete, Stored: new(*stored)})
+		if owner == versions.OwnerRuleSet {
+			p.OwnDeleteCount++
+		}
+		return nil
+	case isUnchanged:
+		p.Unchanged++
+	default:
+		p.Updated++
+		p.Changes = append(p.Changes, Change{Action: Update, Stored: new(*stored), Desired: entry})
+	}
+	p.desired = append(p.desired, entry)
+	return nil
+}
+
+func (p *Plan) addEntries(entries []Entry) error {
+	p.Changes = slices.Grow(p.Changes, len(entries))
+	for i := range entries {
+		if _, isNested := p.scope.FindNestedPrefix(entries[i].Key); isNested && !p.Prune {
+			if err := p.checkNestedChange(entries[i].Key); err != nil {
+				return err
+			}
+			continue
+		}
+		p.Added++
+		p.Changes = append(p.Changes, Change{Action: Add, Desired: &entries[i]})
+		p.desired = append(p.desired, &entries[i])
+	}
+	return nil
+}
+
+// checkNestedChange refuses an input that would change key in a nested rule set,
+// because skipping the entry would drop it silently. A rollback skips it.
+func (p *Plan) checkNestedChange(key string) error {
+	if p.RestoredIndex != 0 {
+		return nil
+	}
+	nested, _ := p.scope.FindNestedPrefix(key)
+	return errcode.New(errcode.InvalidRequest, "the input would change key %.200q of the nested rule set %q; "+
+		"apply it there, pass --prune to replace that rule set too, or end its separation with `epilog history unmark`",
+		key, nested)
+}
+
+// isStoredAs reports whether writing entry would leave stored as it is. An entry
+// with a TTL always renews its key.
+func isStoredAs(entry *Entry, stored *client.Item) bool {
+	if entry.Value != string(stored.Value) || entry.TTL != 0 || (entry.ExpiresAt == 0) != stored.ExpiresAt.IsZero() {
+		return false
+	}
+	return entry.ExpiresAt == 0 || stored.ExpiresAt.Sub(time.Unix(0, entry.ExpiresAt)).Abs() <= expiryTolerance
+}

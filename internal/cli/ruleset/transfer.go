@@ -1,0 +1,199 @@
+package ruleset
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/cli/ruleset/input"
+)
+
+// A non-atomic import keeps maxPendingBatches transactions in flight, which
+// covers a commit's latency, and each is small enough not to delay other writes.
+const (
+	maxBatchSize      = 512 << 10
+	maxBatchKeys      = 2000
+	maxPendingBatches = 16
+)
+
+// Transfer is the result of an import or export.
+type Transfer struct {
+	// Index is the export's index, or that of the import's last transaction.
+	Index    uint64 `json:"index"`
+	KeyCount int    `json:"key_count"`
+	// KeptPermanentCount counts the expiring entries that an import skipped because
+	// their keys are permanent. KeyCount excludes them.
+	KeptPermanentCount int `json:"kept_permanent,omitzero"`
+}
+
+// Import writes the unexpired entries of source in one transaction, which is
+// template plus their operations. It refuses a key that has two values.
+func Import(ctx context.Context, connection *client.Client, source *input.Source, template client.Txn) (Transfer, error) {
+	entries, err := source.Load()
+	now := time.Now()
+	for i := range entries {
+		if !entries[i].HasExpired(now) {
+			template.Ops = append(template.Ops, buildOp(&entries[i], now))
+		}
+	}
+	if err != nil || len(template.Ops) == 0 {
+		return Transfer{}, err
+	}
+	return commitImport(ctx, connection, template)
+}
+
+// commitImport commits txn, and counts its keys.
+func commitImport(ctx context.Context, connection *client.Client, txn client.Txn) (Transfer, error) {
+	var result Transfer
+	var err error
+	if txn.KeepPermanent {
+		txn.KeepPermanent = slices.ContainsFunc(txn.Ops, func(op client.Op) bool { return op.TTL != 0 })
+		if result.KeptPermanentCount, err = countPermanentKeys(ctx, connection, txn.Ops); err != nil {
+			return Transfer{}, err
+		}
+	}
+	result.KeyCount = len(txn.Ops) - result.KeptPermanentCount
+	result.Index, err = commitWhenAdmitted(ctx, connection, txn)
+	return result, err
+}
+
+// countPermanentKeys returns how many of ops would give an expiry to a permanent
+// key. It is for the report only: the leader decides which of them to skip.
+func countPermanentKeys(ctx context.Context, connection *client.Client, ops []client.Op) (keyCount int, err error) {
+	const keysPerRead = 10_000
+	var expiringKeys []string
+	for i := range ops {
+		if ops[i].TTL != 0 {
+			expiringKeys = append(expiringKeys, ops[i].Key)
+		}
+	}
+	for keys := range slices.Chunk(expiringKeys, keysPerRead) {
+		page, err := connection.Read(ctx, keys, client.WithLinearizable())
+		if err != nil {
+			return 0, fmt.Errorf("look for permanent keys: %w", err)
+		}
+		for i := range page.Items {
+			if page.Items[i].ExpiresAt.IsZero() {
+				keyCount++
+			}
+		}
+	}
+	return keyCount, nil
+}
+
+// batch is one transaction of a non-atomic import.
+type batch struct {
+	ops       []client.Op
+	keys      map[string]bool
+	byteCount int
+	// result and err are valid once done is closed.
+	done   chan struct{}
+	result Transfer
+	err    error
+}
+
+func newBatch() *batch { return &batch{keys: map[string]bool{}, done: make(chan struct{})} }
+
+// pipeline commits batches concurrently.
+type pipeline struct {
+	commit  func([]client.Op) (Transfer, error)
+	current *batch
+	// Invariant: no key is in two of current and pending, so the order in which
+	// the pending batches commit does not matter.
+	pending []*batch
+	result  Transfer
+}
+
+// ImportNonAtomic is Import in many transactions, with bounded memory. The last of
+// several entries for a key wins. After an error, part of the input may have been written.
+func ImportNonAtomic(ctx context.Context, connection *client.Client, source *input.Source, template client.Txn) (Transfer, error) {
+	p := &pipeline{current: newBatch(), commit: func(ops []client.Op) (Transfer, error) {
+		txn := template
+		txn.Ops = ops
+		return commitImport(ctx, connection, txn)
+	}}
+	err := source.Scan(func(entry Entry) error {
+		if now := time.Now(); !entry.HasExpired(now) {
+			return p.addOp(buildOp(&entry, now))
+		}
+		return nil
+	})
+	if err == nil {
+		err = p.sendBatch()
+	}
+	for len(p.pending) > 0 {
+		if waitErr := p.waitOldest(); err == nil {
+			err = waitErr
+		}
+	}
+	if err != nil {
+		return p.result, fmt.Errorf("import stopped with %d keys written: %w", p.result.KeyCount, err)
+	}
+	return p.result, nil
+}
+
+func (p *pipeline) addOp(op client.Op) error {
+	for slices.ContainsFunc(p.pending, func(pending *batch) bool { return pending.keys[op.Key] }) {
+		if err := p.waitOldest(); err != nil {
+			return err
+		}
+	}
+	p.current.ops, p.current.keys[op.Key] = append(p.current.ops, op), true
+	p.current.byteCount += len(op.Key) + len(op.Value)
+	if p.current.byteCount < maxBatchSize && len(p.current.ops) < maxBatchKeys {
+		return nil
+	}
+	return p.sendBatch()
+}
+
+func (p *pipeline) sendBatch() error {
+	sent := p.current
+	if len(sent.ops) == 0 {
+		return nil
+	}
+	p.current, p.pending = newBatch(), append(p.pending, sent)
+	go func() {
+		defer close(sent.done)
+		sent.result, sent.err = p.commit(sent.ops)
+	}()
+	if len(p.pending) < maxPendingBatches {
+		return nil
+	}
+	return p.waitOldest()
+}
+
+func (p *pipeline) waitOldest() error {
+	oldest := p.pending[0]
+	p.pending = slices.Delete(p.pending, 0, 1)
+	<-oldest.done
+	if oldest.err == nil {
+		p.result.Index = max(p.result.Index, oldest.result.Index)
+		p.result.KeyCount += oldest.result.KeyCount
+		p.result.KeptPermanentCount += oldest.result.KeptPermanentCount
+	}
+	return oldest.err
+}
+
+// Export writes the keys under prefix at one index as JSON Lines, in key order.
+// Equal states give equal bytes.
+func Export(ctx context.Context, connection *client.Client, prefix string, output io.Writer, options ...client.Option) (Transfer, error) {
+	var result Transfer
+	var buffer []byte
+	for page, err := range connection.ScanPages(ctx, prefix, options...) {
+		if err != nil {
+			return result, err
+		}
+		buffer = buffer[:0]
+		for _, item := range page.Items {
+			buffer = input.AppendRecord(buffer, item.Key, item.Value, item.ExpiresAt)
+		}
+		if _, err := output.Write(buffer); err != nil {
+			return result, err
+		}
+		result = Transfer{Index: page.Index, KeyCount: result.KeyCount + len(page.Items)}
+	}
+	return result, nil
+}

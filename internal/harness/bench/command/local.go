@@ -1,0 +1,106 @@
+package command
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/bench/driver"
+	"github.com/hulvane/epilog/internal/harness/bench/local"
+	"github.com/hulvane/epilog/internal/harness/bench/plan"
+	"github.com/hulvane/epilog/internal/harness/netem"
+)
+
+type localCommand struct {
+	Voters   int           `default:"5" help:"Number of voters."`
+	Replicas int           `default:"60" help:"Number of replicas, spread over six regions."`
+	Flags    scenarioFlags `embed:"" set:"keys=40000" set:"scenario=baseline" set:"read_every=11" set:"read_batch_size=16" set:"read_protocol=http" set:"startup_time=10s" set:"warm_up_time=10s"` //nolint:staticcheck // kong takes one tag per variable.
+	Output   string        `type:"path" placeholder:"DIR" help:"New directory for the plan, logs, records and report (default: a temporary one, which is kept)."`
+	JSON     bool          `name:"json" help:"Print JSON instead of text."`
+}
+
+func (*localCommand) Help() string {
+	return "Needs Linux, and root or 'unshare -Urn'. Exits with status 1 unless the run passed.\n\n" +
+		"Example:\n\n  go build -o bin/ ./cmd/... && unshare -Urn bin/epilog-bench local --replicas 12"
+}
+
+func (c *localCommand) Run(ctx context.Context, registry driver.Registry) (err error) {
+	if c.Voters < 1 || c.Replicas < 1 || c.Voters+c.Replicas > netem.MaxHostCount {
+		return fmt.Errorf("--voters is %d and --replicas is %d, expected at least 1 each and at most %d in all", c.Voters, c.Replicas, netem.MaxHostCount)
+	}
+	hosts := plan.BuildReferenceHosts(c.Voters, c.Replicas, func(hostIndex int) string { return netem.GetAddress(hostIndex).String() })
+	p, err := c.Flags.buildPlan(hosts, "local", 0)
+	if err != nil {
+		return err
+	}
+	fleet, err := local.NewFleet(p)
+	if err != nil {
+		return err
+	}
+	defer fleet.Close()
+	if c.Output == "" {
+		c.Output = filepath.Join(os.TempDir(), "epilog-bench-"+p.ID)
+	}
+	if err := createEmptyDirectory(c.Output); err != nil {
+		return err
+	}
+	if err := c.Flags.savePlan(ctx, registry, p, c.getPath("plan")); err != nil {
+		return err
+	}
+	if err := errors.Join(c.runHosts(ctx, p, fleet), c.removeData(p)); err != nil {
+		return err
+	}
+	return (&reportCommand{Records: []string{c.getPath("records")}, Plan: c.getPath("plan"), Output: c.Output, JSON: c.JSON}).Run()
+}
+
+func (c *localCommand) getPath(name string) string { return filepath.Join(c.Output, name) }
+
+func (c *localCommand) getWorkDirectory(hostIndex int) string {
+	return filepath.Join(c.Output, "hosts", strconv.Itoa(hostIndex))
+}
+
+func (c *localCommand) runHosts(ctx context.Context, p *plan.Plan, fleet *local.Fleet) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	runSubcommand := func(arguments ...string) error {
+		return fleet.RunOnHosts(ctx, func(ctx context.Context, hostIndex int) *exec.Cmd {
+			command := exec.CommandContext(ctx, executable, arguments...)
+			command.Args = append(command.Args, "--quiet", "--plan", c.getPath("plan"), "--bin-dir", c.Flags.BinDir,
+				"--host-index", strconv.Itoa(hostIndex), "--work-dir", c.getWorkDirectory(hostIndex))
+			command.Stderr = os.Stderr
+			return command
+		})
+	}
+	slog.Info("preloading", "nodes", len(p.Nodes), "keys", p.Dataset.KeyCount, "directory", c.Output)
+	if err := runSubcommand("preload"); err != nil {
+		return err
+	}
+
+	// At least one second remains for the hosts' processes to start.
+	startTime := time.Now().Truncate(time.Second).Add(2 * time.Second)
+	slog.Info("running", "duration", p.End()+plan.DrainTime)
+	scheduleContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go fleet.FollowNetworkSchedule(scheduleContext, startTime)
+	err = runSubcommand("host", "--shared-clock", "--start", strconv.FormatInt(startTime.Unix(), 10), "--output", c.getPath("records"))
+	stats := fleet.Stats()
+	slog.Info("emulated packets", "delivered", stats.Delivered, "lost", stats.Lost, "overflowed", stats.Overflowed, "late", stats.Late)
+	return err
+}
+
+// removeData deletes the nodes' state, which takes gigabytes, and keeps their logs.
+func (c *localCommand) removeData(p *plan.Plan) (err error) {
+	for _, node := range p.Nodes {
+		deployment := driver.Deployment{WorkDirectory: c.getWorkDirectory(node.HostIndex)}
+		err = errors.Join(err, os.RemoveAll(deployment.GetDataDirectory(node)))
+	}
+	return err
+}

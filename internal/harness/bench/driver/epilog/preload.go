@@ -1,0 +1,73 @@
+package epilog
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/hulvane/epilog/internal/harness/bench/plan"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// storeSubdirectory is where a node keeps its store inside its data directory.
+const storeSubdirectory = "store"
+
+// initialPosition is that of a cluster just restored from a backup. Every host
+// writes the same checkpoint at it, so the data never crosses the network.
+var initialPosition = block.Position{History: 2, Sequence: 1, Index: 2}
+
+func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
+	firstStore := filepath.Join(s.GetDataDirectory(nodes[0]), storeSubdirectory)
+	err := store.Create(firstStore, initialPosition, s.Plan.CreatedAt.UnixNano(), func(yield func(kv.Space, kv.Item) bool) {
+		for key, value := range s.Plan.Dataset.GenerateItems() {
+			item := kv.Item{Key: key, Value: value, ModIndex: initialPosition.Index, CreateIndex: initialPosition.Index, Version: 1}
+			if ctx.Err() != nil || !yield(kv.User, item) {
+				return
+			}
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("create initial checkpoint: %w", err)
+	}
+	for _, node := range nodes[1:] {
+		if err := cloneStore(firstStore, filepath.Join(s.GetDataDirectory(node), storeSubdirectory)); err != nil {
+			return fmt.Errorf("clone initial checkpoint for %s: %w", node.Name, err)
+		}
+	}
+	// A voter writes to its bundle, so each run gets a copy.
+	for _, node := range nodes {
+		if err := copyDirectory(filepath.Join(s.getClusterDirectory(), "nodes", node.Name), s.getBundleDirectory(node), nil); err != nil {
+			return fmt.Errorf("copy bundle of %s: %w", node.Name, err)
+		}
+	}
+	return ctx.Err()
+}
+
+// cloneStore shares the chunk files, which are immutable.
+func cloneStore(source, destination string) error {
+	return copyDirectory(source, destination, func(path string) bool { return filepath.Base(filepath.Dir(path)) == "chunks" })
+}
+
+// copyDirectory makes a private copy, with hard links to the files that canShare accepts.
+func copyDirectory(source, destination string, canShare func(path string) bool) error {
+	return fs.WalkDir(os.DirFS(source), ".", func(path string, entry fs.DirEntry, err error) error {
+		from, to := filepath.Join(source, path), filepath.Join(destination, path)
+		switch {
+		case err != nil:
+			return err
+		case entry.IsDir():
+			return os.MkdirAll(to, 0o700)
+		case canShare != nil && canShare(path):
+			return os.Link(from, to)
+		}
+		content, err := os.ReadFile(from)
+		if err != nil {
+			return err
+		}
+		return os.WriteFile(to, content, 0o600)
+	})
+}

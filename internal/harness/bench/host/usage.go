@@ -1,0 +1,107 @@
+package host
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/bench/driver"
+	"github.com/hulvane/epilog/internal/harness/bench/plan"
+	"github.com/hulvane/epilog/internal/harness/bench/record"
+)
+
+const (
+	usageInterval = time.Second
+	// diskInterval is longer because a measurement visits every file.
+	diskInterval = 5 * time.Second
+)
+
+// usageBaseline holds the previous readings of one process.
+type usageBaseline struct {
+	process  *process
+	uptime   time.Duration
+	cpu      time.Duration
+	counters map[driver.Counter]uint64
+}
+
+// sampleUsage adds each interval's cost to the window that contains the interval.
+func (r *nodeRunner) sampleUsage(ctx context.Context) {
+	var baseline usageBaseline
+	for {
+		end := r.clock.now().Truncate(usageInterval) + usageInterval
+		if !r.clock.sleepUntil(ctx, end) {
+			return
+		}
+		running := r.process.Load()
+		if running == nil {
+			continue
+		}
+		if running != baseline.process {
+			baseline = usageBaseline{process: running}
+		}
+		midpoint := end - usageInterval/2
+		r.sampleProcess(midpoint, &baseline)
+		r.sampleStatus(ctx, midpoint, &baseline)
+		if end%diskInterval == 0 {
+			diskMiB := measureDiskUsage(r.GetDataDirectory(r.node)) >> 20
+			r.updateUsage(midpoint, func(usage *record.Usage) { usage.PeakDiskMiB = max(usage.PeakDiskMiB, diskMiB) })
+		}
+	}
+}
+
+func (r *nodeRunner) sampleProcess(at time.Duration, baseline *usageBaseline) {
+	current := readProcessUsage(baseline.process.Pid)
+	if current.cpu < baseline.cpu {
+		return // The process has exited.
+	}
+	uptime := time.Since(baseline.process.startedAt).Round(time.Millisecond)
+	r.updateUsage(at, func(usage *record.Usage) {
+		usage.Uptime += uptime - baseline.uptime
+		usage.CPU += current.cpu - baseline.cpu
+		usage.PeakMemoryMiB = max(usage.PeakMemoryMiB, current.anonymousBytes>>20)
+	})
+	baseline.uptime, baseline.cpu = uptime, current.cpu
+}
+
+func (r *nodeRunner) sampleStatus(ctx context.Context, at time.Duration, baseline *usageBaseline) {
+	status, err := r.getStatus(ctx)
+	if err != nil {
+		return // The next sample includes this interval's counts.
+	}
+	r.updateUsage(at, func(usage *record.Usage) {
+		for name, value := range status.Counters {
+			if previous := baseline.counters[name]; value > previous {
+				usage.Counters[name] += value - previous
+			}
+		}
+		usage.Term = max(usage.Term, status.Term)
+		usage.WasLeader = usage.WasLeader || status.IsLeader
+		usage.DeadMemberCount = status.DeadMemberCount
+		for _, parent := range status.Parents {
+			if parent.RoundTrip > 0 {
+				usage.LossPermille += int(math.Round(parent.Loss * 1000))
+				usage.LossSampleCount++
+				r.record.RoundTrips[parent.Region] = parent.RoundTrip.Round(100 * time.Microsecond)
+			}
+		}
+	})
+	baseline.counters = status.Counters
+}
+
+func (r *nodeRunner) getStatus(ctx context.Context) (driver.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return r.client.GetStatus(ctx)
+}
+
+// measureMachineLoad returns how busy the machine's cores were in each window, in percent.
+func measureMachineLoad(ctx context.Context, windows []plan.Window, clock timeline) (percents []int) {
+	for _, window := range windows {
+		initialIdle, _, initialTotal := ReadMachineTicks()
+		clock.sleepUntil(ctx, window.End())
+		idle, _, total := ReadMachineTicks()
+		elapsed := total - initialTotal
+		percents = append(percents, int(100*(elapsed-idle+initialIdle)/max(1, elapsed)))
+	}
+	return percents
+}

@@ -1,0 +1,117 @@
+package host
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/harness/bench/dataset"
+	"github.com/hulvane/epilog/internal/harness/bench/driver"
+	"github.com/hulvane/epilog/internal/harness/bench/plan"
+	"github.com/hulvane/epilog/internal/harness/bench/record"
+	"github.com/hulvane/epilog/internal/harness/bench/workload"
+)
+
+const (
+	// maxWritesInFlight covers 2 s of the reference load. Further transactions
+	// wait, and the wait counts toward their latency.
+	maxWritesInFlight = 4096
+	// writeAttemptTimeout only guards against a node that hangs. It is long because
+	// a retry may be applied twice by a system without request IDs.
+	writeAttemptTimeout = 30 * time.Second
+	// Retries back off so that thousands of waiting writes do not starve an election of CPU.
+	minRetryDelay, maxRetryDelay = 5 * time.Millisecond, 200 * time.Millisecond
+)
+
+// writer sends the plan's transactions through the nodes of its own host.
+type writer struct {
+	plan    *plan.Plan
+	clients []driver.Client
+	clock   timeline
+	// failoverCount selects the current client.
+	failoverCount atomic.Uint64
+
+	mutex  sync.Mutex
+	record record.Writer
+}
+
+// runWriter returns an outcome for every scheduled transaction, even if ctx ends early.
+func runWriter(ctx context.Context, p *plan.Plan, clients []driver.Client, clock timeline) *record.Writer {
+	ctx, cancel := context.WithDeadline(ctx, clock.start.Add(p.End()+plan.WriteDrainTime))
+	defer cancel()
+	w := &writer{plan: p, clients: clients, clock: clock}
+	var inFlight errgroup.Group
+	inFlight.SetLimit(maxWritesInFlight)
+	windowIndex := 0
+	for transaction := range workload.GenerateSchedule(p.Dataset, p.GetPhases()) {
+		w.mutex.Lock()
+		w.record.Outcomes = append(w.record.Outcomes, record.Outcome{})
+		w.mutex.Unlock()
+		if !clock.sleepUntil(ctx, transaction.ScheduledAt) {
+			continue
+		}
+		// Each window starts at the voter, so that it does not inherit an earlier failover.
+		if current := p.FindWindow(transaction.ScheduledAt); current != windowIndex {
+			windowIndex = current
+			w.failoverCount.Store(0)
+		}
+		inFlight.Go(func() error {
+			w.commitTransaction(ctx, transaction)
+			return nil
+		})
+	}
+	_ = inFlight.Wait() // Every task returns nil.
+	return &w.record
+}
+
+// commitTransaction retries with one request ID until an attempt succeeds or ctx ends.
+func (w *writer) commitTransaction(ctx context.Context, transaction workload.Transaction) {
+	sendDelay := w.clock.now() - transaction.ScheduledAt
+	requestID, ops := formatRequestID(w.plan, transaction), BuildOps(w.plan.Dataset, transaction)
+	for delay := time.Duration(0); syncutil.Sleep(ctx, delay); delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
+		failoverCount := w.failoverCount.Load()
+		attemptContext, cancel := context.WithTimeout(ctx, writeAttemptTimeout)
+		index, err := w.clients[failoverCount%uint64(len(w.clients))].Write(attemptContext, requestID, ops)
+		outcome := record.Outcome{Index: index, SendDelay: sendDelay, CommitLatency: w.clock.now() - transaction.ScheduledAt}
+		cancel()
+		w.recordAttempt(transaction, outcome, err)
+		if err == nil {
+			return
+		}
+		w.failoverCount.CompareAndSwap(failoverCount, failoverCount+1)
+	}
+}
+
+func (w *writer) recordAttempt(transaction workload.Transaction, outcome record.Outcome, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err != nil {
+		w.record.FailedAttempts.Addf("%v", err)
+	} else {
+		w.record.Outcomes[transaction.Version-1] = outcome
+	}
+}
+
+func formatRequestID(p *plan.Plan, transaction workload.Transaction) string {
+	return p.ID + "-" + strconv.FormatUint(transaction.Version, 10)
+}
+
+// BuildOps returns the keys and values of transaction.
+func BuildOps(data dataset.Dataset, transaction workload.Transaction) []driver.Op {
+	// AppendValue writes one rule past the end before it truncates.
+	const spareCapacity = 160
+	ops := make([]driver.Op, len(transaction.Changes))
+	for i, change := range transaction.Changes {
+		ops[i].Key = string(data.AppendKey(nil, change.Key))
+		if change.ValueSize > 0 {
+			buffer := make([]byte, 0, change.ValueSize+spareCapacity)
+			ops[i].Value = data.AppendValue(buffer, change.Key, transaction.Version, change.ValueSize)
+		}
+	}
+	return ops
+}

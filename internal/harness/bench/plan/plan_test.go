@@ -1,0 +1,126 @@
+package plan
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/bench/dataset"
+)
+
+func buildPlan(references ...string) (*Plan, error) {
+	var windows []Window
+	for _, reference := range references {
+		scenario, err := LoadScenario(reference)
+		if err != nil {
+			return nil, err
+		}
+		windows = append(windows, scenario...)
+	}
+	return New(Settings{
+		Dataset: dataset.Dataset{Seed: 1, KeyCount: 1000, MeanItemSize: 750}, ChangesPerSecond: 3000, Loss: 0.05,
+		StartupTime: 5 * time.Second, WarmUpTime: 5 * time.Second, BasePort: 7000,
+	}, BuildReferenceHosts(5, 60, strconv.Itoa), windows)
+}
+
+func TestEveryBuiltInScenarioIsValidAndRepeatable(t *testing.T) {
+	var scenarios map[string][]Window
+	if err := decodeYAML(builtInScenarios, &scenarios); err != nil {
+		t.Fatal(err)
+	}
+	for name := range scenarios {
+		first, err := buildPlan(name)
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		if slices.ContainsFunc(first.Faults, func(fault Fault) bool { return slices.Contains(fault.Nodes, "replica-1") }) {
+			t.Errorf("%s: a fault selects the writer's fallback", name)
+		}
+		if second, _ := buildPlan(name); !reflect.DeepEqual(first.Faults, second.Faults) {
+			t.Errorf("%s: two plans from one seed have different faults", name)
+		}
+	}
+}
+
+func TestSteadyKillsOneRecoveredReplicaEveryTenSeconds(t *testing.T) {
+	built, err := buildPlan("steady", "fault-free:20s")
+	if err != nil {
+		t.Fatal(err)
+	}
+	directory := t.TempDir()
+	if err := built.Save(directory); err != nil {
+		t.Fatal(err)
+	}
+	p, err := Load(directory)
+	if err != nil || len(p.Faults) != 60 || len(p.Nodes) != 65 {
+		t.Fatalf("plan = %+v with error %v, expected 60 faults and 65 nodes", p, err)
+	}
+	restartedAt := map[string]time.Duration{}
+	for i, fault := range p.Faults {
+		name := fault.Nodes[0]
+		if fault.At != time.Duration(15+10*i)*time.Second || fault.At <= restartedAt[name] || name == "replica-1" || !strings.HasPrefix(name, "replica") {
+			t.Errorf("fault %d = %+v", i, fault)
+		}
+		restartedAt[name] = fault.End()
+	}
+}
+
+func TestNetworkSchedule(t *testing.T) {
+	p, err := buildPlan("loss-20:10s", "detour")
+	if err != nil {
+		t.Fatal(err)
+	}
+	states := p.GetNetworkSchedule()
+	var seconds, losses []float64
+	for _, state := range states {
+		seconds, losses = append(seconds, state.At.Seconds()), append(losses, state.Loss)
+	}
+	if !slices.Equal(seconds, []float64{0, 10, 20, 25, 55}) || !slices.Equal(losses, []float64{0.05, 0.2, 0.05, 0.05, 0.05}) {
+		t.Fatalf("states = %+v", states)
+	}
+	cut := states[3].Partitions[0]
+	if !cut.Separates("europe", "singapore") || cut.Separates("singapore", "japan") || cut.Separates("singapore", "singapore") || len(states[4].Partitions) > 0 {
+		t.Errorf("states = %+v, expected singapore cut from the voters only, then healed", states)
+	}
+}
+
+func TestInvalidScenariosAreRefused(t *testing.T) {
+	for expected, fault := range map[string]string{
+		"field region not found": "{action: kill, duration: 1s, region: japan}",
+		"selects no node":        "{action: kill, duration: 1s, regions: [mars]}",
+		"after the last window":  "{action: kill, duration: 1h}",
+		"by regions only":        "{action: isolate, duration: 1s, count: 3}",
+		"expected kill":          "{action: pause, duration: 1s}",
+	} {
+		path := filepath.Join(t.TempDir(), "scenario.yaml")
+		if err := os.WriteFile(path, []byte("- {name: a, duration: 9s, faults: ["+fault+"]}"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := buildPlan(path); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("fault %s: error = %v, expected %q", fault, err, expected)
+		}
+	}
+}
+
+func TestParseHosts(t *testing.T) {
+	const header = "address,region,voters,replicas\n"
+	for _, input := range []string{
+		header + "a, east, 1, 0\n# A comment\nb,west,0,4\n",
+		"\ufeffRegion;Address;Note;Voters;Replicas\r\neast;a;x;1;0\r\n;;;;\r\nwest ;b;;0;4\r\n",
+	} {
+		hosts, err := ParseHosts(strings.NewReader(input))
+		if expected := []Host{{"a", "east", 1, 0}, {"b", "west", 0, 4}}; err != nil || !slices.Equal(hosts, expected) {
+			t.Errorf("%q: hosts = %v with error %v, expected %v", input, hosts, err, expected)
+		}
+	}
+	for _, input := range []string{"", "a,east,1,0\n", header + "a,east,0,0\n", header + "a,east,-1,2\n", header + "a,east\n"} {
+		if _, err := ParseHosts(strings.NewReader(input)); err == nil {
+			t.Errorf("%q was accepted", input)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package record
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/bench/dataset"
+)
+
+var smallFile = File{
+	PlanID: "plan",
+	Host: &Host{Index: 3, Resolution: finestResolution, Nodes: []Node{{
+		Name: "replica-1", Progress: []Progress{{time.Second, 9}, {2 * time.Second, 4}},
+		Samples: []Sample{{Key: 8, Index: 4, Found: true}, {Key: 9, Index: 9}, {Key: 4, Index: 9, Found: true, Version: 7}},
+	}}},
+	Writer: &Writer{Outcomes: []Outcome{{5, time.Millisecond, time.Second}, {}, {4, 0, 60 * time.Millisecond}}},
+}
+
+func encodeFile(t testing.TB, file File, maxSize int) []byte {
+	data, err := Encode(file, maxSize)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+func TestDecodeRestoresAFileAndRejectsItsPrefixes(t *testing.T) {
+	data := encodeFile(t, smallFile, 0)
+	if decoded, err := Decode(data); err != nil || !reflect.DeepEqual(decoded, smallFile) {
+		t.Errorf("decoded %+v and %+v with error %v", decoded.Host, decoded.Writer, err)
+	}
+	for size := range data {
+		if _, err := Decode(data[:size]); err == nil {
+			t.Errorf("the first %d of %d bytes were accepted", size, len(data))
+		}
+	}
+}
+
+func TestLongRunFitsWithoutUnderstatingAnyTime(t *testing.T) {
+	const maxSize = 56 << 20 / 900
+	random := rand.New(rand.NewPCG(1, 1))
+	var node Node
+	for event := (Progress{}); event.At < 15*time.Minute; {
+		event.At += time.Duration(1 + random.Int64N(int64(14*time.Millisecond)))
+		event.Index += 8 + random.Uint64N(13)
+		node.Progress = append(node.Progress, event)
+		if random.IntN(10) == 0 {
+			node.Samples = append(node.Samples, Sample{dataset.KeyID(random.Uint64N(16e6)), event.Index, true, random.Uint64N(event.Index)})
+		}
+	}
+	data := encodeFile(t, File{Host: &Host{Nodes: []Node{node}}}, maxSize)
+	decoded, err := Decode(data)
+	if err != nil || len(data) > maxSize || decoded.Host.Resolution > 20*time.Millisecond {
+		t.Fatalf("%d bytes with error %v, expected at most %d at a resolution of 20 ms or better", len(data), err, maxSize)
+	}
+	t.Logf("%d events in %d bytes at %v", len(node.Progress), len(data), decoded.Host.Resolution)
+	rounded := decoded.Host.Nodes[0].Progress
+	for _, event := range node.Progress {
+		for rounded[0].Index < event.Index {
+			rounded = rounded[1:]
+		}
+		if excess := rounded[0].At - event.At; excess < 0 || excess >= decoded.Host.Resolution {
+			t.Fatalf("index %d moved by %v, expected [0, %v)", event.Index, excess, decoded.Host.Resolution)
+		}
+	}
+}
+
+func TestHistogramQuantilesAreCloseUpperBounds(t *testing.T) {
+	var merged Histogram
+	for i := range 1000 {
+		var single Histogram
+		single.AddDuration(time.Duration(i+1)*time.Millisecond, 3)
+		merged.Merge(single)
+	}
+	for quantile, expected := range map[float64]time.Duration{0.5: 500 * time.Millisecond, 0.99: 990 * time.Millisecond, 1: time.Second} {
+		if actual := merged.GetQuantile(quantile); actual < expected || actual > expected*11/10 {
+			t.Errorf("quantile %v = %v, expected up to 10%% above %v", quantile, actual, expected)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(encodeFile(f, smallFile, 0))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if file, err := Decode(data); err == nil {
+			if _, err := Decode(encodeFile(t, file, 0)); err != nil {
+				t.Errorf("a decoded file does not survive encoding: %v", err)
+			}
+		}
+	})
+}

@@ -1,0 +1,136 @@
+// Package record defines what hosts observe during a run, and the compact files
+// that carry it to the report. Times count from the start of the run on the
+// clock of the host that took them.
+package record
+
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/bench/clocksync"
+	"github.com/hulvane/epilog/internal/harness/bench/dataset"
+	"github.com/hulvane/epilog/internal/harness/bench/driver"
+	"github.com/hulvane/epilog/internal/harness/bench/plan"
+)
+
+// Extension ends the name of every record file.
+const Extension = ".record"
+
+// File holds either one host's observations or the writer's.
+type File struct {
+	PlanID string `json:"plan_id"`
+	// StartTime distinguishes the runs of one plan.
+	StartTime time.Time `json:"start_time"`
+	Host      *Host     `json:"host,omitempty"`
+	Writer    *Writer   `json:"writer,omitempty"`
+}
+
+// Host is what one host observed.
+type Host struct {
+	Index        int                `json:"index"`
+	ClockSamples []clocksync.Sample `json:"clock_samples,omitempty"`
+	// SharesClock is set if the host has the writer's clock.
+	SharesClock bool `json:"shares_clock,omitempty"`
+	// ObserverCPU is the CPU time of the benchmark's own process.
+	ObserverCPU time.Duration `json:"observer_cpu"`
+	// BusyPercent is the use of all the machine's cores in each window.
+	BusyPercent []int `json:"busy_percent"`
+	// Resolution is set by Encode. Progress times are rounded up to a multiple of it.
+	Resolution time.Duration `json:"resolution"`
+	Nodes      []Node        `json:"nodes"`
+}
+
+// Node is what a host observed of one node.
+type Node struct {
+	Name string `json:"name"`
+	// Progress ascends in At. Its Index may fall after a restart.
+	Progress []Progress `json:"-"`
+	// Samples is a uniform sample of the reads that reported an index.
+	Samples []Sample `json:"-"`
+	Outages []Outage `json:"outages,omitempty"`
+	// Usage has one element for each window of the plan.
+	Usage []Usage `json:"usage"`
+	// RoundTrips holds the node's last measurement to a parent in each region.
+	RoundTrips map[string]time.Duration `json:"round_trips,omitempty"`
+	Checks     Checks                   `json:"checks"`
+	// Failures are crashes, and steps of the plan that the host could not take.
+	Failures Messages `json:"failures,omitzero"`
+	// Final is nil if the node could not be scanned after the run.
+	Final *FinalState `json:"final,omitempty"`
+	// ScanUnsupported is set if that is a limit of the system, not a failure.
+	ScanUnsupported bool `json:"scan_unsupported,omitempty"`
+}
+
+// Progress says that a node served Index at time At.
+type Progress struct {
+	At    time.Duration
+	Index uint64
+}
+
+// Sample is the answer for one key at one index.
+type Sample struct {
+	Key   dataset.KeyID
+	Index uint64
+	Found bool
+	// Version is 0 unless Found.
+	Version uint64
+}
+
+// Outage is a fault as it was applied to one node.
+type Outage struct {
+	Action  plan.Action   `json:"action"`
+	Start   time.Duration `json:"start"`
+	End     time.Duration `json:"end"`
+	Emptied bool          `json:"emptied,omitempty"`
+}
+
+// Usage is one node's cost and activity in one window.
+type Usage struct {
+	// Uptime is the period that CPU and Counters cover.
+	Uptime          time.Duration             `json:"uptime"`
+	CPU             time.Duration             `json:"cpu"`
+	Counters        map[driver.Counter]uint64 `json:"counters,omitempty"`
+	PeakMemoryMiB   int64                     `json:"peak_memory_mib"`
+	PeakDiskMiB     int64                     `json:"peak_disk_mib"`
+	Term            uint64                    `json:"term"`
+	WasLeader       bool                      `json:"was_leader,omitempty"`
+	DeadMemberCount int                       `json:"dead_member_count,omitempty"`
+	// LossPermille is the sum of LossSampleCount measurements of paths to parents.
+	LossPermille    int `json:"loss_permille,omitempty"`
+	LossSampleCount int `json:"loss_sample_count,omitempty"`
+	// ReadLatency counts each read of the read load once.
+	ReadLatency     Histogram `json:"read_latency,omitempty"`
+	FailedReadCount uint64    `json:"failed_read_count,omitempty"`
+}
+
+// Checks counts the answers that a host validated by itself.
+type Checks struct {
+	ValueCount    uint64 `json:"value_count"`
+	MinIndexCount uint64 `json:"min_index_count"`
+	RuleSetCount  uint64 `json:"rule_set_count"`
+	// RefusalCount counts the checking requests that got no answer.
+	RefusalCount uint64   `json:"refusal_count"`
+	WrongAnswers Messages `json:"wrong_answers,omitzero"`
+}
+
+// FinalState is the result of a full scan after the last write.
+type FinalState struct {
+	Index  uint64         `json:"index"`
+	Digest dataset.Digest `json:"digest"`
+}
+
+// Writer is what the writer observed.
+type Writer struct {
+	Guarantees driver.Guarantees `json:"guarantees"`
+	// Outcomes has one element for each scheduled transaction, in order.
+	Outcomes []Outcome `json:"-"`
+	// FailedAttempts were retried.
+	FailedAttempts Messages `json:"failed_attempts,omitzero"`
+}
+
+// Outcome is the result of one transaction. Its durations count from the scheduled time.
+type Outcome struct {
+	// Index is 0 if the transaction was never acknowledged.
+	Index         uint64
+	SendDelay     time.Duration
+	CommitLatency time.Duration
+}

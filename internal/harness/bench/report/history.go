@@ -1,0 +1,131 @@
+package report
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/bench/dataset"
+	"github.com/hulvane/epilog/internal/harness/bench/driver"
+	"github.com/hulvane/epilog/internal/harness/bench/plan"
+	"github.com/hulvane/epilog/internal/harness/bench/record"
+	"github.com/hulvane/epilog/internal/harness/bench/workload"
+)
+
+// transaction is a scheduled write and its outcome.
+type transaction struct {
+	workload.Transaction
+	record.Outcome
+	windowIndex int
+	// rank is the position in history.committed, if isCommitted.
+	rank int
+}
+
+func (t *transaction) isCommitted() bool { return t.Index != 0 }
+
+func (t *transaction) getAcknowledgementTime() time.Duration {
+	if !t.isCommitted() {
+		return never
+	}
+	return t.ScheduledAt + t.CommitLatency
+}
+
+// keyState is a key's value after a transaction. The key is absent if valueSize is 0.
+type keyState struct {
+	index, version uint64
+	valueSize      int
+}
+
+// history is the order of writes as the writer's acknowledgements define it.
+type history struct {
+	data       dataset.Dataset
+	guarantees driver.Guarantees
+	// transactions ascend in ScheduledAt, and committed in Index.
+	transactions, committed []*transaction
+	// states holds each written key's states in index order.
+	states map[dataset.KeyID][]keyState
+	// uncertainKeys belong to unacknowledged transactions, which may have been applied.
+	uncertainKeys map[dataset.KeyID]bool
+	// firstAcknowledgements[rank] is the earliest acknowledgement in committed[rank:].
+	firstAcknowledgements []time.Duration
+}
+
+func buildHistory(p *plan.Plan, writer *record.Writer) (*history, error) {
+	h := &history{
+		data: p.Dataset, guarantees: writer.Guarantees,
+		states: map[dataset.KeyID][]keyState{}, uncertainKeys: map[dataset.KeyID]bool{},
+	}
+	for scheduled := range workload.GenerateSchedule(p.Dataset, p.GetPhases()) {
+		h.transactions = append(h.transactions, &transaction{Transaction: scheduled, windowIndex: p.FindWindow(scheduled.ScheduledAt)})
+	}
+	if len(writer.Outcomes) != len(h.transactions) {
+		return nil, fmt.Errorf("the writer recorded %d transactions, expected the plan's %d", len(writer.Outcomes), len(h.transactions))
+	}
+	for i, t := range h.transactions {
+		if t.Outcome = writer.Outcomes[i]; t.isCommitted() {
+			h.committed = append(h.committed, t)
+			continue
+		}
+		for _, change := range t.Changes {
+			h.uncertainKeys[change.Key] = true
+		}
+	}
+	slices.SortFunc(h.committed, func(a, b *transaction) int { return cmp.Compare(a.Index, b.Index) })
+	for rank, t := range h.committed {
+		t.rank = rank
+		for _, change := range t.Changes {
+			h.states[change.Key] = append(h.states[change.Key], keyState{t.Index, t.Version, change.ValueSize})
+		}
+	}
+	h.firstAcknowledgements = append(make([]time.Duration, len(h.committed)), never)
+	for rank, t := range slices.Backward(h.committed) {
+		h.firstAcknowledgements[rank] = min(t.getAcknowledgementTime(), h.firstAcknowledgements[rank+1])
+	}
+	return h, nil
+}
+
+// getScheduledBetween returns the transactions scheduled in [start, end).
+func (h *history) getScheduledBetween(start, end time.Duration) []*transaction {
+	find := func(at time.Duration) int {
+		return sort.Search(len(h.transactions), func(i int) bool { return h.transactions[i].ScheduledAt >= at })
+	}
+	return h.transactions[find(start):find(max(start, end))]
+}
+
+// getSupersededTime returns when an index above index was first acknowledged, or never.
+func (h *history) getSupersededTime(index uint64) time.Duration {
+	return h.firstAcknowledgements[sort.Search(len(h.committed), func(i int) bool { return h.committed[i].Index > index })]
+}
+
+func (h *history) getState(key dataset.KeyID, index uint64) keyState {
+	states := h.states[key]
+	if count := sort.Search(len(states), func(i int) bool { return states[i].index > index }); count > 0 {
+		return states[count-1]
+	}
+	if key.Class() == dataset.Initial {
+		return keyState{valueSize: h.data.ChooseValueSize(key, 0)}
+	}
+	return keyState{}
+}
+
+// computeDigest generates the whole state at index.
+func (h *history) computeDigest(index uint64) (digest dataset.Digest) {
+	var key, value []byte
+	addKey := func(id dataset.KeyID) {
+		if state := h.getState(id, index); state.valueSize > 0 {
+			key, value = h.data.AppendKey(key[:0], id), h.data.AppendValue(value[:0], id, state.version, state.valueSize)
+			digest.AddItem(key, value)
+		}
+	}
+	for row := range h.data.KeyCount {
+		addKey(dataset.NewKeyID(row, dataset.Initial))
+	}
+	for id := range h.states {
+		if id.Class() != dataset.Initial {
+			addKey(id)
+		}
+	}
+	return digest
+}

@@ -1,0 +1,165 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/harness/checker"
+)
+
+const (
+	// maxWatchDuration makes watchers resume often, and ends a watch of a host that lost power.
+	maxWatchDuration = 15 * time.Second
+	// finalReadTimeout allows for a scan of the markers of a long run.
+	finalReadTimeout = 30 * time.Second
+	// maxPastDistance is how many indexes before the newest a read of a past state asks for.
+	maxPastDistance = 1000
+)
+
+func (w *Workload) chooseQuery(random *rand.Rand, features Features) checker.Query {
+	groupPrefix, groupKeys := w.chooseGroup(random)
+	switch choice := random.IntN(100); {
+	case choice < 1 && features.Ranges:
+		return checker.Query{Prefix: w.getRulePrefix()}
+	case choice < 20 && features.Ranges:
+		return checker.Query{Prefix: groupPrefix}
+	case choice < 40:
+		return checker.Query{Keys: groupKeys}
+	case choice < 60:
+		// Rules that are far apart are in different fragments of a staged transaction.
+		const stride = ruleCount / 4
+		var keys []string
+		for i := random.IntN(stride); i < ruleCount; i += stride {
+			keys = append(keys, fmt.Sprint(w.getRulePrefix(), i))
+		}
+		return checker.Query{Keys: keys}
+	case choice < 70:
+		// Old markers are served from a checkpoint, and other keys mostly from recent changes.
+		return checker.Query{Keys: []string{w.formatMarker(random.Uint64N(w.requestCount.Load() + 1))}}
+	default:
+		return checker.Query{Keys: []string{w.chooseRegister(random)}}
+	}
+}
+
+func (w *Workload) sendLocalRead(random *rand.Rand, endpoint Endpoint) {
+	query := w.chooseQuery(random, endpoint.GetFeatures())
+	if random.IntN(4) == 0 {
+		query.MaxStaleness = time.Duration(50+random.IntN(2000)) * time.Millisecond
+	}
+	w.Read(endpoint, query)
+}
+
+func (w *Workload) sendWaitingRead(random *rand.Rand, endpoint Endpoint) {
+	features, highestIndex := endpoint.GetFeatures(), w.GetHighestIndex()
+	query := w.chooseQuery(random, features)
+	switch choice := random.IntN(10); {
+	case choice < 5 && features.LinearizableReads:
+		query.Linearizable = true
+	case choice == 5 && features.Ranges && highestIndex > 0:
+		query.ExactIndex = highestIndex - random.Uint64N(min(highestIndex, maxPastDistance))
+	default:
+		query.MinIndex = highestIndex
+	}
+	w.Read(endpoint, query)
+}
+
+// Read makes one recorded read. The caller must not modify the result.
+func (w *Workload) Read(endpoint Endpoint, query checker.Query) *checker.Read {
+	read := w.sendQuery(endpoint, query, callTimeout)
+	w.recordRead(read)
+	return read
+}
+
+func (w *Workload) recordRead(read *checker.Read) {
+	w.withLock(func() { w.history.Reads = append(w.history.Reads, read) })
+}
+
+func (w *Workload) sendQuery(endpoint Endpoint, query checker.Query, timeout time.Duration) *checker.Read {
+	features := endpoint.GetFeatures()
+	needsLeader := query.Linearizable || query.ExactIndex != 0 && features.PastReadsNeedLeader
+	read := &checker.Read{Query: query, Protocol: features.Protocol, NeedsLeader: needsLeader}
+	read.Call = w.timeCall(endpoint, timeout, func(ctx context.Context) error {
+		answer, err := endpoint.Read(ctx, query)
+		if err == nil {
+			read.Answer = answer
+		}
+		return err
+	})
+	for i := range read.Items {
+		read.Items[i].Value = checker.ShortenValue(read.Items[i].Value)
+	}
+	return read
+}
+
+// readFinalState waits until the endpoint and its watcher have lastIndex, and records all its keys.
+func (w *Workload) readFinalState(endpoint Endpoint, lastIndex uint64) {
+	query := checker.Query{Prefix: w.GetPrefix(), MinIndex: lastIndex}
+	read := w.sendQuery(endpoint, query, finalReadTimeout)
+	for read.ErrorCode != "" && syncutil.Sleep(w.watchContext, retryInterval) {
+		// The node's last error says more than that of a cancelled call.
+		if next := w.sendQuery(endpoint, query, finalReadTimeout); w.watchContext.Err() == nil {
+			w.recordRead(read)
+			read = next
+		}
+	}
+	for read.ErrorCode == "" && w.getWatchIndex(endpoint) < lastIndex {
+		if !syncutil.Sleep(w.watchContext, retryInterval) {
+			read.ErrorCode = codeNoResponse
+			read.ErrorMessage = fmt.Sprintf("its %s watch is at index %d, expected %d", read.Protocol, w.getWatchIndex(endpoint), lastIndex)
+		}
+	}
+	read.IsFinal = true
+	w.recordRead(read)
+}
+
+func (w *Workload) getWatchIndex(endpoint Endpoint) (index uint64) {
+	w.withLock(func() { index = w.watchIndexes[endpoint] })
+	return index
+}
+
+func (w *Workload) advanceWatchIndex(endpoint Endpoint, index uint64) {
+	w.withLock(func() { w.watchIndexes[endpoint] = max(w.watchIndexes[endpoint], index) })
+}
+
+// runWatcher follows the workload's keys as a mirror would: it resumes after an
+// error, and takes a new starting index from a read when the node says so.
+func (w *Workload) runWatcher(endpoint Endpoint) {
+	for mustList := true; w.watchContext.Err() == nil; syncutil.Sleep(w.watchContext, retryInterval) {
+		if mustList {
+			read := w.Read(endpoint, checker.Query{Prefix: w.GetPrefix() + "group/"})
+			if read.ErrorCode != "" {
+				continue
+			}
+			w.advanceWatchIndex(endpoint, read.Index)
+		}
+		code := w.recordWatch(endpoint).ErrorCode
+		mustList = code == "compacted" || code == "history_mismatch"
+	}
+}
+
+func (w *Workload) recordWatch(endpoint Endpoint) *checker.Watch {
+	watch := &checker.Watch{Protocol: endpoint.GetFeatures().Protocol, FromIndex: w.getWatchIndex(endpoint) + 1}
+	watch.Call = w.timeCall(endpoint, maxWatchDuration, func(ctx context.Context) error {
+		return endpoint.Watch(ctx, w.GetPrefix(), watch.FromIndex, func(index uint64, ops []checker.Op) {
+			watch.Events = append(watch.Events, buildEvent(w.GetTime(), index, ops))
+			w.advanceWatchIndex(endpoint, index)
+		})
+	})
+	w.withLock(func() { w.history.Watches = append(w.history.Watches, watch) })
+	return watch
+}
+
+func buildEvent(now time.Duration, index uint64, ops []checker.Op) checker.Event {
+	event := checker.Event{Time: now, Index: index}
+	if len(ops) > 0 {
+		event.RequestID, event.Digest = "without a put", checker.DigestOps(ops)
+		if offset := slices.IndexFunc(ops, func(op checker.Op) bool { return op.Value != "" }); offset >= 0 {
+			event.RequestID = checker.ParseRequestID(checker.ShortenValue(ops[offset].Value))
+		}
+	}
+	return event
+}

@@ -1,0 +1,49 @@
+package faults
+
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/checker"
+)
+
+func (r *run) markDisturbed(nodes ...*node) {
+	for _, n := range nodes {
+		n.isHealthy = false
+	}
+	r.updatePeriods()
+}
+
+func (r *run) setImpaired(isImpaired bool) {
+	r.isImpaired = isImpaired
+	r.updatePeriods()
+}
+
+func countHealthy(nodes []*node) (count int) {
+	for _, n := range nodes {
+		if n.isHealthy {
+			count++
+		}
+	}
+	return count
+}
+
+// updatePeriods holds a node to the freshness promise while it and a majority of voters
+// are healthy, and requires its operations to succeed while there is no fault at all.
+func (r *run) updatePeriods() {
+	nodes, now := r.listNodes(), r.workload.GetTime()
+	hasQuorum, hasNoFault := countHealthy(r.voters) > len(r.voters)/2, countHealthy(nodes) == len(nodes) && !r.isImpaired
+	r.workload.InspectHistory(func(history *checker.History) {
+		for _, n := range nodes {
+			updatePeriod := func(periods *[]checker.Period, start *time.Duration, isOpen bool) {
+				if isOpen && *start == 0 {
+					*start = now
+				} else if !isOpen && *start != 0 {
+					*periods = append(*periods, checker.Period{Node: n.Name, Start: *start, End: now})
+					*start = 0
+				}
+			}
+			updatePeriod(&history.Connected, &n.connectedSince, n.isHealthy && hasQuorum)
+			updatePeriod(&history.Healthy, &n.healthySince, hasNoFault)
+		}
+	})
+}

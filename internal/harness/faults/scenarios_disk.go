@@ -1,0 +1,179 @@
+package faults
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/checker"
+)
+
+func (r *run) getOldCopyPath(n *node) string { return filepath.Join(r.Directory, "old-copies", n.Name) }
+
+// commitOnBareMajority leaves every node stopped, with acknowledged writes that only
+// the three holders have. getOldCopyPath has the last two holders' earlier files.
+func (r *run) commitOnBareMajority() (holders, others []*node) {
+	voters := r.listVotersFromLeader()
+	holders, others = voters[:quorumSize], slices.Concat(voters[quorumSize:], r.replicas)
+	r.killNodes(holders[1:]...)
+	for _, n := range holders[1:] {
+		r.requireNoError(copyDirectory(n.directory, r.getOldCopyPath(n)))
+	}
+	r.startNodes(holders[1:]...)
+	r.waitForRecovery(holders...)
+	r.killNodes(others...)
+	r.waitForCommit(holders[0])
+	r.runLoad(time.Second)
+	r.killNodes(holders...)
+	return holders, others
+}
+
+func (r *run) rollBackData(n *node) {
+	r.logEvent("roll back the data directory of %s", n)
+	r.requireNoError(copyDirectory(filepath.Join(r.getOldCopyPath(n), filepath.Base(n.DataDirectory)), n.DataDirectory))
+}
+
+func (r *run) emptyData(n *node) {
+	r.logEvent("empty the data directory of %s", n)
+	r.requireNoError(os.RemoveAll(n.DataDirectory))
+}
+
+// expectWaitForIntactHolder requires writes to be refused until the first intact
+// holder returns, and to resume then. The checker verifies that no write is lost.
+func (r *run) expectWaitForIntactHolder(intact, damaged, others []*node) {
+	r.startNodes(slices.Concat(damaged, others)...)
+	r.expectWritesRefused(observationDuration, damaged[0], others[0])
+	r.startNodes(intact[0])
+	r.waitForRecovery(slices.Concat(others, damaged)...)
+	r.startNodes(intact[1:]...)
+}
+
+func emptyWriteHolder(r *run) {
+	holders, others := r.commitOnBareMajority()
+	r.emptyData(holders[2])
+	r.expectWaitForIntactHolder(r.shuffleNodes(holders[:2]), holders[2:], others)
+}
+
+func replaceWriteHolder(r *run) {
+	holders, others := r.commitOnBareMajority()
+	r.emptyData(holders[2])
+	r.rollBackData(holders[2])
+	r.expectWaitForIntactHolder(r.shuffleNodes(holders[:2]), holders[2:], others)
+}
+
+func rollBackTwoWriteHolders(r *run) {
+	holders, others := r.commitOnBareMajority()
+	r.rollBackData(holders[1])
+	r.rollBackData(holders[2])
+	r.expectWaitForIntactHolder(holders[:1], holders[1:], others)
+}
+
+func emptyTwoWriteHolders(r *run) {
+	holders, others := r.commitOnBareMajority()
+	r.emptyData(holders[1])
+	r.emptyData(holders[2])
+	r.expectWaitForIntactHolder(holders[:1], holders[1:], others)
+}
+
+// rollBackMachine leaves one other holder reachable, without which the rollback is undetectable.
+func rollBackMachine(r *run) {
+	holders, others := r.commitOnBareMajority()
+	r.logEvent("roll back the data directory and witness of %s", holders[2])
+	r.requireNoError(copyDirectory(r.getOldCopyPath(holders[2]), holders[2].directory))
+	r.startNodes(holders[1])
+	r.waitUntil(recoveryTimeout, holders[1].Name+" is reachable", func() bool { return r.getStatus(holders[1]).AppliedIndex > 0 })
+	r.startNodes(append(others, holders[2])...)
+	r.waitForRecovery(excludeNodes(r.listNodes(), holders[0])...)
+	r.startNodes(holders[0])
+}
+
+// expectProgressWithout requires the other nodes to commit and stay fresh while the disk of n is faulty.
+func (r *run) expectProgressWithout(n *node) {
+	r.waitForLeader()
+	r.waitForCommit(excludeNodes(r.replicas, n)[0])
+	r.runLoad(observationDuration)
+}
+
+func stallDisks(r *run) {
+	for _, n := range append(r.listVotersFromLeader()[:2], r.replicas[0]) {
+		func() {
+			defer r.stallDisk(n)()
+			r.expectProgressWithout(n)
+		}()
+		r.waitForRecovery(n)
+	}
+}
+
+func failDisks(r *run) {
+	for _, n := range append(r.listVotersFromLeader()[:2], r.replicas[0]) {
+		r.beginFault("I/O errors on the disk of", n)
+		r.requireNoError(n.volume.sendRequest(shutdownRequest, noLogFlush))
+		r.expectProgressWithout(n)
+		powerLoss.interruptMinority(r, 0, n)
+	}
+}
+
+func fillDisks(r *run) {
+	for _, restarts := range []bool{false, true} {
+		for _, n := range []*node{r.waitForLeader(), r.replicas[0]} {
+			r.runWithFullDisk(n, restarts)
+			r.waitForRecovery(n)
+			r.waitForFullMembership()
+		}
+	}
+}
+
+// runWithFullDisk lets a node that starts on a full disk exit with an error, but not one that was running.
+func (r *run) runWithFullDisk(n *node, restarts bool) {
+	release := sync.OnceFunc(r.fillDisk(n))
+	defer release()
+	r.expectProgressWithout(n)
+	if !restarts {
+		return
+	}
+	r.killNodes(n)
+	r.startNodes(n)
+	select {
+	case <-n.Exited():
+		if n.DescribeExit() != "exit status 1" {
+			r.reportFailure("%s ended with %q on a full disk, expected an error message:\n%s", n, n.DescribeExit(), n.ReadLogTail())
+		}
+		release()
+		r.startNodes(n)
+	case <-time.After(observationDuration):
+	}
+}
+
+// newCorruption returns a scenario that damages the files that match pattern on
+// the leader and on a replica: one bit while stopped, then many while running.
+func newCorruption(pattern string) func(*run) {
+	const manyBits = 64
+	return func(r *run) {
+		for _, n := range []*node{r.waitForLeader(), r.replicas[0]} {
+			r.waitUntil(recoveryTimeout, n.Name+" has a checkpoint", func() bool { return r.getStatus(n).Counters.CheckpointsWritten > 0 })
+			r.killNodes(n)
+			stoppedCount := r.corruptFiles(n, pattern, 1)
+			r.startNodes(n)
+			r.expectRepair(n)
+			if runningCount := r.corruptFiles(n, pattern, manyBits); stoppedCount == 0 || runningCount == 0 {
+				r.abortRun("no file of %s matches %s", n, pattern)
+			}
+			r.expectRepair(n)
+			// A restart reads the files that the running node had no reason to read.
+			crash.interruptMinority(r, 0, n)
+			r.expectRepair(n)
+		}
+	}
+}
+
+// expectRepair reads every key at n, so that the checker sees any damage that it serves, until that succeeds.
+func (r *run) expectRepair(n *node) {
+	r.waitUntil(recoveryTimeout, n.Name+" serves every key", func() bool {
+		return r.workload.Read(n.getEndpoint(), checker.Query{Prefix: r.workload.GetPrefix()}).ErrorCode == ""
+	})
+	r.runLoad(2 * shortRetention) // The next checkpoint reads the old one.
+	r.waitForRecovery(n)
+	r.waitForFullMembership()
+}

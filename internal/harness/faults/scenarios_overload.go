@@ -1,0 +1,84 @@
+package faults
+
+import (
+	"fmt"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/harness/checker"
+)
+
+const (
+	admittedMegabits = 4
+	// overloadPaddingSize random letters carry 4.7 bits each, so they compress to no less than overloadWriteBits.
+	overloadPaddingSize = 16 << 10
+	overloadWriteBits   = overloadPaddingSize * 47 / 10
+	overloadRate        = 10 * admittedMegabits * 1_000_000 / overloadWriteBits
+	overloadDuration    = 30 * time.Second
+	// maxMemoryGrowth is below the 250 MB that the overload offers, so a node that queues it all exceeds it.
+	maxMemoryGrowth = 200 << 20
+)
+
+func (r *run) limitWriteRate() {
+	appendFlags(r.voters, "--max-log-mbit", strconv.Itoa(admittedMegabits))
+}
+
+func exceedWriteRate(r *run) {
+	r.setImpaired(true)
+	nodes := r.listNodes()
+	initialSizes := make([]int, len(nodes))
+	for i, n := range nodes {
+		initialSizes[i] = r.measureResidentSize(n)
+	}
+	attempts := make([]checker.Attempt, overloadRate*int(overloadDuration.Seconds()))
+	var group sync.WaitGroup
+	defer group.Wait()
+	start := time.Now()
+	group.Go(func() {
+		// The load is open-loop: a slow response does not lower the offered rate.
+		for i := range attempts {
+			syncutil.Sleep(r.ctx, time.Until(start.Add(time.Duration(i)*time.Second/overloadRate)))
+			group.Go(func() {
+				attempts[i] = r.workload.WriteOnce(nodes[i%len(nodes)].getEndpoint(), fmt.Sprint("overload/", i%100), overloadPaddingSize)
+			})
+		}
+	})
+	highestGrowth := 0
+	for ; time.Since(start) < overloadDuration; r.runLoad(time.Second) {
+		for i, n := range nodes {
+			highestGrowth = max(highestGrowth, r.measureResidentSize(n)-initialSizes[i])
+		}
+	}
+	group.Wait()
+	if r.logEvent("resident memory grew by at most %d MiB", highestGrowth>>20); highestGrowth > maxMemoryGrowth {
+		r.reportFailure("a node's resident memory grew by %d MiB, expected at most %d", highestGrowth>>20, maxMemoryGrowth>>20)
+	}
+	r.expectClearOutcomes(attempts)
+}
+
+func (r *run) expectClearOutcomes(attempts []checker.Attempt) {
+	counts := map[string]int{}
+	var slowestCommit time.Duration
+	for _, attempt := range attempts {
+		if counts[attempt.ErrorCode]++; attempt.Outcome == checker.Committed {
+			slowestCommit = max(slowestCommit, attempt.End-attempt.Start)
+		}
+	}
+	committedCount, refusedCount := counts[""], counts["overloaded"]
+	r.logEvent("of %d writes, %d committed within %s and %d got overloaded", len(attempts), committedCount, slowestCommit, refusedCount)
+	if committedCount == 0 || refusedCount < len(attempts)/2 || committedCount+refusedCount < len(attempts) {
+		r.reportFailure("the writes' error codes were %v, expected some commits, mostly overloaded, and nothing else", counts)
+	}
+}
+
+func (r *run) measureResidentSize(n *node) int {
+	output, err := exec.Command("ps", "-o", "rss=", "-p", strconv.Itoa(n.PID)).Output()
+	r.requireNoError(err)
+	kibibytes, err := strconv.Atoi(strings.TrimSpace(string(output)))
+	r.requireNoError(err)
+	return kibibytes << 10
+}

@@ -1,0 +1,177 @@
+package cluster
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/sequencer"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+const (
+	// keyCount is small, so that conditions and staged transactions conflict.
+	keyCount      = 10
+	maxTimeToLive = 2 * time.Second
+	// minStagedSize is above what the sequencer logs inline.
+	minStagedSize = 100 << 10
+	maxRetryDelay = time.Second
+)
+
+type clientState struct {
+	// writes is keyed by Request.Message, which is unique and equals any Request.ID.
+	writes map[string]*write
+	// lastAcknowledged is the highest sequence of an acknowledged write.
+	lastAcknowledged uint64
+	isStopped        bool
+}
+
+// write is one request with all of its attempts.
+type write struct {
+	request txn.Request
+	// minIndex was committed before the first attempt.
+	minIndex uint64
+	// unrefusedCount counts the attempts that have no definite refusal.
+	unrefusedCount int
+	// sequence is the block that holds record, or 0.
+	sequence uint64
+	record   block.RequestRecord
+}
+
+func (s *simulation) startClients() {
+	s.clients.writes = map[string]*write{}
+	maxInterval := drawElement(s, 40*time.Millisecond, 120*time.Millisecond, time.Second)
+	var sendRequest func()
+	sendRequest = func() {
+		if s.clients.isStopped {
+			return
+		}
+		if entry := drawElement(s, s.nodes...).running; entry != nil {
+			entry.scheduleAfter(0, entry.startWrites)
+		}
+		if entry := drawElement(s, s.voters...).running; entry != nil {
+			entry.scheduleAfter(0, entry.voter.startRead)
+		}
+		s.ScheduleAfter(s.drawDuration(maxInterval), sendRequest)
+	}
+	sendRequest()
+}
+
+// startWrites builds one or more requests from what the node's store holds now.
+func (p *process) startWrites() {
+	name := fmt.Sprint("write-", len(p.clients.writes))
+	w := &write{request: txn.Request{Token: adminSecret, Message: name, Ops: p.drawOps(name)}, minIndex: p.history.getHead().Index}
+	if p.drawChance(2) {
+		key := p.drawKey()
+		item, _ := p.getState().GetItem(kv.User, key)
+		w.request.Conditions = []txn.Condition{txn.RequireModIndex(kv.User, key, item.ModIndex)}
+		if p.drawChance(3) {
+			w.request.ElseOps = p.drawOps(name + "-else")
+		}
+	}
+	retryCount := 0
+	if !p.drawChance(4) {
+		w.request.ID, retryCount = name, p.random.IntN(5)
+	}
+	p.clients.writes[name] = w
+	p.sendAttempt(w, retryCount)
+	if p.drawChance(4) {
+		p.startWrites()
+	}
+}
+
+func (s *simulation) drawKey() []byte {
+	return fmt.Append(nil, "key-", s.random.IntN(1+s.random.IntN(keyCount)))
+}
+
+func (s *simulation) drawOps(name string) []kv.Op {
+	ops := make([]kv.Op, 1+s.random.IntN(3))
+	for i := range ops {
+		op := kv.Op{Kind: kv.Put, Key: s.drawKey(), Value: []byte(name)}
+		switch percentile := s.random.IntN(100); {
+		case percentile < 12:
+			op = kv.Op{Kind: kv.Delete, Key: op.Key}
+		case percentile < 15:
+			op = kv.Op{Kind: kv.DeleteRange, Key: op.Key, End: kv.PrefixRange(kv.PrefixRange(op.Key).End).End}
+		case percentile < 30:
+			op.TTL = 1 + s.drawDuration(maxTimeToLive)
+		case percentile < 32:
+			op.Value = bytes.Repeat(op.Value, (minStagedSize+s.random.IntN(2*minStagedSize))/len(name))
+		case percentile < 35: // Incompressible, so that the block has several shards.
+			for range s.random.IntN(8 << 10) {
+				op.Value = append(op.Value, byte(s.random.Uint32()))
+			}
+		}
+		ops[i] = op
+	}
+	return ops
+}
+
+// sendAttempt forwards w to the leader that this node knows. A retry enters at
+// another node, and may overlap the attempt that timed out.
+func (p *process) sendAttempt(w *write, retryCount int) {
+	finish := func(reply sequencer.Reply) {
+		p.checkReply(w, reply)
+		if retryCount > 0 && (reply.Err != nil || p.drawChance(10)) {
+			p.ScheduleAfter(p.drawDuration(maxRetryDelay)>>p.random.IntN(8), func() {
+				if entry := drawElement(p.simulation, p.nodes...).running; entry != nil {
+					entry.scheduleAfter(0, func() { entry.sendAttempt(w, retryCount-1) })
+				}
+			})
+		}
+	}
+	w.unrefusedCount++
+	leaderName := p.history.commits[p.store.head].leaderName
+	if p.voter != nil {
+		leaderName = p.voter.core.Status().Leader.Name
+	}
+	if leaderName == "" {
+		finish(sequencer.Reply{Err: sequencer.ErrNotLeader})
+		return
+	}
+	timeout := drawElement(p.simulation, 50*time.Millisecond, time.Second, unreachableTimeout, unreachableTimeout)
+	sendCall(p, p.nodesByName[leaderName], timeout, sequencer.Reply{Err: errNoResponse},
+		func(leader *process, respond func(sequencer.Reply)) { leader.voter.submitWrite(&w.request, respond) }, finish)
+}
+
+var errNoResponse = errcode.New(errcode.OutcomeUnknown, "the leader did not respond")
+
+// checkReply compares what a client is told with the history.
+func (s *simulation) checkReply(w *write, reply sequencer.Reply) {
+	name, code := w.request.Message, errcode.Of(reply.Err)
+	switch {
+	case reply.Err == nil:
+		s.countEvent("writes acknowledged")
+		s.checkResult(w, reply.Result)
+	case code == errcode.OutcomeUnknown:
+		s.countEvent("writes with an unknown outcome")
+	case code == errcode.Overloaded || errors.Is(reply.Err, sequencer.ErrNotLeader):
+		s.countEvent("writes refused")
+		if w.unrefusedCount--; w.unrefusedCount == 0 && w.sequence != 0 {
+			s.failCheck(checkRefusedWrites, "%s is in block %d, but every attempt was refused", name, w.sequence)
+		}
+	default:
+		s.failCheck(checkResults, "%s is valid, but failed: %v", name, reply.Err)
+	}
+}
+
+func (s *simulation) checkResult(w *write, result txn.Result) {
+	name := w.request.Message
+	switch expected := (txn.Result{Index: w.record.Index, Modified: w.record.Modifies, ConditionFailed: w.record.ConditionFailed}); {
+	case w.sequence != 0 && result != expected:
+		s.failCheck(checkResults, "%s returned %+v, but block %d records %+v", name, result, w.sequence, expected)
+	case w.sequence != 0:
+		s.clients.lastAcknowledged = max(s.clients.lastAcknowledged, w.sequence)
+	case result.Modified || w.request.ID != "" || result.Index > s.history.getHead().Index:
+		s.failCheck(checkDurability, "%s returned %+v, but is not committed", name, result)
+	default: // A request that has no ID and changes nothing is not logged.
+		ops, conditionFailed := evaluateRequest(&w.request, s.history.modelsByIndex[result.Index])
+		if result.Index < w.minIndex || len(ops) > 0 || conditionFailed != result.ConditionFailed {
+			s.failCheck(checkResults, "%s started at index %d and returned %+v, which the state at that index contradicts", name, w.minIndex, result)
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package cluster
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/hulvane/epilog/internal/leader/sequencer"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/kv/kvtest"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// The values of Violation.Check. docs/design/simulator.md defines them.
+const (
+	checkOneHistory       = "one history"
+	checkCommittedPrefix  = "committed prefix"
+	checkDurability       = "durability"
+	checkRefusedWrites    = "refused writes"
+	checkRetries          = "retries"
+	checkResults          = "results"
+	checkExpiry           = "expiry"
+	checkLinearizableRead = "linearizable reads"
+	checkStaleness        = "staleness"
+	checkReadiness        = "readiness"
+	checkConvergence      = "convergence"
+	checkNoPanic          = "no panic"
+)
+
+// history is the one log that the cluster may have. It only grows, so a cluster
+// that loses a committed block fails when it commits another in its stead.
+type history struct {
+	// commits is indexed by sequence. The first element is the empty store.
+	commits []*commit
+	// modelsByIndex is indexed by transaction index.
+	modelsByIndex []kvtest.Model
+	// certifiedAt maps a checkpoint's sequence to that of its first certificate.
+	certifiedAt map[uint64]uint64
+	leaders     map[uint64]*node
+	// newestTerm is the highest key of leaders.
+	newestTerm uint64
+}
+
+type commit struct {
+	block *block.Block
+	state blocktest.State
+	// time is when a voter first knew that the block had committed.
+	time time.Duration
+	// checkpointMark is the last block up to this one that asked for a checkpoint.
+	checkpointMark uint64
+	// leaderName is the leader that state names.
+	leaderName string
+}
+
+func newHistory() history {
+	return history{
+		commits: []*commit{{state: blocktest.NewState()}}, modelsByIndex: make([]kvtest.Model, block.Origin.Index+1),
+		certifiedAt: map[uint64]uint64{}, leaders: map[uint64]*node{},
+	}
+}
+
+func (h *history) getLastCommit() *commit { return h.commits[len(h.commits)-1] }
+
+func (h *history) getHead() block.Position { return h.getLastCommit().state.Position() }
+
+func (h *history) containsPosition(position block.Position) bool {
+	return position.Sequence < uint64(len(h.commits)) && h.commits[position.Sequence].state.Position() == position
+}
+
+// requireCommitted returns the history's copy of a block that the node received.
+func (n *node) requireCommitted(received *block.Block) *block.Block {
+	if !n.history.containsPosition(received.Position()) {
+		n.failCheck(checkCommittedPrefix, "%s received block %d of term %d, which is not committed", n.info.Name, received.Sequence, received.Term)
+	}
+	return n.history.commits[received.Sequence].block
+}
+
+func (n *node) recordLeadership(term uint64) {
+	if other := n.history.leaders[term]; other != nil {
+		n.failCheck(checkOneHistory, "%s leads term %d, which %s has led", n.info.Name, term, other.info.Name)
+	}
+	n.countEvent("leaders elected")
+	n.history.leaders[term], n.history.newestTerm = n, max(n.history.newestTerm, term)
+}
+
+// recordCommit checks a block that this voter reports as committed.
+func (n *node) recordCommit(committed *block.Block) {
+	h := &n.history
+	if h.containsPosition(committed.Position()) {
+		return
+	}
+	previous := h.getLastCommit()
+	state, transactions, err := previous.state.ApplyBlock(committed)
+	if err != nil {
+		n.failCheck(checkOneHistory, "%s committed a block of term %d that contradicts the history: %v", n.info.Name, committed.Term, err)
+	}
+	if committed.Time < previous.state.Time() {
+		n.failCheck(checkExpiry, "block %d has time %d, its predecessor %d", committed.Sequence, committed.Time, previous.state.Time())
+	}
+	n.checkDurableCopies(committed)
+	added := &commit{block: committed, state: state, time: n.Now(), checkpointMark: previous.checkpointMark, leaderName: previous.leaderName}
+	body, _ := committed.DecodeBody() // ApplyBlock has decoded it too.
+	if body.Checkpoint {
+		added.checkpointMark = committed.Sequence
+	}
+	if certificate := body.Certificate; certificate != nil && h.certifiedAt[certificate.Sequence] == 0 {
+		h.certifiedAt[certificate.Sequence] = committed.Sequence
+	}
+	for _, transaction := range transactions {
+		if n.checkTransaction(committed, &transaction); transaction.Modifies {
+			h.modelsByIndex = append(h.modelsByIndex, transaction.After)
+		} else if len(transaction.Ops) > 0 {
+			voterSet, _, _ := system.VoterSets.Get(transaction.After, "") // Without a valid record, no node becomes ready.
+			added.leaderName = voterSet.Leader
+		}
+	}
+	n.countEvent("blocks committed")
+	h.commits = append(h.commits, added)
+}
+
+// checkDurableCopies requires the smallest quorum of any simulated configuration.
+// A voter that has lost its disk may have had a copy.
+func (s *simulation) checkDurableCopies(committed *block.Block) {
+	const minQuorumSize = 2
+	copyCount := 0
+	for _, voter := range s.voters {
+		if voter.hasLostData || slices.ContainsFunc(voter.raftDisk.Log.Entries, func(entry *raftpb.Entry) bool { return bytes.Equal(entry.GetData(), committed.Bytes()) }) {
+			copyCount++
+		}
+	}
+	if copyCount < minQuorumSize {
+		s.failCheck(checkDurability, "block %d committed with %d synced copies, expected at least %d", committed.Sequence, copyCount, minQuorumSize)
+	}
+}
+
+func (s *simulation) checkTransaction(committed *block.Block, transaction *blocktest.AppliedTransaction) {
+	if w := s.clients.writes[transaction.Message]; w != nil {
+		s.checkClientTransaction(w, committed.Sequence, transaction)
+		return
+	}
+	for _, op := range transaction.Ops {
+		if op.Space != kv.User {
+			continue
+		}
+		s.countEvent("keys expired")
+		item, _ := transaction.Before.GetItem(kv.User, op.Key)
+		if transaction.Author != sequencer.ExpiryAuthor || op.Kind != kv.Delete || item.ExpiresAt == 0 || item.ExpiresAt > committed.Time {
+			s.failCheck(checkExpiry, "block %d at time %d changes %s, which expires at %d, without a request", committed.Sequence, committed.Time, op.Key, item.ExpiresAt)
+		}
+	}
+}
+
+func (s *simulation) checkClientTransaction(w *write, sequence uint64, transaction *blocktest.AppliedTransaction) {
+	name := w.request.Message
+	ops, conditionFailed := evaluateRequest(&w.request, transaction.Before)
+	switch {
+	case w.sequence != 0:
+		s.failCheck(checkRetries, "%s is in blocks %d and %d", name, w.sequence, sequence)
+	case w.unrefusedCount == 0:
+		s.failCheck(checkRefusedWrites, "%s is in block %d, but every attempt was refused", name, sequence)
+	case conditionFailed != transaction.ConditionFailed || transaction.Modifies != (len(ops) > 0) || !slices.EqualFunc(ops, transaction.Ops, isSameOp):
+		s.failCheck(checkResults, "%s in block %d has ConditionFailed %t and %d operations, expected %t and the request's %d",
+			name, sequence, transaction.ConditionFailed, len(transaction.Ops), conditionFailed, len(ops))
+	case transaction.Staged != nil:
+		s.countEvent("staged transactions committed")
+	}
+	w.sequence, w.record = sequence, transaction.RequestRecord()
+}
+
+// evaluateRequest returns the operations that request must log on state. It shares
+// no code with the sequencer, and knows only the conditions that clients send.
+func evaluateRequest(request *txn.Request, state kvtest.Model) (ops []kv.Op, conditionFailed bool) {
+	ops = request.Ops
+	for _, condition := range request.Conditions {
+		if item, _ := state.GetItem(kv.User, condition.Keys.Start); item.ModIndex != condition.Number {
+			ops, conditionFailed = request.ElseOps, true
+		}
+	}
+	for _, op := range ops {
+		if op.Kind == kv.Put || len(slices.Collect(state.Scan(kv.User, op.Range()))) > 0 {
+			return ops, conditionFailed
+		}
+	}
+	return nil, conditionFailed
+}
+
+// isSameOp allows for the leader's conversion of a time to live into a time.
+func isSameOp(requested, logged kv.Op) bool {
+	return requested.Kind == logged.Kind && bytes.Equal(requested.Key, logged.Key) &&
+		bytes.Equal(requested.Value, logged.Value) && bytes.Equal(requested.End, logged.End) &&
+		(requested.TTL == 0) == (logged.ExpiresAt == 0)
+}

@@ -1,0 +1,185 @@
+package rejoin
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/sim/installer"
+	"github.com/hulvane/epilog/internal/harness/sim/simnet"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/catchup"
+)
+
+// The reference load. Sizes are compressed, except rawChunkSize.
+const (
+	blocksPerSecond    = 200
+	blockSize          = 3500
+	liveBytesPerSecond = 1.7 * blocksPerSecond * blockSize
+	chunkSize          = 1_000_000
+	rawChunkSize       = 3 * chunkSize
+	manifestEntrySize  = 100
+	retention          = 10 * time.Minute
+	maxCheckpointDelay = 30 * time.Second
+	startSequence      = 10_000_000
+	killCount          = 10
+	timeLimit          = 2 * time.Hour
+)
+
+type simulation struct {
+	Scenario
+	random      *rand.Rand
+	now         time.Duration
+	nodes       []*node
+	receivers   []*node
+	nodesByName map[string]*node
+	peers       []peer.Info
+	// events is keyed by multiples of step.
+	events map[time.Duration][]func()
+	flows  []*flow
+
+	crossRegionBytes, maxQueueSeconds float64
+	installCount                      int
+	err                               error
+}
+
+// Run simulates the scenario until every surviving receiver is current. It
+// fails if one installs an incomplete snapshot or does not finish.
+func Run(scenario Scenario) (Report, error) {
+	s := &simulation{
+		Scenario: scenario, random: rand.New(rand.NewPCG(scenario.Seed, 0)),
+		nodesByName: map[string]*node{}, events: map[time.Duration][]func(){},
+	}
+	s.createFleet()
+	for isBehind := func(n *node) bool { return n.head != 0 && !n.isDead }; slices.ContainsFunc(s.receivers, isBehind); s.now += step {
+		if s.now > timeLimit {
+			return Report{}, fmt.Errorf("seed %d: receivers are still behind after %v", s.Seed, timeLimit)
+		}
+		s.injectFaults()
+		for i, receiver := range s.receivers {
+			if isBehind(receiver) && (s.now+time.Duration(i)*step)%catchup.TickInterval == 0 {
+				receiver.advanceCore()
+			}
+		}
+		s.advanceFlows()
+		for i := 0; i < len(s.events[s.now]); i++ {
+			s.events[s.now][i]()
+		}
+		delete(s.events, s.now)
+	}
+	return s.buildReport(), s.err
+}
+
+func (s *simulation) schedule(delay time.Duration, event func()) {
+	at := s.now + delay.Round(step)
+	s.events[at] = append(s.events[at], event)
+}
+
+func countBlocks(duration time.Duration) uint64 {
+	return uint64(duration * blocksPerSecond / time.Second)
+}
+
+func (s *simulation) getLiveSequence() uint64 { return startSequence + countBlocks(s.now) }
+
+// findCheckpoint returns the newest checkpoint at or before sequence.
+func (s *simulation) findCheckpoint(sequence uint64) uint64 {
+	interval := countBlocks(s.CheckpointInterval)
+	phase := (startSequence - countBlocks(s.CheckpointAge)) % interval
+	return sequence - (sequence-phase)%interval
+}
+
+func (s *simulation) summarizeCheckpoint(sequence uint64) catchup.CheckpointSummary {
+	return catchup.CheckpointSummary{Position: toPosition(sequence), ManifestHash: installer.EncodeHash(sequence, 0), Size: uint64(s.ChunkCount) * rawChunkSize}
+}
+
+func (s *simulation) createFleet() {
+	for _, region := range []int{0, 0, 1, 1, 2} {
+		s.addNode(peer.Voter, region).bytesPerSecond *= 5
+	}
+	replicaCount := s.ReplicasPerRegion * simnet.RegionCount
+	for i := range replicaCount {
+		replica := s.addNode(peer.Replica, i/s.ReplicasPerRegion)
+		switch draw := s.random.Float64(); {
+		case i >= replicaCount-s.RejoiningCount:
+			replica.isRejoining, replica.head = true, startSequence-countBlocks(s.Outage)
+			s.receivers = append(s.receivers, replica)
+		case draw < s.CorruptShare:
+			replica.isCorrupt = true
+		case draw < s.CorruptShare+s.SlowShare:
+			replica.bytesPerSecond /= 100
+		}
+	}
+	for _, started := range s.nodes {
+		s.startCore(started)
+	}
+}
+
+func (s *simulation) addNode(role peer.Role, region int) *node {
+	added := &node{
+		simulation: s, info: peer.Info{Name: fmt.Sprint(role, len(s.nodes)), Role: role}, region: region,
+		bytesPerSecond: s.ReplicaBytesPerSecond, checkpointDelay: time.Duration(s.random.Int64N(int64(maxCheckpointDelay))),
+		installer: installer.New(s.ChunkCount),
+	}
+	if added.info.Region = fmt.Sprint(region); s.WithoutRegions {
+		added.info.Region = ""
+	}
+	s.nodes, s.peers, s.nodesByName[added.info.Name] = append(s.nodes, added), append(s.peers, added.info), added
+	return added
+}
+
+// startCore starts or restarts a node's process. Only its disk survives.
+func (s *simulation) startCore(n *node) {
+	for _, abandoned := range n.requests {
+		abandoned.isAnswered = true
+	}
+	n.requests, n.contacted = map[uint64]*request{}, map[*node]bool{}
+	n.core = catchup.NewCore(n.info, max(n.bytesPerSecond, s.ReplicaBytesPerSecond), s.random)
+	if n.isRejoining {
+		n.core.SetPeers(s.peers)
+		n.core.SetInstallation(n.describeInstallation())
+	}
+}
+
+func (s *simulation) injectFaults() {
+	if s.CrashInterval > 0 && s.now%s.CrashInterval == 0 {
+		s.startCore(s.receivers[s.random.IntN(len(s.receivers))])
+	}
+	if s.KillInterval > 0 && s.now > 0 && s.now%s.KillInterval == 0 && s.now <= killCount*s.KillInterval {
+		alive := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n.isDead })
+		slices.MaxFunc(alive, func(a, b *node) int { return cmp.Compare(a.servedBytes, b.servedBytes) }).isDead = true
+		s.nodes[0].isDead = true
+	}
+}
+
+func (s *simulation) buildReport() Report {
+	download := float64(uint64(s.ChunkCount)*chunkSize + countBlocks(s.CheckpointAge)*blockSize)
+	if s.Outage < retention {
+		download = min(download, float64(countBlocks(s.Outage)*blockSize))
+	}
+	regionCount := (s.RejoiningCount + s.ReplicasPerRegion - 1) / s.ReplicasPerRegion
+	report := Report{
+		Floor:        time.Duration(download / s.ReplicaBytesPerSecond * float64(time.Second)),
+		RegionCopies: s.crossRegionBytes / download / float64(regionCount),
+		MaxQueue:     time.Duration(s.maxQueueSeconds * float64(time.Second)), InstallCount: s.installCount,
+	}
+	var (
+		totalBytes, voterBytes float64
+		times                  []time.Duration
+	)
+	for _, n := range s.nodes {
+		report.MaxServed = max(report.MaxServed, n.servedBytes/download)
+		if totalBytes += n.servedBytes; n.info.Role == peer.Voter {
+			voterBytes += n.servedBytes
+		}
+		if n.isRejoining && n.head == 0 {
+			times = append(times, n.currentAt)
+		}
+	}
+	report.VoterShare = voterBytes / totalBytes
+	if slices.Sort(times); len(times) > 0 {
+		report.Median, report.Last = times[len(times)/2], times[len(times)-1]
+	}
+	return report
+}

@@ -1,0 +1,47 @@
+// Package forward carries writes, read barriers and membership changes from any
+// node to the leader, and retries them across leader changes.
+//
+// A Router sends each request along the node's Route. When a request fails or is
+// slow, one pathFinder per Router probes for a path that works: the leader itself,
+// or a voter that relays to it. Waiting requests sleep until it has found one, so
+// the cost of an outage does not grow with their number.
+//
+// Invariants: a refusal means that no attempt was or will be applied; a write is
+// repeated only with a request ID; and a request is relayed at most once.
+package forward
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+// Leader is the operations that only the leader performs. Each returns an error
+// with errcode.NoQuorum if it had no effect because the node does not lead.
+type Leader interface {
+	Write(ctx context.Context, request *txn.Request) (txn.Result, error)
+	// ReadPosition returns a position that includes every acknowledged write.
+	ReadPosition(ctx context.Context) (block.Position, error)
+	ChangeMembers(ctx context.Context, change apitypes.MemberChange) ([]apitypes.Member, error)
+}
+
+// LocalLeader is the Leader in a voter's own process.
+type LocalLeader interface {
+	Leader
+	// IsLeading reports whether Write accepts requests now.
+	IsLeading() bool
+}
+
+// Route is where a node believes the leader to be. The zero Route is unknown.
+type Route struct {
+	IsLocal bool
+	// Address is the leader's consensus address, unless IsLocal.
+	Address netip.AddrPort
+}
+
+// errNoResponse reports that a request may have reached the leader.
+var errNoResponse = errors.New("no response from the leader")

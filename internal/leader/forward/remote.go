@@ -1,0 +1,109 @@
+package forward
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+// A request is formatVersion, a flag that allows relaying, a method, and the
+// method's arguments.
+const (
+	formatVersion   = 2
+	relayFlagOffset = 1
+)
+
+const (
+	methodWrite byte = iota
+	methodReadPosition
+	methodChangeMembers
+	methodProbe
+)
+
+// remoteLeader is the calling side of the protocol.
+type remoteLeader struct {
+	endpoint *transport.Endpoint
+	path     path
+}
+
+// startRequest returns the header of a request, with room for argumentSize more bytes.
+func (l remoteLeader) startRequest(method byte, argumentSize int) []byte {
+	const headerSize = 3
+	header := append(make([]byte, 0, headerSize+argumentSize), formatVersion)
+	return append(wire.AppendBool(header, l.path.isRelay), method)
+}
+
+func (l remoteLeader) sendProbe(ctx context.Context) error {
+	return l.sendCall(ctx, l.startRequest(methodProbe, 0), func(*wire.Reader) {})
+}
+
+func (l remoteLeader) Write(ctx context.Context, request *txn.Request) (result txn.Result, err error) {
+	// The capacity is an upper bound, because growing would copy up to 256 MiB.
+	const maxOverhead = 24
+	size := len(request.ID) + len(request.Token) + len(request.Message) + request.Size() +
+		maxOverhead*(1+len(request.Ops)+len(request.ElseOps)+len(request.Conditions))
+	encoded := l.startRequest(methodWrite, size)
+	err = l.sendCall(ctx, txn.AppendRequest(encoded, request), func(response *wire.Reader) {
+		result = txn.Result{Index: response.Uvarint(), Modified: response.Bool(), ConditionFailed: response.Bool()}
+	})
+	return result, err
+}
+
+func (l remoteLeader) ReadPosition(ctx context.Context) (position block.Position, err error) {
+	err = l.sendCall(ctx, l.startRequest(methodReadPosition, 0), func(response *wire.Reader) {
+		position = block.ReadPosition(response)
+	})
+	return position, err
+}
+
+func (l remoteLeader) ChangeMembers(ctx context.Context, change apitypes.MemberChange) (members []apitypes.Member, err error) {
+	encoded, err := json.Marshal(change)
+	if err != nil {
+		return nil, err
+	}
+	request := append(l.startRequest(methodChangeMembers, len(encoded)), encoded...)
+	err = l.sendCall(ctx, request, func(response *wire.Reader) {
+		readJSON(response, &members)
+	})
+	return members, err
+}
+
+func (l remoteLeader) sendCall(ctx context.Context, request []byte, readResponse func(*wire.Reader)) error {
+	response, err := l.exchangeBytes(ctx, request)
+	if err != nil {
+		return err
+	}
+	reader := wire.NewReader(response)
+	readResponse(reader)
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("%w at %s: %w", errNoResponse, l.path.Address, err)
+	}
+	return nil
+}
+
+// exchangeBytes fails with the leader's error, with NoQuorum if request was not sent,
+// or with errNoResponse.
+func (l remoteLeader) exchangeBytes(ctx context.Context, request []byte) ([]byte, error) {
+	response, err := l.endpoint.Call(ctx, l.path.Address, transport.ChannelForward, request)
+	if _, isFromLeader := errors.AsType[*errcode.Error](err); err == nil || isFromLeader {
+		return response, err
+	}
+	if errors.Is(err, transport.ErrNotSent) {
+		return nil, errcode.New(errcode.NoQuorum, "cannot reach the leader at %s: %v", l.path.Address, err)
+	}
+	return nil, fmt.Errorf("%w at %s: %w", errNoResponse, l.path.Address, err)
+}
+
+func readJSON(reader *wire.Reader, target any) {
+	if err := json.Unmarshal(reader.Rest(), target); err != nil {
+		reader.Failf("%v", err)
+	}
+}

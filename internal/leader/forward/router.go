@@ -1,0 +1,198 @@
+package forward
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/netip"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+const (
+	// leaderTimeout is how long a request waits for a leader. It covers an
+	// election, and the news of it reaching a replica.
+	leaderTimeout = 2500 * time.Millisecond
+	// slowCallDuration exceeds most calls, which then cause no search for a path.
+	slowCallDuration = 250 * time.Millisecond
+	// callOverhead approximates the bytes that a call takes beyond its request.
+	callOverhead = 128
+)
+
+var (
+	errNoLeader  = errcode.New(errcode.NoQuorum, "this node knows no leader: a majority of voters is down or unreachable")
+	errSilent    = errcode.New(errcode.NoQuorum, "the leader does not answer this node, directly or through another voter")
+	errCongested = errcode.New(errcode.Overloaded,
+		"the leader answers this node's writes too slowly for the request's timeout; retry later")
+)
+
+// Config connects a Router to its node.
+type Config struct {
+	// Local is used while this node leads. It is nil on a replica.
+	Local    LocalLeader
+	Endpoint *transport.Endpoint
+	GetRoute func() Route
+	// ListVoters returns the consensus addresses of the other voters.
+	ListVoters func() []netip.AddrPort
+}
+
+// Router is a Leader that passes each operation to the current leader.
+type Router struct {
+	local    LocalLeader
+	endpoint *transport.Endpoint
+	finder   pathFinder
+	throttle throttle
+	backlog  backlog
+}
+
+// NewRouter returns a Router. On a voter, it also answers the calls that other nodes
+// forward to config.Endpoint.
+func NewRouter(config Config) *Router {
+	r := &Router{local: config.Local, endpoint: config.Endpoint}
+	r.finder = pathFinder{
+		getRoute: config.GetRoute, listVoters: config.ListVoters, probePath: r.probePath, watched: map[path]watchedPath{},
+	}
+	if r.local != nil {
+		r.endpoint.HandleCalls(transport.ChannelForward, r.serveCall)
+	}
+	return r
+}
+
+// Write implements Leader.
+func (r *Router) Write(ctx context.Context, request *txn.Request) (result txn.Result, err error) {
+	isUnsettled := false
+	err = r.callLeader(ctx, func(ctx context.Context, through path) (isRetryable bool, err error) {
+		if through.IsLocal {
+			result, err = r.local.Write(ctx, request)
+		} else {
+			if request.ID == "" {
+				// The ID makes it safe to retry when the leader's response is lost.
+				identified := *request
+				identified.ID, request = rand.Text(), &identified
+			}
+			result, err = r.sendWrite(ctx, through, request)
+		}
+		isUnsettled = isUnsettled || isOutcomeUnknown(err)
+		return isOutcomeUnknown(err) && request.ID != "", err
+	})
+	if err != nil && isUnsettled && errcode.Of(err) != errcode.OutcomeUnknown {
+		err = errcode.New(errcode.OutcomeUnknown,
+			"an attempt got no answer from the leader; retry with the same request_id (last attempt: %s)",
+			errcode.From(err).Message)
+	}
+	return result, err
+}
+
+func isOutcomeUnknown(err error) bool {
+	return errors.Is(err, errNoResponse) || errcode.Of(err) == errcode.OutcomeUnknown
+}
+
+// sendWrite makes one attempt. It refuses most of the writes that the leader would
+// refuse or answer too late, because only an unsent write has a certain outcome.
+func (r *Router) sendWrite(ctx context.Context, through path, request *txn.Request) (txn.Result, error) {
+	call := trackedCall{leader: through.Address, startTime: time.Now(), size: request.Size() + callOverhead}
+	sender := throttleKey{leader: through.Address, token: request.Token}
+	if err := r.throttle.checkRequest(sender, call.size); err != nil {
+		return txn.Result{}, err
+	}
+	if deadline, _ := ctx.Deadline(); r.backlog.startCall(call, deadline) {
+		r.throttle.chargeRequest(sender, call.size, errCongested)
+	}
+	result, err := r.getLeader(through).Write(ctx, request)
+	r.backlog.finishCall(call, err == nil)
+	if isThrottlingNeeded(err, call.size) {
+		r.throttle.chargeRequest(sender, call.size, err)
+	}
+	return result, err
+}
+
+// ReadPosition implements Leader.
+func (r *Router) ReadPosition(ctx context.Context) (position block.Position, err error) {
+	err = r.callLeader(ctx, func(ctx context.Context, through path) (isRetryable bool, err error) {
+		position, err = r.getLeader(through).ReadPosition(ctx)
+		if isOutcomeUnknown(err) {
+			err = errcode.New(errcode.NoQuorum, "%v", err)
+		}
+		return false, err
+	})
+	return position, err
+}
+
+// ChangeMembers implements Leader.
+func (r *Router) ChangeMembers(ctx context.Context, change apitypes.MemberChange) ([]apitypes.Member, error) {
+	var members []apitypes.Member
+	// The change itself can move the leadership, which must not cancel it.
+	err := r.callLeader(ctx, func(_ context.Context, through path) (isRetryable bool, err error) {
+		members, err = r.getLeader(through).ChangeMembers(ctx, change)
+		if errors.Is(err, errNoResponse) {
+			err = errcode.New(errcode.OutcomeUnknown, "%v; list the members to see whether the change applied", err)
+		}
+		return false, err
+	})
+	return members, err
+}
+
+func (r *Router) getLeader(through path) Leader {
+	if through.IsLocal {
+		return r.local
+	}
+	return remoteLeader{endpoint: r.endpoint, path: through}
+}
+
+func (r *Router) probePath(ctx context.Context, through path) bool {
+	if through.IsLocal {
+		return r.local.IsLeading()
+	}
+	return remoteLeader{endpoint: r.endpoint, path: through}.sendProbe(ctx) == nil
+}
+
+type attemptFunc func(ctx context.Context, through path) (isRetryable bool, err error)
+
+// callLeader repeats attempt, for up to leaderTimeout after its first failure,
+// while it is retryable or fails with NoQuorum.
+func (r *Router) callLeader(ctx context.Context, attempt attemptFunc) error {
+	var deadline time.Time
+	for {
+		through := r.finder.getPath()
+		isRetryable, err := r.attemptOnce(ctx, through, attempt)
+		// Late answers mean congestion only if the leader is there. A probe decides.
+		isLate := errors.Is(err, errCongested)
+		if !isRetryable && !isLate && errcode.Of(err) != errcode.NoQuorum {
+			return err
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(leaderTimeout)
+		}
+		waitContext, cancel := context.WithDeadline(ctx, deadline)
+		hasPath := r.finder.waitForPath(waitContext, through)
+		cancel()
+		switch {
+		case !hasPath && isLate:
+			return errSilent
+		case !hasPath, isLate && r.finder.getPath() == through:
+			return err
+		}
+	}
+}
+
+// attemptOnce runs attempt, and cancels it if it is slow and another path is found.
+func (r *Router) attemptOnce(ctx context.Context, through path, attempt attemptFunc) (isRetryable bool, err error) {
+	switch {
+	case through == path{}:
+		return false, errNoLeader
+	case through.IsLocal:
+		return attempt(ctx, through)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(slowCallDuration, func() {
+		r.finder.waitForReplacement(ctx, through)
+		cancel()
+	}).Stop()
+	return attempt(ctx, through)
+}

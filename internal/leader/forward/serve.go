@@ -1,0 +1,87 @@
+package forward
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+// serveCall answers a call that another node forwards. The node's identity grants
+// nothing: the leader authorizes the client's token.
+func (r *Router) serveCall(ctx context.Context, _ transport.Identity, request []byte) (response []byte, err error) {
+	reader := wire.NewReader(request)
+	if version := reader.Byte(); version != formatVersion {
+		reader.Failf("format version %d, expected %d", version, formatVersion)
+	}
+	mayRelay, method := reader.Bool(), reader.Enum(methodProbe)
+	if mayRelay && reader.Err() == nil && !r.local.IsLeading() {
+		response, err = r.relayCall(ctx, method, request)
+	} else {
+		response, err = r.answerCall(ctx, method, reader)
+	}
+	if err != nil {
+		return nil, errcode.From(err)
+	}
+	return response, nil
+}
+
+// relayCall makes one attempt to pass request to the leader. The origin retries.
+func (r *Router) relayCall(ctx context.Context, method byte, request []byte) (response []byte, err error) {
+	route := r.finder.getRoute()
+	if route.IsLocal {
+		return nil, errNoLeader
+	}
+	request[relayFlagOffset] = 0
+	_, err = r.attemptOnce(ctx, path{Route: route}, func(attemptContext context.Context, through path) (bool, error) {
+		if method == methodChangeMembers {
+			attemptContext = ctx // See ChangeMembers.
+		}
+		response, err = remoteLeader{endpoint: r.endpoint, path: through}.exchangeBytes(attemptContext, request)
+		return false, err
+	})
+	if errors.Is(err, errNoResponse) {
+		err = errcode.New(errcode.OutcomeUnknown, "%v", err)
+	}
+	return response, err
+}
+
+func (r *Router) answerCall(ctx context.Context, method byte, arguments *wire.Reader) ([]byte, error) {
+	switch method {
+	case methodWrite:
+		if request := txn.ReadRequest(arguments); arguments.Finish() == nil {
+			result, err := r.local.Write(ctx, request)
+			response := wire.AppendBool(wire.AppendUvarints(nil, result.Index), result.Modified)
+			return wire.AppendBool(response, result.ConditionFailed), err
+		}
+	case methodReadPosition:
+		if arguments.Finish() == nil {
+			position, err := r.local.ReadPosition(ctx)
+			return block.AppendPosition(nil, position), err
+		}
+	case methodChangeMembers:
+		var change apitypes.MemberChange
+		readJSON(arguments, &change)
+		if arguments.Finish() == nil {
+			members, err := r.local.ChangeMembers(ctx, change)
+			if err != nil {
+				return nil, err
+			}
+			return json.Marshal(members)
+		}
+	case methodProbe:
+		if !r.local.IsLeading() {
+			return nil, errNoLeader
+		}
+		if arguments.Finish() == nil {
+			return []byte{}, nil
+		}
+	}
+	return nil, errcode.New(errcode.InvalidRequest, "decode forwarded request: %v", arguments.Err())
+}

@@ -1,0 +1,71 @@
+package logtime
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+// clockTolerance is how far two voters' wall clocks may differ and still agree. It
+// also bounds the wait for them, and so the error that a slow response adds.
+const clockTolerance = time.Second
+
+// Peer returns the result of EncodeWallTime on another voter.
+type Peer func(context.Context) ([]byte, error)
+
+// EncodeWallTime returns the local wall time as the response to a Peer call.
+func EncodeWallTime() []byte {
+	return binary.LittleEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))
+}
+
+// FetchMajorityTime returns the local wall time, or an earlier one if a majority of
+// the voters' clocks has not reached it. peers are all other voting members.
+func FetchMajorityTime(peers []Peer, logger *slog.Logger) time.Time {
+	ctx, cancel := context.WithTimeout(context.Background(), clockTolerance)
+	defer cancel()
+	offsets := make(chan time.Duration, len(peers))
+	for _, fetchWallTime := range peers {
+		go func() {
+			response, err := fetchWallTime(ctx)
+			reader := wire.NewReader(response)
+			unixTime := int64(reader.Uint64())
+			if err == nil && reader.Finish() == nil {
+				offsets <- time.Until(time.Unix(0, unixTime))
+			}
+		}()
+	}
+	voterCount := len(peers) + 1
+	offset := selectClockOffset(ctx, offsets, voterCount/2+1)
+	if offset != 0 {
+		logger.Warn("this voter's wall clock is ahead of other voters', so block time starts from theirs",
+			"offset", -offset)
+	}
+	return time.Now().Add(offset)
+}
+
+// selectClockOffset receives the peers' offsets from the local clock. It returns 0
+// once quorumSize clocks agree or are ahead. When ctx ends, it returns the highest
+// offset that quorumSize clocks, or else all known ones, have reached.
+func selectClockOffset(ctx context.Context, offsets <-chan time.Duration, quorumSize int) time.Duration {
+	known := []time.Duration{0}
+	for {
+		selected := known[max(0, len(known)-quorumSize)]
+		if selected > -clockTolerance {
+			selected = 0
+		}
+		if selected == 0 && len(known) >= quorumSize {
+			return 0
+		}
+		select {
+		case offset := <-offsets:
+			known = append(known, offset)
+			slices.Sort(known)
+		case <-ctx.Done():
+			return selected
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package logtime
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
+)
+
+func newPeerWithOffset(offset time.Duration) Peer {
+	return func(context.Context) ([]byte, error) {
+		return binary.LittleEndian.AppendUint64(nil, uint64(time.Now().Add(offset).UnixNano())), nil
+	}
+}
+
+func TestFetchMajorityTime(t *testing.T) {
+	var (
+		ahead, behind = newPeerWithOffset(time.Hour), newPeerWithOffset(-time.Hour)
+		nearby        = newPeerWithOffset(-80 * time.Millisecond)
+		equal         = func(context.Context) ([]byte, error) { return EncodeWallTime(), nil }
+		malformed     = func(context.Context) ([]byte, error) { return []byte{1}, nil }
+		silent        = func(ctx context.Context) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() }
+	)
+	tests := map[string]struct {
+		peers                         []Peer
+		expectedOffset, expectedDelay time.Duration
+	}{
+		"single voter":                 {nil, 0, 0},
+		"clocks agree":                 {[]Peer{nearby, equal, silent, silent}, 0, 0},
+		"leader and a peer are ahead":  {[]Peer{equal, behind, behind, behind}, -time.Hour, clockTolerance},
+		"the same in a bare majority":  {[]Peer{equal, behind, silent, silent}, -time.Hour, clockTolerance},
+		"two of four voters are ahead": {[]Peer{equal, behind, behind}, -time.Hour, clockTolerance},
+		"two peers are behind":         {[]Peer{behind, behind, equal, equal}, 0, 0},
+		"two peers are ahead":          {[]Peer{ahead, ahead, silent, silent}, 0, 0},
+		"no majority answers":          {[]Peer{behind, silent, silent, silent}, -time.Hour, clockTolerance},
+		"malformed responses":          {[]Peer{malformed, malformed}, 0, clockTolerance},
+	}
+	for name, test := range tests {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			start := time.Now()
+			offset := time.Until(FetchMajorityTime(test.peers, slog.New(slog.DiscardHandler)))
+			if delay := time.Since(start); offset != test.expectedOffset || delay != test.expectedDelay {
+				t.Errorf("%s: offset %v after %v, expected %v after %v",
+					name, offset, delay, test.expectedOffset, test.expectedDelay)
+			}
+		})
+	}
+}

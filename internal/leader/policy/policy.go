@@ -1,0 +1,106 @@
+package policy
+
+import (
+	"bytes"
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// Rule is the immutable policy of one prefix.
+type Rule struct {
+	// Keys is the range of the prefix, which is Keys.Start.
+	Keys        kv.Range
+	IsVersioned bool
+	guard       *compiledGuard
+	freeze      *system.Freeze
+}
+
+// Rules is a list of rules, one for each prefix.
+type Rules []*Rule
+
+var recordRanges = []kv.Range{system.Guards.Range(), system.Freezes.Range(), versions.Marks.Range()}
+
+// IsChangedBy reports whether writes can change the result of Load.
+func IsChangedBy(writes *writeset.Set) bool {
+	return slices.ContainsFunc(recordRanges, func(keys kv.Range) bool { return writes.Overlaps(kv.System, keys) })
+}
+
+// Load reads every rule from state.
+func Load(state kv.Reader) (Rules, error) {
+	byPrefix := map[string]*Rule{}
+	getRule := func(prefix []byte) *Rule {
+		if byPrefix[string(prefix)] == nil {
+			byPrefix[string(prefix)] = &Rule{Keys: kv.PrefixRange(bytes.Clone(prefix))}
+		}
+		return byPrefix[string(prefix)]
+	}
+	for item := range state.Scan(kv.System, system.Guards.Range()) {
+		guard, err := system.Guards.Decode(item)
+		if err != nil {
+			return nil, err
+		}
+		getRule(item.Key[len(system.Guards):]).guard = newCompiledGuard(guard, item.ModIndex)
+	}
+	for item := range state.Scan(kv.System, system.Freezes.Range()) {
+		freeze, err := system.Freezes.Decode(item)
+		if err != nil {
+			return nil, err
+		}
+		getRule(item.Key[len(system.Freezes):]).freeze = &freeze
+	}
+	for item := range state.Scan(kv.System, versions.Marks.Range()) {
+		getRule(item.Key[len(versions.Marks):]).IsVersioned = true
+	}
+	return slices.SortedFunc(maps.Values(byPrefix), func(a, b *Rule) int { return bytes.Compare(a.Keys.Start, b.Keys.Start) }), nil
+}
+
+// Match returns the rules that apply to writes. A mark takes effect in its own
+// transaction, unlike a guard or a freeze.
+func (rules Rules) Match(writes *writeset.Set) Rules {
+	var matched Rules
+	for _, rule := range rules {
+		if writes.Overlaps(kv.User, rule.Keys) {
+			matched = append(matched, rule)
+		}
+	}
+	for prefix := range versions.ScanNewMarks(writes) {
+		isMarked := func(rule *Rule) bool { return rule.IsVersioned && bytes.Equal(rule.Keys.Start, prefix) }
+		if !slices.ContainsFunc(matched, isMarked) {
+			matched = append(matched, &Rule{Keys: kv.PrefixRange(prefix), IsVersioned: true})
+		}
+	}
+	return matched
+}
+
+// Equal reports whether both lists enforce the same.
+func (rules Rules) Equal(other Rules) bool {
+	return slices.EqualFunc(rules, other, func(a, b *Rule) bool {
+		return bytes.Equal(a.Keys.Start, b.Keys.Start) && a.IsVersioned == b.IsVersioned &&
+			reflect.DeepEqual(a.freeze, b.freeze) &&
+			(a.guard == b.guard || a.guard != nil && b.guard != nil && reflect.DeepEqual(a.guard.Guard, b.guard.Guard))
+	})
+}
+
+// ReadsState reports whether enforcing r depends on the keys under its prefix.
+func (r *Rule) ReadsState() bool { return r.IsVersioned || r.guard != nil && r.guard.limitsShares() }
+
+// Check returns a GuardFailed error if applying writes to state violates r.
+func (r *Rule) Check(state kv.Reader, writes *writeset.Set) error {
+	if r.freeze != nil {
+		return errcode.New(errcode.GuardFailed, "prefix %q is frozen (reason: %q)", r.Keys.Start, r.freeze.Reason)
+	}
+	if r.guard == nil {
+		return nil
+	}
+	if err := r.guard.check(state, writes, r.Keys); err != nil {
+		return errcode.New(errcode.GuardFailed, "guard on prefix %q: %v", r.Keys.Start, err)
+	}
+	return nil
+}

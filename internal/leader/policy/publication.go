@@ -1,0 +1,113 @@
+package policy
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// ErrPublicationConflict reports that a condition of a txn.Publication is false.
+var ErrPublicationConflict = errors.New("the rule set has changed")
+
+// ruleSet is the keys that a publication may change.
+type ruleSet struct {
+	*txn.Publication
+	scope versions.Scope
+	keys  kv.Range
+	state kv.Reader
+}
+
+func (r *ruleSet) containsItem(item *kv.Item) bool {
+	return r.Prune || r.scope.FindOwner(string(item.Key), item.ModIndex, item.ExpiresAt != 0) == versions.OwnerRuleSet
+}
+
+// ResolvePublication returns the operations that carry out publication in state.
+// ops is those of its request, and writes their net effect. The result holds no
+// reference into state.
+func ResolvePublication(
+	state kv.Reader, publication *txn.Publication, ops []kv.Op, writes *writeset.Set,
+) ([]kv.Op, error) {
+	scope, err := versions.LoadScope(state, publication.Prefix)
+	if err != nil {
+		return nil, err
+	}
+	set := ruleSet{Publication: publication, scope: scope, keys: kv.PrefixRange(publication.Prefix), state: state}
+	if !set.meetsConditions() {
+		return nil, ErrPublicationConflict
+	}
+	resolved := slices.Clip(ops)
+	if publication.IsComplete {
+		resolved = set.buildDifference(writes)
+		for i := range ops {
+			if ops[i].Space == kv.System {
+				resolved = append(resolved, ops[i])
+			}
+		}
+	}
+	return append(resolved, scope.BuildOwnerOp(state, publication.Prefix)), nil
+}
+
+// meetsConditions ignores the deletion of an expiring key, so expiry is no conflict.
+func (r *ruleSet) meetsConditions() bool {
+	if r.NotPublishedSince != 0 && r.scope.MarkIndex > r.NotPublishedSince {
+		return false
+	}
+	if r.UnchangedSince == 0 {
+		return true
+	}
+	var permanentKeyCount uint64
+	for item := range r.state.Scan(kv.User, r.keys) {
+		if !r.containsItem(&item) {
+			continue
+		}
+		if item.ModIndex > r.UnchangedSince {
+			return false
+		}
+		if item.ExpiresAt == 0 {
+			permanentKeyCount++
+		}
+	}
+	return permanentKeyCount == r.PermanentKeyCount
+}
+
+// buildDifference returns the deletes and puts that make the rule set equal to the
+// puts of writes. A put with an expiry always renews its key.
+func (r *ruleSet) buildDifference(writes *writeset.Set) []kv.Op {
+	var deletes, puts []kv.Op
+	desired := slices.Collect(writes.ScanPuts(kv.User, r.keys))
+	addPut := func(op *kv.Op) {
+		if _, isNested := r.scope.FindNestedPrefix(string(op.Key)); r.Prune || !isNested {
+			puts = append(puts, *op)
+		}
+	}
+	storedCount := 0
+	for item := range r.state.Scan(kv.User, r.keys) {
+		storedCount++
+		for ; len(desired) > 0 && bytes.Compare(desired[0].Key, item.Key) < 0; desired = desired[1:] {
+			addPut(desired[0])
+		}
+		if len(desired) == 0 || !bytes.Equal(desired[0].Key, item.Key) {
+			if r.containsItem(&item) {
+				deletes = append(deletes, kv.Op{Kind: kv.Delete, Key: bytes.Clone(item.Key)})
+			}
+			continue
+		}
+		if desired[0].ExpiresAt != 0 || item.ExpiresAt != 0 || !bytes.Equal(desired[0].Value, item.Value) {
+			addPut(desired[0])
+		}
+		desired = desired[1:]
+	}
+	for _, op := range desired {
+		addPut(op)
+	}
+	// One operation is cheaper, unless the rules of an empty nested rule set would then apply.
+	if storedCount > 1 && len(deletes) == storedCount && len(r.scope.NestedPrefixes) == 0 {
+		deletes = []kv.Op{kv.DeletePrefix(kv.User, r.Prefix)}
+	}
+	return append(deletes, puts...)
+}

@@ -1,0 +1,55 @@
+package sequencer
+
+import (
+	"bytes"
+
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// writer is an authenticated token. Only account is mutable.
+type writer struct {
+	system.Token
+	readGrant, writeGrant system.Grant
+	account               *account
+}
+
+func (w *writer) authorize(request *txn.Request) error {
+	if w.Admin {
+		return nil
+	}
+	if request.Override || len(w.writeGrant) == 0 {
+		return errcode.New(errcode.Forbidden, "token %q lacks the right to write, or to override guards", w.Name)
+	}
+	for _, condition := range request.Conditions {
+		if condition.Space != kv.User || !w.readGrant.AllowsRange(condition.Keys) {
+			return errcode.New(errcode.Forbidden, "token %q may not read %q", w.Name, condition.Keys.Start)
+		}
+	}
+	for _, ops := range [...][]kv.Op{request.Ops, request.ElseOps} {
+		for i := range ops {
+			if !w.allowsOp(&ops[i]) {
+				return errcode.New(errcode.Forbidden, "token %q may not write %q", w.Name, ops[i].Key)
+			}
+		}
+	}
+	return nil
+}
+
+func (w *writer) allowsOp(op *kv.Op) bool {
+	switch {
+	case op.Space == kv.System:
+		// A writer may start keeping versions of its own prefix, and nothing else.
+		prefix := bytes.TrimPrefix(op.Key, []byte(versions.Marks))
+		mark := versions.BuildMarkOp(prefix)
+		return op.Kind == kv.Put && op.TTL == 0 && bytes.Equal(op.Key, mark.Key) &&
+			bytes.Equal(op.Value, mark.Value) && w.writeGrant.AllowsRange(kv.PrefixRange(prefix))
+	case op.Kind == kv.DeleteRange:
+		return w.writeGrant.AllowsRange(op.Range())
+	default:
+		return w.writeGrant.AllowsKey(op.Key)
+	}
+}

@@ -1,0 +1,203 @@
+package sequencer
+
+import (
+	"errors"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// ErrNotLeader reports that a request was not applied and never will be, so it
+// may be sent to another leader.
+var ErrNotLeader = errors.New("not the leader")
+
+// State is one applied state of the store.
+type State interface {
+	kv.Reader
+	Position() block.Position
+	// Time is the Time of the last applied block.
+	Time() int64
+}
+
+// Log is the applied log. It is at least as new as the newest State.
+type Log interface {
+	// FindRequest takes a block.Transaction's RequestKey.
+	FindRequest(requestKey string) (block.RequestRecord, bool)
+	ReadBlocks(from uint64, maxBytes int) ([]*block.Block, error)
+}
+
+// Settings is the part of the configuration that outlasts a term.
+type Settings struct {
+	Signer block.Signer
+	// Genesis is committed by the first leader of a history that no restore began.
+	Genesis system.Genesis
+	// CheckpointInterval is the longest time for which a change stays outside
+	// every checkpoint.
+	CheckpointInterval time.Duration
+	// The admission limits. 0 selects a default by the size of the roster.
+	MaxLogBytesPerSecond, MaxKeysPerSecond int
+}
+
+// Reply is the final answer to a Submission.
+type Reply struct {
+	Submission *Submission
+	Result     txn.Result
+	Err        error
+}
+
+// Effects is the work that a Core leaves to its caller.
+type Effects struct {
+	// Blocks must be proposed in order. Report a refusal with StepDown.
+	Blocks  []*block.Block
+	Replies []Reply
+	// Evaluations must each be run, on any goroutine, and then be passed to
+	// FinishEvaluation.
+	Evaluations []*Evaluation
+	// Drafts must each be compressed, on any goroutine, and then be passed to
+	// SealDrafts.
+	Drafts []*block.Draft
+	// NeedsExpiryScan asks for a call of FinishExpiryScan with the result of
+	// CollectExpiries on the applied state, or on a newer one.
+	NeedsExpiryScan bool
+}
+
+// Core sequences the writes of one term. It performs no I/O and
+// is not safe for concurrent use. Call Tick after each batch of other calls.
+type Core struct {
+	settings Settings
+	log      Log
+	term     uint64
+	// now is monotonic. blockTime is in Unix nanoseconds and never decreases.
+	now       time.Duration
+	blockTime int64
+	effects   Effects
+
+	// state is the applied state plus every sequenced transaction.
+	state           writeset.Stack
+	appliedSequence uint64
+	// head is the position after the last closed batch, and sealed that after the
+	// last sealed one. Only sealed has a valid Hash.
+	head, sealed block.Position
+	open         batch
+	inFlight     []*batch
+	// inFlightSize is the total size of inFlight, in uncompressed bytes.
+	inFlightSize int
+	lastSealTime time.Duration
+	// pendingRequests holds the request keys in open and inFlight.
+	pendingRequests map[string]block.RequestRecord
+	// waitingCount counts the submissions without a reply, and uncommittedCount those
+	// of them in open and inFlight.
+	waitingCount, uncommittedCount int
+	nextCancelCheckTime            time.Duration
+
+	records   recordCache
+	admission admission
+	jobs      jobQueue
+	deferred  deferredQueue
+	expiries  expirySchedule
+
+	lastCheckpointRequest checkpointRequest
+
+	hasSteppedDown bool
+	stepDownTime   time.Duration
+}
+
+// NewCore starts to lead in term. state must include every earlier proposal that
+// can still commit.
+func NewCore(settings Settings, log Log, term uint64, state State, now time.Duration, unixTime int64) (*Core, error) {
+	c := &Core{
+		settings: settings, log: log, term: term, now: now, blockTime: max(unixTime, state.Time()),
+		state: writeset.Stack{Base: state}, appliedSequence: state.Position().Sequence,
+		head: state.Position(), sealed: state.Position(), lastSealTime: now - heartbeatInterval,
+		pendingRequests: map[string]block.RequestRecord{},
+		admission:       admission{accounts: map[string]*account{}},
+		expiries:        expirySchedule{current: newExpiryQueue(), nextScanTime: now},
+	}
+	if err := c.startHistory(); err != nil {
+		return nil, err
+	}
+	c.updateLimits()
+	return c, nil
+}
+
+// SetTime advances the clocks that later calls use.
+func (c *Core) SetTime(now time.Duration, unixTime int64) {
+	c.now, c.blockTime = now, max(c.blockTime, unixTime)
+}
+
+// Tick does the work that is due and returns the effects of all calls since the
+// previous Tick.
+func (c *Core) Tick() Effects {
+	if c.hasSteppedDown {
+		c.abandonInFlight()
+	} else {
+		c.dropCancelled()
+		c.resumeDeferred()
+		c.requestExpiryScanIfDue()
+		c.sealDueBlock()
+	}
+	effects := c.effects
+	c.effects = Effects{}
+	return effects
+}
+
+func (c *Core) sealDueBlock() {
+	if c.hasBackgroundWork() && c.now >= c.admission.nextBackgroundTime() {
+		c.expireKeys()
+		c.stageFragment()
+	}
+	c.advanceJobs()
+	c.sealIfFull()
+	if len(c.open.body.Fragments) > 0 {
+		c.sealBlock()
+	} else if c.now >= c.nextSealTime() {
+		c.effects.Drafts = append(c.effects.Drafts, c.closeBatch())
+	}
+}
+
+// hasBackgroundWork leaves most of the in-flight limit to ordinary writes, which
+// also bounds how long they queue behind fragments for the disks.
+func (c *Core) hasBackgroundWork() bool {
+	return c.inFlightSize < maxInFlightSize/8 && (c.jobs.findStaging() != nil || c.findDueExpiries() != nil)
+}
+
+func (c *Core) nextSealTime() time.Duration {
+	switch {
+	case !c.open.hasContent():
+		return c.lastSealTime + heartbeatInterval
+	case len(c.inFlight) > 0:
+		return c.lastSealTime + max(c.admission.blockInterval, pipelinedBlockInterval)
+	default:
+		return c.lastSealTime + c.admission.blockInterval
+	}
+}
+
+// NextDeadline returns when Tick next has work, if nothing else is called.
+func (c *Core) NextDeadline() time.Duration {
+	if c.hasSteppedDown {
+		return c.stepDownTime + settleTimeout
+	}
+	if c.jobs.hasReleasedLock {
+		return c.now
+	}
+	deadline := c.nextSealTime()
+	if c.hasBackgroundWork() {
+		deadline = min(deadline, c.admission.nextBackgroundTime())
+	}
+	if resumeTime, isPossible := c.nextResumeTime(); isPossible {
+		deadline = min(deadline, max(resumeTime, c.now))
+	}
+	return deadline
+}
+
+// IsFinished reports whether c has stepped down and answered every submission.
+func (c *Core) IsFinished() bool { return c.hasSteppedDown && c.waitingCount == 0 }
+
+func (c *Core) reply(submission *Submission, result txn.Result, err error) {
+	c.waitingCount--
+	c.effects.Replies = append(c.effects.Replies, Reply{Submission: submission, Result: result, Err: err})
+}

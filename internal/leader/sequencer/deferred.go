@@ -1,0 +1,74 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// maxDeferredSize bounds the writes that wait for locks; the last one may exceed it. It
+// is half of a node's budget for small requests, so they cannot keep out other writes.
+const maxDeferredSize = 16 << 20
+
+// deferredSubmission has passed admission, which has yet to charge its account.
+type deferredSubmission struct {
+	*Submission
+	account *account
+}
+
+// deferredQueue holds the submissions whose lock has been released. Those that still
+// wait for a lock are in job.deferred.
+type deferredQueue struct {
+	released []deferredSubmission
+	// size is the memory of both kinds.
+	size int
+}
+
+func (c *Core) deferSubmission(holder *job, submission deferredSubmission) {
+	if c.deferred.size >= maxDeferredSize {
+		c.reply(submission.Submission, txn.Result{}, txn.ErrKeysLocked)
+		return
+	}
+	c.deferred.size += submission.measureMemory()
+	holder.deferred = append(holder.deferred, submission)
+}
+
+// nextResumeTime returns when the first released submission may be processed. Released
+// submissions use only half of the admitted burst, so that they get no new write refused.
+func (c *Core) nextResumeTime() (resumeTime time.Duration, isPossible bool) {
+	isBacklogged := c.uncommittedCount > maxUncommittedCount/2 || c.inFlightSize > maxInFlightSize/2
+	if len(c.deferred.released) == 0 || isBacklogged {
+		return 0, false
+	}
+	return max(c.admission.total.busyUntil, c.deferred.released[0].account.busyUntil) - maxBacklog/2, true
+}
+
+// resumeDeferred processes released submissions in order of arrival.
+func (c *Core) resumeDeferred() {
+	for range maxSubmissionsPerTick {
+		if resumeTime, isPossible := c.nextResumeTime(); !isPossible || resumeTime > c.now {
+			return
+		}
+		first := c.deferred.released[0]
+		c.deferred.released[0], c.deferred.released = deferredSubmission{}, c.deferred.released[1:]
+		c.deferred.size -= first.measureMemory()
+		c.processSubmission(first.Submission, true)
+	}
+}
+
+// refuseDeferred answers with err the deferred submissions for which isSelected is true.
+func (c *Core) refuseDeferred(err error, isSelected func(*Submission) bool) {
+	refuseIfSelected := func(submission deferredSubmission) bool {
+		if !isSelected(submission.Submission) {
+			return false
+		}
+		c.deferred.size -= submission.measureMemory()
+		c.reply(submission.Submission, txn.Result{}, err)
+		return true
+	}
+	c.deferred.released = slices.DeleteFunc(c.deferred.released, refuseIfSelected)
+	for _, j := range c.jobs.list {
+		j.deferred = slices.DeleteFunc(j.deferred, refuseIfSelected)
+	}
+}

@@ -1,0 +1,183 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/policy"
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// Evaluation decides the outcome of one request from immutable inputs.
+type Evaluation struct {
+	submission           *Submission
+	writer               *writer
+	thenRules, elseRules policy.Rules
+	blockTime            int64
+	// sequenced is the leader's state when the evaluation of a job was issued.
+	sequenced writeset.Stack
+	// budget is unlimited. Cancelling it ends Run early.
+	budget *kv.Budget
+	// undoID is that of the job, or empty for an inline evaluation.
+	undoID string
+	// stagedOps is what the job had staged by then. isElseStaged is set if
+	// that came from ElseOps.
+	stagedOps    []kv.Op
+	isElseStaged bool
+	// Run sets these. unstagedSize is that of the operations that the job has yet to
+	// stage, and could stage without its lock.
+	startsWithStagedOps bool
+	unstagedSize        int
+	decision
+}
+
+// decision is the outcome of an Evaluation.
+type decision struct {
+	// refusal, if set, is the reply, and nothing is logged.
+	refusal         error
+	conditionFailed bool
+	// ops is empty if the request modifies nothing. writes is its net effect.
+	ops []kv.Op
+	// unlockedOpCount counts the leading ops that a job stages without its lock, because
+	// they outlast most conflicts: those of the request, and the undo records.
+	unlockedOpCount int
+	size            int
+	writes          []*writeset.Set
+	expiries        Expiries
+}
+
+func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
+	writer, err := c.findWriter(submission.Request.Token)
+	if err != nil {
+		return Evaluation{}, err
+	}
+	rules, err := c.loadRules()
+	if err != nil {
+		return Evaluation{}, err
+	}
+	evaluation := Evaluation{submission: submission, writer: writer, blockTime: c.blockTime}
+	evaluation.thenRules = rules.Match(submission.then.writes)
+	if len(submission.otherwise.ops) > 0 {
+		evaluation.elseRules = rules.Match(submission.otherwise.writes)
+	}
+	return evaluation, nil
+}
+
+// Run evaluates the request. state must be at least as new as the Core's was
+// when it issued e. The result holds no reference into state.
+func (e *Evaluation) Run(state State) {
+	e.sequenced.Rebase(state, state.Position().Sequence)
+	e.sequenced.Budget = e.budget
+	e.refusal = e.writer.authorize(e.submission.Request)
+	if e.refusal == nil {
+		e.decide(&e.sequenced)
+	}
+	e.startsWithStagedOps = e.reuseStagedOps(&e.sequenced)
+	stagedCount := 0
+	if e.startsWithStagedOps {
+		stagedCount = min(len(e.stagedOps), e.unlockedOpCount)
+	}
+	e.unstagedSize = measureOps(e.ops[stagedCount:e.unlockedOpCount])
+	e.sequenced, e.stagedOps = writeset.Stack{}, nil
+}
+
+// decide evaluates an authorized request.
+func (e *Evaluation) decide(state kv.Reader) {
+	request := e.submission.Request
+	var chosen branch
+	var rules policy.Rules
+	isFalse := func(condition txn.Condition) bool { return !condition.Holds(state) }
+	if slices.ContainsFunc(request.Conditions, isFalse) {
+		chosen, rules, e.conditionFailed = e.submission.otherwise, e.elseRules, true
+	} else {
+		chosen, rules, e.refusal = e.resolveOps(state)
+	}
+	if e.refusal != nil || !chosen.writes.Modifies(state) {
+		return
+	}
+	var versionOps []kv.Op
+	if versionOps, e.refusal = e.enforceRules(state, rules, chosen.writes); e.refusal != nil {
+		return
+	}
+	e.ops, e.unlockedOpCount, e.writes = chosen.ops, len(chosen.ops), []*writeset.Set{chosen.writes}
+	if len(versionOps) > 0 {
+		if e.undoID != "" {
+			var undoOpCount int
+			versionOps, undoOpCount = versions.MoveUndoOpsFirst(versionOps)
+			e.unlockedOpCount += undoOpCount
+		}
+		e.ops, e.writes = slices.Concat(e.ops, versionOps), append(e.writes, writeset.New(versionOps))
+	}
+	e.size = measureOps(e.ops)
+	for i := range chosen.ops {
+		e.expiries.addKey(chosen.ops[i].Key, chosen.ops[i].ExpiresAt, e.blockTime)
+	}
+	e.expiries.sortEntries()
+}
+
+// enforceRules checks writes and returns the operations that record its versions.
+func (e *Evaluation) enforceRules(
+	state kv.Reader, rules policy.Rules, writes *writeset.Set,
+) (versionOps []kv.Op, err error) {
+	request := e.submission.Request
+	for _, rule := range rules {
+		if !request.Override {
+			if err := rule.Check(state, writes); err != nil {
+				return nil, err
+			}
+		}
+		if !rule.IsVersioned {
+			continue
+		}
+		version := versions.Version{
+			Time: time.Unix(0, e.blockTime).UTC(), Author: e.writer.Name, Message: request.Message,
+			Override: request.Override, UndoID: e.undoID,
+		}
+		if publication := request.Publication; publication != nil {
+			version.Tag, version.RestoredIndex = publication.Tag, publication.RestoredIndex
+		}
+		if versionOps, err = versions.AppendOps(versionOps, state, rule.Keys.Start, writes, version); err != nil {
+			return nil, err
+		}
+	}
+	return versionOps, nil
+}
+
+// listReads returns the keys on which the decision can depend, apart from the
+// token and the rules.
+func (e *Evaluation) listReads() []*writeset.Set {
+	var ranges []kv.Op
+	addRange := func(space kv.Space, keys kv.Range) {
+		ranges = append(ranges, kv.Op{Kind: kv.DeleteRange, Space: space, Key: keys.Start, End: keys.End})
+	}
+	for _, condition := range e.submission.Request.Conditions {
+		addRange(condition.Space, condition.Keys)
+	}
+	if publication := e.submission.Request.Publication; publication != nil {
+		addRange(kv.User, kv.PrefixRange(publication.Prefix))
+		addRange(kv.System, kv.PrefixRange(versions.Marks.Key(string(publication.Prefix))))
+	}
+	for _, rule := range slices.Concat(e.thenRules, e.elseRules) {
+		if rule.ReadsState() {
+			addRange(kv.User, rule.Keys)
+			addRange(kv.System, versions.CounterRange(rule.Keys.Start))
+		}
+	}
+	reads := []*writeset.Set{writeset.New(ranges)}
+	for _, candidate := range []branch{e.submission.then, e.submission.otherwise} {
+		if !candidate.writes.HasPut() || e.submission.Request.KeepsPermanentKeys {
+			reads = append(reads, candidate.writes) // Deletes modify only existing keys.
+		}
+	}
+	return reads
+}
+
+// hasSameInputs reports whether both evaluations have the same token and rules.
+func (e *Evaluation) hasSameInputs(other *Evaluation) bool {
+	return e.writer.Admin == other.writer.Admin && slices.Equal(e.writer.WritePrefixes, other.writer.WritePrefixes) &&
+		slices.Equal(e.writer.ReadPrefixes, other.writer.ReadPrefixes) &&
+		e.thenRules.Equal(other.thenRules) && e.elseRules.Equal(other.elseRules)
+}

@@ -1,0 +1,171 @@
+package sequencer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+const adminSecret, writerSecret = "admin-secret", "writer-secret"
+
+// harness plays Raft and the store for one Core, in virtual time.
+type harness struct {
+	*testing.T
+	core     *Core
+	now      time.Duration
+	state    blocktest.State
+	log      []*block.Block
+	requests map[string]block.RequestRecord
+	// transactions is the content of log.
+	transactions []blocktest.AppliedTransaction
+
+	// While isStalled, blocks stay in proposed.
+	isStalled bool
+	proposed  []*block.Block
+	replies   map[*Submission]Reply
+}
+
+func newHarness(t *testing.T) *harness {
+	h := &harness{
+		T: t, state: blocktest.NewState(), replies: map[*Submission]Reply{},
+		requests: map[string]block.RequestRecord{},
+	}
+	h.electLeader(1)
+	h.runFor(time.Millisecond)
+	return h
+}
+
+func (h *harness) electLeader(term uint64) {
+	settings := Settings{Signer: blocktest.Key{}, CheckpointInterval: time.Second, Genesis: system.Genesis{
+		Sites: []system.Site{{Name: "site-1"}},
+		Tokens: []system.Token{
+			{Name: "admin", SecretHash: system.HashSecret(adminSecret), Admin: true},
+			{Name: "writer", SecretHash: system.HashSecret(writerSecret), WritePrefixes: []string{"app/"}},
+		},
+	}}
+	core, err := NewCore(settings, h, term, h.state, h.now, int64(h.now))
+	if err != nil {
+		h.Fatal(err)
+	}
+	h.core = core
+}
+
+func (h *harness) FindRequest(id string) (block.RequestRecord, bool) {
+	record, found := h.requests[id]
+	return record, found
+}
+
+func (h *harness) ReadBlocks(from uint64, _ int) ([]*block.Block, error) { return h.log[from-1:], nil }
+
+func (h *harness) runFor(duration time.Duration) {
+	for end := h.now + duration; h.now < end; h.now += time.Millisecond {
+		h.core.SetTime(h.now, int64(h.now))
+		h.tickCore()
+	}
+}
+
+func (h *harness) tickCore() {
+	effects := h.core.Tick()
+	for _, reply := range effects.Replies {
+		if _, isRepeated := h.replies[reply.Submission]; isRepeated {
+			h.Fatalf("second reply %+v", reply)
+		}
+		h.replies[reply.Submission] = reply
+	}
+	for _, evaluation := range effects.Evaluations {
+		evaluation.Run(h.state)
+		h.core.FinishEvaluation(evaluation)
+	}
+	if effects.NeedsExpiryScan {
+		h.core.FinishExpiryScan(CollectExpiries(h.state.Scan(kv.User, kv.Range{}), int64(h.now)))
+	}
+	h.proposed = append(h.proposed, effects.Blocks...)
+	if !h.isStalled {
+		h.applyBlocks(h.proposed...)
+		h.proposed = nil
+	}
+	for _, draft := range effects.Drafts {
+		h.core.SealDrafts(draft)
+		h.tickCore()
+	}
+}
+
+func (h *harness) applyBlocks(blocks ...*block.Block) {
+	for _, next := range blocks {
+		state, transactions, err := h.state.ApplyBlock(next)
+		if err != nil || len(next.Bytes()) > 512<<10 {
+			h.Fatalf("invalid block %+v of %d bytes: %v", next.Header, len(next.Bytes()), err)
+		}
+		for _, transaction := range transactions {
+			h.requests[transaction.RequestKey()] = transaction.RequestRecord()
+		}
+		h.state, h.log = state, append(h.log, next)
+		h.transactions = append(h.transactions, transactions...)
+	}
+	h.core.Advance(h.state)
+}
+
+func (h *harness) submitRequest(request txn.Request) *Submission {
+	if request.Token == "" {
+		request.Token = adminSecret
+	}
+	submission, err := Prepare(&request, int64(h.now))
+	if err != nil {
+		h.Fatal(err)
+	}
+	h.core.Submit(submission)
+	return submission
+}
+
+func (h *harness) hasReply(submission *Submission) bool {
+	_, found := h.replies[submission]
+	return found
+}
+
+func (h *harness) awaitReply(submission *Submission) Reply {
+	h.Helper()
+	for deadline := h.now + time.Minute; !h.hasReply(submission); h.runFor(time.Millisecond) {
+		if h.now > deadline {
+			h.Fatal("no reply within a minute of virtual time")
+		}
+	}
+	return h.replies[submission]
+}
+
+func (h *harness) expectCode(request txn.Request, expected errcode.Code) txn.Result {
+	h.Helper()
+	reply := h.awaitReply(h.submitRequest(request))
+	if errcode.Of(reply.Err) != expected {
+		h.Fatalf("error = %v, expected code %q", reply.Err, expected)
+	}
+	return reply.Result
+}
+
+func (h *harness) writeOps(ops ...kv.Op) txn.Result {
+	h.Helper()
+	return h.expectCode(txn.Request{Ops: ops}, "")
+}
+
+func (h *harness) findTransaction(index uint64) blocktest.AppliedTransaction {
+	return h.transactions[slices.IndexFunc(h.transactions, func(transaction blocktest.AppliedTransaction) bool {
+		return transaction.Index == index
+	})]
+}
+
+func (h *harness) listItems(prefix string) []kv.Item {
+	return slices.Collect(h.state.Scan(kv.User, kv.PrefixRange([]byte(prefix))))
+}
+
+func (h *harness) measureLog() (totalSize, largestBlockSize int) {
+	for _, applied := range h.log {
+		totalSize, largestBlockSize = totalSize+len(applied.Bytes()), max(largestBlockSize, len(applied.Bytes()))
+	}
+	return totalSize, largestBlockSize
+}

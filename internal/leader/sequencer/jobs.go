@@ -1,0 +1,263 @@
+package sequencer
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+const (
+	// Bounds on the jobs that a leader holds at once: their number, the size of their
+	// requests, and the size of their decisions, which include previous versions.
+	maxJobCount      = 64
+	maxJobsSize      = kv.MaxTransactionSize * 3 / 2
+	maxDecisionsSize = kv.MaxTransactionSize * 4
+	// maxEvaluationCount bounds the cores and the memory that jobs without a lock use.
+	maxEvaluationCount = 4
+	// maxLockedStagingSize is staged in about a tenth of a second.
+	maxLockedStagingSize = 256 << 10
+	// minRecheckInterval is the least time between two evaluations of a job without a lock.
+	minRecheckInterval = 50 * time.Millisecond
+)
+
+var (
+	errTooManyJobs = errcode.New(errcode.Overloaded,
+		"the leader is at its limit of %d large transactions or %d bytes in progress; retry later",
+		maxJobCount, maxJobsSize)
+	errDecisionsTooLarge = errcode.New(errcode.Overloaded,
+		"the large transactions in progress and their previous versions exceed %d bytes; retry later", maxDecisionsSize)
+)
+
+// job is a request that is too large or too expensive to sequence at once.
+//
+//  1. It is evaluated in the background, so a refused request is never staged.
+//  2. Its operations and undo records are staged between other writes, without a lock.
+//  3. It locks the keys that it read, and is evaluated again if one has changed.
+//  4. The difference from what is staged follows, with the version record, and it commits.
+//
+// A small request takes the lock before step 1, so the writes behind it wait instead of
+// repeating the same expensive reads. A job that finds much left to stage after an
+// evaluation releases its lock and returns to step 2.
+type job struct {
+	// submissions is the request, then its retries.
+	submissions []*Submission
+	// requestKey is empty if the request has no ID.
+	requestKey string
+	// undoID names the job's undo records. It is unique among the jobs that commit.
+	undoID string
+	// lastAwaitedTime is when a client was last seen waiting.
+	startTime, lastAwaitedTime time.Duration
+
+	phase jobPhase
+	// evaluation is the latest one, issued at evaluationTime. hasConflict is set once a
+	// key of its reads has changed.
+	evaluation     *Evaluation
+	evaluationTime time.Duration
+	reads          []*writeset.Set
+	hasConflict    bool
+	staging        staging
+	// roundSize is what the job last set out to stage without its lock, or math.MaxInt.
+	roundSize int
+
+	lock lockState
+	// blocker is the job that this one waits for while its lock is requested.
+	blocker *job
+	// deferred and deferredExpiries wait for this job's lock.
+	deferred         []deferredSubmission
+	deferredExpiries Expiries
+}
+
+type jobPhase uint8
+
+const (
+	phaseQueued jobPhase = iota // The job needs an evaluation.
+	phaseEvaluating
+	phaseEvaluated
+)
+
+type jobQueue struct {
+	// list is oldest first.
+	list []*job
+	// addedCount counts all jobs of the term.
+	addedCount uint64
+	// evaluationCount counts the evaluations that are running, also of dropped jobs.
+	evaluationCount int
+	// hasReleasedLock is set if a job may proceed that advanceJobs has already visited.
+	hasReleasedLock bool
+	// isPaused keeps new stagings from starting.
+	isPaused bool
+}
+
+func (q *jobQueue) findByRequestKey(key string) *job {
+	for _, j := range q.list {
+		if j.requestKey == key {
+			return j
+		}
+	}
+	return nil
+}
+
+// addJob takes the incomplete evaluation of a request.
+func (c *Core) addJob(evaluation Evaluation) {
+	submission := evaluation.submission
+	size := submission.size
+	for _, j := range c.jobs.list {
+		size += j.submissions[0].size
+	}
+	if len(c.jobs.list) == maxJobCount || size > maxJobsSize {
+		c.reply(submission, txn.Result{}, errTooManyJobs)
+		return
+	}
+	added := &job{
+		submissions:     []*Submission{submission},
+		startTime:       c.now,
+		lastAwaitedTime: c.now,
+		roundSize:       math.MaxInt,
+	}
+	c.jobs.addedCount++
+	added.undoID = fmt.Sprintf("%d.%d.%d", c.head.History, c.head.Sequence+1, c.jobs.addedCount)
+	if id := submission.Request.ID; id != "" {
+		// A retry can complete this job after its first client has gone.
+		if !submission.claim() {
+			c.reply(submission, txn.Result{}, errCancelled)
+			return
+		}
+		added.requestKey = block.BuildRequestKey(evaluation.writer.Name, id)
+	}
+	evaluation.decision = decision{}
+	added.evaluation, added.reads = &evaluation, evaluation.listReads()
+	c.jobs.list = append(c.jobs.list, added)
+	c.startEvaluation(added)
+}
+
+// advanceJobs moves each job as far as it can go.
+func (c *Core) advanceJobs() {
+	c.jobs.hasReleasedLock = false
+	for _, j := range slices.Clone(c.jobs.list) {
+		if j.phase == phaseEvaluated {
+			c.advanceEvaluatedJob(j)
+		}
+		if j.phase == phaseQueued {
+			c.startEvaluation(j)
+		}
+	}
+}
+
+func (c *Core) advanceEvaluatedJob(j *job) {
+	switch {
+	case j.evaluation.refusal != nil: // It was true when it was evaluated, and it is not logged.
+		c.finishJob(j)
+	case j.lock != lockHeld && j.hasOpsToStage():
+		if j.isRecheckDue(c.now) {
+			j.phase = phaseQueued
+		}
+	case !c.jobs.acquireLock(j):
+	case j.hasConflict:
+		j.phase = phaseQueued
+	case j.hasOpsToStage():
+	case !c.hasCurrentInputs(j):
+		j.phase = phaseQueued
+	default:
+		c.finishJob(j)
+	}
+}
+
+// isRecheckDue reports whether to stop staging and see if the conditions still hold. The
+// interval doubles each time, so constant conflicts cause few evaluations.
+func (j *job) isRecheckDue(now time.Duration) bool {
+	return j.hasConflict && len(j.submissions[0].Request.Conditions) > 0 &&
+		now-j.evaluationTime >= max(j.evaluationTime-j.startTime, minRecheckInterval)
+}
+
+// hasCurrentInputs reports whether the token and the rules of j, which its lock does not
+// cover, are still those of its evaluation.
+func (c *Core) hasCurrentInputs(j *job) bool {
+	current, err := c.newEvaluation(j.submissions[0])
+	return err == nil && current.hasSameInputs(j.evaluation)
+}
+
+// startEvaluation issues the evaluation of j against the current state.
+func (c *Core) startEvaluation(j *job) {
+	if j.lock != lockHeld {
+		hasRequestToStage := j.submissions[0].size > maxInlineSize
+		if c.jobs.evaluationCount >= maxEvaluationCount || !hasRequestToStage && !c.jobs.acquireLock(j) {
+			return
+		}
+	}
+	if j.lock == lockHeld && !c.hasCurrentInputs(j) {
+		c.releaseLock(j) // Other rules read other keys.
+	}
+	evaluation, err := c.newEvaluation(j.submissions[0])
+	if err != nil {
+		j.evaluation = &Evaluation{submission: j.submissions[0], decision: decision{refusal: err}}
+		c.finishJob(j)
+		return
+	}
+	evaluation.sequenced, evaluation.budget = c.state.CloneLayers(), kv.NewBudget(math.MaxInt64)
+	evaluation.undoID, evaluation.stagedOps = j.undoID, j.getStagedOps()
+	evaluation.isElseStaged = j.evaluation.conditionFailed
+	j.phase, j.evaluation, j.evaluationTime = phaseEvaluating, &evaluation, c.now
+	j.reads, j.hasConflict = evaluation.listReads(), false
+	c.jobs.evaluationCount++
+	c.effects.Evaluations = append(c.effects.Evaluations, j.evaluation)
+}
+
+// FinishEvaluation takes an Evaluation of Effects after its Run has returned.
+func (c *Core) FinishEvaluation(evaluation *Evaluation) {
+	c.jobs.evaluationCount--
+	index := slices.IndexFunc(c.jobs.list, func(j *job) bool { return j.evaluation == evaluation })
+	if index < 0 {
+		return
+	}
+	j := c.jobs.list[index]
+	j.phase = phaseEvaluated
+	// Each round of staging without the lock is at most half of the last, so they end.
+	isRoundUseful := evaluation.unstagedSize > maxLockedStagingSize && evaluation.unstagedSize <= j.roundSize/2
+	if j.lock == lockHeld && isRoundUseful {
+		c.releaseLock(j)
+	}
+	if j.lock != lockHeld && (isRoundUseful || j.roundSize == math.MaxInt) {
+		j.roundSize = evaluation.unstagedSize
+	}
+	if !evaluation.startsWithStagedOps {
+		c.abortStaging(j)
+	}
+	if evaluation.size > maxInlineSize && c.jobs.measureDecisions() > maxDecisionsSize {
+		evaluation.decision = decision{refusal: errDecisionsTooLarge}
+	}
+}
+
+func (q *jobQueue) measureDecisions() (size int) {
+	for _, j := range q.list {
+		if j.phase == phaseEvaluated {
+			size += j.evaluation.size
+		}
+	}
+	return size
+}
+
+// finishJob sequences the decision of j.
+func (c *Core) finishJob(j *job) {
+	isWithdrawn := j.requestKey == "" && !j.submissions[0].claim()
+	if isWithdrawn || j.evaluation.refusal != nil {
+		c.abortStaging(j)
+	}
+	if isWithdrawn {
+		c.dropJob(j, errCancelled)
+		return
+	}
+	c.removeJob(j)
+	c.commitDecision(j.evaluation, j.staging.reference, j.submissions...)
+}
+
+func (c *Core) removeJob(j *job) {
+	c.releaseLock(j)
+	c.jobs.list = slices.DeleteFunc(c.jobs.list, func(candidate *job) bool { return candidate == j })
+}

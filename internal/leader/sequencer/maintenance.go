@@ -1,0 +1,94 @@
+package sequencer
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+const (
+	// checkpointRequests has one record, called "".
+	checkpointRequests system.Table[checkpointRequest] = "checkpoint"
+	// maxIdleBlockCount lets a log of nothing but heartbeats be trimmed too. It is
+	// about seven hours and 20 MB.
+	maxIdleBlockCount = 100_000
+	// checkpointTimeout is how long a leader waits for its own store to write the
+	// previous checkpoint before it requests another anyway.
+	checkpointTimeout = 30 * time.Minute
+)
+
+// checkpointRequest is the last block that asked for a checkpoint, or the start of
+// the history, for which Sequence is 0.
+type checkpointRequest struct {
+	History  uint64 `json:"history"`
+	Sequence uint64 `json:"sequence"`
+	Index    uint64 `json:"index"`
+	Time     int64  `json:"time"`
+}
+
+// appendMaintenance sequences changes to system records that take no index.
+func (c *Core) appendMaintenance(ops ...kv.Op) {
+	c.appendTransaction(block.Transaction{Ops: ops}, nil, writeset.New(ops))
+}
+
+// startHistory commits the genesis records, unless an earlier leader has. A
+// large roster spans blocks; the checkpoint request comes last, so a successor
+// repeats an incomplete genesis, and no client write precedes it.
+func (c *Core) startHistory() (err error) {
+	c.lastCheckpointRequest, _, err = checkpointRequests.Get(&c.state, "")
+	if err != nil || c.lastCheckpointRequest.History == c.head.History {
+		return err
+	}
+	c.updateLimits()
+	// A backup has its own records. Genesis would revive revoked tokens and sites.
+	if _, isRestored, err := system.FindRestore(&c.state, c.head.History); err != nil {
+		return err
+	} else if isRestored {
+		c.putCheckpointRequest(0)
+		return nil
+	}
+	const opsPerTransaction = 256
+	for ops := range slices.Chunk(c.settings.Genesis.BuildOps(), opsPerTransaction) {
+		c.appendMaintenance(ops...)
+		c.sealIfFull()
+	}
+	c.putCheckpointRequest(0)
+	return nil
+}
+
+func (c *Core) putCheckpointRequest(sequence uint64) {
+	c.lastCheckpointRequest = checkpointRequest{
+		History: c.head.History, Sequence: sequence, Index: c.getLastIndex(), Time: c.blockTime,
+	}
+	c.appendMaintenance(checkpointRequests.Put("", c.lastCheckpointRequest))
+}
+
+// ConsiderCheckpoint requests a checkpoint if one is due. newestSequence
+// is that of the local store's newest checkpoint. Call it periodically.
+func (c *Core) ConsiderCheckpoint(newestSequence uint64, isUrgent bool) {
+	elapsed := time.Duration(c.blockTime - c.lastCheckpointRequest.Time)
+	if c.hasSteppedDown || newestSequence < c.lastCheckpointRequest.Sequence && elapsed < checkpointTimeout {
+		return
+	}
+	hasChanged := c.getLastIndex() > c.lastCheckpointRequest.Index || c.head.Sequence-newestSequence > maxIdleBlockCount
+	if isUrgent || hasChanged && elapsed >= c.settings.CheckpointInterval {
+		c.putCheckpointRequest(c.head.Sequence + 1)
+		c.open.body.Checkpoint = true
+	}
+}
+
+// AddCertificate logs that a majority of voters agree on a checkpoint.
+func (c *Core) AddCertificate(certificate block.Certificate) { c.open.body.Certificate = &certificate }
+
+// SetVoterSet logs voters, if the log holds a different set.
+func (c *Core) SetVoterSet(voters system.VoterSet) {
+	op := system.VoterSets.Put("", voters)
+	if item, _ := c.state.GetItem(op.Space, op.Key); !c.hasSteppedDown && !bytes.Equal(item.Value, op.Value) {
+		c.appendMaintenance(op)
+	}
+}

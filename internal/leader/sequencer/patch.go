@@ -1,0 +1,106 @@
+package sequencer
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// reuseStagedOps rewrites the decision of a repeated evaluation so that it starts with
+// e.stagedOps, and reports whether that is possible. Only a patch then remains to be
+// staged under the lock, in proportion to what other writers have changed.
+func (e *Evaluation) reuseStagedOps(state kv.Reader) bool {
+	commonCount := 0
+	for commonCount < min(len(e.ops), len(e.stagedOps)) && areOpsEqual(e.ops[commonCount], e.stagedOps[commonCount]) {
+		commonCount++
+	}
+	if commonCount == len(e.stagedOps) {
+		return true
+	}
+	// The job's reads cover the keys of obsolete operations only within one branch.
+	if commonCount > e.unlockedOpCount || len(e.ops) == 0 || e.conditionFailed != e.isElseStaged {
+		return false
+	}
+	revertOp := func(op *kv.Op) ([]kv.Op, bool) {
+		if slices.ContainsFunc(e.writes, func(set *writeset.Set) bool { return set.ContainsKey(op.Space, op.Key) }) {
+			return nil, false
+		}
+		return buildRevertOps(state, op)
+	}
+	patch, isPossible := buildPatch(e.stagedOps[commonCount:], e.ops[commonCount:e.unlockedOpCount], revertOp)
+	if isPossible {
+		e.ops = slices.Concat(e.stagedOps, patch, e.ops[e.unlockedOpCount:])
+		e.unlockedOpCount, e.size = len(e.stagedOps)+len(patch), measureOps(e.ops)
+	}
+	return isPossible
+}
+
+type opKey struct {
+	space kv.Space
+	key   string
+}
+
+// buildPatch returns the operations that, after staged, have the effect of desired.
+// revertOp cancels a staged operation whose key desired does not change. Watchers see
+// every user operation, so only a system record can be overwritten.
+func buildPatch(staged, desired []kv.Op, revertOp func(*kv.Op) ([]kv.Op, bool)) (patch []kv.Op, isPossible bool) {
+	unmatched := make(map[opKey]*kv.Op, len(staged))
+	for i := range staged {
+		op := &staged[i]
+		key := opKey{op.Space, string(op.Key)}
+		if op.Kind == kv.DeleteRange || op.Space == kv.User && unmatched[key] != nil {
+			return nil, false
+		}
+		unmatched[key] = op
+	}
+	for _, op := range desired {
+		key := opKey{op.Space, string(op.Key)}
+		previous := unmatched[key]
+		delete(unmatched, key)
+		switch {
+		case previous != nil && areOpsEqual(*previous, op):
+		case op.Kind == kv.DeleteRange || previous != nil && op.Space == kv.User:
+			return nil, false
+		default:
+			patch = append(patch, op)
+		}
+	}
+	for i := range staged {
+		op := &staged[i]
+		if unmatched[opKey{op.Space, string(op.Key)}] != op {
+			continue
+		}
+		reverts, isPossible := revertOp(op)
+		if !isPossible {
+			return nil, false
+		}
+		patch = append(patch, reverts...)
+	}
+	return patch, true
+}
+
+// buildRevertOps returns the operations that, after op, leave its key as it is in state.
+func buildRevertOps(state kv.Reader, op *kv.Op) (reverts []kv.Op, isPossible bool) {
+	item, exists := state.GetItem(op.Space, op.Key)
+	switch {
+	case !exists && op.Kind == kv.Delete:
+		return nil, true
+	case op.Space == kv.User:
+		return nil, false
+	case !exists:
+		return []kv.Op{{Kind: kv.Delete, Space: kv.System, Key: op.Key}}, true
+	}
+	rewrite, isPossible := versions.BuildRewriteOp(item)
+	if isPossible && areOpsEqual(rewrite, *op) {
+		return nil, true // An earlier patch has reverted it.
+	}
+	return []kv.Op{rewrite}, isPossible
+}
+
+func areOpsEqual(a, b kv.Op) bool {
+	return a.Kind == b.Kind && a.Space == b.Space && a.ExpiresAt == b.ExpiresAt &&
+		bytes.Equal(a.Key, b.Key) && bytes.Equal(a.End, b.End) && bytes.Equal(a.Value, b.Value)
+}

@@ -1,0 +1,70 @@
+package sequencer
+
+import (
+	"github.com/hulvane/epilog/internal/leader/policy"
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// recordCache holds decoded system records of the leader's state.
+type recordCache struct {
+	// writers holds valid tokens by secret.
+	writers  map[string]*writer
+	rules    policy.Rules
+	hasRules bool
+}
+
+func (c *Core) findWriter(secret string) (*writer, error) {
+	if cached := c.records.writers[secret]; cached != nil {
+		return cached, nil
+	}
+	token, err := system.Authenticate(&c.state, secret)
+	if err != nil {
+		return nil, err
+	}
+	if c.records.writers == nil {
+		c.records.writers = map[string]*writer{}
+	}
+	found := &writer{Token: token, readGrant: token.ReadGrant(), writeGrant: token.WriteGrant(), account: c.admission.getAccount(token.SecretHash)}
+	c.records.writers[secret] = found
+	return found, nil
+}
+
+func (c *Core) loadRules() (policy.Rules, error) {
+	if !c.records.hasRules {
+		rules, err := policy.Load(&c.state)
+		if err != nil {
+			return nil, err
+		}
+		c.records.rules, c.records.hasRules = rules, true
+	}
+	return c.records.rules, nil
+}
+
+// invalidateRecords drops what writes, which is already part of c.state, outdates.
+func (c *Core) invalidateRecords(writes *writeset.Set) {
+	if !writes.Overlaps(kv.System, kv.Range{}) {
+		return
+	}
+	if writes.Overlaps(kv.System, system.Tokens.Range()) {
+		clear(c.records.writers)
+	}
+	if policy.IsChangedBy(writes) {
+		c.records.hasRules = false
+	}
+	if writes.Overlaps(kv.System, system.Sites.Range()) {
+		c.updateLimits()
+	}
+}
+
+// updateLimits fits admission and batching to the size of the roster.
+func (c *Core) updateLimits() {
+	siteCount := 0
+	for range c.state.Scan(kv.System, system.Sites.Range()) {
+		if siteCount++; siteCount == LargeFleetSiteCount {
+			break
+		}
+	}
+	c.admission.setLimits(c.settings, siteCount)
+}

@@ -1,0 +1,336 @@
+package sequencer
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// maintenanceInterval bounds the delay of a checkpoint request or a new voter set.
+const maintenanceInterval = 250 * time.Millisecond
+
+// The inline read budget must include the deleted keys that a scan of the store skips.
+var _ kv.BudgetedScanner = (*store.View)(nil)
+
+// Config configures a Runner.
+type Config struct {
+	Settings
+	Store *store.Store
+	// Propose appends a block to the Raft log. An error means that it did not.
+	Propose func(term uint64, proposal *block.Block) error
+	// GetVoterSet returns Raft's current configuration.
+	GetVoterSet func() system.VoterSet
+	// FetchMajorityTime returns a wall time that a majority of voters has reached. It
+	// may block briefly, and is called only if this voter leads before seeing a live log.
+	FetchMajorityTime func() time.Time
+	Logger            *slog.Logger
+}
+
+// Runner drives a Core for each term in which this voter leads.
+type Runner struct {
+	config    Config
+	startTime time.Time
+
+	// leadingTerm is 0 while this voter does not lead.
+	leadingTerm       atomic.Uint64
+	leadershipChanged chan struct{}
+	// clockOffset is block time minus monotonic time, or 0 while no Core leads.
+	clockOffset atomic.Int64
+	endedTerm   atomic.Uint64
+	submissions submissionQueue
+	// results carries the outcomes of background work to the loop.
+	results chan func()
+	stopped chan struct{}
+
+	// The remaining fields belong to the loop.
+	view                *store.View
+	clock               Clock
+	core                *Core
+	coreTerm            uint64
+	nextMaintenanceTime time.Duration
+	background          sync.WaitGroup
+}
+
+// NewRunner returns a Runner that does not lead.
+func NewRunner(config Config) *Runner {
+	return &Runner{
+		config: config, startTime: time.Now(), leadershipChanged: make(chan struct{}, 1),
+		submissions: submissionQueue{added: make(chan struct{}, 1)},
+		results:     make(chan func()), stopped: make(chan struct{}),
+	}
+}
+
+// SetLeadership reports that this voter leads term and has applied every earlier
+// proposal, or that it stopped leading. It never blocks.
+func (r *Runner) SetLeadership(term uint64, isLeading bool) {
+	if !isLeading {
+		term = 0
+	}
+	r.leadingTerm.Store(term)
+	syncutil.Notify(r.leadershipChanged)
+}
+
+// GetEndedTerm returns the last term in which the Runner stopped sequencing.
+func (r *Runner) GetEndedTerm() uint64 { return r.endedTerm.Load() }
+
+// IsLeading reports, without a lock, whether the Runner sequences writes.
+func (r *Runner) IsLeading() bool { return r.leadingTerm.Load() != 0 && r.clockOffset.Load() != 0 }
+
+// Write commits request. Its error is ErrNotLeader or has an errcode.Code.
+func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
+	clockOffset := r.clockOffset.Load()
+	if clockOffset == 0 {
+		return txn.Result{}, ErrNotLeader
+	}
+	submission, err := Prepare(request, clockOffset+int64(time.Since(r.startTime)))
+	if err != nil {
+		return txn.Result{}, err
+	}
+	submission.replies = make(chan Reply, 1)
+	if ctx.Err() != nil {
+		return txn.Result{}, errCancelled
+	}
+	if err := r.submissions.addSubmission(submission); err != nil {
+		return txn.Result{}, err
+	}
+	// Every writer would lock r.stopped here, so answerRemaining replies instead.
+	select {
+	case reply := <-submission.replies:
+		return reply.Result, reply.Err
+	case <-ctx.Done():
+	}
+	if submission.Cancel() {
+		return txn.Result{}, errCancelled
+	}
+	return txn.Result{}, errcode.New(errcode.OutcomeUnknown,
+		"the request ended before the write committed; retry with the same request_id")
+}
+
+// AddCertificate logs certificate if this voter leads.
+func (r *Runner) AddCertificate(certificate block.Certificate) {
+	r.runInLoop(func() {
+		if r.core != nil {
+			r.core.AddCertificate(certificate)
+		}
+	})
+}
+
+// RequestCheckpoint marks a checkpoint if this voter leads, unless one after
+// newestSequence is marked already.
+func (r *Runner) RequestCheckpoint(newestSequence uint64) {
+	r.runInLoop(func() {
+		if r.core != nil {
+			r.core.ConsiderCheckpoint(newestSequence, true)
+		}
+	})
+}
+
+func (r *Runner) runInLoop(function func()) {
+	select {
+	case r.results <- function:
+	case <-r.stopped:
+	}
+}
+
+// Run sequences writes until ctx ends.
+func (r *Runner) Run(ctx context.Context) error {
+	storeChanged := r.config.Store.Changed()
+	r.view = r.config.Store.Acquire()
+	defer func() {
+		close(r.stopped)
+		r.answerRemaining()
+		r.background.Wait()
+		r.view.Release()
+	}()
+	timer := time.NewTimer(maintenanceInterval)
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+		case <-r.leadershipChanged:
+			r.updateLeadership()
+		case <-storeChanged:
+			storeChanged = r.config.Store.Changed()
+			r.refreshView()
+		case handleResult := <-r.results:
+			handleResult()
+		case <-r.submissions.added:
+			r.updateTime()
+			r.submitQueued(maxSubmissionsPerTick)
+		}
+		timer.Reset(r.tickCore())
+	}
+}
+
+func (r *Runner) submitQueued(maxCount int) {
+	for _, submission := range r.submissions.takeSubmissions(maxCount) {
+		if r.core == nil || r.core.hasSteppedDown {
+			submission.replies <- Reply{Err: ErrNotLeader}
+		} else {
+			r.core.Submit(submission)
+		}
+	}
+}
+
+// answerRemaining replies to every submission when the loop has ended.
+func (r *Runner) answerRemaining() {
+	r.clockOffset.Store(0)
+	if r.core != nil {
+		r.core.StepDown(nil)
+		r.core.failInFlight(0, errOutcomeUnknown)
+		sendReplies(r.core.Tick().Replies)
+	}
+	r.submissions.close()
+	r.submitQueued(maxQueuedCount)
+}
+
+func sendReplies(replies []Reply) {
+	for _, reply := range replies {
+		reply.Submission.replies <- reply
+	}
+}
+
+func (r *Runner) refreshView() {
+	previous := r.view
+	r.view = r.config.Store.Acquire()
+	if r.core != nil {
+		r.core.Advance(r.view)
+	}
+	previous.Release()
+}
+
+// updateTime passes the current time to the Core, and returns its monotonic part.
+func (r *Runner) updateTime() time.Duration {
+	wallTime := time.Now()
+	now := wallTime.Sub(r.startTime)
+	var unixTime, clockOffset int64
+	if r.core != nil && !r.core.hasSteppedDown {
+		unixTime = max(r.clock.ReadTime(now, wallTime.UnixNano()), r.core.blockTime)
+		clockOffset = unixTime - int64(now)
+		r.clock.AdvanceTo(unixTime)
+	} else {
+		r.endedTerm.Store(r.coreTerm)
+		r.clock.ObserveLog(now, r.view.Time())
+	}
+	r.clockOffset.Store(clockOffset)
+	if r.core != nil {
+		r.core.SetTime(now, unixTime)
+	}
+	return now
+}
+
+func (r *Runner) updateLeadership() {
+	term := r.leadingTerm.Load()
+	if term == r.coreTerm {
+		return
+	}
+	defer func() { r.coreTerm = term }()
+	r.refreshView()
+	now := r.updateTime()
+	if r.core != nil {
+		r.core.StepDown(nil)
+	}
+	if term == 0 {
+		return
+	}
+	if r.core != nil {
+		r.core.failInFlight(0, errOutcomeUnknown)
+		r.tickCore()
+	}
+	wallTime := time.Now()
+	// An empty store has no key to expire, and no time that would bound a slow peer's.
+	if !r.clock.isSet && r.view.Time() != 0 {
+		wallTime, now = r.config.FetchMajorityTime(), time.Since(r.startTime)
+	}
+	unixTime := r.clock.ReadTime(now, wallTime.UnixNano())
+	core, err := NewCore(r.config.Settings, r.config.Store, term, r.view, now, unixTime)
+	if err != nil {
+		r.config.Logger.Error("cannot sequence writes", "term", term, "error", err)
+		return
+	}
+	r.core, r.nextMaintenanceTime = core, now
+}
+
+// tickCore carries out the Core's effects and returns the time until its next
+// deadline.
+func (r *Runner) tickCore() time.Duration {
+	now, core := r.updateTime(), r.core
+	if core == nil {
+		return clockSampleInterval
+	}
+	if !core.hasSteppedDown {
+		r.runMaintenance(now)
+	}
+	effects := core.Tick()
+	defer sendReplies(effects.Replies) // Waking the writers must not delay the next blocks.
+	for _, draft := range effects.Drafts {
+		r.background.Go(func() {
+			draft.Compress()
+			r.runInLoop(func() { core.SealDrafts(draft) })
+		})
+	}
+	for _, evaluation := range effects.Evaluations {
+		r.readInBackground(func(view *store.View) func() {
+			evaluation.Run(view)
+			return func() { core.FinishEvaluation(evaluation) }
+		})
+	}
+	if effects.NeedsExpiryScan {
+		blockTime := core.blockTime
+		r.readInBackground(func(view *store.View) func() {
+			expiries := CollectExpiries(view.ScanExpiring(), blockTime)
+			return func() { core.FinishExpiryScan(expiries) }
+		})
+	}
+	for _, proposal := range effects.Blocks {
+		// A decision that was based on damaged data must not enter the log.
+		if r.view.Err() != nil || r.config.Store.Damaged() != nil || r.config.Propose(core.term, proposal) != nil {
+			core.StepDown(proposal)
+			return 0
+		}
+	}
+	if core.IsFinished() {
+		return clockSampleInterval
+	}
+	return core.NextDeadline() - time.Since(r.startTime)
+}
+
+func (r *Runner) runMaintenance(now time.Duration) {
+	core := r.core
+	if now >= r.nextMaintenanceTime {
+		r.nextMaintenanceTime = now + maintenanceInterval
+		core.SetVoterSet(r.config.GetVoterSet())
+		core.SetBacklogged(r.config.Store.IsBacklogged())
+		var newestSequence uint64
+		if manifest, found := r.config.Store.NewestCheckpoint(); found {
+			newestSequence = manifest.Position.Sequence
+		}
+		core.ConsiderCheckpoint(newestSequence, r.config.Store.NeedsCheckpoint())
+	}
+}
+
+// readInBackground calls read on its own goroutine, then the function that read
+// returns in the loop.
+func (r *Runner) readInBackground(read func(*store.View) func()) {
+	core := r.core
+	r.background.Go(func() {
+		view := r.config.Store.Acquire()
+		handleResult := read(view)
+		if view.Err() != nil {
+			handleResult = func() { core.StepDown(nil) }
+		}
+		view.Release()
+		r.runInLoop(handleResult)
+	})
+}

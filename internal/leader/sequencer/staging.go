@@ -1,0 +1,99 @@
+package sequencer
+
+import (
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// staging is the progress of splitting the operations of one transaction into fragments.
+type staging struct {
+	// opCount operations are staged, and valueOffset bytes of the value of the next.
+	opCount, valueOffset int
+	// reference covers the fragments so far. It is nil before the first.
+	reference *block.StagedReference
+	// lastSequence is the block of the last fragment.
+	lastSequence uint64
+}
+
+// takeFragment returns the next fragment of ops, which must extend those already staged.
+func (s *staging) takeFragment(ops []kv.Op, fragmentSize int) (fragment block.Fragment, size int) {
+	fragment.StagingID = s.reference.ID
+	for s.opCount < len(ops) && size < fragmentSize {
+		op := ops[s.opCount]
+		op.Value = op.Value[s.valueOffset:]
+		if space := fragmentSize - size; op.Kind == kv.Put && len(op.Value) > max(space, fragmentSize/2) {
+			fragment.PartialValue, size = op.Value[:space], fragmentSize
+			s.valueOffset += space
+			break
+		}
+		fragment.Ops = append(fragment.Ops, op)
+		size += op.Size() + recordOverhead
+		s.opCount, s.valueOffset = s.opCount+1, 0
+	}
+	s.reference.FragmentCount++
+	s.reference.Hash = fragment.ExtendHash(s.reference.Hash)
+	return fragment, size
+}
+
+// getStageableOps returns the leading operations of j that may be staged now. Those that
+// any conflict changes need the lock.
+func (j *job) getStageableOps() []kv.Op {
+	switch {
+	case j.phase != phaseEvaluated || j.evaluation.size <= maxInlineSize && j.staging.reference == nil:
+		return nil
+	case j.lock == lockHeld && !j.hasConflict:
+		return j.evaluation.ops
+	default:
+		return j.evaluation.ops[:j.evaluation.unlockedOpCount]
+	}
+}
+
+func (j *job) hasOpsToStage() bool { return j.staging.opCount < len(j.getStageableOps()) }
+
+// getStagedOps returns the operations that are staged in whole or in part.
+func (j *job) getStagedOps() []kv.Op {
+	if j.staging.reference == nil {
+		return nil
+	}
+	return j.evaluation.ops[:j.staging.opCount+min(j.staging.valueOffset, 1)]
+}
+
+func (c *Core) abortStaging(j *job) {
+	if reference := j.staging.reference; reference != nil {
+		c.open.body.AbortedStagings = append(c.open.body.AbortedStagings, reference.ID)
+	}
+	j.staging = staging{}
+}
+
+// findStaging returns the job that sends the next fragment, or nil. Jobs take turns, so a
+// rule set does not wait for an import.
+func (q *jobQueue) findStaging() (next *job) {
+	for _, j := range q.list {
+		isPaused := q.isPaused && j.staging.reference == nil && j.lock != lockHeld
+		if j.hasOpsToStage() && !isPaused && (next == nil || j.staging.lastSequence < next.staging.lastSequence) {
+			next = j
+		}
+	}
+	return next
+}
+
+// SetBacklogged delays large transactions while checkpoints lag, which bounds the
+// memory of every node during an import. Small writes continue.
+func (c *Core) SetBacklogged(isBacklogged bool) { c.jobs.isPaused = isBacklogged }
+
+// stageFragment adds at most one fragment to the open block.
+func (c *Core) stageFragment() {
+	j := c.jobs.findStaging()
+	if j == nil {
+		return
+	}
+	j.staging.lastSequence = c.head.Sequence + 1
+	if j.staging.reference == nil {
+		// A fragment ends its block, so this ID is unique.
+		j.staging.reference = &block.StagedReference{ID: j.staging.lastSequence}
+	}
+	fragment, size := j.staging.takeFragment(j.getStageableOps(), c.admission.getFullBlockSize())
+	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
+	c.open.size += size
+	c.admission.addUsage(&c.admission.background, size, fragment.Ops)
+}

@@ -1,0 +1,92 @@
+package sequencer
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// submissionOverhead approximates the memory that a waiting request holds beyond its size.
+const submissionOverhead = 2 << 10
+
+// The bits of Submission.flags.
+const (
+	flagClaimed = 1 << iota
+	flagCancelled
+)
+
+var errCancelled = errcode.New(errcode.Overloaded,
+	"the leader did not reach the write within the request's timeout; nothing was applied")
+
+// Submission is a valid request, prepared for a Core.
+type Submission struct {
+	Request *txn.Request
+
+	digest          uint64
+	size            int
+	then, otherwise branch
+	flags           atomic.Uint32
+	// replies is where a Runner sends the Reply.
+	replies chan Reply
+}
+
+// branch is the operations for one outcome of the conditions.
+type branch struct {
+	ops    []kv.Op
+	writes *writeset.Set
+}
+
+// Prepare validates and indexes request, and counts its times to live from
+// unixTime. Its cost grows with the request, so call it outside the Core's loop.
+func Prepare(request *txn.Request, unixTime int64) (*Submission, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	partCount := len(request.Ops) + len(request.ElseOps) + len(request.Conditions)
+	submission := &Submission{
+		Request: request, size: request.Size() + recordOverhead*partCount,
+		then: prepareBranch(request.Ops, unixTime), otherwise: prepareBranch(request.ElseOps, unixTime),
+	}
+	if request.ID != "" {
+		submission.digest = request.Digest()
+	}
+	return submission, nil
+}
+
+var emptyWrites = writeset.New(nil)
+
+func prepareBranch(ops []kv.Op, unixTime int64) branch {
+	if len(ops) == 0 {
+		return branch{writes: emptyWrites}
+	}
+	if slices.ContainsFunc(ops, func(op kv.Op) bool { return op.TTL != 0 }) {
+		ops = slices.Clone(ops) // The caller may retry with the same request.
+		for i := range ops {
+			if ops[i].TTL != 0 {
+				ops[i].ExpiresAt, ops[i].TTL = unixTime+int64(ops[i].TTL), 0
+			}
+		}
+	}
+	return branch{ops: ops, writes: writeset.New(ops)}
+}
+
+// Cancel records that the client no longer waits, so the Core may drop s. It returns
+// true if s will certainly not be sequenced. It may be called from any goroutine.
+func (s *Submission) Cancel() (isWithdrawn bool) { return s.flags.Or(flagCancelled)&flagClaimed == 0 }
+
+func (s *Submission) isCancelled() bool { return s.flags.Load()&flagCancelled != 0 }
+
+// claim reports whether s may be sequenced. If so, a later Cancel returns false.
+func (s *Submission) claim() bool { return s.flags.Or(flagClaimed)&flagCancelled == 0 }
+
+// releaseRequest frees the keys and values of a submission that only waits for its Reply.
+func (s *Submission) releaseRequest() { s.Request, s.then, s.otherwise = nil, branch{}, branch{} }
+
+// measureMemory returns what s counts toward the limit of a queue.
+func (s *Submission) measureMemory() int {
+	return s.size + len(s.Request.Message) + submissionOverhead
+}

@@ -1,0 +1,136 @@
+package sequencer
+
+import (
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+const (
+	// maxUncommittedCount bounds the submissions that wait for a block to commit.
+	maxUncommittedCount = 16384
+	// A request that is larger, or that needs more steps of a kv.Budget, becomes a job,
+	// so that it does not delay the requests behind it.
+	maxInlineSize      = 96 << 10
+	maxInlineStepCount = 2000
+	// maxSubmissionsPerTick bounds the requests that the loop evaluates before it
+	// next seals blocks and sends replies.
+	maxSubmissionsPerTick = 256
+)
+
+var errTooManyUncommitted = errcode.New(errcode.Overloaded,
+	"the leader is at its limit of %d writes or %d bytes waiting to commit", maxUncommittedCount, maxInFlightSize)
+
+// Submit sequences a request. Exactly one Reply follows.
+func (c *Core) Submit(submission *Submission) {
+	c.waitingCount++
+	switch {
+	case c.hasSteppedDown:
+		c.reply(submission, txn.Result{}, ErrNotLeader)
+	case !c.hasCommitCapacity():
+		c.reply(submission, txn.Result{}, errTooManyUncommitted)
+	default:
+		c.processSubmission(submission, false)
+	}
+}
+
+func (c *Core) hasCommitCapacity() bool {
+	return c.uncommittedCount < maxUncommittedCount && c.inFlightSize <= maxInFlightSize
+}
+
+// processSubmission answers, defers or sequences submission. isAdmitted is set if it
+// passed admission before it was deferred.
+func (c *Core) processSubmission(submission *Submission, isAdmitted bool) {
+	if submission.isCancelled() {
+		c.reply(submission, txn.Result{}, errCancelled)
+		return
+	}
+	evaluation, err := c.newEvaluation(submission)
+	if err == nil && submission.size <= maxInlineSize { // A larger request is authorized by its job.
+		err = evaluation.writer.authorize(submission.Request)
+	}
+	if err != nil {
+		c.replyAfterCommit(submission, txn.Result{}, err)
+		return
+	}
+	if c.answerRetry(submission, evaluation.writer) {
+		return
+	}
+	if err := c.checkFirstAttempt(submission.Request); err != nil {
+		c.replyAfterCommit(submission, txn.Result{}, err)
+		return
+	}
+	if !isAdmitted {
+		if err := c.admission.admit(c.now, evaluation.writer, submission); err != nil {
+			c.reply(submission, txn.Result{}, err)
+			return
+		}
+	}
+	if holder := c.jobs.findLockHolder(submission); holder != nil {
+		c.deferSubmission(holder, deferredSubmission{submission, evaluation.writer.account})
+		return
+	}
+	switch {
+	case !c.decideInline(&evaluation):
+		c.addJob(evaluation)
+	case submission.claim():
+		c.commitDecision(&evaluation, nil, submission)
+	default:
+		c.reply(submission, txn.Result{}, errCancelled)
+	}
+}
+
+// checkFirstAttempt refuses a request that has no recorded result and cannot be evaluated.
+func (c *Core) checkFirstAttempt(request *txn.Request) error {
+	switch {
+	case request.IsRetryOnly:
+		return errcode.New(errcode.NotFound, "request_id %q has no recorded result", request.ID)
+	case request.BaseIndex > c.getLastIndex():
+		return errcode.New(errcode.InvalidRequest,
+			"a condition refers to index %d, but the newest index is %d", request.BaseIndex, c.getLastIndex())
+	default:
+		return nil
+	}
+}
+
+// decideInline reports whether evaluation was completed within the inline limits.
+func (c *Core) decideInline(evaluation *Evaluation) bool {
+	if evaluation.submission.size > maxInlineSize {
+		return false
+	}
+	budget := kv.NewBudget(maxInlineStepCount)
+	c.state.Budget = budget
+	evaluation.decide(&c.state)
+	c.state.Budget = nil
+	return !budget.IsExhausted() && evaluation.size <= maxInlineSize
+}
+
+// commitDecision sequences the outcome of evaluation, which must be valid for
+// the current state, and answers submissions with it. staged, if not nil, holds
+// its operations.
+func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedReference, submissions ...*Submission) {
+	request := evaluation.submission.Request
+	result := txn.Result{Index: c.getLastIndex(), ConditionFailed: evaluation.conditionFailed}
+	if evaluation.refusal != nil {
+		result = txn.Result{}
+	} else if len(evaluation.ops) > 0 || request.ID != "" {
+		transaction := block.Transaction{
+			Modifies: len(evaluation.ops) > 0, ConditionFailed: evaluation.conditionFailed, Override: request.Override,
+			RequestID: request.ID, IsRequestIDScoped: request.ID != "", RequestDigest: evaluation.submission.digest,
+			Author: evaluation.writer.Name, Message: request.Message, Staged: staged,
+		}
+		if staged == nil {
+			transaction.Ops = evaluation.ops
+		}
+		result = buildResult(c.appendTransaction(transaction, evaluation.writer.account, evaluation.writes...))
+		c.AddExpiries(evaluation.expiries)
+		if request.Publication != nil {
+			evaluation.writer.chargeWriteRate(c.now, len(evaluation.ops))
+		}
+	}
+	for _, submission := range submissions {
+		c.replyAfterCommit(submission, result, evaluation.refusal)
+	}
+	c.sealIfFull()
+}

@@ -1,0 +1,147 @@
+package versions
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+const (
+	// maxUndoRecordSize bounds a record of several entries, and with it the bytes
+	// that a scan decodes in each version before its first key.
+	maxUndoRecordSize = 16 << 10
+	// MaxUndoSize bounds the undo records of one version, which the leader holds in
+	// memory. It covers the replacement of a rule set of the largest size.
+	MaxUndoSize = 2*kv.MaxTransactionSize + 64<<20
+)
+
+// undoWriter packs changes, which must come in key order, into undo records. A
+// record for each key would double the keys that every node has to index.
+type undoWriter struct {
+	version   *Version
+	keyPrefix []byte
+	ops       []kv.Op
+	// baseSize is the part of totalSize that belongs to the base of an edit.
+	totalSize, baseSize int
+	// entries is the value of the next record, and lastKey its last user key.
+	entries, lastKey []byte
+	// editPrefix is the result of formatEditPrefix, once needed.
+	editPrefix []byte
+}
+
+func newUndoWriter(version *Version, ops []kv.Op) undoWriter {
+	return undoWriter{version: version, keyPrefix: version.formatUndoPrefix(), ops: ops}
+}
+
+func (w *undoWriter) addChange(change *writeset.Change) {
+	if change.Existed && change.Previous.ModIndex <= w.version.BaseIndex {
+		w.addBaseRecord(change)
+		return
+	}
+	previousSize := len(w.entries)
+	w.entries = appendUndoEntry(w.entries, change)
+	entrySize := len(w.entries) - previousSize
+	w.totalSize += entrySize
+	if len(w.entries) > maxUndoRecordSize {
+		w.flushEntries(previousSize)
+	}
+	w.lastKey = change.Key
+	// Records also end at keys chosen by hash. So if an entry changes while a transaction
+	// is staged, the records after the next such key stay the same.
+	if xxhash.Sum64(change.Key)%maxUndoRecordSize < uint64(entrySize) {
+		w.flushEntries(len(w.entries))
+	}
+}
+
+// addBaseRecord gives the entry a record of its own, because the records of all
+// edits of one base must be in key order together.
+func (w *undoWriter) addBaseRecord(change *writeset.Change) {
+	if w.editPrefix == nil {
+		w.editPrefix = formatEditPrefix(w.version.prefix, w.version.BaseIndex)
+	}
+	op := kv.Op{Space: kv.System, Key: slices.Concat(w.editPrefix, change.Key), Value: appendUndoEntry(nil, change)}
+	w.ops = append(w.ops, op)
+	w.totalSize += len(op.Value)
+	w.baseSize += op.Size()
+}
+
+// flushEntries makes a record of the first size bytes, which end with lastKey's entry.
+func (w *undoWriter) flushEntries(size int) {
+	if size > 0 {
+		key := slices.Concat(w.keyPrefix, w.lastKey)
+		w.ops = append(w.ops, kv.Op{Space: kv.System, Key: key, Value: bytes.Clone(w.entries[:size])})
+		w.entries = append(w.entries[:0], w.entries[size:]...)
+	}
+}
+
+// The byte that follows the key of an undo entry.
+const (
+	entryAbsent byte = iota
+	entryExisted
+	// entryExistedWithIndex is followed by the index of the change, which is otherwise
+	// the ModIndex of the record.
+	entryExistedWithIndex
+)
+
+func appendUndoEntry(buffer []byte, change *writeset.Change) []byte {
+	buffer = wire.AppendBytes(buffer, change.Key)
+	if !change.Existed {
+		return append(buffer, entryAbsent)
+	}
+	return appendPreviousItem(append(buffer, entryExisted), &change.Previous)
+}
+
+func appendPreviousItem(buffer []byte, item *kv.Item) []byte {
+	buffer = wire.AppendUvarints(buffer, item.ModIndex, item.CreateIndex, item.Version, uint64(item.ExpiresAt))
+	return wire.AppendBytes(buffer, item.Value)
+}
+
+func readUndoEntry(reader *wire.Reader, recordIndex uint64) undoEntry {
+	change := writeset.Change{Key: reader.Bytes()}
+	kind := reader.Enum(entryExistedWithIndex)
+	if kind == entryExistedWithIndex {
+		recordIndex = reader.Uvarint()
+	}
+	change.Existed = kind != entryAbsent
+	if change.Existed {
+		change.Previous = kv.Item{
+			Key: change.Key, ModIndex: reader.Uvarint(), CreateIndex: reader.Uvarint(), Version: reader.Uvarint(),
+			ExpiresAt: int64(reader.Uvarint()), Value: reader.Bytes(),
+		}
+	}
+	return undoEntry{Change: change, index: recordIndex}
+}
+
+// undoEntry is a change, and the index of the version that made it.
+type undoEntry struct {
+	writeset.Change
+	index uint64
+}
+
+// scanUndoEntries yields the entries within keys of the records under keyPrefix.
+// At a malformed record it sets *failure and ends.
+func scanUndoEntries(state kv.Reader, keyPrefix []byte, keys kv.Range, failure *error) iter.Seq2[[]byte, undoEntry] {
+	undoKeys := kv.PrefixRange(keyPrefix)
+	undoKeys.Start = slices.Concat(undoKeys.Start, keys.Start)
+	return func(yield func([]byte, undoEntry) bool) {
+		for record := range state.Scan(kv.System, undoKeys) {
+			for reader := wire.NewReader(record.Value); reader.Len() > 0; {
+				entry := readUndoEntry(reader, record.ModIndex)
+				if err := reader.Err(); err != nil {
+					*failure = fmt.Errorf("decode undo record %q: %w", record.Key, err)
+					return
+				}
+				if !keys.EndsAfter(entry.Key) || keys.Contains(entry.Key) && !yield(entry.Key, entry) {
+					return
+				}
+			}
+		}
+	}
+}

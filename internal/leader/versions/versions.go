@@ -1,0 +1,176 @@
+package versions
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+const (
+	// Marks holds each marked prefix under its own name.
+	Marks system.Table[[]byte] = "versioned/"
+	// lastNumbers holds, by prefix, the number of its newest version.
+	lastNumbers system.Table[uint64] = "version-number/"
+	// records and undoPrefix are followed by formatName. An undo record lists user
+	// keys with their previous items, and its own key ends with the last of them.
+	records    system.Table[Version] = "version/"
+	undoPrefix string                = "undo/"
+)
+
+// Version describes one transaction on a marked prefix.
+type Version struct {
+	// Index is the ModIndex of the record, so it is not stored.
+	Index       uint64    `json:"-"`
+	Time        time.Time `json:"time"`
+	Author      string    `json:"author,omitempty"`
+	Message     string    `json:"message,omitempty"`
+	Override    bool      `json:"override,omitempty"`
+	PutCount    int       `json:"put_count,omitempty"`
+	DeleteCount int       `json:"delete_count,omitempty"`
+	Tag         string    `json:"tag,omitempty"`
+	// RestoredIndex is the target of a rollback.
+	RestoredIndex uint64 `json:"restored_index,omitempty"`
+	// BaseIndex is 0 for an applied version. For an edit it is the index of the
+	// preceding applied version.
+	BaseIndex uint64 `json:"base_index,omitempty"`
+	// UndoSize is the bytes that it takes to return to the preceding applied version.
+	UndoSize int `json:"undo_size,omitempty"`
+	// UndoID, if set, replaces the version's number in the keys of its undo records. So
+	// a large transaction can stage them before it knows that number.
+	UndoID string `json:"undo_id,omitempty"`
+
+	prefix []byte
+	number uint64
+}
+
+// IsApplied reports whether v is an applied version, and not an edit.
+func (v *Version) IsApplied() bool { return v.BaseIndex == 0 }
+
+func (v *Version) hasChanges() bool { return v.PutCount+v.DeleteCount > 0 }
+
+func (v *Version) formatName() string {
+	return fmt.Sprintf("%s%d/", formatPrefixID(v.prefix), v.number)
+}
+
+// formatUndoPrefix returns the start of the keys of the undo records of v.
+func (v *Version) formatUndoPrefix() []byte {
+	if v.UndoID != "" {
+		return []byte(undoPrefix + formatPrefixID(v.prefix) + "staged-" + v.UndoID + "/")
+	}
+	return []byte(undoPrefix + v.formatName())
+}
+
+// formatEditPrefix returns the start of the keys of the undo records that edits
+// write for the applied version at baseIndex.
+func formatEditPrefix(prefix []byte, baseIndex uint64) []byte {
+	return fmt.Appendf(nil, "%s%sedits-%d/", undoPrefix, formatPrefixID(prefix), baseIndex)
+}
+
+func formatPrefixID(prefix []byte) string {
+	hash := sha256.Sum256(prefix)
+	return fmt.Sprintf("%x/", hash[:16])
+}
+
+// BuildMarkOp returns the operation that marks prefix, and that makes its
+// transaction an applied version.
+func BuildMarkOp(prefix []byte) kv.Op { return Marks.Put(string(prefix), prefix) }
+
+// BuildUnmarkOps returns the operations that unmark prefix and delete its
+// versions. Their transaction must not change keys under prefix.
+func BuildUnmarkOps(prefix []byte) []kv.Op {
+	id := formatPrefixID(prefix)
+	return []kv.Op{
+		Marks.Delete(string(prefix)), lastNumbers.Delete(string(prefix)), ownerIndexes.Delete(string(prefix)),
+		kv.DeletePrefix(kv.System, records.Key(id)), kv.DeletePrefix(kv.System, []byte(undoPrefix+id)),
+	}
+}
+
+// ScanNewMarks yields the prefixes that writes marks.
+func ScanNewMarks(writes *writeset.Set) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for op := range writes.ScanPuts(kv.System, marksRange) {
+			if !yield(op.Key[len(Marks):]) {
+				return
+			}
+		}
+	}
+}
+
+var marksRange = Marks.Range()
+
+// CounterRange returns the system key that every new version of prefix changes.
+func CounterRange(prefix []byte) kv.Range { return kv.KeyRange(lastNumbers.Key(string(prefix))) }
+
+// getVersion returns the version of prefix with number, if it is retained.
+func getVersion(state kv.Reader, prefix []byte, number uint64) (Version, bool, error) {
+	name := (&Version{prefix: prefix, number: number}).formatName()
+	item, found := state.GetItem(kv.System, records.Key(name))
+	if !found {
+		return Version{}, false, nil
+	}
+	version, err := records.Decode(item)
+	version.Index, version.prefix, version.number = item.ModIndex, prefix, number
+	return version, err == nil, err
+}
+
+// linkVersion makes version the successor of the newest version of its prefix.
+func linkVersion(state kv.Reader, version *Version, isApplied bool) error {
+	lastNumber, _, err := lastNumbers.Get(state, string(version.prefix))
+	if err != nil {
+		return err
+	}
+	last, _, err := getVersion(state, version.prefix, lastNumber)
+	version.number, version.BaseIndex = lastNumber+1, last.Index
+	if !last.IsApplied() {
+		version.BaseIndex, version.UndoSize = last.BaseIndex, last.UndoSize
+	}
+	if isApplied {
+		version.BaseIndex = 0
+	} else {
+		version.Tag, version.RestoredIndex = "", 0 // They describe the rule set of another prefix.
+	}
+	return err
+}
+
+// AppendOps appends the operations that record the effect of writes on prefix
+// as its next version, and drop the versions that are no longer retained.
+func AppendOps(ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set, version Version) ([]kv.Op, error) {
+	version.prefix = prefix
+	keys := kv.PrefixRange(prefix)
+	isApplied := writes.ContainsKey(kv.System, Marks.Key(string(prefix))) || writes.DeletesRange(kv.User, keys)
+	if err := linkVersion(state, &version, isApplied); err != nil {
+		return nil, err
+	}
+	undo := newUndoWriter(&version, ops)
+	for change := range writes.Diff(state, kv.User, keys) {
+		undo.addChange(&change)
+		if undo.totalSize > MaxUndoSize {
+			return nil, errcode.New(errcode.TooLarge, "the previous version of prefix %q is over the limit "+
+				"of %d bytes; change it in parts, or stop keeping its versions", prefix, MaxUndoSize)
+		}
+		if change.Deleted {
+			version.DeleteCount++
+		} else {
+			version.PutCount++
+		}
+	}
+	undo.flushEntries(len(undo.entries))
+	// A publication without changes still names the state, which may be the result of edits.
+	if version.number > 1 && !version.hasChanges() && !writes.ContainsKey(kv.System, ownerIndexes.Key(string(prefix))) {
+		return undo.ops, nil
+	}
+	if version.IsApplied() {
+		version.UndoSize += undo.totalSize
+	} else {
+		version.UndoSize += undo.baseSize
+	}
+	undo.ops = append(undo.ops,
+		records.Put(version.formatName(), version), lastNumbers.Put(string(prefix), version.number))
+	return appendRetentionOps(undo.ops, state, &version)
+}

@@ -1,0 +1,76 @@
+package writeset
+
+import (
+	"iter"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// Change is what a Set does to one key.
+type Change struct {
+	Key []byte
+	// Previous is the key's item before the change, if Existed.
+	Previous         kv.Item
+	Existed, Deleted bool
+}
+
+// ScanPuts yields the puts that s leaves visible within keys.
+func (s *Set) ScanPuts(space kv.Space, keys kv.Range) iter.Seq[*kv.Op] {
+	return func(yield func(*kv.Op) bool) {
+		for _, p := range s.spaces[space].selectPoints(keys) {
+			if p.op.Kind == kv.Put && !yield(p.op) {
+				return
+			}
+		}
+	}
+}
+
+// Diff yields, in key order, each key within keys that s puts, or deletes from state.
+func (s *Set) Diff(state kv.Reader, space kv.Space, keys kv.Range) iter.Seq[Change] {
+	set := &s.spaces[space]
+	return func(yield func(Change) bool) {
+		points := set.selectPoints(keys)
+		// A nil end yields all remaining points.
+		yieldPointsBefore := func(end []byte) bool {
+			for ; len(points) > 0 && (kv.Range{End: end}).EndsAfter(points[0].op.Key); points = points[1:] {
+				change := Change{Key: points[0].op.Key, Deleted: points[0].op.Kind == kv.Delete}
+				change.Previous, change.Existed = state.GetItem(space, change.Key)
+				if (change.Existed || !change.Deleted) && !yield(change) {
+					return false
+				}
+			}
+			return true
+		}
+		for _, deleted := range set.selectRanges(keys) {
+			for item := range state.Scan(space, deleted.Intersect(keys)) {
+				if _, isPoint := set.findPoint(item.Key); isPoint {
+					continue
+				}
+				change := Change{Key: item.Key, Previous: item, Existed: true, Deleted: true}
+				if !yieldPointsBefore(item.Key) || !yield(change) {
+					return
+				}
+			}
+		}
+		yieldPointsBefore(nil)
+	}
+}
+
+// DeletesRange reports whether s removes every key within keys before its puts.
+func (s *Set) DeletesRange(space kv.Space, keys kv.Range) bool {
+	ranges := s.spaces[space].selectRanges(keys)
+	return len(ranges) == 1 && ranges[0].Covers(keys)
+}
+
+// Modifies reports whether s has a put or deletes a key that state holds.
+func (s *Set) Modifies(state kv.Reader) bool {
+	if s.hasPut {
+		return true
+	}
+	for space := range s.spaces {
+		for range s.Diff(state, kv.Space(space), kv.Range{}) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,190 @@
+// Package block defines the unit of the replicated log: a batch of transactions
+// that is compressed once, hash-chained and signed, and is the same bytes on
+// every node.
+package block
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"sync"
+
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+const (
+	// FormatVersion is the first byte of every block.
+	FormatVersion = 1
+	// MaxBodySize bounds a decompressed body. The leader stays far below it, and
+	// splits larger transactions and values into fragments.
+	MaxBodySize = 4 << 20
+	// MaxSize bounds an encoded block, whose body may be incompressible.
+	MaxSize = MaxBodySize + 64<<10
+)
+
+// Hash is a SHA-256 digest.
+type Hash [sha256.Size]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// ReadHash reads a Hash.
+func ReadHash(reader *wire.Reader) (hash Hash) {
+	copy(hash[:], reader.Fixed(len(hash)))
+	return hash
+}
+
+// Signer signs block hashes with a voter's key.
+type Signer interface{ Sign(hash Hash) []byte }
+
+// Verifier checks that a voter of this cluster signed a block hash.
+type Verifier interface {
+	Verify(hash Hash, signature []byte) error
+}
+
+// Position identifies the state after one block.
+type Position struct {
+	// History grows with each restore from a backup. The higher one wins.
+	History uint64
+	// Sequence counts blocks.
+	Sequence uint64
+	// Index counts modifying transactions. It is the index that clients see.
+	Index uint64
+	Hash  Hash
+}
+
+// Origin is the position of an empty store. Its index is 1, as in etcd.
+var Origin = Position{History: 1, Index: 1}
+
+// Compare orders positions by History, then Sequence.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.History, other.History), cmp.Compare(p.Sequence, other.Sequence))
+}
+
+// AppendPosition appends the encoding of position.
+func AppendPosition(buffer []byte, position Position) []byte {
+	return append(wire.AppendUvarints(buffer, position.History, position.Sequence, position.Index), position.Hash[:]...)
+}
+
+// ReadPosition reads what AppendPosition wrote.
+func ReadPosition(reader *wire.Reader) Position {
+	return Position{History: reader.Uvarint(), Sequence: reader.Uvarint(), Index: reader.Uvarint(), Hash: ReadHash(reader)}
+}
+
+// Header is the uncompressed part of a block.
+type Header struct {
+	History, Sequence uint64
+	// Term is the Raft term of the leader that sealed the block. A change of
+	// term aborts every open staging.
+	Term uint64
+	// The modifying transactions have the indexes in (PreviousIndex, Index].
+	PreviousIndex, Index uint64
+	// Time is the leader's clock in Unix nanoseconds. It never decreases.
+	Time         int64
+	PreviousHash Hash
+}
+
+// Block is an immutable, parsed block.
+type Block struct {
+	Header
+	hash Hash
+	// compressedBody and signature alias encoded.
+	encoded, compressedBody, signature []byte
+}
+
+// Seal returns the signed block that holds body and follows previous.
+func Seal(previous Position, term uint64, time int64, body *Body, signer Signer) *Block {
+	return NewDraft(previous, term, time, body).Seal(previous.Hash, signer)
+}
+
+// Draft is a block without its link to the hash chain, so several can be
+// compressed in parallel. It is safe for concurrent use.
+type Draft struct {
+	header       Header
+	compressBody func() []byte
+}
+
+// NewDraft returns the Draft that follows previous, whose Hash it ignores. body
+// must not change afterwards.
+func NewDraft(previous Position, term uint64, time int64, body *Body) *Draft {
+	return &Draft{compressBody: sync.OnceValue(body.compress), header: Header{
+		History: previous.History, Sequence: previous.Sequence + 1, Term: term,
+		PreviousIndex: previous.Index, Index: body.assignIndexes(previous.Index), Time: time,
+	}}
+}
+
+// Position returns the position of the block, without its Hash.
+func (d *Draft) Position() Position {
+	return Position{History: d.header.History, Sequence: d.header.Sequence, Index: d.header.Index}
+}
+
+// Compress does most of the work of Seal in advance.
+func (d *Draft) Compress() { d.compressBody() }
+
+// Seal returns the signed block.
+func (d *Draft) Seal(previousHash Hash, signer Signer) *Block {
+	header, compressedBody := d.header, d.compressBody()
+	header.PreviousHash = previousHash
+	const headerAndSignatureSize = 256
+	encoded := append(make([]byte, 0, len(compressedBody)+headerAndSignatureSize), FormatVersion)
+	encoded = wire.AppendUvarints(encoded, header.History, header.Sequence, header.Term,
+		header.PreviousIndex, header.Index, uint64(header.Time))
+	encoded = wire.AppendBytes(append(encoded, header.PreviousHash[:]...), compressedBody)
+
+	signedSize, hash := len(encoded), Hash(sha256.Sum256(encoded))
+	encoded = append(encoded, signer.Sign(hash)...)
+	return &Block{
+		Header: header, hash: hash, encoded: encoded,
+		compressedBody: encoded[signedSize-len(compressedBody) : signedSize], signature: encoded[signedSize:],
+	}
+}
+
+// Parse decodes the header of encoded and computes its hash. The block retains
+// encoded. Call Verify before trusting a block from a peer.
+func Parse(encoded []byte) (*Block, error) {
+	reader := wire.NewReader(encoded)
+	if len(encoded) > MaxSize {
+		reader.Failf("size %d exceeds the limit of %d bytes", len(encoded), MaxSize)
+	}
+	if version := reader.Byte(); version != FormatVersion {
+		reader.Failf("format version %d, expected %d", version, FormatVersion)
+	}
+	parsed := &Block{encoded: encoded, Header: Header{
+		History: reader.Uvarint(), Sequence: reader.Uvarint(), Term: reader.Uvarint(),
+		PreviousIndex: reader.Uvarint(), Index: reader.Uvarint(),
+		Time: int64(reader.Uvarint()), PreviousHash: ReadHash(reader),
+	}}
+	parsed.compressedBody, parsed.signature = reader.Bytes(), reader.Rest()
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("parse block: %w", err)
+	}
+	parsed.hash = sha256.Sum256(encoded[:len(encoded)-len(parsed.signature)])
+	return parsed, nil
+}
+
+// Bytes returns the encoded block. Callers must not modify it.
+func (b *Block) Bytes() []byte { return b.encoded[:len(b.encoded):len(b.encoded)] }
+
+// Hash returns the digest of everything but the signature.
+func (b *Block) Hash() Hash { return b.hash }
+
+// Position returns the position of a store that has applied b.
+func (b *Block) Position() Position {
+	return Position{History: b.History, Sequence: b.Sequence, Index: b.Index, Hash: b.hash}
+}
+
+// Previous returns the position that the block follows.
+func (h Header) Previous() Position {
+	return Position{History: h.History, Sequence: h.Sequence - 1, Index: h.PreviousIndex, Hash: h.PreviousHash}
+}
+
+// Follows reports whether the block is the successor of position.
+func (h Header) Follows(position Position) bool { return h.Previous() == position }
+
+// Verify checks the signature.
+func (b *Block) Verify(verifier Verifier) error {
+	if err := verifier.Verify(b.hash, b.signature); err != nil {
+		return fmt.Errorf("verify block %d: %w", b.Sequence, err)
+	}
+	return nil
+}

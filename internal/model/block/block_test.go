@@ -1,0 +1,87 @@
+package block_test
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+func buildFullBody() *block.Body {
+	ops := []kv.Op{
+		{Kind: kv.Put, Key: []byte("a"), Value: []byte("1"), ExpiresAt: 99},
+		{Kind: kv.Delete, Space: kv.System, Key: []byte("b")},
+		kv.DeletePrefix(kv.User, []byte("c/")), kv.DeletePrefix(kv.User, []byte("\xff")),
+	}
+	return &block.Body{
+		Fragments: []block.Fragment{{StagingID: 4, Ops: ops, PartialValue: []byte("x")}},
+		Transactions: []block.Transaction{
+			{Modifies: true, Override: true, RequestID: "r", RequestDigest: 7, Author: "deploy", Message: "m", Ops: ops},
+			{ConditionFailed: true, RequestID: "s", IsRequestIDScoped: true},
+			{Modifies: true, Staged: &block.StagedReference{ID: 3, FragmentCount: 2, Hash: block.Hash{1}}},
+		},
+		AbortedStagings: []uint64{2}, Checkpoint: true, Certificate: &block.Certificate{Sequence: 1, ManifestHash: block.Hash{2}},
+	}
+}
+
+func TestBlockRoundTrip(t *testing.T) {
+	body := buildFullBody()
+	sealed := blocktest.NewChain().SealBody(body)
+	parsed, err := block.Parse(sealed.Bytes())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if parsed.Position() != sealed.Position() || parsed.Index != 3 || !parsed.Follows(block.Origin) || parsed.Verify(blocktest.Key{}) != nil {
+		t.Errorf("parsed header %+v, expected the valid %+v", parsed.Header, sealed.Header)
+	}
+	if decoded, err := parsed.DecodeBody(); err != nil || !reflect.DeepEqual(decoded, body) {
+		t.Errorf("DecodeBody = %+v, %v, expected %+v", decoded, err, body)
+	}
+}
+
+func TestEveryBitFlipIsDetected(t *testing.T) {
+	encoded := blocktest.NewChain().SealBody(buildFullBody()).Bytes()
+	for bit := range 8 * len(encoded) {
+		damaged := bytes.Clone(encoded)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if parsed, err := block.Parse(damaged); err == nil && parsed.Verify(blocktest.Key{}) == nil {
+			t.Fatalf("block verifies with bit %d flipped", bit)
+		}
+	}
+}
+
+func TestOversizedBodyIsRefused(t *testing.T) {
+	sealed := blocktest.NewChain().SealOps(kv.Op{Key: []byte("a"), Value: make([]byte, block.MaxBodySize)})
+	if _, err := sealed.DecodeBody(); !errors.Is(err, wire.ErrMalformed) {
+		t.Errorf("DecodeBody error = %v, expected ErrMalformed", err)
+	}
+}
+
+// FuzzDecode treats its input both as a block and as an uncompressed body.
+func FuzzDecode(f *testing.F) {
+	f.Add(blocktest.NewChain().SealBody(buildFullBody()).Bytes())
+	f.Add([]byte{0, 1, 1, 0, 0, 0, 0, 0, 0, 1, 0, 0, 1, 'a', 1, 'b', 0, 0, 0, 0})
+	header := slices.Concat([]byte{block.FormatVersion, 1, 1, 1, 1, 2, 0}, make([]byte, len(block.Hash{})))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		for _, encoded := range [][]byte{data, wire.AppendBytes(slices.Clip(header), wire.Compress(data))} {
+			parsed, err := block.Parse(encoded)
+			if err != nil {
+				continue
+			}
+			body, err := parsed.DecodeBody()
+			if err != nil {
+				continue
+			}
+			again, err := block.Seal(parsed.Previous(), 1, 0, body, blocktest.Key{}).DecodeBody()
+			if err != nil || !reflect.DeepEqual(again, body) {
+				t.Fatalf("second decoding = %+v, %v, expected %+v", again, err, body)
+			}
+		}
+	})
+}

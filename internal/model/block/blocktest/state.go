@@ -1,0 +1,85 @@
+package blocktest
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/kv/kvtest"
+)
+
+// State is the immutable reference model of a store.
+type State struct {
+	kvtest.Model
+	position block.Position
+	time     int64
+	term     uint64
+	stagings map[uint64]staging
+}
+
+type staging struct {
+	reference block.StagedReference
+	ops       []kv.Op
+	pending   []byte
+}
+
+// NewState returns the empty State at block.Origin.
+func NewState() State { return State{position: block.Origin} }
+
+// Position returns the position after the last applied block.
+func (s State) Position() block.Position { return s.position }
+
+// Time returns the Time of the last applied block.
+func (s State) Time() int64 { return s.time }
+
+// CountOpenStagings returns the number of stagings that are neither committed nor aborted.
+func (s State) CountOpenStagings() int { return len(s.stagings) }
+
+// AppliedTransaction is a transaction whose Ops include its staged operations.
+type AppliedTransaction struct {
+	block.Transaction
+	Before, After kvtest.Model
+}
+
+// ApplyBlock returns the state after next, and the transactions of next.
+func (s State) ApplyBlock(next *block.Block) (State, []AppliedTransaction, error) {
+	body, err := next.DecodeBody()
+	if err != nil {
+		return State{}, nil, err
+	}
+	if !next.Follows(s.position) {
+		return State{}, nil, fmt.Errorf("block %d does not follow block %d", next.Sequence, s.position.Sequence)
+	}
+	stagings := map[uint64]staging{}
+	if next.Term == s.term {
+		maps.Copy(stagings, s.stagings)
+	}
+	for _, fragment := range body.Fragments {
+		stagings[fragment.StagingID] = stagings[fragment.StagingID].addFragment(fragment)
+	}
+	var applied []AppliedTransaction
+	for _, transaction := range body.Transactions {
+		if staged := transaction.Staged; staged != nil {
+			if expected := stagings[staged.ID].reference; *staged != expected {
+				return State{}, nil, fmt.Errorf("block %d commits staging %+v, expected %+v", next.Sequence, *staged, expected)
+			}
+			transaction.Ops = slices.Concat(stagings[staged.ID].ops, transaction.Ops)
+			delete(stagings, staged.ID)
+		}
+		after := s.ApplyOps(transaction.Index, transaction.Ops)
+		applied, s.Model = append(applied, AppliedTransaction{Transaction: transaction, Before: s.Model, After: after}), after
+	}
+	for _, id := range body.AbortedStagings {
+		delete(stagings, id)
+	}
+	return State{Model: s.Model, position: next.Position(), time: next.Time, term: next.Term, stagings: stagings}, applied, nil
+}
+
+func (s staging) addFragment(fragment block.Fragment) staging {
+	ops, pending := fragment.Assemble(slices.Clip(s.pending))
+	return staging{ops: slices.Concat(s.ops, ops), pending: pending, reference: block.StagedReference{
+		ID: fragment.StagingID, FragmentCount: s.reference.FragmentCount + 1, Hash: fragment.ExtendHash(s.reference.Hash),
+	}}
+}

@@ -1,0 +1,191 @@
+package block
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+// RequestRetention is the least block time for which request IDs are remembered.
+// Clients are promised 10 minutes. Block time can run 10% fast while it
+// approaches a wall clock, and the store ignores a small jump.
+const RequestRetention = 12 * time.Minute
+
+// Body is the content of a block. It holds effects only: applying it takes no
+// decision. A store applies Fragments, then Transactions, then AbortedStagings.
+// An empty Body is a heartbeat.
+type Body struct {
+	Fragments       []Fragment
+	Transactions    []Transaction
+	AbortedStagings []uint64
+	// Checkpoint tells every node to checkpoint the state after this block.
+	Checkpoint bool
+	// Certificate, if set, vouches for an earlier checkpoint.
+	Certificate *Certificate
+}
+
+// Certificate records that a majority of voters computed ManifestHash for the
+// checkpoint at Sequence.
+type Certificate struct {
+	Sequence     uint64
+	ManifestHash Hash
+}
+
+// Transaction is an atomic change, or the recorded outcome of a request that
+// changed nothing.
+type Transaction struct {
+	// Index is the store's index after the transaction. Seal and DecodeBody
+	// derive it from Modifies.
+	Index uint64
+	// Modifies is set if the transaction takes the next index. Otherwise its
+	// operations, if any, are the cluster's own maintenance of kv.System.
+	Modifies        bool
+	ConditionFailed bool
+	// Override is set if an administrator bypassed guards and freezes.
+	Override  bool
+	RequestID string
+	// IsRequestIDScoped is set if RequestID is unique only among those of Author. It is
+	// clear in blocks of the first release, whose IDs were shared by all tokens.
+	IsRequestIDScoped bool
+	// RequestDigest tells a retry from a different request with the same ID.
+	RequestDigest   uint64
+	Author, Message string
+	// The operations of Staged, if set, apply before Ops.
+	Staged *StagedReference
+	Ops    []kv.Op
+}
+
+// RequestRecord is what is remembered of a request ID.
+type RequestRecord struct {
+	Digest, Index             uint64
+	Modifies, ConditionFailed bool
+}
+
+// BuildRequestKey returns the key under which the request ID of author is remembered.
+func BuildRequestKey(author, requestID string) string { return author + "\x00" + requestID }
+
+// RequestKey returns the key of t's RequestRecord, or "" if t has no RequestID.
+func (t *Transaction) RequestKey() string {
+	if t.IsRequestIDScoped {
+		return BuildRequestKey(t.Author, t.RequestID)
+	}
+	return t.RequestID
+}
+
+// RequestRecord returns what is remembered of t.RequestID.
+func (t *Transaction) RequestRecord() RequestRecord {
+	return RequestRecord{Digest: t.RequestDigest, Index: t.Index, Modifies: t.Modifies, ConditionFailed: t.ConditionFailed}
+}
+
+// DecodeBody decompresses and decodes the body. Its keys and values share one
+// new allocation.
+func (b *Block) DecodeBody() (*Body, error) {
+	encoded, err := wire.Decompress(b.compressedBody, MaxBodySize)
+	if err != nil {
+		return nil, fmt.Errorf("decode block %d: %w", b.Sequence, err)
+	}
+	reader := wire.NewReader(encoded)
+	body := readBody(reader)
+	if lastIndex := body.assignIndexes(b.PreviousIndex); lastIndex != b.Index {
+		reader.Failf("transactions end at index %d, expected %d", lastIndex, b.Index)
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode block %d: %w", b.Sequence, err)
+	}
+	return body, nil
+}
+
+// assignIndexes numbers the transactions after index and returns the last index.
+func (b *Body) assignIndexes(index uint64) uint64 {
+	for i := range b.Transactions {
+		if b.Transactions[i].Modifies {
+			index++
+		}
+		b.Transactions[i].Index = index
+	}
+	return index
+}
+
+// estimateSize returns a buffer capacity that usually holds a record with ops.
+func estimateSize(ops []kv.Op) int { return kv.SumSizes(ops) + 8*len(ops) + 96 }
+
+func (b *Body) compress() []byte {
+	capacity := 0
+	for i := range b.Fragments {
+		capacity += b.Fragments[i].estimateSize()
+	}
+	for i := range b.Transactions {
+		capacity += estimateSize(b.Transactions[i].Ops)
+	}
+	return wire.Compress(appendBody(make([]byte, 0, capacity), b))
+}
+
+func appendBody(buffer []byte, body *Body) []byte {
+	buffer = wire.AppendList(buffer, body.Fragments, appendFragment)
+	buffer = wire.AppendList(buffer, body.Transactions, appendTransaction)
+	buffer = wire.AppendUvarints(wire.AppendUvarints(buffer, uint64(len(body.AbortedStagings))), body.AbortedStagings...)
+	buffer = wire.AppendBool(wire.AppendBool(buffer, body.Checkpoint), body.Certificate != nil)
+	if certificate := body.Certificate; certificate != nil {
+		buffer = append(wire.AppendUvarints(buffer, certificate.Sequence), certificate.ManifestHash[:]...)
+	}
+	return buffer
+}
+
+func readBody(reader *wire.Reader) *Body {
+	const minFragmentSize, minTransactionSize = 3, 8
+	body := &Body{
+		Fragments:       wire.ReadList(reader, minFragmentSize, readFragment),
+		Transactions:    wire.ReadList(reader, minTransactionSize, readTransaction),
+		AbortedStagings: wire.ReadList(reader, 1, (*wire.Reader).Uvarint),
+		Checkpoint:      reader.Bool(),
+	}
+	if reader.Bool() {
+		body.Certificate = &Certificate{Sequence: reader.Uvarint(), ManifestHash: ReadHash(reader)}
+	}
+	return body
+}
+
+// The bits of a transaction's third byte.
+const (
+	optionOverride = 1 << iota
+	optionScopedRequestID
+)
+
+func appendTransaction(buffer []byte, t *Transaction) []byte {
+	var options byte
+	if t.Override {
+		options |= optionOverride
+	}
+	if t.IsRequestIDScoped {
+		options |= optionScopedRequestID
+	}
+	buffer = append(wire.AppendBool(wire.AppendBool(buffer, t.Modifies), t.ConditionFailed), options)
+	for _, text := range []string{t.Author, t.Message, t.RequestID} {
+		buffer = wire.AppendBytes(buffer, text)
+	}
+	if t.RequestID != "" {
+		buffer = binary.LittleEndian.AppendUint64(buffer, t.RequestDigest)
+	}
+	if buffer = wire.AppendBool(buffer, t.Staged != nil); t.Staged != nil {
+		buffer = append(wire.AppendUvarints(buffer, t.Staged.ID, t.Staged.FragmentCount), t.Staged.Hash[:]...)
+	}
+	return kv.AppendOps(buffer, t.Ops)
+}
+
+func readTransaction(reader *wire.Reader) Transaction {
+	t := Transaction{Modifies: reader.Bool(), ConditionFailed: reader.Bool()}
+	options := reader.Enum(optionOverride | optionScopedRequestID)
+	t.Override, t.IsRequestIDScoped = options&optionOverride != 0, options&optionScopedRequestID != 0
+	t.Author, t.Message, t.RequestID = reader.Text(), reader.Text(), reader.Text()
+	if t.RequestID != "" {
+		t.RequestDigest = reader.Uint64()
+	}
+	if reader.Bool() {
+		t.Staged = &StagedReference{ID: reader.Uvarint(), FragmentCount: reader.Uvarint(), Hash: ReadHash(reader)}
+	}
+	t.Ops = kv.ReadOps(reader)
+	return t
+}

@@ -1,0 +1,104 @@
+package kv
+
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+// OpKind selects what an Op does.
+type OpKind uint8
+
+// The operations. DeleteRange removes Range{Key, End}.
+const (
+	Put OpKind = iota
+	Delete
+	DeleteRange
+)
+
+// Op is one change. The operations of a transaction apply in order.
+type Op struct {
+	Kind      OpKind
+	Space     Space
+	Key       []byte
+	Value     []byte // Put only.
+	End       []byte // DeleteRange only.
+	ExpiresAt int64  // Put only, and never in a request; see Item.ExpiresAt.
+	// TTL is the time to live of a Put in a request. The leader replaces it by
+	// ExpiresAt, so AppendOp does not encode it.
+	TTL time.Duration
+}
+
+// DeletePrefix returns the operation that removes the keys starting with prefix.
+func DeletePrefix(space Space, prefix []byte) Op {
+	return Op{Kind: DeleteRange, Space: space, Key: prefix, End: PrefixRange(prefix).End}
+}
+
+// Range returns the keys that op can change.
+func (op *Op) Range() Range {
+	if op.Kind == DeleteRange {
+		return Range{Start: op.Key, End: op.End}
+	}
+	return KeyRange(op.Key)
+}
+
+// Overlaps reports whether op can change one of keys. It does not allocate.
+func (op *Op) Overlaps(keys Range) bool {
+	if op.Kind == DeleteRange {
+		return keys.Overlaps(op.Range())
+	}
+	return keys.Contains(op.Key)
+}
+
+// Size returns the bytes of op that count toward MaxTransactionSize.
+func (op *Op) Size() int { return len(op.Key) + len(op.Value) + len(op.End) }
+
+// SumSizes returns the total Size of ops.
+func SumSizes(ops []Op) int {
+	size := 0
+	for i := range ops {
+		size += ops[i].Size()
+	}
+	return size
+}
+
+// AppendOps appends the encoding of ops.
+func AppendOps(buffer []byte, ops []Op) []byte { return wire.AppendList(buffer, ops, AppendOp) }
+
+// AppendOp appends the encoding of op.
+func AppendOp(buffer []byte, op *Op) []byte {
+	buffer = wire.AppendBytes(append(buffer, byte(op.Kind), byte(op.Space)), op.Key)
+	switch op.Kind {
+	case Put:
+		return wire.AppendUvarints(wire.AppendBytes(buffer, op.Value), uint64(op.ExpiresAt))
+	case DeleteRange:
+		return wire.AppendBytes(buffer, op.End)
+	default:
+		return buffer
+	}
+}
+
+// ReadOps reads what AppendOps wrote. The operations alias the reader's input.
+func ReadOps(reader *wire.Reader) []Op {
+	const minEncodedOpSize = 3
+	opCount := 0
+	return wire.ReadList(reader, minEncodedOpSize, func(reader *wire.Reader) Op {
+		if opCount++; opCount > MaxTransactionOps+MaxSystemOps {
+			reader.Failf("more than %d operations", MaxTransactionOps+MaxSystemOps)
+		}
+		return readOp(reader)
+	})
+}
+
+func readOp(reader *wire.Reader) Op {
+	op := Op{Kind: OpKind(reader.Enum(byte(DeleteRange))), Space: Space(reader.Enum(byte(System))), Key: reader.Bytes()}
+	switch op.Kind {
+	case Put:
+		op.Value, op.ExpiresAt = reader.Bytes(), int64(reader.Uvarint())
+	case DeleteRange:
+		if end := reader.Bytes(); len(end) > 0 {
+			op.End = end
+		}
+	}
+	return op
+}

@@ -1,0 +1,113 @@
+package system
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+const (
+	// Sites is the roster, by site name. It defines "every site".
+	Sites Table[Site] = "site/"
+	// VoterSets has one record, called "". The leader keeps it equal to Raft's
+	// configuration, which is how replicas learn the voters.
+	VoterSets Table[VoterSet] = "voters"
+	// Revocations holds, by name, the revocations of nodes that are not on the
+	// roster: voters and former voters.
+	Revocations Table[Revocation] = "revocation/"
+	// Restores has one record for each restore, by its History in decimal.
+	Restores Table[Restore] = "restore/"
+)
+
+// Site is a node as an operator enrolled it.
+type Site struct {
+	Name string `json:"name"`
+	// Address is the node's peer host:port.
+	Address       string `json:"address"`
+	Region        string `json:"region,omitempty"`
+	FailureDomain string `json:"failure_domain,omitempty"`
+	// Retired takes the site off the roster and revokes its certificates.
+	Retired bool `json:"retired,omitempty"`
+	// RevokedBefore revokes the site's certificates that were issued earlier.
+	RevokedBefore time.Time `json:"revoked_before,omitzero"`
+}
+
+// AllNodes is the Name of a Revocation that applies to every node.
+const AllNodes = "*"
+
+// Revocation revokes the certificates of a node that were issued before a time.
+type Revocation struct {
+	Name         string    `json:"name"`
+	IssuedBefore time.Time `json:"issued_before"`
+}
+
+// RevocationTimes holds, by node name, the time before which certificates are revoked.
+type RevocationTimes map[string]time.Time
+
+// AddRevocation never makes a certificate valid again.
+func (r RevocationTimes) AddRevocation(name string, issuedBefore time.Time) {
+	if issuedBefore.After(r[name]) {
+		r[name] = issuedBefore
+	}
+}
+
+// IsRevoked reports whether the certificate of name that was issued at issuedAt is revoked.
+func (r RevocationTimes) IsRevoked(name string, issuedAt time.Time) bool {
+	return issuedAt.Before(r[name]) || issuedAt.Before(r[AllNodes])
+}
+
+// VoterSet is the voters, learners included.
+type VoterSet struct {
+	Leader string `json:"leader"`
+	Voters []Site `json:"voters"`
+}
+
+// Restore records that the indexes in (BackupIndex, FirstIndex) belong to a
+// history that was lost.
+type Restore struct {
+	BackupIndex uint64 `json:"backup_index"`
+	FirstIndex  uint64 `json:"first_index"`
+	// Voters found the new history.
+	Voters []Site `json:"voters,omitempty"`
+}
+
+// FindRestore returns the restore that began history, if one did.
+func FindRestore(state kv.Reader, history uint64) (Restore, bool, error) {
+	return Restores.Get(state, strconv.FormatUint(history, 10))
+}
+
+// Genesis is a bundle's genesis.json. Every node takes its first peers from it,
+// and the first leader of a new cluster commits it.
+type Genesis struct {
+	Voters []Site  `json:"voters"`
+	Sites  []Site  `json:"sites,omitempty"`
+	Tokens []Token `json:"tokens,omitempty"`
+}
+
+// ReadGenesis reads a genesis.json.
+func ReadGenesis(path string) (genesis Genesis, err error) {
+	encoded, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(encoded, &genesis)
+	}
+	if err != nil {
+		return Genesis{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	return genesis, nil
+}
+
+// BuildOps returns the operations that store the sites and tokens of g.
+func (g *Genesis) BuildOps() []kv.Op {
+	var ops []kv.Op
+	for _, site := range g.Sites {
+		ops = append(ops, Sites.Put(site.Name, site))
+	}
+	for _, token := range g.Tokens {
+		ops = append(ops, Tokens.Put(token.SecretHash, token))
+	}
+	return ops
+}

@@ -1,0 +1,80 @@
+package system
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// Tokens holds the valid tokens by SecretHash. Revoking a token deletes it.
+const Tokens Table[Token] = "token/"
+
+// Token is a client's rights. Only the hash of its secret is replicated.
+type Token struct {
+	// Name is recorded as the author of the token's transactions.
+	Name       string `json:"name"`
+	SecretHash string `json:"secret_hash"`
+	// Admin allows everything, including changes to kv.System and overrides.
+	Admin         bool     `json:"admin,omitempty"`
+	ReadPrefixes  []string `json:"read_prefixes,omitempty"`
+	WritePrefixes []string `json:"write_prefixes,omitempty"`
+	// WriteRate limits changed keys per second. 0 selects the default share.
+	WriteRate int       `json:"write_rate,omitempty"`
+	CreatedAt time.Time `json:"created_at,omitzero"`
+}
+
+// GenerateSecret returns a new token secret with 128 random bits, too many to
+// recover from its hash.
+func GenerateSecret() string { return "epilog_" + rand.Text() }
+
+// HashSecret returns the SecretHash of secret.
+func HashSecret(secret string) string {
+	hash := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(hash[:])
+}
+
+// Authenticate returns the token of secret, or an Unauthenticated error.
+func Authenticate(state kv.Reader, secret string) (Token, error) {
+	token, found, err := Tokens.Get(state, HashSecret(secret))
+	if err == nil && !found {
+		err = errcode.New(errcode.Unauthenticated, "token is missing, unknown or revoked")
+	}
+	return token, err
+}
+
+// Grant is the user keys that a token may access in one way.
+type Grant []kv.Range
+
+// ReadGrant returns the keys that t may read, which include those it may write.
+func (t *Token) ReadGrant() Grant {
+	return t.buildGrant(slices.Concat(t.ReadPrefixes, t.WritePrefixes))
+}
+
+// WriteGrant returns the keys that t may write.
+func (t *Token) WriteGrant() Grant { return t.buildGrant(t.WritePrefixes) }
+
+func (t *Token) buildGrant(prefixes []string) Grant {
+	if t.Admin {
+		return Grant{{}}
+	}
+	grant := make(Grant, len(prefixes))
+	for i, prefix := range prefixes {
+		grant[i] = kv.PrefixRange([]byte(prefix))
+	}
+	return grant
+}
+
+// AllowsKey reports whether g includes key.
+func (g Grant) AllowsKey(key []byte) bool {
+	return slices.ContainsFunc(g, func(granted kv.Range) bool { return granted.Contains(key) })
+}
+
+// AllowsRange reports whether one prefix of g includes all of keys.
+func (g Grant) AllowsRange(keys kv.Range) bool {
+	return slices.ContainsFunc(g, func(granted kv.Range) bool { return granted.Covers(keys) })
+}

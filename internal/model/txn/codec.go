@@ -1,0 +1,103 @@
+package txn
+
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+// AppendRequest appends the encoding of request.
+func AppendRequest(buffer []byte, request *Request) []byte {
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, request.ID), request.Token)
+	buffer = wire.AppendBool(wire.AppendUvarints(buffer, request.BaseIndex), request.IsRetryOnly)
+	buffer = request.appendPreamble(buffer, func(buffer []byte, c *Condition) []byte {
+		return wire.AppendBool(appendCondition(buffer, c), c.IsNumberDerived)
+	})
+	buffer = wire.AppendList(buffer, request.Ops, appendRequestOp)
+	return request.appendOptions(wire.AppendList(buffer, request.ElseOps, appendRequestOp))
+}
+
+// ReadRequest reads what AppendRequest wrote. The request aliases the input.
+func ReadRequest(reader *wire.Reader) *Request {
+	const minConditionSize = 7
+	return &Request{
+		ID: reader.Text(), Token: reader.Text(), BaseIndex: reader.Uvarint(), IsRetryOnly: reader.Bool(),
+		Message: reader.Text(), Override: reader.Bool(),
+		Conditions: wire.ReadList(reader, minConditionSize, readCondition),
+		Ops:        readRequestOps(reader), ElseOps: readRequestOps(reader),
+		Publication: readPublication(reader), KeepsPermanentKeys: reader.Bool(),
+	}
+}
+
+// Digest fingerprints what the client sent, apart from ID and Token. Digests are stored,
+// so the result for a request must never change.
+func (r *Request) Digest() uint64 {
+	var digest xxhash.Digest
+	digest.Reset()
+	buffer := r.appendPreamble(make([]byte, 0, 128), func(buffer []byte, c *Condition) []byte {
+		sent := *c
+		if sent.IsNumberDerived {
+			sent.Number = 0
+		}
+		return appendCondition(buffer, &sent)
+	})
+	buffer = wire.AppendUvarints(buffer, uint64(len(r.Ops)))
+	_, _ = digest.Write(buffer) // Writing to a hash never fails.
+	for _, ops := range [...][]kv.Op{r.Ops, r.ElseOps} {
+		for _, op := range ops {
+			valueDigest := xxhash.Sum64(op.Value)
+			op.Value = nil
+			buffer = wire.AppendUvarints(appendRequestOp(buffer[:0], &op), valueDigest)
+			_, _ = digest.Write(buffer)
+		}
+	}
+	// Digests are stored, so that of a request without these options must not change.
+	if r.Publication != nil || r.KeepsPermanentKeys {
+		_, _ = digest.Write(r.appendOptions(buffer[:0]))
+	}
+	return digest.Sum64()
+}
+
+// appendRequestOp encodes the TTL of op where a block has its ExpiresAt.
+func appendRequestOp(buffer []byte, op *kv.Op) []byte {
+	encoded := *op
+	encoded.ExpiresAt = int64(op.TTL)
+	return kv.AppendOp(buffer, &encoded)
+}
+
+func readRequestOps(reader *wire.Reader) []kv.Op {
+	ops := kv.ReadOps(reader)
+	for i := range ops {
+		ops[i].TTL, ops[i].ExpiresAt = time.Duration(ops[i].ExpiresAt), 0
+	}
+	return ops
+}
+
+func (r *Request) appendOptions(buffer []byte) []byte {
+	return wire.AppendBool(appendPublication(buffer, r.Publication), r.KeepsPermanentKeys)
+}
+
+func (r *Request) appendPreamble(buffer []byte, encodeCondition func([]byte, *Condition) []byte) []byte {
+	buffer = wire.AppendBool(wire.AppendBytes(buffer, r.Message), r.Override)
+	return wire.AppendList(buffer, r.Conditions, encodeCondition)
+}
+
+func appendCondition(buffer []byte, c *Condition) []byte {
+	buffer = wire.AppendUvarints(append(buffer, byte(c.Space), byte(c.Target), byte(c.Comparison)), c.Number)
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(buffer, c.Keys.Start), c.Keys.End), c.Value)
+}
+
+func readCondition(reader *wire.Reader) Condition {
+	return Condition{
+		Space:           kv.Space(reader.Enum(byte(kv.System))),
+		Target:          Target(reader.Enum(byte(KeyCount))),
+		Comparison:      Comparison(reader.Enum(byte(Greater))),
+		Number:          reader.Uvarint(),
+		Keys:            kv.Range{Start: reader.Bytes(), End: reader.Bytes()},
+		Value:           reader.Bytes(),
+		IsNumberDerived: reader.Bool(),
+	}
+}

@@ -1,0 +1,140 @@
+package metrics
+
+import (
+	"math"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/internal/replication/catchup"
+	"github.com/hulvane/epilog/internal/replication/gossip"
+	"github.com/hulvane/epilog/internal/replication/membership"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+func writeNode(w sampleWriter, localNode *node.Node) {
+	status, stats := localNode.Service().GetStatus(), localNode.Stats()
+	writeStatus(w, &status)
+	w.addGauge("certificate_expiry_timestamp_seconds", "When the node's peer certificate or its authority expires.", float64(stats.CertificateExpiry.Unix()))
+	writeService(w, localNode.Service().Stats())
+	writeStore(w, &stats.Store)
+	writeGossip(w, &stats.Gossip)
+	writeCatchup(w, &stats.Catchup, status.Catchup)
+	writeMembership(w, &stats.Membership)
+	writeTransport(w, &stats.Transport, "peer")
+	if peer.Role(status.Role) == peer.Voter {
+		writeConsensus(w, &stats.Consensus, &stats.ConsensusStatus)
+		writeTransport(w, &stats.ConsensusTransport, "consensus")
+	}
+}
+
+func writeStatus(w sampleWriter, status *apitypes.Status) {
+	staleness := math.Inf(1)
+	if status.StalenessMs != nil {
+		staleness = float64(*status.StalenessMs) / 1000
+	}
+	w.addGauge("node_info", "The node's identity, as labels.", 1, "name", status.Name, "role", status.Role, "region", status.Region, "version", status.Version)
+	w.addFlag("ready", "1 if the node answers reads.", status.Ready)
+	w.addGauge("staleness_seconds", "Upper bound on the age of the applied state; +Inf if unknown.", staleness)
+	if status.StalenessEstimateMs != nil {
+		staleness = float64(*status.StalenessEstimateMs) / 1000
+	}
+	w.addGauge("staleness_estimate_seconds", "That bound, or an estimate from the wall clock while it is unknown.", staleness)
+	w.addGauge("history", "Number of the applied history, which only a restore changes.", float64(status.History))
+	w.addGauge("applied_index", "Index of the applied state.", float64(status.AppliedIndex))
+	w.addGauge("known_commit_index", "Highest committed index that the node has heard of.", float64(status.KnownCommitIndex))
+	w.addGauge("alarms", "Conditions that need an operator; epilog status names them.", float64(len(status.Alarms)))
+	w.addGauge("disk_used_bytes", "Size of the node's data.", float64(status.Disk.UsedBytes))
+	w.addGauge("disk_free_bytes", "Space available in the data directory.", float64(status.Disk.FreeBytes))
+	w.addFlag("disk_failing", "1 while the node cannot write, or has found damage.", status.Disk.Error != "")
+}
+
+func writeService(w sampleWriter, stats service.Stats) {
+	w.addGauge("client_watches", "Open watches of all protocols.", float64(stats.OpenWatches))
+	w.addGauge("client_reserved_bytes", "Memory reserved for request bodies.", float64(stats.ReservedBytes))
+	w.addCounter("client_authentication_failures_total", "Requests with an unknown or revoked token.", uint64(stats.AuthenticationFailures))
+	w.addCounter("client_budget_refusals_total", "Requests refused for lack of memory budget.", uint64(stats.BudgetRefusals))
+}
+
+func writeStore(w sampleWriter, stats *store.Stats) {
+	w.addGauge("store_base_keys", "User keys in the newest checkpoint.", float64(stats.BaseKeys))
+	w.addGauge("store_base_bytes", "Size of the newest checkpoint.", float64(stats.BaseBytes))
+	w.addGauge("store_delta_bytes", "Uncompressed changes since the checkpoint.", float64(stats.DeltaBytes))
+	w.addGauge("store_delta_memory_bytes", "Anonymous memory that indexes those changes.", float64(stats.DeltaMemoryBytes))
+	w.addGauge("store_log_bytes", "Size of the retained log.", float64(stats.LogBytes))
+	w.addGauge("store_open_stagings", "Large transactions that have not committed yet.", float64(stats.OpenStagings))
+	w.addCounter("store_checkpoints_total", "Checkpoints written.", stats.CheckpointsWritten)
+	w.addGauge("store_last_checkpoint_duration_seconds", "Time that the last checkpoint took.", stats.LastCheckpointDuration.Seconds())
+	w.addFlag("store_checkpoint_pending", "1 while a marked checkpoint is not written.", stats.IsCheckpointPending)
+	w.addCounter("store_scrubbed_bytes_total", "Bytes that the scrubber has verified.", stats.ScrubbedBytes)
+	w.addCounter("store_local_repairs_total", "Rebuilds from the node's own chunks and log.", stats.LocalRepairs)
+}
+
+func writeGossip(w sampleWriter, stats *gossip.Stats) {
+	w.addGauge("gossip_parents", "Peers that push the log to the node.", float64(len(stats.Parents)))
+	w.addGauge("gossip_children", "Peers to which the node pushes the log.", float64(stats.ChildCount))
+	w.addGauge("gossip_loss_ratio", "Fraction of pushed shards that are lost.", stats.Loss)
+	w.addGauge("gossip_buffered_bytes", "Memory of held and partly received blocks.", float64(stats.BufferedBytes))
+	w.addFlag("gossip_diverged", "1 while the peers' signed log does not follow the local one.", stats.IsDiverged)
+	w.addCounter("gossip_blocks_received_total", "Verified blocks from peers.", stats.BlocksReceived)
+	w.addCounter("gossip_block_bytes_received_total", "Compressed size of the verified blocks from peers.", stats.BlockBytesReceived)
+	w.addCounter("gossip_blocks_repaired_total", "Blocks that needed a pull.", stats.BlocksRepaired)
+	w.addCounter("gossip_transfers_dropped_total", "Pushes and pulls beyond the uplink's rate.", stats.PushesDropped+stats.PullsDropped)
+	w.addCounter("gossip_parents_lost_total", "Stripes whose parent failed.", stats.ParentsLost)
+	w.addCounter("gossip_jumps_total", "Gaps that were left to catch-up.", stats.Jumps)
+	w.addCounter("gossip_invalid_blocks_total", "Blocks that failed verification.", stats.InvalidBlocks)
+	w.addCounter("gossip_hash_mismatches_total", "Observations of two hashes at one log position.", stats.HashMismatches)
+}
+
+func writeCatchup(w sampleWriter, stats *catchup.Stats, progress *apitypes.Catchup) {
+	var remainingBytes int64
+	if progress != nil {
+		remainingBytes = max(progress.TotalBytes-progress.DoneBytes, 0)
+	}
+	w.addFlag("catchup_active", "1 while the node fetches a log range or a snapshot.", progress != nil)
+	w.addGauge("catchup_remaining_bytes", "Bytes left in the current transfer.", float64(remainingBytes))
+	w.addCounter("catchup_snapshots_installed_total", "Snapshots installed.", stats.SnapshotsInstalled)
+	w.addCounter("catchup_received_bytes_total", "Snapshot and log bytes fetched from peers.", stats.ReceivedBytes)
+	w.addCounter("catchup_served_bytes_total", "Snapshot and log bytes sent to peers.", stats.ServedBytes)
+	w.addCounter("catchup_refused_transfers_total", "Requests of peers that were refused as busy.", stats.RefusedTransfers)
+	w.addCounter("catchup_invalid_responses_total", "Responses of peers that failed verification.", stats.InvalidResponses)
+}
+
+func writeMembership(w sampleWriter, stats *membership.Stats) {
+	w.addGauge("membership_alive_members", "Members that the failure detector considers alive.", float64(stats.AliveMembers))
+	w.addGauge("membership_dead_members", "Members that the failure detector considers dead.", float64(stats.DeadMembers))
+	w.addCounter("membership_suspicions_total", "Failed probes of this node.", stats.Suspicions)
+}
+
+func writeTransport(w sampleWriter, stats *transport.Stats, socket string) {
+	labels := []string{"socket", socket}
+	w.addGauge("transport_sessions", "Peers with an open session.", float64(stats.Sessions), labels...)
+	w.addCounter("transport_sent_bytes_total", "UDP payload bytes sent.", stats.BytesSent, labels...)
+	w.addCounter("transport_received_bytes_total", "UDP payload bytes received.", stats.BytesReceived, labels...)
+	w.addCounter("transport_sent_packets_total", "UDP packets sent.", stats.PacketsSent, labels...)
+	w.addCounter("transport_received_packets_total", "UDP packets received.", stats.PacketsReceived, labels...)
+	w.addCounter("transport_rejected_packets_total", "Packets that were malformed, forged or replayed.", stats.PacketsRejected, labels...)
+	w.addCounter("transport_send_errors_total", "Batches of packets that the kernel refused.", stats.SendErrors, labels...)
+	w.addCounter("transport_retransmissions_total", "Shards sent because parity did not cover a loss.", stats.Retransmissions, labels...)
+	w.addCounter("transport_rejected_handshakes_total", "Handshakes that failed authentication.", stats.HandshakesRejected, labels...)
+}
+
+func writeConsensus(w sampleWriter, stats *consensus.Stats, status *consensus.Status) {
+	w.addFlag("consensus_is_leader", "1 on the leader.", status.IsLeader)
+	w.addFlag("consensus_has_leader", "1 if the voter knows a leader.", status.Leader.Name != "")
+	w.addFlag("consensus_voting", "0 while the voter is recovering or is a learner.", !status.Recovering)
+	w.addGauge("consensus_members", "Voters and learners in the configuration.", float64(len(status.Members)))
+	w.addGauge("consensus_term", "The Raft term.", float64(status.Term))
+	w.addCounter("consensus_leader_changes_total", "Terms in which the voter saw a leader.", stats.LeaderChanges)
+	w.addCounter("consensus_committed_blocks_total", "Blocks committed.", stats.CommittedBlocks)
+	w.addCounter("consensus_recoveries_total", "Times that the voter gave up its Raft ID to rejoin.", stats.Recoveries)
+	w.addGauge("consensus_retained_bytes", "Size of the retained Raft entries.", float64(stats.RetainedBytes))
+	w.addCounter("consensus_disk_writes_total", "Synced writes of the write-ahead log.", stats.DiskWrites)
+	w.addCounter("consensus_disk_errors_total", "Failed writes of the write-ahead log.", stats.DiskErrors)
+	w.addSample(prometheus.CounterValue, "consensus_disk_write_seconds_total", "Time spent in synced writes of the write-ahead log.", stats.DiskWriteTime.Seconds(), nil)
+}

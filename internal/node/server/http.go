@@ -1,0 +1,100 @@
+package server
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	httpapi "github.com/hulvane/epilog/internal/api/http"
+	"github.com/hulvane/epilog/internal/node/dashboard"
+)
+
+const (
+	// metricsProtocol names the one listener that never uses TLS.
+	metricsProtocol = "metrics"
+	// headerTimeout allows a TLS handshake and a header across the world at 20% loss.
+	headerTimeout = 15 * time.Second
+	// idleTimeout exceeds that of common clients and proxies, so they close first.
+	idleTimeout = 5 * time.Minute
+	// maxHeaderSize holds a percent-encoded key, prefix, cursor and message.
+	maxHeaderSize = 64 << 10
+	// maxConnections allows 10,000 watches beside as many readers.
+	maxConnections = 32 << 10
+	// These two bound what clients without a token hold on the metrics listener.
+	// The timeout is three times Prometheus's default for a scrape.
+	maxScrapeConnections = 256
+	scrapeTimeout        = 30 * time.Second
+)
+
+// httpFrontend speaks HTTP/1.1 only. Each HTTP/2 connection would buffer request
+// bodies ahead of authentication and of the memory budget.
+type httpFrontend struct {
+	*http.Server
+	tlsConfig      *tls.Config
+	maxConnections int
+}
+
+func newHTTPFrontend(shared *backend, opened *listener) frontend {
+	handler := httpapi.New(httpapi.Config{
+		Service: shared.service, IsLoopback: opened.isLoopback, NewLatencyRecorder: shared.metrics.NewLatencyRecorder,
+		Mounts: []httpapi.Mount{
+			{Pattern: "/", IsPublic: true, Handler: http.HandlerFunc(dashboard.ServeFile)},
+			{Pattern: "/assets/*", IsPublic: true, Handler: http.HandlerFunc(dashboard.ServeFile)},
+			{Pattern: "/metrics", Handler: shared.metrics},
+			{Pattern: "/debug/pprof/profile", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Profile)},
+			{Pattern: "/debug/pprof/trace", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Trace)},
+			{Pattern: "/debug/pprof/*", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Index)},
+		},
+	})
+	shared.metrics.AddHTTP(opened.name, handler)
+	return httpFrontend{Server: newHTTPServer(handler, shared.logger), tlsConfig: opened.tlsConfig, maxConnections: maxConnections}
+}
+
+func newMetricsFrontend(shared *backend, _ *listener) frontend {
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", shared.metrics)
+	server := newHTTPServer(routes, shared.logger)
+	server.ReadTimeout, server.WriteTimeout, server.IdleTimeout = scrapeTimeout, scrapeTimeout, scrapeTimeout
+	return httpFrontend{Server: server, maxConnections: maxScrapeConnections}
+}
+
+func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
+	server := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderSize,
+		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	closeUnusedOnShutdown(server)
+	return server
+}
+
+// closeUnusedOnShutdown spares Shutdown its 5 s wait for the connections that a
+// client's pool has opened but never used.
+func closeUnusedOnShutdown(server *http.Server) {
+	var unused sync.Map
+	server.ConnState = func(connection net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			unused.Store(connection, nil)
+		} else {
+			unused.Delete(connection)
+		}
+	}
+	server.RegisterOnShutdown(func() {
+		for connection := range unused.Range {
+			connection.(net.Conn).Close()
+		}
+	})
+}
+
+func (f httpFrontend) Serve(socket net.Listener) error {
+	if socket = netutil.LimitListener(socket, f.maxConnections); f.tlsConfig != nil {
+		socket = tls.NewListener(socket, f.tlsConfig)
+	}
+	return f.Server.Serve(socket)
+}

@@ -1,0 +1,46 @@
+package server
+
+import (
+	"errors"
+	"io/fs"
+	"net"
+	"os"
+	"syscall"
+
+	respapi "github.com/hulvane/epilog/internal/api/resp"
+)
+
+const (
+	// respSocketProtocol names the one listener whose address is a path.
+	respSocketProtocol = "resp-socket"
+	unixSocketMode     = 0o660
+)
+
+func newRESPFrontend(shared *backend, opened *listener) frontend {
+	server := respapi.New(respapi.Config{
+		Service: shared.service, IsLoopback: opened.isLoopback, IsUnixSocket: opened.name == respSocketProtocol,
+		TLS: opened.tlsConfig, Logger: shared.logger,
+	})
+	shared.metrics.AddRESP(opened.name, server)
+	return server
+}
+
+// listenOnUnixSocket replaces a socket that a killed process left at path, but
+// never a live socket or another kind of file.
+func listenOnUnixSocket(path string) (net.Listener, error) {
+	if status, err := os.Lstat(path); err == nil && status.Mode().Type() == fs.ModeSocket {
+		if probe, err := net.Dial("unix", path); err == nil {
+			probe.Close()
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			os.Remove(path)
+		}
+	}
+	socket, err := net.Listen("unix", path)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(path, unixSocketMode); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return socket, nil
+}

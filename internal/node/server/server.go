@@ -1,0 +1,146 @@
+// Package server runs a node together with its client listeners.
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	etcdapi "github.com/hulvane/epilog/internal/api/etcd"
+	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/internal/node/metrics"
+	"github.com/hulvane/epilog/internal/service"
+)
+
+const (
+	// DefaultHTTPAddress is on loopback, so that a node exposes nothing by default.
+	DefaultHTTPAddress = "127.0.0.1:7100"
+	// drainTimeout outlasts the default timeout of a small write, and ends well
+	// before a container runtime's 10 s grace period.
+	drainTimeout = 6 * time.Second
+)
+
+// Config configures Run.
+type Config struct {
+	Node node.Config
+	// HTTP is the host:port of the HTTP API. It defaults to DefaultHTTPAddress.
+	HTTP string
+	// RESP is the host:port of the Redis protocol, and RESPSocket the path of a Unix
+	// socket for it. Each is off if empty.
+	RESP, RESPSocket string
+	// Etcd is the host:port of the etcd v3 protocol, which is off if it is empty.
+	// EtcdMode defaults according to the node's role.
+	Etcd     string
+	EtcdMode etcdapi.Mode
+	// Metrics is the host:port of a listener for /metrics alone, which is off if it
+	// is empty. It reveals no keys, so it uses neither TLS nor tokens on any address.
+	Metrics string
+	// TLSCertFile and TLSKeyFile are PEM files that turn on TLS for the client
+	// listeners. An address other than loopback requires them. Changes to the files
+	// take effect without a restart.
+	TLSCertFile, TLSKeyFile string
+}
+
+// frontend serves one protocol. *http.Server implements it.
+type frontend interface {
+	Serve(net.Listener) error
+	// Shutdown stops accepting and waits for the open requests, until ctx ends.
+	Shutdown(ctx context.Context) error
+	// Close drops the remaining connections.
+	Close() error
+}
+
+// protocol is a row of listProtocols.
+type protocol struct {
+	name string
+	// address is empty if the protocol is turned off.
+	address     string
+	newFrontend func(*backend, *listener) frontend
+}
+
+// backend is what the frontends of one node share.
+type backend struct {
+	service *service.Service
+	metrics *metrics.Registry
+	logger  *slog.Logger
+}
+
+func (c *Config) listProtocols() []protocol {
+	return []protocol{
+		{"http", cmp.Or(c.HTTP, DefaultHTTPAddress), newHTTPFrontend},
+		{"etcd", c.Etcd, c.newEtcdFrontend},
+		{"resp", c.RESP, newRESPFrontend},
+		{respSocketProtocol, c.RESPSocket, newRESPFrontend},
+		{metricsProtocol, c.Metrics, newMetricsFrontend},
+	}
+}
+
+// Run serves until ctx ends or a part fails. It then lets the open requests
+// finish before it stops the node, so that a graceful stop fails none of them.
+func Run(ctx context.Context, config Config) error {
+	limitGarbage(ctx)
+	logger := cmp.Or(config.Node.Logger, slog.Default())
+	// Listening comes first: a wrong address must not touch the data directory.
+	listeners, err := openListeners(&config, logger)
+	defer func() {
+		for _, opened := range listeners {
+			opened.Close()
+		}
+	}()
+	if err != nil {
+		return err
+	}
+	localNode, err := node.Open(config.Node)
+	if err != nil {
+		return err
+	}
+
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
+	nodeResult := make(chan error, 1)
+	go func() {
+		nodeResult <- localNode.Run(nodeContext)
+		stop(nil)
+	}()
+	shared := &backend{service: localNode.Service(), metrics: metrics.NewRegistry(localNode), logger: logger}
+	frontends := make([]frontend, len(listeners))
+	for i, opened := range listeners {
+		frontends[i] = opened.newFrontend(shared, opened)
+		logger.Info("listening for clients", "protocol", opened.name, "address", opened.Addr(), "tls", opened.tlsConfig != nil)
+		go func() {
+			stop(fmt.Errorf("%w: %s: %w", errListenerFailed, opened.name, frontends[i].Serve(opened.Listener)))
+		}()
+	}
+
+	<-ctx.Done()
+	if cause := context.Cause(ctx); errors.Is(cause, errListenerFailed) {
+		err = cause
+	}
+	localNode.Service().Drain()
+	drainFrontends(frontends, logger)
+	stopNode()
+	return errors.Join(err, <-nodeResult)
+}
+
+var errListenerFailed = errors.New("listener failed")
+
+func drainFrontends(frontends []frontend, logger *slog.Logger) {
+	ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, draining := range frontends {
+		group.Go(func() {
+			if draining.Shutdown(ctx) != nil {
+				logger.Warn("closing client connections with unfinished requests", "timeout", drainTimeout)
+				draining.Close()
+			}
+		})
+	}
+	group.Wait()
+}

@@ -1,0 +1,229 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+// transferTimeout ends a transfer from a source that answers polls but sends
+// nothing. A whole window arrives within it at 1 Mbit/s.
+const transferTimeout = 5 * time.Minute
+
+// checkpointTimeout is shorter, because a manifest is small and is requested
+// from one source at a time.
+const checkpointTimeout = 20 * time.Second
+
+// errLocal marks a failure that is not the source's fault.
+var errLocal = errors.New("local failure")
+
+func markLocal(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", errLocal, err)
+}
+
+// performAction runs one action to its end.
+func (r *Runner) performAction(ctx context.Context, action Action) Result {
+	result := Result{ID: action.ID}
+	var err error
+	switch {
+	case action.Kind == Install:
+		err = markLocal(r.installSnapshot(ctx))
+	case action.Kind == DropCheckpoints && action.Span.First == math.MaxUint64:
+		err = markLocal(r.installer.Abort())
+	case action.Kind == DropCheckpoints:
+		r.config.Logger.Warn("discarding downloaded chunks whose log is no longer available", "before_sequence", action.Span.First)
+		err = markLocal(r.installer.DropBefore(action.Span.First))
+	case action.Kind == FetchChunk:
+		err = r.fetchChunk(ctx, action, &result)
+	default:
+		err = r.requestFromPeer(ctx, action, &result)
+	}
+	if errors.Is(err, errLocal) {
+		result.Outcome = FailedLocally
+		if ctx.Err() == nil {
+			r.config.Logger.Error("catch-up step failed and will be retried", "error", err)
+			r.cache.clear() // The disk may be full.
+		}
+	} else if err != nil {
+		// A cancelled chunk may be refused only because its checkpoint was dropped.
+		if result.Outcome = Invalid; ctx.Err() == nil {
+			r.invalidResponses.Add(1)
+			r.config.Logger.Warn("catch-up source sent invalid data", "peer", action.Peer.Name, "error", err)
+		}
+	}
+	if action.Kind == FetchCheckpoint || action.Kind == DropCheckpoints || action.Kind == Install {
+		result.Installation = r.describeInstallation()
+		oldest, _ := r.installer.LogRange()
+		r.spool.trimThrough(oldest)
+	}
+	return result
+}
+
+// requestFromPeer fills in result. It returns an error for an invalid response or a local failure.
+func (r *Runner) requestFromPeer(ctx context.Context, action Action, result *Result) error {
+	call, timeout := r.config.Endpoint.CallBulk, transferTimeout
+	switch action.Kind {
+	case Poll:
+		call, timeout = r.config.Endpoint.Call, PollTimeout
+	case FetchCheckpoint:
+		timeout = checkpointTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	response, err := call(ctx, action.Peer.Address, transport.ChannelCatchup, encodeRequest(action.Request))
+	if err != nil {
+		r.config.Logger.Debug("catch-up source did not answer", "peer", action.Peer.Name, "error", err)
+		result.Outcome = Unreachable
+		return nil
+	}
+	reader := wire.NewReader(response)
+	switch result.Outcome = Outcome(reader.Enum(byte(Unavailable))); {
+	case result.Outcome != Succeeded:
+		result.Redirects = readRedirects(reader)
+		return reader.Err()
+	case action.Kind == Poll:
+		result.Offer = readOffer(reader)
+		return reader.Err()
+	}
+	result.Bytes = uint64(len(response))
+	r.receivedBytes.Add(result.Bytes)
+	switch action.Kind {
+	case FetchCheckpoint:
+		err = r.acceptCheckpoint(action, reader)
+	case FetchChunk:
+		if err = r.acceptChunk(ctx, action, reader); err == nil && r.config.Store.Head() == block.Origin {
+			r.cache.addResponse(action.Hash, response)
+		}
+	default:
+		result.BlockCount, err = r.acceptBlocks(action, reader)
+	}
+	return err
+}
+
+// acceptCheckpoint trusts a manifest only through a voter-signed block that certifies it.
+func (r *Runner) acceptCheckpoint(action Action, reader *wire.Reader) error {
+	certificate, certificateError := block.Parse(reader.Bytes())
+	manifest, manifestError := store.DecodeManifest(reader.Rest())
+	if err := errors.Join(certificateError, manifestError); err != nil {
+		return err
+	}
+	checkpoint := store.Checkpoint{Manifest: manifest, Certificate: certificate}
+	if err := certificate.Verify(r.config.Verifier); err != nil {
+		return err
+	}
+	if err := checkpoint.Check(); err != nil {
+		return err
+	}
+	if actual := summarizeCheckpoint(checkpoint); actual != action.Checkpoint {
+		return fmt.Errorf("received checkpoint %v, expected %v", actual, action.Checkpoint)
+	}
+	return markLocal(r.installer.AddCheckpoint(checkpoint))
+}
+
+// fetchChunk requests only the items that the store lacks. If they do not give the
+// chunk, the store's own items may be the cause, so it requests all before it blames the source.
+func (r *Runner) fetchChunk(ctx context.Context, action Action, result *Result) error {
+	action.BaseIndex = r.installer.GetBaseIndex()
+	err := r.requestFromPeer(ctx, action, result)
+	if action.BaseIndex == 0 || !errors.Is(err, store.ErrUnexpectedChunk) {
+		return err
+	}
+	r.config.Logger.Debug("a difference did not give its chunk", "peer", action.Peer.Name, "error", err)
+	action.BaseIndex = 0
+	return r.requestFromPeer(ctx, action, result)
+}
+
+var differenceBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (r *Runner) acceptChunk(ctx context.Context, action Action, reader *wire.Reader) error {
+	r.decompressionSlots <- struct{}{}
+	defer func() { <-r.decompressionSlots }()
+	buffer := differenceBuffers.Get().(*[]byte)
+	defer differenceBuffers.Put(buffer)
+	difference, err := readDifference(*buffer, reader, int(action.ChunkSize))
+	if err != nil {
+		return err
+	}
+	*buffer = difference
+	if err = r.installer.AddChunk(ctx, action.Hash, difference); errors.Is(err, store.ErrUnexpectedChunk) {
+		return err
+	}
+	return markLocal(err)
+}
+
+func (r *Runner) acceptBlocks(action Action, reader *wire.Reader) (uint64, error) {
+	blocks, err := readBlocks(reader, action.Request, r.config.Verifier)
+	for i := 0; i < len(blocks) && err == nil; i++ {
+		err = markLocal(r.spool.addBlock(blocks[i]))
+	}
+	syncutil.Notify(r.spoolChanged)
+	return uint64(len(blocks)), err
+}
+
+// spliceSource is the part of the spool without which a snapshot cannot replace the
+// store. The rest is applied after the switch, when the old state has left the disk.
+type spliceSource struct {
+	runner           *Runner
+	newestCheckpoint block.Position
+}
+
+func (s spliceSource) ReadBlocks(from uint64, maxBytes int) ([]*block.Block, error) {
+	head := s.runner.config.Store.Head()
+	if from > s.newestCheckpoint.Sequence && (from > head.Sequence || head.History != s.newestCheckpoint.History) {
+		return nil, nil
+	}
+	return s.runner.spool.ReadBlocks(from, maxBytes)
+}
+
+func (r *Runner) installSnapshot(ctx context.Context) error {
+	oldest, newest := r.installer.LogRange()
+	err := r.installer.Finish(ctx, spliceSource{r, newest})
+	if head := r.config.Store.Head().Sequence; errors.Is(err, store.ErrGap) && r.unreadableSequence.Swap(head) == 0 && head != 0 {
+		// This is no failure, and during localRetryDelay peers could trim that log.
+		r.config.Logger.Warn("the local log is unreadable and will be fetched from peers", "reason", err)
+		return nil
+	}
+	if err != nil {
+		r.discardDivergedSpool(err)
+		return err
+	}
+	r.unreadableSequence.Store(0)
+	r.snapshotsInstalled.Add(1)
+	r.config.Logger.Info("installed a snapshot", "history", newest.History,
+		"oldest_checkpoint", oldest.Sequence, "newest_checkpoint", newest.Sequence, "index", r.config.Store.Head().Index)
+	syncutil.Notify(r.spoolChanged)
+	return nil
+}
+
+func (r *Runner) describeInstallation() *Installation {
+	checkpoints := r.installer.Checkpoints()
+	if len(checkpoints) == 0 {
+		r.target.Store(nil)
+		return nil
+	}
+	target := checkpoints[len(checkpoints)-1]
+	isMissing := map[block.Hash]bool{}
+	for _, info := range r.installer.MissingChunks(target.Manifest) {
+		isMissing[info.Hash] = true
+	}
+	oldest, _ := r.installer.LogRange()
+	installation := &Installation{Target: r.checkpoints.addCheckpoint(target), OldestSequence: oldest.Sequence}
+	r.target.Store(new(installation.Target))
+	for _, info := range target.Manifest.Chunks {
+		chunk := Chunk{Hash: info.Hash, Size: uint64(info.Size), Missing: isMissing[info.Hash], IsPrerequisite: info.IsPrerequisite()}
+		installation.Chunks = append(installation.Chunks, chunk)
+	}
+	return installation
+}

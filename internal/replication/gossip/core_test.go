@@ -1,0 +1,151 @@
+package gossip
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+var testPeer = peer.Info{Name: "peer", Role: peer.Voter, Address: netip.MustParseAddrPort("10.0.0.1:7000")}
+
+// newTestCore returns a Core that accepts the shards of testPeer.
+func newTestCore(role peer.Role) *Core {
+	core := NewCore(CoreConfig{
+		Self: peer.Info{Name: "self", Role: role}, Applied: block.Origin, OpenBlock: NewBlockOpener(blocktest.Key{}),
+		Send: func(netip.AddrPort, ...[]byte) {}, Random: rand.New(rand.NewPCG(1, 1)),
+	}, 0)
+	core.SetPeers([]peer.Info{testPeer})
+	core.getNeighbor(testPeer).solicitedUntil = never
+	return core
+}
+
+// encodeOnlyShard returns a datagram that completes a block of one shard.
+func encodeOnlyShard(source *block.Block) []byte {
+	var s sender
+	s.addShard(source, shard{kind: kindPushedShard, index: 3})
+	return s.buffer
+}
+
+func sealBlocks(count int) (blocks []*block.Block) {
+	chain := blocktest.NewChain()
+	for range count {
+		blocks = append(blocks, chain.SealOps(blocktest.Put("key", "value")))
+	}
+	return blocks
+}
+
+func TestDeliveryOrder(t *testing.T) {
+	tests := []struct {
+		name                          string
+		published, received, expected []uint64
+	}{
+		{name: "reordered", received: []uint64{3, 1, 2, 1}, expected: []uint64{1, 2, 3}},
+		{name: "gap", received: []uint64{1, 3}, expected: []uint64{1}},
+		{name: "Raft applies its own blocks", published: []uint64{1, 2}, received: []uint64{2}},
+		{name: "gossip overtakes Raft", published: []uint64{1}, received: []uint64{2}, expected: []uint64{1, 2}},
+	}
+	blocks := sealBlocks(3)
+	for _, test := range tests {
+		core := newTestCore(peer.Voter)
+		for _, sequence := range test.published {
+			core.Publish(0, blocks[sequence-1])
+		}
+		for _, sequence := range test.received {
+			core.HandleDatagram(0, testPeer, encodeOnlyShard(blocks[sequence-1]))
+		}
+		var actual []uint64
+		for next := core.NextDelivery(); next != nil; next = core.NextDelivery() {
+			actual = append(actual, next.Sequence)
+			core.NoteDelivered(next)
+		}
+		if !slices.Equal(actual, test.expected) {
+			t.Errorf("%s: delivered %v, expected %v", test.name, actual, test.expected)
+		}
+	}
+}
+
+func TestBlocksThatRaftCannotApplyAreDelivered(t *testing.T) {
+	blocks := sealBlocks(3)
+	for name, expected := range map[string]*block.Block{"damaged store": blocks[0], "store before the Raft log": blocks[2]} {
+		core := newTestCore(peer.Voter)
+		core.Publish(0, expected)
+		for now := time.Duration(0); now < 2*stallTimeout; now += maintenanceInterval {
+			core.Tick(now)
+		}
+		if actual := core.NextDelivery(); actual != expected {
+			t.Errorf("%s: NextDelivery() = %v, expected block %d", name, actual, expected.Sequence)
+		}
+	}
+}
+
+func TestStalenessCountsFromProbeAndWaitsForStore(t *testing.T) {
+	core, first := newTestCore(peer.Replica), sealBlocks(1)[0]
+	response := reply{nonce: core.probes.nextNonce, confirmed: first.Position(), confirmedAge: time.Second}
+	core.sendProbe(core.getNeighbor(testPeer))
+	core.HandleDatagram(2*time.Second, testPeer, appendReply(nil, &response))
+	core.HandleDatagram(3*time.Second, testPeer, encodeOnlyShard(first))
+	if staleness, isKnown := core.Staleness(3 * time.Second); isKnown {
+		t.Fatalf("staleness = %v before the store applied the confirmed block", staleness)
+	}
+	core.NoteApplied(4*time.Second, first.Position())
+	response.confirmedAge = 0
+	core.HandleDatagram(4*time.Second, testPeer, appendReply(nil, &response))
+	if staleness, _ := core.Staleness(4 * time.Second); staleness != addDriftMargin(5*time.Second) {
+		t.Errorf("staleness = %v, expected 5s and the drift margin", staleness)
+	}
+}
+
+func TestReplyAfterPauseDoesNotPostponeRetries(t *testing.T) {
+	var n neighbor
+	n.addRoundTrip(7 * time.Second)
+	if timeout := n.getRetryTimeout(); timeout > 1100*time.Millisecond {
+		t.Errorf("retry timeout = %v, expected about a second at most", timeout)
+	}
+}
+
+func TestPushedIndexesStayBelowRepairIndexes(t *testing.T) {
+	if count := (subscription{loss: maxLossRate, isCritical: true}).countShards(maxGroupSize / maxShardSize); count > firstRepairIndex {
+		t.Errorf("a group has %d pushed shards, expected at most %d", count, firstRepairIndex)
+	}
+}
+
+func FuzzHandleDatagram(f *testing.F) {
+	blocks := sealBlocks(3)
+	claim := summary{head: blocks[2].Position(), first: 1}
+	var all []byte
+	for _, datagram := range [][]byte{
+		appendReply(nil, &reply{nonce: newTestCore(peer.Replica).probes.nextNonce, summary: claim, offer: offer{spareCount: 5}, confirmed: claim.head}),
+		appendProbe(nil, &probe{nonce: 1, summary: claim, subscription: subscription{stripes: allStripes, loss: 20}}),
+		encodeOnlyShard(blocks[2]),
+		appendPull(nil, &pull{id: blockID{1, 1}, blockSize: len(blocks[0].Bytes()), ranges: []shardRange{{offset: 250, count: 9}}}),
+		encodeOnlyShard(blocks[0]),
+		appendPull(nil, &pull{id: blockID{1, 3}}),
+		{byte(kindPrune)},
+	} {
+		all = wire.AppendBytes(all, datagram)
+		f.Add(bytes.Clone(all))
+	}
+	f.Fuzz(func(t *testing.T, datagrams []byte) {
+		core, now := newTestCore(peer.Replica), time.Duration(0)
+		core.Tick(now)
+		for reader := wire.NewReader(datagrams); reader.Len() > 0; {
+			core.HandleDatagram(now, testPeer, reader.Bytes())
+			now += 150 * time.Millisecond
+			core.Tick(now)
+			if next := core.NextDelivery(); next != nil {
+				if next.Sequence > 3 || next.Hash() != blocks[next.Sequence-1].Hash() {
+					t.Fatalf("delivered block %d, which no voter sealed", next.Sequence)
+				}
+				core.NoteApplied(now, next.Position())
+			}
+		}
+	})
+}

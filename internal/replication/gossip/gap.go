@@ -1,0 +1,144 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+const (
+	// maxRepairSpan is how many sequences beyond the head are repaired at once.
+	maxRepairSpan = 512
+	// gapExpiry drops a gap that receives no shard, such as one of a false claim.
+	gapExpiry = 5 * time.Second
+	// These limits bound unverified bytes. One peer cannot exhaust the total.
+	maxAssemblyBytes        = 64 << 20
+	maxAssemblyBytesPerPeer = 24 << 20
+	// assemblyOverhead is charged for each assembly, to bound their number.
+	assemblyOverhead = 8 << 10
+)
+
+// gap is a block that probably exists and is not held.
+type gap struct {
+	// Invariant: at most one assembly for each creator.
+	assemblies []*assembly
+	// rejected is the complete assembly of several senders that failed
+	// verification. Once it is set, shards of different senders are not mixed.
+	rejected *assembly
+
+	// startedAt and progressAt are the times of the first and the latest needed
+	// shard; both start as the creation time. pushedAt counts pushed shards only.
+	startedAt, progressAt, pushedAt time.Duration
+	// retryAt is the earliest time of the next pull.
+	retryAt      time.Duration
+	attemptCount int
+	// requestedBytes estimates the size of the response to the latest pull.
+	requestedBytes int
+	lastHolder     *neighbor
+	// nextOffset selects repair shards that no earlier pull requested.
+	nextOffset uint8
+}
+
+type gapTable struct {
+	byID          map[blockID]*gap
+	assemblyBytes int
+	// repairAt is no later than the time at which any gap needs a pull.
+	repairAt time.Duration
+	// parked holds the pulls of peers for blocks that have not arrived yet.
+	parked []parkedPull
+}
+
+// openGap returns the gap of a missing block. Unless it was pulled before, it is
+// pulled no later than after delay.
+func (c *Core) openGap(id blockID, delay time.Duration) *gap {
+	g := c.gaps.byID[id]
+	if g == nil {
+		g = &gap{startedAt: c.now, progressAt: c.now, pushedAt: longAgo, retryAt: never}
+		c.gaps.byID[id] = g
+	}
+	if g.attemptCount == 0 {
+		g.retryAt = min(g.retryAt, c.now+delay)
+		c.gaps.repairAt = min(c.gaps.repairAt, c.now+delay)
+	}
+	return g
+}
+
+// openGapsThrough opens a gap for each missing block up to position.
+func (c *Core) openGapsThrough(position block.Position, delay time.Duration) {
+	head := c.window.head
+	if position.History != head.History {
+		return
+	}
+	for sequence := head.Sequence + 1; sequence <= min(position.Sequence, head.Sequence+maxRepairSpan); sequence++ {
+		if id := (blockID{head.History, sequence}); c.window.isMissing(id) {
+			c.openGap(id, delay)
+		}
+	}
+}
+
+// findAssembly returns the gap and the assembly that a shard belongs to, which it
+// creates if necessary. The assembly is nil if that would exceed a limit.
+func (c *Core) findAssembly(from *neighbor, s *shard) (*gap, *assembly) {
+	if g := c.gaps.byID[s.id]; g != nil {
+		for _, a := range g.assemblies {
+			if a.blockSize == s.blockSize && (!a.isExclusive || a.creator == from) {
+				return g, a
+			}
+			if a.creator == from {
+				return g, nil
+			}
+		}
+	}
+	charge := s.blockSize + assemblyOverhead
+	// The block after the head is exempt, or later blocks could exclude it.
+	isOverLimit := from.assemblyBytes+charge > maxAssemblyBytesPerPeer || c.gaps.assemblyBytes+charge > maxAssemblyBytes
+	if isOverLimit && s.id != c.getNextID() {
+		return nil, nil
+	}
+	from.assemblyBytes += charge
+	c.gaps.assemblyBytes += charge
+	g := c.openGap(s.id, c.inbound.getRepairDelay())
+	if len(g.assemblies) == 0 {
+		g.startedAt = c.now
+	}
+	created := newAssembly(s.blockSize, from, g.rejected != nil)
+	g.assemblies = append(g.assemblies, created)
+	return g, created
+}
+
+func (c *Core) getNextID() blockID { return blockID{c.window.head.History, c.window.head.Sequence + 1} }
+
+func (t *gapTable) releaseAssembly(a *assembly) {
+	a.creator.assemblyBytes -= a.blockSize + assemblyOverhead
+	t.assemblyBytes -= a.blockSize + assemblyOverhead
+}
+
+// listAssemblies includes the rejected assembly.
+func (g *gap) listAssemblies() []*assembly {
+	if g.rejected == nil {
+		return g.assemblies
+	}
+	return append(slices.Clip(g.assemblies), g.rejected)
+}
+
+func (t *gapTable) closeGap(id blockID) {
+	if g := t.byID[id]; g != nil {
+		for _, a := range g.listAssemblies() {
+			t.releaseAssembly(a)
+		}
+		delete(t.byID, id)
+	}
+	if len(t.byID) == 0 {
+		t.repairAt = never
+	}
+}
+
+func (c *Core) expireGaps() {
+	for id, g := range c.gaps.byID {
+		if c.now-g.progressAt > gapExpiry || !c.window.isMissing(id) {
+			c.gaps.closeGap(id)
+		}
+	}
+	c.gaps.parked = slices.DeleteFunc(c.gaps.parked, func(p parkedPull) bool { return c.now > p.expiresAt })
+}

@@ -1,0 +1,282 @@
+package gossip
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+const (
+	// publishQueueSize holds several seconds of blocks. After an overflow, peers
+	// get the dropped blocks from other voters or by catch-up.
+	publishQueueSize = 4096
+	// deliverRetryInterval paces the retries of a store that fails, as on a full disk.
+	deliverRetryInterval = 250 * time.Millisecond
+
+	// This fails to compile if a shard does not fit in a datagram.
+	_ = uint(transport.MaxDatagramPayload - maxShardSize - maxShardHeaderSize)
+)
+
+// Log is the applied log of the local store.
+type Log interface {
+	Head() block.Position
+	ReadBlocks(from uint64, maxBytes int) ([]*block.Block, error)
+}
+
+// Config configures a Runner.
+type Config struct {
+	Self     peer.Info
+	Endpoint *transport.Endpoint
+	Verifier block.Verifier
+	Log      Log
+	// Deliver receives verified blocks on one goroutine, in ascending order and
+	// contiguous except after a jump. A failed call is retried.
+	Deliver func(*block.Block) error
+	// OnDiverge, if not nil, is called repeatedly while a signed block contradicts the
+	// local log at head. It must not block.
+	OnDiverge func(head block.Position)
+	// These fields are those of CoreConfig.
+	UplinkBytesPerSecond int64
+	DisablePush          bool
+	Logger               *slog.Logger
+}
+
+// Runner drives a Core with a transport endpoint and the monotonic clock. Its
+// methods are safe for concurrent use.
+type Runner struct {
+	config Config
+	clock  *clock
+
+	// mutex guards core, timer and timerDeadline.
+	mutex         sync.Mutex
+	core          *Core
+	timer         *time.Timer
+	timerDeadline time.Duration
+
+	// Inputs from Raft and the store, which must not wait for mutex. The next
+	// tick reads the atomic ones.
+	published chan *block.Block
+	applied   atomic.Pointer[block.Position]
+	confirmed atomic.Pointer[confirmation]
+	isLeader  atomic.Bool
+
+	// Copies of Core state for lock-free reads. The first two are durations.
+	appliedAsOf, currentUntil atomic.Int64
+	knownHead                 atomic.Pointer[block.Position]
+
+	deliverable chan struct{}
+}
+
+// NewRunner returns a Runner that handles the gossip channel of config.Endpoint.
+func NewRunner(config Config) *Runner {
+	r := &Runner{
+		config: config, clock: newClock(readSuspendedSinceBoot), timer: time.NewTimer(0),
+		published: make(chan *block.Block, publishQueueSize), deliverable: make(chan struct{}, 1),
+	}
+	r.core = NewCore(CoreConfig{
+		Self: config.Self, Applied: config.Log.Head(), OpenBlock: NewBlockOpener(config.Verifier),
+		Send: func(to netip.AddrPort, payloads ...[]byte) {
+			config.Endpoint.SendDatagrams(to, transport.ChannelGossip, payloads...)
+		},
+		Random:               rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		UplinkBytesPerSecond: config.UplinkBytesPerSecond, DisablePush: config.DisablePush, Logger: config.Logger,
+	}, 0)
+	r.config.Logger = r.core.config.Logger
+	r.exportState()
+	config.Endpoint.HandleDatagrams(transport.ChannelGossip, func(from transport.Identity, payload []byte) {
+		r.updateCore(func(now time.Duration) {
+			r.core.HandleDatagram(now, peer.Info{Name: from.Name, Role: from.Role, Address: from.Address}, payload)
+		})
+	})
+	return r
+}
+
+// Run gossips until ctx ends, and then returns nil.
+func (r *Runner) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { r.runStoreLoop(ctx) })
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case committed := <-r.published:
+			r.updateCore(func(now time.Duration) { r.core.Publish(now, committed) })
+		case <-r.timer.C:
+			r.runTick()
+		}
+	}
+}
+
+func (r *Runner) runTick() {
+	// A block is published before it is applied. Reading applied first keeps that
+	// order, without which the Core would skip the block.
+	applied, confirmed := r.applied.Load(), r.confirmed.Swap(nil)
+	r.updateCore(func(now time.Duration) {
+		for range len(r.published) {
+			r.core.Publish(now, <-r.published)
+		}
+		if confirmed != nil {
+			r.core.Confirm(now, confirmed.position, confirmed.asOf)
+		}
+		if applied != nil {
+			r.core.NoteApplied(now, *applied)
+		}
+		r.core.SetLeader(r.isLeader.Load())
+		r.core.Tick(now)
+		r.timerDeadline = never
+	})
+}
+
+// updateCore runs update under the mutex, then acts on the Core's new state.
+func (r *Runner) updateCore(update func(now time.Duration)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(r.clock.readTime())
+	if deadline := r.core.NextDeadline(); deadline != r.timerDeadline {
+		r.timerDeadline = deadline
+		r.timer.Reset(deadline - r.clock.readTime())
+	}
+	r.exportState()
+	if r.core.jump.isDiverged && r.core.window.isDiverged() && r.config.OnDiverge != nil {
+		r.config.OnDiverge(r.core.window.head)
+	}
+	if r.core.NextDelivery() != nil {
+		syncutil.Notify(r.deliverable)
+	}
+}
+
+// exportState writes only changed values, to keep readers' cache lines valid.
+func (r *Runner) exportState() {
+	if asOf := int64(r.core.staleness.appliedAsOf); asOf != r.appliedAsOf.Load() {
+		r.appliedAsOf.Store(asOf)
+	}
+	if until := int64(r.core.staleness.getCurrentUntil()); until != r.currentUntil.Load() {
+		r.currentUntil.Store(until)
+	}
+	if exported := r.knownHead.Load(); exported == nil || *exported != r.core.KnownHead() {
+		r.knownHead.Store(new(r.core.KnownHead()))
+	}
+}
+
+// runStoreLoop makes every call that may wait for the disk.
+func (r *Runner) runStoreLoop(ctx context.Context) {
+	ticker := time.NewTicker(deliverRetryInterval)
+	defer ticker.Stop()
+	r.loadHeadBlock()
+	// deliverable is nil after a failure, which leaves the retry to ticker.
+	for deliverable := r.deliverable; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-deliverable:
+		case <-ticker.C:
+			r.loadHeadBlock()
+		}
+		if err := r.deliverBlocks(ctx); err == nil {
+			deliverable = r.deliverable
+		} else if deliverable != nil && ctx.Err() == nil {
+			deliverable = nil
+			r.config.Logger.Error("cannot deliver a block; retrying", "interval", deliverRetryInterval, "error", err)
+		}
+	}
+}
+
+func (r *Runner) deliverBlocks(ctx context.Context) error {
+	var next *block.Block
+	for ctx.Err() == nil {
+		r.mutex.Lock()
+		if next != nil {
+			r.core.NoteDelivered(next)
+		}
+		next = r.core.NextDelivery()
+		r.mutex.Unlock()
+		if next == nil {
+			break
+		}
+		if err := r.config.Deliver(next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Runner) loadHeadBlock() {
+	r.mutex.Lock()
+	head, isNeeded := r.core.NeedsHeadBlock()
+	r.mutex.Unlock()
+	if !isNeeded {
+		return
+	}
+	// A store that is empty or was installed from a snapshot has no such block.
+	if blocks, err := r.config.Log.ReadBlocks(head.Sequence, 1); err == nil && len(blocks) > 0 {
+		r.updateCore(func(time.Duration) { r.core.SetHeadBlock(blocks[0]) })
+	}
+}
+
+// SetPeers replaces the candidates for links. They are hints, and may be dead.
+func (r *Runner) SetPeers(peers []peer.Info) {
+	peers = slices.Clone(peers)
+	r.updateCore(func(time.Duration) { r.core.SetPeers(peers) })
+}
+
+// Publish spreads a block that Raft has committed. Call it before the block is
+// applied. It never blocks.
+func (r *Runner) Publish(committed *block.Block) {
+	select {
+	case r.published <- committed:
+	default:
+	}
+}
+
+// Confirm records, on the leader, that position was the newest committed state at
+// asOf, which must carry a monotonic clock reading. It never blocks.
+func (r *Runner) Confirm(position block.Position, asOf time.Time) {
+	if converted, isValid := r.clock.convertTime(asOf); isValid {
+		r.confirmed.Store(&confirmation{position, converted})
+	}
+}
+
+// SetLeader records whether this voter leads. It never blocks.
+func (r *Runner) SetLeader(isLeader bool) { r.isLeader.Store(isLeader) }
+
+// NoteApplied records the position of a view that readers can already acquire.
+// It never blocks.
+func (r *Runner) NoteApplied(position block.Position) { r.applied.Store(&position) }
+
+// Staleness is Core.Staleness without a lock. The bound holds for every view that
+// is acquired after the call.
+func (r *Runner) Staleness() (time.Duration, bool) {
+	asOf := time.Duration(r.appliedAsOf.Load())
+	return computeStaleness(r.clock.readTime(), asOf)
+}
+
+// IsCurrent is Core.IsCurrent without a lock.
+func (r *Runner) IsCurrent() bool {
+	return r.clock.readTime() < time.Duration(r.currentUntil.Load())
+}
+
+// KnownHead is Core.KnownHead without a lock.
+func (r *Runner) KnownHead() block.Position {
+	if applied := r.applied.Load(); applied != nil {
+		return selectNewer(*applied, *r.knownHead.Load())
+	}
+	return *r.knownHead.Load()
+}
+
+// Stats returns a snapshot of the counters and links.
+func (r *Runner) Stats() Stats {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.core.Stats()
+}

@@ -1,0 +1,92 @@
+package gossip
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/peer"
+)
+
+// Counters only grow while a process runs. Bytes are datagram payloads, without
+// the headers of the transport.
+type Counters struct {
+	DatagramsSent, DatagramsReceived uint64
+	BytesSent, BytesReceived         uint64
+	// ControlDatagramsSent counts the sent datagrams that are not shards.
+	ControlDatagramsSent uint64
+	// BlocksReceived counts verified blocks from peers, of BlockBytesReceived in
+	// total. A pull completed BlocksRepaired of them.
+	BlocksReceived, BlockBytesReceived, BlocksRepaired uint64
+	PullsSent, PullsServed                             uint64
+	// PullsDropped and PushesDropped count transfers beyond the egress rate.
+	PullsDropped, PushesDropped uint64
+	// Grafts and ParentsLost count stripes.
+	Grafts, ParentsLost, ChildrenPruned uint64
+	// Jumps counts the gaps that were left to catch-up.
+	Jumps uint64
+	// InvalidBlocks counts rebuilt blocks that failed verification.
+	MalformedDatagrams, InvalidBlocks, PeersBanned uint64
+	// HashMismatches counts observations of two hashes at one position. Any
+	// increase needs an operator's attention.
+	HashMismatches uint64
+}
+
+// Parent describes a peer that pushes to this node.
+type Parent struct {
+	// Region is empty for a parent that is not among the peers of SetPeers.
+	Name, Region string
+	Address      netip.AddrPort
+	// StripeCount is how many of the five stripes it pushes.
+	StripeCount int
+	RoundTrip   time.Duration
+}
+
+// Stats is a snapshot of a node's gossip state.
+type Stats struct {
+	Counters
+	Parents    []Parent
+	ChildCount int
+	// IsEntry is set on a node that subscribes outside its region's rank order.
+	IsEntry bool
+	// IsDiverged is set while the next signed block does not follow the local log.
+	IsDiverged bool
+	// Loss is the measured fraction of pushed shards that were lost at random. It
+	// is zero until the first measurement.
+	Loss float64
+	// BufferedBytes is the memory of held and partly received blocks.
+	BufferedBytes int
+}
+
+// Stats returns a snapshot of the counters and links.
+func (c *Core) Stats() Stats {
+	stats := Stats{
+		Counters: c.counters, ChildCount: len(c.children), IsEntry: c.upstream.isEntry && c.needsParents(),
+		IsDiverged: c.window.isDiverged(), BufferedBytes: c.window.byteCount + c.gaps.assemblyBytes,
+	}
+	if c.inbound.sampleCount > 0 {
+		stats.Loss = c.inbound.loss
+	}
+	for _, source := range c.upstream.stripes {
+		if source.parent == nil {
+			continue
+		}
+		index := slices.IndexFunc(stats.Parents, func(p Parent) bool { return p.Name == source.parent.name })
+		if index < 0 {
+			index = len(stats.Parents)
+			stats.Parents = append(stats.Parents, c.describeParent(source.parent))
+		}
+		stats.Parents[index].StripeCount++
+	}
+	return stats
+}
+
+func (c *Core) describeParent(n *neighbor) Parent {
+	parent := Parent{Name: n.name, Address: n.address, RoundTrip: n.roundTrip.mean}
+	if c.isLocal(n) {
+		parent.Region = c.config.Self.Region
+	} else if index := slices.IndexFunc(c.candidates.all, func(info peer.Info) bool { return info.Name == n.name }); index >= 0 {
+		parent.Region = c.candidates.all[index].Region
+	}
+	return parent
+}

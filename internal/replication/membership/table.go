@@ -1,0 +1,200 @@
+package membership
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/hashicorp/memberlist"
+
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+const (
+	// maxMemberCount bounds the table. Dead members leave it only to make room,
+	// because they are how an island finds the fleet again.
+	maxMemberCount = 16384
+	peersFileName  = "peers.json"
+)
+
+// table mirrors memberlist's events and keeps the members that memberlist forgets.
+type table struct {
+	// membersChanged signals any change, and peersChanged one that is stored on disk.
+	membersChanged, peersChanged chan struct{}
+
+	mutex sync.Mutex
+	// members always holds this node, alive.
+	members    map[string]Member
+	seeds      []peer.Info
+	deathCount uint64
+}
+
+func newTable(self peer.Info) *table {
+	return &table{
+		membersChanged: make(chan struct{}, 1), peersChanged: make(chan struct{}, 1),
+		members: map[string]Member{self.Name: {Info: self, Alive: true}},
+	}
+}
+
+func (t *table) setSeeds(seeds []peer.Info) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.seeds = slices.Clone(seeds)
+}
+
+func (t *table) listMembers() []Member {
+	t.mutex.Lock()
+	members := slices.AppendSeq(make([]Member, 0, len(t.members)), maps.Values(t.members))
+	t.mutex.Unlock()
+	slices.SortFunc(members, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
+	return members
+}
+
+// markOthersDead makes every other member a peer to rejoin, as after a start.
+func (t *table) markOthersDead(selfName string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for name, member := range t.members {
+		t.members[name] = Member{Info: member.Info, Alive: name == selfName}
+	}
+}
+
+func (t *table) countMembers() Stats {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	deadCount := len(t.listDeadPeers())
+	return Stats{AliveMembers: len(t.members) - deadCount, DeadMembers: deadCount, Deaths: t.deathCount}
+}
+
+// listDeadPeers requires the mutex.
+func (t *table) listDeadPeers() (dead []peer.Info) {
+	for _, member := range t.members {
+		if !member.Alive {
+			dead = append(dead, member.Info)
+		}
+	}
+	return dead
+}
+
+// listMissingPeers returns the members and seeds that are not alive.
+func (t *table) listMissingPeers() (missing []peer.Info, aliveCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	missing = t.listDeadPeers()
+	aliveCount = len(t.members) - len(missing)
+	for _, seed := range t.seeds {
+		if member := t.members[seed.Name]; !member.Alive && member.Address != seed.Address {
+			missing = append(missing, seed)
+		}
+	}
+	return missing, aliveCount
+}
+
+// NotifyAlive implements memberlist.AliveDelegate. It refuses a malformed member
+// and one for which the table has no room.
+func (t *table) NotifyAlive(node *memberlist.Node) error {
+	if _, err := decodeNode(node); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if _, isKnown := t.members[node.Name]; isKnown || len(t.members) < maxMemberCount {
+		return nil
+	}
+	dead := t.listDeadPeers()
+	if len(dead) == 0 {
+		return fmt.Errorf("member table is full at %d live members", maxMemberCount)
+	}
+	delete(t.members, dead[0].Name)
+	return nil
+}
+
+// NotifyJoin implements memberlist.EventDelegate.
+func (t *table) NotifyJoin(node *memberlist.Node) { t.recordMember(node, true) }
+
+// NotifyUpdate implements memberlist.EventDelegate.
+func (t *table) NotifyUpdate(node *memberlist.Node) { t.recordMember(node, true) }
+
+// NotifyLeave implements memberlist.EventDelegate.
+func (t *table) NotifyLeave(node *memberlist.Node) { t.recordMember(node, false) }
+
+func (t *table) recordMember(node *memberlist.Node, alive bool) {
+	info, _ := decodeNode(node) // NotifyAlive has validated it.
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.members[info.Name].Info != info {
+		syncutil.Notify(t.peersChanged)
+	}
+	if !alive {
+		t.deathCount++
+	}
+	t.members[info.Name] = Member{Info: info, Alive: alive}
+	syncutil.Notify(t.membersChanged)
+}
+
+// loadPeers adds the remembered peers as dead members. It runs before the table is shared.
+func (t *table) loadPeers(directory string) error {
+	data, err := os.ReadFile(filepath.Join(directory, peersFileName))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	var peers []peer.Info
+	if err == nil {
+		err = json.Unmarshal(data, &peers)
+	}
+	for _, info := range peers {
+		if _, isKnown := t.members[info.Name]; !isKnown && info.Address.IsValid() && len(t.members) < maxMemberCount {
+			t.members[info.Name] = Member{Info: info}
+		}
+	}
+	return err
+}
+
+func (t *table) savePeers(directory string) error {
+	var peers []peer.Info
+	for _, member := range t.listMembers() {
+		peers = append(peers, member.Info)
+	}
+	data, err := json.Marshal(peers)
+	if err = errors.Join(err, fsutil.CreateDirectory(directory)); err != nil {
+		return err
+	}
+	return fsutil.WriteFileAtomic(filepath.Join(directory, peersFileName), data, 0o600)
+}
+
+func encodeMetadata(info peer.Info) []byte {
+	return wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(nil, string(info.Role)), info.Region), info.FailureDomain)
+}
+
+// decodeNode ignores trailing metadata, where a newer release may add fields.
+func decodeNode(node *memberlist.Node) (peer.Info, error) {
+	reader := wire.NewReader(node.Meta)
+	address, isValid := netip.AddrFromSlice(node.Addr)
+	if !isValid {
+		reader.Failf("IP address of %d bytes", len(node.Addr))
+	}
+	info := peer.Info{
+		Name: node.Name, Role: peer.Role(reader.Text()), Region: reader.Text(), FailureDomain: reader.Text(),
+		Address: netip.AddrPortFrom(address.Unmap(), node.Port),
+	}
+	return info, reader.Err()
+}
+
+// metadataDelegate is a memberlist.Delegate that supplies only this node's metadata.
+type metadataDelegate []byte
+
+func (d metadataDelegate) NodeMeta(int) []byte           { return d }
+func (metadataDelegate) NotifyMsg([]byte)                {}
+func (metadataDelegate) GetBroadcasts(int, int) [][]byte { return nil }
+func (metadataDelegate) LocalState(bool) []byte          { return nil }
+func (metadataDelegate) MergeRemoteState([]byte, bool)   {}

@@ -1,0 +1,95 @@
+package apitypes
+
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// The replicated records appear in the API as they are stored.
+type (
+	// Site is a roster entry.
+	Site = system.Site
+	// Guard restricts the transactions under a prefix.
+	Guard = system.Guard
+	// Freeze refuses the changes under a prefix.
+	Freeze = system.Freeze
+)
+
+// List is the body of the administrative lists, and of POST /v1/sites.
+type List[T any] struct {
+	Index uint64 `json:"index,omitzero"`
+	Items []T    `json:"items"`
+}
+
+// VersionedPrefix is a prefix whose last versions outlive the log.
+type VersionedPrefix struct {
+	Prefix string `json:"prefix"`
+}
+
+// Revocation is the body of POST /v1/sites/{name}/revoke.
+type Revocation struct {
+	// IssuedBefore selects the certificates to revoke.
+	IssuedBefore time.Time `json:"issued_before"`
+}
+
+// Token is a token's name and rights.
+type Token struct {
+	Name          string   `json:"name"`
+	Admin         bool     `json:"admin,omitzero"`
+	ReadPrefixes  []string `json:"read_prefixes,omitempty"`
+	WritePrefixes []string `json:"write_prefixes,omitempty"`
+	// WriteRate limits changed keys per second. 0 selects the default share.
+	WriteRate int `json:"write_rate,omitzero"`
+	// CreatedAt is set by the server.
+	CreatedAt time.Time `json:"created_at,omitzero"`
+}
+
+// TokenRequest is the body of POST /v1/tokens.
+type TokenRequest struct {
+	Token
+	// SecretHash is the hexadecimal SHA-256 of a secret that the caller generated,
+	// which makes the request safe to retry. If empty, the server generates one.
+	SecretHash string `json:"secret_hash,omitempty"`
+}
+
+// CreatedToken is the only response that contains a secret.
+type CreatedToken struct {
+	Index  uint64 `json:"index"`
+	Name   string `json:"name"`
+	Secret string `json:"secret,omitempty"`
+}
+
+// Member is a voter, or a learner that is becoming one.
+type Member struct {
+	Name     string `json:"name"`
+	ID       uint64 `json:"id,omitzero,string"`
+	Address  string `json:"address"`
+	Region   string `json:"region,omitempty"`
+	Learner  bool   `json:"learner,omitzero"`
+	IsLeader bool   `json:"is_leader,omitzero"`
+}
+
+// MemberAction selects what a MemberChange does.
+type MemberAction string
+
+// The actions. MemberList changes nothing.
+const (
+	MemberList     MemberAction = "list"
+	MemberAdd      MemberAction = "add"
+	MemberRemove   MemberAction = "remove"
+	MemberReplace  MemberAction = "replace"
+	MemberTransfer MemberAction = "transfer"
+)
+
+// MemberChange is the body of POST /v1/members.
+type MemberChange struct {
+	Action MemberAction `json:"action"`
+	// Name is the existing voter to remove, replace or transfer leadership to.
+	Name string `json:"name,omitempty"`
+	// Member is the new voter of MemberAdd and MemberReplace.
+	Member Member `json:"member,omitzero"`
+	// Token is the caller's secret. The service sets it from the request's
+	// credentials, and the leader authorizes every action but MemberList with it.
+	Token string `json:"token,omitempty"`
+}

@@ -1,0 +1,164 @@
+// Package apitypes defines the JSON bodies of the HTTP API, shared by the
+// server and the Go client. Keys are Go strings that may hold any bytes.
+package apitypes
+
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+)
+
+// The headers of the HTTP API.
+const (
+	HeaderIndex     = "Epilog-Index"
+	HeaderStaleness = "Epilog-Staleness-Ms"
+	// HeaderStalenessEstimate accompanies an unknown staleness after a node's start.
+	HeaderStalenessEstimate = "Epilog-Staleness-Estimate-Ms"
+	HeaderModIndex          = "Epilog-Mod-Index"
+	HeaderExpiresAt         = "Epilog-Expires-At"
+	HeaderRequestID         = "Idempotency-Key"
+)
+
+// WatchProgressInterval is the longest that a watch stays silent.
+const WatchProgressInterval = time.Second
+
+// ErrorResponse is the body of every failure.
+type ErrorResponse struct {
+	Error *errcode.Error `json:"error"`
+}
+
+// Item is a key and its value.
+type Item struct {
+	Key   string
+	Value []byte
+	// ModIndex is the index of the key's last put. It is omitted from JSON if 0.
+	ModIndex uint64
+	// ExpiresAt is zero for a key without a time to live.
+	ExpiresAt time.Time
+}
+
+// Page is the result of a read, a match or one page of a scan.
+type Page struct {
+	Index uint64 `json:"index"`
+	Items []Item `json:"items"`
+	// Cursor is set while a scan has more items.
+	Cursor string `json:"cursor,omitempty"`
+	// StalenessMs comes from HeaderStaleness. It is nil if unknown.
+	StalenessMs *int64 `json:"-"`
+}
+
+// ReadRequest is the body of POST /v1/read.
+type ReadRequest struct {
+	Keys       []string `json:"keys"`
+	KeysBase64 [][]byte `json:"keys_base64,omitempty"`
+}
+
+// OpKind selects what an Op does.
+type OpKind string
+
+// The operations. OpDeleteRange exists because etcd clients can delete any
+// range, which watches must then report.
+const (
+	OpPut          OpKind = "put"
+	OpDelete       OpKind = "delete"
+	OpDeletePrefix OpKind = "delete_prefix"
+	OpDeleteRange  OpKind = "delete_range"
+)
+
+// Op is one change.
+type Op struct {
+	Kind OpKind
+	// Key is the prefix of OpDeletePrefix, and the first key of OpDeleteRange.
+	Key   string
+	Value []byte
+	// End is the exclusive bound of OpDeleteRange. Empty means unbounded.
+	End string
+	// TTL, in a request, makes a put expire.
+	TTL time.Duration
+	// ExpiresAt, in an Event, is when a put expires.
+	ExpiresAt time.Time
+}
+
+// Condition requires that Key was last put at ModIndex, or is absent if
+// ModIndex is 0. If UnchangedSince is set, it requires instead that the keys
+// under Prefix are as they were at that index.
+type Condition struct {
+	Key      string
+	ModIndex uint64
+
+	Prefix         string
+	UnchangedSince uint64
+	// KeyCount is optional: the number of keys under Prefix at UnchangedSince.
+	// With it, the node need not retain that index.
+	KeyCount *uint64
+}
+
+// Txn is the body of POST /v1/txn.
+type Txn struct {
+	RequestID  string      `json:"request_id,omitempty"`
+	Message    string      `json:"message,omitempty"`
+	Conditions []Condition `json:"conditions,omitempty"`
+	Ops        []Op        `json:"ops,omitempty"`
+	// Override bypasses guards and freezes. Freeze freezes prefixes in the same
+	// commit. Both need an administrator's token.
+	Override bool     `json:"override,omitzero"`
+	Freeze   []Freeze `json:"freeze,omitempty"`
+	// KeepVersions marks a prefix, so that its last versions outlive the log.
+	KeepVersions *string `json:"keep_versions,omitzero"`
+	// RuleSet, if set, publishes Ops as a version of a rule set.
+	RuleSet *Publication `json:"rule_set,omitzero"`
+	// KeepPermanent skips each put with a TTL whose key exists without an expiry.
+	KeepPermanent bool `json:"keep_permanent,omitzero"`
+}
+
+// WriteResult is the response to every write.
+type WriteResult struct {
+	// Index is the store's index just after the write.
+	Index uint64 `json:"index"`
+}
+
+// Commit says who made a transaction, when and why.
+type Commit struct {
+	Index     uint64    `json:"index"`
+	Time      time.Time `json:"time,omitzero"`
+	Author    string    `json:"author,omitempty"`
+	Message   string    `json:"message,omitempty"`
+	RequestID string    `json:"request_id,omitempty"`
+	Override  bool      `json:"override,omitzero"`
+}
+
+// Event is one line of a watch: a transaction's operations under the prefix, or
+// a progress line, which says that every change up to Index has been sent.
+type Event struct {
+	Commit
+	Ops      []Op `json:"ops,omitempty"`
+	Progress bool `json:"progress,omitzero"`
+	// StalenessMs, on a progress line, is that of the state at Index, if known.
+	StalenessMs *int64 `json:"staleness_ms,omitempty"`
+}
+
+// HistoryEntry summarizes a transaction's changes under a prefix.
+type HistoryEntry struct {
+	Commit
+	PutCount         int `json:"put_count"`
+	DeleteCount      int `json:"delete_count"`
+	DeleteRangeCount int `json:"delete_range_count"`
+	// Keys holds the keys of the first operations, for display.
+	Keys []string `json:"keys"`
+	// Applied is set for a kept applied version. RestoredIndex is the target of a rollback.
+	Applied       bool   `json:"applied,omitzero"`
+	Tag           string `json:"tag,omitempty"`
+	RestoredIndex uint64 `json:"restored_index,omitzero"`
+}
+
+// History is the response of GET /v1/history.
+type History struct {
+	// Entries are in descending index order.
+	Entries []HistoryEntry `json:"entries"`
+	// NextIndex, if set, is the index parameter that returns the older entries.
+	NextIndex uint64 `json:"next_index,omitzero"`
+	// Compacted is set if older entries have left this node's log.
+	Compacted bool `json:"compacted,omitzero"`
+	// CompactedIndex, unless 0, is the index up to which Entries holds only kept versions.
+	CompactedIndex uint64 `json:"compacted_index,omitzero"`
+}

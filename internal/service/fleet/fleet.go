@@ -1,0 +1,112 @@
+// Package fleet answers questions about every node of a cluster: its status,
+// whether it has applied an index, and whether its state equals the others'.
+//
+// The node that is asked polls the others directly, and only while someone asks.
+// Concurrent requesters share the polls: at most one per site is in flight.
+package fleet
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+const (
+	// callsPerSecond bounds the calls of one node, whatever the size of the roster
+	// and the number of requesters. The responses then take about 40 Mbit/s.
+	callsPerSecond = 2500
+	callBurst      = 250
+	// maxUnansweredCalls slows a node that cannot complete callsPerSecond, which
+	// would otherwise take its own queue for the silence of healthy sites. It allows
+	// that rate at a mean round trip of 200 ms.
+	maxUnansweredCalls = 512
+	// answerTimeout is how long a call counts as unanswered, so that dead sites do
+	// not stop the calls to others.
+	answerTimeout = time.Second
+)
+
+// Config configures a Fleet.
+type Config struct {
+	// Name is the local node's.
+	Name     string
+	Endpoint *transport.Endpoint
+	Store    *store.Store
+	// Status returns the local node's report.
+	Status func() apitypes.Status
+	// Liveness, if set, returns whether SWIM believes each member to be alive.
+	Liveness func() map[string]bool
+}
+
+// Fleet is both sides of the protocol. It is safe for concurrent use.
+type Fleet struct {
+	config  Config
+	limiter *rate.Limiter
+	// unanswered is a semaphore of maxUnansweredCalls.
+	unanswered chan struct{}
+	// lifetime ends at Close, which then waits for tasks.
+	lifetime context.Context
+	stop     context.CancelFunc
+	tasks    sync.WaitGroup
+	past     pastReader
+
+	// mutex guards the fields below and the mutable fields of each site.
+	mutex        sync.Mutex
+	roster       *roster
+	verification *verification
+}
+
+// New returns a Fleet that already answers other nodes' calls.
+func New(config Config) *Fleet {
+	f := &Fleet{config: config, limiter: rate.NewLimiter(callsPerSecond, callBurst), unanswered: make(chan struct{}, maxUnansweredCalls), roster: &roster{}}
+	f.lifetime, f.stop = context.WithCancel(context.Background())
+	f.past.store, f.past.slots = config.Store, make(chan struct{}, maxPastReads)
+	config.Endpoint.HandleCalls(transport.ChannelFleet, f.handleCall)
+	return f
+}
+
+// Close stops all calls. Call it before closing the store.
+func (f *Fleet) Close() {
+	f.mutex.Lock()
+	f.stop()
+	f.mutex.Unlock()
+	f.tasks.Wait()
+}
+
+// addTaskLocked registers a task, which must call tasks.Done, unless f is closed.
+func (f *Fleet) addTaskLocked() bool {
+	if f.lifetime.Err() != nil {
+		return false
+	}
+	f.tasks.Add(1)
+	return true
+}
+
+// waitForTurn returns when another call may start, or ctx ends. Call finish after
+// the call.
+func (f *Fleet) waitForTurn(ctx context.Context, isAnswerExpected bool) (finish func()) {
+	if f.limiter.Wait(ctx) != nil || !isAnswerExpected {
+		return func() {}
+	}
+	select {
+	case f.unanswered <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}
+	}
+	expiry := time.AfterFunc(answerTimeout, func() { <-f.unanswered })
+	return func() {
+		if expiry.Stop() {
+			<-f.unanswered
+		}
+	}
+}
+
+// getSweepDuration returns how long the rate limit takes to call every site once.
+func (r *roster) getSweepDuration() time.Duration {
+	return time.Duration(len(r.sites)) * time.Second / callsPerSecond
+}

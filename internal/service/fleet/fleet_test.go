@@ -1,0 +1,283 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/transporttest"
+)
+
+type testNode struct {
+	*Fleet
+	isDiskFull  atomic.Bool
+	reportCount atomic.Int32
+}
+
+// testFleet is one voter, nodes[0], and replicas, on an in-memory network.
+type testFleet struct {
+	t       testing.TB
+	network *transporttest.Network
+	chain   *blocktest.Chain
+	nodes   []*testNode
+}
+
+// startFleet gives the first storeCount nodes a store each; the rest share the last.
+func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
+	f := &testFleet{t: t, network: transporttest.NewNetwork(t), chain: blocktest.NewChain()}
+	var roster []kv.Op
+	var state *store.Store
+	for i := range nodeCount {
+		if i < storeCount {
+			state = openStore(t)
+		}
+		node, name, state := &testNode{}, fmt.Sprintf("node-%d", i), state
+		endpoint := f.network.Listen(name, peer.Replica)
+		node.Fleet = New(Config{
+			Name: name, Endpoint: endpoint, Store: state, Liveness: func() map[string]bool { return map[string]bool{"node-0": false, "node-2": true} },
+			Status: func() apitypes.Status {
+				status := buildReport(name, state.Head().Index)
+				if node.reportCount.Add(1); node.isDiskFull.Load() {
+					status.StalenessMs, status.Disk.Error = new(int64(9000)), "no space left"
+				}
+				return status
+			},
+		})
+		t.Cleanup(node.Close)
+		site := system.Site{Name: name, Address: endpoint.LocalAddress().String()}
+		if f.nodes, roster = append(f.nodes, node), append(roster, system.Sites.Put(name, site)); i == 0 {
+			roster[0] = system.VoterSets.Put("", system.VoterSet{Leader: name, Voters: []system.Site{site}})
+		}
+	}
+	f.applyBlock(f.chain.SealOps(append(roster, system.Sites.Put("old", system.Site{Name: "old", Retired: true}))...), f.nodes...)
+	return f
+}
+
+// buildReport returns a healthy report of the usual size.
+func buildReport(name string, index uint64) apitypes.Status {
+	random, parents := rand.New(rand.NewPCG(1, index)), make([]apitypes.Parent, 5)
+	for i := range parents {
+		parents[i] = apitypes.Parent{Name: fmt.Sprint("replica-", random.IntN(1e4)), Region: "singapore", RoundTripMs: float64(random.IntN(1e8)) / 1e6, Loss: 100.0 / 2047}
+	}
+	return apitypes.Status{
+		Name: name, Role: "replica", Region: "singapore", Version: "v1.0.0", Ready: true, Leader: "node-0", StartedAt: time.Now(),
+		AppliedIndex: index, StalenessMs: new(int64(100)), Parents: parents,
+		Disk: apitypes.Disk{UsedBytes: 5 << 30, FreeBytes: 50 << 30}, CredentialsFingerprint: fmt.Sprintf("%x%x", random.Uint64(), random.Uint64()),
+	}
+}
+
+func openStore(t testing.TB) *store.Store {
+	opened, err := store.Open(store.Options{Directory: t.TempDir(), Retention: time.Hour, Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { opened.Close() })
+	return opened
+}
+
+func (f *testFleet) applyBlock(applied *block.Block, nodes ...*testNode) {
+	for _, node := range nodes {
+		if err := node.config.Store.Apply(applied); err != nil {
+			f.t.Error(err)
+		}
+	}
+}
+
+func (f *testFleet) withTimeout(timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(f.t.Context(), timeout)
+	f.t.Cleanup(cancel)
+	return ctx
+}
+
+// waitForStates returns the first status whose sites have the expected states.
+func (f *testFleet) waitForStates(expected ...apitypes.SiteState) []apitypes.SiteStatus {
+	for ctx := f.withTimeout(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		status, err := f.nodes[0].GetStatus(ctx)
+		if slices.EqualFunc(status.Sites, expected, func(s apitypes.SiteStatus, state apitypes.SiteState) bool { return s.State == state }) {
+			return status.Sites
+		} else if err != nil || ctx.Err() != nil {
+			f.t.Fatalf("status %+v, %v, expected states %v", status, err, expected)
+		}
+	}
+}
+
+func TestStatusExplainsLagAndAgesReports(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 3, 3)
+	f.waitForStates(apitypes.SiteCurrent, apitypes.SiteCurrent, apitypes.SiteCurrent)
+	f.nodes[1].isDiskFull.Store(true)
+	f.nodes[2].config.Endpoint.SetIsolated(true)
+	sites := f.waitForStates(apitypes.SiteCurrent, apitypes.SiteBehind, apitypes.SiteUnreachable)
+	if isolated := sites[2]; *isolated.ReportAgeMs < reportReuse.Milliseconds() || *isolated.StalenessMs != 100+*isolated.ReportAgeMs {
+		t.Errorf("an isolated site has report age %d ms and staleness %d ms", *isolated.ReportAgeMs, *isolated.StalenessMs)
+	}
+	if sites[1].Reason != "disk: no space left" || sites[0].MembershipHint != "dead" || sites[2].MembershipHint != "alive" {
+		t.Errorf("sites %+v lack the reason or SWIM's hints", sites)
+	}
+	f.nodes[2].config.Endpoint.SetIsolated(false)
+	f.waitForStates(apitypes.SiteCurrent, apitypes.SiteBehind, apitypes.SiteCurrent)
+}
+
+func TestStatusDoesNotBlameSitesForItsOwnQueue(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 1, 1)
+	for range maxUnansweredCalls {
+		f.nodes[0].unanswered <- struct{}{}
+	}
+	time.AfterFunc(pollTimeout+maxHold, func() { <-f.nodes[0].unanswered })
+	if status, err := f.nodes[0].GetStatus(t.Context()); err != nil || status.Sites[0].State != apitypes.SiteCurrent {
+		t.Errorf("status %+v, %v, expected a current site", status, err)
+	}
+}
+
+func TestReportSizeIsLimitedAfterDecompression(t *testing.T) {
+	for _, size := range []int{maxReportSize - 1000, maxReportSize} {
+		encoded := appendReport(nil, 0, apitypes.Status{Name: strings.Repeat("a", size)})
+		if _, err := decodeReport(wire.NewReader(encoded), time.Now()); (err == nil) != (size < maxReportSize) {
+			t.Errorf("name of %d bytes: error = %v", size, err)
+		}
+	}
+}
+
+func TestSiteCannotAnswerForAnother(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 2, 2)
+	f.applyBlock(f.chain.SealOps(system.Sites.Put("typo", system.Site{Name: "typo", Address: f.nodes[1].config.Endpoint.LocalAddress().String()})), f.nodes...)
+	result, err := f.nodes[0].VerifyState(t.Context())
+	if err != nil || result.Verdict != apitypes.VerdictIncomplete || !strings.Contains(result.Sites[2].Reason, "node-1") {
+		t.Errorf("result %+v, %v, expected an incomplete one that names node-1", result, err)
+	}
+}
+
+func TestWaitNamesSitesBehindAndSharesPolls(t *testing.T) {
+	t.Parallel()
+	const requesterCount = 200
+	f := startFleet(t, 3, 3)
+	next := f.chain.SealOps(blocktest.Put("a", "1"))
+	f.applyBlock(next, f.nodes[:2]...)
+	f.waitForStates(apitypes.SiteCurrent, apitypes.SiteCurrent, apitypes.SiteCurrent)
+	result, err := f.nodes[0].WaitIndex(f.withTimeout(50*time.Millisecond), next.Index)
+	if err != nil || result.Complete || result.ReachedCount != 2 || result.Behind[0].Name != "node-2" || result.Behind[0].Reason != "applied index is 2" {
+		t.Fatalf("result %+v, %v, expected node-2 behind", result, err)
+	}
+	if result, err = f.nodes[0].WaitIndex(f.withTimeout(0), 99); err != nil || result.Complete || len(result.Behind) != 3 {
+		t.Fatalf("result %+v, %v, expected every site behind a future index", result, err)
+	}
+	var requesters sync.WaitGroup
+	for range requesterCount {
+		requesters.Go(func() {
+			if result, err := f.nodes[0].WaitIndex(f.withTimeout(time.Minute), next.Index); !result.Complete {
+				t.Errorf("result %+v, %v, expected a complete one", result, err)
+			}
+		})
+	}
+	f.applyBlock(next, f.nodes[2])
+	if requesters.Wait(); f.nodes[2].reportCount.Load() >= requesterCount/2 {
+		t.Errorf("%d requesters caused %d polls of one site", requesterCount, f.nodes[2].reportCount.Load())
+	}
+}
+
+func TestVerifyComparesOneIndex(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 3, 3)
+	expectVerdicts := func(timeout time.Duration, expected string) {
+		t.Helper()
+		result, err := f.nodes[1].VerifyState(f.withTimeout(timeout))
+		if err != nil || fmt.Sprintf("%s: %s %s %s", result.Verdict, result.Sites[0].Verdict, result.Sites[1].Verdict, result.Sites[2].Verdict) != expected {
+			t.Fatalf("result %+v, %v, expected %s", result, err, expected)
+		}
+	}
+	f.applyBlock(f.chain.SealOps(blocktest.Put("a", "1")), f.nodes...)
+	next := f.chain.SealOps(blocktest.Put("a", "2"))
+	f.applyBlock(next, f.nodes[0])
+	expectVerdicts(time.Minute, "equal: equal equal equal")
+
+	f.applyBlock(next, f.nodes[1])
+	expectVerdicts(2*time.Second, "incomplete: equal equal incomplete")
+
+	f.applyBlock(next, f.nodes[2])
+	fork := *f.chain
+	f.applyBlock(f.chain.SealOps(blocktest.Put("b", "3")), f.nodes[0])
+	f.applyBlock(fork.SealOps(blocktest.Put("b", "4")), f.nodes[1:]...)
+	expectVerdicts(time.Minute, "different: equal different different")
+}
+
+func TestVerifySurvivesTimeoutOfAnEarlierCall(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 2, 2)
+	requireEqualVerdict := func() {
+		if result, err := f.nodes[0].VerifyState(t.Context()); err != nil || result.Verdict != apitypes.VerdictEqual {
+			t.Fatalf("result %+v, %v, expected the verdict equal", result, err)
+		}
+	}
+	requireEqualVerdict()
+	remote := f.nodes[1].config.Endpoint
+	remote.SetIsolated(true)
+	go func() {
+		// The messages fill the send window, and the call fails with them after 5 s.
+		for range 1000 {
+			_ = f.nodes[0].config.Endpoint.SendMessage(remote.LocalAddress(), transport.ChannelFleet, make([]byte, 8<<10))
+		}
+		_, _ = f.nodes[0].config.Endpoint.Call(t.Context(), remote.LocalAddress(), transport.ChannelFleet, nil)
+		remote.SetIsolated(false)
+	}()
+	time.Sleep(4500 * time.Millisecond)
+	requireEqualVerdict()
+}
+
+func TestVerifyComparesPolicies(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 2, 2)
+	fork := *f.chain
+	f.applyBlock(f.chain.SealOps(system.Freezes.Put("a", system.Freeze{Prefix: "a"})), f.nodes[0])
+	f.applyBlock(fork.SealOps(system.Freezes.Put("b", system.Freeze{Prefix: "b"})), f.nodes[1])
+	if result, err := f.nodes[0].VerifyState(f.withTimeout(time.Minute)); err != nil || result.Verdict != apitypes.VerdictDifferent {
+		t.Errorf("result %+v, %v, expected a difference", result, err)
+	}
+}
+
+func TestScanVoterReadsAPastState(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 2, 2)
+	f.applyBlock(f.chain.SealOps(blocktest.Put("a/1", "old"), blocktest.Put("a/2", "old"), blocktest.Put("b", "old")), f.nodes[0])
+	f.applyBlock(f.chain.SealOps(kv.DeletePrefix(kv.User, nil)), f.nodes[0])
+	for limit := 1; limit <= 2; limit++ {
+		items, hasMore, err := f.nodes[1].ScanVoter(t.Context(), 3, kv.PrefixRange([]byte("a/")), limit)
+		if err != nil || len(items) != limit || hasMore != (limit == 1) || string(items[0].Value) != "old" {
+			t.Errorf("limit %d: items %+v, more %t, %v", limit, items, hasMore, err)
+		}
+	}
+}
+
+func FuzzDecoders(f *testing.F) {
+	f.Add(encodeRequest(request{method: methodScan, index: 3, limit: 1, keys: kv.PrefixRange([]byte("a"))}))
+	f.Add(appendReport(nil, time.Hour, apitypes.Status{Catchup: &apitypes.Catchup{}}))
+	f.Add(wire.AppendList([]byte{1}, []kv.Item{{Key: []byte("a")}}, appendItem))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if decoded, err := decodeRequest(data); err == nil && decoded.method > methodScan {
+			t.Errorf("accepted method %d", decoded.method)
+		}
+		if items, hasMore, err := decodePage(wire.NewReader(data)); err == nil && hasMore && len(items) == 0 {
+			t.Error("accepted a page that makes no progress")
+		}
+		if observed, err := decodeReport(wire.NewReader(data), time.Now()); err == nil && *describeSite(enrolment{}, observed, time.Time{}).ReportAgeMs < 0 {
+			t.Error("accepted a report from the future")
+		}
+	})
+}

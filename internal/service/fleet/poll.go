@@ -1,0 +1,139 @@
+package fleet
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+const (
+	// maxHold is how long a site delays its report for an index. It is short
+	// because status requests share the same poll.
+	maxHold = 500 * time.Millisecond
+	// pollTimeout covers a handshake and a round trip across the world, with
+	// retransmissions. A poll that the site may hold gets maxHold more.
+	pollTimeout = 2 * time.Second
+	// minPollInterval paces the repeated polls of a site that fails at once.
+	minPollInterval = 250 * time.Millisecond
+)
+
+// observation is the outcome of the polls of one site so far.
+type observation struct {
+	// report is the last one received, or nil. It is immutable.
+	report *apitypes.Status
+	// reportedAt is no later than the moment at which the site built report. It
+	// comes from the local monotonic clock, so the age is never understated.
+	reportedAt time.Time
+	// err is set if the last poll failed.
+	err error
+}
+
+// isRecent reports whether the site has answered since oldest, and not failed after.
+func (o *observation) isRecent(oldest time.Time) bool {
+	return o.report != nil && o.err == nil && !o.reportedAt.Before(oldest)
+}
+
+type site struct {
+	enrolment
+	resolved         atomic.Pointer[resolvedAddress]
+	hasSessionFailed atomic.Bool
+
+	observation
+	// changed is closed and replaced at the end of each poll.
+	changed   chan struct{}
+	isPolling bool
+	// Polls repeat until the site reports awaitedIndex, or awaitedUntil passes.
+	awaitedIndex uint64
+	awaitedUntil time.Time
+}
+
+// getAwaitedIndexLocked returns the index that requesters still wait for, or 0.
+func (s *site) getAwaitedIndexLocked() uint64 {
+	if time.Now().After(s.awaitedUntil) {
+		s.awaitedIndex = 0
+	}
+	return s.awaitedIndex
+}
+
+func (f *Fleet) startPollLocked(target *site) {
+	if target.isPolling || !f.addTaskLocked() {
+		return
+	}
+	target.isPolling = true
+	go func() {
+		defer f.tasks.Done()
+		for {
+			nextPollAt, shouldRepeat := f.pollOnce(target)
+			if !shouldRepeat {
+				return
+			}
+			time.Sleep(time.Until(nextPollAt))
+		}
+	}()
+}
+
+func (f *Fleet) pollOnce(target *site) (nextPollAt time.Time, shouldRepeat bool) {
+	f.mutex.Lock()
+	isAnswerExpected := target.err == nil
+	f.mutex.Unlock()
+	defer f.waitForTurn(f.lifetime, isAnswerExpected)()
+
+	f.mutex.Lock()
+	index, timeout := target.getAwaitedIndexLocked(), pollTimeout
+	f.mutex.Unlock()
+	if index != 0 {
+		timeout += maxHold
+	}
+	ctx, cancel := context.WithTimeout(f.lifetime, timeout)
+	defer cancel()
+	var result observation
+	sentAt := time.Now()
+	response, err := f.callSite(ctx, target, request{method: methodStatus, index: index})
+	if err == nil {
+		result, err = decodeReport(response, sentAt)
+	}
+	if err != nil || result.report.AppliedIndex < index {
+		nextPollAt = sentAt.Add(minPollInterval)
+	}
+
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if target.err = err; err == nil {
+		if target.observation = result; result.report.AppliedIndex >= target.awaitedIndex {
+			target.awaitedIndex = 0
+		}
+	}
+	close(target.changed)
+	target.changed, target.isPolling = make(chan struct{}), target.getAwaitedIndexLocked() != 0 && f.lifetime.Err() == nil
+	return nextPollAt, target.isPolling
+}
+
+// waitForSites returns once isDone has held for each site, or ctx ends. isDone is
+// called with the mutex held.
+func (f *Fleet) waitForSites(ctx context.Context, sites []*site, isDone func(*site) bool) {
+	for len(sites) > 0 {
+		f.mutex.Lock()
+		done, changed := isDone(sites[0]), sites[0].changed
+		f.mutex.Unlock()
+		if done {
+			sites = sites[1:]
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// visitSites calls visit for each site with the mutex held.
+func (f *Fleet) visitSites(sites []*site, visit func(*site)) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, visited := range sites {
+		visit(visited)
+	}
+}

@@ -1,0 +1,148 @@
+package blocklog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/hulvane/epilog/internal/base/fsutil"
+)
+
+// Open opens or creates the log in directory. It keeps the longest intact,
+// gap-free prefix and removes everything after it. If any segment has an unknown
+// format version, it returns ErrUnknownVersion and changes nothing.
+func Open(directory string) (*Log, error) {
+	log := &Log{directory: directory, segmentSize: defaultSegmentSize, writeAt: (*os.File).WriteAt}
+	if err := log.recoverSegments(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open log %s: %w", directory, err), log.Close())
+	}
+	return log, nil
+}
+
+// DiscardedBytes returns how many bytes Open removed after a torn or damaged record.
+func (l *Log) DiscardedBytes() int64 { return l.discardedBytes }
+
+// segmentFile is a segment that has not been scanned yet.
+type segmentFile struct {
+	path          string
+	firstSequence uint64
+	size          int64
+}
+
+func (l *Log) recoverSegments() error {
+	files, err := listSegmentFiles(l.directory)
+	if errors.Is(err, os.ErrNotExist) {
+		err = fsutil.CreateDirectory(l.directory)
+	}
+	if err != nil {
+		return err
+	}
+	var buffer []byte
+	for ; len(files) > 0; files = files[1:] {
+		size := int(min(files[0].size, maxSegmentSize))
+		buffer = slices.Grow(buffer[:0], size)[:size]
+		accepted, err := l.recoverSegment(files[0], buffer)
+		if err != nil {
+			return err
+		}
+		if !accepted {
+			break
+		}
+	}
+	for _, discarded := range slices.Backward(files) {
+		l.obsoletePaths = append(l.obsoletePaths, discarded.path)
+		l.discardedBytes += discarded.size
+	}
+	return l.removeObsoleteFiles()
+}
+
+// listSegmentFiles returns the segments in sequence order and checks their versions.
+func listSegmentFiles(directory string) (files []segmentFile, err error) {
+	directoryEntries, err := os.ReadDir(directory)
+	for _, directoryEntry := range directoryEntries {
+		path := filepath.Join(directory, directoryEntry.Name())
+		sequence, _ := strconv.ParseUint(strings.TrimSuffix(directoryEntry.Name(), segmentSuffix), 10, 63)
+		if path != getSegmentPath(directory, sequence) {
+			continue
+		}
+		info, err := directoryEntry.Info()
+		if err = errors.Join(err, checkVersion(path)); err != nil {
+			return nil, err
+		}
+		files = append(files, segmentFile{path: path, firstSequence: sequence, size: info.Size()})
+	}
+	return files, err
+}
+
+func checkVersion(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	header, err := io.ReadAll(io.LimitReader(file, int64(segmentHeaderSize)))
+	if version, valid := parseSegmentHeader(header); valid && version != formatVersion {
+		return fmt.Errorf("%w: %s has version %d, expected %d", ErrUnknownVersion, path, version, formatVersion)
+	}
+	return err
+}
+
+// recoverSegment adds the intact records of source to the log, if there are any
+// and they follow its last block. buffer receives the file's content.
+func (l *Log) recoverSegment(source segmentFile, buffer []byte) (accepted bool, err error) {
+	file, err := os.OpenFile(source.path, os.O_RDWR, 0)
+	if err != nil {
+		return false, err
+	}
+	defer func() {
+		if !accepted {
+			err = errors.Join(err, file.Close())
+		}
+	}()
+	if _, err := io.ReadFull(file, buffer); err != nil {
+		return false, err
+	}
+	scanned := segment{file: file, firstSequence: source.firstSequence, entries: scanRecords(buffer, source.firstSequence)}
+	if len(scanned.entries) == 0 {
+		return false, nil
+	}
+	first, firstError := scanned.readBlock(scanned.firstSequence)
+	last, lastError := scanned.readBlock(scanned.endSequence() - 1)
+	if err := errors.Join(firstError, lastError); err != nil {
+		return false, err
+	}
+	next := contents{active: scanned, first: first.Header, last: last.Header, head: last.Position()}
+	if previous := l.current.Load(); previous != nil {
+		if !first.Follows(previous.head) {
+			return false, nil
+		}
+		next.first, next.sealed = previous.first, append(slices.Clip(previous.sealed), previous.active)
+	}
+	l.current.Store(&next)
+	if source.size == scanned.size() {
+		return true, nil
+	}
+	l.discardedBytes += source.size - scanned.size()
+	return true, truncateFile(file, scanned.size())
+}
+
+// scanRecords indexes a segment's content up to its first invalid record.
+func scanRecords(data []byte, firstSequence uint64) (entries []entry) {
+	if _, valid := parseSegmentHeader(data); !valid {
+		return nil
+	}
+	for offset := segmentHeaderSize; ; {
+		parsed, encoded, valid := parseRecord(data[offset:], firstSequence+uint64(len(entries)))
+		if !valid {
+			return entries
+		}
+		offset += recordHeaderSize + len(encoded)
+		parsed.endOffset = int64(offset)
+		entries = append(entries, parsed)
+	}
+}

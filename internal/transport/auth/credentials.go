@@ -1,0 +1,193 @@
+package auth
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/peer"
+)
+
+// ErrUntrusted reports a certificate or block signature that does not derive
+// from an authority of this cluster.
+var ErrUntrusted = errors.New("not trusted by this cluster")
+
+// Credentials are one node's key, certificate and trusted authorities. They are
+// safe for concurrent use.
+type Credentials struct {
+	// Invariant: the subject's name and role never change.
+	current atomic.Pointer[keyMaterial]
+	// directory is empty unless the credentials came from LoadCredentials.
+	directory string
+
+	reloadMutex sync.Mutex
+	// fileContents is what current was parsed from.
+	fileContents [][]byte
+}
+
+// keyMaterial is one consistent version of a node's files.
+type keyMaterial struct {
+	subject     Subject
+	certificate *x509.Certificate
+	key         ed25519.PrivateKey
+	endorsement []byte
+	expiresAt   time.Time
+	authorities []*x509.Certificate
+	roots       *x509.CertPool
+	// endorsedKeys is the set of verified endorsedKey values. Only an authority
+	// can create an element, so its size is bounded by the voters ever issued.
+	endorsedKeys sync.Map
+}
+
+func newKeyMaterial(certificate *x509.Certificate, key ed25519.PrivateKey, authorities []*x509.Certificate) (*keyMaterial, error) {
+	m := &keyMaterial{certificate: certificate, key: key, authorities: authorities, roots: x509.NewCertPool()}
+	for _, authority := range authorities {
+		m.roots.AddCert(authority)
+	}
+	var err error
+	if m.subject, m.endorsement, err = parseSubject(certificate); err != nil {
+		return nil, err
+	}
+	verified, err := m.verifyCertificate(certificate)
+	if err != nil {
+		return nil, err
+	}
+	m.expiresAt = slices.MinFunc([]time.Time{certificate.NotAfter, verified.issuer.NotAfter}, time.Time.Compare)
+	return m, nil
+}
+
+func parseKeyMaterial(authorityContent, certificateContent, keyContent []byte) (*keyMaterial, error) {
+	authorities, err := parseCertificates(authorityContent)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", AuthorityFile, err)
+	}
+	certificates, key, index, err := parseKeyPair(certificateContent, keyContent)
+	if err != nil {
+		return nil, fmt.Errorf("%s and %s: %w", NodeFile, NodeKeyFile, err)
+	}
+	return newKeyMaterial(certificates[index], key, authorities)
+}
+
+// LoadCredentials reads what Credentials.Save wrote.
+func LoadCredentials(directory string) (*Credentials, error) {
+	if directory == "" {
+		directory = "."
+	}
+	credentials := &Credentials{directory: directory}
+	if err := credentials.Reload(); err != nil {
+		return nil, err
+	}
+	return credentials, nil
+}
+
+// Reload adopts changed files. If they are inconsistent, as they are midway
+// through a replacement, or name another node, it returns an error and the
+// previous credentials stay in use.
+func (c *Credentials) Reload() error {
+	if c.directory == "" {
+		return nil
+	}
+	c.reloadMutex.Lock()
+	defer c.reloadMutex.Unlock()
+	contents, err := readFiles(c.directory, AuthorityFile, NodeFile, NodeKeyFile)
+	if err != nil {
+		return fmt.Errorf("load credentials: %w", err)
+	}
+	if slices.EqualFunc(contents, c.fileContents, bytes.Equal) {
+		return nil
+	}
+	loaded, err := parseKeyMaterial(contents[0], contents[1], contents[2])
+	if err != nil {
+		return fmt.Errorf("load credentials from %s: %w", c.directory, err)
+	}
+	if c.fileContents != nil && (loaded.subject.Name != c.Name() || loaded.subject.Role != c.Role()) {
+		return fmt.Errorf("reload credentials from %s: certificate is for %s %q, expected %s %q",
+			c.directory, loaded.subject.Role, loaded.subject.Name, c.Role(), c.Name())
+	}
+	c.fileContents = contents
+	c.current.Store(loaded)
+	return nil
+}
+
+// ClusterID identifies the cluster. A rotation of the authority does not change it.
+func (c *Credentials) ClusterID() string { return getClusterID(c.current.Load().authorities[0]) }
+
+// Save writes ca.pem, node.pem and node-key.pem, creating directory if necessary.
+func (c *Credentials) Save(directory string) error {
+	m := c.current.Load()
+	if err := writeKey(directory, NodeKeyFile, m.key); err != nil {
+		return err
+	}
+	if err := writeCertificates(directory, AuthorityFile, m.authorities...); err != nil {
+		return err
+	}
+	return writeCertificates(directory, NodeFile, m.certificate)
+}
+
+// Name returns the node's name.
+func (c *Credentials) Name() string { return c.current.Load().subject.Name }
+
+// Role returns the node's role.
+func (c *Credentials) Role() peer.Role { return c.current.Load().subject.Role }
+
+// ExpiresAt returns when the certificate or its issuer expires.
+func (c *Credentials) ExpiresAt() time.Time { return c.current.Load().expiresAt }
+
+// Fingerprint identifies the current certificate and set of trusted authorities.
+func (c *Credentials) Fingerprint() string {
+	m, digest := c.current.Load(), sha256.New()
+	digest.Write(m.certificate.Raw)
+	for _, authority := range m.authorities {
+		digest.Write(authority.Raw)
+	}
+	return fmt.Sprintf("%.8x", digest.Sum(nil))
+}
+
+// TLSCertificate returns the current certificate and key for a peer handshake.
+func (c *Credentials) TLSCertificate() *tls.Certificate {
+	m := c.current.Load()
+	return &tls.Certificate{Certificate: [][]byte{m.certificate.Raw}, PrivateKey: m.key, Leaf: m.certificate}
+}
+
+// VerifiedPeer is the result of VerifyPeer: small enough to keep per session.
+type VerifiedPeer struct {
+	Subject
+	issuer    *x509.Certificate
+	expiresAt time.Time
+}
+
+// VerifyPeer checks that a trusted authority issued certificate to a node. The
+// caller must check that the peer holds its private key.
+func (c *Credentials) VerifyPeer(certificate *x509.Certificate) (VerifiedPeer, error) {
+	return c.current.Load().verifyCertificate(certificate)
+}
+
+// IsTrusted reports whether verified's certificate is unexpired at now and its
+// issuer is still in ca.pem. It does no cryptography.
+func (c *Credentials) IsTrusted(verified VerifiedPeer, now time.Time) bool {
+	return !now.After(verified.expiresAt) && slices.ContainsFunc(c.current.Load().authorities, verified.issuer.Equal)
+}
+
+func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate) (VerifiedPeer, error) {
+	// NotBefore is not enforced: a slow clock must not disconnect a site.
+	now := time.Now()
+	if now.Before(certificate.NotBefore) {
+		now = certificate.NotBefore
+	}
+	chains, err := certificate.Verify(x509.VerifyOptions{
+		Roots: m.roots, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
+	})
+	if err != nil {
+		return VerifiedPeer{}, fmt.Errorf("certificate of %q is %w: %w", certificate.Subject.CommonName, ErrUntrusted, err)
+	}
+	subject, _, err := parseSubject(certificate)
+	return VerifiedPeer{Subject: subject, issuer: chains[0][len(chains[0])-1], expiresAt: certificate.NotAfter}, err
+}

@@ -1,0 +1,67 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+const (
+	// The prefixes separate these signatures from each other and from the X.509
+	// and TLS signatures that the same keys make.
+	endorsementPrefix = "epilog voter key v1\x00"
+	blockPrefix       = "epilog block v1\x00"
+
+	endorsedKeySize = ed25519.PublicKeySize + ed25519.SignatureSize
+	// SignatureSize is the length of a block signature: the voter's public key,
+	// the authority's endorsement of it, and the voter's signature of the hash.
+	SignatureSize = endorsedKeySize + ed25519.SignatureSize
+)
+
+// endorsedKey is a voter's public key followed by its endorsement.
+type endorsedKey [endorsedKeySize]byte
+
+func buildEndorsementMessage(voterKey []byte) []byte {
+	return append([]byte(endorsementPrefix), voterKey...)
+}
+
+func buildBlockMessage(hash block.Hash) []byte { return append([]byte(blockPrefix), hash[:]...) }
+
+// Sign implements block.Signer. A replica has no endorsement, so Verify rejects
+// its signatures.
+func (c *Credentials) Sign(hash block.Hash) []byte {
+	m := c.current.Load()
+	return slices.Concat([]byte(m.key.Public().(ed25519.PublicKey)), m.endorsement, ed25519.Sign(m.key, buildBlockMessage(hash)))
+}
+
+// Verify implements block.Verifier. Its errors wrap ErrUntrusted.
+func (c *Credentials) Verify(hash block.Hash, signature []byte) error {
+	if len(signature) != SignatureSize {
+		return fmt.Errorf("signature has %d bytes, expected %d: %w", len(signature), SignatureSize, ErrUntrusted)
+	}
+	voterKey := signature[:ed25519.PublicKeySize]
+	if !c.current.Load().isEndorsed(endorsedKey(signature)) {
+		return fmt.Errorf("signing key %x is not a voter's: %w", voterKey, ErrUntrusted)
+	}
+	if !ed25519.Verify(voterKey, buildBlockMessage(hash), signature[endorsedKeySize:]) {
+		return fmt.Errorf("signature does not match hash %x: %w", hash[:], ErrUntrusted)
+	}
+	return nil
+}
+
+func (m *keyMaterial) isEndorsed(candidate endorsedKey) bool {
+	if _, cached := m.endorsedKeys.Load(candidate); cached {
+		return true
+	}
+	message := buildEndorsementMessage(candidate[:ed25519.PublicKeySize])
+	for _, authority := range m.authorities {
+		authorityKey, ok := authority.PublicKey.(ed25519.PublicKey)
+		if ok && ed25519.Verify(authorityKey, message, candidate[ed25519.PublicKeySize:]) {
+			m.endorsedKeys.Store(candidate, struct{}{})
+			return true
+		}
+	}
+	return false
+}
