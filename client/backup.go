@@ -18,7 +18,8 @@ func (c *Client) Backup(ctx context.Context, openOutput func() (io.Writer, error
 	var output failureRecorder
 	request := newCall(kindRead, http.MethodGet, "/v1/backup", nil, options...)
 	request.isStream, request.receive = true, func(response *http.Response) (err error) {
-		if output.Writer, output.err = openOutput(); output.err == nil {
+		output.Writer, output.err = openOutput()
+		if output.err == nil {
 			summary, err = backup.Verify(io.TeeReader(&idleTimeoutReader{response: response, timeout: baseAttemptTimeout}, &output))
 		}
 		if output.err != nil {

@@ -109,7 +109,8 @@ func New(config Config) (*Client, error) {
 func parseEndpoint(endpoint string, hasTLSConfig bool) (string, error) {
 	base := endpoint
 	if !strings.Contains(endpoint, "://") {
-		if base = "https://" + endpoint; !hasTLSConfig && apitypes.IsLoopbackHost(endpoint) {
+		base = "https://" + endpoint
+		if !hasTLSConfig && apitypes.IsLoopbackHost(endpoint) {
 			base = "http://" + endpoint
 		}
 	}

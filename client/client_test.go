@@ -164,7 +164,8 @@ func TestWatchResumesWithoutGapOrDuplicate(t *testing.T) {
 		if err != nil || event.Index != expectedIndex || len(event.Ops) != 1 {
 			t.Fatalf("event %+v, %v, expected index %d", event, err, expectedIndex)
 		}
-		if expectedIndex++; event.Index == 5 {
+		expectedIndex++
+		if event.Index == 5 {
 			break
 		}
 	}

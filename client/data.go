@@ -143,7 +143,8 @@ func (c *Client) ScanPages(ctx context.Context, prefix string, options ...Option
 	return func(yield func(Page, error) bool) {
 		for cursor := ""; ; {
 			page, err := c.ScanPage(ctx, prefix, cursor, options...)
-			if cursor = page.Cursor; !yield(page, err) || cursor == "" {
+			cursor = page.Cursor
+			if !yield(page, err) || cursor == "" {
 				return
 			}
 		}

@@ -123,7 +123,8 @@ func TestWatchLeavesAnEndpointThatBecomesStale(t *testing.T) {
 	config, _ := newLoggedConfig()
 	progressCount := 0
 	for event, err := range connectClient(t, config, serveOld, serveNew).Watch(t.Context(), "a", 0) {
-		if progressCount++; err != nil || progressCount > 30 {
+		progressCount++
+		if err != nil || progressCount > 30 {
 			t.Fatalf("error = %v after %d progress events, expected the new value", err, progressCount)
 		}
 		if !event.Progress {

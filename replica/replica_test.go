@@ -91,7 +91,8 @@ func TestBytesOutliveTheirViewAndFiles(t *testing.T) {
 		value, _, _ = requireView(t, r).Get("route/a.com/")
 	})
 	for range 20 {
-		if runtime.GC(); value.String() != "blue" {
+		runtime.GC()
+		if value.String() != "blue" {
 			t.Fatalf("value = %q, expected blue", value)
 		}
 	}

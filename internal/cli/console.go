@@ -123,7 +123,8 @@ func (f confirmFlags) confirm(ctx context.Context, streams *console, consequence
 	}
 	fmt.Fprintf(streams.stderr, "This will %s. Continue? [y/N] ", terminal.Escape(consequence))
 	answer, _ := bufio.NewReader(streams.openStdin(ctx)).ReadString('\n') // Any failure declines.
-	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+	answer = strings.ToLower(strings.TrimSpace(answer))
+	if answer != "y" && answer != "yes" {
 		return newExitError(exitRefused, "not confirmed; nothing was changed")
 	}
 	return nil

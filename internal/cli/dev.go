@@ -98,7 +98,8 @@ func stopWithParent(ctx context.Context, stop func()) {
 }
 
 func reportExit(ctx context.Context, streams *console, node *devcluster.Node) {
-	if <-node.Exited(); ctx.Err() == nil {
+	<-node.Exited()
+	if ctx.Err() == nil {
 		streams.printNotice("%s exited (%s); its log is %s. Restart it with:\n  %s", node.Name, node.DescribeExit(), node.LogPath, quoteForShell(node.Command...))
 	}
 }
@@ -108,7 +109,8 @@ var shellWordPattern = regexp.MustCompile(`^[\w./:=@+-]+$`)
 func quoteForShell(words ...string) string {
 	quoted := make([]string, len(words))
 	for i, word := range words {
-		if quoted[i] = word; !shellWordPattern.MatchString(word) {
+		quoted[i] = word
+		if !shellWordPattern.MatchString(word) {
 			quoted[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
 		}
 	}

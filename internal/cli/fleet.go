@@ -233,7 +233,8 @@ func (c *verifyCommand) Run(ctx context.Context, streams *console) error {
 	}
 	progress := terminal.StartSpinner(streams.stderr, "comparing digests")
 	result, err := connection.VerifyFleet(ctx, c.Timeout)
-	if progress.Stop(); err != nil {
+	progress.Stop()
+	if err != nil {
 		return err
 	}
 	if result.Verdict == client.VerdictEqual {

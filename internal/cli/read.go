@@ -95,7 +95,8 @@ func (c *listCommand) Run(ctx context.Context, streams *console) error {
 		if err == nil {
 			err = c.printItem(output, &item)
 		}
-		if keyCount++; err != nil || keyCount == c.Limit {
+		keyCount++
+		if err != nil || keyCount == c.Limit {
 			return errors.Join(err, output.Flush())
 		}
 	}
@@ -149,7 +150,8 @@ func (c *watchCommand) Run(ctx context.Context, streams *console) error {
 		default:
 			err = printEvent(streams.stdout, &event)
 		}
-		if eventCount++; err != nil || eventCount == c.Count {
+		eventCount++
+		if err != nil || eventCount == c.Count {
 			return err
 		}
 	}

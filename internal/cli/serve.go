@@ -74,7 +74,8 @@ func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Rol
 	if f.RESP != "" || f.RESPSocket != "" {
 		threadCount += respapi.SpareProcessorCount
 	}
-	if threadCount = max(threadCount, minThreadCount); threadCount != runtime.GOMAXPROCS(0) && os.Getenv("GOMAXPROCS") == "" {
+	threadCount = max(threadCount, minThreadCount)
+	if threadCount != runtime.GOMAXPROCS(0) && os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(threadCount)
 	}
 	return server.Run(ctx, server.Config{

@@ -43,7 +43,8 @@ func (c *initCommand) Run(streams *console) error {
 	}
 	progress := terminal.StartSpinner(streams.stderr, "writing bundles")
 	err = bundle.Init(c.Dir, layout)
-	if progress.Stop(); err != nil {
+	progress.Stop()
+	if err != nil {
 		return err
 	}
 	result := map[string]any{"directory": c.Dir, "voters": len(layout.Voters), "sites": len(layout.Sites)}
@@ -111,7 +112,8 @@ func (c *siteAddCommand) Run(ctx context.Context, streams *console) error {
 	}
 	progress := terminal.StartSpinner(streams.stderr, "adding sites")
 	result, err := deployment.AddSites(ctx, connection, sites)
-	if progress.Stop(); err != nil {
+	progress.Stop()
+	if err != nil {
 		return err
 	}
 	if len(result.Retired) > 0 && c.From == "" {

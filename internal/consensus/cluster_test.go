@@ -379,7 +379,8 @@ func (c *testCluster) partitionVoters(left, right string) {
 func (c *testCluster) assertNoElection(duration time.Duration) {
 	c.t.Helper()
 	expected := len(c.leaders)
-	if c.advanceTime(duration); len(c.leaders) != expected {
+	c.advanceTime(duration)
+	if len(c.leaders) != expected {
 		c.t.Fatalf("%d leaders were elected within %s, expected none: %v", len(c.leaders)-expected, duration, c.leaders)
 	}
 }

@@ -65,7 +65,8 @@ func TestLeaderWithDegradedLinksIsReplacedUntilTheyRecover(t *testing.T) {
 		if duration := c.measureWriteGap(func(*testVoter) { *degradedVoters = "a" }); duration > 4*time.Second {
 			t.Errorf("seed %d: the leader was replaced after %s, expected at most 4s", seed, duration)
 		}
-		if c.assertNoElection(3 * degradedHoldDuration); isPreferredLeading() {
+		c.assertNoElection(3 * degradedHoldDuration)
+		if isPreferredLeading() {
 			t.Errorf("seed %d: a leads again with degraded links", seed)
 		}
 		*degradedVoters = ""

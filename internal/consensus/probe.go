@@ -105,7 +105,8 @@ func (c *Core) sendProbes() {
 		}
 	}
 	c.probes.quorumQualities.recordProbe()
-	if c.probes.quorumQualities[0] = c.computeQuorumQuality(); c.isDegraded() && c.hasDegradedLinks() {
+	c.probes.quorumQualities[0] = c.computeQuorumQuality()
+	if c.isDegraded() && c.hasDegradedLinks() {
 		c.markDegraded()
 	}
 }
@@ -152,7 +153,8 @@ func (c *Core) receiveProbe(from string, reader *wire.Reader) error {
 		return fmt.Errorf("decode probe: %w", err)
 	}
 	previousHistory := c.newest.History
-	if c.adoptConfiguration(message.configuration); c.newest.History > previousHistory {
+	c.adoptConfiguration(message.configuration)
+	if c.newest.History > previousHistory {
 		c.forgetHistory()
 	}
 	if message.configuration.History >= c.newest.History {

@@ -105,7 +105,8 @@ func TestRecoveryKeepsQuorumSize(t *testing.T) {
 	c.crashVoters("c")
 	c.advanceTime(time.Second)
 	expected := len(c.committed)
-	if c.advanceTime(5 * time.Second); len(c.committed) != expected {
+	c.advanceTime(5 * time.Second)
+	if len(c.committed) != expected {
 		t.Errorf("two of five voters committed %d blocks", len(c.committed)-expected)
 	}
 }

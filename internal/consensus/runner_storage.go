@@ -72,7 +72,8 @@ func (r *Runner) flushUntilDurable(ctx context.Context) bool {
 	for {
 		err := r.disk.flushWrites()
 		r.logTransition("write to the Raft log", previous, err)
-		if previous = err; err == nil {
+		previous = err
+		if err == nil {
 			return true
 		}
 		r.updateCore(func(time.Duration) { r.core.stats.DiskErrors++ })
@@ -109,7 +110,8 @@ func (r *Runner) runApply(ctx context.Context) {
 		head := r.config.Store.Head()
 		r.reportStore(func(store *storeTracker) { store.head, store.applyErr = head, err })
 		r.logTransition("apply a committed block", previous, err)
-		if previous = err; err == nil && len(backlog) > 0 {
+		previous = err
+		if err == nil && len(backlog) > 0 {
 			continue
 		}
 		for len(backlog) > 0 && backlog[0].History < head.History {
@@ -143,7 +145,8 @@ func (r *Runner) syncStore() {
 	durable, err := r.config.Store.Sync()
 	var previous error
 	r.reportStore(func(store *storeTracker) {
-		if previous, store.syncErr = store.syncErr, err; err == nil {
+		previous, store.syncErr = store.syncErr, err
+		if err == nil {
 			store.durable = durable
 		}
 	})

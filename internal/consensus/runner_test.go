@@ -138,7 +138,8 @@ func (c *runnerCluster) startVoters(voters ...*runnerVoter) {
 			InitialMembers: c.members, Endpoint: voter.endpoint, Store: voter.store, OnCommit: c.recordCommit,
 			OnConfirm: func(position block.Position, _ time.Time) { voter.confirmed.Store(position.Sequence) },
 			OnLeadership: func(term uint64, leading bool) {
-				if voter.chain.Store(nil); leading {
+				voter.chain.Store(nil)
+				if leading {
 					voter.chain.Store(&blocktest.Chain{Head: voter.store.Head(), Term: term, Signer: blocktest.Key{}})
 				}
 			},
@@ -196,7 +197,8 @@ func (c *runnerCluster) commitBlocks(count, size int) *runnerVoter {
 			err = cmp.Or(err, leader.Propose(chain.Term, chain.SealOps(blocktest.Put("key", generateValue(size)))))
 		}
 		isCommitted := func() bool { return c.committed.Head() == chain.Head }
-		if c.waitUntil("a commit", func() bool { return isCommitted() || leader.chain.Load() != chain }); !isCommitted() {
+		c.waitUntil("a commit", func() bool { return isCommitted() || leader.chain.Load() != chain })
+		if !isCommitted() {
 			return ErrNotLeader
 		}
 		return err

@@ -145,7 +145,8 @@ func (v *voter) ChangeMembers(ctx context.Context, change apitypes.MemberChange)
 func (v *voter) applyMemberChange(ctx context.Context, change apitypes.MemberChange) error {
 	view := v.store.Acquire()
 	token, err := system.Authenticate(view, change.Token)
-	if view.Release(); err != nil {
+	view.Release()
+	if err != nil {
 		return err
 	}
 	if !token.Admin {

@@ -157,7 +157,8 @@ func TestConcurrentUpdatesKeepTokenNamesUnique(t *testing.T) {
 			}
 		})
 	}
-	if group.Wait(); successCount.Load() != 1 {
+	group.Wait()
+	if successCount.Load() != 1 {
 		t.Fatalf("%d tokens were created under one name", successCount.Load())
 	}
 }
@@ -173,7 +174,8 @@ func listAllHistory(t *testing.T, node *servicetest.Node, prefix string, limit i
 		for _, entry := range history.Entries {
 			indexes = append(indexes, entry.Index)
 		}
-		if lastIndex = history.NextIndex; lastIndex == 0 {
+		lastIndex = history.NextIndex
+		if lastIndex == 0 {
 			slices.Reverse(indexes)
 			return indexes, history.Compacted
 		}

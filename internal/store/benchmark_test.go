@@ -107,7 +107,8 @@ func runReads(b *testing.B, s *Store, drawNumber func() int, suffix string) {
 			view := s.Acquire()
 			value, _, found := view.Get(key)
 			copied = append(copied[:0], value...)
-			if view.Release(); found != (suffix == "") {
+			view.Release()
+			if found != (suffix == "") {
 				b.Errorf("Get(%s) found = %v", key, found)
 				return
 			}

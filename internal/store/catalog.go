@@ -101,7 +101,8 @@ func decodeCatalog(encoded []byte) (catalog, error) {
 
 func appendBaseRange(buffer []byte, r *baseRange) []byte {
 	buffer = wire.AppendUvarints(wire.AppendBytes(buffer, r.keys.Start), r.sequence)
-	if buffer = wire.AppendBool(wire.AppendBool(buffer, r.isClipped), r.chunk != nil); r.chunk != nil {
+	buffer = wire.AppendBool(wire.AppendBool(buffer, r.isClipped), r.chunk != nil)
+	if r.chunk != nil {
 		buffer = appendChunkInfo(buffer, &r.chunk.info)
 	}
 	return buffer

@@ -26,7 +26,8 @@ func (g *generation) compileFrame(source *block.Block, body *block.Body) ([]byte
 		buffer: beginFrame(g.frameBuffer, source, body),
 	}
 	for id, open := range g.stagings {
-		if c.stagings[id] = open.stagingSummary; open.term != source.Term {
+		c.stagings[id] = open.stagingSummary
+		if open.term != source.Term {
 			c.closeStaging(id, source.PreviousIndex)
 		}
 	}

@@ -34,7 +34,8 @@ func (c *faultScenario) listSteps(t *testing.T, s *Store, durableSequence *uint6
 		return errors.Join(err, s.writeCheckpoint(t.Context(), 1, func(int) {}), s.dropOldCheckpoints(), s.trimLog())
 	}
 	for i, next := range c.model.blocks[:26] {
-		if steps = append(steps, func() error { return s.Apply(next) }); i%13 == 12 {
+		steps = append(steps, func() error { return s.Apply(next) })
+		if i%13 == 12 {
 			steps = append(steps, writeCheckpoint)
 		}
 	}
@@ -83,7 +84,8 @@ func TestCrashBeforeEveryWrite(t *testing.T) {
 				checkHead(t, recovered, c.model)
 				writePendingCheckpoint(t, recovered)
 				checkHead(t, recovered, c.model)
-				if crashCount++; crashCount%8 == 0 {
+				crashCount++
+				if crashCount%8 == 0 {
 					for _, step := range c.listSteps(t, recovered, new(uint64)) {
 						requireNoError(t, step())
 					}

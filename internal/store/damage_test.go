@@ -56,7 +56,8 @@ func TestDamagedFileIsNeverServedAndIsRepaired(t *testing.T) {
 		requireNoError(t, err)
 		for i := range 2 * len(damages) {
 			s := openStore(t, Options{Directory: copyDirectory(t, source.options.Directory), Voter: true})
-			if damages[i/2](filepath.Join(s.options.Directory, name)); i%2 == 0 {
+			damages[i/2](filepath.Join(s.options.Directory, name))
+			if i%2 == 0 {
 				s = reopenStore(t, s)
 			}
 			checkNothingWrongIsServed(t, s, m)
@@ -102,7 +103,8 @@ func TestCertificateMismatchIsDamage(t *testing.T) {
 	for _, isCheckpointFirst := range []bool{false, true} {
 		m, s := newModel(1), openStore(t, Options{Directory: t.TempDir()})
 		m.extendLog(5, true)
-		if applyLog(t, s, m); isCheckpointFirst {
+		applyLog(t, s, m)
+		if isCheckpointFirst {
 			writePendingCheckpoint(t, s)
 		}
 		requireNoError(t, s.Apply(m.sealRandomBlock(block.Body{Certificate: &block.Certificate{Sequence: 5, ManifestHash: block.Hash{1}}})))

@@ -54,7 +54,8 @@ func (s storedBytes) locate(part []byte) storedBytes {
 func beginFrame(buffer []byte, source *block.Block, body *block.Body) []byte {
 	buffer = append(append(buffer[:0], make([]byte, framePrefixSize)...), source.PreviousHash[:]...)
 	buffer = wire.AppendUvarints(block.AppendPosition(buffer, source.Position()), uint64(source.Time))
-	if buffer = wire.AppendBool(wire.AppendBool(buffer, body.Checkpoint), body.Certificate != nil); body.Certificate != nil {
+	buffer = wire.AppendBool(wire.AppendBool(buffer, body.Checkpoint), body.Certificate != nil)
+	if body.Certificate != nil {
 		buffer = append(wire.AppendUvarints(buffer, body.Certificate.Sequence), body.Certificate.ManifestHash[:]...)
 	}
 	return buffer
@@ -62,7 +63,8 @@ func beginFrame(buffer []byte, source *block.Block, body *block.Body) []byte {
 
 func appendFrameOp(buffer []byte, op *kv.Op, index uint64) []byte {
 	buffer = wire.AppendUvarints(append(buffer, byte(op.Kind), byte(op.Space)), uint64(op.ExpiresAt), index)
-	if buffer = wire.AppendBytes(buffer, op.Key); op.Kind == kv.DeleteRange {
+	buffer = wire.AppendBytes(buffer, op.Key)
+	if op.Kind == kv.DeleteRange {
 		return wire.AppendBytes(buffer, op.End)
 	}
 	return wire.AppendBytes(buffer, op.Value)
@@ -100,7 +102,8 @@ func (f *frame) decode(encoded []byte) error {
 			Op:    kv.Op{Kind: kv.OpKind(reader.Enum(byte(commitStaging))), Space: readSpace(reader), ExpiresAt: int64(reader.Uvarint())},
 			index: reader.Uvarint(),
 		}
-		if op.Key, op.Value = reader.Bytes(), reader.Bytes(); op.Kind == kv.DeleteRange {
+		op.Key, op.Value = reader.Bytes(), reader.Bytes()
+		if op.Kind == kv.DeleteRange {
 			op.End, op.Value = op.Value, nil
 		}
 		f.ops = append(f.ops, op)

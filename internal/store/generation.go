@@ -169,7 +169,8 @@ func (g *generation) appendToLog(next *block.Block) error {
 // recycleFrame keeps the buffers of a frame unless a large block inflated them.
 func (g *generation) recycleFrame(encoded []byte) {
 	const maxRetainedSize = 2 << 20
-	if g.frameBuffer = encoded; cap(encoded) > maxRetainedSize {
+	g.frameBuffer = encoded
+	if cap(encoded) > maxRetainedSize {
 		g.frameBuffer, g.frame = nil, frame{}
 	}
 }

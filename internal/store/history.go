@@ -138,7 +138,8 @@ func (s *Store) replayInterval(ctx context.Context, index uint64, keys kv.Range)
 	g.userKeys = keys
 	err = g.replayBlocks(ctx, current.log, lastIndex)
 	g.publishView()
-	if view = g.view.Load(); err == nil && !view.canRewind(index) {
+	view = g.view.Load()
+	if err == nil && !view.canRewind(index) {
 		err = ErrCompacted
 	}
 	return view, errors.Join(err, view.Err(), g.close(), s.disk.removeAll(directory))

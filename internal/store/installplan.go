@@ -137,7 +137,8 @@ func (p *installPlan) buildCatalog() (files catalog, isComplete bool) {
 		}
 		slices.SortFunc(covered, func(a, b baseRange) int { return bytes.Compare(a.keys.Start, b.keys.Start) })
 		for i := range covered {
-			if isUsed[covered[i].sequence] = true; covered[i].chunk != nil {
+			isUsed[covered[i].sequence] = true
+			if covered[i].chunk != nil {
 				covered[i].chunk = &chunkFile{info: covered[i].chunk.info} // The caller opens it.
 			}
 		}

@@ -113,7 +113,8 @@ func (s *Store) dropOldCheckpoints() error {
 	g := s.generation.Load()
 	return s.changeFiles(g, func() error {
 		next := g.catalog
-		if next.checkpoints = s.selectCheckpoints(next.checkpoints, g.view.Load().time); len(next.checkpoints) == len(g.checkpoints) {
+		next.checkpoints = s.selectCheckpoints(next.checkpoints, g.view.Load().time)
+		if len(next.checkpoints) == len(g.checkpoints) {
 			return nil
 		}
 		return s.replaceCatalog(g, next)

@@ -50,8 +50,10 @@ func (s scanner) scan(keys kv.Range) iter.Seq[kv.Item] {
 		defer s.view.Release()
 		index, step := findRange(ranges, keys.Start), 1
 		if s.reverse {
-			if index, step = len(ranges)-1, -1; len(keys.End) > 0 {
-				if index = findRange(ranges, keys.End); bytes.Equal(ranges[index].keys.Start, keys.End) {
+			index, step = len(ranges)-1, -1
+			if len(keys.End) > 0 {
+				index = findRange(ranges, keys.End)
+				if bytes.Equal(ranges[index].keys.Start, keys.End) {
 					index--
 				}
 			}
@@ -100,7 +102,8 @@ func (s *scanner) readItem(item *kv.Item) bool {
 			*item = kv.Item{Key: key}
 			err = s.view.mergeItem(s.space, item)
 		}
-		if s.view.health.reportDamage(err); err != nil || isSelected {
+		s.view.health.reportDamage(err)
+		if err != nil || isSelected {
 			return err == nil
 		}
 		if !s.budget.ChargeKey(nil) {
@@ -198,7 +201,8 @@ func (c *chunkCursor) reset(keys kv.Range) (err error) {
 func (c *chunkCursor) advance() error {
 	// Chunks are mapped without readahead. A scan this long probably continues.
 	const stepsBeforeReadahead = 128
-	if c.stepCount++; c.stepCount == stepsBeforeReadahead {
+	c.stepCount++
+	if c.stepCount == stepsBeforeReadahead {
 		c.file.region.StartReadahead()
 	}
 	if c.reverse {
@@ -206,7 +210,8 @@ func (c *chunkCursor) advance() error {
 	} else {
 		c.ordinal++
 	}
-	if c.isValid = false; c.ordinal < 0 || c.ordinal >= c.file.reader.ItemCount() {
+	c.isValid = false
+	if c.ordinal < 0 || c.ordinal >= c.file.reader.ItemCount() {
 		return nil
 	}
 	err := c.file.reader.ReadRecord(c.ordinal, &c.record)

@@ -42,7 +42,8 @@ func (c *scrubber) runStep(ctx context.Context) error {
 		return nil
 	}
 	err := c.store.repairLocally(ctx, g)
-	if c.needsSnapshot = isDamage(err) || errors.Is(err, ErrGap) || errors.Is(err, ErrDiverged); c.needsSnapshot {
+	c.needsSnapshot = isDamage(err) || errors.Is(err, ErrGap) || errors.Is(err, ErrDiverged)
+	if c.needsSnapshot {
 		c.store.options.Logger.Warn("store needs a snapshot from peers", "reason", err)
 		return nil
 	}
@@ -50,7 +51,8 @@ func (c *scrubber) runStep(ctx context.Context) error {
 }
 
 func (c *scrubber) verifyChunks(g *generation) error {
-	if c.chunkBudget = min(c.chunkBudget, 0) + scrubbedChunkBytesPerStep; c.chunkBudget <= 0 {
+	c.chunkBudget = min(c.chunkBudget, 0) + scrubbedChunkBytesPerStep
+	if c.chunkBudget <= 0 {
 		return nil
 	}
 	chunks := slices.Collect(g.view.Load().base.scanChunks())

@@ -39,7 +39,8 @@ func (c *storeMachine) writeCheckpoint(t *rapid.T) {
 		c.model.extendLog(c.model.random.IntN(2), false)
 		applyLog(t, c.store, c.model)
 		checkView(t, c.store.Acquire(), c.model, kv.Range{})
-		if remainingChunks--; remainingChunks == 0 {
+		remainingChunks--
+		if remainingChunks == 0 {
 			cancel()
 		}
 	})
@@ -244,7 +245,8 @@ func TestReadersSeeWholeTransactionsDuringMaintenance(t *testing.T) {
 						count++
 					}
 				}
-				if view.Release(); count != keyCount {
+				view.Release()
+				if count != keyCount {
 					t.Errorf("view at index %d has %d current keys, expected %d", index, count, keyCount)
 				}
 			}
@@ -258,7 +260,8 @@ func TestReadersSeeWholeTransactionsDuringMaintenance(t *testing.T) {
 		}
 		body := block.Body{Transactions: []block.Transaction{{Modifies: true, Ops: ops}}, Checkpoint: index%20 == 0}
 		requireNoError(t, s.Apply(chain.SealBody(&body)))
-		if time.Sleep(2 * time.Millisecond); index == 20 {
+		time.Sleep(2 * time.Millisecond)
+		if index == 20 {
 			waitUntil(t, "a checkpoint is written", func() bool { return s.Stats().CheckpointsWritten > 0 })
 			firstCheckpoint = s.Acquire()
 		}

@@ -119,7 +119,8 @@ func (v *View) finishLookup(key []byte, hash uint64, source *chunk.Reader) (valu
 	// A layer that the range already includes holds the same value, so it need not be skipped.
 	for i := range v.layers {
 		value, modIndex, state, err := v.layers[i].GetValue(kv.User, key, hash)
-		if v.health.reportDamage(err); state != delta.Unchanged {
+		v.health.reportDamage(err)
+		if state != delta.Unchanged {
 			return value, modIndex, state != delta.Deleted && err == nil
 		}
 	}
@@ -128,7 +129,8 @@ func (v *View) finishLookup(key []byte, hash uint64, source *chunk.Reader) (valu
 	if isPresent {
 		err = record.VerifyValue()
 	}
-	if v.health.reportDamage(err); !isPresent || err != nil {
+	v.health.reportDamage(err)
+	if !isPresent || err != nil {
 		return nil, 0, false
 	}
 	return record.Value, record.ModIndex, true

@@ -23,7 +23,8 @@ type burstCounter struct {
 
 func (c *burstCounter) countPacket(from, _ netip.AddrPort, packet []byte) (isDropped bool) {
 	if now := time.Now(); len(packet) > transport.MaxDatagramPayload {
-		if c.packetCount.Add(1); !now.Equal(c.lastSentAt[from]) {
+		c.packetCount.Add(1)
+		if !now.Equal(c.lastSentAt[from]) {
 			c.lastSentAt[from] = now
 			c.burstCount.Add(1)
 		}

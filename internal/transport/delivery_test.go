@@ -71,7 +71,8 @@ func TestParityHidesLossFromSmallMessages(t *testing.T) {
 			for i := range *parityMessageCount {
 				start := time.Now()
 				p.sendMessage(t, make([]byte, 100+i%2*2000))
-				if <-arrivals; time.Since(start) > roundTrip {
+				<-arrivals
+				if time.Since(start) > roundTrip {
 					lateCount++
 				}
 			}
@@ -173,7 +174,8 @@ func TestGuaranteesHoldAcrossFaults(t *testing.T) {
 			p.sendMessage(t, payload)
 			callers.Go(func() {
 				var response []byte
-				if response, callErrors[step] = p.client.Call(t.Context(), server, transport.ChannelFleet, payload); callErrors[step] == nil && !bytes.Equal(response, payload) {
+				response, callErrors[step] = p.client.Call(t.Context(), server, transport.ChannelFleet, payload)
+				if callErrors[step] == nil && !bytes.Equal(response, payload) {
 					t.Errorf("call %d received the response %x", step, response)
 				}
 			})

@@ -90,7 +90,8 @@ func (h *handshaker) receiveAnswer(d *dial, packetType secure.PacketType, packet
 	if packetType == secure.TypeRetry {
 		cookie := secure.CookieField(d.flight)
 		isFirst := *cookie == secure.Cookie{}
-		if *cookie = *secure.CookieField(packet); isFirst && *cookie != (secure.Cookie{}) {
+		*cookie = *secure.CookieField(packet)
+		if isFirst && *cookie != (secure.Cookie{}) {
 			h.sendFlight(d, d.flight)
 		}
 		return

@@ -115,7 +115,8 @@ func (x *exchange) receiveCredit(credit reliable.Header) {
 
 func (x *exchange) receiveMessage(message reliable.Incoming) error {
 	e, s := x.link.endpoint, x.getStream(Channel(message.Channel))
-	if s.receivedSize += getMessageCharge(message.Size); s.receivedSize > messageWindowSize || message.ID < s.nextReceiveSequence {
+	s.receivedSize += getMessageCharge(message.Size)
+	if s.receivedSize > messageWindowSize || message.ID < s.nextReceiveSequence {
 		message.Reservation.Release()
 		return fmt.Errorf("message %d on channel %d is outside the window", message.ID, message.Channel)
 	}
@@ -194,7 +195,8 @@ func (d *delivery) returnCredit() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	s := d.exchange.getStream(Channel(d.Channel))
-	if s.consumedSize += getMessageCharge(d.Size); s.consumedSize >= creditThreshold && l.exchange == d.exchange {
+	s.consumedSize += getMessageCharge(d.Size)
+	if s.consumedSize >= creditThreshold && l.exchange == d.exchange {
 		l.exchange.conn.SendControl(reliable.Header{Kind: reliable.KindCredit, Channel: d.Channel, ID: uint64(s.consumedSize)}, nil)
 		s.receivedSize, s.consumedSize = s.receivedSize-s.consumedSize, 0
 		l.scheduleFlushLocked()

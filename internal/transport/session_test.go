@@ -51,7 +51,8 @@ func TestSimultaneousOpensUnderLoss(t *testing.T) {
 			callers.Go(func() { durations[i+1] = (&pair{p.Network, p.server, other}).checkEcho(t, 10) })
 		}
 		callers.Wait()
-		if slices.Sort(durations); durations[89] > 3*roundTrip {
+		slices.Sort(durations)
+		if durations[89] > 3*roundTrip {
 			t.Errorf("p90 of the first call = %v, expected about two round trips", durations[89])
 		}
 	})

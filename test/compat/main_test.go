@@ -69,7 +69,8 @@ func startProgram(t testing.TB, environment []string, name string, arguments ...
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
-		if _ = command.Wait(); t.Failed() {
+		_ = command.Wait()
+		if t.Failed() {
 			text, _ := os.ReadFile(output.Name())
 			t.Logf("output of %s:\n%s", name, text[max(0, len(text)-4096):])
 		}

@@ -82,7 +82,8 @@ func Start(t testing.TB, voterCount, replicaCount int, adjustments ...func(*devc
 	}
 	t.Cleanup(func() {
 		for _, node := range started.Nodes {
-			if node.Kill(); t.Failed() {
+			node.Kill()
+			if t.Failed() {
 				t.Logf("log of %s:\n%s", node.Name, node.ReadLogTail())
 			}
 		}

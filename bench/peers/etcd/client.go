@@ -45,7 +45,8 @@ func (c voterClient) Write(ctx context.Context, _ string, ops []driver.Op) (uint
 	}
 	converted := make([]clientv3.Op, len(ops))
 	for i, op := range ops {
-		if converted[i] = clientv3.OpPut(op.Key, string(op.Value)); op.Value == nil {
+		converted[i] = clientv3.OpPut(op.Key, string(op.Value))
+		if op.Value == nil {
 			converted[i] = clientv3.OpDelete(op.Key)
 		}
 	}

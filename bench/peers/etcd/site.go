@@ -64,7 +64,8 @@ func (s *site) followWatch(ctx context.Context, connection *clientv3.Client) err
 		}
 		s.mutex.Lock()
 		for _, event := range response.Events {
-			if s.revision = event.Kv.ModRevision; event.Type == clientv3.EventTypeDelete {
+			s.revision = event.Kv.ModRevision
+			if event.Type == clientv3.EventTypeDelete {
 				delete(s.values, string(event.Kv.Key))
 			} else {
 				s.values[string(event.Kv.Key)] = string(event.Kv.Value)

@@ -106,7 +106,8 @@ func publishInitialData(ctx context.Context, p *plan.Plan, local *client, stored
 	var batch []driver.Op
 	var count uint64
 	for key, value := range p.Dataset.GenerateItems() {
-		if count++; count <= storedCount {
+		count++
+		if count <= storedCount {
 			continue
 		}
 		batch = append(batch, driver.Op{Key: string(key), Value: append([]byte{}, value...)})

@@ -148,7 +148,8 @@ func (e *evaluation) evaluatePut(request *pb.PutRequest) (*pb.PutResponse, error
 		if err != nil || !found {
 			return nil, cmp.Or(err, rpctypes.ErrGRPCKeyNotFound)
 		}
-		if e.inputs = append(e.inputs, op.Range()); request.IgnoreValue {
+		e.inputs = append(e.inputs, op.Range())
+		if request.IgnoreValue {
 			if err := e.call.growResponse(len(previous.Value)); err != nil {
 				return nil, err
 			}
@@ -165,7 +166,8 @@ func (e *evaluation) evaluateDeletion(request *pb.DeleteRangeRequest) (*pb.Delet
 	if err != nil {
 		return nil, err
 	}
-	if e.ops = append(e.ops, convertDeletion(request)); previous.Count > 0 {
+	e.ops = append(e.ops, convertDeletion(request))
+	if previous.Count > 0 {
 		e.index = e.base.read.Index + 1
 	}
 	return &pb.DeleteRangeResponse{Header: e.newHeader(), Deleted: previous.Count, PrevKvs: previous.Kvs}, nil

@@ -79,7 +79,8 @@ func TestGatewayWatchStreamsLines(t *testing.T) {
 	lines := bufio.NewScanner(response.Body)
 	requireLine := func(prefix, text string) {
 		t.Helper()
-		if lines.Scan(); !strings.HasPrefix(lines.Text(), prefix) || !strings.Contains(lines.Text(), text) {
+		lines.Scan()
+		if !strings.HasPrefix(lines.Text(), prefix) || !strings.Contains(lines.Text(), text) {
 			t.Fatalf("line = %s, %v, expected %s and %s", lines.Text(), lines.Err(), prefix, text)
 		}
 	}

@@ -219,7 +219,8 @@ func TestTLSAndTokens(t *testing.T) {
 		request.Header.Set("Authorization", secret)
 		response, err := transport.RoundTrip(request)
 		requireError(t, err, nil)
-		if response.Body.Close(); response.StatusCode != expected {
+		response.Body.Close()
+		if response.StatusCode != expected {
 			t.Errorf("gateway status with token %q = %d, expected %d", secret, response.StatusCode, expected)
 		}
 	}

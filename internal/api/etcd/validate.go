@@ -45,7 +45,8 @@ func summarizeTxn(request *pb.TxnRequest) (*txnSummary, error) {
 }
 
 func (s *txnSummary) addTxn(request *pb.TxnRequest, depth int) error {
-	if s.txnCount++; depth > maxTxnDepth || s.txnCount > maxTxnCount {
+	s.txnCount++
+	if depth > maxTxnDepth || s.txnCount > maxTxnCount {
 		return rpctypes.ErrGRPCTooManyOps
 	}
 	for _, comparison := range request.Compare {

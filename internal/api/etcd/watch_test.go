@@ -68,7 +68,8 @@ func TestProgressResponseAlignsBusyAndQuietWatches(t *testing.T) {
 	for answerCount, isPending := 0, false; answerCount < 3; {
 		response := f.receiveResponse(stream)
 		for _, event := range response.Events {
-			if lastRevision++; event.Kv.ModRevision != lastRevision {
+			lastRevision++
+			if event.Kv.ModRevision != lastRevision {
 				t.Fatalf("event revision = %d, expected %d", event.Kv.ModRevision, lastRevision)
 			}
 		}

@@ -22,7 +22,8 @@ func serveBackup(x *exchange) error {
 
 // Write implements io.Writer, without buffering.
 func (s *stream) Write(data []byte) (int, error) {
-	if s.write(data); s.err != nil {
+	s.write(data)
+	if s.err != nil {
 		return 0, s.err
 	}
 	return len(data), nil

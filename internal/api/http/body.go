@@ -44,7 +44,8 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(bodyProgressTimeout)) // Only test recorders lack deadlines.
 	}
 	count, err := x.request.Body.Read(buffer)
-	switch r.size += int64(count); {
+	r.size += int64(count)
+	switch {
 	case r.size > r.limit:
 		return 0, newLimitError(r.subject, r.size, r.limit)
 	case err == nil || errors.Is(err, io.EOF):
@@ -71,7 +72,8 @@ func (x *exchange) openBody(subject string, limit int64) (body io.Reader, err er
 		if err != nil {
 			return nil, err
 		}
-		if body, size = io.MultiReader(bytes.NewReader(head), body), limit; x.isBodyConsumed {
+		body, size = io.MultiReader(bytes.NewReader(head), body), limit
+		if x.isBodyConsumed {
 			size = int64(len(head))
 		}
 	}

@@ -44,7 +44,8 @@ func (f *fixture) expectResponse(token, request string, status int, substring st
 	if token != "" {
 		sent.Header.Set("Authorization", "Bearer "+token)
 	}
-	if f.handler.ServeHTTP(response, sent); response.Code != status || !strings.Contains(response.Body.String(), substring) {
+	f.handler.ServeHTTP(response, sent)
+	if response.Code != status || !strings.Contains(response.Body.String(), substring) {
 		f.t.Errorf("%.200s: response %d %.400s, expected %d with %s", request, response.Code, response.Body, status, substring)
 	}
 	return response
@@ -187,7 +188,8 @@ func TestRights(t *testing.T) {
 	f.expectResponse(reader, "GET /v1/scan?prefix=a/", 200, "a/1")
 
 	rebound := httptest.NewRecorder()
-	if f.handler.ServeHTTP(rebound, httptest.NewRequest("GET", "http://rebound.invalid:7100/v1/kv/a/1", nil)); rebound.Code != 403 {
+	f.handler.ServeHTTP(rebound, httptest.NewRequest("GET", "http://rebound.invalid:7100/v1/kv/a/1", nil))
+	if rebound.Code != 403 {
 		t.Errorf("a foreign Host on loopback got status %d, expected 403", rebound.Code)
 	}
 	f.handler = New(Config{Service: f.Service, Mounts: []Mount{{Pattern: "/page/*", Handler: http.RedirectHandler("/", http.StatusFound)}}})
@@ -227,7 +229,8 @@ func TestRefusalPrecedesTheBody(t *testing.T) {
 				t.Fatal(err)
 			}
 			line, err := bufio.NewReader(connection).ReadString('\n')
-			if connection.Close(); !strings.Contains(line, fmt.Sprint(expectedStatus)) {
+			connection.Close()
+			if !strings.Contains(line, fmt.Sprint(expectedStatus)) {
 				t.Errorf("after %d bytes: response %q, %v, expected status %d", sentSize, line, err, expectedStatus)
 			}
 		}

@@ -203,7 +203,8 @@ type pageWriter struct {
 
 // addItem reports whether the response can continue.
 func (p *pageWriter) addItem(item kv.Item) bool {
-	if p.itemCount++; p.itemCount > 1 {
+	p.itemCount++
+	if p.itemCount > 1 {
 		p.buffer = append(p.buffer, ',')
 	}
 	p.buffer = p.spill(apitypes.StreamItem(p.buffer, item.Key, item.Value, item.ModIndex, convertExpiry(item.ExpiresAt), p.spill))
@@ -226,7 +227,8 @@ func (x *exchange) sendPage(read *service.Read, fill func(*pageWriter) error) er
 	if page.cursor != "" {
 		page.buffer = strconv.AppendQuote(append(page.buffer, `,"cursor":`...), page.cursor)
 	}
-	if page.buffer = append(page.buffer, "}\n"...); page.isStarted {
+	page.buffer = append(page.buffer, "}\n"...)
+	if page.isStarted {
 		page.write(page.buffer)
 	} else {
 		x.sendBytes(http.StatusOK, typeJSON, page.buffer)

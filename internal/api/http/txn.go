@@ -107,7 +107,8 @@ func (d *opDecoder) addOp(decoded *apitypes.Op) error {
 	case apitypes.OpDeleteRange:
 		op.Kind, op.End = kv.DeleteRange, []byte(decoded.End)
 	}
-	switch d.size += op.Size(); {
+	d.size += op.Size()
+	switch {
 	case !decoded.ExpiresAt.IsZero():
 		return errcode.New(errcode.InvalidRequest, `a request sets an expiry with "ttl", not "expires_at"`)
 	case len(d.ops) == kv.MaxTransactionOps:

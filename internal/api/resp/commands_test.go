@@ -170,7 +170,8 @@ func TestMultiKeyReadsSeeOneIndex(t *testing.T) {
 		for index := uint64(0); index < firstIndex+50 && !t.Failed(); {
 			c.runScript("MULTI => +OK\nEPILOG.INDEX => +QUEUED\nGET a => +QUEUED\nMGET a b => +QUEUED")
 			reply := c.call("EXEC")
-			if _, _ = fmt.Sscanf(reply, "*[:%d", &index); reply != fmt.Sprintf("*[:%d :%[1]d *[:%[1]d :%[1]d]]", index) {
+			_, _ = fmt.Sscanf(reply, "*[:%d", &index)
+			if reply != fmt.Sprintf("*[:%d :%[1]d *[:%[1]d :%[1]d]]", index) {
 				t.Errorf("EXEC = %q, expected one index", reply)
 			}
 		}
@@ -189,7 +190,8 @@ func TestScanStaysAtOneIndexAcrossConnections(t *testing.T) {
 	for cursor := "0"; cursor != "0" || actual == nil; {
 		f.connect().call("SCAN " + cursor + " MATCH p/*") // A page whose reply is lost can be retried.
 		fields := strings.FieldsFunc(f.connect().call("SCAN "+cursor+" MATCH p/*"), func(r rune) bool { return strings.ContainsRune("*[] ", r) })
-		if cursor, actual = fields[0], append(actual, fields[1:]...); cursor[0] == '-' {
+		cursor, actual = fields[0], append(actual, fields[1:]...)
+		if cursor[0] == '-' {
 			t.Fatal(fields)
 		} else if cursor != "0" {
 			f.connect().runScript("SCAN " + cursor + " MATCH q/* => -ERR invalid_request...")

@@ -117,12 +117,14 @@ func (c *connection) answerInput(sendReplies func() bool) (canContinue bool) {
 	offset := 0
 	for size := 1; size > 0 && offset < len(c.input.data); {
 		size = c.executeRequests(c.input.data[offset:])
-		if offset += size; !sendReplies() {
+		offset += size
+		if !sendReplies() {
 			c.input.discardPrefix(offset)
 			return false
 		}
 	}
-	if c.input.discardPrefix(offset); offset > 0 && c.input.chargedSize > 0 {
+	c.input.discardPrefix(offset)
+	if offset > 0 && c.input.chargedSize > 0 {
 		c.readDeadline = time.Time{} // The next large request gets its own.
 	}
 	return true

@@ -39,7 +39,8 @@ func (g *glob) matchesKey(key []byte) bool {
 	var retryPattern, retryText []byte
 	for len(text) > 0 {
 		if len(pattern) > 0 && pattern[0] == '*' {
-			if pattern = pattern[1:]; len(pattern) == 0 {
+			pattern = pattern[1:]
+			if len(pattern) == 0 {
 				return true
 			}
 			retryPattern, retryText = pattern, text

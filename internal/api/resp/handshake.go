@@ -32,7 +32,8 @@ func (s *session) authenticateToken(secret []byte) error {
 func executeHello(s *session, arguments [][]byte) error {
 	isRESP3 := s.reply.isRESP3
 	if len(arguments) > 0 {
-		if isRESP3 = string(arguments[0]) == "3"; !isRESP3 && string(arguments[0]) != "2" {
+		isRESP3 = string(arguments[0]) == "3"
+		if !isRESP3 && string(arguments[0]) != "2" {
 			return redisError("NOPROTO unsupported protocol version")
 		}
 		if err := s.applyHelloOptions(arguments[1:]); err != nil {
@@ -43,7 +44,8 @@ func executeHello(s *session, arguments [][]byte) error {
 		return redisError("NOAUTH send AUTH first, or HELLO <version> AUTH default <token>")
 	}
 	version := int64(2)
-	if s.reply.isRESP3 = isRESP3; isRESP3 {
+	s.reply.isRESP3 = isRESP3
+	if isRESP3 {
 		version = 3
 	}
 	s.reply.writeMap(7)

@@ -23,7 +23,8 @@ func (s *session) executeGets(input []byte) (consumed, commandCount int) {
 	var sizes [store.MaxBatchSize]int
 	count := 0
 	for ; count < len(lookups); count++ {
-		if lookups[count].Key, sizes[count] = parseGet(input); sizes[count] == 0 {
+		lookups[count].Key, sizes[count] = parseGet(input)
+		if sizes[count] == 0 {
 			break
 		}
 		input = input[sizes[count]:]

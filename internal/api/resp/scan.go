@@ -147,7 +147,8 @@ func (s *session) writeMatchingKeys(read *service.Read, keys kv.Range, pattern *
 			nextKey = bytes.Clone(item.Key)
 			return false
 		}
-		if limit--; pattern.matchesKey(item.Key) {
+		limit--
+		if pattern.matchesKey(item.Key) {
 			s.reply.writeBulk(item.Key)
 			matchCount++
 		}

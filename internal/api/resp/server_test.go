@@ -140,7 +140,8 @@ func TestManyArgumentsAreChargedToTheBudget(t *testing.T) {
 	if size, err := p.parseRequest(input); size != len(input) || used.Load() == 0 {
 		t.Errorf("size = %d, %v with %d bytes charged, expected %d and a charge", size, err, used.Load(), len(input))
 	}
-	if p.dropArguments(); used.Swap(bufferBudgetSize) != 0 {
+	p.dropArguments()
+	if used.Swap(bufferBudgetSize) != 0 {
 		t.Error("dropArguments kept the charge")
 	}
 	if _, err := p.parseRequest(input); !errors.Is(err, errOverBudget) {

@@ -59,8 +59,10 @@ func (s *session) executeRequests(input []byte) (consumed int) {
 	totalCount := 0
 	for consumed < len(input) && !s.isClosing && len(s.reply.data) < flushSize {
 		size, count := s.executeGets(input[consumed:])
-		if s.quickCommandCount += count; size == 0 {
-			if size, count = s.executeRequest(input[consumed:]), 1; size == 0 {
+		s.quickCommandCount += count
+		if size == 0 {
+			size, count = s.executeRequest(input[consumed:]), 1
+			if size == 0 {
 				break
 			}
 		}
@@ -85,8 +87,10 @@ func (s *session) executeRequest(input []byte) (consumed int) {
 		return size
 	}
 	selected, err := findCommand(arguments)
-	if s.quickCommandCount++; err != nil || !s.isQuick(selected.class) {
-		if s.quickCommandCount = 0; s.mustNotWait {
+	s.quickCommandCount++
+	if err != nil || !s.isQuick(selected.class) {
+		s.quickCommandCount = 0
+		if s.mustNotWait {
 			return 0
 		}
 	}
@@ -133,7 +137,8 @@ func (s *session) runCommand(selected *command, arguments [][]byte) (err error) 
 // finishReply replaces the reply that starts at offset start if its command failed.
 func (s *session) finishReply(start int, err error) {
 	if err == nil {
-		if err = s.reply.overflow; err == nil {
+		err = s.reply.overflow
+		if err == nil {
 			return
 		}
 	}

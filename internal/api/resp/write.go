@@ -128,7 +128,8 @@ func (s *session) writeBatchReplies(batch *writeBatch, result txn.Result) error 
 		var existingCount int64
 		for _, op := range ops[:opCount] {
 			if existed, isTracked := exists[string(op.Key)]; isTracked {
-				if exists[string(op.Key)] = op.Kind == kv.Put; existed {
+				exists[string(op.Key)] = op.Kind == kv.Put
+				if existed {
 					existingCount++
 				}
 			}

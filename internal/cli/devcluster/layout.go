@@ -66,7 +66,8 @@ func (l *layout) listSites() []system.Site {
 func (o *Options) chooseLayout() (chosen layout, exists bool, err error) {
 	stored := layout{VoterCount: defaultVoterCount, ReplicaCount: defaultReplicaCount, BasePort: cmp.Or(o.BasePort, defaultBasePort)}
 	err = readJSON(filepath.Join(BuildDeploymentPath(o.Directory), layoutFile), &stored)
-	if exists = err == nil; !exists && !errors.Is(err, fs.ErrNotExist) {
+	exists = err == nil
+	if !exists && !errors.Is(err, fs.ErrNotExist) {
 		return chosen, false, err
 	}
 	chosen = layout{*cmp.Or(o.VoterCount, &stored.VoterCount), *cmp.Or(o.ReplicaCount, &stored.ReplicaCount), stored.BasePort}

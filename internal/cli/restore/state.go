@@ -59,7 +59,8 @@ func (m *recordMerger) mergeItem(space kv.Space, item kv.Item) error {
 	}
 	for space == kv.System && len(m.records) > 0 && bytes.Compare(m.records[0].Key, item.Key) <= 0 {
 		record := m.records[0]
-		if m.records = m.records[1:]; !bytes.Equal(record.Key, item.Key) {
+		m.records = m.records[1:]
+		if !bytes.Equal(record.Key, item.Key) {
 			m.emitItem(space, record)
 		} else {
 			// The indexes stay: a connection identifies its token by the ModIndex.

@@ -46,7 +46,8 @@ func (r *Rollback) resolveTarget(target string) error {
 	}
 	kept := r.ruleSet.Versions
 	if target == txn.PreviousVersion {
-		if r.RestoredIndex, r.FollowsRollback = findPreviousIndex(kept); r.RestoredIndex == 0 {
+		r.RestoredIndex, r.FollowsRollback = findPreviousIndex(kept)
+		if r.RestoredIndex == 0 {
 			return errcode.New(errcode.NotFound,
 				"prefix %q has no previous applied version; pass an index from `epilog history`", r.Prefix)
 		}

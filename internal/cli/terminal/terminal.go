@@ -76,7 +76,8 @@ func NewTable(output io.Writer, header ...string) *Table {
 func (t *Table) AddRow(cells ...any) {
 	texts := make([]string, len(cells))
 	for i, cell := range cells {
-		if texts[i] = Escape(fmt.Sprint(cell)); texts[i] == "" {
+		texts[i] = Escape(fmt.Sprint(cell))
+		if texts[i] == "" {
 			texts[i] = "-"
 		}
 	}

@@ -66,7 +66,8 @@ func (r *Report) String() string {
 
 func (r *Report) addViolation(check Check, format string, arguments ...any) {
 	violations := r.Violations[check]
-	if violations.Count++; violations.Count <= maxExampleCount {
+	violations.Count++
+	if violations.Count <= maxExampleCount {
 		violations.Examples = append(violations.Examples, fmt.Sprintf(format, arguments...))
 	}
 	r.Violations[check] = violations

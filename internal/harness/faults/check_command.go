@@ -117,7 +117,8 @@ func (c *CheckCommand) openEndpoints() (endpoints []load.Endpoint, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if tlsConfig.RootCAs = x509.NewCertPool(); !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
+		tlsConfig.RootCAs = x509.NewCertPool()
+		if !tlsConfig.RootCAs.AppendCertsFromPEM(certificates) {
 			return nil, fmt.Errorf("--tls-ca %s holds no PEM certificate", c.TLSCA)
 		}
 	}

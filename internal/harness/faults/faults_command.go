@@ -109,7 +109,8 @@ func (c *Command) runOnce(ctx context.Context, scenario Scenario, seed uint64) (
 	case !result.HasPassed():
 		verdict, details = "FAIL", fmt.Sprintf("see %s\n%s", options.Directory, result)
 	default:
-		if verdict = "PASS"; c.Verbose {
+		verdict = "PASS"
+		if c.Verbose {
 			details += "\n" + result.String()
 		}
 		if !c.Keep {

@@ -52,7 +52,8 @@ func (r *run) stopNodes(nodes ...*node) {
 	r.beginFault("SIGTERM", nodes...)
 	for _, n := range nodes {
 		n.isRunning = false
-		if n.Stop(); n.DescribeExit() != "exit status 0" {
+		n.Stop()
+		if n.DescribeExit() != "exit status 0" {
 			r.reportFailure("%s ended with %q after SIGTERM, expected exit status 0", n, n.DescribeExit())
 		}
 	}

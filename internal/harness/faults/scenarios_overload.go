@@ -54,7 +54,8 @@ func exceedWriteRate(r *run) {
 		}
 	}
 	group.Wait()
-	if r.logEvent("resident memory grew by at most %d MiB", highestGrowth>>20); highestGrowth > maxMemoryGrowth {
+	r.logEvent("resident memory grew by at most %d MiB", highestGrowth>>20)
+	if highestGrowth > maxMemoryGrowth {
 		r.reportFailure("a node's resident memory grew by %d MiB, expected at most %d", highestGrowth>>20, maxMemoryGrowth>>20)
 	}
 	r.expectClearOutcomes(attempts)
@@ -64,7 +65,8 @@ func (r *run) expectClearOutcomes(attempts []checker.Attempt) {
 	counts := map[string]int{}
 	var slowestCommit time.Duration
 	for _, attempt := range attempts {
-		if counts[attempt.ErrorCode]++; attempt.Outcome == checker.Committed {
+		counts[attempt.ErrorCode]++
+		if attempt.Outcome == checker.Committed {
 			slowestCommit = max(slowestCommit, attempt.End-attempt.Start)
 		}
 	}

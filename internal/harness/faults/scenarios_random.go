@@ -93,7 +93,8 @@ func (r *run) restoreLinks(nodes ...*node) {
 func (r *run) setPaths(nodes []*node, replacement netem.Path) {
 	for _, n := range nodes {
 		r.network.UpdatePaths(func(from, to int, path *netem.Path) {
-			if replacement.Blocked = path.Blocked; from == n.hostIndex || to == n.hostIndex {
+			replacement.Blocked = path.Blocked
+			if from == n.hostIndex || to == n.hostIndex {
 				*path = replacement
 			}
 		})

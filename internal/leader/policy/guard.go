@@ -131,7 +131,8 @@ func checkShare(state kv.Reader, keys kv.Range, verb string, changeCount int, ma
 	}
 	keyCount := 0
 	for range state.Scan(kv.User, keys) {
-		if keyCount++; changeCount*100 <= *maxPercent*keyCount {
+		keyCount++
+		if changeCount*100 <= *maxPercent*keyCount {
 			return nil
 		}
 	}

@@ -134,7 +134,8 @@ func (w *writer) chargeWriteRate(now time.Duration, keyCount int) {
 func (a *admission) addUsage(chargedAccount *account, size int, ops []kv.Op) {
 	keyCount := 0
 	for i := range ops {
-		if keyCount++; ops[i].Kind == kv.DeleteRange {
+		keyCount++
+		if ops[i].Kind == kv.DeleteRange {
 			keyCount += rangeDeleteKeyCount - 1
 		}
 	}

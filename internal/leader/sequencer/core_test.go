@@ -55,7 +55,8 @@ func TestRepliesWaitForTheStateTheyDependOn(t *testing.T) {
 	first, retry := h.submitRequest(create), h.submitRequest(create)
 	create.ID = "second"
 	second := h.submitRequest(create)
-	if h.runFor(time.Second); len(h.replies) > 0 {
+	h.runFor(time.Second)
+	if len(h.replies) > 0 {
 		t.Fatalf("replies before any commit: %v", h.replies)
 	}
 	h.isStalled = false
@@ -183,7 +184,8 @@ func TestBacklogDelaysOnlyLargeTransactions(t *testing.T) {
 	h.core.SetBacklogged(true)
 	large := h.submitRequest(txn.Request{Ops: buildPuts("set/", 500, 700)})
 	h.runFor(time.Second)
-	if h.writeOps(blocktest.Put("urgent", "1")); h.hasReply(large) || h.state.CountOpenStagings() > 0 {
+	h.writeOps(blocktest.Put("urgent", "1"))
+	if h.hasReply(large) || h.state.CountOpenStagings() > 0 {
 		t.Fatal("a staging started during the backlog")
 	}
 	h.core.SetBacklogged(false)

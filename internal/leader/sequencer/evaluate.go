@@ -99,7 +99,8 @@ func (e *Evaluation) decide(state kv.Reader) {
 		return
 	}
 	var versionOps []kv.Op
-	if versionOps, e.refusal = e.enforceRules(state, rules, chosen.writes); e.refusal != nil {
+	versionOps, e.refusal = e.enforceRules(state, rules, chosen.writes)
+	if e.refusal != nil {
 		return
 	}
 	e.ops, e.unlockedOpCount, e.writes = chosen.ops, len(chosen.ops), []*writeset.Set{chosen.writes}

@@ -106,10 +106,12 @@ func TestExpiryDeletesOnlyKeysThatStillExpire(t *testing.T) {
 	h.electLeader(2)
 	h.writeOps(ops[1500:]...)
 	h.writeOps(blocktest.Put("ban/00007", "permanent"))
-	if h.runFor(900 * time.Millisecond); len(h.listItems("ban/")) != len(ops) {
+	h.runFor(900 * time.Millisecond)
+	if len(h.listItems("ban/")) != len(ops) {
 		t.Fatal("keys expired early")
 	}
-	if h.runFor(300 * time.Millisecond); len(h.listItems("ban/")) != 1 {
+	h.runFor(300 * time.Millisecond)
+	if len(h.listItems("ban/")) != 1 {
 		t.Fatalf("%d keys remain, expected only the overwritten one", len(h.listItems("ban/")))
 	}
 }

@@ -62,7 +62,8 @@ func (c *Core) invalidateRecords(writes *writeset.Set) {
 func (c *Core) updateLimits() {
 	siteCount := 0
 	for range c.state.Scan(kv.System, system.Sites.Range()) {
-		if siteCount++; siteCount == LargeFleetSiteCount {
+		siteCount++
+		if siteCount == LargeFleetSiteCount {
 			break
 		}
 	}

@@ -58,7 +58,8 @@ func Read(input io.Reader, visit Visitor) (Summary, error) {
 			return Summary{}, err
 		}
 	}
-	if d.readChecksum(); errors.Is(d.err, io.EOF) || errors.Is(d.err, io.ErrUnexpectedEOF) {
+	d.readChecksum()
+	if errors.Is(d.err, io.EOF) || errors.Is(d.err, io.ErrUnexpectedEOF) {
 		d.err = errors.New("it is truncated")
 	}
 	if d.err != nil {
@@ -107,7 +108,8 @@ func (d *decoder) readRecord() []byte {
 	}
 	d.digest.Write(binary.AppendUvarint(d.buffer[:0], size))
 	d.buffer = slices.Grow(d.buffer[:0], int(size))[:size]
-	if _, d.err = io.ReadFull(d.input, d.buffer); d.err != nil {
+	_, d.err = io.ReadFull(d.input, d.buffer)
+	if d.err != nil {
 		return nil
 	}
 	d.digest.Write(d.buffer)
@@ -150,7 +152,8 @@ func (d *decoder) readChecksum() {
 	// The extra byte detects data after the checksum.
 	recorded, err := io.ReadAll(io.LimitReader(d.input, sha256.Size+1))
 	computed := d.digest.Sum(nil)
-	if d.err = err; err == nil && !bytes.Equal(computed, recorded) {
+	d.err = err
+	if err == nil && !bytes.Equal(computed, recorded) {
 		d.err = fmt.Errorf("checksum is %x, expected %x", computed, recorded)
 	}
 	d.summary.Checksum = hex.EncodeToString(computed)

@@ -50,7 +50,8 @@ func Write(output io.Writer, header Header, state State) error {
 		for item := range state.Scan(space, kv.Range{}) {
 			record = wire.AppendUvarints(append(record[:0], byte(space)), item.ModIndex, item.CreateIndex, item.Version, uint64(item.ExpiresAt))
 			record = append(wire.AppendBytes(record, item.Key), item.Value...)
-			if records.writeRecord(record); records.err != nil {
+			records.writeRecord(record)
+			if records.err != nil {
 				return records.err
 			}
 		}
@@ -59,7 +60,8 @@ func Write(output io.Writer, header Header, state State) error {
 	if err := state.Err(); err != nil {
 		return err
 	}
-	if records.writeRecord(nil); records.err != nil {
+	records.writeRecord(nil)
+	if records.err != nil {
 		return records.err
 	}
 	if _, err := compressor.Write(records.digest.Sum(nil)); err != nil {

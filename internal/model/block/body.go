@@ -169,7 +169,8 @@ func appendTransaction(buffer []byte, t *Transaction) []byte {
 	if t.RequestID != "" {
 		buffer = binary.LittleEndian.AppendUint64(buffer, t.RequestDigest)
 	}
-	if buffer = wire.AppendBool(buffer, t.Staged != nil); t.Staged != nil {
+	buffer = wire.AppendBool(buffer, t.Staged != nil)
+	if t.Staged != nil {
 		buffer = append(wire.AppendUvarints(buffer, t.Staged.ID, t.Staged.FragmentCount), t.Staged.Hash[:]...)
 	}
 	return kv.AppendOps(buffer, t.Ops)

@@ -83,7 +83,8 @@ func ReadOps(reader *wire.Reader) []Op {
 	const minEncodedOpSize = 3
 	opCount := 0
 	return wire.ReadList(reader, minEncodedOpSize, func(reader *wire.Reader) Op {
-		if opCount++; opCount > MaxTransactionOps+MaxSystemOps {
+		opCount++
+		if opCount > MaxTransactionOps+MaxSystemOps {
 			reader.Failf("more than %d operations", MaxTransactionOps+MaxSystemOps)
 		}
 		return readOp(reader)

@@ -62,7 +62,8 @@ func (c *Condition) Holds(state kv.Reader) bool {
 		}
 	} else {
 		for item := range state.Scan(c.Space, c.Keys) {
-			if keyCount++; c.Target != KeyCount && !c.holdsForItem(item) {
+			keyCount++
+			if c.Target != KeyCount && !c.holdsForItem(item) {
 				return false
 			}
 		}

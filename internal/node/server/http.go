@@ -93,7 +93,8 @@ func closeUnusedOnShutdown(server *http.Server) {
 }
 
 func (f httpFrontend) Serve(socket net.Listener) error {
-	if socket = netutil.LimitListener(socket, f.maxConnections); f.tlsConfig != nil {
+	socket = netutil.LimitListener(socket, f.maxConnections)
+	if f.tlsConfig != nil {
 		socket = tls.NewListener(socket, f.tlsConfig)
 	}
 	return f.Server.Serve(socket)

@@ -25,7 +25,8 @@ func (r *Runner) Deliver(delivered *block.Block) error {
 		return err
 	}
 	state := r.spool.getState()
-	if err = ErrSpoolFull; !state.isFull || delivered.History != state.history {
+	err = ErrSpoolFull
+	if !state.isFull || delivered.History != state.history {
 		err = r.spool.addBlock(delivered)
 	}
 	if err != nil {

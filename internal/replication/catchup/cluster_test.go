@@ -145,7 +145,8 @@ func (c *testCluster) commitBody(body *block.Body) {
 func (c *testCluster) commitWrites(blockCount int) {
 	for range blockCount {
 		op := blocktest.Put(fmt.Sprint("key", c.random.IntN(500)), strings.Repeat(fmt.Sprint(c.random.Uint64()), 20))
-		if op.Space = kv.Space(c.random.IntN(2)); c.random.IntN(5) == 0 {
+		op.Space = kv.Space(c.random.IntN(2))
+		if c.random.IntN(5) == 0 {
 			op.Kind, op.Value = kv.Delete, nil
 		}
 		c.commitBody(&block.Body{Transactions: []block.Transaction{{Modifies: true, Ops: []kv.Op{op}}}})

@@ -84,7 +84,8 @@ func (c *Core) canReplicasSupplyAll() bool {
 func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 	polled.offer, polled.offerRequest, polled.poll = result.Offer, polled.poll.Request, Action{}
 	for missing := range c.scanItems() {
-		if missing.holders &^= polled.slot; c.offersItem(polled, missing) {
+		missing.holders &^= polled.slot
+		if c.offersItem(polled, missing) {
 			missing.holders |= polled.slot
 		}
 	}

@@ -112,7 +112,8 @@ func (c *Core) chooseCheckpointSource(now time.Duration, current slotMask) (best
 		rank := holders.count()
 		if c.mayRestart() {
 			// Only a checkpoint that voters alone have, while a replica is current, ranks lower.
-			if rank = 1; holders&^c.sources.tierSlots[voterTier] == 0 && useful&current&^c.sources.tierSlots[voterTier] != 0 {
+			rank = 1
+			if holders&^c.sources.tierSlots[voterTier] == 0 && useful&current&^c.sources.tierSlots[voterTier] != 0 {
 				rank = 0
 			}
 		}

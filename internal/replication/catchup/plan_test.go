@@ -30,7 +30,8 @@ func TestEarlyInstallationRestartsOnceAtNewestCheckpoint(t *testing.T) {
 				switch action.Kind {
 				case Poll:
 					result.Offer = Offer{Head: block.Position{History: 1, Sequence: liveSequence}, Log: Spans{{1001, liveSequence}}}
-					if result.Offer.Checkpoint = summarize(step.majority); action.Peer.Name == "early" {
+					result.Offer.Checkpoint = summarize(step.majority)
+					if action.Peer.Name == "early" {
 						result.Offer.Checkpoint = summarize(step.early)
 					}
 				case FetchCheckpoint:

@@ -58,7 +58,8 @@ func (r *Runner) performAction(ctx context.Context, action Action) Result {
 		}
 	} else if err != nil {
 		// A cancelled chunk may be refused only because its checkpoint was dropped.
-		if result.Outcome = Invalid; ctx.Err() == nil {
+		result.Outcome = Invalid
+		if ctx.Err() == nil {
 			r.invalidResponses.Add(1)
 			r.config.Logger.Warn("catch-up source sent invalid data", "peer", action.Peer.Name, "error", err)
 		}
@@ -89,7 +90,8 @@ func (r *Runner) requestFromPeer(ctx context.Context, action Action, result *Res
 		return nil
 	}
 	reader := wire.NewReader(response)
-	switch result.Outcome = Outcome(reader.Enum(byte(Unavailable))); {
+	result.Outcome = Outcome(reader.Enum(byte(Unavailable)))
+	switch {
 	case result.Outcome != Succeeded:
 		result.Redirects = readRedirects(reader)
 		return reader.Err()

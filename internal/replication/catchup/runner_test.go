@@ -177,7 +177,8 @@ func TestInvalidSourceIsReplaced(t *testing.T) {
 			cluster.commitWrites(100)
 			cluster.compactLog(valid, invalid)
 			invalid.interceptResponses(func(request Request, response []byte) []byte {
-				if response = bytes.Clone(response); request.Kind == test.kind {
+				response = bytes.Clone(response)
+				if request.Kind == test.kind {
 					response[test.findOffset(response)] ^= 1
 				}
 				return response

@@ -127,7 +127,8 @@ func (c *Core) chooseItem(now time.Duration, considered slotMask) (best *item, b
 		holders := c.keepBestTier(missing.holders & considered)
 		cost := (holders & c.sources.tierSlots[nearTier]).count()
 		if missing.holders&preferred != 0 {
-			if holders = c.keepBestTier(missing.holders & preferred); c.installation == nil {
+			holders = c.keepBestTier(missing.holders & preferred)
+			if c.installation == nil {
 				cost = 0
 			}
 		}

@@ -62,7 +62,8 @@ func TestOnlyShortGapPrefersCurrentReplicaToNearReceiver(t *testing.T) {
 			t.Fatalf("%d actions for an unmeasured source, expected 1", len(actions))
 		}
 		core.sources.findByName(expected).receivedBytes = 1
-		if actions = append(actions, core.Advance(0)...); len(actions) < pipelineDepth {
+		actions = append(actions, core.Advance(0)...)
+		if len(actions) < pipelineDepth {
 			t.Fatalf("%d actions, expected at least %d", len(actions), pipelineDepth)
 		}
 		for index, action := range actions {

@@ -55,7 +55,8 @@ func (t *throttle) updateRate(now, idleTime time.Duration) {
 
 // chargeBytes returns the time that size bytes take at the present rate.
 func (t *throttle) chargeBytes(size int) time.Duration {
-	if t.chargedBytes += float64(size); t.bytesPerSecond == 0 {
+	t.chargedBytes += float64(size)
+	if t.bytesPerSecond == 0 {
 		return 0
 	}
 	return time.Duration(float64(size) / t.bytesPerSecond * float64(time.Second))

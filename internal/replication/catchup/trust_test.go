@@ -21,7 +21,8 @@ func TestFindLastUntrustedBlock(t *testing.T) {
 		requireNoError(t, err)
 		chain := blocktest.NewChain()
 		for _, letter := range log {
-			if chain.Term, chain.Signer = uint64(unicode.ToLower(letter)), (blocktest.Key{}); unicode.IsUpper(letter) {
+			chain.Term, chain.Signer = uint64(unicode.ToLower(letter)), (blocktest.Key{})
+			if unicode.IsUpper(letter) {
 				chain.Signer = untrustedSigner{}
 			}
 			requireNoError(t, opened.Apply(chain.SealBody(&block.Body{})))

@@ -66,7 +66,8 @@ func BuildFaults() map[string]Rewriter {
 			return payload
 		},
 		"replayed": func(payload []byte) []byte {
-			if sent = append(sent, bytes.Clone(payload)); replayRandom.IntN(3) == 0 {
+			sent = append(sent, bytes.Clone(payload))
+			if replayRandom.IntN(3) == 0 {
 				return sent[replayRandom.IntN(len(sent))]
 			}
 			return payload

@@ -160,7 +160,8 @@ func (c *Core) sendPushStep(t *transfer) (isDone bool) {
 		}
 		c.sendShards(child)
 	}
-	if t.childIndex++; t.childIndex >= len(c.children) {
+	t.childIndex++
+	if t.childIndex >= len(c.children) {
 		t.childIndex = 0
 		t.step++
 	}

@@ -194,13 +194,15 @@ func (m *Membership) rejoinMissingPeers(ctx context.Context, list *memberlist.Me
 		missing, aliveCount := m.table.listMissingPeers()
 		// One success suggests a healed partition, so the next attempt is certain.
 		isSelected := len(missing) > 0 && (joined || rand.IntN(aliveCount) < rejoinFanIn*len(missing))
-		if joined = false; isSelected {
+		joined = false
+		if isSelected {
 			target := missing[rand.IntN(len(missing))]
 			err := adapter.checkName(target)
 			if err == nil {
 				_, err = list.Join([]string{target.Address.String()})
 			}
-			if joined = err == nil; joined {
+			joined = err == nil
+			if joined {
 				m.joins.Add(1)
 			}
 		}

@@ -39,7 +39,8 @@ func newStream(local, remote netip.AddrPort, fetchInput func(output []byte) ([]b
 func (s *stream) Read(buffer []byte) (int, error) {
 	if s.input == nil {
 		data, err := s.fetchInput(s.output)
-		if s.input = bytes.NewReader(data); err != nil {
+		s.input = bytes.NewReader(data)
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -94,7 +95,8 @@ func decodeStream(compressed []byte, selfName string) ([]byte, error) {
 	records := []any{&header}
 	for err = decoder.Decode(&header); err == nil && header.Nodes > 0 && len(records) <= maxMemberCount; header.Nodes-- {
 		var entry tableEntry
-		if err = decoder.Decode(&entry); entry.State == memberlist.StateAlive || entry.Name == selfName {
+		err = decoder.Decode(&entry)
+		if entry.State == memberlist.StateAlive || entry.Name == selfName {
 			records = append(records, &entry)
 		}
 	}

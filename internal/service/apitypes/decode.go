@@ -118,7 +118,8 @@ func (r *record) decodeMember(decoder *jsontext.Decoder, member memberSet, isBas
 func (r *record) setText(member memberSet, text []byte) (err error) {
 	switch member {
 	case memberOp:
-		if r.kind = OpPut; string(text) != string(OpPut) { // The common kind needs no allocation.
+		r.kind = OpPut
+		if string(text) != string(OpPut) { // The common kind needs no allocation.
 			r.kind = OpKind(text)
 		}
 	case memberKey:
@@ -163,7 +164,8 @@ func readString(decoder *jsontext.Decoder, isBase64 bool) (text []byte, isCopy b
 		return nil, false, errors.New("expected a string")
 	}
 	text = quoted[1 : len(quoted)-1]
-	if isCopy = bytes.IndexByte(text, '\\') >= 0; isCopy {
+	isCopy = bytes.IndexByte(text, '\\') >= 0
+	if isCopy {
 		text, err = jsontext.AppendUnquote(make([]byte, 0, len(text)), quoted)
 	}
 	if isBase64 && err == nil {

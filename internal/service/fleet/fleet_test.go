@@ -53,7 +53,8 @@ func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
 			Name: name, Endpoint: endpoint, Store: state, Liveness: func() map[string]bool { return map[string]bool{"node-0": false, "node-2": true} },
 			Status: func() apitypes.Status {
 				status := buildReport(name, state.Head().Index)
-				if node.reportCount.Add(1); node.isDiskFull.Load() {
+				node.reportCount.Add(1)
+				if node.isDiskFull.Load() {
 					status.StalenessMs, status.Disk.Error = new(int64(9000)), "no space left"
 				}
 				return status
@@ -61,7 +62,8 @@ func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
 		})
 		t.Cleanup(node.Close)
 		site := system.Site{Name: name, Address: endpoint.LocalAddress().String()}
-		if f.nodes, roster = append(f.nodes, node), append(roster, system.Sites.Put(name, site)); i == 0 {
+		f.nodes, roster = append(f.nodes, node), append(roster, system.Sites.Put(name, site))
+		if i == 0 {
 			roster[0] = system.VoterSets.Put("", system.VoterSet{Leader: name, Voters: []system.Site{site}})
 		}
 	}
@@ -188,7 +190,8 @@ func TestWaitNamesSitesBehindAndSharesPolls(t *testing.T) {
 		})
 	}
 	f.applyBlock(next, f.nodes[2])
-	if requesters.Wait(); f.nodes[2].reportCount.Load() >= requesterCount/2 {
+	requesters.Wait()
+	if f.nodes[2].reportCount.Load() >= requesterCount/2 {
 		t.Errorf("%d requesters caused %d polls of one site", requesterCount, f.nodes[2].reportCount.Load())
 	}
 }

@@ -70,7 +70,8 @@ func (p *pastReader) appendDigest(ctx context.Context, response []byte, index ui
 	err := p.readState(ctx, index, kv.Range{}, func(view *store.View) {
 		output := bufio.NewWriterSize(hash, 64<<10)
 		for item := range view.Scan(kv.User, kv.Range{}) {
-			if keyCount++; keyCount%cancellationCheckInterval == 0 && ctx.Err() != nil {
+			keyCount++
+			if keyCount%cancellationCheckInterval == 0 && ctx.Err() != nil {
 				break
 			}
 			_, _ = output.Write(appendItem(output.AvailableBuffer(), &item)) // Writing to a hash never fails.
@@ -92,7 +93,8 @@ func (p *pastReader) appendPage(ctx context.Context, response []byte, r request)
 		var items []kv.Item
 		size, hasMore := 0, false
 		for item := range view.Scan(kv.User, r.keys) {
-			if hasMore = uint64(len(items)) >= max(r.limit, 1) || size >= maxPageSize; hasMore {
+			hasMore = uint64(len(items)) >= max(r.limit, 1) || size >= maxPageSize
+			if hasMore {
 				break
 			}
 			items, size = append(items, item), size+len(item.Key)+len(item.Value)+minItemSize

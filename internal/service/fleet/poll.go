@@ -100,8 +100,10 @@ func (f *Fleet) pollOnce(target *site) (nextPollAt time.Time, shouldRepeat bool)
 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if target.err = err; err == nil {
-		if target.observation = result; result.report.AppliedIndex >= target.awaitedIndex {
+	target.err = err
+	if err == nil {
+		target.observation = result
+		if result.report.AppliedIndex >= target.awaitedIndex {
 			target.awaitedIndex = 0
 		}
 	}

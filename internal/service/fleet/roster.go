@@ -72,7 +72,8 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 				continue
 			}
 			key := enrolment{record.Name, record.Region, record.Address, role}
-			if isListed[record.Name] = true; known[key] == nil {
+			isListed[record.Name] = true
+			if known[key] == nil {
 				known[key] = &site{enrolment: key, changed: make(chan struct{})}
 			}
 			decoded.sites = append(decoded.sites, known[key])

@@ -100,7 +100,8 @@ func (n *askedNode) waitForCommit(b *testing.B) (responseSize int) {
 			b.Fatal(err)
 		}
 		result.KeepOnlyNames()
-		if responseSize += len(apitypes.Marshal(result)); result.Complete {
+		responseSize += len(apitypes.Marshal(result))
+		if result.Complete {
 			return responseSize
 		}
 	}

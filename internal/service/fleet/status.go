@@ -79,7 +79,8 @@ func (f *Fleet) describeSites(sites []*site, oldest time.Time) []apitypes.SiteSt
 func describeSite(enrolled enrolment, observed observation, oldest time.Time) apitypes.SiteStatus {
 	report, age := observed.report, time.Since(observed.reportedAt)
 	status := apitypes.SiteStatus{Name: enrolled.name, Role: string(enrolled.role), Region: enrolled.region, Address: enrolled.address, Report: report}
-	if status.ReportAgeMs = apitypes.ToMilliseconds(age, report != nil); report != nil && report.StalenessMs != nil {
+	status.ReportAgeMs = apitypes.ToMilliseconds(age, report != nil)
+	if report != nil && report.StalenessMs != nil {
 		status.StalenessMs = new(*report.StalenessMs + *status.ReportAgeMs)
 	}
 	switch {

@@ -36,7 +36,8 @@ func (f *Fleet) VerifyState(ctx context.Context) (apitypes.VerifyResult, error) 
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if run.requesterCount--; run.requesterCount == 0 {
+	run.requesterCount--
+	if run.requesterCount == 0 {
 		f.endVerificationLocked(run)
 	}
 	return run.compareDigests(), nil
@@ -65,7 +66,8 @@ func (f *Fleet) joinVerification() (*verification, error) {
 }
 
 func (f *Fleet) endVerificationLocked(run *verification) {
-	if run.cancel(); f.verification == run {
+	run.cancel()
+	if f.verification == run {
 		f.verification = nil
 	}
 }
@@ -106,7 +108,8 @@ func (v *verification) compareDigests() apitypes.VerifyResult {
 	result := apitypes.VerifyResult{Index: v.index, Verdict: apitypes.VerdictEqual, Digest: reference.Digest, KeyCount: reference.KeyCount, Sites: slices.Clone(v.digests)}
 	for i := range result.Sites {
 		digest := &result.Sites[i]
-		switch digest.Name = v.sites[i].name; digest.Digest {
+		digest.Name = v.sites[i].name
+		switch digest.Digest {
 		case "":
 			digest.Verdict, digest.Reason = apitypes.VerdictIncomplete, cmp.Or(digest.Reason, describeFailure(nil))
 		case reference.Digest:
@@ -128,7 +131,8 @@ func (v *verification) chooseReference() (reference apitypes.SiteDigest) {
 		if digest.Digest == "" {
 			continue
 		}
-		if weights[digest.Digest]++; v.sites[i].role == peer.Voter {
+		weights[digest.Digest]++
+		if v.sites[i].role == peer.Voter {
 			weights[digest.Digest] += len(v.sites)
 		}
 		if weights[digest.Digest] > weights[reference.Digest] {

@@ -94,7 +94,8 @@ func (l *Log) appendBlock(appended *block.Block) (err error) {
 		}
 		data, offset = appendSegmentHeader(data, formatVersion), 0
 	}
-	if data = appendRecord(data, appended); cap(data) <= maxRetainedBufferSize {
+	data = appendRecord(data, appended)
+	if cap(data) <= maxRetainedBufferSize {
 		l.buffer = data
 	}
 	file := next.active.file
@@ -177,7 +178,8 @@ func (l *Log) TruncateAfter(sequence uint64) error {
 	if errors.Is(l.appendError, os.ErrClosed) {
 		return l.appendError
 	}
-	if l.appendError = l.truncateAfter(sequence); l.appendError != nil {
+	l.appendError = l.truncateAfter(sequence)
+	if l.appendError != nil {
 		l.appendError = fmt.Errorf("truncate log after block %d: %w", sequence, l.appendError)
 	}
 	return l.appendError

@@ -36,7 +36,8 @@ func (c *contents) scanSegments(sequence uint64) iter.Seq[*segment] {
 	return func(yield func(*segment) bool) {
 		for next := sequence; c != nil && next <= c.last.Sequence; {
 			found := c.findSegment(next)
-			if next = found.endSequence(); !yield(found) {
+			next = found.endSequence()
+			if !yield(found) {
 				return
 			}
 		}

@@ -32,11 +32,13 @@ func checkReads(t *testing.T, data []byte, items []kv.Item) (failures error) {
 	for ordinal, expected := range items {
 		var byKey, byOrdinal Record
 		found, findError := reader.Find(expected.Key, HashKey(expected.Key), &byKey)
-		if findError = errors.Join(findError, byKey.VerifyValue()); findError == nil && (!found || !reflect.DeepEqual(byKey.Item, expected)) {
+		findError = errors.Join(findError, byKey.VerifyValue())
+		if findError == nil && (!found || !reflect.DeepEqual(byKey.Item, expected)) {
 			t.Fatalf("Find = %v, %v, expected %v", byKey.Item, found, expected)
 		}
 		readError := reader.ReadRecord(ordinal, &byOrdinal)
-		if readError = errors.Join(readError, byOrdinal.VerifyValue()); readError == nil && !reflect.DeepEqual(byOrdinal.Item, expected) {
+		readError = errors.Join(readError, byOrdinal.VerifyValue())
+		if readError == nil && !reflect.DeepEqual(byOrdinal.Item, expected) {
 			t.Fatalf("ReadRecord(%d) = %v, expected %v", ordinal, byOrdinal.Item, expected)
 		}
 		absent := kv.KeyRange(expected.Key).End

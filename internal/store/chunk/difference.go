@@ -98,7 +98,8 @@ func (b *Builder) ApplyDifference(difference []byte, base iter.Seq[kv.Item], max
 }
 
 func (d *differenceDecoder) readItem() {
-	if d.hasNext = d.items.Len() > 0; !d.hasNext {
+	d.hasNext = d.items.Len() > 0
+	if !d.hasNext {
 		return
 	}
 	d.omittedCount = d.items.Uvarint()
@@ -112,7 +113,8 @@ func (d *differenceDecoder) readItem() {
 }
 
 func (d *differenceDecoder) addItem(item *kv.Item) {
-	if d.builder.Add(item); len(d.builder.data) > d.maxSize {
+	d.builder.Add(item)
+	if len(d.builder.data) > d.maxSize {
 		d.items.Failf("the chunk exceeds %d bytes", d.maxSize)
 	}
 }

@@ -51,7 +51,8 @@ func (c *Cursor) Reset(keys kv.Range) {
 }
 
 func (c *Cursor) loadKey() {
-	if c.isValid = c.offset < c.count; c.isValid {
+	c.isValid = c.offset < c.count
+	if c.isValid {
 		c.key = c.snapshot.layer.keys.getKey(c.batch[c.offset])
 		c.isValid = c.keys.Contains(c.key)
 	}

@@ -65,7 +65,8 @@ func (t *keyTable) intern(space kv.Space, key []byte, hash uint64) uint32 {
 	keyID := t.words.allocate(keyHeaderWords + (len(key)+3)/4)
 	t.words.get(keyID + 1).Store(uint32(len(key))*SpaceCount + uint32(space))
 	copy(t.getKey(keyID), key)
-	if t.count++; 4*t.count > 3*len(*t.slots.Load()) {
+	t.count++
+	if 4*t.count > 3*len(*t.slots.Load()) {
 		t.growSlots()
 	}
 	insertSlot(*t.slots.Load(), hash>>32<<32|uint64(keyID))

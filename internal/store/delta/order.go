@@ -67,7 +67,8 @@ func (o *keyOrder) locate(keys *keyTable, key []byte) (page, offset int) {
 // insertKeys adds at most sortBatchSize new keys, and reorders keyIDs.
 func (o *keyOrder) insertKeys(keys *keyTable, keyIDs []uint32) {
 	compareKeys := func(a, b uint32) int { return bytes.Compare(keys.getKey(a), keys.getKey(b)) }
-	if slices.SortFunc(keyIDs, compareKeys); len(o.pages) == 0 {
+	slices.SortFunc(keyIDs, compareKeys)
+	if len(o.pages) == 0 {
 		o.pages = [][]uint32{slices.Clone(keyIDs)}
 		return
 	}

@@ -20,7 +20,8 @@ func (s *Snapshot) PrefetchValues(hashes []uint64, isFound []bool) {
 		if isFound[i] {
 			continue
 		}
-		if keyIDs[i] = keys.findByHash(hash); keyIDs[i] != 0 {
+		keyIDs[i] = keys.findByHash(hash)
+		if keyIDs[i] != 0 {
 			isFound[i] = true
 			mapped.PrefetchLines(unsafe.Pointer(keys.getHead(keyIDs[i])), typicalKeySize)
 		}

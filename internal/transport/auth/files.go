@@ -60,7 +60,8 @@ func parseCertificates(content []byte) ([]*x509.Certificate, error) {
 	var certificates []*x509.Certificate
 	for len(certificates) == 0 || len(bytes.TrimSpace(content)) > 0 {
 		var pemBlock *pem.Block
-		if pemBlock, content = pem.Decode(content); pemBlock == nil {
+		pemBlock, content = pem.Decode(content)
+		if pemBlock == nil {
 			return nil, fmt.Errorf("certificate %d is not a complete PEM block", len(certificates)+1)
 		}
 		certificate, err := x509.ParseCertificate(pemBlock.Bytes)

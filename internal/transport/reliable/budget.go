@@ -68,7 +68,8 @@ func (r *Reservation) Release() {
 func popFront[T any](queue *[]T) T {
 	first := (*queue)[0]
 	clear((*queue)[:1])
-	if *queue = (*queue)[1:]; len(*queue) == 0 {
+	*queue = (*queue)[1:]
+	if len(*queue) == 0 {
 		*queue = nil
 	}
 	return first

@@ -182,7 +182,8 @@ func (l *lane) acknowledgeShard(g *group, index int) {
 	}
 	g.acked.add(index)
 	g.used.add(index)
-	if g.ackedCount++; !g.isComplete() {
+	g.ackedCount++
+	if !g.isComplete() {
 		return
 	}
 	l.openCount--

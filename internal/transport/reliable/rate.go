@@ -168,7 +168,8 @@ func (c *rateController) recordSend(size int, now time.Duration) rateSample {
 	i.lastSentAt = now
 	i.packetCount++
 	i.unresolvedCount++
-	if i.remainingSize -= size; i.remainingSize <= 0 {
+	i.remainingSize -= size
+	if i.remainingSize <= 0 {
 		i.isClosed, c.wasLimited, c.current = true, i.isLimited(), nil
 	}
 	return rateSample{interval: i, isInSecondHalf: 2*i.remainingSize < i.plannedSize}
@@ -211,7 +212,8 @@ func (c *rateController) recordOutcome(sample rateSample, isLost bool, roundTrip
 	} else if sample.isInSecondHalf {
 		i.delay = min(i.delay, c.latestDelay)
 	}
-	if i.unresolvedCount--; i.unresolvedCount > 0 || !i.isClosed {
+	i.unresolvedCount--
+	if i.unresolvedCount > 0 || !i.isClosed {
 		return
 	}
 	if i.delay == Never {

@@ -91,13 +91,15 @@ func setKey[V any](entries *map[uint64]V, key uint64, value V) {
 }
 
 func deleteKey[V any](entries *map[uint64]V, key uint64) {
-	if delete(*entries, key); len(*entries) == 0 {
+	delete(*entries, key)
+	if len(*entries) == 0 {
 		*entries = nil
 	}
 }
 
 func (c *Conn) receiveShard(acks *ackState, header shardHeader, shard []byte, now time.Duration) error {
-	if acks.pendingCount++; acks.pendingCount == 1 {
+	acks.pendingCount++
+	if acks.pendingCount == 1 {
 		acks.pendingSince = now
 	}
 	if !c.seenGroups.contains(header.groupNumber) {

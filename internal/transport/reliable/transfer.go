@@ -117,7 +117,8 @@ func (c *Conn) receiveFragment(fragment *record, now time.Duration) error {
 		return fmt.Errorf("fragment %d of transfer %d conflicts with an earlier one", fragment.index, fragment.ID)
 	}
 	t.fragments[fragment.index] = fragment.payload
-	if t.missingCount--; t.missingCount > 0 {
+	t.missingCount--
+	if t.missingCount > 0 {
 		return nil
 	}
 	deleteKey(&c.transfers, fragment.ID)

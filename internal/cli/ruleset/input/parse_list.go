@@ -174,7 +174,8 @@ func isDShieldLine(words []string) bool {
 
 // isLocalHostname reports whether name belongs to the preamble of a hosts file.
 func isLocalHostname(name string) bool {
-	switch name = strings.ToLower(name); name {
+	name = strings.ToLower(name)
+	switch name {
 	case "localhost", "localhost.localdomain", "local", "broadcasthost", "0.0.0.0", "loopback",
 		"localhost4", "localhost4.localdomain4", "localhost6", "localhost6.localdomain6":
 		return true

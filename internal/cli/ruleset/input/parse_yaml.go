@@ -102,7 +102,8 @@ func (w *yamlWalker) flattenNode(node *yaml.Node, depth int, entry Entry, from o
 		}
 		return w.flattenNode(value, depth+1, child, childOrigin)
 	}
-	switch err = w.enterNode(node, depth); {
+	err = w.enterNode(node, depth)
+	switch {
 	case err != nil:
 	case len(node.Content) == 0:
 		err = w.addEmptyCollection(entry, from, isArray)

@@ -72,7 +72,8 @@ func (r Rules) convertAddress(text string, isListEntry bool) ([]string, error) {
 
 // parseAddress also accepts brackets, and leading zeros that cannot mean octal.
 func parseAddress(text string, isListEntry bool) (netip.Addr, error) {
-	if text = strings.TrimSpace(text); strings.HasPrefix(text, "[") && strings.HasSuffix(text, "]") {
+	text = strings.TrimSpace(text)
+	if strings.HasPrefix(text, "[") && strings.HasSuffix(text, "]") {
 		text = text[1 : len(text)-1]
 	}
 	if address, err := netip.ParseAddr(text); err == nil && !hardwareIDPattern.MatchString(text) {

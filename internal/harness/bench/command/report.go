@@ -32,7 +32,8 @@ func (c *reportCommand) Run() error {
 	if c.JSON {
 		write = result.WriteJSON
 	}
-	if err = write(os.Stdout); c.Output != "" {
+	err = write(os.Stdout)
+	if c.Output != "" {
 		err = errors.Join(err, result.Save(c.Output))
 	}
 	if err == nil && !result.Passed {

@@ -68,7 +68,8 @@ func (s *fakeSystem) Write(_ context.Context, requestID string, ops []driver.Op)
 		s.values[op.Key] = op.Value
 	}
 	s.index++
-	if s.indexByID[requestID] = s.index; s.index%20 == 0 {
+	s.indexByID[requestID] = s.index
+	if s.index%20 == 0 {
 		return 0, errors.New("outcome unknown")
 	}
 	return s.index, nil

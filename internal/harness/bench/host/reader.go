@@ -127,7 +127,8 @@ func (r *reader) runChecks(ctx context.Context) {
 	r.clock.sleepUntil(ctx, r.Plan.StartupTime)
 	for round := 0; r.clock.now() < r.Plan.End() && syncutil.Sleep(ctx, checkInterval); round++ {
 		var minIndex uint64
-		if highestIndex = max(highestIndex, r.servedIndex.Load()); guarantees.MinIndex && r.random.IntN(2) == 0 {
+		highestIndex = max(highestIndex, r.servedIndex.Load())
+		if guarantees.MinIndex && r.random.IntN(2) == 0 {
 			minIndex = highestIndex + r.random.Uint64N(maxIndexLead)
 		}
 		requestContext, cancel := context.WithTimeout(ctx, requestTimeout)

@@ -106,7 +106,8 @@ func (p *Plan) addWindow(window Window, random *rand.Rand) error {
 		if err := fault.validate(window); err != nil {
 			return err
 		}
-		if fault.Nodes = p.selectNodes(fault, random); len(fault.Nodes) == 0 {
+		fault.Nodes = p.selectNodes(fault, random)
+		if len(fault.Nodes) == 0 {
 			return fmt.Errorf("the %s fault at %v (regions %v) selects no node", fault.Action, fault.At, fault.Regions)
 		}
 		fault.At += window.Start

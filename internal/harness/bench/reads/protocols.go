@@ -136,7 +136,8 @@ func (t *target) scanRows(ctx context.Context, keys *keySource, firstRow, rowCou
 		for !isMatched && wrongAnswer == nil && len(expected) > len(prefix) && string(expected[:len(prefix)]) == prefix && row < keys.Dataset.KeyCount {
 			isMatched = string(expected) == key
 			_, wrongAnswer = keys.ValidateAnswer(dataset.NewKeyID(row, class), value, isMatched)
-			if class++; class > dataset.Inserted {
+			class++
+			if class > dataset.Inserted {
 				row, class = row+1, dataset.Initial
 			}
 			expected = keys.Dataset.AppendKey(expected[:0], dataset.NewKeyID(row, class))
@@ -144,7 +145,8 @@ func (t *target) scanRows(ctx context.Context, keys *keySource, firstRow, rowCou
 		return isMatched
 	}
 	_, err = t.reader.Scan(ctx, prefix, 0, func(key string, value []byte) {
-		if keyCount++; !verifyUntil(key, value) && wrongAnswer == nil {
+		keyCount++
+		if !verifyUntil(key, value) && wrongAnswer == nil {
 			wrongAnswer = fmt.Errorf("the scan of %q returned key %q out of order, or without a write", prefix, key)
 		}
 	})

@@ -92,7 +92,8 @@ func assignCores(ctx context.Context, targets []*target, coreCount int) error {
 				return measured.loadPageCache(measured.replica)
 			}
 			_, err := measured.restartReplica(ctx, coreCount)
-			if measured.warmCoreCount = coreCount; err != nil {
+			measured.warmCoreCount = coreCount
+			if err != nil {
 				return err
 			}
 			return measured.warmUp(ctx)

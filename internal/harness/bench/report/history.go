@@ -64,7 +64,8 @@ func buildHistory(p *plan.Plan, writer *record.Writer) (*history, error) {
 		return nil, fmt.Errorf("the writer recorded %d transactions, expected the plan's %d", len(writer.Outcomes), len(h.transactions))
 	}
 	for i, t := range h.transactions {
-		if t.Outcome = writer.Outcomes[i]; t.isCommitted() {
+		t.Outcome = writer.Outcomes[i]
+		if t.isCommitted() {
 			h.committed = append(h.committed, t)
 			continue
 		}

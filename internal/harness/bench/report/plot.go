@@ -107,7 +107,8 @@ func chooseTicks(timeline []Distribution) (ticks []time.Duration) {
 			if tick <= low {
 				ticks = ticks[:0]
 			}
-			if ticks = append(ticks, tick); tick >= high {
+			ticks = append(ticks, tick)
+			if tick >= high {
 				return ticks
 			}
 		}

@@ -39,7 +39,8 @@ func (n *node) findRecoveries(p *plan.Plan, h *history) {
 			}
 		}
 		o.eligibleAt = min(o.currentAt, o.End+recoveryDeadline)
-		if o.needsSnapshot = o.Emptied || o.End-o.Start > p.LogRetention; o.needsSnapshot {
+		o.needsSnapshot = o.Emptied || o.End-o.Start > p.LogRetention
+		if o.needsSnapshot {
 			o.eligibleAt = min(o.currentAt, o.End+snapshotRecoveryDeadline)
 		}
 		n.outages = append(n.outages, o)

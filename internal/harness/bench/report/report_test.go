@@ -68,7 +68,8 @@ func (r *fakeRun) replayTransactions() *record.FinalState {
 	for _, transaction := range r.transactions {
 		for _, change := range transaction.Changes {
 			key := string(data.AppendKey(nil, change.Key))
-			if delete(items, key); change.ValueSize > 0 {
+			delete(items, key)
+			if change.ValueSize > 0 {
 				items[key] = data.AppendValue(nil, change.Key, transaction.Version, change.ValueSize)
 			}
 		}

@@ -132,7 +132,8 @@ func (c *etcdClient) Read(ctx context.Context, query checker.Query) (answer chec
 		answer.Items = append(answer.Items, checker.Item{Key: string(item.Key), Value: string(item.Value), ModIndex: uint64(item.ModRevision)})
 	}
 	// The header describes the node's current state, even if the items are older.
-	if answer.Index = cmp.Or(query.ExactIndex, uint64(response.GetHeader().GetRevision())); query.ExactIndex == 0 {
+	answer.Index = cmp.Or(query.ExactIndex, uint64(response.GetHeader().GetRevision()))
+	if query.ExactIndex == 0 {
 		answer.Staleness, err = parseStaleness(strings.Join(header["epilog-staleness-ms"], ","))
 	}
 	return answer, err

@@ -151,7 +151,8 @@ func (s *simulation) checkReply(w *write, reply sequencer.Reply) {
 		s.countEvent("writes with an unknown outcome")
 	case code == errcode.Overloaded || errors.Is(reply.Err, sequencer.ErrNotLeader):
 		s.countEvent("writes refused")
-		if w.unrefusedCount--; w.unrefusedCount == 0 && w.sequence != 0 {
+		w.unrefusedCount--
+		if w.unrefusedCount == 0 && w.sequence != 0 {
 			s.failCheck(checkRefusedWrites, "%s is in block %d, but every attempt was refused", name, w.sequence)
 		}
 	default:

@@ -139,7 +139,8 @@ func (s *simulation) addNodes() {
 	}
 	for i := range founderCount + spareCount {
 		voter := s.addNode(peer.Voter, simnet.VoterRegions[i%len(simnet.VoterRegions)]%simnet.Region(regionCount), simnet.VoterLinkRate)
-		if s.voters = append(s.voters, voter); i < founderCount {
+		s.voters = append(s.voters, voter)
+		if i < founderCount {
 			voter.raftDisk.Witness.Permission = consensus.PermissionBootstrap
 			s.consensusConfig.InitialMembers = append(s.consensusConfig.InitialMembers, voter.describeMember())
 		}

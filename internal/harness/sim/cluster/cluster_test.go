@@ -28,7 +28,8 @@ func TestFixedSeedsPass(t *testing.T) {
 	total := summary{counts: map[string]int{}}
 	for seed := range uint64(20) {
 		report := Run(Config{Seed: seed})
-		if total.addReport(report); report.Violation != nil {
+		total.addReport(report)
+		if report.Violation != nil {
 			t.Error(report.Violation)
 		}
 	}

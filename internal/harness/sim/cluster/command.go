@@ -97,7 +97,8 @@ func (s *summary) addReport(report Report) {
 	if report.Violation != nil {
 		s.failureCount++
 	}
-	if s.runCount++; s.runCount%progressInterval == 0 {
+	s.runCount++
+	if s.runCount%progressInterval == 0 {
 		fmt.Fprintf(os.Stderr, "%d seeds run, %d failed\n", s.runCount, s.failureCount)
 	}
 }

@@ -112,7 +112,8 @@ func (n *node) recordCommit(committed *block.Block) {
 		h.certifiedAt[certificate.Sequence] = committed.Sequence
 	}
 	for _, transaction := range transactions {
-		if n.checkTransaction(committed, &transaction); transaction.Modifies {
+		n.checkTransaction(committed, &transaction)
+		if transaction.Modifies {
 			h.modelsByIndex = append(h.modelsByIndex, transaction.After)
 		} else if len(transaction.Ops) > 0 {
 			voterSet, _, _ := system.VoterSets.Get(transaction.After, "") // Without a valid record, no node becomes ready.

@@ -47,7 +47,8 @@ func (l *leadershipState) stepDown(refused *block.Block) {
 }
 
 func (v *voterDriver) setLeadership(leadership consensus.Leadership) {
-	if v.leadership.leadingTerm = 0; leadership.Leading {
+	v.leadership.leadingTerm = 0
+	if leadership.Leading {
 		v.leadership.leadingTerm = leadership.Term
 	}
 	v.scheduleAfter(v.drawDuration(maxSchedulingDelay), v.updateLeadership)
@@ -62,7 +63,8 @@ func (v *voterDriver) updateLeadership() {
 		l.stepDown(nil)
 		v.tickSequencer()
 	}
-	if l.coreTerm = l.leadingTerm; l.coreTerm == 0 {
+	l.coreTerm = l.leadingTerm
+	if l.coreTerm == 0 {
 		return
 	}
 	state := *v.getState()
@@ -165,7 +167,8 @@ func (v *voterDriver) tickSequencer() {
 func (v *voterDriver) proposeBlocks(proposals []*block.Block) bool {
 	for _, proposal := range proposals {
 		err := v.core.Propose(v.readClock(), proposal.Term, proposal)
-		if v.dispatchEffects(); err != nil {
+		v.dispatchEffects()
+		if err != nil {
 			v.leadership.stepDown(proposal)
 			return false
 		}
@@ -206,7 +209,8 @@ func (v *voterDriver) certifyCheckpoint(members []consensus.Member) {
 		voterCount++
 		getCheckpoint := func(callee *process, respond func(uint64)) { respond(callee.store.getNewestCheckpoint()) }
 		sendCall(v.process, v.nodesByName[member.Name], digestCallTimeout, 0, getCheckpoint, func(sequence uint64) {
-			if counts[sequence]++; counts[sequence] > voterCount/2 && sequence > l.certified {
+			counts[sequence]++
+			if counts[sequence] > voterCount/2 && sequence > l.certified {
 				l.certified = sequence
 				l.core.AddCertificate(block.Certificate{Sequence: sequence, ManifestHash: installer.EncodeHash(sequence, 0)})
 				v.tickSequencer()

@@ -85,7 +85,8 @@ func (v *voterDriver) handleEvent(event consensus.Event) {
 		v.readiness.isInformed = true
 		v.gossip.Confirm(v.readClock(), event.Confirmation.Position, event.Confirmation.AsOf)
 	default:
-		if v.reads = nil; event.Leadership.Leading {
+		v.reads = nil
+		if event.Leadership.Leading {
 			v.recordLeadership(event.Leadership.Term)
 		}
 		v.gossip.SetLeader(event.Leadership.Leading)

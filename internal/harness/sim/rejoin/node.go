@@ -105,7 +105,8 @@ func (n *node) applyAction(action catchup.Action, result *catchup.Result) {
 func (n *node) advanceCore() {
 	log := n.listLog()
 	if span, found := log.FindSpan(n.head); found {
-		if n.head = span.Last; n.head == n.simulation.getLiveSequence() {
+		n.head = span.Last
+		if n.head == n.simulation.getLiveSequence() {
 			n.head, n.currentAt = 0, n.simulation.now
 		}
 	}

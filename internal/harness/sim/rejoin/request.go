@@ -69,7 +69,8 @@ func (n *node) serveRequest(served *request) {
 	release := func() {}
 	// Under loss, the end of a response needs one more round trip.
 	response.finish = func() {
-		if s.schedule(roundTrip, release); response.remainingBytes < 1 {
+		s.schedule(roundTrip, release)
+		if response.remainingBytes < 1 {
 			s.schedule(roundTrip, respond)
 		}
 	}

@@ -122,7 +122,8 @@ func (s *simulation) addNode(role peer.Role, region int) *node {
 		bytesPerSecond: s.ReplicaBytesPerSecond, checkpointDelay: time.Duration(s.random.Int64N(int64(maxCheckpointDelay))),
 		installer: installer.New(s.ChunkCount),
 	}
-	if added.info.Region = fmt.Sprint(region); s.WithoutRegions {
+	added.info.Region = fmt.Sprint(region)
+	if s.WithoutRegions {
 		added.info.Region = ""
 	}
 	s.nodes, s.peers, s.nodesByName[added.info.Name] = append(s.nodes, added), append(s.peers, added.info), added
@@ -170,7 +171,8 @@ func (s *simulation) buildReport() Report {
 	)
 	for _, n := range s.nodes {
 		report.MaxServed = max(report.MaxServed, n.servedBytes/download)
-		if totalBytes += n.servedBytes; n.info.Role == peer.Voter {
+		totalBytes += n.servedBytes
+		if n.info.Role == peer.Voter {
 			voterBytes += n.servedBytes
 		}
 		if n.isRejoining && n.head == 0 {
@@ -178,7 +180,8 @@ func (s *simulation) buildReport() Report {
 		}
 	}
 	report.VoterShare = voterBytes / totalBytes
-	if slices.Sort(times); len(times) > 0 {
+	slices.Sort(times)
+	if len(times) > 0 {
 		report.Median, report.Last = times[len(times)/2], times[len(times)-1]
 	}
 	return report

@@ -198,7 +198,8 @@ func (c *client) Scan(ctx context.Context, prefix string, minIndex uint64, visit
 		if err := c.callAPI(ctx, "/v1/scan?"+query.Encode(), nil, &page); err != nil {
 			return 0, err
 		}
-		if index = cmp.Or(index, page.Index); page.Index != index {
+		index = cmp.Or(index, page.Index)
+		if page.Index != index {
 			return 0, fmt.Errorf("%w: a scan at index %d has a page at index %d", driver.ErrWrongAnswer, index, page.Index)
 		}
 		for _, item := range page.Items {
