@@ -37,14 +37,16 @@ func (c *Client) RetireSite(ctx context.Context, name string) (uint64, error) {
 
 // RevokeCertificates revokes the certificates of a site issued before issuedBefore.
 func (c *Client) RevokeCertificates(ctx context.Context, name string, issuedBefore time.Time) (uint64, error) {
-	return c.commitWrite(ctx, newPost("/v1/sites/"+url.PathEscape(name)+"/revoke", apitypes.Revocation{IssuedBefore: issuedBefore}))
+	return c.commitWrite(ctx,
+		newPost("/v1/sites/"+url.PathEscape(name)+"/revoke", apitypes.Revocation{IssuedBefore: issuedBefore}))
 }
 
 // CreateToken creates a token. Its secret is generated here, only its hash is
 // sent, and it cannot be retrieved later.
 func (c *Client) CreateToken(ctx context.Context, token Token) (CreatedToken, error) {
 	secret := system.GenerateSecret()
-	index, err := c.commitWrite(ctx, newPost("/v1/tokens", apitypes.TokenRequest{Token: token, SecretHash: system.HashSecret(secret)}))
+	index, err := c.commitWrite(ctx,
+		newPost("/v1/tokens", apitypes.TokenRequest{Token: token, SecretHash: system.HashSecret(secret)}))
 	if err != nil {
 		return CreatedToken{}, err
 	}
@@ -88,7 +90,8 @@ func (c *Client) ListFreezes(ctx context.Context, options ...Option) ([]Freeze, 
 
 // DeleteFreeze removes the freeze of prefix.
 func (c *Client) DeleteFreeze(ctx context.Context, prefix string) (uint64, error) {
-	return c.commitWrite(ctx, newCall(kindWrite, http.MethodDelete, "/v1/freezes", nil, withParameter("prefix", prefix)))
+	return c.commitWrite(ctx,
+		newCall(kindWrite, http.MethodDelete, "/v1/freezes", nil, withParameter("prefix", prefix)))
 }
 
 // MarkVersioned starts keeping the last versions of prefix, however old.
@@ -103,7 +106,8 @@ func (c *Client) ListVersioned(ctx context.Context, options ...Option) ([]Versio
 
 // UnmarkVersioned stops keeping versions of prefix and deletes those kept.
 func (c *Client) UnmarkVersioned(ctx context.Context, prefix string) (uint64, error) {
-	return c.commitWrite(ctx, newCall(kindWrite, http.MethodDelete, "/v1/versioned", nil, withParameter("prefix", prefix)))
+	return c.commitWrite(ctx,
+		newCall(kindWrite, http.MethodDelete, "/v1/versioned", nil, withParameter("prefix", prefix)))
 }
 
 // ListMembers returns the voters and learners, as the leader knows them.

@@ -45,7 +45,8 @@ func (c *Client) sendAttempt(ctx context.Context, position int, request *call) e
 	endpoint := c.endpoints[position]
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timeout := baseAttemptTimeout + request.serverTimeout + time.Duration(len(request.body)/minBytesPerSecond)*time.Second
+	timeout := baseAttemptTimeout + request.serverTimeout +
+		time.Duration(len(request.body)/minBytesPerSecond)*time.Second
 	monitorContext, stopMonitor := context.WithCancel(ctx)
 	defer stopMonitor()
 	defer time.AfterFunc(c.probeTimeout, func() { c.monitorAttempt(monitorContext, endpoint, timeout, cancel) }).Stop()
@@ -132,7 +133,9 @@ func receiveResponse(request *call, response *http.Response) error {
 // monitorAttempt aborts a slow attempt once its endpoint stops answering health
 // checks, or at timeout. A fixed timeout alone would either abort large
 // transactions or fail over late.
-func (c *Client) monitorAttempt(ctx context.Context, endpoint string, timeout time.Duration, abort context.CancelCauseFunc) {
+func (c *Client) monitorAttempt(
+	ctx context.Context, endpoint string, timeout time.Duration, abort context.CancelCauseFunc,
+) {
 	expired := time.After(timeout)
 	for {
 		if c.isHung(ctx, endpoint) {

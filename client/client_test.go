@@ -80,14 +80,30 @@ func TestWriteOutcomes(t *testing.T) {
 		expectedCode        client.Code
 		expectedCommitCount uint64
 	}{
-		{"refusals, then success", []http.HandlerFunc{refuseWith(client.NoQuorum), refuseWith(client.Overloaded), serve}, "", 1},
+		{
+			"refusals, then success",
+			[]http.HandlerFunc{refuseWith(client.NoQuorum), refuseWith(client.Overloaded), serve}, "", 1,
+		},
 		{"lost responses apply once", []http.HandlerFunc{dropResponse(serve), dropResponse(serve), serve}, "", 1},
 		{"only refusals", []http.HandlerFunc{refuseWith(client.NoQuorum)}, client.NoQuorum, 0},
 		{"definitive refusal", []http.HandlerFunc{refuseWith(client.GuardFailed), serve}, client.GuardFailed, 0},
-		{"unknown, then no quorum", []http.HandlerFunc{refuseWith(client.OutcomeUnknown), refuseWith(client.NoQuorum)}, client.OutcomeUnknown, 0},
-		{"resent by net/http, then refused", []http.HandlerFunc{dropResponse(serve), refuseWith(client.Forbidden)}, client.OutcomeUnknown, 1},
-		{"proxy failure, then refused", []http.HandlerFunc{badGateway, refuseWith(client.GuardFailed)}, client.OutcomeUnknown, 0},
-		{"settled by a false condition", []http.HandlerFunc{badGateway, refuseWith(client.ConditionFailed)}, client.ConditionFailed, 0},
+		{
+			"unknown, then no quorum",
+			[]http.HandlerFunc{refuseWith(client.OutcomeUnknown), refuseWith(client.NoQuorum)}, client.OutcomeUnknown,
+			0,
+		},
+		{
+			"resent by net/http, then refused", []http.HandlerFunc{dropResponse(serve), refuseWith(client.Forbidden)},
+			client.OutcomeUnknown, 1,
+		},
+		{
+			"proxy failure, then refused", []http.HandlerFunc{badGateway, refuseWith(client.GuardFailed)},
+			client.OutcomeUnknown, 0,
+		},
+		{
+			"settled by a false condition", []http.HandlerFunc{badGateway, refuseWith(client.ConditionFailed)},
+			client.ConditionFailed, 0,
+		},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -98,8 +114,10 @@ func TestWriteOutcomes(t *testing.T) {
 			c := connectClient(t, config, serveInOrder(append([]http.HandlerFunc{serve}, test.attempts...)...))
 			before := requireSuccess(c.GetStatus(t.Context())).AppliedIndex // The write reuses this connection.
 			_, err := c.Put(t.Context(), test.name, []byte("x"))
-			if commitCount := node.Store.Head().Index - before; client.CodeOf(err) != test.expectedCode || commitCount != test.expectedCommitCount {
-				t.Errorf("error %v after %d commits, expected code %q after %d", err, commitCount, test.expectedCode, test.expectedCommitCount)
+			commitCount := node.Store.Head().Index - before
+			if client.CodeOf(err) != test.expectedCode || commitCount != test.expectedCommitCount {
+				t.Errorf("error %v after %d commits, expected code %q after %d", err, commitCount, test.expectedCode,
+					test.expectedCommitCount)
 			}
 		})
 	}
@@ -108,12 +126,13 @@ func TestWriteOutcomes(t *testing.T) {
 func TestFailoverFromHungEndpoint(t *testing.T) {
 	_, serve := startNode(t)
 	var hungWriteCount atomic.Int32
-	c := connectClient(t, client.Config{ProbeTimeout: 300 * time.Millisecond}, func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPut {
-			hungWriteCount.Add(1)
-		}
-		blockUntilCanceled(w, r)
-	}, refuseWith(client.NotReady), serve)
+	c := connectClient(t, client.Config{ProbeTimeout: 300 * time.Millisecond},
+		func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPut {
+				hungWriteCount.Add(1)
+			}
+			blockUntilCanceled(w, r)
+		}, refuseWith(client.NotReady), serve)
 	for range 3 {
 		requireSuccess(c.Put(t.Context(), "a", []byte("x")))
 	}
@@ -129,7 +148,8 @@ func TestCanceledWriteIsUnknown(t *testing.T) {
 		cancel()
 		blockUntilCanceled(w, r)
 	}).Delete(ctx, "a", client.WithRequestID("r1"))
-	if client.CodeOf(err) != client.OutcomeUnknown || !errors.Is(err, context.Canceled) || !strings.Contains(err.Error(), `"r1"`) {
+	if client.CodeOf(err) != client.OutcomeUnknown || !errors.Is(err, context.Canceled) ||
+		!strings.Contains(err.Error(), `"r1"`) {
 		t.Errorf("error %v, expected a canceled outcome_unknown that names the request ID", err)
 	}
 }
@@ -137,9 +157,11 @@ func TestCanceledWriteIsUnknown(t *testing.T) {
 func TestReadsNeverGoBackward(t *testing.T) {
 	_, serveCurrent := startNode(t)
 	_, serveLagging := startNode(t)
-	c := connectClient(t, client.Config{}, serveInOrder(serveCurrent, refuseWith(client.NotReady), serveCurrent), serveLagging)
+	c := connectClient(t, client.Config{}, serveInOrder(serveCurrent, refuseWith(client.NotReady), serveCurrent),
+		serveLagging)
 	index := requireSuccess(c.Put(t.Context(), "a", []byte("x")))
-	if result, err := c.Get(t.Context(), "a", client.WithTimeout(time.Millisecond)); err != nil || result.Index != index {
+	if result, err := c.Get(t.Context(), "a",
+		client.WithTimeout(time.Millisecond)); err != nil || result.Index != index {
 		t.Errorf("read at index %d, %v, expected index %d", result.Index, err, index)
 	}
 }
@@ -152,13 +174,15 @@ func TestWatchResumesWithoutGapOrDuplicate(t *testing.T) {
 	// sendPartialStream sends one whole line and part of the next.
 	sendPartialStream := func(finish http.HandlerFunc) http.HandlerFunc {
 		return func(w http.ResponseWriter, r *http.Request) {
-			fmt.Fprintf(w, `{"index":%s,"ops":[{"op":"delete","key":"a/1"}]}`+"\n"+`{"index":99,"ops":[`, r.FormValue("from_index"))
+			fmt.Fprintf(w, `{"index":%s,"ops":[{"op":"delete","key":"a/1"}]}`+"\n"+`{"index":99,"ops":[`,
+				r.FormValue("from_index"))
 			w.(http.Flusher).Flush()
 			finish(w, r)
 		}
 	}
 	c := connectClient(t, client.Config{ProbeTimeout: 200 * time.Millisecond},
-		serveInOrder(sendPartialStream(func(http.ResponseWriter, *http.Request) {}), sendPartialStream(blockUntilCanceled), blockUntilCanceled), serve)
+		serveInOrder(sendPartialStream(func(http.ResponseWriter, *http.Request) {}),
+			sendPartialStream(blockUntilCanceled), blockUntilCanceled), serve)
 	expectedIndex := uint64(2)
 	for event, err := range c.Watch(t.Context(), "a/", expectedIndex) {
 		if err != nil || event.Index != expectedIndex || len(event.Ops) != 1 {
@@ -174,16 +198,24 @@ func TestWatchResumesWithoutGapOrDuplicate(t *testing.T) {
 func TestDataRoundTrip(t *testing.T) {
 	node, serve := startNode(t)
 	c, ctx := connectClient(t, client.Config{}, serve), t.Context()
-	values := map[string][]byte{"a/../\xff ?#%": {0xff}, "a//": {}, "..": bytes.Repeat([]byte("é\x00"), 100_000), "b/10.0.0.0/8": []byte("x")}
+	values := map[string][]byte{
+		"a/../\xff ?#%": {0xff}, "a//": {}, "..": bytes.Repeat([]byte("é\x00"), 100_000), "b/10.0.0.0/8": []byte("x"),
+	}
 	for key, value := range values {
 		index := requireSuccess(c.Put(ctx, key, value, client.WithTTL(time.Hour)))
-		for _, item := range []client.Item{requireSuccess(c.Get(ctx, key)).Item, requireSuccess(c.Read(ctx, []string{key})).Items[0]} {
+		for _, item := range []client.Item{
+			requireSuccess(c.Get(ctx, key)).Item, requireSuccess(c.Read(ctx, []string{key})).Items[0],
+		} {
 			if item.Key != key || !bytes.Equal(item.Value, value) || item.ModIndex != index || item.ExpiresAt.IsZero() {
-				t.Errorf("key %q was read as %q with %d bytes at index %d, expiring at %v", key, item.Key, len(item.Value), item.ModIndex, item.ExpiresAt)
+				t.Errorf("key %q was read as %q with %d bytes at index %d, expiring at %v", key, item.Key,
+					len(item.Value), item.ModIndex, item.ExpiresAt)
 			}
 		}
 	}
-	for _, page := range []client.Page{requireSuccess(c.MatchCIDR(ctx, "b/", netip.MustParseAddr("10.1.1.1"))), requireSuccess(c.MatchPrefix(ctx, "b/", "10.0.0.0/8/x"))} {
+	for _, page := range []client.Page{
+		requireSuccess(c.MatchCIDR(ctx, "b/", netip.MustParseAddr("10.1.1.1"))),
+		requireSuccess(c.MatchPrefix(ctx, "b/", "10.0.0.0/8/x")),
+	} {
 		if len(page.Items) != 1 || page.Items[0].Key != "b/10.0.0.0/8" {
 			t.Errorf("matched %+v, expected b/10.0.0.0/8", page.Items)
 		}
@@ -195,8 +227,10 @@ func TestDataRoundTrip(t *testing.T) {
 		delete(values, item.Key)
 		requireSuccess(c.Txn(ctx, client.Txn{Ops: []client.Op{{Kind: client.OpDeletePrefix}}}))
 	}
-	if result, err := c.Get(ctx, "a//"); len(values) > 0 || client.CodeOf(err) != client.NotFound || result.Index != node.Store.Head().Index {
-		t.Errorf("%d keys were not scanned; a deleted key was read at index %d with error %v", len(values), result.Index, err)
+	if result, err := c.Get(ctx, "a//"); len(values) > 0 || client.CodeOf(err) != client.NotFound ||
+		result.Index != node.Store.Head().Index {
+		t.Errorf("%d keys were not scanned; a deleted key was read at index %d with error %v", len(values),
+			result.Index, err)
 	}
 }
 
@@ -211,10 +245,12 @@ func TestAdministration(t *testing.T) {
 			}
 		}
 	}
-	token, sites := client.Token{Name: "ci", WritePrefixes: []string{"a/"}}, []client.Site{{Name: "edge-1", Address: "edge-1.invalid:7000"}}
+	token, sites := client.Token{Name: "ci", WritePrefixes: []string{"a/"}},
+		[]client.Site{{Name: "edge-1", Address: "edge-1.invalid:7000"}}
 	expectCode("")(c.CreateToken(ctx, token))
 	expectCode(client.InvalidRequest)(c.CreateToken(ctx, token))
-	if first, second := requireSuccess(c.AddSites(ctx, sites)), requireSuccess(c.AddSites(ctx, sites)); first != second {
+	if first, second := requireSuccess(c.AddSites(ctx, sites)),
+		requireSuccess(c.AddSites(ctx, sites)); first != second {
 		t.Errorf("adding the same sites again moved the index from %d to %d", first, second)
 	}
 	expectCode("")(c.SetGuard(ctx, client.Guard{Prefix: "a/", NoEmptyValues: true}))
@@ -244,7 +280,8 @@ func TestAdministration(t *testing.T) {
 	expectCode(client.InvalidRequest)(c.RetireSite(ctx, servicetest.Name))
 	expectCode("")(c.RetireSite(ctx, "edge-1"))
 	expectCode(client.InvalidRequest)(c.AddSites(ctx, sites))
-	if listed := requireSuccess(c.ListSites(ctx)); len(listed) != 1 || !listed[0].Retired || listed[0].RevokedBefore.IsZero() {
+	if listed := requireSuccess(c.ListSites(ctx)); len(listed) != 1 || !listed[0].Retired ||
+		listed[0].RevokedBefore.IsZero() {
 		t.Errorf("sites are %+v, expected one that stays retired and revoked", listed)
 	}
 }

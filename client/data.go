@@ -63,7 +63,8 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (GetRes
 	result := GetResult{Item: Item{Key: key}}
 	request := newCall(kindRead, http.MethodGet, buildKeyPath(key), nil, options...)
 	request.receive = func(response *http.Response) (err error) {
-		if result.Item.ModIndex, err = strconv.ParseUint(response.Header.Get(apitypes.HeaderModIndex), 10, 64); err != nil {
+		result.Item.ModIndex, err = strconv.ParseUint(response.Header.Get(apitypes.HeaderModIndex), 10, 64)
+		if err != nil {
 			return err
 		}
 		if expiry := response.Header.Get(apitypes.HeaderExpiresAt); expiry != "" {
@@ -79,7 +80,8 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (GetRes
 		return GetResult{}, err
 	} else if err != nil && request.header.Get(apitypes.HeaderIndex) == "" {
 		// The node read no key, so it is the path that does not exist.
-		return GetResult{}, errcode.New(InvalidRequest, "%s; check the path in the endpoint's URL", errcode.From(err).Message)
+		return GetResult{}, errcode.New(InvalidRequest, "%s; check the path in the endpoint's URL",
+			errcode.From(err).Message)
 	}
 	result.Index, result.StalenessMs = parseIndex(request.header), parseStaleness(request.header)
 	c.ObserveIndex(result.Index)

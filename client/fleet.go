@@ -21,7 +21,9 @@ func (c *Client) GetFleetStatus(ctx context.Context) (FleetStatus, error) {
 // Complete false and the sites that are behind. To show progress, call it
 // repeatedly with a short timeout and WithNamesOnly: the node remembers which
 // sites are done.
-func (c *Client) WaitFleet(ctx context.Context, index uint64, timeout time.Duration, options ...Option) (WaitResult, error) {
+func (c *Client) WaitFleet(
+	ctx context.Context, index uint64, timeout time.Duration, options ...Option,
+) (WaitResult, error) {
 	options = append([]Option{withNumber("index", index), WithTimeout(timeout)}, options...)
 	return fetchJSON[WaitResult](ctx, c, newCall(kindFleet, http.MethodGet, "/v1/fleet/wait", nil, options...))
 }
@@ -29,5 +31,6 @@ func (c *Client) WaitFleet(ctx context.Context, index uint64, timeout time.Durat
 // VerifyFleet compares the state of every site at one index. A site that has not
 // answered after timeout makes the verdict VerdictIncomplete.
 func (c *Client) VerifyFleet(ctx context.Context, timeout time.Duration) (VerifyResult, error) {
-	return fetchJSON[VerifyResult](ctx, c, newCall(kindFleet, http.MethodPost, "/v1/fleet/verify", nil, WithTimeout(timeout)))
+	return fetchJSON[VerifyResult](ctx, c,
+		newCall(kindFleet, http.MethodPost, "/v1/fleet/verify", nil, WithTimeout(timeout)))
 }

@@ -27,7 +27,9 @@ type watch struct {
 // nothing changes it yields progress events. It resumes by itself on any
 // endpoint. An error ends the sequence: after Compacted or HistoryMismatch, scan
 // again and watch from the scan's index plus one.
-func (c *Client) Watch(ctx context.Context, prefix string, fromIndex uint64, options ...Option) iter.Seq2[Event, error] {
+func (c *Client) Watch(
+	ctx context.Context, prefix string, fromIndex uint64, options ...Option,
+) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		w := &watch{client: c, yield: yield, nextIndex: fromIndex}
 		for {

@@ -21,7 +21,8 @@ func startReplica(t *testing.T) (*Replica, *servicetest.Node) {
 		return nil
 	})
 	t.Cleanup(func() { started.Close() })
-	node.CommitOps(buildPut("net/10.0.0.0/8", "block"), buildPut("route/a.com/", "blue"), buildPut("route/a.com/api", "green"))
+	node.CommitOps(buildPut("net/10.0.0.0/8", "block"), buildPut("route/a.com/", "blue"),
+		buildPut("route/a.com/api", "green"))
 	return started, node
 }
 
@@ -45,7 +46,8 @@ func TestLookupsDoNotAllocate(t *testing.T) {
 		_, isAbsentFound, _ := view.Get("absent")
 		route, _, _ := view.MatchPrefix("route/", "a.com/api/v1")
 		network, _, _ := view.MatchCIDR("net/", address)
-		if !value.Equal("blue") || isAbsentFound || route.Matched != "a.com/api" || !route.Value.Equal("green") || network.Matched.Bits() != 8 {
+		if !value.Equal("blue") || isAbsentFound || route.Matched != "a.com/api" || !route.Value.Equal("green") ||
+			network.Matched.Bits() != 8 {
 			t.Fatal("a lookup returned a wrong result")
 		}
 	})
@@ -65,7 +67,8 @@ func TestGetBatchEqualsGet(t *testing.T) {
 		t.Fatalf("GetBatch made %v allocations and returned %v, expected none and nil", count, err)
 	}
 	for _, actual := range lookups {
-		if value, found, _ := view.GetByBytes(actual.Key); actual.Found != found || !actual.Value.Equal(value.String()) {
+		value, found, _ := view.GetByBytes(actual.Key)
+		if actual.Found != found || !actual.Value.Equal(value.String()) {
 			t.Errorf("lookup of %q = %q, %v, expected %q, %v", actual.Key, actual.Value, actual.Found, value, found)
 		}
 	}
@@ -131,7 +134,8 @@ func TestWatchYieldsWholeTransactionsUntilClose(t *testing.T) {
 		actual = append(actual, fmt.Sprint(event.Index, event.Changes, CodeOf(err)))
 		r.Close()
 	}
-	if expected := fmt.Sprintf("[%d [{route/a.com/ [114] false} {route/a.com/api [] true}] 0 []not_ready]", index); fmt.Sprint(actual) != expected {
+	expected := fmt.Sprintf("[%d [{route/a.com/ [114] false} {route/a.com/api [] true}] 0 []not_ready]", index)
+	if fmt.Sprint(actual) != expected {
 		t.Errorf("events = %v, expected %v", actual, expected)
 	}
 }
@@ -141,7 +145,9 @@ func TestPackageLinksNoClientListener(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, excluded := range []string{"/internal/cli", "/internal/node/server", "/etcdapi", "/respapi", "/httpapi", "/kong"} {
+	for _, excluded := range []string{
+		"/internal/cli", "/internal/node/server", "/etcdapi", "/respapi", "/httpapi", "/kong",
+	} {
 		if strings.Contains(string(output), excluded+"\n") {
 			t.Errorf("package replica depends on %s", excluded)
 		}

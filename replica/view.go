@@ -43,7 +43,8 @@ func (r *Replica) ViewWith(ctx context.Context, options ViewOptions) (View, erro
 		return View{}, errStopped
 	}
 	read, err := r.service.OpenRead(ctx, service.LocalReader, &service.ReadOptions{
-		MinIndex: options.MinIndex, Linearizable: options.Linearizable, Timeout: options.Timeout, MaxStaleness: options.MaxStaleness,
+		MinIndex: options.MinIndex, Linearizable: options.Linearizable, Timeout: options.Timeout,
+		MaxStaleness: options.MaxStaleness,
 	})
 	return View{read}, err
 }

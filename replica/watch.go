@@ -53,7 +53,8 @@ func (r *Replica) followChanges(ctx context.Context, options store.WatchOptions,
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(r.running, cancel)()
-	source, err := r.service.OpenWatch(ctx, service.LocalReader, service.WatchOptions{WatchOptions: options}, &service.ReadOptions{})
+	source, err := r.service.OpenWatch(ctx, service.LocalReader, service.WatchOptions{WatchOptions: options},
+		&service.ReadOptions{})
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,8 @@ func TestGuaranteesHoldUnderFaults(t *testing.T) {
 				t.Fatal(err)
 			}
 			result := faults.RunScenario(t.Context(), scenario, faults.Options{
-				Executable: testcluster.GetExecutable(), Directory: t.ArtifactDir(), LoopbackPort: testcluster.ReservePorts(t),
+				Executable: testcluster.GetExecutable(), Directory: t.ArtifactDir(),
+				LoopbackPort: testcluster.ReservePorts(t),
 				// These rates leave most of two cores to the other packages' tests.
 				LoadFlags: faults.LoadFlags{Seed: 1, WriteRate: 50, ReadRate: 4, FeedRate: 200},
 			})

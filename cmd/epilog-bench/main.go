@@ -19,5 +19,6 @@ type grammar struct {
 }
 
 func main() {
-	command.Main(&grammar{}, "Measure an Epilog fleet under load and faults, and check its answers.", driver.Registry{"epilog": epilog.New})
+	command.Main(&grammar{}, "Measure an Epilog fleet under load and faults, and check its answers.",
+		driver.Registry{"epilog": epilog.New})
 }

@@ -28,7 +28,9 @@ func main() {
 func runExample(voterAddress, replicaAddress string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
 	defer cancel()
-	voter, err := clientv3.New(clientv3.Config{Context: ctx, Endpoints: []string{voterAddress}, Username: "epilog", Password: os.Getenv("EPILOG_TOKEN")})
+	voter, err := clientv3.New(clientv3.Config{
+		Context: ctx, Endpoints: []string{voterAddress}, Username: "epilog", Password: os.Getenv("EPILOG_TOKEN"),
+	})
 	if err != nil {
 		return err
 	}
@@ -39,7 +41,8 @@ func runExample(voterAddress, replicaAddress string) error {
 	}
 	defer replica.Close()
 
-	committed, err := voter.Txn(ctx).Then(clientv3.OpPut("demo/pool", "green"), clientv3.OpPut("demo/weight", "100")).Commit()
+	committed, err := voter.Txn(ctx).Then(clientv3.OpPut("demo/pool", "green"),
+		clientv3.OpPut("demo/weight", "100")).Commit()
 	if err != nil {
 		return err
 	}

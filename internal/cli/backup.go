@@ -40,9 +40,10 @@ Example:
 }
 
 func (c *backupCreateCommand) Run(ctx context.Context, streams *console) error {
-	summary, err := writeOutputFile(c.Output, renameio.WithPermissions(0o600), func(file *os.File) (backup.Summary, error) {
-		return c.downloadBackup(ctx, streams, file)
-	})
+	summary, err := writeOutputFile(c.Output, renameio.WithPermissions(0o600),
+		func(file *os.File) (backup.Summary, error) {
+			return c.downloadBackup(ctx, streams, file)
+		})
 	if client.CodeOf(err) == client.TooStale && !c.AllowStale {
 		return fmt.Errorf("%w; use another node, or pass --allow-stale", err)
 	} else if err != nil {
@@ -51,7 +52,9 @@ func (c *backupCreateCommand) Run(ctx context.Context, streams *console) error {
 	return c.printResult(streams, summary, "Saved %s.", describeBackup(summary))
 }
 
-func (c *backupCreateCommand) downloadBackup(ctx context.Context, streams *console, file *os.File) (backup.Summary, error) {
+func (c *backupCreateCommand) downloadBackup(
+	ctx context.Context, streams *console, file *os.File,
+) (backup.Summary, error) {
 	connection, err := c.connect(streams)
 	if err != nil {
 		return backup.Summary{}, err
@@ -77,7 +80,9 @@ type backupArgument struct {
 }
 
 // readBackup passes the file to read, with progress, until ctx ends.
-func readBackup[T any](ctx context.Context, streams *console, path string, read func(io.Reader) (T, error)) (result T, err error) {
+func readBackup[T any](
+	ctx context.Context, streams *console, path string, read func(io.Reader) (T, error),
+) (result T, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return result, newExitError(exitUsage, "%w", err)

@@ -20,7 +20,8 @@ type certCommand struct {
 
 // distributionAdvice takes the path of a bundle. A voter's witness changes on its
 // host, so copying the whole bundle again would make that voter distrust its disk.
-const distributionAdvice = "Copy %s/*.pem, and no other file, into the bundle on each node's host. Nodes load them without a restart;\n`epilog cert check` confirms that all have."
+const distributionAdvice = "Copy %s/*.pem, and no other file, into the bundle on each node's host. Nodes load them " +
+	"without a restart;\n`epilog cert check` confirms that all have."
 
 type certListCommand struct {
 	directoryFlags
@@ -44,12 +45,17 @@ func (c *certListCommand) Run(streams *console) error {
 	if err != nil {
 		return err
 	}
-	err = printTable(streams, c.outputFlags, certificates, "NAME ROLE EXPIRES DAYS-LEFT ISSUER", func(certificate bundle.Certificate) []any {
-		return []any{certificate.Name, certificate.Role, formatTime(certificate.ExpiresAt), int(time.Until(certificate.ExpiresAt).Hours() / 24), certificate.Issuer}
-	})
+	err = printTable(streams, c.outputFlags, certificates, "NAME ROLE EXPIRES DAYS-LEFT ISSUER",
+		func(certificate bundle.Certificate) []any {
+			return []any{
+				certificate.Name, certificate.Role, formatTime(certificate.ExpiresAt),
+				int(time.Until(certificate.ExpiresAt).Hours() / 24), certificate.Issuer,
+			}
+		})
 	for _, certificate := range certificates {
 		if time.Until(certificate.ExpiresAt) < c.ExpiresWithin {
-			return newExitError(exitCheckFailed, "certificate %s expires at %s", certificate.Path, formatTime(certificate.ExpiresAt))
+			return newExitError(exitCheckFailed, "certificate %s expires at %s", certificate.Path,
+				formatTime(certificate.ExpiresAt))
 		}
 	}
 	return err
@@ -82,7 +88,8 @@ func (c *certRenewCommand) Run(streams *console) error {
 	if err != nil {
 		return err
 	}
-	return streams.printLine("Renewed %s.\n"+distributionAdvice, english.Plural(renewedCount, "certificate", ""), bundle.BuildPath(c.Dir, "NAME"))
+	return streams.printLine("Renewed %s.\n"+distributionAdvice, english.Plural(renewedCount, "certificate", ""),
+		bundle.BuildPath(c.Dir, "NAME"))
 }
 
 type certCheckCommand struct{ deploymentFlags }
@@ -145,7 +152,8 @@ func (c *certRevokeCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	return c.printResult(streams, apitypes.WriteResult{Index: index}, "index %d: revoked the certificates of %s issued before %s", index, c.Name, formatTime(issuedAt))
+	return c.printResult(streams, apitypes.WriteResult{Index: index},
+		"index %d: revoked the certificates of %s issued before %s", index, c.Name, formatTime(issuedAt))
 }
 
 type certRotateCommand struct {
@@ -170,12 +178,21 @@ func (c *certRotateCommand) Run(streams *console) error {
 		run              func() error
 		result, nextStep string
 	}{
-		"prepare":  {deployment.PrepareRotation, "Every bundle trusts both authorities.", "Then run `epilog cert rotate-ca activate`."},
-		"activate": {deployment.ActivateRotation, "The new authority has reissued every certificate.", "Then run `epilog cert rotate-ca finish`."},
-		"finish":   {deployment.FinishRotation, "Every bundle trusts only the new authority.", "That completes the rotation."},
+		"prepare": {
+			deployment.PrepareRotation, "Every bundle trusts both authorities.",
+			"Then run `epilog cert rotate-ca activate`.",
+		},
+		"activate": {
+			deployment.ActivateRotation, "The new authority has reissued every certificate.",
+			"Then run `epilog cert rotate-ca finish`.",
+		},
+		"finish": {
+			deployment.FinishRotation, "Every bundle trusts only the new authority.", "That completes the rotation.",
+		},
 	}[c.Stage]
 	if err := stage.run(); err != nil {
 		return err
 	}
-	return streams.printLine("%s\n"+distributionAdvice+"\n%s", stage.result, bundle.BuildPath(c.Dir, "NAME"), stage.nextStep)
+	return streams.printLine("%s\n"+distributionAdvice+"\n%s", stage.result, bundle.BuildPath(c.Dir, "NAME"),
+		stage.nextStep)
 }

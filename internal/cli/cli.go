@@ -75,7 +75,8 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 			err = fmt.Errorf("%w; flags go after the command", err)
 		}
 		path := parser.Model.Name
-		if parseErr, ok := errors.AsType[*kong.ParseError](err); ok && parseErr.Context != nil && parseErr.Context.Selected() != nil {
+		parseErr, ok := errors.AsType[*kong.ParseError](err)
+		if ok && parseErr.Context != nil && parseErr.Context.Selected() != nil {
 			path = parseErr.Context.Selected().FullPath()
 		}
 		streams.printNotice("epilog: %v\nRun '%s --help' for usage.", err, path)
@@ -94,7 +95,9 @@ func newParser(stdout, stderr io.Writer) *kong.Kong {
 		kong.Name("epilog"),
 		kong.Description("Epilog is a replicated configuration store for edge fleets."),
 		kong.Writers(stdout, stderr),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 120}),
+		kong.ConfigureHelp(kong.HelpOptions{
+			Compact: true, NoExpandSubcommands: true, FlagsLast: true, WrapUpperBound: 120,
+		}),
 		kong.Help(printHelp),
 		kong.KindMapper(reflect.String, kong.MapperFunc(decodeExactString)),
 		kong.PostBuild(func(parser *kong.Kong) error {
@@ -130,7 +133,8 @@ func (*completionCommand) Help() string {
 var completionScripts = map[string]string{
 	"bash": "complete -o default -C epilog epilog",
 	"zsh":  "autoload -U +X bashcompinit && bashcompinit\ncomplete -o default -C epilog epilog",
-	"fish": "function __complete_epilog\n    set -lx COMP_LINE (commandline -cp)\n    epilog\nend\ncomplete -c epilog -a '(__complete_epilog)'",
+	"fish": "function __complete_epilog\n    set -lx COMP_LINE (commandline -cp)\n    epilog\nend\ncomplete -c " +
+		"epilog -a '(__complete_epilog)'",
 }
 
 func (c *completionCommand) Run(streams *console) error {

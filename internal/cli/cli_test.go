@@ -54,7 +54,8 @@ func writeConfigFile(t *testing.T, directory, content string) string {
 func TestFlagOverridesVariableOverridesFile(t *testing.T) {
 	directory := t.TempDir()
 	t.Setenv("EPILOG_CONFIG", writeConfigFile(t, directory,
-		"address: file:1\nregion: file\nfailure-domain: file\ndata-dir: state\nlog-retention: 90s\nuplink-mbit: 50\nserve-stale-on-start: true\n"))
+		"address: file:1\nregion: file\nfailure-domain: file\ndata-dir: state\nlog-retention: 90s\nuplink-mbit: "+
+			"50\nserve-stale-on-start: true\n"))
 	t.Setenv("EPILOG_REGION", "variable")
 	t.Setenv("EPILOG_FAILURE_DOMAIN", "variable")
 	parsed, err := newParser(io.Discard, io.Discard).Parse([]string{"replica", "--failure-domain", "flag"})
@@ -64,8 +65,10 @@ func TestFlagOverridesVariableOverridesFile(t *testing.T) {
 	settings := parsed.Selected().Target.Interface().(replicaCommand).Config
 	actual, err := settings.BuildNodeConfig(peer.Replica)
 	expected := node.Config{
-		Role: peer.Replica, BundleDirectory: directory, DataDirectory: filepath.Join(directory, "state"), Address: "file:1",
-		Region: "variable", FailureDomain: "flag", LogRetention: 90 * time.Second, UplinkBytesPerSecond: 6_250_000, ServeStaleOnStart: true,
+		Role: peer.Replica, BundleDirectory: directory, DataDirectory: filepath.Join(directory,
+			"state"), Address: "file:1",
+		Region: "variable", FailureDomain: "flag", LogRetention: 90 * time.Second, UplinkBytesPerSecond: 6_250_000,
+		ServeStaleOnStart: true,
 	}
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Errorf("configuration = %+v, error = %v, expected %+v", actual, err, expected)
@@ -76,9 +79,12 @@ func TestTLSErrorsNameTheirRemedy(t *testing.T) {
 	secured, plain := httptest.NewTLSServer(http.NotFoundHandler()), httptest.NewServer(http.NotFoundHandler())
 	defer secured.Close()
 	defer plain.Close()
-	for endpoint, expected := range map[string]string{secured.URL: "--tls-ca", "https://" + plain.Listener.Addr().String(): "has no TLS"} {
+	for endpoint, expected := range map[string]string{
+		secured.URL: "--tls-ca", "https://" + plain.Listener.Addr().String(): "has no TLS",
+	} {
 		var stderr strings.Builder
-		Run(t.Context(), []string{"get", "a", "--endpoints", endpoint, "--retry-timeout", "0s"}, nil, io.Discard, &stderr)
+		Run(t.Context(), []string{"get", "a", "--endpoints", endpoint, "--retry-timeout", "0s"}, nil, io.Discard,
+			&stderr)
 		if !strings.Contains(stderr.String(), expected) {
 			t.Errorf("error for %s = %q, expected the text %q", endpoint, stderr.String(), expected)
 		}

@@ -103,7 +103,9 @@ func followTokenFile(path string) (func() string, error) {
 func (f *clientFlags) addDevDefaults(streams *console, config *client.Config) error {
 	if len(f.Endpoints) > 0 {
 		if f.Node != "" {
-			return fmt.Errorf("--node %s selects a node of `epilog dev`, and cannot be combined with --endpoints or EPILOG_ENDPOINTS", f.Node)
+			return fmt.Errorf(
+				"--node %s selects a node of `epilog dev`, and cannot be combined with --endpoints or EPILOG_ENDPOINTS",
+				f.Node)
 		}
 		for _, cluster := range devcluster.ListRunning() {
 			if cluster.HasEndpoints(f.Endpoints) {
@@ -114,7 +116,8 @@ func (f *clientFlags) addDevDefaults(streams *console, config *client.Config) er
 	}
 	cluster := findDevCluster(streams)
 	if cluster == nil && f.Node != "" {
-		return fmt.Errorf("--node %s needs a running `epilog dev`; for another cluster, pass the node's address to --endpoints", f.Node)
+		return fmt.Errorf("--node %s needs a running `epilog dev`; for another cluster, pass the node's address "+
+			"to --endpoints", f.Node)
 	} else if cluster == nil {
 		config.Endpoints = []string{defaultEndpoint}
 		return nil
@@ -156,7 +159,10 @@ func (f *clientFlags) runWrite(streams *console, write func(*client.Client) (uin
 }
 
 // runListing connects, calls fetch and prints its records as printTable does.
-func runListing[T any](streams *console, flags *clientFlags, fetch func(*client.Client) ([]T, error), header string, buildRow func(T) []any) error {
+func runListing[T any](
+	streams *console, flags *clientFlags, fetch func(*client.Client) ([]T, error), header string,
+	buildRow func(T) []any,
+) error {
 	connection, err := flags.connect(streams)
 	if err != nil {
 		return err
@@ -240,7 +246,8 @@ type deploymentFlags struct {
 // openAndConnect defaults the token to the deployment's.
 func (f *deploymentFlags) openAndConnect(streams *console) (*bundle.Deployment, *client.Client, error) {
 	if f.Dir == "" && len(f.Endpoints) > 0 {
-		return nil, nil, newExitError(exitUsage, "--dir is missing; pass the directory that `epilog init` created for these endpoints")
+		return nil, nil, newExitError(exitUsage,
+			"--dir is missing; pass the directory that `epilog init` created for these endpoints")
 	}
 	deployment, err := f.openDeployment(streams)
 	if err != nil {

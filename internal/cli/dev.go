@@ -78,13 +78,16 @@ func (c *devStartCommand) Run(ctx context.Context, streams *console) error {
 	return nil
 }
 
-func (c *devStartCommand) startCluster(ctx context.Context, streams *console, executable string) (*devcluster.Cluster, error) {
+func (c *devStartCommand) startCluster(
+	ctx context.Context, streams *console, executable string,
+) (*devcluster.Cluster, error) {
 	defer terminal.StartSpinner(streams.stderr, "starting nodes").Stop()
 	defer time.AfterFunc(slowStartDelay, func() {
 		streams.printNotice("Some nodes are not ready yet; their logs are in %s.", filepath.Join(c.DataDir, "logs"))
 	}).Stop()
 	return devcluster.Start(ctx, devcluster.Options{
-		Directory: c.DataDir, Executable: executable, VoterCount: c.Voters, ReplicaCount: c.Replicas, BasePort: c.BasePort, LogRetention: c.LogRetention,
+		Directory: c.DataDir, Executable: executable, VoterCount: c.Voters, ReplicaCount: c.Replicas,
+		BasePort: c.BasePort, LogRetention: c.LogRetention,
 	})
 }
 
@@ -100,7 +103,8 @@ func stopWithParent(ctx context.Context, stop func()) {
 func reportExit(ctx context.Context, streams *console, node *devcluster.Node) {
 	<-node.Exited()
 	if ctx.Err() == nil {
-		streams.printNotice("%s exited (%s); its log is %s. Restart it with:\n  %s", node.Name, node.DescribeExit(), node.LogPath, quoteForShell(node.Command...))
+		streams.printNotice("%s exited (%s); its log is %s. Restart it with:\n  %s", node.Name, node.DescribeExit(),
+			node.LogPath, quoteForShell(node.Command...))
 	}
 }
 
@@ -118,9 +122,10 @@ func quoteForShell(words ...string) string {
 }
 
 func printDevCluster(streams *console, cluster *devcluster.Description) error {
-	err := printTable(streams, outputFlags{}, cluster.Nodes, "NAME PID HTTP REDIS ETCD", func(node *devcluster.Node) []any {
-		return []any{node.Name, node.PID, node.HTTP, node.RESP, node.Etcd}
-	})
+	err := printTable(streams, outputFlags{}, cluster.Nodes, "NAME PID HTTP REDIS ETCD",
+		func(node *devcluster.Node) []any {
+			return []any{node.Name, node.PID, node.HTTP, node.RESP, node.Etcd}
+		})
 	first, last := cluster.Nodes[0], cluster.Nodes[len(cluster.Nodes)-1]
 	pathCommand := ""
 	if found, _ := exec.LookPath("epilog"); found != first.Command[0] {
@@ -138,7 +143,8 @@ The cluster is ready. In another terminal, try:
 
 Dashboard: http://%[4]s/
 Token and process IDs: %[5]s
-Press Ctrl-C to stop.`, pathCommand, last.Name, last.HTTP, first.HTTP, filepath.Join(cluster.Directory, devcluster.DescriptionFile)))
+Press Ctrl-C to stop.`, pathCommand, last.Name, last.HTTP, first.HTTP,
+		filepath.Join(cluster.Directory, devcluster.DescriptionFile)))
 }
 
 // isolationFlags is embedded by dev isolate and dev heal.

@@ -101,7 +101,8 @@ func printDiffLine(output io.Writer, sign rune, item *client.Item) {
 	if item == nil {
 		return
 	}
-	fmt.Fprintf(output, "%c %s = %s%s\n", sign, terminal.Escape(item.Key), terminal.Escape(string(item.Value)), describeExpiry(item.ExpiresAt))
+	fmt.Fprintf(output, "%c %s = %s%s\n", sign, terminal.Escape(item.Key), terminal.Escape(string(item.Value)),
+		describeExpiry(item.ExpiresAt))
 }
 
 // describeExpiry returns the text to append to a value that expires, or "".

@@ -83,7 +83,8 @@ func suggestRemedy(err error) string {
 	case client.Unreachable:
 		// The client keeps only the text of a connection's error.
 		if strings.Contains(err.Error(), "signed by unknown authority") {
-			return "\nPass --tls-ca with the authority of the node's tls-cert, or that certificate if it is self-signed. It is not the bundle's ca.pem."
+			return "\nPass --tls-ca with the authority of the node's tls-cert, or that certificate if it is " +
+				"self-signed. It is not the bundle's ca.pem."
 		} else if strings.Contains(err.Error(), "does not look like a TLS handshake") {
 			return "\nThat listener has no TLS. Start the endpoint with http://."
 		}

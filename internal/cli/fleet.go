@@ -55,7 +55,9 @@ func (c *statusCommand) Run(ctx context.Context, streams *console) error {
 
 func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus) error {
 	siteCount := len(fleet.Sites)
-	stale := slices.DeleteFunc(slices.Clone(fleet.Sites), func(site client.SiteStatus) bool { return site.State == client.SiteCurrent })
+	stale := slices.DeleteFunc(slices.Clone(fleet.Sites), func(site client.SiteStatus) bool {
+		return site.State == client.SiteCurrent
+	})
 	if c.Stale {
 		// A voter that does not vote is current, yet a rolling restart must wait for it.
 		fleet.Sites = slices.DeleteFunc(fleet.Sites, func(site client.SiteStatus) bool {
@@ -88,15 +90,19 @@ func joinSiteNames(sites []client.SiteStatus) string {
 }
 
 func printSites(streams *console, sites []client.SiteStatus) error {
-	return printTable(streams, outputFlags{}, sites, "NAME ROLE REGION STATE INDEX STALENESS REPORT DETAIL", func(site client.SiteStatus) []any {
-		index, reportAge, details := "", "", []string{site.Reason}
-		if site.Report != nil {
-			index, reportAge = fmt.Sprint(site.Report.AppliedIndex), formatMilliseconds(site.ReportAgeMs)
-			details = append(details, site.Report.Alarms...)
-		}
-		detail := strings.TrimPrefix(strings.Join(details, "; "), "; ")
-		return []any{site.Name, describeRole(&site), site.Region, site.State, index, formatMilliseconds(site.StalenessMs), reportAge, detail}
-	})
+	return printTable(streams, outputFlags{}, sites, "NAME ROLE REGION STATE INDEX STALENESS REPORT DETAIL",
+		func(site client.SiteStatus) []any {
+			index, reportAge, details := "", "", []string{site.Reason}
+			if site.Report != nil {
+				index, reportAge = fmt.Sprint(site.Report.AppliedIndex), formatMilliseconds(site.ReportAgeMs)
+				details = append(details, site.Report.Alarms...)
+			}
+			detail := strings.TrimPrefix(strings.Join(details, "; "), "; ")
+			return []any{
+				site.Name, describeRole(&site), site.Region, site.State, index, formatMilliseconds(site.StalenessMs),
+				reportAge, detail,
+			}
+		})
 }
 
 func describeRole(site *client.SiteStatus) string {
@@ -130,7 +136,8 @@ func printSiteDetail(streams *console, site *client.SiteStatus) error {
 	addRow("Not ready", "%s", report.NotReadyReason)
 	addRow("Index", "%d applied, %d known to be committed", report.AppliedIndex, report.KnownCommitIndex)
 	if catchup := report.Catchup; catchup != nil {
-		addRow("Catch-up", "%s, %s of %s", catchup.Phase, formatBytes(catchup.DoneBytes), formatBytes(catchup.TotalBytes))
+		addRow("Catch-up", "%s, %s of %s", catchup.Phase, formatBytes(catchup.DoneBytes),
+			formatBytes(catchup.TotalBytes))
 	}
 	for _, parent := range report.Parents {
 		addRow("Parent", "%s, round trip %.1f ms, loss %.1f%%", parent.Name, parent.RoundTripMs, 100*parent.Loss)
@@ -175,7 +182,10 @@ func (c *waitCommand) Run(ctx context.Context, streams *console) error {
 
 // waitForFleet prints the outcome, unless flags select JSON. If sites are still
 // behind at timeout, it returns both the result and an error.
-func waitForFleet(ctx context.Context, streams *console, connection *client.Client, index uint64, timeout time.Duration, flags outputFlags) (*client.WaitResult, error) {
+func waitForFleet(
+	ctx context.Context, streams *console, connection *client.Client, index uint64, timeout time.Duration,
+	flags outputFlags,
+) (*client.WaitResult, error) {
 	result, err := pollFleet(ctx, streams, connection, index, time.Now().Add(timeout))
 	switch {
 	case err != nil:
@@ -193,7 +203,9 @@ func waitForFleet(ctx context.Context, streams *console, connection *client.Clie
 	return &result, err
 }
 
-func pollFleet(ctx context.Context, streams *console, connection *client.Client, index uint64, deadline time.Time) (client.WaitResult, error) {
+func pollFleet(
+	ctx context.Context, streams *console, connection *client.Client, index uint64, deadline time.Time,
+) (client.WaitResult, error) {
 	// A call returns as soon as every site is done, so this only paces the bar.
 	const progressInterval = 250 * time.Millisecond
 	result, err := connection.WaitFleet(ctx, index, progressInterval, client.WithNamesOnly())
@@ -238,16 +250,21 @@ func (c *verifyCommand) Run(ctx context.Context, streams *console) error {
 		return err
 	}
 	if result.Verdict == client.VerdictEqual {
-		return c.printResult(streams, result, "all %d nodes are equal at index %d: %d keys, digest %s", len(result.Sites), result.Index, result.KeyCount, result.Digest)
+		return c.printResult(streams, result, "all %d nodes are equal at index %d: %d keys, digest %s",
+			len(result.Sites), result.Index, result.KeyCount, result.Digest)
 	}
-	unequal := slices.DeleteFunc(slices.Clone(result.Sites), func(site client.SiteDigest) bool { return site.Verdict == client.VerdictEqual })
+	unequal := slices.DeleteFunc(slices.Clone(result.Sites), func(site client.SiteDigest) bool {
+		return site.Verdict == client.VerdictEqual
+	})
 	if c.JSON {
 		err = printJSON(streams.stdout, result)
 	} else {
-		err = printTable(streams, c.outputFlags, unequal, "NAME VERDICT DIGEST REASON", func(site client.SiteDigest) []any {
-			return []any{site.Name, site.Verdict, site.Digest, site.Reason}
-		})
+		err = printTable(streams, c.outputFlags, unequal, "NAME VERDICT DIGEST REASON",
+			func(site client.SiteDigest) []any {
+				return []any{site.Name, site.Verdict, site.Digest, site.Reason}
+			})
 	}
-	return errors.Join(err, newExitError(exitCheckFailed, "verdict is %s: %d of %d nodes differ or could not be compared at index %d",
-		result.Verdict, len(unequal), len(result.Sites), result.Index))
+	return errors.Join(err,
+		newExitError(exitCheckFailed, "verdict is %s: %d of %d nodes differ or could not be compared at index %d",
+			result.Verdict, len(unequal), len(result.Sites), result.Index))
 }

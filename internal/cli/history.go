@@ -88,7 +88,9 @@ type historyMarkCommand struct{ policyFlags }
 func (*historyMarkCommand) Help() string { return "Example:\n\n\tepilog history mark --prefix limits/" }
 
 func (c *historyMarkCommand) Run(ctx context.Context, streams *console) error {
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.MarkVersioned(ctx, c.Prefix) })
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
+		return connection.MarkVersioned(ctx, c.Prefix)
+	})
 }
 
 type historyUnmarkCommand struct {
@@ -104,7 +106,9 @@ func (c *historyUnmarkCommand) Run(ctx context.Context, streams *console) error 
 	if err := c.confirm(ctx, streams, fmt.Sprintf("delete the kept versions of prefix %q", c.Prefix)); err != nil {
 		return err
 	}
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.UnmarkVersioned(ctx, c.Prefix) })
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
+		return connection.UnmarkVersioned(ctx, c.Prefix)
+	})
 }
 
 type historyMarksCommand struct{ clientFlags }
@@ -115,5 +119,7 @@ func (c *historyMarksCommand) Run(ctx context.Context, streams *console) error {
 	fetch := func(connection *client.Client) ([]client.VersionedPrefix, error) {
 		return connection.ListVersioned(ctx)
 	}
-	return runListing(streams, &c.clientFlags, fetch, "PREFIX", func(mark client.VersionedPrefix) []any { return []any{strconv.Quote(mark.Prefix)} })
+	return runListing(streams, &c.clientFlags, fetch, "PREFIX", func(mark client.VersionedPrefix) []any {
+		return []any{strconv.Quote(mark.Prefix)}
+	})
 }

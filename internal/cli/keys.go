@@ -21,7 +21,9 @@ func (f keyFlags) buildRules() notation.Rules {
 }
 
 // normalizeTxn gives the keys of txn the spelling that apply and import store.
-func (f keyFlags) normalizeTxn(ctx context.Context, streams *console, connection *client.Client, txn *client.Txn) error {
+func (f keyFlags) normalizeTxn(
+	ctx context.Context, streams *console, connection *client.Client, txn *client.Txn,
+) error {
 	// replacements has each key that is put, and each other key that has been looked up.
 	replacements := map[string][]string{}
 	for _, op := range txn.Ops {

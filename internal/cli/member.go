@@ -56,12 +56,14 @@ func (f *newVoterFlags) addVoter(ctx context.Context, streams *console, replaced
 	if err != nil {
 		return err
 	}
-	members, err := deployment.AddVoter(ctx, connection, client.Site{Name: f.Name, Address: f.Address, Region: f.Region}, replacedName)
+	members, err := deployment.AddVoter(ctx, connection,
+		client.Site{Name: f.Name, Address: f.Address, Region: f.Region}, replacedName)
 	if err != nil {
 		return err
 	}
 	err = printTable(streams, f.outputFlags, members, memberHeader, buildMemberRow)
-	streams.printNotice("Copy %s to its host, and start it there. It votes once it has caught up:\n  epilog voter --config %s/epilog.yaml --data-dir /var/lib/epilog",
+	streams.printNotice("Copy %s to its host, and start it there. It votes once it has caught up:\n  epilog voter "+
+		"--config %s/epilog.yaml --data-dir /var/lib/epilog",
 		bundle.BuildPath(f.Dir, f.Name), f.Name)
 	return err
 }
@@ -179,7 +181,9 @@ func (c *memberVouchCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	if err := c.confirm(ctx, streams, "let the voter in "+config.DataDirectory+" vote with an unverified disk, which can lose acknowledged writes"); err != nil {
+	if err := c.confirm(ctx, streams,
+		"let the voter in "+config.DataDirectory+
+			" vote with an unverified disk, which can lose acknowledged writes"); err != nil {
 		return err
 	}
 	if err := node.Vouch(config); err != nil {

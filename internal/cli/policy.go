@@ -70,7 +70,9 @@ func (c *guardSetCommand) Run(ctx context.Context, streams *console) error {
 }
 
 // confirmRemovedRules asks before next replaces a guard with a rule that next lacks.
-func (c *guardSetCommand) confirmRemovedRules(ctx context.Context, streams *console, connection *client.Client, next client.Guard) error {
+func (c *guardSetCommand) confirmRemovedRules(
+	ctx context.Context, streams *console, connection *client.Client, next client.Guard,
+) error {
 	current, _, err := findGuard(ctx, connection, next.Prefix)
 	removesRule := current.Schema != "" && next.Schema == "" ||
 		current.MaxValueSize != 0 && next.MaxValueSize == 0 ||
@@ -175,7 +177,9 @@ Example:
 
 func (c *freezeSetCommand) Run(ctx context.Context, streams *console) error {
 	freeze := client.Freeze{Prefix: c.Prefix, Reason: c.Reason}
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.SetFreeze(ctx, freeze) })
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
+		return connection.SetFreeze(ctx, freeze)
+	})
 }
 
 type freezeListCommand struct{ clientFlags }
@@ -202,5 +206,7 @@ func (c *freezeRemoveCommand) Run(ctx context.Context, streams *console) error {
 	if err := c.confirmOnTerminal(ctx, streams, fmt.Sprintf("unfreeze prefix %q", c.Prefix)); err != nil {
 		return err
 	}
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.DeleteFreeze(ctx, c.Prefix) })
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
+		return connection.DeleteFreeze(ctx, c.Prefix)
+	})
 }

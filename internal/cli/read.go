@@ -58,7 +58,8 @@ func (c *getCommand) Run(ctx context.Context, streams *console) error {
 // printGetResult prints the item's JSON object with two more members.
 func printGetResult(output io.Writer, result *client.GetResult) error {
 	item := bytes.TrimSuffix(apitypes.Marshal(result.Item), []byte("}"))
-	_, err := fmt.Fprintf(output, "%s,\"index\":%d,\"staleness_ms\":%s}\n", terminal.EscapeJSON(item), result.Index, apitypes.Marshal(result.StalenessMs))
+	_, err := fmt.Fprintf(output, "%s,\"index\":%d,\"staleness_ms\":%s}\n", terminal.EscapeJSON(item), result.Index,
+		apitypes.Marshal(result.StalenessMs))
 	return err
 }
 
@@ -160,7 +161,8 @@ func (c *watchCommand) Run(ctx context.Context, streams *console) error {
 
 func printEvent(destination io.Writer, event *client.Event) error {
 	output := bufio.NewWriter(destination)
-	heading := fmt.Sprintf("index %d  %s  %s  %s", event.Index, formatTime(event.Time), describeAuthor(&event.Commit), event.Message)
+	heading := fmt.Sprintf("index %d  %s  %s  %s", event.Index, formatTime(event.Time), describeAuthor(&event.Commit),
+		event.Message)
 	fmt.Fprintln(output, terminal.Escape(strings.TrimSpace(heading)))
 	for _, op := range event.Ops {
 		line := fmt.Sprintf("  %s %s", op.Kind, op.Key)

@@ -50,7 +50,9 @@ Examples:
 
 func (c *restorePlanCommand) Run(ctx context.Context, streams *console) error {
 	if _, err := os.Lstat(c.Output); err == nil {
-		return newExitError(exitRefused, "%s already exists; copy it to the remaining voters, or delete it and apply the new plan to all of them", c.Output)
+		return newExitError(exitRefused,
+			"%s already exists; copy it to the remaining voters, or delete it and apply the new plan to all of them",
+			c.Output)
 	}
 	options, err := c.readOptions(ctx, streams)
 	if err != nil {
@@ -108,7 +110,8 @@ func (c *restorePlanCommand) readOptions(ctx context.Context, streams *console) 
 		}
 		words := strings.Fields(string(content))
 		if len(words) != 1 || len(words[0]) < minSecretLength {
-			return options, fmt.Errorf("--admin-token-file must hold one random secret of at least %d characters", minSecretLength)
+			return options, fmt.Errorf("--admin-token-file must hold one random secret of at least %d characters",
+				minSecretLength)
 		}
 		options.AdminSecret = words[0]
 	}
@@ -133,7 +136,9 @@ Example:
 
 func (c *restoreApplyCommand) Run(ctx context.Context, streams *console) error {
 	if c.Plan == "" {
-		return newExitError(exitUsage, "--plan is missing; run `epilog restore plan %s --output plan.json` once, and pass that file on every voter", c.Path)
+		return newExitError(exitUsage,
+			"--plan is missing; run `epilog restore plan %s --output plan.json` once, and pass that file "+
+				"on every voter", c.Path)
 	}
 	plan, err := restore.LoadPlan(c.Plan, time.Now())
 	if err != nil {
@@ -143,15 +148,19 @@ func (c *restoreApplyCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	result, err := readBackup(ctx, streams, c.Path, func(input io.Reader) (restore.Result, error) { return plan.Apply(input, config, c.Overwrite) })
+	result, err := readBackup(ctx, streams, c.Path, func(input io.Reader) (restore.Result, error) {
+		return plan.Apply(input, config, c.Overwrite)
+	})
 	if errors.Is(err, restore.ErrDataExists) {
 		return newExitError(exitRefused, "%w; pass --overwrite to replace it", err)
 	} else if err != nil {
 		return err
 	}
 	if result.ReplacedDirectory != "" {
-		defer streams.printNotice("The previous data is in %s. Delete it once the cluster runs.", result.ReplacedDirectory)
+		defer streams.printNotice("The previous data is in %s. Delete it once the cluster runs.",
+			result.ReplacedDirectory)
 	}
-	return c.printResult(streams, result, "Restored %s with plan %s. The cluster forms once %d of %d voters run with this plan.",
+	return c.printResult(streams, result,
+		"Restored %s with plan %s. The cluster forms once %d of %d voters run with this plan.",
 		result.Voter, plan.ID, len(plan.Voters)/2+1, len(plan.Voters))
 }

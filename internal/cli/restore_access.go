@@ -125,7 +125,9 @@ func (n runningNode) fetchAccessState(ctx context.Context, streams *console) (*r
 
 // confirmAccess explains planErr, which is nil or restore.ErrNoAdministrator, and
 // asks before a plan revokes everything.
-func (c *restorePlanCommand) confirmAccess(ctx context.Context, streams *console, plan *restore.Plan, planErr error) error {
+func (c *restorePlanCommand) confirmAccess(
+	ctx context.Context, streams *console, plan *restore.Plan, planErr error,
+) error {
 	for _, reason := range plan.IgnoredStates {
 		streams.printNotice("Ignoring a state: %s", reason)
 	}
@@ -152,7 +154,8 @@ func describeRevocations(plan *restore.Plan) string {
 	case plan.TrustsBackup:
 		return tokens + "Sites and certificates that were revoked after the backup become valid again."
 	case plan.RevokesAll():
-		return tokens + `Every certificate is revoked: run "epilog cert renew --all" and distribute the bundles first. ` +
+		return tokens +
+			`Every certificate is revoked: run "epilog cert renew --all" and distribute the bundles first. ` +
 			`The roster is empty: run "epilog site add" afterwards.`
 	default:
 		return fmt.Sprintf("%s  Retired sites:  %s\nRevocations are those that %s knew at index %d, as of %s.", tokens,

@@ -45,7 +45,8 @@ func addNodeVariables(application *kong.Application) {
 // BeforeResolve makes kong take unset flags from the configuration file.
 func (*nodeFlags) BeforeResolve(parsed *kong.Context) error {
 	flags := parsed.Flags()
-	path, _ := parsed.FlagValue(flags[slices.IndexFunc(flags, func(flag *kong.Flag) bool { return flag.Name == "config" })]).(string)
+	path, _ := parsed.FlagValue(
+		flags[slices.IndexFunc(flags, func(flag *kong.Flag) bool { return flag.Name == "config" })]).(string)
 	if path == "" {
 		return nil
 	}

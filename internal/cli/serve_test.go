@@ -30,7 +30,10 @@ func TestAnonymousReadSetting(t *testing.T) {
 		{name: "text", file: "anonymous-read: a/, b/", expected: []string{"a/", "b/"}},
 		{name: "all", file: `anonymous-read: "*"`, expected: []string{""}},
 		{name: "empty text", file: `anonymous-read: ""`},
-		{name: "variable overrides file", file: `anonymous-read: "*"`, variable: "a/,b/", expected: []string{"a/", "b/"}},
+		{
+			name: "variable overrides file", file: `anonymous-read: "*"`, variable: "a/,b/",
+			expected: []string{"a/", "b/"},
+		},
 		{name: "trailing comma", variable: "a/,", expected: []string{"a/"}},
 		{
 			name: "flags override variable", variable: "*",
@@ -46,7 +49,8 @@ func TestAnonymousReadSetting(t *testing.T) {
 			t.Setenv("EPILOG_CONFIG", writeConfigFile(t, t.TempDir(), "address: host:1\ndata-dir: state\n"+test.file))
 			t.Setenv("EPILOG_ANONYMOUS_READ", test.variable)
 			config, err := parseReplicaConfig(test.flags)
-			if (err != nil) != (test.expectedError != "") || err != nil && !strings.Contains(err.Error(), test.expectedError) {
+			if (err != nil) != (test.expectedError != "") ||
+				err != nil && !strings.Contains(err.Error(), test.expectedError) {
 				t.Fatalf("error = %v, expected %q", err, test.expectedError)
 			}
 			if !slices.Equal(config.AnonymousRead, test.expected) {

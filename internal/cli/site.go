@@ -48,11 +48,13 @@ func (c *initCommand) Run(streams *console) error {
 		return err
 	}
 	result := map[string]any{"directory": c.Dir, "voters": len(layout.Voters), "sites": len(layout.Sites)}
-	return c.printResult(streams, result, `Created bundles for %d voters and %d sites. The administrator's token is in %s.
+	return c.printResult(streams, result,
+		`Created bundles for %d voters and %d sites. The administrator's token is in %s.
 Copy %s to the host of each node, and start it there:
   epilog voter --config NAME/epilog.yaml --data-dir /var/lib/epilog
   epilog replica --config NAME/epilog.yaml --data-dir /var/lib/epilog`,
-		len(layout.Voters), len(layout.Sites), filepath.Join(c.Dir, bundle.AdminTokenFile), bundle.BuildPath(c.Dir, "NAME"))
+		len(layout.Voters), len(layout.Sites), filepath.Join(c.Dir, bundle.AdminTokenFile),
+		bundle.BuildPath(c.Dir, "NAME"))
 }
 
 func (c *initCommand) readLayout() (layout bundle.Layout, err error) {
@@ -117,12 +119,15 @@ func (c *siteAddCommand) Run(ctx context.Context, streams *console) error {
 		return err
 	}
 	if len(result.Retired) > 0 && c.From == "" {
-		return newExitError(exitUsage, "site %q is retired and its certificates are revoked; choose another name", c.Name)
+		return newExitError(exitUsage, "site %q is retired and its certificates are revoked; choose another name",
+			c.Name)
 	} else if len(result.Retired) > 0 {
 		streams.printNotice("Skipped retired sites: %s", strings.Join(result.Retired, ", "))
 	}
-	return c.printResult(streams, result, "%d added, %d updated, %d unchanged. Copy %s to its host, and start it there:\n  epilog replica --config %s/epilog.yaml --data-dir /var/lib/epilog",
-		result.Added, result.Updated, result.Unchanged, bundle.BuildPath(c.Dir, cmp.Or(c.Name, "NAME")), cmp.Or(c.Name, "NAME"))
+	return c.printResult(streams, result, "%d added, %d updated, %d unchanged. Copy %s to its host, and start it "+
+		"there:\n  epilog replica --config %s/epilog.yaml --data-dir /var/lib/epilog",
+		result.Added, result.Updated, result.Unchanged, bundle.BuildPath(c.Dir, cmp.Or(c.Name, "NAME")),
+		cmp.Or(c.Name, "NAME"))
 }
 
 type siteListCommand struct{ clientFlags }
@@ -131,13 +136,14 @@ func (*siteListCommand) Help() string { return "Example:\n\n\tepilog site list" 
 
 func (c *siteListCommand) Run(ctx context.Context, streams *console) error {
 	fetch := func(connection *client.Client) ([]client.Site, error) { return connection.ListSites(ctx) }
-	return runListing(streams, &c.clientFlags, fetch, "NAME ADDRESS REGION FAILURE-DOMAIN STATE", func(site client.Site) []any {
-		state := "active"
-		if site.Retired {
-			state = "retired"
-		}
-		return []any{site.Name, site.Address, site.Region, site.FailureDomain, state}
-	})
+	return runListing(streams, &c.clientFlags, fetch, "NAME ADDRESS REGION FAILURE-DOMAIN STATE",
+		func(site client.Site) []any {
+			state := "active"
+			if site.Retired {
+				state = "retired"
+			}
+			return []any{site.Name, site.Address, site.Region, site.FailureDomain, state}
+		})
 }
 
 type siteRetireCommand struct {
@@ -158,5 +164,7 @@ func (c *siteRetireCommand) Run(ctx context.Context, streams *console) error {
 	if err := c.confirmOnTerminal(ctx, streams, "retire site "+c.Name+" permanently"); err != nil {
 		return err
 	}
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.RetireSite(ctx, c.Name) })
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
+		return connection.RetireSite(ctx, c.Name)
+	})
 }

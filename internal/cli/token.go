@@ -40,7 +40,9 @@ func (c *tokenCreateCommand) Run(ctx context.Context, streams *console) error {
 	}
 	// An unset variable in a script must not silently grant every key.
 	if !c.Admin && (slices.Contains(c.Read, "") || slices.Contains(c.Write, "")) {
-		if err := c.confirm(ctx, streams, fmt.Sprintf("give token %q access to every key, because a prefix is empty", c.Name)); err != nil {
+		err := c.confirm(ctx, streams,
+			fmt.Sprintf("give token %q access to every key, because a prefix is empty", c.Name))
+		if err != nil {
 			return err
 		}
 	}
@@ -48,7 +50,9 @@ func (c *tokenCreateCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	created, err := connection.CreateToken(ctx, client.Token{Name: c.Name, Admin: c.Admin, ReadPrefixes: c.Read, WritePrefixes: c.Write, WriteRate: c.WriteRate})
+	created, err := connection.CreateToken(ctx, client.Token{
+		Name: c.Name, Admin: c.Admin, ReadPrefixes: c.Read, WritePrefixes: c.Write, WriteRate: c.WriteRate,
+	})
 	if err != nil {
 		return err
 	}
@@ -92,5 +96,7 @@ func (c *tokenRevokeCommand) Run(ctx context.Context, streams *console) error {
 	if err := c.confirmOnTerminal(ctx, streams, "revoke token "+c.Name+" permanently"); err != nil {
 		return err
 	}
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) { return connection.RevokeToken(ctx, c.Name) })
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
+		return connection.RevokeToken(ctx, c.Name)
+	})
 }

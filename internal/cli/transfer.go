@@ -94,9 +94,10 @@ func (c *exportCommand) Run(ctx context.Context, streams *console) error {
 		_, err := c.exportKeys(ctx, streams, streams.stdout)
 		return err
 	}
-	result, err := writeOutputFile(c.Output, renameio.WithExistingPermissions(), func(file *os.File) (ruleset.Transfer, error) {
-		return c.exportKeys(ctx, streams, file)
-	})
+	result, err := writeOutputFile(c.Output, renameio.WithExistingPermissions(),
+		func(file *os.File) (ruleset.Transfer, error) {
+			return c.exportKeys(ctx, streams, file)
+		})
 	if err != nil {
 		return err
 	}
@@ -117,7 +118,9 @@ func (c *exportCommand) exportKeys(ctx context.Context, streams *console, output
 }
 
 // writeOutputFile durably replaces the --output at path, if write succeeds.
-func writeOutputFile[T any](path string, permissions renameio.Option, write func(*os.File) (T, error)) (result T, err error) {
+func writeOutputFile[T any](
+	path string, permissions renameio.Option, write func(*os.File) (T, error),
+) (result T, err error) {
 	if status, err := os.Lstat(path); path == "-" || err == nil && !status.Mode().IsRegular() {
 		return result, newExitError(exitUsage, "--output %s is not a regular file", path)
 	}

@@ -65,7 +65,8 @@ func (c *putCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	return c.commitTxn(ctx, streams, buildSingleOpTxn(client.Op{Kind: client.OpPut, Key: c.Key, Value: value, TTL: c.TTL}, c.IfModIndex))
+	return c.commitTxn(ctx, streams,
+		buildSingleOpTxn(client.Op{Kind: client.OpPut, Key: c.Key, Value: value, TTL: c.TTL}, c.IfModIndex))
 }
 
 func (c *putCommand) readValue(ctx context.Context, streams *console) (value []byte, err error) {
@@ -81,7 +82,9 @@ func (c *putCommand) readValue(ctx context.Context, streams *console) (value []b
 	}
 	// An unset variable in a script must not silently empty a key.
 	if err == nil && len(value) == 0 {
-		err = newExitError(exitUsage, "the value of key %q is missing; pass it as an argument ('' if empty), with --file, or on standard input", c.Key)
+		err = newExitError(exitUsage,
+			"the value of key %q is missing; pass it as an argument ('' if empty), with --file, or on standard input",
+			c.Key)
 	}
 	return value, err
 }

@@ -111,7 +111,9 @@ func (c *testCluster) addVoter(name string) *testVoter {
 }
 
 func (c *testCluster) selectVoters(names string) []*testVoter {
-	return slices.DeleteFunc(slices.Clone(c.voters), func(voter *testVoter) bool { return !strings.Contains(names, voter.name) })
+	return slices.DeleteFunc(slices.Clone(c.voters), func(voter *testVoter) bool {
+		return !strings.Contains(names, voter.name)
+	})
 }
 
 func (c *testCluster) getVoter(name string) *testVoter { return c.voters[name[0]-'a'] }
@@ -228,7 +230,8 @@ func (c *testCluster) syncDisk(voter *testVoter) {
 	c.scheduleInput(voter, c.drawDuration(4*time.Millisecond), func() {
 		for _, write := range voter.writes[:count] {
 			if write.Snapshot != nil && write.Snapshot.Position.Compare(voter.store.Durable) > 0 {
-				c.t.Fatalf("%s: snapshot at block %d, store durable at %d", voter.name, write.Snapshot.Position.Sequence, voter.store.Durable.Sequence)
+				c.t.Fatalf("%s: snapshot at block %d, store durable at %d", voter.name,
+					write.Snapshot.Position.Sequence, voter.store.Durable.Sequence)
 			}
 			if write.ID != 0 {
 				voter.disk.Damage = nil
@@ -293,7 +296,8 @@ func (c *testCluster) handleEvent(voter *testVoter, event Event) {
 		voter.confirmedRound = event.Confirmation.Round
 		next := int(event.Confirmation.Position.Sequence - c.genesis.Sequence)
 		if next < len(c.committed) && c.committedAt[next] < event.Confirmation.AsOf {
-			c.t.Fatalf("%s confirmed %+v, but the next block committed at %s", voter.name, event.Confirmation, c.committedAt[next])
+			c.t.Fatalf("%s confirmed %+v, but the next block committed at %s", voter.name, event.Confirmation,
+				c.committedAt[next])
 		}
 	case event.Leadership.Leading:
 		if other := c.leaders[event.Leadership.Term]; other != "" {
@@ -348,7 +352,8 @@ func (c *testCluster) waitForConvergence() {
 	target := c.genesis.Sequence + uint64(len(c.committed)) + 20
 	c.waitUntil(30*time.Second, "convergence", func() bool {
 		return c.findLeader() != nil && !slices.ContainsFunc(c.voters, func(voter *testVoter) bool {
-			return voter.core != nil && (voter.core.Status().Recovering || voter.core.log.applied.Position.Sequence < target)
+			return voter.core != nil &&
+				(voter.core.Status().Recovering || voter.core.log.applied.Position.Sequence < target)
 		})
 	})
 }

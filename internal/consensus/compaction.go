@@ -60,7 +60,8 @@ func (c *Core) compactLog() {
 	}
 	log, count := c.log, 0
 	for _, entry := range log.retained {
-		isWithinTarget := len(log.retained)-count <= c.config.RetainedEntryCount && log.retainedBytes <= retainedBytesTarget
+		isWithinTarget := len(log.retained)-count <= c.config.RetainedEntryCount &&
+			log.retainedBytes <= retainedBytesTarget
 		if isWithinTarget || !c.isStoreDurableAt(entry.metadata.Position) {
 			break
 		}

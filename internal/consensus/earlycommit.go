@@ -53,11 +53,13 @@ func (c *Core) receiveAcknowledgement(from string, reader *wire.Reader) error {
 // change, after which the quorum differs.
 func (c *Core) reportEarlyCommits() {
 	log := c.log
-	for index := max(log.applied.Index, log.reportedIndex) + 1; index <= min(log.shared.index, log.getLastEntry().index); index++ {
+	for index := max(log.applied.Index, log.reportedIndex) +
+		1; index <= min(log.shared.index, log.getLastEntry().index); index++ {
 		if !log.applied.Configuration.hasQuorum(func(voter Member) bool {
 			peer := c.probes.peers[voter.Name]
 			return voter.ID == log.id ||
-				peer != nil && peer.id == voter.ID && peer.acknowledged.Term == log.shared.term && peer.acknowledged.Index >= index
+				peer != nil && peer.id == voter.ID && peer.acknowledged.Term == log.shared.term &&
+					peer.acknowledged.Index >= index
 		}) {
 			return
 		}

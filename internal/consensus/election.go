@@ -50,7 +50,8 @@ func (c *Core) resetElectionTimer(maxJitter time.Duration) {
 
 // deferToCandidate restarts the election timer when response grants a vote.
 func (c *Core) deferToCandidate(response *raftpb.Message) {
-	if kind := response.GetType(); (kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp) && !response.GetReject() {
+	kind := response.GetType()
+	if (kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp) && !response.GetReject() {
 		// Only the first pre-vote counts, or a candidate that cannot receive
 		// would postpone every other campaign forever.
 		if kind == raftpb.MsgVoteResp || c.election.jitter == 0 {
@@ -92,7 +93,8 @@ func (c *Core) canCampaign() bool {
 func (c *Core) isStoreUsable() bool {
 	head, applied := c.store.Head, c.log.applied.Position
 	hasDiverged := head.Compare(applied) == 0 && head != applied
-	return !c.store.Failing && !hasDiverged && head.Compare(c.log.compacted) >= 0 && c.log.retainedBytes <= maxRetainedBytes
+	return !c.store.Failing && !hasDiverged && head.Compare(c.log.compacted) >= 0 &&
+		c.log.retainedBytes <= maxRetainedBytes
 }
 
 // computeRank returns how many voters should campaign before this one.

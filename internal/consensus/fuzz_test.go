@@ -13,7 +13,8 @@ import (
 
 func buildHeartbeat(from, to *testVoter) *raftpb.Message {
 	return &raftpb.Message{
-		Type: raftpb.MsgHeartbeat.Enum(), From: new(from.disk.Log.ID), To: new(to.disk.Log.ID), Term: new(to.core.Status().Term + 1),
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(from.disk.Log.ID), To: new(to.disk.Log.ID),
+		Term: new(to.core.Status().Term + 1),
 	}
 }
 
@@ -27,7 +28,8 @@ func TestRaftMessageNeedsMatchingNameAndHistory(t *testing.T) {
 	}{{"c", 1, false}, {"z", 1, false}, {"a", 2, false}, {"a", 1, true}}
 	for _, test := range tests {
 		err := core.Receive(c.now, test.sender, encodeRaftMessage(test.history, heartbeat))
-		if term := core.Status().Term; (err == nil) != test.isAccepted || (term == heartbeat.GetTerm()) != test.isAccepted {
+		term := core.Status().Term
+		if (err == nil) != test.isAccepted || (term == heartbeat.GetTerm()) != test.isAccepted {
 			t.Errorf("%+v: error = %v, term = %d", test, err, term)
 		}
 	}
@@ -45,7 +47,9 @@ func FuzzReceive(f *testing.F) {
 		for kind := range raftpb.MsgForgetLeader {
 			message, last := buildHeartbeat(from, c.voters[1-i]), from.core.log.getLastEntry()
 			message.Type, message.Term, message.Index, message.LogTerm = &kind, &last.term, &last.index, &last.term
-			message.Entries = []*raftpb.Entry{{Term: &last.term, Index: new(last.index + 1), Data: c.committed[0].Bytes()}}
+			message.Entries = []*raftpb.Entry{
+				{Term: &last.term, Index: new(last.index + 1), Data: c.committed[0].Bytes()},
+			}
 			message.Commit, message.Snapshot = new(last.index+1), from.core.log.applied.buildSnapshot()
 			f.Add(encodeRaftMessage(1, message))
 			f.Add(appendRaftMessage([]byte{kindFetchResponse, 9, 9}, 1, message))
@@ -58,7 +62,8 @@ func FuzzReceive(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		c := startPair(t)
 		for i, voter := range c.voters {
-			if err := voter.core.Receive(c.now, c.voters[1-i].name, payload); err != nil && voter.core.Stats().RejectedMessages == 0 {
+			err := voter.core.Receive(c.now, c.voters[1-i].name, payload)
+			if err != nil && voter.core.Stats().RejectedMessages == 0 {
 				t.Errorf("rejection %v was not counted", err)
 			}
 			for step := range time.Duration(3) {

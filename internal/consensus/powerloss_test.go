@@ -58,7 +58,8 @@ func TestPowerLossLeavesConsecutiveSegments(t *testing.T) {
 	}
 	for _, snapshot := range append(snapshots, device.TakeSnapshot()) {
 		for image := range snapshot.ScanImages(t, random, 8) {
-			if names := listNames(image); len(names) < keptCount || !slices.Equal(names, before[len(before)-len(names):]) {
+			names := listNames(image)
+			if len(names) < keptCount || !slices.Equal(names, before[len(before)-len(names):]) {
 				t.Fatalf("segments = %q, expected at least the last %d of %q", names, keptCount, before)
 			}
 		}

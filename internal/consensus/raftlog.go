@@ -268,7 +268,8 @@ func (c *Core) applyEntry(entry *raftpb.Entry) error {
 		c.applyMembers(entry.GetIndex(), members)
 	case committed != nil:
 		// A block may skip ahead: see announceLeadership.
-		if previous := committed.Previous(); previous != log.applied.Position && previous.Compare(log.applied.Position) <= 0 {
+		if previous := committed.Previous(); previous != log.applied.Position &&
+			previous.Compare(log.applied.Position) <= 0 {
 			return fmt.Errorf("block %d does not follow block %d", committed.Sequence, log.applied.Position.Sequence)
 		}
 		log.applied.Position = committed.Position()

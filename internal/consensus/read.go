@@ -56,7 +56,9 @@ func (c *Core) startReadRound() {
 	if elapsed >= confirmInterval || reads.isRequested && (len(reads.rounds) == 0 || elapsed >= minReadInterval) {
 		c.readRound++
 		reads.isRequested, reads.startedAt = false, c.now
-		reads.rounds = append(reads.rounds, readRound{number: c.readRound, startedAt: c.now, proposed: c.leader.proposed})
+		reads.rounds = append(reads.rounds, readRound{
+			number: c.readRound, startedAt: c.now, proposed: c.leader.proposed,
+		})
 		c.log.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, c.readRound))
 	}
 }
@@ -78,7 +80,8 @@ func (c *Core) recordReadStates(states []raft.ReadState) {
 
 func (c *Core) confirmReads() {
 	reads := &c.leader.reads
-	for len(reads.rounds) > 0 && reads.rounds[0].commitIndex != 0 && reads.rounds[0].commitIndex <= c.log.applied.Index {
+	for len(reads.rounds) > 0 && reads.rounds[0].commitIndex != 0 &&
+		reads.rounds[0].commitIndex <= c.log.applied.Index {
 		round, position := reads.rounds[0], c.log.applied.Position
 		if position.Compare(c.leader.initial) < 0 {
 			position = c.leader.initial

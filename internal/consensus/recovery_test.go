@@ -48,7 +48,10 @@ func TestUntrustedDiskDoesNotVote(t *testing.T) {
 		{"older directory", func(disk *DiskState, older DiskState) { disk.Log = older.Log }},
 		{"damaged log", func(disk *DiskState, _ DiskState) { disk.Damage = errors.New("checksum mismatch") }},
 		{"missing witness", func(disk *DiskState, _ DiskState) { disk.Witness = Witness{} }},
-		{"unused witness", func(disk *DiskState, _ DiskState) { disk.Witness = Witness{Permission: PermissionBootstrap} }},
+		{
+			"unused witness",
+			func(disk *DiskState, _ DiskState) { disk.Witness = Witness{Permission: PermissionBootstrap} },
+		},
 		{"unused bundle", func(disk *DiskState, _ DiskState) {
 			*disk = DiskState{Witness: Witness{Permission: PermissionBootstrap}}
 		}},
@@ -62,7 +65,8 @@ func TestUntrustedDiskDoesNotVote(t *testing.T) {
 				}
 				c.startVoters(names)
 				c.assertNoCampaign("d", 10*time.Second)
-				if status := c.getVoter("c").core.Status(); !status.Recovering || !strings.Contains(status.Reason, "epilog member vouch") {
+				status := c.getVoter("c").core.Status()
+				if !status.Recovering || !strings.Contains(status.Reason, "epilog member vouch") {
 					t.Errorf("status = %+v, expected a Reason that names the vouch command", status)
 				}
 				c.startVoters("a")
@@ -128,7 +132,8 @@ func TestVouchRestoresMajority(t *testing.T) {
 		c.getVoter("c").disk.Witness.Permission = PermissionVouched
 		c.startVoters("c")
 		c.waitForConvergence()
-		if witness := c.getVoter("c").disk.Witness; witness.ID != older.Log.ID || witness.Permission != PermissionNormal {
+		witness := c.getVoter("c").disk.Witness
+		if witness.ID != older.Log.ID || witness.Permission != PermissionNormal {
 			t.Errorf("witness = %+v, expected ID %d and PermissionNormal", witness, older.Log.ID)
 		}
 	}

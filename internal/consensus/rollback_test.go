@@ -27,8 +27,10 @@ func crashAfterReplacedTail(t *testing.T) (*testCluster, DiskState) {
 	c.isIdle = true
 	c.advanceTime(500 * time.Millisecond)
 	c.crashVoters("a")
-	if log := former.disk.Log; log.HardState.Term != image.Log.HardState.Term || log.getLastIndex() >= image.Log.getLastIndex() {
-		t.Fatalf("log ends at %+v, index %d; expected the image's term and a lower index", log.HardState, log.getLastIndex())
+	log := former.disk.Log
+	if log.HardState.Term != image.Log.HardState.Term || log.getLastIndex() >= image.Log.getLastIndex() {
+		t.Fatalf("log ends at %+v, index %d; expected the image's term and a lower index", log.HardState,
+			log.getLastIndex())
 	}
 	c.isIdle = false
 	return c, image

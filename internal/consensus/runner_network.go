@@ -41,7 +41,9 @@ type network struct {
 }
 
 func newNetwork(endpoint Endpoint, logger *slog.Logger) *network {
-	return &network{endpoint: endpoint, logger: logger, resolved: map[string]netip.AddrPort{}, sources: map[string]netip.AddrPort{}}
+	return &network{
+		endpoint: endpoint, logger: logger, resolved: map[string]netip.AddrPort{}, sources: map[string]netip.AddrPort{},
+	}
 }
 
 func (n *network) recordSource(from transport.Identity) {
@@ -95,7 +97,8 @@ func (r *Runner) runResolver(ctx context.Context) {
 	var resolved []Member
 	var resolvedAt time.Time
 	for {
-		if members := r.Status().Members; !slices.Equal(members, resolved) || time.Since(resolvedAt) >= resolveInterval {
+		if members := r.Status().Members; !slices.Equal(members, resolved) ||
+			time.Since(resolvedAt) >= resolveInterval {
 			resolved, resolvedAt = members, time.Now()
 			for _, member := range members {
 				lookups.Go(func() { r.network.resolveMember(ctx, member) })

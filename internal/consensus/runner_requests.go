@@ -139,7 +139,8 @@ func (r *Runner) startChange(ctx context.Context, start func(now time.Duration) 
 	deadline := time.Now().Add(availabilityTimeout)
 	return r.pollCore(ctx, func(now time.Duration) (bool, error) {
 		err := start(now)
-		isTransient := errors.Is(err, ErrChangePending) || errors.Is(err, errVoterUnavailable) && time.Now().Before(deadline)
+		isTransient := errors.Is(err, ErrChangePending) ||
+			errors.Is(err, errVoterUnavailable) && time.Now().Before(deadline)
 		return !isTransient, err
 	})
 }

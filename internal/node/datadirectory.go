@@ -37,7 +37,8 @@ func LockDataDirectory(directory string) (io.Closer, error) {
 // removes files that a running node has mapped.
 func (n *Node) claimDataDirectory() error {
 	if n.config.Role == peer.Voter && containsPath(n.config.DataDirectory, n.config.WitnessPath) {
-		return fmt.Errorf("witness file %s is inside data directory %s, so it could not detect a rollback; use a separate data directory", n.config.WitnessPath, n.config.DataDirectory)
+		return fmt.Errorf("witness file %s is inside data directory %s, so it could not detect a rollback; use a "+
+			"separate data directory", n.config.WitnessPath, n.config.DataDirectory)
 	}
 	lock, err := LockDataDirectory(n.config.DataDirectory)
 	if err != nil {
@@ -64,7 +65,8 @@ func checkCluster(directory, clusterID string) error {
 	case len(recorded) != 2 || recorded[0] != recorded[1]:
 		return fsutil.WriteFileAtomic(path, []byte(strings.Repeat(clusterID+"\n", 2)), 0o600)
 	case recorded[0] != clusterID:
-		return fmt.Errorf("data directory %s belongs to cluster %s, but the bundle to cluster %s; use another directory or empty it", directory, recorded[0], clusterID)
+		return fmt.Errorf("data directory %s belongs to cluster %s, but the bundle to cluster %s; use another "+
+			"directory or empty it", directory, recorded[0], clusterID)
 	}
 	return nil
 }

@@ -33,7 +33,8 @@ func (n *Node) ProposeForeignBlock() error {
 
 // ReportWallTime makes the voter tell its peers that its clock shows wallTime.
 func (n *Node) ReportWallTime(wallTime time.Time) {
-	n.voter.endpoint.HandleCalls(transport.ChannelClock, func(context.Context, transport.Identity, []byte) ([]byte, error) {
-		return binary.LittleEndian.AppendUint64(nil, uint64(wallTime.UnixNano())), nil
-	})
+	n.voter.endpoint.HandleCalls(transport.ChannelClock,
+		func(context.Context, transport.Identity, []byte) ([]byte, error) {
+			return binary.LittleEndian.AppendUint64(nil, uint64(wallTime.UnixNano())), nil
+		})
 }

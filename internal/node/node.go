@@ -129,7 +129,8 @@ func (n *Node) openReplication() (err error) {
 	uplink, logger := cmp.Or(int64(n.config.UplinkBytesPerSecond), n.self.GetDefaultUplink()), n.config.Logger
 	n.catchup, err = catchup.NewRunner(catchup.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, ReadIdleTime: catchup.ReadIdleTime,
-		Directory: filepath.Join(n.config.DataDirectory, CatchupDirectoryName), EgressBytesPerSecond: uplink, Logger: logger,
+		Directory: filepath.Join(n.config.DataDirectory, CatchupDirectoryName), EgressBytesPerSecond: uplink,
+		Logger: logger,
 	})
 	if err != nil {
 		return err
@@ -158,11 +159,14 @@ func (n *Node) openService() error {
 	isOpen := make(chan struct{})
 	defer close(isOpen)
 	getStatus := func() apitypes.Status { <-isOpen; return n.service.GetStatus() }
-	fleetView := fleet.New(fleet.Config{Name: n.self.Name, Endpoint: n.endpoint, Store: n.store, Status: getStatus, Liveness: n.getLiveness})
+	fleetView := fleet.New(fleet.Config{
+		Name: n.self.Name, Endpoint: n.endpoint, Store: n.store, Status: getStatus, Liveness: n.getLiveness,
+	})
 	n.closers = append(n.closers, func() error { fleetView.Close(); return nil })
 	n.service = service.New(service.Config{
 		Store: n.store, Node: n, Leader: router, Fleet: fleetView,
-		MaxStaleness: n.config.MaxStaleness, EstimateStaleness: n.estimateStaleness, AnonymousRead: n.config.AnonymousRead,
+		MaxStaleness: n.config.MaxStaleness, EstimateStaleness: n.estimateStaleness,
+		AnonymousRead: n.config.AnonymousRead,
 	})
 	return nil
 }
@@ -231,7 +235,8 @@ func (n *Node) getReplicaRoute() forward.Route {
 // listVoterAddresses returns the consensus addresses of the other voters.
 func (n *Node) listVoterAddresses() (addresses []netip.AddrPort) {
 	for _, voter := range n.peerRegistry.ListVoters() {
-		if address := n.peerRegistry.GetConsensusAddress(voter.Address); address.IsValid() && voter.Name != n.self.Name {
+		address := n.peerRegistry.GetConsensusAddress(voter.Address)
+		if address.IsValid() && voter.Name != n.self.Name {
 			addresses = append(addresses, address)
 		}
 	}

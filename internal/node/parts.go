@@ -31,7 +31,9 @@ func (n *Node) listParts() []part {
 		func(ctx context.Context) error { return n.clones.Run(ctx, n.endpoint, n.config.Logger) },
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),
 		n.repeatTask("observe connectivity", settingsInterval, n.observeConnectivity),
-		n.repeatTask("reload credentials", settingsInterval, func(context.Context) error { return n.credentials.Reload() }),
+		n.repeatTask("reload credentials", settingsInterval, func(context.Context) error {
+			return n.credentials.Reload()
+		}),
 	}
 	if n.config.IsolationFile != "" {
 		parts = append(parts, n.repeatTask("poll the isolation file", isolationInterval, n.pollIsolationFile))

@@ -76,7 +76,9 @@ func (n *Node) logBinding() {
 	}
 }
 
-func (n *Node) openEndpoint(address netip.AddrPort, isRevoked func(transport.Identity) bool) (*transport.Endpoint, error) {
+func (n *Node) openEndpoint(
+	address netip.AddrPort, isRevoked func(transport.Identity) bool,
+) (*transport.Endpoint, error) {
 	endpoint, err := transport.Listen(transport.Config{
 		Address: address.String(), UseBothIPVersions: n.config.ListenAddress == "" && !address.Addr().IsLoopback(),
 		Credentials: n.credentials, IsRevoked: isRevoked, Logger: n.config.Logger,

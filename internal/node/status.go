@@ -48,11 +48,13 @@ func (n *Node) Status() apitypes.Status {
 	staleness := apitypes.ToMilliseconds(n.Staleness())
 	head, stats := n.store.Head(), n.Stats()
 	status := apitypes.Status{
-		Name: n.self.Name, Role: string(n.self.Role), Region: n.self.Region, Version: buildinfo.GetVersion(), StartedAt: n.startTime,
-		Leader: n.peerRegistry.GetLeader().Name, Term: n.blockTerm.Load(), History: head.History,
+		Name: n.self.Name, Role: string(n.self.Role), Region: n.self.Region, Version: buildinfo.GetVersion(),
+		StartedAt: n.startTime,
+		Leader:    n.peerRegistry.GetLeader().Name, Term: n.blockTerm.Load(), History: head.History,
 		AppliedIndex: head.Index, KnownCommitIndex: max(head.Index, n.gossip.KnownHead().Index), StalenessMs: staleness,
 		SnapshotsInstalled: stats.Catchup.SnapshotsInstalled, ChildCount: stats.Gossip.ChildCount,
-		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats), Alarms: n.clones.ListAlarms(),
+		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats),
+		Alarms:                 n.clones.ListAlarms(),
 		CredentialsFingerprint: n.credentials.Fingerprint(),
 	}
 	for _, parent := range stats.Gossip.Parents {
@@ -103,8 +105,10 @@ func (n *Node) sumCounters(stats *Stats) apitypes.Counters {
 	peers, voters := stats.Transport, stats.ConsensusTransport
 	return apitypes.Counters{
 		BytesSent: peers.BytesSent + voters.BytesSent, BytesReceived: peers.BytesReceived + voters.BytesReceived,
-		PacketsSent: peers.PacketsSent + voters.PacketsSent, PacketsReceived: peers.PacketsReceived + voters.PacketsReceived,
-		LogBytesApplied: n.logBytesApplied.Load(), CatchupBytesServed: stats.Catchup.ServedBytes, SnapshotsServed: stats.Catchup.SnapshotsServed,
+		PacketsSent: peers.PacketsSent +
+			voters.PacketsSent, PacketsReceived: peers.PacketsReceived + voters.PacketsReceived,
+		LogBytesApplied: n.logBytesApplied.Load(), CatchupBytesServed: stats.Catchup.ServedBytes,
+		SnapshotsServed:    stats.Catchup.SnapshotsServed,
 		CheckpointsWritten: stats.Store.CheckpointsWritten, Suspicions: stats.Membership.Suspicions,
 		MembersDeclaredDead: stats.Membership.Deaths, MembersDead: uint64(stats.Membership.DeadMembers),
 	}

@@ -48,8 +48,9 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	}
 	v.consensus, err = consensus.NewRunner(consensus.Config{
 		Name: v.name, Paths: n.config.buildConsensusPaths(),
-		InitialMembers: members, Endpoint: v.endpoint, Store: n.divergence, PreferredRegion: n.config.PreferredLeaderRegion,
-		OnCommit: n.publishBlock, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
+		InitialMembers: members, Endpoint: v.endpoint, Store: n.divergence,
+		PreferredRegion: n.config.PreferredLeaderRegion,
+		OnCommit:        n.publishBlock, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		OnLeadership: func(term uint64, isLeading bool) {
 			n.gossip.SetLeader(isLeading)
 			v.sequencer.SetLeadership(term, isLeading)
@@ -60,7 +61,8 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		return nil, err
 	}
 	v.sequencer = sequencer.NewRunner(sequencer.Config{
-		Store: n.store, Propose: v.consensus.Propose, GetVoterSet: v.getVoterSet, FetchMajorityTime: v.fetchMajorityTime, Logger: n.config.Logger,
+		Store: n.store, Propose: v.consensus.Propose, GetVoterSet: v.getVoterSet,
+		FetchMajorityTime: v.fetchMajorityTime, Logger: n.config.Logger,
 		Settings: sequencer.Settings{
 			Signer: n.credentials, Genesis: n.genesis, CheckpointInterval: n.config.LogRetention,
 			MaxLogBytesPerSecond: n.config.MaxLogBytesPerSecond, MaxKeysPerSecond: n.config.MaxKeysPerSecond,
@@ -87,7 +89,9 @@ func (v *voter) getRoute() forward.Route {
 func (v *voter) getVoterSet() system.VoterSet {
 	voterSet := system.VoterSet{Leader: v.name}
 	for _, member := range v.consensus.Status().Members {
-		voterSet.Voters = append(voterSet.Voters, system.Site{Name: member.Name, Address: member.Address, Region: member.Region})
+		voterSet.Voters = append(voterSet.Voters, system.Site{
+			Name: member.Name, Address: member.Address, Region: member.Region,
+		})
 	}
 	return voterSet
 }
@@ -172,13 +176,19 @@ func (v *voter) applyMemberChange(ctx context.Context, change apitypes.MemberCha
 // revokeFormerVoter revokes the certificates of the voter that change has removed.
 // They would still let their holder send Raft probes and signed blocks.
 func (v *voter) revokeFormerVoter(ctx context.Context, change apitypes.MemberChange) error {
-	if change.Action != apitypes.MemberRemove && (change.Action != apitypes.MemberReplace || change.Name == change.Member.Name) {
+	if change.Action != apitypes.MemberRemove &&
+		(change.Action != apitypes.MemberReplace || change.Name == change.Member.Name) {
 		return nil
 	}
-	revocation := system.Revocations.Put(change.Name, system.Revocation{Name: change.Name, IssuedBefore: time.Now().UTC()})
-	if _, err := v.Write(ctx, &txn.Request{Token: change.Token, Message: "revoke certificates of " + change.Name, Ops: []kv.Op{revocation}}); err != nil {
-		return errcode.New(errcode.OutcomeUnknown, "%[1]s is no longer a voter, but its certificates may still be valid (%[2]v); "+
-			"run `epilog cert renew %[1]s`, then `epilog cert revoke %[1]s`", change.Name, err)
+	revocation := system.Revocations.Put(change.Name, system.Revocation{
+		Name: change.Name, IssuedBefore: time.Now().UTC(),
+	})
+	if _, err := v.Write(ctx, &txn.Request{
+		Token: change.Token, Message: "revoke certificates of " + change.Name, Ops: []kv.Op{revocation},
+	}); err != nil {
+		return errcode.New(errcode.OutcomeUnknown,
+			"%[1]s is no longer a voter, but its certificates may still be valid (%[2]v); "+
+				"run `epilog cert renew %[1]s`, then `epilog cert revoke %[1]s`", change.Name, err)
 	}
 	return nil
 }

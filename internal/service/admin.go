@@ -26,7 +26,9 @@ type planFunc func(state kv.Reader) ([]kv.Op, error)
 
 // updateTable commits the result of plan, provided that table is still as plan
 // saw it. Plans describe a target state, so repeating an update is harmless.
-func updateTable[T any](ctx context.Context, s *Service, caller *Caller, table system.Table[T], message string, plan planFunc) (uint64, error) {
+func updateTable[T any](
+	ctx context.Context, s *Service, caller *Caller, table system.Table[T], message string, plan planFunc,
+) (uint64, error) {
 	if err := cmp.Or(caller.CheckAdmin(), s.node.Ready()); err != nil {
 		return 0, err
 	}
@@ -50,7 +52,8 @@ func updateTable[T any](ctx context.Context, s *Service, caller *Caller, table s
 			return result.Index, nil
 		}
 	}
-	return 0, errcode.New(errcode.Overloaded, "%s: %d attempts conflicted with concurrent changes", message, maxUpdateAttempts)
+	return 0, errcode.New(errcode.Overloaded, "%s: %d attempts conflicted with concurrent changes", message,
+		maxUpdateAttempts)
 }
 
 func (s *Service) planUpdate(keys kv.Range, plan planFunc) (*txn.Request, uint64, error) {
@@ -62,7 +65,8 @@ func (s *Service) planUpdate(keys kv.Range, plan planFunc) (*txn.Request, uint64
 		keyCount++
 	}
 	index := view.Position().Index
-	return &txn.Request{Ops: ops, Conditions: RequireUnchanged(kv.System, keys, index, keyCount)}, index, cmp.Or(checkIntact(view), err)
+	return &txn.Request{Ops: ops, Conditions: RequireUnchanged(kv.System, keys, index, keyCount)}, index,
+		cmp.Or(checkIntact(view), err)
 }
 
 func listRecords[T any](read *Read, table system.Table[T]) ([]T, error) {
@@ -74,17 +78,22 @@ func listRecords[T any](read *Read, table system.Table[T]) ([]T, error) {
 func listPolicies[T any](read *Read, table system.Table[T], getPrefix func(T) string) ([]T, error) {
 	records, err := listRecords(read, table)
 	return slices.DeleteFunc(records, func(record T) bool {
-		return !read.caller.readsAll && !slices.ContainsFunc(read.caller.readGrant, kv.PrefixRange([]byte(getPrefix(record))).Overlaps)
+		return !read.caller.readsAll &&
+			!slices.ContainsFunc(read.caller.readGrant, kv.PrefixRange([]byte(getPrefix(record))).Overlaps)
 	}), err
 }
 
-func setPolicy[T any](ctx context.Context, s *Service, caller *Caller, table system.Table[T], noun, prefix string, record T) (uint64, error) {
+func setPolicy[T any](
+	ctx context.Context, s *Service, caller *Caller, table system.Table[T], noun, prefix string, record T,
+) (uint64, error) {
 	return updateTable(ctx, s, caller, table, "set "+noun+" "+prefix, func(kv.Reader) ([]kv.Op, error) {
 		return []kv.Op{table.Put(prefix, record)}, nil
 	})
 }
 
-func deletePolicy[T any](ctx context.Context, s *Service, caller *Caller, table system.Table[T], noun, prefix string, ops ...kv.Op) (uint64, error) {
+func deletePolicy[T any](
+	ctx context.Context, s *Service, caller *Caller, table system.Table[T], noun, prefix string, ops ...kv.Op,
+) (uint64, error) {
 	return updateTable(ctx, s, caller, table, "delete "+noun+" "+prefix, func(state kv.Reader) ([]kv.Op, error) {
 		if _, found := state.GetItem(kv.System, table.Key(prefix)); !found {
 			return nil, errcode.New(errcode.NotFound, "prefix %q has no %s", prefix, noun)
@@ -135,7 +144,9 @@ func (s *Service) DeleteFreeze(ctx context.Context, caller *Caller, prefix strin
 }
 
 // ChangeMembers lists or changes the voters, and returns them.
-func (s *Service) ChangeMembers(ctx context.Context, caller *Caller, change apitypes.MemberChange) ([]apitypes.Member, error) {
+func (s *Service) ChangeMembers(
+	ctx context.Context, caller *Caller, change apitypes.MemberChange,
+) ([]apitypes.Member, error) {
 	timeout := DefaultReadTimeout
 	if change.Action != apitypes.MemberList {
 		if err := cmp.Or(caller.CheckAdmin(), validateMemberChange(&change)); err != nil {
@@ -158,6 +169,7 @@ func validateMemberChange(change *apitypes.MemberChange) error {
 	case apitypes.MemberRemove, apitypes.MemberTransfer:
 		return validateName(change.Name)
 	default:
-		return errcode.New(errcode.InvalidRequest, `action is %.64q, expected "add", "remove", "replace" or "transfer"`, change.Action)
+		return errcode.New(errcode.InvalidRequest, `action is %.64q, expected "add", "remove", "replace" or "transfer"`,
+			change.Action)
 	}
 }

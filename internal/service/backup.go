@@ -19,7 +19,9 @@ func (s *Service) WriteBackup(read *Read, output io.Writer) error {
 		return errcode.New(errcode.Overloaded, "the node is writing another backup")
 	}
 	defer s.backupMutex.Unlock()
-	header := backup.Header{History: read.view.Position().History, Index: read.Index, Time: time.Unix(0, read.view.Time())}
+	header := backup.Header{
+		History: read.view.Position().History, Index: read.Index, Time: time.Unix(0, read.view.Time()),
+	}
 	err := backup.Write(output, header, read.view)
 	return cmp.Or(read.Err(), err)
 }

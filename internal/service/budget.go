@@ -37,7 +37,8 @@ type budgetTier struct {
 
 func newBudgetTier(maxRequestSize, minSize, capacity int64) *budgetTier {
 	return &budgetTier{
-		maxRequestSize: maxRequestSize, minSize: minSize, capacity: capacity, available: semaphore.NewWeighted(capacity),
+		maxRequestSize: maxRequestSize, minSize: minSize, capacity: capacity,
+		available: semaphore.NewWeighted(capacity),
 	}
 }
 
@@ -79,7 +80,8 @@ func (s *Service) reserveFrom(ctx context.Context, budget []*budgetTier, size in
 	size = min(max(size, tier.minSize), tier.capacity)
 	if !tier.available.TryAcquire(size) && !tier.waitForCapacity(ctx, size) {
 		s.budgetRefusals.Add(1)
-		return Reservation{}, errcode.New(errcode.Overloaded, "requests of this size already fill their memory budget of %d bytes; retry later", tier.capacity)
+		return Reservation{}, errcode.New(errcode.Overloaded,
+			"requests of this size already fill their memory budget of %d bytes; retry later", tier.capacity)
 	}
 	tier.reservedBytes.Add(size)
 	return Reservation{tier, size}, nil

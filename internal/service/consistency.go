@@ -111,14 +111,16 @@ func (f *Freshness) checkStaleness(maximum time.Duration, limitName string) erro
 	case maximum <= 0 || f.IsStalenessKnown && f.Staleness <= maximum:
 		return nil
 	case f.IsStalenessKnown:
-		return errcode.New(errcode.TooStale, "staleness is %v, over %s of %v", f.Staleness.Round(time.Millisecond), limitName, maximum)
+		return errcode.New(errcode.TooStale, "staleness is %v, over %s of %v", f.Staleness.Round(time.Millisecond),
+			limitName, maximum)
 	default:
 		return errcode.New(errcode.TooStale, "staleness is unknown, so it may be over %s of %v", limitName, maximum)
 	}
 }
 
 func (s *Service) checkIndexes(read *Read, options *ReadOptions) error {
-	if err := cmp.Or(s.checkHistory(read.view, options.MinIndex), s.checkHistory(read.view, options.Index)); err != nil {
+	err := cmp.Or(s.checkHistory(read.view, options.MinIndex), s.checkHistory(read.view, options.Index))
+	if err != nil {
 		return err
 	}
 	// A snapshot of another history may have replaced the state since the wait.
@@ -154,7 +156,8 @@ func (s *Service) explainTimeout(index uint64, timeout time.Duration) error {
 	if s.draining.Err() != nil {
 		return errDraining
 	}
-	return errcode.New(errcode.IndexNotReached, "applied index is %d and did not reach %d within the timeout of %v", s.store.Head().Index, index, timeout)
+	return errcode.New(errcode.IndexNotReached, "applied index is %d and did not reach %d within the timeout of %v",
+		s.store.Head().Index, index, timeout)
 }
 
 // syncWithLeader waits until the store holds every write acknowledged so far.
@@ -209,7 +212,9 @@ func (s *Service) checkHistory(view *store.View, index uint64) error {
 	}
 	for _, restore := range list.restores {
 		if restore.BackupIndex < index && index < restore.FirstIndex {
-			return errcode.New(errcode.HistoryMismatch, "index %d was lost when the cluster was restored from a backup at index %d; the new history starts at index %d",
+			return errcode.New(errcode.HistoryMismatch,
+				"index %d was lost when the cluster was restored from a backup at index %d; the new history "+
+					"starts at index %d",
 				index, restore.BackupIndex, restore.FirstIndex)
 		}
 	}

@@ -15,7 +15,9 @@ func (s *Service) GetFleetStatus(ctx context.Context) (apitypes.FleetStatus, err
 }
 
 // WaitFleet waits up to timeout until every site has applied index.
-func (s *Service) WaitFleet(ctx context.Context, caller *Caller, index uint64, timeout time.Duration) (apitypes.WaitResult, error) {
+func (s *Service) WaitFleet(
+	ctx context.Context, caller *Caller, index uint64, timeout time.Duration,
+) (apitypes.WaitResult, error) {
 	read, err := s.OpenRead(ctx, caller, &ReadOptions{})
 	if err == nil {
 		err = s.checkHistory(read.view, index)
@@ -35,7 +37,9 @@ func (s *Service) WaitFleet(ctx context.Context, caller *Caller, index uint64, t
 
 // VerifyFleet compares the state of every site. It makes each of them read its
 // whole state, so it is reserved for administrators.
-func (s *Service) VerifyFleet(ctx context.Context, caller *Caller, timeout time.Duration) (apitypes.VerifyResult, error) {
+func (s *Service) VerifyFleet(
+	ctx context.Context, caller *Caller, timeout time.Duration,
+) (apitypes.VerifyResult, error) {
 	if err := cmp.Or(caller.CheckAdmin(), s.CheckReady()); err != nil {
 		return apitypes.VerifyResult{}, err
 	}

@@ -30,7 +30,9 @@ const (
 // under prefix: from the log, then from the kept versions. A lastIndex
 // of 0 selects the index of read. Fewer than limit entries, or none, mean the end
 // only if NextIndex is 0.
-func (s *Service) ListHistory(ctx context.Context, read *Read, prefix []byte, lastIndex uint64, limit int) (apitypes.History, error) {
+func (s *Service) ListHistory(
+	ctx context.Context, read *Read, prefix []byte, lastIndex uint64, limit int,
+) (apitypes.History, error) {
 	keys := kv.PrefixRange(prefix)
 	if err := cmp.Or(read.caller.checkRange(keys), s.checkHistory(read.view, lastIndex)); err != nil {
 		return apitypes.History{}, err
@@ -61,7 +63,9 @@ func (s *Service) searchLog(ctx context.Context, history *apitypes.History, keys
 	pageStart, windowSize, isLogStartNear := time.Now(), uint64(1), false
 	for history.NextIndex > block.Origin.Index && len(history.Entries) < limit && !history.Compacted {
 		windowSize = min(windowSize, history.NextIndex-block.Origin.Index)
-		window, windowStart := store.WatchOptions{Range: keys, FromIndex: history.NextIndex - windowSize + 1, ToIndex: history.NextIndex}, time.Now()
+		window, windowStart := store.WatchOptions{
+			Range: keys, FromIndex: history.NextIndex - windowSize + 1, ToIndex: history.NextIndex,
+		}, time.Now()
 		switch entries, err := s.readHistoryWindow(ctx, window, limit-len(history.Entries)); {
 		case errors.Is(err, store.ErrCompacted):
 			history.Compacted, windowSize, isLogStartNear = windowSize == 1, windowSize/2, true
@@ -82,7 +86,9 @@ func (s *Service) searchLog(ctx context.Context, history *apitypes.History, keys
 }
 
 // readHistoryWindow returns the last limit entries of window, newest first.
-func (s *Service) readHistoryWindow(ctx context.Context, window store.WatchOptions, limit int) ([]apitypes.HistoryEntry, error) {
+func (s *Service) readHistoryWindow(
+	ctx context.Context, window store.WatchOptions, limit int,
+) ([]apitypes.HistoryEntry, error) {
 	if window.FromIndex < window.ToIndex {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, windowTimeout)

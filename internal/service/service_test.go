@@ -40,7 +40,8 @@ func readKey(node *servicetest.Node, caller *service.Caller, key []byte, options
 }
 
 func createReader(t testing.TB, node *servicetest.Node) *service.Caller {
-	caller, err := node.Service.Authenticate(t.Context(), node.CreateToken(apitypes.Token{Name: "reader", ReadPrefixes: []string{"a/"}}))
+	caller, err := node.Service.Authenticate(t.Context(),
+		node.CreateToken(apitypes.Token{Name: "reader", ReadPrefixes: []string{"a/"}}))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -51,7 +52,9 @@ func TestPlainReadDoesNotAllocate(t *testing.T) {
 	node, key := servicetest.Start(t, servicetest.Options{MaxStaleness: time.Second}), []byte("a/1")
 	caller, index := createReader(t, node), node.CommitOps(blocktest.Put("a/1", "x"))
 	var err error
-	allocationCount := testing.AllocsPerRun(10_000, func() { err = readKey(node, caller, key, service.ReadOptions{MinIndex: index}) })
+	allocationCount := testing.AllocsPerRun(10_000, func() {
+		err = readKey(node, caller, key, service.ReadOptions{MinIndex: index})
+	})
 	if allocationCount != 0 || err != nil {
 		t.Fatalf("%v allocations, error %v, expected neither", allocationCount, err)
 	}
@@ -65,7 +68,9 @@ func BenchmarkRead(b *testing.B) {
 		"store":     func() { node.Store.Acquire().Get(key) },
 		"anonymous": func() { _ = readKey(node, service.LocalReader, key, service.ReadOptions{}) },
 		"token":     func() { _ = readKey(node, caller, key, service.ReadOptions{}) },
-		"options":   func() { _ = readKey(node, caller, key, service.ReadOptions{MinIndex: 2, MaxStaleness: time.Second}) },
+		"options": func() {
+			_ = readKey(node, caller, key, service.ReadOptions{MinIndex: 2, MaxStaleness: time.Second})
+		},
 	} {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
@@ -95,17 +100,21 @@ func TestRevocationEndsReadsAndWatches(t *testing.T) {
 	_, err = watch.Next(t.Context())
 	expectCode(t, "watch", err, errcode.Unauthenticated)
 	expectCode(t, "read", readKey(node, caller, []byte("a/1"), service.ReadOptions{}), errcode.Unauthenticated)
-	expectCode(t, "past read", readKey(node, caller, []byte("a/1"), service.ReadOptions{Index: index}), errcode.Unauthenticated)
+	expectCode(t, "past read", readKey(node, caller, []byte("a/1"), service.ReadOptions{Index: index}),
+		errcode.Unauthenticated)
 }
 
 func TestNodeMaximumGovernsReadsWatchesAndReadiness(t *testing.T) {
 	node := servicetest.Start(t, servicetest.Options{MaxStaleness: time.Second})
-	watch, err := node.Service.OpenWatch(t.Context(), service.LocalReader, service.WatchOptions{}, &service.ReadOptions{})
+	watch, err := node.Service.OpenWatch(t.Context(), service.LocalReader, service.WatchOptions{},
+		&service.ReadOptions{})
 	expectCode(t, "open watch", err, "")
 	defer watch.Close()
 	for _, staleness := range []time.Duration{2 * time.Second, servicetest.UnknownStaleness} {
 		node.SetStaleness(staleness)
-		expectCode(t, "read", readKey(node, service.LocalReader, []byte("a"), service.ReadOptions{MaxStaleness: time.Hour}), errcode.TooStale)
+		expectCode(t, "read",
+			readKey(node, service.LocalReader, []byte("a"), service.ReadOptions{MaxStaleness: time.Hour}),
+			errcode.TooStale)
 		expectCode(t, "readiness", node.Service.CheckReady(), errcode.TooStale)
 	}
 	_, err = watch.Next(t.Context())
@@ -113,21 +122,29 @@ func TestNodeMaximumGovernsReadsWatchesAndReadiness(t *testing.T) {
 }
 
 func TestLostIndexesAreHistoryMismatch(t *testing.T) {
-	directory, record := filepath.Join(t.TempDir(), "store"), system.Restores.Put("2", system.Restore{BackupIndex: 10, FirstIndex: 100})
-	err := store.Create(directory, block.Position{History: 2, Sequence: 1, Index: 100}, time.Now().UnixNano(), func(yield func(kv.Space, kv.Item) bool) {
+	directory, record := filepath.Join(t.TempDir(), "store"),
+		system.Restores.Put("2", system.Restore{BackupIndex: 10, FirstIndex: 100})
+	err := store.Create(directory, block.Position{History: 2, Sequence: 1, Index: 100}, time.Now().UnixNano(),
+		func(yield func(kv.Space, kv.Item) bool) {
 
-		yield(kv.System, kv.Item{Key: record.Key, Value: record.Value, ModIndex: 100, CreateIndex: 100, Version: 1})
-		admin := system.Tokens.Put(system.HashSecret(servicetest.AdminToken), system.Token{Name: "admin", Admin: true})
-		yield(kv.System, kv.Item{Key: admin.Key, Value: admin.Value})
+			yield(kv.System, kv.Item{Key: record.Key, Value: record.Value, ModIndex: 100, CreateIndex: 100, Version: 1})
+			admin := system.Tokens.Put(system.HashSecret(servicetest.AdminToken),
+				system.Token{Name: "admin", Admin: true})
+			yield(kv.System, kv.Item{Key: admin.Key, Value: admin.Value})
 
-	})
+		})
 	expectCode(t, "create", err, "")
 	node := servicetest.Start(t, servicetest.Options{Directory: directory})
-	for index, expected := range map[uint64]errcode.Code{10: "", 11: errcode.HistoryMismatch, 99: errcode.HistoryMismatch, 100: ""} {
-		expectCode(t, fmt.Sprint("min_index ", index), readKey(node, service.LocalReader, []byte("a"), service.ReadOptions{MinIndex: index}), expected)
+	for index, expected := range map[uint64]errcode.Code{
+		10: "", 11: errcode.HistoryMismatch, 99: errcode.HistoryMismatch, 100: "",
+	} {
+		expectCode(t, fmt.Sprint("min_index ", index),
+			readKey(node, service.LocalReader, []byte("a"), service.ReadOptions{MinIndex: index}), expected)
 	}
-	expectCode(t, "index", readKey(node, service.LocalReader, []byte("a"), service.ReadOptions{Index: 50}), errcode.HistoryMismatch)
-	_, err = node.Service.OpenWatch(t.Context(), service.LocalReader, service.WatchOptions{WatchOptions: store.WatchOptions{FromIndex: 50}}, &service.ReadOptions{})
+	expectCode(t, "index", readKey(node, service.LocalReader, []byte("a"), service.ReadOptions{Index: 50}),
+		errcode.HistoryMismatch)
+	_, err = node.Service.OpenWatch(t.Context(), service.LocalReader,
+		service.WatchOptions{WatchOptions: store.WatchOptions{FromIndex: 50}}, &service.ReadOptions{})
 	expectCode(t, "watch", err, errcode.HistoryMismatch)
 	_, err = node.Service.WaitFleet(t.Context(), service.LocalReader, 50, time.Second)
 	expectCode(t, "wait", err, errcode.HistoryMismatch)
@@ -152,7 +169,10 @@ func TestConcurrentUpdatesKeepTokenNamesUnique(t *testing.T) {
 	var successCount atomic.Int32
 	for range 8 {
 		group.Go(func() {
-			if _, err := node.Service.CreateToken(t.Context(), node.Admin, apitypes.TokenRequest{Token: apitypes.Token{Name: "same", Admin: true}}); err == nil {
+			_, err := node.Service.CreateToken(t.Context(), node.Admin, apitypes.TokenRequest{
+				Token: apitypes.Token{Name: "same", Admin: true},
+			})
+			if err == nil {
 				successCount.Add(1)
 			}
 		})
@@ -164,7 +184,9 @@ func TestConcurrentUpdatesKeepTokenNamesUnique(t *testing.T) {
 }
 
 // listAllHistory follows NextIndex to the end.
-func listAllHistory(t *testing.T, node *servicetest.Node, prefix string, limit int) (indexes []uint64, isCompacted bool) {
+func listAllHistory(
+	t *testing.T, node *servicetest.Node, prefix string, limit int,
+) (indexes []uint64, isCompacted bool) {
 	read, err := node.Service.OpenRead(t.Context(), service.LocalReader, &service.ReadOptions{})
 	expectCode(t, "open read", err, "")
 	defer read.Release()
@@ -200,7 +222,8 @@ func TestHistoryPagesAreComplete(t *testing.T) {
 }
 
 func TestKeptVersionsOutliveTheLog(t *testing.T) {
-	node, keys := servicetest.Start(t, servicetest.Options{Retention: 100 * time.Millisecond}), kv.PrefixRange([]byte("a/"))
+	node, keys := servicetest.Start(t, servicetest.Options{Retention: 100 * time.Millisecond}),
+		kv.PrefixRange([]byte("a/"))
 	first := node.CommitOps(blocktest.Put("a/1", "old"), versions.BuildMarkOp(keys.Start))
 	second := node.CommitOps(blocktest.Put("a/1", "new"), blocktest.Put("a/2", "new"))
 	node.WaitUntil("the log is trimmed", func() bool {
@@ -209,10 +232,13 @@ func TestKeptVersionsOutliveTheLog(t *testing.T) {
 		return err != nil
 	})
 	third := node.CommitOps(blocktest.Put("a/3", "new"))
-	_, err := node.Service.OpenWatch(t.Context(), service.LocalReader, service.WatchOptions{WatchOptions: store.WatchOptions{FromIndex: first}}, &service.ReadOptions{})
+	_, err := node.Service.OpenWatch(t.Context(), service.LocalReader,
+		service.WatchOptions{WatchOptions: store.WatchOptions{FromIndex: first}}, &service.ReadOptions{})
 	expectCode(t, "watch", err, errcode.Compacted)
-	if actual, isCompacted := listAllHistory(t, node, "a/", 2); !slices.Equal(actual, []uint64{first, second, third}) || !isCompacted {
-		t.Errorf("history has indexes %v, compacted %t, expected %d, %d and %d", actual, isCompacted, first, second, third)
+	if actual, isCompacted := listAllHistory(t, node, "a/", 2); !slices.Equal(actual, []uint64{first, second, third}) ||
+		!isCompacted {
+		t.Errorf("history has indexes %v, compacted %t, expected %d, %d and %d", actual, isCompacted, first, second,
+			third)
 	}
 
 	current, err := node.Service.OpenRead(t.Context(), service.LocalReader, &service.ReadOptions{})
@@ -221,7 +247,10 @@ func TestKeptVersionsOutliveTheLog(t *testing.T) {
 	scan, err := node.Service.FindVersion(t.Context(), &current, keys, first, 10)
 	expectCode(t, "find version", err, "")
 	var actual string
-	if err := scan(func(item kv.Item) bool { actual += fmt.Sprintf("%s=%s;", item.Key, item.Value); return true }); err != nil || actual != "a/1=old;" {
+	if err := scan(func(item kv.Item) bool {
+		actual += fmt.Sprintf("%s=%s;", item.Key, item.Value)
+		return true
+	}); err != nil || actual != "a/1=old;" {
 		t.Errorf("version %d is %q, %v, expected a/1=old;", first, actual, err)
 	}
 }

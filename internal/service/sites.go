@@ -51,27 +51,28 @@ func (r *Read) ListVoters() ([]system.Site, error) {
 // AddSites enrols sites, or updates their addresses and labels. It never makes a
 // revoked certificate valid again.
 func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.Site) (uint64, error) {
-	return updateTable(ctx, s, caller, system.Sites, fmt.Sprintf("add %d sites", len(sites)), func(state kv.Reader) ([]kv.Op, error) {
-		var ops []kv.Op
-		isListed := make(map[string]bool, len(sites))
-		for _, site := range sites {
-			if isListed[site.Name] {
-				return nil, errcode.New(errcode.InvalidRequest, "site %s is listed twice", site.Name)
+	return updateTable(ctx, s, caller, system.Sites, fmt.Sprintf("add %d sites", len(sites)),
+		func(state kv.Reader) ([]kv.Op, error) {
+			var ops []kv.Op
+			isListed := make(map[string]bool, len(sites))
+			for _, site := range sites {
+				if isListed[site.Name] {
+					return nil, errcode.New(errcode.InvalidRequest, "site %s is listed twice", site.Name)
+				}
+				isListed[site.Name] = true
+				existing, _, err := system.Sites.Get(state, site.Name)
+				if err == nil {
+					err = mergeSite(&site, existing)
+				}
+				if err != nil {
+					return nil, err
+				}
+				if site != existing {
+					ops = append(ops, system.Sites.Put(site.Name, site))
+				}
 			}
-			isListed[site.Name] = true
-			existing, _, err := system.Sites.Get(state, site.Name)
-			if err == nil {
-				err = mergeSite(&site, existing)
-			}
-			if err != nil {
-				return nil, err
-			}
-			if site != existing {
-				ops = append(ops, system.Sites.Put(site.Name, site))
-			}
-		}
-		return ops, nil
-	})
+			return ops, nil
+		})
 }
 
 // mergeSite validates site and carries over the revocations of existing.
@@ -85,7 +86,9 @@ func mergeSite(site *system.Site, existing system.Site) error {
 	case site.RevokedBefore.After(existing.RevokedBefore):
 		return validateRevocationTime(site.RevokedBefore)
 	case existing.Retired && !site.Retired:
-		return errcode.New(errcode.InvalidRequest, "site %s is retired; enrol it under a new name, or set revoked_before so that its old certificates stay revoked", site.Name)
+		return errcode.New(errcode.InvalidRequest,
+			"site %s is retired; enrol it under a new name, or set revoked_before so that its old "+
+				"certificates stay revoked", site.Name)
 	}
 	site.RevokedBefore = existing.RevokedBefore
 	return nil
@@ -93,7 +96,8 @@ func mergeSite(site *system.Site, existing system.Site) error {
 
 func validateRevocationTime(issuedBefore time.Time) error {
 	if issuedBefore.IsZero() || time.Until(issuedBefore) > maxClockSkew {
-		return errcode.New(errcode.InvalidRequest, "the revocation time %s is missing or in the future", issuedBefore.Format(time.RFC3339))
+		return errcode.New(errcode.InvalidRequest, "the revocation time %s is missing or in the future",
+			issuedBefore.Format(time.RFC3339))
 	}
 	return nil
 }
@@ -114,7 +118,8 @@ func (s *Service) RetireSite(ctx context.Context, caller *Caller, name string) (
 			return nil, err
 		}
 		if slices.ContainsFunc(voterSet.Voters, func(voter system.Site) bool { return voter.Name == name }) {
-			return nil, errcode.New(errcode.InvalidRequest, "%s is a voter; removing the member revokes its certificates", name)
+			return nil, errcode.New(errcode.InvalidRequest,
+				"%s is a voter; removing the member revokes its certificates", name)
 		}
 		site, err := findSite(state, name)
 		if err != nil || site.Retired {
@@ -127,7 +132,9 @@ func (s *Service) RetireSite(ctx context.Context, caller *Caller, name string) (
 
 // RevokeCertificates revokes the certificates of a node issued before issuedBefore.
 // The node need not be on the roster or a voter any more.
-func (s *Service) RevokeCertificates(ctx context.Context, caller *Caller, name string, issuedBefore time.Time) (uint64, error) {
+func (s *Service) RevokeCertificates(
+	ctx context.Context, caller *Caller, name string, issuedBefore time.Time,
+) (uint64, error) {
 	if err := cmp.Or(validateName(name), validateRevocationTime(issuedBefore)); err != nil {
 		return 0, err
 	}
@@ -148,6 +155,8 @@ func (s *Service) RevokeCertificates(ctx context.Context, caller *Caller, name s
 		if err != nil || !issuedBefore.After(existing.IssuedBefore) {
 			return nil, err
 		}
-		return []kv.Op{system.Revocations.Put(name, system.Revocation{Name: name, IssuedBefore: issuedBefore.UTC()})}, nil
+		return []kv.Op{
+			system.Revocations.Put(name, system.Revocation{Name: name, IssuedBefore: issuedBefore.UTC()}),
+		}, nil
 	})
 }

@@ -17,7 +17,9 @@ type ScanFunc = versions.ScanFunc
 // Compacted. It rebuilds the state from the kept versions in current, which omit
 // the keys that have expired since, or else fetches it from a voter, batchSize
 // items at a time. The scan is valid until current is released.
-func (s *Service) FindVersion(ctx context.Context, current *Read, keys kv.Range, index uint64, batchSize int) (ScanFunc, error) {
+func (s *Service) FindVersion(
+	ctx context.Context, current *Read, keys kv.Range, index uint64, batchSize int,
+) (ScanFunc, error) {
 	if err := current.caller.checkRange(keys); err != nil {
 		return nil, err
 	}
@@ -31,7 +33,9 @@ func (s *Service) FindVersion(ctx context.Context, current *Read, keys kv.Range,
 	}, err
 }
 
-func (s *Service) scanVoter(ctx context.Context, keys kv.Range, index uint64, batchSize int, visit func(kv.Item) bool) error {
+func (s *Service) scanVoter(
+	ctx context.Context, keys kv.Range, index uint64, batchSize int, visit func(kv.Item) bool,
+) error {
 	for {
 		items, hasMore, err := s.fleet.ScanVoter(ctx, index, keys, batchSize)
 		if err != nil {
@@ -88,5 +92,6 @@ func (s *Service) MarkVersioned(ctx context.Context, caller *Caller, marked apit
 
 // UnmarkVersioned stops keeping the versions of prefix and deletes those kept.
 func (s *Service) UnmarkVersioned(ctx context.Context, caller *Caller, prefix string) (uint64, error) {
-	return deletePolicy(ctx, s, caller, versions.Marks, "version mark", prefix, versions.BuildUnmarkOps([]byte(prefix))...)
+	return deletePolicy(ctx, s, caller, versions.Marks, "version mark", prefix,
+		versions.BuildUnmarkOps([]byte(prefix))...)
 }

@@ -41,14 +41,17 @@ type WatchOptions struct {
 }
 
 // OpenWatch starts a watch. The MaxStaleness of readOptions applies throughout.
-func (s *Service) OpenWatch(ctx context.Context, caller *Caller, options WatchOptions, readOptions *ReadOptions) (*Watch, error) {
+func (s *Service) OpenWatch(
+	ctx context.Context, caller *Caller, options WatchOptions, readOptions *ReadOptions,
+) (*Watch, error) {
 	read, err := s.OpenRead(ctx, caller, readOptions)
 	if err != nil {
 		return nil, err
 	}
 	defer read.Release()
 	options.FromIndex = cmp.Or(options.FromIndex, read.Index+1)
-	if err := cmp.Or(caller.checkRange(options.Range), s.checkHistory(read.view, options.FromIndex-1), s.checkHistory(read.view, options.FromIndex)); err != nil {
+	if err := cmp.Or(caller.checkRange(options.Range), s.checkHistory(read.view, options.FromIndex-1),
+		s.checkHistory(read.view, options.FromIndex)); err != nil {
 		return nil, err
 	}
 	opened := &Watch{

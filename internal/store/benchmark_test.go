@@ -120,7 +120,9 @@ func runReads(b *testing.B, s *Store, drawNumber func() int, suffix string) {
 func runScans(b *testing.B, s *Store, load *workload, length int) {
 	for b.Loop() {
 		first, count := load.random.IntN(load.keyCount-length), 0
-		for range s.Acquire().Scan(kv.User, kv.Range{Start: appendWorkloadKey(nil, first), End: appendWorkloadKey(nil, first+length)}) {
+		for range s.Acquire().Scan(kv.User, kv.Range{
+			Start: appendWorkloadKey(nil, first), End: appendWorkloadKey(nil, first+length),
+		}) {
 			count++
 		}
 		if count != length {
@@ -131,7 +133,9 @@ func runScans(b *testing.B, s *Store, load *workload, length int) {
 
 // BenchmarkRealTimeApply reports the cores that a running store uses at one block per 10 ms.
 func BenchmarkRealTimeApply(b *testing.B) {
-	for _, test := range []struct{ changeCount, watcherCount int }{{changesPerBlock, 0}, {10 * changesPerBlock, 0}, {changesPerBlock, 10_000}} {
+	for _, test := range []struct{ changeCount, watcherCount int }{
+		{changesPerBlock, 0}, {10 * changesPerBlock, 0}, {changesPerBlock, 10_000},
+	} {
 		b.Run(fmt.Sprintf("changes=%d/watchers=%d", 100*test.changeCount, test.watcherCount), func(b *testing.B) {
 			load, s := newWorkload(*benchmarkKeyCount, *benchmarkValueSize), openBenchmarkStore(b, b.TempDir())
 			var watchers sync.WaitGroup
@@ -139,7 +143,9 @@ func BenchmarkRealTimeApply(b *testing.B) {
 			defer s.Close()
 			startMaintenance(b, s)
 			for range test.watcherCount {
-				watcher, err := s.Watch(WatchOptions{Range: kv.PrefixRange(appendWorkloadKey(nil, load.drawUniform())[:22])})
+				watcher, err := s.Watch(WatchOptions{
+					Range: kv.PrefixRange(appendWorkloadKey(nil, load.drawUniform())[:22]),
+				})
 				watchers.Go(func() {
 					for err == nil {
 						_, _, err = watcher.Next(b.Context())
@@ -172,7 +178,8 @@ func BenchmarkImport(b *testing.B) {
 		var peakMemory, checkpointCount float64
 		for number := 0; number < load.keyCount; {
 			reference := block.StagedReference{ID: uint64(number)}
-			for end := min(load.keyCount, number+min(kv.MaxTransactionOps, kv.MaxTransactionSize/(40+load.meanValueSize))); number < end; {
+			for end := min(load.keyCount,
+				number+min(kv.MaxTransactionOps, kv.MaxTransactionSize/(40+load.meanValueSize))); number < end; {
 				fragment := block.Fragment{StagingID: reference.ID, Ops: load.drawPuts(opsPerFragment, func() int {
 					number++
 					return number * scatteringPrime % load.keyCount
@@ -184,7 +191,9 @@ func BenchmarkImport(b *testing.B) {
 			if isCheckpoint {
 				checkpointCount++
 			}
-			commit := load.chain.SealBody(&block.Body{Transactions: []block.Transaction{{Modifies: true, Staged: &reference}}, Checkpoint: isCheckpoint})
+			commit := load.chain.SealBody(&block.Body{
+				Transactions: []block.Transaction{{Modifies: true, Staged: &reference}}, Checkpoint: isCheckpoint,
+			})
 			startedAt := time.Now()
 			requireNoError(b, s.Apply(commit))
 			longestCommit, peakMemory = max(longestCommit, time.Since(startedAt)), max(peakMemory, readAnonymousMiB())

@@ -86,7 +86,9 @@ func decodeCatalog(encoded []byte) (catalog, error) {
 		return catalog{}, fmt.Errorf("decode catalog: %w", err)
 	}
 	decoded := catalog{
-		base:   &base{oldest: block.ReadPosition(reader), newest: block.ReadPosition(reader), oldestTime: int64(reader.Uvarint())},
+		base: &base{
+			oldest: block.ReadPosition(reader), newest: block.ReadPosition(reader), oldestTime: int64(reader.Uvarint()),
+		},
 		number: reader.Uvarint(),
 	}
 	for space := range spaceCount {
@@ -111,7 +113,9 @@ func appendBaseRange(buffer []byte, r *baseRange) []byte {
 func readBaseRanges(reader *wire.Reader) []baseRange {
 	const minRangeSize = 4
 	ranges := wire.ReadList(reader, minRangeSize, func(reader *wire.Reader) baseRange {
-		r := baseRange{keys: kv.Range{Start: bytes.Clone(reader.Bytes())}, sequence: reader.Uvarint(), isClipped: reader.Bool()}
+		r := baseRange{
+			keys: kv.Range{Start: bytes.Clone(reader.Bytes())}, sequence: reader.Uvarint(), isClipped: reader.Bool(),
+		}
 		if reader.Bool() {
 			r.chunk = &chunkFile{info: readChunkInfo(reader)}
 		}

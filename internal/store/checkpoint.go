@@ -38,16 +38,17 @@ func (s *Store) writeCheckpoint(ctx context.Context, stepSize int, pace func(siz
 		return nil
 	}
 	startedAt := time.Now()
-	c.writer = chunkWriter{disk: s.disk, directory: s.disk.getChunkDirectory(g.number), onChunk: func(info ChunkInfo) error {
-		file := &chunkFile{info: info}
-		c.chunks[info.Space] = append(c.chunks[info.Space], file)
-		c.uncommittedSize, c.hasOrphans = c.uncommittedSize+info.Size, true
-		pace(info.Size)
-		if g.isClosed() {
-			return ErrClosed
-		}
-		return errors.Join(ctx.Err(), file.open(c.writer.directory))
-	}}
+	c.writer = chunkWriter{disk: s.disk, directory: s.disk.getChunkDirectory(g.number),
+		onChunk: func(info ChunkInfo) error {
+			file := &chunkFile{info: info}
+			c.chunks[info.Space] = append(c.chunks[info.Space], file)
+			c.uncommittedSize, c.hasOrphans = c.uncommittedSize+info.Size, true
+			pace(info.Size)
+			if g.isClosed() {
+				return ErrClosed
+			}
+			return errors.Join(ctx.Err(), file.open(c.writer.directory))
+		}}
 	c.writer.builder.SizeShift = s.options.chunkSizeShift
 	if err := c.writeSpaces(stepSize); err != nil {
 		if c.hasOrphans && !g.isClosed() { // On a full disk, Apply needs their space.
@@ -182,7 +183,9 @@ func (s *Store) replaceCatalog(g *generation, next catalog) error {
 	}
 	s.applyMutex.Lock()
 	g.base, g.checkpoints = next.base, next.checkpoints
-	g.layers = slices.DeleteFunc(g.layers, func(layer stackedLayer) bool { return layer.firstSequence <= g.base.oldest.Sequence })
+	g.layers = slices.DeleteFunc(g.layers, func(layer stackedLayer) bool {
+		return layer.firstSequence <= g.base.oldest.Sequence
+	})
 	obsoletePaths := g.frames.detachFiles(g.base.oldest.Sequence)
 	for _, certificate := range g.certificates {
 		g.checkCertificate(certificate)

@@ -39,7 +39,8 @@ func (c checkpointSchedule) getLoadLimit(writtenSize int64) float64 {
 
 // getWriteDuration returns the time allotted to size bytes.
 func (c checkpointSchedule) getWriteDuration(size int) time.Duration {
-	duration := time.Duration(size) * time.Second / time.Duration(max(minCheckpointBytesPerSecond, c.baseSize/int64(checkpointPacedDuration/time.Second)))
+	duration := time.Duration(size) * time.Second / time.Duration(max(minCheckpointBytesPerSecond,
+		c.baseSize/int64(checkpointPacedDuration/time.Second)))
 	if c.isVoter { // The certificate waits for the voters.
 		duration /= 2
 	}
@@ -89,7 +90,8 @@ func (s *Store) IsBacklogged() bool {
 // waitUnlessLoaded sleeps until deadline, or until the delta load reaches loadLimit.
 func (s *Store) waitUnlessLoaded(ctx context.Context, deadline time.Time, loadLimit float64) {
 	for time.Now().Before(deadline) {
-		if load, _ := s.measureDeltaLoad(); load >= loadLimit || !syncutil.Sleep(ctx, min(time.Until(deadline), maintenanceInterval)) {
+		if load, _ := s.measureDeltaLoad(); load >= loadLimit ||
+			!syncutil.Sleep(ctx, min(time.Until(deadline), maintenanceInterval)) {
 			return
 		}
 	}
@@ -103,7 +105,9 @@ func (s *Store) maintainCheckpoints(ctx context.Context) error {
 	if _, isPending := s.measureDeltaLoad(); !isPending {
 		return err
 	}
-	schedule := checkpointSchedule{jitterFraction: rand.Float64(), baseSize: s.Acquire().base.size, isVoter: s.options.Voter}
+	schedule := checkpointSchedule{
+		jitterFraction: rand.Float64(), baseSize: s.Acquire().base.size, isVoter: s.options.Voter,
+	}
 	jitter := time.Duration(schedule.jitterFraction * float64(s.options.CheckpointJitter))
 	s.waitUnlessLoaded(ctx, time.Now().Add(jitter), schedule.getLoadLimit(0))
 

@@ -34,7 +34,9 @@ func TestRisingDeltaLoadReleasesCheckpointsGradually(t *testing.T) {
 func TestPacedCheckpointEndsWellWithinRetention(t *testing.T) {
 	const chunkSize = 1 << 20
 	for _, chunkCount := range []int64{1, 300, 3000, 30_000} {
-		duration := checkpointSchedule{baseSize: chunkCount * chunkSize}.getWriteDuration(chunkSize) * time.Duration(chunkCount)
+		duration := checkpointSchedule{
+			baseSize: chunkCount * chunkSize,
+		}.getWriteDuration(chunkSize) * time.Duration(chunkCount)
 		if duration <= 0 || duration > DefaultRetention/4 {
 			t.Errorf("%d MiB take %v, expected at most %v", chunkCount, duration, DefaultRetention/4)
 		}

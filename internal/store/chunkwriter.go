@@ -79,7 +79,8 @@ func createStore(target disk, manifest *Manifest, items iter.Seq2[kv.Space, kv.I
 			return fmt.Errorf("key %q of space %d is out of order", item.Key, space)
 		}
 		if len(item.Key) > kv.MaxStoredKeySize || len(item.Value) > kv.MaxStoredValueSize {
-			return fmt.Errorf("item with a key of %d bytes and a value of %d bytes exceeds the limits", len(item.Key), len(item.Value))
+			return fmt.Errorf("item with a key of %d bytes and a value of %d bytes exceeds the limits", len(item.Key),
+				len(item.Value))
 		}
 		item.Version = max(item.Version, 1)
 		if err := writer.addItem(space, &item); err != nil {

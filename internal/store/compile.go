@@ -69,7 +69,8 @@ func (c *frameCompiler) addFragment(fragment *block.Fragment) {
 	previous := c.stagings[fragment.StagingID]
 	ops, pending := fragment.Assemble(previous.pending)
 	summary := stagingSummary{
-		term: c.source.Term, fragmentCount: previous.fragmentCount + 1, hash: fragment.ExtendHash(previous.hash), pending: pending,
+		term: c.source.Term, fragmentCount: previous.fragmentCount + 1, hash: fragment.ExtendHash(previous.hash),
+		pending: pending,
 	}
 	c.stagings[fragment.StagingID] = summary
 	if slices.ContainsFunc(ops, c.isExcluded) {

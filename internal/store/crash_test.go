@@ -19,7 +19,10 @@ type faultScenario struct {
 }
 
 func newFaultScenario(t *testing.T) *faultScenario {
-	c := &faultScenario{model: newModel(5), source: openStore(t, Options{Directory: t.TempDir(), Voter: true, Retention: 6 * time.Minute})}
+	c := &faultScenario{
+		model:  newModel(5),
+		source: openStore(t, Options{Directory: t.TempDir(), Voter: true, Retention: 6 * time.Minute}),
+	}
 	c.model.extendLog(12, true)
 	c.model.extendLog(12, true)
 	c.older, c.newer = addCertifiedCheckpoint(t, c.source, c.model, 8), addCertifiedCheckpoint(t, c.source, c.model, 6)
@@ -137,7 +140,8 @@ func TestReplicaCheckpointFreesChunksAsItGoes(t *testing.T) {
 	peakCount := 0
 	for range 2 {
 		requireNoError(t, s.Apply(load.sealPuts(1000, load.drawUniform, true)))
-		requireNoError(t, s.writeCheckpoint(t.Context(), testStepSize, func(int) { peakCount = max(peakCount, countChunks()) }))
+		requireNoError(t,
+			s.writeCheckpoint(t.Context(), testStepSize, func(int) { peakCount = max(peakCount, countChunks()) }))
 	}
 	if count := countChunks(); peakCount > count*5/4 {
 		t.Errorf("a checkpoint of %d chunks had %d files at its peak", count, peakCount)

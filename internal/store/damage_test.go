@@ -29,7 +29,8 @@ func checkNothingWrongIsServed(t *testing.T, s *Store, m *model) {
 	expected := m.states[view.Position().Index].listItems(kv.User, kv.Range{})
 	if m.random.IntN(2) == 0 {
 		for _, item := range expected {
-			if value, _, found := view.Get(item.Key); view.Err() == nil && (!found || !slices.Equal(value, item.Value)) {
+			value, _, found := view.Get(item.Key)
+			if view.Err() == nil && (!found || !slices.Equal(value, item.Value)) {
 				t.Fatalf("Get(%q) = %q, %v, expected %q", item.Key, value, found, item.Value)
 			}
 		}
@@ -61,7 +62,8 @@ func TestDamagedFileIsNeverServedAndIsRepaired(t *testing.T) {
 				s = reopenStore(t, s)
 			}
 			checkNothingWrongIsServed(t, s, m)
-			if err := checkWatch(t, s, m, WatchOptions{}, false); !errors.Is(err, ErrCompacted) && !errors.Is(err, ErrCorrupt) {
+			if err := checkWatch(t, s, m, WatchOptions{}, false); !errors.Is(err, ErrCompacted) &&
+				!errors.Is(err, ErrCorrupt) {
 				requireNoError(t, err)
 			}
 
@@ -91,7 +93,8 @@ func TestLostLogDuringCheckpointIsDamage(t *testing.T) {
 	requireNoError(t, s.writeCheckpoint(t.Context(), 1, func(int) {}))
 	m.extendLog(10, true)
 	applyLog(t, s, m)
-	requireNoError(t, s.writeCheckpoint(t.Context(), 1, func(int) { directory = copyDirectory(t, s.options.Directory) }))
+	requireNoError(t,
+		s.writeCheckpoint(t.Context(), 1, func(int) { directory = copyDirectory(t, s.options.Directory) }))
 	requireNoError(t, os.RemoveAll(listFiles(t, directory, "*/log")[0]))
 	if err := openStore(t, Options{Directory: directory}).Damaged(); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("Damaged() = %v, expected ErrCorrupt for a base of two checkpoints without the log between them", err)
@@ -107,10 +110,14 @@ func TestCertificateMismatchIsDamage(t *testing.T) {
 		if isCheckpointFirst {
 			writePendingCheckpoint(t, s)
 		}
-		requireNoError(t, s.Apply(m.sealRandomBlock(block.Body{Certificate: &block.Certificate{Sequence: 5, ManifestHash: block.Hash{1}}})))
+		requireNoError(t,
+			s.Apply(m.sealRandomBlock(block.Body{
+				Certificate: &block.Certificate{Sequence: 5, ManifestHash: block.Hash{1}},
+			})))
 		writePendingCheckpoint(t, s)
 		requireNoError(t, (&scrubber{store: s}).runStep(t.Context()))
-		if _, isCertified := s.CertifiedCheckpoint(); isCertified || s.Damaged() == nil || reopenStore(t, s).Damaged() == nil {
+		if _, isCertified := s.CertifiedCheckpoint(); isCertified || s.Damaged() == nil ||
+			reopenStore(t, s).Damaged() == nil {
 			t.Errorf("isCheckpointFirst=%v: the mismatch is not reported, or not after a restart", isCheckpointFirst)
 		}
 	}
@@ -120,7 +127,8 @@ func TestOpenRefusesNewerFormat(t *testing.T) {
 	t.Parallel()
 	s := openStore(t, Options{Directory: t.TempDir()})
 	addCertifiedCheckpoint(t, s, newModel(1), 5)
-	requireNoError(t, errors.Join(s.Close(), s.disk.writeFile(s.disk.getPath(catalogName), sealEnvelope(formatVersion+1, nil))))
+	requireNoError(t,
+		errors.Join(s.Close(), s.disk.writeFile(s.disk.getPath(catalogName), sealEnvelope(formatVersion+1, nil))))
 	expected := listFiles(t, s.options.Directory, "*/*/*")
 	if _, err := Open(s.options); !errors.Is(err, ErrUnknownVersion) {
 		t.Errorf("Open error = %v, expected ErrUnknownVersion", err)

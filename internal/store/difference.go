@@ -62,7 +62,8 @@ func (n *Installer) GetBaseIndex() uint64 {
 	if len(checkpoints) == 0 || head == block.Origin || n.store.Damaged() != nil {
 		return 0
 	}
-	if target := checkpoints[len(checkpoints)-1].Manifest.Position; target.History != head.History || target.Index < head.Index {
+	target := checkpoints[len(checkpoints)-1].Manifest.Position
+	if target.History != head.History || target.Index < head.Index {
 		return 0
 	}
 	return head.Index

@@ -99,7 +99,10 @@ func (f *frame) decode(encoded []byte) error {
 	}
 	for reader.Len() > 0 {
 		op := indexedOp{
-			Op:    kv.Op{Kind: kv.OpKind(reader.Enum(byte(commitStaging))), Space: readSpace(reader), ExpiresAt: int64(reader.Uvarint())},
+			Op: kv.Op{
+				Kind: kv.OpKind(reader.Enum(byte(commitStaging))), Space: readSpace(reader),
+				ExpiresAt: int64(reader.Uvarint()),
+			},
 			index: reader.Uvarint(),
 		}
 		op.Key, op.Value = reader.Bytes(), reader.Bytes()

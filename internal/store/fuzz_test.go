@@ -37,7 +37,9 @@ func FuzzDecoders(f *testing.F) {
 		_, planError := decodeCheckpoints(sealEnvelope(formatVersion, data))
 		_, fragmentError := decodeFragment(data)
 		_, frameError := sliceFrame(data)
-		for _, err := range []error{planError, fragmentError, frameError, new(frame).decode(data), newRequestIndex().addRecords(data, 0)} {
+		for _, err := range []error{
+			planError, fragmentError, frameError, new(frame).decode(data), newRequestIndex().addRecords(data, 0),
+		} {
 			if err != nil && !isDamage(err) {
 				t.Errorf("error %v does not wrap ErrCorrupt", err)
 			}

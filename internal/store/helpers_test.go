@@ -104,7 +104,9 @@ func addCertifiedCheckpoint(t testingT, s *Store, m *model, blockCount int) Chec
 	applyLog(t, s, m)
 	writePendingCheckpoint(t, s)
 	manifest, _ := s.NewestCheckpoint()
-	m.sealRandomBlock(block.Body{Certificate: &block.Certificate{Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash()}})
+	m.sealRandomBlock(block.Body{
+		Certificate: &block.Certificate{Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash()},
+	})
 	applyLog(t, s, m)
 	certified, _ := s.CertifiedCheckpoint()
 	requireEqual(t, "certified manifest", certified.Manifest, manifest)
@@ -129,7 +131,8 @@ func checkView(t testingT, view *View, m *model, keys kv.Range) {
 			expected, isExpected := state[kv.User][string(key)]
 			item, _ := view.GetItem(kv.User, key)
 			requireItems(t, "GetItem", []kv.Item{item}, []kv.Item{expected})
-			if value, modIndex, found := view.Get(key); found != isExpected || modIndex != expected.ModIndex || !bytes.Equal(value, expected.Value) {
+			value, modIndex, found := view.Get(key)
+			if found != isExpected || modIndex != expected.ModIndex || !bytes.Equal(value, expected.Value) {
 				t.Fatalf("Get(%q) = %q, %d, %v, expected %v", key, value, modIndex, found, expected)
 			}
 		}
@@ -138,7 +141,8 @@ func checkView(t testingT, view *View, m *model, keys kv.Range) {
 		view.GetBatch(batch)
 	}
 	for _, lookup := range lookups {
-		if expected, isExpected := state[kv.User][string(lookup.Key)]; lookup.Found != isExpected || !bytes.Equal(lookup.Value, expected.Value) {
+		expected, isExpected := state[kv.User][string(lookup.Key)]
+		if lookup.Found != isExpected || !bytes.Equal(lookup.Value, expected.Value) {
 			t.Fatalf("GetBatch of %q = %q, %v, expected %v", lookup.Key, lookup.Value, lookup.Found, expected)
 		}
 	}
@@ -152,12 +156,15 @@ func checkHead(t testingT, s *Store, m *model) {
 	defer view.Release()
 	checkView(t, view, m, kv.Range{})
 	checkView(t, view, m, m.drawRange())
-	expiring := slices.DeleteFunc(m.states[view.Position().Index].listItems(kv.User, kv.Range{}), func(item kv.Item) bool { return item.ExpiresAt == 0 })
+	expiring := slices.DeleteFunc(m.states[view.Position().Index].listItems(kv.User, kv.Range{}),
+		func(item kv.Item) bool { return item.ExpiresAt == 0 })
 	requireItems(t, "ScanExpiring", slices.Collect(view.ScanExpiring()), expiring)
 	for _, request := range m.requests {
 		isApplied := request.sequence <= view.Position().Sequence
-		isRequired := s.options.Voter && isApplied && view.Time()-m.blocks[request.sequence-1].Time <= int64(block.RequestRetention)
-		if record, found := s.FindRequest(request.id); found && (!isApplied || record != request.record) || !found && isRequired {
+		isRequired := s.options.Voter && isApplied &&
+			view.Time()-m.blocks[request.sequence-1].Time <= int64(block.RequestRetention)
+		if record, found := s.FindRequest(request.id); found && (!isApplied || record != request.record) ||
+			!found && isRequired {
 			t.Fatalf("FindRequest(%s) = %v, %v, expected %v", request.id, record, found, request)
 		}
 	}
@@ -173,7 +180,9 @@ func checkWatch(t testingT, s *Store, m *model, options WatchOptions, checksChan
 		var progressIndex uint64
 		events, progressIndex, err = watcher.Next(t.Context())
 		for ; next <= progressIndex; next++ {
-			ops := slices.DeleteFunc(slices.Clone(m.ops[next]), func(op kv.Op) bool { return op.Space != kv.User || !op.Overlaps(options.Range) })
+			ops := slices.DeleteFunc(slices.Clone(m.ops[next]), func(op kv.Op) bool {
+				return op.Space != kv.User || !op.Overlaps(options.Range)
+			})
 			if len(ops) == 0 {
 				continue
 			}
@@ -237,7 +246,8 @@ func checkChanges(t testingT, m *model, event *watch.Event, keys kv.Range) error
 		if isSorted && !slices.IsSorted(changedKeys) {
 			t.Fatalf("keys %q of VisitSortedChanges are not sorted", changedKeys)
 		}
-		requireItems(t, "state after changes", state.listItems(kv.User, keys), m.states[event.Index].listItems(kv.User, keys))
+		requireItems(t, "state after changes", state.listItems(kv.User, keys),
+			m.states[event.Index].listItems(kv.User, keys))
 	}
 	return nil
 }

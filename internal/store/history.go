@@ -58,7 +58,8 @@ func (h *history) findView(newest *View, index uint64, keys kv.Range) *View {
 	for i := range h.views {
 		retained := &h.views[i]
 		// Blocks after the view may have staged more at its last index.
-		if retained.position.History == newest.position.History && retained.canRewind(index) && index < retained.position.Index &&
+		if retained.position.History == newest.position.History && retained.canRewind(index) &&
+			index < retained.position.Index &&
 			retained.keys.Covers(keys) && retained.Err() == nil {
 			retained.usedAt = time.Now()
 			return retained.rewind(index)
@@ -72,7 +73,8 @@ func (h *history) expireViews(now time.Time) (size int64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.views = slices.DeleteFunc(h.views, func(retained retainedView) bool {
-		isExpired := now.Sub(retained.usedAt) > retainedViewIdleTimeout || now.Sub(retained.createdAt) > retainedViewMaxAge
+		isExpired := now.Sub(retained.usedAt) > retainedViewIdleTimeout ||
+			now.Sub(retained.createdAt) > retainedViewMaxAge
 		if isExpired {
 			size += retained.base.size
 		}
@@ -131,7 +133,8 @@ func (s *Store) replayInterval(ctx context.Context, index uint64, keys kv.Range)
 	if err := s.disk.removeAll(directory); err != nil {
 		return nil, err
 	}
-	g, err := s.newGeneration(catalog{number: current.number, base: newBase(checkpoints[len(checkpoints)-1])}, directory, nil)
+	g, err := s.newGeneration(catalog{number: current.number, base: newBase(checkpoints[len(checkpoints)-1])},
+		directory, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -78,7 +78,8 @@ func (n *Installer) verifyChunks() error {
 		}
 	}
 	n.updatePlan(func() { n.plan.received = intact })
-	return errors.Join(n.store.disk.makeDirectory(n.chunkDirectory), n.store.disk.removeChunksExcept(n.chunkDirectory, intact))
+	return errors.Join(n.store.disk.makeDirectory(n.chunkDirectory),
+		n.store.disk.removeChunksExcept(n.chunkDirectory, intact))
 }
 
 func (n *Installer) updatePlan(update func()) {
@@ -101,11 +102,13 @@ func (n *Installer) AddCheckpoint(added Checkpoint) error {
 		history = max(history, n.plan.sources[0].Manifest.Position.History)
 	}
 	if position.History < history {
-		return fmt.Errorf("checkpoint %d is of history %d, expected at least %d", position.Sequence, position.History, history)
+		return fmt.Errorf("checkpoint %d is of history %d, expected at least %d", position.Sequence, position.History,
+			history)
 	}
-	index, isKnown := slices.BinarySearchFunc(n.plan.sources, position, func(source *installSource, position block.Position) int {
-		return source.Manifest.Position.Compare(position)
-	})
+	index, isKnown := slices.BinarySearchFunc(n.plan.sources, position,
+		func(source *installSource, position block.Position) int {
+			return source.Manifest.Position.Compare(position)
+		})
 	if isKnown {
 		return nil
 	}

@@ -13,7 +13,9 @@ import (
 )
 
 // transferChunks gives target the missing chunks of checkpoint that isSelected accepts, and counts them.
-func transferChunks(source, target *Store, checkpoint Checkpoint, isSelected func() bool) (installer *Installer, count int, err error) {
+func transferChunks(
+	source, target *Store, checkpoint Checkpoint, isSelected func() bool,
+) (installer *Installer, count int, err error) {
 	if installer, err = target.OpenInstaller(); err != nil {
 		return nil, 0, err
 	}
@@ -21,7 +23,8 @@ func transferChunks(source, target *Store, checkpoint Checkpoint, isSelected fun
 	for _, info := range installer.MissingChunks(checkpoint.Manifest) {
 		if err == nil && (isSelected == nil || isSelected()) {
 			difference, readError := source.AppendDifference(nil, info, installer.GetBaseIndex())
-			count, err = count+1, errors.Join(readError, installer.AddChunk(context.Background(), info.Hash, difference))
+			count, err = count+1,
+				errors.Join(readError, installer.AddChunk(context.Background(), info.Hash, difference))
 		}
 	}
 	return installer, count, err
@@ -32,11 +35,13 @@ func TestSnapshotCombinesCheckpoints(t *testing.T) {
 	mixedCount := 0
 	for seed := range uint64(12) {
 		m := newModel(seed)
-		source, target := openStore(t, Options{Directory: t.TempDir()}), openStore(t, Options{Directory: t.TempDir(), Voter: true})
+		source, target := openStore(t, Options{Directory: t.TempDir()}),
+			openStore(t, Options{Directory: t.TempDir(), Voter: true})
 		m.extendLog(5, false)
 		applyLog(t, target, m)
 		for range 3 {
-			_, _, err := transferChunks(source, target, addCertifiedCheckpoint(t, source, m, 25), func() bool { return m.random.IntN(2) == 0 })
+			_, _, err := transferChunks(source, target, addCertifiedCheckpoint(t, source, m,
+				25), func() bool { return m.random.IntN(2) == 0 })
 			requireNoError(t, err)
 			target = reopenStore(t, target)
 			checkHead(t, target, m)
@@ -48,7 +53,8 @@ func TestSnapshotCombinesCheckpoints(t *testing.T) {
 		if first, last := installer.LogRange(); first != last {
 			mixedCount++
 			if err := installer.Finish(t.Context(), nil); !errors.Is(err, ErrGap) || target.Head().Sequence != 5 {
-				t.Fatalf("Finish without blocks: error %v and head %d, expected ErrGap and 5", err, target.Head().Sequence)
+				t.Fatalf("Finish without blocks: error %v and head %d, expected ErrGap and 5", err,
+					target.Head().Sequence)
 			}
 		}
 		watcher, err := target.Watch(WatchOptions{FromIndex: target.Head().Index + 1})
@@ -73,7 +79,8 @@ func TestSnapshotCombinesCheckpoints(t *testing.T) {
 
 func TestInstallerServesOnlyVerifiedChunks(t *testing.T) {
 	t.Parallel()
-	m, source, target := newModel(1), openStore(t, Options{Directory: t.TempDir()}), openStore(t, Options{Directory: t.TempDir()})
+	m, source, target := newModel(1), openStore(t, Options{Directory: t.TempDir()}),
+		openStore(t, Options{Directory: t.TempDir()})
 	older, checkpoint := addCertifiedCheckpoint(t, source, m, 5), addCertifiedCheckpoint(t, source, m, 20)
 	installer, _, err := transferChunks(source, target, checkpoint, nil)
 	requireNoError(t, err)
@@ -100,7 +107,8 @@ func TestInstallerServesOnlyVerifiedChunks(t *testing.T) {
 		t.Errorf("AddChunk of a modified difference: error %v, expected ErrUnexpectedChunk", err)
 	}
 	requireNoError(t, installer.DropBefore(checkpoint.Manifest.Position.Sequence+1))
-	requireEqual(t, "missing after DropBefore", len(installer.MissingChunks(checkpoint.Manifest)), len(checkpoint.Manifest.Chunks))
+	requireEqual(t, "missing after DropBefore", len(installer.MissingChunks(checkpoint.Manifest)),
+		len(checkpoint.Manifest.Chunks))
 }
 
 func TestSnapshotSwitchesToHigherHistory(t *testing.T) {
@@ -113,14 +121,21 @@ func TestSnapshotSwitchesToHigherHistory(t *testing.T) {
 	chain, directory := blocktest.NewChain(), t.TempDir()
 	chain.Head = block.Position{History: 2, Sequence: 3, Index: 1000}
 	restored := kv.Item{Key: []byte("restored"), Value: []byte("value"), ModIndex: 2, CreateIndex: 2, Version: 1}
-	requireNoError(t, Create(directory, chain.Head, chain.Time, func(yield func(kv.Space, kv.Item) bool) { yield(kv.User, restored) }))
+	requireNoError(t,
+		Create(directory, chain.Head, chain.Time, func(yield func(kv.Space, kv.Item) bool) {
+			yield(kv.User, restored)
+		}))
 	source := openStore(t, Options{Directory: directory})
 	manifest, _ := source.NewestCheckpoint()
-	requireNoError(t, source.Apply(chain.SealBody(&block.Body{Certificate: &block.Certificate{Sequence: 3, ManifestHash: manifest.Hash()}})))
+	requireNoError(t,
+		source.Apply(chain.SealBody(&block.Body{
+			Certificate: &block.Certificate{Sequence: 3, ManifestHash: manifest.Hash()},
+		})))
 	checkpoint, _ := source.CertifiedCheckpoint()
 
 	installer, _, err := transferChunks(source, target, checkpoint, nil)
-	requireNoError(t, errors.Join(err, installer.Finish(t.Context(), source), target.Apply(m.sealRandomBlock(block.Body{}))))
+	requireNoError(t,
+		errors.Join(err, installer.Finish(t.Context(), source), target.Apply(m.sealRandomBlock(block.Body{}))))
 	requireEqual(t, "head", target.Head(), chain.Head)
 	requireItems(t, "items", slices.Collect(target.Acquire().Scan(kv.User, kv.Range{})), []kv.Item{restored})
 	if _, err := target.AcquireAt(t.Context(), 5, kv.Range{}); !errors.Is(err, ErrCompacted) {

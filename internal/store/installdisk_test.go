@@ -9,7 +9,8 @@ import (
 func TestInstallationFirstCompactsLargeChanges(t *testing.T) {
 	t.Parallel()
 	m, source := newModel(3), openStore(t, Options{Directory: t.TempDir()})
-	replica, voter := openStore(t, Options{Directory: t.TempDir()}), openStore(t, Options{Directory: t.TempDir(), Voter: true})
+	replica, voter := openStore(t, Options{Directory: t.TempDir()}),
+		openStore(t, Options{Directory: t.TempDir(), Voter: true})
 	for replica.LogSizeFrom(0) <= 1<<30>>testChunkSizeShift {
 		m.extendLog(20, false)
 		applyLog(t, replica, m)
@@ -37,7 +38,8 @@ func TestInstallationFirstCompactsLargeChanges(t *testing.T) {
 
 func TestInstallationReplacesLogThatCannotBeTrimmed(t *testing.T) {
 	t.Parallel()
-	m, source, replica := newModel(5), openStore(t, Options{Directory: t.TempDir()}), openStore(t, Options{Directory: t.TempDir()})
+	m, source, replica := newModel(5), openStore(t, Options{Directory: t.TempDir()}),
+		openStore(t, Options{Directory: t.TempDir()})
 	m.extendLog(30, true)
 	applyLog(t, replica, m)
 	writePendingCheckpoint(t, replica)

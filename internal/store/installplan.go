@@ -148,7 +148,8 @@ func (p *installPlan) buildCatalog() (files catalog, isComplete bool) {
 		return !isUsed[source.Manifest.Position.Sequence]
 	})
 	oldest := used[0].Manifest
-	files.base.oldest, files.base.oldestTime, files.base.newest = oldest.Position, oldest.Time, used[len(used)-1].Manifest.Position
+	files.base.oldest, files.base.oldestTime, files.base.newest = oldest.Position, oldest.Time,
+		used[len(used)-1].Manifest.Position
 	files.base.spaces[stagingSpace] = newBase(oldest).spaces[stagingSpace]
 	if len(used) == 1 {
 		files.checkpoints = []*Manifest{oldest}

@@ -101,7 +101,9 @@ func (s *Store) findNewestCertified(checkpoints []*Manifest) *Manifest {
 	certificates := s.lockGeneration().certificates
 	s.applyMutex.Unlock()
 	for _, manifest := range slices.Backward(checkpoints) {
-		certifies := func(certificate loggedCertificate) bool { return certificate.Sequence == manifest.Position.Sequence }
+		certifies := func(certificate loggedCertificate) bool {
+			return certificate.Sequence == manifest.Position.Sequence
+		}
 		if manifest.Position == block.Origin || slices.ContainsFunc(certificates, certifies) {
 			return manifest
 		}

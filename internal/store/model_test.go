@@ -124,7 +124,8 @@ func (m *model) drawFragment() block.Fragment {
 	}
 	ops, pending := fragment.Assemble(open.pending)
 	open.ops, open.pending = append(open.ops, ops...), pending
-	open.reference.FragmentCount, open.reference.Hash = open.reference.FragmentCount+1, fragment.ExtendHash(open.reference.Hash)
+	open.reference.FragmentCount, open.reference.Hash = open.reference.FragmentCount+1,
+		fragment.ExtendHash(open.reference.Hash)
 	return fragment
 }
 
@@ -143,7 +144,9 @@ func (m *model) drawTransaction(index uint64) block.Transaction {
 		}
 		m.ops[index+1], m.states[index+1] = ops, m.states[index].applyOps(ops, index+1)
 	}
-	m.requests = append(m.requests, modelRequest{transaction.RequestID, transaction.RequestRecord(), m.chain.Head.Sequence + 1})
+	m.requests = append(m.requests, modelRequest{
+		transaction.RequestID, transaction.RequestRecord(), m.chain.Head.Sequence + 1,
+	})
 	return transaction
 }
 

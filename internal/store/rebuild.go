@@ -37,7 +37,8 @@ func (s *Store) rebuildGeneration(ctx context.Context, files catalog, chunkDirec
 
 func (s *Store) prepareGeneration(files catalog, chunkDirectory string) (*generation, error) {
 	target := s.disk.getChunkDirectory(files.number)
-	if err := errors.Join(s.disk.removeAll(s.disk.getGenerationPath(files.number, "")), s.disk.makeDirectory(target)); err != nil {
+	err := errors.Join(s.disk.removeAll(s.disk.getGenerationPath(files.number, "")), s.disk.makeDirectory(target))
+	if err != nil {
 		return nil, err
 	}
 	for hash := range files.listLiveChunks(s.options.Voter) {
@@ -66,7 +67,8 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 			return err
 		}
 		if next.head.Compare(next.base.newest) < 0 || next.head.Compare(current.head) < 0 {
-			return fmt.Errorf("block %d of history %d is not available: %w", next.head.Sequence+1, next.head.History, ErrGap)
+			return fmt.Errorf("block %d of history %d is not available: %w", next.head.Sequence+1, next.head.History,
+				ErrGap)
 		}
 		if err := s.disk.writeCatalog(next.catalog); err != nil {
 			// The failed write may have replaced the file.

@@ -41,7 +41,8 @@ func (s *Store) recoverGeneration() (*generation, error) {
 		return nil, errors.Join(err, g.close())
 	}
 	if discarded := g.log.DiscardedBytes(); discarded > 0 {
-		s.options.Logger.Warn("discarded the log after a torn or damaged block", "bytes", discarded, "head", g.head.Sequence)
+		s.options.Logger.Warn("discarded the log after a torn or damaged block", "bytes", discarded, "head",
+			g.head.Sequence)
 	}
 	g.publishView()
 	return g, nil
@@ -143,7 +144,8 @@ func (g *generation) indexPrivateSpaces() error {
 func (g *generation) recoverChanges() error {
 	first, hasBlocks := g.log.First()
 	last, _ := g.log.Last()
-	if hasBlocks && (first.History != g.head.History || first.Sequence > g.head.Sequence+1 || last.Sequence < g.head.Sequence) {
+	if hasBlocks &&
+		(first.History != g.head.History || first.Sequence > g.head.Sequence+1 || last.Sequence < g.head.Sequence) {
 		if err := g.log.Reset(); err != nil {
 			return err
 		}
@@ -158,7 +160,8 @@ func (g *generation) recoverChanges() error {
 		err = g.log.TruncateAfter(g.head.Sequence)
 	}
 	if g.head.Sequence < g.base.newest.Sequence {
-		g.health.reportDamage(fmt.Errorf("log ends at block %d, before checkpoint %d", g.head.Sequence, g.base.newest.Sequence))
+		g.health.reportDamage(fmt.Errorf("log ends at block %d, before checkpoint %d", g.head.Sequence,
+			g.base.newest.Sequence))
 	}
 	return err
 }
@@ -166,7 +169,8 @@ func (g *generation) recoverChanges() error {
 // recoverFrames applies the frames on disk that follow the head, up to lastSequence.
 func (g *generation) recoverFrames(lastSequence uint64) {
 	accept := func(stored storedBytes) bool {
-		if g.frame.decode(stored.data) != nil || g.frame.previousHash != g.head.Hash || g.frame.position.Sequence > lastSequence {
+		if g.frame.decode(stored.data) != nil || g.frame.previousHash != g.head.Hash ||
+			g.frame.position.Sequence > lastSequence {
 			return false
 		}
 		g.applyFrame(stored)

@@ -127,7 +127,8 @@ func (r *requestIndex) find(requestID string) (block.RequestRecord, bool) {
 		if found, ok := bucket.records[key]; ok {
 			return block.RequestRecord{
 				Digest: found.digest, Index: found.outcome / outcomeIndexUnit,
-				Modifies: found.outcome&outcomeModifies != 0, ConditionFailed: found.outcome&outcomeConditionFailed != 0,
+				Modifies:        found.outcome&outcomeModifies != 0,
+				ConditionFailed: found.outcome&outcomeConditionFailed != 0,
 			}, true
 		}
 	}

@@ -15,7 +15,10 @@ func TestRequestIDsLastTenMinutesOfFastBlockTime(t *testing.T) {
 	// The first period outlasts any hold after the step from the empty store's time.
 	for second := range 1801 {
 		chain.Time += int64(1100 * time.Millisecond)
-		requireNoError(t, s.Apply(chain.SealBody(&block.Body{Transactions: []block.Transaction{{Index: chain.Head.Index, RequestID: strconv.Itoa(second)}}})))
+		requireNoError(t,
+			s.Apply(chain.SealBody(&block.Body{
+				Transactions: []block.Transaction{{Index: chain.Head.Index, RequestID: strconv.Itoa(second)}},
+			})))
 	}
 	for id, expected := range map[string]bool{"900": false, "1200": true} {
 		_, found := s.FindRequest(id)
@@ -28,7 +31,10 @@ func TestRequestIDsSurviveJumpOfBlockTime(t *testing.T) {
 	chain, s := blocktest.NewChain(), openStore(t, Options{Directory: t.TempDir(), Voter: true})
 	applyRequest := func(id string, timeStep time.Duration) {
 		chain.Time += int64(timeStep)
-		requireNoError(t, s.Apply(chain.SealBody(&block.Body{Transactions: []block.Transaction{{Index: chain.Head.Index, RequestID: id}}})))
+		requireNoError(t,
+			s.Apply(chain.SealBody(&block.Body{
+				Transactions: []block.Transaction{{Index: chain.Head.Index, RequestID: id}},
+			})))
 	}
 	checkFirstRequest := func(expected bool) {
 		t.Helper()

@@ -90,7 +90,8 @@ func (c *scrubber) verifyFrames(g *generation) error {
 	if len(files) == 0 {
 		return nil
 	}
-	file := files[max(0, slices.IndexFunc(files, func(file deltaFile) bool { return file.firstSequence >= c.deltaSequence }))]
+	file := files[max(0,
+		slices.IndexFunc(files, func(file deltaFile) bool { return file.firstSequence >= c.deltaSequence }))]
 	if file.firstSequence != c.deltaSequence {
 		c.deltaSequence, c.deltaOffset = file.firstSequence, 0
 	}

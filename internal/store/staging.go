@@ -55,7 +55,8 @@ func decodeFragment(encoded []byte) (storedFragment, error) {
 	reader := wire.NewReader(encoded)
 	fragment := storedFragment{
 		stagingSummary: stagingSummary{
-			term: reader.Uvarint(), fragmentCount: reader.Uvarint(), hash: block.ReadHash(reader), pending: reader.Bytes(),
+			term: reader.Uvarint(), fragmentCount: reader.Uvarint(), hash: block.ReadHash(reader),
+			pending: reader.Bytes(),
 		},
 		extendsPending: reader.Bool(), ops: kv.ReadOps(reader),
 	}

@@ -29,8 +29,10 @@ func (s *Store) Stats() Stats {
 		BaseKeys: g.base.userKeyCount, BaseBytes: g.base.size,
 		Layers: len(g.layers), OpenStagings: len(g.stagings),
 		CheckpointSequence: g.base.oldest.Sequence, IsCheckpointPending: g.isCheckpointPending(),
-		CheckpointsWritten: s.checkpointsWritten.Load(), LastCheckpointDuration: time.Duration(s.checkpointDuration.Load()),
-		ScrubbedBytes: s.scrubbedBytes.Load(), LocalRepairs: s.localRepairs.Load(), IsDamaged: g.health.getError() != nil,
+		CheckpointsWritten:     s.checkpointsWritten.Load(),
+		LastCheckpointDuration: time.Duration(s.checkpointDuration.Load()),
+		ScrubbedBytes:          s.scrubbedBytes.Load(), LocalRepairs: s.localRepairs.Load(),
+		IsDamaged: g.health.getError() != nil,
 	}
 	stats.DeltaBytes, stats.DeltaMemoryBytes = g.frames.getSize(), g.measureLayerMemory()
 	s.applyMutex.Unlock()

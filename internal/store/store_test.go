@@ -56,7 +56,8 @@ func (c *storeMachine) readHistory(t *rapid.T) {
 	index, keys := 1+c.model.random.Uint64N(c.store.Head().Index), c.model.drawRange()
 	isReachable := index >= c.store.Acquire().base.newest.Index
 	for _, applied := range c.model.blocks {
-		if c.store.options.Voter && applied.PreviousIndex <= index && applied.Time >= c.model.chain.Time-int64(c.store.options.Retention) {
+		if c.store.options.Voter && applied.PreviousIndex <= index &&
+			applied.Time >= c.model.chain.Time-int64(c.store.options.Retention) {
 			isReachable = true
 		}
 	}
@@ -65,7 +66,8 @@ func (c *storeMachine) readHistory(t *rapid.T) {
 		requireEqual(t, "index", view.Position().Index, index)
 		checkView(t, view, c.model, keys)
 	}
-	watchError := checkWatch(t, c.store, c.model, WatchOptions{Range: keys, FromIndex: index + 1}, rapid.Bool().Draw(t, "detailed"))
+	watchError := checkWatch(t, c.store, c.model, WatchOptions{Range: keys, FromIndex: index + 1},
+		rapid.Bool().Draw(t, "detailed"))
 	for _, err := range []error{err, watchError} {
 		if isReachable || !errors.Is(err, ErrCompacted) {
 			requireNoError(t, err)
@@ -80,7 +82,9 @@ func TestStoreMatchesModel(t *testing.T) {
 		directory, err := os.MkdirTemp(root, "")
 		requireNoError(t, err)
 		c := &storeMachine{model: newModel(rapid.Uint64().Draw(t, "seed"))}
-		c.store = openStore(t, Options{Directory: directory, Voter: rapid.Bool().Draw(t, "voter"), Retention: 2 * time.Minute})
+		c.store = openStore(t, Options{
+			Directory: directory, Voter: rapid.Bool().Draw(t, "voter"), Retention: 2 * time.Minute,
+		})
 		c.model.extendLog(10, true)
 		applyLog(t, c.store, c.model)
 		actions := []func(*rapid.T){c.applyBlocks, c.readHistory, c.writeCheckpoint, c.restart}
@@ -118,7 +122,10 @@ func TestCreateWritesKnownManifest(t *testing.T) {
 	directory, position := t.TempDir(), block.Position{History: 2, Sequence: 7, Index: 9}
 	items := func(yield func(kv.Space, kv.Item) bool) {
 		for i := range 2000 {
-			item := kv.Item{Key: fmt.Appendf(nil, "key/%05d", i), Value: bytes.Repeat([]byte{byte(i)}, 4*i), ModIndex: 9, CreateIndex: 3, Version: 2}
+			item := kv.Item{
+				Key: fmt.Appendf(nil, "key/%05d", i), Value: bytes.Repeat([]byte{byte(i)}, 4*i), ModIndex: 9,
+				CreateIndex: 3, Version: 2,
+			}
 			if !yield(kv.Space(i/1990), item) {
 				return
 			}
@@ -132,7 +139,8 @@ func TestCreateWritesKnownManifest(t *testing.T) {
 	requireEqual(t, "head", s.Head(), position)
 	requireEqual(t, "user keys", len(slices.Collect(s.Acquire().Scan(kv.User, kv.Range{}))), 1990)
 	manifest, _ := s.NewestCheckpoint()
-	requireEqual(t, "manifest hash", manifest.Hash().String(), "7ef74e815613db9d1c1eac7cbfe3770b13895ddd20d073bc42ea1eddb5e391bb")
+	requireEqual(t, "manifest hash", manifest.Hash().String(),
+		"7ef74e815613db9d1c1eac7cbfe3770b13895ddd20d073bc42ea1eddb5e391bb")
 }
 
 func TestCreateRefusesUnorderedItems(t *testing.T) {
@@ -149,7 +157,9 @@ func TestApplyClassifiesBlocks(t *testing.T) {
 	t.Parallel()
 	m, fork, restored := newModel(1), newModel(2), blocktest.NewChain()
 	var notified []uint64
-	s := openStore(t, Options{Directory: t.TempDir(), OnApply: func(p block.Position) { notified = append(notified, p.Sequence) }})
+	s := openStore(t, Options{
+		Directory: t.TempDir(), OnApply: func(p block.Position) { notified = append(notified, p.Sequence) },
+	})
 	m.extendLog(3, false)
 	applyLog(t, s, m)
 	unstaged := block.Seal(s.Head(), 1, 0, &block.Body{Transactions: []block.Transaction{
@@ -190,11 +200,15 @@ func TestLargestValueSpansFragmentsAndCheckpoints(t *testing.T) {
 			fragment = block.Fragment{StagingID: 1, Ops: []kv.Op{{Key: []byte("large"), Value: part}}}
 		}
 		expected, reference.Hash = append(expected, part...), fragment.ExtendHash(reference.Hash)
-		requireNoError(t, s.Apply(chain.SealBody(&block.Body{Fragments: []block.Fragment{fragment}, Checkpoint: i == 2})))
+		requireNoError(t,
+			s.Apply(chain.SealBody(&block.Body{Fragments: []block.Fragment{fragment}, Checkpoint: i == 2})))
 	}
 	writePendingCheckpoint(t, s)
 	s = reopenStore(t, s)
-	requireNoError(t, s.Apply(chain.SealBody(&block.Body{Transactions: []block.Transaction{{Modifies: true, Staged: &reference}}, Checkpoint: true})))
+	requireNoError(t,
+		s.Apply(chain.SealBody(&block.Body{
+			Transactions: []block.Transaction{{Modifies: true, Staged: &reference}}, Checkpoint: true,
+		})))
 	writePendingCheckpoint(t, s)
 	view := reopenStore(t, s).Acquire()
 	defer view.Release()

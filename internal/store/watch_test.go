@@ -27,7 +27,9 @@ func TestLiveWatchersMissNothing(t *testing.T) {
 		options := WatchOptions{Range: m.drawRange(), FromIndex: 2 + m.random.Uint64N(20), ToIndex: m.chain.Head.Index}
 		var expected []uint64
 		for index := options.FromIndex; index <= options.ToIndex; index++ {
-			if slices.ContainsFunc(m.ops[index], func(op kv.Op) bool { return op.Space == kv.User && op.Overlaps(options.Range) }) {
+			if slices.ContainsFunc(m.ops[index], func(op kv.Op) bool {
+				return op.Space == kv.User && op.Overlaps(options.Range)
+			}) {
 				expected = append(expected, index)
 			}
 		}
@@ -130,7 +132,8 @@ func TestQuietWatcherReportsProgressAndClose(t *testing.T) {
 	watcher, err := s.Watch(WatchOptions{Range: kv.PrefixRange([]byte("quiet/"))})
 	requireNoError(t, err)
 	for range 2 {
-		if events, progressIndex, err := watcher.Next(t.Context()); len(events) > 0 || progressIndex != chain.Head.Index || err != nil {
+		events, progressIndex, err := watcher.Next(t.Context())
+		if len(events) > 0 || progressIndex != chain.Head.Index || err != nil {
 			t.Fatalf("Next = %v, %d, %v, expected only progress to %d", events, progressIndex, err, chain.Head.Index)
 		}
 		requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("busy", ""))))
@@ -146,7 +149,8 @@ func TestQuietWatcherReportsProgressAndClose(t *testing.T) {
 
 func TestWatchReplayOutlastsTheWait(t *testing.T) {
 	t.Parallel()
-	s, chain := openStore(t, Options{Directory: t.TempDir(), Voter: true, Retention: 100 * 365 * 24 * time.Hour}), blocktest.NewChain()
+	s, chain := openStore(t, Options{Directory: t.TempDir(), Voter: true, Retention: 100 * 365 * 24 * time.Hour}),
+		blocktest.NewChain()
 	requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("a", ""))))
 	requireNoError(t, s.Apply(chain.SealBody(&block.Body{Checkpoint: true})))
 	writePendingCheckpoint(t, s)

@@ -45,7 +45,9 @@ func (w watchedStore) AcquireState(ctx context.Context, index uint64, keys kv.Ra
 func (w watchedStore) OpenStagedOps(
 	position block.Position, transaction *block.Transaction, keys kv.Range,
 ) watch.StagedOps {
-	return &stagedOps{store: w.store, position: position, index: transaction.Index, staged: *transaction.Staged, keys: keys}
+	return &stagedOps{
+		store: w.store, position: position, index: transaction.Index, staged: *transaction.Staged, keys: keys,
+	}
 }
 
 // watchedLog implements watch.Log.

@@ -20,9 +20,13 @@ type workload struct {
 }
 
 func newWorkload(keyCount, meanValueSize int) *workload {
-	w := &workload{keyCount: keyCount, meanValueSize: meanValueSize, random: rand.New(rand.NewPCG(1, 2)), chain: blocktest.NewChain()}
+	w := &workload{
+		keyCount: keyCount, meanValueSize: meanValueSize, random: rand.New(rand.NewPCG(1, 2)),
+		chain: blocktest.NewChain(),
+	}
 	for len(w.text) < 4096*meanValueSize {
-		w.text = fmt.Appendf(w.text, `{"backend":"10.%d.%d.%d:8080","weight":%d,"health_check":{"path":"/healthz","id":"%08x"}},`,
+		w.text = fmt.Appendf(w.text,
+			`{"backend":"10.%d.%d.%d:8080","weight":%d,"health_check":{"path":"/healthz","id":"%08x"}},`,
 			w.random.IntN(256), w.random.IntN(256), w.random.IntN(256), w.random.IntN(100), w.random.Uint32())
 	}
 	return w
@@ -69,7 +73,9 @@ func (w *workload) sealPuts(count int, drawNumber func() int, isCheckpoint bool)
 
 func (w *workload) yieldItems(yield func(kv.Space, kv.Item) bool) {
 	for number := range w.keyCount {
-		if !yield(kv.User, kv.Item{Key: appendWorkloadKey(nil, number), Value: w.drawValue(), ModIndex: 1, CreateIndex: 1, Version: 1}) {
+		if !yield(kv.User, kv.Item{
+			Key: appendWorkloadKey(nil, number), Value: w.drawValue(), ModIndex: 1, CreateIndex: 1, Version: 1,
+		}) {
 			return
 		}
 	}

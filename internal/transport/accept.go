@@ -51,7 +51,8 @@ func (h *handshaker) receiveHello(l *link, id secure.SessionID, hello udp.Packet
 		// A late duplicate.
 	case (h.acceptCount >= cookieAcceptCount || addressCount >= cookieAddressAcceptCount) && !h.hasValidCookie(hello):
 		cookie := h.computeCookie(hello.From, h.endpoint.now())
-		h.sendPacket(hello.From, append(secure.Header{Type: secure.TypeRetry, SessionID: id}.Append(nil), cookie[:]...), 1)
+		h.sendPacket(hello.From, append(secure.Header{Type: secure.TypeRetry, SessionID: id}.Append(nil), cookie[:]...),
+			1)
 	case h.acceptCount < maxAcceptCount || h.evictForHost(getHostPrefix(hello.From)):
 		h.startAccept(id, hello)
 		if len(h.accepts[l]) > maxAddressAcceptCount {

@@ -38,7 +38,9 @@ func runConcurrently(b *testing.B, workerCount int, operation func() error) {
 }
 
 func BenchmarkCall(b *testing.B) {
-	for _, test := range []struct{ size, workerCount int }{{200, 1}, {200, 256}, {1 << 20, 4}, {transport.MaxForwardSize, 1}} {
+	for _, test := range []struct{ size, workerCount int }{
+		{200, 1}, {200, 256}, {1 << 20, 4}, {transport.MaxForwardSize, 1},
+	} {
 		b.Run(fmt.Sprintf("size=%d/workers=%d", test.size, test.workerCount), func(b *testing.B) {
 			p, request := newLoopbackPair(b), generatePayload(test.size)
 			b.SetBytes(2 * int64(test.size))
@@ -85,7 +87,8 @@ func BenchmarkSendDatagrams(b *testing.B) {
 		b.Run(fmt.Sprintf("count=%d", count), func(b *testing.B) {
 			p := newLoopbackPair(b)
 			p.checkEcho(b, 1)
-			to, payloads := p.server.LocalAddress(), slices.Repeat([][]byte{generatePayload(transport.MaxDatagramPayload)}, count)
+			to, payloads := p.server.LocalAddress(),
+				slices.Repeat([][]byte{generatePayload(transport.MaxDatagramPayload)}, count)
 			b.SetBytes(int64(count * transport.MaxDatagramPayload))
 			runConcurrently(b, 1, func() error {
 				p.client.SendDatagrams(to, transport.ChannelGossip, payloads...)

@@ -17,7 +17,8 @@ import (
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
 
-var runsAllBulkScenarios = flag.Bool("all-bulk-scenarios", false, "also emulate the fast links of journal/transport-bulk.md")
+var runsAllBulkScenarios = flag.Bool("all-bulk-scenarios", false,
+	"also emulate the fast links of journal/transport-bulk.md")
 
 // bulkScenario is a download beside a live datagram stream.
 type bulkScenario struct {
@@ -35,7 +36,8 @@ type bulkScenario struct {
 
 func (s bulkScenario) String() string {
 	return fmt.Sprintf("%vto%vMbit,rtt=%v,buffer=%v,loss=%v,jitter=%v,%dto%d,calls=%d",
-		s.sourceMegabits, s.receiverMegabits, s.roundTrip, s.buffer, s.loss, s.jitter, s.sourceCount, s.receiverCount, s.callCount)
+		s.sourceMegabits, s.receiverMegabits, s.roundTrip, s.buffer, s.loss, s.jitter, s.sourceCount, s.receiverCount,
+		s.callCount)
 }
 
 func listBulkScenarios() []bulkScenario {
@@ -123,7 +125,9 @@ func (s bulkScenario) checkDownload(t *testing.T) {
 		if i < s.sourceCount {
 			megabits = s.sourceMegabits
 		}
-		network.SetLink(endpoints[i].LocalAddress(), transporttest.Link{BitsPerSecond: megabits * 1e6, Buffer: s.buffer})
+		network.SetLink(endpoints[i].LocalAddress(), transporttest.Link{
+			BitsPerSecond: megabits * 1e6, Buffer: s.buffer,
+		})
 		endpoints[i].HandleCalls(transport.ChannelCatchup, respondWith(chunk))
 		endpoints[i].HandleDatagrams(transport.ChannelGossip, recorder.recordTimestamp)
 	}
@@ -154,7 +158,8 @@ func (s bulkScenario) checkDownload(t *testing.T) {
 	megabits := min(s.sourceMegabits*float64(s.sourceCount), s.receiverMegabits*float64(s.receiverCount))
 	goodput, maxGoodput := float64(receivedSize.Load())/duration.Seconds(), megabits*1e6/8*0.945*(1-s.loss)
 	median := recorder.getQueueingDelay(0.5)
-	t.Logf("%s: warm-up %.1f MB, max delay %v; then %.2f MB/s (%.0f%%); live delay p50 %v, p99 %v, max %v", s, float64(warmUpSize)/1e6, warmUpDelay,
+	t.Logf("%s: warm-up %.1f MB, max delay %v; then %.2f MB/s (%.0f%%); live delay p50 %v, p99 %v, max %v", s,
+		float64(warmUpSize)/1e6, warmUpDelay,
 		goodput/1e6, 100*goodput/maxGoodput, median, recorder.getQueueingDelay(0.99), recorder.getQueueingDelay(1))
 	isPipelined := s.callCount > s.sourceCount*s.receiverCount
 	if isPipelined && goodput < 0.75*maxGoodput || median > 10*time.Millisecond+s.jitter {

@@ -36,8 +36,12 @@ func TestBulkBatchesPacketsDespiteSchedulingDelay(t *testing.T) {
 	const sourceCount, callsPerSource, linkBitsPerSecond, duration = 8, 2, 200e6, 3 * time.Second
 	virtualtime.RunTest(t, func(t *testing.T) {
 		network, counter := transporttest.NewNetwork(t), &burstCounter{lastSentAt: map[netip.AddrPort]time.Time{}}
-		network.SetConditions(transporttest.Conditions{Loss: 0.05, Delay: 10 * time.Millisecond, Drop: counter.countPacket})
-		link := transporttest.Link{BitsPerSecond: linkBitsPerSecond, Buffer: 200 * time.Millisecond, MaxStall: 30 * time.Millisecond}
+		network.SetConditions(transporttest.Conditions{
+			Loss: 0.05, Delay: 10 * time.Millisecond, Drop: counter.countPacket,
+		})
+		link := transporttest.Link{
+			BitsPerSecond: linkBitsPerSecond, Buffer: 200 * time.Millisecond, MaxStall: 30 * time.Millisecond,
+		}
 		receiver := network.Listen("receiver", peer.Replica)
 		network.SetLink(receiver.LocalAddress(), link)
 		ctx, cancel := context.WithTimeout(t.Context(), duration)

@@ -83,7 +83,9 @@ func (c *pendingCall) classifyError(cause error) error {
 	return fmt.Errorf("%w: %w", ErrNotSent, cause)
 }
 
-func (e *Endpoint) performCall(ctx context.Context, to netip.AddrPort, header reliable.Header, request []byte) ([]byte, error) {
+func (e *Endpoint) performCall(
+	ctx context.Context, to netip.AddrPort, header reliable.Header, request []byte,
+) ([]byte, error) {
 	call := &pendingCall{request: reliable.Outgoing{Header: header, Payload: request}, done: make(chan callResult, 1)}
 	var result callResult
 	if err := e.startCall(ctx, to, call); err != nil {
@@ -110,7 +112,8 @@ func (e *Endpoint) performCall(ctx context.Context, to netip.AddrPort, header re
 }
 
 func (e *Endpoint) startCall(ctx context.Context, to netip.AddrPort, call *pendingCall) error {
-	if err := errors.Join(ctx.Err(), checkPayloadSize(call.request.Payload, getMaxCallSize(Channel(call.request.Channel)))); err != nil {
+	if err := errors.Join(ctx.Err(),
+		checkPayloadSize(call.request.Payload, getMaxCallSize(Channel(call.request.Channel)))); err != nil {
 		return err
 	}
 	l, err := e.lockLink(to)
@@ -218,7 +221,9 @@ func (x *exchange) sendResponse(request reliable.Header, payload []byte) error {
 	if err := checkPayloadSize(payload, getMaxCallSize(Channel(request.Channel))); err != nil {
 		return err
 	}
-	response := &reliable.Outgoing{Header: request, Payload: payload, IsBackground: request.Kind == reliable.KindBulkRequest}
+	response := &reliable.Outgoing{
+		Header: request, Payload: payload, IsBackground: request.Kind == reliable.KindBulkRequest,
+	}
 	response.Kind = reliable.KindResponse
 	if response.IsBackground {
 		response.OnDone = func() { x.removeHandler(request.ID) }

@@ -32,7 +32,10 @@ func TestCallReportsUndeliveredRequests(t *testing.T) {
 		}{
 			{"timeout during the handshake", server, transport.ChannelFleet, 1, oneWayDelay, context.DeadlineExceeded},
 			{"timeout during a transfer", server, transport.ChannelFleet, 8 << 20, roundTrip, context.DeadlineExceeded},
-			{"too large", server, transport.ChannelFleet, transport.MaxMessageSize + 1, time.Minute, transport.ErrTooLarge},
+			{
+				"too large", server, transport.ChannelFleet, transport.MaxMessageSize + 1, time.Minute,
+				transport.ErrTooLarge,
+			},
 			{"no handler", server, transport.ChannelRaft, 1, time.Minute, transport.ErrNotSent},
 			{"no peer", p.NewAddress(), transport.ChannelFleet, 1, time.Minute, transport.ErrUnreachable},
 			{"invalid address", netip.AddrPort{}, transport.ChannelFleet, 1, time.Minute, transport.ErrUnreachable},
@@ -49,10 +52,15 @@ func TestCallReportsUndeliveredRequests(t *testing.T) {
 
 func TestCallReturnsHandlerErrors(t *testing.T) {
 	runPair(t, transporttest.Conditions{}, func(t *testing.T, p *pair) {
-		for _, expected := range []error{errors.New("disk is full"), fmt.Errorf("write: %w", errcode.New(errcode.Overloaded, "disk is full"))} {
-			p.server.HandleCalls(echoChannel, func(context.Context, transport.Identity, []byte) ([]byte, error) { return nil, expected })
+		for _, expected := range []error{
+			errors.New("disk is full"), fmt.Errorf("write: %w", errcode.New(errcode.Overloaded, "disk is full")),
+		} {
+			p.server.HandleCalls(echoChannel, func(context.Context, transport.Identity, []byte) ([]byte, error) {
+				return nil, expected
+			})
 			_, err := p.callServer(t.Context(), nil)
-			if errcode.Of(err) != errcode.Of(expected) || !strings.Contains(err.Error(), "disk is full") || errors.Is(err, transport.ErrNotSent) {
+			if errcode.Of(err) != errcode.Of(expected) || !strings.Contains(err.Error(), "disk is full") ||
+				errors.Is(err, transport.ErrNotSent) {
 				t.Errorf("error = %v, expected %v", err, expected)
 			}
 		}
@@ -106,8 +114,10 @@ func TestLongPollEndsWithConnection(t *testing.T) {
 				test.disconnect(p)
 				err := <-callError
 				<-handlerContext.Done()
-				if !errors.Is(err, test.expected) || errors.Is(err, transport.ErrNotSent) || time.Since(start) > test.maxDuration {
-					t.Errorf("error = %v after %v, expected %v within %v", err, time.Since(start), test.expected, test.maxDuration)
+				if !errors.Is(err, test.expected) || errors.Is(err, transport.ErrNotSent) ||
+					time.Since(start) > test.maxDuration {
+					t.Errorf("error = %v after %v, expected %v within %v", err, time.Since(start), test.expected,
+						test.maxDuration)
 				}
 			})
 		})
@@ -129,7 +139,8 @@ func TestBulkContextLastsUntilResponseEnds(t *testing.T) {
 			returnedAt := time.Now()
 			cancel()
 			if lag := (<-endTimes).Sub(returnedAt); lag < 0 || lag > 2*roundTrip {
-				t.Errorf("timeout %v: context ended %v after the call (error %v), expected about %v", timeout, lag, err, oneWayDelay)
+				t.Errorf("timeout %v: context ended %v after the call (error %v), expected about %v", timeout, lag, err,
+					oneWayDelay)
 			}
 		}
 		if sent := p.server.Stats().BytesSent; sent > size*3/2 {
@@ -143,7 +154,8 @@ func TestForwardedCallsReachOnlyVoters(t *testing.T) {
 		replica := p.Listen("replica", peer.Replica)
 		replica.HandleCalls(transport.ChannelForward, echoRequest)
 		for _, state := range []string{"without a session", "with a session"} {
-			if _, err := p.client.Call(t.Context(), replica.LocalAddress(), transport.ChannelForward, []byte("token")); !errors.Is(err, transport.ErrNotSent) {
+			_, err := p.client.Call(t.Context(), replica.LocalAddress(), transport.ChannelForward, []byte("token"))
+			if !errors.Is(err, transport.ErrNotSent) {
 				t.Errorf("%s: error = %v, expected ErrNotSent", state, err)
 			}
 		}

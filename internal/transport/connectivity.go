@@ -28,7 +28,8 @@ func (e *Endpoint) GetConnectivity() Connectivity {
 	c := &e.counters
 	return Connectivity{
 		PacketsReceived: c.packetsReceived.Load(), PacketsAuthenticated: c.packetsAuthenticated.Load(),
-		HandshakesRejected: c.handshakesRejected.Load(), SendFailure: e.sendFailure.Load(), IsIsolated: e.isIsolated.Load(),
+		HandshakesRejected: c.handshakesRejected.Load(), SendFailure: e.sendFailure.Load(),
+		IsIsolated: e.isIsolated.Load(),
 	}
 }
 

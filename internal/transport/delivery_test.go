@@ -40,13 +40,15 @@ func checkMessagesAndCalls(t *testing.T, p *pair) {
 	}
 	callers.Wait()
 	for index := range roundCount * len(boundarySizes) {
-		if actual, size := <-received, boundarySizes[index%len(boundarySizes)]; !bytes.Equal(actual, generatePayload(size)) {
+		actual, size := <-received, boundarySizes[index%len(boundarySizes)]
+		if !bytes.Equal(actual, generatePayload(size)) {
 			t.Fatalf("message %d has %d bytes or other content, expected %d bytes", index, len(actual), size)
 		}
 	}
 	time.Sleep(3 * roundTrip)
 	if expected := int64(roundCount * len(boundarySizes)); handledCount.Load() != expected || len(received) > 0 {
-		t.Errorf("%d handler runs and %d extra messages, expected %d and 0", handledCount.Load(), len(received), expected)
+		t.Errorf("%d handler runs and %d extra messages, expected %d and 0", handledCount.Load(), len(received),
+			expected)
 	}
 }
 
@@ -76,7 +78,8 @@ func TestParityHidesLossFromSmallMessages(t *testing.T) {
 					lateCount++
 				}
 			}
-			t.Logf("loss %v: %d of %d messages waited for a retransmission; %d packets", loss, lateCount, *parityMessageCount, p.client.Stats().PacketsSent)
+			t.Logf("loss %v: %d of %d messages waited for a retransmission; %d packets", loss, lateCount,
+				*parityMessageCount, p.client.Stats().PacketsSent)
 			if lateCount > 3+*parityMessageCount/5000 {
 				t.Error("expected about 1 in 10,000")
 			}
@@ -108,7 +111,8 @@ func TestBlockedHandlerFillsSendQueue(t *testing.T) {
 		time.Sleep(time.Second)
 		p.sendMessage(t, largest)
 		p.sendMessage(t, largest)
-		if err := p.client.SendMessage(p.server.LocalAddress(), transport.ChannelRaft, largest[1<<19:]); !errors.Is(err, transport.ErrQueueFull) {
+		err := p.client.SendMessage(p.server.LocalAddress(), transport.ChannelRaft, largest[1<<19:])
+		if !errors.Is(err, transport.ErrQueueFull) {
 			t.Errorf("error = %v, expected ErrQueueFull", err)
 		}
 		<-handled
@@ -128,7 +132,8 @@ func TestStaleMessagesAreDropped(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		if delay := recorder.getQueueingDelay(1); delay > 1500*time.Millisecond || len(recorder.delays) < 12 {
-			t.Errorf("%d messages arrived, up to %v late; expected the 12 fresh ones and no stale one", len(recorder.delays), delay)
+			t.Errorf("%d messages arrived, up to %v late; expected the 12 fresh ones and no stale one",
+				len(recorder.delays), delay)
 		}
 	})
 }
@@ -145,10 +150,11 @@ func TestGuaranteesHoldAcrossFaults(t *testing.T) {
 		var callErrors [stepCount]error
 		var nextMessage atomic.Uint32
 		setHandlers := func() {
-			p.server.HandleCalls(transport.ChannelFleet, func(_ context.Context, _ transport.Identity, request []byte) ([]byte, error) {
-				runCounts[binary.LittleEndian.Uint32(request)].Add(1)
-				return request, nil
-			})
+			p.server.HandleCalls(transport.ChannelFleet,
+				func(_ context.Context, _ transport.Identity, request []byte) ([]byte, error) {
+					runCounts[binary.LittleEndian.Uint32(request)].Add(1)
+					return request, nil
+				})
 			p.server.HandleMessages(transport.ChannelRaft, func(_ transport.Identity, payload []byte) {
 				if step := binary.LittleEndian.Uint32(payload); nextMessage.Swap(step+1) > step {
 					t.Errorf("message %d is duplicated or out of order", step)
@@ -185,7 +191,8 @@ func TestGuaranteesHoldAcrossFaults(t *testing.T) {
 		time.Sleep(time.Second)
 		for step, err := range callErrors {
 			runCount := runCounts[step].Load()
-			if runCount > 1 || err == nil && runCount == 0 || errors.Is(err, transport.ErrNotSent) && runCount > 0 || err != nil && step > stepCount-100 {
+			if runCount > 1 || err == nil && runCount == 0 || errors.Is(err, transport.ErrNotSent) && runCount > 0 ||
+				err != nil && step > stepCount-100 {
 				t.Errorf("call %d ran %d times and returned error %v", step, runCount, err)
 			}
 		}

@@ -96,7 +96,9 @@ func (h *handshaker) receiveAnswer(d *dial, packetType secure.PacketType, packet
 		}
 		return
 	}
-	if err := h.establishSession(&d.attempt, packet, func(_ *session, finish []byte) { h.sendFlight(d, finish) }); err != nil {
+	if err := h.establishSession(&d.attempt, packet, func(_ *session, finish []byte) {
+		h.sendFlight(d, finish)
+	}); err != nil {
 		h.failDial(d, err)
 	}
 }

@@ -39,7 +39,9 @@ func runPair(t *testing.T, conditions transporttest.Conditions, test func(*testi
 }
 
 func listenOnLoopback(network *transporttest.Network, name string) *transport.Endpoint {
-	return network.ListenWith(transport.Config{Address: "127.0.0.1:0", Credentials: network.Credentials(name, peer.Voter)})
+	return network.ListenWith(transport.Config{
+		Address: "127.0.0.1:0", Credentials: network.Credentials(name, peer.Voter),
+	})
 }
 
 // newLoopbackPair uses real sockets.

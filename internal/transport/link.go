@@ -26,7 +26,8 @@ const (
 var (
 	errPeerReset  = fmt.Errorf("%w: it restarted or dropped the connection", ErrUnreachable)
 	errPeerClosed = fmt.Errorf("%w: it has stopped", ErrUnreachable)
-	errUntrusted  = fmt.Errorf("%w: its session has expired, or its certificate is revoked or no longer trusted", ErrUnreachable)
+	errUntrusted  = fmt.Errorf("%w: its session has expired, or its certificate is revoked or no longer trusted",
+		ErrUnreachable)
 )
 
 // link is the state for one peer address. Its sessions only supply keys: they
@@ -116,10 +117,12 @@ func (l *link) addSessionLocked(s *session, startedAt time.Duration) bool {
 	case len(l.sessions) == 0:
 		l.boundAt, l.path.RoundTrip = s.establishedAt, s.establishedAt-startedAt
 		l.endpoint.counters.sessions.Add(1)
-		if x := l.exchange; x != nil && s.Peer.Role != peer.Voter && slices.ContainsFunc(slices.Collect(maps.Values(x.calls)), (*pendingCall).requiresVoter) {
+		if x := l.exchange; x != nil && s.Peer.Role != peer.Voter &&
+			slices.ContainsFunc(slices.Collect(maps.Values(x.calls)), (*pendingCall).requiresVoter) {
 			l.resetExchangeLocked(errNotVoter) // Nothing has been sent, so the peer has no state to reset.
 		}
-	case s.PeerLinkID != l.sessions[0].PeerLinkID || s.Peer.Name != l.sessions[0].Peer.Name || s.Peer.Role != l.sessions[0].Peer.Role:
+	case s.PeerLinkID != l.sessions[0].PeerLinkID || s.Peer.Name != l.sessions[0].Peer.Name ||
+		s.Peer.Role != l.sessions[0].Peer.Role:
 		// A handshake proves that its peer was alive after startedAt. Only then
 		// is that peer certain to be the successor of the one seen at boundAt.
 		if startedAt < l.boundAt {
@@ -226,5 +229,6 @@ func (l *link) maintainSessions(hasNewCertificate bool, wallTime time.Time, now 
 
 // isTrusted calls Config.IsRevoked, so no lock may be held.
 func (e *Endpoint) isTrusted(s *session, wallTime time.Time) bool {
-	return e.config.Credentials.IsTrusted(s.Peer, wallTime) && (e.config.IsRevoked == nil || !e.config.IsRevoked(s.identity))
+	return e.config.Credentials.IsTrusted(s.Peer, wallTime) &&
+		(e.config.IsRevoked == nil || !e.config.IsRevoked(s.identity))
 }

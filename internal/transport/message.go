@@ -197,7 +197,8 @@ func (d *delivery) returnCredit() {
 	s := d.exchange.getStream(Channel(d.Channel))
 	s.consumedSize += getMessageCharge(d.Size)
 	if s.consumedSize >= creditThreshold && l.exchange == d.exchange {
-		l.exchange.conn.SendControl(reliable.Header{Kind: reliable.KindCredit, Channel: d.Channel, ID: uint64(s.consumedSize)}, nil)
+		l.exchange.conn.SendControl(
+			reliable.Header{Kind: reliable.KindCredit, Channel: d.Channel, ID: uint64(s.consumedSize)}, nil)
 		s.receivedSize, s.consumedSize = s.receivedSize-s.consumedSize, 0
 		l.scheduleFlushLocked()
 	}

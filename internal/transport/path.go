@@ -72,9 +72,11 @@ func (p *pathProbe) recordPacket(advance uint64, now time.Duration) {
 // appendPingLocked adds a ping to batch if one is due and fits.
 func (l *link) appendPingLocked(s *session, batch *udp.Batch, now time.Duration) {
 	p := &l.probe
-	if !batch.IsFull() && (p.sentCount >= maxPingSpacing || p.sentCount >= minPingSpacing && now-p.pingedAt >= pingInterval) {
+	if !batch.IsFull() &&
+		(p.sentCount >= maxPingSpacing || p.sentCount >= minPingSpacing && now-p.pingedAt >= pingInterval) {
 		p.sentCount, p.pingedAt = 0, now
-		l.sealFrameLocked(s, batch, binary.LittleEndian.AppendUint64(append(getFrameBuffer(batch), framePing), uint64(now)))
+		l.sealFrameLocked(s, batch,
+			binary.LittleEndian.AppendUint64(append(getFrameBuffer(batch), framePing), uint64(now)))
 	}
 }
 

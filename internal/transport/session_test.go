@@ -96,7 +96,8 @@ func TestUnauthenticatedPacketsDoNotDisturbSession(t *testing.T) {
 				t.Error("a payload crossed the network unencrypted")
 			}
 			header, _ := secure.ParseHeader(c.packet)
-			p.InjectPacket(c.from, c.to, secure.Header{Type: secure.TypeUnknownSession, SessionID: header.SessionID}.Append(nil))
+			p.InjectPacket(c.from, c.to,
+				secure.Header{Type: secure.TypeUnknownSession, SessionID: header.SessionID}.Append(nil))
 			p.InjectPacket(c.from, c.to, c.packet)
 			p.InjectPacket(c.to, c.from, c.packet)
 			p.InjectPacket(c.from, c.to, c.packet[:len(c.packet)/2])
@@ -108,7 +109,8 @@ func TestUnauthenticatedPacketsDoNotDisturbSession(t *testing.T) {
 		}
 		time.Sleep(15 * time.Second)
 		p.checkEcho(t, 10)
-		if len(received) != 1 || len(callError) > 0 || handlerContext.Err() != nil || p.server.Stats().PacketsRejected == 0 {
+		if len(received) != 1 || len(callError) > 0 || handlerContext.Err() != nil ||
+			p.server.Stats().PacketsRejected == 0 {
 			t.Errorf("%d datagrams, %d failed calls, handler error %v, stats %+v; expected 1 datagram and an open call",
 				len(received), len(callError), handlerContext.Err(), p.server.Stats())
 		}
@@ -135,7 +137,8 @@ func TestUnansweredHellosAreBounded(t *testing.T) {
 			}
 			time.Sleep(roundTrip)
 			if stats := p.server.Stats(); stats.BytesSent > 3*stats.BytesReceived || replyCount.Load() > 256 {
-				t.Errorf("%d replies and stats %+v, expected at most 256 and threefold amplification", replyCount.Load(), stats)
+				t.Errorf("%d replies and stats %+v, expected at most 256 and threefold amplification",
+					replyCount.Load(), stats)
 			}
 		}
 		if duration := p.checkEcho(t, 10); duration > roundTrip*7/2 {
@@ -149,7 +152,8 @@ func TestOtherClusterIsRejected(t *testing.T) {
 		credentials := transporttest.NewNetwork(t).Credentials("client", peer.Voter)
 		p.client = p.ListenWith(transport.Config{Socket: p.NewSocket(p.NewAddress()), Credentials: credentials})
 		_, err := p.callServer(t.Context(), nil)
-		if !errors.Is(err, transport.ErrNotSent) || !errors.Is(err, auth.ErrUntrusted) || p.server.Stats().Sessions != 0 {
+		if !errors.Is(err, transport.ErrNotSent) || !errors.Is(err, auth.ErrUntrusted) ||
+			p.server.Stats().Sessions != 0 {
 			t.Errorf("error = %v, expected ErrNotSent and ErrUntrusted, and no session", err)
 		}
 	})
@@ -160,7 +164,9 @@ func TestCertificateRotationThenRevocation(t *testing.T) {
 		var revokedBefore atomic.Int64
 		p.server = p.ListenWith(transport.Config{
 			Socket: p.NewSocket(p.NewAddress()), Credentials: p.Credentials("server", peer.Voter),
-			IsRevoked: func(identity transport.Identity) bool { return identity.IssuedAt.UnixNano() < revokedBefore.Load() },
+			IsRevoked: func(identity transport.Identity) bool {
+				return identity.IssuedAt.UnixNano() < revokedBefore.Load()
+			},
 		})
 		directory := t.TempDir()
 		saveError := p.Credentials("client", peer.Replica).Save(directory)
@@ -190,7 +196,8 @@ func TestCertificateRotationThenRevocation(t *testing.T) {
 			t.Errorf("error after revocation = %v, expected ErrUnreachable", err)
 		}
 		if stats := p.server.Stats(); len(received) > 0 || stats.Sessions != 0 || stats.HandshakesRejected == 0 {
-			t.Errorf("%d datagrams and stats %+v after revocation, expected only rejected handshakes", len(received), stats)
+			t.Errorf("%d datagrams and stats %+v after revocation, expected only rejected handshakes", len(received),
+				stats)
 		}
 	})
 }
@@ -203,7 +210,8 @@ func TestRekeyingKeepsCallsAndIdleSessionsExpire(t *testing.T) {
 		_, handlerContext := p.startLongPoll(ctx)
 		time.Sleep(35 * time.Minute)
 		if stats := p.client.Stats(); handlerContext.Err() != nil || stats.Handshakes != 2 {
-			t.Errorf("handler error %v after %d handshakes, expected none after 2", handlerContext.Err(), stats.Handshakes)
+			t.Errorf("handler error %v after %d handshakes, expected none after 2", handlerContext.Err(),
+				stats.Handshakes)
 		}
 		cancel()
 		time.Sleep(time.Minute)
@@ -254,8 +262,10 @@ func TestFinishOfForgottenHandshakeIsNotRejected(t *testing.T) {
 				p.InjectPacket(p.client.LocalAddress(), p.server.LocalAddress(), <-flights)
 			}
 			time.Sleep(3 * roundTrip)
-			if duration, stats := p.checkEcho(t, 10), p.server.Stats(); duration > 3*roundTrip || stats.HandshakesRejected != 0 {
-				t.Errorf("%s: call took %v after %d rejected handshakes, expected at most three round trips and 0", name, duration, stats.HandshakesRejected)
+			duration, stats := p.checkEcho(t, 10), p.server.Stats()
+			if duration > 3*roundTrip || stats.HandshakesRejected != 0 {
+				t.Errorf("%s: call took %v after %d rejected handshakes, expected at most three round trips and 0",
+					name, duration, stats.HandshakesRejected)
 			}
 		})
 	}

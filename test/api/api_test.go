@@ -52,7 +52,9 @@ func TestRollingRestartFailsNoWriteAndNoWatch(t *testing.T) {
 	if c.HighestIndex() != writeCount.Load()+1 {
 		t.Errorf("%d writes ended at index %d, expected one index each", writeCount.Load(), c.HighestIndex())
 	}
-	testcluster.WaitUntil(t, "the watch has every write", func() bool { return len(watchErrors) > 0 || watchedIndex.Load() == c.HighestIndex() })
+	testcluster.WaitUntil(t, "the watch has every write", func() bool {
+		return len(watchErrors) > 0 || watchedIndex.Load() == c.HighestIndex()
+	})
 	if len(watchErrors) > 0 {
 		t.Error(<-watchErrors)
 	}
@@ -79,7 +81,8 @@ func TestPausedSiteIsLeftAndNamed(t *testing.T) {
 		t.Fatal(err)
 	}
 	waited, err := c.WaitFleet(t.Context(), index, 300*time.Millisecond)
-	if err != nil || waited.Complete || !slices.ContainsFunc(waited.Behind, func(site client.SiteStatus) bool { return site.Name == paused.Name }) {
+	if err != nil || waited.Complete ||
+		!slices.ContainsFunc(waited.Behind, func(site client.SiteStatus) bool { return site.Name == paused.Name }) {
 		t.Errorf("wait returned %+v, %v, expected %s behind", waited, err, paused.Name)
 	}
 	if verified, err := c.VerifyFleet(t.Context(), 300*time.Millisecond); verified.Verdict != client.VerdictIncomplete {
@@ -91,7 +94,8 @@ func TestPausedSiteIsLeftAndNamed(t *testing.T) {
 		t.Errorf("wait returned %+v, %v, expected a complete result", waited, err)
 	}
 	// The abandoned attempt reaches the leader now, and must not apply again.
-	if verified, err := c.VerifyFleet(t.Context(), testcluster.Timeout); verified.Verdict != client.VerdictEqual || verified.Index != index {
+	if verified, err := c.VerifyFleet(t.Context(), testcluster.Timeout); verified.Verdict != client.VerdictEqual ||
+		verified.Index != index {
 		t.Errorf("verify returned %+v, %v, expected equality at index %d", verified, err, index)
 	}
 }

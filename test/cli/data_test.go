@@ -12,19 +12,23 @@ func TestKeyCommands(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 1)
 	first := cluster.RequireCommit("put", "a/../b c", "one\x1b[2J\n", "--if-mod-index", "0")
-	replicaValue := cluster.RequireSuccess("get", "a/../b c", "--endpoints", cluster.Nodes[1].HTTP, "--min-index", first, "--timeout", "30s")
+	replicaValue := cluster.RequireSuccess("get", "a/../b c", "--endpoints", cluster.Nodes[1].HTTP, "--min-index",
+		first, "--timeout", "30s")
 	requireEqual(t, "piped value", replicaValue, "one\x1b[2J\n")
 	requireEqual(t, "listing", cluster.RequireSuccess("list", "a/"), "a/../b c\tone\\x1b[2J\\n\n")
 	cluster.RequireExit(0, `"mod_index":`+first+`,"index":`, "get", "a/../b c", "--json")
 	cluster.RequireExit(4, "condition_failed", "put", "a/../b c", "two", "--if-mod-index", "0")
 	cluster.RequireExit(3, "not_found", "get", "absent")
-	cluster.RequireExit(2, "no endpoint has the path", "get", "a/../b c", "--endpoints", "http://"+cluster.Nodes[0].HTTP+"/v1")
+	cluster.RequireExit(2, "no endpoint has the path", "get", "a/../b c", "--endpoints",
+		"http://"+cluster.Nodes[0].HTTP+"/v1")
 	cluster.RequireExit(2, "after the command", "--json", "get", "absent")
 	cluster.RequireExit(2, "is missing", "put", "a/no-value")
 	cluster.RequireExit(5, "unauthenticated", "put", "a/x", "1", "--token", "wrong")
 
-	txn := cluster.WriteFile("txn.json", `{"request_id": "once", "ops": [{"op": "put", "key": "a/x", "value": ""}, {"op": "delete", "key": "a/../b c"}]}`)
-	requireEqual(t, "index of the repeated transaction", cluster.RequireCommit("txn", txn), cluster.RequireCommit("txn", txn))
+	txn := cluster.WriteFile("txn.json",
+		`{"request_id": "once", "ops": [{"op": "put", "key": "a/x", "value": ""}, {"op": "delete", "key": "a/../b c"}]}`)
+	requireEqual(t, "index of the repeated transaction", cluster.RequireCommit("txn", txn),
+		cluster.RequireCommit("txn", txn))
 	cluster.RequireExit(2, `"condition"`, "txn", cluster.WriteFile("misspelled.json", `{"condition": [], "ops": []}`))
 	cluster.RequireExit(0, "  delete a/../b c\n", "watch", "a/", "--from-index", first, "--count", "2")
 
@@ -57,7 +61,8 @@ func TestImportAndExportRoundTrip(t *testing.T) {
 	cluster.RequireSuccess("del", "--prefix", "", "--yes")
 	cluster.RequireSuccess("wait", cluster.RequireCommit("import", "dump.json"))
 	for _, node := range cluster.Nodes {
-		requireEqual(t, "export of "+node.Name+" equals input", cluster.RequireSuccess("export", "--endpoints", node.HTTP) == lines.String(), true)
+		requireEqual(t, "export of "+node.Name+" equals input",
+			cluster.RequireSuccess("export", "--endpoints", node.HTTP) == lines.String(), true)
 	}
 	cluster.RequireExit(0, "12001 keys", "verify")
 }
@@ -67,7 +72,8 @@ func TestTokenRights(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 0)
 	tokenFile := cluster.WriteFile("token", cluster.RequireSuccess("token", "create", "bot", "--write", "routes/"))
 	rules := cluster.WriteFile("rules.yaml", "a: 1")
-	cluster.RequireSuccess("wait", cluster.RequireCommit("apply", "--prefix", "routes/", rules, "--token-file", tokenFile))
+	cluster.RequireSuccess("wait",
+		cluster.RequireCommit("apply", "--prefix", "routes/", rules, "--token-file", tokenFile))
 	cluster.RequireExit(5, "forbidden", "put", "limits/a", "1", "--token-file", tokenFile)
 	cluster.RequireExit(0, `write "routes/"`, "token", "list")
 	cluster.RequireExit(0, `"author":"bot"`, "history", "--prefix", "routes/", "--json")

@@ -17,14 +17,18 @@ func TestDeploymentLifecycle(t *testing.T) {
 		addresses[name] = testcluster.FormatAddress(basePort + 2*i)
 	}
 	startNode := func(role, name string) *testcluster.Process {
-		return shell.StartCommand("", role, "--config", "d/nodes/"+name+"/epilog.yaml", "--data-dir", name, "--http", addresses[name])
+		return shell.StartCommand("", role, "--config", "d/nodes/"+name+"/epilog.yaml", "--data-dir", name, "--http",
+			addresses[name])
 	}
-	shell.RequireSuccess("init", "--dir", "d", "--voters", shell.WriteFile("voters.csv", "name,address\nv1,"+addresses["v1"]))
+	shell.RequireSuccess("init", "--dir", "d", "--voters",
+		shell.WriteFile("voters.csv", "name,address\nv1,"+addresses["v1"]))
 	shell.Environment = append(shell.Environment,
-		"EPILOG_DIR=d", "EPILOG_TOKEN_FILE=d/admin-token", "EPILOG_RETRY_TIMEOUT=1m", "EPILOG_ENDPOINTS="+addresses["v1"]+","+addresses["v2"])
+		"EPILOG_DIR=d", "EPILOG_TOKEN_FILE=d/admin-token", "EPILOG_RETRY_TIMEOUT=1m",
+		"EPILOG_ENDPOINTS="+addresses["v1"]+","+addresses["v2"])
 	firstVoter := startNode("voter", "v1")
 
-	sites := shell.WriteFile("sites.csv", "Name;Address;Region\r\ns1;"+addresses["s1"]+";eu\r\ns2;"+addresses["s2"]+";eu\r\n")
+	sites := shell.WriteFile("sites.csv",
+		"Name;Address;Region\r\ns1;"+addresses["s1"]+";eu\r\ns2;"+addresses["s2"]+";eu\r\n")
 	shell.RequireExit(0, "2 added", "site", "add", "--from", sites)
 	siteKey := shell.ReadFile("d/nodes/s1/node-key.pem")
 	replica := startNode("replica", "s1")
@@ -37,14 +41,17 @@ func TestDeploymentLifecycle(t *testing.T) {
 
 	shell.RequireExit(0, "learner", "member", "add", "v2", "--address", addresses["v2"])
 	startNode("voter", "v2")
-	testcluster.WaitUntil(t, "v2 is promoted", func() bool { return !strings.Contains(shell.RequireSuccess("member", "list"), "learner") })
+	testcluster.WaitUntil(t, "v2 is promoted", func() bool {
+		return !strings.Contains(shell.RequireSuccess("member", "list"), "learner")
+	})
 	shell.RequireSuccess("member", "transfer", "v2")
 	shell.RequireSuccess("member", "remove", "v1")
 	firstVoter.Terminate()
 
 	for _, stage := range []string{"prepare", "activate", "finish"} {
 		shell.RequireSuccess("cert", "rotate-ca", stage)
-		testcluster.WaitUntil(t, "the nodes load stage "+stage, func() bool { return shell.RunCommand("cert", "check").ExitCode == 0 })
+		testcluster.WaitUntil(t, "the nodes load stage "+
+			stage, func() bool { return shell.RunCommand("cert", "check").ExitCode == 0 })
 		shell.RequireSuccess("wait", shell.RequireCommit("put", "k", stage))
 	}
 	shell.RequireSuccess("cert", "revoke", "s1")

@@ -16,7 +16,9 @@ import (
 )
 
 // startDev runs `epilog dev` and waits for its description.
-func startDev(t *testing.T, shell *testcluster.Shell, directory string, flags ...string) (*testcluster.Process, *devcluster.Description) {
+func startDev(
+	t *testing.T, shell *testcluster.Shell, directory string, flags ...string,
+) (*testcluster.Process, *devcluster.Description) {
 	t.Helper()
 	requireEqual(t, "removal error", os.RemoveAll(filepath.Join(directory, devcluster.DescriptionFile)), nil)
 	process := shell.StartCommand("", append([]string{"dev", "--data-dir", directory}, flags...)...)
@@ -32,7 +34,8 @@ func startDev(t *testing.T, shell *testcluster.Shell, directory string, flags ..
 func TestDevCluster(t *testing.T) {
 	t.Parallel()
 	shell, directory := testcluster.NewShell(t), t.TempDir()
-	dev, description := startDev(t, shell, directory, "--voters", "1", "--replicas", "1", "--base-port", strconv.Itoa(testcluster.ReservePorts(t)))
+	dev, description := startDev(t, shell, directory, "--voters", "1", "--replicas", "1", "--base-port",
+		strconv.Itoa(testcluster.ReservePorts(t)))
 	info, _ := os.Stat(filepath.Join(directory, devcluster.DescriptionFile))
 	requireEqual(t, "mode of cluster.json", info.Mode(), 0o600)
 	shell.RequireExit(1, "another `epilog dev` is running", "dev", "--data-dir", directory)
@@ -44,7 +47,8 @@ func TestDevCluster(t *testing.T) {
 		fmt.Fprint(writer, `{"index": 77}`)
 	}))
 	defer foreign.Close()
-	requireEqual(t, "index", shell.RequireCommit("put", "k", "0", "--endpoints", foreign.URL+","+description.Nodes[0].HTTP), "77")
+	requireEqual(t, "index",
+		shell.RequireCommit("put", "k", "0", "--endpoints", foreign.URL+","+description.Nodes[0].HTTP), "77")
 
 	shell.RequireSuccess("dev", "isolate", "replica-1")
 	testcluster.WaitUntil(t, "status reports the replica", func() bool {
@@ -52,7 +56,8 @@ func TestDevCluster(t *testing.T) {
 	})
 	index := shell.RequireCommit("put", "k", "1")
 	shell.RequireExit(9, "replica-1", "wait", index, "--timeout", "300ms")
-	shell.RequireExit(7, "index_not_reached", "get", "k", "--node", "replica-1", "--min-index", index, "--timeout", "50ms")
+	shell.RequireExit(7, "index_not_reached", "get", "k", "--node", "replica-1", "--min-index", index, "--timeout",
+		"50ms")
 	shell.RequireSuccess("dev", "heal", "replica-1")
 	shell.RequireSuccess("wait", index)
 	shell.RequireExit(0, index+" applied", "status", "--site", "replica-1")

@@ -11,7 +11,8 @@ import (
 func TestStoredBlocksMatch(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
-	feed := cluster.WriteFile("feed.txt", "192.0.2.1-192.0.2.4\n192.0.2.1\n198.51.100.0/255.255.255.0\n0.0.0.0 Ads.Example\n")
+	feed := cluster.WriteFile("feed.txt",
+		"192.0.2.1-192.0.2.4\n192.0.2.1\n198.51.100.0/255.255.255.0\n0.0.0.0 Ads.Example\n")
 	cluster.RequireExit(0, `line 1: "192.0.2.1-192.0.2.4" is stored as`, "apply", "--prefix", "block/", feed)
 	cluster.RequireSuccess("diff", "--prefix", "block/", feed, "--exit-code")
 	cluster.RequireSuccess("import", cluster.WriteFile("record.jsonl", `{"key":"block/2001:DB8:1::/48","value":"1"}`))
@@ -24,7 +25,8 @@ func TestStoredBlocksMatch(t *testing.T) {
 	requireMatches := func(expected bool, addresses ...string) {
 		t.Helper()
 		for _, address := range addresses {
-			page, err := connection.MatchCIDR(t.Context(), "block/", netip.MustParseAddr(address), client.WithLinearizable())
+			page, err := connection.MatchCIDR(t.Context(), "block/", netip.MustParseAddr(address),
+				client.WithLinearizable())
 			requireEqual(t, "error", err, nil)
 			requireEqual(t, "match of "+address, len(page.Items) == 1, expected)
 		}
@@ -66,7 +68,8 @@ func TestInputFlagsReachTheParser(t *testing.T) {
 	consul := cluster.WriteFile("consul.json", `[{"key": "p/api", "flags": 0, "value": "cG9vbC1h"}]`)
 	cluster.RequireExit(2, "--format=consul", "import", consul)
 	cluster.RequireSuccess("import", consul, "--format=consul")
-	cluster.RequireSuccess("import", "--prefix", "p/", "--flatten", cluster.WriteFile("nested.yaml", "http: {rule: [r]}"))
+	cluster.RequireSuccess("import", "--prefix", "p/", "--flatten",
+		cluster.WriteFile("nested.yaml", "http: {rule: [r]}"))
 	cluster.RequireSuccess("import", "--prefix", "p/", "--no-header", cluster.WriteFile("table.csv", "row,v"))
 	cluster.RequireExit(0, "skipped", "import", "--prefix", "p/", "--widen", "--skip-invalid",
 		cluster.WriteFile("urls.txt", "https://url.example/a\n@@||a.example^"))

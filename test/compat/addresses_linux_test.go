@@ -120,7 +120,8 @@ func (p *hostPair) requireJoined() {
 		return h.buildCommand("sh", "-c", script).Run() == nil
 	}
 	testcluster.WaitUntil(p.t, "the site has joined", func() bool {
-		return runEpilog(p.site, "put key value") && runEpilog(p.site, "status --stale") && runEpilog(p.voter, "status --stale")
+		return runEpilog(p.site, "put key value") && runEpilog(p.site, "status --stale") &&
+			runEpilog(p.voter, "status --stale")
 	})
 }
 

@@ -37,8 +37,11 @@ func TestCoreDNSResolvesFromReplica(t *testing.T) {
 		}
 	}
 	cluster.RequireSuccess("apply", "--prefix", "/skydns/", getExamplePath("coredns/records.yaml"), "--wait")
-	startProgram(t, []string{"DNS_PORT=" + strconv.Itoa(port), "REPLICA_ETCD=" + cluster.Nodes[1].Etcd}, getExamplePath("coredns/run.sh"))
-	testcluster.WaitUntil(t, "CoreDNS answers", func() bool { return resolveName(server, "www.edge.test.") == "NOERROR 192.0.2.20" })
+	startProgram(t, []string{"DNS_PORT=" + strconv.Itoa(port), "REPLICA_ETCD=" + cluster.Nodes[1].Etcd},
+		getExamplePath("coredns/run.sh"))
+	testcluster.WaitUntil(t, "CoreDNS answers", func() bool {
+		return resolveName(server, "www.edge.test.") == "NOERROR 192.0.2.20"
+	})
 	requireAnswer("api.edge.test.", "NOERROR 192.0.2.10 192.0.2.11")
 	requireAnswer("missing.edge.test.", "NXDOMAIN")
 

@@ -31,7 +31,8 @@ func newEtcdContext(t *testing.T) context.Context {
 func newEtcdClient(t *testing.T, address, token string) *clientv3.Client {
 	t.Helper()
 	connection, err := clientv3.New(clientv3.Config{
-		Endpoints: []string{address}, Username: "epilog", Password: token, DialTimeout: testcluster.Timeout, Logger: zap.NewNop(),
+		Endpoints: []string{address}, Username: "epilog", Password: token, DialTimeout: testcluster.Timeout,
+		Logger: zap.NewNop(),
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -69,7 +70,8 @@ func TestEtcdExamples(t *testing.T) {
 		t.Run(test.program, func(t *testing.T) {
 			requireProgram(t, test.program)
 			command := exec.CommandContext(newEtcdContext(t), test.command[0], test.command[1:]...)
-			command.Env = append(os.Environ(), "VOTER_ETCD="+voter, "REPLICA_ETCD="+replica, "EPILOG_TOKEN="+cluster.AdminToken)
+			command.Env = append(os.Environ(), "VOTER_ETCD="+voter, "REPLICA_ETCD="+replica,
+				"EPILOG_TOKEN="+cluster.AdminToken)
 			output, err := command.CombinedOutput()
 			for _, expected := range test.expected {
 				if err != nil || !strings.Contains(string(output), expected) {
@@ -84,7 +86,8 @@ func TestEtcdClientStaysAtReplicaAndResumesWatch(t *testing.T) {
 	t.Parallel()
 	ctx, cluster := newEtcdContext(t), testcluster.Start(t, 1, 1)
 	replica := cluster.Nodes[1]
-	writer, reader := newEtcdClient(t, cluster.Nodes[0].Etcd, cluster.AdminToken), newEtcdClient(t, replica.Etcd, cluster.AdminToken)
+	writer, reader := newEtcdClient(t, cluster.Nodes[0].Etcd, cluster.AdminToken),
+		newEtcdClient(t, replica.Etcd, cluster.AdminToken)
 	if err := reader.Sync(ctx); err != nil || !slices.Equal(reader.Endpoints(), []string{"http://" + replica.Etcd}) {
 		t.Fatalf("endpoints after Sync = %v, %v, expected only %s", reader.Endpoints(), err, replica.Etcd)
 	}
@@ -100,7 +103,8 @@ func TestEtcdClientStaysAtReplicaAndResumesWatch(t *testing.T) {
 		if interrupt != nil {
 			startStoppedNode(t, replica)
 		}
-		if response := <-responses; len(response.Events) != 1 || string(response.Events[0].Kv.Value) != strconv.Itoa(i) {
+		response := <-responses
+		if len(response.Events) != 1 || string(response.Events[0].Kv.Value) != strconv.Itoa(i) {
 			t.Fatalf("events = %v, %v, expected one with value %d", response.Events, response.Err(), i)
 		}
 	}

@@ -51,7 +51,8 @@ func (e *etcdEndpoint) receiveControlResponse() (*pb.WatchResponse, error) {
 			return response, err
 		}
 		all := e.received[response.WatchId]
-		if count := len(all.Events); count > 0 && all.Events[count-1].Kv.ModRevision >= response.Events[0].Kv.ModRevision {
+		count := len(all.Events)
+		if count > 0 && all.Events[count-1].Kv.ModRevision >= response.Events[0].Kv.ModRevision {
 			return nil, fmt.Errorf("response %v splits or repeats a revision", response)
 		}
 		all.Events = append(all.Events, response.Events...)
@@ -59,7 +60,9 @@ func (e *etcdEndpoint) receiveControlResponse() (*pb.WatchResponse, error) {
 }
 
 func (e *etcdEndpoint) createWatch(request *pb.WatchCreateRequest) (*pb.WatchResponse, error) {
-	if err := e.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}); err != nil {
+	if err := e.stream.Send(&pb.WatchRequest{
+		RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request},
+	}); err != nil {
 		return nil, err
 	}
 	response, err := e.receiveControlResponse()
@@ -72,7 +75,9 @@ func (e *etcdEndpoint) createWatch(request *pb.WatchCreateRequest) (*pb.WatchRes
 // receiveProgress repeats its request, because etcd ignores it while a watch is behind.
 func (e *etcdEndpoint) receiveProgress() (*pb.WatchResponse, error) {
 	go func() {
-		for e.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}) == nil {
+		for e.stream.Send(&pb.WatchRequest{
+			RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}},
+		}) == nil {
 			time.Sleep(200 * time.Millisecond)
 		}
 	}()
@@ -125,21 +130,25 @@ func startEtcd(t *testing.T) (address string) {
 	peerURL := "http://" + testcluster.FormatAddress(port+1)
 	startProgram(t, nil, "etcd", "--data-dir", t.TempDir(), "--unsafe-no-fsync", "--log-level", "error",
 		"--listen-client-urls", "http://"+address, "--advertise-client-urls", "http://"+address,
-		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
+		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster",
+		"default="+peerURL)
 	return address
 }
 
 func TestSameAnswersAsEtcd(t *testing.T) {
 	t.Parallel()
 	etcdAddress, cluster, ctx := startEtcd(t), testcluster.Start(t, 1, 0), newEtcdContext(t)
-	etcd, epilog := connectEndpoint(ctx, t, etcdAddress, ""), connectEndpoint(ctx, t, cluster.Nodes[0].Etcd, cluster.AdminToken)
+	etcd, epilog := connectEndpoint(ctx, t, etcdAddress, ""),
+		connectEndpoint(ctx, t, cluster.Nodes[0].Etcd, cluster.AdminToken)
 	generator := &requestGenerator{Rand: rand.New(rand.NewPCG(*differentialSeed, 0)), revision: 1}
 	errorCount, eventCount := 0, 0
 	compareAnswers := func(request any, send func(*etcdEndpoint) (proto.Message, error)) {
 		expected, expectedErr := send(etcd)
 		actual, actualErr := send(epilog)
-		if ctx.Err() != nil || fmt.Sprint(actualErr) != fmt.Sprint(expectedErr) || !proto.Equal(normalizeResponse(actual), normalizeResponse(expected)) {
-			t.Fatalf("seed %d, revision %d: %T %[3]v\nEpilog: %v, %v\netcd:   %v, %v", *differentialSeed, generator.revision, request, actual, actualErr, expected, expectedErr)
+		if ctx.Err() != nil || fmt.Sprint(actualErr) != fmt.Sprint(expectedErr) ||
+			!proto.Equal(normalizeResponse(actual), normalizeResponse(expected)) {
+			t.Fatalf("seed %d, revision %d: %T %[3]v\nEpilog: %v, %v\netcd:   %v, %v", *differentialSeed,
+				generator.revision, request, actual, actualErr, expected, expectedErr)
 		}
 		if expectedErr != nil {
 			errorCount++
@@ -152,10 +161,13 @@ func TestSameAnswersAsEtcd(t *testing.T) {
 	}
 	compareAnswers("progress request", func(e *etcdEndpoint) (proto.Message, error) { return e.receiveProgress() })
 	for id, all := range etcd.received {
-		compareAnswers(fmt.Sprint("events of watch ", id), func(e *etcdEndpoint) (proto.Message, error) { return e.received[id], nil })
+		compareAnswers(fmt.Sprint("events of watch ", id), func(e *etcdEndpoint) (proto.Message, error) {
+			return e.received[id], nil
+		})
 		eventCount += len(all.Events)
 	}
-	t.Logf("%d revisions, %d equal errors, %d watches, %d events", generator.revision, errorCount, len(etcd.received), eventCount)
+	t.Logf("%d revisions, %d equal errors, %d watches, %d events", generator.revision, errorCount, len(etcd.received),
+		eventCount)
 	if errorCount > *differentialRequestCount/2 || eventCount == 0 {
 		t.Error("the requests are mostly invalid or cause no events")
 	}

@@ -62,7 +62,9 @@ func (g *requestGenerator) drawRange() *pb.RangeRequest {
 }
 
 func (g *requestGenerator) drawPut() *pb.PutRequest {
-	request := &pb.PutRequest{Key: g.drawKey(), PrevKv: g.drawChance(50), IgnoreValue: g.drawChance(5), IgnoreLease: g.drawChance(3)}
+	request := &pb.PutRequest{
+		Key: g.drawKey(), PrevKv: g.drawChance(50), IgnoreValue: g.drawChance(5), IgnoreLease: g.drawChance(3),
+	}
 	if !request.IgnoreValue || g.drawChance(10) {
 		request.Value = g.drawValue()
 	}
@@ -74,7 +76,10 @@ func (g *requestGenerator) drawDeleteRange() *pb.DeleteRangeRequest {
 }
 
 func (g *requestGenerator) drawComparison() *pb.Compare {
-	comparison := &pb.Compare{Key: g.drawKey(), RangeEnd: g.drawEnd(30), Result: pb.Compare_CompareResult(g.IntN(4)), Target: pb.Compare_CompareTarget(g.IntN(5))}
+	comparison := &pb.Compare{
+		Key: g.drawKey(), RangeEnd: g.drawEnd(30), Result: pb.Compare_CompareResult(g.IntN(4)),
+		Target: pb.Compare_CompareTarget(g.IntN(5)),
+	}
 	switch comparison.Target {
 	case pb.Compare_VERSION:
 		comparison.TargetUnion = &pb.Compare_Version{Version: g.Int64N(5) - 1}
@@ -126,7 +131,9 @@ func (g *requestGenerator) drawBranch(depth int, allowsDelete bool) (ops []*pb.R
 }
 
 func (g *requestGenerator) drawWatch() *pb.WatchCreateRequest {
-	request := &pb.WatchCreateRequest{Key: g.drawKey(), RangeEnd: g.drawEnd(70), StartRevision: g.drawRevision(60), PrevKv: g.drawChance(50)}
+	request := &pb.WatchCreateRequest{
+		Key: g.drawKey(), RangeEnd: g.drawEnd(70), StartRevision: g.drawRevision(60), PrevKv: g.drawChance(50),
+	}
 	if g.drawChance(30) {
 		request.Filters = []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_FilterType(g.IntN(2))}
 	}

@@ -25,7 +25,8 @@ func startEtcd3Watcher(t *testing.T, address string, maxMessageSize int) (requir
 	if _, err := os.Stat(filepath.Join(directory, "node_modules", "etcd3")); err != nil {
 		reportMissingClient(t, "npm's etcd3")
 	}
-	command := exec.CommandContext(newEtcdContext(t), "node", "watch.js", address, "rules/", strconv.Itoa(maxMessageSize))
+	command := exec.CommandContext(newEtcdContext(t), "node", "watch.js", address, "rules/",
+		strconv.Itoa(maxMessageSize))
 	command.Dir = directory
 	output, err := command.StdoutPipe()
 	testutil.RequireNoError(t, err)
@@ -54,7 +55,8 @@ func TestNoClientSkipsARevisionOverGRPCsDefaultLimit(t *testing.T) {
 	requireRaisedLine("connected")
 	var goWatches []clientv3.WatchChan
 	for _, option := range []clientv3.OpOption{clientv3.WithPrevKV(), clientv3.WithFragment()} {
-		responses := newEtcdClient(t, address, "").Watch(ctx, "rules/", clientv3.WithPrefix(), clientv3.WithCreatedNotify(), option)
+		responses := newEtcdClient(t, address, "").Watch(ctx, "rules/", clientv3.WithPrefix(),
+			clientv3.WithCreatedNotify(), option)
 		<-responses
 		goWatches = append(goWatches, responses)
 	}
@@ -69,7 +71,8 @@ func TestNoClientSkipsARevisionOverGRPCsDefaultLimit(t *testing.T) {
 	requireRaisedLine(fmt.Sprint(keyCount, " events"))
 	for _, responses := range goWatches {
 		if response := <-responses; len(response.Events) != keyCount {
-			t.Errorf("etcd's Go client got %d events and the error %v, expected %d", len(response.Events), response.Err(), keyCount)
+			t.Errorf("etcd's Go client got %d events and the error %v, expected %d", len(response.Events),
+				response.Err(), keyCount)
 		}
 	}
 	// This client keeps reporting the revision that it cannot receive, and gets no later one.

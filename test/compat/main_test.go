@@ -64,7 +64,8 @@ func startProgram(t testing.TB, environment []string, name string, arguments ...
 	defer output.Close()
 	command := exec.CommandContext(t.Context(), name, arguments...)
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), environment...), output, output
-	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) }, terminationTimeout
+	command.Cancel, command.WaitDelay = func() error { return command.Process.Signal(syscall.SIGTERM) },
+		terminationTimeout
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -24,7 +24,8 @@ func TestDashboard(t *testing.T) {
 	requireProgram(t, "chromium")
 	requireProgram(t, filepath.Join(repositoryRoot, "internal/node/dashboard/node_modules/.bin/playwright-core"))
 	cluster := testcluster.Start(t, 3, 2)
-	runCheck(t, "internal/node/dashboard", []string{"EPILOG_CLUSTER=" + filepath.Join(cluster.Directory, "cluster.json")}, "npm", "test")
+	runCheck(t, "internal/node/dashboard",
+		[]string{"EPILOG_CLUSTER=" + filepath.Join(cluster.Directory, "cluster.json")}, "npm", "test")
 }
 
 func TestAlertRules(t *testing.T) {

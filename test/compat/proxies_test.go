@@ -48,7 +48,8 @@ func (p *exampleProxy) startScript(path string, readPrefixes ...string) {
 // fetchAnswer returns the body of a success, the target of a redirect, or else the status.
 func (p *exampleProxy) fetchAnswer(target string) string {
 	host, path, _ := strings.Cut(target, "/")
-	request, err := http.NewRequestWithContext(p.t.Context(), http.MethodGet, "http://"+testcluster.FormatAddress(p.port)+"/"+path, nil)
+	request, err := http.NewRequestWithContext(p.t.Context(), http.MethodGet,
+		"http://"+testcluster.FormatAddress(p.port)+"/"+path, nil)
 	if err != nil {
 		return err.Error()
 	}
@@ -149,11 +150,14 @@ func TestHAProxyFollowsARenderedMap(t *testing.T) {
 func TestEmbeddedReplicaIsASiteOfTheFleet(t *testing.T) {
 	p := prepareProxy(t, "edge/", "nginx-lua/rules.jsonl")
 	program, deployment := filepath.Join(t.TempDir(), "proxy"), devcluster.BuildDeploymentPath(p.Directory)
-	if output, err := exec.Command("go", "-C", repositoryRoot, "build", "-buildvcs=false", "-o", program, "./examples/embedded-replica").CombinedOutput(); err != nil {
+	output, err := exec.Command("go", "-C", repositoryRoot, "build", "-buildvcs=false", "-o", program,
+		"./examples/embedded-replica").CombinedOutput()
+	if err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
 	p.RequireSuccess("site", "add", "proxy-1", "--dir", deployment, "--address", testcluster.FormatAddress(p.port+1))
-	startProgram(t, nil, program, "-config", filepath.Join(deployment, "nodes/proxy-1/epilog.yaml"), "-data-dir", t.TempDir(), "-listen", testcluster.FormatAddress(p.port))
+	startProgram(t, nil, program, "-config", filepath.Join(deployment, "nodes/proxy-1/epilog.yaml"), "-data-dir",
+		t.TempDir(), "-listen", testcluster.FormatAddress(p.port))
 	p.checkEdgeRules()
 	for _, node := range p.Nodes {
 		node.Kill()

@@ -24,17 +24,28 @@ func TestRedisExamples(t *testing.T) {
 		program           string
 		command, expected []string
 	}{
-		{"valkey-cli", []string{getExamplePath("valkey-cli/run.sh")}, []string{`4) "green"`, matches, "epilog_ready:1"}},
-		{"valkey-cli", []string{getExamplePath("valkey-cli/run.sh"), "-3"}, []string{`2# "shop.test/api/" => "green"`, matches, "epilog_ready:1"}},
-		{"go", []string{"go", "run", "./examples/go-redis", "-writer", voter, "-reader", replica}, []string{"map[name:green weight:100]"}},
+		{
+			"valkey-cli", []string{getExamplePath("valkey-cli/run.sh")},
+			[]string{`4) "green"`, matches, "epilog_ready:1"},
+		},
+		{
+			"valkey-cli", []string{getExamplePath("valkey-cli/run.sh"), "-3"},
+			[]string{`2# "shop.test/api/" => "green"`, matches, "epilog_ready:1"},
+		},
+		{
+			"go", []string{"go", "run", "./examples/go-redis", "-writer", voter, "-reader", replica},
+			[]string{"map[name:green weight:100]"},
+		},
 	} {
 		t.Run(test.program, func(t *testing.T) {
 			requireProgram(t, test.program)
 			command := exec.CommandContext(t.Context(), test.command[0], test.command[1:]...)
-			command.Dir, command.Env = repositoryRoot, append(os.Environ(), "REPLICA_RESP="+replica, "EPILOG_TOKEN="+cluster.AdminToken)
+			command.Dir, command.Env = repositoryRoot,
+				append(os.Environ(), "REPLICA_RESP="+replica, "EPILOG_TOKEN="+cluster.AdminToken)
 			output, err := command.CombinedOutput()
 			for _, expected := range test.expected {
-				if err != nil || !strings.Contains(string(output), expected) || strings.Contains(string(output), "(error)") {
+				if err != nil || !strings.Contains(string(output), expected) ||
+					strings.Contains(string(output), "(error)") {
 					t.Fatalf("error = %v, expected none and the text %q in:\n%s", err, expected, output)
 				}
 			}
@@ -58,7 +69,9 @@ func TestGoRedisReadsItsOwnWritesOverAUnixSocket(t *testing.T) {
 			t.Fatal(err)
 		}
 		// go-redis sends pipelines and single commands on different connections.
-		client := redis.NewClient(&redis.Options{Addr: socketPath, Password: cluster.AdminToken, Protocol: protocol, ReadTimeout: testcluster.Timeout})
+		client := redis.NewClient(&redis.Options{
+			Addr: socketPath, Password: cluster.AdminToken, Protocol: protocol, ReadTimeout: testcluster.Timeout,
+		})
 		defer client.Close()
 		const roundCount, keysPerRound = 25, 100
 		for round := range roundCount {

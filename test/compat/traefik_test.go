@@ -24,13 +24,16 @@ import (
 // preparePool starts a backend that answers with its name, and returns the path of
 // the example's rule set with that backend's address.
 func preparePool(t *testing.T, cluster *testcluster.Cluster, name string) string {
-	backend := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, name) }))
+	backend := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, name)
+	}))
 	t.Cleanup(backend.Close)
 	rules, err := os.ReadFile(getExamplePath("traefik/" + name + ".yaml"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return cluster.WriteFile(name+".yaml", regexp.MustCompile(`http://\S+`).ReplaceAllString(string(rules), backend.URL))
+	return cluster.WriteFile(name+".yaml",
+		regexp.MustCompile(`http://\S+`).ReplaceAllString(string(rules), backend.URL))
 }
 
 // fetchPool returns the backend that served a request. A header from the other rule
@@ -91,7 +94,8 @@ func TestTraefikRoutesThroughSwapsAndRestarts(t *testing.T) {
 		})
 	}
 	swapPools()
-	startProgram(t, []string{"LISTEN_ADDRESS=" + address, "REPLICA_ETCD=" + replica.Etcd}, getExamplePath("traefik/run.sh"))
+	startProgram(t, []string{"LISTEN_ADDRESS=" + address, "REPLICA_ETCD=" + replica.Etcd},
+		getExamplePath("traefik/run.sh"))
 	waitForActivePool()
 	defer sendTraffic(t, address)()
 
@@ -117,12 +121,14 @@ func runEmptyAndIsolated(t *testing.T, cluster *testcluster.Cluster) {
 	const reconnectTime = 3 * time.Second
 	replica := cluster.Nodes[1]
 	replica.Kill()
-	if err := errors.Join(os.RemoveAll(replica.DataDirectory), cluster.SetIsolated(replica.Name, true), replica.Start()); err != nil {
+	err := errors.Join(os.RemoveAll(replica.DataDirectory), cluster.SetIsolated(replica.Name, true), replica.Start())
+	if err != nil {
 		t.Fatal(err)
 	}
 	time.Sleep(reconnectTime)
 	voter := newEtcdClient(t, cluster.Nodes[0].Etcd, "")
-	missedRevision, _ := strconv.ParseInt(cluster.RequireCommit("put", "other", "1", "--endpoints", cluster.Nodes[0].HTTP), 10, 64)
+	missedRevision, _ := strconv.ParseInt(cluster.RequireCommit("put", "other", "1", "--endpoints",
+		cluster.Nodes[0].HTTP), 10, 64)
 	testcluster.WaitUntil(t, "the missed revision is compacted", func() bool {
 		cluster.RequireCommit("put", "other", "2", "--endpoints", cluster.Nodes[0].HTTP)
 		ctx, cancel := context.WithTimeout(t.Context(), testcluster.Timeout)

@@ -10,7 +10,9 @@ type mutation struct{ packageName, pattern, replacement string }
 
 // insertStatement returns the mutation that starts a function or method with statement.
 func insertStatement(packageName, function, statement string) mutation {
-	return mutation{packageName, `(?m)^func (\([^)]*\) )?` + function + `\((?s:.*?)\)[^\n{]* \{`, "$0 " + statement + ";"}
+	return mutation{
+		packageName, `(?m)^func (\([^)]*\) )?` + function + `\((?s:.*?)\)[^\n{]* \{`, "$0 " + statement + ";",
+	}
 }
 
 // returnEarly returns the mutation that makes a function return results at once.
@@ -53,11 +55,14 @@ func TestTestsDetectMutations(t *testing.T) {
 			mutation{"node", `!token\.Admin`, "false"}, "node", "MemberChanges", "expected forbidden",
 		},
 		"a replica never syncs its log": {
-			returnEarly("node", "syncLog", "nil"), "test/recovery", "StaleStateAfterPowerLoss", "the replica syncs value",
+			returnEarly("node", "syncLog", "nil"), "test/recovery", "StaleStateAfterPowerLoss",
+			"the replica syncs value",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tests := detector{tree.findDirectory(t, test.testPackage), []string{"-run", test.testPattern}, test.expectedText}
+			tests := detector{
+				tree.findDirectory(t, test.testPackage), []string{"-run", test.testPattern}, test.expectedText,
+			}
 			requireDetection(t, tree.applyMutation(t, test.mutation), tests)
 		})
 	}
@@ -72,9 +77,12 @@ func TestSimulatorDetectsMutations(t *testing.T) {
 		mutation
 		check string
 	}{
-		"a follower acknowledges before its sync": {insertStatement("consensus", "issueWrite", sendResponses), "durability"},
+		"a follower acknowledges before its sync": {
+			insertStatement("consensus", "issueWrite", sendResponses), "durability",
+		},
 		"a proposal counts as committed": {
-			mutation{"consensus", `c\.stats\.ProposedBlocks\+\+`, "$0; c.emitEvent(Event{Committed: proposed})"}, "durability",
+			mutation{"consensus", `c\.stats\.ProposedBlocks\+\+`, "$0; c.emitEvent(Event{Committed: proposed})"},
+			"durability",
 		},
 		"a read needs no quorum": {
 			mutation{"consensus", `readRound\{number: c\.readRound,`, "$0 commitIndex: 1,"}, "linearizable reads",
@@ -86,7 +94,9 @@ func TestSimulatorDetectsMutations(t *testing.T) {
 			returnEarly("sequencer", "findAppliedRequest", "block.RequestRecord{}, false"), "retries",
 		},
 		"an unknown outcome is reported as a refusal": {
-			mutation{"sequencer", `(errOutcomeUnknown = errcode\.New\()errcode\.OutcomeUnknown`, "${1}errcode.Overloaded"},
+			mutation{
+				"sequencer", `(errOutcomeUnknown = errcode\.New\()errcode\.OutcomeUnknown`, "${1}errcode.Overloaded",
+			},
 			"refused writes",
 		},
 		"a new leader finds no expiring key": {

@@ -47,9 +47,11 @@ func requireDetection(t *testing.T, mutated edit, detectors ...detector) {
 		arguments := append([]string{"test", "-count=1", "-vet=off", "-failfast", "."}, next.arguments...)
 		command := exec.CommandContext(t.Context(), "go", arguments...)
 		// The variable also reaches the builds of the epilog binary that tests start.
-		command.Dir, command.Env = next.directory, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlayPath)
+		command.Dir, command.Env = next.directory,
+			append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlayPath)
 		output, _ := command.CombinedOutput() // The output tells a failed test from a failed build.
-		if match := failedTestPattern.FindSubmatch(output); match != nil && strings.Contains(string(output), next.expectedText) {
+		if match := failedTestPattern.FindSubmatch(output); match != nil &&
+			strings.Contains(string(output), next.expectedText) {
 			t.Logf("detected by %s in %s", match[1], filepath.Base(next.directory))
 			return
 		}

@@ -33,10 +33,12 @@ var harnessPattern = regexp.MustCompile(`/(bench|harness|sim|test|powerloss|devc
 
 // redundantSyncs holds the calls whose removal no test needs to notice, with the reason.
 var redundantSyncs = map[string]string{
-	"consensus.rewriteLog:d.lock.Sync":            "the file is empty, and package powerloss does not model inode metadata",
+	"consensus.rewriteLog:d.lock.Sync": "the file is empty, and package powerloss does not model " +
+		"inode metadata",
 	"membership.savePeers:fsutil.CreateDirectory": "the list of peers is only a hint",
 	"membership.savePeers:fsutil.WriteFileAtomic": "the list of peers is only a hint",
-	"render.prepareCandidate:candidate.Sync":      "the rename syncs again; this call only shortens the time under the lock",
+	"render.prepareCandidate:candidate.Sync": "the rename syncs again; this call only shortens the time " +
+		"under the lock",
 }
 
 // syncCall is a call that makes a change durable and returns only an error.
@@ -52,7 +54,8 @@ func (f sourceFile) listSyncCalls() (calls []syncCall) {
 			continue
 		}
 		ast.Inspect(function, func(node ast.Node) bool {
-			if assignment, isAssignment := node.(*ast.AssignStmt); isAssignment && len(assignment.Lhs) > len(assignment.Rhs) {
+			assignment, isAssignment := node.(*ast.AssignStmt)
+			if isAssignment && len(assignment.Lhs) > len(assignment.Rhs) {
 				call, isCall := assignment.Rhs[0].(*ast.CallExpr)
 				return !isCall || unsyncedCalls[getFunctionName(call)] == "" // Store.Sync has two results.
 			}

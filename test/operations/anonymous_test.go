@@ -91,7 +91,8 @@ func expectRefusals(t *testing.T, responses map[string]string, isRefusalExpected
 	t.Helper()
 	for request, response := range responses {
 		if strings.Contains(response, "anonymous-read") != isRefusalExpected {
-			t.Errorf("%q returned %q, expected a refusal that names anonymous-read: %t", request, response, isRefusalExpected)
+			t.Errorf("%q returned %q, expected a refusal that names anonymous-read: %t", request, response,
+				isRefusalExpected)
 		}
 	}
 }

@@ -12,7 +12,8 @@ import (
 func TestCloneIsReportedAndRetiringCutsBothOff(t *testing.T) {
 	r := startRecovery(t, 1, 1)
 	site, cloneAddress := r.Nodes[1], testcluster.FormatAddress(testcluster.ReservePorts(t))
-	r.StartCommand("", "replica", "--config", r.getConfigPath(site.Name), "--data-dir", filepath.Join(r.WorkingDirectory, "clone"),
+	r.StartCommand("", "replica", "--config", r.getConfigPath(site.Name), "--data-dir",
+		filepath.Join(r.WorkingDirectory, "clone"),
 		"--address", cloneAddress, "--http", cloneAddress, "--anonymous-read", "*")
 	testcluster.WaitUntil(t, "status --stale reports the clone", func() bool {
 		result := r.RunCommand("status", "--stale")
@@ -29,7 +30,8 @@ func TestCloneIsReportedAndRetiringCutsBothOff(t *testing.T) {
 	}
 	index := r.RequireCommit("put", "key", "after the retirement")
 	for _, address := range addresses {
-		if status, body := fetchPage(t, address, "/v1/kv/key?timeout=1s&min_index="+index, ""); status == http.StatusOK {
+		status, body := fetchPage(t, address, "/v1/kv/key?timeout=1s&min_index="+index, "")
+		if status == http.StatusOK {
 			t.Errorf("the retired site at %s has received %q", address, body)
 		}
 	}

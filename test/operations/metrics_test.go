@@ -22,7 +22,8 @@ func readRepositoryFile(t *testing.T, path string) string {
 
 func TestEveryAlertIsDocumented(t *testing.T) {
 	manual := readRepositoryFile(t, "docs/operations.md")
-	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t, "deploy/alerts.yml"), -1) {
+	for _, match := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(readRepositoryFile(t,
+		"deploy/alerts.yml"), -1) {
 		if !strings.Contains(manual, "| `"+match[1]+"` |") {
 			t.Errorf("docs/operations.md has no row for the alert %s", match[1])
 		}
@@ -32,7 +33,8 @@ func TestEveryAlertIsDocumented(t *testing.T) {
 func TestMetricsAndProfiles(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 1)
-	voter, replica, metricsAddress := cluster.Nodes[0], cluster.Nodes[1], testcluster.FormatAddress(testcluster.ReservePorts(t))
+	voter, replica, metricsAddress := cluster.Nodes[0], cluster.Nodes[1],
+		testcluster.FormatAddress(testcluster.ReservePorts(t))
 	voter.Stop()
 	voter.Command = append(voter.Command, "--metrics", metricsAddress)
 	testcluster.StartNodes(t, voter)
@@ -41,7 +43,8 @@ func TestMetricsAndProfiles(t *testing.T) {
 	requirePage(t, voter.HTTP, "/v1/kv/private-key?unknown=1", "", http.StatusBadRequest)
 
 	exposition := requirePage(t, metricsAddress, "/metrics", "", http.StatusOK)
-	for _, name := range regexp.MustCompile(`epilog_\w+`).FindAllString(readRepositoryFile(t, "deploy/alerts.yml"), -1) {
+	for _, name := range regexp.MustCompile(`epilog_\w+`).FindAllString(readRepositoryFile(t, "deploy/alerts.yml"),
+		-1) {
 		if !strings.Contains(exposition, "# TYPE "+name+" ") {
 			t.Errorf("deploy/alerts.yml names %s, which a voter does not expose", name)
 		}
@@ -62,7 +65,8 @@ func TestMetricsAndProfiles(t *testing.T) {
 	if problems, err := promlint.New(strings.NewReader(exposition)).Lint(); err != nil || len(problems) > 0 {
 		t.Errorf("promlint reports %v, error %v", problems, err)
 	}
-	if exposition := requirePage(t, replica.HTTP, "/metrics", "", http.StatusOK); strings.Contains(exposition, "epilog_consensus_") {
+	if exposition := requirePage(t, replica.HTTP, "/metrics", "",
+		http.StatusOK); strings.Contains(exposition, "epilog_consensus_") {
 		t.Error("a replica exposes consensus metrics, which would count it as a voter")
 	}
 
@@ -70,7 +74,9 @@ func TestMetricsAndProfiles(t *testing.T) {
 		requirePage(t, metricsAddress, path, cluster.AdminToken, http.StatusNotFound)
 	}
 	reader := strings.TrimSpace(cluster.RequireSuccess("token", "create", "reader", "--read", "routes/"))
-	for _, path := range []string{"/debug/pprof/heap", "/debug/pprof/profile?seconds=1", "/debug/pprof/trace?seconds=0.01"} {
+	for _, path := range []string{
+		"/debug/pprof/heap", "/debug/pprof/profile?seconds=1", "/debug/pprof/trace?seconds=0.01",
+	} {
 		requirePage(t, voter.HTTP, path, "", http.StatusUnauthorized)
 		requirePage(t, voter.HTTP, path, reader, http.StatusForbidden)
 		requirePage(t, voter.HTTP, path, cluster.AdminToken, http.StatusOK)

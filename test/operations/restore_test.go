@@ -36,7 +36,8 @@ func startRecovery(t *testing.T, voterCount, replicaCount int) *recovery {
 
 func (r *recovery) createPlan(planFile string, flags ...string) (plan restore.Plan) {
 	r.t.Helper()
-	output := r.RequireSuccess(append([]string{"restore", "plan", backupFile, "--output", planFile, "--json"}, flags...)...)
+	output := r.RequireSuccess(append([]string{"restore", "plan", backupFile, "--output", planFile, "--json"},
+		flags...)...)
 	testutil.RequireNoError(r.t, json.Unmarshal([]byte(output), &plan))
 	return plan
 }
@@ -46,7 +47,10 @@ func (r *recovery) getConfigPath(name string) string {
 }
 
 func (r *recovery) buildRestoreCommand(planFile string, voter *devcluster.Node, flags ...string) []string {
-	return append([]string{"restore", backupFile, "--plan", planFile, "--config", r.getConfigPath(voter.Name), "--data-dir", voter.DataDirectory}, flags...)
+	return append([]string{
+		"restore", backupFile, "--plan", planFile, "--config", r.getConfigPath(voter.Name), "--data-dir",
+		voter.DataDirectory,
+	}, flags...)
 }
 
 func (r *recovery) restoreVoters(planFile string, voters ...*devcluster.Node) {
@@ -64,7 +68,8 @@ func (r *recovery) waitForHistory(history uint64, nodes ...*devcluster.Node) {
 		testcluster.WaitUntil(r.t, fmt.Sprintf("%s serves history %d", node.Name, history), func() bool {
 			var status client.Status
 			_, body := fetchPage(r.t, node.HTTP, "/v1/status", "")
-			return json.Unmarshal([]byte(body), &status) == nil && status.History == history && status.Ready && status.Leader != "" && len(status.Alarms) == 0
+			return json.Unmarshal([]byte(body), &status) == nil && status.History == history && status.Ready &&
+				status.Leader != "" && len(status.Alarms) == 0
 		})
 	}
 }
@@ -72,7 +77,8 @@ func (r *recovery) waitForHistory(history uint64, nodes ...*devcluster.Node) {
 // scanItems returns the node's keys with their values and metadata, as JSON.
 func (r *recovery) scanItems(node *devcluster.Node, minIndex string) string {
 	r.t.Helper()
-	_, items, _ := strings.Cut(requirePage(r.t, node.HTTP, "/v1/scan?timeout=1m&min_index="+minIndex, "", http.StatusOK), `"items"`)
+	_, items, _ := strings.Cut(requirePage(r.t, node.HTTP, "/v1/scan?timeout=1m&min_index="+minIndex, "",
+		http.StatusOK), `"items"`)
 	return items
 }
 
@@ -104,7 +110,8 @@ func TestRestoreMovesTheWholeFleetToANewHistory(t *testing.T) {
 	r.RequireSuccess("site", "retire", retired.Name)
 	backupIndex := r.RequireCommit("put", "expiring", "1", "--ttl", "1h")
 	expectedItems := r.scanItems(running, backupIndex)
-	r.RequireExit(0, "2 keys at index "+backupIndex, "backup", "--output", backupFile, "--endpoints", running.HTTP, "--min-index", backupIndex)
+	r.RequireExit(0, "2 keys at index "+backupIndex, "backup", "--output", backupFile, "--endpoints", running.HTTP,
+		"--min-index", backupIndex)
 
 	reader, waitForWatchError := r.NewClient(running), openWatch(t, r.NewClient(running))
 	lostIndex := r.RequireCommit("put", "routes/a", "lost")
@@ -121,7 +128,9 @@ func TestRestoreMovesTheWholeFleetToANewHistory(t *testing.T) {
 		if actual := r.scanItems(node, backupIndex); actual != expectedItems {
 			t.Errorf("%s holds %s, expected %s", node.Name, actual, expectedItems)
 		}
-		for _, path := range []string{"/v1/kv/routes/a?min_index=", "/v1/scan?index=", "/v1/watch?from_index=", "/v1/fleet/wait?index="} {
+		for _, path := range []string{
+			"/v1/kv/routes/a?min_index=", "/v1/scan?index=", "/v1/watch?from_index=", "/v1/fleet/wait?index=",
+		} {
 			requirePage(t, node.HTTP, path+lostIndex, "", http.StatusConflict)
 		}
 		requirePage(t, node.HTTP, "/v1/tokens", revokedSecret, http.StatusUnauthorized)
@@ -135,7 +144,8 @@ func TestRestoreMovesTheWholeFleetToANewHistory(t *testing.T) {
 		}
 	}
 	r.RequireExit(3, "history_mismatch", "txn", r.WriteFile("txn.json",
-		`{"conditions": [{"prefix": "routes/", "unchanged_since": `+lostIndex+`, "key_count": 1}], "ops": [{"op": "delete", "key": "routes/a"}]}`))
+		`{"conditions": [{"prefix": "routes/", "unchanged_since": `+lostIndex+
+			`, "key_count": 1}], "ops": [{"op": "delete", "key": "routes/a"}]}`))
 	r.RequireExit(6, "frozen", "put", "frozen/a", "1")
 	r.RequireExit(0, `"index":`+firstVersion+",", "history", "--prefix", "routes/", "--json")
 	index := r.RequireCommit("rollback", "--prefix", "routes/", "--to", firstVersion)
@@ -185,7 +195,8 @@ func TestRestoreOnOtherVotersSupersedesARunningMajority(t *testing.T) {
 	replica, address := r.Nodes[3], testcluster.FormatAddress(testcluster.ReservePorts(t))
 	// This leaves the bundle of a voter that is not a member.
 	added := &devcluster.Node{Name: "voter-4", HTTP: address, DataDirectory: filepath.Join(r.WorkingDirectory, "data")}
-	r.RequireSuccess("member", "add", added.Name, "--address", address, "--dir", devcluster.BuildDeploymentPath(r.Directory))
+	r.RequireSuccess("member", "add", added.Name, "--address", address, "--dir",
+		devcluster.BuildDeploymentPath(r.Directory))
 	r.RequireSuccess("member", "remove", added.Name)
 	r.RequireSuccess("backup", "--output", backupFile, "--min-index", r.RequireCommit("put", "key", "saved"))
 	r.RequireCommit("put", "key", "lost")
@@ -193,12 +204,14 @@ func TestRestoreOnOtherVotersSupersedesARunningMajority(t *testing.T) {
 	r.createPlan("mistyped.json", "--voters", r.WriteFile("voters.csv", "name,address\nvoter-4,"+replica.Peer))
 	r.RequireExit(1, "has the address "+address, r.buildRestoreCommand("mistyped.json", added)...)
 	plan := r.createPlan("plan.json", "--voters", r.WriteFile("voters.csv", "name,address\nvoter-4,"+address),
-		"--revoke-token", "admin", "--admin-token-file", r.WriteFile("new-token", "a-new-secret-of-sufficient-length\n"))
+		"--revoke-token", "admin", "--admin-token-file",
+		r.WriteFile("new-token", "a-new-secret-of-sufficient-length\n"))
 	r.RequireExit(1, "not a voter of the plan", r.buildRestoreCommand("plan.json", r.Nodes[0])...)
 	r.RequireExit(1, "revokes this certificate", r.buildRestoreCommand("plan.json", added)...)
 	r.RequireSuccess("cert", "renew", added.Name, "--dir", devcluster.BuildDeploymentPath(r.Directory))
 	r.RequireExit(0, `{"voter":"voter-4"}`, r.buildRestoreCommand("plan.json", added, "--json")...)
-	r.StartCommand("", "voter", "--config", r.getConfigPath(added.Name), "--data-dir", added.DataDirectory, "--http", added.HTTP)
+	r.StartCommand("", "voter", "--config", r.getConfigPath(added.Name), "--data-dir", added.DataDirectory, "--http",
+		added.HTTP)
 	r.waitForHistory(plan.History, added, replica)
 
 	r.Environment = append(r.Environment, "EPILOG_ENDPOINTS="+replica.HTTP)
@@ -240,7 +253,8 @@ func TestBackupAndRestoreRefuseMisuseWithoutEffect(t *testing.T) {
 	r.RequireExit(0, "intact", "backup", "verify", backupFile)
 	r.createPlan("plan.json")
 	r.RequireExit(6, "already exists", "restore", "plan", backupFile, "--output", "plan.json")
-	r.RequireExit(1, "no token", "restore", "plan", backupFile, "--output", "other.json", "--revoke-token", "misspelled")
+	r.RequireExit(1, "no token", "restore", "plan", backupFile, "--output", "other.json", "--revoke-token",
+		"misspelled")
 
 	r.RequireExit(1, "is a replica", r.buildRestoreCommand("plan.json", replica, "--overwrite")...)
 	overwrite := r.buildRestoreCommand("plan.json", voter, "--overwrite")

@@ -63,7 +63,8 @@ func (s *revocationScenario) requireRevocationsKept() {
 	s.t.Helper()
 	requirePage(s.t, s.voter.HTTP, "/v1/kv/key", s.keptSecret, http.StatusOK)
 	requirePage(s.t, s.voter.HTTP, "/v1/kv/key", s.revokedSecret, http.StatusUnauthorized)
-	if fleet := requirePage(s.t, s.voter.HTTP, "/v1/fleet/status", "", http.StatusOK); strings.Contains(fleet, s.retired.Name) {
+	fleet := requirePage(s.t, s.voter.HTTP, "/v1/fleet/status", "", http.StatusOK)
+	if strings.Contains(fleet, s.retired.Name) {
 		s.t.Errorf("the retired site is on the roster again: %s", fleet)
 	}
 	s.requireRefused(s.retired)
@@ -103,7 +104,9 @@ func TestRestoreRevokesEverythingIfOnlyTheBackupSurvives(t *testing.T) {
 		node.Kill()
 		testutil.RequireNoError(t, os.RemoveAll(node.DataDirectory))
 	}
-	flags := []string{"--admin-token-file", s.WriteFile("token", "a-new-secret-of-sufficient-length"), "--keep-token", "kept"}
+	flags := []string{
+		"--admin-token-file", s.WriteFile("token", "a-new-secret-of-sufficient-length"), "--keep-token", "kept",
+	}
 	s.RequireExit(6, "--yes", append([]string{"restore", "plan", backupFile, "--output", "plan.json"}, flags...)...)
 	plan := s.createPlan("plan.json", append(flags, "--yes")...)
 	s.RequireExit(1, "cert renew", s.buildRestoreCommand("plan.json", s.voter)...)

@@ -25,7 +25,8 @@ func TestReplicasCatchUpAfterAuthorityRotation(t *testing.T) {
 	for _, stage := range []string{"prepare", "activate", "finish"} {
 		cluster.RequireCommit("put", "before-"+stage, "value")
 		cluster.RequireSuccess("cert", "rotate-ca", stage)
-		testcluster.WaitUntil(t, "the nodes load stage "+stage, func() bool { return cluster.RunCommand("cert", "check").ExitCode == 0 })
+		testcluster.WaitUntil(t, "the nodes load stage "+
+			stage, func() bool { return cluster.RunCommand("cert", "check").ExitCode == 0 })
 	}
 	killNodes(cluster)
 	for _, replica := range []*devcluster.Node{behind, emptied} {
@@ -44,7 +45,8 @@ func TestMemberChangesRevokeOldCertificates(t *testing.T) {
 			t.Parallel()
 			cluster := testcluster.Start(t, 3, 0)
 			deployment, former := devcluster.BuildDeploymentPath(cluster.Directory), cluster.Nodes[2]
-			cluster.Environment = append(cluster.Environment, "EPILOG_DIR="+deployment, "EPILOG_ENDPOINTS="+cluster.Nodes[0].HTTP)
+			cluster.Environment = append(cluster.Environment, "EPILOG_DIR="+deployment,
+				"EPILOG_ENDPOINTS="+cluster.Nodes[0].HTTP)
 			// As on its own host, the voter runs from a copy of its bundle.
 			former.Stop()
 			oldBundle := t.TempDir()
@@ -58,7 +60,9 @@ func TestMemberChangesRevokeOldCertificates(t *testing.T) {
 			} else {
 				cluster.RequireSuccess("member", "replace", former.Name, former.Name, "--address", former.Peer)
 			}
-			testcluster.WaitUntil(t, "peers refuse the old certificate", func() bool { return !receivesWrites(cluster, former) })
+			testcluster.WaitUntil(t, "peers refuse the old certificate", func() bool {
+				return !receivesWrites(cluster, former)
+			})
 			cluster.RequireSuccess("cert", "revoke", former.Name)
 
 			oldProcess.Terminate()
@@ -74,5 +78,6 @@ func TestMemberChangesRevokeOldCertificates(t *testing.T) {
 // receivesWrites reports whether a new write reaches node within five seconds.
 func receivesWrites(cluster *testcluster.Cluster, node *devcluster.Node) bool {
 	index := cluster.RequireCommit("put", "key", "value")
-	return cluster.RunCommand("get", "key", "--endpoints", node.HTTP, "--min-index", index, "--retry-timeout", "5s").ExitCode == 0
+	return cluster.RunCommand("get", "key", "--endpoints", node.HTTP, "--min-index", index, "--retry-timeout",
+		"5s").ExitCode == 0
 }

@@ -24,7 +24,8 @@ func (r *versionReader) runReads(ctx context.Context, t *testing.T) {
 		if ctx.Err() != nil {
 			return
 		} else if err != nil || version == 0 && r.lastVersion.Load() != 0 {
-			t.Errorf("%s returned version %d after version %d, with error: %v", r.description, version, r.lastVersion.Load(), err)
+			t.Errorf("%s returned version %d after version %d, with error: %v", r.description, version,
+				r.lastVersion.Load(), err)
 			return
 		}
 		r.lastVersion.Store(int64(version))
@@ -43,8 +44,14 @@ func TestReadersNeverSeeMixedVersions(t *testing.T) {
 	for i, node := range cluster.Nodes {
 		connection, random := cluster.NewClient(node), rand.New(rand.NewPCG(2, uint64(i)))
 		readers = append(readers,
-			&versionReader{description: "scan at " + node.Name, readVersion: func() (int, error) { return scanRules(ctx, connection) }},
-			&versionReader{description: "read at " + node.Name, readVersion: func() (int, error) { return sampleRules(ctx, connection, random) }})
+			&versionReader{
+				description: "scan at " + node.Name,
+				readVersion: func() (int, error) { return scanRules(ctx, connection) },
+			},
+			&versionReader{
+				description: "read at " + node.Name,
+				readVersion: func() (int, error) { return sampleRules(ctx, connection, random) },
+			})
 	}
 	for _, reader := range readers {
 		group.Go(func() { reader.runReads(ctx, t) })

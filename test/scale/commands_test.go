@@ -12,7 +12,9 @@ import (
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
-func timeCommand(t *testing.T, cluster *testcluster.Cluster, description, expectedText string, arguments ...string) (output string) {
+func timeCommand(
+	t *testing.T, cluster *testcluster.Cluster, description, expectedText string, arguments ...string,
+) (output string) {
 	t.Helper()
 	logDuration(t, description, func() { output = cluster.RequireExit(0, expectedText, arguments...).Stdout })
 	return output
@@ -27,7 +29,8 @@ func requireVersion(t *testing.T, cluster *testcluster.Cluster, expected int) {
 }
 
 func TestCommands(t *testing.T) {
-	first, second, imported := createRuleFile(t, rulePrefix, 1), createRuleFile(t, rulePrefix, 2), createRuleFile(t, "imported/", 1)
+	first, second, imported := createRuleFile(t, rulePrefix, 1), createRuleFile(t, rulePrefix, 2),
+		createRuleFile(t, "imported/", 1)
 	cluster := testcluster.Start(t, *voterCount, *replicaCount)
 	cluster.RequireCommit("put", "quiet/key", "value", "-m", "only change")
 	allUpdated := fmt.Sprint(*keyCount, " updated")
@@ -36,7 +39,8 @@ func TestCommands(t *testing.T) {
 	logDuration(t, "apply, new prefix", func() {
 		firstIndex = cluster.RequireCommit("apply", "--prefix", rulePrefix, first, "-m", "first version")
 	})
-	timeCommand(t, cluster, "apply, no difference", fmt.Sprint(*keyCount, " unchanged"), "apply", "--prefix", rulePrefix, first)
+	timeCommand(t, cluster, "apply, no difference", fmt.Sprint(*keyCount, " unchanged"), "apply", "--prefix",
+		rulePrefix, first)
 	timeCommand(t, cluster, "diff, all changed", allUpdated, "diff", "--prefix", rulePrefix, second)
 	timeCommand(t, cluster, "apply, all changed", allUpdated, "apply", "--prefix", rulePrefix, second)
 	timeCommand(t, cluster, "rollback", allUpdated, "rollback", "--prefix", rulePrefix, "--to", firstIndex)
@@ -46,7 +50,8 @@ func TestCommands(t *testing.T) {
 
 	var importIndex string
 	logDuration(t, "import", func() { importIndex = cluster.RequireCommit("import", imported) })
-	exported := timeCommand(t, cluster, "export", formatValue(*keyCount-1, 1), "export", "--prefix", "imported/", "--min-index", importIndex)
+	exported := timeCommand(t, cluster, "export", formatValue(*keyCount-1, 1), "export", "--prefix", "imported/",
+		"--min-index", importIndex)
 	if lineCount := strings.Count(exported, "\n"); lineCount != *keyCount {
 		t.Fatalf("export has %d lines, expected %d", lineCount, *keyCount)
 	}
@@ -72,6 +77,7 @@ func TestRollbackBeyondLogRetention(t *testing.T) {
 	}
 
 	timeCommand(t, cluster, "history, beyond the log", "first version", "history", "--prefix", rulePrefix)
-	timeCommand(t, cluster, "rollback, beyond the log", fmt.Sprint(*keyCount, " updated"), "rollback", "--prefix", rulePrefix, "--to", firstIndex)
+	timeCommand(t, cluster, "rollback, beyond the log", fmt.Sprint(*keyCount, " updated"), "rollback", "--prefix",
+		rulePrefix, "--to", firstIndex)
 	requireVersion(t, cluster, 1)
 }

@@ -33,7 +33,8 @@ func TestMassExpiryDoesNotDelayOtherCommits(t *testing.T) {
 		index, err := writer.Put(t.Context(), "urgent", []byte(strconv.Itoa(commitCount)))
 		testutil.RequireNoError(t, err)
 		for _, reader := range readers {
-			page, err := reader.Read(t.Context(), []string{formatKey(rulePrefix, 0), formatKey(rulePrefix, *keyCount-1)}, client.WithMinIndex(index))
+			page, err := reader.Read(t.Context(),
+				[]string{formatKey(rulePrefix, 0), formatKey(rulePrefix, *keyCount-1)}, client.WithMinIndex(index))
 			testutil.RequireNoError(t, err)
 			remainingCount += len(page.Items)
 		}

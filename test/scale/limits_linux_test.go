@@ -32,7 +32,8 @@ func TestOversizedRequestsAreRefusedInBoundedMemory(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 0)
 	node := cluster.Nodes[0]
 	// The server exits if an allocation fails.
-	testutil.RequireNoError(t, unix.Prlimit(node.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: maxMemorySize, Max: maxMemorySize}, nil))
+	testutil.RequireNoError(t,
+		unix.Prlimit(node.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: maxMemorySize, Max: maxMemorySize}, nil))
 	peakSize := trackPeakMemory(node)
 	for _, test := range []struct {
 		limitName, method, path string
@@ -42,13 +43,23 @@ func TestOversizedRequestsAreRefusedInBoundedMemory(t *testing.T) {
 	}{
 		{"key size", http.MethodPut, "/v1/kv/" + strings.Repeat("k", kv.MaxKeySize+1), "", "v", 1, ""},
 		{"value size", http.MethodPut, "/v1/kv/k", "", megabyte, 4096, ""},
-		{"one operation", http.MethodPost, "/v1/txn", opsStart + `{"op":"put","key":"k","value":"`, megabyte, 4096, `"}]}`},
-		{"operation count", http.MethodPost, "/v1/txn", opsStart, strings.Repeat(deleteOp, 1000), kv.MaxTransactionOps / 1000, opsEnd},
-		{"transaction size", http.MethodPost, "/v1/txn", opsStart, `{"op":"put","key":"k","value":"` + megabyte + `"},`, 4096, opsEnd},
+		{
+			"one operation", http.MethodPost, "/v1/txn", opsStart + `{"op":"put","key":"k","value":"`, megabyte, 4096,
+			`"}]}`,
+		},
+		{
+			"operation count", http.MethodPost, "/v1/txn", opsStart, strings.Repeat(deleteOp, 1000),
+			kv.MaxTransactionOps / 1000, opsEnd,
+		},
+		{
+			"transaction size", http.MethodPost, "/v1/txn", opsStart,
+			`{"op":"put","key":"k","value":"` + megabyte + `"},`, 4096, opsEnd,
+		},
 	} {
 		// No request states its length, so the server has to read up to the limit.
 		sendRequest := func() {
-			request, _ := http.NewRequestWithContext(t.Context(), test.method, "http://"+node.HTTP+test.path, repeatText(test.head, test.text, test.count, test.tail))
+			request, _ := http.NewRequestWithContext(t.Context(), test.method, "http://"+node.HTTP+test.path,
+				repeatText(test.head, test.text, test.count, test.tail))
 			request.Header.Set("Authorization", "Bearer "+cluster.AdminToken)
 			response, err := http.DefaultClient.Do(request)
 			if err != nil {
@@ -56,7 +67,8 @@ func TestOversizedRequestsAreRefusedInBoundedMemory(t *testing.T) {
 				return
 			}
 			defer response.Body.Close()
-			if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusRequestEntityTooLarge || !bytes.Contains(body, []byte(test.limitName)) {
+			if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusRequestEntityTooLarge ||
+				!bytes.Contains(body, []byte(test.limitName)) {
 				t.Errorf("response is %s %s, expected 413 and the text %q", response.Status, body, test.limitName)
 			}
 		}

@@ -71,7 +71,8 @@ func checkRules(items []client.Item, numbers []int) (version int, err error) {
 	version = int(items[0].Value[0] - '0')
 	for i, item := range items {
 		if item.Key != formatKey(rulePrefix, numbers[i]) || string(item.Value) != formatValue(numbers[i], version) {
-			return 0, fmt.Errorf("key %q has value %q, expected rule %d of version %d", item.Key, item.Value, numbers[i], version)
+			return 0, fmt.Errorf("key %q has value %q, expected rule %d of version %d", item.Key, item.Value,
+				numbers[i], version)
 		}
 	}
 	return version, nil

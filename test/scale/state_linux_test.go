@@ -77,7 +77,8 @@ func logReadCost(t *testing.T, cluster *testcluster.Cluster, node *devcluster.No
 			t.Fatalf("%s returned version %d (error: %v), expected 1", node.Name, version, err)
 		}
 	}
-	t.Logf("%s: %.0f µs of CPU per read of 100 random keys", node.Name, (readMetric(t, node, cpuMetric)-initialSeconds)*1e6/float64(requestCount))
+	t.Logf("%s: %.0f µs of CPU per read of 100 random keys", node.Name,
+		(readMetric(t, node, cpuMetric)-initialSeconds)*1e6/float64(requestCount))
 }
 
 func TestLargeStateSurvivesRestart(t *testing.T) {
@@ -100,12 +101,14 @@ func TestLargeStateSurvivesRestart(t *testing.T) {
 		logDuration(t, node.Name+": restart after the import", func() { restartNode(t, node) })
 	}
 	for _, node := range cluster.Nodes {
-		for readMetric(t, node, "epilog_store_base_keys") < float64(*keyCount) || readMetric(t, node, "epilog_store_checkpoint_pending") > 0 {
+		for readMetric(t, node, "epilog_store_base_keys") < float64(*keyCount) ||
+			readMetric(t, node, "epilog_store_checkpoint_pending") > 0 {
 			time.Sleep(100 * time.Millisecond) // The duration grows with -keys, so only -timeout bounds it.
 		}
 	}
 	for _, node := range cluster.Nodes {
-		t.Logf("%s: checkpoint of %.0f MiB in %.2f s", node.Name, readMetric(t, node, "epilog_store_base_bytes")/(1<<20),
+		t.Logf("%s: checkpoint of %.0f MiB in %.2f s", node.Name,
+			readMetric(t, node, "epilog_store_base_bytes")/(1<<20),
 			readMetric(t, node, "epilog_store_last_checkpoint_duration_seconds"))
 		logDuration(t, node.Name+": restart after the checkpoint", func() { restartNode(t, node) })
 		logReadCost(t, cluster, node)

@@ -24,7 +24,9 @@ type Shell struct {
 // NewShell returns a Shell that is connected to no cluster.
 func NewShell(t testing.TB) *Shell {
 	directory := t.TempDir()
-	return &Shell{t: t, WorkingDirectory: directory, Environment: []string{"PATH=" + os.Getenv("PATH"), "HOME=" + directory}}
+	return &Shell{
+		t: t, WorkingDirectory: directory, Environment: []string{"PATH=" + os.Getenv("PATH"), "HOME=" + directory},
+	}
 }
 
 // WriteFile creates a file in the working directory and returns its path.
@@ -103,7 +105,8 @@ func (s *Shell) RequireExit(exitCode int, expectedText string, arguments ...stri
 	s.t.Helper()
 	result := s.RunCommand(arguments...)
 	if result.ExitCode != exitCode || !strings.Contains(result.Stdout+result.Stderr, expectedText) {
-		s.t.Fatalf("epilog %q exited with %d, expected %d and the text %q:\n%s%s", arguments, result.ExitCode, exitCode, expectedText, result.Stdout, result.Stderr)
+		s.t.Fatalf("epilog %q exited with %d, expected %d and the text %q:\n%s%s", arguments, result.ExitCode, exitCode,
+			expectedText, result.Stdout, result.Stderr)
 	}
 	return result
 }

@@ -69,7 +69,8 @@ type Cluster struct {
 func Start(t testing.TB, voterCount, replicaCount int, adjustments ...func(*devcluster.Options)) *Cluster {
 	t.Helper()
 	options := devcluster.Options{
-		Directory: t.TempDir(), Executable: executable, VoterCount: &voterCount, ReplicaCount: &replicaCount, BasePort: ReservePorts(t),
+		Directory: t.TempDir(), Executable: executable, VoterCount: &voterCount, ReplicaCount: &replicaCount,
+		BasePort: ReservePorts(t),
 	}
 	for _, adjust := range adjustments {
 		adjust(&options)
@@ -90,7 +91,8 @@ func Start(t testing.TB, voterCount, replicaCount int, adjustments ...func(*devc
 		started.Stop()
 	})
 	shell := NewShell(t)
-	shell.Environment = append(shell.Environment, "EPILOG_ENDPOINTS="+strings.Join(started.ListEndpoints(), ","), "EPILOG_TOKEN="+started.AdminToken)
+	shell.Environment = append(shell.Environment, "EPILOG_ENDPOINTS="+strings.Join(started.ListEndpoints(), ","),
+		"EPILOG_TOKEN="+started.AdminToken)
 	return &Cluster{Cluster: started, Shell: shell}
 }
 
@@ -137,7 +139,8 @@ func arePortsFree(start, end int) bool {
 		for _, socketType := range []int{syscall.SOCK_STREAM, syscall.SOCK_DGRAM} {
 			socket, err := syscall.Socket(syscall.AF_INET, socketType, 0)
 			if err == nil {
-				err = errors.Join(syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}), syscall.Close(socket))
+				err = errors.Join(syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}),
+					syscall.Close(socket))
 			}
 			if err != nil {
 				return false

@@ -21,7 +21,9 @@ type voterClient struct {
 
 func newVoterClient(endpoints ...string) voterClient {
 	return voterClient{sync.OnceValues(func() (*clientv3.Client, error) {
-		return clientv3.New(clientv3.Config{Endpoints: endpoints, MaxCallSendMsgSize: maxRequestSize, Logger: zap.NewNop()})
+		return clientv3.New(clientv3.Config{
+			Endpoints: endpoints, MaxCallSendMsgSize: maxRequestSize, Logger: zap.NewNop(),
+		})
 	})}
 }
 
@@ -99,11 +101,14 @@ func (c voterClient) Read(ctx context.Context, keys []string, _ uint64) ([][]byt
 }
 
 // Scan uses large pages because etcd counts all remaining keys for each one.
-func (c voterClient) Scan(ctx context.Context, prefix string, _ uint64, visit func(key string, value []byte)) (uint64, error) {
+func (c voterClient) Scan(
+	ctx context.Context, prefix string, _ uint64, visit func(key string, value []byte),
+) (uint64, error) {
 	const pageSize = 100_000
 	for start := max(prefix, "\x00"); ; {
 		response, err := c.commitOps(ctx, clientv3.OpGet(start,
-			clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(pageSize), clientv3.WithSerializable()))
+			clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(pageSize),
+			clientv3.WithSerializable()))
 		if err != nil {
 			return 0, err
 		}
@@ -123,7 +128,8 @@ func (c voterClient) GetStatus(ctx context.Context) (driver.Status, error) {
 	if err != nil {
 		return driver.Status{}, err
 	}
-	status, err := clientv3.RetryMaintenanceClient(connection, connection.ActiveConnection()).Status(ctx, &etcdserverpb.StatusRequest{})
+	status, err := clientv3.RetryMaintenanceClient(connection, connection.ActiveConnection()).Status(ctx,
+		&etcdserverpb.StatusRequest{})
 	if err != nil {
 		return driver.Status{}, err
 	}

@@ -100,7 +100,8 @@ func (s system) BuildCommand(node plan.Node) *exec.Cmd {
 		"--listen-peer-urls", "http://" + node.GetListenAddress(peerPortOffset),
 		"--listen-client-urls", "http://" + node.GetListenAddress(clientPortOffset),
 		"--heartbeat-interval=140", "--election-timeout=1400", "--log-level=error",
-		"--quota-backend-bytes=8589934592", "--max-txn-ops=10000", "--max-request-bytes=" + strconv.Itoa(maxRequestSize),
+		"--quota-backend-bytes=8589934592", "--max-txn-ops=10000",
+		"--max-request-bytes=" + strconv.Itoa(maxRequestSize),
 	}, s.Plan.ServerArguments...)...)
 }
 
@@ -108,7 +109,9 @@ func (s system) Connect(node plan.Node) driver.Client {
 	if node.Role == plan.Voter {
 		return newVoterClient(node.GetLoopbackAddress(clientPortOffset))
 	}
-	return siteClient{valkey.NewClient(node.GetLoopbackAddress(clientPortOffset), ""), newVoterClient(findEndpoints(s.Plan, node)...)}
+	return siteClient{
+		valkey.NewClient(node.GetLoopbackAddress(clientPortOffset), ""), newVoterClient(findEndpoints(s.Plan, node)...),
+	}
 }
 
 // findEndpoints returns the voters of the region nearest to node.

@@ -47,7 +47,8 @@ func (c *client) connect() (jetstream.JetStream, error) {
 		return nil, err
 	}
 	c.stream = nil
-	c.api, err = jetstream.New(connection, jetstream.WithPublishAsyncMaxPending(1<<17), jetstream.WithPublishAsyncTimeout(publishTimeout))
+	c.api, err = jetstream.New(connection, jetstream.WithPublishAsyncMaxPending(1<<17),
+		jetstream.WithPublishAsyncTimeout(publishTimeout))
 	return c.api, err
 }
 
@@ -114,7 +115,9 @@ func (c *client) publishOps(requestID string, ops []driver.Op) ([]jetstream.PubA
 }
 
 // consumeMessages passes messages to visit, in order, until it returns false.
-func (c *client) consumeMessages(ctx context.Context, config jetstream.OrderedConsumerConfig, visit func(jetstream.Msg, *jetstream.MsgMetadata) bool) error {
+func (c *client) consumeMessages(
+	ctx context.Context, config jetstream.OrderedConsumerConfig, visit func(jetstream.Msg, *jetstream.MsgMetadata) bool,
+) error {
 	stream, err := c.fetchStream(ctx)
 	if err != nil {
 		return err
@@ -187,7 +190,9 @@ func (c *client) Read(ctx context.Context, keys []string, _ uint64) ([][]byte, u
 }
 
 // Scan stops at the stream's last sequence when it began.
-func (c *client) Scan(ctx context.Context, prefix string, _ uint64, visit func(key string, value []byte)) (uint64, error) {
+func (c *client) Scan(
+	ctx context.Context, prefix string, _ uint64, visit func(key string, value []byte),
+) (uint64, error) {
 	if c.node.Role == plan.Voter {
 		return 0, errors.ErrUnsupported // The hub places a consumer on any of its servers.
 	}
@@ -195,13 +200,14 @@ func (c *client) Scan(ctx context.Context, prefix string, _ uint64, visit func(k
 	if err != nil || index == 0 {
 		return 0, err
 	}
-	return index, c.consumeMessages(ctx, jetstream.OrderedConsumerConfig{}, func(message jetstream.Msg, metadata *jetstream.MsgMetadata) bool {
-		key := strings.TrimPrefix(message.Subject(), subjectPrefix)
-		if strings.HasPrefix(key, prefix) && message.Headers().Get(operationHeader) == "" {
-			visit(key, message.Data())
-		}
-		return metadata.Sequence.Stream < index
-	})
+	return index, c.consumeMessages(ctx, jetstream.OrderedConsumerConfig{},
+		func(message jetstream.Msg, metadata *jetstream.MsgMetadata) bool {
+			key := strings.TrimPrefix(message.Subject(), subjectPrefix)
+			if strings.HasPrefix(key, prefix) && message.Headers().Get(operationHeader) == "" {
+				visit(key, message.Data())
+			}
+			return metadata.Sequence.Stream < index
+		})
 }
 
 func (c *client) GetStatus(ctx context.Context) (driver.Status, error) {

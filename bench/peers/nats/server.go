@@ -65,7 +65,9 @@ func setUpBucket(ctx context.Context, p *plan.Plan, local *client) error {
 	if local.node != p.GetVoters()[0] {
 		return nil
 	}
-	if _, err := api.CreateKeyValue(ctx, jetstream.KeyValueConfig{Bucket: "bench", Replicas: len(p.GetVoters())}); err != nil {
+	if _, err := api.CreateKeyValue(ctx, jetstream.KeyValueConfig{
+		Bucket: "bench", Replicas: len(p.GetVoters()),
+	}); err != nil {
 		return err
 	}
 	stream, err := api.Stream(ctx, hubStream)
@@ -95,7 +97,8 @@ func createMirror(ctx context.Context, api jetstream.JetStream) error {
 		return err
 	}
 	_, err = api.CreateStream(ctx, jetstream.StreamConfig{
-		Name: mirrorStream, Mirror: &jetstream.StreamSource{Name: hubStream, Domain: "hub"}, MaxMsgsPerSubject: 1, AllowDirect: true,
+		Name: mirrorStream, Mirror: &jetstream.StreamSource{Name: hubStream, Domain: "hub"}, MaxMsgsPerSubject: 1,
+		AllowDirect: true,
 	})
 	return err
 }

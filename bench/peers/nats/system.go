@@ -56,16 +56,19 @@ func (s system) Preload(_ context.Context, nodes []plan.Node) error {
 // buildConfiguration appends the plan's server arguments as configuration lines.
 func (s system) buildConfiguration(node plan.Node) []byte {
 	domain := node.Name
-	links := fmt.Sprintf("leafnodes { remotes: [{ urls: [%s] }] }", s.formatURLs(s.Plan.GetNearestVoters(node), leafPortOffset))
+	links := fmt.Sprintf("leafnodes { remotes: [{ urls: [%s] }] }",
+		s.formatURLs(s.Plan.GetNearestVoters(node), leafPortOffset))
 	if node.Role == plan.Voter {
 		domain = "hub"
 		links = fmt.Sprintf(`cluster { name: hub, listen: %q, advertise: %q, routes: [%s], authorization { user: bench, password: %[4]q } }
 leafnodes { listen: %[5]q, no_advertise: true, authorization { user: bench, password: %[4]q, timeout: 10 } }`,
-			node.GetListenAddress(routePortOffset), node.GetPeerAddress(routePortOffset), s.formatURLs(s.Plan.GetVoters(), routePortOffset),
+			node.GetListenAddress(routePortOffset), node.GetPeerAddress(routePortOffset),
+			s.formatURLs(s.Plan.GetVoters(), routePortOffset),
 			s.Plan.ID, node.GetListenAddress(leafPortOffset))
 	}
 	return fmt.Appendf(nil, "server_name: %q\nlisten: %q\njetstream { store_dir: %q, domain: %q }\n%s\n%s\n",
-		node.Name, node.GetLoopbackAddress(clientPortOffset), s.GetDataDirectory(node), domain, links, strings.Join(s.Plan.ServerArguments, "\n"))
+		node.Name, node.GetLoopbackAddress(clientPortOffset), s.GetDataDirectory(node), domain, links,
+		strings.Join(s.Plan.ServerArguments, "\n"))
 }
 
 func (s system) formatURLs(nodes []plan.Node, portOffset int) string {

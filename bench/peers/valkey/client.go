@@ -86,7 +86,9 @@ func (c client) Read(ctx context.Context, keys []string, _ uint64) ([][]byte, ui
 	return values[1:], index, err
 }
 
-func (c client) Scan(ctx context.Context, prefix string, _ uint64, visit func(key string, value []byte)) (index uint64, err error) {
+func (c client) Scan(
+	ctx context.Context, prefix string, _ uint64, visit func(key string, value []byte),
+) (index uint64, err error) {
 	const batchSize = 2000
 	var keys []string
 	cursor := c.pool.Scan(ctx, 0, "", batchSize).Iterator()
@@ -110,7 +112,9 @@ func (c client) Scan(ctx context.Context, prefix string, _ uint64, visit func(ke
 
 func (c client) GetStatus(ctx context.Context) (driver.Status, error) {
 	info := c.pool.InfoMap(ctx, "stats", "replication")
-	status := driver.Status{IsLeader: info.Item("Replication", "role") == "master", Counters: map[driver.Counter]uint64{}}
+	status := driver.Status{
+		IsLeader: info.Item("Replication", "role") == "master", Counters: map[driver.Counter]uint64{},
+	}
 	for counter, text := range map[driver.Counter]string{
 		driver.BytesReceived: info.Item("Stats", "total_net_repl_input_bytes"),
 		driver.BytesSent:     info.Item("Stats", "total_net_repl_output_bytes"),

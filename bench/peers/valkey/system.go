@@ -76,7 +76,9 @@ func (s system) Preload(_ context.Context, nodes []plan.Node) error {
 // findParent sends one stream from the primary into each region, and spreads it
 // there by a balanced tree. The primary is its own parent.
 func findParent(p *plan.Plan, node plan.Node) plan.Node {
-	neighbors := p.FilterNodes(func(other plan.Node) bool { return other.Role == plan.Replica && other.Region == node.Region })
+	neighbors := p.FilterNodes(func(other plan.Node) bool {
+		return other.Role == plan.Replica && other.Region == node.Region
+	})
 	if position := slices.Index(neighbors, node); position > 0 {
 		return neighbors[(position-1)/treeFanOut]
 	}

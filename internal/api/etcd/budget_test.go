@@ -54,7 +54,9 @@ func TestStalledWatcherIsDisconnectedWhenAnotherNeedsItsMemory(t *testing.T) {
 			waitUntilReleased := f.leaveAvailable(budget, 3*keyCount*valueSize/2)
 			usedSize := getUsedSize(budget)
 			readRest := stallWatch(f, f.putKeys(valueSize, listKeys("a", keyCount)...))
-			f.WaitUntil("the revision is encoded", func() bool { return getUsedSize(budget) >= usedSize+keyCount*valueSize })
+			f.WaitUntil("the revision is encoded", func() bool {
+				return getUsedSize(budget) >= usedSize+keyCount*valueSize
+			})
 
 			f.requireRevision("b", f.putKeys(valueSize, listKeys("b", keyCount)...), keyCount)
 			if readRest() == nil {
@@ -114,7 +116,9 @@ func TestIncompleteRequestIsDisconnectedWhenAnotherNeedsItsMemory(t *testing.T) 
 		transport.Protocols.SetUnencryptedHTTP2(isGRPC)
 		transport.Protocols.SetHTTP1(!isGRPC)
 		var group errgroup.Group
-		group.Go(func() error { return getError(transport.RoundTrip(request)) }) //nolint:bodyclose // It gets no response.
+		group.Go(func() error {
+			return getError(transport.RoundTrip(request))
+		}) //nolint:bodyclose // It gets no response.
 		f.WaitUntil("the request is admitted", func() bool { return getUsedSize(budget) > usedSize })
 
 		requireError(t, getError(f.newClient(servicetest.AdminToken).Put(f.ctx, "a", strings.Repeat("v", size))), nil)

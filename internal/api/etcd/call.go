@@ -41,7 +41,8 @@ type call struct {
 
 // readMetadata authenticates the call and parses its options.
 func (c *call) readMetadata() (err error) {
-	secret := cmp.Or(getMetadata(c.ctx, rpctypes.TokenFieldNameGRPC), getMetadata(c.ctx, rpctypes.TokenFieldNameSwagger))
+	secret := cmp.Or(getMetadata(c.ctx, rpctypes.TokenFieldNameGRPC),
+		getMetadata(c.ctx, rpctypes.TokenFieldNameSwagger))
 	if c.caller, err = c.server.identifyCaller(c.ctx, secret); err != nil {
 		return err
 	}
@@ -52,7 +53,8 @@ func (c *call) readMetadata() (err error) {
 	}
 	if text := getMetadata(c.ctx, maxStalenessKey); text != "" {
 		if c.maxStaleness, err = time.ParseDuration(text); err != nil || c.maxStaleness <= 0 {
-			return errcode.New(errcode.InvalidRequest, "%s is %.40q, expected a positive duration such as 5s", maxStalenessKey, text)
+			return errcode.New(errcode.InvalidRequest, "%s is %.40q, expected a positive duration such as 5s",
+				maxStalenessKey, text)
 		}
 	}
 	return nil

@@ -107,6 +107,7 @@ func (c *call) newReadOnlyError() error {
 		names[i] = voter.Name + " at " + host
 	}
 	return status.Errorf(codes.FailedPrecondition,
-		"epilog: this endpoint is a read-only cache; send writes to a voter (%s), or start this node with --etcd-mode=linearizable",
+		"epilog: this endpoint is a read-only cache; send writes to a voter (%s), or start this node with "+
+			"--etcd-mode=linearizable",
 		cmp.Or(strings.Join(names, ", "), "see `epilog member list`"))
 }

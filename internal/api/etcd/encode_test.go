@@ -21,7 +21,9 @@ func FuzzEncodings(f *testing.F) {
 	f.Add([]byte("key"), make([]byte, 20_000), uint64(math.MaxInt64), uint8(3))
 	f.Fuzz(func(t *testing.T, key, value []byte, index uint64, itemCount uint8) {
 		index, isOdd := index%(math.MaxInt64+1), itemCount%2 == 1
-		item := kv.Item{Key: append(key, 'k'), Value: value, ModIndex: index, CreateIndex: index / 2, Version: index / 3}
+		item := kv.Item{
+			Key: append(key, 'k'), Value: value, ModIndex: index, CreateIndex: index / 2, Version: index / 3,
+		}
 		header := (&Server{memberID: ^index}).newHeader(index)
 		for _, e := range []encoding{protobufEncoding{}, jsonEncoding{}} {
 			requireEncoding := func(actual []byte, message proto.Message) {
@@ -30,7 +32,9 @@ func FuzzEncodings(f *testing.F) {
 					t.Fatalf("%T encoded %.300q, expected %.300q, %v", e, actual, expected, err)
 				}
 			}
-			result := rangeResult{items: slices.Repeat([]kv.Item{item}, int(itemCount)), count: int64(index / 5), hasMore: isOdd}
+			result := rangeResult{
+				items: slices.Repeat([]kv.Item{item}, int(itemCount)), count: int64(index / 5), hasMore: isOdd,
+			}
 			encoded, err := e.encodeRange(&result, header)
 			requireError(t, err, nil)
 			requireEncoding(encoded, result.buildResponse(header))
@@ -44,7 +48,9 @@ func FuzzEncodings(f *testing.F) {
 			parts, err := e.encodeWatchResponse(response, events)
 			requireError(t, err, nil)
 			copied := copyItem(item)
-			response.Events = []*mvccpb.Event{{Kv: copied}, {Kv: copied}, {Type: mvccpb.Event_DELETE, Kv: copied, PrevKv: copied}}
+			response.Events = []*mvccpb.Event{
+				{Kv: copied}, {Kv: copied}, {Type: mvccpb.Event_DELETE, Kv: copied, PrevKv: copied},
+			}
 			requireEncoding(slices.Concat(parts...), response)
 		}
 	})

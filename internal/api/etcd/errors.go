@@ -65,7 +65,8 @@ func (s *Server) finishCall(err error) error {
 		return nil
 	}
 	converted := convertError(err)
-	if !errors.Is(err, context.Canceled) && status.Code(err) != codes.Canceled { // That is how a client ends a watch stream.
+	// That is how a client ends a watch stream.
+	if !errors.Is(err, context.Canceled) && status.Code(err) != codes.Canceled {
 		s.errorsMutex.Lock()
 		defer s.errorsMutex.Unlock()
 		s.errorCounts[status.Code(converted).String()]++

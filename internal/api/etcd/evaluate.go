@@ -162,7 +162,9 @@ func (e *evaluation) evaluatePut(request *pb.PutRequest) (*pb.PutResponse, error
 }
 
 func (e *evaluation) evaluateDeletion(request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
-	previous, err := e.evaluateRange(&pb.RangeRequest{Key: request.Key, RangeEnd: request.RangeEnd, CountOnly: !request.PrevKv})
+	previous, err := e.evaluateRange(&pb.RangeRequest{
+		Key: request.Key, RangeEnd: request.RangeEnd, CountOnly: !request.PrevKv,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -183,7 +183,9 @@ func (w *rangeWatch) sendResponseLocked(
 	if err := s.ctx.Err(); err != nil {
 		return err // An earlier response may be missing.
 	}
-	response := &pb.WatchResponse{Header: s.call.server.newHeader(index), WatchId: w.request.WatchId, Fragment: isFragment}
+	response := &pb.WatchResponse{
+		Header: s.call.server.newHeader(index), WatchId: w.request.WatchId, Fragment: isFragment,
+	}
 	parts, err := w.format.encoding.encodeWatchResponse(response, events)
 	if err == nil {
 		err = send(parts...)

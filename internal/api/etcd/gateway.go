@@ -169,7 +169,8 @@ func (g *gatewayStream) sendError(err error) {
 	statusCode := runtime.HTTPStatusFromCode(failure.Code())
 	body := map[string]any{"code": failure.Code(), "message": failure.Message()}
 	if g.isStreaming {
-		body["grpc_code"], body["http_code"], body["http_status"] = failure.Code(), statusCode, http.StatusText(statusCode)
+		body["grpc_code"], body["http_code"], body["http_status"] = failure.Code(), statusCode,
+			http.StatusText(statusCode)
 		body = map[string]any{"error": body}
 	} else {
 		body["error"] = failure.Message()

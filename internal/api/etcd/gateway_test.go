@@ -19,11 +19,24 @@ var gatewayExchanges = []struct {
 	statusCode int
 	text       string
 }{
-	{"/v3/auth/authenticate", `{"name":"any","password":"` + servicetest.AdminToken + `"}`, 200, `"token":"` + servicetest.AdminToken},
+	{
+		"/v3/auth/authenticate", `{"name":"any","password":"` + servicetest.AdminToken + `"}`, 200,
+		`"token":"` + servicetest.AdminToken,
+	},
 	{"/v3/kv/put", `{"key":"YQ==","value":"MQ==","unknown":1}`, 200, `"revision":"2"`},
-	{"/v3/kv/range", `{"key":"YQ==","range_end":"Yg==","sort_order":2,"limit":"1"}`, 200, `"mod_revision":"2","version":"1","value":"MQ=="}],"count":"1"}`},
-	{"/v3beta/kv/txn", `{"compare":[{"key":"YQ==","target":"CREATE","createRevision":2}],"success":[{"requestPut":{"key":"YQ=="}}]}`, 200, `"succeeded":true`},
-	{"/v3/kv/txn", `{"success":[{"request_txn":{"success":[{"request_put":{"key":"YQ==","ignore_value":true}},{"request_range":{"key":"YQ=="}}]}}]}`, 200, `"version":"3"`},
+	{
+		"/v3/kv/range", `{"key":"YQ==","range_end":"Yg==","sort_order":2,"limit":"1"}`, 200,
+		`"mod_revision":"2","version":"1","value":"MQ=="}],"count":"1"}`,
+	},
+	{
+		"/v3beta/kv/txn",
+		`{"compare":[{"key":"YQ==","target":"CREATE","createRevision":2}],"success":[{"requestPut":{"key":"YQ=="}}]}`,
+		200, `"succeeded":true`,
+	},
+	{
+		"/v3/kv/txn",
+		`{"success":[{"request_txn":{"success":[{"request_put":{"key":"YQ==","ignore_value":true}},{"request_range":{"key":"YQ=="}}]}}]}`, 200, `"version":"3"`,
+	},
 	{"/v3/kv/rangestream", `{"key":"YQ=="}`, 200, `{"result":{"range_response":`},
 	{"/v3/kv/deleterange", `{"key":"YQ==","prev_kv":true}`, 200, `"deleted":"1"`},
 	{"/v3/maintenance/status", ``, 200, `"version":"3.7.0"`},
@@ -39,7 +52,8 @@ var gatewayExchanges = []struct {
 }
 
 func (f *fixture) callGateway(ctx context.Context, method, url, token, body string) *httptest.ResponseRecorder {
-	recorder, request := httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
+	recorder, request := httptest.NewRecorder(),
+		httptest.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	request.Header.Set("Authorization", token)
 	f.server.gateway.Handler.ServeHTTP(recorder, request)
 	return recorder
@@ -56,11 +70,13 @@ func TestGateway(t *testing.T) {
 		}
 	}
 	for _, exchange := range gatewayExchanges {
-		requireResponse(f.callGateway(f.ctx, "POST", base+exchange.path, servicetest.AdminToken, exchange.body), exchange.statusCode, exchange.text)
+		requireResponse(f.callGateway(f.ctx, "POST", base+exchange.path, servicetest.AdminToken, exchange.body),
+			exchange.statusCode, exchange.text)
 	}
 	requireResponse(f.callGateway(f.ctx, "GET", base+"/version", "", ""), 200, `"etcdcluster":"3.7.0"`)
 	requireResponse(f.callGateway(f.ctx, "POST", base+"/v3/kv/put", "", `{"key":"YQ=="}`), 400, "user name is empty")
-	requireResponse(f.callGateway(f.ctx, "POST", base+"/v3/kv/range", "", strings.Repeat(" ", maxRequestSize+1)), 400, "too large")
+	requireResponse(f.callGateway(f.ctx, "POST", base+"/v3/kv/range", "", strings.Repeat(" ", maxRequestSize+1)), 400,
+		"too large")
 	requireResponse(f.callGateway(f.ctx, "POST", "http://other.invalid/v3/kv/range", "", `{"key":"YQ=="}`), 403, "Host")
 	requireResponse(f.callGateway(f.ctx, "GET", base+"/readyz?verbose", "", ""), 200, "[+]linearizable_read ok\nok\n")
 	f.IsNotReady.Store(true)
@@ -73,7 +89,8 @@ func TestGateway(t *testing.T) {
 func TestGatewayWatchStreamsLines(t *testing.T) {
 	t.Parallel()
 	f := startLoopbackServer(t)
-	response, err := http.Post("http://"+f.address+"/v3/watch", "", strings.NewReader(`{"create_request":{"key":"YQ=="}}`))
+	response, err := http.Post("http://"+f.address+"/v3/watch", "",
+		strings.NewReader(`{"create_request":{"key":"YQ=="}}`))
 	requireError(t, err, nil)
 	defer response.Body.Close()
 	lines := bufio.NewScanner(response.Body)
@@ -97,7 +114,8 @@ func FuzzGateway(f *testing.F) {
 	server := startLoopbackServer(f)
 	methods := listMethods()
 	for i, m := range methods {
-		f.Add(uint8(i), `{"create_request":{"range_end":"AA==","start_revision":1,"filters":["NOPUT"]}} {"progress_request":{}} {"cancel_request":{}}`)
+		f.Add(uint8(i),
+			`{"create_request":{"range_end":"AA==","start_revision":1,"filters":["NOPUT"]}} {"progress_request":{}} {"cancel_request":{}}`)
 		for _, exchange := range gatewayExchanges {
 			if strings.HasSuffix(exchange.path, m.gatewayPath) {
 				f.Add(uint8(i), exchange.body)

@@ -51,7 +51,9 @@ func (s *Server) newGRPCServer(methods []method) *grpc.Server {
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: grpcIdleTimeout}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{
+			MinTime: minPingInterval, PermitWithoutStream: true,
+		}),
 		grpc.UnknownServiceHandler(func(_ any, serverStream grpc.ServerStream) error {
 			name, _ := grpc.MethodFromServerStream(serverStream)
 			return s.finishCall(newUnsupportedError(name))

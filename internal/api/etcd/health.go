@@ -20,7 +20,9 @@ type healthCheck struct {
 // addHealthRoutes adds etcd's probes to mux. They need no token, so they reveal only error codes.
 func (s *Server) addHealthRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("GET /version", func(writer http.ResponseWriter, request *http.Request) {
-		versions := map[string]string{"etcdserver": protocolVersion, "etcdcluster": protocolVersion, "storage": protocolVersion}
+		versions := map[string]string{
+			"etcdserver": protocolVersion, "etcdcluster": protocolVersion, "storage": protocolVersion,
+		}
 		s.newGatewayStream(writer, request).writeValue(http.StatusOK, versions)
 	})
 	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, request *http.Request) {

@@ -40,7 +40,8 @@ func (f *fixture) stallGatewayWatch(start string, revision int64) io.Reader {
 	f.t.Cleanup(func() { socket.Close() })
 	body := fmt.Sprintf(`{"create_request":{"key":%q,"range_end":"AA==","start_revision":%d}}`,
 		base64.StdEncoding.EncodeToString([]byte(start)), revision)
-	_, err = fmt.Fprintf(socket, "POST /v3/watch HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	_, err = fmt.Fprintf(socket, "POST /v3/watch HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s",
+		len(body), body)
 	requireError(f.t, err, nil)
 	response, err := http.ReadResponse(bufio.NewReader(socket), nil) //nolint:bodyclose // The cleanup closes its socket.
 	requireError(f.t, err, nil)
@@ -59,7 +60,8 @@ func (f *fixture) stallGRPCWatch(revision int64) pb.Watch_WatchClient {
 	stream, err := pb.NewWatchClient(connection).Watch(f.ctx)
 	requireError(f.t, err, nil)
 	request := &pb.WatchCreateRequest{RangeEnd: []byte{0}, StartRevision: revision}
-	requireError(f.t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}), nil)
+	requireError(f.t,
+		stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}), nil)
 	f.receiveResponse(stream)
 	return stream
 }

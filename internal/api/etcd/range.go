@@ -56,7 +56,8 @@ func validateRange(request *pb.RangeRequest) error {
 	switch {
 	case len(request.Key) == 0:
 		return rpctypes.ErrGRPCEmptyKey
-	case request.SortOrder < 0 || request.SortOrder > pb.RangeRequest_DESCEND || request.SortTarget < 0 || request.SortTarget > pb.RangeRequest_VALUE:
+	case request.SortOrder < 0 || request.SortOrder > pb.RangeRequest_DESCEND || request.SortTarget < 0 ||
+		request.SortTarget > pb.RangeRequest_VALUE:
 		return rpctypes.ErrGRPCInvalidSortOption
 	}
 	return nil
@@ -103,7 +104,9 @@ func (c *call) openRevision(request *pb.RangeRequest, currentIndex uint64) (serv
 	if uint64(request.Revision) > currentIndex {
 		return service.Read{}, rpctypes.ErrGRPCFutureRev
 	}
-	return c.service.OpenRead(c.ctx, c.caller, &service.ReadOptions{Index: uint64(request.Revision), Keys: convertRange(request.Key, request.RangeEnd)})
+	return c.service.OpenRead(c.ctx, c.caller, &service.ReadOptions{
+		Index: uint64(request.Revision), Keys: convertRange(request.Key, request.RangeEnd),
+	})
 }
 
 // rangeResult is the answer to a Range. Its items alias the state that was read.
@@ -124,7 +127,9 @@ func (r *rangeResult) estimateSize(overhead int) int {
 }
 
 func (r *rangeResult) buildResponse(header *pb.ResponseHeader) *pb.RangeResponse {
-	response := &pb.RangeResponse{Header: header, Count: r.count, More: r.hasMore, Kvs: make([]*mvccpb.KeyValue, len(r.items))}
+	response := &pb.RangeResponse{
+		Header: header, Count: r.count, More: r.hasMore, Kvs: make([]*mvccpb.KeyValue, len(r.items)),
+	}
 	for i := range r.items {
 		response.Kvs[i] = copyItem(r.items[i])
 	}

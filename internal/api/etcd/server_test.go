@@ -66,7 +66,10 @@ func startLoopbackServer(t testing.TB) *fixture {
 }
 
 func (f *fixture) dialClient(token string) (*clientv3.Client, error) {
-	return clientv3.New(clientv3.Config{Context: f.ctx, Endpoints: []string{f.address}, TLS: f.clientTLS, Username: "any", Password: token, Logger: zap.NewNop()})
+	return clientv3.New(clientv3.Config{
+		Context: f.ctx, Endpoints: []string{f.address}, TLS: f.clientTLS, Username: "any", Password: token,
+		Logger: zap.NewNop(),
+	})
 }
 
 func (f *fixture) newClient(token string) *clientv3.Client {
@@ -111,7 +114,8 @@ func TestReadMetadata(t *testing.T) {
 	var group errgroup.Group
 	group.Go(func() error {
 		var header metadata.MD
-		response, err := client.Range(metadata.AppendToOutgoingContext(f.ctx, minIndexKey, nextIndex), request, grpc.Header(&header))
+		response, err := client.Range(metadata.AppendToOutgoingContext(f.ctx, minIndexKey, nextIndex), request,
+			grpc.Header(&header))
 		if response.GetCount() != 1 || !slices.Equal(header[stalenessKey], []string{"7000"}) {
 			t.Errorf("response = %v with metadata %v, expected the key and a staleness of 7000", response, header)
 		}
@@ -125,7 +129,8 @@ func TestReadMetadata(t *testing.T) {
 		{maxStalenessKey, "5", maxStalenessKey, codes.InvalidArgument},
 		{minIndexKey, "-1", minIndexKey, codes.InvalidArgument},
 	} {
-		requireStatus(t, getError(client.Range(metadata.AppendToOutgoingContext(f.ctx, test.key, test.value), request)), test.code, test.text)
+		requireStatus(t, getError(client.Range(metadata.AppendToOutgoingContext(f.ctx, test.key, test.value), request)),
+			test.code, test.text)
 	}
 	f.putKeys(1, "a")
 	requireError(t, group.Wait(), nil)
@@ -136,7 +141,10 @@ func TestNotReadyIsNeverAnEmptyAnswer(t *testing.T) {
 	f := startLoopbackServer(t)
 	client := f.newClient("")
 	f.IsNotReady.Store(true)
-	requireStatus(t, getError(pb.NewKVClient(client.ActiveConnection()).Range(f.ctx, &pb.RangeRequest{Key: []byte("a"), Serializable: true})), codes.Unavailable, "not_ready")
+	requireStatus(t,
+		getError(pb.NewKVClient(client.ActiveConnection()).Range(f.ctx, &pb.RangeRequest{
+			Key: []byte("a"), Serializable: true,
+		})), codes.Unavailable, "not_ready")
 	requireStatus(t, getError(client.Txn(f.ctx).Then(clientv3.OpGet("a")).Commit()), codes.Unavailable, "not_ready")
 	requireStatus(t, getError(f.openStream("", &pb.WatchCreateRequest{}).Recv()), codes.Unavailable, "not_ready")
 	if response, err := client.Status(f.ctx, f.address); err != nil || len(response.Errors) != 1 {
@@ -167,7 +175,9 @@ func TestModesWithoutLeader(t *testing.T) {
 	requireStatus(t, getError(linearizable.Put(f.ctx, "a", "1")), codes.Unknown, "outcome_unknown")
 	requireError(t, getError(linearizable.Txn(f.ctx).Then(clientv3.OpGet("a")).Commit()), rpctypes.ErrNoLeader)
 	requireError(t, getError(linearizable.Get(f.ctx, "a", clientv3.WithSerializable())), nil)
-	for path, expected := range map[string]int{"/readyz": 503, "/readyz?exclude=linearizable_read": 200, "/livez": 200} {
+	for path, expected := range map[string]int{
+		"/readyz": 503, "/readyz?exclude=linearizable_read": 200, "/livez": 200,
+	} {
 		if actual := f.callGateway(f.ctx, "GET", path, "", ""); actual.Code != expected {
 			t.Errorf("GET %s = %d %s, expected %d", path, actual.Code, actual.Body, expected)
 		}
@@ -177,7 +187,8 @@ func TestModesWithoutLeader(t *testing.T) {
 	requireError(t, cache.Sync(f.ctx), nil)
 	revision := f.putKeys(1, "a") - 1
 	// confd reads this way. Version 1 shows that the client did not repeat its Put.
-	response, err := cache.Txn(f.ctx).Then(clientv3.OpGet("a", clientv3.WithPrefix(), clientv3.WithRev(revision))).Commit()
+	response, err := cache.Txn(f.ctx).Then(clientv3.OpGet("a", clientv3.WithPrefix(),
+		clientv3.WithRev(revision))).Commit()
 	if err != nil || response.Responses[0].GetResponseRange().Kvs[0].Version != 1 {
 		t.Fatalf("read-only Txn = %v, %v, expected version 1", response, err)
 	}
@@ -208,14 +219,18 @@ func TestTLSAndTokens(t *testing.T) {
 	if actual := f.Store.Head().Index; actual != index {
 		t.Errorf("index after refused writes = %d, expected %d", actual, index)
 	}
-	if refusal := f.receiveResponse(f.openStream(token, &pb.WatchCreateRequest{Key: []byte("other")})); !strings.Contains(refusal.CancelReason, "permission denied") {
+	refusal := f.receiveResponse(f.openStream(token, &pb.WatchCreateRequest{Key: []byte("other")}))
+	if !strings.Contains(refusal.CancelReason, "permission denied") {
 		t.Errorf("watch of another key = %v, expected a refusal", refusal)
 	}
 
 	// Like curl, this client offers both HTTP versions.
 	transport := &http.Transport{TLSClientConfig: f.clientTLS.Clone(), ForceAttemptHTTP2: true}
-	for secret, expected := range map[string]int{token: http.StatusOK, "": http.StatusBadRequest, "wrong": http.StatusUnauthorized} {
-		request, _ := http.NewRequest(http.MethodPost, "https://"+f.address+"/v3/kv/range", strings.NewReader(`{"key":"dGVhbS9h"}`))
+	for secret, expected := range map[string]int{
+		token: http.StatusOK, "": http.StatusBadRequest, "wrong": http.StatusUnauthorized,
+	} {
+		request, _ := http.NewRequest(http.MethodPost, "https://"+f.address+"/v3/kv/range",
+			strings.NewReader(`{"key":"dGVhbS9h"}`))
 		request.Header.Set("Authorization", secret)
 		response, err := transport.RoundTrip(request)
 		requireError(t, err, nil)
@@ -243,7 +258,8 @@ func TestNestedTxnIsAtomicUnderContention(t *testing.T) {
 	for writer := range writerCount {
 		group.Go(func() error {
 			for version := range finalVersion {
-				swap := clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version("a"), "=", version)}, []clientv3.Op{clientv3.OpPut("a", "")}, nil)
+				swap := clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version("a"), "=", version)},
+					[]clientv3.Op{clientv3.OpPut("a", "")}, nil)
 				response, err := client.Txn(f.ctx).Then(swap).Commit()
 				if err != nil {
 					return err
@@ -255,7 +271,8 @@ func TestNestedTxnIsAtomicUnderContention(t *testing.T) {
 		})
 	}
 	requireError(t, group.Wait(), nil)
-	if response, err := client.Get(f.ctx, "a"); err != nil || response.Kvs[0].Version != finalVersion || len(winners) != finalVersion {
+	if response, err := client.Get(f.ctx, "a"); err != nil || response.Kvs[0].Version != finalVersion ||
+		len(winners) != finalVersion {
 		t.Fatalf("%d swaps succeeded and left %v, %v, expected %d of them", len(winners), response, err, finalVersion)
 	}
 }
@@ -264,7 +281,8 @@ func TestLargeRanges(t *testing.T) {
 	t.Parallel()
 	f := startLoopbackServer(t)
 	f.putKeys(chunkSize/2, "a", "b", "c", "d", "e", "f")
-	client, request := pb.NewKVClient(f.newClient("").ActiveConnection()), &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte{0}, Limit: 5}
+	client, request := pb.NewKVClient(f.newClient("").ActiveConnection()),
+		&pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte{0}, Limit: 5}
 	expected, err := client.Range(f.ctx, request)
 	requireError(t, err, nil)
 	// This succeeds only once the first response has returned its reservation.
@@ -283,6 +301,7 @@ func TestLargeRanges(t *testing.T) {
 		chunkCount++
 	}
 	if chunkCount != 3 || !proto.Equal(merged, expected) {
-		t.Errorf("RangeStream sent %d keys in %d chunks, expected the response of Range in 3", len(merged.Kvs), chunkCount)
+		t.Errorf("RangeStream sent %d keys in %d chunks, expected the response of Range in 3", len(merged.Kvs),
+			chunkCount)
 	}
 }

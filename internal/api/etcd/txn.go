@@ -70,7 +70,8 @@ func (c *call) serveTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	}
 	response, err := c.describeCommit(request, summary, result)
 	if err != nil {
-		return nil, status.Errorf(codes.Unknown, "epilog: the request was applied at revision %d, but its response is unavailable: %v", result.Index, err)
+		return nil, status.Errorf(codes.Unknown,
+			"epilog: the request was applied at revision %d, but its response is unavailable: %v", result.Index, err)
 	}
 	return response, nil
 }
@@ -114,7 +115,8 @@ func (c *call) commitTxn(request *pb.TxnRequest, summary *txnSummary) (txn.Resul
 			return result, err
 		}
 	}
-	return txn.Result{}, errcode.New(errcode.Overloaded, "%d attempts conflicted with concurrent changes of the compared keys", maxPlanAttempts)
+	return txn.Result{}, errcode.New(errcode.Overloaded,
+		"%d attempts conflicted with concurrent changes of the compared keys", maxPlanAttempts)
 }
 
 // planTxn evaluates request on the newest state. It returns the resulting writes,
@@ -136,7 +138,8 @@ func (c *call) planTxn(request *pb.TxnRequest) (*txn.Request, error) {
 		for range trial.base.Scan(kv.User, keys) {
 			keyCount++
 		}
-		planned.Conditions = append(planned.Conditions, service.RequireUnchanged(kv.User, keys, read.Index, keyCount)...)
+		planned.Conditions = append(planned.Conditions,
+			service.RequireUnchanged(kv.User, keys, read.Index, keyCount)...)
 	}
 	return planned, trial.base.err
 }
@@ -175,7 +178,10 @@ func (c *call) describeCommit(request *pb.TxnRequest, summary *txnSummary, resul
 		}
 		header := c.server.newHeader(result.Index)
 		put := &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: &pb.PutResponse{Header: header}}}
-		return &pb.TxnResponse{Header: header, Succeeded: !result.ConditionFailed, Responses: slices.Repeat([]*pb.ResponseOp{put}, len(branch))}, nil
+		return &pb.TxnResponse{
+			Header: header, Succeeded: !result.ConditionFailed,
+			Responses: slices.Repeat([]*pb.ResponseOp{put}, len(branch)),
+		}, nil
 	}
 	options.Index = result.Index
 	if result.Modified {
@@ -218,11 +224,14 @@ func convertDeletion(request *pb.DeleteRangeRequest) kv.Op {
 }
 
 var comparisons = [...]txn.Comparison{
-	pb.Compare_EQUAL: txn.Equal, pb.Compare_NOT_EQUAL: txn.NotEqual, pb.Compare_LESS: txn.Less, pb.Compare_GREATER: txn.Greater,
+	pb.Compare_EQUAL: txn.Equal, pb.Compare_NOT_EQUAL: txn.NotEqual, pb.Compare_LESS: txn.Less,
+	pb.Compare_GREATER: txn.Greater,
 }
 
 func convertComparison(comparison *pb.Compare) txn.Condition {
-	condition := txn.Condition{Keys: convertRange(comparison.Key, comparison.RangeEnd), Comparison: comparisons[comparison.Result]}
+	condition := txn.Condition{
+		Keys: convertRange(comparison.Key, comparison.RangeEnd), Comparison: comparisons[comparison.Result],
+	}
 	var operand int64
 	switch comparison.Target {
 	case pb.Compare_VALUE:
@@ -243,7 +252,9 @@ func convertComparison(comparison *pb.Compare) txn.Condition {
 	// Every lease is 0 and no property is negative, so the result is a constant. It is
 	// expressed through the key count of one key, which is never 2.
 	constant := txn.Condition{Keys: kv.KeyRange(comparison.Key), Target: txn.KeyCount, Comparison: txn.Equal, Number: 2}
-	if [...]bool{txn.Equal: operand == 0, txn.NotEqual: operand != 0, txn.Less: operand > 0, txn.Greater: operand < 0}[condition.Comparison] {
+	if [...]bool{
+		txn.Equal: operand == 0, txn.NotEqual: operand != 0, txn.Less: operand > 0, txn.Greater: operand < 0,
+	}[condition.Comparison] {
 		constant.Comparison = txn.NotEqual
 	}
 	return constant

@@ -131,8 +131,10 @@ func validateComparison(comparison *pb.Compare) error {
 	if len(comparison.Key) == 0 {
 		return rpctypes.ErrGRPCEmptyKey
 	}
-	if pb.Compare_CompareResult_name[int32(comparison.Result)] == "" || pb.Compare_CompareTarget_name[int32(comparison.Target)] == "" {
-		return errcode.New(errcode.InvalidRequest, "comparison result %d or target %d is unknown", comparison.Result, comparison.Target)
+	if pb.Compare_CompareResult_name[int32(comparison.Result)] == "" ||
+		pb.Compare_CompareTarget_name[int32(comparison.Target)] == "" {
+		return errcode.New(errcode.InvalidRequest, "comparison result %d or target %d is unknown", comparison.Result,
+			comparison.Target)
 	}
 	return nil
 }

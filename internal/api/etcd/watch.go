@@ -188,7 +188,8 @@ func (s *watchStream) findRefusalReason(request *pb.WatchCreateRequest, keys kv.
 func (s *watchStream) refuseWatch(reason string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sendLocked(&pb.WatchResponse{WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason}, s.call.service.GetFreshness().Index)
+	s.sendLocked(&pb.WatchResponse{WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason},
+		s.call.service.GetFreshness().Index)
 }
 
 // addWatch assigns request.WatchId if it is 0, and confirms the creation. Some clients

@@ -15,13 +15,16 @@ import (
 	"github.com/hulvane/epilog/internal/store"
 )
 
-var progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+var progressRequest = &pb.WatchRequest{
+	RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}},
+}
 
 func (f *fixture) openStream(token string, requests ...*pb.WatchCreateRequest) pb.Watch_WatchClient {
 	stream, err := pb.NewWatchClient(f.newClient(token).ActiveConnection()).Watch(f.ctx)
 	requireError(f.t, err, nil)
 	for _, request := range requests {
-		requireError(f.t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}), nil)
+		requireError(f.t,
+			stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}), nil)
 	}
 	return stream
 }
@@ -38,7 +41,9 @@ func TestWatchSplitsARevisionOnlyIntoRequestedFragments(t *testing.T) {
 	f := startLoopbackServer(t)
 	revision := f.putKeys(chunkSize/3, "a", "b", "c", "d", "e")
 	for allowsFragments, expected := range map[bool][]int{false: {5}, true: {2, 2, 1}} {
-		stream := f.openStream("", &pb.WatchCreateRequest{RangeEnd: []byte{0}, StartRevision: revision, Fragment: allowsFragments})
+		stream := f.openStream("", &pb.WatchCreateRequest{
+			RangeEnd: []byte{0}, StartRevision: revision, Fragment: allowsFragments,
+		})
 		f.receiveResponse(stream)
 		var eventCounts []int
 		for isFragment := true; isFragment; {
@@ -54,7 +59,8 @@ func TestWatchSplitsARevisionOnlyIntoRequestedFragments(t *testing.T) {
 func TestProgressResponseAlignsBusyAndQuietWatches(t *testing.T) {
 	t.Parallel()
 	f := startLoopbackServer(t)
-	stream := f.openStream("", &pb.WatchCreateRequest{Key: []byte("busy")}, &pb.WatchCreateRequest{Key: []byte("quiet")})
+	stream := f.openStream("", &pb.WatchCreateRequest{Key: []byte("busy")},
+		&pb.WatchCreateRequest{Key: []byte("quiet")})
 	f.receiveResponse(stream)
 	lastRevision := f.receiveResponse(stream).Header.Revision
 	writer := f.newClient(servicetest.AdminToken)
@@ -91,11 +97,17 @@ func TestWatchProgressCancellationAndShutdown(t *testing.T) {
 	t.Parallel()
 	f := startLoopbackServer(t)
 	stream := f.openStream("",
-		&pb.WatchCreateRequest{Key: []byte("a")}, &pb.WatchCreateRequest{Key: []byte("quiet")}, &pb.WatchCreateRequest{Key: []byte("quiet"), ProgressNotify: true})
-	requireError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: 0}}}), nil)
+		&pb.WatchCreateRequest{Key: []byte("a")}, &pb.WatchCreateRequest{Key: []byte("quiet")}, &pb.WatchCreateRequest{
+			Key: []byte("quiet"), ProgressNotify: true,
+		})
+	requireError(t,
+		stream.Send(&pb.WatchRequest{
+			RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: 0}},
+		}), nil)
 	requireError(t, stream.CloseSend(), nil)
 	for _, expected := range []string{"0 true false", "1 true false", "2 true false", "0 false true"} {
-		if response := f.receiveResponse(stream); fmt.Sprint(response.WatchId, response.Created, response.Canceled) != expected {
+		response := f.receiveResponse(stream)
+		if fmt.Sprint(response.WatchId, response.Created, response.Canceled) != expected {
 			t.Fatalf("response = %v, expected ID, created and canceled to be %s", response, expected)
 		}
 	}
@@ -112,14 +124,16 @@ func TestWatchProgressCancellationAndShutdown(t *testing.T) {
 
 func TestCompactedRevision(t *testing.T) {
 	t.Parallel()
-	f := startServer(t, servicetest.Start(t, servicetest.Options{Retention: 200 * time.Millisecond}), Config{IsLoopback: true})
+	f := startServer(t, servicetest.Start(t, servicetest.Options{Retention: 200 * time.Millisecond}),
+		Config{IsLoopback: true})
 	revision := f.putKeys(1, "a")
 	f.WaitUntil("the first write leaves the log", func() bool {
 		f.putKeys(1, "a")
 		return getError(f.Store.Watch(store.WatchOptions{FromIndex: uint64(revision) + 1})) != nil
 	})
 	client := f.newClient("")
-	if response := <-client.Watch(f.ctx, "a", clientv3.WithRev(revision)); response.CompactRevision <= revision || len(response.Events) > 0 {
+	if response := <-client.Watch(f.ctx, "a",
+		clientv3.WithRev(revision)); response.CompactRevision <= revision || len(response.Events) > 0 {
 		t.Errorf("watch response = %v, expected a compact revision above %d", response, revision)
 	}
 }
@@ -129,7 +143,9 @@ func TestCreatedResponseHasTheRevisionToResumeAfter(t *testing.T) {
 	f := startLoopbackServer(t)
 	first, current := f.putKeys(1, "a"), f.putKeys(1, "a")
 	for startRevision, expected := range map[int64]int64{0: current, first: first - 1, current + 50: current + 49} {
-		created := f.receiveResponse(f.openStream("", &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: startRevision}))
+		created := f.receiveResponse(f.openStream("", &pb.WatchCreateRequest{
+			Key: []byte("a"), StartRevision: startRevision,
+		}))
 		if !created.Created || created.Header.Revision != expected {
 			t.Errorf("first response from revision %d = %v, expected revision %d", startRevision, created, expected)
 		}

@@ -35,7 +35,8 @@ func decodePolicy[T any](encoded jsontext.Value) (record T, err error) {
 	var required struct {
 		Prefix *string `json:"prefix"`
 	}
-	if err = decodeStrictly(encoded, &record); err == nil && (json.Unmarshal(encoded, &required) != nil || required.Prefix == nil) {
+	err = decodeStrictly(encoded, &record)
+	if err == nil && (json.Unmarshal(encoded, &required) != nil || required.Prefix == nil) {
 		err = errPrefixMissing
 	}
 	return record, err

@@ -41,7 +41,8 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	}
 	if r.size >= r.renewalSize {
 		r.renewalSize = r.size + minBodyProgress
-		_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(bodyProgressTimeout)) // Only test recorders lack deadlines.
+		// Only test recorders lack deadlines.
+		_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(bodyProgressTimeout))
 	}
 	count, err := x.request.Body.Read(buffer)
 	r.size += int64(count)
@@ -52,7 +53,8 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		x.isBodyConsumed = err != nil || r.size == x.request.ContentLength
 		return count, err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return 0, errcode.New(errcode.InvalidRequest, "the request body is incomplete after %d bytes and arrives too slowly", r.size)
+		return 0, errcode.New(errcode.InvalidRequest,
+			"the request body is incomplete after %d bytes and arrives too slowly", r.size)
 	default:
 		return 0, errcode.New(errcode.InvalidRequest, "read the request body: %v", err)
 	}

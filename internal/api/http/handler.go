@@ -84,7 +84,10 @@ type Handler struct {
 
 // New returns a Handler.
 func New(config Config) *Handler {
-	h := &Handler{service: config.Service, isLoopback: config.IsLoopback, routes: buildRoutes(), errorCounts: map[errcode.Code]*atomic.Uint64{}}
+	h := &Handler{
+		service: config.Service, isLoopback: config.IsLoopback, routes: buildRoutes(),
+		errorCounts: map[errcode.Code]*atomic.Uint64{},
+	}
 	for code := range statusByCode {
 		h.errorCounts[code] = new(atomic.Uint64)
 	}

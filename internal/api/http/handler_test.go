@@ -40,13 +40,15 @@ func newFixture(t testing.TB) *fixture {
 func (f *fixture) expectResponse(token, request string, status int, substring string) *httptest.ResponseRecorder {
 	f.t.Helper()
 	parts := append(strings.SplitN(request, " ", 3), "")
-	sent, response := httptest.NewRequest(parts[0], "http://localhost"+parts[1], strings.NewReader(parts[2])), httptest.NewRecorder()
+	sent, response := httptest.NewRequest(parts[0], "http://localhost"+parts[1], strings.NewReader(parts[2])),
+		httptest.NewRecorder()
 	if token != "" {
 		sent.Header.Set("Authorization", "Bearer "+token)
 	}
 	f.handler.ServeHTTP(response, sent)
 	if response.Code != status || !strings.Contains(response.Body.String(), substring) {
-		f.t.Errorf("%.200s: response %d %.400s, expected %d with %s", request, response.Code, response.Body, status, substring)
+		f.t.Errorf("%.200s: response %d %.400s, expected %d with %s", request, response.Code, response.Body, status,
+			substring)
 	}
 	return response
 }
@@ -76,7 +78,8 @@ func TestEveryReadResponseHasFreshnessHeaders(t *testing.T) {
 	expectHeaders := func(token, request string, status int, code, staleness string) {
 		t.Helper()
 		header := f.expectResponse(token, request, status, code).Header()
-		if header.Get(apitypes.HeaderIndex) != "2" || header.Get(apitypes.HeaderStaleness) != staleness || header.Get("X-Content-Type-Options") != "nosniff" {
+		if header.Get(apitypes.HeaderIndex) != "2" || header.Get(apitypes.HeaderStaleness) != staleness ||
+			header.Get("X-Content-Type-Options") != "nosniff" {
 			t.Errorf("%s: headers %v, expected index 2, staleness %s and nosniff", request, header, staleness)
 		}
 	}
@@ -87,7 +90,8 @@ func TestEveryReadResponseHasFreshnessHeaders(t *testing.T) {
 	expectHeaders("", "GET /v1/watch?max_staleness=1ms", 503, "too_stale", "2")
 	expectHeaders("", "POST /v1/read {", 400, "invalid_request", "2")
 	expectHeaders("wrong", "GET /v1/kv/a", 401, "unauthenticated", "2")
-	if contentType := f.expectResponse("", "GET /v1/kv/a", 200, "").Header().Get("Content-Type"); contentType != "application/octet-stream" {
+	contentType := f.expectResponse("", "GET /v1/kv/a", 200, "").Header().Get("Content-Type")
+	if contentType != "application/octet-stream" {
 		t.Errorf("a value has Content-Type %s", contentType)
 	}
 	f.SetStaleness(servicetest.UnknownStaleness)
@@ -160,7 +164,9 @@ func TestTransactions(t *testing.T) {
 	f.expectResponse(admin, ifUnchanged, 200, "")
 	f.expectResponse(admin, ifUnchanged, 409, "condition_failed")
 
-	f.expectResponse(admin, `POST /v1/txn {"ops":[{"op":"put","key":"p/3","value":"x"}],"freeze":[{"prefix":"p/","reason":"incident"}]}`, 200, "")
+	f.expectResponse(admin,
+		`POST /v1/txn {"ops":[{"op":"put","key":"p/3","value":"x"}],"freeze":[{"prefix":"p/","reason":"incident"}]}`,
+		200, "")
 	f.expectResponse(admin, "PUT /v1/kv/p/3 y", 422, "incident")
 	f.expectResponse(admin, `POST /v1/txn {"ops":[{"op":"delete","key":"p/3"}],"override":true}`, 200, "")
 	f.expectResponse("", "GET /v1/history?limit=1", 200, `"override":true`)
@@ -171,20 +177,24 @@ func TestRights(t *testing.T) {
 	reader := f.CreateToken(apitypes.Token{Name: "reader", ReadPrefixes: []string{"a/"}})
 	writer := f.CreateToken(apitypes.Token{Name: "writer", WritePrefixes: []string{"a/"}})
 	for _, request := range []string{
-		"GET /v1/kv/b", "GET /v1/scan?prefix=a", "GET /v1/watch", "GET /v1/history", `POST /v1/read {"keys":["a/1","b"]}`,
-		"GET /v1/match/prefix?subject=b", "GET /v1/match/cidr?prefix=a&address=10.0.0.1", "GET /v1/scan?cursor=" + encodeCursor(1, 0, []byte("a/")),
+		"GET /v1/kv/b", "GET /v1/scan?prefix=a", "GET /v1/watch", "GET /v1/history",
+		`POST /v1/read {"keys":["a/1","b"]}`,
+		"GET /v1/match/prefix?subject=b", "GET /v1/match/cidr?prefix=a&address=10.0.0.1",
+		"GET /v1/scan?cursor=" + encodeCursor(1, 0, []byte("a/")),
 		"GET /v1/tokens", "PUT /v1/kv/a/1 x",
 	} {
 		f.expectResponse(reader, request, 403, "forbidden")
 	}
 	for _, request := range []string{
-		"PUT /v1/kv/b x", `POST /v1/txn {"ops":[],"override":true}`, `POST /v1/txn {"ops":[],"freeze":[{"prefix":"a/"}]}`,
+		"PUT /v1/kv/b x", `POST /v1/txn {"ops":[],"override":true}`,
+		`POST /v1/txn {"ops":[],"freeze":[{"prefix":"a/"}]}`,
 		`POST /v1/guards {"prefix":"a/"}`, "POST /v1/fleet/verify", "DELETE /v1/tokens/reader",
 	} {
 		f.expectResponse(writer, request, 403, "forbidden")
 		f.expectResponse("", request, 401, "unauthenticated")
 	}
-	f.expectResponse(writer, `POST /v1/txn {"ops":[{"op":"put","key":"a/1","value":"x"}],"keep_versions":"a/"}`, 200, "")
+	f.expectResponse(writer, `POST /v1/txn {"ops":[{"op":"put","key":"a/1","value":"x"}],"keep_versions":"a/"}`, 200,
+		"")
 	f.expectResponse(reader, "GET /v1/scan?prefix=a/", 200, "a/1")
 
 	rebound := httptest.NewRecorder()
@@ -192,7 +202,9 @@ func TestRights(t *testing.T) {
 	if rebound.Code != 403 {
 		t.Errorf("a foreign Host on loopback got status %d, expected 403", rebound.Code)
 	}
-	f.handler = New(Config{Service: f.Service, Mounts: []Mount{{Pattern: "/page/*", Handler: http.RedirectHandler("/", http.StatusFound)}}})
+	f.handler = New(Config{
+		Service: f.Service, Mounts: []Mount{{Pattern: "/page/*", Handler: http.RedirectHandler("/", http.StatusFound)}},
+	})
 	for _, request := range []string{"GET /v1/kv/a/1", "GET /v1/status", "GET /page/1"} {
 		f.expectResponse("", request, 401, "unauthenticated")
 	}
@@ -204,12 +216,15 @@ func TestScanCursorStaysAtOneIndex(t *testing.T) {
 	f := newFixture(t)
 	f.CommitOps(blocktest.Put("p/1", "old"), blocktest.Put("p/2", "old"), blocktest.Put("q", "old"))
 	var page apitypes.Page
-	if err := json.Unmarshal(f.expectResponse("", "GET /v1/scan?prefix=p/&limit=1&cursor=", 200, "p/1").Body.Bytes(), &page); err != nil {
+	err := json.Unmarshal(f.expectResponse("", "GET /v1/scan?prefix=p/&limit=1&cursor=", 200, "p/1").Body.Bytes(),
+		&page)
+	if err != nil {
 		t.Fatal(err)
 	}
 	f.CommitOps(blocktest.Put("p/2", "new"), blocktest.Put("p/3", "new"))
 	for _, prefix := range []string{"p/", ""} {
-		f.expectResponse("", "GET /v1/scan?prefix="+prefix+"&cursor="+page.Cursor, 200, `{"index":2,"items":[{"key":"p/2","value":"old","mod_index":2}]}`)
+		f.expectResponse("", "GET /v1/scan?prefix="+prefix+"&cursor="+page.Cursor, 200,
+			`{"index":2,"items":[{"key":"p/2","value":"old","mod_index":2}]}`)
 	}
 	f.expectResponse("", "GET /v1/scan?prefix=q&cursor="+page.Cursor, 400, "prefix")
 	f.expectResponse("", "GET /v1/scan?min_index=3&cursor="+page.Cursor, 400, "contradicts")
@@ -224,7 +239,8 @@ func TestRefusalPrecedesTheBody(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			const header = "PUT /v1/kv/a HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+			const header = "PUT /v1/kv/a HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " +
+				"%s\r\nContent-Length: %d\r\n\r\n%s"
 			if _, err := fmt.Fprintf(connection, header, token, kv.MaxValueSize+1, make([]byte, sentSize)); err != nil {
 				t.Fatal(err)
 			}
@@ -255,7 +271,8 @@ func TestEndlessTransactionIsRefused(t *testing.T) {
 		`{"ops":[`:        `{"op":"delete","key":"` + strings.Repeat("x", kv.MaxKeySize+1) + `"},`,
 		`{"conditions":[`: `{"key":"` + strings.Repeat("x", 1000) + `","mod_index":0},`,
 	} {
-		if _, _, err := decodeTxn(io.MultiReader(strings.NewReader(start), &repeatingReader{unit: unit}), -1); errcode.Of(err) != errcode.TooLarge {
+		_, _, err := decodeTxn(io.MultiReader(strings.NewReader(start), &repeatingReader{unit: unit}), -1)
+		if errcode.Of(err) != errcode.TooLarge {
 			t.Errorf("%s...: error %v, expected too_large", start, err)
 		}
 	}
@@ -268,7 +285,8 @@ func FuzzDecodeTxn(f *testing.F) {
 		var reference struct {
 			Ops []any `json:"ops"`
 		}
-		if errcode.Of(err) == errcode.Internal || err == nil && (json.Unmarshal([]byte(body), &reference) != nil || len(reference.Ops) != len(ops)) {
+		if errcode.Of(err) == errcode.Internal ||
+			err == nil && (json.Unmarshal([]byte(body), &reference) != nil || len(reference.Ops) != len(ops)) {
 			t.Fatalf("decoded %d operations, %v; encoding/json decoded %d", len(ops), err, len(reference.Ops))
 		}
 	})
@@ -281,7 +299,8 @@ func FuzzRequest(f *testing.F) {
 		if !strings.HasPrefix(candidate.pattern, "/v1/fleet/") { // The fixture has no fleet.
 			routes = append(routes, candidate)
 			f.Add(uint8(len(routes)-1), "a", "", `{"prefix":"a"}`)
-			f.Add(uint8(len(routes)-1), "a", strings.Join(candidate.parameters, "=&")+"=1", `{"ops":[{"op":"delete","key":"a"}]}`)
+			f.Add(uint8(len(routes)-1), "a", strings.Join(candidate.parameters, "=&")+"=1",
+				`{"ops":[{"op":"delete","key":"a"}]}`)
 		}
 	}
 	f.Add(uint8(5), "", "cursor="+encodeCursor(1, 1, []byte("ab")), "")
@@ -293,7 +312,8 @@ func FuzzRequest(f *testing.F) {
 		request.URL = &url.URL{Path: strings.Replace(chosen.pattern, "*", wildcard, 1), RawQuery: query}
 		request.Header.Set("Authorization", "Bearer "+admin)
 		server.handler.ServeHTTP(response, request)
-		if response.Code == 500 || response.Header().Get("Content-Type") == typeJSON[0] && !json.Valid(response.Body.Bytes()) {
+		if response.Code == 500 ||
+			response.Header().Get("Content-Type") == typeJSON[0] && !json.Valid(response.Body.Bytes()) {
 			t.Fatalf("%s %s: response %d %s", chosen.method, request.URL, response.Code, response.Body)
 		}
 	})
@@ -302,7 +322,10 @@ func FuzzRequest(f *testing.F) {
 func BenchmarkDecodeTxn(b *testing.B) {
 	ops := make([]apitypes.Op, kv.MaxTransactionOps)
 	for i := range ops {
-		ops[i] = apitypes.Op{Kind: apitypes.OpPut, Key: fmt.Sprintf("routes/host-%07d.example", i), Value: fmt.Appendf(nil, `{"backend":"pool-%d","weight":100}`, i)}
+		ops[i] = apitypes.Op{
+			Kind: apitypes.OpPut, Key: fmt.Sprintf("routes/host-%07d.example", i),
+			Value: fmt.Appendf(nil, `{"backend":"pool-%d","weight":100}`, i),
+		}
 	}
 	body := string(apitypes.EncodeTxn(apitypes.Txn{Ops: ops}))
 	for name, decode := range map[string]func() error{
@@ -334,7 +357,9 @@ func TestWaitingReadsDoNotBlockWrites(t *testing.T) {
 	for range readCount {
 		reads.Go(func() { f.expectResponse("", "POST /v1/read?min_index=2&timeout=30s "+body, 200, `"value":"1"`) })
 	}
-	f.WaitUntil("the reads fill their budget", func() bool { return f.Service.Stats().ReservedBytes == readCount*service.SmallRequestSize })
+	f.WaitUntil("the reads fill their budget", func() bool {
+		return f.Service.Stats().ReservedBytes == readCount*service.SmallRequestSize
+	})
 	f.expectResponse(admin, "PUT /v1/kv/a 1", 200, "")
 	reads.Wait()
 }

@@ -31,7 +31,8 @@ func parseQuery(encoded string, allowed []string) (query, error) {
 	}
 	for name, occurrences := range values {
 		if !slices.Contains(allowed, name) {
-			return query{}, errcode.New(errcode.InvalidRequest, "unknown parameter %.64q; this endpoint accepts %q", name, allowed)
+			return query{}, errcode.New(errcode.InvalidRequest, "unknown parameter %.64q; this endpoint accepts %q",
+				name, allowed)
 		} else if len(occurrences) > 1 {
 			return query{}, errcode.New(errcode.InvalidRequest, "parameter %s is repeated", name)
 		}

@@ -112,7 +112,9 @@ func serveRead(x *exchange) error {
 	}
 	span := kv.KeyRange(nil)
 	if len(keys) > 0 {
-		span = kv.Range{Start: slices.MinFunc(keys, bytes.Compare), End: kv.KeyRange(slices.MaxFunc(keys, bytes.Compare)).End}
+		span = kv.Range{
+			Start: slices.MinFunc(keys, bytes.Compare), End: kv.KeyRange(slices.MaxFunc(keys, bytes.Compare)).End,
+		}
 	}
 	read, err := x.openRange(span)
 	if err != nil {
@@ -207,7 +209,8 @@ func (p *pageWriter) addItem(item kv.Item) bool {
 	if p.itemCount > 1 {
 		p.buffer = append(p.buffer, ',')
 	}
-	p.buffer = p.spill(apitypes.StreamItem(p.buffer, item.Key, item.Value, item.ModIndex, convertExpiry(item.ExpiresAt), p.spill))
+	p.buffer = p.spill(apitypes.StreamItem(p.buffer, item.Key, item.Value, item.ModIndex, convertExpiry(item.ExpiresAt),
+		p.spill))
 	return p.err == nil
 }
 

@@ -11,7 +11,9 @@ func buildRoutes() []route {
 	var routes []route
 	add := func(endpoint string, access access, parameters string, serve func(*exchange) error) {
 		method, pattern, _ := strings.Cut(endpoint, " ")
-		routes = append(routes, route{method: method, pattern: pattern, access: access, parameters: strings.Fields(parameters), serve: serve})
+		routes = append(routes, route{
+			method: method, pattern: pattern, access: access, parameters: strings.Fields(parameters), serve: serve,
+		})
 	}
 	add("GET /v1/kv/*", accessReader, read+"index", serveGet)
 	add("PUT /v1/kv/*", accessWriter, "timeout message ttl", servePut)

@@ -19,7 +19,8 @@ const (
 // encodeCursor returns the cursor of the page that starts at key. A cursor holds
 // no server state, so any node can continue a scan.
 func encodeCursor(index uint64, prefixLength int, key []byte) string {
-	return base64.RawURLEncoding.EncodeToString(wire.AppendBytes(wire.AppendUvarints(nil, index, uint64(prefixLength)), key))
+	return base64.RawURLEncoding.EncodeToString(wire.AppendBytes(wire.AppendUvarints(nil, index, uint64(prefixLength)),
+		key))
 }
 
 // scanRequest is the parameters of one page.
@@ -35,12 +36,15 @@ func (r *scanRequest) applyCursor(cursor string) error {
 	reader := wire.NewReader(decoded)
 	index, prefixLength, key := reader.Uvarint(), reader.Uvarint(), reader.Bytes()
 	switch {
-	case err != nil || reader.Finish() != nil || index == 0 || len(key) > kv.MaxKeySize || prefixLength > uint64(len(key)):
+	case err != nil || reader.Finish() != nil || index == 0 || len(key) > kv.MaxKeySize ||
+		prefixLength > uint64(len(key)):
 		return errcode.New(errcode.InvalidRequest, "cursor was not returned by a scan")
 	case len(r.prefix) > 0 && !bytes.Equal(r.prefix, key[:prefixLength]):
-		return errcode.New(errcode.InvalidRequest, "cursor continues a scan of prefix %q, not of %q", key[:prefixLength], r.prefix)
+		return errcode.New(errcode.InvalidRequest, "cursor continues a scan of prefix %q, not of %q",
+			key[:prefixLength], r.prefix)
 	case r.Index != 0 && r.Index != index || r.MinIndex > index:
-		return errcode.New(errcode.InvalidRequest, "cursor continues a scan at index %d, which contradicts index or min_index", index)
+		return errcode.New(errcode.InvalidRequest,
+			"cursor continues a scan at index %d, which contradicts index or min_index", index)
 	}
 	r.prefix, r.Index, r.Linearizable = key[:prefixLength], index, false
 	r.Keys = kv.Range{Start: key, End: kv.PrefixRange(r.prefix).End}
@@ -48,7 +52,9 @@ func (r *scanRequest) applyCursor(cursor string) error {
 }
 
 func serveScan(x *exchange) error {
-	options := &scanRequest{x.query.getReadOptions(), x.query.getPrefix(), x.query.getLimit(defaultScanLimit, maxScanLimit)}
+	options := &scanRequest{
+		x.query.getReadOptions(), x.query.getPrefix(), x.query.getLimit(defaultScanLimit, maxScanLimit),
+	}
 	options.Keys = kv.PrefixRange(options.prefix)
 	useVersions := x.query.getBool("versions")
 	if cursor := x.query.Get("cursor"); cursor != "" {

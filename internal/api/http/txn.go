@@ -63,7 +63,8 @@ func decodeTxn(body io.Reader, bodySize int64) (apitypes.Txn, []kv.Op, error) {
 
 func (d *opDecoder) Read(buffer []byte) (int, error) {
 	if d.partSize > d.partLimit {
-		return 0, newLimitError("JSON size in bytes of one operation, or of the members beside ops,", d.partSize, d.partLimit)
+		return 0, newLimitError("JSON size in bytes of one operation, or of the members beside ops,", d.partSize,
+			d.partLimit)
 	}
 	count, err := d.body.Read(buffer[:min(len(buffer), maxReadAhead)])
 	d.partSize += int64(count)

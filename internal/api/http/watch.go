@@ -18,7 +18,9 @@ const defaultHistoryLimit, maxHistoryLimit = 100, 1000
 func serveWatch(x *exchange) error {
 	ctx, readOptions := x.request.Context(), x.query.getReadOptions()
 	options := service.WatchOptions{
-		WatchOptions: store.WatchOptions{Range: kv.PrefixRange(x.query.getPrefix()), FromIndex: x.query.getUint("from_index")},
+		WatchOptions: store.WatchOptions{
+			Range: kv.PrefixRange(x.query.getPrefix()), FromIndex: x.query.getUint("from_index"),
+		},
 		ProgressOnly: x.query.getBool("progress_only"),
 	}
 	if x.query.err != nil {
@@ -115,7 +117,8 @@ func describeOp(op *kv.Op) apitypes.Op {
 }
 
 func serveHistory(x *exchange) error {
-	options, prefix, limit := x.query.getReadOptions(), x.query.getPrefix(), x.query.getLimit(defaultHistoryLimit, maxHistoryLimit)
+	options, prefix, limit := x.query.getReadOptions(), x.query.getPrefix(),
+		x.query.getLimit(defaultHistoryLimit, maxHistoryLimit)
 	lastIndex := options.Index
 	options.Index = 0
 	read, err := x.openRead(&options)

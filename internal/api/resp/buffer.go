@@ -16,7 +16,8 @@ const (
 	bufferBudgetSize = 256 << 20
 )
 
-var errOverBudget = errcode.New(errcode.Overloaded, "large requests and replies already fill their memory budget of %d bytes; retry later", bufferBudgetSize)
+var errOverBudget = errcode.New(errcode.Overloaded,
+	"large requests and replies already fill their memory budget of %d bytes; retry later", bufferBudgetSize)
 
 // buffer is a byte slice whose growth is charged to a budget.
 type buffer struct {

@@ -12,7 +12,8 @@ import (
 
 func checkPrefixSize(prefix []byte) error {
 	if len(prefix) > kv.MaxKeySize {
-		return errcode.New(errcode.TooLarge, "prefix size in bytes is %d, over the limit of %d", len(prefix), kv.MaxKeySize)
+		return errcode.New(errcode.TooLarge, "prefix size in bytes is %d, over the limit of %d", len(prefix),
+			kv.MaxKeySize)
 	}
 	return nil
 }
@@ -81,7 +82,9 @@ func (s *session) countMembers(collection []byte) (count int, err error) {
 	return count, err
 }
 
-func (s *session) writeMembers(collection []byte, writeHeader func(count int), writeMember func(member, value []byte)) error {
+func (s *session) writeMembers(
+	collection []byte, writeHeader func(count int), writeMember func(member, value []byte),
+) error {
 	start, count := len(s.reply.data), 0
 	err := s.scanMembers(collection, func(member, value []byte) {
 		writeMember(member, value)

@@ -96,7 +96,8 @@ func init() {
 }
 
 var errNoNotifications = errcode.New(errcode.InvalidRequest,
-	"keyspace notifications and pub/sub are not supported, because rereading after a notification can mix two rule sets; use a watch: GET /v1/watch, the etcd protocol or `epilog watch`")
+	"keyspace notifications and pub/sub are not supported, because rereading after a notification can mix two rule "+
+		"sets; use a watch: GET /v1/watch, the etcd protocol or `epilog watch`")
 
 // findCommand returns the command of a request that has a valid argument count.
 func findCommand(request [][]byte) (*command, error) {
@@ -141,7 +142,8 @@ func parseKeyword(argument []byte) string {
 func parseInteger(name string, argument []byte, minimum, maximum uint64) (uint64, error) {
 	number, err := strconv.ParseUint(string(argument), 10, 64)
 	if err != nil || number < minimum || number > maximum {
-		return 0, errcode.New(errcode.InvalidRequest, "%s is %.32q, expected an integer from %d to %d", name, argument, minimum, maximum)
+		return 0, errcode.New(errcode.InvalidRequest, "%s is %.32q, expected an integer from %d to %d", name, argument,
+			minimum, maximum)
 	}
 	return number, nil
 }

@@ -114,7 +114,8 @@ func TestPipelineReadsItsOwnWrites(t *testing.T) {
 		const readCount = 2*eventLoopThreshold + 1
 		for i := range 10 {
 			value := strconv.Itoa(i)
-			c.sendText(encodeRequest("GET", "other") + encodeRequest("SET", "k", value) + strings.Repeat(encodeRequest("GET", "k"), readCount))
+			c.sendText(encodeRequest("GET", "other") + encodeRequest("SET", "k", value) +
+				strings.Repeat(encodeRequest("GET", "k"), readCount))
 			for _, expected := range strings.Fields("$-1 +OK" + strings.Repeat(" "+value, readCount)) {
 				if actual := c.readReply(); actual != expected {
 					t.Fatalf("reply = %q, expected %q", actual, expected)
@@ -132,7 +133,9 @@ func TestReadsFailUnlessTheirRequirementsHold(t *testing.T) {
 		if first, second := c.readReply(), c.readReply(); first != second || !strings.HasPrefix(first, "-LOADING") {
 			t.Errorf("pipelined replies = %q and %q, expected LOADING", first, second)
 		}
-		for _, command := range []string{"GET x", "MGET x", "EXISTS x", "SISMEMBER s x", "PING", "SMEMBERS s", "SCAN 0"} {
+		for _, command := range []string{
+			"GET x", "MGET x", "EXISTS x", "SISMEMBER s x", "PING", "SMEMBERS s", "SCAN 0",
+		} {
 			c.runScript(command + " => -LOADING not_ready...")
 		}
 		f.IsNotReady.Store(false)
@@ -189,7 +192,8 @@ func TestScanStaysAtOneIndexAcrossConnections(t *testing.T) {
 	f.putPairs(pairs...)
 	for cursor := "0"; cursor != "0" || actual == nil; {
 		f.connect().call("SCAN " + cursor + " MATCH p/*") // A page whose reply is lost can be retried.
-		fields := strings.FieldsFunc(f.connect().call("SCAN "+cursor+" MATCH p/*"), func(r rune) bool { return strings.ContainsRune("*[] ", r) })
+		fields := strings.FieldsFunc(f.connect().call("SCAN "+cursor+
+			" MATCH p/*"), func(r rune) bool { return strings.ContainsRune("*[] ", r) })
 		cursor, actual = fields[0], append(actual, fields[1:]...)
 		if cursor[0] == '-' {
 			t.Fatal(fields)
@@ -248,7 +252,8 @@ func TestGlobMatchesKey(t *testing.T) {
 		parsed, err := parseGlob([]byte(pattern))
 		for i, expected := range []bool{true, false} {
 			for key := range strings.FieldsSeq(keys[i]) {
-				if actual := strings.HasPrefix(key, string(parsed.prefix)) && parsed.matchesKey([]byte(key)); actual != expected || err != nil {
+				actual := strings.HasPrefix(key, string(parsed.prefix)) && parsed.matchesKey([]byte(key))
+				if actual != expected || err != nil {
 					t.Errorf("%q matches %q = %v (%v), expected %v", pattern, key, actual, err, expected)
 				}
 			}

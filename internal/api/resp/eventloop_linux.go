@@ -52,7 +52,9 @@ func (g *eventLoopGroup) serveConnection(c *connection) error {
 	if err != nil {
 		return err
 	}
-	controlErr := raw.Control(func(descriptor uintptr) { member.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	controlErr := raw.Control(func(descriptor uintptr) {
+		member.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
+	})
 	if err := cmp.Or(controlErr, err); err != nil {
 		return err
 	}
@@ -73,7 +75,9 @@ func (g *eventLoopGroup) addMember(member *loopMember) error {
 		if err != nil {
 			return err
 		}
-		loop := &eventLoop{epollDescriptor: descriptor, members: map[int32]*loopMember{}, replyBuffer: member.server.newBuffer()}
+		loop := &eventLoop{
+			epollDescriptor: descriptor, members: map[int32]*loopMember{}, replyBuffer: member.server.newBuffer(),
+		}
 		g.loops = append(g.loops, loop)
 		member.server.goroutines.Go(func() { g.runLoop(loop, member.server) })
 	}
@@ -124,7 +128,9 @@ func shortenTimeSlice() {
 }
 
 // findMembers sets ready[i] to the member of events[i]. It returns false if the loop has ended.
-func (g *eventLoopGroup) findMembers(loop *eventLoop, events []unix.EpollEvent, ready []*loopMember, mustStop bool) bool {
+func (g *eventLoopGroup) findMembers(
+	loop *eventLoop, events []unix.EpollEvent, ready []*loopMember, mustStop bool,
+) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if mustStop || len(loop.members) == 0 {
@@ -172,7 +178,8 @@ func (m *loopMember) trySendReplies() bool {
 
 // transferBytes returns 0 on any failure. The call never blocks, so it bypasses the scheduler.
 func transferBytes(systemCall uintptr, descriptor int, data []byte) int {
-	size, _, errno := unix.RawSyscall6(systemCall, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)),
+	size, _, errno := unix.RawSyscall6(systemCall, uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(data))),
+		uintptr(len(data)),
 		unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
 		return 0

@@ -21,13 +21,15 @@ type glob struct {
 
 func parseGlob(pattern []byte) (glob, error) {
 	parsed := glob{rest: pattern}
-	for len(parsed.rest) > 0 && len(parsed.prefix) <= kv.MaxKeySize && !strings.ContainsRune("*?[", rune(parsed.rest[0])) {
+	for len(parsed.rest) > 0 && len(parsed.prefix) <= kv.MaxKeySize &&
+		!strings.ContainsRune("*?[", rune(parsed.rest[0])) {
 		character, size := parseLiteral(parsed.rest)
 		parsed.prefix, parsed.rest = append(parsed.prefix, character), parsed.rest[size:]
 	}
 	var err error
 	if len(parsed.rest) > maxWildcardSize {
-		err = errcode.New(errcode.TooLarge, "pattern has %d bytes from its first wildcard on, over the limit of %d", len(parsed.rest), maxWildcardSize)
+		err = errcode.New(errcode.TooLarge, "pattern has %d bytes from its first wildcard on, over the limit of %d",
+			len(parsed.rest), maxWildcardSize)
 	}
 	return parsed, cmp.Or(checkPrefixSize(parsed.prefix), err)
 }

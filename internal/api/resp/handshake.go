@@ -49,7 +49,9 @@ func executeHello(s *session, arguments [][]byte) error {
 		version = 3
 	}
 	s.reply.writeMap(7)
-	for _, text := range [...]string{"server", "epilog", "version", redisVersion, "mode", "standalone", "role", "master", "proto"} {
+	for _, text := range [...]string{
+		"server", "epilog", "version", redisVersion, "mode", "standalone", "role", "master", "proto",
+	} {
 		s.reply.writeString(text)
 	}
 	s.reply.writeInteger(version)
@@ -68,7 +70,8 @@ func (s *session) applyHelloOptions(options [][]byte) (err error) {
 		case keyword == "SETNAME" && len(options) >= 2:
 			err, options = s.setName(options[1]), options[2:]
 		default:
-			err = errcode.New(errcode.InvalidRequest, "syntax error at %q, expected AUTH user token or SETNAME name", keyword)
+			err = errcode.New(errcode.InvalidRequest, "syntax error at %q, expected AUTH user token or SETNAME name",
+				keyword)
 		}
 	}
 	return err
@@ -76,7 +79,8 @@ func (s *session) applyHelloOptions(options [][]byte) (err error) {
 
 func (s *session) setName(name []byte) error {
 	if len(name) > maxClientNameSize {
-		return errcode.New(errcode.TooLarge, "client name size in bytes is %d, over the limit of %d", len(name), maxClientNameSize)
+		return errcode.New(errcode.TooLarge, "client name size in bytes is %d, over the limit of %d", len(name),
+			maxClientNameSize)
 	}
 	s.name = string(name)
 	return nil
@@ -138,7 +142,9 @@ func executeConfig(s *session, arguments [][]byte) error {
 	case subcommand == "GET":
 		s.reply.writeMap(0)
 		return nil
-	case slices.ContainsFunc(arguments, func(name []byte) bool { return parseKeyword(name) == "NOTIFY-KEYSPACE-EVENTS" }):
+	case slices.ContainsFunc(arguments, func(name []byte) bool {
+		return parseKeyword(name) == "NOTIFY-KEYSPACE-EVENTS"
+	}):
 		return errNoNotifications
 	default:
 		return newSubcommandError(subcommand)

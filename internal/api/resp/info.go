@@ -22,14 +22,20 @@ func executeInfo(s *session, arguments [][]byte) error {
 		{"Server", fmt.Sprintf("redis_version:%s\nserver_name:epilog\nredis_mode:standalone\n", redisVersion)},
 		{"Clients", fmt.Sprintf("connected_clients:%d\nmaxclients:%d\n", stats.OpenConnections, maxConnections)},
 		{"Persistence", fmt.Sprintf("loading:%d\n", loading)},
-		{"Stats", fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\ntotal_error_replies:%d\n", stats.AcceptedConnections, stats.Commands, stats.Errors)},
+		{
+			"Stats",
+			fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\ntotal_error_replies:%d\n",
+				stats.AcceptedConnections, stats.Commands, stats.Errors),
+		},
 		// Every node accepts writes, which is what clients conclude from this role.
 		{"Replication", "role:master\n"},
-		{"Epilog", fmt.Sprintf("epilog_name:%s\nepilog_role:%s\nepilog_ready:%d\nepilog_index:%d\nepilog_known_commit_index:%d\nepilog_staleness_ms:%s\n",
-			status.Name, status.Role, 1-loading, status.AppliedIndex, status.KnownCommitIndex, staleness)},
+		{"Epilog",
+			fmt.Sprintf("epilog_name:%s\nepilog_role:%s\nepilog_ready:%d\nepilog_index:%d\nepilog_known_commit_index:%d\nepilog_staleness_ms:%s\n",
+				status.Name, status.Role, 1-loading, status.AppliedIndex, status.KnownCommitIndex, staleness)},
 	} {
 		if len(arguments) == 0 || slices.ContainsFunc(arguments, func(argument []byte) bool {
-			return slices.Contains([]string{strings.ToUpper(section.name), "ALL", "DEFAULT", "EVERYTHING"}, parseKeyword(argument))
+			return slices.Contains([]string{strings.ToUpper(section.name), "ALL", "DEFAULT", "EVERYTHING"},
+				parseKeyword(argument))
 		}) {
 			selected = append(selected, "# "+section.name+"\n"+section.fields)
 		}

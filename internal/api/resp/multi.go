@@ -58,7 +58,8 @@ func (m *multiBlock) addRequest(class commandClass, encoded []byte, argumentCoun
 	case class != classLookup && class != classRange && class != classWrite:
 		return errcode.New(errcode.InvalidRequest, "only commands that read or write keys are allowed inside MULTI")
 	case m.commandCount > 0 && m.isWrite != (class == classWrite):
-		return errcode.New(errcode.InvalidRequest, "a MULTI block cannot mix reads and writes; use POST /v1/txn for a conditional transaction")
+		return errcode.New(errcode.InvalidRequest,
+			"a MULTI block cannot mix reads and writes; use POST /v1/txn for a conditional transaction")
 	case m.argumentCount+argumentCount > maxArgumentCount:
 		return errcode.New(errcode.TooLarge, "the MULTI block is over the limit of %d arguments", maxArgumentCount)
 	}

@@ -95,7 +95,8 @@ func parseBulkString(input []byte, offset int) (content []byte, next int, err er
 	size, start, err := parseLength(input, offset+1)
 	switch end := start + size; {
 	case size > kv.MaxValueSize:
-		return nil, 0, errcode.New(errcode.TooLarge, "argument size in bytes is %d, over the limit of %d", size, kv.MaxValueSize)
+		return nil, 0, errcode.New(errcode.TooLarge, "argument size in bytes is %d, over the limit of %d", size,
+			kv.MaxValueSize)
 	case start == 0 || end+2 > len(input):
 		return nil, 0, err
 	case input[end] != '\r' || input[end+1] != '\n':

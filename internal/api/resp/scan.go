@@ -87,7 +87,8 @@ func parseScanRequest(arguments [][]byte) (request scanRequest, err error) {
 		case len(option) == 2 && keyword == "TYPE":
 			request.excludesStrings = parseKeyword(option[1]) != "STRING"
 		default:
-			err = errcode.New(errcode.InvalidRequest, "syntax error at %q, expected MATCH, COUNT or TYPE with a value", keyword)
+			err = errcode.New(errcode.InvalidRequest, "syntax error at %q, expected MATCH, COUNT or TYPE with a value",
+				keyword)
 		}
 	}
 	request.count = min(max(request.count, minScanCount), maxScanCount)
@@ -105,13 +106,17 @@ func executeScan(s *session, arguments [][]byte) error {
 	}
 	cursor, found := s.server.cursors.useCursor(request.cursorID)
 	if !found {
-		return errcode.New(errcode.Compacted, "cursor %d has expired or belongs to another node; start again at cursor 0", request.cursorID)
+		return errcode.New(errcode.Compacted,
+			"cursor %d has expired or belongs to another node; start again at cursor 0", request.cursorID)
 	}
 	if !keys.Contains(cursor.nextKey) {
-		return errcode.New(errcode.InvalidRequest, "cursor %d continues a scan with another MATCH pattern", request.cursorID)
+		return errcode.New(errcode.InvalidRequest, "cursor %d continues a scan with another MATCH pattern",
+			request.cursorID)
 	}
 	keys.Start = cursor.nextKey
-	past, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{Index: cursor.index, Keys: keys})
+	past, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{
+		Index: cursor.index, Keys: keys,
+	})
 	if err != nil {
 		return err
 	}
@@ -130,7 +135,9 @@ func (s *session) writeScanPage(read *service.Read, keys kv.Range, request *scan
 	}
 	var nextID uint64
 	if nextKey != nil {
-		nextID = s.server.cursors.addCursor(scanCursor{index: read.Index, nextKey: nextKey, previousID: request.cursorID})
+		nextID = s.server.cursors.addCursor(scanCursor{
+			index: read.Index, nextKey: nextKey, previousID: request.cursorID,
+		})
 	}
 	s.reply.insertAt(start, func() {
 		s.reply.writeArray(2)
@@ -141,7 +148,9 @@ func (s *session) writeScanPage(read *service.Read, keys kv.Range, request *scan
 }
 
 // writeMatchingKeys examines up to limit keys. nextKey is nil if no more remain.
-func (s *session) writeMatchingKeys(read *service.Read, keys kv.Range, pattern *glob, limit uint64) (matchCount int, nextKey []byte, err error) {
+func (s *session) writeMatchingKeys(
+	read *service.Read, keys kv.Range, pattern *glob, limit uint64,
+) (matchCount int, nextKey []byte, err error) {
 	err = read.Scan(keys, func(item kv.Item) bool {
 		if limit == 0 {
 			nextKey = bytes.Clone(item.Key)

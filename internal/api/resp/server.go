@@ -145,8 +145,10 @@ type Stats struct {
 // Stats returns the current gauges and counters.
 func (s *Server) Stats() Stats {
 	return Stats{
-		OpenConnections: s.openCount.Load(), AcceptedConnections: s.acceptedCount.Load(), RefusedConnections: s.refusedCount.Load(),
-		Commands: s.commandCount.Load(), Errors: s.errorCount.Load(), ProtocolErrors: s.protocolErrorCount.Load(),
+		OpenConnections: s.openCount.Load(), AcceptedConnections: s.acceptedCount.Load(),
+		RefusedConnections: s.refusedCount.Load(),
+		Commands:           s.commandCount.Load(), Errors: s.errorCount.Load(),
+		ProtocolErrors:   s.protocolErrorCount.Load(),
 		LargeBufferBytes: s.budgetUsed.Load(),
 	}
 }

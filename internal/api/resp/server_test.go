@@ -38,7 +38,8 @@ func TestInvalidInputClosesTheConnection(t *testing.T) {
 				c.enterEventLoop()
 			}
 			c.sendText("PING\r\n" + input)
-			if replies := c.readReply() + c.readReply(); !strings.HasPrefix(replies, "+PONG"+expected) || c.readReply() != "closed" {
+			replies := c.readReply() + c.readReply()
+			if !strings.HasPrefix(replies, "+PONG"+expected) || c.readReply() != "closed" {
 				t.Errorf("replies to %.40q = %q, expected PONG, %q and a closed connection", input, replies, expected)
 			}
 		}
@@ -71,7 +72,10 @@ func TestPipelinesKeepTheirOrder(t *testing.T) {
 	f := startFixture(t, Config{IsLoopback: true})
 	large := strings.Repeat("v", 300<<10)
 	f.putPairs("a", "1", "b", "2", "large", large, "s/x", "")
-	rare := [][2]string{{"GET large", large}, {"SMEMBERS s", "*[x]"}, {"ECHO " + large, large}, {"UNKNOWN", "-ERR unknown command 'UNKNOWN'"}}
+	rare := [][2]string{
+		{"GET large", large}, {"SMEMBERS s", "*[x]"}, {"ECHO " + large, large},
+		{"UNKNOWN", "-ERR unknown command 'UNKNOWN'"},
+	}
 	common := [][2]string{{"GET a", "1"}, {"GET b", "2"}, {"GET c", "$-1"}, {"MGET b a", "*[2 1]"}}
 	var clients sync.WaitGroup
 	for seed := range uint64(8) {
@@ -114,7 +118,9 @@ func TestStalledClientsHoldBoundedMemoryAndDelayNobody(t *testing.T) {
 	active.runScript("MGET large large large large large => -ERR too_large...")
 	var stalled []*testClient
 	for range 2 * bufferBudgetSize / kv.MaxValueSize {
-		for _, requests := range []string{strings.Repeat("GET large\r\n", 100), fmt.Sprintf("EPILOG.MININDEX %d 60000\r\nGET k\r\n", index+100)} {
+		for _, requests := range []string{
+			strings.Repeat("GET large\r\n", 100), fmt.Sprintf("EPILOG.MININDEX %d 60000\r\nGET k\r\n", index+100),
+		} {
 			c := f.connect()
 			c.enterEventLoop()
 			c.sendText(requests)
@@ -136,7 +142,8 @@ func TestStalledClientsHoldBoundedMemoryAndDelayNobody(t *testing.T) {
 
 func TestManyArgumentsAreChargedToTheBudget(t *testing.T) {
 	var used atomic.Int64
-	input, p := []byte(encodeRequest(make([]string, unmeteredArgumentCount+1)...)), parser{argumentCharge: buffer{budgetUsed: &used}}
+	input, p := []byte(encodeRequest(make([]string, unmeteredArgumentCount+1)...)),
+		parser{argumentCharge: buffer{budgetUsed: &used}}
 	if size, err := p.parseRequest(input); size != len(input) || used.Load() == 0 {
 		t.Errorf("size = %d, %v with %d bytes charged, expected %d and a charge", size, err, used.Load(), len(input))
 	}
@@ -170,7 +177,8 @@ func TestLookupsDoNotAllocate(t *testing.T) {
 	f := startFixture(t, Config{IsLoopback: true})
 	f.putPairs("s/a", "1")
 	s := f.server.newSession()
-	input := []byte(strings.Repeat(encodeRequest("GET", "s/a"), 17) + encodeRequest("mget", "s/a", "b") + encodeRequest("SISMEMBER", "s", "a"))
+	input := []byte(strings.Repeat(encodeRequest("GET", "s/a"), 17) + encodeRequest("mget", "s/a", "b") +
+		encodeRequest("SISMEMBER", "s", "a"))
 	if count := testing.AllocsPerRun(1000, func() { s.executeRequests(input); s.reply.discardAll() }); count != 0 {
 		t.Errorf("allocation count = %v, expected 0", count)
 	}
@@ -181,10 +189,13 @@ func TestLookupsDoNotAllocate(t *testing.T) {
 func FuzzSession(f *testing.F) {
 	node := startFixture(f, Config{IsLoopback: true})
 	node.putPairs("a", "1", "s/a", "2", "s/10.0.0.0/8", "3")
-	f.Add([]byte(strings.Repeat(encodeRequest("GET", "a"), 3)+encodeRequest("MGET", "a", "")+"*0\r\n\r\nPING\n"), uint8(1))
-	f.Add([]byte("HELLO 3\nMULTI\nHGETALL s\nSCAN 0 MATCH s*[^b-c]\nEPILOG.MATCHCIDR s/ 10.0.0.1\nEXEC\n*1\r\n$-1\r\n"), uint8(7))
+	f.Add([]byte(strings.Repeat(encodeRequest("GET", "a"), 3)+encodeRequest("MGET", "a", "")+"*0\r\n\r\nPING\n"),
+		uint8(1))
+	f.Add([]byte("HELLO 3\nMULTI\nHGETALL s\nSCAN 0 MATCH s*[^b-c]\nEPILOG.MATCHCIDR s/ 10.0.0.1\nEXEC\n*1\r\n$-1\r\n"),
+		uint8(7))
 	f.Fuzz(func(t *testing.T, input []byte, fragmentSize uint8) {
-		if upper := strings.ToUpper(string(input)); strings.Contains(upper, "INFO") || strings.Contains(upper, "MININDEX") {
+		upper := strings.ToUpper(string(input))
+		if strings.Contains(upper, "INFO") || strings.Contains(upper, "MININDEX") {
 			t.Skip("the reply varies, or takes until a timeout")
 		}
 		answer := func(fragmentSize int) (replies []byte) {

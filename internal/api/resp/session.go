@@ -108,12 +108,15 @@ func (s *session) executeRequest(input []byte) (consumed int) {
 
 // isQuick reports whether a command of class neither waits nor scans.
 func (s *session) isQuick(class commandClass) bool {
-	return s.caller != nil && (class == classLookup || class == classConnection || class == classMulti) && !s.mustWaitToRead() &&
+	return s.caller != nil && (class == classLookup || class == classConnection || class == classMulti) &&
+		!s.mustWaitToRead() &&
 		(s.multi == nil || !s.multi.isWrite && len(s.multi.requests.data) <= busyReadSize)
 }
 
 func (s *session) mustWaitToRead() bool {
-	return !s.isReadOpen && (s.options.Linearizable || s.options.MinIndex != 0 && s.options.MinIndex > s.server.service.GetFreshness().Index)
+	return !s.isReadOpen &&
+		(s.options.Linearizable ||
+			s.options.MinIndex != 0 && s.options.MinIndex > s.server.service.GetFreshness().Index)
 }
 
 func (s *session) runCommand(selected *command, arguments [][]byte) (err error) {
@@ -144,7 +147,8 @@ func (s *session) finishReply(start int, err error) {
 	}
 	s.server.errorCount.Add(1)
 	s.reply.replaceWithError(start, err)
-	if errcode.Of(err) == errcode.Unauthenticated && s.caller != nil && errcode.Of(s.server.service.CheckCaller(s.caller)) == errcode.Unauthenticated {
+	if errcode.Of(err) == errcode.Unauthenticated && s.caller != nil &&
+		errcode.Of(s.server.service.CheckCaller(s.caller)) == errcode.Unauthenticated {
 		s.isClosing = true
 	}
 }

@@ -40,7 +40,8 @@ func executeSet(s *session, arguments [][]byte) error {
 			}
 			op.TTL, options = ttl, options[1:]
 		default:
-			return errcode.New(errcode.InvalidRequest, "syntax error at %q, expected SET key value [NX|XX] [EX seconds|PX milliseconds]", keyword)
+			return errcode.New(errcode.InvalidRequest,
+				"syntax error at %q, expected SET key value [NX|XX] [EX seconds|PX milliseconds]", keyword)
 		}
 	}
 	return s.submitOps([]kv.Op{op}, conditions)
@@ -71,7 +72,8 @@ func (s *session) submitOps(ops []kv.Op, conditions []txn.Condition) error {
 		return s.commitBatch(&writeBatch{txn.Request{Ops: ops, Conditions: conditions}, []int{len(ops)}})
 	}
 	if conditions != nil {
-		return errcode.New(errcode.InvalidRequest, "NX and XX are not supported inside MULTI; use POST /v1/txn for a conditional transaction")
+		return errcode.New(errcode.InvalidRequest,
+			"NX and XX are not supported inside MULTI; use POST /v1/txn for a conditional transaction")
 	}
 	batch := &s.multi.writes
 	batch.Ops, batch.opCounts = append(batch.Ops, ops...), append(batch.opCounts, len(ops))
@@ -112,7 +114,10 @@ func (s *session) commitBatch(batch *writeBatch) error {
 // After a timeout the write is acknowledged anyway, and only this connection waits for it.
 func (s *session) waitForLocalApply(index uint64) {
 	const timeout = time.Second // Clients retry a write after about 3 s.
-	if read, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{MinIndex: index, Timeout: timeout}); err == nil {
+	read, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{
+		MinIndex: index, Timeout: timeout,
+	})
+	if err == nil {
 		read.Release()
 	}
 }
@@ -121,7 +126,8 @@ func (s *session) writeBatchReplies(batch *writeBatch, result txn.Result) error 
 	exists, err := s.findDeletedKeys(batch.Ops, result)
 	if err != nil {
 		// Every other code would tell the client that nothing was applied.
-		return errcode.New(errcode.OutcomeUnknown, "the write was committed at index %d, but the number of deleted keys is unknown: %v", result.Index, err)
+		return errcode.New(errcode.OutcomeUnknown,
+			"the write was committed at index %d, but the number of deleted keys is unknown: %v", result.Index, err)
 	}
 	ops := batch.Ops
 	for _, opCount := range batch.opCounts {

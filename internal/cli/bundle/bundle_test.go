@@ -49,11 +49,13 @@ func TestInitKeepsSecretsOutOfReplicaBundles(t *testing.T) {
 	var names []string
 	for _, path := range paths {
 		names = append(names, filepath.Base(path))
-		if content, _ := os.ReadFile(path); strings.Contains(string(content), secret) || strings.Contains(string(content), system.HashSecret(secret)) {
+		content, _ := os.ReadFile(path)
+		if strings.Contains(string(content), secret) || strings.Contains(string(content), system.HashSecret(secret)) {
 			t.Errorf("%s contains the administrator's token or its hash", path)
 		}
 	}
-	if expected := []string{"ca.pem", "epilog.yaml", "genesis.json", "node-key.pem", "node.pem"}; !slices.Equal(names, expected) {
+	expected := []string{"ca.pem", "epilog.yaml", "genesis.json", "node-key.pem", "node.pem"}
+	if !slices.Equal(names, expected) {
 		t.Errorf("bundle files = %q, expected %q", names, expected)
 	}
 }
@@ -61,13 +63,18 @@ func TestInitKeepsSecretsOutOfReplicaBundles(t *testing.T) {
 func TestRewrittenBundleKeepsCredentialsAndSettings(t *testing.T) {
 	d := createDeployment(t)
 	directory := BuildPath(d.directory, "site")
-	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, ConfigFile), []byte("address: 127.0.0.1:2000\ndata_dir: state\nlog-retention: 5m\n"), 0o600))
+	testutil.RequireNoError(t,
+		os.WriteFile(filepath.Join(directory, ConfigFile),
+			[]byte("address: 127.0.0.1:2000\ndata_dir: state\nlog-retention: 5m\n"), 0o600))
 	issuedAt, err := d.ReadIssueTime("site")
 	testutil.RequireNoError(t, err)
 
 	moved := []system.Site{{Name: "site", Address: "[::1]:3000", Region: "no"}}
 	testutil.RequireNoError(t, d.writeReplicas(moved, testLayout.Voters, moved))
-	expected := Config{BundleDir: directory, DataDir: filepath.Join(directory, "state"), Address: "[::1]:3000", Region: "no", LogRetention: 5 * time.Minute}
+	expected := Config{
+		BundleDir: directory, DataDir: filepath.Join(directory, "state"), Address: "[::1]:3000", Region: "no",
+		LogRetention: 5 * time.Minute,
+	}
 	if actual := d.readConfig("site"); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("configuration = %+v, expected %+v", actual, expected)
 	}
@@ -89,7 +96,9 @@ func TestAuthorityRotationKeepsMutualTrust(t *testing.T) {
 	requireErrorText(t, d.ActivateRotation(), "no rotation is prepared")
 	testutil.RequireNoError(t, d.PrepareRotation())
 	requireErrorText(t, d.FinishRotation(), "still from the old authority")
-	for _, runStage := range []func() error{d.PrepareRotation, d.ActivateRotation, d.ActivateRotation, d.FinishRotation} {
+	for _, runStage := range []func() error{
+		d.PrepareRotation, d.ActivateRotation, d.ActivateRotation, d.FinishRotation,
+	} {
 		testutil.RequireNoError(t, runStage())
 		// The nodes receive each stage at different times.
 		for _, updated := range nodes {
@@ -121,8 +130,10 @@ func TestSitesAreValidated(t *testing.T) {
 		_, err := parseSites(strings.NewReader("name,address\n" + rows))
 		requireErrorText(t, err, expected)
 	}
-	requireErrorText(t, validateSites(testLayout.Voters, []system.Site{{Name: "a", Address: "127.0.0.1:1001"}}), "voter and a both use")
-	requireErrorText(t, validateSites(testLayout.Voters, []system.Site{{Name: "a", Address: "h:1", Region: "East"}}), "only in case")
+	requireErrorText(t, validateSites(testLayout.Voters, []system.Site{{Name: "a", Address: "127.0.0.1:1001"}}),
+		"voter and a both use")
+	requireErrorText(t, validateSites(testLayout.Voters, []system.Site{{Name: "a", Address: "h:1", Region: "East"}}),
+		"only in case")
 }
 
 func FuzzParseSites(f *testing.F) {

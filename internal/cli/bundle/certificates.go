@@ -68,7 +68,8 @@ func readCertificates(path string) ([]Certificate, error) {
 			role = "authority"
 		}
 		certificates = append(certificates, Certificate{
-			Name: parsed.Subject.CommonName, Role: role, Issuer: parsed.Issuer.CommonName, ExpiresAt: parsed.NotAfter, Path: path,
+			Name: parsed.Subject.CommonName, Role: role, Issuer: parsed.Issuer.CommonName, ExpiresAt: parsed.NotAfter,
+			Path: path,
 		})
 	}
 	if len(certificates) == 0 {
@@ -188,7 +189,9 @@ func (d *Deployment) FinishRotation() error {
 	}
 	for _, certificate := range certificates {
 		if certificate.Role != "authority" && certificate.Issuer != next[0].Name {
-			return fmt.Errorf("the certificate of %s is still from the old authority; run `epilog cert rotate-ca activate` first", certificate.Name)
+			return fmt.Errorf(
+				"the certificate of %s is still from the old authority; run `epilog cert rotate-ca activate` first",
+				certificate.Name)
 		}
 	}
 	_, trusted, err := d.readRotationFiles(auth.AuthorityFile)

@@ -105,13 +105,17 @@ func (c *Config) FindValue(key string) (text string, found bool) {
 func (c *Config) BuildNodeConfig(role peer.Role) (node.Config, error) {
 	switch {
 	case c.BundleDir == "":
-		return node.Config{}, errors.New("no bundle is given; pass --config with the epilog.yaml that `epilog init` or `epilog site add` wrote")
+		return node.Config{}, errors.New(
+			"no bundle is given; pass --config with the epilog.yaml that `epilog init` or `epilog site add` wrote")
 	case c.DataDir == "":
-		return node.Config{}, errors.New("data-dir is not set; pass --data-dir, set EPILOG_DATA_DIR, or add data-dir to the configuration file")
+		return node.Config{}, errors.New(
+			"data-dir is not set; pass --data-dir, set EPILOG_DATA_DIR, or add data-dir to the configuration file")
 	case c.Address == "":
-		return node.Config{}, errors.New("address is not set; pass --address with the host:port at which peers reach this node")
+		return node.Config{}, errors.New(
+			"address is not set; pass --address with the host:port at which peers reach this node")
 	case min(c.UplinkMbit, c.MaxLogMbit, c.MaxKeysPerSecond) < 0 || min(c.LogRetention, c.MaxStaleness) < 0:
-		return node.Config{}, errors.New("uplink-mbit, max-log-mbit, max-keys-per-second, log-retention and max-staleness cannot be negative")
+		return node.Config{}, errors.New(
+			"uplink-mbit, max-log-mbit, max-keys-per-second, log-retention and max-staleness cannot be negative")
 	}
 	anonymousPrefixes, err := c.AnonymousRead.parsePrefixes()
 	if err != nil {
@@ -158,7 +162,8 @@ func parseConfig(text []byte) (document *yaml.Node, config Config, err error) {
 	for pair := range slices.Chunk(document.Content[0].Content, 2) {
 		key := strings.ReplaceAll(pair[0].Value, "_", "-")
 		if _, found := config.FindValue(key); !found {
-			return nil, config, textfile.Errorf(pair[0].Line, "unknown key %q; the keys are the flags of `epilog voter --help`", pair[0].Value)
+			return nil, config, textfile.Errorf(pair[0].Line,
+				"unknown key %q; the keys are the flags of `epilog voter --help`", pair[0].Value)
 		}
 		pair[0].Value = key
 	}
@@ -171,15 +176,20 @@ func parseConfig(text []byte) (document *yaml.Node, config Config, err error) {
 func writeConfig(path string, site system.Site, role peer.Role, leaderRegion string) error {
 	document, existing, err := readConfigDocument(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		comment := fmt.Sprintf("Start %s with: epilog %s --config %s --data-dir DIR\nEvery flag of that command is also a key here. Paths are relative to this file.",
+		comment := fmt.Sprintf(
+			"Start %s with: epilog %s --config %s --data-dir DIR\nEvery flag of that command is also a key here. "+
+				"Paths are relative to this file.",
 			site.Name, role, ConfigFile)
-		document = &yaml.Node{Kind: yaml.DocumentNode, HeadComment: comment, Content: []*yaml.Node{{Kind: yaml.MappingNode}}}
+		document = &yaml.Node{
+			Kind: yaml.DocumentNode, HeadComment: comment, Content: []*yaml.Node{{Kind: yaml.MappingNode}},
+		}
 	} else if err != nil {
 		return err
 	}
 	isChanged := false
 	for _, setting := range [][2]string{
-		{"address", site.Address}, {"region", site.Region}, {"failure-domain", site.FailureDomain}, {"leader-region", leaderRegion},
+		{"address", site.Address}, {"region", site.Region}, {"failure-domain", site.FailureDomain},
+		{"leader-region", leaderRegion},
 	} {
 		if current, _ := existing.FindValue(setting[0]); current != setting[1] {
 			setMember(document.Content[0], setting[0], setting[1])

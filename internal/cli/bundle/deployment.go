@@ -63,7 +63,8 @@ func (l *Layout) Validate() error {
 	if len(l.Voters) == 0 {
 		return errors.New("a cluster needs at least one voter")
 	}
-	if l.LeaderRegion != "" && !slices.ContainsFunc(l.Voters, func(voter system.Site) bool { return voter.Region == l.LeaderRegion }) {
+	if l.LeaderRegion != "" &&
+		!slices.ContainsFunc(l.Voters, func(voter system.Site) bool { return voter.Region == l.LeaderRegion }) {
 		return fmt.Errorf("no voter is in the leader region %q", l.LeaderRegion)
 	}
 	return validateSites(l.Voters, l.Sites)
@@ -76,7 +77,9 @@ func Init(directory string, layout Layout) error {
 	}
 	for _, name := range []string{auth.AuthorityKeyFile, auth.AuthorityFile, AdminTokenFile, NodesDirectory} {
 		if path := filepath.Join(directory, name); pathExists(path) {
-			return fmt.Errorf("%s already exists; choose another directory for a new cluster, or use `epilog site add` to extend this one", path)
+			return fmt.Errorf(
+				"%s already exists; choose another directory for a new cluster, or use `epilog site add` to "+
+					"extend this one", path)
 		}
 	}
 	authority, err := auth.NewAuthority()
@@ -94,7 +97,8 @@ func Init(directory string, layout Layout) error {
 	adminToken := system.Token{Name: "admin", SecretHash: system.HashSecret(secret), Admin: true}
 	genesis := system.Genesis{Voters: layout.Voters, Sites: layout.Sites, Tokens: []system.Token{adminToken}}
 	err = runConcurrently(layout.Voters, func(voter system.Site) error {
-		if err := d.writeBundle(voter, peer.Voter, genesis, cmp.Or(layout.LeaderRegion, layout.Voters[0].Region)); err != nil {
+		err := d.writeBundle(voter, peer.Voter, genesis, cmp.Or(layout.LeaderRegion, layout.Voters[0].Region))
+		if err != nil {
 			return err
 		}
 		return consensus.PrepareBootstrap(filepath.Join(BuildPath(directory, voter.Name), node.InitialWitnessFileName))
@@ -129,12 +133,14 @@ func (d *Deployment) writeJoiningVoter(voter system.Site, others []system.Site) 
 	for _, other := range others {
 		leaderRegion = cmp.Or(leaderRegion, d.readConfig(other.Name).LeaderRegion)
 	}
-	if err := d.writeBundle(voter, peer.Voter, system.Genesis{Voters: append(slices.Clone(others), voter)}, leaderRegion); err != nil {
+	err := d.writeBundle(voter, peer.Voter, system.Genesis{Voters: append(slices.Clone(others), voter)}, leaderRegion)
+	if err != nil {
 		return err
 	}
 	path := BuildPath(d.directory, voter.Name)
 	return errors.Join(
-		os.RemoveAll(filepath.Join(path, node.InitialWitnessFileName)), os.RemoveAll(filepath.Join(path, node.WitnessFileName)))
+		os.RemoveAll(filepath.Join(path, node.InitialWitnessFileName)),
+		os.RemoveAll(filepath.Join(path, node.WitnessFileName)))
 }
 
 // readConfig returns the settings of a bundle, or none if they cannot be read.
@@ -150,7 +156,8 @@ func (d *Deployment) writeBundle(site system.Site, role peer.Role, genesis syste
 	case errors.Is(err, fs.ErrNotExist):
 		err = d.issueCredentials(site.Name, role)
 	case err == nil && (existing.Role() != role || existing.Name() != site.Name):
-		err = fmt.Errorf("bundle %s is that of %s %q, expected %s %q", directory, existing.Role(), existing.Name(), role, site.Name)
+		err = fmt.Errorf("bundle %s is that of %s %q, expected %s %q", directory, existing.Role(), existing.Name(),
+			role, site.Name)
 	}
 	if err != nil {
 		return err

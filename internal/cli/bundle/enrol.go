@@ -43,7 +43,8 @@ func (d *Deployment) AddSites(ctx context.Context, connection *client.Client, si
 		case roster[index].Retired:
 			result.Retired = append(result.Retired, site.Name)
 			continue
-		case roster[index].Address == site.Address && roster[index].Region == site.Region && roster[index].FailureDomain == site.FailureDomain:
+		case roster[index].Address == site.Address && roster[index].Region == site.Region &&
+			roster[index].FailureDomain == site.FailureDomain:
 			result.Unchanged++
 		default:
 			result.Updated++
@@ -72,7 +73,9 @@ func inheritLabels(site, existing system.Site) system.Site {
 
 // AddVoter writes the bundle of voter and adds it to a running cluster, in place
 // of the voter called replacedName unless that is empty.
-func (d *Deployment) AddVoter(ctx context.Context, connection *client.Client, voter system.Site, replacedName string) ([]client.Member, error) {
+func (d *Deployment) AddVoter(
+	ctx context.Context, connection *client.Client, voter system.Site, replacedName string,
+) ([]client.Member, error) {
 	voters, roster, err := d.fetchNodes(ctx, connection)
 	if err != nil {
 		return nil, err
@@ -112,7 +115,9 @@ func (d *Deployment) AddVoter(ctx context.Context, connection *client.Client, vo
 		_, err = connection.RevokeCertificates(ctx, voter.Name, issuedAt)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%[1]s is replaced, but its old certificate may still be valid; run `epilog cert revoke %[1]s`: %[2]w", voter.Name, err)
+		return nil, fmt.Errorf(
+			"%[1]s is replaced, but its old certificate may still be valid; run `epilog cert revoke %[1]s`: %[2]w",
+			voter.Name, err)
 	}
 	return members, nil
 }
@@ -142,7 +147,9 @@ func ListOutdatedNodes(ctx context.Context, connection *client.Client, directory
 
 // fetchNodes returns the cluster's voters and roster, after checking that the
 // cluster is that of d.
-func (d *Deployment) fetchNodes(ctx context.Context, connection *client.Client) (voters, roster []system.Site, err error) {
+func (d *Deployment) fetchNodes(
+	ctx context.Context, connection *client.Client,
+) (voters, roster []system.Site, err error) {
 	members, err := connection.ListMembers(ctx)
 	if err != nil {
 		return nil, nil, err
@@ -150,8 +157,12 @@ func (d *Deployment) fetchNodes(ctx context.Context, connection *client.Client) 
 	for _, member := range members {
 		voters = append(voters, system.Site{Name: member.Name, Address: member.Address, Region: member.Region})
 	}
-	if !slices.ContainsFunc(voters, func(voter system.Site) bool { return d.readConfig(voter.Name).Address == voter.Address }) {
-		return nil, nil, fmt.Errorf("%s has no bundle for any voter of the cluster at these endpoints; check --dir and --endpoints", d.directory)
+	if !slices.ContainsFunc(voters, func(voter system.Site) bool {
+		return d.readConfig(voter.Name).Address == voter.Address
+	}) {
+		return nil, nil, fmt.Errorf(
+			"%s has no bundle for any voter of the cluster at these endpoints; check --dir and --endpoints",
+			d.directory)
 	}
 	roster, err = connection.ListSites(ctx, client.WithLinearizable())
 	return voters, roster, err

@@ -56,7 +56,10 @@ func parseSites(input io.Reader) ([]system.Site, error) {
 	claimed := claimSet{}
 	err = table.ScanRows(func(row textfile.Row) error {
 		getField := func(column string) string { return strings.TrimSpace(row.Field(table.FindColumn(column))) }
-		site := system.Site{Name: getField("name"), Address: getField("address"), Region: getField("region"), FailureDomain: getField("failure_domain")}
+		site := system.Site{
+			Name: getField("name"), Address: getField("address"), Region: getField("region"),
+			FailureDomain: getField("failure_domain"),
+		}
 		if err := claimed.addSite(site, 1); err != nil {
 			return &textfile.LineError{Line: row.Line, Err: err}
 		}
@@ -89,7 +92,8 @@ type claimSet map[string]string
 // addSite validates site, and claims its name and portCount consecutive ports.
 func (c claimSet) addSite(site system.Site, portCount int) error {
 	if !namePattern.MatchString(site.Name) {
-		return fmt.Errorf("name %q is invalid: expected 1 to 63 ASCII letters, digits, '.', '_' or '-', starting with a letter or digit", site.Name)
+		return fmt.Errorf("name %q is invalid: expected 1 to 63 ASCII letters, digits, '.', '_' or '-', starting "+
+			"with a letter or digit", site.Name)
 	}
 	if _, found := c[strings.ToLower(site.Name)]; found {
 		return fmt.Errorf("name %q is used twice", site.Name)
@@ -97,7 +101,8 @@ func (c claimSet) addSite(site system.Site, portCount int) error {
 	c[strings.ToLower(site.Name)] = site.Name
 	for _, label := range []string{site.Region, site.FailureDomain} {
 		if len(label) > maxLabelSize || strings.ContainsFunc(label, func(r rune) bool { return !unicode.IsPrint(r) }) {
-			return fmt.Errorf("label %q of %s exceeds %d bytes or contains an invisible character", label, site.Name, maxLabelSize)
+			return fmt.Errorf("label %q of %s exceeds %d bytes or contains an invisible character", label, site.Name,
+				maxLabelSize)
 		}
 	}
 	regionKey := "region " + strings.ToLower(site.Region)
@@ -107,12 +112,14 @@ func (c claimSet) addSite(site system.Site, portCount int) error {
 	c[regionKey] = site.Region
 	host, port, ok := parseAddress(site.Address)
 	if !ok || port+portCount > 1<<16 {
-		return fmt.Errorf("address %q of %s is invalid: expected the host:port at which peers reach it", site.Address, site.Name)
+		return fmt.Errorf("address %q of %s is invalid: expected the host:port at which peers reach it", site.Address,
+			site.Name)
 	}
 	for offset := range portCount {
 		address := net.JoinHostPort(host, strconv.Itoa(port+offset))
 		if owner, found := c[address]; found {
-			return fmt.Errorf("%s and %s both use address %s (a voter also uses the port after its own)", owner, site.Name, address)
+			return fmt.Errorf("%s and %s both use address %s (a voter also uses the port after its own)", owner,
+				site.Name, address)
 		}
 		c[address] = site.Name
 	}

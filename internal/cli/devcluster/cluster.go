@@ -96,7 +96,10 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	if err := os.MkdirAll(options.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Description: Description{Directory: options.Directory}, lock: flock.New(filepath.Join(options.Directory, "dev.lock"))}
+	cluster := &Cluster{
+		Description: Description{Directory: options.Directory},
+		lock:        flock.New(filepath.Join(options.Directory, "dev.lock")),
+	}
 	if locked, err := cluster.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {
@@ -118,7 +121,8 @@ func (c *Cluster) prepareNodes(options *Options) error {
 		return err
 	}
 	// Scripts take the appearance of DescriptionFile to mean that nodes are ready.
-	if err := errors.Join(os.RemoveAll(filepath.Join(c.Directory, DescriptionFile)), options.preserveExecutable()); err != nil {
+	if err := errors.Join(os.RemoveAll(filepath.Join(c.Directory, DescriptionFile)),
+		options.preserveExecutable()); err != nil {
 		return err
 	}
 	c.Nodes = options.describeNodes(chosen)

@@ -57,29 +57,41 @@ func (l *layout) listSites() []system.Site {
 		if i >= l.VoterCount {
 			name = fmt.Sprintf("%s-%d", peer.Replica, i-l.VoterCount+1)
 		}
-		sites[i] = system.Site{Name: name, Address: formatLoopback(l.BasePort + i*PortsPerNode), Region: regions[i%len(regions)], FailureDomain: name}
+		sites[i] = system.Site{
+			Name: name, Address: formatLoopback(l.BasePort + i*PortsPerNode), Region: regions[i%len(regions)],
+			FailureDomain: name,
+		}
 	}
 	return sites
 }
 
 // chooseLayout returns the layout of the cluster in o.Directory, or of a new one.
 func (o *Options) chooseLayout() (chosen layout, exists bool, err error) {
-	stored := layout{VoterCount: defaultVoterCount, ReplicaCount: defaultReplicaCount, BasePort: cmp.Or(o.BasePort, defaultBasePort)}
+	stored := layout{
+		VoterCount: defaultVoterCount, ReplicaCount: defaultReplicaCount, BasePort: cmp.Or(o.BasePort, defaultBasePort),
+	}
 	err = readJSON(filepath.Join(BuildDeploymentPath(o.Directory), layoutFile), &stored)
 	exists = err == nil
 	if !exists && !errors.Is(err, fs.ErrNotExist) {
 		return chosen, false, err
 	}
-	chosen = layout{*cmp.Or(o.VoterCount, &stored.VoterCount), *cmp.Or(o.ReplicaCount, &stored.ReplicaCount), stored.BasePort}
+	chosen = layout{
+		*cmp.Or(o.VoterCount, &stored.VoterCount), *cmp.Or(o.ReplicaCount, &stored.ReplicaCount), stored.BasePort,
+	}
 	basePort, nodeCount := cmp.Or(o.BasePort, stored.BasePort), chosen.VoterCount+chosen.ReplicaCount
 	switch {
 	case exists && chosen != stored:
-		return chosen, true, fmt.Errorf("%s holds a cluster of %d voters and %d replicas; omit --voters and --replicas to resume it, or choose another --data-dir",
+		return chosen, true, fmt.Errorf(
+			"%s holds a cluster of %d voters and %d replicas; omit --voters and --replicas to resume it, or choose "+
+				"another --data-dir",
 			o.Directory, stored.VoterCount, stored.ReplicaCount)
 	case chosen.VoterCount < 1 || chosen.ReplicaCount < 0:
-		return chosen, exists, fmt.Errorf("--voters is %d and --replicas is %d, expected at least 1 and 0", chosen.VoterCount, chosen.ReplicaCount)
+		return chosen, exists, fmt.Errorf("--voters is %d and --replicas is %d, expected at least 1 and 0",
+			chosen.VoterCount, chosen.ReplicaCount)
 	case basePort < 1 || nodeCount < 1 || nodeCount > (1<<16-basePort)/PortsPerNode:
-		return chosen, exists, fmt.Errorf("%d nodes with %d ports each from --base-port %d do not fit in ports 1 to 65535", nodeCount, PortsPerNode, basePort)
+		return chosen, exists, fmt.Errorf(
+			"%d nodes with %d ports each from --base-port %d do not fit in ports 1 to 65535", nodeCount, PortsPerNode,
+			basePort)
 	}
 	return chosen, exists, nil
 }
@@ -93,7 +105,9 @@ func (l *layout) createDeployment(directory string) error {
 	}
 	defer os.RemoveAll(staging)
 	sites := l.listSites()
-	if err := bundle.Init(staging, bundle.Layout{Voters: sites[:l.VoterCount], Sites: sites[l.VoterCount:]}); err != nil {
+	if err := bundle.Init(staging, bundle.Layout{
+		Voters: sites[:l.VoterCount], Sites: sites[l.VoterCount:],
+	}); err != nil {
 		return err
 	}
 	if err := writeJSON(filepath.Join(staging, layoutFile), l); err != nil {
@@ -113,8 +127,9 @@ func (o *Options) describeNodes(l layout) []*Node {
 		port := cmp.Or(o.BasePort, l.BasePort) + i*PortsPerNode
 		node := &Node{
 			Name: site.Name, Role: peer.Replica, Peer: site.Address,
-			DataDirectory: filepath.Join(o.Directory, "data", site.Name), LogPath: filepath.Join(o.Directory, "logs", site.Name+".log"),
-			HTTP: formatLoopback(port), RESP: formatLoopback(port + 1), Etcd: formatLoopback(port + 2),
+			DataDirectory: filepath.Join(o.Directory, "data", site.Name),
+			LogPath:       filepath.Join(o.Directory, "logs", site.Name+".log"),
+			HTTP:          formatLoopback(port), RESP: formatLoopback(port + 1), Etcd: formatLoopback(port + 2),
 		}
 		if i < l.VoterCount {
 			node.Role = peer.Voter
@@ -146,7 +161,8 @@ func checkPortsFree(nodes []*Node) error {
 		for _, address := range []string{node.HTTP, node.RESP, node.Etcd} {
 			listener, err := net.Listen("tcp", address)
 			if err != nil {
-				return fmt.Errorf("%w; stop the process that uses this port of %s, or choose another --base-port", err, node.Name)
+				return fmt.Errorf("%w; stop the process that uses this port of %s, or choose another --base-port", err,
+					node.Name)
 			}
 			listener.Close()
 		}
@@ -159,7 +175,8 @@ func checkPortsFree(nodes []*Node) error {
 func IsTemporaryExecutable(path string) bool {
 	const cacheEntryNameSize = 64 + len("-d") // A SHA-256 in hexadecimal, and a suffix.
 	parent := filepath.Base(filepath.Dir(path))
-	return parent == "exe" && strings.Contains(path, "go-build") || len(parent) == cacheEntryNameSize && strings.HasSuffix(parent, "-d")
+	return parent == "exe" && strings.Contains(path, "go-build") ||
+		len(parent) == cacheEntryNameSize && strings.HasSuffix(parent, "-d")
 }
 
 // preserveExecutable copies an executable that `go run` will delete into the

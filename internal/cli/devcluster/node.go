@@ -59,7 +59,9 @@ func (n *Node) Start() error {
 	process := exec.Command(n.Command[0], n.Command[1:]...)
 	process.Stdout, process.Stderr, process.SysProcAttr = logFile, logFile, newProcessAttributes()
 	// Settings meant for another node must not override those of the bundle.
-	process.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "EPILOG_") })
+	process.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		return strings.HasPrefix(variable, "EPILOG_")
+	})
 	if err := process.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}

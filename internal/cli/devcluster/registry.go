@@ -30,7 +30,8 @@ func checkRegistryOwner(path string) error {
 	if err != nil {
 		return err
 	}
-	if status, ok := info.Sys().(*syscall.Stat_t); !ok || int(status.Uid) != os.Getuid() || info.Mode().Perm()&0o022 != 0 {
+	status, ok := info.Sys().(*syscall.Stat_t)
+	if !ok || int(status.Uid) != os.Getuid() || info.Mode().Perm()&0o022 != 0 {
 		return fmt.Errorf("%s belongs to another user or is writable by others", path)
 	}
 	return nil

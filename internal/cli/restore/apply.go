@@ -43,7 +43,8 @@ func (p *Plan) Apply(input io.Reader, config node.Config, overwrite bool) (resul
 		return result, err
 	}
 	defer lock.Close()
-	if err := p.checkExistingStore(filepath.Join(config.DataDirectory, node.StoreDirectoryName), overwrite); err != nil {
+	if err := p.checkExistingStore(filepath.Join(config.DataDirectory, node.StoreDirectoryName),
+		overwrite); err != nil {
 		return result, err
 	}
 	stagingDirectory := filepath.Join(config.DataDirectory, stagingDirectoryName)
@@ -79,7 +80,8 @@ func (p *Plan) checkVoter(config node.Config) (string, error) {
 		return "", fmt.Errorf("%s is not a voter of the plan; to change the voters, create a plan with --voters", name)
 	}
 	if planned := p.Voters[index].Address; planned != config.Address {
-		return "", fmt.Errorf("%s has the address %s, but %s in the plan; create a plan with --voters", name, config.Address, planned)
+		return "", fmt.Errorf("%s has the address %s, but %s in the plan; create a plan with --voters", name,
+			config.Address, planned)
 	}
 	verified, err := credentials.VerifyPeer(credentials.TLSCertificate().Leaf)
 	if err == nil && p.RevokedBefore.IsRevoked(name, verified.IssuedAt) {
@@ -100,8 +102,10 @@ func (p *Plan) checkExistingStore(directory string, overwrite bool) error {
 	}
 	defer existing.Close()
 	// Starting a history twice would give two different blocks at one position.
-	if head := existing.Head(); head != p.computePosition() && (head.History >= p.History || head.Index >= p.FirstIndex) {
-		return fmt.Errorf("%s has reached index %d of history %d, and the plan starts at index %d of history %d; create a new plan with --after-index %d",
+	head := existing.Head()
+	if head != p.computePosition() && (head.History >= p.History || head.Index >= p.FirstIndex) {
+		return fmt.Errorf("%s has reached index %d of history %d, and the plan starts at index %d of history %d; "+
+			"create a new plan with --after-index %d",
 			directory, head.Index, head.History, p.FirstIndex, p.History, head.Index+laggingIndexMargin)
 	}
 	state, err := readStoreAccess(existing, filepath.Dir(directory))
@@ -118,7 +122,9 @@ const laggingIndexMargin = 1_000_000_000
 func (p *Plan) updateGenesis(path string) error {
 	genesis, err := system.ReadGenesis(path)
 	isKnown := func(planned system.Site) bool {
-		return slices.ContainsFunc(genesis.Voters, func(voter system.Site) bool { return voter.Name == planned.Name && voter.Address == planned.Address })
+		return slices.ContainsFunc(genesis.Voters, func(voter system.Site) bool {
+			return voter.Name == planned.Name && voter.Address == planned.Address
+		})
 	}
 	if err != nil || !slices.ContainsFunc(p.Voters, func(planned system.Site) bool { return !isKnown(planned) }) {
 		return err
@@ -138,8 +144,11 @@ func replaceData(dataDirectory, stagingDirectory string) (replacedDirectory stri
 	if replacedDirectory, err = os.MkdirTemp(dataDirectory, "replaced-"); err != nil {
 		return "", err
 	}
-	for _, name := range []string{node.CatchupDirectoryName, node.StoreDirectoryName, node.RaftDirectoryName, node.ClusterFileName} {
-		if err := os.Rename(filepath.Join(dataDirectory, name), filepath.Join(replacedDirectory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, name := range []string{
+		node.CatchupDirectoryName, node.StoreDirectoryName, node.RaftDirectoryName, node.ClusterFileName,
+	} {
+		err := os.Rename(filepath.Join(dataDirectory, name), filepath.Join(replacedDirectory, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return "", err
 		}
 	}

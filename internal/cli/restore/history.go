@@ -26,15 +26,20 @@ var historyEpoch = time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
 // first index exceeds that of source and afterIndex.
 func chooseHistory(source backup.Header, afterIndex uint64, now time.Time) (uint64, error) {
 	if source.Time.Sub(now) > maxClockSkew && afterIndex == 0 {
-		return 0, fmt.Errorf("the clock reads %s, before the backup's time %s; correct it, or pass --after-index with an index that the lost history never reached",
+		return 0, fmt.Errorf(
+			"the clock reads %s, before the backup's time %s; correct it, or pass --after-index with an index that "+
+				"the lost history never reached",
 			now.Format(time.RFC3339), source.Time.Format(time.RFC3339))
 	}
 	countMillisecondsSince := func(start time.Time) uint64 { return uint64(max(now.Sub(start).Milliseconds(), 0)) }
 	// The second term prevails only if the backup's history ran ahead of the clock.
 	sourceHistory := min(max(source.History, source.Index/indexesPerHistory), maxFirstIndex)
-	history := 1 + max(countMillisecondsSince(historyEpoch), sourceHistory+countMillisecondsSince(source.Time), afterIndex/indexesPerHistory)
+	history := 1 +
+		max(countMillisecondsSince(historyEpoch), sourceHistory+countMillisecondsSince(source.Time),
+			afterIndex/indexesPerHistory)
 	if history > maxFirstIndex/indexesPerHistory {
-		return 0, fmt.Errorf("the new history would start beyond index %d; check the clock (%s) and --after-index", uint64(maxFirstIndex), now.Format(time.RFC3339))
+		return 0, fmt.Errorf("the new history would start beyond index %d; check the clock (%s) and --after-index",
+			uint64(maxFirstIndex), now.Format(time.RFC3339))
 	}
 	return history, nil
 }

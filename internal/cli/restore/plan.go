@@ -98,7 +98,9 @@ func LoadPlan(path string, now time.Time) (*Plan, error) {
 		return nil, fmt.Errorf("%s is not an unmodified file from `epilog restore plan` of this release", path)
 	}
 	if age := now.Sub(plan.CreatedAt); age > planLifetime || age < -maxClockSkew {
-		return nil, fmt.Errorf("%s is valid for %v from %s, and this host's clock reads %s; create a new plan for all voters, or correct the clock",
+		return nil, fmt.Errorf(
+			"%s is valid for %v from %s, and this host's clock reads %s; create a new plan for all voters, or "+
+				"correct the clock",
 			path, planLifetime, plan.CreatedAt.Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
 	return plan, nil
@@ -119,7 +121,9 @@ func (p *Plan) buildRecords() []kv.Item {
 	ops := []kv.Op{
 		// Without a leader's name, no node is ready before the new cluster has formed.
 		system.VoterSets.Put("", system.VoterSet{Voters: p.Voters}),
-		system.Restores.Put(strconv.FormatUint(p.History, 10), system.Restore{BackupIndex: p.Backup.Index, FirstIndex: p.FirstIndex, Voters: p.Voters}),
+		system.Restores.Put(strconv.FormatUint(p.History, 10), system.Restore{
+			BackupIndex: p.Backup.Index, FirstIndex: p.FirstIndex, Voters: p.Voters,
+		}),
 	}
 	for _, token := range p.Tokens {
 		ops = append(ops, system.Tokens.Put(token.SecretHash, token))

@@ -20,14 +20,17 @@ func TestLaterHistoryStartsBeyondAnEarlierOne(t *testing.T) {
 	newer := backup.Header{History: 1, Index: 90_000_000_000, Time: backupTime}
 	ahead := backup.Header{History: 1e12, Index: 5e13, Time: backupTime}
 	for name, sources := range map[string][2]backup.Header{
-		"same backup": {newer, newer}, "then an older backup": {newer, older}, "then a newer backup": {older, newer}, "ahead of the clock": {ahead, ahead},
+		"same backup": {newer, newer}, "then an older backup": {newer, older}, "then a newer backup": {older, newer},
+		"ahead of the clock": {ahead, ahead},
 	} {
 		for _, elapsed := range []time.Duration{time.Millisecond, time.Hour, 20 * 365 * 24 * time.Hour} {
 			first, firstErr := chooseHistory(sources[0], 0, backupTime)
 			second, secondErr := chooseHistory(sources[1], 0, backupTime.Add(elapsed))
 			lastLostIndex := first*indexesPerHistory + uint64(elapsed.Seconds()*transactionsPerSecond)
-			if firstErr != nil || secondErr != nil || first*indexesPerHistory <= sources[0].Index || second*indexesPerHistory <= lastLostIndex || second*indexesPerHistory >= 1e14 {
-				t.Errorf("%s, %v later: histories %d and %d, errors %v and %v", name, elapsed, first, second, firstErr, secondErr)
+			if firstErr != nil || secondErr != nil || first*indexesPerHistory <= sources[0].Index ||
+				second*indexesPerHistory <= lastLostIndex || second*indexesPerHistory >= 1e14 {
+				t.Errorf("%s, %v later: histories %d and %d, errors %v and %v", name, elapsed, first, second, firstErr,
+					secondErr)
 			}
 		}
 	}
@@ -47,7 +50,8 @@ func TestChooseHistoryChecksTheClockAndTheIndexLimit(t *testing.T) {
 		{"history that would overflow", math.MaxUint64, 0, 1, false},
 	}
 	for _, test := range tests {
-		history, err := chooseHistory(backup.Header{History: test.sourceHistory, Index: 5, Time: backupTime}, test.afterIndex, backupTime.AddDate(test.clockOffsetYears, 0, 0))
+		history, err := chooseHistory(backup.Header{History: test.sourceHistory, Index: 5, Time: backupTime},
+			test.afterIndex, backupTime.AddDate(test.clockOffsetYears, 0, 0))
 		if (err == nil) != test.isValid || test.isValid && history*indexesPerHistory <= test.afterIndex {
 			t.Errorf("%s: history %d, error %v", test.name, history, err)
 		}
@@ -75,7 +79,8 @@ func TestLoadPlanRefusesModifiedAndExpiredPlans(t *testing.T) {
 		if err := os.WriteFile(path, test.content, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if loaded, err := LoadPlan(path, backupTime.Add(test.age)); (err == nil) != test.isValid || test.isValid && loaded.computePosition() != plan.computePosition() {
+		if loaded, err := LoadPlan(path, backupTime.Add(test.age)); (err == nil) != test.isValid ||
+			test.isValid && loaded.computePosition() != plan.computePosition() {
 			t.Errorf("%s: plan %+v, error %v", test.name, loaded, err)
 		}
 	}

@@ -68,7 +68,9 @@ func (p *Plan) chooseTokens(saved []system.Token, options Options) error {
 	}
 	if options.AdminSecret != "" && !isSecretKnown {
 		name := fmt.Sprint("restore-", p.History)
-		p.Tokens = append(p.Tokens, system.Token{Name: name, SecretHash: secretHash, Admin: true, CreatedAt: p.CreatedAt})
+		p.Tokens = append(p.Tokens, system.Token{
+			Name: name, SecretHash: secretHash, Admin: true, CreatedAt: p.CreatedAt,
+		})
 		p.KeptTokens = append(p.KeptTokens, name)
 	}
 	slices.SortFunc(p.Tokens, func(a, b system.Token) int { return cmp.Compare(a.Name, b.Name) })
@@ -96,7 +98,9 @@ func (p *Plan) checkRevocations(existing *AccessState) error {
 		}
 	}
 	for _, site := range existing.retiredSites {
-		isRetired := slices.ContainsFunc(p.RetiredSites, func(other system.Site) bool { return other.Name == site.Name })
+		isRetired := slices.ContainsFunc(p.RetiredSites, func(other system.Site) bool {
+			return other.Name == site.Name
+		})
 		if !isRetired && !p.RevokesAll() {
 			revoked = append(revoked, "site "+site.Name)
 		}
@@ -110,6 +114,7 @@ func (p *Plan) checkRevocations(existing *AccessState) error {
 		return nil
 	}
 	slices.Sort(revoked)
-	return fmt.Errorf("%s has revoked what the plan accepts (%s); create a new plan for all voters with --later-state %[1]s",
+	return fmt.Errorf("%s has revoked what the plan accepts (%s); create a new plan for all voters with "+
+		"--later-state %[1]s",
 		existing.Source, strings.Join(revoked, ", "))
 }

@@ -21,14 +21,15 @@ var errStopped = errors.New("the store accepts no more items")
 func (p *Plan) createStore(directory string, input io.Reader) error {
 	var summary backup.Summary
 	var readErr error
-	createErr := store.Create(directory, p.computePosition(), p.Backup.Time.UnixNano(), func(yield func(kv.Space, kv.Item) bool) {
-		merger := &recordMerger{records: p.buildRecords(), omitsRoster: p.RevokesAll(), yield: yield}
-		if summary, readErr = backup.Read(input, merger.mergeItem); readErr == nil {
-			for _, record := range merger.records {
-				merger.emitItem(kv.System, record)
+	createErr := store.Create(directory, p.computePosition(), p.Backup.Time.UnixNano(),
+		func(yield func(kv.Space, kv.Item) bool) {
+			merger := &recordMerger{records: p.buildRecords(), omitsRoster: p.RevokesAll(), yield: yield}
+			if summary, readErr = backup.Read(input, merger.mergeItem); readErr == nil {
+				for _, record := range merger.records {
+					merger.emitItem(kv.System, record)
+				}
 			}
-		}
-	})
+		})
 	if err := cmp.Or(createErr, readErr); err != nil {
 		return err
 	}

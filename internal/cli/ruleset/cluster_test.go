@@ -70,7 +70,8 @@ func TestNonAtomicImportKeepsLastValueUnderOverload(t *testing.T) {
 func TestImportRefusesTwoValuesOfOneKey(t *testing.T) {
 	const records = `{"key":"a","value":"1"}` + "\n" + `{"key":"a","value":"2"}`
 	source, _ := input.OpenSource(input.StandardInput, strings.NewReader(records), input.Options{})
-	if _, err := Import(t.Context(), nil, source, client.Txn{}); err == nil || !strings.Contains(err.Error(), "first on line 1") {
+	_, err := Import(t.Context(), nil, source, client.Txn{})
+	if err == nil || !strings.Contains(err.Error(), "first on line 1") {
 		t.Errorf("error = %v, expected the lines of the duplicate", err)
 	}
 }
@@ -84,13 +85,18 @@ func TestRollbackPlanRespectsExpiry(t *testing.T) {
 		case request.URL.Path == "/v1/ruleset":
 			return http.StatusOK, client.RuleSet{Index: 9}
 		case request.URL.Path == "/v1/history":
-			return http.StatusOK, client.History{Entries: []client.HistoryEntry{{Commit: client.Commit{Index: 9, Time: leaderTime}}}}
+			return http.StatusOK, client.History{
+				Entries: []client.HistoryEntry{{Commit: client.Commit{Index: 9, Time: leaderTime}}},
+			}
 		case request.URL.Query().Get("index") == "5":
 			return http.StatusOK, client.Page{Index: 5, Items: []client.Item{
-				{Key: "deleted", ExpiresAt: future}, {Key: "expired", ExpiresAt: past}, {Key: "made-permanent", ExpiresAt: future}, {Key: "same", ExpiresAt: future},
+				{Key: "deleted", ExpiresAt: future}, {Key: "expired", ExpiresAt: past},
+				{Key: "made-permanent", ExpiresAt: future}, {Key: "same", ExpiresAt: future},
 			}}
 		}
-		return http.StatusOK, client.Page{Index: 9, Items: []client.Item{{Key: "added"}, {Key: "made-permanent"}, {Key: "same", ExpiresAt: future}}}
+		return http.StatusOK, client.Page{
+			Index: 9, Items: []client.Item{{Key: "added"}, {Key: "made-permanent"}, {Key: "same", ExpiresAt: future}},
+		}
 	})
 	plan, err := PlanRollback(t.Context(), connection, Options{Prune: true}, "5")
 	if err != nil {
@@ -100,7 +106,8 @@ func TestRollbackPlanRespectsExpiry(t *testing.T) {
 	for _, op := range plan.buildTxn(client.Txn{}, false, leaderTime).Ops {
 		actual = append(actual, fmt.Sprint(op.Kind, " ", op.Key, " ", op.TTL))
 	}
-	if expected := []string{"delete added 0s", "put deleted 1m0s", "put made-permanent 1m0s"}; !slices.Equal(actual, expected) {
+	expected := []string{"delete added 0s", "put deleted 1m0s", "put made-permanent 1m0s"}
+	if !slices.Equal(actual, expected) {
 		t.Errorf("operations = %q, expected %q", actual, expected)
 	}
 }

@@ -31,7 +31,9 @@ type Transfer struct {
 
 // Import writes the unexpired entries of source in one transaction, which is
 // template plus their operations. It refuses a key that has two values.
-func Import(ctx context.Context, connection *client.Client, source *input.Source, template client.Txn) (Transfer, error) {
+func Import(
+	ctx context.Context, connection *client.Client, source *input.Source, template client.Txn,
+) (Transfer, error) {
 	entries, err := source.Load()
 	now := time.Now()
 	for i := range entries {
@@ -109,7 +111,9 @@ type pipeline struct {
 
 // ImportNonAtomic is Import in many transactions, with bounded memory. The last of
 // several entries for a key wins. After an error, part of the input may have been written.
-func ImportNonAtomic(ctx context.Context, connection *client.Client, source *input.Source, template client.Txn) (Transfer, error) {
+func ImportNonAtomic(
+	ctx context.Context, connection *client.Client, source *input.Source, template client.Txn,
+) (Transfer, error) {
 	p := &pipeline{current: newBatch(), commit: func(ops []client.Op) (Transfer, error) {
 		txn := template
 		txn.Ops = ops
@@ -179,7 +183,9 @@ func (p *pipeline) waitOldest() error {
 
 // Export writes the keys under prefix at one index as JSON Lines, in key order.
 // Equal states give equal bytes.
-func Export(ctx context.Context, connection *client.Client, prefix string, output io.Writer, options ...client.Option) (Transfer, error) {
+func Export(
+	ctx context.Context, connection *client.Client, prefix string, output io.Writer, options ...client.Option,
+) (Transfer, error) {
 	var result Transfer
 	var buffer []byte
 	for page, err := range connection.ScanPages(ctx, prefix, options...) {

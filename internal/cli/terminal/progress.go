@@ -26,12 +26,14 @@ func StartByteProgress(output io.Writer, description string, byteCount int64) *P
 	if byteCount > 0 {
 		byteCount++ // A full bar disappears, but the commit follows the last byte.
 	}
-	return startProgress(output, description, byteCount, progressbar.OptionShowBytes(true), progressbar.OptionShowCount())
+	return startProgress(output, description, byteCount, progressbar.OptionShowBytes(true),
+		progressbar.OptionShowCount())
 }
 
 // StartCountProgress shows how many of total things are done.
 func StartCountProgress(output io.Writer, description string, total int) *Progress {
-	return startProgress(output, description, int64(total), progressbar.OptionShowCount(), progressbar.OptionSetPredictTime(false))
+	return startProgress(output, description, int64(total), progressbar.OptionShowCount(),
+		progressbar.OptionSetPredictTime(false))
 }
 
 func startProgress(output io.Writer, description string, total int64, options ...progressbar.Option) *Progress {

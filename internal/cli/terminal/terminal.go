@@ -34,7 +34,8 @@ func escapeExcept(text, kept string) string {
 	var escaped strings.Builder
 	for len(text) > 0 {
 		r, size := utf8.DecodeRuneInString(text)
-		if character := text[:size]; utf8.ValidString(character) && strconv.IsPrint(r) || strings.Contains(kept, character) {
+		character := text[:size]
+		if utf8.ValidString(character) && strconv.IsPrint(r) || strings.Contains(kept, character) {
 			escaped.WriteString(character)
 		} else {
 			escaped.WriteString(strings.Trim(strconv.Quote(character), `"`))

@@ -25,7 +25,8 @@ func FuzzEscapedTextIsPrintable(f *testing.F) {
 		encoded, _ := json.Marshal(valid)
 		encoded = EscapeJSON(encoded)
 		for _, output := range []string{Escape(text), string(encoded)} {
-			if !utf8.ValidString(output) || strings.ContainsFunc(output, func(r rune) bool { return !unicode.IsPrint(r) }) {
+			if !utf8.ValidString(output) ||
+				strings.ContainsFunc(output, func(r rune) bool { return !unicode.IsPrint(r) }) {
 				t.Errorf("output %q is not printable", output)
 			}
 		}

@@ -111,7 +111,9 @@ func OpenTableWithoutHeader(input io.Reader) (*Table, error) {
 		_, _ = buffered.Discard(len(lines[0]))
 		skippedCount++
 	}
-	return &Table{HeaderLine: index + 1, records: newRecordReader(buffered, separator, skippedCount), columns: columns}, nil
+	return &Table{
+		HeaderLine: index + 1, records: newRecordReader(buffered, separator, skippedCount), columns: columns,
+	}, nil
 }
 
 // peekLines returns a reader of input, and the complete lines at its start.
@@ -161,7 +163,9 @@ func newTable(input *bufio.Reader, lines [][]byte, columns []string, separator r
 func parseHeader(text []byte, keyColumns []string) (columns []string, separator rune) {
 	for _, separator := range separators {
 		columns := normalizeColumns(splitLine(bytes.TrimPrefix(text, []byte("#")), separator))
-		if slices.ContainsFunc(keyColumns, func(name string) bool { return slices.Contains(columns, NormalizeColumn(name)) }) {
+		if slices.ContainsFunc(keyColumns, func(name string) bool {
+			return slices.Contains(columns, NormalizeColumn(name))
+		}) {
 			return columns, separator
 		}
 	}

@@ -18,7 +18,8 @@ import (
 const maxLineSize = 100 << 20
 
 // ErrEncoding reports bytes that are not text in a supported encoding.
-var ErrEncoding = errors.New("text is not valid UTF-8 or has a NUL byte; save the file as UTF-8, or as UTF-16 with a byte-order mark")
+var ErrEncoding = errors.New(
+	"text is not valid UTF-8 or has a NUL byte; save the file as UTF-8, or as UTF-16 with a byte-order mark")
 
 // LineError is an error at a line of a file. The first line is 1.
 type LineError struct {

@@ -65,11 +65,14 @@ func TestTableReadsSpreadsheetOutput(t *testing.T) {
 			table, err := OpenTable(Decode(strings.NewReader(test.text)), "name")
 			if err == nil {
 				err = table.ScanRows(func(row Row) error {
-					rows = append(rows, fmt.Sprintf("%d:%s=%s", row.Line, row.Field(table.FindColumn("name")), row.Field(table.FindColumn("unit_price"))))
+					rows = append(rows,
+						fmt.Sprintf("%d:%s=%s", row.Line, row.Field(table.FindColumn("name")),
+							row.Field(table.FindColumn("unit_price"))))
 					return nil
 				})
 			}
-			if actual := strings.Join(rows, " "); err == nil && actual != test.expected || err != nil && !strings.HasPrefix(err.Error(), test.expected) {
+			actual := strings.Join(rows, " ")
+			if err == nil && actual != test.expected || err != nil && !strings.HasPrefix(err.Error(), test.expected) {
 				t.Errorf("rows = %q, error = %v, expected %q", actual, err, test.expected)
 			}
 		})

@@ -59,7 +59,8 @@ func (r *Report) String() string {
 	}
 	for _, check := range slices.Sorted(maps.Keys(r.Violations)) {
 		violations := r.Violations[check]
-		fmt.Fprintf(&text, "VIOLATED %s (%d):\n    %s\n", check, violations.Count, strings.Join(violations.Examples, "\n    "))
+		fmt.Fprintf(&text, "VIOLATED %s (%d):\n    %s\n", check, violations.Count,
+			strings.Join(violations.Examples, "\n    "))
 	}
 	return text.String()
 }
@@ -151,12 +152,15 @@ func (a *analysis) recordCommit(requestID string, index uint64, source string, c
 	request := a.requestsByID[requestID]
 	switch other := a.log[index]; {
 	case request == nil:
-		a.addViolation(SingleOrder, "%s %s shows request %q at index %d, which no client sent", source, call.describe(), requestID, index)
+		a.addViolation(SingleOrder, "%s %s shows request %q at index %d, which no client sent", source, call.describe(),
+			requestID, index)
 	case other == request:
 	case other != nil:
-		a.addViolation(SingleOrder, "%s %s shows request %s at index %d, which holds request %s", source, call.describe(), requestID, index, other.ID)
+		a.addViolation(SingleOrder, "%s %s shows request %s at index %d, which holds request %s", source,
+			call.describe(), requestID, index, other.ID)
 	case a.commitIndexes[request] != 0:
-		a.addViolation(ExactlyOnce, "%s %s shows request %s at index %d, and it is also at index %d", source, call.describe(), requestID, index, a.commitIndexes[request])
+		a.addViolation(ExactlyOnce, "%s %s shows request %s at index %d, and it is also at index %d", source,
+			call.describe(), requestID, index, a.commitIndexes[request])
 		a.log[index] = request
 	default:
 		a.log[index], a.commitIndexes[request] = request, index

@@ -30,11 +30,20 @@ func listItemsAt(index uint64) []Item {
 // at 5. Index 4 is another client's. d is refused, e fails its condition and f is lost.
 func buildValidHistory() *History {
 	history := &History{Requests: []*Request{
-		{ID: "a", Ops: []Op{{Put, "g/1", "a:"}, {Put, "g/2", "a:"}, {Put, "r", "a:"}}, Attempts: newAttempts(0, Committed, 2)},
-		{ID: "b", Ops: []Op{{DeletePrefix, "g/", ""}, {Put, "g/1", "b:"}, {Put, "g/3", "b:"}}, Attempts: newAttempts(10, Committed, 3)},
+		{
+			ID: "a", Ops: []Op{{Put, "g/1", "a:"}, {Put, "g/2", "a:"}, {Put, "r", "a:"}},
+			Attempts: newAttempts(0, Committed, 2),
+		},
+		{
+			ID: "b", Ops: []Op{{DeletePrefix, "g/", ""}, {Put, "g/1", "b:"}, {Put, "g/3", "b:"}},
+			Attempts: newAttempts(10, Committed, 3),
+		},
 		{ID: "c", Condition: &Item{"r", "a:", 2}, Ops: []Op{{Put, "r", "c:"}}, Attempts: newAttempts(20, Unknown, 0)},
 		{ID: "d", Ops: []Op{{Put, "r", "d:"}}, Attempts: newAttempts(30, Refused, 0)},
-		{ID: "e", Condition: &Item{"r", "a:", 2}, Ops: []Op{{Put, "r", "e:"}}, Attempts: newAttempts(30, ConditionFailed, 0)},
+		{
+			ID: "e", Condition: &Item{"r", "a:", 2}, Ops: []Op{{Put, "r", "e:"}},
+			Attempts: newAttempts(30, ConditionFailed, 0),
+		},
 		{ID: "f", Ops: []Op{{Put, "r", "f:"}}, Attempts: newAttempts(30, Unknown, 0)},
 	}}
 	history.Watches = []*Watch{{Call: newCall(0), FromIndex: 2, Events: []Event{
@@ -51,7 +60,9 @@ func buildValidHistory() *History {
 }
 
 func addRead(history *History, startSecond int, query Query, index uint64) *Read {
-	items := slices.DeleteFunc(listItemsAt(index), func(item Item) bool { return query.Keys != nil && !slices.Contains(query.Keys, item.Key) })
+	items := slices.DeleteFunc(listItemsAt(index), func(item Item) bool {
+		return query.Keys != nil && !slices.Contains(query.Keys, item.Key)
+	})
 	read := &Read{Call: newCall(startSecond), Query: query, Answer: Answer{Index: index, Items: items}}
 	history.Reads = append(history.Reads, read)
 	return read
@@ -74,10 +85,14 @@ func addRestore(history *History) {
 
 func TestCheckHistoryAcceptsValidHistories(t *testing.T) {
 	for name, modify := range map[string]func(*History){
-		"unchanged":                func(*History) {},
-		"stale read that says so":  func(h *History) { addRead(h, 15, Query{}, 2).Staleness = new(4 * time.Second) },
-		"read concurrent to write": func(h *History) { addRead(h, 10, Query{Keys: []string{"g/2"}, Linearizable: true}, 2) },
-		"read without indexes":     func(h *History) { removeIndexes(addRead(h, 15, Query{Keys: []string{"r"}, MinIndex: 3}, 2)) },
+		"unchanged":               func(*History) {},
+		"stale read that says so": func(h *History) { addRead(h, 15, Query{}, 2).Staleness = new(4 * time.Second) },
+		"read concurrent to write": func(h *History) {
+			addRead(h, 10, Query{Keys: []string{"g/2"}, Linearizable: true}, 2)
+		},
+		"read without indexes": func(h *History) {
+			removeIndexes(addRead(h, 15, Query{Keys: []string{"r"}, MinIndex: 3}, 2))
+		},
 		"retry with first result": func(h *History) {
 			h.Requests[2].Attempts = append(h.Requests[2].Attempts, newAttempts(40, Committed, 5)...)
 		},
@@ -118,8 +133,14 @@ func TestCheckHistoryRejectsInvalidHistories(t *testing.T) {
 		modify   func(*History)
 	}{
 		{"acknowledged write missing", Durability, func(h *History) { h.Reads[0].Items = listItemsAt(2) }},
-		{"acknowledged write without index missing", Durability, func(h *History) { h.Requests[5].Attempts[0].Outcome = Committed }},
-		{"two requests at one index", SingleOrder, func(h *History) { h.Requests[5].Attempts = newAttempts(10, Committed, 3) }},
+		{
+			"acknowledged write without index missing", Durability,
+			func(h *History) { h.Requests[5].Attempts[0].Outcome = Committed },
+		},
+		{
+			"two requests at one index", SingleOrder,
+			func(h *History) { h.Requests[5].Attempts = newAttempts(10, Committed, 3) },
+		},
 		{"value that nobody wrote", SingleOrder, func(h *History) { h.Reads[0].Items[0].Value = "z:" }},
 		{"retry applied again", ExactlyOnce, func(h *History) {
 			h.Requests[1].Attempts = append(h.Requests[1].Attempts, newAttempts(12, Committed, 4)...)
@@ -130,20 +151,32 @@ func TestCheckHistoryRejectsInvalidHistories(t *testing.T) {
 		}},
 		{"failed condition appears", Refusal, func(h *History) { h.Requests[2].Attempts[0].Outcome = ConditionFailed }},
 		{"false condition commits", Conditions, func(h *History) { h.Requests[2].Condition = &Item{Key: "r"} }},
-		{"true condition fails", Linearizability, func(h *History) { h.Requests[4].Attempts = newAttempts(5, ConditionFailed, 0) }},
-		{"later write has lower index", RealTimeOrder, func(h *History) { h.Requests[0].Attempts = newAttempts(15, Committed, 2) }},
+		{
+			"true condition fails", Linearizability,
+			func(h *History) { h.Requests[4].Attempts = newAttempts(5, ConditionFailed, 0) },
+		},
+		{
+			"later write has lower index", RealTimeOrder,
+			func(h *History) { h.Requests[0].Attempts = newAttempts(15, Committed, 2) },
+		},
 		{"old linearizable scan", RealTimeOrder, func(h *History) { addRead(h, 15, Query{Linearizable: true}, 2) }},
 		{"linearizable reads go back", Linearizability, func(h *History) {
 			removeIndexes(addRead(h, 21, register, 5))
 			removeIndexes(addRead(h, 23, register, 3))
 		}},
 		{"half of the puts", Atomicity, func(h *History) { addRead(h, 10, Query{}, 2).Items[0] = listItemsAt(3)[0] }},
-		{"prefix delete without its puts", Atomicity, func(h *History) { addRead(h, 10, Query{}, 2).Items = listItemsAt(2)[2:] }},
+		{
+			"prefix delete without its puts", Atomicity,
+			func(h *History) { addRead(h, 10, Query{}, 2).Items = listItemsAt(2)[2:] },
+		},
 		{"state of another index", ReadAtIndex, func(h *History) { addRead(h, 15, Query{}, 2).Index = 3 }},
 		{"empty answer", ReadAtIndex, func(h *History) { addRead(h, 15, Query{}, 3).Items = nil }},
 		{"other index than asked for", ReadAtIndex, func(h *History) { addRead(h, 15, Query{ExactIndex: 2}, 3) }},
 		{"below min_index", MinIndex, func(h *History) { addRead(h, 15, Query{MinIndex: 3}, 2) }},
-		{"below min_index without indexes", MinIndex, func(h *History) { removeIndexes(addRead(h, 15, Query{MinIndex: 3}, 2)) }},
+		{
+			"below min_index without indexes", MinIndex,
+			func(h *History) { removeIndexes(addRead(h, 15, Query{MinIndex: 3}, 2)) },
+		},
 		{"lost min_index accepted", MinIndex, func(h *History) {
 			addRestore(h)
 			h.Reads[0].MinIndex = 3
@@ -151,14 +184,26 @@ func TestCheckHistoryRejectsInvalidHistories(t *testing.T) {
 		{"event skipped", Watches, func(h *History) { h.Watches[0].Events = h.Watches[0].Events[1:] }},
 		{"progress past an event", Watches, func(h *History) { h.Watches[0].Events[1].RequestID = "" }},
 		{"event repeated", Watches, func(h *History) { h.Watches[0].Events[2] = h.Watches[0].Events[1] }},
-		{"part of a transaction", Watches, func(h *History) { h.Watches[0].Events[0].Digest = DigestOps(h.Requests[0].Ops[:2]) }},
+		{
+			"part of a transaction", Watches,
+			func(h *History) { h.Watches[0].Events[0].Digest = DigestOps(h.Requests[0].Ops[:2]) },
+		},
 		{"watch across a restore", Watches, func(h *History) {
 			addRestore(h)
 			h.Watches[0].Events = append(h.Watches[0].Events, Event{Time: 70 * time.Second, Index: 1000})
 		}},
-		{"staleness understated", Staleness, func(h *History) { addRead(h, 15, Query{}, 2).Staleness = new(3900 * time.Millisecond) }},
-		{"over max_staleness", Staleness, func(h *History) { addRead(h, 15, Query{MaxStaleness: time.Second}, 2).Staleness = new(time.Minute) }},
-		{"max_staleness ignored", Staleness, func(h *History) { removeIndexes(addRead(h, 15, Query{MaxStaleness: time.Second}, 2)) }},
+		{
+			"staleness understated", Staleness,
+			func(h *History) { addRead(h, 15, Query{}, 2).Staleness = new(3900 * time.Millisecond) },
+		},
+		{
+			"over max_staleness", Staleness,
+			func(h *History) { addRead(h, 15, Query{MaxStaleness: time.Second}, 2).Staleness = new(time.Minute) },
+		},
+		{
+			"max_staleness ignored", Staleness,
+			func(h *History) { removeIndexes(addRead(h, 15, Query{MaxStaleness: time.Second}, 2)) },
+		},
 		{"connected node is late", Freshness, func(h *History) {
 			h.Connected = []Period{{"node-1", 0, time.Minute}}
 			addRead(h, 15, Query{}, 2)
@@ -170,7 +215,10 @@ func TestCheckHistoryRejectsInvalidHistories(t *testing.T) {
 		{"final states differ", Convergence, func(h *History) { h.Reads[1].Items = listItemsAt(3) }},
 		{"final state unreadable", Convergence, func(h *History) { h.Reads[1].ErrorCode = "not_ready" }},
 		{"scan out of order", Protocol, func(h *History) { slices.Reverse(h.Reads[0].Items) }},
-		{"valid request called invalid", Protocol, func(h *History) { h.Requests[3].Attempts[0].ErrorCode = "invalid_request" }},
+		{
+			"valid request called invalid", Protocol,
+			func(h *History) { h.Requests[3].Attempts[0].ErrorCode = "invalid_request" },
+		},
 		{"listener never answers", Coverage, func(h *History) {
 			read := addRead(h, 15, Query{}, 0)
 			read.Protocol, read.ErrorCode = "resp", "not_sent"

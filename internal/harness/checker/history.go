@@ -212,7 +212,9 @@ func ShortenValue(value string) string {
 // DigestOps hashes ops, ignoring the order of operations on different keys.
 func DigestOps(ops []Op) uint64 {
 	hash := fnv.New64a()
-	for _, op := range slices.SortedStableFunc(slices.Values(ops), func(a, b Op) int { return cmp.Compare(a.Key, b.Key) }) {
+	for _, op := range slices.SortedStableFunc(slices.Values(ops), func(a, b Op) int {
+		return cmp.Compare(a.Key, b.Key)
+	}) {
 		hash.Write([]byte(string(op.Kind) + "\x00" + op.Key + "\x00" + ShortenValue(op.Value) + "\x00"))
 	}
 	return hash.Sum64()

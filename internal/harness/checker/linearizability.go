@@ -23,7 +23,8 @@ var registerModel = porcupine.Model{
 	Init: func() any { return "" },
 	Step: func(state, input, _ any) (bool, any) {
 		step := input.(registerStep)
-		if step.requiredValue != nil && state != *step.requiredValue || step.excludedValue != nil && state == *step.excludedValue {
+		if step.requiredValue != nil && state != *step.requiredValue ||
+			step.excludedValue != nil && state == *step.excludedValue {
 			return false, state
 		}
 		if step.newValue != nil {
@@ -48,8 +49,10 @@ func (a *analysis) checkLinearizability() {
 	a.collectRegisterWrites(histories)
 	for key, operations := range histories {
 		a.Counts["operations checked for linearizability"] += len(operations)
-		if result := porcupine.CheckOperationsTimeout(registerModel, operations, searchTimeout); result != porcupine.Ok {
-			a.addViolation(Linearizability, "Porcupine's result for the %d operations on %s is %s", len(operations), key, result)
+		if result := porcupine.CheckOperationsTimeout(registerModel, operations,
+			searchTimeout); result != porcupine.Ok {
+			a.addViolation(Linearizability, "Porcupine's result for the %d operations on %s is %s", len(operations),
+				key, result)
 			return
 		}
 	}
@@ -67,7 +70,8 @@ func (a *analysis) collectRegisterReads() registerHistories {
 	for _, request := range a.Requests {
 		if condition := request.Condition; condition != nil {
 			if failed := request.FindAttempt(ConditionFailed); failed != nil {
-				histories.addStep(condition.Key, registerStep{excludedValue: &condition.Value}, request.Attempts[0].Start, failed.End)
+				histories.addStep(condition.Key, registerStep{excludedValue: &condition.Value},
+					request.Attempts[0].Start, failed.End)
 			} else if histories[condition.Key] == nil {
 				histories[condition.Key] = []porcupine.Operation{}
 			}
@@ -102,7 +106,8 @@ func (a *analysis) collectRegisterWrites(histories registerHistories) {
 	}
 	for _, restore := range a.Restores {
 		for key := range histories {
-			histories.addStep(key, registerStep{newValue: new(a.model.getVersion(key, restore.BackupIndex).value)}, restore.Start, restore.End)
+			histories.addStep(key, registerStep{newValue: new(a.model.getVersion(key, restore.BackupIndex).value)},
+				restore.Start, restore.End)
 		}
 	}
 }

@@ -11,7 +11,8 @@ import (
 const FreshnessBound = 3 * time.Second
 
 func (r *Read) describe() string {
-	return fmt.Sprintf("%s read of %q %s with index %d", r.Protocol, r.Prefix+strings.Join(r.Keys, ","), r.Call.describe(), r.Index)
+	return fmt.Sprintf("%s read of %q %s with index %d", r.Protocol, r.Prefix+strings.Join(r.Keys, ","),
+		r.Call.describe(), r.Index)
 }
 
 func (a *analysis) checkRead(read *Read) {
@@ -21,7 +22,8 @@ func (a *analysis) checkRead(read *Read) {
 	})
 	if read.ErrorCode != "" {
 		if isConnected && !a.isErrorAllowed(read) {
-			a.addViolation(Freshness, "%s failed on a connected node: %s: %s", read.describe(), read.ErrorCode, read.ErrorMessage)
+			a.addViolation(Freshness, "%s failed on a connected node: %s: %s", read.describe(), read.ErrorCode,
+				read.ErrorMessage)
 		}
 		return
 	}
@@ -41,14 +43,17 @@ func (a *analysis) checkRead(read *Read) {
 		a.checkLostIndex(read)
 	}
 	if read.Linearizable {
-		requireIndex(RealTimeOrder, a.timeline.getIndexBefore(read.Start), "which committed before this linearizable read")
+		requireIndex(RealTimeOrder, a.timeline.getIndexBefore(read.Start),
+			"which committed before this linearizable read")
 	}
 	if bound, isKnown := a.getStalenessBound(read); isKnown {
 		// Two hosts' monotonic clocks may each be slewed by 0.05%.
-		requireIndex(Staleness, a.timeline.getIndexBefore(read.Start-bound-bound/1000), "which committed earlier than its staleness of "+bound.String()+" allows")
+		requireIndex(Staleness, a.timeline.getIndexBefore(read.Start-bound-bound/1000),
+			"which committed earlier than its staleness of "+bound.String()+" allows")
 	}
 	if isConnected && read.ExactIndex == 0 {
-		requireIndex(Freshness, a.timeline.getIndexBefore(read.Start-FreshnessBound), "which committed more than "+FreshnessBound.String()+" before")
+		requireIndex(Freshness, a.timeline.getIndexBefore(read.Start-FreshnessBound),
+			"which committed more than "+FreshnessBound.String()+" before")
 	}
 }
 
@@ -64,7 +69,9 @@ func (a *analysis) isErrorAllowed(read *Read) bool {
 	case "compacted":
 		return read.ExactIndex != 0
 	case "history_mismatch":
-		return slices.ContainsFunc(a.Restores, func(restore Restore) bool { return restore.hasLostIndex(requiredIndex) })
+		return slices.ContainsFunc(a.Restores, func(restore Restore) bool {
+			return restore.hasLostIndex(requiredIndex)
+		})
 	case "index_not_reached":
 		// A linearizable read waits for the leader's newest index.
 		return read.Linearizable || requiredIndex > a.timeline.getIndexBefore(read.Start-FreshnessBound)
@@ -79,7 +86,8 @@ func (a *analysis) getStalenessBound(read *Read) (time.Duration, bool) {
 		return read.MaxStaleness, read.MaxStaleness != 0
 	}
 	if read.MaxStaleness != 0 && *read.Staleness > read.MaxStaleness {
-		a.addViolation(Staleness, "%s has staleness %s, expected at most its max_staleness of %s", read.describe(), *read.Staleness, read.MaxStaleness)
+		a.addViolation(Staleness, "%s has staleness %s, expected at most its max_staleness of %s", read.describe(),
+			*read.Staleness, read.MaxStaleness)
 	}
 	return *read.Staleness, true
 }
@@ -100,7 +108,8 @@ func (a *analysis) checkKeys(read *Read) {
 			isValid = strings.HasPrefix(item.Key, read.Prefix) && (i == 0 || read.Items[i-1].Key < item.Key)
 		}
 		if !isValid || item.Value == "" {
-			a.addViolation(Protocol, "%s: item %d (%s) is empty, out of order or not asked for", read.describe(), i, item.Key)
+			a.addViolation(Protocol, "%s: item %d (%s) is empty, out of order or not asked for", read.describe(), i,
+				item.Key)
 			return
 		}
 	}
@@ -112,7 +121,9 @@ func (a *analysis) checkContent(read *Read, claims []Item) bool {
 		a.addViolation(ReadAtIndex, "%s, expected index %d", read.describe(), read.ExactIndex)
 	}
 	if read.Index != 0 {
-		offset := slices.IndexFunc(claims, func(claim Item) bool { return !a.model.getVersion(claim.Key, read.Index).matchesItem(claim) })
+		offset := slices.IndexFunc(claims, func(claim Item) bool {
+			return !a.model.getVersion(claim.Key, read.Index).matchesItem(claim)
+		})
 		if offset < 0 {
 			return true
 		}
@@ -135,7 +146,8 @@ func (a *analysis) checkFinalReads() {
 			continue
 		}
 		if read.ErrorCode != "" {
-			a.addViolation(Convergence, "the final state of %s could not be read: %s: %s", read.Node, read.ErrorCode, read.ErrorMessage)
+			a.addViolation(Convergence, "the final state of %s could not be read: %s: %s", read.Node, read.ErrorCode,
+				read.ErrorMessage)
 			continue
 		}
 		a.Counts["final states compared"]++
@@ -151,7 +163,8 @@ func (a *analysis) checkFinalReads() {
 // checkCoverage rejects a history that passes only because too little succeeded.
 func (a *analysis) checkCoverage(finalStateCount int) {
 	if finalStateCount == 0 || len(a.log) == 0 {
-		a.addViolation(Coverage, "the history has %d commits and %d final states, expected at least 1 of each", len(a.log), finalStateCount)
+		a.addViolation(Coverage, "the history has %d commits and %d final states, expected at least 1 of each",
+			len(a.log), finalStateCount)
 	}
 	type endpoint struct{ node, protocol string }
 	hasAnswered := map[endpoint]bool{}

@@ -11,7 +11,8 @@ func (a *analysis) checkWatch(watch *Watch) {
 	nextIndex := watch.FromIndex
 	for _, event := range watch.Events {
 		if err := a.checkEvent(event, nextIndex); err != nil {
-			a.addViolation(Watches, "%s watch from index %d %s: %v", watch.Protocol, watch.FromIndex, watch.describe(), err)
+			a.addViolation(Watches, "%s watch from index %d %s: %v", watch.Protocol, watch.FromIndex, watch.describe(),
+				err)
 			return
 		}
 		nextIndex = max(nextIndex, event.Index+1)

@@ -63,8 +63,10 @@ type CheckCommand struct {
 
 // Help returns the details for --help.
 func (*CheckCommand) Help() string {
-	return "Inject faults by any means while it runs. It writes under a new prefix in epilog-check/ and leaves those keys. " +
-		"Exits with status 1 if a check fails.\n\nExample:\n\n  epilog-bench check --endpoints 127.0.0.1:7100,127.0.0.1:7115 --token \"$TOKEN\" --duration 2m"
+	return "Inject faults by any means while it runs. It writes under a new prefix in epilog-check/ and " +
+		"leaves those keys. " +
+		"Exits with status 1 if a check fails.\n\nExample:\n\n  epilog-bench check --endpoints " +
+		"127.0.0.1:7100,127.0.0.1:7115 --token \"$TOKEN\" --duration 2m"
 }
 
 // Run runs the command.
@@ -99,7 +101,8 @@ func (c *CheckCommand) recordHistory(ctx context.Context) (*checker.History, err
 	}
 	workload := c.startWorkload(ctx, endpoints, defaultFeedBatchSize)
 	for workload.GetTime() < c.Duration && syncutil.Sleep(ctx, min(progressInterval, c.Duration-workload.GetTime())) {
-		slog.Info("running", "prefix", workload.GetPrefix(), "elapsed", workload.GetTime().Round(time.Second), "acknowledged_index", workload.GetHighestIndex())
+		slog.Info("running", "prefix", workload.GetPrefix(), "elapsed", workload.GetTime().Round(time.Second),
+			"acknowledged_index", workload.GetHighestIndex())
 	}
 	history := workload.Finish(c.SettleTimeout)
 	if c.ExpectFresh {

@@ -45,12 +45,14 @@ func init() {
 
 func (n *node) getClockLinkPath() string { return filepath.Join(n.directory, "clock-offset") }
 
-// useMovableClocks makes the nodes run a build of the working directory's source whose wall clock setClockOffset can move.
+// useMovableClocks makes the nodes run a build of the working directory's source whose wall clock setClockOffset
+// can move.
 func (r *run) useMovableClocks() {
 	executable := filepath.Join(r.Directory, "epilog-movable-clock")
 	overlayPath, err := writeClockOverlay(r.Directory)
 	r.skipOnError(err)
-	r.skipOnError(runCommand("go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", executable, "github.com/hulvane/epilog/cmd/epilog"))
+	r.skipOnError(runCommand("go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", executable,
+		"github.com/hulvane/epilog/cmd/epilog"))
 	for _, n := range r.listNodes() {
 		n.Command = append([]string{"env", "CLOCK_OFFSET_LINK=" + n.getClockLinkPath(), executable}, n.Command[1:]...)
 	}

@@ -131,10 +131,13 @@ func (r *run) describeNode(role string, number int) *node {
 		host, port = "127.0.0.1", r.LoopbackPort+n.hostIndex*devcluster.PortsPerNode
 	}
 	n.Peer = fmt.Sprint(host, ":", port)
-	n.HTTP, n.RESP, n.Etcd = fmt.Sprint("127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1), fmt.Sprint("127.0.0.1:", port+2)
-	n.directory, n.LogPath = filepath.Join(r.Directory, "nodes", n.Name), filepath.Join(r.Directory, "logs", n.Name+".log")
+	n.HTTP, n.RESP, n.Etcd = fmt.Sprint("127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1),
+		fmt.Sprint("127.0.0.1:", port+2)
+	n.directory, n.LogPath = filepath.Join(r.Directory, "nodes", n.Name),
+		filepath.Join(r.Directory, "logs", n.Name+".log")
 	n.DataDirectory = filepath.Join(n.directory, "data")
-	n.Command = append([]string{r.Executable, role, "--http", n.HTTP, "--resp", n.RESP, "--etcd", n.Etcd}, n.listStateFlags()...)
+	n.Command = append([]string{r.Executable, role, "--http", n.HTTP, "--resp", n.RESP, "--etcd", n.Etcd},
+		n.listStateFlags()...)
 	n.Command = append(n.Command, "--anonymous-read", "*")
 	return n
 }
@@ -152,7 +155,8 @@ func (r *run) writeNodeList(fileName string, nodes []*node) (path string) {
 // installNodes copies each node's bundle to its directory and returns their clients.
 func (r *run) installNodes(nodes ...*node) (endpoints []load.Endpoint) {
 	for _, n := range nodes {
-		r.requireNoError(copyDirectory(filepath.Join(r.getDeploymentDirectory(), "nodes", n.Name), n.getBundleDirectory()))
+		r.requireNoError(copyDirectory(filepath.Join(r.getDeploymentDirectory(), "nodes", n.Name),
+			n.getBundleDirectory()))
 		r.addCleanup(func() error {
 			n.Kill()
 			return nil

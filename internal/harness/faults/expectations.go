@@ -87,13 +87,15 @@ func (r *run) expectWritesRefused(duration time.Duration, nodes ...*node) {
 	for _, n := range nodes {
 		r.waitUntil(recoveryTimeout, n.Name+" gives a write a definite outcome", func() bool {
 			attempt := r.writeProbe(n)
-			return attempt.Outcome == checker.Committed || attempt.ErrorCode == "no_quorum" || attempt.ErrorCode == "not_ready"
+			return attempt.Outcome == checker.Committed || attempt.ErrorCode == "no_quorum" ||
+				attempt.ErrorCode == "not_ready"
 		})
 	}
 	r.workload.InspectHistory(func(history *checker.History) {
 		for _, request := range history.Requests {
 			if attempt := request.FindAttempt(checker.Committed); attempt != nil && request.Attempts[0].Start > start {
-				r.reportFailure("%s acknowledged request %s at %s without a quorum of intact voters", attempt.Node, request.ID, attempt.End)
+				r.reportFailure("%s acknowledged request %s at %s without a quorum of intact voters", attempt.Node,
+					request.ID, attempt.End)
 				return
 			}
 		}
@@ -121,7 +123,8 @@ func (r *run) expectFreshReads(duration time.Duration, nodes ...*node) {
 		for _, n := range nodes {
 			read := r.readProbe(n, checker.Query{})
 			if read.Staleness == nil || *read.Staleness > checker.FreshnessBound {
-				r.reportFailure("%s gave %s, expected a staleness of at most %s", n, describeStaleness(read), checker.FreshnessBound)
+				r.reportFailure("%s gave %s, expected a staleness of at most %s", n, describeStaleness(read),
+					checker.FreshnessBound)
 				return
 			}
 			highest = max(highest, *read.Staleness)

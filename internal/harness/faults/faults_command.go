@@ -64,7 +64,8 @@ func (c *Command) Run(ctx context.Context) error {
 		return err
 	}
 	if counts["FAIL"]+counts["SKIP"] > 0 {
-		return fmt.Errorf("%d runs passed, %d failed and %d were skipped", counts["PASS"], counts["FAIL"], counts["SKIP"])
+		return fmt.Errorf("%d runs passed, %d failed and %d were skipped", counts["PASS"], counts["FAIL"],
+			counts["SKIP"])
 	}
 	fmt.Printf("all %d runs passed\n", counts["PASS"])
 	return nil

@@ -51,7 +51,8 @@ func copyFile(source, destination string) error {
 func (r *run) corruptFiles(n *node, pattern string, bitCount int) (fileCount int) {
 	r.beginFault("flip bits in "+pattern+" of", n)
 	r.requireNoError(filepath.WalkDir(n.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
-		if isMatch, _ := filepath.Match(pattern, filepath.Base(path)); err == nil && isMatch && entry.Type().IsRegular() {
+		isMatch, _ := filepath.Match(pattern, filepath.Base(path))
+		if err == nil && isMatch && entry.Type().IsRegular() {
 			if err = r.flipBits(path, bitCount); err == nil {
 				fileCount++
 			}

@@ -31,7 +31,8 @@ func countHealthy(nodes []*node) (count int) {
 // are healthy, and requires its operations to succeed while there is no fault at all.
 func (r *run) updatePeriods() {
 	nodes, now := r.listNodes(), r.workload.GetTime()
-	hasQuorum, hasNoFault := countHealthy(r.voters) > len(r.voters)/2, countHealthy(nodes) == len(nodes) && !r.isImpaired
+	hasQuorum, hasNoFault := countHealthy(r.voters) > len(r.voters)/2,
+		countHealthy(nodes) == len(nodes) && !r.isImpaired
 	r.workload.InspectHistory(func(history *checker.History) {
 		for _, n := range nodes {
 			updatePeriod := func(periods *[]checker.Period, start *time.Duration, isOpen bool) {

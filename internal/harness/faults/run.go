@@ -182,7 +182,9 @@ func (r *run) logEvent(format string, arguments ...any) {
 	if r.workload != nil {
 		historyTime = r.workload.GetTime()
 	}
-	r.result.Events = append(r.result.Events, fmt.Sprintf("%s %7.3f s  %s", time.Now().Format("15:04:05.000"), historyTime.Seconds(), fmt.Sprintf(format, arguments...)))
+	r.result.Events = append(r.result.Events,
+		fmt.Sprintf("%s %7.3f s  %s", time.Now().Format("15:04:05.000"), historyTime.Seconds(),
+			fmt.Sprintf(format, arguments...)))
 }
 
 // reportFailure fails the scenario and lets it continue.

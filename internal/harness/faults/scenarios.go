@@ -95,7 +95,8 @@ func listFamilies() []family {
 				inboundLoss.interruptLeader, network),
 			newScenario("receive-only-leader", "The leader can receive but not send",
 				outboundLoss.interruptLeader, network),
-			newScenario("bare-majority-of-peers", "A replica reaches no voter and 12 of 23 peers, and loses all its parents",
+			newScenario("bare-majority-of-peers",
+				"A replica reaches no voter and 12 of 23 peers, and loses all its parents",
 				removeParents, network).withReplicaCount(19),
 		}},
 		{"packet loss", []Scenario{
@@ -130,7 +131,8 @@ func listFamilies() []family {
 				restartWithMovedClocks, clocks, retention),
 		}},
 		{"backlog", []Scenario{
-			newScenario("backlog", "3,000 single puts/s on a versioned prefix, through failovers and an 80 MB transaction",
+			newScenario("backlog",
+				"3,000 single puts/s on a versioned prefix, through failovers and an 80 MB transaction",
 				createBacklogs, (*run).sendFeedAsSinglePuts),
 		}},
 		{"load", []Scenario{

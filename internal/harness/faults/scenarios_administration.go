@@ -27,7 +27,8 @@ func restoreBackup(r *run) {
 	r.runEpilog("restore", "plan", backupPath, "--output", planPath)
 	restore.BackupIndex, restore.FirstIndex = r.readRestorePlan(planPath)
 	for _, n := range r.shuffleNodes(r.voters)[:quorumSize] {
-		r.runEpilog(append([]string{"restore", backupPath, "--plan", planPath, "--overwrite"}, n.listStateFlags()...)...)
+		r.runEpilog(append([]string{"restore", backupPath, "--plan", planPath, "--overwrite"},
+			n.listStateFlags()...)...)
 	}
 	restore.End = r.workload.GetTime()
 	r.workload.InspectHistory(func(history *checker.History) { history.Restores = append(history.Restores, restore) })
@@ -95,7 +96,8 @@ func (r *run) forgetVoter(n *node) {
 
 func (r *run) addVoter(number int, action ...string) {
 	n := r.describeNode("voter", number)
-	r.runEpilog(append(append([]string{"member"}, action...), n.Name, "--address", n.Peer, "--dir", r.getDeploymentDirectory())...)
+	r.runEpilog(append(append([]string{"member"}, action...), n.Name, "--address", n.Peer, "--dir",
+		r.getDeploymentDirectory())...)
 	r.voters = append(r.voters, n)
 	r.workload.AddEndpoints(r.installNodes(n))
 	r.startNodes(n)

@@ -83,7 +83,8 @@ func rollBackMachine(r *run) {
 	r.logEvent("roll back the data directory and witness of %s", holders[2])
 	r.requireNoError(copyDirectory(r.getOldCopyPath(holders[2]), holders[2].directory))
 	r.startNodes(holders[1])
-	r.waitUntil(recoveryTimeout, holders[1].Name+" is reachable", func() bool { return r.getStatus(holders[1]).AppliedIndex > 0 })
+	r.waitUntil(recoveryTimeout, holders[1].Name+
+		" is reachable", func() bool { return r.getStatus(holders[1]).AppliedIndex > 0 })
 	r.startNodes(append(others, holders[2])...)
 	r.waitForRecovery(excludeNodes(r.listNodes(), holders[0])...)
 	r.startNodes(holders[0])
@@ -138,7 +139,8 @@ func (r *run) runWithFullDisk(n *node, restarts bool) {
 	select {
 	case <-n.Exited():
 		if n.DescribeExit() != "exit status 1" {
-			r.reportFailure("%s ended with %q on a full disk, expected an error message:\n%s", n, n.DescribeExit(), n.ReadLogTail())
+			r.reportFailure("%s ended with %q on a full disk, expected an error message:\n%s", n, n.DescribeExit(),
+				n.ReadLogTail())
 		}
 		release()
 		r.startNodes(n)
@@ -152,7 +154,8 @@ func newCorruption(pattern string) func(*run) {
 	const manyBits = 64
 	return func(r *run) {
 		for _, n := range []*node{r.waitForLeader(), r.replicas[0]} {
-			r.waitUntil(recoveryTimeout, n.Name+" has a checkpoint", func() bool { return r.getStatus(n).Counters.CheckpointsWritten > 0 })
+			r.waitUntil(recoveryTimeout, n.Name+
+				" has a checkpoint", func() bool { return r.getStatus(n).Counters.CheckpointsWritten > 0 })
 			r.killNodes(n)
 			stoppedCount := r.corruptFiles(n, pattern, 1)
 			r.startNodes(n)

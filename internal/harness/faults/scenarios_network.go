@@ -28,13 +28,15 @@ func breakLeaderLinks(r *run) {
 		r.breakLinks(voters[0], follower)
 		r.runLoad(observationDuration)
 		if attempt := r.writeProbe(follower); attempt.Outcome != checker.Committed {
-			r.reportFailure("a write through %s gave %s, expected a commit through a relay", follower, attempt.ErrorCode)
+			r.reportFailure("a write through %s gave %s, expected a commit through a relay", follower,
+				attempt.ErrorCode)
 		}
 		r.healNetwork()
 		r.waitForRecovery(follower)
 		for _, voter := range voters {
 			if term := r.getStatus(voter).Term; term != expectedTerm {
-				r.abortRun("%s is in term %d after the link to %s broke, expected term %d", voter, term, follower, expectedTerm)
+				r.abortRun("%s is in term %d after the link to %s broke, expected term %d", voter, term, follower,
+					expectedTerm)
 			}
 		}
 	}
@@ -43,14 +45,17 @@ func breakLeaderLinks(r *run) {
 // degradeLeaderLinks requires every write to commit promptly once the voters have had time to react.
 func degradeLeaderLinks(r *run) {
 	const jitter = 500 * time.Millisecond
-	for _, path := range []netem.Path{{Jitter: jitter, Loss: 0.4}, {Jitter: jitter}, {Delay: 30 * time.Millisecond, Loss: 0.5}} {
+	for _, path := range []netem.Path{
+		{Jitter: jitter, Loss: 0.4}, {Jitter: jitter}, {Delay: 30 * time.Millisecond, Loss: 0.5},
+	} {
 		voters := r.listVotersFromLeader()
 		r.beginFault(fmt.Sprintf("set %+v on the links of", path), voters[0])
 		r.setPaths(voters[:1], path)
 		r.runLoad(observationDuration)
 		for deadline := time.Now().Add(observationDuration); time.Now().Before(deadline); r.runLoad(pollInterval) {
 			if attempt := r.writeProbe(voters[1]); attempt.Outcome != checker.Committed {
-				r.reportFailure("a write through %s gave %s after %s, expected a commit", voters[1], attempt.ErrorCode, attempt.End-attempt.Start)
+				r.reportFailure("a write through %s gave %s after %s, expected a commit", voters[1], attempt.ErrorCode,
+					attempt.End-attempt.Start)
 				break
 			}
 		}
@@ -70,7 +75,9 @@ func separateLeaderFromVoters(r *run) {
 }
 
 func (r *run) findNodes(names []struct{ Name string }) []*node {
-	return slices.DeleteFunc(r.listNodes(), func(n *node) bool { return !slices.Contains(names, struct{ Name string }{n.Name}) })
+	return slices.DeleteFunc(r.listNodes(), func(n *node) bool {
+		return !slices.Contains(names, struct{ Name string }{n.Name})
+	})
 }
 
 // seedWithVotersOnly removes the other replicas from each replica's bundle, as if they were enrolled later.
@@ -165,7 +172,9 @@ func moveIslandClocks(r *run) {
 func (r *run) commitRepeatableRequest() (repeatRequest func()) {
 	sendAttempt := r.workload.PrepareWrite()
 	repeatRequest = func() {
-		r.waitUntil(recoveryTimeout, "the repeatable request is acknowledged", func() bool { return sendAttempt(r.replicas[0].getEndpoint()).Index != 0 })
+		r.waitUntil(recoveryTimeout, "the repeatable request is acknowledged", func() bool {
+			return sendAttempt(r.replicas[0].getEndpoint()).Index != 0
+		})
 	}
 	repeatRequest()
 	return repeatRequest
@@ -219,7 +228,8 @@ func restartWithLeaderClockAhead(r *run) {
 	}
 	r.runLoad(observationDuration + checker.FreshnessBound)
 	if hasLong, hasShort := hasKey("expiry/long"), hasKey("expiry/short"); !hasLong || hasShort {
-		r.reportFailure("the unexpired key exists: %t, and the expired one: %t; expected true and false", hasLong, hasShort)
+		r.reportFailure("the unexpired key exists: %t, and the expired one: %t; expected true and false", hasLong,
+			hasShort)
 	}
 }
 

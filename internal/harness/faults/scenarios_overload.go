@@ -43,7 +43,8 @@ func exceedWriteRate(r *run) {
 		for i := range attempts {
 			syncutil.Sleep(r.ctx, time.Until(start.Add(time.Duration(i)*time.Second/overloadRate)))
 			group.Go(func() {
-				attempts[i] = r.workload.WriteOnce(nodes[i%len(nodes)].getEndpoint(), fmt.Sprint("overload/", i%100), overloadPaddingSize)
+				attempts[i] = r.workload.WriteOnce(nodes[i%len(nodes)].getEndpoint(), fmt.Sprint("overload/", i%100),
+					overloadPaddingSize)
 			})
 		}
 	})
@@ -56,7 +57,8 @@ func exceedWriteRate(r *run) {
 	group.Wait()
 	r.logEvent("resident memory grew by at most %d MiB", highestGrowth>>20)
 	if highestGrowth > maxMemoryGrowth {
-		r.reportFailure("a node's resident memory grew by %d MiB, expected at most %d", highestGrowth>>20, maxMemoryGrowth>>20)
+		r.reportFailure("a node's resident memory grew by %d MiB, expected at most %d", highestGrowth>>20,
+			maxMemoryGrowth>>20)
 	}
 	r.expectClearOutcomes(attempts)
 }
@@ -71,9 +73,11 @@ func (r *run) expectClearOutcomes(attempts []checker.Attempt) {
 		}
 	}
 	committedCount, refusedCount := counts[""], counts["overloaded"]
-	r.logEvent("of %d writes, %d committed within %s and %d got overloaded", len(attempts), committedCount, slowestCommit, refusedCount)
+	r.logEvent("of %d writes, %d committed within %s and %d got overloaded", len(attempts), committedCount,
+		slowestCommit, refusedCount)
 	if committedCount == 0 || refusedCount < len(attempts)/2 || committedCount+refusedCount < len(attempts) {
-		r.reportFailure("the writes' error codes were %v, expected some commits, mostly overloaded, and nothing else", counts)
+		r.reportFailure("the writes' error codes were %v, expected some commits, mostly overloaded, and nothing else",
+			counts)
 	}
 }
 

@@ -110,14 +110,16 @@ const gossipWindowDuration = 6 * time.Second
 
 func (r *run) waitForCompaction(missedIndex uint64, sources []*node) {
 	for _, source := range sources {
-		r.waitUntil(recoveryTimeout, source.Name+" has trimmed the missed log", func() bool { return r.isCompacted(source, missedIndex) })
+		r.waitUntil(recoveryTimeout, source.Name+
+			" has trimmed the missed log", func() bool { return r.isCompacted(source, missedIndex) })
 	}
 }
 
 func (r *run) waitForSnapshots(nodes []*node) {
 	r.waitForRecovery(nodes...)
 	for _, n := range nodes {
-		r.waitUntil(recoveryTimeout, n.Name+" reports a snapshot", func() bool { return r.getStatus(n).SnapshotsInstalled > 0 })
+		r.waitUntil(recoveryTimeout, n.Name+
+			" reports a snapshot", func() bool { return r.getStatus(n).SnapshotsInstalled > 0 })
 	}
 	r.runLoad(observationDuration)
 }
@@ -130,7 +132,8 @@ func (r *run) overflowRaftLog(n *node) {
 		var group sync.WaitGroup
 		for range writerCount {
 			group.Go(func() {
-				for committedCount.Load() < valueCount && r.workload.WriteOnce(n.getEndpoint(), "large", valueSize).Index != 0 {
+				for committedCount.Load() < valueCount &&
+					r.workload.WriteOnce(n.getEndpoint(), "large", valueSize).Index != 0 {
 					committedCount.Add(1)
 				}
 			})
@@ -144,7 +147,8 @@ func (r *run) overflowRaftLog(n *node) {
 func (r *run) isCompacted(n *node, index uint64) bool {
 	ctx, cancel := context.WithTimeout(r.ctx, statusTimeout)
 	defer cancel()
-	refusal, isRefused := errors.AsType[*load.Error](n.http.Watch(ctx, r.workload.GetPrefix(), index, func(uint64, []checker.Op) { cancel() }))
+	refusal, isRefused := errors.AsType[*load.Error](n.http.Watch(ctx, r.workload.GetPrefix(), index,
+		func(uint64, []checker.Op) { cancel() }))
 	return isRefused && refusal.Code == "compacted"
 }
 

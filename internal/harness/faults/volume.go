@@ -76,7 +76,8 @@ func (v *volume) unmountFileSystem() (err error) {
 }
 
 func (v *volume) sendRequest(request uint, argument int) error {
-	return os.NewSyscallError(fmt.Sprintf("ioctl %#x on %s", request, v.mountPoint), unix.IoctlSetPointerInt(int(v.root.Fd()), request, argument))
+	return os.NewSyscallError(fmt.Sprintf("ioctl %#x on %s", request, v.mountPoint),
+		unix.IoctlSetPointerInt(int(v.root.Fd()), request, argument))
 }
 
 func (r *run) mountVolume(n *node, mountArguments ...string) {

@@ -72,7 +72,8 @@ func openDevice() (*os.File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
-	if err := setInterfaceOption(descriptor, deviceName, unix.TUNSETIFF, uint16(unix.IFF_TUN|unix.IFF_NO_PI)); err != nil {
+	if err := setInterfaceOption(descriptor, deviceName, unix.TUNSETIFF,
+		uint16(unix.IFF_TUN|unix.IFF_NO_PI)); err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
 	}
 	// The runtime's poller can register the descriptor only after TUNSETIFF.

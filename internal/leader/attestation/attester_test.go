@@ -73,7 +73,9 @@ func requireCertificates(t *testing.T, actual []block.Certificate, manifests ...
 	t.Helper()
 	var expected []block.Certificate
 	for _, manifest := range manifests {
-		expected = append(expected, block.Certificate{Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash()})
+		expected = append(expected, block.Certificate{
+			Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash(),
+		})
 	}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("certificates = %v, expected %v", actual, expected)

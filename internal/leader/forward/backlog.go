@@ -69,7 +69,8 @@ func (b *backlog) finishCall(call trackedCall, hasCommitted bool) {
 	for len(b.calls) > 0 && !b.calls[0].startTime.After(call.startTime) {
 		b.calls = b.calls[1:]
 	}
-	if duration := time.Since(call.startTime); hasCommitted && (b.minCommitDuration == 0 || duration < b.minCommitDuration) {
+	if duration := time.Since(call.startTime); hasCommitted &&
+		(b.minCommitDuration == 0 || duration < b.minCommitDuration) {
 		b.minCommitDuration = duration
 	}
 }

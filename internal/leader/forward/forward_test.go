@@ -112,7 +112,9 @@ func startRouter(t *testing.T, write writeFunc) *Router {
 	network := transporttest.NewNetwork(t)
 	leader := network.Listen("leader", peer.Voter)
 	serveLeader(leader, write)
-	return newSiteRouter(t, network.Listen("site", peer.Replica), func() Route { return Route{Address: leader.LocalAddress()} })
+	return newSiteRouter(t, network.Listen("site", peer.Replica), func() Route {
+		return Route{Address: leader.LocalAddress()}
+	})
 }
 
 func buildRequest(token string, valueSize int) *txn.Request {
@@ -172,8 +174,10 @@ func TestRefusedWritesStopBeingForwarded(t *testing.T) {
 			refusedCount.Add(1)
 			return txn.Result{}, errcode.New(errcode.Overloaded, "refused")
 		})
-		if counts := offerWrites(t.Context(), router); len(counts) != 1 || refusedCount.Load() < 10 || refusedCount.Load() > 15 {
-			t.Errorf("codes = %v with %d writes forwarded, expected only overloaded and 4 a second", counts, refusedCount.Load())
+		counts := offerWrites(t.Context(), router)
+		if len(counts) != 1 || refusedCount.Load() < 10 || refusedCount.Load() > 15 {
+			t.Errorf("codes = %v with %d writes forwarded, expected only overloaded and 4 a second", counts,
+				refusedCount.Load())
 		}
 		for _, request := range []*txn.Request{buildRequest("operator", 16<<10), buildRequest("runaway", 1)} {
 			if _, err := router.Write(t.Context(), request); err != nil {
@@ -203,8 +207,10 @@ func TestSlowLeaderCausesRefusalsInsteadOfTimeouts(t *testing.T) {
 			})
 			_, err := router.Write(t.Context(), &txn.Request{})
 			counts := offerWrites(t.Context(), router)
-			if err != nil || counts[errcode.OutcomeUnknown] > 0 || counts[""] < 80 || counts[errcode.Overloaded] > 0 != test.isRefusalExpected {
-				t.Errorf("%s: codes = %v after error %v, expected commits, no unknown outcome, and refusals: %t", test.name, counts, err, test.isRefusalExpected)
+			if err != nil || counts[errcode.OutcomeUnknown] > 0 || counts[""] < 80 ||
+				counts[errcode.Overloaded] > 0 != test.isRefusalExpected {
+				t.Errorf("%s: codes = %v after error %v, expected commits, no unknown outcome, and refusals: %t",
+					test.name, counts, err, test.isRefusalExpected)
 			}
 		})
 	}

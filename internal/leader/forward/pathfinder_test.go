@@ -52,7 +52,8 @@ func TestWaitingWritesShareOneSearch(t *testing.T) {
 			}
 			writers.Wait()
 			if pollCount.Load() > 3*writeCount || deposed.writeCount.Load() > writeCount {
-				t.Errorf("route known %t: %d writes polled %d times and made %d attempts, expected at most 3 and 1 each",
+				t.Errorf("route known %t: %d writes polled %d times and made %d attempts, expected at "+
+					"most 3 and 1 each",
 					isRouteKnown, writeCount, pollCount.Load(), deposed.writeCount.Load())
 			}
 		})

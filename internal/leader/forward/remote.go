@@ -64,7 +64,9 @@ func (l remoteLeader) ReadPosition(ctx context.Context) (position block.Position
 	return position, err
 }
 
-func (l remoteLeader) ChangeMembers(ctx context.Context, change apitypes.MemberChange) (members []apitypes.Member, err error) {
+func (l remoteLeader) ChangeMembers(
+	ctx context.Context, change apitypes.MemberChange,
+) (members []apitypes.Member, err error) {
 	encoded, err := json.Marshal(change)
 	if err != nil {
 		return nil, err

@@ -25,8 +25,10 @@ const (
 )
 
 var (
-	errNoLeader  = errcode.New(errcode.NoQuorum, "this node knows no leader: a majority of voters is down or unreachable")
-	errSilent    = errcode.New(errcode.NoQuorum, "the leader does not answer this node, directly or through another voter")
+	errNoLeader = errcode.New(errcode.NoQuorum,
+		"this node knows no leader: a majority of voters is down or unreachable")
+	errSilent = errcode.New(errcode.NoQuorum,
+		"the leader does not answer this node, directly or through another voter")
 	errCongested = errcode.New(errcode.Overloaded,
 		"the leader answers this node's writes too slowly for the request's timeout; retry later")
 )
@@ -55,7 +57,8 @@ type Router struct {
 func NewRouter(config Config) *Router {
 	r := &Router{local: config.Local, endpoint: config.Endpoint}
 	r.finder = pathFinder{
-		getRoute: config.GetRoute, listVoters: config.ListVoters, probePath: r.probePath, watched: map[path]watchedPath{},
+		getRoute: config.GetRoute, listVoters: config.ListVoters, probePath: r.probePath,
+		watched: map[path]watchedPath{},
 	}
 	if r.local != nil {
 		r.endpoint.HandleCalls(transport.ChannelForward, r.serveCall)

@@ -139,5 +139,6 @@ func checkShare(state kv.Reader, keys kv.Range, verb string, changeCount int, ma
 	if keyCount == 0 {
 		return nil
 	}
-	return fmt.Errorf("transaction %s %d keys where %d exist, over the limit of %d%%", verb, changeCount, keyCount, *maxPercent)
+	return fmt.Errorf("transaction %s %d keys where %d exist, over the limit of %d%%", verb, changeCount, keyCount,
+		*maxPercent)
 }

@@ -58,7 +58,9 @@ func Load(state kv.Reader) (Rules, error) {
 	for item := range state.Scan(kv.System, versions.Marks.Range()) {
 		getRule(item.Key[len(versions.Marks):]).IsVersioned = true
 	}
-	return slices.SortedFunc(maps.Values(byPrefix), func(a, b *Rule) int { return bytes.Compare(a.Keys.Start, b.Keys.Start) }), nil
+	return slices.SortedFunc(maps.Values(byPrefix), func(a, b *Rule) int {
+		return bytes.Compare(a.Keys.Start, b.Keys.Start)
+	}), nil
 }
 
 // Match returns the rules that apply to writes. A mark takes effect in its own

@@ -108,11 +108,14 @@ func (a *admission) admit(now time.Duration, w *writer, submission *Submission) 
 		totalLimit += adminReserve
 	}
 	if a.total.busyUntil-now > totalLimit || w.account.busyUntil-now > maxBacklog {
-		return errcode.New(errcode.Overloaded, "writes exceed the cluster's limit of %.0f log bytes/s or %.0f keys/s; retry later", a.bytesPerSecond, a.keysPerSecond)
+		return errcode.New(errcode.Overloaded,
+			"writes exceed the cluster's limit of %.0f log bytes/s or %.0f keys/s; retry later", a.bytesPerSecond,
+			a.keysPerSecond)
 	}
 	if w.WriteRate > 0 {
 		if w.account.rateBusyUntil-now >= writeRateBurst {
-			return errcode.New(errcode.Overloaded, "token %q exceeds its write rate of %d keys/s; retry later", w.Name, w.WriteRate)
+			return errcode.New(errcode.Overloaded, "token %q exceeds its write rate of %d keys/s; retry later", w.Name,
+				w.WriteRate)
 		}
 		keyCount := max(1, len(submission.then.ops), len(submission.otherwise.ops))
 		if submission.Request.Publication != nil {

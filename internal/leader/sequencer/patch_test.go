@@ -11,8 +11,12 @@ import (
 
 func TestPatchNeverCorrectsUserKeysOrForeignRecords(t *testing.T) {
 	put := blocktest.Put
-	putRecord := func(key, value string) kv.Op { return kv.Op{Space: kv.System, Key: []byte(key), Value: []byte(value)} }
-	deleteKey := func(space kv.Space, key string) kv.Op { return kv.Op{Kind: kv.Delete, Space: space, Key: []byte(key)} }
+	putRecord := func(key, value string) kv.Op {
+		return kv.Op{Space: kv.System, Key: []byte(key), Value: []byte(value)}
+	}
+	deleteKey := func(space kv.Space, key string) kv.Op {
+		return kv.Op{Kind: kv.Delete, Space: space, Key: []byte(key)}
+	}
 	state := kvtest.Model{}.ApplyOps(1, []kv.Op{put("existing", "0"), putRecord("existing", "0")})
 	for _, test := range []struct {
 		name                      string

@@ -26,7 +26,10 @@ func (c *Core) findWriter(secret string) (*writer, error) {
 	if c.records.writers == nil {
 		c.records.writers = map[string]*writer{}
 	}
-	found := &writer{Token: token, readGrant: token.ReadGrant(), writeGrant: token.WriteGrant(), account: c.admission.getAccount(token.SecretHash)}
+	found := &writer{
+		Token: token, readGrant: token.ReadGrant(), writeGrant: token.WriteGrant(),
+		account: c.admission.getAccount(token.SecretHash),
+	}
 	c.records.writers[secret] = found
 	return found, nil
 }

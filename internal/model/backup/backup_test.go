@@ -55,11 +55,14 @@ func encodeState(t testing.TB, header Header, state State) []byte {
 
 func TestReadReturnsWhatWasWritten(t *testing.T) {
 	largest := buildState()
-	largest.items[kv.System] = []kv.Item{{Key: make([]byte, kv.MaxStoredKeySize), Value: make([]byte, kv.MaxStoredValueSize), ModIndex: 1 << 63}}
+	largest.items[kv.System] = []kv.Item{
+		{Key: make([]byte, kv.MaxStoredKeySize), Value: make([]byte, kv.MaxStoredValueSize), ModIndex: 1 << 63},
+	}
 	for name, expected := range map[string]*fixedState{"empty": {}, "small": buildState(), "largest item": largest} {
 		actual := &fixedState{}
 		summary, err := Read(bytes.NewReader(encodeState(t, testHeader, expected)), actual.addItem)
-		if err != nil || summary.Header != testHeader || summary.KeyCount != uint64(len(expected.items[kv.User])) || !reflect.DeepEqual(actual, expected) {
+		if err != nil || summary.Header != testHeader || summary.KeyCount != uint64(len(expected.items[kv.User])) ||
+			!reflect.DeepEqual(actual, expected) {
 			t.Errorf("%s: items differ or summary is wrong: %+v, error %v", name, summary, err)
 		}
 	}
@@ -80,7 +83,8 @@ func TestReadRefusesTruncatedExtendedAndDamagedInput(t *testing.T) {
 		damaged, actual := bytes.Clone(encoded), &fixedState{}
 		damaged[offset] ^= 1 << (offset % 8)
 		// A few bits of a zstd frame header do not affect the content.
-		if summary, err := Read(bytes.NewReader(damaged), actual.addItem); err == nil && (summary.Header != testHeader || !reflect.DeepEqual(actual, buildState())) {
+		summary, err := Read(bytes.NewReader(damaged), actual.addItem)
+		if err == nil && (summary.Header != testHeader || !reflect.DeepEqual(actual, buildState())) {
 			t.Errorf("a flipped bit at offset %d changed the content undetected", offset)
 		}
 	}
@@ -114,7 +118,8 @@ func FuzzRead(f *testing.F) {
 			if err != nil {
 				continue
 			}
-			if rewritten, err := Verify(bytes.NewReader(encodeState(t, summary.Header, state))); err != nil || rewritten != summary {
+			if rewritten, err := Verify(bytes.NewReader(encodeState(t, summary.Header,
+				state))); err != nil || rewritten != summary {
 				t.Errorf("summary of the rewritten backup is %+v, error %v, expected %+v", rewritten, err, summary)
 			}
 		}

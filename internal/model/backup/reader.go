@@ -47,7 +47,8 @@ func Read(input io.Reader, visit Visitor) (Summary, error) {
 	if err := readPreamble(input); err != nil {
 		return Summary{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	decompressor, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowSize), zstd.WithDecodeBuffersBelow(0), zstd.WithDecoderLowmem(false))
+	decompressor, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowSize),
+		zstd.WithDecodeBuffersBelow(0), zstd.WithDecoderLowmem(false))
 	if err != nil {
 		return Summary{}, err
 	}
@@ -76,7 +77,8 @@ func readPreamble(input io.Reader) error {
 	case len(preamble) <= len(magic) || string(preamble[:len(magic)]) != magic:
 		return errors.New("it was not written by `epilog backup`")
 	case preamble[len(magic)] != formatVersion:
-		return fmt.Errorf("format version is %d, expected %d; use the release that wrote it", preamble[len(magic)], formatVersion)
+		return fmt.Errorf("format version is %d, expected %d; use the release that wrote it", preamble[len(magic)],
+			formatVersion)
 	}
 	return nil
 }
@@ -118,7 +120,9 @@ func (d *decoder) readRecord() []byte {
 
 func (d *decoder) readHeader() {
 	if fields := wire.NewReader(d.readRecord()); d.err == nil {
-		d.summary.Header = Header{History: fields.Uvarint(), Index: fields.Uvarint(), Time: time.Unix(0, int64(fields.Uvarint())).UTC()}
+		d.summary.Header = Header{
+			History: fields.Uvarint(), Index: fields.Uvarint(), Time: time.Unix(0, int64(fields.Uvarint())).UTC(),
+		}
 		d.err = fields.Finish()
 	}
 }
@@ -132,8 +136,9 @@ func (d *decoder) readItem() bool {
 	fields := wire.NewReader(record)
 	space := kv.Space(fields.Enum(byte(kv.System)))
 	d.item = kv.Item{
-		ModIndex: fields.Uvarint(), CreateIndex: fields.Uvarint(), Version: fields.Uvarint(), ExpiresAt: int64(fields.Uvarint()),
-		Key: fields.Bytes(), Value: fields.Rest(),
+		ModIndex: fields.Uvarint(), CreateIndex: fields.Uvarint(), Version: fields.Uvarint(),
+		ExpiresAt: int64(fields.Uvarint()),
+		Key:       fields.Bytes(), Value: fields.Rest(),
 	}
 	if space < d.space || space == d.space && d.previousKey != nil && bytes.Compare(d.item.Key, d.previousKey) <= 0 {
 		fields.Failf("key %.64q is out of order", d.item.Key)

@@ -38,7 +38,8 @@ type State interface {
 
 // Write writes a backup of state. If it fails, Read refuses what it has written.
 func Write(output io.Writer, header Header, state State) error {
-	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowSize))
+	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(windowSize))
 	if err != nil {
 		return err
 	}
@@ -48,7 +49,8 @@ func Write(output io.Writer, header Header, state State) error {
 	records.writeRecord(record)
 	for _, space := range []kv.Space{kv.User, kv.System} {
 		for item := range state.Scan(space, kv.Range{}) {
-			record = wire.AppendUvarints(append(record[:0], byte(space)), item.ModIndex, item.CreateIndex, item.Version, uint64(item.ExpiresAt))
+			record = wire.AppendUvarints(append(record[:0], byte(space)), item.ModIndex, item.CreateIndex, item.Version,
+				uint64(item.ExpiresAt))
 			record = append(wire.AppendBytes(record, item.Key), item.Value...)
 			records.writeRecord(record)
 			if records.err != nil {

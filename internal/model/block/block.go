@@ -68,7 +68,9 @@ func AppendPosition(buffer []byte, position Position) []byte {
 
 // ReadPosition reads what AppendPosition wrote.
 func ReadPosition(reader *wire.Reader) Position {
-	return Position{History: reader.Uvarint(), Sequence: reader.Uvarint(), Index: reader.Uvarint(), Hash: ReadHash(reader)}
+	return Position{
+		History: reader.Uvarint(), Sequence: reader.Uvarint(), Index: reader.Uvarint(), Hash: ReadHash(reader),
+	}
 }
 
 // Header is the uncompressed part of a block.

@@ -22,11 +22,15 @@ func buildFullBody() *block.Body {
 	return &block.Body{
 		Fragments: []block.Fragment{{StagingID: 4, Ops: ops, PartialValue: []byte("x")}},
 		Transactions: []block.Transaction{
-			{Modifies: true, Override: true, RequestID: "r", RequestDigest: 7, Author: "deploy", Message: "m", Ops: ops},
+			{
+				Modifies: true, Override: true, RequestID: "r", RequestDigest: 7, Author: "deploy", Message: "m",
+				Ops: ops,
+			},
 			{ConditionFailed: true, RequestID: "s", IsRequestIDScoped: true},
 			{Modifies: true, Staged: &block.StagedReference{ID: 3, FragmentCount: 2, Hash: block.Hash{1}}},
 		},
-		AbortedStagings: []uint64{2}, Checkpoint: true, Certificate: &block.Certificate{Sequence: 1, ManifestHash: block.Hash{2}},
+		AbortedStagings: []uint64{2}, Checkpoint: true,
+		Certificate: &block.Certificate{Sequence: 1, ManifestHash: block.Hash{2}},
 	}
 }
 
@@ -37,7 +41,8 @@ func TestBlockRoundTrip(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if parsed.Position() != sealed.Position() || parsed.Index != 3 || !parsed.Follows(block.Origin) || parsed.Verify(blocktest.Key{}) != nil {
+	if parsed.Position() != sealed.Position() || parsed.Index != 3 || !parsed.Follows(block.Origin) ||
+		parsed.Verify(blocktest.Key{}) != nil {
 		t.Errorf("parsed header %+v, expected the valid %+v", parsed.Header, sealed.Header)
 	}
 	if decoded, err := parsed.DecodeBody(); err != nil || !reflect.DeepEqual(decoded, body) {

@@ -77,7 +77,9 @@ func (t *Transaction) RequestKey() string {
 
 // RequestRecord returns what is remembered of t.RequestID.
 func (t *Transaction) RequestRecord() RequestRecord {
-	return RequestRecord{Digest: t.RequestDigest, Index: t.Index, Modifies: t.Modifies, ConditionFailed: t.ConditionFailed}
+	return RequestRecord{
+		Digest: t.RequestDigest, Index: t.Index, Modifies: t.Modifies, ConditionFailed: t.ConditionFailed,
+	}
 }
 
 // DecodeBody decompresses and decodes the body. Its keys and values share one
@@ -126,7 +128,8 @@ func (b *Body) compress() []byte {
 func appendBody(buffer []byte, body *Body) []byte {
 	buffer = wire.AppendList(buffer, body.Fragments, appendFragment)
 	buffer = wire.AppendList(buffer, body.Transactions, appendTransaction)
-	buffer = wire.AppendUvarints(wire.AppendUvarints(buffer, uint64(len(body.AbortedStagings))), body.AbortedStagings...)
+	buffer = wire.AppendUvarints(wire.AppendUvarints(buffer, uint64(len(body.AbortedStagings))),
+		body.AbortedStagings...)
 	buffer = wire.AppendBool(wire.AppendBool(buffer, body.Checkpoint), body.Certificate != nil)
 	if certificate := body.Certificate; certificate != nil {
 		buffer = append(wire.AppendUvarints(buffer, certificate.Sequence), certificate.ManifestHash[:]...)

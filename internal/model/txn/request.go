@@ -77,7 +77,8 @@ func (r *Request) Validate() error {
 		{"transaction size in bytes", r.Size(), kv.MaxTransactionSize},
 	} {
 		if limit.actual > limit.maximum {
-			return errcode.New(errcode.TooLarge, "%s is %d, over the limit of %d", limit.subject, limit.actual, limit.maximum)
+			return errcode.New(errcode.TooLarge, "%s is %d, over the limit of %d", limit.subject, limit.actual,
+				limit.maximum)
 		}
 	}
 	for _, ops := range [...][]kv.Op{r.Ops, r.ElseOps} {
@@ -106,9 +107,11 @@ func ValidateOp(op *kv.Op) error {
 	case len(op.Key) == 0 && op.Kind != kv.DeleteRange:
 		return errcode.New(errcode.InvalidRequest, "key is empty")
 	case len(op.Key) > kv.MaxKeySize || len(op.End) > kv.MaxKeySize+1:
-		return errcode.New(errcode.TooLarge, "key size in bytes is %d, over the limit of %d", max(len(op.Key), len(op.End)), kv.MaxKeySize)
+		return errcode.New(errcode.TooLarge, "key size in bytes is %d, over the limit of %d",
+			max(len(op.Key), len(op.End)), kv.MaxKeySize)
 	case len(op.Value) > kv.MaxValueSize:
-		return errcode.New(errcode.TooLarge, "value size in bytes of key %q is %d, over the limit of %d", op.Key, len(op.Value), kv.MaxValueSize)
+		return errcode.New(errcode.TooLarge, "value size in bytes of key %q is %d, over the limit of %d", op.Key,
+			len(op.Value), kv.MaxValueSize)
 	case op.ExpiresAt != 0:
 		return errcode.New(errcode.InvalidRequest, "the put of key %q has an expiry time, expected a ttl", op.Key)
 	case op.TTL < 0 || op.TTL > maxTTLYears*nanosecondsPerYear:

@@ -27,7 +27,10 @@ func TestConditionHolds(t *testing.T) {
 		{"create index", Condition{Keys: key, Target: CreateIndex, Number: 2}, true},
 		{"version", Condition{Keys: key, Target: Version, Comparison: Greater, Number: 1}, true},
 		{"value", Condition{Keys: key, Target: Value, Value: []byte("x")}, true},
-		{"value of absent key", Condition{Keys: absent, Target: Value, Comparison: NotEqual, Value: []byte("x")}, false},
+		{
+			"value of absent key", Condition{Keys: absent, Target: Value, Comparison: NotEqual, Value: []byte("x")},
+			false,
+		},
 		{"unchanged prefix", Condition{Keys: prefix, Comparison: Less, Number: 6}, true},
 		{"changed prefix", Condition{Keys: prefix, Comparison: Less, Number: 5}, false},
 		{"key count", Condition{Keys: prefix, Target: KeyCount, Number: 2}, true},

@@ -18,7 +18,8 @@ func TestCompressInStepsRoundTrip(t *testing.T) {
 		pauseCount := 0
 		compressed = CompressInSteps(compressed, text[:test.size], func(time.Duration) { pauseCount++ })
 		if actual, err := Decompress(compressed, test.size); err != nil || !bytes.Equal(actual, text[:test.size]) {
-			t.Errorf("size %d: Decompress returned %d bytes and error %v, expected the input", test.size, len(actual), err)
+			t.Errorf("size %d: Decompress returned %d bytes and error %v, expected the input", test.size, len(actual),
+				err)
 		}
 		if pauseCount != test.expectedPauseCount {
 			t.Errorf("size %d: %d pauses, expected %d", test.size, pauseCount, test.expectedPauseCount)

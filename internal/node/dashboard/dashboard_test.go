@@ -22,10 +22,13 @@ func TestServeFile(t *testing.T) {
 	for _, test := range tests {
 		response := httptest.NewRecorder()
 		ServeFile(response, httptest.NewRequest("GET", test.path, nil))
-		if actualType := response.Header().Get("Content-Type"); response.Code != test.expectedStatus || !strings.HasPrefix(actualType, test.expectedType) {
-			t.Errorf("%s: status %d and type %q, expected %d and %q", test.path, response.Code, actualType, test.expectedStatus, test.expectedType)
+		actualType := response.Header().Get("Content-Type")
+		if response.Code != test.expectedStatus || !strings.HasPrefix(actualType, test.expectedType) {
+			t.Errorf("%s: status %d and type %q, expected %d and %q", test.path, response.Code, actualType,
+				test.expectedStatus, test.expectedType)
 		}
-		if policy := response.Header().Get("Content-Security-Policy"); response.Code == 200 && !strings.HasPrefix(policy, "default-src 'none'") {
+		if policy := response.Header().Get("Content-Security-Policy"); response.Code == 200 &&
+			!strings.HasPrefix(policy, "default-src 'none'") {
 			t.Errorf("%s: Content-Security-Policy is %q", test.path, policy)
 		}
 	}

@@ -37,7 +37,8 @@ type Registry struct {
 // NewRegistry returns the metrics of localNode, the Go runtime and the process.
 func NewRegistry(localNode *node.Node) *Registry {
 	r := newEmptyRegistry()
-	r.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	r.registry.MustRegister(collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	r.addCollector(func(output sampleWriter) { writeNode(output, localNode) })
 	return r
 }

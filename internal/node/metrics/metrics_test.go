@@ -18,7 +18,9 @@ func scrapeRegistry(registry *Registry) string {
 func TestUnknownStalenessIsInfinite(t *testing.T) {
 	for expected, milliseconds := range map[string]*int64{"+Inf": nil, "0.25": new(int64(250))} {
 		registry := newEmptyRegistry()
-		registry.addCollector(func(output sampleWriter) { writeStatus(output, &apitypes.Status{StalenessMs: milliseconds}) })
+		registry.addCollector(func(output sampleWriter) {
+			writeStatus(output, &apitypes.Status{StalenessMs: milliseconds})
+		})
 		if actual := scrapeRegistry(registry); !strings.Contains(actual, "\nepilog_staleness_seconds "+expected+"\n") {
 			t.Errorf("expected a staleness of %s in:\n%s", expected, actual)
 		}

@@ -20,7 +20,8 @@ import (
 func writeNode(w sampleWriter, localNode *node.Node) {
 	status, stats := localNode.Service().GetStatus(), localNode.Stats()
 	writeStatus(w, &status)
-	w.addGauge("certificate_expiry_timestamp_seconds", "When the node's peer certificate or its authority expires.", float64(stats.CertificateExpiry.Unix()))
+	w.addGauge("certificate_expiry_timestamp_seconds", "When the node's peer certificate or its authority expires.",
+		float64(stats.CertificateExpiry.Unix()))
 	writeService(w, localNode.Service().Stats())
 	writeStore(w, &stats.Store)
 	writeGossip(w, &stats.Gossip)
@@ -38,16 +39,19 @@ func writeStatus(w sampleWriter, status *apitypes.Status) {
 	if status.StalenessMs != nil {
 		staleness = float64(*status.StalenessMs) / 1000
 	}
-	w.addGauge("node_info", "The node's identity, as labels.", 1, "name", status.Name, "role", status.Role, "region", status.Region, "version", status.Version)
+	w.addGauge("node_info", "The node's identity, as labels.", 1, "name", status.Name, "role", status.Role, "region",
+		status.Region, "version", status.Version)
 	w.addFlag("ready", "1 if the node answers reads.", status.Ready)
 	w.addGauge("staleness_seconds", "Upper bound on the age of the applied state; +Inf if unknown.", staleness)
 	if status.StalenessEstimateMs != nil {
 		staleness = float64(*status.StalenessEstimateMs) / 1000
 	}
-	w.addGauge("staleness_estimate_seconds", "That bound, or an estimate from the wall clock while it is unknown.", staleness)
+	w.addGauge("staleness_estimate_seconds", "That bound, or an estimate from the wall clock while it is unknown.",
+		staleness)
 	w.addGauge("history", "Number of the applied history, which only a restore changes.", float64(status.History))
 	w.addGauge("applied_index", "Index of the applied state.", float64(status.AppliedIndex))
-	w.addGauge("known_commit_index", "Highest committed index that the node has heard of.", float64(status.KnownCommitIndex))
+	w.addGauge("known_commit_index", "Highest committed index that the node has heard of.",
+		float64(status.KnownCommitIndex))
 	w.addGauge("alarms", "Conditions that need an operator; epilog status names them.", float64(len(status.Alarms)))
 	w.addGauge("disk_used_bytes", "Size of the node's data.", float64(status.Disk.UsedBytes))
 	w.addGauge("disk_free_bytes", "Space available in the data directory.", float64(status.Disk.FreeBytes))
@@ -57,19 +61,23 @@ func writeStatus(w sampleWriter, status *apitypes.Status) {
 func writeService(w sampleWriter, stats service.Stats) {
 	w.addGauge("client_watches", "Open watches of all protocols.", float64(stats.OpenWatches))
 	w.addGauge("client_reserved_bytes", "Memory reserved for request bodies.", float64(stats.ReservedBytes))
-	w.addCounter("client_authentication_failures_total", "Requests with an unknown or revoked token.", uint64(stats.AuthenticationFailures))
-	w.addCounter("client_budget_refusals_total", "Requests refused for lack of memory budget.", uint64(stats.BudgetRefusals))
+	w.addCounter("client_authentication_failures_total", "Requests with an unknown or revoked token.",
+		uint64(stats.AuthenticationFailures))
+	w.addCounter("client_budget_refusals_total", "Requests refused for lack of memory budget.",
+		uint64(stats.BudgetRefusals))
 }
 
 func writeStore(w sampleWriter, stats *store.Stats) {
 	w.addGauge("store_base_keys", "User keys in the newest checkpoint.", float64(stats.BaseKeys))
 	w.addGauge("store_base_bytes", "Size of the newest checkpoint.", float64(stats.BaseBytes))
 	w.addGauge("store_delta_bytes", "Uncompressed changes since the checkpoint.", float64(stats.DeltaBytes))
-	w.addGauge("store_delta_memory_bytes", "Anonymous memory that indexes those changes.", float64(stats.DeltaMemoryBytes))
+	w.addGauge("store_delta_memory_bytes", "Anonymous memory that indexes those changes.",
+		float64(stats.DeltaMemoryBytes))
 	w.addGauge("store_log_bytes", "Size of the retained log.", float64(stats.LogBytes))
 	w.addGauge("store_open_stagings", "Large transactions that have not committed yet.", float64(stats.OpenStagings))
 	w.addCounter("store_checkpoints_total", "Checkpoints written.", stats.CheckpointsWritten)
-	w.addGauge("store_last_checkpoint_duration_seconds", "Time that the last checkpoint took.", stats.LastCheckpointDuration.Seconds())
+	w.addGauge("store_last_checkpoint_duration_seconds", "Time that the last checkpoint took.",
+		stats.LastCheckpointDuration.Seconds())
 	w.addFlag("store_checkpoint_pending", "1 while a marked checkpoint is not written.", stats.IsCheckpointPending)
 	w.addCounter("store_scrubbed_bytes_total", "Bytes that the scrubber has verified.", stats.ScrubbedBytes)
 	w.addCounter("store_local_repairs_total", "Rebuilds from the node's own chunks and log.", stats.LocalRepairs)
@@ -82,13 +90,16 @@ func writeGossip(w sampleWriter, stats *gossip.Stats) {
 	w.addGauge("gossip_buffered_bytes", "Memory of held and partly received blocks.", float64(stats.BufferedBytes))
 	w.addFlag("gossip_diverged", "1 while the peers' signed log does not follow the local one.", stats.IsDiverged)
 	w.addCounter("gossip_blocks_received_total", "Verified blocks from peers.", stats.BlocksReceived)
-	w.addCounter("gossip_block_bytes_received_total", "Compressed size of the verified blocks from peers.", stats.BlockBytesReceived)
+	w.addCounter("gossip_block_bytes_received_total", "Compressed size of the verified blocks from peers.",
+		stats.BlockBytesReceived)
 	w.addCounter("gossip_blocks_repaired_total", "Blocks that needed a pull.", stats.BlocksRepaired)
-	w.addCounter("gossip_transfers_dropped_total", "Pushes and pulls beyond the uplink's rate.", stats.PushesDropped+stats.PullsDropped)
+	w.addCounter("gossip_transfers_dropped_total", "Pushes and pulls beyond the uplink's rate.",
+		stats.PushesDropped+stats.PullsDropped)
 	w.addCounter("gossip_parents_lost_total", "Stripes whose parent failed.", stats.ParentsLost)
 	w.addCounter("gossip_jumps_total", "Gaps that were left to catch-up.", stats.Jumps)
 	w.addCounter("gossip_invalid_blocks_total", "Blocks that failed verification.", stats.InvalidBlocks)
-	w.addCounter("gossip_hash_mismatches_total", "Observations of two hashes at one log position.", stats.HashMismatches)
+	w.addCounter("gossip_hash_mismatches_total", "Observations of two hashes at one log position.",
+		stats.HashMismatches)
 }
 
 func writeCatchup(w sampleWriter, stats *catchup.Stats, progress *apitypes.Catchup) {
@@ -101,13 +112,17 @@ func writeCatchup(w sampleWriter, stats *catchup.Stats, progress *apitypes.Catch
 	w.addCounter("catchup_snapshots_installed_total", "Snapshots installed.", stats.SnapshotsInstalled)
 	w.addCounter("catchup_received_bytes_total", "Snapshot and log bytes fetched from peers.", stats.ReceivedBytes)
 	w.addCounter("catchup_served_bytes_total", "Snapshot and log bytes sent to peers.", stats.ServedBytes)
-	w.addCounter("catchup_refused_transfers_total", "Requests of peers that were refused as busy.", stats.RefusedTransfers)
-	w.addCounter("catchup_invalid_responses_total", "Responses of peers that failed verification.", stats.InvalidResponses)
+	w.addCounter("catchup_refused_transfers_total", "Requests of peers that were refused as busy.",
+		stats.RefusedTransfers)
+	w.addCounter("catchup_invalid_responses_total", "Responses of peers that failed verification.",
+		stats.InvalidResponses)
 }
 
 func writeMembership(w sampleWriter, stats *membership.Stats) {
-	w.addGauge("membership_alive_members", "Members that the failure detector considers alive.", float64(stats.AliveMembers))
-	w.addGauge("membership_dead_members", "Members that the failure detector considers dead.", float64(stats.DeadMembers))
+	w.addGauge("membership_alive_members", "Members that the failure detector considers alive.",
+		float64(stats.AliveMembers))
+	w.addGauge("membership_dead_members", "Members that the failure detector considers dead.",
+		float64(stats.DeadMembers))
 	w.addCounter("membership_suspicions_total", "Failed probes of this node.", stats.Suspicions)
 }
 
@@ -118,10 +133,14 @@ func writeTransport(w sampleWriter, stats *transport.Stats, socket string) {
 	w.addCounter("transport_received_bytes_total", "UDP payload bytes received.", stats.BytesReceived, labels...)
 	w.addCounter("transport_sent_packets_total", "UDP packets sent.", stats.PacketsSent, labels...)
 	w.addCounter("transport_received_packets_total", "UDP packets received.", stats.PacketsReceived, labels...)
-	w.addCounter("transport_rejected_packets_total", "Packets that were malformed, forged or replayed.", stats.PacketsRejected, labels...)
-	w.addCounter("transport_send_errors_total", "Batches of packets that the kernel refused.", stats.SendErrors, labels...)
-	w.addCounter("transport_retransmissions_total", "Shards sent because parity did not cover a loss.", stats.Retransmissions, labels...)
-	w.addCounter("transport_rejected_handshakes_total", "Handshakes that failed authentication.", stats.HandshakesRejected, labels...)
+	w.addCounter("transport_rejected_packets_total", "Packets that were malformed, forged or replayed.",
+		stats.PacketsRejected, labels...)
+	w.addCounter("transport_send_errors_total", "Batches of packets that the kernel refused.", stats.SendErrors,
+		labels...)
+	w.addCounter("transport_retransmissions_total", "Shards sent because parity did not cover a loss.",
+		stats.Retransmissions, labels...)
+	w.addCounter("transport_rejected_handshakes_total", "Handshakes that failed authentication.",
+		stats.HandshakesRejected, labels...)
 }
 
 func writeConsensus(w sampleWriter, stats *consensus.Stats, status *consensus.Status) {
@@ -136,5 +155,6 @@ func writeConsensus(w sampleWriter, stats *consensus.Stats, status *consensus.St
 	w.addGauge("consensus_retained_bytes", "Size of the retained Raft entries.", float64(stats.RetainedBytes))
 	w.addCounter("consensus_disk_writes_total", "Synced writes of the write-ahead log.", stats.DiskWrites)
 	w.addCounter("consensus_disk_errors_total", "Failed writes of the write-ahead log.", stats.DiskErrors)
-	w.addSample(prometheus.CounterValue, "consensus_disk_write_seconds_total", "Time spent in synced writes of the write-ahead log.", stats.DiskWriteTime.Seconds(), nil)
+	w.addSample(prometheus.CounterValue, "consensus_disk_write_seconds_total",
+		"Time spent in synced writes of the write-ahead log.", stats.DiskWriteTime.Seconds(), nil)
 }

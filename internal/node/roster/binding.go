@@ -43,7 +43,8 @@ func (r *Registry) ChooseBinding() (Binding, error) {
 		// Debian and others map the host's own name to 127.0.1.1. Peers resolve it differently.
 		binding.Reason = fmt.Sprintf("%s is the loopback address %s on this host", host, own.address.Addr())
 	case !peer.IsLocalAddress(own.address.Addr()):
-		binding.Reason = fmt.Sprintf("this host does not have the address %s, which is normal only behind NAT", own.address.Addr())
+		binding.Reason = fmt.Sprintf("this host does not have the address %s, which is normal only behind NAT",
+			own.address.Addr())
 		return binding, nil
 	default:
 		binding.Listen = own.address

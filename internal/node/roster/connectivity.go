@@ -75,7 +75,8 @@ func (m *ConnectivityMonitor) Observe(observed Observation) {
 
 func (m *ConnectivityMonitor) observeSends(observed Observation) {
 	failure := observed.SendFailure
-	isFailing := failure != nil && failure.Time.After(m.reconnectedAt) && observed.Time.Sub(failure.Time) < sendFailureLifetime
+	isFailing := failure != nil && failure.Time.After(m.reconnectedAt) &&
+		observed.Time.Sub(failure.Time) < sendFailureLifetime
 	m.contraryCount++
 	if isFailing == m.areSendsFailing {
 		m.contraryCount = 0

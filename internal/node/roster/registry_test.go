@@ -59,7 +59,9 @@ func TestRevocationsApplyWhileTheNameServiceHangs(t *testing.T) {
 		system.Revocations.Put("former", system.Revocation{Name: "former", IssuedBefore: epoch.Add(2)}),
 		system.Revocations.Put(system.AllNodes, system.Revocation{Name: system.AllNodes, IssuedBefore: epoch}),
 	)
-	node.WaitUntil("the site is retired", func() bool { return registry.IsRevoked(transport.Identity{Name: "retired"}) })
+	node.WaitUntil("the site is retired", func() bool {
+		return registry.IsRevoked(transport.Identity{Name: "retired"})
+	})
 	for _, test := range []struct {
 		name      string
 		issuedAt  time.Duration
@@ -132,7 +134,8 @@ func TestChooseBindingListensOnLoopbackOnlyForALocalCluster(t *testing.T) {
 		registry, _ := newRegistry(t, test.address, resolveFrom(records))
 		registry.ResolveNames(t.Context())
 		binding, err := registry.ChooseBinding()
-		if err != nil || binding.Listen.String() != test.expected || (binding.Reason != "") != (test.expected == wildcard) {
+		if err != nil || binding.Listen.String() != test.expected ||
+			(binding.Reason != "") != (test.expected == wildcard) {
 			t.Errorf("%+v: binding = %+v, error = %v", test, binding, err)
 		}
 	}

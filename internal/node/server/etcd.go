@@ -12,7 +12,8 @@ type etcdFrontend struct{ *etcdapi.Server }
 
 func (c *Config) newEtcdFrontend(shared *backend, opened *listener) frontend {
 	server := etcdapi.New(etcdapi.Config{
-		Service: shared.service, Mode: c.EtcdMode, IsLoopback: opened.isLoopback, TLS: opened.tlsConfig, Logger: shared.logger,
+		Service: shared.service, Mode: c.EtcdMode, IsLoopback: opened.isLoopback, TLS: opened.tlsConfig,
+		Logger: shared.logger,
 	})
 	shared.metrics.AddEtcd(opened.name, server)
 	return etcdFrontend{server}

@@ -53,7 +53,9 @@ func newHTTPFrontend(shared *backend, opened *listener) frontend {
 		},
 	})
 	shared.metrics.AddHTTP(opened.name, handler)
-	return httpFrontend{Server: newHTTPServer(handler, shared.logger), tlsConfig: opened.tlsConfig, maxConnections: maxConnections}
+	return httpFrontend{
+		Server: newHTTPServer(handler, shared.logger), tlsConfig: opened.tlsConfig, maxConnections: maxConnections,
+	}
 }
 
 func newMetricsFrontend(shared *backend, _ *listener) frontend {

@@ -86,7 +86,9 @@ func loadTLSConfig(certificatePath, keyPath string, logger *slog.Logger) (*tls.C
 	if err != nil {
 		return nil, fmt.Errorf("load the TLS certificate %s: %w", certificatePath, err)
 	}
-	files := &certificateFiles{certificatePath: certificatePath, keyPath: keyPath, logger: logger, current: &certificate}
+	files := &certificateFiles{
+		certificatePath: certificatePath, keyPath: keyPath, logger: logger, current: &certificate,
+	}
 	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: files.getCertificate}, nil
 }
 

@@ -19,7 +19,8 @@ import (
 
 func TestPlainTextNeedsLoopback(t *testing.T) {
 	for _, address := range []string{":0", "0.0.0.0:0", "[::]:0"} {
-		if err := Run(t.Context(), Config{HTTP: address}); err == nil || !strings.Contains(err.Error(), "needs a TLS certificate") {
+		err := Run(t.Context(), Config{HTTP: address})
+		if err == nil || !strings.Contains(err.Error(), "needs a TLS certificate") {
 			t.Errorf("address %s: error %v, expected a refusal", address, err)
 		}
 	}
@@ -28,7 +29,9 @@ func TestPlainTextNeedsLoopback(t *testing.T) {
 // writeCertificate writes a self-signed certificate for localhost.
 func writeCertificate(t *testing.T, certificatePath, keyPath string, serial int64) {
 	publicKey, privateKey, keyErr := ed25519.GenerateKey(rand.Reader)
-	template := &x509.Certificate{SerialNumber: big.NewInt(serial), DNSNames: []string{"localhost"}, NotAfter: time.Now().Add(time.Hour)}
+	template := &x509.Certificate{
+		SerialNumber: big.NewInt(serial), DNSNames: []string{"localhost"}, NotAfter: time.Now().Add(time.Hour),
+	}
 	certificate, certificateErr := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
 	key, marshalErr := x509.MarshalPKCS8PrivateKey(privateKey)
 	encoded := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})
@@ -49,7 +52,8 @@ func TestCertificateIsReloaded(t *testing.T) {
 		expectSerial := func(expected int64) {
 			t.Helper()
 			time.Sleep(certificateReloadInterval)
-			if certificate, err := config.GetCertificate(nil); err != nil || certificate.Leaf.SerialNumber.Int64() != expected {
+			certificate, err := config.GetCertificate(nil)
+			if err != nil || certificate.Leaf.SerialNumber.Int64() != expected {
 				t.Fatalf("certificate %+v, %v, expected serial %d", certificate, err, expected)
 			}
 		}

@@ -112,7 +112,8 @@ func Run(ctx context.Context, config Config) error {
 	frontends := make([]frontend, len(listeners))
 	for i, opened := range listeners {
 		frontends[i] = opened.newFrontend(shared, opened)
-		logger.Info("listening for clients", "protocol", opened.name, "address", opened.Addr(), "tls", opened.tlsConfig != nil)
+		logger.Info("listening for clients", "protocol", opened.name, "address", opened.Addr(), "tls",
+			opened.tlsConfig != nil)
 		go func() {
 			stop(fmt.Errorf("%w: %s: %w", errListenerFailed, opened.name, frontends[i].Serve(opened.Listener)))
 		}()

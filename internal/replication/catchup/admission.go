@@ -61,7 +61,8 @@ func (a *admission) AdmitTransfer(now time.Duration, receiverName string) (redir
 	}
 	a.admittedCount++
 	if !slices.Contains(a.recentReceivers, receiverName) {
-		a.recentReceivers = append([]string{receiverName}, a.recentReceivers[:min(len(a.recentReceivers), maxRedirects-1)]...)
+		a.recentReceivers = append([]string{receiverName},
+			a.recentReceivers[:min(len(a.recentReceivers), maxRedirects-1)]...)
 	}
 	return nil, true
 }
@@ -82,7 +83,8 @@ func (a *admission) ReleaseTransfer() { a.admittedCount-- }
 
 // HasChunkQuota reports whether to offer the chunks of a checkpoint of checkpointSize bytes.
 func (a *admission) HasChunkQuota(now time.Duration, checkpointSize uint64) bool {
-	return !a.hasQuota || now >= a.quotaResetAt || float64(a.chargedSize) < max(minQuotaSize, snapshotQuota*float64(checkpointSize))
+	return !a.hasQuota || now >= a.quotaResetAt ||
+		float64(a.chargedSize) < max(minQuotaSize, snapshotQuota*float64(checkpointSize))
 }
 
 // ChargeChunk reports whether to serve a chunk, and if so counts it against the quota and the throttle.

@@ -50,7 +50,8 @@ func (c *chunkCache) addResponse(hash block.Hash, response []byte) {
 	}
 	c.mutex.Unlock()
 	if isAdded && os.MkdirAll(c.directory, 0o700) == nil {
-		_ = fsutil.WriteFileUncached(filepath.Join(c.directory, hash.String()), response, 0o600) // A partial file fails its checksum.
+		// A partial file fails its checksum.
+		_ = fsutil.WriteFileUncached(filepath.Join(c.directory, hash.String()), response, 0o600)
 	}
 }
 

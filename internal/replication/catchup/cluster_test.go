@@ -53,7 +53,9 @@ func newTestCluster(t *testing.T) *testCluster {
 	authority := transporttest.NewNetwork(t)
 	return newClusterOnNetwork(t, func(info peer.Info) *transport.Endpoint {
 		credentials := authority.Credentials(info.Name, info.Role)
-		endpoint, err := transport.Listen(transport.Config{Address: "127.0.0.1:0", Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})
+		endpoint, err := transport.Listen(transport.Config{
+			Address: "127.0.0.1:0", Credentials: credentials, Logger: slog.New(slog.DiscardHandler),
+		})
 		requireNoError(t, err)
 		return endpoint
 	})
@@ -75,7 +77,9 @@ func (c *testCluster) startNode(node *testNode) {
 	endpoint := c.listen(node.info)
 	var err error
 	node.info.Address = endpoint.LocalAddress()
-	node.store, err = store.Open(store.Options{Directory: filepath.Join(node.directory, "store"), Retention: time.Minute, Logger: logger})
+	node.store, err = store.Open(store.Options{
+		Directory: filepath.Join(node.directory, "store"), Retention: time.Minute, Logger: logger,
+	})
 	requireNoError(c.t, err)
 	node.Runner, err = NewRunner(Config{
 		Self: node.info, Endpoint: endpoint, Verifier: blocktest.Key{}, Store: node.store,
@@ -105,12 +109,13 @@ func (n *testNode) useSources(sources ...*testNode) {
 
 // interceptResponses lets rewrite replace what the node sends.
 func (n *testNode) interceptResponses(rewrite func(request Request, response []byte) []byte) {
-	n.config.Endpoint.HandleCalls(transport.ChannelCatchup, func(ctx context.Context, from transport.Identity, encoded []byte) ([]byte, error) {
-		request, _ := decodeRequest(encoded)
-		n.requestedHashes.Store(request.Hash, true)
-		response, err := n.serveCall(ctx, from, encoded)
-		return rewrite(request, response), err
-	})
+	n.config.Endpoint.HandleCalls(transport.ChannelCatchup,
+		func(ctx context.Context, from transport.Identity, encoded []byte) ([]byte, error) {
+			request, _ := decodeRequest(encoded)
+			n.requestedHashes.Store(request.Hash, true)
+			response, err := n.serveCall(ctx, from, encoded)
+			return rewrite(request, response), err
+		})
 }
 
 // refuseRequests makes the node answer Busy to the selected requests.
@@ -163,9 +168,13 @@ func (c *testCluster) compactLog(sources ...*testNode) {
 		return found && manifest.Position == c.chain.Head
 	})
 	c.chain.Time += int64(time.Hour)
-	c.commitBody(&block.Body{Certificate: &block.Certificate{Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash()}})
+	c.commitBody(&block.Body{
+		Certificate: &block.Certificate{Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash()},
+	})
 	for _, source := range sources {
-		c.waitUntil("the log is trimmed", func() bool { return source.store.FirstSequence() > manifest.Position.Sequence })
+		c.waitUntil("the log is trimmed", func() bool {
+			return source.store.FirstSequence() > manifest.Position.Sequence
+		})
 	}
 }
 
@@ -179,9 +188,12 @@ func (c *testCluster) waitUntilCurrent(node *testNode, expectedSnapshots uint64)
 	c.t.Helper()
 	c.waitUntil(node.info.Name+" is current", func() bool {
 		c.commitWrites(1)
-		return node.store.Head() == c.chain.Head && node.store.Damaged() == nil && node.Stats().SnapshotsInstalled >= expectedSnapshots
+		return node.store.Head() == c.chain.Head && node.store.Damaged() == nil &&
+			node.Stats().SnapshotsInstalled >= expectedSnapshots
 	})
-	c.waitUntil("the spool is empty", func() bool { return node.Stats().SpoolBytes == 0 && node.Progress().Phase == PhaseIdle })
+	c.waitUntil("the spool is empty", func() bool {
+		return node.Stats().SpoolBytes == 0 && node.Progress().Phase == PhaseIdle
+	})
 	if digestState(node.store) != digestState(c.nodes[0].store) {
 		c.t.Errorf("%s has a different state", node.info.Name)
 	}
@@ -195,7 +207,8 @@ func digestState(source *store.Store) string {
 	defer view.Release()
 	for _, space := range []kv.Space{kv.User, kv.System} {
 		for item := range view.Scan(space, kv.Range{}) {
-			fmt.Fprintln(digest, space, string(item.Key), string(item.Value), item.ModIndex, item.CreateIndex, item.Version)
+			fmt.Fprintln(digest, space, string(item.Key), string(item.Value), item.ModIndex, item.CreateIndex,
+				item.Version)
 		}
 	}
 	return string(digest.Sum(nil))

@@ -74,7 +74,8 @@ func (c *Core) canReplicasSupplyAll() bool {
 	const minSlowHolders = 3
 	fast := c.sources.selectSlots(func(s *source) bool { return !s.isSlow })
 	for missing := range c.scanItems() {
-		if replicas := missing.holders &^ c.sources.tierSlots[voterTier]; replicas&fast == 0 && replicas.count() < minSlowHolders {
+		replicas := missing.holders &^ c.sources.tierSlots[voterTier]
+		if replicas&fast == 0 && replicas.count() < minSlowHolders {
 			return false
 		}
 	}
@@ -124,7 +125,8 @@ func (c *Core) applyOutcome(now time.Duration, from *source, result Result) {
 			}
 		}
 		for _, candidate := range c.sources.candidates[nearTier] {
-			if c.sources.tierSlots[nearTier].count() < maxNearSourceCount && slices.Contains(result.Redirects, candidate.Name) {
+			if c.sources.tierSlots[nearTier].count() < maxNearSourceCount &&
+				slices.Contains(result.Redirects, candidate.Name) {
 				c.sources.addSource(now, nearTier, candidate)
 			}
 		}

@@ -33,7 +33,8 @@ func TestAlivePeerReplacesUnreachableSource(t *testing.T) {
 		core.HandleResult(PollTimeout, Result{ID: poll.ID, Outcome: Unreachable})
 	}
 	polls := core.Advance(PollTimeout)
-	if len(polls) != farSourceCount || !slices.ContainsFunc(polls, func(poll Action) bool { return poll.Peer.Name == aliveName }) {
+	if len(polls) != farSourceCount ||
+		!slices.ContainsFunc(polls, func(poll Action) bool { return poll.Peer.Name == aliveName }) {
 		t.Errorf("polls are %v, expected %d including peer %s", polls, farSourceCount, aliveName)
 	}
 }

@@ -131,7 +131,8 @@ func splitIntoPieces(gaps Spans) iter.Seq[Span] {
 		for _, gap := range gaps {
 			for first := max(gap.First, nextPieceStart); first <= gap.Last; first = nextPieceStart {
 				nextPieceStart = (first/pieceLength + 1) * pieceLength
-				if first-gaps[0].First >= maxPieceCount*pieceLength || !yield(Span{first, min(gap.Last, nextPieceStart-1)}) {
+				if first-gaps[0].First >= maxPieceCount*pieceLength ||
+					!yield(Span{first, min(gap.Last, nextPieceStart-1)}) {
 					return
 				}
 			}

@@ -32,7 +32,8 @@ func (c *Core) planInstallation(now time.Duration) {
 	case c.control.ID != 0:
 	case installation == nil:
 		best := c.chooseCheckpointSource(now, current)
-		if best != nil && (c.needsSnapshot() || lacksLogFor >= logSearchTimeout || c.sources.find(c.isSnapshotSmaller) != nil) {
+		if best != nil &&
+			(c.needsSnapshot() || lacksLogFor >= logSearchTimeout || c.sources.find(c.isSnapshotSmaller) != nil) {
 			c.fetchCheckpoint(best)
 		}
 	case installation.Target.Position.History < c.local.History,
@@ -118,7 +119,8 @@ func (c *Core) chooseCheckpointSource(now time.Duration, current slotMask) (best
 			}
 		}
 		if best == nil || cmp.Or(cmp.Compare(rank, bestRank), offered.Position.Compare(best.offer.Checkpoint.Position),
-			cmp.Compare(max(now, best.busyUntil), max(now, candidate.busyUntil)), cmp.Compare(best.tier, candidate.tier)) > 0 {
+			cmp.Compare(max(now, best.busyUntil), max(now, candidate.busyUntil)),
+			cmp.Compare(best.tier, candidate.tier)) > 0 {
 			best, bestRank = candidate, rank
 		}
 	}
@@ -131,7 +133,8 @@ func (c *Core) chooseCheckpointSource(now time.Duration, current slotMask) (best
 // isSnapshotSmaller compares the source's checkpoint with the missing log before it.
 func (c *Core) isSnapshotSmaller(s *source) bool {
 	skipped := Span{s.offerRequest.Span.First, s.offer.Checkpoint.Position.Sequence}
-	if len(c.gaps) == 0 || skipped.First > skipped.Last || !c.isCurrent(s) || s.offer.SkippedLogBytes <= minSkippedLogBytes {
+	if len(c.gaps) == 0 || skipped.First > skipped.Last || !c.isCurrent(s) ||
+		s.offer.SkippedLogBytes <= minSkippedLogBytes {
 		return false
 	}
 	var missingCount uint64
@@ -144,7 +147,9 @@ func (c *Core) isSnapshotSmaller(s *source) bool {
 
 func (c *Core) fetchCheckpoint(from *source) {
 	offered := from.offer.Checkpoint
-	c.control = c.startAction(Action{Request: Request{Kind: FetchCheckpoint, Hash: offered.ManifestHash}, Peer: from.info, Checkpoint: offered})
+	c.control = c.startAction(Action{
+		Request: Request{Kind: FetchCheckpoint, Hash: offered.ManifestHash}, Peer: from.info, Checkpoint: offered,
+	})
 }
 
 func (c *Core) dropCheckpoints(beforeSequence uint64) {

@@ -80,10 +80,12 @@ func (c *Core) Progress() Progress {
 		chunkBytes += c.installation.Chunks[missing.key.number].Size
 	}
 	measured := &c.attempt.meter
-	missingBytes := measured.log.estimateBytes(blockCount, assumedBlockSize) + measured.chunks.estimateBytes(chunkBytes, 1.0/assumedCompressionRatio)
+	missingBytes := measured.log.estimateBytes(blockCount, assumedBlockSize) +
+		measured.chunks.estimateBytes(chunkBytes, 1.0/assumedCompressionRatio)
 	progress := Progress{
-		Phase: c.getPhase(), ReceivedBytes: measured.log.bytes + measured.chunks.bytes, BytesPerSecond: measured.bytesPerSecond,
-		SourceCount: c.sources.selectSlots(func(s *source) bool { return s.transferCount > 0 }).count(),
+		Phase: c.getPhase(), ReceivedBytes: measured.log.bytes + measured.chunks.bytes,
+		BytesPerSecond: measured.bytesPerSecond,
+		SourceCount:    c.sources.selectSlots(func(s *source) bool { return s.transferCount > 0 }).count(),
 	}
 	progress.TotalBytes = progress.ReceivedBytes + uint64(missingBytes)
 	// A stalled transfer's rate decays towards zero, and its estimate means nothing.

@@ -18,7 +18,8 @@ const (
 )
 
 func encodeRequest(request Request) []byte {
-	buffer := wire.AppendUvarints([]byte{protocolVersion, byte(request.Kind)}, request.History, request.Span.First, request.Span.Last, request.BaseIndex)
+	buffer := wire.AppendUvarints([]byte{protocolVersion, byte(request.Kind)}, request.History, request.Span.First,
+		request.Span.Last, request.BaseIndex)
 	return append(buffer, request.Hash[:]...)
 }
 
@@ -36,13 +37,15 @@ func decodeRequest(encoded []byte) (Request, error) {
 
 func appendOffer(buffer []byte, offer Offer) []byte {
 	buffer = block.AppendPosition(block.AppendPosition(buffer, offer.Head), offer.Checkpoint.Position)
-	buffer = wire.AppendUvarints(append(buffer, offer.Checkpoint.ManifestHash[:]...), offer.Checkpoint.Size, offer.SkippedLogBytes)
+	buffer = wire.AppendUvarints(append(buffer, offer.Checkpoint.ManifestHash[:]...), offer.Checkpoint.Size,
+		offer.SkippedLogBytes)
 	var previousLast uint64
-	buffer = wire.AppendList(buffer, offer.Log[:min(len(offer.Log), maxOfferedSpans)], func(buffer []byte, span *Span) []byte {
-		buffer = wire.AppendUvarints(buffer, span.First-previousLast, span.Last-span.First)
-		previousLast = span.Last
-		return buffer
-	})
+	buffer = wire.AppendList(buffer, offer.Log[:min(len(offer.Log), maxOfferedSpans)],
+		func(buffer []byte, span *Span) []byte {
+			buffer = wire.AppendUvarints(buffer, span.First-previousLast, span.Last-span.First)
+			previousLast = span.Last
+			return buffer
+		})
 	return wire.AppendBytes(buffer, []byte(offer.Chunks))
 }
 
@@ -58,8 +61,10 @@ func readOffer(reader *wire.Reader) Offer {
 		return sequence
 	}
 	offer := Offer{
-		Head:            block.ReadPosition(reader),
-		Checkpoint:      CheckpointSummary{Position: block.ReadPosition(reader), ManifestHash: block.ReadHash(reader), Size: reader.Uvarint()},
+		Head: block.ReadPosition(reader),
+		Checkpoint: CheckpointSummary{
+			Position: block.ReadPosition(reader), ManifestHash: block.ReadHash(reader), Size: reader.Uvarint(),
+		},
 		SkippedLogBytes: reader.Uvarint(),
 	}
 	spanCount := reader.Count(2)
@@ -98,7 +103,8 @@ func readBlocks(reader *wire.Reader, request Request, verifier block.Verifier) (
 		expected := request.Span.First + uint64(len(blocks))
 		if parsed.History != request.History || parsed.Sequence != expected || expected > request.Span.Last ||
 			len(blocks) > 0 && !parsed.Follows(blocks[len(blocks)-1].Position()) {
-			reader.Failf("block %d of history %d does not continue the requested span %v", parsed.Sequence, parsed.History, request.Span)
+			reader.Failf("block %d of history %d does not continue the requested span %v", parsed.Sequence,
+				parsed.History, request.Span)
 			return nil, reader.Err()
 		}
 		if err := parsed.Verify(verifier); err != nil {

@@ -33,7 +33,8 @@ func FuzzReadTransfer(f *testing.F) {
 		if err == nil && (len(blocks) != 1 || !bytes.Equal(blocks[0].Bytes(), sealed.Bytes())) {
 			t.Error("accepted a block that was not sealed")
 		}
-		if difference, err := readDifference(nil, wire.NewReader(data), len("chunk")); err == nil && len(difference) > len("chunk") {
+		if difference, err := readDifference(nil, wire.NewReader(data),
+			len("chunk")); err == nil && len(difference) > len("chunk") {
 			t.Errorf("accepted a difference of %d bytes", len(difference))
 		}
 		if names := readRedirects(wire.NewReader(data)); len(names) > maxRedirects {
@@ -45,7 +46,9 @@ func FuzzReadTransfer(f *testing.F) {
 // FuzzOffer checks that no offer makes a Core request blocks outside its gap.
 func FuzzOffer(f *testing.F) {
 	head := block.Position{History: 1, Sequence: 900}
-	f.Add(appendOffer(nil, Offer{Head: head, Log: Spans{{1, 5}, {9, 900}}, Checkpoint: CheckpointSummary{Position: head}, Chunks: Bitmap{1}}))
+	f.Add(appendOffer(nil, Offer{
+		Head: head, Log: Spans{{1, 5}, {9, 900}}, Checkpoint: CheckpointSummary{Position: head}, Chunks: Bitmap{1},
+	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		offer := readOffer(wire.NewReader(data))
 		core := NewCore(peer.Info{Name: "receiver"}, 0, rand.New(rand.NewPCG(1, 1)))
@@ -79,7 +82,9 @@ func TestSpoolAcceptsAnyOrderAndSurvivesRestart(t *testing.T) {
 	requireNoError(t, err)
 	defer func() { requireNoError(t, opened.close()) }()
 	opened.trimThrough(blocks[1].Position())
-	if actual, expected := MergeSpans(opened.getState().spans).listGaps(Span{1, 11}), (Spans{{1, 2}, {6, 6}, {8, 8}, {11, 11}}); !slices.Equal(actual, expected) {
+	actual, expected := MergeSpans(opened.getState().spans).listGaps(Span{1, 11}),
+		(Spans{{1, 2}, {6, 6}, {8, 8}, {11, 11}})
+	if !slices.Equal(actual, expected) {
 		t.Errorf("gaps = %v, expected %v", actual, expected)
 	}
 }
@@ -88,7 +93,8 @@ func TestSourceAdmitsRedirectsAndPaces(t *testing.T) {
 	core := NewCore(peer.Info{Role: peer.Voter}, 2000, nil)
 	for i := range maxAdmittedTransfers {
 		_, admitted := core.AdmitTransfer(0, "early")
-		if delay, expected := core.PaceTransfer(0, 1), time.Duration(i)*time.Millisecond; !admitted || delay != expected {
+		delay, expected := core.PaceTransfer(0, 1), time.Duration(i)*time.Millisecond
+		if !admitted || delay != expected {
 			t.Fatalf("transfer %d: admitted = %v, delay = %v, expected %v", i, admitted, delay, expected)
 		}
 	}

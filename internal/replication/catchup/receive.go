@@ -43,7 +43,8 @@ func (r *Runner) performAction(ctx context.Context, action Action) Result {
 	case action.Kind == DropCheckpoints && action.Span.First == math.MaxUint64:
 		err = markLocal(r.installer.Abort())
 	case action.Kind == DropCheckpoints:
-		r.config.Logger.Warn("discarding downloaded chunks whose log is no longer available", "before_sequence", action.Span.First)
+		r.config.Logger.Warn("discarding downloaded chunks whose log is no longer available", "before_sequence",
+			action.Span.First)
 		err = markLocal(r.installer.DropBefore(action.Span.First))
 	case action.Kind == FetchChunk:
 		err = r.fetchChunk(ctx, action, &result)
@@ -192,7 +193,8 @@ func (s spliceSource) ReadBlocks(from uint64, maxBytes int) ([]*block.Block, err
 func (r *Runner) installSnapshot(ctx context.Context) error {
 	oldest, newest := r.installer.LogRange()
 	err := r.installer.Finish(ctx, spliceSource{r, newest})
-	if head := r.config.Store.Head().Sequence; errors.Is(err, store.ErrGap) && r.unreadableSequence.Swap(head) == 0 && head != 0 {
+	head := r.config.Store.Head().Sequence
+	if errors.Is(err, store.ErrGap) && r.unreadableSequence.Swap(head) == 0 && head != 0 {
 		// This is no failure, and during localRetryDelay peers could trim that log.
 		r.config.Logger.Warn("the local log is unreadable and will be fetched from peers", "reason", err)
 		return nil
@@ -204,7 +206,8 @@ func (r *Runner) installSnapshot(ctx context.Context) error {
 	r.unreadableSequence.Store(0)
 	r.snapshotsInstalled.Add(1)
 	r.config.Logger.Info("installed a snapshot", "history", newest.History,
-		"oldest_checkpoint", oldest.Sequence, "newest_checkpoint", newest.Sequence, "index", r.config.Store.Head().Index)
+		"oldest_checkpoint", oldest.Sequence, "newest_checkpoint", newest.Sequence, "index",
+		r.config.Store.Head().Index)
 	syncutil.Notify(r.spoolChanged)
 	return nil
 }
@@ -224,7 +227,10 @@ func (r *Runner) describeInstallation() *Installation {
 	installation := &Installation{Target: r.checkpoints.addCheckpoint(target), OldestSequence: oldest.Sequence}
 	r.target.Store(new(installation.Target))
 	for _, info := range target.Manifest.Chunks {
-		chunk := Chunk{Hash: info.Hash, Size: uint64(info.Size), Missing: isMissing[info.Hash], IsPrerequisite: info.IsPrerequisite()}
+		chunk := Chunk{
+			Hash: info.Hash, Size: uint64(info.Size), Missing: isMissing[info.Hash],
+			IsPrerequisite: info.IsPrerequisite(),
+		}
 		installation.Chunks = append(installation.Chunks, chunk)
 	}
 	return installation

@@ -104,7 +104,8 @@ func NewRunner(config Config) (*Runner, error) {
 		compressionSlots:   make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerCompressionSlot)),
 		decompressionSlots: make(chan struct{}, decompressionSlotCount),
 		stateChanged:       make(chan struct{}, 1), spoolChanged: make(chan struct{}, 1),
-		core: NewCore(config.Self, float64(config.EgressBytesPerSecond), rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
+		core: NewCore(config.Self, float64(config.EgressBytesPerSecond),
+			rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 	}
 	r.cache.clear()
 	config.Endpoint.HandleCalls(transport.ChannelCatchup, r.serveCall)
@@ -138,9 +139,11 @@ func (r *Runner) Stats() Stats {
 	snapshotsServed := r.core.snapshotsServed
 	r.mutex.Unlock()
 	return Stats{
-		SnapshotsInstalled: r.snapshotsInstalled.Load(), ServedBytes: r.servedBytes.Load(), ReceivedBytes: r.receivedBytes.Load(),
+		SnapshotsInstalled: r.snapshotsInstalled.Load(), ServedBytes: r.servedBytes.Load(),
+		ReceivedBytes:    r.receivedBytes.Load(),
 		CompressedChunks: r.compressedChunks.Load(), RefusedTransfers: r.refusedTransfers.Load(),
-		InvalidResponses: r.invalidResponses.Load(), SpoolBytes: r.spool.getState().size, SnapshotsServed: snapshotsServed,
+		InvalidResponses: r.invalidResponses.Load(), SpoolBytes: r.spool.getState().size,
+		SnapshotsServed: snapshotsServed,
 	}
 }
 
@@ -224,7 +227,9 @@ func (r *Runner) readLocalState() LocalState {
 		state.Log = spooled.spans
 	}
 	if state.Head.History == state.History {
-		state.Log = append(state.Log, Span{max(source.FirstSequence(), r.unreadableSequence.Load()+1), state.Head.Sequence})
+		state.Log = append(state.Log, Span{
+			max(source.FirstSequence(), r.unreadableSequence.Load()+1), state.Head.Sequence,
+		})
 	}
 	state.Log = MergeSpans(state.Log)
 	return state
@@ -244,15 +249,18 @@ func (p *progressReporter) logProgress(progress Progress) {
 	switch now := time.Now(); {
 	case progress.Phase == PhaseIdle && p.startedAt.IsZero():
 	case progress.Phase == PhaseIdle:
-		p.logger.Info("caught up", "duration", now.Sub(p.startedAt).Round(time.Millisecond), "received_bytes", p.receivedBytes)
+		p.logger.Info("caught up", "duration", now.Sub(p.startedAt).Round(time.Millisecond), "received_bytes",
+			p.receivedBytes)
 		p.startedAt = time.Time{}
 	case p.startedAt.IsZero():
 		p.startedAt, p.loggedAt = now, now
 		p.logger.Info("catching up")
 	case now.Sub(p.loggedAt) >= progressLogInterval:
 		p.loggedAt = now
-		p.logger.Info("catching up", "phase", progress.Phase, "received_bytes", progress.ReceivedBytes, "total_bytes", progress.TotalBytes,
-			"bytes_per_second", int64(progress.BytesPerSecond), "time_left", progress.TimeLeft.Round(time.Second), "sources", progress.SourceCount)
+		p.logger.Info("catching up", "phase", progress.Phase, "received_bytes", progress.ReceivedBytes, "total_bytes",
+			progress.TotalBytes,
+			"bytes_per_second", int64(progress.BytesPerSecond), "time_left", progress.TimeLeft.Round(time.Second),
+			"sources", progress.SourceCount)
 	}
 	p.receivedBytes = progress.ReceivedBytes
 }

@@ -65,7 +65,8 @@ func damageFiles(t *testing.T, directory, pattern string) {
 
 func TestGapWithinRetentionIsReplayedFromSeveralPeers(t *testing.T) {
 	cluster := newTestCluster(t)
-	first, second, dead, receiver := cluster.addNode(peer.Replica), cluster.addNode(peer.Replica), cluster.addNode(peer.Replica), cluster.addNode(peer.Replica)
+	first, second, dead, receiver := cluster.addNode(peer.Replica), cluster.addNode(peer.Replica),
+		cluster.addNode(peer.Replica), cluster.addNode(peer.Replica)
 	cluster.commitWrites(10)
 	receiver.stop()
 	dead.stop()
@@ -85,7 +86,8 @@ func TestSnapshotResumesAfterRestartWithDamagedSpool(t *testing.T) {
 	cluster, source := startCompactedSource(t)
 	manifest := source.withholdLastChunk()
 	receiver := cluster.startStalledReceiver(manifest, source)
-	if progress := receiver.Progress(); progress.Phase != PhaseDownloading || progress.TotalBytes <= progress.ReceivedBytes {
+	progress := receiver.Progress()
+	if progress.Phase != PhaseDownloading || progress.TotalBytes <= progress.ReceivedBytes {
 		t.Errorf("progress = %+v, expected an unfinished download", progress)
 	}
 	if head := receiver.store.Head(); head != block.Origin {
@@ -228,8 +230,11 @@ func TestHigherHistoryReplacesLongerLog(t *testing.T) {
 	cluster.commitWrites(500)
 	source.stop()
 	source.directory, cluster.chain.Head = t.TempDir(), block.Position{History: 2, Sequence: 5, Index: 1000}
-	restored := maps.All(map[kv.Space]kv.Item{kv.User: {Key: []byte("restored"), ModIndex: 2, CreateIndex: 2, Version: 1}})
-	requireNoError(t, store.Create(filepath.Join(source.directory, "store"), cluster.chain.Head, cluster.chain.Time, restored))
+	restored := maps.All(map[kv.Space]kv.Item{
+		kv.User: {Key: []byte("restored"), ModIndex: 2, CreateIndex: 2, Version: 1},
+	})
+	requireNoError(t,
+		store.Create(filepath.Join(source.directory, "store"), cluster.chain.Head, cluster.chain.Time, restored))
 	cluster.startNode(source)
 	manifest, _ := source.store.NewestCheckpoint()
 	cluster.commitBody(&block.Body{Certificate: &block.Certificate{Sequence: 5, ManifestHash: manifest.Hash()}})
@@ -259,7 +264,9 @@ func TestSnapshotOmitsItemsThatReceiverHas(t *testing.T) {
 	source, receiver := cluster.addNode(peer.Replica), cluster.addNode(peer.Replica)
 	value := make([]byte, 256<<10)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-	cluster.commitBody(&block.Body{Transactions: []block.Transaction{{Modifies: true, Ops: []kv.Op{blocktest.Put("key2-large", string(value))}}}})
+	cluster.commitBody(&block.Body{
+		Transactions: []block.Transaction{{Modifies: true, Ops: []kv.Op{blocktest.Put("key2-large", string(value))}}},
+	})
 	cluster.commitWrites(300)
 	receiver.stop()
 	cluster.commitWrites(300)

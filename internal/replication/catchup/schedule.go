@@ -156,12 +156,15 @@ func (c *Core) selectPreferredSources(now time.Duration) slotMask {
 	if !c.areImportsCheap() {
 		return 0
 	}
-	return c.sources.selectSlots(func(s *source) bool { return s.tier != voterTier && c.isCurrent(s) && !s.wasRecentlyBusy(now) })
+	return c.sources.selectSlots(func(s *source) bool {
+		return s.tier != voterTier && c.isCurrent(s) && !s.wasRecentlyBusy(now)
+	})
 }
 
 // areImportsCheap reports whether every node of the region may fetch everything from outside it.
 func (c *Core) areImportsCheap() bool {
-	isGapShort := c.installation == nil && c.local.Log.getLast().Last-c.local.Head.Sequence <= maxShortGapPieces*pieceLength
+	isGapShort := c.installation == nil &&
+		c.local.Log.getLast().Last-c.local.Head.Sequence <= maxShortGapPieces*pieceLength
 	regionSize := len(c.sources.candidates[nearTier]) + 1
 	return isGapShort || regionSize <= maxSmallRegionSize && regionSize <= len(c.sources.candidates[farTier])
 }
@@ -195,7 +198,8 @@ func (c *Core) startTransfer(now time.Duration, missing *item, holders slotMask)
 	var from *source
 	for candidate := range c.sources.scan(holders) {
 		if from == nil || cmp.Or(cmp.Compare(candidate.transferCount/pipelineDepth, from.transferCount/pipelineDepth),
-			cmp.Compare(from.receivedBytes, candidate.receivedBytes), cmp.Compare(candidate.transferCount, from.transferCount)) < 0 {
+			cmp.Compare(from.receivedBytes, candidate.receivedBytes),
+			cmp.Compare(candidate.transferCount, from.transferCount)) < 0 {
 			from = candidate
 		}
 	}
@@ -205,7 +209,9 @@ func (c *Core) startTransfer(now time.Duration, missing *item, holders slotMask)
 		action.Hash, action.ChunkSize = chunk.Hash, chunk.Size
 	}
 	from.transferCount++
-	c.transfers = append(c.transfers, transfer{id: c.startAction(action).ID, key: missing.key, source: from, startedAt: now})
+	c.transfers = append(c.transfers, transfer{
+		id: c.startAction(action).ID, key: missing.key, source: from, startedAt: now,
+	})
 }
 
 func (c *Core) finishTransfer(now time.Duration, index int, result Result) {

@@ -41,15 +41,20 @@ func TestSlowSourceIsRelativeToReceiveRate(t *testing.T) {
 func newReceiverCore(live Span, peers ...peer.Info) *Core {
 	core := NewCore(peer.Info{Name: "receiver", Role: peer.Replica}, 0, rand.New(rand.NewPCG(1, 1)))
 	core.SetPeers(peers)
-	core.SetLocalState(LocalState{Head: block.Position{History: 1, Sequence: 1}, History: 1, Log: MergeSpans([]Span{{1, 1}, live})})
+	core.SetLocalState(LocalState{
+		Head: block.Position{History: 1, Sequence: 1}, History: 1, Log: MergeSpans([]Span{{1, 1}, live}),
+	})
 	return core
 }
 
 func TestOnlyShortGapPrefersCurrentReplicaToNearReceiver(t *testing.T) {
-	for expected, liveSequence := range map[string]uint64{"current": 10 * pieceLength, "neighbor": 2 * maxShortGapPieces * pieceLength} {
+	for expected, liveSequence := range map[string]uint64{
+		"current": 10 * pieceLength, "neighbor": 2 * maxShortGapPieces * pieceLength,
+	} {
 		// One distant replica is too few for a region of two to import a long gap twice.
 		core := newReceiverCore(Span{liveSequence, liveSequence},
-			peer.Info{Name: "neighbor", Role: peer.Replica}, peer.Info{Name: "current", Role: peer.Replica, Region: "far"})
+			peer.Info{Name: "neighbor", Role: peer.Replica},
+			peer.Info{Name: "current", Role: peer.Replica, Region: "far"})
 		for _, poll := range core.Advance(0) {
 			offer := Offer{Head: block.Position{History: 1, Sequence: 1}, Log: Spans{{1, liveSequence}}}
 			if poll.Peer.Name == "current" {
@@ -68,7 +73,8 @@ func TestOnlyShortGapPrefersCurrentReplicaToNearReceiver(t *testing.T) {
 		}
 		for index, action := range actions {
 			if action.Peer.Name != expected || action.Span.First/pieceLength != uint64(index) {
-				t.Errorf("requested %v from %s, expected piece %d from %s", action.Span, action.Peer.Name, index, expected)
+				t.Errorf("requested %v from %s, expected piece %d from %s", action.Span, action.Peer.Name, index,
+					expected)
 			}
 		}
 	}
@@ -83,7 +89,10 @@ func TestFirstRequestsGoToDifferentSources(t *testing.T) {
 	}
 	core := newReceiverCore(Span{liveSequence, liveSequence}, peers...)
 	for _, poll := range core.Advance(0) {
-		core.HandleResult(0, Result{ID: poll.ID, Offer: Offer{Head: block.Position{History: 1, Sequence: liveSequence}, Log: Spans{{1, liveSequence}}}})
+		core.HandleResult(0, Result{
+			ID:    poll.ID,
+			Offer: Offer{Head: block.Position{History: 1, Sequence: liveSequence}, Log: Spans{{1, liveSequence}}},
+		})
 	}
 	requestCounts := map[string]int{}
 	for _, action := range core.Advance(0) {
@@ -96,7 +105,9 @@ func TestFirstRequestsGoToDifferentSources(t *testing.T) {
 
 func TestOnlyReplicaHasChunkQuota(t *testing.T) {
 	const chunkSize, chunkCount = 2 << 20, 1000
-	for role, expected := range map[peer.Role]int{peer.Replica: snapshotQuota * chunkCount, peer.Voter: 4 * chunkCount} {
+	for role, expected := range map[peer.Role]int{
+		peer.Replica: snapshotQuota * chunkCount, peer.Voter: 4 * chunkCount,
+	} {
 		source := newAdmission(role, 0)
 		for _, now := range []time.Duration{0, quotaPeriod} {
 			servedCount := 0

@@ -54,7 +54,9 @@ func (x *checkpointIndex) addCheckpoint(added store.Checkpoint) CheckpointSummar
 			return known.summary
 		}
 	}
-	x.known = slices.Insert(x.known[:min(len(x.known), maxKnownCheckpoints-1)], 0, knownCheckpoint{added, summarizeCheckpoint(added)})
+	x.known = slices.Insert(x.known[:min(len(x.known), maxKnownCheckpoints-1)], 0, knownCheckpoint{
+		added, summarizeCheckpoint(added),
+	})
 	return x.known[0].summary
 }
 
@@ -74,7 +76,8 @@ func (x *checkpointIndex) findChunk(hash block.Hash) (info store.ChunkInfo, chec
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for _, known := range x.known {
-		if index := slices.IndexFunc(known.Manifest.Chunks, func(info store.ChunkInfo) bool { return info.Hash == hash }); index >= 0 {
+		index := slices.IndexFunc(known.Manifest.Chunks, func(info store.ChunkInfo) bool { return info.Hash == hash })
+		if index >= 0 {
 			return known.Manifest.Chunks[index], known.summary.Size, true
 		}
 	}
@@ -168,7 +171,8 @@ func (r *Runner) buildOffer(request Request) Offer {
 			local.Log[i].First = max(local.Log[i].First, untrusted.Sequence+1)
 		}
 		offer.Log = MergeSpans(local.Log)
-		offer.SkippedLogBytes = uint64(max(0, source.LogSizeFrom(request.Span.First)-source.LogSizeFrom(offer.Checkpoint.Position.Sequence+1)))
+		offer.SkippedLogBytes = uint64(max(0,
+			source.LogSizeFrom(request.Span.First)-source.LogSizeFrom(offer.Checkpoint.Position.Sequence+1)))
 	}
 	if checkpoint, found := r.checkpoints.findCheckpoint(request.Hash); found && r.hasChunkQuota(checkpoint.Manifest) {
 		r.cache.extendLifetime()
@@ -200,7 +204,8 @@ func (r *Runner) buildTransfer(ctx context.Context, request Request) []byte {
 		if !found {
 			return nil
 		}
-		return append(wire.AppendBytes([]byte{byte(Succeeded)}, checkpoint.Certificate.Bytes()), checkpoint.Manifest.Encode()...)
+		return append(wire.AppendBytes([]byte{byte(Succeeded)}, checkpoint.Certificate.Bytes()),
+			checkpoint.Manifest.Encode()...)
 	}
 }
 

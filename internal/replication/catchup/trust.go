@@ -24,7 +24,8 @@ func (r *Runner) FindLastUntrustedBlock() block.Position {
 	r.trust.mutex.Lock()
 	defer r.trust.mutex.Unlock()
 	if source := r.config.Store; time.Since(r.trust.refreshedAt) >= trustRefreshInterval {
-		r.trust.lastUntrusted = r.searchUntrustedBlock(r.readSignature(source.FirstSequence()), r.readSignature(source.Head().Sequence))
+		r.trust.lastUntrusted = r.searchUntrustedBlock(r.readSignature(source.FirstSequence()),
+			r.readSignature(source.Head().Sequence))
 		r.trust.refreshedAt = time.Now()
 	}
 	return r.trust.lastUntrusted
@@ -42,7 +43,9 @@ func (r *Runner) readSignature(sequence uint64) signatureSample {
 	if err != nil || len(blocks) == 0 {
 		return signatureSample{position: block.Position{Sequence: sequence}}
 	}
-	return signatureSample{position: blocks[0].Position(), term: blocks[0].Term, isUntrusted: blocks[0].Verify(r.config.Verifier) != nil}
+	return signatureSample{
+		position: blocks[0].Position(), term: blocks[0].Term, isUntrusted: blocks[0].Verify(r.config.Verifier) != nil,
+	}
 }
 
 // searchUntrustedBlock bisects the log from first to last. One voter signs a whole

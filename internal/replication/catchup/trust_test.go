@@ -28,7 +28,9 @@ func TestFindLastUntrustedBlock(t *testing.T) {
 			requireNoError(t, opened.Apply(chain.SealBody(&block.Body{})))
 		}
 		runner := &Runner{config: Config{Store: opened, Verifier: blocktest.Key{}}}
-		if actual, expected := runner.FindLastUntrustedBlock().Sequence, uint64(strings.LastIndexFunc(log, unicode.IsUpper)+1); actual != expected {
+		actual, expected := runner.FindLastUntrustedBlock().Sequence,
+			uint64(strings.LastIndexFunc(log, unicode.IsUpper)+1)
+		if actual != expected {
 			t.Errorf("log %q: last untrusted sequence = %d, expected %d", log, actual, expected)
 		}
 		requireNoError(t, opened.Close())

@@ -54,10 +54,13 @@ func TestCatchUpOverLossyLinks(t *testing.T) {
 				start := time.Now()
 				cluster.waitUntil("the receivers are current", func() bool {
 					cluster.commitReferenceLoad(data)
-					return !slices.ContainsFunc(receivers, func(n *testNode) bool { return n.store.Head() != cluster.chain.Head })
+					return !slices.ContainsFunc(receivers, func(n *testNode) bool {
+						return n.store.Head() != cluster.chain.Head
+					})
 				})
 				floor := float64(receivers[0].Stats().ReceivedBytes) / linkBytesPerSecond
-				t.Logf("%s: current after %v, %.2fx the floor of %.2f s", test.name, time.Since(start), time.Since(start).Seconds()/floor, floor)
+				t.Logf("%s: current after %v, %.2fx the floor of %.2f s", test.name, time.Since(start),
+					time.Since(start).Seconds()/floor, floor)
 				if digestState(receivers[0].store) != digestState(cluster.nodes[0].store) {
 					t.Error("the receiver has a different state")
 				}
@@ -72,7 +75,8 @@ func startLossyCluster(t *testing.T, data dataset.Dataset, sourceRegion string, 
 	network := transporttest.NewNetwork(t)
 	network.SetConditions(transporttest.Conditions{Loss: 0.05, Delay: 10 * time.Millisecond})
 	cluster := newClusterOnNetwork(t, func(info peer.Info) *transport.Endpoint {
-		endpoint, link := network.Listen(info.Name, info.Role), transporttest.Link{BitsPerSecond: 8 * linkBytesPerSecond, Buffer: 50 * time.Millisecond}
+		endpoint, link := network.Listen(info.Name, info.Role),
+			transporttest.Link{BitsPerSecond: 8 * linkBytesPerSecond, Buffer: 50 * time.Millisecond}
 		if info.Region == "far" {
 			link.Delay = 90 * time.Millisecond
 		}
@@ -83,11 +87,13 @@ func startLossyCluster(t *testing.T, data dataset.Dataset, sourceRegion string, 
 	template := t.TempDir()
 	if hasCheckpoint {
 		cluster.chain.Head = block.Position{History: 2, Sequence: 1, Index: 2}
-		requireNoError(t, store.Create(filepath.Join(template, "store"), cluster.chain.Head, cluster.chain.Time, func(yield func(kv.Space, kv.Item) bool) {
-			data.GenerateItems()(func(key, value []byte) bool {
-				return yield(kv.User, kv.Item{Key: key, Value: value, ModIndex: 2, CreateIndex: 2, Version: 1})
-			})
-		}))
+		requireNoError(t,
+			store.Create(filepath.Join(template, "store"), cluster.chain.Head, cluster.chain.Time,
+				func(yield func(kv.Space, kv.Item) bool) {
+					data.GenerateItems()(func(key, value []byte) bool {
+						return yield(kv.User, kv.Item{Key: key, Value: value, ModIndex: 2, CreateIndex: 2, Version: 1})
+					})
+				}))
 	}
 	for range farSourceCount {
 		directory := t.TempDir()
@@ -105,7 +111,10 @@ func startLossyCluster(t *testing.T, data dataset.Dataset, sourceRegion string, 
 }
 
 func (c *testCluster) addRegionalNode(region, directory string) *testNode {
-	node := &testNode{info: peer.Info{Name: fmt.Sprint(region, len(c.nodes)), Role: peer.Replica, Region: region}, directory: directory}
+	node := &testNode{
+		info:      peer.Info{Name: fmt.Sprint(region, len(c.nodes)), Role: peer.Replica, Region: region},
+		directory: directory,
+	}
 	c.nodes = append(c.nodes, node)
 	c.startNode(node)
 	return node

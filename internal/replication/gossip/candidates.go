@@ -44,7 +44,9 @@ func (c *Core) SetPeers(peers []peer.Info) {
 }
 
 func (l *candidateList) countBelow(rank uint64) int {
-	index, _ := slices.BinarySearchFunc(l.local, rank, func(p rankedPeer, rank uint64) int { return cmp.Compare(p.rank, rank) })
+	index, _ := slices.BinarySearchFunc(l.local, rank, func(p rankedPeer, rank uint64) int {
+		return cmp.Compare(p.rank, rank)
+	})
 	return index
 }
 

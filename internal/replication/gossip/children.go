@@ -35,9 +35,10 @@ func (c *Core) isLeaf() bool {
 	if c.config.Self.Role == peer.Voter {
 		return !c.voter.isSource
 	}
-	return c.sender.bytesPerSecond < stripeEgress || slices.ContainsFunc(c.upstream.stripes[:], func(s stripeSource) bool {
-		return s.parent != nil && c.isLocal(s.parent) && c.isDetour(s.parent)
-	})
+	return c.sender.bytesPerSecond < stripeEgress ||
+		slices.ContainsFunc(c.upstream.stripes[:], func(s stripeSource) bool {
+			return s.parent != nil && c.isLocal(s.parent) && c.isDetour(s.parent)
+		})
 }
 
 // findCapacity returns how many more stripes requester can have, and the child

@@ -100,12 +100,14 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 	}
 	return &Core{
 		config: config, labels: hashLabels(config.Self), rank: computeRank(config.Self.Name), now: now,
-		window:        newWindow(config.Applied),
-		gaps:          gapTable{byID: map[blockID]*gap{}, repairAt: never},
-		neighbors:     neighborTable{byName: map[string]*neighbor{}},
-		probes:        prober{nextNonce: config.Random.Uint64()>>2 + 1},
-		upstream:      upstream{delay: unknownDelay, coveredAt: now},
-		sender:        sender{bytesPerSecond: getEgressRate(config.Self.Role, config.UplinkBytesPerSecond), busyUntil: longAgo},
+		window:    newWindow(config.Applied),
+		gaps:      gapTable{byID: map[blockID]*gap{}, repairAt: never},
+		neighbors: neighborTable{byName: map[string]*neighbor{}},
+		probes:    prober{nextNonce: config.Random.Uint64()>>2 + 1},
+		upstream:  upstream{delay: unknownDelay, coveredAt: now},
+		sender: sender{
+			bytesPerSecond: getEgressRate(config.Self.Role, config.UplinkBytesPerSecond), busyUntil: longAgo,
+		},
 		inbound:       inboundEstimator{loss: initialLoss, sampledAt: now},
 		staleness:     newStalenessTracker(),
 		voter:         voterState{isSource: config.Self.Role == peer.Voter, published: config.Applied},

@@ -74,7 +74,9 @@ func TestDeliveryOrder(t *testing.T) {
 
 func TestBlocksThatRaftCannotApplyAreDelivered(t *testing.T) {
 	blocks := sealBlocks(3)
-	for name, expected := range map[string]*block.Block{"damaged store": blocks[0], "store before the Raft log": blocks[2]} {
+	for name, expected := range map[string]*block.Block{
+		"damaged store": blocks[0], "store before the Raft log": blocks[2],
+	} {
 		core := newTestCore(peer.Voter)
 		core.Publish(0, expected)
 		for now := time.Duration(0); now < 2*stallTimeout; now += maintenanceInterval {
@@ -112,7 +114,8 @@ func TestReplyAfterPauseDoesNotPostponeRetries(t *testing.T) {
 }
 
 func TestPushedIndexesStayBelowRepairIndexes(t *testing.T) {
-	if count := (subscription{loss: maxLossRate, isCritical: true}).countShards(maxGroupSize / maxShardSize); count > firstRepairIndex {
+	count := (subscription{loss: maxLossRate, isCritical: true}).countShards(maxGroupSize / maxShardSize)
+	if count > firstRepairIndex {
 		t.Errorf("a group has %d pushed shards, expected at most %d", count, firstRepairIndex)
 	}
 }
@@ -122,10 +125,15 @@ func FuzzHandleDatagram(f *testing.F) {
 	claim := summary{head: blocks[2].Position(), first: 1}
 	var all []byte
 	for _, datagram := range [][]byte{
-		appendReply(nil, &reply{nonce: newTestCore(peer.Replica).probes.nextNonce, summary: claim, offer: offer{spareCount: 5}, confirmed: claim.head}),
+		appendReply(nil, &reply{
+			nonce: newTestCore(peer.Replica).probes.nextNonce, summary: claim, offer: offer{spareCount: 5},
+			confirmed: claim.head,
+		}),
 		appendProbe(nil, &probe{nonce: 1, summary: claim, subscription: subscription{stripes: allStripes, loss: 20}}),
 		encodeOnlyShard(blocks[2]),
-		appendPull(nil, &pull{id: blockID{1, 1}, blockSize: len(blocks[0].Bytes()), ranges: []shardRange{{offset: 250, count: 9}}}),
+		appendPull(nil, &pull{
+			id: blockID{1, 1}, blockSize: len(blocks[0].Bytes()), ranges: []shardRange{{offset: 250, count: 9}},
+		}),
 		encodeOnlyShard(blocks[0]),
 		appendPull(nil, &pull{id: blockID{1, 3}}),
 		{byte(kindPrune)},

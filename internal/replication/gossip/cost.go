@@ -80,7 +80,8 @@ func (c *Core) getDomainPenalty(n *neighbor, stripe int) (penalty time.Duration)
 	for otherStripe, source := range c.upstream.stripes {
 		other := cmp.Or(source.pending, source.parent)
 		// Inside the node's own domain, distinct processes are the best available.
-		isShared := other == n || (other != nil && other.summary.labels.failureDomain == domain && domain != c.labels.failureDomain)
+		isShared := other == n ||
+			(other != nil && other.summary.labels.failureDomain == domain && domain != c.labels.failureDomain)
 		if otherStripe != stripe && isShared {
 			penalty += increment
 			increment = furtherStripePenalty
@@ -175,7 +176,8 @@ func (c *Core) detectLaggingParents() {
 	}
 	for _, source := range u.stripes {
 		parent := source.parent
-		if parent == nil || parent.graftedAt+lagTimeout > u.lagMarkAt || u.lagMark == c.window.head || c.inbound.isBursting(c.now) {
+		if parent == nil || parent.graftedAt+lagTimeout > u.lagMarkAt || u.lagMark == c.window.head ||
+			c.inbound.isBursting(c.now) {
 			continue
 		}
 		pushed := parent.lastPushed

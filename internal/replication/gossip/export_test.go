@@ -58,7 +58,9 @@ func BuildFaults() map[string]Rewriter {
 			r.summary.first = r.summary.head.Sequence
 		}),
 		"false confirmation": rewriteReplies(func(r *reply) { r.confirmed.Sequence, r.confirmedAge = 1<<40, 0 }),
-		"false offer":        rewriteReplies(func(r *reply) { r.summary.delay, r.offer.spareCount, r.granted = 0, 200, allStripes }),
+		"false offer": rewriteReplies(func(r *reply) {
+			r.summary.delay, r.offer.spareCount, r.granted = 0, 200, allStripes
+		}),
 		"flipped shard bits": func(payload []byte) []byte {
 			if messageKind(payload[0]) == kindPushedShard {
 				payload[flipRandom.IntN(16)] ^= 1 << flipRandom.IntN(8)

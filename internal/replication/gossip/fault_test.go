@@ -25,14 +25,16 @@ func TestFaultyEntryCostsOnlyRepairs(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if report.Max > 500*time.Millisecond || report.JumpCount > 0 || report.MaxStaleness > 1500*time.Millisecond {
+			if report.Max > 500*time.Millisecond || report.JumpCount > 0 ||
+				report.MaxStaleness > 1500*time.Millisecond {
 				t.Errorf("simulated latency %v, staleness %v and %d jumps, expected at most 500ms, 1.5s and none",
 					report.Max, report.MaxStaleness, report.JumpCount)
 			}
 			for _, node := range fleet.FilterReplicas(func(n *overlay.Node) bool { return n != faulty }) {
 				isCurrent, stats := node.Core.IsCurrent(fleet.Now()), node.Core.Stats()
 				if !isCurrent || stats.PeersBanned > 1 || node.Core.KnownHead().Compare(fleet.Head()) > 0 {
-					t.Errorf("%s: current %t, known head %d, %+v", node.Info.Name, isCurrent, node.Core.KnownHead().Sequence, stats)
+					t.Errorf("%s: current %t, known head %d, %+v", node.Info.Name, isCurrent,
+						node.Core.KnownHead().Sequence, stats)
 				}
 			}
 		})

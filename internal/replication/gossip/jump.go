@@ -60,7 +60,8 @@ func (c *Core) considerJump() {
 	isStalled := c.now-c.jump.progressAt > stallTimeout*time.Duration(min(max(holderCount, 1), 3))
 	canFillGap := c.now-c.jump.availableAt < timeout && !isStalled && !c.window.isFull()
 	// A restore supersedes this history even while surviving voters extend it.
-	if canFillGap && !slices.ContainsFunc(ahead, func(n *neighbor) bool { return n.summary.head.History > head.History }) {
+	if canFillGap &&
+		!slices.ContainsFunc(ahead, func(n *neighbor) bool { return n.summary.head.History > head.History }) {
 		return
 	}
 	if hasLaterBlock && !canFillGap {

@@ -66,7 +66,8 @@ type shard struct {
 }
 
 func appendShardHeader(buffer []byte, s *shard) []byte {
-	buffer = wire.AppendUvarints(append(buffer, byte(s.kind)), s.id.history, s.id.sequence, uint64(s.blockSize), uint64(s.group))
+	buffer = wire.AppendUvarints(append(buffer, byte(s.kind)), s.id.history, s.id.sequence, uint64(s.blockSize),
+		uint64(s.group))
 	return binary.LittleEndian.AppendUint16(append(buffer, s.index), s.counter)
 }
 
@@ -131,12 +132,14 @@ type probe struct {
 
 func appendProbe(buffer []byte, p *probe) []byte {
 	buffer = appendSummary(binary.LittleEndian.AppendUint64(append(buffer, byte(kindProbe)), p.nonce), &p.summary)
-	return wire.AppendBool(append(buffer, byte(p.subscription.stripes), byte(p.subscription.loss)), p.subscription.isCritical)
+	return wire.AppendBool(append(buffer, byte(p.subscription.stripes), byte(p.subscription.loss)),
+		p.subscription.isCritical)
 }
 
 func readProbe(reader *wire.Reader) probe {
 	return probe{nonce: reader.Uint64(), summary: readSummary(reader), subscription: subscription{
-		stripes: stripeSet(reader.Enum(allStripes)), loss: lossRate(reader.Enum(maxLossRate)), isCritical: reader.Bool(),
+		stripes: stripeSet(reader.Enum(allStripes)), loss: lossRate(reader.Enum(maxLossRate)),
+		isCritical: reader.Bool(),
 	}}
 }
 
@@ -203,7 +206,9 @@ func readPull(reader *wire.Reader) pull {
 	p.loss = lossRate(reader.Enum(maxLossRate))
 	for range readBounded(reader, "range count", maxPullRanges) {
 		group := readBounded(reader, "group", uint64(countGroups(p.blockSize)-1))
-		p.ranges = append(p.ranges, shardRange{group: int(group), offset: reader.Byte(), count: reader.Enum(firstRepairIndex)})
+		p.ranges = append(p.ranges, shardRange{
+			group: int(group), offset: reader.Byte(), count: reader.Enum(firstRepairIndex),
+		})
 	}
 	return p
 }

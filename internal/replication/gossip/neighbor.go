@@ -165,7 +165,9 @@ func (c *Core) filterNeighbors(isIncluded func(*neighbor) bool) (included []*nei
 }
 
 // findLowestCostNeighbor returns nil if every cost is never.
-func (c *Core) findLowestCostNeighbor(getCost func(*neighbor) time.Duration) (cheapest *neighbor, lowestCost time.Duration) {
+func (c *Core) findLowestCostNeighbor(
+	getCost func(*neighbor) time.Duration,
+) (cheapest *neighbor, lowestCost time.Duration) {
 	lowestCost = never
 	for _, n := range c.neighbors.all {
 		if cost := getCost(n); cost < lowestCost {

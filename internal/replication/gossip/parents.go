@@ -75,13 +75,15 @@ func (c *Core) isCritical() bool {
 
 func (c *Core) needsCandidates() bool {
 	u := &c.upstream
-	return c.needsParents() && (u.hasUnassignedStripe() || u.needsPredecessors || (u.isEntry && u.delay == unknownDelay))
+	return c.needsParents() &&
+		(u.hasUnassignedStripe() || u.needsPredecessors || (u.isEntry && u.delay == unknownDelay))
 }
 
 func (c *Core) maintainParents() {
 	c.electEntry()
 	for stripe := range c.upstream.stripes {
-		if parent := c.upstream.stripes[stripe].parent; parent != nil && (!c.needsParents() || c.getParentCost(parent, stripe) == never) {
+		parent := c.upstream.stripes[stripe].parent
+		if parent != nil && (!c.needsParents() || c.getParentCost(parent, stripe) == never) {
 			c.dropParent(parent)
 		}
 	}
@@ -134,7 +136,8 @@ func (c *Core) assignParents() {
 
 func (c *Core) replaceWorstParent() {
 	u := &c.upstream
-	if c.now < u.replacementAt || slices.ContainsFunc(u.stripes[:], func(s stripeSource) bool { return s.pending != nil }) {
+	if c.now < u.replacementAt ||
+		slices.ContainsFunc(u.stripes[:], func(s stripeSource) bool { return s.pending != nil }) {
 		return
 	}
 	u.replacementAt = c.now + replacementInterval

@@ -203,7 +203,9 @@ func (c *Core) searchCandidates() {
 func (c *Core) handleProbe(from *neighbor, message *probe) {
 	c.handleSummary(from, &message.summary)
 	c.updateSubscription(from, message)
-	response := reply{nonce: message.nonce, summary: c.buildSummary(), granted: from.subscription.stripes, offer: c.buildOffer(from)}
+	response := reply{
+		nonce: message.nonce, summary: c.buildSummary(), granted: from.subscription.stripes, offer: c.buildOffer(from),
+	}
 	if newest := c.staleness.newest; newest.asOf != longAgo {
 		response.confirmed, response.confirmedAge = newest.position, addDriftMargin(c.now-newest.asOf)
 	}

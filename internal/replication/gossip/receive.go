@@ -41,7 +41,8 @@ func (c *Core) handleShard(from *neighbor, s *shard) {
 func (c *Core) completeAssembly(id blockID, g *gap, complete *assembly) {
 	opened, err := c.config.OpenBlock(complete.joinGroups())
 	if err == nil && getBlockID(opened.Position()) != id {
-		err = fmt.Errorf("block %d of history %d was sent as block %d of history %d", opened.Sequence, opened.History, id.sequence, id.history)
+		err = fmt.Errorf("block %d of history %d was sent as block %d of history %d", opened.Sequence, opened.History,
+			id.sequence, id.history)
 	}
 	if err != nil {
 		c.rejectAssembly(g, complete, err)
@@ -90,7 +91,8 @@ func (c *Core) rejectAssembly(g *gap, rejected *assembly, cause error) {
 func (c *Core) banNeighbor(n *neighbor, cause error) {
 	if c.now >= n.bannedUntil {
 		c.counters.PeersBanned++
-		c.config.Logger.Warn("ignoring a gossip peer that sent wrong data", "peer", n.name, "duration", banDuration, "error", cause)
+		c.config.Logger.Warn("ignoring a gossip peer that sent wrong data", "peer", n.name, "duration", banDuration,
+			"error", cause)
 	}
 	n.bannedUntil = c.now + banDuration
 	c.dropParent(n)

@@ -135,9 +135,13 @@ func (c *Core) selectHedges(id blockID, holder *neighbor) []*neighbor {
 func (c *Core) sendPull(to *neighbor, id blockID, g *gap) {
 	request := pull{id: id, loss: c.inbound.getLossRate()}
 	g.requestedBytes = max(c.inbound.meanBlockSize, maxShardSize)
-	usable := slices.DeleteFunc(slices.Clone(g.assemblies), func(a *assembly) bool { return a.isExclusive && a.creator != to })
+	usable := slices.DeleteFunc(slices.Clone(g.assemblies), func(a *assembly) bool {
+		return a.isExclusive && a.creator != to
+	})
 	if len(usable) > 0 {
-		fullest := slices.MaxFunc(usable, func(a, b *assembly) int { return cmp.Compare(len(a.contributions), len(b.contributions)) })
+		fullest := slices.MaxFunc(usable, func(a, b *assembly) int {
+			return cmp.Compare(len(a.contributions), len(b.contributions))
+		})
 		g.addMissingRanges(&request, fullest)
 	}
 	to.solicitedUntil = c.now + solicitationTimeout
@@ -150,7 +154,8 @@ func (g *gap) addMissingRanges(request *pull, a *assembly) {
 	request.blockSize, g.requestedBytes = a.blockSize, 0
 	largestCount := 0
 	// A late parent pushes from the first group, so pulls start at the last.
-	for group := len(a.groups) - 1; group >= 0 && len(request.ranges) < maxPullRanges && g.requestedBytes < maxRequestedBytes; group-- {
+	for group := len(a.groups) - 1; group >= 0 && len(request.ranges) < maxPullRanges &&
+		g.requestedBytes < maxRequestedBytes; group-- {
 		if count := a.countMissingShards(group); count > 0 {
 			count += request.loss.countParity(count, pullFailureProbability)
 			request.ranges = append(request.ranges, shardRange{group: group, offset: g.nextOffset, count: uint8(count)})

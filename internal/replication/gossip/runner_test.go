@@ -62,7 +62,9 @@ func (n *testNode) startRunner(t testing.TB, network *transporttest.Network) {
 		t.Fatal(err)
 	}
 	n.info.Address = endpoint.LocalAddress()
-	n.Runner = gossip.NewRunner(gossip.Config{Self: n.info, Endpoint: endpoint, Verifier: credentials, Log: n, Deliver: n.applyBlock})
+	n.Runner = gossip.NewRunner(gossip.Config{
+		Self: n.info, Endpoint: endpoint, Verifier: credentials, Log: n, Deliver: n.applyBlock,
+	})
 	ctx, cancel := context.WithCancel(t.Context())
 	result := make(chan error)
 	go func() { result <- n.Run(ctx) }()
@@ -84,7 +86,9 @@ type testCluster struct {
 }
 
 func startCluster(t testing.TB, replicaCount int) *testCluster {
-	c := &testCluster{network: transporttest.NewNetwork(t), chain: blocktest.NewChain(), random: rand.NewChaCha8([32]byte{})}
+	c := &testCluster{
+		network: transporttest.NewNetwork(t), chain: blocktest.NewChain(), random: rand.NewChaCha8([32]byte{}),
+	}
 	c.chain.Signer = c.network.Credentials("voter", peer.Voter)
 	c.nodes = []*testNode{{info: peer.Info{Name: "voter", Role: peer.Voter}}}
 	for i := range replicaCount {
@@ -167,7 +171,8 @@ func TestRunnerServesHeadBlockFromLogAfterRestart(t *testing.T) {
 	cluster.startNodes(t)
 	cluster.waitForReplicas(t, "the jump", func(n *testNode) bool { return n.Head() == head })
 	if replica.gapCount.Load() != 1 || replica.IsCurrent() {
-		t.Errorf("%d gaps and current %t, expected one gap and no confirmation", replica.gapCount.Load(), replica.IsCurrent())
+		t.Errorf("%d gaps and current %t, expected one gap and no confirmation", replica.gapCount.Load(),
+			replica.IsCurrent())
 	}
 }
 
@@ -179,7 +184,9 @@ func BenchmarkImport(b *testing.B) {
 	b.SetBytes(blockSize)
 	for b.Loop() {
 		head := cluster.commitBlock(blockSize)
-		cluster.waitForReplicas(b, "blocks", func(n *testNode) bool { return n.Head().Sequence+inFlightCount > head.Sequence })
+		cluster.waitForReplicas(b, "blocks", func(n *testNode) bool {
+			return n.Head().Sequence+inFlightCount > head.Sequence
+		})
 	}
 	var received, useful uint64
 	for _, node := range cluster.nodes[1:] {

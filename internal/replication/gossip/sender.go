@@ -110,7 +110,8 @@ func (c *Core) enqueueResponse(to *neighbor, requested *block.Block, request pul
 	queue, backlog := &c.sender.repairs, c.sender.repairs.getBacklog(c.now)
 	if len(request.ranges) == 0 || request.blockSize != len(requested.Bytes()) {
 		request.ranges = nil
-		queue, backlog = &c.sender.wholeBlocks, max(c.sender.wholeBlocks.getBacklog(c.now), c.sender.getPushBacklog(c.now))
+		queue, backlog = &c.sender.wholeBlocks,
+			max(c.sender.wholeBlocks.getBacklog(c.now), c.sender.getPushBacklog(c.now))
 	}
 	peerCount := 0
 	for _, queued := range *queue {
@@ -155,7 +156,9 @@ func (c *Core) sendPushStep(t *transfer) (isDone bool) {
 		for index := range child.subscription.countShards(locateGroup(blockSize, t.step).getDataCount()) {
 			if child.subscription.stripes.contains((index + rotation) % stripeCount) {
 				child.sentCounter++
-				c.sender.addShard(t.block, shard{kind: kindPushedShard, group: t.step, index: uint8(index), counter: child.sentCounter})
+				c.sender.addShard(t.block, shard{
+					kind: kindPushedShard, group: t.step, index: uint8(index), counter: child.sentCounter,
+				})
 			}
 		}
 		c.sendShards(child)
@@ -177,7 +180,9 @@ func (c *Core) isPushObsolete(t *transfer, child *neighbor) bool {
 func (c *Core) sendRepairStep(t *transfer) (isDone bool) {
 	requested := t.request.ranges[t.step]
 	for i := range requested.count {
-		c.sender.addShard(t.block, shard{kind: kindPulledShard, group: requested.group, index: firstRepairIndex | (requested.offset + i)})
+		c.sender.addShard(t.block, shard{
+			kind: kindPulledShard, group: requested.group, index: firstRepairIndex | (requested.offset + i),
+		})
 	}
 	c.sendShards(t.to)
 	t.step++

@@ -53,7 +53,9 @@ type stalenessTracker struct {
 }
 
 func newStalenessTracker() stalenessTracker {
-	return stalenessTracker{newest: confirmation{asOf: longAgo}, appliedAsOf: longAgo, targetAt: longAgo, reachedTargetAt: longAgo}
+	return stalenessTracker{
+		newest: confirmation{asOf: longAgo}, appliedAsOf: longAgo, targetAt: longAgo, reachedTargetAt: longAgo,
+	}
 }
 
 // Confirm starts the staleness chain on the leader: a majority has confirmed that
@@ -83,7 +85,8 @@ func (c *Core) verifyConfirmations() {
 		if candidate.position.Compare(c.window.head) > 0 {
 			return false
 		}
-		if candidate.asOf > s.newest.asOf && candidate.position.History == c.window.head.History && !c.window.contradicts(candidate.position) {
+		if candidate.asOf > s.newest.asOf && candidate.position.History == c.window.head.History &&
+			!c.window.contradicts(candidate.position) {
 			s.newest = candidate
 			s.unapplied = append(s.unapplied[:min(len(s.unapplied), maxConfirmations-1)], candidate)
 		}

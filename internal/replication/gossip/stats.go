@@ -85,7 +85,9 @@ func (c *Core) describeParent(n *neighbor) Parent {
 	parent := Parent{Name: n.name, Address: n.address, RoundTrip: n.roundTrip.mean}
 	if c.isLocal(n) {
 		parent.Region = c.config.Self.Region
-	} else if index := slices.IndexFunc(c.candidates.all, func(info peer.Info) bool { return info.Name == n.name }); index >= 0 {
+	} else if index := slices.IndexFunc(c.candidates.all, func(info peer.Info) bool {
+		return info.Name == n.name
+	}); index >= 0 {
 		parent.Region = c.candidates.all[index].Region
 	}
 	return parent

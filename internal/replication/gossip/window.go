@@ -37,7 +37,9 @@ type window struct {
 }
 
 func newWindow(applied block.Position) window {
-	return window{blocks: map[uint64]heldBlock{}, first: applied.Sequence + 1, head: applied, highest: applied, applied: applied}
+	return window{
+		blocks: map[uint64]heldBlock{}, first: applied.Sequence + 1, head: applied, highest: applied, applied: applied,
+	}
 }
 
 func selectNewer(a, b block.Position) block.Position {

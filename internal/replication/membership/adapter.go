@@ -63,7 +63,9 @@ func (a *transportAdapter) WriteTo(payload []byte, address string) (time.Time, e
 
 func (a *transportAdapter) handleDatagram(from transport.Identity, payload []byte) {
 	select {
-	case a.packets <- &memberlist.Packet{Buf: bytes.Clone(payload), From: net.UDPAddrFromAddrPort(from.Address), Timestamp: time.Now()}:
+	case a.packets <- &memberlist.Packet{
+		Buf: bytes.Clone(payload), From: net.UDPAddrFromAddrPort(from.Address), Timestamp: time.Now(),
+	}:
 	default:
 	}
 }
@@ -92,7 +94,9 @@ func (a *transportAdapter) checkName(target peer.Info) error {
 	return err
 }
 
-func (a *transportAdapter) callPeer(to netip.AddrPort, kind byte, payload []byte, timeout time.Duration) ([]byte, error) {
+func (a *transportAdapter) callPeer(
+	to netip.AddrPort, kind byte, payload []byte, timeout time.Duration,
+) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(a.ctx, timeout)
 	defer cancel()
 	return a.endpoint.Call(ctx, to, transport.ChannelMembership, append([]byte{kind}, payload...))

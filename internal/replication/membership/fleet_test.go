@@ -47,8 +47,9 @@ func startFleet(t *testing.T, nodeCount int, loss float64) *testFleet {
 	fleet := &testFleet{t: t, loss: loss, random: rand.New(rand.NewPCG(1, 1))}
 	for i := range nodeCount {
 		fleet.nodes = append(fleet.nodes, &testNode{fleet: fleet, directory: t.TempDir(), info: peer.Info{
-			Name: fmt.Sprintf("site-%04d", i), Role: peer.Replica, Region: fmt.Sprint("region-", i%6), FailureDomain: fmt.Sprint("host-", i),
-			Address: netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(i+1)),
+			Name: fmt.Sprintf("site-%04d", i), Role: peer.Replica, Region: fmt.Sprint("region-", i%6),
+			FailureDomain: fmt.Sprint("host-", i),
+			Address:       netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(i+1)),
 		}})
 	}
 	for _, node := range fleet.nodes {
@@ -64,7 +65,9 @@ func startFleet(t *testing.T, nodeCount int, loss float64) *testFleet {
 }
 
 func (n *testNode) start(seeds ...peer.Info) {
-	started, err := New(Config{Self: n.info, Endpoint: n, Directory: n.directory, Logger: slog.New(slog.DiscardHandler)})
+	started, err := New(Config{
+		Self: n.info, Endpoint: n, Directory: n.directory, Logger: slog.New(slog.DiscardHandler),
+	})
 	if err != nil {
 		n.fleet.t.Fatal(err)
 	}
@@ -108,7 +111,8 @@ func (f *testFleet) waitForAliveCount(nodes []*testNode, expected int, timeout t
 	for i := 0; i < len(nodes); i++ {
 		if actual := nodes[i].Stats().AliveMembers; actual != expected {
 			if time.Since(start) > timeout {
-				f.t.Fatalf("%s sees %d live members after %v, expected %d", nodes[i].info.Name, actual, timeout, expected)
+				f.t.Fatalf("%s sees %d live members after %v, expected %d", nodes[i].info.Name, actual, timeout,
+					expected)
 			}
 			time.Sleep(time.Second)
 			i = -1
@@ -137,7 +141,9 @@ func (n *testNode) SendDatagrams(to netip.AddrPort, _ transport.Channel, payload
 		n.fleet.sentBytes.Add(int64(len(payload)))
 		if receiver, delay := n.routePacket(to); receiver != nil {
 			payload = bytes.Clone(payload)
-			time.AfterFunc(delay, func() { receiver.handleDatagram(transport.Identity{Address: n.info.Address}, payload) })
+			time.AfterFunc(delay, func() {
+				receiver.handleDatagram(transport.Identity{Address: n.info.Address}, payload)
+			})
 		}
 	}
 }
@@ -161,7 +167,9 @@ func (n *testNode) HandleDatagrams(_ transport.Channel, handler func(transport.I
 	n.handleDatagram = handler
 }
 
-func (n *testNode) HandleCalls(_ transport.Channel, handler func(context.Context, transport.Identity, []byte) ([]byte, error)) {
+func (n *testNode) HandleCalls(
+	_ transport.Channel, handler func(context.Context, transport.Identity, []byte) ([]byte, error),
+) {
 	n.fleet.mutex.Lock()
 	defer n.fleet.mutex.Unlock()
 	n.handleCall = handler

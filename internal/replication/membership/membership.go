@@ -43,7 +43,10 @@ type Endpoint interface {
 	SendDatagrams(to netip.AddrPort, channel transport.Channel, payloads ...[]byte)
 	HandleDatagrams(channel transport.Channel, handler func(from transport.Identity, payload []byte))
 	Call(ctx context.Context, to netip.AddrPort, channel transport.Channel, request []byte) ([]byte, error)
-	HandleCalls(channel transport.Channel, handler func(ctx context.Context, from transport.Identity, request []byte) ([]byte, error))
+	HandleCalls(
+		channel transport.Channel,
+		handler func(ctx context.Context, from transport.Identity, request []byte) ([]byte, error),
+	)
 }
 
 // Config configures a Membership.
@@ -93,7 +96,8 @@ type Membership struct {
 func New(config Config) (*Membership, error) {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if size := len(encodeMetadata(config.Self)); size > memberlist.MetaMaxSize {
-		return nil, fmt.Errorf("role, region and failure domain take %d bytes, limit is %d", size, memberlist.MetaMaxSize)
+		return nil, fmt.Errorf("role, region and failure domain take %d bytes, limit is %d", size,
+			memberlist.MetaMaxSize)
 	}
 	m := &Membership{config: config, table: newTable(config.Self), addressChanged: make(chan struct{}, 1)}
 	m.address.Store(&config.Self.Address)

@@ -28,7 +28,8 @@ func TestLossCausesNoDeath(t *testing.T) {
 				fleet.sentBytes.Store(0)
 				time.Sleep(duration / 2)
 				stats := fleet.sumStats()
-				t.Logf("%+v, %.0f bytes/s per node", stats, float64(fleet.sentBytes.Load())/float64(*fleetSize)/(duration/2).Seconds())
+				t.Logf("%+v, %.0f bytes/s per node", stats,
+					float64(fleet.sentBytes.Load())/float64(*fleetSize)/(duration/2).Seconds())
 				if stats.Deaths != 0 {
 					t.Errorf("%d deaths, expected 0", stats.Deaths)
 				}
@@ -100,7 +101,9 @@ func FuzzDecodeStreamAndNode(f *testing.F) {
 				t.Errorf("the filtered stream does not decode: %v", err)
 			}
 		}
-		if info, err := decodeNode(&memberlist.Node{Meta: data, Addr: data[:min(len(data), 4)]}); err == nil && !info.Address.IsValid() {
+		if info, err := decodeNode(&memberlist.Node{
+			Meta: data, Addr: data[:min(len(data), 4)],
+		}); err == nil && !info.Address.IsValid() {
 			t.Errorf("decodeNode accepted the invalid address %v", info.Address)
 		}
 	})

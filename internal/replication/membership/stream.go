@@ -93,7 +93,8 @@ func decodeStream(compressed []byte, selfName string) ([]byte, error) {
 	)
 	decoder := codec.NewDecoderBytes(data[1:], &handle)
 	records := []any{&header}
-	for err = decoder.Decode(&header); err == nil && header.Nodes > 0 && len(records) <= maxMemberCount; header.Nodes-- {
+	for err = decoder.Decode(&header); err == nil && header.Nodes > 0 &&
+		len(records) <= maxMemberCount; header.Nodes-- {
 		var entry tableEntry
 		err = decoder.Decode(&entry)
 		if entry.State == memberlist.StateAlive || entry.Name == selfName {

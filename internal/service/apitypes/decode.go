@@ -221,7 +221,8 @@ func (op *Op) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	*op = Op{Kind: r.kind, Key: r.key, Value: r.value, End: r.end, TTL: r.ttl, ExpiresAt: r.expiresAt}
 	switch r.kind {
 	case OpPut:
-		return r.checkMembers(memberOp|memberKey|memberValue, memberTTL|memberExpiresAt, `a put takes "key", "value" and optionally "ttl"`)
+		return r.checkMembers(memberOp|memberKey|memberValue, memberTTL|memberExpiresAt,
+			`a put takes "key", "value" and optionally "ttl"`)
 	case OpDelete, OpDeletePrefix:
 		return r.checkMembers(memberOp|memberKey, 0, `delete and delete_prefix take "key" and nothing else`)
 	case OpDeleteRange:

@@ -73,7 +73,9 @@ func AppendItem[T []byte | string](buffer []byte, key T, value []byte, modIndex 
 }
 
 // StreamItem is AppendItem with a SpillFunc.
-func StreamItem[T []byte | string](buffer []byte, key T, value []byte, modIndex uint64, expiresAt time.Time, spill SpillFunc) []byte {
+func StreamItem[T []byte | string](
+	buffer []byte, key T, value []byte, modIndex uint64, expiresAt time.Time, spill SpillFunc,
+) []byte {
 	buffer = appendValue(appendBytesMember(append(buffer, '{'), "key", key), value, spill)
 	if modIndex != 0 {
 		buffer = strconv.AppendUint(append(buffer, `,"mod_index":`...), modIndex, 10)

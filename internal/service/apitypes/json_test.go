@@ -16,7 +16,10 @@ func FuzzTxnRoundTrip(f *testing.F) {
 		expected := Txn{
 			Message: "why", KeepVersions: new(""),
 			Conditions: []Condition{{Key: key}, {Prefix: key, UnchangedSince: 7, KeyCount: new(uint64(0))}},
-			Ops:        []Op{{Kind: OpPut, Key: key, Value: append([]byte{}, value...), TTL: time.Microsecond}, {Kind: OpDeleteRange, End: key}},
+			Ops: []Op{
+				{Kind: OpPut, Key: key, Value: append([]byte{}, value...), TTL: time.Microsecond},
+				{Kind: OpDeleteRange, End: key},
+			},
 		}
 		var actual Txn
 		if err := json.Unmarshal(EncodeTxn(expected), &actual); err != nil || !reflect.DeepEqual(actual, expected) {
@@ -33,7 +36,8 @@ func TestStreamItemEqualsAppendItem(t *testing.T) {
 			streamed = append(streamed, buffer...)
 			return buffer[:0]
 		})
-		if len(streamed) == 0 || !bytes.Equal(append(streamed, rest...), AppendItem(nil, "key", value, 3, time.Unix(5, 0))) {
+		if len(streamed) == 0 ||
+			!bytes.Equal(append(streamed, rest...), AppendItem(nil, "key", value, 3, time.Unix(5, 0))) {
 			t.Errorf("a value of %q is not streamed, or differs when streamed", unit)
 		}
 	}

@@ -63,7 +63,10 @@ type Fleet struct {
 
 // New returns a Fleet that already answers other nodes' calls.
 func New(config Config) *Fleet {
-	f := &Fleet{config: config, limiter: rate.NewLimiter(callsPerSecond, callBurst), unanswered: make(chan struct{}, maxUnansweredCalls), roster: &roster{}}
+	f := &Fleet{
+		config: config, limiter: rate.NewLimiter(callsPerSecond, callBurst),
+		unanswered: make(chan struct{}, maxUnansweredCalls), roster: &roster{},
+	}
 	f.lifetime, f.stop = context.WithCancel(context.Background())
 	f.past.store, f.past.slots = config.Store, make(chan struct{}, maxPastReads)
 	config.Endpoint.HandleCalls(transport.ChannelFleet, f.handleCall)

@@ -50,7 +50,8 @@ func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
 		node, name, state := &testNode{}, fmt.Sprintf("node-%d", i), state
 		endpoint := f.network.Listen(name, peer.Replica)
 		node.Fleet = New(Config{
-			Name: name, Endpoint: endpoint, Store: state, Liveness: func() map[string]bool { return map[string]bool{"node-0": false, "node-2": true} },
+			Name: name, Endpoint: endpoint, Store: state,
+			Liveness: func() map[string]bool { return map[string]bool{"node-0": false, "node-2": true} },
 			Status: func() apitypes.Status {
 				status := buildReport(name, state.Head().Index)
 				node.reportCount.Add(1)
@@ -67,7 +68,8 @@ func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
 			roster[0] = system.VoterSets.Put("", system.VoterSet{Leader: name, Voters: []system.Site{site}})
 		}
 	}
-	f.applyBlock(f.chain.SealOps(append(roster, system.Sites.Put("old", system.Site{Name: "old", Retired: true}))...), f.nodes...)
+	f.applyBlock(f.chain.SealOps(append(roster, system.Sites.Put("old", system.Site{Name: "old", Retired: true}))...),
+		f.nodes...)
 	return f
 }
 
@@ -75,17 +77,24 @@ func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
 func buildReport(name string, index uint64) apitypes.Status {
 	random, parents := rand.New(rand.NewPCG(1, index)), make([]apitypes.Parent, 5)
 	for i := range parents {
-		parents[i] = apitypes.Parent{Name: fmt.Sprint("replica-", random.IntN(1e4)), Region: "singapore", RoundTripMs: float64(random.IntN(1e8)) / 1e6, Loss: 100.0 / 2047}
+		parents[i] = apitypes.Parent{
+			Name: fmt.Sprint("replica-", random.IntN(1e4)), Region: "singapore",
+			RoundTripMs: float64(random.IntN(1e8)) / 1e6, Loss: 100.0 / 2047,
+		}
 	}
 	return apitypes.Status{
-		Name: name, Role: "replica", Region: "singapore", Version: "v1.0.0", Ready: true, Leader: "node-0", StartedAt: time.Now(),
+		Name: name, Role: "replica", Region: "singapore", Version: "v1.0.0", Ready: true, Leader: "node-0",
+		StartedAt:    time.Now(),
 		AppliedIndex: index, StalenessMs: new(int64(100)), Parents: parents,
-		Disk: apitypes.Disk{UsedBytes: 5 << 30, FreeBytes: 50 << 30}, CredentialsFingerprint: fmt.Sprintf("%x%x", random.Uint64(), random.Uint64()),
+		Disk:                   apitypes.Disk{UsedBytes: 5 << 30, FreeBytes: 50 << 30},
+		CredentialsFingerprint: fmt.Sprintf("%x%x", random.Uint64(), random.Uint64()),
 	}
 }
 
 func openStore(t testing.TB) *store.Store {
-	opened, err := store.Open(store.Options{Directory: t.TempDir(), Retention: time.Hour, Logger: slog.New(slog.DiscardHandler)})
+	opened, err := store.Open(store.Options{
+		Directory: t.TempDir(), Retention: time.Hour, Logger: slog.New(slog.DiscardHandler),
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -111,7 +120,9 @@ func (f *testFleet) withTimeout(timeout time.Duration) context.Context {
 func (f *testFleet) waitForStates(expected ...apitypes.SiteState) []apitypes.SiteStatus {
 	for ctx := f.withTimeout(time.Minute); ; time.Sleep(20 * time.Millisecond) {
 		status, err := f.nodes[0].GetStatus(ctx)
-		if slices.EqualFunc(status.Sites, expected, func(s apitypes.SiteStatus, state apitypes.SiteState) bool { return s.State == state }) {
+		if slices.EqualFunc(status.Sites, expected, func(s apitypes.SiteStatus, state apitypes.SiteState) bool {
+			return s.State == state
+		}) {
 			return status.Sites
 		} else if err != nil || ctx.Err() != nil {
 			f.t.Fatalf("status %+v, %v, expected states %v", status, err, expected)
@@ -126,10 +137,13 @@ func TestStatusExplainsLagAndAgesReports(t *testing.T) {
 	f.nodes[1].isDiskFull.Store(true)
 	f.nodes[2].config.Endpoint.SetIsolated(true)
 	sites := f.waitForStates(apitypes.SiteCurrent, apitypes.SiteBehind, apitypes.SiteUnreachable)
-	if isolated := sites[2]; *isolated.ReportAgeMs < reportReuse.Milliseconds() || *isolated.StalenessMs != 100+*isolated.ReportAgeMs {
-		t.Errorf("an isolated site has report age %d ms and staleness %d ms", *isolated.ReportAgeMs, *isolated.StalenessMs)
+	isolated := sites[2]
+	if *isolated.ReportAgeMs < reportReuse.Milliseconds() || *isolated.StalenessMs != 100+*isolated.ReportAgeMs {
+		t.Errorf("an isolated site has report age %d ms and staleness %d ms", *isolated.ReportAgeMs,
+			*isolated.StalenessMs)
 	}
-	if sites[1].Reason != "disk: no space left" || sites[0].MembershipHint != "dead" || sites[2].MembershipHint != "alive" {
+	if sites[1].Reason != "disk: no space left" || sites[0].MembershipHint != "dead" ||
+		sites[2].MembershipHint != "alive" {
 		t.Errorf("sites %+v lack the reason or SWIM's hints", sites)
 	}
 	f.nodes[2].config.Endpoint.SetIsolated(false)
@@ -160,9 +174,12 @@ func TestReportSizeIsLimitedAfterDecompression(t *testing.T) {
 func TestSiteCannotAnswerForAnother(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 2, 2)
-	f.applyBlock(f.chain.SealOps(system.Sites.Put("typo", system.Site{Name: "typo", Address: f.nodes[1].config.Endpoint.LocalAddress().String()})), f.nodes...)
+	f.applyBlock(f.chain.SealOps(system.Sites.Put("typo", system.Site{
+		Name: "typo", Address: f.nodes[1].config.Endpoint.LocalAddress().String(),
+	})), f.nodes...)
 	result, err := f.nodes[0].VerifyState(t.Context())
-	if err != nil || result.Verdict != apitypes.VerdictIncomplete || !strings.Contains(result.Sites[2].Reason, "node-1") {
+	if err != nil || result.Verdict != apitypes.VerdictIncomplete ||
+		!strings.Contains(result.Sites[2].Reason, "node-1") {
 		t.Errorf("result %+v, %v, expected an incomplete one that names node-1", result, err)
 	}
 }
@@ -175,10 +192,12 @@ func TestWaitNamesSitesBehindAndSharesPolls(t *testing.T) {
 	f.applyBlock(next, f.nodes[:2]...)
 	f.waitForStates(apitypes.SiteCurrent, apitypes.SiteCurrent, apitypes.SiteCurrent)
 	result, err := f.nodes[0].WaitIndex(f.withTimeout(50*time.Millisecond), next.Index)
-	if err != nil || result.Complete || result.ReachedCount != 2 || result.Behind[0].Name != "node-2" || result.Behind[0].Reason != "applied index is 2" {
+	if err != nil || result.Complete || result.ReachedCount != 2 || result.Behind[0].Name != "node-2" ||
+		result.Behind[0].Reason != "applied index is 2" {
 		t.Fatalf("result %+v, %v, expected node-2 behind", result, err)
 	}
-	if result, err = f.nodes[0].WaitIndex(f.withTimeout(0), 99); err != nil || result.Complete || len(result.Behind) != 3 {
+	result, err = f.nodes[0].WaitIndex(f.withTimeout(0), 99)
+	if err != nil || result.Complete || len(result.Behind) != 3 {
 		t.Fatalf("result %+v, %v, expected every site behind a future index", result, err)
 	}
 	var requesters sync.WaitGroup
@@ -202,7 +221,9 @@ func TestVerifyComparesOneIndex(t *testing.T) {
 	expectVerdicts := func(timeout time.Duration, expected string) {
 		t.Helper()
 		result, err := f.nodes[1].VerifyState(f.withTimeout(timeout))
-		if err != nil || fmt.Sprintf("%s: %s %s %s", result.Verdict, result.Sites[0].Verdict, result.Sites[1].Verdict, result.Sites[2].Verdict) != expected {
+		if err != nil ||
+			fmt.Sprintf("%s: %s %s %s", result.Verdict, result.Sites[0].Verdict, result.Sites[1].Verdict,
+				result.Sites[2].Verdict) != expected {
 			t.Fatalf("result %+v, %v, expected %s", result, err, expected)
 		}
 	}
@@ -235,7 +256,8 @@ func TestVerifySurvivesTimeoutOfAnEarlierCall(t *testing.T) {
 	go func() {
 		// The messages fill the send window, and the call fails with them after 5 s.
 		for range 1000 {
-			_ = f.nodes[0].config.Endpoint.SendMessage(remote.LocalAddress(), transport.ChannelFleet, make([]byte, 8<<10))
+			_ = f.nodes[0].config.Endpoint.SendMessage(remote.LocalAddress(), transport.ChannelFleet,
+				make([]byte, 8<<10))
 		}
 		_, _ = f.nodes[0].config.Endpoint.Call(t.Context(), remote.LocalAddress(), transport.ChannelFleet, nil)
 		remote.SetIsolated(false)
@@ -250,7 +272,8 @@ func TestVerifyComparesPolicies(t *testing.T) {
 	fork := *f.chain
 	f.applyBlock(f.chain.SealOps(system.Freezes.Put("a", system.Freeze{Prefix: "a"})), f.nodes[0])
 	f.applyBlock(fork.SealOps(system.Freezes.Put("b", system.Freeze{Prefix: "b"})), f.nodes[1])
-	if result, err := f.nodes[0].VerifyState(f.withTimeout(time.Minute)); err != nil || result.Verdict != apitypes.VerdictDifferent {
+	result, err := f.nodes[0].VerifyState(f.withTimeout(time.Minute))
+	if err != nil || result.Verdict != apitypes.VerdictDifferent {
 		t.Errorf("result %+v, %v, expected a difference", result, err)
 	}
 }
@@ -258,7 +281,8 @@ func TestVerifyComparesPolicies(t *testing.T) {
 func TestScanVoterReadsAPastState(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 2, 2)
-	f.applyBlock(f.chain.SealOps(blocktest.Put("a/1", "old"), blocktest.Put("a/2", "old"), blocktest.Put("b", "old")), f.nodes[0])
+	f.applyBlock(f.chain.SealOps(blocktest.Put("a/1", "old"), blocktest.Put("a/2", "old"), blocktest.Put("b", "old")),
+		f.nodes[0])
 	f.applyBlock(f.chain.SealOps(kv.DeletePrefix(kv.User, nil)), f.nodes[0])
 	for limit := 1; limit <= 2; limit++ {
 		items, hasMore, err := f.nodes[1].ScanVoter(t.Context(), 3, kv.PrefixRange([]byte("a/")), limit)
@@ -279,7 +303,8 @@ func FuzzDecoders(f *testing.F) {
 		if items, hasMore, err := decodePage(wire.NewReader(data)); err == nil && hasMore && len(items) == 0 {
 			t.Error("accepted a page that makes no progress")
 		}
-		if observed, err := decodeReport(wire.NewReader(data), time.Now()); err == nil && *describeSite(enrolment{}, observed, time.Time{}).ReportAgeMs < 0 {
+		if observed, err := decodeReport(wire.NewReader(data), time.Now()); err == nil &&
+			*describeSite(enrolment{}, observed, time.Time{}).ReportAgeMs < 0 {
 			t.Error("accepted a report from the future")
 		}
 	})

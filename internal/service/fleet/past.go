@@ -60,7 +60,8 @@ func (p *pastReader) readState(ctx context.Context, index uint64, keys kv.Range,
 // digestedTables are the system records that administrators set. The leader changes
 // the others without taking an index, so two nodes at one index may differ in them.
 var digestedTables = []kv.Range{
-	system.Freezes.Range(), system.Guards.Range(), system.Revocations.Range(), system.Sites.Range(), system.Tokens.Range(),
+	system.Freezes.Range(), system.Guards.Range(), system.Revocations.Range(), system.Sites.Range(),
+	system.Tokens.Range(),
 }
 
 // appendDigest hashes every user key and digestedTables, with values and metadata.
@@ -114,6 +115,7 @@ func appendItem(buffer []byte, item *kv.Item) []byte {
 func readItem(reader *wire.Reader) kv.Item {
 	return kv.Item{
 		Key: reader.Bytes(), Value: reader.Bytes(),
-		ModIndex: reader.Uvarint(), CreateIndex: reader.Uvarint(), Version: reader.Uvarint(), ExpiresAt: int64(reader.Uvarint()),
+		ModIndex: reader.Uvarint(), CreateIndex: reader.Uvarint(), Version: reader.Uvarint(),
+		ExpiresAt: int64(reader.Uvarint()),
 	}
 }

@@ -108,7 +108,8 @@ func (f *Fleet) pollOnce(target *site) (nextPollAt time.Time, shouldRepeat bool)
 		}
 	}
 	close(target.changed)
-	target.changed, target.isPolling = make(chan struct{}), target.getAwaitedIndexLocked() != 0 && f.lifetime.Err() == nil
+	target.changed, target.isPolling = make(chan struct{}),
+		target.getAwaitedIndexLocked() != 0 && f.lifetime.Err() == nil
 	return nextPollAt, target.isPolling
 }
 

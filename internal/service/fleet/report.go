@@ -26,8 +26,10 @@ const (
 // The constructors fail only on invalid options.
 var (
 	getReportEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderDictRaw(reportDictionaryID, []byte(reportDictionary)), zstd.WithEncoderCRC(false),
-			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(maxReportSize), zstd.WithLowerEncoderMem(true))
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderDictRaw(reportDictionaryID,
+			[]byte(reportDictionary)), zstd.WithEncoderCRC(false),
+			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			zstd.WithWindowSize(maxReportSize), zstd.WithLowerEncoderMem(true))
 		return encoder
 	})
 	getReportDecoder = sync.OnceValue(func() *zstd.Decoder {

@@ -63,12 +63,15 @@ type askedNode struct {
 func startAskedNode(f *testFleet) *askedNode {
 	address := f.network.NewAddress()
 	endpoint, err := transport.Listen(transport.Config{
-		Socket: f.network.NewSocket(address), Credentials: f.network.Credentials("asked", peer.Replica), Logger: slog.New(slog.DiscardHandler),
+		Socket: f.network.NewSocket(address), Credentials: f.network.Credentials("asked", peer.Replica),
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		f.t.Fatal(err)
 	}
-	f.network.SetLink(address, transporttest.Link{BitsPerSecond: 8 * simnet.ReplicaLinkRate, Buffer: 100 * time.Millisecond})
+	f.network.SetLink(address, transporttest.Link{
+		BitsPerSecond: 8 * simnet.ReplicaLinkRate, Buffer: 100 * time.Millisecond,
+	})
 	return &askedNode{Fleet: New(Config{Name: "asked", Endpoint: endpoint, Store: f.nodes[0].config.Store}), sites: f}
 }
 

@@ -16,12 +16,16 @@ const voterScanTimeout = 25 * time.Second
 
 // ScanVoter returns the first items of keys at index from the leader, which
 // retains more past states than a replica. If hasMore is set, items is not empty.
-func (f *Fleet) ScanVoter(ctx context.Context, index uint64, keys kv.Range, limit int) (items []kv.Item, hasMore bool, err error) {
+func (f *Fleet) ScanVoter(
+	ctx context.Context, index uint64, keys kv.Range, limit int,
+) (items []kv.Item, hasMore bool, err error) {
 	current, err := f.loadRoster()
 	if err != nil {
 		return nil, false, err
 	}
-	leaderIndex := slices.IndexFunc(current.sites, func(s *site) bool { return s.role == peer.Voter && s.name == current.leader })
+	leaderIndex := slices.IndexFunc(current.sites, func(s *site) bool {
+		return s.role == peer.Voter && s.name == current.leader
+	})
 	voter := current.sites[max(leaderIndex, 0)]
 	ctx, cancel := context.WithTimeout(ctx, voterScanTimeout)
 	defer cancel()

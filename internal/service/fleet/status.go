@@ -47,7 +47,9 @@ func (f *Fleet) GetStatus(ctx context.Context) (apitypes.FleetStatus, error) {
 	defer cancelShort()
 	f.waitForSites(shortContext, current.sites, func(s *site) bool { return !s.isPolling || s.isRecent(oldest) })
 
-	status := apitypes.FleetStatus{Index: f.config.Store.Head().Index, Leader: current.leader, Sites: f.describeSites(current.sites, oldest)}
+	status := apitypes.FleetStatus{
+		Index: f.config.Store.Head().Index, Leader: current.leader, Sites: f.describeSites(current.sites, oldest),
+	}
 	for _, described := range status.Sites {
 		if described.State != apitypes.SiteUnreachable {
 			status.Index = max(status.Index, described.Report.KnownCommitIndex, described.Report.AppliedIndex)
@@ -78,7 +80,10 @@ func (f *Fleet) describeSites(sites []*site, oldest time.Time) []apitypes.SiteSt
 
 func describeSite(enrolled enrolment, observed observation, oldest time.Time) apitypes.SiteStatus {
 	report, age := observed.report, time.Since(observed.reportedAt)
-	status := apitypes.SiteStatus{Name: enrolled.name, Role: string(enrolled.role), Region: enrolled.region, Address: enrolled.address, Report: report}
+	status := apitypes.SiteStatus{
+		Name: enrolled.name, Role: string(enrolled.role), Region: enrolled.region, Address: enrolled.address,
+		Report: report,
+	}
 	status.ReportAgeMs = apitypes.ToMilliseconds(age, report != nil)
 	if report != nil && report.StalenessMs != nil {
 		status.StalenessMs = new(*report.StalenessMs + *status.ReportAgeMs)
@@ -101,7 +106,9 @@ func explainLag(report *apitypes.Status) string {
 		causes = append(causes, "disk: "+report.Disk.Error)
 	}
 	if transfer := report.Catchup; transfer != nil {
-		causes = append(causes, fmt.Sprintf("catching up (%s, %d of %d MB)", transfer.Phase, transfer.DoneBytes/1e6, transfer.TotalBytes/1e6))
+		causes = append(causes,
+			fmt.Sprintf("catching up (%s, %d of %d MB)", transfer.Phase, transfer.DoneBytes/1e6,
+				transfer.TotalBytes/1e6))
 	}
 	if !report.Ready {
 		causes = append(causes, "not ready: "+report.NotReadyReason)
@@ -115,7 +122,8 @@ func explainLag(report *apitypes.Status) string {
 		}
 	}
 	if report.KnownCommitIndex > report.AppliedIndex {
-		causes = append(causes, fmt.Sprintf("%d known commits are not applied", report.KnownCommitIndex-report.AppliedIndex))
+		causes = append(causes,
+			fmt.Sprintf("%d known commits are not applied", report.KnownCommitIndex-report.AppliedIndex))
 	}
 	if len(causes) == 0 {
 		return "no recent confirmation from a leader"

@@ -56,8 +56,9 @@ func (f *Fleet) joinVerification() (*verification, error) {
 		}
 		ctx, cancel := context.WithCancel(f.lifetime)
 		f.verification = &verification{
-			index: f.config.Store.Head().Index, sites: current.sites, digests: make([]apitypes.SiteDigest, len(current.sites)),
-			cancel: cancel, done: make(chan struct{}),
+			index: f.config.Store.Head().Index, sites: current.sites,
+			digests: make([]apitypes.SiteDigest, len(current.sites)),
+			cancel:  cancel, done: make(chan struct{}),
 		}
 		go f.collectDigests(ctx, f.verification)
 	}
@@ -95,7 +96,9 @@ func (f *Fleet) collectDigests(ctx context.Context, run *verification) {
 func (f *Fleet) fetchDigest(ctx context.Context, target *site, index uint64) apitypes.SiteDigest {
 	response, err := f.callSite(ctx, target, request{method: methodDigest, index: index})
 	if err == nil {
-		digest := apitypes.SiteDigest{KeyCount: response.Uvarint(), Digest: hex.EncodeToString(response.Fixed(sha256.Size))}
+		digest := apitypes.SiteDigest{
+			KeyCount: response.Uvarint(), Digest: hex.EncodeToString(response.Fixed(sha256.Size)),
+		}
 		if err = response.Finish(); err == nil {
 			return digest
 		}
@@ -105,7 +108,10 @@ func (f *Fleet) fetchDigest(ctx context.Context, target *site, index uint64) api
 
 func (v *verification) compareDigests() apitypes.VerifyResult {
 	reference := v.chooseReference()
-	result := apitypes.VerifyResult{Index: v.index, Verdict: apitypes.VerdictEqual, Digest: reference.Digest, KeyCount: reference.KeyCount, Sites: slices.Clone(v.digests)}
+	result := apitypes.VerifyResult{
+		Index: v.index, Verdict: apitypes.VerdictEqual, Digest: reference.Digest, KeyCount: reference.KeyCount,
+		Sites: slices.Clone(v.digests),
+	}
 	for i := range result.Sites {
 		digest := &result.Sites[i]
 		digest.Name = v.sites[i].name

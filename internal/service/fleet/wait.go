@@ -50,7 +50,8 @@ func (f *Fleet) WaitIndex(ctx context.Context, index uint64) (apitypes.WaitResul
 	}
 	for i := range result.Behind {
 		if behind := &result.Behind[i]; behind.State == apitypes.SiteCurrent {
-			behind.State, behind.Reason = apitypes.SiteBehind, fmt.Sprintf("applied index is %d", behind.Report.AppliedIndex)
+			behind.State, behind.Reason = apitypes.SiteBehind,
+				fmt.Sprintf("applied index is %d", behind.Report.AppliedIndex)
 		}
 	}
 	return result, err

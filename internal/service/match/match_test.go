@@ -26,14 +26,18 @@ func TestLongestPrefix(t *testing.T) {
 		{"prefix longer than any key", strings.Repeat("x", 9000), "", 0, false},
 	}
 	for _, test := range tests {
-		if route, found := LongestPrefix(state, test.prefix, test.subject); route.Length != test.expectedLength || found != test.expectedFound {
-			t.Errorf("%s: length %d, found %t, expected %d, %t", test.name, route.Length, found, test.expectedLength, test.expectedFound)
+		route, found := LongestPrefix(state, test.prefix, test.subject)
+		if route.Length != test.expectedLength || found != test.expectedFound {
+			t.Errorf("%s: length %d, found %t, expected %d, %t", test.name, route.Length, found, test.expectedLength,
+				test.expectedFound)
 		}
 	}
 }
 
 func TestCIDR(t *testing.T) {
-	state := keySet{"b/10.0.0.0/8": true, "b/10.1.0.0/16": true, "b/10.1.2.3": true, "b/2001:db8::/32": true, "b/fe80::1/128": true}
+	state := keySet{
+		"b/10.0.0.0/8": true, "b/10.1.0.0/16": true, "b/10.1.2.3": true, "b/2001:db8::/32": true, "b/fe80::1/128": true,
+	}
 	for address, expected := range map[string]string{
 		"10.9.9.9": "10.0.0.0/8", "10.1.9.9": "10.1.0.0/16", "10.1.2.3": "10.1.2.3", "::ffff:10.9.9.9": "10.0.0.0/8",
 		"2001:db8:1::5": "2001:db8::/32", "fe80::1%eth0": "fe80::1/128", "11.0.0.0": "", "2001:db9::": "",

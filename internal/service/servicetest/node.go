@@ -72,15 +72,20 @@ func Start(t testing.TB, options Options) *Node {
 		options.AnonymousRead = []string{""}
 	}
 	logger := slog.New(slog.DiscardHandler)
-	opened, err := store.Open(store.Options{Directory: options.Directory, Retention: options.Retention, Voter: true, Logger: logger})
+	opened, err := store.Open(store.Options{
+		Directory: options.Directory, Retention: options.Retention, Voter: true, Logger: logger,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	n := &Node{Store: opened, t: t, directory: options.Directory, Runner: sequencer.NewRunner(sequencer.Config{
 		FetchMajorityTime: time.Now,
 		Settings: sequencer.Settings{
-			Signer: blocktest.Key{}, CheckpointInterval: options.Retention, MaxLogBytesPerSecond: 1 << 30, MaxKeysPerSecond: 1 << 30,
-			Genesis: system.Genesis{Tokens: []system.Token{{Name: "admin", SecretHash: system.HashSecret(AdminToken), Admin: true}}},
+			Signer: blocktest.Key{}, CheckpointInterval: options.Retention, MaxLogBytesPerSecond: 1 << 30,
+			MaxKeysPerSecond: 1 << 30,
+			Genesis: system.Genesis{
+				Tokens: []system.Token{{Name: "admin", SecretHash: system.HashSecret(AdminToken), Admin: true}},
+			},
 		},
 		Store: opened, Logger: logger,
 		Propose: func(_ uint64, proposal *block.Block) error { return opened.Apply(proposal) },

@@ -77,7 +77,8 @@ func (l *Log) appendBlock(appended *block.Block) (err error) {
 	next := contents{first: appended.Header}
 	if previous := l.current.Load(); previous != nil {
 		if !appended.Follows(previous.head) {
-			return fmt.Errorf("%w (history %d, sequence %d)", ErrNotSuccessor, previous.head.History, previous.head.Sequence)
+			return fmt.Errorf("%w (history %d, sequence %d)", ErrNotSuccessor, previous.head.History,
+				previous.head.Sequence)
 		}
 		next = *previous
 	}

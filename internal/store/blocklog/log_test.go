@@ -29,7 +29,8 @@ var requireNoError = testutil.RequireNoError
 func sealBlocks(count int) (blocks []*block.Block) {
 	chain := blocktest.NewChain()
 	for len(blocks) < count {
-		blocks = append(blocks, chain.SealOps(blocktest.Put("key", fmt.Sprint(len(blocks)))), chain.SealBody(&block.Body{}))
+		blocks = append(blocks, chain.SealOps(blocktest.Put("key", fmt.Sprint(len(blocks)))),
+			chain.SealBody(&block.Body{}))
 	}
 	return blocks[:count]
 }
@@ -73,12 +74,15 @@ func TestQueriesAcrossSegments(t *testing.T) {
 		for to := from; to < len(blocks); to++ {
 			size += len(blocks[to].Bytes())
 			for maxBytes, expected := range map[int]int{size: to - from + 1, size - 1: max(to-from, 1)} {
-				if actual, err := log.ReadBlocks(blocks[from].Sequence, maxBytes); err != nil || len(actual) != expected {
-					t.Fatalf("ReadBlocks(%d, %d) = %d blocks, %v, expected %d", from+1, maxBytes, len(actual), err, expected)
+				actual, err := log.ReadBlocks(blocks[from].Sequence, maxBytes)
+				if err != nil || len(actual) != expected {
+					t.Fatalf("ReadBlocks(%d, %d) = %d blocks, %v, expected %d", from+1, maxBytes, len(actual), err,
+						expected)
 				}
 			}
 		}
-		if actual, expected := log.SizeFrom(blocks[from].Sequence), int64(size+recordHeaderSize*(len(blocks)-from)); actual != expected {
+		if actual, expected := log.SizeFrom(blocks[from].Sequence),
+			int64(size+recordHeaderSize*(len(blocks)-from)); actual != expected {
 			t.Errorf("SizeFrom(%d) = %d, expected %d", from+1, actual, expected)
 		}
 	}
@@ -215,7 +219,8 @@ func TestReadsDuringAppendAndTrim(t *testing.T) {
 			for last, _ := log.Last(); last.Sequence < uint64(len(blocks)); last, _ = log.Last() {
 				first, _ := log.First()
 				actual, err := log.ReadBlocks(first.Sequence, 1000)
-				if !errors.Is(err, ErrCompacted) && (err != nil || actual[0].Hash() != blocks[first.Sequence-1].Hash()) {
+				if !errors.Is(err, ErrCompacted) &&
+					(err != nil || actual[0].Hash() != blocks[first.Sequence-1].Hash()) {
 					t.Errorf("ReadBlocks(%d) = %d blocks, %v", first.Sequence, len(actual), err)
 					return
 				}

@@ -107,7 +107,9 @@ func (l *Log) recoverSegment(source segmentFile, buffer []byte) (accepted bool, 
 	if _, err := io.ReadFull(file, buffer); err != nil {
 		return false, err
 	}
-	scanned := segment{file: file, firstSequence: source.firstSequence, entries: scanRecords(buffer, source.firstSequence)}
+	scanned := segment{
+		file: file, firstSequence: source.firstSequence, entries: scanRecords(buffer, source.firstSequence),
+	}
 	if len(scanned.entries) == 0 {
 		return false, nil
 	}

@@ -46,7 +46,8 @@ func (r *Reader) AppendDifference(buffer []byte, baseIndex uint64) ([]byte, erro
 		if record.CreateIndex == record.ModIndex {
 			createIndex = 0
 		}
-		buffer = wire.AppendUvarints(buffer, omittedCount, record.ModIndex, createIndex, record.Version, uint64(record.ExpiresAt))
+		buffer = wire.AppendUvarints(buffer, omittedCount, record.ModIndex, createIndex, record.Version,
+			uint64(record.ExpiresAt))
 		buffer, omittedCount = wire.AppendBytes(wire.AppendBytes(buffer, record.Key), record.Value), 0
 	}
 	littleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-4))
@@ -73,7 +74,9 @@ type differenceDecoder struct {
 func (b *Builder) ApplyDifference(difference []byte, base iter.Seq[kv.Item], maxSize int) ([]byte, error) {
 	b.data, b.offsets, b.hashes = b.data[:0], b.offsets[:0], b.hashes[:0]
 	reader := wire.NewReader(difference)
-	d := differenceDecoder{builder: b, maxSize: maxSize, items: wire.NewReader(reader.Fixed(int(reader.Uint32()))), tags: reader.Rest()}
+	d := differenceDecoder{
+		builder: b, maxSize: maxSize, items: wire.NewReader(reader.Fixed(int(reader.Uint32()))), tags: reader.Rest(),
+	}
 	if len(d.tags)%tagSize != 0 {
 		reader.Failf("tags have %d bytes, expected a multiple of %d", len(d.tags), tagSize)
 	}

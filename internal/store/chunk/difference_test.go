@@ -19,7 +19,10 @@ func buildDifference(t testing.TB, seed, baseIndex uint64) (base []kv.Item, chun
 	var builder Builder
 	random, itemCount := rand.New(rand.NewPCG(seed, 1)), 0
 	for number := 0; number < int(seed%40) || itemCount == 0; number++ {
-		item := kv.Item{Key: fmt.Appendf(nil, "key%03d", number), Value: []byte("old"), ModIndex: testBaseIndex - random.Uint64N(2), CreateIndex: 9, Version: 1}
+		item := kv.Item{
+			Key: fmt.Appendf(nil, "key%03d", number), Value: []byte("old"), ModIndex: testBaseIndex - random.Uint64N(2),
+			CreateIndex: 9, Version: 1,
+		}
 		isInBase, isInChunk := random.IntN(4) > 0, random.IntN(4) > 0
 		if isInBase {
 			base = append(base, item)
@@ -48,7 +51,8 @@ func TestDifferenceRebuildsChunk(t *testing.T) {
 	for seed := range uint64(500) {
 		for _, baseIndex := range []uint64{0, testBaseIndex - 1, testBaseIndex} {
 			base, expected, difference := buildDifference(t, seed, baseIndex)
-			if actual, err := builder.ApplyDifference(difference, slices.Values(base), len(expected)); err != nil || !bytes.Equal(actual, expected) {
+			actual, err := builder.ApplyDifference(difference, slices.Values(base), len(expected))
+			if err != nil || !bytes.Equal(actual, expected) {
 				t.Fatalf("seed %d, baseIndex %d: the rebuilt chunk differs, error %v", seed, baseIndex, err)
 			}
 		}
@@ -60,7 +64,8 @@ func TestDifferenceRequiresOmittedItems(t *testing.T) {
 	if bytes.Contains(difference, []byte("old")) {
 		t.Error("the difference contains an unchanged value")
 	}
-	if _, err := new(Builder).ApplyDifference(difference, slices.Values([]kv.Item{}), len(chunk)); !errors.Is(err, ErrMissingItem) {
+	_, err := new(Builder).ApplyDifference(difference, slices.Values([]kv.Item{}), len(chunk))
+	if !errors.Is(err, ErrMissingItem) {
 		t.Errorf("error = %v with an empty base, expected ErrMissingItem", err)
 	}
 }
@@ -70,7 +75,8 @@ func FuzzApplyDifference(f *testing.F) {
 	f.Add(difference)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// The tables are smaller than the records.
-		if rebuilt, err := new(Builder).ApplyDifference(data, slices.Values(base), len(chunk)); err == nil && len(rebuilt) > 2*len(chunk) {
+		rebuilt, err := new(Builder).ApplyDifference(data, slices.Values(base), len(chunk))
+		if err == nil && len(rebuilt) > 2*len(chunk) {
 			t.Errorf("rebuilt %d bytes with a maxSize of %d", len(rebuilt), len(chunk))
 		}
 	})

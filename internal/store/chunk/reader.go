@@ -39,9 +39,12 @@ func NewReader(data []byte, itemCount int) (Reader, error) {
 	bucketsStart := len(data) - countBuckets(itemCount)*bucketSize
 	offsetsStart := bucketsStart - 4*itemCount
 	if itemCount <= 0 || itemCount > len(data) || offsetsStart < len(magic) {
-		return Reader{}, fmt.Errorf("chunk of %d bytes cannot hold %d items: %w", len(data), itemCount, mapped.ErrCorrupt)
+		return Reader{}, fmt.Errorf("chunk of %d bytes cannot hold %d items: %w", len(data), itemCount,
+			mapped.ErrCorrupt)
 	}
-	return Reader{records: data[:offsetsStart], offsets: data[offsetsStart:bucketsStart], buckets: data[bucketsStart:]}, nil
+	return Reader{
+		records: data[:offsetsStart], offsets: data[offsetsStart:bucketsStart], buckets: data[bucketsStart:],
+	}, nil
 }
 
 // ItemCount returns the number of items.
@@ -134,7 +137,8 @@ func (r *Reader) decodeRecord(offset int, record *Record) bool {
 	}
 	data := r.records[offset:]
 	headerSize := int(littleEndian.Uint32(data[4:]))
-	if headerSize < recordPrefixSize || headerSize > len(data) || wire.Checksum(data[4:headerSize]) != littleEndian.Uint32(data) {
+	if headerSize < recordPrefixSize || headerSize > len(data) ||
+		wire.Checksum(data[4:headerSize]) != littleEndian.Uint32(data) {
 		return false
 	}
 	var fields [6]uint64

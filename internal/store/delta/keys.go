@@ -50,7 +50,8 @@ func (t *keyTable) find(space kv.Space, key []byte, hash uint64) uint32 {
 			return 0
 		}
 		if slot>>32 == hash>>32 {
-			if candidate, candidateSpace := t.getKeyAndSpace(uint32(slot)); candidateSpace == space && bytes.Equal(candidate, key) {
+			candidate, candidateSpace := t.getKeyAndSpace(uint32(slot))
+			if candidateSpace == space && bytes.Equal(candidate, key) {
 				return uint32(slot)
 			}
 		}

@@ -110,7 +110,8 @@ func (l *Layer) addVersion(added version, key []byte, file *mapped.Region) {
 func (l *Layer) linkVersion(added *version, key []byte, id uint32) {
 	previous := l.versions.get(added.previous)
 	added.jump, added.depth = added.previous, previous.depth+1
-	if target := l.versions.get(previous.jump); previous.depth-target.depth == target.depth-l.versions.get(target.jump).depth {
+	target := l.versions.get(previous.jump)
+	if previous.depth-target.depth == target.depth-l.versions.get(target.jump).depth {
 		added.jump = target.jump
 	}
 	if previous.kind == kv.Put && l.tombstones[added.space].findVersion(key, id) < added.previous {

@@ -29,7 +29,8 @@ func TestCursorCrossesPagesAndBatchesDuringInserts(t *testing.T) {
 		for number := first; number < end; number++ {
 			expected = append(expected, string(formatKey(number)))
 		}
-		for cursor := snapshot.NewCursor(kv.User, kv.Range{Start: formatKey(first), End: formatKey(end)}, reverse); cursor.IsValid(); cursor.Advance() {
+		for cursor := snapshot.NewCursor(kv.User, kv.Range{Start: formatKey(first), End: formatKey(end)},
+			reverse); cursor.IsValid(); cursor.Advance() {
 			if state, _ := cursor.MergeItem(&kv.Item{Key: cursor.Key()}); state == Updated {
 				actual = append(actual, string(cursor.Key()))
 			}
@@ -40,7 +41,8 @@ func TestCursorCrossesPagesAndBatchesDuringInserts(t *testing.T) {
 			slices.Reverse(actual)
 		}
 		if !slices.Equal(actual, expected) {
-			t.Fatalf("keys %d to %d, reverse=%v: visited %d keys, expected %d in order", first, end, reverse, len(actual), len(expected))
+			t.Fatalf("keys %d to %d, reverse=%v: visited %d keys, expected %d in order", first, end, reverse,
+				len(actual), len(expected))
 		}
 	}
 }
@@ -53,7 +55,8 @@ func TestRewindFindsEveryVersionOfLongestKey(t *testing.T) {
 	}
 	for index := range uint64(versionCount + 1) {
 		past, item := layer.Snapshot().Rewind(index), kv.Item{Key: key}
-		if _, err := past.MergeItem(kv.User, chunk.HashKey(key), &item); err != nil || item.ModIndex != index || item.Version != index {
+		_, err := past.MergeItem(kv.User, chunk.HashKey(key), &item)
+		if err != nil || item.ModIndex != index || item.Version != index {
 			t.Fatalf("at index %d: ModIndex %d, Version %d, error %v", index, item.ModIndex, item.Version, err)
 		}
 	}

@@ -97,7 +97,9 @@ func (o *keyOrder) insertKeys(keys *keyTable, keyIDs []uint32) {
 // searchInLockstep returns, for each of keyIDs, the last of count sorted candidates
 // whose key is smaller, or else 0. One binary search waits for each cache miss in
 // turn, while these overlap theirs.
-func searchInLockstep(keys *keyTable, keyIDs []uint32, count int, getCandidate func(search, index int) uint32) (results [sortBatchSize]int) {
+func searchInLockstep(
+	keys *keyTable, keyIDs []uint32, count int, getCandidate func(search, index int) uint32,
+) (results [sortBatchSize]int) {
 	var candidates [sortBatchSize]uint32
 	for ; count > 1; count -= count / 2 {
 		for search := range keyIDs {

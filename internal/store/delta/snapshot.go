@@ -87,7 +87,9 @@ func (s *Snapshot) PrefetchKey(hash uint64) {
 
 // GetValue returns the value of key, whose chunk.HashKey is hash. It reports
 // Updated for a Recreated key too.
-func (s *Snapshot) GetValue(space kv.Space, key []byte, hash uint64) (value []byte, modIndex uint64, state State, err error) {
+func (s *Snapshot) GetValue(
+	space kv.Space, key []byte, hash uint64,
+) (value []byte, modIndex uint64, state State, err error) {
 	put, state := s.findPut(space, key, s.layer.keys.find(space, key, hash))
 	if put == nil {
 		return nil, 0, state, nil

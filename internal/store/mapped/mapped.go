@@ -44,7 +44,8 @@ func MapFile(file *os.File, size int) (*Region, error) {
 func Allocate(size int) *Region {
 	const minMappedSize = 256 << 10
 	if size >= minMappedSize {
-		if data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err == nil {
+		data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+		if err == nil {
 			return newRegion(data)
 		}
 	}

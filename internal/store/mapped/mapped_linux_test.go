@@ -32,7 +32,8 @@ func TestReadaheadReachesLastPage(t *testing.T) {
 		region.StartReadahead()
 		var residency byte
 		lastPage := &region.Data[size-os.Getpagesize()]
-		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(lastPage)), 1, uintptr(unsafe.Pointer(&residency)))
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(lastPage)), 1,
+			uintptr(unsafe.Pointer(&residency)))
 		if errno != 0 {
 			t.Fatal(errno)
 		}

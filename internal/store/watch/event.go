@@ -197,7 +197,8 @@ func (e *Event) compareStates(ctx context.Context, compare func(*comparison) err
 		return err
 	}
 	defer after.Release()
-	if err := cmp.Or(CheckHistory(before.Position(), e.history), CheckHistory(after.Position(), e.history)); err != nil {
+	if err := cmp.Or(CheckHistory(before.Position(), e.history),
+		CheckHistory(after.Position(), e.history)); err != nil {
 		return err
 	}
 	return before.Guard(func() error {

@@ -120,7 +120,9 @@ func (a *Authority) Issue(name string, role peer.Role) (*Credentials, error) {
 	return credentials, nil
 }
 
-func createCertificate(template, issuer *x509.Certificate, publicKey ed25519.PublicKey, issuerKey ed25519.PrivateKey) (*x509.Certificate, error) {
+func createCertificate(
+	template, issuer *x509.Certificate, publicKey ed25519.PublicKey, issuerKey ed25519.PrivateKey,
+) (*x509.Certificate, error) {
 	encoded, err := x509.CreateCertificate(rand.Reader, template, issuer, publicKey, issuerKey)
 	if err != nil {
 		return nil, fmt.Errorf("create certificate for %q: %w", template.Subject.CommonName, err)

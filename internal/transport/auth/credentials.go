@@ -47,7 +47,9 @@ type keyMaterial struct {
 	endorsedKeys sync.Map
 }
 
-func newKeyMaterial(certificate *x509.Certificate, key ed25519.PrivateKey, authorities []*x509.Certificate) (*keyMaterial, error) {
+func newKeyMaterial(
+	certificate *x509.Certificate, key ed25519.PrivateKey, authorities []*x509.Certificate,
+) (*keyMaterial, error) {
 	m := &keyMaterial{certificate: certificate, key: key, authorities: authorities, roots: x509.NewCertPool()}
 	for _, authority := range authorities {
 		m.roots.AddCert(authority)
@@ -186,7 +188,8 @@ func (m *keyMaterial) verifyCertificate(certificate *x509.Certificate) (Verified
 		Roots: m.roots, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny},
 	})
 	if err != nil {
-		return VerifiedPeer{}, fmt.Errorf("certificate of %q is %w: %w", certificate.Subject.CommonName, ErrUntrusted, err)
+		return VerifiedPeer{}, fmt.Errorf("certificate of %q is %w: %w", certificate.Subject.CommonName, ErrUntrusted,
+			err)
 	}
 	subject, _, err := parseSubject(certificate)
 	return VerifiedPeer{Subject: subject, issuer: chains[0][len(chains[0])-1], expiresAt: certificate.NotAfter}, err

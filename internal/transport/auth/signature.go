@@ -33,7 +33,8 @@ func buildBlockMessage(hash block.Hash) []byte { return append([]byte(blockPrefi
 // its signatures.
 func (c *Credentials) Sign(hash block.Hash) []byte {
 	m := c.current.Load()
-	return slices.Concat([]byte(m.key.Public().(ed25519.PublicKey)), m.endorsement, ed25519.Sign(m.key, buildBlockMessage(hash)))
+	return slices.Concat([]byte(m.key.Public().(ed25519.PublicKey)), m.endorsement,
+		ed25519.Sign(m.key, buildBlockMessage(hash)))
 }
 
 // Verify implements block.Verifier. Its errors wrap ErrUntrusted.

@@ -40,7 +40,8 @@ func parseSubject(certificate *x509.Certificate) (subject Subject, endorsement [
 	case subject.Name == "" || len(subject.Name) > MaxNameSize:
 		return Subject{}, nil, fmt.Errorf("node name has %d bytes, expected 1 to %d", len(subject.Name), MaxNameSize)
 	case subject.Role != peer.Voter && subject.Role != peer.Replica:
-		return Subject{}, nil, fmt.Errorf("node %q has role %q, expected %s or %s", subject.Name, subject.Role, peer.Voter, peer.Replica)
+		return Subject{}, nil, fmt.Errorf("node %q has role %q, expected %s or %s", subject.Name, subject.Role,
+			peer.Voter, peer.Replica)
 	case len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != attributeScheme:
 		return Subject{}, nil, fmt.Errorf("certificate of %q has no %s URI", subject.Name, attributeScheme)
 	}

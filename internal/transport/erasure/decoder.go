@@ -28,10 +28,13 @@ type Decoder struct {
 // size bytes, which the caller must have bounded.
 func NewDecoder(size, dataCount int) (*Decoder, error) {
 	if size < 0 || dataCount < 1 || dataCount > MaxDataCount {
-		return nil, fmt.Errorf("size %d in %d data shards, expected 1 to %d: %w", size, dataCount, MaxDataCount, ErrInvalid)
+		return nil, fmt.Errorf("size %d in %d data shards, expected 1 to %d: %w", size, dataCount, MaxDataCount,
+			ErrInvalid)
 	}
 	shardSize := ShardSize(size, dataCount)
-	return &Decoder{size: size, dataCount: dataCount, shardSize: shardSize, data: make([]byte, dataCount*shardSize)}, nil
+	return &Decoder{
+		size: size, dataCount: dataCount, shardSize: shardSize, data: make([]byte, dataCount*shardSize),
+	}, nil
 }
 
 // AddShard copies shard. It ignores a duplicate index, and every shard once the

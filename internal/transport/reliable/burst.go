@@ -27,5 +27,6 @@ func (b *burstSizer) addSample(offset int, delay time.Duration) {
 // getQuantum returns the time between bursts at rate.
 func (b *burstSizer) getQuantum(rate float64) time.Duration {
 	// The pacer admits the first packet of a burst without tokens.
-	return min(max(time.Duration(float64(b.size-fullPacketSize)/rate*float64(time.Second)), pacingQuantum), intervalDuration)
+	return min(max(time.Duration(float64(b.size-fullPacketSize)/rate*float64(time.Second)), pacingQuantum),
+		intervalDuration)
 }

@@ -74,7 +74,8 @@ func NewConn(path *Path, budget *Budget, uplink *Uplink, handler Handler) *Conn 
 	c.small = lane{sender: foreground, maxQueuedSize: maxSmallQueueSize}
 	c.large = lane{sender: foreground, maxQueuedSize: maxLargeQueueSize}
 	c.bulk = lane{sender: background, maxQueuedSize: maxBulkQueueSize}
-	c.acks[classForeground].maxPendingCount, c.acks[classBackground].maxPendingCount = ackPacketCount, bulkAckPacketCount
+	c.acks[classForeground].maxPendingCount, c.acks[classBackground].maxPendingCount = ackPacketCount,
+		bulkAckPacketCount
 	c.seenTransfers.next = 1
 	return c
 }

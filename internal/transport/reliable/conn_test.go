@@ -79,7 +79,9 @@ func TestTransfersOfManyPeersShareBudget(t *testing.T) {
 		senders[i], receivers[i] = newTestPeer(NewBudget(0)), newTestPeer(budget)
 		payload := bytes.Repeat([]byte{byte(i)}, size)
 		cancelled[i] = &Outgoing{Header: Header{Kind: KindRequest}, Payload: payload}
-		if err := errors.Join(senders[i].Send(cancelled[i]), senders[i].Send(&Outgoing{Payload: payload, IsBackground: i%2 == 0})); err != nil {
+		err := errors.Join(senders[i].Send(cancelled[i]),
+			senders[i].Send(&Outgoing{Payload: payload, IsBackground: i%2 == 0}))
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -125,7 +127,9 @@ func buildShardFrame(number uint64, records ...record) []byte {
 }
 
 // lastFragment is the one-byte end of a transfer.
-var lastFragment = record{Header: Header{Kind: kindFragment, ID: 1}, payload: []byte{1}, size: fragmentSize + 1, index: 1}
+var lastFragment = record{
+	Header: Header{Kind: kindFragment, ID: 1}, payload: []byte{1}, size: fragmentSize + 1, index: 1,
+}
 
 func TestStalledTransferFailsConn(t *testing.T) {
 	p := newTestPeer(NewBudget(testBudgetSize))
@@ -150,8 +154,10 @@ func FuzzReceive(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		budget := NewBudget(testBudgetSize)
 		p, header := newTestPeer(budget), Header{Kind: KindResponse, ID: 1}
-		err := errors.Join(p.Send(&Outgoing{Header: header, Payload: payload, IsBackground: true}), p.Send(&Outgoing{Payload: payload}))
-		for reader, now := wire.NewReader(frames), time.Duration(0); reader.Len() > 0 && err == nil; now += 20 * time.Millisecond {
+		err := errors.Join(p.Send(&Outgoing{Header: header, Payload: payload, IsBackground: true}),
+			p.Send(&Outgoing{Payload: payload}))
+		for reader, now := wire.NewReader(frames),
+			time.Duration(0); reader.Len() > 0 && err == nil; now += 20 * time.Millisecond {
 			if _, err = p.pollFrames(now); err == nil {
 				err = p.Receive(reader.Bytes(), now)
 			}

@@ -60,7 +60,8 @@ type acknowledgement struct {
 }
 
 func appendAck(buffer []byte, class byte, ack *acknowledgement) []byte {
-	buffer = wire.AppendUvarints(append(buffer, frameAck|class), ack.received.Largest, uint64(ack.receivedAt), uint64(ack.delay))
+	buffer = wire.AppendUvarints(append(buffer, frameAck|class), ack.received.Largest, uint64(ack.receivedAt),
+		uint64(ack.delay))
 	for _, word := range ack.received.Bits {
 		buffer = binary.LittleEndian.AppendUint64(buffer, word)
 	}
@@ -115,7 +116,8 @@ func readRecord(reader *wire.Reader) record {
 		r.index, r.isResumed = readBounded(reader, r.size/fragmentSize), reader.Bool()
 	}
 	r.payload = reader.Bytes()
-	if r.Kind == kindFragment && (len(r.payload) == 0 || len(r.payload) != min(fragmentSize, r.size-r.index*fragmentSize)) {
+	if r.Kind == kindFragment &&
+		(len(r.payload) == 0 || len(r.payload) != min(fragmentSize, r.size-r.index*fragmentSize)) {
 		reader.Failf("fragment %d of a %d-byte message has %d bytes", r.index, r.size, len(r.payload))
 	}
 	return r

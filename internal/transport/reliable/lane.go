@@ -106,7 +106,8 @@ func (l *lane) getDeadline(allowance int) time.Duration {
 // selectGroup returns the group of which the caller must now send one shard, or
 // nil if the lane is idle or has to wait.
 func (l *lane) selectGroup(allowance int, now time.Duration) *group {
-	for l.hasWork() && l.sender.hasWindow(allowance) && l.sender.rate.canSend(allowance, now) && l.sender.isUplinkReady(now) {
+	for l.hasWork() && l.sender.hasWindow(allowance) && l.sender.rate.canSend(allowance, now) &&
+		l.sender.isUplinkReady(now) {
 		switch {
 		case l.unsentCount > 0:
 			l.unsentCount--

@@ -13,8 +13,12 @@ type rateProfile struct {
 }
 
 var (
-	foregroundProfile = rateProfile{initialRate: 12.5e6, minRate: 1e6, targetDelay: 30 * time.Millisecond, burstDuration: 10 * time.Millisecond}
-	backgroundProfile = rateProfile{initialRate: 1.25e6, minRate: 64e3, targetDelay: 10 * time.Millisecond, burstDuration: 4 * time.Millisecond}
+	foregroundProfile = rateProfile{
+		initialRate: 12.5e6, minRate: 1e6, targetDelay: 30 * time.Millisecond, burstDuration: 10 * time.Millisecond,
+	}
+	backgroundProfile = rateProfile{
+		initialRate: 1.25e6, minRate: 64e3, targetDelay: 10 * time.Millisecond, burstDuration: 4 * time.Millisecond,
+	}
 )
 
 const (
@@ -125,14 +129,16 @@ func (c *rateController) getRate() float64 {
 }
 
 func (c *rateController) getWindow(roundTrip time.Duration) int {
-	return 2*ackPacketCount*fullPacketSize + c.burst.size + int(1.5*c.capacity*(roundTrip+maxAckDelay+intervalDuration).Seconds())
+	return 2*ackPacketCount*fullPacketSize + c.burst.size +
+		int(1.5*c.capacity*(roundTrip+maxAckDelay+intervalDuration).Seconds())
 }
 
 // canSend reports whether the pacer admits a packet that may borrow allowance bytes.
 func (c *rateController) canSend(allowance int, now time.Duration) bool {
 	if now > c.refilledAt {
 		rate := c.getRate()
-		c.tokens = min(c.tokens+rate*(now-c.refilledAt).Seconds(), rate*(c.burstDuration+c.burst.getQuantum(rate)-pacingQuantum).Seconds())
+		c.tokens = min(c.tokens+rate*(now-c.refilledAt).Seconds(),
+			rate*(c.burstDuration+c.burst.getQuantum(rate)-pacingQuantum).Seconds())
 		c.refilledAt = now
 	}
 	isAdmitted := c.tokens+float64(allowance) >= 0

@@ -169,7 +169,9 @@ func (c *Conn) receiveRecord(r *record, now time.Duration) error {
 	case kindKeepalive:
 		return nil
 	case KindCancel:
-		if response := c.findTransfer(func(m *Outgoing) bool { return m.Kind == KindResponse && m.ID == r.ID }); response != nil {
+		if response := c.findTransfer(func(m *Outgoing) bool {
+			return m.Kind == KindResponse && m.ID == r.ID
+		}); response != nil {
 			c.abortTransfer(response)
 		}
 	}

@@ -34,7 +34,8 @@ func (l *lane) packFragment() {
 	var m *Outgoing
 	l.prefersShortest = !l.prefersShortest
 	for _, candidate := range l.getActiveTransfers() {
-		if canSendFragment(candidate) && (m == nil || l.prefersShortest && candidate.remainingSize() < m.remainingSize()) {
+		if canSendFragment(candidate) &&
+			(m == nil || l.prefersShortest && candidate.remainingSize() < m.remainingSize()) {
 			m = candidate
 		}
 	}

@@ -71,7 +71,9 @@ func (u *Uplink) RecordFrame(frame []byte) { u.sentSize.Add(int64(len(frame) + p
 
 // addSample takes two packets of s that arrived about uplinkSampleSpan apart.
 func (u *Uplink) addSample(s *sender, first, last uplinkMark, now time.Duration) {
-	sample := uplinkSample{s, last.sentAt, float64(last.offset-first.offset) / (last.receivedAt - first.receivedAt).Seconds()}
+	sample := uplinkSample{
+		s, last.sentAt, float64(last.offset-first.offset) / (last.receivedAt - first.receivedAt).Seconds(),
+	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	provenRate := u.provenRate * math.Exp2(-float64(now-u.provenAt)/float64(provenRateHalfLife))
@@ -81,7 +83,8 @@ func (u *Uplink) addSample(s *sender, first, last uplinkMark, now time.Duration)
 	// The queue is further along the path if another packet passed undelayed, or
 	// if the link has recently carried more.
 	isGrowing := last.delay > max(first.delay+emptyQueueDelay, backgroundProfile.targetDelay)
-	if !isGrowing || time.Duration(u.undelayedSentAt.Load()) >= first.sentAt || sample.rate < (1-uplinkTolerance)*provenRate {
+	if !isGrowing || time.Duration(u.undelayedSentAt.Load()) >= first.sentAt ||
+		sample.rate < (1-uplinkTolerance)*provenRate {
 		return
 	}
 	if other := u.candidate; other.sender != s && (other.sentAt-sample.sentAt).Abs() < uplinkSampleSpan &&

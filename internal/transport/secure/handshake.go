@@ -100,7 +100,9 @@ func computeReplyDigest(reply []byte) []byte {
 // Close ends the goroutine that crypto/tls runs during a handshake.
 func (h *Handshake) Close() { _ = h.conn.Close() }
 
-func (h *Handshake) startTLS(newConn func(*tls.QUICConfig) *tls.QUICConn, credentials *auth.Credentials, linkID uint64) error {
+func (h *Handshake) startTLS(
+	newConn func(*tls.QUICConfig) *tls.QUICConn, credentials *auth.Credentials, linkID uint64,
+) error {
 	h.conn = newConn(&tls.QUICConfig{TLSConfig: &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{*credentials.TLSCertificate()},

@@ -24,7 +24,9 @@ func issueCredentials(t testing.TB) *auth.Credentials {
 }
 
 // runHandshake passes each packet through modify.
-func runHandshake(initiator, responder *auth.Credentials, modify func([]byte) []byte) (client, server *Session, err error) {
+func runHandshake(
+	initiator, responder *auth.Credentials, modify func([]byte) []byte,
+) (client, server *Session, err error) {
 	first, hello, err := Initiate(initiator, 7, 1)
 	if err != nil {
 		return nil, nil, err
@@ -60,7 +62,8 @@ func TestResponderRejectsInitiatorOfOtherCluster(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if client, _, err := runHandshake(trustsBoth, responder, bytes.Clone); client == nil || !errors.Is(err, auth.ErrUntrusted) {
+	if client, _, err := runHandshake(trustsBoth, responder, bytes.Clone); client == nil ||
+		!errors.Is(err, auth.ErrUntrusted) {
 		t.Errorf("error = %v, expected ErrUntrusted from the responder", err)
 	}
 }
@@ -87,7 +90,8 @@ func FuzzHandshake(f *testing.F) {
 			}
 			return
 		}
-		if client.PeerLinkID != 2 || server.PeerLinkID != 1 || client.Peer.Name != "node" || server.Peer.Role != peer.Replica {
+		if client.PeerLinkID != 2 || server.PeerLinkID != 1 || client.Peer.Name != "node" ||
+			server.Peer.Role != peer.Replica {
 			t.Errorf("sessions %+v and %+v have unexpected peers", client, server)
 		}
 		if frame, _ := server.Open(client.Seal(nil, []byte("frame"))); string(frame) != "frame" {

@@ -118,7 +118,9 @@ func (n *Network) routePacket(from, to netip.AddrPort, packet []byte, departure 
 	for range copyCount {
 		dueAt := departure.Add(c.Delay + target.link.Delay + time.Duration(n.random.Float64()*float64(c.Jitter)))
 		index := sort.Search(len(target.inTransit), func(i int) bool { return target.inTransit[i].dueAt.After(dueAt) })
-		target.inTransit = slices.Insert(target.inTransit, index, scheduledPacket{udp.Packet{From: from, Data: bytes.Clone(packet)}, dueAt})
+		target.inTransit = slices.Insert(target.inTransit, index, scheduledPacket{
+			udp.Packet{From: from, Data: bytes.Clone(packet)}, dueAt,
+		})
 		if index == 0 {
 			target.signalChange()
 		}
@@ -164,7 +166,8 @@ func (s *Socket) takeDuePackets() (packets []udp.Packet, wait time.Duration, err
 			s.queued = append(s.queued, scheduledPacket{packet.Packet, dueAt})
 		}
 	}
-	for ; len(s.queued) > 0 && !s.queued[0].dueAt.After(now) && len(packets) < udp.MaxBatchCount; s.queued = s.queued[1:] {
+	for ; len(s.queued) > 0 && !s.queued[0].dueAt.After(now) &&
+		len(packets) < udp.MaxBatchCount; s.queued = s.queued[1:] {
 		packets = append(packets, s.queued[0].Packet)
 	}
 	for _, queue := range [][]scheduledPacket{s.inTransit, s.queued} {

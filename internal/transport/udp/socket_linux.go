@@ -60,7 +60,8 @@ func (v *messageVector) setMessage(index int, buffer []byte, address *socketAddr
 // invokeSyscall bypasses the scheduler, which would wake its monitor thread.
 // That is safe because the socket never blocks.
 func (v *messageVector) invokeSyscall(trap, descriptor uintptr) {
-	count, _, errno := unix.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&v.headers)), uintptr(v.count), unix.MSG_DONTWAIT, 0, 0)
+	count, _, errno := unix.RawSyscall6(trap, descriptor, uintptr(unsafe.Pointer(&v.headers)), uintptr(v.count),
+		unix.MSG_DONTWAIT, 0, 0)
 	v.errno = errno
 	if errno == 0 {
 		v.count = int(count)

@@ -31,8 +31,10 @@ func checkBatchDelivery(t *testing.T, sender, receiver Socket, host netip.Addr, 
 			t.Fatalf("receive packet %d: %v", index, err)
 		}
 		for _, packet := range packets {
-			if packet.From != netip.AddrPortFrom(host, sender.LocalAddress().Port()) || !bytes.Equal(packet.Data, batch.Packet(index)) {
-				t.Fatalf("packet %d has %d bytes from %v, expected %d bytes", index, len(packet.Data), packet.From, len(batch.Packet(index)))
+			if packet.From != netip.AddrPortFrom(host, sender.LocalAddress().Port()) ||
+				!bytes.Equal(packet.Data, batch.Packet(index)) {
+				t.Fatalf("packet %d has %d bytes from %v, expected %d bytes", index, len(packet.Data), packet.From,
+					len(batch.Packet(index)))
 			}
 			index++
 		}

@@ -21,7 +21,8 @@ var processorMutex sync.Mutex
 // RunTest is synctest.Test, on one processor if the race detector is enabled.
 func RunTest(t *testing.T, test func(*testing.T)) {
 	t.Helper()
-	if build, ok := debug.ReadBuildInfo(); ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	build, ok := debug.ReadBuildInfo()
+	if ok && slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
 		processorMutex.Lock()
 		defer processorMutex.Unlock()
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))

@@ -10,7 +10,8 @@ import (
 func BenchmarkLoadMillionShuffledRecords(b *testing.B) {
 	var input []byte
 	for _, number := range rand.New(rand.NewPCG(1, 2)).Perm(1_000_000) {
-		input = fmt.Appendf(input, `{"key":"routes/host-%07d.example.com","value":"{\"backend\":\"10.0.0.1:8080\",\"weight\":1,\"id\":\"%016[1]x\"}"}`+"\n", number)
+		input = fmt.Appendf(input,
+			`{"key":"routes/host-%07d.example.com","value":"{\"backend\":\"10.0.0.1:8080\",\"weight\":1,\"id\":\"%016[1]x\"}"}`+"\n", number)
 	}
 	b.SetBytes(int64(len(input)))
 	for b.Loop() {

@@ -186,7 +186,8 @@ func (p *parser) addPrefix(key string, isFullByDefault bool) (string, error) {
 	case key == "":
 		return "", errors.New("key is empty")
 	case isFull && !hasPrefix:
-		return "", fmt.Errorf("key %.200q is outside prefix %q; pass --keys=relative to prepend the prefix", key, p.Prefix)
+		return "", fmt.Errorf("key %.200q is outside prefix %q; pass --keys=relative to prepend the prefix", key,
+			p.Prefix)
 	case isFull || p.Prefix == "":
 		return key, nil
 	case hasPrefix && !isExplicit:

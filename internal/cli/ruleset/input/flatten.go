@@ -55,7 +55,8 @@ func (s *documentShape) addMember(key string, line int, isCollection bool) {
 func (p *parser) noteShape(shape documentShape) {
 	const maxSectionCount = 4
 	if !p.Flatten && shape.scalarCount == 0 && shape.collectionCount > 0 && shape.collectionCount <= maxSectionCount {
-		p.addNotice(shape.firstLine, "all of %.200q is stored as one JSON value; --flatten makes each nested value a key",
+		p.addNotice(shape.firstLine,
+			"all of %.200q is stored as one JSON value; --flatten makes each nested value a key",
 			shape.firstKey)
 	}
 }

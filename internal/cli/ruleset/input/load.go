@@ -93,7 +93,8 @@ func (s *entrySorter) mergeEntries() ([]*locatedEntry, error) {
 	s.runs, s.current = [][]*locatedEntry{unique}, nil
 	if s.size.exceedsPercent(100) {
 		return nil, errcode.New(errcode.TooLarge, "input exceeds the transaction limit of %d keys and %d MiB; "+
-			"`epilog import --non-atomic` writes it in several transactions", kv.MaxTransactionOps, kv.MaxTransactionSize>>20)
+			"`epilog import --non-atomic` writes it in several transactions", kv.MaxTransactionOps,
+			kv.MaxTransactionSize>>20)
 	}
 	return unique, nil
 }

@@ -86,7 +86,8 @@ func (p *parser) findColumnRoles(table *textfile.Table) ([]role, error) {
 			p.noteIgnoredColumn(table.Columns()[column], table.HeaderLine)
 		}
 	}
-	if p.ValueColumn != "" && table.FindColumn(p.ValueColumn) < 0 || !hasRole(valueRole, valueBase64Role, namedValueRole) {
+	if p.ValueColumn != "" && table.FindColumn(p.ValueColumn) < 0 ||
+		!hasRole(valueRole, valueBase64Role, namedValueRole) {
 		if err := p.checkListValue(p.KeyColumn == "cidr"); err != nil {
 			return nil, textfile.Errorf(table.HeaderLine, "the columns are %q, and %w", table.Columns(), err)
 		}
@@ -99,7 +100,8 @@ func (p *parser) checkTitles(table *textfile.Table) error {
 	for _, title := range table.Titles {
 		isAdjacent := title.Line == table.HeaderLine-1
 		if columnCount := len(table.Columns()); isAdjacent && columnCount > 1 && title.CountFields() == columnCount {
-			return textfile.Errorf(title.Line, "a row is above the header; move it below, or start it with # if it is a title")
+			return textfile.Errorf(title.Line,
+				"a row is above the header; move it below, or start it with # if it is a title")
 		}
 		p.addNotice(title.Line, "a line above the header is left out")
 	}
@@ -110,7 +112,8 @@ func (p *parser) checkTitles(table *textfile.Table) error {
 func (p *parser) checkComment(row textfile.Row) error {
 	if first := row.Field(0); len(first) > 1 && first[1] != ' ' && first[1] != '\t' && strings.Trim(first, "#") != "" {
 		return p.refuseLine(row.Line, fmt.Errorf(
-			`%.200q may start a row or a comment; write it between quotes for a row, or with "# " for a comment`, first))
+			`%.200q may start a row or a comment; write it between quotes for a row, or with "# " for a comment`,
+			first))
 	}
 	p.addNotice(row.Line, "a line that starts with # is left out as a comment")
 	return nil

@@ -36,7 +36,8 @@ var (
 		{pattern: regexp.MustCompile(`^local-zone: ?"?([^" ]+)"? ` +
 			`(?:always_(?:nxdomain|null|refuse|deny|nodata)|refuse|deny|inform_deny|static|redirect)$`),
 			areHosts: true, coversSubdomains: true},
-		{pattern: regexp.MustCompile(`^zone "([^"]+)" (?:IN )?\{ ?type (?:master|primary);.* file .*(?:null|block|sink).*$`),
+		{pattern: regexp.MustCompile(
+			`^zone "([^"]+)" (?:IN )?\{ ?type (?:master|primary);.* file .*(?:null|block|sink).*$`),
 			areHosts: true, coversSubdomains: true},
 	}
 	dnsmasqPattern = regexp.MustCompile(`^(?:address=/(\S+)/(?:#|` + sinkAddress + `)?|(?:server|local)=/(\S+)/)$`)
@@ -44,8 +45,9 @@ var (
 		`(?: timeout (\d{1,9}))?(?: (?:packets|bytes) \d+)*(?: comment ".*")?(?: -exist)?$`)
 	ipsetCreatePattern = regexp.MustCompile(`^(?:ipset )?create (\S+) \w+:(?:ip|net)\b(?:.* timeout (\d{1,9}))?`)
 	// preamblePattern matches the lines around directives that name no address.
-	preamblePattern = regexp.MustCompile(`^(?:server:|allow all;|(?:ipset )?flush \S+|/ip(?:v6)? firewall address-list|` +
-		`Start End Netblock .*|(?i:order (?:allow|deny), ?(?:allow|deny)|allow from all|require all granted|</?RequireAll>))$`)
+	preamblePattern = regexp.MustCompile(
+		`^(?:server:|allow all;|(?:ipset )?flush \S+|/ip(?:v6)? firewall address-list|` +
+			`Start End Netblock .*|(?i:order (?:allow|deny), ?(?:allow|deny)|allow from all|require all granted|</?RequireAll>))$`)
 	// otherActionPattern matches the directives of the same programs that do
 	// something else than block what they name.
 	otherActionPattern = regexp.MustCompile(
@@ -77,7 +79,9 @@ func (d *directiveParser) parseLine(text string) (parsed listLine, isKnown bool,
 	for _, syntax := range directives {
 		if match := syntax.pattern.FindStringSubmatch(text); match != nil {
 			names := strings.Fields(strings.Join(match[1:], ""))
-			return listLine{names: names, areHosts: syntax.areHosts, coversSubdomains: syntax.coversSubdomains}, true, nil
+			return listLine{
+				names: names, areHosts: syntax.areHosts, coversSubdomains: syntax.coversSubdomains,
+			}, true, nil
 		}
 	}
 	if preamblePattern.MatchString(text) {

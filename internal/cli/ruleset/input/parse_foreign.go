@@ -106,7 +106,9 @@ func (p *parser) addEtcdctlMember(document *jsonDocument) error {
 	case name == "more" && value.Kind() == 't':
 		err = textfile.Errorf(line, "the output is incomplete; run `etcdctl get` without --limit")
 	case name != "header" && name != "count" && name != "more":
-		err = &textfile.LineError{Line: line, Err: fmt.Errorf("member %.100q is not in the output of `etcdctl get`", name)}
+		err = &textfile.LineError{
+			Line: line, Err: fmt.Errorf("member %.100q is not in the output of `etcdctl get`", name),
+		}
 	}
 	return err
 }

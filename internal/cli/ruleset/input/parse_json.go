@@ -44,7 +44,8 @@ func simplifyJSONError(err error) error {
 	if errors.Is(err, jsontext.ErrDuplicateName) {
 		return fmt.Errorf("duplicate key %q", syntactic.JSONPointer.LastToken())
 	}
-	if text := syntactic.Err.Error(); strings.Contains(text, "character '/'") || strings.Contains(text, "character ','") {
+	text := syntactic.Err.Error()
+	if strings.Contains(text, "character '/'") || strings.Contains(text, "character ','") {
 		return fmt.Errorf("%w (JSON allows neither comments nor trailing commas)", syntactic.Err)
 	}
 	return syntactic.Err

@@ -35,7 +35,8 @@ func (p *parser) parseJSONLines(input io.Reader) error {
 		if len(text) == 0 || text[0] == '#' || bytes.HasPrefix(text, []byte("//")) {
 			return nil
 		}
-		if bytes.HasPrefix(text, []byte(`{"t`)) && metadataPattern.Match(text) && !bytes.Contains(text, []byte(`"key`)) {
+		if bytes.HasPrefix(text, []byte(`{"t`)) && metadataPattern.Match(text) &&
+			!bytes.Contains(text, []byte(`"key`)) {
 			return nil
 		}
 		return p.addJSONRecord(text, line)

@@ -63,7 +63,8 @@ func (p *parser) addListLine(parsed listLine, line int) error {
 	}
 	for _, name := range parsed.names {
 		if parsed.coversSubdomains && !p.Notation.Exact {
-			p.addNotice(line, "the rule for %.200q includes subdomains, so a lookup must also try a host's parent domains", name)
+			p.addNotice(line,
+				"the rule for %.200q includes subdomains, so a lookup must also try a host's parent domains", name)
 		}
 		if err := p.addEntry(Entry{Key: name, Value: p.getListValue(), TTL: parsed.ttl}, from); err != nil {
 			return err
@@ -77,8 +78,9 @@ func (p *parser) addColumns(text string, keyColumn, line int) error {
 	columns := columnSeparatorPattern.Split(text, -1)
 	valueColumn, err := strconv.Atoi(cmp.Or(p.ValueColumn, p.KeyColumn))
 	if err != nil || valueColumn < 1 || max(keyColumn, valueColumn) > len(columns) {
-		return p.refuseLine(line, fmt.Errorf("%.200q has %d columns, expected --key-column and --value-column among them",
-			text, len(columns)))
+		return p.refuseLine(line,
+			fmt.Errorf("%.200q has %d columns, expected --key-column and --value-column among them",
+				text, len(columns)))
 	}
 	entry := Entry{Key: strings.Trim(columns[keyColumn-1], `"`), Value: p.getListValue()}
 	if p.ValueColumn != "" {
@@ -98,7 +100,8 @@ func splitWords(text string) ([]string, error) {
 		return words, nil
 	}
 	if name := strings.Join(words, "")[1:]; notation.IsNetwork(name) || len(words) == 1 && notation.IsHost(name) {
-		return nil, fmt.Errorf("%.200q may be an exception, which cannot be stored; start the line with # for a comment", text)
+		return nil, fmt.Errorf(
+			"%.200q may be an exception, which cannot be stored; start the line with # for a comment", text)
 	}
 	return nil, nil
 }
@@ -112,7 +115,8 @@ func parseListLine(words []string, directives *directiveParser) (listLine, error
 		if parsed, isKnown, err := parseAddressLine(words); isKnown {
 			return parsed, err
 		}
-	} else if word := words[0]; !strings.ContainsAny(word, `,;"<#=[`) && !mayBeLabelledRange(word) && word != "server:" {
+	} else if word := words[0]; !strings.ContainsAny(word, `,;"<#=[`) && !mayBeLabelledRange(word) &&
+		word != "server:" {
 		coversSubdomains := strings.HasPrefix(word, "||") || word[0] == '.' && notation.IsHost(word[1:])
 		return listLine{names: words, coversSubdomains: coversSubdomains}, nil
 	}
@@ -128,7 +132,8 @@ func parseListLine(words []string, directives *directiveParser) (listLine, error
 			"--format=haproxy-map to store the rest as its value, or --format for another format", text)
 	case strings.ContainsAny(text, `,;"<#`):
 		return listLine{}, fmt.Errorf("entry %.200q contains %q; put a space before a comment, pass --key-column=1 to "+
-			"read only the first column, or pass --format for another format", text, text[strings.IndexAny(text, `,;"<#`)])
+			"read only the first column, or pass --format for another format", text,
+			text[strings.IndexAny(text, `,;"<#`)])
 	}
 	return listLine{names: words}, nil
 }
@@ -155,7 +160,8 @@ func parseAddressLine(words []string) (parsed listLine, isKnown bool, err error)
 	case addressErr != nil:
 		return parsed, false, nil
 	case len(words) == 2 && notation.IsNetwork(words[1]):
-		return parsed, true, errors.New("line has two addresses; write FIRST-LAST for a range, or ADDRESS/MASK for a network")
+		return parsed, true, errors.New(
+			"line has two addresses; write FIRST-LAST for a range, or ADDRESS/MASK for a network")
 	}
 	return parsed, !slices.ContainsFunc(words[1:], func(name string) bool { return !isLocalHostname(name) }), nil
 }

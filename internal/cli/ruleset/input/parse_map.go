@@ -27,7 +27,8 @@ func (p *parser) parseHAProxyMap(input io.Reader) error {
 		}
 		end := strings.IndexAny(text, " \t")
 		if end < 0 {
-			return p.refuseLine(line, fmt.Errorf("key %.200q has no value; pass --format=list for a file of keys", text))
+			return p.refuseLine(line,
+				fmt.Errorf("key %.200q has no value; pass --format=list for a file of keys", text))
 		}
 		entry := Entry{Key: text[:end], Value: strings.TrimLeft(text[end:], " \t")}
 		if strings.Contains(entry.Value, " #") {
@@ -111,7 +112,8 @@ func (n *nginxMapParser) checkStatement(words []string) error {
 	switch key := words[0]; {
 	case key == "default" || key == "include" || n.hasBlock && (key == "delete" || key == "proxy"):
 		return fmt.Errorf("%q is a parameter of the block, not a key; keep it in nginx's configuration", key)
-	case strings.HasPrefix(key, "~") || n.hasHostnameWildcards && (strings.Contains(key, "*") || strings.HasPrefix(key, ".")):
+	case strings.HasPrefix(key, "~") ||
+		n.hasHostnameWildcards && (strings.Contains(key, "*") || strings.HasPrefix(key, ".")):
 		return fmt.Errorf("%.200q is a pattern, but stored keys are literal; keep it in nginx's configuration", key)
 	case strings.Contains(words[1], "$"):
 		return fmt.Errorf("value %.200q has a variable, but stored values are literal", words[1])

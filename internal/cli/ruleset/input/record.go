@@ -85,7 +85,8 @@ func (p *parser) findRole(name string, line int) (role, error) {
 // noteIgnoredColumn names each of the first few ignored columns in its own notice.
 func (p *parser) noteIgnoredColumn(name string, line int) {
 	const maxNoticeCount = 20
-	format := strings.ReplaceAll(fmt.Sprintf("%.100q is neither the key nor the value, and is left out", name), "%", "%%")
+	format := strings.ReplaceAll(fmt.Sprintf("%.100q is neither the key nor the value, and is left out", name), "%",
+		"%%")
 	if p.notices.byFormat[format] != nil {
 		return
 	}
@@ -181,7 +182,8 @@ func parseExpiry(ttlText, deadlineText string) (ttl time.Duration, expiresAt int
 		if !deadline.IsZero() {
 			expiresAt = deadline.UnixNano()
 			if expiresAt <= 0 || !time.Unix(0, expiresAt).Equal(deadline) {
-				return 0, 0, fmt.Errorf("expires_at %s is out of range; leave it empty for a permanent key", deadlineText)
+				return 0, 0, fmt.Errorf("expires_at %s is out of range; leave it empty for a permanent key",
+					deadlineText)
 			}
 		}
 	}
@@ -192,7 +194,8 @@ func parseExpiry(ttlText, deadlineText string) (ttl time.Duration, expiresAt int
 		return 0, 0, errors.New(`record has both "ttl" and "expires_at"`)
 	}
 	if ttl, err = time.ParseDuration(ttlText); err != nil || ttl <= 0 {
-		return 0, 0, fmt.Errorf(`ttl is %.100q, expected a positive duration with a unit, such as "30s" or "168h"`, ttlText)
+		return 0, 0, fmt.Errorf(`ttl is %.100q, expected a positive duration with a unit, such as "30s" or "168h"`,
+			ttlText)
 	}
 	return ttl, 0, nil
 }

@@ -21,7 +21,8 @@ func writeFiles(t *testing.T, files map[string]string) string {
 	directory := t.TempDir()
 	for name, content := range files {
 		path := filepath.Join(directory, name)
-		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o600)); err != nil {
+		err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o600))
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -51,14 +52,19 @@ func loadPairs(path string, options Options) (string, error) {
 }
 
 func TestLoadReadsDirectories(t *testing.T) {
-	directory := writeFiles(t, map[string]string{"a.txt": "x", "c.txt": "x", "sub/b.yaml": "y: 2", ".git/c": "z", "README.md": "# Rules", "a.txt~": "x"})
-	for format, expected := range map[Format]string{AutoFormat: "p/x=1 p/y=2", Files: "p/a.txt=x p/c.txt=x p/sub/b.yaml=y: 2"} {
+	directory := writeFiles(t, map[string]string{
+		"a.txt": "x", "c.txt": "x", "sub/b.yaml": "y: 2", ".git/c": "z", "README.md": "# Rules", "a.txt~": "x",
+	})
+	for format, expected := range map[Format]string{
+		AutoFormat: "p/x=1 p/y=2", Files: "p/a.txt=x p/c.txt=x p/sub/b.yaml=y: 2",
+	} {
 		if actual, err := loadPairs(directory, Options{Format: format}); err != nil || actual != expected {
 			t.Errorf("format %s: entries = %q, error = %v, expected %q", format, actual, err, expected)
 		}
 	}
 	_, err := loadPairs(writeFiles(t, map[string]string{"a.txt": "x", "b.yaml": "\nx: 2"}), Options{})
-	if !regexp.MustCompile(`b.yaml: line 2: duplicate key "p/x", first on line 1 of .*a.txt`).MatchString(fmt.Sprint(err)) {
+	if !regexp.MustCompile(`b.yaml: line 2: duplicate key "p/x", first on line 1 of .*a.txt`).MatchString(fmt.Sprint(
+		err)) {
 		t.Errorf("error = %v, expected both locations of the duplicate", err)
 	}
 }
@@ -71,7 +77,8 @@ func TestLoadMergesSortedRuns(t *testing.T) {
 	}
 	source, _ := OpenSource(StandardInput, strings.NewReader(input.String()), Options{})
 	entries, err := source.Load()
-	if err != nil || len(entries) != keyCount || !slices.IsSortedFunc(entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) }) {
+	if err != nil || len(entries) != keyCount ||
+		!slices.IsSortedFunc(entries, func(a, b Entry) int { return strings.Compare(a.Key, b.Key) }) {
 		t.Errorf("%d entries, error = %v, expected %d in key order", len(entries), err, keyCount)
 	}
 }
@@ -79,7 +86,8 @@ func TestLoadMergesSortedRuns(t *testing.T) {
 func TestDuplicatesDoNotCountTowardTheLimits(t *testing.T) {
 	const copyCount = 2 * kv.MaxTransactionSize / kv.MaxValueSize
 	value := strings.Repeat("v", kv.MaxValueSize)
-	source, _ := OpenSource(StandardInput, strings.NewReader(strings.Repeat("a\n", copyCount)), Options{ListValue: &value})
+	source, _ := OpenSource(StandardInput, strings.NewReader(strings.Repeat("a\n", copyCount)),
+		Options{ListValue: &value})
 	if entries, err := source.Load(); err != nil || len(entries) != 1 {
 		t.Errorf("%d entries, error = %v, expected 1", len(entries), err)
 	}
@@ -111,7 +119,8 @@ func FuzzLoad(f *testing.F) {
 
 func FuzzExportedLineRoundTrips(f *testing.F) {
 	for _, key := range []string{
-		"key\r", "block/2001:DB8::/32", "block/192.0.2.7/24", "block/192.0.2.1-192.0.2.9", "r/Shop.Example.com", "\xff/::0A",
+		"key\r", "block/2001:DB8::/32", "block/192.0.2.7/24", "block/192.0.2.1-192.0.2.9", "r/Shop.Example.com",
+		"\xff/::0A",
 	} {
 		f.Add(key, []byte("\xff\x00"))
 	}
@@ -119,7 +128,8 @@ func FuzzExportedLineRoundTrips(f *testing.F) {
 		if key == "" || len(key) > kv.MaxKeySize {
 			t.Skip()
 		}
-		source, _ := OpenSource(StandardInput, bytes.NewReader(AppendRecord(nil, key, value, time.Unix(5, 7))), Options{})
+		source, _ := OpenSource(StandardInput, bytes.NewReader(AppendRecord(nil, key, value, time.Unix(5, 7))),
+			Options{})
 		entries, err := source.Load()
 		expected := []Entry{{Key: key, Value: string(value), ExpiresAt: 5e9 + 7}}
 		if err != nil || !slices.Equal(entries, expected) {

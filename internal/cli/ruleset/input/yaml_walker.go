@@ -51,7 +51,8 @@ func resolveAlias(node *yaml.Node) *yaml.Node {
 func (w *yamlWalker) enterNode(node *yaml.Node, depth int) error {
 	w.nodeCount++
 	if depth > maxYAMLDepth || w.nodeCount > maxYAMLNodes || len(w.output) > kv.MaxValueSize {
-		return textfile.Errorf(node.Line, "value exceeds %d levels of nesting or %d bytes", maxYAMLDepth, kv.MaxValueSize)
+		return textfile.Errorf(node.Line, "value exceeds %d levels of nesting or %d bytes", maxYAMLDepth,
+			kv.MaxValueSize)
 	}
 	if !slices.Contains(supportedTags, node.Tag) {
 		return textfile.Errorf(node.Line, "tag %q is not supported; quote the value to store it as text", node.Tag)

@@ -94,10 +94,12 @@ func (r Rules) convertEntry(text string) ([]string, error) {
 		return r.convertMachine(match[1])
 	}
 	if strings.HasPrefix(text, "@@") {
-		return nil, errors.New("is an exception, which a key would turn into a block; remove it and the rule that it undoes")
+		return nil, errors.New(
+			"is an exception, which a key would turn into a block; remove it and the rule that it undoes")
 	}
 	if filterPattern.MatchString(text) {
-		return nil, errors.New("is a filter rule or pattern that covers less or more than one host; write the host name")
+		return nil, errors.New(
+			"is a filter rule or pattern that covers less or more than one host; write the host name")
 	}
 	if host, isHost := convertKnownHost(strings.TrimPrefix(text, ".")); isHost {
 		return []string{host}, nil

@@ -94,7 +94,8 @@ func parseAddress(text string, isListEntry bool) (netip.Addr, error) {
 	}
 	// Lists that pad every octet to three digits are decimal.
 	if isAmbiguous && len(text) != len("000.000.000.000") {
-		return netip.Addr{}, fmt.Errorf("has a leading zero, which some programs read as octal; write %s if it is decimal",
+		return netip.Addr{}, fmt.Errorf(
+			"has a leading zero, which some programs read as octal; write %s if it is decimal",
 			netip.AddrFrom4(octets))
 	}
 	return netip.AddrFrom4(octets), nil

@@ -71,7 +71,8 @@ var keyCases = []conversionCase{
 	{"block/192.0.2.1:8080", "error: has a port"}, {"block/http://ads.example/a", "error: is a URL"},
 	{"block/192.0.2.256", "error: not a valid"}, {"block/192.0.2.0/33", "error: not a valid"},
 	// Keys that only resemble an address or a host.
-	{"upstreams/10.0.0.1:8080", ""}, {"services/10.0.0.1/8080", ""}, {"routes/10.0.0.1/API", ""}, {"versions/1.2.*", ""},
+	{"upstreams/10.0.0.1:8080", ""}, {"services/10.0.0.1/8080", ""}, {"routes/10.0.0.1/API", ""},
+	{"versions/1.2.*", ""},
 	{"packages/1.2.3.4-5", ""}, {"builds/2024.01.02.03", ""}, {"pages/README.md", ""}, {"settings/DB.Host", ""},
 	{"cors/https://app.example.com", ""}, {"classes/Face::Add", ""}, {"routes/*.example.com", ""}, {"a/../b c", ""},
 	{"block/192.0.2.1/reason", ""}, {"block/v4/192.0.2.1", ""}, {"banners/Sale.Top", ""}, {"\xff.\xfe", ""}, {"", ""},
@@ -97,7 +98,8 @@ func TestNormalizeKey(t *testing.T) { checkConversions(t, Rules{}.NormalizeKey, 
 
 func TestNormalizeHost(t *testing.T) {
 	checkConversions(t, Rules{}.NormalizeHost, []conversionCase{
-		{"Tracker", "tracker"}, {"Ads.Intranet.", "ads.intranet"}, {"192.0.2.1", ""}, {"*.ads.example", "error: wildcard"},
+		{"Tracker", "tracker"}, {"Ads.Intranet.", "ads.intranet"}, {"192.0.2.1", ""},
+		{"*.ads.example", "error: wildcard"},
 	})
 }
 

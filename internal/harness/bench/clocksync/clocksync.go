@@ -65,7 +65,9 @@ func CollectSamples(ctx context.Context, connection net.Conn, start time.Time) [
 		}
 		midpoint := sentAt + roundTrip/2
 		offset := time.Duration(binary.LittleEndian.Uint64(packet[8:])) - midpoint
-		sample := Sample{midpoint.Truncate(time.Millisecond), offset.Round(time.Microsecond), roundTrip.Round(time.Microsecond)}
+		sample := Sample{
+			midpoint.Truncate(time.Millisecond), offset.Round(time.Microsecond), roundTrip.Round(time.Microsecond),
+		}
 		if last := len(samples) - 1; last < 0 || midpoint/sampleInterval > samples[last].LocalTime/sampleInterval {
 			samples = append(samples, sample)
 		} else if roundTrip < samples[last].RoundTrip {
@@ -123,7 +125,8 @@ func NewEstimate(samples []Sample) Estimate {
 	if last.LocalTime > first.LocalTime {
 		estimate.DriftPPM = 1e6 * float64(last.Offset-first.Offset) / float64(last.LocalTime-first.LocalTime)
 		for _, sample := range estimate.samples {
-			estimate.Residual = max(estimate.Residual, (sample.Offset - interpolateOffset(first, last, sample.LocalTime)).Abs())
+			estimate.Residual = max(estimate.Residual,
+				(sample.Offset - interpolateOffset(first, last, sample.LocalTime)).Abs())
 		}
 	}
 	return estimate

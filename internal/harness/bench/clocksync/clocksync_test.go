@@ -30,7 +30,9 @@ func TestProbesBoundAKnownOffset(t *testing.T) {
 
 func TestEstimateFollowsDriftAndIgnoresQueuedProbes(t *testing.T) {
 	const ms = time.Millisecond
-	estimate := NewEstimate([]Sample{{0, 10 * ms, 20 * ms}, {50 * time.Second, 40 * ms, 80 * ms}, {100 * time.Second, 12 * ms, 20 * ms}})
+	estimate := NewEstimate([]Sample{
+		{0, 10 * ms, 20 * ms}, {50 * time.Second, 40 * ms, 80 * ms}, {100 * time.Second, 12 * ms, 20 * ms},
+	})
 	if actual, expected := estimate.ConvertTime(50*time.Second), 50*time.Second+11*ms; actual != expected {
 		t.Errorf("ConvertTime = %v, expected %v", actual, expected)
 	}

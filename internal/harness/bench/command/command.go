@@ -41,7 +41,10 @@ func Main(grammar any, description string, registry driver.Registry) {
 	executable, executableErr := os.Executable()
 	systems := slices.Sorted(maps.Keys(registry))
 	parsed := kong.Parse(grammar, kong.Description(description), kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
-		kong.Vars{"systems": strings.Join(systems, ","), "default_system": systems[0], "binary_directory": filepath.Dir(executable)})
+		kong.Vars{
+			"systems": strings.Join(systems, ","), "default_system": systems[0],
+			"binary_directory": filepath.Dir(executable),
+		})
 	parsed.FatalIfErrorf(executableErr)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	parsed.BindTo(ctx, (*context.Context)(nil))
@@ -59,12 +62,17 @@ type binaryFlag struct {
 }
 
 // openDeployment returns the configuration of host 0.
-func (f binaryFlag) openDeployment(registry driver.Registry, p *plan.Plan, planDirectory, workDirectory string) (host.Config, error) {
+func (f binaryFlag) openDeployment(
+	registry driver.Registry, p *plan.Plan, planDirectory, workDirectory string,
+) (host.Config, error) {
 	newSystem, found := registry[p.System]
 	if !found {
-		return host.Config{}, fmt.Errorf("the plan is for %q, and this program drives only %v", p.System, slices.Sorted(maps.Keys(registry)))
+		return host.Config{}, fmt.Errorf("the plan is for %q, and this program drives only %v", p.System,
+			slices.Sorted(maps.Keys(registry)))
 	}
-	deployment := driver.Deployment{Plan: p, PlanDirectory: planDirectory, BinaryDirectory: f.BinDir, WorkDirectory: workDirectory}
+	deployment := driver.Deployment{
+		Plan: p, PlanDirectory: planDirectory, BinaryDirectory: f.BinDir, WorkDirectory: workDirectory,
+	}
 	return host.Config{Deployment: deployment, System: newSystem(deployment), Logger: slog.Default()}, nil
 }
 

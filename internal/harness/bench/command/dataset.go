@@ -32,6 +32,7 @@ func (c *datasetCommand) Run(ctx context.Context) error {
 			return errors.Join(err, ctx.Err())
 		}
 	}
-	fmt.Fprintf(os.Stderr, "%d keys, %d bytes of keys and values, compression ratio %.2f\n", data.KeyCount, size, data.MeasureCompressionRatio())
+	fmt.Fprintf(os.Stderr, "%d keys, %d bytes of keys and values, compression ratio %.2f\n", data.KeyCount, size,
+		data.MeasureCompressionRatio())
 	return output.Flush()
 }

@@ -51,8 +51,9 @@ func (f scenarioFlags) buildPlan(hosts []plan.Host, profile string, maxRecordSiz
 	}
 	return plan.New(plan.Settings{
 		System: f.System, Profile: profile, Dataset: f.getDataset(), ChangesPerSecond: f.ChangesPerSecond,
-		ReadsPerSecond: f.ReadsPerSecond, ReadEvery: f.ReadEvery, ReadBatchSize: f.ReadBatchSize, ReadProtocol: f.ReadProtocol,
-		Loss: f.Loss, LogRetention: f.LogRetention, StartupTime: f.StartupTime, WarmUpTime: f.WarmUpTime,
+		ReadsPerSecond: f.ReadsPerSecond, ReadEvery: f.ReadEvery, ReadBatchSize: f.ReadBatchSize,
+		ReadProtocol: f.ReadProtocol,
+		Loss:         f.Loss, LogRetention: f.LogRetention, StartupTime: f.StartupTime, WarmUpTime: f.WarmUpTime,
 		BasePort: f.BasePort, ServerArguments: f.ServerArgs, MaxRecordSize: maxRecordSize,
 	}, hosts, windows)
 }

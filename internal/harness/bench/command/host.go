@@ -53,7 +53,8 @@ type hostCommand struct {
 }
 
 func (*hostCommand) Help() string {
-	return "Example:\n\n  epilog-bench host --plan plan --host-index 7 --work-dir /var/tmp/bench --start 1800000000 --output records"
+	return "Example:\n\n  epilog-bench host --plan plan --host-index 7 --work-dir /var/tmp/bench --start 1800000000 " +
+		"--output records"
 }
 
 func (c *hostCommand) Run(ctx context.Context, registry driver.Registry) error {

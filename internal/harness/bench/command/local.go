@@ -32,9 +32,12 @@ func (*localCommand) Help() string {
 
 func (c *localCommand) Run(ctx context.Context, registry driver.Registry) (err error) {
 	if c.Voters < 1 || c.Replicas < 1 || c.Voters+c.Replicas > netem.MaxHostCount {
-		return fmt.Errorf("--voters is %d and --replicas is %d, expected at least 1 each and at most %d in all", c.Voters, c.Replicas, netem.MaxHostCount)
+		return fmt.Errorf("--voters is %d and --replicas is %d, expected at least 1 each and at most %d in all",
+			c.Voters, c.Replicas, netem.MaxHostCount)
 	}
-	hosts := plan.BuildReferenceHosts(c.Voters, c.Replicas, func(hostIndex int) string { return netem.GetAddress(hostIndex).String() })
+	hosts := plan.BuildReferenceHosts(c.Voters, c.Replicas, func(hostIndex int) string {
+		return netem.GetAddress(hostIndex).String()
+	})
 	p, err := c.Flags.buildPlan(hosts, "local", 0)
 	if err != nil {
 		return err
@@ -56,7 +59,9 @@ func (c *localCommand) Run(ctx context.Context, registry driver.Registry) (err e
 	if err := errors.Join(c.runHosts(ctx, p, fleet), c.removeData(p)); err != nil {
 		return err
 	}
-	return (&reportCommand{Records: []string{c.getPath("records")}, Plan: c.getPath("plan"), Output: c.Output, JSON: c.JSON}).Run()
+	return (&reportCommand{
+		Records: []string{c.getPath("records")}, Plan: c.getPath("plan"), Output: c.Output, JSON: c.JSON,
+	}).Run()
 }
 
 func (c *localCommand) getPath(name string) string { return filepath.Join(c.Output, name) }
@@ -90,9 +95,11 @@ func (c *localCommand) runHosts(ctx context.Context, p *plan.Plan, fleet *local.
 	scheduleContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go fleet.FollowNetworkSchedule(scheduleContext, startTime)
-	err = runSubcommand("host", "--shared-clock", "--start", strconv.FormatInt(startTime.Unix(), 10), "--output", c.getPath("records"))
+	err = runSubcommand("host", "--shared-clock", "--start", strconv.FormatInt(startTime.Unix(), 10), "--output",
+		c.getPath("records"))
 	stats := fleet.Stats()
-	slog.Info("emulated packets", "delivered", stats.Delivered, "lost", stats.Lost, "overflowed", stats.Overflowed, "late", stats.Late)
+	slog.Info("emulated packets", "delivered", stats.Delivered, "lost", stats.Lost, "overflowed", stats.Overflowed,
+		"late", stats.Late)
 	return err
 }
 

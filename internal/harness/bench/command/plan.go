@@ -41,12 +41,14 @@ func (c *planCommand) Run(ctx context.Context, registry driver.Registry) error {
 }
 
 func printTimeline(p *plan.Plan) {
-	fmt.Printf("Plan %s: %d nodes on %d hosts; the writer runs on host %d (%s).\n\nWindows, in seconds from the start time:\n",
+	fmt.Printf("Plan %s: %d nodes on %d hosts; the writer runs on host %d (%s).\n\nWindows, in seconds from "+
+		"the start time:\n",
 		p.ID, len(p.Nodes), len(p.Hosts), p.WriterHostIndex, p.Hosts[p.WriterHostIndex].Address)
 	for _, window := range p.Windows {
 		fmt.Printf("%6.0f  %s\n", window.Start.Seconds(), window.Name)
 	}
-	fmt.Printf("%6.0f  each host scans its nodes, writes its record and exits\n\nNetwork conditions for you to apply:\n", (p.End() + plan.DrainTime).Seconds())
+	fmt.Printf("%6.0f  each host scans its nodes, writes its record and exits\n\nNetwork conditions for "+
+		"you to apply:\n", (p.End() + plan.DrainTime).Seconds())
 	for _, state := range p.GetNetworkSchedule() {
 		fmt.Printf("%6.0f  %g%% loss, %d partitions\n", state.At.Seconds(), 100*state.Loss, len(state.Partitions))
 		for _, fault := range state.Partitions {

@@ -53,7 +53,9 @@ func (c *readsCommand) Run(ctx context.Context, registry driver.Registry) error 
 			System: system, Dataset: c.getDataset(), ReadProtocol: "resp", BasePort: c.BasePort + i*portsPerSystem,
 			// The first voter leads throughout, and time alone causes no checkpoint.
 			StartupTime: 24 * time.Hour, LogRetention: 24 * time.Hour,
-		}, layout.VoterCount, layout.ReplicaCount, plan.Host{Address: "127.0.0.1", Region: "absent", ReplicaCount: layout.AbsentReplicaCount})
+		}, layout.VoterCount, layout.ReplicaCount, plan.Host{
+			Address: "127.0.0.1", Region: "absent", ReplicaCount: layout.AbsentReplicaCount,
+		})
 		if err != nil {
 			return err
 		}
@@ -66,8 +68,13 @@ func (c *readsCommand) Run(ctx context.Context, registry driver.Registry) error 
 }
 
 // deployOnLoopback plans nodes on this machine, with all their files in directory.
-func (f binaryFlag) deployOnLoopback(ctx context.Context, registry driver.Registry, directory string, settings plan.Settings, voterCount, replicaCount int, otherHosts ...plan.Host) (host.Config, error) {
-	p, err := plan.PlaceNodes(settings, append([]plan.Host{{Address: "127.0.0.1", Region: "local", VoterCount: voterCount, ReplicaCount: replicaCount}}, otherHosts...))
+func (f binaryFlag) deployOnLoopback(
+	ctx context.Context, registry driver.Registry, directory string, settings plan.Settings,
+	voterCount, replicaCount int, otherHosts ...plan.Host,
+) (host.Config, error) {
+	p, err := plan.PlaceNodes(settings,
+		append([]plan.Host{{Address: "127.0.0.1", Region: "local", VoterCount: voterCount, ReplicaCount: replicaCount}},
+			otherHosts...))
 	if err != nil {
 		return host.Config{}, err
 	}

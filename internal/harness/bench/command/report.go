@@ -16,7 +16,8 @@ type reportCommand struct {
 }
 
 func (*reportCommand) Help() string {
-	return "Exits with status 1 unless the run passed.\n\nExample:\n\n  epilog-bench report --plan plan --output results records"
+	return "Exits with status 1 unless the run passed.\n\nExample:\n\n  epilog-bench report --plan plan --output " +
+		"results records"
 }
 
 func (c *reportCommand) Run() error {

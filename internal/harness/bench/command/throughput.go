@@ -40,15 +40,19 @@ func (c *throughputCommand) Run(ctx context.Context, registry driver.Registry) e
 		return err
 	}
 	reduceCollections()
-	result, err := host.MeasureThroughput(ctx, config, host.ThroughputOptions{WriterCount: c.Writers, ClientCount: c.Clients, ValueSize: c.ValueSize, Duration: c.Duration})
+	result, err := host.MeasureThroughput(ctx, config, host.ThroughputOptions{
+		WriterCount: c.Writers, ClientCount: c.Clients, ValueSize: c.ValueSize, Duration: c.Duration,
+	})
 	if err != nil {
 		return err
 	}
 	if c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(result)
 	} else {
-		_, err = fmt.Printf("%s, %d voters, %d writers: %.0f writes/s, p50 %.1f ms, p99 %.1f ms; %.1f server cores, %.1f generator cores\n",
-			c.System, c.Voters, c.Writers, result.WritesPerSecond, result.P50Ms, result.P99Ms, result.ServerCores, result.GeneratorCores)
+		_, err = fmt.Printf("%s, %d voters, %d writers: %.0f writes/s, p50 %.1f ms, p99 %.1f ms; %.1f server cores, "+
+			"%.1f generator cores\n",
+			c.System, c.Voters, c.Writers, result.WritesPerSecond, result.P50Ms, result.P99Ms, result.ServerCores,
+			result.GeneratorCores)
 	}
 	if result.Errors.Count > 0 {
 		return fmt.Errorf("%d writes failed, first with: %s", result.Errors.Count, result.Errors.Examples[0])
@@ -56,7 +60,9 @@ func (c *throughputCommand) Run(ctx context.Context, registry driver.Registry) e
 	return err
 }
 
-func (c *throughputCommand) createDeployment(ctx context.Context, registry driver.Registry, directory string) (host.Config, error) {
+func (c *throughputCommand) createDeployment(
+	ctx context.Context, registry driver.Registry, directory string,
+) (host.Config, error) {
 	return c.deployOnLoopback(ctx, registry, directory, plan.Settings{
 		System: c.System, Dataset: dataset.Dataset{Seed: 1, KeyCount: 100, MeanItemSize: 750},
 		LogRetention: 10 * time.Minute, BasePort: c.BasePort, ServerArguments: c.ServerArgs, WriteProtocol: c.Protocol,

@@ -42,7 +42,8 @@ func TestValidatorRejectsEveryWrongAnswer(t *testing.T) {
 		validator, id := Validator{Dataset: data}, NewKeyID(5, Initial)
 		for _, size := range []int{MinValueSize, 700} {
 			value := data.AppendValue(nil, id, 4_000_000_000, size)
-			if version, err := validator.ValidateAnswer(id, value, true); err != nil || version != 4_000_000_000 || len(value) != size {
+			if version, err := validator.ValidateAnswer(id, value, true); err != nil || version != 4_000_000_000 ||
+				len(value) != size {
 				t.Fatalf("value %q: version = %d, error = %v", value, version, err)
 			}
 			flipped := bytes.Clone(value)

@@ -110,7 +110,8 @@ func appendBlocklistRule(buffer []byte, entropy uint64) []byte {
 		buffer = append(strconv.AppendUint(buffer, entropy>>shift&255, 10), '.')
 	}
 	buffer = strconv.AppendUint(append(buffer, `0/24","asn":`...), entropy>>24&0xffff, 10)
-	buffer = append(append(buffer, `,"action":"`...), [...]string{"block", "block", "challenge", "log"}[entropy>>40&3]...)
+	buffer = append(append(buffer, `,"action":"`...),
+		[...]string{"block", "block", "challenge", "log"}[entropy>>40&3]...)
 	buffer = strconv.AppendUint(append(buffer, `","expires":`...), 1_800_000_000+entropy>>44, 10)
 	return append(buffer, '}')
 }

@@ -84,7 +84,9 @@ type Client interface {
 	Read(ctx context.Context, keys []string, minIndex uint64) (values [][]byte, index uint64, err error)
 	// Scan visits the items under prefix in any order. It returns
 	// errors.ErrUnsupported if the node cannot read its own copy without the others.
-	Scan(ctx context.Context, prefix string, minIndex uint64, visit func(key string, value []byte)) (index uint64, err error)
+	Scan(
+		ctx context.Context, prefix string, minIndex uint64, visit func(key string, value []byte),
+	) (index uint64, err error)
 	GetStatus(ctx context.Context) (Status, error)
 	Close()
 }

@@ -26,7 +26,8 @@ func (r *nodeRunner) applyFaults(ctx context.Context) {
 		if !r.meetsCondition(ctx, fault.OnlyIf) {
 			continue
 		}
-		r.Logger.Info("fault starts", "node", r.node.Name, "action", fault.Action, "at", fault.At, "duration", fault.Duration)
+		r.Logger.Info("fault starts", "node", r.node.Name, "action", fault.Action, "at", fault.At, "duration",
+			fault.Duration)
 		outage := record.Outage{Action: fault.Action, Start: fault.At, End: fault.End(), Emptied: fault.Empty}
 		if running := r.process.Load(); fault.Action == plan.Starve && running != nil {
 			workers.Go(func() {
@@ -85,7 +86,9 @@ func (r *nodeRunner) meetsCondition(ctx context.Context, condition plan.Conditio
 	if condition == plan.IsLeader {
 		return status.IsLeader
 	}
-	return slices.ContainsFunc(status.Parents, func(parent driver.Parent) bool { return parent.Region != r.node.Region })
+	return slices.ContainsFunc(status.Parents, func(parent driver.Parent) bool {
+		return parent.Region != r.node.Region
+	})
 }
 
 func (r *nodeRunner) isBusySource() (isBusy bool) {

@@ -115,7 +115,9 @@ func followPlan(ctx context.Context, config Config, clock timeline) (*record.Hos
 	return hostRecord, writerRecord, nil
 }
 
-func startClockSync(ctx context.Context, config Config, clock timeline, tasks *sync.WaitGroup, hostRecord *record.Host) error {
+func startClockSync(
+	ctx context.Context, config Config, clock timeline, tasks *sync.WaitGroup, hostRecord *record.Host,
+) error {
 	if config.SharesClock {
 		return nil
 	}

@@ -94,7 +94,9 @@ func (s *fakeSystem) readState(ctx context.Context, minIndex uint64, read func()
 	return s.index, ctx.Err()
 }
 
-func (s *fakeSystem) Read(ctx context.Context, keys []string, minIndex uint64) (values [][]byte, index uint64, err error) {
+func (s *fakeSystem) Read(
+	ctx context.Context, keys []string, minIndex uint64,
+) (values [][]byte, index uint64, err error) {
 	index, err = s.readState(ctx, minIndex, func() {
 		for _, key := range keys {
 			values = append(values, s.values[key])
@@ -106,7 +108,9 @@ func (s *fakeSystem) Read(ctx context.Context, keys []string, minIndex uint64) (
 	return values, index, err
 }
 
-func (s *fakeSystem) Scan(ctx context.Context, prefix string, minIndex uint64, visit func(string, []byte)) (uint64, error) {
+func (s *fakeSystem) Scan(
+	ctx context.Context, prefix string, minIndex uint64, visit func(string, []byte),
+) (uint64, error) {
 	return s.readState(ctx, minIndex, func() {
 		for key, value := range s.values {
 			if value != nil && strings.HasPrefix(key, prefix) {
@@ -117,9 +121,12 @@ func (s *fakeSystem) Scan(ctx context.Context, prefix string, minIndex uint64, v
 }
 
 func newConfig(t *testing.T, defect string) Config {
-	kill := plan.Fault{Action: plan.Kill, At: time.Second, Duration: time.Second, Empty: true, Nodes: []string{"replica-2"}}
+	kill := plan.Fault{
+		Action: plan.Kill, At: time.Second, Duration: time.Second, Empty: true, Nodes: []string{"replica-2"},
+	}
 	p, err := plan.New(plan.Settings{
-		Dataset: dataset.Dataset{Seed: 1, KeyCount: 200, MeanItemSize: 200}, ChangesPerSecond: 1000, ReadsPerSecond: 200, ReadEvery: 1, ReadBatchSize: 16,
+		Dataset: dataset.Dataset{Seed: 1, KeyCount: 200, MeanItemSize: 200}, ChangesPerSecond: 1000,
+		ReadsPerSecond: 200, ReadEvery: 1, ReadBatchSize: 16,
 		StartupTime: 2 * time.Second, WarmUpTime: time.Millisecond, BasePort: 7000,
 	}, []plan.Host{{Address: "127.0.0.1", Region: "test", VoterCount: 1, ReplicaCount: 2}},
 		[]plan.Window{{Name: "test", Duration: 3 * time.Second, Faults: []plan.Fault{kill}}})
@@ -155,7 +162,8 @@ func TestRunExposesEachDefect(t *testing.T) {
 			var text strings.Builder
 			checked := result.Verification
 			isClean := checked.WrongAnswers.Count+checked.Failures.Count+checked.MissingRecords.Count == 0
-			if err := result.WriteText(&text); err != nil || isClean != (defect == "") || !strings.Contains(text.String(), expected) {
+			if err := result.WriteText(&text); err != nil || isClean != (defect == "") ||
+				!strings.Contains(text.String(), expected) {
 				t.Errorf("defect %q: error = %v, expected %q in:\n%s", defect, err, expected, &text)
 			}
 		})

@@ -69,7 +69,9 @@ func (r *nodeRunner) finish(ctx context.Context) record.Node {
 	defer cancel()
 	final := new(record.FinalState)
 	var err error
-	final.Index, err = r.client.Scan(ctx, "", 0, func(key string, value []byte) { final.Digest.AddItem([]byte(key), value) })
+	final.Index, err = r.client.Scan(ctx, "", 0, func(key string, value []byte) {
+		final.Digest.AddItem([]byte(key), value)
+	})
 	r.client.Close()
 	r.stopNode()
 	switch {
@@ -117,7 +119,9 @@ func (r *nodeRunner) reportFailure(err error) {
 }
 
 func (r *nodeRunner) reportWrongAnswer(err error) {
-	r.updateRecord(func(node *record.Node) { node.Checks.WrongAnswers.Addf("at %.1f s: %v", r.clock.now().Seconds(), err) })
+	r.updateRecord(func(node *record.Node) {
+		node.Checks.WrongAnswers.Addf("at %.1f s: %v", r.clock.now().Seconds(), err)
+	})
 }
 
 // observeProgress records when the node first serves each index.

@@ -63,7 +63,8 @@ func emptyWorkDirectory(config Config) error {
 	}
 	isMarker := func(entry os.DirEntry) bool { return entry.Name() == markerName }
 	if len(entries) > 0 && !slices.ContainsFunc(entries, isMarker) {
-		return fmt.Errorf("work directory %s holds files that epilog-bench did not create; name an empty or new one", config.WorkDirectory)
+		return fmt.Errorf("work directory %s holds files that epilog-bench did not create; name an empty or new one",
+			config.WorkDirectory)
 	}
 	if err := writeMarker(config, ""); err != nil {
 		return err

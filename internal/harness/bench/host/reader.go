@@ -48,7 +48,8 @@ func newReader(runner *nodeRunner, stream int) *reader {
 
 // drawKeys returns distinct, skewed keys, about 40% of them absent.
 func (r *reader) drawKeys(count int) []dataset.KeyID {
-	classes := [10]dataset.Class{dataset.Missing, dataset.Missing, dataset.Missing, dataset.Inserted} // The rest are Initial.
+	// The rest are Initial.
+	classes := [10]dataset.Class{dataset.Missing, dataset.Missing, dataset.Missing, dataset.Inserted}
 	ids := make([]dataset.KeyID, 0, count)
 	for len(ids) < count {
 		id := dataset.NewKeyID(r.Plan.Dataset.DrawRow(r.random), classes[r.random.IntN(len(classes))])
@@ -106,7 +107,9 @@ func (r *reader) runLoad(ctx context.Context) {
 			r.updateUsage(scheduledAt, func(usage *record.Usage) { usage.FailedReadCount += uint64(len(ids)) })
 			continue
 		}
-		r.updateUsage(scheduledAt, func(usage *record.Usage) { usage.ReadLatency.AddDuration(latency, uint64(len(ids))) })
+		r.updateUsage(scheduledAt, func(usage *record.Usage) {
+			usage.ReadLatency.AddDuration(latency, uint64(len(ids)))
+		})
 		r.validateValues(ids, values, 0)
 	}
 }

@@ -41,8 +41,10 @@ type Throughput struct {
 // MeasureThroughput starts the host's nodes, writes to their leader as fast as it
 // acknowledges, and stops them. The plan's windows are not used.
 func MeasureThroughput(ctx context.Context, config Config, options ThroughputOptions) (Throughput, error) {
-	if min(options.WriterCount, options.ClientCount) < 1 || options.ValueSize < dataset.MinValueSize || options.Duration <= 0 {
-		return Throughput{}, fmt.Errorf("options are %+v, expected positive values and a ValueSize of at least %d", options, dataset.MinValueSize)
+	if min(options.WriterCount, options.ClientCount) < 1 || options.ValueSize < dataset.MinValueSize ||
+		options.Duration <= 0 {
+		return Throughput{}, fmt.Errorf("options are %+v, expected positive values and a ValueSize of at least %d",
+			options, dataset.MinValueSize)
 	}
 	if err := Preload(ctx, config); err != nil {
 		return Throughput{}, err
@@ -72,8 +74,10 @@ func MeasureThroughput(ctx context.Context, config Config, options ThroughputOpt
 	}
 	result := loop.runWriters(ctx, runners)
 	_, finalIndex, err := leader.client.Read(ctx, nil, 0)
-	if count := loop.latency.Count(); err == nil && result.Errors.Count == 0 && config.System.GetGuarantees().ExactlyOnce && finalIndex-initialIndex != count {
-		err = fmt.Errorf("%w: %d acknowledged writes moved the index from %d to %d", driver.ErrWrongAnswer, count, initialIndex, finalIndex)
+	if count := loop.latency.Count(); err == nil && result.Errors.Count == 0 &&
+		config.System.GetGuarantees().ExactlyOnce && finalIndex-initialIndex != count {
+		err = fmt.Errorf("%w: %d acknowledged writes moved the index from %d to %d", driver.ErrWrongAnswer, count,
+			initialIndex, finalIndex)
 	}
 	return result, err
 }
@@ -137,15 +141,19 @@ type closedLoop struct {
 
 func (l *closedLoop) sendWrites(ctx context.Context, start time.Time, writerIndex int) {
 	const keyCount = 1_000_000
-	client, random := l.clients[writerIndex%len(l.clients)], rand.New(rand.NewPCG(l.plan.Dataset.Seed, uint64(writerIndex)))
+	client, random := l.clients[writerIndex%len(l.clients)],
+		rand.New(rand.NewPCG(l.plan.Dataset.Seed, uint64(writerIndex)))
 	ctx, cancel := context.WithTimeout(ctx, l.Duration+writeAttemptTimeout)
 	defer cancel()
 	var latency record.Histogram
 	for time.Since(start) < l.Duration && ctx.Err() == nil {
-		change := workload.Change{Key: dataset.NewKeyID(random.Uint64N(keyCount), dataset.Inserted), ValueSize: l.ValueSize}
+		change := workload.Change{
+			Key: dataset.NewKeyID(random.Uint64N(keyCount), dataset.Inserted), ValueSize: l.ValueSize,
+		}
 		transaction := workload.Transaction{Version: l.lastVersion.Add(1), Changes: []workload.Change{change}}
 		sentAt := time.Now()
-		if _, err := client.Write(ctx, formatRequestID(l.plan, transaction), BuildOps(l.plan.Dataset, transaction)); err == nil {
+		if _, err := client.Write(ctx, formatRequestID(l.plan, transaction),
+			BuildOps(l.plan.Dataset, transaction)); err == nil {
 			latency.AddDuration(time.Since(sentAt), 1)
 		} else {
 			l.mutex.Lock()

@@ -77,7 +77,9 @@ func (w *writer) commitTransaction(ctx context.Context, transaction workload.Tra
 		failoverCount := w.failoverCount.Load()
 		attemptContext, cancel := context.WithTimeout(ctx, writeAttemptTimeout)
 		index, err := w.clients[failoverCount%uint64(len(w.clients))].Write(attemptContext, requestID, ops)
-		outcome := record.Outcome{Index: index, SendDelay: sendDelay, CommitLatency: w.clock.now() - transaction.ScheduledAt}
+		outcome := record.Outcome{
+			Index: index, SendDelay: sendDelay, CommitLatency: w.clock.now() - transaction.ScheduledAt,
+		}
 		cancel()
 		w.recordAttempt(transaction, outcome, err)
 		if err == nil {

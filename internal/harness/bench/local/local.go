@@ -47,9 +47,11 @@ func (f *Fleet) applyState(state plan.NetworkState) {
 	f.UpdatePaths(func(from, to int, path *netem.Path) {
 		fromRegion, toRegion := f.plan.Hosts[from].Region, f.plan.Hosts[to].Region
 		*path = netem.Path{
-			Delay:   plan.GetReferenceRoundTrip(fromRegion, toRegion) / 2,
-			Loss:    state.Loss,
-			Blocked: slices.ContainsFunc(state.Partitions, func(fault plan.Fault) bool { return fault.Separates(fromRegion, toRegion) }),
+			Delay: plan.GetReferenceRoundTrip(fromRegion, toRegion) / 2,
+			Loss:  state.Loss,
+			Blocked: slices.ContainsFunc(state.Partitions, func(fault plan.Fault) bool {
+				return fault.Separates(fromRegion, toRegion)
+			}),
 		}
 	})
 }

@@ -22,7 +22,10 @@ const (
 
 // PlaceNodes returns a plan with nodes, but without windows or faults.
 func PlaceNodes(settings Settings, hosts []Host) (*Plan, error) {
-	p := &Plan{ID: cryptorand.Text()[:10], CreatedAt: time.Now().UTC(), Settings: settings, Hosts: hosts, WriterHostIndex: findWriterHost(hosts)}
+	p := &Plan{
+		ID: cryptorand.Text()[:10], CreatedAt: time.Now().UTC(), Settings: settings, Hosts: hosts,
+		WriterHostIndex: findWriterHost(hosts),
+	}
 	if p.WriterHostIndex < 0 {
 		return nil, errors.New("no host has a voter")
 	}
@@ -39,7 +42,8 @@ func findWriterHost(hosts []Host) int {
 // give equal plans, apart from ID and CreatedAt.
 func New(settings Settings, hosts []Host, windows []Window) (*Plan, error) {
 	if settings.ChangesPerSecond <= 0 || settings.StartupTime <= 0 {
-		return nil, fmt.Errorf("the change rate is %d and the startup time is %v, expected both to be positive", settings.ChangesPerSecond, settings.StartupTime)
+		return nil, fmt.Errorf("the change rate is %d and the startup time is %v, expected both to be positive",
+			settings.ChangesPerSecond, settings.StartupTime)
 	}
 	// Client listeners are on loopback, so the writer can fail over only within its host.
 	hosts = slices.Clone(hosts)
@@ -53,14 +57,16 @@ func New(settings Settings, hosts []Host, windows []Window) (*Plan, error) {
 
 	random := rand.New(rand.NewPCG(settings.Dataset.Seed, 2))
 	p.Windows = []Window{{Name: "startup", Duration: settings.StartupTime, WarmUp: true}}
-	for _, window := range append([]Window{{Name: "warm-up", Duration: settings.WarmUpTime, WarmUp: true}}, windows...) {
+	for _, window := range append([]Window{{Name: "warm-up", Duration: settings.WarmUpTime, WarmUp: true}},
+		windows...) {
 		if err := p.addWindow(window, random); err != nil {
 			return nil, fmt.Errorf("window %q: %w", window.Name, err)
 		}
 	}
 	for _, fault := range p.Faults {
 		if fault.End() > p.End() {
-			return nil, fmt.Errorf("the %s fault at %v ends at %v, after the last window at %v", fault.Action, fault.At, fault.End(), p.End())
+			return nil, fmt.Errorf("the %s fault at %v ends at %v, after the last window at %v", fault.Action, fault.At,
+				fault.End(), p.End())
 		}
 	}
 	for _, window := range p.Windows {
@@ -73,7 +79,8 @@ func New(settings Settings, hosts []Host, windows []Window) (*Plan, error) {
 func (p *Plan) validate() error {
 	switch lastPort := p.BasePort + len(p.Nodes)*PortsPerNode; {
 	case p.BasePort < 1 || lastPort > math.MaxUint16:
-		return fmt.Errorf("%d nodes need ports %d to %d, expected ports in [1, 65535]", len(p.Nodes), p.BasePort, lastPort)
+		return fmt.Errorf("%d nodes need ports %d to %d, expected ports in [1, 65535]", len(p.Nodes), p.BasePort,
+			lastPort)
 	case p.ReadsPerSecond > 0 && (p.ReadBatchSize < 1 || p.ReadBatchSize > maxReadBatchSize):
 		return fmt.Errorf("the read batch size is %d, expected 1 to %d", p.ReadBatchSize, maxReadBatchSize)
 	case p.Loss < 0 || p.Loss >= 1:

@@ -38,7 +38,9 @@ func TestEveryBuiltInScenarioIsValidAndRepeatable(t *testing.T) {
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		if slices.ContainsFunc(first.Faults, func(fault Fault) bool { return slices.Contains(fault.Nodes, "replica-1") }) {
+		if slices.ContainsFunc(first.Faults, func(fault Fault) bool {
+			return slices.Contains(fault.Nodes, "replica-1")
+		}) {
 			t.Errorf("%s: a fault selects the writer's fallback", name)
 		}
 		if second, _ := buildPlan(name); !reflect.DeepEqual(first.Faults, second.Faults) {
@@ -63,7 +65,8 @@ func TestSteadyKillsOneRecoveredReplicaEveryTenSeconds(t *testing.T) {
 	restartedAt := map[string]time.Duration{}
 	for i, fault := range p.Faults {
 		name := fault.Nodes[0]
-		if fault.At != time.Duration(15+10*i)*time.Second || fault.At <= restartedAt[name] || name == "replica-1" || !strings.HasPrefix(name, "replica") {
+		if fault.At != time.Duration(15+10*i)*time.Second || fault.At <= restartedAt[name] || name == "replica-1" ||
+			!strings.HasPrefix(name, "replica") {
 			t.Errorf("fault %d = %+v", i, fault)
 		}
 		restartedAt[name] = fault.End()
@@ -80,11 +83,13 @@ func TestNetworkSchedule(t *testing.T) {
 	for _, state := range states {
 		seconds, losses = append(seconds, state.At.Seconds()), append(losses, state.Loss)
 	}
-	if !slices.Equal(seconds, []float64{0, 10, 20, 25, 55}) || !slices.Equal(losses, []float64{0.05, 0.2, 0.05, 0.05, 0.05}) {
+	if !slices.Equal(seconds, []float64{0, 10, 20, 25, 55}) ||
+		!slices.Equal(losses, []float64{0.05, 0.2, 0.05, 0.05, 0.05}) {
 		t.Fatalf("states = %+v", states)
 	}
 	cut := states[3].Partitions[0]
-	if !cut.Separates("europe", "singapore") || cut.Separates("singapore", "japan") || cut.Separates("singapore", "singapore") || len(states[4].Partitions) > 0 {
+	if !cut.Separates("europe", "singapore") || cut.Separates("singapore", "japan") ||
+		cut.Separates("singapore", "singapore") || len(states[4].Partitions) > 0 {
 		t.Errorf("states = %+v, expected singapore cut from the voters only, then healed", states)
 	}
 }
@@ -118,7 +123,9 @@ func TestParseHosts(t *testing.T) {
 			t.Errorf("%q: hosts = %v with error %v, expected %v", input, hosts, err, expected)
 		}
 	}
-	for _, input := range []string{"", "a,east,1,0\n", header + "a,east,0,0\n", header + "a,east,-1,2\n", header + "a,east\n"} {
+	for _, input := range []string{
+		"", "a,east,1,0\n", header + "a,east,0,0\n", header + "a,east,-1,2\n", header + "a,east\n",
+	} {
 		if _, err := ParseHosts(strings.NewReader(input)); err == nil {
 			t.Errorf("%q was accepted", input)
 		}

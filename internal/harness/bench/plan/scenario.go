@@ -109,7 +109,8 @@ func (f Fault) validate(window Window) error {
 	case !slices.Contains([]Condition{"", IsLeader, IsEntry, IsSource}, f.OnlyIf):
 		return fmt.Errorf("only_if is %q, expected leader, entry or source", f.OnlyIf)
 	case f.At < 0 || f.At >= window.Duration || f.Duration <= 0:
-		return fmt.Errorf("at is %v and duration is %v, expected at in [0, %v) and a positive duration", f.At, f.Duration, window.Duration)
+		return fmt.Errorf("at is %v and duration is %v, expected at in [0, %v) and a positive duration", f.At,
+			f.Duration, window.Duration)
 	case (f.Action == Isolate || f.Action == Cut) &&
 		(len(f.Regions) == 0 || len(f.Nodes) > 0 || f.Role != "" || f.Count != 0 || f.Fraction != 0 || f.OnlyIf != ""):
 		return errors.New("isolate and cut select by regions only")
@@ -129,7 +130,8 @@ func LoadScenario(reference string) ([]Window, error) {
 	if !isBuiltIn {
 		data, err := os.ReadFile(name)
 		if err != nil {
-			return nil, fmt.Errorf("scenario %q is none of %s: %w", name, strings.Join(slices.Sorted(maps.Keys(scenarios)), ", "), err)
+			return nil, fmt.Errorf("scenario %q is none of %s: %w", name,
+				strings.Join(slices.Sorted(maps.Keys(scenarios)), ", "), err)
 		}
 		if err := decodeYAML(data, &windows); err != nil {
 			return nil, fmt.Errorf("parse scenario %s: %w", name, err)

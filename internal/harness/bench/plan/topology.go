@@ -56,11 +56,15 @@ func BuildReferenceHosts(voterCount, replicaCount int, getAddress func(hostIndex
 	const voterRegionCount = 3
 	var hosts []Host
 	for i := range voterCount {
-		hosts = append(hosts, Host{Address: getAddress(len(hosts)), Region: referenceRegions[i%voterRegionCount], VoterCount: 1})
+		hosts = append(hosts, Host{
+			Address: getAddress(len(hosts)), Region: referenceRegions[i%voterRegionCount], VoterCount: 1,
+		})
 	}
 	hosts[0].ReplicaCount = 1
 	for i := 1; i < replicaCount; i++ {
-		hosts = append(hosts, Host{Address: getAddress(len(hosts)), Region: referenceRegions[i%len(referenceRegions)], ReplicaCount: 1})
+		hosts = append(hosts, Host{
+			Address: getAddress(len(hosts)), Region: referenceRegions[i%len(referenceRegions)], ReplicaCount: 1,
+		})
 	}
 	return hosts
 }
@@ -82,7 +86,9 @@ func ParseHosts(input io.Reader) ([]Host, error) {
 		voterCount, voterErr := strconv.ParseUint(getField("voters"), 10, 8)
 		replicaCount, replicaErr := strconv.ParseUint(getField("replicas"), 10, 10)
 		if voterErr != nil || replicaErr != nil || voterCount+replicaCount == 0 {
-			return textfile.Errorf(row.Line, "voters is %q and replicas is %q, expected integers up to 255 and 1023, not both 0", getField("voters"), getField("replicas"))
+			return textfile.Errorf(row.Line,
+				"voters is %q and replicas is %q, expected integers up to 255 and 1023, not both 0", getField("voters"),
+				getField("replicas"))
 		}
 		host := Host{getField("address"), getField("region"), int(voterCount), int(replicaCount)}
 		if host.Address == "" || host.Region == "" {
@@ -126,7 +132,9 @@ func (p *Plan) GetNetworkSchedule() []NetworkState {
 	slices.Sort(changeTimes)
 	var states []NetworkState
 	for _, at := range slices.Compact(changeTimes) {
-		active := slices.DeleteFunc(slices.Clone(partitions), func(fault Fault) bool { return at < fault.At || at >= fault.End() })
+		active := slices.DeleteFunc(slices.Clone(partitions), func(fault Fault) bool {
+			return at < fault.At || at >= fault.End()
+		})
 		states = append(states, NetworkState{at, getLoss(p.FindWindow(at)), active})
 	}
 	return states

@@ -32,7 +32,8 @@ type embeddedCase struct {
 
 func (b *benchmark) selectEmbeddedCases() (cases []embeddedCase) {
 	for _, keys := range []distribution{uniform, skewed, absent} {
-		cases = append(cases, embeddedCase{"embedded1-" + string(keys), keys, false}, embeddedCase{"embedded16-" + string(keys), keys, true})
+		cases = append(cases, embeddedCase{"embedded1-" + string(keys), keys, false},
+			embeddedCase{"embedded16-" + string(keys), keys, true})
 	}
 	return slices.DeleteFunc(cases, func(c embeddedCase) bool { return len(b.selectTargets(c.name, Epilog)) == 0 })
 }
@@ -50,13 +51,16 @@ func (b *benchmark) measureEmbedded(ctx context.Context) error {
 		return err
 	}
 	defer embedded.Close()
-	if err = cmp.Or(targets[0].loadPageCache(targets[0].getSpareNode()), pinSelf(ctx, cpuSet{b.generatorCPUs.first, coreCount})); err == nil {
+	err = cmp.Or(targets[0].loadPageCache(targets[0].getSpareNode()),
+		pinSelf(ctx, cpuSet{b.generatorCPUs.first, coreCount}))
+	if err == nil {
 		// The readers never block, so replication and the writer need processors of their own.
 		runtime.GOMAXPROCS(coreCount + 2)
 		_, err = measureEmbeddedReads(embedded, coreCount, embeddedCase{keys: uniform})(ctx, targets[0]) // The warm-up.
 	}
 	for i := 0; i < len(selected) && err == nil; i++ {
-		err = b.runRounds(ctx, selected[i].name, coreCount, targets, measureEmbeddedReads(embedded, coreCount, selected[i]))
+		err = b.runRounds(ctx, selected[i].name, coreCount, targets,
+			measureEmbeddedReads(embedded, coreCount, selected[i]))
 	}
 	return cmp.Or(err, embedded.Close(), pinSelf(ctx, b.generatorCPUs))
 }
@@ -79,17 +83,19 @@ func (t *target) openEmbedded(ctx context.Context) (*replica.Replica, error) {
 
 // measureEmbeddedReads takes a new view for every call, the worst case.
 func measureEmbeddedReads(embedded *replica.Replica, readerCount int, selected embeddedCase) measureFunc {
-	measure := loopClients(readerCount, selected.keys, func(_ context.Context, _ *target, keys *keySource) (exchangeFunc, error) {
-		if selected.isBatched {
-			lookups := make([]replica.Lookup, multiKeyCount)
-			return func() (int, error) { return embeddedKeyCount, readInBatches(embedded, keys, lookups) }, nil
-		}
-		return func() (int, error) { return embeddedKeyCount, readSingleKeys(embedded, keys) }, nil
-	})
+	measure := loopClients(readerCount, selected.keys,
+		func(_ context.Context, _ *target, keys *keySource) (exchangeFunc, error) {
+			if selected.isBatched {
+				lookups := make([]replica.Lookup, multiKeyCount)
+				return func() (int, error) { return embeddedKeyCount, readInBatches(embedded, keys, lookups) }, nil
+			}
+			return func() (int, error) { return embeddedKeyCount, readSingleKeys(embedded, keys) }, nil
+		})
 	return func(ctx context.Context, measured *target) (sample, error) {
 		start, initialCPUTime := time.Now(), host.ReadCPUTime(os.Getpid())
 		result, err := measure(ctx, measured)
-		result.latency, result.serverCores = nil, (host.ReadCPUTime(os.Getpid())-initialCPUTime).Seconds()/time.Since(start).Seconds()
+		result.latency, result.serverCores = nil,
+			(host.ReadCPUTime(os.Getpid())-initialCPUTime).Seconds()/time.Since(start).Seconds()
 		return result, err
 	}
 }

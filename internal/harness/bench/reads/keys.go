@@ -34,7 +34,9 @@ type keySource struct {
 // newKeySource returns a source that repeats no earlier one of t.
 func (t *target) newKeySource(keys distribution) *keySource {
 	const keyCapacity = 128
-	source := &keySource{Validator: dataset.Validator{Dataset: t.Plan.Dataset}, distribution: keys, key: make([]byte, 0, keyCapacity)}
+	source := &keySource{
+		Validator: dataset.Validator{Dataset: t.Plan.Dataset}, distribution: keys, key: make([]byte, 0, keyCapacity),
+	}
 	source.state.Seed(t.Plan.Dataset.Seed, ^t.keySourceCount.Add(1))
 	source.random = rand.New(&source.state)
 	return source

@@ -79,7 +79,9 @@ func waitForSnapshot(ctx context.Context, measured *target) (string, error) {
 		return "", err
 	}
 	status, err := measured.reader.GetStatus(ctx)
-	return fmt.Sprintf("served %d MB in %.0f s", (status.Counters[driver.BytesServed]-initial.Counters[driver.BytesServed])/1e6, time.Since(start).Seconds()), err
+	return fmt.Sprintf("served %d MB in %.0f s",
+		(status.Counters[driver.BytesServed]-initial.Counters[driver.BytesServed])/1e6,
+		time.Since(start).Seconds()), err
 }
 
 func (t *target) shortenRetention(ctx context.Context) error {
@@ -158,7 +160,9 @@ func (l *openLoop) openConnections(ctx context.Context, measured *target) (err e
 		}
 		raw, err := l.connections[i].socket.(syscall.Conn).SyscallConn()
 		if err == nil {
-			err = raw.Control(func(descriptor uintptr) { l.descriptors[i] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN} })
+			err = raw.Control(func(descriptor uintptr) {
+				l.descriptors[i] = unix.PollFd{Fd: int32(descriptor), Events: unix.POLLIN}
+			})
 		}
 		if err != nil {
 			return err
@@ -172,7 +176,8 @@ func (l *openLoop) runSchedule(ctx, sending context.Context) (err error) {
 	const interval = time.Second / latencyReadsPerSecond
 	start, sentCount := time.Now(), 0
 	for err == nil && (sending.Err() == nil || l.result.keyCount < uint64(sentCount)) {
-		if scheduledAt := start.Add(time.Duration(sentCount) * interval); sending.Err() == nil && time.Since(scheduledAt) >= 0 {
+		scheduledAt := start.Add(time.Duration(sentCount) * interval)
+		if sending.Err() == nil && time.Since(scheduledAt) >= 0 {
 			err = l.sendRead(sentCount%len(l.connections), scheduledAt)
 			sentCount++
 		}
@@ -197,7 +202,8 @@ func (l *openLoop) receiveReplies() error {
 		return err
 	}
 	for i, c := range l.connections {
-		for isReadable := l.descriptors[i].Revents != 0; isReadable && len(l.pending[i]) > 0; isReadable = c.replies.Buffered() > 0 {
+		for isReadable := l.descriptors[i].Revents != 0; isReadable &&
+			len(l.pending[i]) > 0; isReadable = c.replies.Buffered() > 0 {
 			read := l.pending[i][0]
 			if err := c.verifyValues(l.keys, read.id); err != nil {
 				return err

@@ -34,19 +34,20 @@ func measureRanges(keys distribution) measureFunc {
 				clients <- etcdserverpb.NewKVClient(connection)
 			}
 		}
-		return loopClients(clientCount, keys, func(ctx context.Context, _ *target, keys *keySource) (exchangeFunc, error) {
-			client := <-clients
-			return func() (int, error) {
-				id, key := keys.drawKey()
-				response, err := client.Range(ctx, &etcdserverpb.RangeRequest{Key: key, Serializable: true})
-				if err != nil {
-					return 0, err
-				} else if len(response.Kvs) == 0 {
-					return 1, keys.verifyValue(id, nil)
-				}
-				return 1, keys.verifyValue(id, response.Kvs[0].Value)
-			}, nil
-		})(ctx, measured)
+		return loopClients(clientCount, keys,
+			func(ctx context.Context, _ *target, keys *keySource) (exchangeFunc, error) {
+				client := <-clients
+				return func() (int, error) {
+					id, key := keys.drawKey()
+					response, err := client.Range(ctx, &etcdserverpb.RangeRequest{Key: key, Serializable: true})
+					if err != nil {
+						return 0, err
+					} else if len(response.Kvs) == 0 {
+						return 1, keys.verifyValue(id, nil)
+					}
+					return 1, keys.verifyValue(id, response.Kvs[0].Value)
+				}, nil
+			})(ctx, measured)
 	}
 }
 
@@ -133,7 +134,8 @@ func (t *target) scanRows(ctx context.Context, keys *keySource, firstRow, rowCou
 	var wrongAnswer error
 	// verifyUntil visits each key that could exist, up to key.
 	verifyUntil := func(key string, value []byte) (isMatched bool) {
-		for !isMatched && wrongAnswer == nil && len(expected) > len(prefix) && string(expected[:len(prefix)]) == prefix && row < keys.Dataset.KeyCount {
+		for !isMatched && wrongAnswer == nil && len(expected) > len(prefix) &&
+			string(expected[:len(prefix)]) == prefix && row < keys.Dataset.KeyCount {
 			isMatched = string(expected) == key
 			_, wrongAnswer = keys.ValidateAnswer(dataset.NewKeyID(row, class), value, isMatched)
 			class++

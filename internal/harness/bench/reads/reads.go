@@ -78,7 +78,9 @@ func Run(ctx context.Context, deployments []host.Config, options Options, output
 		preparations.Go(func() error { return prepared.prepare(ctx) })
 	}
 	err = preparations.Wait()
-	for _, runStage := range []func(context.Context) error{b.measureThroughputs, b.measureEmbedded, b.measureLatencies} {
+	for _, runStage := range []func(context.Context) error{
+		b.measureThroughputs, b.measureEmbedded, b.measureLatencies,
+	} {
 		if err == nil {
 			err = runStage(ctx)
 		}
@@ -91,14 +93,16 @@ func Run(ctx context.Context, deployments []host.Config, options Options, output
 }
 
 func (b *benchmark) divideCPUs(ctx context.Context, systemCount int) error {
-	if len(b.CoreCounts) == 0 || min(slices.Min(b.CoreCounts), b.RoundCount, b.ChangesPerSecond) < 1 || b.Duration <= 0 {
+	if len(b.CoreCounts) == 0 || min(slices.Min(b.CoreCounts), b.RoundCount, b.ChangesPerSecond) < 1 ||
+		b.Duration <= 0 {
 		return fmt.Errorf("options are %+v, expected positive core counts, rounds, duration and change rate", b.Options)
 	}
 	b.maxCoreCount = max(slices.Max(b.CoreCounts), latencyCoreCount)
 	measuredCount := systemCount * b.maxCoreCount
 	restCount := runtime.NumCPU() - measuredCount
 	if restCount < 2 {
-		return fmt.Errorf("the machine has %d CPUs, expected %d for the measured nodes and at least 2 more", runtime.NumCPU(), measuredCount)
+		return fmt.Errorf("the machine has %d CPUs, expected %d for the measured nodes and at least 2 more",
+			runtime.NumCPU(), measuredCount)
 	}
 	b.firstCPU = findFirstAllowedCPU()
 	b.otherNodeCPUs = cpuSet{b.firstCPU + measuredCount, max(1, restCount/5)}
@@ -120,7 +124,8 @@ func pinSelf(ctx context.Context, cpus cpuSet) error {
 }
 
 func pinProcess(ctx context.Context, pid int, cpus cpuSet) error {
-	command := exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", cpus.String(), strconv.Itoa(pid))
+	command := exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", cpus.String(),
+		strconv.Itoa(pid))
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("run %s: %w: %s", command, err, output)
 	}
@@ -135,7 +140,9 @@ func (b *benchmark) selectTargets(caseName string, systems ...string) []*target 
 }
 
 // runRounds calls measure under write load for each of targets in turn, RoundCount times.
-func (b *benchmark) runRounds(ctx context.Context, caseName string, coreCount int, targets []*target, measure measureFunc) error {
+func (b *benchmark) runRounds(
+	ctx context.Context, caseName string, coreCount int, targets []*target, measure measureFunc,
+) error {
 	for range b.RoundCount {
 		for _, measured := range targets {
 			result, err := measured.measureDuringWrites(ctx, measure)

@@ -38,7 +38,8 @@ type results struct {
 }
 
 func (r *results) addSample(key rowKey, added sample) {
-	slog.Info("measured", "case", key.caseName, "system", key.system, "cores", key.coreCount, "result", added.formatResult())
+	slog.Info("measured", "case", key.caseName, "system", key.system, "cores", key.coreCount, "result",
+		added.formatResult())
 	if r.samples == nil {
 		r.samples = map[rowKey][]sample{}
 	}
@@ -63,7 +64,9 @@ func (s *sample) formatResult() string {
 func (r *results) print(output io.Writer) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	defer table.Flush()
-	fmt.Fprintln(table, "case\tsystem\tcores\tkeys/s by round\tp50/p99/p99.9 ms\tp99 by round\tsteal % by round\tserver/generator cores")
+	fmt.Fprintln(table,
+		"case\tsystem\tcores\tkeys/s by round\tp50/p99/p99.9 ms\tp99 by round\tsteal % by "+
+			"round\tserver/generator cores")
 	for _, key := range r.rows {
 		var rounds, p99s, steals, notes []string
 		var latency record.Histogram
@@ -72,12 +75,14 @@ func (r *results) print(output io.Writer) {
 		for _, round := range samples {
 			rounds, notes = append(rounds, round.formatResult()), append(notes, round.note)
 			latency.Merge(round.latency)
-			p99s, steals = append(p99s, formatQuantiles(round.latency, 0.99)), append(steals, fmt.Sprint(round.stealPercent))
+			p99s, steals = append(p99s, formatQuantiles(round.latency, 0.99)),
+				append(steals, fmt.Sprint(round.stealPercent))
 			serverCores += round.serverCores / float64(len(samples))
 			generatorCores += round.generatorCores / float64(len(samples))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\t%s\t%.2f/%.1f\t%s\n", key.caseName, key.system, key.coreCount,
-			strings.Join(rounds, " "), formatQuantiles(latency, 0.5, 0.99, 0.999), strings.Join(p99s, " "), strings.Join(steals, " "),
+			strings.Join(rounds, " "), formatQuantiles(latency, 0.5, 0.99, 0.999), strings.Join(p99s, " "),
+			strings.Join(steals, " "),
 			serverCores, generatorCores, strings.Join(slices.Compact(notes), "; "))
 	}
 }

@@ -43,7 +43,10 @@ var Layouts = map[string]Layout{
 	// The admission limits are raised for Options.InitialChangeCount.
 	// The leader batches by the size of the roster. 32 sites, of which 30 never start, make
 	// it batch as for a large fleet.
-	Epilog: {1, 2, 30, epilog.RESPPortOffset, epilog.EtcdPortOffset, []string{"--max-log-mbit=200", "--max-keys-per-second=100000"}},
+	Epilog: {
+		1, 2, 30, epilog.RESPPortOffset, epilog.EtcdPortOffset,
+		[]string{"--max-log-mbit=200", "--max-keys-per-second=100000"},
+	},
 	// The backlog spares a restarted replica a full resynchronization.
 	Valkey: {VoterCount: 1, ReplicaCount: 1, arguments: []string{"--repl-backlog-size", "4gb"}},
 	Etcd:   {VoterCount: 2, etcdPortOffset: 1},
@@ -133,7 +136,9 @@ func (t *target) stopNode(node plan.Node) {
 // restartNode pins the process from its start, since runtimes size themselves then.
 func (t *target) restartNode(node plan.Node, cpus cpuSet, arguments ...string) error {
 	t.stopNode(node)
-	command := exec.Command("taskset", slices.Concat([]string{"--cpu-list", cpus.String()}, t.System.BuildCommand(node).Args, t.layout.arguments, arguments)...)
+	command := exec.Command("taskset",
+		slices.Concat([]string{"--cpu-list", cpus.String()}, t.System.BuildCommand(node).Args, t.layout.arguments,
+			arguments)...)
 	server, err := host.StartServer(command, t.GetNodeDirectory(node), t.benchmark.fail)
 	if err == nil {
 		t.servers[node] = server
@@ -169,7 +174,8 @@ func (t *target) restartReplica(ctx context.Context, coreCount int, arguments ..
 		return sample{}, err
 	}
 	elapsed := time.Since(start)
-	return sample{elapsed: elapsed, serverCores: t.readCPUTime().Seconds() / elapsed.Seconds()}, t.waitUntilCurrent(ctx, t.replica)
+	return sample{elapsed: elapsed, serverCores: t.readCPUTime().Seconds() / elapsed.Seconds()},
+		t.waitUntilCurrent(ctx, t.replica)
 }
 
 func (t *target) readCPUTime() time.Duration { return host.ReadCPUTime(t.servers[t.replica].PID()) }
@@ -230,6 +236,7 @@ func (t *target) measureDuringWrites(ctx context.Context, measure measureFunc) (
 	idle, steal, total := host.ReadMachineTicks()
 	result.stealPercent = 100 * (steal - initialSteal) / max(1, total-initialTotal-(idle-initialIdle))
 	result.generatorCores = (host.ReadCPUTime(os.Getpid()) - initialGeneratorTime).Seconds() / time.Since(start).Seconds()
-	result.serverCores = cmp.Or(result.serverCores, (t.readCPUTime()-initialCPUTime).Seconds()/time.Since(start).Seconds())
+	result.serverCores = cmp.Or(result.serverCores,
+		(t.readCPUTime()-initialCPUTime).Seconds()/time.Since(start).Seconds())
 	return result, cmp.Or(err, stopWrites(), ctx.Err())
 }

@@ -30,8 +30,10 @@ func measureWithValkeyBenchmark(depth int) measureFunc {
 		}
 		requestCount := uint64(typicalRate * float64(measured.warmCoreCount) * measured.benchmark.Duration.Seconds())
 		_, port, _ := net.SplitHostPort(measured.getRESPAddress())
-		command := exec.CommandContext(ctx, filepath.Join(measured.BinaryDirectory, "valkey-benchmark"), "-p", port, "-t", "get", "--csv", "--threads", "8",
-			"-r", fmt.Sprint(keyCount), "-n", fmt.Sprint(requestCount), "-P", fmt.Sprint(depth), "-c", fmt.Sprint(connectionCount))
+		command := exec.CommandContext(ctx, filepath.Join(measured.BinaryDirectory,
+			"valkey-benchmark"), "-p", port, "-t", "get", "--csv", "--threads", "8",
+			"-r", fmt.Sprint(keyCount), "-n", fmt.Sprint(requestCount), "-P", fmt.Sprint(depth), "-c",
+			fmt.Sprint(connectionCount))
 		if measured.Plan.System == Valkey {
 			command.Args = append(command.Args, "-a", measured.Plan.ID)
 		}
@@ -63,7 +65,8 @@ func (t *target) addNumberedKeys(ctx context.Context, keyCount uint64) error {
 	for t.numberedKeyCount < keyCount {
 		var ops []driver.Op
 		for ; len(ops) < batchSize && t.numberedKeyCount < keyCount; t.numberedKeyCount++ {
-			value := t.Plan.Dataset.AppendValue(nil, dataset.NewKeyID(t.numberedKeyCount, dataset.Initial), 0, valueSize)
+			value := t.Plan.Dataset.AppendValue(nil, dataset.NewKeyID(t.numberedKeyCount, dataset.Initial), 0,
+				valueSize)
 			ops = append(ops, driver.Op{Key: fmt.Sprintf("key:%012d", t.numberedKeyCount), Value: value})
 		}
 		index, err := t.writer.client.Write(ctx, "", ops)

@@ -54,7 +54,9 @@ func measureWatchers(ctx context.Context, measured *target) (sample, error) {
 	tasks.Go(func() (err error) {
 		for i := 0; i < probeCount && err == nil; i++ {
 			time.Sleep(probeInterval)
-			_, err = measured.writer.client.Write(ctx, "", []driver.Op{{Key: probeKey, Value: strconv.AppendInt(nil, int64(time.Since(start)), 10)}})
+			_, err = measured.writer.client.Write(ctx, "", []driver.Op{
+				{Key: probeKey, Value: strconv.AppendInt(nil, int64(time.Since(start)), 10)},
+			})
 			tasks.Go(func() (err error) {
 				applyDelays[i], err = measured.measureApplyDelay(ctx)
 				return err
@@ -64,7 +66,8 @@ func measureWatchers(ctx context.Context, measured *target) (sample, error) {
 	})
 	err := tasks.Wait()
 	slices.Sort(applyDelays)
-	total.note = fmt.Sprintf("apply p50/max %d/%d ms", applyDelays[probeCount/2].Milliseconds(), applyDelays[probeCount-1].Milliseconds())
+	total.note = fmt.Sprintf("apply p50/max %d/%d ms", applyDelays[probeCount/2].Milliseconds(),
+		applyDelays[probeCount-1].Milliseconds())
 	return total, err
 }
 
@@ -82,12 +85,15 @@ func (t *target) measureApplyDelay(ctx context.Context) (time.Duration, error) {
 }
 
 // watchProbes receives probeCount probes, whose values are their send times since start.
-func (t *target) watchProbes(ctx context.Context, probeCount int, start time.Time, reportOpen func()) (own sample, err error) {
+func (t *target) watchProbes(
+	ctx context.Context, probeCount int, start time.Time, reportOpen func(),
+) (own sample, err error) {
 	connection, err := t.dialHTTP(ctx)
 	if err != nil {
 		return own, err
 	}
-	response, err := connection.sendGet("/v1/watch?prefix=" + probeKey) //nolint:bodyclose // Close would read the endless body; ctx closes the socket.
+	response, err := connection.sendGet("/v1/watch?prefix=" +
+		probeKey) //nolint:bodyclose // Close would read the endless body; ctx closes the socket.
 	if err != nil {
 		return own, err
 	}
@@ -107,7 +113,8 @@ func (t *target) watchProbes(ctx context.Context, probeCount int, start time.Tim
 		}
 		for _, op := range event.Ops {
 			if op.SendTime <= previousSendTime {
-				return own, fmt.Errorf("the probe sent at %v arrived after that sent at %v", op.SendTime, previousSendTime)
+				return own, fmt.Errorf("the probe sent at %v arrived after that sent at %v", op.SendTime,
+					previousSendTime)
 			}
 			previousSendTime = op.SendTime
 			own.keyCount++

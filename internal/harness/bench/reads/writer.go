@@ -88,7 +88,8 @@ func (w *writer) startLoad(ctx context.Context) (stop func() error) {
 	var isStopped atomic.Bool
 	writes.Go(func() error {
 		transaction, _ := w.takeNext()
-		for start := time.Now().Add(-transaction.ScheduledAt); !isStopped.Load() && ctx.Err() == nil; transaction, _ = w.takeNext() {
+		for start := time.Now().Add(-transaction.ScheduledAt); !isStopped.Load() &&
+			ctx.Err() == nil; transaction, _ = w.takeNext() {
 			delay := time.Since(start) - transaction.ScheduledAt
 			if delay > maxDelay {
 				return fmt.Errorf("writes are %v behind their schedule, over the limit of %v", delay, maxDelay)

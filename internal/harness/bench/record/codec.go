@@ -31,8 +31,10 @@ var reductions = []struct {
 	maxSampleCount int
 }{
 	{finestResolution, 1 << 20}, {time.Millisecond, 4000}, {2 * time.Millisecond, 2000}, {4 * time.Millisecond, 1000},
-	{6 * time.Millisecond, 1000}, {8 * time.Millisecond, 500}, {10 * time.Millisecond, 500}, {12 * time.Millisecond, 500},
-	{15 * time.Millisecond, 500}, {20 * time.Millisecond, 250}, {50 * time.Millisecond, 250}, {250 * time.Millisecond, 100},
+	{6 * time.Millisecond,
+		1000}, {8 * time.Millisecond, 500}, {10 * time.Millisecond, 500}, {12 * time.Millisecond, 500},
+	{15 * time.Millisecond, 500}, {20 * time.Millisecond, 250}, {50 * time.Millisecond, 250},
+	{250 * time.Millisecond, 100},
 }
 
 // Encode returns the file's bytes. If maxSize is positive, it lowers a host's
@@ -91,7 +93,10 @@ type column[Row any] struct {
 
 func getProgressColumns(resolution time.Duration) []column[Progress] {
 	return []column[Progress]{
-		{true, func(p Progress) int64 { return countUnits(p.At, resolution) }, func(p *Progress, v int64) { p.At = time.Duration(v) * resolution }},
+		{
+			true, func(p Progress) int64 { return countUnits(p.At, resolution) },
+			func(p *Progress, v int64) { p.At = time.Duration(v) * resolution },
+		},
 		{true, func(p Progress) int64 { return int64(p.Index) }, func(p *Progress, v int64) { p.Index = uint64(v) }},
 	}
 }

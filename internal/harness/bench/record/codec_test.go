@@ -13,7 +13,9 @@ var smallFile = File{
 	PlanID: "plan",
 	Host: &Host{Index: 3, Resolution: finestResolution, Nodes: []Node{{
 		Name: "replica-1", Progress: []Progress{{time.Second, 9}, {2 * time.Second, 4}},
-		Samples: []Sample{{Key: 8, Index: 4, Found: true}, {Key: 9, Index: 9}, {Key: 4, Index: 9, Found: true, Version: 7}},
+		Samples: []Sample{
+			{Key: 8, Index: 4, Found: true}, {Key: 9, Index: 9}, {Key: 4, Index: 9, Found: true, Version: 7},
+		},
 	}}},
 	Writer: &Writer{Outcomes: []Outcome{{5, time.Millisecond, time.Second}, {}, {4, 0, 60 * time.Millisecond}}},
 }
@@ -47,13 +49,16 @@ func TestLongRunFitsWithoutUnderstatingAnyTime(t *testing.T) {
 		event.Index += 8 + random.Uint64N(13)
 		node.Progress = append(node.Progress, event)
 		if random.IntN(10) == 0 {
-			node.Samples = append(node.Samples, Sample{dataset.KeyID(random.Uint64N(16e6)), event.Index, true, random.Uint64N(event.Index)})
+			node.Samples = append(node.Samples, Sample{
+				dataset.KeyID(random.Uint64N(16e6)), event.Index, true, random.Uint64N(event.Index),
+			})
 		}
 	}
 	data := encodeFile(t, File{Host: &Host{Nodes: []Node{node}}}, maxSize)
 	decoded, err := Decode(data)
 	if err != nil || len(data) > maxSize || decoded.Host.Resolution > 20*time.Millisecond {
-		t.Fatalf("%d bytes with error %v, expected at most %d at a resolution of 20 ms or better", len(data), err, maxSize)
+		t.Fatalf("%d bytes with error %v, expected at most %d at a resolution of 20 ms or better", len(data), err,
+			maxSize)
 	}
 	t.Logf("%d events in %d bytes at %v", len(node.Progress), len(data), decoded.Host.Resolution)
 	rounded := decoded.Host.Nodes[0].Progress
@@ -74,7 +79,9 @@ func TestHistogramQuantilesAreCloseUpperBounds(t *testing.T) {
 		single.AddDuration(time.Duration(i+1)*time.Millisecond, 3)
 		merged.Merge(single)
 	}
-	for quantile, expected := range map[float64]time.Duration{0.5: 500 * time.Millisecond, 0.99: 990 * time.Millisecond, 1: time.Second} {
+	for quantile, expected := range map[float64]time.Duration{
+		0.5: 500 * time.Millisecond, 0.99: 990 * time.Millisecond, 1: time.Second,
+	} {
 		if actual := merged.GetQuantile(quantile); actual < expected || actual > expected*11/10 {
 			t.Errorf("quantile %v = %v, expected up to 10%% above %v", quantile, actual, expected)
 		}

@@ -85,7 +85,9 @@ func (a *analysis) getUndisturbedArrival(t *transaction) time.Duration {
 	return getLastArrival(t, a.regions, func(region *regionArrivals) []time.Duration { return region.undisturbed })
 }
 
-func getLastArrival(t *transaction, regions []*regionArrivals, getArrivals func(*regionArrivals) []time.Duration) (last time.Duration) {
+func getLastArrival(
+	t *transaction, regions []*regionArrivals, getArrivals func(*regionArrivals) []time.Duration,
+) (last time.Duration) {
 	if !t.isCommitted() {
 		return never
 	}

@@ -93,11 +93,14 @@ func (a *analysis) summarizeCost(windowIndexes []int) Cost {
 		snapshotsServed = append(snapshotsServed, float64(usage.Counters[driver.SnapshotPermilleServed])/1000)
 	}
 	cost.Groups = slices.DeleteFunc([]GroupCost{
-		summarizeGroup("replicas without reads", replicas), summarizeGroup("replicas with reads", readReplicas), summarizeGroup("voters", voters),
+		summarizeGroup("replicas without reads", replicas), summarizeGroup("replicas with reads", readReplicas),
+		summarizeGroup("voters", voters),
 	}, func(group GroupCost) bool { return group.NodeCount == 0 })
 	cost.Counters, cost.FailedReadCount = fleet.Counters, fleet.FailedReadCount
-	cost.MachineBusyPercent, cost.DeadMembers, cost.SnapshotsServed = newSpread(busyPercents), newSpread(deadMembers), newSpread(snapshotsServed)
-	cost.VoterServedShare = divideOrZero(float64(allVoters.Counters[driver.BytesServed]), float64(fleet.Counters[driver.BytesServed]))
+	cost.MachineBusyPercent, cost.DeadMembers, cost.SnapshotsServed = newSpread(busyPercents), newSpread(deadMembers),
+		newSpread(snapshotsServed)
+	cost.VoterServedShare = divideOrZero(float64(allVoters.Counters[driver.BytesServed]),
+		float64(fleet.Counters[driver.BytesServed]))
 	cost.MeasuredLoss = divideOrZero(float64(fleet.LossPermille)/1000, float64(fleet.LossSampleCount))
 	cost.ReadLatency = buildDistribution(int(fleet.ReadLatency.Count()), fleet.ReadLatency.GetQuantile)
 	return cost
@@ -112,10 +115,14 @@ func summarizeGroup(name string, usages []record.Usage) GroupCost {
 			disk = append(disk, float64(usage.PeakDiskMiB))
 			sent = append(sent, float64(usage.Counters[driver.BytesSent])*8/1e6/seconds)
 			packets = append(packets, float64(usage.Counters[driver.PacketsReceived])/seconds)
-			overhead = append(overhead, divideOrZero(float64(usage.Counters[driver.BytesReceived]), float64(usage.Counters[driver.LogBytes])))
+			overhead = append(overhead,
+				divideOrZero(float64(usage.Counters[driver.BytesReceived]), float64(usage.Counters[driver.LogBytes])))
 		}
 	}
-	return GroupCost{name, len(cores), newSpread(cores), newSpread(memory), newSpread(disk), newSpread(sent), newSpread(packets), newSpread(overhead)}
+	return GroupCost{
+		name, len(cores), newSpread(cores), newSpread(memory), newSpread(disk), newSpread(sent), newSpread(packets),
+		newSpread(overhead),
+	}
 }
 
 // countElections takes windows after the first, which is always the startup.

@@ -58,10 +58,13 @@ func buildHistory(p *plan.Plan, writer *record.Writer) (*history, error) {
 		states: map[dataset.KeyID][]keyState{}, uncertainKeys: map[dataset.KeyID]bool{},
 	}
 	for scheduled := range workload.GenerateSchedule(p.Dataset, p.GetPhases()) {
-		h.transactions = append(h.transactions, &transaction{Transaction: scheduled, windowIndex: p.FindWindow(scheduled.ScheduledAt)})
+		h.transactions = append(h.transactions, &transaction{
+			Transaction: scheduled, windowIndex: p.FindWindow(scheduled.ScheduledAt),
+		})
 	}
 	if len(writer.Outcomes) != len(h.transactions) {
-		return nil, fmt.Errorf("the writer recorded %d transactions, expected the plan's %d", len(writer.Outcomes), len(h.transactions))
+		return nil, fmt.Errorf("the writer recorded %d transactions, expected the plan's %d", len(writer.Outcomes),
+			len(h.transactions))
 	}
 	for i, t := range h.transactions {
 		t.Outcome = writer.Outcomes[i]
@@ -97,7 +100,9 @@ func (h *history) getScheduledBetween(start, end time.Duration) []*transaction {
 
 // getSupersededTime returns when an index above index was first acknowledged, or never.
 func (h *history) getSupersededTime(index uint64) time.Duration {
-	return h.firstAcknowledgements[sort.Search(len(h.committed), func(i int) bool { return h.committed[i].Index > index })]
+	return h.firstAcknowledgements[sort.Search(len(h.committed), func(i int) bool {
+		return h.committed[i].Index > index
+	})]
 }
 
 func (h *history) getState(key dataset.KeyID, index uint64) keyState {
@@ -116,7 +121,8 @@ func (h *history) computeDigest(index uint64) (digest dataset.Digest) {
 	var key, value []byte
 	addKey := func(id dataset.KeyID) {
 		if state := h.getState(id, index); state.valueSize > 0 {
-			key, value = h.data.AppendKey(key[:0], id), h.data.AppendValue(value[:0], id, state.version, state.valueSize)
+			key, value = h.data.AppendKey(key[:0], id),
+				h.data.AppendValue(value[:0], id, state.version, state.valueSize)
 			digest.AddItem(key, value)
 		}
 	}

@@ -64,9 +64,11 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 		PublishToFleet: newDistribution(fleet),
 		Undisturbed:    newDistribution(collectLatencies(transactions, a.getUndisturbedArrival)),
 		Commit:         newDistribution(collectLatencies(transactions, (*transaction).getAcknowledgementTime)),
-		SendDelay:      newDistribution(collectLatencies(transactions, func(t *transaction) time.Duration { return t.ScheduledAt + t.SendDelay })),
-		LateReplicas:   map[string]int{},
-		BySize:         a.summarizeSizes(transactions),
+		SendDelay: newDistribution(collectLatencies(transactions, func(t *transaction) time.Duration {
+			return t.ScheduledAt + t.SendDelay
+		})),
+		LateReplicas: map[string]int{},
+		BySize:       a.summarizeSizes(transactions),
 	}
 	latency.LaterThan1s, latency.LaterThan3s = countAbove(fleet, time.Second), countAbove(fleet, freshnessLimit)
 	latency.TailHosts = a.countTailHosts(transactions, time.Duration(latency.PublishToFleet.P99))
@@ -94,8 +96,11 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 func (a *analysis) countTailHosts(transactions []*transaction, minLatency time.Duration) map[string]int {
 	counts := map[string]int{}
 	for _, t := range transactions {
-		if arrival := a.getFleetArrival(t); t.isCommitted() && arrival != 0 && getElapsed(t.ScheduledAt, arrival) >= minLatency {
-			i := slices.IndexFunc(a.regions, func(region *regionArrivals) bool { return region.eligible[t.rank] == arrival })
+		arrival := a.getFleetArrival(t)
+		if t.isCommitted() && arrival != 0 && getElapsed(t.ScheduledAt, arrival) >= minLatency {
+			i := slices.IndexFunc(a.regions, func(region *regionArrivals) bool {
+				return region.eligible[t.rank] == arrival
+			})
 			counts[fmt.Sprint("host ", a.regions[i].lastReplicas[t.rank].HostIndex)]++
 		}
 	}
@@ -110,8 +115,11 @@ func countAbove(sorted []time.Duration, limit time.Duration) int {
 // summarizePeriods returns the publish-to-fleet latency of each period from time 0.
 func (a *analysis) summarizePeriods(transactions []*transaction, period time.Duration) (distributions []Distribution) {
 	for end := period; len(transactions) > 0; end += period {
-		count, _ := slices.BinarySearchFunc(transactions, end, func(t *transaction, end time.Duration) int { return cmp.Compare(t.ScheduledAt, end) })
-		distributions = append(distributions, newDistribution(collectLatencies(transactions[:count], a.getFleetArrival)))
+		count, _ := slices.BinarySearchFunc(transactions, end, func(t *transaction, end time.Duration) int {
+			return cmp.Compare(t.ScheduledAt, end)
+		})
+		distributions = append(distributions,
+			newDistribution(collectLatencies(transactions[:count], a.getFleetArrival)))
 		transactions = transactions[count:]
 	}
 	return distributions
@@ -126,7 +134,9 @@ func (a *analysis) summarizeSizes(transactions []*transaction) (sizes []SizeLate
 			return len(t.Changes) < class.minCount || len(t.Changes) > class.maxCount
 		})
 		if len(members) > 0 {
-			sizes = append(sizes, SizeLatency{class.name, newDistribution(collectLatencies(members, a.getFleetArrival))})
+			sizes = append(sizes, SizeLatency{
+				class.name, newDistribution(collectLatencies(members, a.getFleetArrival)),
+			})
 		}
 	}
 	return sizes

@@ -62,7 +62,8 @@ func loadRecords(p *plan.Plan, paths []string, missing *record.Messages) (map[in
 		case file.PlanID != p.ID:
 			return nil, nil, fmt.Errorf("%s belongs to plan %s, expected %s", path, file.PlanID, p.ID)
 		case !startTime.IsZero() && !startTime.Equal(file.StartTime):
-			return nil, nil, fmt.Errorf("%s is from the run of %v, but other files are from %v", path, file.StartTime, startTime)
+			return nil, nil, fmt.Errorf("%s is from the run of %v, but other files are from %v", path, file.StartTime,
+				startTime)
 		case file.Host != nil:
 			hosts[file.Host.Index] = file.Host
 		default:
@@ -71,7 +72,9 @@ func loadRecords(p *plan.Plan, paths []string, missing *record.Messages) (map[in
 		startTime = file.StartTime
 	}
 	if writer == nil {
-		return nil, nil, fmt.Errorf("none of the %d record files under %v is a readable writer's record, which holds the history", len(files), paths)
+		return nil, nil, fmt.Errorf(
+			"none of the %d record files under %v is a readable writer's record, which holds the history", len(files),
+			paths)
 	}
 	return hosts, writer, nil
 }
@@ -89,12 +92,14 @@ func (r *Report) collectNodes(hosts map[int]*record.Host) []*node {
 			return observed.Name == planned.Name && len(observed.Usage) == len(r.plan.Windows)
 		})
 		if i < 0 {
-			r.Verification.MissingRecords.Addf("no record of %s on host %d (%s)", planned.Name, planned.HostIndex, planned.Address)
+			r.Verification.MissingRecords.Addf("no record of %s on host %d (%s)", planned.Name, planned.HostIndex,
+				planned.Address)
 			continue
 		}
 		convertTimes(&records[i], estimates[planned.HostIndex])
 		nodes = append(nodes, &node{
-			Node: planned, observed: records[i], busyPercent: hosts[planned.HostIndex].BusyPercent, lateCounts: make([]int, len(r.plan.Windows)),
+			Node: planned, observed: records[i], busyPercent: hosts[planned.HostIndex].BusyPercent,
+			lateCounts: make([]int, len(r.plan.Windows)),
 		})
 	}
 	return nodes

@@ -34,7 +34,9 @@ var textTemplate = template.Must(template.New("report").Funcs(template.FuncMap{
 // formatLargest names the few replicas with the highest counts.
 func formatLargest(counts map[string]int) string {
 	const maxNameCount = 8
-	names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
+	names := slices.SortedFunc(maps.Keys(counts), func(a, b string) int {
+		return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b))
+	})
 	var parts []string
 	for _, name := range names[:min(len(names), maxNameCount)] {
 		parts = append(parts, fmt.Sprintf("%s (%d)", name, counts[name]))
@@ -61,7 +63,9 @@ func (r *Report) WriteJSON(output io.Writer) error {
 // Save writes report.txt, report.json and latency.svg into directory.
 func (r *Report) Save(directory string) error {
 	err := os.MkdirAll(directory, 0o755)
-	for name, write := range map[string]func(io.Writer) error{"report.txt": r.WriteText, "report.json": r.WriteJSON, "latency.svg": r.WritePlot} {
+	for name, write := range map[string]func(io.Writer) error{
+		"report.txt": r.WriteText, "report.json": r.WriteJSON, "latency.svg": r.WritePlot,
+	} {
 		var content bytes.Buffer
 		err = errors.Join(err, write(&content), os.WriteFile(filepath.Join(directory, name), content.Bytes(), 0o644))
 	}

@@ -46,10 +46,12 @@ func (p *plot) drawLine(x1, y1, x2, y2 float64, color string) {
 // latency is drawn at the top edge.
 func (r *Report) WritePlot(output io.Writer) error {
 	p := &plot{Writer: bufio.NewWriter(output), start: r.StartupTime, end: r.plan.End(), ticks: chooseTicks(r.timeline)}
-	fmt.Fprintf(p, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="12">`+
-		`<rect width="100%%" height="100%%" fill="white"/>`+"\n", plotWidth, plotHeight)
-	p.drawText(plotLeft, 22, `font-size="15"`, fmt.Sprintf("Publish-to-fleet latency in each second: %s, %s profile, %d replicas, %d keys",
-		r.System, r.Profile, r.ReplicaCount, r.Dataset.KeyCount))
+	fmt.Fprintf(p,
+		`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="12">`+
+			`<rect width="100%%" height="100%%" fill="white"/>`+"\n", plotWidth, plotHeight)
+	p.drawText(plotLeft, 22, `font-size="15"`,
+		fmt.Sprintf("Publish-to-fleet latency in each second: %s, %s profile, %d replicas, %d keys",
+			r.System, r.Profile, r.ReplicaCount, r.Dataset.KeyCount))
 	r.drawAxes(p)
 	for i, series := range []struct {
 		name, color string
@@ -59,11 +61,13 @@ func (r *Report) WritePlot(output io.Writer) error {
 		{"p99", "#d55e00", func(d Distribution) Milliseconds { return d.P99 }},
 		{"p50", "#0072b2", func(d Distribution) Milliseconds { return d.P50 }},
 	} {
-		p.drawText(plotRight-40*float64(i), 22, `text-anchor="end" font-weight="bold" fill="`+series.color+`"`, series.name)
+		p.drawText(plotRight-40*float64(i), 22, `text-anchor="end" font-weight="bold" fill="`+series.color+`"`,
+			series.name)
 		fmt.Fprintf(p, `<polyline fill="none" stroke="%s" stroke-width="1.3" points="`, series.color)
 		for second, distribution := range r.timeline {
 			if distribution.Count > 0 {
-				fmt.Fprintf(p, "%.1f,%.1f ", p.getX(time.Duration(second)*time.Second), p.getY(time.Duration(series.get(distribution))))
+				fmt.Fprintf(p, "%.1f,%.1f ", p.getX(time.Duration(second)*time.Second),
+					p.getY(time.Duration(series.get(distribution))))
 			}
 		}
 		fmt.Fprintln(p, `"/>`)

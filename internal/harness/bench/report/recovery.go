@@ -31,7 +31,9 @@ func (n *node) findRecoveries(p *plan.Plan, h *history) {
 	progress := n.observed.Progress
 	for _, observed := range n.observed.Outages {
 		o := outage{Outage: observed, servingAt: never, currentAt: never}
-		for _, event := range progress[sort.Search(len(progress), func(i int) bool { return progress[i].At >= o.End }):] {
+		for _, event := range progress[sort.Search(len(progress), func(i int) bool {
+			return progress[i].At >= o.End
+		}):] {
 			o.servingAt = min(o.servingAt, event.At)
 			if event.At-currentLag <= h.getSupersededTime(event.Index) {
 				o.currentAt = event.At
@@ -65,7 +67,9 @@ func (n *node) applyEligibility(scheduledAt, arrival time.Duration) time.Duratio
 
 // isDisturbed reports whether any fault or recovery of this node overlaps the window.
 func (n *node) isDisturbed(window plan.Window) bool {
-	return slices.ContainsFunc(n.outages, func(o outage) bool { return o.Start < window.End() && window.Start < o.eligibleAt })
+	return slices.ContainsFunc(n.outages, func(o outage) bool {
+		return o.Start < window.End() && window.Start < o.eligibleAt
+	})
 }
 
 // Recovery summarizes the outages of one kind that ended in a window. Its times
@@ -87,15 +91,19 @@ func (a *analysis) summarizeRecoveries(windowIndexes []int) (recoveries []Recove
 		var neededBytes float64
 		for _, node := range a.nodes {
 			for _, o := range node.outages {
-				if o.Action.SuspendsEligibility() && o.needsSnapshot == (kind == "snapshot") && slices.Contains(windowIndexes, a.findEndWindow(o)) {
-					serving, current = append(serving, getElapsed(o.End, o.servingAt)), append(current, getElapsed(o.End, o.currentAt))
+				if o.Action.SuspendsEligibility() && o.needsSnapshot == (kind == "snapshot") &&
+					slices.Contains(windowIndexes, a.findEndWindow(o)) {
+					serving, current = append(serving, getElapsed(o.End, o.servingAt)),
+						append(current, getElapsed(o.End, o.currentAt))
 					neededBytes = max(neededBytes, a.estimateNeededBytes(o))
 				}
 			}
 		}
 		if len(current) > 0 {
 			floor := Milliseconds(neededBytes * 8 / plan.ReplicaBitsPerSecond * float64(time.Second))
-			recoveries = append(recoveries, Recovery{kind, newDistribution(serving), newDistribution(current), int64(neededBytes), floor})
+			recoveries = append(recoveries, Recovery{
+				kind, newDistribution(serving), newDistribution(current), int64(neededBytes), floor,
+			})
 		}
 	}
 	return recoveries

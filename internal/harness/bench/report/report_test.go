@@ -44,14 +44,19 @@ func newFakeRun(t *testing.T) *fakeRun {
 	run.transactions = slices.Collect(workload.GenerateSchedule(p.Dataset, p.GetPhases()))
 	var progress []record.Progress
 	for _, transaction := range run.transactions {
-		run.writer.Outcomes = append(run.writer.Outcomes, record.Outcome{Index: transaction.Version, CommitLatency: commitLatency})
-		progress = append(progress, record.Progress{At: transaction.ScheduledAt + fleetLatency, Index: transaction.Version})
+		run.writer.Outcomes = append(run.writer.Outcomes, record.Outcome{
+			Index: transaction.Version, CommitLatency: commitLatency,
+		})
+		progress = append(progress, record.Progress{
+			At: transaction.ScheduledAt + fleetLatency, Index: transaction.Version,
+		})
 	}
 	for i := range p.Hosts {
 		host := &record.Host{Index: i, SharesClock: true, BusyPercent: make([]int, len(p.Windows))}
 		for _, node := range p.GetHostNodes(i) {
 			host.Nodes = append(host.Nodes, record.Node{
-				Name: node.Name, Progress: slices.Clone(progress), Usage: make([]record.Usage, len(p.Windows)), Final: run.replayTransactions(),
+				Name: node.Name, Progress: slices.Clone(progress), Usage: make([]record.Usage, len(p.Windows)),
+				Final: run.replayTransactions(),
 			})
 		}
 		run.hosts = append(run.hosts, host)
@@ -92,7 +97,9 @@ func (r *fakeRun) stallReplica(startSecond, endSecond time.Duration) {
 
 // addOutage records a fault from 10 s to 15 s.
 func (r *fakeRun) addOutage(action plan.Action, emptied bool) {
-	r.replica.Outages = []record.Outage{{Action: action, Start: 10 * time.Second, End: 15 * time.Second, Emptied: emptied}}
+	r.replica.Outages = []record.Outage{
+		{Action: action, Start: 10 * time.Second, End: 15 * time.Second, Emptied: emptied},
+	}
 }
 
 func (r *fakeRun) writeRecords(t *testing.T, startTime time.Time) string {
@@ -104,7 +111,8 @@ func (r *fakeRun) writeRecords(t *testing.T, startTime time.Time) string {
 	for i, file := range files {
 		file.PlanID, file.StartTime = r.plan.ID, startTime
 		data, err := record.Encode(file, 0)
-		if err := errors.Join(err, os.WriteFile(filepath.Join(directory, strconv.Itoa(i)+record.Extension), data, 0o600)); err != nil {
+		if err := errors.Join(err,
+			os.WriteFile(filepath.Join(directory, strconv.Itoa(i)+record.Extension), data, 0o600)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -120,7 +128,8 @@ func (r *fakeRun) buildReport(t *testing.T) (*Report, string) {
 	}
 	var text, jsonText, plot strings.Builder
 	if err := errors.Join(report.WriteText(&text), report.WriteJSON(&jsonText), report.WritePlot(&plot),
-		json.Unmarshal([]byte(jsonText.String()), new(any)), xml.Unmarshal([]byte(plot.String()), new(struct{}))); err != nil {
+		json.Unmarshal([]byte(jsonText.String()), new(any)),
+		xml.Unmarshal([]byte(plot.String()), new(struct{}))); err != nil {
 		t.Fatal(err)
 	}
 	return report, text.String()
@@ -134,13 +143,34 @@ func TestEligibility(t *testing.T) {
 	}{
 		{"no fault", func(*fakeRun) {}, fleetLatency},
 		{"a stall without a fault counts", func(r *fakeRun) { r.stallReplica(10, 20) }, 10 * time.Second},
-		{"a killed replica is excused until it is current", func(r *fakeRun) { r.addOutage(plan.Kill, false); r.stallReplica(10, 40) }, fleetLatency},
-		{"the wait before a kill counts", func(r *fakeRun) { r.addOutage(plan.Kill, false); r.stallReplica(5, 20) }, 5 * time.Second},
-		{"a stall after becoming current counts", func(r *fakeRun) { r.addOutage(plan.Kill, false); r.stallReplica(20, 26) }, 6 * time.Second},
-		{"the deadline ends the recovery", func(r *fakeRun) { r.addOutage(plan.Isolate, false); r.stallReplica(10, 52) }, 7 * time.Second},
-		{"a snapshot has a later deadline", func(r *fakeRun) { r.addOutage(plan.Kill, true); r.stallReplica(10, 52) }, fleetLatency},
-		{"a starved replica stays eligible", func(r *fakeRun) { r.addOutage(plan.Starve, false); r.stallReplica(10, 15) }, 5 * time.Second},
-		{"a replica with other paths stays eligible", func(r *fakeRun) { r.addOutage(plan.Cut, false); r.stallReplica(10, 15) }, 5 * time.Second},
+		{
+			"a killed replica is excused until it is current",
+			func(r *fakeRun) { r.addOutage(plan.Kill, false); r.stallReplica(10, 40) }, fleetLatency,
+		},
+		{
+			"the wait before a kill counts", func(r *fakeRun) { r.addOutage(plan.Kill, false); r.stallReplica(5, 20) },
+			5 * time.Second,
+		},
+		{
+			"a stall after becoming current counts",
+			func(r *fakeRun) { r.addOutage(plan.Kill, false); r.stallReplica(20, 26) }, 6 * time.Second,
+		},
+		{
+			"the deadline ends the recovery",
+			func(r *fakeRun) { r.addOutage(plan.Isolate, false); r.stallReplica(10, 52) }, 7 * time.Second,
+		},
+		{
+			"a snapshot has a later deadline",
+			func(r *fakeRun) { r.addOutage(plan.Kill, true); r.stallReplica(10, 52) }, fleetLatency,
+		},
+		{
+			"a starved replica stays eligible",
+			func(r *fakeRun) { r.addOutage(plan.Starve, false); r.stallReplica(10, 15) }, 5 * time.Second,
+		},
+		{
+			"a replica with other paths stays eligible",
+			func(r *fakeRun) { r.addOutage(plan.Cut, false); r.stallReplica(10, 15) }, 5 * time.Second,
+		},
 		{"a commit that never arrives", func(r *fakeRun) { r.replica.Progress = r.replica.Progress[:100] }, never},
 		{"a write that never commits", func(r *fakeRun) { r.writer.Outcomes[500] = record.Outcome{} }, never},
 		{"a clock offset is corrected", func(r *fakeRun) {
@@ -154,7 +184,8 @@ func TestEligibility(t *testing.T) {
 			report, text := run.buildReport(t)
 			// A stall also holds the commits that were in flight when it began.
 			latency := report.Total.PublishToFleet
-			if (time.Duration(latency.Max)-test.expectedMax).Abs() > fleetLatency || time.Duration(latency.P50) < fleetLatency ||
+			if (time.Duration(latency.Max)-test.expectedMax).Abs() > fleetLatency ||
+				time.Duration(latency.P50) < fleetLatency ||
 				report.Passed != (test.expectedMax < freshnessLimit) {
 				t.Errorf("expected a maximum of %v in:\n%s", test.expectedMax, text)
 			}
@@ -174,7 +205,9 @@ func TestTailIsAttributedToTheStalledHost(t *testing.T) {
 func TestViolationsAreReported(t *testing.T) {
 	for expected, change := range map[string]func(*fakeRun){
 		"both acknowledged at index": func(r *fakeRun) { r.writer.Outcomes[9].Index++ },
-		"after a higher index":       func(r *fakeRun) { r.writer.Outcomes[9].Index, r.writer.Outcomes[999].Index = 1000, 10 },
+		"after a higher index": func(r *fakeRun) {
+			r.writer.Outcomes[9].Index, r.writer.Outcomes[999].Index = 1000, 10
+		},
 		"1 indexes belong to no":     func(r *fakeRun) { r.writer.Outcomes[len(r.transactions)-1].Index++ },
 		"replica-2: the final state": func(r *fakeRun) { r.replica.Final.Digest.Sum++ },
 		"no final digest of":         func(r *fakeRun) { r.replica.Final = nil },
@@ -207,14 +240,16 @@ func TestWriteGapElectionsAndRecovery(t *testing.T) {
 	report, text := run.buildReport(t)
 	total := report.Total
 	if time.Duration(total.WriteGap).Round(time.Second/2) != 2*time.Second || total.Elections != 1 ||
-		len(total.Recoveries) != 1 || total.Recoveries[0].Kind != "snapshot" || total.Recoveries[0].Current.Max != Milliseconds(4*time.Second) {
+		len(total.Recoveries) != 1 || total.Recoveries[0].Kind != "snapshot" ||
+		total.Recoveries[0].Current.Max != Milliseconds(4*time.Second) {
 		t.Errorf("expected a gap of 2 s, one election and a snapshot recovery of 4 s in:\n%s", text)
 	}
 }
 
 func TestRecordsOfTwoRunsAreRefused(t *testing.T) {
 	run := newFakeRun(t)
-	if _, err := Build(run.plan, []string{run.writeRecords(t, time.Unix(1, 0)), run.writeRecords(t, time.Unix(2, 0))}); err == nil {
+	_, err := Build(run.plan, []string{run.writeRecords(t, time.Unix(1, 0)), run.writeRecords(t, time.Unix(2, 0))})
+	if err == nil {
 		t.Error("records with different start times were merged")
 	}
 }

@@ -18,11 +18,15 @@ type Distribution struct {
 // newDistribution sorts durations.
 func newDistribution(durations []time.Duration) Distribution {
 	slices.Sort(durations)
-	return buildDistribution(len(durations), func(quantile float64) time.Duration { return getQuantile(durations, quantile) })
+	return buildDistribution(len(durations), func(quantile float64) time.Duration {
+		return getQuantile(durations, quantile)
+	})
 }
 
 func buildDistribution(count int, get func(quantile float64) time.Duration) Distribution {
-	return Distribution{count, Milliseconds(get(0.5)), Milliseconds(get(0.99)), Milliseconds(get(0.999)), Milliseconds(get(1))}
+	return Distribution{
+		count, Milliseconds(get(0.5)), Milliseconds(get(0.99)), Milliseconds(get(0.999)), Milliseconds(get(1)),
+	}
 }
 
 // Spread summarizes one figure over nodes or hosts.

@@ -26,20 +26,24 @@ func (v *Verification) verifyIndexes(h *history) {
 	for rank := 1; rank < len(h.committed); rank++ {
 		previous, current := h.committed[rank-1], h.committed[rank]
 		if previous.Index == current.Index {
-			v.WrongAnswers.Addf("transactions %d and %d were both acknowledged at index %d", previous.Version, current.Version, current.Index)
+			v.WrongAnswers.Addf("transactions %d and %d were both acknowledged at index %d", previous.Version,
+				current.Version, current.Index)
 			continue
 		}
 		unnamedCount += current.Index - previous.Index - 1
 		if h.firstAcknowledgements[rank] < previous.ScheduledAt {
-			v.WrongAnswers.Addf("transaction %d got index %d after a higher index had been acknowledged", previous.Version, previous.Index)
+			v.WrongAnswers.Addf("transaction %d got index %d after a higher index had been acknowledged",
+				previous.Version, previous.Index)
 		}
 	}
 	unacknowledgedCount := uint64(len(h.transactions) - len(h.committed))
 	if unacknowledgedCount > 0 {
-		v.Failures.Addf("%d transactions were never acknowledged, so final states are compared only with each other", unacknowledgedCount)
+		v.Failures.Addf("%d transactions were never acknowledged, so final states are compared only with each other",
+			unacknowledgedCount)
 	}
 	if h.guarantees.ExactlyOnce && unnamedCount > unacknowledgedCount {
-		v.WrongAnswers.Addf("%d indexes belong to no acknowledged transaction, expected at most %d", unnamedCount, unacknowledgedCount)
+		v.WrongAnswers.Addf("%d indexes belong to no acknowledged transaction, expected at most %d", unnamedCount,
+			unacknowledgedCount)
 	}
 }
 
@@ -52,7 +56,8 @@ func (v *Verification) verifySamples(h *history, node *node) {
 		expected := h.getState(sample.Key, sample.Index)
 		if found := expected.valueSize > 0; sample.Found != found || found && sample.Version != expected.version {
 			v.WrongAnswers.Addf("%s: key %s at index %d has found=%t and version %d, expected found=%t and version %d",
-				node.Name, h.data.AppendKey(nil, sample.Key), sample.Index, sample.Found, sample.Version, found, expected.version)
+				node.Name, h.data.AppendKey(nil, sample.Key), sample.Index, sample.Found, sample.Version, found,
+				expected.version)
 		}
 	}
 }

@@ -24,7 +24,9 @@ func TestScheduleHasTheStatedRateAndMix(t *testing.T) {
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
-			schedule := GenerateSchedule(data, []Phase{{End: time.Second}, {time.Second, time.Second + duration, test.load}})
+			schedule := GenerateSchedule(data, []Phase{
+				{End: time.Second}, {time.Second, time.Second + duration, test.load},
+			})
 			transactions := slices.Collect(schedule)
 			if !reflect.DeepEqual(transactions, slices.Collect(schedule)) {
 				t.Fatal("two schedules from one seed differ")
@@ -41,8 +43,10 @@ func TestScheduleHasTheStatedRateAndMix(t *testing.T) {
 				}
 				changeCount, previous = changeCount+len(keys), transaction.ScheduledAt
 			}
-			if ratio := float64(changeCount) / float64(test.expectedChangeCount); ratio < 0.97 || ratio > 1.03 || hasDeletes != test.expectsDeletes {
-				t.Errorf("%d changes, deletes = %t; expected about %d, %t", changeCount, hasDeletes, test.expectedChangeCount, test.expectsDeletes)
+			if ratio := float64(changeCount) / float64(test.expectedChangeCount); ratio < 0.97 || ratio > 1.03 ||
+				hasDeletes != test.expectsDeletes {
+				t.Errorf("%d changes, deletes = %t; expected about %d, %t", changeCount, hasDeletes,
+					test.expectedChangeCount, test.expectsDeletes)
 			}
 		})
 	}

@@ -49,8 +49,13 @@ func NewEtcdClient(address, token string, dial DialFunc, tlsConfig *tls.Config, 
 		security = credentials.NewTLS(tlsConfig)
 	}
 	connection, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security),
-		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) { return dial(ctx, "tcp", address) }),
-		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: retryInterval, Multiplier: 1, MaxDelay: retryInterval}, MinConnectTimeout: callTimeout}),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return dial(ctx, "tcp", address)
+		}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: retryInterval, Multiplier: 1, MaxDelay: retryInterval},
+			MinConnectTimeout: callTimeout,
+		}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	return &etcdClient{connection, token, isCache}, err
 }
@@ -90,7 +95,9 @@ func getPrefixEnd(prefix string) []byte {
 
 func encodeEtcdOp(op checker.Op) *pb.RequestOp {
 	if op.Kind == checker.Put {
-		return &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(op.Key), Value: []byte(op.Value)}}}
+		return &pb.RequestOp{
+			Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(op.Key), Value: []byte(op.Value)}},
+		}
 	}
 	deletion := &pb.DeleteRangeRequest{Key: []byte(op.Key)}
 	if op.Kind == checker.DeletePrefix {
@@ -103,7 +110,9 @@ func (c *etcdClient) Write(ctx context.Context, request *checker.Request) (uint6
 	transaction := new(pb.TxnRequest)
 	if condition := request.Condition; condition != nil {
 		revision := &pb.Compare_ModRevision{ModRevision: int64(condition.ModIndex)}
-		transaction.Compare = []*pb.Compare{{Key: []byte(condition.Key), Result: pb.Compare_EQUAL, Target: pb.Compare_MOD, TargetUnion: revision}}
+		transaction.Compare = []*pb.Compare{
+			{Key: []byte(condition.Key), Result: pb.Compare_EQUAL, Target: pb.Compare_MOD, TargetUnion: revision},
+		}
 	}
 	for _, op := range request.Ops {
 		transaction.Success = append(transaction.Success, encodeEtcdOp(op))
@@ -129,7 +138,9 @@ func (c *etcdClient) Read(ctx context.Context, query checker.Query) (answer chec
 		return answer, convertEtcdError(err)
 	}
 	for _, item := range response.Kvs {
-		answer.Items = append(answer.Items, checker.Item{Key: string(item.Key), Value: string(item.Value), ModIndex: uint64(item.ModRevision)})
+		answer.Items = append(answer.Items, checker.Item{
+			Key: string(item.Key), Value: string(item.Value), ModIndex: uint64(item.ModRevision),
+		})
 	}
 	// The header describes the node's current state, even if the items are older.
 	answer.Index = cmp.Or(query.ExactIndex, uint64(response.GetHeader().GetRevision()))
@@ -142,7 +153,9 @@ func (c *etcdClient) Read(ctx context.Context, query checker.Query) (answer chec
 func encodeRanges(query checker.Query) (ranges []*pb.RangeRequest) {
 	addRange := func(key string, end []byte) {
 		isLocal := !query.Linearizable && query.ExactIndex == 0
-		ranges = append(ranges, &pb.RangeRequest{Key: []byte(key), RangeEnd: end, Revision: int64(query.ExactIndex), Serializable: isLocal})
+		ranges = append(ranges, &pb.RangeRequest{
+			Key: []byte(key), RangeEnd: end, Revision: int64(query.ExactIndex), Serializable: isLocal,
+		})
 	}
 	for _, key := range query.Keys {
 		addRange(key, nil)
@@ -154,13 +167,17 @@ func encodeRanges(query checker.Query) (ranges []*pb.RangeRequest) {
 }
 
 // fetchRanges reads several ranges in one transaction, and merges their items.
-func (c *etcdClient) fetchRanges(ctx context.Context, ranges []*pb.RangeRequest, option grpc.CallOption) (*pb.RangeResponse, error) {
+func (c *etcdClient) fetchRanges(
+	ctx context.Context, ranges []*pb.RangeRequest, option grpc.CallOption,
+) (*pb.RangeResponse, error) {
 	client, transaction := pb.NewKVClient(c.connection), new(pb.TxnRequest)
 	if len(ranges) == 1 {
 		return client.Range(ctx, ranges[0], option)
 	}
 	for _, request := range ranges {
-		transaction.Success = append(transaction.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}})
+		transaction.Success = append(transaction.Success, &pb.RequestOp{
+			Request: &pb.RequestOp_RequestRange{RequestRange: request},
+		})
 	}
 	response, err := client.Txn(ctx, transaction, option)
 	merged := &pb.RangeResponse{Header: response.GetHeader()}
@@ -170,13 +187,18 @@ func (c *etcdClient) fetchRanges(ctx context.Context, ranges []*pb.RangeRequest,
 	return merged, err
 }
 
-func (c *etcdClient) Watch(ctx context.Context, prefix string, fromIndex uint64, deliver func(uint64, []checker.Op)) error {
+func (c *etcdClient) Watch(
+	ctx context.Context, prefix string, fromIndex uint64, deliver func(uint64, []checker.Op),
+) error {
 	stream, err := pb.NewWatchClient(c.connection).Watch(c.addToken(ctx))
 	if err != nil {
 		return convertEtcdError(err)
 	}
-	creation := &pb.WatchCreateRequest{Key: []byte(prefix), RangeEnd: getPrefixEnd(prefix), StartRevision: int64(fromIndex), ProgressNotify: true}
-	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: creation}}) // Recv returns the cause of a failure.
+	creation := &pb.WatchCreateRequest{
+		Key: []byte(prefix), RangeEnd: getPrefixEnd(prefix), StartRevision: int64(fromIndex), ProgressNotify: true,
+	}
+	// Recv returns the cause of a failure.
+	_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: creation}})
 	for {
 		switch response, err := stream.Recv(); {
 		case err != nil:
@@ -197,12 +219,15 @@ func (c *etcdClient) Watch(ctx context.Context, prefix string, fromIndex uint64,
 func deliverEvents(events []*mvccpb.Event, deliver func(uint64, []checker.Op)) {
 	ops := map[string]checker.Op{}
 	for i, event := range events {
-		op := checker.Op{Kind: checker.Put, Key: string(event.GetKv().GetKey()), Value: string(event.GetKv().GetValue())}
+		op := checker.Op{
+			Kind: checker.Put, Key: string(event.GetKv().GetKey()), Value: string(event.GetKv().GetValue()),
+		}
 		if event.Type == mvccpb.Event_DELETE {
 			op.Kind = checker.Delete
 		}
 		ops[op.Key] = op
-		if revision := event.GetKv().GetModRevision(); i+1 == len(events) || events[i+1].GetKv().GetModRevision() != revision {
+		if revision := event.GetKv().GetModRevision(); i+1 == len(events) ||
+			events[i+1].GetKv().GetModRevision() != revision {
 			deliver(uint64(revision), slices.Collect(maps.Values(ops)))
 			clear(ops)
 		}

@@ -38,18 +38,25 @@ func NewHTTPClient(baseURL, token string, dial DialFunc, tlsConfig *tls.Config) 
 		}
 		return connection, nil
 	}
-	return &HTTPClient{baseURL, token, &http.Transport{DialContext: dialOrRefuse, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections}}
+	return &HTTPClient{
+		baseURL, token,
+		&http.Transport{DialContext: dialOrRefuse, TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: maxIdleConnections},
+	}
 }
 
 // GetFeatures implements Client.
 func (*HTTPClient) GetFeatures() Features {
-	return Features{Protocol: "http", Writes: true, Transactions: true, RequestIDs: true, LinearizableReads: true, Ranges: true}
+	return Features{
+		Protocol: "http", Writes: true, Transactions: true, RequestIDs: true, LinearizableReads: true, Ranges: true,
+	}
 }
 
 // Close implements Client.
 func (c *HTTPClient) Close() { c.transport.CloseIdleConnections() }
 
-func (c *HTTPClient) sendRequest(ctx context.Context, method, path, idempotencyKey string, body []byte) (*http.Response, error) {
+func (c *HTTPClient) sendRequest(
+	ctx context.Context, method, path, idempotencyKey string, body []byte,
+) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -75,7 +82,9 @@ func readBody(response *http.Response) ([]byte, error) {
 	return nil, failure.Error
 }
 
-func (c *HTTPClient) exchangeBytes(ctx context.Context, method, path, idempotencyKey string, body []byte, output any) (http.Header, error) {
+func (c *HTTPClient) exchangeBytes(
+	ctx context.Context, method, path, idempotencyKey string, body []byte, output any,
+) (http.Header, error) {
 	response, err := c.sendRequest(ctx, method, path, idempotencyKey, body)
 	if err != nil {
 		return nil, err
@@ -91,7 +100,9 @@ func (c *HTTPClient) exchangeBytes(ctx context.Context, method, path, idempotenc
 }
 
 // ExchangeJSON sends input, unless it is nil, and decodes the response into output.
-func (c *HTTPClient) ExchangeJSON(ctx context.Context, method, path string, input, output any) (header http.Header, err error) {
+func (c *HTTPClient) ExchangeJSON(
+	ctx context.Context, method, path string, input, output any,
+) (header http.Header, err error) {
 	var body []byte
 	if input != nil {
 		if body, err = json.Marshal(input); err != nil {
@@ -106,7 +117,8 @@ func (c *HTTPClient) Write(ctx context.Context, request *checker.Request) (index
 	var result struct{ Index uint64 }
 	parameters := "?timeout=" + serverTimeout.String()
 	if op := request.Ops[0]; len(request.Ops) == 1 && request.Condition == nil {
-		_, err = c.exchangeBytes(ctx, http.MethodPut, "/v1/kv/"+url.PathEscape(op.Key)+parameters, request.ID, []byte(op.Value), &result)
+		_, err = c.exchangeBytes(ctx, http.MethodPut, "/v1/kv/"+url.PathEscape(op.Key)+parameters, request.ID,
+			[]byte(op.Value), &result)
 	} else {
 		body := map[string]any{"request_id": request.ID, "ops": request.Ops}
 		if condition := request.Condition; condition != nil {
@@ -152,7 +164,8 @@ func (c *HTTPClient) Read(ctx context.Context, query checker.Query) (checker.Ans
 	case 1:
 		return c.getKey(ctx, query.Keys[0], parameters)
 	default:
-		answer, _, err := c.fetchPage(ctx, http.MethodPost, "/v1/read?"+parameters.Encode(), map[string]any{"keys": query.Keys})
+		answer, _, err := c.fetchPage(ctx, http.MethodPost, "/v1/read?"+parameters.Encode(),
+			map[string]any{"keys": query.Keys})
 		return answer, err
 	}
 }
@@ -186,7 +199,9 @@ func (c *HTTPClient) getKey(ctx context.Context, key string, parameters url.Valu
 	return answer, err
 }
 
-func (c *HTTPClient) fetchPage(ctx context.Context, method, path string, input any) (answer checker.Answer, cursor string, err error) {
+func (c *HTTPClient) fetchPage(
+	ctx context.Context, method, path string, input any,
+) (answer checker.Answer, cursor string, err error) {
 	var result page
 	header, err := c.ExchangeJSON(ctx, method, path, input, &result)
 	if err != nil {
@@ -205,9 +220,13 @@ func (c *HTTPClient) scanPrefix(ctx context.Context, prefix string, parameters u
 	answer, cursor, err := c.fetchPage(ctx, http.MethodGet, "/v1/scan?"+parameters.Encode(), nil)
 	for err == nil && cursor != "" {
 		// Doubling the limit bounds the number of pages of a long scan.
-		parameters = url.Values{"prefix": {prefix}, "cursor": {cursor}, "limit": {strconv.Itoa(max(scanPageSize, min(len(answer.Items), 100_000)))}}
+		parameters = url.Values{
+			"prefix": {prefix}, "cursor": {cursor},
+			"limit": {strconv.Itoa(max(scanPageSize, min(len(answer.Items), 100_000)))},
+		}
 		var next checker.Answer
-		if next, cursor, err = c.fetchPage(ctx, http.MethodGet, "/v1/scan?"+parameters.Encode(), nil); err == nil && next.Index != answer.Index {
+		next, cursor, err = c.fetchPage(ctx, http.MethodGet, "/v1/scan?"+parameters.Encode(), nil)
+		if err == nil && next.Index != answer.Index {
 			err = newMalformedError("a later page is at index %d, expected %d", next.Index, answer.Index)
 		}
 		answer.Items = append(answer.Items, next.Items...)
@@ -216,7 +235,9 @@ func (c *HTTPClient) scanPrefix(ctx context.Context, prefix string, parameters u
 }
 
 // Watch implements Client.
-func (c *HTTPClient) Watch(ctx context.Context, prefix string, fromIndex uint64, deliver func(uint64, []checker.Op)) error {
+func (c *HTTPClient) Watch(
+	ctx context.Context, prefix string, fromIndex uint64, deliver func(uint64, []checker.Op),
+) error {
 	parameters := url.Values{"prefix": {prefix}, "from_index": {strconv.FormatUint(fromIndex, 10)}}
 	response, err := c.sendRequest(ctx, http.MethodGet, "/v1/watch?"+parameters.Encode(), "", nil)
 	if err != nil {

@@ -109,7 +109,8 @@ func (w *Workload) readFinalState(endpoint Endpoint, lastIndex uint64) {
 	for read.ErrorCode == "" && w.getWatchIndex(endpoint) < lastIndex {
 		if !syncutil.Sleep(w.watchContext, retryInterval) {
 			read.ErrorCode = codeNoResponse
-			read.ErrorMessage = fmt.Sprintf("its %s watch is at index %d, expected %d", read.Protocol, w.getWatchIndex(endpoint), lastIndex)
+			read.ErrorMessage = fmt.Sprintf("its %s watch is at index %d, expected %d", read.Protocol,
+				w.getWatchIndex(endpoint), lastIndex)
 		}
 	}
 	read.IsFinal = true

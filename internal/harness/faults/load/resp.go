@@ -117,7 +117,8 @@ func (c *respClient) Write(ctx context.Context, request *checker.Request) (uint6
 	case len(replies) == 1:
 		return 0, nil
 	case len(replies) == 3 && replies[2] != marker.Value:
-		return 0, newMalformedError("GET after MSET on one connection returned %v, expected %q", replies[2], marker.Value)
+		return 0, newMalformedError("GET after MSET on one connection returned %v, expected %q", replies[2],
+			marker.Value)
 	}
 	index, _ := replies[1].(int64)
 	return uint64(index), nil
@@ -141,7 +142,8 @@ func (c *respClient) Read(ctx context.Context, query checker.Query) (checker.Ans
 	case query.MaxStaleness != 0:
 		commands = append(commands, getValues)
 	default:
-		commands = append(commands, []string{"MULTI"}, getValues, []string{"EPILOG.INDEX"}, []string{"EPILOG.STALENESS"}, []string{"EXEC"})
+		commands = append(commands, []string{"MULTI"}, getValues, []string{"EPILOG.INDEX"},
+			[]string{"EPILOG.STALENESS"}, []string{"EXEC"})
 		parseReply = parseIndexedValues
 	}
 	replies, err := c.sendCommands(ctx, commands...)

@@ -180,7 +180,9 @@ func (w *Workload) chooseEndpoint(random *rand.Rand, isSuitable func(Features) b
 }
 
 // timeCall runs exchange with a timeout and describes the result.
-func (w *Workload) timeCall(endpoint Endpoint, timeout time.Duration, exchange func(context.Context) error) checker.Call {
+func (w *Workload) timeCall(
+	endpoint Endpoint, timeout time.Duration, exchange func(context.Context) error,
+) checker.Call {
 	ctx, cancel := context.WithTimeout(w.watchContext, timeout)
 	defer cancel()
 	call := checker.Call{Node: endpoint.Node, Start: w.GetTime()}

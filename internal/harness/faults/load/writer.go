@@ -74,7 +74,9 @@ func (w *Workload) acquireWriteEndpoint(random *rand.Rand) (chosen Endpoint) {
 	endpoints := w.listEndpoints(func(features Features) bool { return features.Writes })
 	random.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	w.withLock(func() {
-		chosen = slices.MinFunc(endpoints, func(a, b Endpoint) int { return w.writerCounts[a.Node] - w.writerCounts[b.Node] })
+		chosen = slices.MinFunc(endpoints, func(a, b Endpoint) int {
+			return w.writerCounts[a.Node] - w.writerCounts[b.Node]
+		})
 		w.writerCounts[chosen.Node]++
 	})
 	return chosen
@@ -162,7 +164,9 @@ func (w *Workload) PrepareWrite() func(Endpoint) checker.Attempt {
 
 // sendUntilSettled sends request to endpoint and, if that is safe, retries at
 // others. It returns the acknowledged index, or 0.
-func (w *Workload) sendUntilSettled(random *rand.Rand, endpoint Endpoint, request *checker.Request, abandonProbability float64) uint64 {
+func (w *Workload) sendUntilSettled(
+	random *rand.Rand, endpoint Endpoint, request *checker.Request, abandonProbability float64,
+) uint64 {
 	defer w.recordRequest(request)
 	for {
 		attempt := w.sendAttempt(endpoint, request)

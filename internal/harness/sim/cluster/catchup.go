@@ -29,7 +29,9 @@ type catchupDriver struct {
 }
 
 func (p *process) startCatchup() {
-	p.catchup = catchupDriver{core: catchup.NewCore(p.info, float64(p.host.LinkRate), p.NewRandom()), cancels: map[uint64]func(){}}
+	p.catchup = catchupDriver{
+		core: catchup.NewCore(p.info, float64(p.host.LinkRate), p.NewRandom()), cancels: map[uint64]func(){},
+	}
 	p.catchup.core.SetPeers(p.peers)
 	p.catchup.core.SetInstallation(p.store.installer.DescribeInstallation(p.summarizeCheckpoint))
 	p.scheduleAfter(0, p.advanceCatchup)
@@ -40,7 +42,8 @@ func (s *simulation) summarizeCheckpoint(sequence uint64) catchup.CheckpointSumm
 		return catchup.CheckpointSummary{}
 	}
 	return catchup.CheckpointSummary{
-		Position: s.history.commits[sequence].state.Position(), ManifestHash: installer.EncodeHash(sequence, 0), Size: chunkCount * chunkSize,
+		Position: s.history.commits[sequence].state.Position(), ManifestHash: installer.EncodeHash(sequence, 0),
+		Size: chunkCount * chunkSize,
 	}
 }
 
@@ -71,7 +74,10 @@ func (p *process) applySpooledBlocks() {
 func (p *process) advanceCatchup() {
 	p.applySpooledBlocks()
 	core := p.catchup.core
-	core.SetLocalState(catchup.LocalState{Head: p.getState().Position(), Damaged: p.store.isDamaged, History: block.Origin.History, Log: p.store.listLog()})
+	core.SetLocalState(catchup.LocalState{
+		Head: p.getState().Position(), Damaged: p.store.isDamaged, History: block.Origin.History,
+		Log: p.store.listLog(),
+	})
 	for _, action := range core.Advance(p.readClock()) {
 		p.startAction(action)
 	}
@@ -101,7 +107,8 @@ func (p *process) startAction(action catchup.Action) {
 	case catchup.Poll:
 		timeout = catchup.PollTimeout
 	}
-	p.catchup.cancels[action.ID] = sendCall(p, p.nodesByName[action.Peer.Name], timeout, catchup.Result{Outcome: catchup.Unreachable},
+	p.catchup.cancels[action.ID] = sendCall(p, p.nodesByName[action.Peer.Name], timeout,
+		catchup.Result{Outcome: catchup.Unreachable},
 		func(source *process, respond func(catchup.Result)) {
 			source.serveRequest(p.info.Name, action.Request, respond)
 		}, finish)
@@ -127,8 +134,9 @@ func (p *process) finishAction(action catchup.Action, result catchup.Result) {
 func (p *process) serveRequest(receiverName string, request catchup.Request, respond func(catchup.Result)) {
 	if request.Kind == catchup.Poll {
 		respond(catchup.Result{Offer: catchup.Offer{
-			Head: p.getState().Position(), Log: p.store.listLog(), Checkpoint: p.summarizeCheckpoint(p.findCertifiedCheckpoint()),
-			Chunks: p.store.installer.BuildBitmap(request.Hash, p.store.hasChunk),
+			Head: p.getState().Position(), Log: p.store.listLog(),
+			Checkpoint: p.summarizeCheckpoint(p.findCertifiedCheckpoint()),
+			Chunks:     p.store.installer.BuildBitmap(request.Hash, p.store.hasChunk),
 		}})
 		return
 	}

@@ -64,7 +64,10 @@ func (s *simulation) startClients() {
 // startWrites builds one or more requests from what the node's store holds now.
 func (p *process) startWrites() {
 	name := fmt.Sprint("write-", len(p.clients.writes))
-	w := &write{request: txn.Request{Token: adminSecret, Message: name, Ops: p.drawOps(name)}, minIndex: p.history.getHead().Index}
+	w := &write{
+		request:  txn.Request{Token: adminSecret, Message: name, Ops: p.drawOps(name)},
+		minIndex: p.history.getHead().Index,
+	}
 	if p.drawChance(2) {
 		key := p.drawKey()
 		item, _ := p.getState().GetItem(kv.User, key)
@@ -162,7 +165,9 @@ func (s *simulation) checkReply(w *write, reply sequencer.Reply) {
 
 func (s *simulation) checkResult(w *write, result txn.Result) {
 	name := w.request.Message
-	switch expected := (txn.Result{Index: w.record.Index, Modified: w.record.Modifies, ConditionFailed: w.record.ConditionFailed}); {
+	switch expected := (txn.Result{
+		Index: w.record.Index, Modified: w.record.Modifies, ConditionFailed: w.record.ConditionFailed,
+	}); {
 	case w.sequence != 0 && result != expected:
 		s.failCheck(checkResults, "%s returned %+v, but block %d records %+v", name, result, w.sequence, expected)
 	case w.sequence != 0:
@@ -172,7 +177,9 @@ func (s *simulation) checkResult(w *write, result txn.Result) {
 	default: // A request that has no ID and changes nothing is not logged.
 		ops, conditionFailed := evaluateRequest(&w.request, s.history.modelsByIndex[result.Index])
 		if result.Index < w.minIndex || len(ops) > 0 || conditionFailed != result.ConditionFailed {
-			s.failCheck(checkResults, "%s started at index %d and returned %+v, which the state at that index contradicts", name, w.minIndex, result)
+			s.failCheck(checkResults,
+				"%s started at index %d and returned %+v, which the state at that index contradicts", name, w.minIndex,
+				result)
 		}
 	}
 }

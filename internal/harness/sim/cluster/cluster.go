@@ -98,7 +98,9 @@ func Run(config Config) (report Report) {
 			if violation, isViolation := cause.(*Violation); isViolation {
 				s.report.Violation = violation
 			} else {
-				s.report.Violation = &Violation{config.Seed, s.Now(), checkNoPanic, fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+				s.report.Violation = &Violation{
+					config.Seed, s.Now(), checkNoPanic, fmt.Sprintf("%v\n%s", cause, debug.Stack()),
+				}
 			}
 		}
 		s.report.Digest, s.report.Duration = s.digest.Sum64(), s.Now()
@@ -115,17 +117,23 @@ func Run(config Config) (report Report) {
 
 func newSimulation(config Config) *simulation {
 	s := &simulation{
-		Network: simnet.NewNetwork(config.Seed), config: config, digest: xxhash.New(), report: Report{Counts: map[string]int{}},
-		nodesByName: map[string]*node{}, transport: transportState{messages: map[uint64]*message{}}, history: newHistory(),
+		Network: simnet.NewNetwork(config.Seed), config: config, digest: xxhash.New(),
+		report:      Report{Counts: map[string]int{}},
+		nodesByName: map[string]*node{}, transport: transportState{messages: map[uint64]*message{}},
+		history: newHistory(),
 	}
 	s.random, s.logger = s.NewRandom(), s.newLogger("simulator")
 	s.isRaftUnordered = s.drawChance(3)
 	s.maxSyncDelay = drawElement(s, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)
-	s.consensusConfig = consensus.CoreConfig{RetainedEntryCount: drawElement(s, 4, 30, 1000), PreferredRegion: drawElement(s, "", simnet.USWest.String())}
+	s.consensusConfig = consensus.CoreConfig{
+		RetainedEntryCount: drawElement(s, 4, 30, 1000), PreferredRegion: drawElement(s, "", simnet.USWest.String()),
+	}
 	s.settings = sequencer.Settings{
 		Signer: blocktest.Key{}, CheckpointInterval: drawElement(s, time.Second, 2*time.Second, 5*time.Second),
 		MaxKeysPerSecond: drawElement(s, 0, 0, 0, 150),
-		Genesis:          system.Genesis{Tokens: []system.Token{{Name: "admin", SecretHash: system.HashSecret(adminSecret), Admin: true}}},
+		Genesis: system.Genesis{
+			Tokens: []system.Token{{Name: "admin", SecretHash: system.HashSecret(adminSecret), Admin: true}},
+		},
 	}
 	s.addNodes()
 	return s
@@ -138,7 +146,8 @@ func (s *simulation) addNodes() {
 		replicaCount, regionCount = s.config.ReplicaCount, simnet.RegionCount
 	}
 	for i := range founderCount + spareCount {
-		voter := s.addNode(peer.Voter, simnet.VoterRegions[i%len(simnet.VoterRegions)]%simnet.Region(regionCount), simnet.VoterLinkRate)
+		voter := s.addNode(peer.Voter, simnet.VoterRegions[i%len(simnet.VoterRegions)]%simnet.Region(regionCount),
+			simnet.VoterLinkRate)
 		s.voters = append(s.voters, voter)
 		if i < founderCount {
 			voter.raftDisk.Witness.Permission = consensus.PermissionBootstrap
@@ -156,8 +165,10 @@ func (s *simulation) addNodes() {
 	if siteCount == sequencer.LargeFleetSiteCount {
 		s.countEvent("runs with the longest block interval")
 	}
-	s.logger.Info("cluster", "founders", founderCount, "spares", spareCount, "replicas", replicaCount, "regions", regionCount,
-		"retention", s.settings.CheckpointInterval, "retained_entries", s.consensusConfig.RetainedEntryCount, "max_sync_delay", s.maxSyncDelay)
+	s.logger.Info("cluster", "founders", founderCount, "spares", spareCount, "replicas", replicaCount, "regions",
+		regionCount,
+		"retention", s.settings.CheckpointInterval, "retained_entries", s.consensusConfig.RetainedEntryCount,
+		"max_sync_delay", s.maxSyncDelay)
 }
 
 func (s *simulation) addNode(role peer.Role, region simnet.Region, linkRate int64) *node {
@@ -165,7 +176,8 @@ func (s *simulation) addNode(role peer.Role, region simnet.Region, linkRate int6
 	info := peer.Info{
 		// Gossip ranks come from names, so the seed must change them.
 		Name: fmt.Sprintf("%s%d.%d", role, index, s.config.Seed%1000), Role: role, Region: region.String(),
-		Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}), 7000),
+		Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}),
+			7000),
 	}
 	added := &node{simulation: s, info: info, host: s.AddHost(info.Address, region, linkRate), store: newStoreModel()}
 	added.backup.store = newStoreModel()
@@ -183,7 +195,8 @@ func (s *simulation) newLogger(name string) *slog.Logger {
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(s.config.Trace, &slog.HandlerOptions{ReplaceAttr: useVirtualTime})).With("node", name)
+	return slog.New(slog.NewTextHandler(s.config.Trace, &slog.HandlerOptions{ReplaceAttr: useVirtualTime})).With("node",
+		name)
 }
 
 // failCheck ends the run. It unwinds to Run, so no driver continues on a state

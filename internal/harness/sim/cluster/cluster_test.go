@@ -34,8 +34,10 @@ func TestFixedSeedsPass(t *testing.T) {
 		}
 	}
 	for _, event := range []string{
-		"writes acknowledged", "writes refused", "writes with an unknown outcome", "staged transactions committed", "keys expired",
-		"linearizable reads", "snapshots installed", "log ranges fetched", "member changes", "torn WAL writes", "crashes with data loss on a voter",
+		"writes acknowledged", "writes refused", "writes with an unknown outcome", "staged transactions committed",
+		"keys expired",
+		"linearizable reads", "snapshots installed", "log ranges fetched", "member changes", "torn WAL writes",
+		"crashes with data loss on a voter",
 		"runs with the longest block interval",
 	} {
 		if total.counts[event] == 0 {
@@ -57,7 +59,8 @@ func TestSeedDeterminesTraceDigest(t *testing.T) {
 	for seed := range uint64(2) {
 		first, second := Run(Config{Seed: seed}).Digest, Run(Config{Seed: seed, Trace: io.Discard}).Digest
 		if first != second || first == previous {
-			t.Errorf("digests of seed %d = %x and %x, expected them to be equal and not the previous seed's %x", seed, first, second, previous)
+			t.Errorf("digests of seed %d = %x and %x, expected them to be equal and not the previous seed's %x", seed,
+				first, second, previous)
 		}
 		previous = first
 	}

@@ -33,7 +33,8 @@ func (*Command) Help() string {
 // Validate checks the flags.
 func (c *Command) Validate() error {
 	if c.Seeds == 0 || c.Replicas < 0 || c.Duration <= 0 {
-		return fmt.Errorf("--seeds (%d) and --duration (%v) must be positive, and --replicas (%d) must not be negative", c.Seeds, c.Duration, c.Replicas)
+		return fmt.Errorf("--seeds (%d) and --duration (%v) must be positive, and --replicas (%d) must not be negative",
+			c.Seeds, c.Duration, c.Replicas)
 	}
 	if c.Trace && c.Seeds > 1 {
 		return errors.New("--trace requires --seeds 1")
@@ -56,7 +57,8 @@ func (c *Command) Run(ctx context.Context) error {
 	for _, name := range slices.Sorted(maps.Keys(total.counts)) {
 		fmt.Printf("%12d %s\n", total.counts[name], name)
 	}
-	fmt.Printf("%d of %d seeds passed in %v of virtual time\n", total.runCount-total.failureCount, total.runCount, total.duration.Round(time.Second))
+	fmt.Printf("%d of %d seeds passed in %v of virtual time\n", total.runCount-total.failureCount, total.runCount,
+		total.duration.Round(time.Second))
 	if total.failureCount > 0 {
 		return fmt.Errorf("%d of %d seeds failed", total.failureCount, total.runCount)
 	}
@@ -70,7 +72,8 @@ func (c *Command) runSeed(seed uint64) Report {
 	}
 	report := Run(config)
 	if report.Violation != nil {
-		fmt.Printf("%v\n  trace digest %016x; replay: epilog-bench simulate --seed %d --replicas %d --duration %v --trace\n",
+		fmt.Printf("%v\n  trace digest %016x; replay: epilog-bench simulate --seed %d --replicas %d "+
+			"--duration %v --trace\n",
 			report.Violation, report.Digest, seed, c.Replicas, c.Duration)
 	} else if c.Seeds == 1 {
 		fmt.Printf("trace digest %016x\n", report.Digest)

@@ -27,11 +27,14 @@ func (s *simulation) awaitConvergence() {
 	isBehind := func(n *node) bool { return !n.hasConverged(healedSequence) }
 	if !s.RunUntil(convergenceTimeout, func() bool {
 		leader := s.findLeader()
-		return leader != nil && s.clients.lastAcknowledged > healedSequence && !slices.ContainsFunc(s.nodes, isBehind) &&
+		return leader != nil && s.clients.lastAcknowledged > healedSequence &&
+			!slices.ContainsFunc(s.nodes, isBehind) &&
 			!slices.ContainsFunc(leader.core.Status().Members, s.isRecovering)
 	}) {
-		s.failCheck(checkConvergence, "%v after the last fault at block %d, the history is at block %d and the last acknowledged write in block %d%s",
-			convergenceTimeout, healedSequence, s.history.getHead().Sequence, s.clients.lastAcknowledged, s.describeNodes(isBehind))
+		s.failCheck(checkConvergence, "%v after the last fault at block %d, the history is at block %d and the last "+
+			"acknowledged write in block %d%s",
+			convergenceTimeout, healedSequence, s.history.getHead().Sequence, s.clients.lastAcknowledged,
+			s.describeNodes(isBehind))
 	}
 	s.clients.isStopped = true
 	if !s.RunUntil(convergenceTimeout, func() bool { return s.findExpiredKey() == nil }) {
@@ -41,7 +44,8 @@ func (s *simulation) awaitConvergence() {
 
 // findLeader returns the leader of the newest term if it still leads, or nil.
 func (s *simulation) findLeader() *voterDriver {
-	if leader := s.history.leaders[s.history.newestTerm]; leader != nil && leader.running != nil && leader.running.voter.core.Status().IsLeader {
+	leader := s.history.leaders[s.history.newestTerm]
+	if leader != nil && leader.running != nil && leader.running.voter.core.Status().IsLeader {
 		return leader.running.voter
 	}
 	return nil
@@ -49,7 +53,8 @@ func (s *simulation) findLeader() *voterDriver {
 
 func (s *simulation) isRecovering(member consensus.Member) bool {
 	n := s.nodesByName[member.Name]
-	return member.Learner || n.running == nil || n.raftDisk.Witness.ID != member.ID || n.running.voter.core.Status().Recovering
+	return member.Learner || n.running == nil || n.raftDisk.Witness.ID != member.ID ||
+		n.running.voter.core.Status().Recovering
 }
 
 func (n *node) hasConverged(healedSequence uint64) bool {
@@ -75,15 +80,19 @@ func (s *simulation) describeNodes(matches func(*node) bool) string {
 	lines := []string{""}
 	for _, n := range s.nodes {
 		p := n.running
-		if p == nil || len(lines) > maxDescribedNodeCount || len(s.nodes) > maxDescribedNodeCount && p.voter == nil && !matches(n) {
+		if p == nil || len(lines) > maxDescribedNodeCount ||
+			len(s.nodes) > maxDescribedNodeCount && p.voter == nil && !matches(n) {
 			continue
 		}
 		staleness, _ := p.gossip.Staleness(p.readClock())
-		line := fmt.Sprintf("  %s: ready %t, staleness %v, gossip head %d, catch-up %q, certified %d, store %+v", n.info.Name,
-			p.readiness.isReady, staleness.Round(time.Millisecond), p.gossip.KnownHead().Sequence, p.catchup.core.Progress().Phase, n.findCertifiedCheckpoint(), n.store)
+		line := fmt.Sprintf("  %s: ready %t, staleness %v, gossip head %d, catch-up %q, certified %d, store %+v",
+			n.info.Name,
+			p.readiness.isReady, staleness.Round(time.Millisecond), p.gossip.KnownHead().Sequence,
+			p.catchup.core.Progress().Phase, n.findCertifiedCheckpoint(), n.store)
 		if p.voter != nil {
 			status := p.voter.core.Status()
-			line += fmt.Sprintf(", Raft snapshot %d, term %d, leader %q %s", n.raftDisk.Log.Snapshot.Position.Sequence, status.Term, status.Leader.Name, status.Reason)
+			line += fmt.Sprintf(", Raft snapshot %d, term %d, leader %q %s", n.raftDisk.Log.Snapshot.Position.Sequence,
+				status.Term, status.Leader.Name, status.Reason)
 		}
 		lines = append(lines, line)
 	}

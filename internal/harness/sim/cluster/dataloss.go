@@ -21,7 +21,8 @@ func (s *simulation) updateLostData() {
 		return
 	}
 	for _, member := range leader.core.Status().Members {
-		if n := s.nodesByName[member.Name]; !s.isRecovering(member) && !n.store.isDamaged && n.store.durable > n.lostSequence {
+		n := s.nodesByName[member.Name]
+		if !s.isRecovering(member) && !n.store.isDamaged && n.store.durable > n.lostSequence {
 			n.hasLostData = false
 		}
 	}
@@ -88,7 +89,8 @@ func (n *node) rollBackDisk() {
 
 func (n *node) damageRaftFiles() {
 	if log := &n.raftDisk.Log; n.drawChance(2) {
-		log.Entries, n.raftDisk.Damage = log.Entries[:n.random.IntN(len(log.Entries)+1)], errors.New("checksum mismatch")
+		log.Entries, n.raftDisk.Damage = log.Entries[:n.random.IntN(len(log.Entries)+1)],
+			errors.New("checksum mismatch")
 	} else {
 		n.raftDisk.Witness = consensus.Witness{}
 	}
@@ -121,12 +123,15 @@ func (n *node) changeMembers(time.Duration) {
 	}
 	leader.scheduleAfter(0, func() {
 		members := leader.core.Status().Members
-		removed, added := n.nodesByName[drawElement(n.simulation, members...).Name], new(drawElement(n.simulation, n.voters...).describeMember())
+		removed, added := n.nodesByName[drawElement(n.simulation, members...).Name],
+			new(drawElement(n.simulation, n.voters...).describeMember())
 		removedName, memberCount := removed.info.Name, len(members)
 		if !removed.isRedundant() {
 			return
 		}
-		switch isMember := slices.ContainsFunc(members, func(member consensus.Member) bool { return member.Name == added.Name }); {
+		switch isMember := slices.ContainsFunc(members, func(member consensus.Member) bool {
+			return member.Name == added.Name
+		}); {
 		case !isMember && n.drawChance(2):
 			removed, removedName, memberCount = nil, "", memberCount+1
 		case isMember && memberCount > minMemberCount && n.drawChance(2):
@@ -134,7 +139,8 @@ func (n *node) changeMembers(time.Duration) {
 		case isMember:
 			added = new(removed.describeMember())
 		}
-		if n.hasIntactMajority(members, removed, memberCount) && leader.core.ChangeMembers(leader.readClock(), removedName, added) == nil {
+		if n.hasIntactMajority(members, removed, memberCount) &&
+			leader.core.ChangeMembers(leader.readClock(), removedName, added) == nil {
 			leader.logger.Info("member change", "removed", removedName, "added", added)
 			n.countEvent("member changes")
 		}

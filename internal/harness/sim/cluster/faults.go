@@ -45,7 +45,10 @@ var allFaults = []fault{
 		setTemporarily(n, &n.Conditions.Duplication, 0.3, duration)
 		n.faults.replayUntil = n.Now() + duration
 	}},
-	{"reordering", func(n *node, duration time.Duration) { setTemporarily(n, &n.Conditions.Reordering, 0.3, duration) }},
+	{
+		"reordering",
+		func(n *node, duration time.Duration) { setTemporarily(n, &n.Conditions.Reordering, 0.3, duration) },
+	},
 	{"partition", func(n *node, duration time.Duration) {
 		group := n.drawGroup()
 		n.addPartition(duration, func(from, to *simnet.Host) bool { return group[from.Index] != group[to.Index] })
@@ -86,7 +89,8 @@ var allFaults = []fault{
 func (s *simulation) injectFaults(duration time.Duration) {
 	s.Conditions = simnet.Conditions{Loss: drawElement(s, 0, 0.01, 0.05), Jitter: drawElement(s, 0, 5*time.Millisecond)}
 	s.IsBlocked = func(from, to *simnet.Host) bool {
-		return from != to && slices.ContainsFunc(s.faults.partitions, func(p *partition) bool { return p.isBlocked(from, to) })
+		return from != to &&
+			slices.ContainsFunc(s.faults.partitions, func(p *partition) bool { return p.isBlocked(from, to) })
 	}
 	enabled := s.random.Perm(len(allFaults))[:2+s.random.IntN(len(allFaults)-1)]
 	maxInterval := drawElement(s, 500*time.Millisecond, 1500*time.Millisecond, 3*time.Second)
@@ -102,7 +106,8 @@ func (s *simulation) injectFaults(duration time.Duration) {
 		s.drawTarget().saveBackup()
 		injected, target := allFaults[drawElement(s, enabled...)], s.drawTarget()
 		faultDuration := min(minFaultDuration+s.drawDuration(maxFaultDuration)>>s.random.IntN(5), remaining)
-		s.logger.Info("fault", "kind", injected.name, "target", target.info.Name, "duration", faultDuration, "head", s.history.getHead().Sequence)
+		s.logger.Info("fault", "kind", injected.name, "target", target.info.Name, "duration", faultDuration, "head",
+			s.history.getHead().Sequence)
 		s.countEvent("faults drawn")
 		injected.inject(target, faultDuration)
 	}

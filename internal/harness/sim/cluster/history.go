@@ -75,7 +75,8 @@ func (h *history) containsPosition(position block.Position) bool {
 // requireCommitted returns the history's copy of a block that the node received.
 func (n *node) requireCommitted(received *block.Block) *block.Block {
 	if !n.history.containsPosition(received.Position()) {
-		n.failCheck(checkCommittedPrefix, "%s received block %d of term %d, which is not committed", n.info.Name, received.Sequence, received.Term)
+		n.failCheck(checkCommittedPrefix, "%s received block %d of term %d, which is not committed", n.info.Name,
+			received.Sequence, received.Term)
 	}
 	return n.history.commits[received.Sequence].block
 }
@@ -97,13 +98,18 @@ func (n *node) recordCommit(committed *block.Block) {
 	previous := h.getLastCommit()
 	state, transactions, err := previous.state.ApplyBlock(committed)
 	if err != nil {
-		n.failCheck(checkOneHistory, "%s committed a block of term %d that contradicts the history: %v", n.info.Name, committed.Term, err)
+		n.failCheck(checkOneHistory, "%s committed a block of term %d that contradicts the history: %v", n.info.Name,
+			committed.Term, err)
 	}
 	if committed.Time < previous.state.Time() {
-		n.failCheck(checkExpiry, "block %d has time %d, its predecessor %d", committed.Sequence, committed.Time, previous.state.Time())
+		n.failCheck(checkExpiry, "block %d has time %d, its predecessor %d", committed.Sequence, committed.Time,
+			previous.state.Time())
 	}
 	n.checkDurableCopies(committed)
-	added := &commit{block: committed, state: state, time: n.Now(), checkpointMark: previous.checkpointMark, leaderName: previous.leaderName}
+	added := &commit{
+		block: committed, state: state, time: n.Now(), checkpointMark: previous.checkpointMark,
+		leaderName: previous.leaderName,
+	}
 	body, _ := committed.DecodeBody() // ApplyBlock has decoded it too.
 	if body.Checkpoint {
 		added.checkpointMark = committed.Sequence
@@ -116,7 +122,8 @@ func (n *node) recordCommit(committed *block.Block) {
 		if transaction.Modifies {
 			h.modelsByIndex = append(h.modelsByIndex, transaction.After)
 		} else if len(transaction.Ops) > 0 {
-			voterSet, _, _ := system.VoterSets.Get(transaction.After, "") // Without a valid record, no node becomes ready.
+			// Without a valid record, no node becomes ready.
+			voterSet, _, _ := system.VoterSets.Get(transaction.After, "")
 			added.leaderName = voterSet.Leader
 		}
 	}
@@ -130,12 +137,16 @@ func (s *simulation) checkDurableCopies(committed *block.Block) {
 	const minQuorumSize = 2
 	copyCount := 0
 	for _, voter := range s.voters {
-		if voter.hasLostData || slices.ContainsFunc(voter.raftDisk.Log.Entries, func(entry *raftpb.Entry) bool { return bytes.Equal(entry.GetData(), committed.Bytes()) }) {
+		if voter.hasLostData ||
+			slices.ContainsFunc(voter.raftDisk.Log.Entries, func(entry *raftpb.Entry) bool {
+				return bytes.Equal(entry.GetData(), committed.Bytes())
+			}) {
 			copyCount++
 		}
 	}
 	if copyCount < minQuorumSize {
-		s.failCheck(checkDurability, "block %d committed with %d synced copies, expected at least %d", committed.Sequence, copyCount, minQuorumSize)
+		s.failCheck(checkDurability, "block %d committed with %d synced copies, expected at least %d",
+			committed.Sequence, copyCount, minQuorumSize)
 	}
 }
 
@@ -150,8 +161,10 @@ func (s *simulation) checkTransaction(committed *block.Block, transaction *block
 		}
 		s.countEvent("keys expired")
 		item, _ := transaction.Before.GetItem(kv.User, op.Key)
-		if transaction.Author != sequencer.ExpiryAuthor || op.Kind != kv.Delete || item.ExpiresAt == 0 || item.ExpiresAt > committed.Time {
-			s.failCheck(checkExpiry, "block %d at time %d changes %s, which expires at %d, without a request", committed.Sequence, committed.Time, op.Key, item.ExpiresAt)
+		if transaction.Author != sequencer.ExpiryAuthor || op.Kind != kv.Delete || item.ExpiresAt == 0 ||
+			item.ExpiresAt > committed.Time {
+			s.failCheck(checkExpiry, "block %d at time %d changes %s, which expires at %d, without a request",
+				committed.Sequence, committed.Time, op.Key, item.ExpiresAt)
 		}
 	}
 }
@@ -164,8 +177,10 @@ func (s *simulation) checkClientTransaction(w *write, sequence uint64, transacti
 		s.failCheck(checkRetries, "%s is in blocks %d and %d", name, w.sequence, sequence)
 	case w.unrefusedCount == 0:
 		s.failCheck(checkRefusedWrites, "%s is in block %d, but every attempt was refused", name, sequence)
-	case conditionFailed != transaction.ConditionFailed || transaction.Modifies != (len(ops) > 0) || !slices.EqualFunc(ops, transaction.Ops, isSameOp):
-		s.failCheck(checkResults, "%s in block %d has ConditionFailed %t and %d operations, expected %t and the request's %d",
+	case conditionFailed != transaction.ConditionFailed || transaction.Modifies != (len(ops) > 0) ||
+		!slices.EqualFunc(ops, transaction.Ops, isSameOp):
+		s.failCheck(checkResults,
+			"%s in block %d has ConditionFailed %t and %d operations, expected %t and the request's %d",
 			name, sequence, transaction.ConditionFailed, len(transaction.Ops), conditionFailed, len(ops))
 	case transaction.Staged != nil:
 		s.countEvent("staged transactions committed")

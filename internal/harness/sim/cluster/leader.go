@@ -212,7 +212,9 @@ func (v *voterDriver) certifyCheckpoint(members []consensus.Member) {
 			counts[sequence]++
 			if counts[sequence] > voterCount/2 && sequence > l.certified {
 				l.certified = sequence
-				l.core.AddCertificate(block.Certificate{Sequence: sequence, ManifestHash: installer.EncodeHash(sequence, 0)})
+				l.core.AddCertificate(block.Certificate{
+					Sequence: sequence, ManifestHash: installer.EncodeHash(sequence, 0),
+				})
 				v.tickSequencer()
 			}
 		})

@@ -31,7 +31,8 @@ func (p *process) checkReads() {
 	now := p.readClock()
 	if reported, isKnown := p.gossip.Staleness(now); isKnown && p.store.head+1 < uint64(len(p.history.commits)) {
 		if actual := p.Now() - p.history.commits[p.store.head+1].time; reported < actual {
-			p.failCheck(checkStaleness, "%s at block %d reports %v, actual %v", p.info.Name, p.store.head, reported, actual)
+			p.failCheck(checkStaleness, "%s at block %d reports %v, actual %v", p.info.Name, p.store.head, reported,
+				actual)
 		}
 	}
 	if !p.readiness.isReady && p.history.commits[p.store.head].leaderName != "" && p.gossip.IsCurrent(now) {
@@ -51,7 +52,8 @@ func (p *process) becomeReady() {
 	}
 	for _, spooled := range p.readiness.spooled {
 		if age := p.Now() - spooled.time; spooled.sequence > p.store.head && age > maxReadyLag {
-			p.failCheck(checkReadiness, "%s is ready at block %d, but received block %d %v ago", p.info.Name, p.store.head, spooled.sequence, age)
+			p.failCheck(checkReadiness, "%s is ready at block %d, but received block %d %v ago", p.info.Name,
+				p.store.head, spooled.sequence, age)
 		}
 	}
 	p.logger.Info("node is ready", "head", p.store.head)
@@ -68,8 +70,10 @@ func (v *voterDriver) startRead() {
 func (v *voterDriver) completeReads(confirmation *consensus.Confirmation) {
 	for ; len(v.reads) > 0 && v.reads[0].round <= confirmation.Round; v.reads = v.reads[1:] {
 		v.countEvent("linearizable reads")
-		if position := confirmation.Position; position.Sequence < v.reads[0].minSequence || !v.history.containsPosition(position) {
-			v.failCheck(checkLinearizableRead, "%s read at block %d, expected a committed block from %d on", v.info.Name, position.Sequence, v.reads[0].minSequence)
+		position := confirmation.Position
+		if position.Sequence < v.reads[0].minSequence || !v.history.containsPosition(position) {
+			v.failCheck(checkLinearizableRead, "%s read at block %d, expected a committed block from %d on",
+				v.info.Name, position.Sequence, v.reads[0].minSequence)
 		}
 	}
 }

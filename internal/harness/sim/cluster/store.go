@@ -70,7 +70,8 @@ func (m *storeModel) spoolBlocks(first, count uint64) {
 
 // hasChunk treats the first chunk of a damaged store as unreadable.
 func (m *storeModel) hasChunk(sequence uint64, index int) bool {
-	return m.installer.ChunkSequences[index] == sequence || slices.Contains(m.checkpoints, sequence) && (index > 0 || !m.isDamaged)
+	return m.installer.ChunkSequences[index] == sequence ||
+		slices.Contains(m.checkpoints, sequence) && (index > 0 || !m.isDamaged)
 }
 
 // getState returns what a reader of the store sees.
@@ -126,13 +127,15 @@ func (p *process) maintainStore() {
 	}
 	// A replica's checkpoint starts after a random delay.
 	if mark := commits[store.head].checkpointMark; mark > store.base && (p.voter != nil || p.drawChance(3)) {
-		store.checkpoints, store.base, store.newestBase, store.durable = append(store.checkpoints, mark), mark, mark, store.head
+		store.checkpoints, store.base, store.newestBase, store.durable = append(store.checkpoints, mark), mark, mark,
+			store.head
 	}
 	cutoff := p.getState().Time() - int64(p.settings.CheckpointInterval)
 	certified := p.findCertifiedCheckpoint()
 	var kept []uint64
 	for index, sequence := range store.checkpoints {
-		if index == len(store.checkpoints)-1 || p.voter != nil && (sequence == certified || commits[store.checkpoints[index+1]].state.Time() >= cutoff) {
+		if index == len(store.checkpoints)-1 ||
+			p.voter != nil && (sequence == certified || commits[store.checkpoints[index+1]].state.Time() >= cutoff) {
 			kept = append(kept, sequence)
 		}
 	}
@@ -150,7 +153,8 @@ func (p *process) maintainStore() {
 func (p *process) installSnapshot() bool {
 	store := &p.store
 	if !store.installer.IsComplete() {
-		p.failCheck(checkCommittedPrefix, "%s installs a snapshot with the chunks %v", p.info.Name, store.installer.ChunkSequences)
+		p.failCheck(checkCommittedPrefix, "%s installs a snapshot with the chunks %v", p.info.Name,
+			store.installer.ChunkSequences)
 	}
 	oldest, newest := slices.Min(store.installer.ChunkSequences), slices.Max(store.installer.ChunkSequences)
 	span, _ := store.listLog().FindSpan(oldest + 1)
@@ -158,7 +162,10 @@ func (p *process) installSnapshot() bool {
 	if head < max(newest, store.head) {
 		return false
 	}
-	*store = storeModel{first: oldest + 1, base: oldest, newestBase: newest, durable: head, head: head, spool: store.spool, installer: installer.New(chunkCount)}
+	*store = storeModel{
+		first: oldest + 1, base: oldest, newestBase: newest, durable: head, head: head, spool: store.spool,
+		installer: installer.New(chunkCount),
+	}
 	if oldest == newest {
 		store.checkpoints = []uint64{oldest}
 	}

@@ -120,7 +120,10 @@ func (s *simulation) settleMessage(id uint64, receiver *process) {
 // sendCall runs handle at most once on the process of to. It calls finish exactly
 // once, unless the caller crashes: with the response, or with failure after
 // timeout or a call of cancel.
-func sendCall[T any](caller *process, to *node, timeout time.Duration, failure T, handle func(callee *process, respond func(T)), finish func(T)) (cancel func()) {
+func sendCall[T any](
+	caller *process, to *node, timeout time.Duration, failure T, handle func(callee *process, respond func(T)),
+	finish func(T),
+) (cancel func()) {
 	isFinished := false
 	finishOnce := func(response T) {
 		if !isFinished {

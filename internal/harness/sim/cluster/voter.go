@@ -126,8 +126,10 @@ func (v *voterDriver) syncWAL() {
 
 func (v *voterDriver) saveWrite(write consensus.Write) {
 	log := &v.raftDisk.Log
-	if snapshot := write.Snapshot; snapshot != nil && snapshot.Position.Sequence > max(log.Snapshot.Position.Sequence, v.store.durable) {
-		v.failCheck(checkDurability, "%s compacts its Raft log to block %d, but its store is synced to block %d", v.info.Name, snapshot.Position.Sequence, v.store.durable)
+	if snapshot := write.Snapshot; snapshot != nil &&
+		snapshot.Position.Sequence > max(log.Snapshot.Position.Sequence, v.store.durable) {
+		v.failCheck(checkDurability, "%s compacts its Raft log to block %d, but its store is synced to block %d",
+			v.info.Name, snapshot.Position.Sequence, v.store.durable)
 	}
 	v.raftDisk.Witness.Retract(write, log)
 	v.intactWitness.Retract(write, log)
@@ -172,7 +174,8 @@ func (v *voterDriver) applyBlocks() {
 		v.unappliedBlocks = v.unappliedBlocks[1:]
 	}
 	v.isApplyScheduled = false
-	v.reportedStore.Head, v.reportedStore.Failing = v.getState().Position(), v.store.isDamaged || len(v.unappliedBlocks) > 0
+	v.reportedStore.Head, v.reportedStore.Failing = v.getState().Position(),
+		v.store.isDamaged || len(v.unappliedBlocks) > 0
 	v.reportStore()
 	v.tickSequencer()
 }

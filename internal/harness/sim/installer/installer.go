@@ -66,7 +66,9 @@ func (m *Model) DescribeInstallation(summarize func(sequence uint64) catchup.Che
 	installation := &catchup.Installation{Target: summarize(m.Target), OldestSequence: m.Target}
 	chunkSize := installation.Target.Size / uint64(len(m.ChunkSequences))
 	for index, sequence := range m.ChunkSequences {
-		installation.Chunks = append(installation.Chunks, catchup.Chunk{Hash: EncodeHash(m.Target, index), Size: chunkSize, Missing: sequence == 0})
+		installation.Chunks = append(installation.Chunks, catchup.Chunk{
+			Hash: EncodeHash(m.Target, index), Size: chunkSize, Missing: sequence == 0,
+		})
 		if sequence != 0 {
 			installation.OldestSequence = min(installation.OldestSequence, sequence)
 		}

@@ -56,7 +56,10 @@ type Fleet struct {
 
 // NewFleet returns a fleet whose nodes start during the first 100 ms.
 func NewFleet(config Config) *Fleet {
-	f := &Fleet{Network: simnet.NewNetwork(config.Seed), config: config, chain: blocktest.NewChain(), commitsBySize: map[int][]*commit{}}
+	f := &Fleet{
+		Network: simnet.NewNetwork(config.Seed), config: config, chain: blocktest.NewChain(),
+		commitsBySize: map[int][]*commit{},
+	}
 	f.Conditions, f.Random = config.Conditions, f.NewRandom()
 	for i := range config.VoterCount {
 		region := simnet.VoterRegions[i%len(simnet.VoterRegions)] % simnet.Region(config.RegionCount)
@@ -82,12 +85,15 @@ func (f *Fleet) addNode(info peer.Info, region simnet.Region, linkRate int64) {
 	index := len(f.Nodes)
 	// Ranks come from names, so the seed must change them.
 	info.Name = fmt.Sprintf("%s-%d-%d", info.Role, index, f.config.Seed)
-	info.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}), 7000)
+	info.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}),
+		7000)
 	if !f.config.OmitRegionLabels {
 		info.Region = region.String()
 	}
 	f.peers = append(f.peers, info)
-	f.Nodes = append(f.Nodes, &Node{Info: info, Host: f.AddHost(info.Address, region, linkRate), Applied: block.Origin, fleet: f})
+	f.Nodes = append(f.Nodes, &Node{
+		Info: info, Host: f.AddHost(info.Address, region, linkRate), Applied: block.Origin, fleet: f,
+	})
 }
 
 // openBlock lets all nodes share one copy of each committed block.

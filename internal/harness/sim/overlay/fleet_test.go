@@ -82,7 +82,8 @@ func TestPausesNeverUnderstateStaleness(t *testing.T) {
 	t.Parallel()
 	fleet := startFleet(buildConfig(16, 2))
 	for range 40 {
-		fleet.Nodes[fleet.Random.IntN(len(fleet.Nodes))].Host.Pause(time.Duration(fleet.Random.IntN(7000)) * time.Millisecond)
+		fleet.Nodes[fleet.Random.IntN(len(fleet.Nodes))].Host.Pause(
+			time.Duration(fleet.Random.IntN(7000)) * time.Millisecond)
 		fleet.RunFor(300 * time.Millisecond)
 	}
 	fleet.RunFor(8 * time.Second)
@@ -110,7 +111,8 @@ func TestIslandReportsStalenessAndRejoins(t *testing.T) {
 	}
 	fleet.IsBlocked = nil
 	fleet.RunFor(4 * time.Second)
-	requireAtMost(t, "replicas that are not current", len(fleet.FilterReplicas(func(n *Node) bool { return !n.Core.IsCurrent(fleet.Now()) })), 0)
+	requireAtMost(t, "replicas that are not current",
+		len(fleet.FilterReplicas(func(n *Node) bool { return !n.Core.IsCurrent(fleet.Now()) })), 0)
 	requireAtMost(t, "latency after healing", measureFleet(t, fleet, 2*time.Second).Max, freshnessPromise)
 }
 
@@ -119,7 +121,9 @@ func TestHalfConnectedReplicaSurvivesLossOfAllParents(t *testing.T) {
 	for _, regionCount := range []int{1, simnet.RegionCount} {
 		for _, isEntry := range []bool{false, true} {
 			fleet := startFleet(buildConfig(36, regionCount))
-			subject := fleet.FilterReplicas(func(n *Node) bool { return isFarthest(fleet, n) && n.Core.Stats().IsEntry == isEntry })[0]
+			subject := fleet.FilterReplicas(func(n *Node) bool {
+				return isFarthest(fleet, n) && n.Core.Stats().IsEntry == isEntry
+			})[0]
 			unreachable := map[string]bool{}
 			for _, parent := range subject.Core.Stats().Parents {
 				unreachable[parent.Name] = true
@@ -127,7 +131,9 @@ func TestHalfConnectedReplicaSurvivesLossOfAllParents(t *testing.T) {
 			for len(unreachable) < len(fleet.Replicas)*49/100 {
 				unreachable[fleet.Replicas[fleet.Random.IntN(len(fleet.Replicas))].Info.Name] = true
 			}
-			blockPairs(fleet, func(a, b *Node) bool { return a == subject && (isVoter(fleet, b) || unreachable[b.Info.Name]) })
+			blockPairs(fleet, func(a, b *Node) bool {
+				return a == subject && (isVoter(fleet, b) || unreachable[b.Info.Name])
+			})
 			requireAtMost(t, "latency", measureFleet(t, fleet, 5*time.Second).Max, freshnessPromise)
 			if len(subject.Core.Stats().Parents) == 0 {
 				t.Errorf("%d regions, entry %t: the replica found no new parent", regionCount, isEntry)
@@ -156,7 +162,8 @@ func TestReplicaJumpsWithoutLeader(t *testing.T) {
 	}
 	fleet.RunFor(2 * time.Second)
 	if jumps := behind.Core.Stats().Jumps; behind.Applied != fleet.Head() || jumps != 1 {
-		t.Errorf("at block %d after %d jumps, expected block %d after one", behind.Applied.Sequence, jumps, fleet.Head().Sequence)
+		t.Errorf("at block %d after %d jumps, expected block %d after one", behind.Applied.Sequence, jumps,
+			fleet.Head().Sequence)
 	}
 }
 
@@ -179,8 +186,11 @@ func TestDivergedReplicaRaisesAlarmAndNeverMerges(t *testing.T) {
 	expected := diverged.Applied
 	restartNode(fleet, diverged, 0)
 	fleet.RunFor(10 * time.Second)
-	if stats := diverged.Core.Stats(); !stats.IsDiverged || stats.HashMismatches == 0 || diverged.Applied != expected || diverged.Core.IsCurrent(fleet.Now()) {
-		t.Errorf("at block %d with %+v, expected an alarm at block %d", diverged.Applied.Sequence, stats, expected.Sequence)
+	stats := diverged.Core.Stats()
+	if !stats.IsDiverged || stats.HashMismatches == 0 || diverged.Applied != expected ||
+		diverged.Core.IsCurrent(fleet.Now()) {
+		t.Errorf("at block %d with %+v, expected an alarm at block %d", diverged.Applied.Sequence, stats,
+			expected.Sequence)
 	}
 	requireAtMost(t, "children of the diverged replica", diverged.Core.Stats().ChildCount, 0)
 }
@@ -192,8 +202,10 @@ func TestStalledVoterSubscribesUntilRaftResumes(t *testing.T) {
 	for _, isStalled := range []bool{true, false} {
 		voter.IsRaftStalled = isStalled
 		fleet.RunFor(3 * time.Second)
-		if hasParents := len(voter.Core.Stats().Parents) > 0; hasParents != isStalled || !fleet.WaitForHead(time.Second) {
-			t.Errorf("stalled %t: has parents %t at block %d of %d", isStalled, hasParents, voter.Applied.Sequence, fleet.Head().Sequence)
+		hasParents := len(voter.Core.Stats().Parents) > 0
+		if hasParents != isStalled || !fleet.WaitForHead(time.Second) {
+			t.Errorf("stalled %t: has parents %t at block %d of %d", isStalled, hasParents, voter.Applied.Sequence,
+				fleet.Head().Sequence)
 		}
 	}
 }

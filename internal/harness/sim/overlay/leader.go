@@ -36,7 +36,9 @@ type commit struct {
 // findCommit looks at History and Sequence only, and returns nil if there is no
 // such block.
 func (f *Fleet) findCommit(position block.Position) *commit {
-	index, isFound := slices.BinarySearchFunc(f.commits, position, func(c *commit, p block.Position) int { return c.block.Position().Compare(p) })
+	index, isFound := slices.BinarySearchFunc(f.commits, position, func(c *commit, p block.Position) int {
+		return c.block.Position().Compare(p)
+	})
 	if !isFound {
 		return nil
 	}
@@ -113,7 +115,8 @@ func (f *Fleet) generateLoad() {
 	interval, size := heartbeatInterval, 0.0
 	if f.Load != (Load{}) {
 		interval = f.Load.BlockInterval
-		size = float64(f.Load.BytesPerSecond) * interval.Seconds() * math.Exp(blockSizeSigma*(f.Random.NormFloat64()-blockSizeSigma/2))
+		size = float64(f.Load.BytesPerSecond) * interval.Seconds() * math.Exp(
+			blockSizeSigma*(f.Random.NormFloat64()-blockSizeSigma/2))
 	}
 	f.CommitBlock(int(size))
 	f.ScheduleAfter(interval, f.generateLoad)

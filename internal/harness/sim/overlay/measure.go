@@ -59,7 +59,8 @@ func (f *Fleet) Measure(duration time.Duration) (Report, error) {
 	f.RunFor(duration)
 	commits, after := f.commits[firstCommit:], f.sampleNodes()
 	if len(commits) == 0 || !f.WaitForHead(drainTimeout) {
-		return Report{}, fmt.Errorf("seed %d: %d commits did not reach the fleet within %v", f.config.Seed, len(commits), drainTimeout)
+		return Report{}, fmt.Errorf("seed %d: %d commits did not reach the fleet within %v", f.config.Seed,
+			len(commits), drainTimeout)
 	}
 	var latencies []time.Duration
 	var logBytes float64

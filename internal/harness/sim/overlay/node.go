@@ -84,7 +84,8 @@ func (n *Node) applyEffects() {
 	now := n.fleet.Now()
 	for next := n.Core.NextDelivery(); next != nil; next = n.Core.NextDelivery() {
 		if next.Position().Compare(n.Applied) <= 0 || (!next.Follows(n.Applied) && n.Core.Stats().Jumps == 0) {
-			n.fleet.recordViolation("%s delivered block %d after block %d", n.Info.Name, next.Sequence, n.Applied.Sequence)
+			n.fleet.recordViolation("%s delivered block %d after block %d", n.Info.Name, next.Sequence,
+				n.Applied.Sequence)
 		}
 		n.Core.NoteDelivered(next)
 		n.applyBlock(next)

@@ -55,13 +55,18 @@ var scenarios = []scenario{
 		f.Voters[0].Stop()
 		f.ScheduleAfter(time.Second, func() { f.SetLeader(f.Voters[4]) })
 	}},
-	{name: "followers-stall", disturb: func(f *Fleet) { f.Voters[2].IsRaftStalled, f.Voters[3].IsRaftStalled = true, true }},
+	{
+		name:    "followers-stall",
+		disturb: func(f *Fleet) { f.Voters[2].IsRaftStalled, f.Voters[3].IsRaftStalled = true, true },
+	},
 	{name: "starved-replicas", disturb: starveReplicas},
 	{name: "region-loses-voters", disturb: func(f *Fleet) {
 		blockPairs(f, func(a, b *Node) bool { return isFarthest(f, a) && !isVoter(f, a) && isVoter(f, b) })
 	}},
 	{name: "third-restarts", disturb: func(f *Fleet) {
-		for _, node := range f.FilterReplicas(func(n *Node) bool { return int(n.Host.Region) >= f.config.RegionCount*2/3 }) {
+		for _, node := range f.FilterReplicas(func(n *Node) bool {
+			return int(n.Host.Region) >= f.config.RegionCount*2/3
+		}) {
 			restartNode(f, node, 6*time.Second)
 		}
 	}},
@@ -136,7 +141,9 @@ func starveReplicas(f *Fleet) {
 func commitRuleSet(size, fragmentSize int, bytesPerSecond float64) func(*Fleet) {
 	return func(f *Fleet) {
 		for offset := 0; offset < size; offset += fragmentSize {
-			f.ScheduleAfter(time.Duration(float64(offset)/bytesPerSecond*float64(time.Second)), func() { f.CommitBlock(fragmentSize) })
+			f.ScheduleAfter(time.Duration(float64(offset)/bytesPerSecond*float64(time.Second)), func() {
+				f.CommitBlock(fragmentSize)
+			})
 		}
 	}
 }
@@ -156,7 +163,10 @@ func stageRuleSet(linkRate int64) func(*Fleet) {
 }
 
 func buildConfig(replicaCount, regionCount int) Config {
-	return Config{Seed: *seedFlag, VoterCount: 5, ReplicaCount: replicaCount, RegionCount: regionCount, Conditions: simnet.Conditions{Loss: 0.05}}
+	return Config{
+		Seed: *seedFlag, VoterCount: 5, ReplicaCount: replicaCount, RegionCount: regionCount,
+		Conditions: simnet.Conditions{Loss: 0.05},
+	}
 }
 
 // runScenario lets the overlay form while idle and under load, each for warmup.
@@ -197,8 +207,9 @@ func runBenchmark(b *testing.B, s scenario, replicaCount int) {
 		b.ReportMetric(float64(value.Milliseconds()), "ms-"+unit)
 	}
 	for unit, value := range map[string]float64{
-		"x-payload": r.PayloadRatio, "x-wire": r.WireRatio, "x-replica-egress": r.MaxReplicaEgress, "x-voter-egress": r.MaxVoterEgress,
-		"datagrams/s": r.DatagramRate, "control/s": r.ControlRate, "repairs/1e6": r.RepairFraction * 1e6,
+		"x-payload": r.PayloadRatio, "x-wire": r.WireRatio, "x-replica-egress": r.MaxReplicaEgress,
+		"x-voter-egress": r.MaxVoterEgress,
+		"datagrams/s":    r.DatagramRate, "control/s": r.ControlRate, "repairs/1e6": r.RepairFraction * 1e6,
 		"grafts": float64(r.GraftCount), "jumps": float64(r.JumpCount), "hops": float64(r.MaxDepth), "ns/op": 0,
 	} {
 		b.ReportMetric(value, unit)

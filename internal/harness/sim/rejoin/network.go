@@ -45,7 +45,9 @@ func (s *simulation) advanceFlows() {
 		return isFinished
 	})
 	for _, n := range s.nodes {
-		capacity := link{spareBytes: max(n.bytesPerSecond*linkEfficiency-liveBytesPerSecond, n.bytesPerSecond/2) * step.Seconds()}
+		capacity := link{
+			spareBytes: max(n.bytesPerSecond*linkEfficiency-liveBytesPerSecond, n.bytesPerSecond/2) * step.Seconds(),
+		}
 		n.uplink, n.downlink, n.queuedBytes = capacity, capacity, 0
 	}
 	for _, f := range s.flows {
@@ -57,7 +59,8 @@ func (s *simulation) advanceFlows() {
 	for range fairShareRounds {
 		for _, f := range s.flows {
 			up, down := &f.from.uplink, &f.to.downlink
-			f.grantedBytes = min(f.remainingBytes, up.spareBytes/float64(up.flowCount), down.spareBytes/float64(down.flowCount))
+			f.grantedBytes = min(f.remainingBytes, up.spareBytes/float64(up.flowCount),
+				down.spareBytes/float64(down.flowCount))
 		}
 		for _, f := range s.flows {
 			f.remainingBytes -= f.grantedBytes

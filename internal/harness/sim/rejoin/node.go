@@ -52,7 +52,9 @@ func (n *node) getCheckpointSequence() uint64 {
 }
 
 func (n *node) listLog() catchup.Spans {
-	retained := catchup.Span{First: min(n.getHead()-countBlocks(retention), n.getCheckpointSequence()+1), Last: n.getHead()}
+	retained := catchup.Span{
+		First: min(n.getHead()-countBlocks(retention), n.getCheckpointSequence()+1), Last: n.getHead(),
+	}
 	live := catchup.Span{First: startSequence, Last: n.simulation.getLiveSequence()}
 	if n.head == 0 {
 		return catchup.Spans{retained}
@@ -66,7 +68,9 @@ func (n *node) hasChunk(sequence uint64, index int) bool {
 
 func (n *node) buildOffer(poll catchup.Request) catchup.Offer {
 	checkpoint := n.getCheckpointSequence()
-	offer := catchup.Offer{Head: toPosition(n.getHead()), Log: n.listLog(), Checkpoint: n.simulation.summarizeCheckpoint(checkpoint)}
+	offer := catchup.Offer{
+		Head: toPosition(n.getHead()), Log: n.listLog(), Checkpoint: n.simulation.summarizeCheckpoint(checkpoint),
+	}
 	if first := max(poll.Span.First, offer.Log[0].First); first <= checkpoint {
 		offer.SkippedLogBytes = (checkpoint + 1 - first) * blockSize
 	}
@@ -88,13 +92,16 @@ func (n *node) applyAction(action catchup.Action, result *catchup.Result) {
 	n.installer.ApplyRequest(action.Request)
 	switch action.Kind {
 	case catchup.FetchLog:
-		n.fetched = catchup.MergeSpans(append(n.fetched, catchup.Span{First: action.Span.First, Last: action.Span.First + result.BlockCount - 1}))
+		n.fetched = catchup.MergeSpans(append(n.fetched, catchup.Span{
+			First: action.Span.First, Last: action.Span.First + result.BlockCount - 1,
+		}))
 	case catchup.FetchCheckpoint, catchup.DropCheckpoints:
 		result.Installation = n.describeInstallation()
 	case catchup.Install:
 		span, _ := n.listLog().FindSpan(n.describeInstallation().OldestSequence + 1)
 		if !n.installer.IsComplete() || span.Last < n.installer.Target {
-			n.simulation.err = fmt.Errorf("%s installed checkpoint %d with a missing chunk or block", n.info.Name, n.installer.Target)
+			n.simulation.err = fmt.Errorf("%s installed checkpoint %d with a missing chunk or block", n.info.Name,
+				n.installer.Target)
 		}
 		n.head, n.installer.Target = span.Last, 0
 		n.simulation.installCount++

@@ -44,8 +44,10 @@ func TestRejoinSpreadsLoad(t *testing.T) {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			report := runScenario(t, test.change)
-			if float64(report.Last) > test.maxFloorRatio*float64(report.Floor) || report.MaxServed > 3 || report.VoterShare > 0.02 {
-				t.Errorf("expected at most %.1fx the floor, 3 downloads served by one node and 2%% by voters", test.maxFloorRatio)
+			if float64(report.Last) > test.maxFloorRatio*float64(report.Floor) || report.MaxServed > 3 ||
+				report.VoterShare > 0.02 {
+				t.Errorf("expected at most %.1fx the floor, 3 downloads served by one node and 2%% by voters",
+					test.maxFloorRatio)
 			}
 		})
 	}

@@ -91,7 +91,8 @@ func (n *node) buildResult(served catchup.Request) (result catchup.Result) {
 	sequence, index := installer.DecodeHash(served.Hash)
 	switch served.Kind {
 	case catchup.Poll:
-		isHidden := n.isRejoining && s.WithoutPeerServing || !n.isRejoining && n.info.Role == peer.Replica && s.WithoutReplicaSources
+		isHidden := n.isRejoining && s.WithoutPeerServing ||
+			!n.isRejoining && n.info.Role == peer.Replica && s.WithoutReplicaSources
 		if !isHidden {
 			result.Offer = n.buildOffer(served)
 		}

@@ -41,7 +41,8 @@ type Scenario struct {
 func NewReferenceScenario() Scenario {
 	return Scenario{
 		Seed: 1, ReplicasPerRegion: 150, RejoiningCount: 300, Outage: 40 * time.Minute,
-		CheckpointAge: 5 * time.Minute, CheckpointInterval: 10 * time.Minute, ChunkCount: 1000, ReplicaBytesPerSecond: 25e6,
+		CheckpointAge: 5 * time.Minute, CheckpointInterval: 10 * time.Minute, ChunkCount: 1000,
+		ReplicaBytesPerSecond: 25e6,
 	}
 }
 
@@ -63,6 +64,8 @@ type Report struct {
 }
 
 func (r Report) String() string {
-	return fmt.Sprintf("last %.1f s (%.2fx floor), median %.1f s, max served %.2f, copies per region %.1f, voters %.2f%%, max queue %.2f s, installs %d",
-		r.Last.Seconds(), float64(r.Last)/float64(r.Floor), r.Median.Seconds(), r.MaxServed, r.RegionCopies, 100*r.VoterShare, r.MaxQueue.Seconds(), r.InstallCount)
+	return fmt.Sprintf("last %.1f s (%.2fx floor), median %.1f s, max served %.2f, copies per region %.1f, voters "+
+		"%.2f%%, max queue %.2f s, installs %d",
+		r.Last.Seconds(), float64(r.Last)/float64(r.Floor), r.Median.Seconds(), r.MaxServed, r.RegionCopies,
+		100*r.VoterShare, r.MaxQueue.Seconds(), r.InstallCount)
 }

@@ -53,7 +53,9 @@ func Run(scenario Scenario) (Report, error) {
 		nodesByName: map[string]*node{}, events: map[time.Duration][]func(){},
 	}
 	s.createFleet()
-	for isBehind := func(n *node) bool { return n.head != 0 && !n.isDead }; slices.ContainsFunc(s.receivers, isBehind); s.now += step {
+	for isBehind := func(n *node) bool {
+		return n.head != 0 && !n.isDead
+	}; slices.ContainsFunc(s.receivers, isBehind); s.now += step {
 		if s.now > timeLimit {
 			return Report{}, fmt.Errorf("seed %d: receivers are still behind after %v", s.Seed, timeLimit)
 		}
@@ -91,7 +93,10 @@ func (s *simulation) findCheckpoint(sequence uint64) uint64 {
 }
 
 func (s *simulation) summarizeCheckpoint(sequence uint64) catchup.CheckpointSummary {
-	return catchup.CheckpointSummary{Position: toPosition(sequence), ManifestHash: installer.EncodeHash(sequence, 0), Size: uint64(s.ChunkCount) * rawChunkSize}
+	return catchup.CheckpointSummary{
+		Position: toPosition(sequence), ManifestHash: installer.EncodeHash(sequence, 0),
+		Size: uint64(s.ChunkCount) * rawChunkSize,
+	}
 }
 
 func (s *simulation) createFleet() {
@@ -119,8 +124,9 @@ func (s *simulation) createFleet() {
 func (s *simulation) addNode(role peer.Role, region int) *node {
 	added := &node{
 		simulation: s, info: peer.Info{Name: fmt.Sprint(role, len(s.nodes)), Role: role}, region: region,
-		bytesPerSecond: s.ReplicaBytesPerSecond, checkpointDelay: time.Duration(s.random.Int64N(int64(maxCheckpointDelay))),
-		installer: installer.New(s.ChunkCount),
+		bytesPerSecond:  s.ReplicaBytesPerSecond,
+		checkpointDelay: time.Duration(s.random.Int64N(int64(maxCheckpointDelay))),
+		installer:       installer.New(s.ChunkCount),
 	}
 	added.info.Region = fmt.Sprint(region)
 	if s.WithoutRegions {

@@ -98,7 +98,8 @@ func (n *Network) drawEvent(probability float64) bool {
 func (n *Network) isLost(from, to *Host) bool {
 	conditions := &n.Conditions
 	return n.drawEvent(conditions.Loss) || (n.IsBlocked != nil && n.IsBlocked(from, to)) ||
-		(conditions.BurstDuration > 0 && n.HashPath(from, to, uint64(n.now/conditions.BurstDuration)) < conditions.BurstLoss)
+		(conditions.BurstDuration > 0 &&
+			n.HashPath(from, to, uint64(n.now/conditions.BurstDuration)) < conditions.BurstLoss)
 }
 
 // Send transmits copies of payloads.

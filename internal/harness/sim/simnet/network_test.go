@@ -37,8 +37,15 @@ func TestConditionsSetDeliveredCount(t *testing.T) {
 		}, 7500, 8500},
 		{"slow uplink", func(_ *Network, from, _ *Host) { from.LinkRate = 500_000 }, 5000, 5050},
 		{"slow downlink", func(_ *Network, _, to *Host) { to.LinkRate = 500_000 }, 5000, 5050},
-		{"partition", func(n *Network, from, _ *Host) { n.IsBlocked = func(sender, _ *Host) bool { return sender == from } }, 0, 0},
-		{"pause overflows the socket", func(_ *Network, _, to *Host) { to.Pause(10500 * time.Millisecond) }, 4400, 4500},
+		{
+			"partition",
+			func(n *Network, from, _ *Host) { n.IsBlocked = func(sender, _ *Host) bool { return sender == from } }, 0,
+			0,
+		},
+		{
+			"pause overflows the socket", func(_ *Network, _, to *Host) { to.Pause(10500 * time.Millisecond) }, 4400,
+			4500,
+		},
 	}
 	for _, test := range tests {
 		if count := len(runPath(test.configure)); count < test.minimum || count > test.maximum {

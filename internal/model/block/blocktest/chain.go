@@ -35,7 +35,9 @@ type Chain struct {
 
 // NewChain returns a Chain at block.Origin that signs with Key.
 func NewChain() *Chain {
-	return &Chain{Head: block.Origin, Term: 1, Time: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), Signer: Key{}}
+	return &Chain{
+		Head: block.Origin, Term: 1, Time: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano(), Signer: Key{},
+	}
 }
 
 // SealBody returns the next block, one millisecond after the last.

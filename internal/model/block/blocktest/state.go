@@ -63,23 +63,28 @@ func (s State) ApplyBlock(next *block.Block) (State, []AppliedTransaction, error
 	for _, transaction := range body.Transactions {
 		if staged := transaction.Staged; staged != nil {
 			if expected := stagings[staged.ID].reference; *staged != expected {
-				return State{}, nil, fmt.Errorf("block %d commits staging %+v, expected %+v", next.Sequence, *staged, expected)
+				return State{}, nil, fmt.Errorf("block %d commits staging %+v, expected %+v", next.Sequence, *staged,
+					expected)
 			}
 			transaction.Ops = slices.Concat(stagings[staged.ID].ops, transaction.Ops)
 			delete(stagings, staged.ID)
 		}
 		after := s.ApplyOps(transaction.Index, transaction.Ops)
-		applied, s.Model = append(applied, AppliedTransaction{Transaction: transaction, Before: s.Model, After: after}), after
+		applied, s.Model = append(applied, AppliedTransaction{Transaction: transaction, Before: s.Model, After: after}),
+			after
 	}
 	for _, id := range body.AbortedStagings {
 		delete(stagings, id)
 	}
-	return State{Model: s.Model, position: next.Position(), time: next.Time, term: next.Term, stagings: stagings}, applied, nil
+	return State{
+		Model: s.Model, position: next.Position(), time: next.Time, term: next.Term, stagings: stagings,
+	}, applied, nil
 }
 
 func (s staging) addFragment(fragment block.Fragment) staging {
 	ops, pending := fragment.Assemble(slices.Clip(s.pending))
 	return staging{ops: slices.Concat(s.ops, ops), pending: pending, reference: block.StagedReference{
-		ID: fragment.StagingID, FragmentCount: s.reference.FragmentCount + 1, Hash: fragment.ExtendHash(s.reference.Hash),
+		ID: fragment.StagingID, FragmentCount: s.reference.FragmentCount + 1,
+		Hash: fragment.ExtendHash(s.reference.Hash),
 	}}
 }

@@ -49,8 +49,12 @@ func (s system) Connect(node plan.Node) driver.Client {
 		nodeName:  node.Name,
 		keyWriter: s.newKeyWriter(node),
 		baseURL:   "http://" + node.GetLoopbackAddress(HTTPPortOffset),
-		transport: &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true},
-		readToken: sync.OnceValues(func() ([]byte, error) { return os.ReadFile(filepath.Join(s.getClusterDirectory(), "admin-token")) }),
+		transport: &http.Transport{
+			MaxIdleConnsPerHost: maxIdleConnections, IdleConnTimeout: idleTimeout, DisableCompression: true,
+		},
+		readToken: sync.OnceValues(func() ([]byte, error) {
+			return os.ReadFile(filepath.Join(s.getClusterDirectory(), "admin-token"))
+		}),
 	}
 	if s.usesRESP() {
 		c.resp = &respReader{address: node.GetLoopbackAddress(RESPPortOffset)}
@@ -176,21 +180,26 @@ func buildQuery(minIndex uint64) url.Values {
 
 func (c *client) Read(ctx context.Context, keys []string, minIndex uint64) ([][]byte, uint64, error) {
 	var page apitypes.Page
-	if err := c.callAPI(ctx, "/v1/read?"+buildQuery(minIndex).Encode(), apitypes.Marshal(apitypes.ReadRequest{Keys: keys}), &page); err != nil {
+	err := c.callAPI(ctx, "/v1/read?"+buildQuery(minIndex).Encode(), apitypes.Marshal(apitypes.ReadRequest{Keys: keys}),
+		&page)
+	if err != nil {
 		return nil, 0, err
 	}
 	values := make([][]byte, len(keys))
 	for _, item := range page.Items {
 		i := slices.Index(keys, item.Key)
 		if i < 0 {
-			return nil, 0, fmt.Errorf("%w: a read returned key %q, which it did not name", driver.ErrWrongAnswer, item.Key)
+			return nil, 0, fmt.Errorf("%w: a read returned key %q, which it did not name", driver.ErrWrongAnswer,
+				item.Key)
 		}
 		values[i] = item.Value
 	}
 	return values, page.Index, nil
 }
 
-func (c *client) Scan(ctx context.Context, prefix string, minIndex uint64, visit func(key string, value []byte)) (index uint64, err error) {
+func (c *client) Scan(
+	ctx context.Context, prefix string, minIndex uint64, visit func(key string, value []byte),
+) (index uint64, err error) {
 	query := buildQuery(minIndex)
 	query.Set("prefix", prefix)
 	for {
@@ -200,7 +209,8 @@ func (c *client) Scan(ctx context.Context, prefix string, minIndex uint64, visit
 		}
 		index = cmp.Or(index, page.Index)
 		if page.Index != index {
-			return 0, fmt.Errorf("%w: a scan at index %d has a page at index %d", driver.ErrWrongAnswer, index, page.Index)
+			return 0, fmt.Errorf("%w: a scan at index %d has a page at index %d", driver.ErrWrongAnswer, index,
+				page.Index)
 		}
 		for _, item := range page.Items {
 			visit(item.Key, item.Value)
@@ -235,7 +245,9 @@ func (c *client) GetStatus(ctx context.Context) (driver.Status, error) {
 	}
 	for _, parent := range reported.Parents {
 		roundTrip := time.Duration(parent.RoundTripMs * float64(time.Millisecond))
-		status.Parents = append(status.Parents, driver.Parent{Region: parent.Region, RoundTrip: roundTrip, Loss: parent.Loss})
+		status.Parents = append(status.Parents, driver.Parent{
+			Region: parent.Region, RoundTrip: roundTrip, Loss: parent.Loss,
+		})
 	}
 	return status, nil
 }

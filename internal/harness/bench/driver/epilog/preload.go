@@ -22,14 +22,18 @@ var initialPosition = block.Position{History: 2, Sequence: 1, Index: 2}
 
 func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
 	firstStore := filepath.Join(s.GetDataDirectory(nodes[0]), storeSubdirectory)
-	err := store.Create(firstStore, initialPosition, s.Plan.CreatedAt.UnixNano(), func(yield func(kv.Space, kv.Item) bool) {
-		for key, value := range s.Plan.Dataset.GenerateItems() {
-			item := kv.Item{Key: key, Value: value, ModIndex: initialPosition.Index, CreateIndex: initialPosition.Index, Version: 1}
-			if ctx.Err() != nil || !yield(kv.User, item) {
-				return
+	err := store.Create(firstStore, initialPosition, s.Plan.CreatedAt.UnixNano(),
+		func(yield func(kv.Space, kv.Item) bool) {
+			for key, value := range s.Plan.Dataset.GenerateItems() {
+				item := kv.Item{
+					Key: key, Value: value, ModIndex: initialPosition.Index, CreateIndex: initialPosition.Index,
+					Version: 1,
+				}
+				if ctx.Err() != nil || !yield(kv.User, item) {
+					return
+				}
 			}
-		}
-	})
+		})
 	if err != nil {
 		return fmt.Errorf("create initial checkpoint: %w", err)
 	}
@@ -40,7 +44,9 @@ func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
 	}
 	// A voter writes to its bundle, so each run gets a copy.
 	for _, node := range nodes {
-		if err := copyDirectory(filepath.Join(s.getClusterDirectory(), "nodes", node.Name), s.getBundleDirectory(node), nil); err != nil {
+		err := copyDirectory(filepath.Join(s.getClusterDirectory(), "nodes", node.Name), s.getBundleDirectory(node),
+			nil)
+		if err != nil {
 			return fmt.Errorf("copy bundle of %s: %w", node.Name, err)
 		}
 	}
@@ -49,7 +55,9 @@ func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
 
 // cloneStore shares the chunk files, which are immutable.
 func cloneStore(source, destination string) error {
-	return copyDirectory(source, destination, func(path string) bool { return filepath.Base(filepath.Dir(path)) == "chunks" })
+	return copyDirectory(source, destination, func(path string) bool {
+		return filepath.Base(filepath.Dir(path)) == "chunks"
+	})
 }
 
 // copyDirectory makes a private copy, with hard links to the files that canShare accepts.

@@ -30,12 +30,19 @@ type keyWriter interface {
 func (s system) newKeyWriter(node plan.Node) keyWriter {
 	switch s.Plan.WriteProtocol {
 	case "http":
-		return socketWriter{node.GetLoopbackAddress(HTTPPortOffset), make(chan *putConnection, maxIdleConnections), (*putConnection).putOverHTTP}
+		return socketWriter{
+			node.GetLoopbackAddress(HTTPPortOffset), make(chan *putConnection, maxIdleConnections),
+			(*putConnection).putOverHTTP,
+		}
 	case "resp":
-		return socketWriter{node.GetLoopbackAddress(RESPPortOffset), make(chan *putConnection, maxIdleConnections), (*putConnection).putOverRESP}
+		return socketWriter{
+			node.GetLoopbackAddress(RESPPortOffset), make(chan *putConnection, maxIdleConnections),
+			(*putConnection).putOverRESP,
+		}
 	case "etcd":
 		return etcdWriter{connect: sync.OnceValues(func() (*grpc.ClientConn, error) {
-			return grpc.NewClient(node.GetLoopbackAddress(EtcdPortOffset), grpc.WithTransportCredentials(insecure.NewCredentials()))
+			return grpc.NewClient(node.GetLoopbackAddress(EtcdPortOffset),
+				grpc.WithTransportCredentials(insecure.NewCredentials()))
 		})}
 	default:
 		return nil
@@ -111,7 +118,8 @@ type putConnection struct {
 }
 
 func (c *putConnection) putOverHTTP(token, requestID string, op driver.Op) error {
-	const format = "PUT /v1/kv/%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s"
+	const format = "PUT /v1/kv/%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nIdempotency-Key: " +
+		"%s\r\nContent-Length: %d\r\n\r\n%s"
 	if _, err := fmt.Fprintf(c, format, url.PathEscape(op.Key), token, requestID, len(op.Value), op.Value); err != nil {
 		return err
 	}

@@ -44,7 +44,8 @@ func TestRESPReaderReconnectsAfterARefusal(t *testing.T) {
 func FuzzReadBulkString(f *testing.F) {
 	f.Add([]byte("$3\r\nabc\r\n"))
 	f.Fuzz(func(t *testing.T, reply []byte) {
-		if value, err := ReadBulkString(bufio.NewReader(bytes.NewReader(reply)), nil); err == nil && !bytes.Contains(reply, value) {
+		value, err := ReadBulkString(bufio.NewReader(bytes.NewReader(reply)), nil)
+		if err == nil && !bytes.Contains(reply, value) {
 			t.Errorf("value %q is not in the reply", value)
 		}
 	})

@@ -64,7 +64,9 @@ func (s system) PreparePlan(ctx context.Context) error {
 func writeNodeList(path string, nodes []plan.Node) error {
 	rows := [][]string{{"name", "address", "region", "failure_domain"}}
 	for _, node := range nodes {
-		rows = append(rows, []string{node.Name, node.GetPeerAddress(PeerPortOffset), node.Region, "host-" + strconv.Itoa(node.HostIndex)})
+		rows = append(rows, []string{
+			node.Name, node.GetPeerAddress(PeerPortOffset), node.Region, "host-" + strconv.Itoa(node.HostIndex),
+		})
 	}
 	var content bytes.Buffer
 	if err := csv.NewWriter(&content).WriteAll(rows); err != nil {
