@@ -1,5 +1,7 @@
 # Voter recovery
 
+The witness described here lost writes, and [voter-recovery-invariant.md](voter-recovery-invariant.md) replaces it.
+
 ## Problem
 
 Raft assumes that a disk never forgets. One voter with an empty or older disk can join two lagging voters and elect a

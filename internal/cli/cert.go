@@ -18,10 +18,9 @@ type certCommand struct {
 	RotateCA certRotateCommand `cmd:"" name:"rotate-ca" help:"Replace the cluster's certificate authority, in three stages."`
 }
 
-// distributionAdvice takes the path of a bundle. A voter's witness changes on its
-// host, so copying the whole bundle again would make that voter distrust its disk.
-const distributionAdvice = "Copy %s/*.pem, and no other file, into the bundle on each node's host. Nodes load them " +
-	"without a restart;\n`epilog cert check` confirms that all have."
+// distributionAdvice takes the path of a bundle.
+const distributionAdvice = "Copy %s/*.pem into the bundle on each node's host. Nodes load them without a " +
+	"restart;\n`epilog cert check` confirms that all have."
 
 type certListCommand struct {
 	directoryFlags

@@ -111,9 +111,10 @@ func (c *testCluster) addVoter(name string) *testVoter {
 }
 
 func (c *testCluster) selectVoters(names string) []*testVoter {
-	return slices.DeleteFunc(slices.Clone(c.voters), func(voter *testVoter) bool {
-		return !strings.Contains(names, voter.name)
-	})
+	return slices.DeleteFunc(
+		slices.Clone(c.voters),
+		func(voter *testVoter) bool { return !strings.Contains(names, voter.name) },
+	)
 }
 
 func (c *testCluster) getVoter(name string) *testVoter { return c.voters[name[0]-'a'] }
@@ -230,8 +231,12 @@ func (c *testCluster) syncDisk(voter *testVoter) {
 	c.scheduleInput(voter, c.drawDuration(4*time.Millisecond), func() {
 		for _, write := range voter.writes[:count] {
 			if write.Snapshot != nil && write.Snapshot.Position.Compare(voter.store.Durable) > 0 {
-				c.t.Fatalf("%s: snapshot at block %d, store durable at %d", voter.name,
-					write.Snapshot.Position.Sequence, voter.store.Durable.Sequence)
+				c.t.Fatalf(
+					"%s: snapshot at block %d, store durable at %d",
+					voter.name,
+					write.Snapshot.Position.Sequence,
+					voter.store.Durable.Sequence,
+				)
 			}
 			if write.ID != 0 {
 				voter.disk.Damage = nil
@@ -296,8 +301,12 @@ func (c *testCluster) handleEvent(voter *testVoter, event Event) {
 		voter.confirmedRound = event.Confirmation.Round
 		next := int(event.Confirmation.Position.Sequence - c.genesis.Sequence)
 		if next < len(c.committed) && c.committedAt[next] < event.Confirmation.AsOf {
-			c.t.Fatalf("%s confirmed %+v, but the next block committed at %s", voter.name, event.Confirmation,
-				c.committedAt[next])
+			c.t.Fatalf(
+				"%s confirmed %+v, but the next block committed at %s",
+				voter.name,
+				event.Confirmation,
+				c.committedAt[next],
+			)
 		}
 	case event.Leadership.Leading:
 		if other := c.leaders[event.Leadership.Term]; other != "" {

@@ -63,8 +63,11 @@ func lockDirectory(directory string) (*fileutil.LockedFile, error) {
 	if err := fsutil.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
-	lock, err := fileutil.TryLockFile(filepath.Join(directory, identityFileName), os.O_WRONLY|os.O_CREATE,
-		fileutil.PrivateFileMode)
+	lock, err := fileutil.TryLockFile(
+		filepath.Join(directory, identityFileName),
+		os.O_WRONLY|os.O_CREATE,
+		fileutil.PrivateFileMode,
+	)
 	if errors.Is(err, fileutil.ErrLocked) {
 		return nil, fmt.Errorf("directory %s is in use by a running voter; stop it first: %w", directory, err)
 	}
@@ -100,7 +103,7 @@ func (d *disk) readState(paths Paths) (state DiskState, err error) {
 	} else if err != nil {
 		state.Damage = fmt.Errorf("the Raft log is damaged: %w", err)
 	}
-	if record.isVersion1 && record.ID != 0 {
+	if record.isVersion1 && record.Permission != PermissionBootstrap {
 		if d.logVersion > 1 {
 			record = witnessRecord{} // The voter has since written another witness, which is lost.
 		} else if state.Log.HardState.Term > record.Acknowledged.Term {
@@ -246,15 +249,21 @@ func (d *disk) rewriteLog() error {
 }
 
 func (d *disk) writeSnapshotFile() error {
-	return fsutil.WriteFileAtomic(filepath.Join(d.directory, snapshotFileName),
-		encodeSnapshotFile(&d.log, d.generation), fileutil.PrivateFileMode)
+	return fsutil.WriteFileAtomic(
+		filepath.Join(d.directory, snapshotFileName),
+		encodeSnapshotFile(&d.log, d.generation),
+		fileutil.PrivateFileMode,
+	)
 }
 
 func (d *disk) removeOldGenerations() error {
 	entries, err := os.ReadDir(d.directory)
 	for _, entry := range entries {
-		path := filepath.Join(d.directory, entry.Name())
-		if strings.HasPrefix(entry.Name(), walDirectoryPrefix) && path != d.getWALDirectory() {
+		if path := filepath.Join(
+			d.directory,
+			entry.Name(),
+		); strings.HasPrefix(entry.Name(), walDirectoryPrefix) &&
+			path != d.getWALDirectory() {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
 	}

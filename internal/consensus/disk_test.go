@@ -199,9 +199,14 @@ func TestCopiedDirectoryNeedsVouch(t *testing.T) {
 	}
 	replaceByCopy := func() {
 		backup := d.directory + ".copy"
-		requireNoError(t,
-			errors.Join(os.CopyFS(backup, os.DirFS(d.directory)), os.RemoveAll(d.directory),
-				os.Rename(backup, d.directory)))
+		requireNoError(
+			t,
+			errors.Join(
+				os.CopyFS(backup, os.DirFS(d.directory)),
+				os.RemoveAll(d.directory),
+				os.Rename(backup, d.directory),
+			),
+		)
 	}
 	requireNoError(t, d.Close())
 	replaceByCopy()

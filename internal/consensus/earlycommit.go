@@ -53,8 +53,8 @@ func (c *Core) receiveAcknowledgement(from string, reader *wire.Reader) error {
 // change, after which the quorum differs.
 func (c *Core) reportEarlyCommits() {
 	log := c.log
-	for index := max(log.applied.Index, log.reportedIndex) +
-		1; index <= min(log.shared.index, log.getLastEntry().index); index++ {
+	lastIndex := min(log.shared.index, log.getLastEntry().index)
+	for index := max(log.applied.Index, log.reportedIndex) + 1; index <= lastIndex; index++ {
 		if !log.applied.Configuration.hasQuorum(func(voter Member) bool {
 			peer := c.probes.peers[voter.Name]
 			return voter.ID == log.id ||

@@ -50,8 +50,8 @@ func (c *Core) resetElectionTimer(maxJitter time.Duration) {
 
 // deferToCandidate restarts the election timer when response grants a vote.
 func (c *Core) deferToCandidate(response *raftpb.Message) {
-	kind := response.GetType()
-	if (kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp) && !response.GetReject() {
+	if kind := response.GetType(); (kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp) &&
+		!response.GetReject() {
 		// Only the first pre-vote counts, or a candidate that cannot receive
 		// would postpone every other campaign forever.
 		if kind == raftpb.MsgVoteResp || c.election.jitter == 0 {

@@ -18,9 +18,11 @@ func (c *testCluster) measureWriteGap(fault func(leader *testVoter)) time.Durati
 	leader, startedAt := c.findLeader(), c.now
 	term := leader.leadingTerm
 	fault(leader)
-	c.waitUntil(10*time.Second, "a block from a new leader", func() bool {
-		return c.committed[len(c.committed)-1].Term > term
-	})
+	c.waitUntil(
+		10*time.Second,
+		"a block from a new leader",
+		func() bool { return c.committed[len(c.committed)-1].Term > term },
+	)
 	return c.now - startedAt
 }
 
@@ -32,12 +34,14 @@ func TestFaultyLeaderIsReplaced(t *testing.T) {
 	}{
 		{"crash", time.Second, func(c *testCluster, leader *testVoter) { c.crashVoters(leader.name) }},
 		{
-			"shutdown", 500 * time.Millisecond,
+			"shutdown",
+			500 * time.Millisecond,
 			func(c *testCluster, leader *testVoter) { leader.core.BeginShutdown(c.now) },
 		},
 		{"pause", time.Second, func(c *testCluster, leader *testVoter) { leader.pausedUntil = c.now + 2*time.Second }},
 		{
-			"cannot receive", 2 * time.Second,
+			"cannot receive",
+			2 * time.Second,
 			func(c *testCluster, leader *testVoter) { c.blockLinks("abcde", leader.name) },
 		},
 		{"stalled disk", 2 * time.Second, func(_ *testCluster, leader *testVoter) { leader.isDiskStalled = true }},
@@ -118,8 +122,12 @@ func TestVoterPausedDuringElectionReceivesBacklogOnce(t *testing.T) {
 	c.advanceTime(5 * time.Second)
 	c.waitForConvergence()
 	if missedCount := len(c.committed) - firstMissed; paused.inboundEntryCount >= 2*missedCount {
-		t.Errorf("%s received %d entries, expected about the %d that it missed", paused.name, paused.inboundEntryCount,
-			missedCount)
+		t.Errorf(
+			"%s received %d entries, expected about the %d that it missed",
+			paused.name,
+			paused.inboundEntryCount,
+			missedCount,
+		)
 	}
 }
 
@@ -152,8 +160,14 @@ func TestIsolatedLeaderRefusesRequests(t *testing.T) {
 	term := leader.leadingTerm
 	c.partitionVoters(leader.name, "abcde")
 	c.advanceTime(quorumTimeout + 100*time.Millisecond)
-	err := leader.core.Propose(c.now, term, block.Seal(leader.proposed, term, 0, &block.Body{}, blocktest.Key{}))
-	if !errors.Is(err, ErrNotLeader) {
+	if err := leader.core.Propose(
+		c.now,
+		term,
+		block.Seal(leader.proposed, term, 0, &block.Body{}, blocktest.Key{}),
+	); !errors.Is(
+		err,
+		ErrNotLeader,
+	) {
 		t.Errorf("Propose = %v, expected ErrNotLeader", err)
 	}
 	if _, err := leader.core.RequestRead(c.now); !errors.Is(err, ErrNotLeader) {

@@ -117,8 +117,11 @@ func (c *Core) receiveFetchRequest(from string, reader *wire.Reader) error {
 			message.Entries = entries
 		}
 	}
-	payload := appendRaftMessage(wire.AppendUvarints([]byte{kindFetchResponse}, last.term, last.index), history,
-		message)
+	payload := appendRaftMessage(
+		wire.AppendUvarints([]byte{kindFetchResponse}, last.term, last.index),
+		history,
+		message,
+	)
 	c.effects.Messages = append(c.effects.Messages, Message{To: from, Payload: payload})
 	return nil
 }

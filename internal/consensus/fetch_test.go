@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Only b holds the last committed blocks, and it reaches only c, which is rolled back
@@ -80,5 +82,31 @@ func TestFetchReplacesUncommittedTail(t *testing.T) {
 	c.waitForConvergence()
 	if count := c.getVoter("b").core.Stats().Recoveries; count != 0 {
 		t.Errorf("Recoveries = %d, expected 0", count)
+	}
+}
+
+func TestFetchedEntriesAreNotAcknowledged(t *testing.T) {
+	for _, replacedCount := range []uint64{0, 1} {
+		c, leader := startIdleCluster(t)
+		c.partitionVoters("ab", "cde")
+		c.isCommittedWithin(leader, 100*time.Millisecond)
+		core := c.getVoter("b").core
+		last, term := core.log.getLastEntry(), core.Status().Term
+		previousIndex := last.index - replacedCount
+		core.appendFetchedEntries(&raftpb.Message{
+			Type: raftpb.MsgApp.Enum(), From: new(uint64(fetchSenderID)), Term: &term,
+			Index: &previousIndex, LogTerm: new(core.log.getTerm(previousIndex)),
+			Entries: []*raftpb.Entry{{Index: new(previousIndex + 1), Term: new(term + replacedCount)}},
+		})
+		core.CompleteWrites(c.now, len(core.TakeEffects().Writes))
+		if messages := core.TakeEffects().Messages; len(messages) > 0 ||
+			core.log.getLastEntry().index != previousIndex+1 {
+			t.Errorf("messages = %v, last entry %+v; expected none and index %d",
+				messages, core.log.getLastEntry(), previousIndex+1)
+		}
+		// Replacing an entry must end the term in which a leader counts on it.
+		if status := core.Status(); status.Term != term+replacedCount || core.election.leaderID != 0 {
+			t.Errorf("status = %+v, expected term %d and no leader", status, term+replacedCount)
+		}
 	}
 }

@@ -13,7 +13,9 @@ import (
 
 func buildHeartbeat(from, to *testVoter) *raftpb.Message {
 	return &raftpb.Message{
-		Type: raftpb.MsgHeartbeat.Enum(), From: new(from.disk.Log.ID), To: new(to.disk.Log.ID),
+		Type: raftpb.MsgHeartbeat.Enum(),
+		From: new(from.disk.Log.ID),
+		To:   new(to.disk.Log.ID),
 		Term: new(to.core.Status().Term + 1),
 	}
 }
@@ -28,8 +30,8 @@ func TestRaftMessageNeedsMatchingNameAndHistory(t *testing.T) {
 	}{{"c", 1, false}, {"z", 1, false}, {"a", 2, false}, {"a", 1, true}}
 	for _, test := range tests {
 		err := core.Receive(c.now, test.sender, encodeRaftMessage(test.history, heartbeat))
-		term := core.Status().Term
-		if (err == nil) != test.isAccepted || (term == heartbeat.GetTerm()) != test.isAccepted {
+		if term := core.Status().Term; (err == nil) != test.isAccepted ||
+			(term == heartbeat.GetTerm()) != test.isAccepted {
 			t.Errorf("%+v: error = %v, term = %d", test, err, term)
 		}
 	}
@@ -62,8 +64,12 @@ func FuzzReceive(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		c := startPair(t)
 		for i, voter := range c.voters {
-			err := voter.core.Receive(c.now, c.voters[1-i].name, payload)
-			if err != nil && voter.core.Stats().RejectedMessages == 0 {
+			if err := voter.core.Receive(
+				c.now,
+				c.voters[1-i].name,
+				payload,
+			); err != nil &&
+				voter.core.Stats().RejectedMessages == 0 {
 				t.Errorf("rejection %v was not counted", err)
 			}
 			for step := range time.Duration(3) {

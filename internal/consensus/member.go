@@ -115,9 +115,9 @@ func (c Configuration) countMembers(matches func(Member) bool) int {
 
 // hasQuorum reports whether the voters that match are a majority.
 func (c Configuration) hasQuorum(matches func(Member) bool) bool {
-	return c.countMembers(func(member Member) bool {
-		return !member.Learner && matches(member)
-	}) >= c.computeQuorumSize()
+	return c.countMembers(
+		func(member Member) bool { return !member.Learner && matches(member) },
+	) >= c.computeQuorumSize()
 }
 
 func validateMembers(members []Member) error {

@@ -132,8 +132,12 @@ func validateRaftMessage(message *raftpb.Message) error {
 				return fmt.Errorf("entry has index %d, expected %d", entry.GetIndex(), expected)
 			}
 			if entry.GetTerm() < message.GetLogTerm() || entry.GetTerm() > message.GetTerm() {
-				return fmt.Errorf("entry has term %d, expected %d to %d", entry.GetTerm(), message.GetLogTerm(),
-					message.GetTerm())
+				return fmt.Errorf(
+					"entry has term %d, expected %d to %d",
+					entry.GetTerm(),
+					message.GetLogTerm(),
+					message.GetTerm(),
+				)
 			}
 		}
 	case raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:

@@ -99,9 +99,10 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 		kind == raftpb.MsgSnap || kind == raftpb.MsgTimeoutNow
 	payload := encodeRaftMessage(c.log.applied.Configuration.History, message)
 	if kind != raftpb.MsgApp || c.admitAppend(message, len(payload)) {
-		c.effects.Messages = append(c.effects.Messages, Message{
-			To: recipient.Name, Payload: payload, Datagram: !isOrdered,
-		})
+		c.effects.Messages = append(
+			c.effects.Messages,
+			Message{To: recipient.Name, Payload: payload, Datagram: !isOrdered},
+		)
 	}
 }
 

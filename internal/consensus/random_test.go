@@ -95,8 +95,9 @@ func TestRandomFaults(t *testing.T) {
 			t.Parallel()
 			c := runRandomFaults(t, seed)
 			for i, initial := range assignInitialIDs(c.config.InitialMembers) {
-				isReliable := uint64(i) != seed%5 && uint64(i) != seed/5%5
-				if isReliable && c.voters[i].disk.Log.ID != initial.ID {
+				if isReliable := uint64(i) != seed%5 &&
+					uint64(i) != seed/5%5; isReliable &&
+					c.voters[i].disk.Log.ID != initial.ID {
 					t.Errorf("%s changed its ID although its disk was intact", initial.Name)
 				}
 			}

@@ -56,9 +56,10 @@ func (c *Core) startReadRound() {
 	if elapsed >= confirmInterval || reads.isRequested && (len(reads.rounds) == 0 || elapsed >= minReadInterval) {
 		c.readRound++
 		reads.isRequested, reads.startedAt = false, c.now
-		reads.rounds = append(reads.rounds, readRound{
-			number: c.readRound, startedAt: c.now, proposed: c.leader.proposed,
-		})
+		reads.rounds = append(
+			reads.rounds,
+			readRound{number: c.readRound, startedAt: c.now, proposed: c.leader.proposed},
+		)
 		c.log.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, c.readRound))
 	}
 }

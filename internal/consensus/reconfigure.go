@@ -26,8 +26,11 @@ func (c *Core) ChangeMembers(now time.Duration, removedName string, added *Membe
 		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
 	}
 	if !next.hasQuorum(c.isResponsive) {
-		return fmt.Errorf("%w: fewer than %d reachable voters would remain", errVoterUnavailable,
-			next.computeQuorumSize())
+		return fmt.Errorf(
+			"%w: fewer than %d reachable voters would remain",
+			errVoterUnavailable,
+			next.computeQuorumSize(),
+		)
 	}
 	if removedName == c.config.Name {
 		if err := c.TransferLeadership(now, ""); err != nil {
@@ -103,8 +106,12 @@ func (c *Core) admitLearner(name string, request *probe) {
 	}) {
 		return
 	}
-	if next := current.replaceMember(name,
-		buildLearner(member, request.joinID, member)); validateMembers(next.Members) == nil {
+	if next := current.replaceMember(
+		name,
+		buildLearner(member, request.joinID, member),
+	); validateMembers(
+		next.Members,
+	) == nil {
 		c.proposeConfiguration(next)
 	}
 }

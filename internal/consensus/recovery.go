@@ -153,7 +153,9 @@ func (c *Core) advanceRecovery() {
 	c.checkOwnMembership()
 	self, _ := c.newest.findMember(c.config.Name)
 	emptyLog := Log{
-		ID: self.ID, Snapshot: SnapshotMetadata{Configuration: c.newest}, HardState: HardState{Term: foundingTerm + 1},
+		ID:        self.ID,
+		Snapshot:  SnapshotMetadata{Configuration: c.newest},
+		HardState: HardState{Term: foundingTerm + 1},
 	}
 	switch c.recovery.phase {
 	case phaseFounding:
@@ -190,17 +192,22 @@ func (c *Core) bootstrapCluster(self Member) {
 		return
 	}
 	genesis := c.store.Durable
-	founderCount := 1 +
-		c.countResponses(func(response *probe) bool { return response.isFounding && response.genesis == genesis })
+	founderCount := 1 + c.countResponses(
+		func(response *probe) bool { return response.isFounding && response.genesis == genesis },
+	)
 	aheadCount := c.countResponses(func(response *probe) bool { return response.genesis.Compare(genesis) > 0 })
 	if founderCount < c.newest.computeQuorumSize() || aheadCount > 0 || c.store.Failing || !c.hasAskedAllPeers() {
 		return
 	}
 	configuration := Configuration{History: genesis.History, Index: foundingTerm, Members: c.newest.Members}
 	c.startRaft(Log{
-		ID: self.ID, HardState: HardState{Term: foundingTerm},
+		ID:        self.ID,
+		HardState: HardState{Term: foundingTerm},
 		Snapshot: SnapshotMetadata{
-			Index: foundingTerm, Term: foundingTerm, Position: genesis, Configuration: configuration,
+			Index:         foundingTerm,
+			Term:          foundingTerm,
+			Position:      genesis,
+			Configuration: configuration,
 		},
 	})
 	c.activateVoter()
@@ -229,9 +236,11 @@ func (c *Core) describeRecovery() string {
 	case phase == phaseAdopting:
 		return "waiting for a voter with a Raft log to report this voter's ID"
 	case phase == phaseRejoining:
-		return fmt.Sprintf("%v; waiting for a majority of voters to admit this voter under a new ID. If no "+
-			"majority can return, "+
-			"stop this voter and run `epilog member vouch`, which can lose acknowledged writes", c.recovery.cause)
+		return fmt.Sprintf(
+			"%v; waiting for a majority of voters to admit this voter under a new ID. If no majority can return, "+
+				"stop this voter and run `epilog member vouch`, which can lose acknowledged writes",
+			c.recovery.cause,
+		)
 	case self.Learner:
 		return "catching up as a learner"
 	case isFetching:

@@ -65,8 +65,10 @@ func TestUntrustedDiskDoesNotVote(t *testing.T) {
 				}
 				c.startVoters(names)
 				c.assertNoCampaign("d", 10*time.Second)
-				status := c.getVoter("c").core.Status()
-				if !status.Recovering || !strings.Contains(status.Reason, "epilog member vouch") {
+				if status := c.getVoter(
+					"c",
+				).core.Status(); !status.Recovering ||
+					!strings.Contains(status.Reason, "epilog member vouch") {
 					t.Errorf("status = %+v, expected a Reason that names the vouch command", status)
 				}
 				c.startVoters("a")
@@ -132,8 +134,10 @@ func TestVouchRestoresMajority(t *testing.T) {
 		c.getVoter("c").disk.Witness.Permission = PermissionVouched
 		c.startVoters("c")
 		c.waitForConvergence()
-		witness := c.getVoter("c").disk.Witness
-		if witness.ID != older.Log.ID || witness.Permission != PermissionNormal {
+		if witness := c.getVoter(
+			"c",
+		).disk.Witness; witness.ID != older.Log.ID ||
+			witness.Permission != PermissionNormal {
 			t.Errorf("witness = %+v, expected ID %d and PermissionNormal", witness, older.Log.ID)
 		}
 	}

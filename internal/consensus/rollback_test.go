@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"errors"
+	"os"
 	"testing"
 	"time"
 
@@ -27,10 +29,13 @@ func crashAfterReplacedTail(t *testing.T) (*testCluster, DiskState) {
 	c.isIdle = true
 	c.advanceTime(500 * time.Millisecond)
 	c.crashVoters("a")
-	log := former.disk.Log
-	if log.HardState.Term != image.Log.HardState.Term || log.getLastIndex() >= image.Log.getLastIndex() {
-		t.Fatalf("log ends at %+v, index %d; expected the image's term and a lower index", log.HardState,
-			log.getLastIndex())
+	if log := former.disk.Log; log.HardState.Term != image.Log.HardState.Term ||
+		log.getLastIndex() >= image.Log.getLastIndex() {
+		t.Fatalf(
+			"log ends at %+v, index %d; expected the image's term and a lower index",
+			log.HardState,
+			log.getLastIndex(),
+		)
 	}
 	c.isIdle = false
 	return c, image
@@ -97,5 +102,24 @@ func TestInvalidCommittedEntryRevokesNoID(t *testing.T) {
 		if permission := voter.disk.Witness.Permission; permission != PermissionNormal {
 			t.Errorf("%s: permission = %d, expected PermissionNormal", voter.name, permission)
 		}
+	}
+}
+
+// The WAL alone has lost the write that replaced entries 3 and 4, while the snapshot
+// file has moved on to the replacement.
+func TestOutdatedTailAfterSnapshotIsNotTrusted(t *testing.T) {
+	d := createTestDisk(t)
+	d.appendEntries(3, 10)
+	d.stageWrite(Write{HardState: HardState{Term: 3}})
+	requireNoError(t, d.flushWrites())
+	path, outdated := d.readLastSegment()
+	d.stageEntry(3, 3, 10)
+	requireNoError(t, d.flushWrites())
+	snapshot := d.log.Snapshot
+	snapshot.Index, snapshot.Term = 3, 3
+	d.stageWrite(Write{Snapshot: &snapshot})
+	requireNoError(t, errors.Join(d.flushWrites(), d.Close(), os.WriteFile(path, outdated, 0o600)))
+	if state, isTrusted := d.loadState(); isTrusted {
+		t.Errorf("entries %v after a snapshot of term 3 are trusted", state.Log.Entries)
 	}
 }

@@ -35,9 +35,10 @@ func TestRunnerRecoversFromFullDisk(t *testing.T) {
 	for voter.Stats().DiskErrors == 0 {
 		c.commitBlocks(4, 256<<10)
 	}
-	c.waitUntil("a failed retry and the end of the leadership", func() bool {
-		return voter.Stats().DiskErrors > 1 && !voter.Status().IsLeader
-	})
+	c.waitUntil(
+		"a failed retry and the end of the leadership",
+		func() bool { return voter.Stats().DiskErrors > 1 && !voter.Status().IsLeader },
+	)
 	if c.commitBlocks(1, 100) == voter {
 		t.Error("the voter with the full disk still leads")
 	}

@@ -42,7 +42,10 @@ type network struct {
 
 func newNetwork(endpoint Endpoint, logger *slog.Logger) *network {
 	return &network{
-		endpoint: endpoint, logger: logger, resolved: map[string]netip.AddrPort{}, sources: map[string]netip.AddrPort{},
+		endpoint: endpoint,
+		logger:   logger,
+		resolved: map[string]netip.AddrPort{},
+		sources:  map[string]netip.AddrPort{},
 	}
 }
 

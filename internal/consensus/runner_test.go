@@ -105,9 +105,9 @@ func (c *runnerCluster) openEndpoint(name string, role peer.Role) *transport.End
 	if c.isInMemory {
 		return c.network.Listen(name, role)
 	}
-	endpoint, err := transport.Listen(transport.Config{
-		Address: "127.0.0.1:0", Credentials: c.network.Credentials(name, role),
-	})
+	endpoint, err := transport.Listen(
+		transport.Config{Address: "127.0.0.1:0", Credentials: c.network.Credentials(name, role)},
+	)
 	requireNoError(c.t, err)
 	c.t.Cleanup(func() { requireNoError(c.t, endpoint.Close()) })
 	return endpoint
@@ -211,8 +211,10 @@ func (c *runnerCluster) waitForVoters(voters ...*runnerVoter) {
 	c.t.Helper()
 	target := c.commitBlocks(1, 100).Stats().CommitIndex
 	for _, voter := range voters {
-		c.waitUntil(voter.member.Name+
-			" to vote", func() bool { return !voter.Status().Recovering && voter.Stats().CommitIndex >= target })
+		c.waitUntil(
+			voter.member.Name+" to vote",
+			func() bool { return !voter.Status().Recovering && voter.Stats().CommitIndex >= target },
+		)
 	}
 }
 
@@ -227,8 +229,8 @@ func TestRunnerCommitsReadsAndRestarts(t *testing.T) {
 	}
 	c.callLeader(func(leader *runnerVoter, _ *blocktest.Chain) error {
 		position, err := leader.ReadPosition(t.Context())
-		expected := c.committed.Head()
-		if err == nil && (position != expected || leader.confirmed.Load() != expected.Sequence) {
+		if expected := c.committed.Head(); err == nil &&
+			(position != expected || leader.confirmed.Load() != expected.Sequence) {
 			t.Errorf("ReadPosition = %+v, OnConfirm at %d, expected %+v", position, leader.confirmed.Load(), expected)
 		}
 		return err
@@ -275,15 +277,21 @@ func TestRunnerRejoinsAfterDiskFault(t *testing.T) {
 	}
 }
 
-func TestRunnerMovesClusterToNewVoter(t *testing.T) {
-	t.Parallel()
-	c := newRunnerCluster(t, 1)
-	first, second := c.voters[0], c.addVoter()
+// startWithAddedMember returns a cluster of one voter that has just added a second.
+func startWithAddedMember(t *testing.T) (c *runnerCluster, first, second *runnerVoter) {
+	c = newRunnerCluster(t, 1)
+	first, second = c.voters[0], c.addVoter()
 	requireNoError(t, os.Remove(second.witnessPath))
 	c.startVoters(first, second)
 	c.callLeader(func(leader *runnerVoter, _ *blocktest.Chain) error {
 		return leader.AddMember(t.Context(), second.member)
 	})
+	return c, first, second
+}
+
+func TestRunnerMovesClusterToNewVoter(t *testing.T) {
+	t.Parallel()
+	c, first, second := startWithAddedMember(t)
 	c.waitForVoters(first, second)
 	for _, target := range []*runnerVoter{second, first} {
 		c.callLeader(func(leader *runnerVoter, _ *blocktest.Chain) error {
@@ -307,9 +315,12 @@ func TestRunnerRejectsReplicaIdentity(t *testing.T) {
 	voter := c.voters[0]
 	c.startVoters(voter)
 	replica := c.openEndpoint(c.voters[1].member.Name, peer.Replica)
-	payload := encodeProbe(&probe{
-		isFormed: true, configuration: Configuration{History: 1, Index: 1, Members: assignInitialIDs(c.members)},
-	})
+	payload := encodeProbe(
+		&probe{
+			isFormed:      true,
+			configuration: Configuration{History: 1, Index: 1, Members: assignInitialIDs(c.members)},
+		},
+	)
 	requireNoError(t, replica.SendMessage(voter.endpoint.LocalAddress(), transport.ChannelRaft, payload))
 	c.waitUntil("a rejection", func() bool { return voter.Stats().RejectedMessages > 0 })
 	if count := voter.Stats().Recoveries; count != 0 {
@@ -366,9 +377,10 @@ func BenchmarkCommit(b *testing.B) {
 				sealed := chain.SealOps(put)
 				startTime := time.Now()
 				requireNoError(b, leader.Propose(chain.Term, sealed))
-				for changed := c.committed.Changed(); c.committed.Head().Sequence+
-					uint64(test.depth) <= sealed.Sequence; changed = c.committed.Changed() {
+				changed := c.committed.Changed()
+				for c.committed.Head().Sequence+uint64(test.depth) <= sealed.Sequence {
 					<-changed
+					changed = c.committed.Changed()
 				}
 				latencies = append(latencies, time.Since(startTime))
 			}
@@ -381,13 +393,7 @@ func BenchmarkCommit(b *testing.B) {
 
 func TestRunnerTransfersRightAfterPromotion(t *testing.T) {
 	t.Parallel()
-	c := newRunnerCluster(t, 1)
-	first, second := c.voters[0], c.addVoter()
-	requireNoError(t, os.Remove(second.witnessPath))
-	c.startVoters(first, second)
-	c.callLeader(func(leader *runnerVoter, _ *blocktest.Chain) error {
-		return leader.AddMember(t.Context(), second.member)
-	})
+	c, first, second := startWithAddedMember(t)
 	c.waitUntil("the promotion", func() bool {
 		return !slices.ContainsFunc(first.Status().Members, func(member Member) bool { return member.Learner })
 	})

@@ -164,9 +164,10 @@ func (v *searchVoter) sendEntries(previousIndex uint64, terms ...uint64) {
 	message := &raftpb.Message{Index: &previousIndex, LogTerm: new(v.entryTerms[previousIndex])}
 	for i, term := range terms {
 		data := bytes.Repeat([]byte{byte(term)}, searchSectorSize*3/4)
-		message.Entries = append(message.Entries, &raftpb.Entry{
-			Term: &term, Index: new(previousIndex + 1 + uint64(i)), Data: data,
-		})
+		message.Entries = append(
+			message.Entries,
+			&raftpb.Entry{Term: &term, Index: new(previousIndex + 1 + uint64(i)), Data: data},
+		)
 	}
 	v.sendMessage(raftpb.MsgApp, message)
 	v.entryTerms, v.hasSentEntries = append(v.entryTerms[:previousIndex+1], terms...), true
@@ -196,9 +197,10 @@ func (v *searchVoter) sendSnapshot() {
 		v.startTerm()
 	}
 	v.commitIndex++
-	v.sendMessage(raftpb.MsgSnap, &raftpb.Message{
-		Snapshot: v.buildSnapshotMetadata(v.commitIndex, v.term).buildSnapshot(),
-	})
+	v.sendMessage(
+		raftpb.MsgSnap,
+		&raftpb.Message{Snapshot: v.buildSnapshotMetadata(v.commitIndex, v.term).buildSnapshot()},
+	)
 	v.entryTerms, v.hasSentEntries = append(v.entryTerms[:v.commitIndex], v.term), true
 }
 

@@ -28,8 +28,10 @@ func failSyncs(t *testing.T, directory, suffix string) {
 	requireNoError(t, err)
 	redirectedCount := 0
 	for _, link := range links {
-		path, err := os.Readlink(link)
-		if err == nil && strings.HasPrefix(path, directory+"/") && strings.HasSuffix(path, suffix) {
+		if path, err := os.Readlink(
+			link,
+		); err == nil && strings.HasPrefix(path, directory+"/") &&
+			strings.HasSuffix(path, suffix) {
 			descriptor, err := strconv.Atoi(filepath.Base(link))
 			requireNoError(t, errors.Join(err, unix.Dup3(int(null.Fd()), descriptor, unix.O_CLOEXEC)))
 			redirectedCount++

@@ -61,8 +61,10 @@ func (w *walWriter) saveEntries(state HardState, entries []*raftpb.Entry) error 
 	if len(entries) > 0 && state.Term != w.saved.Term {
 		// etcd writes the state last. A torn write must not leave entries whose term
 		// is above that of the log.
-		err := w.Save(HardState{Term: state.Term, Vote: state.Vote, Commit: w.saved.Commit}.buildProto(), nil)
-		if err != nil {
+		if err := w.Save(
+			HardState{Term: state.Term, Vote: state.Vote, Commit: w.saved.Commit}.buildProto(),
+			nil,
+		); err != nil {
 			return err
 		}
 	}

@@ -115,7 +115,9 @@ func checkWitness(witness Witness, log *Log) error {
 	case witness.ID != log.ID:
 		return fmt.Errorf("the Raft log belongs to ID %d, the witness file to ID %d", log.ID, witness.ID)
 	default:
-		return cmp.Or(log.checkTermOrder(),
-			checkAcknowledgement(witness.Acknowledged, log.HardState, log.containsEntry))
+		return cmp.Or(
+			log.checkTermOrder(),
+			checkAcknowledgement(witness.Acknowledged, log.HardState, log.containsEntry),
+		)
 	}
 }

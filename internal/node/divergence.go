@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -25,15 +24,14 @@ var errDiverged = errcode.New(errcode.NotReady,
 // its store. No block of the cluster follows the contradicted position, so the store
 // passes it only after a snapshot or a restore has replaced its state.
 type divergenceGuard struct {
-	*store.Store
 	path string
 	// position is nil until a divergence. saved belongs to savePosition.
 	position atomic.Pointer[block.Position]
 	saved    *block.Position
 }
 
-func loadDivergenceGuard(guarded *store.Store, dataDirectory string) *divergenceGuard {
-	g := &divergenceGuard{Store: guarded, path: filepath.Join(dataDirectory, divergedFileName)}
+func loadDivergenceGuard(dataDirectory string) *divergenceGuard {
+	g := &divergenceGuard{path: filepath.Join(dataDirectory, divergedFileName)}
 	encoded, err := os.ReadFile(g.path)
 	reader := wire.NewReader(encoded)
 	position := block.ReadPosition(reader)
@@ -51,23 +49,9 @@ func (g *divergenceGuard) recordDivergence(position block.Position) {
 	}
 }
 
-// recordError calls recordDivergence if err, from applying a block, shows one.
-func (g *divergenceGuard) recordError(err error) {
-	if errors.Is(err, store.ErrDiverged) {
-		g.recordDivergence(g.Head())
-	}
-}
-
-// Apply implements consensus.Store.
-func (g *divergenceGuard) Apply(committed *block.Block) error {
-	err := g.Store.Apply(committed)
-	g.recordError(err)
-	return err
-}
-
-func (g *divergenceGuard) hasDiverged() bool {
+func (g *divergenceGuard) hasDiverged(local *store.Store) bool {
 	position := g.position.Load()
-	return position != nil && g.Head().Compare(*position) <= 0
+	return position != nil && local.Head().Compare(*position) <= 0
 }
 
 func (g *divergenceGuard) savePosition(context.Context) error {

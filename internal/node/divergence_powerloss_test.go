@@ -10,11 +10,11 @@ import (
 
 func TestDivergenceSurvivesPowerLoss(t *testing.T) {
 	disk, expected := powerloss.NewDisk(t), block.Position{History: 1, Sequence: 7, Index: 3}
-	guard := loadDivergenceGuard(nil, disk.Root)
+	guard := loadDivergenceGuard(disk.Root)
 	guard.position.Store(&expected)
 	testutil.RequireNoError(t, guard.savePosition(t.Context()))
 	image := disk.TakeSnapshot().WriteImage(t, powerloss.KeepSynced)
-	if actual := loadDivergenceGuard(nil, image).position.Load(); actual == nil || *actual != expected {
+	if actual := loadDivergenceGuard(image).position.Load(); actual == nil || *actual != expected {
 		t.Errorf("position after a power loss = %v, expected %v", actual, expected)
 	}
 }

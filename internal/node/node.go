@@ -102,9 +102,11 @@ func (n *Node) openStore() (err error) {
 	if n.config.Role == peer.Voter {
 		jitter = 0
 	}
+	n.divergence = loadDivergenceGuard(n.config.DataDirectory)
 	n.store, err = store.Open(store.Options{
 		Directory: filepath.Join(n.config.DataDirectory, StoreDirectoryName), Retention: n.config.LogRetention,
 		Voter: n.config.Role == peer.Voter, CheckpointJitter: jitter, Logger: n.config.Logger,
+		OnDiverge: n.divergence.recordDivergence,
 		OnApply: func(position block.Position) {
 			n.deliverError.Store(nil) // On a voter, Raft may apply the block whose delivery failed.
 			if n.gossip != nil {      // It is nil during recovery.
@@ -116,7 +118,6 @@ func (n *Node) openStore() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, n.store.Close)
-	n.divergence = loadDivergenceGuard(n.store, n.config.DataDirectory)
 	n.loadCaughtUpRecord()
 	return nil
 }
@@ -211,7 +212,6 @@ func (n *Node) publishBlock(committed *block.Block) {
 
 func (n *Node) deliverBlock(delivered *block.Block) error {
 	if err := n.catchup.Deliver(delivered); err != nil {
-		n.divergence.recordError(err)
 		n.deliverError.Store(&err)
 		return err
 	}

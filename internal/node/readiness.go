@@ -27,7 +27,7 @@ var errCatchingUp = errcode.New(errcode.NotReady, "the node has not caught up wi
 
 // Ready returns a NotReady error while the node must not answer reads.
 func (n *Node) Ready() error {
-	if n.divergence.hasDiverged() {
+	if n.divergence.hasDiverged(n.store) {
 		return errDiverged
 	}
 	if !n.checkCaughtUp() {

@@ -63,7 +63,7 @@ func (n *Node) Status() apitypes.Status {
 			RoundTripMs: float64(parent.RoundTrip) / float64(time.Millisecond),
 		})
 	}
-	if n.divergence.hasDiverged() {
+	if n.divergence.hasDiverged(n.store) {
 		status.Alarms = append(status.Alarms, "the local log differs from the signed log of the peers")
 	}
 	if n.voter != nil {

@@ -48,9 +48,8 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	}
 	v.consensus, err = consensus.NewRunner(consensus.Config{
 		Name: v.name, Paths: n.config.buildConsensusPaths(),
-		InitialMembers: members, Endpoint: v.endpoint, Store: n.divergence,
-		PreferredRegion: n.config.PreferredLeaderRegion,
-		OnCommit:        n.publishBlock, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
+		InitialMembers: members, Endpoint: v.endpoint, Store: n.store, PreferredRegion: n.config.PreferredLeaderRegion,
+		OnCommit: n.publishBlock, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		OnLeadership: func(term uint64, isLeading bool) {
 			n.gossip.SetLeader(isLeading)
 			v.sequencer.SetLeadership(term, isLeading)

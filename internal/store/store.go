@@ -50,7 +50,9 @@ type Options struct {
 	// OnApply is called, in order, once each new position is readable. It must
 	// not block, and may only read views and the log.
 	OnApply func(block.Position)
-	Logger  *slog.Logger
+	// OnDiverge, if not nil, receives the head whenever Apply returns ErrDiverged. It must not block.
+	OnDiverge func(head block.Position)
+	Logger    *slog.Logger
 
 	// beforeWrite lets tests fail or observe each change to the disk.
 	beforeWrite func() error
@@ -142,6 +144,9 @@ func (s *Store) Apply(committed *block.Block) error {
 		}
 	default:
 		err = g.classifyNonSuccessor(committed)
+	}
+	if errors.Is(err, ErrDiverged) && s.options.OnDiverge != nil {
+		s.options.OnDiverge(g.head)
 	}
 	if err != nil {
 		return fmt.Errorf("apply block %d of history %d (head is %d of history %d): %w",

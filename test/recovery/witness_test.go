@@ -25,8 +25,10 @@ func TestCopyingBundlesAgainIsHarmless(t *testing.T) {
 	cluster := testcluster.Start(t, 3, 0)
 	for _, voter := range cluster.Nodes {
 		// This replaces the file by the one that `epilog init` wrote.
-		testutil.RequireNoError(t,
-			consensus.PrepareBootstrap(filepath.Join(filepath.Dir(getConfigPath(voter)), "witness")))
+		testutil.RequireNoError(
+			t,
+			consensus.PrepareBootstrap(filepath.Join(filepath.Dir(getConfigPath(voter)), "witness")),
+		)
 	}
 	cluster.RequireCommit("put", "key", "before")
 	killNodes(cluster)
@@ -76,8 +78,15 @@ func TestDivergedReplicaStopsAnswering(t *testing.T) {
 	cluster.RequireSuccess("get", "key", "--endpoints", replica.HTTP, "--min-index", index)
 	voter.Kill()
 	testutil.RequireNoError(t, errors.Join(os.RemoveAll(voter.DataDirectory), os.Rename(backup, voter.DataDirectory)))
-	cluster.RequireSuccess("member", "vouch", "--yes", "--config", getConfigPath(voter), "--data-dir",
-		voter.DataDirectory)
+	cluster.RequireSuccess(
+		"member",
+		"vouch",
+		"--yes",
+		"--config",
+		getConfigPath(voter),
+		"--data-dir",
+		voter.DataDirectory,
+	)
 	// A node that returns with fewer blocks would fetch the lost ones from the replica.
 	replica.Kill()
 	testcluster.StartNodes(t, voter)
@@ -87,10 +96,7 @@ func TestDivergedReplicaStopsAnswering(t *testing.T) {
 	replica.Command = append(replica.Command, "--serve-stale-on-start")
 	testutil.RequireNoError(t, replica.Start())
 	waitForBody("differs from the cluster's")
-	if result := cluster.RunCommand("get", "key", "--endpoints", replica.HTTP, "--timeout",
-		"1s"); strings.Contains(result.Stdout, "lost") {
-		t.Errorf("the diverged replica answers %q", result.Stdout)
-	}
+	cluster.RequireExit(7, "differs from the cluster's", "get", "key", "--endpoints", replica.HTTP, "--timeout", "1s")
 
 	testcluster.WaitUntil(t, "the replica records the divergence", func() bool {
 		_, err := os.Stat(filepath.Join(replica.DataDirectory, "diverged"))
