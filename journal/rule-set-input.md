@@ -9,7 +9,7 @@
 | Ambiguity | Options | Choice |
 |---|---|---|
 | Is a key full or relative to the prefix? | Guess per key; one rule for all formats; by format | Records are full, as `export` writes them. Other forms are relative, and a relative key that starts with the prefix stops the command. A guess per key would map `a` and `p/a` to one key. |
-| CSV without a header | Take the first two columns; refuse | Refuse. A header such as `host,backend` would be published as a rule. |
+| CSV without a header | Take the first two columns; refuse | Refuse, unless `--no-header` is given. A header such as `host,backend` would be published as a rule. |
 | YAML scalars | Decode to Go values; keep the text | Keep the text, because decoding turns `1.10` into `1.1`. It costs a converter from YAML nodes to JSON. |
 | Several words on a list's line | Take the first; refuse | Refuse, except for hosts files. An error page saved by a download script then fails. |
 | Other encodings | Detect; refuse | UTF-8, or UTF-16 with a byte-order mark. The rest is refused with a line number. |

@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 // recordReader is a csv.Reader that also reports comments and which fields were
@@ -66,7 +67,7 @@ func (r *recordReader) readRow(visitComment func(line int, text []byte) error) (
 	if !IsText(text) {
 		err = ErrEncoding
 	} else if bytes.IndexByte(text, '"') >= 0 {
-		row.isQuoted, err = r.findQuotedFields(strings.ReplaceAll(string(text), "\r\n", "\n"), fields)
+		row.isQuoted, err = r.findQuotedFields(text, fields)
 	}
 	if err != nil {
 		return row, &LineError{Line: row.Line, Err: err}
@@ -75,21 +76,25 @@ func (r *recordReader) readRow(visitComment func(line int, text []byte) error) (
 }
 
 // findQuotedFields compares fields with the text that they were parsed from.
-func (r *recordReader) findQuotedFields(text string, fields []string) ([]bool, error) {
+func (r *recordReader) findQuotedFields(text []byte, fields []string) ([]bool, error) {
+	if bytes.Contains(bytes.TrimSuffix(text, []byte("\n")), []byte("\r\n")) {
+		text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")) // As csv.Reader does inside a field.
+	}
 	isQuoted := make([]bool, len(fields))
 	for i, field := range fields {
 		if r.TrimLeadingSpace {
-			text = strings.TrimLeftFunc(text, unicode.IsSpace)
+			text = bytes.TrimLeftFunc(text, unicode.IsSpace)
 		}
-		isQuoted[i] = strings.HasPrefix(text, `"`)
+		isQuoted[i] = bytes.HasPrefix(text, []byte(`"`))
+		size := len(field)
 		if isQuoted[i] {
-			field = `"` + strings.ReplaceAll(field, `"`, `""`) + `"`
+			escaped := strings.ReplaceAll(field, `"`, `""`)
+			size = len(escaped) + len(`""`)
+			if len(text) < size || string(text[1:size-1]) != escaped || text[size-1] != '"' {
+				return nil, errors.New(`extraneous or missing " in a quoted field; write "" for a quote inside it`)
+			}
 		}
-		rest, isWellFormed := strings.CutPrefix(text, field)
-		if !isWellFormed {
-			return nil, errors.New(`extraneous or missing " in a quoted field; write "" for a quote inside it`)
-		}
-		text = strings.TrimPrefix(rest, string(r.Comma))
+		text = text[min(size+utf8.RuneLen(r.Comma), len(text)):]
 	}
 	return isQuoted, nil
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/transform"
 )
@@ -233,8 +234,15 @@ func (t *Table) checkComment(line int, text []byte) error {
 }
 
 func (t *Table) isHeader(fields []string) bool {
-	return len(t.columns) > 1 && t.columns[0] != "1" && NormalizeColumn(fields[0]) == t.columns[0] &&
-		slices.Equal(normalizeColumns(fields), t.columns)
+	if len(t.columns) < 2 || t.columns[0] == "1" {
+		return false
+	}
+	// Most rows differ from the header in their first letter, which is cheap to compare.
+	first, expected := strings.TrimLeft(fields[0], " \t_-\ufeff"), t.columns[0]
+	if first != "" && expected != "" && expected[0] < utf8.RuneSelf && !strings.EqualFold(first[:1], expected[:1]) {
+		return false
+	}
+	return NormalizeColumn(fields[0]) == expected && slices.Equal(normalizeColumns(fields), t.columns)
 }
 
 // carriageReturnConverter replaces each CR with LF and keeps all other bytes,

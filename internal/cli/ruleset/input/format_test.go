@@ -135,7 +135,7 @@ var documentCases = []fileCase{
 	{name: "duplicate.yaml", content: "a:\n  x: 1\n  x: 2\n", refusal: `line 3: duplicate key "x"`},
 	{name: "null.yaml", content: "a: b\nc:\n", refusal: `line 2: key "c" has no value`},
 	{name: "null-element.yaml", content: "- a\n- ~\n", refusal: "line 2: element is null"},
-	{name: "syntax.yaml", content: "a: b\nc: d: e\n", refusal: "line 2: "},
+	{name: "syntax.yaml", content: "a:\n\tb: c\n", refusal: `in "\tb: c"`},
 	{name: "prefixed.yaml", content: "p/a: b", refusal: `line 1: key "p/a" already starts with prefix`},
 	{name: "separator.yaml", content: "a: b", options: Options{Prefix: "routes"}, refusal: `would become "routesa"`},
 	{name: "tag.yaml", content: "a: !include b", refusal: `line 1: tag "!include"`},
@@ -152,7 +152,9 @@ var documentCases = []fileCase{
 		options: Options{Flatten: true}, expected: "p/s/servers/0/url=u p/s/servers/1/check/path=/"},
 	{name: "dotted.toml", content: "a = 1\nshop.example = 'x'", refusal: "line 2: TOML reads the dots"},
 	{name: "syntax.toml", content: "a = 1\nb = x", refusal: "line 2: "},
-	{name: "duplicate.toml", content: "a = 1\na = 2", refusal: "line 2: "},
+	{name: "duplicate.toml", content: "a = 1\na = 2", refusal: `line 2: duplicate key "a", first on line 1`},
+	{name: "redefined.toml", content: "a = []\n[a.b]", refusal: `line 2: duplicate key "a"`},
+	{name: "table-array.toml", content: "[a]\n[[a]]", refusal: `line 2: duplicate key "a"`},
 }
 
 var tableCases = []fileCase{
@@ -164,7 +166,7 @@ var tableCases = []fileCase{
 		name: "keys.csv", content: "key,note\nAds.Shop,b\n", options: Options{ListValue: new("deny")},
 		expected: "p/ads.shop=deny",
 	},
-	{name: "deadline.csv", content: "key,value,Expires At\na,1,2200-01-01 01:00:00+01:00\nb,1,\n",
+	{name: "deadline.csv", content: "key,value,Expires At\na,1,2200-01-01 01:00:00+01\nb,1,\n",
 		expected: "p/a=1@2200-01-01T00:00:00Z p/b=1"},
 	{name: "spaces.csv", content: "key,value\na,\"Bearer \"\nb,Basic \n", expected: "p/a=Bearer  p/b=Basic",
 		notice: `line 3: the spaces around value "Basic "`},
@@ -190,6 +192,7 @@ var tableCases = []fileCase{
 		refusal: `line 3: "#promo" may start a row or a comment`,
 	},
 	{name: "enabled.csv", content: "key,value,enabled\na,b,no\n", refusal: `line 1: "enabled" may say`},
+	{name: "end.csv", content: "key,value,End IP\na,b,c\n", refusal: "looks like part of a network"},
 	{name: "until.csv", content: "key,value,Valid Until\na,b,c\n", refusal: "looks like an expiry"},
 	{name: "zone.csv", content: "key,value,expires_at\na,b,2200-01-01 00:00\n", refusal: "line 2: expires_at is"},
 	{name: "sorted.csv", content: "a,1\nkey,value\nz,2\n", refusal: "line 1: a row is above the header"},
@@ -208,7 +211,7 @@ var listCases = []fileCase{
 	{name: "repeated.txt", content: "192.0.2.1\n::ffff:192.0.2.1\n192.0.2.1\n", expected: "p/192.0.2.1=1"},
 	{name: "hosts",
 		content: "127.0.0.1 localhost\nff02::1 ip6-allnodes\n255.255.255.255 broadcasthost\n0.0.0.0 0.0.0.0\n" +
-			"0.0.0.0 A.example. Tracker # ads\n", expected: "p/a.example=1 p/tracker=1"},
+			"0.0.0.0 A.example. Tracker#ads b.example\n", expected: "p/a.example=1 p/tracker=1"},
 	{name: "ranges.txt", content: "10.0.0.0 - 10.0.0.2\n127.0.0.0 255.0.0.0\n0.0.0.0 - 0.255.255.255\n10.1.0.0 /16",
 		expected: "p/0.0.0.0/8=1 p/10.0.0.0/31=1 p/10.0.0.2=1 p/10.1.0.0/16=1 p/127.0.0.0/8=1",
 		notice:   "(and 2 more like it)"},
@@ -229,8 +232,8 @@ var listCases = []fileCase{
 		expected: "p/a.example=1 p/b.example=1 p/c.example=1 p/d.example=1 p/e.example=1"},
 	{name: "adblock.txt", content: "[Adblock Plus 2.0]\n! Title\n||a.example^\n@@||b.example^\nc.example##.ad",
 		options: Options{SkipInvalid: true}, expected: "p/a.example=1", notice: `line 4: skipped: "@@||b.example^"`},
-	{name: "counts.txt", content: "# IP count\n192.0.2.1\t7\n192.0.2.2#4#x", options: Options{KeyColumn: "1"},
-		expected: "p/192.0.2.1=1 p/192.0.2.2=1"},
+	{name: "counts.txt", content: "# IP count\n192.0.2.1\t7\n192.0.2.2#4#x\n0.0.0.0 a.example",
+		options: Options{KeyColumn: "1"}, expected: "p/192.0.2.1=1 p/192.0.2.2=1 p/a.example=1"},
 	{
 		name: "values.txt", content: "  7 192.0.2.1", options: Options{KeyColumn: "2", ValueColumn: "1"},
 		expected: "p/192.0.2.1=7",
@@ -243,6 +246,10 @@ var listCases = []fileCase{
 	{
 		name: "count.txt", content: "192.0.2.1\t7",
 		refusal: `line 1: "192.0.2.1 7" has several words; pass --key-column=1`,
+	},
+	{
+		name: "two-columns.txt", content: "192.0.2.1,192.0.2.9", options: Options{KeyColumn: "1"},
+		refusal: "two addresses",
 	},
 	{name: "two.txt", content: "192.0.2.1 192.0.2.9", refusal: "line 1: line has two addresses"},
 	{name: "mapping.hosts", content: "192.0.2.1 a.example", refusal: "several words"},

@@ -106,22 +106,30 @@ func computeLifetime(entry *Entry, now time.Time) time.Duration {
 	return cmp.Or(entry.TTL, math.MaxInt64)
 }
 
+// mergeRuns merges all runs in one pass, so that each key is fetched from memory
+// once. Merging them in pairs would fetch it at every level.
 func mergeRuns(runs [][]*locatedEntry) []*locatedEntry {
-	if len(runs) == 1 {
-		return runs[0]
+	runs = slices.DeleteFunc(runs, func(run []*locatedEntry) bool { return len(run) == 0 })
+	compareRuns := func(a, b []*locatedEntry) int { return compareEntries(a[0], b[0]) }
+	slices.SortFunc(runs, compareRuns)
+	entryCount := 0
+	for _, run := range runs {
+		entryCount += len(run)
 	}
-	firstHalf := make(chan []*locatedEntry, 1)
-	go func() { firstHalf <- mergeRuns(runs[:len(runs)/2]) }()
-	right := mergeRuns(runs[len(runs)/2:])
-	left := <-firstHalf
-	merged := make([]*locatedEntry, 0, len(left)+len(right))
-	for len(left) > 0 && len(right) > 0 {
-		if compareEntries(left[0], right[0]) > 0 {
-			left, right = right, left
+	merged := make([]*locatedEntry, 0, entryCount)
+	// Invariant: runs are not empty, and are ordered by their first entries.
+	for len(runs) > 0 {
+		first, rest := runs[0][0], runs[0][1:]
+		merged = append(merged, first)
+		if len(rest) == 0 {
+			runs = runs[1:]
+			continue
 		}
-		merged, left = append(merged, left[0]), left[1:]
+		index, _ := slices.BinarySearchFunc(runs[1:], rest, compareRuns)
+		copy(runs, runs[1:index+1])
+		runs[index] = rest
 	}
-	return append(append(merged, left...), right...)
+	return merged
 }
 
 func (s *Source) describeConflict(first, second *locatedEntry) error {

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/cli/textfile"
@@ -27,11 +26,13 @@ type listLine struct {
 	ttl              time.Duration
 }
 
+var errTwoAddresses = errors.New("line has two addresses; write one on each line, or FIRST-LAST for a range")
+
 var (
 	// adblockHeaderPattern matches the first line of an ad blocker's list.
 	adblockHeaderPattern = regexp.MustCompile(`(?i)^\[(adblock|adguard|ublock)[^\]]*\]$`)
 	// columnSeparatorPattern separates the columns of a list, if some are selected.
-	columnSeparatorPattern = regexp.MustCompile(`\s*[,;#|]\s*|\s+`)
+	columnSeparatorPattern = regexp.MustCompile(`\s*[,;#]\s*|\s+`)
 )
 
 // parseList reads one key per line, or the lines of a hosts file or of another
@@ -42,12 +43,13 @@ func (p *parser) parseList(input io.Reader) error {
 	keyColumn, _ := strconv.Atoi(p.KeyColumn)
 	return textfile.ScanLines(input, func(line int, text []byte) error {
 		words, err := splitWords(string(text))
-		if len(words) > 0 && keyColumn > 0 {
-			return p.addColumns(strings.Join(words, " "), keyColumn, line)
-		}
 		var parsed listLine
 		if len(words) > 0 {
 			parsed, err = parseListLine(words, &directives)
+		}
+		// With --key-column=1, a range or a hosts file in the same directory keeps its meaning.
+		if len(words) > 0 && keyColumn > 0 && (err != nil || keyColumn > 1 || p.ValueColumn != "") {
+			return p.addColumns(strings.Join(words, " "), keyColumn, line)
 		}
 		if err != nil {
 			return p.refuseLine(line, err)
@@ -82,6 +84,10 @@ func (p *parser) addColumns(text string, keyColumn, line int) error {
 			fmt.Errorf("%.200q has %d columns, expected --key-column and --value-column among them",
 				text, len(columns)))
 	}
+	if rest := columns[keyColumn:]; len(rest) > 0 && valueColumn != keyColumn+1 &&
+		notation.IsNetwork(columns[keyColumn-1]) && (rest[0] == "-" || notation.IsNetwork(rest[0])) {
+		return p.refuseLine(line, errTwoAddresses)
+	}
 	entry := Entry{Key: strings.Trim(columns[keyColumn-1], `"`), Value: p.getListValue()}
 	if p.ValueColumn != "" {
 		entry.Value = columns[valueColumn-1]
@@ -115,8 +121,7 @@ func parseListLine(words []string, directives *directiveParser) (listLine, error
 		if parsed, isKnown, err := parseAddressLine(words); isKnown {
 			return parsed, err
 		}
-	} else if word := words[0]; !strings.ContainsAny(word, `,;"<#=[`) && !mayBeLabelledRange(word) &&
-		word != "server:" {
+	} else if word := words[0]; !mayBeDirective(word) {
 		coversSubdomains := strings.HasPrefix(word, "||") || word[0] == '.' && notation.IsHost(word[1:])
 		return listLine{names: words, coversSubdomains: coversSubdomains}, nil
 	}
@@ -138,32 +143,46 @@ func parseListLine(words []string, directives *directiveParser) (listLine, error
 	return listLine{names: words}, nil
 }
 
-func mayBeLabelledRange(word string) bool {
-	return strings.Contains(word, ":") && strings.Contains(word, "-")
+// mayBeDirective is false for the words that are certainly one entry.
+func mayBeDirective(word string) bool {
+	return strings.ContainsAny(word, `,;"<#=[`) || strings.Contains(word, ":") &&
+		(strings.Contains(word, "-") || word == "server:" || strings.HasPrefix(word, "ALL:"))
 }
 
 // parseAddressLine reads a line of several words that starts with an address.
 func parseAddressLine(words []string) (parsed listLine, isKnown bool, err error) {
-	if !unicode.Is(unicode.ASCII_Hex_Digit, rune(words[0][0])) && words[0][0] != ':' {
-		return parsed, false, nil
-	}
 	address, addressErr := netip.ParseAddr(words[0])
-	switch joined := strings.Join(words, ""); {
+	switch {
 	case len(words) == 2 && strings.HasPrefix(words[1], "255.") && notation.IsNetwork(words[0]+"/"+words[1]):
 		return listLine{names: []string{words[0] + "/" + words[1]}}, true, nil
 	case len(words) > 2 && isDShieldLine(words):
 		return listLine{names: []string{words[0] + "/" + words[2]}}, true, nil
 	case addressErr == nil && (address.IsUnspecified() || address.IsLoopback()) && !isRangeSeparator(words[1]):
-		return listLine{names: slices.DeleteFunc(words[1:], isLocalHostname), areHosts: true}, true, nil
-	case len(words) <= 3 && strings.ContainsAny(joined, "-/\u2013") && isRangeSeparator(words[1]):
+		return parseHostNames(words[1:]), true, nil
+	case len(words) <= 3 && isRangeSeparator(words[1]):
+		joined := strings.Join(words, "")
 		return listLine{names: []string{joined}}, notation.IsNetwork(joined), nil
 	case addressErr != nil:
 		return parsed, false, nil
 	case len(words) == 2 && notation.IsNetwork(words[1]):
-		return parsed, true, errors.New(
-			"line has two addresses; write FIRST-LAST for a range, or ADDRESS/MASK for a network")
+		return parsed, true, errTwoAddresses
 	}
 	return parsed, !slices.ContainsFunc(words[1:], func(name string) bool { return !isLocalHostname(name) }), nil
+}
+
+// parseHostNames reads the names on a line of a hosts file, where a comment needs no space.
+func parseHostNames(words []string) listLine {
+	names := make([]string, 0, len(words))
+	for _, word := range words {
+		name, _, hasComment := strings.Cut(word, "#")
+		if !isLocalHostname(name) {
+			names = append(names, name)
+		}
+		if hasComment {
+			break
+		}
+	}
+	return listLine{names: names, areHosts: true}
 }
 
 func isRangeSeparator(word string) bool { return word == "-" || word == "\u2013" || word[0] == '/' }

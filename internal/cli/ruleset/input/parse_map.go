@@ -86,9 +86,9 @@ func (n *nginxMapParser) addToken(token string, line int) error {
 	case token == "{" || token == "}" || len(words) == 3:
 		return textfile.Errorf(n.line, `expected "KEY VALUE;", alone or in one map or geo block`)
 	case token[0] == '"' || token[0] == '\'':
-		n.words = append(words, nginxUnescaper.Replace(token[1:len(token)-1]))
+		n.words = append(n.words, nginxUnescaper.Replace(token[1:len(token)-1]))
 	default:
-		n.words = append(words, nginxUnescaper.Replace(token))
+		n.words = append(n.words, nginxUnescaper.Replace(token))
 	}
 	return nil
 }

@@ -1,7 +1,7 @@
 package input
 
 import (
-	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/miekg/dns"
+
+	"github.com/hulvane/epilog/internal/cli/textfile"
 )
 
 // defaultOrigin completes the relative names of a zone file without $ORIGIN.
@@ -16,7 +18,7 @@ const defaultOrigin = "rpz.invalid."
 
 // lineCounter tracks the line of the last byte that dns.ZoneParser has read.
 type lineCounter struct {
-	*bufio.Reader
+	*bytes.Reader
 	line        int
 	isLineEnded bool
 }
@@ -32,7 +34,11 @@ func (c *lineCounter) ReadByte() (byte, error) {
 
 // parseRPZ reads the blocked names and addresses of a DNS response policy zone.
 func (p *parser) parseRPZ(input io.Reader) error {
-	counter := &lineCounter{Reader: bufio.NewReader(input), line: 1}
+	text, err := textfile.ReadAll(input, maxDocumentSize)
+	if err != nil {
+		return err
+	}
+	counter := &lineCounter{Reader: bytes.NewReader(text), line: 1}
 	zone := dns.NewZoneParser(counter, defaultOrigin, "")
 	zone.SetDefaultTTL(0)
 	apex, previous := defaultOrigin, ""
@@ -56,7 +62,10 @@ func (p *parser) parseRPZ(input io.Reader) error {
 			return err
 		}
 	}
-	return zone.Err()
+	if err := zone.Err(); err != nil {
+		return textfile.Errorf(counter.line, "%w; pass --format if the file is not a DNS zone", err)
+	}
+	return nil
 }
 
 // parseRPZRule converts one record. previous is the name that the last one blocked.

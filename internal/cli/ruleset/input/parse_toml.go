@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"strings"
 
-	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 	"go.yaml.in/yaml/v4"
 
@@ -17,18 +15,24 @@ var yamlTagsByTOMLKind = map[unstable.Kind]string{
 	unstable.Bool: "!!bool", unstable.Integer: "!!int", unstable.Float: "!!float",
 }
 
-// tomlTree converts valid TOML to YAML nodes. Unlike decoding into Go values, that
-// keeps lines, the order of members and the text of numbers.
+// tomlTree converts TOML's syntax to YAML nodes. Unlike decoding into Go values, that
+// keeps lines, the order of members and the text of numbers, and it takes linear time.
 type tomlTree struct {
 	text []byte
 	// line is the line at text[offset].
 	offset, line int
-	children     map[tomlChild]*yaml.Node
+	children     map[tomlName]tomlChild
+}
+
+type tomlName struct {
+	parent *yaml.Node
+	name   string
 }
 
 type tomlChild struct {
-	parent *yaml.Node
-	name   string
+	node *yaml.Node
+	// kind is that of the expression that defined node: KeyValue, Table or ArrayTable.
+	kind unstable.Kind
 }
 
 // parseTOML reads the top-level table as parseYAML reads a mapping.
@@ -37,80 +41,96 @@ func (p *parser) parseTOML(input io.Reader) error {
 	if err != nil {
 		return err
 	}
-	// Only decoding checks the rules about redefining keys and tables.
-	if err := toml.Unmarshal(text, new(map[string]any)); err != nil {
-		if decodeErr, ok := errors.AsType[*toml.DecodeError](err); ok {
-			line, _ := decodeErr.Position()
-			return textfile.Errorf(line, "%s", strings.TrimPrefix(err.Error(), "toml: "))
-		}
-		return err
-	}
-	tree := &tomlTree{text: text, line: 1, children: map[tomlChild]*yaml.Node{}}
+	tree := &tomlTree{text: text, line: 1, children: map[tomlName]tomlChild{}}
 	root := &yaml.Node{Kind: yaml.MappingNode}
 	var syntax unstable.Parser
 	syntax.Reset(text)
-	for table := root; syntax.NextExpression(); {
+	for table := root; err == nil && syntax.NextExpression(); {
 		expression := syntax.Expression()
 		if expression.Kind != unstable.KeyValue {
-			table = tree.openTable(root, expression)
-		} else if isDotted := tree.addKeyValue(table, expression); isDotted && table == root && !p.Flatten {
-			return textfile.Errorf(tree.line, "TOML reads the dots in a key as nesting; write the key between quotes, "+
+			table, err = tree.openTable(root, expression)
+			continue
+		}
+		err = tree.addKeyValue(table, expression)
+		if parts := expression.Key(); err == nil && table == root && !p.Flatten && parts.Next() && !parts.IsLast() {
+			err = textfile.Errorf(tree.line, "TOML reads the dots in a key as nesting; write the key between quotes, "+
 				"or pass --flatten")
 		}
+	}
+	if syntaxErr, ok := errors.AsType[*unstable.ParserError](syntax.Error()); ok {
+		// Highlight is a part of text, so the two have the same end of capacity.
+		tree.advanceTo(cap(text) - cap(syntaxErr.Highlight))
+		return describeSyntaxError(text, tree.line, syntaxErr.Message)
+	}
+	if err = errors.Join(err, syntax.Error()); err != nil {
+		return err
 	}
 	return p.addYAMLDocument(root)
 }
 
-// resolveKey returns the node at the key of expression below parent, and the number
-// of the key's parts. It creates missing nodes as empty mappings.
-func (t *tomlTree) resolveKey(parent *yaml.Node, expression *unstable.Node) (node *yaml.Node, partCount int) {
-	node = parent
-	for parts := expression.Key(); parts.Next(); partCount++ {
-		if node.Kind == yaml.SequenceNode {
-			node = node.Content[len(node.Content)-1]
+func (t *tomlTree) advanceTo(offset int) {
+	end := max(t.offset, min(offset, len(t.text)))
+	t.offset, t.line = end, t.line+bytes.Count(t.text[t.offset:end], []byte("\n"))
+}
+
+// resolveKey returns the node that expression defines below parent. It creates
+// missing nodes as empty mappings.
+func (t *tomlTree) resolveKey(parent *yaml.Node, expression *unstable.Node) (*yaml.Node, error) {
+	for parts := expression.Key(); parts.Next(); {
+		if parent.Kind == yaml.SequenceNode {
+			parent = parent.Content[len(parent.Content)-1]
 		}
-		end := max(t.offset, int(parts.Node().Raw.Offset))
-		t.offset, t.line = end, t.line+bytes.Count(t.text[t.offset:end], []byte("\n"))
-		child := tomlChild{parent: node, name: string(parts.Node().Data)}
-		if t.children[child] == nil {
-			t.children[child] = &yaml.Node{Kind: yaml.MappingNode, Line: t.line}
-			name := &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: child.name, Line: t.line}
-			node.Content = append(node.Content, name, t.children[child])
+		t.advanceTo(int(parts.Node().Raw.Offset))
+		name := tomlName{parent: parent, name: string(parts.Node().Data)}
+		kind := unstable.Table
+		if parts.IsLast() {
+			kind = expression.Kind
 		}
-		node = t.children[child]
+		child, isDefined := t.children[name]
+		if !isDefined {
+			child = tomlChild{node: &yaml.Node{Kind: yaml.MappingNode, Line: t.line}, kind: kind}
+			t.children[name] = child
+			key := &yaml.Node{Kind: yaml.ScalarNode, Tag: "!!str", Value: name.name, Line: t.line}
+			parent.Content = append(parent.Content, key, child.node)
+		} else if child.kind == unstable.KeyValue || parts.IsLast() && child.kind != kind {
+			return nil, textfile.Errorf(t.line, "duplicate key %.200q, first on line %d", name.name, child.node.Line)
+		}
+		parent = child.node
 	}
-	return node, partCount
+	return parent, nil
 }
 
 // openTable returns the mapping that the header [name] or [[name]] starts.
-func (t *tomlTree) openTable(root *yaml.Node, header *unstable.Node) *yaml.Node {
-	node, _ := t.resolveKey(root, header)
-	if header.Kind == unstable.Table {
-		return node
+func (t *tomlTree) openTable(root *yaml.Node, header *unstable.Node) (*yaml.Node, error) {
+	node, err := t.resolveKey(root, header)
+	if err != nil || header.Kind == unstable.Table {
+		return node, err
 	}
 	element := &yaml.Node{Kind: yaml.MappingNode, Line: t.line}
 	node.Kind, node.Content = yaml.SequenceNode, append(node.Content, element)
-	return element
+	return element, nil
 }
 
-func (t *tomlTree) addKeyValue(table *yaml.Node, expression *unstable.Node) (isDotted bool) {
-	node, partCount := t.resolveKey(table, expression)
-	t.setValue(node, expression.Value())
-	return partCount > 1
+func (t *tomlTree) addKeyValue(table *yaml.Node, expression *unstable.Node) error {
+	node, err := t.resolveKey(table, expression)
+	if err != nil {
+		return err
+	}
+	return t.setValue(node, expression.Value())
 }
 
-func (t *tomlTree) setValue(node *yaml.Node, value *unstable.Node) {
+func (t *tomlTree) setValue(node *yaml.Node, value *unstable.Node) (err error) {
 	switch value.Kind {
 	case unstable.InlineTable:
-		for members := value.Children(); members.Next(); {
-			t.addKeyValue(node, members.Node())
+		for members := value.Children(); err == nil && members.Next(); {
+			err = t.addKeyValue(node, members.Node())
 		}
 	case unstable.Array:
 		node.Kind = yaml.SequenceNode
-		for elements := value.Children(); elements.Next(); {
+		for elements := value.Children(); err == nil && elements.Next(); {
 			element := &yaml.Node{Kind: yaml.MappingNode, Line: t.line}
 			node.Content = append(node.Content, element)
-			t.setValue(element, elements.Node())
+			err = t.setValue(element, elements.Node())
 		}
 	default:
 		node.Kind, node.Tag, node.Value = yaml.ScalarNode, "!!str", string(value.Data)
@@ -118,4 +138,5 @@ func (t *tomlTree) setValue(node *yaml.Node, value *unstable.Node) {
 			node.Tag = tag
 		}
 	}
+	return err
 }

@@ -30,7 +30,7 @@ func (p *parser) parseYAML(input io.Reader) error {
 		var document yaml.Node
 		err := decoder.Decode(&document)
 		if loadErr, ok := errors.AsType[*yaml.LoadError](err); ok {
-			return textfile.Errorf(max(loadErr.Mark.Line, 1), "%s", loadErr.Message)
+			return describeSyntaxError(text, loadErr.Mark.Line, loadErr.Message)
 		} else if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -40,6 +40,18 @@ func (p *parser) parseYAML(input io.Reader) error {
 			return err
 		}
 	}
+}
+
+// describeSyntaxError quotes the line, which shows a tab or a no-break space in it.
+func describeSyntaxError(text []byte, line int, message string) error {
+	lineCount := 0
+	for content := range bytes.Lines(text) {
+		lineCount++
+		if lineCount == line {
+			return textfile.Errorf(line, "%s, in %.100q", message, bytes.TrimRight(content, "\r\n"))
+		}
+	}
+	return textfile.Errorf(lineCount, "%s", message)
 }
 
 func (p *parser) addYAMLDocument(root *yaml.Node) error {

@@ -45,6 +45,8 @@ var (
 	}
 	expiryNamePattern = regexp.MustCompile(
 		`^ttl|ttl$|expir|timetolive|until$|^(validto|notafter|end(date|time)|lease|timeout|duration|lifetime)$`)
+	networkPartPattern = regexp.MustCompile(
+		`^((end|last|to)(ip|address)|(ip|range|address)(end|to)|end|(net|subnet)?mask|prefixlen(gth)?)$`)
 	stateNamePattern = regexp.MustCompile(`^(is)?((en|dis)abled?|(in)?active|deleted?|removed?|op|operation|action)$`)
 )
 
@@ -74,6 +76,9 @@ func (p *parser) findRole(name string, line int) (role, error) {
 	case expiryNamePattern.MatchString(simple):
 		return 0, fmt.Errorf(`%q looks like an expiry; rename it to "ttl" or "expires_at", `+
 			"or pass --ignore-column=%[1]q to store the keys without it", name)
+	case networkPartPattern.MatchString(simple):
+		return 0, fmt.Errorf("%q looks like part of a network; join it to the key as FIRST-LAST or ADDRESS/MASK, "+
+			"or pass --ignore-column=%[1]q", name)
 	case stateNamePattern.MatchString(simple):
 		return 0, fmt.Errorf("%q may say that an entry does not apply; remove such entries and pass "+
 			"--ignore-column=%[1]q, or store it with --value-column=%[1]q", name)
@@ -171,10 +176,20 @@ func (p *parser) checkListValue(isNetworkList bool) error {
 		"or --value=1 to give every key that value", cmp.Or(p.ValueColumn, "value"))
 }
 
+// parseDeadline reads RFC 3339, also with the space and the zones that databases print.
+func parseDeadline(text string) (deadline time.Time, err error) {
+	text = strings.Replace(text, " ", "T", 1)
+	for _, zone := range []string{"Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " UTC"} {
+		if deadline, err = time.Parse("2006-01-02T15:04:05"+zone, text); err == nil {
+			break
+		}
+	}
+	return deadline, err
+}
+
 func parseExpiry(ttlText, deadlineText string) (ttl time.Duration, expiresAt int64, err error) {
 	if deadlineText != "" {
-		// RFC 3339 allows a space for the T, which databases and spreadsheets print.
-		deadline, err := time.Parse(time.RFC3339, strings.Replace(deadlineText, " ", "T", 1))
+		deadline, err := parseDeadline(deadlineText)
 		if err != nil {
 			return 0, 0, fmt.Errorf(`expires_at is %.100q, expected a time and its zone, as in "2030-01-02T15:04:05Z"`,
 				deadlineText)

@@ -17,9 +17,9 @@ import (
 const (
 	// maxYAMLDepth stops an alias that refers to one of its own ancestors.
 	maxYAMLDepth = 100
-	// maxYAMLNodes bounds the expansion of aliases. A node takes at least two bytes
-	// of a transaction.
-	maxYAMLNodes = kv.MaxTransactionSize / 2
+	// maxYAMLNodes bounds the expansion of aliases. Without aliases, a document
+	// this large would take 5 GB to parse.
+	maxYAMLNodes = 32 << 20
 )
 
 var (

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/net/publicsuffix"
 )
 
+var errInvalidHost = errors.New("is not a valid host name; write one name, without wildcards or punctuation")
+
 var (
 	// hostProfile accepts the underscores and hyphens of names that are in use.
 	hostProfile = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
@@ -22,8 +24,9 @@ var (
 	// setting names, as .md and .host are.
 	commonDomains = []string{"com", "net", "org", "edu", "gov", "example", "test"}
 
-	urlPattern        = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+]*://(?:[^/?#@]*@)?([^/?#]*)`)
-	domainRulePattern = regexp.MustCompile(`^\|\|([^/^$|*]+)\^\|?(?:\$(?:important|all))?$`)
+	punctuationPattern = regexp.MustCompile(`[^\w.[:^ascii:]-]`)
+	urlPattern         = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+]*://(?:[^/?#@]*@)?([^/?#]*)`)
+	domainRulePattern  = regexp.MustCompile(`^\|\|([^/^$|*]+)\^\|?(?:\$(?:important|all))?$`)
 	// filterPattern matches the other rules of ad blockers, and regular expressions.
 	filterPattern = regexp.MustCompile(`^\||^@@|\^$|\^\$|\\\.|\$(third-party|domain=|script|image|popup)`)
 	// brokenAddressPattern matches text that resembles an address or contains one.
@@ -63,6 +66,9 @@ func IsHost(text string) bool {
 // a spelling that no request has. It may be an identifier such as System.Net, so
 // it is not converted.
 func checkHostSpelling(name string) error {
+	if match := domainRulePattern.FindStringSubmatch(name); match != nil {
+		return fmt.Errorf("ends in an ad blocker's rule, which no lookup would match; write %s", match[1])
+	}
 	host, isHost := convertKnownHost(cleanName(name))
 	if isHost && host != name && slices.Contains(commonDomains, host[strings.LastIndexByte(host, '.')+1:]) {
 		return fmt.Errorf("ends in a host name that requests spell differently; write %s", host)
@@ -137,10 +143,15 @@ func checkUnknownNotation(text string) error {
 	if _, isHost := convertHost(text); !isHost && brokenAddressPattern.MatchString(text) {
 		return errors.New("is not a valid address, network or range; write it as in 192.0.2.0/24 or 2001:db8::/32")
 	}
-	withoutPunctuation := strings.ReplaceAll(strings.Trim(text, `'"()[]<>,;.`), "..", ".")
-	if IsHost(strings.ReplaceAll(withoutPunctuation, "*", "a")) && !strings.HasPrefix(text, "*.") ||
-		IsHost(strings.ReplaceAll(strings.TrimPrefix(text, "*."), "*", "a")) {
-		return errors.New("is not a valid host name; write one name, without wildcards or punctuation")
+	// An email address, or a pattern for file names such as *.sh.
+	if strings.Contains(text, "@") || strings.LastIndexByte(text, '.') == 1 && text[0] == '*' {
+		return nil
+	}
+	for _, word := range punctuationPattern.Split(strings.ReplaceAll(text, "*.", "a."), -1) {
+		labels := strings.FieldsFunc(word, func(r rune) bool { return r == '.' })
+		if IsHost(strings.Join(labels, ".")) {
+			return errInvalidHost
+		}
 	}
 	return nil
 }

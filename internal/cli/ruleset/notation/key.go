@@ -20,11 +20,12 @@ type Rules struct {
 var (
 	// listPrefixPattern matches a key with a segment such as block/, ip-denylist/ or bans:.
 	listPrefixPattern = regexp.MustCompile(
-		`(?i)(^|[/:_-])(block(s|ed)?|deny|denied|ban(s|ned)?|allow(ed)?|(block|deny|ban|allow|black|white)lists?)[/:_-]`)
+		`(?i)(^|[/:_-])(block(s|ed)?|deny|denied|ban(s|ned)?|allow(ed)?|(block|deny|ban|allow|black|white)lists?)\d*[/:_-]`)
 	// namespacePattern matches the start of a key in the style of Redis, such as
 	// "geo:". The word has a letter that no IPv6 address has.
-	namespacePattern = regexp.MustCompile(`^([\w-]*[g-zG-Z_][\w-]*:)+`)
-	numericPattern   = regexp.MustCompile(`^\d+(\.\d+)+$`)
+	namespacePattern   = regexp.MustCompile(`^([\w-]*[g-zG-Z_][\w-]*:)+`)
+	numericPattern     = regexp.MustCompile(`^\d+(\.\d+)+[:/]`)
+	leadingNamePattern = regexp.MustCompile(`^[\w.-]+`)
 
 	defangingReplacer = strings.NewReplacer(
 		"[.]", ".", "(.)", ".", "{.}", ".", "[dot]", ".", "(dot)", ".", "[DOT]", ".", "[:]", ":", "[://]", "://",
@@ -38,7 +39,9 @@ func (r Rules) NormalizeKey(key string) ([]string, error) {
 	if r.Exact || isPlainName(key[start:]) && !strings.Contains(key, "://") {
 		return nil, nil
 	}
-	return r.normalizeTail(key, start, listPrefixPattern.MatchString(key))
+	// In block//Backup.zip, the name is the end of a URL's path.
+	isPath := strings.Contains(key, "//") && !strings.Contains(key, "://")
+	return r.normalizeTail(key, start, !isPath && listPrefixPattern.MatchString(key))
 }
 
 // FindStoredKeys is NormalizeKey for reading and deleting. Instead of refusing a
@@ -59,19 +62,28 @@ func (r Rules) NormalizeEntry(entry string) ([]string, error) {
 	if names, err := r.convertEntry(cleanName(entry)); names != nil || err != nil {
 		return omitUnchanged(entry, names), describeRefusal(entry, err)
 	}
-	if first, _, _ := strings.Cut(entry, "/"); findName(entry) == 0 || numericPattern.MatchString(first) {
-		return r.normalizeTail(entry, 0, true)
+	// An entry can also be a path, or a key with a prefix of its own.
+	if findName(entry) > 0 && !IsHost(leadingNamePattern.FindString(entry)) && !numericPattern.MatchString(entry) ||
+		namespacePattern.MatchString(entry) && listPrefixPattern.MatchString(entry) {
+		return r.NormalizeKey(entry)
 	}
-	return r.NormalizeKey(entry)
+	return nil, describeRefusal(entry, checkUnknownNotation(cleanName(entry)))
 }
 
 // NormalizeHost is NormalizeEntry for a name that is known to be a host name or
 // an address, whatever its top-level domain.
 func (r Rules) NormalizeHost(name string) ([]string, error) {
-	if host, isHost := convertHost(name); isHost && !r.Exact {
+	if r.Exact || isPlainHost(name) {
+		return nil, nil
+	}
+	if host, isHost := convertHost(cleanName(name)); isHost {
 		return omitUnchanged(name, []string{host}), nil
 	}
-	return r.NormalizeEntry(name)
+	names, err := r.convertEntry(cleanName(name))
+	if names == nil && err == nil {
+		err = errInvalidHost
+	}
+	return omitUnchanged(name, names), describeRefusal(name, err)
 }
 
 // normalizeTail converts the name that starts at key[start].
@@ -111,28 +123,38 @@ func findName(key string) int {
 }
 
 // isPlainName reports whether name certainly needs no conversion. It is the fast
-// path for words, lower-case host names and canonical IPv4 addresses and networks.
+// path for words, lower-case host names, and canonical addresses and networks.
 func isPlainName(name string) bool {
-	if strings.IndexByte(name, '.') < 0 {
-		colonCount := strings.Count(name, ":")
-		mayBeIPv6 := colonCount >= 7 || colonCount >= 2 && (name[0] <= '9' || strings.Contains(name, "::"))
-		return !mayBeIPv6 && !strings.ContainsAny(name, "|/[(")
+	if strings.IndexByte(name, '.') >= 0 {
+		return isPlainHost(name) || isCanonicalNetwork(name)
 	}
-	if last := name[len(name)-1]; last < 'a' || last > 'z' {
-		if strings.IndexByte(name, '/') < 0 {
-			address, err := netip.ParseAddr(name)
-			return err == nil && address.Is4()
-		}
-		network, err := netip.ParsePrefix(name)
-		return err == nil && network.Addr().Is4() && network == network.Masked()
+	colonCount := strings.Count(name, ":")
+	if colonCount >= 7 || colonCount >= 2 && (name[0] <= '9' || strings.Contains(name, "::")) {
+		return isCanonicalNetwork(name)
 	}
-	for i := range len(name) {
-		if c := name[i]; (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '.' && c != '-' && c != '_' {
+	return !strings.ContainsAny(name, "|/[(")
+}
+
+func isPlainHost(name string) bool {
+	previous := byte('.')
+	for _, c := range []byte(name) {
+		if (c < 'a' || c > 'z') && (c < '0' || c > '9') && c != '-' && c != '_' && (c != '.' || previous == '.') {
 			return false
 		}
+		previous = c
 	}
-	return name[0] != '.' && !strings.Contains(name, "..") &&
-		!strings.HasSuffix(name, ".x") && !strings.HasSuffix(name, ".xxx")
+	// 192.0.2.x is a network.
+	return previous >= 'a' && previous <= 'z' && previous != 'x'
+}
+
+func isCanonicalNetwork(name string) bool {
+	var buffer [64]byte
+	if strings.IndexByte(name, '/') < 0 {
+		address, err := netip.ParseAddr(name)
+		return err == nil && (address.Is4() || string(address.Unmap().WithZone("").AppendTo(buffer[:0])) == name)
+	}
+	network, err := netip.ParsePrefix(name)
+	return err == nil && !network.Addr().Is4In6() && string(network.Masked().AppendTo(buffer[:0])) == name
 }
 
 // isInvisible reports whether r is white space, a control character or a format

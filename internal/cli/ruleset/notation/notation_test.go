@@ -53,11 +53,14 @@ var entryCases = []conversionCase{
 	{"||ad*.example^", "error: filter rule"}, {`/^ad[0-9]\.example$/`, "error: filter rule"},
 	{"@@||good.example^", "error: is an exception"},
 	{"ad*.example.com", "error: not a valid host"}, {"ads..example", "error: not a valid host"},
+	{"+.ads.example", "error: not a valid host"}, {"full:ads.example", "error: not a valid host"},
+	{"ads.example:80/a", "error: not a valid host"}, {"Name:192.0.2.1", "error: not a valid address"},
+	{"192.0.2.1:80/a", "error: not a valid address"}, {"block:2001:DB8::1", "block:2001:db8::1"},
 	{"v6/2001:DB8::/32", "v6/2001:db8::/32"},
 	// Entries of lists of other things.
 	{"AS64500", ""}, {"Ann.Smith", ""}, {"Ann@Example.com", ""}, {"/wp-admin/*", ""}, {"*.php", ""}, {".sh", ""},
 	{"AA:BB:CC:DD:EE:FF", ""}, {"20:00:00:25:B5:00:00:0F", ""}, {"curl/8", ""}, {"curl/8.4.0", ""}, {"1.5", ""},
-	{"192.0.2.1.nip.io", ""},
+	{"192.0.2.1.nip.io", ""}, {"*.sh", ""}, {"/Backup.zip", ""}, {"shop.mx", ""},
 }
 
 var keyCases = []conversionCase{
@@ -70,7 +73,9 @@ var keyCases = []conversionCase{
 	{"block/||ads.example^", "block/ads.example"}, {"ban:Ads.Example.", "ban:ads.example"},
 	{"block/192.0.2.1:8080", "error: has a port"}, {"block/http://ads.example/a", "error: is a URL"},
 	{"block/192.0.2.256", "error: not a valid"}, {"block/192.0.2.0/33", "error: not a valid"},
+	{"feeds/||ads.example^", "error: write ads.example"}, {"block6/192.0.2.8-15", "block6/192.0.2.8/29"},
 	// Keys that only resemble an address or a host.
+	{"block//Backup.zip", ""},
 	{"upstreams/10.0.0.1:8080", ""}, {"services/10.0.0.1/8080", ""}, {"routes/10.0.0.1/API", ""},
 	{"versions/1.2.*", ""},
 	{"packages/1.2.3.4-5", ""}, {"builds/2024.01.02.03", ""}, {"pages/README.md", ""}, {"settings/DB.Host", ""},
@@ -100,6 +105,7 @@ func TestNormalizeHost(t *testing.T) {
 	checkConversions(t, Rules{}.NormalizeHost, []conversionCase{
 		{"Tracker", "tracker"}, {"Ads.Intranet.", "ads.intranet"}, {"192.0.2.1", ""},
 		{"*.ads.example", "error: wildcard"},
+		{"ads$", "error: not a valid host"},
 	})
 }
 
