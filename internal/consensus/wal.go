@@ -47,7 +47,8 @@ func createWAL(directory string, log *Log) (*walWriter, error) {
 	}
 	writer := &walWriter{WAL: created, directory: directory}
 	// wal.Create syncs the directory's name, but not the first segment's name in it.
-	if err := errors.Join(fsutil.SyncDirectory(directory), writer.saveEntries(log.HardState, log.Entries)); err != nil {
+	err = errors.Join(fsutil.SyncDirectory(directory), writer.saveEntries(log.HardState, log.Entries))
+	if err != nil {
 		return nil, errors.Join(err, writer.Close(), os.RemoveAll(directory))
 	}
 	return writer, nil
