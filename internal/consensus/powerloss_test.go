@@ -14,10 +14,10 @@ import (
 
 func TestNewDirectoriesSurvivePowerLoss(t *testing.T) {
 	device := powerloss.NewDisk(t)
-	requireNoError(t, PrepareBootstrap(filepath.Join(device.Root, "state", "witness")))
 	lock, err := lockDirectory(filepath.Join(device.Root, "data", "raft"))
 	requireNoError(t, err)
 	defer lock.Close()
+	requireNoError(t, PrepareBootstrap(filepath.Join(device.Root, "state", "witness")))
 	// The first write syncs the identity file's name.
 	expected := []string{filepath.Join("data", "raft", identityFileName)}
 	if actual := device.TakeSnapshot().ListUnsynced(); !slices.Equal(actual, expected) {
