@@ -89,9 +89,12 @@ func (a *analysis) visitCalls(visit func(kind string, call Call, isRefusalValid 
 	}
 }
 
+// IsLarge reports whether the leader must stage the request.
+func (r *Request) IsLarge() bool { return len(r.Ops) >= largeOpCount }
+
 func (r *Request) describeKind() string {
 	switch {
-	case len(r.Ops) >= largeOpCount:
+	case r.IsLarge():
 		return "large transactions"
 	case r.Condition != nil:
 		return "conditional writes"

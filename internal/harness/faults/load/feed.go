@@ -86,7 +86,7 @@ func (w *Workload) PutBulk(endpoint Endpoint, size int, timeout time.Duration) c
 
 // sendTransaction requires an HTTP endpoint.
 func (w *Workload) sendTransaction(endpoint Endpoint, ops []map[string]string, timeout time.Duration) checker.Call {
-	return w.timeCall(endpoint, timeout+callTimeout-serverTimeout, func(ctx context.Context) error {
+	return w.timeCall(endpoint, timeout+responseMargin, func(ctx context.Context) error {
 		path, input := "/v1/txn?timeout="+timeout.String(), map[string]any{"ops": ops}
 		_, err := endpoint.Client.(*HTTPClient).ExchangeJSON(ctx, http.MethodPost, path, input, new(struct{}))
 		return err
