@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// mutation replaces the only match of pattern in a package.
+// mutation replaces the only match of pattern in a package. A space in pattern also matches a line break.
 type mutation struct{ packageName, pattern, replacement string }
 
 // insertStatement returns the mutation that starts a function or method with statement.
@@ -85,7 +85,7 @@ func TestSimulatorDetectsMutations(t *testing.T) {
 			"durability",
 		},
 		"a read needs no quorum": {
-			mutation{"consensus", `readRound\{number: c\.readRound,`, "$0 commitIndex: 1,"}, "linearizable reads",
+			mutation{"consensus", `number: c\.readRound,`, "$0 commitIndex: 1,"}, "linearizable reads",
 		},
 		"a confirmation dates from its completion": {
 			mutation{"consensus", `AsOf: round\.startedAt`, "AsOf: c.now"}, "staleness",

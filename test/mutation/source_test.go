@@ -80,7 +80,8 @@ type edit struct{ path, content string }
 // applyMutation requires m.pattern to match exactly once in the package.
 func (s *sourceTree) applyMutation(t *testing.T, m mutation) edit {
 	t.Helper()
-	directory, pattern := s.findDirectory(t, m.packageName), regexp.MustCompile(m.pattern)
+	directory := s.findDirectory(t, m.packageName)
+	pattern := regexp.MustCompile(strings.ReplaceAll(m.pattern, " ", `\s+`))
 	var edits []edit
 	for _, file := range s.files {
 		if filepath.Dir(file.path) != directory {

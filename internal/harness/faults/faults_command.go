@@ -41,7 +41,7 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	if c.List {
 		for _, scenario := range scenarios {
-			fmt.Printf("%-18s %-24s %s\n", scenario.Family, scenario.Name, scenario.Description)
+			fmt.Printf("%-24s %-18s %s\n", scenario.Name, scenario.Family, scenario.Description)
 		}
 		return nil
 	}
