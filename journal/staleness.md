@@ -45,3 +45,28 @@ in distant regions.
 
 A peer with valid credentials can understate its bound; preventing that needs the leader to sign every replica's nonce.
 Go's monotonic clock stops during suspend, which at first hid that time from the bound; see [design-review.md](design-review.md).
+
+## NTP slewing
+
+The margin of 0.1% assumed ntpd's 500 ppm. Linux lets a daemon change the monotonic clock's rate by 10%, and chrony's default
+`maxslewrate` is 83,333 ppm. While it corrects a clock that is ahead, an hour's outage would be reported as 55 minutes.
+
+| Option | Verdict |
+|---|---|
+| A margin of 12.5% | One constant, but an hour reads as 67 minutes on every host, and the margin compounds at each hop |
+| Read `CLOCK_MONOTONIC_RAW` for each read | A system call on the read path |
+| Compare the two clocks every 100 ms, and add what Go's has lost | Chosen. The margin grows by at most 13.5 ms for each hop. |
+
+Gains are not subtracted, or a clock that first ran fast would hide a later loss. The test drives the clock at 110%, 90% and
+100%. No real daemon was run, because that would slew the whole machine.
+
+## An estimate after a start
+
+With `serve-stale-on-start` and `max-staleness: 24h`, a site that restarted while cut off refused every read, because its bound
+was unknown. No bound survives a restart: only the wall clock runs while the node is down. The node therefore stores, every 10 s
+and at a stop, the wall time at which its state was last confirmed, and reports the difference as an estimate. Its own
+`max-staleness` accepts that. A client's `max_staleness` does not, since it is promised never to be understated.
+
+The time of the last block would need no file, but it comes from the leader's clock, so a constant offset between two hosts
+would enter the estimate. It is the fallback for data of the first release. A negative difference, as on a host that boots
+without a hardware clock, gives no estimate.

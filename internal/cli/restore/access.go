@@ -20,9 +20,8 @@ import (
 // AccessState holds the records of one state that say who may connect.
 type AccessState struct {
 	// Source names the node, directory or file that held the state.
-	Source string    `json:"source"`
-	Index  uint64    `json:"index"`
-	Time   time.Time `json:"time"`
+	Source string `json:"source"`
+	backup.Header
 
 	tokens        []system.Token
 	voters        []system.Site
@@ -34,7 +33,7 @@ type AccessState struct {
 func ReadBackupAccess(input io.Reader, source string) (*AccessState, backup.Summary, error) {
 	state := &AccessState{Source: source, revokedBefore: system.RevocationTimes{}}
 	summary, err := backup.Read(input, state.collectRecord)
-	state.Index, state.Time = summary.Index, summary.Time
+	state.Header = summary.Header
 	return state, summary, err
 }
 
@@ -60,10 +59,8 @@ func ReadDirectoryAccess(dataDirectory string) (*AccessState, error) {
 func readStoreAccess(opened *store.Store, source string) (*AccessState, error) {
 	view := opened.Acquire()
 	defer view.Release()
-	state := &AccessState{
-		Source: source, Index: view.Position().Index, Time: time.Unix(0, view.Time()).UTC(),
-		revokedBefore: system.RevocationTimes{},
-	}
+	state := &AccessState{Source: source, revokedBefore: system.RevocationTimes{}}
+	state.History, state.Index, state.Time = view.Position().History, view.Position().Index, time.Unix(0, view.Time()).UTC()
 	var err error
 	for _, keys := range []kv.Range{
 		system.Tokens.Range(), system.VoterSets.Range(), system.Sites.Range(), system.Revocations.Range(),

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -69,7 +70,9 @@ func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, er
 		return nil, err
 	}
 	plan = &Plan{CreatedAt: now.UTC(), Backup: summary}
-	if plan.History, err = chooseHistory(plan.Backup.Header, options.AfterIndex, plan.CreatedAt); err != nil {
+	plan.chooseLaterState(saved, options.LaterStates)
+	newest := cmp.Or(plan.LaterState, saved)
+	if plan.History, err = chooseHistory(newest.Header, options.AfterIndex, plan.CreatedAt); err != nil {
 		return nil, err
 	}
 	plan.FirstIndex = plan.History * indexesPerHistory

@@ -18,16 +18,20 @@ var ErrNoAdministrator = errors.New("no administrator's token would remain")
 // tokens that the operator named.
 func (p *Plan) RevokesAll() bool { return p.LaterState == nil && !p.TrustsBackup }
 
-// chooseAccess sets the voters, revocations and tokens from the state of the backup.
-func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
-	p.Voters, p.RevokedBefore, p.TrustsBackup = saved.voters, saved.revokedBefore, options.TrustBackup
-	for _, later := range options.LaterStates {
+// chooseLaterState selects the newest of candidates that follows saved.
+func (p *Plan) chooseLaterState(saved *AccessState, candidates []*AccessState) {
+	for _, later := range candidates {
 		if err := later.checkFollows(saved); err != nil {
 			p.IgnoredStates = append(p.IgnoredStates, err.Error())
 		} else if p.LaterState == nil || later.Index > p.LaterState.Index {
 			p.LaterState = later
 		}
 	}
+}
+
+// chooseAccess sets the voters, revocations and tokens from the state of the backup and LaterState.
+func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
+	p.Voters, p.RevokedBefore, p.TrustsBackup = saved.voters, saved.revokedBefore, options.TrustBackup
 	if later := p.LaterState; later != nil {
 		p.Voters, p.RetiredSites = later.voters, later.retiredSites
 		for name, issuedBefore := range later.revokedBefore {
@@ -84,7 +88,7 @@ func (p *Plan) chooseTokens(saved []system.Token, options Options) error {
 // checkRevocations fails if the state that a voter is about to lose has revoked
 // something that p accepts. That state may be newer than the one that p is based on.
 func (p *Plan) checkRevocations(existing *AccessState) error {
-	planned := &AccessState{Index: p.Backup.Index, tokens: p.Tokens, voters: p.Voters}
+	planned := &AccessState{Header: p.Backup.Header, tokens: p.Tokens, voters: p.Voters}
 	if p.LaterState != nil {
 		planned.Index = p.LaterState.Index + 1
 	}

@@ -1,0 +1,99 @@
+package restore
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/testutil"
+)
+
+// readVersion1Backup returns a backup that the first release wrote. It has the key
+// "k", the tokens admin, bot and keep, the voter v1 and the sites s1 and s2.
+func readVersion1Backup(t *testing.T) (content []byte, saved *AccessState) {
+	t.Helper()
+	content, err := os.ReadFile("testdata/version1.backup")
+	testutil.RequireNoError(t, err)
+	saved, _, err = ReadBackupAccess(bytes.NewReader(content), "later")
+	testutil.RequireNoError(t, err)
+	return content, saved
+}
+
+func TestPlanChoosesTokens(t *testing.T) {
+	content, saved := readVersion1Backup(t)
+	deriveState := func(indexOffset int, keptNames ...string) *AccessState {
+		state := *saved
+		state.Index = uint64(int(saved.Index) + indexOffset)
+		state.tokens = slices.DeleteFunc(slices.Clone(saved.tokens), func(token system.Token) bool {
+			return !slices.Contains(keptNames, token.Name)
+		})
+		return &state
+	}
+	revoked, unrelated := deriveState(2, "admin", "keep"), deriveState(9)
+	unrelated.voters = nil
+	recreated := deriveState(2, "admin", "bot", "keep")
+	for i := range recreated.tokens {
+		recreated.tokens[i].WritePrefixes = nil
+	}
+	tests := []struct {
+		name     string
+		options  Options
+		expected []string
+	}{
+		{"no later state", Options{}, nil},
+		{"no later state, one token kept", Options{KeptTokens: []string{"admin"}}, []string{"admin"}},
+		{"trusted", Options{TrustBackup: true, RevokedTokens: []string{"keep"}}, []string{"admin", "bot"}},
+		{"newest counts", Options{LaterStates: []*AccessState{saved, revoked, saved}}, []string{"admin", "keep"}},
+		{"same secret with fewer rights", Options{LaterStates: []*AccessState{recreated}}, []string{"admin", "keep"}},
+		{"older state", Options{LaterStates: []*AccessState{deriveState(-1, "admin")}}, nil},
+		{"other cluster", Options{LaterStates: []*AccessState{unrelated, revoked}}, []string{"admin", "keep"}},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			plan, err := CreatePlan(bytes.NewReader(content), test.options, saved.Time)
+			if test.expected == nil != errors.Is(err, ErrNoAdministrator) {
+				t.Fatalf("error = %v, expected the tokens %q", err, test.expected)
+			}
+			var actual []string
+			for _, token := range plan.Tokens {
+				actual = append(actual, token.Name)
+			}
+			if !slices.Equal(actual, test.expected) {
+				t.Errorf("tokens = %q, expected %q", actual, test.expected)
+			}
+		})
+	}
+}
+
+func TestVersion1BackupRestoresBeyondTheLaterState(t *testing.T) {
+	content, later := readVersion1Backup(t)
+	later.History, later.Index = 1e12, 5e13+1000 // An earlier restore had a clock in the future.
+	later.retiredSites = []system.Site{{Name: "s2", Retired: true}}
+	plan, err := CreatePlan(bytes.NewReader(content), Options{LaterStates: []*AccessState{later}}, later.Time.Add(time.Second))
+	testutil.RequireNoError(t, err)
+	directory := filepath.Join(t.TempDir(), "store")
+	testutil.RequireNoError(t, plan.createStore(directory, bytes.NewReader(content)))
+	restored, err := store.Open(store.Options{Directory: directory, Voter: true})
+	testutil.RequireNoError(t, err)
+	defer restored.Close()
+	view := restored.Acquire()
+	defer view.Release()
+
+	if index := view.Position().Index; index <= later.Index {
+		t.Errorf("first index = %d, expected over %d", index, later.Index)
+	}
+	if item, _ := view.GetItem(kv.User, []byte("k")); string(item.Value) != "v" || item.ModIndex != 2 {
+		t.Errorf("item = %+v, expected the value v from index 2", item)
+	}
+	sites, err := system.Sites.List(view)
+	if err != nil || len(sites) != 2 || sites[0].Retired || !sites[1].Retired {
+		t.Errorf("sites = %+v, error = %v, expected s1 and a retired s2", sites, err)
+	}
+}
