@@ -68,35 +68,36 @@ func TestOwnMaxStalenessUsesTheEstimateAfterAStart(t *testing.T) {
 	stoppedAt := time.Now()
 	cluster.Nodes[0].Kill()
 	command := append(slices.Clone(replica.Command), "--serve-stale-on-start", "--max-staleness")
-	readAfterStart := func(maxStaleness, query string) (response *http.Response) {
+	readAfterStart := func(maxStaleness, query string) (status int, header http.Header) {
 		t.Helper()
 		replica.Stop()
-		replica.Command = append(command, maxStaleness)
+		replica.Command = append(slices.Clone(command), maxStaleness)
 		testutil.RequireNoError(t, replica.Start())
 		testcluster.WaitUntil(t, "the replica responds", func() bool {
-			var err error
-			if response, err = http.Get("http://" + replica.HTTP + "/v1/kv/key" + query); err == nil {
+			response, err := http.Get("http://" + replica.HTTP + "/v1/kv/key" + query)
+			if err == nil {
+				status, header = response.StatusCode, response.Header
 				response.Body.Close()
 			}
 			return err == nil
 		})
-		return response
+		return status, header
 	}
 	expectEstimate := func() {
 		t.Helper()
 		downtime := time.Since(stoppedAt)
-		response := readAfterStart("24h", "")
-		estimate, _ := time.ParseDuration(response.Header.Get("Epilog-Staleness-Estimate-Ms") + "ms")
-		bound := response.Header.Get("Epilog-Staleness-Ms")
-		if response.StatusCode != http.StatusOK || bound != "unknown" || estimate < downtime || estimate > time.Hour {
+		status, header := readAfterStart("24h", "")
+		estimate, _ := time.ParseDuration(header.Get("Epilog-Staleness-Estimate-Ms") + "ms")
+		bound := header.Get("Epilog-Staleness-Ms")
+		if status != http.StatusOK || bound != "unknown" || estimate < downtime || estimate > time.Hour {
 			t.Errorf("status %d, bound %s and estimate %v, expected 200, unknown and at least %v",
-				response.StatusCode, bound, estimate, downtime)
+				status, bound, estimate, downtime)
 		}
 	}
 
 	expectEstimate()
 	for maxStaleness, query := range map[string]string{"1ms": "", "24h": "?max_staleness=24h"} {
-		if status := readAfterStart(maxStaleness, query).StatusCode; status != http.StatusServiceUnavailable {
+		if status, _ := readAfterStart(maxStaleness, query); status != http.StatusServiceUnavailable {
 			t.Errorf("status with max-staleness %s and query %q = %d, expected 503", maxStaleness, query, status)
 		}
 	}

@@ -60,7 +60,8 @@ func readStoreAccess(opened *store.Store, source string) (*AccessState, error) {
 	view := opened.Acquire()
 	defer view.Release()
 	state := &AccessState{Source: source, revokedBefore: system.RevocationTimes{}}
-	state.History, state.Index, state.Time = view.Position().History, view.Position().Index, time.Unix(0, view.Time()).UTC()
+	state.History, state.Index = view.Position().History, view.Position().Index
+	state.Time = time.Unix(0, view.Time()).UTC()
 	var err error
 	for _, keys := range []kv.Range{
 		system.Tokens.Range(), system.VoterSets.Range(), system.Sites.Range(), system.Revocations.Range(),

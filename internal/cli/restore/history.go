@@ -27,7 +27,8 @@ var historyEpoch = time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
 func chooseHistory(source backup.Header, afterIndex uint64, now time.Time) (uint64, error) {
 	if source.Time.Sub(now) > maxClockSkew && afterIndex == 0 {
 		return 0, fmt.Errorf(
-			"the clock reads %s, before the saved state's time %s; correct it, or pass --after-index with an index that "+
+			"the clock reads %s, before the saved state's time %s; correct it, or pass --after-index with "+
+				"an index that "+
 				"the lost history never reached",
 			now.Format(time.RFC3339), source.Time.Format(time.RFC3339))
 	}

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/model/system"
-	"github.com/hulvane/epilog/internal/testutil"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 // readVersion1Backup returns a backup that the first release wrote. It has the key
@@ -76,7 +76,8 @@ func TestVersion1BackupRestoresBeyondTheLaterState(t *testing.T) {
 	content, later := readVersion1Backup(t)
 	later.History, later.Index = 1e12, 5e13+1000 // An earlier restore had a clock in the future.
 	later.retiredSites = []system.Site{{Name: "s2", Retired: true}}
-	plan, err := CreatePlan(bytes.NewReader(content), Options{LaterStates: []*AccessState{later}}, later.Time.Add(time.Second))
+	plan, err := CreatePlan(bytes.NewReader(content), Options{LaterStates: []*AccessState{later}},
+		later.Time.Add(time.Second))
 	testutil.RequireNoError(t, err)
 	directory := filepath.Join(t.TempDir(), "store")
 	testutil.RequireNoError(t, plan.createStore(directory, bytes.NewReader(content)))
