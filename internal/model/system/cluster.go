@@ -30,6 +30,8 @@ type Site struct {
 	Address       string `json:"address"`
 	Region        string `json:"region,omitempty"`
 	FailureDomain string `json:"failure_domain,omitempty"`
+	// Maintenance says that the site is expected to be down, so it fails no check.
+	Maintenance bool `json:"maintenance,omitempty"`
 	// Retired takes the site off the roster and revokes its certificates.
 	Retired bool `json:"retired,omitempty"`
 	// RevokedBefore revokes the site's certificates that were issued earlier.
