@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -45,6 +46,9 @@ type Config struct {
 	// OnLeadership reports true, at most once per term, when the store has applied
 	// all earlier terms, and false when that leadership ends.
 	OnLeadership func(term uint64, leading bool)
+	// FindAddresses returns the consensus address for each Member.Address, or an invalid
+	// one while it is unknown. It is required, has its own goroutine, and must not block.
+	FindAddresses func(configured []string) []netip.AddrPort
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -118,7 +122,9 @@ func (r *Runner) Run(ctx context.Context) error {
 
 	workerContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
-	for _, runLoop := range []func(context.Context){r.runCore, r.runDisk, r.runApply, r.runStoreSync, r.runResolver} {
+	for _, runLoop := range []func(context.Context){
+		r.runCore, r.runDisk, r.runApply, r.runStoreSync, r.followAddresses,
+	} {
 		workers.Go(func() { runLoop(workerContext) })
 	}
 	var err error

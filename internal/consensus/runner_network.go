@@ -4,20 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
-	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport"
-)
-
-const (
-	// resolveInterval is how soon a changed DNS record of a voter takes effect.
-	resolveInterval = 2 * time.Second
-	// resolveTimeout allows one retransmission by the system resolver.
-	resolveTimeout = 6 * time.Second
 )
 
 // Endpoint is the part of *transport.Endpoint that a Runner uses.
@@ -79,36 +69,25 @@ func (n *network) sendMessage(message Message) {
 	}
 }
 
-// resolveMember keeps the previous address if the lookup fails.
-func (n *network) resolveMember(ctx context.Context, member Member) {
-	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
-	defer cancel()
-	address, err := peer.Resolve(ctx, member.Address)
-	if err != nil {
-		n.logger.Warn("cannot resolve a voter's address", "voter", member.Name, "error", err)
-		return
-	}
+// setAddresses keeps the previous address of a member whose new one is invalid.
+func (n *network) setAddresses(members []Member, addresses []netip.AddrPort) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.resolved[member.Name] = peer.ConsensusAddress(address)
+	for i, member := range members {
+		if addresses[i].IsValid() {
+			n.resolved[member.Name] = addresses[i]
+		}
+	}
 }
 
-// runResolver resolves the members' addresses when they change, and periodically.
-func (r *Runner) runResolver(ctx context.Context) {
-	var lookups sync.WaitGroup
-	defer lookups.Wait()
-	var resolved []Member
-	var resolvedAt time.Time
-	for {
-		if members := r.Status().Members; !slices.Equal(members, resolved) ||
-			time.Since(resolvedAt) >= resolveInterval {
-			resolved, resolvedAt = members, time.Now()
-			for _, member := range members {
-				lookups.Go(func() { r.network.resolveMember(ctx, member) })
-			}
+// followAddresses passes changes of the members, and of their addresses, to the network.
+func (r *Runner) followAddresses(ctx context.Context) {
+	for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, probeInterval) {
+		members := r.Status().Members
+		configured := make([]string, len(members))
+		for i, member := range members {
+			configured[i] = member.Address
 		}
-		if !syncutil.Sleep(ctx, probeInterval) {
-			return
-		}
+		r.network.setAddresses(members, r.config.FindAddresses(configured))
 	}
 }

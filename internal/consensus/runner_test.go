@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -138,7 +139,8 @@ func (c *runnerCluster) startVoters(voters ...*runnerVoter) {
 		config := Config{
 			Name: voter.member.Name, Paths: Paths{Directory: voter.directory, Witness: voter.witnessPath},
 			InitialMembers: c.members, Endpoint: voter.endpoint, Store: voter.store, OnCommit: c.recordCommit,
-			OnConfirm: func(position block.Position, _ time.Time) { voter.confirmed.Store(position.Sequence) },
+			FindAddresses: parseConsensusAddresses,
+			OnConfirm:     func(position block.Position, _ time.Time) { voter.confirmed.Store(position.Sequence) },
 			OnLeadership: func(term uint64, leading bool) {
 				voter.chain.Store(nil)
 				if leading {
@@ -398,4 +400,12 @@ func TestRunnerTransfersRightAfterPromotion(t *testing.T) {
 		return !slices.ContainsFunc(first.Status().Members, func(member Member) bool { return member.Learner })
 	})
 	requireNoError(t, first.TransferLeadership(t.Context(), second.member.Name))
+}
+
+func parseConsensusAddresses(configured []string) (addresses []netip.AddrPort) {
+	for _, address := range configured {
+		parsed, _ := netip.ParseAddrPort(address) // An invalid address models a name without a record.
+		addresses = append(addresses, peer.ConsensusAddress(parsed))
+	}
+	return addresses
 }

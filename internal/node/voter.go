@@ -50,6 +50,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		Name: v.name, Paths: n.config.buildConsensusPaths(),
 		InitialMembers: members, Endpoint: v.endpoint, Store: n.store, PreferredRegion: n.config.PreferredLeaderRegion,
 		OnCommit: n.publishBlock, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
+		FindAddresses: n.peerRegistry.TrackRaftMembers,
 		OnLeadership: func(term uint64, isLeading bool) {
 			n.gossip.SetLeader(isLeading)
 			v.sequencer.SetLeadership(term, isLeading)

@@ -41,6 +41,8 @@ type Registry struct {
 	config   Config
 	snapshot atomic.Pointer[snapshot]
 	leader   atomic.Pointer[leaderRecord]
+	// raftMembers is the last argument of TrackRaftMembers.
+	raftMembers atomic.Pointer[[]string]
 	// resolutions maps a host:port to its resolution.
 	resolutions sync.Map
 	// changed wakes the owner, and namesChanged the resolver.
@@ -68,6 +70,7 @@ func NewRegistry(config Config) *Registry {
 	r := &Registry{config: config, changed: make(chan struct{}, 1), namesChanged: make(chan struct{}, 1)}
 	r.snapshot.Store(&snapshot{voters: config.Genesis.Voters, sites: config.Genesis.Sites})
 	r.leader.Store(&leaderRecord{})
+	r.raftMembers.Store(new([]string))
 	_ = r.reloadSnapshot() // Run reports a failure.
 	syncutil.Notify(r.changed)
 	return r
@@ -80,7 +83,9 @@ func (r *Registry) Changed() <-chan struct{} { return r.changed }
 func (r *Registry) Run(ctx context.Context) error {
 	var resolver sync.WaitGroup
 	defer resolver.Wait()
-	resolver.Go(func() { r.runResolver(ctx) })
+	// Sites have their own loop, so that one with a slow name does not delay the voters.
+	resolver.Go(func() { r.runResolver(ctx, r.listDueVoters, r.namesChanged) })
+	resolver.Go(func() { r.runResolver(ctx, r.listDueSites, nil) })
 	for isFailing := false; ; {
 		storeChanged := r.config.Store.Changed()
 		err := r.reloadSnapshot()

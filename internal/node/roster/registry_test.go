@@ -163,3 +163,14 @@ func testCloneNeedsTwoRunningProcesses(t *testing.T) {
 		t.Errorf("alarms = %q, expected %q", actual, expected)
 	}
 }
+
+func TestRaftMemberIsResolvedBeforeTheLogNamesIt(t *testing.T) {
+	registry, _ := newRegistry(t, "192.0.2.1:1", resolveFrom(map[string]string{"new.test:7400": "192.0.2.6:7400"}))
+	members := []string{"192.0.2.2:7400", "new.test:7400"}
+	before := fmt.Sprint(registry.TrackRaftMembers(members))
+	registry.ResolveNames(t.Context())
+	after := fmt.Sprint(registry.TrackRaftMembers(members))
+	if before != "[192.0.2.2:7401 invalid AddrPort]" || after != "[192.0.2.2:7401 192.0.2.6:7401]" {
+		t.Errorf("addresses = %s before the lookup and %s after it", before, after)
+	}
+}

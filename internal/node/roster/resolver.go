@@ -19,6 +19,8 @@ const (
 	// A result is reused for this long. Writes depend on the voters' addresses. A site
 	// that moves announces itself through membership, so its name is rarely looked up.
 	ownLifetime, voterLifetime, siteLifetime = 5 * time.Second, 30 * time.Second, time.Hour
+	// raftLifetime is how soon the voters follow a changed record of one of them.
+	raftLifetime = 2 * time.Second
 	// resolveInterval separates the rounds of lookups.
 	resolveInterval = time.Second
 	// maxSiteLookupCount limits the lookups of one round, which every node of a fleet makes.
@@ -53,6 +55,19 @@ func (r *Registry) GetConsensusAddress(address string) netip.AddrPort {
 	return peer.ConsensusAddress(r.getResolution(address).address)
 }
 
+// TrackRaftMembers is GetConsensusAddress for the members of the local voter's Raft
+// configuration, which the log may not name yet. Their names are then looked up too.
+func (r *Registry) TrackRaftMembers(configured []string) []netip.AddrPort {
+	if !slices.Equal(*r.raftMembers.Swap(&configured), configured) {
+		syncutil.Notify(r.namesChanged)
+	}
+	addresses := make([]netip.AddrPort, len(configured))
+	for i, address := range configured {
+		addresses[i] = r.GetConsensusAddress(address)
+	}
+	return addresses
+}
+
 // CheckVoterNames returns the failed lookups of the voters that have no address.
 func (r *Registry) CheckVoterNames() (err error) {
 	for _, voter := range r.ListVoters() {
@@ -63,39 +78,51 @@ func (r *Registry) CheckVoterNames() (err error) {
 	return err
 }
 
-func (r *Registry) runResolver(ctx context.Context) {
+func (r *Registry) runResolver(ctx context.Context, listDue func() []string, changed <-chan struct{}) {
 	for ticks := time.Tick(resolveInterval); ; {
-		r.ResolveNames(ctx)
+		r.resolveAll(ctx, listDue())
 		select {
 		case <-ticks:
-		case <-r.namesChanged:
+		case <-changed:
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// ResolveNames looks up the names that are due. Run calls it by itself.
+// ResolveNames looks up the names that are due. Run does so by itself.
 func (r *Registry) ResolveNames(ctx context.Context) {
-	current := r.snapshot.Load()
-	var addresses []string
-	for _, site := range current.sites {
+	r.resolveAll(ctx, append(r.listDueVoters(), r.listDueSites()...))
+}
+
+func (r *Registry) listDueSites() (addresses []string) {
+	for _, site := range r.snapshot.Load().sites {
 		if time.Since(r.getResolution(site.Address).attemptedAt) > siteLifetime {
 			addresses = append(addresses, site.Address)
 		}
 	}
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	addresses = addresses[:min(len(addresses), maxSiteLookupCount)]
+	return addresses[:min(len(addresses), maxSiteLookupCount)]
+}
+
+// listDueVoters includes the node's own name, and every name without an address.
+func (r *Registry) listDueVoters() (addresses []string) {
 	addIfDue := func(address string, lifetime time.Duration) {
 		if cached := r.getResolution(address); !cached.address.IsValid() || time.Since(cached.attemptedAt) > lifetime {
 			addresses = append(addresses, address)
 		}
 	}
-	for _, voter := range current.voters {
+	for _, voter := range r.ListVoters() {
 		addIfDue(voter.Address, voterLifetime)
 	}
+	for _, address := range *r.raftMembers.Load() {
+		addIfDue(address, raftLifetime)
+	}
 	addIfDue(r.config.Self.Address, ownLifetime)
+	return addresses
+}
 
+func (r *Registry) resolveAll(ctx context.Context, addresses []string) {
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
 	var lookups sync.WaitGroup
@@ -111,6 +138,9 @@ func (r *Registry) updateResolution(ctx context.Context, address string) {
 	resolved, err := r.config.Resolve(ctx, address)
 	if err == nil {
 		updated.address, updated.alternatives = resolved[0], resolved[1:]
+	}
+	if err != nil && previous.err == nil && slices.Contains(*r.raftMembers.Load(), address) {
+		r.config.Logger.Warn("cannot resolve a voter's address", "address", address, "error", err)
 	}
 	updated.err, updated.attemptedAt = err, time.Now()
 	r.resolutions.Store(address, updated)
