@@ -1,5 +1,8 @@
 # Evaluating writes at the leader
 
+[leader-backlog.md](leader-backlog.md) and [large-transaction-locks.md](large-transaction-locks.md) replace the layers and
+the single lock described here.
+
 ## Problem
 
 Blocks hold effects, so the leader decides conditions, rights, guards and expiry against its applied state plus its own
