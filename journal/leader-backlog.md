@@ -41,7 +41,7 @@ with 4 KiB keys. A scan of the store now replaces the queue once it has grown by
 
 ## Measurements
 
-`go test ./internal/sequencer -run '^$' -bench . -cpu 8` runs the sequencer on a real store without Raft; `Backlog` needs
+`go test ./internal/leader/sequencer -run '^$' -bench . -cpu 8` runs the sequencer on a real store without Raft; `Backlog` needs
 `-benchtime 1x`. Three alternating runs of each build follow. The 32 cores were shared with other work at a load average
 of 80 to 260, so only large differences mean anything.
 
