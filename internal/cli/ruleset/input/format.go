@@ -52,7 +52,7 @@ var (
 		"": List, ".txt": List, ".list": List, ".lst": List, ".acl": List, ".blocklist": List, ".hosts": List,
 		".netset": List, ".ipset": List, ".conf": List, ".zone": List, ".deny": List, ".rsc": List, ".p2p": List,
 	}
-	recordPattern   = regexp.MustCompile(`^\s*\{[ \t]*"(key|value)(_base64)?"\s*:|^\s*\{"cidr":.*"sblid":`)
+	recordPattern   = regexp.MustCompile(`^\s*\{\s*"(key|value)(_base64)?"\s*:|^\s*\{"cidr":.*"sblid":`)
 	documentPattern = regexp.MustCompile(`^\s*(\{|\[\s*["{\]])`)
 	etcdctlPattern  = regexp.MustCompile(`^\s*\{\s*"header"\s*:\s*\{\s*"cluster_id"`)
 	rpzPattern      = regexp.MustCompile(`(?m)^(\$TTL|\$ORIGIN|[^#;!\n]*\sSOA|[^#;!\n]*\sCNAME)\s`)
@@ -107,11 +107,13 @@ func detectFormat(extension string, head []byte) Format {
 // startsWithRecord reports whether head starts with an object that has a key and a
 // value, or with one that fills its line and is followed by another.
 func startsWithRecord(head []byte) bool {
-	line, rest, _ := bytes.Cut(bytes.TrimSpace(head), []byte("\n"))
+	head = bytes.TrimSpace(head)
+	decoder := jsontext.NewDecoder(bytes.NewReader(head))
 	var members map[string]jsontext.Value
-	if err := json.Unmarshal(line, &members); err != nil {
+	if err := json.UnmarshalDecode(decoder, &members); err != nil {
 		return recordPattern.Match(head)
 	}
-	return recordPattern.Match(head) || members["key"] != nil && members["value"] != nil ||
-		bytes.HasPrefix(bytes.TrimSpace(rest), []byte("{"))
+	object, rest := head[:decoder.InputOffset()], bytes.TrimSpace(head[decoder.InputOffset():])
+	return members["key"] != nil && members["value"] != nil ||
+		!bytes.Contains(object, []byte("\n")) && (recordPattern.Match(object) || bytes.HasPrefix(rest, []byte("{")))
 }

@@ -86,6 +86,7 @@ var recordCases = []fileCase{
 	},
 	{name: "operation.jsonl", content: `{"op":"delete","key":"p/a","value":""}`, refusal: `--ignore-column="op"`},
 	{name: "truncated.jsonl", content: `{"key":"p/a","value":"b"}` + "\n" + `{"key":"p/b","val`, refusal: "line 2: "},
+	{name: "indented.json", content: "{\n \"key\": \"p/a\",\n \"value\": \"b\"\n}", refusal: "`jq -c`"},
 	{name: "two.jsonl", content: `{"key":"p/a","value":"b"}{"key":"p/b","value":"b"}`, refusal: "line 1: text follows"},
 	{name: "misspelled.jsonl", content: `{"key":"p/a","val":"b"}`, refusal: `line 1: "value" is missing`},
 	{name: "null.jsonl", content: `{"key":"p/a","value":null}`, refusal: "line 1: value is null"},
@@ -95,6 +96,7 @@ var recordCases = []fileCase{
 }
 
 var documentCases = []fileCase{
+	{name: "key-member.json", content: "{\n \"key\": 1,\n \"other\": 2\n}", expected: "p/key=1 p/other=2"},
 	{name: "empty.json", content: "\n"},
 	{name: "object.json", content: `{"b": 12345678901234567890, "a": "x\n", "c": [true], "a": "x\n"}`,
 		expected: "p/a=x\n p/b=12345678901234567890 p/c=[true]"},
@@ -212,6 +214,7 @@ var listCases = []fileCase{
 	{name: "hosts",
 		content: "127.0.0.1 localhost\nff02::1 ip6-allnodes\n255.255.255.255 broadcasthost\n0.0.0.0 0.0.0.0\n" +
 			"0.0.0.0 A.example. Tracker#ads b.example\n", expected: "p/a.example=1 p/tracker=1"},
+	{name: "compact.hosts", content: "0 a.example b.example", expected: "p/a.example=1 p/b.example=1"},
 	{name: "ranges.txt", content: "10.0.0.0 - 10.0.0.2\n127.0.0.0 255.0.0.0\n0.0.0.0 - 0.255.255.255\n10.1.0.0 /16",
 		expected: "p/0.0.0.0/8=1 p/10.0.0.0/31=1 p/10.0.0.2=1 p/10.1.0.0/16=1 p/127.0.0.0/8=1",
 		notice:   "(and 2 more like it)"},

@@ -56,7 +56,9 @@ const maxCachedRoles = 1000
 
 func (p *parser) addJSONRecord(text []byte, line int) error {
 	var fields record
-	if err := p.decodeRecord(&fields, text, line); err != nil {
+	if err := p.decodeRecord(&fields, text, line); errors.Is(err, io.ErrUnexpectedEOF) {
+		return textfile.Errorf(line, "record is incomplete; expected all of it on one line, as `jq -c` prints it")
+	} else if err != nil {
 		return &textfile.LineError{Line: line, Err: simplifyJSONError(err)}
 	}
 	if foreignRoles[p.Format] != nil {

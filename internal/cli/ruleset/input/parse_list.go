@@ -85,7 +85,7 @@ func (p *parser) addColumns(text string, keyColumn, line int) error {
 				text, len(columns)))
 	}
 	if rest := columns[keyColumn:]; len(rest) > 0 && valueColumn != keyColumn+1 &&
-		notation.IsNetwork(columns[keyColumn-1]) && (rest[0] == "-" || notation.IsNetwork(rest[0])) {
+		notation.IsNetwork(columns[keyColumn-1]) && (rest[0] == "-" || rest[0] == "to" || notation.IsNetwork(rest[0])) {
 		return p.refuseLine(line, errTwoAddresses)
 	}
 	entry := Entry{Key: strings.Trim(columns[keyColumn-1], `"`), Value: p.getListValue()}
@@ -157,7 +157,8 @@ func parseAddressLine(words []string) (parsed listLine, isKnown bool, err error)
 		return listLine{names: []string{words[0] + "/" + words[1]}}, true, nil
 	case len(words) > 2 && isDShieldLine(words):
 		return listLine{names: []string{words[0] + "/" + words[2]}}, true, nil
-	case addressErr == nil && (address.IsUnspecified() || address.IsLoopback()) && !isRangeSeparator(words[1]):
+	case words[0] == "0" && notation.IsHost(words[1]), // Compact hosts files abbreviate 0.0.0.0.
+		addressErr == nil && (address.IsUnspecified() || address.IsLoopback()) && !isRangeSeparator(words[1]):
 		return parseHostNames(words[1:]), true, nil
 	case len(words) <= 3 && isRangeSeparator(words[1]):
 		joined := strings.Join(words, "")

@@ -31,6 +31,7 @@ var (
 	filterPattern = regexp.MustCompile(`^\||^@@|\^$|\^\$|\\\.|\$(third-party|domain=|script|image|popup)`)
 	// brokenAddressPattern matches text that resembles an address or contains one.
 	brokenAddressPattern = regexp.MustCompile(`\d+\.\d+\.\d+\.\d+|^[\d*]+(\.[\d*-]*){2,}(/.*)?$|^\d+\.\d+/\d+$|` +
+		`^(\d+\.){3}|^\d{1,3}/\d\d?$|^0x[[:xdigit:]]{8}$|` +
 		`^0x[[:xdigit:]]+\.|^\[?[[:xdigit:]]{4}:[[:xdigit:]]*:[[:xdigit:]:*]*\]?([/%-].*)?$`)
 )
 
@@ -110,7 +111,7 @@ func (r Rules) convertEntry(text string) ([]string, error) {
 	if host, isHost := convertKnownHost(strings.TrimPrefix(text, ".")); isHost {
 		return []string{host}, nil
 	}
-	if hostText, path, hasPath := strings.Cut(text, "/"); hasPath {
+	if hostText, path, hasPath := strings.Cut(text, "/"); hasPath && !strings.Contains(path, "*") {
 		if host, isHost := convertKnownHost(hostText); isHost {
 			return []string{host + "/" + path}, nil
 		}
@@ -143,8 +144,7 @@ func checkUnknownNotation(text string) error {
 	if _, isHost := convertHost(text); !isHost && brokenAddressPattern.MatchString(text) {
 		return errors.New("is not a valid address, network or range; write it as in 192.0.2.0/24 or 2001:db8::/32")
 	}
-	// An email address, or a pattern for file names such as *.sh.
-	if strings.Contains(text, "@") || strings.LastIndexByte(text, '.') == 1 && text[0] == '*' {
+	if strings.Contains(text, "@") { // An email address.
 		return nil
 	}
 	for _, word := range punctuationPattern.Split(strings.ReplaceAll(text, "*.", "a."), -1) {

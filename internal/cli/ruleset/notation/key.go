@@ -24,7 +24,7 @@ var (
 	// namespacePattern matches the start of a key in the style of Redis, such as
 	// "geo:". The word has a letter that no IPv6 address has.
 	namespacePattern   = regexp.MustCompile(`^([\w-]*[g-zG-Z_][\w-]*:)+`)
-	numericPattern     = regexp.MustCompile(`^\d+(\.\d+)+[:/]`)
+	numericPattern     = regexp.MustCompile(`^\d+((\.\d+)+[:/]|/\d+$)`)
 	leadingNamePattern = regexp.MustCompile(`^[\w.-]+`)
 
 	defangingReplacer = strings.NewReplacer(
@@ -132,7 +132,7 @@ func isPlainName(name string) bool {
 	if colonCount >= 7 || colonCount >= 2 && (name[0] <= '9' || strings.Contains(name, "::")) {
 		return isCanonicalNetwork(name)
 	}
-	return !strings.ContainsAny(name, "|/[(")
+	return !strings.HasPrefix(name, "0x") && !strings.ContainsAny(name, "|/[(")
 }
 
 func isPlainHost(name string) bool {

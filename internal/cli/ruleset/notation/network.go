@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"go4.org/netipx"
+	"golang.org/x/text/width"
 )
 
 // mappedPrefixBits is the length of ::ffff:0:0/96, the IPv4-mapped addresses.
@@ -35,6 +36,7 @@ func IsNetwork(text string) bool {
 // convertNetwork returns the canonical networks that text denotes. It returns
 // neither names nor an error if text is not in a notation for networks.
 func (r Rules) convertNetwork(text string, isListEntry bool) (names []string, err error) {
+	text = width.Fold.String(text) // East Asian keyboards type full-width digits.
 	// Without a digit, text such as Face::Add is more likely an identifier.
 	if !isListEntry && !strings.ContainsAny(text, "0123456789") {
 		return nil, nil

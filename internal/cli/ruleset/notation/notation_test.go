@@ -56,11 +56,14 @@ var entryCases = []conversionCase{
 	{"+.ads.example", "error: not a valid host"}, {"full:ads.example", "error: not a valid host"},
 	{"ads.example:80/a", "error: not a valid host"}, {"Name:192.0.2.1", "error: not a valid address"},
 	{"192.0.2.1:80/a", "error: not a valid address"}, {"block:2001:DB8::1", "block:2001:db8::1"},
+	{"192.0.2.[0-255]", "error: not a valid address"}, {"10/8", "error: not a valid address"},
+	{"0xC0000201", "error: not a valid address"}, {"\uff11\uff10.0.0.1", "10.0.0.1"},
+	{"*.zip", "error: not a valid host"}, {"ads.example/*", "error: not a valid host"},
 	{"v6/2001:DB8::/32", "v6/2001:db8::/32"},
 	// Entries of lists of other things.
 	{"AS64500", ""}, {"Ann.Smith", ""}, {"Ann@Example.com", ""}, {"/wp-admin/*", ""}, {"*.php", ""}, {".sh", ""},
 	{"AA:BB:CC:DD:EE:FF", ""}, {"20:00:00:25:B5:00:00:0F", ""}, {"curl/8", ""}, {"curl/8.4.0", ""}, {"1.5", ""},
-	{"192.0.2.1.nip.io", ""}, {"*.sh", ""}, {"/Backup.zip", ""}, {"shop.mx", ""},
+	{"192.0.2.1.nip.io", ""}, {"/Backup.zip", ""}, {"shop.mx", ""},
 }
 
 var keyCases = []conversionCase{
