@@ -2,6 +2,8 @@ module github.com/hulvane/epilog/test/compat
 
 go 1.26.0
 
+ignore node_modules
+
 replace github.com/hulvane/epilog => ../..
 
 // The tests run these programs.

@@ -16,21 +16,43 @@ const (
 	// A reservation up to smallReservationSize may also use the last smallHeadroom bytes
 	// of a budget, so large messages never delay ordinary ones.
 	smallReservationSize, smallHeadroom = 192 << 10, 64 << 20
-	// maxRequestReservation and maxResponseReservation are what large messages share.
-	maxRequestReservation, maxResponseReservation = 192 << 20, 384 << 20
-	// budgetTimeout lets a burst queue. It also ends a wait between calls that each hold
-	// a part of the budget.
-	budgetTimeout = 5 * time.Second
 	// maxBudgetWaiters bounds the memory of the waiting calls, which each hold up to
 	// streamWindowSize unread bytes.
 	maxBudgetWaiters = 2048
 )
 
+// budgetPolicy holds the limits of a memoryBudget.
+type budgetPolicy struct {
+	// subject names the messages in errors.
+	subject string
+	// largeCapacity is what the reservations over smallReservationSize share.
+	largeCapacity int
+	// growthHeadroom more bytes are open only to a reservation that grows. A request grows
+	// once it has been read, and without them all admitted requests could wait for each other.
+	growthHeadroom int
+	// waitTimeout lets a burst queue. It also ends a wait between calls that each hold a
+	// part of the budget.
+	waitTimeout time.Duration
+	// stallTimeout bounds a pause in a transfer while another call waits. It is below waitTimeout.
+	stallTimeout time.Duration
+}
+
+var (
+	// A disconnection leaves the outcome of the client's other writes unknown, and a client
+	// that sends gigabytes at once can pause for seconds, so requests get a long stallTimeout.
+	requestPolicy = budgetPolicy{
+		subject: "requests", largeCapacity: 128 << 20, growthHeadroom: 64 << 20,
+		waitTimeout: 15 * time.Second, stallTimeout: 10 * time.Second,
+	}
+	// Watches wait for responses, so their stallTimeout is only a few round trips across the world.
+	responsePolicy = budgetPolicy{
+		subject: "responses", largeCapacity: 384 << 20, waitTimeout: 5 * time.Second, stallTimeout: time.Second,
+	}
+)
+
 // memoryBudget bounds the memory of messages. It is safe for concurrent use.
 type memoryBudget struct {
-	// subject names the messages in errors.
-	subject       string
-	largeCapacity int
+	budgetPolicy
 
 	mutex    sync.Mutex
 	usedSize int
@@ -66,7 +88,7 @@ func (b *memoryBudget) acquire(ctx context.Context, size, limit int) (isAcquired
 	select {
 	case <-waiter.granted:
 	case <-ctx.Done():
-	case <-time.After(budgetTimeout):
+	case <-time.After(b.waitTimeout):
 	}
 	b.mutex.Lock()
 	select {
@@ -99,12 +121,14 @@ type reservation struct {
 	size   int
 }
 
-// resize waits up to budgetTimeout for any increase, and then fails with Overloaded.
+// resize waits up to the budget's waitTimeout for any increase, and then fails with Overloaded.
 // It fails with TooLarge if size can never fit.
 func (r *reservation) resize(ctx context.Context, size int) error {
 	limit := r.budget.largeCapacity
 	if size <= smallReservationSize {
-		limit += smallHeadroom
+		limit += r.budget.growthHeadroom + smallHeadroom
+	} else if r.size > 0 {
+		limit += r.budget.growthHeadroom
 	}
 	switch {
 	case size > limit:

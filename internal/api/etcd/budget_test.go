@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
@@ -70,9 +72,7 @@ func TestStalledWatcherIsDisconnectedWhenAnotherNeedsItsMemory(t *testing.T) {
 func TestRevisionOverTheBudgetCancelsOnlyWatchesOfAllOfIt(t *testing.T) {
 	t.Parallel()
 	f := startLoopbackServer(t)
-	f.server.responseBudget.mutex.Lock()
 	f.server.responseBudget.largeCapacity = 2 * chunkSize
-	f.server.responseBudget.mutex.Unlock()
 	revision := f.putKeys(chunkSize, "a1", "a2", "a3")
 	response := <-f.newClient("").Watch(f.ctx, "a", clientv3.WithPrefix(), clientv3.WithRev(revision))
 	if response.CompactRevision != revision+1 || len(response.Events) > 0 {
@@ -96,12 +96,27 @@ func TestRequestsOverTheBudgetWaitForIt(t *testing.T) {
 	waitUntilReleased()
 }
 
+func TestRequestThatFillsTheBudgetCanStillBeDecoded(t *testing.T) {
+	t.Parallel()
+	f := startLoopbackServer(t)
+	request := &pb.TxnRequest{}
+	for _, key := range listKeys("", 1000) {
+		put := &pb.PutRequest{Key: []byte(key), Value: make([]byte, 200)}
+		request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
+	}
+	waitUntilReleased := f.leaveAvailable(&f.server.requestBudget, 2*proto.Size(request)+messageOverhead)
+	client := pb.NewKVClient(f.newClient(servicetest.AdminToken).ActiveConnection())
+	requireError(t, getError(client.Txn(f.ctx, request)), nil)
+	waitUntilReleased()
+}
+
 func TestIncompleteRequestIsDisconnectedWhenAnotherNeedsItsMemory(t *testing.T) {
 	t.Parallel()
 	const size = 1 << 20
 	for path, isGRPC := range map[string]bool{pb.KV_Put_FullMethodName: true, "/v3/kv/put": false} {
 		f := startLoopbackServer(t)
 		budget := &f.server.requestBudget
+		budget.stallTimeout = time.Second
 		waitUntilReleased := f.leaveAvailable(budget, 3*size)
 		usedSize := getUsedSize(budget)
 

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -19,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
@@ -43,7 +43,7 @@ func (f *fixture) stallGatewayWatch(start string, revision int64) io.Reader {
 	_, err = fmt.Fprintf(socket, "POST /v3/watch HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s",
 		len(body), body)
 	requireError(f.t, err, nil)
-	response, err := http.ReadResponse(bufio.NewReader(socket), nil) //nolint:bodyclose // The cleanup closes its socket.
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil) //nolint:bodyclose // The socket is closed.
 	requireError(f.t, err, nil)
 	lines := bufio.NewReader(response.Body)
 	requireError(f.t, getError(lines.ReadString('[')), nil)
@@ -83,24 +83,17 @@ func (f *fixture) requireRevision(prefix string, revision int64, eventCount int)
 	}
 }
 
-func measureHeapSize() int {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc)
-}
-
 func TestStalledWatchersShareOneCopyOfARevision(t *testing.T) {
 	const stalledCount, keyCount, valueSize = 8, 4000, 4000
 	f := startLoopbackServer(t)
 	revision := f.putKeys(valueSize, listKeys("block/", keyCount)...)
-	heapSize := measureHeapSize()
+	heapSize := testutil.MeasureHeapSize()
 	for i := range stalledCount {
 		f.stallGRPCWatch(revision)
 		f.stallGatewayWatch(strings.Repeat("a", stalledCount-i), revision) // Each range is wider than those before.
 	}
 	// The store's cache of fragments, one copy in each encoding, and the connections.
-	if growth, limit := measureHeapSize()-heapSize, 5*keyCount*valueSize; growth > limit {
+	if growth, limit := testutil.MeasureHeapSize()-heapSize, 5*keyCount*valueSize; growth > limit {
 		t.Errorf("the heap grew by %d bytes, expected at most %d", growth, limit)
 	}
 	f.requireRevision("block/", revision, keyCount)

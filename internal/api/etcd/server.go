@@ -78,8 +78,8 @@ func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{
 		config: config, memberID: computeMemberID(nodeStatus.Name), errorCounts: map[string]uint64{},
-		requestBudget:  memoryBudget{subject: "requests", largeCapacity: maxRequestReservation},
-		responseBudget: memoryBudget{subject: "responses", largeCapacity: maxResponseReservation},
+		requestBudget:  memoryBudget{budgetPolicy: requestPolicy},
+		responseBudget: memoryBudget{budgetPolicy: responsePolicy},
 	}
 	s.revisions = newRevisionCache(&s.responseBudget)
 	s.stopping, s.startStop = context.WithCancel(context.Background())

@@ -287,7 +287,7 @@ func TestLargeRanges(t *testing.T) {
 	requireError(t, err, nil)
 	// This succeeds only once the first response has returned its reservation.
 	held := reservation{budget: &f.server.responseBudget}
-	requireError(t, held.resize(f.ctx, maxResponseReservation), nil)
+	requireError(t, held.resize(f.ctx, responsePolicy.largeCapacity), nil)
 	requireStatus(t, getError(client.Range(f.ctx, request)), codes.ResourceExhausted, "memory budget")
 	requireError(t, getError(client.Range(f.ctx, &pb.RangeRequest{Key: []byte("a"), KeysOnly: true})), nil)
 	held.release()

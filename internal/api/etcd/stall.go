@@ -7,11 +7,8 @@ import (
 
 const (
 	// transferTimeout bounds the reading of a request, and any pause in sending a response.
-	transferTimeout = time.Minute
-	// contendedStallTimeout bounds a pause while another call waits for memory. It is
-	// several round trips across the world.
-	contendedStallTimeout = time.Second
-	stallCheckInterval    = contendedStallTimeout / 10
+	transferTimeout    = time.Minute
+	stallCheckInterval = 100 * time.Millisecond
 	// pieceSize is the unit in which the progress of a response is observed.
 	pieceSize = 64 << 10
 )
@@ -32,7 +29,7 @@ func (c *progressClock) getIdleDuration() time.Duration {
 func (b *memoryBudget) abortOnStall(clock *progressClock, abort func()) (stop func()) {
 	clock.recordProgress()
 	stopped, finished := make(chan struct{}), make(chan struct{})
-	timer := time.AfterFunc(contendedStallTimeout, func() {
+	timer := time.AfterFunc(b.stallTimeout, func() {
 		defer close(finished)
 		for !b.isStalled(clock.getIdleDuration()) {
 			select {
@@ -52,5 +49,5 @@ func (b *memoryBudget) abortOnStall(clock *progressClock, abort func()) (stop fu
 }
 
 func (b *memoryBudget) isStalled(idleDuration time.Duration) bool {
-	return idleDuration >= transferTimeout || idleDuration >= contendedStallTimeout && b.hasWaiters()
+	return idleDuration >= transferTimeout || idleDuration >= b.stallTimeout && b.hasWaiters()
 }

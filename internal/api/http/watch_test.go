@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -33,7 +32,7 @@ func (f *fixture) openWatch(query string) (readLine func() watchLine) {
 	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, server.URL+"/v1/watch?"+query, nil)
 	testutil.RequireNoError(f.t, err)
 	request.Header.Set("Authorization", "Bearer "+servicetest.AdminToken)
-	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // The cleanup closes it.
+	response, err := http.DefaultClient.Do(request)
 	testutil.RequireNoError(f.t, err)
 	f.t.Cleanup(func() { response.Body.Close() })
 	lines := bufio.NewReader(response.Body)
@@ -80,13 +79,6 @@ func (w stalledWriter) Write(data []byte) (int, error) {
 	return 0, w.ctx.Err()
 }
 
-func measureHeapSize() int {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc)
-}
-
 func TestStalledWatchersNeitherDelayOthersNorHoldTheTransaction(t *testing.T) {
 	const stalledCount, keyCount, valueSize = 40, 40_000, 100
 	f := newFixture(t)
@@ -94,7 +86,7 @@ func TestStalledWatchersNeitherDelayOthersNorHoldTheTransaction(t *testing.T) {
 	for i := range ops {
 		ops[i] = blocktest.Put(fmt.Sprint("block/", i), strings.Repeat("v", valueSize))
 	}
-	query, heapSize := fmt.Sprint("from_index=", f.CommitOps(ops...)), measureHeapSize()
+	query, heapSize := fmt.Sprint("from_index=", f.CommitOps(ops...)), testutil.MeasureHeapSize()
 
 	var count atomic.Int32
 	var watchers sync.WaitGroup
@@ -111,7 +103,7 @@ func TestStalledWatchersNeitherDelayOthersNorHoldTheTransaction(t *testing.T) {
 		t.Errorf("first line has %d operations, expected %d", len(line.Ops), keyCount)
 	}
 	f.WaitUntil("every watcher stalls", func() bool { return count.Load() == stalledCount })
-	if growth, limit := measureHeapSize()-heapSize, stalledCount<<20; growth > limit {
+	if growth, limit := testutil.MeasureHeapSize()-heapSize, stalledCount<<20; growth > limit {
 		t.Errorf("the heap grew by %d bytes, expected at most %d", growth, limit)
 	}
 }
