@@ -11,6 +11,17 @@ import (
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
 
+// buildHello returns the first packet of a handshake that is never finished.
+func buildHello(t *testing.T, p *pair) []byte {
+	t.Helper()
+	handshake, hello, err := secure.Initiate(p.Credentials("absent", peer.Replica), 1, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	handshake.Close()
+	return hello
+}
+
 func TestUnfinishedHandshakesOfOneHostLeaveRoomForOthers(t *testing.T) {
 	for name, getAddress := range map[string]func(number int) netip.AddrPort{
 		"many ports": func(number int) netip.AddrPort {
@@ -32,11 +43,7 @@ func TestUnfinishedHandshakesOfOneHostLeaveRoomForOthers(t *testing.T) {
 				return false
 			}}
 			runPair(t, conditions, func(t *testing.T, p *pair) {
-				handshake, hello, err := secure.Initiate(p.Credentials("absent", peer.Replica), 1, 1)
-				if err != nil {
-					t.Fatal(err)
-				}
-				handshake.Close()
+				hello := buildHello(t, p)
 				for number := range helloCount {
 					p.InjectPacket(getAddress(number), p.server.LocalAddress(), hello)
 				}

@@ -126,11 +126,7 @@ func TestUnansweredHellosAreBounded(t *testing.T) {
 		return false
 	}}
 	runPair(t, conditions, func(t *testing.T, p *pair) {
-		handshake, hello, err := secure.Initiate(p.Credentials("absent", peer.Replica), 1, 1)
-		if err != nil {
-			t.Fatal(err)
-		}
-		handshake.Close()
+		hello := buildHello(t, p)
 		for _, helloCount := range []int{1, 2000} {
 			for range helloCount {
 				p.InjectPacket(p.NewAddress(), p.server.LocalAddress(), hello)
