@@ -12,8 +12,8 @@ func TestDiskErrorWhileReadingBytesIsRecoverable(t *testing.T) {
 		t.Fatalf("AppendTo = %q, %v, expected %q", actual, err, "is blue")
 	}
 	node.TruncateFiles()
-	if _, err := value.WriteTo(&bytes.Buffer{}); err == nil || node.Store.Damaged() == nil {
-		t.Errorf("WriteTo error = %v and damage = %v, expected both", err, node.Store.Damaged())
+	if _, err := value.WriteTo(&bytes.Buffer{}); err == nil || node.Store.CheckIntegrity() == nil {
+		t.Errorf("WriteTo error = %v and damage = %v, expected both", err, node.Store.CheckIntegrity())
 	}
 	defer func() {
 		if _, isError := recover().(error); !isError {

@@ -16,7 +16,7 @@ import (
 )
 
 // Store is the state machine that committed blocks are applied to. Gossip and
-// catch-up may advance it too. If it also has a method Damaged() error, a voter
+// catch-up may advance it too. If it also has a method CheckIntegrity() error, a voter
 // does not lead while that reports an error.
 type Store interface {
 	// Apply ignores a block that the store already has.

@@ -127,8 +127,8 @@ func (r *Runner) runApply(ctx context.Context) {
 }
 
 func (r *Runner) checkStoreDamage() error {
-	if store, reportsDamage := r.config.Store.(interface{ Damaged() error }); reportsDamage {
-		return store.Damaged()
+	if store, reportsDamage := r.config.Store.(interface{ CheckIntegrity() error }); reportsDamage {
+		return store.CheckIntegrity()
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ func (v *voter) listDigestPeers() []attestation.Peer {
 }
 
 // proposeCertificate reports whether the sequencer had started its term, and so took certificate.
-func (v *voter) proposeCertificate(certificate block.Certificate) bool {
+func (v *voter) proposeCertificate(certificate block.CheckpointAttestation) bool {
 	if !v.sequencer.IsLeading() {
 		return false
 	}

@@ -36,7 +36,7 @@ func (n *Node) Ready() error {
 		}
 		return errCatchingUp
 	}
-	if err := n.store.Damaged(); err != nil {
+	if err := n.store.CheckIntegrity(); err != nil {
 		return errcode.New(errcode.NotReady, "the node is repairing its data: %v", err)
 	}
 	return nil

@@ -82,7 +82,7 @@ func (n *Node) describeDisk(stats *Stats) apitypes.Disk {
 	if unix.Statfs(n.config.DataDirectory, &filesystem) == nil {
 		disk.FreeBytes = int64(filesystem.Bavail * uint64(filesystem.Bsize))
 	}
-	if err := n.store.Damaged(); err != nil {
+	if err := n.store.CheckIntegrity(); err != nil {
 		disk.Error = err.Error()
 	} else if err := n.deliverError.Load(); err != nil {
 		disk.Error = (*err).Error()

@@ -200,7 +200,7 @@ func BenchmarkImport(b *testing.B) {
 		}
 		b.ReportMetric(b.Elapsed().Seconds(), "readable-s")
 		for s.Stats().IsCheckpointPending {
-			requireNoError(b, s.Damaged())
+			requireNoError(b, s.CheckIntegrity())
 			time.Sleep(maintenanceInterval)
 		}
 		b.ReportMetric(longestCommit.Seconds()*1e3, "longest-commit-ms")

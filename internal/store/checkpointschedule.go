@@ -98,7 +98,7 @@ func (s *Store) waitUnlessLoaded(ctx context.Context, deadline time.Time, loadLi
 }
 
 func (s *Store) maintainCheckpoints(ctx context.Context) error {
-	if s.Damaged() != nil {
+	if s.CheckIntegrity() != nil {
 		return nil
 	}
 	err := s.dropOldCheckpoints()

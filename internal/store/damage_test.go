@@ -71,7 +71,7 @@ func TestDamagedFileIsNeverServedAndIsRepaired(t *testing.T) {
 			scrub := scrubber{store: s}
 			requireNoError(t, errors.Join(scrub.runStep(t.Context()), scrub.runStep(t.Context())))
 			isChunk := filepath.Ext(name) == ".chunk"
-			requireEqual(t, "damage remains in "+name, s.Damaged() != nil, isChunk)
+			requireEqual(t, "damage remains in "+name, s.CheckIntegrity() != nil, isChunk)
 			if isChunk {
 				installer, count, err := transferChunks(source, s, checkpoint, nil)
 				requireNoError(t, errors.Join(err, installer.Finish(t.Context(), nil)))
@@ -96,8 +96,9 @@ func TestLostLogDuringCheckpointIsDamage(t *testing.T) {
 	requireNoError(t,
 		s.writeCheckpoint(t.Context(), 1, func(int) { directory = copyDirectory(t, s.options.Directory) }))
 	requireNoError(t, os.RemoveAll(listFiles(t, directory, "*/log")[0]))
-	if err := openStore(t, Options{Directory: directory}).Damaged(); !errors.Is(err, ErrCorrupt) {
-		t.Errorf("Damaged() = %v, expected ErrCorrupt for a base of two checkpoints without the log between them", err)
+	if err := openStore(t, Options{Directory: directory}).CheckIntegrity(); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("CheckIntegrity() = %v, expected ErrCorrupt for a base of two checkpoints without the "+
+			"log between them", err)
 	}
 }
 
@@ -112,12 +113,12 @@ func TestCertificateMismatchIsDamage(t *testing.T) {
 		}
 		requireNoError(t,
 			s.Apply(m.sealRandomBlock(block.Body{
-				Certificate: &block.Certificate{Sequence: 5, ManifestHash: block.Hash{1}},
+				Certificate: &block.CheckpointAttestation{Sequence: 5, ManifestHash: block.Hash{1}},
 			})))
 		writePendingCheckpoint(t, s)
 		requireNoError(t, (&scrubber{store: s}).runStep(t.Context()))
-		if _, isCertified := s.CertifiedCheckpoint(); isCertified || s.Damaged() == nil ||
-			reopenStore(t, s).Damaged() == nil {
+		if _, isCertified := s.CertifiedCheckpoint(); isCertified || s.CheckIntegrity() == nil ||
+			reopenStore(t, s).CheckIntegrity() == nil {
 			t.Errorf("isCheckpointFirst=%v: the mismatch is not reported, or not after a restart", isCheckpointFirst)
 		}
 	}

@@ -59,7 +59,7 @@ func readChunkInto(path string, data []byte) error {
 // store's index if its state precedes the added checkpoints, and otherwise 0.
 func (n *Installer) GetBaseIndex() uint64 {
 	head, checkpoints := n.store.Head(), n.Checkpoints()
-	if len(checkpoints) == 0 || head == block.Origin || n.store.Damaged() != nil {
+	if len(checkpoints) == 0 || head == block.Origin || n.store.CheckIntegrity() != nil {
 		return 0
 	}
 	target := checkpoints[len(checkpoints)-1].Manifest.Position

@@ -25,7 +25,7 @@ type frame struct {
 	position     block.Position
 	time         int64
 	isCheckpoint bool
-	certificate  *block.Certificate
+	certificate  *block.CheckpointAttestation
 	ops          []indexedOp
 }
 
@@ -95,7 +95,7 @@ func (f *frame) decode(encoded []byte) error {
 		time: int64(reader.Uvarint()), isCheckpoint: reader.Bool(), ops: f.ops[:0],
 	}
 	if reader.Bool() {
-		f.certificate = &block.Certificate{Sequence: reader.Uvarint(), ManifestHash: block.ReadHash(reader)}
+		f.certificate = &block.CheckpointAttestation{Sequence: reader.Uvarint(), ManifestHash: block.ReadHash(reader)}
 	}
 	for reader.Len() > 0 {
 		op := indexedOp{

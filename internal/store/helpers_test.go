@@ -105,7 +105,7 @@ func addCertifiedCheckpoint(t testingT, s *Store, m *model, blockCount int) Chec
 	writePendingCheckpoint(t, s)
 	manifest, _ := s.NewestCheckpoint()
 	m.sealRandomBlock(block.Body{
-		Certificate: &block.Certificate{Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash()},
+		Certificate: &block.CheckpointAttestation{Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash()},
 	})
 	applyLog(t, s, m)
 	certified, _ := s.CertifiedCheckpoint()

@@ -129,7 +129,7 @@ func TestSnapshotSwitchesToHigherHistory(t *testing.T) {
 	manifest, _ := source.NewestCheckpoint()
 	requireNoError(t,
 		source.Apply(chain.SealBody(&block.Body{
-			Certificate: &block.Certificate{Sequence: 3, ManifestHash: manifest.Hash()},
+			Certificate: &block.CheckpointAttestation{Sequence: 3, ManifestHash: manifest.Hash()},
 		})))
 	checkpoint, _ := source.CertifiedCheckpoint()
 

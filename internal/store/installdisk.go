@@ -20,7 +20,7 @@ func (n *Installer) limitDiskUse(ctx context.Context) error {
 	if len(n.plan.sources) > 1 {
 		limit /= 8 // The changes between the checkpoints are applied before the switch.
 	}
-	for !s.options.Voter && s.Damaged() == nil {
+	for !s.options.Voter && s.CheckIntegrity() == nil {
 		if isPending := s.compactChanges(limit); !isPending || !n.isHalfReceived() {
 			return nil
 		}

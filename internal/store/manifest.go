@@ -47,7 +47,7 @@ type Manifest struct {
 	Chunks []ChunkInfo
 }
 
-// Hash returns the digest that a block.Certificate names.
+// Hash returns the digest that a block.CheckpointAttestation names.
 func (m *Manifest) Hash() block.Hash { return sha256.Sum256(m.Encode()) }
 
 // Size returns the total bytes of the chunks.

@@ -72,7 +72,7 @@ func getCheckpointSequence(s *Store) uint64 {
 func checkRecovery(t *testing.T, options Options, m *model, minHeadSequence, minCheckpointSequence uint64) {
 	t.Helper()
 	recovered := openStore(t, options)
-	requireNoError(t, recovered.Damaged())
+	requireNoError(t, recovered.CheckIntegrity())
 	if sequence := recovered.Head().Sequence; sequence < minHeadSequence {
 		t.Fatalf("recovered sequence %d, expected at least %d", sequence, minHeadSequence)
 	}

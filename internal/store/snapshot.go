@@ -27,7 +27,7 @@ func (c Checkpoint) Check() error {
 	if err != nil {
 		return err
 	}
-	expected := block.Certificate{Sequence: c.Manifest.Position.Sequence, ManifestHash: c.Manifest.Hash()}
+	expected := block.CheckpointAttestation{Sequence: c.Manifest.Position.Sequence, ManifestHash: c.Manifest.Hash()}
 	if body.Certificate == nil || *body.Certificate != expected {
 		return fmt.Errorf("block %d does not certify manifest %s of checkpoint %d",
 			c.Certificate.Sequence, expected.ManifestHash, expected.Sequence)
@@ -38,7 +38,7 @@ func (c Checkpoint) Check() error {
 // loggedCertificate locates a certificate. Its block follows the checkpoint, so
 // the log retains it for as long as the checkpoint is kept.
 type loggedCertificate struct {
-	block.Certificate
+	block.CheckpointAttestation
 	blockSequence uint64
 }
 

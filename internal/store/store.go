@@ -80,7 +80,7 @@ type Store struct {
 }
 
 // Open opens or creates the store in options.Directory. Damage does not fail
-// it: the store then recovers an earlier state, or reports Damaged.
+// it: the store then recovers an earlier state, or CheckIntegrity fails.
 func Open(options Options) (*Store, error) {
 	options.Retention = cmp.Or(options.Retention, DefaultRetention)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -220,7 +220,7 @@ func (s *Store) LogSizeFrom(sequence uint64) int64 { return s.generation.Load().
 
 // FindRequest returns the outcome of the transaction with requestKey, if it was applied
 // within block.RequestRetention. Only a voter finds any. A miss is reliable only
-// while Damaged returns nil.
+// while CheckIntegrity returns nil.
 func (s *Store) FindRequest(requestKey string) (block.RequestRecord, bool) {
 	if requests := s.generation.Load().requests; requests != nil {
 		return requests.find(requestKey)
@@ -228,6 +228,6 @@ func (s *Store) FindRequest(requestKey string) (block.RequestRecord, bool) {
 	return block.RequestRecord{}, false
 }
 
-// Damaged returns the first damage detected, or nil. The store then serves no
+// CheckIntegrity returns the first damage detected, or nil. The store then serves no
 // reads until Run repairs it from local files or a snapshot is installed.
-func (s *Store) Damaged() error { return s.Acquire().Err() }
+func (s *Store) CheckIntegrity() error { return s.Acquire().Err() }

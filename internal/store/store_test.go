@@ -287,5 +287,5 @@ func TestReadersSeeWholeTransactionsDuringMaintenance(t *testing.T) {
 	s.history.expireViews(time.Now().Add(time.Hour))
 	runtime.GC()
 	requireEqual(t, "keys of the old view", len(slices.Collect(firstCheckpoint.Scan(kv.User, kv.Range{}))), keyCount)
-	requireNoError(t, s.Damaged())
+	requireNoError(t, s.CheckIntegrity())
 }

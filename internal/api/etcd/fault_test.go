@@ -25,7 +25,7 @@ func TestDiskErrorWhileEncodingFailsOnlyTheCall(t *testing.T) {
 		f.TruncateFiles()
 		return getError(protobufEncoding{}.encodeRange(&result, f.server.newHeader(index)))
 	})
-	if errcode.Of(err) != errcode.NotReady || f.Store.Damaged() == nil {
-		t.Errorf("error = %v and damage = %v, expected not_ready and damage", err, f.Store.Damaged())
+	if errcode.Of(err) != errcode.NotReady || f.Store.CheckIntegrity() == nil {
+		t.Errorf("error = %v and damage = %v, expected not_ready and damage", err, f.Store.CheckIntegrity())
 	}
 }

@@ -26,8 +26,9 @@ func TestDiskErrorDuringAResponseAbortsOnlyThatResponse(t *testing.T) {
 			f := newFixture(t)
 			f.CommitOps(blocktest.Put("a", strings.Repeat("v", 8*writeSize)))
 			defer func() {
-				if recovered := recover(); recovered != any(http.ErrAbortHandler) || f.Store.Damaged() == nil {
-					t.Errorf("panic = %v and damage = %v, expected an abort and damage", recovered, f.Store.Damaged())
+				if recovered := recover(); recovered != any(http.ErrAbortHandler) || f.Store.CheckIntegrity() == nil {
+					t.Errorf("panic = %v and damage = %v, expected an abort and damage", recovered,
+						f.Store.CheckIntegrity())
 				}
 			}()
 			writer := hookedRecorder{httptest.NewRecorder(), func([]byte) { f.TruncateFiles() }}

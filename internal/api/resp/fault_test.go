@@ -18,7 +18,7 @@ func TestDiskErrorAfterALookupFailsOnlyTheCommand(t *testing.T) {
 		s.reply.writeOptional(value, found)
 		return err
 	}}, nil)
-	if errcode.Of(err) != errcode.NotReady || f.Store.Damaged() == nil {
-		t.Errorf("error = %v and damage = %v, expected not_ready and damage", err, f.Store.Damaged())
+	if errcode.Of(err) != errcode.NotReady || f.Store.CheckIntegrity() == nil {
+		t.Errorf("error = %v and damage = %v, expected not_ready and damage", err, f.Store.CheckIntegrity())
 	}
 }

@@ -34,7 +34,7 @@ type Config struct {
 	// ListPeers returns all other voting members.
 	ListPeers func() []Peer
 	// Propose adds a certificate to the log, or returns false if this voter cannot yet.
-	Propose func(block.Certificate) bool
+	Propose func(block.CheckpointAttestation) bool
 }
 
 // Attester certifies checkpoints while its voter leads.
@@ -101,7 +101,9 @@ func (a *Attester) certifyCheckpointAfter(ctx context.Context, certified block.P
 	if agreed.position.History != a.config.Store.Head().History || agreed.position.Compare(certified) <= 0 {
 		return certified
 	}
-	if !a.config.Propose(block.Certificate{Sequence: agreed.position.Sequence, ManifestHash: agreed.manifestHash}) {
+	if !a.config.Propose(block.CheckpointAttestation{
+		Sequence: agreed.position.Sequence, ManifestHash: agreed.manifestHash,
+	}) {
 		return certified
 	}
 	return agreed.position

@@ -44,9 +44,11 @@ func listPeers(manifests ...*store.Manifest) (peers []Peer) {
 }
 
 // runAttester gives each leadership event five seconds, and returns the accepted proposals.
-func runAttester(t *testing.T, config Config, refusalCount int, events ...bool) (proposals []block.Certificate) {
+func runAttester(
+	t *testing.T, config Config, refusalCount int, events ...bool,
+) (proposals []block.CheckpointAttestation) {
 	virtualtime.RunTest(t, func(t *testing.T) {
-		config.Propose = func(certificate block.Certificate) bool {
+		config.Propose = func(certificate block.CheckpointAttestation) bool {
 			refusalCount--
 			if refusalCount < 0 {
 				proposals = append(proposals, certificate)
@@ -69,11 +71,11 @@ func runAttester(t *testing.T, config Config, refusalCount int, events ...bool) 
 	return proposals
 }
 
-func requireCertificates(t *testing.T, actual []block.Certificate, manifests ...*store.Manifest) {
+func requireCertificates(t *testing.T, actual []block.CheckpointAttestation, manifests ...*store.Manifest) {
 	t.Helper()
-	var expected []block.Certificate
+	var expected []block.CheckpointAttestation
 	for _, manifest := range manifests {
-		expected = append(expected, block.Certificate{
+		expected = append(expected, block.CheckpointAttestation{
 			Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash(),
 		})
 	}

@@ -92,7 +92,7 @@ func TestRunnerProposesNothingFromDamagedStore(t *testing.T) {
 	view := state.Acquire()
 	view.Get(items[50].Key)
 	view.Release()
-	if state.Damaged() == nil {
+	if state.CheckIntegrity() == nil {
 		t.Fatal("the store reports no damage after a read of the corrupt value")
 	}
 	_, err = putValue("damaged")

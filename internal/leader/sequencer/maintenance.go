@@ -83,7 +83,9 @@ func (c *Core) ConsiderCheckpoint(newestSequence uint64, isUrgent bool) {
 }
 
 // AddCertificate logs that a majority of voters agree on a checkpoint.
-func (c *Core) AddCertificate(certificate block.Certificate) { c.open.body.Certificate = &certificate }
+func (c *Core) AddCertificate(certificate block.CheckpointAttestation) {
+	c.open.body.Certificate = &certificate
+}
 
 // SetVoterSet logs voters, if the log holds a different set.
 func (c *Core) SetVoterSet(voters system.VoterSet) {

@@ -117,7 +117,7 @@ func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, e
 }
 
 // AddCertificate logs certificate if this voter leads.
-func (r *Runner) AddCertificate(certificate block.Certificate) {
+func (r *Runner) AddCertificate(certificate block.CheckpointAttestation) {
 	r.runInLoop(func() {
 		if r.core != nil {
 			r.core.AddCertificate(certificate)
@@ -295,7 +295,8 @@ func (r *Runner) tickCore() time.Duration {
 	}
 	for _, proposal := range effects.Blocks {
 		// A decision that was based on damaged data must not enter the log.
-		if r.view.Err() != nil || r.config.Store.Damaged() != nil || r.config.Propose(core.term, proposal) != nil {
+		if r.view.Err() != nil || r.config.Store.CheckIntegrity() != nil ||
+			r.config.Propose(core.term, proposal) != nil {
 			core.StepDown(proposal)
 			return 0
 		}

@@ -30,7 +30,7 @@ func buildFullBody() *block.Body {
 			{Modifies: true, Staged: &block.StagedReference{ID: 3, FragmentCount: 2, Hash: block.Hash{1}}},
 		},
 		AbortedStagings: []uint64{2}, Checkpoint: true,
-		Certificate: &block.Certificate{Sequence: 1, ManifestHash: block.Hash{2}},
+		Certificate: &block.CheckpointAttestation{Sequence: 1, ManifestHash: block.Hash{2}},
 	}
 }
 

@@ -24,12 +24,12 @@ type Body struct {
 	// Checkpoint tells every node to checkpoint the state after this block.
 	Checkpoint bool
 	// Certificate, if set, vouches for an earlier checkpoint.
-	Certificate *Certificate
+	Certificate *CheckpointAttestation
 }
 
-// Certificate records that a majority of voters computed ManifestHash for the
+// CheckpointAttestation records that a majority of voters computed ManifestHash for the
 // checkpoint at Sequence.
-type Certificate struct {
+type CheckpointAttestation struct {
 	Sequence     uint64
 	ManifestHash Hash
 }
@@ -146,7 +146,7 @@ func readBody(reader *wire.Reader) *Body {
 		Checkpoint:      reader.Bool(),
 	}
 	if reader.Bool() {
-		body.Certificate = &Certificate{Sequence: reader.Uvarint(), ManifestHash: ReadHash(reader)}
+		body.Certificate = &CheckpointAttestation{Sequence: reader.Uvarint(), ManifestHash: ReadHash(reader)}
 	}
 	return body
 }

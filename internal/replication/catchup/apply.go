@@ -21,7 +21,7 @@ const applyBatchSize = 1 << 20
 // the store is damaged, it spools the block and Run closes the gap.
 func (r *Runner) Deliver(delivered *block.Block) error {
 	err := r.config.Store.Apply(delivered)
-	if err == nil || !errors.Is(err, store.ErrGap) && r.config.Store.Damaged() == nil {
+	if err == nil || !errors.Is(err, store.ErrGap) && r.config.Store.CheckIntegrity() == nil {
 		return err
 	}
 	state := r.spool.getState()
@@ -60,7 +60,7 @@ func (r *Runner) runApplier(ctx context.Context) {
 
 // applySpooledBlocks leaves the spool of a damaged store to the snapshot that repairs it.
 func (r *Runner) applySpooledBlocks(ctx context.Context) error {
-	for target := r.config.Store; ctx.Err() == nil && target.Damaged() == nil; {
+	for target := r.config.Store; ctx.Err() == nil && target.CheckIntegrity() == nil; {
 		head := target.Head()
 		if r.unreadableSequence.Load() == 0 {
 			r.spool.trimThrough(head)

@@ -169,7 +169,7 @@ func (c *testCluster) compactLog(sources ...*testNode) {
 	})
 	c.chain.Time += int64(time.Hour)
 	c.commitBody(&block.Body{
-		Certificate: &block.Certificate{Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash()},
+		Certificate: &block.CheckpointAttestation{Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash()},
 	})
 	for _, source := range sources {
 		c.waitUntil("the log is trimmed", func() bool {
@@ -188,7 +188,7 @@ func (c *testCluster) waitUntilCurrent(node *testNode, expectedSnapshots uint64)
 	c.t.Helper()
 	c.waitUntil(node.info.Name+" is current", func() bool {
 		c.commitWrites(1)
-		return node.store.Head() == c.chain.Head && node.store.Damaged() == nil &&
+		return node.store.Head() == c.chain.Head && node.store.CheckIntegrity() == nil &&
 			node.Stats().SnapshotsInstalled >= expectedSnapshots
 	})
 	c.waitUntil("the spool is empty", func() bool {

@@ -221,7 +221,7 @@ func (r *Runner) advanceCore() ([]Action, Progress) {
 func (r *Runner) readLocalState() LocalState {
 	// The spool is read first, so a block that moves to the store is never missed.
 	spooled, source := r.spool.getState(), r.config.Store
-	state := LocalState{Head: source.Head(), Damaged: source.Damaged() != nil, SpoolFull: spooled.isFull}
+	state := LocalState{Head: source.Head(), Damaged: source.CheckIntegrity() != nil, SpoolFull: spooled.isFull}
 	state.History = max(state.Head.History, spooled.history)
 	if spooled.history == state.History {
 		state.Log = spooled.spans

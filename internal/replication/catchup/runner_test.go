@@ -217,7 +217,7 @@ func TestDamagedStoreIsRepaired(t *testing.T) {
 			for _, pattern := range patterns {
 				damageFiles(t, filepath.Join(damaged.directory, "store"), pattern)
 			}
-			cluster.waitUntil("the damage is detected", func() bool { return damaged.store.Damaged() != nil })
+			cluster.waitUntil("the damage is detected", func() bool { return damaged.store.CheckIntegrity() != nil })
 			damaged.useSources(source)
 			cluster.waitUntilCurrent(damaged, 1)
 		})
@@ -237,7 +237,9 @@ func TestHigherHistoryReplacesLongerLog(t *testing.T) {
 		store.Create(filepath.Join(source.directory, "store"), cluster.chain.Head, cluster.chain.Time, restored))
 	cluster.startNode(source)
 	manifest, _ := source.store.NewestCheckpoint()
-	cluster.commitBody(&block.Body{Certificate: &block.Certificate{Sequence: 5, ManifestHash: manifest.Hash()}})
+	cluster.commitBody(&block.Body{
+		Certificate: &block.CheckpointAttestation{Sequence: 5, ManifestHash: manifest.Hash()},
+	})
 	receiver.useSources(source)
 	cluster.waitUntilCurrent(receiver, 1)
 }

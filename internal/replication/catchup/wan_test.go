@@ -101,7 +101,9 @@ func startLossyCluster(t *testing.T, data dataset.Dataset, sourceRegion string, 
 		cluster.addRegionalNode(sourceRegion, directory)
 	}
 	if manifest, found := cluster.nodes[0].store.NewestCheckpoint(); found {
-		cluster.commitBody(&block.Body{Certificate: &block.Certificate{Sequence: 1, ManifestHash: manifest.Hash()}})
+		cluster.commitBody(&block.Body{
+			Certificate: &block.CheckpointAttestation{Sequence: 1, ManifestHash: manifest.Hash()},
+		})
 		return cluster
 	}
 	for range data.KeyCount / 10 / changesPerBlock {

@@ -188,7 +188,9 @@ func (n *Node) certifyCheckpoints(ctx context.Context) error {
 		changed := n.Store.Changed()
 		if newest, _ := n.Store.NewestCheckpoint(); newest != certified {
 			certified = newest
-			n.AddCertificate(block.Certificate{Sequence: newest.Position.Sequence, ManifestHash: newest.Hash()})
+			n.AddCertificate(block.CheckpointAttestation{
+				Sequence: newest.Position.Sequence, ManifestHash: newest.Hash(),
+			})
 		}
 		select {
 		case <-ctx.Done():

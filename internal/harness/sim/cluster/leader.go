@@ -212,7 +212,7 @@ func (v *voterDriver) certifyCheckpoint(members []consensus.Member) {
 			counts[sequence]++
 			if counts[sequence] > voterCount/2 && sequence > l.certified {
 				l.certified = sequence
-				l.core.AddCertificate(block.Certificate{
+				l.core.AddCertificate(block.CheckpointAttestation{
 					Sequence: sequence, ManifestHash: installer.EncodeHash(sequence, 0),
 				})
 				v.tickSequencer()
