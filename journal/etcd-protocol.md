@@ -24,6 +24,8 @@ Five seeds, 43,000 requests and 280,000 watch events gave the same answers and e
 
 ## Range rate
 
+grpc-go has since replaced the server that this section chose; see [grpc-server.md](grpc-server.md).
+
 The target was 3x etcd. Setup: 102,000 keys with 700-byte values, skewed serializable reads through etcd's Go client,
 128 in flight on 8 connections, no writes. **The 32-core machine had a load average of 70 to 130**, so the pinned CPUs
 were shared and absolute figures are poor. Consecutive runs varied by 2x, which hid every difference. The figures
