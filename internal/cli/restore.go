@@ -123,6 +123,7 @@ type restoreApplyCommand struct {
 	Plan string `placeholder:"FILE" help:"File that 'epilog restore plan' wrote. Required."`
 	stoppedVoterFlags
 	Overwrite bool `help:"Replace existing data. It is kept in a subdirectory of the data directory."`
+	confirmFlags
 	outputFlags
 }
 
@@ -145,6 +146,14 @@ func (c *restoreApplyCommand) Run(ctx context.Context, streams *console) error {
 		return newExitError(exitUsage, "%w", err)
 	}
 	config, err := c.loadNodeConfig()
+	if err != nil {
+		return err
+	}
+	err = plan.CheckClusterStopped(ctx, config)
+	if errors.Is(err, restore.ErrClusterRuns) {
+		streams.printNotice("%v. Stop every voter first, or rehearse with bundles from a new `epilog init`.", err)
+		err = c.confirm(ctx, streams, "replace the data of that running cluster at every site")
+	}
 	if err != nil {
 		return err
 	}

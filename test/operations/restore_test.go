@@ -57,7 +57,7 @@ func (r *recovery) restoreVoters(planFile string, voters ...*devcluster.Node) {
 	r.t.Helper()
 	for _, voter := range voters {
 		voter.Kill()
-		r.RequireSuccess(r.buildRestoreCommand(planFile, voter, "--overwrite")...)
+		r.RequireSuccess(r.buildRestoreCommand(planFile, voter, "--overwrite", "--yes")...)
 	}
 }
 
@@ -186,7 +186,7 @@ func TestSurvivingVoterCannotDisturbTheNewHistory(t *testing.T) {
 	restored[0].Stop()
 	r.RequireCommit("put", "key", "needs the survivor's vote")
 	for _, planFile := range []string{"first.json", "second.json"} {
-		r.RequireExit(1, "create a new plan", r.buildRestoreCommand(planFile, restored[0], "--overwrite")...)
+		r.RequireExit(1, "create a new plan", r.buildRestoreCommand(planFile, restored[0], "--overwrite", "--yes")...)
 	}
 }
 
@@ -209,7 +209,8 @@ func TestRestoreOnOtherVotersSupersedesARunningMajority(t *testing.T) {
 	r.RequireExit(1, "not a voter of the plan", r.buildRestoreCommand("plan.json", r.Nodes[0])...)
 	r.RequireExit(1, "revokes this certificate", r.buildRestoreCommand("plan.json", added)...)
 	r.RequireSuccess("cert", "renew", added.Name, "--dir", devcluster.BuildDeploymentPath(r.Directory))
-	r.RequireExit(0, `{"voter":"voter-4"}`, r.buildRestoreCommand("plan.json", added, "--json")...)
+	r.RequireExit(6, "still accepts writes", r.buildRestoreCommand("plan.json", added)...)
+	r.RequireExit(0, `{"voter":"voter-4"}`, r.buildRestoreCommand("plan.json", added, "--json", "--yes")...)
 	r.StartCommand("", "voter", "--config", r.getConfigPath(added.Name), "--data-dir", added.DataDirectory, "--http",
 		added.HTTP)
 	r.waitForHistory(plan.History, added, replica)

@@ -28,6 +28,8 @@ type Plan struct {
 	History    uint64         `json:"history"`
 	FirstIndex uint64         `json:"first_index"`
 	Voters     []system.Site  `json:"voters"`
+	// FormerVoters holds the addresses of the last known voters, which must have stopped.
+	FormerVoters []string `json:"former_voters,omitempty"`
 	// LaterState is the state whose revocations the plan keeps, or nil.
 	LaterState *AccessState `json:"later_state,omitempty"`
 	// IgnoredStates says why each other state could not serve as LaterState.
@@ -76,6 +78,9 @@ func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, er
 		return nil, err
 	}
 	plan.FirstIndex = plan.History * indexesPerHistory
+	for _, voter := range newest.voters {
+		plan.FormerVoters = append(plan.FormerVoters, voter.Address)
+	}
 	if err := plan.chooseAccess(saved, options); err != nil {
 		return plan, err
 	}
