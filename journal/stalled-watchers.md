@@ -47,6 +47,7 @@ time, with a load average near 280 on 32 cores, so compare the times only with t
 | New, sharing only if one range covers the other | 50, none covering another | 4.7 s | 676 MiB |
 | New, also if it covers the keys that changed | The same | 2.9 s | 194 MiB |
 
+At a load average of 78 the line took 0.7 s without stalled watchers and 0.6 s beside ten.
 I had expected covering ranges to be enough; the sixth row showed that they are not. Over HTTP, beside ten stalled watchers, all five
 readers had the start of the transaction within 0.1 s of the commit.
 

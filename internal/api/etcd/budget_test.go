@@ -132,8 +132,8 @@ func TestIncompleteRequestIsDisconnectedWhenAnotherNeedsItsMemory(t *testing.T) 
 		transport.Protocols.SetHTTP1(!isGRPC)
 		var group errgroup.Group
 		group.Go(func() error {
-			return getError(transport.RoundTrip(request))
-		}) //nolint:bodyclose // It gets no response.
+			return getError(transport.RoundTrip(request)) //nolint:bodyclose // It gets no response.
+		})
 		f.WaitUntil("the request is admitted", func() bool { return getUsedSize(budget) > usedSize })
 
 		requireError(t, getError(f.newClient(servicetest.AdminToken).Put(f.ctx, "a", strings.Repeat("v", size))), nil)
