@@ -19,7 +19,7 @@ import (
 // range is rolled forward by the layers that are newer than it.
 type base struct {
 	// The ranges of each space are ordered and cover every key exactly once.
-	spaces [spaceCount][]baseRange
+	spaces [spaceCount][]shard
 	// Every range is as of a checkpoint from oldest to newest, and stagingSpace is
 	// as of oldest. Replay starts after oldest; a view is valid from newest on.
 	oldest, newest block.Position
@@ -28,17 +28,6 @@ type base struct {
 	// computeTotals sets the remaining fields.
 	size, userKeyCount int64
 	userIndex          rangeIndex
-	// userReaders has the reader of each user range, which saves a lookup one cache miss.
-	userReaders []*chunk.Reader
-}
-
-// baseRange says that chunk holds the items of keys as of block sequence.
-type baseRange struct {
-	keys     kv.Range
-	sequence uint64
-	chunk    *chunkFile // nil if the range is empty.
-	// isClipped is set if the chunk's own range is larger than keys.
-	isClipped bool
 }
 
 // chunkFile is a chunk and, once opened, its mapping.
@@ -92,20 +81,20 @@ func newBase(manifest *Manifest) *base {
 }
 
 // buildRanges divides a whole space among consecutive chunks.
-func buildRanges(chunks []*chunkFile, sequence uint64) []baseRange {
-	ranges := make([]baseRange, max(len(chunks), 1))
+func buildRanges(chunks []*chunkFile, sequence uint64) []shard {
+	ranges := make([]shard, max(len(chunks), 1))
 	ranges[0].sequence = sequence
 	var start []byte
 	for i, file := range chunks {
 		end := kv.KeyRange(file.info.LastKey).End
-		ranges[i], start = baseRange{keys: kv.Range{Start: start, End: end}, sequence: sequence, chunk: file}, end
+		ranges[i], start = shard{keys: kv.Range{Start: start, End: end}, sequence: sequence, chunk: file}, end
 	}
 	ranges[len(ranges)-1].keys.End = nil
 	return ranges
 }
 
 // findRange returns the index of the range that contains key.
-func findRange(ranges []baseRange, key []byte) int {
+func findRange(ranges []shard, key []byte) int {
 	low, high := 0, len(ranges)-1
 	for low < high {
 		if middle := (low + high) / 2; bytes.Compare(key, ranges[middle].keys.End) < 0 {
@@ -115,15 +104,6 @@ func findRange(ranges []baseRange, key []byte) int {
 		}
 	}
 	return low
-}
-
-var emptyReader chunk.Reader
-
-func (r *baseRange) getReader() *chunk.Reader {
-	if r.chunk == nil {
-		return &emptyReader
-	}
-	return &r.chunk.reader
 }
 
 // scanChunks yields the chunk of each range that has one.
@@ -141,9 +121,12 @@ func (b *base) scanChunks() iter.Seq[*chunkFile] {
 
 func (b *base) computeTotals() {
 	b.size, b.userKeyCount, b.userIndex = 0, 0, buildRangeIndex(b.spaces[kv.User])
-	b.userReaders = make([]*chunk.Reader, len(b.spaces[kv.User]))
-	for i := range b.userReaders {
-		b.userReaders[i] = b.spaces[kv.User][i].getReader()
+	for _, ranges := range b.spaces {
+		for i := range ranges {
+			if ranges[i].chunk != nil && len(ranges[i].chunks) == 0 {
+				ranges[i].chunks = []*chunkFile{ranges[i].chunk}
+			}
+		}
 	}
 	for file := range b.scanChunks() {
 		b.size += int64(file.info.Size)

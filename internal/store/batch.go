@@ -23,7 +23,7 @@ func (v *View) GetBatch(lookups []Lookup) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
 	var hashStorage [MaxBatchSize]uint64
 	var searches [MaxBatchSize]rangeSearch
-	var sources [MaxBatchSize]*chunk.Reader
+	var sources [MaxBatchSize]*shard
 	var isInDelta [MaxBatchSize]bool
 	hashes := hashStorage[:len(lookups)]
 	for i := range lookups {
@@ -44,7 +44,7 @@ func (v *View) GetBatch(lookups []Lookup) {
 	}
 	for i, hash := range hashes {
 		if !isInDelta[i] {
-			sources[i].PrefetchRecord(hash)
+			sources[i].prefetchRecord(hash)
 		}
 	}
 	for i, hash := range hashes {
@@ -52,9 +52,9 @@ func (v *View) GetBatch(lookups []Lookup) {
 	}
 }
 
-// startLookup returns the reader of a user range, and starts loading the bucket of hash.
-func (v *View) startLookup(rangeIndex int, hash uint64) *chunk.Reader {
-	source := v.base.userReaders[rangeIndex]
-	source.PrefetchKey(hash)
+// startLookup returns a shard of user keys, and starts loading the buckets of hash.
+func (v *View) startLookup(rangeIndex int, hash uint64) *shard {
+	source := &v.base.spaces[kv.User][rangeIndex]
+	source.prefetchKey(hash)
 	return source
 }

@@ -101,7 +101,7 @@ func decodeCatalog(encoded []byte) (catalog, error) {
 	return decoded, nil
 }
 
-func appendBaseRange(buffer []byte, r *baseRange) []byte {
+func appendBaseRange(buffer []byte, r *shard) []byte {
 	buffer = wire.AppendUvarints(wire.AppendBytes(buffer, r.keys.Start), r.sequence)
 	buffer = wire.AppendBool(wire.AppendBool(buffer, r.isClipped), r.chunk != nil)
 	if r.chunk != nil {
@@ -110,10 +110,10 @@ func appendBaseRange(buffer []byte, r *baseRange) []byte {
 	return buffer
 }
 
-func readBaseRanges(reader *wire.Reader) []baseRange {
+func readBaseRanges(reader *wire.Reader) []shard {
 	const minRangeSize = 4
-	ranges := wire.ReadList(reader, minRangeSize, func(reader *wire.Reader) baseRange {
-		r := baseRange{
+	ranges := wire.ReadList(reader, minRangeSize, func(reader *wire.Reader) shard {
+		r := shard{
 			keys: kv.Range{Start: bytes.Clone(reader.Bytes())}, sequence: reader.Uvarint(), isClipped: reader.Bool(),
 		}
 		if reader.Bool() {

@@ -110,7 +110,7 @@ func (c *checkpointWriter) writeRange(space kv.Space, start []byte) (end []byte,
 }
 
 // canReuseChunk reports whether rewriting source would reproduce its chunk.
-func (c *checkpointWriter) canReuseChunk(view *View, space kv.Space, source *baseRange) bool {
+func (c *checkpointWriter) canReuseChunk(view *View, space kv.Space, source *shard) bool {
 	if source.chunk == nil || source.isClipped || c.writer.pending.ItemCount > 0 || space == requestSpace {
 		return false
 	}

@@ -21,12 +21,13 @@ const (
 // frame is a block reduced to plain operations on all key spaces. Encoded
 // frames are uncompressed, so that reads can return values from their mapping.
 type frame struct {
-	previousHash block.Hash
-	position     block.Position
-	time         int64
-	isCheckpoint bool
-	certificate  *block.CheckpointAttestation
-	ops          []indexedOp
+	previousHash     block.Hash
+	position         block.Position
+	time             int64
+	isCheckpoint     bool
+	isFullCheckpoint bool
+	certificate      *block.CheckpointAttestation
+	ops              []indexedOp
 }
 
 type indexedOp struct {
@@ -54,7 +55,8 @@ func (s storedBytes) locate(part []byte) storedBytes {
 func beginFrame(buffer []byte, source *block.Block, body *block.Body) []byte {
 	buffer = append(append(buffer[:0], make([]byte, framePrefixSize)...), source.PreviousHash[:]...)
 	buffer = wire.AppendUvarints(block.AppendPosition(buffer, source.Position()), uint64(source.Time))
-	buffer = wire.AppendBool(wire.AppendBool(buffer, body.Checkpoint), body.Certificate != nil)
+	buffer = wire.AppendBool(wire.AppendBool(buffer, body.Checkpoint), body.IsFullCheckpoint)
+	buffer = wire.AppendBool(buffer, body.Certificate != nil)
 	if body.Certificate != nil {
 		buffer = append(wire.AppendUvarints(buffer, body.Certificate.Sequence), body.Certificate.ManifestHash[:]...)
 	}
@@ -92,7 +94,7 @@ func (f *frame) decode(encoded []byte) error {
 	reader.Fixed(framePrefixSize)
 	*f = frame{
 		previousHash: block.ReadHash(reader), position: block.ReadPosition(reader),
-		time: int64(reader.Uvarint()), isCheckpoint: reader.Bool(), ops: f.ops[:0],
+		time: int64(reader.Uvarint()), isCheckpoint: reader.Bool(), isFullCheckpoint: reader.Bool(), ops: f.ops[:0],
 	}
 	if reader.Bool() {
 		f.certificate = &block.CheckpointAttestation{Sequence: reader.Uvarint(), ManifestHash: block.ReadHash(reader)}

@@ -60,13 +60,13 @@ func (p *installPlan) setSources(sources []*installSource) {
 	maps.DeleteFunc(p.received, func(hash block.Hash, _ int) bool { return expected[hash] == 0 })
 }
 
-func (p *installPlan) isMissing(r baseRange) bool {
+func (p *installPlan) isMissing(r shard) bool {
 	return r.chunk != nil && p.received[r.chunk.info.Hash] == 0
 }
 
 // coverSpace assigns each key to the newest usable checkpoint whose chunk for it
 // has arrived. It returns those ranges, unordered, and the ordered gaps.
-func (p *installPlan) coverSpace(space kv.Space) (covered []baseRange, gaps []kv.Range) {
+func (p *installPlan) coverSpace(space kv.Space) (covered []shard, gaps []kv.Range) {
 	gaps = []kv.Range{{}}
 	for _, source := range slices.Backward(p.sources) {
 		if slices.ContainsFunc(source.base.spaces[stagingSpace], p.isMissing) {
@@ -94,7 +94,7 @@ func appendGap(gaps []kv.Range, gap kv.Range) []kv.Range {
 }
 
 // clipRanges returns the parts of ranges that are inside gaps.
-func clipRanges(ranges []baseRange, gaps []kv.Range) (parts []baseRange) {
+func clipRanges(ranges []shard, gaps []kv.Range) (parts []shard) {
 	for _, gap := range gaps {
 		for _, part := range ranges[findRange(ranges, gap.Start):] {
 			if !gap.EndsAfter(part.keys.Start) {
@@ -135,7 +135,7 @@ func (p *installPlan) buildCatalog() (files catalog, isComplete bool) {
 		if len(gaps) > 0 {
 			return files, false
 		}
-		slices.SortFunc(covered, func(a, b baseRange) int { return bytes.Compare(a.keys.Start, b.keys.Start) })
+		slices.SortFunc(covered, func(a, b shard) int { return bytes.Compare(a.keys.Start, b.keys.Start) })
 		for i := range covered {
 			isUsed[covered[i].sequence] = true
 			if covered[i].chunk != nil {

@@ -25,7 +25,7 @@ func buildKeyHead(key []byte) (head keyHead) {
 // the last, contiguously, and is searched without unpredictable branches.
 type rangeIndex []keyHead
 
-func buildRangeIndex(ranges []baseRange) rangeIndex {
+func buildRangeIndex(ranges []shard) rangeIndex {
 	index := make(rangeIndex, len(ranges)-1)
 	for i := range index {
 		index[i] = buildKeyHead(ranges[i].keys.End)
@@ -42,7 +42,7 @@ type rangeSearch struct {
 
 // findRanges sets each index to the result of findRange for the ranges that x was built
 // from. The searches advance in lockstep, so the CPU overlaps their dependent loads.
-func (x rangeIndex) findRanges(ranges []baseRange, searches []rangeSearch) {
+func (x rangeIndex) findRanges(ranges []shard, searches []rangeSearch) {
 	for i := range searches {
 		searches[i].head, searches[i].index = buildKeyHead(searches[i].key), 0
 	}

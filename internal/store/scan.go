@@ -41,7 +41,7 @@ type scanner struct {
 	keys kv.Range // The scanned part of the current base range.
 	// cursors[i] belongs to view.layers[i]. Layers that the range includes have none.
 	cursors []*delta.Cursor
-	base    chunkCursor
+	base    shardCursor
 }
 
 func (s scanner) scan(keys kv.Range) iter.Seq[kv.Item] {
@@ -73,15 +73,14 @@ func (s scanner) scan(keys kv.Range) iter.Seq[kv.Item] {
 	}
 }
 
-func (s *scanner) openRange(source *baseRange, keys kv.Range) {
+func (s *scanner) openRange(source *shard, keys kv.Range) {
 	defer s.view.recoverFault(debug.SetPanicOnFault(true))
 	s.keys, s.cursors = keys.Intersect(source.keys), s.cursors[:0]
 	for i := range s.view.countLayersAfter(source.sequence) {
 		s.cursors = append(s.cursors, s.view.layers[i].NewCursor(s.space, s.keys, s.reverse))
 	}
-	s.base = chunkCursor{reverse: s.reverse}
-	if source.chunk != nil && (!s.expiringOnly || source.chunk.info.HasExpiry) {
-		s.base.file = source.chunk
+	s.base.open(source.chunks, s.reverse)
+	if !s.expiringOnly || source.hasExpiry() {
 		s.view.health.reportDamage(s.base.reset(s.keys))
 	}
 }

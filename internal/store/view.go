@@ -115,7 +115,7 @@ func (v *View) Get(key []byte) (value []byte, modIndex uint64, found bool) {
 	return v.finishLookup(key, hash, v.startLookup(searches[0].index, hash))
 }
 
-func (v *View) finishLookup(key []byte, hash uint64, source *chunk.Reader) (value []byte, modIndex uint64, found bool) {
+func (v *View) finishLookup(key []byte, hash uint64, source *shard) (value []byte, modIndex uint64, found bool) {
 	// A layer that the range already includes holds the same value, so it need not be skipped.
 	for i := range v.layers {
 		value, modIndex, state, err := v.layers[i].GetValue(kv.User, key, hash)
@@ -125,7 +125,7 @@ func (v *View) finishLookup(key []byte, hash uint64, source *chunk.Reader) (valu
 		}
 	}
 	var record chunk.Record
-	isPresent, err := source.Find(key, hash, &record)
+	isPresent, err := source.find(key, hash, &record)
 	if isPresent {
 		err = record.VerifyValue()
 	}
@@ -157,7 +157,7 @@ func (v *View) mergeItem(space kv.Space, item *kv.Item) error {
 		}
 	}
 	var record chunk.Record
-	if found, err := source.getReader().Find(item.Key, hash, &record); !found {
+	if found, err := source.find(item.Key, hash, &record); !found {
 		return err
 	}
 	return mergeRecord(&record, item)
@@ -169,6 +169,9 @@ func hidesOlderLayers(state delta.State) bool {
 
 // mergeRecord is delta.Snapshot.MergeItem for an item of the base.
 func mergeRecord(record *chunk.Record, item *kv.Item) (err error) {
+	if isTombstone(&record.Item) {
+		return nil
+	}
 	if item.Version == 0 {
 		item.Value, item.ModIndex, item.ExpiresAt = record.Value, record.ModIndex, record.ExpiresAt
 		err = record.VerifyValue()

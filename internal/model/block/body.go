@@ -23,6 +23,8 @@ type Body struct {
 	AbortedStagings []uint64
 	// Checkpoint tells every node to checkpoint the state after this block.
 	Checkpoint bool
+	// IsFullCheckpoint makes that checkpoint a function of the state alone. Otherwise it extends the previous one.
+	IsFullCheckpoint bool
 	// Certificate, if set, vouches for an earlier checkpoint.
 	Certificate *CheckpointAttestation
 }

@@ -78,6 +78,26 @@ func (b *Builder) Add(item *kv.Item) (isBoundary bool) {
 	return size >= forcedBoundarySize || size >= minBoundarySize && int(hash%meanBoundaryGap) < recordSize
 }
 
+// AddRecord is Add for a record of another chunk. It fails if the value is damaged.
+func (b *Builder) AddRecord(record *Record) error {
+	err := record.VerifyValue()
+	if err == nil {
+		b.Add(&record.Item)
+	}
+	return err
+}
+
+// Size returns about how many bytes Finish would return.
+func (b *Builder) Size() int {
+	if len(b.offsets) == 0 {
+		return 0
+	}
+	return len(b.data) + 4*len(b.offsets) + countBuckets(len(b.offsets))*bucketSize
+}
+
+// Reset discards the added items.
+func (b *Builder) Reset() { b.offsets, b.hashes = b.offsets[:0], b.hashes[:0] }
+
 // Finish returns the encoded chunk, which is valid until the next Add.
 func (b *Builder) Finish() []byte {
 	// Padding precedes the offsets, so that both tables are found from the end.
@@ -89,7 +109,7 @@ func (b *Builder) Finish() []byte {
 	bucketCount := countBuckets(len(b.offsets))
 	b.data = append(b.data, make([]byte, bucketCount*bucketSize)...)
 	b.fillBuckets(b.data[len(b.data)-bucketCount*bucketSize:])
-	b.offsets, b.hashes = b.offsets[:0], b.hashes[:0]
+	b.Reset()
 	return b.data
 }
 

@@ -22,8 +22,8 @@ func computeTag(key []byte) [tagSize]byte {
 }
 
 // AppendDifference appends the chunk's items, omitting those whose ModIndex is at
-// most baseIndex. Zero omits none. Checksums and tables, which do not compress,
-// are always omitted. docs/design/catch-up.md describes the format.
+// most baseIndex. Zero omits none, and tombstones (Version 0) are never omitted. Checksums and tables, which do
+// not compress, are always omitted. docs/design/catch-up.md describes the format.
 func (r *Reader) AppendDifference(buffer []byte, baseIndex uint64) ([]byte, error) {
 	var record Record
 	var omittedCount uint64
@@ -33,7 +33,7 @@ func (r *Reader) AppendDifference(buffer []byte, baseIndex uint64) ([]byte, erro
 		if err := r.ReadRecord(ordinal, &record); err != nil {
 			return nil, err
 		}
-		if baseIndex > 0 && record.ModIndex <= baseIndex {
+		if baseIndex > 0 && record.Version > 0 && record.ModIndex <= baseIndex {
 			tag := computeTag(record.Key)
 			tags, omittedCount = append(tags, tag[:]...), omittedCount+1
 			continue

@@ -57,20 +57,22 @@ func (r *Reader) PrefetchKey(hash uint64) {
 	}
 }
 
-// PrefetchRecord speeds up that Find further, once the bucket has been loaded.
-func (r *Reader) PrefetchRecord(hash uint64) {
+// PrefetchRecord speeds up that Find further, once the bucket has been loaded. It
+// reports whether the chunk probably has the key.
+func (r *Reader) PrefetchRecord(hash uint64) (isLikely bool) {
 	bucketCount := len(r.buckets) / bucketSize
 	if bucketCount == 0 {
-		return
+		return false
 	}
 	bucket := (*[bucketSize]byte)(r.buckets[selectBucket(hash, bucketCount)*bucketSize:])
 	for slot := range slotsPerBucket {
 		if littleEndian.Uint16(bucket[2*slot:]) == uint16(hash) {
 			offset := littleEndian.Uint32(bucket[bucketOffsetsStart+4*slot:])
 			mapped.PrefetchStart(r.records[min(int(offset), len(r.records)):])
-			return
+			return true
 		}
 	}
+	return false
 }
 
 // Find reads the item of key into record. hash must be HashKey(key).
