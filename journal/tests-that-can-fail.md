@@ -115,3 +115,8 @@ Wrong guesses:
 
 The scenarios need the cores that they ask for. With other work holding the host's load average at 200 to 300 on 32 cores, 7 of
 the 24 runs that finished failed. They failed checks that depend on speed, and none gave a wrong answer.
+All seven passed when they were run again at a load average of 60 to 150, two or three at a time.
+
+CI was first to run the scenarios on any machine, at lower rates below 8 cores. That does not work. At those rates `backlog` still
+used 6 cores, and `overload` and `mass-rejoin` 3, and the first two failed when pinned to two shared cores. A smaller machine now
+skips the step and says so.

@@ -17,7 +17,7 @@ type Command struct {
 	Scenarios []string `arg:"" optional:"" help:"Scenarios to run (default: all)."`
 	List      bool     `help:"List the scenarios."`
 	Sample    bool     `help:"Keep only the first scenario of each family of faults, as CI does."`
-	Parallel  int      `default:"1" help:"Scenarios to run at once. Allow four cores for each."`
+	Parallel  int      `default:"1" help:"Scenarios to run at once. Allow eight cores for each."`
 	Repeat    int      `default:"1" help:"Runs of each scenario, with consecutive seeds."`
 	BinDir    string   `type:"existingdir" default:"${binary_directory}" placeholder:"DIR" help:"Directory of the epilog program (default: that of this program)."`
 	Output    string   `type:"existingdir" placeholder:"DIR" help:"Where to create each run's directory, which is kept if the run fails (default: the temporary directory)."`
