@@ -1,5 +1,3 @@
-// Package cli defines the commands of the epilog binary. Each command parses
-// flags, calls another package and prints the result.
 package cli
 
 import (

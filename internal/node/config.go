@@ -1,5 +1,3 @@
-// Package node wires the store, gossip, catch-up and, on a voter, consensus
-// into one running node. It opens no client listener.
 package node
 
 import (

@@ -30,7 +30,8 @@ func executeInfo(s *session, arguments [][]byte) error {
 		// Every node accepts writes, which is what clients conclude from this role.
 		{"Replication", "role:master\n"},
 		{"Epilog",
-			fmt.Sprintf("epilog_name:%s\nepilog_role:%s\nepilog_ready:%d\nepilog_index:%d\nepilog_known_commit_index:%d\nepilog_staleness_ms:%s\n",
+			fmt.Sprintf("epilog_name:%s\nepilog_role:%s\nepilog_ready:%d\nepilog_index:%d\n"+
+				"epilog_known_commit_index:%d\nepilog_staleness_ms:%s\n",
 				status.Name, status.Role, 1-loading, status.AppliedIndex, status.KnownCommitIndex, staleness)},
 	} {
 		if len(arguments) == 0 || slices.ContainsFunc(arguments, func(argument []byte) bool {

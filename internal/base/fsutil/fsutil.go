@@ -1,4 +1,3 @@
-// Package fsutil makes file changes that survive a power loss.
 package fsutil
 
 import (

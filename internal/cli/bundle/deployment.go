@@ -1,6 +1,3 @@
-// Package bundle creates and maintains a deployment directory: the cluster's
-// certificate authority, its administrator token, and one relocatable bundle of
-// configuration and credentials for each node.
 package bundle
 
 import (

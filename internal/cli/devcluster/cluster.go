@@ -1,5 +1,3 @@
-// Package devcluster runs a whole cluster on loopback, one process per node,
-// for `epilog dev` and for black-box tests.
 package devcluster
 
 import (

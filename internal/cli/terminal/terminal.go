@@ -1,4 +1,3 @@
-// Package terminal prints untrusted text, tables and progress for a person.
 package terminal
 
 import (

@@ -1,6 +1,3 @@
-// Package faults injects faults into clusters of real processes under load, and
-// checks what their clients saw. It treats the server as a black box: it uses
-// only the epilog binary, its documented files and its client protocols.
 package faults
 
 import (

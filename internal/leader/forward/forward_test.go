@@ -35,8 +35,8 @@ func (writeFunc) ChangeMembers(_ context.Context, change apitypes.MemberChange) 
 func (writeFunc) IsLeading() bool { return true }
 
 // serveLeader answers the calls that are forwarded to endpoint with write.
-func serveLeader(endpoint *transport.Endpoint, write writeFunc) *Router {
-	return NewRouter(Config{Local: write, Endpoint: endpoint, GetRoute: func() Route { return Route{IsLocal: true} }})
+func serveLeader(endpoint *transport.Endpoint, write writeFunc) {
+	NewRouter(Config{Local: write, Endpoint: endpoint, GetRoute: func() Route { return Route{IsLocal: true} }})
 }
 
 // newSiteRouter returns the Router of a replica that may relay through voters.

@@ -1,6 +1,3 @@
-// Package block defines the unit of the replicated log: a batch of transactions
-// that is compressed once, hash-chained and signed, and is the same bytes on
-// every node.
 package block
 
 import (

@@ -1,4 +1,3 @@
-// Package errcode defines the error codes that every client protocol reports.
 package errcode
 
 import (

@@ -1,4 +1,3 @@
-// Package kv defines keys, ranges, items and the operations that change them.
 package kv
 
 import (

@@ -1,4 +1,3 @@
-// Package peer describes the nodes of a cluster to each other.
 package peer
 
 import "net/netip"

@@ -1,5 +1,3 @@
-// Package system defines the cluster's own replicated records. They are JSON
-// values in kv.System, so they commit, spread and checkpoint like user keys.
 package system
 
 import (

@@ -1,4 +1,3 @@
-// Package txn defines write requests as every protocol hands them to the leader.
 package txn
 
 import (

@@ -1,6 +1,3 @@
-// Package wire holds the primitives of Epilog's binary formats. Encoders use
-// its Append functions beside encoding/binary's; fixed-width integers are
-// little-endian.
 package wire
 
 import (

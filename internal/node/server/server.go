@@ -1,4 +1,3 @@
-// Package server runs a node together with its client listeners.
 package server
 
 import (

@@ -1,5 +1,3 @@
-// Package auth holds the cluster's certificate authority and the credentials
-// with which a node authenticates its peers and signs or verifies blocks.
 package auth
 
 import (

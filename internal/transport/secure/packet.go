@@ -1,5 +1,3 @@
-// Package secure turns a TLS 1.3 handshake into keys for datagrams. It defines
-// the outer packet format and performs no I/O.
 package secure
 
 import (

@@ -120,7 +120,10 @@ func waitForLeader(ctx context.Context, runners []*nodeRunner) (*nodeRunner, err
 		for i, runner := range runners {
 			if status, err := runner.getStatus(ctx); err != nil || !status.IsLeader {
 				leadingPollCounts[i] = 0
-			} else if leadingPollCounts[i]++; leadingPollCounts[i] == stablePollCount {
+				continue
+			}
+			leadingPollCounts[i]++
+			if leadingPollCounts[i] == stablePollCount {
 				return runner, nil
 			}
 		}

@@ -235,7 +235,8 @@ func (t *target) measureDuringWrites(ctx context.Context, measure measureFunc) (
 	result, err := measure(ctx, t)
 	idle, steal, total := host.ReadMachineTicks()
 	result.stealPercent = 100 * (steal - initialSteal) / max(1, total-initialTotal-(idle-initialIdle))
-	result.generatorCores = (host.ReadCPUTime(os.Getpid()) - initialGeneratorTime).Seconds() / time.Since(start).Seconds()
+	generatorTime := host.ReadCPUTime(os.Getpid()) - initialGeneratorTime
+	result.generatorCores = generatorTime.Seconds() / time.Since(start).Seconds()
 	result.serverCores = cmp.Or(result.serverCores,
 		(t.readCPUTime()-initialCPUTime).Seconds()/time.Since(start).Seconds())
 	return result, cmp.Or(err, stopWrites(), ctx.Err())

@@ -92,8 +92,8 @@ func (t *target) watchProbes(
 	if err != nil {
 		return own, err
 	}
-	response, err := connection.sendGet("/v1/watch?prefix=" +
-		probeKey) //nolint:bodyclose // Close would read the endless body; ctx closes the socket.
+	//nolint:bodyclose // Close would read the endless body; ctx closes the socket.
+	response, err := connection.sendGet("/v1/watch?prefix=" + probeKey)
 	if err != nil {
 		return own, err
 	}

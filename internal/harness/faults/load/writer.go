@@ -187,7 +187,8 @@ func (w *Workload) sendUntilSettled(
 }
 
 func (w *Workload) sendAttempt(endpoint Endpoint, request *checker.Request) (attempt checker.Attempt) {
-	attempt.Call = w.timeCall(endpoint, getServerTimeout(request)+responseMargin, func(ctx context.Context) (err error) {
+	clientTimeout := getServerTimeout(request) + responseMargin
+	attempt.Call = w.timeCall(endpoint, clientTimeout, func(ctx context.Context) (err error) {
 		attempt.Index, err = endpoint.Write(ctx, request)
 		return err
 	})
