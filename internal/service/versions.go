@@ -70,7 +70,9 @@ func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
 	}
 	scope, scopeErr := versions.LoadScope(r.view, prefix)
 	kept, listErr := versions.List(r.view, prefix)
-	ruleSet := apitypes.RuleSet{Index: r.Index, OwnerIndexes: scope.OwnerIndexes}
+	ruleSet := apitypes.RuleSet{
+		Index: r.Index, OwnerIndexes: scope.OwnerIndexes, RestoredDeadlines: scope.RestoredDeadlines,
+	}
 	for _, nested := range scope.NestedPrefixes {
 		ruleSet.NestedPrefixes = append(ruleSet.NestedPrefixes, []byte(nested))
 	}

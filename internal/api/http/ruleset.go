@@ -36,6 +36,7 @@ func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Public
 		Prefix: prefix, IsComplete: decoded.Complete, Prune: decoded.Prune, Tag: decoded.Tag,
 		RestoredIndex: decoded.RestoredIndex, NotPublishedSince: decoded.NotPublishedSince,
 		UnchangedSince: decoded.UnchangedSince, PermanentKeyCount: decoded.PermanentKeyCount,
+		OtherWriterOpCount: decoded.OtherWriterOpCount,
 	}
 	request.Ops = append(request.Ops, versions.BuildMarkOp(prefix))
 	if decoded.Complete {

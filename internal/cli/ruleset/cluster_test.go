@@ -106,7 +106,7 @@ func TestRollbackPlanRespectsExpiry(t *testing.T) {
 	for _, op := range plan.buildTxn(client.Txn{}, false, leaderTime).Ops {
 		actual = append(actual, fmt.Sprint(op.Kind, " ", op.Key, " ", op.TTL))
 	}
-	expected := []string{"delete added 0s", "put deleted 1m0s", "put made-permanent 1m0s"}
+	expected := []string{"put deleted 1m0s", "put made-permanent 1m0s", "delete added 0s"}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("operations = %q, expected %q", actual, expected)
 	}

@@ -88,7 +88,7 @@ func (p *Plan) isCurrentVersion(ctx context.Context, connection *client.Client) 
 			return false, err
 		case len(remaining) > 0 && remaining[0].Key == item.Key && isStoredAs(remaining[0], &item):
 			remaining = remaining[1:]
-		case item.ExpiresAt.IsZero() && p.scope.FindOwner(item.Key, item.ModIndex, false) == versions.OwnerRuleSet:
+		case item.ExpiresAt.IsZero() && p.scope.FindOwner(item.Key, item.ModIndex, 0) == versions.OwnerRuleSet:
 			return false, nil
 		}
 	}
@@ -114,17 +114,29 @@ func (p *Plan) buildTxn(txn client.Txn, isComplete bool, now time.Time) client.T
 		for i, entry := range p.desired {
 			txn.Ops[i] = buildOp(entry, now)
 		}
-		return txn
-	}
-	txn.Ops = make([]client.Op, len(p.Changes))
-	for i, change := range p.Changes {
-		if change.Action == Delete {
-			txn.Ops[i] = client.Op{Kind: client.OpDelete, Key: change.Stored.Key}
-		} else {
-			txn.Ops[i] = buildOp(change.Desired, now)
+	} else {
+		txn.Ops = make([]client.Op, len(p.Changes))
+		for i, change := range p.Changes {
+			if change.Action == Delete {
+				txn.Ops[i] = client.Op{Kind: client.OpDelete, Key: change.Stored.Key}
+			} else {
+				txn.Ops[i] = buildOp(change.Desired, now)
+			}
 		}
 	}
+	txn.RuleSet.OtherWriterOpCount = p.moveOtherWriterOpsFirst(txn.Ops)
 	return txn
+}
+
+// moveOtherWriterOpsFirst reorders ops, whose keys are distinct, and counts those that it moved.
+func (p *Plan) moveOtherWriterOpsFirst(ops []client.Op) (movedCount uint64) {
+	for i := range ops {
+		if ops[i].TTL > 0 && p.otherWriterKeys[ops[i].Key] {
+			ops[movedCount], ops[i] = ops[i], ops[movedCount]
+			movedCount++
+		}
+	}
+	return movedCount
 }
 
 // buildOp returns the operation that makes the key of entry as desired at now.

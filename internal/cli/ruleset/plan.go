@@ -85,6 +85,8 @@ type Plan struct {
 	scope   versions.Scope
 	// desired is every key of the resulting rule set.
 	desired []*Entry
+	// otherWriterKeys holds the desired keys of a rollback that were another writer's at its target.
+	otherWriterKeys map[string]bool
 	// permanentKeyCount counts the stored permanent keys that the plan may change.
 	permanentKeyCount uint64
 }
@@ -113,7 +115,8 @@ func newPlan(ctx context.Context, connection *client.Client, options Options) (*
 	if err != nil {
 		return nil, fmt.Errorf("read prefix %q: %w", options.Prefix, err)
 	}
-	plan := &Plan{Options: options, ruleSet: ruleSet, scope: versions.Scope{OwnerIndexes: ruleSet.OwnerIndexes}}
+	plan := &Plan{Options: options, ruleSet: ruleSet}
+	plan.scope = versions.Scope{OwnerIndexes: ruleSet.OwnerIndexes, RestoredDeadlines: ruleSet.RestoredDeadlines}
 	for _, nested := range ruleSet.NestedPrefixes {
 		plan.scope.NestedPrefixes = append(plan.scope.NestedPrefixes, string(nested))
 	}
@@ -160,7 +163,7 @@ func (p *Plan) mergeItem(stored *client.Item, desired []Entry) ([]Entry, error) 
 
 // planStoredKey plans the key of stored. entry is nil if that key is not desired.
 func (p *Plan) planStoredKey(stored *client.Item, entry *Entry) error {
-	owner := p.scope.FindOwner(stored.Key, stored.ModIndex, !stored.ExpiresAt.IsZero())
+	owner := p.scope.FindOwner(stored.Key, stored.ModIndex, getDeadline(stored))
 	isUnchanged := entry != nil && isStoredAs(entry, stored)
 	switch {
 	case owner == versions.OwnerRuleSet:
@@ -233,4 +236,12 @@ func isStoredAs(entry *Entry, stored *client.Item) bool {
 		return false
 	}
 	return entry.ExpiresAt == 0 || stored.ExpiresAt.Sub(time.Unix(0, entry.ExpiresAt)).Abs() <= expiryTolerance
+}
+
+// getDeadline returns the ExpiresAt of item as kv.Item has it.
+func getDeadline(item *client.Item) int64 {
+	if item.ExpiresAt.IsZero() {
+		return 0
+	}
+	return item.ExpiresAt.UnixNano()
 }

@@ -3,6 +3,7 @@ package ruleset
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -31,11 +32,79 @@ func PlanRollback(ctx context.Context, connection *client.Client, options Option
 	if err := rollback.resolveTarget(target); err != nil {
 		return Rollback{}, err
 	}
-	desired, err := readVersion(ctx, connection, plan.Prefix, plan.RestoredIndex)
-	if err != nil {
-		return Rollback{}, err
+	desired, err := rollback.readTarget(ctx, connection)
+	if err == nil {
+		err = plan.compareEntries(ctx, connection, desired)
 	}
-	return rollback, plan.compareEntries(ctx, connection, desired)
+	// An index names a whole state, but a version names only the rule set.
+	if err == nil && target != strconv.FormatUint(plan.RestoredIndex, 10) {
+		err = rollback.keepOtherWritersDeletes(ctx, connection)
+	}
+	return rollback, err
+}
+
+// keepOtherWritersDeletes drops from the plan each key of another writer that is missing,
+// unless an applied version deleted it. So a temporary block that was lifted stays lifted.
+func (r *Rollback) keepOtherWritersDeletes(ctx context.Context, connection *client.Client) error {
+	isLifted := map[string]bool{}
+	for _, change := range r.Changes {
+		if change.Action == Add && r.otherWriterKeys[change.Desired.Key] {
+			isLifted[change.Desired.Key] = true
+		}
+	}
+	for _, version := range r.ruleSet.Versions {
+		if len(isLifted) == 0 || version.Index <= r.RestoredIndex {
+			break
+		}
+		before, err := r.findOtherWriterKeys(ctx, connection, version.Index-1)
+		if err != nil {
+			return err
+		}
+		after, err := r.findOtherWriterKeys(ctx, connection, version.Index)
+		if err != nil {
+			return err
+		}
+		maps.DeleteFunc(isLifted, func(key string, _ bool) bool { return before[key] && !after[key] })
+	}
+	r.Added -= len(isLifted)
+	r.desired = slices.DeleteFunc(r.desired, func(entry *Entry) bool { return isLifted[entry.Key] })
+	r.Changes = slices.DeleteFunc(r.Changes, func(change Change) bool {
+		return change.Action == Add && isLifted[change.Desired.Key]
+	})
+	return nil
+}
+
+// findOtherWriterKeys returns those of otherWriterKeys that another writer still has at index.
+func (r *Rollback) findOtherWriterKeys(
+	ctx context.Context, connection *client.Client, index uint64,
+) (map[string]bool, error) {
+	isFound := map[string]bool{}
+	err := r.scanVersion(ctx, connection, index, func(item *client.Item, isTemporary bool) {
+		if isTemporary && r.otherWriterKeys[item.Key] {
+			isFound[item.Key] = true
+		}
+	})
+	return isFound, err
+}
+
+// scanVersion visits the items at index. isTemporary is as in versions.Scope.
+func (r *Rollback) scanVersion(
+	ctx context.Context, connection *client.Client, index uint64, visit func(item *client.Item, isTemporary bool),
+) error {
+	// OwnerIndexes omits the publications that no longer have keys.
+	scope := r.scope
+	scope.OwnerIndexes = slices.Clone(scope.OwnerIndexes)
+	for _, version := range r.ruleSet.Versions {
+		scope.OwnerIndexes = append(scope.OwnerIndexes, version.Index)
+	}
+	slices.Sort(scope.OwnerIndexes)
+	for item, err := range connection.Scan(ctx, r.Prefix, client.WithIndex(index), client.WithVersions()) {
+		if err != nil {
+			return fmt.Errorf("read prefix %q at index %d: %w", r.Prefix, index, err)
+		}
+		visit(&item, scope.IsTemporary(item.ModIndex, getDeadline(&item)))
+	}
+	return nil
 }
 
 // resolveTarget sets RestoredIndex.
@@ -85,26 +154,24 @@ func findPreviousIndex(kept []client.HistoryEntry) (previousIndex uint64, follow
 	return 0, followsRollback
 }
 
-// readVersion returns the entries under prefix at index that have not expired.
-func readVersion(ctx context.Context, connection *client.Client, prefix string, index uint64) ([]Entry, error) {
+// readTarget returns the entries at RestoredIndex that have not expired, and sets otherWriterKeys.
+func (r *Rollback) readTarget(ctx context.Context, connection *client.Client) ([]Entry, error) {
 	var entries []Entry
 	hasDeadlines := false
-	for item, err := range connection.Scan(ctx, prefix, client.WithIndex(index), client.WithVersions()) {
-		if err != nil {
-			return nil, fmt.Errorf("read prefix %q at index %d: %w", prefix, index, err)
+	r.otherWriterKeys = map[string]bool{}
+	err := r.scanVersion(ctx, connection, r.RestoredIndex, func(item *client.Item, isTemporary bool) {
+		entries = append(entries, Entry{Key: item.Key, Value: string(item.Value), ExpiresAt: getDeadline(item)})
+		hasDeadlines = hasDeadlines || !item.ExpiresAt.IsZero()
+		if isTemporary {
+			r.otherWriterKeys[item.Key] = true
 		}
-		entry := Entry{Key: item.Key, Value: string(item.Value)}
-		if !item.ExpiresAt.IsZero() {
-			entry.ExpiresAt, hasDeadlines = item.ExpiresAt.UnixNano(), true
-		}
-		entries = append(entries, entry)
-	}
-	if !hasDeadlines {
-		return entries, nil
+	})
+	if err != nil || !hasDeadlines {
+		return entries, err
 	}
 	// The leader deletes an expired key in a commit after its deadline, so the
 	// newest commit's time excludes such keys even if the local clock is slow.
-	newest, err := ListHistory(ctx, connection, prefix, 1, client.WithLinearizable())
+	newest, err := ListHistory(ctx, connection, r.Prefix, 1, client.WithLinearizable())
 	if err != nil {
 		return nil, err
 	}

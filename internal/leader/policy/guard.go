@@ -62,30 +62,7 @@ func (g *compiledGuard) check(state kv.Reader, writes *writeset.Set, keys kv.Ran
 	if !g.limitsShares() {
 		return nil
 	}
-	addCount, deleteCount := 0, 0
-	for change := range writes.Diff(state, kv.User, keys) {
-		if change.Deleted {
-			deleteCount++
-		} else if !change.Existed {
-			addCount++
-		}
-	}
-	if err := checkShare(state, keys, "deletes", deleteCount, g.MaxDeletePercent); err != nil {
-		return err
-	}
-	if err := checkShare(state, keys, "adds", addCount, g.MaxAddPercent); err != nil || g.MaxChangePercent == nil {
-		return err
-	}
-	return checkShare(state, keys, "changes the values of", countChangedValues(state, writes, keys), g.MaxChangePercent)
-}
-
-func countChangedValues(state kv.Reader, writes *writeset.Set, keys kv.Range) (changeCount int) {
-	for op := range writes.ScanPuts(kv.User, keys) {
-		if item, found := state.GetItem(kv.User, op.Key); found && !bytes.Equal(item.Value, op.Value) {
-			changeCount++
-		}
-	}
-	return changeCount
+	return g.checkShares(state, writes, keys)
 }
 
 // singleKey is a match.Getter that holds only itself.
@@ -121,24 +98,4 @@ func (g *compiledGuard) checkValue(value []byte) error {
 		return fmt.Errorf("value is not JSON: %w", err)
 	}
 	return schema.Validate(document)
-}
-
-// checkShare counts only as many existing keys as it takes to allow changeCount,
-// so a small change to a large prefix is cheap.
-func checkShare(state kv.Reader, keys kv.Range, verb string, changeCount int, maxPercent *int) error {
-	if maxPercent == nil || changeCount == 0 {
-		return nil
-	}
-	keyCount := 0
-	for range state.Scan(kv.User, keys) {
-		keyCount++
-		if changeCount*100 <= *maxPercent*keyCount {
-			return nil
-		}
-	}
-	if keyCount == 0 {
-		return nil
-	}
-	return fmt.Errorf("transaction %s %d keys where %d exist, over the limit of %d%%", verb, changeCount, keyCount,
-		*maxPercent)
 }

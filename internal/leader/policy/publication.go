@@ -23,7 +23,7 @@ type ruleSet struct {
 }
 
 func (r *ruleSet) containsItem(item *kv.Item) bool {
-	return r.Prune || r.scope.FindOwner(string(item.Key), item.ModIndex, item.ExpiresAt != 0) == versions.OwnerRuleSet
+	return r.Prune || r.scope.FindOwner(string(item.Key), item.ModIndex, item.ExpiresAt) == versions.OwnerRuleSet
 }
 
 // ResolvePublication returns the operations that carry out publication in state.
@@ -49,7 +49,8 @@ func ResolvePublication(
 			}
 		}
 	}
-	return append(resolved, scope.BuildOwnerOp(state, publication.Prefix)), nil
+	return append(resolved,
+		scope.BuildOwnerOps(state, publication.Prefix, publication.SelectOtherWriterOps(ops))...), nil
 }
 
 // meetsConditions ignores the deletion of an expiring key, so expiry is no conflict.

@@ -1,17 +1,23 @@
 package versions
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // ownerIndexes holds, by prefix, the earlier publications whose expiring keys were
 // live at the last one. The last one is the ModIndex of the record.
 const ownerIndexes system.Table[[]uint64] = "version-owners/"
+
+// restoredDeadlines holds, by prefix, Scope.RestoredDeadlines as varints of their differences.
+const restoredDeadlines system.Table[[]byte] = "version-restored/"
 
 // Scope tells which of the keys under a prefix belong to its rule set.
 type Scope struct {
@@ -19,6 +25,9 @@ type Scope struct {
 	NestedPrefixes []string
 	// OwnerIndexes holds the publications that wrote its expiring keys, in order.
 	OwnerIndexes []uint64
+	// RestoredDeadlines holds, in order, the ExpiresAt of other writers' keys that a rollback
+	// has put back. They share its index with its own keys, but not their nanosecond deadline.
+	RestoredDeadlines []int64
 	// MarkIndex is the index of the last publication or mark, or 0 if it is not marked.
 	MarkIndex uint64
 }
@@ -35,13 +44,29 @@ func LoadScope(state kv.Reader, prefix []byte) (scope Scope, err error) {
 	}
 	lastOwnerIndex := scope.MarkIndex
 	if item, found := state.GetItem(kv.System, ownerIndexes.Key(string(prefix))); found {
-		scope.OwnerIndexes, err = ownerIndexes.Decode(item)
+		if scope.OwnerIndexes, err = ownerIndexes.Decode(item); err != nil {
+			return scope, err
+		}
 		lastOwnerIndex = item.ModIndex
 	}
 	if lastOwnerIndex != 0 {
 		scope.OwnerIndexes = append(scope.OwnerIndexes, lastOwnerIndex)
 	}
+	scope.RestoredDeadlines, err = loadRestoredDeadlines(state, prefix)
 	return scope, err
+}
+
+func loadRestoredDeadlines(state kv.Reader, prefix []byte) (deadlines []int64, err error) {
+	encoded, _, err := restoredDeadlines.Get(state, string(prefix))
+	var deadline int64
+	for reader := wire.NewReader(encoded); err == nil && reader.Len() > 0; err = reader.Err() {
+		deadline += int64(reader.Uvarint())
+		deadlines = append(deadlines, deadline)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode the restored deadlines of prefix %q: %w", prefix, err)
+	}
+	return deadlines, nil
 }
 
 // FindNestedPrefix returns the prefix of the nested rule set that holds key.
@@ -66,15 +91,24 @@ const (
 	OwnerOtherWriter
 )
 
-// FindOwner returns the owner of a key that was last put at modIndex.
-func (s *Scope) FindOwner(key string, modIndex uint64, isExpiring bool) Owner {
+// FindOwner returns the owner of a key that was last put at modIndex. expiresAt is that of kv.Item.
+func (s *Scope) FindOwner(key string, modIndex uint64, expiresAt int64) Owner {
 	if _, isNested := s.FindNestedPrefix(key); isNested {
 		return OwnerNestedRuleSet
 	}
-	if isExpiring && !s.isOwnerIndex(modIndex) {
+	if s.IsTemporary(modIndex, expiresAt) {
 		return OwnerOtherWriter
 	}
 	return OwnerRuleSet
+}
+
+// IsTemporary reports whether a key expires and was not written as part of the rule set.
+func (s *Scope) IsTemporary(modIndex uint64, expiresAt int64) bool {
+	if expiresAt == 0 {
+		return false
+	}
+	_, isRestored := slices.BinarySearch(s.RestoredDeadlines, expiresAt)
+	return isRestored || !s.isOwnerIndex(modIndex)
 }
 
 func (s *Scope) isOwnerIndex(index uint64) bool {
@@ -82,14 +116,35 @@ func (s *Scope) isOwnerIndex(index uint64) bool {
 	return found
 }
 
-// BuildOwnerOp returns the operation that makes its transaction the last
-// publication of prefix, whose Scope in state is s.
-func (s *Scope) BuildOwnerOp(state kv.Reader, prefix []byte) kv.Op {
-	liveIndexes := map[uint64]bool{}
+// BuildOwnerOps returns the operations that make their transaction the last publication of
+// prefix, whose Scope in state is s. It also puts otherWriterOps, which keep their owner.
+func (s *Scope) BuildOwnerOps(state kv.Reader, prefix []byte, otherWriterOps []kv.Op) []kv.Op {
+	liveIndexes, deadlines := map[uint64]bool{}, map[int64]bool{}
 	for item := range state.Scan(kv.User, kv.PrefixRange(prefix)) {
-		if item.ExpiresAt != 0 && s.isOwnerIndex(item.ModIndex) {
-			liveIndexes[item.ModIndex] = true
+		if item.ExpiresAt == 0 || !s.isOwnerIndex(item.ModIndex) {
+			continue
+		}
+		liveIndexes[item.ModIndex] = true
+		if s.IsTemporary(item.ModIndex, item.ExpiresAt) {
+			deadlines[item.ExpiresAt] = true
 		}
 	}
-	return ownerIndexes.Put(string(prefix), slices.Sorted(maps.Keys(liveIndexes)))
+	for i := range otherWriterOps {
+		deadlines[otherWriterOps[i].ExpiresAt] = true
+	}
+	ops := []kv.Op{ownerIndexes.Put(string(prefix), slices.Sorted(maps.Keys(liveIndexes)))}
+	if len(deadlines)+len(s.RestoredDeadlines) == 0 {
+		return ops
+	}
+	var encoded []byte
+	var previous int64
+	for _, deadline := range slices.Sorted(maps.Keys(deadlines)) {
+		encoded, previous = wire.AppendUvarints(encoded, uint64(deadline-previous)), deadline
+	}
+	return append(ops, restoredDeadlines.Put(string(prefix), encoded))
+}
+
+// IsPublication reports whether writes is a publication of prefix.
+func IsPublication(writes *writeset.Set, prefix []byte) bool {
+	return writes.ContainsKey(kv.System, ownerIndexes.Key(string(prefix)))
 }

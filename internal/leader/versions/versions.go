@@ -87,6 +87,7 @@ func BuildUnmarkOps(prefix []byte) []kv.Op {
 	id := formatPrefixID(prefix)
 	return []kv.Op{
 		Marks.Delete(string(prefix)), lastNumbers.Delete(string(prefix)), ownerIndexes.Delete(string(prefix)),
+		restoredDeadlines.Delete(string(prefix)),
 		kv.DeletePrefix(kv.System, records.Key(id)), kv.DeletePrefix(kv.System, []byte(undoPrefix+id)),
 	}
 }
@@ -162,7 +163,7 @@ func AppendOps(ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set
 	}
 	undo.flushEntries(len(undo.entries))
 	// A publication without changes still names the state, which may be the result of edits.
-	if version.number > 1 && !version.hasChanges() && !writes.ContainsKey(kv.System, ownerIndexes.Key(string(prefix))) {
+	if version.number > 1 && !version.hasChanges() && !IsPublication(writes, prefix) {
 		return undo.ops, nil
 	}
 	if version.IsApplied() {

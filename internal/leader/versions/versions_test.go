@@ -151,8 +151,8 @@ func TestFormat1VersionsStayReadable(t *testing.T) {
 		f.state = f.state.ApplyOps(record.ModIndex, []kv.Op{op})
 	}
 	scope, err := LoadScope(f.state, testPrefix)
-	if err != nil || scope.FindOwner("r/own", 3, true) != OwnerRuleSet ||
-		scope.FindOwner("r/ban", 4, true) != OwnerOtherWriter {
+	if err != nil || scope.FindOwner("r/own", 3, 1) != OwnerRuleSet ||
+		scope.FindOwner("r/ban", 4, 1) != OwnerOtherWriter {
 		t.Errorf("scope = %+v, error = %v, expected that only the last apply owns expiring keys", scope, err)
 	}
 	for range 2 * RetainedCount {

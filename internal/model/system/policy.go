@@ -14,8 +14,8 @@ type Guard struct {
 	MaxValueSize  int    `json:"max_value_size,omitempty"`
 	NoEmptyValues bool   `json:"no_empty_values,omitempty"`
 	// MaxDeletePercent and MaxAddPercent bound the keys that one transaction
-	// removes or creates, relative to the keys under Prefix before it. An empty
-	// prefix accepts any number of new keys.
+	// removes or creates, relative to the keys under Prefix before it. Other writers' expiring
+	// keys count only if it changes such keys. An empty prefix accepts any number of new keys.
 	MaxDeletePercent *int `json:"max_delete_percent,omitempty"`
 	MaxAddPercent    *int `json:"max_add_percent,omitempty"`
 	// MaxChangePercent likewise bounds the existing keys that get another value.

@@ -3,6 +3,7 @@ package txn
 import (
 	"bytes"
 	"regexp"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -20,6 +21,9 @@ type Publication struct {
 	Tag   string
 	// RestoredIndex is the target of a rollback, or 0.
 	RestoredIndex uint64
+	// OtherWriterOpCount counts the leading puts with which a rollback restores expiring keys
+	// of other writers. Those keys do not become part of the rule set.
+	OtherWriterOpCount uint64
 	// NotPublishedSince, unless 0, is the condition that Prefix has had no publication
 	// after that index.
 	NotPublishedSince uint64
@@ -57,6 +61,11 @@ func (p *Publication) countImpliedOps() int {
 	return 0
 }
 
+// SelectOtherWriterOps returns the part of a valid request's ops that OtherWriterOpCount counts.
+func (p *Publication) SelectOtherWriterOps(ops []kv.Op) []kv.Op {
+	return ops[p.countImpliedOps():][:p.OtherWriterOpCount]
+}
+
 func (r *Request) validatePublication() error {
 	p, ops := r.Publication, r.Ops
 	if p == nil {
@@ -76,6 +85,12 @@ func (r *Request) validatePublication() error {
 	if p.IsComplete && (len(ops) == 0 || ops[0].Kind != kv.DeleteRange || !bytes.Equal(ops[0].Key, p.Prefix)) {
 		return errcode.New(errcode.InvalidRequest, "a complete rule set must start by deleting its prefix %q", p.Prefix)
 	}
+	isNotExpiringPut := func(op kv.Op) bool { return op.Kind != kv.Put || op.Space != kv.User || op.TTL == 0 }
+	if p.OtherWriterOpCount > uint64(len(ops)-p.countImpliedOps()) ||
+		slices.ContainsFunc(p.SelectOtherWriterOps(ops), isNotExpiringPut) {
+		return errcode.New(errcode.InvalidRequest,
+			"other_writer_op_count is %d, but fewer leading operations are puts with a ttl", p.OtherWriterOpCount)
+	}
 	if p.Tag == "" {
 		return nil
 	}
@@ -89,7 +104,8 @@ func appendPublication(buffer []byte, p *Publication) []byte {
 	}
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, p.Prefix), p.Tag)
 	buffer = wire.AppendBool(wire.AppendBool(buffer, p.IsComplete), p.Prune)
-	return wire.AppendUvarints(buffer, p.RestoredIndex, p.NotPublishedSince, p.UnchangedSince, p.PermanentKeyCount)
+	return wire.AppendUvarints(buffer, p.RestoredIndex, p.NotPublishedSince, p.UnchangedSince, p.PermanentKeyCount,
+		p.OtherWriterOpCount)
 }
 
 func readPublication(reader *wire.Reader) *Publication {
@@ -99,6 +115,6 @@ func readPublication(reader *wire.Reader) *Publication {
 	return &Publication{
 		Prefix: reader.Bytes(), Tag: reader.Text(), IsComplete: reader.Bool(), Prune: reader.Bool(),
 		RestoredIndex: reader.Uvarint(), NotPublishedSince: reader.Uvarint(),
-		UnchangedSince: reader.Uvarint(), PermanentKeyCount: reader.Uvarint(),
+		UnchangedSince: reader.Uvarint(), PermanentKeyCount: reader.Uvarint(), OtherWriterOpCount: reader.Uvarint(),
 	}
 }

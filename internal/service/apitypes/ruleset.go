@@ -14,6 +14,8 @@ type Publication struct {
 	Tag   string `json:"tag,omitempty"`
 	// RestoredIndex is the target of a rollback.
 	RestoredIndex uint64 `json:"restored_index,omitzero"`
+	// OtherWriterOpCount counts the leading puts with a TTL whose keys do not join the rule set.
+	OtherWriterOpCount uint64 `json:"other_writer_op_count,omitzero"`
 	// NotPublishedSince is the condition that the prefix has had no publication since.
 	NotPublishedSince uint64 `json:"not_published_since,omitzero"`
 	// UnchangedSince is the condition that no key of the rule set was put since, and
@@ -33,4 +35,7 @@ type RuleSet struct {
 	NestedPrefixes [][]byte `json:"nested_prefixes_base64"`
 	// OwnerIndexes holds, in order, each mod_index that the rule set's own expiring keys can have.
 	OwnerIndexes []uint64 `json:"owner_indexes"`
+	// RestoredDeadlines holds, in order and in Unix nanoseconds, the expires_at of the keys that
+	// have one of OwnerIndexes, but that a rollback has restored for another writer.
+	RestoredDeadlines []int64 `json:"restored_deadlines,omitempty"`
 }
