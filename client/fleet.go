@@ -3,7 +3,12 @@ package client
 import (
 	"context"
 	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
 	"time"
+
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // GetStatus returns the status of the first endpoint that answers, ready or not.
@@ -12,13 +17,15 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 }
 
 // GetFleetStatus returns the status of every voter and every site on the roster, as a
-// current endpoint sees them if there is one.
-func (c *Client) GetFleetStatus(ctx context.Context) (FleetStatus, error) {
-	return fetchJSON[FleetStatus](ctx, c, newCall(kindFleet, http.MethodGet, "/v1/fleet/status", nil))
+// current endpoint sees them if there is one. WithSites narrows them.
+func (c *Client) GetFleetStatus(ctx context.Context, options ...Option) (FleetStatus, error) {
+	request := newCall(kindFleet, http.MethodGet, "/v1/fleet/status", nil, options...)
+	request.query.Del("min_percent") // A status has no verdict.
+	return fetchJSON[FleetStatus](ctx, c, request)
 }
 
-// WaitFleet returns once every site has applied index, or after timeout with
-// Complete false and the sites that are behind. To show progress, call it
+// WaitFleet returns once every site that is not in maintenance has applied index, or after
+// timeout with Complete false and the sites that are behind. To show progress, call it
 // repeatedly with a short timeout and WithNamesOnly: the node remembers which
 // sites are done.
 func (c *Client) WaitFleet(
@@ -30,7 +37,41 @@ func (c *Client) WaitFleet(
 
 // VerifyFleet compares the state of every site at one index. A site that has not
 // answered after timeout makes the verdict VerdictIncomplete.
-func (c *Client) VerifyFleet(ctx context.Context, timeout time.Duration) (VerifyResult, error) {
-	return fetchJSON[VerifyResult](ctx, c,
-		newCall(kindFleet, http.MethodPost, "/v1/fleet/verify", nil, WithTimeout(timeout)))
+func (c *Client) VerifyFleet(ctx context.Context, timeout time.Duration, options ...Option) (VerifyResult, error) {
+	options = append([]Option{WithTimeout(timeout)}, options...)
+	return fetchJSON[VerifyResult](ctx, c, newCall(kindFleet, http.MethodPost, "/v1/fleet/verify", nil, options...))
 }
+
+// SetMaintenance records whether a site is expected to be down.
+func (c *Client) SetMaintenance(ctx context.Context, name string, isEnabled bool) (uint64, error) {
+	return c.commitWrite(ctx,
+		newPost("/v1/sites/"+url.PathEscape(name)+"/maintenance", apitypes.Maintenance{Enabled: &isEnabled}))
+}
+
+// ReportRenderer tells the first endpoint, which is taken to be the program's own site,
+// how far a program that renders a prefix has got. It makes one attempt.
+func (c *Client) ReportRenderer(ctx context.Context, report RendererReport) error {
+	request := newCall(kindQuery, http.MethodPut, "/v1/renderers", apitypes.Marshal(report))
+	receiveJSON(request, &struct{}{})
+	return c.sendAttempt(ctx, 0, request)
+}
+
+// WithSites selects the nodes of GetFleetStatus, WaitFleet and VerifyFleet.
+func WithSites(selector SiteSelector) Option {
+	parameters := map[string]string{
+		"site": strings.Join(selector.Sites, ","), "region": strings.Join(selector.Regions, ","), "role": selector.Role,
+	}
+	if selector.MinPercent != 0 {
+		parameters["min_percent"] = strconv.FormatFloat(selector.MinPercent, 'f', -1, 64)
+	}
+	return func(c *call) {
+		for name, value := range parameters {
+			if value != "" {
+				c.query.Set(name, value)
+			}
+		}
+	}
+}
+
+// WithRenderers makes WaitFleet wait also for each site's renderers of keys under prefix.
+func WithRenderers(prefix string) Option { return withParameter("render_prefix", prefix) }

@@ -9,36 +9,40 @@ import (
 
 // The request and response types.
 type (
-	Item            = apitypes.Item
-	Page            = apitypes.Page
-	Op              = apitypes.Op
-	OpKind          = apitypes.OpKind
-	Condition       = apitypes.Condition
-	Txn             = apitypes.Txn
-	Commit          = apitypes.Commit
-	Event           = apitypes.Event
-	History         = apitypes.History
-	HistoryEntry    = apitypes.HistoryEntry
-	Site            = apitypes.Site
-	Token           = apitypes.Token
-	CreatedToken    = apitypes.CreatedToken
-	Guard           = apitypes.Guard
-	Freeze          = apitypes.Freeze
-	VersionedPrefix = apitypes.VersionedPrefix
-	Member          = apitypes.Member
-	Status          = apitypes.Status
-	Parent          = apitypes.Parent
-	Disk            = apitypes.Disk
-	Catchup         = apitypes.Catchup
-	FleetStatus     = apitypes.FleetStatus
-	SiteStatus      = apitypes.SiteStatus
-	SiteState       = apitypes.SiteState
-	WaitResult      = apitypes.WaitResult
-	VerifyResult    = apitypes.VerifyResult
-	SiteDigest      = apitypes.SiteDigest
-	Verdict         = apitypes.Verdict
-	Error           = errcode.Error
-	Code            = errcode.Code
+	Item              = apitypes.Item
+	Page              = apitypes.Page
+	Op                = apitypes.Op
+	OpKind            = apitypes.OpKind
+	Condition         = apitypes.Condition
+	Txn               = apitypes.Txn
+	Commit            = apitypes.Commit
+	Event             = apitypes.Event
+	History           = apitypes.History
+	HistoryEntry      = apitypes.HistoryEntry
+	Site              = apitypes.Site
+	Token             = apitypes.Token
+	CreatedToken      = apitypes.CreatedToken
+	Guard             = apitypes.Guard
+	Freeze            = apitypes.Freeze
+	VersionedPrefix   = apitypes.VersionedPrefix
+	Member            = apitypes.Member
+	Status            = apitypes.Status
+	Parent            = apitypes.Parent
+	Disk              = apitypes.Disk
+	Catchup           = apitypes.Catchup
+	FleetStatus       = apitypes.FleetStatus
+	SiteStatus        = apitypes.SiteStatus
+	SiteState         = apitypes.SiteState
+	SiteSelector      = apitypes.SiteSelector
+	WriteAvailability = apitypes.WriteAvailability
+	Renderer          = apitypes.Renderer
+	RendererReport    = apitypes.RendererReport
+	WaitResult        = apitypes.WaitResult
+	VerifyResult      = apitypes.VerifyResult
+	SiteDigest        = apitypes.SiteDigest
+	Verdict           = apitypes.Verdict
+	Error             = errcode.Error
+	Code              = errcode.Code
 )
 
 //revive:enable:exported
@@ -53,6 +57,7 @@ const (
 	SiteCurrent     = apitypes.SiteCurrent
 	SiteBehind      = apitypes.SiteBehind
 	SiteUnreachable = apitypes.SiteUnreachable
+	SiteUnknown     = apitypes.SiteUnknown
 
 	VerdictEqual      = apitypes.VerdictEqual
 	VerdictDifferent  = apitypes.VerdictDifferent

@@ -63,11 +63,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has seen two different blocks at one log position."
       - alert: EpilogNodeAlarm
-        expr: epilog_alarms > 0
+        expr: epilog_alarms > epilog_renderers_failing
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} reports an alarm, such as a cloned identity."
+      - alert: EpilogRenderFailing
+        expr: epilog_renderers_failing > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "An epilog render at {{ $labels.instance }} fails, so its proxy runs an old rule set."
       - alert: EpilogDiskFailing
         expr: epilog_disk_failing == 1 or increase(epilog_consensus_disk_errors_total[2m]) > 0
         for: 3m

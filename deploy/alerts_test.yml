@@ -30,3 +30,18 @@ tests:
           - {labels: '{alertname="EpilogNoLeader"}', value: 1}
           - {labels: '{alertname="EpilogFleetStale"}', value: 1}
           - {labels: '{alertname="EpilogNodeStale"}', value: 1}
+  - name: a renderer fails from minute 5, and another alarm joins it at minute 20
+    interval: 1m
+    input_series:
+      - {series: 'epilog_renderers_failing{job="epilog", instance="a"}', values: 0+0x4 1+0x35}
+      - {series: 'epilog_alarms{job="epilog", instance="a"}', values: 0+0x4 1+0x14 2+0x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="EpilogRenderFailing"}', value: 1}
+      - expr: *firing
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="EpilogRenderFailing"}', value: 1}
+          - {labels: '{alertname="EpilogNodeAlarm"}', value: 1}

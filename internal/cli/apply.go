@@ -63,9 +63,24 @@ func (f *planFlags) buildPlan(
 
 // waitFlags is embedded by each command that can follow its commit to the sites.
 type waitFlags struct {
-	Wait    bool          `help:"Wait until every site has the result, and name those that do not."`
+	Wait    bool          `help:"Wait until every site has the result and has rendered it, and name those that do not."`
 	Timeout time.Duration `default:"1m" help:"Time limit of --wait."`
+	selectorFlags
 	clientFlags
+}
+
+// connect refuses a selection that is invalid before anything is committed.
+func (f *waitFlags) connect(ctx context.Context, streams *console) (*client.Client, error) {
+	if f.hasSelection() && !f.Wait {
+		return nil, newExitError(exitUsage,
+			"--site, --region and --min-percent select what --wait checks; a change always goes to every site")
+	}
+	connection, err := f.clientFlags.connect(streams)
+	if err == nil && len(f.Site)+len(f.Region) > 0 {
+		_, err = connection.WaitFleet(ctx, 1, time.Millisecond, client.WithSites(f.buildSelector()),
+			client.WithNamesOnly())
+	}
+	return connection, err
 }
 
 // waitRecord is embedded by the result of each command with waitFlags.
@@ -78,16 +93,18 @@ func (r *waitRecord) setWait(result *client.WaitResult) { r.Wait = result }
 // commitRecord is a pointer to a struct that embeds waitRecord.
 type commitRecord interface{ setWait(*client.WaitResult) }
 
-// reportCommit prints summary, or record with --json, and waits for index with --wait.
+// reportCommit prints summary, or record with --json, and with --wait waits for index, which changed prefix.
 func (f *waitFlags) reportCommit(
-	ctx context.Context, streams *console, connection *client.Client, index uint64, summary string, record commitRecord,
+	ctx context.Context, streams *console, connection *client.Client, index uint64, prefix, summary string,
+	record commitRecord,
 ) error {
 	var printErr, waitErr error
 	if !f.JSON {
 		printErr = streams.printLine("index %d: %s", index, summary)
 	}
 	if f.Wait {
-		result, err := waitForFleet(ctx, streams, connection, index, f.Timeout, f.outputFlags)
+		wait := fleetWait{connection, index, f.Timeout, f.buildSelector(), &prefix}
+		result, err := wait.reportOutcome(ctx, streams, f.outputFlags)
 		record.setWait(result)
 		if err != nil {
 			// The commit has succeeded, so no failure of the wait may look retryable.
@@ -141,7 +158,7 @@ func (f *publishFlags) publishPlan(
 	if plan.RestoredIndex != 0 {
 		summary += fmt.Sprintf("; restored index %d", plan.RestoredIndex)
 	}
-	return f.reportCommit(ctx, streams, connection, index, summary, result)
+	return f.reportCommit(ctx, streams, connection, index, plan.Prefix, summary, result)
 }
 
 // describeLoss returns the consequence of plan that needs confirmation, or "". A
@@ -181,7 +198,7 @@ Examples:
 }
 
 func (c *applyCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
+	connection, err := c.connect(ctx, streams)
 	if err != nil {
 		return err
 	}

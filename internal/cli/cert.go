@@ -2,10 +2,12 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
 
+	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/bundle"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -91,10 +93,13 @@ func (c *certRenewCommand) Run(streams *console) error {
 		bundle.BuildPath(c.Dir, "NAME"))
 }
 
-type certCheckCommand struct{ deploymentFlags }
+type certCheckCommand struct {
+	selectorFlags
+	deploymentFlags
+}
 
 func (*certCheckCommand) Help() string {
-	return `Run it after distributing renewed files, and between the stages of a rotation. It lists the nodes that are unreachable or have other certificates, and then exits with code 9.
+	return `Run it after distributing renewed files, and between the stages of a rotation. It lists the nodes that are unreachable or have other certificates, and then exits with code 9, unless they are in maintenance.
 
 Example:
 
@@ -106,19 +111,24 @@ func (c *certCheckCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	outdated, err := bundle.ListOutdatedNodes(ctx, connection, c.Dir)
+	fleet, err := connection.GetFleetStatus(ctx, client.WithSites(c.buildSelector()))
 	if err != nil {
 		return err
 	}
+	check := c.checkSites(fleet.Sites, func(site *client.SiteStatus) bool {
+		site.Reason = bundle.ExplainOutdatedCredentials(site, c.Dir)
+		return site.Reason == ""
+	})
+	outdated, checkErr := check.listUnpassed(), check.buildError("not confirmed by")
 	if c.JSON || len(outdated) == 0 {
-		err = c.printResult(streams, outdated, "every node has loaded the certificates in its bundle")
-	} else {
-		err = printSites(streams, outdated)
+		return errors.Join(checkErr,
+			c.printResult(streams, outdated, "every node has loaded the certificates in its bundle"))
 	}
-	if len(outdated) > 0 {
-		return newExitError(exitCheckFailed, "not confirmed by %s", joinSiteNames(outdated))
+	if checkErr == nil {
+		defer streams.printNotice(
+			"The check passes without these nodes. Copy their bundles to them before they return.")
 	}
-	return err
+	return errors.Join(checkErr, printSites(streams, outdated))
 }
 
 type certRevokeCommand struct {

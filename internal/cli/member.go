@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/bundle"
@@ -36,11 +37,56 @@ func buildMemberRow(member client.Member) []any {
 
 type memberListCommand struct{ clientFlags }
 
-func (*memberListCommand) Help() string { return "Example:\n\n\tepilog member list" }
+func (*memberListCommand) Help() string {
+	return `Without a leader, it lists the voters that the answering node last knew, and says which of them answer.
+
+Example:
+
+	epilog member list`
+}
 
 func (c *memberListCommand) Run(ctx context.Context, streams *console) error {
-	fetch := func(connection *client.Client) ([]client.Member, error) { return connection.ListMembers(ctx) }
-	return runListing(streams, &c.clientFlags, fetch, memberHeader, buildMemberRow)
+	// leaderTimeout is enough for a leader that exists, and leaves time to poll the voters.
+	const leaderTimeout = 400 * time.Millisecond
+	connection, err := c.connect(streams)
+	if err != nil {
+		return err
+	}
+	shortContext, cancel := context.WithTimeout(ctx, leaderTimeout)
+	defer cancel()
+	members, err := connection.ListMembers(shortContext)
+	if err != nil {
+		fleet, fleetErr := connection.GetFleetStatus(ctx,
+			client.WithSites(client.SiteSelector{Role: string(peer.Voter)}))
+		if fleetErr != nil {
+			return fleetErr
+		} else if !fleet.Writes.Available {
+			return c.printLastKnown(streams, &fleet)
+		}
+		if members, err = connection.ListMembers(ctx); err != nil {
+			return err
+		}
+	}
+	return printTable(streams, c.outputFlags, members, memberHeader, buildMemberRow)
+}
+
+// polledMember is a voter as a node without a leader sees it.
+type polledMember struct {
+	client.Member
+	Reachable bool `json:"reachable"`
+}
+
+func (c *memberListCommand) printLastKnown(streams *console, fleet *client.FleetStatus) error {
+	members := make([]polledMember, len(fleet.Sites))
+	for i, voter := range fleet.Sites {
+		members[i] = polledMember{
+			client.Member{Name: voter.Name, Address: voter.Address, Region: voter.Region}, voter.HasAnswered(),
+		}
+	}
+	defer streams.printNotice("%s", fleet.Writes.Message)
+	return printTable(streams, c.outputFlags, members, memberHeader+" REACHABLE", func(member polledMember) []any {
+		return append(buildMemberRow(member.Member), member.Reachable)
+	})
 }
 
 // newVoterFlags is embedded by member add and member replace.

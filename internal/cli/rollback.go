@@ -28,7 +28,7 @@ Examples:
 }
 
 func (c *rollbackCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
+	connection, err := c.connect(ctx, streams)
 	if err != nil {
 		return err
 	}

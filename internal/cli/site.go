@@ -69,9 +69,10 @@ func (c *initCommand) readLayout() (layout bundle.Layout, err error) {
 }
 
 type siteCommand struct {
-	Add    siteAddCommand    `cmd:"" help:"Put sites on the roster and write their bundles."`
-	List   siteListCommand   `cmd:"" help:"List the roster."`
-	Retire siteRetireCommand `cmd:"" help:"Take a site off the roster and revoke its certificates."`
+	Add         siteAddCommand         `cmd:"" help:"Put sites on the roster and write their bundles."`
+	List        siteListCommand        `cmd:"" help:"List the roster."`
+	Maintenance siteMaintenanceCommand `cmd:"" help:"Mark a site as expected to be down, or end that."`
+	Retire      siteRetireCommand      `cmd:"" help:"Take a site off the roster and revoke its certificates."`
 }
 
 type siteAddCommand struct {
@@ -141,9 +142,32 @@ func (c *siteListCommand) Run(ctx context.Context, streams *console) error {
 			state := "active"
 			if site.Retired {
 				state = "retired"
+			} else if site.Maintenance {
+				state = "maintenance"
 			}
 			return []any{site.Name, site.Address, site.Region, site.FailureDomain, state}
 		})
+}
+
+type siteMaintenanceCommand struct {
+	Name  string `arg:"" help:"Name of the site."`
+	State string `arg:"" enum:"on,off" help:"One of ${enum}."`
+	clientFlags
+}
+
+func (*siteMaintenanceCommand) Help() string {
+	return `A site in maintenance still replicates and is still listed. It fails no wait, verify, status --stale or cert check, unless --site names it.
+
+Examples:
+
+	epilog site maintenance fra-1 on
+	epilog site maintenance fra-1 off`
+}
+
+func (c *siteMaintenanceCommand) Run(ctx context.Context, streams *console) error {
+	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
+		return connection.SetMaintenance(ctx, c.Name, c.State == "on")
+	})
 }
 
 type siteRetireCommand struct {

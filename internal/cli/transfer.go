@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ Examples:
 }
 
 func (c *importCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
+	connection, err := c.connect(ctx, streams)
 	if err != nil {
 		return err
 	}
@@ -70,7 +71,8 @@ func (c *importCommand) Run(ctx context.Context, streams *console) error {
 	if result.KeptPermanentCount > 0 {
 		summary += fmt.Sprintf(", %d kept as they are because they are permanent", result.KeptPermanentCount)
 	}
-	return c.reportCommit(ctx, streams, connection, result.Index, summary, &importRecord{Transfer: result})
+	prefix := cmp.Or(result.CommonPrefix, c.Prefix)
+	return c.reportCommit(ctx, streams, connection, result.Index, prefix, summary, &importRecord{Transfer: result})
 }
 
 type exportCommand struct {

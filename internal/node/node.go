@@ -44,6 +44,7 @@ type Node struct {
 	catchup    *catchup.Runner
 	membership *membership.Membership
 	service    *service.Service
+	fleet      *fleet.Fleet
 
 	genesis        system.Genesis
 	peerRegistry   *roster.Registry
@@ -160,12 +161,13 @@ func (n *Node) openService() error {
 	isOpen := make(chan struct{})
 	defer close(isOpen)
 	getStatus := func() apitypes.Status { <-isOpen; return n.service.GetStatus() }
-	fleetView := fleet.New(fleet.Config{
+	n.fleet = fleet.New(fleet.Config{
 		Name: n.self.Name, Endpoint: n.endpoint, Store: n.store, Status: getStatus, Liveness: n.getLiveness,
+		ListVoters: n.peerRegistry.ListVoters,
 	})
-	n.closers = append(n.closers, func() error { fleetView.Close(); return nil })
+	n.closers = append(n.closers, func() error { n.fleet.Close(); return nil })
 	n.service = service.New(service.Config{
-		Store: n.store, Node: n, Leader: router, Fleet: fleetView,
+		Store: n.store, Node: n, Leader: router, Fleet: n.fleet,
 		MaxStaleness: n.config.MaxStaleness, EstimateStaleness: n.estimateStaleness,
 		AnonymousRead: n.config.AnonymousRead,
 	})

@@ -27,7 +27,7 @@ func (n *Node) listParts() []part {
 	parts := []part{
 		n.store.Run, n.gossip.Run, n.catchup.Run, n.membership.Run, n.recordCatchUp,
 		n.repeatTask("record a divergence", readinessInterval, n.divergence.savePosition),
-		n.peerRegistry.Run, n.publishPeers,
+		n.peerRegistry.Run, n.publishPeers, n.fleet.Run,
 		func(ctx context.Context) error { return n.clones.Run(ctx, n.endpoint, n.config.Logger) },
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),
 		n.repeatTask("observe connectivity", settingsInterval, n.observeConnectivity),

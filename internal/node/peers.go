@@ -114,11 +114,15 @@ func (n *Node) followOwnAddress(context.Context) error {
 }
 
 func (n *Node) observeConnectivity(context.Context) error {
-	n.connectivity.Observe(roster.Observation{
+	n.connectivity.Observe(n.buildObservation())
+	return nil
+}
+
+func (n *Node) buildObservation() roster.Observation {
+	return roster.Observation{
 		Connectivity: n.endpoint.GetConnectivity(), Time: time.Now(),
 		HasPeers: n.peerRegistry.HasPeers(), NameError: n.peerRegistry.CheckVoterNames(),
-	})
-	return nil
+	}
 }
 
 // recordSession reports whether identity is revoked. The transport calls it for

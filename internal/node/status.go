@@ -15,6 +15,10 @@ import (
 	"github.com/hulvane/epilog/internal/transport"
 )
 
+// cutOffSilence is how long a node hears from no peer before its status says so. A
+// connected node hears several heartbeats and probes in that time.
+const cutOffSilence = 1200 * time.Millisecond
+
 // Stats holds the counters and gauges of every part.
 type Stats struct {
 	Store      store.Stats
@@ -66,8 +70,19 @@ func (n *Node) Status() apitypes.Status {
 	if n.divergence.hasDiverged(n.store) {
 		status.Alarms = append(status.Alarms, "the local log differs from the signed log of the peers")
 	}
+	// A sole voter whose sites are down hears nothing either, but it is current.
+	silence, cause := n.connectivity.MeasureSilence(n.buildObservation())
+	if silence >= cutOffSilence && (staleness == nil || *staleness >= cutOffSilence.Milliseconds()) {
+		status.CutOffMs, status.CutOffCause = silence.Milliseconds(), cause
+	}
 	if n.voter != nil {
 		raft := n.voter.consensus.Status()
+		for _, member := range raft.Members {
+			if !member.Learner || member.RetiredID != 0 {
+				status.VoterCount++
+			}
+		}
+		status.IsVoting = !raft.Recovering
 		status.IsLeader, status.Leader, status.Term = raft.IsLeader, raft.Leader.Name, raft.Term
 		if raft.Recovering {
 			status.Alarms = append(status.Alarms, "not voting: "+raft.Reason)

@@ -5,22 +5,33 @@ import (
 	"context"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
-// GetFleetStatus returns the status of every node. It works on a node that is not
-// ready too, because that is when an operator needs it.
-func (s *Service) GetFleetStatus(ctx context.Context) (apitypes.FleetStatus, error) {
-	return s.fleet.GetStatus(ctx)
+// GetFleetStatus returns the status of the selected nodes. It works on a node that is
+// not ready too, because that is when an operator needs it.
+func (s *Service) GetFleetStatus(ctx context.Context, selector apitypes.SiteSelector) (apitypes.FleetStatus, error) {
+	return s.fleet.GetStatus(ctx, selector)
 }
 
-// WaitFleet waits up to timeout until every site has applied index.
+// CheckTokenAtVoters authenticates secret for a node that is catching up, and so
+// does not know every token. It grants no right to stored data.
+func (s *Service) CheckTokenAtVoters(ctx context.Context, secret string) error {
+	if !s.tokenLookups.Allow() {
+		return errcode.New(errcode.Overloaded, "the node is catching up, and checks at most %d tokens a second",
+			tokenLookupsPerSecond)
+	}
+	return s.fleet.CheckToken(ctx, secret)
+}
+
+// WaitFleet waits up to timeout until the sites of query have its index.
 func (s *Service) WaitFleet(
-	ctx context.Context, caller *Caller, index uint64, timeout time.Duration,
+	ctx context.Context, caller *Caller, query apitypes.WaitQuery, timeout time.Duration,
 ) (apitypes.WaitResult, error) {
 	read, err := s.OpenRead(ctx, caller, &ReadOptions{})
 	if err == nil {
-		err = s.checkHistory(read.view, index)
+		err = s.checkHistory(read.view, query.Index)
 		read.Release()
 	}
 	if err != nil {
@@ -28,24 +39,24 @@ func (s *Service) WaitFleet(
 	}
 	ctx, cancel := s.limitWait(ctx, timeout)
 	defer cancel()
-	result, err := s.fleet.WaitIndex(ctx, index)
+	result, err := s.fleet.WaitIndex(ctx, query)
 	if !result.Complete && s.draining.Err() != nil {
 		err = errDraining
 	}
 	return result, err
 }
 
-// VerifyFleet compares the state of every site. It makes each of them read its
-// whole state, so it is reserved for administrators.
+// VerifyFleet compares the state of the selected sites. It makes each of them read
+// its whole state, so it is reserved for administrators.
 func (s *Service) VerifyFleet(
-	ctx context.Context, caller *Caller, timeout time.Duration,
+	ctx context.Context, caller *Caller, selector apitypes.SiteSelector, timeout time.Duration,
 ) (apitypes.VerifyResult, error) {
 	if err := cmp.Or(caller.CheckAdmin(), s.CheckReady()); err != nil {
 		return apitypes.VerifyResult{}, err
 	}
 	ctx, cancel := s.limitWait(ctx, timeout)
 	defer cancel()
-	result, err := s.fleet.VerifyState(ctx)
+	result, err := s.fleet.VerifyState(ctx, selector)
 	if result.Verdict == apitypes.VerdictIncomplete && s.draining.Err() != nil {
 		err = errDraining
 	}

@@ -40,9 +40,11 @@ type Leader interface {
 // Fleet observes the other nodes. *fleet.Fleet implements it. At the deadline of
 // ctx, WaitIndex and VerifyState return what they have.
 type Fleet interface {
-	GetStatus(ctx context.Context) (apitypes.FleetStatus, error)
-	WaitIndex(ctx context.Context, index uint64) (apitypes.WaitResult, error)
-	VerifyState(ctx context.Context) (apitypes.VerifyResult, error)
+	GetStatus(ctx context.Context, selector apitypes.SiteSelector) (apitypes.FleetStatus, error)
+	WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apitypes.WaitResult, error)
+	VerifyState(ctx context.Context, selector apitypes.SiteSelector) (apitypes.VerifyResult, error)
+	// CheckToken asks the voters whether secret is that of a valid token.
+	CheckToken(ctx context.Context, secret string) error
 	// ScanVoter returns a voter's first items of keys at index, at most limit.
 	ScanVoter(ctx context.Context, index uint64, keys kv.Range, limit int) (items []kv.Item, hasMore bool, err error)
 }
@@ -82,6 +84,7 @@ type Service struct {
 	writeBudget  []*budgetTier
 	readBudget   []*budgetTier
 	backupMutex  sync.Mutex
+	renderers    rendererTable
 
 	draining   context.Context
 	startDrain context.CancelFunc
@@ -138,6 +141,12 @@ func (s *Service) CheckReady() error {
 func (s *Service) GetStatus() apitypes.Status {
 	status := s.node.Status()
 	status.StalenessEstimateMs = apitypes.ToMilliseconds(s.EstimateStaleness())
+	status.Renderers = s.renderers.listRenderers(time.Now())
+	for _, renderer := range status.Renderers {
+		if renderer.Failure != "" {
+			status.Alarms = append(status.Alarms, renderer.DescribeFailure())
+		}
+	}
 	status.Ready, status.NotReadyReason = true, ""
 	if err := s.CheckReady(); err != nil {
 		status.Ready, status.NotReadyReason = false, errcode.From(err).Message

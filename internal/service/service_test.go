@@ -146,7 +146,7 @@ func TestLostIndexesAreHistoryMismatch(t *testing.T) {
 	_, err = node.Service.OpenWatch(t.Context(), service.LocalReader,
 		service.WatchOptions{WatchOptions: store.WatchOptions{FromIndex: 50}}, &service.ReadOptions{})
 	expectCode(t, "watch", err, errcode.HistoryMismatch)
-	_, err = node.Service.WaitFleet(t.Context(), service.LocalReader, 50, time.Second)
+	_, err = node.Service.WaitFleet(t.Context(), service.LocalReader, apitypes.WaitQuery{Index: 50}, time.Second)
 	expectCode(t, "wait", err, errcode.HistoryMismatch)
 }
 

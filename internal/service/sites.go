@@ -75,11 +75,12 @@ func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.S
 		})
 }
 
-// mergeSite validates site and carries over the revocations of existing.
+// mergeSite validates site and carries over the revocations and the maintenance of existing.
 func mergeSite(site *system.Site, existing system.Site) error {
 	if err := validateNode(site.Name, site.Address); err != nil {
 		return err
 	}
+	site.Maintenance = site.Maintenance || existing.Maintenance
 	switch {
 	case site.Retired && !existing.Retired:
 		return errcode.New(errcode.InvalidRequest, "site %s cannot be retired by adding it", site.Name)
@@ -110,16 +111,40 @@ func findSite(state kv.Reader, name string) (system.Site, error) {
 	return site, err
 }
 
+// refuseVoter fails with advice if name is a voter.
+func refuseVoter(state kv.Reader, name, advice string) error {
+	voterSet, _, err := system.VoterSets.Get(state, "")
+	if slices.ContainsFunc(voterSet.Voters, func(voter system.Site) bool { return voter.Name == name }) {
+		return errcode.New(errcode.InvalidRequest, "%s is a voter; %s", name, advice)
+	}
+	return err
+}
+
+// SetMaintenance records whether a site is expected to be down.
+func (s *Service) SetMaintenance(ctx context.Context, caller *Caller, name string, isEnabled bool) (uint64, error) {
+	message := "end maintenance of site " + name
+	if isEnabled {
+		message = "start maintenance of site " + name
+	}
+	return updateTable(ctx, s, caller, system.Sites, message, func(state kv.Reader) ([]kv.Op, error) {
+		site, err := findSite(state, name)
+		err = cmp.Or(refuseVoter(state, name, "writes depend on it, so no check may ignore it by default"), err)
+		switch {
+		case err != nil || site.Maintenance == isEnabled:
+			return nil, err
+		case site.Retired:
+			return nil, errcode.New(errcode.InvalidRequest, "site %s is retired", name)
+		}
+		site.Maintenance = isEnabled
+		return []kv.Op{system.Sites.Put(name, site)}, nil
+	})
+}
+
 // RetireSite takes a site off the roster and revokes its certificates.
 func (s *Service) RetireSite(ctx context.Context, caller *Caller, name string) (uint64, error) {
 	return updateTable(ctx, s, caller, system.Sites, "retire site "+name, func(state kv.Reader) ([]kv.Op, error) {
-		voterSet, _, err := system.VoterSets.Get(state, "")
-		if err != nil {
+		if err := refuseVoter(state, name, "removing the member revokes its certificates"); err != nil {
 			return nil, err
-		}
-		if slices.ContainsFunc(voterSet.Voters, func(voter system.Site) bool { return voter.Name == name }) {
-			return nil, errcode.New(errcode.InvalidRequest,
-				"%s is a voter; removing the member revokes its certificates", name)
 		}
 		site, err := findSite(state, name)
 		if err != nil || site.Retired {

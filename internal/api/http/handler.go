@@ -218,8 +218,12 @@ func (h *Handler) authorize(x *exchange) (err error) {
 		return nil
 	}
 	x.caller, err = h.authenticate(x.request)
-	if x.access == accessStatus && h.isLoopback && errcode.Of(err) == errcode.NotReady {
-		// A node that is catching up cannot check the token, which the route does not need.
+	if x.access == accessStatus && errcode.Of(err) == errcode.NotReady {
+		// A node that is catching up cannot check the token itself.
+		if !h.isLoopback {
+			secret, _ := parseBearerToken(x.request)
+			return h.service.CheckTokenAtVoters(x.request.Context(), secret)
+		}
 		x.caller, err = h.admitWithoutToken(x.request)
 	}
 	if err != nil {
@@ -240,16 +244,22 @@ func (h *Handler) authorize(x *exchange) (err error) {
 }
 
 func (h *Handler) authenticate(request *http.Request) (*service.Caller, error) {
-	credentials := request.Header["Authorization"]
-	if len(credentials) == 0 && h.isLoopback {
+	if len(request.Header["Authorization"]) == 0 && h.isLoopback {
 		return h.admitWithoutToken(request)
 	}
-	if len(credentials) == 1 {
-		if scheme, secret, _ := strings.Cut(credentials[0], " "); strings.EqualFold(scheme, "Bearer") {
-			return h.service.Authenticate(request.Context(), strings.TrimSpace(secret))
-		}
+	if secret, found := parseBearerToken(request); found {
+		return h.service.Authenticate(request.Context(), secret)
 	}
 	return nil, errcode.New(errcode.Unauthenticated, `this request needs the header "Authorization: Bearer TOKEN"`)
+}
+
+func parseBearerToken(request *http.Request) (secret string, found bool) {
+	credentials := request.Header["Authorization"]
+	if len(credentials) != 1 {
+		return "", false
+	}
+	scheme, secret, _ := strings.Cut(credentials[0], " ")
+	return strings.TrimSpace(secret), strings.EqualFold(scheme, "Bearer")
 }
 
 func (h *Handler) admitWithoutToken(request *http.Request) (*service.Caller, error) {

@@ -8,6 +8,7 @@ import (
 
 func buildRoutes() []route {
 	const read = "min_index timeout max_staleness consistency "
+	const selector = "site region role min_percent "
 	var routes []route
 	add := func(endpoint string, access access, parameters string, serve func(*exchange) error) {
 		method, pattern, _ := strings.Cut(endpoint, " ")
@@ -31,13 +32,15 @@ func buildRoutes() []route {
 	add("GET /healthz", accessPublic, "", serveHealth)
 	add("GET /readyz", accessPublic, "", serveReadiness)
 	add("GET /v1/status", accessStatus, "", serveStatus)
-	add("GET /v1/fleet/status", accessRoster, "", serveFleetStatus)
-	add("GET /v1/fleet/wait", accessRoster, "index timeout names_only", serveFleetWait)
-	add("POST /v1/fleet/verify", accessAdmin, "timeout", serveFleetVerify)
+	add("GET /v1/fleet/status", accessRoster, "site region role", serveFleetStatus)
+	add("GET /v1/fleet/wait", accessRoster, selector+"index timeout names_only render_prefix", serveFleetWait)
+	add("POST /v1/fleet/verify", accessAdmin, selector+"timeout", serveFleetVerify)
+	add("PUT /v1/renderers", accessReader, "", serveRendererReport)
 
 	add("GET /v1/sites", accessRoster, read, serveList((*service.Read).ListSites))
 	add("POST /v1/sites", accessAdmin, "", serveAddSites)
 	add("DELETE /v1/sites/*", accessAdmin, "", serveDeleteByName((*service.Service).RetireSite))
+	add("POST /v1/sites/*/maintenance", accessAdmin, "", serveSetMaintenance)
 	add("POST /v1/sites/*/revoke", accessAdmin, "", serveRevokeCertificates)
 	add("GET /v1/tokens", accessAdmin, read, serveList((*service.Read).ListTokens))
 	add("POST /v1/tokens", accessAdmin, "", serveCreateToken)

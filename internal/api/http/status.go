@@ -2,7 +2,13 @@ package http
 
 import (
 	"cmp"
+	"strconv"
+	"strings"
 	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 const (
@@ -23,20 +29,46 @@ func serveStatus(x *exchange) error {
 	return x.sendResult(x.service.GetStatus(), nil)
 }
 
+// getSelector returns the parameters site, region, role and min_percent.
+func (q *query) getSelector() apitypes.SiteSelector {
+	isComma := func(r rune) bool { return r == ',' }
+	selector := apitypes.SiteSelector{
+		Sites: strings.FieldsFunc(q.Get("site"), isComma), Regions: strings.FieldsFunc(q.Get("region"), isComma),
+		Role: q.Get("role"),
+	}
+	if role := peer.Role(selector.Role); role != "" && role != peer.Voter && role != peer.Replica {
+		q.rejectParameter("role", `"voter" or "replica"`)
+	}
+	if text := q.Get("min_percent"); text != "" {
+		selector.MinPercent, _ = strconv.ParseFloat(text, 64) // A failure gives an invalid percentage.
+		if !apitypes.IsValidPercent(selector.MinPercent) {
+			q.rejectParameter("min_percent", "a number above 0 and up to 100")
+		}
+	}
+	return selector
+}
+
 func serveFleetStatus(x *exchange) error {
-	return x.sendResult(x.service.GetFleetStatus(x.request.Context()))
+	selector := x.query.getSelector()
+	if x.query.err != nil {
+		return x.query.err
+	}
+	return x.sendResult(x.service.GetFleetStatus(x.request.Context(), selector))
 }
 
 func serveFleetWait(x *exchange) error {
-	index, timeout := x.query.getUint("index"), cmp.Or(x.query.getTimeout(), defaultWaitTimeout)
-	isNamesOnly := x.query.getBool("names_only")
-	if index == 0 {
+	query := apitypes.WaitQuery{Index: x.query.getUint("index"), SiteSelector: x.query.getSelector()}
+	timeout, isNamesOnly := cmp.Or(x.query.getTimeout(), defaultWaitTimeout), x.query.getBool("names_only")
+	if x.query.Has("render_prefix") {
+		query.RenderPrefix = new(x.query.Get("render_prefix"))
+	}
+	if query.Index == 0 {
 		x.query.rejectParameter("index", "a positive integer")
 	}
 	if x.query.err != nil {
 		return x.query.err
 	}
-	result, err := x.service.WaitFleet(x.request.Context(), x.caller, index, timeout)
+	result, err := x.service.WaitFleet(x.request.Context(), x.caller, query, timeout)
 	if isNamesOnly {
 		result.KeepOnlyNames()
 	}
@@ -44,9 +76,27 @@ func serveFleetWait(x *exchange) error {
 }
 
 func serveFleetVerify(x *exchange) error {
-	timeout := cmp.Or(x.query.getTimeout(), defaultVerifyTimeout)
+	selector, timeout := x.query.getSelector(), cmp.Or(x.query.getTimeout(), defaultVerifyTimeout)
 	if x.query.err != nil {
 		return x.query.err
 	}
-	return x.sendResult(x.service.VerifyFleet(x.request.Context(), x.caller, timeout))
+	return x.sendResult(x.service.VerifyFleet(x.request.Context(), x.caller, selector, timeout))
+}
+
+func serveSetMaintenance(x *exchange) error {
+	maintenance, err := readJSON[apitypes.Maintenance](x)
+	if err != nil {
+		return err
+	} else if maintenance.Enabled == nil {
+		return errcode.New(errcode.InvalidRequest, `member "enabled" is missing`)
+	}
+	return x.sendIndex(x.service.SetMaintenance(x.request.Context(), x.caller, x.wildcard, *maintenance.Enabled))
+}
+
+func serveRendererReport(x *exchange) error {
+	report, err := readJSON[apitypes.RendererReport](x)
+	if err != nil {
+		return err
+	}
+	return x.sendResult(healthy, x.service.RecordRenderer(x.caller, report))
 }

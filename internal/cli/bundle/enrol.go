@@ -122,27 +122,19 @@ func (d *Deployment) AddVoter(
 	return members, nil
 }
 
-// ListOutdatedNodes returns the nodes that do not currently report the
-// credentials in their bundles, each with the cause as its Reason.
-func ListOutdatedNodes(ctx context.Context, connection *client.Client, directory string) ([]client.SiteStatus, error) {
-	fleet, err := connection.GetFleetStatus(ctx)
-	if err != nil {
-		return nil, err
+// ExplainOutdatedCredentials returns "" if site currently reports the credentials of
+// its bundle in directory, and otherwise the cause.
+func ExplainOutdatedCredentials(site *client.SiteStatus, directory string) string {
+	switch expected, err := auth.LoadCredentials(BuildPath(directory, site.Name)); {
+	case err != nil:
+		return err.Error()
+	case !site.HasAnswered():
+		return site.Reason
+	case site.Report.CredentialsFingerprint != expected.Fingerprint():
+		return "its loaded certificates differ from those in its bundle"
+	default:
+		return ""
 	}
-	var outdated []client.SiteStatus
-	for _, site := range fleet.Sites {
-		switch expected, err := auth.LoadCredentials(BuildPath(directory, site.Name)); {
-		case err != nil:
-			site.Reason = err.Error()
-		case site.State == client.SiteUnreachable || site.Report == nil:
-		case site.Report.CredentialsFingerprint != expected.Fingerprint():
-			site.Reason = "its loaded certificates differ from those in its bundle"
-		default:
-			continue
-		}
-		outdated = append(outdated, site)
-	}
-	return outdated, nil
 }
 
 // fetchNodes returns the cluster's voters and roster, after checking that the

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 const (
@@ -50,9 +52,13 @@ func writeCandidate(path string, format Formatter, snapshot *Snapshot) (*candida
 		return nil, err
 	}
 	output := &Output{Writer: bufio.NewWriterSize(writerFunc(c.writeAndCompare), outputBufferSize)}
-	if err := errors.Join(format(output, snapshot), output.Flush()); err != nil {
+	formatErr := format(output, snapshot)
+	if err := output.Flush(); err != nil {
 		c.close()
 		return nil, err
+	} else if formatErr != nil {
+		c.close()
+		return nil, stepError{apitypes.RenderFormat, formatErr}
 	}
 	if !c.isChanged {
 		_, err := existing.Read(make([]byte, 1))

@@ -2,7 +2,8 @@
 //
 // A Renderer scans the prefix once into a mirror, and then applies watch events to
 // it. After each change a Formatter writes a Snapshot of the mirror to a candidate
-// file, which File checks, renames over the output and activates.
+// file, which File checks, renames over the output and activates. A reporter sends
+// each outcome to the site's node, for its status and for `apply --wait`.
 //
 // Invariants:
 //   - Each version of the file holds the whole prefix at one index.

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // errFileIsNewer reports that another process has rendered a later index.
@@ -75,7 +77,7 @@ func (f *File) prepareCandidate(ctx context.Context, candidate *candidate) error
 		return err
 	}
 	if err := runCommand(ctx, f.CheckCommand, candidate.Name(), f.CommandTimeout); err != nil {
-		return fmt.Errorf("the check command failed: %w", err)
+		return stepError{apitypes.RenderCheck, fmt.Errorf("the check command failed: %w", err)}
 	}
 	return candidate.Sync()
 }
@@ -133,7 +135,9 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string) error {
 		return nil
 	}
 	if err := runCommand(ctx, f.ReloadCommand, f.Path, f.CommandTimeout); err != nil {
-		return fmt.Errorf("%s is current, but the reload command failed: %w", f.Path, err)
+		return stepError{
+			apitypes.RenderReload, fmt.Errorf("%s is current, but the reload command failed: %w", f.Path, err),
+		}
 	}
 	return os.RemoveAll(markerPath) // Another process may have removed it.
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tidwall/btree"
 
@@ -22,8 +23,12 @@ type mirror struct {
 	// changed is signaled after the scan, and after each event that changes a key or a value.
 	changed chan struct{}
 
+	// hasProgressed is set at each line of the watch.
+	hasProgressed atomic.Bool
+
 	mutex sync.Mutex
-	index uint64
+	// changedIndex is the index of the last event that changed a key or a value, if any.
+	index, changedIndex uint64
 	// values is keyed without the prefix.
 	values btree.Map[string, string]
 	// hasHeldKeys is set once any state of the mirror has had a key.
@@ -87,9 +92,11 @@ func (m *mirror) applyEvent(event *client.Event) error {
 	defer m.mutex.Unlock()
 	for i := range event.Ops {
 		if m.applyOp(&event.Ops[i]) {
+			m.changedIndex = event.Index
 			syncutil.Notify(m.changed)
 		}
 	}
+	m.hasProgressed.Store(true)
 	m.index = max(m.index, event.Index)
 	m.hasHeldKeys = m.hasHeldKeys || m.values.Len() > 0
 	return nil
@@ -133,6 +140,16 @@ func (m *mirror) deleteRange(start, end string) (isChanged bool) {
 		m.values.Delete(key)
 	}
 	return len(keys) > 0
+}
+
+// extendIndex returns the highest index at which the prefix is known to be as at index.
+func (m *mirror) extendIndex(index uint64) uint64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.changedIndex > index {
+		return index
+	}
+	return m.index
 }
 
 // copyTo overwrites snapshot with the current state, and reuses its memory. It

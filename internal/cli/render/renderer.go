@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 const (
@@ -44,12 +46,16 @@ type Renderer struct {
 	// supersededIndex is a recorded index that the cluster's history does not contain.
 	supersededIndex uint64
 	loggedWarnings  []string
+	reporter        *reporter
 }
 
 // RenderOnce makes the file equal to the prefix at one index.
 func (r *Renderer) RenderOnce(ctx context.Context) error {
+	r.reporter = newReporter(r)
+	defer func() { r.reporter.sendFinalReport(ctx, ctx.Err() == nil) }()
 	m, err := r.loadMirror(ctx)
 	if err != nil {
+		r.reporter.recordReadFailure()
 		return err
 	}
 	err = r.installMirror(ctx, m)
@@ -63,6 +69,18 @@ func (r *Renderer) RenderOnce(ctx context.Context) error {
 // Run keeps the file current until ctx ends. After a failure it keeps the last
 // good file and retries, unless the token is refused and cannot change.
 func (r *Renderer) Run(ctx context.Context) error {
+	r.reporter = newReporter(r)
+	reportContext, stopReports := context.WithCancel(ctx)
+	var reports sync.WaitGroup
+	reports.Go(func() { r.reporter.run(reportContext) })
+	err := r.keepCurrent(ctx)
+	stopReports()
+	reports.Wait()
+	r.reporter.sendFinalReport(ctx, err != nil)
+	return err
+}
+
+func (r *Renderer) keepCurrent(ctx context.Context) error {
 	var m *mirror
 	var hasLoaded bool
 	for ctx.Err() == nil {
@@ -74,9 +92,11 @@ func (r *Renderer) Run(ctx context.Context) error {
 			hasLoaded = true
 			err = r.followMirror(ctx, m)
 		}
-		switch code := client.CodeOf(err); {
-		case ctx.Err() != nil:
+		if ctx.Err() != nil {
 			return nil
+		}
+		r.reporter.recordReadFailure()
+		switch code := client.CodeOf(err); {
 		case code == client.Unauthenticated || code == client.Forbidden:
 			if !r.IsTokenRotated || !hasLoaded {
 				return err
@@ -147,11 +167,12 @@ func (r *Renderer) followMirror(ctx context.Context, m *mirror) error {
 	}
 }
 
-func (r *Renderer) installMirror(ctx context.Context, m *mirror) error {
+func (r *Renderer) installMirror(ctx context.Context, m *mirror) (err error) {
 	r.isPrefixKnown = m.copyTo(&r.snapshot) || r.isPrefixKnown
+	defer func() { r.reporter.recordInstallation(m, r.snapshot.Index, err) }()
 	if !r.isPrefixKnown && !r.AllowEmpty {
-		return fmt.Errorf("prefix %q has no keys at index %d; pass --allow-empty to render it",
-			r.Prefix, r.snapshot.Index)
+		return stepError{apitypes.RenderEmpty, fmt.Errorf(
+			"prefix %q has no keys at index %d; pass --allow-empty to render it", r.Prefix, r.snapshot.Index)}
 	}
 	result, err := r.File.install(ctx, r.Format, &r.snapshot, r.supersededIndex)
 	if result.isChanged {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hulvane/epilog/client"
@@ -27,6 +28,8 @@ type Transfer struct {
 	// KeptPermanentCount counts the expiring entries that an import skipped because
 	// their keys are permanent. KeyCount excludes them.
 	KeptPermanentCount int `json:"kept_permanent,omitzero"`
+	// CommonPrefix starts every key of an atomic import.
+	CommonPrefix string `json:"-"`
 }
 
 // Import writes the unexpired entries of source in one transaction, which is
@@ -44,7 +47,14 @@ func Import(
 	if err != nil || len(template.Ops) == 0 {
 		return Transfer{}, err
 	}
-	return commitImport(ctx, connection, template)
+	result, err := commitImport(ctx, connection, template)
+	result.CommonPrefix = template.Ops[0].Key
+	for i := range template.Ops {
+		for !strings.HasPrefix(template.Ops[i].Key, result.CommonPrefix) {
+			result.CommonPrefix = result.CommonPrefix[:len(result.CommonPrefix)-1]
+		}
+	}
+	return result, err
 }
 
 // commitImport commits txn, and counts its keys.

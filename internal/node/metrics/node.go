@@ -53,6 +53,16 @@ func writeStatus(w sampleWriter, status *apitypes.Status) {
 	w.addGauge("known_commit_index", "Highest committed index that the node has heard of.",
 		float64(status.KnownCommitIndex))
 	w.addGauge("alarms", "Conditions that need an operator; epilog status names them.", float64(len(status.Alarms)))
+	w.addFlag("cut_off", "1 while the node hears from no peer.", status.CutOffMs > 0)
+	renderFailureCount := 0
+	for _, renderer := range status.Renderers {
+		if renderer.Failure != "" {
+			renderFailureCount++
+		}
+	}
+	w.addGauge("renderers", "Processes of epilog render that report to the node.", float64(len(status.Renderers)))
+	w.addGauge("renderers_failing", "Those whose last update failed, or that no longer report; each is an alarm.",
+		float64(renderFailureCount))
 	w.addGauge("disk_used_bytes", "Size of the node's data.", float64(status.Disk.UsedBytes))
 	w.addGauge("disk_free_bytes", "Space available in the data directory.", float64(status.Disk.FreeBytes))
 	w.addFlag("disk_failing", "1 while the node cannot write, or has found damage.", status.Disk.Error != "")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -29,12 +30,17 @@ type Observation struct {
 }
 
 // ConnectivityMonitor logs one warning when the node has lost every peer or cannot
-// send to some, and one line when that ends. Call Observe about once a second, from
-// one goroutine.
+// send to some, and one line when that ends. Call Observe about once a second. It is
+// safe for concurrent use.
 type ConnectivityMonitor struct {
 	Logger *slog.Logger
 
 	cause atomic.Pointer[string]
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// latestContact is lastContact, except that MeasureSilence advances it too.
+	latestContact Observation
 	// lastContact is the last observation with a new authenticated packet.
 	lastContact Observation
 	silentCount int
@@ -53,8 +59,26 @@ func (m *ConnectivityMonitor) GetCause() string {
 	return ""
 }
 
+// MeasureSilence returns a lower bound on how long no peer has been heard, and the likely cause.
+func (m *ConnectivityMonitor) MeasureSilence(observed Observation) (silence time.Duration, cause string) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.recordContact(observed)
+	return observed.Time.Sub(m.latestContact.Time), m.explainSilence(observed)
+}
+
+func (m *ConnectivityMonitor) recordContact(observed Observation) {
+	isNew := observed.PacketsAuthenticated > m.latestContact.PacketsAuthenticated
+	if isNew || !observed.HasPeers || m.latestContact.Time.IsZero() {
+		m.latestContact = observed
+	}
+}
+
 // Observe updates the state, and logs its changes.
 func (m *ConnectivityMonitor) Observe(observed Observation) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.recordContact(observed)
 	if observed.HasPeers && observed.PacketsAuthenticated == m.lastContact.PacketsAuthenticated {
 		m.silentCount++
 		if m.silentCount >= confirmationCount {
@@ -99,9 +123,9 @@ func (m *ConnectivityMonitor) explainSilence(observed Observation) string {
 		return "`epilog dev isolate` has cut this node off"
 	case failure != nil && observed.Time.Sub(failure.Time) <= maxFailureAge:
 		return describeSendFailure(failure)
-	case observed.HandshakesRejected > m.lastContact.HandshakesRejected:
+	case observed.HandshakesRejected > m.latestContact.HandshakesRejected:
 		return "this node rejects its peers' certificates; check that its bundle is current and of this cluster"
-	case observed.PacketsReceived > m.lastContact.PacketsReceived:
+	case observed.PacketsReceived > m.latestContact.PacketsReceived:
 		return "packets arrive but no session starts; peers may have retired this node, revoked its certificate, " +
 			"or run a release with another protocol"
 	case observed.NameError != nil:

@@ -33,6 +33,12 @@ type Revocation struct {
 	IssuedBefore time.Time `json:"issued_before"`
 }
 
+// Maintenance is the body of POST /v1/sites/{name}/maintenance.
+type Maintenance struct {
+	// Enabled is required.
+	Enabled *bool `json:"enabled"`
+}
+
 // Token is a token's name and rights.
 type Token struct {
 	Name          string   `json:"name"`

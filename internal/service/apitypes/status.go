@@ -33,6 +33,14 @@ type Status struct {
 	CredentialsFingerprint string `json:"credentials_fingerprint,omitempty"`
 	// Alarms lists conditions that need an operator, such as a cloned identity.
 	Alarms []string `json:"alarms,omitempty"`
+	// CutOffMs is positive while the node hears from no peer: for at least that long.
+	CutOffMs    int64  `json:"cut_off_ms,omitzero"`
+	CutOffCause string `json:"cut_off_cause,omitempty"`
+	// VoterCount, on a voter, is the number of members of which a write needs a majority.
+	VoterCount int  `json:"voter_count,omitzero"`
+	IsVoting   bool `json:"is_voting,omitzero"`
+	// Renderers lists the `epilog render` processes that report to the node.
+	Renderers []Renderer `json:"renderers,omitempty"`
 	// Counters is omitted from the reports in a FleetStatus.
 	Counters Counters `json:"counters,omitzero"`
 }
@@ -87,93 +95,4 @@ func ToMilliseconds(bound time.Duration, known bool) *int64 {
 		return nil
 	}
 	return new((bound + time.Millisecond - 1).Milliseconds())
-}
-
-// SiteState classifies a site in the fleet view.
-type SiteState string
-
-// The states. Only a recent report can make a site SiteCurrent or SiteBehind.
-const (
-	SiteCurrent     SiteState = "current"
-	SiteBehind      SiteState = "behind"
-	SiteUnreachable SiteState = "unreachable"
-)
-
-// SiteStatus is what the asked node knows of one site or voter.
-type SiteStatus struct {
-	Name    string    `json:"name"`
-	Role    string    `json:"role"`
-	Region  string    `json:"region,omitempty"`
-	Address string    `json:"address"`
-	State   SiteState `json:"state"`
-	// Reason says why State is not SiteCurrent.
-	Reason string `json:"reason,omitempty"`
-	// StalenessMs bounds the site's staleness now: the reported staleness plus
-	// ReportAgeMs. It is nil if unknown.
-	StalenessMs *int64 `json:"staleness_ms"`
-	// Report and ReportAgeMs are nil if the site has never answered.
-	ReportAgeMs *int64  `json:"report_age_ms"`
-	Report      *Status `json:"report,omitempty"`
-	// MembershipHint is SWIM's opinion, "alive" or "dead". It never affects State.
-	MembershipHint string `json:"membership_hint,omitempty"`
-}
-
-// FleetStatus is the response of GET /v1/fleet/status.
-type FleetStatus struct {
-	// Index is the highest commit index that any report names.
-	Index  uint64 `json:"index"`
-	Leader string `json:"leader,omitempty"`
-	// Sites holds the voters, then the replicas, each ordered by name.
-	Sites []SiteStatus `json:"sites"`
-}
-
-// WaitResult is the response of GET /v1/fleet/wait.
-type WaitResult struct {
-	Index        uint64       `json:"index"`
-	Complete     bool         `json:"complete"`
-	SiteCount    int          `json:"site_count"`
-	ReachedCount int          `json:"reached_count"`
-	Behind       []SiteStatus `json:"behind"`
-	// BehindNames replaces the content of Behind if the request has names_only.
-	BehindNames []string `json:"behind_names,omitempty"`
-}
-
-// KeepOnlyNames moves the sites of Behind to BehindNames.
-func (r *WaitResult) KeepOnlyNames() {
-	for i := range r.Behind {
-		r.BehindNames = append(r.BehindNames, r.Behind[i].Name)
-	}
-	r.Behind = r.Behind[:0]
-}
-
-// Verdict is the outcome of a comparison of state.
-type Verdict string
-
-// The verdicts. VerdictIncomplete means that a comparison was not possible.
-const (
-	VerdictEqual      Verdict = "equal"
-	VerdictDifferent  Verdict = "different"
-	VerdictIncomplete Verdict = "incomplete"
-)
-
-// SiteDigest is one site's part of a VerifyResult.
-type SiteDigest struct {
-	Name     string  `json:"name"`
-	Verdict  Verdict `json:"verdict"`
-	Digest   string  `json:"digest,omitempty"`
-	KeyCount uint64  `json:"key_count"`
-	// Reason explains VerdictIncomplete.
-	Reason string `json:"reason,omitempty"`
-}
-
-// VerifyResult is the response of POST /v1/fleet/verify.
-type VerifyResult struct {
-	Index uint64 `json:"index"`
-	// Verdict is VerdictEqual only if it is that of every site.
-	Verdict Verdict `json:"verdict"`
-	// Digest and KeyCount are those of the reference state, the most common
-	// among the voters.
-	Digest   string       `json:"digest"`
-	KeyCount uint64       `json:"key_count"`
-	Sites    []SiteDigest `json:"sites"`
 }

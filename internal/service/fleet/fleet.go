@@ -1,8 +1,3 @@
-// Package fleet answers questions about every node of a cluster: its status,
-// whether it has applied an index, and whether its state equals the others'.
-//
-// The node that is asked polls the others directly, and only while someone asks.
-// Concurrent requesters share the polls: at most one per site is in flight.
 package fleet
 
 import (
@@ -12,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
@@ -41,6 +37,8 @@ type Config struct {
 	Status func() apitypes.Status
 	// Liveness, if set, returns whether SWIM believes each member to be alive.
 	Liveness func() map[string]bool
+	// ListVoters, if set, returns the voters even while the store has no roster.
+	ListVoters func() []system.Site
 }
 
 // Fleet is both sides of the protocol. It is safe for concurrent use.
@@ -56,9 +54,10 @@ type Fleet struct {
 	past     pastReader
 
 	// mutex guards the fields below and the mutable fields of each site.
-	mutex        sync.Mutex
-	roster       *roster
-	verification *verification
+	mutex  sync.Mutex
+	roster *roster
+	// verifications holds those in progress, by the names of their sites.
+	verifications map[string]*verification
 }
 
 // New returns a Fleet that already answers other nodes' calls.
@@ -66,6 +65,7 @@ func New(config Config) *Fleet {
 	f := &Fleet{
 		config: config, limiter: rate.NewLimiter(callsPerSecond, callBurst),
 		unanswered: make(chan struct{}, maxUnansweredCalls), roster: &roster{},
+		verifications: map[string]*verification{},
 	}
 	f.lifetime, f.stop = context.WithCancel(context.Background())
 	f.past.store, f.past.slots = config.Store, make(chan struct{}, maxPastReads)

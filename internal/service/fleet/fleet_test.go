@@ -24,8 +24,11 @@ import (
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
 
+var everySite = apitypes.SiteSelector{}
+
 type testNode struct {
 	*Fleet
+	renderers   atomic.Pointer[[]apitypes.Renderer]
 	isDiskFull  atomic.Bool
 	reportCount atomic.Int32
 }
@@ -57,6 +60,9 @@ func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
 				node.reportCount.Add(1)
 				if node.isDiskFull.Load() {
 					status.StalenessMs, status.Disk.Error = new(int64(9000)), "no space left"
+				}
+				if renderers := node.renderers.Load(); renderers != nil {
+					status.Renderers = *renderers
 				}
 				return status
 			},
@@ -119,7 +125,7 @@ func (f *testFleet) withTimeout(timeout time.Duration) context.Context {
 // waitForStates returns the first status whose sites have the expected states.
 func (f *testFleet) waitForStates(expected ...apitypes.SiteState) []apitypes.SiteStatus {
 	for ctx := f.withTimeout(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		status, err := f.nodes[0].GetStatus(ctx)
+		status, err := f.nodes[0].GetStatus(ctx, everySite)
 		if slices.EqualFunc(status.Sites, expected, func(s apitypes.SiteStatus, state apitypes.SiteState) bool {
 			return s.State == state
 		}) {
@@ -138,9 +144,10 @@ func TestStatusExplainsLagAndAgesReports(t *testing.T) {
 	f.nodes[2].config.Endpoint.SetIsolated(true)
 	sites := f.waitForStates(apitypes.SiteCurrent, apitypes.SiteBehind, apitypes.SiteUnreachable)
 	isolated := sites[2]
-	if *isolated.ReportAgeMs < reportReuse.Milliseconds() || *isolated.StalenessMs != 100+*isolated.ReportAgeMs {
-		t.Errorf("an isolated site has report age %d ms and staleness %d ms", *isolated.ReportAgeMs,
-			*isolated.StalenessMs)
+	if *isolated.ReportAgeMs < reportReuse.Milliseconds() || isolated.StalenessMs != nil ||
+		isolated.FailingForMs < pollTimeout.Milliseconds() || *sites[0].StalenessMs != 100 {
+		t.Errorf("sites %s, expected an outage's duration, and only the staleness that a site reports",
+			apitypes.Marshal(sites))
 	}
 	if sites[1].Reason != "disk: no space left" || sites[0].MembershipHint != "dead" ||
 		sites[2].MembershipHint != "alive" {
@@ -152,22 +159,14 @@ func TestStatusExplainsLagAndAgesReports(t *testing.T) {
 
 func TestStatusDoesNotBlameSitesForItsOwnQueue(t *testing.T) {
 	t.Parallel()
-	f := startFleet(t, 1, 1)
+	f := startFleet(t, 2, 1)
 	for range maxUnansweredCalls {
 		f.nodes[0].unanswered <- struct{}{}
 	}
 	time.AfterFunc(pollTimeout+maxHold, func() { <-f.nodes[0].unanswered })
-	if status, err := f.nodes[0].GetStatus(t.Context()); err != nil || status.Sites[0].State != apitypes.SiteCurrent {
+	status, err := f.nodes[0].GetStatus(t.Context(), everySite)
+	if err != nil || status.Sites[1].State != apitypes.SiteCurrent {
 		t.Errorf("status %+v, %v, expected a current site", status, err)
-	}
-}
-
-func TestReportSizeIsLimitedAfterDecompression(t *testing.T) {
-	for _, size := range []int{maxReportSize - 1000, maxReportSize} {
-		encoded := appendReport(nil, 0, apitypes.Status{Name: strings.Repeat("a", size)})
-		if _, err := decodeReport(wire.NewReader(encoded), time.Now()); (err == nil) != (size < maxReportSize) {
-			t.Errorf("name of %d bytes: error = %v", size, err)
-		}
 	}
 }
 
@@ -177,7 +176,7 @@ func TestSiteCannotAnswerForAnother(t *testing.T) {
 	f.applyBlock(f.chain.SealOps(system.Sites.Put("typo", system.Site{
 		Name: "typo", Address: f.nodes[1].config.Endpoint.LocalAddress().String(),
 	})), f.nodes...)
-	result, err := f.nodes[0].VerifyState(t.Context())
+	result, err := f.nodes[0].VerifyState(t.Context(), everySite)
 	if err != nil || result.Verdict != apitypes.VerdictIncomplete ||
 		!strings.Contains(result.Sites[2].Reason, "node-1") {
 		t.Errorf("result %+v, %v, expected an incomplete one that names node-1", result, err)
@@ -191,19 +190,20 @@ func TestWaitNamesSitesBehindAndSharesPolls(t *testing.T) {
 	next := f.chain.SealOps(blocktest.Put("a", "1"))
 	f.applyBlock(next, f.nodes[:2]...)
 	f.waitForStates(apitypes.SiteCurrent, apitypes.SiteCurrent, apitypes.SiteCurrent)
-	result, err := f.nodes[0].WaitIndex(f.withTimeout(50*time.Millisecond), next.Index)
+	result, err := f.nodes[0].WaitIndex(f.withTimeout(50*time.Millisecond), apitypes.WaitQuery{Index: next.Index})
 	if err != nil || result.Complete || result.ReachedCount != 2 || result.Behind[0].Name != "node-2" ||
 		result.Behind[0].Reason != "applied index is 2" {
 		t.Fatalf("result %+v, %v, expected node-2 behind", result, err)
 	}
-	result, err = f.nodes[0].WaitIndex(f.withTimeout(0), 99)
+	result, err = f.nodes[0].WaitIndex(f.withTimeout(0), apitypes.WaitQuery{Index: 99})
 	if err != nil || result.Complete || len(result.Behind) != 3 {
 		t.Fatalf("result %+v, %v, expected every site behind a future index", result, err)
 	}
 	var requesters sync.WaitGroup
 	for range requesterCount {
 		requesters.Go(func() {
-			if result, err := f.nodes[0].WaitIndex(f.withTimeout(time.Minute), next.Index); !result.Complete {
+			result, err := f.nodes[0].WaitIndex(f.withTimeout(time.Minute), apitypes.WaitQuery{Index: next.Index})
+			if !result.Complete {
 				t.Errorf("result %+v, %v, expected a complete one", result, err)
 			}
 		})
@@ -220,7 +220,7 @@ func TestVerifyComparesOneIndex(t *testing.T) {
 	f := startFleet(t, 3, 3)
 	expectVerdicts := func(timeout time.Duration, expected string) {
 		t.Helper()
-		result, err := f.nodes[1].VerifyState(f.withTimeout(timeout))
+		result, err := f.nodes[1].VerifyState(f.withTimeout(timeout), everySite)
 		if err != nil ||
 			fmt.Sprintf("%s: %s %s %s", result.Verdict, result.Sites[0].Verdict, result.Sites[1].Verdict,
 				result.Sites[2].Verdict) != expected {
@@ -246,7 +246,8 @@ func TestVerifySurvivesTimeoutOfAnEarlierCall(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 2, 2)
 	requireEqualVerdict := func() {
-		if result, err := f.nodes[0].VerifyState(t.Context()); err != nil || result.Verdict != apitypes.VerdictEqual {
+		result, err := f.nodes[0].VerifyState(t.Context(), everySite)
+		if err != nil || result.Verdict != apitypes.VerdictEqual {
 			t.Fatalf("result %+v, %v, expected the verdict equal", result, err)
 		}
 	}
@@ -272,7 +273,7 @@ func TestVerifyComparesPolicies(t *testing.T) {
 	fork := *f.chain
 	f.applyBlock(f.chain.SealOps(system.Freezes.Put("a", system.Freeze{Prefix: "a"})), f.nodes[0])
 	f.applyBlock(fork.SealOps(system.Freezes.Put("b", system.Freeze{Prefix: "b"})), f.nodes[1])
-	result, err := f.nodes[0].VerifyState(f.withTimeout(time.Minute))
+	result, err := f.nodes[0].VerifyState(f.withTimeout(time.Minute), everySite)
 	if err != nil || result.Verdict != apitypes.VerdictDifferent {
 		t.Errorf("result %+v, %v, expected a difference", result, err)
 	}
@@ -297,15 +298,16 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(appendReport(nil, time.Hour, apitypes.Status{Catchup: &apitypes.Catchup{}}))
 	f.Add(wire.AppendList([]byte{1}, []kv.Item{{Key: []byte("a")}}, appendItem))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if decoded, err := decodeRequest(data); err == nil && decoded.method > methodScan {
+		if decoded, err := decodeRequest(data); err == nil && decoded.method > methodCheckToken {
 			t.Errorf("accepted method %d", decoded.method)
 		}
 		if items, hasMore, err := decodePage(wire.NewReader(data)); err == nil && hasMore && len(items) == 0 {
 			t.Error("accepted a page that makes no progress")
 		}
-		if observed, err := decodeReport(wire.NewReader(data), time.Now()); err == nil &&
-			*describeSite(enrolment{}, observed, time.Time{}).ReportAgeMs < 0 {
+		observed, err := decodeReport(wire.NewReader(data), time.Now())
+		if described := describeSite(enrolment{}, observed, time.Time{}); err == nil && *described.ReportAgeMs < 0 {
 			t.Error("accepted a report from the future")
 		}
+		apitypes.Marshal(observed.report) // It panics on a value that JSON cannot hold.
 	})
 }

@@ -17,6 +17,8 @@ const (
 	pollTimeout = 2 * time.Second
 	// minPollInterval paces the repeated polls of a site that fails at once.
 	minPollInterval = 250 * time.Millisecond
+	// maxFailureGap is the longest time between two failed polls of one outage.
+	maxFailureGap = time.Minute
 )
 
 // observation is the outcome of the polls of one site so far.
@@ -28,6 +30,15 @@ type observation struct {
 	reportedAt time.Time
 	// err is set if the last poll failed.
 	err error
+	// The polls from firstFailureAt to lastFailureAt have all failed.
+	firstFailureAt, lastFailureAt time.Time
+}
+
+func (o *observation) recordFailure(err error, sentAt time.Time) {
+	if o.err == nil || sentAt.Sub(o.lastFailureAt) > maxFailureGap {
+		o.firstFailureAt = sentAt
+	}
+	o.err, o.lastFailureAt = err, sentAt
 }
 
 // isRecent reports whether the site has answered since oldest, and not failed after.
@@ -39,8 +50,12 @@ type site struct {
 	enrolment
 	resolved         atomic.Pointer[resolvedAddress]
 	hasSessionFailed atomic.Bool
+	// isRelayed is set if the last answer came through a voter.
+	isRelayed atomic.Bool
 
 	observation
+	// declaredDeadAt is when SWIM was first seen to consider the site dead, or zero.
+	declaredDeadAt time.Time
 	// changed is closed and replaced at the end of each poll.
 	changed   chan struct{}
 	isPolling bool
@@ -100,9 +115,10 @@ func (f *Fleet) pollOnce(target *site) (nextPollAt time.Time, shouldRepeat bool)
 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	target.err = err
-	if err == nil {
-		target.observation = result
+	if err != nil {
+		target.recordFailure(err, sentAt)
+	} else {
+		target.observation, target.declaredDeadAt = result, time.Time{}
 		if result.report.AppliedIndex >= target.awaitedIndex {
 			target.awaitedIndex = 0
 		}

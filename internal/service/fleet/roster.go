@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // roster is the voters and the sites that are not retired. It is immutable.
@@ -18,6 +19,58 @@ type roster struct {
 	leader      string
 	// sites holds the voters, then the replicas, each ordered by name.
 	sites []*site
+	// voters is the start of sites.
+	voters []*site
+	// isInMaintenance is keyed by name.
+	isInMaintenance map[string]bool
+}
+
+// selection is the sites that an apitypes.SiteSelector matches, in roster order.
+type selection struct {
+	matched []*site
+	// required is matched without the sites that maintenance exempts, which are in exemptNames.
+	required    []*site
+	exemptNames []string
+}
+
+// selectSites fails if selector names a site or a region that r lacks.
+func (r *roster) selectSites(selector apitypes.SiteSelector) (selected selection, err error) {
+	isSiteKnown, isRegionKnown := map[string]bool{}, map[string]bool{}
+	for _, s := range r.sites {
+		if !selector.Matches(s.name, s.region, string(s.role)) {
+			continue
+		}
+		selected.matched, isSiteKnown[s.name], isRegionKnown[s.region] = append(selected.matched, s), true, true
+		if selector.IsExempt(s.name, r.isInMaintenance[s.name]) {
+			selected.exemptNames = append(selected.exemptNames, s.name)
+		} else {
+			selected.required = append(selected.required, s)
+		}
+	}
+	for _, name := range selector.Sites {
+		if !isSiteKnown[name] {
+			return selection{}, errcode.New(errcode.NotFound, "site %.160q is not on the roster", name)
+		}
+	}
+	for _, region := range selector.Regions {
+		if !isRegionKnown[region] {
+			return selection{}, errcode.New(errcode.NotFound, "no site on the roster is in region %.160q", region)
+		}
+	}
+	return selected, nil
+}
+
+// loadSelection returns the roster and the sites of a check, of which there is at least one.
+func (f *Fleet) loadSelection(selector apitypes.SiteSelector) (*roster, selection, error) {
+	current, err := f.loadRoster()
+	if err != nil {
+		return nil, selection{}, err
+	}
+	selected, err := current.selectSites(selector)
+	if err == nil && len(selected.required) == 0 {
+		err = apitypes.ErrNothingSelected
+	}
+	return current, selected, err
 }
 
 // enrolment is the part of a site that the log defines.
@@ -40,7 +93,7 @@ func (f *Fleet) loadRoster() (*roster, error) {
 		}
 		loaded.fingerprint, f.roster = fingerprint, loaded
 	}
-	if len(f.roster.sites) == 0 || f.roster.sites[0].role != peer.Voter {
+	if len(f.roster.voters) == 0 {
 		return nil, errcode.New(errcode.NotReady, "this node has not received the roster yet")
 	}
 	return f.roster, nil
@@ -65,7 +118,7 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	for _, existing := range previous.sites {
 		known[existing.enrolment] = existing
 	}
-	decoded, isListed := &roster{leader: voterSet.Leader}, map[string]bool{}
+	decoded, isListed := &roster{leader: voterSet.Leader, isInMaintenance: map[string]bool{}}, map[string]bool{}
 	addSites := func(records []system.Site, role peer.Role) {
 		for _, record := range records {
 			if record.Retired || isListed[record.Name] {
@@ -73,6 +126,9 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 			}
 			key := enrolment{record.Name, record.Region, record.Address, role}
 			isListed[record.Name] = true
+			if record.Maintenance {
+				decoded.isInMaintenance[record.Name] = true
+			}
 			if known[key] == nil {
 				known[key] = &site{enrolment: key, changed: make(chan struct{})}
 			}
@@ -81,6 +137,7 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	}
 	slices.SortFunc(voterSet.Voters, func(a, b system.Site) int { return cmp.Compare(a.Name, b.Name) })
 	addSites(voterSet.Voters, peer.Voter)
+	decoded.voters = slices.Clone(decoded.sites)
 	addSites(records, peer.Replica)
 	return decoded, cmp.Or(voterErr, err)
 }

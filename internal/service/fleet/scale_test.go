@@ -72,7 +72,10 @@ func startAskedNode(f *testFleet) *askedNode {
 	f.network.SetLink(address, transporttest.Link{
 		BitsPerSecond: 8 * simnet.ReplicaLinkRate, Buffer: 100 * time.Millisecond,
 	})
-	return &askedNode{Fleet: New(Config{Name: "asked", Endpoint: endpoint, Store: f.nodes[0].config.Store}), sites: f}
+	config := Config{
+		Name: "asked", Endpoint: endpoint, Store: f.nodes[0].config.Store, Status: f.nodes[0].config.Status,
+	}
+	return &askedNode{Fleet: New(config), sites: f}
 }
 
 func (n *askedNode) stopNode() {
@@ -82,7 +85,7 @@ func (n *askedNode) stopNode() {
 }
 
 func (n *askedNode) getStatus(b *testing.B) (responseSize int) {
-	status, _ := n.GetStatus(b.Context())
+	status, _ := n.GetStatus(b.Context(), everySite)
 	currentCount := 0
 	for _, described := range status.Sites {
 		if described.State == apitypes.SiteCurrent {
@@ -98,7 +101,7 @@ func (n *askedNode) waitForCommit(b *testing.B) (responseSize int) {
 	f := n.sites
 	f.applyBlock(f.chain.SealOps(blocktest.Put("a", "1")), f.nodes[0])
 	for {
-		result, err := n.WaitIndex(f.withTimeout(250*time.Millisecond), f.chain.Head.Index)
+		result, err := n.WaitIndex(f.withTimeout(250*time.Millisecond), apitypes.WaitQuery{Index: f.chain.Head.Index})
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -111,7 +114,7 @@ func (n *askedNode) waitForCommit(b *testing.B) (responseSize int) {
 }
 
 func (n *askedNode) verifyState(b *testing.B) (responseSize int) {
-	result, err := n.VerifyState(b.Context())
+	result, err := n.VerifyState(b.Context(), everySite)
 	if err != nil {
 		b.Fatal(err)
 	}

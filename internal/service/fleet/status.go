@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,85 +23,145 @@ const (
 	highLoss = 0.15
 )
 
-// GetStatus polls every site whose report is not recent and describes them all.
-func (f *Fleet) GetStatus(ctx context.Context) (apitypes.FleetStatus, error) {
+// GetStatus polls every selected site whose report is not recent, and describes them
+// and whether writes are available.
+func (f *Fleet) GetStatus(ctx context.Context, selector apitypes.SiteSelector) (apitypes.FleetStatus, error) {
 	current, err := f.loadRoster()
 	if err != nil {
 		return apitypes.FleetStatus{}, err
 	}
-	start := time.Now()
-	oldest := start.Add(-reportReuse - current.getSweepDuration())
-	pollUnlessRecent := func(s *site) {
-		if !s.isRecent(oldest) {
-			f.startPollLocked(s)
-		}
+	selected, err := current.selectSites(selector)
+	if err != nil {
+		return apitypes.FleetStatus{}, err
 	}
-	f.visitSites(current.sites, pollUnlessRecent)
-	// Each poll has its own timeout, from its turn, so a slow sweep fails no site.
-	f.waitForSites(ctx, current.sites, func(s *site) bool {
-		if s.err == nil {
-			pollUnlessRecent(s) // A poll from before start may have brought an old report.
-		}
-		return s.err != nil || s.isRecent(oldest) || !s.isPolling
-	})
-	shortContext, cancelShort := context.WithDeadline(ctx, start.Add(failedSiteTimeout))
-	defer cancelShort()
-	f.waitForSites(shortContext, current.sites, func(s *site) bool { return !s.isPolling || s.isRecent(oldest) })
+	oldest := f.pollSites(ctx, current, mergeSites(current.voters, selected.matched))
+	// A silent site has taken seconds, in which a leader may have lost its majority.
+	f.refreshReports(ctx, current.voters)
 
-	status := apitypes.FleetStatus{
-		Index: f.config.Store.Head().Index, Leader: current.leader, Sites: f.describeSites(current.sites, oldest),
-	}
+	status := apitypes.FleetStatus{Node: f.config.Status()}
+	status.Node.Counters = apitypes.Counters{}
+	status.Index = max(status.Node.AppliedIndex, status.Node.KnownCommitIndex)
+	status.Sites = f.describeSites(current, selected.matched, oldest, &status.Node)
+	status.Writes, status.Leader = assessWrites(f.describeSites(current, current.voters, oldest, &status.Node),
+		&status.Node)
 	for _, described := range status.Sites {
-		if described.State != apitypes.SiteUnreachable {
+		if described.HasAnswered() {
 			status.Index = max(status.Index, described.Report.KnownCommitIndex, described.Report.AppliedIndex)
 		}
 	}
 	return status, nil
 }
 
+// pollSites returns once each of sites has failed, or has answered since oldest.
+func (f *Fleet) pollSites(ctx context.Context, current *roster, sites []*site) (oldest time.Time) {
+	start := time.Now()
+	oldest = start.Add(-reportReuse - current.getSweepDuration())
+	pollUnlessRecent := func(s *site) {
+		if !s.isRecent(oldest) {
+			f.startPollLocked(s)
+		}
+	}
+	f.visitSites(sites, pollUnlessRecent)
+	// Each poll has its own timeout, from its turn, so a slow sweep fails no site.
+	f.waitForSites(ctx, sites, func(s *site) bool {
+		if s.err == nil {
+			pollUnlessRecent(s) // A poll from before start may have brought an old report.
+		}
+		return s.err != nil || s.isRecent(oldest) || !s.isPolling
+	})
+	shortContext, cancel := context.WithDeadline(ctx, start.Add(failedSiteTimeout))
+	defer cancel()
+	f.waitForSites(shortContext, sites, func(s *site) bool { return !s.isPolling || s.isRecent(oldest) })
+	return oldest
+}
+
+// refreshReports polls again the sites that answered over a second ago, and waits briefly.
+func (f *Fleet) refreshReports(ctx context.Context, sites []*site) {
+	oldest := time.Now().Add(-2 * reportReuse)
+	isSettled := func(s *site) bool { return s.err != nil || s.isRecent(oldest) }
+	f.visitSites(sites, func(s *site) {
+		if !isSettled(s) {
+			f.startPollLocked(s)
+		}
+	})
+	ctx, cancel := context.WithTimeout(ctx, failedSiteTimeout)
+	defer cancel()
+	f.waitForSites(ctx, sites, isSettled)
+}
+
+// mergeSites returns voters, then the replicas among sites.
+func mergeSites(voters, sites []*site) []*site {
+	replicas := slices.DeleteFunc(slices.Clone(sites), func(s *site) bool { return s.role == peer.Voter })
+	return slices.Concat(voters, replicas)
+}
+
 // describeSites treats a site that has not answered since oldest as unreachable.
-func (f *Fleet) describeSites(sites []*site, oldest time.Time) []apitypes.SiteStatus {
-	observations := make([]observation, 0, len(sites))
-	f.visitSites(sites, func(s *site) { observations = append(observations, s.observation) })
+// self is the local node's current report.
+func (f *Fleet) describeSites(
+	current *roster, sites []*site, oldest time.Time, self *apitypes.Status,
+) []apitypes.SiteStatus {
 	var liveness map[string]bool
 	if f.config.Liveness != nil && len(sites) > 0 {
 		liveness = f.config.Liveness()
 	}
-	described := make([]apitypes.SiteStatus, len(sites))
-	for i, s := range sites {
-		described[i] = describeSite(s.enrolment, observations[i], oldest)
-		if isAlive, isKnown := liveness[s.name]; isAlive {
-			described[i].MembershipHint = "alive"
-		} else if isKnown {
-			described[i].MembershipHint = "dead"
+	described := make([]apitypes.SiteStatus, 0, len(sites))
+	f.visitSites(sites, func(s *site) {
+		observed := s.observation
+		if s.name == self.Name {
+			observed = observation{report: self, reportedAt: time.Now()}
 		}
-	}
+		status := describeSite(s.enrolment, observed, oldest)
+		status.Maintenance = current.isInMaintenance[s.name]
+		switch isAlive, isKnown := liveness[s.name]; {
+		case self.CutOffMs > 0 && s.name != self.Name:
+			status.State, status.Reason = apitypes.SiteUnknown, self.Name+" is cut off"
+			status.StalenessMs, status.FailingForMs = nil, 0
+		case isAlive:
+			status.MembershipHint = "alive"
+		case isKnown:
+			status.MembershipHint = "dead"
+			if status.State == apitypes.SiteUnreachable && !s.declaredDeadAt.IsZero() {
+				status.FailingForMs = max(status.FailingForMs, time.Since(s.declaredDeadAt).Milliseconds())
+			}
+		}
+		described = append(described, status)
+	})
 	return described
 }
 
 func describeSite(enrolled enrolment, observed observation, oldest time.Time) apitypes.SiteStatus {
-	report, age := observed.report, time.Since(observed.reportedAt)
+	report := observed.report
 	status := apitypes.SiteStatus{
 		Name: enrolled.name, Role: string(enrolled.role), Region: enrolled.region, Address: enrolled.address,
-		Report: report,
+		Report: report, ReportAgeMs: apitypes.ToMilliseconds(time.Since(observed.reportedAt), report != nil),
 	}
-	status.ReportAgeMs = apitypes.ToMilliseconds(age, report != nil)
-	if report != nil && report.StalenessMs != nil {
-		status.StalenessMs = new(*report.StalenessMs + *status.ReportAgeMs)
-	}
-	switch {
-	case !observed.isRecent(oldest):
+	if !observed.isRecent(oldest) {
 		status.State, status.Reason = apitypes.SiteUnreachable, describeFailure(observed.err)
-	case report.Ready && report.StalenessMs != nil && *report.StalenessMs <= freshnessLimit.Milliseconds():
-		status.State = apitypes.SiteCurrent
-	default:
+		if observed.err != nil {
+			status.FailingForMs = time.Since(observed.firstFailureAt).Milliseconds()
+		}
+		return status
+	}
+	status.State, status.StalenessMs = apitypes.SiteCurrent, report.StalenessMs
+	if !report.Ready || report.CutOffMs > 0 || !isConfirmedWithin(report, freshnessLimit) {
 		status.State, status.Reason = apitypes.SiteBehind, explainLag(report)
+		if report.StalenessMs != nil {
+			status.FailingForMs = *report.StalenessMs
+		}
 	}
 	return status
 }
 
+// isConfirmedWithin reports whether a leader had confirmed the state of report within limit.
+func isConfirmedWithin(report *apitypes.Status, limit time.Duration) bool {
+	return report.StalenessMs != nil && *report.StalenessMs <= limit.Milliseconds()
+}
+
 // explainLag lists the causes that a report shows, the most fundamental first.
 func explainLag(report *apitypes.Status) string {
+	if report.CutOffMs > 0 {
+		return "cut off: " + report.CutOffCause
+	}
 	var causes []string
 	if report.Disk.Error != "" {
 		causes = append(causes, "disk: "+report.Disk.Error)

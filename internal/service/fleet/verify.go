@@ -5,7 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"slices"
+	"strings"
 	"sync"
 
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -14,7 +14,10 @@ import (
 
 // verification is one comparison, shared by everyone who asks while it runs.
 type verification struct {
+	// key identifies sites in Fleet.verifications.
+	key   string
 	index uint64
+	// sites holds the selected sites and the voters, which are the reference.
 	sites []*site
 	// digests parallels sites. An entry without a Digest is not comparable.
 	digests        []apitypes.SiteDigest
@@ -23,10 +26,14 @@ type verification struct {
 	done           chan struct{}
 }
 
-// VerifyState compares the digests of every site's state at one index. It returns
-// once all have answered or failed, or when ctx ends.
-func (f *Fleet) VerifyState(ctx context.Context) (apitypes.VerifyResult, error) {
-	run, err := f.joinVerification()
+// VerifyState compares the digests of the selected sites' states at one index with
+// the voters'. It returns once all have answered or failed, or when ctx ends.
+func (f *Fleet) VerifyState(ctx context.Context, selector apitypes.SiteSelector) (apitypes.VerifyResult, error) {
+	current, selected, err := f.loadSelection(selector)
+	if err != nil {
+		return apitypes.VerifyResult{}, err
+	}
+	run, err := f.joinVerification(mergeSites(current.voters, selected.required))
 	if err != nil {
 		return apitypes.VerifyResult{}, err
 	}
@@ -40,36 +47,39 @@ func (f *Fleet) VerifyState(ctx context.Context) (apitypes.VerifyResult, error) 
 	if run.requesterCount == 0 {
 		f.endVerificationLocked(run)
 	}
-	return run.compareDigests(), nil
+	result := run.compareDigests(selected.required, selector.CountNeeded(len(selected.required)))
+	result.Maintenance = selected.exemptNames
+	return result, nil
 }
 
-func (f *Fleet) joinVerification() (*verification, error) {
-	current, err := f.loadRoster()
-	if err != nil {
-		return nil, err
+func (f *Fleet) joinVerification(sites []*site) (*verification, error) {
+	var key strings.Builder
+	for _, s := range sites {
+		key.WriteString(s.name + " ")
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.verification == nil {
+	run := f.verifications[key.String()]
+	if run == nil {
 		if !f.addTaskLocked() {
 			return nil, errClosed
 		}
 		ctx, cancel := context.WithCancel(f.lifetime)
-		f.verification = &verification{
-			index: f.config.Store.Head().Index, sites: current.sites,
-			digests: make([]apitypes.SiteDigest, len(current.sites)),
-			cancel:  cancel, done: make(chan struct{}),
+		run = &verification{
+			key: key.String(), index: f.config.Store.Head().Index, sites: sites,
+			digests: make([]apitypes.SiteDigest, len(sites)), cancel: cancel, done: make(chan struct{}),
 		}
-		go f.collectDigests(ctx, f.verification)
+		f.verifications[run.key] = run
+		go f.collectDigests(ctx, run)
 	}
-	f.verification.requesterCount++
-	return f.verification, nil
+	run.requesterCount++
+	return run, nil
 }
 
 func (f *Fleet) endVerificationLocked(run *verification) {
 	run.cancel()
-	if f.verification == run {
-		f.verification = nil
+	if f.verifications[run.key] == run {
+		delete(f.verifications, run.key)
 	}
 }
 
@@ -106,15 +116,19 @@ func (f *Fleet) fetchDigest(ctx context.Context, target *site, index uint64) api
 	return apitypes.SiteDigest{Reason: describeFailure(err)}
 }
 
-func (v *verification) compareDigests() apitypes.VerifyResult {
-	reference := v.chooseReference()
-	result := apitypes.VerifyResult{
-		Index: v.index, Verdict: apitypes.VerdictEqual, Digest: reference.Digest, KeyCount: reference.KeyCount,
-		Sites: slices.Clone(v.digests),
+// compareDigests tolerates sites that could not be compared, beyond neededCount of
+// required, but never one that differs.
+func (v *verification) compareDigests(required []*site, neededCount int) apitypes.VerifyResult {
+	reference, counts := v.chooseReference(), map[apitypes.Verdict]int{}
+	result := apitypes.VerifyResult{Index: v.index, Digest: reference.Digest, KeyCount: reference.KeyCount}
+	digests, hasVoterAnswered := make(map[string]apitypes.SiteDigest, len(v.sites)), false
+	for i, s := range v.sites {
+		digests[s.name] = v.digests[i]
+		hasVoterAnswered = hasVoterAnswered || s.role == peer.Voter && v.digests[i].Digest != ""
 	}
-	for i := range result.Sites {
-		digest := &result.Sites[i]
-		digest.Name = v.sites[i].name
+	for _, s := range required {
+		digest := digests[s.name]
+		digest.Name = s.name
 		switch digest.Digest {
 		case "":
 			digest.Verdict, digest.Reason = apitypes.VerdictIncomplete, cmp.Or(digest.Reason, describeFailure(nil))
@@ -123,9 +137,19 @@ func (v *verification) compareDigests() apitypes.VerifyResult {
 		default:
 			digest.Verdict = apitypes.VerdictDifferent
 		}
-		if digest.Verdict != apitypes.VerdictEqual && result.Verdict != apitypes.VerdictDifferent {
-			result.Verdict = digest.Verdict
+		if digest.Verdict == apitypes.VerdictEqual && !hasVoterAnswered {
+			digest.Verdict, digest.Reason = apitypes.VerdictIncomplete, "no voter's digest is there to compare with"
 		}
+		counts[digest.Verdict]++
+		result.Sites = append(result.Sites, digest)
+	}
+	switch {
+	case counts[apitypes.VerdictDifferent] > 0:
+		result.Verdict = apitypes.VerdictDifferent
+	case counts[apitypes.VerdictEqual] < neededCount:
+		result.Verdict = apitypes.VerdictIncomplete
+	default:
+		result.Verdict = apitypes.VerdictEqual
 	}
 	return result
 }

@@ -3,8 +3,10 @@ package fleet
 import (
 	"context"
 	"fmt"
+	"iter"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -15,58 +17,122 @@ const (
 	waitReportLifetime = 3 * time.Second
 	// waitLease is how long polls continue for a requester that has gone away.
 	waitLease = 2 * time.Second
+	// waitRoundDuration is how often a wait counts its sites while some are missing.
+	waitRoundDuration = 100 * time.Millisecond
 )
 
-// WaitIndex returns once every site has reported index, or when ctx ends.
-func (f *Fleet) WaitIndex(ctx context.Context, index uint64) (apitypes.WaitResult, error) {
+// WaitIndex returns once enough of the selected sites have reported the index of
+// query, once too many renderers have failed on it, or when ctx ends.
+func (f *Fleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apitypes.WaitResult, error) {
 	start := time.Now()
-	// The roster that counts is the one at index, which may itself add sites. An
+	// The roster that counts is the one at the index, which may itself add sites. An
 	// index that does not exist yet must not prolong the polls that others share.
-	isCommitted := f.config.Store.WaitIndex(ctx, index) == nil
-	current, err := f.loadRoster()
+	isCommitted := f.config.Store.WaitIndex(ctx, query.Index) == nil
+	current, selected, err := f.loadSelection(query.SiteSelector)
 	if err != nil {
 		return apitypes.WaitResult{}, err
 	}
 	lifetime := waitReportLifetime + 2*current.getSweepDuration()
-	oldest, pending := start.Add(-lifetime), current.sites
-	hasIndex := func(s *site) bool { return s.isRecent(oldest) && s.report.AppliedIndex >= index }
+	oldest, pending := start.Add(-lifetime), selected.required
+	result := apitypes.WaitResult{
+		Index: query.Index, SiteCount: len(pending), NeededCount: query.CountNeeded(len(pending)),
+		Maintenance: selected.exemptNames,
+	}
+	hasIndex := func(s *site) bool {
+		return s.isRecent(oldest) && s.report.AppliedIndex >= query.Index &&
+			findPendingRenderer(s.report, &query) == nil
+	}
+	updateResult := func() {
+		pending, result.RenderFailureCount = f.omitSites(pending, hasIndex), 0
+		result.ReachedCount = result.SiteCount - len(pending)
+		result.Complete = isCommitted && result.ReachedCount >= result.NeededCount
+		f.visitSites(pending, func(s *site) {
+			if s.isRecent(start.Add(-reportReuse)) && hasRenderFailed(s.report, &query) {
+				result.RenderFailureCount++
+			}
+		})
+	}
 	if isCommitted {
 		f.visitSites(pending, func(s *site) {
 			if hasIndex(s) && !s.isRecent(start.Add(-lifetime/2)) {
 				f.startPollLocked(s)
 			}
 		})
-		for isFirst := true; len(pending) > 0 && (isFirst || ctx.Err() == nil); isFirst = false {
-			f.pollForLease(ctx, pending, index, hasIndex)
-			pending = f.omitSites(pending, hasIndex)
+		for isFirst := true; isFirst || !result.Complete && !result.IsRejected() && ctx.Err() == nil; isFirst = false {
+			f.pollForLease(ctx, pending, query.Index, hasIndex)
+			updateResult()
 		}
 	} else {
-		_, err = f.GetStatus(context.WithoutCancel(ctx)) // Its polls show which other sites have index.
-		pending = f.omitSites(pending, hasIndex)
+		f.pollSites(context.WithoutCancel(ctx), current, pending) // It shows which other sites have the index.
+		updateResult()
 	}
-	result := apitypes.WaitResult{
-		Index: index, Complete: isCommitted && len(pending) == 0, Behind: f.describeSites(pending, oldest),
-		SiteCount: len(current.sites), ReachedCount: len(current.sites) - len(pending),
-	}
+	self := f.config.Status()
+	result.Behind = f.describeSites(current, pending, oldest, &self)
 	for i := range result.Behind {
 		if behind := &result.Behind[i]; behind.State == apitypes.SiteCurrent {
-			behind.State, behind.Reason = apitypes.SiteBehind,
-				fmt.Sprintf("applied index is %d", behind.Report.AppliedIndex)
+			behind.State, behind.Reason = apitypes.SiteBehind, explainPending(behind.Report, &query)
 		}
 	}
-	return result, err
+	return result, nil
 }
 
-// pollForLease long-polls the sites that lack index, for half of one waitLease.
+// listRenderers yields the renderers of report that query waits for. One that ran
+// only once will not follow, so it counts only if it has failed on the index.
+func listRenderers(report *apitypes.Status, query *apitypes.WaitQuery) iter.Seq[*apitypes.Renderer] {
+	return func(yield func(*apitypes.Renderer) bool) {
+		if query.RenderPrefix == nil {
+			return
+		}
+		keys := kv.PrefixRange([]byte(*query.RenderPrefix))
+		for i := range report.Renderers {
+			renderer := &report.Renderers[i]
+			isFollowing := !renderer.Once || renderer.Index >= query.Index
+			if isFollowing && keys.Overlaps(kv.PrefixRange(renderer.Prefix)) && !yield(renderer) {
+				return
+			}
+		}
+	}
+}
+
+// findPendingRenderer returns a renderer whose file lacks the index of query, or nil.
+func findPendingRenderer(report *apitypes.Status, query *apitypes.WaitQuery) *apitypes.Renderer {
+	for renderer := range listRenderers(report, query) {
+		if renderer.Index < query.Index || renderer.Failure != "" {
+			return renderer
+		}
+	}
+	return nil
+}
+
+func hasRenderFailed(report *apitypes.Status, query *apitypes.WaitQuery) bool {
+	for renderer := range listRenderers(report, query) {
+		if renderer.Index >= query.Index && renderer.Failure != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// explainPending says why a current site does not count yet. The alarms of report
+// give the cause of a renderer's failure.
+func explainPending(report *apitypes.Status, query *apitypes.WaitQuery) string {
+	if renderer := findPendingRenderer(report, query); renderer != nil && report.AppliedIndex >= query.Index {
+		return fmt.Sprintf("index %d is applied but not rendered to %s", query.Index, renderer.Output)
+	}
+	return fmt.Sprintf("applied index is %d", report.AppliedIndex)
+}
+
+// pollForLease long-polls the sites that lack index, for one waitRoundDuration.
 func (f *Fleet) pollForLease(ctx context.Context, sites []*site, index uint64, hasIndex func(*site) bool) {
 	leaseEnd := time.Now().Add(waitLease)
 	f.visitSites(sites, func(s *site) {
-		if !hasIndex(s) {
+		// A site that has answered at once, as one whose renderer is behind does, is not asked in every round.
+		if !hasIndex(s) && (!s.isRecent(time.Now().Add(-minPollInterval)) || s.report.AppliedIndex < index) {
 			s.awaitedIndex, s.awaitedUntil = max(s.getAwaitedIndexLocked(), index), leaseEnd
 			f.startPollLocked(s)
 		}
 	})
-	ctx, cancel := context.WithTimeout(ctx, waitLease/2)
+	ctx, cancel := context.WithTimeout(ctx, waitRoundDuration)
 	defer cancel()
 	f.waitForSites(ctx, sites, hasIndex)
 }

@@ -1,0 +1,117 @@
+package render
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+// reportTimeout bounds how long a node that hangs delays the exit.
+const reportTimeout = 2 * time.Second
+
+// stepError is the failure of a step that a site's status names.
+type stepError struct {
+	step apitypes.RenderFailure
+	error
+}
+
+func (e stepError) Unwrap() error { return e.error }
+
+// reporter tells the site's node how far a Renderer has got. No failure to report
+// affects the file. It is safe for concurrent use.
+type reporter struct {
+	renderer *Renderer
+	output   string
+	changed  chan struct{}
+	// hasWarned belongs to the goroutine that sends.
+	hasWarned bool
+
+	mutex sync.Mutex
+	// The last installation was of source at index.
+	source                      *mirror
+	index                       uint64
+	installFailure, readFailure apitypes.RenderFailure
+}
+
+func newReporter(renderer *Renderer) *reporter {
+	host, _ := os.Hostname() // The path alone still identifies the file.
+	return &reporter{renderer: renderer, output: host + ":" + renderer.File.Path, changed: make(chan struct{}, 1)}
+}
+
+// recordInstallation notes the outcome err of installing source at index.
+func (r *reporter) recordInstallation(source *mirror, index uint64, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.source, r.index, r.installFailure, r.readFailure = source, index, "", ""
+	if failure, found := errors.AsType[stepError](err); found {
+		r.installFailure = failure.step
+	} else if err != nil && !errors.Is(err, errFileIsNewer) {
+		r.installFailure = apitypes.RenderInstall
+	}
+	syncutil.Notify(r.changed)
+}
+
+// recordReadFailure notes that the file no longer follows the prefix. That ends with
+// the next installation, or the next progress of the watch.
+func (r *reporter) recordReadFailure() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.readFailure = apitypes.RenderRead
+	if r.source != nil {
+		r.source.hasProgressed.Store(false)
+	}
+	syncutil.Notify(r.changed)
+}
+
+func (r *reporter) buildReport() client.RendererReport {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	report := client.RendererReport{Output: r.output, Prefix: []byte(r.renderer.Prefix), Failure: r.installFailure}
+	if r.source != nil {
+		report.Index = r.source.extendIndex(r.index)
+	}
+	if r.readFailure != "" && (r.source == nil || !r.source.hasProgressed.Load()) {
+		report.Failure = r.readFailure
+	}
+	return report
+}
+
+// run repeats the report until ctx ends.
+func (r *reporter) run(ctx context.Context) {
+	for ticks := time.Tick(apitypes.RendererReportInterval); ; {
+		// A request that was cancelled could arrive after the final report.
+		r.sendReport(context.WithoutCancel(ctx), r.buildReport())
+		select {
+		case <-ticks:
+		case <-r.changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// sendFinalReport leaves a failure in the site's status if hasFailed, and otherwise nothing.
+func (r *reporter) sendFinalReport(ctx context.Context, hasFailed bool) {
+	report := r.buildReport()
+	report.Once = true
+	if !hasFailed {
+		report.Failure = ""
+	}
+	r.sendReport(context.WithoutCancel(ctx), report)
+}
+
+func (r *reporter) sendReport(ctx context.Context, report client.RendererReport) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	err := r.renderer.Client.ReportRenderer(ctx, report)
+	if err != nil && !r.hasWarned && !report.Once {
+		r.renderer.Logger.Warn("cannot report to the first endpoint, so its status omits this file", "error", err)
+	}
+	r.hasWarned = err != nil
+}

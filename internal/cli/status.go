@@ -1,0 +1,195 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/cli/terminal"
+)
+
+type statusCommand struct {
+	Stale bool `help:"List only the nodes that are behind, are unreachable or report an alarm, and exit with code 9 if there are any."`
+	selectorFlags
+	clientFlags
+}
+
+func (*statusCommand) Help() string {
+	return `The node that answers polls every site, and says whether writes are available. REPORT is the age of a site's answer. One --site without --stale shows that node in detail: parents, loss, disk, catch-up and rendered files.
+
+Examples:
+
+	epilog status
+	epilog status --stale
+	epilog status --stale --region europe --min-percent 99
+	epilog status --site replica-1`
+}
+
+func (c *statusCommand) Validate() error {
+	if c.MinPercent != nil && !c.Stale {
+		return errors.New("--min-percent needs --stale")
+	}
+	return nil
+}
+
+func (c *statusCommand) Run(ctx context.Context, streams *console) error {
+	connection, err := c.connect(streams)
+	if err != nil {
+		return err
+	}
+	fleet, err := connection.GetFleetStatus(ctx, client.WithSites(c.buildSelector()))
+	switch {
+	case err != nil:
+		return err
+	case c.Stale || len(c.Site) != 1 || len(fleet.Sites) != 1:
+		return c.printFleet(streams, fleet)
+	case c.JSON:
+		return printJSON(streams.stdout, fleet.Sites[0])
+	default:
+		return printSiteDetail(streams, &fleet.Sites[0])
+	}
+}
+
+func isCurrent(site *client.SiteStatus) bool { return site.State == client.SiteCurrent }
+
+// isHealthy needs more than isCurrent: a voter that does not vote is current, yet a
+// rolling restart must wait for it.
+func isHealthy(site *client.SiteStatus) bool { return isCurrent(site) && len(site.Report.Alarms) == 0 }
+
+func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus) error {
+	summary := summarizeFleet(&fleet)
+	var tableErr, staleErr error
+	if c.Stale {
+		check, description := c.checkSites(fleet.Sites, isHealthy), "alarms at:"
+		if slices.ContainsFunc(check.failed, func(site client.SiteStatus) bool { return !isCurrent(&site) }) {
+			description = "not current:"
+		}
+		fleet.Sites, staleErr = check.listUnpassed(), check.buildError(description)
+	}
+	if !c.JSON {
+		// A node that is cut off would repeat that for each of the others.
+		fleet.Sites = slices.DeleteFunc(fleet.Sites, func(site client.SiteStatus) bool {
+			return site.State == client.SiteUnknown
+		})
+	}
+	if !c.JSON && len(fleet.Sites) > 0 {
+		tableErr = printSites(streams, fleet.Sites)
+	}
+	return errors.Join(tableErr, staleErr, c.printResult(streams, fleet, "%s", summary))
+}
+
+// summarizeFleet returns the lines below the table.
+func summarizeFleet(fleet *client.FleetStatus) string {
+	if node := &fleet.Node; node.CutOffMs > 0 {
+		return fmt.Sprintf("%s is cut off, so it cannot tell the state of the other nodes. Its data is at index %d, "+
+			"staleness %s.\n%s", node.Name, node.AppliedIndex, formatMilliseconds(node.StalenessMs),
+			fleet.Writes.Message)
+	}
+	var currentCount int
+	var inMaintenance []string
+	for _, site := range fleet.Sites {
+		if isCurrent(&site) {
+			currentCount++
+		}
+		if site.Maintenance {
+			inMaintenance = append(inMaintenance, site.Name)
+		}
+	}
+	leader := "no leader"
+	if fleet.Leader != "" {
+		leader = "leader " + fleet.Leader
+	}
+	return fmt.Sprintf("index %d, %s, %d of %d nodes current%s\n%s", fleet.Index, leader, currentCount,
+		len(fleet.Sites), describeExceptions(nil, inMaintenance), fleet.Writes.Message)
+}
+
+func printSites(streams *console, sites []client.SiteStatus) error {
+	return printTable(streams, outputFlags{}, sites, "NAME ROLE REGION STATE INDEX STALENESS REPORT DETAIL",
+		func(site client.SiteStatus) []any {
+			index, staleness, reportAge, details := "", "", "", []string{describeReason(&site)}
+			if site.HasAnswered() {
+				index, reportAge = fmt.Sprint(site.Report.AppliedIndex), formatMilliseconds(site.ReportAgeMs)
+				staleness, details = formatMilliseconds(site.StalenessMs), append(details, site.Report.Alarms...)
+			}
+			if site.Maintenance {
+				details = append(details, "in maintenance")
+			}
+			detail := strings.TrimPrefix(strings.Join(details, "; "), "; ")
+			return []any{site.Name, describeRole(&site), site.Region, site.State, index, staleness, reportAge, detail}
+		})
+}
+
+// describeReason adds the duration of an outage. That of a site that answers is its staleness.
+func describeReason(site *client.SiteStatus) string {
+	if site.HasAnswered() || site.FailingForMs == 0 {
+		return site.Reason
+	}
+	duration := (time.Duration(site.FailingForMs) * time.Millisecond).Truncate(time.Second)
+	return fmt.Sprintf("%s for at least %s", site.Reason, duration)
+}
+
+func describeRole(site *client.SiteStatus) string {
+	if isCurrent(site) && site.Report.IsLeader {
+		return "leader"
+	}
+	return site.Role
+}
+
+func formatBytes(byteCount int64) string { return humanize.Bytes(uint64(max(byteCount, 0))) }
+
+func printSiteDetail(streams *console, site *client.SiteStatus) error {
+	table := terminal.NewTable(streams.stdout)
+	addRow := func(label, format string, arguments ...any) {
+		if text := fmt.Sprintf(format, arguments...); text != "" {
+			table.AddRow(label+":", text)
+		}
+	}
+	addRow("Name", "%s (%s at %s)", site.Name, describeRole(site), site.Address)
+	addRow("Region", "%s", site.Region)
+	addRow("State", "%s", site.State)
+	addRow("Reason", "%s", describeReason(site))
+	if site.Maintenance {
+		addRow("Maintenance", "on")
+	}
+	addRow("Membership", "%s", site.MembershipHint)
+	report := site.Report
+	if !site.HasAnswered() {
+		if report != nil {
+			addRow("Last answer", "%s ago, at index %d and version %s", formatMilliseconds(site.ReportAgeMs),
+				report.AppliedIndex, report.Version)
+		}
+		return table.Flush()
+	}
+	addRow("Staleness", "%s", formatMilliseconds(site.StalenessMs))
+	addRow("Report age", "%s", formatMilliseconds(site.ReportAgeMs))
+	addRow("Not ready", "%s", report.NotReadyReason)
+	addRow("Index", "%d applied, %d known to be committed", report.AppliedIndex, report.KnownCommitIndex)
+	if catchup := report.Catchup; catchup != nil {
+		addRow("Catch-up", "%s, %s of %s", catchup.Phase, formatBytes(catchup.DoneBytes),
+			formatBytes(catchup.TotalBytes))
+	}
+	for _, parent := range report.Parents {
+		addRow("Parent", "%s, round trip %.1f ms, loss %.1f%%", parent.Name, parent.RoundTripMs, 100*parent.Loss)
+	}
+	addRow("Children", "%d", report.ChildCount)
+	addRow("Disk", "%s used, %s free", formatBytes(report.Disk.UsedBytes), formatBytes(report.Disk.FreeBytes))
+	addRow("Disk error", "%s", report.Disk.Error)
+	addRow("Snapshots", "%d installed", report.SnapshotsInstalled)
+	addRow("Started", "%s", formatTime(report.StartedAt))
+	addRow("Version", "%s", report.Version)
+	for _, renderer := range report.Renderers {
+		if renderer.Failure == "" {
+			addRow("Rendered", "%s at index %d", renderer.Output, renderer.Index)
+		}
+	}
+	for _, alarm := range report.Alarms {
+		addRow("Alarm", "%s", alarm)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/cli/terminal"
+)
+
+type verifyCommand struct {
+	Timeout time.Duration `default:"1m" help:"How long to wait for the sites' digests."`
+	selectorFlags
+	clientFlags
+}
+
+func (*verifyCommand) Help() string {
+	return `Each node computes a digest of its state at one index, which is compared with the voters'. The exit code is 9 if one differs or could not be compared. --min-percent excuses only the latter.
+
+Examples:
+
+	epilog verify --timeout 2m
+	epilog verify --site fra-1`
+}
+
+func (c *verifyCommand) Run(ctx context.Context, streams *console) error {
+	connection, err := c.connect(streams)
+	if err != nil {
+		return err
+	}
+	progress := terminal.StartSpinner(streams.stderr, "comparing digests")
+	result, err := connection.VerifyFleet(ctx, c.Timeout, client.WithSites(c.buildSelector()))
+	progress.Stop()
+	if err != nil {
+		return err
+	}
+	unequal := slices.DeleteFunc(slices.Clone(result.Sites), func(site client.SiteDigest) bool {
+		return site.Verdict == client.VerdictEqual
+	})
+	if result.Verdict == client.VerdictEqual {
+		var unconfirmed []string
+		for _, site := range unequal {
+			unconfirmed = append(unconfirmed, site.Name)
+		}
+		return c.printResult(streams, result, "%s are equal at index %d: %d keys, digest %s%s",
+			describeCoverage(len(result.Sites)-len(unequal), len(result.Sites)), result.Index, result.KeyCount,
+			result.Digest, describeExceptions(unconfirmed, result.Maintenance))
+	}
+	if c.JSON {
+		err = printJSON(streams.stdout, result)
+	} else {
+		err = printTable(streams, c.outputFlags, unequal, "NAME VERDICT DIGEST REASON",
+			func(site client.SiteDigest) []any {
+				return []any{site.Name, site.Verdict, site.Digest, site.Reason}
+			})
+	}
+	return errors.Join(err,
+		newExitError(exitCheckFailed, "verdict is %s: %d of %d nodes differ or could not be compared at index %d",
+			result.Verdict, len(unequal), len(result.Sites), result.Index))
+}

@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/cli/terminal"
+)
+
+type waitCommand struct {
+	Index   uint64        `arg:"" help:"Index that a write returned."`
+	Timeout time.Duration `default:"1m" help:"How long to wait."`
+	Prefix  *string       `placeholder:"PREFIX" help:"Also wait until each site's 'epilog render' of this prefix has installed the index."`
+	selectorFlags
+	clientFlags
+}
+
+func (*waitCommand) Help() string {
+	return `Every voter and every site that is not in maintenance counts, reachable or not. At the timeout, the command names the rest and exits with code 9.
+
+Examples:
+
+	epilog wait 42 --timeout 10s
+	epilog wait 42 --region europe --min-percent 99`
+}
+
+func (c *waitCommand) Run(ctx context.Context, streams *console) error {
+	connection, err := c.connect(streams)
+	if err != nil {
+		return err
+	}
+	wait := fleetWait{connection, c.Index, c.Timeout, c.buildSelector(), c.Prefix}
+	result, err := wait.reportOutcome(ctx, streams, c.outputFlags)
+	if result != nil && c.JSON {
+		return errors.Join(err, printJSON(streams.stdout, result))
+	}
+	return err
+}
+
+// fleetWait follows one index to the selected sites.
+type fleetWait struct {
+	connection *client.Client
+	index      uint64
+	timeout    time.Duration
+	selector   client.SiteSelector
+	// renderPrefix, unless nil, extends the wait to the sites' renderers of that prefix.
+	renderPrefix *string
+}
+
+// reportOutcome waits and prints the outcome, unless flags select JSON. If too few
+// sites confirm the index, it returns both the result and an error.
+func (w *fleetWait) reportOutcome(
+	ctx context.Context, streams *console, flags outputFlags,
+) (*client.WaitResult, error) {
+	result, err := w.pollFleet(ctx, streams)
+	switch {
+	case err != nil:
+		return nil, err
+	case flags.JSON:
+	case result.Complete:
+		err = streams.printLine("index %d is applied at %s%s", w.index,
+			describeCoverage(result.ReachedCount, result.SiteCount),
+			describeExceptions(result.BehindNames, result.Maintenance))
+	default:
+		err = printSites(streams, result.Behind)
+	}
+	if result.Complete {
+		return &result, err
+	}
+	cause := fmt.Sprintf("after %s", w.timeout)
+	if result.IsRejected() {
+		cause = "because `epilog render` has failed"
+	}
+	return &result, newExitError(exitCheckFailed, "%s, %d of %d nodes have not confirmed index %d: %s",
+		cause, len(result.Behind), result.SiteCount, w.index, joinSiteNames(result.Behind))
+}
+
+func (w *fleetWait) fetchResult(
+	ctx context.Context, timeout time.Duration, options ...client.Option,
+) (client.WaitResult, error) {
+	options = append(options, client.WithSites(w.selector))
+	if w.renderPrefix != nil {
+		options = append(options, client.WithRenderers(*w.renderPrefix))
+	}
+	return w.connection.WaitFleet(ctx, w.index, timeout, options...)
+}
+
+func (w *fleetWait) pollFleet(ctx context.Context, streams *console) (client.WaitResult, error) {
+	// A call returns as soon as enough sites are done, so this only paces the bar.
+	const progressInterval = 250 * time.Millisecond
+	deadline := time.Now().Add(w.timeout)
+	result, err := w.fetchResult(ctx, progressInterval, client.WithNamesOnly())
+	if err != nil || result.Complete {
+		return result, err
+	}
+	progress := terminal.StartCountProgress(streams.stderr, fmt.Sprintf("nodes at index %d", w.index), result.SiteCount)
+	defer progress.Stop()
+	for shownCount := 0; err == nil && !result.Complete && !result.IsRejected() && time.Now().Before(deadline); {
+		progress.Add(result.ReachedCount - shownCount)
+		shownCount = result.ReachedCount
+		result, err = w.fetchResult(ctx, progressInterval, client.WithNamesOnly())
+	}
+	if err == nil && !result.Complete {
+		return w.fetchResult(ctx, time.Millisecond) // It fetches the reasons.
+	}
+	return result, err
+}

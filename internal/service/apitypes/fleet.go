@@ -1,0 +1,126 @@
+package apitypes
+
+// SiteState classifies a site in the fleet view.
+type SiteState string
+
+// The states. Only a recent report can make a site SiteCurrent or SiteBehind.
+const (
+	SiteCurrent     SiteState = "current"
+	SiteBehind      SiteState = "behind"
+	SiteUnreachable SiteState = "unreachable"
+	// SiteUnknown replaces SiteUnreachable while the asked node is itself cut off.
+	SiteUnknown SiteState = "unknown"
+)
+
+// SiteStatus is what the asked node knows of one site or voter.
+type SiteStatus struct {
+	Name    string    `json:"name"`
+	Role    string    `json:"role"`
+	Region  string    `json:"region,omitempty"`
+	Address string    `json:"address"`
+	State   SiteState `json:"state"`
+	// Reason says why State is not SiteCurrent.
+	Reason string `json:"reason,omitempty"`
+	// Maintenance says that the site is expected to be down.
+	Maintenance bool `json:"maintenance,omitzero"`
+	// FailingForMs is how long the site has been behind or unreachable, as far as
+	// the asked node has observed. It is 0 if that is unknown.
+	FailingForMs int64 `json:"failing_for_ms,omitzero"`
+	// StalenessMs is the staleness that the site reported ReportAgeMs ago. It is nil
+	// if that was unknown, or if the site no longer answers.
+	StalenessMs *int64 `json:"staleness_ms"`
+	// Report and ReportAgeMs are nil if the site has never answered.
+	ReportAgeMs *int64  `json:"report_age_ms"`
+	Report      *Status `json:"report,omitempty"`
+	// MembershipHint is SWIM's opinion, "alive" or "dead". It never affects State.
+	MembershipHint string `json:"membership_hint,omitempty"`
+}
+
+// HasAnswered reports whether Report describes the site as it is now.
+func (s *SiteStatus) HasAnswered() bool { return s.State == SiteCurrent || s.State == SiteBehind }
+
+// WriteAvailability says whether the asked node can commit a write.
+type WriteAvailability struct {
+	Available bool `json:"available"`
+	// ReachableVoters counts the voters that answer and vote.
+	ReachableVoters int `json:"reachable_voters"`
+	VoterCount      int `json:"voter_count"`
+	NeededVoters    int `json:"needed_voters"`
+	// Message is the same as one sentence.
+	Message string `json:"message"`
+}
+
+// FleetStatus is the response of GET /v1/fleet/status.
+type FleetStatus struct {
+	// Index is the highest commit index that any report names.
+	Index uint64 `json:"index"`
+	// Leader is empty unless writes are available.
+	Leader string            `json:"leader,omitempty"`
+	Writes WriteAvailability `json:"writes"`
+	// Node is the asked node's report on itself.
+	Node Status `json:"node"`
+	// Sites holds the selected voters, then the replicas, each ordered by name.
+	Sites []SiteStatus `json:"sites"`
+}
+
+// WaitResult is the response of GET /v1/fleet/wait.
+type WaitResult struct {
+	Index uint64 `json:"index"`
+	// Complete is set once NeededCount of the SiteCount selected nodes have Index.
+	Complete     bool `json:"complete"`
+	SiteCount    int  `json:"site_count"`
+	NeededCount  int  `json:"needed_count"`
+	ReachedCount int  `json:"reached_count"`
+	// RenderFailureCount counts the nodes at which a renderer has failed on Index.
+	RenderFailureCount int `json:"render_failure_count,omitzero"`
+	// Maintenance names the sites that do not count, because they are in maintenance.
+	Maintenance []string     `json:"maintenance,omitempty"`
+	Behind      []SiteStatus `json:"behind"`
+	// BehindNames replaces the content of Behind if the request has names_only.
+	BehindNames []string `json:"behind_names,omitempty"`
+}
+
+// IsRejected reports whether renderers have failed at too many nodes for Complete.
+func (r *WaitResult) IsRejected() bool { return r.SiteCount-r.RenderFailureCount < r.NeededCount }
+
+// KeepOnlyNames moves the sites of Behind to BehindNames.
+func (r *WaitResult) KeepOnlyNames() {
+	for i := range r.Behind {
+		r.BehindNames = append(r.BehindNames, r.Behind[i].Name)
+	}
+	r.Behind = r.Behind[:0]
+}
+
+// Verdict is the outcome of a comparison of state.
+type Verdict string
+
+// The verdicts. VerdictIncomplete means that a comparison was not possible.
+const (
+	VerdictEqual      Verdict = "equal"
+	VerdictDifferent  Verdict = "different"
+	VerdictIncomplete Verdict = "incomplete"
+)
+
+// SiteDigest is one site's part of a VerifyResult.
+type SiteDigest struct {
+	Name     string  `json:"name"`
+	Verdict  Verdict `json:"verdict"`
+	Digest   string  `json:"digest,omitempty"`
+	KeyCount uint64  `json:"key_count"`
+	// Reason explains VerdictIncomplete.
+	Reason string `json:"reason,omitempty"`
+}
+
+// VerifyResult is the response of POST /v1/fleet/verify.
+type VerifyResult struct {
+	Index uint64 `json:"index"`
+	// Verdict is VerdictEqual if no selected site differs, and enough of them are equal.
+	Verdict Verdict `json:"verdict"`
+	// Digest and KeyCount are those of the reference state, the most common
+	// among the voters.
+	Digest   string       `json:"digest"`
+	KeyCount uint64       `json:"key_count"`
+	Sites    []SiteDigest `json:"sites"`
+	// Maintenance names the sites that do not count, because they are in maintenance.
+	Maintenance []string `json:"maintenance,omitempty"`
+}

@@ -1,0 +1,67 @@
+package apitypes
+
+import (
+	"fmt"
+	"time"
+)
+
+// RendererReportInterval is how often a running renderer repeats its report.
+const RendererReportInterval = time.Second
+
+// RenderFailure is the step at which a renderer fails. It replaces the error's text,
+// which can hold keys and values, while a node's status must not.
+type RenderFailure string
+
+// The failures. A node itself sets RenderSilent.
+const (
+	RenderRead    RenderFailure = "read"
+	RenderEmpty   RenderFailure = "empty"
+	RenderFormat  RenderFailure = "format"
+	RenderCheck   RenderFailure = "check"
+	RenderInstall RenderFailure = "install"
+	RenderReload  RenderFailure = "reload"
+	RenderSilent  RenderFailure = "silent"
+)
+
+var renderFailureDescriptions = map[RenderFailure]string{
+	RenderRead:    "it cannot read the prefix",
+	RenderEmpty:   "the prefix has never had keys",
+	RenderFormat:  "the keys cannot be written in its format",
+	RenderCheck:   "its check command rejects the file",
+	RenderInstall: "it cannot replace the file",
+	RenderReload:  "its reload command fails",
+	RenderSilent:  "the process has stopped reporting",
+}
+
+// IsValid reports whether f is empty or one of the failures.
+func (f RenderFailure) IsValid() bool { return f == "" || renderFailureDescriptions[f] != "" }
+
+// RendererReport is the body of PUT /v1/renderers.
+type RendererReport struct {
+	// Output identifies the renderer, as host:path.
+	Output string `json:"output"`
+	Prefix []byte `json:"prefix_base64"`
+	// Index is the newest index at which the prefix is as in the last attempt, and
+	// Failure is set if that attempt failed.
+	Index   uint64        `json:"index"`
+	Failure RenderFailure `json:"failure,omitempty"`
+	// Once says that no further report follows. Without a Failure, that removes the renderer.
+	Once bool `json:"once,omitzero"`
+}
+
+// Renderer is a node's record of the last RendererReport of one Output.
+type Renderer struct {
+	Output string `json:"output"`
+	// Prefix is known only to nodes, because a status holds no keys.
+	Prefix       []byte        `json:"-"`
+	Index        uint64        `json:"index"`
+	Failure      RenderFailure `json:"failure,omitempty"`
+	FailingForMs int64         `json:"failing_for_ms,omitzero"`
+	Once         bool          `json:"once,omitzero"`
+}
+
+// DescribeFailure returns the alarm of a renderer that has a Failure.
+func (r *Renderer) DescribeFailure() string {
+	duration := (time.Duration(r.FailingForMs) * time.Millisecond).Round(time.Second)
+	return fmt.Sprintf("render of %s has failed for %s: %s", r.Output, duration, renderFailureDescriptions[r.Failure])
+}

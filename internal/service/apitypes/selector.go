@@ -1,0 +1,56 @@
+package apitypes
+
+import (
+	"math"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+)
+
+// ErrNothingSelected refuses a check that would pass without looking at any node.
+var ErrNothingSelected = errcode.New(errcode.InvalidRequest,
+	"no selected site is out of maintenance; name a site to check it during its maintenance")
+
+// SiteSelector says which nodes must pass a check. The zero value requires every
+// voter, and every site that is not in maintenance.
+type SiteSelector struct {
+	// Sites and Regions, unless both are empty, select the nodes that either lists.
+	Sites, Regions []string
+	// Role, if set, narrows the selection to "voter" or "replica".
+	Role string
+	// MinPercent is the share of the selected nodes that must pass. 0 means 100.
+	MinPercent float64
+}
+
+// IsValidPercent reports whether percent is a meaningful MinPercent.
+func IsValidPercent(percent float64) bool { return percent > 0 && percent <= 100 }
+
+// Matches reports whether s selects a node.
+func (s *SiteSelector) Matches(name, region, role string) bool {
+	isListed := len(s.Sites)+len(s.Regions) == 0 || slices.Contains(s.Sites, name) || slices.Contains(s.Regions, region)
+	return isListed && (s.Role == "" || s.Role == role)
+}
+
+// IsExempt reports whether a selected site need not pass. One that Sites names always must.
+func (s *SiteSelector) IsExempt(name string, isInMaintenance bool) bool {
+	return isInMaintenance && !slices.Contains(s.Sites, name)
+}
+
+// CountNeeded returns how many of siteCount nodes must pass, rounded up.
+func (s *SiteSelector) CountNeeded(siteCount int) int {
+	if s.MinPercent == 0 {
+		return siteCount
+	}
+	// The margin keeps a binary rounding error from requiring one node more.
+	const margin = 1e-9
+	return max(1, int(math.Ceil(s.MinPercent*float64(siteCount)/100-margin)))
+}
+
+// WaitQuery is the parameters of GET /v1/fleet/wait.
+type WaitQuery struct {
+	Index uint64
+	SiteSelector
+	// RenderPrefix, if set, makes a node count only once its renderers of keys under
+	// that prefix have installed Index.
+	RenderPrefix *string
+}

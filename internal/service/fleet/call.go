@@ -1,0 +1,95 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+// addressLifetime is how long a resolved host name is reused.
+const addressLifetime = time.Minute
+
+// callDirectly is callSite without relays.
+func (f *Fleet) callDirectly(ctx context.Context, target *site, r request) (*wire.Reader, error) {
+	start := time.Now()
+	response, err := f.sendRequest(ctx, target, r)
+	if isRetryable(err, time.Since(start)) && ctx.Err() == nil {
+		response, err = f.sendRequest(ctx, target, r)
+	}
+	if err != nil {
+		target.resolved.Store(nil) // The site may have moved.
+		return nil, err
+	}
+	return openResponse(target, response)
+}
+
+// openResponse checks the responder's name. Otherwise one node could answer for
+// every site that has its address.
+func openResponse(target *site, response []byte) (*wire.Reader, error) {
+	reader := wire.NewReader(response)
+	if name := reader.Text(); name != target.name {
+		return nil, fmt.Errorf("the node at %s is called %.128q", target.address, name)
+	}
+	return reader, nil
+}
+
+// isRetryable reports whether a call that failed after duration may have met a
+// site that has just returned.
+func isRetryable(err error, duration time.Duration) bool {
+	// minProbeDuration spans two retransmissions. A request that failed sooner
+	// may have been queued behind older traffic, and shared its timeout.
+	const minProbeDuration = 2 * time.Second
+	if errors.Is(err, transport.ErrNotSent) {
+		return errors.Is(err, transport.ErrUnreachable) && duration < minProbeDuration
+	}
+	// The first call after a site restarts fails, because its session is gone.
+	return errcode.Of(err) == errcode.Internal
+}
+
+func (f *Fleet) sendRequest(ctx context.Context, target *site, r request) (response []byte, err error) {
+	if target.name == f.config.Name {
+		return f.handleCall(ctx, transport.Identity{}, encodeRequest(r))
+	}
+	// A session reaches a site behind NAT, or one that has moved. After a failure the
+	// enrolled address has its turn, since the session may be that of a stopped process.
+	address, usesSession := f.config.Endpoint.FindSessionAddress(target.name)
+	// A voter's newest session may be with its consensus port.
+	usesSession = usesSession && target.role == peer.Replica && !target.hasSessionFailed.Load()
+	defer func() { target.hasSessionFailed.Store(usesSession && err != nil && !errors.Is(err, context.Canceled)) }()
+	if !usesSession {
+		if address, err = target.resolveAddress(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return f.callAddress(ctx, address, r)
+}
+
+func (f *Fleet) callAddress(ctx context.Context, address netip.AddrPort, r request) ([]byte, error) {
+	if r.method == methodScan {
+		return f.config.Endpoint.CallBulk(ctx, address, transport.ChannelFleet, encodeRequest(r))
+	}
+	return f.config.Endpoint.Call(ctx, address, transport.ChannelFleet, encodeRequest(r))
+}
+
+type resolvedAddress struct {
+	address    netip.AddrPort
+	resolvedAt time.Time
+}
+
+func (s *site) resolveAddress(ctx context.Context) (netip.AddrPort, error) {
+	if cached := s.resolved.Load(); cached != nil && time.Since(cached.resolvedAt) < addressLifetime {
+		return cached.address, nil
+	}
+	address, err := peer.Resolve(ctx, s.address)
+	if err == nil {
+		s.resolved.Store(&resolvedAddress{address, time.Now()})
+	}
+	return address, err
+}

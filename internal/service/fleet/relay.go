@@ -1,0 +1,201 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+const (
+	// relayCount keeps a site reachable while one of its voters restarts.
+	relayCount = 2
+	// contactInterval is a third of the shortest common timeout of a NAT's UDP mapping.
+	contactInterval = 10 * time.Second
+	// relayDelay is how long a poll waits for a direct answer before it also asks the
+	// relays. It exceeds a handshake and a round trip across the world, and leaves
+	// the relays more than half of pollTimeout.
+	relayDelay = 800 * time.Millisecond
+)
+
+var errNoSession = errcode.New(errcode.NotFound, "the relay has no session with the site")
+
+// Run polls the local site's relays, and notes since when SWIM considers sites dead,
+// until ctx ends.
+func (f *Fleet) Run(ctx context.Context) error {
+	const retryInterval = time.Second
+	for pause := time.Duration(0); syncutil.Sleep(ctx, pause); {
+		current, err := f.loadRoster()
+		if err != nil {
+			pause = retryInterval // The node has not received the roster yet.
+			continue
+		}
+		if !slices.ContainsFunc(current.voters, func(voter *site) bool { return voter.name == f.config.Name }) {
+			f.contactRelays(ctx, current)
+		}
+		f.recordLiveness(current)
+		pause = contactInterval - rand.N(contactInterval/5)
+	}
+	return nil
+}
+
+// contactRelays polls voters in the local site's order, until relayCount have answered.
+func (f *Fleet) contactRelays(ctx context.Context, current *roster) {
+	answerCount := 0
+	for _, voter := range rankVoters(current, f.config.Name) {
+		if answerCount == relayCount {
+			return
+		}
+		f.visitSites([]*site{voter}, f.startPollLocked)
+		f.waitForSites(ctx, []*site{voter}, func(s *site) bool {
+			if !s.isPolling && s.err == nil {
+				answerCount++
+			}
+			return !s.isPolling
+		})
+	}
+}
+
+func (f *Fleet) recordLiveness(current *roster) {
+	if f.config.Liveness == nil {
+		return
+	}
+	liveness, now := f.config.Liveness(), time.Now()
+	f.visitSites(current.sites, func(s *site) {
+		if isAlive, isKnown := liveness[s.name]; isAlive || !isKnown {
+			s.declaredDeadAt = time.Time{}
+		} else if s.declaredDeadAt.IsZero() {
+			s.declaredDeadAt = now
+		}
+	})
+}
+
+// rankVoters returns the voters in an order that every node computes from siteName.
+func rankVoters(current *roster, siteName string) []*site {
+	return slices.SortedFunc(slices.Values(current.voters), func(a, b *site) int {
+		return cmp.Compare(xxhash.Sum64String(siteName+" "+a.name), xxhash.Sum64String(siteName+" "+b.name))
+	})
+}
+
+// listRelays returns the voters that target keeps contact with, if it reaches the
+// same voters as the local node. A voter has none, since every node must reach it.
+func (f *Fleet) listRelays(target *site) (relays []*site) {
+	if target.role == peer.Voter || target.name == f.config.Name {
+		return nil
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, voter := range rankVoters(f.roster, target.name) {
+		if voter.err == nil && len(relays) < relayCount {
+			relays = append(relays, voter)
+		}
+	}
+	return relays
+}
+
+type callResult struct {
+	response  *wire.Reader
+	err       error
+	isRelayed bool
+}
+
+// callSite returns a reader of what the method of r returned at target. It also calls
+// the relays of target, if the direct call fails or if they gave its last answer.
+func (f *Fleet) callSite(ctx context.Context, target *site, r request) (*wire.Reader, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	relayed := make(chan callResult, 1)
+	callRelays := func() {
+		result := f.callRelays(ctx, target, r)
+		relayed <- result
+		if result.isAnswer() {
+			cancel()
+		}
+	}
+	relayTimer := time.AfterFunc(chooseRelayDelay(target, r), callRelays)
+	response, err := f.callDirectly(ctx, target, r)
+	result := callResult{response: response, err: err}
+	if relayTimer.Stop() && !result.isAnswer() {
+		callRelays()
+	}
+	if !result.isAnswer() {
+		if fallback := <-relayed; fallback.isAnswer() {
+			result = fallback
+		}
+	}
+	if result.isAnswer() {
+		target.isRelayed.Store(result.isRelayed)
+	}
+	return result.response, result.err
+}
+
+func chooseRelayDelay(target *site, r request) time.Duration {
+	switch {
+	case target.isRelayed.Load():
+		return 0
+	case r.method != methodStatus:
+		return time.Hour // The site may be computing its answer, and must not do so twice.
+	case r.index != 0:
+		return relayDelay + maxHold
+	default:
+		return relayDelay
+	}
+}
+
+// isAnswer reports whether the site itself has responded, possibly with a refusal.
+func (c *callResult) isAnswer() bool {
+	code := errcode.Of(c.err)
+	return c.err == nil || code != errcode.Internal && code != errcode.NotFound
+}
+
+// callRelays returns the first answer through a relay. It asks all at once for a
+// report, and one after another for anything that costs the site more.
+func (f *Fleet) callRelays(ctx context.Context, target *site, r request) callResult {
+	relays, result := f.listRelays(target), callResult{err: errNoSession}
+	r.relayTo = target.name
+	results := make(chan callResult, len(relays))
+	callRelay := func(relay *site) {
+		result := callResult{isRelayed: true}
+		response, err := f.sendRequest(ctx, relay, r)
+		if err == nil {
+			result.response, err = openResponse(target, response)
+		}
+		result.err = err
+		results <- result
+	}
+	for i := 0; i < len(relays) && !result.isAnswer(); i++ {
+		if r.method != methodStatus {
+			callRelay(relays[i])
+		} else if i == 0 {
+			for _, relay := range relays {
+				go callRelay(relay)
+			}
+		}
+		result = <-results
+	}
+	return result
+}
+
+// relayRequest passes r on, but only over a session that the site has kept open.
+func (f *Fleet) relayRequest(ctx context.Context, r request) ([]byte, error) {
+	address, found := f.config.Endpoint.FindSessionAddress(r.relayTo)
+	if !found {
+		return nil, errNoSession
+	}
+	defer f.waitForTurn(ctx, false)()
+	r.relayTo = ""
+	response, err := f.callAddress(ctx, address, r)
+	if _, isRefusal := errors.AsType[*errcode.Error](err); err != nil && !isRefusal {
+		return nil, errNoSession
+	}
+	return response, err
+}

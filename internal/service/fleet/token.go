@@ -1,0 +1,47 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// CheckToken returns the first verdict of a current voter on secret, or NotReady if
+// none answers. Only the hash of secret leaves the node.
+func (f *Fleet) CheckToken(ctx context.Context, secret string) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	voters := f.config.ListVoters()
+	verdicts := make(chan error, len(voters))
+	for _, voter := range voters {
+		go func() {
+			target := &site{enrolment: enrolment{name: voter.Name, address: voter.Address, role: peer.Voter}}
+			_, err := f.callDirectly(ctx, target, request{
+				method: methodCheckToken, secretHash: system.HashSecret(secret),
+			})
+			verdicts <- err
+		}()
+	}
+	for range voters {
+		if err := <-verdicts; err == nil || errcode.Of(err) == errcode.Unauthenticated {
+			return err
+		}
+	}
+	return errcode.New(errcode.NotReady, "the node is catching up, and reaches no current voter to check the token")
+}
+
+func (f *Fleet) checkLocalToken(secretHash string) error {
+	if status := f.config.Status(); !status.Ready || !isConfirmedWithin(&status, freshnessLimit) {
+		return errcode.New(errcode.NotReady, "%s is not current", f.config.Name)
+	}
+	view := f.config.Store.Acquire()
+	defer view.Release()
+	_, found, err := system.Tokens.Get(view, secretHash)
+	if err = cmp.Or(view.Err(), err); err == nil && !found {
+		return errcode.New(errcode.Unauthenticated, "the token is unknown or was revoked")
+	}
+	return err
+}
