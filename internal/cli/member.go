@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -55,7 +56,7 @@ func (c *memberListCommand) Run(ctx context.Context, streams *console) error {
 	shortContext, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	members, err := connection.ListMembers(shortContext)
-	if err != nil {
+	if err != nil || !slices.ContainsFunc(members, func(member client.Member) bool { return member.IsLeader }) {
 		fleet, fleetErr := connection.GetFleetStatus(ctx,
 			client.WithSites(client.SiteSelector{Role: string(peer.Voter)}))
 		if fleetErr != nil {

@@ -1,4 +1,4 @@
-package cli
+package cli_test
 
 import (
 	"io"
@@ -7,13 +7,14 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
 func TestChecksPassWithoutASiteInMaintenance(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 2)
-	dead, deployment := cluster.Nodes[2], "--dir="+cluster.Directory+"/deployment"
+	dead, deployment := cluster.Nodes[2], "--dir="+devcluster.BuildDeploymentPath(cluster.Directory)
 	dead.Kill()
 	apply := []string{"apply", "--prefix", "r/", cluster.WriteFile("r.yaml", "a: b")}
 	cluster.RequireExit(2, "a change always goes to every site", append(apply, "--site", "replica-1")...)
@@ -61,7 +62,7 @@ func TestStatusSaysWhetherWritesWork(t *testing.T) {
 	}
 	cluster.RequireExit(0, unavailable, "member", "list", replica)
 
-	testutil.RequireNoError(t, cluster.Nodes[3].SetIsolated(true))
+	testutil.RequireNoError(t, cluster.SetIsolated("replica-1", true))
 	if output := waitForStatus("replica-1 is cut off"); strings.Contains(output, "unreachable") {
 		t.Errorf("a node that is cut off blames others:\n%s", output)
 	}
