@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
 	"io"
 	"iter"
 	"net/http"
@@ -13,8 +12,12 @@ import (
 	"unicode/utf8"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
+
+// requestIDs is shared by all clients, because IDs with one prefix compress well in the log.
+var requestIDs requestid.Generator
 
 // GetResult is the state of one key.
 type GetResult struct {
@@ -47,7 +50,7 @@ func (c *Client) Txn(ctx context.Context, txn Txn, options ...Option) (uint64, e
 // commitOnce executes a write under a request ID, so that retries apply once.
 func (c *Client) commitOnce(ctx context.Context, request *call) (uint64, error) {
 	if request.requestID == "" {
-		request.requestID = rand.Text()
+		request.requestID = requestIDs.GenerateID()
 	}
 	return c.commitWrite(ctx, request)
 }

@@ -67,6 +67,6 @@ func WithTTL(ttl time.Duration) Option { return withParameter("ttl", ttl.String(
 // WithMessage records the reason for a Put or Delete.
 func WithMessage(message string) Option { return withParameter("message", message) }
 
-// WithRequestID replaces the random request ID of a Put or Delete, so that a
+// WithRequestID replaces the generated request ID of a Put or Delete, so that a
 // later call can settle an OutcomeUnknown.
 func WithRequestID(requestID string) Option { return func(c *call) { c.requestID = requestID } }

@@ -2,13 +2,13 @@ package forward
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"net/netip"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/transport"
@@ -45,11 +45,12 @@ type Config struct {
 
 // Router is a Leader that passes each operation to the current leader.
 type Router struct {
-	local    LocalLeader
-	endpoint *transport.Endpoint
-	finder   pathFinder
-	throttle throttle
-	backlog  backlog
+	requestIDs requestid.Generator
+	local      LocalLeader
+	endpoint   *transport.Endpoint
+	finder     pathFinder
+	throttle   throttle
+	backlog    backlog
 }
 
 // NewRouter returns a Router. On a voter, it also answers the calls that other nodes
@@ -76,7 +77,7 @@ func (r *Router) Write(ctx context.Context, request *txn.Request) (result txn.Re
 			if request.ID == "" {
 				// The ID makes it safe to retry when the leader's response is lost.
 				identified := *request
-				identified.ID, request = rand.Text(), &identified
+				identified.ID, request = r.requestIDs.GenerateID(), &identified
 			}
 			result, err = r.sendWrite(ctx, through, request)
 		}

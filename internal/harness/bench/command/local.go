@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/hulvane/epilog/internal/harness/bench/driver"
 	"github.com/hulvane/epilog/internal/harness/bench/local"
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
@@ -22,6 +24,7 @@ type localCommand struct {
 	Replicas int           `default:"60" help:"Number of replicas, spread over six regions."`
 	Flags    scenarioFlags `embed:"" set:"keys=40000" set:"scenario=baseline" set:"read_every=11" set:"read_batch_size=16" set:"read_protocol=http" set:"startup_time=10s" set:"warm_up_time=10s"` //nolint:staticcheck // kong takes one tag per variable.
 	Output   string        `type:"path" placeholder:"DIR" help:"New directory for the plan, logs, records and report (default: a temporary one, which is kept)."`
+	WorkDir  string        `type:"path" default:"/dev/shm" placeholder:"DIR" help:"Where the nodes keep their data during the run. On a disk, which all nodes then share, its stalls set the p99 (default: ${default}, in memory)."`
 	JSON     bool          `name:"json" help:"Print JSON instead of text."`
 }
 
@@ -56,7 +59,10 @@ func (c *localCommand) Run(ctx context.Context, registry driver.Registry) (err e
 	if err := c.Flags.savePlan(ctx, registry, p, c.getPath("plan")); err != nil {
 		return err
 	}
-	if err := errors.Join(c.runHosts(ctx, p, fleet), c.removeData(p)); err != nil {
+	if err := c.createWorkDirectory(p); err != nil {
+		return err
+	}
+	if err := errors.Join(c.runHosts(ctx, p, fleet), c.removeWorkDirectory(p)); err != nil {
 		return err
 	}
 	return (&reportCommand{
@@ -67,7 +73,23 @@ func (c *localCommand) Run(ctx context.Context, registry driver.Registry) (err e
 func (c *localCommand) getPath(name string) string { return filepath.Join(c.Output, name) }
 
 func (c *localCommand) getWorkDirectory(hostIndex int) string {
-	return filepath.Join(c.Output, "hosts", strconv.Itoa(hostIndex))
+	return filepath.Join(c.WorkDir, strconv.Itoa(hostIndex))
+}
+
+// createWorkDirectory replaces WorkDir with a new directory inside it.
+func (c *localCommand) createWorkDirectory(p *plan.Plan) (err error) {
+	var filesystem unix.Statfs_t
+	if err := unix.Statfs(c.WorkDir, &filesystem); err != nil {
+		return fmt.Errorf("--work-dir %s: %w", c.WorkDir, err)
+	}
+	const minLogSize = 64 << 20
+	minSize := uint64(len(p.Nodes)) * (p.Dataset.KeyCount*uint64(p.Dataset.MeanItemSize) + minLogSize)
+	if freeSize := filesystem.Bavail * uint64(filesystem.Bsize); freeSize < minSize {
+		return fmt.Errorf("--work-dir %s has %d MiB free, expected at least %d for %d nodes",
+			c.WorkDir, freeSize>>20, minSize>>20, len(p.Nodes))
+	}
+	c.WorkDir, err = os.MkdirTemp(c.WorkDir, "epilog-bench-")
+	return err
 }
 
 func (c *localCommand) runHosts(ctx context.Context, p *plan.Plan, fleet *local.Fleet) error {
@@ -103,11 +125,11 @@ func (c *localCommand) runHosts(ctx context.Context, p *plan.Plan, fleet *local.
 	return err
 }
 
-// removeData deletes the nodes' state, which takes gigabytes, and keeps their logs.
-func (c *localCommand) removeData(p *plan.Plan) (err error) {
+// removeWorkDirectory deletes the nodes' state, which takes gigabytes, and moves their logs to Output.
+func (c *localCommand) removeWorkDirectory(p *plan.Plan) (err error) {
 	for _, node := range p.Nodes {
 		deployment := driver.Deployment{WorkDirectory: c.getWorkDirectory(node.HostIndex)}
 		err = errors.Join(err, os.RemoveAll(deployment.GetDataDirectory(node)))
 	}
-	return err
+	return errors.Join(err, os.CopyFS(c.getPath("hosts"), os.DirFS(c.WorkDir)), os.RemoveAll(c.WorkDir))
 }

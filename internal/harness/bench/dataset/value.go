@@ -14,6 +14,8 @@ const MinValueSize = 56
 const (
 	meanKeySize   = 40
 	versionPrefix = `{"version":`
+	// rulesPrefix follows the version of a compressible value.
+	rulesPrefix = `"rules":[`
 )
 
 var words = [...]string{
@@ -66,6 +68,12 @@ func (d Dataset) ChooseValueSize(id KeyID, version uint64) int {
 	return max(MinValueSize, mean*scale/meanScale)
 }
 
+// WithIncompressible returns d with random values if isIncompressible, and otherwise d itself.
+func (d Dataset) WithIncompressible(isIncompressible bool) Dataset {
+	d.Incompressible = d.Incompressible || isIncompressible
+	return d
+}
+
 // AppendValue appends the value of exactly size bytes, at least MinValueSize,
 // that the key has at version.
 func (d Dataset) AppendValue(buffer []byte, id KeyID, version uint64, size int) []byte {
@@ -81,7 +89,7 @@ func (d Dataset) AppendValue(buffer []byte, id KeyID, version uint64, size int) 
 
 	const notePrefix, suffix = `],"note":"`, `"}`
 	const tagWidth = 10
-	buffer = append(buffer, `"rules":[`...)
+	buffer = append(buffer, rulesPrefix...)
 	appendRule := d.findNamespace(id).appendRule
 	for separator := ""; ; separator = "," {
 		length := len(buffer)
@@ -152,9 +160,10 @@ func (v *Validator) ValidateAnswer(id KeyID, value []byte, found bool) (version 
 		return 0, nil
 	}
 	if len(value) >= MinValueSize && id.Class() != Missing {
-		digits, _, _ := bytes.Cut(value[len(versionPrefix):], []byte{','})
+		digits, content, _ := bytes.Cut(value[len(versionPrefix):], []byte{','})
+		data := v.Dataset.WithIncompressible(!bytes.HasPrefix(content, []byte(rulesPrefix)))
 		if version, err := strconv.ParseUint(string(digits), 10, 32); err == nil {
-			v.expected = v.Dataset.AppendValue(v.expected[:0], id, version, len(value))
+			v.expected = data.AppendValue(v.expected[:0], id, version, len(value))
 			if bytes.Equal(value, v.expected) {
 				return version, nil
 			}

@@ -69,6 +69,9 @@ type Op struct {
 // ErrWrongAnswer marks an error of a Client as a violation instead of a refusal.
 var ErrWrongAnswer = errors.New("wrong answer")
 
+// ErrOverloaded marks a write that the system refused because of its load, and did not apply.
+var ErrOverloaded = errors.New("refused as overloaded")
+
 // Client talks to one node, never retries, and is safe for concurrent use. An
 // index is the system's own position in its order of writes. In the result of a
 // read, values[i] belongs to keys[i] and is nil if that key is absent.

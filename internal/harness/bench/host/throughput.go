@@ -16,6 +16,7 @@ import (
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
 	"github.com/hulvane/epilog/internal/harness/bench/record"
 	"github.com/hulvane/epilog/internal/harness/bench/workload"
+	"github.com/hulvane/epilog/internal/model/requestid"
 )
 
 // ThroughputOptions describes a closed loop of one-key puts to uniformly random keys.
@@ -136,6 +137,7 @@ type closedLoop struct {
 	plan        *plan.Plan
 	clients     []driver.Client
 	lastVersion atomic.Uint64
+	requestIDs  requestid.Generator
 
 	mutex   sync.Mutex
 	latency record.Histogram
@@ -155,8 +157,7 @@ func (l *closedLoop) sendWrites(ctx context.Context, start time.Time, writerInde
 		}
 		transaction := workload.Transaction{Version: l.lastVersion.Add(1), Changes: []workload.Change{change}}
 		sentAt := time.Now()
-		if _, err := client.Write(ctx, formatRequestID(l.plan, transaction),
-			BuildOps(l.plan.Dataset, transaction)); err == nil {
+		if _, err := client.Write(ctx, l.requestIDs.GenerateID(), BuildOps(l.plan.Dataset, transaction)); err == nil {
 			latency.AddDuration(time.Since(sentAt), 1)
 		} else {
 			l.mutex.Lock()

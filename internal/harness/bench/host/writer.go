@@ -2,7 +2,7 @@ package host
 
 import (
 	"context"
-	"strconv"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
 	"github.com/hulvane/epilog/internal/harness/bench/record"
 	"github.com/hulvane/epilog/internal/harness/bench/workload"
+	"github.com/hulvane/epilog/internal/model/requestid"
 )
 
 const (
@@ -35,6 +36,8 @@ type writer struct {
 	clock   timeline
 	// failoverCount selects the current client.
 	failoverCount atomic.Uint64
+	// requestIDs is the generator of the Go client.
+	requestIDs requestid.Generator
 
 	mutex  sync.Mutex
 	record record.Writer
@@ -69,44 +72,49 @@ func runWriter(ctx context.Context, p *plan.Plan, clients []driver.Client, clock
 	return &w.record
 }
 
-// commitTransaction retries with one request ID until an attempt succeeds or ctx ends.
+// commitTransaction retries with one request ID until an attempt succeeds or ctx ends. Above
+// the rated load, a refusal of the first attempt is final.
 func (w *writer) commitTransaction(ctx context.Context, transaction workload.Transaction) {
 	sendDelay := w.clock.now() - transaction.ScheduledAt
-	requestID, ops := formatRequestID(w.plan, transaction), BuildOps(w.plan.Dataset, transaction)
+	requestID, ops := w.requestIDs.GenerateID(), BuildOps(w.plan.Dataset, transaction)
+	mayBeRefused := w.plan.Windows[w.plan.FindWindow(transaction.ScheduledAt)].Load.IsAboveRated()
 	for delay := time.Duration(0); syncutil.Sleep(ctx, delay); delay = min(max(2*delay, minRetryDelay), maxRetryDelay) {
 		failoverCount := w.failoverCount.Load()
 		attemptContext, cancel := context.WithTimeout(ctx, writeAttemptTimeout)
 		index, err := w.clients[failoverCount%uint64(len(w.clients))].Write(attemptContext, requestID, ops)
 		outcome := record.Outcome{
 			Index: index, SendDelay: sendDelay, CommitLatency: w.clock.now() - transaction.ScheduledAt,
+			IsRefused: mayBeRefused && delay == 0 && errors.Is(err, driver.ErrOverloaded),
 		}
 		cancel()
-		w.recordAttempt(transaction, outcome, err)
-		if err == nil {
+		if err == nil || outcome.IsRefused {
+			w.recordOutcome(transaction, outcome)
 			return
 		}
-		w.failoverCount.CompareAndSwap(failoverCount, failoverCount+1)
+		w.recordFailedAttempt(err)
+		if !errors.Is(err, driver.ErrOverloaded) { // Every node would give the same refusal.
+			w.failoverCount.CompareAndSwap(failoverCount, failoverCount+1)
+		}
 	}
 }
 
-func (w *writer) recordAttempt(transaction workload.Transaction, outcome record.Outcome, err error) {
+func (w *writer) recordOutcome(transaction workload.Transaction, outcome record.Outcome) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if err != nil {
-		w.record.FailedAttempts.Addf("%v", err)
-	} else {
-		w.record.Outcomes[transaction.Version-1] = outcome
-	}
+	w.record.Outcomes[transaction.Version-1] = outcome
 }
 
-func formatRequestID(p *plan.Plan, transaction workload.Transaction) string {
-	return p.ID + "-" + strconv.FormatUint(transaction.Version, 10)
+func (w *writer) recordFailedAttempt(err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.record.FailedAttempts.Addf("%v", err)
 }
 
 // BuildOps returns the keys and values of transaction.
 func BuildOps(data dataset.Dataset, transaction workload.Transaction) []driver.Op {
 	// AppendValue writes one rule past the end before it truncates.
 	const spareCapacity = 160
+	data = data.WithIncompressible(transaction.IsIncompressible)
 	ops := make([]driver.Op, len(transaction.Changes))
 	for i, change := range transaction.Changes {
 		ops[i].Key = string(data.AppendKey(nil, change.Key))

@@ -25,6 +25,21 @@ burst:
 rule-set:
   - {name: rule-set, duration: 45s, load: {rule_set_interval: 15s}}
 
+burst-incompressible:
+  - name: burst-incompressible
+    duration: 1m
+    load: {changes_per_second: 30000, small_changes: true, incompressible: true}
+
+rule-set-incompressible:
+  - {name: rule-set-incompressible, duration: 45s, load: {rule_set_interval: 15s, incompressible_rule_sets: true}}
+
+# Ten times the rated load, of the ordinary mix.
+overload:
+  - {name: overload, duration: 30s, load: {changes_per_second: 30000}}
+
+overload-incompressible:
+  - {name: overload-incompressible, duration: 30s, load: {changes_per_second: 30000, incompressible: true}}
+
 loss-0:
   - {name: loss-0, duration: 1m, loss: 0}
 loss-1:

@@ -122,6 +122,14 @@ var outcomeColumns = []column[Outcome]{
 		true, func(o Outcome) int64 { return countUnits(o.CommitLatency, finestResolution) },
 		func(o *Outcome, v int64) { o.CommitLatency = time.Duration(v) * finestResolution },
 	},
+	{false, func(o Outcome) int64 { return encodeBool(o.IsRefused) }, func(o *Outcome, v int64) { o.IsRefused = v != 0 }},
+}
+
+func encodeBool(value bool) int64 {
+	if value {
+		return 1
+	}
+	return 0
 }
 
 func encodeSections(file File) ([]byte, error) {

@@ -17,7 +17,9 @@ var smallFile = File{
 			{Key: 8, Index: 4, Found: true}, {Key: 9, Index: 9}, {Key: 4, Index: 9, Found: true, Version: 7},
 		},
 	}}},
-	Writer: &Writer{Outcomes: []Outcome{{5, time.Millisecond, time.Second}, {}, {4, 0, 60 * time.Millisecond}}},
+	Writer: &Writer{Outcomes: []Outcome{
+		{5, time.Millisecond, time.Second, false}, {}, {IsRefused: true}, {4, 0, 60 * time.Millisecond, false},
+	}},
 }
 
 func encodeFile(t testing.TB, file File, maxSize int) []byte {

@@ -133,4 +133,6 @@ type Outcome struct {
 	Index         uint64
 	SendDelay     time.Duration
 	CommitLatency time.Duration
+	// IsRefused is set if the system refused the transaction above the rated load. It was not applied.
+	IsRefused bool
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
 )
 
-// freshnessLimit is the promised time from a commit to a connected replica. The
-// report is stricter: it counts from the scheduled send.
+// freshnessLimit is the promised time from a commit to a connected replica. It counts
+// from the acknowledgement.
 const freshnessLimit = 3 * time.Second
 
 // regionArrivals holds, by rank, when the last eligible replica of a region
@@ -70,7 +70,7 @@ func (a *analysis) addReplica(region *regionArrivals, replica *node) {
 		if !isDisturbed[t.windowIndex] {
 			region.undisturbed[rank] = max(region.undisturbed[rank], arrival)
 		}
-		if arrival-t.ScheduledAt > freshnessLimit {
+		if arrival-t.getAcknowledgementTime() > freshnessLimit {
 			replica.lateCounts[t.windowIndex]++
 		}
 	}

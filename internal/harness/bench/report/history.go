@@ -34,16 +34,18 @@ func (t *transaction) getAcknowledgementTime() time.Duration {
 
 // keyState is a key's value after a transaction. The key is absent if valueSize is 0.
 type keyState struct {
-	index, version uint64
-	valueSize      int
+	index, version   uint64
+	valueSize        int
+	isIncompressible bool
 }
 
 // history is the order of writes as the writer's acknowledgements define it.
 type history struct {
 	data       dataset.Dataset
 	guarantees driver.Guarantees
-	// transactions ascend in ScheduledAt, and committed in Index.
+	// transactions, which omits the refused, ascends in ScheduledAt, and committed in Index.
 	transactions, committed []*transaction
+	refused                 []*transaction
 	// states holds each written key's states in index order.
 	states map[dataset.KeyID][]keyState
 	// uncertainKeys belong to unacknowledged transactions, which may have been applied.
@@ -68,19 +70,24 @@ func buildHistory(p *plan.Plan, writer *record.Writer) (*history, error) {
 	}
 	for i, t := range h.transactions {
 		t.Outcome = writer.Outcomes[i]
-		if t.isCommitted() {
+		switch {
+		case t.isCommitted():
 			h.committed = append(h.committed, t)
-			continue
-		}
-		for _, change := range t.Changes {
-			h.uncertainKeys[change.Key] = true
+		case t.IsRefused:
+			h.refused = append(h.refused, t)
+		default:
+			for _, change := range t.Changes {
+				h.uncertainKeys[change.Key] = true
+			}
 		}
 	}
+	h.transactions = slices.DeleteFunc(h.transactions, func(t *transaction) bool { return t.IsRefused })
 	slices.SortFunc(h.committed, func(a, b *transaction) int { return cmp.Compare(a.Index, b.Index) })
 	for rank, t := range h.committed {
 		t.rank = rank
 		for _, change := range t.Changes {
-			h.states[change.Key] = append(h.states[change.Key], keyState{t.Index, t.Version, change.ValueSize})
+			state := keyState{t.Index, t.Version, change.ValueSize, t.IsIncompressible}
+			h.states[change.Key] = append(h.states[change.Key], state)
 		}
 	}
 	h.firstAcknowledgements = append(make([]time.Duration, len(h.committed)), never)
@@ -121,8 +128,8 @@ func (h *history) computeDigest(index uint64) (digest dataset.Digest) {
 	var key, value []byte
 	addKey := func(id dataset.KeyID) {
 		if state := h.getState(id, index); state.valueSize > 0 {
-			key, value = h.data.AppendKey(key[:0], id),
-				h.data.AppendValue(value[:0], id, state.version, state.valueSize)
+			data := h.data.WithIncompressible(state.isIncompressible)
+			key, value = data.AppendKey(key[:0], id), data.AppendValue(value[:0], id, state.version, state.valueSize)
 			digest.AddItem(key, value)
 		}
 	}

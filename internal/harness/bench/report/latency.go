@@ -11,8 +11,14 @@ import (
 // Latency holds the figures of a set of transactions. Unless stated otherwise,
 // times count from the scheduled send, and are never if it was not acknowledged.
 type Latency struct {
+	// RefusedCount counts the transactions that were refused above the rated load. The other
+	// figures omit them. AcceptedShare is the share of the scheduled ones that committed.
+	RefusedCount  int     `json:"refused_count"`
+	AcceptedShare float64 `json:"accepted_share"`
 	// PublishToFleet ends when the last eligible replica serves the transaction.
 	PublishToFleet Distribution `json:"publish_to_fleet"`
+	// AcknowledgementToFleet is the same from the acknowledgement, as are LaterThan1s and LaterThan3s.
+	AcknowledgementToFleet Distribution `json:"acknowledgement_to_fleet"`
 	// Undisturbed omits the replicas that a fault touches in the same window.
 	Undisturbed Distribution `json:"undisturbed"`
 	// Commit ends at the acknowledgement.
@@ -59,9 +65,8 @@ func collectLatencies(transactions []*transaction, getEnd func(*transaction) tim
 }
 
 func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes []int) Latency {
-	fleet := collectLatencies(transactions, a.getFleetArrival)
 	latency := Latency{
-		PublishToFleet: newDistribution(fleet),
+		PublishToFleet: newDistribution(collectLatencies(transactions, a.getFleetArrival)),
 		Undisturbed:    newDistribution(collectLatencies(transactions, a.getUndisturbedArrival)),
 		Commit:         newDistribution(collectLatencies(transactions, (*transaction).getAcknowledgementTime)),
 		SendDelay: newDistribution(collectLatencies(transactions, func(t *transaction) time.Duration {
@@ -70,7 +75,15 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 		LateReplicas: map[string]int{},
 		BySize:       a.summarizeSizes(transactions),
 	}
-	latency.LaterThan1s, latency.LaterThan3s = countAbove(fleet, time.Second), countAbove(fleet, freshnessLimit)
+	var spreads []time.Duration
+	for _, t := range transactions {
+		if arrival := a.getFleetArrival(t); arrival != 0 {
+			spreads = append(spreads, getElapsed(t.getAcknowledgementTime(), arrival))
+		}
+	}
+	latency.AcknowledgementToFleet = newDistribution(spreads)
+	latency.LaterThan1s, latency.LaterThan3s = countAbove(spreads, time.Second), countAbove(spreads, freshnessLimit)
+	latency.RefusedCount, latency.AcceptedShare = a.measureAcceptance(transactions, windowIndexes)
 	latency.TailHosts = a.countTailHosts(transactions, time.Duration(latency.PublishToFleet.P99))
 	for _, i := range windowIndexes {
 		latency.WriteGap = max(latency.WriteGap, Milliseconds(a.writeGaps[i]))
@@ -91,6 +104,21 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 		}
 	}
 	return latency
+}
+
+func (a *analysis) measureAcceptance(transactions []*transaction, windowIndexes []int) (refusedCount int, share float64) {
+	for _, t := range a.history.refused {
+		if slices.Contains(windowIndexes, t.windowIndex) {
+			refusedCount++
+		}
+	}
+	committedCount := 0
+	for _, t := range transactions {
+		if t.isCommitted() {
+			committedCount++
+		}
+	}
+	return refusedCount, divideOrZero(float64(committedCount), float64(len(transactions)+refusedCount))
 }
 
 func (a *analysis) countTailHosts(transactions []*transaction, minLatency time.Duration) map[string]int {

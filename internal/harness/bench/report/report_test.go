@@ -193,6 +193,41 @@ func TestEligibility(t *testing.T) {
 	}
 }
 
+func TestRefusalsAreCountedBesideTheLatency(t *testing.T) {
+	run := newFakeRun(t)
+	acceptedCount := len(run.transactions) - 600
+	run.transactions = run.transactions[:acceptedCount]
+	for i := range run.writer.Outcomes[acceptedCount:] {
+		run.writer.Outcomes[acceptedCount+i] = record.Outcome{IsRefused: true}
+	}
+	for _, host := range run.hosts {
+		for i := range host.Nodes {
+			host.Nodes[i].Final = run.replayTransactions()
+		}
+	}
+	report, text := run.buildReport(t)
+	total := report.Total
+	if !report.Passed || total.RefusedCount != 600 || total.AcceptedShare < 0.7 || total.AcceptedShare > 0.8 ||
+		time.Duration(total.PublishToFleet.Max) > 2*fleetLatency {
+		t.Errorf("expected a pass with 600 refusals, a quarter of the writes, in:\n%s", text)
+	}
+}
+
+func TestLatenessCountsFromTheAcknowledgement(t *testing.T) {
+	run := newFakeRun(t)
+	run.stallReplica(10, 15)
+	for i, transaction := range run.transactions {
+		acknowledgedAt := transaction.ScheduledAt + commitLatency
+		if acknowledgedAt > 9*time.Second {
+			run.writer.Outcomes[i].CommitLatency = max(acknowledgedAt, 13*time.Second) - transaction.ScheduledAt
+		}
+	}
+	report, text := run.buildReport(t)
+	if total := report.Total; !report.Passed || total.LaterThan1s == 0 || total.PublishToFleet.Max < 5e9 {
+		t.Errorf("expected a pass with a maximum of 5 s, 2 s after the acknowledgement, in:\n%s", text)
+	}
+}
+
 func TestTailIsAttributedToTheStalledHost(t *testing.T) {
 	run := newFakeRun(t)
 	run.stallReplica(10, 12)

@@ -20,7 +20,17 @@ type Load struct {
 	// RuleSetInterval, if positive, adds a 10,000-key, 7 MB transaction to the
 	// traffic at this interval, starting half an interval into the phase.
 	RuleSetInterval time.Duration `json:"rule_set_interval,omitempty" yaml:"rule_set_interval"`
+	// Incompressible gives random values to the ordinary or small changes, and
+	// IncompressibleRuleSets to the 7 MB transactions.
+	Incompressible         bool `json:"incompressible,omitempty" yaml:"incompressible"`
+	IncompressibleRuleSets bool `json:"incompressible_rule_sets,omitempty" yaml:"incompressible_rule_sets"`
 }
+
+// RatedChangesPerSecond is the load that a cluster must always accept.
+const RatedChangesPerSecond = 3000
+
+// IsAboveRated reports whether the system may refuse a part of the load.
+func (l Load) IsAboveRated() bool { return l.ChangesPerSecond > RatedChangesPerSecond }
 
 // Phase is a Load between two times since the start of the run.
 type Phase struct {
@@ -39,6 +49,8 @@ type Transaction struct {
 	// Version counts transactions from 1. It is the version of every value put.
 	Version     uint64
 	ScheduledAt time.Duration
+	// IsIncompressible is set if the values are random, whatever the data set's are.
+	IsIncompressible bool
 	// Invariant: keys are distinct and the first change is a put, so every
 	// transaction modifies the store and gets an index of its own.
 	Changes []Change
@@ -71,20 +83,23 @@ type generator struct {
 }
 
 func (g *generator) generatePhase(phase Phase, yield func(Transaction) bool) bool {
-	emit := func(at time.Duration, changes []Change) bool {
+	emit := func(at time.Duration, changes []Change, isIncompressible bool) bool {
 		g.version++
-		return yield(Transaction{Version: g.version - 1, ScheduledAt: at, Changes: changes})
+		return yield(Transaction{
+			Version: g.version - 1, ScheduledAt: at, Changes: changes, IsIncompressible: isIncompressible,
+		})
 	}
 	nextRuleSet := phase.Start + phase.RuleSetInterval/2
 	for now := phase.Start; now < phase.End; {
 		if phase.RuleSetInterval > 0 && now >= nextRuleSet {
 			nextRuleSet += phase.RuleSetInterval
-			if !emit(now, buildRuleSet(dataset.LargeRuleSet, dataset.LargeRuleSetKeyCount)) {
+			ruleSet := buildRuleSet(dataset.LargeRuleSet, dataset.LargeRuleSetKeyCount)
+			if !emit(now, ruleSet, phase.IncompressibleRuleSets) {
 				return false
 			}
 		}
 		changes, meanChangeCount := g.drawChanges(phase.SmallChanges)
-		if !emit(now, changes) {
+		if !emit(now, changes, phase.Incompressible) {
 			return false
 		}
 		meanGap := meanChangeCount * float64(time.Second) / float64(phase.ChangesPerSecond)

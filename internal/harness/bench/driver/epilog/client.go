@@ -106,6 +106,9 @@ func checkStatus(response *http.Response) error {
 		return nil
 	}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 4<<10)) // The status alone suffices.
+	if response.StatusCode == http.StatusTooManyRequests {
+		return fmt.Errorf("%w: %s", driver.ErrOverloaded, bytes.TrimSpace(text))
+	}
 	return fmt.Errorf("status %d: %s", response.StatusCode, bytes.TrimSpace(text))
 }
 
