@@ -99,7 +99,7 @@ func (n *Node) loadIdentity() (err error) {
 func (n *Node) openStore() (err error) {
 	// Replicas spread their checkpoints, so that few relays are busy at once.
 	// Voters start at once: a checkpoint cannot be served before they certify it.
-	jitter := n.config.LogRetention / 4
+	jitter := n.config.LogRetention / 100
 	if n.config.Role == peer.Voter {
 		jitter = 0
 	}

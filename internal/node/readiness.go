@@ -36,7 +36,8 @@ func (n *Node) Ready() error {
 		}
 		return errCatchingUp
 	}
-	if err := n.store.CheckIntegrity(); err != nil {
+	// A damaged chunk fails only the reads that need it.
+	if err := n.store.Acquire().Err(); err != nil {
 		return errcode.New(errcode.NotReady, "the node is repairing its data: %v", err)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -14,27 +15,22 @@ import (
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
-// base is the immutable bottom of a view. Its key ranges may come from
-// different checkpoints, while one is being written or after a snapshot. Each
-// range is rolled forward by the layers that are newer than it.
+// base is the immutable bottom of a view: the state at one checkpoint.
 type base struct {
-	// The ranges of each space are ordered and cover every key exactly once.
-	spaces [spaceCount][]shard
-	// Every range is as of a checkpoint from oldest to newest, and stagingSpace is
-	// as of oldest. Replay starts after oldest; a view is valid from newest on.
-	oldest, newest block.Position
-	oldestTime     int64
+	// The shards of each space are ordered and cover every key exactly once.
+	spaces   [spaceCount][]shard
+	position block.Position
+	time     int64
 
-	// computeTotals sets the remaining fields.
 	size, userKeyCount int64
 	userIndex          rangeIndex
 }
 
 // chunkFile is a chunk and, once opened, its mapping.
 type chunkFile struct {
-	reader chunk.Reader
 	// region is nil if the file is missing or damaged.
 	region *mapped.Region
+	reader chunk.Reader
 	info   ChunkInfo
 }
 
@@ -67,37 +63,42 @@ func isDamage(err error) bool {
 	return errors.Is(err, ErrCorrupt) || errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EIO)
 }
 
-// newBase returns the base of one checkpoint. Its chunks are not opened.
+// newBase returns the base of a checkpoint. Its chunks are not opened.
 func newBase(manifest *Manifest) *base {
-	var chunks [spaceCount][]*chunkFile
-	for _, info := range manifest.Chunks {
-		chunks[info.Space] = append(chunks[info.Space], &chunkFile{info: info})
+	b := &base{position: manifest.Position, time: manifest.Time, size: manifest.Size()}
+	files := make([]chunkFile, len(manifest.Chunks)) // Contiguous, for the processor's cache.
+	for i, info := range manifest.Chunks {
+		files[i].info = info
+		shards := b.spaces[info.Space]
+		if !info.IsPatch {
+			added := shard{keys: kv.Range{End: kv.KeyRange(info.LastKey).End}}
+			if len(shards) > 0 {
+				added.keys.Start = shards[len(shards)-1].keys.End
+			}
+			shards = append(shards, added)
+		}
+		last := &shards[len(shards)-1]
+		last.chunks, b.spaces[info.Space] = slices.Insert(last.chunks, 0, &files[i]), shards
 	}
-	created := &base{oldest: manifest.Position, newest: manifest.Position, oldestTime: manifest.Time}
-	for space := range spaceCount {
-		created.spaces[space] = buildRanges(chunks[space], manifest.Position.Sequence)
+	for space, shards := range b.spaces {
+		if len(shards) == 0 {
+			b.spaces[space] = []shard{{}}
+		} else {
+			shards[len(shards)-1].keys.End = nil
+		}
 	}
-	return created
+	for i := range b.spaces[kv.User] {
+		b.userKeyCount += int64(b.spaces[kv.User][i].getTotals().keyCount)
+	}
+	b.userIndex = buildRangeIndex(b.spaces[kv.User])
+	return b
 }
 
-// buildRanges divides a whole space among consecutive chunks.
-func buildRanges(chunks []*chunkFile, sequence uint64) []shard {
-	ranges := make([]shard, max(len(chunks), 1))
-	ranges[0].sequence = sequence
-	var start []byte
-	for i, file := range chunks {
-		end := kv.KeyRange(file.info.LastKey).End
-		ranges[i], start = shard{keys: kv.Range{Start: start, End: end}, sequence: sequence, chunk: file}, end
-	}
-	ranges[len(ranges)-1].keys.End = nil
-	return ranges
-}
-
-// findRange returns the index of the range that contains key.
-func findRange(ranges []shard, key []byte) int {
-	low, high := 0, len(ranges)-1
+// findRange returns the index of the shard that contains key.
+func findRange(shards []shard, key []byte) int {
+	low, high := 0, len(shards)-1
 	for low < high {
-		if middle := (low + high) / 2; bytes.Compare(key, ranges[middle].keys.End) < 0 {
+		if middle := (low + high) / 2; bytes.Compare(key, shards[middle].keys.End) < 0 {
 			high = middle
 		} else {
 			low = middle + 1
@@ -106,41 +107,37 @@ func findRange(ranges []shard, key []byte) int {
 	return low
 }
 
-// scanChunks yields the chunk of each range that has one.
+// scanChunks yields the chunks in the order of the manifest.
 func (b *base) scanChunks() iter.Seq[*chunkFile] {
 	return func(yield func(*chunkFile) bool) {
-		for _, ranges := range b.spaces {
-			for i := range ranges {
-				if ranges[i].chunk != nil && !yield(ranges[i].chunk) {
-					return
+		for _, shards := range b.spaces {
+			for i := range shards {
+				for _, file := range slices.Backward(shards[i].chunks) {
+					if !yield(file) {
+						return
+					}
 				}
 			}
 		}
 	}
 }
 
-func (b *base) computeTotals() {
-	b.size, b.userKeyCount, b.userIndex = 0, 0, buildRangeIndex(b.spaces[kv.User])
-	for _, ranges := range b.spaces {
-		for i := range ranges {
-			if ranges[i].chunk != nil && len(ranges[i].chunks) == 0 {
-				ranges[i].chunks = []*chunkFile{ranges[i].chunk}
-			}
-		}
-	}
+// indexChunks returns the chunks by hash.
+func (b *base) indexChunks() map[block.Hash]*chunkFile {
+	files := map[block.Hash]*chunkFile{}
 	for file := range b.scanChunks() {
-		b.size += int64(file.info.Size)
-		if file.info.Space == kv.User {
-			b.userKeyCount += int64(file.info.ItemCount)
-		}
+		files[file.info.Hash] = file
 	}
+	return files
 }
 
-// openChunks maps every chunk. A damaged one is reported to state and reads as empty.
-func (b *base) openChunks(directory string, state *health) error {
-	b.computeTotals()
+// openChunks maps every chunk, or shares its mapping if opened has one. A damaged
+// chunk is reported to state, and fails every read that needs it.
+func (b *base) openChunks(directory string, opened map[block.Hash]*chunkFile, state *health) error {
 	for file := range b.scanChunks() {
-		if err := file.open(directory); isDamage(err) {
+		if shared := opened[file.info.Hash]; shared != nil && shared.region != nil {
+			file.region, file.reader = shared.region, shared.reader
+		} else if err := file.open(directory); isDamage(err) {
 			state.reportDamage(err)
 		} else if err != nil {
 			return err

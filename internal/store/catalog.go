@@ -1,49 +1,30 @@
 package store
 
 import (
-	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/model/block"
-	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // catalog is the root of the store's files. Replacing its file is the commit
-// point of each checkpoint step and of a snapshot.
+// point of a checkpoint, a snapshot and a migration. Its slices are never modified in place.
 type catalog struct {
 	// number names the directory of the generation.
 	number uint64
-	base   *base
-	// checkpoints holds complete checkpoints, oldest first, and is never modified
-	// in place. A replica lists one at most, and keeps only the chunks in base.
+	// checkpoints is oldest first, and never empty. The last is the base.
 	checkpoints []*Manifest
+	// earlierCertificates holds those that precede the base in the log, which recovery does not replay.
+	earlierCertificates []loggedCertificate
 }
 
-// newCatalog returns the first catalog of a store that starts at manifest.
-func newCatalog(manifest *Manifest) catalog {
-	return catalog{number: 1, base: newBase(manifest), checkpoints: []*Manifest{manifest}}
-}
-
-// chunkSizes is a set of chunks with their sizes in bytes.
-type chunkSizes map[block.Hash]int
-
-// listLiveChunks returns the chunks that must stay on disk.
-func (c *catalog) listLiveChunks(isVoter bool) chunkSizes {
-	live := chunkSizes{}
-	for file := range c.base.scanChunks() {
-		live[file.info.Hash] = file.info.Size
-	}
-	if isVoter {
-		for _, manifest := range c.checkpoints {
-			for _, info := range manifest.Chunks {
-				live[info.Hash] = info.Size
-			}
-		}
-	}
-	return live
-}
+func (c *catalog) getNewestCheckpoint() *Manifest { return c.checkpoints[len(c.checkpoints)-1] }
 
 // sealEnvelope prefixes payload with a checksum and the format version. This
 // prefix is the same in every version, which tells a newer file from a damaged one.
@@ -53,82 +34,142 @@ func sealEnvelope(version byte, payload []byte) []byte {
 	return sealed
 }
 
-// openEnvelope returns a reader of the payload of sealed.
-func openEnvelope(sealed []byte) (*wire.Reader, error) {
-	reader := wire.NewReader(sealed)
-	checksum, version := reader.Uint32(), reader.Byte()
-	if reader.Err() != nil || checksum != wire.Checksum(sealed[4:]) {
-		return nil, fmt.Errorf("verify file checksum: %w", ErrCorrupt)
-	}
-	if version != formatVersion {
-		return nil, fmt.Errorf("%w %d, expected %d", ErrUnknownVersion, version, formatVersion)
-	}
-	return reader, nil
-}
-
-func (d disk) writeCatalog(c catalog) error { return d.writeFile(d.getPath(catalogName), c.encode()) }
-
-func (c *catalog) encode() []byte {
-	buffer := block.AppendPosition(block.AppendPosition(nil, c.base.oldest), c.base.newest)
-	buffer = wire.AppendUvarints(buffer, uint64(c.base.oldestTime), c.number)
-	for _, ranges := range c.base.spaces {
-		buffer = wire.AppendList(buffer, ranges, appendBaseRange)
-	}
-	buffer = wire.AppendList(buffer, c.checkpoints, func(buffer []byte, manifest **Manifest) []byte {
-		return append(buffer, (*manifest).Encode()...)
-	})
-	return sealEnvelope(formatVersion, buffer)
-}
-
-func decodeCatalog(encoded []byte) (catalog, error) {
-	reader, err := openEnvelope(encoded)
+// readEnvelope returns the format version of the file at path, and a reader of its payload.
+func readEnvelope(path string) (version byte, payload *wire.Reader, err error) {
+	sealed, err := os.ReadFile(path)
 	if err != nil {
-		return catalog{}, fmt.Errorf("decode catalog: %w", err)
+		return 0, nil, err
 	}
-	decoded := catalog{
-		base: &base{
-			oldest: block.ReadPosition(reader), newest: block.ReadPosition(reader), oldestTime: int64(reader.Uvarint()),
-		},
-		number: reader.Uvarint(),
+	payload = wire.NewReader(sealed)
+	checksum, version := payload.Uint32(), payload.Byte()
+	if payload.Err() != nil || checksum != wire.Checksum(sealed[4:]) {
+		return 0, nil, fmt.Errorf("verify the checksum of %s: %w", path, ErrCorrupt)
 	}
-	for space := range spaceCount {
-		decoded.base.spaces[space] = readBaseRanges(reader)
+	if version == 0 || version > formatVersion {
+		return 0, nil, fmt.Errorf("%w %d, expected at most %d", ErrUnknownVersion, version, formatVersion)
 	}
-	decoded.checkpoints = wire.ReadList(reader, minManifestSize, readManifest)
-	if err := reader.Finish(); err != nil {
-		return catalog{}, fmt.Errorf("decode catalog: %w: %w", ErrCorrupt, err)
-	}
-	return decoded, nil
+	return version, payload, nil
 }
 
-func appendBaseRange(buffer []byte, r *shard) []byte {
-	buffer = wire.AppendUvarints(wire.AppendBytes(buffer, r.keys.Start), r.sequence)
-	buffer = wire.AppendBool(wire.AppendBool(buffer, r.isClipped), r.chunk != nil)
-	if r.chunk != nil {
-		buffer = appendChunkInfo(buffer, &r.chunk.info)
-	}
-	return buffer
+func (d disk) getManifestPath(generation uint64, hash block.Hash) string {
+	return filepath.Join(d.getGenerationPath(generation, manifestsName), hash.String())
 }
 
-func readBaseRanges(reader *wire.Reader) []shard {
-	const minRangeSize = 4
-	ranges := wire.ReadList(reader, minRangeSize, func(reader *wire.Reader) shard {
-		r := shard{
-			keys: kv.Range{Start: bytes.Clone(reader.Bytes())}, sequence: reader.Uvarint(), isClipped: reader.Bool(),
-		}
-		if reader.Bool() {
-			r.chunk = &chunkFile{info: readChunkInfo(reader)}
-		}
-		return r
+// writeManifest must precede the first catalog that lists manifest.
+func (d disk) writeManifest(generation uint64, manifest *Manifest) error {
+	if err := d.makeDirectory(d.getGenerationPath(generation, manifestsName)); err != nil {
+		return err
+	}
+	return d.writeFile(d.getManifestPath(generation, manifest.Hash()), manifest.Encode())
+}
+
+func (d disk) readManifest(generation uint64, hash block.Hash) (*Manifest, error) {
+	encoded, err := os.ReadFile(d.getManifestPath(generation, hash))
+	if err != nil {
+		return nil, err
+	}
+	if actual := block.Hash(sha256.Sum256(encoded)); actual != hash {
+		return nil, fmt.Errorf("manifest %s has hash %s: %w", hash, actual, ErrCorrupt)
+	}
+	return DecodeManifest(encoded)
+}
+
+// writeFirstCatalog commits a generation whose only checkpoint is manifest.
+func (d disk) writeFirstCatalog(generation uint64, manifest *Manifest) (catalog, error) {
+	files := catalog{number: generation, checkpoints: []*Manifest{manifest}}
+	if err := d.writeManifest(generation, manifest); err != nil {
+		return files, err
+	}
+	return files, d.writeCatalog(files)
+}
+
+func (d disk) writeCatalog(c catalog) error {
+	buffer := wire.AppendList(wire.AppendUvarints(nil, c.number), c.checkpoints,
+		func(buffer []byte, manifest **Manifest) []byte {
+			hash := (*manifest).Hash()
+			return append(buffer, hash[:]...)
+		})
+	buffer = wire.AppendList(buffer, c.earlierCertificates, func(buffer []byte, logged *loggedCertificate) []byte {
+		return append(wire.AppendUvarints(buffer, logged.blockSequence, logged.Sequence), logged.ManifestHash[:]...)
 	})
-	if len(ranges) == 0 || len(ranges[0].keys.Start) > 0 {
-		reader.Failf("no base range starts at the empty key")
+	return d.writeFile(d.getPath(catalogName), sealEnvelope(formatVersion, buffer))
+}
+
+// readCatalog decodes a catalog and loads its manifests. It skips a damaged one:
+// the log reaches back to the oldest checkpoint, so any of them can be the base.
+func (d disk) readCatalog(reader *wire.Reader) (catalog, error) {
+	const hashSize = len(block.Hash{})
+	files := catalog{number: reader.Uvarint()}
+	hashes := wire.ReadList(reader, hashSize, block.ReadHash)
+	files.earlierCertificates = wire.ReadList(reader, hashSize, func(reader *wire.Reader) (logged loggedCertificate) {
+		logged.blockSequence, logged.Sequence = reader.Uvarint(), reader.Uvarint()
+		logged.ManifestHash = block.ReadHash(reader)
+		return logged
+	})
+	if err := reader.Finish(); err != nil {
+		return files, fmt.Errorf("decode catalog: %w: %w", ErrCorrupt, err)
 	}
-	for i := 1; i < len(ranges); i++ {
-		if bytes.Compare(ranges[i-1].keys.Start, ranges[i].keys.Start) >= 0 {
-			reader.Failf("base range %d is out of order", i)
+	for _, hash := range hashes {
+		if manifest, err := d.readManifest(files.number, hash); err == nil {
+			files.checkpoints = append(files.checkpoints, manifest)
+		} else if !isDamage(err) {
+			return files, err
 		}
-		ranges[i-1].keys.End = ranges[i].keys.Start
 	}
-	return ranges
+	if len(files.checkpoints) == 0 {
+		return files, fmt.Errorf("none of the catalog's %d manifests is intact: %w", len(hashes), ErrCorrupt)
+	}
+	return files, nil
+}
+
+// changeFiles calls change while holding filesMutex, unless g was closed.
+func (s *Store) changeFiles(g *generation, change func() error) error {
+	s.filesMutex.Lock()
+	defer s.filesMutex.Unlock()
+	if g.isClosed() {
+		return ErrClosed
+	}
+	return change()
+}
+
+// replaceCatalog makes next durable, publishes it with its opened base, and removes
+// the files that it made obsolete. The caller holds filesMutex.
+func (s *Store) replaceCatalog(g *generation, next catalog, nextBase *base) error {
+	err := s.disk.writeCatalog(next)
+	g.hasUnknownCatalog = err != nil
+	if err != nil {
+		return err
+	}
+	g.liveChunks.Store(new(listChunks(next.checkpoints...)))
+	s.applyMutex.Lock()
+	g.base, g.checkpoints, g.earlierCertificates = nextBase, next.checkpoints, next.earlierCertificates
+	sequence := nextBase.position.Sequence
+	g.layers = slices.DeleteFunc(g.layers, func(layer stackedLayer) bool { return layer.firstSequence <= sequence })
+	g.marks = slices.DeleteFunc(g.marks, func(mark checkpointMark) bool { return mark.position.Sequence <= sequence })
+	obsoletePaths := g.frames.detachFiles(sequence)
+	for _, certificate := range g.certificates {
+		if certificate.Sequence == sequence {
+			g.checkCertificate(certificate)
+		}
+	}
+	g.publishView()
+	s.applyMutex.Unlock()
+
+	err = s.disk.removeUnlistedFiles(next)
+	for _, path := range obsoletePaths {
+		err = errors.Join(err, s.disk.removeAll(path))
+	}
+	return err
+}
+
+// removeUnlistedFiles removes the chunks and manifests that files does not list.
+// It must not run while a checkpoint is being written.
+func (d disk) removeUnlistedFiles(files catalog) error {
+	isListed := map[string]bool{}
+	for _, manifest := range files.checkpoints {
+		isListed[d.getManifestPath(files.number, manifest.Hash())] = true
+	}
+	return errors.Join(d.removeChunksExcept(d.getChunkDirectory(files.number), listChunks(files.checkpoints...)),
+		d.removeEntries(d.getGenerationPath(files.number, manifestsName),
+			func(path string) bool { return !isListed[path] }))
 }

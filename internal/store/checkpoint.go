@@ -7,201 +7,181 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
-// defaultCheckpointStep is how many bytes of new chunks a checkpoint writes
-// before it commits them and frees those that they replace.
-const defaultCheckpointStep = 192 << 20
-
-// checkpointWriter rewrites the base, in key order, as of one checkpoint mark.
-// It holds no view for long, because a view pins every chunk of its base.
-type checkpointWriter struct {
-	store      *Store
-	generation *generation
-	mark       checkpointMark
-	writer     chunkWriter
-	// chunks holds the new checkpoint so far.
-	chunks          [spaceCount][]*chunkFile
-	uncommittedSize int
-	// hasOrphans is set while chunk files exist that no catalog on disk can name.
-	hasOrphans bool
+// checkpointMark is a block that asked for a checkpoint.
+type checkpointMark struct {
+	position  block.Position
+	blockTime int64
+	appliedAt time.Time
+	isFull    bool // See block.Body.IsFullCheckpoint.
 }
 
-// writeCheckpoint writes the newest pending checkpoint, if there is one. It
-// calls pace after each chunk and commits after stepSize bytes.
-func (s *Store) writeCheckpoint(ctx context.Context, stepSize int, pace func(size int)) error {
+// checkpointWriter derives the checkpoint of one mark from the previous one. Each
+// shard is reused, patched or compacted. The result depends only on the previous
+// manifest and the log, so every node writes the same bytes.
+type checkpointWriter struct {
+	*chunkWriter
+	layout layout
+	mark   checkpointMark
+	// view is the state at mark. Its base is the previous checkpoint.
+	view *View
+	// Records of requestSpace that expire before requestCutoff are dropped.
+	requestCutoff int64
+	// changedKeys is reused from shard to shard.
+	changedKeys [][]byte
+}
+
+// writeCheckpoint writes the oldest pending checkpoint, if there is one. It calls pace after each chunk.
+func (s *Store) writeCheckpoint(ctx context.Context, pace func(size int)) error {
 	g := s.lockGeneration()
-	c, isPending := &checkpointWriter{store: s, generation: g, mark: g.mark}, g.isCheckpointPending()
+	marks, view := slices.Clone(g.marks), *g.view.Load()
 	s.applyMutex.Unlock()
-	if !isPending {
+	if len(marks) == 0 {
 		return nil
 	}
-	startedAt := time.Now()
-	c.writer = chunkWriter{disk: s.disk, directory: s.disk.getChunkDirectory(g.number),
-		onChunk: func(info ChunkInfo) error {
-			file := &chunkFile{info: info}
-			c.chunks[info.Space] = append(c.chunks[info.Space], file)
-			c.uncommittedSize, c.hasOrphans = c.uncommittedSize+info.Size, true
-			pace(info.Size)
-			if g.isClosed() {
-				return ErrClosed
-			}
-			return errors.Join(ctx.Err(), file.open(c.writer.directory))
-		}}
-	c.writer.builder.SizeShift = s.options.chunkSizeShift
-	if err := c.writeSpaces(stepSize); err != nil {
-		if c.hasOrphans && !g.isClosed() { // On a full disk, Apply needs their space.
-			err = errors.Join(err, s.changeFiles(g, func() error { return s.removeDeadChunks(g) }))
+	defer view.Release()
+	startedAt, mark := time.Now(), marks[0]
+	view.layers = view.layers[view.countLayersAfter(mark.position.Sequence):]
+	c := checkpointWriter{
+		chunkWriter: newChunkWriter(s.disk, g.number, mark.position, mark.blockTime, s.options.layout.chunkSize),
+		layout:      s.options.layout, mark: mark, view: &view, requestCutoff: view.getRequestCutoff(mark.blockTime),
+	}
+	c.onChunk = func(size int) error {
+		pace(size)
+		if g.isClosed() {
+			return ErrClosed
 		}
-		return fmt.Errorf("write checkpoint %d: %w", c.mark.position.Sequence, err)
+		return ctx.Err()
+	}
+	manifest, nextBase, err := c.writeFiles(g)
+	if err != nil {
+		// On a full disk, Apply needs the space of the new chunks. After a failed
+		// commit, the catalog on disk may list them.
+		if !g.hasUnknownCatalog {
+			err = errors.Join(err, s.changeFiles(g, func() error { return s.disk.removeUnlistedFiles(g.catalog) }))
+		}
+	} else {
+		err = s.changeFiles(g, func() error { return s.commitCheckpoint(g, mark, manifest, nextBase) })
+	}
+	if err != nil {
+		return fmt.Errorf("write checkpoint %d: %w", mark.position.Sequence, err)
 	}
 	s.checkpointsWritten.Add(1)
+	s.checkpointBytes.Add(uint64(c.unsynced.sumSizes()))
 	s.checkpointDuration.Store(int64(time.Since(startedAt)))
-	s.options.Logger.Info("wrote checkpoint", "sequence", c.mark.position.Sequence, "index", c.mark.position.Index,
-		"bytes", g.view.Load().base.size, "duration", time.Since(startedAt))
+	s.options.Logger.Info("wrote checkpoint", "sequence", mark.position.Sequence, "index", mark.position.Index,
+		"bytes", nextBase.size, "written_bytes", c.unsynced.sumSizes(), "duration", time.Since(startedAt))
 	return nil
 }
 
-func (c *checkpointWriter) writeSpaces(stepSize int) error {
-	// A base that is partly as of the mark is unusable without the log up to it.
-	if err := c.generation.syncLog(); err != nil {
-		return err
+// writeFiles makes everything durable but the catalog, and returns the opened base.
+func (c *checkpointWriter) writeFiles(g *generation) (*Manifest, *base, error) {
+	// Watches and peers need the log that leads up to a checkpoint.
+	if err := g.syncLog(); err != nil {
+		return nil, nil, err
 	}
+	if err := c.view.Guard(c.writeSpaces); err != nil {
+		return nil, nil, err
+	}
+	manifest, err := c.finish()
+	if err != nil {
+		return nil, nil, err
+	}
+	next := newBase(manifest)
+	if err := next.openChunks(c.directory, c.view.base.indexChunks(), c.view.health); err != nil {
+		return nil, nil, err
+	}
+	return manifest, next, c.disk.writeManifest(g.number, manifest)
+}
+
+func (c *checkpointWriter) writeSpaces() error {
 	for space := range spaceCount {
-		next, err := c.writeRange(space, nil)
-		for ; err == nil && len(next) > 0; next, err = c.writeRange(space, next) {
-			if c.uncommittedSize >= stepSize && space != stagingSpace {
-				if err := c.commitStep(space); err != nil {
-					return err
-				}
+		shards := c.view.base.spaces[space]
+		for i := range shards {
+			if err := errors.Join(c.writeShard(space, &shards[i]), c.view.Err()); err != nil {
+				return err
 			}
 		}
-		if err == nil {
-			err = c.writer.flushChunk()
-		}
-		if err != nil {
+		if err := c.flushChunk(); err != nil {
 			return err
 		}
 	}
-	return c.commitStep(spaceCount)
+	return nil
 }
 
-// writeRange rewrites the base range that begins at start, and returns its end.
-func (c *checkpointWriter) writeRange(space kv.Space, start []byte) (end []byte, err error) {
-	view := *c.generation.view.Load()
-	defer view.Release()
-	view.layers = view.layers[view.countLayersAfter(c.mark.position.Sequence):]
-	source := view.base.spaces[space][findRange(view.base.spaces[space], start)]
-	if c.canReuseChunk(&view, space, &source) {
-		c.chunks[space] = append(c.chunks[space], source.chunk)
-		return source.keys.End, view.Err()
+func (c *checkpointWriter) writeShard(space kv.Space, source *shard) error {
+	if c.mark.isFull {
+		return c.copyItems(space, source)
 	}
-	requestCutoff := view.getRequestCutoff(c.mark.blockTime)
-	for item := range view.Scan(space, source.keys) {
-		if space == requestSpace && item.ExpiresAt < requestCutoff && !c.mark.isLocal {
-			continue
+	// An undersized chunk that is still pending absorbs this shard.
+	if c.pending.ItemCount == 0 {
+		if !c.isChanged(space, source) {
+			c.manifest.Chunks = append(c.manifest.Chunks, source.listChunkInfos()...)
+			return nil
 		}
-		if err := c.writer.addItem(space, &item); err != nil {
-			return nil, err
+		if err := c.patchShard(space, source); !errors.Is(err, errNeedsCompaction) {
+			return err
 		}
+		c.discardChunk()
 	}
-	return source.keys.End, view.Err()
-}
-
-// canReuseChunk reports whether rewriting source would reproduce its chunk.
-func (c *checkpointWriter) canReuseChunk(view *View, space kv.Space, source *shard) bool {
-	if source.chunk == nil || source.isClipped || c.writer.pending.ItemCount > 0 || space == requestSpace {
-		return false
-	}
-	return !slices.ContainsFunc(view.layers[:view.countLayersAfter(source.sequence)], func(layer viewLayer) bool {
-		return layer.MayChange(space, source.keys)
-	})
-}
-
-// commitStep switches to a base that has the chunks written so far. The spaces
-// before partialSpace are complete; spaceCount completes the checkpoint.
-func (c *checkpointWriter) commitStep(partialSpace kv.Space) error {
-	s, g := c.store, c.generation
-	err := s.changeFiles(g, func() error {
-		next := g.catalog
-		next.base = c.buildBase(*g.base, partialSpace)
-		if partialSpace == spaceCount {
-			manifest := &Manifest{Position: c.mark.position, Time: c.mark.blockTime}
-			for file := range next.base.scanChunks() {
-				manifest.Chunks = append(manifest.Chunks, file.info)
-			}
-			next.checkpoints = s.selectCheckpoints(append(slices.Clip(next.checkpoints), manifest), manifest.Time)
-		}
-		if g.base.newest != c.mark.position && time.Since(c.mark.appliedAt) < retainedViewIdleTimeout {
-			s.history.retainView(g.view.Load(), kv.Range{}, c.mark.appliedAt)
-		}
-		// A failed write may still have replaced the catalog.
-		c.hasOrphans = false
-		return s.replaceCatalog(g, next)
-	})
-	c.uncommittedSize = 0
-	reclaimMappings(g.view.Load().base.size)
-	return err
-}
-
-func (c *checkpointWriter) buildBase(next base, partialSpace kv.Space) *base {
-	sequence := c.mark.position.Sequence
-	for space := range partialSpace {
-		next.spaces[space] = buildRanges(c.chunks[space], sequence)
-	}
-	if partialSpace == spaceCount {
-		next.oldest, next.oldestTime = c.mark.position, c.mark.blockTime
-	} else if written := c.chunks[partialSpace]; len(written) > 0 {
-		old, boundary := next.spaces[partialSpace], kv.KeyRange(written[len(written)-1].info.LastKey).End
-		ranges := append(buildRanges(written, sequence), old[findRange(old, boundary):]...)
-		lastNew, firstOld := &ranges[len(written)-1], &ranges[len(written)]
-		firstOld.isClipped = firstOld.isClipped || !slices.Equal(firstOld.keys.Start, boundary)
-		lastNew.keys.End, firstOld.keys.Start = boundary, boundary
-		next.spaces[partialSpace] = ranges
-	}
-	next.newest = c.mark.position
-	next.computeTotals()
-	return &next
-}
-
-// changeFiles calls change while holding filesMutex, unless g was closed.
-func (s *Store) changeFiles(g *generation, change func() error) error {
-	s.filesMutex.Lock()
-	defer s.filesMutex.Unlock()
-	if g.isClosed() {
-		return ErrClosed
-	}
-	return change()
-}
-
-// replaceCatalog makes next durable, publishes it, and removes the files that it
-// made obsolete. The caller holds filesMutex.
-func (s *Store) replaceCatalog(g *generation, next catalog) error {
-	if err := s.disk.writeCatalog(next); err != nil {
+	c.cutSize = c.layout.getCutSize(source)
+	if err := c.copyItems(space, source); err != nil || c.layout.isUndersized(c.builder.Size()) {
 		return err
 	}
-	s.applyMutex.Lock()
-	g.base, g.checkpoints = next.base, next.checkpoints
-	g.layers = slices.DeleteFunc(g.layers, func(layer stackedLayer) bool {
-		return layer.firstSequence <= g.base.oldest.Sequence
-	})
-	obsoletePaths := g.frames.detachFiles(g.base.oldest.Sequence)
-	for _, certificate := range g.certificates {
-		g.checkCertificate(certificate)
-	}
-	g.publishView()
-	s.applyMutex.Unlock()
-
-	g.liveChunks.Store(new(next.listLiveChunks(s.options.Voter)))
-	err := s.removeDeadChunks(g)
-	for _, path := range obsoletePaths {
-		err = errors.Join(err, s.disk.removeAll(path))
-	}
-	return err
+	return c.flushChunk()
 }
 
-// removeDeadChunks must not run while a checkpoint has uncommitted chunks.
-func (s *Store) removeDeadChunks(g *generation) error {
-	return s.disk.removeChunksExcept(s.disk.getChunkDirectory(g.number), *g.liveChunks.Load())
+func (c *checkpointWriter) isChanged(space kv.Space, source *shard) bool {
+	if space == requestSpace {
+		// Records are in order of expiry, after the one hold.
+		for item := range c.view.Scan(space, source.keys) {
+			if item.ExpiresAt < c.requestCutoff {
+				return true
+			}
+			if !slices.Equal(item.Key, requestHoldKey) {
+				break
+			}
+		}
+	}
+	return slices.ContainsFunc(c.view.layers, func(layer viewLayer) bool { return layer.MayChange(space, source.keys) })
+}
+
+// copyItems adds the current items of source to the base chunks.
+func (c *checkpointWriter) copyItems(space kv.Space, source *shard) error {
+	loadChunks(source.chunks)
+	return c.addRange(c.view, space, source.keys, c.requestCutoff)
+}
+
+// addRange adds the items of keys, without the request records that expire before requestCutoff.
+func (w *chunkWriter) addRange(view *View, space kv.Space, keys kv.Range, requestCutoff int64) error {
+	for item := range view.Scan(space, keys) {
+		if space == requestSpace && item.ExpiresAt < requestCutoff {
+			continue
+		}
+		if err := w.addItem(space, &item); err != nil {
+			return err
+		}
+	}
+	return view.Err()
+}
+
+// commitCheckpoint switches to nextBase. The caller holds filesMutex.
+func (s *Store) commitCheckpoint(g *generation, mark checkpointMark, manifest *Manifest, nextBase *base) error {
+	previous, certificates := g.view.Load(), s.getCertificates()
+	next := catalog{number: g.number}
+	next.checkpoints = s.selectCheckpoints(append(slices.Clip(g.checkpoints), manifest), manifest.Time)
+	next.earlierCertificates = slices.DeleteFunc(slices.Clone(certificates), func(logged loggedCertificate) bool {
+		return logged.blockSequence > mark.position.Sequence || logged.Sequence < next.checkpoints[0].Position.Sequence
+	})
+	if time.Since(mark.appliedAt) < retainedViewIdleTimeout {
+		s.history.retainView(previous, kv.Range{}, mark.appliedAt)
+	}
+	err := s.replaceCatalog(g, next, nextBase)
+	if err == nil {
+		deactivateReplacedChunks(previous.base, nextBase)
+	}
+	return err
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -10,111 +9,113 @@ import (
 )
 
 const (
-	// checkpointPacedDuration rewrites 3 GB with under a third of a core.
-	checkpointPacedDuration = 75 * time.Second
-	// minCheckpointBytesPerSecond takes about a twentieth of a core.
-	minCheckpointBytesPerSecond = 8 << 20
-	// The delta load may rise above 1 by jitterDeltaLoad before a checkpoint starts,
-	// and by pacingDeltaLoad more before it ends.
-	jitterDeltaLoad, pacingDeltaLoad = 0.25, 0.5
-	// backloggedDeltaLoad is reached only if an unpaced checkpoint is too slow.
-	backloggedDeltaLoad = 3
+	// A restart replays the log since the base. These limits keep that to a minute
+	// of the reference load. Like those of measureMemoryLoad they grow with the base,
+	// because a checkpoint writes a file for each shard that changed.
+	minReplayOpCount, minReplayLogSize = 180_000, 48 << 20
+	replayFractionOfBase               = 24
+	// maxReplayBlockCount is a day and a half of heartbeats.
+	maxReplayBlockCount = 500_000
+	// minCheckpointInterval leaves the processor to the live log during a burst, while memory allows.
+	minCheckpointInterval = 30 * time.Second
+
+	// A replica rests replicaRestRatio times as long as it has worked on a checkpoint.
+	// A voter rests less, because the certificate waits for it.
+	replicaRestRatio, voterRestRatio = 7, 1
+	// minRestDuration bounds the wake-ups.
+	minRestDuration = 10 * time.Millisecond
+	// The rests shrink to nothing as the memory load rises from 1 to unpacedMemoryLoad.
+	unpacedMemoryLoad = 2
+	// backloggedMemoryLoad is reached only if an unpaced checkpoint is too slow.
+	backloggedMemoryLoad = 3
 )
 
-// checkpointSchedule spreads a checkpoint over time, or over the growth of the
-// delta if that is faster. Every node has the same delta, so one fixed limit on
-// its load would make the whole fleet write at full speed at the same instant.
-type checkpointSchedule struct {
-	// jitterFraction is this node's random position in the fleet's order, in [0, 1).
-	jitterFraction float64
-	baseSize       int64
-	isVoter        bool
-}
-
-// getLoadLimit returns the delta load that ends a wait after writtenSize bytes.
-func (c checkpointSchedule) getLoadLimit(writtenSize int64) float64 {
-	writtenFraction := min(1, float64(writtenSize)/float64(max(c.baseSize, 1)))
-	return 1 + jitterDeltaLoad*c.jitterFraction + pacingDeltaLoad*writtenFraction
-}
-
-// getWriteDuration returns the time allotted to size bytes.
-func (c checkpointSchedule) getWriteDuration(size int) time.Duration {
-	duration := time.Duration(size) * time.Second / time.Duration(max(minCheckpointBytesPerSecond,
-		c.baseSize/int64(checkpointPacedDuration/time.Second)))
-	if c.isVoter { // The certificate waits for the voters.
-		duration /= 2
-	}
-	return duration
-}
-
-func (g *generation) isCheckpointPending() bool {
-	return g.mark.position.Sequence > g.base.oldest.Sequence
-}
-
-// measureDeltaLoad returns the size of the changes since the base, as a fraction
-// of the size that warrants a checkpoint. The limits grow with the base, so the
-// bytes that checkpoints write stay proportional to the bytes applied.
-func (s *Store) measureDeltaLoad() (load float64, isCheckpointPending bool) {
-	const (
-		// These hold DefaultRetention at 3,000 changes/s of 750 bytes.
-		minFileLimit, minMemoryLimit = 1536 << 20, 192 << 20
-		memoryPerBaseKey             = 48
-		blockLimit                   = 500_000 // A day and a half of heartbeats.
-	)
-	g := s.lockGeneration()
-	defer s.applyMutex.Unlock()
-	if g.mark.isLocal && g.isCheckpointPending() {
-		return backloggedDeltaLoad, true // An installation waits for it.
-	}
+// measureMemoryLoad returns the size of the changes since the base, as a fraction
+// of the size that demands a checkpoint. The caller holds applyMutex.
+func (g *generation) measureMemoryLoad() float64 {
+	const minFileLimit, minMemoryLimit, memoryPerBaseKey = 1536 << 20, 192 << 20, 48
 	return max(
 		float64(g.frames.getSize())/float64(max(minFileLimit, g.base.size/2)),
 		float64(g.measureLayerMemory())/float64(max(minMemoryLimit, memoryPerBaseKey*g.base.userKeyCount)),
-		float64(g.head.Sequence-g.base.oldest.Sequence)/blockLimit,
-	), g.isCheckpointPending()
+	)
 }
 
-// NeedsCheckpoint reports whether the leader should mark a checkpoint early: the
-// delta is large, and no checkpoint is waiting to be written.
+// isReplayLong reports whether a checkpoint would notably shorten a restart. The caller holds applyMutex.
+func (g *generation) isReplayLong() bool {
+	var opCount int64
+	for _, layer := range g.layers {
+		opCount += int64(layer.OpCount())
+	}
+	return opCount >= max(minReplayOpCount, g.base.userKeyCount/replayFractionOfBase) ||
+		g.log.SizeFrom(g.base.position.Sequence+1) >= max(minReplayLogSize, g.base.size/replayFractionOfBase) ||
+		g.head.Sequence-g.base.position.Sequence >= maxReplayBlockCount
+}
+
+// NeedsCheckpoint reports whether the leader should mark a checkpoint now: much has
+// changed since the last one, and none is waiting to be written.
 func (s *Store) NeedsCheckpoint() bool {
-	load, isPending := s.measureDeltaLoad()
-	return load >= 1 && !isPending
+	g := s.lockGeneration()
+	defer s.applyMutex.Unlock()
+	isSpaced := time.Duration(g.headTime-g.base.time) >= minCheckpointInterval
+	return len(g.marks) == 0 && (isSpaced && g.isReplayLong() || g.measureMemoryLoad() >= 1)
 }
 
 // IsBacklogged reports whether writes have outrun the pending checkpoint so far
 // that bulk writes should wait for it.
 func (s *Store) IsBacklogged() bool {
-	load, isPending := s.measureDeltaLoad()
-	return load >= backloggedDeltaLoad && isPending
+	load, isPending := s.getCheckpointLoad()
+	return load >= backloggedMemoryLoad && isPending
 }
 
-// waitUnlessLoaded sleeps until deadline, or until the delta load reaches loadLimit.
-func (s *Store) waitUnlessLoaded(ctx context.Context, deadline time.Time, loadLimit float64) {
-	for time.Now().Before(deadline) {
-		if load, _ := s.measureDeltaLoad(); load >= loadLimit ||
-			!syncutil.Sleep(ctx, min(time.Until(deadline), maintenanceInterval)) {
+func (s *Store) getCheckpointLoad() (memoryLoad float64, isPending bool) {
+	g := s.lockGeneration()
+	defer s.applyMutex.Unlock()
+	return g.measureMemoryLoad(), len(g.marks) > 0
+}
+
+// shortenRest returns the part of rest that memoryLoad allows. It falls gradually,
+// because every node has the same load, and a threshold would make the whole fleet
+// write at full speed at the same instant.
+func shortenRest(rest time.Duration, memoryLoad float64) time.Duration {
+	return time.Duration(float64(rest) * min(1, max(0, (unpacedMemoryLoad-memoryLoad)/(unpacedMemoryLoad-1))))
+}
+
+// restUnlessLoaded sleeps for as much of rest as the memory load allows.
+func (s *Store) restUnlessLoaded(ctx context.Context, rest time.Duration) {
+	const checkInterval = time.Second
+	for startedAt := time.Now(); ; {
+		load, _ := s.getCheckpointLoad()
+		remaining := shortenRest(rest, load) - time.Since(startedAt)
+		if remaining <= 0 || !syncutil.Sleep(ctx, min(remaining, checkInterval)) {
 			return
 		}
 	}
 }
 
-func (s *Store) maintainCheckpoints(ctx context.Context) error {
-	if s.CheckIntegrity() != nil {
-		return nil
+// writePendingCheckpoints writes every pending checkpoint in order, with a bounded share of one
+// core. Work is measured in elapsed time, so a busy host or a slow disk lowers that share.
+func (s *Store) writePendingCheckpoints(ctx context.Context) error {
+	restRatio := time.Duration(replicaRestRatio)
+	if s.options.Voter {
+		restRatio = voterRestRatio
 	}
-	err := s.dropOldCheckpoints()
-	if _, isPending := s.measureDeltaLoad(); !isPending {
-		return err
+	rest := time.Duration(rand.Float64() * float64(s.options.CheckpointJitter))
+	for ; s.CheckIntegrity() == nil && ctx.Err() == nil; rest = 0 {
+		if _, isPending := s.getCheckpointLoad(); !isPending {
+			break
+		}
+		s.restUnlessLoaded(ctx, rest)
+		resumedAt := time.Now()
+		err := s.writeCheckpoint(ctx, func(int) {
+			if rest := restRatio * time.Since(resumedAt); rest >= minRestDuration {
+				s.restUnlessLoaded(ctx, rest)
+				resumedAt = time.Now()
+			}
+		})
+		if err != nil {
+			return err
+		}
+		syncutil.Notify(s.baseChanged)
 	}
-	schedule := checkpointSchedule{
-		jitterFraction: rand.Float64(), baseSize: s.Acquire().base.size, isVoter: s.options.Voter,
-	}
-	jitter := time.Duration(schedule.jitterFraction * float64(s.options.CheckpointJitter))
-	s.waitUnlessLoaded(ctx, time.Now().Add(jitter), schedule.getLoadLimit(0))
-
-	chunkStartedAt, writtenSize := time.Now(), int64(0)
-	return errors.Join(err, s.writeCheckpoint(ctx, defaultCheckpointStep, func(size int) {
-		writtenSize += int64(size)
-		s.waitUnlessLoaded(ctx, chunkStartedAt.Add(schedule.getWriteDuration(size)), schedule.getLoadLimit(writtenSize))
-		chunkStartedAt = time.Now()
-	}))
+	return nil
 }

@@ -4,14 +4,13 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 )
 
-// faultScenario is a store's life: blocks, two checkpoints, a snapshot from two
-// checkpoints, and a last checkpoint. Each step can be repeated after a failure.
+// faultScenario is a store's life: blocks, two checkpoints, a snapshot whose
+// target moves on, and a last checkpoint. Each step can be repeated after a failure.
 type faultScenario struct {
 	model        *model
 	source       *Store
@@ -34,7 +33,7 @@ func (c *faultScenario) listSteps(t *testing.T, s *Store, durableSequence *uint6
 	writeCheckpoint := func() error {
 		position, err := s.Sync()
 		*durableSequence = max(*durableSequence, position.Sequence)
-		return errors.Join(err, s.writeCheckpoint(t.Context(), 1, func(int) {}), s.dropOldCheckpoints(), s.trimLog())
+		return errors.Join(err, writeCheckpoints(t.Context(), s), s.dropOldCheckpoints(), s.trimLog())
 	}
 	for i, next := range c.model.blocks[:26] {
 		steps = append(steps, func() error { return s.Apply(next) })
@@ -131,20 +130,4 @@ func TestFullDiskFailsCleanly(t *testing.T) {
 		canFail = false
 		c.checkFinalState(t, reopenStore(t, s))
 	}
-}
-
-func TestReplicaCheckpointFreesChunksAsItGoes(t *testing.T) {
-	t.Parallel()
-	s, load := openStore(t, Options{Directory: t.TempDir()}), newWorkload(200, 100)
-	countChunks := func() int { return len(listFiles(t, s.options.Directory, "*/chunks/*")) }
-	peakCount := 0
-	for range 2 {
-		requireNoError(t, s.Apply(load.sealPuts(1000, load.drawUniform, true)))
-		requireNoError(t,
-			s.writeCheckpoint(t.Context(), testStepSize, func(int) { peakCount = max(peakCount, countChunks()) }))
-	}
-	if count := countChunks(); peakCount > count*5/4 {
-		t.Errorf("a checkpoint of %d chunks had %d files at its peak", count, peakCount)
-	}
-	requireEqual(t, "delta files", listFiles(t, s.options.Directory, filepath.Join("*", "delta", "*")), nil)
 }

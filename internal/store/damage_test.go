@@ -70,9 +70,16 @@ func TestDamagedFileIsNeverServedAndIsRepaired(t *testing.T) {
 			// The first step detects the damage, and the second repairs what it can.
 			scrub := scrubber{store: s}
 			requireNoError(t, errors.Join(scrub.runStep(t.Context()), scrub.runStep(t.Context())))
-			isChunk := filepath.Ext(name) == ".chunk"
+			isChunk := slices.ContainsFunc(checkpoint.Manifest.Chunks, func(info ChunkInfo) bool {
+				return getChunkPath("", info.Hash) == filepath.Base(name)
+			})
 			requireEqual(t, "damage remains in "+name, s.CheckIntegrity() != nil, isChunk)
-			if isChunk {
+			if isChunk && i%4 < 2 && !s.NeedsSnapshot() {
+				requireEqual(t, "damaged chunks", len(s.ListDamagedChunks()), 1)
+				hash := s.ListDamagedChunks()[0].Hash
+				data, err := readChunk(source, hash)
+				requireNoError(t, errors.Join(err, s.RepairChunk(hash, data), s.CheckIntegrity()))
+			} else if isChunk {
 				installer, count, err := transferChunks(source, s, checkpoint, nil)
 				requireNoError(t, errors.Join(err, installer.Finish(t.Context(), nil)))
 				requireEqual(t, "transferred chunks", count, 1)
@@ -81,24 +88,6 @@ func TestDamagedFileIsNeverServedAndIsRepaired(t *testing.T) {
 			checkHead(t, s, m)
 			requireNoError(t, s.Close())
 		}
-	}
-}
-
-func TestLostLogDuringCheckpointIsDamage(t *testing.T) {
-	t.Parallel()
-	m, s := newModel(7), openStore(t, Options{Directory: t.TempDir()})
-	m.extendLog(30, true)
-	applyLog(t, s, m)
-	var directory string
-	requireNoError(t, s.writeCheckpoint(t.Context(), 1, func(int) {}))
-	m.extendLog(10, true)
-	applyLog(t, s, m)
-	requireNoError(t,
-		s.writeCheckpoint(t.Context(), 1, func(int) { directory = copyDirectory(t, s.options.Directory) }))
-	requireNoError(t, os.RemoveAll(listFiles(t, directory, "*/log")[0]))
-	if err := openStore(t, Options{Directory: directory}).CheckIntegrity(); !errors.Is(err, ErrCorrupt) {
-		t.Errorf("CheckIntegrity() = %v, expected ErrCorrupt for a base of two checkpoints without the "+
-			"log between them", err)
 	}
 }
 

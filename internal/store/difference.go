@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,30 +19,30 @@ var (
 	chunkBuilders = sync.Pool{New: func() any { return new(chunk.Builder) }}
 )
 
-// AppendDifference appends to buffer what a store that has applied baseIndex lacks
-// of a chunk, which is never more than info.Size bytes. Zero selects every item. It
-// returns ErrChunkNotFound unless a checkpoint or the open Installer has the chunk.
+// hasDifference reports whether a chunk can travel as a difference. A patch holds little
+// but recent changes, and the spaces other than kv.User also change without a new index.
+func (c *ChunkInfo) hasDifference() bool { return !c.IsPatch && c.Space == kv.User }
+
+// AppendDifference appends to buffer what a store that has applied baseIndex lacks of a
+// chunk. It returns ErrChunkNotFound unless a checkpoint or the open Installer has the
+// chunk, and Installer.GetBaseIndex can ask for its difference.
 func (s *Store) AppendDifference(buffer []byte, info ChunkInfo, baseIndex uint64) (difference []byte, err error) {
-	if info.Space != kv.User {
-		baseIndex = 0 // The other spaces also change without a new index.
+	if !info.hasDifference() {
+		return nil, fmt.Errorf("chunk %s has no difference: %w", info.Hash, ErrChunkNotFound)
 	}
 	data := chunkBuffers.Get().(*[]byte)
 	defer chunkBuffers.Put(data)
 	*data = slices.Grow((*data)[:0], info.Size)[:info.Size]
-	encodeFile := func(directory string, hash block.Hash) error {
+	err = s.useChunk(info.Hash, func(directory string, hash block.Hash) error {
+		if err := readChunkInto(getChunkPath(directory, hash), *data); err != nil {
+			return err
+		}
 		reader, err := chunk.NewReader(*data, info.ItemCount)
-		if err = errors.Join(err, readChunkInto(getChunkPath(directory, hash), *data)); err == nil {
+		if err == nil {
 			difference, err = reader.AppendDifference(buffer, baseIndex)
 		}
 		return err
-	}
-	err = s.useOwnChunk(s.generation.Load(), info.Hash, encodeFile)
-	if installer := s.installer.Load(); err != nil && installer != nil {
-		err = encodeFile(installer.chunkDirectory, info.Hash)
-	}
-	if isDamage(err) {
-		return nil, fmt.Errorf("read chunk %s: %w", info.Hash, ErrChunkNotFound)
-	}
+	})
 	return difference, err
 }
 
@@ -55,62 +54,76 @@ func readChunkInto(path string, data []byte) error {
 	return err
 }
 
-// GetBaseIndex returns the baseIndex with which to request a difference: the
-// store's index if its state precedes the added checkpoints, and otherwise 0.
-func (n *Installer) GetBaseIndex() uint64 {
-	head, checkpoints := n.store.Head(), n.Checkpoints()
-	if len(checkpoints) == 0 || head == block.Origin || n.store.CheckIntegrity() != nil {
-		return 0
-	}
-	target := checkpoints[len(checkpoints)-1].Manifest.Position
-	if target.History != head.History || target.Index < head.Index {
+// GetBaseIndex returns the baseIndex with which to request the difference of one of the
+// target's chunks, or 0 if the chunk must be fetched whole. A difference needs a state
+// that precedes the chunk.
+func (n *Installer) GetBaseIndex(info ChunkInfo) uint64 {
+	target, found := n.Target()
+	view := n.store.Acquire()
+	defer view.Release()
+	head := view.Position()
+	if !found || !info.hasDifference() || view.Err() != nil || head == block.Origin ||
+		head.History != target.Manifest.Position.History || head.Index > info.Index {
 		return 0
 	}
 	return head.Index
 }
 
-// AddChunk rebuilds a chunk from a result of AppendDifference and the store's own
-// items, and stores it durably. It returns ErrUnexpectedChunk unless the result has
-// hash and an added checkpoint lists it.
-func (n *Installer) AddChunk(ctx context.Context, hash block.Hash, difference []byte) error {
-	n.operationMutex.RLock()
-	defer n.operationMutex.RUnlock()
-	info, keys, found := n.plan.findChunk(hash)
+// AddDifference is AddChunk for a chunk that it rebuilds from a result of
+// AppendDifference and the store's own items.
+func (n *Installer) AddDifference(hash block.Hash, difference []byte) error {
+	info, keys, found := n.findBaseChunk(hash)
 	if !found {
-		return fmt.Errorf("no manifest lists chunk %s: %w", hash, ErrUnexpectedChunk)
-	}
-	if n.hasChunk(hash) {
-		return nil
-	}
-	if err := n.limitDiskUse(ctx); err != nil {
-		return err
+		return fmt.Errorf("the target has no base chunk %s: %w", hash, ErrUnexpectedChunk)
 	}
 	builder := chunkBuilders.Get().(*chunk.Builder)
 	defer chunkBuilders.Put(builder)
-	data, err := builder.ApplyDifference(difference, n.store.Acquire().scanFromDisk(info.Space, keys), info.Size)
-	if err == nil {
-		err = verifyChunk(data, hash)
-	}
+	view := n.store.Acquire()
+	defer view.Release()
+	var data []byte
+	err := view.Guard(func() (err error) {
+		data, err = builder.ApplyDifference(difference, view.scanFromDisk(keys), info.Size)
+		return err
+	})
 	if err != nil {
 		return fmt.Errorf("rebuild chunk %s (%s): %w", hash, err.Error(), ErrUnexpectedChunk)
 	}
-	if err := n.store.disk.writeFile(getChunkPath(n.chunkDirectory, hash), data); err != nil {
-		return err
-	}
-	n.updatePlan(func() { n.plan.received[hash] = len(data) })
-	return nil
+	return n.AddChunk(hash, data)
 }
 
-// scanFromDisk is Scan for a few chunks that are probably not in the page cache.
-func (v *View) scanFromDisk(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
-	// After a prefix deletion, keys may span any number of chunks.
-	const maxLoadedChunks = 4
-	return func(yield func(kv.Item) bool) {
-		for index, part := range clipRanges(v.base.spaces[space], []kv.Range{keys}) {
-			if index < maxLoadedChunks && part.chunk != nil && part.chunk.region != nil {
-				part.chunk.region.Load()
-			}
-		}
-		v.Scan(space, keys)(yield)
+// findBaseChunk returns a chunk of the target that has a difference, and its range of keys.
+func (n *Installer) findBaseChunk(hash block.Hash) (info ChunkInfo, keys kv.Range, found bool) {
+	target, found := n.Target()
+	if !found {
+		return info, keys, false
 	}
+	var previous *ChunkInfo
+	for i := range target.Manifest.Chunks {
+		switch candidate := &target.Manifest.Chunks[i]; {
+		case !candidate.hasDifference():
+		case candidate.Hash != hash:
+			previous = candidate
+		default:
+			if previous != nil {
+				keys.Start = kv.KeyRange(previous.LastKey).End
+			}
+			keys.End = kv.KeyRange(candidate.LastKey).End
+			return *candidate, keys, true
+		}
+	}
+	return info, keys, false
+}
+
+// scanFromDisk is Scan for a few shards of user keys that are probably not in the page cache.
+func (v *View) scanFromDisk(keys kv.Range) iter.Seq[kv.Item] {
+	// After a prefix deletion, keys may span any number of shards.
+	const maxLoadedShards = 4
+	shards := v.base.spaces[kv.User]
+	shards = shards[findRange(shards, keys.Start):]
+	for _, source := range shards[:min(len(shards), maxLoadedShards)] {
+		if source.keys.Overlaps(keys) {
+			loadChunks(source.chunks)
+		}
+	}
+	return v.Scan(kv.User, keys)
 }

@@ -17,6 +17,10 @@ const (
 	generationPrefix = "generation-"
 	installName      = "install"
 	replayName       = "replay"
+	// These are directories of a generation.
+	chunksName, manifestsName, logName = "chunks", "manifests", "log"
+
+	firstGeneration = 1
 )
 
 // disk makes every change to the store's files except those of the block log.
@@ -32,7 +36,7 @@ func (d disk) getGenerationPath(number uint64, child string) string {
 }
 
 func (d disk) getChunkDirectory(generation uint64) string {
-	return d.getGenerationPath(generation, "chunks")
+	return d.getGenerationPath(generation, chunksName)
 }
 
 func (d disk) runWrite(write func() error) error {
@@ -47,6 +51,46 @@ func (d disk) runWrite(write func() error) error {
 // writeFile replaces path atomically and durably.
 func (d disk) writeFile(path string, data []byte) error {
 	return d.runWrite(func() error { return fsutil.WriteFileAtomic(path, data, 0o600) })
+}
+
+// writeChunk stores data, which has hash, and starts writing it to the disk. A catalog may
+// list the chunk only after syncChunks. An intact file stays, since a catalog may list it already.
+func (d disk) writeChunk(directory string, hash block.Hash, data []byte) error {
+	path, err := getChunkPath(directory, hash), verifyChunkFile(directory, hash)
+	if !isDamage(err) {
+		return err
+	}
+	// Truncating a damaged file would fault the readers of its intact records.
+	if !errors.Is(err, os.ErrNotExist) {
+		return d.writeFile(path, data)
+	}
+	return d.runWrite(func() error {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(data)
+		fsutil.StartWriteback(file)
+		return errors.Join(err, file.Close())
+	})
+}
+
+// syncChunks makes chunks and their names durable. Syncing them together, after all
+// are written, takes one commit of the file system's journal instead of one for each.
+func (d disk) syncChunks(directory string, chunks chunkSizes) error {
+	return d.runWrite(func() error {
+		for hash := range chunks {
+			file, err := os.Open(getChunkPath(directory, hash))
+			if err != nil {
+				return err
+			}
+			if err := errors.Join(file.Sync(), file.Close()); err != nil {
+				// The page cache may hold bytes that never reached the disk, so a retry must not find the file.
+				return errors.Join(err, os.Remove(file.Name()))
+			}
+		}
+		return fsutil.SyncDirectory(directory)
+	})
 }
 
 // makeDirectory durably creates path and its missing parents.
@@ -72,7 +116,7 @@ func (d disk) removeEntries(directory string, isObsolete func(path string) bool)
 	return err
 }
 
-// linkChunk gives a chunk a second name. The caller syncs targetDirectory.
+// linkChunk gives a chunk a second name. syncChunks makes that durable.
 func (d disk) linkChunk(sourceDirectory, targetDirectory string, hash block.Hash) error {
 	return d.runWrite(func() error {
 		return os.Link(getChunkPath(sourceDirectory, hash), getChunkPath(targetDirectory, hash))
@@ -92,8 +136,12 @@ func getChunkPath(directory string, hash block.Hash) string {
 	return filepath.Join(directory, hash.String()+".chunk")
 }
 
-func verifyChunk(data []byte, hash block.Hash) error {
-	return compareChunkHash(sha256.Sum256(data), hash)
+// verifyReceivedChunk checks bytes from a peer, whose damage is not the store's.
+func verifyReceivedChunk(data []byte, hash block.Hash) error {
+	if actual := block.Hash(sha256.Sum256(data)); actual != hash {
+		return fmt.Errorf("received chunk %s with hash %s: %w", hash, actual, ErrUnexpectedChunk)
+	}
+	return nil
 }
 
 // verifyChunkFile checks a chunk's hash without holding it in memory.
@@ -107,12 +155,8 @@ func verifyChunkFile(directory string, hash block.Hash) error {
 	if _, err := io.Copy(digest, file); err != nil {
 		return err
 	}
-	return compareChunkHash(block.Hash(digest.Sum(nil)), hash)
-}
-
-func compareChunkHash(actual, expected block.Hash) error {
-	if actual != expected {
-		return fmt.Errorf("chunk %s has hash %s: %w", expected, actual, ErrCorrupt)
+	if actual := block.Hash(digest.Sum(nil)); actual != hash {
+		return fmt.Errorf("chunk %s has hash %s: %w", hash, actual, ErrCorrupt)
 	}
 	return nil
 }

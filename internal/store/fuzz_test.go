@@ -4,6 +4,9 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store/format1"
 )
 
 // FuzzDecoders gives the same bytes, behind valid checksums, to every decoder of the package.
@@ -13,31 +16,33 @@ func FuzzDecoders(f *testing.F) {
 	checkpoint := addCertifiedCheckpoint(f, s, m, 6)
 	installer, _, err := transferChunks(s, s, checkpoint, nil)
 	requireNoError(f, err)
-	plan, err := os.ReadFile(installer.planPath)
+	plan, err := os.ReadFile(installer.targetPath)
 	requireNoError(f, err)
 	g := s.generation.Load()
+	files, err := os.ReadFile(s.disk.getPath(catalogName))
+	requireNoError(f, err)
 	for _, seed := range [][]byte{
-		checkpoint.Manifest.Encode(), g.encode()[envelopeSize:], plan[envelopeSize:], slices.Clone(g.frameBuffer),
+		checkpoint.Manifest.Encode(), files[envelopeSize:], plan[envelopeSize:], slices.Clone(g.frameBuffer),
 		(&storedFragment{ops: m.drawOps()}).encode(),
 	} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if manifest, err := DecodeManifest(data); err == nil {
-			files := newCatalog(manifest)
-			decoded, err := decodeCatalog(files.encode())
+			decoded, err := DecodeManifest(manifest.Encode())
 			requireNoError(t, err)
-			requireEqual(t, "manifest after a round trip", *decoded.checkpoints[0], *manifest)
-		}
-		if files, err := decodeCatalog(sealEnvelope(formatVersion, data)); err == nil {
-			for _, ranges := range files.base.spaces {
-				requireEqual(t, "range contains key", ranges[findRange(ranges, data)].keys.Contains(data), true)
+			requireEqual(t, "manifest after a round trip", *decoded, *manifest)
+			for _, shards := range newBase(manifest).spaces {
+				requireEqual(t, "shard contains key", shards[findRange(shards, data)].keys.Contains(data), true)
 			}
 		}
-		_, planError := decodeCheckpoints(sealEnvelope(formatVersion, data))
+		_, catalogError := s.disk.readCatalog(wire.NewReader(data))
+		_, oldCatalogError := format1.ReadCatalog(wire.NewReader(data))
+		_, planError := readCheckpoint(wire.NewReader(data))
 		_, fragmentError := decodeFragment(data)
 		_, frameError := sliceFrame(data)
 		for _, err := range []error{
+			catalogError, oldCatalogError,
 			planError, fragmentError, frameError, new(frame).decode(data), newRequestIndex().addRecords(data, 0),
 		} {
 			if err != nil && !isDamage(err) {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
@@ -17,34 +18,43 @@ import (
 // AcquireAt builds temporary ones that have no log.
 type generation struct {
 	// These fields are constant or safe for concurrent use.
-	log        *blocklog.Log
-	userKeys   kv.Range      // The user keys whose changes are applied.
-	requests   *requestIndex // nil except on a voter.
-	health     *health
-	view       atomic.Pointer[View]
-	liveChunks atomic.Pointer[chunkSizes] // The result of listLiveChunks.
-	closed     chan struct{}
-	blocks     boundedCache[uint64, *watch.Block]
-	fragments  boundedCache[fragmentID, []kv.Op]
+	log         *blocklog.Log
+	userKeys    kv.Range      // The user keys whose changes are applied.
+	requests    *requestIndex // nil except on a voter.
+	health      *health
+	view        atomic.Pointer[View]
+	liveChunks  atomic.Pointer[chunkSizes]  // The chunks of every checkpoint.
+	chunkDamage atomic.Pointer[chunkDamage] // nil unless the base awaits chunks from peers.
+	closed      chan struct{}
+	blocks      boundedCache[uint64, *watch.Block]
+	fragments   boundedCache[fragmentID, []kv.Op]
 	// oldBlocks holds blocks that were read from the log, for watchers that lag together.
 	oldBlocks boundedCache[uint64, *watch.Block]
 	hub       *watch.Hub
 
 	minStackedOpCount int
+	// markApplied is Store.markApplied.
+	markApplied chan struct{}
+	// hasUnknownCatalog is set while a failed write may have replaced the catalog on
+	// disk. Only the goroutine that writes checkpoints uses it.
+	hasUnknownCatalog bool
 
 	// The other fields are guarded by Store.applyMutex. A change to the catalog
-	// holds Store.filesMutex too, and its number is constant.
+	// or base holds Store.filesMutex too, and the catalog's number is constant.
 	catalog
-	head     block.Position
-	headTime int64
+	base *base
+	// readHealth is the child of health that views share.
+	readHealth *health
+	head       block.Position
+	headTime   int64
 	// layers is oldest first. None has operations from both sides of a checkpoint.
 	layers []stackedLayer
 	// activeLayer is the last layer, or nil if the next operation starts one.
 	activeLayer *delta.Layer
 	stagings    map[uint64]*staging
 	frames      frameLog
-	// mark is the newest block that asked for a checkpoint.
-	mark checkpointMark
+	// marks holds the checkpoints that are not written yet, oldest first.
+	marks []checkpointMark
 	// certificates holds the latest certificates in the log, oldest first.
 	certificates []loggedCertificate
 	// frameBuffer and frame are reused from block to block.
@@ -55,14 +65,6 @@ type generation struct {
 type stackedLayer struct {
 	*delta.Layer
 	firstSequence uint64
-}
-
-type checkpointMark struct {
-	position  block.Position
-	blockTime int64
-	appliedAt time.Time
-	// isLocal is set if limitDiskUse chose the position, not the leader.
-	isLocal bool
 }
 
 func (g *generation) isClosed() bool {
@@ -188,14 +190,15 @@ func (g *generation) applyFrame(stored storedBytes) {
 	if g.frame.certificate != nil {
 		g.addCertificate(loggedCertificate{*g.frame.certificate, g.head.Sequence})
 	}
-	// The base is the only record of a local checkpoint that a crash interrupted.
-	if g.frame.isCheckpoint || g.head.Sequence == g.base.newest.Sequence {
-		g.markCheckpoint(!g.frame.isCheckpoint)
+	if g.frame.isCheckpoint {
+		g.markCheckpoint(g.frame.isFullCheckpoint)
 	}
 }
 
-func (g *generation) markCheckpoint(isLocal bool) {
-	g.mark = checkpointMark{position: g.head, blockTime: g.headTime, appliedAt: time.Now(), isLocal: isLocal}
+func (g *generation) markCheckpoint(isFull bool) {
+	g.marks = append(g.marks,
+		checkpointMark{position: g.head, blockTime: g.headTime, appliedAt: time.Now(), isFull: isFull})
+	syncutil.Notify(g.markApplied)
 	g.activeLayer = nil
 	g.frames.closeFile()
 }
@@ -241,7 +244,7 @@ func (g *generation) measureLayerMemory() (size int64) {
 
 func (g *generation) publishView() {
 	view := &View{
-		position: g.head, time: g.headTime, base: g.base, health: g.health,
+		position: g.head, time: g.headTime, base: g.base, health: g.readHealth,
 		layers: make([]viewLayer, len(g.layers)), replaced: make(chan struct{}),
 	}
 	for i, layer := range g.layers {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -16,12 +17,10 @@ import (
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
-const (
-	// testChunkSizeShift gives chunks of about 600 bytes, and testStepSize a commit after two.
-	testChunkSizeShift = 12
-	testStepSize       = 1200
-	testTimeout        = time.Minute
-)
+const testTimeout = time.Minute
+
+// testLayout gives the model's keys several shards, which are patched and compacted about equally often.
+var testLayout = layout{chunkSize: 600, maxPatchCount: 3, patchPercent: 200}
 
 // testingT is what *testing.T, *testing.B and *rapid.T have in common.
 type testingT interface {
@@ -55,7 +54,7 @@ func areItemsEqual(a, b kv.Item) bool {
 // openStore opens a store with small chunks and layers.
 func openStore(t testingT, options Options) *Store {
 	t.Helper()
-	options.chunkSizeShift, options.minStackedOpCount = testChunkSizeShift, 4
+	options.layout, options.minStackedOpCount = cmp.Or(options.layout, testLayout), 4
 	s, err := Open(options)
 	requireNoError(t, err)
 	t.Cleanup(func() { s.Close() })
@@ -94,7 +93,15 @@ func applyLog(t testingT, s *Store, m *model) {
 
 func writePendingCheckpoint(t testingT, s *Store) {
 	t.Helper()
-	requireNoError(t, s.writeCheckpoint(t.Context(), testStepSize, func(int) {}))
+	requireNoError(t, writeCheckpoints(t.Context(), s))
+}
+
+// writeCheckpoints writes every pending checkpoint without rests.
+func writeCheckpoints(ctx context.Context, s *Store) (err error) {
+	for err == nil && s.Stats().IsCheckpointPending {
+		err = s.writeCheckpoint(ctx, func(int) {})
+	}
+	return err
 }
 
 // addCertifiedCheckpoint extends the log by random blocks, a checkpoint and its certificate.
@@ -156,6 +163,9 @@ func checkHead(t testingT, s *Store, m *model) {
 	defer view.Release()
 	checkView(t, view, m, kv.Range{})
 	checkView(t, view, m, m.drawRange())
+	if state, found := m.states[view.base.position.Index]; found {
+		requireEqual(t, "keys in the base", view.base.userKeyCount, int64(len(state[kv.User])))
+	}
 	expiring := slices.DeleteFunc(m.states[view.Position().Index].listItems(kv.User, kv.Range{}),
 		func(item kv.Item) bool { return item.ExpiresAt == 0 })
 	requireItems(t, "ScanExpiring", slices.Collect(view.ScanExpiring()), expiring)

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A view that predates the base pins replaced chunks, so it is kept only while
-	// scan cursors keep using it, and never for much longer than a checkpoint period.
+	// A view that predates the base pins replaced chunks and layers, so it is kept only
+	// while scan cursors keep using it.
 	retainedViewIdleTimeout = 30 * time.Second
 	retainedViewMaxAge      = 10 * time.Minute
 	maxRetainedViews        = 4
@@ -68,26 +68,19 @@ func (h *history) findView(newest *View, index uint64, keys kv.Range) *View {
 	return nil
 }
 
-// expireViews drops the views that have expired at now, and returns the size of their bases.
-func (h *history) expireViews(now time.Time) (size int64) {
+// expireViews drops the views that have expired at now.
+func (h *history) expireViews(now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.views = slices.DeleteFunc(h.views, func(retained retainedView) bool {
-		isExpired := now.Sub(retained.usedAt) > retainedViewIdleTimeout ||
-			now.Sub(retained.createdAt) > retainedViewMaxAge
-		if isExpired {
-			size += retained.base.size
-		}
-		return isExpired
+		return now.Sub(retained.usedAt) > retainedViewIdleTimeout || now.Sub(retained.createdAt) > retainedViewMaxAge
 	})
-	return size
 }
 
 // AcquireAt returns the state at exactly index, waiting for it if necessary.
 // The view is valid for the user keys in keys only. An index since the newest
-// checkpoint is cheap. For an older one a voter replays the log from an older
-// checkpoint, and a replica soon returns ErrCompacted. The caller must Release
-// the view.
+// checkpoint is cheap. An older one replays the log from an older checkpoint,
+// or returns ErrCompacted if none is kept. The caller must Release the view.
 func (s *Store) AcquireAt(ctx context.Context, index uint64, keys kv.Range) (*View, error) {
 	if err := s.WaitIndex(ctx, index); err != nil {
 		return nil, err
@@ -119,12 +112,12 @@ func (s *Store) AcquireAt(ctx context.Context, index uint64, keys kv.Range) (*Vi
 // checkpoints around index, so that a watcher passing through needs one replay.
 func (s *Store) replayInterval(ctx context.Context, index uint64, keys kv.Range) (view *View, err error) {
 	current := s.lockGeneration()
-	checkpoints, lastIndex := current.checkpoints, current.base.newest.Index
+	checkpoints, lastIndex := current.checkpoints, current.base.position.Index
 	s.applyMutex.Unlock()
 	for len(checkpoints) > 0 && checkpoints[len(checkpoints)-1].Position.Index > index {
 		lastIndex, checkpoints = checkpoints[len(checkpoints)-1].Position.Index, checkpoints[:len(checkpoints)-1]
 	}
-	if len(checkpoints) == 0 || !s.options.Voter {
+	if len(checkpoints) == 0 {
 		return nil, ErrCompacted
 	}
 
@@ -133,12 +126,12 @@ func (s *Store) replayInterval(ctx context.Context, index uint64, keys kv.Range)
 	if err := s.disk.removeAll(directory); err != nil {
 		return nil, err
 	}
-	g, err := s.newGeneration(catalog{number: current.number, base: newBase(checkpoints[len(checkpoints)-1])},
+	g, err := s.newGeneration(catalog{number: current.number, checkpoints: checkpoints[len(checkpoints)-1:]},
 		directory, nil)
 	if err != nil {
 		return nil, err
 	}
-	g.userKeys = keys
+	g.userKeys, g.markApplied = keys, nil
 	err = g.replayBlocks(ctx, current.log, lastIndex)
 	g.publishView()
 	view = g.view.Load()

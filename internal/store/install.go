@@ -4,31 +4,33 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
-// ErrUnexpectedChunk reports bytes that give no chunk of any added checkpoint.
+// ErrUnexpectedChunk reports bytes that give no chunk that the store needs.
 var ErrUnexpectedChunk = errors.New("unexpected chunk")
 
-// Installer assembles a snapshot from the chunks of one or more checkpoints of
-// one history. Each key range may come from a different checkpoint, so progress
-// is kept when sources move on, as well as across crashes. It is safe for
+// Installer collects the chunks of one certified checkpoint, its target, and then
+// switches the store to it. Consecutive checkpoints share most chunks, so progress is
+// kept when the target moves on, as well as across crashes. It is safe for
 // concurrent use, and is empty again after Finish or Abort.
 type Installer struct {
-	store                    *Store
-	planPath, chunkDirectory string
+	store                      *Store
+	targetPath, chunkDirectory string
 
-	// operationMutex is shared by calls of AddChunk, and exclusive to other changes.
+	// operationMutex is shared by additions of chunks, and exclusive to other changes.
 	operationMutex sync.RWMutex
-	// mutex guards plan. It is never held during I/O, so queries do not wait.
+	// fileMutexes, by the first byte of a hash, keep two additions from writing one file.
+	fileMutexes [256]sync.Mutex
+	// mutex guards the fields below. It is never held during I/O, so queries do not wait.
 	mutex sync.Mutex
-	plan  installPlan
+	// target has a nil Manifest if there is none.
+	target             Checkpoint
+	expected, received chunkSizes
 }
 
 // OpenInstaller returns the store's one Installer. The first call resumes from
@@ -41,8 +43,7 @@ func (s *Store) OpenInstaller() (*Installer, error) {
 	}
 	directory := s.disk.getPath(installName)
 	installer := &Installer{
-		store: s, planPath: filepath.Join(directory, "plan"), chunkDirectory: filepath.Join(directory, "chunks"),
-		plan: installPlan{received: chunkSizes{}},
+		store: s, targetPath: filepath.Join(directory, "target"), chunkDirectory: filepath.Join(directory, chunksName),
 	}
 	if err := installer.resume(); err != nil {
 		return nil, fmt.Errorf("resume snapshot installation: %w", err)
@@ -52,10 +53,10 @@ func (s *Store) OpenInstaller() (*Installer, error) {
 }
 
 func (n *Installer) resume() error {
-	var checkpoints []Checkpoint
-	encoded, err := os.ReadFile(n.planPath)
+	var target Checkpoint
+	_, payload, err := readEnvelope(n.targetPath)
 	if err == nil {
-		checkpoints, err = decodeCheckpoints(encoded)
+		target, err = readCheckpoint(payload)
 	}
 	if isDamage(err) {
 		return n.reset()
@@ -63,189 +64,169 @@ func (n *Installer) resume() error {
 	if err != nil {
 		return err
 	}
-	for _, checkpoint := range checkpoints {
-		n.plan.sources = append(n.plan.sources, newInstallSource(checkpoint))
-	}
+	n.replaceTarget(target)
 	return n.verifyChunks()
+}
+
+func readCheckpoint(reader *wire.Reader) (Checkpoint, error) {
+	manifest := readManifest(reader)
+	certificate, err := block.Parse(reader.Rest())
+	if err := errors.Join(reader.Finish(), err); err != nil {
+		return Checkpoint{}, fmt.Errorf("decode installation target: %w: %w", ErrCorrupt, err)
+	}
+	return Checkpoint{Manifest: manifest, Certificate: certificate}, nil
+}
+
+// replaceTarget forgets the received chunks that target does not list.
+func (n *Installer) replaceTarget(target Checkpoint) {
+	expected, received := chunkSizes{}, chunkSizes{}
+	if target.Manifest != nil {
+		expected = listChunks(target.Manifest)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for hash, size := range n.received {
+		if expected[hash] > 0 {
+			received[hash] = size
+		}
+	}
+	n.target, n.expected, n.received = target, expected, received
 }
 
 // verifyChunks rebuilds the set of received chunks from the intact files.
 func (n *Installer) verifyChunks() error {
-	intact := chunkSizes{}
-	for hash, size := range n.plan.listExpectedChunks() {
-		if verifyChunkFile(n.chunkDirectory, hash) == nil {
-			intact[hash] = size
-		}
+	for hash := range n.expected {
+		n.setReceived(hash, verifyChunkFile(n.chunkDirectory, hash) == nil)
 	}
-	n.updatePlan(func() { n.plan.received = intact })
 	return errors.Join(n.store.disk.makeDirectory(n.chunkDirectory),
-		n.store.disk.removeChunksExcept(n.chunkDirectory, intact))
+		n.store.disk.removeChunksExcept(n.chunkDirectory, n.received))
 }
 
-func (n *Installer) updatePlan(update func()) {
+func (n *Installer) setReceived(hash block.Hash, isReceived bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	update()
+	if isReceived {
+		n.received[hash] = n.expected[hash]
+	} else {
+		delete(n.received, hash)
+	}
 }
 
-// AddCheckpoint makes the chunks of a checkpoint acceptable, and adopts those
-// that the store already has. The caller has verified the certificate's
-// signature. A checkpoint of a higher History discards all earlier progress.
-func (n *Installer) AddCheckpoint(added Checkpoint) error {
-	if err := added.Check(); err != nil {
+func (n *Installer) hasChunk(hash block.Hash) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.received[hash] > 0
+}
+
+// SetTarget durably replaces the target. It keeps the received chunks that target
+// lists, and adopts those that the store has. The caller has verified the certificate's signature.
+func (n *Installer) SetTarget(target Checkpoint) error {
+	if err := target.Check(); err != nil {
 		return err
 	}
 	n.operationMutex.Lock()
 	defer n.operationMutex.Unlock()
-	position, history := added.Manifest.Position, n.store.Head().History
-	if len(n.plan.sources) > 0 {
-		history = max(history, n.plan.sources[0].Manifest.Position.History)
+	disk, position, history := n.store.disk, target.Manifest.Position, n.store.Head().History
+	if n.target.Manifest != nil {
+		history = max(history, n.target.Manifest.Position.History)
 	}
 	if position.History < history {
 		return fmt.Errorf("checkpoint %d is of history %d, expected at least %d", position.Sequence, position.History,
 			history)
 	}
-	index, isKnown := slices.BinarySearchFunc(n.plan.sources, position,
-		func(source *installSource, position block.Position) int {
-			return source.Manifest.Position.Compare(position)
-		})
-	if isKnown {
-		return nil
-	}
-	sources := slices.Insert(slices.Clone(n.plan.sources), index, newInstallSource(added))
-	if position.History > sources[0].Manifest.Position.History {
-		sources = sources[index:]
-	}
-	if err := n.replaceSources(sources); err != nil {
-		return err
-	}
-	return n.adoptLocalChunks(added.Manifest)
-}
-
-// replaceSources durably replaces the checkpoints, and drops the chunks that none of them has.
-func (n *Installer) replaceSources(sources []*installSource) error {
-	disk := n.store.disk
-	encoded := wire.AppendList(nil, sources, func(buffer []byte, source **installSource) []byte {
-		return wire.AppendBytes(append(buffer, (*source).Manifest.Encode()...), (*source).Certificate.Bytes())
-	})
 	if err := disk.makeDirectory(n.chunkDirectory); err != nil {
 		return err
 	}
-	if err := disk.writeFile(n.planPath, sealEnvelope(formatVersion, encoded)); err != nil {
+	encoded := append(target.Manifest.Encode(), target.Certificate.Bytes()...)
+	if err := disk.writeFile(n.targetPath, sealEnvelope(formatVersion, encoded)); err != nil {
 		return err
 	}
-	n.updatePlan(func() { n.plan.setSources(sources) })
-	return disk.removeChunksExcept(n.chunkDirectory, n.plan.received)
+	n.replaceTarget(target)
+	if err := disk.removeChunksExcept(n.chunkDirectory, n.received); err != nil {
+		return err
+	}
+	return n.adoptLocalChunks()
 }
 
-func decodeCheckpoints(encoded []byte) ([]Checkpoint, error) {
-	reader, err := openEnvelope(encoded)
-	if err != nil {
-		return nil, err
-	}
-	checkpoints := wire.ReadList(reader, minManifestSize, func(reader *wire.Reader) Checkpoint {
-		manifest := readManifest(reader)
-		certificate, err := block.Parse(reader.Bytes())
-		if err != nil {
-			reader.Failf("%v", err)
-		}
-		return Checkpoint{Manifest: manifest, Certificate: certificate}
-	})
-	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("decode installation plan: %w: %w", ErrCorrupt, err)
-	}
-	return checkpoints, nil
-}
-
-func (n *Installer) adoptLocalChunks(manifest *Manifest) error {
-	disk := n.store.disk
-	localDirectory := disk.getChunkDirectory(n.store.generation.Load().number)
-	for _, info := range manifest.Chunks {
-		if n.hasChunk(info.Hash) || disk.linkChunk(localDirectory, n.chunkDirectory, info.Hash) != nil {
+func (n *Installer) adoptLocalChunks() error {
+	disk, g := n.store.disk, n.store.generation.Load()
+	for hash := range *g.liveChunks.Load() {
+		if n.expected[hash] == 0 || n.hasChunk(hash) ||
+			disk.linkChunk(disk.getChunkDirectory(g.number), n.chunkDirectory, hash) != nil {
 			continue
 		}
-		if verifyChunkFile(n.chunkDirectory, info.Hash) == nil {
-			n.updatePlan(func() { n.plan.received[info.Hash] = info.Size })
-		} else if err := disk.removeAll(getChunkPath(n.chunkDirectory, info.Hash)); err != nil {
+		// Reads and the scrubber verify an adopted chunk as they did before.
+		if g.view.Load().Err() == nil || verifyChunkFile(n.chunkDirectory, hash) == nil {
+			n.setReceived(hash, true)
+		} else if err := disk.removeAll(getChunkPath(n.chunkDirectory, hash)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// DropBefore forgets the checkpoints before sequence and the ranges taken from
-// them. It is for when no peer has the log that would roll them forward.
-func (n *Installer) DropBefore(sequence uint64) error {
-	n.operationMutex.Lock()
-	defer n.operationMutex.Unlock()
-	return n.replaceSources(slices.DeleteFunc(slices.Clone(n.plan.sources), func(source *installSource) bool {
-		return source.Manifest.Position.Sequence < sequence
-	}))
-}
-
-func (n *Installer) hasChunk(hash block.Hash) bool {
+// Target returns the checkpoint that is being installed.
+func (n *Installer) Target() (target Checkpoint, found bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.plan.received[hash] > 0
+	return n.target, n.target.Manifest != nil
 }
 
-// Checkpoints returns the added checkpoints, oldest first.
-func (n *Installer) Checkpoints() (checkpoints []Checkpoint) {
+// MissingChunks returns the target's chunks that have not arrived, in the manifest's order.
+func (n *Installer) MissingChunks() (missing []ChunkInfo) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	for _, source := range n.plan.sources {
-		checkpoints = append(checkpoints, source.Checkpoint)
+	if n.target.Manifest == nil {
+		return nil
 	}
-	return checkpoints
+	for _, info := range n.target.Manifest.Chunks {
+		if n.received[info.Hash] == 0 {
+			missing = append(missing, info)
+		}
+	}
+	return missing
 }
 
-// MissingChunks returns the chunks of manifest that would complete the
-// snapshot. Fetch those with IsPrerequisite first.
-func (n *Installer) MissingChunks(manifest *Manifest) []ChunkInfo {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.plan.listMissingChunks(manifest)
-}
-
-// IsComplete reports whether the received chunks cover every key.
+// IsComplete reports whether every chunk of the target has arrived.
 func (n *Installer) IsComplete() bool {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	_, isComplete := n.plan.buildCatalog()
-	return isComplete
+	return n.target.Manifest != nil && len(n.received) == len(n.expected)
 }
 
-// LogRange returns the oldest and newest checkpoints that the snapshot uses, or
-// may use while it is incomplete. Finish needs the blocks after oldest, at least
-// up to newest and up to the store's head.
-func (n *Installer) LogRange() (oldest, newest block.Position) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if files, isComplete := n.plan.buildCatalog(); isComplete {
-		return files.base.oldest, files.base.newest
+// AddChunk stores the bytes of a chunk as they are. It returns ErrUnexpectedChunk
+// unless they have hash and the target lists it. Finish makes them durable.
+func (n *Installer) AddChunk(hash block.Hash, data []byte) error {
+	n.operationMutex.RLock()
+	defer n.operationMutex.RUnlock()
+	if n.expected[hash] == 0 {
+		return fmt.Errorf("the target does not list chunk %s: %w", hash, ErrUnexpectedChunk)
 	}
-	if sources := n.plan.sources; len(sources) > 0 {
-		return sources[0].Manifest.Position, sources[len(sources)-1].Manifest.Position
+	if err := verifyReceivedChunk(data, hash); err != nil {
+		return err
 	}
-	return oldest, newest
+	n.fileMutexes[hash[0]].Lock()
+	defer n.fileMutexes[hash[0]].Unlock()
+	if n.hasChunk(hash) {
+		return nil
+	}
+	err := n.store.disk.writeChunk(n.chunkDirectory, hash, data)
+	n.setReceived(hash, err == nil)
+	return err
 }
 
-// Finish rolls the complete snapshot forward with every block that source and
-// the store's own log can add, then switches the store to it atomically. The
-// store serves its old state until then, and never moves backward. source may be
-// nil. After an error, such as ErrGap, Finish may be called again.
+// Finish rolls the complete target forward with every block that source and the
+// store's own log can add, then switches the store to it atomically. The store
+// serves its old state until then, and never moves backward. source may be nil.
+// After an error, such as ErrGap, Finish may be called again.
 func (n *Installer) Finish(ctx context.Context, source BlockSource) error {
 	n.operationMutex.Lock()
 	defer n.operationMutex.Unlock()
-	files, isComplete := n.plan.buildCatalog()
-	if !isComplete {
+	if !n.IsComplete() {
 		return errors.New("install snapshot: chunks are missing")
 	}
-	if err := n.limitDiskUse(ctx); err != nil {
-		return fmt.Errorf("install snapshot: %w", err)
-	}
 	n.store.rebuildMutex.Lock()
-	err := n.store.rebuildGeneration(ctx, files, n.chunkDirectory, source)
+	err := n.store.rebuildGeneration(ctx, n.target.Manifest, n.chunkDirectory, source)
 	n.store.rebuildMutex.Unlock()
 	if isDamage(err) {
 		err = errors.Join(err, n.verifyChunks())
@@ -259,7 +240,7 @@ func (n *Installer) Finish(ctx context.Context, source BlockSource) error {
 	return nil
 }
 
-// Abort discards all checkpoints and chunks.
+// Abort discards the target and its chunks.
 func (n *Installer) Abort() error {
 	n.operationMutex.Lock()
 	defer n.operationMutex.Unlock()
@@ -267,6 +248,6 @@ func (n *Installer) Abort() error {
 }
 
 func (n *Installer) reset() error {
-	n.updatePlan(func() { n.plan.setSources(nil) })
+	n.replaceTarget(Checkpoint{})
 	return n.store.disk.removeAll(n.store.disk.getPath(installName))
 }

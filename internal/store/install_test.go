@@ -1,8 +1,9 @@
 package store
 
 import (
-	"context"
 	"errors"
+	"io"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -19,44 +20,53 @@ func transferChunks(
 	if installer, err = target.OpenInstaller(); err != nil {
 		return nil, 0, err
 	}
-	err = installer.AddCheckpoint(checkpoint)
-	for _, info := range installer.MissingChunks(checkpoint.Manifest) {
-		if err == nil && (isSelected == nil || isSelected()) {
-			difference, readError := source.AppendDifference(nil, info, installer.GetBaseIndex())
-			count, err = count+1,
-				errors.Join(readError, installer.AddChunk(context.Background(), info.Hash, difference))
+	err = installer.SetTarget(checkpoint)
+	for _, info := range installer.MissingChunks() {
+		if err != nil || isSelected != nil && !isSelected() {
+			continue
+		}
+		count++
+		if baseIndex := installer.GetBaseIndex(info); baseIndex > 0 {
+			difference, readError := source.AppendDifference(nil, info, baseIndex)
+			err = errors.Join(readError, installer.AddDifference(info.Hash, difference))
+		} else {
+			data, readError := readChunk(source, info.Hash)
+			err = errors.Join(readError, installer.AddChunk(info.Hash, data))
 		}
 	}
 	return installer, count, err
 }
 
-func TestSnapshotCombinesCheckpoints(t *testing.T) {
+func readChunk(source *Store, hash block.Hash) ([]byte, error) {
+	file, err := source.OpenChunk(hash)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+func TestSnapshotKeepsProgressWhenItsTargetMoves(t *testing.T) {
 	t.Parallel()
-	mixedCount := 0
+	keptCount := 0
 	for seed := range uint64(12) {
 		m := newModel(seed)
 		source, target := openStore(t, Options{Directory: t.TempDir()}),
 			openStore(t, Options{Directory: t.TempDir(), Voter: true})
 		m.extendLog(5, false)
 		applyLog(t, target, m)
-		for range 3 {
-			_, _, err := transferChunks(source, target, addCertifiedCheckpoint(t, source, m,
-				25), func() bool { return m.random.IntN(2) == 0 })
+		for _, blockCount := range []int{25, 25, 2} {
+			_, _, err := transferChunks(source, target, addCertifiedCheckpoint(t, source, m, blockCount),
+				func() bool { return m.random.IntN(2) == 0 })
 			requireNoError(t, err)
 			target = reopenStore(t, target)
 			checkHead(t, target, m)
 		}
-		newest := addCertifiedCheckpoint(t, source, m, 25)
-		installer, _, err := transferChunks(source, target, newest, nil)
+		newest := addCertifiedCheckpoint(t, source, m, 1)
+		installer, count, err := transferChunks(source, target, newest, nil)
 		requireNoError(t, err)
 		requireEqual(t, "IsComplete", installer.IsComplete(), true)
-		if first, last := installer.LogRange(); first != last {
-			mixedCount++
-			if err := installer.Finish(t.Context(), nil); !errors.Is(err, ErrGap) || target.Head().Sequence != 5 {
-				t.Fatalf("Finish without blocks: error %v and head %d, expected ErrGap and 5", err,
-					target.Head().Sequence)
-			}
-		}
+		keptCount += len(newest.Manifest.Chunks) - count
 		watcher, err := target.Watch(WatchOptions{FromIndex: target.Head().Index + 1})
 		m.extendLog(5, false)
 		requireNoError(t, errors.Join(err, installer.Finish(t.Context(), m)))
@@ -67,13 +77,12 @@ func TestSnapshotCombinesCheckpoints(t *testing.T) {
 
 		target = reopenStore(t, target)
 		requireEqual(t, "head", target.Head(), m.chain.Head)
-		writePendingCheckpoint(t, target)
 		checkHead(t, target, m)
 		certified, _ := target.CertifiedCheckpoint()
 		requireEqual(t, "manifest", *certified.Manifest, *newest.Manifest)
 	}
-	if mixedCount == 0 {
-		t.Error("no seed produced a snapshot from several checkpoints")
+	if keptCount == 0 {
+		t.Error("no seed kept a chunk of an earlier target")
 	}
 }
 
@@ -84,31 +93,47 @@ func TestInstallerServesOnlyVerifiedChunks(t *testing.T) {
 	older, checkpoint := addCertifiedCheckpoint(t, source, m, 5), addCertifiedCheckpoint(t, source, m, 20)
 	installer, _, err := transferChunks(source, target, checkpoint, nil)
 	requireNoError(t, err)
-	if installer.AddCheckpoint(Checkpoint{Manifest: older.Manifest, Certificate: checkpoint.Certificate}) == nil {
-		t.Error("AddCheckpoint accepted the certificate of another manifest")
+	if installer.SetTarget(Checkpoint{Manifest: older.Manifest, Certificate: checkpoint.Certificate}) == nil {
+		t.Error("SetTarget accepted the certificate of another manifest")
 	}
 	info := checkpoint.Manifest.Chunks[0]
-	data, err := target.AppendDifference(nil, info, 0)
+	data, err := readChunk(target, info.Hash)
 	requireNoError(t, err)
 	requireEqual(t, "HasChunk", target.HasChunk(info.Hash), true)
-	if err := installer.AddChunk(t.Context(), block.Hash{1}, data); !errors.Is(err, ErrUnexpectedChunk) {
+	if err := installer.AddChunk(block.Hash{1}, data); !errors.Is(err, ErrUnexpectedChunk) {
 		t.Errorf("AddChunk error = %v, expected ErrUnexpectedChunk", err)
 	}
 
 	flipBit(t, getChunkPath(installer.chunkDirectory, info.Hash), 20)
-	if _, err := target.AppendDifference(nil, info, 0); !errors.Is(err, ErrChunkNotFound) {
-		t.Errorf("ReadChunk error = %v, expected ErrChunkNotFound", err)
-	}
-	installer, err = reopenStore(t, target).OpenInstaller()
+	target = reopenStore(t, target)
+	installer, err = target.OpenInstaller()
 	requireNoError(t, err)
-	requireEqual(t, "missing after a restart", installer.MissingChunks(checkpoint.Manifest), []ChunkInfo{info})
-	data[len(data)-1] ^= 1
-	if err := installer.AddChunk(t.Context(), info.Hash, data); !errors.Is(err, ErrUnexpectedChunk) {
-		t.Errorf("AddChunk of a modified difference: error %v, expected ErrUnexpectedChunk", err)
+	requireEqual(t, "missing after a restart", installer.MissingChunks(), []ChunkInfo{info})
+	if _, err := target.OpenChunk(info.Hash); !errors.Is(err, ErrChunkNotFound) {
+		t.Errorf("OpenChunk error = %v, expected ErrChunkNotFound", err)
 	}
-	requireNoError(t, installer.DropBefore(checkpoint.Manifest.Position.Sequence+1))
-	requireEqual(t, "missing after DropBefore", len(installer.MissingChunks(checkpoint.Manifest)),
-		len(checkpoint.Manifest.Chunks))
+	data[len(data)-1] ^= 1
+	if err := installer.AddChunk(info.Hash, data); !errors.Is(err, ErrUnexpectedChunk) {
+		t.Errorf("AddChunk of modified bytes: error %v, expected ErrUnexpectedChunk", err)
+	}
+	requireNoError(t, installer.Abort())
+	requireEqual(t, "files after Abort", listFiles(t, target.options.Directory, installName), nil)
+}
+
+func TestInstallationReplacesTruncatedLog(t *testing.T) {
+	t.Parallel()
+	m, source, replica := newModel(5), openStore(t, Options{Directory: t.TempDir()}),
+		openStore(t, Options{Directory: t.TempDir()})
+	m.extendLog(30, true)
+	applyLog(t, replica, m)
+	writePendingCheckpoint(t, replica)
+	for _, path := range listFiles(t, replica.options.Directory, "*/log/*.log") {
+		requireNoError(t, os.Truncate(path, 100))
+	}
+	installer, _, err := transferChunks(source, replica, addCertifiedCheckpoint(t, source, m, 10), nil)
+	requireNoError(t, err)
+	requireNoError(t, installer.Finish(t.Context(), m))
+	requireEqual(t, "head", replica.Head(), source.Head())
 }
 
 func TestSnapshotSwitchesToHigherHistory(t *testing.T) {
@@ -141,7 +166,7 @@ func TestSnapshotSwitchesToHigherHistory(t *testing.T) {
 	if _, err := target.AcquireAt(t.Context(), 5, kv.Range{}); !errors.Is(err, ErrCompacted) {
 		t.Errorf("AcquireAt in the lost history: error %v, expected ErrCompacted", err)
 	}
-	if _, found := target.FindRequest(m.requests[0].id); found || installer.AddCheckpoint(lost) == nil {
+	if _, found := target.FindRequest(m.requests[0].id); found || installer.SetTarget(lost) == nil {
 		t.Error("the store still accepts a request ID or checkpoint of the lost history")
 	}
 }

@@ -13,29 +13,49 @@ import (
 	"github.com/hulvane/epilog/internal/store/delta"
 )
 
-// formatVersion covers manifests, chunks, delta files and the catalog.
-const formatVersion = 1
+// formatVersion covers manifests, chunks, the catalog and the rules that derive
+// one checkpoint from the previous one.
+const formatVersion = 2
 
 // The private key spaces put bookkeeping into views, checkpoints and snapshots
 // without further code.
 const (
 	// requestSpace maps a block's sequence to the records of its request IDs.
 	requestSpace = kv.System + 1 + iota
-	// stagingSpace holds the fragments of open stagings. It must be the last
-	// space; see base.
+	// stagingSpace holds the fragments of open stagings.
 	stagingSpace
 
 	spaceCount kv.Space = delta.SpaceCount
 )
 
-// ChunkInfo describes one chunk of a checkpoint. The chunk holds the items of
-// Space after the previous chunk's LastKey, up to and including its own.
+// ChunkInfo describes one chunk of a checkpoint.
 type ChunkInfo struct {
-	Hash            block.Hash
+	Hash block.Hash
+	// ItemCount includes tombstones.
 	Size, ItemCount int
 	Space           kv.Space
-	LastKey         []byte
 	HasExpiry       bool
+	// IsPatch is set for a chunk that overrides the preceding ones of its shard.
+	// Any other is a base chunk, and begins a shard.
+	IsPatch bool
+
+	// LastKey and Index are set in a base chunk. It holds the items as of Index
+	// that follow the previous base chunk's LastKey, up to and including its own.
+	LastKey []byte
+	Index   uint64
+
+	// patchTotals is set in a patch.
+	patchTotals
+	// mergeCredit is set in a patch; see layout.selectKeptPatches.
+	mergeCredit int
+}
+
+// patchTotals describes a shard up to and including one of its patches.
+type patchTotals struct {
+	// keyCount is the number of keys that exist.
+	keyCount int
+	// replacedSize estimates the bytes of the base chunk that patches override.
+	replacedSize int
 }
 
 // Manifest lists the chunks that hold the state at Position. Every node
@@ -43,7 +63,7 @@ type ChunkInfo struct {
 type Manifest struct {
 	Position block.Position
 	Time     int64
-	// Chunks is ordered by Space, then LastKey.
+	// Chunks has the shards in order of space and key. Each is a base chunk, then its patches, oldest first.
 	Chunks []ChunkInfo
 }
 
@@ -74,9 +94,8 @@ func DecodeManifest(encoded []byte) (*Manifest, error) {
 	return manifest, nil
 }
 
-const minChunkInfoSize, minManifestSize = 37, 38
-
 func readManifest(reader *wire.Reader) *Manifest {
+	const minChunkInfoSize = 39
 	if version := reader.Byte(); version != formatVersion {
 		reader.Failf("manifest format version %d, expected %d", version, formatVersion)
 	}
@@ -84,10 +103,18 @@ func readManifest(reader *wire.Reader) *Manifest {
 		Position: block.ReadPosition(reader), Time: int64(reader.Uvarint()),
 		Chunks: wire.ReadList(reader, minChunkInfoSize, readChunkInfo),
 	}
-	for i := 1; i < len(manifest.Chunks); i++ {
-		previous, next := &manifest.Chunks[i-1], &manifest.Chunks[i]
-		if cmp.Or(cmp.Compare(previous.Space, next.Space), bytes.Compare(previous.LastKey, next.LastKey)) >= 0 {
+	var previous *ChunkInfo // The last base chunk.
+	for i := range manifest.Chunks {
+		switch next := &manifest.Chunks[i]; {
+		case next.IsPatch:
+			if previous == nil || previous.Space != next.Space || next.Space > kv.System {
+				reader.Failf("patch %d of space %d has no base chunk", i, next.Space)
+			}
+		case previous != nil &&
+			cmp.Or(cmp.Compare(previous.Space, next.Space), bytes.Compare(previous.LastKey, next.LastKey)) >= 0:
 			reader.Failf("chunk %d is out of order", i)
+		default:
+			previous = next
 		}
 	}
 	return manifest
@@ -95,7 +122,11 @@ func readManifest(reader *wire.Reader) *Manifest {
 
 func appendChunkInfo(buffer []byte, info *ChunkInfo) []byte {
 	buffer = wire.AppendUvarints(append(buffer, info.Hash[:]...), uint64(info.Size), uint64(info.ItemCount))
-	return wire.AppendBool(wire.AppendBytes(append(buffer, byte(info.Space)), info.LastKey), info.HasExpiry)
+	buffer = wire.AppendBool(wire.AppendBool(append(buffer, byte(info.Space)), info.HasExpiry), info.IsPatch)
+	if info.IsPatch {
+		return wire.AppendUvarints(buffer, uint64(info.keyCount), uint64(info.replacedSize), uint64(info.mergeCredit))
+	}
+	return wire.AppendUvarints(wire.AppendBytes(buffer, info.LastKey), info.Index)
 }
 
 func readChunkInfo(reader *wire.Reader) ChunkInfo {
@@ -103,10 +134,37 @@ func readChunkInfo(reader *wire.Reader) ChunkInfo {
 	if size > chunk.MaxSize || itemCount == 0 || itemCount > size {
 		reader.Failf("chunk %s has %d items in %d bytes", hash, itemCount, size)
 	}
-	return ChunkInfo{
+	info := ChunkInfo{
 		Hash: hash, Size: int(size), ItemCount: int(itemCount),
-		Space: readSpace(reader), LastKey: reader.Bytes(), HasExpiry: reader.Bool(),
+		Space: readSpace(reader), HasExpiry: reader.Bool(), IsPatch: reader.Bool(),
 	}
+	if info.IsPatch {
+		info.patchTotals = patchTotals{keyCount: int(reader.Uvarint()), replacedSize: int(reader.Uvarint())}
+		info.mergeCredit = int(reader.Uvarint())
+	} else {
+		info.LastKey, info.Index = reader.Bytes(), reader.Uvarint()
+	}
+	return info
 }
 
 func readSpace(reader *wire.Reader) kv.Space { return kv.Space(reader.Enum(byte(spaceCount - 1))) }
+
+// chunkSizes is a set of chunks with their sizes in bytes.
+type chunkSizes map[block.Hash]int
+
+func listChunks(manifests ...*Manifest) chunkSizes {
+	sizes := chunkSizes{}
+	for _, manifest := range manifests {
+		for i := range manifest.Chunks {
+			sizes[manifest.Chunks[i].Hash] = manifest.Chunks[i].Size
+		}
+	}
+	return sizes
+}
+
+func (c chunkSizes) sumSizes() (total int64) {
+	for _, size := range c {
+		total += int64(size)
+	}
+	return total
+}

@@ -41,7 +41,7 @@ func TestPowerLossBeforeEverySync(t *testing.T) {
 			for i, step := range scenario.listSteps(t, s, new(uint64)) {
 				head := s.Head()
 				// Only the checkpoint's own sync may precede it, so that its absence shows.
-				runStep(func() error { return s.writeCheckpoint(t.Context(), testStepSize, func(int) {}) })
+				runStep(func() error { return writeCheckpoints(t.Context(), s) })
 				runStep(step)
 				if isInstalled := s.Head().Sequence > head.Sequence+1; isInstalled || i%5 == 0 {
 					if !isInstalled {
@@ -76,9 +76,8 @@ func checkRecovery(t *testing.T, options Options, m *model, minHeadSequence, min
 	if sequence := recovered.Head().Sequence; sequence < minHeadSequence {
 		t.Fatalf("recovered sequence %d, expected at least %d", sequence, minHeadSequence)
 	}
-	// A replica has no whole checkpoint while it writes the next one in place.
 	sequence := getCheckpointSequence(recovered)
-	if sequence < minCheckpointSequence && (options.Voter || sequence > 0) {
+	if sequence < minCheckpointSequence {
 		t.Fatalf("recovered checkpoint %d, expected at least %d", sequence, minCheckpointSequence)
 	}
 	checkHead(t, recovered, m)

@@ -17,12 +17,12 @@ func TestRangeIndexEqualsFindRange(t *testing.T) {
 		return key
 	}
 	for chunkCount := range 100 {
-		chunks := make([]*chunkFile, chunkCount)
+		chunks := make([]ChunkInfo, chunkCount)
 		for i := range chunks {
-			chunks[i] = &chunkFile{info: ChunkInfo{LastKey: drawKey()}}
+			chunks[i] = ChunkInfo{LastKey: drawKey()}
 		}
-		slices.SortFunc(chunks, func(a, b *chunkFile) int { return bytes.Compare(a.info.LastKey, b.info.LastKey) })
-		ranges := buildRanges(chunks, 1)
+		slices.SortFunc(chunks, func(a, b ChunkInfo) int { return bytes.Compare(a.LastKey, b.LastKey) })
+		ranges := newBase(&Manifest{Chunks: chunks}).spaces[0]
 		searches := make([]rangeSearch, 1000)
 		for i := range searches {
 			searches[i].key = drawKey()

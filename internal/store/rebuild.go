@@ -7,18 +7,20 @@ import (
 	"math"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/store/blocklog"
 )
 
-// rebuildGeneration builds the next generation from the chunks of files, which
+// rebuildGeneration builds the next generation from the chunks of manifest, which
 // are in chunkDirectory, and switches to it. The current generation serves and
 // applies until then. source may be nil. The caller holds rebuildMutex.
-func (s *Store) rebuildGeneration(ctx context.Context, files catalog, chunkDirectory string, source BlockSource) error {
+func (s *Store) rebuildGeneration(
+	ctx context.Context, manifest *Manifest, chunkDirectory string, source BlockSource,
+) error {
 	if s.generation.Load().isClosed() {
 		return ErrClosed
 	}
-	files.number = s.generation.Load().number + 1
+	files := catalog{number: s.generation.Load().number + 1, checkpoints: []*Manifest{manifest}}
 	next, err := s.prepareGeneration(files, chunkDirectory)
 	if err == nil {
 		if err = s.switchGeneration(ctx, next, source); err != nil {
@@ -31,7 +33,9 @@ func (s *Store) rebuildGeneration(ctx context.Context, files catalog, chunkDirec
 	if err := s.disk.removeAll(s.disk.getGenerationPath(files.number-1, "")); err != nil {
 		s.options.Logger.Warn("the replaced generation stays on disk until the next start", "error", err)
 	}
-	reclaimMappings(s.history.expireViews(time.Now().Add(retainedViewMaxAge)) + s.Acquire().base.size)
+	s.history.expireViews(time.Now().Add(retainedViewMaxAge))
+	syncutil.Notify(s.baseChanged)
+	syncutil.Notify(s.markApplied)
 	return nil
 }
 
@@ -41,19 +45,21 @@ func (s *Store) prepareGeneration(files catalog, chunkDirectory string) (*genera
 	if err != nil {
 		return nil, err
 	}
-	for hash := range files.listLiveChunks(s.options.Voter) {
+	chunks := listChunks(files.checkpoints...)
+	for hash := range chunks {
 		if err := s.disk.linkChunk(chunkDirectory, target, hash); err != nil {
 			return nil, err
 		}
 	}
-	if err := fsutil.SyncDirectory(target); err != nil {
+	err = errors.Join(s.disk.syncChunks(target, chunks), s.disk.writeManifest(files.number, files.checkpoints[0]))
+	if err != nil {
 		return nil, err
 	}
 	return s.openGeneration(files)
 }
 
 // switchGeneration rolls next forward and makes it current, unless it ends up
-// behind the current generation or its own base.
+// behind the current generation.
 func (s *Store) switchGeneration(ctx context.Context, next *generation, source BlockSource) error {
 	// The first pass does nearly all the work, without blocking Apply.
 	current := s.generation.Load()
@@ -66,7 +72,7 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 		if err := next.rollForward(ctx, current, source); err != nil {
 			return err
 		}
-		if next.head.Compare(next.base.newest) < 0 || next.head.Compare(current.head) < 0 {
+		if next.head.Compare(current.head) < 0 {
 			return fmt.Errorf("block %d of history %d is not available: %w", next.head.Sequence+1, next.head.History,
 				ErrGap)
 		}
@@ -104,5 +110,5 @@ func (g *generation) rollForward(ctx context.Context, current *generation, sourc
 			hasAdvanced = i > 0 && g.head != start
 		}
 	}
-	return errors.Join(g.log.Sync(), g.health.getError())
+	return errors.Join(g.log.Sync(), g.readHealth.getError())
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
+	"github.com/hulvane/epilog/internal/store/format1"
 	"github.com/hulvane/epilog/internal/store/mapped"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
@@ -33,7 +34,7 @@ func (s *Store) recoverGeneration() (*generation, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(s.disk.removeObsoleteFiles(files.number), s.removeDeadChunks(g))
+	err = errors.Join(s.disk.removeObsoleteFiles(files.number), s.disk.removeUnlistedFiles(files))
 	if err == nil {
 		err = g.recoverChanges()
 	}
@@ -48,24 +49,28 @@ func (s *Store) recoverGeneration() (*generation, error) {
 	return g, nil
 }
 
-// loadCatalog reads the catalog. If it is missing or damaged, no other file can
-// be interpreted, so the store starts empty.
+// loadCatalog reads the catalog, or migrates an older one. If it is missing or damaged,
+// no other file can be interpreted, so the store starts empty.
 func (s *Store) loadCatalog() (files catalog, err error) {
-	encoded, err := os.ReadFile(s.disk.getPath(catalogName))
-	if err == nil {
-		files, err = decodeCatalog(encoded)
+	version, payload, err := readEnvelope(s.disk.getPath(catalogName))
+	isNew := errors.Is(err, os.ErrNotExist)
+	switch {
+	case err != nil:
+	case version == format1.Version:
+		files, err = s.migrateStore(payload)
+	default:
+		files, err = s.disk.readCatalog(payload)
 	}
 	if !isDamage(err) {
 		return files, err
 	}
-	if !errors.Is(err, os.ErrNotExist) {
+	if !isNew {
 		s.options.Logger.Error("store catalog is damaged; starting empty", "error", err)
 	}
 	if err := s.disk.prepareEmptyRoot(); err != nil {
 		return files, err
 	}
-	files = newCatalog(&Manifest{Position: block.Origin})
-	return files, s.disk.writeCatalog(files)
+	return s.disk.writeFirstCatalog(firstGeneration, &Manifest{Position: block.Origin})
 }
 
 func (d disk) prepareEmptyRoot() error {
@@ -84,22 +89,24 @@ func (d disk) removeObsoleteFiles(keptGeneration uint64) error {
 	})
 }
 
-// newGeneration returns a generation at the oldest position of its base, without a log.
+// newGeneration returns a generation at its newest checkpoint, without a log.
 func (s *Store) newGeneration(files catalog, deltaDirectory string, requests *requestIndex) (*generation, error) {
+	manifest := files.getNewestCheckpoint()
 	g := &generation{
-		catalog: files, head: files.base.oldest, headTime: files.base.oldestTime, requests: requests,
+		catalog: files, base: newBase(manifest), head: manifest.Position, headTime: manifest.Time, requests: requests,
+		certificates: files.earlierCertificates, markApplied: s.markApplied,
 		frames: frameLog{disk: s.disk, directory: deltaDirectory}, stagings: map[uint64]*staging{},
 		health: &health{logger: s.options.Logger}, closed: make(chan struct{}),
 		minStackedOpCount: cmp.Or(s.options.minStackedOpCount, defaultMinStackedOpCount),
 	}
-	g.hub = watch.NewHub(watchedLog{g})
+	g.hub, g.readHealth = watch.NewHub(watchedLog{g}), g.health.newChild(s.options.Logger)
 	if err := s.disk.makeDirectory(deltaDirectory); err != nil {
 		return nil, err
 	}
-	if err := g.base.openChunks(s.disk.getChunkDirectory(files.number), g.health); err != nil {
+	if err := g.base.openChunks(s.disk.getChunkDirectory(files.number), nil, g.readHealth); err != nil {
 		return nil, err
 	}
-	g.liveChunks.Store(new(files.listLiveChunks(s.options.Voter)))
+	g.liveChunks.Store(new(listChunks(files.checkpoints...)))
 	g.publishView()
 	g.health.reportDamage(mapped.Guard(g.indexPrivateSpaces))
 	return g, nil
@@ -116,27 +123,28 @@ func (s *Store) openGeneration(files catalog) (*generation, error) {
 	}
 	g, err := s.newGeneration(files, s.disk.getGenerationPath(files.number, "delta"), requests)
 	if err == nil {
-		g.log, err = blocklog.Open(s.disk.getGenerationPath(files.number, "log"))
+		g.log, err = blocklog.Open(s.disk.getGenerationPath(files.number, logName))
 	}
 	return g, err
 }
 
 // indexPrivateSpaces indexes the stagings and request records of the base.
 func (g *generation) indexPrivateSpaces() error {
+	view := g.view.Load().isolate()
 	for _, space := range []kv.Space{requestSpace, stagingSpace} {
 		if space == requestSpace && g.requests == nil {
 			continue
 		}
 		ranges := g.base.spaces[space]
-		for item := range g.view.Load().Scan(space, kv.Range{}) {
-			region := ranges[findRange(ranges, item.Key)].chunk.region
+		for item := range view.Scan(space, kv.Range{}) {
+			region := ranges[findRange(ranges, item.Key)].getBaseChunk().region
 			value := storedBytes{data: region.Data, file: region}.locate(item.Value)
 			if err := g.indexPrivateItem(space, item.Key, value, item.ExpiresAt); err != nil {
 				return err
 			}
 		}
 	}
-	return nil
+	return view.Err()
 }
 
 // recoverChanges applies the log after the base: from the delta files as far as
@@ -158,10 +166,6 @@ func (g *generation) recoverChanges() error {
 	err := g.replayBlocks(context.Background(), g.log, math.MaxUint64)
 	if errors.Is(err, blocklog.ErrCorrupt) || errors.Is(err, ErrDiverged) {
 		err = g.log.TruncateAfter(g.head.Sequence)
-	}
-	if g.head.Sequence < g.base.newest.Sequence {
-		g.health.reportDamage(fmt.Errorf("log ends at block %d, before checkpoint %d", g.head.Sequence,
-			g.base.newest.Sequence))
 	}
 	return err
 }
@@ -196,7 +200,7 @@ func (g *generation) replayBlocks(ctx context.Context, source BlockSource, lastI
 			return err
 		}
 		for _, next := range blocks {
-			if !next.Follows(g.head) || next.Sequence == g.base.newest.Sequence && next.Position() != g.base.newest {
+			if !next.Follows(g.head) {
 				return fmt.Errorf("replay block %d of history %d: %w", next.Sequence, next.History, ErrDiverged)
 			}
 			if err := g.applyBlock(next); err != nil {

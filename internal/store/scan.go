@@ -39,7 +39,7 @@ type scanner struct {
 	budget *kv.Budget
 
 	keys kv.Range // The scanned part of the current base range.
-	// cursors[i] belongs to view.layers[i]. Layers that the range includes have none.
+	// cursors[i] belongs to view.layers[i].
 	cursors []*delta.Cursor
 	base    shardCursor
 }
@@ -76,7 +76,7 @@ func (s scanner) scan(keys kv.Range) iter.Seq[kv.Item] {
 func (s *scanner) openRange(source *shard, keys kv.Range) {
 	defer s.view.recoverFault(debug.SetPanicOnFault(true))
 	s.keys, s.cursors = keys.Intersect(source.keys), s.cursors[:0]
-	for i := range s.view.countLayersAfter(source.sequence) {
+	for i := range s.view.layers {
 		s.cursors = append(s.cursors, s.view.layers[i].NewCursor(s.space, s.keys, s.reverse))
 	}
 	s.base.open(source.chunks, s.reverse)

@@ -12,7 +12,7 @@ import (
 )
 
 // A step verifies these many bytes on average. At one step per second, that is a
-// 3 GB base in 50 minutes, and more frames than the reference write rate adds.
+// 1 GB base in 16 minutes, and more frames than the reference write rate adds.
 const scrubbedChunkBytesPerStep, scrubbedFrameBytesPerStep = 1 << 20, 3 << 20
 
 // scrubber finds damage in data that nobody reads, and attempts local repairs.
@@ -34,17 +34,18 @@ func (c *scrubber) runStep(ctx context.Context) error {
 	if g.number != c.generation {
 		*c = scrubber{store: c.store, generation: g.number}
 	}
-	if g.health.getError() == nil {
-		g.health.reportDamage(c.verifyFrames(g))
+	if view := g.view.Load(); view.Err() == nil {
+		view.health.reportDamage(c.verifyFrames(g))
 		return c.verifyChunks(g)
 	}
-	if c.needsSnapshot {
+	if c.needsSnapshot || g.chunkDamage.Load() != nil {
 		return nil
 	}
 	err := c.store.repairLocally(ctx, g)
 	c.needsSnapshot = isDamage(err) || errors.Is(err, ErrGap) || errors.Is(err, ErrDiverged)
 	if c.needsSnapshot {
 		c.store.options.Logger.Warn("store needs a snapshot from peers", "reason", err)
+		g.health.reportDamage(err)
 		return nil
 	}
 	return err
@@ -71,12 +72,12 @@ func (c *scrubber) verifyChunks(g *generation) error {
 // useOwnChunk calls read on a chunk of g, and reports damage if the base needs the chunk.
 func (s *Store) useOwnChunk(g *generation, hash block.Hash, read func(directory string, hash block.Hash) error) error {
 	// Files exist before a base names them and are removed after it is replaced.
-	before := g.view.Load().base
+	before := g.view.Load()
 	err := read(s.disk.getChunkDirectory(g.number), hash)
-	if isDamage(err) && before == g.view.Load().base && !g.isClosed() {
-		for file := range before.scanChunks() {
+	if isDamage(err) && before.base == g.view.Load().base && !g.isClosed() {
+		for file := range before.base.scanChunks() {
 			if file.info.Hash == hash {
-				g.health.reportDamage(err)
+				before.health.reportDamage(err)
 			}
 		}
 	}
@@ -110,34 +111,4 @@ func (c *scrubber) verifyFrames(g *generation) error {
 		}
 		return nil
 	})
-}
-
-// repairLocally rebuilds a damaged generation from its chunks and log. That
-// cures damaged delta files and a failed fsync without any peer.
-func (s *Store) repairLocally(ctx context.Context, damaged *generation) error {
-	s.rebuildMutex.Lock()
-	defer s.rebuildMutex.Unlock()
-	var files catalog
-	// The round trip copies the base without its mappings.
-	err := s.changeFiles(damaged, func() (err error) {
-		files, err = decodeCatalog(damaged.encode())
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	// The new log starts at the base, so older checkpoints are of no use.
-	files.checkpoints = files.checkpoints[max(0, len(files.checkpoints)-1):]
-	directory := s.disk.getChunkDirectory(files.number)
-	for hash := range files.listLiveChunks(s.options.Voter) {
-		if err := verifyChunkFile(directory, hash); err != nil || ctx.Err() != nil {
-			return errors.Join(err, ctx.Err())
-		}
-	}
-	if err := s.rebuildGeneration(ctx, files, directory, nil); err != nil {
-		return fmt.Errorf("repair store: %w", err)
-	}
-	s.localRepairs.Add(1)
-	s.options.Logger.Info("repaired the store from its own checkpoint and log")
-	return nil
 }

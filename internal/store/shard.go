@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
@@ -15,10 +16,6 @@ type shard struct {
 	keys kv.Range
 	// chunks is newest first. It is empty only in a space without items.
 	chunks []*chunkFile
-
-	sequence  uint64
-	chunk     *chunkFile
-	isClipped bool
 }
 
 func isTombstone(item *kv.Item) bool { return item.Version == 0 }
@@ -47,17 +44,48 @@ func (s *shard) prefetchRecord(hash uint64) {
 	}
 }
 
-// find reads the item of key into record. hash must be chunk.HashKey(key).
-func (s *shard) find(key []byte, hash uint64, record *chunk.Record) (found bool, err error) {
+// findRecord reads the newest record of key, which may be a tombstone, and returns
+// its chunk, or nil if there is none. hash must be chunk.HashKey(key).
+func (s *shard) findRecord(key []byte, hash uint64, record *chunk.Record) (*chunkFile, error) {
 	for _, file := range s.chunks {
 		if file.region == nil {
-			return false, file.checkMapped()
+			return nil, file.checkMapped()
 		}
-		if found, err := file.reader.Find(key, hash, record); found || err != nil {
-			return found && !isTombstone(&record.Item), err
+		found, err := file.reader.Find(key, hash, record)
+		if err != nil {
+			return nil, err
+		}
+		if found {
+			return file, nil
 		}
 	}
-	return false, nil
+	return nil, nil
+}
+
+// find reads the item of key into record, if the key exists.
+func (s *shard) find(key []byte, hash uint64, record *chunk.Record) (found bool, err error) {
+	file, err := s.findRecord(key, hash, record)
+	return file != nil && !isTombstone(&record.Item), err
+}
+
+func (s *shard) getBaseChunk() *chunkFile { return s.chunks[len(s.chunks)-1] }
+
+// listChunkInfos returns the shard's part of a manifest.
+func (s *shard) listChunkInfos() (infos []ChunkInfo) {
+	for _, file := range slices.Backward(s.chunks) {
+		infos = append(infos, file.info)
+	}
+	return infos
+}
+
+func (s *shard) getTotals() patchTotals {
+	switch len(s.chunks) {
+	case 0:
+		return patchTotals{}
+	case 1:
+		return patchTotals{keyCount: s.chunks[0].info.ItemCount}
+	}
+	return s.chunks[0].info.patchTotals
 }
 
 // hasExpiry reports false only if no item of the shard expires.

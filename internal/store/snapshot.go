@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -58,25 +59,39 @@ func (g *generation) checkCertificate(certificate loggedCertificate) {
 	}
 }
 
-// NewestCheckpoint returns the newest complete checkpoint, certified or not.
+// NewestCheckpoint returns the newest checkpoint, certified or not.
 func (s *Store) NewestCheckpoint() (*Manifest, bool) {
 	checkpoints := s.lockGeneration().checkpoints
 	s.applyMutex.Unlock()
-	if len(checkpoints) == 0 || checkpoints[len(checkpoints)-1].Position == block.Origin {
+	if checkpoints[len(checkpoints)-1].Position == block.Origin {
 		return nil, false
 	}
 	return checkpoints[len(checkpoints)-1], true
 }
 
-// CertifiedCheckpoint returns the newest complete checkpoint whose certificate
-// is in the log. A replica that is writing the next one has only some of its chunks.
+// CertifiedCheckpoint returns the newest checkpoint whose certificate is in the log.
 func (s *Store) CertifiedCheckpoint() (Checkpoint, bool) {
+	return s.findCertified(func(block.Hash) bool { return true })
+}
+
+// FindCheckpoint returns the certified checkpoint with manifestHash, if the store keeps it.
+func (s *Store) FindCheckpoint(manifestHash block.Hash) (Checkpoint, bool) {
+	return s.findCertified(func(hash block.Hash) bool { return hash == manifestHash })
+}
+
+func (s *Store) getCertificates() []loggedCertificate {
+	defer s.applyMutex.Unlock()
+	return s.lockGeneration().certificates
+}
+
+func (s *Store) findCertified(isSelected func(manifestHash block.Hash) bool) (Checkpoint, bool) {
 	g := s.lockGeneration()
 	checkpoints, certificates := g.checkpoints, g.certificates
 	s.applyMutex.Unlock()
 	for _, manifest := range slices.Backward(checkpoints) {
 		for _, certificate := range certificates {
-			if certificate.Sequence != manifest.Position.Sequence || certificate.ManifestHash != manifest.Hash() {
+			if certificate.Sequence != manifest.Position.Sequence || !isSelected(certificate.ManifestHash) ||
+				certificate.ManifestHash != manifest.Hash() {
 				continue
 			}
 			if blocks, err := g.readBlocks(certificate.blockSequence, 1); err == nil {
@@ -92,5 +107,37 @@ func (s *Store) HasChunk(hash block.Hash) bool {
 	if installer := s.installer.Load(); installer != nil && installer.hasChunk(hash) {
 		return true
 	}
-	return (*s.generation.Load().liveChunks.Load())[hash] > 0
+	return s.generation.Load().hasChunk(hash)
+}
+
+// OpenChunk opens the file of a chunk, whose bytes are what Installer.AddChunk takes. It returns
+// ErrChunkNotFound unless HasChunk holds. The bytes are not verified. The caller closes the file.
+func (s *Store) OpenChunk(hash block.Hash) (file *os.File, err error) {
+	err = s.useChunk(hash, func(directory string, hash block.Hash) (err error) {
+		file, err = os.Open(getChunkPath(directory, hash))
+		return err
+	})
+	return file, err
+}
+
+// useChunk calls read on a chunk of a checkpoint or, failing that, of the open Installer.
+func (s *Store) useChunk(hash block.Hash, read func(directory string, hash block.Hash) error) error {
+	g, err := s.generation.Load(), os.ErrNotExist
+	if g.hasChunk(hash) {
+		err = s.useOwnChunk(g, hash, read)
+	}
+	if installer := s.installer.Load(); err != nil && installer != nil && installer.hasChunk(hash) {
+		err = read(installer.chunkDirectory, hash)
+	}
+	if isDamage(err) {
+		return fmt.Errorf("read chunk %s: %w", hash, ErrChunkNotFound)
+	}
+	return err
+}
+
+// hasChunk reports whether a checkpoint lists the chunk, and it is not known to be damaged.
+func (g *generation) hasChunk(hash block.Hash) bool {
+	damage := g.chunkDamage.Load()
+	return (*g.liveChunks.Load())[hash] > 0 &&
+		(damage == nil || !slices.ContainsFunc(damage.chunks, func(info ChunkInfo) bool { return info.Hash == hash }))
 }

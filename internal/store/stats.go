@@ -15,11 +15,13 @@ type Stats struct {
 	Layers, OpenStagings int
 
 	CheckpointSequence, CheckpointsWritten uint64
-	LastCheckpointDuration                 time.Duration
-	IsCheckpointPending                    bool
+	// CheckpointBytes counts the bytes of the chunks that checkpoints have written.
+	CheckpointBytes        uint64
+	LastCheckpointDuration time.Duration
+	IsCheckpointPending    bool
 
-	ScrubbedBytes, LocalRepairs uint64
-	IsDamaged                   bool
+	ScrubbedBytes, LocalRepairs, ChunkRepairs uint64
+	IsDamaged                                 bool
 }
 
 // Stats returns the current statistics.
@@ -28,19 +30,17 @@ func (s *Store) Stats() Stats {
 	stats := Stats{
 		BaseKeys: g.base.userKeyCount, BaseBytes: g.base.size,
 		Layers: len(g.layers), OpenStagings: len(g.stagings),
-		CheckpointSequence: g.base.oldest.Sequence, IsCheckpointPending: g.isCheckpointPending(),
+		CheckpointSequence: g.base.position.Sequence, IsCheckpointPending: len(g.marks) > 0,
 		CheckpointsWritten:     s.checkpointsWritten.Load(),
 		LastCheckpointDuration: time.Duration(s.checkpointDuration.Load()),
 		ScrubbedBytes:          s.scrubbedBytes.Load(), LocalRepairs: s.localRepairs.Load(),
-		IsDamaged: g.health.getError() != nil,
+		CheckpointBytes: s.checkpointBytes.Load(), ChunkRepairs: s.chunkRepairs.Load(),
+		IsDamaged: g.readHealth.getError() != nil,
 	}
 	stats.DeltaBytes, stats.DeltaMemoryBytes = g.frames.getSize(), g.measureLayerMemory()
 	s.applyMutex.Unlock()
 
 	stats.LogBytes = g.log.SizeFrom(0)
-	stats.DiskBytes = stats.DeltaBytes + stats.LogBytes
-	for _, size := range *g.liveChunks.Load() {
-		stats.DiskBytes += int64(size)
-	}
+	stats.DiskBytes = stats.DeltaBytes + stats.LogBytes + g.liveChunks.Load().sumSizes()
 	return stats
 }

@@ -57,7 +57,8 @@ type Options struct {
 	// beforeWrite lets tests fail or observe each change to the disk.
 	beforeWrite func() error
 	// These let tests reach many chunks and layers with little data.
-	chunkSizeShift, minStackedOpCount int
+	layout            layout
+	minStackedOpCount int
 }
 
 // Store is the replicated state of one node. It is safe for concurrent use.
@@ -74,9 +75,16 @@ type Store struct {
 
 	installer atomic.Pointer[Installer]
 	history   history
+	leases    checkpointLeases
 
-	checkpointsWritten, localRepairs, scrubbedBytes atomic.Uint64
-	checkpointDuration                              atomic.Int64
+	// These wake the tasks of Run.
+	markApplied, baseChanged chan struct{}
+	// hasPreloaded belongs to preloadBase.
+	hasPreloaded bool
+
+	checkpointsWritten, checkpointBytes       atomic.Uint64
+	localRepairs, chunkRepairs, scrubbedBytes atomic.Uint64
+	checkpointDuration                        atomic.Int64
 }
 
 // Open opens or creates the store in options.Directory. Damage does not fail
@@ -84,7 +92,11 @@ type Store struct {
 func Open(options Options) (*Store, error) {
 	options.Retention = cmp.Or(options.Retention, DefaultRetention)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	s := &Store{options: options, disk: disk{root: options.Directory, beforeWrite: options.beforeWrite}}
+	options.layout = cmp.Or(options.layout, defaultLayout)
+	s := &Store{
+		options: options, disk: disk{root: options.Directory, beforeWrite: options.beforeWrite},
+		markApplied: make(chan struct{}, 1), baseChanged: make(chan struct{}, 1),
+	}
 	s.history.replaySlot = make(chan struct{}, 1)
 	recovered, err := s.recoverGeneration()
 	if err != nil {
@@ -174,14 +186,22 @@ func (s *Store) Sync() (position block.Position, err error) {
 }
 
 // Acquire returns the newest view. The caller must Release it.
-func (s *Store) Acquire() *View { return s.generation.Load().view.Load() }
+func (s *Store) Acquire() *View {
+	view := s.getSharedView()
+	if view.health.damage.Load() != nil {
+		return view.isolate()
+	}
+	return view
+}
+
+func (s *Store) getSharedView() *View { return s.generation.Load().view.Load() }
 
 // Head returns the position of the newest view.
-func (s *Store) Head() block.Position { return s.Acquire().position }
+func (s *Store) Head() block.Position { return s.getSharedView().position }
 
 // Changed returns a channel that is closed when the next view is published.
 // Call it before reading the state that it is to watch.
-func (s *Store) Changed() <-chan struct{} { return s.Acquire().replaced }
+func (s *Store) Changed() <-chan struct{} { return s.getSharedView().replaced }
 
 // WaitIndex blocks until the store has applied index or ctx ends.
 func (s *Store) WaitIndex(ctx context.Context, index uint64) error {
@@ -228,6 +248,7 @@ func (s *Store) FindRequest(requestKey string) (block.RequestRecord, bool) {
 	return block.RequestRecord{}, false
 }
 
-// CheckIntegrity returns the first damage detected, or nil. The store then serves no
-// reads until Run repairs it from local files or a snapshot is installed.
-func (s *Store) CheckIntegrity() error { return s.Acquire().Err() }
+// CheckIntegrity returns the first damage detected, or nil. It lasts until Run, RepairChunk
+// or a snapshot repairs it. Reads that do not depend on a damaged chunk go on
+// meanwhile; View.Err tells whether one did.
+func (s *Store) CheckIntegrity() error { return s.getSharedView().Err() }

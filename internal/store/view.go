@@ -2,12 +2,8 @@ package store
 
 import (
 	"cmp"
-	"errors"
-	"fmt"
-	"log/slog"
 	"runtime"
 	"runtime/debug"
-	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -34,35 +30,6 @@ type View struct {
 type viewLayer struct {
 	delta.Snapshot
 	firstSequence uint64
-}
-
-// health holds the first damage found in a generation.
-type health struct {
-	damage atomic.Pointer[error]
-	logger *slog.Logger
-}
-
-func (h *health) getError() error {
-	if damage := h.damage.Load(); damage != nil {
-		return *damage
-	}
-	return nil
-}
-
-// reportDamage records cause unless it is nil.
-func (h *health) reportDamage(cause error) {
-	if cause != nil {
-		h.recordDamage(cause)
-	}
-}
-
-func (h *health) recordDamage(cause error) {
-	if !errors.Is(cause, ErrCorrupt) {
-		cause = fmt.Errorf("%w: %w", cause, ErrCorrupt)
-	}
-	if h.damage.CompareAndSwap(nil, &cause) {
-		h.logger.Error("store damage detected", "error", cause)
-	}
 }
 
 // Release ends the use of the view and of the bytes that it returned. Mappings
@@ -116,7 +83,6 @@ func (v *View) Get(key []byte) (value []byte, modIndex uint64, found bool) {
 }
 
 func (v *View) finishLookup(key []byte, hash uint64, source *shard) (value []byte, modIndex uint64, found bool) {
-	// A layer that the range already includes holds the same value, so it need not be skipped.
 	for i := range v.layers {
 		value, modIndex, state, err := v.layers[i].GetValue(kv.User, key, hash)
 		v.health.reportDamage(err)
@@ -151,7 +117,7 @@ func (v *View) GetItem(space kv.Space, key []byte) (kv.Item, bool) {
 func (v *View) mergeItem(space kv.Space, item *kv.Item) error {
 	ranges, hash := v.base.spaces[space], chunk.HashKey(item.Key)
 	source := &ranges[findRange(ranges, item.Key)]
-	for i := range v.countLayersAfter(source.sequence) {
+	for i := range v.layers {
 		if state, err := v.layers[i].MergeItem(space, hash, item); err != nil || hidesOlderLayers(state) {
 			return err
 		}
@@ -191,7 +157,7 @@ func (v *View) countLayersAfter(sequence uint64) (count int) {
 
 // canRewind reports whether the view's layers reach back to index.
 func (v *View) canRewind(index uint64) bool {
-	return v.base.newest.Index <= index && index <= v.position.Index
+	return v.base.position.Index <= index && index <= v.position.Index
 }
 
 // rewind returns the view at an index for which canRewind holds.

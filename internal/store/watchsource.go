@@ -67,7 +67,7 @@ func (w watchedLog) Closed() <-chan struct{} { return w.g.closed }
 // FindPossibleChange uses the layers to rule out blocks between the base and the head.
 func (w watchedLog) FindPossibleChange(keys kv.Range, sequence uint64) uint64 {
 	view := w.g.view.Load()
-	if sequence <= view.base.oldest.Sequence {
+	if sequence <= view.base.position.Sequence {
 		return sequence
 	}
 	defer view.Release()

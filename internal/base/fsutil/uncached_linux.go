@@ -13,6 +13,12 @@ func evictPages(file *os.File) {
 	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
 
+// StartWriteback starts writing the file's dirty pages, so that a later sync has little to
+// wait for and dirty pages do not pile up. It makes nothing durable, and a failure affects speed only.
+func StartWriteback(file *os.File) {
+	_ = unix.SyncFileRange(int(file.Fd()), 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+}
+
 // readWithoutCaching fills a prefix of data, and leaves the page cache as it was. It
 // returns 0 before Linux 6.14, or if the file system lacks support.
 func readWithoutCaching(file *os.File, data []byte) int {

@@ -6,4 +6,7 @@ import "os"
 
 func evictPages(*os.File) {}
 
+// StartWriteback does nothing on this system.
+func StartWriteback(*os.File) {}
+
 func readWithoutCaching(*os.File, []byte) int { return 0 }

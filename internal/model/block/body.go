@@ -132,12 +132,31 @@ func appendBody(buffer []byte, body *Body) []byte {
 	buffer = wire.AppendList(buffer, body.Transactions, appendTransaction)
 	buffer = wire.AppendUvarints(wire.AppendUvarints(buffer, uint64(len(body.AbortedStagings))),
 		body.AbortedStagings...)
-	buffer = wire.AppendBool(wire.AppendBool(buffer, body.Checkpoint), body.Certificate != nil)
-	if certificate := body.Certificate; certificate != nil {
-		buffer = append(wire.AppendUvarints(buffer, certificate.Sequence), certificate.ManifestHash[:]...)
+	switch {
+	case !body.Checkpoint:
+		buffer = append(buffer, noCheckpoint)
+	case body.IsFullCheckpoint:
+		buffer = append(buffer, fullCheckpoint)
+	default:
+		buffer = append(buffer, incrementalCheckpoint)
 	}
-	return buffer
+	if body.Certificate == nil {
+		return append(buffer, 0)
+	}
+	buffer = wire.AppendUvarints(append(buffer, manifestVersion), body.Certificate.Sequence)
+	return append(buffer, body.Certificate.ManifestHash[:]...)
 }
+
+// The values of a body's checkpoint byte.
+const (
+	noCheckpoint = iota
+	fullCheckpoint
+	incrementalCheckpoint
+)
+
+// manifestVersion is the store format whose manifests an attestation names. One of an
+// older format says nothing about today's manifests, so it is decoded as absent.
+const manifestVersion = 2
 
 func readBody(reader *wire.Reader) *Body {
 	const minFragmentSize, minTransactionSize = 3, 8
@@ -145,10 +164,14 @@ func readBody(reader *wire.Reader) *Body {
 		Fragments:       wire.ReadList(reader, minFragmentSize, readFragment),
 		Transactions:    wire.ReadList(reader, minTransactionSize, readTransaction),
 		AbortedStagings: wire.ReadList(reader, 1, (*wire.Reader).Uvarint),
-		Checkpoint:      reader.Bool(),
 	}
-	if reader.Bool() {
-		body.Certificate = &CheckpointAttestation{Sequence: reader.Uvarint(), ManifestHash: ReadHash(reader)}
+	checkpoint := reader.Enum(incrementalCheckpoint)
+	body.Checkpoint, body.IsFullCheckpoint = checkpoint != noCheckpoint, checkpoint == fullCheckpoint
+	if version := reader.Enum(manifestVersion); version > 0 {
+		attestation := &CheckpointAttestation{Sequence: reader.Uvarint(), ManifestHash: ReadHash(reader)}
+		if version == manifestVersion {
+			body.Certificate = attestation
+		}
 	}
 	return body
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -40,12 +39,8 @@ func (r *Runner) performAction(ctx context.Context, action Action) Result {
 	switch {
 	case action.Kind == Install:
 		err = markLocal(r.installSnapshot(ctx))
-	case action.Kind == DropCheckpoints && action.Span.First == math.MaxUint64:
-		err = markLocal(r.installer.Abort())
 	case action.Kind == DropCheckpoints:
-		r.config.Logger.Warn("discarding downloaded chunks whose log is no longer available", "before_sequence",
-			action.Span.First)
-		err = markLocal(r.installer.DropBefore(action.Span.First))
+		err = markLocal(r.installer.Abort())
 	case action.Kind == FetchChunk:
 		err = r.fetchChunk(ctx, action, &result)
 	default:
@@ -67,8 +62,9 @@ func (r *Runner) performAction(ctx context.Context, action Action) Result {
 	}
 	if action.Kind == FetchCheckpoint || action.Kind == DropCheckpoints || action.Kind == Install {
 		result.Installation = r.describeInstallation()
-		oldest, _ := r.installer.LogRange()
-		r.spool.trimThrough(oldest)
+		if result.Installation != nil {
+			r.spool.trimThrough(result.Installation.Target.Position)
+		}
 	}
 	return result
 }
@@ -106,7 +102,7 @@ func (r *Runner) requestFromPeer(ctx context.Context, action Action, result *Res
 	case FetchCheckpoint:
 		err = r.acceptCheckpoint(action, reader)
 	case FetchChunk:
-		if err = r.acceptChunk(ctx, action, reader); err == nil && r.config.Store.Head() == block.Origin {
+		if err = r.acceptChunk(action, reader); err == nil && r.config.Store.Head() == block.Origin {
 			r.cache.addResponse(action.Hash, response)
 		}
 	default:
@@ -132,13 +128,14 @@ func (r *Runner) acceptCheckpoint(action Action, reader *wire.Reader) error {
 	if actual := summarizeCheckpoint(checkpoint); actual != action.Checkpoint {
 		return fmt.Errorf("received checkpoint %v, expected %v", actual, action.Checkpoint)
 	}
-	return markLocal(r.installer.AddCheckpoint(checkpoint))
+	return markLocal(r.installer.SetTarget(checkpoint))
 }
 
 // fetchChunk requests only the items that the store lacks. If they do not give the
 // chunk, the store's own items may be the cause, so it requests all before it blames the source.
 func (r *Runner) fetchChunk(ctx context.Context, action Action, result *Result) error {
-	action.BaseIndex = r.installer.GetBaseIndex()
+	info, _, _ := r.checkpoints.findChunk(action.Hash)
+	action.BaseIndex = r.installer.GetBaseIndex(info)
 	err := r.requestFromPeer(ctx, action, result)
 	if action.BaseIndex == 0 || !errors.Is(err, store.ErrUnexpectedChunk) {
 		return err
@@ -150,7 +147,7 @@ func (r *Runner) fetchChunk(ctx context.Context, action Action, result *Result) 
 
 var differenceBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-func (r *Runner) acceptChunk(ctx context.Context, action Action, reader *wire.Reader) error {
+func (r *Runner) acceptChunk(action Action, reader *wire.Reader) error {
 	r.decompressionSlots <- struct{}{}
 	defer func() { <-r.decompressionSlots }()
 	buffer := differenceBuffers.Get().(*[]byte)
@@ -160,7 +157,11 @@ func (r *Runner) acceptChunk(ctx context.Context, action Action, reader *wire.Re
 		return err
 	}
 	*buffer = difference
-	if err = r.installer.AddChunk(ctx, action.Hash, difference); errors.Is(err, store.ErrUnexpectedChunk) {
+	addChunk := r.installer.AddChunk
+	if action.BaseIndex > 0 {
+		addChunk = r.installer.AddDifference
+	}
+	if err = addChunk(action.Hash, difference); errors.Is(err, store.ErrUnexpectedChunk) {
 		return err
 	}
 	return markLocal(err)
@@ -191,7 +192,11 @@ func (s spliceSource) ReadBlocks(from uint64, maxBytes int) ([]*block.Block, err
 }
 
 func (r *Runner) installSnapshot(ctx context.Context) error {
-	oldest, newest := r.installer.LogRange()
+	target, found := r.installer.Target()
+	if !found {
+		return errors.New("install snapshot: no checkpoint was fetched")
+	}
+	newest := target.Manifest.Position
 	err := r.installer.Finish(ctx, spliceSource{r, newest})
 	head := r.config.Store.Head().Sequence
 	if errors.Is(err, store.ErrGap) && r.unreadableSequence.Swap(head) == 0 && head != 0 {
@@ -206,30 +211,29 @@ func (r *Runner) installSnapshot(ctx context.Context) error {
 	r.unreadableSequence.Store(0)
 	r.snapshotsInstalled.Add(1)
 	r.config.Logger.Info("installed a snapshot", "history", newest.History,
-		"oldest_checkpoint", oldest.Sequence, "newest_checkpoint", newest.Sequence, "index",
+		"checkpoint", newest.Sequence, "index",
 		r.config.Store.Head().Index)
 	syncutil.Notify(r.spoolChanged)
 	return nil
 }
 
 func (r *Runner) describeInstallation() *Installation {
-	checkpoints := r.installer.Checkpoints()
-	if len(checkpoints) == 0 {
+	target, found := r.installer.Target()
+	if !found {
 		r.target.Store(nil)
 		return nil
 	}
-	target := checkpoints[len(checkpoints)-1]
 	isMissing := map[block.Hash]bool{}
-	for _, info := range r.installer.MissingChunks(target.Manifest) {
+	for _, info := range r.installer.MissingChunks() {
 		isMissing[info.Hash] = true
 	}
-	oldest, _ := r.installer.LogRange()
-	installation := &Installation{Target: r.checkpoints.addCheckpoint(target), OldestSequence: oldest.Sequence}
+	installation := &Installation{
+		Target: r.checkpoints.addCheckpoint(target), OldestSequence: target.Manifest.Position.Sequence,
+	}
 	r.target.Store(new(installation.Target))
 	for _, info := range target.Manifest.Chunks {
 		chunk := Chunk{
 			Hash: info.Hash, Size: uint64(info.Size), Missing: isMissing[info.Hash],
-			IsPrerequisite: info.IsPrerequisite(),
 		}
 		installation.Chunks = append(installation.Chunks, chunk)
 	}

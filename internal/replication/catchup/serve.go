@@ -260,7 +260,7 @@ func (r *Runner) compressChunk(ctx context.Context, info store.ChunkInfo, baseIn
 	}
 	buffer := differenceBuffers.Get().(*[]byte)
 	defer differenceBuffers.Put(buffer)
-	difference, err := r.config.Store.AppendDifference((*buffer)[:0], info, baseIndex)
+	difference, err := r.appendChunk((*buffer)[:0], info, baseIndex)
 	if err != nil {
 		return nil
 	}
@@ -273,6 +273,20 @@ func (r *Runner) compressChunk(ctx context.Context, info store.ChunkInfo, baseIn
 	}
 	r.compressedChunks.Add(1)
 	return response
+}
+
+func (r *Runner) appendChunk(buffer []byte, info store.ChunkInfo, baseIndex uint64) ([]byte, error) {
+	if baseIndex > 0 {
+		return r.config.Store.AppendDifference(buffer, info, baseIndex)
+	}
+	file, err := r.config.Store.OpenChunk(info.Hash)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	buffer = slices.Grow(buffer, info.Size)[:info.Size]
+	_, err = file.ReadAt(buffer, 0)
+	return buffer, err
 }
 
 // sleepThread is time.Sleep without its rounding up to a millisecond.

@@ -1,10 +1,76 @@
 package mapped
 
-import "golang.org/x/sys/unix"
+import (
+	"bytes"
+	"math"
+	"os"
+	"path"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"unsafe"
 
-// Load reads and maps the whole region. Unlike page faults, that lets other
+	"golang.org/x/sys/unix"
+)
+
+// LoadRegions reads and maps whole regions. Unlike page faults, that lets other
 // goroutines use the processor while the disk works.
-func (r *Region) Load() {
-	r.StartReadahead()
-	r.advise(r.Data, unix.MADV_POPULATE_READ)
+func LoadRegions(regions ...*Region) {
+	for _, region := range regions {
+		if !region.isResident() {
+			region.StartReadahead()
+		}
+	}
+	for _, region := range regions {
+		region.advise(region.Data, unix.MADV_POPULATE_READ)
+	}
+}
+
+// isResident reports whether every page is in the page cache.
+func (r *Region) isResident() bool {
+	defer runtime.KeepAlive(r)
+	pages := make([]byte, (len(r.Data)+os.Getpagesize()-1)/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(unsafe.SliceData(r.Data))),
+		uintptr(len(r.Data)), uintptr(unsafe.Pointer(unsafe.SliceData(pages))))
+	return errno == 0 && !slices.ContainsFunc(pages, func(state byte) bool { return state&1 == 0 })
+}
+
+// Deactivate hints that the region's pages should be evicted before any others.
+func (r *Region) Deactivate() { r.advise(r.Data, unix.MADV_COLD) }
+
+// ReadAvailableMemory returns the bytes that the page cache can hold for this
+// process without swapping, within the limits of its control groups.
+func ReadAvailableMemory() int64 { return readAvailableMemory("/") }
+
+func readAvailableMemory(root string) int64 {
+	available := int64(math.MaxInt64)
+	if kibibytes, found := readNumber(path.Join(root, "proc/meminfo"), "MemAvailable:"); found {
+		available = kibibytes << 10
+	}
+	membership, _ := os.ReadFile(path.Join(root, "proc/self/cgroup"))
+	for line := range strings.Lines(string(membership)) {
+		group, isUnified := strings.CutPrefix(strings.TrimSpace(line), "0::")
+		for isLast := !isUnified; !isLast; group, isLast = path.Dir(group), group == path.Dir(group) {
+			directory := path.Join(root, "sys/fs/cgroup", group)
+			if limit, found := readNumber(path.Join(directory, "memory.max"), ""); found {
+				anonymous, _ := readNumber(path.Join(directory, "memory.stat"), "anon ")
+				available = min(available, limit-anonymous)
+			}
+		}
+	}
+	return available
+}
+
+// readNumber returns the number that follows prefix on a line of a file.
+func readNumber(file, prefix string) (number int64, found bool) {
+	content, _ := os.ReadFile(file)
+	for line := range bytes.Lines(content) {
+		if rest, found := strings.CutPrefix(string(line), prefix); found {
+			text, _, _ := strings.Cut(strings.TrimSpace(rest), " ")
+			number, err := strconv.ParseInt(text, 10, 64)
+			return number, err == nil
+		}
+	}
+	return 0, false
 }

@@ -2,5 +2,15 @@
 
 package mapped
 
-// Load hints that the whole region is needed now.
-func (r *Region) Load() { r.StartReadahead() }
+// LoadRegions hints that whole regions are needed now.
+func LoadRegions(regions ...*Region) {
+	for _, region := range regions {
+		region.StartReadahead()
+	}
+}
+
+// Deactivate does nothing on this system.
+func (r *Region) Deactivate() {}
+
+// ReadAvailableMemory returns 0 on this system, where nothing is preloaded.
+func ReadAvailableMemory() int64 { return 0 }

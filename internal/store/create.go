@@ -1,0 +1,53 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// Create writes a new store whose checkpoint at position holds items, which
+// must be ordered by space, then key. An item's Version is at least 1. It
+// returns os.ErrExist if directory already holds a store.
+func Create(directory string, position block.Position, time int64, items iter.Seq2[kv.Space, kv.Item]) error {
+	writer := newChunkWriter(disk{root: directory}, firstGeneration, position, time, defaultLayout.chunkSize)
+	if err := createStore(writer, items); err != nil {
+		return fmt.Errorf("create store %s: %w", directory, err)
+	}
+	return nil
+}
+
+func createStore(writer *chunkWriter, items iter.Seq2[kv.Space, kv.Item]) error {
+	target := writer.disk
+	if _, err := os.Stat(target.getPath(catalogName)); !errors.Is(err, os.ErrNotExist) {
+		return errors.Join(os.ErrExist, err)
+	}
+	if err := errors.Join(target.prepareEmptyRoot(), target.makeDirectory(writer.directory)); err != nil {
+		return err
+	}
+	var previous, current []byte // The space, then the key.
+	for space, item := range items {
+		previous, current = current, append(append(previous[:0], byte(space)), item.Key...)
+		if space > kv.System || bytes.Compare(previous, current) >= 0 {
+			return fmt.Errorf("key %q of space %d is out of order", item.Key, space)
+		}
+		if len(item.Key) > kv.MaxStoredKeySize || len(item.Value) > kv.MaxStoredValueSize {
+			return fmt.Errorf("item with a key of %d bytes and a value of %d bytes exceeds the limits", len(item.Key),
+				len(item.Value))
+		}
+		item.Version = max(item.Version, 1)
+		if err := writer.addItem(space, &item); err != nil {
+			return err
+		}
+	}
+	manifest, err := writer.finish()
+	if err == nil {
+		_, err = target.writeFirstCatalog(firstGeneration, manifest)
+	}
+	return err
+}

@@ -1,0 +1,65 @@
+package store
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// layout holds the rules that decide which chunks a checkpoint writes. They read
+// only the previous manifest, so every node decides the same. defaultLayout is
+// part of the format; other values are for tests and benchmarks.
+type layout struct {
+	// chunkSize is the usual size of a base chunk.
+	chunkSize int
+	// maxPatchCount bounds the patches of a shard, and so the probes of a lookup.
+	maxPatchCount int
+	// patchPercent is the mean size of a shard's patches at which it is compacted,
+	// relative to its base chunk. It trades disk writes against the size of a snapshot.
+	patchPercent int
+}
+
+// defaultLayout was chosen by the measurements in journal/incremental-checkpoints.md.
+var defaultLayout = layout{chunkSize: 2560 << 10, maxPatchCount: 3, patchPercent: 30}
+
+// getPatchLimit returns the bytes that the patches above a base chunk may hold or
+// replace. Its hash spreads the limit by half of the mean either way, so that
+// shards which change at the same rate are compacted at different checkpoints.
+func (l layout) getPatchLimit(baseChunk *ChunkInfo) int {
+	mean := min(baseChunk.Size, 2*l.chunkSize) * l.patchPercent / 100
+	return mean/2 + mean*int(binary.LittleEndian.Uint16(baseChunk.Hash[:]))>>16
+}
+
+// getCutSize returns the size at which the compaction of a shard starts another
+// chunk. A shard that has grown by half splits, and others stay whole.
+func (l layout) getCutSize(source *shard) int {
+	if len(source.chunks) == 0 || source.getBaseChunk().info.Size > l.chunkSize*3/2 {
+		return l.chunkSize
+	}
+	return 2 * l.chunkSize
+}
+
+// isUndersized reports whether a compacted chunk should absorb the next shard.
+func (l layout) isUndersized(size int) bool { return size < l.chunkSize/4 }
+
+// selectKeptPatches returns those of patches, oldest first, that stay when a new
+// one is written. The new one absorbs the others.
+//
+// This is the greedy-dual policy of Mathieu, Rajaraman, Young and Yousefi, which
+// writes at most maxPatchCount times as much as the best possible one. When the
+// shard is full, every patch gains credit until one has as much as its size. That
+// patch and the newer ones are merged, so a large patch is rewritten only after the
+// smaller ones have cost as much.
+func (l layout) selectKeptPatches(patches []ChunkInfo) (kept []ChunkInfo) {
+	if len(patches) < l.maxPatchCount {
+		return patches
+	}
+	kept, gain := slices.Clone(patches), math.MaxInt
+	for i := range kept {
+		gain = min(gain, kept[i].Size-kept[i].mergeCredit)
+	}
+	for i := range kept {
+		kept[i].mergeCredit += gain
+	}
+	return kept[:slices.IndexFunc(kept, func(patch ChunkInfo) bool { return patch.mergeCredit >= patch.Size })]
+}

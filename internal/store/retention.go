@@ -1,0 +1,128 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+// selectCheckpoints returns the checkpoints worth keeping at block time now.
+//
+// A voter keeps them from the last one that is older than Retention, so that
+// AcquireAt reaches every index since. A replica keeps half of that period, for the
+// peers that are still downloading one. Consecutive checkpoints share most chunks;
+// if they do not, as in an import, some are dropped early. The newest certified one
+// always stays: peers accept no other, and certifying another may need their votes.
+func (s *Store) selectCheckpoints(checkpoints []*Manifest, now int64) []*Manifest {
+	const minExtraSize = 256 << 20
+	newest, certified := checkpoints[len(checkpoints)-1], s.findNewestCertified(checkpoints)
+	retention, maxSize, pinnedCount := s.options.Retention/2, newest.Size()*3/2+minExtraSize, 0
+	if s.options.Voter {
+		retention, maxSize, pinnedCount = s.options.Retention, newest.Size()*3+minExtraSize, 1
+	} else if certified != nil && certified.Position == block.Origin {
+		certified = nil // Only a voter must be able to serve the whole log in place of a snapshot.
+	}
+	first := 0
+	for checkpoints[first] != newest && checkpoints[first+1].Time < now-int64(retention) {
+		first++
+	}
+	selected := slices.Clone(checkpoints[first:])
+	for index := pinnedCount; index < len(selected)-1 && listChunks(selected...).sumSizes() > maxSize; {
+		if selected[index] == certified {
+			index++
+		} else {
+			selected = slices.Delete(selected, index, index+1)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(checkpoints), func(manifest *Manifest) bool {
+		return manifest != certified && !slices.Contains(selected, manifest) && !s.leases.isLeased(manifest)
+	})
+}
+
+const (
+	// leaseDuration outlasts a pause between a receiver's requests, and maxLeaseAge any download that can end.
+	leaseDuration, maxLeaseAge = 5 * time.Minute, time.Hour
+	// maxLeaseCount bounds the disk space that receivers can hold.
+	maxLeaseCount = 2
+)
+
+// checkpointLeases holds the checkpoints that peers are downloading.
+type checkpointLeases struct {
+	mutex  sync.Mutex
+	leases []checkpointLease
+}
+
+type checkpointLease struct {
+	manifestHash         block.Hash
+	createdAt, renewedAt time.Time
+}
+
+// RetainCheckpoint keeps a checkpoint that the store has, and the log after it, for five more
+// minutes and an hour in all. It does nothing while two others are retained. Without it, a
+// download that is slower than compaction would never end.
+func (s *Store) RetainCheckpoint(manifestHash block.Hash) {
+	l, now := &s.leases, time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.leases = slices.DeleteFunc(l.leases, func(lease checkpointLease) bool {
+		return now.Sub(lease.renewedAt) > leaseDuration
+	})
+	for i := range l.leases {
+		if l.leases[i].manifestHash == manifestHash {
+			l.leases[i].renewedAt = now
+			return
+		}
+	}
+	if len(l.leases) < maxLeaseCount {
+		if _, found := s.FindCheckpoint(manifestHash); found {
+			l.leases = append(l.leases, checkpointLease{manifestHash: manifestHash, createdAt: now, renewedAt: now})
+		}
+	}
+}
+
+func (l *checkpointLeases) isLeased(manifest *Manifest) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.leases, func(lease checkpointLease) bool {
+		return time.Since(lease.renewedAt) <= leaseDuration && time.Since(lease.createdAt) <= maxLeaseAge &&
+			lease.manifestHash == manifest.Hash()
+	})
+}
+
+// findNewestCertified returns nil if there is none. The empty store needs no certificate.
+func (s *Store) findNewestCertified(checkpoints []*Manifest) *Manifest {
+	certificates := s.getCertificates()
+	for _, manifest := range slices.Backward(checkpoints) {
+		certifies := func(certificate loggedCertificate) bool {
+			return certificate.Sequence == manifest.Position.Sequence
+		}
+		if manifest.Position == block.Origin || slices.ContainsFunc(certificates, certifies) {
+			return manifest
+		}
+	}
+	return nil
+}
+
+// dropOldCheckpoints must not run while a checkpoint is being written.
+func (s *Store) dropOldCheckpoints() error {
+	g := s.generation.Load()
+	return s.changeFiles(g, func() error {
+		next := g.catalog
+		next.checkpoints = s.selectCheckpoints(next.checkpoints, g.view.Load().time)
+		if len(next.checkpoints) == len(g.checkpoints) {
+			return nil
+		}
+		return s.replaceCatalog(g, next, g.base)
+	})
+}
+
+// trimLog drops the blocks that are outside Retention and precede every
+// checkpoint. It measures block time, so the local clock has no effect.
+func (s *Store) trimLog() error {
+	g := s.lockGeneration()
+	oldest, cutoff := g.checkpoints[0].Position, time.Unix(0, g.headTime).Add(-s.options.Retention)
+	s.applyMutex.Unlock()
+	return g.log.Trim(oldest.Sequence+1, cutoff)
+}
