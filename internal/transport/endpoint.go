@@ -40,6 +40,7 @@ const (
 	ChannelCheckpoint
 	ChannelInstance
 	ChannelClock
+	ChannelLag
 )
 
 // Payload limits in bytes.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
@@ -13,10 +14,10 @@ import (
 const LargeFleetSiteCount = 64
 
 const (
-	// A relay sends about five times the log, most of a 200 Mbit/s link at the
-	// first rate. Without sites, only the voters' disks and links are the limit.
-	fleetLogBytesPerSecond, votersOnlyLogBytesPerSecond = 3_500_000, 100_000_000
-	fleetKeysPerSecond, votersOnlyKeysPerSecond         = 100_000, 500_000
+	// The limits that hold however much room the fleet has. The first, with parity, fills
+	// most of a 200 Mbit/s link. Without sites, only the voters' disks and links count.
+	fleetLogBytesPerSecond, votersOnlyLogBytesPerSecond = 12_000_000, 100_000_000
+	defaultKeysPerSecond                                = 500_000
 
 	// Every block costs every site packets and a signature check, so the interval
 	// between blocks grows with the roster, up to LargeFleetSiteCount.
@@ -30,11 +31,6 @@ const (
 	// Bounds on the uncompressed size of a full block; see getFullBlockSize.
 	minFullBlockSize, maxFullBlockSize = 16 << 10, 192 << 10
 
-	// maxBacklog is the burst that is admitted, as the time that the fleet needs
-	// for it. It covers the writes that queue up during an election.
-	maxBacklog = 500 * time.Millisecond
-	// adminReserve is further backlog that only administrators may use.
-	adminReserve = 250 * time.Millisecond
 	// tokenShare is the part of the capacity that one token can take.
 	tokenShare = 0.9
 	// writeRateBurst is how far a token may run ahead of its own WriteRate.
@@ -42,23 +38,28 @@ const (
 	// Staging and expiry fill the log up to backgroundFillShare of the byte limit.
 	// The rest is the relays' slack: a queue at any of them delays urgent writes.
 	backgroundFillShare = 0.6
-	// minBackgroundShare of the capacity keeps them moving under any other load.
+	// minBackgroundShare of the lowest limits keeps them moving under any other load.
 	minBackgroundShare = 1.0 / 3
 	// rangeDeleteKeyCount is the cost of a range tombstone, in keys. Applying one
 	// does not visit the keys that it covers.
 	rangeDeleteKeyCount = 20
 )
 
-// admission limits the log to what the fleet can carry. It converts bytes and
-// keys into the time that they take at the limits, and runs the generic cell
-// rate algorithm on that time, for the whole log and for each token.
+// admission limits the log to what the fleet can carry. It converts bytes and keys into
+// the time that they take at the fixed limits or at those of the fleet, whichever is longer,
+// and runs the generic cell rate algorithm on that time, for the whole log and for each token.
 type admission struct {
 	bytesPerSecond, keysPerSecond float64
 	// fillBytesPerSecond is the log rate up to which background work adds to it.
 	fillBytesPerSecond float64
-	blockInterval      time.Duration
+	// fleet supplies further limits if hasSites.
+	fleet         *pacing.Controller
+	hasSites      bool
+	blockInterval time.Duration
 	// compressionRatio is that of the last block that was not small.
 	compressionRatio float64
+	// isFleetLimitTightest is set if the last block took longest at the limit of fleet.
+	isFleetLimitTightest bool
 
 	// total and fill are both the whole log, at their respective byte rates.
 	total, fill account
@@ -85,13 +86,14 @@ type usage struct {
 }
 
 func (a *admission) setLimits(settings Settings, siteCount int) {
-	bytesPerSecond, keysPerSecond, fillShare := fleetLogBytesPerSecond, fleetKeysPerSecond, backgroundFillShare
-	if siteCount == 0 {
-		bytesPerSecond, keysPerSecond, fillShare = votersOnlyLogBytesPerSecond, votersOnlyKeysPerSecond, 1
+	a.hasSites = siteCount > 0
+	bytesPerSecond, fillShare := fleetLogBytesPerSecond, backgroundFillShare
+	if !a.hasSites {
+		bytesPerSecond, fillShare = votersOnlyLogBytesPerSecond, 1
 	}
 	a.bytesPerSecond = float64(cmp.Or(settings.MaxLogBytesPerSecond, bytesPerSecond))
 	a.fillBytesPerSecond = a.bytesPerSecond * fillShare
-	a.keysPerSecond = float64(cmp.Or(settings.MaxKeysPerSecond, keysPerSecond))
+	a.keysPerSecond = float64(cmp.Or(settings.MaxKeysPerSecond, defaultKeysPerSecond))
 	a.blockInterval = max(minBlockInterval, maxBlockInterval*time.Duration(siteCount)/LargeFleetSiteCount)
 }
 
@@ -103,14 +105,13 @@ func (a *admission) getAccount(secretHash string) *account {
 }
 
 func (a *admission) admit(now time.Duration, w *writer, submission *Submission) error {
-	totalLimit := maxBacklog
+	backlogLimit := a.fleet.GetState().GetBurstDuration()
+	totalLimit := backlogLimit
 	if w.Admin {
-		totalLimit += adminReserve
+		totalLimit += backlogLimit / 2 // A reserve for correcting an overload.
 	}
-	if a.total.busyUntil-now > totalLimit || w.account.busyUntil-now > maxBacklog {
-		return errcode.New(errcode.Overloaded,
-			"writes exceed the cluster's limit of %.0f log bytes/s or %.0f keys/s; retry later", a.bytesPerSecond,
-			a.keysPerSecond)
+	if a.total.busyUntil-now > totalLimit || w.account.busyUntil-now > backlogLimit {
+		return a.describeOverload()
 	}
 	if w.WriteRate > 0 {
 		if w.account.rateBusyUntil-now >= writeRateBurst {
@@ -124,6 +125,21 @@ func (a *admission) admit(now time.Duration, w *writer, submission *Submission) 
 		w.chargeWriteRate(now, keyCount)
 	}
 	return nil
+}
+
+// describeOverload names the limit that the last block came closest to.
+func (a *admission) describeOverload() error {
+	if !a.isFleetLimitTightest {
+		return errcode.New(errcode.Overloaded,
+			"writes exceed the cluster's limit of %.0f log bytes/s or %.0f keys/s; retry later", a.bytesPerSecond,
+			a.keysPerSecond)
+	}
+	if a.fleet.GetState().SlowestReplica == "" {
+		return errcode.New(errcode.Overloaded,
+			"writes exceed the limit that applies while no site reports its lag; retry later")
+	}
+	return errcode.New(errcode.Overloaded,
+		"writes exceed the rate at which the sites apply them; `epilog status` names the slowest; retry later")
 }
 
 func (w *writer) chargeWriteRate(now time.Duration, keyCount int) {
@@ -164,23 +180,28 @@ func (a *admission) takeUsages() []usage {
 
 // chargeBlock charges the result of takeUsages, now that its compressed size is known.
 func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compressedSize int) {
-	charge := func(used usage, bytesPerSecond, share float64) {
-		compressedBytes := float64(compressedSize) * float64(used.size) / float64(max(size, 1))
-		seconds := max(compressedBytes/bytesPerSecond, float64(used.keyCount)/a.keysPerSecond) / share
-		used.account.busyUntil = max(now, used.account.busyUntil) + time.Duration(seconds*float64(time.Second))
-	}
+	fleet := a.fleet.GetState()
 	// No write is refused for fill or background, so their debts need other bounds.
 	for _, used := range usages {
+		compressedBytes := float64(compressedSize) * float64(used.size) / float64(max(size, 1))
+		keySeconds := float64(used.keyCount) / a.keysPerSecond
+		seconds := max(compressedBytes/a.bytesPerSecond, keySeconds)
+		var cost float64
+		if a.hasSites {
+			cost = pacing.ComputeCost(compressedBytes, used.size, used.keyCount)
+		}
 		switch used.account {
 		case &a.total:
-			a.fill.busyUntil = min(a.fill.busyUntil, now+maxBacklog)
-			charge(usage{&a.fill, used.size, used.keyCount}, a.fillBytesPerSecond, 1)
-			charge(used, a.bytesPerSecond, 1)
+			a.fleet.AddCost(cost)
+			a.isFleetLimitTightest = cost/fleet.WriteLimit > seconds
+			a.total.addDebt(now, max(seconds, cost/fleet.WriteLimit))
+			a.fill.busyUntil = min(a.fill.busyUntil, now+pacing.MaxBurstDuration)
+			a.fill.addDebt(now, max(compressedBytes/a.fillBytesPerSecond, keySeconds, cost/fleet.StagingLimit))
 		case &a.background:
 			a.background.busyUntil = now
-			charge(used, a.bytesPerSecond, minBackgroundShare)
+			a.background.addDebt(now, max(seconds, cost/pacing.FloorRate)/minBackgroundShare)
 		default:
-			charge(used, a.bytesPerSecond, tokenShare)
+			used.account.addDebt(now, max(seconds, cost/fleet.WriteLimit)/tokenShare)
 		}
 	}
 	if size >= minFullBlockSize {
@@ -188,11 +209,20 @@ func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compres
 	}
 }
 
+func (a *account) addDebt(now time.Duration, seconds float64) {
+	a.busyUntil = max(now, a.busyUntil) + time.Duration(seconds*float64(time.Second))
+}
+
 // getFullBlockSize returns the uncompressed size that ends a fragment or a block:
 // what compresses to one fullBlockInterval of log. A relay forwards whole blocks, so
 // their size adds to the latency of every hop.
 func (a *admission) getFullBlockSize() int {
-	size := a.fillBytesPerSecond * fullBlockInterval.Seconds() * max(a.compressionRatio, 1)
+	compressionRatio := max(a.compressionRatio, 1)
+	bytesPerSecond := a.fillBytesPerSecond * compressionRatio
+	if a.hasSites {
+		bytesPerSecond = min(bytesPerSecond, a.fleet.GetState().Capacity/pacing.ComputeCost(1/compressionRatio, 1, 0))
+	}
+	size := bytesPerSecond * fullBlockInterval.Seconds()
 	return int(min(max(size, minFullBlockSize), maxFullBlockSize))
 }
 

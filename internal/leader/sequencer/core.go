@@ -4,11 +4,13 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/replication/lag"
 )
 
 // ErrNotLeader reports that a request was not applied and never will be, so it
@@ -38,7 +40,7 @@ type Settings struct {
 	// CheckpointInterval is the longest time for which a change stays outside
 	// every checkpoint.
 	CheckpointInterval time.Duration
-	// The admission limits. 0 selects a default by the size of the roster.
+	// The admission limits that hold however much room the fleet has. 0 selects a default.
 	MaxLogBytesPerSecond, MaxKeysPerSecond int
 }
 
@@ -114,9 +116,9 @@ func NewCore(settings Settings, log Log, term uint64, state State, now time.Dura
 		state: writeset.Stack{Base: state}, appliedSequence: state.Position().Sequence,
 		head: state.Position(), sealed: state.Position(), lastSealTime: now - heartbeatInterval,
 		pendingRequests: map[string]block.RequestRecord{},
-		admission:       admission{accounts: map[string]*account{}},
 		expiries:        expirySchedule{current: newExpiryQueue(), nextScanTime: now},
 	}
+	c.admission = admission{accounts: map[string]*account{}, fleet: pacing.NewController(time.Duration(c.blockTime))}
 	if err := c.startHistory(); err != nil {
 		return nil, err
 	}
@@ -127,6 +129,13 @@ func NewCore(settings Settings, log Log, term uint64, state State, now time.Dura
 // SetTime advances the clocks that later calls use.
 func (c *Core) SetTime(now time.Duration, unixTime int64) {
 	c.now, c.blockTime = now, max(c.blockTime, unixTime)
+}
+
+// UpdatePacing adapts admission to the fleet's current reports, and returns the result.
+// Call it every pacing.UpdateInterval, or with the next Tick after that.
+func (c *Core) UpdatePacing(reports []lag.Report) pacing.State {
+	c.admission.fleet.Update(time.Duration(c.blockTime), reports)
+	return c.admission.fleet.GetState()
 }
 
 // Tick does the work that is due and returns the effects of all calls since the

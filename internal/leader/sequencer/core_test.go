@@ -197,7 +197,7 @@ func TestBacklogDelaysOnlyLargeTransactions(t *testing.T) {
 func TestAdmissionLimitsRunawayWriterAndSparesOperator(t *testing.T) {
 	h := newHarness(t)
 	const duration = 3 * time.Second
-	ops := buildPuts("app/", 1, fleetLogBytesPerSecond/100) // Ten times the limit, at one per millisecond.
+	ops := buildPuts("app/", 1, fixedLogBytesPerSecond/100) // Ten times the limit, at one per millisecond.
 	var operatorWrites []*Submission
 	for h.now < duration {
 		h.submitRequest(txn.Request{Token: writerSecret, Ops: ops})
@@ -210,7 +210,7 @@ func TestAdmissionLimitsRunawayWriterAndSparesOperator(t *testing.T) {
 		}
 	}
 	logSize, _ := h.measureLog()
-	if share := float64(logSize) / duration.Seconds() / fleetLogBytesPerSecond; share < 0.8 || share > 1.2 {
+	if share := float64(logSize) / duration.Seconds() / fixedLogBytesPerSecond; share < 0.8 || share > 1.2 {
 		t.Errorf("log rate is %.2f of the limit", share)
 	}
 }
@@ -221,7 +221,7 @@ func TestStagingLeavesSlackAndAlwaysProgresses(t *testing.T) {
 	} {
 		h := newHarness(t)
 		h.submitRequest(txn.Request{Ops: buildPuts("set/", 4000, 700)})
-		ordinaryOps := buildPuts("app/", 1, int(test.ordinaryShare*fleetLogBytesPerSecond/1000))
+		ordinaryOps := buildPuts("app/", 1, int(test.ordinaryShare*fixedLogBytesPerSecond/1000))
 		for h.now < time.Second {
 			h.submitRequest(txn.Request{Token: writerSecret, Ops: ordinaryOps})
 			h.runFor(time.Millisecond)
@@ -229,7 +229,7 @@ func TestStagingLeavesSlackAndAlwaysProgresses(t *testing.T) {
 		logSize, largestSize := h.measureLog()
 		if share := float64(
 			logSize,
-		) / fleetLogBytesPerSecond; math.Abs(share-test.expectedShare) > 0.05 ||
+		) / fixedLogBytesPerSecond; math.Abs(share-test.expectedShare) > 0.05 ||
 			largestSize > 48<<10 {
 			t.Errorf("%+v: log rate is %.2f of the limit, and the largest block has %d bytes", test, share, largestSize)
 		}

@@ -41,7 +41,8 @@ func (c *Core) nextResumeTime() (resumeTime time.Duration, isPossible bool) {
 	if len(c.deferred.released) == 0 || isBacklogged {
 		return 0, false
 	}
-	return max(c.admission.total.busyUntil, c.deferred.released[0].account.busyUntil) - maxBacklog/2, true
+	busyUntil := max(c.admission.total.busyUntil, c.deferred.released[0].account.busyUntil)
+	return busyUntil - c.admission.fleet.GetState().GetBurstDuration()/2, true
 }
 
 // resumeDeferred processes released submissions in order of arrival.

@@ -18,11 +18,12 @@ const adminSecret, writerSecret = "admin-secret", "writer-secret"
 // harness plays Raft and the store for one Core, in virtual time.
 type harness struct {
 	*testing.T
-	core     *Core
-	now      time.Duration
-	state    blocktest.State
-	log      []*block.Block
-	requests map[string]block.RequestRecord
+	logBytesPerSecond int
+	core              *Core
+	now               time.Duration
+	state             blocktest.State
+	log               []*block.Block
+	requests          map[string]block.RequestRecord
 	// transactions is the content of log.
 	transactions []blocktest.AppliedTransaction
 
@@ -32,9 +33,15 @@ type harness struct {
 	replies   map[*Submission]Reply
 }
 
-func newHarness(t *testing.T) *harness {
+// fixedLogBytesPerSecond is the only limit on the log of newHarness, whose fleet always has room.
+const fixedLogBytesPerSecond = 3_500_000
+
+func newHarness(t *testing.T) *harness { return newHarnessWithLimit(t, fixedLogBytesPerSecond) }
+
+// newHarnessWithLimit takes a logBytesPerSecond of 0 for the default limits, which follow the fleet.
+func newHarnessWithLimit(t *testing.T, logBytesPerSecond int) *harness {
 	h := &harness{
-		T: t, state: blocktest.NewState(), replies: map[*Submission]Reply{},
+		T: t, logBytesPerSecond: logBytesPerSecond, state: blocktest.NewState(), replies: map[*Submission]Reply{},
 		requests: map[string]block.RequestRecord{},
 	}
 	h.electLeader(1)
@@ -50,10 +57,12 @@ func (h *harness) electLeader(term uint64) {
 			{Name: "writer", SecretHash: system.HashSecret(writerSecret), WritePrefixes: []string{"app/"}},
 		},
 	}}
+	settings.MaxLogBytesPerSecond = h.logBytesPerSecond
 	core, err := NewCore(settings, h, term, h.state, h.now, int64(h.now))
 	if err != nil {
 		h.Fatal(err)
 	}
+	core.admission.hasSites = h.logBytesPerSecond == 0
 	h.core = core
 }
 

@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/replication/lag"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -33,7 +35,9 @@ type Config struct {
 	// FetchMajorityTime returns a wall time that a majority of voters has reached. It
 	// may block briefly, and is called only if this voter leads before seeing a live log.
 	FetchMajorityTime func() time.Time
-	Logger            *slog.Logger
+	// ListLagReports, if set, returns the fleet's current reports.
+	ListLagReports func() []lag.Report
+	Logger         *slog.Logger
 }
 
 // Runner drives a Core for each term in which this voter leads.
@@ -48,6 +52,7 @@ type Runner struct {
 	clockOffset atomic.Int64
 	endedTerm   atomic.Uint64
 	submissions submissionQueue
+	pacingState atomic.Pointer[pacing.State]
 	// results carries the outcomes of background work to the loop.
 	results chan func()
 	stopped chan struct{}
@@ -58,6 +63,7 @@ type Runner struct {
 	core                *Core
 	coreTerm            uint64
 	nextMaintenanceTime time.Duration
+	nextPacingTime      time.Duration
 	background          sync.WaitGroup
 }
 
@@ -85,6 +91,14 @@ func (r *Runner) GetEndedTerm() uint64 { return r.endedTerm.Load() }
 
 // IsLeading reports, without a lock, whether the Runner sequences writes.
 func (r *Runner) IsLeading() bool { return r.leadingTerm.Load() != 0 && r.clockOffset.Load() != 0 }
+
+// GetPacing returns the limits that follow the fleet's lag, if the Runner leads a fleet.
+func (r *Runner) GetPacing() (state pacing.State, isActive bool) {
+	if current := r.pacingState.Load(); current != nil && r.IsLeading() {
+		return *current, true
+	}
+	return pacing.State{}, false
+}
 
 // Write commits request. Its error is ErrNotLeader or has an errcode.Code.
 func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
@@ -309,6 +323,15 @@ func (r *Runner) tickCore() time.Duration {
 
 func (r *Runner) runMaintenance(now time.Duration) {
 	core := r.core
+	if now >= r.nextPacingTime {
+		r.nextPacingTime = now + pacing.UpdateInterval
+		if core.admission.hasSites && r.config.ListLagReports != nil {
+			state := core.UpdatePacing(r.config.ListLagReports())
+			r.pacingState.Store(&state)
+		} else {
+			r.pacingState.Store(nil)
+		}
+	}
 	if now >= r.nextMaintenanceTime {
 		r.nextMaintenanceTime = now + maintenanceInterval
 		core.SetVoterSet(r.config.GetVoterSet())

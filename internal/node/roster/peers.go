@@ -36,6 +36,17 @@ func (r *Registry) ListPeers(members []membership.Member) map[string]peer.Info {
 	return peers
 }
 
+// ListSitesInMaintenance returns the set of their names.
+func (r *Registry) ListSitesInMaintenance() map[string]bool {
+	names := map[string]bool{}
+	for _, site := range r.snapshot.Load().sites {
+		if site.Maintenance {
+			names[site.Name] = true
+		}
+	}
+	return names
+}
+
 // HasPeers reports whether the roster names another node, resolved or not.
 func (r *Registry) HasPeers() bool {
 	current := r.snapshot.Load()

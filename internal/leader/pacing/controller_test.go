@@ -1,0 +1,113 @@
+package pacing
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func TestOverloadIsRefusedBeforeAnyCommitIsLate(t *testing.T) {
+	for _, slowestRate := range []float64{2.3, 3, 6, 12} {
+		for _, offeredRate := range []float64{1.3 * slowestRate, 3 * slowestRate, 100} {
+			f := newFleet(t, 200, slowestRate)
+			f.offerLoad(15*time.Second, offeredRate)
+			peakLag := f.maxLag
+			f.maxLag = 0
+			acceptedRate := offeredRate * f.offerLoad(5*time.Minute, offeredRate)
+			t.Logf("%.1f at %.1f: accepted %.2f; lag %v, later %v", offeredRate, slowestRate, acceptedRate, peakLag, f.maxLag)
+			if peakLag > 2500*time.Millisecond || f.maxLag > time.Second || acceptedRate < 0.9*slowestRate {
+				t.Errorf("offered %.1f to a replica that applies %.1f: accepted %.2f with a lag of %v, later %v",
+					offeredRate, slowestRate, acceptedRate, peakLag, f.maxLag)
+			}
+		}
+	}
+}
+
+func TestFleetWithRoomAcceptsWhatItApplies(t *testing.T) {
+	f := newFleet(t, 20)
+	if share := f.offerLoad(2*time.Second, 4); share != 1 {
+		t.Errorf("accepted %.2f of a step to four times the rated load, expected all", share)
+	}
+	f.offerLoad(2*time.Second, 15)
+	if share := f.offerLoad(time.Minute, 15); share != 1 || f.maxLag > 300*time.Millisecond {
+		t.Errorf("accepted %.2f of 15 times the rated load with a lag of %v, expected all and 300ms", share, f.maxLag)
+	}
+	f.offerLoad(5*time.Minute, 1)
+	if capacity := f.GetState().Capacity; capacity > 1.1*initialCapacity {
+		t.Errorf("capacity = %.1f five minutes after the load, expected about %.1f", capacity, initialCapacity)
+	}
+}
+
+func TestRuleSetIsStagedAtThePaceOfTheFleet(t *testing.T) {
+	compressible, incompressible := ComputeCost(1.6e6, 7.2e6, 10_000), ComputeCost(7.1e6, 7.2e6, 10_000)
+	for _, test := range []struct {
+		rate, cost          float64
+		maxDuration, maxLag time.Duration
+	}{
+		{20, compressible, 1100 * time.Millisecond, 150 * time.Millisecond},
+		{20, incompressible, 2200 * time.Millisecond, 150 * time.Millisecond},
+		{3, compressible, 1500 * time.Millisecond, 500 * time.Millisecond},
+		{3, incompressible, 5 * time.Second, 700 * time.Millisecond},
+		{5, incompressible, 2500 * time.Millisecond, 600 * time.Millisecond},
+	} {
+		f := newFleet(t, test.rate)
+		for range 3 {
+			f.maxLag = 0
+			duration := f.stageRuleSet(test.cost)
+			t.Logf("%+v: %v, lag %v", test, duration, f.maxLag)
+			if duration > test.maxDuration || f.maxLag > test.maxLag {
+				t.Errorf("%+v: staging took %v with a lag of %v", test, duration, f.maxLag)
+			}
+		}
+	}
+}
+
+func TestReplicaThatSlowsDownLowersALearnedLimit(t *testing.T) {
+	f := newFleet(t, 20, 20)
+	f.offerLoad(10*time.Second, 8)
+	f.replicas[1].rate = 3
+	f.offerLoad(10*time.Second, 8)
+	t.Log(f.maxLag)
+	if f.maxLag > 3*time.Second || f.state.SlowestReplica != "site-1" {
+		t.Errorf("lag reached %v, and the state is %+v; expected 3s and site-1", f.maxLag, f.state)
+	}
+}
+
+func TestOnlyAReplicaThatKeepsUpCostsHeadroom(t *testing.T) {
+	for name, test := range map[string]struct {
+		applyFault func(*fleet, *simulatedReplica)
+		isLimiting bool
+	}{
+		"too slow":        {func(_ *fleet, r *simulatedReplica) { r.rate = 0.3 }, true},
+		"claims to lag":   {func(_ *fleet, r *simulatedReplica) { r.claimedLag = 2 * time.Second }, true},
+		"claims to lead":  {func(_ *fleet, r *simulatedReplica) { r.rate, r.claimedLag = 0.3, -time.Hour }, false},
+		"catching up":     {func(_ *fleet, r *simulatedReplica) { r.rate, r.isCatchingUp = 0.3, true }, false},
+		"stops reporting": {func(_ *fleet, r *simulatedReplica) { r.core.SetPeers(nil, nil) }, false},
+		"under maintenance": {func(f *fleet, r *simulatedReplica) {
+			r.claimedLag = 2 * time.Second
+			f.voter.SetPeers(nil, map[string]bool{r.name: true})
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 20, 20)
+			test.applyFault(f, f.replicas[1])
+			if share := f.offerLoad(3*time.Second, 1); share != 1 {
+				t.Errorf("accepted %.2f of the rated load", share)
+			}
+			share := f.offerLoad(5*time.Second, 3)
+			if test.isLimiting && (f.state.WriteLimit != FloorRate || f.state.SlowestReplica != "site-1") {
+				t.Errorf("state = %+v, expected the floor because of site-1", f.state)
+			}
+			if f.state.IsLimiting() != test.isLimiting || (share < 1) != test.isLimiting || share < 0.6 {
+				t.Errorf("accepted %.2f of three times the rated load in state %+v", share, f.state)
+			}
+		})
+	}
+}
+
+func TestFloorAppliesWithoutFeedback(t *testing.T) {
+	f := newFleet(t)
+	if acceptedRate := 10 * f.offerLoad(time.Minute, 10); math.Abs(acceptedRate-FloorRate) > 0.05 {
+		t.Errorf("accepted %.2f times the rated load, expected %.2f", acceptedRate, FloorRate)
+	}
+}

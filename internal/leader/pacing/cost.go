@@ -1,0 +1,50 @@
+package pacing
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+// ComputeCost returns the work that a replica has with a part of the log, in seconds of the
+// rated load: 3,000 keys and 2.3 MB a second, which compress to 0.6 MB. Receiving and
+// relaying grow with compressedSize, and decoding and storing with size and keyCount.
+func ComputeCost(compressedSize float64, size, keyCount int) float64 {
+	const (
+		compressedBytesPerByte, compressedBytesPerKey = 1.0 / 8, 15
+		ratedBytesPerSecond                           = 1_000_000
+	)
+	return (compressedSize + compressedBytesPerByte*float64(size) + compressedBytesPerKey*float64(keyCount)) /
+		ratedBytesPerSecond
+}
+
+// historyDuration exceeds the lag at which a replica leaves the live log.
+const historyDuration = 10 * time.Second
+
+// history records the Controller's recent updates, oldest first.
+type history []historyPoint
+
+type historyPoint struct {
+	time time.Duration
+	// totalCost is that of all blocks up to time.
+	totalCost float64
+	// fleetTime is the block time up to which the reports at time cover the fleet.
+	fleetTime time.Duration
+}
+
+func (h *history) addPoint(point historyPoint) {
+	*h = append(*h, point)
+	if point.time-(*h)[0].time > 2*historyDuration {
+		*h = slices.Delete(*h, 0, h.findIndex(point.time-historyDuration))
+	}
+}
+
+// findIndex returns the index of the last point at or before at, or else 0.
+func (h history) findIndex(at time.Duration) int {
+	return max(sort.Search(len(h), func(i int) bool { return h[i].time > at })-1, 0)
+}
+
+// sumCost returns the cost of the blocks between two block times. It is negative if end is before start.
+func (h history) sumCost(start, end time.Duration) float64 {
+	return h[h.findIndex(end)].totalCost - h[h.findIndex(start)].totalCost
+}

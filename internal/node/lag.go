@@ -1,0 +1,47 @@
+package node
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/lag"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+func (n *Node) openLagReports() {
+	n.lag = lag.NewRunner(lag.Config{
+		Self: n.self, Endpoint: n.endpoint, GetProgress: n.getProgress, Logger: n.config.Logger,
+	})
+}
+
+func (n *Node) getProgress() lag.Progress {
+	view := n.store.Acquire()
+	defer view.Release()
+	progress := lag.Progress{
+		BlockTime: view.Time(), KnownHead: n.gossip.KnownHead(), IsCatchingUp: n.describeCatchup() != nil,
+	}
+	progress.Staleness, progress.IsStalenessKnown = n.Staleness()
+	return progress
+}
+
+// publishLagPeers leaves out the replicas that are not known to be alive, since they relay no reports.
+func (n *Node) publishLagPeers(peers map[string]peer.Info) {
+	liveness := n.getLiveness()
+	live := slices.DeleteFunc(slices.Collect(maps.Values(peers)), func(info peer.Info) bool {
+		return info.Role == peer.Replica && !liveness[info.Name]
+	})
+	n.lag.SetPeers(live, n.peerRegistry.ListSitesInMaintenance())
+}
+
+// describeAdmission returns nil unless v leads a cluster with sites.
+func (v *voter) describeAdmission() *apitypes.Admission {
+	state, isActive := v.sequencer.GetPacing()
+	if !isActive {
+		return nil
+	}
+	return &apitypes.Admission{
+		WriteLimit: state.WriteLimit, StagingLimit: state.StagingLimit, SlowestSite: state.SlowestReplica,
+		QueueDelayMs: state.QueueDelay.Milliseconds(), IsLimiting: state.IsLimiting(),
+	}
+}

@@ -1,0 +1,118 @@
+package lag
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/peer"
+)
+
+const (
+	// SampleInterval is how often a replica must call Core.AddSample.
+	SampleInterval = 100 * time.Millisecond
+	// A report is sent every refreshInterval, and sooner, but at most every
+	// minReportInterval, if its log time has moved by minReportedChange.
+	refreshInterval   = 500 * time.Millisecond
+	minReportInterval = 50 * time.Millisecond
+	minReportedChange = 40 * time.Millisecond
+	// reportLifetime covers two lost reports.
+	reportLifetime = 3*refreshInterval + 2*SampleInterval
+)
+
+// Core is one node's part in the reporting. It is not safe for concurrent use. Its times
+// are monotonic.
+type Core struct {
+	self            peer.Info
+	recipients      []netip.AddrPort
+	isInMaintenance map[string]bool
+
+	meter meter
+	// received holds the last report of each sender.
+	received map[string]entry
+	lastSent entry
+}
+
+// entry is a Report whose log time continues with the local clock.
+type entry struct {
+	replica string
+	// offset is log time minus monotonic time.
+	offset time.Duration
+	// at is when the report was received or sent.
+	at time.Duration
+}
+
+// NewCore returns the Core of self, without peers.
+func NewCore(self peer.Info) *Core { return &Core{self: self, received: map[string]entry{}} }
+
+// SetPeers replaces the other live nodes, and the names of the sites in maintenance.
+func (c *Core) SetPeers(peers []peer.Info, isInMaintenance map[string]bool) {
+	peers = slices.DeleteFunc(slices.Clone(peers), func(info peer.Info) bool { return isInMaintenance[info.Name] })
+	c.recipients, c.isInMaintenance = nil, isInMaintenance
+	if c.self.Role == peer.Replica && !isInMaintenance[c.self.Name] {
+		c.recipients = selectRecipients(c.self, peers)
+	}
+}
+
+// AddSample measures the local replica.
+func (c *Core) AddSample(now time.Duration, progress Progress) { c.meter.addSample(now, progress) }
+
+// ReceiveReport records the datagram payload from the authenticated node sender.
+func (c *Core) ReceiveReport(now time.Duration, sender string, payload []byte) error {
+	report, err := decodeReport(payload)
+	if err != nil {
+		return err
+	}
+	if report.Replica == "" || c.isInMaintenance[sender] || c.isInMaintenance[report.Replica] {
+		delete(c.received, sender)
+	} else {
+		c.received[sender] = entry{replica: report.Replica, offset: time.Duration(report.LogTime) - now, at: now}
+	}
+	return nil
+}
+
+// TakeReport returns the datagram that is due, if any, and its recipients. Call it after
+// AddSample and ReceiveReport.
+func (c *Core) TakeReport(now time.Duration) (payload []byte, recipients []netip.AddrPort) {
+	elapsed := now - c.lastSent.at
+	if elapsed < minReportInterval || len(c.recipients) == 0 {
+		return nil, nil
+	}
+	slowest := c.findSlowest(now)
+	if elapsed < refreshInterval && (slowest.offset-c.lastSent.offset).Abs() < minReportedChange {
+		return nil, nil
+	}
+	c.lastSent = entry{replica: slowest.replica, offset: slowest.offset, at: now}
+	return encodeReport(Report{Replica: slowest.replica, LogTime: int64(now + slowest.offset)}), c.recipients
+}
+
+// findSlowest returns the zero entry if no replica of the subtree is keeping up.
+func (c *Core) findSlowest(now time.Duration) (slowest entry) {
+	if c.meter.isKeepingUp {
+		slowest = entry{replica: c.self.Name, offset: c.meter.getOffset()}
+	}
+	c.dropExpired(now)
+	for _, candidate := range c.received {
+		if slowest.replica == "" || candidate.offset < slowest.offset {
+			slowest = candidate
+		}
+	}
+	return slowest
+}
+
+func (c *Core) dropExpired(now time.Duration) {
+	maps.DeleteFunc(c.received, func(_ string, received entry) bool { return now-received.at > reportLifetime })
+}
+
+// ListReports returns the last report of each sender, with its log time continued to now.
+func (c *Core) ListReports(now time.Duration) []Report {
+	c.dropExpired(now)
+	reports := make([]Report, 0, len(c.received))
+	for sender, received := range c.received {
+		reports = append(reports, Report{
+			Sender: sender, Replica: received.replica, LogTime: int64(now + received.offset),
+		})
+	}
+	return reports
+}

@@ -1,0 +1,179 @@
+package lag
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
+)
+
+// network connects one voter, at index 0, and replicas in three regions, with 5% loss.
+type network struct {
+	*testing.T
+	now    time.Duration
+	random *rand.Rand
+	peers  []peer.Info
+	cores  []*Core
+	// lags holds each replica's delay. A replica that isDown neither sends nor receives.
+	lags                      []time.Duration
+	isDown                    []bool
+	sentCounts, receiveCounts []int
+}
+
+func newNetwork(t *testing.T, replicaCount int) *network {
+	count := replicaCount + 1
+	n := &network{
+		T: t, random: rand.New(rand.NewPCG(1, 1)), lags: make([]time.Duration, count), isDown: make([]bool, count),
+		sentCounts: make([]int, count), receiveCounts: make([]int, count),
+	}
+	for i := range count {
+		n.peers = append(n.peers, peer.Info{
+			Name: fmt.Sprint("site-", i), Role: peer.Replica, Region: fmt.Sprint(i % 3),
+			Address: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(i)),
+		})
+	}
+	n.peers[0].Role = peer.Voter
+	for i, info := range n.peers {
+		n.cores = append(n.cores, NewCore(info))
+		n.cores[i].SetPeers(slices.Delete(slices.Clone(n.peers), i, i+1), nil)
+	}
+	n.runFor(3 * time.Second)
+	return n
+}
+
+func buildProgress(now, lag time.Duration) Progress {
+	return Progress{
+		BlockTime: int64(time.Hour + now - lag), AppliedAt: now, KnownHead: block.Position{Sequence: uint64(now)},
+		Staleness: lag, IsStalenessKnown: true,
+	}
+}
+
+func (n *network) runFor(duration time.Duration) {
+	for end := n.now + duration; n.now < end; {
+		n.now += SampleInterval
+		for i := 1; i < len(n.cores); i++ {
+			if !n.isDown[i] {
+				n.cores[i].AddSample(n.now, buildProgress(n.now, n.lags[i]))
+				n.sendReport(i)
+			}
+		}
+	}
+}
+
+func (n *network) sendReport(sender int) {
+	payload, recipients := n.cores[sender].TakeReport(n.now)
+	for _, address := range recipients {
+		n.sentCounts[sender]++
+		if recipient := int(address.Port()); !n.isDown[recipient] && n.random.Float64() >= 0.05 {
+			n.receiveCounts[recipient]++
+			if err := n.cores[recipient].ReceiveReport(n.now, n.peers[sender].Name, payload); err != nil {
+				n.Fatal(err)
+			}
+			n.sendReport(recipient)
+		}
+	}
+}
+
+func (n *network) expectSlowest(expectedName string, expectedLag time.Duration) {
+	n.Helper()
+	name, lag := "", time.Duration(0)
+	for _, report := range n.cores[0].ListReports(n.now) {
+		if reported := time.Hour + n.now - time.Duration(report.LogTime); reported > lag {
+			name, lag = report.Replica, reported
+		}
+	}
+	if name != expectedName || lag != expectedLag {
+		n.Fatalf("slowest = %q by %v, expected %q by %v", name, lag, expectedName, expectedLag)
+	}
+}
+
+func TestVoterLearnsOfEverySlowReplicaDespiteDeadOnes(t *testing.T) {
+	n := newNetwork(t, 120)
+	for i := 1; i <= 120; i++ {
+		// The first recipient dies without the members knowing.
+		if dead := n.cores[i].recipients[0].Port(); dead != 0 {
+			n.isDown[dead] = true
+		}
+		n.lags[i] = 2 * time.Second
+		n.runFor(1200 * time.Millisecond)
+		n.expectSlowest(n.peers[i].Name, 2*time.Second)
+		n.lags[i] = 0
+		clear(n.isDown)
+		n.runFor(4 * time.Second)
+		n.expectSlowest("", 0)
+	}
+}
+
+func TestTrafficOfANodeDoesNotGrowWithTheFleet(t *testing.T) {
+	const seconds = 5
+	for _, replicaCount := range []int{150, 1500} {
+		n := newNetwork(t, replicaCount)
+		clear(n.sentCounts)
+		clear(n.receiveCounts)
+		n.runFor(seconds * time.Second)
+		sent, received := slices.Max(n.sentCounts)/seconds, slices.Max(n.receiveCounts)/seconds
+		if sent > 4 || received > 32 || n.receiveCounts[0]/seconds > 12 {
+			t.Errorf("%d replicas: up to %d packets/s sent and %d received, %d by the voter; expected 4, 32 and 12",
+				replicaCount, sent, received, n.receiveCounts[0]/seconds)
+		}
+	}
+}
+
+func TestReplicaCountsOnlyAfterItHasKeptUp(t *testing.T) {
+	n := newNetwork(t, 30)
+	n.lags[7] = 4 * time.Second
+	n.runFor(5 * time.Second)
+	n.expectSlowest("site-7", 4*time.Second)
+
+	n.isDown[7] = true
+	n.runFor(4 * time.Second)
+	n.expectSlowest("", 0)
+	n.isDown[7] = false
+	n.runFor(5 * time.Second)
+	n.expectSlowest("", 0)
+
+	n.lags[7] = 300 * time.Millisecond
+	n.runFor(2 * time.Second)
+	n.expectSlowest("site-7", 300*time.Millisecond)
+
+	for i, core := range n.cores {
+		core.SetPeers(slices.Delete(slices.Clone(n.peers), i, i+1), map[string]bool{"site-7": true})
+	}
+	n.runFor(4 * time.Second)
+	n.expectSlowest("", 0)
+}
+
+func TestStalledReplicaReportsWhileItHearsOfNewBlocks(t *testing.T) {
+	var m meter
+	now := SampleInterval
+	for ; now <= 2*time.Second; now += SampleInterval {
+		m.addSample(now, buildProgress(now, 0))
+	}
+	stalled := buildProgress(now, 0)
+	for ; now <= 5*time.Second; now += SampleInterval {
+		stalled.KnownHead.Sequence++
+		m.addSample(now, stalled)
+	}
+	if lag := time.Hour - m.getOffset(); !m.isKeepingUp || lag < 2400*time.Millisecond {
+		t.Errorf("isKeepingUp = %t with a lag of %v, expected true and 2.5s", m.isKeepingUp, lag)
+	}
+}
+
+func FuzzDecodeReport(f *testing.F) {
+	f.Add(encodeReport(Report{Replica: "site-1", LogTime: 1 << 60}))
+	f.Add(encodeReport(Report{Replica: "site-1", LogTime: -1}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		report, err := decodeReport(payload)
+		if err != nil {
+			return
+		}
+		if again, err := decodeReport(encodeReport(report)); err != nil || again != report || report.LogTime < 0 {
+			t.Errorf("%+v decodes again as %+v, %v", report, again, err)
+		}
+	})
+}

@@ -1,0 +1,18 @@
+// Package lag tells the voters how far the slowest replica of each region trails the log.
+//
+// A replica's log time is the Time of the block that it applied last, plus the time since.
+// It trails the leader's block time by the replica's delay. A report carries the earliest
+// log time of a subtree, and each receiver continues it with its own monotonic clock, so
+// no wall clock is compared with another.
+//
+// The replicas of a region form a tree of pairs, in the order of their names' hashes. Each
+// reports to both replicas of the parent pair, and the first pair reports to every voter.
+// The tree is independent of the overlay that carries the log.
+//
+// A Core holds the logic and performs no I/O. A Runner adds the timer and the transport.
+//
+// Invariants:
+//   - Reports travel only toward lower hashes, so differing member lists cause no cycle.
+//   - A replica sends at most one report to each recipient in each minReportInterval.
+//   - A replica that is cut off, catching up or in maintenance is in no report.
+package lag

@@ -1,0 +1,59 @@
+package lag
+
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+const (
+	// maxBlockGap exceeds the leader's heartbeat interval. After it, log time stops.
+	maxBlockGap = 300 * time.Millisecond
+	// A replica that learns of no new block for cutOffTimeout is cut off or was paused.
+	cutOffTimeout = time.Second
+	// A replica starts to count once its staleness has been at most maxCurrentStaleness
+	// for minCurrentDuration, so the end of its recovery is not taken for an overload.
+	maxCurrentStaleness = time.Second
+	minCurrentDuration  = time.Second
+)
+
+// Progress is the state of the local replica.
+type Progress struct {
+	// BlockTime is the Time of the last applied block, and AppliedAt when it was applied.
+	BlockTime int64
+	AppliedAt time.Duration
+	// KnownHead is the newest block that the replica has heard of.
+	KnownHead block.Position
+	// Staleness is valid if IsStalenessKnown.
+	Staleness        time.Duration
+	IsStalenessKnown bool
+	IsCatchingUp     bool
+}
+
+// meter measures the local log time, and decides whether the replica is keeping up.
+type meter struct {
+	knownHead        block.Position
+	headAdvancedAt   time.Duration
+	lastNotCurrentAt time.Duration
+	// isKeepingUp stays set however far the replica falls behind, while it follows the live log.
+	isKeepingUp bool
+	// offsets holds the last two samples of log time minus monotonic time.
+	offsets [2]time.Duration
+}
+
+func (m *meter) addSample(now time.Duration, progress Progress) {
+	isFollowing := now-m.headAdvancedAt <= cutOffTimeout && !progress.IsCatchingUp
+	if progress.KnownHead != m.knownHead {
+		m.knownHead, m.headAdvancedAt = progress.KnownHead, now
+	}
+	if !isFollowing || !progress.IsStalenessKnown || progress.Staleness > maxCurrentStaleness {
+		m.lastNotCurrentAt = now
+	}
+	m.isKeepingUp = isFollowing && (m.isKeepingUp || now-m.lastNotCurrentAt >= minCurrentDuration)
+	offset := time.Duration(progress.BlockTime) - max(progress.AppliedAt, now-maxBlockGap)
+	m.offsets = [2]time.Duration{offset, m.offsets[0]}
+}
+
+// getOffset returns the better of the last two samples: a queue delays both, while one
+// repaired block or a short pause delays only one.
+func (m *meter) getOffset() time.Duration { return max(m.offsets[0], m.offsets[1]) }
