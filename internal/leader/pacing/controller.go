@@ -32,6 +32,8 @@ const (
 	// with the time constant marginRecoveryDuration.
 	maxMargin              = 0.5
 	marginRecoveryDuration = 20 * time.Second
+	// maxGrowthRate bounds the relative growth of the estimate, per second.
+	maxGrowthRate = 1.5
 	// stagingShare is the most that the staging limit can be of the write limit.
 	stagingShare = 0.8
 	// rateWindow is the period over which rates are measured, and the time constant with
@@ -136,7 +138,7 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 func (c *Controller) readReports(now, elapsed time.Duration, reports []lag.Report) (fleetTime time.Duration) {
 	// A queue that stands for minutes must not pass for the path's own delay.
 	var rise time.Duration
-	if c.history.sumCost(now-freshnessLimit, now) < lightRate*freshnessLimit.Seconds() {
+	if c.history.measureRate(now-freshnessLimit, now) < lightRate {
 		rise = time.Duration(pathDelayRise * float64(elapsed))
 	}
 	c.state.SlowestReplica, c.state.QueueDelay = "", 0
@@ -163,15 +165,17 @@ const freshnessLimit = 3 * time.Second
 func (c *Controller) updateCapacity(now, elapsed, fleetTime time.Duration) {
 	earlier := c.history[c.history.findIndex(now-rateWindow)]
 	appliedRate := c.history.sumCost(earlier.fleetTime, fleetTime) / max(now-earlier.time, rateWindow).Seconds()
-	offeredRate := c.history.sumCost(fleetTime-rateWindow, fleetTime) / rateWindow.Seconds()
-	queuedRate := c.history.sumCost(fleetTime, now) / (now - fleetTime).Seconds()
 
 	capacity := &c.state.Capacity
 	switch {
 	case !c.state.IsLimiting():
 		c.margin += (maxMargin - c.margin) * computeWeight(elapsed, marginRecoveryDuration)
-		*capacity = max(*capacity, (1+c.margin)*min(appliedRate, offeredRate))
-	case max(offeredRate, queuedRate) > lightRate:
+		// A short burst fits into a replica's buffers, so only a rate that has lasted is evidence.
+		const half = rateWindow / 2
+		lastingRate := min(appliedRate, c.history.measureRate(fleetTime-half, fleetTime),
+			c.history.measureRate(fleetTime-rateWindow, fleetTime-half))
+		*capacity = min(max(*capacity, (1+c.margin)*lastingRate), *capacity*(1+maxGrowthRate*elapsed.Seconds()))
+	case c.history.measureRate(fleetTime-rateWindow, now) > lightRate:
 		*capacity += (max(appliedRate, FloorRate) - *capacity) * computeWeight(elapsed, rateWindow)
 		c.margin -= c.margin * computeWeight(elapsed, rateWindow)
 	}

@@ -48,3 +48,8 @@ func (h history) findIndex(at time.Duration) int {
 func (h history) sumCost(start, end time.Duration) float64 {
 	return h[h.findIndex(end)].totalCost - h[h.findIndex(start)].totalCost
 }
+
+// measureRate returns the mean cost per second between two block times.
+func (h history) measureRate(start, end time.Duration) float64 {
+	return h.sumCost(start, end) / (end - start).Seconds()
+}
