@@ -93,7 +93,11 @@ func summarizeFleet(fleet *client.FleetStatus) string {
 	}
 	var currentCount int
 	var inMaintenance []string
+	var admission string
 	for _, site := range fleet.Sites {
+		if site.HasAnswered() && site.Report.Admission != nil && site.Report.Admission.IsLimiting {
+			admission = "\nAdmission: " + describeAdmission(site.Report)
+		}
 		if isCurrent(&site) {
 			currentCount++
 		}
@@ -105,8 +109,26 @@ func summarizeFleet(fleet *client.FleetStatus) string {
 	if fleet.Leader != "" {
 		leader = "leader " + fleet.Leader
 	}
-	return fmt.Sprintf("index %d, %s, %d of %d nodes current%s\n%s", fleet.Index, leader, currentCount,
-		len(fleet.Sites), describeExceptions(nil, inMaintenance), fleet.Writes.Message)
+	return fmt.Sprintf("index %d, %s, %d of %d nodes current%s\n%s%s", fleet.Index, leader, currentCount,
+		len(fleet.Sites), describeExceptions(nil, inMaintenance), fleet.Writes.Message, admission)
+}
+
+// describeAdmission returns "" unless report is that of a leader with sites.
+func describeAdmission(report *client.Status) string {
+	admission := report.Admission
+	if admission == nil {
+		return ""
+	}
+	limit := fmt.Sprintf("up to %.1f times the rated load", admission.WriteLimit)
+	switch {
+	case admission.SlowestSite == "":
+		return limit + ", because no site reports its lag"
+	case admission.IsLimiting:
+		return fmt.Sprintf("%s, limited by %s, which is %s further behind than usual", limit, admission.SlowestSite,
+			formatMilliseconds(&admission.QueueDelayMs))
+	default:
+		return limit + "; the sites keep up"
+	}
 }
 
 func printSites(streams *console, sites []client.SiteStatus) error {
@@ -180,6 +202,7 @@ func printSiteDetail(streams *console, site *client.SiteStatus) error {
 	addRow("Children", "%d", report.ChildCount)
 	addRow("Disk", "%s used, %s free", formatBytes(report.Disk.UsedBytes), formatBytes(report.Disk.FreeBytes))
 	addRow("Disk error", "%s", report.Disk.Error)
+	addRow("Admission", "%s", describeAdmission(report))
 	addRow("Snapshots", "%d installed", report.SnapshotsInstalled)
 	addRow("Started", "%s", formatTime(report.StartedAt))
 	addRow("Version", "%s", report.Version)

@@ -9,10 +9,16 @@ import (
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
-func (n *Node) openLagReports() {
-	n.lag = lag.NewRunner(lag.Config{
-		Self: n.self, Endpoint: n.endpoint, GetProgress: n.getProgress, Logger: n.config.Logger,
+// openLagReports starts to receive the fleet's lag. On a voter, admission then follows it.
+func (n *Node) openLagReports() *lag.Runner {
+	reports := lag.NewRunner(lag.Config{
+		Self: n.self, Endpoint: n.endpoint, GetProgress: n.getProgress, StoreChanged: n.store.Changed,
+		Logger: n.config.Logger,
 	})
+	if n.voter != nil {
+		n.voter.sequencer.FollowFleet(reports.ListReports)
+	}
+	return reports
 }
 
 func (n *Node) getProgress() lag.Progress {
@@ -26,12 +32,12 @@ func (n *Node) getProgress() lag.Progress {
 }
 
 // publishLagPeers leaves out the replicas that are not known to be alive, since they relay no reports.
-func (n *Node) publishLagPeers(peers map[string]peer.Info) {
+func (n *Node) publishLagPeers(reports *lag.Runner, peers map[string]peer.Info) {
 	liveness := n.getLiveness()
 	live := slices.DeleteFunc(slices.Collect(maps.Values(peers)), func(info peer.Info) bool {
 		return info.Role == peer.Replica && !liveness[info.Name]
 	})
-	n.lag.SetPeers(live, n.peerRegistry.ListSitesInMaintenance())
+	reports.SetPeers(live, n.peerRegistry.ListSitesInMaintenance())
 }
 
 // describeAdmission returns nil unless v leads a cluster with sites.

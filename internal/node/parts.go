@@ -24,10 +24,12 @@ const logSyncInterval = time.Second
 type part func(context.Context) error
 
 func (n *Node) listParts() []part {
+	lagReports := n.openLagReports()
 	parts := []part{
 		n.store.Run, n.gossip.Run, n.catchup.Run, n.membership.Run, n.recordCatchUp,
 		n.repeatTask("record a divergence", readinessInterval, n.divergence.savePosition),
-		n.peerRegistry.Run, n.publishPeers, n.fleet.Run,
+		n.peerRegistry.Run, n.fleet.Run, lagReports.Run,
+		func(ctx context.Context) error { return n.publishPeers(ctx, lagReports) },
 		func(ctx context.Context) error { return n.clones.Run(ctx, n.endpoint, n.config.Logger) },
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),
 		n.repeatTask("observe connectivity", settingsInterval, n.observeConnectivity),

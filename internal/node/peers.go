@@ -15,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node/roster"
+	"github.com/hulvane/epilog/internal/replication/lag"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -135,8 +136,8 @@ func (n *Node) recordSession(identity transport.Identity) (isRevoked bool) {
 	return false
 }
 
-// publishPeers tells gossip, catch-up and membership which peers exist, at each change.
-func (n *Node) publishPeers(ctx context.Context) error {
+// publishPeers tells the parts of replication which peers exist, at each change.
+func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 	for ticks := time.Tick(settingsInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -153,6 +154,7 @@ func (n *Node) publishPeers(ctx context.Context) error {
 		if n.isHistorySuperseded() {
 			n.adoptParentAddresses(peers)
 		}
+		n.publishLagPeers(lagReports, peers)
 		n.gossip.SetPeers(slices.Collect(maps.Values(peers)))
 		n.catchup.SetPeers(slices.Collect(maps.Values(peers)))
 		liveness := n.getLiveness()

@@ -82,7 +82,7 @@ func (n *Node) Status() apitypes.Status {
 				status.VoterCount++
 			}
 		}
-		status.IsVoting = !raft.Recovering
+		status.IsVoting, status.Admission = !raft.Recovering, n.voter.describeAdmission()
 		status.IsLeader, status.Leader, status.Term = raft.IsLeader, raft.Leader.Name, raft.Term
 		if raft.Recovering {
 			status.Alarms = append(status.Alarms, "not voting: "+raft.Reason)

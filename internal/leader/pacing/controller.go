@@ -126,6 +126,9 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 	// the delay that the next block will have, which keeps them from oscillating.
 	backlog := time.Duration(c.history.sumCost(fleetTime, now) / state.Capacity * float64(time.Second))
 	predictedDelay := backlog - (now - fleetTime - state.QueueDelay)
+	if fleetTime < c.history[0].time { // The queue holds blocks of an earlier leader.
+		predictedDelay = max(predictedDelay, state.QueueDelay)
+	}
 	computeGain := func(maxDelay time.Duration) float64 {
 		return min(float64(maxDelay-predictedDelay)/float64(maxDelay-minQueueDelay), 1)
 	}

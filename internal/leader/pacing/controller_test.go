@@ -14,8 +14,7 @@ func TestOverloadIsRefusedBeforeAnyCommitIsLate(t *testing.T) {
 			peakLag := f.maxLag
 			f.maxLag = 0
 			acceptedRate := offeredRate * f.offerLoad(5*time.Minute, offeredRate)
-			t.Logf("%.1f at %.1f: accepted %.2f; lag %v, later %v", offeredRate, slowestRate, acceptedRate, peakLag, f.maxLag)
-			if peakLag > 2500*time.Millisecond || f.maxLag > time.Second || acceptedRate < 0.9*slowestRate {
+			if peakLag > 2*time.Second || f.maxLag > time.Second/2 || acceptedRate < 0.9*slowestRate {
 				t.Errorf("offered %.1f to a replica that applies %.1f: accepted %.2f with a lag of %v, later %v",
 					offeredRate, slowestRate, acceptedRate, peakLag, f.maxLag)
 			}
@@ -54,7 +53,6 @@ func TestRuleSetIsStagedAtThePaceOfTheFleet(t *testing.T) {
 		for range 3 {
 			f.maxLag = 0
 			duration := f.stageRuleSet(test.cost)
-			t.Logf("%+v: %v, lag %v", test, duration, f.maxLag)
 			if duration > test.maxDuration || f.maxLag > test.maxLag {
 				t.Errorf("%+v: staging took %v with a lag of %v", test, duration, f.maxLag)
 			}
@@ -67,7 +65,6 @@ func TestReplicaThatSlowsDownLowersALearnedLimit(t *testing.T) {
 	f.offerLoad(10*time.Second, 8)
 	f.replicas[1].rate = 3
 	f.offerLoad(10*time.Second, 8)
-	t.Log(f.maxLag)
 	if f.maxLag > 3*time.Second || f.state.SlowestReplica != "site-1" {
 		t.Errorf("lag reached %v, and the state is %+v; expected 3s and site-1", f.maxLag, f.state)
 	}

@@ -49,7 +49,7 @@ func TestAdmissionFollowsTheReportedLag(t *testing.T) {
 			endSize, _ := h.measureLog()
 			rate := 2 * pacing.ComputeCost(float64(endSize-startSize), endSize-startSize, 0)
 			if rate < test.minRate || rate > test.maxRate {
-				t.Errorf("the log has %.2f times the rated load, expected %.1f to %.1f", rate, test.minRate, test.maxRate)
+				t.Errorf("log rate = %.2f, expected %.1f to %.1f", rate, test.minRate, test.maxRate)
 			}
 			refusal := ""
 			for _, reply := range h.replies {

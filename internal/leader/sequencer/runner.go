@@ -35,15 +35,14 @@ type Config struct {
 	// FetchMajorityTime returns a wall time that a majority of voters has reached. It
 	// may block briefly, and is called only if this voter leads before seeing a live log.
 	FetchMajorityTime func() time.Time
-	// ListLagReports, if set, returns the fleet's current reports.
-	ListLagReports func() []lag.Report
-	Logger         *slog.Logger
+	Logger            *slog.Logger
 }
 
 // Runner drives a Core for each term in which this voter leads.
 type Runner struct {
-	config    Config
-	startTime time.Time
+	config         Config
+	startTime      time.Time
+	listLagReports func() []lag.Report
 
 	// leadingTerm is 0 while this voter does not lead.
 	leadingTerm       atomic.Uint64
@@ -91,6 +90,9 @@ func (r *Runner) GetEndedTerm() uint64 { return r.endedTerm.Load() }
 
 // IsLeading reports, without a lock, whether the Runner sequences writes.
 func (r *Runner) IsLeading() bool { return r.leadingTerm.Load() != 0 && r.clockOffset.Load() != 0 }
+
+// FollowFleet makes admission follow the reports that listReports returns. Call it before Run.
+func (r *Runner) FollowFleet(listReports func() []lag.Report) { r.listLagReports = listReports }
 
 // GetPacing returns the limits that follow the fleet's lag, if the Runner leads a fleet.
 func (r *Runner) GetPacing() (state pacing.State, isActive bool) {
@@ -325,8 +327,8 @@ func (r *Runner) runMaintenance(now time.Duration) {
 	core := r.core
 	if now >= r.nextPacingTime {
 		r.nextPacingTime = now + pacing.UpdateInterval
-		if core.admission.hasSites && r.config.ListLagReports != nil {
-			state := core.UpdatePacing(r.config.ListLagReports())
+		if core.admission.hasSites && r.listLagReports != nil {
+			state := core.UpdatePacing(r.listLagReports())
 			r.pacingState.Store(&state)
 		} else {
 			r.pacingState.Store(nil)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -17,15 +16,15 @@ type Config struct {
 	Endpoint *transport.Endpoint
 	// GetProgress returns the state of the local replica, apart from AppliedAt.
 	GetProgress func() Progress
-	Logger      *slog.Logger
+	// StoreChanged returns a channel that is closed when the next block has been applied.
+	StoreChanged func() <-chan struct{}
+	Logger       *slog.Logger
 }
 
 // Runner drives a Core. It is safe for concurrent use.
 type Runner struct {
 	config    Config
 	startTime time.Time
-	// appliedAt is the monotonic time of the last NoteApplied.
-	appliedAt atomic.Int64
 
 	mutex sync.Mutex
 	core  *Core
@@ -43,22 +42,21 @@ func (r *Runner) Run(ctx context.Context) error {
 	if r.config.Self.Role == peer.Voter {
 		return nil
 	}
-	for ticks := time.Tick(SampleInterval); ; {
+	var appliedAt time.Duration
+	for ticks, applied := time.Tick(SampleInterval), r.config.StoreChanged(); ; {
 		select {
 		case <-ctx.Done():
 			return nil
+		case <-applied:
+			applied, appliedAt = r.config.StoreChanged(), time.Since(r.startTime)
 		case <-ticks:
+			// A block that was applied just now makes the sample too good, never too bad.
+			progress := r.config.GetProgress()
+			progress.AppliedAt = appliedAt
+			r.updateCore(func(now time.Duration) { r.core.AddSample(now, progress) })
 		}
-		// A block that is applied between these two reads makes the sample too good, never too bad.
-		appliedAt := time.Duration(r.appliedAt.Load())
-		progress := r.config.GetProgress()
-		progress.AppliedAt = appliedAt
-		r.updateCore(func(now time.Duration) { r.core.AddSample(now, progress) })
 	}
 }
-
-// NoteApplied records that the store has just applied a block.
-func (r *Runner) NoteApplied() { r.appliedAt.Store(int64(time.Since(r.startTime))) }
 
 // SetPeers is Core.SetPeers.
 func (r *Runner) SetPeers(peers []peer.Info, isInMaintenance map[string]bool) {

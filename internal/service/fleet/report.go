@@ -43,6 +43,12 @@ func codeReport(c *codec, s *apitypes.Status) {
 		codeIntegers(c, &renderer.FailingForMs)
 		codeFlags(c, &renderer.Once)
 	})
+	codeOptional(c, &s.Admission, func(admission *apitypes.Admission) {
+		codeDecimals(c, &admission.WriteLimit, &admission.StagingLimit)
+		codeTexts(c, &admission.SlowestSite)
+		codeIntegers(c, &admission.QueueDelayMs)
+		codeFlags(c, &admission.IsLimiting)
+	})
 }
 
 // appendReport encodes status, which a site built after holding a poll for held.
