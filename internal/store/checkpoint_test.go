@@ -1,0 +1,224 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// certifyCheckpoint writes the pending checkpoints and logs the attestation of the newest.
+func certifyCheckpoint(t testingT, s *Store, chain *blocktest.Chain) Checkpoint {
+	t.Helper()
+	writePendingCheckpoint(t, s)
+	manifest, _ := s.NewestCheckpoint()
+	attestation := block.CheckpointAttestation{Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash()}
+	requireNoError(t, s.Apply(chain.SealBody(&block.Body{Certificate: &attestation})))
+	checkpoint, _ := s.CertifiedCheckpoint()
+	return checkpoint
+}
+
+func countPatches(manifest *Manifest) (count int) {
+	for _, info := range manifest.Chunks {
+		if info.IsPatch {
+			count++
+		}
+	}
+	return count
+}
+
+func TestEveryNodeWritesTheSameManifest(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		m, patchCount := newModel(seed), 0
+		voter := openStore(t, Options{Directory: t.TempDir(), Voter: true})
+		restarted, installed := openStore(t, Options{Directory: t.TempDir()}),
+			openStore(t, Options{Directory: t.TempDir()})
+		for round := range 30 {
+			checkpoint := addCertifiedCheckpoint(t, voter, m, 1+m.random.IntN(3))
+			patchCount += countPatches(checkpoint.Manifest)
+			checkHead(t, voter, m)
+			applyLog(t, restarted, m)
+			if round%4 == 0 {
+				restarted = reopenStore(t, restarted)
+				writePendingCheckpoint(t, restarted)
+			}
+			if round == 15 {
+				installer, _, err := transferChunks(voter, installed, checkpoint, nil)
+				requireNoError(t, errors.Join(err, installer.Finish(t.Context(), m)))
+			}
+		}
+		expected, _ := voter.NewestCheckpoint()
+		lagging := openStore(t, Options{Directory: t.TempDir()})
+		for _, s := range []*Store{restarted, installed, lagging} {
+			applyLog(t, s, m)
+			writePendingCheckpoint(t, s)
+			actual, _ := s.NewestCheckpoint()
+			requireEqual(t, "manifest", *actual, *expected)
+			requireNoError(t, s.CheckIntegrity())
+		}
+		if patchCount < 30 {
+			t.Errorf("seed %d: the manifests had %d patches, expected the test to exercise them", seed, patchCount)
+		}
+	}
+}
+
+func TestFullCheckpointDependsOnlyOnState(t *testing.T) {
+	t.Parallel()
+	m := newModel(1)
+	for range 10 {
+		m.extendLog(4, true)
+	}
+	m.sealRandomBlock(block.Body{Checkpoint: true, IsFullCheckpoint: true})
+	var manifests []Manifest
+	for _, maxPatchCount := range []int{0, 3} {
+		options := Options{Directory: t.TempDir(), layout: testLayout}
+		options.layout.maxPatchCount = maxPatchCount
+		s := openStore(t, options)
+		applyLog(t, s, m)
+		writePendingCheckpoint(t, s)
+		manifest, _ := s.NewestCheckpoint()
+		manifests = append(manifests, *manifest)
+	}
+	requireEqual(t, "manifest after other earlier checkpoints", manifests[0], manifests[1])
+}
+
+// smallLayout is defaultLayout with about 50 shards for openLoadedStore.
+var smallLayout = layout{
+	chunkSize: 32 << 10, maxPatchCount: defaultLayout.maxPatchCount, patchPercent: defaultLayout.patchPercent,
+}
+
+// openLoadedStore returns a store with 10,000 keys in its base.
+func openLoadedStore(t *testing.T, options Options) (*Store, *workload) {
+	options.Directory, options.layout = t.TempDir(), smallLayout
+	s, load, number := openStore(t, options), newWorkload(10_000, 100), -1
+	requireNoError(t, s.Apply(load.sealPuts(load.keyCount, func() int { number++; return number }, true)))
+	writePendingCheckpoint(t, s)
+	return s, load
+}
+
+// A change of the digest is a change of format: nodes of different releases would
+// report each other's checkpoints as damage.
+func TestCheckpointsWriteAboutWhatChanged(t *testing.T) {
+	t.Parallel()
+	const markCount, changeCount = 60, 100 // Each mark changes 1% of the keys.
+	s, load := openLoadedStore(t, Options{Retention: time.Nanosecond})
+	initial, digest := s.Stats(), sha256.New()
+	for range markCount {
+		before := s.Stats().CheckpointBytes
+		requireNoError(t, s.Apply(load.sealPuts(changeCount, load.drawUniform, true)))
+		writePendingCheckpoint(t, s)
+		stats := s.Stats()
+		if written := int64(stats.CheckpointBytes - before); written > initial.BaseBytes/4 {
+			t.Errorf("one checkpoint wrote %d of %d bytes, expected compactions to be spread", written,
+				initial.BaseBytes)
+		}
+		if stats.BaseBytes > initial.BaseBytes*13/10 {
+			t.Errorf("the base grew from %d to %d bytes, expected at most 30%%", initial.BaseBytes, stats.BaseBytes)
+		}
+		manifest, _ := s.NewestCheckpoint()
+		for _, info := range manifest.Chunks {
+			digest.Write(appendChunkInfo(nil, &info))
+		}
+	}
+	written := int64(s.Stats().CheckpointBytes - initial.CheckpointBytes)
+	if written > initial.BaseBytes*markCount/10 {
+		t.Errorf("checkpoints wrote %d bytes, expected under a tenth of %d rewrites of %d", written, markCount,
+			initial.BaseBytes)
+	}
+	requireEqual(t, "keys", s.Stats().BaseKeys, int64(load.keyCount))
+	requireEqual(t, "digest of the manifests", fmt.Sprintf("%x", digest.Sum(nil)[:8]), "2a64e6d0f50467d9")
+}
+
+func TestShardsSplitAndMerge(t *testing.T) {
+	t.Parallel()
+	s, load := openLoadedStore(t, Options{})
+	checkShards := func(ops []kv.Op) {
+		t.Helper()
+		for batch := range slices.Chunk(ops, len(ops)/10) {
+			transactions := []block.Transaction{{Modifies: true, Ops: batch}}
+			requireNoError(t, s.Apply(load.chain.SealBody(&block.Body{Checkpoint: true, Transactions: transactions})))
+			writePendingCheckpoint(t, s)
+		}
+		base := s.Acquire().base
+		shards := base.spaces[kv.User]
+		if meanSize := int(base.size) / len(shards); meanSize < smallLayout.chunkSize/4 {
+			t.Errorf("%d shards have a mean of %d bytes, expected small ones to merge", len(shards), meanSize)
+		}
+		for file := range base.scanChunks() {
+			if file.info.Size > smallLayout.chunkSize*21/10 {
+				t.Errorf("a chunk has %d bytes, expected it to split", file.info.Size)
+			}
+		}
+	}
+	var inserts, deletes []kv.Op
+	for i := range 5000 {
+		inserts = append(inserts, kv.Op{
+			Key: fmt.Appendf(appendWorkloadKey(nil, 5000), "/%d", i), Value: load.drawValue(),
+		})
+	}
+	for i := range load.keyCount * 95 / 100 {
+		deletes = append(deletes, kv.Op{Kind: kv.Delete, Key: appendWorkloadKey(nil, i*7919%load.keyCount)})
+	}
+	checkShards(inserts)
+	checkShards(append(deletes, kv.DeletePrefix(kv.User, append(appendWorkloadKey(nil, 5000), '/'))))
+	requireEqual(t, "keys", s.Stats().BaseKeys, int64(load.keyCount*5/100))
+}
+
+func TestReplicaKeepsRecentAndRetainedCheckpoints(t *testing.T) {
+	t.Parallel()
+	s, load := openLoadedStore(t, Options{Retention: 10 * time.Minute})
+	var checkpoints []Checkpoint
+	for minute := range 12 {
+		load.chain.Time += int64(time.Minute)
+		requireNoError(t, s.Apply(load.sealPuts(1000, load.drawUniform, true)))
+		checkpoints = append(checkpoints, certifyCheckpoint(t, s, load.chain))
+		if minute < 3 {
+			s.RetainCheckpoint(checkpoints[minute].Manifest.Hash())
+		}
+	}
+	for _, isRestarted := range []bool{false, true} {
+		if isRestarted {
+			s = reopenStore(t, s)
+		}
+		for minute, checkpoint := range checkpoints {
+			_, found := s.FindCheckpoint(checkpoint.Manifest.Hash())
+			requireEqual(t, fmt.Sprint("checkpoint ", minute, " is kept"), found, minute < maxLeaseCount || minute >= 6)
+			for i := 0; found && i < len(checkpoint.Manifest.Chunks); i++ {
+				_, err := readChunk(s, checkpoint.Manifest.Chunks[i].Hash)
+				requireNoError(t, err)
+			}
+		}
+	}
+	requireNoError(t, s.dropOldCheckpoints())
+	requireEqual(t, "chunk files", len(listFiles(t, s.options.Directory, "*/chunks/*")),
+		len(listChunks(s.generation.Load().checkpoints...)))
+	requireEqual(t, "manifest files", len(listFiles(t, s.options.Directory, "*/manifests/*")), 6)
+}
+
+func TestCheckpointIsNeededAfterAMinuteOfReferenceLoad(t *testing.T) {
+	t.Parallel()
+	s, load := openStore(t, Options{Directory: t.TempDir()}), newWorkload(1000, 1)
+	requireNoError(t, s.Apply(load.sealPuts(1, load.drawUniform, true)))
+	writePendingCheckpoint(t, s)
+	for second := 1; second <= 60; second++ {
+		requireEqual(t, fmt.Sprint("NeedsCheckpoint before second ", second), s.NeedsCheckpoint(), false)
+		load.chain.Time += int64(time.Second)
+		requireNoError(t, s.Apply(load.sealPuts(3000, load.drawUniform, false)))
+	}
+	requireEqual(t, "NeedsCheckpoint", s.NeedsCheckpoint(), true)
+	requireNoError(t, s.Apply(load.sealPuts(1, load.drawUniform, true)))
+	requireEqual(t, "NeedsCheckpoint with a pending mark", s.NeedsCheckpoint(), false)
+}
+
+func TestRestsShrinkGraduallyWithMemoryLoad(t *testing.T) {
+	for load, expected := range map[float64]time.Duration{0: 100, 1: 100, 1.5: 50, 2: 0, 5: 0} {
+		requireEqual(t, fmt.Sprint("rest at load ", load), shortenRest(100, load), expected)
+	}
+}

@@ -1,0 +1,87 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// countFailedReads requires that every key of load is found or reports damage.
+func countFailedReads(t *testing.T, s *Store, load *workload) (count int) {
+	t.Helper()
+	for number := range load.keyCount {
+		view := s.Acquire()
+		_, found := view.GetItem(kv.User, appendWorkloadKey(nil, number))
+		if view.Err() != nil {
+			count++
+		} else if !found {
+			t.Fatalf("key %d is absent, and no damage is reported", number)
+		}
+	}
+	return count
+}
+
+func TestDamagedChunkCostsOneChunkWhileOthersAreServed(t *testing.T) {
+	t.Parallel()
+	for name, damageFile := range map[string]func(path string) error{
+		"missing":   os.Remove,
+		"truncated": func(path string) error { return os.Truncate(path, 0) },
+		"flipped":   func(path string) error { flipBit(t, path, 5000); return nil },
+	} {
+		source, load := openLoadedStore(t, Options{Voter: true})
+		directory := copyDirectory(t, source.options.Directory)
+		manifest, _ := source.NewestCheckpoint()
+		damaged := manifest.Chunks[3]
+		requireNoError(t, damageFile(getChunkPath(disk{root: directory}.getChunkDirectory(1), damaged.Hash)))
+		s := openStore(t, Options{Directory: directory, layout: smallLayout})
+		if count := countFailedReads(t, s, load); count == 0 || count > damaged.ItemCount {
+			t.Errorf("%s: %d reads failed, expected 1 to %d", name, count, damaged.ItemCount)
+		}
+		// The source moves on, and the damaged store applies without writing checkpoints.
+		for range 3 {
+			next := load.sealPuts(2000, load.drawUniform, true)
+			requireNoError(t, errors.Join(source.Apply(next), s.Apply(next), writeCheckpoints(t.Context(), source)))
+		}
+		requireNoError(t,
+			errors.Join(s.writePendingCheckpoints(t.Context()), (&scrubber{store: s}).runStep(t.Context())))
+		requireEqual(t, "damaged chunks", s.ListDamagedChunks(), []ChunkInfo{damaged})
+		requireEqual(t, "NeedsSnapshot, HasChunk", []bool{s.NeedsSnapshot(), s.HasChunk(damaged.Hash)},
+			[]bool{false, false})
+
+		data, err := readChunk(source, damaged.Hash)
+		requireNoError(t, err)
+		if err := s.RepairChunk(damaged.Hash, data[1:]); !errors.Is(err, ErrUnexpectedChunk) {
+			t.Errorf("RepairChunk of other bytes: error %v, expected ErrUnexpectedChunk", err)
+		}
+		requireNoError(t, errors.Join(s.RepairChunk(damaged.Hash, data), s.CheckIntegrity()))
+		requireEqual(t, "failed reads after the repair", countFailedReads(t, s, load), 0)
+		writePendingCheckpoint(t, s)
+		actual, _ := s.NewestCheckpoint()
+		expected, _ := source.NewestCheckpoint()
+		requireEqual(t, "manifest hash", actual.Hash(), expected.Hash())
+	}
+}
+
+func TestUnrepairedChunkNeedsSnapshot(t *testing.T) {
+	t.Parallel()
+	s := openStore(t, Options{Directory: t.TempDir()})
+	s.generation.Load().chunkDamage.Store(&chunkDamage{updatedAt: time.Now().Add(-chunkRepairTimeout - time.Second)})
+	requireEqual(t, "NeedsSnapshot", s.NeedsSnapshot(), true)
+}
+
+func TestDamagedManifestFallsBackToOlderCheckpoint(t *testing.T) {
+	t.Parallel()
+	m, s := newModel(2), openStore(t, Options{Directory: t.TempDir()})
+	addCertifiedCheckpoint(t, s, m, 10)
+	expected := addCertifiedCheckpoint(t, s, m, 3).Manifest
+	flipBit(t, s.disk.getManifestPath(1, expected.Hash()), 50)
+	s = reopenStore(t, s)
+	requireEqual(t, "head", s.Head(), m.chain.Head)
+	checkHead(t, s, m)
+	writePendingCheckpoint(t, s)
+	actual, _ := s.CertifiedCheckpoint()
+	requireEqual(t, "manifest", *actual.Manifest, *expected)
+}
