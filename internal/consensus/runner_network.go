@@ -60,7 +60,7 @@ func (n *network) sendMessage(message Message) {
 	if !found {
 		return
 	}
-	if message.Datagram && len(message.Payload) <= transport.MaxDatagramPayload {
+	if message.Datagram && len(message.Payload) <= transport.BaseDatagramPayload {
 		// Two copies turn 20% loss into 4%.
 		n.endpoint.SendDatagrams(address, transport.ChannelRaft, message.Payload, message.Payload)
 	} else if err := n.endpoint.SendMessage(address, transport.ChannelRaft, message.Payload); err != nil {

@@ -22,7 +22,7 @@ type burstCounter struct {
 }
 
 func (c *burstCounter) countPacket(from, _ netip.AddrPort, packet []byte) (isDropped bool) {
-	if now := time.Now(); len(packet) > transport.MaxDatagramPayload {
+	if now := time.Now(); len(packet) > transport.BaseDatagramPayload {
 		c.packetCount.Add(1)
 		if !now.Equal(c.lastSentAt[from]) {
 			c.lastSentAt[from] = now
@@ -68,6 +68,29 @@ func TestBulkBatchesPacketsDespiteSchedulingDelay(t *testing.T) {
 		// Waking every millisecond gives 2.9 packets per burst.
 		if utilization < 0.6 || packetsPerBurst < 3.5 {
 			t.Error("expected a utilization of at least 0.6 and at least 3.5 packets per burst")
+		}
+	})
+}
+
+func TestBulkRateLimitCoversAllPeers(t *testing.T) {
+	const limit, duration = 2e6, 5 * time.Second
+	runPair(t, transporttest.Conditions{Loss: 0.05}, func(t *testing.T, p *pair) {
+		p.server.HandleCalls(transport.ChannelCatchup, respondWith(generatePayload(512<<10)))
+		p.server.SetBulkRateLimit(limit)
+		ctx, cancel := context.WithTimeout(t.Context(), duration)
+		defer cancel()
+		var workers sync.WaitGroup
+		for _, receiver := range []*transport.Endpoint{p.client, p.client, p.Listen("other", peer.Replica)} {
+			workers.Go(func() {
+				for ctx.Err() == nil {
+					_, _ = receiver.CallBulk(ctx, p.server.LocalAddress(), transport.ChannelCatchup, nil)
+				}
+			})
+		}
+		workers.Wait()
+		rate := float64(p.server.Stats().BulkBytesSent) / duration.Seconds()
+		if rate < 0.85*limit || rate > 1.02*limit {
+			t.Errorf("sent %.0f bytes/s, expected about %.0f", rate, limit)
 		}
 	})
 }

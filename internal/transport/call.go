@@ -41,6 +41,10 @@ func (e *Endpoint) Call(ctx context.Context, to netip.AddrPort, channel Channel,
 	return e.performCall(ctx, to, reliable.Header{Kind: reliable.KindRequest, Channel: uint8(channel)}, request)
 }
 
+// SetBulkRateLimit limits this endpoint's bulk responses, to all peers together, in the unit of
+// Stats.BulkBytesSent. Zero removes the limit, and less than 64 KB/s counts as that.
+func (e *Endpoint) SetBulkRateLimit(bytesPerSecond float64) { e.uplink.SetRateLimit(bytesPerSecond) }
+
 // CallBulk is Call with a response that uses only spare bandwidth.
 func (e *Endpoint) CallBulk(ctx context.Context, to netip.AddrPort, channel Channel, request []byte) ([]byte, error) {
 	return e.performCall(ctx, to, reliable.Header{Kind: reliable.KindBulkRequest, Channel: uint8(channel)}, request)

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"syscall"
 	"time"
+
+	"github.com/hulvane/epilog/internal/transport/udp"
 )
 
 // SendFailure is a send that the kernel refused for another reason than congestion.
@@ -33,17 +35,25 @@ func (e *Endpoint) GetConnectivity() Connectivity {
 	}
 }
 
-func (e *Endpoint) recordSend(to netip.AddrPort, err error) {
+func (e *Endpoint) recordSend(batch *udp.Batch, err error) {
 	if err == nil {
-		if failure := e.sendFailure.Load(); failure != nil && failure.To == to {
-			e.sendFailure.CompareAndSwap(failure, nil)
+		failure := e.sendFailure.Load()
+		for index := 0; failure != nil && index < batch.Len(); index++ {
+			if batch.Destination(index) == failure.To {
+				e.sendFailure.CompareAndSwap(failure, nil)
+			}
 		}
 		return
 	}
 	e.counters.sendErrors.Add(1)
-	if !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.ENOBUFS) {
-		e.sendFailure.Store(&SendFailure{From: e.LocalAddress(), To: to, Err: err, Time: time.Now()})
+	if errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.ENOBUFS) {
+		return
 	}
+	failure := &SendFailure{From: e.LocalAddress(), To: batch.Destination(0), Err: err, Time: time.Now()}
+	if sendError, ok := errors.AsType[*udp.SendError](err); ok {
+		failure.To, failure.Err = sendError.To, sendError.Err
+	}
+	e.sendFailure.Store(failure)
 }
 
 // FindSessionAddress returns the address of the newest session with the peer called

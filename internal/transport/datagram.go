@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net/netip"
+	"time"
 
 	"github.com/hulvane/epilog/internal/transport/udp"
 )
@@ -17,43 +18,58 @@ func (e *Endpoint) HandleDatagrams(channel Channel, handler func(from Identity, 
 	e.datagramHandlers[channel].Store(&handler)
 }
 
-// SendDatagrams sends each payload as one packet, which arrives at most once. It
+// Datagram is one payload for one peer.
+type Datagram struct {
+	To      netip.AddrPort
+	Payload []byte
+}
+
+// SendDatagrams sends each payload as one datagram, which arrives at most once. It
 // neither blocks nor retains payloads. Without a session it starts a handshake
 // and queues a few. A payload above MaxDatagramPayload is dropped.
 func (e *Endpoint) SendDatagrams(to netip.AddrPort, channel Channel, payloads ...[]byte) {
-	batch := batches.Get().(*udp.Batch)
+	batch, now := batches.Get().(*udp.Batch), e.now()
 	defer batches.Put(batch)
-	for len(payloads) > 0 {
-		l, err := e.lockLink(to)
-		if err != nil {
-			e.counters.datagramsDropped.Add(uint64(len(payloads)))
-			return
-		}
-		// One packet of the batch is left for a ping.
-		count := min(len(payloads), udp.MaxBatchCount-1)
-		l.sealDatagramsLocked(batch, channel, payloads[:count])
-		l.mutex.Unlock()
-		e.sendBatch(l.address, batch)
-		payloads = payloads[count:]
+	for _, payload := range payloads {
+		e.appendDatagram(batch, channel, Datagram{to, payload}, now)
 	}
+	e.sendBatch(batch)
 }
 
-func (l *link) sealDatagramsLocked(batch *udp.Batch, channel Channel, payloads [][]byte) {
-	now := l.endpoint.now()
+// SendBatch is SendDatagrams for any number of peers, with one system call for about
+// 60 datagrams. Those for one peer are cheapest when they are consecutive.
+func (e *Endpoint) SendBatch(channel Channel, datagrams []Datagram) {
+	batch, now := batches.Get().(*udp.Batch), e.now()
+	defer batches.Put(batch)
+	for _, datagram := range datagrams {
+		e.appendDatagram(batch, channel, datagram, now)
+	}
+	e.sendBatch(batch)
+}
+
+// appendDatagram first sends batch if datagram cannot join it.
+func (e *Endpoint) appendDatagram(batch *udp.Batch, channel Channel, datagram Datagram, now time.Duration) {
+	if len(datagram.Payload) > MaxDatagramPayload {
+		e.counters.datagramsDropped.Add(1)
+		return
+	}
+	if !hasRoomForFrame(batch) ||
+		batch.Len() > 0 && batch.Destination(0).Addr().Is4() != datagram.To.Addr().Unmap().Is4() {
+		e.sendBatch(batch)
+	}
+	l, err := e.lockLink(datagram.To)
+	if err != nil {
+		e.counters.datagramsDropped.Add(1)
+		return
+	}
+	defer l.mutex.Unlock()
 	s := l.prepareSendLocked(now)
-	for _, payload := range payloads {
-		switch {
-		case len(payload) > MaxDatagramPayload:
-			l.endpoint.counters.datagramsDropped.Add(1)
-		case s == nil:
-			l.queueDatagramLocked(channel, payload)
-		default:
-			l.sealDatagramLocked(s, batch, channel, payload)
-		}
+	if s == nil {
+		l.queueDatagramLocked(channel, datagram.Payload)
+		return
 	}
-	if s != nil {
-		l.appendPingLocked(s, batch, now)
-	}
+	l.sealDatagramLocked(s, batch, channel, datagram.Payload)
+	l.appendPingLocked(s, batch, now)
 }
 
 func (l *link) sealDatagramLocked(s *session, batch *udp.Batch, channel Channel, payload []byte) {

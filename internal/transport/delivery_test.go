@@ -20,7 +20,7 @@ import (
 var parityMessageCount = flag.Int("parity-messages", 2000, "messages for each loss rate in the parity test")
 
 // boundarySizes surround the shard and fragment sizes.
-var boundarySizes = []int{0, 1, 1179, 1180, 1184, 5000, 75735, 75736, 75737, 151472, 400_000, 3}
+var boundarySizes = []int{0, 1, 1179, 1180, 1184, 1401, 1402, 5000, 75735, 75736, 75737, 151472, 400_000, 3}
 
 func checkMessagesAndCalls(t *testing.T, p *pair) {
 	const roundCount = 2

@@ -21,6 +21,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport/auth"
 	"github.com/hulvane/epilog/internal/transport/reliable"
+	"github.com/hulvane/epilog/internal/transport/secure"
 	"github.com/hulvane/epilog/internal/transport/udp"
 )
 
@@ -45,7 +46,11 @@ const (
 
 // Payload limits in bytes.
 const (
-	MaxDatagramPayload = 1200
+	// MaxDatagramPayload works on every path. It takes two packets where the MTU is under
+	// 1,500 bytes or not yet known.
+	MaxDatagramPayload = udp.MaxPacketSize - secure.DataOverhead - 1
+	// BaseDatagramPayload always takes one packet, which suits traffic to many peers in turn.
+	BaseDatagramPayload = maxBaseFrameSize - 1
 	// MaxMessageSize also limits requests and responses, except on ChannelForward.
 	MaxMessageSize = 32 << 20
 	MaxForwardSize = 300 << 20
@@ -246,16 +251,16 @@ func (e *Endpoint) addLink(address netip.AddrPort) error {
 
 var batches = sync.Pool{New: func() any { return new(udp.Batch) }}
 
-// sendBatch transmits and empties batch.
-func (e *Endpoint) sendBatch(to netip.AddrPort, batch *udp.Batch) {
+// sendBatch transmits and empties batch, whose destinations have one IP version.
+func (e *Endpoint) sendBatch(batch *udp.Batch) {
 	if batch.Len() > 0 && !e.isIsolated.Load() {
 		e.counters.packetsSent.Add(uint64(batch.Len()))
 		e.counters.bytesSent.Add(uint64(batch.Size()))
-		socket, err := e.selectSocket(to.Addr())
+		socket, err := e.selectSocket(batch.Destination(0).Addr())
 		if err == nil {
-			err = socket.Send(to, batch)
+			err = socket.Send(batch)
 		}
-		e.recordSend(to, err)
+		e.recordSend(batch, err)
 	}
 	batch.Reset()
 }

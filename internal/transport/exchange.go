@@ -128,7 +128,7 @@ func (l *link) flushFrames() {
 	defer l.mutex.Unlock()
 	for l.fillBatchLocked(batch); batch.Len() > 0; l.fillBatchLocked(batch) {
 		l.mutex.Unlock()
-		l.endpoint.sendBatch(l.address, batch)
+		l.endpoint.sendBatch(batch)
 		l.mutex.Lock()
 	}
 	l.isFlushing = false
@@ -142,12 +142,12 @@ func (l *link) fillBatchLocked(batch *udp.Batch) {
 		return
 	}
 	conn := l.exchange.conn
+	l.path.HasLargeMTU = l.mtu.isLarge
 	if err := conn.Advance(now); err != nil {
 		l.closeLocked(err)
 		return
 	}
-	// One packet of the batch is left for a ping.
-	for batch.Len() < udp.MaxBatchCount-1 {
+	for hasRoomForFrame(batch) {
 		frame, isRetransmission := conn.Poll(getFrameBuffer(batch), now)
 		if frame == nil {
 			break

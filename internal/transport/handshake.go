@@ -83,8 +83,9 @@ func newHandshaker(e *Endpoint) *handshaker {
 
 // enqueuePacket copies packet, or drops it if the queue is full.
 func (h *handshaker) enqueuePacket(packet udp.Packet) {
+	packet.Data = bytes.Clone(packet.Data)
 	select {
-	case h.packets <- udp.Packet{From: packet.From, Data: bytes.Clone(packet.Data)}:
+	case h.packets <- packet:
 	default:
 	}
 }
@@ -191,7 +192,7 @@ func (h *handshaker) sendPacket(to netip.AddrPort, packet []byte, copyCount int)
 	batch := batches.Get().(*udp.Batch)
 	defer batches.Put(batch)
 	for range copyCount {
-		batch.Commit(append(batch.NextBuffer(), packet...))
+		batch.Commit(udp.Route{To: to}, append(batch.NextBuffer(), packet...))
 	}
-	h.endpoint.sendBatch(to, batch)
+	h.endpoint.sendBatch(batch)
 }

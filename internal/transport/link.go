@@ -53,6 +53,7 @@ type link struct {
 
 	path           reliable.Path
 	probe          pathProbe
+	mtu            mtuDiscovery
 	lastReceivedAt time.Duration
 
 	// exchange is nil until the first message or call.
@@ -72,6 +73,8 @@ type session struct {
 	rekeyAt time.Duration
 	// isConfirmed is set once the peer is known to have the session.
 	isConfirmed bool
+	// halves is nil until a split frame arrives.
+	halves *frameReassembler
 }
 
 func (l *link) findSessionLocked(id secure.SessionID) *session {
@@ -129,7 +132,7 @@ func (l *link) addSessionLocked(s *session, startedAt time.Duration) bool {
 			return false
 		}
 		l.resetExchangeLocked(errPeerReset)
-		l.sessions, l.boundAt = nil, s.establishedAt
+		l.sessions, l.boundAt, l.mtu = nil, s.establishedAt, mtuDiscovery{}
 	}
 	l.sessions = append(slices.Clip(l.sessions[max(0, len(l.sessions)+1-maxSessionCount):]), s)
 	l.lastReceivedAt = s.establishedAt
@@ -169,11 +172,22 @@ func (l *link) closeLocked(cause error) {
 	e.linksMutex.Unlock()
 }
 
-// sealFrameLocked adds to batch a packet with frame, which is built in
-// getFrameBuffer(batch).
+// hasRoomForFrame reports whether batch can take both halves of a split frame, and a ping.
+func hasRoomForFrame(batch *udp.Batch) bool { return batch.Len()+3 <= udp.MaxBatchCount }
+
+// sealFrameLocked adds frame, which is built in getFrameBuffer(batch), to batch.
 func (l *link) sealFrameLocked(s *session, batch *udp.Batch, frame []byte) {
-	batch.Commit(s.Seal(batch.NextBuffer(), frame))
-	batch.AllowOffload = l.path.Loss() < maxOffloadLoss
+	l.mtu.recordFrame(len(frame))
+	if len(frame) > maxBaseFrameSize && !l.mtu.isLarge {
+		l.sealSplitFrameLocked(s, batch, frame)
+	} else {
+		l.sealPacketLocked(s, batch, frame)
+	}
+}
+
+func (l *link) sealPacketLocked(s *session, batch *udp.Batch, frame []byte) {
+	batch.Commit(udp.Route{To: l.address, AllowOffload: l.path.Loss() < maxOffloadLoss},
+		s.Seal(batch.NextBuffer(), frame, l.mtu.receivedCount))
 	l.probe.sentCount++
 	l.endpoint.uplink.RecordFrame(frame)
 }
@@ -189,7 +203,7 @@ func (l *link) sendFrame(id secure.SessionID, frame []byte) {
 		l.sealFrameLocked(s, batch, append(getFrameBuffer(batch), frame...))
 	}
 	l.mutex.Unlock()
-	l.endpoint.sendBatch(l.address, batch)
+	l.endpoint.sendBatch(batch)
 }
 
 // notifyAndClose tells the peer, so that its calls fail without a timeout.
@@ -202,7 +216,7 @@ func (l *link) notifyAndClose() {
 	}
 	l.closeLocked(ErrClosed)
 	l.mutex.Unlock()
-	l.endpoint.sendBatch(l.address, batch)
+	l.endpoint.sendBatch(batch)
 }
 
 // maintainSessions removes the sessions that are too old or no longer trusted,

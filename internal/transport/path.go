@@ -11,10 +11,13 @@ import (
 
 const (
 	// A ping accompanies other traffic: after maxPingSpacing packets, or after
-	// minPingSpacing packets and pingInterval. An idle link sends none.
+	// minPingSpacing packets and pingInterval. An idle link sends none. The interval is
+	// long because a relay sends to dozens of peers, and each ping wakes both hosts.
 	minPingSpacing = 8
 	maxPingSpacing = 256
-	pingInterval   = 500 * time.Millisecond
+	pingInterval   = 5 * time.Second
+	// firstPingInterval applies until the peer has reported minLossSamples/2 packets.
+	firstPingInterval = 500 * time.Millisecond
 
 	// The loss counts are halved at maxLossSamples packets, or after lossHalfLife
 	// if they cover minLossSamples packets.
@@ -69,29 +72,40 @@ func (p *pathProbe) recordPacket(advance uint64, now time.Duration) {
 	}
 }
 
-// appendPingLocked adds a ping to batch if one is due and fits.
+// appendPingLocked adds a ping to batch if one is due. It must follow every series of frames.
 func (l *link) appendPingLocked(s *session, batch *udp.Batch, now time.Duration) {
 	p := &l.probe
-	if !batch.IsFull() &&
-		(p.sentCount >= maxPingSpacing || p.sentCount >= minPingSpacing && now-p.pingedAt >= pingInterval) {
-		p.sentCount, p.pingedAt = 0, now
-		l.sealFrameLocked(s, batch,
-			binary.LittleEndian.AppendUint64(append(getFrameBuffer(batch), framePing), uint64(now)))
+	interval := pingInterval
+	if l.path.SampleCount < minLossSamples/2 {
+		interval = firstPingInterval
 	}
+	isPadded := l.mtu.startProbe(l.path.RoundTrip, now)
+	if !isPadded && p.sentCount < maxPingSpacing && (p.sentCount < minPingSpacing || now-p.pingedAt < interval) {
+		return
+	}
+	p.sentCount, p.pingedAt = 0, now
+	ping := binary.LittleEndian.AppendUint64(append(getFrameBuffer(batch), framePing), uint64(now))
+	if isPadded {
+		ping = append(ping, make([]byte, maxFrameSize-len(ping))...)
+	}
+	l.sealPacketLocked(s, batch, ping)
 }
 
-func (l *link) answerPing(s *session, body []byte) {
+func (l *link) answerPing(s *session, body []byte, isLarge bool) {
 	pong := binary.LittleEndian.AppendUint64(append(make([]byte, 0, 16), framePong), wire.NewReader(body).Uint64())
 	l.mutex.Lock()
 	pong = binary.LittleEndian.AppendUint16(pong, uint16(l.probe.expectedCount-l.probe.receivedCount))
 	pong = binary.LittleEndian.AppendUint16(pong, uint16(l.probe.expectedCount))
 	l.mutex.Unlock()
-	l.sendFrame(s.ID, pong)
+	l.sendFrame(s.ID, wire.AppendBool(pong, isLarge))
 }
 
 func (l *link) receivePongLocked(body []byte, now time.Duration) error {
 	reader := wire.NewReader(body)
 	l.path.AddRoundTrip(now - time.Duration(reader.Uint64()))
 	l.path.LostCount, l.path.SampleCount = reader.Uint16(), reader.Uint16()
+	if reader.Bool() {
+		l.mtu.confirmLargePackets()
+	}
 	return reader.Err()
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	maxPendingDatagrams = udp.MaxBatchCount
+	maxPendingDatagrams = 64
 	// maxPendingAge exceeds a handshake at 20% loss and a 320 ms round trip. What
 	// is older was sent while the peer was down, and would delay fresh traffic.
 	maxPendingAge = 1500 * time.Millisecond
@@ -64,12 +64,15 @@ func (l *link) sendPendingLocked(s *session) {
 	defer batches.Put(batch)
 	for _, datagram := range l.pending.datagrams {
 		if s.establishedAt-datagram.queuedAt <= maxPendingAge {
+			if !hasRoomForFrame(batch) {
+				l.endpoint.sendBatch(batch)
+			}
 			l.sealDatagramLocked(s, batch, datagram.channel, datagram.payload)
 		} else {
 			l.endpoint.counters.datagramsDropped.Add(1)
 		}
 	}
-	l.endpoint.sendBatch(l.address, batch)
+	l.endpoint.sendBatch(batch)
 	for _, message := range l.pending.messages {
 		if s.establishedAt-message.queuedAt <= maxPendingAge {
 			// Only a queue that calls have filled can fail this, which drops the message.

@@ -19,6 +19,9 @@ const (
 	// frameConfirm tells the initiator that its finish packet arrived.
 	frameConfirm
 	frameClose
+	// The halves of a split frame are in consecutive packets.
+	frameFirstHalf
+	frameSecondHalf
 )
 
 // receiveErrorPause keeps a persistent socket error from spinning.
@@ -62,44 +65,50 @@ func (e *Endpoint) receiveData(id secure.SessionID, packet udp.Packet, now time.
 	if l == nil {
 		return false
 	}
-	s, frame := l.openPacket(id, packet.Data, now)
+	s, frame := l.openPacket(id, packet, now)
 	switch {
 	case s == nil:
 		return false
 	case frame == nil:
-		e.counters.packetsRejected.Add(1)
 	case frame[0] < reliable.ChannelCount:
 		if handler := e.datagramHandlers[frame[0]].Load(); handler != nil {
 			(*handler)(s.identity, frame[1:])
 		}
 	case frame[0] == framePing:
-		l.answerPing(s, frame[1:])
+		l.answerPing(s, frame[1:], isLargePacket(packet))
 	}
 	return true
 }
 
-// openPacket decrypts packet and handles the frames that change link state.
-func (l *link) openPacket(id secure.SessionID, packet []byte, now time.Duration) (*session, []byte) {
+// openPacket decrypts packet and handles the frames that change link state. It returns
+// no frame for a rejected packet, or for half of a frame.
+func (l *link) openPacket(id secure.SessionID, packet udp.Packet, now time.Duration) (*session, []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	s := l.findSessionLocked(id)
 	if s == nil {
 		return nil, nil
 	}
-	frame, advance := s.Open(packet)
+	frame, advance := s.Open(packet.Data)
 	if frame == nil {
+		l.endpoint.counters.packetsRejected.Add(1)
 		return s, nil
 	}
 	s.isConfirmed, l.lastReceivedAt = true, now
 	l.endpoint.counters.packetsAuthenticated.Add(1)
 	l.probe.recordPacket(advance, now)
+	l.mtu.recordPacket(packet, advance > 0)
+	if frame[0] == frameFirstHalf || frame[0] == frameSecondHalf {
+		frame = s.reassembleFrame(frame, secure.GetCounter(packet.Data))
+	}
 	var err error
 	switch {
+	case frame == nil:
 	case frame[0] == framePong:
 		err = l.receivePongLocked(frame[1:], now)
 	case frame[0] == frameClose:
 		l.closeLocked(errPeerClosed)
-	case frame[0] > frameClose:
+	case frame[0] > frameSecondHalf:
 		x := l.getExchangeLocked()
 		x.sender = &s.identity
 		err = x.conn.Receive(frame, now)

@@ -6,6 +6,8 @@ import "sync/atomic"
 type Stats struct {
 	// Bytes are UDP payload bytes.
 	PacketsSent, PacketsReceived, BytesSent, BytesReceived uint64
+	// BulkBytesSent counts the packets of bulk responses, with their IP and UDP headers.
+	BulkBytesSent uint64
 	// PacketsRejected were malformed, of another version, forged or replayed.
 	PacketsRejected uint64
 	// SendErrors counts batches that the kernel refused in whole or in part.
@@ -37,6 +39,6 @@ func (e *Endpoint) Stats() Stats {
 		PacketsRejected: c.packetsRejected.Load(), SendErrors: c.sendErrors.Load(),
 		DatagramsDropped: c.datagramsDropped.Load(), Retransmissions: c.retransmissions.Load(),
 		Handshakes: c.handshakes.Load(), HandshakesRejected: c.handshakesRejected.Load(),
-		Sessions: int(c.sessions.Load()),
+		Sessions: int(c.sessions.Load()), BulkBytesSent: e.uplink.GetBackgroundSize(),
 	}
 }

@@ -135,8 +135,8 @@ func (n *testNode) routePacket(to netip.AddrPort) (receiver *testNode, delay tim
 
 func (n *testNode) SendDatagrams(to netip.AddrPort, _ transport.Channel, payloads ...[]byte) {
 	for _, payload := range payloads {
-		if len(payload) > transport.MaxDatagramPayload {
-			n.fleet.t.Errorf("datagram of %d bytes exceeds MaxDatagramPayload", len(payload))
+		if len(payload) > transport.BaseDatagramPayload {
+			n.fleet.t.Errorf("datagram of %d bytes exceeds BaseDatagramPayload", len(payload))
 		}
 		n.fleet.sentBytes.Add(int64(len(payload)))
 		if receiver, delay := n.routePacket(to); receiver != nil {

@@ -187,7 +187,7 @@ func (m *Membership) buildListConfig(adapter *transportAdapter) *memberlist.Conf
 	// LZW allocates 64 KB for each packet. The adapter compresses streams instead.
 	config.EnableCompression = false
 	const checksumSize = 5
-	config.UDPBufferSize = transport.MaxDatagramPayload - checksumSize
+	config.UDPBufferSize = transport.BaseDatagramPayload - checksumSize
 	return config
 }
 

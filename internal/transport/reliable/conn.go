@@ -83,7 +83,7 @@ func NewConn(path *Path, budget *Budget, uplink *Uplink, handler Handler) *Conn 
 // Send queues message.
 func (c *Conn) Send(message *Outgoing) error {
 	l := &c.small
-	if message.IsBackground && len(message.Payload) > maxShardSize {
+	if message.IsBackground && len(message.Payload) > baseShardSize {
 		l = &c.bulk
 	} else if len(message.Payload) > fragmentSize {
 		l = &c.large

@@ -123,7 +123,7 @@ func buildShardFrame(number uint64, records ...record) []byte {
 	for _, r := range records {
 		data = appendRecord(data, &r)
 	}
-	return append(appendShardHeader(nil, classForeground, shardHeader{number, number, len(data), 0}), data...)
+	return append(appendShardHeader(nil, classForeground, shardHeader{number, number, len(data), 1, 0}), data...)
 }
 
 // lastFragment is the one-byte end of a transfer.
@@ -150,7 +150,7 @@ func FuzzReceive(f *testing.F) {
 		frames = wire.AppendBytes(frames, appendAck(nil, classForeground, &ack))
 		f.Add(wire.AppendBytes(frames, buildShardFrame(0, record{Header: Header{Kind: kind, ID: 1}})))
 	}
-	payload := make([]byte, 3*maxShardSize)
+	payload := make([]byte, 3*baseShardSize)
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		budget := NewBudget(testBudgetSize)
 		p, header := newTestPeer(budget), Header{Kind: KindResponse, ID: 1}

@@ -22,11 +22,12 @@ const (
 )
 
 const (
-	// maxShardSize leaves 18 bytes of a frame for the shard header, enough for
+	// These sizes leave 19 bytes of a base or large frame for the shard header, enough for
 	// 2^49 packets and 2^42 groups.
-	maxShardSize = 1184
+	baseShardSize  = 1184
+	largeShardSize = 1406
 	// maxGroupSize bounds the cost of a parity shard, which is linear in it.
-	maxGroupSize        = 64 * maxShardSize
+	maxGroupSize        = 64 * baseShardSize
 	maxRecordHeaderSize = 40
 	// fragmentSize is the largest small message, and the size of each but the
 	// last fragment of a transfer.
@@ -35,19 +36,19 @@ const (
 
 // shardHeader precedes one shard of a group.
 type shardHeader struct {
-	packetNumber, groupNumber uint64
-	groupSize, index          int
+	packetNumber, groupNumber   uint64
+	groupSize, dataCount, index int
 }
 
 func appendShardHeader(buffer []byte, class byte, h shardHeader) []byte {
 	buffer = wire.AppendUvarints(append(buffer, frameShard|class), h.packetNumber, h.groupNumber, uint64(h.groupSize))
-	return append(buffer, byte(h.index))
+	return append(buffer, byte(h.dataCount), byte(h.index))
 }
 
 func readShardHeader(reader *wire.Reader) shardHeader {
 	return shardHeader{
 		packetNumber: reader.Uvarint(), groupNumber: reader.Uvarint(),
-		groupSize: readBounded(reader, maxGroupSize), index: int(reader.Byte()),
+		groupSize: readBounded(reader, maxGroupSize), dataCount: int(reader.Byte()), index: int(reader.Byte()),
 	}
 }
 

@@ -170,7 +170,7 @@ func (l *lane) openGroup(data []byte, messages []*Outgoing) {
 	c := l.sender.conn
 	l.scheduleShards(&group{
 		lane: l, number: c.nextGroupNumber, data: data, messages: messages,
-		dataCount: erasure.DataCount(len(data), maxShardSize),
+		dataCount: erasure.DataCount(len(data), c.path.getMaxShardSize()),
 	})
 	c.nextGroupNumber++
 	l.openCount++

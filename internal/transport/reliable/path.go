@@ -24,6 +24,8 @@ type Path struct {
 	RoundTrip time.Duration
 	// The peer reported that it missed LostCount of SampleCount recent packets.
 	LostCount, SampleCount uint16
+	// HasLargeMTU is set while the path carries packets of 1,500 bytes.
+	HasLargeMTU bool
 
 	latest, deviation time.Duration
 	isMeasured        bool
@@ -46,6 +48,13 @@ func (p *Path) Loss() float64 {
 		return 0.05
 	}
 	return min(float64(p.LostCount)/float64(p.SampleCount), 1)
+}
+
+func (p *Path) getMaxShardSize() int {
+	if p.HasLargeMTU {
+		return largeShardSize
+	}
+	return baseShardSize
 }
 
 // getLossBound returns a pessimistic estimate: 20% without samples, converging

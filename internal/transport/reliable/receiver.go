@@ -103,7 +103,7 @@ func (c *Conn) receiveShard(acks *ackState, header shardHeader, shard []byte, no
 		acks.pendingSince = now
 	}
 	if !c.seenGroups.contains(header.groupNumber) {
-		if header.groupSize > maxShardSize && c.budget.decodingSize.Load() >= maxDecodingSize {
+		if header.groupSize > baseShardSize && c.budget.decodingSize.Load() >= maxDecodingSize {
 			// Left unacknowledged, the shard counts as lost and slows the sender.
 			return nil
 		}
@@ -130,7 +130,7 @@ func (c *Conn) startGroup(header shardHeader) error {
 	if c.decodingSize > maxConnDecodingSize {
 		return fmt.Errorf("incomplete groups hold %d bytes, expected at most %d", c.decodingSize, maxConnDecodingSize)
 	}
-	decoder, err := erasure.NewDecoder(header.groupSize, erasure.DataCount(header.groupSize, maxShardSize))
+	decoder, err := erasure.NewDecoder(header.groupSize, header.dataCount)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 
 const (
 	// packetOverhead is what IPv6, UDP and encryption add to a frame.
-	packetOverhead = 78
+	packetOverhead = 75
 	// timeoutShardCount shards follow a retransmission timeout. The answer to any
 	// of them reveals all earlier losses.
 	timeoutShardCount = 3
@@ -70,7 +70,8 @@ func (s *sender) appendShard(buffer []byte, g *group, now time.Duration) []byte 
 		index, _ = g.acked.findLowestAbsent()
 	}
 	buffer = appendShardHeader(buffer, s.class, shardHeader{
-		packetNumber: s.firstNumber + uint64(len(s.sent)), groupNumber: g.number, groupSize: len(g.data), index: index,
+		packetNumber: s.firstNumber + uint64(len(s.sent)), groupNumber: g.number, groupSize: len(g.data),
+		dataCount: g.dataCount, index: index,
 	})
 	buffer = erasure.AppendShard(buffer, g.data, g.dataCount, index)
 	size := len(buffer) + packetOverhead

@@ -48,6 +48,8 @@ type Uplink struct {
 	// capacity is zero until the link has been saturated, at saturatedAt.
 	capacity    float64
 	saturatedAt time.Duration
+	// rateLimit is the owner's limit on background traffic, or zero.
+	rateLimit float64
 	// busyUntil is the end of the last reservation, which accounts for otherSize
 	// bytes of other traffic.
 	busyUntil time.Duration
@@ -68,6 +70,16 @@ type uplinkSample struct {
 
 // RecordFrame must be called for every frame that the host sends.
 func (u *Uplink) RecordFrame(frame []byte) { u.sentSize.Add(int64(len(frame) + packetOverhead)) }
+
+// SetRateLimit limits background traffic to bytesPerSecond. Zero removes the limit.
+func (u *Uplink) SetRateLimit(bytesPerSecond float64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.rateLimit = bytesPerSecond
+}
+
+// GetBackgroundSize returns the bytes of background traffic so far, with all headers.
+func (u *Uplink) GetBackgroundSize() uint64 { return uint64(u.backgroundSize.Load()) }
 
 // addSample takes two packets of s that arrived about uplinkSampleSpan apart.
 func (u *Uplink) addSample(s *sender, first, last uplinkMark, now time.Duration) {
@@ -98,8 +110,20 @@ func (u *Uplink) addSample(s *sender, first, last uplinkMark, now time.Duration)
 func (u *Uplink) reserveQuantum(quantum int, now time.Duration) time.Duration {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	seconds := u.getLinkTime(quantum, now)
+	if u.rateLimit > 0 {
+		seconds = max(seconds, float64(quantum)/max(u.rateLimit, backgroundProfile.minRate))
+	}
+	// The upper bound keeps transfers alive when other traffic exceeds the limit.
+	start := min(max(u.busyUntil, now-backgroundProfile.burstDuration), now+maxRetransmissionTimeout)
+	u.busyUntil = start + time.Duration(seconds*float64(time.Second))
+	return start
+}
+
+// getLinkTime returns the seconds that quantum bytes and the other traffic since the last call occupy the link.
+func (u *Uplink) getLinkTime(quantum int, now time.Duration) float64 {
 	if u.capacity == 0 {
-		return now
+		return 0
 	}
 	size, otherSize := int64(quantum), u.sentSize.Load()-u.backgroundSize.Load()
 	if now-u.busyUntil < intervalDuration {
@@ -107,16 +131,14 @@ func (u *Uplink) reserveQuantum(quantum int, now time.Duration) time.Duration {
 	}
 	age := float64(now-u.saturatedAt) / float64(uplinkRecovery)
 	limit := max(u.capacity*(uplinkShare+(1-uplinkShare)*age*age*age), backgroundProfile.minRate)
-	// The upper bound keeps transfers alive when other traffic exceeds the limit.
-	start := min(max(u.busyUntil, now-backgroundProfile.burstDuration), now+maxRetransmissionTimeout)
-	u.busyUntil, u.otherSize = start+time.Duration(float64(size)/limit*float64(time.Second)), otherSize
-	return start
+	u.otherSize = otherSize
+	return float64(size) / limit
 }
 
 // isUplinkReady reports whether the host's link has room for s's next packet.
 func (s *sender) isUplinkReady(now time.Duration) bool {
 	if s.class == classBackground && s.uplinkCredit <= 0 {
-		quantum := max(minUplinkQuantum, int(s.rate.getRate()*pacingQuantum.Seconds()))
+		quantum := max(minUplinkQuantum, int(s.rate.getRate()*pacingQuantum.Seconds()), s.rate.burst.size)
 		s.uplinkCredit += quantum
 		s.uplinkReadyAt = s.conn.uplink.reserveQuantum(quantum, now)
 		s.rate.recordWait(s.uplinkReadyAt - now)

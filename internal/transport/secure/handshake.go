@@ -16,11 +16,11 @@ import (
 
 const (
 	// protocolName puts Version under the handshake's authentication.
-	protocolName  = "epilog/1"
+	protocolName  = "epilog/2"
 	exporterLabel = "EXPORTER-epilog-packet-keys"
 	// replyDigestSize only prevents accidents. TLS authenticates the transcript.
 	replyDigestSize = 8
-	maxFlightSize   = udp.MaxPacketSize - replyDigestSize
+	maxFlightSize   = udp.BasePacketSize - replyDigestSize
 )
 
 // Handshake is one side of a mutually authenticated TLS 1.3 handshake whose

@@ -94,7 +94,7 @@ func FuzzHandshake(f *testing.F) {
 			server.Peer.Role != peer.Replica {
 			t.Errorf("sessions %+v and %+v have unexpected peers", client, server)
 		}
-		if frame, _ := server.Open(client.Seal(nil, []byte("frame"))); string(frame) != "frame" {
+		if frame, _ := server.Open(client.Seal(nil, []byte("frame"), 0)); string(frame) != "frame" {
 			t.Errorf("frame = %q, expected %q", frame, "frame")
 		}
 		if header, ok := ParseHeader(mask); ok && header.Type == TypeData {

@@ -7,7 +7,7 @@ import (
 )
 
 // Version is the first byte of every packet.
-const Version = 1
+const Version = 2
 
 // PacketType is the second byte of every packet.
 type PacketType byte
@@ -23,13 +23,17 @@ const (
 )
 
 const (
-	headerSize     = 6
-	dataHeaderSize = headerSize + 8
+	headerSize = 6
+	// A data packet continues with counter:4 and feedback:1.
+	feedbackOffset = headerSize + 4
+	dataHeaderSize = feedbackOffset + 1
 	tagSize        = 16
+	// DataOverhead is what a data packet adds to its frame.
+	DataOverhead = dataHeaderSize + tagSize
 
 	// minHelloSize limits a reply to three times the size of its cause, the
 	// amplification bound of RFC 9000.
-	minHelloSize = udp.MaxPacketSize/3 + 1
+	minHelloSize = udp.BasePacketSize/3 + 1
 	// minFlightSize is less than any certificate, and more than any packet that
 	// a reply or a finish can cause before it is authenticated.
 	minFlightSize = 128

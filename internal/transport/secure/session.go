@@ -60,11 +60,12 @@ func (c *packetCipher) buildNonce(counter uint64) []byte {
 // built so that Seal encrypts it in place.
 func FrameBuffer(buffer []byte) []byte { return buffer[dataHeaderSize:dataHeaderSize] }
 
-// Seal builds in the empty buffer a data packet that holds frame. The session
-// must not be exhausted.
-func (s *Session) Seal(buffer, frame []byte) []byte {
+// Seal builds in the empty buffer a data packet that holds frame, and feedback, which is
+// authenticated but not encrypted. The session must not be exhausted.
+func (s *Session) Seal(buffer, frame []byte, feedback byte) []byte {
 	s.sentCount++
-	header := binary.LittleEndian.AppendUint64(Header{TypeData, s.ID}.Append(buffer), s.sentCount)
+	header := binary.LittleEndian.AppendUint32(Header{TypeData, s.ID}.Append(buffer), uint32(s.sentCount))
+	header = append(header, feedback)
 	return s.sealer.aead.Seal(header, s.sealer.buildNonce(s.sentCount), frame, header)
 }
 
@@ -72,7 +73,7 @@ func (s *Session) Seal(buffer, frame []byte) []byte {
 // if the packet is forged or replayed. advance is how far the largest received
 // counter grew: 1 without loss and reordering.
 func (s *Session) Open(packet []byte) (frame []byte, advance uint64) {
-	counter, previous := binary.LittleEndian.Uint64(packet[headerSize:]), s.received.Largest
+	counter, previous := GetCounter(packet), s.received.Largest
 	header, ciphertext := packet[:dataHeaderSize], packet[dataHeaderSize:]
 	frame, err := s.opener.aead.Open(ciphertext[:0], s.opener.buildNonce(counter), ciphertext, header)
 	if err != nil || !s.received.Add(counter) {
@@ -80,6 +81,12 @@ func (s *Session) Open(packet []byte) (frame []byte, advance uint64) {
 	}
 	return frame, s.received.Largest - previous
 }
+
+// GetCounter returns the counter of a data packet. Consecutive calls of Seal use consecutive counters.
+func GetCounter(packet []byte) uint64 { return uint64(binary.LittleEndian.Uint32(packet[headerSize:])) }
+
+// GetFeedback returns the feedback that was passed to Seal.
+func GetFeedback(packet []byte) byte { return packet[feedbackOffset] }
 
 // NeedsRekey reports whether the session has sealed enough packets that its
 // replacement should start.

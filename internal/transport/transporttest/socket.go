@@ -82,7 +82,7 @@ func (n *Network) SetLink(address netip.AddrPort, link Link) {
 func (s *Socket) LocalAddress() netip.AddrPort { return s.address }
 
 // Send implements udp.Socket.
-func (s *Socket) Send(to netip.AddrPort, batch *udp.Batch) error {
+func (s *Socket) Send(batch *udp.Batch) error {
 	n := s.network
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -93,7 +93,7 @@ func (s *Socket) Send(to netip.AddrPort, batch *udp.Batch) error {
 	for index := range batch.Len() {
 		packet := batch.Packet(index)
 		if departure, ok := s.link.enqueuePacket(&s.uplinkBusyUntil, now, len(packet)); ok {
-			n.routePacket(s.address, to, packet, departure.Add(s.link.Delay))
+			n.routePacket(s.address, batch.Destination(index), packet, departure.Add(s.link.Delay))
 		}
 	}
 	return nil

@@ -4,13 +4,16 @@ package udp
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 )
 
 const (
-	// MaxPacketSize is the UDP payload of a 1,280-byte IPv6 packet.
-	MaxPacketSize = 1280 - 40 - 8
+	// BasePacketSize is the UDP payload of a 1,280-byte IPv6 packet, which every path carries.
+	BasePacketSize = 1280 - 40 - 8
+	// MaxPacketSize is the UDP payload of a 1,500-byte IPv6 packet.
+	MaxPacketSize = 1500 - 40 - 8
 	// MaxBatchCount is the most packets in a Batch.
 	MaxBatchCount = 64
 
@@ -23,27 +26,44 @@ const (
 type Packet struct {
 	From netip.AddrPort
 	Data []byte
+	// IsFragmented is set if the kernel reports that it reassembled IP fragments.
+	IsFragmented bool
 }
+
+// SendError is the failure to send to one destination.
+type SendError struct {
+	To  netip.AddrPort
+	Err error
+}
+
+func (e *SendError) Error() string { return fmt.Sprintf("send to %v: %v", e.To, e.Err) }
+
+func (e *SendError) Unwrap() error { return e.Err }
 
 // Socket is a bound UDP socket.
 type Socket interface {
 	// Receive blocks until packets arrive. They are valid until the next call,
 	// and only one goroutine may call it. After Close it returns net.ErrClosed.
 	Receive() ([]Packet, error)
-	// Send transmits batch. It drops the remaining packets at the first error,
-	// which includes a full socket buffer. It is safe for concurrent use.
-	Send(to netip.AddrPort, batch *Batch) error
+	// Send transmits batch and returns the last failure, usually as a *SendError. A failure
+	// for one destination does not affect the others. It is safe for concurrent use.
+	Send(batch *Batch) error
 	LocalAddress() netip.AddrPort
 	Close() error
 }
 
-// Batch is a sequence of packets for one destination.
-type Batch struct {
-	// AllowOffload lets packets of equal size cross the kernel as one buffer. A
-	// queue or filter on this host then drops all of them or none.
+// Route says how a packet is sent.
+type Route struct {
+	To netip.AddrPort
+	// AllowOffload lets consecutive packets of equal size and Route cross the kernel as one
+	// buffer. A queue or filter on this host then drops all of them or none.
 	AllowOffload bool
+}
 
-	count int
+// Batch is a sequence of packets, each with its destination.
+type Batch struct {
+	count  int
+	routes [MaxBatchCount]Route
 	// Packet i is buffer[offsets[i]:offsets[i+1]].
 	offsets [MaxBatchCount + 1]int
 	buffer  [MaxBatchCount * MaxPacketSize]byte
@@ -57,7 +77,8 @@ func (b *Batch) NextBuffer() []byte {
 }
 
 // Commit adds packet, which the caller built in NextBuffer.
-func (b *Batch) Commit(packet []byte) {
+func (b *Batch) Commit(route Route, packet []byte) {
+	b.routes[b.count] = route
 	b.offsets[b.count+1] = b.Size() + len(packet)
 	b.count++
 }
@@ -74,8 +95,11 @@ func (b *Batch) Size() int { return b.offsets[b.count] }
 // Packet returns the packet at index.
 func (b *Batch) Packet(index int) []byte { return b.buffer[b.offsets[index]:b.offsets[index+1]] }
 
+// Destination returns the destination of the packet at index.
+func (b *Batch) Destination(index int) netip.AddrPort { return b.routes[index].To }
+
 // Reset empties the batch.
-func (b *Batch) Reset() { b.count, b.AllowOffload = 0, false }
+func (b *Batch) Reset() { b.count = 0 }
 
 // Listen binds a socket to a "host:port" address.
 func Listen(address string) (Socket, error) {
@@ -113,13 +137,13 @@ func (s *portableSocket) Receive() ([]Packet, error) {
 	return s.packets[:], nil
 }
 
-func (s *portableSocket) Send(to netip.AddrPort, batch *Batch) error {
+func (s *portableSocket) Send(batch *Batch) (lastErr error) {
 	for index := range batch.Len() {
-		if _, err := s.WriteToUDPAddrPort(batch.Packet(index), to); err != nil {
-			return err
+		if _, err := s.WriteToUDPAddrPort(batch.Packet(index), batch.Destination(index)); err != nil {
+			lastErr = &SendError{batch.Destination(index), err}
 		}
 	}
-	return nil
+	return lastErr
 }
 
 func (s *portableSocket) LocalAddress() netip.AddrPort {

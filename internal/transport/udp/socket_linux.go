@@ -21,7 +21,7 @@ const (
 	// receiveSlotSize holds the largest buffer that UDP_GRO can deliver.
 	receiveSlotSize = 1 << 16
 	// maxSegmentCount keeps an offloaded buffer below the 64 KiB limit of IP.
-	maxSegmentCount = 52
+	maxSegmentCount = (1<<16 - 1 - 40 - 8) / MaxPacketSize
 )
 
 // messageHeader is struct mmsghdr.
@@ -30,7 +30,7 @@ type messageHeader struct {
 	length uint32
 }
 
-// segmentControl is a UDP_SEGMENT (uint16) or UDP_GRO (int32) control message.
+// segmentControl is a UDP_SEGMENT (uint16), UDP_GRO (int32) or fragment size (int32) control message.
 type segmentControl struct {
 	unix.Cmsghdr
 	value [8]byte
@@ -122,6 +122,8 @@ func enableBatching(portable *portableSocket) Socket {
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, socketBufferSize)
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, socketBufferSize)
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_GRO, 1)
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_RECVFRAGSIZE, 1)
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IPV6, unix.IPV6_RECVFRAGSIZE, 1)
 		s.canOffload.Store(unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil)
 	})
 	return s
@@ -143,12 +145,15 @@ func (s *batchSocket) Receive() ([]Packet, error) {
 		header, control := &s.vector.headers[index], &s.vector.controls[index]
 		from, data := decodeAddress(&s.sources[index]), s.slots[index][:header.length]
 		segmentSize := len(data)
-		if header.Controllen > 0 && control.Level == unix.SOL_UDP && control.Type == unix.UDP_GRO {
+		// The only control messages are UDP_GRO and the fragment size, which exclude each other.
+		isFragmented := header.Controllen > 0 && control.Level != unix.SOL_UDP
+		if header.Controllen > 0 && !isFragmented {
 			segmentSize = max(1, int(binary.NativeEndian.Uint32(control.value[:])))
 		}
 		for len(data) > 0 {
 			length := min(segmentSize, len(data))
-			s.received, data = append(s.received, Packet{From: from, Data: data[:length:length]}), data[length:]
+			s.received = append(s.received, Packet{From: from, Data: data[:length:length], IsFragmented: isFragmented})
+			data = data[length:]
 		}
 	}
 	return s.received, nil
@@ -159,7 +164,7 @@ var errFiltered = fmt.Errorf("a packet filter on this host dropped the packet: %
 // sendState is the scratch memory of one Send call.
 type sendState struct {
 	messageVector
-	destination socketAddress
+	destinations [MaxBatchCount]socketAddress
 	// endIndexes[i] is the index of the first packet after message i.
 	endIndexes [MaxBatchCount]int
 	trySend    func(descriptor uintptr)
@@ -176,7 +181,9 @@ func (s *sendState) buildMessages(batch *Batch, start int, offload bool) {
 	for s.count = 0; start < batch.Len(); s.count++ {
 		segmentSize, end := len(batch.Packet(start)), start+1
 		// Only the last segment of a message may be shorter than the others.
-		for offload && end < min(batch.Len(), start+maxSegmentCount) &&
+		route := batch.routes[start]
+		for offload && route.AllowOffload && end < min(batch.Len(), start+maxSegmentCount) &&
+			batch.routes[end] == route &&
 			len(batch.Packet(end-1)) == segmentSize && len(batch.Packet(end)) <= segmentSize {
 			end++
 		}
@@ -184,38 +191,43 @@ func (s *sendState) buildMessages(batch *Batch, start int, offload bool) {
 		control.Level, control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 		control.SetLen(unix.CmsgLen(2))
 		binary.NativeEndian.PutUint16(control.value[:], uint16(segmentSize))
-		s.setMessage(s.count, batch.buffer[batch.offsets[start]:batch.offsets[end]], &s.destination, end-start > 1)
+		s.destinations[s.count] = encodeAddress(route.To)
+		s.setMessage(s.count, batch.buffer[batch.offsets[start]:batch.offsets[end]], &s.destinations[s.count],
+			end-start > 1)
 		s.endIndexes[s.count], start = end, end
 	}
 }
 
-func (s *batchSocket) Send(to netip.AddrPort, batch *Batch) error {
+func (s *batchSocket) Send(batch *Batch) (lastErr error) {
 	state := sendStates.Get().(*sendState)
 	defer sendStates.Put(state)
-	state.destination = encodeAddress(to)
-	offload, offloadFailed := batch.AllowOffload && s.canOffload.Load(), false
-	var filterErr error
+	offload := s.canOffload.Load()
 	for start := 0; start < batch.Len(); {
 		state.buildMessages(batch, start, offload)
 		// Unlike Write, Control takes no lock, so senders run in parallel.
 		if err := s.raw.Control(state.trySend); err != nil {
 			return err
 		}
-		switch errno := state.errno; {
+		// An error concerns the first message.
+		errno, isOffloaded := state.errno, state.endIndexes[0] > start+1
+		switch {
 		case errno == 0:
 			start = state.endIndexes[state.count-1]
+		case isOffloaded && errno == unix.EIO:
+			// The device lacks checksum offload.
+			offload = false
+			s.canOffload.Store(false)
+		case isOffloaded && (errno == unix.EINVAL || errno == unix.EMSGSIZE):
+			// The segments exceed the route's MTU.
+			offload = false
+		case errno == unix.EAGAIN:
+			return &SendError{batch.Destination(start), os.NewSyscallError("sendmmsg", errno)}
 		case errno == unix.EPERM:
-			// A packet filter dropped the first message only.
-			start, filterErr = state.endIndexes[0], errFiltered
-		case offload && (errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE):
-			offload, offloadFailed = false, true
+			lastErr, start = &SendError{batch.Destination(start), errFiltered}, state.endIndexes[0]
 		default:
-			return os.NewSyscallError("sendmmsg", errno)
+			lastErr = &SendError{batch.Destination(start), os.NewSyscallError("sendmmsg", errno)}
+			start = state.endIndexes[0]
 		}
 	}
-	if offloadFailed {
-		// The same packets passed without offload, so the device lacks it.
-		s.canOffload.Store(false)
-	}
-	return filterErr
+	return lastErr
 }

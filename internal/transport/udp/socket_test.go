@@ -14,15 +14,15 @@ import (
 var packetSizes = []int{100, 100, 40, 40, 100, MaxPacketSize, 1}
 
 func checkBatchDelivery(t *testing.T, sender, receiver Socket, host netip.Addr, allowOffload bool) {
-	batch := &Batch{AllowOffload: allowOffload}
+	batch, route := new(Batch), Route{netip.AddrPortFrom(host, receiver.LocalAddress().Port()), allowOffload}
 	for index := 0; !batch.IsFull(); index++ {
 		size := MaxPacketSize
 		if index < len(packetSizes) {
 			size = packetSizes[index]
 		}
-		batch.Commit(append(batch.NextBuffer(), bytes.Repeat([]byte{byte(index)}, size)...))
+		batch.Commit(route, append(batch.NextBuffer(), bytes.Repeat([]byte{byte(index)}, size)...))
 	}
-	if err := sender.Send(netip.AddrPortFrom(host, receiver.LocalAddress().Port()), batch); err != nil {
+	if err := sender.Send(batch); err != nil {
 		t.Fatal(err)
 	}
 	for index := 0; index < batch.Len(); {

@@ -45,13 +45,13 @@ func main() {
 }
 
 func sendBursts(socket udp.Socket, to netip.AddrPort) {
-	batch := &udp.Batch{AllowOffload: *offload}
+	batch := new(udp.Batch)
 	for range *packetCount {
-		batch.Commit(batch.NextBuffer()[:packetSize])
+		batch.Commit(udp.Route{To: to, AllowOffload: *offload}, batch.NextBuffer()[:packetSize])
 	}
 	interval := time.Duration(float64(*packetCount*packetSize) / *rate * float64(time.Second))
 	for next := time.Now(); ; next = next.Add(interval) {
 		time.Sleep(time.Until(next))
-		_ = socket.Send(to, batch)
+		_ = socket.Send(batch)
 	}
 }

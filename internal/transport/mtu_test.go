@@ -1,0 +1,129 @@
+package transport_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/transporttest"
+	"github.com/hulvane/epilog/internal/transport/udp"
+)
+
+// mtuFilter silently drops the packets above maxSize.
+type mtuFilter struct{ maxSize atomic.Int64 }
+
+func (f *mtuFilter) dropPacket(_, _ netip.AddrPort, packet []byte) bool {
+	return int64(len(packet)) > f.maxSize.Load()
+}
+
+// streamDatagrams sends the largest datagram every 10 ms. It returns the fraction that
+// arrived, and the packets sent for each.
+func streamDatagrams(t *testing.T, from, to *transport.Endpoint, duration time.Duration) (delivered, packets float64) {
+	const interval = 10 * time.Millisecond
+	payload, count := generatePayload(transport.MaxDatagramPayload), float64(duration/interval)
+	var receivedCount atomic.Int64
+	to.HandleDatagrams(transport.ChannelGossip, func(_ transport.Identity, actual []byte) {
+		if receivedCount.Add(1); !bytes.Equal(actual, payload) {
+			t.Errorf("datagram has %d bytes or other content, expected %d bytes", len(actual), len(payload))
+		}
+	})
+	sentBefore := from.Stats().PacketsSent
+	for range int(count) {
+		from.SendDatagrams(to.LocalAddress(), transport.ChannelGossip, payload)
+		time.Sleep(interval)
+	}
+	time.Sleep(2 * roundTrip)
+	return float64(receivedCount.Load()) / count, float64(from.Stats().PacketsSent-sentBefore) / count
+}
+
+func TestDatagramsFollowPathMTU(t *testing.T) {
+	filter := &mtuFilter{}
+	conditions := transporttest.Conditions{Jitter: 30 * time.Millisecond, Duplication: 0.1, Drop: filter.dropPacket}
+	runPair(t, conditions, func(t *testing.T, p *pair) {
+		for _, step := range []struct {
+			name                         string
+			maxSize                      int64
+			duration                     time.Duration
+			minDelivered, maxPacketCount float64
+		}{
+			{"small from the start", udp.BasePacketSize, 3 * time.Second, 1, 2.1},
+			{"growing", udp.MaxPacketSize, 5 * time.Second, 1, 2.1},
+			{"large", udp.MaxPacketSize, 10 * time.Second, 1, 1.02},
+			{"shrinking by one byte", udp.MaxPacketSize - 1, 2 * time.Second, 0.15, 2.1},
+			{"small", udp.MaxPacketSize - 1, 10 * time.Second, 1, 2.02},
+		} {
+			filter.maxSize.Store(step.maxSize)
+			delivered, packetCount := streamDatagrams(t, p.client, p.server, step.duration)
+			if delivered < step.minDelivered || delivered > 1 || packetCount > step.maxPacketCount {
+				t.Errorf("%s: delivered %.3f with %.3f packets each, expected at least %v with at most %v", step.name,
+					delivered, packetCount, step.minDelivered, step.maxPacketCount)
+			}
+		}
+	})
+}
+
+func TestRandomLossKeepsLargePackets(t *testing.T) {
+	runPair(t, transporttest.Conditions{Loss: 0.05}, func(t *testing.T, p *pair) {
+		streamDatagrams(t, p.client, p.server, time.Second)
+		if _, packetCount := streamDatagrams(t, p.client, p.server, time.Minute); packetCount > 1.03 {
+			t.Errorf("%.3f packets for each datagram, expected at most 1.03", packetCount)
+		}
+	})
+}
+
+func TestCallSurvivesShrinkingMTU(t *testing.T) {
+	filter := &mtuFilter{}
+	filter.maxSize.Store(udp.MaxPacketSize)
+	runPair(t, transporttest.Conditions{Loss: 0.05, Drop: filter.dropPacket}, func(t *testing.T, p *pair) {
+		p.checkEcho(t, 100_000)
+		before := p.client.Stats()
+		p.checkEcho(t, 1<<20)
+		after := p.client.Stats()
+		if size := (after.BytesSent - before.BytesSent) / (after.PacketsSent - before.PacketsSent); size < 1300 {
+			t.Errorf("packets have %d bytes on average, expected at least 1300", size)
+		}
+		time.AfterFunc(50*time.Millisecond, func() { filter.maxSize.Store(udp.BasePacketSize) })
+		if duration := p.checkEcho(t, 2<<20); duration > 6*time.Second {
+			t.Errorf("call took %v, expected at most 6s", duration)
+		}
+	})
+}
+
+func TestSendBatchReachesEveryPeer(t *testing.T) {
+	const peerCount, payloadCount = 5, 12
+	network := transporttest.NewNetwork(t)
+	sender := network.ListenWith(transport.Config{
+		Address: "127.0.0.1:0", Credentials: network.Credentials("relay", peer.Replica),
+	})
+	// An invalid destination must not affect the others.
+	datagrams, inboxes := []transport.Datagram{{}}, []chan datagram{}
+	for index := range peerCount {
+		receiver := listenOnLoopback(network, fmt.Sprint("site-", index))
+		inboxes = append(inboxes, collectDatagrams(receiver))
+		for range payloadCount {
+			datagrams = append(datagrams, transport.Datagram{
+				To: receiver.LocalAddress(), Payload: generatePayload(transport.MaxDatagramPayload - index),
+			})
+		}
+	}
+	// The rounds precede the handshakes, the confirmation of the MTU, and neither.
+	for range 3 {
+		sender.SendBatch(transport.ChannelGossip, datagrams)
+		for index := range peerCount * payloadCount {
+			select {
+			case actual := <-inboxes[index/payloadCount]:
+				size := transport.MaxDatagramPayload - index/payloadCount
+				if !bytes.Equal(actual.payload, generatePayload(size)) {
+					t.Fatalf("datagram %d has %d bytes or other content, expected %d", index, len(actual.payload), size)
+				}
+			case <-time.After(30 * time.Second):
+				t.Fatalf("datagram %d did not arrive", index)
+			}
+		}
+	}
+}
