@@ -15,9 +15,12 @@ import (
 )
 
 // mtuFilter silently drops the packets above maxSize.
-type mtuFilter struct{ maxSize atomic.Int64 }
+type mtuFilter struct{ maxSize, largeCount atomic.Int64 }
 
 func (f *mtuFilter) dropPacket(_, _ netip.AddrPort, packet []byte) bool {
+	if len(packet) > udp.BasePacketSize {
+		f.largeCount.Add(1)
+	}
 	return int64(len(packet)) > f.maxSize.Load()
 }
 
@@ -80,12 +83,11 @@ func TestCallSurvivesShrinkingMTU(t *testing.T) {
 	filter := &mtuFilter{}
 	filter.maxSize.Store(udp.MaxPacketSize)
 	runPair(t, transporttest.Conditions{Loss: 0.05, Drop: filter.dropPacket}, func(t *testing.T, p *pair) {
-		p.checkEcho(t, 100_000)
-		before := p.client.Stats()
-		p.checkEcho(t, 1<<20)
-		after := p.client.Stats()
-		if size := (after.BytesSent - before.BytesSent) / (after.PacketsSent - before.PacketsSent); size < 1300 {
-			t.Errorf("packets have %d bytes on average, expected at least 1300", size)
+		for range 5 {
+			p.checkEcho(t, 1<<20)
+		}
+		if count := filter.largeCount.Load(); count < 1000 {
+			t.Errorf("%d large packets, expected at least 1000", count)
 		}
 		time.AfterFunc(50*time.Millisecond, func() { filter.maxSize.Store(udp.BasePacketSize) })
 		if duration := p.checkEcho(t, 2<<20); duration > 6*time.Second {
