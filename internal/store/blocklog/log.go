@@ -133,6 +133,12 @@ func (l *Log) Sync() error {
 			return fmt.Errorf("sync log: %w", err)
 		}
 	}
+	// The segment before the first unsynced block may have been sealed since the last call.
+	for synced := range current.scanSegments(max(l.unsyncedSequence, 1) - 1) {
+		if synced != &current.active {
+			synced.writeIndex()
+		}
+	}
 	l.unsyncedSequence = current.last.Sequence + 1
 	return nil
 }
@@ -208,6 +214,7 @@ func (l *Log) truncateAfter(sequence uint64) error {
 		return nil
 	}
 	l.unsyncedSequence = min(l.unsyncedSequence, current.last.Sequence+1)
+	removeIndex(current.active.file.Name())
 	return truncateFile(current.active.file, current.active.size())
 }
 
@@ -236,6 +243,7 @@ func (l *Log) markObsolete(file *os.File) {
 // loss could leave a gap, and recovery would discard the blocks after it.
 func (l *Log) removeObsoleteFiles() error {
 	for ; len(l.obsoletePaths) > 0; l.obsoletePaths = l.obsoletePaths[1:] {
+		removeIndex(l.obsoletePaths[0])
 		if err := os.Remove(l.obsoletePaths[0]); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
 		}

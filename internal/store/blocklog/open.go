@@ -44,9 +44,7 @@ func (l *Log) recoverSegments() error {
 	}
 	var buffer []byte
 	for ; len(files) > 0; files = files[1:] {
-		size := int(min(files[0].size, maxSegmentSize))
-		buffer = slices.Grow(buffer[:0], size)[:size]
-		accepted, err := l.recoverSegment(files[0], buffer)
+		accepted, err := l.recoverSegment(files[0], &buffer)
 		if err != nil {
 			return err
 		}
@@ -57,6 +55,9 @@ func (l *Log) recoverSegments() error {
 	for _, discarded := range slices.Backward(files) {
 		l.obsoletePaths = append(l.obsoletePaths, discarded.path)
 		l.discardedBytes += discarded.size
+	}
+	if current := l.current.Load(); current != nil {
+		removeIndex(current.active.file.Name()) // The segment may grow again.
 	}
 	return l.removeObsoleteFiles()
 }
@@ -93,8 +94,8 @@ func checkVersion(path string) error {
 }
 
 // recoverSegment adds the intact records of source to the log, if there are any
-// and they follow its last block. buffer receives the file's content.
-func (l *Log) recoverSegment(source segmentFile, buffer []byte) (accepted bool, err error) {
+// and they follow its last block. buffer is for the file's content.
+func (l *Log) recoverSegment(source segmentFile, buffer *[]byte) (accepted bool, err error) {
 	file, err := os.OpenFile(source.path, os.O_RDWR, 0)
 	if err != nil {
 		return false, err
@@ -104,11 +105,15 @@ func (l *Log) recoverSegment(source segmentFile, buffer []byte) (accepted bool, 
 			err = errors.Join(err, file.Close())
 		}
 	}()
-	if _, err := io.ReadFull(file, buffer); err != nil {
-		return false, err
-	}
-	scanned := segment{
-		file: file, firstSequence: source.firstSequence, entries: scanRecords(buffer, source.firstSequence),
+	scanned := segment{file: file, firstSequence: source.firstSequence}
+	if !scanned.loadIndex(source.size) {
+		removeIndex(source.path)
+		size := int(min(source.size, maxSegmentSize))
+		*buffer = slices.Grow((*buffer)[:0], size)[:size]
+		if _, err := io.ReadFull(file, *buffer); err != nil {
+			return false, err
+		}
+		scanned.entries = scanRecords(*buffer, source.firstSequence)
 	}
 	if len(scanned.entries) == 0 {
 		return false, nil
