@@ -87,9 +87,12 @@ func Guard(read func() error) (err error) {
 	return read()
 }
 
-// ConvertFault returns the error for a recovered memory fault. It panics again
-// with any other value.
+// ConvertFault returns the error for a recovered memory fault, or for a panic with ErrCorrupt. It
+// panics again with any other value.
 func ConvertFault(recovered any) error {
+	if err, isError := recovered.(error); isError && errors.Is(err, ErrCorrupt) {
+		return err
+	}
 	fault, ok := recovered.(interface{ Addr() uintptr })
 	if !ok {
 		panic(recovered)
