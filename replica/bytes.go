@@ -3,8 +3,10 @@ package replica
 import (
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // Bytes is an immutable key or value. It refers to a memory-mapped file, and keeps
@@ -16,34 +18,39 @@ import (
 //
 // The zero Bytes is empty.
 type Bytes struct {
-	data  []byte
+	data  codec.Value
 	owner *store.View
 }
 
+// decodeBuffers is per processor, so Borrow takes no lock and does not allocate.
+var decodeBuffers = sync.Pool{New: func() any { return new(codec.Buffer) }}
+
 // Len returns the number of bytes.
-func (b Bytes) Len() int { return len(b.data) }
+func (b Bytes) Len() int { return b.data.Size }
 
 // String returns a copy.
 func (b Bytes) String() (text string) {
-	b.mustAccess(func() { text = string(b.data) })
+	b.mustBorrow(func(data []byte) { text = string(data) })
 	return text
 }
 
 // AppendTo appends a copy to buffer.
 func (b Bytes) AppendTo(buffer []byte) []byte {
 	start := len(buffer)
-	extended := slices.Grow(buffer, len(b.data))[:start+len(b.data)]
-	b.mustAccess(func() { copy(extended[start:], b.data) })
+	extended := slices.Grow(buffer, b.Len())[:start+b.Len()]
+	b.mustAccess(func() { b.data.AppendTo(extended[:start]) })
 	return extended
 }
 
 // Equal reports whether the bytes equal text.
 func (b Bytes) Equal(text string) (isEqual bool) {
-	b.mustAccess(func() { isEqual = string(b.data) == text })
+	if len(text) == b.Len() {
+		b.mustBorrow(func(data []byte) { isEqual = string(data) == text })
+	}
 	return isEqual
 }
 
-// WriteTo writes the bytes to writer without copying them.
+// WriteTo writes the bytes to writer.
 func (b Bytes) WriteTo(writer io.Writer) (int64, error) {
 	size := 0
 	err := b.Borrow(func(data []byte) (err error) {
@@ -53,13 +60,31 @@ func (b Bytes) WriteTo(writer io.Writer) (int64, error) {
 	return int64(size), err
 }
 
-// Borrow calls use with the mapped bytes themselves, for a decoder, and returns its
-// error. Modifying them, or retaining any part after the call, can crash the program.
+// Borrow calls use with the bytes, for a decoder, and returns its error. They are the mapped bytes
+// themselves, or a reused buffer if they are stored compressed. Modifying them, or retaining any
+// part after the call, can crash the program.
 func (b Bytes) Borrow(use func(data []byte) error) (err error) {
-	if fault := b.access(func() { err = use(b.data) }); fault != nil {
+	decoded := func() []byte { return b.data.Data }
+	if b.data.IsCompressed() {
+		buffer := decodeBuffers.Get().(*codec.Buffer)
+		defer decodeBuffers.Put(buffer)
+		buffer.Reset()
+		decoded = func() []byte { return buffer.Decode(b.data) }
+	}
+	if fault := b.access(func() { err = use(decoded()) }); fault != nil {
 		return fault
 	}
 	return err
+}
+
+func (b Bytes) mustBorrow(use func(data []byte)) {
+	err := b.Borrow(func(data []byte) error {
+		use(data)
+		return nil
+	})
+	if err != nil {
+		panic(err)
+	}
 }
 
 // access calls use while the mapping is alive, and returns any fault on it.

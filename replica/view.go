@@ -11,6 +11,8 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // View is the immutable state at one index: it holds whole transactions only, and
@@ -58,7 +60,7 @@ func (v View) Staleness() (bound time.Duration, isKnown bool) {
 	return v.read.Staleness, v.read.IsStalenessKnown
 }
 
-func (v View) wrapBytes(data []byte) Bytes { return Bytes{data, v.read.Owner()} }
+func (v View) wrapBytes(data codec.Value) Bytes { return Bytes{data, v.read.Owner()} }
 
 // borrowString converts without a copy, for a callee that only reads.
 func borrowString(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
@@ -148,11 +150,11 @@ type Item struct {
 func (v View) Scan(prefix string) iter.Seq2[Item, error] {
 	return func(yield func(Item, error) bool) {
 		canYield := true
-		err := v.read.Scan(kv.PrefixRange([]byte(prefix)), func(item kv.Item) bool {
+		err := v.read.ScanRecords(kv.PrefixRange([]byte(prefix)), func(item *chunk.Record) bool {
 			if v.read.Err() != nil {
 				return false
 			}
-			canYield = yield(Item{v.wrapBytes(item.Key), v.wrapBytes(item.Value), item.ModIndex}, nil)
+			canYield = yield(Item{v.wrapBytes(codec.Plain(item.Key)), v.wrapBytes(item.Value), item.ModIndex}, nil)
 			return canYield
 		})
 		if err != nil && canYield {

@@ -8,6 +8,8 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service/match"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // Read is one immutable state, as one caller may see it. Its methods check the
@@ -43,10 +45,10 @@ func (r *Read) Guard(use func() error) error {
 // CheckRange fails unless the caller may read every key of keys.
 func (r *Read) CheckRange(keys kv.Range) error { return r.caller.checkRange(keys) }
 
-// Get returns the value of key. It is the fastest lookup.
-func (r *Read) Get(key []byte) (value []byte, modIndex uint64, found bool, err error) {
+// Get returns the value of key without decoding it. It is the fastest lookup.
+func (r *Read) Get(key []byte) (value codec.Value, modIndex uint64, found bool, err error) {
 	if err := r.caller.checkKey(key); err != nil {
-		return nil, 0, false, err
+		return codec.Value{}, 0, false, err
 	}
 	value, modIndex, found = r.view.Get(key)
 	return value, modIndex, found, r.Err()
@@ -75,6 +77,15 @@ func (r *Read) GetItem(key []byte) (kv.Item, bool, error) {
 // Scan calls visit for the items of keys, in ascending order, until it returns false.
 func (r *Read) Scan(keys kv.Range, visit func(kv.Item) bool) error {
 	return r.visitItems(keys, r.view.Scan(kv.User, keys), visit)
+}
+
+// ScanRecords is Scan without decoding the values. visit must not retain the pointer.
+func (r *Read) ScanRecords(keys kv.Range, visit func(*chunk.Record) bool) error {
+	if err := r.caller.checkRange(keys); err != nil {
+		return err
+	}
+	r.view.ScanRecords(kv.User, keys)(visit)
+	return r.Err()
 }
 
 // ScanReverse is Scan in descending order.

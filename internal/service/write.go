@@ -7,6 +7,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/store/chunk"
 )
 
 // Write commits request as caller. A false condition is reported in the result,
@@ -44,7 +45,7 @@ func (s *Service) CountKeys(
 		return 0, err
 	}
 	defer read.Release()
-	err = read.Scan(keys, func(kv.Item) bool {
+	err = read.ScanRecords(keys, func(*chunk.Record) bool {
 		keyCount++
 		return ctx.Err() == nil
 	})

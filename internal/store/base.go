@@ -12,6 +12,8 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/keyshape"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
@@ -24,6 +26,8 @@ type base struct {
 
 	size, userKeyCount int64
 	userIndex          rangeIndex
+	// userShapes is set by openChunks.
+	userShapes keyshape.Set
 }
 
 // chunkFile is a chunk and, once opened, its mapping.
@@ -34,7 +38,8 @@ type chunkFile struct {
 	info   ChunkInfo
 }
 
-func (c *chunkFile) open(directory string) error {
+// open maps the file. A patch omits its compression table, which is baseTable.
+func (c *chunkFile) open(directory string, baseTable *codec.Table) error {
 	file, err := os.Open(getChunkPath(directory, c.info.Hash))
 	if err != nil {
 		return err
@@ -52,7 +57,7 @@ func (c *chunkFile) open(directory string) error {
 		return err
 	}
 	region.DisableReadahead()
-	if c.reader, err = chunk.NewReader(region.Data, c.info.ItemCount); err == nil {
+	if c.reader, err = chunk.NewReader(region.Data, c.info.ItemCount, baseTable); err == nil {
 		c.region = region
 	}
 	return err
@@ -134,13 +139,20 @@ func (b *base) indexChunks() map[block.Hash]*chunkFile {
 // openChunks maps every chunk, or shares its mapping if opened has one. A damaged
 // chunk is reported to state, and fails every read that needs it.
 func (b *base) openChunks(directory string, opened map[block.Hash]*chunkFile, state *health) error {
+	var baseTable *codec.Table
 	for file := range b.scanChunks() {
 		if shared := opened[file.info.Hash]; shared != nil && shared.region != nil {
 			file.region, file.reader = shared.region, shared.reader
-		} else if err := file.open(directory); isDamage(err) {
+		} else if err := file.open(directory, baseTable); isDamage(err) {
 			state.reportDamage(err)
 		} else if err != nil {
 			return err
+		}
+		baseTable = file.reader.Table()
+		if file.region == nil {
+			b.userShapes.Fill() // A longest-match lookup has to meet the damage.
+		} else if file.info.Space == kv.User {
+			b.userShapes.Merge(file.reader.Shapes())
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/delta"
 )
 
@@ -13,8 +14,9 @@ const MaxBatchSize = delta.MaxPrefetchCount
 
 // Lookup is one key of GetBatch and its result.
 type Lookup struct {
-	Key, Value []byte
-	Found      bool
+	Key   []byte
+	Value codec.Value
+	Found bool
 }
 
 // GetBatch is Get for up to MaxBatchSize keys. A lookup is a chain of dependent

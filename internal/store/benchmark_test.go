@@ -106,7 +106,7 @@ func runReads(b *testing.B, s *Store, drawNumber func() int, suffix string) {
 			key = append(appendWorkloadKey(key[:0], int(numbers[i%len(numbers)])), suffix...)
 			view := s.Acquire()
 			value, _, found := view.Get(key)
-			copied = append(copied[:0], value...)
+			copied = value.AppendTo(copied[:0])
 			view.Release()
 			if found != (suffix == "") {
 				b.Errorf("Get(%s) found = %v", key, found)

@@ -146,7 +146,7 @@ func (s *Store) replaceCatalog(g *generation, next catalog, nextBase *base) erro
 	sequence := nextBase.position.Sequence
 	g.layers = slices.DeleteFunc(g.layers, func(layer stackedLayer) bool { return layer.firstSequence <= sequence })
 	g.marks = slices.DeleteFunc(g.marks, func(mark checkpointMark) bool { return mark.position.Sequence <= sequence })
-	obsoletePaths := g.frames.detachFiles(sequence)
+	g.values.Release(sequence)
 	for _, certificate := range g.certificates {
 		if certificate.Sequence == sequence {
 			g.checkCertificate(certificate)
@@ -155,11 +155,7 @@ func (s *Store) replaceCatalog(g *generation, next catalog, nextBase *base) erro
 	g.publishView()
 	s.applyMutex.Unlock()
 
-	err = s.disk.removeUnlistedFiles(next)
-	for _, path := range obsoletePaths {
-		err = errors.Join(err, s.disk.removeAll(path))
-	}
-	return err
+	return s.disk.removeUnlistedFiles(next)
 }
 
 // removeUnlistedFiles removes the chunks and manifests that files does not list.

@@ -49,6 +49,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, pace func(size int)) error 
 		chunkWriter: newChunkWriter(s.disk, g.number, mark.position, mark.blockTime, s.options.layout.chunkSize),
 		layout:      s.options.layout, mark: mark, view: &view, requestCutoff: view.getRequestCutoff(mark.blockTime),
 	}
+	c.userTable = view.GetTable()
 	c.onChunk = func(size int) error {
 		pace(size)
 		if g.isClosed() {
@@ -116,8 +117,12 @@ func (c *checkpointWriter) writeShard(space kv.Space, source *shard) error {
 	if c.mark.isFull {
 		return c.copyItems(space, source)
 	}
+	isTableCurrent, err := c.hasCurrentTable(space, source)
+	if err != nil {
+		return err
+	}
 	// An undersized chunk that is still pending absorbs this shard.
-	if c.pending.ItemCount == 0 {
+	if c.pending.ItemCount == 0 && isTableCurrent {
 		if !c.isChanged(space, source) {
 			c.manifest.Chunks = append(c.manifest.Chunks, source.listChunkInfos()...)
 			return nil
@@ -132,6 +137,15 @@ func (c *checkpointWriter) writeShard(space kv.Space, source *shard) error {
 		return err
 	}
 	return c.flushChunk()
+}
+
+// hasCurrentTable reports false for a shard that is due for compaction with another compression table.
+func (c *checkpointWriter) hasCurrentTable(space kv.Space, source *shard) (bool, error) {
+	if len(source.chunks) == 0 {
+		return true, nil
+	}
+	file := source.getBaseChunk()
+	return file.reader.Table() == c.getTable(space), file.checkMapped()
 }
 
 func (c *checkpointWriter) isChanged(space kv.Space, source *shard) bool {
@@ -157,11 +171,11 @@ func (c *checkpointWriter) copyItems(space kv.Space, source *shard) error {
 
 // addRange adds the items of keys, without the request records that expire before requestCutoff.
 func (w *chunkWriter) addRange(view *View, space kv.Space, keys kv.Range, requestCutoff int64) error {
-	for item := range view.Scan(space, keys) {
+	for item := range view.ScanRecords(space, keys) {
 		if space == requestSpace && item.ExpiresAt < requestCutoff {
 			continue
 		}
-		if err := w.addItem(space, &item); err != nil {
+		if err := w.addRecord(space, item); err != nil {
 			return err
 		}
 	}

@@ -33,9 +33,10 @@ const (
 // measureMemoryLoad returns the size of the changes since the base, as a fraction
 // of the size that demands a checkpoint. The caller holds applyMutex.
 func (g *generation) measureMemoryLoad() float64 {
-	const minFileLimit, minMemoryLimit, memoryPerBaseKey = 1536 << 20, 192 << 20, 48
+	const minValueLimit, minMemoryLimit, memoryPerBaseKey = 256 << 20, 192 << 20, 48
+	memorySize, fileSize := g.values.GetSizes()
 	return max(
-		float64(g.frames.getSize())/float64(max(minFileLimit, g.base.size/2)),
+		float64(memorySize+fileSize)/float64(max(minValueLimit, g.base.size/2)),
 		float64(g.measureLayerMemory())/float64(max(minMemoryLimit, memoryPerBaseKey*g.base.userKeyCount)),
 	)
 }

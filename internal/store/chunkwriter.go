@@ -6,6 +6,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // chunkWriter turns items, ordered by space and key, into the chunk files and the
@@ -14,6 +15,8 @@ type chunkWriter struct {
 	disk      disk
 	directory string
 	manifest  Manifest // Lists the chunks so far.
+	// userTable compresses the user items, unless it is nil. Other spaces are stored uncompressed.
+	userTable *codec.Table
 	// cutSize is the size at which addItem ends a chunk.
 	cutSize int
 	// onChunk, if not nil, is called after each file is written.
@@ -33,18 +36,34 @@ func newChunkWriter(target disk, generation uint64, position block.Position, tim
 
 // addItem appends item to the base chunks.
 func (w *chunkWriter) addItem(space kv.Space, item *kv.Item) error {
+	record := chunk.NewRecord(item)
+	return w.addRecord(space, &record)
+}
+
+// addRecord is addItem for a stored record.
+func (w *chunkWriter) addRecord(space kv.Space, item *chunk.Record) error {
 	if space != w.pending.Space {
 		if err := w.flushChunk(); err != nil {
 			return err
 		}
 	}
-	w.builder.Add(item)
+	w.builder.Table, w.builder.OmitsTable = w.getTable(space), false
+	if err := w.builder.AddRecord(item); err != nil {
+		return err
+	}
 	w.countRecord(space, item.ExpiresAt)
 	w.pending.LastKey, w.pending.Index = append(w.pending.LastKey[:0], item.Key...), w.manifest.Position.Index
 	if w.builder.Size() >= w.cutSize {
 		return w.flushChunk()
 	}
 	return nil
+}
+
+func (w *chunkWriter) getTable(space kv.Space) *codec.Table {
+	if space != kv.User {
+		return nil
+	}
+	return w.userTable
 }
 
 // countRecord follows each addition to builder.

@@ -9,21 +9,31 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
-// frameCompiler turns one block into a frame without changing the generation.
-type frameCompiler struct {
+// commitStaging is the kind of the operation that applies the staging in its Key.
+const commitStaging = kv.DeleteRange + 1
+
+type indexedOp struct {
+	kv.Op
+	index uint64
+	// storedSize is the size of Value once it is compressed.
+	storedSize int
+}
+
+// blockCompiler reduces one block to plain operations on all key spaces, without changing the generation.
+type blockCompiler struct {
 	source *block.Block
 	// userKeys are the user keys whose operations are kept.
 	userKeys kv.Range
 	// stagings holds the open stagings as of the last compiled operation.
 	stagings map[uint64]stagingSummary
-	buffer   []byte
+	ops      []indexedOp
 }
 
-// compileFrame returns the encoded frame of source, which reuses g.frameBuffer.
-func (g *generation) compileFrame(source *block.Block, body *block.Body) ([]byte, error) {
-	c := frameCompiler{
+// compileOps sets g.scratch.ops to the operations of source.
+func (g *generation) compileOps(source *block.Block, body *block.Body) error {
+	c := blockCompiler{
 		source: source, userKeys: g.userKeys, stagings: map[uint64]stagingSummary{},
-		buffer: beginFrame(g.frameBuffer, source, body),
+		ops: g.scratch.ops,
 	}
 	for id, open := range g.stagings {
 		c.stagings[id] = open.stagingSummary
@@ -36,7 +46,7 @@ func (g *generation) compileFrame(source *block.Block, body *block.Body) ([]byte
 	}
 	for i := range body.Transactions {
 		if err := c.addTransaction(&body.Transactions[i]); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	for _, id := range body.AbortedStagings {
@@ -52,20 +62,21 @@ func (g *generation) compileFrame(source *block.Block, body *block.Body) ([]byte
 			Value: records, ExpiresAt: expiresAt,
 		})
 	}
-	return finishFrame(c.buffer), nil
+	g.scratch.ops = c.ops
+	return nil
 }
 
-func (c *frameCompiler) isExcluded(op kv.Op) bool {
+func (c *blockCompiler) isExcluded(op kv.Op) bool {
 	return op.Space == kv.User && !op.Overlaps(c.userKeys)
 }
 
-func (c *frameCompiler) addOp(index uint64, op *kv.Op) {
+func (c *blockCompiler) addOp(index uint64, op *kv.Op) {
 	if !c.isExcluded(*op) {
-		c.buffer = appendFrameOp(c.buffer, op, index)
+		c.ops = append(c.ops, indexedOp{Op: *op, index: index})
 	}
 }
 
-func (c *frameCompiler) addFragment(fragment *block.Fragment) {
+func (c *blockCompiler) addFragment(fragment *block.Fragment) {
 	previous := c.stagings[fragment.StagingID]
 	ops, pending := fragment.Assemble(previous.pending)
 	summary := stagingSummary{
@@ -83,7 +94,7 @@ func (c *frameCompiler) addFragment(fragment *block.Fragment) {
 	})
 }
 
-func (c *frameCompiler) addTransaction(transaction *block.Transaction) error {
+func (c *blockCompiler) addTransaction(transaction *block.Transaction) error {
 	if staged := transaction.Staged; staged != nil {
 		if actual := c.stagings[staged.ID]; actual.fragmentCount != staged.FragmentCount || actual.hash != staged.Hash {
 			return fmt.Errorf("staging %d has %d fragments with hash %s, expected %d with hash %s: %w",
@@ -98,7 +109,7 @@ func (c *frameCompiler) addTransaction(transaction *block.Transaction) error {
 	return nil
 }
 
-func (c *frameCompiler) closeStaging(id, index uint64) {
+func (c *blockCompiler) closeStaging(id, index uint64) {
 	if _, isOpen := c.stagings[id]; isOpen {
 		delete(c.stagings, id)
 		c.addOp(index, new(kv.DeletePrefix(stagingSpace, getStagingPrefix(id))))

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
-	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -67,18 +66,12 @@ func TestCrashBeforeEveryWrite(t *testing.T) {
 	for name, isVoter := range map[string]bool{"replica": false, "voter": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c, random := newFaultScenario(t), rand.New(rand.NewPCG(1, 2))
+			c := newFaultScenario(t)
 			options := Options{Directory: t.TempDir(), Voter: isVoter, Retention: time.Minute}
 			var durableSequence, crashCount uint64
 			crashing := options
 			crashing.beforeWrite = func() error {
 				options.Directory = copyDirectory(t, crashing.Directory)
-				// Delta files are never synced, so a power loss may keep any prefix of each.
-				for _, path := range listFiles(t, options.Directory, "*/delta/*") {
-					if status, err := os.Stat(path); err == nil && random.IntN(2) == 0 {
-						requireNoError(t, os.Truncate(path, random.Int64N(status.Size()+1)))
-					}
-				}
 				recovered := openStore(t, options)
 				if recovered.Head().Sequence < durableSequence {
 					t.Fatalf("recovered sequence %d, expected at least %d", recovered.Head().Sequence, durableSequence)

@@ -30,8 +30,8 @@ func checkNothingWrongIsServed(t *testing.T, s *Store, m *model) {
 	if m.random.IntN(2) == 0 {
 		for _, item := range expected {
 			value, _, found := view.Get(item.Key)
-			if view.Err() == nil && (!found || !slices.Equal(value, item.Value)) {
-				t.Fatalf("Get(%q) = %q, %v, expected %q", item.Key, value, found, item.Value)
+			if view.Err() == nil && (!found || !slices.Equal(value.Decode(), item.Value)) {
+				t.Fatalf("Get(%q) = %q, %v, expected %q", item.Key, value.Decode(), found, item.Value)
 			}
 		}
 	}

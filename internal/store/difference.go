@@ -37,7 +37,7 @@ func (s *Store) AppendDifference(buffer []byte, info ChunkInfo, baseIndex uint64
 		if err := readChunkInto(getChunkPath(directory, hash), *data); err != nil {
 			return err
 		}
-		reader, err := chunk.NewReader(*data, info.ItemCount)
+		reader, err := chunk.NewReader(*data, info.ItemCount, nil)
 		if err == nil {
 			difference, err = reader.AppendDifference(buffer, baseIndex)
 		}
@@ -115,7 +115,7 @@ func (n *Installer) findBaseChunk(hash block.Hash) (info ChunkInfo, keys kv.Rang
 }
 
 // scanFromDisk is Scan for a few shards of user keys that are probably not in the page cache.
-func (v *View) scanFromDisk(keys kv.Range) iter.Seq[kv.Item] {
+func (v *View) scanFromDisk(keys kv.Range) iter.Seq[*chunk.Record] {
 	// After a prefix deletion, keys may span any number of shards.
 	const maxLoadedShards = 4
 	shards := v.base.spaces[kv.User]
@@ -125,5 +125,5 @@ func (v *View) scanFromDisk(keys kv.Range) iter.Seq[kv.Item] {
 			loadChunks(source.chunks)
 		}
 	}
-	return v.Scan(kv.User, keys)
+	return v.ScanRecords(kv.User, keys)
 }

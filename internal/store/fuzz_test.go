@@ -2,7 +2,6 @@ package store
 
 import (
 	"os"
-	"slices"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/model/wire"
@@ -18,11 +17,10 @@ func FuzzDecoders(f *testing.F) {
 	requireNoError(f, err)
 	plan, err := os.ReadFile(installer.targetPath)
 	requireNoError(f, err)
-	g := s.generation.Load()
 	files, err := os.ReadFile(s.disk.getPath(catalogName))
 	requireNoError(f, err)
 	for _, seed := range [][]byte{
-		checkpoint.Manifest.Encode(), files[envelopeSize:], plan[envelopeSize:], slices.Clone(g.frameBuffer),
+		checkpoint.Manifest.Encode(), files[envelopeSize:], plan[envelopeSize:],
 		(&storedFragment{ops: m.drawOps()}).encode(),
 	} {
 		f.Add(seed)
@@ -40,10 +38,9 @@ func FuzzDecoders(f *testing.F) {
 		_, oldCatalogError := format1.ReadCatalog(wire.NewReader(data))
 		_, planError := readCheckpoint(wire.NewReader(data))
 		_, fragmentError := decodeFragment(data)
-		_, frameError := sliceFrame(data)
 		for _, err := range []error{
 			catalogError, oldCatalogError,
-			planError, fragmentError, frameError, new(frame).decode(data), newRequestIndex().addRecords(data, 0),
+			planError, fragmentError, newRequestIndex().addRecords(data, 0),
 		} {
 			if err != nil && !isDamage(err) {
 				t.Errorf("error %v does not wrap ErrCorrupt", err)

@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
+	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/delta"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
@@ -52,14 +53,14 @@ type generation struct {
 	// activeLayer is the last layer, or nil if the next operation starts one.
 	activeLayer *delta.Layer
 	stagings    map[uint64]*staging
-	frames      frameLog
+	values      delta.Heap
+	// table compresses the user values of the next block.
+	table *codec.Table
 	// marks holds the checkpoints that are not written yet, oldest first.
 	marks []checkpointMark
 	// certificates holds the latest certificates in the log, oldest first.
 	certificates []loggedCertificate
-	// frameBuffer and frame are reused from block to block.
-	frameBuffer []byte
-	frame       frame
+	scratch      applyScratch
 }
 
 type stackedLayer struct {
@@ -78,7 +79,7 @@ func (g *generation) isClosed() bool {
 
 func (g *generation) close() error {
 	close(g.closed)
-	g.frames.closeFile()
+	g.values.Seal()
 	if g.log == nil {
 		return nil
 	}
@@ -124,74 +125,16 @@ func (g *generation) classifyNonSuccessor(offered *block.Block) error {
 	return nil
 }
 
-// applyBlock logs and applies the successor of the head, without publishing a
-// view. Everything that can fail precedes the first change.
-func (g *generation) applyBlock(next *block.Block) error {
-	// Far beyond any checkpoint threshold, and below the range of a layer's 32-bit IDs.
-	const maxLayerMemory = 12 << 30
-	if g.activeLayer != nil && g.activeLayer.MemorySize() > maxLayerMemory {
-		g.activeLayer = nil
-	}
-	body, err := next.DecodeBody()
-	if err != nil {
-		return err
-	}
-	encoded, err := g.compileFrame(next, body)
-	if err != nil {
-		return err
-	}
-	defer g.recycleFrame(encoded)
-	if err := g.frame.decode(encoded); err != nil {
-		return err
-	}
-	stored, err := g.frames.writeFrame(next.Sequence, encoded)
-	if err == nil {
-		err = g.appendToLog(next)
-	}
-	if err != nil {
-		return err
-	}
-	g.frames.commitFrame(stored)
-	g.applyFrame(stored)
-	g.blocks.add(next.Sequence, newDecodedBlock(next, body), estimateBodySize(body))
-	return nil
-}
-
-// appendToLog appends next unless it is being replayed from the log.
-func (g *generation) appendToLog(next *block.Block) error {
-	if g.log == nil {
-		return nil
-	}
-	if last, _ := g.log.Last(); next.Sequence <= last.Sequence {
-		return nil
-	}
-	return g.frames.disk.runWrite(func() error { return g.log.Append(next) })
-}
-
-// recycleFrame keeps the buffers of a frame unless a large block inflated them.
-func (g *generation) recycleFrame(encoded []byte) {
-	const maxRetainedSize = 2 << 20
-	g.frameBuffer = encoded
-	if cap(encoded) > maxRetainedSize {
-		g.frameBuffer, g.frame = nil, frame{}
-	}
-}
-
-// applyFrame applies g.frame, which was decoded from stored.
-func (g *generation) applyFrame(stored storedBytes) {
-	g.head, g.headTime = g.frame.position, g.frame.time
-	for i := range g.frame.ops {
-		op := &g.frame.ops[i]
-		g.applyOp(op, stored.locate(op.Value))
-	}
+// finishBlock applies what a block has besides operations.
+func (g *generation) finishBlock(body *block.Body) {
 	if g.requests != nil {
 		g.requests.dropExpiredBuckets(g.headTime)
 	}
-	if g.frame.certificate != nil {
-		g.addCertificate(loggedCertificate{*g.frame.certificate, g.head.Sequence})
+	if body.Certificate != nil {
+		g.addCertificate(loggedCertificate{*body.Certificate, g.head.Sequence})
 	}
-	if g.frame.isCheckpoint {
-		g.markCheckpoint(g.frame.isFullCheckpoint)
+	if body.Checkpoint {
+		g.markCheckpoint(body.IsFullCheckpoint)
 	}
 }
 
@@ -200,31 +143,7 @@ func (g *generation) markCheckpoint(isFull bool) {
 		checkpointMark{position: g.head, blockTime: g.headTime, appliedAt: time.Now(), isFull: isFull})
 	syncutil.Notify(g.markApplied)
 	g.activeLayer = nil
-	g.frames.closeFile()
-}
-
-func (g *generation) applyOp(op *indexedOp, value storedBytes) {
-	switch {
-	case op.Kind == commitStaging:
-		g.commitStaging(parseStagingID(op.Key), op.index)
-		return
-	case op.Kind == kv.Put:
-		g.health.reportDamage(g.indexPrivateItem(op.Space, op.Key, value, op.ExpiresAt))
-	case op.Space == stagingSpace:
-		delete(g.stagings, parseStagingID(op.Key))
-	}
-	g.getActiveLayer().Add(&op.Op, op.index, value.file, value.offset)
-}
-
-// indexPrivateItem updates the in-memory index of a private key space.
-func (g *generation) indexPrivateItem(space kv.Space, key []byte, value storedBytes, expiresAt int64) error {
-	switch {
-	case space == stagingSpace:
-		return g.indexFragment(key, value)
-	case space == requestSpace && g.requests != nil:
-		return g.requests.addRecords(value.data, expiresAt)
-	}
-	return nil
+	g.values.Seal()
 }
 
 func (g *generation) getActiveLayer() *delta.Layer {

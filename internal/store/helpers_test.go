@@ -55,6 +55,9 @@ func areItemsEqual(a, b kv.Item) bool {
 func openStore(t testingT, options Options) *Store {
 	t.Helper()
 	options.layout, options.minStackedOpCount = cmp.Or(options.layout, testLayout), 4
+	if options.Voter {
+		options.ValueMemoryLimit = 1 // The values of a voter are in files, and those of a replica in memory.
+	}
 	s, err := Open(options)
 	requireNoError(t, err)
 	t.Cleanup(func() { s.Close() })
@@ -139,8 +142,8 @@ func checkView(t testingT, view *View, m *model, keys kv.Range) {
 			item, _ := view.GetItem(kv.User, key)
 			requireItems(t, "GetItem", []kv.Item{item}, []kv.Item{expected})
 			value, modIndex, found := view.Get(key)
-			if found != isExpected || modIndex != expected.ModIndex || !bytes.Equal(value, expected.Value) {
-				t.Fatalf("Get(%q) = %q, %d, %v, expected %v", key, value, modIndex, found, expected)
+			if found != isExpected || modIndex != expected.ModIndex || !bytes.Equal(value.Decode(), expected.Value) {
+				t.Fatalf("Get(%q) = %q, %d, %v, expected %v", key, value.Decode(), modIndex, found, expected)
 			}
 		}
 	}
@@ -149,8 +152,8 @@ func checkView(t testingT, view *View, m *model, keys kv.Range) {
 	}
 	for _, lookup := range lookups {
 		expected, isExpected := state[kv.User][string(lookup.Key)]
-		if lookup.Found != isExpected || !bytes.Equal(lookup.Value, expected.Value) {
-			t.Fatalf("GetBatch of %q = %q, %v, expected %v", lookup.Key, lookup.Value, lookup.Found, expected)
+		if lookup.Found != isExpected || !bytes.Equal(lookup.Value.Decode(), expected.Value) {
+			t.Fatalf("GetBatch of %q = %q, %v, expected %v", lookup.Key, lookup.Value.Decode(), lookup.Found, expected)
 		}
 	}
 	requireNoError(t, view.Err())

@@ -6,11 +6,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // modelState is the reference implementation of one state: a map per space.
@@ -90,8 +93,16 @@ func (m *model) drawRange() kv.Range {
 }
 
 func (m *model) drawValue() []byte {
-	return bytes.Repeat([]byte{byte(m.random.Int())}, m.random.IntN(40))
+	return bytes.Repeat([]byte{'a' + byte(m.random.IntN(8))}, m.random.IntN(40))
 }
+
+// getModelTables returns two compression tables that encode the model's values differently, and an invalid one.
+var getModelTables = sync.OnceValue(func() [][]byte {
+	samples := slices.Repeat([][]byte{[]byte("aaaaaa"), []byte("bb")}, 8)
+	return [][]byte{codec.Train(nil).Bytes(), codec.Train(samples).Bytes(), []byte("invalid")}
+})
+
+func (m *model) drawTable() []byte { return getModelTables()[m.random.IntN(len(getModelTables()))] }
 
 func (m *model) drawOps() (ops []kv.Op) {
 	for range m.random.IntN(12) {
@@ -104,6 +115,9 @@ func (m *model) drawOps() (ops []kv.Op) {
 			op.Kind = kv.Delete
 		default:
 			op.Value, op.ExpiresAt = m.drawValue(), max(0, int64(choice)-27)
+		}
+		if op.Space == kv.System && m.random.IntN(3) == 0 {
+			op = system.CompressionTables.Put("", system.CompressionTable{Tokens: m.drawTable()})
 		}
 		ops = append(ops, op)
 	}

@@ -42,6 +42,7 @@ func (c *checkpointWriter) patchShard(space kv.Space, source *shard) error {
 		checkpointWriter: c, space: space, source: source, lower: shard{chunks: source.chunks[mergedCount:]},
 		totals: source.getTotals(), patchLimit: c.layout.getPatchLimit(&infos[0]),
 	}
+	c.builder.Table, c.builder.OmitsTable = c.getTable(space), true
 	p.sizeLimit = p.patchLimit
 	for _, patch := range kept[1:] {
 		p.sizeLimit -= patch.Size
@@ -89,7 +90,7 @@ func (p *patchBuilder) listChangedKeys() error {
 	for _, deleted := range deletedRanges {
 		err := cursor.reset(deleted.Intersect(remaining))
 		for ; err == nil && cursor.isValid; err = cursor.advance() {
-			keys = append(keys, bytes.Clone(cursor.record.Key))
+			keys = append(keys, cursor.record.Key)
 			remaining.Start = kv.KeyRange(keys[len(keys)-1]).End
 		}
 		if err != nil {
@@ -134,24 +135,23 @@ func (p *patchBuilder) addChangedKey(key []byte) error {
 	if err != nil {
 		return err
 	}
-	if file != nil && !isTombstone(&old.Item) {
+	if file != nil && !isTombstone(&old) {
 		p.totals.keyCount--
 	}
 	if file != nil && !file.info.IsPatch {
-		p.totals.replacedSize += len(old.Key) + len(old.Value) + recordOverhead
+		p.totals.replacedSize += len(old.Key) + len(old.Value.Data) + recordOverhead
 	}
-	item, exists := p.view.GetItem(p.space, key)
+	item, exists := p.view.GetRecord(p.space, key)
 	if !exists {
 		return p.addTombstone(key)
 	}
 	p.totals.keyCount++
-	p.builder.Add(&item)
 	p.countRecord(p.space, item.ExpiresAt)
-	return nil
+	return p.builder.AddRecord(&item)
 }
 
 func (p *patchBuilder) addMergedRecord(record *chunk.Record) error {
-	if isTombstone(&record.Item) {
+	if isTombstone(record) {
 		return p.addTombstone(record.Key)
 	}
 	p.countRecord(p.space, record.ExpiresAt)

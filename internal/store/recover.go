@@ -13,6 +13,8 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
+	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/delta"
 	"github.com/hulvane/epilog/internal/store/format1"
 	"github.com/hulvane/epilog/internal/store/mapped"
 	"github.com/hulvane/epilog/internal/store/watch"
@@ -95,12 +97,17 @@ func (s *Store) newGeneration(files catalog, deltaDirectory string, requests *re
 	g := &generation{
 		catalog: files, base: newBase(manifest), head: manifest.Position, headTime: manifest.Time, requests: requests,
 		certificates: files.earlierCertificates, markApplied: s.markApplied,
-		frames: frameLog{disk: s.disk, directory: deltaDirectory}, stagings: map[uint64]*staging{},
+		stagings: map[uint64]*staging{},
+		values: delta.Heap{
+			MemoryLimit: cmp.Or(s.options.ValueMemoryLimit, defaultValueMemoryLimit), Directory: deltaDirectory,
+			RunWrite: s.disk.runWrite,
+		},
 		health: &health{logger: s.options.Logger}, closed: make(chan struct{}),
 		minStackedOpCount: cmp.Or(s.options.minStackedOpCount, defaultMinStackedOpCount),
 	}
 	g.hub, g.readHealth = watch.NewHub(watchedLog{g}), g.health.newChild(s.options.Logger)
-	if err := s.disk.makeDirectory(deltaDirectory); err != nil {
+	// The files of an earlier run are of no use.
+	if err := errors.Join(s.disk.removeAll(deltaDirectory), s.disk.makeDirectory(deltaDirectory)); err != nil {
 		return nil, err
 	}
 	if err := g.base.openChunks(s.disk.getChunkDirectory(files.number), nil, g.readHealth); err != nil {
@@ -109,6 +116,7 @@ func (s *Store) newGeneration(files catalog, deltaDirectory string, requests *re
 	g.liveChunks.Store(new(listChunks(files.checkpoints...)))
 	g.publishView()
 	g.health.reportDamage(mapped.Guard(g.indexPrivateSpaces))
+	g.table = g.view.Load().GetTable()
 	return g, nil
 }
 
@@ -138,7 +146,7 @@ func (g *generation) indexPrivateSpaces() error {
 		ranges := g.base.spaces[space]
 		for item := range view.Scan(space, kv.Range{}) {
 			region := ranges[findRange(ranges, item.Key)].getBaseChunk().region
-			value := storedBytes{data: region.Data, file: region}.locate(item.Value)
+			value := delta.StoredValue{Value: codec.Plain(region.Data), Region: region}.Slice(item.Value)
 			if err := g.indexPrivateItem(space, item.Key, value, item.ExpiresAt); err != nil {
 				return err
 			}
@@ -147,8 +155,7 @@ func (g *generation) indexPrivateSpaces() error {
 	return view.Err()
 }
 
-// recoverChanges applies the log after the base: from the delta files as far as
-// they are intact, which avoids decompression and writes, then from the blocks.
+// recoverChanges applies the log after the base.
 func (g *generation) recoverChanges() error {
 	first, hasBlocks := g.log.First()
 	last, _ := g.log.Last()
@@ -157,35 +164,12 @@ func (g *generation) recoverChanges() error {
 		if err := g.log.Reset(); err != nil {
 			return err
 		}
-		last = block.Header{}
-	}
-	g.recoverFrames(last.Sequence)
-	if err := g.frames.removeUnrecoveredFiles(); err != nil {
-		return err
 	}
 	err := g.replayBlocks(context.Background(), g.log, math.MaxUint64)
 	if errors.Is(err, blocklog.ErrCorrupt) || errors.Is(err, ErrDiverged) {
 		err = g.log.TruncateAfter(g.head.Sequence)
 	}
 	return err
-}
-
-// recoverFrames applies the frames on disk that follow the head, up to lastSequence.
-func (g *generation) recoverFrames(lastSequence uint64) {
-	accept := func(stored storedBytes) bool {
-		if g.frame.decode(stored.data) != nil || g.frame.previousHash != g.head.Hash ||
-			g.frame.position.Sequence > lastSequence {
-			return false
-		}
-		g.applyFrame(stored)
-		return true
-	}
-	for g.head.Sequence < lastSequence {
-		if !g.frames.recoverFile(g.head.Sequence+1, accept) {
-			break
-		}
-	}
-	g.frame = frame{}
 }
 
 // replayBlocks applies blocks from source until it has no more or the head has reached lastIndex.

@@ -7,27 +7,54 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/delta"
 )
 
 // Scan implements kv.Reader.
 func (v *View) Scan(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
+	return v.decodeRecords(v.ScanRecords(space, keys))
+}
+
+// ScanRecords is Scan without decoding the values. The record is overwritten by the next one, but
+// its bytes stay valid.
+func (v *View) ScanRecords(space kv.Space, keys kv.Range) iter.Seq[*chunk.Record] {
 	return scanner{view: v, space: space}.scan(keys)
 }
 
 // ScanWithBudget implements kv.BudgetedScanner.
 func (v *View) ScanWithBudget(space kv.Space, keys kv.Range, budget *kv.Budget) iter.Seq[kv.Item] {
-	return scanner{view: v, space: space, budget: budget}.scan(keys)
+	return v.decodeRecords(scanner{view: v, space: space, budget: budget}.scan(keys))
 }
 
 // ScanReverse yields the items of keys in descending key order.
 func (v *View) ScanReverse(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
-	return scanner{view: v, space: space, reverse: true}.scan(keys)
+	return v.decodeRecords(scanner{view: v, space: space, reverse: true}.scan(keys))
 }
 
 // ScanExpiring yields the user items that have an expiry, in key order.
 func (v *View) ScanExpiring() iter.Seq[kv.Item] {
-	return scanner{view: v, space: kv.User, expiringOnly: true}.scan(kv.Range{})
+	return v.decodeRecords(scanner{view: v, space: kv.User, expiringOnly: true}.scan(kv.Range{}))
+}
+
+func (v *View) decodeRecords(records iter.Seq[*chunk.Record]) iter.Seq[kv.Item] {
+	return func(yield func(kv.Item) bool) {
+		var buffer codec.Buffer
+		for record := range records {
+			value, isIntact := record.Value.Data, true
+			if record.Value.IsCompressed() {
+				value, isIntact = v.decodeValue(&buffer, record.Value)
+			}
+			if !isIntact || !yield(record.BuildItem(value)) {
+				return
+			}
+		}
+	}
+}
+
+func (v *View) decodeValue(buffer *codec.Buffer, value codec.Value) (decoded []byte, isIntact bool) {
+	defer v.recoverFault(debug.SetPanicOnFault(true))
+	return buffer.Decode(value), true
 }
 
 // scanner merges the layers and the base of a view, one base range at a time.
@@ -44,9 +71,9 @@ type scanner struct {
 	base    shardCursor
 }
 
-func (s scanner) scan(keys kv.Range) iter.Seq[kv.Item] {
-	return func(yield func(kv.Item) bool) {
-		s, ranges := s, s.view.base.spaces[s.space]
+func (s scanner) scan(keys kv.Range) iter.Seq[*chunk.Record] {
+	return func(yield func(*chunk.Record) bool) {
+		s, ranges, item := s, s.view.base.spaces[s.space], chunk.Record{}
 		defer s.view.Release()
 		index, step := findRange(ranges, keys.Start), 1
 		if s.reverse {
@@ -60,9 +87,8 @@ func (s scanner) scan(keys kv.Range) iter.Seq[kv.Item] {
 		}
 		for ; 0 <= index && index < len(ranges) && ranges[index].keys.Overlaps(keys); index += step {
 			s.openRange(&ranges[index], keys)
-			var item kv.Item
 			for s.view.Err() == nil && s.readItem(&item) {
-				if !yield(item) {
+				if !yield(&item) {
 					return
 				}
 			}
@@ -86,19 +112,19 @@ func (s *scanner) openRange(source *shard, keys kv.Range) {
 }
 
 // readItem reads the next item of the current base range, if there is one.
-func (s *scanner) readItem(item *kv.Item) bool {
+func (s *scanner) readItem(item *chunk.Record) bool {
 	defer s.view.recoverFault(debug.SetPanicOnFault(true))
 	for {
 		key, found := s.findNextKey()
 		if !found {
 			return false
 		}
-		*item = kv.Item{Key: key}
+		*item = chunk.Record{Key: key}
 		err := s.consumeKey(item)
 		isSelected := item.Version != 0 && (!s.expiringOnly || item.ExpiresAt != 0)
 		if err == nil && isSelected && s.expiringOnly {
 			// A skipped chunk may hold the item's CreateIndex.
-			*item = kv.Item{Key: key}
+			*item = chunk.Record{Key: key}
 			err = s.view.mergeItem(s.space, item)
 		}
 		s.view.health.reportDamage(err)
@@ -123,7 +149,7 @@ func (s *scanner) findNextKey() (key []byte, found bool) {
 }
 
 // consumeKey completes item as View.mergeItem does, and moves every cursor past its key.
-func (s *scanner) consumeKey(item *kv.Item) error {
+func (s *scanner) consumeKey(item *chunk.Record) error {
 	isComplete := false
 	for i, cursor := range s.cursors {
 		if cursor.IsValid() && bytes.Equal(cursor.Key(), item.Key) {
@@ -171,49 +197,19 @@ func (s *scanner) skipRange(cursors []*delta.Cursor, deleted kv.Range) error {
 	return nil
 }
 
-// chunkCursor visits the records of a chunk that are in keys.
+// chunkCursor is a chunk.Cursor that starts readahead during a long scan.
 type chunkCursor struct {
-	file               *chunkFile
-	keys               kv.Range
-	reverse, isValid   bool
-	ordinal, stepCount int
-	record             chunk.Record
-}
-
-func (c *chunkCursor) reset(keys kv.Range) (err error) {
-	c.keys, c.isValid = keys, false
-	switch {
-	case !c.reverse:
-		c.ordinal, err = c.file.reader.CountBefore(keys.Start)
-		c.ordinal--
-	case len(keys.End) > 0:
-		c.ordinal, err = c.file.reader.CountBefore(keys.End)
-	default:
-		c.ordinal = c.file.reader.ItemCount()
-	}
-	if err != nil {
-		return err
-	}
-	return c.advance()
+	chunk.Cursor
+	file      *chunkFile
+	stepCount int
 }
 
 func (c *chunkCursor) advance() error {
 	// Chunks are mapped without readahead. A scan this long probably continues.
-	const stepsBeforeReadahead = 128
+	const stepsBeforeReadahead = 512
 	c.stepCount++
 	if c.stepCount == stepsBeforeReadahead {
 		c.file.region.StartReadahead()
 	}
-	if c.reverse {
-		c.ordinal--
-	} else {
-		c.ordinal++
-	}
-	c.isValid = false
-	if c.ordinal < 0 || c.ordinal >= c.file.reader.ItemCount() {
-		return nil
-	}
-	err := c.file.reader.ReadRecord(c.ordinal, &c.record)
-	c.isValid = err == nil && c.keys.Contains(c.record.Key)
-	return err
+	return c.Advance()
 }

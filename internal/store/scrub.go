@@ -3,25 +3,20 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
-	"runtime"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/block"
-	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
 // A step verifies these many bytes on average. At one step per second, that is a
-// 1 GB base in 16 minutes, and more frames than the reference write rate adds.
-const scrubbedChunkBytesPerStep, scrubbedFrameBytesPerStep = 1 << 20, 3 << 20
+// 1 GB base in 16 minutes.
+const scrubbedChunkBytesPerStep = 1 << 20
 
 // scrubber finds damage in data that nobody reads, and attempts local repairs.
 type scrubber struct {
 	store *Store
-	// The next step starts at these positions, and wraps around at the end.
-	chunkIndex    int
-	deltaSequence uint64
-	deltaOffset   int
+	// The next step starts at this position, and wraps around at the end.
+	chunkIndex int
 	// chunkBudget is negative while earlier steps have verified more than their share.
 	chunkBudget int
 	// generation is the number that the fields above and needsSnapshot refer to.
@@ -34,8 +29,7 @@ func (c *scrubber) runStep(ctx context.Context) error {
 	if g.number != c.generation {
 		*c = scrubber{store: c.store, generation: g.number}
 	}
-	if view := g.view.Load(); view.Err() == nil {
-		view.health.reportDamage(c.verifyFrames(g))
+	if g.view.Load().Err() == nil {
 		return c.verifyChunks(g)
 	}
 	if c.needsSnapshot || g.chunkDamage.Load() != nil {
@@ -82,33 +76,4 @@ func (s *Store) useOwnChunk(g *generation, hash block.Hash, read func(directory 
 		}
 	}
 	return err
-}
-
-func (c *scrubber) verifyFrames(g *generation) error {
-	c.store.applyMutex.Lock()
-	files := slices.Clone(g.frames.files)
-	c.store.applyMutex.Unlock()
-	if len(files) == 0 {
-		return nil
-	}
-	file := files[max(0,
-		slices.IndexFunc(files, func(file deltaFile) bool { return file.firstSequence >= c.deltaSequence }))]
-	if file.firstSequence != c.deltaSequence {
-		c.deltaSequence, c.deltaOffset = file.firstSequence, 0
-	}
-	defer runtime.KeepAlive(file.region)
-	return mapped.Guard(func() error {
-		for end := min(file.size, c.deltaOffset+scrubbedFrameBytesPerStep); c.deltaOffset < end; {
-			encoded, err := sliceFrame(file.region.Data[c.deltaOffset:file.size])
-			if err != nil {
-				return fmt.Errorf("scrub %s at offset %d: %w", g.frames.getPath(file.firstSequence), c.deltaOffset, err)
-			}
-			c.deltaOffset += len(encoded)
-			c.store.scrubbedBytes.Add(uint64(len(encoded)))
-		}
-		if c.deltaOffset == file.size {
-			c.deltaSequence, c.deltaOffset = c.deltaSequence+1, 0
-		}
-		return nil
-	})
 }

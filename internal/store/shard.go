@@ -18,7 +18,7 @@ type shard struct {
 	chunks []*chunkFile
 }
 
-func isTombstone(item *kv.Item) bool { return item.Version == 0 }
+func isTombstone(item *chunk.Record) bool { return item.Version == 0 }
 
 // checkMapped fails for a file that could not be opened, which must not read as empty.
 func (c *chunkFile) checkMapped() error {
@@ -65,7 +65,7 @@ func (s *shard) findRecord(key []byte, hash uint64, record *chunk.Record) (*chun
 // find reads the item of key into record, if the key exists.
 func (s *shard) find(key []byte, hash uint64, record *chunk.Record) (found bool, err error) {
 	file, err := s.findRecord(key, hash, record)
-	return file != nil && !isTombstone(&record.Item), err
+	return file != nil && !isTombstone(record), err
 }
 
 func (s *shard) getBaseChunk() *chunkFile { return s.chunks[len(s.chunks)-1] }
@@ -111,7 +111,7 @@ type shardCursor struct {
 func (c *shardCursor) open(chunks []*chunkFile, reverse bool) {
 	*c = shardCursor{cursors: c.cursors[:0], reverse: reverse}
 	for _, file := range chunks {
-		c.cursors = append(c.cursors, chunkCursor{file: file, reverse: reverse})
+		c.cursors = append(c.cursors, chunkCursor{Cursor: file.reader.NewCursor(reverse), file: file})
 	}
 }
 
@@ -122,7 +122,7 @@ func (c *shardCursor) reset(keys kv.Range) error {
 		if err := c.cursors[i].file.checkMapped(); err != nil {
 			return err
 		}
-		if err := c.cursors[i].reset(keys); err != nil {
+		if err := c.cursors[i].Seek(keys); err != nil {
 			return err
 		}
 	}
@@ -135,7 +135,7 @@ func (c *shardCursor) advance() error {
 	// The current cursor moves last, because record.Key may alias its buffer.
 	for i := len(c.cursors) - 1; i >= c.current; i-- {
 		cursor := &c.cursors[i]
-		if i == c.current || cursor.isValid && bytes.Equal(cursor.record.Key, c.record.Key) {
+		if i == c.current || cursor.IsValid() && bytes.Equal(cursor.Record.Key, c.record.Key) {
 			if err := cursor.advance(); err != nil {
 				return err
 			}
@@ -152,12 +152,12 @@ func (c *shardCursor) selectRecord() {
 	}
 	for i := range c.cursors {
 		cursor := &c.cursors[i]
-		if cursor.isValid &&
-			(!c.isValid || bytes.Compare(cursor.record.Key, c.cursors[c.current].record.Key) == precedes) {
+		if cursor.IsValid() &&
+			(!c.isValid || bytes.Compare(cursor.Record.Key, c.cursors[c.current].Record.Key) == precedes) {
 			c.current, c.isValid = i, true
 		}
 	}
 	if c.isValid {
-		c.record = c.cursors[c.current].record
+		c.record = c.cursors[c.current].Record
 	}
 }

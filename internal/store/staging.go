@@ -67,8 +67,8 @@ func decodeFragment(encoded []byte) (storedFragment, error) {
 }
 
 // indexFragment adds an item of stagingSpace to the layer of its staging.
-func (g *generation) indexFragment(key []byte, value storedBytes) error {
-	fragment, err := decodeFragment(value.data)
+func (g *generation) indexFragment(key []byte, value delta.StoredValue) error {
+	fragment, err := decodeFragment(value.Data)
 	if err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (g *generation) indexFragment(key []byte, value storedBytes) error {
 	open.term, open.fragmentCount, open.hash = fragment.term, fragment.fragmentCount, fragment.hash
 	open.pending = append(open.pending, fragment.pending...)
 	for i := range ops {
-		open.layer.Add(&ops[i], 0, value.file, value.locate(ops[i].Value).offset)
+		open.layer.Add(&ops[i], 0, value.Slice(ops[i].Value))
 	}
 	return nil
 }

@@ -6,8 +6,8 @@ import "time"
 type Stats struct {
 	// BaseKeys counts the user keys in the base, without later changes.
 	BaseKeys, BaseBytes int64
-	// DeltaBytes counts the uncompressed changes since the base, and
-	// DeltaMemoryBytes the anonymous memory that indexes them.
+	// DeltaBytes counts the stored values that were put since the base, and
+	// DeltaMemoryBytes the anonymous memory that holds and indexes the changes.
 	DeltaBytes, DeltaMemoryBytes int64
 	LogBytes                     int64
 	// DiskBytes counts the chunk, delta and log files, without a pending snapshot.
@@ -37,10 +37,11 @@ func (s *Store) Stats() Stats {
 		CheckpointBytes: s.checkpointBytes.Load(), ChunkRepairs: s.chunkRepairs.Load(),
 		IsDamaged: g.readHealth.getError() != nil,
 	}
-	stats.DeltaBytes, stats.DeltaMemoryBytes = g.frames.getSize(), g.measureLayerMemory()
+	memorySize, fileSize := g.values.GetSizes()
+	stats.DeltaBytes, stats.DeltaMemoryBytes = memorySize+fileSize, memorySize+g.measureLayerMemory()
 	s.applyMutex.Unlock()
 
 	stats.LogBytes = g.log.SizeFrom(0)
-	stats.DiskBytes = stats.DeltaBytes + stats.LogBytes + g.liveChunks.Load().sumSizes()
+	stats.DiskBytes = fileSize + stats.LogBytes + g.liveChunks.Load().sumSizes()
 	return stats
 }

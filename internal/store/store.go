@@ -47,6 +47,9 @@ type Options struct {
 	Voter bool
 	// CheckpointJitter bounds the random delay before a checkpoint is written.
 	CheckpointJitter time.Duration
+	// ValueMemoryLimit bounds the anonymous memory for the values put since the checkpoint. The
+	// rest is in temporary files. The default is 320 MiB.
+	ValueMemoryLimit int64
 	// OnApply is called, in order, once each new position is readable. It must
 	// not block, and may only read views and the log.
 	OnApply func(block.Position)

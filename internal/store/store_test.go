@@ -121,7 +121,7 @@ func TestCreateWritesKnownManifest(t *testing.T) {
 	requireEqual(t, "user keys", len(slices.Collect(s.Acquire().Scan(kv.User, kv.Range{}))), 1990)
 	manifest, _ := s.NewestCheckpoint()
 	requireEqual(t, "manifest hash", manifest.Hash().String(),
-		"2b567c17390d4061fdc7f0c2022e5de572c521399df7e664ab3e40b7d2cb161e")
+		"7fac600512cafb5897fb7bb3b495208ba15a9356b5fd25c0395737ee25fdd71e")
 }
 
 func TestCreateRefusesUnorderedItems(t *testing.T) {
@@ -193,8 +193,8 @@ func TestLargestValueSpansFragmentsAndCheckpoints(t *testing.T) {
 	writePendingCheckpoint(t, s)
 	view := reopenStore(t, s).Acquire()
 	defer view.Release()
-	if value, _, _ := view.Get([]byte("large")); !bytes.Equal(value, expected) {
-		t.Errorf("value of %d bytes differs from the expected %d bytes", len(value), len(expected))
+	if value, _, _ := view.Get([]byte("large")); !bytes.Equal(value.Decode(), expected) {
+		t.Errorf("value of %d bytes differs from the expected %d bytes", value.Size, len(expected))
 	}
 }
 
@@ -236,7 +236,7 @@ func TestReadersSeeWholeTransactionsDuringMaintenance(t *testing.T) {
 				view, count := s.Acquire(), 0
 				index = view.Position().Index
 				for item := range view.Scan(kv.User, kv.Range{}) {
-					if value, _, _ := view.Get(item.Key); string(value) == fmt.Sprint(index) && item.ModIndex == index {
+					if value, _, _ := view.Get(item.Key); string(value.Decode()) == fmt.Sprint(index) && item.ModIndex == index {
 						count++
 					}
 				}

@@ -8,7 +8,9 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/delta"
+	"github.com/hulvane/epilog/internal/store/keyshape"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
@@ -74,15 +76,15 @@ func (v *View) Guard(use func() error) (err error) {
 	return cmp.Or(v.Err(), err)
 }
 
-// Get returns the value of a user key. It does not allocate.
-func (v *View) Get(key []byte) (value []byte, modIndex uint64, found bool) {
+// Get returns the value of a user key without decoding it. It does not allocate.
+func (v *View) Get(key []byte) (value codec.Value, modIndex uint64, found bool) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
 	hash, searches := chunk.HashKey(key), []rangeSearch{{key: key}}
 	v.base.userIndex.findRanges(v.base.spaces[kv.User], searches)
 	return v.finishLookup(key, hash, v.startLookup(searches[0].index, hash))
 }
 
-func (v *View) finishLookup(key []byte, hash uint64, source *shard) (value []byte, modIndex uint64, found bool) {
+func (v *View) finishLookup(key []byte, hash uint64, source *shard) (value codec.Value, modIndex uint64, found bool) {
 	for i := range v.layers {
 		value, modIndex, state, err := v.layers[i].GetValue(kv.User, key, hash)
 		v.health.reportDamage(err)
@@ -97,24 +99,40 @@ func (v *View) finishLookup(key []byte, hash uint64, source *shard) (value []byt
 	}
 	v.health.reportDamage(err)
 	if !isPresent || err != nil {
-		return nil, 0, false
+		return codec.Value{}, 0, false
 	}
 	return record.Value, record.ModIndex, true
 }
 
-// GetItem implements kv.Reader. The item's Key is key itself.
+// GetItem implements kv.Reader. The item's Key is key itself. It allocates a compressed value's copy.
 func (v *View) GetItem(space kv.Space, key []byte) (kv.Item, bool) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
-	item := kv.Item{Key: key}
-	if err := v.mergeItem(space, &item); err != nil || item.Version == 0 {
+	record, found := v.GetRecord(space, key)
+	return record.BuildItem(record.Value.Decode()), found
+}
+
+// GetRecord is GetItem without decoding the value.
+func (v *View) GetRecord(space kv.Space, key []byte) (chunk.Record, bool) {
+	defer v.recoverFault(debug.SetPanicOnFault(true))
+	record := chunk.Record{Key: key}
+	if err := v.mergeItem(space, &record); err != nil || record.Version == 0 {
 		v.health.reportDamage(err)
-		return kv.Item{}, false
+		return chunk.Record{}, false
 	}
-	return item, true
+	return record, true
+}
+
+// GetKeyShapes returns a set that covers every user key.
+func (v *View) GetKeyShapes() keyshape.Set {
+	shapes := v.base.userShapes
+	for i := range v.layers {
+		shapes.Merge(v.layers[i].Shapes())
+	}
+	return shapes
 }
 
 // mergeItem completes item from its Key. Its Version stays 0 if the key is absent.
-func (v *View) mergeItem(space kv.Space, item *kv.Item) error {
+func (v *View) mergeItem(space kv.Space, item *chunk.Record) error {
 	ranges, hash := v.base.spaces[space], chunk.HashKey(item.Key)
 	source := &ranges[findRange(ranges, item.Key)]
 	for i := range v.layers {
@@ -134,8 +152,8 @@ func hidesOlderLayers(state delta.State) bool {
 }
 
 // mergeRecord is delta.Snapshot.MergeItem for an item of the base.
-func mergeRecord(record *chunk.Record, item *kv.Item) (err error) {
-	if isTombstone(&record.Item) {
+func mergeRecord(record, item *chunk.Record) (err error) {
+	if isTombstone(record) {
 		return nil
 	}
 	if item.Version == 0 {

@@ -105,5 +105,5 @@ func readStoredValue(t *testing.T, dataDirectory, key string) string {
 	view := state.Acquire()
 	defer view.Release()
 	value, _, _ := view.Get([]byte(key))
-	return string(value)
+	return string(value.Decode())
 }

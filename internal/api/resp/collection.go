@@ -5,6 +5,8 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // A set or hash is a view of the keys under a prefix: member m of the collection
@@ -33,7 +35,7 @@ func (s *session) buildMemberKey(collection, member []byte) ([]byte, error) {
 }
 
 // lookUpMembers calls write for each member in arguments[1:] of the collection arguments[0].
-func (s *session) lookUpMembers(arguments [][]byte, write func(value []byte, found bool)) error {
+func (s *session) lookUpMembers(arguments [][]byte, write func(value codec.Value, found bool)) error {
 	for _, member := range arguments[1:] {
 		key, err := s.buildMemberKey(arguments[0], member)
 		if err != nil {
@@ -49,7 +51,7 @@ func (s *session) lookUpMembers(arguments [][]byte, write func(value []byte, fou
 }
 
 func executeIsMember(s *session, arguments [][]byte) error {
-	return s.lookUpMembers(arguments, func(_ []byte, found bool) { s.reply.writeFlag(found) })
+	return s.lookUpMembers(arguments, func(_ codec.Value, found bool) { s.reply.writeFlag(found) })
 }
 
 func executeSMIsMember(s *session, arguments [][]byte) error {
@@ -66,27 +68,27 @@ func executeHMGet(s *session, arguments [][]byte) error {
 	return executeHGet(s, arguments)
 }
 
-func (s *session) scanMembers(collection []byte, visit func(member, value []byte)) error {
+func (s *session) scanMembers(collection []byte, visit func(member []byte, value codec.Value)) error {
 	prefix, err := s.buildMemberKey(collection, nil)
 	if err != nil {
 		return err
 	}
-	return s.read.Scan(kv.PrefixRange(prefix), func(item kv.Item) bool {
+	return s.read.ScanRecords(kv.PrefixRange(prefix), func(item *chunk.Record) bool {
 		visit(item.Key[len(prefix):], item.Value)
 		return s.reply.overflow == nil
 	})
 }
 
 func (s *session) countMembers(collection []byte) (count int, err error) {
-	err = s.scanMembers(collection, func(_, _ []byte) { count++ })
+	err = s.scanMembers(collection, func([]byte, codec.Value) { count++ })
 	return count, err
 }
 
 func (s *session) writeMembers(
-	collection []byte, writeHeader func(count int), writeMember func(member, value []byte),
+	collection []byte, writeHeader func(count int), writeMember func(member []byte, value codec.Value),
 ) error {
 	start, count := len(s.reply.data), 0
-	err := s.scanMembers(collection, func(member, value []byte) {
+	err := s.scanMembers(collection, func(member []byte, value codec.Value) {
 		writeMember(member, value)
 		count++
 	})
@@ -100,21 +102,25 @@ func executeMemberCount(s *session, arguments [][]byte) error {
 	return err
 }
 
+func (s *session) writeMemberName(member []byte, _ codec.Value) { s.reply.writeBulk(member) }
+
 func executeSMembers(s *session, arguments [][]byte) error {
-	return s.writeMembers(arguments[0], s.reply.writeSet, func(member, _ []byte) { s.reply.writeBulk(member) })
+	return s.writeMembers(arguments[0], s.reply.writeSet, s.writeMemberName)
 }
 
 func executeHKeys(s *session, arguments [][]byte) error {
-	return s.writeMembers(arguments[0], s.reply.writeArray, func(member, _ []byte) { s.reply.writeBulk(member) })
+	return s.writeMembers(arguments[0], s.reply.writeArray, s.writeMemberName)
 }
 
 func executeHVals(s *session, arguments [][]byte) error {
-	return s.writeMembers(arguments[0], s.reply.writeArray, func(_, value []byte) { s.reply.writeBulk(value) })
+	return s.writeMembers(arguments[0], s.reply.writeArray, func(_ []byte, value codec.Value) {
+		s.reply.writeValue(value)
+	})
 }
 
 func executeHGetAll(s *session, arguments [][]byte) error {
-	return s.writeMembers(arguments[0], s.reply.writeMap, func(member, value []byte) {
+	return s.writeMembers(arguments[0], s.reply.writeMap, func(member []byte, value codec.Value) {
 		s.reply.writeBulk(member)
-		s.reply.writeBulk(value)
+		s.reply.writeValue(value)
 	})
 }

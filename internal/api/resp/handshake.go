@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 const (
@@ -123,7 +124,7 @@ func executeClient(s *session, arguments [][]byte) error {
 		s.reply.writeOK()
 		return s.setName(arguments[1])
 	case subcommand == "GETNAME":
-		s.reply.writeOptional([]byte(s.name), s.name != "")
+		s.reply.writeOptional(codec.Plain([]byte(s.name)), s.name != "")
 	case subcommand == "ID":
 		s.reply.writeInteger(s.id)
 	default:

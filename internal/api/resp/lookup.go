@@ -7,6 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 func executeGet(s *session, arguments [][]byte) error {
@@ -57,7 +58,7 @@ func executeType(s *session, arguments [][]byte) error {
 
 func executeStrLen(s *session, arguments [][]byte) error {
 	value, _, _, err := s.read.Get(arguments[0])
-	s.reply.writeInteger(int64(len(value)))
+	s.reply.writeInteger(int64(value.Size))
 	return err
 }
 
@@ -101,12 +102,12 @@ func executeMatchCIDR(s *session, arguments [][]byte) error {
 	return err
 }
 
-func (s *session) writeMatch(name, value []byte, found bool) {
+func (s *session) writeMatch(name []byte, value codec.Value, found bool) {
 	if !found {
 		s.reply.writeNull()
 		return
 	}
 	s.reply.writeArray(2)
 	s.reply.writeBulk(name)
-	s.reply.writeBulk(value)
+	s.reply.writeValue(value)
 }

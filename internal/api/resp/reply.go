@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // maxHeaderSize holds a type byte, an integer and two CRLFs.
@@ -58,9 +59,12 @@ func (w *replyWriter) writeFlag(isSet bool) {
 	}
 }
 
-func (w *replyWriter) writeBulk(content []byte) {
-	if w.ensureSpace(maxHeaderSize + len(content)) {
-		w.data = append(append(appendHeader(w.data, '$', int64(len(content))), content...), '\r', '\n')
+func (w *replyWriter) writeBulk(content []byte) { w.writeValue(codec.Plain(content)) }
+
+// writeValue decodes value straight into the reply.
+func (w *replyWriter) writeValue(value codec.Value) {
+	if w.ensureSpace(maxHeaderSize + value.Size) {
+		w.data = append(value.AppendTo(appendHeader(w.data, '$', int64(value.Size))), '\r', '\n')
 	}
 }
 
@@ -72,9 +76,9 @@ func (w *replyWriter) writeNull() {
 	}
 }
 
-func (w *replyWriter) writeOptional(content []byte, isPresent bool) {
+func (w *replyWriter) writeOptional(value codec.Value, isPresent bool) {
 	if isPresent {
-		w.writeBulk(content)
+		w.writeValue(value)
 	} else {
 		w.writeNull()
 	}

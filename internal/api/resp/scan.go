@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/store/chunk"
 )
 
 const (
@@ -151,7 +152,7 @@ func (s *session) writeScanPage(read *service.Read, keys kv.Range, request *scan
 func (s *session) writeMatchingKeys(
 	read *service.Read, keys kv.Range, pattern *glob, limit uint64,
 ) (matchCount int, nextKey []byte, err error) {
-	err = read.Scan(keys, func(item kv.Item) bool {
+	err = read.ScanRecords(keys, func(item *chunk.Record) bool {
 		if limit == 0 {
 			nextKey = bytes.Clone(item.Key)
 			return false

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/service/match"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // checkFormat compares the lines after the header with expected, which is empty
@@ -99,7 +100,9 @@ func TestHAProxyNetworksExcludeMappedIPv4Addresses(t *testing.T) {
 // singleKey is a match.Getter that holds one key.
 type singleKey string
 
-func (k singleKey) Get(key []byte) ([]byte, uint64, bool) { return nil, 0, string(key) == string(k) }
+func (k singleKey) Get(key []byte) (codec.Value, uint64, bool) {
+	return codec.Value{}, 0, string(key) == string(k)
+}
 
 func FuzzNetworkKeyAgreesWithLookup(f *testing.F) {
 	seeds := "10.0.0.0/8 10.0.0.1/8 10.0.0.0/08 10.0.0.0/+8 010.0.0.1 ::/0 ::1 0::1 fe80::1%eth0 " +

@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/match"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // CompileSchema compiles the text of a JSON Schema. It refuses references to
@@ -68,8 +69,8 @@ func (g *compiledGuard) check(state kv.Reader, writes *writeset.Set, keys kv.Ran
 // singleKey is a match.Getter that holds only itself.
 type singleKey []byte
 
-func (k singleKey) Get(key []byte) (value []byte, modIndex uint64, found bool) {
-	return nil, 0, bytes.Equal(key, k)
+func (k singleKey) Get(key []byte) (value codec.Value, modIndex uint64, found bool) {
+	return codec.Value{}, 0, bytes.Equal(key, k)
 }
 
 // isMatchableNetwork runs the lookup itself, so that the two cannot disagree.

@@ -8,11 +8,12 @@ import (
 	"sync"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // Getter reads the keys of one immutable state. *store.View implements it.
 type Getter interface {
-	Get(key []byte) (value []byte, modIndex uint64, found bool)
+	Get(key []byte) (value codec.Value, modIndex uint64, found bool)
 }
 
 // keyBuffers holds candidate keys, which would escape to the heap through Getter.
@@ -21,7 +22,7 @@ var keyBuffers = sync.Pool{New: func() any { return new([kv.MaxKeySize]byte) }}
 // Route is the result of LongestPrefix. Its key is prefix + subject[:Length].
 type Route struct {
 	Length   int
-	Value    []byte
+	Value    codec.Value
 	ModIndex uint64
 }
 
@@ -47,7 +48,7 @@ type Network struct {
 	Network netip.Prefix
 	// IsBareAddress is set if the key has no "/bits" suffix.
 	IsBareAddress bool
-	Value         []byte
+	Value         codec.Value
 	ModIndex      uint64
 }
 

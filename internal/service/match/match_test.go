@@ -5,11 +5,13 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 type keySet map[string]bool
 
-func (s keySet) Get(key []byte) ([]byte, uint64, bool) { return nil, 1, s[string(key)] }
+func (s keySet) Get(key []byte) (codec.Value, uint64, bool) { return codec.Value{}, 1, s[string(key)] }
 
 func TestLongestPrefix(t *testing.T) {
 	state := keySet{"r/": true, "r/a.com/": true, "r/a.com/api": true, "s": true}

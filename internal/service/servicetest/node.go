@@ -74,6 +74,7 @@ func Start(t testing.TB, options Options) *Node {
 	logger := slog.New(slog.DiscardHandler)
 	opened, err := store.Open(store.Options{
 		Directory: options.Directory, Retention: options.Retention, Voter: true, Logger: logger,
+		ValueMemoryLimit: 1, // Every value is in a file, which TruncateFiles can damage.
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -1,131 +1,156 @@
-// Package chunk implements the immutable, sorted files of a checkpoint. A
-// chunk's bytes depend on its items only. docs/design/storage.md describes the format.
 package chunk
 
 import (
-	"encoding/binary"
+	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/keyshape"
 )
 
 // These constants are part of the format: changing one changes manifest hashes.
 const (
-	// MaxSize bounds a chunk: forcedBoundarySize, one largest item and the tables.
+	// MaxSize bounds a chunk: the size at which the store ends one, a largest item and the tables.
 	MaxSize = 30 << 20
 
-	magic = "EPCHUNK1"
+	magic = "EPCHUNK2"
 
-	// Past minBoundarySize, a chunk ends after each byte with probability
-	// 1/meanBoundaryGap. The resulting 2.5 MiB is 0.1 s on a 200 Mbit/s link.
-	minBoundarySize    = 1536 << 10
-	meanBoundaryGap    = 1 << 20
-	forcedBoundarySize = 6 << 20
+	// A group entry is the offset of the group's first record, and a checksum.
+	recordsPerGroup = 8
+	groupEntrySize  = 4 + checksumSize
 
-	// A bucket is one cache line: 16-bit tags, 32-bit record offsets, a checksum.
-	bucketSize           = 64
-	slotsPerBucket       = 10
-	meanItemsPerBucket   = 6
-	bucketOffsetsStart   = 2 * slotsPerBucket
-	bucketChecksumOffset = bucketSize - 4
+	// A bucket is one cache line: 32-bit slots and a checksum. A slot is a record's offset in its
+	// low bits and as much of the key's hash as fits above them, or 0.
+	bucketSize         = 64
+	slotsPerBucket     = 15
+	meanItemsPerBucket = 10
 
-	// A record starts with its header's checksum and size, and its value's checksum.
-	recordPrefixSize = 12
+	// The footer is the table's ID, the key shapes, the sizes of the records and of the table, the
+	// item count and a checksum.
+	footerSize = len(codec.TableID{}) + 8*keyshape.WordCount + 3*4 + checksumSize
 )
-
-var littleEndian = binary.LittleEndian
 
 // HashKey returns the hash that Reader.Find takes.
 func HashKey(key []byte) uint64 { return xxhash.Sum64(key) }
 
 func countBuckets(itemCount int) int { return itemCount/meanItemsPerBucket + 1 }
 
+func countGroups(itemCount int) int { return (itemCount + recordsPerGroup - 1) / recordsPerGroup }
+
 func selectBucket(hash uint64, bucketCount int) int {
 	return int((hash >> 32) * uint64(bucketCount) >> 32)
 }
 
+// getOffsetMask returns the bits of a slot that hold an offset below recordsEnd.
+func getOffsetMask(recordsEnd int) uint32 { return 1<<bits.Len32(uint32(recordsEnd)) - 1 }
+
 // Builder encodes chunks. The zero value is ready for use.
 type Builder struct {
-	// SizeShift divides the chunk size by a power of two. It is 0 except in tests.
-	SizeShift int
+	// Table compresses keys and values, unless it is nil. It may change only between chunks.
+	Table *codec.Table
+	// OmitsTable leaves Table out of the chunk, so that NewReader has to be given it.
+	OmitsTable bool
 
-	data    []byte
-	offsets []uint32
-	hashes  []uint64
+	data                     []byte
+	offsets                  []uint32
+	hashes                   []uint64
+	shapes                   keyshape.Set
+	keyEncoder, valueEncoder codec.Encoder
 }
 
-// Add appends item, whose key must exceed the previous one. It reports whether
-// the chunk must end here, which depends only on the items in the chunk.
-func (b *Builder) Add(item *kv.Item) (isBoundary bool) {
-	if len(b.offsets) == 0 {
-		b.data = append(b.data[:0], magic...)
-	}
-	start, hash := len(b.data), HashKey(item.Key)
-	b.data = append(b.data, make([]byte, recordPrefixSize)...)
-	b.data = wire.AppendUvarints(b.data, uint64(len(item.Value)), item.ModIndex,
-		item.CreateIndex, item.Version, uint64(item.ExpiresAt), uint64(len(b.offsets)))
-	b.data = append(b.data, item.Key...)
-	header := b.data[start:]
-	littleEndian.PutUint32(header[4:], uint32(len(header)))
-	littleEndian.PutUint32(header[8:], wire.Checksum(item.Value))
-	littleEndian.PutUint32(header, wire.Checksum(header[4:]))
-	b.data = append(b.data, item.Value...)
-	b.offsets, b.hashes = append(b.offsets, uint32(start)), append(b.hashes, hash)
-
-	size, recordSize := len(b.data)<<b.SizeShift, (len(b.data)-start)<<b.SizeShift
-	return size >= forcedBoundarySize || size >= minBoundarySize && int(hash%meanBoundaryGap) < recordSize
+// Reset discards the records that were added since the last Finish.
+func (b *Builder) Reset() {
+	b.offsets, b.hashes, b.shapes = b.offsets[:0], b.hashes[:0], keyshape.Set{}
 }
 
-// AddRecord is Add for a record of another chunk. It fails if the value is damaged.
-func (b *Builder) AddRecord(record *Record) error {
-	err := record.VerifyValue()
-	if err == nil {
-		b.Add(&record.Item)
-	}
-	return err
-}
-
-// Size returns about how many bytes Finish would return.
+// Size returns about how many bytes Finish would return, without the table.
 func (b *Builder) Size() int {
 	if len(b.offsets) == 0 {
 		return 0
 	}
-	return len(b.data) + 4*len(b.offsets) + countBuckets(len(b.offsets))*bucketSize
+	return len(b.data) + groupEntrySize*countGroups(len(b.offsets)) + bucketSize*countBuckets(len(b.offsets)) +
+		footerSize
 }
 
-// Reset discards the added items.
-func (b *Builder) Reset() { b.offsets, b.hashes = b.offsets[:0], b.hashes[:0] }
+// Add appends item, whose key must exceed the previous one.
+func (b *Builder) Add(item *kv.Item) {
+	record := NewRecord(item)
+	b.addVerified(&record)
+}
+
+// AddRecord is Add for a stored record. It copies a value of b.Table without decoding it, and fails
+// if the value is damaged.
+func (b *Builder) AddRecord(record *Record) error {
+	err := record.VerifyValue()
+	if err == nil {
+		b.addVerified(record)
+	}
+	return err
+}
+
+func (b *Builder) addVerified(record *Record) {
+	if len(b.offsets) == 0 {
+		b.data = append(b.data[:0], magic...)
+	}
+	start, hash := len(b.data), HashKey(record.Key)
+	key, value := codec.Plain(record.Key), b.valueEncoder.Transcode(b.Table, record.Value)
+	if len(record.Key) <= maxCompressedKeySize {
+		key = b.keyEncoder.Encode(b.Table, record.Key)
+	}
+	b.data = appendRecord(b.data, record, key, value)
+	b.offsets, b.hashes = append(b.offsets, uint32(start)), append(b.hashes, hash)
+	b.shapes.Add(record.Key)
+}
 
 // Finish returns the encoded chunk, which is valid until the next Add.
 func (b *Builder) Finish() []byte {
-	// Padding precedes the offsets, so that both tables are found from the end.
-	padding := -(len(b.data) + 4*len(b.offsets)) & (bucketSize - 1)
-	b.data = append(b.data, make([]byte, padding)...)
-	for _, offset := range b.offsets {
-		b.data = littleEndian.AppendUint32(b.data, offset)
+	recordsEnd := len(b.data)
+	if b.Table != nil && !b.OmitsTable {
+		b.data = append(b.data, b.Table.Bytes()...)
 	}
-	bucketCount := countBuckets(len(b.offsets))
-	b.data = append(b.data, make([]byte, bucketCount*bucketSize)...)
-	b.fillBuckets(b.data[len(b.data)-bucketCount*bucketSize:])
+	tableSize := len(b.data) - recordsEnd
+	// Padding precedes the groups, so that they and the buckets are found from the end.
+	padding := -(len(b.data) + groupEntrySize*countGroups(len(b.offsets))) & (bucketSize - 1)
+	b.data = append(b.data, make([]byte, padding)...)
+	for group := range countGroups(len(b.offsets)) {
+		b.data = littleEndian.AppendUint32(b.data, b.offsets[group*recordsPerGroup])
+		b.data = littleEndian.AppendUint32(b.data, computeChecksum(b.data[len(b.data)-4:], group))
+	}
+	bucketsStart := len(b.data)
+	b.data = append(b.data, make([]byte, countBuckets(len(b.offsets))*bucketSize)...)
+	b.fillBuckets(b.data[bucketsStart:], getOffsetMask(recordsEnd))
+	b.appendFooter(recordsEnd, tableSize)
 	b.Reset()
 	return b.data
 }
 
-func (b *Builder) fillBuckets(buckets []byte) {
+func (b *Builder) fillBuckets(buckets []byte, offsetMask uint32) {
 	usedSlots := make([]uint8, len(buckets)/bucketSize)
 	for i, hash := range b.hashes {
 		index := selectBucket(hash, len(usedSlots))
 		for usedSlots[index] == slotsPerBucket {
 			index = (index + 1) % len(usedSlots)
 		}
-		bucket, slot := buckets[index*bucketSize:], int(usedSlots[index])
-		littleEndian.PutUint16(bucket[2*slot:], uint16(hash))
-		littleEndian.PutUint32(bucket[bucketOffsetsStart+4*slot:], b.offsets[i])
+		littleEndian.PutUint32(buckets[index*bucketSize+4*int(usedSlots[index]):], uint32(hash)&^offsetMask|b.offsets[i])
 		usedSlots[index]++
 	}
-	for ; len(buckets) > 0; buckets = buckets[bucketSize:] {
-		littleEndian.PutUint32(buckets[bucketChecksumOffset:], wire.Checksum(buckets[:bucketChecksumOffset]))
+	for index := range usedSlots {
+		bucket := buckets[index*bucketSize:]
+		littleEndian.PutUint32(bucket[4*slotsPerBucket:], computeChecksum(bucket[:4*slotsPerBucket], index))
 	}
+}
+
+func (b *Builder) appendFooter(recordsEnd, tableSize int) {
+	start, tableID := len(b.data), b.Table.ID()
+	b.data = append(b.data, tableID[:]...)
+	for _, word := range b.shapes {
+		b.data = littleEndian.AppendUint64(b.data, word)
+	}
+	for _, number := range []int{recordsEnd, tableSize, len(b.offsets)} {
+		b.data = littleEndian.AppendUint32(b.data, uint32(number))
+	}
+	b.data = littleEndian.AppendUint32(b.data, wire.Checksum(b.data[start:]))
 }

@@ -2,11 +2,14 @@ package chunk
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"iter"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // ErrMissingItem reports a difference that omits an item which the base lacks.
@@ -25,14 +28,16 @@ func computeTag(key []byte) [tagSize]byte {
 // most baseIndex. Zero omits none, and tombstones (Version 0) are never omitted. Checksums and tables, which do
 // not compress, are always omitted. docs/design/catch-up.md describes the format.
 func (r *Reader) AppendDifference(buffer []byte, baseIndex uint64) ([]byte, error) {
-	var record Record
+	tableID, table := r.table.ID(), []byte(nil)
+	if baseIndex == 0 && r.table != nil { // A store with older items probably has the table.
+		table = r.table.Bytes()
+	}
+	buffer = wire.AppendBytes(append(buffer, tableID[:]...), table)
 	var omittedCount uint64
-	start, tags := len(buffer), []byte(nil)
+	start, tags, cursor := len(buffer), []byte(nil), r.NewCursor(false)
 	buffer = littleEndian.AppendUint32(buffer, 0)
-	for ordinal := range r.ItemCount() {
-		if err := r.ReadRecord(ordinal, &record); err != nil {
-			return nil, err
-		}
+	err := cursor.Seek(kv.Range{})
+	for record := &cursor.Record; cursor.IsValid(); err = cursor.Advance() {
 		if baseIndex > 0 && record.Version > 0 && record.ModIndex <= baseIndex {
 			tag := computeTag(record.Key)
 			tags, omittedCount = append(tags, tag[:]...), omittedCount+1
@@ -47,8 +52,11 @@ func (r *Reader) AppendDifference(buffer []byte, baseIndex uint64) ([]byte, erro
 			createIndex = 0
 		}
 		buffer = wire.AppendUvarints(buffer, omittedCount, record.ModIndex, createIndex, record.Version,
-			uint64(record.ExpiresAt))
-		buffer, omittedCount = wire.AppendBytes(wire.AppendBytes(buffer, record.Key), record.Value), 0
+			uint64(record.ExpiresAt), uint64(record.Value.Size))
+		buffer, omittedCount = wire.AppendBytes(wire.AppendBytes(buffer, record.Key), record.Value.Data), 0
+	}
+	if err != nil {
+		return nil, err
 	}
 	littleEndian.PutUint32(buffer[start:], uint32(len(buffer)-start-4))
 	return append(buffer, tags...), nil
@@ -61,7 +69,7 @@ type differenceDecoder struct {
 	items   *wire.Reader
 	tags    []byte
 	// next is the item that follows omittedCount omitted ones, if hasNext is set.
-	next         kv.Item
+	next         Record
 	hasNext      bool
 	omittedCount uint64
 	// lastKey is the last key taken from items.
@@ -69,11 +77,13 @@ type differenceDecoder struct {
 }
 
 // ApplyDifference returns the chunk that difference describes, which is valid
-// until the next use of b. base yields the items in the chunk's key range, as of an
+// until the next use of b. base yields the verified items in the chunk's key range, as of an
 // index from baseIndex to the chunk's. The caller must verify the result's hash.
-func (b *Builder) ApplyDifference(difference []byte, base iter.Seq[kv.Item], maxSize int) ([]byte, error) {
-	b.data, b.offsets, b.hashes = b.data[:0], b.offsets[:0], b.hashes[:0]
+func (b *Builder) ApplyDifference(difference []byte, base iter.Seq[*Record], maxSize int) ([]byte, error) {
 	reader := wire.NewReader(difference)
+	if err := b.resetWithTable(reader); err != nil {
+		return nil, err
+	}
 	d := differenceDecoder{
 		builder: b, maxSize: maxSize, items: wire.NewReader(reader.Fixed(int(reader.Uint32()))), tags: reader.Rest(),
 	}
@@ -86,7 +96,7 @@ func (b *Builder) ApplyDifference(difference []byte, base iter.Seq[kv.Item], max
 	d.readItem()
 	if d.addChangedItems() {
 		for item := range base {
-			if !d.offerItem(&item) {
+			if !d.offerItem(item) {
 				break
 			}
 		}
@@ -100,23 +110,40 @@ func (b *Builder) ApplyDifference(difference []byte, base iter.Seq[kv.Item], max
 	return b.Finish(), nil
 }
 
+// resetWithTable prepares b for a chunk with the table that starts a difference.
+func (b *Builder) resetWithTable(reader *wire.Reader) (err error) {
+	b.Reset()
+	var tableID codec.TableID
+	copy(tableID[:], reader.Fixed(len(tableID)))
+	b.data, b.Table, b.OmitsTable = b.data[:0], codec.FindTable(tableID), false
+	if table := reader.Bytes(); len(table) > 0 {
+		b.Table, err = codec.LoadTable(table)
+	}
+	if err == nil && b.Table.ID() != tableID {
+		err = fmt.Errorf("find compression table %x: %w", tableID, ErrMissingItem)
+	}
+	return cmp.Or(reader.Err(), err)
+}
+
 func (d *differenceDecoder) readItem() {
 	d.hasNext = d.items.Len() > 0
 	if !d.hasNext {
 		return
 	}
 	d.omittedCount = d.items.Uvarint()
-	d.next = kv.Item{
+	d.next = Record{
 		ModIndex: d.items.Uvarint(), CreateIndex: d.items.Uvarint() - 1, Version: d.items.Uvarint(),
-		ExpiresAt: int64(d.items.Uvarint()), Key: d.items.Bytes(), Value: d.items.Bytes(),
+		ExpiresAt: int64(d.items.Uvarint()),
 	}
+	d.next.Value = codec.Value{Size: int(d.items.Uvarint()), Table: d.builder.Table}
+	d.next.Key, d.next.Value.Data = d.items.Bytes(), d.items.Bytes()
 	if d.next.CreateIndex+1 == 0 {
 		d.next.CreateIndex = d.next.ModIndex
 	}
 }
 
-func (d *differenceDecoder) addItem(item *kv.Item) {
-	d.builder.Add(item)
+func (d *differenceDecoder) addItem(item *Record) {
+	d.builder.addVerified(item)
 	if len(d.builder.data) > d.maxSize {
 		d.items.Failf("the chunk exceeds %d bytes", d.maxSize)
 	}
@@ -133,7 +160,7 @@ func (d *differenceDecoder) addChangedItems() (needsBase bool) {
 }
 
 // offerItem adds an item of the base unless it was replaced or deleted.
-func (d *differenceDecoder) offerItem(item *kv.Item) (needsBase bool) {
+func (d *differenceDecoder) offerItem(item *Record) (needsBase bool) {
 	if d.lastKey != nil && bytes.Compare(item.Key, d.lastKey) <= 0 || computeTag(item.Key) != [tagSize]byte(d.tags) {
 		return true
 	}

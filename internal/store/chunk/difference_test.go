@@ -9,14 +9,15 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 const testBaseIndex = 10
 
 // buildDifference returns items as of testBaseIndex, a chunk in which random ones were
 // replaced, deleted or inserted, and that chunk's difference from baseIndex.
-func buildDifference(t testing.TB, seed, baseIndex uint64) (base []kv.Item, chunk, difference []byte) {
-	var builder Builder
+func buildDifference(t testing.TB, seed, baseIndex uint64) (base []*Record, chunk, difference []byte) {
+	builder := Builder{Table: []*codec.Table{nil, getTestTable()}[seed%2]}
 	random, itemCount := rand.New(rand.NewPCG(seed, 1)), 0
 	for number := 0; number < int(seed%40) || itemCount == 0; number++ {
 		item := kv.Item{
@@ -25,10 +26,10 @@ func buildDifference(t testing.TB, seed, baseIndex uint64) (base []kv.Item, chun
 		}
 		isInBase, isInChunk := random.IntN(4) > 0, random.IntN(4) > 0
 		if isInBase {
-			base = append(base, item)
+			base = append(base, new(NewRecord(&item)))
 		}
 		if !isInBase || random.IntN(3) == 0 {
-			item.Value, item.ModIndex, item.ExpiresAt = make([]byte, random.IntN(9)), testBaseIndex+1, random.Int64()
+			item.Value, item.ModIndex, item.ExpiresAt = make([]byte, random.IntN(40)), testBaseIndex+1, random.Int64()
 		}
 		if isInChunk {
 			builder.Add(&item)
@@ -36,7 +37,7 @@ func buildDifference(t testing.TB, seed, baseIndex uint64) (base []kv.Item, chun
 		}
 	}
 	chunk = builder.Finish()
-	reader, err := NewReader(chunk, itemCount)
+	reader, err := NewReader(chunk, itemCount, nil)
 	if err == nil {
 		difference, err = reader.AppendDifference(nil, baseIndex)
 	}
@@ -64,7 +65,7 @@ func TestDifferenceRequiresOmittedItems(t *testing.T) {
 	if bytes.Contains(difference, []byte("old")) {
 		t.Error("the difference contains an unchanged value")
 	}
-	_, err := new(Builder).ApplyDifference(difference, slices.Values([]kv.Item{}), len(chunk))
+	_, err := new(Builder).ApplyDifference(difference, slices.Values([]*Record{}), len(chunk))
 	if !errors.Is(err, ErrMissingItem) {
 		t.Errorf("error = %v with an empty base, expected ErrMissingItem", err)
 	}

@@ -2,53 +2,76 @@ package chunk
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 
-	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/keyshape"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
-// Reader reads one chunk. Every byte that decides a result is checksummed on
-// each use, so damage yields mapped.ErrCorrupt and never a wrong item or a
-// false miss.
-type Reader struct{ records, offsets, buckets []byte }
+// Reader reads one chunk. The zero Reader is empty.
+type Reader struct {
+	// A lookup needs only the fields up to offsetMask, which fit in a cache line.
+	records, buckets []byte
+	table            *codec.Table
+	offsetMask       uint32
 
-// Record is an item whose value has not been verified yet.
-type Record struct {
-	kv.Item
-	valueChecksum uint32
-	ordinal       uint64
+	groups    []byte
+	itemCount int
+	shapes    keyshape.Set
 }
 
-// VerifyValue must succeed before Value is used.
-func (r *Record) VerifyValue() error {
-	if wire.Checksum(r.Value) != r.valueChecksum {
-		return newCorruptionError("value of record", int(r.ordinal))
+// NewReader returns a Reader of the itemCount items in data. It reads the footer, and the table
+// unless that is loaded already, and returns a memory fault in doing so as an error. baseTable
+// stands in for an omitted table.
+func NewReader(data []byte, itemCount int, baseTable *codec.Table) (reader Reader, err error) {
+	reader.table = baseTable
+	if err := mapped.Guard(func() error { return reader.readFooter(data, itemCount) }); err != nil {
+		return Reader{}, err
+	}
+	return reader, nil
+}
+
+func (r *Reader) readFooter(data []byte, itemCount int) error {
+	footerStart := len(data) - footerSize
+	bucketsStart := footerStart - countBuckets(itemCount)*bucketSize
+	groupsStart := bucketsStart - countGroups(itemCount)*groupEntrySize
+	if itemCount <= 0 || itemCount > len(data) || groupsStart < len(magic) {
+		return fmt.Errorf("chunk of %d bytes cannot hold %d items: %w", len(data), itemCount, mapped.ErrCorrupt)
+	}
+	footer := wire.NewReader(data[footerStart:])
+	tableID := codec.TableID(footer.Fixed(len(codec.TableID{})))
+	for i := range r.shapes {
+		r.shapes[i] = footer.Uint64()
+	}
+	recordsEnd, tableSize, storedItemCount := int64(footer.Uint32()), int64(footer.Uint32()), int(footer.Uint32())
+	if footer.Uint32() != wire.Checksum(data[footerStart:len(data)-checksumSize]) || storedItemCount != itemCount ||
+		recordsEnd+tableSize > int64(groupsStart) {
+		return newCorruptionError("footer at offset", footerStart)
+	}
+	r.records, r.groups, r.buckets = data[:recordsEnd], data[groupsStart:bucketsStart], data[bucketsStart:footerStart]
+	r.offsetMask, r.itemCount = getOffsetMask(int(recordsEnd)), itemCount
+	if r.table.ID() != tableID {
+		r.table = codec.FindTable(tableID)
+	}
+	if r.table.ID() != tableID {
+		r.table, _ = codec.LoadTable(data[recordsEnd : recordsEnd+tableSize]) // The next check fails too.
+	}
+	if r.table.ID() != tableID {
+		return newCorruptionError("compression table at offset", int(recordsEnd))
 	}
 	return nil
 }
 
-func newCorruptionError(part string, number int) error {
-	return fmt.Errorf("verify chunk %s %d: %w", part, number, mapped.ErrCorrupt)
-}
-
-// NewReader returns a Reader of the itemCount items in data. It does not access data.
-func NewReader(data []byte, itemCount int) (Reader, error) {
-	bucketsStart := len(data) - countBuckets(itemCount)*bucketSize
-	offsetsStart := bucketsStart - 4*itemCount
-	if itemCount <= 0 || itemCount > len(data) || offsetsStart < len(magic) {
-		return Reader{}, fmt.Errorf("chunk of %d bytes cannot hold %d items: %w", len(data), itemCount,
-			mapped.ErrCorrupt)
-	}
-	return Reader{
-		records: data[:offsetsStart], offsets: data[offsetsStart:bucketsStart], buckets: data[bucketsStart:],
-	}, nil
-}
-
 // ItemCount returns the number of items.
-func (r *Reader) ItemCount() int { return len(r.offsets) / 4 }
+func (r *Reader) ItemCount() int { return r.itemCount }
+
+// Table returns the Builder's table.
+func (r *Reader) Table() *codec.Table { return r.table }
+
+// Shapes returns the shapes of the keys. The result must not be modified.
+func (r *Reader) Shapes() *keyshape.Set { return &r.shapes }
 
 // PrefetchKey speeds up an imminent Find of the key that has hash.
 func (r *Reader) PrefetchKey(hash uint64) {
@@ -57,107 +80,59 @@ func (r *Reader) PrefetchKey(hash uint64) {
 	}
 }
 
-// PrefetchRecord speeds up that Find further, once the bucket has been loaded. It
-// reports whether the chunk probably has the key.
-func (r *Reader) PrefetchRecord(hash uint64) (isLikely bool) {
+// PrefetchRecord speeds up that Find further, once the bucket has been loaded. It reports whether
+// the chunk probably has the key.
+func (r *Reader) PrefetchRecord(hash uint64) bool {
 	bucketCount := len(r.buckets) / bucketSize
 	if bucketCount == 0 {
 		return false
 	}
 	bucket := (*[bucketSize]byte)(r.buckets[selectBucket(hash, bucketCount)*bucketSize:])
 	for slot := range slotsPerBucket {
-		if littleEndian.Uint16(bucket[2*slot:]) == uint16(hash) {
-			offset := littleEndian.Uint32(bucket[bucketOffsetsStart+4*slot:])
-			mapped.PrefetchStart(r.records[min(int(offset), len(r.records)):])
+		if entry := littleEndian.Uint32(bucket[4*slot:]); entry^uint32(hash) <= r.offsetMask {
+			r.prefetchRecordAt(int(entry & r.offsetMask))
 			return true
 		}
 	}
 	return false
 }
 
-// Find reads the item of key into record. hash must be HashKey(key).
+func (r *Reader) prefetchRecordAt(offset int) {
+	const typicalRecordSize = 320
+	mapped.PrefetchStart(r.records[min(offset, len(r.records)):min(offset+typicalRecordSize, len(r.records))])
+}
+
+// Find reads the item of key into record, except for its Key. hash must be HashKey(key).
 func (r *Reader) Find(key []byte, hash uint64, record *Record) (found bool, err error) {
 	bucketCount := len(r.buckets) / bucketSize
 	index := selectBucket(hash, bucketCount)
 	for range bucketCount {
 		bucket := (*[bucketSize]byte)(r.buckets[index*bucketSize:])
-		if wire.Checksum(bucket[:bucketChecksumOffset]) != littleEndian.Uint32(bucket[bucketChecksumOffset:]) {
+		if computeChecksum(bucket[:4*slotsPerBucket], index) != littleEndian.Uint32(bucket[4*slotsPerBucket:]) {
 			return false, newCorruptionError("bucket", index)
 		}
 		for slot := range slotsPerBucket {
-			offset := littleEndian.Uint32(bucket[bucketOffsetsStart+4*slot:])
-			if offset == 0 {
-				return false, nil
+			if entry := littleEndian.Uint32(bucket[4*slot:]); entry^uint32(hash) <= r.offsetMask && entry != 0 {
+				if found, err := r.matchRecord(int(entry&r.offsetMask), key, record); found || err != nil {
+					return found, err
+				}
 			}
-			if littleEndian.Uint16(bucket[2*slot:]) != uint16(hash) {
-				continue
-			}
-			mapped.PrefetchStart(r.records[min(int(offset), len(r.records)):])
-			if !r.decodeRecord(int(offset), record) {
-				return false, newCorruptionError("record at offset", int(offset))
-			}
-			if bytes.Equal(record.Key, key) {
-				return true, nil
-			}
+		}
+		if isFull := littleEndian.Uint32(bucket[4*(slotsPerBucket-1):]) != 0; !isFull {
+			break
 		}
 		index = (index + 1) % bucketCount
 	}
 	return false, nil
 }
 
-// ReadRecord reads the item with the given ordinal, in [0, ItemCount), into record.
-func (r *Reader) ReadRecord(ordinal int, record *Record) error {
-	// The offset table has no checksum: the record repeats its ordinal instead.
-	if !r.decodeRecord(int(littleEndian.Uint32(r.offsets[4*ordinal:])), record) || record.ordinal != uint64(ordinal) {
-		return newCorruptionError("record", ordinal)
+// matchRecord reads the record at offset, and reports whether it has key.
+func (r *Reader) matchRecord(offset int, key []byte, record *Record) (bool, error) {
+	r.prefetchRecordAt(offset)
+	var scratch keyBuffer
+	storedKey, next := r.decodeRecord(offset, record, &scratch)
+	if next == 0 {
+		return false, newCorruptionError("record at offset", offset)
 	}
-	return nil
-}
-
-// CountBefore returns the number of items whose keys are less than key.
-func (r *Reader) CountBefore(key []byte) (int, error) {
-	var record Record
-	low, high := 0, r.ItemCount()
-	for low < high {
-		middle := (low + high) / 2
-		if err := r.ReadRecord(middle, &record); err != nil {
-			return 0, err
-		}
-		if bytes.Compare(record.Key, key) < 0 {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low, nil
-}
-
-// decodeRecord reports whether an intact record header starts at offset.
-func (r *Reader) decodeRecord(offset int, record *Record) bool {
-	if offset > len(r.records)-recordPrefixSize {
-		return false
-	}
-	data := r.records[offset:]
-	headerSize := int(littleEndian.Uint32(data[4:]))
-	if headerSize < recordPrefixSize || headerSize > len(data) ||
-		wire.Checksum(data[4:headerSize]) != littleEndian.Uint32(data) {
-		return false
-	}
-	var fields [6]uint64
-	rest := data[recordPrefixSize:headerSize:headerSize]
-	for i := range fields {
-		value, length := binary.Uvarint(rest)
-		if length <= 0 {
-			return false
-		}
-		fields[i], rest = value, rest[length:]
-	}
-	if fields[0] > uint64(len(data)-headerSize) {
-		return false
-	}
-	end := headerSize + int(fields[0])
-	record.Key, record.Value = rest, data[headerSize:end:end]
-	record.ModIndex, record.CreateIndex, record.Version = fields[1], fields[2], fields[3]
-	record.ExpiresAt, record.ordinal, record.valueChecksum = int64(fields[4]), fields[5], littleEndian.Uint32(data[8:])
-	return true
+	return bytes.Equal(storedKey, key), nil
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
@@ -20,14 +22,14 @@ func BenchmarkSortAndScan(b *testing.B) {
 		for i, number := range rand.New(rand.NewPCG(1, 1)).Perm(keyCount) {
 			op := kv.Op{Key: fmt.Appendf(nil, "rules/%010d", number), Value: values.Data[i*valueSize:][:valueSize]}
 			copy(op.Value, op.Key)
-			layer.Add(&op, 2, values, i*valueSize)
+			layer.Add(&op, 2, StoredValue{codec.Plain(op.Value), values, i * valueSize})
 		}
 		snapshot, startTime := layer.Snapshot(), time.Now()
 		snapshot.SortKeys()
 		b.ReportMetric(float64(time.Since(startTime))/keyCount, "sort-ns/key")
 		startTime = time.Now()
 		for cursor := snapshot.NewCursor(kv.User, kv.Range{}, false); cursor.IsValid(); cursor.Advance() {
-			if _, err := cursor.MergeItem(&kv.Item{Key: cursor.Key()}); err != nil {
+			if _, err := cursor.MergeItem(&chunk.Record{Key: cursor.Key()}); err != nil {
 				b.Fatal(err)
 			}
 		}

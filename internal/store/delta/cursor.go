@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
@@ -94,12 +95,12 @@ func (c *Cursor) prefetchAhead() {
 	}
 	if id := s.layer.keys.getHead(ahead[distance]).Load(); id <= s.limit {
 		if v := s.layer.versions.get(id); v.size > 0 {
-			mapped.PrefetchStart(s.files[v.file].Data[v.offset:][:v.size])
+			mapped.PrefetchStart(s.getStoredBytes(v))
 		}
 	}
 }
 
 // MergeItem is Snapshot.MergeItem for the current key.
-func (c *Cursor) MergeItem(item *kv.Item) (State, error) {
+func (c *Cursor) MergeItem(item *chunk.Record) (State, error) {
 	return c.snapshot.mergeItem(c.space, c.batch[c.offset], item)
 }

@@ -1,9 +1,3 @@
-// Package delta indexes the changes made since a checkpoint.
-//
-// A Layer keeps every version of every key that it was given. Versions are
-// numbered in order, so a Snapshot is just a version limit: taking one copies
-// nothing, and any past index can be read. Keys and metadata are in pointer-free
-// memory; values stay in mapped files.
 package delta
 
 import (
@@ -13,6 +7,8 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/keyshape"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
@@ -20,12 +16,12 @@ import (
 // private to the store.
 const SpaceCount = 4
 
-// version records one operation. It is immutable once published.
+// version records one operation in one cache line. It is immutable once published.
 type version struct {
 	index     uint64
 	expiresAt int64
-	// The value is files[file].Data[offset:offset+size].
-	file, offset, size, checksum uint32
+	// The value has plainSize bytes, and is stored as size bytes at offset in sources[source].
+	source, offset, size, plainSize, checksum uint32
 	// keyID indexes Layer.deletedRanges if kind is kv.DeleteRange.
 	keyID uint32
 	// previous and jump are older versions of the key, and depth counts them all.
@@ -35,6 +31,12 @@ type version struct {
 	firstPut uint32
 	kind     kv.OpKind
 	space    kv.Space
+}
+
+// valueSource is memory that holds values, and the table that they were compressed with.
+type valueSource struct {
+	region *mapped.Region
+	table  *codec.Table
 }
 
 // Layer is a sequence of operations with non-decreasing indexes. Its methods
@@ -47,7 +49,9 @@ type Layer struct {
 	// commitIndex, if not 0, replaces the index of every version.
 	commitIndex uint64
 
-	files         []*mapped.Region
+	sources []valueSource
+	// shapes covers the user keys of every put.
+	shapes        keyshape.Set
 	deletedRanges []kv.Range
 	tombstoneSize int64
 }
@@ -59,17 +63,16 @@ func NewLayer() *Layer {
 	return layer
 }
 
-// Add records op at index. For a put, file holds a copy of op.Value at
-// valueOffset. Add retains no bytes of op.
-func (l *Layer) Add(op *kv.Op, index uint64, file *mapped.Region, valueOffset int) {
+// Add records op at index. For a put, value is op.Value as it is stored. Add retains no bytes of op.
+func (l *Layer) Add(op *kv.Op, index uint64, value StoredValue) {
 	added := version{index: index, kind: op.Kind, space: op.Space}
 	if op.Kind == kv.DeleteRange {
 		l.addTombstone(added, kv.Range{Start: bytes.Clone(op.Key), End: bytes.Clone(op.End)})
 		return
 	}
-	added.expiresAt, added.checksum = op.ExpiresAt, wire.Checksum(op.Value)
-	added.offset, added.size = uint32(valueOffset), uint32(len(op.Value))
-	l.addVersion(added, op.Key, file)
+	added.expiresAt, added.checksum = op.ExpiresAt, wire.Checksum(value.Data)
+	added.offset, added.size, added.plainSize = uint32(value.Offset), uint32(len(value.Data)), uint32(value.Size)
+	l.addVersion(added, op.Key, valueSource{value.Region, value.Table})
 }
 
 // AddLayer records every operation of source at index.
@@ -80,7 +83,7 @@ func (l *Layer) AddLayer(source *Layer, index uint64) {
 		if added.kind == kv.DeleteRange {
 			l.addTombstone(added, source.deletedRanges[added.keyID])
 		} else {
-			l.addVersion(added, source.keys.getKey(added.keyID), source.files[added.file])
+			l.addVersion(added, source.keys.getKey(added.keyID), source.sources[added.source])
 		}
 	}
 }
@@ -89,12 +92,13 @@ func (l *Layer) AddLayer(source *Layer, index uint64) {
 // no snapshot may have been read before.
 func (l *Layer) Commit(index uint64) { l.commitIndex = index }
 
-func (l *Layer) addVersion(added version, key []byte, file *mapped.Region) {
-	if len(l.files) == 0 || l.files[len(l.files)-1] != file {
-		l.files = append(l.files, file)
+func (l *Layer) addVersion(added version, key []byte, source valueSource) {
+	added.source = l.internSource(source)
+	if added.kind == kv.Put && added.space == kv.User {
+		l.shapes.Add(key)
 	}
 	id := l.versions.allocate(1)
-	added.file, added.keyID = uint32(len(l.files)-1), l.keys.intern(added.space, key, chunk.HashKey(key))
+	added.keyID = l.keys.intern(added.space, key, chunk.HashKey(key))
 	head := l.keys.getHead(added.keyID)
 	added.previous, added.jump, added.depth, added.firstPut = head.Load(), id, 0, id
 	if added.previous == 0 {
@@ -104,6 +108,19 @@ func (l *Layer) addVersion(added version, key []byte, file *mapped.Region) {
 	}
 	*l.versions.get(id) = added
 	head.Store(id)
+}
+
+// internSource returns an index of source in l.sources.
+func (l *Layer) internSource(source valueSource) uint32 {
+	// Compressed and uncompressed values of one region alternate.
+	const searchedCount = 4
+	for i := len(l.sources) - 1; i >= max(0, len(l.sources)-searchedCount); i-- {
+		if l.sources[i] == source {
+			return uint32(i)
+		}
+	}
+	l.sources = append(l.sources, source)
+	return uint32(len(l.sources) - 1)
 }
 
 // linkVersion derives the fields of added that depend on its predecessor.
@@ -144,5 +161,5 @@ func (l *Layer) MemorySize() int64 {
 
 // Snapshot returns the operations recorded so far.
 func (l *Layer) Snapshot() Snapshot {
-	return Snapshot{layer: l, files: l.files, limit: l.versions.last}
+	return Snapshot{layer: l, sources: l.sources, shapes: l.shapes, limit: l.versions.last}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
-	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
 // The store's model test covers the semantics on few keys. These tests cover the
@@ -16,10 +15,10 @@ import (
 
 func TestCursorCrossesPagesAndBatchesDuringInserts(t *testing.T) {
 	const keyCount = 20_000
-	layer, file, random := NewLayer(), &mapped.Region{}, rand.New(rand.NewPCG(1, 2))
+	layer, random := NewLayer(), rand.New(rand.NewPCG(1, 2))
 	formatKey := func(number int) []byte { return fmt.Appendf(nil, "%05d", number) }
 	for _, number := range random.Perm(keyCount) {
-		layer.Add(&kv.Op{Key: formatKey(number)}, 2, file, 0)
+		layer.Add(&kv.Op{Key: formatKey(number)}, 2, StoredValue{})
 	}
 	snapshot := layer.Snapshot()
 	for round := range 20 {
@@ -31,10 +30,10 @@ func TestCursorCrossesPagesAndBatchesDuringInserts(t *testing.T) {
 		}
 		for cursor := snapshot.NewCursor(kv.User, kv.Range{Start: formatKey(first), End: formatKey(end)},
 			reverse); cursor.IsValid(); cursor.Advance() {
-			if state, _ := cursor.MergeItem(&kv.Item{Key: cursor.Key()}); state == Updated {
+			if state, _ := cursor.MergeItem(&chunk.Record{Key: cursor.Key()}); state == Updated {
 				actual = append(actual, string(cursor.Key()))
 			}
-			layer.Add(&kv.Op{Key: append(formatKey(random.IntN(keyCount)), 'x')}, 3, file, 0)
+			layer.Add(&kv.Op{Key: append(formatKey(random.IntN(keyCount)), 'x')}, 3, StoredValue{})
 			new(layer.Snapshot()).SortKeys()
 		}
 		if reverse {
@@ -49,12 +48,12 @@ func TestCursorCrossesPagesAndBatchesDuringInserts(t *testing.T) {
 
 func TestRewindFindsEveryVersionOfLongestKey(t *testing.T) {
 	const versionCount = 5000
-	layer, file, key := NewLayer(), &mapped.Region{}, make([]byte, kv.MaxKeySize)
+	layer, key := NewLayer(), make([]byte, kv.MaxKeySize)
 	for index := uint64(1); index <= versionCount; index++ {
-		layer.Add(&kv.Op{Key: key}, index, file, 0)
+		layer.Add(&kv.Op{Key: key}, index, StoredValue{})
 	}
 	for index := range uint64(versionCount + 1) {
-		past, item := layer.Snapshot().Rewind(index), kv.Item{Key: key}
+		past, item := layer.Snapshot().Rewind(index), chunk.Record{Key: key}
 		_, err := past.MergeItem(kv.User, chunk.HashKey(key), &item)
 		if err != nil || item.ModIndex != index || item.Version != index {
 			t.Fatalf("at index %d: ModIndex %d, Version %d, error %v", index, item.ModIndex, item.Version, err)
@@ -72,7 +71,7 @@ func TestCursorOrdersKeysOfManyPages(t *testing.T) {
 	} {
 		layer := NewLayer()
 		for i := range keyCount {
-			layer.Add(&kv.Op{Kind: kv.Delete, Key: fmt.Appendf(nil, "%06d", getNumber(i))}, 2, nil, 0)
+			layer.Add(&kv.Op{Kind: kv.Delete, Key: fmt.Appendf(nil, "%06d", getNumber(i))}, 2, StoredValue{})
 			if snapshot := layer.Snapshot(); shuffled[i]%50 == 0 {
 				snapshot.SortKeys()
 			}

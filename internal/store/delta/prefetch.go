@@ -40,7 +40,7 @@ func (s *Snapshot) PrefetchValues(hashes []uint64, isFound []bool) {
 			continue
 		}
 		if put := s.layer.versions.get(id); put.kind == kv.Put {
-			mapped.PrefetchStart(s.files[put.file].Data[put.offset:][:put.size])
+			mapped.PrefetchStart(s.getStoredBytes(put))
 		}
 	}
 }

@@ -8,6 +8,9 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/keyshape"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
@@ -29,9 +32,10 @@ const (
 // Snapshot is an immutable prefix of a Layer. It is safe for concurrent use.
 // Returned bytes are valid while the Snapshot is reachable.
 type Snapshot struct {
-	layer *Layer
-	files []*mapped.Region
-	limit uint32 // The newest visible version ID.
+	layer   *Layer
+	sources []valueSource
+	limit   uint32 // The newest visible version ID.
+	shapes  keyshape.Set
 }
 
 // Rewind returns the operations of s up to and including index.
@@ -69,15 +73,25 @@ func (s *Snapshot) findPut(space kv.Space, key []byte, keyID uint32) (*version, 
 	return nil, Deleted
 }
 
-func (s *Snapshot) readValue(put *version) ([]byte, error) {
-	end := put.offset + put.size
-	value := s.files[put.file].Data[put.offset:end:end]
-	mapped.PrefetchStart(value)
-	if wire.Checksum(value) != put.checksum {
-		return nil, fmt.Errorf("verify delta value of index %d: %w", s.getIndex(put), mapped.ErrCorrupt)
+func (s *Snapshot) getStoredBytes(put *version) []byte {
+	if put.size == 0 {
+		return []byte{}
 	}
-	return value, nil
+	end := put.offset + put.size
+	return s.sources[put.source].region.Data[put.offset:end:end]
 }
+
+func (s *Snapshot) readValue(put *version) (codec.Value, error) {
+	data := s.getStoredBytes(put)
+	mapped.PrefetchStart(data)
+	if wire.Checksum(data) != put.checksum {
+		return codec.Value{}, fmt.Errorf("verify delta value of index %d: %w", s.getIndex(put), mapped.ErrCorrupt)
+	}
+	return codec.Value{Data: data, Size: int(put.plainSize), Table: s.sources[put.source].table}, nil
+}
+
+// Shapes covers the user keys that the snapshot puts. The result must not be modified.
+func (s *Snapshot) Shapes() *keyshape.Set { return &s.shapes }
 
 // PrefetchKey speeds up an imminent read of the key that has hash.
 func (s *Snapshot) PrefetchKey(hash uint64) {
@@ -89,10 +103,10 @@ func (s *Snapshot) PrefetchKey(hash uint64) {
 // Updated for a Recreated key too.
 func (s *Snapshot) GetValue(
 	space kv.Space, key []byte, hash uint64,
-) (value []byte, modIndex uint64, state State, err error) {
+) (value codec.Value, modIndex uint64, state State, err error) {
 	put, state := s.findPut(space, key, s.layer.keys.find(space, key, hash))
 	if put == nil {
-		return nil, 0, state, nil
+		return codec.Value{}, 0, state, nil
 	}
 	value, err = s.readValue(put)
 	return value, s.getIndex(put), state, err
@@ -101,11 +115,11 @@ func (s *Snapshot) GetValue(
 // MergeItem adds this layer's puts of item.Key, whose chunk.HashKey is hash, to
 // item. Callers start with a zero Version and visit layers from newest to oldest
 // until one reports Deleted or Recreated.
-func (s *Snapshot) MergeItem(space kv.Space, hash uint64, item *kv.Item) (State, error) {
+func (s *Snapshot) MergeItem(space kv.Space, hash uint64, item *chunk.Record) (State, error) {
 	return s.mergeItem(space, s.layer.keys.find(space, item.Key, hash), item)
 }
 
-func (s *Snapshot) mergeItem(space kv.Space, keyID uint32, item *kv.Item) (state State, err error) {
+func (s *Snapshot) mergeItem(space kv.Space, keyID uint32, item *chunk.Record) (state State, err error) {
 	put, state := s.findPut(space, item.Key, keyID)
 	if put == nil {
 		return state, nil

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/service/match"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // conversionCase expects the names, separated by spaces; "" for no conversion; or
@@ -130,7 +131,7 @@ func TestExactKeepsEveryName(t *testing.T) {
 
 type keySet map[string]bool
 
-func (s keySet) Get(key []byte) ([]byte, uint64, bool) { return nil, 1, s[string(key)] }
+func (s keySet) Get(key []byte) (codec.Value, uint64, bool) { return codec.Value{}, 1, s[string(key)] }
 
 func TestRangeMatchesExactlyItsAddresses(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
