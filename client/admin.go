@@ -53,7 +53,25 @@ func (c *Client) CreateToken(ctx context.Context, token Token) (CreatedToken, er
 	return CreatedToken{Index: index, Name: token.Name, Secret: secret}, nil
 }
 
-// ListTokens returns the valid tokens, without secrets.
+// RotateToken gives a token a new secret with the same rights, generated as in CreateToken.
+// The previous secret stays valid for rotation.Grace.
+func (c *Client) RotateToken(ctx context.Context, name string, rotation Rotation) (CreatedToken, error) {
+	secret := system.GenerateSecret()
+	rotation.SecretHash = system.HashSecret(secret)
+	index, err := c.commitWrite(ctx, newPost("/v1/tokens/"+url.PathEscape(name)+"/rotate", rotation))
+	if err != nil {
+		return CreatedToken{}, err
+	}
+	return CreatedToken{Index: index, Name: name, Secret: secret}, nil
+}
+
+// RevokePreviousSecrets ends the grace period of a rotated token.
+func (c *Client) RevokePreviousSecrets(ctx context.Context, name string) (uint64, error) {
+	return c.commitWrite(ctx,
+		newCall(kindWrite, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name)+"/previous", nil))
+}
+
+// ListTokens returns the tokens, expired ones included, without secrets.
 func (c *Client) ListTokens(ctx context.Context, options ...Option) ([]Token, error) {
 	return fetchList[Token](ctx, c, "/v1/tokens", options)
 }

@@ -22,6 +22,7 @@ type (
 	Site              = apitypes.Site
 	Token             = apitypes.Token
 	CreatedToken      = apitypes.CreatedToken
+	Rotation          = apitypes.Rotation
 	Guard             = apitypes.Guard
 	Freeze            = apitypes.Freeze
 	VersionedPrefix   = apitypes.VersionedPrefix

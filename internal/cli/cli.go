@@ -43,7 +43,8 @@ type rootCommand struct {
 	Member     memberCommand     `cmd:"" group:"Administration:" help:"List and change the voters."`
 	Backup     backupCommand     `cmd:"" group:"Administration:" help:"Save the cluster's whole state to a file, from any running node."`
 	Restore    restoreCommand    `cmd:"" group:"Administration:" help:"Start a new history from a backup."`
-	Token      tokenCommand      `cmd:"" group:"Administration:" help:"Create, list and revoke client tokens."`
+	Token      tokenCommand      `cmd:"" group:"Administration:" help:"Create, list, rotate and revoke client tokens."`
+	Audit      auditCommand      `cmd:"" group:"Administration:" help:"List who changed tokens, guards, sites and rule sets, however long ago."`
 	Cert       certCommand       `cmd:"" group:"Administration:" help:"Inspect, renew and revoke node certificates, and rotate their authority."`
 	Version    versionCommand    `cmd:"" group:"Administration:" help:"Print the version."`
 	Completion completionCommand `cmd:"" group:"Administration:" help:"Print the script that enables completion in a shell."`

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/hulvane/epilog/client"
 )
@@ -12,15 +13,17 @@ import (
 type tokenCommand struct {
 	Create tokenCreateCommand `cmd:"" help:"Create a token and print its secret."`
 	List   tokenListCommand   `cmd:"" help:"List the tokens and their rights."`
+	Rotate tokenRotateCommand `cmd:"" help:"Give a token a new secret, and end the previous one after a grace period."`
 	Revoke tokenRevokeCommand `cmd:"" help:"Revoke a token."`
 }
 
 type tokenCreateCommand struct {
-	Name      string   `arg:"" help:"Name of the token, recorded as the author of its writes."`
-	Read      []string `sep:"none" placeholder:"PREFIX" help:"Allow reads under this prefix. Repeatable; an empty one means every key."`
-	Write     []string `sep:"none" placeholder:"PREFIX" help:"Allow reads and writes under this prefix. Repeatable."`
-	Admin     bool     `help:"Allow everything, including administration and --override."`
-	WriteRate int      `placeholder:"KEYS" help:"Limit of changed keys per second (default: a share of the cluster's rate)."`
+	Name      string        `arg:"" help:"Name of the token, recorded as the author of its writes."`
+	Read      []string      `sep:"none" placeholder:"PREFIX" help:"Allow reads under this prefix. Repeatable; an empty one means every key."`
+	Write     []string      `sep:"none" placeholder:"PREFIX" help:"Allow reads and writes under this prefix. Repeatable."`
+	Admin     bool          `help:"Allow everything, including administration and --override."`
+	WriteRate int           `placeholder:"KEYS" help:"Limit of changed keys per second (default: a share of the cluster's rate)."`
+	ExpiresIn *longDuration `placeholder:"DURATION" help:"Lifetime of the token, such as 90d or 12h (default: unlimited)."`
 	confirmFlags
 	clientFlags
 }
@@ -30,7 +33,7 @@ func (*tokenCreateCommand) Help() string {
 
 Examples:
 
-	epilog token create deploy-bot --write routes/ --write-rate 1000
+	epilog token create deploy-bot --write routes/ --write-rate 1000 --expires-in 90d
 	epilog token create edge-proxy --read routes/ --read block/ > proxy.token`
 }
 
@@ -52,9 +55,51 @@ func (c *tokenCreateCommand) Run(ctx context.Context, streams *console) error {
 	}
 	created, err := connection.CreateToken(ctx, client.Token{
 		Name: c.Name, Admin: c.Admin, ReadPrefixes: c.Read, WritePrefixes: c.Write, WriteRate: c.WriteRate,
+		ExpiresIn: formatOptionalDuration(c.ExpiresIn),
 	})
 	if err != nil {
 		return err
+	}
+	return c.printResult(streams, created, "%s", created.Secret)
+}
+
+// formatOptionalDuration returns "" for a flag that was not given.
+func formatOptionalDuration(duration *longDuration) string {
+	if duration == nil {
+		return ""
+	}
+	return time.Duration(*duration).String()
+}
+
+type tokenRotateCommand struct {
+	Name      string        `arg:"" help:"Name of the token."`
+	Grace     *longDuration `placeholder:"DURATION" help:"How long the previous secret stays valid (default: 24h). 0 ends it at once."`
+	ExpiresIn *longDuration `placeholder:"DURATION" help:"Lifetime of the new secret (default: that of the previous one)."`
+	clientFlags
+}
+
+func (*tokenRotateCommand) Help() string {
+	return `It prints the new secret, which has the same name and rights. Both secrets work until the grace period ends.
+
+Examples:
+
+	epilog token rotate deploy-bot > new.token
+	epilog token rotate deploy-bot --grace 0`
+}
+
+func (c *tokenRotateCommand) Run(ctx context.Context, streams *console) error {
+	connection, err := c.connect(streams)
+	if err != nil {
+		return err
+	}
+	rotation := client.Rotation{Grace: formatOptionalDuration(c.Grace), ExpiresIn: formatOptionalDuration(c.ExpiresIn)}
+	created, err := connection.RotateToken(ctx, c.Name, rotation)
+	if err != nil {
+		return err
+	}
+	if c.Grace == nil {
+		streams.printNotice("The previous secret stays valid for up to 24 hours. "+
+			"`epilog token revoke %s --previous` ends it now.", c.Name)
 	}
 	return c.printResult(streams, created, "%s", created.Secret)
 }
@@ -65,7 +110,8 @@ func (*tokenListCommand) Help() string { return "Example:\n\n\tepilog token list
 
 func (c *tokenListCommand) Run(ctx context.Context, streams *console) error {
 	fetch := func(connection *client.Client) ([]client.Token, error) { return connection.ListTokens(ctx) }
-	return runListing(streams, &c.clientFlags, fetch, "NAME WRITE-RATE CREATED RIGHTS", func(token client.Token) []any {
+	const header = "NAME WRITE-RATE CREATED EXPIRES RIGHTS"
+	return runListing(streams, &c.clientFlags, fetch, header, func(token client.Token) []any {
 		var rights []string
 		if token.Admin {
 			rights = append(rights, "admin")
@@ -80,12 +126,28 @@ func (c *tokenListCommand) Run(ctx context.Context, streams *console) error {
 		if token.WriteRate != 0 {
 			writeRate = fmt.Sprintf("%d/s", token.WriteRate)
 		}
-		return []any{token.Name, writeRate, formatTime(token.CreatedAt), strings.Join(rights, ", ")}
+		return []any{
+			token.Name, writeRate, formatTime(token.CreatedAt), formatExpiry(&token), strings.Join(rights, ", "),
+		}
 	})
 }
 
+func formatExpiry(token *client.Token) string {
+	text := formatTime(token.ExpiresAt)
+	if token.ExpiresAt.IsZero() {
+		text = "never"
+	} else if token.ExpiresAt.Before(time.Now()) {
+		text += " (expired)"
+	}
+	if !token.PreviousExpiresAt.IsZero() {
+		text += " (previous secret: " + formatTime(token.PreviousExpiresAt) + ")"
+	}
+	return text
+}
+
 type tokenRevokeCommand struct {
-	Name string `arg:"" help:"Name of the token."`
+	Name     string `arg:"" help:"Name of the token."`
+	Previous bool   `help:"Revoke only the secrets that a rotation has replaced."`
 	confirmFlags
 	clientFlags
 }
@@ -93,10 +155,14 @@ type tokenRevokeCommand struct {
 func (*tokenRevokeCommand) Help() string { return "Example:\n\n\tepilog token revoke deploy-bot" }
 
 func (c *tokenRevokeCommand) Run(ctx context.Context, streams *console) error {
-	if err := c.confirmOnTerminal(ctx, streams, "revoke token "+c.Name+" permanently"); err != nil {
+	subject, revoke := "token "+c.Name, (*client.Client).RevokeToken
+	if c.Previous {
+		subject, revoke = "the previous secrets of "+subject, (*client.Client).RevokePreviousSecrets
+	}
+	if err := c.confirmOnTerminal(ctx, streams, "revoke "+subject+" permanently"); err != nil {
 		return err
 	}
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return connection.RevokeToken(ctx, c.Name)
+		return revoke(connection, ctx, c.Name)
 	})
 }

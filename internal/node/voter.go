@@ -153,6 +153,9 @@ func (v *voter) applyMemberChange(ctx context.Context, change apitypes.MemberCha
 	if err != nil {
 		return err
 	}
+	if err := token.CheckExpiry(time.Now()); err != nil {
+		return err
+	}
 	if !token.Admin {
 		return errcode.New(errcode.Forbidden, "token %q may not change the voters", token.Name)
 	}

@@ -152,6 +152,7 @@ func (s *Service) ChangeMembers(
 		if err := cmp.Or(caller.CheckAdmin(), validateMemberChange(&change)); err != nil {
 			return nil, err
 		}
+		s.recordMemberRequest(ctx, caller, &change)
 		timeout = memberChangeTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)

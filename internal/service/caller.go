@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"sync/atomic"
@@ -25,15 +26,22 @@ type secretHash [sha256.Size]byte
 // Caller is an authenticated client. A connection may keep it: every read and
 // watch checks that its token is still valid. It is safe for concurrent use.
 type Caller struct {
-	secret    string
-	token     system.Token
-	readGrant system.Grant
-	readsAll  bool
-	// recordKey and recordModIndex identify the token's record in kv.System.
-	recordKey      []byte
-	recordModIndex uint64
-	// validIndex is an index at which that record was seen.
+	secret                string
+	token                 system.Token
+	readGrant, writeGrant system.Grant
+	readsAll              bool
+	// recordKey and recordCreateIndex identify the token's record in kv.System.
+	recordKey         []byte
+	recordCreateIndex uint64
+	// record is the newest version of that record that was seen. A rotation shortens its expiry.
+	record atomic.Pointer[tokenRecord]
+	// validIndex is an index at which the record existed.
 	validIndex atomic.Uint64
+}
+
+type tokenRecord struct {
+	system.Token
+	modIndex uint64
 }
 
 // LocalReader is a client that the operating system has authorized: the program
@@ -91,6 +99,15 @@ func (c *Caller) CheckWriter() error {
 	return nil
 }
 
+// CheckWriteKey refuses a caller that may not write key. An adapter needs it for a command
+// that may turn out to change nothing, and so never reaches the leader as an operation.
+func (c *Caller) CheckWriteKey(key []byte) error {
+	if c.writeGrant.AllowsKey(key) {
+		return nil
+	}
+	return errcode.New(errcode.Forbidden, "token %q may not write %q", c.token.Name, string(key))
+}
+
 // CheckAdmin refuses a caller that is not an administrator.
 func (c *Caller) CheckAdmin() error {
 	switch {
@@ -127,23 +144,42 @@ func (c *Caller) checkRange(keys kv.Range) error {
 // granted ranges are prefixes, so one that holds prefix holds every key under it.
 func (c *Caller) checkPrefix(prefix []byte) error { return c.checkKey(prefix) }
 
-// checkValid fails if the token was revoked. It costs one lookup per index.
+// checkValid fails if the token was revoked or has expired. It costs one lookup per index.
 func (c *Caller) checkValid(view *store.View, index uint64) error {
-	if !c.HasToken() || c.validIndex.Load() == index {
+	if !c.HasToken() {
 		return nil
 	}
-	if item, found := view.GetItem(kv.System, c.recordKey); found && item.ModIndex == c.recordModIndex {
+	if c.validIndex.Load() != index {
+		if err := c.refreshRecord(view); err != nil {
+			return cmp.Or(checkIntact(view), err)
+		}
 		c.validIndex.Store(index)
+	}
+	record := c.record.Load()
+	if record.ExpiresAt.IsZero() {
 		return nil
 	}
-	if err := checkIntact(view); err != nil {
-		return err
+	// The local clock ends a token at a node that is cut off, and the log's at one whose clock is slow.
+	return record.CheckExpiry(time.Unix(0, max(time.Now().UnixNano(), view.Time())))
+}
+
+func (c *Caller) refreshRecord(view *store.View) error {
+	item, found := view.GetItem(kv.System, c.recordKey)
+	if !found || item.CreateIndex != c.recordCreateIndex {
+		return errcode.New(errcode.Unauthenticated, "token %q was revoked", c.token.Name)
 	}
-	return errcode.New(errcode.Unauthenticated, "token %q was revoked", c.token.Name)
+	for known := c.record.Load(); known.modIndex < item.ModIndex; known = c.record.Load() {
+		token, err := system.Tokens.Decode(item)
+		if err != nil {
+			return err
+		}
+		c.record.CompareAndSwap(known, &tokenRecord{token, item.ModIndex})
+	}
+	return nil
 }
 
 // CheckCaller returns an Unauthenticated error once the token of caller is
-// revoked. An adapter closes the caller's connection on that code.
+// revoked or has expired. An adapter closes the caller's connection on that code.
 func (s *Service) CheckCaller(caller *Caller) error {
 	view := s.store.Acquire()
 	defer view.Release()
@@ -189,11 +225,15 @@ func (s *Service) loadCaller(hash secretHash, secret string) (*Caller, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	caller := &Caller{secret: secret, token: token, readGrant: token.ReadGrant()}
+	caller := &Caller{secret: secret, token: token, readGrant: token.ReadGrant(), writeGrant: token.WriteGrant()}
 	caller.recordKey = system.Tokens.Key(system.HashSecret(secret))
 	caller.readsAll = caller.readGrant.AllowsRange(kv.Range{})
 	item, _ := view.GetItem(kv.System, caller.recordKey)
-	caller.recordModIndex = item.ModIndex
+	caller.recordCreateIndex = item.CreateIndex
+	caller.record.Store(&tokenRecord{token, item.ModIndex})
+	if err := caller.checkValid(view, view.Position().Index); err != nil {
+		return nil, err
+	}
 
 	s.callersMutex.Lock()
 	defer s.callersMutex.Unlock()

@@ -15,22 +15,65 @@ import (
 
 var secretHashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
-// ListTokens returns the valid tokens by name, to an administrator.
+// ListTokens returns the tokens by name, expired ones included, to an administrator.
 func (r *Read) ListTokens() ([]apitypes.Token, error) {
 	if err := r.caller.CheckAdmin(); err != nil {
 		return nil, err
 	}
 	records, err := listRecords(r, system.Tokens)
-	tokens := make([]apitypes.Token, len(records))
-	for i, record := range records {
-		tokens[i] = apitypes.Token{
-			Name: record.Name, Admin: record.Admin, ReadPrefixes: record.ReadPrefixes,
-			WritePrefixes: record.WritePrefixes,
-			WriteRate:     record.WriteRate, CreatedAt: record.CreatedAt,
+	slices.SortFunc(records, compareSecrets)
+	tokens := make([]apitypes.Token, 0, len(records))
+	for _, record := range records {
+		last := len(tokens) - 1
+		if last < 0 || tokens[last].Name != record.Name {
+			tokens = append(tokens, apitypes.Token{
+				Name: record.Name, Admin: record.Admin, WriteRate: record.WriteRate,
+				ReadPrefixes: record.ReadPrefixes, WritePrefixes: record.WritePrefixes,
+				CreatedAt: record.CreatedAt, ExpiresAt: record.ExpiresAt,
+			})
+		} else if record.CheckExpiry(time.Now()) == nil && record.ExpiresAt.After(tokens[last].PreviousExpiresAt) {
+			tokens[last].PreviousExpiresAt = record.ExpiresAt
 		}
 	}
-	slices.SortFunc(tokens, func(a, b apitypes.Token) int { return cmp.Compare(a.Name, b.Name) })
 	return tokens, err
+}
+
+// compareSecrets orders records by name, and puts the current secret of a name first.
+func compareSecrets(a, b system.Token) int {
+	switch {
+	case a.Name != b.Name || a.IsPrevious == b.IsPrevious:
+		return cmp.Compare(a.Name, b.Name)
+	case b.IsPrevious:
+		return -1
+	default:
+		return 1
+	}
+}
+
+// findSecrets returns the records of the token called name, its current secret first, and all others.
+func findSecrets(state kv.Reader, name string) (secrets, others []system.Token, err error) {
+	records, err := system.Tokens.List(state)
+	slices.SortFunc(records, compareSecrets)
+	for _, record := range records {
+		if record.Name == name {
+			secrets = append(secrets, record)
+		} else {
+			others = append(others, record)
+		}
+	}
+	if err == nil && len(secrets) == 0 {
+		err = errcode.New(errcode.NotFound, "token %.160q does not exist", name)
+	}
+	return secrets, others, err
+}
+
+// chooseSecret generates a secret, unless the client has sent the hash of its own.
+func chooseSecret(sentHash string) (secret, secretHash string) {
+	if sentHash != "" {
+		return "", sentHash
+	}
+	secret = system.GenerateSecret()
+	return secret, system.HashSecret(secret)
 }
 
 // CreateToken creates a token with a unique name.
@@ -38,15 +81,19 @@ func (s *Service) CreateToken(
 	ctx context.Context, caller *Caller, request apitypes.TokenRequest,
 ) (created apitypes.CreatedToken, err error) {
 	created.Name = request.Name
-	if request.SecretHash == "" {
-		created.Secret = system.GenerateSecret()
-		request.SecretHash = system.HashSecret(created.Secret)
-	}
+	created.Secret, request.SecretHash = chooseSecret(request.SecretHash)
 	token := system.Token{
 		Name: request.Name, SecretHash: request.SecretHash, Admin: request.Admin, WriteRate: request.WriteRate,
 		ReadPrefixes: request.ReadPrefixes, WritePrefixes: request.WritePrefixes,
-		CreatedAt: time.Now().UTC().Truncate(time.Second),
 	}
+	lifetime, err := parseLifetime("expires_in", request.ExpiresIn, 0)
+	if err != nil {
+		return created, err
+	}
+	if !request.ExpiresAt.IsZero() {
+		return created, errcode.New(errcode.InvalidRequest, "expires_at is set by the server; send expires_in")
+	}
+	token.SetLifetime(time.Now(), lifetime)
 	if err := validateToken(&token); err != nil {
 		return created, err
 	}
@@ -67,6 +114,7 @@ func (s *Service) CreateToken(
 
 func isSameToken(a, b *system.Token) bool {
 	return a.Name == b.Name && a.SecretHash == b.SecretHash && a.Admin == b.Admin && a.WriteRate == b.WriteRate &&
+		a.GetLifetime() == b.GetLifetime() &&
 		slices.Equal(a.ReadPrefixes, b.ReadPrefixes) && slices.Equal(a.WritePrefixes, b.WritePrefixes)
 }
 
@@ -83,20 +131,20 @@ func validateToken(token *system.Token) error {
 	return validateName(token.Name)
 }
 
-// RevokeToken deletes the token called name, unless no administrator would remain.
+// checkAdministrator refuses a change of the token called name after which only remaining exist,
+// if nobody could manage the cluster once they have expired.
+func checkAdministrator(name string, remaining []system.Token) error {
+	if slices.ContainsFunc(remaining, system.Token.IsPermanentAdmin) {
+		return nil
+	}
+	return errcode.New(errcode.InvalidRequest,
+		"token %s is the last administrator's token that does not expire; create another first", name)
+}
+
+// RevokeToken deletes every secret of the token called name, unless no administrator would remain.
 func (s *Service) RevokeToken(ctx context.Context, caller *Caller, name string) (uint64, error) {
 	return updateTable(ctx, s, caller, system.Tokens, "revoke token "+name, func(state kv.Reader) ([]kv.Op, error) {
-		tokens, err := system.Tokens.List(state)
-		position := slices.IndexFunc(tokens, func(token system.Token) bool { return token.Name == name })
-		switch {
-		case err != nil:
-			return nil, err
-		case position < 0:
-			return nil, errcode.New(errcode.NotFound, "token %.160q does not exist", name)
-		case !slices.ContainsFunc(tokens, func(token system.Token) bool { return token.Admin && token.Name != name }):
-			return nil, errcode.New(errcode.InvalidRequest,
-				"token %s is the last administrator's token; create another first", name)
-		}
-		return []kv.Op{system.Tokens.Delete(tokens[position].SecretHash)}, nil
+		secrets, others, err := findSecrets(state, name)
+		return buildGraceOps(secrets, time.Time{}, 0), cmp.Or(err, checkAdministrator(name, others))
 	})
 }

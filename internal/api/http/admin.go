@@ -95,6 +95,14 @@ func serveCreateToken(x *exchange) error {
 	return x.sendResult(x.service.CreateToken(x.request.Context(), x.caller, request))
 }
 
+func serveRotateToken(x *exchange) error {
+	request, err := readJSON[apitypes.Rotation](x)
+	if err != nil {
+		return err
+	}
+	return x.sendResult(x.service.RotateToken(x.request.Context(), x.caller, x.wildcard, request))
+}
+
 func serveListMembers(x *exchange) error {
 	return x.sendMembers(apitypes.MemberChange{Action: apitypes.MemberList})
 }

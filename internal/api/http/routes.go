@@ -27,6 +27,7 @@ func buildRoutes() []route {
 	add("GET /v1/watch", accessReader, read+"prefix from_index progress_only", serveWatch)
 	add("GET /v1/ruleset", accessReader, read+"prefix", serveRuleSet)
 	add("GET /v1/history", accessReader, read+"index prefix limit", serveHistory)
+	add("GET /v1/audit", accessAdmin, read+"since prefix author", serveAudit)
 	add("GET /v1/backup", accessAdmin, read, serveBackup)
 
 	add("GET /healthz", accessPublic, "", serveHealth)
@@ -44,6 +45,8 @@ func buildRoutes() []route {
 	add("POST /v1/sites/*/revoke", accessAdmin, "", serveRevokeCertificates)
 	add("GET /v1/tokens", accessAdmin, read, serveList((*service.Read).ListTokens))
 	add("POST /v1/tokens", accessAdmin, "", serveCreateToken)
+	add("POST /v1/tokens/*/rotate", accessAdmin, "", serveRotateToken)
+	add("DELETE /v1/tokens/*/previous", accessAdmin, "", serveDeleteByName((*service.Service).RevokePreviousSecrets))
 	add("DELETE /v1/tokens/*", accessAdmin, "", serveDeleteByName((*service.Service).RevokeToken))
 	add("GET /v1/guards", accessReader, read, serveList((*service.Read).ListGuards))
 	add("POST /v1/guards", accessAdmin, "", serveSetPolicy((*service.Service).SetGuard))

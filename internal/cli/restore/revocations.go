@@ -79,7 +79,7 @@ func (p *Plan) chooseTokens(saved []system.Token, options Options) error {
 	}
 	slices.SortFunc(p.Tokens, func(a, b system.Token) int { return cmp.Compare(a.Name, b.Name) })
 	slices.Sort(p.RevokedTokens)
-	if !slices.ContainsFunc(p.Tokens, func(token system.Token) bool { return token.Admin }) {
+	if !slices.ContainsFunc(p.Tokens, system.Token.IsPermanentAdmin) {
 		return ErrNoAdministrator
 	}
 	return nil

@@ -97,11 +97,11 @@ func (a *admission) setLimits(settings Settings, siteCount int) {
 	a.blockInterval = max(minBlockInterval, maxBlockInterval*time.Duration(siteCount)/LargeFleetSiteCount)
 }
 
-func (a *admission) getAccount(secretHash string) *account {
-	if a.accounts[secretHash] == nil {
-		a.accounts[secretHash] = &account{}
+func (a *admission) getAccount(tokenName string) *account {
+	if a.accounts[tokenName] == nil {
+		a.accounts[tokenName] = &account{}
 	}
-	return a.accounts[secretHash]
+	return a.accounts[tokenName]
 }
 
 func (a *admission) admit(now time.Duration, w *writer, submission *Submission) error {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/audit"
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
@@ -47,6 +48,8 @@ type decision struct {
 	size            int
 	writes          []*writeset.Set
 	expiries        Expiries
+	// auditDraft is nil for an ordinary write.
+	auditDraft *audit.Draft
 }
 
 func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
@@ -113,6 +116,7 @@ func (e *Evaluation) decide(state kv.Reader) {
 		e.ops, e.writes = slices.Concat(e.ops, versionOps), append(e.writes, writeset.New(versionOps))
 	}
 	e.size = measureOps(e.ops)
+	e.auditDraft = audit.DescribeCommit(state, request, e.writer.Name, chosen.ops)
 	for i := range chosen.ops {
 		e.expiries.addKey(chosen.ops[i].Key, chosen.ops[i].ExpiresAt, e.blockTime)
 	}

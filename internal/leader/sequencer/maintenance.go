@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/audit"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -46,9 +47,14 @@ func (c *Core) startHistory() (err error) {
 	}
 	c.updateLimits()
 	// A backup has its own records. Genesis would revive revoked tokens and sites.
-	if _, isRestored, err := system.FindRestore(&c.state, c.head.History); err != nil {
+	if restore, isRestored, err := system.FindRestore(&c.state, c.head.History); err != nil {
 		return err
 	} else if isRestored {
+		draft, err := audit.DescribeRestore(&c.state, restore)
+		if err != nil {
+			return err
+		}
+		c.appendMaintenance(draft.BuildOps(&c.state, c.getLastIndex(), c.blockTime)...)
 		c.putCheckpointRequest(0)
 		return nil
 	}
@@ -91,6 +97,7 @@ func (c *Core) AddCertificate(certificate block.CheckpointAttestation) {
 func (c *Core) SetVoterSet(voters system.VoterSet) {
 	op := system.VoterSets.Put("", voters)
 	if item, _ := c.state.GetItem(op.Space, op.Key); !c.hasSteppedDown && !bytes.Equal(item.Value, op.Value) {
-		c.appendMaintenance(op)
+		auditOps := audit.DescribeVoterSet(&c.state, voters).BuildOps(&c.state, c.getLastIndex(), c.blockTime)
+		c.appendMaintenance(append(auditOps, op)...)
 	}
 }

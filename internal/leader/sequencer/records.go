@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"time"
+
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -17,7 +19,7 @@ type recordCache struct {
 
 func (c *Core) findWriter(secret string) (*writer, error) {
 	if cached := c.records.writers[secret]; cached != nil {
-		return cached, nil
+		return cached, cached.CheckExpiry(time.Unix(0, c.blockTime))
 	}
 	token, err := system.Authenticate(&c.state, secret)
 	if err != nil {
@@ -28,10 +30,10 @@ func (c *Core) findWriter(secret string) (*writer, error) {
 	}
 	found := &writer{
 		Token: token, readGrant: token.ReadGrant(), writeGrant: token.WriteGrant(),
-		account: c.admission.getAccount(token.SecretHash),
+		account: c.admission.getAccount(token.Name),
 	}
 	c.records.writers[secret] = found
-	return found, nil
+	return found, found.CheckExpiry(time.Unix(0, c.blockTime))
 }
 
 func (c *Core) loadRules() (policy.Rules, error) {

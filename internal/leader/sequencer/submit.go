@@ -1,6 +1,9 @@
 package sequencer
 
 import (
+	"slices"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -123,7 +126,12 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 		if staged == nil {
 			transaction.Ops = evaluation.ops
 		}
-		result = buildResult(c.appendTransaction(transaction, evaluation.writer.account, evaluation.writes...))
+		writes := evaluation.writes
+		if auditOps := evaluation.auditDraft.BuildOps(&c.state, result.Index+1, c.blockTime); len(auditOps) > 0 {
+			transaction.Ops = slices.Concat(transaction.Ops, auditOps)
+			writes = append(slices.Clip(writes), writeset.New(auditOps))
+		}
+		result = buildResult(c.appendTransaction(transaction, evaluation.writer.account, writes...))
 		c.AddExpiries(evaluation.expiries)
 		if request.Publication != nil {
 			evaluation.writer.chargeWriteRate(c.now, len(evaluation.ops))

@@ -11,7 +11,8 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
-// Tokens holds the valid tokens by SecretHash. Revoking a token deletes it.
+// Tokens holds one record for each secret, by SecretHash. Revoking a token deletes its records.
+// An expired one stays, so that it is listed and can be rotated. A record's rights never change.
 const Tokens Table[Token] = "token/"
 
 // Token is a client's rights. Only the hash of its secret is replicated.
@@ -26,7 +27,39 @@ type Token struct {
 	// WriteRate limits changed keys per second. 0 selects the default share.
 	WriteRate int       `json:"write_rate,omitempty"`
 	CreatedAt time.Time `json:"created_at,omitzero"`
+	// ExpiresAt, unless zero, is when the secret stops being valid.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// IsPrevious is set once a rotation has given Name a newer secret.
+	IsPrevious bool `json:"previous,omitempty"`
 }
+
+// SetLifetime makes t a secret that is created at now. With a lifetime of 0 it does not expire.
+func (t *Token) SetLifetime(now time.Time, lifetime time.Duration) {
+	t.CreatedAt, t.ExpiresAt = now.UTC().Truncate(time.Millisecond), time.Time{}
+	if lifetime != 0 {
+		t.ExpiresAt = t.CreatedAt.Add(lifetime)
+	}
+}
+
+// GetLifetime returns what SetLifetime was given.
+func (t *Token) GetLifetime() time.Duration {
+	if t.ExpiresAt.IsZero() {
+		return 0
+	}
+	return t.ExpiresAt.Sub(t.CreatedAt)
+}
+
+// CheckExpiry returns an Unauthenticated error if the secret has expired at now.
+func (t *Token) CheckExpiry(now time.Time) error {
+	if t.ExpiresAt.IsZero() || now.Before(t.ExpiresAt) {
+		return nil
+	}
+	return errcode.New(errcode.Unauthenticated, "this secret of token %q expired at %s", t.Name,
+		t.ExpiresAt.Format(time.RFC3339))
+}
+
+// IsPermanentAdmin reports whether t keeps the cluster manageable. One token always must.
+func (t Token) IsPermanentAdmin() bool { return t.Admin && t.ExpiresAt.IsZero() }
 
 // GenerateSecret returns a new token secret with 128 random bits, too many to
 // recover from its hash.
@@ -38,7 +71,7 @@ func HashSecret(secret string) string {
 	return hex.EncodeToString(hash[:])
 }
 
-// Authenticate returns the token of secret, or an Unauthenticated error.
+// Authenticate returns the token of secret, or an Unauthenticated error. The caller checks its expiry.
 func Authenticate(state kv.Reader, secret string) (Token, error) {
 	token, found, err := Tokens.Get(state, HashSecret(secret))
 	if err == nil && !found {

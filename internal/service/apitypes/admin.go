@@ -47,8 +47,26 @@ type Token struct {
 	WritePrefixes []string `json:"write_prefixes,omitempty"`
 	// WriteRate limits changed keys per second. 0 selects the default share.
 	WriteRate int `json:"write_rate,omitzero"`
-	// CreatedAt is set by the server.
-	CreatedAt time.Time `json:"created_at,omitzero"`
+	// ExpiresIn is the lifetime of a new token, such as "720h". If empty, it does not expire.
+	ExpiresIn string `json:"expires_in,omitempty"`
+	// The server sets the times. PreviousExpiresAt is set while the secret that a rotation
+	// replaced is still valid.
+	CreatedAt         time.Time `json:"created_at,omitzero"`
+	ExpiresAt         time.Time `json:"expires_at,omitzero"`
+	PreviousExpiresAt time.Time `json:"previous_expires_at,omitzero"`
+}
+
+// DefaultGracePeriod is the default of Rotation.Grace.
+const DefaultGracePeriod = 24 * time.Hour
+
+// Rotation is the body of POST /v1/tokens/{name}/rotate.
+type Rotation struct {
+	// Grace is how long the previous secret stays valid, such as "1h" or "0s".
+	Grace string `json:"grace,omitempty"`
+	// ExpiresIn is the lifetime of the new secret. If empty, it is that of the previous one.
+	ExpiresIn string `json:"expires_in,omitempty"`
+	// SecretHash is as in TokenRequest.
+	SecretHash string `json:"secret_hash,omitempty"`
 }
 
 // TokenRequest is the body of POST /v1/tokens.

@@ -1,0 +1,112 @@
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// MaxClassSize bounds the keys and values of one class. It holds about 60,000 typical entries.
+const MaxClassSize = 16 << 20
+
+// class selects the entries that share a size limit.
+type class string
+
+const (
+	classAdministration class = "administration"
+	classOverride       class = "override"
+	classRuleSet        class = "rule-set"
+)
+
+const (
+	// entries is followed by formatName.
+	entries system.Table[system.AuditEntry] = "audit/"
+	extents system.Table[extent]            = "audit-extent/"
+)
+
+// extent says that a class has the entries numbered from First up to End, in Size bytes.
+type extent struct {
+	First uint64 `json:"first"`
+	End   uint64 `json:"end"`
+	Size  int    `json:"size"`
+}
+
+func (c class) formatName(number uint64) string { return fmt.Sprintf("%s/%d", c, number) }
+
+// Draft is an entry without its index and time.
+type Draft struct {
+	entry system.AuditEntry
+	class class
+	// changesSize estimates the encoded size of entry.Changes.
+	changesSize int
+}
+
+// BuildOps returns the operations that add d to the audit in state, for the transaction
+// at index, and that drop the entries it displaces. A nil d has none.
+func (d *Draft) BuildOps(state kv.Reader, index uint64, blockTime int64) []kv.Op {
+	if d == nil {
+		return nil
+	}
+	entry := d.entry
+	entry.Index, entry.Time = index, time.Unix(0, blockTime).UTC()
+	// Only a damaged state fails to decode, and the leader proposes no block that has read one.
+	kept, _, _ := extents.Get(state, string(d.class))
+	ops := []kv.Op{entries.Put(d.class.formatName(kept.End), entry)}
+	for kept.Size += ops[0].Size(); kept.Size > MaxClassSize && kept.First < kept.End; kept.First++ {
+		deletion := entries.Delete(d.class.formatName(kept.First))
+		oldest, _ := state.GetItem(kv.System, deletion.Key)
+		kept.Size -= len(deletion.Key) + len(oldest.Value)
+		ops = append(ops, deletion)
+	}
+	kept.End++
+	return append(ops, extents.Put(string(d.class), kept))
+}
+
+// Filter selects entries. Its zero value selects all.
+type Filter struct {
+	Since time.Time
+	// Prefix selects the entries that concern a key under it.
+	Prefix, Author string
+}
+
+func (f *Filter) matchesEntry(entry *system.AuditEntry) bool {
+	if entry.Time.Before(f.Since) || f.Author != "" && entry.Author != f.Author {
+		return false
+	}
+	overlapsFilter := func(prefix string) bool {
+		return strings.HasPrefix(prefix, f.Prefix) || strings.HasPrefix(f.Prefix, prefix)
+	}
+	return f.Prefix == "" || slices.ContainsFunc(entry.Changes, func(change system.AuditChange) bool {
+		return slices.ContainsFunc(change.Prefixes, overlapsFilter)
+	})
+}
+
+// List returns the entries that filter selects, newest first. If any entries were
+// dropped, none of them is newer than completeSince.
+func List(state kv.Reader, filter Filter) (selected []system.AuditEntry, completeSince time.Time, err error) {
+	for _, listed := range []class{classAdministration, classOverride, classRuleSet} {
+		kept, _, err := extents.Get(state, string(listed))
+		if err != nil {
+			return nil, time.Time{}, err
+		}
+		for number := kept.End; number > kept.First; number-- {
+			entry, _, err := entries.Get(state, listed.formatName(number-1))
+			if err != nil {
+				return nil, time.Time{}, err
+			}
+			if filter.matchesEntry(&entry) {
+				selected = append(selected, entry)
+			}
+			if kept.First > 0 && number-1 == kept.First && entry.Time.After(completeSince) {
+				completeSince = entry.Time
+			}
+		}
+	}
+	slices.SortStableFunc(selected, func(a, b system.AuditEntry) int { return cmp.Compare(b.Index, a.Index) })
+	return selected, completeSince, nil
+}

@@ -1,0 +1,157 @@
+package audit
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// maxFieldLength bounds the characters of one field in a detail, such as a guard's schema.
+const maxFieldLength = 2000
+
+// describeRecordOp describes an operation on kv.System, if an administrator manages its record.
+func describeRecordOp(state kv.Reader, op *kv.Op) (change system.AuditChange, isAudited bool) {
+	switch {
+	case system.Tokens.Contains(op.Key):
+		change = describeRecord(state, op, system.Tokens, describeToken)
+	case system.Sites.Contains(op.Key):
+		change = describeRecord(state, op, system.Sites, describeSite)
+	case system.Revocations.Contains(op.Key):
+		change = describeRecord(state, op, system.Revocations, describeRevocation)
+	case system.MemberRequests.Contains(op.Key):
+		change = describeRecord(state, op, system.MemberRequests, describeMemberRequest)
+	case system.Guards.Contains(op.Key):
+		change = describePolicy(state, op, system.Guards, "guard set", "guard remove")
+	case system.Freezes.Contains(op.Key):
+		change = describePolicy(state, op, system.Freezes, "freeze", "freeze remove")
+	case versions.Marks.Contains(op.Key):
+		change = describePrefixChange("history unmark", string(op.Key[len(versions.Marks):]), "")
+	}
+	return change, change.Action != ""
+}
+
+// describeRecord passes nil for a record that is absent before or after op. It describes
+// nothing if both are.
+func describeRecord[T any](
+	state kv.Reader, op *kv.Op, table system.Table[T], describe func(before, after *T) system.AuditChange,
+) system.AuditChange {
+	var before, after *T
+	// A record that cannot be decoded is described by the fields that could.
+	if item, found := state.GetItem(kv.System, op.Key); found {
+		record, _ := table.Decode(item)
+		before = &record
+	}
+	if op.Kind == kv.Put {
+		record, _ := table.Decode(kv.Item{Key: op.Key, Value: op.Value})
+		after = &record
+	}
+	if before == nil && after == nil {
+		return system.AuditChange{}
+	}
+	return describe(before, after)
+}
+
+func describePolicy[T any](
+	state kv.Reader, op *kv.Op, table system.Table[T], setAction, removeAction string,
+) system.AuditChange {
+	return describeRecord(state, op, table, func(before, after *T) system.AuditChange {
+		change := describePrefixChange(setAction, string(op.Key[len(table):]), formatFields(before, after))
+		if after == nil {
+			change.Action = removeAction
+		}
+		return change
+	})
+}
+
+func describeToken(before, after *system.Token) system.AuditChange {
+	token := cmp.Or(after, before)
+	change := system.AuditChange{
+		Action: "token create", Subject: token.Name, Detail: formatFields(before, after),
+		Prefixes: slices.Concat(token.ReadPrefixes, token.WritePrefixes),
+	}
+	if token.Admin {
+		change.Prefixes = []string{""}
+	}
+	switch {
+	case after == nil:
+		change.Action = "token revoke"
+	case before != nil:
+		change.Action = "token rotate"
+	}
+	return change
+}
+
+func describeSite(before, after *system.Site) system.AuditChange {
+	change := system.AuditChange{
+		Action: "site update", Subject: cmp.Or(after, before).Name, Detail: formatFields(before, after),
+	}
+	switch {
+	case before == nil:
+		change.Action = "site add"
+	case after == nil || after.Retired && !before.Retired:
+		change.Action = "site retire"
+	case !after.RevokedBefore.Equal(before.RevokedBefore):
+		change.Action = "cert revoke"
+	case after.Maintenance != before.Maintenance:
+		change.Action = "site maintenance"
+	}
+	return change
+}
+
+func describeRevocation(before, after *system.Revocation) system.AuditChange {
+	return system.AuditChange{
+		Action: "cert revoke", Subject: cmp.Or(after, before).Name, Detail: formatFields(before, after),
+	}
+}
+
+func describeMemberRequest(_, request *system.MemberRequest) system.AuditChange {
+	if request == nil {
+		return system.AuditChange{}
+	}
+	change := system.AuditChange{
+		Action: "member " + request.Action, Subject: cmp.Or(request.Name, request.Added.Name), Detail: "requested",
+	}
+	if request.Added.Name != "" {
+		change.Detail += " voter=" + formatVoters([]system.Site{request.Added})
+	}
+	return change
+}
+
+// formatFields lists the JSON fields that differ between two records, or those of the
+// only one that is not nil.
+func formatFields[T any](before, after *T) string {
+	previous, next := collectFields(before), collectFields(after)
+	union := maps.Clone(previous)
+	maps.Copy(union, next)
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(union)) {
+		switch {
+		case before == nil || after == nil:
+			parts = append(parts, name+"="+union[name])
+		case previous[name] != next[name]:
+			parts = append(parts, name+"="+cmp.Or(previous[name], "unset")+"->"+cmp.Or(next[name], "unset"))
+		}
+	}
+	return strings.Join(parts, " ")
+}
+
+// collectFields omits what a change's subject and time already say, and the hash of a secret.
+func collectFields[T any](record *T) map[string]string {
+	var encodedFields map[string]json.RawMessage
+	encoded, _ := json.Marshal(record) // Records hold plain fields only.
+	_ = json.Unmarshal(encoded, &encodedFields)
+	fields := map[string]string{}
+	for name, value := range encodedFields {
+		if !slices.Contains([]string{"secret_hash", "name", "prefix", "created_at"}, name) {
+			fields[name] = fmt.Sprintf("%.*s", maxFieldLength, value)
+		}
+	}
+	return fields
+}
