@@ -85,7 +85,7 @@ func TestAuditOutlivesTheLogASnapshotAndARestore(t *testing.T) {
 		}
 	}
 
-	r.RequireSuccess("backup", backupFile)
+	r.RequireSuccess("backup", "--output", backupFile)
 	plan := r.createPlan("plan.json")
 	r.restoreVoters("plan.json", voter)
 	testcluster.StartNodes(t, voter)
