@@ -50,10 +50,11 @@ type (
 
 // The values of OpKind, SiteState and Verdict.
 const (
-	OpPut          = apitypes.OpPut
-	OpDelete       = apitypes.OpDelete
-	OpDeletePrefix = apitypes.OpDeletePrefix
-	OpDeleteRange  = apitypes.OpDeleteRange
+	OpPut           = apitypes.OpPut
+	OpDelete        = apitypes.OpDelete
+	OpDeletePrefix  = apitypes.OpDeletePrefix
+	OpReplacePrefix = apitypes.OpReplacePrefix
+	OpDeleteRange   = apitypes.OpDeleteRange
 
 	SiteCurrent     = apitypes.SiteCurrent
 	SiteBehind      = apitypes.SiteBehind

@@ -133,7 +133,7 @@ type txnCommand struct {
 }
 
 func (*txnCommand) Help() string {
-	return `The input is the body of POST /v1/txn. An op is put, delete or delete_prefix. A condition with mod_index 0 requires that the key is absent.
+	return `The input is the body of POST /v1/txn. An op is put, delete, delete_prefix or replace_prefix, which is like delete_prefix but leaves a key untouched if a later op puts the same value. A condition with mod_index 0 requires that the key is absent.
 
 Example:
 

@@ -172,6 +172,18 @@ func TestTransactions(t *testing.T) {
 	f.expectResponse("", "GET /v1/history?limit=1", 200, `"override":true`)
 }
 
+func TestReplacePrefixKeepsEqualKeys(t *testing.T) {
+	f := newFixture(t)
+	const replace = `POST /v1/txn {"ops":[{"op":"replace_prefix","key":"p/"},{"op":"put","key":"p/1","value":"x"}]}`
+	f.expectResponse(admin, "PUT /v1/kv/p/1 x", 200, `{"index":2}`)
+	f.expectResponse(admin, "PUT /v1/kv/p/2 y", 200, `{"index":3}`)
+	f.expectResponse(admin, replace, 200, `{"index":4}`)
+	f.expectResponse(admin, replace, 200, `{"index":4}`)
+	f.expectResponse("", "GET /v1/scan", 200, `"items":[{"key":"p/1","value":"x","mod_index":2}]`)
+	f.expectResponse(admin, `POST /v1/txn {"ops":[{"op":"replace_prefix"}]}`, 400, "invalid_request")
+	f.expectResponse(admin, strings.Replace(replace, `{"ops"`, `{"keep_permanent":true,"ops"`, 1), 400, "combined")
+}
+
 func TestRights(t *testing.T) {
 	f := newFixture(t)
 	reader := f.CreateToken(apitypes.Token{Name: "reader", ReadPrefixes: []string{"a/"}})

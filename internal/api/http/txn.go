@@ -105,6 +105,8 @@ func (d *opDecoder) addOp(decoded *apitypes.Op) error {
 		op.Kind = kv.Delete
 	case apitypes.OpDeletePrefix:
 		op = kv.DeletePrefix(kv.User, op.Key)
+	case apitypes.OpReplacePrefix:
+		op = kv.ReplacePrefix(op.Key)
 	case apitypes.OpDeleteRange:
 		op.Kind, op.End = kv.DeleteRange, []byte(decoded.End)
 	}

@@ -80,31 +80,18 @@ func (r *ruleSet) meetsConditions() bool {
 // puts of writes. A put with an expiry always renews its key.
 func (r *ruleSet) buildDifference(writes *writeset.Set) []kv.Op {
 	var deletes, puts []kv.Op
-	desired := slices.Collect(writes.ScanPuts(kv.User, r.keys))
-	addPut := func(op *kv.Op) {
-		if _, isNested := r.scope.FindNestedPrefix(string(op.Key)); r.Prune || !isNested {
-			puts = append(puts, *op)
-		}
-	}
 	storedCount := 0
-	for item := range r.state.Scan(kv.User, r.keys) {
-		storedCount++
-		for ; len(desired) > 0 && bytes.Compare(desired[0].Key, item.Key) < 0; desired = desired[1:] {
-			addPut(desired[0])
+	for pair := range joinKeys(r.state, writes, r.keys) {
+		if pair.stored != nil {
+			storedCount++
 		}
-		if len(desired) == 0 || !bytes.Equal(desired[0].Key, item.Key) {
-			if r.containsItem(&item) {
-				deletes = append(deletes, kv.Op{Kind: kv.Delete, Key: bytes.Clone(item.Key)})
+		if pair.put == nil && r.containsItem(pair.stored) {
+			deletes = append(deletes, kv.Op{Kind: kv.Delete, Key: bytes.Clone(pair.stored.Key)})
+		} else if pair.put != nil && !pair.isUnchanged() {
+			if _, isNested := r.scope.FindNestedPrefix(string(pair.put.Key)); r.Prune || !isNested {
+				puts = append(puts, *pair.put)
 			}
-			continue
 		}
-		if desired[0].ExpiresAt != 0 || item.ExpiresAt != 0 || !bytes.Equal(desired[0].Value, item.Value) {
-			addPut(desired[0])
-		}
-		desired = desired[1:]
-	}
-	for _, op := range desired {
-		addPut(op)
 	}
 	// One operation is cheaper, unless the rules of an empty nested rule set would then apply.
 	if storedCount > 1 && len(deletes) == storedCount && len(r.scope.NestedPrefixes) == 0 {

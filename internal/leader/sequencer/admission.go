@@ -119,8 +119,8 @@ func (a *admission) admit(now time.Duration, w *writer, submission *Submission) 
 				w.WriteRate)
 		}
 		keyCount := max(1, len(submission.then.ops), len(submission.otherwise.ops))
-		if submission.Request.Publication != nil {
-			keyCount = 1 // Its changes are known only after the evaluation; see commitDecision.
+		if submission.isDifference() {
+			keyCount = 1 // commitDecision charges the rest.
 		}
 		w.chargeWriteRate(now, keyCount)
 	}

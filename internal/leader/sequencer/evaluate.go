@@ -165,6 +165,11 @@ func (e *Evaluation) listReads() []*writeset.Set {
 		addRange(kv.User, kv.PrefixRange(publication.Prefix))
 		addRange(kv.System, kv.PrefixRange(versions.Marks.Key(string(publication.Prefix))))
 	}
+	for i := range e.submission.then.ops {
+		if op := &e.submission.then.ops[i]; op.IsReplacement {
+			addRange(op.Space, op.Range())
+		}
+	}
 	for _, rule := range slices.Concat(e.thenRules, e.elseRules) {
 		if rule.ReadsState() {
 			addRange(kv.User, rule.Keys)

@@ -9,8 +9,8 @@ import (
 )
 
 // resolveOps returns what a request whose conditions hold does in state, and the
-// rules that apply to that. A publication reads every key under its prefix, and
-// KeepsPermanentKeys reads the keys that the request puts.
+// rules that apply to that. A publication reads every key under its prefix, as does
+// a replacement, and KeepsPermanentKeys reads the keys that the request puts.
 func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 	request, submitted := e.submission.Request, e.submission.then
 	var ops []kv.Op
@@ -20,6 +20,8 @@ func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 		ops, err = policy.ResolvePublication(state, request.Publication, submitted.ops, submitted.writes)
 	case request.KeepsPermanentKeys:
 		ops = policy.DropExpiringOverwrites(state, submitted.ops)
+	case e.submission.hasReplacement:
+		ops = policy.ResolveReplacements(state, submitted.ops, submitted.writes)
 	default:
 		return submitted, e.thenRules, nil
 	}

@@ -29,6 +29,7 @@ type Submission struct {
 	digest          uint64
 	size            int
 	then, otherwise branch
+	hasReplacement  bool
 	flags           atomic.Uint32
 	// replies is where a Runner sends the Reply.
 	replies chan Reply
@@ -50,6 +51,7 @@ func Prepare(request *txn.Request, unixTime int64) (*Submission, error) {
 	submission := &Submission{
 		Request: request, size: request.Size() + recordOverhead*partCount,
 		then: prepareBranch(request.Ops, unixTime), otherwise: prepareBranch(request.ElseOps, unixTime),
+		hasReplacement: request.HasReplacement(),
 	}
 	if request.ID != "" {
 		submission.digest = request.Digest()
@@ -82,6 +84,9 @@ func (s *Submission) isCancelled() bool { return s.flags.Load()&flagCancelled !=
 
 // claim reports whether s may be sequenced. If so, a later Cancel returns false.
 func (s *Submission) claim() bool { return s.flags.Or(flagClaimed)&flagCancelled == 0 }
+
+// isDifference reports whether the changes of s are known only after its evaluation.
+func (s *Submission) isDifference() bool { return s.hasReplacement || s.Request.Publication != nil }
 
 // releaseRequest frees the keys and values of a submission that only waits for its Reply.
 func (s *Submission) releaseRequest() { s.Request, s.then, s.otherwise = nil, branch{}, branch{} }

@@ -133,7 +133,7 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 		}
 		result = buildResult(c.appendTransaction(transaction, evaluation.writer.account, writes...))
 		c.AddExpiries(evaluation.expiries)
-		if request.Publication != nil {
+		if evaluation.submission.isDifference() {
 			evaluation.writer.chargeWriteRate(c.now, len(evaluation.ops))
 		}
 	}

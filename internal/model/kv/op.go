@@ -18,12 +18,15 @@ const (
 
 // Op is one change. The operations of a transaction apply in order.
 type Op struct {
-	Kind      OpKind
-	Space     Space
-	Key       []byte
-	Value     []byte // Put only.
-	End       []byte // DeleteRange only.
-	ExpiresAt int64  // Put only, and never in a request; see Item.ExpiresAt.
+	Kind  OpKind
+	Space Space
+	// IsReplacement marks a DeleteRange in a request that leaves a key untouched if the request
+	// puts its value again. The leader resolves it, so AppendOp does not encode it.
+	IsReplacement bool
+	Key           []byte
+	Value         []byte // Put only.
+	End           []byte // DeleteRange only.
+	ExpiresAt     int64  // Put only, and never in a request; see Item.ExpiresAt.
 	// TTL is the time to live of a Put in a request. The leader replaces it by
 	// ExpiresAt, so AppendOp does not encode it.
 	TTL time.Duration
@@ -32,6 +35,13 @@ type Op struct {
 // DeletePrefix returns the operation that removes the keys starting with prefix.
 func DeletePrefix(space Space, prefix []byte) Op {
 	return Op{Kind: DeleteRange, Space: space, Key: prefix, End: PrefixRange(prefix).End}
+}
+
+// ReplacePrefix is DeletePrefix for user keys, with IsReplacement.
+func ReplacePrefix(prefix []byte) Op {
+	op := DeletePrefix(User, prefix)
+	op.IsReplacement = true
+	return op
 }
 
 // Range returns the keys that op can change.

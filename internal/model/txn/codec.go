@@ -17,19 +17,42 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 		return wire.AppendBool(appendCondition(buffer, c), c.IsNumberDerived)
 	})
 	buffer = wire.AppendList(buffer, request.Ops, appendRequestOp)
-	return request.appendOptions(wire.AppendList(buffer, request.ElseOps, appendRequestOp))
+	buffer = request.appendOptions(wire.AppendList(buffer, request.ElseOps, appendRequestOp))
+	return appendIndexes(buffer, request.listReplacements())
 }
 
 // ReadRequest reads what AppendRequest wrote. The request aliases the input.
 func ReadRequest(reader *wire.Reader) *Request {
 	const minConditionSize = 7
-	return &Request{
+	request := &Request{
 		ID: reader.Text(), Token: reader.Text(), BaseIndex: reader.Uvarint(), IsRetryOnly: reader.Bool(),
 		Message: reader.Text(), Override: reader.Bool(),
 		Conditions: wire.ReadList(reader, minConditionSize, readCondition),
 		Ops:        readRequestOps(reader), ElseOps: readRequestOps(reader),
 		Publication: readPublication(reader), KeepsPermanentKeys: reader.Bool(),
 	}
+	for _, index := range wire.ReadList(reader, 1, (*wire.Reader).Uvarint) {
+		if index >= uint64(len(request.Ops)) || request.Ops[index].Kind != kv.DeleteRange {
+			reader.Failf("replacement %d is not a range delete among %d operations", index, len(request.Ops))
+			break
+		}
+		request.Ops[index].IsReplacement = true
+	}
+	return request
+}
+
+// listReplacements returns the indexes of the Ops that have IsReplacement.
+func (r *Request) listReplacements() (indexes []uint64) {
+	for i := range r.Ops {
+		if r.Ops[i].IsReplacement {
+			indexes = append(indexes, uint64(i))
+		}
+	}
+	return indexes
+}
+
+func appendIndexes(buffer []byte, indexes []uint64) []byte {
+	return wire.AppendUvarints(wire.AppendUvarints(buffer, uint64(len(indexes))), indexes...)
 }
 
 // Digest fingerprints what the client sent, apart from ID and Token. Digests are stored,
@@ -57,6 +80,9 @@ func (r *Request) Digest() uint64 {
 	// Digests are stored, so that of a request without these options must not change.
 	if r.Publication != nil || r.KeepsPermanentKeys {
 		_, _ = digest.Write(r.appendOptions(buffer[:0]))
+	}
+	if indexes := r.listReplacements(); len(indexes) > 0 {
+		_, _ = digest.Write(appendIndexes(buffer[:0], indexes))
 	}
 	return digest.Sum64()
 }

@@ -12,7 +12,8 @@ import (
 func TestEncodingKeepsTTLAndRetryFields(t *testing.T) {
 	put := kv.Op{Key: []byte("a"), Value: []byte("1"), TTL: time.Hour}
 	request := &Request{
-		ID: "id", BaseIndex: 7, IsRetryOnly: true, Ops: []kv.Op{put}, ElseOps: []kv.Op{put},
+		ID: "id", BaseIndex: 7, IsRetryOnly: true, Ops: []kv.Op{put, kv.ReplacePrefix(put.Key)},
+		ElseOps: []kv.Op{put},
 		Conditions: []Condition{
 			{Keys: kv.PrefixRange([]byte("a")), Target: KeyCount, Number: 3, Value: []byte("v"), IsNumberDerived: true},
 		},

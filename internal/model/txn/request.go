@@ -51,6 +51,9 @@ type Result struct {
 	ConditionFailed bool
 }
 
+// HasReplacement reports whether one of r.Ops has IsReplacement.
+func (r *Request) HasReplacement() bool { return len(r.listReplacements()) > 0 }
+
 // Size returns the bytes of r that count toward kv.MaxTransactionSize.
 func (r *Request) Size() int {
 	size := kv.SumSizes(r.Ops) + kv.SumSizes(r.ElseOps)
@@ -86,6 +89,9 @@ func (r *Request) Validate() error {
 				return err
 			}
 		}
+	}
+	if r.KeepsPermanentKeys && r.HasReplacement() {
+		return errcode.New(errcode.InvalidRequest, "keep_permanent cannot be combined with replace_prefix")
 	}
 	return r.validatePublication()
 }

@@ -63,12 +63,15 @@ const (
 	OpDelete       OpKind = "delete"
 	OpDeletePrefix OpKind = "delete_prefix"
 	OpDeleteRange  OpKind = "delete_range"
+	// OpReplacePrefix is OpDeletePrefix, except that a key stays untouched if the transaction
+	// puts the same value again. It occurs only in requests.
+	OpReplacePrefix OpKind = "replace_prefix"
 )
 
 // Op is one change.
 type Op struct {
 	Kind OpKind
-	// Key is the prefix of OpDeletePrefix, and the first key of OpDeleteRange.
+	// Key is the prefix of OpDeletePrefix and OpReplacePrefix, and the first key of OpDeleteRange.
 	Key   string
 	Value []byte
 	// End is the exclusive bound of OpDeleteRange. Empty means unbounded.

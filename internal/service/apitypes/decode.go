@@ -223,12 +223,13 @@ func (op *Op) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	case OpPut:
 		return r.checkMembers(memberOp|memberKey|memberValue, memberTTL|memberExpiresAt,
 			`a put takes "key", "value" and optionally "ttl"`)
-	case OpDelete, OpDeletePrefix:
-		return r.checkMembers(memberOp|memberKey, 0, `delete and delete_prefix take "key" and nothing else`)
+	case OpDelete, OpDeletePrefix, OpReplacePrefix:
+		return r.checkMembers(memberOp|memberKey, 0,
+			`delete, delete_prefix and replace_prefix take "key" and nothing else`)
 	case OpDeleteRange:
 		return r.checkMembers(memberOp|memberKey|memberEnd, 0, `delete_range takes "key" and "end"`)
 	default:
-		return fmt.Errorf(`op is %.64q, expected "put", "delete" or "delete_prefix"`, r.kind)
+		return fmt.Errorf(`op is %.64q, expected "put", "delete", "delete_prefix" or "replace_prefix"`, r.kind)
 	}
 }
 
