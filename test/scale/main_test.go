@@ -50,7 +50,7 @@ func writeRules(output io.Writer, prefix string, version int) error {
 	return buffered.Flush()
 }
 
-func createRuleFile(t *testing.T, prefix string, version int) string {
+func createRuleFile(t testing.TB, prefix string, version int) string {
 	t.Helper()
 	file, err := os.Create(filepath.Join(t.TempDir(), "rules.jsonl"))
 	testutil.RequireNoError(t, err)

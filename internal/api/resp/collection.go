@@ -20,15 +20,20 @@ func checkPrefixSize(prefix []byte) error {
 	return nil
 }
 
+func appendCollectionPrefix(buffer, collection []byte) []byte {
+	buffer = append(buffer, collection...)
+	if bytes.HasSuffix(collection, []byte("/")) || bytes.HasSuffix(collection, []byte(":")) {
+		return buffer
+	}
+	return append(buffer, '/')
+}
+
 // buildMemberKey returns a key that is valid until the next call.
 func (s *session) buildMemberKey(collection, member []byte) ([]byte, error) {
 	if err := checkPrefixSize(collection); err != nil {
 		return nil, err
 	}
-	s.keyBuffer = append(s.keyBuffer[:0], collection...)
-	if !bytes.HasSuffix(collection, []byte("/")) && !bytes.HasSuffix(collection, []byte(":")) {
-		s.keyBuffer = append(s.keyBuffer, '/')
-	}
+	s.keyBuffer = appendCollectionPrefix(s.keyBuffer[:0], collection)
 	// A member that is truncated here still makes a key too long to exist.
 	s.keyBuffer = append(s.keyBuffer, member[:min(len(member), kv.MaxKeySize)]...)
 	return s.keyBuffer, nil

@@ -1,8 +1,10 @@
 package resp
 
 import (
+	"bytes"
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -52,11 +54,14 @@ func init() {
 		"PTTL":   {classLookup, 1, 1, executePTTL},
 		"SCAN":   {classRange, 1, 7, executeScan},
 		"KEYS":   {classRange, 1, 1, executeKeys},
+		"DBSIZE": {classRange, 0, 0, executeDBSize},
 
 		"SISMEMBER":  {classLookup, 2, 2, executeIsMember},
 		"SMISMEMBER": {classLookup, 2, unlimited, executeSMIsMember},
 		"SMEMBERS":   {classRange, 1, 1, executeSMembers},
 		"SCARD":      {classRange, 1, 1, executeMemberCount},
+		"SSCAN":      {classRange, 2, 6, executeSScan},
+		"HSCAN":      {classRange, 2, 7, executeHScan},
 		"HGET":       {classLookup, 2, 2, executeHGet},
 		"HMGET":      {classLookup, 2, unlimited, executeHMGet},
 		"HEXISTS":    {classLookup, 2, 2, executeIsMember},
@@ -65,9 +70,22 @@ func init() {
 		"HVALS":      {classRange, 1, 1, executeHVals},
 		"HLEN":       {classRange, 1, 1, executeMemberCount},
 
-		"SET":  {classWrite, 2, 5, executeSet},
-		"MSET": {classWrite, 2, unlimited, executeMSet},
-		"DEL":  {classWrite, 1, unlimited, executeDel},
+		"SET":     {classWrite, 2, 5, executeSet},
+		"SETEX":   {classWrite, 3, 3, newSetWithTTL(time.Second)},
+		"PSETEX":  {classWrite, 3, 3, newSetWithTTL(time.Millisecond)},
+		"SETNX":   {classWrite, 2, 2, executeSetNX},
+		"MSET":    {classWrite, 2, unlimited, executeMSet},
+		"DEL":     {classWrite, 1, unlimited, executeDel},
+		"UNLINK":  {classWrite, 1, unlimited, executeDel},
+		"EXPIRE":  {classWrite, 2, 6, newExpire(time.Second)},
+		"PEXPIRE": {classWrite, 2, 6, newExpire(time.Millisecond)},
+		"PERSIST": {classWrite, 1, 1, executePersist},
+		"SADD":    {classWrite, 2, unlimited, newMemberWrite(effectPutIfAbsent)},
+		"SREM":    {classWrite, 2, unlimited, newMemberWrite(effectDelete)},
+		"HSET":    {classWrite, 3, unlimited, newFieldWrite(effectPut, replyCount)},
+		"HMSET":   {classWrite, 3, unlimited, newFieldWrite(effectPut, replyOK)},
+		"HSETNX":  {classWrite, 3, 3, newFieldWrite(effectPutIfAbsent, replyCount)},
+		"HDEL":    {classWrite, 2, unlimited, newMemberWrite(effectDelete)},
 
 		"MULTI":   {classMulti, 0, 0, executeMulti},
 		"EXEC":    {classMulti, 0, 0, executeExec},
@@ -99,6 +117,12 @@ var errNoNotifications = errcode.New(errcode.InvalidRequest,
 	"keyspace notifications and pub/sub are not supported, because rereading after a notification can mix two rule "+
 		"sets; use a watch: GET /v1/watch, the etcd protocol or `epilog watch`")
 
+var errNoCountersOrScripts = errcode.New(errcode.InvalidRequest,
+	"counters and scripts are not supported, because every write is sent to every site; "+
+		"count in a local Redis, and write only the resulting blocks here")
+
+var counterOrScriptPattern = regexp.MustCompile(`^(H?INCR|DECR|EVAL|SCRIPT$|FCALL|FUNCTION$)`)
+
 // findCommand returns the command of a request that has a valid argument count.
 func findCommand(request [][]byte) (*command, error) {
 	name := request[0]
@@ -116,10 +140,12 @@ func findCommand(request [][]byte) (*command, error) {
 	switch count := len(request) - 1; {
 	case found == nil && strings.HasSuffix(string(upper), "SUBSCRIBE"):
 		return nil, errNoNotifications
+	case found == nil && counterOrScriptPattern.MatchString(string(upper)):
+		return nil, errNoCountersOrScripts
 	case found == nil:
 		return nil, redisError(fmt.Sprintf("ERR unknown command '%.64s'", name))
 	case count < found.minArguments || count > found.maxArguments:
-		return nil, newArgumentCountError(string(name))
+		return nil, newArgumentCountError(name)
 	}
 	return found, nil
 }
@@ -129,8 +155,8 @@ func isGet(name []byte) bool {
 	return len(name) == 3 && name[0]|lowerCaseBit == 'g' && name[1]|lowerCaseBit == 'e' && name[2]|lowerCaseBit == 't'
 }
 
-func newArgumentCountError(name string) error {
-	return redisError(fmt.Sprintf("ERR wrong number of arguments for '%s' command", strings.ToLower(name)))
+func newArgumentCountError(name []byte) error {
+	return redisError(fmt.Sprintf("ERR wrong number of arguments for '%s' command", bytes.ToLower(name)))
 }
 
 // parseKeyword returns the start of an option or subcommand in upper case.

@@ -96,7 +96,7 @@ func TestWriteCommands(t *testing.T) {
 			EXEC => -EXECABORT...
 			MULTI => +OK
 			SET f 7 => +QUEUED
-			SET g 7 NX => +QUEUED
+			SET g 7 EX 0 => +QUEUED
 			EXEC => -ERR invalid_request...
 			MULTI => +OK
 			DEL f => +QUEUED
@@ -236,7 +236,10 @@ func TestTokensLimitReads(t *testing.T) {
 	if _, err := f.Service.RevokeToken(t.Context(), f.Admin, "edge"); err != nil {
 		t.Fatal(err)
 	}
-	c.runScript("GET open/a => -NOAUTH...\nPING => closed")
+	c.runScript("GET open/a => -NOAUTH...")
+	if reply := c.readReply(); reply != "closed" {
+		t.Errorf("reply after the revocation = %q, expected a closed connection", reply)
+	}
 }
 
 func TestGlobMatchesKey(t *testing.T) {

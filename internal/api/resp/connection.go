@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	// transferTimeout bounds how long a slow client holds a share of the memory
 	// budget. It allows the largest request or reply at 20 Mbit/s.
 	transferTimeout = 30 * time.Second
+	// tokenCheckInterval is how soon an idle connection notices the end of its token.
+	tokenCheckInterval = time.Second
 )
 
 // socket is a net.Conn, or an *os.File after an event loop has returned it.
@@ -66,15 +69,51 @@ func (c *connection) serveWithBlockingIO() bool {
 	current := c.socket
 	defer context.AfterFunc(c.server.ctx, func() { current.Close() })()
 	defer context.AfterFunc(c.server.draining, func() { _ = current.SetReadDeadline(time.Now()) })()
+	defer c.interruptAtTokenEnd(current)()
 	for c.sendReplies() && c.answerInput(c.sendReplies) && c.updateReadDeadline() == nil {
 		if c.canUseEventLoop && c.quickCommandCount >= eventLoopThreshold && len(c.input.data) == 0 && c.multi == nil {
 			return true
 		}
-		if !c.receiveInput() {
-			break
+		if c.receiveInput() {
+			continue
 		}
+		if err := c.checkToken(); err != nil {
+			c.reply.replaceWithError(len(c.reply.data), err)
+			c.sendReplies()
+		}
+		break
 	}
 	return false
+}
+
+// checkToken fails once the connection's token is revoked or has expired. Any goroutine may call it.
+func (s *session) checkToken() error {
+	if caller := s.sharedCaller.Load(); caller != nil {
+		if err := s.server.service.CheckCaller(caller); errcode.Of(err) == errcode.Unauthenticated {
+			return err
+		}
+	}
+	return nil
+}
+
+// interruptAtTokenEnd makes a read of current fail soon after checkToken does, until stop is called.
+func (c *connection) interruptAtTokenEnd(current socket) (stop func()) {
+	var isStopped atomic.Bool
+	var check func()
+	check = func() {
+		if isStopped.Load() {
+			return
+		}
+		if c.checkToken() != nil {
+			_ = current.SetReadDeadline(time.Now())
+		}
+		time.AfterFunc(tokenCheckInterval, check)
+	}
+	first := time.AfterFunc(tokenCheckInterval, check)
+	return func() {
+		isStopped.Store(true)
+		first.Stop()
+	}
 }
 
 // receiveInput adds to c.input. It returns false if the connection must close.
@@ -94,6 +133,10 @@ func (c *connection) receiveInput() bool {
 	data := c.input.data
 	size, err := c.socket.Read(data[len(data):cap(data)])
 	c.input.data = data[:len(data)+size]
+	if len(c.input.data) == cap(data) && cap(data) < unmeteredBufferSize {
+		// The client pipelines. The more of its writes are read at once, the fewer commits they take.
+		_ = c.input.growTo(unmeteredBufferSize)
+	}
 	return size > 0 || err == nil
 }
 

@@ -99,7 +99,11 @@ func (g *eventLoopGroup) runLoop(loop *eventLoop, server *Server) {
 	shortenTimeSlice()
 	var events [maxEventsPerWait]unix.EpollEvent
 	var ready [maxEventsPerWait]*loopMember
-	for {
+	for lastTokenCheck := time.Now(); ; {
+		if time.Since(lastTokenCheck) >= tokenCheckInterval {
+			g.removeUnauthenticatedMembers(loop)
+			lastTokenCheck = time.Now()
+		}
 		count, err := unix.EpollWait(loop.epollDescriptor, events[:], drainPollMilliseconds)
 		count = max(count, 0)
 		mustStop := server.draining.Err() != nil || err != nil && !errors.Is(err, unix.EINTR)
@@ -112,6 +116,16 @@ func (g *eventLoopGroup) runLoop(loop *eventLoop, server *Server) {
 				loop.removeMember(member)
 				g.mutex.Unlock()
 			}
+		}
+	}
+}
+
+func (g *eventLoopGroup) removeUnauthenticatedMembers(loop *eventLoop) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, member := range loop.members {
+		if member.checkToken() != nil {
+			loop.removeMember(member)
 		}
 	}
 }

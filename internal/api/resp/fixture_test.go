@@ -124,11 +124,17 @@ func (c *testClient) call(command string) string {
 func (c *testClient) runScript(script string) {
 	c.t.Helper()
 	for line := range strings.Lines(strings.TrimSpace(script)) {
-		command, expected, _ := strings.Cut(strings.TrimSpace(line), " =>")
-		expected, isPrefix := strings.CutSuffix(strings.TrimSpace(expected), "...")
-		if actual := c.call(command); actual != expected && (!isPrefix || !strings.HasPrefix(actual, expected)) {
-			c.t.Errorf("%.100s = %.200q, expected %q", command, actual, expected)
-		}
+		command, _, _ := strings.Cut(line, " =>")
+		c.checkReply(line, c.call(command))
+	}
+}
+
+func (c *testClient) checkReply(line, actual string) {
+	c.t.Helper()
+	command, expected, _ := strings.Cut(strings.TrimSpace(line), " =>")
+	expected, isPrefix := strings.CutSuffix(strings.TrimSpace(expected), "...")
+	if actual != expected && (!isPrefix || !strings.HasPrefix(actual, expected)) {
+		c.t.Errorf("%.100s = %.200q, expected %q", command, actual, expected)
 	}
 }
 

@@ -26,6 +26,7 @@ func (s *session) authenticateToken(secret []byte) error {
 		return redisError("WRONGPASS " + err.Error())
 	} else if err == nil {
 		s.caller = caller
+		s.sharedCaller.Store(caller)
 	}
 	return err
 }

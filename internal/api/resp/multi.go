@@ -9,8 +9,6 @@ type multiBlock struct {
 	requests                    buffer
 	commandCount, argumentCount int
 	isWrite, isAborted          bool
-	// writes is filled during EXEC.
-	writes writeBatch
 }
 
 func executeMulti(s *session, _ [][]byte) error {
@@ -80,6 +78,7 @@ func executeExec(s *session, _ [][]byte) error {
 		return redisError("ERR EXEC without MULTI")
 	}
 	defer s.endMulti()
+	defer s.takeWrites()
 	if block.isAborted {
 		return redisError("EXECABORT Transaction discarded because of previous errors.")
 	}
@@ -92,13 +91,13 @@ func executeExec(s *session, _ [][]byte) error {
 			return err
 		}
 		selected, _ := findCommand(queued.arguments) // It succeeded when the request was queued.
-		if err := s.runCommand(selected, queued.arguments[1:]); err != nil {
+		if err := s.runCommand(selected, queued.arguments); err != nil {
 			return err
 		}
 		requests = requests[size:]
 	}
 	if block.isWrite && s.reply.overflow == nil {
-		return s.commitBatch(&block.writes)
+		return s.commitWrites(s.takeWrites(), false, false)
 	}
 	return nil
 }

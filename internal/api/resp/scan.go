@@ -73,9 +73,13 @@ type scanRequest struct {
 	count uint64
 	// excludesStrings is set by a TYPE that no key has.
 	excludesStrings bool
+	// collectionSize is the length of the prefix of a set or hash, which replies omit.
+	collectionSize int
+	includesValues bool
 }
 
-func parseScanRequest(arguments [][]byte) (request scanRequest, err error) {
+// parseScanRequest takes the prefix of a set or hash, or nil for SCAN.
+func parseScanRequest(collection []byte, arguments [][]byte) (request scanRequest, err error) {
 	request.pattern.rest = []byte("*")
 	request.cursorID, err = parseInteger("cursor", arguments[0], 0, math.MaxUint64)
 	for option := range slices.Chunk(arguments[1:], 2) {
@@ -85,22 +89,46 @@ func parseScanRequest(arguments [][]byte) (request scanRequest, err error) {
 			request.pattern, err = parseGlob(option[1])
 		case len(option) == 2 && keyword == "COUNT":
 			request.count, err = parseInteger("COUNT", option[1], 1, math.MaxInt64)
-		case len(option) == 2 && keyword == "TYPE":
+		case len(option) == 2 && keyword == "TYPE" && collection == nil:
 			request.excludesStrings = parseKeyword(option[1]) != "STRING"
 		default:
-			err = errcode.New(errcode.InvalidRequest, "syntax error at %q, expected MATCH, COUNT or TYPE with a value",
-				keyword)
+			err = errcode.New(errcode.InvalidRequest,
+				"syntax error at %q, expected an option such as MATCH or COUNT with a value", keyword)
 		}
 	}
 	request.count = min(max(request.count, minScanCount), maxScanCount)
+	request.pattern.prefix, request.collectionSize = slices.Concat(collection, request.pattern.prefix), len(collection)
 	return request, err
 }
 
-func executeScan(s *session, arguments [][]byte) error {
-	request, err := parseScanRequest(arguments)
+func executeScan(s *session, arguments [][]byte) error { return s.scanKeys(nil, arguments, false) }
+
+func executeSScan(s *session, arguments [][]byte) error { return s.scanCollection(arguments, false) }
+
+func executeHScan(s *session, arguments [][]byte) error {
+	// After the name and the cursor, every other option has a value.
+	for i := 2; i < len(arguments); i += 2 {
+		if parseKeyword(arguments[i]) == "NOVALUES" {
+			return s.scanCollection(slices.Concat(arguments[:i], arguments[i+1:]), false)
+		}
+	}
+	return s.scanCollection(arguments, true)
+}
+
+func (s *session) scanCollection(arguments [][]byte, includesValues bool) error {
+	prefix, err := s.buildMemberKey(arguments[0], nil)
 	if err != nil {
 		return err
 	}
+	return s.scanKeys(prefix, arguments[1:], includesValues)
+}
+
+func (s *session) scanKeys(collection []byte, arguments [][]byte, includesValues bool) error {
+	request, err := parseScanRequest(collection, arguments)
+	if err != nil {
+		return err
+	}
+	request.includesValues = includesValues
 	keys := kv.PrefixRange(request.pattern.prefix)
 	if request.cursorID == 0 {
 		return s.writeScanPage(&s.read, keys, &request)
@@ -111,7 +139,7 @@ func executeScan(s *session, arguments [][]byte) error {
 			"cursor %d has expired or belongs to another node; start again at cursor 0", request.cursorID)
 	}
 	if !keys.Contains(cursor.nextKey) {
-		return errcode.New(errcode.InvalidRequest, "cursor %d continues a scan with another MATCH pattern",
+		return errcode.New(errcode.InvalidRequest, "cursor %d continues a scan with another name or MATCH pattern",
 			request.cursorID)
 	}
 	keys.Start = cursor.nextKey
@@ -130,7 +158,7 @@ func (s *session) writeScanPage(read *service.Read, keys kv.Range, request *scan
 	var matchCount int
 	var nextKey []byte
 	if !request.excludesStrings {
-		if matchCount, nextKey, err = s.writeMatchingKeys(read, keys, &request.pattern, request.count); err != nil {
+		if matchCount, nextKey, err = s.writeMatchingKeys(read, keys, request); err != nil {
 			return err
 		}
 	}
@@ -148,18 +176,25 @@ func (s *session) writeScanPage(read *service.Read, keys kv.Range, request *scan
 	return nil
 }
 
-// writeMatchingKeys examines up to limit keys. nextKey is nil if no more remain.
+// writeMatchingKeys examines up to request.count keys, and counts the elements that it writes.
+// nextKey is nil if no more remain.
 func (s *session) writeMatchingKeys(
-	read *service.Read, keys kv.Range, pattern *glob, limit uint64,
+	read *service.Read, keys kv.Range, request *scanRequest,
 ) (matchCount int, nextKey []byte, err error) {
+	limit := request.count
 	err = read.ScanRecords(keys, func(item *chunk.Record) bool {
 		if limit == 0 {
 			nextKey = bytes.Clone(item.Key)
 			return false
 		}
 		limit--
-		if pattern.matchesKey(item.Key) {
-			s.reply.writeBulk(item.Key)
+		if !request.pattern.matchesKey(item.Key) {
+			return true
+		}
+		s.reply.writeBulk(item.Key[request.collectionSize:])
+		matchCount++
+		if request.includesValues {
+			s.reply.writeValue(item.Value)
 			matchCount++
 		}
 		return s.reply.overflow == nil
@@ -173,7 +208,18 @@ func executeKeys(s *session, arguments [][]byte) error {
 		return err
 	}
 	start := len(s.reply.data)
-	matchCount, _, err := s.writeMatchingKeys(&s.read, kv.PrefixRange(pattern.prefix), &pattern, math.MaxUint64)
+	request := scanRequest{pattern: pattern, count: math.MaxUint64}
+	matchCount, _, err := s.writeMatchingKeys(&s.read, kv.PrefixRange(pattern.prefix), &request)
 	s.reply.insertAt(start, func() { s.reply.writeArray(matchCount) })
+	return err
+}
+
+func executeDBSize(s *session, _ [][]byte) error {
+	var keyCount int64
+	err := s.read.ScanRecords(kv.Range{}, func(*chunk.Record) bool {
+		keyCount++
+		return true
+	})
+	s.reply.writeInteger(keyCount)
 	return err
 }

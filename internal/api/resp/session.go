@@ -2,6 +2,7 @@ package resp
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
@@ -30,7 +31,13 @@ type session struct {
 	// mustNotWait is set while an event loop drives the session.
 	mustNotWait bool
 	// multi is nil outside a MULTI block.
-	multi          *multiBlock
+	multi *multiBlock
+	// writes is empty between calls of executeRequests. Its replies precede any later one.
+	writes writeQueue
+	// commandName is that of the running command. It points into the input.
+	commandName []byte
+	// sharedCaller lets another goroutine see caller once that has a token.
+	sharedCaller   atomic.Pointer[service.Caller]
 	lastWriteIndex uint64
 	id             int64
 	name           string
@@ -68,7 +75,12 @@ func (s *session) executeRequests(input []byte) (consumed int) {
 		}
 		consumed += size
 		totalCount += count
+		if s.writes.isFull() {
+			s.flushWrites()
+		}
 	}
+	s.flushWrites()
+	s.commandName = nil
 	s.closeRead()
 	s.parser.dropArguments()
 	s.server.commandCount.Add(int64(totalCount))
@@ -80,13 +92,18 @@ func (s *session) executeRequests(input []byte) (consumed int) {
 func (s *session) executeRequest(input []byte) (consumed int) {
 	size, err := s.parser.parseRequest(input)
 	if err != nil {
+		s.flushWrites()
 		s.failConnection(err)
 	}
-	arguments, start := s.parser.arguments, len(s.reply.data)
+	arguments := s.parser.arguments
 	if size == 0 || len(arguments) == 0 {
 		return size
 	}
 	selected, err := findCommand(arguments)
+	if err != nil || selected.class != classWrite {
+		s.flushWrites()
+	}
+	start := len(s.reply.data)
 	s.quickCommandCount++
 	if err != nil || !s.isQuick(selected.class) {
 		s.quickCommandCount = 0
@@ -100,7 +117,11 @@ func (s *session) executeRequest(input []byte) (consumed int) {
 	case s.multi != nil && (err != nil || selected.class != classMulti):
 		err = s.queueCommand(selected, input[:size], err)
 	case err == nil:
-		err = s.runCommand(selected, arguments[1:])
+		err = s.runCommand(selected, arguments)
+	}
+	if err != nil && len(s.writes.commands) > 0 { // The failed command is a write, and has no reply yet.
+		s.flushWrites()
+		start = len(s.reply.data)
 	}
 	s.finishReply(start, err)
 	return size
@@ -119,7 +140,9 @@ func (s *session) mustWaitToRead() bool {
 			s.options.MinIndex != 0 && s.options.MinIndex > s.server.service.GetFreshness().Index)
 }
 
-func (s *session) runCommand(selected *command, arguments [][]byte) (err error) {
+func (s *session) runCommand(selected *command, request [][]byte) (err error) {
+	arguments := request[1:]
+	s.commandName = request[0]
 	if selected.class == classLookup || selected.class == classRange {
 		err = s.openRead()
 	} else {

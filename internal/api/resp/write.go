@@ -2,171 +2,205 @@ package resp
 
 import (
 	"bytes"
+	"fmt"
+	"math"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
-	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/model/txn"
-	"github.com/hulvane/epilog/internal/service"
 )
 
-// writeBatch is the transaction of one write command, or of a MULTI block of them.
-// It owns its bytes: the leader may still use them after a timeout.
-type writeBatch struct {
-	txn.Request
-	// opCounts holds the number of Ops of each command.
-	opCounts []int
+// writeEffect is what a write command does to each of its keys.
+type writeEffect uint8
+
+const (
+	effectPut writeEffect = iota
+	effectDelete
+	effectPutIfAbsent
+	effectPutIfPresent
+	// effectExpire gives an existing key the command's ttl, and deletes it if that is not positive.
+	effectExpire
+	effectPersist
+)
+
+// replyKind is how a write command answers.
+type replyKind uint8
+
+const (
+	// replyCount is the number of keys that were added, deleted or given another expiry.
+	replyCount replyKind = iota
+	replyOK
+	// replyOKOrNull is null if that number is 0.
+	replyOKOrNull
+)
+
+// expiryRules holds the options of EXPIRE.
+type expiryRules struct{ ifPermanent, ifExpiring, ifLater, ifEarlier bool }
+
+// writeCommand is a parsed write. It owns its bytes: the leader may still use them after a timeout.
+type writeCommand struct {
+	effect writeEffect
+	reply  replyKind
+	// prefix, that of a set or hash, precedes each of names in a key.
+	prefix []byte
+	names  [][]byte
+	// values has one element for each name, or none.
+	values [][]byte
+	ttl    time.Duration
+	rules  expiryRules
 }
 
-func executeSet(s *session, arguments [][]byte) error {
-	op := kv.Op{Kind: kv.Put, Key: bytes.Clone(arguments[0]), Value: bytes.Clone(arguments[1])}
-	var conditions []txn.Condition
+// measureSize returns the bytes of the keys and values of c.
+func (c *writeCommand) measureSize() int {
+	size := len(c.prefix) * len(c.names)
+	for _, parts := range [...][][]byte{c.names, c.values} {
+		for _, part := range parts {
+			size += len(part)
+		}
+	}
+	return size
+}
+
+func cloneArguments(arguments [][]byte) [][]byte {
+	clones := make([][]byte, len(arguments))
+	for i, argument := range arguments {
+		clones[i] = bytes.Clone(argument)
+	}
+	return clones
+}
+
+// queuePairs queues command for arguments that alternate names and values.
+func (s *session) queuePairs(command writeCommand, arguments ...[]byte) error {
+	if len(arguments)%2 != 0 {
+		return newArgumentCountError(s.commandName)
+	}
+	for pair := range slices.Chunk(cloneArguments(arguments), 2) {
+		command.names, command.values = append(command.names, pair[0]), append(command.values, pair[1])
+	}
+	return s.queueWrite(command)
+}
+
+func executeSet(s *session, arguments [][]byte) (err error) {
+	command := writeCommand{reply: replyOK}
 	for options := arguments[2:]; len(options) > 0; options = options[1:] {
 		switch keyword := parseKeyword(options[0]); {
-		case (keyword == "NX" || keyword == "XX") && conditions == nil:
-			conditions = []txn.Condition{txn.RequireModIndex(kv.User, op.Key, 0)}
-			if keyword == "XX" {
-				conditions[0].Comparison = txn.NotEqual
-			}
-		case (keyword == "EX" || keyword == "PX") && op.TTL == 0 && len(options) > 1:
+		case keyword == "NX" && command.effect == effectPut:
+			command.effect, command.reply = effectPutIfAbsent, replyOKOrNull
+		case keyword == "XX" && command.effect == effectPut:
+			command.effect, command.reply = effectPutIfPresent, replyOKOrNull
+		case (keyword == "EX" || keyword == "PX") && command.ttl == 0 && len(options) > 1:
 			unit := time.Second
 			if keyword == "PX" {
 				unit = time.Millisecond
 			}
-			ttl, err := parseDuration(keyword, options[1], 1, unit)
-			if err != nil {
+			if command.ttl, err = parseDuration(keyword, options[1], 1, unit); err != nil {
 				return err
 			}
-			op.TTL, options = ttl, options[1:]
+			options = options[1:]
 		default:
 			return errcode.New(errcode.InvalidRequest,
 				"syntax error at %q, expected SET key value [NX|XX] [EX seconds|PX milliseconds]", keyword)
 		}
 	}
-	return s.submitOps([]kv.Op{op}, conditions)
+	return s.queuePairs(command, arguments[:2]...)
+}
+
+func executeSetNX(s *session, arguments [][]byte) error {
+	return s.queuePairs(writeCommand{effect: effectPutIfAbsent}, arguments...)
 }
 
 func executeMSet(s *session, arguments [][]byte) error {
-	if len(arguments)%2 != 0 {
-		return newArgumentCountError("mset")
-	}
-	ops := make([]kv.Op, 0, len(arguments)/2)
-	for pair := range slices.Chunk(arguments, 2) {
-		ops = append(ops, kv.Op{Kind: kv.Put, Key: bytes.Clone(pair[0]), Value: bytes.Clone(pair[1])})
-	}
-	return s.submitOps(ops, nil)
+	return s.queuePairs(writeCommand{reply: replyOK}, arguments...)
 }
 
 func executeDel(s *session, keys [][]byte) error {
-	ops := make([]kv.Op, len(keys))
-	for i, key := range keys {
-		ops[i] = kv.Op{Kind: kv.Delete, Key: bytes.Clone(key)}
-	}
-	return s.submitOps(ops, nil)
+	return s.queueWrite(writeCommand{effect: effectDelete, names: cloneArguments(keys)})
 }
 
-// submitOps commits the operations of one command, or during EXEC adds them to its batch.
-func (s *session) submitOps(ops []kv.Op, conditions []txn.Condition) error {
-	if s.multi == nil {
-		return s.commitBatch(&writeBatch{txn.Request{Ops: ops, Conditions: conditions}, []int{len(ops)}})
+// parseTTL fails with the errors of Redis. It returns 0 for a count that is negative.
+func (s *session) parseTTL(argument []byte, unit time.Duration, minimum int64) (time.Duration, error) {
+	count, err := strconv.ParseInt(string(argument), 10, 64)
+	if err != nil {
+		return 0, redisError("ERR value is not an integer or out of range")
 	}
-	if conditions != nil {
-		return errcode.New(errcode.InvalidRequest,
-			"NX and XX are not supported inside MULTI; use POST /v1/txn for a conditional transaction")
+	if count < minimum || count > int64(math.MaxInt64/unit) {
+		return 0, redisError(fmt.Sprintf("ERR invalid expire time in '%s' command", bytes.ToLower(s.commandName)))
 	}
-	batch := &s.multi.writes
-	batch.Ops, batch.opCounts = append(batch.Ops, ops...), append(batch.opCounts, len(ops))
-	return nil
+	return time.Duration(max(count, 0)) * unit, nil
 }
 
-// commitBatch commits batch and writes the reply of each of its commands.
-func (s *session) commitBatch(batch *writeBatch) error {
-	// After the commit, a refusal for lack of memory would claim that nothing was applied.
-	if err := s.reply.reserveSpace(len(batch.opCounts) * maxHeaderSize); err != nil {
-		return err
+func newSetWithTTL(unit time.Duration) func(*session, [][]byte) error {
+	return func(s *session, arguments [][]byte) error {
+		ttl, err := s.parseTTL(arguments[1], unit, 1)
+		if err != nil {
+			return err
+		}
+		return s.queuePairs(writeCommand{reply: replyOK, ttl: ttl}, arguments[0], arguments[2])
 	}
-	reservation, err := s.server.service.Reserve(s.server.ctx, int64(batch.Size()))
-	if err != nil {
-		return err
+}
+
+func newExpire(unit time.Duration) func(*session, [][]byte) error {
+	return func(s *session, arguments [][]byte) (err error) {
+		command := writeCommand{effect: effectExpire, names: cloneArguments(arguments[:1])}
+		if command.rules, err = parseExpiryRules(arguments[2:]); err != nil {
+			return err
+		}
+		if command.ttl, err = s.parseTTL(arguments[1], unit, math.MinInt64); err != nil {
+			return err
+		}
+		return s.queueWrite(command)
 	}
-	defer reservation.Release()
-	request := batch.Request
-	request.Ops = slices.Clone(batch.Ops)
-	result, err := s.server.service.Write(s.server.ctx, s.caller, &request)
-	if err != nil {
-		return err
+}
+
+func parseExpiryRules(options [][]byte) (rules expiryRules, err error) {
+	for _, option := range options {
+		switch parseKeyword(option) {
+		case "NX":
+			rules.ifPermanent = true
+		case "XX":
+			rules.ifExpiring = true
+		case "GT":
+			rules.ifLater = true
+		case "LT":
+			rules.ifEarlier = true
+		default:
+			return rules, redisError(fmt.Sprintf("ERR Unsupported option %.64s", option))
+		}
 	}
-	s.lastWriteIndex, s.options.MinIndex = result.Index, max(s.options.MinIndex, result.Index)
-	s.waitForLocalApply(result.Index)
 	switch {
-	case result.ConditionFailed:
-		s.reply.writeNull()
-	case len(batch.Ops) == 1 && batch.Ops[0].Kind == kv.Delete:
-		s.reply.writeFlag(result.Modified)
-	default:
-		return s.writeBatchReplies(batch, result)
+	case rules.ifPermanent && rules != expiryRules{ifPermanent: true}:
+		err = redisError("ERR NX and XX, GT or LT options at the same time are not compatible")
+	case rules.ifLater && rules.ifEarlier:
+		err = redisError("ERR GT and LT options at the same time are not compatible")
 	}
-	return nil
+	return rules, err
 }
 
-// waitForLocalApply lets a client read its write on another connection of its pool.
-// After a timeout the write is acknowledged anyway, and only this connection waits for it.
-func (s *session) waitForLocalApply(index uint64) {
-	const timeout = time.Second // Clients retry a write after about 3 s.
-	read, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{
-		MinIndex: index, Timeout: timeout,
-	})
-	if err == nil {
-		read.Release()
+func executePersist(s *session, keys [][]byte) error {
+	return s.queueWrite(writeCommand{effect: effectPersist, names: cloneArguments(keys)})
+}
+
+// newMemberWrite returns the command that applies effect to members of the set or hash arguments[0].
+func newMemberWrite(effect writeEffect) func(*session, [][]byte) error {
+	return func(s *session, arguments [][]byte) error {
+		prefix, err := s.buildMemberKey(arguments[0], nil)
+		if err != nil {
+			return err
+		}
+		return s.queueWrite(writeCommand{
+			effect: effect, prefix: bytes.Clone(prefix), names: cloneArguments(arguments[1:]),
+		})
 	}
 }
 
-func (s *session) writeBatchReplies(batch *writeBatch, result txn.Result) error {
-	exists, err := s.findDeletedKeys(batch.Ops, result)
-	if err != nil {
-		// Every other code would tell the client that nothing was applied.
-		return errcode.New(errcode.OutcomeUnknown,
-			"the write was committed at index %d, but the number of deleted keys is unknown: %v", result.Index, err)
-	}
-	ops := batch.Ops
-	for _, opCount := range batch.opCounts {
-		var existingCount int64
-		for _, op := range ops[:opCount] {
-			if existed, isTracked := exists[string(op.Key)]; isTracked {
-				exists[string(op.Key)] = op.Kind == kv.Put
-				if existed {
-					existingCount++
-				}
-			}
+// newFieldWrite is newMemberWrite for arguments that alternate fields and values.
+func newFieldWrite(effect writeEffect, reply replyKind) func(*session, [][]byte) error {
+	return func(s *session, arguments [][]byte) error {
+		prefix, err := s.buildMemberKey(arguments[0], nil)
+		if err != nil {
+			return err
 		}
-		if ops[0].Kind == kv.Put {
-			s.reply.writeOK()
-		} else {
-			s.reply.writeInteger(existingCount)
-		}
-		ops = ops[opCount:]
+		return s.queuePairs(writeCommand{effect: effect, reply: reply, prefix: bytes.Clone(prefix)}, arguments[1:]...)
 	}
-	return nil
-}
-
-// findDeletedKeys reports for each key that ops delete whether it existed just before result.
-func (s *session) findDeletedKeys(ops []kv.Op, result txn.Result) (map[string]bool, error) {
-	exists := map[string]bool{}
-	if !result.Modified || !slices.ContainsFunc(ops, func(op kv.Op) bool { return op.Kind == kv.Delete }) {
-		return exists, nil
-	}
-	before, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{Index: result.Index - 1})
-	if err != nil {
-		return nil, err
-	}
-	defer before.Release()
-	for _, op := range ops {
-		if op.Kind == kv.Delete {
-			if _, _, exists[string(op.Key)], err = before.Get(op.Key); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return exists, nil
 }

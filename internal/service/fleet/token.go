@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -39,9 +40,9 @@ func (f *Fleet) checkLocalToken(secretHash string) error {
 	}
 	view := f.config.Store.Acquire()
 	defer view.Release()
-	_, found, err := system.Tokens.Get(view, secretHash)
+	token, found, err := system.Tokens.Get(view, secretHash)
 	if err = cmp.Or(view.Err(), err); err == nil && !found {
 		return errcode.New(errcode.Unauthenticated, "the token is unknown or was revoked")
 	}
-	return err
+	return cmp.Or(err, token.CheckExpiry(time.Now()))
 }

@@ -1,0 +1,175 @@
+package resp
+
+import (
+	"errors"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service"
+)
+
+const (
+	// Pipelined writes are committed together up to these sizes, at which the leader
+	// still evaluates a transaction at once.
+	maxPipelinedKeyCount, maxPipelinedSize = 900, 64 << 10
+	// retryTimeout bounds the retries of one batch. Clients give up after about 3 s.
+	retryTimeout = 2 * time.Second
+	// overloadInterval is the pause before a pipeline tries an overloaded leader again.
+	overloadInterval = 25 * time.Millisecond
+)
+
+var errConflict = errcode.New(errcode.Overloaded, "other writers keep changing the keys of this command; retry later")
+
+// writeQueue is the write commands that wait for their commit, in order.
+type writeQueue struct {
+	commands       []writeCommand
+	keyCount, size int
+}
+
+func (q *writeQueue) isFull() bool {
+	return q.keyCount >= maxPipelinedKeyCount || q.size >= maxPipelinedSize
+}
+
+// queueWrite defers the command and its reply to flushWrites, or to the end of EXEC.
+func (s *session) queueWrite(command writeCommand) error {
+	s.writes.commands = append(s.writes.commands, command)
+	s.writes.keyCount += len(command.names)
+	s.writes.size += command.measureSize()
+	return nil
+}
+
+func (s *session) takeWrites() []writeCommand {
+	commands := s.writes.commands
+	s.writes = writeQueue{}
+	return commands
+}
+
+// flushWrites commits the queued commands of a pipeline, and writes their replies.
+func (s *session) flushWrites() {
+	if len(s.writes.commands) > 0 {
+		commands := s.takeWrites()
+		s.commitPipeline(commands, len(commands) > 1)
+	}
+}
+
+// commitPipeline tries commands as one transaction. They are independent, so if the leader
+// refuses that, it commits each half in turn, until only the commands at fault fail.
+// With waitsForAdmission an overload slows the pipeline down instead of failing it.
+func (s *session) commitPipeline(commands []writeCommand, waitsForAdmission bool) {
+	start := len(s.reply.data)
+	err := s.commitWrites(commands, len(commands) > 1, waitsForAdmission)
+	code := errcode.Of(err)
+	if len(commands) > 1 && (errors.Is(err, errConflict) || code == errcode.GuardFailed || code == errcode.Forbidden ||
+		code == errcode.InvalidRequest || code == errcode.TooLarge) {
+		s.commitPipeline(commands[:len(commands)/2], waitsForAdmission)
+		s.commitPipeline(commands[len(commands)/2:], waitsForAdmission)
+		return
+	}
+	for i := 0; err != nil && i < len(commands); i++ {
+		s.finishReply(start, err)
+		start = len(s.reply.data)
+	}
+}
+
+// commitWrites commits commands as one transaction, and writes their replies unless it fails.
+// If isDivisible, it leaves a repeated conflict to the caller.
+func (s *session) commitWrites(commands []writeCommand, isDivisible, waitsForAdmission bool) error {
+	// After the commit, a refusal for lack of memory would claim that nothing was applied.
+	if err := s.reply.reserveSpace(len(commands) * maxHeaderSize); err != nil {
+		return err
+	}
+	minIndex, conflictCount := s.lastWriteIndex, 0
+	for deadline := time.Now().Add(retryTimeout); ; {
+		plan := newWritePlan(commands)
+		result, err := s.commitPlan(plan, minIndex)
+		switch {
+		case err == nil && (!result.ConditionFailed || plan.isAssumed):
+			return s.finishPlan(plan, result)
+		case err == nil:
+			minIndex, err = result.Index, errConflict
+			conflictCount++
+		case errcode.Of(err) == errcode.Overloaded && waitsForAdmission:
+			time.Sleep(overloadInterval)
+		default:
+			return err
+		}
+		// The first conflict may only mean that the local state was behind.
+		if isDivisible && conflictCount > 1 || time.Now().After(deadline) || s.server.ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// commitPlan completes plan from a local state that includes minIndex, and commits it.
+func (s *session) commitPlan(plan *writePlan, minIndex uint64) (txn.Result, error) {
+	size := 0
+	for i := range plan.commands {
+		size += plan.commands[i].measureSize()
+	}
+	reservation, err := s.server.service.Reserve(s.server.ctx, int64(size))
+	if err != nil {
+		return txn.Result{}, err
+	}
+	defer reservation.Release()
+	if err := s.completePlan(plan, minIndex); err != nil {
+		return txn.Result{}, err
+	}
+	return s.server.service.Write(s.server.ctx, s.caller, plan.buildRequest())
+}
+
+func (s *session) completePlan(plan *writePlan, minIndex uint64) error {
+	if !plan.needsRead() {
+		return plan.planCommands(s.caller)
+	}
+	read, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{MinIndex: minIndex})
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	plan.read = &read
+	return read.Guard(func() error { return plan.planCommands(s.caller) })
+}
+
+func (s *session) finishPlan(plan *writePlan, result txn.Result) error {
+	s.lastWriteIndex, s.options.MinIndex = result.Index, max(s.options.MinIndex, result.Index)
+	s.waitForLocalApply(result.Index)
+	if result.ConditionFailed {
+		plan.counts[0] = 0
+	} else if err := s.countChangedKeys(plan, result); err != nil {
+		// Every other code would tell the client that nothing was applied.
+		return errcode.New(errcode.OutcomeUnknown,
+			"the write was committed at index %d, but the number of changed keys is unknown: %v", result.Index, err)
+	}
+	plan.writeReplies(&s.reply)
+	return nil
+}
+
+// waitForLocalApply lets a client read its write on another connection of its pool.
+// After a timeout the write is acknowledged anyway, and only this connection waits for it.
+func (s *session) waitForLocalApply(index uint64) {
+	const timeout = time.Second // Clients retry a write after about 3 s.
+	read, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{
+		MinIndex: index, Timeout: timeout,
+	})
+	if err == nil {
+		read.Release()
+	}
+}
+
+// countChangedKeys resolves the deferred counts of plan, from the state just before result.
+func (s *session) countChangedKeys(plan *writePlan, result txn.Result) error {
+	// A transaction of deletes modifies the store exactly if one of its keys existed.
+	if len(plan.deferredCounts) == 0 || !result.Modified || len(plan.keys) == 1 && !plan.orderedKeys[0].exists {
+		return plan.resolveCounts(func([]byte) (bool, error) { return result.Modified, nil })
+	}
+	before, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{Index: result.Index - 1})
+	if err != nil {
+		return err
+	}
+	defer before.Release()
+	return plan.resolveCounts(func(key []byte) (bool, error) {
+		_, _, found, err := before.Get(key)
+		return found, err
+	})
+}

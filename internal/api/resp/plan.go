@@ -1,0 +1,265 @@
+package resp
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service"
+)
+
+// memberValue is the value of a key that SADD creates. A list file gives the same.
+var memberValue = []byte("1")
+
+// dependency is what a command needs to know of a stored key. Each implies the one before.
+type dependency uint8
+
+const (
+	dependsOnExistence dependency = iota + 1
+	dependsOnValue
+	// dependsOnExpiry conflicts with every put of the key.
+	dependsOnExpiry
+)
+
+// plannedKey is the state of a key after the commands that were planned so far.
+type plannedKey struct {
+	key []byte
+	// isKnown is set once the key was read or written, and isChanged once it was written.
+	isKnown, isChanged bool
+	exists             bool
+	value              []byte
+	// ttl is 0 for a permanent key.
+	ttl time.Duration
+	// modIndex is that of the stored key, and checked what the conditions require of it.
+	modIndex uint64
+	checked  dependency
+}
+
+// deferredCount adds one to a command's count if the key existed before the commit, or if it
+// did not for a put. It is resolved afterwards, so that it needs no condition.
+type deferredCount struct {
+	commandIndex int
+	key          []byte
+}
+
+// writePlan is one transaction with the effect and the replies of commands executed in order.
+// Commands that depend on a stored key read the local state, and the conditions make the
+// leader confirm what they read.
+type writePlan struct {
+	commands    []writeCommand
+	keys        map[string]*plannedKey
+	orderedKeys []*plannedKey
+	conditions  []txn.Condition
+	// counts holds the replyCount of each command, apart from deferredCounts.
+	counts         []int64
+	deferredCounts []deferredCount
+	// prefixes holds the sets and hashes that the commands have named.
+	prefixes map[string]bool
+	// read is nil if no command depends on the state, or if isAssumed.
+	read *service.Read
+	// isAssumed is set if the only command has one key whose existence decides it. The plan
+	// assumes that it applies, so a failed condition is its result and not a conflict.
+	isAssumed bool
+}
+
+func newWritePlan(commands []writeCommand) *writePlan {
+	first := &commands[0]
+	return &writePlan{
+		commands: commands, counts: make([]int64, len(commands)),
+		keys: map[string]*plannedKey{}, prefixes: map[string]bool{},
+		isAssumed: len(commands) == 1 && len(first.names) == 1 &&
+			(first.effect == effectPutIfAbsent || first.effect == effectPutIfPresent),
+	}
+}
+
+func (p *writePlan) needsRead() bool {
+	return !p.isAssumed && slices.ContainsFunc(p.commands, func(command writeCommand) bool {
+		return command.effect != effectPut && command.effect != effectDelete
+	})
+}
+
+// planCommands must run inside the Guard of p.read, if there is one.
+func (p *writePlan) planCommands(caller *service.Caller) error {
+	for commandIndex := range p.commands {
+		command := &p.commands[commandIndex]
+		for i, name := range command.names {
+			value := memberValue
+			if command.values != nil {
+				value = command.values[i]
+			}
+			key := p.getKey(command.prefix, name)
+			if err := cmp.Or(caller.CheckWriteKey(key.key), txn.ValidateOp(&kv.Op{Key: key.key})); err != nil {
+				return err
+			}
+			if err := p.planKey(commandIndex, key, value); err != nil {
+				return err
+			}
+		}
+		p.prefixes[string(command.prefix)] = true
+	}
+	if len(p.conditions) > txn.MaxConditions {
+		return errcode.New(errcode.TooLarge, "the command or MULTI block depends on %d stored keys, over the limit "+
+			"of %d; send fewer members at once", len(p.conditions), txn.MaxConditions)
+	}
+	return nil
+}
+
+func (p *writePlan) getKey(prefix, name []byte) *plannedKey {
+	if len(prefix) > 0 {
+		name = slices.Concat(prefix, name)
+	}
+	key := p.keys[string(name)]
+	if key == nil {
+		key = &plannedKey{key: name}
+		p.keys[string(name)], p.orderedKeys = key, append(p.orderedKeys, key)
+	}
+	return key
+}
+
+func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (err error) {
+	command := &p.commands[commandIndex]
+	isCounted, exists, ttl := true, command.effect != effectDelete, command.ttl
+	switch command.effect {
+	case effectPut, effectDelete:
+		isCounted = key.isKnown && key.exists != exists
+		if !key.isKnown && command.reply == replyCount {
+			p.deferredCounts = append(p.deferredCounts, deferredCount{commandIndex, key.key})
+		}
+	case effectPutIfAbsent, effectPutIfPresent:
+		mustExist := command.effect == effectPutIfPresent
+		if p.isAssumed {
+			key.isKnown, key.exists = true, mustExist
+		}
+		if err := p.requireState(key, dependsOnExistence); err != nil || key.exists != mustExist {
+			return err
+		}
+	case effectExpire, effectPersist:
+		if isApplied, err := p.decideExpiry(command, key); !isApplied {
+			return err
+		}
+		exists, value = command.effect == effectPersist || ttl > 0, key.value
+	}
+	key.isKnown, key.isChanged, key.exists, key.value, key.ttl = true, true, exists, value, ttl
+	if isCounted {
+		p.counts[commandIndex]++
+	}
+	return nil
+}
+
+// decideExpiry reports whether command, an EXPIRE or PERSIST, changes key.
+func (p *writePlan) decideExpiry(command *writeCommand, key *plannedKey) (isApplied bool, err error) {
+	rules, needed := command.rules, dependsOnExpiry
+	if command.effect == effectPersist {
+		rules.ifExpiring = true
+	} else if rules == (expiryRules{}) {
+		needed = dependsOnValue // So clients that renew one block do not conflict.
+	}
+	if err := p.requireState(key, needed); err != nil {
+		return false, err
+	}
+	if !key.exists && command.effect == effectExpire {
+		return false, p.refuseCollection(key.key)
+	}
+	isPermanent := key.ttl == 0
+	isRefused := rules.ifPermanent && !isPermanent || rules.ifExpiring && isPermanent ||
+		rules.ifLater && (isPermanent || command.ttl <= key.ttl) ||
+		rules.ifEarlier && !isPermanent && command.ttl >= key.ttl
+	return key.exists && !isRefused, nil
+}
+
+// refuseCollection fails if name is a set or hash. The reply 0 would leave its members permanent unnoticed.
+func (p *writePlan) refuseCollection(name []byte) error {
+	prefix := appendCollectionPrefix(nil, name)
+	hasMembers := p.prefixes[string(prefix)]
+	err := p.read.Scan(kv.PrefixRange(prefix), func(kv.Item) bool {
+		hasMembers = true
+		return false
+	})
+	if !hasMembers {
+		return err
+	}
+	return errcode.New(errcode.InvalidRequest,
+		"%.200q is a set or hash, which cannot expire as a whole; use EXPIRE or SETEX on the key %.200q of each member",
+		name, string(prefix)+"MEMBER")
+}
+
+// requireState reads key if necessary, and adds the condition that needed is still as it was read.
+func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
+	if key.isChanged {
+		return nil
+	}
+	if !key.isKnown {
+		item, found, err := p.read.GetItem(key.key)
+		if err != nil {
+			return err
+		}
+		// The value is still mapped. Only a command that depends on it makes a copy.
+		key.isKnown, key.exists, key.value, key.modIndex = true, found, item.Value, item.ModIndex
+		if item.ExpiresAt != 0 {
+			key.ttl = max(time.Until(time.Unix(0, item.ExpiresAt)), time.Nanosecond)
+		}
+	}
+	if !key.exists {
+		needed = dependsOnExistence
+	}
+	if key.checked >= needed {
+		return nil
+	}
+	key.checked = needed
+	condition := txn.RequireModIndex(kv.User, key.key, 0)
+	switch {
+	case needed == dependsOnExpiry:
+		key.value, condition.Number = bytes.Clone(key.value), key.modIndex
+	case needed == dependsOnValue:
+		key.value = bytes.Clone(key.value)
+		condition.Target, condition.Value = txn.Value, key.value
+	case key.exists:
+		condition.Comparison = txn.NotEqual
+	}
+	p.conditions = append(p.conditions, condition)
+	return nil
+}
+
+// buildRequest has only the last write of each key, so no watcher sees a value that a guard has not.
+func (p *writePlan) buildRequest() *txn.Request {
+	request := &txn.Request{Conditions: p.conditions}
+	for _, key := range p.orderedKeys {
+		if key.isChanged && key.exists {
+			request.Ops = append(request.Ops, kv.Op{Kind: kv.Put, Key: key.key, Value: key.value, TTL: key.ttl})
+		} else if key.isChanged {
+			request.Ops = append(request.Ops, kv.Op{Kind: kv.Delete, Key: key.key})
+		}
+	}
+	return request
+}
+
+// resolveCounts completes counts. hasExisted reports on the state just before the commit.
+func (p *writePlan) resolveCounts(hasExisted func(key []byte) (bool, error)) error {
+	for _, deferred := range p.deferredCounts {
+		existed, err := hasExisted(deferred.key)
+		if err != nil {
+			return err
+		}
+		if existed == (p.commands[deferred.commandIndex].effect == effectDelete) {
+			p.counts[deferred.commandIndex]++
+		}
+	}
+	return nil
+}
+
+func (p *writePlan) writeReplies(reply *replyWriter) {
+	for i, count := range p.counts {
+		switch kind := p.commands[i].reply; {
+		case kind == replyCount:
+			reply.writeInteger(count)
+		case kind == replyOKOrNull && count == 0:
+			reply.writeNull()
+		default:
+			reply.writeOK()
+		}
+	}
+}
