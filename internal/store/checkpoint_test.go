@@ -133,7 +133,7 @@ func TestCheckpointsWriteAboutWhatChanged(t *testing.T) {
 			initial.BaseBytes)
 	}
 	requireEqual(t, "keys", s.Stats().BaseKeys, int64(load.keyCount))
-	requireEqual(t, "digest of the manifests", fmt.Sprintf("%x", digest.Sum(nil)[:8]), "2a64e6d0f50467d9")
+	requireEqual(t, "digest of the manifests", fmt.Sprintf("%x", digest.Sum(nil)[:8]), "b9f59c1b535b9691")
 }
 
 func TestShardsSplitAndMerge(t *testing.T) {

@@ -53,12 +53,12 @@ func (g *generation) isReplayLong() bool {
 }
 
 // NeedsCheckpoint reports whether the leader should mark a checkpoint now: much has
-// changed since the last one, and none is waiting to be written.
+// changed since the last one, or the compression table has, and none is waiting to be written.
 func (s *Store) NeedsCheckpoint() bool {
 	g := s.lockGeneration()
 	defer s.applyMutex.Unlock()
 	isSpaced := time.Duration(g.headTime-g.base.time) >= minCheckpointInterval
-	return len(g.marks) == 0 && (isSpaced && g.isReplayLong() || g.measureMemoryLoad() >= 1)
+	return len(g.marks) == 0 && (isSpaced && g.isReplayLong() || g.measureMemoryLoad() >= 1 || g.hasOutdatedTable())
 }
 
 // IsBacklogged reports whether writes have outrun the pending checkpoint so far

@@ -9,13 +9,23 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // Create writes a new store whose checkpoint at position holds items, which
 // must be ordered by space, then key. An item's Version is at least 1. It
 // returns os.ErrExist if directory already holds a store.
 func Create(directory string, position block.Position, time int64, items iter.Seq2[kv.Space, kv.Item]) error {
+	return CreateCompressed(directory, position, time, nil, items)
+}
+
+// CreateCompressed is Create with the user items compressed by table. Unless items include the
+// record of BuildTableOp for it, the first checkpoint rewrites them.
+func CreateCompressed(
+	directory string, position block.Position, time int64, table *codec.Table, items iter.Seq2[kv.Space, kv.Item],
+) error {
 	writer := newChunkWriter(disk{root: directory}, firstGeneration, position, time, defaultLayout.chunkSize)
+	writer.userTable = table
 	if err := createStore(writer, items); err != nil {
 		return fmt.Errorf("create store %s: %w", directory, err)
 	}

@@ -62,6 +62,7 @@ type Runner struct {
 	core                *Core
 	coreTerm            uint64
 	nextMaintenanceTime time.Duration
+	training            *trainingSchedule
 	nextPacingTime      time.Duration
 	background          sync.WaitGroup
 }
@@ -275,7 +276,7 @@ func (r *Runner) updateLeadership() {
 		r.config.Logger.Error("cannot sequence writes", "term", term, "error", err)
 		return
 	}
-	r.core, r.nextMaintenanceTime = core, now
+	r.core, r.nextMaintenanceTime, r.training = core, now, newTrainingSchedule(r.view, now)
 }
 
 // tickCore carries out the Core's effects and returns the time until its next
@@ -337,6 +338,7 @@ func (r *Runner) runMaintenance(now time.Duration) {
 	if now >= r.nextMaintenanceTime {
 		r.nextMaintenanceTime = now + maintenanceInterval
 		core.SetVoterSet(r.config.GetVoterSet())
+		r.considerTraining(now)
 		core.SetBacklogged(r.config.Store.IsBacklogged())
 		var newestSequence uint64
 		if manifest, found := r.config.Store.NewestCheckpoint(); found {

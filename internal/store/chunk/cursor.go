@@ -51,6 +51,16 @@ func (c *Cursor) Seek(keys kv.Range) (err error) {
 	return c.Advance()
 }
 
+// SeekOrdinal moves an ascending cursor to the record at ordinal, in [0, ItemCount).
+func (c *Cursor) SeekOrdinal(ordinal int) (err error) {
+	c.keys = kv.Range{}
+	c.nextOffset, err = c.reader.getGroupOffset(ordinal / recordsPerGroup)
+	for i := 0; err == nil && i <= ordinal%recordsPerGroup; i++ {
+		err = c.Advance()
+	}
+	return err
+}
+
 // Advance moves to the next record.
 func (c *Cursor) Advance() error {
 	c.isValid = false

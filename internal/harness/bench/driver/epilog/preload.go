@@ -4,13 +4,16 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 
+	"github.com/hulvane/epilog/internal/harness/bench/dataset"
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // storeSubdirectory is where a node keeps its store inside its data directory.
@@ -22,7 +25,8 @@ var initialPosition = block.Position{History: 2, Sequence: 1, Index: 2}
 
 func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
 	firstStore := filepath.Join(s.GetDataDirectory(nodes[0]), storeSubdirectory)
-	err := store.Create(firstStore, initialPosition, s.Plan.CreatedAt.UnixNano(),
+	table := trainTable(s.Plan.Dataset)
+	err := store.CreateCompressed(firstStore, initialPosition, s.Plan.CreatedAt.UnixNano(), table,
 		func(yield func(kv.Space, kv.Item) bool) {
 			for key, value := range s.Plan.Dataset.GenerateItems() {
 				item := kv.Item{
@@ -33,6 +37,11 @@ func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
 					return
 				}
 			}
+			record := store.BuildTableOp(table)
+			yield(kv.System, kv.Item{
+				Key: record.Key, Value: record.Value, ModIndex: initialPosition.Index,
+				CreateIndex: initialPosition.Index,
+			})
 		})
 	if err != nil {
 		return fmt.Errorf("create initial checkpoint: %w", err)
@@ -51,6 +60,20 @@ func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// trainTable returns a compression table like the one that a leader would have logged for data.
+// It is the same on every host.
+func trainTable(data dataset.Dataset) *codec.Table {
+	var samples [][]byte
+	random := rand.New(rand.NewPCG(data.Seed, 0))
+	for size := 0; size < codec.SampleSize && uint64(len(samples)) < data.KeyCount; {
+		id := dataset.NewKeyID(random.Uint64N(data.KeyCount), dataset.Initial)
+		key, value := data.AppendKey(nil, id), data.AppendValue(nil, id, 0, data.ChooseValueSize(id, 0))
+		value = value[:min(len(value), codec.MaxSampleSize)]
+		samples, size = append(samples, key, value), size+len(key)+len(value)
+	}
+	return codec.Train(samples)
 }
 
 // cloneStore shares the chunk files, which are immutable.
