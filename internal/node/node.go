@@ -140,6 +140,7 @@ func (n *Node) openReplication() (err error) {
 	n.gossip = gossip.NewRunner(gossip.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Log: n.store, Deliver: n.deliverBlock,
 		OnDiverge: n.divergence.recordDivergence, UplinkBytesPerSecond: uplink, Logger: logger,
+		ReadIdleTime: catchup.ReadIdleTime,
 	})
 	n.membership, err = membership.New(membership.Config{
 		Self: n.self, Endpoint: n.endpoint, Directory: n.config.DataDirectory, Logger: logger,

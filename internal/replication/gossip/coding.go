@@ -1,8 +1,10 @@
 package gossip
 
 import (
+	"iter"
 	"math/bits"
 
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/transport/erasure"
 )
 
@@ -18,10 +20,11 @@ const (
 	// so that a repair shard never duplicates a pushed one.
 	firstRepairIndex = erasure.MaxShardCount / 2
 
-	// stripeCount is the number of disjoint shares of a block's shards, and so
-	// the most parents that a node has.
-	stripeCount = 5
-	allStripes  = 1<<stripeCount - 1
+	// stripeCount is the number of disjoint shares of a block's shards, and so the
+	// number of relays of a group. A block of the rated load has about one shard in each.
+	stripeCount = 16
+	// stripeRotation is odd, so that consecutive groups start at every stripe in turn.
+	stripeRotation = 7
 
 	// The accepted probabilities that random loss leaves a group incomplete.
 	// Inside a region that costs one short round trip at one replica.
@@ -30,11 +33,42 @@ const (
 	pullFailureProbability     = 1e-2
 )
 
+// getStripe returns the stripe of a pushed shard.
+func getStripe(id blockID, group, index int) int {
+	return ((int(id.sequence%stripeCount)+group)*stripeRotation + index) % stripeCount
+}
+
 // stripeSet has one bit for each stripe.
-type stripeSet uint8
+type stripeSet uint16
 
 func (s stripeSet) contains(stripe int) bool { return s>>stripe&1 == 1 }
-func (s stripeSet) countStripes() int        { return bits.OnesCount8(uint8(s)) }
+func (s stripeSet) countStripes() int        { return bits.OnesCount16(uint16(s)) }
+
+func (s stripeSet) listStripes() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for s != 0 && yield(bits.TrailingZeros16(uint16(s))) {
+			s &= s - 1
+		}
+	}
+}
+
+// shardSet holds shards of one block. The zero value is empty.
+type shardSet map[uint32]struct{}
+
+func (s shardSet) contains(group int, index uint8) bool {
+	_, isFound := s[uint32(group)<<8|uint32(index)]
+	return isFound
+}
+
+// add reports whether the shard is new.
+func (s *shardSet) add(group int, index uint8) bool {
+	if *s == nil {
+		*s = shardSet{}
+	}
+	count := len(*s)
+	(*s)[uint32(group)<<8|uint32(index)] = struct{}{}
+	return len(*s) > count
+}
 
 // lossRate is a packet loss probability in steps of lossRateUnit.
 type lossRate uint8
@@ -49,16 +83,19 @@ func (l lossRate) countParity(dataCount int, failureProbability float64) int {
 	return erasure.ParityCount(dataCount, float64(l)*lossRateUnit, failureProbability)
 }
 
+// countMinShards returns how many shards of a group every subscription includes. Even
+// without loss, the parity replaces two stripes.
+func countMinShards(dataCount int) int {
+	return dataCount + 1 + (dataCount+stripeCount/2-1)/(stripeCount/2)
+}
+
 // countShards returns how many shards of a group all stripes hold together.
-// Even without loss, the parity replaces about one stripe, and every stripe has
-// a shard, which shows the child that its parent is alive.
 func (s subscription) countShards(dataCount int) int {
 	failureProbability := localFailureProbability
 	if s.isCritical {
 		failureProbability = criticalFailureProbability
 	}
-	parityCount := max(s.loss.countParity(dataCount, failureProbability), (dataCount+2)/(stripeCount-1))
-	return max(dataCount+parityCount, stripeCount)
+	return max(dataCount+s.loss.countParity(dataCount, failureProbability), countMinShards(dataCount))
 }
 
 // groupExtent is the byte range of one group in its block.
@@ -79,4 +116,12 @@ func (g groupExtent) getShardSize() int { return erasure.ShardSize(g.getSize(), 
 func appendShardData(buffer, encoded []byte, group int, index uint8) []byte {
 	extent := locateGroup(len(encoded), group)
 	return erasure.AppendShard(buffer, encoded[extent.start:extent.end], extent.getDataCount(), int(index))
+}
+
+// encodeShard returns the datagram of one shard of source.
+func encodeShard(kind messageKind, source *block.Block, group int, index uint8) []byte {
+	size := len(source.Bytes())
+	header := shard{kind: kind, id: getBlockID(source.Position()), blockSize: size, group: group, index: index}
+	buffer := make([]byte, 0, maxShardHeaderSize+locateGroup(size, group).getShardSize())
+	return appendShardData(appendShardHeader(buffer, &header), source.Bytes(), group, index)
 }

@@ -1,32 +1,20 @@
-// Package gossip spreads committed blocks from the voters to every replica, and
-// bounds each node's staleness. Parents push stripes of erasure-coded shards,
-// and anti-entropy pulls what is still missing. docs/design/gossip.md describes the
-// protocol.
 package gossip
 
 import (
 	"log/slog"
-	"math"
 	"math/rand/v2"
-	"net/netip"
+	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
-	"github.com/hulvane/epilog/internal/model/wire"
 )
 
-const (
-	// maintenanceInterval is the resolution of every timeout except those of
-	// repair and pacing, which have their own deadlines.
-	maintenanceInterval = 50 * time.Millisecond
-	// tickLatenessWindow is the number of ticks over which lateness is averaged.
-	tickLatenessWindow = 16
-
-	// never and longAgo are times with room for arithmetic.
-	never   = time.Duration(math.MaxInt64 / 4)
-	longAgo = -never
-)
+// maintenanceInterval is the resolution of every timeout except those of repair and
+// pacing, which have their own deadlines.
+const maintenanceInterval = 50 * time.Millisecond
 
 // CoreConfig configures a Core.
 type CoreConfig struct {
@@ -35,9 +23,7 @@ type CoreConfig struct {
 	Applied block.Position
 	// OpenBlock parses and verifies a block from a peer. See NewBlockOpener.
 	OpenBlock func(encoded []byte) (*block.Block, error)
-	// Send transmits datagrams. It must neither retain them nor call the Core.
-	Send   func(to netip.AddrPort, payloads ...[]byte)
-	Random *rand.Rand
+	Random    *rand.Rand
 	// UplinkBytesPerSecond paces shards and limits the number of children. Zero
 	// selects a default for the role and address of Self.
 	UplinkBytesPerSecond int64
@@ -64,30 +50,24 @@ func NewBlockOpener(verifier block.Verifier) func([]byte) (*block.Block, error) 
 // deterministic, and is not safe for concurrent use. Each now parameter is a
 // monotonic time, read after the event that it accompanies.
 type Core struct {
-	config CoreConfig
-	labels labels
-	rank   uint64
-	now    time.Duration
-
-	window     window
-	gaps       gapTable
-	candidates candidateList
-	neighbors  neighborTable
-	probes     prober
-	upstream   upstream
-	children   []*neighbor
-	sender     sender
-	inbound    inboundEstimator
-	staleness  stalenessTracker
+	*environment
+	gaps       *gapTable
+	repairer   *repairer
+	jumper     *jumper
+	upstream   *upstream
+	downstream *downstream
+	sender     *sender
+	prober     *prober
+	discovery  *discovery
+	staleness  *stalenessTracker
 	voter      voterState
-	jump       jumpState
+	load       loadEstimator
 
 	maintenanceAt time.Duration
-	// tickLateness is the moving mean of how late maintenance runs.
-	tickLateness time.Duration
-	counters     Counters
-	// controlBuffer is reused for every message other than a shard.
-	controlBuffer []byte
+	// hasDiverged is set once the divergence of the window has been reported.
+	hasDiverged bool
+	// mismatchAlarmAt is the earliest time of the next log line about a peer's hash.
+	mismatchAlarmAt time.Duration
 }
 
 // NewCore returns a Core that knows no peer yet.
@@ -98,67 +78,70 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 	if config.UplinkBytesPerSecond <= 0 {
 		config.UplinkBytesPerSecond = config.Self.GetDefaultUplink()
 	}
-	return &Core{
-		config: config, labels: hashLabels(config.Self), rank: computeRank(config.Self.Name), now: now,
-		window:    newWindow(config.Applied),
-		gaps:      gapTable{byID: map[blockID]*gap{}, repairAt: never},
+	e := &environment{
+		config: config, labels: hashLabels(config.Self), now: now, window: newWindow(config.Applied),
 		neighbors: neighborTable{byName: map[string]*neighbor{}},
-		probes:    prober{nextNonce: config.Random.Uint64()>>2 + 1},
-		upstream:  upstream{delay: unknownDelay, coveredAt: now},
-		sender: sender{
-			bytesPerSecond: getEgressRate(config.Self.Role, config.UplinkBytesPerSecond), busyUntil: longAgo,
+		inbound:   inboundEstimator{loss: initialLoss, sampledAt: now},
+	}
+	c := &Core{
+		environment: e, upstream: newUpstream(e, xxhash.Sum64String(config.Self.Name)),
+		gaps: &gapTable{environment: e, byID: map[blockID]*gap{}, repairAt: never},
+		sender: &sender{
+			environment: e, bytesPerSecond: getEgressRate(config.Self.Role, config.UplinkBytesPerSecond),
+			busyUntil: minTime, backupsBusyUntil: minTime,
 		},
-		inbound:       inboundEstimator{loss: initialLoss, sampledAt: now},
-		staleness:     newStalenessTracker(),
-		voter:         voterState{isSource: config.Self.Role == peer.Voter, published: config.Applied},
-		jump:          jumpState{progressAt: now, availableAt: now},
-		maintenanceAt: now,
+		staleness: newStalenessTracker(e), load: loadEstimator{idleCores: 1}, maintenanceAt: now,
+		voter: voterState{isSource: config.Self.Role == peer.Voter, published: config.Applied},
+	}
+	c.repairer = &repairer{environment: e, gaps: c.gaps, upstream: c.upstream, sender: c.sender}
+	c.jumper = &jumper{environment: e, gaps: c.gaps, progressAt: now, availableAt: now}
+	c.downstream = &downstream{environment: e, sender: c.sender, depths: c.getDepths()}
+	c.prober = &prober{
+		environment: e, upstream: c.upstream, buildSummary: c.buildSummary, nextNonce: config.Random.Uint64()>>2 + 1,
+	}
+	c.discovery = &discovery{environment: e, upstream: c.upstream, prober: c.prober}
+	c.SetPeers(nil)
+	return c
+}
+
+// SetPeers replaces the candidates for links. A working link stays until a better one
+// works. The Core retains peers, which the caller must not modify afterwards.
+func (c *Core) SetPeers(peers []peer.Info) {
+	c.topology = newTopology(&c.config.Self, peers)
+	for _, n := range c.neighbors.all {
+		n.member = c.topology.byName[n.name]
 	}
 }
 
-// HandleDatagram processes a datagram from the peer with the authenticated Name,
-// Role and Address of from. It does not retain payload.
-func (c *Core) HandleDatagram(now time.Duration, from peer.Info, payload []byte) {
+// SetLeader records whether this voter leads.
+func (c *Core) SetLeader(isLeader bool) { c.voter.isLeader = isLeader }
+
+// NoteIdleCores records how many cores of the machine were idle in about the last second.
+func (c *Core) NoteIdleCores(idleCores float64) { c.load.addIdleCores(idleCores) }
+
+// Publish spreads a block that Raft has committed on this voter.
+func (c *Core) Publish(now time.Duration, committed *block.Block) {
 	c.now = now
-	c.counters.DatagramsReceived++
-	c.counters.BytesReceived += uint64(len(payload))
-	if from.Name == c.config.Self.Name {
-		return
+	c.voter.published = selectNewer(c.voter.published, committed.Position())
+	if c.window.isMissing(getBlockID(committed.Position())) {
+		c.acceptBlock(committed)
+		c.sender.flushShards()
 	}
-	source := c.getNeighbor(from)
-	source.address, source.isVoter = from.Address, from.Role == peer.Voter
-	source.heardAt, source.isUnreachable = now, false
-	if err := c.dispatchMessage(source, wire.NewReader(payload)); err != nil {
-		c.counters.MalformedDatagrams++
-		c.config.Logger.Debug("dropped a gossip datagram", "peer", from.Name, "error", err)
-	}
-	c.flushShards()
 }
 
-func (c *Core) dispatchMessage(from *neighbor, reader *wire.Reader) error {
-	switch kind := messageKind(reader.Byte()); kind {
-	case kindPushedShard, kindPulledShard:
-		if message := readShard(reader, kind); reader.Finish() == nil {
-			c.handleShard(from, &message)
-		}
-	case kindProbe:
-		if message := readProbe(reader); reader.Err() == nil {
-			c.handleProbe(from, &message)
-		}
-	case kindReply:
-		if message := readReply(reader); reader.Err() == nil {
-			c.handleReply(from, &message)
-		}
-	case kindPull:
-		if message := readPull(reader); reader.Err() == nil {
-			c.handlePull(from, message)
-		}
-	case kindPrune:
-		c.handlePrune(from)
-	default:
-		reader.Failf("message type %#x is not in protocol version %d", byte(kind), protocolVersion)
-	}
-	return reader.Err()
+// Confirm starts the staleness chain on the leader: a majority has confirmed that
+// position was the newest committed state at asOf.
+func (c *Core) Confirm(now time.Duration, position block.Position, asOf time.Duration) {
+	c.now = now
+	c.staleness.addConfirmation(confirmation{position, min(asOf, now)})
+}
+
+// TakeDatagrams returns what the calls since the previous one have sent. The slice is
+// valid until the next call of any other method.
+func (c *Core) TakeDatagrams() []Datagram {
+	taken := c.outbox
+	c.outbox = c.outbox[:0]
+	return taken
 }
 
 // NextDeadline returns when Tick is due. Any other method may change it.
@@ -171,40 +154,72 @@ func (c *Core) Tick(now time.Duration) {
 	c.now = now
 	if now >= c.maintenanceAt {
 		if now-c.maintenanceAt > silenceTimeout/2 {
-			c.restartTimeouts()
+			// The process was paused, and its own silence must not be attributed to its peers.
+			c.upstream.restartTimeouts()
+			c.prober.restartTimeouts()
+			c.jumper.progressAt = now
 		}
-		c.tickLateness += (min(now-c.maintenanceAt, lagTimeout) - c.tickLateness) / tickLatenessWindow
+		c.load.addTickLateness(now - c.maintenanceAt)
 		c.maintenanceAt = now + maintenanceInterval
 		c.inbound.update(now)
-		c.expireNeighbors()
-		c.maintainVoter()
-		c.maintainParents()
-		c.maintainChildren()
-		c.sendProbes()
+		c.neighbors.expire(now)
+		if c.config.Self.Role == peer.Voter {
+			c.window.releaseOverdueBlocks(now - raftLagTimeout)
+			c.voter.update(now, c.window.received)
+		}
+		c.maintainLinks()
 		c.considerJump()
-		c.expireGaps()
-		c.window.trim(now - c.sender.getPushBacklog(now))
-		c.updateCurrency()
+		c.gaps.expireGaps()
+		c.repairer.expireParkedPulls()
+		c.window.trim(now - c.sender.pushes.getBacklog(now))
+		c.staleness.updateFreshness()
 	}
 	if now >= c.gaps.repairAt {
-		c.requestRepairs()
+		c.repairer.requestRepairs(c.jumper.target)
 	}
-	c.flushShards()
+	c.sender.flushShards()
 }
 
-// restartTimeouts runs after this process was paused, so that its own silence is
-// not attributed to its peers.
-func (c *Core) restartTimeouts() {
-	c.upstream.coveredAt, c.jump.progressAt = c.now, c.now
-	for _, n := range c.neighbors.all {
-		n.unansweredCount = 0
+func (c *Core) maintainLinks() {
+	relays := c.neighbors.filter(func(n *neighbor) bool { return n.isParent() && n.member != nil })
+	isBusy := c.load.compareWith(c.now, relays) || c.hasDiverged ||
+		c.downstream.getCapacity() < c.topology.getGroupSize()-1
+	wasBusy := c.upstream.isBusy
+	c.prober.retryProbes()
+	c.upstream.maintain(upstreamInput{
+		needsParents: !c.config.DisablePush && !c.voter.isSource, isBusy: isBusy, servedStripes: c.downstream.served,
+	})
+	c.downstream.expireChildren()
+	// The children would otherwise learn of a change only when they renew their leases.
+	affected := c.downstream.setDepths(c.getDepths())
+	if isBusy != wasBusy {
+		affected = slices.Clone(c.sender.children)
 	}
+	c.prober.syncSubscriptions()
+	for _, child := range affected {
+		c.prober.sendProbe(child)
+	}
+	c.discovery.sendProbes(c.voter.isLeader, c.staleness.newest.asOf)
 }
 
-// getStarvation returns how late this process runs, without the effect of a
-// single pause.
-func (c *Core) getStarvation() time.Duration {
-	return max(0, c.tickLateness-lagTimeout/tickLatenessWindow)
+// getDepths returns the depths at which this node offers the stripes.
+func (c *Core) getDepths() stripeDepths {
+	switch {
+	case c.config.DisablePush || c.hasDiverged:
+		return fillDepths(noDepth)
+	case c.voter.isSource:
+		return fillDepths(0)
+	case c.config.Self.Role == peer.Voter:
+		return fillDepths(noDepth)
+	}
+	return c.upstream.getDepths()
+}
+
+func (c *Core) buildSummary() summary {
+	return summary{
+		labels: c.labels, head: c.window.head, first: c.window.first, heldBeyond: c.window.getHeldBeyond(),
+		depths: c.downstream.depths, load: c.load.getLoad(), isBusy: c.upstream.isBusy, isLeader: c.voter.isLeader,
+	}
 }
 
 // NoteApplied records the position of the store's newest view.
@@ -212,7 +227,7 @@ func (c *Core) NoteApplied(now time.Duration, position block.Position) {
 	c.now = now
 	if position.Compare(c.window.applied) < 0 {
 		// The store was replaced by an older state, for which no bound is known.
-		c.staleness.appliedAsOf = longAgo
+		c.staleness.appliedAsOf = minTime
 	}
 	c.window.applied = position
 	if position.Compare(c.window.head) > 0 {
@@ -246,11 +261,12 @@ func (c *Core) SetHeadBlock(stored *block.Block) {
 // KnownHead returns the newest position that a voter's signature proves.
 func (c *Core) KnownHead() block.Position { return c.window.highest }
 
-// sendControl sends a message that was appended to c.controlBuffer[:0].
-func (c *Core) sendControl(to *neighbor, payload []byte) {
-	c.controlBuffer = payload
-	c.counters.ControlDatagramsSent++
-	c.counters.DatagramsSent++
-	c.counters.BytesSent += uint64(len(payload))
-	c.config.Send(to.address, payload)
+// Staleness returns an upper bound on how long ago the applied state was the
+// newest committed state, or false if no bound is known.
+func (c *Core) Staleness(now time.Duration) (time.Duration, bool) {
+	return computeStaleness(now, c.staleness.appliedAsOf)
 }
+
+// IsCurrent reports whether staleness is known and the store has everything that
+// the reachable peers had a moment ago.
+func (c *Core) IsCurrent(now time.Duration) bool { return now < c.staleness.getCurrentUntil() }

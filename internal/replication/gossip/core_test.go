@@ -20,7 +20,7 @@ var testPeer = peer.Info{Name: "peer", Role: peer.Voter, Address: netip.MustPars
 func newTestCore(role peer.Role) *Core {
 	core := NewCore(CoreConfig{
 		Self: peer.Info{Name: "self", Role: role}, Applied: block.Origin, OpenBlock: NewBlockOpener(blocktest.Key{}),
-		Send: func(netip.AddrPort, ...[]byte) {}, Random: rand.New(rand.NewPCG(1, 1)),
+		Random: rand.New(rand.NewPCG(1, 1)),
 	}, 0)
 	core.SetPeers([]peer.Info{testPeer})
 	core.getNeighbor(testPeer).solicitedUntil = never
@@ -29,9 +29,7 @@ func newTestCore(role peer.Role) *Core {
 
 // encodeOnlyShard returns a datagram that completes a block of one shard.
 func encodeOnlyShard(source *block.Block) []byte {
-	var s sender
-	s.addShard(source, shard{kind: kindPushedShard, index: 3})
-	return s.buffer
+	return encodeShard(kindPushedShard, source, 0, 3)
 }
 
 func sealBlocks(count int) (blocks []*block.Block) {
@@ -90,8 +88,8 @@ func TestBlocksThatRaftCannotApplyAreDelivered(t *testing.T) {
 
 func TestStalenessCountsFromProbeAndWaitsForStore(t *testing.T) {
 	core, first := newTestCore(peer.Replica), sealBlocks(1)[0]
-	response := reply{nonce: core.probes.nextNonce, confirmed: first.Position(), confirmedAge: time.Second}
-	core.sendProbe(core.getNeighbor(testPeer))
+	response := reply{nonce: core.prober.nextNonce, confirmed: first.Position(), confirmedAge: time.Second}
+	core.prober.sendProbe(core.getNeighbor(testPeer))
 	core.HandleDatagram(2*time.Second, testPeer, appendReply(nil, &response))
 	core.HandleDatagram(3*time.Second, testPeer, encodeOnlyShard(first))
 	if staleness, isKnown := core.Staleness(3 * time.Second); isKnown {
@@ -108,7 +106,7 @@ func TestStalenessCountsFromProbeAndWaitsForStore(t *testing.T) {
 func TestReplyAfterPauseDoesNotPostponeRetries(t *testing.T) {
 	var n neighbor
 	n.addRoundTrip(7 * time.Second)
-	if timeout := n.getRetryTimeout(); timeout > 1100*time.Millisecond {
+	if timeout := new(environment).getRetryTimeout(&n); timeout > 1100*time.Millisecond {
 		t.Errorf("retry timeout = %v, expected about a second at most", timeout)
 	}
 }
@@ -126,17 +124,16 @@ func FuzzHandleDatagram(f *testing.F) {
 	var all []byte
 	for _, datagram := range [][]byte{
 		appendReply(nil, &reply{
-			nonce: newTestCore(peer.Replica).probes.nextNonce, summary: claim, offer: offer{spareCount: 5},
+			nonce: newTestCore(peer.Replica).prober.nextNonce, summary: claim, offered: allStripes,
 			confirmed: claim.head,
 		}),
-		appendProbe(nil, &probe{nonce: 1, summary: claim, subscription: subscription{stripes: allStripes, loss: 20}}),
+		appendProbe(nil, &probe{nonce: 1, summary: claim, subscription: subscription{stripeRequest: stripeRequest{allStripes, 1}, loss: 20}}),
 		encodeOnlyShard(blocks[2]),
 		appendPull(nil, &pull{
 			id: blockID{1, 1}, blockSize: len(blocks[0].Bytes()), ranges: []shardRange{{offset: 250, count: 9}},
 		}),
 		encodeOnlyShard(blocks[0]),
 		appendPull(nil, &pull{id: blockID{1, 3}}),
-		{byte(kindPrune)},
 	} {
 		all = wire.AppendBytes(all, datagram)
 		f.Add(bytes.Clone(all))

@@ -11,9 +11,8 @@ const (
 	// A loss sample covers at least this time and this many shards.
 	lossSampleInterval = time.Second
 	minLossSampleCount = 200
-	// maxCounterStep is the longest run of lost shards that counts as loss. A
-	// longer one is an outage, against which parity does not help.
-	maxCounterStep = 32
+	// maxQueueingDelay bounds a sample of the queueing delay.
+	maxQueueingDelay = 2 * time.Second
 	// congestionDelay is the mean queueing delay above which loss is attributed
 	// to congestion.
 	congestionDelay = 30 * time.Millisecond
@@ -68,19 +67,19 @@ type inboundEstimator struct {
 	meanBlockSize int
 }
 
-func (e *inboundEstimator) countShard(from *neighbor, s *shard) {
+// countReceivedShard counts the shards that every subscription includes. The upstream adds
+// them to expectedCount when their block is complete.
+func (e *inboundEstimator) countReceivedShard(s *shard) {
 	e.intervalBytes += len(s.data)
-	switch step := int(int16(s.counter - from.receivedCounter)); {
-	case step > maxCounterStep || step < -maxCounterStep:
-		from.receivedCounter = s.counter
-	case step > 0:
-		from.receivedCounter = s.counter
-		e.expectedCount += step
-		e.receivedCount++
-	case step < 0:
-		// A reordered shard, which was counted as lost.
+	if int(s.index) < countMinShards(locateGroup(s.blockSize, s.group).getDataCount()) {
 		e.receivedCount++
 	}
+}
+
+func (e *inboundEstimator) addQueueingDelay(sample time.Duration) {
+	// One paused parent says little about this node's queues, so a sample can only double the mean.
+	sample = min(sample, maxQueueingDelay, 9*e.queueingDelay+congestionDelay)
+	e.queueingDelay += (sample - e.queueingDelay) / 8
 }
 
 // update runs once in each maintenance interval.

@@ -8,6 +8,8 @@ import (
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
+const allStripes = 1<<stripeCount - 1
+
 // Rewriter replaces a datagram that a faulty peer sends.
 type Rewriter = func(payload []byte) []byte
 
@@ -59,7 +61,7 @@ func BuildFaults() map[string]Rewriter {
 		}),
 		"false confirmation": rewriteReplies(func(r *reply) { r.confirmed.Sequence, r.confirmedAge = 1<<40, 0 }),
 		"false offer": rewriteReplies(func(r *reply) {
-			r.summary.delay, r.offer.spareCount, r.granted = 0, 200, allStripes
+			r.summary.depths, r.offered, r.granted = fillDepths(0), allStripes, allStripes
 		}),
 		"flipped shard bits": func(payload []byte) []byte {
 			if messageKind(payload[0]) == kindPushedShard {

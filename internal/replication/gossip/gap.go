@@ -26,6 +26,8 @@ type gap struct {
 	// rejected is the complete assembly of several senders that failed
 	// verification. Once it is set, shards of different senders are not mixed.
 	rejected *assembly
+	// relayed has the shards that were forwarded to the children.
+	relayed shardSet
 
 	// startedAt and progressAt are the times of the first and the latest needed
 	// shard; both start as the creation time. pushedAt counts pushed shards only.
@@ -40,47 +42,47 @@ type gap struct {
 	nextOffset uint8
 }
 
+// gapTable holds the missing blocks and their shards.
 type gapTable struct {
+	*environment
 	byID          map[blockID]*gap
 	assemblyBytes int
 	// repairAt is no later than the time at which any gap needs a pull.
 	repairAt time.Duration
-	// parked holds the pulls of peers for blocks that have not arrived yet.
-	parked []parkedPull
 }
 
 // openGap returns the gap of a missing block. Unless it was pulled before, it is
 // pulled no later than after delay.
-func (c *Core) openGap(id blockID, delay time.Duration) *gap {
-	g := c.gaps.byID[id]
+func (t *gapTable) openGap(id blockID, delay time.Duration) *gap {
+	g := t.byID[id]
 	if g == nil {
-		g = &gap{startedAt: c.now, progressAt: c.now, pushedAt: longAgo, retryAt: never}
-		c.gaps.byID[id] = g
+		g = &gap{startedAt: t.now, progressAt: t.now, pushedAt: minTime, retryAt: never}
+		t.byID[id] = g
 	}
 	if g.attemptCount == 0 {
-		g.retryAt = min(g.retryAt, c.now+delay)
-		c.gaps.repairAt = min(c.gaps.repairAt, c.now+delay)
+		g.retryAt = min(g.retryAt, t.now+delay)
+		t.repairAt = min(t.repairAt, t.now+delay)
 	}
 	return g
 }
 
 // openGapsThrough opens a gap for each missing block up to position.
-func (c *Core) openGapsThrough(position block.Position, delay time.Duration) {
-	head := c.window.head
+func (t *gapTable) openGapsThrough(position block.Position, delay time.Duration) {
+	head := t.window.head
 	if position.History != head.History {
 		return
 	}
 	for sequence := head.Sequence + 1; sequence <= min(position.Sequence, head.Sequence+maxRepairSpan); sequence++ {
-		if id := (blockID{head.History, sequence}); c.window.isMissing(id) {
-			c.openGap(id, delay)
+		if id := (blockID{head.History, sequence}); t.window.isMissing(id) {
+			t.openGap(id, delay)
 		}
 	}
 }
 
 // findAssembly returns the gap and the assembly that a shard belongs to, which it
 // creates if necessary. The assembly is nil if that would exceed a limit.
-func (c *Core) findAssembly(from *neighbor, s *shard) (*gap, *assembly) {
-	if g := c.gaps.byID[s.id]; g != nil {
+func (t *gapTable) findAssembly(from *neighbor, s *shard) (*gap, *assembly) {
+	if g := t.byID[s.id]; g != nil {
 		for _, a := range g.assemblies {
 			if a.blockSize == s.blockSize && (!a.isExclusive || a.creator == from) {
 				return g, a
@@ -92,22 +94,20 @@ func (c *Core) findAssembly(from *neighbor, s *shard) (*gap, *assembly) {
 	}
 	charge := s.blockSize + assemblyOverhead
 	// The block after the head is exempt, or later blocks could exclude it.
-	isOverLimit := from.assemblyBytes+charge > maxAssemblyBytesPerPeer || c.gaps.assemblyBytes+charge > maxAssemblyBytes
-	if isOverLimit && s.id != c.getNextID() {
+	isOverLimit := from.assemblyBytes+charge > maxAssemblyBytesPerPeer || t.assemblyBytes+charge > maxAssemblyBytes
+	if isOverLimit && s.id != t.window.getNextID() {
 		return nil, nil
 	}
 	from.assemblyBytes += charge
-	c.gaps.assemblyBytes += charge
-	g := c.openGap(s.id, c.inbound.getRepairDelay())
+	t.assemblyBytes += charge
+	g := t.openGap(s.id, t.inbound.getRepairDelay())
 	if len(g.assemblies) == 0 {
-		g.startedAt = c.now
+		g.startedAt = t.now
 	}
 	created := newAssembly(s.blockSize, from, g.rejected != nil)
 	g.assemblies = append(g.assemblies, created)
 	return g, created
 }
-
-func (c *Core) getNextID() blockID { return blockID{c.window.head.History, c.window.head.Sequence + 1} }
 
 func (t *gapTable) releaseAssembly(a *assembly) {
 	a.creator.assemblyBytes -= a.blockSize + assemblyOverhead
@@ -134,11 +134,10 @@ func (t *gapTable) closeGap(id blockID) {
 	}
 }
 
-func (c *Core) expireGaps() {
-	for id, g := range c.gaps.byID {
-		if c.now-g.progressAt > gapExpiry || !c.window.isMissing(id) {
-			c.gaps.closeGap(id)
+func (t *gapTable) expireGaps() {
+	for id, g := range t.byID {
+		if t.now-g.progressAt > gapExpiry || !t.window.isMissing(id) {
+			t.closeGap(id)
 		}
 	}
-	c.gaps.parked = slices.DeleteFunc(c.gaps.parked, func(p parkedPull) bool { return c.now > p.expiresAt })
 }

@@ -17,7 +17,11 @@ const (
 	stallTimeout = 2 * time.Second
 )
 
-type jumpState struct {
+// jumper decides when to abandon the gap after the head. A claim alone never moves the
+// head: a jump needs a block that a voter signed.
+type jumper struct {
+	*environment
+	gaps *gapTable
 	// progressAt is when the head last moved or had no known successor.
 	// availableAt is also renewed while a neighbor holds the next block.
 	progressAt, availableAt time.Duration
@@ -25,22 +29,18 @@ type jumpState struct {
 	// target is a peer's head, which is pulled to have a verified block to jump to.
 	target     blockID
 	retargetAt time.Duration
-	isDiverged bool
 }
 
-func (j *jumpState) noteProgress(now time.Duration) {
-	j.progressAt, j.availableAt, j.hasProgressed = now, now, true
-}
+func (j *jumper) noteProgress() { j.progressAt, j.availableAt, j.hasProgressed = j.now, j.now, true }
 
-// considerJump abandons the gap after the head if gossip cannot fill it. A claim
-// alone never moves the head: a jump needs a block that a voter signed.
-func (c *Core) considerJump() {
-	head, next := c.window.head, c.getNextID()
-	ahead := c.filterNeighbors(func(n *neighbor) bool { return c.isUsable(n) && n.summary.head.Compare(head) > 0 })
-	hasLaterBlock := c.window.highest != head && !c.window.isDiverged()
+// findJump returns the block to continue with if gossip cannot fill the gap, or nil.
+func (j *jumper) findJump() *block.Block {
+	head, next := j.window.head, j.window.getNextID()
+	ahead := j.neighbors.filter(func(n *neighbor) bool { return j.isUsable(n) && n.summary.head.Compare(head) > 0 })
+	hasLaterBlock := j.window.highest != head && !j.window.isDiverged()
 	if len(ahead) == 0 && !hasLaterBlock {
-		c.jump.progressAt, c.jump.availableAt = c.now, c.now
-		return
+		j.progressAt, j.availableAt = j.now, j.now
+		return nil
 	}
 	holderCount := 0
 	for _, n := range ahead {
@@ -50,40 +50,27 @@ func (c *Core) considerJump() {
 	}
 	// If no neighbor is ahead, the block is still on its way to all of them.
 	if holderCount > 0 || len(ahead) == 0 {
-		c.jump.availableAt = c.now
+		j.availableAt = j.now
 	}
 	timeout := unavailableTimeout
-	if !c.jump.hasProgressed {
+	if !j.hasProgressed {
 		timeout = initialUnavailableTimeout
 	}
 	// A claim of several holders gets longer: a largest block may be in transit.
-	isStalled := c.now-c.jump.progressAt > stallTimeout*time.Duration(min(max(holderCount, 1), 3))
-	canFillGap := c.now-c.jump.availableAt < timeout && !isStalled && !c.window.isFull()
+	isStalled := j.now-j.progressAt > stallTimeout*time.Duration(min(max(holderCount, 1), 3))
+	canFillGap := j.now-j.availableAt < timeout && !isStalled && !j.window.isFull()
 	// A restore supersedes this history even while surviving voters extend it.
 	if canFillGap &&
 		!slices.ContainsFunc(ahead, func(n *neighbor) bool { return n.summary.head.History > head.History }) {
-		return
+		return nil
 	}
 	if hasLaterBlock && !canFillGap {
-		c.jumpTo(c.window.findNewestRun())
-	} else if c.now >= c.jump.retargetAt {
-		c.jump.target = getBlockID(ahead[c.config.Random.IntN(len(ahead))].summary.head)
-		c.jump.retargetAt = c.now + unavailableTimeout
-		c.openGap(c.jump.target, 0)
+		return j.window.findNewestRun()
 	}
-}
-
-// jumpTo makes first the next block after the head.
-func (c *Core) jumpTo(first *block.Block) {
-	c.counters.Jumps++
-	c.config.Logger.Info("joining the live log", "history", first.History, "sequence", first.Sequence,
-		"previous_history", c.window.head.History, "previous_sequence", c.window.head.Sequence)
-	c.restartWindow(first.Previous())
-}
-
-func (c *Core) restartWindow(head block.Position) {
-	c.window.restartAt(head)
-	c.jump.noteProgress(c.now)
-	c.advanceHead()
-	c.expireGaps()
+	if j.now >= j.retargetAt {
+		j.target = getBlockID(ahead[j.config.Random.IntN(len(ahead))].summary.head)
+		j.retargetAt = j.now + unavailableTimeout
+		j.gaps.openGap(j.target, 0)
+	}
+	return nil
 }

@@ -11,7 +11,7 @@ import (
 
 // protocolVersion is the high four bits of a datagram's first byte. Within one
 // version, control messages may gain trailing fields, which readers ignore.
-const protocolVersion = 1
+const protocolVersion = 2
 
 type messageKind byte
 
@@ -21,8 +21,10 @@ const (
 	kindProbe
 	kindReply
 	kindPull
-	kindPrune
 )
+
+// maxControlSize is the capacity that holds a probe or a reply.
+const maxControlSize = 256
 
 // maxSequence keeps arithmetic on a peer's sequence numbers from overflowing.
 const maxSequence = math.MaxInt64
@@ -60,23 +62,41 @@ type shard struct {
 	id               blockID
 	blockSize, group int
 	index            uint8
-	// counter numbers the pushed shards of one link, to measure loss.
-	counter uint16
-	data    []byte
+	data             []byte
 }
+
+func (s *shard) getStripe() int { return getStripe(s.id, s.group, int(s.index)) }
 
 func appendShardHeader(buffer []byte, s *shard) []byte {
 	buffer = wire.AppendUvarints(append(buffer, byte(s.kind)), s.id.history, s.id.sequence, uint64(s.blockSize),
 		uint64(s.group))
-	return binary.LittleEndian.AppendUint16(append(buffer, s.index), s.counter)
+	return append(buffer, s.index)
 }
 
 func readShard(reader *wire.Reader, kind messageKind) shard {
 	s := shard{kind: kind, id: readBlockID(reader), blockSize: int(readBounded(reader, "block size", block.MaxSize))}
 	s.group = int(readBounded(reader, "group", uint64(countGroups(s.blockSize)-1)))
-	s.index, s.counter = reader.Byte(), reader.Uint16()
+	s.index = reader.Byte()
 	s.data = reader.Fixed(locateGroup(s.blockSize, s.group).getShardSize())
 	return s
+}
+
+const (
+	// maxDepth bounds the hops from a voter to a parent. In a cycle of parents the depth
+	// rises until it reaches that.
+	maxDepth = 6
+	noDepth  = maxDepth
+)
+
+// stripeDepths has the hops from a voter to a node for each stripe, or noDepth if the node
+// does not offer it.
+type stripeDepths [stripeCount]uint8
+
+func fillDepths(depth uint8) (depths stripeDepths) {
+	for stripe := range depths {
+		depths[stripe] = depth
+	}
+	return depths
 }
 
 // summary describes the blocks that a node can serve and its overlay position.
@@ -86,40 +106,51 @@ type summary struct {
 	// for each bit i of heldBeyond.
 	head              block.Position
 	first, heldBeyond uint64
-	// delay estimates the time from commit to arrival, or is unknownDelay.
-	delay time.Duration
-	// starvation is how late the node's process runs for lack of CPU.
-	starvation time.Duration
-	// detourCount is the most links outside the rank order on a path from a voter.
-	detourCount uint8
-	isLeader    bool
-	// isLeaf is set by a node that accepts no children.
-	isLeaf bool
+	depths            stripeDepths
+	load              load
+	// isBusy is set by a replica that should relay only if no other candidate can.
+	isBusy, isLeader bool
 }
 
 func appendSummary(buffer []byte, s *summary) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.labels.region)
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.labels.failureDomain)
 	buffer = wire.AppendUvarints(block.AppendPosition(buffer, s.head), s.first, s.heldBeyond)
-	buffer = append(appendDuration(appendDuration(buffer, s.delay), s.starvation), s.detourCount)
-	return wire.AppendBool(wire.AppendBool(buffer, s.isLeader), s.isLeaf)
+	buffer = append(appendDuration(append(buffer, s.depths[:]...), s.load.starvation), s.load.idlePercent)
+	return wire.AppendBool(wire.AppendBool(buffer, s.isBusy), s.isLeader)
 }
 
 func readSummary(reader *wire.Reader) summary {
-	return summary{
+	s := summary{
 		labels: labels{region: reader.Uint32(), failureDomain: reader.Uint32()},
 		head:   block.ReadPosition(reader), first: reader.Uvarint(), heldBeyond: reader.Uvarint(),
-		delay: readDuration(reader, unknownDelay), starvation: readDuration(reader, unknownDelay),
-		detourCount: reader.Enum(maxDetourCount), isLeader: reader.Bool(), isLeaf: reader.Bool(),
 	}
+	for stripe := range s.depths {
+		s.depths[stripe] = reader.Enum(noDepth)
+	}
+	s.load = load{readDuration(reader, maxTickLateness), reader.Enum(100)}
+	s.isBusy, s.isLeader = reader.Bool(), reader.Bool()
+	return s
 }
+
+// stripeRequest names the stripes of a subscription. backups is the subset that the child
+// also gets elsewhere, and that the parent may skip.
+type stripeRequest struct{ stripes, backups stripeSet }
+
+func appendStripeSets(buffer []byte, first, second stripeSet) []byte {
+	return binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(buffer, uint16(first)), uint16(second))
+}
+
+func readStripeSet(reader *wire.Reader) stripeSet { return stripeSet(reader.Uint16()) }
 
 // subscription is what a child asks one parent to push.
 type subscription struct {
-	stripes stripeSet
-	loss    lossRate
-	// isCritical asks for more parity; see Core.isCritical.
+	stripeRequest
+	loss lossRate
+	// isCritical asks for more parity, because a repair would be slow.
 	isCritical bool
+	// distance is the round trip, in distanceUnit, to the last receiver of these shards.
+	distance uint8
 }
 
 // probe asks for a reply, and replaces the sender's subscription: it is a graft,
@@ -132,30 +163,24 @@ type probe struct {
 
 func appendProbe(buffer []byte, p *probe) []byte {
 	buffer = appendSummary(binary.LittleEndian.AppendUint64(append(buffer, byte(kindProbe)), p.nonce), &p.summary)
-	return wire.AppendBool(append(buffer, byte(p.subscription.stripes), byte(p.subscription.loss)),
-		p.subscription.isCritical)
+	s := &p.subscription
+	buffer = append(appendStripeSets(buffer, s.stripes, s.backups), byte(s.loss), s.distance)
+	return wire.AppendBool(buffer, s.isCritical)
 }
 
 func readProbe(reader *wire.Reader) probe {
 	return probe{nonce: reader.Uint64(), summary: readSummary(reader), subscription: subscription{
-		stripes: stripeSet(reader.Enum(allStripes)), loss: lossRate(reader.Enum(maxLossRate)),
-		isCritical: reader.Bool(),
+		stripeRequest: stripeRequest{readStripeSet(reader), readStripeSet(reader)},
+		loss:          lossRate(reader.Enum(maxLossRate)), distance: reader.Byte(), isCritical: reader.Bool(),
 	}}
-}
-
-// offer tells one peer how it can obtain stripes.
-type offer struct {
-	spareCount uint8
-	// evictableRank is the rank of the child that a graft would evict, or zero.
-	evictableRank uint64
 }
 
 // reply answers the probe with the same nonce.
 type reply struct {
 	nonce   uint64
 	summary summary
-	granted stripeSet
-	offer   offer
+	// offered is the stripes that a further probe could get. It includes granted.
+	granted, offered stripeSet
 	// confirmed was the newest committed position at most confirmedAge before the
 	// reply. It is the zero Position if the sender knows no such bound.
 	confirmed    block.Position
@@ -164,14 +189,13 @@ type reply struct {
 
 func appendReply(buffer []byte, r *reply) []byte {
 	buffer = appendSummary(binary.LittleEndian.AppendUint64(append(buffer, byte(kindReply)), r.nonce), &r.summary)
-	buffer = binary.AppendUvarint(append(buffer, byte(r.granted), r.offer.spareCount), r.offer.evictableRank)
+	buffer = appendStripeSets(buffer, r.granted, r.offered)
 	return appendDuration(block.AppendPosition(buffer, r.confirmed), r.confirmedAge)
 }
 
 func readReply(reader *wire.Reader) reply {
 	return reply{
-		nonce: reader.Uint64(), summary: readSummary(reader), granted: stripeSet(reader.Enum(allStripes)),
-		offer:     offer{spareCount: reader.Byte(), evictableRank: reader.Uvarint()},
+		nonce: reader.Uint64(), summary: readSummary(reader), granted: readStripeSet(reader), offered: readStripeSet(reader),
 		confirmed: block.ReadPosition(reader), confirmedAge: readDuration(reader, never/2),
 	}
 }

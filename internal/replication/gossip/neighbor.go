@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// summaryLifetime is how long decisions rely on a summary.
-	summaryLifetime = 3 * time.Second
+	// summaryLifetime is how long decisions rely on a summary or an offer.
+	summaryLifetime = 4 * time.Second
 	// neighborExpiry drops the state of a peer without traffic. It is no shorter
 	// than banDuration and childLease.
 	neighborExpiry = 30 * time.Second
@@ -36,23 +36,19 @@ func hashLabels(info peer.Info) labels {
 	return labels{uint32(xxhash.Sum64String(info.Region)), uint32(xxhash.Sum64String(failureDomain))}
 }
 
-// computeRank orders the replicas of a region. Blocks flow from lower to higher
-// ranks, which keeps the overlay acyclic whatever each node knows of the fleet.
-func computeRank(name string) uint64 { return xxhash.Sum64String(name) }
-
 // neighbor is the state of a peer with recent traffic.
 type neighbor struct {
 	name    string
 	address netip.AddrPort
-	rank    uint64
 	isVoter bool
+	// member is nil unless the peer is a listed replica of this region.
+	member *member
 
-	summary                     summary
-	offer                       offer
+	summary summary
+	// offered is the stripes that the peer would have granted at offerAt.
+	offered                     stripeSet
 	heardAt, summaryAt, offerAt time.Duration
-	// delayChangedAt is when summary.delay last moved by more than half of replacementMargin.
-	delayChangedAt time.Duration
-	roundTrip      durationEstimator
+	roundTrip                   durationEstimator
 	// minRoundTrip follows decreases at once and increases slowly.
 	minRoundTrip time.Duration
 
@@ -66,32 +62,39 @@ type neighbor struct {
 
 	// The peer as a source of shards.
 	solicitedUntil time.Duration
-	// requested is the stripes of every probe from requestNonce on.
-	requested       stripeSet
-	requestNonce    uint64
-	graftedAt       time.Duration
-	lastPushed      blockID
-	receivedCounter uint16
-	assemblyBytes   int
-	// lateness is how much later its shards arrive than its summary predicts.
+	// requested has the stripes of every probe from requestNonce on.
+	requested     stripeRequest
+	requestNonce  uint64
+	lastPushed    blockID
+	assemblyBytes int
+	// lateness is the mean time from the completion of a block to its shard from this peer.
 	lateness time.Duration
+	// avoidedUntil is set when the peer did not push or grant what it offered.
+	avoidedUntil time.Duration
 
-	// The peer as a child. Invariant: it is in Core.children if and only if
+	// The peer as a child. Invariant: it is in downstream.children if and only if
 	// subscription has stripes.
 	subscription      subscription
 	subscriptionNonce uint64
 	subscribedAt      time.Duration
-	sentCounter       uint16
 }
 
-// holdsBlock reports whether n has claimed or pushed id.
+func (n *neighbor) isParent() bool { return n.requested.stripes != 0 }
+
+// holdsBlock reports whether n has claimed id. A voter also holds what it has pushed,
+// which a relay need not.
 func (n *neighbor) holdsBlock(id blockID) bool {
 	head := n.summary.head
 	if id.history != head.History || id.sequence < n.summary.first {
-		return id == n.lastPushed
+		return n.isVoter && id == n.lastPushed
 	}
 	return id.sequence <= head.Sequence || n.summary.heldBeyond>>(id.sequence-head.Sequence-1)&1 == 1 ||
-		(id.history == n.lastPushed.history && id.sequence <= n.lastPushed.sequence)
+		(n.isVoter && n.hasPushed(id))
+}
+
+// hasPushed reports whether n has pushed a shard of id or of a later block.
+func (n *neighbor) hasPushed(id blockID) bool {
+	return id.history == n.lastPushed.history && id.sequence <= n.lastPushed.sequence
 }
 
 func (n *neighbor) addRoundTrip(sample time.Duration) {
@@ -104,59 +107,38 @@ func (n *neighbor) addRoundTrip(sample time.Duration) {
 	n.minRoundTrip = min(sample, n.minRoundTrip+(sample-n.minRoundTrip)/256)
 }
 
-// getRetryTimeout returns the positive time after which an answer is overdue.
-func (n *neighbor) getRetryTimeout() time.Duration {
-	if !n.roundTrip.hasSample {
-		return defaultRetryTimeout
-	}
-	return min(n.roundTrip.getUpperBound(), n.minRoundTrip+silenceTimeout) + time.Millisecond
-}
-
 type neighborTable struct {
 	byName map[string]*neighbor
 	// all has the values of byName in a deterministic order.
 	all []*neighbor
 }
 
-func (c *Core) getNeighbor(info peer.Info) *neighbor {
-	n := c.neighbors.byName[info.Name]
-	if n == nil {
-		n = &neighbor{
-			name: info.Name, address: info.Address, rank: computeRank(info.Name), isVoter: info.Role == peer.Voter,
-			summary: summary{labels: hashLabels(info), delay: unknownDelay},
-			heardAt: longAgo, summaryAt: longAgo, offerAt: longAgo, probedAt: longAgo, solicitedUntil: longAgo,
-		}
-		c.neighbors.byName[n.name] = n
-		c.neighbors.all = append(c.neighbors.all, n)
+func (t *neighborTable) add(info peer.Info) *neighbor {
+	n := &neighbor{
+		name: info.Name, address: info.Address, isVoter: info.Role == peer.Voter,
+		summary: summary{labels: hashLabels(info), depths: fillDepths(noDepth)},
+		heardAt: minTime, summaryAt: minTime, offerAt: minTime, probedAt: minTime, solicitedUntil: minTime,
 	}
+	t.byName[n.name], t.all = n, append(t.all, n)
 	return n
 }
 
-func (c *Core) expireNeighbors() {
-	c.neighbors.all = slices.DeleteFunc(c.neighbors.all, func(n *neighbor) bool {
+// expire runs once in each maintenance interval.
+func (t *neighborTable) expire(now time.Duration) {
+	t.all = slices.DeleteFunc(t.all, func(n *neighbor) bool {
 		// A former parent is tried again once its lateness has decayed, with a
 		// half-life of 18 s.
 		n.lateness -= n.lateness / 512
-		isExpired := c.now-max(n.heardAt, n.probedAt) > neighborExpiry && n.requested|n.subscription.stripes == 0
+		isExpired := now-max(n.heardAt, n.probedAt) > neighborExpiry && !n.isParent() && n.subscription.stripes == 0
 		if isExpired {
-			delete(c.neighbors.byName, n.name)
+			delete(t.byName, n.name)
 		}
 		return isExpired
 	})
 }
 
-// isUsable reports whether n may serve as a source of blocks.
-func (c *Core) isUsable(n *neighbor) bool {
-	return c.now-n.summaryAt <= summaryLifetime && !n.isUnreachable && c.now >= n.bannedUntil
-}
-
-func (c *Core) isLocal(n *neighbor) bool { return n.summary.labels.region == c.labels.region }
-
-// isPredecessor reports whether n is a replica of this region with a lower rank.
-func (c *Core) isPredecessor(n *neighbor) bool { return !n.isVoter && c.isLocal(n) && n.rank < c.rank }
-
-func (c *Core) filterNeighbors(isIncluded func(*neighbor) bool) (included []*neighbor) {
-	for _, n := range c.neighbors.all {
+func (t *neighborTable) filter(isIncluded func(*neighbor) bool) (included []*neighbor) {
+	for _, n := range t.all {
 		if isIncluded(n) {
 			included = append(included, n)
 		}
@@ -164,12 +146,11 @@ func (c *Core) filterNeighbors(isIncluded func(*neighbor) bool) (included []*nei
 	return included
 }
 
-// findLowestCostNeighbor returns nil if every cost is never.
-func (c *Core) findLowestCostNeighbor(
-	getCost func(*neighbor) time.Duration,
-) (cheapest *neighbor, lowestCost time.Duration) {
-	lowestCost = never
-	for _, n := range c.neighbors.all {
+// findLowestCost returns nil if every cost is never.
+func (t *neighborTable) findLowestCost(getCost func(*neighbor) time.Duration) (*neighbor, time.Duration) {
+	var cheapest *neighbor
+	lowestCost := never
+	for _, n := range t.all {
 		if cost := getCost(n); cost < lowestCost {
 			cheapest, lowestCost = n, cost
 		}

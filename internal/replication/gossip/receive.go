@@ -7,26 +7,136 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // banDuration is how long a peer that sent wrong data is not used as a source.
 const banDuration = 30 * time.Second
 
+// maxPushedSpan is how far below the newest block a relay still pushes a completed one.
+const maxPushedSpan = 8
+
 var errWrongShard = errors.New("shard differs from the verified block")
 
-func (c *Core) handleShard(from *neighbor, s *shard) {
+// HandleDatagram processes a datagram from the peer with the authenticated Name,
+// Role and Address of from. It does not retain payload.
+func (c *Core) HandleDatagram(now time.Duration, from peer.Info, payload []byte) {
+	c.now = now
+	c.counters.DatagramsReceived++
+	c.counters.BytesReceived += uint64(len(payload))
+	if from.Name == c.config.Self.Name {
+		return
+	}
+	source := c.getNeighbor(from)
+	source.address, source.isVoter = from.Address, from.Role == peer.Voter
+	source.heardAt, source.isUnreachable = now, false
+	if err := c.dispatchMessage(source, payload); err != nil {
+		c.counters.MalformedDatagrams++
+		c.config.Logger.Debug("dropped a gossip datagram", "peer", from.Name, "error", err)
+	}
+	c.sender.flushShards()
+	c.prober.syncSubscriptions()
+}
+
+func (c *Core) dispatchMessage(from *neighbor, payload []byte) error {
+	reader := wire.NewReader(payload)
+	switch kind := messageKind(reader.Byte()); kind {
+	case kindPushedShard, kindPulledShard:
+		if message := readShard(reader, kind); reader.Finish() == nil {
+			c.handleShard(from, &message, payload)
+		}
+	case kindProbe:
+		if message := readProbe(reader); reader.Err() == nil {
+			c.handleProbe(from, &message)
+		}
+	case kindReply:
+		if message := readReply(reader); reader.Err() == nil {
+			c.handleReply(from, &message)
+		}
+	case kindPull:
+		if message := readPull(reader); reader.Err() == nil {
+			c.repairer.handlePull(from, message)
+		}
+	default:
+		reader.Failf("message type %#x is not in protocol version %d", byte(kind), protocolVersion)
+	}
+	return reader.Err()
+}
+
+func (c *Core) handleProbe(from *neighbor, message *probe) {
+	c.handleSummary(from, &message.summary)
+	offered := c.downstream.updateSubscription(from, message)
+	response := reply{
+		nonce: message.nonce, summary: c.buildSummary(), granted: from.subscription.stripes, offered: offered,
+	}
+	if newest := c.staleness.newest; newest.asOf != minTime {
+		response.confirmed, response.confirmedAge = newest.position, addDriftMargin(c.now-newest.asOf)
+	}
+	c.sendControl(from, appendReply(make([]byte, 0, maxControlSize), &response))
+}
+
+func (c *Core) handleReply(from *neighbor, message *reply) {
+	sentAt, isMatched := c.prober.matchReply(from, message.nonce)
+	if !isMatched {
+		return
+	}
+	c.handleSummary(from, &message.summary)
+	if message.confirmed.History != 0 && c.isUsable(from) {
+		// The peer measured the age after sentAt, so this time is not too late.
+		c.staleness.addConfirmation(confirmation{message.confirmed, sentAt - message.confirmedAge})
+	}
+	if message.nonce >= from.requestNonce {
+		from.unansweredCount = 0
+		from.offered, from.offerAt = message.offered, c.now
+		c.upstream.handleGrant(from, message.granted)
+	}
+}
+
+// handleSummary is the anti-entropy step: it schedules pulls for what from holds.
+func (c *Core) handleSummary(from *neighbor, received *summary) {
+	from.summary, from.summaryAt = *received, c.now
+	from.summary.isLeader = received.isLeader && from.isVoter
+	if c.window.contradicts(received.head) {
+		c.reportMismatch(from)
+	}
+	if !c.isUsable(from) || received.first > c.window.head.Sequence+maxRepairSpan {
+		return
+	}
+	delay := claimDelay
+	if !c.upstream.hasPush() && !c.voter.isSource {
+		delay = 0
+	}
+	c.gaps.openGapsThrough(received.head, delay)
+}
+
+func (c *Core) reportMismatch(from *neighbor) {
+	c.counters.HashMismatches++
+	from.summaryAt = minTime
+	if head := from.summary.head; c.now >= c.mismatchAlarmAt {
+		c.mismatchAlarmAt = c.now + banDuration
+		c.config.Logger.Error("a gossip peer has another block at the same position",
+			"peer", from.name, "history", head.History, "sequence", head.Sequence, "peer_hash", head.Hash)
+	}
+}
+
+// handleShard processes s, of which payload is the datagram.
+func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 	if c.now > from.solicitedUntil || c.now < from.bannedUntil {
 		return
 	}
-	if s.kind == kindPushedShard {
-		c.inbound.countShard(from, s)
-		c.measureLateness(from, s.id)
-	}
+	isFromParent := s.kind == kindPushedShard && c.upstream.notePushedShard(from, s)
 	if !c.window.isMissing(s.id) || (c.window.isDiverged() && s.id.history == c.window.head.History) {
 		return
 	}
-	g, a := c.findAssembly(from, s)
-	if a == nil || !a.addShard(from, s) {
+	g, a := c.gaps.findAssembly(from, s)
+	if a == nil {
+		return
+	}
+	if isFromParent {
+		c.downstream.relayShard(s, payload, &g.relayed)
+	}
+	if !a.addShard(from, s) {
 		return
 	}
 	g.progressAt = c.now
@@ -64,13 +174,8 @@ func (c *Core) completeAssembly(id blockID, g *gap, complete *assembly) {
 	}
 	c.inbound.meanBlockSize += (complete.blockSize - c.inbound.meanBlockSize) / 8
 	c.window.received = selectNewer(c.window.received, opened.Position())
+	c.upstream.noteCompletedBlock(opened, g.pushedAt == c.now)
 	c.acceptBlock(opened)
-	if g.attemptCount > 0 && len(complete.groups) > 1 {
-		// Repairs have overtaken a parent. The new head makes it skip the rest of its push.
-		for _, parent := range c.filterNeighbors(func(n *neighbor) bool { return n.requested != 0 }) {
-			c.sendProbe(parent)
-		}
-	}
 }
 
 // rejectAssembly discards an assembly that failed verification, and pulls the
@@ -95,7 +200,7 @@ func (c *Core) banNeighbor(n *neighbor, cause error) {
 			"error", cause)
 	}
 	n.bannedUntil = c.now + banDuration
-	c.dropParent(n)
+	c.upstream.dropParent(n)
 }
 
 // acceptBlock stores and forwards a verified block that was missing.
@@ -103,12 +208,20 @@ func (c *Core) acceptBlock(accepted *block.Block) {
 	if accepted.History > c.window.head.History {
 		c.jumpTo(accepted)
 	}
-	c.gaps.closeGap(getBlockID(accepted.Position()))
+	id := getBlockID(accepted.Position())
+	var relayed shardSet
+	if g := c.gaps.byID[id]; g != nil {
+		relayed = g.relayed
+	}
+	c.gaps.closeGap(id)
 	c.window.add(accepted, c.now)
-	c.enqueuePush(accepted)
-	c.answerParkedPulls(accepted)
+	// The children have long since pulled a block that so many have overtaken.
+	if c.voter.isSource || c.window.highest.Sequence-id.sequence < maxPushedSpan {
+		c.downstream.pushBlock(accepted, relayed)
+	}
+	c.repairer.answerParkedPulls(accepted)
 	c.advanceHead()
-	c.openGapsThrough(accepted.Position(), c.inbound.getRepairDelay())
+	c.gaps.openGapsThrough(accepted.Position(), c.inbound.getRepairDelay())
 	if c.window.isFull() {
 		c.window.trim(c.now)
 		c.considerJump()
@@ -119,14 +232,35 @@ func (c *Core) advanceHead() {
 	previous := c.window.head
 	c.window.advanceHead()
 	if c.window.head != previous {
-		c.jump.noteProgress(c.now)
+		c.jumper.noteProgress()
 	}
-	c.verifyConfirmations()
+	c.staleness.verifyConfirmations()
 	isDiverged := c.window.isDiverged()
-	if isDiverged && !c.jump.isDiverged {
+	if isDiverged && !c.hasDiverged {
 		c.counters.HashMismatches++
 		c.config.Logger.Error("the local log has diverged: the next signed block does not follow it",
 			"history", c.window.head.History, "sequence", c.window.head.Sequence, "hash", c.window.head.Hash)
 	}
-	c.jump.isDiverged = isDiverged
+	c.hasDiverged = isDiverged
+}
+
+func (c *Core) considerJump() {
+	if first := c.jumper.findJump(); first != nil {
+		c.jumpTo(first)
+	}
+}
+
+// jumpTo makes first the next block after the head.
+func (c *Core) jumpTo(first *block.Block) {
+	c.counters.Jumps++
+	c.config.Logger.Info("joining the live log", "history", first.History, "sequence", first.Sequence,
+		"previous_history", c.window.head.History, "previous_sequence", c.window.head.Sequence)
+	c.restartWindow(first.Previous())
+}
+
+func (c *Core) restartWindow(head block.Position) {
+	c.window.restartAt(head)
+	c.jumper.noteProgress()
+	c.advanceHead()
+	c.gaps.expireGaps()
 }

@@ -36,105 +36,120 @@ type parkedPull struct {
 	expiresAt time.Duration
 }
 
+// repairer sends pulls, and answers those of its peers.
+type repairer struct {
+	*environment
+	gaps     *gapTable
+	upstream *upstream
+	sender   *sender
+	// parked holds the pulls of peers for blocks that have not arrived yet.
+	parked []parkedPull
+}
+
 // requestRepairs pulls the gaps that push has stopped filling, oldest first.
-func (c *Core) requestRepairs() {
-	c.gaps.repairAt = never
-	budget, pushedAt := maxRequestedBytes, longAgo
-	if c.inbound.isCongested(c.now) && c.upstream.delay != unknownDelay {
-		budget = max(congestedRequestedBytes, 2*c.inbound.meanBlockSize)
+func (r *repairer) requestRepairs(jumpTarget blockID) {
+	r.gaps.repairAt = never
+	budget, pushedAt := maxRequestedBytes, minTime
+	if r.inbound.isCongested(r.now) && r.upstream.hasPush() {
+		budget = max(congestedRequestedBytes, 2*r.inbound.meanBlockSize)
 	}
 	visitGap := func(id blockID) {
-		g := c.gaps.byID[id]
+		g := r.gaps.byID[id]
 		if g == nil {
 			return
 		}
 		// Parents push in order: while an earlier block progresses, the shards of
 		// this one may still be queued behind it.
 		pushedAt = max(pushedAt, g.pushedAt)
-		dueAt := max(g.retryAt, max(pushedAt, g.progressAt)+c.getIdleTimeout(g))
-		if c.now >= dueAt {
-			c.pullGap(id, g)
+		dueAt := max(g.retryAt, max(pushedAt, g.progressAt)+r.getIdleTimeout(g))
+		if r.now >= dueAt {
+			r.pullGap(id, g)
 			dueAt = g.retryAt
 		}
 		budget -= g.requestedBytes
-		c.gaps.repairAt = min(c.gaps.repairAt, dueAt)
+		r.gaps.repairAt = min(r.gaps.repairAt, dueAt)
 	}
-	visitGap(c.jump.target)
-	if c.window.isDiverged() {
+	visitGap(jumpTarget)
+	if r.window.isDiverged() {
 		return
 	}
-	for id := c.getNextID(); id.sequence <= c.window.head.Sequence+maxRepairSpan && budget > 0; id.sequence++ {
+	for id := r.window.getNextID(); id.sequence <= r.window.head.Sequence+maxRepairSpan && budget > 0; id.sequence++ {
 		visitGap(id)
 	}
 	if budget <= 0 {
-		c.gaps.repairAt = min(c.gaps.repairAt, c.now+minRepairDelay)
+		r.gaps.repairAt = min(r.gaps.repairAt, r.now+minRepairDelay)
 	}
 }
 
 // getIdleTimeout returns how long g must receive nothing before it is pulled.
-func (c *Core) getIdleTimeout(g *gap) time.Duration {
-	if c.inbound.isBursting(c.now) || (len(g.assemblies) == 1 && len(g.assemblies[0].groups) > 1) {
-		return c.inbound.getRepairDelay() + pacingAllowance
+func (r *repairer) getIdleTimeout(g *gap) time.Duration {
+	if r.inbound.isBursting(r.now) || (len(g.assemblies) == 1 && len(g.assemblies[0].groups) > 1) {
+		return r.inbound.getRepairDelay() + pacingAllowance
 	}
-	return c.inbound.getRepairDelay()
+	return r.inbound.getRepairDelay()
 }
 
-func (c *Core) pullGap(id blockID, g *gap) {
-	holder := c.selectHolder(id, g.lastHolder)
+func (r *repairer) pullGap(id blockID, g *gap) {
+	holder := r.selectHolder(id, g, g.lastHolder)
 	if holder == nil {
-		g.retryAt, g.requestedBytes = c.now+maintenanceInterval, 0
+		g.retryAt, g.requestedBytes = r.now+maintenanceInterval, 0
 		return
 	}
-	c.sendPull(holder, id, g)
-	timeout := holder.getRetryTimeout()
-	if g.requestedBytes <= maxHedgedBytes && c.upstream.delay != unknownDelay && !c.inbound.isCongested(c.now) {
-		for _, n := range c.selectHedges(id, holder) {
-			c.sendPull(n, id, g)
-			timeout = min(timeout, n.getRetryTimeout())
+	r.sendPull(holder, id, g)
+	timeout := r.getRetryTimeout(holder)
+	if g.requestedBytes <= maxHedgedBytes && r.upstream.hasPush() && !r.inbound.isCongested(r.now) {
+		for _, n := range r.selectHedges(id, g, holder) {
+			r.sendPull(n, id, g)
+			timeout = min(timeout, r.getRetryTimeout(n))
 		}
 	}
 	// The backoff keeps repairs from adding to the congestion that caused them.
-	g.retryAt = c.now + timeout + minRepairDelay<<min(g.attemptCount, 6)
+	g.retryAt = r.now + timeout + minRepairDelay<<min(g.attemptCount, 6)
 	g.attemptCount++
 	g.lastHolder = holder
 }
 
 // selectHolder returns a near neighbor that holds id. It returns avoided only if
 // there is no other, and nil if there is none.
-func (c *Core) selectHolder(id blockID, avoided *neighbor) *neighbor {
-	holder, _ := c.findLowestCostNeighbor(func(n *neighbor) time.Duration {
+func (r *repairer) selectHolder(id blockID, g *gap, avoided *neighbor) *neighbor {
+	holder, _ := r.neighbors.findLowestCost(func(n *neighbor) time.Duration {
+		// A relay that has forwarded a shard of id has probably completed it by now. If
+		// that guess has failed, its whole group may lack the block.
+		isLikely := n.holdsBlock(id) || (n.hasPushed(id) && id.sequence >= n.summary.first)
 		switch {
-		case !c.isUsable(n) || !n.holdsBlock(id):
+		case !r.isUsable(n) || !isLikely:
 			return never
 		case n == avoided:
 			return never - 1
+		case g.attemptCount > 0 && !n.holdsBlock(id):
+			return never - 2
 		}
 		// The random factor spreads pulls over holders at similar distances.
-		timeout := n.getRetryTimeout()
-		return timeout + time.Duration(c.config.Random.Int64N(int64(timeout)))
+		timeout := r.getRetryTimeout(n) + n.summary.load.starvation
+		return timeout + time.Duration(r.config.Random.Int64N(int64(timeout)))
 	})
 	return holder
 }
 
 // selectHedges returns whom to ask besides holder. If holder is in another
 // region, neighbors in this one will probably have the block before it answers.
-func (c *Core) selectHedges(id blockID, holder *neighbor) []*neighbor {
-	if !c.isLocal(holder) {
-		local := c.filterNeighbors(func(n *neighbor) bool { return c.isLocal(n) && c.isUsable(n) })
-		c.config.Random.Shuffle(len(local), func(i, j int) { local[i], local[j] = local[j], local[i] })
+func (r *repairer) selectHedges(id blockID, g *gap, holder *neighbor) []*neighbor {
+	if !r.isLocal(holder) {
+		local := r.neighbors.filter(func(n *neighbor) bool { return r.isLocal(n) && r.isUsable(n) })
+		r.config.Random.Shuffle(len(local), func(i, j int) { local[i], local[j] = local[j], local[i] })
 		if len(local) > 0 {
 			return local[:min(len(local), 2)]
 		}
 	}
-	if second := c.selectHolder(id, holder); second != holder {
+	if second := r.selectHolder(id, g, holder); second != holder {
 		return []*neighbor{second}
 	}
 	return nil
 }
 
-func (c *Core) sendPull(to *neighbor, id blockID, g *gap) {
-	request := pull{id: id, loss: c.inbound.getLossRate()}
-	g.requestedBytes = max(c.inbound.meanBlockSize, maxShardSize)
+func (r *repairer) sendPull(to *neighbor, id blockID, g *gap) {
+	request := pull{id: id, loss: r.inbound.getLossRate()}
+	g.requestedBytes = max(r.inbound.meanBlockSize, maxShardSize)
 	usable := slices.DeleteFunc(slices.Clone(g.assemblies), func(a *assembly) bool {
 		return a.isExclusive && a.creator != to
 	})
@@ -144,9 +159,9 @@ func (c *Core) sendPull(to *neighbor, id blockID, g *gap) {
 		})
 		g.addMissingRanges(&request, fullest)
 	}
-	to.solicitedUntil = c.now + solicitationTimeout
-	c.counters.PullsSent++
-	c.sendControl(to, appendPull(c.controlBuffer[:0], &request))
+	to.solicitedUntil = r.now + solicitationTimeout
+	r.counters.PullsSent++
+	r.sendControl(to, appendPull(nil, &request))
 }
 
 // addMissingRanges narrows request to the shards that complete a.
@@ -166,21 +181,25 @@ func (g *gap) addMissingRanges(request *pull, a *assembly) {
 	g.nextOffset += uint8(largestCount)
 }
 
-func (c *Core) handlePull(from *neighbor, request pull) {
-	if held, isHeld := c.window.getBlock(request.id); isHeld {
-		c.enqueueResponse(from, held.block, request)
-	} else if c.window.isMissing(request.id) && len(c.gaps.parked) < maxParkedPulls {
-		c.gaps.parked = append(c.gaps.parked, parkedPull{from, request, c.now + parkTimeout})
+func (r *repairer) handlePull(from *neighbor, request pull) {
+	if held, isHeld := r.window.getBlock(request.id); isHeld {
+		r.sender.enqueueResponse(from, held.block, request)
+	} else if r.window.isMissing(request.id) && len(r.parked) < maxParkedPulls {
+		r.parked = append(r.parked, parkedPull{from, request, r.now + parkTimeout})
 	}
 }
 
-func (c *Core) answerParkedPulls(arrived *block.Block) {
-	c.gaps.parked = slices.DeleteFunc(c.gaps.parked, func(p parkedPull) bool {
+func (r *repairer) answerParkedPulls(arrived *block.Block) {
+	r.parked = slices.DeleteFunc(r.parked, func(p parkedPull) bool {
 		isAnswered := p.request.id == getBlockID(arrived.Position())
 		// The requester also pulled from a holder, so a large response would be wasted.
 		if isAnswered && (len(p.request.ranges) > 0 || len(arrived.Bytes()) <= maxGroupSize) {
-			c.enqueueResponse(p.from, arrived, p.request)
+			r.sender.enqueueResponse(p.from, arrived, p.request)
 		}
 		return isAnswered
 	})
+}
+
+func (r *repairer) expireParkedPulls() {
+	r.parked = slices.DeleteFunc(r.parked, func(p parkedPull) bool { return r.now > p.expiresAt })
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +21,7 @@ const (
 	publishQueueSize = 4096
 	// deliverRetryInterval paces the retries of a store that fails, as on a full disk.
 	deliverRetryInterval = 250 * time.Millisecond
+	idleSampleInterval   = time.Second
 
 	// This fails to compile if a shard does not fit in a datagram.
 	_ = uint(transport.MaxDatagramPayload - maxShardSize - maxShardHeaderSize)
@@ -45,6 +45,9 @@ type Config struct {
 	// OnDiverge, if not nil, is called repeatedly while a signed block contradicts the
 	// local log at head. It must not block.
 	OnDiverge func(head block.Position)
+	// ReadIdleTime, if not nil, returns the total idle time of the cores that this process
+	// may use, or zero if that is unknown.
+	ReadIdleTime func() time.Duration
 	// These fields are those of CoreConfig.
 	UplinkBytesPerSecond int64
 	DisablePush          bool
@@ -85,9 +88,6 @@ func NewRunner(config Config) *Runner {
 	}
 	r.core = NewCore(CoreConfig{
 		Self: config.Self, Applied: config.Log.Head(), OpenBlock: NewBlockOpener(config.Verifier),
-		Send: func(to netip.AddrPort, payloads ...[]byte) {
-			config.Endpoint.SendDatagrams(to, transport.ChannelGossip, payloads...)
-		},
 		Random:               rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		UplinkBytesPerSecond: config.UplinkBytesPerSecond, DisablePush: config.DisablePush, Logger: config.Logger,
 	}, 0)
@@ -106,6 +106,9 @@ func (r *Runner) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { r.runStoreLoop(ctx) })
+	if r.config.ReadIdleTime != nil {
+		group.Go(func() { r.sampleIdleTime(ctx) })
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -143,16 +146,29 @@ func (r *Runner) updateCore(update func(now time.Duration)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	update(r.clock.readTime())
+	r.sendDatagrams()
 	if deadline := r.core.NextDeadline(); deadline != r.timerDeadline {
 		r.timerDeadline = deadline
 		r.timer.Reset(deadline - r.clock.readTime())
 	}
 	r.exportState()
-	if r.core.jump.isDiverged && r.core.window.isDiverged() && r.config.OnDiverge != nil {
+	if r.core.hasDiverged && r.core.window.isDiverged() && r.config.OnDiverge != nil {
 		r.config.OnDiverge(r.core.window.head)
 	}
 	if r.core.NextDelivery() != nil {
 		syncutil.Notify(r.deliverable)
+	}
+}
+
+func (r *Runner) sendDatagrams() {
+	var payloads [][]byte
+	datagrams := r.core.TakeDatagrams()
+	for i, datagram := range datagrams {
+		payloads = append(payloads, datagram.Payload)
+		if i+1 == len(datagrams) || datagrams[i+1].To != datagram.To {
+			r.config.Endpoint.SendDatagrams(datagram.To, transport.ChannelGossip, payloads...)
+			payloads = payloads[:0]
+		}
 	}
 }
 
@@ -166,6 +182,21 @@ func (r *Runner) exportState() {
 	}
 	if exported := r.knownHead.Load(); exported == nil || *exported != r.core.KnownHead() {
 		r.knownHead.Store(new(r.core.KnownHead()))
+	}
+}
+
+func (r *Runner) sampleIdleTime(ctx context.Context) {
+	previous, previousAt := r.config.ReadIdleTime(), time.Now()
+	for ticks := time.Tick(idleSampleInterval); previous > 0; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		current := r.config.ReadIdleTime()
+		idleCores := (current - previous).Seconds() / time.Since(previousAt).Seconds()
+		previous, previousAt = current, time.Now()
+		r.updateCore(func(time.Duration) { r.core.NoteIdleCores(idleCores) })
 	}
 }
 

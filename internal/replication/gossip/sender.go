@@ -15,7 +15,12 @@ const (
 	// pacingQuantum is the least time between two wakeups of a paced sender.
 	pacingQuantum = time.Millisecond
 
-	// maxQueuedPushBytes bounds the blocks that await a push. The oldest are
+	// Backup stripes get 1/backupRateDivisor of the egress rate, averaged over backupBurst.
+	// That covers the rated load, and leaves a burst of log the voter's CPU and link.
+	backupRateDivisor = 10
+	backupBurst       = 100 * time.Millisecond
+
+	// maxQueuedPushBytes bounds the shards that await a push. The oldest are
 	// dropped, and children pull them elsewhere.
 	maxQueuedPushBytes = 32 << 20
 	// Pulls beyond these limits are dropped, and the requester tries another holder.
@@ -34,27 +39,43 @@ func getEgressRate(role peer.Role, uplink int64) int64 {
 	return uplink * 84 / 100
 }
 
-// transfer is a queued block. It is sent in steps of one group to one peer.
-type transfer struct {
-	block    *block.Block
-	queuedAt time.Duration
-	// step is the next group, or the next index of request.ranges.
-	step int
-	// childIndex is the next receiver of a push.
-	childIndex int
-	// to and request are set for the response to a pull.
-	to      *neighbor
-	request pull
+type encodedShard struct {
+	index   uint8
+	payload []byte
 }
 
-type transferQueue []*transfer
+// push is shards of one group. It is sent in steps of one child.
+type push struct {
+	id               blockID
+	group, dataCount int
+	shards           []encodedShard
+	childIndex       int
+}
 
-func (q *transferQueue) removeFirst() {
-	(*q)[0] = nil
+func (p *push) countBytes() int { return len(p.shards) * len(p.shards[0].payload) }
+
+// response answers a pull. It is sent in steps of one group.
+type response struct {
+	to      *neighbor
+	block   *block.Block
+	request pull
+	// step is the next group, or the next index of request.ranges.
+	step int
+}
+
+type queueEntry[T any] struct {
+	value    *T
+	queuedAt time.Duration
+}
+
+type sendQueue[T any] []queueEntry[T]
+
+func (q *sendQueue[T]) removeFirst() {
+	(*q)[0].value = nil
 	*q = (*q)[1:]
 }
 
-func (q transferQueue) getBacklog(now time.Duration) time.Duration {
+func (q sendQueue[T]) getBacklog(now time.Duration) time.Duration {
 	if len(q) == 0 {
 		return 0
 	}
@@ -64,14 +85,16 @@ func (q transferQueue) getBacklog(now time.Duration) time.Duration {
 // sender paces all shards. Its queues take turns, so that a repair never waits
 // for a large block, and pulls cannot stop the push.
 type sender struct {
+	*environment
 	bytesPerSecond int64
-	// busyUntil is when the bytes sent so far have left at bytesPerSecond.
-	busyUntil                    time.Duration
-	pushes, repairs, wholeBlocks transferQueue
-	queuedPushBytes              int
-	// payloads are the datagrams of the current step. They alias buffer.
-	payloads [][]byte
-	buffer   []byte
+	// busyUntil is when the bytes sent so far have left at bytesPerSecond, and
+	// backupsBusyUntil the same for the backups and their share of it.
+	busyUntil, backupsBusyUntil time.Duration
+	// children is maintained by downstream.
+	children             []*neighbor
+	pushes               sendQueue[push]
+	repairs, wholeBlocks sendQueue[response]
+	queuedPushBytes      int
 }
 
 func (s *sender) isIdle() bool { return len(s.pushes)+len(s.repairs)+len(s.wholeBlocks) == 0 }
@@ -83,136 +106,114 @@ func (s *sender) getDeadline() time.Duration {
 	return s.busyUntil + pacingQuantum
 }
 
-func (s *sender) getPushBacklog(now time.Duration) time.Duration { return s.pushes.getBacklog(now) }
-
 func (s *sender) getSendTime(byteCount int) time.Duration {
 	return time.Duration(int64(byteCount) * int64(time.Second) / s.bytesPerSecond)
 }
 
 func (s *sender) removeFirstPush() {
-	s.queuedPushBytes -= len(s.pushes[0].block.Bytes())
+	s.queuedPushBytes -= s.pushes[0].value.countBytes()
 	s.pushes.removeFirst()
 }
 
-func (c *Core) enqueuePush(pushed *block.Block) {
-	if len(c.children) == 0 {
-		return
-	}
-	c.sender.pushes = append(c.sender.pushes, &transfer{block: pushed, queuedAt: c.now})
-	c.sender.queuedPushBytes += len(pushed.Bytes())
-	for c.sender.queuedPushBytes > maxQueuedPushBytes {
-		c.sender.removeFirstPush()
-		c.counters.PushesDropped++
+func (s *sender) enqueuePush(queued *push) {
+	s.pushes = append(s.pushes, queueEntry[push]{queued, s.now})
+	s.queuedPushBytes += queued.countBytes()
+	for s.queuedPushBytes > maxQueuedPushBytes {
+		s.removeFirstPush()
+		s.counters.PushesDropped++
 	}
 }
 
-func (c *Core) enqueueResponse(to *neighbor, requested *block.Block, request pull) {
-	queue, backlog := &c.sender.repairs, c.sender.repairs.getBacklog(c.now)
+func (s *sender) enqueueResponse(to *neighbor, requested *block.Block, request pull) {
+	queue, backlog := &s.repairs, s.repairs.getBacklog(s.now)
 	if len(request.ranges) == 0 || request.blockSize != len(requested.Bytes()) {
 		request.ranges = nil
-		queue, backlog = &c.sender.wholeBlocks,
-			max(c.sender.wholeBlocks.getBacklog(c.now), c.sender.getPushBacklog(c.now))
+		queue, backlog = &s.wholeBlocks, max(s.wholeBlocks.getBacklog(s.now), s.pushes.getBacklog(s.now))
 	}
 	peerCount := 0
 	for _, queued := range *queue {
-		if queued.to == to {
-			if queued.block == requested {
+		if queued.value.to == to {
+			if queued.value.block == requested {
 				return
 			}
 			peerCount++
 		}
 	}
 	if backlog > maxResponseBacklog || len(*queue) >= maxQueuedResponses || peerCount >= maxQueuedResponsesPerPeer {
-		c.counters.PullsDropped++
+		s.counters.PullsDropped++
 		return
 	}
-	c.counters.PullsServed++
-	*queue = append(*queue, &transfer{block: requested, queuedAt: c.now, to: to, request: request})
+	s.counters.PullsServed++
+	*queue = append(*queue, queueEntry[response]{&response{to: to, block: requested, request: request}, s.now})
 }
 
 // flushShards sends queued shards as far as the egress rate allows.
-func (c *Core) flushShards() {
-	s := &c.sender
-	for !s.isIdle() && s.busyUntil <= c.now {
-		s.busyUntil = max(s.busyUntil, c.now-min(pacingBurst, s.getSendTime(maxBurstBytes)))
-		if len(s.repairs) > 0 && c.sendRepairStep(s.repairs[0]) {
+func (s *sender) flushShards() {
+	for !s.isIdle() && s.busyUntil <= s.now {
+		s.busyUntil = max(s.busyUntil, s.now-min(pacingBurst, s.getSendTime(maxBurstBytes)))
+		if len(s.repairs) > 0 && s.sendRepairStep(s.repairs[0].value) {
 			s.repairs.removeFirst()
 		}
-		if len(s.pushes) > 0 && c.sendPushStep(s.pushes[0]) {
+		if len(s.pushes) > 0 && s.sendPushStep(s.pushes[0].value) {
 			s.removeFirstPush()
 		}
-		if len(s.wholeBlocks) > 0 && c.sendWholeBlockStep(s.wholeBlocks[0]) {
+		if len(s.wholeBlocks) > 0 && s.sendWholeBlockStep(s.wholeBlocks[0].value) {
 			s.wholeBlocks.removeFirst()
 		}
 	}
 }
 
-func (c *Core) sendPushStep(t *transfer) (isDone bool) {
-	blockSize := len(t.block.Bytes())
-	if t.childIndex < len(c.children) && !c.isPushObsolete(t, c.children[t.childIndex]) {
-		child := c.children[t.childIndex]
-		// The rotation spreads the shards that do not divide evenly over all stripes.
-		rotation := int(t.block.Sequence%stripeCount) + t.step
-		for index := range child.subscription.countShards(locateGroup(blockSize, t.step).getDataCount()) {
-			if child.subscription.stripes.contains((index + rotation) % stripeCount) {
-				child.sentCounter++
-				c.sender.addShard(t.block, shard{
-					kind: kindPushedShard, group: t.step, index: uint8(index), counter: child.sentCounter,
-				})
-			}
+func (s *sender) sendShard(to *neighbor, payload []byte) {
+	s.sendDatagram(to, payload)
+	s.busyUntil += s.getSendTime(len(payload))
+}
+
+func (s *sender) sendPushStep(p *push) (isDone bool) {
+	if p.childIndex < len(s.children) {
+		s.pushToChild(p, s.children[p.childIndex])
+	}
+	p.childIndex++
+	return p.childIndex >= len(s.children)
+}
+
+func (s *sender) pushToChild(p *push, child *neighbor) {
+	if child.summary.head.History == p.id.history && child.summary.head.Sequence >= p.id.sequence {
+		return
+	}
+	shardCount := child.subscription.countShards(p.dataCount)
+	for _, encoded := range p.shards {
+		stripe := getStripe(p.id, p.group, int(encoded.index))
+		if int(encoded.index) < shardCount && child.subscription.stripes.contains(stripe) &&
+			(!child.subscription.backups.contains(stripe) || s.reserveBackup(len(encoded.payload))) {
+			s.sendShard(child, encoded.payload)
 		}
-		c.sendShards(child)
 	}
-	t.childIndex++
-	if t.childIndex >= len(c.children) {
-		t.childIndex = 0
-		t.step++
-	}
-	return t.step == countGroups(blockSize)
 }
 
-// isPushObsolete reports whether child has got the block elsewhere while t was
-// queued. Skipping such pushes drains a backlog sooner.
-func (c *Core) isPushObsolete(t *transfer, child *neighbor) bool {
-	return c.now > t.queuedAt && child.summary.head.Compare(t.block.Position()) >= 0
+// reserveBackup reports whether the backups' share of the egress rate has room for byteCount.
+func (s *sender) reserveBackup(byteCount int) bool {
+	if s.backupsBusyUntil > s.now {
+		return false
+	}
+	s.backupsBusyUntil = max(s.backupsBusyUntil, s.now-backupBurst) + backupRateDivisor*s.getSendTime(byteCount)
+	return true
 }
 
-func (c *Core) sendRepairStep(t *transfer) (isDone bool) {
-	requested := t.request.ranges[t.step]
+func (s *sender) sendRepairStep(r *response) (isDone bool) {
+	requested := r.request.ranges[r.step]
 	for i := range requested.count {
-		c.sender.addShard(t.block, shard{
-			kind: kindPulledShard, group: requested.group, index: firstRepairIndex | (requested.offset + i),
-		})
+		s.sendShard(r.to, encodeShard(kindPulledShard, r.block, requested.group, firstRepairIndex|(requested.offset+i)))
 	}
-	c.sendShards(t.to)
-	t.step++
-	return t.step == len(t.request.ranges)
+	r.step++
+	return r.step == len(r.request.ranges)
 }
 
-func (c *Core) sendWholeBlockStep(t *transfer) (isDone bool) {
-	dataCount := locateGroup(len(t.block.Bytes()), t.step).getDataCount()
-	for index := range dataCount + t.request.loss.countParity(dataCount, pullFailureProbability) {
-		c.sender.addShard(t.block, shard{kind: kindPulledShard, group: t.step, index: uint8(index)})
+func (s *sender) sendWholeBlockStep(r *response) (isDone bool) {
+	size := len(r.block.Bytes())
+	dataCount := locateGroup(size, r.step).getDataCount()
+	for index := range uint8(dataCount + r.request.loss.countParity(dataCount, pullFailureProbability)) {
+		s.sendShard(r.to, encodeShard(kindPulledShard, r.block, r.step, index))
 	}
-	c.sendShards(t.to)
-	t.step++
-	return t.step == countGroups(len(t.block.Bytes()))
-}
-
-// addShard encodes the shard of source that header selects.
-func (s *sender) addShard(source *block.Block, header shard) {
-	header.id, header.blockSize = blockID{source.History, source.Sequence}, len(source.Bytes())
-	start := len(s.buffer)
-	s.buffer = appendShardData(appendShardHeader(s.buffer, &header), source.Bytes(), header.group, header.index)
-	s.payloads = append(s.payloads, s.buffer[start:])
-}
-
-// sendShards sends the shards of addShard in one batch.
-func (c *Core) sendShards(to *neighbor) {
-	s := &c.sender
-	c.config.Send(to.address, s.payloads...)
-	c.counters.DatagramsSent += uint64(len(s.payloads))
-	c.counters.BytesSent += uint64(len(s.buffer))
-	s.busyUntil += s.getSendTime(len(s.buffer))
-	s.payloads, s.buffer = s.payloads[:0], s.buffer[:0]
+	r.step++
+	return r.step == countGroups(size)
 }

@@ -14,9 +14,9 @@ const (
 	// claimTimeout is how long a peer's head may stay unproven before it no longer
 	// keeps this node from being current.
 	claimTimeout = 2 * time.Second
-	// currencyTimeout is how far a current node may trail its peers: the
+	// freshnessTimeout is how far a current node may trail its peers: the
 	// freshness promise.
-	currencyTimeout = 3 * time.Second
+	freshnessTimeout = 3 * time.Second
 )
 
 // confirmation states that no block after position was committed before the local
@@ -35,11 +35,12 @@ func addDriftMargin(elapsed time.Duration) time.Duration {
 // stalenessTracker moves each confirmation from unverified (beyond the head) to
 // unapplied (beyond the store) to appliedAsOf.
 type stalenessTracker struct {
+	*environment
 	unverified []confirmation
 	// Invariant: asOf ascends.
 	unapplied []confirmation
 	// newest is the verified confirmation that replies pass on. Its asOf and
-	// appliedAsOf are longAgo while unknown.
+	// appliedAsOf are minTime while unknown.
 	newest      confirmation
 	appliedAsOf time.Duration
 
@@ -52,21 +53,14 @@ type stalenessTracker struct {
 	reachedTargetAt time.Duration
 }
 
-func newStalenessTracker() stalenessTracker {
-	return stalenessTracker{
-		newest: confirmation{asOf: longAgo}, appliedAsOf: longAgo, targetAt: longAgo, reachedTargetAt: longAgo,
+func newStalenessTracker(e *environment) *stalenessTracker {
+	return &stalenessTracker{
+		environment: e,
+		newest:      confirmation{asOf: minTime}, appliedAsOf: minTime, targetAt: minTime, reachedTargetAt: minTime,
 	}
 }
 
-// Confirm starts the staleness chain on the leader: a majority has confirmed that
-// position was the newest committed state at asOf.
-func (c *Core) Confirm(now time.Duration, position block.Position, asOf time.Duration) {
-	c.now = now
-	c.addConfirmation(confirmation{position, min(asOf, now)})
-}
-
-func (c *Core) addConfirmation(added confirmation) {
-	s := &c.staleness
+func (s *stalenessTracker) addConfirmation(added confirmation) {
 	if added.asOf <= s.newest.asOf {
 		return
 	}
@@ -74,25 +68,24 @@ func (c *Core) addConfirmation(added confirmation) {
 		s.unverified = slices.Delete(s.unverified, 0, 1)
 	}
 	s.unverified = append(s.unverified, added)
-	c.verifyConfirmations()
+	s.verifyConfirmations()
 }
 
 // verifyConfirmations accepts the confirmations that the head has reached. Only
 // those are passed on, so a position that does not exist spreads no further.
-func (c *Core) verifyConfirmations() {
-	s := &c.staleness
+func (s *stalenessTracker) verifyConfirmations() {
 	s.unverified = slices.DeleteFunc(s.unverified, func(candidate confirmation) bool {
-		if candidate.position.Compare(c.window.head) > 0 {
+		if candidate.position.Compare(s.window.head) > 0 {
 			return false
 		}
-		if candidate.asOf > s.newest.asOf && candidate.position.History == c.window.head.History &&
-			!c.window.contradicts(candidate.position) {
+		if candidate.asOf > s.newest.asOf && candidate.position.History == s.window.head.History &&
+			!s.window.contradicts(candidate.position) {
 			s.newest = candidate
 			s.unapplied = append(s.unapplied[:min(len(s.unapplied), maxConfirmations-1)], candidate)
 		}
 		return true
 	})
-	s.noteApplied(c.window.applied)
+	s.noteApplied(s.window.applied)
 }
 
 func (s *stalenessTracker) noteApplied(applied block.Position) {
@@ -105,51 +98,40 @@ func (s *stalenessTracker) noteApplied(applied block.Position) {
 	})
 }
 
-// updateCurrency tracks how long ago the peers had nothing newer than the store
+// updateFreshness tracks how long ago the peers had nothing newer than the store
 // has now. Under load the store never equals their heads at one instant.
-func (c *Core) updateCurrency() {
-	s := &c.staleness
+func (s *stalenessTracker) updateFreshness() {
 	switch {
-	case s.appliedAsOf == longAgo:
+	case s.appliedAsOf == minTime:
 		return
-	case c.window.applied.Compare(s.target) >= 0:
+	case s.window.applied.Compare(s.target) >= 0:
 		s.reachedTargetAt = s.targetAt
-	case c.now-s.targetAt < claimTimeout:
+	case s.now-s.targetAt < claimTimeout:
 		return
-	case c.window.highest.Compare(s.target) < 0:
-		s.claimant.unprovenUntil = c.now + banDuration
+	case s.window.highest.Compare(s.target) < 0:
+		s.claimant.unprovenUntil = s.now + banDuration
 	}
-	s.target, s.targetAt, s.claimant = c.window.highest, c.now, nil
-	for _, n := range c.neighbors.all {
-		if c.isUsable(n) && c.now >= n.unprovenUntil && n.summary.head.Compare(s.target) > 0 {
+	s.target, s.targetAt, s.claimant = s.window.highest, s.now, nil
+	for _, n := range s.neighbors.all {
+		if s.isUsable(n) && s.now >= n.unprovenUntil && n.summary.head.Compare(s.target) > 0 {
 			s.target, s.claimant = n.summary.head, n
 		}
 	}
-	if c.window.applied.Compare(s.target) >= 0 {
-		s.reachedTargetAt = c.now
+	if s.window.applied.Compare(s.target) >= 0 {
+		s.reachedTargetAt = s.now
 	}
 }
 
-// Staleness returns an upper bound on how long ago the applied state was the
-// newest committed state, or false if no bound is known.
-func (c *Core) Staleness(now time.Duration) (time.Duration, bool) {
-	return computeStaleness(now, c.staleness.appliedAsOf)
-}
-
 func computeStaleness(now, asOf time.Duration) (time.Duration, bool) {
-	if asOf == longAgo {
+	if asOf == minTime {
 		return 0, false
 	}
 	return addDriftMargin(now - asOf), true
 }
 
-// IsCurrent reports whether staleness is known and the store has everything that
-// the reachable peers had a moment ago.
-func (c *Core) IsCurrent(now time.Duration) bool { return now < c.staleness.getCurrentUntil() }
-
 func (s *stalenessTracker) getCurrentUntil() time.Duration {
-	if s.appliedAsOf == longAgo {
-		return longAgo
+	if s.appliedAsOf == minTime {
+		return minTime
 	}
-	return s.reachedTargetAt + currencyTimeout
+	return s.reachedTargetAt + freshnessTimeout
 }

@@ -37,7 +37,7 @@ type Parent struct {
 	// Region is empty for a parent that is not among the peers of SetPeers.
 	Name, Region string
 	Address      netip.AddrPort
-	// StripeCount is how many of the five stripes it pushes.
+	// StripeCount is how many of the 16 stripes it pushes.
 	StripeCount int
 	RoundTrip   time.Duration
 }
@@ -47,8 +47,10 @@ type Stats struct {
 	Counters
 	Parents    []Parent
 	ChildCount int
-	// IsEntry is set on a node that subscribes outside its region's rank order.
+	// IsEntry is set on a node with a parent that is a voter or in another region.
 	IsEntry bool
+	// IsBusy is set on a replica that leaves relaying to peers with more spare capacity.
+	IsBusy bool
 	// IsDiverged is set while the next signed block does not follow the local log.
 	IsDiverged bool
 	// Loss is the measured fraction of pushed shards that were lost at random. It
@@ -61,16 +63,17 @@ type Stats struct {
 // Stats returns a snapshot of the counters and links.
 func (c *Core) Stats() Stats {
 	stats := Stats{
-		Counters: c.counters, ChildCount: len(c.children), IsEntry: c.upstream.isEntry && c.needsParents(),
+		Counters: c.counters, ChildCount: len(c.sender.children), IsBusy: c.upstream.isBusy,
 		IsDiverged: c.window.isDiverged(), BufferedBytes: c.window.byteCount + c.gaps.assemblyBytes,
 	}
 	if c.inbound.sampleCount > 0 {
 		stats.Loss = c.inbound.loss
 	}
-	for _, source := range c.upstream.stripes {
+	for _, source := range c.upstream.sources {
 		if source.parent == nil {
 			continue
 		}
+		stats.IsEntry = stats.IsEntry || source.parent.isVoter || !c.isLocal(source.parent)
 		index := slices.IndexFunc(stats.Parents, func(p Parent) bool { return p.Name == source.parent.name })
 		if index < 0 {
 			index = len(stats.Parents)
@@ -85,10 +88,10 @@ func (c *Core) describeParent(n *neighbor) Parent {
 	parent := Parent{Name: n.name, Address: n.address, RoundTrip: n.roundTrip.mean}
 	if c.isLocal(n) {
 		parent.Region = c.config.Self.Region
-	} else if index := slices.IndexFunc(c.candidates.all, func(info peer.Info) bool {
+	} else if index := slices.IndexFunc(c.topology.all, func(info peer.Info) bool {
 		return info.Name == n.name
 	}); index >= 0 {
-		parent.Region = c.candidates.all[index].Region
+		parent.Region = c.topology.all[index].Region
 	}
 	return parent
 }

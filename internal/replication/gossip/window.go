@@ -62,6 +62,8 @@ func (w *window) isMissing(id blockID) bool {
 	return id.sequence > w.head.Sequence && w.blocks[id.sequence].block == nil
 }
 
+func (w *window) getNextID() blockID { return blockID{w.head.History, w.head.Sequence + 1} }
+
 // contradicts reports whether the window has another hash at position.
 func (w *window) contradicts(position block.Position) bool {
 	if position.Compare(w.head) == 0 {

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"log/slog"
-	"net/netip"
 	"time"
 
 	"github.com/hulvane/epilog/internal/consensus"
@@ -80,7 +79,7 @@ func (n *node) startProcess() {
 	p.logger.Info("process starts", "head", n.store.head, "first", n.store.first, "checkpoints", n.store.checkpoints)
 	n.running, n.host.Receive = p, p.receiveDatagram
 	p.gossip = gossip.NewCore(gossip.CoreConfig{
-		Self: n.info, Applied: n.getState().Position(), OpenBlock: p.openBlock, Send: p.sendGossip,
+		Self: n.info, Applied: n.getState().Position(), OpenBlock: p.openBlock,
 		Random: n.NewRandom(), Logger: p.logger,
 	}, 0)
 	p.gossip.SetPeers(n.peers)
@@ -149,13 +148,13 @@ func (p *process) openBlock(encoded []byte) (*block.Block, error) {
 	return p.requireCommitted(opened), nil
 }
 
-func (p *process) sendGossip(to netip.AddrPort, payloads ...[]byte) {
+func (p *process) sendGossip() {
 	channel := channelGossip
 	if p.readiness.isInformed {
 		channel = channelInformedGossip
 	}
-	for _, payload := range payloads {
-		p.sendDatagram(to, channel, payload)
+	for _, datagram := range p.gossip.TakeDatagrams() {
+		p.sendDatagram(datagram.To, channel, datagram.Payload)
 	}
 }
 
@@ -170,6 +169,7 @@ func (p *process) loadHeadBlock() {
 
 // dispatchGossip follows each input to the gossip Core.
 func (p *process) dispatchGossip() {
+	p.sendGossip()
 	for next := p.gossip.NextDelivery(); next != nil && p.deliverBlock(next); next = p.gossip.NextDelivery() {
 		p.gossip.NoteDelivered(next)
 	}

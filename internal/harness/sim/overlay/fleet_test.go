@@ -120,7 +120,7 @@ func TestHalfConnectedReplicaSurvivesLossOfAllParents(t *testing.T) {
 	t.Parallel()
 	for _, regionCount := range []int{1, simnet.RegionCount} {
 		for _, isEntry := range []bool{false, true} {
-			fleet := startFleet(buildConfig(36, regionCount))
+			fleet := startFleet(buildConfig(max(36, 18*regionCount), regionCount))
 			subject := fleet.FilterReplicas(func(n *Node) bool {
 				return isFarthest(fleet, n) && n.Core.Stats().IsEntry == isEntry
 			})[0]
@@ -212,7 +212,7 @@ func TestStalledVoterSubscribesUntilRaftResumes(t *testing.T) {
 
 func TestCongestionDoesNotRaiseParity(t *testing.T) {
 	t.Parallel()
-	config := buildConfig(6, 1)
+	config := buildConfig(20, 1)
 	config.Conditions.Loss = 0
 	fleet := NewFleet(config)
 	fleet.Load = ReferenceLoad

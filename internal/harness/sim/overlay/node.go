@@ -1,7 +1,7 @@
 package overlay
 
 import (
-	"net/netip"
+	"bytes"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
@@ -39,7 +39,7 @@ type Node struct {
 func (n *Node) Start() {
 	fleet := n.fleet
 	n.Core = gossip.NewCore(gossip.CoreConfig{
-		Self: n.Info, Applied: n.Applied, OpenBlock: fleet.openBlock, Send: n.sendDatagrams,
+		Self: n.Info, Applied: n.Applied, OpenBlock: fleet.openBlock,
 		Random: fleet.NewRandom(), DisablePush: fleet.config.DisablePush,
 	}, fleet.Now())
 	n.Core.SetPeers(fleet.peers)
@@ -58,14 +58,14 @@ func (n *Node) Start() {
 // Stop kills the node's process.
 func (n *Node) Stop() { n.Core, n.Host.Receive = nil, nil }
 
-func (n *Node) sendDatagrams(to netip.AddrPort, payloads ...[]byte) {
-	if n.RewriteDatagram == nil {
-		n.Host.Send(to, payloads...)
-		return
-	}
-	for _, payload := range payloads {
-		if rewritten := n.RewriteDatagram(payload); rewritten != nil {
-			n.Host.Send(to, rewritten)
+func (n *Node) sendDatagrams() {
+	for _, datagram := range n.Core.TakeDatagrams() {
+		payload := datagram.Payload
+		if n.RewriteDatagram != nil {
+			payload = n.RewriteDatagram(bytes.Clone(payload))
+		}
+		if payload != nil {
+			n.Host.Send(datagram.To, payload)
 		}
 	}
 }
@@ -82,6 +82,7 @@ func (n *Node) scheduleInput(at time.Duration, input func(now time.Duration)) {
 
 func (n *Node) applyEffects() {
 	now := n.fleet.Now()
+	n.sendDatagrams()
 	for next := n.Core.NextDelivery(); next != nil; next = n.Core.NextDelivery() {
 		if next.Position().Compare(n.Applied) <= 0 || (!next.Follows(n.Applied) && n.Core.Stats().Jumps == 0) {
 			n.fleet.recordViolation("%s delivered block %d after block %d", n.Info.Name, next.Sequence,

@@ -1,0 +1,76 @@
+package gossip
+
+import (
+	"math"
+	"net/netip"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/peer"
+)
+
+const (
+	// never and minTime are times with room for arithmetic.
+	never   = time.Duration(math.MaxInt64 / 4)
+	minTime = -never
+)
+
+// Datagram is an outgoing message. Several may share one Payload, which must not be
+// modified.
+type Datagram struct {
+	To      netip.AddrPort
+	Payload []byte
+}
+
+// environment is the state that all parts of a Core share.
+type environment struct {
+	config CoreConfig
+	labels labels
+	// now is the time of the current event.
+	now time.Duration
+
+	window    window
+	topology  topology
+	neighbors neighborTable
+	inbound   inboundEstimator
+
+	counters Counters
+	outbox   []Datagram
+}
+
+func (e *environment) sendDatagram(to *neighbor, payload []byte) {
+	e.counters.DatagramsSent++
+	e.counters.BytesSent += uint64(len(payload))
+	e.outbox = append(e.outbox, Datagram{to.address, payload})
+}
+
+// sendControl sends a message that is not a shard.
+func (e *environment) sendControl(to *neighbor, payload []byte) {
+	e.counters.ControlDatagramsSent++
+	e.sendDatagram(to, payload)
+}
+
+func (e *environment) getNeighbor(info peer.Info) *neighbor {
+	n := e.neighbors.byName[info.Name]
+	if n == nil {
+		n = e.neighbors.add(info)
+		n.member = e.topology.byName[n.name]
+	}
+	return n
+}
+
+// isUsable reports whether n may serve as a source of blocks.
+func (e *environment) isUsable(n *neighbor) bool {
+	return e.now-n.summaryAt <= summaryLifetime+e.inbound.queueingDelay && !n.isUnreachable && e.now >= n.bannedUntil
+}
+
+func (e *environment) isLocal(n *neighbor) bool { return n.summary.labels.region == e.labels.region }
+
+// getRetryTimeout returns the positive time after which an answer of n is overdue. It
+// includes the time that the answer waits in this node's own queues.
+func (e *environment) getRetryTimeout(n *neighbor) time.Duration {
+	if !n.roundTrip.hasSample {
+		return defaultRetryTimeout + e.inbound.queueingDelay
+	}
+	measured := min(n.roundTrip.getUpperBound(), n.minRoundTrip+silenceTimeout)
+	return max(measured, n.minRoundTrip+e.inbound.queueingDelay*3/2) + time.Millisecond
+}

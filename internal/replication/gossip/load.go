@@ -1,0 +1,68 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// tickLatenessWindow is the number of ticks over which lateness is averaged, and
+	// maxTickLateness the largest sample.
+	tickLatenessWindow = 16
+	maxTickLateness    = 250 * time.Millisecond
+	// idleWindow is the number of samples over which the idle share is averaged.
+	idleWindow = 4
+
+	// A replica is busy if its starvation exceeds that of its median relay by
+	// busyStarvation, or if it has less than half of that relay's idle share.
+	busyStarvation = 10 * time.Millisecond
+	// busyHoldTime keeps a replica from resuming as a relay just because its load fell
+	// when its children left.
+	busyHoldTime = 30 * time.Second
+)
+
+// load describes the spare CPU of a node.
+type load struct {
+	// starvation is how late the node's timers run.
+	starvation time.Duration
+	// idlePercent is the share of one core that its machine leaves unused, at most 100.
+	idlePercent uint8
+}
+
+// loadEstimator decides whether this replica should leave relaying to others. The test is
+// relative: when the whole group is short of CPU, a change of relays gains nothing.
+type loadEstimator struct {
+	tickLateness time.Duration
+	idleCores    float64
+	busyUntil    time.Duration
+}
+
+func (l *loadEstimator) addTickLateness(sample time.Duration) {
+	l.tickLateness += (min(sample, maxTickLateness) - l.tickLateness) / tickLatenessWindow
+}
+
+func (l *loadEstimator) addIdleCores(sample float64) {
+	l.idleCores += (min(max(sample, 0), 1) - l.idleCores) / idleWindow
+}
+
+// getLoad leaves out the effect of a single pause.
+func (l *loadEstimator) getLoad() load {
+	return load{max(0, l.tickLateness-maxTickLateness/tickLatenessWindow), uint8(100 * l.idleCores)}
+}
+
+// compareWith reports whether this replica is busy, given the loads of its relays.
+func (l *loadEstimator) compareWith(now time.Duration, relays []*neighbor) (isBusy bool) {
+	if len(relays) > 0 {
+		starvations, idlePercents := make([]time.Duration, len(relays)), make([]uint8, len(relays))
+		for i, n := range relays {
+			starvations[i], idlePercents[i] = n.summary.load.starvation, n.summary.load.idlePercent
+		}
+		slices.Sort(starvations)
+		slices.Sort(idlePercents)
+		own, middle := l.getLoad(), len(relays)/2
+		if own.starvation > 2*starvations[middle]+busyStarvation || own.idlePercent < idlePercents[middle]/2 {
+			l.busyUntil = now + busyHoldTime
+		}
+	}
+	return now < l.busyUntil
+}
