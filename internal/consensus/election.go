@@ -37,6 +37,8 @@ type electionState struct {
 	leaderContactAt            time.Duration
 	// The election timer started at timerStartedAt and is extended by jitter.
 	timerStartedAt, jitter time.Duration
+	// requestedTerm is the last term in which an operator chose this voter to lead.
+	requestedTerm uint64
 	// degradedUntil ends the period in which other voters should lead instead.
 	degradedUntil time.Duration
 }

@@ -32,9 +32,6 @@ const (
 	// A follower has caught up if it holds what was committed one to two
 	// lagSampleIntervals ago.
 	lagSampleInterval = 500 * time.Millisecond
-	// preferredRegionDelay is how long a voter in PreferredRegion must be able to
-	// lead, without interruption, before it receives the leadership.
-	preferredRegionDelay = 5 * time.Second
 )
 
 // leaderPhase only advances within a term.
@@ -60,13 +57,19 @@ type leaderState struct {
 	storeUsableAt   time.Duration
 	commits, store  progressTimer
 	reads           readState
+	// writeShares is the last argument of ReportWriteShares.
+	writeShares map[string]float64
+	// isTransferRequested is set if the transfer in progress is to an operator's choice.
+	isTransferRequested bool
 }
 
 type followerState struct {
 	isCaughtUp bool
 	// ineligibleAt is the last time at which the follower could not have led.
-	ineligibleAt   time.Duration
-	snapshotSentAt time.Duration
+	ineligibleAt time.Duration
+	// lastNotFasterAt is the last time at which writes would not have been faster with it leading.
+	lastNotFasterAt time.Duration
+	snapshotSentAt  time.Duration
 	// The last large append followed appendIndex, and may be repeated from appendRepeatAt on.
 	appendIndex    uint64
 	appendRepeatAt time.Duration
@@ -129,12 +132,14 @@ func (c *Core) TransferLeadership(now time.Duration, name string) error {
 		return ErrNotLeader
 	}
 	if name == c.config.Name {
+		c.election.requestedTerm = c.election.term
 		return nil
 	}
 	successor, found := c.findSuccessor(func(member Member) bool { return name == "" || member.Name == name })
 	_, isMember := c.log.applied.Configuration.findMember(name)
 	switch {
 	case found:
+		c.leader.isTransferRequested = name != ""
 		c.startTransfer(successor, "a transfer was requested")
 		return nil
 	case name == "":
@@ -256,7 +261,7 @@ func (c *Core) tickLeader() {
 		c.stepDown("another voter has much better links to a majority")
 	} else if c.isLeading() {
 		c.promoteLearner()
-		c.moveToPreferredRegion()
+		c.moveToBetterPlacement()
 	}
 }
 
@@ -296,6 +301,9 @@ func (c *Core) updateFollowers() {
 		if !isKnown || !c.isEligibleSuccessor(member) {
 			follower.ineligibleAt = c.now
 		}
+		if c.computePlacementGain(member) < minPlacementGain {
+			follower.lastNotFasterAt = c.now
+		}
 		if !isKnown || progress.State != tracker.StateSnapshot {
 			follower.snapshotSentAt = c.now
 		} else if c.now-follower.snapshotSentAt > snapshotRetryInterval {
@@ -305,16 +313,4 @@ func (c *Core) updateFollowers() {
 		followers[id] = follower
 	})
 	leader.followers = followers
-}
-
-func (c *Core) moveToPreferredRegion() {
-	if self, _ := c.findID(c.log.id); c.isPreferred(self) || c.leader.isChangePending {
-		return
-	}
-	successor, found := c.findSuccessor(func(member Member) bool {
-		return c.isPreferred(member) && c.now-c.leader.followers[member.ID].ineligibleAt >= preferredRegionDelay
-	})
-	if found {
-		c.startTransfer(successor, "a voter in the preferred region can lead")
-	}
 }

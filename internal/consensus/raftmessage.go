@@ -39,6 +39,9 @@ func (c *Core) receiveRaftMessage(from string, reader *wire.Reader) error {
 	case kind == raftpb.MsgHeartbeat:
 		c.receiveHeartbeat(from, message)
 	case !c.isBacklogged(message) && !c.isElectionMessageRefused(message):
+		if kind == raftpb.MsgTimeoutNow && string(message.GetContext()) == requestedTransferContext {
+			c.election.requestedTerm = message.GetTerm() + 1
+		}
 		c.stepPeerMessage(message)
 	}
 	return nil
@@ -94,6 +97,9 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 	kind := message.GetType()
 	if kind == raftpb.MsgHeartbeat {
 		message.LogTerm = new(c.log.getTerm(message.GetCommit())) // See receiveHeartbeat.
+	}
+	if kind == raftpb.MsgTimeoutNow && c.leader != nil && c.leader.isTransferRequested {
+		message.Context = []byte(requestedTransferContext)
 	}
 	isOrdered := kind == raftpb.MsgApp || kind == raftpb.MsgAppResp ||
 		kind == raftpb.MsgSnap || kind == raftpb.MsgTimeoutNow

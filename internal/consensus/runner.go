@@ -231,6 +231,11 @@ func (r *Runner) Status() Status {
 	return r.core.Status()
 }
 
+// ReportWriteShares is Core.ReportWriteShares.
+func (r *Runner) ReportWriteShares(shares map[string]float64) {
+	r.updateCore(func(time.Duration) { r.core.ReportWriteShares(shares) })
+}
+
 // Stats returns the counters and gauges.
 func (r *Runner) Stats() Stats {
 	r.mutex.Lock()

@@ -43,6 +43,7 @@ func (n *Node) listParts() []part {
 	if n.voter != nil {
 		parts = append(parts, n.voter.sequencer.Run, n.voter.attester.Run,
 			n.repeatTask("replace untrusted checkpoint", settingsInterval, n.replaceUntrustedCheckpoint),
+			n.repeatTask("report where writes come from", originInterval, n.voter.reportWriteShares),
 			n.repeatTask("resign", leaderInterval, n.voter.transferLeadershipIfSequencerStopped))
 	} else {
 		parts = append(parts, n.repeatTask("sync the log", logSyncInterval, n.syncLog))

@@ -34,6 +34,7 @@ type voter struct {
 	consensus    *consensus.Runner
 	sequencer    *sequencer.Runner
 	attester     *attestation.Attester
+	origins      originCounter
 	logger       *slog.Logger
 }
 

@@ -34,6 +34,8 @@ type LocalLeader interface {
 	Leader
 	// IsLeading reports whether Write accepts requests now.
 	IsLeading() bool
+	// CountWrite records that the node called origin, or "" for this one, submits a write.
+	CountWrite(origin string)
 }
 
 // Route is where a node believes the leader to be. The zero Route is unknown.

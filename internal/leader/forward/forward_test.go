@@ -34,6 +34,8 @@ func (writeFunc) ChangeMembers(_ context.Context, change apitypes.MemberChange) 
 
 func (writeFunc) IsLeading() bool { return true }
 
+func (writeFunc) CountWrite(string) {}
+
 // serveLeader answers the calls that are forwarded to endpoint with write.
 func serveLeader(endpoint *transport.Endpoint, write writeFunc) {
 	NewRouter(Config{Local: write, Endpoint: endpoint, GetRoute: func() Route { return Route{IsLocal: true} }})

@@ -72,6 +72,7 @@ func (r *Router) Write(ctx context.Context, request *txn.Request) (result txn.Re
 	isUnsettled := false
 	err = r.callLeader(ctx, func(ctx context.Context, through path) (isRetryable bool, err error) {
 		if through.IsLocal {
+			r.local.CountWrite("")
 			result, err = r.local.Write(ctx, request)
 		} else {
 			if request.ID == "" {

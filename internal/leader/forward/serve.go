@@ -15,7 +15,7 @@ import (
 
 // serveCall answers a call that another node forwards. The node's identity grants
 // nothing: the leader authorizes the client's token.
-func (r *Router) serveCall(ctx context.Context, _ transport.Identity, request []byte) (response []byte, err error) {
+func (r *Router) serveCall(ctx context.Context, from transport.Identity, request []byte) (response []byte, err error) {
 	reader := wire.NewReader(request)
 	if version := reader.Byte(); version != formatVersion {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
@@ -24,6 +24,9 @@ func (r *Router) serveCall(ctx context.Context, _ transport.Identity, request []
 	if mayRelay && reader.Err() == nil && !r.local.IsLeading() {
 		response, err = r.relayCall(ctx, method, request)
 	} else {
+		if method == methodWrite {
+			r.local.CountWrite(from.Name)
+		}
 		response, err = r.answerCall(ctx, method, reader)
 	}
 	if err != nil {

@@ -47,6 +47,17 @@ func (r *Registry) ListSitesInMaintenance() map[string]bool {
 	return names
 }
 
+// FindRegion returns the region of the node called name, or "".
+func (r *Registry) FindRegion(name string) string {
+	current := r.snapshot.Load()
+	for _, sites := range [...][]system.Site{current.voters, current.sites} {
+		if index := slices.IndexFunc(sites, func(site system.Site) bool { return site.Name == name }); index >= 0 {
+			return sites[index].Region
+		}
+	}
+	return ""
+}
+
 // HasPeers reports whether the roster names another node, resolved or not.
 func (r *Registry) HasPeers() bool {
 	current := r.snapshot.Load()
