@@ -53,9 +53,12 @@ type admission struct {
 	// fillBytesPerSecond is the log rate up to which background work adds to it.
 	fillBytesPerSecond float64
 	// fleet supplies further limits if hasSites.
-	fleet         *pacing.Controller
-	hasSites      bool
-	blockInterval time.Duration
+	fleet    *pacing.Controller
+	hasSites bool
+	// rosterInterval is the block interval that the size of the roster calls for.
+	rosterInterval time.Duration
+	// commitLatency follows the shortest recent time from closing a block to applying it.
+	commitLatency time.Duration
 	// compressionRatio is that of the last block that was not small.
 	compressionRatio float64
 	// isFleetLimitTightest is set if the last block took longest at the limit of fleet.
@@ -94,7 +97,26 @@ func (a *admission) setLimits(settings Settings, siteCount int) {
 	a.bytesPerSecond = float64(cmp.Or(settings.MaxLogBytesPerSecond, bytesPerSecond))
 	a.fillBytesPerSecond = a.bytesPerSecond * fillShare
 	a.keysPerSecond = float64(cmp.Or(settings.MaxKeysPerSecond, defaultKeysPerSecond))
-	a.blockInterval = max(minBlockInterval, maxBlockInterval*time.Duration(siteCount)/LargeFleetSiteCount)
+	a.rosterInterval = max(minBlockInterval, maxBlockInterval*time.Duration(siteCount)/LargeFleetSiteCount)
+}
+
+// getBlockInterval returns the least time between two blocks that are not full. A few sites
+// also get long blocks if that adds little to a write's latency, or if one of them lags.
+func (a *admission) getBlockInterval() time.Duration {
+	switch {
+	case !a.hasSites:
+		return a.rosterInterval
+	case a.fleet.GetState().IsLimiting():
+		return maxBlockInterval
+	default:
+		return min(max(a.rosterInterval, a.commitLatency/4), maxBlockInterval)
+	}
+}
+
+// recordCommit follows a decrease at once, because a stall of a disk only adds latency.
+func (a *admission) recordCommit(latency time.Duration) {
+	const smoothingDivisor = 32
+	a.commitLatency = min(latency, a.commitLatency+(latency-a.commitLatency)/smoothingDivisor)
 }
 
 func (a *admission) getAccount(tokenName string) *account {

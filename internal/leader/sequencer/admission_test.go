@@ -31,16 +31,17 @@ func TestAdmissionFollowsTheReportedLag(t *testing.T) {
 			if test.writesPerMillisecond == 0 {
 				h.submitRequest(txn.Request{Ops: buildPuts("set/", 50, 100_000)})
 			}
-			ops := buildPuts("app/", 100, 900)
-			var startSize int
+			ops := buildPuts("app/", 500, 900)
+			var startSize, writeCount int
 			for ; h.now < time.Second; h.runFor(time.Millisecond) {
 				var reports []lag.Report
 				if test.lag >= 0 {
 					reports = []lag.Report{{Sender: "site-1", Replica: "site-1", LogTime: int64(h.now - test.lag)}}
 				}
 				h.core.UpdatePacing(reports)
-				for i := range test.writesPerMillisecond {
-					h.submitRequest(txn.Request{Token: writerSecret, Ops: ops[i : i+1]})
+				for range test.writesPerMillisecond {
+					writeCount++
+					h.submitRequest(txn.Request{Token: writerSecret, Ops: ops[writeCount%len(ops):][:1]})
 				}
 				if h.now == time.Second/2 {
 					startSize, _ = h.measureLog()
@@ -61,5 +62,31 @@ func TestAdmissionFollowsTheReportedLag(t *testing.T) {
 				t.Errorf("refusal = %q, expected %q", refusal, test.expectedRefusal)
 			}
 		})
+	}
+}
+
+func TestFewSitesGetLongBlocksWhenThatCostsLittleOrOneLags(t *testing.T) {
+	for _, test := range []struct{ commitLatency, lag, expectedInterval time.Duration }{
+		{0, 0, time.Millisecond},
+		{60 * time.Millisecond, 0, 15 * time.Millisecond},
+		{0, time.Second, maxBlockInterval},
+	} {
+		h, ops := newHarnessWithLimit(t, 0), buildPuts("app/", 1, 1)
+		h.isStalled = true
+		var startCount int
+		for ; h.now < 3*time.Second; h.runFor(time.Millisecond) {
+			for ; len(h.proposed) > 0 && h.proposed[0].Time <= int64(h.now-test.commitLatency); h.proposed = h.proposed[1:] {
+				h.applyBlocks(h.proposed[0])
+			}
+			h.core.UpdatePacing([]lag.Report{{Sender: "site-1", Replica: "site-1", LogTime: int64(h.now - test.lag)}})
+			h.submitRequest(txn.Request{Ops: ops})
+			if h.now == 2*time.Second {
+				startCount = len(h.log)
+			}
+		}
+		interval := time.Second / time.Duration(len(h.log)-startCount)
+		if (interval - test.expectedInterval).Abs() > test.expectedInterval/8 {
+			t.Errorf("%+v: a block every %v", test, interval)
+		}
 	}
 }

@@ -32,6 +32,7 @@ type batch struct {
 	replies []Reply
 	// closeBatch sets the remaining fields. SealDrafts adds position.Hash and clears draft.
 	position block.Position
+	closedAt time.Duration
 	draft    *block.Draft
 	usages   []usage
 }
@@ -96,7 +97,7 @@ func (c *Core) sealBlock() { c.SealDrafts(c.closeBatch()) }
 func (c *Core) closeBatch() *block.Draft {
 	closed := c.open
 	closed.draft, closed.usages = block.NewDraft(c.head, c.term, c.blockTime, &closed.body), c.admission.takeUsages()
-	closed.position = closed.draft.Position()
+	closed.position, closed.closedAt = closed.draft.Position(), c.now
 	c.open, c.head, c.lastSealTime = batch{}, closed.position, c.now
 	c.inFlight = append(c.inFlight, &closed)
 	c.inFlightSize += closed.size
@@ -132,6 +133,7 @@ func (c *Core) Advance(state State) {
 		if !allCommitted {
 			err = c.checkCommitted(settled.position)
 		}
+		c.admission.recordCommit(c.now - settled.closedAt)
 		c.finishBatch(settled, err)
 	}
 	c.inFlight = slices.Delete(c.inFlight, 0, settledCount)

@@ -179,9 +179,9 @@ func (c *Core) nextSealTime() time.Duration {
 	case !c.open.hasContent():
 		return c.lastSealTime + heartbeatInterval
 	case len(c.inFlight) > 0:
-		return c.lastSealTime + max(c.admission.blockInterval, pipelinedBlockInterval)
+		return c.lastSealTime + max(c.admission.getBlockInterval(), pipelinedBlockInterval)
 	default:
-		return c.lastSealTime + c.admission.blockInterval
+		return c.lastSealTime + c.admission.getBlockInterval()
 	}
 }
 

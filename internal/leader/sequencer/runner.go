@@ -179,6 +179,7 @@ func (r *Runner) Run(ctx context.Context) error {
 			r.updateLeadership()
 		case <-storeChanged:
 			storeChanged = r.config.Store.Changed()
+			r.updateTime()
 			r.refreshView()
 		case handleResult := <-r.results:
 			handleResult()
