@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ func (r *nodeRunner) applyFaults(ctx context.Context) {
 			workers.Go(func() {
 				ctx, cancel := context.WithDeadline(ctx, r.clock.start.Add(fault.End()))
 				defer cancel()
-				running.starve(ctx)
+				running.starve(ctx, cmp.Or(fault.RunShare, plan.DefaultRunShare))
 			})
 		} else if fault.Action == plan.Kill {
 			faults = mergeOverlappingKills(&outage, faults)

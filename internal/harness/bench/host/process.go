@@ -78,12 +78,13 @@ func (p *process) kill() {
 	}
 }
 
-// starve lets the process run for 5 ms in every 100 ms until ctx ends, like a
+// starve lets the process run for runShare of every 100 ms until ctx ends, like a
 // container that has exhausted a CPU quota.
-func (p *process) starve(ctx context.Context) {
-	const stoppedTime, runningTime = 95 * time.Millisecond, 5 * time.Millisecond
+func (p *process) starve(ctx context.Context, runShare float64) {
+	const period = 100 * time.Millisecond
+	runningTime := time.Duration(runShare * float64(period))
 	for ctx.Err() == nil && p.Signal(syscall.SIGSTOP) == nil {
-		syncutil.Sleep(ctx, stoppedTime)
+		syncutil.Sleep(ctx, period-runningTime)
 		_ = p.Signal(syscall.SIGCONT) // If the process has exited, the loop ends.
 		syncutil.Sleep(ctx, runningTime)
 	}

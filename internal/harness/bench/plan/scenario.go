@@ -47,13 +47,16 @@ type Action string
 const (
 	// Kill sends SIGKILL and restarts the node when the fault ends.
 	Kill Action = "kill"
-	// Starve lets the node run for a twentieth of the time.
+	// Starve lets the node run for only Fault.RunShare of the time.
 	Starve Action = "starve"
 	// Isolate partitions Regions from all other regions.
 	Isolate Action = "isolate"
 	// Cut partitions Regions from FromRegions only. Their replicas stay eligible.
 	Cut Action = "cut"
 )
+
+// DefaultRunShare applies to a Starve fault without a RunShare.
+const DefaultRunShare = 0.05
 
 // SuspendsEligibility reports whether the action stops or isolates its nodes.
 func (a Action) SuspendsEligibility() bool { return a == Kill || a == Isolate }
@@ -78,8 +81,9 @@ type Fault struct {
 	At       time.Duration `json:"at" yaml:"at"`
 	Duration time.Duration `json:"duration" yaml:"duration"`
 	// Empty deletes a killed node's data.
-	Empty  bool      `json:"empty,omitempty" yaml:"empty"`
-	OnlyIf Condition `json:"only_if,omitempty" yaml:"only_if"`
+	Empty    bool      `json:"empty,omitempty" yaml:"empty"`
+	OnlyIf   Condition `json:"only_if,omitempty" yaml:"only_if"`
+	RunShare float64   `json:"run_share,omitempty" yaml:"run_share"`
 	// Role (Replica by default), Regions and Nodes filter the nodes, and Count or
 	// Fraction picks among them at random. New stores the result in Nodes.
 	Role        Role     `json:"-" yaml:"role"`
@@ -108,6 +112,8 @@ func (f Fault) validate(window Window) error {
 		return fmt.Errorf("action is %q, expected kill, starve, isolate or cut", f.Action)
 	case !slices.Contains([]Condition{"", IsLeader, IsEntry, IsSource}, f.OnlyIf):
 		return fmt.Errorf("only_if is %q, expected leader, entry or source", f.OnlyIf)
+	case f.RunShare < 0 || f.RunShare >= 1:
+		return fmt.Errorf("run_share is %v, expected a fraction between 0 and 1", f.RunShare)
 	case f.At < 0 || f.At >= window.Duration || f.Duration <= 0:
 		return fmt.Errorf("at is %v and duration is %v, expected at in [0, %v) and a positive duration", f.At,
 			f.Duration, window.Duration)
