@@ -17,7 +17,7 @@ func TestDiskErrorAfterALookupFailsOnlyTheCommand(t *testing.T) {
 		f.TruncateFiles()
 		s.reply.writeOptional(value, found)
 		return err
-	}}, nil)
+	}}, [][]byte{[]byte("GET")})
 	if errcode.Of(err) != errcode.NotReady || f.Store.CheckIntegrity() == nil {
 		t.Errorf("error = %v and damage = %v, expected not_ready and damage", err, f.Store.CheckIntegrity())
 	}
