@@ -93,10 +93,10 @@ func summarizeFleet(fleet *client.FleetStatus) string {
 	}
 	var currentCount int
 	var inMaintenance []string
-	var admission string
+	var notes string
 	for _, site := range fleet.Sites {
 		if site.HasAnswered() && site.Report.Admission != nil && site.Report.Admission.IsLimiting {
-			admission = "\nAdmission: " + describeAdmission(site.Report)
+			notes = "\nAdmission: " + describeAdmission(site.Report)
 		}
 		if isCurrent(&site) {
 			currentCount++
@@ -105,12 +105,16 @@ func summarizeFleet(fleet *client.FleetStatus) string {
 			inMaintenance = append(inMaintenance, site.Name)
 		}
 	}
+	if common, isKnown := fleet.FindCommonLogFormat(); isKnown && common < fleet.Node.LogFormat {
+		notes += fmt.Sprintf("\nSome nodes read only log format %d, so format %d is not in use yet.", common,
+			fleet.Node.LogFormat)
+	}
 	leader := "no leader"
 	if fleet.Leader != "" {
 		leader = "leader " + fleet.Leader
 	}
 	return fmt.Sprintf("index %d, %s, %d of %d nodes current%s\n%s%s", fleet.Index, leader, currentCount,
-		len(fleet.Sites), describeExceptions(nil, inMaintenance), fleet.Writes.Message, admission)
+		len(fleet.Sites), describeExceptions(nil, inMaintenance), fleet.Writes.Message, notes)
 }
 
 // describeAdmission returns "" unless report is that of a leader with sites.
@@ -206,6 +210,7 @@ func printSiteDetail(streams *console, site *client.SiteStatus) error {
 	addRow("Snapshots", "%d installed", report.SnapshotsInstalled)
 	addRow("Started", "%s", formatTime(report.StartedAt))
 	addRow("Version", "%s", report.Version)
+	addRow("Log format", "reads up to %d", report.LogFormat)
 	for _, renderer := range report.Renderers {
 		if renderer.Failure == "" {
 			addRow("Rendered", "%s at index %d", renderer.Output, renderer.Index)

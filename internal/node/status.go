@@ -7,6 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/buildinfo"
 	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/replication/catchup"
 	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/replication/membership"
@@ -53,8 +54,8 @@ func (n *Node) Status() apitypes.Status {
 	head, stats := n.store.Head(), n.Stats()
 	status := apitypes.Status{
 		Name: n.self.Name, Role: string(n.self.Role), Region: n.self.Region, Version: buildinfo.GetVersion(),
-		StartedAt: n.startTime,
-		Leader:    n.peerRegistry.GetLeader().Name, Term: n.blockTerm.Load(), History: head.History,
+		StartedAt: n.startTime, LogFormat: block.FormatVersion,
+		Leader: n.peerRegistry.GetLeader().Name, Term: n.blockTerm.Load(), History: head.History,
 		AppliedIndex: head.Index, KnownCommitIndex: max(head.Index, n.gossip.KnownHead().Index), StalenessMs: staleness,
 		SnapshotsInstalled: stats.Catchup.SnapshotsInstalled, ChildCount: stats.Gossip.ChildCount,
 		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats),

@@ -131,7 +131,9 @@ type Endpoint struct {
 	// Lock order: receiveMutex, link.mutex, linksMutex.
 	// receiveMutex serializes the handling of data packets.
 	receiveMutex sync.Mutex
-	linksMutex   sync.RWMutex
+	// mismatches is guarded by receiveMutex.
+	mismatches mismatchLog
+	linksMutex sync.RWMutex
 	// links is nil once the endpoint is closed.
 	links map[netip.AddrPort]*link
 

@@ -50,6 +50,7 @@ func (e *Endpoint) receiveBatch(packets []udp.Packet) {
 		size += len(packet.Data)
 		if header, ok := secure.ParseHeader(packet.Data); !ok {
 			e.counters.packetsRejected.Add(1)
+			e.mismatches.inspectPacket(packet, e.config.Logger)
 		} else if header.Type != secure.TypeData || !e.receiveData(header.SessionID, packet, now) {
 			e.handshaker.enqueuePacket(packet)
 		}

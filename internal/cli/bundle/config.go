@@ -62,8 +62,8 @@ type Config struct {
 
 	Witness          string `yaml:"witness,omitempty" group:"Voters only:" type:"path" placeholder:"FILE" help:"File outside --data-dir that detects a lost or rolled-back disk (default: in the directory <data-dir>-witness if it exists, else in --bundle-dir)."`
 	LeaderRegion     string `yaml:"leader-region,omitempty" group:"Voters only:" help:"Region in which the leader should run."`
-	MaxLogMbit       int    `yaml:"max-log-mbit,omitempty" group:"Voters only:" help:"Admitted write rate in Mbit/s of compressed log (default: what replicas on 200 Mbit/s links can relay)."`
-	MaxKeysPerSecond int    `yaml:"max-keys-per-second,omitempty" group:"Voters only:" help:"Admitted write rate in changed keys per second (default: automatic)."`
+	MaxLogMbit       int    `yaml:"max-log-mbit,omitempty" group:"Voters only:" help:"Upper limit on writes, in Mbit/s of compressed log; the sites' lag can lower it (default: 96 with sites)."`
+	MaxKeysPerSecond int    `yaml:"max-keys-per-second,omitempty" group:"Voters only:" help:"Upper limit on writes, in changed keys per second (default: 500000)."`
 }
 
 // LoadConfig reads a configuration file and resolves its paths against the

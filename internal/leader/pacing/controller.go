@@ -21,7 +21,7 @@ const (
 	lightRate = 1.5
 )
 
-// MaxBurstDuration, at FloorRate, covers the writes that queue up during an election, after
+// MaxBurstDuration covers, at FloorRate, the writes that queue up during an election, after
 // which no replica may be reporting. With reports, the limit is higher and the burst shorter.
 const MaxBurstDuration = 500 * time.Millisecond
 

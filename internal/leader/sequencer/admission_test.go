@@ -75,8 +75,9 @@ func TestFewSitesGetLongBlocksWhenThatCostsLittleOrOneLags(t *testing.T) {
 		h.isStalled = true
 		var startCount int
 		for ; h.now < 3*time.Second; h.runFor(time.Millisecond) {
-			for ; len(h.proposed) > 0 && h.proposed[0].Time <= int64(h.now-test.commitLatency); h.proposed = h.proposed[1:] {
+			for len(h.proposed) > 0 && h.proposed[0].Time <= int64(h.now-test.commitLatency) {
 				h.applyBlocks(h.proposed[0])
+				h.proposed = h.proposed[1:]
 			}
 			h.core.UpdatePacing([]lag.Report{{Sender: "site-1", Replica: "site-1", LogTime: int64(h.now - test.lag)}})
 			h.submitRequest(txn.Request{Ops: ops})

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// FormatVersion is the first byte of every block.
-	FormatVersion = 1
+	// FormatVersion is the first byte of every new block, and the newest that Parse accepts.
+	// Version 2 only adds values to the bytes of version 1, so one decoder reads both.
+	FormatVersion = 2
 	// MaxBodySize bounds a decompressed body. The leader stays far below it, and
 	// splits larger transactions and values into fragments.
 	MaxBodySize = 4 << 20
@@ -145,8 +146,8 @@ func Parse(encoded []byte) (*Block, error) {
 	if len(encoded) > MaxSize {
 		reader.Failf("size %d exceeds the limit of %d bytes", len(encoded), MaxSize)
 	}
-	if version := reader.Byte(); version != FormatVersion {
-		reader.Failf("format version %d, expected %d", version, FormatVersion)
+	if version := reader.Byte(); version < 1 || version > FormatVersion {
+		reader.Failf("format version %d, expected 1 to %d", version, FormatVersion)
 	}
 	parsed := &Block{encoded: encoded, Header: Header{
 		History: reader.Uvarint(), Sequence: reader.Uvarint(), Term: reader.Uvarint(),

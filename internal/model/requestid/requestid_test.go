@@ -2,14 +2,14 @@ package requestid
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 func TestIDsAreUniqueAndCompressWell(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
 		const blockCount, idsPerBlock = 200, 40
 		var generators [2]Generator
 		isUsed, compressedSize := map[string]bool{}, 0

@@ -52,6 +52,12 @@ func writeStatus(w sampleWriter, status *apitypes.Status) {
 	w.addGauge("applied_index", "Index of the applied state.", float64(status.AppliedIndex))
 	w.addGauge("known_commit_index", "Highest committed index that the node has heard of.",
 		float64(status.KnownCommitIndex))
+	if admission := status.Admission; admission != nil {
+		w.addGauge("admission_limit_ratio", "Writes that the leader admits, in multiples of the rated load.",
+			admission.WriteLimit)
+		w.addGauge("admission_queue_delay_seconds", "Lag of the slowest site that keeps up, beyond its usual one.",
+			float64(admission.QueueDelayMs)/1000)
+	}
 	w.addGauge("alarms", "Conditions that need an operator; epilog status names them.", float64(len(status.Alarms)))
 	w.addFlag("cut_off", "1 while the node hears from no peer.", status.CutOffMs > 0)
 	renderFailureCount := 0

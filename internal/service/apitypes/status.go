@@ -41,6 +41,8 @@ type Status struct {
 	IsVoting   bool `json:"is_voting,omitzero"`
 	// Renderers lists the `epilog render` processes that report to the node.
 	Renderers []Renderer `json:"renderers,omitempty"`
+	// LogFormat is the newest version of the log's format that the node reads.
+	LogFormat int `json:"log_format,omitzero"`
 	// Admission is set on the leader of a cluster with sites.
 	Admission *Admission `json:"admission,omitempty"`
 	// Counters is omitted from the reports in a FleetStatus.

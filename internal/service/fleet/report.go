@@ -49,6 +49,7 @@ func codeReport(c *codec, s *apitypes.Status) {
 		codeIntegers(c, &admission.QueueDelayMs)
 		codeFlags(c, &admission.IsLimiting)
 	})
+	codeIntegers(c, &s.LogFormat)
 }
 
 // appendReport encodes status, which a site built after holding a poll for held.

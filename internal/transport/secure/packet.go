@@ -57,6 +57,16 @@ type Header struct {
 	SessionID SessionID
 }
 
+// ParseForeignHello returns the version of a hello packet that is not of Version. The first
+// two bytes of a hello, and its padding, are the same in every version.
+func ParseForeignHello(packet []byte) (version byte, isForeign bool) {
+	const maxVersion, minForeignHelloSize = 31, 400
+	if len(packet) < minForeignHelloSize || PacketType(packet[1]) != TypeHello {
+		return 0, false
+	}
+	return packet[0], packet[0] != Version && packet[0] >= 1 && packet[0] <= maxVersion
+}
+
 // ParseHeader returns false if packet has another version, an unknown type, or
 // an invalid size for its type. The other functions of this package accept only
 // packets that passed it.

@@ -122,7 +122,10 @@ var outcomeColumns = []column[Outcome]{
 		true, func(o Outcome) int64 { return countUnits(o.CommitLatency, finestResolution) },
 		func(o *Outcome, v int64) { o.CommitLatency = time.Duration(v) * finestResolution },
 	},
-	{false, func(o Outcome) int64 { return encodeBool(o.IsRefused) }, func(o *Outcome, v int64) { o.IsRefused = v != 0 }},
+	{
+		false, func(o Outcome) int64 { return encodeBool(o.IsRefused) },
+		func(o *Outcome, v int64) { o.IsRefused = v != 0 },
+	},
 }
 
 func encodeBool(value bool) int64 {

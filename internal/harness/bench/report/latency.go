@@ -106,7 +106,9 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 	return latency
 }
 
-func (a *analysis) measureAcceptance(transactions []*transaction, windowIndexes []int) (refusedCount int, share float64) {
+func (a *analysis) measureAcceptance(
+	transactions []*transaction, windowIndexes []int,
+) (refusedCount int, share float64) {
 	for _, t := range a.history.refused {
 		if slices.Contains(windowIndexes, t.windowIndex) {
 			refusedCount++
