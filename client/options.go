@@ -58,6 +58,9 @@ func WithProgressOnly() Option { return withParameter("progress_only", "true") }
 // about 1 KB for each site.
 func WithNamesOnly() Option { return withParameter("names_only", "true") }
 
+// WithDeletedCounts makes GetHistory count the keys of each deleted range, for up to a second.
+func WithDeletedCounts() Option { return withParameter("count_deleted", "true") }
+
 // WithLimit bounds the items in a scan page, or the entries of History.
 func WithLimit(limit int) Option { return withParameter("limit", strconv.Itoa(limit)) }
 

@@ -58,7 +58,7 @@ func (c *historyShowCommand) Run(ctx context.Context, streams *console) error {
 func (c *historyShowCommand) fetchHistory(ctx context.Context, connection *client.Client) (client.History, error) {
 	limit := int(min(c.Limit, math.MaxInt32))
 	if !c.Applied {
-		return ruleset.ListHistory(ctx, connection, c.Prefix, limit)
+		return ruleset.ListHistory(ctx, connection, c.Prefix, limit, client.WithDeletedCounts())
 	}
 	ruleSet, err := connection.GetRuleSet(ctx, c.Prefix)
 	if err == nil && len(ruleSet.Versions) == 0 {
@@ -71,16 +71,20 @@ func (c *historyShowCommand) fetchHistory(ctx context.Context, connection *clien
 // summarizeChanges names the key of a single change, and counts those of a larger commit.
 func summarizeChanges(entry *client.HistoryEntry) string {
 	counts := []int{entry.PutCount, entry.DeleteCount, entry.DeleteRangeCount}
+	var suffix string
+	if len(entry.DeletedRanges) == 1 && entry.DeletedRanges[0].KeyCount != nil {
+		suffix = " (" + english.Plural(*entry.DeletedRanges[0].KeyCount, "key", "") + ")"
+	}
 	var parts []string
 	for i, kind := range []string{"put", "delete", "range delete"} {
 		if counts[i] == 1 && counts[0]+counts[1]+counts[2] == 1 && len(entry.Keys) == 1 {
-			return fmt.Sprintf("%s %.60s", kind, entry.Keys[0])
+			return fmt.Sprintf("%s %.60s", kind, entry.Keys[0]) + suffix
 		}
 		if counts[i] > 0 {
 			parts = append(parts, english.Plural(counts[i], kind, ""))
 		}
 	}
-	return strings.Join(parts, ", ")
+	return strings.Join(parts, ", ") + suffix
 }
 
 type historyMarkCommand struct{ policyFlags }

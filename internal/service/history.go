@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -16,7 +17,11 @@ import (
 )
 
 const (
-	historyKeyCount = 5
+	defaultHistoryKeyLimit = 5
+	// maxHistoryKeyCount bounds the keys of one page.
+	maxHistoryKeyCount = 5000
+	// countTimeout bounds the counting of deleted keys, which rebuilds past states.
+	countTimeout = time.Second
 	// historyPageDuration ends a page early. The log has no index by key, so the
 	// history of a quiet prefix reads all of it, which can outlast a client's timeout.
 	historyPageDuration = 2 * time.Second
@@ -26,25 +31,35 @@ const (
 	windowTimeout       = 3 * time.Second
 )
 
-// ListHistory returns the newest transactions up to lastIndex that changed keys
-// under prefix: from the log, then from the kept versions. A lastIndex
-// of 0 selects the index of read. Fewer than limit entries, or none, mean the end
-// only if NextIndex is 0.
-func (s *Service) ListHistory(
-	ctx context.Context, read *Read, prefix []byte, lastIndex uint64, limit int,
-) (apitypes.History, error) {
-	keys := kv.PrefixRange(prefix)
+// HistoryQuery selects a page of history.
+type HistoryQuery struct {
+	Prefix []byte
+	// LastIndex is the newest index to list. 0 selects the index of the read.
+	LastIndex uint64
+	// Limit bounds the entries, and KeyLimit the keys of each. A KeyLimit of 0 selects a few.
+	Limit, KeyLimit int
+	// CountsDeleted asks for the KeyCount of each deleted range.
+	CountsDeleted bool
+}
+
+// ListHistory returns the newest transactions that changed keys under the prefix of
+// query: from the log, then from the kept versions. Fewer entries than its limit, or
+// none, mean the end only if NextIndex is 0.
+func (s *Service) ListHistory(ctx context.Context, read *Read, query HistoryQuery) (apitypes.History, error) {
+	prefix, lastIndex, limit := query.Prefix, query.LastIndex, query.Limit
+	keys, keyLimit := kv.PrefixRange(prefix),
+		min(cmp.Or(query.KeyLimit, defaultHistoryKeyLimit), maxHistoryKeyCount/limit)
 	if err := cmp.Or(read.caller.checkRange(keys), s.checkHistory(read.view, lastIndex)); err != nil {
 		return apitypes.History{}, err
 	}
 	history := apitypes.History{NextIndex: min(cmp.Or(lastIndex, read.Index), read.Index)}
-	err := s.searchLog(ctx, &history, keys, limit)
+	err := s.searchLog(ctx, &history, keys, limit, keyLimit)
 	if err == nil {
 		err = labelAppliedVersions(history.Entries, read, prefix)
 	}
 	if err == nil && history.Compacted {
 		history.CompactedIndex = history.NextIndex
-		history.Entries, err = appendVersions(history.Entries, read, keys, history.NextIndex)
+		history.Entries, err = appendVersions(history.Entries, read, keys, history.NextIndex, keyLimit)
 	}
 	if len(history.Entries) >= limit {
 		history.Entries, history.NextIndex = history.Entries[:limit], history.Entries[limit-1].Index-1
@@ -53,20 +68,57 @@ func (s *Service) ListHistory(
 	if history.Compacted || history.NextIndex <= block.Origin.Index {
 		history.NextIndex = 0
 	}
+	if err == nil && query.CountsDeleted {
+		s.countDeletedKeys(ctx, history.Entries)
+	}
 	return history, err
+}
+
+// countDeletedKeys sets the KeyCount of the ranges whose previous state the node
+// retains, as far as countTimeout allows.
+func (s *Service) countDeletedKeys(ctx context.Context, entries []apitypes.HistoryEntry) {
+	ctx, cancel := context.WithTimeout(ctx, countTimeout)
+	defer cancel()
+	for _, entry := range entries {
+		for i := 0; i < len(entry.DeletedRanges) && ctx.Err() == nil; i++ {
+			deleted := &entry.DeletedRanges[i]
+			keys := kv.Range{Start: []byte(deleted.Start), End: []byte(deleted.End)}
+			deleted.KeyCount = s.countKeysAt(ctx, entry.Index-1, keys)
+		}
+	}
+}
+
+// countKeysAt returns nil if it cannot count keys at index.
+func (s *Service) countKeysAt(ctx context.Context, index uint64, keys kv.Range) *int {
+	view, err := s.store.AcquireAt(ctx, index, keys)
+	if err != nil {
+		return nil
+	}
+	defer view.Release()
+	keyCount := 0
+	for range view.Scan(kv.User, keys) {
+		keyCount++
+		if ctx.Err() != nil {
+			return nil
+		}
+	}
+	if view.Err() != nil {
+		return nil
+	}
+	return &keyCount
 }
 
 // searchLog adds entries to history and lowers its NextIndex. The log reads
 // forward only. Windows that double toward the past make the cost proportional to
 // the age of the oldest entry; once one fails, halving finds where the log starts.
-func (s *Service) searchLog(ctx context.Context, history *apitypes.History, keys kv.Range, limit int) error {
+func (s *Service) searchLog(ctx context.Context, history *apitypes.History, keys kv.Range, limit, keyLimit int) error {
 	pageStart, windowSize, isLogStartNear := time.Now(), uint64(1), false
 	for history.NextIndex > block.Origin.Index && len(history.Entries) < limit && !history.Compacted {
 		windowSize = min(windowSize, history.NextIndex-block.Origin.Index)
 		window, windowStart := store.WatchOptions{
 			Range: keys, FromIndex: history.NextIndex - windowSize + 1, ToIndex: history.NextIndex,
 		}, time.Now()
-		switch entries, err := s.readHistoryWindow(ctx, window, limit-len(history.Entries)); {
+		switch entries, err := s.readHistoryWindow(ctx, window, limit-len(history.Entries), keyLimit); {
 		case errors.Is(err, store.ErrCompacted):
 			history.Compacted, windowSize, isLogStartNear = windowSize == 1, windowSize/2, true
 		case errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
@@ -87,7 +139,7 @@ func (s *Service) searchLog(ctx context.Context, history *apitypes.History, keys
 
 // readHistoryWindow returns the last limit entries of window, newest first.
 func (s *Service) readHistoryWindow(
-	ctx context.Context, window store.WatchOptions, limit int,
+	ctx context.Context, window store.WatchOptions, limit, keyLimit int,
 ) ([]apitypes.HistoryEntry, error) {
 	if window.FromIndex < window.ToIndex {
 		var cancel context.CancelFunc
@@ -104,7 +156,7 @@ func (s *Service) readHistoryWindow(
 		var events []watch.Event
 		events, progressIndex, err = watcher.Next(ctx)
 		for i := max(0, len(events)-limit); i < len(events); i++ {
-			entry, err := summarizeEvent(ctx, &events[i])
+			entry, err := summarizeEvent(ctx, &events[i], window.Range, keyLimit)
 			if err != nil {
 				return nil, err
 			}
@@ -116,7 +168,9 @@ func (s *Service) readHistoryWindow(
 	return entries, err
 }
 
-func summarizeEvent(ctx context.Context, event *watch.Event) (apitypes.HistoryEntry, error) {
+func summarizeEvent(
+	ctx context.Context, event *watch.Event, keys kv.Range, keyLimit int,
+) (apitypes.HistoryEntry, error) {
 	entry := apitypes.HistoryEntry{Commit: DescribeCommit(event)}
 	err := event.VisitOps(ctx, func(op *kv.Op) bool {
 		switch op.Kind {
@@ -126,8 +180,14 @@ func summarizeEvent(ctx context.Context, event *watch.Event) (apitypes.HistoryEn
 			entry.DeleteCount++
 		case kv.DeleteRange:
 			entry.DeleteRangeCount++
+			if deleted := op.Range().Intersect(keys); entry.DeleteRangeCount <= keyLimit {
+				entry.DeletedRanges = append(entry.DeletedRanges, apitypes.DeletedRange{
+					Start: string(deleted.Start), End: string(deleted.End),
+					IsPrefix: bytes.Equal(deleted.End, kv.PrefixRange(deleted.Start).End),
+				})
+			}
 		}
-		if len(entry.Keys) < historyKeyCount {
+		if len(entry.Keys) < keyLimit {
 			entry.Keys = append(entry.Keys, string(op.Key))
 		}
 		return true
@@ -137,9 +197,9 @@ func summarizeEvent(ctx context.Context, event *watch.Event) (apitypes.HistoryEn
 
 // appendVersions appends the kept changes within keys up to lastIndex.
 func appendVersions(
-	entries []apitypes.HistoryEntry, read *Read, keys kv.Range, lastIndex uint64,
+	entries []apitypes.HistoryEntry, read *Read, keys kv.Range, lastIndex uint64, keyLimit int,
 ) ([]apitypes.HistoryEntry, error) {
-	kept, err := versions.ListChanges(read.view, keys, historyKeyCount)
+	kept, err := versions.ListChanges(read.view, keys, keyLimit)
 	for i := range kept {
 		if kept[i].Index <= lastIndex {
 			entry := summarizeVersion(&kept[i].Version)

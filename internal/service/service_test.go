@@ -191,7 +191,8 @@ func listAllHistory(
 	expectCode(t, "open read", err, "")
 	defer read.Release()
 	for lastIndex := uint64(0); ; {
-		history, err := node.Service.ListHistory(t.Context(), &read, []byte(prefix), lastIndex, limit)
+		query := service.HistoryQuery{Prefix: []byte(prefix), LastIndex: lastIndex, Limit: limit}
+		history, err := node.Service.ListHistory(t.Context(), &read, query)
 		expectCode(t, "history", err, "")
 		for _, entry := range history.Entries {
 			indexes = append(indexes, entry.Index)

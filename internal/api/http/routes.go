@@ -26,8 +26,10 @@ func buildRoutes() []route {
 	add("GET /v1/match/cidr", accessReader, read+"index prefix address", serveMatchCIDR)
 	add("GET /v1/watch", accessReader, read+"prefix from_index progress_only", serveWatch)
 	add("GET /v1/ruleset", accessReader, read+"prefix", serveRuleSet)
-	add("GET /v1/history", accessReader, read+"index prefix limit", serveHistory)
 	add("GET /v1/audit", accessAdmin, read+"since prefix author", serveAudit)
+	add("GET /v1/history", accessReader, read+"index prefix limit key_limit count_deleted", serveHistory)
+	add("GET /v1/keys", accessReader, read+"index prefix limit after before", serveKeys)
+	add("GET /v1/caller", accessReader, "", serveCaller)
 	add("GET /v1/backup", accessAdmin, read, serveBackup)
 
 	add("GET /healthz", accessPublic, "", serveHealth)

@@ -3,6 +3,7 @@ package http
 import (
 	"bytes"
 	"context"
+	"math"
 	"net/http"
 	"strconv"
 
@@ -117,14 +118,18 @@ func describeOp(op *kv.Op) apitypes.Op {
 }
 
 func serveHistory(x *exchange) error {
-	options, prefix, limit := x.query.getReadOptions(), x.query.getPrefix(),
-		x.query.getLimit(defaultHistoryLimit, maxHistoryLimit)
-	lastIndex := options.Index
+	options := x.query.getReadOptions()
+	query := service.HistoryQuery{
+		Prefix: x.query.getPrefix(), LastIndex: options.Index,
+		Limit:         x.query.getLimit(defaultHistoryLimit, maxHistoryLimit),
+		KeyLimit:      int(min(x.query.getUint("key_limit"), math.MaxInt32)),
+		CountsDeleted: x.query.getBool("count_deleted"),
+	}
 	options.Index = 0
 	read, err := x.openRead(&options)
 	if err != nil {
 		return err
 	}
 	defer read.Release()
-	return x.sendResult(x.service.ListHistory(x.request.Context(), &read, prefix, lastIndex, limit))
+	return x.sendResult(x.service.ListHistory(x.request.Context(), &read, query))
 }

@@ -12,11 +12,16 @@ interface Catchup {
 interface NodeStatus {
   name: string;
   version?: string;
-  is_leader: boolean;
+  ready: boolean;
+  not_ready_reason?: string;
+  cut_off_ms?: number;
+  cut_off_cause?: string;
   term: number;
   history: number;
   applied_index: number;
   staleness_ms: number | null;
+  staleness_estimate_ms?: number;
+  renderers?: { output: string; index: number; failure?: string }[];
   parents?: { name: string; round_trip_ms: number; loss: number }[];
   child_count: number;
   disk: { used_bytes: number; free_bytes: number; error?: string };
@@ -29,22 +34,35 @@ interface Site {
   role: "voter" | "replica";
   region?: string;
   address: string;
-  state: "current" | "behind" | "unreachable";
+  state: "current" | "behind" | "unreachable" | "unknown";
   reason?: string;
+  maintenance?: boolean;
+  failing_for_ms?: number;
+  staleness_ms: number | null;
   report_age_ms: number | null;
   report?: NodeStatus;
 }
 
 interface Fleet {
-  index: number;
+  leader?: string;
+  writes: { available: boolean; reachable_voters: number; voter_count: number; needed_voters: number; message: string };
   sites: Site[];
 }
 
-interface WaitResult {
-  complete: boolean;
-  site_count: number;
-  reached_count: number;
-  behind_names?: string[];
+interface Freeze {
+  prefix: string;
+  reason?: string;
+}
+
+interface CallerRights {
+  read_prefixes: string[];
+}
+
+interface DeletedRange {
+  start: string;
+  end: string;
+  is_prefix?: boolean;
+  key_count?: number;
 }
 
 interface HistoryEntry {
@@ -57,23 +75,34 @@ interface HistoryEntry {
   delete_count: number;
   delete_range_count: number;
   keys: string[];
+  deleted_ranges?: DeletedRange[];
+  tag?: string;
+  restored_index?: number;
 }
 
 interface HistoryPage {
   entries: HistoryEntry[];
+  next_index?: number;
+  compacted_index?: number;
 }
 
 interface Item {
-  key?: string;
-  key_base64?: string;
   value?: string;
   value_base64?: string;
   mod_index: number;
   expires_at?: string;
 }
 
-interface ScanPage {
+interface KeyPreview {
+  key_base64: string;
+  preview_base64: string;
+  value_size: number;
+  mod_index: number;
+}
+
+interface KeyPage {
   index: number;
-  items: Item[];
-  cursor?: string;
+  items: KeyPreview[];
+  has_previous: boolean;
+  has_next: boolean;
 }

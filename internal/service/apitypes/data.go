@@ -148,10 +148,22 @@ type HistoryEntry struct {
 	DeleteRangeCount int `json:"delete_range_count"`
 	// Keys holds the keys of the first operations, for display.
 	Keys []string `json:"keys"`
+	// DeletedRanges holds the first deletions of a range or a prefix.
+	DeletedRanges []DeletedRange `json:"deleted_ranges,omitempty"`
 	// Applied is set for a kept applied version. RestoredIndex is the target of a rollback.
 	Applied       bool   `json:"applied,omitzero"`
 	Tag           string `json:"tag,omitempty"`
 	RestoredIndex uint64 `json:"restored_index,omitzero"`
+}
+
+// DeletedRange is the part of a deleted range that lies under the prefix of a history.
+type DeletedRange struct {
+	// End is exclusive, and empty if unbounded. IsPrefix says that Start is a prefix that ends there.
+	Start    string `json:"start"`
+	End      string `json:"end"`
+	IsPrefix bool   `json:"is_prefix,omitzero"`
+	// KeyCount is the number of keys that the range had before, if they were counted.
+	KeyCount *int `json:"key_count,omitempty"`
 }
 
 // History is the response of GET /v1/history.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -34,9 +35,9 @@ func (f *Fleet) GetStatus(ctx context.Context, selector apitypes.SiteSelector) (
 	if err != nil {
 		return apitypes.FleetStatus{}, err
 	}
+	finishVoterPolls := f.keepPolling(ctx, current.voters)
 	oldest := f.pollSites(ctx, current, mergeSites(current.voters, selected.matched))
-	// A silent site has taken seconds, in which a leader may have lost its majority.
-	f.refreshReports(ctx, current.voters)
+	finishVoterPolls()
 
 	status := apitypes.FleetStatus{Node: f.config.Status()}
 	status.Node.Counters = apitypes.Counters{}
@@ -75,18 +76,26 @@ func (f *Fleet) pollSites(ctx context.Context, current *roster, sites []*site) (
 	return oldest
 }
 
-// refreshReports polls again the sites that answered over a second ago, and waits briefly.
-func (f *Fleet) refreshReports(ctx context.Context, sites []*site) {
-	oldest := time.Now().Add(-2 * reportReuse)
-	isSettled := func(s *site) bool { return s.err != nil || s.isRecent(oldest) }
-	f.visitSites(sites, func(s *site) {
-		if !isSettled(s) {
-			f.startPollLocked(s)
+// keepPolling renews the reports of voters until finish is called, which returns once
+// each is recent or has failed. A silent site delays a status by seconds, and whether
+// writes work must not rest on what the voters said before that.
+func (f *Fleet) keepPolling(ctx context.Context, voters []*site) (finish func()) {
+	const checkInterval = reportReuse / 5
+	pollContext, stop := context.WithCancel(ctx)
+	go func() {
+		for syncutil.Sleep(pollContext, checkInterval) {
+			f.visitSites(voters, func(s *site) {
+				if s.err == nil && !s.isRecent(time.Now().Add(-reportReuse)) {
+					f.startPollLocked(s)
+				}
+			})
 		}
-	})
-	ctx, cancel := context.WithTimeout(ctx, failedSiteTimeout)
-	defer cancel()
-	f.waitForSites(ctx, sites, isSettled)
+	}()
+	return func() {
+		stop()
+		oldest := time.Now().Add(-2 * reportReuse)
+		f.waitForSites(ctx, voters, func(s *site) bool { return s.err != nil || s.isRecent(oldest) || !s.isPolling })
+	}
 }
 
 // mergeSites returns voters, then the replicas among sites.

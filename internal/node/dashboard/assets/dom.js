@@ -13,15 +13,6 @@ export function getInput(id) {
 }
 
 /**
- * Makes control and direction characters visible, so that stored text cannot
- * pass for other text.
- * @param {string} text
- */
-export function escapeInvisible(text) {
-  return text.replace(/(?![\n\t])[\p{Cc}\p{Cf}]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
-}
-
-/**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
  * @param {string} className
@@ -30,24 +21,71 @@ export function escapeInvisible(text) {
 export function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
   element.className = className;
-  element.append(...children.map((child) => (typeof child === "string" ? escapeInvisible(child) : child)));
+  element.append(...children);
   return element;
 }
 
 /**
- * Replaces only the children that differ, so that a refresh keeps the focus and
- * the selection in the others.
+ * Makes element follow its identity, not its position, when a list changes.
+ * @param {string} identity
+ * @param {HTMLElement} element
+ */
+export function setIdentity(identity, element) {
+  element.dataset.identity = identity;
+  return element;
+}
+
+/**
+ * Changes the content of an element to children. It edits the existing nodes, so a
+ * refresh keeps the focus, the selection, the scroll position and a click in progress.
  * @param {string} id
- * @param {Element[]} children
+ * @param {(Node | string)[]} children
  * @param {string} [emptyText] shown if there are no children
  */
 export function updateChildren(id, children, emptyText) {
-  const parent = getElement(id);
   const expected = children.length === 0 && emptyText ? [createElement("p", "muted", emptyText)] : children;
-  expected.forEach((child, index) => {
-    const existing = parent.children.item(index);
-    if (!existing) parent.append(child);
-    else if (!existing.isEqualNode(child)) existing.replaceWith(child);
-  });
-  while (parent.children.length > expected.length) parent.lastElementChild?.remove();
+  patchChildren(getElement(id), expected.map((child) => (typeof child === "string" ? new Text(child) : child)));
+}
+
+/** @param {Node} node */
+function getIdentity(node) {
+  return node instanceof HTMLElement ? node.dataset.identity : undefined;
+}
+
+/**
+ * @param {Node} parent
+ * @param {Node[]} expected
+ */
+function patchChildren(parent, expected) {
+  const expectedIdentities = new Set(expected.map(getIdentity));
+  const existingByIdentity = new Map([...parent.childNodes].map((child) => [getIdentity(child), child]));
+  existingByIdentity.delete(undefined);
+  for (const [identity, child] of existingByIdentity) if (!expectedIdentities.has(identity)) child.remove();
+
+  /** @type {Node | null} */
+  let next = parent.firstChild;
+  for (const child of expected) {
+    const isNextReusable = next?.nodeName === child.nodeName && getIdentity(next) === getIdentity(child);
+    /** @type {Node | null | undefined} */
+    const existing = isNextReusable ? next : existingByIdentity.get(getIdentity(child));
+    if (existing && existing === next) next = existing.nextSibling;
+    else parent.insertBefore(existing ?? child, next);
+    if (existing) patchNode(existing, child);
+  }
+  while (next && parent.childNodes.length > expected.length) parent.lastChild?.remove();
+}
+
+/**
+ * @param {Node} existing
+ * @param {Node} expected has the same nodeName
+ */
+function patchNode(existing, expected) {
+  if (existing.isEqualNode(expected)) return;
+  if (!(existing instanceof Element && expected instanceof Element)) {
+    existing.nodeValue = expected.nodeValue;
+    return;
+  }
+  for (const name of existing.getAttributeNames()) if (!expected.hasAttribute(name)) existing.removeAttribute(name);
+  for (const { name, value } of expected.attributes) existing.setAttribute(name, value);
+  patchChildren(existing, [...expected.childNodes]);
 }

@@ -1,74 +1,71 @@
 // The summary, the voters, and the nodes that need attention.
 
-import { fetchJSON } from "./api.js";
-import { createElement, getElement, updateChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDuration } from "./format.js";
-import { classifySite, createSiteButton, renderSites } from "./sites.js";
+import { fleetStatus, getLiveReport, isFailing, listSites, nodeStatus, voterStatus } from "./cluster.js";
+import { createElement, setIdentity, updateChildren } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatQuantity } from "./format.js";
+import { describeWriteOutage } from "./health.js";
+import { createLink, getParameter } from "./route.js";
+import { classifySite, createSiteFilter } from "./sites.js";
+import { showText } from "./text.js";
 
-const maxProblemCount = 8;
+const rateWindowMs = 5000;
 
-/** @type {{history: number, index: number, timeMs: number} | undefined} */
-let previousSample;
+/** @type {{history: number, index: number, timeMs: number}[]} The node's recent positions, oldest first. */
+let samples = [];
 
-export async function refreshFleet() {
-  /** @type {NodeStatus} */
-  const status = await fetchJSON("status");
-  const commitRate = measureCommitRate(status);
-  /** @type {Fleet} */
-  const fleet = await fetchJSON("fleet/status");
-  getElement("node").textContent = `${status.name} · ${status.version}`;
-  const voters = fleet.sites.filter((site) => site.role === "voter");
-  // The last report of an unreachable voter may still claim the leadership.
-  const leader = voters.find((voter) => voter.state !== "unreachable" && voter.report?.is_leader);
-  renderSummary(fleet, voters, leader, commitRate);
-  renderVoters(voters, leader);
-  renderProblems(fleet.sites);
-  renderSites(fleet.sites);
+/** Returns the commits that the node has recently applied per second, if that is known. */
+function measureCommitRate() {
+  const { value: node, valueTimeMs: timeMs } = nodeStatus;
+  if (!node) return undefined;
+  const newest = { history: node.history, index: node.applied_index, timeMs };
+  samples = samples.filter((sample) => sample.history === newest.history && sample.index <= newest.index);
+  samples = [...samples.filter((sample) => sample.timeMs < timeMs && sample.timeMs > timeMs - rateWindowMs), newest];
+  const elapsedMs = timeMs - samples[0].timeMs;
+  return elapsedMs < 1000 ? undefined : (1000 * (newest.index - samples[0].index)) / elapsedMs;
 }
 
 /**
- * Returns the commits per second since the previous call, if that is known.
- * @param {NodeStatus} status
+ * @param {string} label
+ * @param {string} value
+ * @param {string} note
+ * @param {string} [className]
  */
-function measureCommitRate(status) {
-  const earlier = previousSample;
-  previousSample = { history: status.history, index: status.applied_index, timeMs: performance.now() };
-  if (earlier?.history !== status.history || earlier.index > status.applied_index) return undefined;
-  return (1000 * (status.applied_index - earlier.index)) / (previousSample.timeMs - earlier.timeMs);
+function createTile(label, value, note, className = "") {
+  const [above, below] = [label, note].map((text) => createElement("div", "muted small", text));
+  return createElement("div", "card", above, createElement("strong", className, value), below);
 }
 
-/**
- * @param {Site[]} sites
- * @param {Site["state"]} state
- */
-function countSites(sites, state) {
-  return formatCount(sites.filter((site) => site.state === state).length);
+function createWritesTile() {
+  const writes = voterStatus.value?.writes;
+  if (nodeStatus.value?.cut_off_ms) return createTile("Writes", "Unavailable", "This node is cut off", "error");
+  if (!writes || voterStatus.error) return createTile("Writes", "Unknown", "The voters have not been polled");
+  const note = `${writes.reachable_voters} of ${writes.voter_count} voters reachable, ${writes.needed_voters} needed`;
+  return createTile("Writes", writes.available ? "Available" : "Unavailable", note, writes.available ? "" : "error");
 }
 
-/**
- * @param {Fleet} fleet
- * @param {Site[]} voters
- * @param {Site | undefined} leader
- * @param {number | undefined} commitRate
- */
-function renderSummary(fleet, voters, leader, commitRate) {
-  const replicas = fleet.sites.filter((site) => site.role === "replica");
-  const reachable = fleet.sites.filter((site) => site.state !== "unreachable");
-  const staleness = Float64Array.from(reachable, (site) => site.report?.staleness_ms ?? Infinity).sort();
-  const tiles = [
-    ["Leader", leader?.name ?? "None", `${countSites(voters, "current")} of ${voters.length} voters current`],
-    [
-      "Sites current",
-      `${countSites(replicas, "current")} of ${formatCount(replicas.length)}`,
-      `${countSites(replicas, "behind")} behind, ${countSites(replicas, "unreachable")} unreachable`,
-    ],
-    ["Median staleness", formatDuration(staleness.at(staleness.length / 2)), `Worst reachable node: ${formatDuration(staleness.at(-1))}`],
-    ["Commit index", String(fleet.index), commitRate === undefined ? "Measuring the rate" : `${formatCount(commitRate)} commits per second`],
-  ].map(([label, value, note]) =>
-    createElement("div", "card", createElement("div", "muted small", label), createElement("strong", "clipped", value), createElement("div", "muted small", note)),
+/** @param {Site[]} sites */
+function createSiteTiles(sites) {
+  if (sites.length === 0 || sites.some((site) => site.state === "unknown")) {
+    return ["Sites current", "Median staleness"].map((label) => createTile(label, "Unknown", "No other node answers"));
+  }
+  const replicas = sites.filter((site) => site.role === "replica");
+  const [current, behind, unreachable] = ["current", "behind", "unreachable"].map((state) =>
+    formatCount(replicas.filter((site) => site.state === state).length),
   );
-  tiles[0].classList.toggle("error", !leader);
-  updateChildren("summary", tiles);
+  const staleness = Float64Array.from(sites.filter(getLiveReport), (site) => site.staleness_ms ?? Infinity).sort();
+  const [median, worst] = [staleness.length / 2, -1].map((position) => formatDuration(staleness.at(position)));
+  return [
+    createTile("Sites current", `${current} of ${formatCount(replicas.length)}`,
+      `${behind} behind, ${unreachable} unreachable`),
+    createTile("Median staleness", median, `Worst node that answers: ${worst}`),
+  ];
+}
+
+export function renderSummary() {
+  const rate = measureCommitRate();
+  const note = rate === undefined ? "Measuring the rate" : `${formatQuantity(Math.round(rate), "commit")} per second`;
+  const indexTile = createTile("Index at this node", String(nodeStatus.value?.applied_index ?? "Unknown"), note);
+  updateChildren("summary", [createWritesTile(), ...createSiteTiles(listSites(fleetStatus)), indexTile]);
 }
 
 /**
@@ -76,43 +73,62 @@ function renderSummary(fleet, voters, leader, commitRate) {
  * @param {...Node} columns
  */
 function createSiteRow(site, ...columns) {
-  return createElement("div", "row", createElement("span", `cell ${classifySite(site)}`), createSiteButton(site, "link clipped", site.name), ...columns);
+  const marker = createElement("span", `cell ${classifySite(site)}`);
+  const name = createLink({ site: site.name }, "name", site.name);
+  return setIdentity(site.name, createElement("div", "row", marker, name, ...columns));
 }
 
-/**
- * @param {Site[]} voters
- * @param {Site | undefined} leader
- */
-function renderVoters(voters, leader) {
-  getElement("term").textContent = leader ? `Term ${leader.report?.term}` : "No reachable leader";
-  const rows = voters.map((voter) =>
-    createSiteRow(
+export function renderVoters() {
+  const voters = listSites(voterStatus);
+  const leader = describeWriteOutage() ? undefined : voters.find((voter) => voter.name === voterStatus.value?.leader);
+  updateChildren("term", [leader ? `Term ${leader.report?.term ?? nodeStatus.value?.term}` : "No leader is known"]);
+  const rows = voters.map((voter) => {
+    const report = getLiveReport(voter);
+    return createSiteRow(
       voter,
-      createElement("span", "muted clipped", voter.region ?? ""),
+      createElement("span", "muted", showText(voter.region ?? "")),
       voter === leader ? createElement("span", "badge fresh", "Leader") : createElement("span", ""),
-      createElement("span", "muted number", voter.state === "unreachable" ? "no reply" : formatDuration(voter.report?.staleness_ms)),
-    ),
-  );
-  updateChildren("voters", rows);
+      createElement("span", "muted number", report ? formatDuration(report.staleness_ms) : voter.state),
+    );
+  });
+  updateChildren("voters", rows, voterStatus.error || "Polling the voters.");
 }
 
-/** @param {Site[]} sites */
-function renderProblems(sites) {
-  const problems = sites.filter((site) => site.state !== "current" || site.report?.alarms);
-  getElement("problem-count").textContent = problems.length > maxProblemCount ? `First ${maxProblemCount} of ${formatCount(problems.length)}` : "";
-  const rows = problems.slice(0, maxProblemCount).map((site) => createSiteRow(site, createProblemDescription(site)));
-  updateChildren("problems", rows, "Every node is current.");
+export function renderProblems() {
+  const sites = listSites(fleetStatus);
+  const problems = sites.filter((site) => isFailing(site) || site.maintenance);
+  const shown = problems.filter(createSiteFilter());
+  shown.sort((a, b) => Number(Boolean(a.maintenance)) - Number(Boolean(b.maintenance)));
+  const isFiltered = Boolean(getParameter("filter")) && problems.length > 0;
+  const total = formatQuantity(problems.length, "node");
+  updateChildren("problem-count", [isFiltered ? `${formatCount(shown.length)} of ${total}` : total]);
+  const rows = shown.map((site) => createSiteRow(site, createDuration(site), createProblemDescription(site)));
+  const emptyText = sites.length === 0 ? "The sites have not been polled." : "Every node is current.";
+  updateChildren("problems", rows, isFiltered ? "None matches the filter." : emptyText);
 }
 
 /** @param {Site} site */
-function createProblemDescription({ state, reason, report }) {
+function createDuration(site) {
+  const durationMs = site.failing_for_ms && formatDuration(site.failing_for_ms);
+  const text = site.state === "unreachable" ? `for at least ${durationMs}` : `${durationMs} behind`;
+  return createElement("span", "muted number", durationMs ? text : "");
+}
+
+/** @param {Site} site */
+function createProblemDescription(site) {
+  const report = getLiveReport(site);
+  const description = createElement("span", "description muted");
+  if (site.maintenance) description.append(createElement("span", "badge", "In maintenance"));
   const transfer = report?.catchup;
-  if (state === "unreachable" || !transfer?.total_bytes || report?.disk.error) {
-    return createElement("span", "muted", [reason, ...(report?.alarms ?? [])].filter(Boolean).join("; "));
+  if (!transfer?.total_bytes || report?.disk.error) {
+    const causes = [site.reason, ...(report?.alarms ?? [])].filter(Boolean);
+    description.append(createElement("span", "", showText(causes.join("; ") || site.state)));
+    return description;
   }
   const bar = createElement("progress", "");
   bar.value = transfer.done_bytes / transfer.total_bytes;
-  const amount = `${formatBytes(transfer.done_bytes)} of ${formatBytes(transfer.total_bytes)} at ${formatBytes(transfer.bytes_per_second)}/s`;
+  const [done, total, rate] = [transfer.done_bytes, transfer.total_bytes, transfer.bytes_per_second].map(formatBytes);
   const timeLeft = transfer.seconds_left > 0 ? `, ${formatDuration(1000 * transfer.seconds_left)} left` : "";
-  return createElement("span", "transfer muted", bar, `${transfer.phase}: ${amount}${timeLeft}`);
+  description.append(bar, `${transfer.phase}: ${done} of ${total} at ${rate}/s${timeLeft}`);
+  return description;
 }

@@ -23,18 +23,18 @@ export function formatBytes(byteCount) {
 }
 
 /**
- * Returns a local time, with the date unless that is today.
+ * Returns a local date and time, with its zone.
  * @param {string} timestamp in RFC 3339 format
  */
 export function formatTime(timestamp) {
   const time = new Date(timestamp);
-  return time.toDateString() === new Date().toDateString() ? time.toLocaleTimeString() : time.toLocaleString();
+  return time.toLocaleString(undefined, { dateStyle: "medium", timeStyle: "long" });
 }
 
 /**
- * @param {string} text
- * @param {number} maxLength
+ * @param {number} count
+ * @param {string} noun in the singular
  */
-export function truncateText(text, maxLength) {
-  return text.length > maxLength ? `${text.slice(0, maxLength)}… (${formatCount(text.length - maxLength)} more characters)` : text;
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 }

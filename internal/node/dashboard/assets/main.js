@@ -1,46 +1,56 @@
-import { describeError, hasToken, sessionEvents, switchToken } from "./api.js";
-import { getPrefix, initializeKeyBrowser, refreshChanges, showChangesError } from "./data.js";
-import { getElement, getInput } from "./dom.js";
-import { refreshFleet } from "./fleet.js";
-import { initializeSites } from "./sites.js";
-import { showSpreadError, trackNextCommit } from "./spread.js";
+// Renders the whole page again whenever the URL or a resource changes.
 
-// A fleet refresh and a tracked commit each make the node call every site once.
-const refreshIntervalMs = 2000;
-const trackingIntervalMs = 4000;
-// The history of a quiet prefix reads the whole log. This keeps it to a tenth of a core.
-const historyPauseFactor = 9;
+import { hasToken, sessionEvents, switchToken } from "./api.js";
+import { renderChanges } from "./changes.js";
+import { callerRights, fleetStatus, freezes, nodeStatus, voterStatus } from "./cluster.js";
+import { getElement, getInput } from "./dom.js";
+import { renderProblems, renderSummary, renderVoters } from "./fleet.js";
+import { renderHealth } from "./health.js";
+import { renderKeys, selectPrefix } from "./keys.js";
+import { resourceEvents } from "./resource.js";
+import { buildFragment, getParameter } from "./route.js";
+import { renderSites } from "./sites.js";
+import { renderValue } from "./value.js";
+
+// The health changes even when nothing arrives: that is what a silent node looks like.
+const healthIntervalMs = 200;
+// Several resources arrive within this time, and a large fleet takes milliseconds to render.
+const renderDelayMs = 100;
 
 let isSignedOut = false;
+let isRenderScheduled = false;
 
-/**
- * Runs task repeatedly while the tab is visible, until the node refuses the token.
- * @param {() => Promise<void>} task
- * @param {(message: string) => void} showError
- * @param {(durationMs: number) => number} computePauseMs given the duration of the last run
- */
-async function repeatTask(task, showError, computePauseMs) {
-  while (!isSignedOut) {
-    const startMs = performance.now();
-    if (!document.hidden) await task().catch((error) => showError(describeError(error)));
-    await new Promise((resolve) => setTimeout(resolve, computePauseMs(performance.now() - startMs)));
-  }
+function renderPage() {
+  isRenderScheduled = false;
+  if (isSignedOut) return;
+  // Until the node has answered, it may still ask for a token.
+  getElement("dashboard").hidden = !voterStatus.value && !voterStatus.error && !callerRights.value;
+  const views = [renderHealth, renderSummary, renderVoters, renderSites, renderProblems];
+  for (const renderView of [...views, renderKeys, renderValue, renderChanges]) renderView();
 }
 
-/** @param {string} [failure] why the displayed data is not live */
-function showConnection(failure) {
-  if (isSignedOut) return;
-  getElement("dashboard").hidden = false;
-  getElement("dashboard").classList.toggle("disconnected", Boolean(failure));
-  getElement("connection").className = `badge ${failure ? "unreachable" : "fresh"}`;
-  getElement("connection").textContent = failure ? `Not live: ${failure}` : "Live";
+function scheduleRender() {
+  if (!isRenderScheduled) setTimeout(renderPage, renderDelayMs);
+  isRenderScheduled = true;
+}
+
+/** @param {HashChangeEvent} [event] */
+function followRoute(event) {
+  getInput("site-filter").value = getParameter("filter") ?? "";
+  getInput("prefix").value = getParameter("prefix") ?? "";
+  renderPage();
+  const previous = new URLSearchParams(new URL(event?.oldURL ?? location.href).hash.slice(1));
+  for (const [name, id] of /** @type {const} */ ([["site", "site-details"], ["key", "value"], ["change", "changes"]])) {
+    if (getParameter(name) !== previous.get(name)) getElement(id).scrollIntoView({ block: "nearest" });
+  }
 }
 
 function showSignIn() {
   isSignedOut = true;
-  for (const id of ["dashboard", "connection"]) getElement(id).hidden = true;
+  for (const id of ["dashboard", "connection", "banners"]) getElement(id).hidden = true;
+  document.title = "Sign in · Epilog";
   getElement("sign-in").hidden = false;
-  getElement("sign-in-error").textContent = hasToken() ? "The token is unknown or was revoked." : "";
+  getElement("sign-in-error").textContent = hasToken() ? "The token is unknown, has expired or was revoked." : "";
   getInput("token").focus();
 }
 
@@ -51,9 +61,17 @@ getElement("sign-in").addEventListener("submit", (event) => {
 });
 getElement("sign-out").hidden = !hasToken();
 getElement("sign-out").addEventListener("click", () => switchToken(null));
+getElement("key-search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = buildFragment(selectPrefix(getInput("prefix").value));
+});
+getInput("site-filter").addEventListener("input", () => {
+  history.replaceState(null, "", buildFragment({ filter: getInput("site-filter").value || null }));
+  renderPage();
+});
+addEventListener("hashchange", followRoute);
+resourceEvents.addEventListener("change", scheduleRender);
+setInterval(() => isSignedOut || renderHealth(), healthIntervalMs);
 
-initializeSites();
-initializeKeyBrowser();
-repeatTask(() => refreshFleet().then(() => showConnection()), showConnection, () => refreshIntervalMs);
-repeatTask(() => trackNextCommit(getPrefix()), showSpreadError, () => trackingIntervalMs);
-repeatTask(refreshChanges, showChangesError, (durationMs) => Math.max(refreshIntervalMs, historyPauseFactor * durationMs));
+for (const resource of [nodeStatus, voterStatus, fleetStatus, freezes, callerRights]) resource.follow("");
+followRoute();

@@ -1,7 +1,10 @@
 // The grid of sites, and the details of the selected one.
 
-import { createElement, getElement, getInput, updateChildren } from "./dom.js";
+import { fleetStatus, getLiveReport, listSites } from "./cluster.js";
+import { createElement, getElement, setIdentity, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration } from "./format.js";
+import { createButtonLink, createLink, getParameter } from "./route.js";
+import { showText } from "./text.js";
 
 const freshLimitMs = 1000;
 // Up to this many sites, the cells are large.
@@ -9,139 +12,111 @@ const sparseSiteCount = 100;
 const legend = {
   fresh: "≤ 1 s",
   delayed: "≤ 3 s",
-  stale: "Behind",
+  stale: "Behind or alarm",
   "catching-up": "Catching up",
   unreachable: "Unreachable",
-  "fresh waiting": "Commit unconfirmed",
+  unknown: "Unknown or in maintenance",
 };
-
-/** @type {Map<string, HTMLButtonElement>} */
-const cellsByName = new Map();
-/** @type {Site[]} */
-let sites = [];
-/** The names and regions for which the cells were built. */
-let layoutKey = "";
-let selectedName = "";
 
 /**
  * Returns the CSS class of a site's state, as of its report.
  * @param {Site} site
  */
 export function classifySite(site) {
-  if (site.state === "unreachable") return "unreachable";
-  if (site.state === "behind") return site.report?.catchup ? "catching-up" : "stale";
-  return (site.report?.staleness_ms ?? Infinity) <= freshLimitMs ? "fresh" : "delayed";
+  if (site.maintenance) return "unknown";
+  if (!getLiveReport(site)) return site.state;
+  if (site.state === "behind" && site.report?.catchup) return "catching-up";
+  if (site.state === "behind" || site.report?.alarms) return "stale";
+  return (site.staleness_ms ?? Infinity) <= freshLimitMs ? "fresh" : "delayed";
+}
+
+/** Returns a test of whether a site's name, region, state or reason has the text of the filter. */
+export function createSiteFilter() {
+  const filter = getParameter("filter")?.trim().toLowerCase() ?? "";
+  return (/** @type {Site} */ site) =>
+    [site.name, site.region, site.state, site.reason].some((text) => text?.toLowerCase().includes(filter));
+}
+
+export function renderSites() {
+  const entries = Object.entries(legend).map(([state, label]) =>
+    createElement("span", "", createElement("span", `cell ${state}`), label),
+  );
+  updateChildren("legend", entries);
+  const sites = listSites(fleetStatus);
+  const replicas = sites.filter((site) => site.role === "replica");
+  const isSparse = replicas.length <= sparseSiteCount;
+  const getRegion = (/** @type {Site} */ site) => site.region ?? "No region";
+  const groups = [...new Set(replicas.map(getRegion))].sort().map((region) =>
+    createRegion(region, replicas.filter((site) => getRegion(site) === region), isSparse),
+  );
+  getElement("regions").classList.toggle("sparse", isSparse);
+  updateChildren("regions", groups, sites.length > 0 ? "The roster has no sites." : "The sites have not been polled.");
+  renderDetails(sites.find((site) => site.name === getParameter("site")));
 }
 
 /**
- * Returns a button that selects a site.
- * @param {Site} site
- * @param {string} className
- * @param {string} label
+ * @param {string} region
+ * @param {Site[]} members
+ * @param {boolean} isSparse
  */
-export function createSiteButton(site, className, label) {
-  const button = createElement("button", className, label);
-  button.dataset.site = site.name;
-  return button;
-}
-
-export function initializeSites() {
-  const entries = Object.entries(legend).map(([state, label]) => createElement("span", "", createElement("span", `cell ${state}`), label));
-  updateChildren("legend", entries);
-  getInput("site-filter").addEventListener("input", updateCells);
-  document.addEventListener("click", (event) => {
-    const name = event.target instanceof HTMLElement && event.target.dataset.site;
-    if (!name) return;
-    selectedName = name === selectedName ? "" : name;
-    updateCells();
-    renderDetails();
-    getElement("site-details").scrollIntoView({ block: "nearest" });
-  });
-}
-
-/** @param {Site[]} allSites voters included */
-export function renderSites(allSites) {
-  sites = allSites;
-  const replicas = sites.filter((site) => site.role === "replica");
-  /** @type {Map<string, Site[]>} */
-  const regions = new Map([...new Set(replicas.map(getRegion))].sort().map((region) => [region, []]));
-  for (const site of replicas) regions.get(getRegion(site))?.push(site);
-
-  const key = JSON.stringify(replicas.map((site) => [site.name, site.region]));
-  if (key !== layoutKey) {
-    layoutKey = key;
-    buildGrid(regions);
-  }
-  const counters = getElement("regions").querySelectorAll(".number");
-  [...regions.values()].forEach((members, index) => {
-    counters[index].textContent = `${members.filter((site) => site.state === "current").length} / ${members.length}`;
-  });
-  updateCells();
-  renderDetails();
-}
-
-/** @param {Set<string>} names the sites that have not confirmed the tracked commit */
-export function markWaitingSites(names) {
-  for (const [name, cell] of cellsByName) cell.classList.toggle("waiting", names.has(name));
-}
-
-/** @param {Site} site */
-function getRegion(site) {
-  return site.region ?? "No region";
-}
-
-/** @param {Map<string, Site[]>} regions */
-function buildGrid(regions) {
-  cellsByName.clear();
-  const groups = [...regions].map(([region, members]) => {
-    const cells = createElement("div", "cells");
-    for (const site of members) cellsByName.set(site.name, cells.appendChild(createSiteButton(site, "cell", "")));
-    const heading = createElement("div", "heading", createElement("h3", "small clipped", region), createElement("span", "muted small number"));
-    return createElement("div", "", heading, cells);
-  });
-  const grid = getElement("regions");
-  grid.classList.toggle("sparse", cellsByName.size <= sparseSiteCount);
-  grid.replaceChildren(...(groups.length > 0 ? groups : [createElement("p", "muted", "The roster has no sites.")]));
-}
-
-function updateCells() {
-  const filter = getInput("site-filter").value.trim().toLowerCase();
-  for (const site of sites) {
-    const cell = cellsByName.get(site.name);
-    if (!cell) continue;
-    const isExcluded = !site.name.toLowerCase().includes(filter);
-    cell.className = `cell ${classifySite(site)}${cell.classList.contains("waiting") ? " waiting" : ""}`;
-    cell.classList.toggle("excluded", isExcluded);
+function createRegion(region, members, isSparse) {
+  const [isIncluded, selectedName] = [createSiteFilter(), getParameter("site")];
+  // In a large fleet, the keyboard reaches a cell through the filter.
+  const isFocusable = isSparse || Boolean(getParameter("filter"));
+  const cells = members.map((site) => {
+    const cell = createLink({ site: site.name }, `cell ${classifySite(site)}`);
+    cell.classList.toggle("excluded", !isIncluded(site));
     cell.classList.toggle("selected", site.name === selectedName);
-    cell.title = `${site.name}: ${site.reason ?? formatDuration(site.report?.staleness_ms)}`;
-    // In a large fleet, the keyboard reaches a cell through the filter.
-    cell.tabIndex = isExcluded || (filter === "" && cellsByName.size > sparseSiteCount) ? -1 : 0;
-  }
+    cell.title = `${site.name}: ${site.reason ?? site.state}`;
+    cell.tabIndex = isFocusable && isIncluded(site) ? 0 : -1;
+    return setIdentity(site.name, cell);
+  });
+  const isUnknown = members.some((site) => site.state === "unknown");
+  const currentCount = isUnknown ? "?" : members.filter((site) => site.state === "current").length;
+  const counter = createElement("span", "muted small number", `${currentCount} / ${members.length}`);
+  const heading = createElement("div", "heading", createElement("h3", "small", showText(region)), counter);
+  return setIdentity(region, createElement("div", "", heading, createElement("div", "cells", ...cells)));
 }
 
-function renderDetails() {
-  const site = sites.find((candidate) => candidate.name === selectedName);
+/** @param {Site | undefined} site */
+function renderDetails(site) {
   getElement("site-details").hidden = !site;
   if (!site) return;
-  const fields = [["State", site.reason ? `${site.state}: ${site.reason}` : site.state], ["Address", site.address], ...listReportFields(site)];
+  const fields = [
+    ["State", [site.state, site.reason].filter(Boolean).join(": ")],
+    ["Failing for", site.failing_for_ms ? `at least ${formatDuration(site.failing_for_ms)}` : ""],
+    ["Maintenance", site.maintenance ? "on" : ""],
+    ["Address", site.address],
+    ...listReportFields(site),
+  ];
+  const rows = fields.filter(([, value]) => value).flatMap(([label, value]) => [
+    createElement("dt", "muted", label),
+    createElement("dd", "", showText(value)),
+  ]);
   updateChildren("site-details", [
-    createElement("div", "heading", createElement("h3", "", site.name), createSiteButton(site, "", "Close")),
-    createElement("dl", "", ...fields.flatMap(([label, value]) => [createElement("dt", "muted", label), createElement("dd", "", value)])),
+    createElement("div", "heading", createElement("h3", "", site.name), createButtonLink("Close", { site: null })),
+    createElement("dl", "", ...rows),
   ]);
 }
 
 /** @param {Site} site */
-function listReportFields({ report, report_age_ms }) {
-  if (!report) return [["Last report", "none"]];
-  const parents = report.parents?.map((parent) => `${parent.name} (${formatDuration(parent.round_trip_ms)}, ${Math.round(100 * parent.loss)}% loss)`);
+function listReportFields(site) {
+  const report = getLiveReport(site);
+  const age = `${formatDuration(site.report_age_ms)} ago`;
+  if (!report) return [["Last answer", site.report ? `${age}, at index ${site.report.applied_index}` : "none"]];
+  const parents = report.parents?.map(
+    (parent) => `${parent.name} (${formatDuration(parent.round_trip_ms)}, ${Math.round(100 * parent.loss)}% loss)`,
+  );
+  const { error, used_bytes: usedBytes, free_bytes: freeBytes } = report.disk;
+  const rendered = report.renderers?.filter((renderer) => !renderer.failure) ?? [];
   return [
-    ["Last report", `${formatDuration(report_age_ms)} ago`],
-    ["Staleness then", formatDuration(report.staleness_ms)],
+    ["Staleness", formatDuration(report.staleness_ms)],
     ["Applied index", String(report.applied_index)],
     ["Parents", parents?.join(", ") ?? "none"],
     ["Children", formatCount(report.child_count)],
-    ["Disk", report.disk.error ?? `${formatBytes(report.disk.used_bytes)} used, ${formatBytes(report.disk.free_bytes)} free`],
+    ["Disk", error ?? `${formatBytes(usedBytes)} used, ${formatBytes(freeBytes)} free`],
     ["Version", report.version ?? "unknown"],
+    ...rendered.map((renderer) => ["Rendered", `${renderer.output} at index ${renderer.index}`]),
     ...(report.alarms ?? []).map((alarm) => ["Alarm", alarm]),
   ];
 }

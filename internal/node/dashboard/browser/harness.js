@@ -8,8 +8,9 @@ import { chromium } from "playwright-core";
 // It only turns a hang into a failure, so it is far above any duration on a loaded machine.
 const timeoutMs = 60_000;
 
-/** @type {{admin_token: string, nodes: {name: string, http: string, command: string[]}[]}} */
-export const cluster = JSON.parse(readFileSync(process.env.EPILOG_CLUSTER ?? "../../.epilog-dev/cluster.json", "utf8"));
+export const clusterPath = process.env.EPILOG_CLUSTER ?? "../../../.epilog-dev/cluster.json";
+/** @type {{admin_token: string, nodes: {name: string, pid: number, http: string, command: string[]}[]}} */
+export const cluster = JSON.parse(readFileSync(clusterPath, "utf8"));
 export const dashboardURL = `http://${cluster.nodes[0].http}/`;
 
 /**
@@ -22,7 +23,10 @@ export function runEpilog(...commandArguments) {
 }
 
 export function launchBrowser() {
-  return chromium.launch({ executablePath: execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim() });
+  const executablePath = execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
+  // EPILOG_TLS_KEY_HASH makes the browser accept that one certificate.
+  const args = [`--ignore-certificate-errors-spki-list=${process.env.EPILOG_TLS_KEY_HASH ?? ""}`];
+  return chromium.launch({ executablePath, args });
 }
 
 /** @param {import("playwright-core").Browser} browser */

@@ -6,8 +6,9 @@ import { serveSyntheticFleet } from "./synthetic-fleet.js";
 
 const browser = await launchBrowser();
 const page = await createPage(browser);
-await serveSyntheticFleet(page);
+await serveSyntheticFleet(page, 1);
 await page.goto(dashboardURL);
 await page.getByText("commits per second").waitFor();
-await page.screenshot({ path: fileURLToPath(new URL("../../../docs/images/dashboard.png", import.meta.url)), fullPage: true });
+const path = fileURLToPath(new URL("../../../../docs/images/dashboard.png", import.meta.url));
+await page.screenshot({ path, fullPage: true });
 await browser.close();

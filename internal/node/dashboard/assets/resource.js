@@ -1,0 +1,68 @@
+// Data that the page keeps fetching. Each view renders from these, and holds no data of its own.
+
+import { sessionEvents } from "./api.js";
+
+// A hidden tab shows only its title.
+const hiddenPauseMs = 20_000;
+
+/** Receives "change" when any resource has a new value or error. */
+export const resourceEvents = new EventTarget();
+
+let isSignedOut = false;
+sessionEvents.addEventListener("unauthenticated", () => (isSignedOut = true));
+
+/** @template T */
+export class Resource {
+  /** @type {T | undefined} The last value for the current query. It outlives a failed refresh. */
+  value;
+  /** Why the last refresh failed, or "". */
+  error = "";
+  /** When the request for value started, and when the one in progress did, by performance.now(). */
+  valueTimeMs = 0;
+  /** @type {number | undefined} */
+  pendingSinceMs;
+
+  /** @type {string | undefined} */
+  #query;
+  /** Numbers the requests, so that a slow response cannot replace a newer one. */
+  #requestNumber = 0;
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  #timer;
+  #fetchValue;
+  #computePauseMs;
+
+  /**
+   * @param {() => Promise<T>} fetchValue
+   * @param {(durationMs: number) => number} computePauseMs given the duration of the last request
+   */
+  constructor(fetchValue, computePauseMs) {
+    this.#fetchValue = fetchValue;
+    this.#computePauseMs = computePauseMs;
+    document.addEventListener("visibilitychange", () => document.hidden || this.#refresh());
+  }
+
+  /**
+   * Starts over if query has changed. Fetching stops while it is undefined.
+   * @param {string | undefined} query identifies what fetchValue would return
+   */
+  follow(query) {
+    if (query === this.#query) return;
+    [this.#query, this.value, this.error] = [query, undefined, ""];
+    this.#refresh();
+  }
+
+  async #refresh() {
+    clearTimeout(this.#timer);
+    const requestNumber = ++this.#requestNumber;
+    if (this.#query === undefined || isSignedOut) return;
+    const startMs = (this.pendingSinceMs = performance.now());
+    const [outcome] = await Promise.allSettled([this.#fetchValue()]);
+    if (requestNumber !== this.#requestNumber) return;
+    this.pendingSinceMs = undefined;
+    if (outcome.status === "fulfilled") [this.value, this.valueTimeMs, this.error] = [outcome.value, startMs, ""];
+    else this.error = outcome.reason.message;
+    const pauseMs = this.#computePauseMs(performance.now() - startMs);
+    this.#timer = setTimeout(() => this.#refresh(), Math.max(pauseMs, document.hidden ? hiddenPauseMs : 0));
+    resourceEvents.dispatchEvent(new Event("change"));
+  }
+}

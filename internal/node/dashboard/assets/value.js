@@ -1,0 +1,87 @@
+// The whole value of the selected key: in parts to read, and as a file.
+
+import { fetchJSON } from "./api.js";
+import { slowPauseMs } from "./cluster.js";
+import { createElement, getElement, updateChildren } from "./dom.js";
+import { formatBytes, formatTime } from "./format.js";
+import { Resource } from "./resource.js";
+import { createButtonLink, getParameter } from "./route.js";
+import { decodeBase64, findCharacterStart, parseKey, showKey, showText } from "./text.js";
+
+// A value can have 16 MiB, which would take the browser seconds to lay out.
+const partLength = 50_000;
+
+/** @typedef {{item: Item, size: number, downloadURL: string}} LoadedValue */
+
+/** @type {LoadedValue | undefined} */
+let lastLoaded;
+
+/**
+ * Returns the value of the selected key, or null if that does not exist. It downloads a value only when it has changed.
+ * @returns {Promise<LoadedValue | null>}
+ */
+async function fetchValue() {
+  const key = parseKey(getParameter("key") ?? "");
+  const keyBase64 = btoa(String.fromCharCode(...key));
+  const previous = selectedValue.value;
+  /** @type {KeyPage} */
+  const page = await fetchJSON("keys", { prefix: key, limit: "1" });
+  if (page.items.at(0)?.key_base64 !== keyBase64) return null;
+  if (page.items[0].mod_index === previous?.item.mod_index) return previous;
+  // A URL could not name the keys "." and "..".
+  /** @type {{items: Item[]}} */
+  const { items: [item] } = await fetchJSON("read", {}, { body: { keys_base64: [keyBase64] } });
+  if (!item) return null;
+  const file = new Blob([item.value ?? decodeBase64(item.value_base64 ?? "")], { type: "application/octet-stream" });
+  return { item, size: file.size, downloadURL: URL.createObjectURL(file) };
+}
+
+/** @type {Resource<LoadedValue | null>} */
+const selectedValue = new Resource(fetchValue, () => slowPauseMs);
+
+export function renderValue() {
+  const key = getParameter("key");
+  selectedValue.follow(key ?? undefined);
+  const loaded = selectedValue.value ?? undefined;
+  if (lastLoaded && lastLoaded !== loaded) URL.revokeObjectURL(lastLoaded.downloadURL);
+  lastLoaded = loaded;
+  getElement("value").hidden = key === null;
+  if (key === null) return;
+  const heading = createElement("div", "heading", createElement("h3", "", showKey(key)));
+  const close = createButtonLink("Close", { key: null, part: null });
+  if (!loaded) {
+    heading.append(close);
+    const absence = selectedValue.value === null ? "The key does not exist." : "Loading.";
+    updateChildren("value", [heading, createElement("p", "muted", selectedValue.error || absence)]);
+    return;
+  }
+  const download = createElement("a", "button", "Download");
+  [download.href, download.download] = [loaded.downloadURL, key.split("/").at(-1) || "value"];
+  heading.append(download, close);
+  updateChildren("value", [heading, ...createPart(loaded)]);
+}
+
+/** @param {LoadedValue} loaded */
+function createPart({ item, size }) {
+  const text = item.value ?? item.value_base64 ?? "";
+  const partCount = Math.max(Math.ceil(text.length / partLength), 1);
+  const part = Math.min(Math.max(Math.trunc(Number(getParameter("part"))) || 1, 1), partCount);
+  const [start, end] = [part - 1, part].map((count) => findCharacterStart(text, count * partLength));
+  const facts = [
+    formatBytes(size),
+    `modified at index ${item.mod_index}`,
+    item.expires_at && `expires ${formatTime(item.expires_at)}`,
+    item.value === undefined && "not UTF-8, so shown as base64",
+    partCount > 1 && `part ${part} of ${partCount}`,
+  ];
+  const bar = createElement("div", "heading", createElement("span", "muted small", facts.filter(Boolean).join(", ")));
+  if (partCount > 1) {
+    bar.append(
+      createButtonLink("Previous part", part > 1 && { part: String(part - 1) }),
+      createButtonLink("Next part", part < partCount && { part: String(part + 1) }),
+    );
+  }
+  const content = createElement("pre", "", showText(text.slice(start, end)));
+  content.dataset.identity = String(part); // Another part starts at the top.
+  return [bar, content];
+}
