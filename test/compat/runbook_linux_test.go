@@ -80,7 +80,7 @@ func startTroubledFleet(t *testing.T) *troubledFleet {
 }
 
 func (f *troubledFleet) buildCommand(on *host, arguments ...string) *exec.Cmd {
-	return on.buildCommand(append([]string{"--wd=" + f.shell.WorkingDirectory}, arguments...)...)
+	return on.buildCommand(append([]string{"env", "--chdir", f.shell.WorkingDirectory}, arguments...)...)
 }
 
 func (f *troubledFleet) copyBundle(node *siteNode, pattern string) {

@@ -3,7 +3,7 @@
 import { fleetStatus, getLiveReport, isFailing, listSites, nodeStatus, voterStatus } from "./cluster.js";
 import { createElement, setIdentity, updateChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatQuantity } from "./format.js";
-import { describeWriteOutage } from "./health.js";
+import { describeWriteOutage, diagnoseNode } from "./health.js";
 import { createLink, getParameter } from "./route.js";
 import { classifySite, createSiteFilter } from "./sites.js";
 import { showText } from "./text.js";
@@ -37,6 +37,7 @@ function createTile(label, value, note, className = "") {
 
 function createWritesTile() {
   const writes = voterStatus.value?.writes;
+  if (diagnoseNode()?.isSilent) return createTile("Writes", "Unknown", "This node does not answer");
   if (nodeStatus.value?.cut_off_ms) return createTile("Writes", "Unavailable", "This node is cut off", "error");
   if (!writes || voterStatus.error) return createTile("Writes", "Unknown", "The voters have not been polled");
   const note = `${writes.reachable_voters} of ${writes.voter_count} voters reachable, ${writes.needed_voters} needed`;

@@ -13,7 +13,7 @@ const freshnessLimitMs = 3000;
  * Returns what is wrong with the node that serves the page, if anything.
  * @returns {{label: string, headline: string, detail: string, isSilent?: boolean} | undefined}
  */
-function diagnoseNode() {
+export function diagnoseNode() {
   const node = nodeStatus.value;
   const name = node?.name ?? "The node";
   const nowMs = performance.now();

@@ -71,7 +71,11 @@ getInput("site-filter").addEventListener("input", () => {
 });
 addEventListener("hashchange", followRoute);
 resourceEvents.addEventListener("change", scheduleRender);
-setInterval(() => isSignedOut || renderHealth(), healthIntervalMs);
+setInterval(() => {
+  if (isSignedOut) return;
+  renderHealth();
+  renderSummary();
+}, healthIntervalMs);
 
 for (const resource of [nodeStatus, voterStatus, fleetStatus, freezes, callerRights]) resource.follow("");
 followRoute();
