@@ -22,7 +22,7 @@ if [ "$protocol" != udp ]; then
   ip -n $source route add 192.0.2.2 dev $source congctl "$protocol"
 fi
 "$binary" -mode authority -directory "$directory"
-ip netns exec $source "$binary" -mode source -directory "$directory" -local 192.0.2.1:7000 -remote 192.0.2.2:7000 &
+ip netns exec $source "$binary" -mode source -directory "$directory" -local 192.0.2.1:7000 &
 sleep 0.3
 echo "$protocol x$flow_count, $round_trip ms: $(ip netns exec $receiver "$binary" -mode $mode -flows "$flow_count" \
   -directory "$directory" -local 192.0.2.2:7000 -remote 192.0.2.1:7000)"
