@@ -27,14 +27,21 @@ type Decoder struct {
 // NewDecoder returns a Decoder for size bytes in dataCount shards. It allocates
 // size bytes, which the caller must have bounded.
 func NewDecoder(size, dataCount int) (*Decoder, error) {
+	return NewDecoderWithBuffer(size, dataCount, nil)
+}
+
+// NewDecoderWithBuffer is NewDecoder, but rebuilds the data at the start of buffer if that has a
+// capacity of size+dataCount bytes. Data then returns a slice with that capacity.
+func NewDecoderWithBuffer(size, dataCount int, buffer []byte) (*Decoder, error) {
 	if size < 0 || dataCount < 1 || dataCount > MaxDataCount {
 		return nil, fmt.Errorf("size %d in %d data shards, expected 1 to %d: %w", size, dataCount, MaxDataCount,
 			ErrInvalid)
 	}
 	shardSize := ShardSize(size, dataCount)
-	return &Decoder{
-		size: size, dataCount: dataCount, shardSize: shardSize, data: make([]byte, dataCount*shardSize),
-	}, nil
+	if cap(buffer) < dataCount*shardSize {
+		buffer = make([]byte, dataCount*shardSize)
+	}
+	return &Decoder{size: size, dataCount: dataCount, shardSize: shardSize, data: buffer[:dataCount*shardSize]}, nil
 }
 
 // AddShard copies shard. It ignores a duplicate index, and every shard once the
@@ -72,7 +79,7 @@ func (d *Decoder) Data() []byte {
 	if d.MissingCount() > 0 {
 		return nil
 	}
-	return d.data[:d.size:d.size]
+	return d.data[:d.size]
 }
 
 // reconstructData solves for the missing data shards only, which costs

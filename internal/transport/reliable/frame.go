@@ -91,6 +91,8 @@ type record struct {
 	size, index int
 	// isResumed distinguishes the pass after kindResume from the first one.
 	isResumed bool
+	// group is the received group, if nothing but payload refers to it.
+	group []byte
 }
 
 func appendHeader(buffer []byte, header Header) []byte {

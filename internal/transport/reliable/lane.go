@@ -195,6 +195,7 @@ func (l *lane) acknowledgeShard(g *group, index int) {
 	for _, message := range g.messages {
 		l.sender.conn.markDelivered(message)
 	}
+	releaseGroup(g.data)
 	g.data, g.messages = nil, nil
 }
 

@@ -87,6 +87,8 @@ type Incoming struct {
 
 	payload   []byte
 	fragments [][]byte
+	// groups is the memory of fragments.
+	groups [][]byte
 }
 
 // TakePayload returns the payload, once. It copies a large message, so call it
@@ -95,6 +97,11 @@ func (m *Incoming) TakePayload() []byte {
 	if m.fragments == nil {
 		return m.payload
 	}
-	defer clear(m.fragments)
-	return bytes.Join(m.fragments, nil)
+	payload := bytes.Join(m.fragments, nil)
+	for _, group := range m.groups {
+		releaseGroup(group)
+	}
+	clear(m.fragments)
+	clear(m.groups)
+	return payload
 }

@@ -130,7 +130,8 @@ func (c *Conn) startGroup(header shardHeader) error {
 	if c.decodingSize > maxConnDecodingSize {
 		return fmt.Errorf("incomplete groups hold %d bytes, expected at most %d", c.decodingSize, maxConnDecodingSize)
 	}
-	decoder, err := erasure.NewDecoder(header.groupSize, header.dataCount)
+	decoder, err := erasure.NewDecoderWithBuffer(header.groupSize, header.dataCount,
+		allocateGroup(header.groupSize, header.dataCount))
 	if err != nil {
 		return err
 	}
@@ -146,9 +147,13 @@ func (c *Conn) addDecodingSize(delta int) {
 
 func (c *Conn) receiveGroup(data []byte, now time.Duration) error {
 	for reader := wire.NewReader(data); reader.Len() > 0; {
+		isFirst := reader.Len() == len(data)
 		r := readRecord(reader)
 		if err := reader.Err(); err != nil {
 			return fmt.Errorf("decode record: %w", err)
+		}
+		if r.Kind == kindFragment && isFirst && reader.Len() == 0 {
+			r.group = data
 		}
 		if err := c.receiveRecord(&r, now); err != nil {
 			return err

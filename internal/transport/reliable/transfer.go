@@ -44,7 +44,7 @@ func (l *lane) packFragment() {
 		m.transferID = c.lastTransferID
 	}
 	payload := m.Payload[m.offset:][:min(fragmentSize, m.remainingSize())]
-	l.openGroup(appendRecord(make([]byte, 0, maxRecordHeaderSize), &record{
+	l.openGroup(appendRecord(allocateGroup(len(payload), maxRecordHeaderSize)[:0], &record{
 		Header: Header{Kind: kindFragment, ID: m.transferID}, payload: payload,
 		message: m.Header, size: len(m.Payload), index: m.offset / fragmentSize, isResumed: m.isResumed,
 	}), nil)
@@ -117,7 +117,7 @@ func (c *Conn) receiveFragment(fragment *record, now time.Duration) error {
 	if fragment.size != t.Size || t.fragments[fragment.index] != nil {
 		return fmt.Errorf("fragment %d of transfer %d conflicts with an earlier one", fragment.index, fragment.ID)
 	}
-	t.fragments[fragment.index] = fragment.payload
+	t.fragments[fragment.index], t.groups = fragment.payload, append(t.groups, fragment.group)
 	t.missingCount--
 	if t.missingCount > 0 {
 		return nil
