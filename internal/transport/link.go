@@ -186,8 +186,8 @@ func (l *link) sealFrameLocked(s *session, batch *udp.Batch, frame []byte) {
 }
 
 func (l *link) sealPacketLocked(s *session, batch *udp.Batch, frame []byte) {
-	batch.Commit(udp.Route{To: l.address, AllowOffload: l.path.Loss() < maxOffloadLoss},
-		s.Seal(batch.NextBuffer(), frame, l.mtu.receivedCount))
+	route := udp.Route{To: l.address, AllowOffload: reliable.IsBulkShard(frame) || l.path.Loss() < maxOffloadLoss}
+	batch.Commit(route, s.Seal(batch.NextBuffer(), frame, l.mtu.receivedCount))
 	l.probe.sentCount++
 	l.endpoint.uplink.RecordFrame(frame)
 }

@@ -29,7 +29,7 @@ const (
 
 	// maxOffloadLoss disables segmentation offload on lossy paths. A queue or
 	// filter on the sending host drops an offloaded buffer whole, and parity
-	// cannot repair the loss of all shards.
+	// cannot repair the loss of all shards. Bulk data does not rely on parity.
 	maxOffloadLoss = 0.005
 )
 

@@ -34,6 +34,9 @@ const (
 	fragmentSize = maxGroupSize - maxRecordHeaderSize
 )
 
+// IsBulkShard reports whether the non-empty frame carries bulk data.
+func IsBulkShard(frame []byte) bool { return frame[0] == frameShard|classBackground }
+
 // shardHeader precedes one shard of a group.
 type shardHeader struct {
 	packetNumber, groupNumber   uint64
