@@ -96,12 +96,12 @@ func (r *Renderer) keepCurrent(ctx context.Context) error {
 			return nil
 		}
 		r.reporter.recordReadFailure()
-		switch code := client.CodeOf(err); {
-		case code == client.Unauthenticated || code == client.Forbidden:
+		switch client.CodeOf(err) {
+		case client.Unauthenticated, client.Forbidden:
 			if !r.IsTokenRotated || !hasLoaded {
 				return err
 			}
-		case code == client.Compacted || code == client.HistoryMismatch || code == client.Internal:
+		case client.Compacted, client.HistoryMismatch, client.Internal:
 			m = nil // The watch cannot resume.
 		}
 		r.Logger.Error("cannot read the prefix; the file stays as it is", "prefix", r.Prefix, "error", err)
