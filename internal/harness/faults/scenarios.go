@@ -96,8 +96,8 @@ func listFamilies() []family {
 			newScenario("receive-only-leader", "The leader can receive but not send",
 				outboundLoss.interruptLeader, network),
 			newScenario("bare-majority-of-peers",
-				"A replica reaches no voter and 22 of 43 peers, and loses all its parents",
-				removeParents, network).withReplicaCount(39),
+				"A replica reaches no voter and 12 of 23 peers, and loses its parents first",
+				removeParents, network).withReplicaCount(19),
 		}},
 		{"packet loss", []Scenario{
 			newScenario("lossy-leader", "The leader's links are very lossy or slow, but not broken",

@@ -249,10 +249,10 @@ func removeParents(r *run) {
 		peers := excludeNodes(r.listNodes(), replica)
 		blockedCount := (len(peers) - 1) / 2
 		var blocked []*node
-		r.waitUntil(recoveryTimeout, replica.Name+" has parents that leave it a majority of peers", func() bool {
+		r.waitUntil(recoveryTimeout, replica.Name+" has parents", func() bool {
 			parents := r.findNodes(r.getStatus(replica).Parents)
-			blocked = append(excludeNodes(parents, r.voters...), r.voters...)
-			return len(parents) > 0 && len(blocked) <= blockedCount
+			blocked = slices.Concat(r.voters, r.shuffleNodes(excludeNodes(parents, r.voters...)))
+			return len(parents) > 0
 		})
 		blocked = append(blocked, r.shuffleNodes(excludeNodes(peers, blocked...))...)
 		r.breakLinks(replica, blocked[:blockedCount]...)

@@ -11,7 +11,7 @@ import (
 const (
 	// maxShardSize and maxShardHeaderSize fill one transport datagram. Smaller
 	// shards need fewer repairs but more packets; see journal/overlay.md.
-	maxShardSize       = 1168
+	maxShardSize       = 1392
 	maxShardHeaderSize = 32
 	// maxGroupSize bounds the bytes that are coded together, and so the cost of
 	// one parity shard.
@@ -20,11 +20,14 @@ const (
 	// so that a repair shard never duplicates a pushed one.
 	firstRepairIndex = erasure.MaxShardCount / 2
 
-	// stripeCount is the number of disjoint shares of a block's shards, and so the
-	// number of relays of a group. A block of the rated load has about one shard in each.
-	stripeCount = 16
-	// stripeRotation is odd, so that consecutive groups start at every stripe in turn.
-	stripeRotation = 7
+	// stripeCount is the number of disjoint shares of the shards. It is near the size of a
+	// group, so that each member relays about as much as it receives. It exceeds the shards
+	// that are coded together at 5% loss, so that a burst of loss on one path costs one.
+	stripeCount = 48
+	// stripeRotation is coprime to stripeCount, and near the shard count of a block at the
+	// rated load, so that consecutive blocks use different stripes.
+	stripeRotation = 17
+	allStripes     = 1<<stripeCount - 1
 
 	// The accepted probabilities that random loss leaves a group incomplete.
 	// Inside a region that costs one short round trip at one replica.
@@ -39,14 +42,14 @@ func getStripe(id blockID, group, index int) int {
 }
 
 // stripeSet has one bit for each stripe.
-type stripeSet uint16
+type stripeSet uint64
 
 func (s stripeSet) contains(stripe int) bool { return s>>stripe&1 == 1 }
-func (s stripeSet) countStripes() int        { return bits.OnesCount16(uint16(s)) }
+func (s stripeSet) countStripes() int        { return bits.OnesCount64(uint64(s)) }
 
 func (s stripeSet) listStripes() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for s != 0 && yield(bits.TrailingZeros16(uint16(s))) {
+		for s != 0 && yield(bits.TrailingZeros64(uint64(s))) {
 			s &= s - 1
 		}
 	}
@@ -84,10 +87,8 @@ func (l lossRate) countParity(dataCount int, failureProbability float64) int {
 }
 
 // countMinShards returns how many shards of a group every subscription includes. Even
-// without loss, the parity replaces two stripes.
-func countMinShards(dataCount int) int {
-	return dataCount + 1 + (dataCount+stripeCount/2-1)/(stripeCount/2)
-}
+// without loss, the parity covers the failure of an eighth of the relays, and one more.
+func countMinShards(dataCount int) int { return dataCount + (dataCount+7)/8 + 1 }
 
 // countShards returns how many shards of a group all stripes hold together.
 func (s subscription) countShards(dataCount int) int {

@@ -182,17 +182,19 @@ func (c *Core) Tick(now time.Duration) {
 
 func (c *Core) maintainLinks() {
 	relays := c.neighbors.filter(func(n *neighbor) bool { return n.isParent() && n.member != nil })
-	isBusy := c.load.compareWith(c.now, relays) || c.hasDiverged ||
-		c.downstream.getCapacity() < c.topology.getGroupSize()-1
-	wasBusy := c.upstream.isBusy
+	backlog := max(c.window.getBacklog(c.now), c.inbound.queueingDelay)
+	level, previousLevel := c.load.updateLevel(c.now, relays, backlog), c.upstream.loadLevel
+	if c.hasDiverged || c.downstream.getCapacity() < max(c.topology.getGroupSize(), stripeCount) {
+		level = levelOverloaded
+	}
 	c.prober.retryProbes()
 	c.upstream.maintain(upstreamInput{
-		needsParents: !c.config.DisablePush && !c.voter.isSource, isBusy: isBusy, servedStripes: c.downstream.served,
+		needsParents: !c.config.DisablePush && !c.voter.isSource, loadLevel: level, servedStripes: c.downstream.served,
 	})
 	c.downstream.expireChildren()
 	// The children would otherwise learn of a change only when they renew their leases.
 	affected := c.downstream.setDepths(c.getDepths())
-	if isBusy != wasBusy {
+	if level != previousLevel && c.topology.self != nil {
 		affected = slices.Clone(c.sender.children)
 	}
 	c.prober.syncSubscriptions()
@@ -218,7 +220,7 @@ func (c *Core) getDepths() stripeDepths {
 func (c *Core) buildSummary() summary {
 	return summary{
 		labels: c.labels, head: c.window.head, first: c.window.first, heldBeyond: c.window.getHeldBeyond(),
-		depths: c.downstream.depths, load: c.load.getLoad(), isBusy: c.upstream.isBusy, isLeader: c.voter.isLeader,
+		depths: c.downstream.depths, load: c.load.getLoad(), loadLevel: c.upstream.loadLevel, isLeader: c.voter.isLeader,
 	}
 }
 

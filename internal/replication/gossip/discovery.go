@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"math"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -10,15 +11,19 @@ const (
 	// A node probes some parent in each refreshInterval. Each overlay hop adds about this
 	// much to the staleness bound.
 	refreshInterval = 100 * time.Millisecond
-	// It probes every parent in leaseRenewalInterval, and one outside its group, which is
-	// closer to the leader, in relayRefreshInterval.
+	// It probes every parent in leaseRenewalInterval. One outside its group is closer to the
+	// leader, and is probed in relayRefreshInterval, or less often if that would make the
+	// group probe more than once in groupRefreshInterval.
 	leaseRenewalInterval = stripeCount * refreshInterval
 	relayRefreshInterval = 400 * time.Millisecond
+	groupRefreshInterval = 20 * time.Millisecond
 
 	// A peer that could be a better parent is probed in candidateInterval, or in
-	// failedCandidateInterval if it was unreachable or busy.
-	candidateInterval       = summaryLifetime / 2
+	// failedCandidateInterval if it was unreachable or busy. For voters, the interval grows
+	// to maxVoterInterval while the links do not change.
+	candidateInterval       = 2 * time.Second
 	failedCandidateInterval = 5 * time.Second
+	maxVoterInterval        = 20 * time.Second
 
 	// A node compares summaries with contactCount random peers of the fleet, one in each
 	// contactInterval. It replaces one in contactLifetime: a new peer costs a handshake.
@@ -93,7 +98,7 @@ func (d *discovery) refreshParents() {
 			}
 			interval := leaseRenewalInterval + refreshInterval
 			if n == source.parent && d.upstream.getRelation(n, stripe) != relationPredecessor {
-				interval = relayRefreshInterval
+				interval = max(relayRefreshInterval, time.Duration(d.topology.getGroupSize())*groupRefreshInterval)
 			}
 			if d.now-n.probedAt >= interval {
 				d.prober.sendProbe(n)
@@ -218,11 +223,15 @@ func (d *discovery) reviewParents() {
 		if parent == nil {
 			continue
 		}
-		priority := maxGroupMembers + candidateCount
+		priority := math.MaxInt
 		if u.getRelation(parent, stripe) == relationPredecessor {
 			priority = u.getPriority(parent, stripe)
 		} else if u.isRelay(stripe) {
-			d.probeRelayParents(stripe, false, candidateInterval)
+			interval := candidateInterval
+			if parent.isVoter {
+				interval = min(max(interval, (d.now-u.voterGraftedAt)/2), maxVoterInterval)
+			}
+			d.probeRelayParents(stripe, false, interval)
 			isOnDetour = isOnDetour || u.isDetour(parent, stripe)
 		}
 		d.probeBetterMembers(stripe, priority)
@@ -239,15 +248,15 @@ func (d *discovery) probeBetterMembers(stripe, priority int) {
 	if order == nil {
 		return
 	}
-	priority = min(priority, d.topology.self.getPriority(stripe, d.upstream.isBusy))
+	priority = min(priority, d.topology.self.getPriority(stripe, d.upstream.loadLevel))
 	for _, m := range order[:min(priority, candidateCount, len(order))] {
 		interval := candidateInterval
-		if n := d.neighbors.byName[m.info.Name]; n != nil && (n.isUnreachable || n.summary.isBusy) {
+		if n := d.neighbors.byName[m.info.Name]; n != nil && (n.isUnreachable || n.summary.loadLevel != levelNormal) {
 			interval = failedCandidateInterval
 		}
 		d.probePeer(m.info, interval)
 	}
-	if end := priority - candidateCount; end > candidateCount {
+	if end := priority - int(levelOverloaded)*candidateCount; end > candidateCount {
 		d.probePeer(sampleMember(d.config.Random, order[candidateCount:end]), failedCandidateInterval)
 	}
 }

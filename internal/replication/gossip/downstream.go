@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxReplicaStripes lets a relay serve its group and 32 groups of the second level.
-	maxReplicaStripes = maxGroupMembers + 32
+	// maxReplicaStripes lets a relay serve its group with every stripe for which it is a candidate, and 32
+	// groups of the second level.
+	maxReplicaStripes = candidateCount*maxGroupMembers + 32
 	// A voter pushes each stripe to a region's first level and to one relay that is being
 	// replaced, so its egress does not depend on the number of replicas.
 	maxVoterCopiesPerRegion = firstLevelGroupCount + 1
@@ -19,7 +20,7 @@ const (
 	// of a log of 650 KB/s with parity.
 	stripeEgress = 2 * 1_000_000 / stripeCount
 	// childLease is how long a subscription lasts without a probe.
-	childLease = 3 * leaseRenewalInterval
+	childLease = 2 * leaseRenewalInterval
 	// reorderedNonceSpan separates a reordered probe from that of a new process.
 	reorderedNonceSpan = 1 << 16
 )
@@ -122,7 +123,7 @@ func (d *downstream) relayShard(s *shard, payload []byte, relayed *shardSet) {
 	if d.served.contains(s.getStripe()) && relayed.add(s.group, s.index) {
 		d.sender.enqueuePush(&push{
 			id: s.id, group: s.group, dataCount: locateGroup(s.blockSize, s.group).getDataCount(),
-			shards: []encodedShard{{s.index, slices.Clone(payload)}},
+			stripes: 1 << s.getStripe(), shards: []encodedShard{{s.index, slices.Clone(payload)}},
 		})
 	}
 }
@@ -142,7 +143,8 @@ func (d *downstream) pushBlock(pushed *block.Block, relayed shardSet) {
 	for group := range countGroups(size) {
 		queued := &push{id: id, group: group, dataCount: locateGroup(size, group).getDataCount()}
 		for index := range uint8(strongest.countShards(queued.dataCount)) {
-			if d.served.contains(getStripe(id, group, int(index))) && !relayed.contains(group, index) {
+			if stripe := getStripe(id, group, int(index)); d.served.contains(stripe) && !relayed.contains(group, index) {
+				queued.stripes |= 1 << stripe
 				queued.shards = append(queued.shards, encodedShard{index, encodeShard(kindPushedShard, pushed, group, index)})
 			}
 		}

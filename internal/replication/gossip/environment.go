@@ -2,10 +2,10 @@ package gossip
 
 import (
 	"math"
-	"net/netip"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/transport"
 )
 
 const (
@@ -16,10 +16,7 @@ const (
 
 // Datagram is an outgoing message. Several may share one Payload, which must not be
 // modified.
-type Datagram struct {
-	To      netip.AddrPort
-	Payload []byte
-}
+type Datagram = transport.Datagram
 
 // environment is the state that all parts of a Core share.
 type environment struct {
@@ -40,7 +37,7 @@ type environment struct {
 func (e *environment) sendDatagram(to *neighbor, payload []byte) {
 	e.counters.DatagramsSent++
 	e.counters.BytesSent += uint64(len(payload))
-	e.outbox = append(e.outbox, Datagram{to.address, payload})
+	e.outbox = append(e.outbox, Datagram{To: to.address, Payload: payload})
 }
 
 // sendControl sends a message that is not a shard.

@@ -62,7 +62,7 @@ type inboundEstimator struct {
 	intervalBytes, meanIntervalBytes int
 	burstUntil                       time.Duration
 
-	// assemblyTime is the time from the first shard of a block to its completion.
+	// assemblyTime is the time from the arrival of half of a block to its completion.
 	assemblyTime  durationEstimator
 	meanBlockSize int
 }

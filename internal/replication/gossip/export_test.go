@@ -8,8 +8,6 @@ import (
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
-const allStripes = 1<<stripeCount - 1
-
 // Rewriter replaces a datagram that a faulty peer sends.
 type Rewriter = func(payload []byte) []byte
 

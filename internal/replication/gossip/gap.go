@@ -29,9 +29,9 @@ type gap struct {
 	// relayed has the shards that were forwarded to the children.
 	relayed shardSet
 
-	// startedAt and progressAt are the times of the first and the latest needed
-	// shard; both start as the creation time. pushedAt counts pushed shards only.
-	startedAt, progressAt, pushedAt time.Duration
+	// progressAt is the time of the latest needed shard, or else of the creation. pushedAt
+	// counts pushed shards only. halfAt is when half of the block had arrived, or never.
+	progressAt, pushedAt, halfAt time.Duration
 	// retryAt is the earliest time of the next pull.
 	retryAt      time.Duration
 	attemptCount int
@@ -56,7 +56,7 @@ type gapTable struct {
 func (t *gapTable) openGap(id blockID, delay time.Duration) *gap {
 	g := t.byID[id]
 	if g == nil {
-		g = &gap{startedAt: t.now, progressAt: t.now, pushedAt: minTime, retryAt: never}
+		g = &gap{halfAt: never, progressAt: t.now, pushedAt: minTime, retryAt: never}
 		t.byID[id] = g
 	}
 	if g.attemptCount == 0 {
@@ -101,9 +101,6 @@ func (t *gapTable) findAssembly(from *neighbor, s *shard) (*gap, *assembly) {
 	from.assemblyBytes += charge
 	t.assemblyBytes += charge
 	g := t.openGap(s.id, t.inbound.getRepairDelay())
-	if len(g.assemblies) == 0 {
-		g.startedAt = t.now
-	}
 	created := newAssembly(s.blockSize, from, g.rejected != nil)
 	g.assemblies = append(g.assemblies, created)
 	return g, created

@@ -14,11 +14,24 @@ const (
 	idleWindow = 4
 
 	// A replica is busy if its starvation exceeds that of its median relay by
-	// busyStarvation, or if it has less than half of that relay's idle share.
+	// busyStarvation, or if it has less than two thirds of that relay's idle share.
 	busyStarvation = 10 * time.Millisecond
 	// busyHoldTime keeps a replica from resuming as a relay just because its load fell
 	// when its children left.
 	busyHoldTime = 30 * time.Second
+	// A replica is overloaded for overloadHoldTime after a block or a reply has waited for
+	// overloadDelay in its own queues.
+	overloadDelay    = 250 * time.Millisecond
+	overloadHoldTime = 10 * time.Second
+)
+
+// loadLevel orders the candidates for a stripe: one of the lowest level relays it.
+type loadLevel uint8
+
+const (
+	levelNormal loadLevel = iota
+	levelBusy
+	levelOverloaded
 )
 
 // load describes the spare CPU of a node.
@@ -32,9 +45,9 @@ type load struct {
 // loadEstimator decides whether this replica should leave relaying to others. The test is
 // relative: when the whole group is short of CPU, a change of relays gains nothing.
 type loadEstimator struct {
-	tickLateness time.Duration
-	idleCores    float64
-	busyUntil    time.Duration
+	tickLateness               time.Duration
+	idleCores                  float64
+	busyUntil, overloadedUntil time.Duration
 }
 
 func (l *loadEstimator) addTickLateness(sample time.Duration) {
@@ -50,8 +63,8 @@ func (l *loadEstimator) getLoad() load {
 	return load{max(0, l.tickLateness-maxTickLateness/tickLatenessWindow), uint8(100 * l.idleCores)}
 }
 
-// compareWith reports whether this replica is busy, given the loads of its relays.
-func (l *loadEstimator) compareWith(now time.Duration, relays []*neighbor) (isBusy bool) {
+// updateLevel takes this replica's relays, and the longest wait in its own queues.
+func (l *loadEstimator) updateLevel(now time.Duration, relays []*neighbor, backlog time.Duration) loadLevel {
 	if len(relays) > 0 {
 		starvations, idlePercents := make([]time.Duration, len(relays)), make([]uint8, len(relays))
 		for i, n := range relays {
@@ -60,9 +73,18 @@ func (l *loadEstimator) compareWith(now time.Duration, relays []*neighbor) (isBu
 		slices.Sort(starvations)
 		slices.Sort(idlePercents)
 		own, middle := l.getLoad(), len(relays)/2
-		if own.starvation > 2*starvations[middle]+busyStarvation || own.idlePercent < idlePercents[middle]/2 {
+		if own.starvation > 2*starvations[middle]+busyStarvation || own.idlePercent < 2*idlePercents[middle]/3 {
 			l.busyUntil = now + busyHoldTime
 		}
 	}
-	return now < l.busyUntil
+	if backlog > overloadDelay {
+		l.overloadedUntil = now + overloadHoldTime
+	}
+	switch {
+	case now < l.overloadedUntil:
+		return levelOverloaded
+	case now < l.busyUntil:
+		return levelBusy
+	}
+	return levelNormal
 }

@@ -108,8 +108,8 @@ type summary struct {
 	first, heldBeyond uint64
 	depths            stripeDepths
 	load              load
-	// isBusy is set by a replica that should relay only if no other candidate can.
-	isBusy, isLeader bool
+	loadLevel         loadLevel
+	isLeader          bool
 }
 
 func appendSummary(buffer []byte, s *summary) []byte {
@@ -117,7 +117,7 @@ func appendSummary(buffer []byte, s *summary) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.labels.failureDomain)
 	buffer = wire.AppendUvarints(block.AppendPosition(buffer, s.head), s.first, s.heldBeyond)
 	buffer = append(appendDuration(append(buffer, s.depths[:]...), s.load.starvation), s.load.idlePercent)
-	return wire.AppendBool(wire.AppendBool(buffer, s.isBusy), s.isLeader)
+	return wire.AppendBool(append(buffer, byte(s.loadLevel)), s.isLeader)
 }
 
 func readSummary(reader *wire.Reader) summary {
@@ -129,7 +129,7 @@ func readSummary(reader *wire.Reader) summary {
 		s.depths[stripe] = reader.Enum(noDepth)
 	}
 	s.load = load{readDuration(reader, maxTickLateness), reader.Enum(100)}
-	s.isBusy, s.isLeader = reader.Bool(), reader.Bool()
+	s.loadLevel, s.isLeader = loadLevel(reader.Enum(byte(levelOverloaded))), reader.Bool()
 	return s
 }
 
@@ -138,10 +138,12 @@ func readSummary(reader *wire.Reader) summary {
 type stripeRequest struct{ stripes, backups stripeSet }
 
 func appendStripeSets(buffer []byte, first, second stripeSet) []byte {
-	return binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(buffer, uint16(first)), uint16(second))
+	return wire.AppendUvarints(buffer, uint64(first), uint64(second))
 }
 
-func readStripeSet(reader *wire.Reader) stripeSet { return stripeSet(reader.Uint16()) }
+func readStripeSet(reader *wire.Reader) stripeSet {
+	return stripeSet(readBounded(reader, "stripe set", allStripes))
+}
 
 // subscription is what a child asks one parent to push.
 type subscription struct {

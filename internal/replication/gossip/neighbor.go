@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// summaryLifetime is how long decisions rely on a summary or an offer.
-	summaryLifetime = 4 * time.Second
+	// Decisions rely on a summary for summaryLifetime, which exceeds the time between two
+	// probes of a parent, and on an offer for offerLifetime.
+	summaryLifetime = leaseRenewalInterval * 3 / 2
+	offerLifetime   = 3 * time.Second
 	// neighborExpiry drops the state of a peer without traffic. It is no shorter
 	// than banDuration and childLease.
 	neighborExpiry = 30 * time.Second

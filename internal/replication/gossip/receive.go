@@ -140,6 +140,10 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 		return
 	}
 	g.progressAt = c.now
+	if 2*len(a.contributions)*len(s.data) > a.blockSize || a.incompleteCount == 0 {
+		g.halfAt = min(g.halfAt, c.now)
+		c.gaps.repairAt = min(c.gaps.repairAt, c.now+c.inbound.getRepairDelay())
+	}
 	if s.kind == kindPushedShard {
 		g.pushedAt = c.now
 	}
@@ -170,7 +174,7 @@ func (c *Core) completeAssembly(id blockID, g *gap, complete *assembly) {
 	if g.pushedAt != c.now {
 		c.counters.BlocksRepaired++
 	} else if len(complete.groups) == 1 {
-		c.inbound.assemblyTime.addSample(c.now - g.startedAt)
+		c.inbound.assemblyTime.addSample(c.now - g.halfAt)
 	}
 	c.inbound.meanBlockSize += (complete.blockSize - c.inbound.meanBlockSize) / 8
 	c.window.received = selectNewer(c.window.received, opened.Position())

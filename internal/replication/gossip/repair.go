@@ -18,9 +18,10 @@ const (
 	// claimDelay is how long push may take to bring a block that a peer already
 	// holds. It exceeds the difference in delay between any two regions.
 	claimDelay = 300 * time.Millisecond
-	// pacingAllowance covers the time in which a paced sender serves its other
-	// children between two groups of a large block.
-	pacingAllowance = 40 * time.Millisecond
+	// pacingAllowance covers the time between two shards of a paced sender.
+	pacingAllowance = 15 * time.Millisecond
+	// relayAllowance is how much earlier than the other shards a relay may get its own.
+	relayAllowance = 40 * time.Millisecond
 	// maxHedgedBytes is the largest response that is requested from several peers
 	// at once, so that a lost pull does not cost a second round trip.
 	maxHedgedBytes = 16 << 10
@@ -83,6 +84,9 @@ func (r *repairer) requestRepairs(jumpTarget blockID) {
 
 // getIdleTimeout returns how long g must receive nothing before it is pulled.
 func (r *repairer) getIdleTimeout(g *gap) time.Duration {
+	if len(g.assemblies) > 0 && g.halfAt == never {
+		return r.inbound.getRepairDelay() + relayAllowance
+	}
 	if r.inbound.isBursting(r.now) || (len(g.assemblies) == 1 && len(g.assemblies[0].groups) > 1) {
 		return r.inbound.getRepairDelay() + pacingAllowance
 	}

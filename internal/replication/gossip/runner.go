@@ -146,7 +146,9 @@ func (r *Runner) updateCore(update func(now time.Duration)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	update(r.clock.readTime())
-	r.sendDatagrams()
+	if datagrams := r.core.TakeDatagrams(); len(datagrams) > 0 {
+		r.config.Endpoint.SendBatch(transport.ChannelGossip, datagrams)
+	}
 	if deadline := r.core.NextDeadline(); deadline != r.timerDeadline {
 		r.timerDeadline = deadline
 		r.timer.Reset(deadline - r.clock.readTime())
@@ -157,18 +159,6 @@ func (r *Runner) updateCore(update func(now time.Duration)) {
 	}
 	if r.core.NextDelivery() != nil {
 		syncutil.Notify(r.deliverable)
-	}
-}
-
-func (r *Runner) sendDatagrams() {
-	var payloads [][]byte
-	datagrams := r.core.TakeDatagrams()
-	for i, datagram := range datagrams {
-		payloads = append(payloads, datagram.Payload)
-		if i+1 == len(datagrams) || datagrams[i+1].To != datagram.To {
-			r.config.Endpoint.SendDatagrams(datagram.To, transport.ChannelGossip, payloads...)
-			payloads = payloads[:0]
-		}
 	}
 }
 

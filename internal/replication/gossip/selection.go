@@ -25,7 +25,7 @@ const (
 	avoidedPenalty   = 20 * time.Second
 	disconnectedCost = time.Minute
 
-	// maxLateness, beyond the round trip, makes a child treat its relay as busy.
+	// maxLateness, beyond the round trip, makes a child treat its relay as overloaded.
 	maxLateness = 40 * time.Millisecond
 
 	// A stripe waits for its predecessors for predecessorTimeout, and for successionDelay
@@ -53,7 +53,10 @@ const (
 )
 
 func (u *upstream) getPriority(n *neighbor, stripe int) int {
-	return n.member.getPriority(stripe, n.summary.isBusy || n.lateness > maxLateness+n.minRoundTrip)
+	if n.lateness > maxLateness+n.minRoundTrip {
+		return n.member.getPriority(stripe, levelOverloaded)
+	}
+	return n.member.getPriority(stripe, n.summary.loadLevel)
 }
 
 func (u *upstream) getRelation(n *neighbor, stripe int) relation {
@@ -66,7 +69,7 @@ func (u *upstream) getRelation(n *neighbor, stripe int) relation {
 		return relationSuccessor
 	case n.member.groupIndex < self.groupIndex:
 		return relationEarlierGroup
-	case u.getPriority(n, stripe) < self.getPriority(stripe, u.isBusy):
+	case u.getPriority(n, stripe) < self.getPriority(stripe, u.loadLevel):
 		return relationPredecessor
 	}
 	return relationSuccessor
@@ -105,15 +108,19 @@ func (u *upstream) getCost(n *neighbor, stripe int) time.Duration {
 // listPredecessors returns up to candidateCount predecessors that may be working: those
 // that are not known to have failed.
 func (u *upstream) listPredecessors(stripe int) (predecessors []*member) {
-	for index, m := range u.topology.getOwnOrder(stripe) {
-		if len(predecessors) == candidateCount || (index >= candidateCount && index >= int(u.topology.self.priorities[stripe])) {
+	order := u.topology.getOwnOrder(stripe)
+	if len(order) > candidateCount {
+		order = order[:max(candidateCount, u.topology.self.priorities[stripe])]
+	}
+	for _, m := range order {
+		if len(predecessors) == candidateCount {
 			break
 		}
 		n := u.neighbors.byName[m.info.Name]
 		switch {
 		case m == u.topology.self:
 		case n == nil:
-			if m.getPriority(stripe, false) < u.topology.self.getPriority(stripe, u.isBusy) {
+			if m.getPriority(stripe, levelNormal) < u.topology.self.getPriority(stripe, u.loadLevel) {
 				predecessors = append(predecessors, m)
 			}
 		case !n.isUnreachable && u.now >= max(n.bannedUntil, n.avoidedUntil) &&
@@ -154,7 +161,7 @@ func (u *upstream) isDetour(n *neighbor, stripe int) bool {
 }
 
 func (u *upstream) isOffering(n *neighbor, stripe int) bool {
-	return n.offered.contains(stripe) && u.now-n.offerAt <= summaryLifetime && n.summary.depths[stripe] < maxDepth &&
+	return n.offered.contains(stripe) && u.now-n.offerAt <= offerLifetime && n.summary.depths[stripe] < maxDepth &&
 		u.isUsable(n) && !n.subscription.stripes.contains(stripe)
 }
 

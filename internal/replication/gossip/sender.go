@@ -49,6 +49,7 @@ type push struct {
 	id               blockID
 	group, dataCount int
 	shards           []encodedShard
+	stripes          stripeSet
 	childIndex       int
 }
 
@@ -169,7 +170,7 @@ func (s *sender) sendShard(to *neighbor, payload []byte) {
 }
 
 func (s *sender) sendPushStep(p *push) (isDone bool) {
-	if p.childIndex < len(s.children) {
+	if p.childIndex < len(s.children) && s.children[p.childIndex].subscription.stripes&p.stripes != 0 {
 		s.pushToChild(p, s.children[p.childIndex])
 	}
 	p.childIndex++

@@ -37,7 +37,7 @@ type Parent struct {
 	// Region is empty for a parent that is not among the peers of SetPeers.
 	Name, Region string
 	Address      netip.AddrPort
-	// StripeCount is how many of the 16 stripes it pushes.
+	// StripeCount is how many of the 48 stripes it pushes.
 	StripeCount int
 	RoundTrip   time.Duration
 }
@@ -63,7 +63,7 @@ type Stats struct {
 // Stats returns a snapshot of the counters and links.
 func (c *Core) Stats() Stats {
 	stats := Stats{
-		Counters: c.counters, ChildCount: len(c.sender.children), IsBusy: c.upstream.isBusy,
+		Counters: c.counters, ChildCount: len(c.sender.children), IsBusy: c.upstream.loadLevel != levelNormal,
 		IsDiverged: c.window.isDiverged(), BufferedBytes: c.window.byteCount + c.gaps.assemblyBytes,
 	}
 	if c.inbound.sampleCount > 0 {

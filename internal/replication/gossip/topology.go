@@ -12,14 +12,14 @@ import (
 )
 
 const (
-	// maxGroupMembers bounds the replicas that share one set of relays. A relay then
-	// sends at most four coded copies of the log.
+	// maxGroupMembers bounds the replicas that share one set of relays. It is the most
+	// copies that a relay makes of one shard.
 	maxGroupMembers = 64
 	// firstLevelGroupCount is how many groups of a region subscribe to voters. The
 	// relays of further groups subscribe to theirs, which bounds the voters' egress.
 	firstLevelGroupCount = 3
 	// candidateCount is how many members of a group are designated for each stripe. The
-	// first one that is reachable and not busy relays it.
+	// first reachable one of the lowest loadLevel relays it.
 	candidateCount = 3
 )
 
@@ -151,14 +151,14 @@ func (t *topology) isSecondLevel() bool {
 	return t.self != nil && t.self.groupIndex >= firstLevelGroupCount
 }
 
-// getPriority orders the members of a group for stripe, the lowest first. A busy
-// candidate follows the other candidates, but precedes the rest of the group.
-func (m *member) getPriority(stripe int, isBusy bool) int {
-	priority := int(m.priorities[stripe])
-	if isBusy || priority >= candidateCount {
-		return priority + candidateCount
+// getPriority orders the members of a group for stripe, the lowest first. Load reorders
+// only the candidates, so that a few idle members never get all the stripes.
+func (m *member) getPriority(stripe int, level loadLevel) int {
+	index := int(m.priorities[stripe])
+	if index >= candidateCount {
+		level = levelOverloaded
 	}
-	return priority
+	return index + int(level)*candidateCount
 }
 
 // The sample functions return nil if there is no such peer.

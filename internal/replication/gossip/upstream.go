@@ -14,7 +14,7 @@ const (
 	replacementMargin   = 5 * time.Millisecond
 	// maxBackupCount is the most stripes that a node also receives from a second voter. It
 	// bounds the bytes that a replica of a small group receives twice.
-	maxBackupCount = 2
+	maxBackupCount = stripeCount / 8
 
 	// A parent is probed when it has missed suspicionCount blocks in suspicionDelay.
 	// It is avoided for avoidanceDuration when it has missed lagCount in lagTimeout.
@@ -49,13 +49,16 @@ type upstream struct {
 	// isChanged is set when a neighbor's subscription may differ from the one last sent.
 	isChanged     bool
 	replacementAt time.Duration
+	// voterGraftedAt is when a voter last became a parent.
+	voterGraftedAt time.Duration
 
 	// The inputs of the latest call of maintain.
 	upstreamInput
 }
 
 type upstreamInput struct {
-	needsParents, isBusy bool
+	needsParents bool
+	loadLevel    loadLevel
 	// servedStripes is the stripes that have children.
 	servedStripes stripeSet
 }
@@ -167,6 +170,9 @@ func (u *upstream) checkParent(stripe int) {
 
 func (u *upstream) selectParent(stripe int) {
 	source := &u.sources[stripe]
+	if source.parent != nil && u.getCost(source.parent, stripe) == 0 {
+		return
+	}
 	best, cost := u.findBestParent(stripe)
 	if best != nil && (source.parent == nil || u.isCheaper(best, cost, source.parent, stripe)) {
 		source.pending, u.isChanged = best, true
@@ -206,6 +212,9 @@ func (u *upstream) handleGrant(from *neighbor, granted stripeSet) {
 		case source.pending == from && isGranted:
 			source.parent, source.pending, source.missCount = from, nil, 0
 			u.counters.Grafts++
+			if from.isVoter {
+				u.voterGraftedAt = u.now
+			}
 		case source.pending == from:
 			source.pending = nil
 			if from.offered.contains(stripe) {

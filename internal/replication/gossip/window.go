@@ -141,6 +141,14 @@ func (w *window) getNextUnconsumed() uint64 {
 	return w.first
 }
 
+// getBacklog returns for how long the next block has been waiting for the store.
+func (w *window) getBacklog(now time.Duration) time.Duration {
+	if sequence := w.getNextUnconsumed(); sequence <= w.head.Sequence {
+		return now - w.blocks[sequence].addedAt
+	}
+	return 0
+}
+
 // releaseOverdueBlocks lets the blocks from Raft be delivered if one that was added
 // before deadline is still not applied. Raft cannot apply to a store that has a gap
 // or is damaged, and catch-up learns of the live log only from deliveries.

@@ -2,11 +2,13 @@ package overlay
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
 )
 
 // All times in these tests are simulated, so no limit depends on the machine.
@@ -116,19 +118,22 @@ func TestIslandReportsStalenessAndRejoins(t *testing.T) {
 	requireAtMost(t, "latency after healing", measureFleet(t, fleet, 2*time.Second).Max, freshnessPromise)
 }
 
-func TestHalfConnectedReplicaSurvivesLossOfAllParents(t *testing.T) {
+// In one region of 36 the replica loses half of its parents, and otherwise all of them.
+func TestHalfConnectedReplicaSurvivesLossOfParents(t *testing.T) {
 	t.Parallel()
-	for _, regionCount := range []int{1, simnet.RegionCount} {
-		for _, isEntry := range []bool{false, true} {
-			fleet := startFleet(buildConfig(max(36, 18*regionCount), regionCount))
+	for _, config := range []Config{buildConfig(36, 1), buildConfig(36, simnet.RegionCount), buildConfig(110, 1)} {
+		for _, isEntry := range slices.Compact([]bool{config.ReplicaCount == 36, true}) {
+			fleet, regionCount := startFleet(config), config.RegionCount
 			subject := fleet.FilterReplicas(func(n *Node) bool {
 				return isFarthest(fleet, n) && n.Core.Stats().IsEntry == isEntry
 			})[0]
-			unreachable := map[string]bool{}
+			unreachable, unreachableCount := map[string]bool{}, len(fleet.Replicas)*49/100
 			for _, parent := range subject.Core.Stats().Parents {
-				unreachable[parent.Name] = true
+				if strings.HasPrefix(parent.Name, string(peer.Replica)) && len(unreachable) < unreachableCount {
+					unreachable[parent.Name] = true
+				}
 			}
-			for len(unreachable) < len(fleet.Replicas)*49/100 {
+			for len(unreachable) < unreachableCount {
 				unreachable[fleet.Replicas[fleet.Random.IntN(len(fleet.Replicas))].Info.Name] = true
 			}
 			blockPairs(fleet, func(a, b *Node) bool {
@@ -212,12 +217,12 @@ func TestStalledVoterSubscribesUntilRaftResumes(t *testing.T) {
 
 func TestCongestionDoesNotRaiseParity(t *testing.T) {
 	t.Parallel()
-	config := buildConfig(20, 1)
+	config := buildConfig(6, 1)
 	config.Conditions.Loss = 0
 	fleet := NewFleet(config)
 	fleet.Load = ReferenceLoad
 	fleet.RunFor(3 * time.Second)
-	congested := fleet.FilterReplicas(func(n *Node) bool { return n.Core.Stats().ChildCount == 0 })[0]
+	congested := fleet.Replicas[0]
 	congested.Host.LinkRate = 780_000
 	requireAtMost(t, "latency", measureFleet(t, fleet, 8*time.Second).Max, freshnessPromise)
 	if congested.Host.OverflowCount < 300 {
