@@ -1,6 +1,6 @@
 // Package overlay simulates gossip alone on a whole fleet: production Cores on
-// simnet, with models of Raft and the store. It has no CPU cost, so it compares
-// designs and checks safety; its latencies are not claims about real machines.
+// simnet, with models of Raft and the store. CPU time is a coarse model, so it
+// compares designs and checks safety; its latencies are not claims about real machines.
 package overlay
 
 import (
@@ -30,6 +30,8 @@ type Config struct {
 	OmitRegionLabels bool
 	DisablePush      bool
 	Conditions       simnet.Conditions
+	// HasCPUCost gives each replica one core, of a random speed. See cpu.go.
+	HasCPUCost bool
 }
 
 // Fleet is a running simulation. The first voter leads.
@@ -73,6 +75,9 @@ func NewFleet(config Config) *Fleet {
 		f.addNode(info, region, simnet.ReplicaLinkRate)
 	}
 	f.Voters, f.Replicas, f.leader = f.Nodes[:config.VoterCount], f.Nodes[config.VoterCount:], f.Nodes[0]
+	if config.HasCPUCost {
+		f.addCPUCosts()
+	}
 	for _, node := range f.Nodes {
 		f.ScheduleAfter(time.Duration(f.Random.Int64N(int64(100*time.Millisecond))), node.Start)
 	}

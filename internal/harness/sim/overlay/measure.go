@@ -20,6 +20,8 @@ type Report struct {
 	// PayloadRatio and WireRatio are the bytes that the mean replica received for
 	// each log byte, without and with simnet.PacketOverhead.
 	PayloadRatio, WireRatio float64
+	// MaxWireRatio is WireRatio at the replica that received most.
+	MaxWireRatio float64
 	// The wire bytes that the busiest node sent for each log byte.
 	MaxReplicaEgress, MaxVoterEgress float64
 	// The datagrams that the mean replica sent each second.
@@ -28,9 +30,6 @@ type Report struct {
 	RepairFraction float64
 	// GraftCount and JumpCount are fleet totals.
 	GraftCount, JumpCount uint64
-	// MaxDepth is the most hops from a voter that a replica needs for a majority
-	// of its stripes.
-	MaxDepth int
 	// MaxStaleness is the largest reported bound, and SlowestRecovery the longest
 	// time from a start until the node was current.
 	MaxStaleness, SlowestRecovery time.Duration
@@ -71,7 +70,7 @@ func (f *Fleet) Measure(duration time.Duration) (Report, error) {
 	slices.Sort(latencies)
 	report := Report{
 		P50: latencies[len(latencies)/2], P99: latencies[len(latencies)*99/100], Max: latencies[len(latencies)-1],
-		MaxDepth: f.findMaxDepth(), MaxStaleness: f.maxStaleness, SlowestRecovery: f.slowestRecovery,
+		MaxStaleness: f.maxStaleness, SlowestRecovery: f.slowestRecovery,
 	}
 	f.addTraffic(&report, before, after, logBytes, duration)
 	return report, f.Err()
@@ -94,6 +93,7 @@ func (f *Fleet) addTraffic(report *Report, before, after []nodeSample, logBytes 
 		replicaCount++
 		blockCount += float64(end.BlocksReceived - start.BlocksReceived)
 		report.MaxReplicaEgress = max(report.MaxReplicaEgress, egress)
+		report.MaxWireRatio = max(report.MaxWireRatio, float64(end.wireReceived-start.wireReceived)/logBytes)
 		report.PayloadRatio += float64(end.BytesReceived - start.BytesReceived)
 		report.WireRatio += float64(end.wireReceived - start.wireReceived)
 		report.DatagramRate += float64(end.DatagramsSent - start.DatagramsSent)
@@ -105,30 +105,4 @@ func (f *Fleet) addTraffic(report *Report, before, after []nodeSample, logBytes 
 	report.DatagramRate /= replicaCount * duration.Seconds()
 	report.ControlRate /= replicaCount * duration.Seconds()
 	report.RepairFraction /= blockCount
-}
-
-// findMaxDepth reaches the fleet from the voters, one hop in each round.
-func (f *Fleet) findMaxDepth() (depth int) {
-	reached := map[string]bool{}
-	for layer := f.Voters; ; depth++ {
-		for _, node := range layer {
-			reached[node.Info.Name] = true
-		}
-		layer = f.FilterReplicas(func(node *Node) bool {
-			if reached[node.Info.Name] {
-				return false
-			}
-			reachedCount, totalCount := 0, 0
-			for _, parent := range node.Core.Stats().Parents {
-				totalCount += parent.StripeCount
-				if reached[parent.Name] {
-					reachedCount += parent.StripeCount
-				}
-			}
-			return 2*reachedCount > totalCount
-		})
-		if len(layer) == 0 {
-			return depth
-		}
-	}
 }

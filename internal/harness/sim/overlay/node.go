@@ -27,7 +27,9 @@ type Node struct {
 	// modify payload, and returns nil to drop it.
 	RewriteDatagram func(payload []byte) []byte
 
-	fleet        *Fleet
+	fleet *Fleet
+	// applyingCore is the process whose store is applying a block, or nil.
+	applyingCore *gossip.Core
 	isRecovering bool
 	startedAt    time.Duration
 	// tickAt is the time of the earliest scheduled tick, if hasTick.
@@ -83,14 +85,7 @@ func (n *Node) scheduleInput(at time.Duration, input func(now time.Duration)) {
 func (n *Node) applyEffects() {
 	now := n.fleet.Now()
 	n.sendDatagrams()
-	for next := n.Core.NextDelivery(); next != nil; next = n.Core.NextDelivery() {
-		if next.Position().Compare(n.Applied) <= 0 || (!next.Follows(n.Applied) && n.Core.Stats().Jumps == 0) {
-			n.fleet.recordViolation("%s delivered block %d after block %d", n.Info.Name, next.Sequence,
-				n.Applied.Sequence)
-		}
-		n.Core.NoteDelivered(next)
-		n.applyBlock(next)
-	}
+	n.deliverBlocks()
 	if n.isRecovering && n.Core.IsCurrent(now) {
 		n.IsExcluded, n.isRecovering = false, false
 		n.fleet.slowestRecovery = max(n.fleet.slowestRecovery, now-n.startedAt)
@@ -99,6 +94,30 @@ func (n *Node) applyEffects() {
 	if deadline := n.Core.NextDeadline(); !n.hasTick || deadline < n.tickAt {
 		n.tickAt, n.hasTick = deadline, true
 		n.Host.ScheduleAt(deadline, func() { n.runTick(deadline) })
+	}
+}
+
+func (n *Node) deliverBlocks() {
+	for core := n.Core; n.applyingCore != core && core.NextDelivery() != nil; {
+		next := core.NextDelivery()
+		if next.Position().Compare(n.Applied) <= 0 || (!next.Follows(n.Applied) && core.Stats().Jumps == 0) {
+			n.fleet.recordViolation("%s delivered block %d after block %d", n.Info.Name, next.Sequence,
+				n.Applied.Sequence)
+		}
+		if !n.fleet.config.HasCPUCost || n.Info.Role == peer.Voter {
+			core.NoteDelivered(next)
+			n.applyBlock(next)
+			continue
+		}
+		n.applyingCore = core
+		n.Host.Compute(n.getApplyCost(next), func() {
+			if n.Core == core {
+				n.applyingCore = nil
+				core.NoteDelivered(next)
+				n.applyBlock(next)
+				n.applyEffects()
+			}
+		})
 	}
 }
 
@@ -114,7 +133,7 @@ func (n *Node) runTick(deadline time.Duration) {
 	}
 }
 
-// applyBlock also applies the blocks that a jump skipped: catch-up takes no time.
+// applyBlock also applies the blocks that a jump skipped: catch-up costs at most CPU time.
 func (n *Node) applyBlock(applied *block.Block) {
 	now := n.fleet.Now()
 	if !n.IsExcluded && n.Info.Role == peer.Replica {

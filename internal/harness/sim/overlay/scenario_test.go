@@ -14,6 +14,7 @@ import (
 
 var (
 	seedFlag     = flag.Uint64("seed", 1, "seed of every simulation")
+	replicasFlag = flag.Int("replicas", 900, "number of replicas in BenchmarkScenario")
 	warmupFlag   = flag.Duration("warmup", 30*time.Second, "simulated time in which the overlay of a benchmark forms")
 	settleFlag   = flag.Duration("settle", 0, "simulated time from the start of a disturbance to the measurement")
 	durationFlag = flag.Duration("duration", 10*time.Second, "simulated time that each benchmark measures")
@@ -30,6 +31,15 @@ type scenario struct {
 }
 
 func setLoss(loss float64) func(*Config) { return func(c *Config) { c.Conditions.Loss = loss } }
+
+func addCPUCost(c *Config) { c.HasCPUCost = true }
+
+// runBurst raises the log to the incompressible burst of the reference benchmark.
+func runBurst(f *Fleet, duration time.Duration) {
+	previous := f.Load
+	f.Load.BytesPerSecond = 2_200_000
+	f.ScheduleAfter(duration, func() { f.Load = previous })
+}
 
 var scenarios = []scenario{
 	{name: "reference", disturb: killReplicas(10 * time.Second)},
@@ -79,6 +89,8 @@ var loadScenarios = []scenario{
 	{name: "interval-5ms", load: Load{650_000, 5 * time.Millisecond}},
 	{name: "interval-20ms", load: Load{650_000, 20 * time.Millisecond}},
 	{name: "incompressible", disturb: func(f *Fleet) { f.Load.BytesPerSecond = 2_300_000 }},
+	{name: "slow-hosts", configure: addCPUCost, disturb: killReplicas(10 * time.Second)},
+	{name: "slow-hosts-burst", configure: addCPUCost, disturb: func(f *Fleet) { runBurst(f, *durationFlag) }},
 	{name: "largest-block", disturb: commitRuleSet(1, largestValueSize, 1)},
 	{name: "rule-set-2MB-in-64KB", disturb: commitRuleSet(2<<20, 64<<10, 20e6)},
 	{name: "rule-set-2MB-in-256KB", disturb: commitRuleSet(2<<20, 256<<10, 20e6)},
@@ -210,7 +222,8 @@ func runBenchmark(b *testing.B, s scenario, replicaCount int) {
 		"x-payload": r.PayloadRatio, "x-wire": r.WireRatio, "x-replica-egress": r.MaxReplicaEgress,
 		"x-voter-egress": r.MaxVoterEgress,
 		"datagrams/s":    r.DatagramRate, "control/s": r.ControlRate, "repairs/1e6": r.RepairFraction * 1e6,
-		"grafts": float64(r.GraftCount), "jumps": float64(r.JumpCount), "hops": float64(r.MaxDepth), "ns/op": 0,
+		"grafts": float64(r.GraftCount), "jumps": float64(r.JumpCount),
+		"x-max-wire": r.MaxWireRatio, "ns/op": 0,
 	} {
 		b.ReportMetric(value, unit)
 	}
@@ -218,7 +231,7 @@ func runBenchmark(b *testing.B, s scenario, replicaCount int) {
 
 func BenchmarkScenario(b *testing.B) {
 	for _, s := range slices.Concat(scenarios, loadScenarios) {
-		b.Run(s.name, func(b *testing.B) { runBenchmark(b, s, 900) })
+		b.Run(s.name, func(b *testing.B) { runBenchmark(b, s, *replicasFlag) })
 	}
 }
 

@@ -13,9 +13,7 @@ const (
 	PacketOverhead = 60
 	// maxQueueDelay is the length of each link's queue. Beyond it, packets are dropped.
 	maxQueueDelay = 50 * time.Millisecond
-	// socketBufferSize is how many bytes a paused host buffers.
-	socketBufferSize = 4 << 20
-	reorderDelay     = 10 * time.Millisecond
+	reorderDelay  = 10 * time.Millisecond
 )
 
 // Conditions apply to each direction of every path.
@@ -53,13 +51,18 @@ func (n *Network) NewRandom() *rand.Rand {
 	return rand.New(rand.NewPCG(n.random.Uint64(), n.random.Uint64()))
 }
 
-// Host is one socket behind a full-duplex link. Its exported fields may change
+// Host is one core and one socket behind a full-duplex link. Its exported fields may change
 // between events.
 type Host struct {
 	Address netip.AddrPort
 	Region  Region
 	// LinkRate is in bytes per second, each way.
 	LinkRate int64
+	// Costs and the work of Compute take Slowdown times as long on this host.
+	Costs    Costs
+	Slowdown float64
+	// BusyTime sums those times.
+	BusyTime time.Duration
 	// Receive handles a datagram, and owns payload. Nil drops it, as after a crash.
 	Receive func(from *Host, payload []byte)
 	// Index counts the hosts that were added before this one.
@@ -71,13 +74,12 @@ type Host struct {
 
 	network                     *Network
 	egressFreeAt, ingressFreeAt time.Duration
-	pausedUntil                 time.Duration
-	bufferedBytes               int
+	processor
 }
 
 // AddHost adds a host at an unused address.
 func (n *Network) AddHost(address netip.AddrPort, region Region, linkRate int64) *Host {
-	host := &Host{Address: address, Region: region, LinkRate: linkRate, Index: len(n.hosts), network: n}
+	host := &Host{Address: address, Region: region, LinkRate: linkRate, Slowdown: 1, Index: len(n.hosts), network: n}
 	n.hosts[address] = host
 	return host
 }
@@ -107,7 +109,12 @@ func (h *Host) Send(address netip.AddrPort, payloads ...[]byte) {
 	network, to := h.network, h.network.hosts[address]
 	for _, payload := range payloads {
 		h.BytesSent += int64(len(payload) + PacketOverhead)
-		if !h.enqueuePacket(&h.egressFreeAt, payload) || to == nil || network.isLost(h, to) {
+		departure := network.now
+		if h.Costs.SendPacket > 0 {
+			h.chargeTime(h.Costs.SendPacket)
+			departure = h.freeAt
+		}
+		if !h.enqueuePacket(departure, &h.egressFreeAt, payload) || to == nil || network.isLost(h, to) {
 			continue
 		}
 		h.propagatePacket(to, bytes.Clone(payload))
@@ -119,8 +126,7 @@ func (h *Host) Send(address netip.AddrPort, payloads ...[]byte) {
 
 // enqueuePacket advances freeAt by the packet's time on the link, or reports that
 // the queue is full.
-func (h *Host) enqueuePacket(freeAt *time.Duration, payload []byte) bool {
-	now := h.network.now
+func (h *Host) enqueuePacket(now time.Duration, freeAt *time.Duration, payload []byte) bool {
 	if *freeAt-now > maxQueueDelay {
 		h.OverflowCount++
 		return false
@@ -141,41 +147,14 @@ func (h *Host) propagatePacket(to *Host, payload []byte) {
 	network.ScheduleAt(arrival, func() {
 		// The sender's link has already added the serialization delay once.
 		dequeueAt := to.ingressFreeAt
-		if to.enqueuePacket(&to.ingressFreeAt, payload) {
-			to.BytesReceived += int64(len(payload) + PacketOverhead)
-			to.deliverPacket(dequeueAt, h, payload)
+		if !to.enqueuePacket(network.now, &to.ingressFreeAt, payload) {
+			return
 		}
-	})
-}
-
-func (h *Host) deliverPacket(earliest time.Duration, from *Host, payload []byte) {
-	switch at := max(earliest, h.pausedUntil); {
-	case h.Receive == nil:
-	case at <= h.network.now:
-		h.Receive(from, payload)
-	case h.bufferedBytes < socketBufferSize:
-		h.bufferedBytes += len(payload)
-		h.network.ScheduleAt(at, func() {
-			h.bufferedBytes -= len(payload)
-			h.deliverPacket(at, from, payload)
-		})
-	}
-}
-
-// Pause stops the host's process for duration: datagrams wait in its socket
-// buffer, and the functions of Host.ScheduleAt are deferred.
-func (h *Host) Pause(duration time.Duration) {
-	h.pausedUntil = max(h.pausedUntil, h.network.now+duration)
-}
-
-// ScheduleAt runs run at the given time or, if the host is paused then, when it
-// resumes.
-func (h *Host) ScheduleAt(at time.Duration, run func()) {
-	h.network.ScheduleAt(at, func() {
-		if h.network.now < h.pausedUntil {
-			h.ScheduleAt(h.pausedUntil, run)
+		to.BytesReceived += int64(len(payload) + PacketOverhead)
+		if dequeueAt <= network.now {
+			to.deliverPacket(h, payload)
 		} else {
-			run()
+			network.ScheduleAt(dequeueAt, func() { to.deliverPacket(h, payload) })
 		}
 	})
 }
