@@ -58,7 +58,7 @@ type leaderState struct {
 	commits, store  progressTimer
 	reads           readState
 	// writeShares is the last argument of ReportWriteShares.
-	writeShares map[string]float64
+	writeShares WriteShares
 	// isTransferRequested is set if the transfer in progress is to an operator's choice.
 	isTransferRequested bool
 }
@@ -301,7 +301,7 @@ func (c *Core) updateFollowers() {
 		if !isKnown || !c.isEligibleSuccessor(member) {
 			follower.ineligibleAt = c.now
 		}
-		if c.computePlacementGain(member) < minPlacementGain {
+		if !c.isFasterLeader(member) {
 			follower.lastNotFasterAt = c.now
 		}
 		if !isKnown || progress.State != tracker.StateSnapshot {

@@ -232,7 +232,7 @@ func (r *Runner) Status() Status {
 }
 
 // ReportWriteShares is Core.ReportWriteShares.
-func (r *Runner) ReportWriteShares(shares map[string]float64) {
+func (r *Runner) ReportWriteShares(shares WriteShares) {
 	r.updateCore(func(time.Duration) { r.core.ReportWriteShares(shares) })
 }
 

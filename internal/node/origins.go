@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hulvane/epilog/internal/consensus"
 )
 
 // originInterval is the period over which a leader counts where its writes come from.
@@ -25,17 +27,18 @@ func (o *originCounter) addWrite(name string) {
 	count.(*atomic.Uint64).Add(1)
 }
 
-// takeShares returns each region's share of the writes since the last call.
-func (o *originCounter) takeShares(findRegion func(name string) string) map[string]float64 {
-	shares, total := map[string]float64{}, 0.0
+// takeShares returns the shares of the writes since the last call.
+func (o *originCounter) takeShares(findRegion func(name string) string) consensus.WriteShares {
+	shares, total := consensus.WriteShares{ByNode: map[string]float64{}, ByRegion: map[string]float64{}}, 0.0
 	for name, count := range o.counts.Range {
 		o.counts.Delete(name)
 		writeCount := float64(count.(*atomic.Uint64).Load())
-		shares[findRegion(name.(string))] += writeCount
+		shares.ByNode[name.(string)] = writeCount
 		total += writeCount
 	}
-	for region := range shares {
-		shares[region] /= max(total, 1)
+	for name := range shares.ByNode {
+		shares.ByNode[name] /= max(total, 1)
+		shares.ByRegion[findRegion(name)] += shares.ByNode[name]
 	}
 	return shares
 }
@@ -51,7 +54,7 @@ func (v *voter) CountWrite(origin string) {
 // reportWriteShares keeps the last shares through a period without writes, so that
 // infrequent writers also attract the leadership.
 func (v *voter) reportWriteShares(context.Context) error {
-	if shares := v.origins.takeShares(v.peerRegistry.FindRegion); len(shares) > 0 {
+	if shares := v.origins.takeShares(v.peerRegistry.FindRegion); len(shares.ByNode) > 0 {
 		v.consensus.ReportWriteShares(shares)
 	}
 	return nil
