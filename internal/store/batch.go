@@ -23,34 +23,64 @@ type Lookup struct {
 // cache misses; advancing all chains one step at a time overlaps them.
 func (v *View) GetBatch(lookups []Lookup) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
-	var hashStorage [MaxBatchSize]uint64
-	var searches [MaxBatchSize]rangeSearch
-	var sources [MaxBatchSize]*shard
-	var isInDelta [MaxBatchSize]bool
-	hashes := hashStorage[:len(lookups)]
+	var batch lookupBatch
 	for i := range lookups {
-		hashes[i], searches[i].key = chunk.HashKey(lookups[i].Key), lookups[i].Key
+		batch.searches[i].key = lookups[i].Key
 	}
-	v.base.userIndex.findRanges(v.base.spaces[kv.User], searches[:len(lookups)])
+	v.startLookups(&batch, len(lookups))
+	var isInDelta [MaxBatchSize]bool
+	for i := range v.layers {
+		v.layers[i].PrefetchValues(batch.hashes[:len(lookups)], isInDelta[:])
+	}
+	for i := range lookups {
+		if !isInDelta[i] {
+			batch.sources[i].prefetchRecord(batch.hashes[i])
+		}
+	}
+	for i := range lookups {
+		lookups[i].Value, _, lookups[i].Found = v.finishLookup(lookups[i].Key, batch.hashes[i], batch.sources[i])
+	}
+}
+
+// GetFirst returns the index of the first of up to MaxBatchSize user keys that exists, or -1. It
+// suits keys of which most are absent.
+func (v *View) GetFirst(keys [][]byte) (index int, value codec.Value, modIndex uint64) {
+	index = -1 // The result after a fault.
+	defer v.recoverFault(debug.SetPanicOnFault(true))
+	var batch lookupBatch
+	for i, key := range keys {
+		batch.searches[i].key = key
+	}
+	v.startLookups(&batch, len(keys))
+	for i, key := range keys {
+		if value, modIndex, found := v.finishLookup(key, batch.hashes[i], batch.sources[i]); found {
+			return i, value, modIndex
+		}
+	}
+	return -1, codec.Value{}, 0
+}
+
+// lookupBatch is the state of concurrent lookups. The caller sets the keys of searches.
+type lookupBatch struct {
+	searches [MaxBatchSize]rangeSearch
+	hashes   [MaxBatchSize]uint64
+	sources  [MaxBatchSize]*shard
+}
+
+// startLookups finds the shards of the first count keys, and starts loading their buckets and slots.
+func (v *View) startLookups(batch *lookupBatch, count int) {
+	for i := range count {
+		batch.hashes[i] = chunk.HashKey(batch.searches[i].key)
+	}
+	v.base.userIndex.findRanges(v.base.spaces[kv.User], batch.searches[:count])
 	// A prefetch waits for its page walk, so only those in a short loop overlap.
-	for i, hash := range hashes {
-		sources[i] = v.startLookup(searches[i].index, hash)
+	for i, hash := range batch.hashes[:count] {
+		batch.sources[i] = v.startLookup(batch.searches[i].index, hash)
 	}
 	for i := range v.layers {
-		for _, hash := range hashes {
+		for _, hash := range batch.hashes[:count] {
 			v.layers[i].PrefetchKey(hash)
 		}
-	}
-	for i := range v.layers {
-		v.layers[i].PrefetchValues(hashes, isInDelta[:])
-	}
-	for i, hash := range hashes {
-		if !isInDelta[i] {
-			sources[i].prefetchRecord(hash)
-		}
-	}
-	for i, hash := range hashes {
-		lookups[i].Value, _, lookups[i].Found = v.finishLookup(lookups[i].Key, hash, sources[i])
 	}
 }
 

@@ -150,6 +150,18 @@ func checkView(t testingT, view *View, m *model, keys kv.Range) {
 	for batch := range slices.Chunk(lookups, MaxBatchSize) {
 		view.GetBatch(batch)
 	}
+	for batch := range slices.Chunk(lookups, 3) {
+		var keys [][]byte
+		for _, lookup := range batch {
+			keys = append(keys, lookup.Key)
+		}
+		index, _, _ := view.GetFirst(keys)
+		requireEqual(t, "GetFirst", index, slices.IndexFunc(batch, func(lookup Lookup) bool { return lookup.Found }))
+	}
+	shapes := view.GetKeyShapes()
+	for _, item := range state.listItems(kv.User, keys) {
+		requireEqual(t, "HasLength", shapes.HasLength(len(item.Key)), true)
+	}
 	for _, lookup := range lookups {
 		expected, isExpected := state[kv.User][string(lookup.Key)]
 		if lookup.Found != isExpected || !bytes.Equal(lookup.Value.Decode(), expected.Value) {

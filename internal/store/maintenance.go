@@ -67,7 +67,7 @@ func (s *Store) Run(ctx context.Context) error {
 	return nil
 }
 
-// sortNewKeys sorts the keys applied or staged since the last call.
+// sortNewKeys prepares for scans the keys that were applied or staged since the last call.
 func (s *Store) sortNewKeys() {
 	var snapshots []delta.Snapshot
 	g := s.lockGeneration()
@@ -81,4 +81,5 @@ func (s *Store) sortNewKeys() {
 	for i := range snapshots {
 		snapshots[i].SortKeys()
 	}
+	s.Acquire().findDeletedRuns()
 }

@@ -57,51 +57,70 @@ func (v *View) decodeValue(buffer *codec.Buffer, value codec.Value) (decoded []b
 	return buffer.Decode(value), true
 }
 
-// scanner merges the layers and the base of a view, one base range at a time.
+// scanner merges the layers and the base of a view, one shard at a time.
 type scanner struct {
 	view                  *View
 	space                 kv.Space
 	reverse, expiringOnly bool
-	// budget pays for each skipped key, and for each base range that is read to its end.
+	// budget pays for each skipped key, and for each shard that is read to its end.
 	budget *kv.Budget
 
-	keys kv.Range // The scanned part of the current base range.
+	// remaining is the part of the scan that no shard has been opened for, and keys that of the current shard.
+	remaining, keys kv.Range
 	// cursors[i] belongs to view.layers[i].
 	cursors []*delta.Cursor
 	base    shardCursor
+	deleted deletedRun
 }
+
+// noKeys is an empty range, also when it is intersected with another.
+var noKeys = kv.Range{Start: []byte{0}, End: []byte{0}}
 
 func (s scanner) scan(keys kv.Range) iter.Seq[*chunk.Record] {
 	return func(yield func(*chunk.Record) bool) {
-		s, ranges, item := s, s.view.base.spaces[s.space], chunk.Record{}
+		s, item := s, chunk.Record{}
 		defer s.view.Release()
-		index, step := findRange(ranges, keys.Start), 1
-		if s.reverse {
-			index, step = len(ranges)-1, -1
-			if len(keys.End) > 0 {
-				index = findRange(ranges, keys.End)
-				if bytes.Equal(ranges[index].keys.Start, keys.End) {
-					index--
-				}
-			}
-		}
-		for ; 0 <= index && index < len(ranges) && ranges[index].keys.Overlaps(keys); index += step {
-			s.openRange(&ranges[index], keys)
+		for s.remaining = keys; s.remaining.EndsAfter(s.remaining.Start); {
+			s.openNextShard()
 			for s.view.Err() == nil && s.readItem(&item) {
 				if !yield(&item) {
 					return
 				}
 			}
-			if !s.budget.ChargeKey(nil) {
+			if !s.budget.ChargeKey(nil) || s.view.Err() != nil {
 				return
 			}
 		}
+		s.endDeletedRun(kv.Range{Start: keys.End, End: keys.Start})
 	}
 }
 
-func (s *scanner) openRange(source *shard, keys kv.Range) {
+// getKeysAfter returns the keys that follow passed in scan order.
+func (s *scanner) getKeysAfter(passed kv.Range) kv.Range {
+	switch {
+	case s.reverse && len(passed.Start) > 0:
+		return kv.Range{End: passed.Start}
+	case !s.reverse && len(passed.End) > 0:
+		return kv.Range{Start: passed.End}
+	}
+	return noKeys
+}
+
+func (s *scanner) openNextShard() {
 	defer s.view.recoverFault(debug.SetPanicOnFault(true))
-	s.keys, s.cursors = keys.Intersect(source.keys), s.cursors[:0]
+	shards := s.view.base.spaces[s.space]
+	index := len(shards) - 1
+	if !s.reverse {
+		index = findRange(shards, s.remaining.Start)
+	} else if len(s.remaining.End) > 0 {
+		index = findRange(shards, s.remaining.End)
+		if bytes.Equal(shards[index].keys.Start, s.remaining.End) {
+			index--
+		}
+	}
+	source := &shards[index]
+	s.keys, s.cursors = s.remaining.Intersect(source.keys), s.cursors[:0]
+	s.remaining = s.remaining.Intersect(s.getKeysAfter(source.keys))
 	for i := range s.view.layers {
 		s.cursors = append(s.cursors, s.view.layers[i].NewCursor(s.space, s.keys, s.reverse))
 	}
@@ -111,7 +130,7 @@ func (s *scanner) openRange(source *shard, keys kv.Range) {
 	}
 }
 
-// readItem reads the next item of the current base range, if there is one.
+// readItem reads the next item of the current shard, if there is one.
 func (s *scanner) readItem(item *chunk.Record) bool {
 	defer s.view.recoverFault(debug.SetPanicOnFault(true))
 	for {
@@ -122,10 +141,16 @@ func (s *scanner) readItem(item *chunk.Record) bool {
 		*item = chunk.Record{Key: key}
 		err := s.consumeKey(item)
 		isSelected := item.Version != 0 && (!s.expiringOnly || item.ExpiresAt != 0)
-		if err == nil && isSelected && s.expiringOnly {
+		switch {
+		case err != nil:
+		case isSelected && s.expiringOnly:
 			// A skipped chunk may hold the item's CreateIndex.
 			*item = chunk.Record{Key: key}
 			err = s.view.mergeItem(s.space, item)
+		case isSelected && s.deleted.length > 0:
+			s.endDeletedRun(kv.KeyRange(key))
+		case !isSelected && !s.expiringOnly:
+			err = s.passDeletedKey(key)
 		}
 		s.view.health.reportDamage(err)
 		if err != nil || isSelected {
@@ -179,13 +204,7 @@ func (s *scanner) consumeKey(item *chunk.Record) error {
 
 // skipRange moves cursors, and the base's cursor, past the deleted keys.
 func (s *scanner) skipRange(cursors []*delta.Cursor, deleted kv.Range) error {
-	rest, bound := kv.Range{Start: deleted.End, End: s.keys.End}, deleted.End
-	if s.reverse {
-		rest, bound = kv.Range{Start: s.keys.Start, End: deleted.Start}, deleted.Start
-	}
-	if len(bound) == 0 { // No key remains.
-		rest = kv.Range{Start: []byte{0}, End: []byte{0}}
-	}
+	rest := s.keys.Intersect(s.getKeysAfter(deleted))
 	for _, cursor := range cursors {
 		if cursor.IsValid() && deleted.Contains(cursor.Key()) {
 			cursor.Reset(rest)

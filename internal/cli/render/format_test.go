@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/service/match"
-	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // checkFormat compares the lines after the header with expected, which is empty
@@ -97,13 +96,6 @@ func TestHAProxyNetworksExcludeMappedIPv4Addresses(t *testing.T) {
 		Item{"::fff8:0:0/93", "outer"}, Item{"::fffc:0:0/95", "inner"})
 }
 
-// singleKey is a match.Getter that holds one key.
-type singleKey string
-
-func (k singleKey) Get(key []byte) (codec.Value, uint64, bool) {
-	return codec.Value{}, 0, string(key) == string(k)
-}
-
 func FuzzNetworkKeyAgreesWithLookup(f *testing.F) {
 	seeds := "10.0.0.0/8 10.0.0.1/8 10.0.0.0/08 10.0.0.0/+8 010.0.0.1 ::/0 ::1 0::1 fe80::1%eth0 " +
 		"::ffff:1.2.3.4 ::ffff:0:0/96 A::"
@@ -113,7 +105,7 @@ func FuzzNetworkKeyAgreesWithLookup(f *testing.F) {
 	f.Fuzz(func(t *testing.T, key string) {
 		addressText, _, _ := strings.Cut(key, "/")
 		address, _ := netip.ParseAddr(addressText)
-		expected, isExpected := match.CIDR(singleKey(key), "", address)
+		expected, isExpected := match.CIDR(match.KeySet{key: true}, "", address)
 		if actual, isValid := parseNetworkKey(key); isValid != isExpected || isValid && actual != expected.Network {
 			t.Errorf("key %q: network = %v, valid = %t, expected %v, %t",
 				key, actual, isValid, expected.Network, isExpected)

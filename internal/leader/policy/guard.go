@@ -13,7 +13,6 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/match"
-	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // CompileSchema compiles the text of a JSON Schema. It refuses references to
@@ -66,18 +65,11 @@ func (g *compiledGuard) check(state kv.Reader, writes *writeset.Set, keys kv.Ran
 	return g.checkShares(state, writes, keys)
 }
 
-// singleKey is a match.Getter that holds only itself.
-type singleKey []byte
-
-func (k singleKey) Get(key []byte) (value codec.Value, modIndex uint64, found bool) {
-	return codec.Value{}, 0, bytes.Equal(key, k)
-}
-
 // isMatchableNetwork runs the lookup itself, so that the two cannot disagree.
 func isMatchableNetwork(name []byte) bool {
 	addressText, _, _ := bytes.Cut(name, []byte("/"))
 	address, err := netip.ParseAddr(string(addressText))
-	_, found := match.CIDR(singleKey(name), "", address)
+	_, found := match.CIDR(match.KeySet{string(name): true}, "", address)
 	return err == nil && found
 }
 

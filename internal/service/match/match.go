@@ -1,5 +1,5 @@
-// Package match finds the most specific rule for a route or an IP address. It
-// uses point lookups only, so it needs no index of its own and does not allocate.
+// Package match finds the most specific rule for a route or an IP address. It looks up, in
+// batches, only the candidates whose length occurs among the stored keys, and does not allocate.
 package match
 
 import (
@@ -9,15 +9,67 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/keyshape"
 )
 
-// Getter reads the keys of one immutable state. *store.View implements it.
-type Getter interface {
-	Get(key []byte) (value codec.Value, modIndex uint64, found bool)
+// MaxCandidateCount is the most keys of one State.GetFirst.
+const MaxCandidateCount = 16
+
+// State reads the keys of one immutable state. *store.View implements it.
+type State interface {
+	// GetKeyShapes returns a set that covers every key.
+	GetKeyShapes() keyshape.Set
+	// GetFirst returns the index of the first of keys that exists, or -1.
+	GetFirst(keys [][]byte) (index int, value codec.Value, modIndex uint64)
 }
 
-// keyBuffers holds candidate keys, which would escape to the heap through Getter.
-var keyBuffers = sync.Pool{New: func() any { return new([kv.MaxKeySize]byte) }}
+// KeySet is a State of keys without values, for asking whether a lookup would find one.
+type KeySet map[string]bool
+
+// GetKeyShapes implements State.
+func (s KeySet) GetKeyShapes() (shapes keyshape.Set) {
+	for key := range s {
+		shapes.Add([]byte(key))
+	}
+	return shapes
+}
+
+// GetFirst implements State.
+func (s KeySet) GetFirst(keys [][]byte) (index int, value codec.Value, modIndex uint64) {
+	for i, key := range keys {
+		if s[string(key)] {
+			return i, codec.Value{}, 0
+		}
+	}
+	return -1, codec.Value{}, 0
+}
+
+// candidates is one batch of keys, most specific first.
+type candidates struct {
+	keys [MaxCandidateCount][]byte
+	// lengths has the length of each key's route or network prefix.
+	lengths [MaxCandidateCount]int
+	count   int
+	buffer  []byte
+}
+
+// candidatePool holds the batches, which would escape to the heap through State.
+var candidatePool = sync.Pool{New: func() any { return new(candidates) }}
+
+func (c *candidates) addKey(key []byte, length int) {
+	c.keys[c.count], c.lengths[c.count] = key, length
+	c.count++
+}
+
+// findFirst empties the batch, and returns its first key that exists.
+func (c *candidates) findFirst(state State) (match Route, found bool) {
+	index, value, modIndex := state.GetFirst(c.keys[:c.count])
+	c.count = 0
+	if index < 0 {
+		return Route{}, false
+	}
+	return Route{Length: c.lengths[index], Value: value, ModIndex: modIndex}, true
+}
 
 // Route is the result of LongestPrefix. Its key is prefix + subject[:Length].
 type Route struct {
@@ -28,19 +80,25 @@ type Route struct {
 
 // LongestPrefix returns the longest key that consists of prefix and the first
 // bytes of subject. The key prefix itself is the default route.
-func LongestPrefix[T []byte | string](state Getter, prefix, subject T) (Route, bool) {
+func LongestPrefix[T []byte | string](state State, prefix, subject T) (Route, bool) {
 	if len(prefix) > kv.MaxKeySize {
 		return Route{}, false
 	}
-	buffer := keyBuffers.Get().(*[kv.MaxKeySize]byte)
-	defer keyBuffers.Put(buffer)
-	start := copy(buffer[:], prefix)
-	for length := copy(buffer[start:], subject); length >= 0; length-- {
-		if value, modIndex, found := state.Get(buffer[:start+length]); found {
-			return Route{Length: length, Value: value, ModIndex: modIndex}, true
+	batch, shapes := candidatePool.Get().(*candidates), state.GetKeyShapes()
+	defer candidatePool.Put(batch)
+	subject = subject[:min(len(subject), kv.MaxKeySize-len(prefix))]
+	batch.buffer, batch.count = append(append(batch.buffer[:0], prefix...), subject...), 0
+	for length := len(subject); length >= 0; length-- {
+		if shapes.HasLength(len(prefix) + length) {
+			batch.addKey(batch.buffer[:len(prefix)+length], length)
+		}
+		if batch.count == MaxCandidateCount {
+			if route, found := batch.findFirst(state); found {
+				return route, true
+			}
 		}
 	}
-	return Route{}, false
+	return batch.findFirst(state)
 }
 
 // Network is the result of CIDR.
@@ -63,26 +121,49 @@ func (n Network) AppendName(buffer []byte) []byte {
 // CIDR returns the most specific network under prefix that contains address. A
 // key is prefix followed by an address or a network in canonical form: host bits
 // zero, IPv6 as in RFC 5952. An IPv4-mapped address matches IPv4 networks.
-func CIDR[T []byte | string](state Getter, prefix T, address netip.Addr) (Network, bool) {
-	if !address.IsValid() {
+func CIDR[T []byte | string](state State, prefix T, address netip.Addr) (Network, bool) {
+	if !address.IsValid() || len(prefix) > kv.MaxKeySize {
 		return Network{}, false
 	}
-	buffer := keyBuffers.Get().(*[kv.MaxKeySize]byte)
-	defer keyBuffers.Put(buffer)
+	batch := candidatePool.Get().(*candidates)
+	defer candidatePool.Put(batch)
 	address = address.Unmap().WithZone("")
-	key := address.AppendTo(append(buffer[:0], prefix...))
-	if value, modIndex, found := state.Get(key); found {
-		return Network{netip.PrefixFrom(address, address.BitLen()), true, value, modIndex}, true
+	batch.buffer, batch.count = append(batch.buffer[:0], prefix...), 0
+	match, found := batch.findNetwork(state, address)
+	if !found {
+		return Network{}, false
+	}
+	network := netip.PrefixFrom(address, min(match.Length, address.BitLen())).Masked()
+	return Network{network, match.Length > address.BitLen(), match.Value, match.ModIndex}, true
+}
+
+// findNetwork tries the keys that continue c.buffer. The Length of the bare address is its BitLen plus 1.
+func (c *candidates) findNetwork(state State, address netip.Addr) (Route, bool) {
+	shapes, prefixSize := state.GetKeyShapes(), len(c.buffer)
+	c.buffer = address.AppendTo(c.buffer)
+	// text is the prefix and network, the address with its host bits zero.
+	network, text := address, c.buffer
+	if shapes.HasLength(len(text)) {
+		c.addKey(text, address.BitLen()+1)
 	}
 	for bits := address.BitLen(); bits >= 0; bits-- {
-		network := netip.PrefixFrom(address, bits).Masked()
-		if network.Addr() != address {
-			address = network.Addr()
-			key = address.AppendTo(key[:len(prefix)])
+		if !shapes.HasNetwork(address.Is4(), bits) {
+			continue
 		}
-		if value, modIndex, found := state.Get(strconv.AppendInt(append(key, '/'), int64(bits), 10)); found {
-			return Network{network, false, value, modIndex}, true
+		start := len(c.buffer)
+		if masked := netip.PrefixFrom(network, bits).Masked().Addr(); masked == network {
+			c.buffer = append(c.buffer, text...)
+		} else {
+			network, c.buffer = masked, masked.AppendTo(append(c.buffer, text[:prefixSize]...))
+		}
+		text = c.buffer[start:]
+		c.buffer = strconv.AppendInt(append(c.buffer, '/'), int64(bits), 10)
+		c.addKey(c.buffer[start:], bits)
+		if c.count == MaxCandidateCount {
+			if match, found := c.findFirst(state); found {
+				return match, true
+			}
 		}
 	}
-	return Network{}, false
+	return c.findFirst(state)
 }

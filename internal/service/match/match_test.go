@@ -9,12 +9,8 @@ import (
 	"github.com/hulvane/epilog/internal/store/codec"
 )
 
-type keySet map[string]bool
-
-func (s keySet) Get(key []byte) (codec.Value, uint64, bool) { return codec.Value{}, 1, s[string(key)] }
-
 func TestLongestPrefix(t *testing.T) {
-	state := keySet{"r/": true, "r/a.com/": true, "r/a.com/api": true, "s": true}
+	state := KeySet{"r/": true, "r/a.com/": true, "r/a.com/api": true, "s": true}
 	tests := []struct {
 		name, prefix, subject string
 		expectedLength        int
@@ -37,7 +33,7 @@ func TestLongestPrefix(t *testing.T) {
 }
 
 func TestCIDR(t *testing.T) {
-	state := keySet{
+	state := KeySet{
 		"b/10.0.0.0/8": true, "b/10.1.0.0/16": true, "b/10.1.2.3": true, "b/2001:db8::/32": true, "b/fe80::1/128": true,
 	}
 	for address, expected := range map[string]string{
@@ -61,7 +57,7 @@ func TestCIDRAgreesWithLinearSearch(t *testing.T) {
 		address, _ := netip.AddrFromSlice(octets)
 		return address
 	}
-	state, networks := keySet{}, []netip.Prefix{}
+	state, networks := KeySet{}, []netip.Prefix{}
 	for range 300 {
 		address := generateAddress()
 		network := netip.PrefixFrom(address, random.IntN(address.BitLen()+1)).Masked()
@@ -80,8 +76,37 @@ func TestCIDRAgreesWithLinearSearch(t *testing.T) {
 	}
 }
 
+// countingState counts the keys that are looked up.
+type countingState struct {
+	KeySet
+	lookupCount int
+}
+
+func (s *countingState) GetFirst(keys [][]byte) (int, codec.Value, uint64) {
+	s.lookupCount += len(keys)
+	return s.KeySet.GetFirst(keys)
+}
+
+func TestMissTriesOnlyTheLengthsThatExist(t *testing.T) {
+	keys := KeySet{"b/10.0.0.0/8": true, "b/10.1.0.0/16": true, "b/2001:db8::/32": true}
+	for name, test := range map[string]struct {
+		match         func(State)
+		expectedCount int
+	}{
+		"IPv4":  {func(s State) { CIDR(s, "b/", netip.MustParseAddr("11.1.1.1")) }, 2},
+		"IPv6":  {func(s State) { CIDR(s, "b/", netip.MustParseAddr("fe80::1")) }, 1},
+		"route": {func(s State) { LongestPrefix(s, "b/", strings.Repeat("x", 200)) }, 3},
+	} {
+		state := &countingState{KeySet: keys}
+		test.match(state)
+		if state.lookupCount != test.expectedCount {
+			t.Errorf("%s: %d lookups, expected %d", name, state.lookupCount, test.expectedCount)
+		}
+	}
+}
+
 func TestMatchingDoesNotAllocate(t *testing.T) {
-	state, address := keySet{}, netip.MustParseAddr("2001:db8::1")
+	state, address := KeySet{"r/x": true, "b/::/64": true}, netip.MustParseAddr("2001:db8::1")
 	for name, match := range map[string]func(){
 		"LongestPrefix": func() { LongestPrefix(state, "r/", "a.com/api") },
 		"CIDR":          func() { CIDR(state, "b/", address) },

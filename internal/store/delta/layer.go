@@ -46,6 +46,7 @@ type Layer struct {
 	versions   arena[version]
 	tombstones [SpaceCount]tombstoneSet
 	orders     [SpaceCount]keyOrder
+	emptyRuns  [SpaceCount]emptyRunSet
 	// commitIndex, if not 0, replaces the index of every version.
 	commitIndex uint64
 
@@ -161,5 +162,7 @@ func (l *Layer) MemorySize() int64 {
 
 // Snapshot returns the operations recorded so far.
 func (l *Layer) Snapshot() Snapshot {
-	return Snapshot{layer: l, sources: l.sources, shapes: l.shapes, limit: l.versions.last}
+	return Snapshot{
+		layer: l, sources: l.sources, deletedRanges: l.deletedRanges, shapes: l.shapes, limit: l.versions.last,
+	}
 }

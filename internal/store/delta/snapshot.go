@@ -32,10 +32,11 @@ const (
 // Snapshot is an immutable prefix of a Layer. It is safe for concurrent use.
 // Returned bytes are valid while the Snapshot is reachable.
 type Snapshot struct {
-	layer   *Layer
-	sources []valueSource
-	limit   uint32 // The newest visible version ID.
-	shapes  keyshape.Set
+	layer         *Layer
+	sources       []valueSource
+	limit         uint32 // The newest visible version ID.
+	shapes        keyshape.Set
+	deletedRanges []kv.Range
 }
 
 // Rewind returns the operations of s up to and including index.

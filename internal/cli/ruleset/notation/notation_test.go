@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/service/match"
-	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // conversionCase expects the names, separated by spaces; "" for no conversion; or
@@ -129,10 +128,6 @@ func TestExactKeepsEveryName(t *testing.T) {
 	}
 }
 
-type keySet map[string]bool
-
-func (s keySet) Get(key []byte) (codec.Value, uint64, bool) { return codec.Value{}, 1, s[string(key)] }
-
 func TestRangeMatchesExactlyItsAddresses(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	buildAddress := func(n int) netip.Addr { return netip.AddrFrom4([4]byte{198, 18, byte(n >> 8), byte(n)}) }
@@ -143,7 +138,7 @@ func TestRangeMatchesExactlyItsAddresses(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		state := keySet{}
+		state := match.KeySet{}
 		for _, key := range keys {
 			state[key] = true
 		}
