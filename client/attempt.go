@@ -106,6 +106,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	if token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+token)
 	}
+	if request.accept != "" {
+		httpRequest.Header.Set("Accept", request.accept)
+	}
 	if request.requestID != "" {
 		httpRequest.Header.Set(apitypes.HeaderRequestID, request.requestID)
 	}

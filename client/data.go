@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -106,8 +107,19 @@ func parseStaleness(header http.Header) *int64 {
 }
 
 func (c *Client) fetchPage(ctx context.Context, request *call) (Page, error) {
-	page, err := fetchJSON[Page](ctx, c, request)
-	if err != nil {
+	var page Page
+	receiveJSON(request, &page)
+	receiveJSONPage := request.receive
+	request.receive = func(response *http.Response) (err error) {
+		if response.Header.Get("Content-Type") != apitypes.BinaryPageType {
+			return receiveJSONPage(response)
+		}
+		if page, err = apitypes.ReadBinaryPage(response.Body); err == nil {
+			_, _ = io.Copy(io.Discard, response.Body) // Reaching EOF makes the connection reusable.
+		}
+		return err
+	}
+	if err := c.execute(ctx, request); err != nil {
 		return Page{}, err
 	}
 	page.StalenessMs = parseStaleness(request.header)
@@ -132,6 +144,7 @@ func (c *Client) Read(ctx context.Context, keys []string, options ...Option) (Pa
 // page, then the Cursor of the previous one.
 func (c *Client) ScanPage(ctx context.Context, prefix, cursor string, options ...Option) (Page, error) {
 	request := newCall(kindRead, http.MethodGet, "/v1/scan", nil, options...)
+	request.accept = apitypes.BinaryPageType
 	request.query.Set("prefix", prefix)
 	if cursor != "" {
 		request.kind = kindQuery // The cursor fixes the index, whatever c has seen since.
@@ -141,18 +154,26 @@ func (c *Client) ScanPage(ctx context.Context, prefix, cursor string, options ..
 }
 
 // ScanPages yields every page of the keys under prefix, all at one index. There
-// is at least one page. An error ends the sequence.
+// is at least one page. An error ends the sequence. It fetches the next page while the
+// caller handles one.
 func (c *Client) ScanPages(ctx context.Context, prefix string, options ...Option) iter.Seq2[Page, error] {
 	const defaultPageSize = 10_000
 	options = append([]Option{WithLimit(defaultPageSize)}, options...)
-	return func(yield func(Page, error) bool) {
-		for cursor := ""; ; {
-			page, err := c.ScanPage(ctx, prefix, cursor, options...)
-			cursor = page.Cursor
-			if !yield(page, err) || cursor == "" {
-				return
+	fetchPages := func(ctx context.Context) iter.Seq2[Page, error] {
+		return func(yield func(Page, error) bool) {
+			for cursor := ""; ; {
+				page, err := c.ScanPage(ctx, prefix, cursor, options...)
+				cursor = page.Cursor
+				if !yield(page, err) || cursor == "" {
+					return
+				}
 			}
 		}
+	}
+	return func(yield func(Page, error) bool) {
+		pages, stop := syncutil.ReadAhead(ctx, 0, fetchPages)
+		defer stop()
+		pages(yield)
 	}
 }
 

@@ -48,6 +48,8 @@ type call struct {
 	requestID     string
 	minIndex      uint64
 	serverTimeout time.Duration
+	// accept, if set, is the media type to ask for.
+	accept string
 	// isStream exempts the response body from the attempt timeout.
 	isStream bool
 	// receive consumes a successful response. If it fails, the attempt has failed.

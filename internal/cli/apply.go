@@ -54,11 +54,7 @@ func (f *planFlags) buildPlan(
 	progress := terminal.StartByteProgress(streams.stderr, "comparing", source.Size())
 	defer progress.Stop()
 	source.Progress = progress
-	desired, err := source.Load()
-	if err != nil {
-		return nil, err
-	}
-	return ruleset.BuildPlan(ctx, connection, options, desired)
+	return ruleset.BuildPlan(ctx, connection, options, source.Load)
 }
 
 // waitFlags is embedded by each command that can follow its commit to the sites.

@@ -201,11 +201,17 @@ type pageWriter struct {
 	stream
 	itemCount int
 	cursor    string
+	// isBinary selects apitypes.BinaryPageType instead of JSON.
+	isBinary bool
 }
 
 // addItem reports whether the response can continue.
 func (p *pageWriter) addItem(item kv.Item) bool {
 	p.itemCount++
+	if p.isBinary {
+		p.buffer = p.spill(apitypes.StreamBinaryItem(p.buffer, &item, p.spill))
+		return p.err == nil
+	}
 	if p.itemCount > 1 {
 		p.buffer = append(p.buffer, ',')
 	}
@@ -214,27 +220,46 @@ func (p *pageWriter) addItem(item kv.Item) bool {
 	return p.err == nil
 }
 
+// startPage returns the content type.
+func (p *pageWriter) startPage(index uint64) []string {
+	if p.isBinary {
+		p.buffer = apitypes.AppendBinaryPageStart(p.buffer, index)
+		return typeBinaryPage
+	}
+	p.buffer = append(appendIndexMember(p.buffer, index), `,"items":[`...)
+	return typeJSON
+}
+
+func (p *pageWriter) endPage() {
+	if p.isBinary {
+		p.buffer = apitypes.AppendBinaryPageEnd(p.buffer, p.cursor)
+		return
+	}
+	p.buffer = append(p.buffer, ']')
+	if p.cursor != "" {
+		p.buffer = strconv.AppendQuote(append(p.buffer, `,"cursor":`...), p.cursor)
+	}
+	p.buffer = append(p.buffer, "}\n"...)
+}
+
 // sendPage sends the items of read that fill adds.
 func (x *exchange) sendPage(read *service.Read, fill func(*pageWriter) error) error {
 	page := &pageWriter{stream: stream{exchange: x, checkIntact: read.Err}}
 	defer page.borrowBuffer()()
-	x.setContentType(typeJSON)
-	page.buffer = append(appendIndexMember(page.buffer, read.Index), `,"items":[`...)
+	page.isBinary = x.request.Header.Get("Accept") == apitypes.BinaryPageType
+	contentType := page.startPage(read.Index)
+	x.setContentType(contentType)
 	err := read.Guard(func() error { return fill(page) })
 	if err = cmp.Or(err, page.err); err != nil && page.isStarted {
 		panic(http.ErrAbortHandler) // The status is sent, so only a broken response can report the failure.
 	} else if err != nil {
 		return err
 	}
-	page.buffer = append(page.buffer, ']')
-	if page.cursor != "" {
-		page.buffer = strconv.AppendQuote(append(page.buffer, `,"cursor":`...), page.cursor)
-	}
-	page.buffer = append(page.buffer, "}\n"...)
+	page.endPage()
 	if page.isStarted {
 		page.write(page.buffer)
 	} else {
-		x.sendBytes(http.StatusOK, typeJSON, page.buffer)
+		x.sendBytes(http.StatusOK, contentType, page.buffer)
 	}
 	return nil
 }

@@ -22,12 +22,13 @@ const (
 
 // Header values that all responses share, to save their allocation.
 var (
-	noSniff    = []string{"nosniff"}
-	noStore    = []string{"no-store"}
-	sandbox    = []string{"sandbox"}
-	typeJSON   = []string{"application/json"}
-	typeLines  = []string{"application/x-ndjson"}
-	typeBinary = []string{"application/octet-stream"}
+	noSniff        = []string{"nosniff"}
+	noStore        = []string{"no-store"}
+	sandbox        = []string{"sandbox"}
+	typeJSON       = []string{"application/json"}
+	typeLines      = []string{"application/x-ndjson"}
+	typeBinaryPage = []string{apitypes.BinaryPageType}
+	typeBinary     = []string{"application/octet-stream"}
 )
 
 var statusByCode = map[errcode.Code]int{

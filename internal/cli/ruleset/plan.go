@@ -3,10 +3,12 @@ package ruleset
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
 )
@@ -100,38 +102,51 @@ func (p *Plan) LooksTruncated() bool {
 	return 2*p.OwnDeleteCount > p.OwnKeyCount && len(p.desired) < p.OwnKeyCount
 }
 
-// BuildPlan compares the rule set that options select with desired, which must be
-// in key order and is retained. Expired entries are not desired.
-func BuildPlan(ctx context.Context, connection *client.Client, options Options, desired []Entry) (*Plan, error) {
-	plan, err := newPlan(ctx, connection, options)
+// BuildPlan compares the rule set that options select with the result of loadEntries, which must
+// be in key order and is retained. Expired entries are not desired. It reads the stored keys
+// while loadEntries runs, and reports an error of loadEntries before any other.
+func BuildPlan(
+	ctx context.Context, connection *client.Client, options Options, loadEntries func() ([]Entry, error),
+) (*Plan, error) {
+	// This many pages hold the largest rule set.
+	const pageCount = 100
+	plan := &Plan{Options: options}
+	pages, stop := syncutil.ReadAhead(ctx, pageCount, func(ctx context.Context) iter.Seq2[client.Page, error] {
+		if err := plan.loadRuleSet(ctx, connection); err != nil {
+			return func(yield func(client.Page, error) bool) { yield(client.Page{}, err) }
+		}
+		return plan.scanStoredKeys(ctx, connection)
+	})
+	defer stop()
+	desired, err := loadEntries()
 	if err != nil {
 		return nil, err
 	}
-	return plan, plan.compareEntries(ctx, connection, desired)
+	return plan, plan.compareEntries(pages, desired)
 }
 
-func newPlan(ctx context.Context, connection *client.Client, options Options) (*Plan, error) {
-	ruleSet, err := connection.GetRuleSet(ctx, options.Prefix, client.WithLinearizable())
-	if err != nil {
-		return nil, fmt.Errorf("read prefix %q: %w", options.Prefix, err)
+func (p *Plan) loadRuleSet(ctx context.Context, connection *client.Client) (err error) {
+	p.ruleSet, err = connection.GetRuleSet(ctx, p.Prefix, client.WithLinearizable())
+	p.scope = versions.Scope{OwnerIndexes: p.ruleSet.OwnerIndexes, RestoredDeadlines: p.ruleSet.RestoredDeadlines}
+	for _, nested := range p.ruleSet.NestedPrefixes {
+		p.scope.NestedPrefixes = append(p.scope.NestedPrefixes, string(nested))
 	}
-	plan := &Plan{Options: options, ruleSet: ruleSet}
-	plan.scope = versions.Scope{OwnerIndexes: ruleSet.OwnerIndexes, RestoredDeadlines: ruleSet.RestoredDeadlines}
-	for _, nested := range ruleSet.NestedPrefixes {
-		plan.scope.NestedPrefixes = append(plan.scope.NestedPrefixes, string(nested))
-	}
-	return plan, nil
+	return err
 }
 
-func (p *Plan) compareEntries(ctx context.Context, connection *client.Client, desired []Entry) error {
+func (p *Plan) scanStoredKeys(ctx context.Context, connection *client.Client) iter.Seq2[client.Page, error] {
+	if p.UnchangedSince != 0 {
+		return connection.ScanPages(ctx, p.Prefix, client.WithIndex(p.UnchangedSince), client.WithVersions())
+	}
+	return connection.ScanPages(ctx, p.Prefix, client.WithLinearizable())
+}
+
+// compareEntries uses the result of loadRuleSet only once pages has yielded.
+func (p *Plan) compareEntries(pages iter.Seq2[client.Page, error], desired []Entry) error {
 	now := time.Now()
 	desired = slices.DeleteFunc(desired, func(entry Entry) bool { return entry.HasExpired(now) })
 	p.desired = make([]*Entry, 0, len(desired))
-	consistency := []client.Option{client.WithLinearizable()}
-	if p.UnchangedSince != 0 {
-		consistency = []client.Option{client.WithIndex(p.UnchangedSince), client.WithVersions()}
-	}
-	for page, err := range connection.ScanPages(ctx, p.Prefix, consistency...) {
+	for page, err := range pages {
 		if err != nil {
 			return fmt.Errorf("read prefix %q: %w", p.Prefix, err)
 		}

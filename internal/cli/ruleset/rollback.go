@@ -24,9 +24,9 @@ type Rollback struct {
 // PlanRollback returns the plan that restores the rule set at target, except the
 // keys that have expired. target is an index, a tag or "previous".
 func PlanRollback(ctx context.Context, connection *client.Client, options Options, target string) (Rollback, error) {
-	plan, err := newPlan(ctx, connection, options)
-	if err != nil {
-		return Rollback{}, err
+	plan := &Plan{Options: options}
+	if err := plan.loadRuleSet(ctx, connection); err != nil {
+		return Rollback{}, fmt.Errorf("read prefix %q: %w", plan.Prefix, err)
 	}
 	rollback := Rollback{Plan: plan}
 	if err := rollback.resolveTarget(target); err != nil {
@@ -34,7 +34,7 @@ func PlanRollback(ctx context.Context, connection *client.Client, options Option
 	}
 	desired, err := rollback.readTarget(ctx, connection)
 	if err == nil {
-		err = plan.compareEntries(ctx, connection, desired)
+		err = plan.compareEntries(plan.scanStoredKeys(ctx, connection), desired)
 	}
 	// An index names a whole state, but a version names only the rule set.
 	if err == nil && target != strconv.FormatUint(plan.RestoredIndex, 10) {

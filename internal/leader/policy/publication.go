@@ -37,7 +37,8 @@ func ResolvePublication(
 		return nil, err
 	}
 	set := ruleSet{Publication: publication, scope: scope, keys: kv.PrefixRange(publication.Prefix), state: state}
-	if !set.meetsConditions() {
+	owners := scope.NewOwners()
+	if !set.meetsConditions(owners) {
 		return nil, ErrPublicationConflict
 	}
 	resolved := slices.Clip(ops)
@@ -50,20 +51,19 @@ func ResolvePublication(
 		}
 	}
 	return append(resolved,
-		scope.BuildOwnerOps(state, publication.Prefix, publication.SelectOtherWriterOps(ops))...), nil
+		owners.BuildOps(publication.Prefix, publication.SelectOtherWriterOps(ops))...), nil
 }
 
 // meetsConditions ignores the deletion of an expiring key, so expiry is no conflict.
-func (r *ruleSet) meetsConditions() bool {
+// If they hold, it has added every stored item to owners, in the same scan.
+func (r *ruleSet) meetsConditions(owners *versions.Owners) bool {
 	if r.NotPublishedSince != 0 && r.scope.MarkIndex > r.NotPublishedSince {
 		return false
 	}
-	if r.UnchangedSince == 0 {
-		return true
-	}
 	var permanentKeyCount uint64
 	for item := range r.state.Scan(kv.User, r.keys) {
-		if !r.containsItem(&item) {
+		owners.AddItem(&item)
+		if r.UnchangedSince == 0 || !r.containsItem(&item) {
 			continue
 		}
 		if item.ModIndex > r.UnchangedSince {
@@ -73,7 +73,7 @@ func (r *ruleSet) meetsConditions() bool {
 			permanentKeyCount++
 		}
 	}
-	return permanentKeyCount == r.PermanentKeyCount
+	return r.UnchangedSince == 0 || permanentKeyCount == r.PermanentKeyCount
 }
 
 // buildDifference returns the deletes and puts that make the rule set equal to the

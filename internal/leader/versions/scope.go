@@ -116,29 +116,42 @@ func (s *Scope) isOwnerIndex(index uint64) bool {
 	return found
 }
 
-// BuildOwnerOps returns the operations that make their transaction the last publication of
-// prefix, whose Scope in state is s. It also puts otherWriterOps, which keep their owner.
-func (s *Scope) BuildOwnerOps(state kv.Reader, prefix []byte, otherWriterOps []kv.Op) []kv.Op {
-	liveIndexes, deadlines := map[uint64]bool{}, map[int64]bool{}
-	for item := range state.Scan(kv.User, kv.PrefixRange(prefix)) {
-		if item.ExpiresAt == 0 || !s.isOwnerIndex(item.ModIndex) {
-			continue
-		}
-		liveIndexes[item.ModIndex] = true
-		if s.IsTemporary(item.ModIndex, item.ExpiresAt) {
-			deadlines[item.ExpiresAt] = true
-		}
+// Owners collects what a publication must record of the expiring keys under its prefix.
+type Owners struct {
+	scope       *Scope
+	liveIndexes map[uint64]bool
+	deadlines   map[int64]bool
+}
+
+// NewOwners returns an Owners to which every stored item under the prefix of s must be added.
+func (s *Scope) NewOwners() *Owners {
+	return &Owners{scope: s, liveIndexes: map[uint64]bool{}, deadlines: map[int64]bool{}}
+}
+
+// AddItem takes a stored item.
+func (o *Owners) AddItem(item *kv.Item) {
+	if item.ExpiresAt == 0 || !o.scope.isOwnerIndex(item.ModIndex) {
+		return
 	}
+	o.liveIndexes[item.ModIndex] = true
+	if o.scope.IsTemporary(item.ModIndex, item.ExpiresAt) {
+		o.deadlines[item.ExpiresAt] = true
+	}
+}
+
+// BuildOps returns the operations that make their transaction the last publication of
+// prefix. That transaction also has otherWriterOps, whose keys keep their owner.
+func (o *Owners) BuildOps(prefix []byte, otherWriterOps []kv.Op) []kv.Op {
 	for i := range otherWriterOps {
-		deadlines[otherWriterOps[i].ExpiresAt] = true
+		o.deadlines[otherWriterOps[i].ExpiresAt] = true
 	}
-	ops := []kv.Op{ownerIndexes.Put(string(prefix), slices.Sorted(maps.Keys(liveIndexes)))}
-	if len(deadlines)+len(s.RestoredDeadlines) == 0 {
+	ops := []kv.Op{ownerIndexes.Put(string(prefix), slices.Sorted(maps.Keys(o.liveIndexes)))}
+	if len(o.deadlines)+len(o.scope.RestoredDeadlines) == 0 {
 		return ops
 	}
 	var encoded []byte
 	var previous int64
-	for _, deadline := range slices.Sorted(maps.Keys(deadlines)) {
+	for _, deadline := range slices.Sorted(maps.Keys(o.deadlines)) {
 		encoded, previous = wire.AppendUvarints(encoded, uint64(deadline-previous)), deadline
 	}
 	return append(ops, restoredDeadlines.Put(string(prefix), encoded))

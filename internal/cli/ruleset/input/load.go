@@ -76,7 +76,7 @@ func (s *entrySorter) addEntry(entry Entry, at location) error {
 func (s *entrySorter) mergeEntries() ([]*locatedEntry, error) {
 	slices.SortFunc(s.current, compareEntries)
 	s.sorters.Wait()
-	merged := mergeRuns(append(s.runs, s.current))
+	merged := mergeInPartitions(append(s.runs, s.current))
 	unique := merged[:0]
 	s.size = transactionSize{}
 	for _, entry := range merged {
@@ -106,21 +106,47 @@ func computeLifetime(entry *Entry, now time.Time) time.Duration {
 	return cmp.Or(entry.TTL, math.MaxInt64)
 }
 
-// mergeRuns merges all runs in one pass, so that each key is fetched from memory
-// once. Merging them in pairs would fetch it at every level.
-func mergeRuns(runs [][]*locatedEntry) []*locatedEntry {
-	runs = slices.DeleteFunc(runs, func(run []*locatedEntry) bool { return len(run) == 0 })
-	compareRuns := func(a, b []*locatedEntry) int { return compareEntries(a[0], b[0]) }
-	slices.SortFunc(runs, compareRuns)
+// mergeInPartitions merges ranges of keys concurrently, because a merge mostly waits for memory.
+func mergeInPartitions(runs [][]*locatedEntry) []*locatedEntry {
+	const sampleInterval, samplesPerPartition = 256, 128
+	var samples []*locatedEntry
 	entryCount := 0
 	for _, run := range runs {
 		entryCount += len(run)
+		for i := 0; i < len(run); i += sampleInterval {
+			samples = append(samples, run[i])
+		}
 	}
-	merged := make([]*locatedEntry, 0, entryCount)
+	slices.SortFunc(samples, compareEntries)
+	merged := make([]*locatedEntry, entryCount)
+	var mergers sync.WaitGroup
+	for rest, limitIndex := merged, samplesPerPartition; len(rest) > 0; limitIndex += samplesPerPartition {
+		partition, size := make([][]*locatedEntry, len(runs)), 0
+		for i, run := range runs {
+			end := len(run)
+			if limitIndex < len(samples) {
+				end, _ = slices.BinarySearchFunc(run, samples[limitIndex], compareEntries)
+			}
+			partition[i], runs[i], size = run[:end], run[end:], size+end
+		}
+		output := rest[:size]
+		mergers.Go(func() { mergeRuns(output, partition) })
+		rest = rest[size:]
+	}
+	mergers.Wait()
+	return merged
+}
+
+// mergeRuns fills output from all runs in one pass, so that each key is fetched from memory
+// once. Merging them in pairs would fetch it at every level.
+func mergeRuns(output []*locatedEntry, runs [][]*locatedEntry) {
+	runs = slices.DeleteFunc(runs, func(run []*locatedEntry) bool { return len(run) == 0 })
+	compareRuns := func(a, b []*locatedEntry) int { return compareEntries(a[0], b[0]) }
+	slices.SortFunc(runs, compareRuns)
 	// Invariant: runs are not empty, and are ordered by their first entries.
-	for len(runs) > 0 {
-		first, rest := runs[0][0], runs[0][1:]
-		merged = append(merged, first)
+	for i := range output {
+		output[i] = runs[0][0]
+		rest := runs[0][1:]
 		if len(rest) == 0 {
 			runs = runs[1:]
 			continue
@@ -129,7 +155,6 @@ func mergeRuns(runs [][]*locatedEntry) []*locatedEntry {
 		copy(runs, runs[1:index+1])
 		runs[index] = rest
 	}
-	return merged
 }
 
 func (s *Source) describeConflict(first, second *locatedEntry) error {

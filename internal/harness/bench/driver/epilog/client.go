@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -29,6 +30,7 @@ const (
 	// idleTimeout releases the connections that a write gap opened, before the
 	// server closes them.
 	idleTimeout = 20 * time.Second
+	scanPath    = "/v1/scan?"
 )
 
 // client speaks HTTP itself. The public Go client retries and raises minimum
@@ -87,6 +89,9 @@ func (c *client) openResponse(ctx context.Context, path string, body []byte) (io
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
+	if strings.HasPrefix(path, scanPath) { // As in the Go client.
+		request.Header.Set("Accept", apitypes.BinaryPageType)
+	}
 	if path == txnPath || path == membersPath {
 		request.Header.Set("Authorization", "Bearer "+string(bytes.TrimSpace(token)))
 	}
@@ -206,8 +211,14 @@ func (c *client) Scan(
 	query := buildQuery(minIndex)
 	query.Set("prefix", prefix)
 	for {
-		var page apitypes.Page
-		if err := c.callAPI(ctx, "/v1/scan?"+query.Encode(), nil, &page); err != nil {
+		response, err := c.openResponse(ctx, scanPath+query.Encode(), nil)
+		if err != nil {
+			return 0, err
+		}
+		page, err := apitypes.ReadBinaryPage(response)
+		_, _ = io.Copy(io.Discard, response) // Reaching EOF makes the connection reusable.
+		response.Close()
+		if err != nil {
 			return 0, err
 		}
 		index = cmp.Or(index, page.Index)

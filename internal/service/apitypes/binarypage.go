@@ -1,0 +1,111 @@
+package apitypes
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// BinaryPageType is the media type of a Page that needs no escaping. Every number is an
+// unsigned varint, and every string is its length followed by its bytes:
+//
+//	page = index, item..., "", cursor
+//	item = key, mod_index, expires_at in Unix nanoseconds or 0, value
+//
+// A key is never empty, so a page that was cut short cannot be taken for a whole one.
+const BinaryPageType = "application/vnd.epilog.page"
+
+func appendString[T []byte | string](buffer []byte, text T) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
+}
+
+// AppendBinaryPageStart appends what precedes the items of a page.
+func AppendBinaryPageStart(buffer []byte, index uint64) []byte {
+	return binary.AppendUvarint(buffer, index)
+}
+
+// StreamBinaryItem appends item, and calls spill after each part of its value.
+func StreamBinaryItem(buffer []byte, item *kv.Item, spill SpillFunc) []byte {
+	const pieceSize = 48 << 10
+	buffer = appendString(buffer, item.Key)
+	for _, number := range [...]uint64{item.ModIndex, uint64(item.ExpiresAt), uint64(len(item.Value))} {
+		buffer = binary.AppendUvarint(buffer, number)
+	}
+	for piece := range slices.Chunk(item.Value, pieceSize) {
+		buffer = spill(append(buffer, piece...))
+	}
+	return buffer
+}
+
+// AppendBinaryPageEnd appends what follows the items of a page.
+func AppendBinaryPageEnd(buffer []byte, cursor string) []byte {
+	return appendString(appendString(buffer, ""), cursor)
+}
+
+// pageReader keeps its first error, after which it reads only zeros and empty strings.
+type pageReader struct {
+	input *bufio.Reader
+	err   error
+}
+
+func (r *pageReader) readNumber() (number uint64) {
+	if r.err == nil {
+		number, r.err = binary.ReadUvarint(r.input)
+	}
+	return number
+}
+
+func (r *pageReader) readLength(maximum uint64) int {
+	length := r.readNumber()
+	if length > maximum {
+		r.err = cmp.Or(r.err, fmt.Errorf("a string has %d bytes, over the limit of %d", length, maximum))
+	}
+	if r.err != nil {
+		return 0
+	}
+	return int(length)
+}
+
+// readText reads a key or a cursor, both of which fit the buffer of input.
+func (r *pageReader) readText() string {
+	data, err := r.input.Peek(r.readLength(2 * kv.MaxKeySize))
+	text := string(data)
+	_, _ = r.input.Discard(len(data)) // Those bytes are buffered.
+	r.err = cmp.Or(r.err, err)
+	return text
+}
+
+func (r *pageReader) readValue() []byte {
+	value := make([]byte, r.readLength(kv.MaxValueSize))
+	_, err := io.ReadFull(r.input, value)
+	r.err = cmp.Or(r.err, err)
+	return value
+}
+
+// ReadBinaryPage decodes a response of BinaryPageType.
+func ReadBinaryPage(input io.Reader) (Page, error) {
+	reader := pageReader{input: bufio.NewReaderSize(input, 32<<10)}
+	page := Page{Index: reader.readNumber(), Items: []Item{}}
+	for key := reader.readText(); key != "" && reader.err == nil; key = reader.readText() {
+		item := Item{Key: key, ModIndex: reader.readNumber()}
+		if expiresAt := reader.readNumber(); expiresAt != 0 {
+			item.ExpiresAt = time.Unix(0, int64(expiresAt)).UTC()
+		}
+		item.Value = reader.readValue()
+		if len(page.Items) == cap(page.Items) {
+			page.Items = slices.Grow(page.Items, max(128, 3*len(page.Items))) // append would copy five times as much.
+		}
+		page.Items = append(page.Items, item)
+	}
+	page.Cursor = reader.readText()
+	if reader.err != nil {
+		return Page{}, fmt.Errorf("decode the page after %d items: %w", len(page.Items), reader.err)
+	}
+	return page, nil
+}
