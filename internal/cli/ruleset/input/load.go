@@ -130,11 +130,37 @@ func mergeInPartitions(runs [][]*locatedEntry) []*locatedEntry {
 			partition[i], runs[i], size = run[:end], run[end:], size+end
 		}
 		output := rest[:size]
-		mergers.Go(func() { mergeRuns(output, partition) })
+		mergers.Go(func() {
+			mergeRuns(output, partition)
+			compactEntries(output)
+		})
 		rest = rest[size:]
 	}
 	mergers.Wait()
 	return merged
+}
+
+// compactEntries copies entries, with their keys and short values, to memory in their order. Every
+// later pass over unsorted input would otherwise miss the processor's cache three times a key.
+func compactEntries(entries []*locatedEntry) {
+	const maxCopiedSize, arenaSize = 256, 64 << 10
+	var arena strings.Builder
+	copyText := func(text string) string {
+		if len(text) > maxCopiedSize {
+			return text
+		}
+		if arena.Cap()-arena.Len() < len(text) {
+			arena = strings.Builder{}
+			arena.Grow(arenaSize)
+		}
+		arena.WriteString(text)
+		return arena.String()[arena.Len()-len(text):]
+	}
+	copies := make([]locatedEntry, len(entries))
+	for i, entry := range entries {
+		copies[i] = *entry
+		copies[i].Key, copies[i].Value, entries[i] = copyText(entry.Key), copyText(entry.Value), &copies[i]
+	}
 }
 
 // mergeRuns fills output from all runs in one pass, so that each key is fetched from memory

@@ -28,19 +28,17 @@ func AppendRecord(buffer []byte, key string, value []byte, expiresAt time.Time) 
 	return append(buffer, '\n')
 }
 
-func (p *parser) parseJSONLines(input io.Reader) error {
-	return textfile.ScanLines(input, func(line int, text []byte) error {
-		// Concatenating files leaves their byte-order marks at the start of lines.
-		text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
-		if len(text) == 0 || text[0] == '#' || bytes.HasPrefix(text, []byte("//")) {
-			return nil
-		}
-		if bytes.HasPrefix(text, []byte(`{"t`)) && metadataPattern.Match(text) &&
-			!bytes.Contains(text, []byte(`"key`)) {
-			return nil
-		}
-		return p.addJSONRecord(text, line)
-	})
+// trimRecordLine returns the record of a line, or nothing if it has none.
+func trimRecordLine(text []byte) []byte {
+	// Concatenating files leaves their byte-order marks at the start of lines.
+	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
+	if len(text) == 0 || text[0] == '#' || bytes.HasPrefix(text, []byte("//")) {
+		return nil
+	}
+	if bytes.HasPrefix(text, []byte(`{"t`)) && metadataPattern.Match(text) && !bytes.Contains(text, []byte(`"key`)) {
+		return nil
+	}
+	return text
 }
 
 // recordDecoder holds what the JSON records of one file share.
@@ -49,6 +47,8 @@ type recordDecoder struct {
 	source  bytes.Buffer
 	// roles is indexed by a member's name as written, with its quotes.
 	roles map[string]role
+	// isReadOnly makes a member that is not in roles fail with errUnknownMember.
+	isReadOnly bool
 }
 
 // maxCachedRoles bounds recordDecoder.roles if records have ever new members.
@@ -61,10 +61,14 @@ func (p *parser) addJSONRecord(text []byte, line int) error {
 	} else if err != nil {
 		return &textfile.LineError{Line: line, Err: simplifyJSONError(err)}
 	}
+	return p.addDecodedRecord(&fields, line)
+}
+
+func (p *parser) addDecodedRecord(fields *record, line int) error {
 	if foreignRoles[p.Format] != nil {
-		return p.addForeignRecord(&fields, line)
+		return p.addForeignRecord(fields, line)
 	}
-	return p.addRecord(&fields, origin{line: line, isFull: true})
+	return p.addRecord(fields, origin{line: line, isFull: true})
 }
 
 func (p *parser) decodeRecord(fields *record, text []byte, line int) error {
@@ -101,6 +105,9 @@ func (p *parser) decodeRecord(fields *record, text []byte, line int) error {
 func (p *parser) findMemberRole(quotedName jsontext.Value, line int) (role, error) {
 	if cached, found := p.records.roles[string(quotedName)]; found {
 		return cached, nil
+	}
+	if p.records.isReadOnly {
+		return 0, errUnknownMember
 	}
 	name, err := decodeJSONValue(quotedName)
 	if err != nil {
