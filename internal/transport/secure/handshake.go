@@ -119,7 +119,7 @@ func (h *Handshake) startTLS(
 			return err
 		},
 	}})
-	h.conn.SetTransportParameters(binary.LittleEndian.AppendUint64(nil, linkID))
+	h.conn.SetTransportParameters(append(binary.LittleEndian.AppendUint64(nil, linkID), MaxVersion))
 	return h.conn.Start(context.Background())
 }
 
@@ -148,7 +148,8 @@ func (h *Handshake) appendFlight(packet []byte) ([]byte, error) {
 			messages[event.Level] = append(messages[event.Level], event.Data...)
 		case tls.QUICTransportParameters:
 			// Later versions may append parameters.
-			h.session.PeerLinkID = wire.NewReader(event.Data).Uint64()
+			reader := wire.NewReader(event.Data)
+			h.session.PeerLinkID, h.session.PeerMaxVersion = reader.Uint64(), reader.Byte()
 		case tls.QUICHandshakeDone:
 			h.isComplete = true
 		case tls.QUICErrorEvent:

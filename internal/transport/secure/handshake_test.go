@@ -91,7 +91,8 @@ func FuzzHandshake(f *testing.F) {
 			return
 		}
 		if client.PeerLinkID != 2 || server.PeerLinkID != 1 || client.Peer.Name != "node" ||
-			server.Peer.Role != peer.Replica {
+			server.Peer.Role != peer.Replica || client.PeerMaxVersion != MaxVersion ||
+			server.PeerMaxVersion != MaxVersion {
 			t.Errorf("sessions %+v and %+v have unexpected peers", client, server)
 		}
 		if frame, _ := server.Open(client.Seal(nil, []byte("frame"), 0)); string(frame) != "frame" {

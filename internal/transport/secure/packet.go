@@ -6,8 +6,13 @@ import (
 	"github.com/hulvane/epilog/internal/transport/udp"
 )
 
-// Version is the first byte of every packet.
-const Version = 2
+// A build supports the protocol versions from Version to MaxVersion, and the handshake exchanges
+// both. Version is the first byte of every packet. A later protocol raises only MaxVersion, and
+// uses its additions with peers that announce them, so that a fleet can be upgraded node by node.
+const (
+	Version    = 2
+	MaxVersion = 2
+)
 
 // PacketType is the second byte of every packet.
 type PacketType byte

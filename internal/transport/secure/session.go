@@ -26,6 +26,8 @@ type Session struct {
 	Peer auth.VerifiedPeer
 	// PeerLinkID is the linkID that the peer passed to its handshake.
 	PeerLinkID uint64
+	// PeerMaxVersion is the peer's MaxVersion, under the handshake's authentication.
+	PeerMaxVersion byte
 
 	sealer, opener packetCipher
 	// sentCount is the counter of the last sealed packet.
