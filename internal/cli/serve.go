@@ -5,23 +5,16 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
 
 	"github.com/alecthomas/kong"
 
 	etcdapi "github.com/hulvane/epilog/internal/api/etcd"
-	respapi "github.com/hulvane/epilog/internal/api/resp"
 	"github.com/hulvane/epilog/internal/cli/bundle"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node/server"
 )
-
-// minThreadCount keeps a page fault in the memory-mapped store, which blocks its
-// thread without telling the Go scheduler, from stalling Raft and gossip on a
-// host with one or two cores.
-const minThreadCount = 4
 
 // nodeFlags is embedded by voter and replica. A flag takes precedence over its
 // EPILOG_* variable, and that over the configuration file.
@@ -71,18 +64,12 @@ func (f *nodeFlags) runNode(ctx context.Context, streams *console, role peer.Rol
 	}
 	config.Logger = newLogger(streams.stderr, level, f.LogFormat == "json")
 	slog.SetDefault(config.Logger)
-	threadCount := runtime.GOMAXPROCS(0)
-	if f.RESP != "" || f.RESPSocket != "" {
-		threadCount += respapi.SpareProcessorCount
-	}
-	threadCount = max(threadCount, minThreadCount)
-	if threadCount != runtime.GOMAXPROCS(0) && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(threadCount)
-	}
-	return server.Run(ctx, server.Config{
+	serverConfig := server.Config{
 		Node: config, HTTP: f.HTTP, Metrics: f.Metrics, TLSCertFile: f.TLSCert, TLSKeyFile: f.TLSKey,
 		RESP: f.RESP, RESPSocket: f.RESPSocket, Etcd: f.Etcd, EtcdMode: etcdapi.Mode(f.EtcdMode),
-	})
+	}
+	serverConfig.ConfigureScheduler(config.Logger)
+	return server.Run(ctx, serverConfig)
 }
 
 func newLogger(output io.Writer, level slog.Level, asJSON bool) *slog.Logger {

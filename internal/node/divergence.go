@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/wire"
@@ -28,10 +29,12 @@ type divergenceGuard struct {
 	// position is nil until a divergence. saved belongs to savePosition.
 	position atomic.Pointer[block.Position]
 	saved    *block.Position
+	// changed signals a new position.
+	changed chan struct{}
 }
 
 func loadDivergenceGuard(dataDirectory string) *divergenceGuard {
-	g := &divergenceGuard{path: filepath.Join(dataDirectory, divergedFileName)}
+	g := &divergenceGuard{path: filepath.Join(dataDirectory, divergedFileName), changed: make(chan struct{}, 1)}
 	encoded, err := os.ReadFile(g.path)
 	reader := wire.NewReader(encoded)
 	position := block.ReadPosition(reader)
@@ -46,6 +49,7 @@ func loadDivergenceGuard(dataDirectory string) *divergenceGuard {
 func (g *divergenceGuard) recordDivergence(position block.Position) {
 	if recorded := g.position.Load(); recorded == nil || position.Compare(*recorded) > 0 {
 		g.position.Store(&position)
+		syncutil.Notify(g.changed)
 	}
 }
 

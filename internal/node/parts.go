@@ -27,7 +27,7 @@ func (n *Node) listParts() []part {
 	lagReports := n.openLagReports()
 	parts := []part{
 		n.store.Run, n.gossip.Run, n.catchup.Run, n.membership.Run, n.recordCatchUp,
-		n.repeatTask("record a divergence", readinessInterval, n.divergence.savePosition),
+		n.repeatTaskOnEvent("record a divergence", settingsInterval, n.divergence.changed, n.divergence.savePosition),
 		n.peerRegistry.Run, n.fleet.Run, lagReports.Run,
 		func(ctx context.Context) error { return n.publishPeers(ctx, lagReports) },
 		func(ctx context.Context) error { return n.clones.Run(ctx, n.endpoint, n.config.Logger) },
@@ -54,6 +54,13 @@ func (n *Node) listParts() []part {
 // repeatTask returns a part that calls task at once and then every interval, and
 // logs each new error.
 func (n *Node) repeatTask(description string, interval time.Duration, task func(context.Context) error) part {
+	return n.repeatTaskOnEvent(description, interval, nil, task)
+}
+
+// repeatTaskOnEvent is repeatTask, but also calls task after each event.
+func (n *Node) repeatTaskOnEvent(
+	description string, interval time.Duration, events <-chan struct{}, task func(context.Context) error,
+) part {
 	return func(ctx context.Context) error {
 		ticks, lastFailure := time.Tick(interval), ""
 		for {
@@ -67,6 +74,7 @@ func (n *Node) repeatTask(description string, interval time.Duration, task func(
 			case <-ctx.Done():
 				return nil
 			case <-ticks:
+			case <-events:
 			}
 		}
 	}

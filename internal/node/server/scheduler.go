@@ -1,0 +1,58 @@
+package server
+
+import (
+	"log/slog"
+	"os"
+	"runtime"
+	"time"
+
+	respapi "github.com/hulvane/epilog/internal/api/resp"
+	"github.com/hulvane/epilog/internal/model/peer"
+)
+
+const (
+	// minThreadCount keeps a page fault in the memory-mapped store, which blocks its
+	// thread without telling the Go scheduler, from stalling Raft and gossip on a
+	// host with one or two cores.
+	minThreadCount = 4
+
+	// replicaTimerSlack is how late the kernel may end a sleep. The Go runtime's monitor thread
+	// and idle threads sleep for 3 to 20 µs at a time, thousands of times a second, which costs
+	// more than replication does; see journal/replica-wake-ups.md. The slack also delays the start
+	// of idle threads, so it applies only up to maxSmallCoreCount cores.
+	replicaTimerSlack = 2 * time.Millisecond
+	maxSmallCoreCount = 2
+)
+
+type schedulerSettings struct {
+	threadCount int
+	// timerSlack is zero for the system's default.
+	timerSlack time.Duration
+}
+
+func (c *Config) selectSchedulerSettings(coreCount int) schedulerSettings {
+	settings := schedulerSettings{threadCount: coreCount}
+	if c.RESP != "" || c.RESPSocket != "" {
+		settings.threadCount += respapi.SpareProcessorCount
+	}
+	settings.threadCount = max(settings.threadCount, minThreadCount)
+	if c.Node.Role == peer.Replica && coreCount <= maxSmallCoreCount {
+		settings.timerSlack = replicaTimerSlack
+	}
+	return settings
+}
+
+// ConfigureScheduler adapts the Go scheduler to the node and its host. It affects the whole
+// process, so call it once, before Run. An operator's GOMAXPROCS is kept.
+func (c *Config) ConfigureScheduler(logger *slog.Logger) {
+	coreCount := runtime.GOMAXPROCS(0)
+	settings := c.selectSchedulerSettings(coreCount)
+	if settings.threadCount != coreCount && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(settings.threadCount)
+	}
+	if settings.timerSlack > 0 {
+		if err := setTimerSlack(settings.timerSlack); err != nil {
+			logger.Debug("cannot set the timer slack, which would save CPU time", "error", err)
+		}
+	}
+}
