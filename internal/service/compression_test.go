@@ -29,8 +29,6 @@ func TestLeaderCompressesGrownData(t *testing.T) {
 		return stats.BaseKeys == keyCount && stats.BaseBytes < int64(kv.SumSizes(ops)/4)
 	})
 
-	ops[7].Value = ops[8].Value
-	node.CommitOps(ops[7])
 	view := node.Store.Acquire()
 	defer view.Release()
 	for _, op := range ops {

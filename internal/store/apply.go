@@ -5,25 +5,18 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/delta"
 )
 
-const (
-	// defaultValueMemoryLimit holds ten minutes of the reference changes, or two of incompressible
-	// ones, or the largest transaction. Values beyond it go to files.
-	defaultValueMemoryLimit = 320 << 20
-	// maxPlainReplaySize is how many bytes of values a replay stores uncompressed, which halves its
-	// time. That is a minute of the reference changes.
-	maxPlainReplaySize = 128 << 20
-)
+// defaultValueMemoryLimit holds two checkpoint periods of the reference changes, or the largest
+// transaction. Values beyond it go to files.
+const defaultValueMemoryLimit = 320 << 20
 
 // applyScratch is reused from block to block.
 type applyScratch struct {
 	ops []indexedOp
-	// values has the stored form of the values of ops, in order.
-	values  []byte
-	encoder codec.Encoder
+	// values is the concatenated values of ops.
+	values []byte
 }
 
 // applyBlock logs and applies the successor of the head, without publishing a
@@ -42,44 +35,35 @@ func (g *generation) applyBlock(next *block.Block) error {
 	if err := g.compileOps(next, body); err != nil {
 		return err
 	}
-	isReplayed := g.isInLog(next)
-	table := g.table
-	if memorySize, _ := g.values.GetSizes(); isReplayed && memorySize < maxPlainReplaySize {
-		table = nil
-	}
-	stored, err := g.values.Write(next.Sequence, g.scratch.encodeValues(table))
-	if err == nil && !isReplayed {
-		err = g.values.RunWrite(func() error { return g.log.Append(next) })
+	stored, err := g.values.Write(next.Sequence, g.scratch.joinValues())
+	if err == nil {
+		err = g.appendToLog(next)
 	}
 	if err != nil {
 		return err
 	}
 	g.values.Commit(stored)
 	g.head, g.headTime = next.Position(), next.Time
-	g.applyOps(stored, table)
+	g.applyOps(stored)
 	g.finishBlock(body)
 	g.blocks.add(next.Sequence, newDecodedBlock(next, body), estimateBodySize(body))
 	return nil
 }
 
-// isInLog reports whether next is being replayed from a log.
-func (g *generation) isInLog(next *block.Block) bool {
+// appendToLog appends next unless it is being replayed from the log.
+func (g *generation) appendToLog(next *block.Block) error {
 	if g.log == nil {
-		return true
+		return nil
 	}
-	last, _ := g.log.Last()
-	return next.Sequence <= last.Sequence
+	if last, _ := g.log.Last(); next.Sequence <= last.Sequence {
+		return nil
+	}
+	return g.values.RunWrite(func() error { return g.log.Append(next) })
 }
 
-// encodeValues returns the stored form of the values of s.ops, and sets their storedSize.
-func (s *applyScratch) encodeValues(table *codec.Table) []byte {
+func (s *applyScratch) joinValues() []byte {
 	for i := range s.ops {
-		op := &s.ops[i]
-		data := op.Value
-		if op.Space == kv.User {
-			data = s.encoder.Encode(table, data).Data
-		}
-		s.values, op.storedSize = append(s.values, data...), len(data)
+		s.values = append(s.values, s.ops[i].Value...)
 	}
 	return s.values
 }
@@ -94,17 +78,13 @@ func (g *generation) recycleScratch() {
 	}
 }
 
-// applyOps applies g.scratch.ops. stored is the result of encodeValues with table.
-func (g *generation) applyOps(stored delta.StoredValue, table *codec.Table) {
+// applyOps applies g.scratch.ops, whose joined values are stored.
+func (g *generation) applyOps(stored delta.StoredValue) {
 	rest := stored.Data
 	for i := range g.scratch.ops {
 		op := &g.scratch.ops[i]
-		value := stored.Slice(rest[:op.storedSize])
-		if op.Space == kv.User {
-			value.Size, value.Table = len(op.Value), table
-		}
-		g.applyOp(op, value)
-		rest = rest[op.storedSize:]
+		g.applyOp(op, stored.Slice(rest[:len(op.Value)]))
+		rest = rest[len(op.Value):]
 	}
 }
 

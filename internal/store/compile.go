@@ -15,8 +15,6 @@ const commitStaging = kv.DeleteRange + 1
 type indexedOp struct {
 	kv.Op
 	index uint64
-	// storedSize is the size of Value once it is compressed.
-	storedSize int
 }
 
 // blockCompiler reduces one block to plain operations on all key spaces, without changing the generation.

@@ -54,7 +54,7 @@ type generation struct {
 	activeLayer *delta.Layer
 	stagings    map[uint64]*staging
 	values      delta.Heap
-	// table compresses the user values of the next block.
+	// table is the compression table as of the head.
 	table *codec.Table
 	// marks holds the checkpoints that are not written yet, oldest first.
 	marks []checkpointMark

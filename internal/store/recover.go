@@ -13,7 +13,6 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
-	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/delta"
 	"github.com/hulvane/epilog/internal/store/format1"
 	"github.com/hulvane/epilog/internal/store/mapped"
@@ -146,7 +145,7 @@ func (g *generation) indexPrivateSpaces() error {
 		ranges := g.base.spaces[space]
 		for item := range view.Scan(space, kv.Range{}) {
 			region := ranges[findRange(ranges, item.Key)].getBaseChunk().region
-			value := delta.StoredValue{Value: codec.Plain(region.Data), Region: region}.Slice(item.Value)
+			value := delta.StoredValue{Data: region.Data, Region: region}.Slice(item.Value)
 			if err := g.indexPrivateItem(space, item.Key, value, item.ExpiresAt); err != nil {
 				return err
 			}

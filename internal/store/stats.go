@@ -6,7 +6,7 @@ import "time"
 type Stats struct {
 	// BaseKeys counts the user keys in the base, without later changes.
 	BaseKeys, BaseBytes int64
-	// DeltaBytes counts the stored values that were put since the base, and
+	// DeltaBytes counts the values that were put since the base, and
 	// DeltaMemoryBytes the anonymous memory that holds and indexes the changes.
 	DeltaBytes, DeltaMemoryBytes int64
 	LogBytes                     int64

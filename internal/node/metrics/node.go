@@ -86,7 +86,7 @@ func writeService(w sampleWriter, stats service.Stats) {
 func writeStore(w sampleWriter, stats *store.Stats) {
 	w.addGauge("store_base_keys", "User keys in the newest checkpoint.", float64(stats.BaseKeys))
 	w.addGauge("store_base_bytes", "Size of the newest checkpoint.", float64(stats.BaseBytes))
-	w.addGauge("store_delta_bytes", "Stored size of the values put since the checkpoint.", float64(stats.DeltaBytes))
+	w.addGauge("store_delta_bytes", "Size of the values put since the checkpoint.", float64(stats.DeltaBytes))
 	w.addGauge("store_delta_memory_bytes", "Anonymous memory that holds and indexes those changes.",
 		float64(stats.DeltaMemoryBytes))
 	w.addGauge("store_log_bytes", "Size of the retained log.", float64(stats.LogBytes))

@@ -8,7 +8,6 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
-	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
@@ -22,7 +21,7 @@ func BenchmarkSortAndScan(b *testing.B) {
 		for i, number := range rand.New(rand.NewPCG(1, 1)).Perm(keyCount) {
 			op := kv.Op{Key: fmt.Appendf(nil, "rules/%010d", number), Value: values.Data[i*valueSize:][:valueSize]}
 			copy(op.Value, op.Key)
-			layer.Add(&op, 2, StoredValue{codec.Plain(op.Value), values, i * valueSize})
+			layer.Add(&op, 2, StoredValue{op.Value, values, i * valueSize})
 		}
 		snapshot, startTime := layer.Snapshot(), time.Now()
 		snapshot.SortKeys()

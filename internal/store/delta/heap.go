@@ -5,7 +5,6 @@ import (
 	"os"
 	"unsafe"
 
-	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
@@ -14,17 +13,17 @@ const memoryExtentSize, fileExtentSize = 8 << 20, 64 << 20
 
 // StoredValue is a value whose Data has a copy at Offset in Region.
 type StoredValue struct {
-	codec.Value
+	Data   []byte
 	Region *mapped.Region
 	Offset int
 }
 
-// Slice returns where part, a subslice of the uncompressed s.Data, is stored.
+// Slice returns where part, a subslice of s.Data, is stored.
 func (s StoredValue) Slice(part []byte) StoredValue {
 	if len(part) > 0 {
 		s.Offset += int(uintptr(unsafe.Pointer(&part[0])) - uintptr(unsafe.Pointer(&s.Data[0])))
 	}
-	s.Value = codec.Plain(part)
+	s.Data = part
 	return s
 }
 
@@ -62,7 +61,7 @@ func (h *Heap) Write(sequence uint64, data []byte) (stored StoredValue, err erro
 			return StoredValue{}, err
 		}
 	}
-	stored = StoredValue{Value: codec.Plain(data), Region: h.region, Offset: h.getLast().size}
+	stored = StoredValue{Data: data, Region: h.region, Offset: h.getLast().size}
 	if h.file == nil {
 		copy(h.region.Data[stored.Offset:], data)
 		return stored, nil

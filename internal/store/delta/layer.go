@@ -7,7 +7,6 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/chunk"
-	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/keyshape"
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
@@ -16,12 +15,12 @@ import (
 // private to the store.
 const SpaceCount = 4
 
-// version records one operation in one cache line. It is immutable once published.
+// version records one operation. It is immutable once published.
 type version struct {
 	index     uint64
 	expiresAt int64
-	// The value has plainSize bytes, and is stored as size bytes at offset in sources[source].
-	source, offset, size, plainSize, checksum uint32
+	// The value is regions[region].Data[offset:offset+size].
+	region, offset, size, checksum uint32
 	// keyID indexes Layer.deletedRanges if kind is kv.DeleteRange.
 	keyID uint32
 	// previous and jump are older versions of the key, and depth counts them all.
@@ -31,12 +30,6 @@ type version struct {
 	firstPut uint32
 	kind     kv.OpKind
 	space    kv.Space
-}
-
-// valueSource is memory that holds values, and the table that they were compressed with.
-type valueSource struct {
-	region *mapped.Region
-	table  *codec.Table
 }
 
 // Layer is a sequence of operations with non-decreasing indexes. Its methods
@@ -50,7 +43,7 @@ type Layer struct {
 	// commitIndex, if not 0, replaces the index of every version.
 	commitIndex uint64
 
-	sources []valueSource
+	regions []*mapped.Region
 	// shapes covers the user keys of every put.
 	shapes        keyshape.Set
 	deletedRanges []kv.Range
@@ -64,7 +57,7 @@ func NewLayer() *Layer {
 	return layer
 }
 
-// Add records op at index. For a put, value is op.Value as it is stored. Add retains no bytes of op.
+// Add records op at index. For a put, value is the stored copy of op.Value. Add retains no bytes of op.
 func (l *Layer) Add(op *kv.Op, index uint64, value StoredValue) {
 	added := version{index: index, kind: op.Kind, space: op.Space}
 	if op.Kind == kv.DeleteRange {
@@ -72,8 +65,8 @@ func (l *Layer) Add(op *kv.Op, index uint64, value StoredValue) {
 		return
 	}
 	added.expiresAt, added.checksum = op.ExpiresAt, wire.Checksum(value.Data)
-	added.offset, added.size, added.plainSize = uint32(value.Offset), uint32(len(value.Data)), uint32(value.Size)
-	l.addVersion(added, op.Key, valueSource{value.Region, value.Table})
+	added.offset, added.size = uint32(value.Offset), uint32(len(value.Data))
+	l.addVersion(added, op.Key, value.Region)
 }
 
 // AddLayer records every operation of source at index.
@@ -84,7 +77,7 @@ func (l *Layer) AddLayer(source *Layer, index uint64) {
 		if added.kind == kv.DeleteRange {
 			l.addTombstone(added, source.deletedRanges[added.keyID])
 		} else {
-			l.addVersion(added, source.keys.getKey(added.keyID), source.sources[added.source])
+			l.addVersion(added, source.keys.getKey(added.keyID), source.regions[added.region])
 		}
 	}
 }
@@ -93,8 +86,11 @@ func (l *Layer) AddLayer(source *Layer, index uint64) {
 // no snapshot may have been read before.
 func (l *Layer) Commit(index uint64) { l.commitIndex = index }
 
-func (l *Layer) addVersion(added version, key []byte, source valueSource) {
-	added.source = l.internSource(source)
+func (l *Layer) addVersion(added version, key []byte, region *mapped.Region) {
+	if len(l.regions) == 0 || l.regions[len(l.regions)-1] != region {
+		l.regions = append(l.regions, region)
+	}
+	added.region = uint32(len(l.regions) - 1)
 	if added.kind == kv.Put && added.space == kv.User {
 		l.shapes.Add(key)
 	}
@@ -109,19 +105,6 @@ func (l *Layer) addVersion(added version, key []byte, source valueSource) {
 	}
 	*l.versions.get(id) = added
 	head.Store(id)
-}
-
-// internSource returns an index of source in l.sources.
-func (l *Layer) internSource(source valueSource) uint32 {
-	// Compressed and uncompressed values of one region alternate.
-	const searchedCount = 4
-	for i := len(l.sources) - 1; i >= max(0, len(l.sources)-searchedCount); i-- {
-		if l.sources[i] == source {
-			return uint32(i)
-		}
-	}
-	l.sources = append(l.sources, source)
-	return uint32(len(l.sources) - 1)
 }
 
 // linkVersion derives the fields of added that depend on its predecessor.
@@ -163,6 +146,6 @@ func (l *Layer) MemorySize() int64 {
 // Snapshot returns the operations recorded so far.
 func (l *Layer) Snapshot() Snapshot {
 	return Snapshot{
-		layer: l, sources: l.sources, deletedRanges: l.deletedRanges, shapes: l.shapes, limit: l.versions.last,
+		layer: l, regions: l.regions, deletedRanges: l.deletedRanges, shapes: l.shapes, limit: l.versions.last,
 	}
 }

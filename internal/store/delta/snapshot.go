@@ -33,7 +33,7 @@ const (
 // Returned bytes are valid while the Snapshot is reachable.
 type Snapshot struct {
 	layer         *Layer
-	sources       []valueSource
+	regions       []*mapped.Region
 	limit         uint32 // The newest visible version ID.
 	shapes        keyshape.Set
 	deletedRanges []kv.Range
@@ -79,7 +79,7 @@ func (s *Snapshot) getStoredBytes(put *version) []byte {
 		return []byte{}
 	}
 	end := put.offset + put.size
-	return s.sources[put.source].region.Data[put.offset:end:end]
+	return s.regions[put.region].Data[put.offset:end:end]
 }
 
 func (s *Snapshot) readValue(put *version) (codec.Value, error) {
@@ -88,7 +88,7 @@ func (s *Snapshot) readValue(put *version) (codec.Value, error) {
 	if wire.Checksum(data) != put.checksum {
 		return codec.Value{}, fmt.Errorf("verify delta value of index %d: %w", s.getIndex(put), mapped.ErrCorrupt)
 	}
-	return codec.Value{Data: data, Size: int(put.plainSize), Table: s.sources[put.source].table}, nil
+	return codec.Plain(data), nil
 }
 
 // Shapes covers the user keys that the snapshot puts. The result must not be modified.
