@@ -12,7 +12,7 @@ const (
 	// MaxSampleSize is how much of one long value is worth sampling.
 	MaxSampleSize = 16 << 10
 
-	trainingRoundCount = 24
+	trainingRoundCount = 14
 	// minPairCount keeps out tokens that occur by chance.
 	minPairCount = 4
 )
@@ -33,7 +33,7 @@ func Train(samples [][]byte) *Table {
 		useCounts, pairs := countCodes(table, encoder, samples)
 		candidates := rateTokens(table, useCounts)
 		// Pairs overlap, so their counts overstate their gains. Few at a time limit that error.
-		candidates = append(candidates, selectPairs(table, pairs, min(64<<round, 32*(trainingRoundCount-round)))...)
+		candidates = append(candidates, selectPairs(table, pairs, min(64<<round, 100*(trainingRoundCount-round)))...)
 		table = newTable(selectTokens(candidates))
 	}
 	return internTable(table)
