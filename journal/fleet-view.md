@@ -65,6 +65,10 @@ unreachable, and the next one 1 and 399. By arithmetic that happens below about 
 On six real processes with 1M keys, `verify` took 0.46 s, and a
 put followed by `wait` 6.1 ms against 5.2 ms for the put alone.
 
+## Later changes
+
+[on-call-view.md](on-call-view.md) replaces the compressed reports and the displayed staleness, and adds relays.
+
 ## Known gaps
 
 A concurrent `verify` joins the one in progress, so its index can predate the request; the result names the index. The

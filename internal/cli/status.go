@@ -71,6 +71,9 @@ func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus) e
 			description = "not current:"
 		}
 		fleet.Sites, staleErr = check.listUnpassed(), check.buildError(description)
+		if staleErr != nil && fleet.Node.CutOffMs > 0 {
+			staleErr = newExitError(exitCheckFailed, "not current: %s, which is cut off", fleet.Node.Name)
+		}
 	}
 	if !c.JSON {
 		// A node that is cut off would repeat that for each of the others.

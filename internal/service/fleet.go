@@ -11,8 +11,8 @@ import (
 
 // GetFleetStatus returns the status of the selected nodes. It works on a node that is
 // not ready too, because that is when an operator needs it.
-func (s *Service) GetFleetStatus(ctx context.Context, selector apitypes.SiteSelector) (apitypes.FleetStatus, error) {
-	return s.fleet.GetStatus(ctx, selector)
+func (s *Service) GetFleetStatus(ctx context.Context, query apitypes.StatusQuery) (apitypes.FleetStatus, error) {
+	return s.fleet.GetStatus(ctx, query)
 }
 
 // CheckTokenAtVoters authenticates secret for a node that is catching up, and so

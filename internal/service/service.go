@@ -40,7 +40,7 @@ type Leader interface {
 // Fleet observes the other nodes. *fleet.Fleet implements it. At the deadline of
 // ctx, WaitIndex and VerifyState return what they have.
 type Fleet interface {
-	GetStatus(ctx context.Context, selector apitypes.SiteSelector) (apitypes.FleetStatus, error)
+	GetStatus(ctx context.Context, query apitypes.StatusQuery) (apitypes.FleetStatus, error)
 	WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apitypes.WaitResult, error)
 	VerifyState(ctx context.Context, selector apitypes.SiteSelector) (apitypes.VerifyResult, error)
 	// CheckToken asks the voters whether secret is that of a valid token.

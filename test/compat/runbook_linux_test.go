@@ -149,7 +149,6 @@ func TestRunbooksWithSitesDownAndBehindNAT(t *testing.T) {
 	f.waitForSuccess(plain, "status --stale")
 	f.stopNode(dead)
 	f.core.runScript("ip link set remote down")
-	time.Sleep(time.Second) // A node reuses a report for half of that.
 	f.requireOutput(cutOff, "status", true, "cut-off is cut off", "Writes are unavailable")
 	for _, node := range reachable {
 		f.requireOutput(node, "status --stale --site dead,cut-off", false, "not current: cut-off, dead",
@@ -167,7 +166,6 @@ func TestRunbooksWithSitesDownAndBehindNAT(t *testing.T) {
 	for _, node := range reachable {
 		f.stopNode(node)
 		f.startNode(node)
-		time.Sleep(time.Second)
 		f.waitForSuccess(plain, "status --stale")
 	}
 

@@ -35,7 +35,7 @@ func buildRoutes() []route {
 	add("GET /healthz", accessPublic, "", serveHealth)
 	add("GET /readyz", accessPublic, "", serveReadiness)
 	add("GET /v1/status", accessStatus, "", serveStatus)
-	add("GET /v1/fleet/status", accessRoster, "site region role", serveFleetStatus)
+	add("GET /v1/fleet/status", accessRoster, "site region role reuse", serveFleetStatus)
 	add("GET /v1/fleet/wait", accessRoster, selector+"index timeout names_only render_prefix", serveFleetWait)
 	add("POST /v1/fleet/verify", accessAdmin, selector+"timeout", serveFleetVerify)
 	add("PUT /v1/renderers", accessReader, "", serveRendererReport)

@@ -49,11 +49,11 @@ func (q *query) getSelector() apitypes.SiteSelector {
 }
 
 func serveFleetStatus(x *exchange) error {
-	selector := x.query.getSelector()
+	query := apitypes.StatusQuery{SiteSelector: x.query.getSelector(), MayReuse: x.query.getBool("reuse")}
 	if x.query.err != nil {
 		return x.query.err
 	}
-	return x.sendResult(x.service.GetFleetStatus(x.request.Context(), selector))
+	return x.sendResult(x.service.GetFleetStatus(x.request.Context(), query))
 }
 
 func serveFleetWait(x *exchange) error {

@@ -46,6 +46,14 @@ func (s *SiteSelector) CountNeeded(siteCount int) int {
 	return max(1, int(math.Ceil(s.MinPercent*float64(siteCount)/100-margin)))
 }
 
+// StatusQuery is the parameters of GET /v1/fleet/status.
+type StatusQuery struct {
+	SiteSelector
+	// MayReuse accepts reports from shortly before the request, which suits a display.
+	// A check must not, or it could pass a site that has just been stopped.
+	MayReuse bool
+}
+
 // WaitQuery is the parameters of GET /v1/fleet/wait.
 type WaitQuery struct {
 	Index uint64

@@ -125,7 +125,7 @@ func (f *testFleet) withTimeout(timeout time.Duration) context.Context {
 // waitForStates returns the first status whose sites have the expected states.
 func (f *testFleet) waitForStates(expected ...apitypes.SiteState) []apitypes.SiteStatus {
 	for ctx := f.withTimeout(time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		status, err := f.nodes[0].GetStatus(ctx, everySite)
+		status, err := f.nodes[0].GetStatus(ctx, apitypes.StatusQuery{})
 		if slices.EqualFunc(status.Sites, expected, func(s apitypes.SiteStatus, state apitypes.SiteState) bool {
 			return s.State == state
 		}) {
@@ -157,6 +157,17 @@ func TestStatusExplainsLagAndAgesReports(t *testing.T) {
 	f.waitForStates(apitypes.SiteCurrent, apitypes.SiteBehind, apitypes.SiteCurrent)
 }
 
+func TestStatusDoesNotPassASiteThatHasJustStopped(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 2, 1)
+	f.waitForStates(apitypes.SiteCurrent, apitypes.SiteCurrent)
+	f.nodes[1].config.Endpoint.SetIsolated(true)
+	status, err := f.nodes[0].GetStatus(t.Context(), apitypes.StatusQuery{})
+	if err != nil || status.Sites[1].State != apitypes.SiteUnreachable {
+		t.Errorf("status %+v, %v, expected an unreachable site", status, err)
+	}
+}
+
 func TestStatusDoesNotBlameSitesForItsOwnQueue(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 2, 1)
@@ -164,7 +175,7 @@ func TestStatusDoesNotBlameSitesForItsOwnQueue(t *testing.T) {
 		f.nodes[0].unanswered <- struct{}{}
 	}
 	time.AfterFunc(pollTimeout+maxHold, func() { <-f.nodes[0].unanswered })
-	status, err := f.nodes[0].GetStatus(t.Context(), everySite)
+	status, err := f.nodes[0].GetStatus(t.Context(), apitypes.StatusQuery{})
 	if err != nil || status.Sites[1].State != apitypes.SiteCurrent {
 		t.Errorf("status %+v, %v, expected a current site", status, err)
 	}

@@ -85,7 +85,7 @@ func (n *askedNode) stopNode() {
 }
 
 func (n *askedNode) getStatus(b *testing.B) (responseSize int) {
-	status, _ := n.GetStatus(b.Context(), everySite)
+	status, _ := n.GetStatus(b.Context(), apitypes.StatusQuery{})
 	currentCount := 0
 	for _, described := range status.Sites {
 		if described.State == apitypes.SiteCurrent {

@@ -15,7 +15,7 @@ import (
 const (
 	// freshnessLimit is the staleness above which a site is behind.
 	freshnessLimit = 3 * time.Second
-	// reportReuse is how long requesters share a report instead of polling again.
+	// reportReuse is how long displays share a report instead of polling again.
 	reportReuse = 500 * time.Millisecond
 	// failedSiteTimeout is how long GetStatus waits for a site whose last poll failed,
 	// so that one dead site does not slow every request.
@@ -24,19 +24,22 @@ const (
 	highLoss = 0.15
 )
 
-// GetStatus polls every selected site whose report is not recent, and describes them
-// and whether writes are available.
-func (f *Fleet) GetStatus(ctx context.Context, selector apitypes.SiteSelector) (apitypes.FleetStatus, error) {
+// GetStatus polls the selected sites, and describes them and whether writes are available.
+func (f *Fleet) GetStatus(ctx context.Context, query apitypes.StatusQuery) (apitypes.FleetStatus, error) {
 	current, err := f.loadRoster()
 	if err != nil {
 		return apitypes.FleetStatus{}, err
 	}
-	selected, err := current.selectSites(selector)
+	selected, err := current.selectSites(query.SiteSelector)
 	if err != nil {
 		return apitypes.FleetStatus{}, err
 	}
+	oldest := time.Now()
+	if query.MayReuse {
+		oldest = oldest.Add(-reportReuse - current.getSweepDuration())
+	}
 	finishVoterPolls := f.keepPolling(ctx, current.voters)
-	oldest := f.pollSites(ctx, current, mergeSites(current.voters, selected.matched))
+	f.pollSites(ctx, mergeSites(current.voters, selected.matched), oldest)
 	finishVoterPolls()
 
 	status := apitypes.FleetStatus{Node: f.config.Status()}
@@ -54,9 +57,8 @@ func (f *Fleet) GetStatus(ctx context.Context, selector apitypes.SiteSelector) (
 }
 
 // pollSites returns once each of sites has failed, or has answered since oldest.
-func (f *Fleet) pollSites(ctx context.Context, current *roster, sites []*site) (oldest time.Time) {
+func (f *Fleet) pollSites(ctx context.Context, sites []*site, oldest time.Time) {
 	start := time.Now()
-	oldest = start.Add(-reportReuse - current.getSweepDuration())
 	pollUnlessRecent := func(s *site) {
 		if !s.isRecent(oldest) {
 			f.startPollLocked(s)
@@ -73,7 +75,6 @@ func (f *Fleet) pollSites(ctx context.Context, current *roster, sites []*site) (
 	shortContext, cancel := context.WithDeadline(ctx, start.Add(failedSiteTimeout))
 	defer cancel()
 	f.waitForSites(shortContext, sites, func(s *site) bool { return !s.isPolling || s.isRecent(oldest) })
-	return oldest
 }
 
 // keepPolling renews the reports of voters until finish is called, which returns once

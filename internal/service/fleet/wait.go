@@ -63,7 +63,7 @@ func (f *Fleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apityp
 			updateResult()
 		}
 	} else {
-		f.pollSites(context.WithoutCancel(ctx), current, pending) // It shows which other sites have the index.
+		f.pollSites(context.WithoutCancel(ctx), pending, oldest) // It shows which other sites have the index.
 		updateResult()
 	}
 	self := f.config.Status()

@@ -18,11 +18,14 @@ export const nodeStatus = new Resource(
 );
 
 /** @type {Resource<Fleet>} */
-export const voterStatus = new Resource(() => fetchJSON("fleet/status", { role: "voter" }), () => quickPauseMs);
+export const voterStatus = new Resource(
+  () => fetchJSON("fleet/status", { reuse: "true", role: "voter" }),
+  () => quickPauseMs,
+);
 
 /** @type {Resource<Fleet>} */
 export const fleetStatus = new Resource(
-  () => fetchJSON("fleet/status"),
+  () => fetchJSON("fleet/status", { reuse: "true" }),
   () => Math.max(quickPauseMs, pausePerSiteMs * (fleetStatus.value?.sites.length ?? 0)),
 );
 

@@ -99,8 +99,8 @@ export async function serveSyntheticFleet(page, deadSiteCount) {
   /** @type {Record<string, () => object>} */
   const responses = {
     "status?": () => ({ ...sites[0].report, applied_index: getIndex() }),
-    "fleet/status?": () => ({ leader: "voter-1", writes, sites }),
-    "fleet/status?role=voter": () => ({ leader: "voter-1", writes, sites: sites.slice(0, 5) }),
+    "fleet/status?reuse=true": () => ({ leader: "voter-1", writes, sites }),
+    "fleet/status?reuse=true&role=voter": () => ({ leader: "voter-1", writes, sites: sites.slice(0, 5) }),
     "history?*": buildHistory,
     "keys?*": buildKeyPage,
   };
