@@ -49,7 +49,8 @@ func startTroubledFleet(t *testing.T) *troubledFleet {
 	f.cutOffHost = addHost(f.core, "remote", "10.0.1")
 	f.core.runScript("echo 1 > /proc/sys/net/ipv4/ip_forward")
 	router.runScript(`echo 1 > /proc/sys/net/ipv4/ip_forward; nft 'add table ip site
-		add chain ip site out { type nat hook postrouting priority 100; }; add rule ip site out oif eth0 masquerade random
+		add chain ip site out { type nat hook postrouting priority 100; }
+		add rule ip site out oif eth0 masquerade random
 		add chain ip site pass { type filter hook forward priority 0; }; add rule ip site pass udp dport 7430 drop'`)
 
 	for i, name := range []string{"voter-1", "voter-2", "voter-3", "plain", "dead"} {

@@ -17,9 +17,10 @@ const (
 	freshnessLimit = 3 * time.Second
 	// reportReuse is how long displays share a report instead of polling again.
 	reportReuse = 500 * time.Millisecond
-	// failedSiteTimeout is how long GetStatus waits for a site whose last poll failed,
-	// so that one dead site does not slow every request.
+	// failedSiteTimeout is how long GetStatus waits for a site that has failed within
+	// failureLifetime, so that one dead site does not slow every refresh of a display.
 	failedSiteTimeout = 300 * time.Millisecond
+	failureLifetime   = 10 * time.Second
 	// highLoss is the packet loss that is worth naming as a cause.
 	highLoss = 0.15
 )
@@ -70,7 +71,7 @@ func (f *Fleet) pollSites(ctx context.Context, sites []*site, oldest time.Time) 
 		if s.err == nil {
 			pollUnlessRecent(s) // A poll from before start may have brought an old report.
 		}
-		return s.err != nil || s.isRecent(oldest) || !s.isPolling
+		return s.err != nil && start.Sub(s.lastFailureAt) < failureLifetime || s.isRecent(oldest) || !s.isPolling
 	})
 	shortContext, cancel := context.WithDeadline(ctx, start.Add(failedSiteTimeout))
 	defer cancel()
