@@ -49,6 +49,7 @@ func listBulkScenarios() []bulkScenario {
 		{10, 10, 80 * ms, 4 * ms, 0.05, 0, 1, 1, 8, 100 << 10},
 		{10, 10, 80 * ms, 200 * ms, 0.05, 10 * ms, 1, 1, 8, 100 << 10},
 		{20, 20, 150 * ms, 200 * ms, 0.05, 0, 1, 4, 16, 200 << 10},
+		{100, 100, 150 * ms, 200 * ms, 0.05, 0, 12, 1, 6, 1 << 20},
 		{100, 5, 80 * ms, 200 * ms, 0.05, 0, 1, 3, 12, 100 << 10},
 	}
 	if !*runsAllBulkScenarios {
@@ -165,8 +166,13 @@ func (s bulkScenario) checkDownload(t *testing.T) {
 	if isPipelined && goodput < 0.75*maxGoodput || median > 10*time.Millisecond+s.jitter {
 		t.Error("expected at least 75% of the link, and a median live delay of at most 10ms")
 	}
-	if s.sourceCount == 1 && recorder.getQueueingDelay(0.99) > 50*time.Millisecond {
-		t.Error("expected a p99 live delay of at most 50ms")
+	// On fast links, many sources can still overshoot together.
+	limit := 50 * time.Millisecond
+	if s.sourceCount > 1 && s.receiverMegabits > 100 {
+		limit = max(limit, s.roundTrip/2)
+	}
+	if recorder.getQueueingDelay(0.99) > limit {
+		t.Errorf("expected a p99 live delay of at most %v", limit)
 	}
 }
 

@@ -115,6 +115,7 @@ type Endpoint struct {
 	startedAt   time.Time
 	budget      *reliable.Budget
 	uplink      reliable.Uplink
+	downlink    reliable.Downlink
 	handshaker  *handshaker
 	isIsolated  atomic.Bool
 	counters    counters

@@ -46,11 +46,12 @@ type Handler interface {
 // concurrent use. After any call that returns an error other than ErrQueueFull,
 // both peers must discard their Conns.
 type Conn struct {
-	path    *Path
-	budget  *Budget
-	uplink  *Uplink
-	handler Handler
-	err     error
+	path     *Path
+	budget   *Budget
+	uplink   *Uplink
+	downlink *Downlink
+	handler  Handler
+	err      error
 
 	senders            [classCount]sender
 	small, large, bulk lane
@@ -66,8 +67,8 @@ type Conn struct {
 }
 
 // NewConn returns a Conn that updates path's round trip and reads its loss.
-func NewConn(path *Path, budget *Budget, uplink *Uplink, handler Handler) *Conn {
-	c := &Conn{path: path, budget: budget, uplink: uplink, handler: handler}
+func NewConn(path *Path, budget *Budget, uplink *Uplink, downlink *Downlink, handler Handler) *Conn {
+	c := &Conn{path: path, budget: budget, uplink: uplink, downlink: downlink, handler: handler}
 	foreground, background := &c.senders[classForeground], &c.senders[classBackground]
 	*foreground = sender{class: classForeground, conn: c, rate: newRateController(&foregroundProfile)}
 	*background = sender{class: classBackground, conn: c, rate: newRateController(&backgroundProfile)}
@@ -137,6 +138,9 @@ func (c *Conn) Receive(frame []byte, now time.Duration) error {
 		header := readShardHeader(reader)
 		if err := reader.Err(); err != nil {
 			return fmt.Errorf("decode shard: %w", err)
+		}
+		if class == classBackground {
+			c.acks[class].share = uint64(c.downlink.recordShard(&c.downlinkSample, len(frame)+packetOverhead, now))
 		}
 		return c.receiveShard(&c.acks[class], header, reader.Rest(), now)
 	case frameAck:

@@ -20,7 +20,7 @@ type testPeer struct {
 
 func newTestPeer(budget *Budget) *testPeer {
 	p := &testPeer{}
-	p.Conn = NewConn(&Path{}, budget, &Uplink{}, p)
+	p.Conn = NewConn(&Path{}, budget, &Uplink{}, &Downlink{}, p)
 	return p
 }
 

@@ -61,11 +61,13 @@ type acknowledgement struct {
 	// receivedAt is when received.Largest arrived, on the receiver's clock, and
 	// delay is how long before this frame that was.
 	receivedAt, delay time.Duration
+	// share is that of the receiver's Downlink in bytes per second, or zero.
+	share uint64
 }
 
 func appendAck(buffer []byte, class byte, ack *acknowledgement) []byte {
 	buffer = wire.AppendUvarints(append(buffer, frameAck|class), ack.received.Largest, uint64(ack.receivedAt),
-		uint64(ack.delay))
+		uint64(ack.delay), ack.share)
 	for _, word := range ack.received.Bits {
 		buffer = binary.LittleEndian.AppendUint64(buffer, word)
 	}
@@ -77,6 +79,7 @@ func readAck(reader *wire.Reader) (ack acknowledgement) {
 	const maxTime = 1 << 60
 	ack.received.Largest = reader.Uvarint()
 	ack.receivedAt, ack.delay = time.Duration(readBounded(reader, maxTime)), time.Duration(readBounded(reader, maxTime))
+	ack.share = reader.Uvarint()
 	for i := range ack.received.Bits {
 		ack.received.Bits[i] = reader.Uint64()
 	}

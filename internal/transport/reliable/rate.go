@@ -50,6 +50,9 @@ const (
 	minProbeSize = 32 * fullPacketSize
 	// probePauseRounds rounds without congestion precede the next probe.
 	probePauseRounds = 6
+
+	// shareGain allows for the receiver's sources that are waiting for a request or a repair.
+	shareGain = 1.3
 )
 
 // rateController paces one class and chooses its rate from queueing delay and
@@ -65,6 +68,10 @@ type rateController struct {
 	// capacity estimates this sender's share of the bottleneck. The sending rate
 	// is capacity*(1-drainFraction).
 	capacity, drainFraction float64
+
+	// share is the latest from the receiver's Downlink, or zero. lastSentAt is the time of the last packet.
+	share      float64
+	lastSentAt time.Duration
 
 	// tokens is how many bytes could be sent at refilledAt; it may be negative.
 	tokens     float64
@@ -87,8 +94,7 @@ type rateController struct {
 }
 
 type interval struct {
-	rate       float64
-	lastSentAt time.Duration
+	rate float64
 	// waitDuration is the sending time lost to the Uplink.
 	waitDuration time.Duration
 	// remainingSize counts down from plannedSize.
@@ -164,14 +170,14 @@ func (c *rateController) recordWait(duration time.Duration) {
 
 func (c *rateController) recordSend(size int, now time.Duration) rateSample {
 	c.tokens -= float64(size)
-	if c.current != nil && now-c.current.lastSentAt > 2*intervalDuration {
-		c.abandonInterval()
+	if now-c.lastSentAt > 2*intervalDuration {
+		c.resumeAfterIdle()
 	}
+	c.lastSentAt = now
 	if c.current == nil {
 		c.openInterval(now)
 	}
 	i := c.current
-	i.lastSentAt = now
 	i.packetCount++
 	i.unresolvedCount++
 	i.remainingSize -= size
@@ -181,12 +187,16 @@ func (c *rateController) recordSend(size int, now time.Duration) rateSample {
 	return rateSample{interval: i, isInSecondHalf: 2*i.remainingSize < i.plannedSize}
 }
 
-// abandonInterval discards an interval in which the sender ran out of data.
-func (c *rateController) abandonInterval() {
-	if c.current.isProbe {
+// resumeAfterIdle discards the interval in which the sender ran out of data, and gives up
+// the part of its rate that the receiver's other sources may have taken since.
+func (c *rateController) resumeAfterIdle() {
+	if c.current != nil && c.current.isProbe {
 		c.nextProbeAt = 0
 	}
 	c.current = nil
+	if c.share > 0 {
+		c.capacity, c.probeGain = min(c.capacity, max(shareGain*c.share, c.initialRate)), minProbeGain
+	}
 }
 
 func (c *rateController) openInterval(now time.Duration) {

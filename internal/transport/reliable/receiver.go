@@ -26,6 +26,8 @@ const (
 // receiver is the receiving half of a Conn.
 type receiver struct {
 	acks [classCount]ackState
+	// downlinkSample is the last sample of the Downlink that counts this peer.
+	downlinkSample uint64
 
 	// A group is complete if it is in seenGroups but not in decoders.
 	seenGroups   numberSet

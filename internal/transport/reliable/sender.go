@@ -108,6 +108,7 @@ func (s *sender) receiveAck(ack *acknowledgement, now time.Duration) error {
 	}
 	s.rate.recordDelay(ack.receivedAt-newest.sentAt, s.conn.path.RoundTrip, now)
 	if s.class == classBackground {
+		s.rate.share = float64(ack.share)
 		s.rate.burst.addSample(int(newest.burstOffset), s.rate.delay.getRawDelay())
 		s.sampleUplink(uplinkMark{newest.uplinkOffset, newest.sentAt, ack.receivedAt, s.rate.latestDelay}, now)
 	}
