@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hulvane/epilog/internal/base/cpuidle"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -65,11 +66,6 @@ type Node struct {
 	hasCaughtUp atomic.Bool
 	// confirmedAtStart is when the state was last confirmed before this start, or zero.
 	confirmedAtStart time.Time
-	logBytesApplied  atomic.Uint64
-	// blockTerm is the term of the last delivered block.
-	blockTerm atomic.Uint64
-	// deliverError is the failure of the last delivery, such as a full disk.
-	deliverError atomic.Pointer[error]
 }
 
 // Open loads the node's state and binds its peer ports. The caller must then
@@ -109,8 +105,7 @@ func (n *Node) openStore() (err error) {
 		Voter: n.config.Role == peer.Voter, CheckpointJitter: jitter, Logger: n.config.Logger,
 		OnDiverge: n.divergence.recordDivergence,
 		OnApply: func(position block.Position) {
-			n.deliverError.Store(nil) // On a voter, Raft may apply the block whose delivery failed.
-			if n.gossip != nil {      // It is nil during recovery.
+			if n.gossip != nil { // It is nil during recovery.
 				n.gossip.NoteApplied(position)
 			}
 		},
@@ -130,17 +125,18 @@ func (n *Node) openReplication() (err error) {
 	roster.ServeInstanceID(n.endpoint, n.self.Name)
 	uplink, logger := cmp.Or(int64(n.config.UplinkBytesPerSecond), n.self.GetDefaultUplink()), n.config.Logger
 	n.catchup, err = catchup.NewRunner(catchup.Config{
-		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, ReadIdleTime: catchup.ReadIdleTime,
-		Directory: filepath.Join(n.config.DataDirectory, CatchupDirectoryName), EgressBytesPerSecond: uplink,
+		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, ReadIdleTime: cpuidle.ReadIdleTime,
+		Directory: filepath.Join(n.config.DataDirectory, CatchupDirectoryName), LinkBytesPerSecond: uplink,
 		Logger: logger,
 	})
 	if err != nil {
 		return err
 	}
 	n.gossip = gossip.NewRunner(gossip.Config{
-		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Log: n.store, Deliver: n.deliverBlock,
-		OnDiverge: n.divergence.recordDivergence, UplinkBytesPerSecond: uplink, Logger: logger,
-		ReadIdleTime: catchup.ReadIdleTime,
+		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Log: n.store,
+		Deliver: n.catchup.Applier.Deliver, OnDiverge: n.divergence.recordDivergence, UplinkBytesPerSecond: uplink,
+		Logger:       logger,
+		ReadIdleTime: cpuidle.ReadIdleTime,
 	})
 	n.membership, err = membership.New(membership.Config{
 		Self: n.self, Endpoint: n.endpoint, Directory: n.config.DataDirectory, Logger: logger,
@@ -206,22 +202,6 @@ func (n *Node) closeParts() (err error) {
 		err = errors.Join(err, closePart())
 	}
 	return err
-}
-
-func (n *Node) publishBlock(committed *block.Block) {
-	n.gossip.Publish(committed)
-	n.logBytesApplied.Add(uint64(len(committed.Bytes())))
-}
-
-func (n *Node) deliverBlock(delivered *block.Block) error {
-	if err := n.catchup.Deliver(delivered); err != nil {
-		n.deliverError.Store(&err)
-		return err
-	}
-	n.deliverError.Store(nil)
-	n.blockTerm.Store(delivered.Term)
-	n.logBytesApplied.Add(uint64(len(delivered.Bytes())))
-	return nil
 }
 
 // getReplicaRoute trusts the log's leader only while a majority has recently

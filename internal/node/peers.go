@@ -156,10 +156,10 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 		}
 		n.publishLagPeers(lagReports, peers)
 		n.gossip.SetPeers(slices.Collect(maps.Values(peers)))
-		n.catchup.SetPeers(slices.Collect(maps.Values(peers)))
+		n.catchup.Receiver.SetPeers(slices.Collect(maps.Values(peers)))
 		liveness := n.getLiveness()
 		maps.DeleteFunc(liveness, func(_ string, isAlive bool) bool { return !isAlive })
-		n.catchup.SetAlivePeers(slices.Sorted(maps.Keys(liveness)))
+		n.catchup.Receiver.SetAlivePeers(slices.Sorted(maps.Keys(liveness)))
 	}
 }
 

@@ -61,7 +61,7 @@ func (n *Node) replaceUntrustedCheckpoint(context.Context) error {
 	if manifest, found := n.store.NewestCheckpoint(); found {
 		newest = manifest.Position
 	}
-	if newest.Compare(n.catchup.FindLastUntrustedBlock()) < 0 {
+	if newest.Compare(n.catchup.Source.FindLastUntrustedBlock()) < 0 {
 		n.voter.sequencer.RequestCheckpoint(newest.Sequence)
 	}
 	return nil

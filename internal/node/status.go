@@ -55,9 +55,9 @@ func (n *Node) Status() apitypes.Status {
 	status := apitypes.Status{
 		Name: n.self.Name, Role: string(n.self.Role), Region: n.self.Region, Version: buildinfo.GetVersion(),
 		StartedAt: n.startTime, LogFormat: block.FormatVersion,
-		Leader: n.peerRegistry.GetLeader().Name, Term: n.blockTerm.Load(), History: head.History,
+		Leader: n.peerRegistry.GetLeader().Name, Term: stats.Catchup.Applier.Term, History: head.History,
 		AppliedIndex: head.Index, KnownCommitIndex: max(head.Index, n.gossip.KnownHead().Index), StalenessMs: staleness,
-		SnapshotsInstalled: stats.Catchup.SnapshotsInstalled, ChildCount: stats.Gossip.ChildCount,
+		SnapshotsInstalled: stats.Catchup.Receiver.SnapshotsInstalled, ChildCount: stats.Gossip.ChildCount,
 		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats),
 		Alarms:                 n.clones.ListAlarms(),
 		CredentialsFingerprint: n.credentials.Fingerprint(),
@@ -93,15 +93,15 @@ func (n *Node) Status() apitypes.Status {
 }
 
 func (n *Node) describeDisk(stats *Stats) apitypes.Disk {
-	disk := apitypes.Disk{UsedBytes: stats.Store.DiskBytes + stats.Catchup.SpoolBytes}
+	disk := apitypes.Disk{UsedBytes: stats.Store.DiskBytes + stats.Catchup.Applier.SpoolBytes}
 	var filesystem unix.Statfs_t
 	if unix.Statfs(n.config.DataDirectory, &filesystem) == nil {
 		disk.FreeBytes = int64(filesystem.Bavail * uint64(filesystem.Bsize))
 	}
 	if err := n.store.CheckIntegrity(); err != nil {
 		disk.Error = err.Error()
-	} else if err := n.deliverError.Load(); err != nil {
-		disk.Error = (*err).Error()
+	} else if err := stats.Catchup.Applier.Failure; err != nil {
+		disk.Error = err.Error()
 	}
 	return disk
 }
@@ -123,8 +123,8 @@ func (n *Node) sumCounters(stats *Stats) apitypes.Counters {
 		BytesSent: peers.BytesSent + voters.BytesSent, BytesReceived: peers.BytesReceived + voters.BytesReceived,
 		PacketsSent: peers.PacketsSent +
 			voters.PacketsSent, PacketsReceived: peers.PacketsReceived + voters.PacketsReceived,
-		LogBytesApplied: n.logBytesApplied.Load(), CatchupBytesServed: stats.Catchup.ServedBytes,
-		SnapshotsServed:    stats.Catchup.SnapshotsServed,
+		LogBytesApplied: stats.Catchup.Applier.AppliedBytes, CatchupBytesServed: stats.Catchup.Source.ServedBytes,
+		SnapshotsServed:    stats.Catchup.Source.SnapshotsServed,
 		CheckpointsWritten: stats.Store.CheckpointsWritten, Suspicions: stats.Membership.Suspicions,
 		MembersDeclaredDead: stats.Membership.Deaths, MembersDead: uint64(stats.Membership.DeadMembers),
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/node/roster"
+	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
@@ -49,8 +50,9 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	}
 	v.consensus, err = consensus.NewRunner(consensus.Config{
 		Name: v.name, Paths: n.config.buildConsensusPaths(),
-		InitialMembers: members, Endpoint: v.endpoint, Store: n.store, PreferredRegion: n.config.PreferredLeaderRegion,
-		OnCommit: n.publishBlock, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
+		InitialMembers: members, Endpoint: v.endpoint, Store: raftStateMachine{n.store, n.catchup.Applier},
+		PreferredRegion: n.config.PreferredLeaderRegion,
+		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		FindAddresses: n.peerRegistry.TrackRaftMembers,
 		OnLeadership: func(term uint64, isLeading bool) {
 			n.gossip.SetLeader(isLeading)
@@ -211,3 +213,11 @@ func (v *voter) classifyError(err error) error {
 		return err
 	}
 }
+
+// raftStateMachine is the store as consensus uses it. Its blocks pass through the applier, like all others.
+type raftStateMachine struct {
+	*store.Store
+	applier *applier.Applier
+}
+
+func (m raftStateMachine) Apply(committed *block.Block) error { return m.applier.Apply(committed) }

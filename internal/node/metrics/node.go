@@ -125,13 +125,14 @@ func writeCatchup(w sampleWriter, stats *catchup.Stats, progress *apitypes.Catch
 	}
 	w.addFlag("catchup_active", "1 while the node fetches a log range or a snapshot.", progress != nil)
 	w.addGauge("catchup_remaining_bytes", "Bytes left in the current transfer.", float64(remainingBytes))
-	w.addCounter("catchup_snapshots_installed_total", "Snapshots installed.", stats.SnapshotsInstalled)
-	w.addCounter("catchup_received_bytes_total", "Snapshot and log bytes fetched from peers.", stats.ReceivedBytes)
-	w.addCounter("catchup_served_bytes_total", "Snapshot and log bytes sent to peers.", stats.ServedBytes)
+	w.addCounter("catchup_snapshots_installed_total", "Snapshots installed.", stats.Receiver.SnapshotsInstalled)
+	w.addCounter("catchup_received_bytes_total", "Snapshot and log bytes fetched from peers.",
+		stats.Receiver.ReceivedBytes)
+	w.addCounter("catchup_served_bytes_total", "Snapshot and log bytes sent to peers.", stats.Source.ServedBytes)
 	w.addCounter("catchup_refused_transfers_total", "Requests of peers that were refused as busy.",
-		stats.RefusedTransfers)
+		stats.Source.RefusedTransfers)
 	w.addCounter("catchup_invalid_responses_total", "Responses of peers that failed verification.",
-		stats.InvalidResponses)
+		stats.Receiver.InvalidResponses)
 }
 
 func writeMembership(w sampleWriter, stats *membership.Stats) {

@@ -18,6 +18,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
@@ -28,11 +29,11 @@ import (
 type testCluster struct {
 	t      *testing.T
 	listen func(peer.Info) *transport.Endpoint
-	// egressBytesPerSecond applies to the nodes started afterwards.
-	egressBytesPerSecond int64
-	chain                *blocktest.Chain
-	random               *rand.Rand
-	nodes                []*testNode
+	// linkBytesPerSecond and maxSpoolSize apply to the nodes started afterwards.
+	linkBytesPerSecond, maxSpoolSize int64
+	chain                            *blocktest.Chain
+	random                           *rand.Rand
+	nodes                            []*testNode
 }
 
 type testNode struct {
@@ -83,7 +84,8 @@ func (c *testCluster) startNode(node *testNode) {
 	requireNoError(c.t, err)
 	node.Runner, err = NewRunner(Config{
 		Self: node.info, Endpoint: endpoint, Verifier: blocktest.Key{}, Store: node.store,
-		Directory: node.directory, EgressBytesPerSecond: c.egressBytesPerSecond, Logger: logger,
+		Directory: node.directory, LinkBytesPerSecond: c.linkBytesPerSecond, MaxSpoolSize: c.maxSpoolSize,
+		Logger: logger,
 	})
 	requireNoError(c.t, err)
 
@@ -104,25 +106,25 @@ func (n *testNode) useSources(sources ...*testNode) {
 	for _, source := range sources {
 		peers = append(peers, source.info)
 	}
-	n.SetPeers(peers)
+	n.Receiver.SetPeers(peers)
 }
 
 // interceptResponses lets rewrite replace what the node sends.
-func (n *testNode) interceptResponses(rewrite func(request Request, response []byte) []byte) {
-	n.config.Endpoint.HandleCalls(transport.ChannelCatchup,
+func (n *testNode) interceptResponses(rewrite func(request protocol.Request, response []byte) []byte) {
+	n.endpoint.HandleCalls(transport.ChannelCatchup,
 		func(ctx context.Context, from transport.Identity, encoded []byte) ([]byte, error) {
-			request, _ := decodeRequest(encoded)
+			request, _ := protocol.DecodeRequest(encoded)
 			n.requestedHashes.Store(request.Hash, true)
-			response, err := n.serveCall(ctx, from, encoded)
+			response, err := n.Source.ServeCall(ctx, from, encoded)
 			return rewrite(request, response), err
 		})
 }
 
 // refuseRequests makes the node answer Busy to the selected requests.
-func (n *testNode) refuseRequests(isRefused func(Request) bool) {
-	n.interceptResponses(func(request Request, response []byte) []byte {
+func (n *testNode) refuseRequests(isRefused func(protocol.Request) bool) {
+	n.interceptResponses(func(request protocol.Request, response []byte) []byte {
 		if isRefused(request) {
-			return []byte{byte(Busy)}
+			return []byte{byte(protocol.Busy)}
 		}
 		return response
 	})
@@ -131,7 +133,7 @@ func (n *testNode) refuseRequests(isRefused func(Request) bool) {
 // withholdLastChunk makes the node refuse the last chunk of its present checkpoint.
 func (n *testNode) withholdLastChunk() *store.Manifest {
 	manifest, _ := n.store.NewestCheckpoint()
-	n.refuseRequests(func(request Request) bool {
+	n.refuseRequests(func(request protocol.Request) bool {
 		return request.Hash == manifest.Chunks[len(manifest.Chunks)-1].Hash && n.store.HasChunk(request.Hash)
 	})
 	return manifest
@@ -141,7 +143,7 @@ func (c *testCluster) commitBody(body *block.Body) {
 	sealed := c.chain.SealBody(body)
 	for _, node := range c.nodes {
 		if node.stop != nil {
-			requireNoError(c.t, node.Deliver(sealed))
+			requireNoError(c.t, node.Applier.Deliver(sealed))
 		}
 	}
 }
@@ -158,19 +160,24 @@ func (c *testCluster) commitWrites(blockCount int) {
 	}
 }
 
-// compactLog commits and certifies a checkpoint, and waits until the sources
-// have trimmed the log before it.
-func (c *testCluster) compactLog(sources ...*testNode) {
+// commitCheckpoint marks a checkpoint, and attests it once source has written it.
+func (c *testCluster) commitCheckpoint(source *testNode) (manifest *store.Manifest) {
 	c.commitBody(&block.Body{Checkpoint: true})
-	var manifest *store.Manifest
 	c.waitUntil("the checkpoint is written", func() (found bool) {
-		manifest, found = sources[0].store.NewestCheckpoint()
+		manifest, found = source.store.NewestCheckpoint()
 		return found && manifest.Position == c.chain.Head
 	})
-	c.chain.Time += int64(time.Hour)
 	c.commitBody(&block.Body{
 		Certificate: &block.CheckpointAttestation{Sequence: manifest.Position.Sequence, ManifestHash: manifest.Hash()},
 	})
+	return manifest
+}
+
+// compactLog commits a checkpoint, and waits until the sources have trimmed the log before it.
+func (c *testCluster) compactLog(sources ...*testNode) {
+	manifest := c.commitCheckpoint(sources[0])
+	c.chain.Time += int64(time.Hour)
+	c.commitBody(&block.Body{})
 	for _, source := range sources {
 		c.waitUntil("the log is trimmed", func() bool {
 			return source.store.FirstSequence() > manifest.Position.Sequence
@@ -189,15 +196,15 @@ func (c *testCluster) waitUntilCurrent(node *testNode, expectedSnapshots uint64)
 	c.waitUntil(node.info.Name+" is current", func() bool {
 		c.commitWrites(1)
 		return node.store.Head() == c.chain.Head && node.store.CheckIntegrity() == nil &&
-			node.Stats().SnapshotsInstalled >= expectedSnapshots
+			node.Stats().Receiver.SnapshotsInstalled >= expectedSnapshots
 	})
 	c.waitUntil("the spool is empty", func() bool {
-		return node.Stats().SpoolBytes == 0 && node.Progress().Phase == PhaseIdle
+		return node.Stats().Applier.SpoolBytes == 0 && node.Progress().Phase == PhaseIdle
 	})
 	if digestState(node.store) != digestState(c.nodes[0].store) {
 		c.t.Errorf("%s has a different state", node.info.Name)
 	}
-	if actual := node.Stats().SnapshotsInstalled; actual != expectedSnapshots {
+	if actual := node.Stats().Receiver.SnapshotsInstalled; actual != expectedSnapshots {
 		c.t.Errorf("%s installed %d snapshots, expected %d", node.info.Name, actual, expectedSnapshots)
 	}
 }

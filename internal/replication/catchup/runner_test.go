@@ -12,13 +12,17 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/replication/applier"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
 )
 
 // startCompactedSource returns a cluster whose only node has trimmed its early log.
@@ -37,8 +41,8 @@ func (c *testCluster) startStalledReceiver(manifest *store.Manifest, sources ...
 	receiver.useSources(sources...)
 	c.commitWrites(10)
 	c.waitUntil("only the last chunk is missing", func() bool {
-		log := receiver.readLocalState().Log
-		return receiver.store.HasChunk(manifest.Chunks[0].Hash) && log.getLast().First == manifest.Position.Sequence+1
+		log := receiver.Applier.GetState().Log
+		return receiver.store.HasChunk(manifest.Chunks[0].Hash) && log.GetLast().First == manifest.Position.Sequence+1
 	})
 	return receiver
 }
@@ -73,8 +77,8 @@ func TestGapWithinRetentionIsReplayedFromSeveralPeers(t *testing.T) {
 	cluster.commitWrites(1000)
 	// Each source refuses every other piece.
 	for parity, source := range []*testNode{first, second} {
-		source.refuseRequests(func(request Request) bool {
-			return request.Kind == FetchLog && int(request.Span.First/pieceLength%2) == parity
+		source.refuseRequests(func(request protocol.Request) bool {
+			return request.Kind == protocol.FetchLog && int(request.Span.First/64%2) == parity
 		})
 	}
 	cluster.startNode(receiver)
@@ -87,7 +91,7 @@ func TestSnapshotResumesAfterRestartWithDamagedSpool(t *testing.T) {
 	manifest := source.withholdLastChunk()
 	receiver := cluster.startStalledReceiver(manifest, source)
 	progress := receiver.Progress()
-	if progress.Phase != PhaseDownloading || progress.TotalBytes <= progress.ReceivedBytes {
+	if progress.Phase != "downloading" || progress.TotalBytes <= progress.ReceivedBytes {
 		t.Errorf("progress = %+v, expected an unfinished download", progress)
 	}
 	if head := receiver.store.Head(); head != block.Origin {
@@ -96,7 +100,7 @@ func TestSnapshotResumesAfterRestartWithDamagedSpool(t *testing.T) {
 	receiver.stop()
 	damageFiles(t, filepath.Join(receiver.directory, "spool"), ".log")
 	cluster.commitWrites(50)
-	source.interceptResponses(func(request Request, response []byte) []byte {
+	source.interceptResponses(func(request protocol.Request, response []byte) []byte {
 		if request.Hash == manifest.Chunks[0].Hash {
 			t.Error("a received chunk was requested again")
 		}
@@ -107,19 +111,30 @@ func TestSnapshotResumesAfterRestartWithDamagedSpool(t *testing.T) {
 	cluster.waitUntilCurrent(receiver, 1)
 }
 
-func TestSnapshotEndsWhenSourceMovesOn(t *testing.T) {
+func TestSourceKeepsCheckpointThatIsBeingDownloaded(t *testing.T) {
 	cluster, source := startCompactedSource(t)
 	manifest := source.withholdLastChunk()
 	receiver := cluster.startStalledReceiver(manifest, source)
-	cluster.commitWrites(300)
-	cluster.compactLog(source)
+	for range 2 {
+		cluster.commitWrites(300)
+		cluster.chain.Time += int64(time.Hour)
+		cluster.commitCheckpoint(source)
+	}
+	time.Sleep(time.Second) // The source drops its expired checkpoints meanwhile.
+	newest, _ := source.store.NewestCheckpoint()
+	source.refuseRequests(func(protocol.Request) bool { return false })
 	cluster.waitUntilCurrent(receiver, 1)
+	if _, wasRequested := source.requestedHashes.Load(newest.Hash()); wasRequested {
+		t.Error("the receiver changed its target")
+	}
 }
 
-func TestSnapshotRestartsWhenItsLogIsGone(t *testing.T) {
+func TestSnapshotMovesOnWhenItsCheckpointIsGone(t *testing.T) {
 	cluster, source := startCompactedSource(t)
 	receiver := cluster.startStalledReceiver(source.withholdLastChunk(), source)
 	receiver.stop()
+	source.stop() // It forgets that the checkpoint was asked for.
+	cluster.startNode(source)
 	cluster.commitWrites(300)
 	cluster.compactLog(source)
 	cluster.startNode(receiver)
@@ -127,42 +142,30 @@ func TestSnapshotRestartsWhenItsLogIsGone(t *testing.T) {
 	cluster.waitUntilCurrent(receiver, 1)
 }
 
-func TestReceiverServesChunksWithoutCompressing(t *testing.T) {
+func TestReceiverServesChunksBeforeItIsCurrent(t *testing.T) {
 	cluster, source := startCompactedSource(t)
-	manifest, _ := source.store.NewestCheckpoint()
-	source.refuseRequests(func(request Request) bool {
-		return request.Kind == FetchChunk
-	})
-	first, second := cluster.addNode(peer.Replica), cluster.addNode(peer.Replica)
-	first.useSources(source)
+	manifest := source.withholdLastChunk()
+	first, second := cluster.startStalledReceiver(manifest, source), cluster.addNode(peer.Replica)
+	source.refuseRequests(func(request protocol.Request) bool { return request.Kind == protocol.FetchChunk })
 	second.useSources(source, first)
-	cluster.waitUntil("second polls first for chunks", func() bool {
+	cluster.waitUntil("second has a chunk from first", func() bool {
 		cluster.commitWrites(1)
-		first.cache.mutex.Lock()
-		defer first.cache.mutex.Unlock()
-		return !first.cache.expiresAt.IsZero()
+		return second.store.HasChunk(manifest.Chunks[0].Hash)
 	})
-	// Only first learns the source's new address.
-	source.stop()
-	cluster.startNode(source)
-	first.useSources(source)
+	source.refuseRequests(func(protocol.Request) bool { return false })
 	cluster.waitUntilCurrent(second, 1)
-	// A request can arrive between the installation of a chunk and its caching.
-	if stats := first.Stats(); stats.CompressedChunks >= uint64(len(manifest.Chunks)) {
-		t.Errorf("stats = %+v, expected chunks served from the cache", stats)
-	}
 }
 
 func TestInvalidSourceIsReplaced(t *testing.T) {
 	findLastByte := func(response []byte) int { return len(response) - 1 }
 	tests := map[string]struct {
-		kind       ActionKind
+		kind       protocol.Kind
 		findOffset func(response []byte) int
 	}{
-		"chunk":           {FetchChunk, func(response []byte) int { return len(response) / 2 }},
-		"block signature": {FetchLog, findLastByte},
-		"manifest":        {FetchCheckpoint, findLastByte},
-		"certificate signature": {FetchCheckpoint, func(response []byte) int {
+		"chunk":           {protocol.FetchChunk, func(response []byte) int { return len(response) / 2 }},
+		"block signature": {protocol.FetchLog, findLastByte},
+		"manifest":        {protocol.FetchCheckpoint, findLastByte},
+		"certificate signature": {protocol.FetchCheckpoint, func(response []byte) int {
 			reader := wire.NewReader(response[1:])
 			reader.Bytes()
 			return len(response) - reader.Len() - 1
@@ -174,7 +177,7 @@ func TestInvalidSourceIsReplaced(t *testing.T) {
 			valid, invalid := cluster.addNode(peer.Voter), cluster.addNode(peer.Replica)
 			cluster.commitWrites(100)
 			cluster.compactLog(valid, invalid)
-			invalid.interceptResponses(func(request Request, response []byte) []byte {
+			invalid.interceptResponses(func(request protocol.Request, response []byte) []byte {
 				response = bytes.Clone(response)
 				if request.Kind == test.kind {
 					response[test.findOffset(response)] ^= 1
@@ -184,7 +187,9 @@ func TestInvalidSourceIsReplaced(t *testing.T) {
 			receiver := cluster.addNode(peer.Replica)
 			receiver.useSources(invalid)
 			cluster.commitWrites(1)
-			cluster.waitUntil("a response is rejected", func() bool { return receiver.Stats().InvalidResponses > 0 })
+			cluster.waitUntil("a response is rejected", func() bool {
+				return receiver.Stats().Receiver.InvalidResponses > 0
+			})
 			receiver.useSources(invalid, valid)
 			cluster.waitUntilCurrent(receiver, 1)
 		})
@@ -196,28 +201,10 @@ func TestVoterReplacesReplicaThatIsAlwaysBusy(t *testing.T) {
 	voter, busy := cluster.addNode(peer.Voter), cluster.addNode(peer.Replica)
 	cluster.commitWrites(100)
 	cluster.compactLog(voter, busy)
-	busy.refuseRequests(func(request Request) bool { return request.Kind != Poll })
+	busy.refuseRequests(func(request protocol.Request) bool { return request.Kind != protocol.Poll })
 	receiver := cluster.addNode(peer.Replica)
 	receiver.useSources(voter, busy)
 	cluster.waitUntilCurrent(receiver, 1)
-}
-
-func TestDamagedStoreIsRepaired(t *testing.T) {
-	for name, patterns := range map[string][]string{"chunks": {"/chunks/"}, "chunks and log": {"/chunks/", ".log"}} {
-		t.Run(name, func(t *testing.T) {
-			cluster := newTestCluster(t)
-			source, damaged := cluster.addNode(peer.Replica), cluster.addNode(peer.Replica)
-			cluster.commitWrites(100)
-			cluster.compactLog(source, damaged)
-			cluster.commitWrites(300)
-			for _, pattern := range patterns {
-				damageFiles(t, filepath.Join(damaged.directory, "store"), pattern)
-			}
-			cluster.waitUntil("the damage is detected", func() bool { return damaged.store.CheckIntegrity() != nil })
-			damaged.useSources(source)
-			cluster.waitUntilCurrent(damaged, 1)
-		})
-	}
 }
 
 func TestHigherHistoryReplacesLongerLog(t *testing.T) {
@@ -242,18 +229,16 @@ func TestHigherHistoryReplacesLongerLog(t *testing.T) {
 
 func TestFullSpoolRefusesLiveBlocksAndStillFinishes(t *testing.T) {
 	cluster, source := startCompactedSource(t)
+	cluster.maxSpoolSize = 1
 	receiver := cluster.addNode(peer.Replica)
-	receiver.spool.mutex.Lock()
-	receiver.spool.maxSize = 1
-	receiver.spool.mutex.Unlock()
 	cluster.commitWrites(1)
 	refused := cluster.chain.SealBody(&block.Body{})
-	if err := receiver.Deliver(refused); !errors.Is(err, ErrSpoolFull) {
+	if err := receiver.Applier.Deliver(refused); !errors.Is(err, applier.ErrSpoolFull) {
 		t.Fatalf("Deliver error = %v, expected ErrSpoolFull", err)
 	}
 	receiver.useSources(source)
 	cluster.waitUntil("the refused block is applied", func() bool {
-		return receiver.Deliver(refused) == nil && receiver.store.Head() == refused.Position()
+		return receiver.Applier.Deliver(refused) == nil && receiver.store.Head() == refused.Position()
 	})
 }
 
@@ -270,8 +255,8 @@ func TestSnapshotOmitsItemsThatReceiverHas(t *testing.T) {
 	cluster.commitWrites(300)
 	cluster.compactLog(source)
 	var chunkBytes atomic.Int64
-	source.interceptResponses(func(request Request, response []byte) []byte {
-		if request.Kind == FetchChunk {
+	source.interceptResponses(func(request protocol.Request, response []byte) []byte {
+		if request.Kind == protocol.FetchChunk {
 			chunkBytes.Add(int64(len(response)))
 		}
 		return response
@@ -291,17 +276,18 @@ func TestWholeChunkReplacesUnusableDifference(t *testing.T) {
 	receiver.stop()
 	cluster.commitWrites(100)
 	cluster.compactLog(source)
-	source.interceptResponses(func(request Request, response []byte) []byte {
+	source.interceptResponses(func(request protocol.Request, response []byte) []byte {
 		if request.BaseIndex == 0 {
 			return response
 		}
 		request.BaseIndex = math.MaxUint64 // This omits items that the receiver lacks.
-		return source.buildTransfer(t.Context(), request)
+		response, _ = source.Source.ServeCall(t.Context(), transport.Identity{}, protocol.EncodeRequest(request))
+		return response
 	})
 	cluster.startNode(receiver)
 	receiver.useSources(source)
 	cluster.waitUntilCurrent(receiver, 1)
-	if count := receiver.Stats().InvalidResponses; count != 0 {
+	if count := receiver.Stats().Receiver.InvalidResponses; count != 0 {
 		t.Errorf("InvalidResponses = %d, expected 0", count)
 	}
 }

@@ -58,7 +58,7 @@ func TestCatchUpOverLossyLinks(t *testing.T) {
 						return n.store.Head() != cluster.chain.Head
 					})
 				})
-				floor := float64(receivers[0].Stats().ReceivedBytes) / linkBytesPerSecond
+				floor := float64(receivers[0].Stats().Receiver.ReceivedBytes) / linkBytesPerSecond
 				t.Logf("%s: current after %v, %.2fx the floor of %.2f s", test.name, time.Since(start),
 					time.Since(start).Seconds()/floor, floor)
 				if digestState(receivers[0].store) != digestState(cluster.nodes[0].store) {
@@ -83,7 +83,7 @@ func startLossyCluster(t *testing.T, data dataset.Dataset, sourceRegion string, 
 		network.SetLink(endpoint.LocalAddress(), link)
 		return endpoint
 	})
-	cluster.egressBytesPerSecond = linkBytesPerSecond
+	cluster.linkBytesPerSecond = linkBytesPerSecond
 	template := t.TempDir()
 	if hasCheckpoint {
 		cluster.chain.Head = block.Position{History: 2, Sequence: 1, Index: 2}
@@ -95,7 +95,7 @@ func startLossyCluster(t *testing.T, data dataset.Dataset, sourceRegion string, 
 					})
 				}))
 	}
-	for range farSourceCount {
+	for range 4 {
 		directory := t.TempDir()
 		requireNoError(t, os.CopyFS(directory, os.DirFS(template)))
 		cluster.addRegionalNode(sourceRegion, directory)

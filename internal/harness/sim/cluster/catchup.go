@@ -6,12 +6,12 @@ import (
 
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
 	"github.com/hulvane/epilog/internal/model/block"
-	"github.com/hulvane/epilog/internal/replication/catchup"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+	"github.com/hulvane/epilog/internal/replication/catchup/receiver"
+	"github.com/hulvane/epilog/internal/replication/catchup/source"
 )
 
 const (
-	// catchupIdleInterval is that of catchup.Runner.
-	catchupIdleInterval = 500 * time.Millisecond
 	// maxLocalActionDelay lets blocks and faults arrive during an installation.
 	maxLocalActionDelay = 100 * time.Millisecond
 	manifestSize        = 1 << 10
@@ -21,7 +21,8 @@ const (
 
 // catchupDriver is the model of catchup.Runner.
 type catchupDriver struct {
-	core *catchup.Core
+	core      *receiver.Core
+	admission *source.Admission
 	// cancels has an element for each unanswered request to a peer.
 	cancels map[uint64]func()
 	// advanceCount invalidates the timer of an earlier advanceCatchup.
@@ -30,18 +31,19 @@ type catchupDriver struct {
 
 func (p *process) startCatchup() {
 	p.catchup = catchupDriver{
-		core: catchup.NewCore(p.info, float64(p.host.LinkRate), p.NewRandom()), cancels: map[uint64]func(){},
+		core: receiver.NewCore(p.info, float64(p.host.LinkRate), p.NewRandom()), cancels: map[uint64]func(){},
+		admission: source.NewAdmission(p.info.Role, float64(p.host.LinkRate), source.Usage{}),
 	}
 	p.catchup.core.SetPeers(p.peers)
 	p.catchup.core.SetInstallation(p.store.installer.DescribeInstallation(p.summarizeCheckpoint))
 	p.scheduleAfter(0, p.advanceCatchup)
 }
 
-func (s *simulation) summarizeCheckpoint(sequence uint64) catchup.CheckpointSummary {
+func (s *simulation) summarizeCheckpoint(sequence uint64) protocol.CheckpointSummary {
 	if sequence == 0 {
-		return catchup.CheckpointSummary{}
+		return protocol.CheckpointSummary{}
 	}
-	return catchup.CheckpointSummary{
+	return protocol.CheckpointSummary{
 		Position: s.history.commits[sequence].state.Position(), ManifestHash: installer.EncodeHash(sequence, 0),
 		Size: chunkCount * chunkSize,
 	}
@@ -74,16 +76,16 @@ func (p *process) applySpooledBlocks() {
 func (p *process) advanceCatchup() {
 	p.applySpooledBlocks()
 	core := p.catchup.core
-	core.SetLocalState(catchup.LocalState{
-		Head: p.getState().Position(), Damaged: p.store.isDamaged, History: block.Origin.History,
+	core.SetLocalState(receiver.LocalState{
+		Head: p.getState().Position(), IsDamaged: p.store.isDamaged, History: block.Origin.History,
 		Log: p.store.listLog(),
 	})
 	for _, action := range core.Advance(p.readClock()) {
 		p.startAction(action)
 	}
-	interval := catchup.TickInterval
-	if core.Progress().Phase == catchup.PhaseIdle {
-		interval = catchupIdleInterval
+	interval := receiver.TickInterval
+	if core.Progress().Phase == receiver.PhaseIdle {
+		interval = receiver.IdleInterval
 	}
 	p.catchup.advanceCount++
 	advanceCount := p.catchup.advanceCount
@@ -94,36 +96,36 @@ func (p *process) advanceCatchup() {
 	})
 }
 
-func (p *process) startAction(action catchup.Action) {
-	finish := func(result catchup.Result) { p.finishAction(action, result) }
+func (p *process) startAction(action receiver.Action) {
+	finish := func(result receiver.Result) { p.finishAction(action, result) }
 	timeout := unreachableTimeout
 	switch action.Kind {
-	case catchup.Cancel:
+	case receiver.Cancel:
 		p.catchup.cancels[action.ID]()
 		return
-	case catchup.Install, catchup.DropCheckpoints:
-		p.scheduleAfter(p.drawDuration(maxLocalActionDelay), func() { finish(catchup.Result{}) })
+	case receiver.Install, receiver.Abort:
+		p.scheduleAfter(p.drawDuration(maxLocalActionDelay), func() { finish(receiver.Result{}) })
 		return
-	case catchup.Poll:
-		timeout = catchup.PollTimeout
+	}
+	if action.Request.Kind == protocol.Poll {
+		timeout = receiver.PollTimeout
 	}
 	p.catchup.cancels[action.ID] = sendCall(p, p.nodesByName[action.Peer.Name], timeout,
-		catchup.Result{Outcome: catchup.Unreachable},
-		func(source *process, respond func(catchup.Result)) {
-			source.serveRequest(p.info.Name, action.Request, respond)
-		}, finish)
+		receiver.Result{Outcome: receiver.Unreachable},
+		func(asked *process, respond func(receiver.Result)) { asked.serveRequest(action.Request, respond) }, finish)
 }
 
-func (p *process) finishAction(action catchup.Action, result catchup.Result) {
+func (p *process) finishAction(action receiver.Action, result receiver.Result) {
 	switch {
-	case result.Outcome != catchup.Succeeded || action.Kind == catchup.Poll:
-	case p.isStoreFull(), action.Kind == catchup.Install && !p.installSnapshot():
-		result.Outcome = catchup.FailedLocally
-	case action.Kind == catchup.FetchLog:
+	case result.Outcome != receiver.Succeeded ||
+		action.Kind == receiver.SendRequest && action.Request.Kind == protocol.Poll:
+	case p.isStoreFull(), action.Kind == receiver.Install && !p.installSnapshot():
+		result.Outcome = receiver.FailedLocally
+	case action.Request.Kind == protocol.FetchLog:
 		p.countEvent("log ranges fetched")
-		p.store.spoolBlocks(action.Span.First, result.BlockCount)
+		p.store.spoolBlocks(action.Request.Span.First, result.BlockCount)
 	default:
-		p.store.installer.ApplyRequest(action.Request)
+		p.store.installer.ApplyAction(action)
 	}
 	result.ID, result.Installation = action.ID, p.store.installer.DescribeInstallation(p.summarizeCheckpoint)
 	delete(p.catchup.cancels, action.ID)
@@ -131,41 +133,41 @@ func (p *process) finishAction(action catchup.Action, result catchup.Result) {
 	p.advanceCatchup()
 }
 
-func (p *process) serveRequest(receiverName string, request catchup.Request, respond func(catchup.Result)) {
-	if request.Kind == catchup.Poll {
-		respond(catchup.Result{Offer: catchup.Offer{
-			Head: p.getState().Position(), Log: p.store.listLog(),
+func (p *process) serveRequest(request protocol.Request, respond func(receiver.Result)) {
+	admission := p.catchup.admission
+	if request.Kind == protocol.Poll {
+		respond(receiver.Result{Offer: protocol.Offer{
+			Head: p.getState().Position(), Log: p.store.listLog(), BytesPerSecond: admission.GetOfferedRate(),
 			Checkpoint: p.summarizeCheckpoint(p.findCertifiedCheckpoint()),
 			Chunks:     p.store.installer.BuildBitmap(request.Hash, p.store.hasChunk),
 		}})
 		return
 	}
-	core := p.catchup.core
-	if redirects, isAdmitted := core.AdmitTransfer(p.readClock(), receiverName); !isAdmitted {
-		respond(catchup.Result{Outcome: catchup.Busy, Redirects: redirects})
+	result := p.buildTransfer(request)
+	size := int64(result.Bytes)
+	if size == 0 {
+		result.Outcome = receiver.Unavailable
+	}
+	if !admission.AdmitTransfer(size) {
+		respond(receiver.Result{Outcome: receiver.Busy})
 		return
 	}
-	result := p.buildTransfer(request)
-	if result.Bytes == 0 {
-		result.Outcome = catchup.Unavailable
-	}
-	transferTime := time.Duration(result.Bytes) * time.Second / time.Duration(p.host.LinkRate)
-	p.scheduleAfter(core.PaceTransfer(p.readClock(), int(result.Bytes))+transferTime, func() {
-		core.ReleaseTransfer()
+	p.scheduleAfter(time.Duration(float64(size)/admission.GetRateLimit()*float64(time.Second)), func() {
+		admission.ReleaseTransfer(size)
 		respond(result)
 	})
 }
 
 // buildTransfer returns no Bytes if the data is not here.
-func (p *process) buildTransfer(request catchup.Request) (result catchup.Result) {
+func (p *process) buildTransfer(request protocol.Request) (result receiver.Result) {
 	sequence, index := installer.DecodeHash(request.Hash)
 	span, hasLog := p.store.listLog().FindSpan(request.Span.First)
 	switch {
-	case request.Kind == catchup.FetchCheckpoint && slices.Contains(p.store.checkpoints, sequence):
+	case request.Kind == protocol.FetchCheckpoint && slices.Contains(p.store.checkpoints, sequence):
 		result.Bytes = manifestSize
-	case request.Kind == catchup.FetchChunk && p.store.hasChunk(sequence, index):
+	case request.Kind == protocol.FetchChunk && p.store.hasChunk(sequence, index):
 		result.Bytes = chunkSize
-	case request.Kind == catchup.FetchLog && hasLog:
+	case request.Kind == protocol.FetchLog && hasLog:
 		result.BlockCount = min(min(span.Last, request.Span.Last)+1-request.Span.First, maxResponseBlockCount)
 		for _, served := range p.history.commits[request.Span.First:][:result.BlockCount] {
 			result.Bytes += uint64(len(served.block.Bytes()))

@@ -9,7 +9,6 @@ import (
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
-	"github.com/hulvane/epilog/internal/replication/catchup"
 )
 
 const (
@@ -24,15 +23,13 @@ var errNotInLog = errors.New("the block is not in the log")
 // each block that enters it is compared with the history, which has the content.
 type storeModel struct {
 	// The log holds the blocks from first to head, and is synced up to durable. base
-	// is the oldest checkpoint that supplies a key range.
+	// is the checkpoint that the state is built on.
 	// Invariant: first-1 <= base <= durable <= head.
 	first, base, durable, head uint64
-	// newestBase is the newest checkpoint that supplies a key range.
-	newestBase uint64
 	// checkpoints holds the complete checkpoints, oldest first. 0 is the empty store.
 	checkpoints []uint64
 	isDamaged   bool
-	spool       catchup.Spans
+	spool       block.Spans
 	installer   installer.Model
 }
 
@@ -43,13 +40,13 @@ func newStoreModel() storeModel {
 func (m *storeModel) clone() storeModel {
 	cloned := *m
 	cloned.checkpoints, cloned.spool = slices.Clone(m.checkpoints), slices.Clone(m.spool)
-	cloned.installer.ChunkSequences = slices.Clone(m.installer.ChunkSequences)
+	cloned.installer.IsReceived = slices.Clone(m.installer.IsReceived)
 	return cloned
 }
 
 func (m *storeModel) truncateLog(head uint64) {
 	m.head, m.durable = head, head
-	m.isDamaged = m.isDamaged || head < m.newestBase
+	m.isDamaged = m.isDamaged || head < m.base
 }
 
 // getNewestCheckpoint returns 0 if there is none.
@@ -60,17 +57,17 @@ func (m *storeModel) getNewestCheckpoint() uint64 {
 	return m.checkpoints[len(m.checkpoints)-1]
 }
 
-func (m *storeModel) listLog() catchup.Spans {
-	return catchup.MergeSpans(append([]catchup.Span{{First: m.first, Last: m.head}}, m.spool...))
+func (m *storeModel) listLog() block.Spans {
+	return block.MergeSpans(append([]block.Span{{First: m.first, Last: m.head}}, m.spool...))
 }
 
 func (m *storeModel) spoolBlocks(first, count uint64) {
-	m.spool = catchup.MergeSpans(append(m.spool, catchup.Span{First: first, Last: first + count - 1}))
+	m.spool = block.MergeSpans(append(m.spool, block.Span{First: first, Last: first + count - 1}))
 }
 
 // hasChunk treats the first chunk of a damaged store as unreadable.
 func (m *storeModel) hasChunk(sequence uint64, index int) bool {
-	return m.installer.ChunkSequences[index] == sequence ||
+	return m.installer.HasChunk(sequence, index) ||
 		slices.Contains(m.checkpoints, sequence) && (index > 0 || !m.isDamaged)
 }
 
@@ -127,8 +124,7 @@ func (p *process) maintainStore() {
 	}
 	// A replica's checkpoint starts after a random delay.
 	if mark := commits[store.head].checkpointMark; mark > store.base && (p.voter != nil || p.drawChance(3)) {
-		store.checkpoints, store.base, store.newestBase, store.durable = append(store.checkpoints, mark), mark, mark,
-			store.head
+		store.checkpoints, store.base, store.durable = append(store.checkpoints, mark), mark, store.head
 	}
 	cutoff := p.getState().Time() - int64(p.settings.CheckpointInterval)
 	certified := p.findCertifiedCheckpoint()
@@ -154,22 +150,19 @@ func (p *process) installSnapshot() bool {
 	store := &p.store
 	if !store.installer.IsComplete() {
 		p.failCheck(checkCommittedPrefix, "%s installs a snapshot with the chunks %v", p.info.Name,
-			store.installer.ChunkSequences)
+			store.installer.IsReceived)
 	}
-	oldest, newest := slices.Min(store.installer.ChunkSequences), slices.Max(store.installer.ChunkSequences)
-	span, _ := store.listLog().FindSpan(oldest + 1)
-	head := max(span.Last, oldest)
-	if head < max(newest, store.head) {
+	target := store.installer.Target
+	span, _ := store.listLog().FindSpan(target + 1)
+	head := max(span.Last, target)
+	if head < store.head {
 		return false
 	}
 	*store = storeModel{
-		first: oldest + 1, base: oldest, newestBase: newest, durable: head, head: head, spool: store.spool,
+		first: target + 1, base: target, durable: head, head: head, checkpoints: []uint64{target}, spool: store.spool,
 		installer: installer.New(chunkCount),
 	}
-	if oldest == newest {
-		store.checkpoints = []uint64{oldest}
-	}
-	p.logger.Info("installed a snapshot", "oldest", oldest, "newest", newest, "head", head)
+	p.logger.Info("installed a snapshot", "checkpoint", target, "head", head)
 	p.countEvent("snapshots installed")
 	p.notifyStoreChanged()
 	return true

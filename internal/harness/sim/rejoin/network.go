@@ -1,10 +1,12 @@
 package rejoin
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
+	"github.com/hulvane/epilog/internal/model/peer"
 )
 
 const (
@@ -13,29 +15,71 @@ const (
 	linkEfficiency = 0.9
 	// fairShareRounds of progressive filling approximate max-min fairness.
 	fairShareRounds = 3
+
+	// The CPU of a slow host, from journal/catch-up-one-core.md. Sending a byte costs about
+	// as much as receiving, hashing and writing it.
+	bytesPerCoreSecond = 15e6
+	// replayedBytesPerCoreSecond is the rate at which spooled log is applied.
+	replayedBytesPerCoreSecond = 20e6
+	// currentCores is for the live log and reads, and behindCores for spooling the live log.
+	currentCores, behindCores = 0.42, 0.25
+	// saturatedCores is the idle CPU under which reads suffer.
+	saturatedCores = 0.1
 )
 
 func getRoundTrip(a, b *node) time.Duration {
 	return simnet.RoundTrip(simnet.Region(a.region), simnet.Region(b.region))
 }
 
-// link is one direction of a node's connection during a step.
-type link struct {
+// resource is what a link or a CPU can still carry during a step.
+type resource struct {
 	spareBytes float64
 	flowCount  int
 }
 
 // flow is a response in transit.
 type flow struct {
-	from, to       *node
-	remainingBytes float64
-	grantedBytes   float64
-	request        *request
+	from, to                     *node
+	resources                    []*resource
+	remainingBytes, grantedBytes float64
+	request                      *request
 	// finish runs once, when the response has left or was abandoned.
 	finish func()
 }
 
-// advanceFlows moves one step's bytes.
+func (s *simulation) startFlow(started *flow) {
+	from, to := started.from, started.to
+	started.resources = []*resource{&from.uplink, &from.cpu, &to.downlink, &to.cpu}
+	if from.region != to.region {
+		started.resources = append(started.resources, &s.regionLinks[to.region])
+	}
+	s.flows = append(s.flows, started)
+}
+
+func getSpareRate(linkBytesPerSecond float64) float64 {
+	return max(linkBytesPerSecond*linkEfficiency-liveBytesPerSecond, linkBytesPerSecond/2)
+}
+
+// resetResources gives each link and CPU what the live log and reads leave of one step.
+func (s *simulation) resetResources() {
+	for _, n := range s.nodes {
+		rate, cores := getSpareRate(n.bytesPerSecond), n.coreCount-currentCores
+		if n.head != 0 {
+			cores = n.coreCount - behindCores
+		}
+		n.downlink = resource{spareBytes: rate * step.Seconds()}
+		n.uplink = resource{spareBytes: min(rate, n.getRateLimit()*linkEfficiency) * step.Seconds()}
+		n.cpu = resource{spareBytes: cores * bytesPerCoreSecond * step.Seconds()}
+	}
+	for i := range s.regionLinks {
+		s.regionLinks[i] = resource{spareBytes: math.Inf(1)}
+		if s.RegionBytesPerSecond > 0 {
+			s.regionLinks[i].spareBytes = getSpareRate(s.RegionBytesPerSecond) * step.Seconds()
+		}
+	}
+}
+
+// advanceFlows moves one step's bytes, and gives the CPU that is left to replay.
 func (s *simulation) advanceFlows() {
 	s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool {
 		isFinished := f.remainingBytes < 1 || f.request.isAnswered || f.from.isDead || f.to.isDead
@@ -44,32 +88,42 @@ func (s *simulation) advanceFlows() {
 		}
 		return isFinished
 	})
-	for _, n := range s.nodes {
-		capacity := link{
-			spareBytes: max(n.bytesPerSecond*linkEfficiency-liveBytesPerSecond, n.bytesPerSecond/2) * step.Seconds(),
-		}
-		n.uplink, n.downlink, n.queuedBytes = capacity, capacity, 0
-	}
+	s.resetResources()
 	for _, f := range s.flows {
-		f.from.uplink.flowCount++
-		f.to.downlink.flowCount++
-		f.from.queuedBytes += f.remainingBytes
-		s.maxQueueSeconds = max(s.maxQueueSeconds, f.from.queuedBytes/f.from.bytesPerSecond)
+		for _, used := range f.resources {
+			used.flowCount++
+		}
 	}
 	for range fairShareRounds {
-		for _, f := range s.flows {
-			up, down := &f.from.uplink, &f.to.downlink
-			f.grantedBytes = min(f.remainingBytes, up.spareBytes/float64(up.flowCount),
-				down.spareBytes/float64(down.flowCount))
-		}
-		for _, f := range s.flows {
-			f.remainingBytes -= f.grantedBytes
-			f.from.uplink.spareBytes -= f.grantedBytes
-			f.to.downlink.spareBytes -= f.grantedBytes
-			f.from.servedBytes += f.grantedBytes
-			if f.from.region != f.to.region {
-				s.crossRegionBytes += f.grantedBytes
+		s.shareResources()
+	}
+	for _, n := range s.nodes {
+		idleSeconds := n.replayLog(n.cpu.spareBytes / bytesPerCoreSecond)
+		n.usage.IdleTime += time.Duration(idleSeconds * float64(time.Second))
+		if !n.isRejoining && !n.isDead && n.info.Role == peer.Replica {
+			s.sourceSteps++
+			if idleSeconds < saturatedCores*step.Seconds() {
+				s.saturatedSteps++
 			}
+		}
+	}
+}
+
+func (s *simulation) shareResources() {
+	for _, f := range s.flows {
+		f.grantedBytes = f.remainingBytes
+		for _, used := range f.resources {
+			f.grantedBytes = max(0, min(f.grantedBytes, used.spareBytes/float64(used.flowCount)))
+		}
+	}
+	for _, f := range s.flows {
+		f.remainingBytes -= f.grantedBytes
+		for _, used := range f.resources {
+			used.spareBytes -= f.grantedBytes
+		}
+		f.from.servedBytes += f.grantedBytes
+		if f.from.region != f.to.region {
+			s.crossRegionBytes += f.grantedBytes
 		}
 	}
 }

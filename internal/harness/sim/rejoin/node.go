@@ -2,25 +2,29 @@ package rejoin
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
-	"github.com/hulvane/epilog/internal/replication/catchup"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+	"github.com/hulvane/epilog/internal/replication/catchup/receiver"
+	"github.com/hulvane/epilog/internal/replication/catchup/source"
 )
 
-// node models a store, a spool and an installer around a Core. Chunk i covers
-// the same key range in every checkpoint, and always differs between two.
+// node models a store, a spool and an installer around a Core and an Admission.
 type node struct {
 	simulation                     *simulation
 	info                           peer.Info
 	region                         int
-	bytesPerSecond                 float64
+	bytesPerSecond, coreCount      float64
 	checkpointDelay                time.Duration
 	isDead, isCorrupt, isRejoining bool
 
-	core *catchup.Core
+	core      *receiver.Core
+	admission *source.Admission
+	usage     source.Usage
 	// requests are the Core's unanswered actions.
 	requests  map[uint64]*request
 	contacted map[*node]bool
@@ -29,11 +33,17 @@ type node struct {
 	// follows the live log.
 	head      uint64
 	currentAt time.Duration
-	fetched   catchup.Spans
-	installer installer.Model
+	// replayedBlocks is the fraction of the next block that has been applied.
+	replayedBlocks float64
+	fetched        block.Spans
+	installer      installer.Model
+	// installed is the checkpoint that the node switched to, and polledAt when peers
+	// last asked for each checkpoint.
+	installed uint64
+	polledAt  map[uint64]time.Duration
 
-	uplink, downlink         link
-	servedBytes, queuedBytes float64
+	uplink, downlink, cpu resource
+	servedBytes           float64
 }
 
 func toPosition(sequence uint64) block.Position {
@@ -48,76 +58,114 @@ func (n *node) getHead() uint64 {
 }
 
 func (n *node) getCheckpointSequence() uint64 {
-	return n.simulation.findCheckpoint(n.getHead() - countBlocks(n.checkpointDelay))
+	return max(n.installed, n.simulation.findCheckpoint(n.getHead()-countBlocks(n.checkpointDelay)))
 }
 
-func (n *node) listLog() catchup.Spans {
-	retained := catchup.Span{
-		First: min(n.getHead()-countBlocks(retention), n.getCheckpointSequence()+1), Last: n.getHead(),
-	}
-	live := catchup.Span{First: startSequence, Last: n.simulation.getLiveSequence()}
-	if n.head == 0 {
-		return catchup.Spans{retained}
-	}
-	return catchup.MergeSpans(append([]catchup.Span{retained, live}, n.fetched...))
+// hasCheckpoint models the store's retention, which each poll extends.
+func (n *node) hasCheckpoint(sequence uint64) bool {
+	polledAt, wasPolled := n.polledAt[sequence]
+	return n.installed <= sequence && sequence <= n.getCheckpointSequence() &&
+		(n.getHead()-sequence < countBlocks(checkpointRetention) ||
+			wasPolled && n.simulation.now-polledAt < checkpointRetention)
 }
 
 func (n *node) hasChunk(sequence uint64, index int) bool {
-	return n.installer.ChunkSequences[index] == sequence || n.getCheckpointSequence() == sequence
+	return n.installer.HasChunk(sequence, index) || n.hasCheckpoint(sequence)
 }
 
-func (n *node) buildOffer(poll catchup.Request) catchup.Offer {
+func (n *node) listLog() block.Spans {
+	retained := block.Span{First: max(n.getHead()-countBlocks(logRetention), n.installed+1), Last: n.getHead()}
+	if n.head == 0 {
+		return block.Spans{retained}
+	}
+	live := block.Span{First: startSequence, Last: n.simulation.getLiveSequence()}
+	return block.MergeSpans(append([]block.Span{retained, live}, n.fetched...))
+}
+
+// replayLog applies spooled blocks for at most coreSeconds, and returns the unused time.
+func (n *node) replayLog(coreSeconds float64) float64 {
+	if n.head == 0 || n.isDead || n.installer.Target != 0 {
+		return coreSeconds
+	}
+	span, found := n.listLog().FindSpan(n.head + 1)
+	if !found {
+		return coreSeconds
+	}
+	const secondsPerBlock = blockSize / replayedBytesPerCoreSecond
+	usedSeconds := min(coreSeconds, float64(span.Last-n.head)*secondsPerBlock)
+	whole, fraction := math.Modf(n.replayedBlocks + usedSeconds/secondsPerBlock)
+	n.head, n.replayedBlocks = min(n.head+uint64(whole), span.Last), fraction
+	if n.head == n.simulation.getLiveSequence() {
+		n.head, n.currentAt = 0, n.simulation.now
+	}
+	return coreSeconds - usedSeconds
+}
+
+func (n *node) overridesServing(policy PeerServing) bool {
+	return n.head != 0 && n.simulation.PeerServing == policy
+}
+
+// getRateLimit also samples the usage when that is due.
+func (n *node) getRateLimit() float64 {
+	if now := n.simulation.now; n.admission.IsSampleDue(now) {
+		n.usage.SentBytes = uint64(n.servedBytes / linkEfficiency)
+		if n.overridesServing(ServeAlways) {
+			n.usage.IdleTime += time.Minute
+		}
+		n.admission.UpdateRate(now, n.usage)
+	}
+	return n.admission.GetRateLimit()
+}
+
+func (n *node) buildOffer(poll protocol.Request) protocol.Offer {
 	checkpoint := n.getCheckpointSequence()
-	offer := catchup.Offer{
-		Head: toPosition(n.getHead()), Log: n.listLog(), Checkpoint: n.simulation.summarizeCheckpoint(checkpoint),
+	offer := protocol.Offer{
+		Head: toPosition(n.getHead()), Log: n.listLog(),
+		Checkpoint: n.simulation.summarizeCheckpoint(max(checkpoint, n.installer.Target)),
+	}
+	if !n.overridesServing(ServeNever) {
+		offer.BytesPerSecond = n.admission.GetOfferedRate()
 	}
 	if first := max(poll.Span.First, offer.Log[0].First); first <= checkpoint {
 		offer.SkippedLogBytes = (checkpoint + 1 - first) * blockSize
 	}
-	if n.installer.Target > checkpoint {
-		offer.Checkpoint = n.simulation.summarizeCheckpoint(n.installer.Target)
+	polled, _ := installer.DecodeHash(poll.Hash)
+	isStored := n.hasCheckpoint(polled)
+	if isStored {
+		n.polledAt[polled] = n.simulation.now
 	}
 	offer.Chunks = n.installer.BuildBitmap(poll.Hash, func(sequence uint64, index int) bool {
-		return sequence == checkpoint || sequence == n.installer.ChunkSequences[index]
+		return isStored || n.installer.HasChunk(sequence, index)
 	})
 	return offer
 }
 
-func (n *node) describeInstallation() *catchup.Installation {
+func (n *node) describeInstallation() *receiver.Installation {
 	return n.installer.DescribeInstallation(n.simulation.summarizeCheckpoint)
 }
 
 // applyAction changes the node's disk for an action that succeeded.
-func (n *node) applyAction(action catchup.Action, result *catchup.Result) {
-	n.installer.ApplyRequest(action.Request)
-	switch action.Kind {
-	case catchup.FetchLog:
-		n.fetched = catchup.MergeSpans(append(n.fetched, catchup.Span{
-			First: action.Span.First, Last: action.Span.First + result.BlockCount - 1,
-		}))
-	case catchup.FetchCheckpoint, catchup.DropCheckpoints:
-		result.Installation = n.describeInstallation()
-	case catchup.Install:
-		span, _ := n.listLog().FindSpan(n.describeInstallation().OldestSequence + 1)
-		if !n.installer.IsComplete() || span.Last < n.installer.Target {
-			n.simulation.err = fmt.Errorf("%s installed checkpoint %d with a missing chunk or block", n.info.Name,
+func (n *node) applyAction(action receiver.Action, result *receiver.Result) {
+	n.installer.ApplyAction(action)
+	n.usage.ReceivedBytes += result.Bytes
+	if first := action.Request.Span.First; action.Request.Kind == protocol.FetchLog {
+		n.fetched = block.MergeSpans(append(n.fetched, block.Span{First: first, Last: first + result.BlockCount - 1}))
+	}
+	if action.Kind == receiver.Install {
+		if !n.installer.IsComplete() {
+			n.simulation.err = fmt.Errorf("%s installed checkpoint %d with a missing chunk", n.info.Name,
 				n.installer.Target)
 		}
-		n.head, n.installer.Target = span.Last, 0
+		n.head, n.installed, n.installer.Target = n.installer.Target, n.installer.Target, 0
 		n.simulation.installCount++
+	}
+	if action.ChangesInstallation() {
+		result.Installation = n.describeInstallation()
 	}
 }
 
-// advanceCore applies the spooled log, then performs the Core's actions.
 func (n *node) advanceCore() {
-	log := n.listLog()
-	if span, found := log.FindSpan(n.head); found {
-		n.head = span.Last
-		if n.head == n.simulation.getLiveSequence() {
-			n.head, n.currentAt = 0, n.simulation.now
-		}
-	}
-	n.core.SetLocalState(catchup.LocalState{Head: toPosition(n.getHead()), History: 1, Log: log})
+	n.core.SetLocalState(receiver.LocalState{Head: toPosition(n.getHead()), History: 1, Log: n.listLog()})
 	for _, action := range n.core.Advance(n.simulation.now) {
 		n.startAction(action)
 	}

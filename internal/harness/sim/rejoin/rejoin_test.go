@@ -2,18 +2,18 @@ package rejoin
 
 import (
 	"flag"
+	"fmt"
 	"testing"
 	"time"
 )
 
-var isFullSize = flag.Bool("full", false, "simulate 900 replicas and 3 GB, and measure each mechanism")
+var isFullSize = flag.Bool("full", false, "simulate 900 replicas and the reference data")
 
 func runScenario(t *testing.T, change func(*Scenario)) Report {
 	t.Helper()
 	scenario := NewReferenceScenario()
 	if !*isFullSize {
-		scenario.ReplicasPerRegion, scenario.RejoiningCount = 20, 20
-		scenario.ChunkCount, scenario.CheckpointAge = 300, time.Minute
+		scenario.ReplicasPerRegion, scenario.RejoiningCount, scenario.ChunkCount = 20, 40, 100
 	}
 	change(&scenario)
 	report, err := Run(scenario)
@@ -32,22 +32,45 @@ func TestRejoinSpreadsLoad(t *testing.T) {
 		change        func(*Scenario)
 	}{
 		{"snapshot", 1.5, func(*Scenario) {}},
-		{"within retention", 1.6, func(s *Scenario) { s.Outage = 8 * time.Minute }},
+		{"fast hosts", 1.5, func(s *Scenario) { s.CoreCount = 8 }},
+		{"log", 1.6, func(s *Scenario) { s.Outage = 90 * time.Second }},
 		{"one replica", 1.5, func(s *Scenario) { s.RejoiningCount = 1 }},
 		{"one replica after 20 s", 1.5, func(s *Scenario) { s.RejoiningCount, s.Outage = 1, 20*time.Second }},
 		{"busiest sources killed", 3, func(s *Scenario) { s.KillInterval = 3 * time.Second }},
 		{"receivers crash", 3, func(s *Scenario) { s.CrashInterval = 500 * time.Millisecond }},
 		{"corrupt and slow sources", 3, func(s *Scenario) { s.CorruptShare, s.SlowShare = 0.2, 0.2 }},
-		{"next checkpoint", 3, func(s *Scenario) { s.CheckpointInterval = s.CheckpointAge + time.Second }},
+		{"next checkpoint", 3, func(s *Scenario) { s.CheckpointAge = 5 * time.Second }},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
 			report := runScenario(t, test.change)
 			if float64(report.Last) > test.maxFloorRatio*float64(report.Floor) || report.MaxServed > 3 ||
-				report.VoterShare > 0.02 {
-				t.Errorf("expected at most %.1fx the floor, 3 downloads served by one node and 2%% by voters",
-					test.maxFloorRatio)
+				report.VoterShare > 0.02 || report.SaturatedShare > 0.01 {
+				t.Errorf("expected at most %.1fx the floor, 3 downloads served by one node, 2%% by voters, and "+
+					"sources saturated for 1%% of the time", test.maxFloorRatio)
+			}
+		})
+	}
+}
+
+// The default must be near the better fixed policy, whichever that is.
+func TestPeerServingSuitsOpenAndNarrowLinks(t *testing.T) {
+	for _, megabits := range []float64{0, 1000, 200} {
+		t.Run(fmt.Sprint(megabits, " Mbit"), func(t *testing.T) {
+			t.Parallel()
+			var last [3]time.Duration
+			for _, policy := range []PeerServing{ServeWithSpareCPU, ServeNever, ServeAlways} {
+				if policy == ServeNever && megabits == 200 && *isFullSize {
+					last[policy] = timeLimit // The link needs 90 minutes for a copy per receiver.
+					continue
+				}
+				last[policy] = runScenario(t, func(s *Scenario) {
+					s.RegionBytesPerSecond, s.PeerServing = megabits*1e6/8, policy
+				}).Last
+			}
+			if best := min(last[ServeNever], last[ServeAlways]); last[ServeWithSpareCPU] > best*5/4 {
+				t.Errorf("the default took %v, expected at most 1.25 times %v", last[ServeWithSpareCPU], best)
 			}
 		})
 	}
@@ -55,11 +78,10 @@ func TestRejoinSpreadsLoad(t *testing.T) {
 
 func TestTransferOutlastsRetentionAndCheckpoints(t *testing.T) {
 	report := runScenario(t, func(s *Scenario) {
-		s.ReplicasPerRegion, s.RejoiningCount, s.ChunkCount = 2, 1, 700
-		s.ReplicaBytesPerSecond, s.CheckpointAge, s.CheckpointInterval = 2.5e6, time.Minute, 2*time.Minute
+		s.ReplicasPerRegion, s.RejoiningCount, s.ChunkCount, s.ReplicaBytesPerSecond = 2, 1, 300, 2.2e6
 	})
-	if report.Last < retention || report.InstallCount != 1 {
-		t.Errorf("expected one installation that takes longer than %v", retention)
+	if report.Last < logRetention || report.InstallCount != 1 {
+		t.Errorf("expected one installation that takes longer than %v", logRetention)
 	}
 }
 
@@ -74,30 +96,5 @@ func TestSeedDeterminesReport(t *testing.T) {
 	change := func(s *Scenario) { s.ChunkCount, s.CorruptShare, s.CrashInterval = 30, 0.2, time.Second }
 	if first, second := runScenario(t, change), runScenario(t, change); first != second {
 		t.Error("two runs of one seed differ")
-	}
-}
-
-func TestMechanismsAlone(t *testing.T) {
-	if !*isFullSize {
-		t.Skip("needs -full")
-	}
-	for name, change := range map[string]func(*Scenario){
-		"none": func(s *Scenario) {
-			s.WithoutAdmission, s.WithoutPeerServing, s.WithoutReplicaSources = true, true, true
-		},
-		"only admission":          func(s *Scenario) { s.WithoutPeerServing, s.WithoutReplicaSources = true, true },
-		"only peer serving":       func(s *Scenario) { s.WithoutAdmission, s.WithoutReplicaSources = true, true },
-		"only replica sources":    func(s *Scenario) { s.WithoutAdmission, s.WithoutPeerServing = true, true },
-		"without admission":       func(s *Scenario) { s.WithoutAdmission = true },
-		"without replica sources": func(s *Scenario) { s.WithoutReplicaSources = true },
-		"without regions":         func(s *Scenario) { s.WithoutRegions = true },
-		"a tenth of the keys":     func(s *Scenario) { s.ChunkCount /= 10 },
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if report := runScenario(t, change); report.InstallCount != 300 {
-				t.Error("expected 300 installations")
-			}
-		})
 	}
 }

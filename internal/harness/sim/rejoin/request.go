@@ -2,119 +2,111 @@ package rejoin
 
 import (
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
-	"github.com/hulvane/epilog/internal/model/peer"
-	"github.com/hulvane/epilog/internal/replication/catchup"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+	"github.com/hulvane/epilog/internal/replication/catchup/receiver"
 )
 
 // request is an action in progress.
 type request struct {
-	catchup.Action
-	receiver   *node
+	receiver.Action
+	sender     *node
 	isAnswered bool
 }
 
 // deliverResult ends the request, unless it has ended.
-func (r *request) deliverResult(result catchup.Result) {
-	receiver := r.receiver
-	if r.isAnswered || receiver.isDead {
+func (r *request) deliverResult(result receiver.Result) {
+	sender := r.sender
+	if r.isAnswered || sender.isDead {
 		return
 	}
 	r.isAnswered, result.ID = true, r.ID
-	delete(receiver.requests, r.ID)
-	if result.Outcome == catchup.Succeeded {
-		receiver.applyAction(r.Action, &result)
+	delete(sender.requests, r.ID)
+	if result.Outcome == receiver.Succeeded {
+		sender.applyAction(r.Action, &result)
 	}
-	receiver.core.HandleResult(receiver.simulation.now, result)
-	receiver.advanceCore()
+	sender.core.HandleResult(sender.simulation.now, result)
+	sender.advanceCore()
 }
 
-func (r *request) reportUnreachable() { r.deliverResult(catchup.Result{Outcome: catchup.Unreachable}) }
+func (r *request) reportUnreachable() {
+	r.deliverResult(receiver.Result{Outcome: receiver.Unreachable})
+}
 
-func (n *node) startAction(action catchup.Action) {
+func (n *node) startAction(action receiver.Action) {
 	s := n.simulation
-	if action.Kind == catchup.Cancel {
+	if action.Kind == receiver.Cancel {
 		s.schedule(0, n.requests[action.ID].reportUnreachable)
 		return
 	}
-	started := &request{Action: action, receiver: n}
+	started := &request{Action: action, sender: n}
 	n.requests[action.ID] = started
-	source := s.nodesByName[action.Peer.Name]
-	if source == nil {
-		s.schedule(0, func() { started.deliverResult(catchup.Result{}) })
+	if action.Kind != receiver.SendRequest {
+		s.schedule(0, func() { started.deliverResult(receiver.Result{}) })
 		return
 	}
-	delay := getRoundTrip(n, source) / 2
-	if !n.contacted[source] {
-		n.contacted[source] = true
-		delay += getRoundTrip(n, source) // the handshake
+	asked := s.nodesByName[action.Peer.Name]
+	delay := getRoundTrip(n, asked) / 2
+	if !n.contacted[asked] {
+		n.contacted[asked] = true
+		delay += getRoundTrip(n, asked) // the handshake
 	}
-	s.schedule(delay, func() { source.serveRequest(started) })
-	if action.Kind == catchup.Poll {
-		s.schedule(catchup.PollTimeout, started.reportUnreachable)
+	s.schedule(delay, func() { asked.serveRequest(started) })
+	if action.Request.Kind == protocol.Poll {
+		s.schedule(receiver.PollTimeout, started.reportUnreachable)
 	}
 }
 
 func (n *node) serveRequest(served *request) {
-	s, roundTrip := n.simulation, getRoundTrip(n, served.receiver)
+	s, roundTrip := n.simulation, getRoundTrip(n, served.sender)
 	if n.isDead {
 		return
 	}
 	result := n.buildResult(served.Request)
 	respond := func() { s.schedule(roundTrip/2, func() { served.deliverResult(result) }) }
+	admission, size, needsAdmission := n.admission, int64(result.Bytes), served.Request.Kind != protocol.FetchCheckpoint
+	if size > 0 && needsAdmission && !admission.AdmitTransfer(size) {
+		result = receiver.Result{Outcome: receiver.Busy}
+	}
 	if result.Bytes == 0 {
 		respond()
 		return
 	}
-	response := &flow{from: n, to: served.receiver, remainingBytes: float64(result.Bytes), request: served}
-	release := func() {}
+	response := &flow{from: n, to: served.sender, remainingBytes: float64(size), request: served}
 	// Under loss, the end of a response needs one more round trip.
 	response.finish = func() {
-		s.schedule(roundTrip, release)
+		if needsAdmission {
+			s.schedule(roundTrip, func() { admission.ReleaseTransfer(size) })
+		}
 		if response.remainingBytes < 1 {
 			s.schedule(roundTrip, respond)
 		}
 	}
-	send := func() { s.flows = append(s.flows, response) }
-	if s.WithoutAdmission {
-		send()
-	} else if redirects, admitted := n.core.AdmitTransfer(s.now, served.receiver.info.Name); admitted {
-		release = n.core.ReleaseTransfer
-		s.schedule(n.core.PaceTransfer(s.now, int(result.Bytes)), send)
-	} else {
-		result = catchup.Result{Outcome: catchup.Busy, Redirects: redirects}
-		respond()
-	}
+	s.startFlow(response)
 }
 
-func (n *node) buildResult(served catchup.Request) (result catchup.Result) {
-	s := n.simulation
+func (n *node) buildResult(served protocol.Request) (result receiver.Result) {
 	sequence, index := installer.DecodeHash(served.Hash)
 	switch served.Kind {
-	case catchup.Poll:
-		isHidden := n.isRejoining && s.WithoutPeerServing ||
-			!n.isRejoining && n.info.Role == peer.Replica && s.WithoutReplicaSources
-		if !isHidden {
-			result.Offer = n.buildOffer(served)
+	case protocol.Poll:
+		return receiver.Result{Offer: n.buildOffer(served)}
+	case protocol.FetchCheckpoint:
+		if n.hasCheckpoint(sequence) || sequence == n.installer.Target {
+			result.Bytes = uint64(manifestSizePerChunk * n.simulation.ChunkCount)
 		}
-		return result
-	case catchup.FetchCheckpoint:
-		if sequence == n.getCheckpointSequence() || sequence == n.installer.Target {
-			result.Bytes = uint64(manifestEntrySize * s.ChunkCount)
-		}
-	case catchup.FetchChunk:
+	case protocol.FetchChunk:
 		if n.hasChunk(sequence, index) {
 			result.Bytes = chunkSize
 		}
-	case catchup.FetchLog:
+	case protocol.FetchLog:
 		if span, found := n.listLog().FindSpan(served.Span.First); found {
 			result.BlockCount = min(span.Last, served.Span.Last) + 1 - served.Span.First
 			result.Bytes = result.BlockCount * blockSize
 		}
 	}
 	if result.Bytes == 0 {
-		result.Outcome = catchup.Unavailable
+		result.Outcome = receiver.Unavailable
 	} else if n.isCorrupt {
-		result.Outcome = catchup.Invalid
+		result.Outcome = receiver.Invalid
 	}
 	return result
 }

@@ -1,11 +1,22 @@
-// Package rejoin simulates a mass rejoin on the production catchup.Core. The
-// network is a flow model with fair sharing of each node's link. CPU, disk and
-// congestion-control ramp-up are not modeled, so its times are no speed claim.
+// Package rejoin simulates a mass rejoin on the production receiver.Core and
+// source.Admission. It is a flow model: responses share each node's link and CPU, and
+// the link into each region, fairly. Disks and the ramp-up of congestion control are
+// not modeled, so its times compare designs and are no speed claim.
 package rejoin
 
 import (
 	"fmt"
 	"time"
+)
+
+// PeerServing says when receivers serve each other.
+type PeerServing int
+
+// The other policies replace the production rule from outside, to measure it.
+const (
+	ServeWithSpareCPU PeerServing = iota
+	ServeNever
+	ServeAlways
 )
 
 // Scenario describes a fleet, its outage and the faults during the rejoin.
@@ -17,11 +28,16 @@ type Scenario struct {
 	// Outage is how far behind they are. Sources keep ten minutes of log.
 	Outage time.Duration
 	// CheckpointAge is the age of the newest checkpoint at time zero. The next
-	// follows at CheckpointInterval, and each node writes it up to 30 s later.
+	// follows at CheckpointInterval, and each node writes it up to 15 s later.
 	CheckpointAge, CheckpointInterval time.Duration
 	ChunkCount                        int
 	// ReplicaBytesPerSecond is the link rate in each direction. Voters have five times that.
 	ReplicaBytesPerSecond float64
+	// RegionBytesPerSecond, if not zero, is the rate of the one link into each region.
+	RegionBytesPerSecond float64
+	// CoreCount is each replica's CPU, in slow cores. Hosts differ from it by up to 30%.
+	CoreCount   float64
+	PeerServing PeerServing
 
 	// KillInterval, if not zero, kills the busiest source that often, ten times,
 	// and a voter with the first.
@@ -31,18 +47,15 @@ type Scenario struct {
 	// CorruptShare of the current replicas send invalid data. SlowShare of them
 	// have a hundredth of the configured link rate.
 	CorruptShare, SlowShare float64
-
-	// These remove one mechanism each, from outside the Core, to measure it.
-	WithoutAdmission, WithoutPeerServing, WithoutReplicaSources, WithoutRegions bool
 }
 
-// NewReferenceScenario returns two of six regions, 40 minutes behind, with a
-// snapshot of 3 GB that compresses to 1 GB.
+// NewReferenceScenario returns two of six regions of one-core hosts, 40 minutes behind,
+// with a snapshot of 750 MB.
 func NewReferenceScenario() Scenario {
 	return Scenario{
 		Seed: 1, ReplicasPerRegion: 150, RejoiningCount: 300, Outage: 40 * time.Minute,
-		CheckpointAge: 5 * time.Minute, CheckpointInterval: 10 * time.Minute, ChunkCount: 1000,
-		ReplicaBytesPerSecond: 25e6,
+		CheckpointAge: 40 * time.Second, CheckpointInterval: time.Minute, ChunkCount: 300,
+		ReplicaBytesPerSecond: 25e6, CoreCount: 1,
 	}
 }
 
@@ -50,22 +63,23 @@ func NewReferenceScenario() Scenario {
 type Report struct {
 	// Median and Last are the times until the surviving receivers were current.
 	Median, Last time.Duration
-	// Floor is one download at the raw link rate: the missing log, or the snapshot
-	// and the log after it, whichever is smaller.
+	// Floor is what the slowest receiver's link, its region's link or its CPU, with replay,
+	// needs for one download. A download is the missing log, or the snapshot and
+	// the log after it, whichever is smaller.
 	Floor time.Duration
 	// MaxServed is the most that a node served, and RegionCopies what entered each
 	// rejoining region, both in such downloads.
 	MaxServed, RegionCopies float64
 	// VoterShare is the voters' part of all bytes served.
 	VoterShare float64
-	// MaxQueue is the longest backlog on any uplink, in seconds of its link rate.
-	MaxQueue     time.Duration
-	InstallCount int
+	// SaturatedShare is the part of the current replicas' time with under a tenth of a core idle.
+	SaturatedShare float64
+	InstallCount   int
 }
 
 func (r Report) String() string {
 	return fmt.Sprintf("last %.1f s (%.2fx floor), median %.1f s, max served %.2f, copies per region %.1f, voters "+
-		"%.2f%%, max queue %.2f s, installs %d",
+		"%.2f%%, sources saturated %.2f%%, installs %d",
 		r.Last.Seconds(), float64(r.Last)/float64(r.Floor), r.Median.Seconds(), r.MaxServed, r.RegionCopies,
-		100*r.VoterShare, r.MaxQueue.Seconds(), r.InstallCount)
+		100*r.VoterShare, 100*r.SaturatedShare, r.InstallCount)
 }

@@ -3,6 +3,7 @@ package rejoin
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -10,22 +11,25 @@ import (
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
 	"github.com/hulvane/epilog/internal/model/peer"
-	"github.com/hulvane/epilog/internal/replication/catchup"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+	"github.com/hulvane/epilog/internal/replication/catchup/receiver"
+	"github.com/hulvane/epilog/internal/replication/catchup/source"
 )
 
-// The reference load. Sizes are compressed, except rawChunkSize.
+// The reference load of a large fleet.
 const (
-	blocksPerSecond    = 200
-	blockSize          = 3500
-	liveBytesPerSecond = 1.7 * blocksPerSecond * blockSize
-	chunkSize          = 1_000_000
-	rawChunkSize       = 3 * chunkSize
-	manifestEntrySize  = 100
-	retention          = 10 * time.Minute
-	maxCheckpointDelay = 30 * time.Second
-	startSequence      = 10_000_000
-	killCount          = 10
-	timeLimit          = 2 * time.Hour
+	blocksPerSecond      = 50
+	blockSize            = 12_000
+	liveBytesPerSecond   = 1.7 * blocksPerSecond * blockSize
+	chunkSize            = 2_500_000
+	manifestSizePerChunk = 300
+	logRetention         = 10 * time.Minute
+	checkpointRetention  = 5 * time.Minute
+	maxCheckpointDelay   = 15 * time.Second
+	voterCoreCount       = 4
+	startSequence        = 10_000_000
+	killCount            = 10
+	timeLimit            = time.Hour
 )
 
 type simulation struct {
@@ -37,12 +41,14 @@ type simulation struct {
 	nodesByName map[string]*node
 	peers       []peer.Info
 	// events is keyed by multiples of step.
-	events map[time.Duration][]func()
-	flows  []*flow
+	events      map[time.Duration][]func()
+	flows       []*flow
+	regionLinks [simnet.RegionCount]resource
 
-	crossRegionBytes, maxQueueSeconds float64
-	installCount                      int
-	err                               error
+	crossRegionBytes            float64
+	sourceSteps, saturatedSteps int
+	installCount                int
+	err                         error
 }
 
 // Run simulates the scenario until every surviving receiver is current. It
@@ -53,16 +59,15 @@ func Run(scenario Scenario) (Report, error) {
 		nodesByName: map[string]*node{}, events: map[time.Duration][]func(){},
 	}
 	s.createFleet()
-	for isBehind := func(n *node) bool {
-		return n.head != 0 && !n.isDead
-	}; slices.ContainsFunc(s.receivers, isBehind); s.now += step {
+	isBehind := func(n *node) bool { return n.head != 0 && !n.isDead }
+	for ; slices.ContainsFunc(s.receivers, isBehind); s.now += step {
 		if s.now > timeLimit {
 			return Report{}, fmt.Errorf("seed %d: receivers are still behind after %v", s.Seed, timeLimit)
 		}
 		s.injectFaults()
-		for i, receiver := range s.receivers {
-			if isBehind(receiver) && (s.now+time.Duration(i)*step)%catchup.TickInterval == 0 {
-				receiver.advanceCore()
+		for i, advanced := range s.receivers {
+			if isBehind(advanced) && (s.now+time.Duration(i)*step)%receiver.TickInterval == 0 {
+				advanced.advanceCore()
 			}
 		}
 		s.advanceFlows()
@@ -92,16 +97,17 @@ func (s *simulation) findCheckpoint(sequence uint64) uint64 {
 	return sequence - (sequence-phase)%interval
 }
 
-func (s *simulation) summarizeCheckpoint(sequence uint64) catchup.CheckpointSummary {
-	return catchup.CheckpointSummary{
+func (s *simulation) summarizeCheckpoint(sequence uint64) protocol.CheckpointSummary {
+	return protocol.CheckpointSummary{
 		Position: toPosition(sequence), ManifestHash: installer.EncodeHash(sequence, 0),
-		Size: uint64(s.ChunkCount) * rawChunkSize,
+		Size: uint64(s.ChunkCount) * chunkSize,
 	}
 }
 
 func (s *simulation) createFleet() {
 	for _, region := range []int{0, 0, 1, 1, 2} {
-		s.addNode(peer.Voter, region).bytesPerSecond *= 5
+		voter := s.addNode(peer.Voter, region)
+		voter.bytesPerSecond, voter.coreCount = 5*voter.bytesPerSecond, max(voter.coreCount, voterCoreCount)
 	}
 	replicaCount := s.ReplicasPerRegion * simnet.RegionCount
 	for i := range replicaCount {
@@ -127,11 +133,11 @@ func (s *simulation) addNode(role peer.Role, region int) *node {
 		bytesPerSecond:  s.ReplicaBytesPerSecond,
 		checkpointDelay: time.Duration(s.random.Int64N(int64(maxCheckpointDelay))),
 		installer:       installer.New(s.ChunkCount),
+		coreCount:       s.CoreCount * (0.7 + 0.6*s.random.Float64()),
+		polledAt:        map[uint64]time.Duration{},
+		usage:           source.Usage{IdleTime: 1},
 	}
 	added.info.Region = fmt.Sprint(region)
-	if s.WithoutRegions {
-		added.info.Region = ""
-	}
 	s.nodes, s.peers, s.nodesByName[added.info.Name] = append(s.nodes, added), append(s.peers, added.info), added
 	return added
 }
@@ -142,7 +148,9 @@ func (s *simulation) startCore(n *node) {
 		abandoned.isAnswered = true
 	}
 	n.requests, n.contacted = map[uint64]*request{}, map[*node]bool{}
-	n.core = catchup.NewCore(n.info, max(n.bytesPerSecond, s.ReplicaBytesPerSecond), s.random)
+	configuredRate := max(n.bytesPerSecond, s.ReplicaBytesPerSecond)
+	n.core = receiver.NewCore(n.info, configuredRate, s.random)
+	n.admission = source.NewAdmission(n.info.Role, configuredRate, n.usage)
 	if n.isRejoining {
 		n.core.SetPeers(s.peers)
 		n.core.SetInstallation(n.describeInstallation())
@@ -161,15 +169,20 @@ func (s *simulation) injectFaults() {
 }
 
 func (s *simulation) buildReport() Report {
-	download := float64(uint64(s.ChunkCount)*chunkSize + countBlocks(s.CheckpointAge)*blockSize)
-	if s.Outage < retention {
-		download = min(download, float64(countBlocks(s.Outage)*blockSize))
+	logSize := float64(countBlocks(s.CheckpointAge) * blockSize)
+	download := float64(s.ChunkCount*chunkSize) + logSize
+	if wholeLogSize := float64(countBlocks(s.Outage) * blockSize); s.Outage < logRetention && wholeLogSize < download {
+		logSize, download = wholeLogSize, wholeLogSize
 	}
 	regionCount := (s.RejoiningCount + s.ReplicasPerRegion - 1) / s.ReplicasPerRegion
+	slowest := slices.MinFunc(s.receivers, func(a, b *node) int { return cmp.Compare(a.coreCount, b.coreCount) })
+	linkRate := getSpareRate(min(s.ReplicaBytesPerSecond, cmp.Or(s.RegionBytesPerSecond, math.Inf(1))))
+	coreSeconds := download/bytesPerCoreSecond + logSize/replayedBytesPerCoreSecond
 	report := Report{
-		Floor:        time.Duration(download / s.ReplicaBytesPerSecond * float64(time.Second)),
-		RegionCopies: s.crossRegionBytes / download / float64(regionCount),
-		MaxQueue:     time.Duration(s.maxQueueSeconds * float64(time.Second)), InstallCount: s.installCount,
+		Floor: time.Duration(
+			max(download/linkRate, coreSeconds/(slowest.coreCount-behindCores)) * float64(time.Second)),
+		RegionCopies:   s.crossRegionBytes / download / float64(regionCount),
+		SaturatedShare: float64(s.saturatedSteps) / float64(max(s.sourceSteps, 1)), InstallCount: s.installCount,
 	}
 	var (
 		totalBytes, voterBytes float64

@@ -1,4 +1,4 @@
-package catchup
+package applier
 
 import (
 	"errors"
@@ -15,16 +15,12 @@ import (
 	"github.com/hulvane/epilog/internal/store/blocklog"
 )
 
-const (
-	// maxSpoolSize holds over an hour of the reference load.
-	maxSpoolSize = 4 << 30
-	// maxRunCount bounds the open files.
-	maxRunCount = 2048
-)
+// maxSegmentCount bounds the open files.
+const maxSegmentCount = 2048
 
-// run is a range of consecutive blocks in its own block log.
-type run struct {
-	span      Span
+// spoolSegment is a range of consecutive blocks in its own block log.
+type spoolSegment struct {
+	span      block.Span
 	directory string
 	log       *blocklog.Log
 }
@@ -38,35 +34,35 @@ type spool struct {
 
 	mutex   sync.Mutex
 	history uint64
-	// runs are ascending, disjoint and not empty.
-	runs []*run
+	// segments are ascending, disjoint and not empty.
+	segments []*spoolSegment
 }
 
 // spoolState is a spool's content at one instant.
 type spoolState struct {
 	history uint64
-	spans   []Span
+	spans   []block.Span
 	size    int64
 	isFull  bool
 }
 
-// openSpool keeps the readable runs of the highest history and removes the rest.
-func openSpool(directory string) (*spool, error) {
+// openSpool keeps the readable segments of the highest history and removes the rest.
+func openSpool(directory string, maxSize int64) (*spool, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(directory)
-	s := &spool{directory: directory, maxSize: maxSpoolSize}
+	s := &spool{directory: directory, maxSize: maxSize}
 	for _, entry := range entries {
-		found := &run{directory: filepath.Join(directory, entry.Name())}
-		if !s.recoverRun(found) {
-			removeRuns(found)
+		found := &spoolSegment{directory: filepath.Join(directory, entry.Name())}
+		if !s.recoverSegment(found) {
+			removeSegments(found)
 		}
 	}
 	return s, err
 }
 
-func (s *spool) recoverRun(found *run) (isKept bool) {
+func (s *spool) recoverSegment(found *spoolSegment) (isKept bool) {
 	var err error
 	if found.log, err = blocklog.Open(found.directory); err != nil {
 		return false
@@ -76,27 +72,27 @@ func (s *spool) recoverRun(found *run) (isKept bool) {
 	if !hasBlocks || !s.raiseHistory(first.History) {
 		return false
 	}
-	index := s.searchRuns(first.Sequence)
-	if index < len(s.runs) && s.runs[index].span.First <= last.Sequence {
+	index := s.searchSegments(first.Sequence)
+	if index < len(s.segments) && s.segments[index].span.First <= last.Sequence {
 		return false // It overlaps, because blocks that were trimmed have reappeared.
 	}
-	found.span = Span{first.Sequence, last.Sequence}
-	s.runs = slices.Insert(s.runs, index, found)
+	found.span = block.Span{First: first.Sequence, Last: last.Sequence}
+	s.segments = slices.Insert(s.segments, index, found)
 	return true
 }
 
 // raiseHistory empties the spool for a higher history, and returns false for a lower one.
 func (s *spool) raiseHistory(history uint64) bool {
 	if history > s.history {
-		removeRuns(s.runs...)
-		s.history, s.runs = history, nil
+		removeSegments(s.segments...)
+		s.history, s.segments = history, nil
 	}
 	return history == s.history
 }
 
-// searchRuns returns the index of the first run that ends at or after sequence.
-func (s *spool) searchRuns(sequence uint64) int {
-	return sort.Search(len(s.runs), func(i int) bool { return s.runs[i].span.Last >= sequence })
+// searchSegments returns the index of the first segment that ends at or after sequence.
+func (s *spool) searchSegments(sequence uint64) int {
+	return sort.Search(len(s.segments), func(i int) bool { return s.segments[i].span.Last >= sequence })
 }
 
 // addBlock ignores a block that is held or of a lower history.
@@ -106,58 +102,58 @@ func (s *spool) addBlock(added *block.Block) (err error) {
 	if !s.raiseHistory(added.History) {
 		return nil
 	}
-	index := s.searchRuns(added.Sequence)
-	if index < len(s.runs) && s.runs[index].span.First <= added.Sequence {
+	index := s.searchSegments(added.Sequence)
+	if index < len(s.segments) && s.segments[index].span.First <= added.Sequence {
 		return nil
 	}
-	if index > 0 && s.runs[index-1].span.Last+1 == added.Sequence {
-		if err = s.runs[index-1].log.Append(added); err == nil {
-			s.runs[index-1].span.Last++
+	if index > 0 && s.segments[index-1].span.Last+1 == added.Sequence {
+		if err = s.segments[index-1].log.Append(added); err == nil {
+			s.segments[index-1].span.Last++
 		}
 		return err
 	}
-	created := &run{span: Span{added.Sequence, added.Sequence}}
-	if created.directory, err = os.MkdirTemp(s.directory, "run"); err != nil {
+	created := &spoolSegment{span: block.Span{First: added.Sequence, Last: added.Sequence}}
+	if created.directory, err = os.MkdirTemp(s.directory, "segment"); err != nil {
 		return err
 	}
 	if created.log, err = blocklog.Open(created.directory); err == nil {
 		err = created.log.Append(added)
 	}
 	if err != nil {
-		removeRuns(created)
+		removeSegments(created)
 		return err
 	}
-	s.runs = slices.Insert(s.runs, index, created)
+	s.segments = slices.Insert(s.segments, index, created)
 	return nil
 }
 
-// ReadBlocks implements store.BlockSource. It returns blocklog.ErrCompacted if
-// block from is not held. It drops an unreadable run, which is then fetched again.
-func (s *spool) ReadBlocks(from uint64, maxBytes int) ([]*block.Block, error) {
-	found := s.findRun(from)
+// readBlocks returns blocklog.ErrCompacted if
+// block from is not held. It drops an unreadable segment, which is then fetched again.
+func (s *spool) readBlocks(from uint64, maxBytes int) ([]*block.Block, error) {
+	found := s.findSegment(from)
 	if found == nil {
 		return nil, fmt.Errorf("read spooled block %d: %w", from, blocklog.ErrCompacted)
 	}
 	blocks, err := found.log.ReadBlocks(from, maxBytes)
 	if err != nil && !errors.Is(err, blocklog.ErrCompacted) {
-		s.dropRuns(func(candidate *run) bool { return candidate == found })
+		s.dropSegments(func(candidate *spoolSegment) bool { return candidate == found })
 	}
 	return blocks, err
 }
 
-func (s *spool) findRun(sequence uint64) *run {
+func (s *spool) findSegment(sequence uint64) *spoolSegment {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index := s.searchRuns(sequence); index < len(s.runs) && s.runs[index].span.First <= sequence {
-		return s.runs[index]
+	if index := s.searchSegments(sequence); index < len(s.segments) && s.segments[index].span.First <= sequence {
+		return s.segments[index]
 	}
 	return nil
 }
 
 // trimThrough drops the blocks at or before position.
 func (s *spool) trimThrough(position block.Position) {
-	var partial *run
-	s.dropRuns(func(candidate *run) bool {
+	var partial *spoolSegment
+	s.dropSegments(func(candidate *spoolSegment) bool {
 		if position.Compare(block.Position{History: s.history, Sequence: candidate.span.Last}) >= 0 {
 			return true
 		}
@@ -171,11 +167,11 @@ func (s *spool) trimThrough(position block.Position) {
 	}
 }
 
-// dropRuns calls predicate under the mutex, and removes files outside it.
-func (s *spool) dropRuns(predicate func(*run) bool) {
-	var dropped []*run
+// dropSegments calls predicate under the mutex, and removes files outside it.
+func (s *spool) dropSegments(predicate func(*spoolSegment) bool) {
+	var dropped []*spoolSegment
 	s.mutex.Lock()
-	s.runs = slices.DeleteFunc(s.runs, func(candidate *run) bool {
+	s.segments = slices.DeleteFunc(s.segments, func(candidate *spoolSegment) bool {
 		isDropped := predicate(candidate)
 		if isDropped {
 			dropped = append(dropped, candidate)
@@ -183,12 +179,12 @@ func (s *spool) dropRuns(predicate func(*run) bool) {
 		return isDropped
 	})
 	s.mutex.Unlock()
-	removeRuns(dropped...)
+	removeSegments(dropped...)
 }
 
-// removeRuns ignores errors: the next start trims or removes what remains.
-func removeRuns(runs ...*run) {
-	for _, removed := range runs {
+// removeSegments ignores errors: the next start trims or removes what remains.
+func removeSegments(segments ...*spoolSegment) {
+	for _, removed := range segments {
 		if removed.log != nil {
 			_ = removed.log.Close()
 		}
@@ -196,22 +192,28 @@ func removeRuns(runs ...*run) {
 	}
 }
 
+func (s *spool) isEmpty() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.segments) == 0
+}
+
 func (s *spool) getState() spoolState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	state := spoolState{history: s.history}
-	for _, held := range s.runs {
+	for _, held := range s.segments {
 		state.spans = append(state.spans, held.span)
 		state.size += held.log.SizeFrom(0)
 	}
-	state.isFull = state.size >= s.maxSize || len(s.runs) >= maxRunCount
+	state.isFull = state.size >= s.maxSize || len(s.segments) >= maxSegmentCount
 	return state
 }
 
 func (s *spool) close() (err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, closed := range s.runs {
+	for _, closed := range s.segments {
 		err = errors.Join(err, closed.log.Close())
 	}
 	return err

@@ -1,6 +1,9 @@
-package catchup
+package receiver
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Phase is the current step of a catch-up.
 type Phase string
@@ -14,7 +17,7 @@ const (
 	PhaseReplaying   Phase = "replaying"
 )
 
-// Progress describes the catch-up in progress. Bytes are compressed, as transferred.
+// Progress describes the catch-up in progress. Bytes are counted as transferred.
 type Progress struct {
 	Phase Phase
 	// TotalBytes is an estimate that improves as data arrives.
@@ -31,30 +34,30 @@ const (
 	// rateSampleWeight averages the rate over about three seconds.
 	rateSampleWeight = 0.2
 	// assumedBlockSize estimates the log before any is received.
-	assumedBlockSize = 4 << 10
+	assumedBlockSize = 8 << 10
 )
 
-// volume relates received bytes to the units they carried: blocks, or uncompressed bytes.
-type volume struct{ bytes, units uint64 }
+// byteRatio relates received bytes to the units they carried: blocks, or chunk bytes.
+type byteRatio struct{ bytes, units uint64 }
 
-func (v *volume) add(bytes, units uint64) { v.bytes, v.units = v.bytes+bytes, v.units+units }
+func (r *byteRatio) add(bytes, units uint64) { r.bytes, r.units = r.bytes+bytes, r.units+units }
 
-func (v *volume) estimateBytes(units uint64, assumedBytesPerUnit float64) float64 {
-	if v.units == 0 {
+func (r *byteRatio) estimateBytes(units uint64, assumedBytesPerUnit float64) float64 {
+	if r.units == 0 {
 		return float64(units) * assumedBytesPerUnit
 	}
-	return float64(units) * float64(v.bytes) / float64(v.units)
+	return float64(units) * float64(r.bytes) / float64(r.units)
 }
 
-// meter measures one attempt's transfers.
-type meter struct {
-	log, chunks    volume
+// progressMeter measures one attempt's transfers.
+type progressMeter struct {
+	log, chunks    byteRatio
 	sampledAt      time.Duration
 	sampledBytes   uint64
 	bytesPerSecond float64
 }
 
-func (m *meter) sampleRate(now time.Duration) {
+func (m *progressMeter) sampleRate(now time.Duration) {
 	if now-m.sampledAt < rateSampleInterval {
 		return
 	}
@@ -73,19 +76,19 @@ func (c *Core) Progress() Progress {
 		return Progress{Phase: PhaseIdle}
 	}
 	var blockCount, chunkBytes uint64
-	for _, gap := range c.gaps {
+	for _, gap := range c.missing.gaps {
 		blockCount += gap.CountBlocks()
 	}
-	for _, missing := range c.chunks {
-		chunkBytes += c.installation.Chunks[missing.key.number].Size
+	for _, missing := range slices.Concat(c.missing.chunks, c.missing.repairs) {
+		chunkBytes += missing.chunk.Size
 	}
 	measured := &c.attempt.meter
 	missingBytes := measured.log.estimateBytes(blockCount, assumedBlockSize) +
-		measured.chunks.estimateBytes(chunkBytes, 1.0/assumedCompressionRatio)
+		measured.chunks.estimateBytes(chunkBytes, 1)
 	progress := Progress{
 		Phase: c.getPhase(), ReceivedBytes: measured.log.bytes + measured.chunks.bytes,
 		BytesPerSecond: measured.bytesPerSecond,
-		SourceCount:    c.sources.selectSlots(func(s *source) bool { return s.transferCount > 0 }).count(),
+		SourceCount:    c.sources.selectSlots(func(s *source) bool { return s.flow.pendingCount > 0 }).count(),
 	}
 	progress.TotalBytes = progress.ReceivedBytes + uint64(missingBytes)
 	// A stalled transfer's rate decays towards zero, and its estimate means nothing.
@@ -100,9 +103,9 @@ func (c *Core) getPhase() Phase {
 	switch {
 	case c.control.Kind == Install:
 		return PhaseInstalling
-	case c.installation != nil:
+	case c.installation != nil || len(c.missing.repairs) > 0:
 		return PhaseDownloading
-	case c.needsSnapshot() || len(c.pieces) > 0 && c.pieces[0].holders == 0:
+	case c.needsSnapshot() || len(c.missing.pieces) > 0 && c.missing.pieces[0].holders == 0:
 		return PhaseSearching
 	default:
 		return PhaseReplaying

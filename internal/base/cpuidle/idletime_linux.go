@@ -1,4 +1,4 @@
-package catchup
+package cpuidle
 
 import (
 	"fmt"
@@ -10,7 +10,7 @@ import (
 )
 
 // ReadIdleTime returns the total idle time of the cores that this process may use,
-// or zero if that is unknown.
+// or zero if that is unknown. Time in processes of lowered priority counts as idle.
 func ReadIdleTime() (total time.Duration) {
 	const tick = 10 * time.Millisecond // USER_HZ
 	var allowed unix.CPUSet
@@ -23,7 +23,7 @@ func ReadIdleTime() (total time.Duration) {
 			break
 		}
 		if allowed.IsSet(core) {
-			total += time.Duration(idle) * tick
+			total += time.Duration(idle+nice) * tick
 		}
 	}
 	return total

@@ -1,6 +1,6 @@
 //go:build !linux
 
-package catchup
+package cpuidle
 
 import "time"
 

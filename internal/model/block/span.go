@@ -1,4 +1,4 @@
-package catchup
+package block
 
 import (
 	"cmp"
@@ -38,8 +38,8 @@ func (s Spans) FindSpan(sequence uint64) (Span, bool) {
 	return s[index], true
 }
 
-// listGaps returns the parts of required that s lacks.
-func (s Spans) listGaps(required Span) (gaps Spans) {
+// ListGaps returns the parts of required that s lacks.
+func (s Spans) ListGaps(required Span) (gaps Spans) {
 	next := required.First
 	for _, span := range s {
 		if span.First > next && next <= required.Last {
@@ -53,22 +53,10 @@ func (s Spans) listGaps(required Span) (gaps Spans) {
 	return gaps
 }
 
-// getLast returns the highest span, or the zero Span.
-func (s Spans) getLast() Span {
+// GetLast returns the highest span, or the zero Span.
+func (s Spans) GetLast() Span {
 	if len(s) == 0 {
 		return Span{}
 	}
 	return s[len(s)-1]
 }
-
-// Bitmap is a set of chunk indexes.
-type Bitmap []byte
-
-// NewBitmap returns an empty set with room for count indexes.
-func NewBitmap(count int) Bitmap { return make(Bitmap, (count+7)/8) }
-
-// Add inserts index.
-func (b Bitmap) Add(index int) { b[index/8] |= 1 << (index % 8) }
-
-// Contains reports whether index is in the set.
-func (b Bitmap) Contains(index int) bool { return index/8 < len(b) && b[index/8]&(1<<(index%8)) != 0 }

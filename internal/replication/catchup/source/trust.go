@@ -1,4 +1,4 @@
-package catchup
+package source
 
 import (
 	"sync"
@@ -20,15 +20,15 @@ type trustCache struct {
 // FindLastUntrustedBlock returns the position of the newest block in the store's
 // log whose signature no longer verifies, as after a rotation of the authority,
 // or the zero Position. Peers accept only the log and the checkpoints after it.
-func (r *Runner) FindLastUntrustedBlock() block.Position {
-	r.trust.mutex.Lock()
-	defer r.trust.mutex.Unlock()
-	if source := r.config.Store; time.Since(r.trust.refreshedAt) >= trustRefreshInterval {
-		r.trust.lastUntrusted = r.searchUntrustedBlock(r.readSignature(source.FirstSequence()),
-			r.readSignature(source.Head().Sequence))
-		r.trust.refreshedAt = time.Now()
+func (s *Server) FindLastUntrustedBlock() block.Position {
+	s.trust.mutex.Lock()
+	defer s.trust.mutex.Unlock()
+	if stored := s.config.Store; time.Since(s.trust.refreshedAt) >= trustRefreshInterval {
+		s.trust.lastUntrusted = s.searchUntrustedBlock(s.readSignature(stored.FirstSequence()),
+			s.readSignature(stored.Head().Sequence))
+		s.trust.refreshedAt = time.Now()
 	}
-	return r.trust.lastUntrusted
+	return s.trust.lastUntrusted
 }
 
 // signatureSample describes one block. Its term is 0 if the block is unreadable.
@@ -38,31 +38,31 @@ type signatureSample struct {
 	isUntrusted bool
 }
 
-func (r *Runner) readSignature(sequence uint64) signatureSample {
-	blocks, err := r.config.Store.ReadBlocks(sequence, 1)
+func (s *Server) readSignature(sequence uint64) signatureSample {
+	blocks, err := s.config.Store.ReadBlocks(sequence, 1)
 	if err != nil || len(blocks) == 0 {
 		return signatureSample{position: block.Position{Sequence: sequence}}
 	}
 	return signatureSample{
-		position: blocks[0].Position(), term: blocks[0].Term, isUntrusted: blocks[0].Verify(r.config.Verifier) != nil,
+		position: blocks[0].Position(), term: blocks[0].Term, isUntrusted: blocks[0].Verify(s.config.Verifier) != nil,
 	}
 }
 
 // searchUntrustedBlock bisects the log from first to last. One voter signs a whole
 // term and never returns to an earlier authority, so the blocks between two
 // trusted ones of a term are trusted too.
-func (r *Runner) searchUntrustedBlock(first, last signatureSample) block.Position {
+func (s *Server) searchUntrustedBlock(first, last signatureSample) block.Position {
 	switch {
 	case last.isUntrusted:
 		return last.position
 	case first.term == last.term && !first.isUntrusted:
 		return block.Position{}
 	case first.position.Sequence+1 >= last.position.Sequence:
-		return r.searchUntrustedBlock(first, first)
+		return s.searchUntrustedBlock(first, first)
 	}
-	middle := r.readSignature((first.position.Sequence + last.position.Sequence) / 2)
-	if found := r.searchUntrustedBlock(middle, last); found != (block.Position{}) {
+	middle := s.readSignature((first.position.Sequence + last.position.Sequence) / 2)
+	if found := s.searchUntrustedBlock(middle, last); found != (block.Position{}) {
 		return found
 	}
-	return r.searchUntrustedBlock(first, middle)
+	return s.searchUntrustedBlock(first, middle)
 }

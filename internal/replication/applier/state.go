@@ -1,0 +1,66 @@
+package applier
+
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+// State is what the store and the spool hold together.
+type State struct {
+	// Head is the store's applied position.
+	Head block.Position
+	// History is the highest one seen in a verified block, and at least Head's.
+	History uint64
+	// Log is the blocks of History on disk, applied or spooled.
+	Log         block.Spans
+	IsSpoolFull bool
+	// LiveDelay is the local time at which the last live block was spooled, minus its leader's time.
+	LiveDelay time.Duration
+}
+
+// GetState returns the current State.
+func (a *Applier) GetState() State {
+	// The spool is read first, so a block that moves to the store is never missed.
+	spooled, applied := a.spool.getState(), a.config.Store
+	state := State{Head: applied.Head(), IsSpoolFull: spooled.isFull, LiveDelay: time.Duration(a.liveDelay.Load())}
+	state.History = max(state.Head.History, spooled.history)
+	if spooled.history == state.History {
+		state.Log = spooled.spans
+	}
+	if state.Head.History == state.History {
+		state.Log = append(state.Log, block.Span{
+			First: max(applied.FirstSequence(), a.unreadableSequence.Load()+1), Last: state.Head.Sequence,
+		})
+	}
+	state.Log = block.MergeSpans(state.Log)
+	return state
+}
+
+// ReadBlocks returns consecutive blocks, applied or spooled, or none if block from is not held.
+func (a *Applier) ReadBlocks(from uint64, maxBytes int) []*block.Block {
+	// The spool is read first, because blocks move from it to the store.
+	blocks, _ := a.spool.readBlocks(from, maxBytes)
+	if len(blocks) == 0 {
+		blocks, _ = a.config.Store.ReadBlocks(from, maxBytes)
+	}
+	return blocks
+}
+
+// Stats describes the Applier's work since the start.
+type Stats struct {
+	// AppliedBytes is the size of the applied blocks, and Term that of the last one.
+	AppliedBytes, Term uint64
+	SpoolBytes         int64
+	// Failure is why the last live block was refused, such as a full disk, or nil.
+	Failure error
+}
+
+// Stats returns the current counters.
+func (a *Applier) Stats() Stats {
+	stats := Stats{AppliedBytes: a.appliedBytes.Load(), Term: a.term.Load(), SpoolBytes: a.spool.getState().size}
+	if failure := a.failure.Load(); failure != nil {
+		stats.Failure = *failure
+	}
+	return stats
+}

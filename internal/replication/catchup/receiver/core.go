@@ -1,0 +1,154 @@
+package receiver
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/peer"
+)
+
+const (
+	// TickInterval is the longest time between calls to Core.Advance during a catch-up.
+	TickInterval = 50 * time.Millisecond
+	// PollTimeout is how long a Poll may take: a handshake and a call, with
+	// retransmissions, on the longest path. It detects dead sources.
+	PollTimeout = 2500 * time.Millisecond
+	// localRetryDelay keeps a full disk from turning into a download loop.
+	localRetryDelay = time.Second
+)
+
+// Core decides what a receiver fetches from whom. It is not safe for concurrent use.
+type Core struct {
+	self               peer.Info
+	linkBytesPerSecond float64
+	random             *rand.Rand
+	local              LocalState
+	// installation is nil unless a snapshot is being downloaded.
+	installation *Installation
+
+	sources   sourcePool
+	missing   workList
+	transfers []transfer
+	// attempt is nil while the store is current.
+	attempt *attempt
+	// control is the one running action that changes the installation, if its ID is not 0.
+	control     Action
+	pausedUntil time.Duration
+	outbox      outbox
+}
+
+// attempt is the state of one catch-up, from falling behind until current.
+type attempt struct {
+	windows windows
+	meter   progressMeter
+	// hasFollowedNeighbor is set once the target was changed to that of another receiver.
+	hasFollowedNeighbor bool
+	// Each time is when its condition was last false.
+	lacksReplicaSince, lacksHolderSince time.Duration
+	rotatedAt                           time.Duration
+}
+
+// NewCore returns a Core for a node whose link carries linkBytesPerSecond. Zero means unknown.
+func NewCore(self peer.Info, linkBytesPerSecond float64, random *rand.Rand) *Core {
+	return &Core{self: self, linkBytesPerSecond: linkBytesPerSecond, random: random}
+}
+
+// SetPeers replaces the candidate sources.
+func (c *Core) SetPeers(peers []peer.Info) { c.sources.setCandidates(c.self, peers, c.random) }
+
+// SetAlivePeers names the candidates to try first when a source is unreachable.
+func (c *Core) SetAlivePeers(names []string) { c.sources.setAlivePeers(names) }
+
+// SetLocalState must be called before each Advance.
+func (c *Core) SetLocalState(state LocalState) {
+	if state.History != c.local.History {
+		c.endAttempt()
+	}
+	c.local = state
+}
+
+// SetInstallation reports the installation found on disk at the start.
+func (c *Core) SetInstallation(installation *Installation) {
+	c.cancelTransfers(func(running transfer) bool { return running.key.kind == chunkItem })
+	c.installation = installation
+	c.resetChunks()
+}
+
+// Advance returns the actions to start. Call it after each Result and every TickInterval.
+func (c *Core) Advance(now time.Duration) []Action {
+	if !c.isBehind() && len(c.local.DamagedChunks) == 0 {
+		c.endAttempt()
+		if c.installation != nil && c.control.ID == 0 && now >= c.pausedUntil {
+			c.control = c.outbox.startAction(Action{Kind: Abort})
+		}
+		return c.outbox.takeActions()
+	}
+	if c.attempt == nil {
+		c.attempt = &attempt{
+			windows: newWindows(now, c.linkBytesPerSecond), meter: progressMeter{sampledAt: now},
+			lacksReplicaSince: now, lacksHolderSince: now, rotatedAt: now,
+		}
+	}
+	c.updatePieces()
+	c.updateRepairs()
+	c.maintainSources(now)
+	if now >= c.pausedUntil {
+		c.planInstallation(now)
+	}
+	// Log that a snapshot is about to replace is not fetched.
+	isUndecided := c.installation == nil && (c.control.ID != 0 || c.lacksHolder())
+	if now >= c.pausedUntil && !isUndecided {
+		c.scheduleTransfers(now)
+	}
+	c.attempt.meter.sampleRate(now)
+	return c.outbox.takeActions()
+}
+
+// HandleResult records the end of an action. It ignores a cancelled one.
+func (c *Core) HandleResult(now time.Duration, result Result) {
+	var from *source
+	transferIndex := slices.IndexFunc(c.transfers, func(running transfer) bool { return running.id == result.ID })
+	polled := c.sources.find(func(candidate *source) bool { return candidate.poll.ID == result.ID })
+	switch {
+	case result.ID == c.control.ID:
+		from = c.sources.findByName(c.control.Peer.Name)
+		if c.control.Kind != SendRequest || result.Outcome == Succeeded || result.Outcome == FailedLocally {
+			c.SetInstallation(result.Installation)
+		}
+		c.control = Action{}
+	case transferIndex >= 0:
+		from = c.transfers[transferIndex].source
+		c.finishTransfer(now, transferIndex, result)
+	case polled != nil:
+		from = polled
+		c.finishPoll(now, polled, result)
+	default:
+		return
+	}
+	if result.Outcome == FailedLocally {
+		c.pausedUntil = now + localRetryDelay
+	} else if from != nil {
+		c.applyOutcome(now, from, result.Outcome)
+	}
+}
+
+func (c *Core) isBehind() bool {
+	return c.needsSnapshot() || c.local.Log.GetLast().Last > c.local.Head.Sequence
+}
+
+// needsSnapshot reports whether no amount of log can make the store current.
+func (c *Core) needsSnapshot() bool {
+	return c.local.IsDamaged || c.local.History > c.local.Head.History
+}
+
+func (c *Core) isDownloadComplete() bool {
+	return c.missing.isEmpty() && (c.installation != nil || !c.needsSnapshot())
+}
+
+func (c *Core) endAttempt() {
+	for active := range c.sources.scan(allSlots) {
+		c.removeSource(active)
+	}
+	c.attempt, c.missing = nil, workList{chunks: c.missing.chunks}
+}

@@ -1,0 +1,165 @@
+package receiver
+
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+)
+
+const (
+	// pollInterval notices a source's death, spare capacity and next checkpoint. One that
+	// serves while it catches up gains items all the time, and is polled more often.
+	pollInterval         = time.Second
+	receiverPollInterval = 250 * time.Millisecond
+
+	// Voters are asked once the replicas have failed to supply something for
+	// voterDelayPerReplica each, so a small cluster hardly waits. maxVoterDelay
+	// covers a handshake and a poll on the longest path, twice.
+	voterDelayPerReplica = 25 * time.Millisecond
+	maxVoterDelay        = 1500 * time.Millisecond
+
+	// retryDelay is how long a source is left alone that was busy, of no use or
+	// unreachable. It is short, because that source may be the only one. It is also
+	// the interval at which idle sources are replaced.
+	retryDelay = 500 * time.Millisecond
+	// invalidExclusion applies to a source whose data failed verification.
+	invalidExclusion = time.Minute
+)
+
+// maintainSources keeps a sample of peers in each tier and polls them.
+func (c *Core) maintainSources(now time.Duration) {
+	if c.isDownloadComplete() {
+		c.attempt.lacksReplicaSince = now
+		return // Polls would take CPU from replay, here and at the neighbors.
+	}
+	c.replaceIdleSources(now)
+	c.sources.fillTier(now, nearTier)
+	c.sources.fillTier(now, farTier)
+	c.maintainVoters(now)
+
+	request := protocol.Request{Kind: protocol.Poll, History: c.local.History}
+	if len(c.missing.gaps) > 0 {
+		request.Span.First = c.missing.gaps[0].First
+	}
+	if c.installation != nil {
+		request.Hash = c.installation.Target.ManifestHash
+	}
+	for polled := range c.sources.scan(allSlots) {
+		if polled.poll.ID == 0 && (now >= polled.nextPollAt || polled.offerRequest.Hash != request.Hash) {
+			polled.poll = c.outbox.startAction(Action{Peer: polled.info, Request: request})
+		}
+	}
+}
+
+// replaceIdleSources makes room for one new candidate in each tier whose window is not
+// full, by removing the source that has delivered nothing for the longest time.
+func (c *Core) replaceIdleSources(now time.Duration) {
+	if now-c.attempt.rotatedAt < retryDelay {
+		return
+	}
+	c.attempt.rotatedAt = now
+	idle := c.sources.selectSlots(func(s *source) bool {
+		return s.poll.ID == 0 && s.flow.pendingCount == 0 && s.info.Name != c.control.Peer.Name
+	})
+	for replacedTier := range tierCount {
+		oldest := c.sources.findBest(idle&c.sources.tierSlots[replacedTier], func(s *source) float64 {
+			return -float64(s.deliveredAt)
+		})
+		if oldest != nil && c.attempt.windows.hasRoom(replacedTier) && c.sources.hasSpareCandidate(replacedTier) {
+			c.removeSource(oldest)
+		}
+	}
+}
+
+// maintainVoters uses voters only while the replicas cannot supply everything.
+func (c *Core) maintainVoters(now time.Duration) {
+	replicaCount := len(c.sources.candidates[nearTier]) + len(c.sources.candidates[farTier])
+	if c.canReplicasSupplyAll(now) {
+		c.attempt.lacksReplicaSince = now
+		for voter := range c.sources.scan(c.sources.tierSlots[voterTier]) {
+			if voter.flow.pendingCount == 0 && voter.info.Name != c.control.Peer.Name {
+				c.removeSource(voter)
+			}
+		}
+	} else if now-c.attempt.lacksReplicaSince >= min(maxVoterDelay, voterDelayPerReplica*time.Duration(replicaCount)) {
+		c.sources.fillTier(now, voterTier)
+	}
+}
+
+// canReplicasSupplyAll reports whether every missing item is at a replica that has spare
+// capacity, and has not refused every request for longer than its backlog can last.
+func (c *Core) canReplicasSupplyAll(now time.Duration) bool {
+	suppliers := c.sources.selectSlots(func(s *source) bool {
+		isRefusing := s.flow.pendingCount == 0 && s.busyUntil > s.deliveredAt+rateHorizon &&
+			now < s.busyUntil+retryDelay
+		return s.tier != voterTier && s.offer.BytesPerSecond > 0 && !isRefusing
+	})
+	for missing := range c.missing.scan(0) {
+		if missing.holders&suppliers == 0 {
+			return false
+		}
+	}
+	return c.installation != nil || !c.needsSnapshot()
+}
+
+func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
+	polled.offer, polled.offerRequest, polled.poll = result.Offer, polled.poll.Request, Action{}
+	for missing := range c.missing.scan(0) {
+		missing.holders &^= polled.slot
+		if c.offersItem(polled, missing) {
+			missing.holders |= polled.slot
+		}
+	}
+	polled.nextPollAt = now + pollInterval
+	switch {
+	case c.isCurrent(polled):
+	case polled.tier != nearTier && c.sources.hasSpareCandidate(polled.tier):
+		c.excludeSource(now, polled, retryDelay) // A distant receiver saves no link.
+	case polled.offer.BytesPerSecond > 0:
+		polled.nextPollAt = now + receiverPollInterval
+	}
+}
+
+// isCurrent reports whether the source's applied log reaches the newest range
+// held here. Only then can its checkpoint be rolled forward to the live log.
+func (c *Core) isCurrent(s *source) bool {
+	return s.offer.Head.History == c.local.History && s.offer.Head.Sequence+1 >= c.local.Log.GetLast().First
+}
+
+// applyOutcome reacts to what a response says about its source.
+func (c *Core) applyOutcome(now time.Duration, from *source, outcome Outcome) {
+	switch outcome {
+	case Busy:
+		from.busyUntil = now + retryDelay/2 + time.Duration(c.random.Int64N(int64(retryDelay)))
+	case Unavailable:
+		c.excludeSource(now, from, retryDelay)
+	case Unreachable:
+		c.excludeSource(now, from, retryDelay)
+		c.sources.replaceUnreachableSource(now, from)
+	case Invalid:
+		c.excludeSource(now, from, invalidExclusion)
+	}
+}
+
+func (c *Core) excludeSource(now time.Duration, excluded *source, duration time.Duration) {
+	c.sources.excludePeer(now, excluded.info.Name, duration)
+	c.removeSource(excluded)
+}
+
+// removeSource frees the source's slot and cancels its requests. It is idempotent
+// until the slot is reused.
+func (c *Core) removeSource(removed *source) {
+	c.cancelTransfers(func(running transfer) bool { return running.source == removed })
+	if removed.poll.ID != 0 {
+		c.outbox.cancelAction(removed.poll.ID)
+		removed.poll = Action{}
+	}
+	if c.control.ID != 0 && c.control.Kind == SendRequest && c.control.Peer.Name == removed.info.Name {
+		// Its Result is still awaited, because it may have changed the installation.
+		c.outbox.cancelAction(c.control.ID)
+	}
+	for missing := range c.missing.scan(0) {
+		missing.holders &^= removed.slot
+	}
+	c.sources.tierSlots[removed.tier] &^= removed.slot
+}

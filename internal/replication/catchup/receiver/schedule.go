@@ -1,0 +1,166 @@
+package receiver
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+)
+
+const (
+	// maxTransferCount bounds the goroutines and calls when the items are small.
+	maxTransferCount = 64
+	// typicalResponseSize weighs a source's rate against what is pending from it.
+	typicalResponseSize = 1 << 20
+	// A source is replaced if another one has been measured to be slowSourceFactor times as fast.
+	slowSourceFactor = 8
+)
+
+// transfer is a FetchChunk or FetchLog in flight.
+type transfer struct {
+	id            uint64
+	key           itemKey
+	item          *item
+	source        *source
+	expectedBytes float64
+}
+
+// scheduleTransfers fills the windows, each time from the source that is expected to answer first.
+func (c *Core) scheduleTransfers(now time.Duration) {
+	windows := &c.attempt.windows
+	c.advanceMeters(now)
+	if windows.yieldToLiveLog(now, &c.local) {
+		for len(c.transfers) > 1 && windows.getPendingBytes() > windows.limit {
+			newestID := c.transfers[len(c.transfers)-1].id
+			c.cancelTransfers(func(running transfer) bool { return running.id == newestID })
+		}
+	}
+	c.removeSlowSources(now, &windows.near)
+	c.removeSlowSources(now, &windows.remote)
+	for scheduledTier := range tierCount {
+		for len(c.transfers) < maxTransferCount && windows.hasRoom(scheduledTier) {
+			ready := c.sources.tierSlots[scheduledTier] &
+				c.sources.selectSlots(func(s *source) bool { return s.admitsTransfer(now) })
+			if ready != 0 {
+				ready &= c.missing.selectHolders()
+			}
+			if ready == 0 {
+				break
+			}
+			from := c.sources.findBest(ready, func(s *source) float64 {
+				return s.getRate() / (s.flow.pendingBytes + typicalResponseSize)
+			})
+			c.startTransfer(c.chooseItem(from), from)
+		}
+	}
+}
+
+func (c *Core) advanceMeters(now time.Duration) {
+	c.attempt.windows.advanceClock(now)
+	for measured := range c.sources.scan(allSlots) {
+		measured.flow.advanceClock(now)
+	}
+}
+
+// removeSlowSources frees the part of a window that slow or stalled sources occupy.
+// Sources are compared with each other, because this node's own link may be slow.
+func (c *Core) removeSlowSources(now time.Duration, checked *window) {
+	members := c.sources.selectSlots(func(s *source) bool { return c.attempt.windows.selectWindow(s.tier) == checked })
+	var bestRate float64
+	for member := range c.sources.scan(members) {
+		if member.flow.recentBytes > 0 {
+			bestRate = max(bestRate, member.getRate())
+		}
+	}
+	for member := range c.sources.scan(members) {
+		waited := now - member.flow.waitingSince
+		if waited > protocol.MaxBacklog && slowSourceFactor*member.flow.pendingBytes < bestRate*waited.Seconds() {
+			c.excludeSource(now, member, rateHorizon)
+		}
+	}
+	if now-checked.flow.waitingSince < checked.stallTimeout {
+		return
+	}
+	checked.flow.waitingSince, checked.stallTimeout = now, 2*checked.stallTimeout
+	for _, newest := range slices.Backward(c.transfers) {
+		if newest.source.slot&members != 0 {
+			c.excludeSource(now, newest.source, rateHorizon)
+			return
+		}
+	}
+}
+
+// chooseItem returns the item to fetch from a source that holds an unrequested one.
+// What no neighbor can supply comes first, so that an import is seldom a duplicate.
+// Then urgency decides, and then rarity in the region. A neighbor is asked for the log
+// in order, so that replay overlaps the download.
+func (c *Core) chooseItem(from *source) (best *item) {
+	neighbors := c.sources.tierSlots[nearTier] &
+		c.sources.selectSlots(func(s *source) bool { return s.offer.BytesPerSecond > 0 })
+	bestCost, pieceOffset := math.MaxInt, 0.0
+	if from.tier != nearTier {
+		pieceOffset = c.sources.regionOffset
+	}
+	for missing := range c.missing.scan(pieceOffset) {
+		if missing.isRequested || missing.holders&from.slot == 0 {
+			continue
+		}
+		neighborCount := (missing.holders & neighbors).count()
+		if cost := min(neighborCount, 1)<<16 | int(missing.key.kind)<<8 | neighborCount; cost < bestCost {
+			best, bestCost = missing, cost
+		}
+	}
+	return best
+}
+
+func (c *Core) startTransfer(missing *item, from *source) {
+	request := protocol.Request{Kind: protocol.FetchChunk, History: c.local.History, Hash: missing.chunk.Hash}
+	expectedBytes := c.attempt.meter.chunks.estimateBytes(missing.chunk.Size, 1)
+	if missing.key.kind == pieceItem {
+		request.Kind, request.Span = protocol.FetchLog, missing.span
+		expectedBytes = c.attempt.meter.log.estimateBytes(missing.span.CountBlocks(), assumedBlockSize)
+	}
+	action := c.outbox.startAction(Action{Peer: from.info, Request: request, IsRepair: missing.key.kind == repairItem})
+	missing.isRequested = true
+	from.flow.addTransfer(expectedBytes)
+	c.attempt.windows.selectWindow(from.tier).flow.addTransfer(expectedBytes)
+	c.transfers = append(c.transfers, transfer{action.ID, missing.key, missing, from, expectedBytes})
+}
+
+// releaseTransfer undoes the bookkeeping of startTransfer.
+func (c *Core) releaseTransfer(released transfer) {
+	released.item.isRequested = false
+	released.source.flow.removeTransfer(released.expectedBytes)
+	c.attempt.windows.selectWindow(released.source.tier).flow.removeTransfer(released.expectedBytes)
+}
+
+func (c *Core) finishTransfer(now time.Duration, index int, result Result) {
+	finished := c.transfers[index]
+	c.advanceMeters(now)
+	c.transfers = slices.Delete(c.transfers, index, index+1)
+	c.releaseTransfer(finished)
+	if result.Outcome != Succeeded {
+		return
+	}
+	finished.source.deliveredAt = now
+	finished.source.flow.recordDelivery(now, result.Bytes)
+	c.attempt.windows.recordDelivery(now, finished.source.tier, result.Bytes)
+	if finished.key.kind == pieceItem {
+		c.attempt.meter.log.add(result.Bytes, result.BlockCount)
+		return
+	}
+	c.attempt.meter.chunks.add(result.Bytes, finished.item.chunk.Size)
+	c.missing.chunks = slices.DeleteFunc(c.missing.chunks, func(missing *item) bool { return missing == finished.item })
+}
+
+func (c *Core) cancelTransfers(predicate func(transfer) bool) {
+	c.transfers = slices.DeleteFunc(c.transfers, func(running transfer) bool {
+		if !predicate(running) {
+			return false
+		}
+		c.releaseTransfer(running)
+		c.outbox.cancelAction(running.id)
+		return true
+	})
+}

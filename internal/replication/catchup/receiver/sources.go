@@ -1,0 +1,201 @@
+package receiver
+
+import (
+	"iter"
+	"maps"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+)
+
+// tier orders sources by preference.
+type tier int
+
+const (
+	nearTier  tier = iota // replicas in this region
+	farTier               // replicas elsewhere
+	voterTier             // the last resort
+	tierCount
+)
+
+// tierSizes is the number of sources in each tier. Twelve neighbors almost always
+// hold some chunk that a receiver lacks, and ten sources on small hosts together
+// keep a small host busy.
+var tierSizes = [tierCount]int{nearTier: 12, farTier: 10, voterTier: 3}
+
+// slotMask is a set of indexes into sourcePool.slots.
+type slotMask uint32
+
+const allSlots = ^slotMask(0)
+
+func (m slotMask) count() int { return bits.OnesCount32(uint32(m)) }
+
+// source is a peer that the receiver polls and fetches from.
+type source struct {
+	info peer.Info
+	tier tier
+	slot slotMask
+	// offer answers offerRequest. Both are zero before the first answer.
+	offer        protocol.Offer
+	offerRequest protocol.Request
+	// poll is in flight if its ID is not 0.
+	poll                  Action
+	nextPollAt, busyUntil time.Duration
+	// deliveredAt is when the last transfer succeeded, or else when the source was added.
+	deliveredAt time.Duration
+	flow        flowMeter
+}
+
+// getRate returns the bytes per second to expect: the offered rate at first, and
+// the measured rate as transfers accumulate.
+func (s *source) getRate() float64 {
+	const offerWeightSeconds = 0.25
+	offered := float64(s.offer.BytesPerSecond)
+	return min(offered, (s.flow.recentBytes+offered*offerWeightSeconds)/(s.flow.recentSeconds+offerWeightSeconds))
+}
+
+// admitsTransfer reports whether a request has a chance of being admitted.
+func (s *source) admitsTransfer(now time.Duration) bool {
+	return now >= s.busyUntil && s.flow.pendingBytes < float64(s.offer.BytesPerSecond)*protocol.MaxBacklog.Seconds()
+}
+
+// sourcePool holds the known peers and the sample of them that is in use.
+type sourcePool struct {
+	// candidates are in random order. cursors point at the next one to try.
+	candidates [tierCount][]peer.Info
+	cursors    [tierCount]int
+	// regionOffset is this node's position among the region's replicas by name, in [0, 1).
+	regionOffset  float64
+	excludedUntil map[string]time.Duration
+	// isAlive holds the peers that membership reports alive. Each is removed once
+	// tried, so an outdated report cannot keep the rotation from the other candidates.
+	isAlive map[string]bool
+
+	slots [32]*source
+	// tierSlots partitions the occupied slots.
+	tierSlots [tierCount]slotMask
+}
+
+func (p *sourcePool) setCandidates(self peer.Info, peers []peer.Info, random *rand.Rand) {
+	p.candidates, p.cursors = [tierCount][]peer.Info{}, [tierCount]int{}
+	precedingCount := 0
+	for _, index := range random.Perm(len(peers)) {
+		switch candidate := peers[index]; {
+		case candidate.Name == self.Name:
+		case candidate.Role == peer.Voter && candidate.Region == self.Region:
+			p.candidates[voterTier] = slices.Insert(p.candidates[voterTier], 0, candidate)
+		case candidate.Role == peer.Voter:
+			p.candidates[voterTier] = append(p.candidates[voterTier], candidate)
+		case candidate.Region == self.Region:
+			p.candidates[nearTier] = append(p.candidates[nearTier], candidate)
+			if candidate.Name < self.Name {
+				precedingCount++
+			}
+		default:
+			p.candidates[farTier] = append(p.candidates[farTier], candidate)
+		}
+	}
+	p.regionOffset = float64(precedingCount) / float64(len(p.candidates[nearTier])+1)
+}
+
+func (p *sourcePool) setAlivePeers(names []string) {
+	p.isAlive = make(map[string]bool, len(names))
+	for _, name := range names {
+		p.isAlive[name] = true
+	}
+}
+
+func (p *sourcePool) excludePeer(now time.Duration, name string, duration time.Duration) {
+	if p.excludedUntil == nil {
+		p.excludedUntil = map[string]time.Duration{}
+	}
+	maps.DeleteFunc(p.excludedUntil, func(_ string, until time.Duration) bool { return until <= now })
+	p.excludedUntil[name] = now + duration
+}
+
+func (p *sourcePool) getOccupiedSlots() slotMask {
+	return p.tierSlots[nearTier] | p.tierSlots[farTier] | p.tierSlots[voterTier]
+}
+
+func (p *sourcePool) hasSpareCandidate(checked tier) bool {
+	return p.tierSlots[checked].count() < len(p.candidates[checked])
+}
+
+// fillTier adds candidates in rotation until the tier is full.
+func (p *sourcePool) fillTier(now time.Duration, filled tier) {
+	candidates := p.candidates[filled]
+	for tried := 0; tried < len(candidates) && p.tierSlots[filled].count() < tierSizes[filled]; tried++ {
+		p.addSource(now, filled, candidates[p.cursors[filled]])
+		p.cursors[filled] = (p.cursors[filled] + 1) % len(candidates)
+	}
+}
+
+// replaceUnreachableSource gives the slot of a removed source to an alive candidate
+// of its tier, if there is one. Rotation alone takes a PollTimeout for each absent peer.
+func (p *sourcePool) replaceUnreachableSource(now time.Duration, removed *source) {
+	delete(p.isAlive, removed.info.Name)
+	occupied := p.getOccupiedSlots()
+	for _, candidate := range p.candidates[removed.tier] {
+		if p.getOccupiedSlots() == occupied && p.isAlive[candidate.Name] {
+			delete(p.isAlive, candidate.Name)
+			p.addSource(now, removed.tier, candidate)
+		}
+	}
+}
+
+// addSource ignores a peer that is excluded or already a source. A slot must be free.
+func (p *sourcePool) addSource(now time.Duration, sourceTier tier, info peer.Info) {
+	if now < p.excludedUntil[info.Name] || p.findByName(info.Name) != nil {
+		return
+	}
+	index := bits.TrailingZeros32(uint32(^p.getOccupiedSlots()))
+	p.slots[index] = &source{info: info, tier: sourceTier, slot: 1 << index, deliveredAt: now}
+	p.tierSlots[sourceTier] |= 1 << index
+}
+
+// scan yields the sources in mask. The loop may remove the current one.
+func (p *sourcePool) scan(mask slotMask) iter.Seq[*source] {
+	return func(yield func(*source) bool) {
+		for rest := mask & p.getOccupiedSlots(); rest != 0; rest &= rest - 1 {
+			if !yield(p.slots[bits.TrailingZeros32(uint32(rest))]) {
+				return
+			}
+		}
+	}
+}
+
+func (p *sourcePool) selectSlots(predicate func(*source) bool) (mask slotMask) {
+	for candidate := range p.scan(allSlots) {
+		if predicate(candidate) {
+			mask |= candidate.slot
+		}
+	}
+	return mask
+}
+
+func (p *sourcePool) find(predicate func(*source) bool) *source {
+	for candidate := range p.scan(allSlots) {
+		if predicate(candidate) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (p *sourcePool) findByName(name string) *source {
+	return p.find(func(candidate *source) bool { return candidate.info.Name == name })
+}
+
+// findBest returns the source in mask with the highest score, or nil.
+func (p *sourcePool) findBest(mask slotMask, getScore func(*source) float64) (best *source) {
+	for candidate := range p.scan(mask) {
+		if best == nil || getScore(candidate) > getScore(best) {
+			best = candidate
+		}
+	}
+	return best
+}

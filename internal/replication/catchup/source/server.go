@@ -1,0 +1,201 @@
+package source
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/applier"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+// coresPerBuildSlot leaves most of a larger host to reads while responses are built.
+const coresPerBuildSlot = 4
+
+// Config configures a Server.
+type Config struct {
+	Role     peer.Role
+	Endpoint *transport.Endpoint
+	Verifier block.Verifier
+	Store    *store.Store
+	Applier  *applier.Applier
+	// UplinkBytesPerSecond is zero if unknown.
+	UplinkBytesPerSecond int64
+	// ReadIdleTime and GetReceivedBytes return the fields of Usage.
+	ReadIdleTime     func() time.Duration
+	GetReceivedBytes func() uint64
+}
+
+// Stats holds a Server's counters since the start.
+type Stats struct {
+	// ServedBytes counts manifests, chunks and log, as transferred.
+	ServedBytes uint64
+	// SnapshotsServed sums each served chunk's share of its checkpoint.
+	SnapshotsServed float64
+	// RefusedTransfers counts the requests that were answered with Busy.
+	RefusedTransfers uint64
+}
+
+// Server answers the calls of receivers. It is safe for concurrent use.
+type Server struct {
+	config      Config
+	startedAt   time.Time
+	checkpoints checkpointCache
+	trust       trustCache
+	// target is the checkpoint that this node is downloading, or nil.
+	target atomic.Pointer[protocol.CheckpointSummary]
+	// buildSlots is a semaphore.
+	buildSlots chan struct{}
+
+	// mutex guards the fields below. It is never held while a response is built.
+	mutex     sync.Mutex
+	admission *Admission
+	stats     Stats
+	// sampleTimer is not nil while transfers are admitted.
+	sampleTimer *time.Timer
+}
+
+// NewServer returns a Server. The caller registers ServeCall with the endpoint.
+func NewServer(config Config) *Server {
+	s := &Server{
+		config: config, startedAt: time.Now(), checkpoints: checkpointCache{store: config.Store},
+		buildSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerBuildSlot)),
+	}
+	s.admission = NewAdmission(config.Role, float64(config.UplinkBytesPerSecond), s.readUsage())
+	config.Endpoint.SetBulkRateLimit(s.admission.GetRateLimit())
+	return s
+}
+
+// SetTarget names the checkpoint that this node is downloading, or none.
+func (s *Server) SetTarget(target *store.Checkpoint) {
+	if target == nil {
+		s.target.Store(nil)
+		return
+	}
+	s.target.Store(new(s.checkpoints.addCheckpoint(*target)))
+}
+
+// Stats returns the current counters.
+func (s *Server) Stats() Stats {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.stats
+}
+
+// ServeCall is the transport.CallHandler of the catch-up channel.
+func (s *Server) ServeCall(ctx context.Context, _ transport.Identity, encoded []byte) ([]byte, error) {
+	request, err := protocol.DecodeRequest(encoded)
+	if err != nil {
+		return nil, err
+	}
+	var response []byte
+	switch request.Kind {
+	case protocol.Poll:
+		return protocol.AppendOffer([]byte{byte(protocol.Succeeded)}, s.buildOffer(request)), nil
+	case protocol.FetchCheckpoint:
+		response = s.buildCheckpointResponse(request)
+	default:
+		if response, err = s.serveTransfer(ctx, request); err != nil {
+			return nil, err
+		}
+	}
+	if response == nil {
+		return []byte{byte(protocol.Unavailable)}, nil
+	}
+	if response[0] == byte(protocol.Succeeded) {
+		s.updateStats(func(stats *Stats) { stats.ServedBytes += uint64(len(response)) })
+	}
+	return response, nil
+}
+
+// serveTransfer returns nil if the chunk or log is not here.
+func (s *Server) serveTransfer(ctx context.Context, request protocol.Request) ([]byte, error) {
+	size := int64(logResponseSize / 2)
+	info, checkpointSize, isKnownChunk := s.checkpoints.findChunk(request.Hash)
+	if isKnownChunk {
+		size = int64(info.Size)
+	}
+	if !s.admitTransfer(size) {
+		return []byte{byte(protocol.Busy)}, nil
+	}
+	var response []byte
+	select {
+	case s.buildSlots <- struct{}{}:
+		response = s.buildTransfer(request, info)
+		<-s.buildSlots
+	case <-ctx.Done():
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.admission.ResizeTransfer(size, int64(len(response)))
+	if isKnownChunk && response != nil {
+		s.stats.SnapshotsServed += float64(info.Size) / float64(checkpointSize)
+	}
+	// ctx ends once the response has arrived or was abandoned.
+	size = int64(len(response))
+	context.AfterFunc(ctx, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.admission.ReleaseTransfer(size)
+	})
+	return response, ctx.Err()
+}
+
+func (s *Server) admitTransfer(size int64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateRate()
+	if !s.admission.AdmitTransfer(size) {
+		s.stats.RefusedTransfers++
+		return false
+	}
+	if s.sampleTimer == nil {
+		s.sampleTimer = time.AfterFunc(SampleInterval, s.sampleWhileSending)
+	}
+	return true
+}
+
+func (s *Server) sampleWhileSending() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateRate()
+	if s.admission.transferCount > 0 {
+		s.sampleTimer.Reset(SampleInterval)
+	} else {
+		s.sampleTimer = nil
+	}
+}
+
+// updateRate is called with the mutex held. Nothing is sampled while no peer asks.
+func (s *Server) updateRate() {
+	if now := time.Since(s.startedAt); s.admission.IsSampleDue(now) {
+		s.admission.UpdateRate(now, s.readUsage())
+		s.config.Endpoint.SetBulkRateLimit(s.admission.GetRateLimit())
+	}
+}
+
+func (s *Server) readUsage() Usage {
+	return Usage{
+		IdleTime: s.config.ReadIdleTime(), SentBytes: s.config.Endpoint.Stats().BulkBytesSent,
+		ReceivedBytes: s.config.GetReceivedBytes(),
+	}
+}
+
+func (s *Server) getOfferedRate() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateRate()
+	return s.admission.GetOfferedRate()
+}
+
+func (s *Server) updateStats(update func(*Stats)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.stats)
+}
