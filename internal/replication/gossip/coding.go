@@ -87,8 +87,8 @@ func (l lossRate) countParity(dataCount int, failureProbability float64) int {
 }
 
 // countMinShards returns how many shards of a group every subscription includes. Even
-// without loss, the parity covers the failure of an eighth of the relays, and one more.
-func countMinShards(dataCount int) int { return dataCount + (dataCount+7)/8 + 1 }
+// without loss, the parity covers the failure of an eighth of the relays, and of at least two.
+func countMinShards(dataCount int) int { return dataCount + max((dataCount+7)/8, 2) }
 
 // countShards returns how many shards of a group all stripes hold together.
 func (s subscription) countShards(dataCount int) int {

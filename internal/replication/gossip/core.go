@@ -185,8 +185,9 @@ func (c *Core) maintainLinks() {
 	backlog := max(c.window.getBacklog(c.now), c.inbound.queueingDelay)
 	level, previousLevel := c.load.updateLevel(c.now, relays, backlog), c.upstream.loadLevel
 	if c.hasDiverged || c.downstream.getCapacity() < max(c.topology.getGroupSize(), stripeCount) {
-		level = levelOverloaded
+		level = maxLoadLevel
 	}
+	c.downstream.isSuspended = c.inbound.queueingDelay > laggingBacklog && !areMostLagging(relays)
 	c.prober.retryProbes()
 	c.upstream.maintain(upstreamInput{
 		needsParents: !c.config.DisablePush && !c.voter.isSource, loadLevel: level, servedStripes: c.downstream.served,

@@ -256,7 +256,7 @@ func (d *discovery) probeBetterMembers(stripe, priority int) {
 		}
 		d.probePeer(m.info, interval)
 	}
-	if end := priority - int(levelOverloaded)*candidateCount; end > candidateCount {
+	if end := priority - int(maxLoadLevel)*candidateCount; end > candidateCount {
 		d.probePeer(sampleMember(d.config.Random, order[candidateCount:end]), failedCandidateInterval)
 	}
 }

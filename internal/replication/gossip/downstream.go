@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxReplicaStripes lets a relay serve its group with every stripe for which it is a candidate, and 32
-	// groups of the second level.
-	maxReplicaStripes = candidateCount*maxGroupMembers + 32
+	// maxReplicaStripes lets a relay serve its group with its own stripe and those of three
+	// slow members, and 32 groups of the second level.
+	maxReplicaStripes = 4*maxGroupMembers + 32
 	// A voter pushes each stripe to a region's first level and to one relay that is being
 	// replaced, so its egress does not depend on the number of replicas.
 	maxVoterCopiesPerRegion = firstLevelGroupCount + 1
@@ -33,6 +33,8 @@ type downstream struct {
 	depths stripeDepths
 	// served is the union of the children's stripes.
 	served stripeSet
+	// isSuspended is set while this node's shards would be too late to be of use.
+	isSuspended bool
 }
 
 // getCapacity returns how many stripes this node serves in total, without backups.
@@ -120,7 +122,7 @@ func (d *downstream) expireChildren() {
 // relayShard forwards a parent's shard, of which payload is the datagram, unless it is in
 // relayed.
 func (d *downstream) relayShard(s *shard, payload []byte, relayed *shardSet) {
-	if d.served.contains(s.getStripe()) && relayed.add(s.group, s.index) {
+	if !d.isSuspended && d.served.contains(s.getStripe()) && relayed.add(s.group, s.index) {
 		d.sender.enqueuePush(&push{
 			id: s.id, group: s.group, dataCount: locateGroup(s.blockSize, s.group).getDataCount(),
 			stripes: 1 << s.getStripe(), shards: []encodedShard{{s.index, slices.Clone(payload)}},
@@ -131,7 +133,7 @@ func (d *downstream) relayShard(s *shard, payload []byte, relayed *shardSet) {
 // pushBlock sends the shards of a verified block that the children expect and that are
 // not in relayed. On a relay, these are the ones that its parent lost.
 func (d *downstream) pushBlock(pushed *block.Block, relayed shardSet) {
-	if d.served == 0 {
+	if d.served == 0 || d.isSuspended {
 		return
 	}
 	var strongest subscription

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -12,7 +13,7 @@ const (
 	lossSampleInterval = time.Second
 	minLossSampleCount = 200
 	// maxQueueingDelay bounds a sample of the queueing delay.
-	maxQueueingDelay = 2 * time.Second
+	maxQueueingDelay = 4 * time.Second
 	// congestionDelay is the mean queueing delay above which loss is attributed
 	// to congestion.
 	congestionDelay = 30 * time.Millisecond
@@ -57,6 +58,7 @@ type inboundEstimator struct {
 	wasSteep bool
 	// queueingDelay is the mean excess of round trips to parents over their minimum.
 	queueingDelay  time.Duration
+	recentDelays   [4]time.Duration
 	congestedUntil time.Duration
 
 	intervalBytes, meanIntervalBytes int
@@ -68,7 +70,7 @@ type inboundEstimator struct {
 }
 
 // countReceivedShard counts the shards that every subscription includes. The upstream adds
-// them to expectedCount when their block is complete.
+// them to expectedCount at the first shard of their group.
 func (e *inboundEstimator) countReceivedShard(s *shard) {
 	e.intervalBytes += len(s.data)
 	if int(s.index) < countMinShards(locateGroup(s.blockSize, s.group).getDataCount()) {
@@ -76,10 +78,12 @@ func (e *inboundEstimator) countReceivedShard(s *shard) {
 	}
 }
 
+// addQueueingDelay takes the excess of a round trip to a parent. A slow parent delays only
+// its own replies, so the least of several samples measures this node's queues.
 func (e *inboundEstimator) addQueueingDelay(sample time.Duration) {
-	// One paused parent says little about this node's queues, so a sample can only double the mean.
-	sample = min(sample, maxQueueingDelay, 9*e.queueingDelay+congestionDelay)
-	e.queueingDelay += (sample - e.queueingDelay) / 8
+	copy(e.recentDelays[1:], e.recentDelays[:])
+	e.recentDelays[0] = min(sample, maxQueueingDelay)
+	e.queueingDelay += (slices.Min(e.recentDelays[:]) - e.queueingDelay) / 4
 }
 
 // update runs once in each maintenance interval.
@@ -101,7 +105,7 @@ func (e *inboundEstimator) update(now time.Duration) {
 	isSteep := sample > 2*e.loss+0.01
 	isRandom := e.burstUntil <= e.sampledAt && !e.isCongested(now) && (!isSteep || e.wasSteep)
 	e.wasSteep = isSteep
-	if isRandom || sample < e.loss {
+	if isRandom || sample < e.loss/2 {
 		e.sampleCount++
 		e.loss += (sample - e.loss) / float64(min(e.sampleCount, 4))
 	}

@@ -19,10 +19,11 @@ const (
 	// busyHoldTime keeps a replica from resuming as a relay just because its load fell
 	// when its children left.
 	busyHoldTime = 30 * time.Second
-	// A replica is overloaded for overloadHoldTime after a block or a reply has waited for
-	// overloadDelay in its own queues.
-	overloadDelay    = 250 * time.Millisecond
-	overloadHoldTime = 10 * time.Second
+	// A replica is overloaded, or lagging, for backlogHoldTime after a block or a reply has
+	// waited that long in its own queues.
+	overloadedBacklog = 200 * time.Millisecond
+	laggingBacklog    = 600 * time.Millisecond
+	backlogHoldTime   = 10 * time.Second
 )
 
 // loadLevel orders the candidates for a stripe: one of the lowest level relays it.
@@ -32,6 +33,8 @@ const (
 	levelNormal loadLevel = iota
 	levelBusy
 	levelOverloaded
+	levelLagging
+	maxLoadLevel = levelLagging
 )
 
 // load describes the spare CPU of a node.
@@ -45,9 +48,10 @@ type load struct {
 // loadEstimator decides whether this replica should leave relaying to others. The test is
 // relative: when the whole group is short of CPU, a change of relays gains nothing.
 type loadEstimator struct {
-	tickLateness               time.Duration
-	idleCores                  float64
-	busyUntil, overloadedUntil time.Duration
+	tickLateness time.Duration
+	idleCores    float64
+	// heldUntil has, for each level, when it ends.
+	heldUntil [maxLoadLevel + 1]time.Duration
 }
 
 func (l *loadEstimator) addTickLateness(sample time.Duration) {
@@ -74,17 +78,29 @@ func (l *loadEstimator) updateLevel(now time.Duration, relays []*neighbor, backl
 		slices.Sort(idlePercents)
 		own, middle := l.getLoad(), len(relays)/2
 		if own.starvation > 2*starvations[middle]+busyStarvation || own.idlePercent < 2*idlePercents[middle]/3 {
-			l.busyUntil = now + busyHoldTime
+			l.heldUntil[levelBusy] = now + busyHoldTime
 		}
 	}
-	if backlog > overloadDelay {
-		l.overloadedUntil = now + overloadHoldTime
+	if backlog > overloadedBacklog {
+		l.heldUntil[levelOverloaded] = now + backlogHoldTime
 	}
-	switch {
-	case now < l.overloadedUntil:
-		return levelOverloaded
-	case now < l.busyUntil:
-		return levelBusy
+	if backlog > laggingBacklog {
+		l.heldUntil[levelLagging] = now + backlogHoldTime
 	}
-	return levelNormal
+	level := maxLoadLevel
+	for level > levelNormal && now >= l.heldUntil[level] {
+		level--
+	}
+	return level
+}
+
+// areMostLagging reports whether at least half of relays lag.
+func areMostLagging(relays []*neighbor) bool {
+	laggingCount := 0
+	for _, n := range relays {
+		if n.summary.loadLevel == levelLagging {
+			laggingCount++
+		}
+	}
+	return 2*laggingCount >= len(relays)
 }

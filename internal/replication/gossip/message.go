@@ -129,7 +129,7 @@ func readSummary(reader *wire.Reader) summary {
 		s.depths[stripe] = reader.Enum(noDepth)
 	}
 	s.load = load{readDuration(reader, maxTickLateness), reader.Enum(100)}
-	s.loadLevel, s.isLeader = loadLevel(reader.Enum(byte(levelOverloaded))), reader.Bool()
+	s.loadLevel, s.isLeader = loadLevel(reader.Enum(byte(maxLoadLevel))), reader.Bool()
 	return s
 }
 

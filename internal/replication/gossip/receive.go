@@ -134,6 +134,9 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 		return
 	}
 	if isFromParent {
+		if a.groups[s.group] == nil {
+			c.upstream.expectGroup(s)
+		}
 		c.downstream.relayShard(s, payload, &g.relayed)
 	}
 	if !a.addShard(from, s) {

@@ -129,7 +129,7 @@ func (r *repairer) selectHolder(id blockID, g *gap, avoided *neighbor) *neighbor
 			return never - 2
 		}
 		// The random factor spreads pulls over holders at similar distances.
-		timeout := r.getRetryTimeout(n) + n.summary.load.starvation
+		timeout := r.getRetryTimeout(n) + n.summary.load.starvation + time.Duration(n.summary.loadLevel)*hopCost
 		return timeout + time.Duration(r.config.Random.Int64N(int64(timeout)))
 	})
 	return holder

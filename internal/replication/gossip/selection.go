@@ -32,7 +32,7 @@ const (
 	// more for each one up to candidateCount. That gives a relay time to find a detour,
 	// and the next candidate time to take over before the whole group turns to the voters.
 	predecessorTimeout = time.Second
-	successionDelay    = 300 * time.Millisecond
+	successionDelay    = 200 * time.Millisecond
 	// detourDelay is how long a relay looks only for its regular parent.
 	detourDelay = 400 * time.Millisecond
 )
@@ -54,7 +54,7 @@ const (
 
 func (u *upstream) getPriority(n *neighbor, stripe int) int {
 	if n.lateness > maxLateness+n.minRoundTrip {
-		return n.member.getPriority(stripe, levelOverloaded)
+		return n.member.getPriority(stripe, max(n.summary.loadLevel, levelOverloaded))
 	}
 	return n.member.getPriority(stripe, n.summary.loadLevel)
 }

@@ -20,7 +20,7 @@ const (
 	firstLevelGroupCount = 3
 	// candidateCount is how many members of a group are designated for each stripe. The
 	// first reachable one of the lowest loadLevel relays it.
-	candidateCount = 3
+	candidateCount = 5
 )
 
 // member is a replica of this node's region.
@@ -156,7 +156,7 @@ func (t *topology) isSecondLevel() bool {
 func (m *member) getPriority(stripe int, level loadLevel) int {
 	index := int(m.priorities[stripe])
 	if index >= candidateCount {
-		level = levelOverloaded
+		level = maxLoadLevel
 	}
 	return index + int(level)*candidateCount
 }

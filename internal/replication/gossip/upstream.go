@@ -270,20 +270,29 @@ func (u *upstream) measureLateness(parent *neighbor, id blockID) {
 	parent.lateness += (min(sample, lagTimeout) - parent.lateness) / 64
 }
 
-// noteCompletedBlock counts the shards of completed that the parents should have pushed.
-// A block that needed a pull says nothing about one relay, since all may have lacked it.
-func (u *upstream) noteCompletedBlock(completed *block.Block, wasPushed bool) {
-	id, size := getBlockID(completed.Position()), len(completed.Bytes())
-	var expected stripeSet
-	for group := range countGroups(size) {
-		for index := range countMinShards(locateGroup(size, group).getDataCount()) {
-			stripe := getStripe(id, group, index)
-			if u.sources[stripe].parent != nil {
-				expected |= 1 << stripe
-				u.inbound.expectedCount++
-			}
+// getExpectedStripes returns the stripes that have a parent and one of the shards of a group
+// that every subscription includes, and the number of these shards.
+func (u *upstream) getExpectedStripes(id blockID, blockSize, group int) (expected stripeSet, shardCount int) {
+	for index := range countMinShards(locateGroup(blockSize, group).getDataCount()) {
+		if stripe := getStripe(id, group, index); u.sources[stripe].parent != nil {
+			expected |= 1 << stripe
+			shardCount++
 		}
 	}
+	return expected, shardCount
+}
+
+// expectGroup records, for the loss estimate, that the parents are pushing the group of s.
+func (u *upstream) expectGroup(s *shard) {
+	_, shardCount := u.getExpectedStripes(s.id, s.blockSize, s.group)
+	u.inbound.expectedCount += shardCount
+}
+
+// noteCompletedBlock finds the parents that have not pushed their shards of completed. A
+// block that needed a pull says nothing about one relay, since all may have lacked it.
+func (u *upstream) noteCompletedBlock(completed *block.Block, wasPushed bool) {
+	id := getBlockID(completed.Position())
+	expected, _ := u.getExpectedStripes(id, len(completed.Bytes()), 0)
 	for stripe := range u.sources {
 		source := &u.sources[stripe]
 		isMissed := source.lastPushed.history != id.history || source.lastPushed.sequence < id.sequence
