@@ -21,6 +21,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 var (
@@ -68,12 +69,26 @@ func (r *layoutRun) replaceValue(value []byte) []byte {
 	return value
 }
 
-func (r *layoutRun) yieldItems(yield func(kv.Space, kv.Item) bool) {
-	for key, value := range r.data.GenerateItems() {
-		if !yield(kv.User, kv.Item{Key: key, Value: r.replaceValue(value), ModIndex: 2, CreateIndex: 2}) {
-			return
-		}
+// createStore writes the initial items with a table like the one that a leader would train.
+func (r *layoutRun) createStore(directory string, chain *blocktest.Chain) error {
+	var samples [][]byte
+	for size := 0; size < codec.SampleSize; {
+		id := dataset.NewKeyID(r.random.Uint64N(r.data.KeyCount), dataset.Initial)
+		key, value := r.data.AppendKey(nil, id),
+			r.replaceValue(r.data.AppendValue(nil, id, 0, r.data.ChooseValueSize(id, 0)))
+		value = value[:min(len(value), codec.MaxSampleSize)]
+		samples, size = append(samples, key, value), size+len(key)+len(value)
 	}
+	table := codec.Train(samples)
+	return CreateCompressed(directory, chain.Head, chain.Time, table, func(yield func(kv.Space, kv.Item) bool) {
+		for key, value := range r.data.GenerateItems() {
+			if !yield(kv.User, kv.Item{Key: key, Value: r.replaceValue(value), ModIndex: 2, CreateIndex: 2}) {
+				return
+			}
+		}
+		record := BuildTableOp(table)
+		yield(kv.System, kv.Item{Key: record.Key, Value: record.Value, ModIndex: 2, CreateIndex: 2})
+	})
 }
 
 // buildTransaction gives each transaction a random request ID, as the Go client does.
@@ -125,7 +140,7 @@ func BenchmarkLayout(b *testing.B) {
 	const blockInterval, referenceKeyCount, referenceRate = 20 * time.Millisecond, 4e6, 3000
 	r, directory, chain := newLayoutRun(b), b.TempDir(), blocktest.NewChain()
 	chain.Head = block.Position{History: 2, Sequence: 1, Index: 2}
-	requireNoError(b, Create(directory, chain.Head, chain.Time, r.yieldItems))
+	requireNoError(b, r.createStore(directory, chain))
 	options := Options{Directory: directory, layout: layout{defaultLayout.chunkSize, *layoutPatches, *layoutPercent}}
 	s, err := Open(options)
 	requireNoError(b, err)
