@@ -3,7 +3,10 @@ package store
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 )
@@ -19,11 +22,11 @@ const (
 	// minCheckpointInterval leaves the processor to the live log during a burst, while memory allows.
 	minCheckpointInterval = 30 * time.Second
 
-	// A replica rests replicaRestRatio times as long as it has worked on a checkpoint.
-	// A voter rests less, because the certificate waits for it.
-	replicaRestRatio, voterRestRatio = 7, 1
-	// minRestDuration bounds the wake-ups.
-	minRestDuration = 10 * time.Millisecond
+	// A replica's checkpoint takes replicaSlowdown times its processor time. A voter
+	// rests less, because the certificate waits for it.
+	replicaSlowdown, voterSlowdown = 12, 2
+	// minWorkDuration between two rests bounds the wake-ups.
+	minWorkDuration = 2 * time.Millisecond
 	// The rests shrink to nothing as the memory load rises from 1 to unpacedMemoryLoad.
 	unpacedMemoryLoad = 2
 	// backloggedMemoryLoad is reached only if an unpaced checkpoint is too slow.
@@ -94,23 +97,26 @@ func (s *Store) restUnlessLoaded(ctx context.Context, rest time.Duration) {
 }
 
 // writePendingCheckpoints writes every pending checkpoint in order, with a bounded share of one
-// core. Work is measured in elapsed time, so a busy host or a slow disk lowers that share.
+// core. Time spent waiting for the processor or the disk counts as rest: on a busy host, resting
+// for it too would only build a backlog.
 func (s *Store) writePendingCheckpoints(ctx context.Context) error {
-	restRatio := time.Duration(replicaRestRatio)
+	slowdown := time.Duration(replicaSlowdown)
 	if s.options.Voter {
-		restRatio = voterRestRatio
+		slowdown = voterSlowdown
 	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	rest := time.Duration(rand.Float64() * float64(s.options.CheckpointJitter))
 	for ; s.CheckIntegrity() == nil && ctx.Err() == nil; rest = 0 {
 		if _, isPending := s.getCheckpointLoad(); !isPending {
 			break
 		}
 		s.restUnlessLoaded(ctx, rest)
-		resumedAt := time.Now()
+		resumedAt, threadTime := time.Now(), readThreadTime()
 		err := s.writeCheckpoint(ctx, func(int) {
-			if rest := restRatio * time.Since(resumedAt); rest >= minRestDuration {
-				s.restUnlessLoaded(ctx, rest)
-				resumedAt = time.Now()
+			if worked := readThreadTime() - threadTime; worked >= minWorkDuration {
+				s.restUnlessLoaded(ctx, slowdown*worked-time.Since(resumedAt))
+				resumedAt, threadTime = time.Now(), readThreadTime()
 			}
 		})
 		if err != nil {
@@ -119,4 +125,11 @@ func (s *Store) writePendingCheckpoints(ctx context.Context) error {
 		syncutil.Notify(s.baseChanged)
 	}
 	return nil
+}
+
+// readThreadTime returns the processor time of the calling thread.
+func readThreadTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // Without the clock, checkpoints are not paced.
+	return time.Duration(now.Nano())
 }
