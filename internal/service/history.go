@@ -96,7 +96,7 @@ func (s *Service) countKeysAt(ctx context.Context, index uint64, keys kv.Range) 
 	}
 	defer view.Release()
 	keyCount := 0
-	for range view.Scan(kv.User, keys) {
+	for range view.ScanRecords(kv.User, keys) {
 		keyCount++
 		if ctx.Err() != nil {
 			return nil

@@ -74,6 +74,15 @@ func (r *Read) GetItem(key []byte) (kv.Item, bool, error) {
 	return item, found, r.Err()
 }
 
+// GetRecord is GetItem without decoding the value.
+func (r *Read) GetRecord(key []byte) (chunk.Record, bool, error) {
+	if err := r.caller.checkKey(key); err != nil {
+		return chunk.Record{}, false, err
+	}
+	record, found := r.view.GetRecord(kv.User, key)
+	return record, found, r.Err()
+}
+
 // Scan calls visit for the items of keys, in ascending order, until it returns false.
 func (r *Read) Scan(keys kv.Range, visit func(kv.Item) bool) error {
 	return r.visitItems(keys, r.view.Scan(kv.User, keys), visit)
@@ -86,6 +95,16 @@ func (r *Read) ScanRecords(keys kv.Range, visit func(*chunk.Record) bool) error 
 	}
 	r.view.ScanRecords(kv.User, keys)(visit)
 	return r.Err()
+}
+
+// ScanBorrowed is Scan for a visit that retains no value, so that all are decoded into one buffer.
+// It must be called inside Guard.
+func (r *Read) ScanBorrowed(keys kv.Range, visit func(kv.Item) bool) error {
+	var values codec.Buffer
+	return r.ScanRecords(keys, func(record *chunk.Record) bool {
+		values.Reset()
+		return visit(record.BuildItem(values.Decode(record.Value)))
+	})
 }
 
 // ScanReverse is Scan in descending order.

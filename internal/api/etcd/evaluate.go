@@ -7,6 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
@@ -63,9 +64,18 @@ func (e *evaluation) GetItem(key []byte) (kv.Item, bool, error) {
 	return item, found, e.base.err
 }
 
-func (e *evaluation) Scan(keys kv.Range, visit func(kv.Item) bool) error {
+func (e *evaluation) GetRecord(key []byte) (chunk.Record, bool, error) {
+	item, found, err := e.GetItem(key)
+	return chunk.NewRecord(&item), found, err
+}
+
+func (e *evaluation) ScanRecords(keys kv.Range, visit func(*chunk.Record) bool) error {
 	e.updateStack()
-	e.stack.Scan(kv.User, keys)(visit)
+	var record chunk.Record
+	e.stack.Scan(kv.User, keys)(func(item kv.Item) bool {
+		record = chunk.NewRecord(&item)
+		return visit(&record)
+	})
 	return e.base.err
 }
 

@@ -9,6 +9,8 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
@@ -25,8 +27,8 @@ const (
 
 // state is what a Range reads: a *service.Read, or the state inside a transaction.
 type state interface {
-	GetItem(key []byte) (kv.Item, bool, error)
-	Scan(keys kv.Range, visit func(kv.Item) bool) error
+	GetRecord(key []byte) (chunk.Record, bool, error)
+	ScanRecords(keys kv.Range, visit func(*chunk.Record) bool) error
 }
 
 // convertRange translates etcd's notation: no end is one key, and "\x00" is unbounded.
@@ -41,13 +43,13 @@ func convertRange(key, end []byte) kv.Range {
 	}
 }
 
-func visitItems(source state, key, end []byte, visit func(kv.Item) bool) error {
+func visitRecords(source state, key, end []byte, visit func(*chunk.Record) bool) error {
 	if len(end) > 0 {
-		return source.Scan(convertRange(key, end), visit)
+		return source.ScanRecords(convertRange(key, end), visit)
 	}
-	item, found, err := source.GetItem(key)
+	record, found, err := source.GetRecord(key)
 	if found && err == nil {
-		visit(item)
+		visit(&record)
 	}
 	return err
 }
@@ -146,18 +148,23 @@ func copyItem(item kv.Item) *mvccpb.KeyValue {
 }
 
 // selectItems filters, sorts and limits. With a limit it holds at most twice that
-// many items, whatever the size of the range.
+// many items, whatever the size of the range. It charges a value to the response before decoding it.
 func (c *call) selectItems(source state, request *pb.RangeRequest) (rangeResult, error) {
 	var result rangeResult
 	var sizeErr error
-	isScanOrder := hasScanOrder(request)
-	err := visitItems(source, request.Key, request.RangeEnd, func(item kv.Item) bool {
+	var values codec.Buffer
+	isScanOrder, chargedSize := hasScanOrder(request), 0
+	err := visitRecords(source, request.Key, request.RangeEnd, func(record *chunk.Record) bool {
 		result.count++
-		if !isSelected(request, &item) {
+		if !isSelected(request, record) {
 			return true
 		}
 		if request.Limit <= 0 || int64(len(result.items)) < request.Limit {
-			sizeErr = c.growResponse(itemOverhead)
+			size := len(record.Key)
+			if !request.KeysOnly {
+				size += record.Value.Size
+			}
+			chargedSize, sizeErr = chargedSize+size, c.growResponse(itemOverhead+size)
 		} else {
 			result.hasMore = true
 			if isScanOrder {
@@ -166,6 +173,10 @@ func (c *call) selectItems(source state, request *pb.RangeRequest) (rangeResult,
 			if int64(len(result.items)/2) >= request.Limit {
 				result.items = sortAndLimit(result.items, request)
 			}
+		}
+		item := record.BuildItem(nil)
+		if sizeErr == nil && (!request.KeysOnly || request.SortTarget == pb.RangeRequest_VALUE) {
+			item.Value = values.Decode(record.Value)
 		}
 		result.items = append(result.items, item)
 		return sizeErr == nil
@@ -181,7 +192,7 @@ func (c *call) selectItems(source state, request *pb.RangeRequest) (rangeResult,
 			result.items[i].Value = nil
 		}
 	}
-	if err := c.growResponse(result.estimateSize(0)); err != nil {
+	if err := c.growResponse(result.estimateSize(0) - chargedSize); err != nil {
 		return rangeResult{}, err
 	}
 	return result, nil
@@ -191,7 +202,7 @@ func hasScanOrder(request *pb.RangeRequest) bool {
 	return request.SortTarget == pb.RangeRequest_KEY && request.SortOrder != pb.RangeRequest_DESCEND
 }
 
-func isSelected(request *pb.RangeRequest, item *kv.Item) bool {
+func isSelected(request *pb.RangeRequest, item *chunk.Record) bool {
 	isWithin := func(index uint64, minimum, maximum int64) bool {
 		return int64(index) >= minimum && (maximum == 0 || int64(index) <= maximum)
 	}
@@ -254,9 +265,10 @@ func (c *call) streamItems(read *service.Read, request *pb.RangeRequest, header 
 	last := &pb.RangeResponse{Header: header}
 	var selectedCount int64
 	pendingSize := 0
-	err := visitItems(read, request.Key, request.RangeEnd, func(item kv.Item) bool {
+	var values codec.Buffer
+	err := visitRecords(read, request.Key, request.RangeEnd, func(record *chunk.Record) bool {
 		last.Count++
-		if !isSelected(request, &item) {
+		if !isSelected(request, record) {
 			return true
 		}
 		selectedCount++
@@ -264,8 +276,10 @@ func (c *call) streamItems(read *service.Read, request *pb.RangeRequest, header 
 			last.More = true
 			return true
 		}
-		if request.KeysOnly {
-			item.Value = nil
+		item := record.BuildItem(nil)
+		if !request.KeysOnly {
+			values.Reset()
+			item.Value = values.Decode(record.Value)
 		}
 		last.Kvs = append(last.Kvs, copyItem(item))
 		pendingSize += itemOverhead + len(item.Key) + len(item.Value)

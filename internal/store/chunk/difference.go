@@ -2,7 +2,6 @@ package chunk
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -28,11 +27,8 @@ func computeTag(key []byte) [tagSize]byte {
 // most baseIndex. Zero omits none, and tombstones (Version 0) are never omitted. Checksums and tables, which do
 // not compress, are always omitted. docs/design/catch-up.md describes the format.
 func (r *Reader) AppendDifference(buffer []byte, baseIndex uint64) ([]byte, error) {
-	tableID, table := r.table.ID(), []byte(nil)
-	if baseIndex == 0 && r.table != nil { // A store with older items probably has the table.
-		table = r.table.Bytes()
-	}
-	buffer = wire.AppendBytes(append(buffer, tableID[:]...), table)
+	tableID := r.table.ID()
+	buffer = append(buffer, tableID[:]...)
 	var omittedCount uint64
 	start, tags, cursor := len(buffer), []byte(nil), r.NewCursor(false)
 	buffer = littleEndian.AppendUint32(buffer, 0)
@@ -110,19 +106,17 @@ func (b *Builder) ApplyDifference(difference []byte, base iter.Seq[*Record], max
 	return b.Finish(), nil
 }
 
-// resetWithTable prepares b for a chunk with the table that starts a difference.
-func (b *Builder) resetWithTable(reader *wire.Reader) (err error) {
+// resetWithTable prepares b for a chunk with the table whose ID starts a difference. A store that
+// lacks the table has to fetch the chunk whole.
+func (b *Builder) resetWithTable(reader *wire.Reader) error {
 	b.Reset()
 	var tableID codec.TableID
 	copy(tableID[:], reader.Fixed(len(tableID)))
 	b.data, b.Table, b.OmitsTable = b.data[:0], codec.FindTable(tableID), false
-	if table := reader.Bytes(); len(table) > 0 {
-		b.Table, err = codec.LoadTable(table)
+	if b.Table.ID() != tableID {
+		return fmt.Errorf("find compression table %x: %w", tableID, ErrMissingItem)
 	}
-	if err == nil && b.Table.ID() != tableID {
-		err = fmt.Errorf("find compression table %x: %w", tableID, ErrMissingItem)
-	}
-	return cmp.Or(reader.Err(), err)
+	return reader.Err()
 }
 
 func (d *differenceDecoder) readItem() {
