@@ -39,7 +39,8 @@ func FuzzBinaryPage(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if again, err := ReadBinaryPage(bytes.NewReader(encodeBinaryPage(decoded))); !reflect.DeepEqual(again, decoded) {
+		again, err := ReadBinaryPage(bytes.NewReader(encodeBinaryPage(decoded)))
+		if !reflect.DeepEqual(again, decoded) {
 			t.Errorf("page = %+v, %v after a round trip, expected %+v", again, err, decoded)
 		}
 	})

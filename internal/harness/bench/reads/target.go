@@ -136,9 +136,10 @@ func (t *target) stopNode(node plan.Node) {
 // restartNode pins the process from its start, since runtimes size themselves then.
 func (t *target) restartNode(node plan.Node, cpus cpuSet, arguments ...string) error {
 	t.stopNode(node)
+	unpinned := t.System.BuildCommand(node)
 	command := exec.Command("taskset",
-		slices.Concat([]string{"--cpu-list", cpus.String()}, t.System.BuildCommand(node).Args, t.layout.arguments,
-			arguments)...)
+		slices.Concat([]string{"--cpu-list", cpus.String()}, unpinned.Args, t.layout.arguments, arguments)...)
+	command.Env = unpinned.Env
 	server, err := host.StartServer(command, t.GetNodeDirectory(node), t.benchmark.fail)
 	if err == nil {
 		t.servers[node] = server
