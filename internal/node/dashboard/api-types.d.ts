@@ -21,6 +21,7 @@ interface NodeStatus {
   applied_index: number;
   staleness_ms: number | null;
   staleness_estimate_ms?: number;
+  admission?: { write_limit: number; is_limiting?: boolean; slowest_site?: string };
   renderers?: { output: string; index: number; failure?: string }[];
   parents?: { name: string; round_trip_ms: number; loss: number }[];
   child_count: number;

@@ -85,12 +85,9 @@ export function renderVoters() {
   updateChildren("term", [leader ? `Term ${leader.report?.term ?? nodeStatus.value?.term}` : "No leader is known"]);
   const rows = voters.map((voter) => {
     const report = getLiveReport(voter);
-    return createSiteRow(
-      voter,
-      createElement("span", "muted", showText(voter.region ?? "")),
-      voter === leader ? createElement("span", "badge fresh", "Leader") : createElement("span", ""),
-      createElement("span", "muted number", report ? formatDuration(report.staleness_ms) : voter.state),
-    );
+    const state = createElement("span", "muted number", report ? formatDuration(report.staleness_ms) : voter.state);
+    if (voter === leader) state.prepend(createElement("span", "badge fresh", "Leader"));
+    return createSiteRow(voter, createElement("span", "muted", showText(voter.region ?? "")), state);
   });
   updateChildren("voters", rows, voterStatus.error || "Polling the voters.");
 }

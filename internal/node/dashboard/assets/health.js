@@ -1,6 +1,6 @@
 // Says whether the page can be believed, and whether writes work: the badge, the banners and the tab's title.
 
-import { fleetStatus, freezes, isFailing, listSites, nodeStatus, voterStatus } from "./cluster.js";
+import { fleetStatus, freezes, getLiveReport, isFailing, listSites, nodeStatus, voterStatus } from "./cluster.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatCount, formatDuration } from "./format.js";
 import { showKey, showText } from "./text.js";
@@ -68,6 +68,11 @@ export function renderHealth() {
   const writeOutage = problem?.isSilent ? "" : describeWriteOutage();
   const frozen = freezes.value?.items ?? [];
   const banners = frozen.map(createFreezeBanner);
+  const admission = listSites(voterStatus).map((voter) => getLiveReport(voter)?.admission).find(Boolean);
+  if (admission?.is_limiting) {
+    const limit = `The leader admits up to ${admission.write_limit.toFixed(1)} times the rated load.`;
+    banners.unshift(createBanner("stale", `${admission.slowest_site} limits the rate of writes.`, limit));
+  }
   if (fleetStatus.error && !problem) {
     const age = `The sites were last polled ${formatDuration(performance.now() - fleetStatus.valueTimeMs)} ago.`;
     banners.unshift(createBanner("stale", fleetStatus.value ? age : "The sites cannot be polled.", fleetStatus.error));
