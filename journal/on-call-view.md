@@ -32,15 +32,15 @@ The first version took 4.3 s to show a lost majority. Reports are shared for 0.5
 trusted the cached reports of two others, and the next request spent another 2 s on those. Now the voters are polled again
 while a request waits, so their timeouts overlap.
 
-Time from the fault to the text in Chromium, with 5 voters and 3 replicas on a shared, loaded host; one run each
+Time from the fault to the text in Chromium, with 5 voters and 3 replicas on a shared, loaded host; three runs
 (`go -C test/compat test -v -run TestDashboard/failures`):
 
 | Fault | Seconds |
 |---|---|
-| The page's node is cut off | 1.4 |
-| It hangs | 1.6 |
+| The page's node is cut off | 1.2 to 1.4 |
+| It hangs | 1.6 to 1.7 |
 | Three voters are paused | 2.3 |
-| Another site is cut off | 1.8 |
+| Another site is cut off | 1.8 to 2.1 |
 
 `status` took 2.1 s at every node of a fleet in namespaces with one site dead and one cut off, and 0.4 s when repeated.
 
@@ -89,3 +89,6 @@ curve needs comparable clocks at the sites. The chart is gone, and each change s
 
 Reports were the API's JSON, compressed with a dictionary of its field names, so renaming a field would have broken polls between
 releases. One function now lists the fields for both directions, and a test fails if a field of the status is missing there.
+
+The size is the same. In one run of `go test -run '^$' -bench 'Scale/^1000$' -benchtime 1x ./internal/service/fleet`, a `status` of
+1,000 sites took 0.50 s and received 1.8 MB, as with compression. With a third of them down, the first took 2.6 s against 2.45 s.

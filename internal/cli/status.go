@@ -1,16 +1,19 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/cli/terminal"
 )
 
@@ -43,7 +46,9 @@ func (c *statusCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
+	stopExplaining := explainDelay(ctx, streams, connection)
 	fleet, err := connection.GetFleetStatus(ctx, client.WithSites(c.buildSelector()))
+	stopExplaining()
 	switch {
 	case err != nil:
 		return err
@@ -53,6 +58,26 @@ func (c *statusCommand) Run(ctx context.Context, streams *console) error {
 		return printJSON(streams.stdout, fleet.Sites[0])
 	default:
 		return printSiteDetail(streams, &fleet.Sites[0])
+	}
+}
+
+// explainDelay prints the asked node's own state, if that is not ready and stop has not
+// been called within a second. An empty node knows no fleet, so the client keeps retrying.
+func explainDelay(ctx context.Context, streams *console, connection *client.Client) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var task sync.WaitGroup
+	task.Go(func() {
+		if !syncutil.Sleep(ctx, time.Second) {
+			return
+		}
+		if node, err := connection.GetStatus(ctx); err == nil && !node.Ready {
+			streams.printNotice("%s is not ready, and is at index %d: %s", node.Name, node.AppliedIndex,
+				cmp.Or(node.CutOffCause, node.NotReadyReason))
+		}
+	})
+	return func() {
+		cancel()
+		task.Wait()
 	}
 }
 

@@ -3,6 +3,7 @@ package cli_test
 import (
 	"io"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -66,6 +67,14 @@ func TestStatusSaysWhetherWritesWork(t *testing.T) {
 	if output := waitForStatus("replica-1 is cut off"); strings.Contains(output, "unreachable") {
 		t.Errorf("a node that is cut off blames others:\n%s", output)
 	}
+
+	cluster.Nodes[3].Stop()
+	testutil.RequireNoError(t, os.RemoveAll(cluster.Nodes[3].DataDirectory))
+	testutil.RequireNoError(t, cluster.Nodes[3].Start())
+	testcluster.WaitUntil(t, "the empty node explains itself", func() bool {
+		return strings.Contains(cluster.RunCommand("status", replica, "--retry-timeout=2s").Stderr,
+			"replica-1 is not ready, and is at index 1: `epilog dev isolate`")
+	})
 }
 
 func TestRenderFailureReachesStatusMetricsAndWait(t *testing.T) {
