@@ -59,7 +59,7 @@ func (c *Core) replaceIdleSources(now time.Duration) {
 	}
 	c.attempt.rotatedAt = now
 	idle := c.sources.selectSlots(func(s *source) bool {
-		return s.poll.ID == 0 && s.flow.pendingCount == 0 && s.info.Name != c.control.Peer.Name
+		return s.poll.ID == 0 && s.nextPollAt > 0 && s.flow.pendingCount == 0 && s.info.Name != c.control.Peer.Name
 	})
 	for replacedTier := range tierCount {
 		oldest := c.sources.findBest(idle&c.sources.tierSlots[replacedTier], func(s *source) float64 {

@@ -13,6 +13,9 @@ const (
 	// reservedCores is the CPU that serving leaves idle. Each read needs several
 	// wake-ups, so its latency rises steeply as a core fills.
 	reservedCores = 0.25
+	// downloadReservedCores applies while the node downloads. Idle time beyond it shows
+	// that the download waits for a link, which serving the neighbors relieves.
+	downloadReservedCores = 0.1
 	// bytesPerCoreSecond is half of what a slow core sends, so that the rate approaches
 	// the spare capacity from below on any host.
 	bytesPerCoreSecond = 7 << 20
@@ -42,7 +45,7 @@ type Usage struct {
 // transfers up to protocol.MaxBacklog of that rate. It performs no I/O and is not safe
 // for concurrent use.
 type Admission struct {
-	maxBytesPerSecond, bytesPerSecond float64
+	maxBytesPerSecond, bytesPerSecond, receivedBytesPerSecond float64
 	// isWithdrawn is set while the node's own download needs its CPU.
 	isWithdrawn bool
 	usage       Usage
@@ -81,8 +84,15 @@ func (a *Admission) UpdateRate(now time.Duration, usage Usage) {
 	}
 	seconds := (now - a.sampledAt).Seconds()
 	idleCores := (usage.IdleTime - a.usage.IdleTime).Seconds() / seconds
-	rate := float64(usage.SentBytes-a.usage.SentBytes)/seconds + (idleCores-reservedCores)*bytesPerCoreSecond
-	isDownloading := float64(usage.ReceivedBytes-a.usage.ReceivedBytes)/seconds > minBytesPerSecond
+	// Bytes are counted when a whole response has arrived, so one sample says little.
+	received := float64(usage.ReceivedBytes-a.usage.ReceivedBytes) / seconds
+	a.receivedBytesPerSecond += (received - a.receivedBytesPerSecond) * min(1, seconds/protocol.MaxBacklog.Seconds())
+	isDownloading := a.receivedBytesPerSecond > minBytesPerSecond
+	spareCores := idleCores - reservedCores
+	if isDownloading {
+		spareCores = idleCores - downloadReservedCores
+	}
+	rate := float64(usage.SentBytes-a.usage.SentBytes)/seconds + spareCores*bytesPerCoreSecond
 	a.isWithdrawn = rate < minBytesPerSecond && isDownloading
 	a.bytesPerSecond = min(max(rate, minBytesPerSecond), a.maxBytesPerSecond)
 	a.usage, a.sampledAt = usage, now

@@ -1,0 +1,272 @@
+package receiver
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+)
+
+const liveSequence = 200 * pieceLength
+
+// script drives a Core that has applied block 1 and spooled liveSequence. It answers
+// polls at once, and leaves other actions pending.
+type script struct {
+	core    *Core
+	now     time.Duration
+	local   LocalState
+	offers  map[string]protocol.Offer
+	pending map[uint64]Action
+}
+
+func listReplicas(region string, count int) (peers []peer.Info) {
+	for number := range count {
+		peers = append(peers, peer.Info{Name: region + strconv.Itoa(number), Role: peer.Replica, Region: region})
+	}
+	return peers
+}
+
+// newScript makes every peer current, with spare capacity.
+func newScript(peers ...peer.Info) *script {
+	s := &script{
+		core: NewCore(peer.Info{Name: "receiver", Role: peer.Replica, Region: "near"}, 0, rand.New(rand.NewPCG(1, 1))),
+		local: LocalState{
+			Head: block.Position{History: 1, Sequence: 1}, History: 1,
+			Log: block.Spans{{First: 1, Last: 1}, {First: liveSequence, Last: liveSequence}},
+		},
+		offers: map[string]protocol.Offer{}, pending: map[uint64]Action{},
+	}
+	s.core.SetPeers(peers)
+	for _, info := range peers {
+		s.offers[info.Name] = protocol.Offer{
+			Head: block.Position{History: 1, Sequence: 2 * liveSequence}, BytesPerSecond: 20e6,
+			Log: block.Spans{{First: 1, Last: 2 * liveSequence}},
+		}
+	}
+	return s
+}
+
+func (s *script) editOffer(name string, edit func(*protocol.Offer)) {
+	offer := s.offers[name]
+	edit(&offer)
+	s.offers[name] = offer
+}
+
+func (s *script) advanceBy(duration time.Duration) {
+	for end := s.now + duration; s.now < end; s.now += TickInterval {
+		s.core.SetLocalState(s.local)
+		for _, action := range s.core.Advance(s.now) {
+			switch {
+			case action.Kind == Cancel:
+				delete(s.pending, action.ID)
+			case action.Kind == SendRequest && action.Request.Kind == protocol.Poll:
+				s.core.HandleResult(s.now, Result{ID: action.ID, Offer: s.offers[action.Peer.Name]})
+			default:
+				s.pending[action.ID] = action
+			}
+		}
+	}
+}
+
+func (s *script) listPending() (actions []Action) {
+	for _, id := range slices.Sorted(maps.Keys(s.pending)) {
+		actions = append(actions, s.pending[id])
+	}
+	return actions
+}
+
+func (s *script) countPendingByPeer() map[string]int {
+	counts := map[string]int{}
+	for _, action := range s.pending {
+		counts[action.Peer.Name]++
+	}
+	return counts
+}
+
+func (s *script) finishAction(action Action, result Result) {
+	result.ID = action.ID
+	delete(s.pending, action.ID)
+	s.core.HandleResult(s.now, result)
+}
+
+func (s *script) deliverLog(action Action) {
+	span := action.Request.Span
+	s.local.Log = block.MergeSpans(append(slices.Clone(s.local.Log), span))
+	s.finishAction(action, Result{Bytes: span.CountBlocks() * assumedBlockSize, BlockCount: span.CountBlocks()})
+}
+
+func TestReceiverPollsOnlyWhileDataIsMissing(t *testing.T) {
+	s := newScript(listReplicas("near", 1)...)
+	s.local.Log = block.Spans{{First: 1, Last: 1000}}
+	s.core.SetLocalState(s.local)
+	if actions := s.core.Advance(0); len(actions) != 0 {
+		t.Fatalf("actions are %v with a complete log, expected none", actions)
+	}
+	s.local.Log = append(s.local.Log, block.Span{First: 2000, Last: 2000})
+	s.core.SetLocalState(s.local)
+	if actions := s.core.Advance(TickInterval); len(actions) != 1 || actions[0].Request.Kind != protocol.Poll {
+		t.Fatalf("actions are %v with a new gap, expected one poll", actions)
+	}
+}
+
+func TestAlivePeerReplacesUnreachableSource(t *testing.T) {
+	s := newScript(listReplicas("far", 61)...)
+	aliveName := s.core.sources.candidates[farTier][60].Name
+	s.core.SetAlivePeers([]string{aliveName})
+	s.core.SetLocalState(s.local)
+	for _, poll := range s.core.Advance(0) {
+		s.core.HandleResult(PollTimeout, Result{ID: poll.ID, Outcome: Unreachable})
+	}
+	polls := s.core.Advance(PollTimeout)
+	if !slices.ContainsFunc(polls, func(poll Action) bool { return poll.Peer.Name == aliveName }) {
+		t.Errorf("polls are %v, expected one to peer %s", polls, aliveName)
+	}
+}
+
+func TestNeighborIsUsedOnlyWithSpareCapacity(t *testing.T) {
+	for expected, neighborRate := range map[string]uint64{"near0": 20e6, "far0": 0} {
+		s := newScript(slices.Concat(listReplicas("near", 1), listReplicas("far", 1))...)
+		s.editOffer("near0", func(offer *protocol.Offer) { offer.BytesPerSecond = neighborRate })
+		s.advanceBy(2 * TickInterval)
+		if counts := s.countPendingByPeer(); len(counts) != 1 || counts[expected] == 0 {
+			t.Errorf("requests by source are %v at a neighbor's rate of %d, expected all to %s", counts, neighborRate,
+				expected)
+		}
+	}
+}
+
+func TestRequestsFollowOfferedRatesInLogOrder(t *testing.T) {
+	s := newScript(listReplicas("near", 2)...)
+	s.editOffer("near1", func(offer *protocol.Offer) { offer.BytesPerSecond /= 4 })
+	s.advanceBy(2 * TickInterval)
+	if counts := s.countPendingByPeer(); counts["near1"] == 0 || counts["near0"] < 4*counts["near1"] {
+		t.Errorf("requests by source are %v, expected at least four times as many to near0", counts)
+	}
+	for index, action := range s.listPending() {
+		if action.Request.Span.First/pieceLength != uint64(index) {
+			t.Errorf("request %d is for %v, expected piece %d", index, action.Request.Span, index)
+		}
+	}
+}
+
+func TestStalledSourceLosesItsRequests(t *testing.T) {
+	s := newScript(listReplicas("near", 2)...)
+	for s.now < 2*rateHorizon && s.local.Log[0].Last < liveSequence {
+		s.advanceBy(2 * TickInterval)
+		for _, action := range s.listPending() {
+			if action.Peer.Name == "near0" {
+				s.deliverLog(action)
+			}
+		}
+	}
+	if s.now > rateHorizon {
+		t.Errorf("the log is %v after %v, expected it to be complete within %v", s.local.Log, s.now, rateHorizon)
+	}
+}
+
+func TestTransferEndsOnVerySlowLink(t *testing.T) {
+	s := newScript(listReplicas("near", 1)...)
+	startedAt := map[uint64]time.Duration{}
+	for s.local.Log[0].Last == 1 {
+		if s.advanceBy(time.Second); s.now > 10*time.Minute {
+			t.Fatalf("no transfer was given a minute within %v", s.now)
+		}
+		for _, action := range s.listPending() {
+			if startedAt[action.ID] == 0 {
+				startedAt[action.ID] = s.now
+			} else if s.now-startedAt[action.ID] >= time.Minute {
+				s.deliverLog(action)
+			}
+		}
+	}
+}
+
+func TestDownloadYieldsToLiveLog(t *testing.T) {
+	tests := map[string]struct {
+		receiveLiveBlock func(*LocalState)
+		expectedCount    int
+	}{
+		"timely": {func(local *LocalState) { local.Log[len(local.Log)-1].Last++ }, 33},
+		"delayed": {func(local *LocalState) {
+			local.Log[len(local.Log)-1].Last++
+			local.LiveDelay += maxLiveQueueing
+		}, 1},
+		"with gaps": {func(local *LocalState) {
+			next := local.Log.GetLast().Last + 10
+			local.Log = append(local.Log, block.Span{First: next, Last: next})
+		}, 1},
+	}
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(listReplicas("near", 4)...)
+			s.local.LiveDelay = -time.Hour // The clocks need not agree.
+			for range 7 {
+				s.advanceBy(maxLiveQueueing)
+				test.receiveLiveBlock(&s.local)
+			}
+			if actual := len(s.pending); actual != test.expectedCount {
+				t.Errorf("%d transfers are pending, expected %d", actual, test.expectedCount)
+			}
+		})
+	}
+}
+
+func summarizeCheckpoint(number uint64) protocol.CheckpointSummary {
+	return protocol.CheckpointSummary{
+		Position: block.Position{History: 1, Sequence: liveSequence + number}, ManifestHash: block.Hash{byte(number)},
+	}
+}
+
+func TestTargetChangesOnlyForOneNeighborOrWhenLost(t *testing.T) {
+	s := newScript(slices.Concat(listReplicas("near", 1), listReplicas("far", 1))...)
+	s.local.IsDamaged = true
+	for _, step := range []struct {
+		current, neighbor uint64
+		isTargetHeld      bool
+		expected          string
+	}{{1, 0, true, "[1]"}, {2, 0, true, "[]"}, {2, 2, true, "[2]"}, {3, 3, true, "[]"}, {4, 0, false, "[4]"}} {
+		s.editOffer("far0", func(offer *protocol.Offer) {
+			offer.Checkpoint, offer.Chunks = summarizeCheckpoint(step.current), nil
+			if step.isTargetHeld {
+				offer.Chunks = protocol.Bitmap{1}
+			}
+		})
+		s.offers["near0"] = protocol.Offer{Checkpoint: summarizeCheckpoint(step.neighbor)}
+		var targets []byte
+		for end := s.now + 2*targetLossTimeout; s.now < end; {
+			s.advanceBy(TickInterval)
+			for _, action := range s.listPending() {
+				if action.Request.Kind == protocol.FetchCheckpoint {
+					targets = append(targets, action.Request.Hash[0])
+					s.finishAction(action, Result{Installation: &Installation{action.Checkpoint, []Chunk{{Size: 1}}}})
+				}
+			}
+		}
+		if actual := fmt.Sprint(targets); actual != step.expected {
+			t.Fatalf("targets for %+v = %s", step, actual)
+		}
+	}
+}
+
+// FuzzOffer checks that no offer makes a Core request blocks outside its gap.
+func FuzzOffer(f *testing.F) {
+	f.Add(protocol.AppendOffer(nil, newScript(listReplicas("near", 1)...).offers["near0"]))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s := newScript(listReplicas("near", 1)...)
+		s.offers["near0"], _ = protocol.DecodeOffer(data)
+		s.advanceBy(time.Second)
+		for _, action := range s.pending {
+			if span := action.Request.Span; action.Request.Kind == protocol.FetchLog &&
+				(span.First < 2 || span.Last >= liveSequence) {
+				t.Errorf("requested %v, expected blocks 2 to %d", span, liveSequence-1)
+			}
+		}
+	})
+}
