@@ -30,8 +30,7 @@ type Paths struct {
 	InitialWitness string
 }
 
-// disk stores a voter's Log and Witness. It is not safe for concurrent use, except as
-// takeWitnessUpdate describes.
+// disk stores a voter's Log and Witness. It is not safe for concurrent use.
 type disk struct {
 	directory string
 	lock      *fileutil.LockedFile
@@ -41,9 +40,8 @@ type disk struct {
 	// with Core's.
 	log     Log
 	witness Witness
-	// flushed is the witness of the last flush. retracted is the same without the entries that
-	// staged Writes replace.
-	flushed, retracted Witness
+	// retracted is the durable witness, without the entries that staged Writes replace.
+	retracted Witness
 	// firstUnsavedIndex is the lowest staged entry index, or 0.
 	firstUnsavedIndex uint64
 	isSnapshotUnsaved bool
@@ -211,19 +209,9 @@ func (d *disk) saveLog() (err error) {
 	return nil
 }
 
-func (d *disk) advanceWitness() error { return d.takeWitnessUpdate()() }
-
-// takeWitnessUpdate returns the last step of a flush. While it runs, the caller may stage
-// further Writes and, if isAppendOnly, save the log: that keeps every entry that it records.
-func (d *disk) takeWitnessUpdate() func() error {
-	witness := d.witness
-	d.flushed, d.retracted = witness, witness
-	return func() error { return d.witnessFile.updateRecord(witness, d.identity) }
-}
-
-// isAppendOnly reports whether the staged Writes keep the ID and every entry of the last flush.
-func (d *disk) isAppendOnly() bool {
-	return d.wal != nil && !d.needsRewrite && d.retracted == d.flushed
+func (d *disk) advanceWitness() error {
+	d.retracted = d.witness
+	return d.witnessFile.updateRecord(d.witness, d.identity)
 }
 
 func (d *disk) extendLog() error {

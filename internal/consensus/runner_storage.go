@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,12 +38,9 @@ func (r *Runner) reportStore(update func(*storeTracker)) {
 	})
 }
 
-// runDisk makes all queued Writes durable with one sync of the WAL and one of the witness.
-// The latter overlaps the next sync of the WAL.
+// runDisk makes all queued Writes durable with one sync.
 func (r *Runner) runDisk(ctx context.Context) {
 	slowWrites := rate.Sometimes{Interval: 5 * time.Second}
-	var witnessUpdate sync.WaitGroup
-	defer witnessUpdate.Wait()
 	for r.writes.signal.wait(ctx, nil) {
 		writes := r.writes.takeItems()
 		if len(writes) == 0 {
@@ -54,41 +50,27 @@ func (r *Runner) runDisk(ctx context.Context) {
 			r.disk.stageWrite(write)
 		}
 		startTime := time.Now()
-		if !r.disk.isAppendOnly() {
-			witnessUpdate.Wait()
-			if ctx.Err() != nil || !r.retryDiskStep(ctx, r.disk.retractWitness) {
-				return
-			}
-		}
-		isSaved := r.retryDiskStep(ctx, r.disk.saveLog)
-		witnessUpdate.Wait()
-		if !isSaved || ctx.Err() != nil { // The previous update may have given up.
+		if !r.flushUntilDurable(ctx) {
 			return
 		}
-		updateWitness := r.disk.takeWitnessUpdate()
-		witnessUpdate.Go(func() {
-			if !r.retryDiskStep(ctx, updateWitness) {
-				return
-			}
-			duration := time.Since(startTime)
-			if duration > slowWriteDuration {
-				slowWrites.Do(func() { r.logger.Warn("a write to the Raft log was slow", "duration", duration) })
-			}
-			r.updateCore(func(now time.Duration) {
-				r.core.stats.DiskWrites++
-				r.core.stats.DiskWriteTime += duration
-				r.core.CompleteWrites(now, len(writes))
-			})
+		duration := time.Since(startTime)
+		if duration > slowWriteDuration {
+			slowWrites.Do(func() { r.logger.Warn("a write to the Raft log was slow", "duration", duration) })
+		}
+		r.updateCore(func(now time.Duration) {
+			r.core.stats.DiskWrites++
+			r.core.stats.DiskWriteTime += duration
+			r.core.CompleteWrites(now, len(writes))
 		})
 	}
 }
 
-// retryDiskStep repeats runStep until it succeeds or ctx is cancelled. To Core, a failing disk
-// is a stalled one: nothing is acknowledged meanwhile.
-func (r *Runner) retryDiskStep(ctx context.Context, runStep func() error) bool {
+// flushUntilDurable retries until ctx is cancelled. To Core, a failing disk is a
+// stalled one: nothing is acknowledged meanwhile.
+func (r *Runner) flushUntilDurable(ctx context.Context) bool {
 	var previous error
 	for {
-		err := runStep()
+		err := r.disk.flushWrites()
 		r.logTransition("write to the Raft log", previous, err)
 		previous = err
 		if err == nil {
