@@ -1,5 +1,5 @@
 // Package scale_test checks large operations and large states on real processes.
-// The default sizes are small. docs/large-operations.md gives the flags that make
+// The default sizes are small. docs/design/scale-tests.md gives the flags that make
 // each test a measurement, whose figures -v prints.
 package scale_test
 

@@ -1,5 +1,5 @@
 // Package backup reads and writes backup files: both key spaces at one index.
-// docs/backup.md describes the format.
+// docs/design/encodings.md describes the format.
 package backup
 
 import (
