@@ -210,30 +210,28 @@ func (c *client) Scan(
 ) (index uint64, err error) {
 	query := buildQuery(minIndex)
 	query.Set("prefix", prefix)
-	for {
+	fetchNext := func(ctx context.Context) (apitypes.Page, bool, error) {
 		response, err := c.openResponse(ctx, scanPath+query.Encode(), nil)
 		if err != nil {
-			return 0, err
+			return apitypes.Page{}, false, err
 		}
+		defer response.Close()
 		page, err := apitypes.ReadBinaryPage(response)
 		_, _ = io.Copy(io.Discard, response) // Reaching EOF makes the connection reusable.
-		response.Close()
-		if err != nil {
-			return 0, err
-		}
+		query.Set("cursor", page.Cursor)
+		return page, page.Cursor != "", err
+	}
+	err = driver.VisitPages(ctx, fetchNext, func(page apitypes.Page) error {
 		index = cmp.Or(index, page.Index)
 		if page.Index != index {
-			return 0, fmt.Errorf("%w: a scan at index %d has a page at index %d", driver.ErrWrongAnswer, index,
-				page.Index)
+			return fmt.Errorf("%w: a scan at index %d has a page at index %d", driver.ErrWrongAnswer, index, page.Index)
 		}
 		for _, item := range page.Items {
 			visit(item.Key, item.Value)
 		}
-		if page.Cursor == "" {
-			return index, nil
-		}
-		query.Set("cursor", page.Cursor)
-	}
+		return nil
+	})
+	return index, err
 }
 
 func (c *client) GetStatus(ctx context.Context) (driver.Status, error) {
