@@ -132,8 +132,8 @@ func (c *checkpointWriter) writeShard(space kv.Space, source *shard) error {
 		}
 		c.discardChunk()
 	}
-	c.cutSize = c.layout.getCutSize(source)
-	if err := c.copyItems(space, source); err != nil || c.layout.isUndersized(c.builder.Size()) {
+	c.cutSize = c.layout.getCutSize(space, source)
+	if err := c.copyItems(space, source); err != nil || c.layout.isUndersized(space, c.builder.Size()) {
 		return err
 	}
 	return c.flushChunk()

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // layout holds the rules that decide which chunks a checkpoint writes. They read
@@ -22,6 +24,15 @@ type layout struct {
 // defaultLayout was chosen by the measurements in journal/incremental-checkpoints.md.
 var defaultLayout = layout{chunkSize: 2560 << 10, maxPatchCount: 3, patchPercent: 30}
 
+// getChunkSize returns the usual size of a base chunk of space. Every checkpoint
+// rewrites the first and last chunks of request records, so those are small.
+func (l layout) getChunkSize(space kv.Space) int {
+	if space == requestSpace {
+		return l.chunkSize / 4
+	}
+	return l.chunkSize
+}
+
 // getPatchLimit returns the bytes that the patches above a base chunk may hold or
 // replace. Its hash spreads the limit by half of the mean either way, so that
 // shards which change at the same rate are compacted at different checkpoints.
@@ -32,15 +43,16 @@ func (l layout) getPatchLimit(baseChunk *ChunkInfo) int {
 
 // getCutSize returns the size at which the compaction of a shard starts another
 // chunk. A shard that has grown by half splits, and others stay whole.
-func (l layout) getCutSize(source *shard) int {
-	if len(source.chunks) == 0 || source.getBaseChunk().info.Size > l.chunkSize*3/2 {
-		return l.chunkSize
+func (l layout) getCutSize(space kv.Space, source *shard) int {
+	usualSize := l.getChunkSize(space)
+	if len(source.chunks) == 0 || source.getBaseChunk().info.Size > usualSize*3/2 {
+		return usualSize
 	}
-	return 2 * l.chunkSize
+	return 2 * usualSize
 }
 
 // isUndersized reports whether a compacted chunk should absorb the next shard.
-func (l layout) isUndersized(size int) bool { return size < l.chunkSize/4 }
+func (l layout) isUndersized(space kv.Space, size int) bool { return size < l.getChunkSize(space)/4 }
 
 // selectKeptPatches returns those of patches, oldest first, that stay when a new
 // one is written. The new one absorbs the others.

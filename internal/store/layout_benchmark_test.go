@@ -31,6 +31,7 @@ var (
 	layoutPercent  = flag.Int("layout.percent", defaultLayout.patchPercent, "layout.patchPercent")
 	layoutInterval = flag.Duration("layout.interval", time.Minute, "block time between checkpoints")
 	layoutDuration = flag.Duration("layout.duration", 10*time.Minute, "block time to run; the second half is measured")
+	layoutIDs      = flag.Bool("layout.request-ids", true, "give each transaction a request ID, as the Go client does")
 	layoutRate     = flag.Int("layout.rate", 0, "changes per second; the default scales 3,000 with store.keys")
 )
 
@@ -91,11 +92,11 @@ func (r *layoutRun) createStore(directory string, chain *blocktest.Chain) error 
 	})
 }
 
-// buildTransaction gives each transaction a random request ID, as the Go client does.
 func (r *layoutRun) buildTransaction(scheduled schedule.Transaction) block.Transaction {
-	transaction := block.Transaction{
-		Modifies: true, Author: "automation", RequestDigest: r.random.Uint64(),
-		RequestID: fmt.Sprintf("%013x%013x", r.random.Uint64()>>12, r.random.Uint64()>>12),
+	transaction := block.Transaction{Modifies: true, Author: "automation"}
+	if *layoutIDs {
+		transaction.RequestDigest = r.random.Uint64()
+		transaction.RequestID = fmt.Sprintf("%013x%013x", r.random.Uint64()>>12, r.random.Uint64()>>12)
 	}
 	for _, change := range scheduled.Changes {
 		if *layoutUniform && change.Key.Class() == dataset.Initial {
