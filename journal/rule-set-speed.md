@@ -32,3 +32,23 @@ compressible and the keys sorted. The export took 29 s and had the digest of the
   the time in which another writer's commit fails the `apply`.
 - `history` spends its time in the server: the command used 0.26 s of CPU. The commit accounts for most of the
   difference between a 1% and a 99% `apply`.
+
+## One changed key in a million
+
+`BenchmarkOneChangedKey` with `-keys 1000000 -replicas 0 -benchtime 3x`, in alternating runs on an idle 32-core machine:
+
+| Command | Before (57e8750) | After (6dfcfc9) |
+|---|---|---|
+| `apply` | 3.76, 3.91, 3.86 s | 1.20, 1.17, 1.26 s |
+| `render`, from the `put` to the new file | 0.19, 0.16, 0.18 s | 0.17, 0.18, 0.17 s; not changed |
+
+The steps were timed only on a loaded machine, in two groups:
+
+1. From 4.85 to 3.07 s. Half of loading was the merge of the sorted runs, which waits for memory, so ranges of keys are now merged
+   concurrently. The stored keys are read in the binary encoding while the file is parsed. That was rejected above, when other
+   writers could still fail an `apply`; it holds up to a million stored keys in memory. The leader scans the prefix once, not twice.
+2. From 3.07 to 2.47 s. Parsing then took 1.5 to 2.7 s and the comparison 0.7 to 0.9 s, because each key and value of a shuffled
+   file was a cache miss. JSON is now decoded in batches in the background, and the merged entries are copied in order.
+
+`GOGC=800` changed nothing that the noise let one see. The goal of 1 s is missed. What remains in sequence is validating each
+entry, the leader's scan for its condition, and releasing the memory at exit. Most of the gain needs several cores.
