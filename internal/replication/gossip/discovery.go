@@ -17,6 +17,9 @@ const (
 	leaseRenewalInterval = stripeCount * refreshInterval
 	relayRefreshInterval = 400 * time.Millisecond
 	groupRefreshInterval = 20 * time.Millisecond
+	// It is also probed once when no block has arrived for maxBlockInterval, which exceeds the
+	// leader's heartbeat interval.
+	maxBlockInterval = 300 * time.Millisecond
 
 	// A peer that could be a better parent is probed in candidateInterval, or in
 	// failedCandidateInterval if it was unreachable or busy. For voters, the interval grows
@@ -90,17 +93,22 @@ func (d *discovery) sendProbes(isLeader bool, confirmedAt time.Duration) {
 
 // refreshParents renews the subscriptions, and fetches confirmations and summaries.
 func (d *discovery) refreshParents() {
+	relayInterval := max(relayRefreshInterval, time.Duration(d.topology.getGroupSize())*groupRefreshInterval)
+	silentAt := d.window.blocks[d.window.highest.Sequence].addedAt + maxBlockInterval
 	for stripe := range d.upstream.sources {
 		source := &d.upstream.sources[stripe]
 		for _, n := range [...]*neighbor{source.parent, source.backup} {
 			if n == nil {
 				continue
 			}
-			interval := leaseRenewalInterval + refreshInterval
+			dueAt := n.probedAt + leaseRenewalInterval + refreshInterval
 			if n == source.parent && d.upstream.getRelation(n, stripe) != relationPredecessor {
-				interval = max(relayRefreshInterval, time.Duration(d.topology.getGroupSize())*groupRefreshInterval)
+				dueAt = n.probedAt + relayInterval
+				if n.probedAt < silentAt {
+					dueAt = min(dueAt, silentAt)
+				}
 			}
-			if d.now-n.probedAt >= interval {
+			if d.now >= dueAt {
 				d.prober.sendProbe(n)
 			}
 		}

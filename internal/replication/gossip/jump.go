@@ -44,7 +44,8 @@ func (j *jumper) findJump() *block.Block {
 	}
 	holderCount := 0
 	for _, n := range ahead {
-		if n.holdsBlock(next) {
+		// An older summary may name blocks that have since expired.
+		if n.holdsBlock(next) && j.now-n.summaryAt < stallTimeout+j.inbound.queueingDelay {
 			holderCount++
 		}
 	}

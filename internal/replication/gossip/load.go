@@ -6,19 +6,21 @@ import (
 )
 
 const (
-	// tickLatenessWindow is the number of ticks over which lateness is averaged, and
-	// maxTickLateness the largest sample.
-	tickLatenessWindow = 16
-	maxTickLateness    = 250 * time.Millisecond
+	// tickLatenessWindow is the number of ticks over which lateness is averaged.
+	// maxTickLateness bounds a sample, so that a single pause counts little.
+	tickLatenessWindow = 64
+	maxTickLateness    = 100 * time.Millisecond
 	// idleWindow is the number of samples over which the idle share is averaged.
 	idleWindow = 4
 
-	// A replica is busy if its starvation exceeds that of its median relay by
-	// busyStarvation, or if it has less than two thirds of that relay's idle share.
-	busyStarvation = 10 * time.Millisecond
+	// A replica is busy if its starvation exceeds twice that of its median relay by
+	// busyStarvation, or if it has less than busyIdlePercent of that relay's idle share. It
+	// stays busy below resumeIdlePercent, since relaying would take the difference.
+	busyStarvation                     = 3 * time.Millisecond
+	busyIdlePercent, resumeIdlePercent = 78, 95
 	// busyHoldTime keeps a replica from resuming as a relay just because its load fell
 	// when its children left.
-	busyHoldTime = 30 * time.Second
+	busyHoldTime = 20 * time.Second
 	// A replica is overloaded, or lagging, for backlogHoldTime after a block or a reply has
 	// waited that long in its own queues.
 	overloadedBacklog = 200 * time.Millisecond
@@ -62,9 +64,8 @@ func (l *loadEstimator) addIdleCores(sample float64) {
 	l.idleCores += (min(max(sample, 0), 1) - l.idleCores) / idleWindow
 }
 
-// getLoad leaves out the effect of a single pause.
 func (l *loadEstimator) getLoad() load {
-	return load{max(0, l.tickLateness-maxTickLateness/tickLatenessWindow), uint8(100 * l.idleCores)}
+	return load{l.tickLateness, uint8(100 * l.idleCores)}
 }
 
 // updateLevel takes this replica's relays, and the longest wait in its own queues.
@@ -77,7 +78,12 @@ func (l *loadEstimator) updateLevel(now time.Duration, relays []*neighbor, backl
 		slices.Sort(starvations)
 		slices.Sort(idlePercents)
 		own, middle := l.getLoad(), len(relays)/2
-		if own.starvation > 2*starvations[middle]+busyStarvation || own.idlePercent < 2*idlePercents[middle]/3 {
+		minIdlePercent := busyIdlePercent
+		if now < l.heldUntil[levelBusy] {
+			minIdlePercent = resumeIdlePercent
+		}
+		if own.starvation > 2*starvations[middle]+busyStarvation ||
+			100*int(own.idlePercent) < minIdlePercent*int(idlePercents[middle]) {
 			l.heldUntil[levelBusy] = now + busyHoldTime
 		}
 	}

@@ -131,6 +131,10 @@ func (s *sender) enqueueResponse(to *neighbor, requested *block.Block, request p
 		request.ranges = nil
 		queue, backlog = &s.wholeBlocks, max(s.wholeBlocks.getBacklog(s.now), s.pushes.getBacklog(s.now))
 	}
+	if len(s.pushes) > 0 && s.pushes[0].value.id.sequence <= requested.Sequence {
+		// The rest of this block's push is still queued, and pulls would only delay it further.
+		backlog = max(backlog, s.pushes.getBacklog(s.now))
+	}
 	peerCount := 0
 	for _, queued := range *queue {
 		if queued.value.to == to {

@@ -9,7 +9,7 @@ import (
 const (
 	// windowRetention is how long a block stays available for pulls. A node that
 	// is further behind jumps, and catch-up fills the gap at background priority.
-	windowRetention = 5 * time.Second
+	windowRetention = 10 * time.Second
 	// maxWindowBytes bounds the window, also while the store accepts nothing.
 	maxWindowBytes = 64 << 20
 	// heldBlockOverhead is the memory of a held block beyond its encoding.
