@@ -44,10 +44,10 @@ func TestRuleSetIsStagedAtThePaceOfTheFleet(t *testing.T) {
 		maxDuration, maxLag time.Duration
 	}{
 		{20, compressible, 1100 * time.Millisecond, 150 * time.Millisecond},
-		{20, incompressible, 2200 * time.Millisecond, 150 * time.Millisecond},
+		{20, incompressible, 2400 * time.Millisecond, 150 * time.Millisecond},
 		{3, compressible, 1500 * time.Millisecond, 500 * time.Millisecond},
-		{3, incompressible, 5 * time.Second, 700 * time.Millisecond},
-		{5, incompressible, 2500 * time.Millisecond, 600 * time.Millisecond},
+		{3, incompressible, 6 * time.Second, 700 * time.Millisecond},
+		{5, incompressible, 3 * time.Second, 700 * time.Millisecond},
 	} {
 		f := newFleet(t, test.rate)
 		for range 3 {

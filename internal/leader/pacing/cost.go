@@ -7,15 +7,12 @@ import (
 )
 
 // ComputeCost returns the work that a replica has with a part of the log, in seconds of the
-// rated load: 3,000 keys and 2.3 MB a second, which compress to 0.6 MB. Receiving and
-// relaying grow with compressedSize, and decoding and storing with size and keyCount.
+// rated load: 3,000 keys and 2.3 MB a second, which compress to 0.55 MB. Receiving and relaying
+// grow with compressedSize, and take most of a small host's time. Decoding and storing grow
+// with size and keyCount.
 func ComputeCost(compressedSize float64, size, keyCount int) float64 {
-	const (
-		compressedBytesPerByte, compressedBytesPerKey = 1.0 / 8, 15
-		ratedBytesPerSecond                           = 1_000_000
-	)
-	return (compressedSize + compressedBytesPerByte*float64(size) + compressedBytesPerKey*float64(keyCount)) /
-		ratedBytesPerSecond
+	const secondsPerCompressedByte, secondsPerByte, secondsPerKey = 1.4e-6, 1e-6 / 16, 15e-6
+	return secondsPerCompressedByte*compressedSize + secondsPerByte*float64(size) + secondsPerKey*float64(keyCount)
 }
 
 // historyDuration exceeds the lag at which a replica leaves the live log.

@@ -109,7 +109,7 @@ func (a *admission) getBlockInterval() time.Duration {
 	case a.fleet.GetState().IsLimiting():
 		return maxBlockInterval
 	default:
-		return min(max(a.rosterInterval, a.commitLatency/4), maxBlockInterval)
+		return min(max(a.rosterInterval, a.commitLatency/3), maxBlockInterval)
 	}
 }
 

@@ -21,7 +21,7 @@ func TestAdmissionFollowsTheReportedLag(t *testing.T) {
 	}{
 		{"writes without reports", -1, 10, 1.7, 2, "no site reports"},
 		{"writes while a site lags", 2 * time.Second, 10, 1.7, 2, "names the slowest"},
-		{"writes while the fleet has room", 0, 4, 3.9, math.Inf(1), ""},
+		{"writes while the fleet has room", 0, 3, 3.9, math.Inf(1), ""},
 		{"staging without reports", -1, 0, 1.5, 1.7, ""},
 		{"staging while a site lags", 2 * time.Second, 0, 1.5, 1.7, ""},
 		{"staging while the fleet has room", 0, 0, 3.4, math.Inf(1), ""},
@@ -68,7 +68,7 @@ func TestAdmissionFollowsTheReportedLag(t *testing.T) {
 func TestFewSitesGetLongBlocksWhenThatCostsLittleOrOneLags(t *testing.T) {
 	for _, test := range []struct{ commitLatency, lag, expectedInterval time.Duration }{
 		{0, 0, time.Millisecond},
-		{60 * time.Millisecond, 0, 15 * time.Millisecond},
+		{45 * time.Millisecond, 0, 15 * time.Millisecond},
 		{0, time.Second, maxBlockInterval},
 	} {
 		h, ops := newHarnessWithLimit(t, 0), buildPuts("app/", 1, 1)
