@@ -96,3 +96,15 @@ func TestCreatedStoreSurvivesPowerLoss(t *testing.T) {
 	requireEqual(t, "position", view.Position(), position)
 	requireItems(t, "items", slices.Collect(view.Scan(kv.User, kv.Range{})), []kv.Item{item})
 }
+
+func TestLogBeforeCheckpointSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
+	disk, m := powerloss.NewDisk(t), newModel(1)
+	s := openStore(t, Options{Directory: filepath.Join(disk.Root, "store"), Voter: true})
+	addCertifiedCheckpoint(t, s, m, 10)
+	image := disk.TakeSnapshot().WriteImage(t, powerloss.KeepSynced)
+	recovered := openStore(t, Options{Directory: filepath.Join(image, "store"), Voter: true})
+	view, err := recovered.AcquireAt(t.Context(), 2, kv.Range{})
+	requireNoError(t, err)
+	checkView(t, view, m, kv.Range{})
+}

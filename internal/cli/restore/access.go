@@ -27,6 +27,8 @@ type AccessState struct {
 	voters        []system.Site
 	retiredSites  []system.Site
 	revokedBefore system.RevocationTimes
+	// compressionTable is set only for a backup; see Plan.CompressionTable.
+	compressionTable []byte
 }
 
 // ReadBackupAccess verifies the backup in input and returns its AccessState.
@@ -79,6 +81,10 @@ func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 	case system.Tokens.Contains(item.Key):
 		token, err := system.Tokens.Decode(item)
 		s.tokens = append(s.tokens, token)
+		return err
+	case system.CompressionTables.Contains(item.Key):
+		table, err := system.CompressionTables.Decode(item)
+		s.compressionTable = table.Tokens
 		return err
 	case system.VoterSets.Contains(item.Key):
 		voterSet, err := system.VoterSets.Decode(item)

@@ -44,6 +44,8 @@ type Plan struct {
 	RevokedTokens []string               `json:"revoked_tokens,omitempty"`
 	RetiredSites  []system.Site          `json:"retired_sites,omitempty"`
 	RevokedBefore system.RevocationTimes `json:"revoked_before,omitempty"`
+	// CompressionTable is that of the backup, which has it only after the items that it compresses.
+	CompressionTable []byte `json:"compression_table,omitempty"`
 	// ID is a prefix of the hash of the other fields.
 	ID string `json:"id"`
 }
@@ -71,7 +73,7 @@ func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, er
 	if err != nil {
 		return nil, err
 	}
-	plan = &Plan{CreatedAt: now.UTC(), Backup: summary}
+	plan = &Plan{CreatedAt: now.UTC(), Backup: summary, CompressionTable: saved.compressionTable}
 	plan.chooseLaterState(saved, options.LaterStates)
 	newest := cmp.Or(plan.LaterState, saved)
 	if plan.History, err = chooseHistory(newest.Header, options.AfterIndex, plan.CreatedAt); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // errStopped ends a read whose consumer has an error of its own.
@@ -21,7 +22,8 @@ var errStopped = errors.New("the store accepts no more items")
 func (p *Plan) createStore(directory string, input io.Reader) error {
 	var summary backup.Summary
 	var readErr error
-	createErr := store.Create(directory, p.computePosition(), p.Backup.Time.UnixNano(),
+	table, _ := codec.LoadTable(p.CompressionTable) // Without a valid one, every node stores items uncompressed.
+	createErr := store.CreateCompressed(directory, p.computePosition(), p.Backup.Time.UnixNano(), table,
 		func(yield func(kv.Space, kv.Item) bool) {
 			merger := &recordMerger{records: p.buildRecords(), omitsRoster: p.RevokesAll(), yield: yield}
 			if summary, readErr = backup.Read(input, merger.mergeItem); readErr == nil {
