@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
+	"go.yaml.in/yaml/v4"
 
 	"github.com/hulvane/epilog/internal/cli/textfile"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -166,6 +166,11 @@ func parseConfig(text []byte) (document *yaml.Node, config Config, err error) {
 				"unknown key %q; the keys are the flags of `epilog voter --help`", pair[0].Value)
 		}
 		pair[0].Value = key
+		// Decoding each setting by itself lets the error name its key.
+		setting := yaml.Node{Kind: yaml.MappingNode, Content: pair}
+		if invalid, ok := errors.AsType[*yaml.LoadErrors](setting.Decode(new(Config))); ok {
+			return nil, config, textfile.Errorf(pair[1].Line, "cannot unmarshal %s: %s", key, invalid.Errors[0].Message)
+		}
 	}
 	err = document.Decode(&config)
 	return document, config, err
