@@ -160,7 +160,7 @@ func (n *Node) openService() error {
 	getStatus := func() apitypes.Status { <-isOpen; return n.service.GetStatus() }
 	n.fleet = fleet.New(fleet.Config{
 		Name: n.self.Name, Endpoint: n.endpoint, Store: n.store, Status: getStatus, Liveness: n.getLiveness,
-		ListVoters: n.peerRegistry.ListVoters,
+		ListVoters: n.peerRegistry.ListVoters, ResolveAddress: n.peerRegistry.ResolveAddress,
 	})
 	n.closers = append(n.closers, func() error { n.fleet.Close(); return nil })
 	n.service = service.New(service.Config{

@@ -95,6 +95,30 @@ func TestFailedLookupKeepsThePreviousAddress(t *testing.T) {
 	}
 }
 
+func TestResolveAddressReusesAResultUpToMaxAge(t *testing.T) {
+	const name = "site.test:1"
+	records := map[string]string{}
+	registry, _ := newRegistry(t, "192.0.2.1:1", resolveFrom(records))
+	for i, step := range []struct {
+		record   string
+		maxAge   time.Duration
+		expected string // Empty for an error.
+	}{
+		{"", time.Hour, ""},
+		{"192.0.2.2:1", time.Hour, "192.0.2.2:1"},
+		{"192.0.2.3:1", time.Hour, "192.0.2.2:1"},
+		{"192.0.2.3:1", 0, "192.0.2.3:1"},
+		{"", 0, ""},
+		{"", time.Hour, "192.0.2.3:1"},
+	} {
+		records[name] = step.record
+		actual, err := registry.ResolveAddress(t.Context(), name, step.maxAge)
+		if (err != nil) != (step.expected == "") || err == nil && actual.String() != step.expected {
+			t.Errorf("step %d: address = %v, error = %v, expected %q", i, actual, err, step.expected)
+		}
+	}
+}
+
 func TestListPeersPrefersALiveMembersUsableAddress(t *testing.T) {
 	const enrolled = "192.0.2.2:1"
 	registry, _ := newRegistry(t, "192.0.2.1:1", resolveFrom(nil),

@@ -49,6 +49,21 @@ func (r *Registry) getResolution(address string) resolution {
 	return found
 }
 
+// ResolveAddress returns the cached result for a host:port if it is at most maxAge
+// old, and otherwise looks it up. It caches no failure, which may be due to ctx.
+func (r *Registry) ResolveAddress(ctx context.Context, address string, maxAge time.Duration) (netip.AddrPort, error) {
+	cached := r.getResolution(address)
+	if cached.address.IsValid() && cached.err == nil && time.Since(cached.attemptedAt) < maxAge {
+		return cached.address, nil
+	}
+	resolved, err := r.config.Resolve(ctx, address)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	r.recordResolution(address, resolved, nil)
+	return resolved[0], nil
+}
+
 // GetConsensusAddress returns where the voter with the peer host:port address
 // receives Raft messages and writes. It is invalid until the name has been resolved.
 func (r *Registry) GetConsensusAddress(address string) netip.AddrPort {
@@ -133,9 +148,13 @@ func (r *Registry) resolveAll(ctx context.Context, addresses []string) {
 }
 
 func (r *Registry) updateResolution(ctx context.Context, address string) {
+	resolved, err := r.config.Resolve(ctx, address)
+	r.recordResolution(address, resolved, err)
+}
+
+func (r *Registry) recordResolution(address string, resolved []netip.AddrPort, err error) {
 	previous := r.getResolution(address)
 	updated := previous
-	resolved, err := r.config.Resolve(ctx, address)
 	if err == nil {
 		updated.address, updated.alternatives = resolved[0], resolved[1:]
 	}

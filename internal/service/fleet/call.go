@@ -24,7 +24,7 @@ func (f *Fleet) callDirectly(ctx context.Context, target *site, r request) (*wir
 		response, err = f.sendRequest(ctx, target, r)
 	}
 	if err != nil {
-		target.resolved.Store(nil) // The site may have moved.
+		target.needsLookup.Store(true) // The site may have moved.
 		return nil, err
 	}
 	return openResponse(target, response)
@@ -58,13 +58,13 @@ func (f *Fleet) sendRequest(ctx context.Context, target *site, r request) (respo
 		return f.handleCall(ctx, transport.Identity{}, encodeRequest(r))
 	}
 	// A session reaches a site behind NAT, or one that has moved. After a failure the
-	// enrolled address has its turn, since the session may be that of a stopped process.
+	// enrolled address is tried next, since the session may be that of a stopped process.
 	address, usesSession := f.config.Endpoint.FindSessionAddress(target.name)
 	// A voter's newest session may be with its consensus port.
 	usesSession = usesSession && target.role == peer.Replica && !target.hasSessionFailed.Load()
 	defer func() { target.hasSessionFailed.Store(usesSession && err != nil && !errors.Is(err, context.Canceled)) }()
 	if !usesSession {
-		if address, err = target.resolveAddress(ctx); err != nil {
+		if address, err = f.resolveAddress(ctx, target); err != nil {
 			return nil, err
 		}
 	}
@@ -78,18 +78,11 @@ func (f *Fleet) callAddress(ctx context.Context, address netip.AddrPort, r reque
 	return f.config.Endpoint.Call(ctx, address, transport.ChannelFleet, encodeRequest(r))
 }
 
-type resolvedAddress struct {
-	address    netip.AddrPort
-	resolvedAt time.Time
-}
-
-func (s *site) resolveAddress(ctx context.Context) (netip.AddrPort, error) {
-	if cached := s.resolved.Load(); cached != nil && time.Since(cached.resolvedAt) < addressLifetime {
-		return cached.address, nil
+// resolveAddress returns the enrolled address of target.
+func (f *Fleet) resolveAddress(ctx context.Context, target *site) (netip.AddrPort, error) {
+	maxAge := addressLifetime
+	if target.needsLookup.Swap(false) {
+		maxAge = 0
 	}
-	address, err := peer.Resolve(ctx, s.address)
-	if err == nil {
-		s.resolved.Store(&resolvedAddress{address, time.Now()})
-	}
-	return address, err
+	return f.config.ResolveAddress(ctx, target.address, maxAge)
 }

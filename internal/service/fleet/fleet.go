@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -33,6 +34,8 @@ type Config struct {
 	Name     string
 	Endpoint *transport.Endpoint
 	Store    *store.Store
+	// ResolveAddress looks up a host:port, or returns a result that is at most maxAge old.
+	ResolveAddress func(ctx context.Context, address string, maxAge time.Duration) (netip.AddrPort, error)
 	// Status returns the local node's report.
 	Status func() apitypes.Status
 	// Liveness, if set, returns whether SWIM believes each member to be alive.

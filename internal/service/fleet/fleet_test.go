@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -53,6 +54,9 @@ func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
 		node, name, state := &testNode{}, fmt.Sprintf("node-%d", i), state
 		endpoint := f.network.Listen(name, peer.Replica)
 		node.Fleet = New(Config{
+			ResolveAddress: func(ctx context.Context, address string, _ time.Duration) (netip.AddrPort, error) {
+				return peer.Resolve(ctx, address)
+			},
 			Name: name, Endpoint: endpoint, Store: state,
 			Liveness: func() map[string]bool { return map[string]bool{"node-0": false, "node-2": true} },
 			Status: func() apitypes.Status {

@@ -48,7 +48,8 @@ func (o *observation) isRecent(oldest time.Time) bool {
 
 type site struct {
 	enrolment
-	resolved         atomic.Pointer[resolvedAddress]
+	// needsLookup is set by a failed call, after which a cached address is not reused.
+	needsLookup      atomic.Bool
 	hasSessionFailed atomic.Bool
 	// isRelayed is set if the last answer came through a voter.
 	isRelayed atomic.Bool
