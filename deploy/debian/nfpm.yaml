@@ -16,8 +16,9 @@ contents:
   - {src: deploy/alerts.yml, dst: /usr/share/epilog/alerts.yml}
   - {src: "${STAGING}/completion.bash", dst: /usr/share/bash-completion/completions/epilog, expand: true}
   - {src: "${STAGING}/completion.fish", dst: /usr/share/fish/vendor_completions.d/epilog.fish, expand: true}
-  - {src: docs/*.md, dst: /usr/share/doc/epilog/}
-  - {src: docs/images/, dst: /usr/share/doc/epilog/images}
+  - {src: docs/*.md, dst: /usr/share/doc/epilog/docs/}
+  - {src: docs/images/, dst: /usr/share/doc/epilog/docs/images}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/epilog/CHANGELOG.md}
   - {src: LICENSE, dst: /usr/share/doc/epilog/copyright}
 scripts:
   postinstall: deploy/debian/postinst
