@@ -25,8 +25,8 @@ const (
 
 var errCatchingUp = errcode.New(errcode.NotReady, "the node has not caught up with its peers since it started")
 
-// Ready returns a NotReady error while the node must not answer reads.
-func (n *Node) Ready() error {
+// CheckReady returns a NotReady error while the node must not answer reads.
+func (n *Node) CheckReady() error {
 	if n.divergence.hasDiverged(n.store) {
 		return errDiverged
 	}

@@ -29,7 +29,7 @@ type planFunc func(state kv.Reader) ([]kv.Op, error)
 func updateTable[T any](
 	ctx context.Context, s *Service, caller *Caller, table system.Table[T], message string, plan planFunc,
 ) (uint64, error) {
-	if err := cmp.Or(caller.CheckAdmin(), s.node.Ready()); err != nil {
+	if err := cmp.Or(caller.CheckAdmin(), s.node.CheckReady()); err != nil {
 		return 0, err
 	}
 	for range maxUpdateAttempts {

@@ -159,7 +159,8 @@ func (c *Caller) checkValid(view *store.View, index uint64) error {
 	if record.ExpiresAt.IsZero() {
 		return nil
 	}
-	// The local clock ends a token at a node that is cut off, and the log's at one whose clock is slow.
+	// A token expires by the local clock or by the time in the log, whichever is later. So it also
+	// expires at a node that is cut off, and at one whose clock is slow.
 	return record.CheckExpiry(time.Unix(0, max(time.Now().UnixNano(), view.Time())))
 }
 
@@ -198,7 +199,7 @@ func (s *Service) Authenticate(ctx context.Context, secret string) (*Caller, err
 	if cached != nil && s.CheckCaller(cached) == nil {
 		return cached, nil
 	}
-	readyErr := s.node.Ready()
+	readyErr := s.node.CheckReady()
 	caller, err := s.loadCaller(hash, secret)
 	if errcode.Of(err) != errcode.Unauthenticated {
 		return caller, err

@@ -59,7 +59,7 @@ func (s *Service) EstimateStaleness() (estimate time.Duration, isKnown bool) {
 // OpenRead returns the state that options select. Unless it has to wait or
 // rebuild a past state, it neither locks nor allocates.
 func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOptions) (Read, error) {
-	if err := s.node.Ready(); err != nil {
+	if err := s.node.CheckReady(); err != nil {
 		return Read{}, err
 	}
 	if options.Linearizable || options.MinIndex|options.Index != 0 {
@@ -98,7 +98,8 @@ func (s *Service) openPastRead(ctx context.Context, caller *Caller, index uint64
 	return Read{Freshness: Freshness{Index: index}, view: view, caller: caller}, nil
 }
 
-// checkOwnMaxStaleness accepts an estimate, unlike a client's max_staleness, which is a promise.
+// checkOwnMaxStaleness applies the node's own limit, for which an estimate of the staleness is enough.
+// A client's max_staleness needs a proven bound.
 func (s *Service) checkOwnMaxStaleness(freshness Freshness) error {
 	if !freshness.IsStalenessKnown && s.estimateStaleness != nil {
 		freshness.Staleness, freshness.IsStalenessKnown = s.estimateStaleness()

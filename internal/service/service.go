@@ -1,6 +1,3 @@
-// Package service is the one layer under every client protocol. It owns
-// readiness, authentication, read rights, consistency options and the memory
-// budget, so that an adapter only translates. Its errors carry an errcode.Code.
 package service
 
 import (
@@ -20,11 +17,11 @@ import (
 	"github.com/hulvane/epilog/internal/store"
 )
 
-// Node is the local node. Every read calls Ready and Staleness, so neither may
-// lock or allocate while the node is ready.
+// Node is the local node. Every read calls CheckReady and Staleness, so neither
+// may lock or allocate while the node is ready.
 type Node interface {
-	// Ready returns a NotReady error while the node must not answer reads.
-	Ready() error
+	// CheckReady returns a NotReady error while the node must not answer reads.
+	CheckReady() error
 	Staleness() (bound time.Duration, known bool)
 	Status() apitypes.Status
 }

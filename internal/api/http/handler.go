@@ -1,7 +1,3 @@
-// Package http serves the HTTP API of docs/api.md over a service.Service.
-//
-// To add an endpoint, add a row to buildRoutes. A page or handler that lives in
-// another package, such as /metrics, is attached with Config.Mounts.
 package http
 
 import (

@@ -14,7 +14,7 @@ import (
 
 const (
 	minReadSize, busyReadSize = 4 << 10, 16 << 10
-	// eventLoopThreshold consecutive quick commands outweigh the ten system calls of
+	// eventLoopThreshold is the number of consecutive quick commands that save the ten system calls of
 	// moving to an event loop and back.
 	eventLoopThreshold = 32
 	// maxHandshakeSize bounds a request before authentication.

@@ -15,7 +15,7 @@ import (
 // memberValue is the value of a key that SADD creates. A list file gives the same.
 var memberValue = []byte("1")
 
-// dependency is what a command needs to know of a stored key. Each implies the one before.
+// dependency is the property of a stored key that a command depends on. Each value includes the previous one.
 type dependency uint8
 
 const (
@@ -171,7 +171,8 @@ func (p *writePlan) decideExpiry(command *writeCommand, key *plannedKey) (isAppl
 	return key.exists && !isRefused, nil
 }
 
-// refuseCollection fails if name is a set or hash. The reply 0 would leave its members permanent unnoticed.
+// refuseCollection fails if name is a set or hash. With the reply 0, the client would not notice
+// that the members do not expire.
 func (p *writePlan) refuseCollection(name []byte) error {
 	prefix := appendCollectionPrefix(nil, name)
 	hasMembers := p.prefixes[string(prefix)]
@@ -187,7 +188,7 @@ func (p *writePlan) refuseCollection(name []byte) error {
 		name, string(prefix)+"MEMBER")
 }
 
-// requireState reads key if necessary, and adds the condition that needed is still as it was read.
+// requireState reads key if necessary, and adds the condition that the property needed is unchanged.
 func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 	if key.isChanged {
 		return nil
@@ -224,7 +225,7 @@ func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 	return nil
 }
 
-// buildRequest has only the last write of each key, so no watcher sees a value that a guard has not.
+// buildRequest includes only the last write of each key, so no watcher sees a value that no guard has checked.
 func (p *writePlan) buildRequest() *txn.Request {
 	request := &txn.Request{Conditions: p.conditions}
 	for _, key := range p.orderedKeys {

@@ -1,5 +1,3 @@
-// Package resp serves the Redis protocol, RESP2 and RESP3, as a thin adapter
-// over package service. docs/redis.md lists the commands.
 package resp
 
 import (

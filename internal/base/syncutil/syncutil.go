@@ -1,4 +1,4 @@
-// Package syncutil holds the two waiting primitives that the standard library lacks.
+// Package syncutil holds small concurrency helpers that the standard library lacks.
 package syncutil
 
 import (

@@ -1,5 +1,8 @@
 // Package textfile reads line-oriented and CSV files as editors and
 // spreadsheets save them, and reports errors by line number.
+//
+// Decode handles a byte-order mark. ScanLines and OpenTable then stream its lines or rows,
+// and an error in the input is a LineError.
 package textfile
 
 import (

@@ -1,5 +1,3 @@
-// Package backup reads and writes backup files: both key spaces at one index.
-// docs/design/encodings.md describes the format.
 package backup
 
 import (

@@ -1,6 +1,3 @@
-// Package membership runs SWIM (hashicorp/memberlist) over the authenticated
-// transport. Its output is a hint: it suggests peers and feeds the fleet view,
-// and never closes a link or reaches an election.
 package membership
 
 import (

@@ -1,5 +1,3 @@
-// Package apitypes defines the JSON bodies of the HTTP API, shared by the
-// server and the Go client. Keys are Go strings that may hold any bytes.
 package apitypes
 
 import (

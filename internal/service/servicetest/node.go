@@ -1,5 +1,8 @@
 // Package servicetest runs a service.Service over a real store and sequencer,
 // without Raft or a network, for the tests of protocol adapters and clients.
+//
+// A test calls Start, and connects its adapter to the returned Node. AdminToken has every
+// right, and the fields of Node inject faults such as lost readiness.
 package servicetest
 
 import (
@@ -51,7 +54,7 @@ type Node struct {
 	Store   *store.Store
 	// Admin is the caller of AdminToken.
 	Admin *service.Caller
-	// IsNotReady makes Ready fail.
+	// IsNotReady makes CheckReady fail.
 	IsNotReady atomic.Bool
 
 	t         testing.TB
@@ -156,8 +159,8 @@ func (n *Node) Staleness() (time.Duration, bool) {
 	return staleness, staleness != UnknownStaleness
 }
 
-// Ready implements service.Node.
-func (n *Node) Ready() error {
+// CheckReady implements service.Node.
+func (n *Node) CheckReady() error {
 	if n.IsNotReady.Load() {
 		return errcode.New(errcode.NotReady, "catching up")
 	}
@@ -168,7 +171,7 @@ func (n *Node) Ready() error {
 func (n *Node) Status() apitypes.Status {
 	index := n.Store.Head().Index
 	return apitypes.Status{
-		Name: Name, Role: "voter", Ready: n.Ready() == nil, IsLeader: true, Term: 1,
+		Name: Name, Role: "voter", Ready: n.CheckReady() == nil, IsLeader: true, Term: 1,
 		AppliedIndex: index, KnownCommitIndex: index, StalenessMs: apitypes.ToMilliseconds(n.Staleness()),
 	}
 }

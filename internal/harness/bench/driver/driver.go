@@ -1,4 +1,8 @@
 // Package driver is the interface between the benchmark and a system under test.
+//
+// A System starts the nodes of a Deployment, and a Client talks to one of them. Each
+// program passes its drivers to package command in a Registry. The benchmark uses only
+// these interfaces, so every system gets the same load and the same checks.
 package driver
 
 import (

@@ -1,5 +1,9 @@
 // Package host runs one host's part of a plan: its nodes, their faults, their
 // observers and read load, and on one host the writer.
+//
+// Each host calls Preload, and then Run with the common start time. It follows the plan
+// alone and writes what it observes as a record file, which package report evaluates
+// afterwards.
 package host
 
 import (

@@ -1,5 +1,8 @@
 // Package report merges the record files of one run, checks every recorded
 // answer against the history, and computes the benchmark's figures.
+//
+// Build needs only the plan and the records, so it runs after the hosts have stopped and
+// adds no load to the measurement.
 package report
 
 import (

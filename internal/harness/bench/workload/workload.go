@@ -1,5 +1,9 @@
 // Package workload generates the seeded, open-loop schedule of transactions.
 // The writer sends it, and the report generates it again to check the answers.
+//
+// GenerateSchedule is a pure function of its arguments. A transaction is due at its
+// scheduled time whether or not earlier ones were answered, so a slow system cannot lower
+// its own load.
 package workload
 
 import (

@@ -1,5 +1,9 @@
 // Package load sends writes, reads and watches to a cluster and records every
 // attempt for package checker. It uses only the client protocols.
+//
+// Start runs a Workload against the endpoints of its Config. Each protocol implements
+// Client, and the workload records failed attempts too, because a write with an unknown
+// outcome may still commit.
 package load
 
 import (
