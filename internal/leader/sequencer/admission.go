@@ -36,9 +36,9 @@ const (
 	// writeRateBurst is how far a token may run ahead of its own WriteRate.
 	writeRateBurst = time.Second
 	// Staging and expiry fill the log up to backgroundFillShare of the byte limit.
-	// The rest is the relays' slack: a queue at any of them delays urgent writes.
+	// The rest stays unused, because a queue at any relay would delay urgent writes.
 	backgroundFillShare = 0.6
-	// minBackgroundShare of the lowest limits keeps them moving under any other load.
+	// minBackgroundShare of the lowest limits is reserved for staging and expiry under any other load.
 	minBackgroundShare = 1.0 / 3
 	// rangeDeleteKeyCount is the cost of a range tombstone, in keys. Applying one
 	// does not visit the keys that it covers.

@@ -218,7 +218,8 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 	}
 	j := c.jobs.list[index]
 	j.phase = phaseEvaluated
-	// Each round of staging without the lock is at most half of the last, so they end.
+	// Each round of staging without the lock must be at most half the size of the
+	// previous one, which bounds the number of rounds.
 	isRoundUseful := evaluation.unstagedSize > maxLockedStagingSize && evaluation.unstagedSize <= j.roundSize/2
 	if j.lock == lockHeld && isRoundUseful {
 		c.releaseLock(j)

@@ -46,7 +46,8 @@ func (c *Core) startHistory() (err error) {
 		return err
 	}
 	c.updateLimits()
-	// A backup has its own records. Genesis would revive revoked tokens and sites.
+	// A restored state has its own records. Writing those of Genesis would make
+	// revoked tokens and retired sites valid again.
 	if restore, isRestored, err := system.FindRestore(&c.state, c.head.History); err != nil {
 		return err
 	} else if isRestored {

@@ -120,7 +120,8 @@ func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, e
 	if err := r.submissions.addSubmission(submission); err != nil {
 		return txn.Result{}, err
 	}
-	// Every writer would lock r.stopped here, so answerRemaining replies instead.
+	// Selecting on r.stopped would make all writers contend for that channel's lock.
+	// At a stop, answerRemaining sends the reply instead.
 	select {
 	case reply := <-submission.replies:
 		return reply.Result, reply.Err
@@ -267,7 +268,8 @@ func (r *Runner) updateLeadership() {
 		r.tickCore()
 	}
 	wallTime := time.Now()
-	// An empty store has no key to expire, and no time that would bound a slow peer's.
+	// An empty store uses the local clock. It has no key that could expire early, and no
+	// log time to serve as a lower bound if the peers' clocks are slow.
 	if !r.clock.isSet && r.view.Time() != 0 {
 		wallTime, now = r.config.FetchMajorityTime(), time.Since(r.startTime)
 	}
