@@ -176,7 +176,7 @@ func (n *Node) Service() *service.Service { return n.service }
 
 // Run replicates until ctx ends or a part fails, and then closes the node.
 func (n *Node) Run(ctx context.Context) error {
-	// A stopping leader hands over first, and needs the other parts until then.
+	// A stopping leader transfers its leadership first, and needs the other parts until then.
 	partsContext, stopParts := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopParts()
 	parts, partsContext := errgroup.WithContext(partsContext)

@@ -71,7 +71,7 @@ func (n *Node) Status() apitypes.Status {
 	if n.divergence.hasDiverged(n.store) {
 		status.Alarms = append(status.Alarms, "the local log differs from the signed log of the peers")
 	}
-	// A sole voter whose sites are down hears nothing either, but it is current.
+	// Silence alone is not enough: a sole voter whose sites are down receives nothing, but is current.
 	silence, cause := n.connectivity.MeasureSilence(n.buildObservation())
 	if silence >= cutOffSilence && (staleness == nil || *staleness >= cutOffSilence.Milliseconds()) {
 		status.CutOffMs, status.CutOffCause = silence.Milliseconds(), cause

@@ -79,8 +79,8 @@ func (f *pathFinder) getPathLocked(route Route) path {
 	return path{Route: route}
 }
 
-// waitForPath waits until an attempt is worth making after one along failed has not
-// succeeded. It returns false if ctx ends first.
+// waitForPath waits until it is time to retry a request that did not succeed on the
+// path failed. It returns false if ctx ends first.
 func (f *pathFinder) waitForPath(ctx context.Context, failed path) bool {
 	f.mutex.Lock()
 	if f.found == nil {

@@ -93,7 +93,8 @@ func (r *ruleSet) buildDifference(writes *writeset.Set) []kv.Op {
 			}
 		}
 	}
-	// One operation is cheaper, unless the rules of an empty nested rule set would then apply.
+	// One prefix delete replaces the single deletes, unless there is a nested rule set:
+	// even an empty one's guard or freeze would apply to it.
 	if storedCount > 1 && len(deletes) == storedCount && len(r.scope.NestedPrefixes) == 0 {
 		deletes = []kv.Op{kv.DeletePrefix(kv.User, r.Prefix)}
 	}

@@ -70,7 +70,7 @@ func (g *compiledGuard) checkShares(state kv.Reader, writes *writeset.Set, keys 
 }
 
 // measureShare reports whether count is over maxPercent of the keys that isCounted selects, if
-// there are any. It counts only as many as it takes to allow count, so a small change is cheap.
+// there are any. It stops counting keys once count is within the limit, so a small change scans little.
 func measureShare(
 	state kv.Reader, keys kv.Range, isCounted func(*kv.Item) bool, count, maxPercent int,
 ) (keyCount int, isOver bool) {

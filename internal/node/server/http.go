@@ -76,8 +76,8 @@ func newHTTPServer(handler http.Handler, logger *slog.Logger) *http.Server {
 	return server
 }
 
-// closeUnusedOnShutdown spares Shutdown its 5 s wait for the connections that a
-// client's pool has opened but never used.
+// closeUnusedOnShutdown closes the connections that a client's pool has opened but
+// never used. Otherwise Shutdown waits 5 s for them.
 func closeUnusedOnShutdown(server *http.Server) {
 	var unused sync.Map
 	server.ConnState = func(connection net.Conn, state http.ConnState) {
