@@ -103,30 +103,24 @@ func (c voterClient) Read(ctx context.Context, keys []string, _ uint64) ([][]byt
 // Scan uses large pages because etcd counts all remaining keys for each one.
 func (c voterClient) Scan(
 	ctx context.Context, prefix string, _ uint64, visit func(key string, value []byte),
-) (revision uint64, err error) {
+) (uint64, error) {
 	const pageSize = 100_000
-	start := max(prefix, "\x00")
-	fetchNext := func(ctx context.Context) (*clientv3.TxnResponse, bool, error) {
+	for start := max(prefix, "\x00"); ; {
 		response, err := c.commitOps(ctx, clientv3.OpGet(start,
 			clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)), clientv3.WithLimit(pageSize),
 			clientv3.WithSerializable()))
 		if err != nil {
-			return nil, false, err
+			return 0, err
 		}
 		page := response.Responses[0].GetResponseRange()
-		if page.More {
-			start = string(page.Kvs[len(page.Kvs)-1].Key) + "\x00"
-		}
-		return response, page.More, nil
-	}
-	err = driver.VisitPages(ctx, fetchNext, func(response *clientv3.TxnResponse) error {
-		for _, item := range response.Responses[0].GetResponseRange().Kvs {
+		for _, item := range page.Kvs {
 			visit(string(item.Key), item.Value)
+			start = string(item.Key) + "\x00"
 		}
-		revision = uint64(response.Header.Revision)
-		return nil
-	})
-	return revision, err
+		if !page.More {
+			return uint64(response.Header.Revision), nil
+		}
+	}
 }
 
 func (c voterClient) GetStatus(ctx context.Context) (driver.Status, error) {

@@ -114,19 +114,42 @@ func connectForReads(ctx context.Context, measured *target, keys *keySource) (ex
 
 func connectForShortScans(ctx context.Context, measured *target, keys *keySource) (exchangeFunc, error) {
 	return func() (int, error) {
-		return measured.scanRows(ctx, keys, keys.random.Uint64N(keys.Dataset.KeyCount/100)*100, 100)
+		firstRow := keys.random.Uint64N(keys.Dataset.KeyCount/100) * 100
+		return verifyRows(keys, firstRow, 100, func(prefix string, visit visitFunc) error {
+			_, err := measured.reader.Scan(ctx, prefix, 0, visit)
+			return err
+		})
 	}, nil
 }
 
+type visitFunc = func(key string, value []byte)
+
+// measureLongScan verifies the items after the scan.
+// Regenerating the values would otherwise count toward the time of either system.
 func measureLongScan(ctx context.Context, measured *target) (sample, error) {
-	start := time.Now()
-	keyCount, err := measured.scanRows(ctx, measured.newKeySource(uniform), 0, 1_000_000)
-	return sample{keyCount: uint64(keyCount), elapsed: time.Since(start)}, err
+	const rowCount = 1_000_000
+	var elapsed time.Duration
+	keyCount, err := verifyRows(measured.newKeySource(uniform), 0, rowCount,
+		func(prefix string, visit visitFunc) error {
+			keys, values := make([]string, 0, rowCount), make([][]byte, 0, rowCount)
+			start := time.Now()
+			_, err := measured.reader.Scan(ctx, prefix, 0, func(key string, value []byte) {
+				keys, values = append(keys, key), append(values, value)
+			})
+			elapsed = time.Since(start)
+			for i, key := range keys {
+				visit(key, values[i])
+			}
+			return err
+		})
+	return sample{keyCount: uint64(keyCount), elapsed: elapsed}, err
 }
 
-// scanRows scans rowCount rows of one namespace, a power of ten that divides
+// verifyRows calls scan for rowCount rows of one namespace, a power of ten that divides
 // firstRow. It verifies their order and values, and that none is missing.
-func (t *target) scanRows(ctx context.Context, keys *keySource, firstRow, rowCount uint64) (keyCount int, err error) {
+func verifyRows(
+	keys *keySource, firstRow, rowCount uint64, scan func(prefix string, visit visitFunc) error,
+) (keyCount int, err error) {
 	const rowDigitCount = 9
 	row, class := firstRow, dataset.Initial
 	expected := keys.Dataset.AppendKey(nil, dataset.NewKeyID(row, class))
@@ -146,7 +169,7 @@ func (t *target) scanRows(ctx context.Context, keys *keySource, firstRow, rowCou
 		}
 		return isMatched
 	}
-	_, err = t.reader.Scan(ctx, prefix, 0, func(key string, value []byte) {
+	err = scan(prefix, func(key string, value []byte) {
 		keyCount++
 		if !verifyUntil(key, value) && wrongAnswer == nil {
 			wrongAnswer = fmt.Errorf("the scan of %q returned key %q out of order, or without a write", prefix, key)

@@ -210,28 +210,30 @@ func (c *client) Scan(
 ) (index uint64, err error) {
 	query := buildQuery(minIndex)
 	query.Set("prefix", prefix)
-	fetchNext := func(ctx context.Context) (apitypes.Page, bool, error) {
+	for {
 		response, err := c.openResponse(ctx, scanPath+query.Encode(), nil)
 		if err != nil {
-			return apitypes.Page{}, false, err
+			return 0, err
 		}
-		defer response.Close()
 		page, err := apitypes.ReadBinaryPage(response)
 		_, _ = io.Copy(io.Discard, response) // Reaching EOF makes the connection reusable.
-		query.Set("cursor", page.Cursor)
-		return page, page.Cursor != "", err
-	}
-	err = driver.VisitPages(ctx, fetchNext, func(page apitypes.Page) error {
+		response.Close()
+		if err != nil {
+			return 0, err
+		}
 		index = cmp.Or(index, page.Index)
 		if page.Index != index {
-			return fmt.Errorf("%w: a scan at index %d has a page at index %d", driver.ErrWrongAnswer, index, page.Index)
+			return 0, fmt.Errorf("%w: a scan at index %d has a page at index %d", driver.ErrWrongAnswer, index,
+				page.Index)
 		}
 		for _, item := range page.Items {
 			visit(item.Key, item.Value)
 		}
-		return nil
-	})
-	return index, err
+		if page.Cursor == "" {
+			return index, nil
+		}
+		query.Set("cursor", page.Cursor)
+	}
 }
 
 func (c *client) GetStatus(ctx context.Context) (driver.Status, error) {
