@@ -94,7 +94,7 @@ func (g *generation) applyOp(op *indexedOp, value delta.StoredValue) {
 		g.commitStaging(parseStagingID(op.Key), op.index)
 		return
 	case op.Space == kv.System && bytes.Equal(op.Key, compressionTableKey):
-		g.table = decodeTableRecord(op.Value)
+		g.isTableChanged = true
 	case op.Kind == kv.Put:
 		g.health.reportDamage(g.indexPrivateItem(op.Space, op.Key, value, op.ExpiresAt))
 	case op.Space == stagingSpace:

@@ -153,7 +153,6 @@ func (s *Store) replaceCatalog(g *generation, next catalog, nextBase *base) erro
 		}
 	}
 	g.publishView()
-	g.table = g.view.Load().GetTable()
 	s.applyMutex.Unlock()
 
 	return s.disk.removeUnlistedFiles(next)

@@ -61,7 +61,7 @@ func (s *Store) NeedsCheckpoint() bool {
 	g := s.lockGeneration()
 	defer s.applyMutex.Unlock()
 	isSpaced := time.Duration(g.headTime-g.base.time) >= minCheckpointInterval
-	return len(g.marks) == 0 && (isSpaced && g.isReplayLong() || g.measureMemoryLoad() >= 1 || g.hasOutdatedTable())
+	return len(g.marks) == 0 && (isSpaced && g.isReplayLong() || g.measureMemoryLoad() >= 1 || g.isTableChanged)
 }
 
 // IsBacklogged reports whether writes have outrun the pending checkpoint so far

@@ -15,27 +15,20 @@ func BuildTableOp(table *codec.Table) kv.Op {
 	return system.CompressionTables.Put("", system.CompressionTable{Tokens: table.Bytes()})
 }
 
-// hasOutdatedTable reports whether a checkpoint would compress the base with another table. The
-// caller holds applyMutex.
-func (g *generation) hasOutdatedTable() bool {
-	first := &g.base.spaces[kv.User][0]
-	return len(first.chunks) > 0 && first.getBaseChunk().region != nil && first.getBaseChunk().reader.Table() != g.table
+// hasOutdatedTable reports whether a checkpoint would compress the base with another table, as after a restore.
+func (v *View) hasOutdatedTable() bool {
+	first := &v.base.spaces[kv.User][0]
+	return len(first.chunks) > 0 && first.getBaseChunk().region != nil &&
+		first.getBaseChunk().reader.Table() != v.GetTable()
 }
 
-// GetTable returns the table that user items are compressed with, or nil.
+// GetTable returns the table that user items are compressed with, or nil. An invalid record also
+// gives nil: every node sees the same one, so they all then store the same uncompressed bytes.
 func (v *View) GetTable() (table *codec.Table) {
-	item, _ := v.GetItem(kv.System, compressionTableKey)
-	_ = v.CatchFault(func() { table = decodeTableRecord(item.Value) }) // Err reports it.
-	return table
-}
-
-// decodeTableRecord returns nil unless record is a valid system.CompressionTable. Every node sees
-// the same record, so they all then store the same uncompressed bytes.
-func decodeTableRecord(record []byte) *codec.Table {
-	decoded, err := system.CompressionTables.Decode(kv.Item{Value: record})
-	if err != nil {
-		return nil
-	}
-	table, _ := codec.LoadTable(decoded.Tokens)
+	_ = v.CatchFault(func() { // Err reports it.
+		if record, found, _ := system.CompressionTables.Get(v, ""); found {
+			table, _ = codec.LoadTable(record.Tokens)
+		}
+	})
 	return table
 }

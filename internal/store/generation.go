@@ -9,7 +9,6 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
-	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/delta"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
@@ -54,8 +53,8 @@ type generation struct {
 	activeLayer *delta.Layer
 	stagings    map[uint64]*staging
 	values      delta.Heap
-	// table is the compression table as of the head.
-	table *codec.Table
+	// isTableChanged is set from a change of the compression table until the next mark.
+	isTableChanged bool
 	// marks holds the checkpoints that are not written yet, oldest first.
 	marks []checkpointMark
 	// certificates holds the latest certificates in the log, oldest first.
@@ -142,7 +141,7 @@ func (g *generation) markCheckpoint(isFull bool) {
 	g.marks = append(g.marks,
 		checkpointMark{position: g.head, blockTime: g.headTime, appliedAt: time.Now(), isFull: isFull})
 	syncutil.Notify(g.markApplied)
-	g.activeLayer = nil
+	g.activeLayer, g.isTableChanged = nil, false
 	g.values.Seal()
 }
 

@@ -115,7 +115,7 @@ func (s *Store) newGeneration(files catalog, deltaDirectory string, requests *re
 	g.liveChunks.Store(new(listChunks(files.checkpoints...)))
 	g.publishView()
 	g.health.reportDamage(mapped.Guard(g.indexPrivateSpaces))
-	g.table = g.view.Load().GetTable()
+	g.isTableChanged = g.view.Load().hasOutdatedTable()
 	return g, nil
 }
 

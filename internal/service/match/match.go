@@ -50,11 +50,17 @@ type candidates struct {
 	// lengths has the length of each key's route or network prefix.
 	lengths [MaxCandidateCount]int
 	count   int
+	// buffer holds the keys. It starts out in storage, which is large enough unless the prefix is long.
 	buffer  []byte
+	storage [kv.MaxKeySize]byte
 }
 
 // candidatePool holds the batches, which would escape to the heap through State.
-var candidatePool = sync.Pool{New: func() any { return new(candidates) }}
+var candidatePool = sync.Pool{New: func() any {
+	batch := new(candidates)
+	batch.buffer = batch.storage[:0]
+	return batch
+}}
 
 func (c *candidates) addKey(key []byte, length int) {
 	c.keys[c.count], c.lengths[c.count] = key, length

@@ -1,5 +1,5 @@
 // Package chunk implements the immutable, sorted files of a checkpoint. A Builder writes one, and a
-// Reader looks up keys and opens Cursors in its mapping. docs/design/storage.md describes the format.
+// Reader looks up keys and opens Cursors in its mapping. docs/design/records.md describes the format.
 //
 // Invariants:
 //   - A chunk's bytes depend only on its items and on the Builder's compression table.

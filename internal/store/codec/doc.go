@@ -11,5 +11,5 @@
 //   - An encoding is shorter than its input. Other inputs are stored as they are.
 //   - Decoding stays within its buffers on any input.
 //
-// docs/design/storage.md specifies the format, and journal/value-codec.md has the alternatives.
+// docs/design/records.md specifies the format, and journal/value-codec.md has the alternatives.
 package codec

@@ -1,0 +1,52 @@
+package etcd
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"runtime"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/servicetest"
+)
+
+// The test is not parallel, because it counts the allocations of the process.
+func TestRangeDecodesOnlyWhatItReturns(t *testing.T) {
+	const keyCount, repetitionCount = 100, 1000
+	f := startLoopbackServer(t)
+	ops := []kv.Op{blocktest.Put("rule/first", "the only sample")}
+	for i := range keyCount {
+		f.CommitOps(blocktest.Put(fmt.Sprintf("rule/%03d", i),
+			strings.Repeat(fmt.Sprintf("%05d", 999-i), repetitionCount)))
+	}
+	f.CommitCompressed(ops...)
+
+	response, err := f.newClient(servicetest.AdminToken).Get(f.ctx, "rule/", clientv3.WithPrefix(),
+		clientv3.WithLimit(1),
+		clientv3.WithSort(clientv3.SortByValue, clientv3.SortAscend))
+	requireError(t, err, nil)
+	if expected := strings.Repeat("00900", repetitionCount); string(response.Kvs[0].Value) != expected {
+		t.Errorf("the least value is %.20q, expected %.20q", response.Kvs[0].Value, expected)
+	}
+
+	c := &call{
+		ctx: f.ctx, server: f.server, service: f.Service, caller: f.Admin,
+		stream: &gatewayStream{writer: httptest.NewRecorder()},
+	}
+	request := &pb.RangeRequest{Key: []byte("rule/"), RangeEnd: []byte("rule0"), Limit: 1}
+	var before, after runtime.MemStats
+	requireError(t, c.useRangeState(request, func(read *service.Read, _ uint64) error {
+		runtime.ReadMemStats(&before)
+		defer runtime.ReadMemStats(&after)
+		return getError(c.selectItems(read, request))
+	}), nil)
+	if actual, limit := after.TotalAlloc-before.TotalAlloc, uint64(keyCount*5*repetitionCount/2); actual > limit {
+		t.Errorf("a range with a limit of 1 allocated %d bytes, expected at most %d", actual, limit)
+	}
+}
