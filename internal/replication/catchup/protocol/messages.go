@@ -13,6 +13,9 @@ import (
 // requests more at the rate of an Offer is answered with Busy.
 const MaxBacklog = 2 * time.Second
 
+// LogResponseSize ends the answer to a FetchLog, with the block that reaches it.
+const LogResponseSize = 1 << 20
+
 // Kind says what a Request asks for. The values are on the wire.
 type Kind uint8
 

@@ -119,7 +119,8 @@ func (c *Core) startTransfer(missing *item, from *source) {
 	expectedBytes := c.attempt.meter.chunks.estimateBytes(missing.chunk.Size, 1)
 	if missing.key.kind == pieceItem {
 		request.Kind, request.Span = protocol.FetchLog, missing.span
-		expectedBytes = c.attempt.meter.log.estimateBytes(missing.span.CountBlocks(), assumedBlockSize)
+		expectedBytes = min(c.attempt.meter.log.estimateBytes(missing.span.CountBlocks(), assumedBlockSize),
+			protocol.LogResponseSize)
 	}
 	action := c.outbox.startAction(Action{Peer: from.info, Request: request, IsRepair: missing.key.kind == repairItem})
 	missing.isRequested = true

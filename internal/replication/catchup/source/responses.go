@@ -7,11 +7,8 @@ import (
 	"github.com/hulvane/epilog/internal/store"
 )
 
-const (
-	// A log response ends with the block that reaches logResponseSize.
-	logResponseSize = 1 << 20
-	logReadSize     = 128 << 10
-)
+// logReadSize bounds what is read beyond the end of a requested span.
+const logReadSize = 128 << 10
 
 func (s *Server) buildOffer(request protocol.Request) protocol.Offer {
 	local, stored := s.config.Applier.GetState(), s.config.Store
@@ -86,12 +83,12 @@ func (s *Server) buildLogResponse(request protocol.Request) []byte {
 	const maxLengthPrefixSize = 4
 	var served []*block.Block
 	size := 1
-	for next := request.Span.First; next <= request.Span.Last && size < logResponseSize; {
+	for next := request.Span.First; next <= request.Span.Last && size < protocol.LogResponseSize; {
 		blocks := s.config.Applier.ReadBlocks(next, logReadSize)
 		if len(blocks) == 0 || blocks[0].History != request.History {
 			break
 		}
-		for i := 0; i < len(blocks) && next <= request.Span.Last && size < logResponseSize; i++ {
+		for i := 0; i < len(blocks) && next <= request.Span.Last && size < protocol.LogResponseSize; i++ {
 			served, size, next = append(served, blocks[i]), size+maxLengthPrefixSize+len(blocks[i].Bytes()), next+1
 		}
 	}

@@ -116,7 +116,7 @@ func (s *Server) ServeCall(ctx context.Context, _ transport.Identity, encoded []
 
 // serveTransfer returns nil if the chunk or log is not here.
 func (s *Server) serveTransfer(ctx context.Context, request protocol.Request) ([]byte, error) {
-	size := int64(logResponseSize / 2)
+	size := int64(protocol.LogResponseSize / 2)
 	info, checkpointSize, isKnownChunk := s.checkpoints.findChunk(request.Hash)
 	if isKnownChunk {
 		size = int64(info.Size)
