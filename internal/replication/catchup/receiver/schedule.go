@@ -64,18 +64,17 @@ func (c *Core) advanceMeters(now time.Duration) {
 }
 
 // removeSlowSources frees the part of a window that slow or stalled sources occupy.
-// Sources are compared with each other, because this node's own link may be slow.
+// A source is compared with those that delivered while it did not, because this node's
+// own link may be slow, or may have become so.
 func (c *Core) removeSlowSources(now time.Duration, checked *window) {
 	members := c.sources.selectSlots(func(s *source) bool { return c.attempt.windows.selectWindow(s.tier) == checked })
-	var bestRate float64
-	for member := range c.sources.scan(members) {
-		if member.flow.recentBytes > 0 {
-			bestRate = max(bestRate, member.getRate())
-		}
-	}
 	for member := range c.sources.scan(members) {
 		waited := now - member.flow.waitingSince
-		if waited > protocol.MaxBacklog && slowSourceFactor*member.flow.pendingBytes < bestRate*waited.Seconds() {
+		isMuchFaster := func(other *source) bool {
+			return other.slot&members != 0 && other.deliveredAt > member.flow.waitingSince &&
+				other.flow.recentBytes*waited.Seconds() > slowSourceFactor*member.flow.pendingBytes*other.flow.recentSeconds
+		}
+		if waited > protocol.MaxBacklog && c.sources.find(isMuchFaster) != nil {
 			c.excludeSource(now, member, rateHorizon)
 		}
 	}
