@@ -62,7 +62,8 @@ func (r *repairer) requestRepairs(jumpTarget blockID) {
 		// Parents push in order: while an earlier block progresses, the shards of
 		// this one may still be queued behind it.
 		pushedAt = max(pushedAt, g.pushedAt)
-		dueAt := max(g.retryAt, max(pushedAt, g.progressAt)+r.getIdleTimeout(g))
+		// Shards may also wait in the queue of this node's link, where a pull would only duplicate them.
+		dueAt := max(g.retryAt, max(pushedAt, g.progressAt)+r.getIdleTimeout(g)+r.inbound.queueingDelay)
 		if r.now >= dueAt {
 			r.pullGap(id, g)
 			dueAt = g.retryAt
