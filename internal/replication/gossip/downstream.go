@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxReplicaStripes lets a relay serve its group with its own stripe and those of three
-	// slow members, and 32 groups of the second level.
-	maxReplicaStripes = 4*maxGroupMembers + 32
+	// maxReplicaStripes lets a relay serve its group with every stripe for which it is a
+	// candidate, and 32 groups of the second level.
+	maxReplicaStripes = candidateCount*maxGroupMembers + 32
 	// A voter pushes each stripe to a region's first level and to one relay that is being
 	// replaced, so its egress does not depend on the number of replicas.
 	maxVoterCopiesPerRegion = firstLevelGroupCount + 1
@@ -93,7 +93,7 @@ func (d *downstream) updateSubscription(child *neighbor, message *probe) (offere
 func (d *downstream) setSubscription(child *neighbor, granted subscription) {
 	previous := child.subscription
 	child.subscription = granted
-	if previous.stripes == granted.stripes {
+	if previous.stripes == granted.stripes && previous.distance == granted.distance {
 		return
 	}
 	children := slices.DeleteFunc(d.sender.children, func(n *neighbor) bool { return n == child })

@@ -18,14 +18,13 @@ const (
 	// stays busy below resumeIdlePercent, since relaying would take the difference.
 	busyStarvation                     = 3 * time.Millisecond
 	busyIdlePercent, resumeIdlePercent = 78, 95
-	// busyHoldTime keeps a replica from resuming as a relay just because its load fell
-	// when its children left.
-	busyHoldTime = 20 * time.Second
-	// A replica is overloaded, or lagging, for backlogHoldTime after a block or a reply has
-	// waited that long in its own queues.
+	// A replica is overloaded, or lagging, once a block or a reply has waited this long in its
+	// own queues.
 	overloadedBacklog = 200 * time.Millisecond
 	laggingBacklog    = 600 * time.Millisecond
-	backlogHoldTime   = 10 * time.Second
+	// levelHoldTime keeps a replica from resuming as a relay just because its load fell when
+	// its children left.
+	levelHoldTime = 30 * time.Second
 )
 
 // loadLevel orders the candidates for a stripe: one of the lowest level relays it.
@@ -84,14 +83,14 @@ func (l *loadEstimator) updateLevel(now time.Duration, relays []*neighbor, backl
 		}
 		if own.starvation > 2*starvations[middle]+busyStarvation ||
 			100*int(own.idlePercent) < minIdlePercent*int(idlePercents[middle]) {
-			l.heldUntil[levelBusy] = now + busyHoldTime
+			l.heldUntil[levelBusy] = now + levelHoldTime
 		}
 	}
 	if backlog > overloadedBacklog {
-		l.heldUntil[levelOverloaded] = now + backlogHoldTime
+		l.heldUntil[levelOverloaded] = now + levelHoldTime
 	}
 	if backlog > laggingBacklog {
-		l.heldUntil[levelLagging] = now + backlogHoldTime
+		l.heldUntil[levelLagging] = now + levelHoldTime
 	}
 	level := maxLoadLevel
 	for level > levelNormal && now >= l.heldUntil[level] {

@@ -32,7 +32,7 @@ const (
 	// more for each one up to candidateCount. That gives a relay time to find a detour,
 	// and the next candidate time to take over before the whole group turns to the voters.
 	predecessorTimeout = time.Second
-	successionDelay    = 200 * time.Millisecond
+	successionDelay    = 300 * time.Millisecond
 	// detourDelay is how long a relay looks only for its regular parent.
 	detourDelay = 400 * time.Millisecond
 )

@@ -19,8 +19,9 @@ const (
 	// relays of further groups subscribe to theirs, which bounds the voters' egress.
 	firstLevelGroupCount = 3
 	// candidateCount is how many members of a group are designated for each stripe. The
-	// first reachable one of the lowest loadLevel relays it.
-	candidateCount = 5
+	// first reachable one of the lowest loadLevel relays it. With more, the fast members of an
+	// overloaded group get so many stripes that they fall behind too (journal/shard-relay.md).
+	candidateCount = 3
 )
 
 // member is a replica of this node's region.

@@ -50,7 +50,7 @@ loss-20:
 entry-kill:
   - name: entry-kill
     duration: 45s
-    faults: [{action: kill, at: 5s, duration: 20s, regions: [singapore], only_if: entry}]
+    faults: [{action: kill, at: 5s, duration: 20s, regions: [singapore], fraction: 0.33, only_if: entry}]
 
 starve:
   - name: starve

@@ -59,6 +59,10 @@ var scenarios = []scenario{
 	{name: "one-host-per-region", configure: func(c *Config) { c.NodesPerDomain = c.ReplicaCount }},
 	{name: "pull-only", configure: func(c *Config) { c.DisablePush = true }},
 	{name: "one-entry-dies", disturb: func(f *Fleet) { findFarthestEntries(f)[0].Stop() }},
+	{name: "third-of-entries-die", disturb: func(f *Fleet) {
+		entries := findFarthestEntries(f)
+		stopNodes(entries[:len(entries)/3])
+	}},
 	{name: "all-entries-die", disturb: func(f *Fleet) { stopNodes(findFarthestEntries(f)) }},
 	{name: "follower-dies", disturb: func(f *Fleet) { f.Voters[2].Stop() }},
 	{name: "leader-dies", disturb: func(f *Fleet) {

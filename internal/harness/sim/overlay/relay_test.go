@@ -1,0 +1,120 @@
+package overlay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/sim/simnet"
+)
+
+func startLoadedFleet(config Config) *Fleet {
+	fleet := startFleet(config)
+	fleet.Load = ReferenceLoad
+	fleet.RunFor(2 * time.Second)
+	return fleet
+}
+
+func TestBurstsOfLossNeedFewRepairs(t *testing.T) {
+	t.Parallel()
+	config := buildConfig(48, 1)
+	config.Conditions = simnet.Conditions{BurstLoss: 0.05, BurstDuration: 20 * time.Millisecond}
+	report := measureFleet(t, startLoadedFleet(config), 3*time.Second)
+	requireAtMost(t, "repaired fraction", report.RepairFraction, 0.002)
+	requireAtMost(t, "latency", report.P99, 80*time.Millisecond)
+	requireAtMost(t, "bytes per log byte", report.WireRatio, 1.8)
+	requireAtMost(t, "egress of the busiest replica per log byte", report.MaxReplicaEgress, 2)
+}
+
+func TestSecondLevelBoundsVoterEgress(t *testing.T) {
+	t.Parallel()
+	measureRegion := func(replicaCount int) Report {
+		fleet := startFleet(buildConfig(replicaCount, 1))
+		fleet.Load = Load{BytesPerSecond: 100_000, BlockInterval: 100 * time.Millisecond}
+		fleet.RunFor(2 * time.Second)
+		return measureFleet(t, fleet, 2*time.Second)
+	}
+	oneLevel, twoLevels := measureRegion(150), measureRegion(330)
+	requireAtMost(t, "growth of voter egress", twoLevels.MaxVoterEgress/oneLevel.MaxVoterEgress, 1.3)
+	requireAtMost(t, "growth of datagrams", twoLevels.DatagramRate/oneLevel.DatagramRate, 1.1)
+	// One more hop, and another for a shard that a relay had to rebuild.
+	requireAtMost(t, "added latency", twoLevels.P50-oneLevel.P50, 25*time.Millisecond)
+}
+
+func TestSlowHostRelaysNothing(t *testing.T) {
+	t.Parallel()
+	config := buildConfig(16, 1)
+	config.HasCPUCost = true
+	fleet := NewFleet(config)
+	slow := fleet.Replicas[0]
+	slow.Host.Slowdown = 2 * maxSlowdown
+	fleet.Load = ReferenceLoad
+	fleet.RunFor(8 * time.Second)
+	report := measureFleet(t, fleet, 2*time.Second)
+	requireAtMost(t, "children of the slow host", slow.Core.Stats().ChildCount, 0)
+	requireAtMost(t, "latency", report.P99, 100*time.Millisecond)
+}
+
+// Relays that sent several times the log ran out of CPU under this load, and then fell behind for
+// as long as it lasted. The simulator admits all of it.
+func TestIncompressibleBurstDoesNotCollapseSlowHosts(t *testing.T) {
+	t.Parallel()
+	const duration = 10 * time.Second
+	config := buildConfig(16, 1)
+	config.HasCPUCost = true
+	fleet := startLoadedFleet(config)
+	runBurst(fleet, duration)
+	report := measureFleet(t, fleet, duration)
+	requireAtMost(t, "latency", report.Max, freshnessPromise)
+	requireAtMost(t, "jumps", report.JumpCount, 0)
+	requireAtMost(t, "bytes per log byte at the worst replica", report.MaxWireRatio, 1.8)
+}
+
+func TestReplicaThatFallsBehindSpendsLess(t *testing.T) {
+	t.Parallel()
+	config := buildConfig(12, 1)
+	config.HasCPUCost = true
+	fleet := startLoadedFleet(config)
+	slow := fleet.Replicas[0]
+	countPackets := func(duration time.Duration) (packetCount uint64, report Report) {
+		before := slow.Core.Stats()
+		report = measureFleet(t, fleet, duration)
+		after := slow.Core.Stats()
+		packetCount = after.DatagramsSent + after.DatagramsReceived - before.DatagramsSent - before.DatagramsReceived
+		return 1e6 * packetCount / (after.BlockBytesReceived - before.BlockBytesReceived), report
+	}
+	healthyCount, _ := countPackets(2 * time.Second)
+
+	slow.Host.Slowdown, slow.IsExcluded = 12, true
+	fleet.RunFor(3 * time.Second)
+	behindCount, report := countPackets(5 * time.Second)
+	if staleness, _ := slow.Core.Staleness(fleet.Now()); staleness < 2*time.Second {
+		t.Fatalf("staleness of the slow replica = %v, expected at least 2s", staleness)
+	}
+	requireAtMost(t, "packets for each MB of log", behindCount, healthyCount)
+	requireAtMost(t, "latency of the other replicas", report.Max, 300*time.Millisecond)
+
+	slow.Host.Slowdown = 1
+	fleet.RunFor(2 * time.Second)
+	slow.IsExcluded = false
+	requireAtMost(t, "latency after recovery", measureFleet(t, fleet, time.Second).Max, 300*time.Millisecond)
+	requireAtMost(t, "jumps", slow.Core.Stats().Jumps, 0)
+}
+
+// The log takes half of the link, and with parity two thirds.
+func TestSlowLinkRecoversFromOutage(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []time.Duration{2 * time.Second, 6 * time.Second, 12 * time.Second} {
+		fleet := startFleet(buildConfig(6, 1))
+		fleet.Load.BytesPerSecond, fleet.Load.BlockInterval = 1_250_000, ReferenceLoad.BlockInterval
+		slow := fleet.Replicas[0]
+		slow.Host.LinkRate, slow.IsExcluded = 2_500_000, true
+		fleet.RunFor(2 * time.Second)
+		blockPairs(fleet, func(a, _ *Node) bool { return a == slow })
+		fleet.RunFor(outage)
+		fleet.IsBlocked = nil
+		fleet.RunFor(12 * time.Second)
+		slow.IsExcluded = false
+		requireAtMost(t, "latency after an outage of "+outage.String(), measureFleet(t, fleet, time.Second).Max, time.Second)
+		requireAtMost(t, "jumps after an outage of "+outage.String(), slow.Core.Stats().Jumps, 1)
+	}
+}
