@@ -3,6 +3,7 @@ package codec
 import (
 	"bytes"
 	"cmp"
+	"math/rand/v2"
 	"slices"
 )
 
@@ -13,6 +14,7 @@ const (
 	MaxSampleSize = 16 << 10
 
 	trainingRoundCount = 14
+	maxPieceSize       = 1024
 	// minPairCount keeps out tokens that occur by chance.
 	minPairCount = 4
 )
@@ -28,15 +30,27 @@ type candidate struct {
 // Each round encodes the samples, adds the most frequent pairs of adjacent tokens as new tokens,
 // and drops the tokens that save the least.
 func Train(samples [][]byte) *Table {
-	table, encoder := newTable(nil), new(Encoder)
+	table, encoder, random := newTable(nil), new(Encoder), rand.NewPCG(0, 0)
 	for round := range trainingRoundCount {
-		useCounts, pairs := countCodes(table, encoder, samples)
+		useCounts, pairs := countCodes(table, encoder, cutSamples(samples, random))
 		candidates := rateTokens(table, useCounts)
 		// Pairs overlap, so their counts overstate their gains. Few at a time limit that error.
 		candidates = append(candidates, selectPairs(table, pairs, min(64<<round, 100*(trainingRoundCount-round)))...)
 		table = newTable(selectTokens(candidates))
 	}
 	return internTable(table)
+}
+
+// cutSamples splits samples at random. Otherwise a phrase that never varies in them is learned only
+// as one token, and a later value that changes one of its bytes is spelled out byte by byte.
+func cutSamples(samples [][]byte, random *rand.PCG) (pieces [][]byte) {
+	for _, rest := range samples {
+		for len(rest) > 0 {
+			size := min(len(rest), 1+int(random.Uint64()%maxPieceSize))
+			pieces, rest = append(pieces, rest[:size]), rest[size:]
+		}
+	}
+	return pieces
 }
 
 // countCodes returns how often encoding samples uses each token, and every pair of adjacent tokens.
