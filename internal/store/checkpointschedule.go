@@ -16,7 +16,7 @@ const (
 	// of the reference load. Like those of measureMemoryLoad they grow with the base,
 	// because a checkpoint writes a file for each shard that changed.
 	minReplayOpCount, minReplayLogSize = 180_000, 48 << 20
-	replayFractionOfBase               = 24
+	replayFractionOfBase               = 96
 	// maxReplayBlockCount is a day and a half of heartbeats.
 	maxReplayBlockCount = 500_000
 	// minCheckpointInterval leaves the processor to the live log during a burst, while memory allows.
