@@ -2,6 +2,7 @@
 
 At 3,000 changes/s the median replica used 0.17 core on one-core virtual machines. The requirement is 0.3 and the goal 0.1.
 **The goal is not reached.** The changes below save about a tenth, and were not measured again on those machines.
+[replica-wake-ups.md](replica-wake-ups.md) continues this.
 
 ## Roofline
 

@@ -65,10 +65,50 @@ One step before the last change, the same constants filled 95-99% of links of 5,
   other packet escaped, and a flow cannot raise its rate on time spent waiting for the shared pacer: 98%.
 - Starting messages at 200 Mbit/s would be harmless. It delayed small calls by 150 ms on a 100 Mbit/s link.
 
+## Many sources, one receiver
+
+Catch-up asks about twenty sources for a chunk each in turn. Each resumed at the rate that it had once measured, perhaps alone, and together they queued
+over 100 ms at the receiver. Credits, as in NDP or Homa, or a limit that follows the receiver's queue, would fix that, but on a one-core host scheduling
+delay looks like a queue, and a limit would slow a fast source beside slow ones. So the receiver only advises: its highest recent total, divided by its
+sources. A source resumes at a multiple of that, and probes from there.
+
+Emulated as above, with 1,500-byte packets, one run each. Cells are MB/s, and live p99 delay in ms.
+
+| Resume at | 8 sources, 150 ms | 40 in turn, 8 calls, 150 ms | 48 in turn, 16 calls, 150 ms | The same, 300 ms |
+|---|---|---|---|---|
+| The remembered rate | 17.8; 51 | 16.4; 122 | 19.2; 144 | 16.4; 198 |
+| The share | 15.0; 8 | 14.5; 5 | 19.1; 48 | 16.2; 72 |
+| The share, then probes of 2x instead of 1.25x | 16.6; 30 | 16.9; 20 | 18.7; 90 | 16.6; 93 |
+| 1.5 times the share | 18.3; 50 | 17.6; 28 | 19.7; 61 | 18.4; 107 |
+| 1.3 times, and never above twice the share | 18.0; 10 | 16.9; 23 | 20.4; 53 | 17.6; 99 |
+| Twice the share | 18.7; 55 | 18.2; 62 | 20.8; 78 | 18.5; 128 |
+| **1.3 times** | 18.2; 16 | 16.5; 17 | 19.7; 58 | 17.8; 83 |
+
+The upper limit was dropped for the sake of a fast source beside slow ones. With 12 sources, 6 calls of 1 MiB and 100 Mbit/s, six runs each gave
+8.0-8.8 MB/s with a p99 of 41-94 ms before, and 7.5-7.7 MB/s with 5-22 ms after. Eight sources at 300 ms fell from 14.1 MB/s and 66 ms to 12.2 and 4.
+So where too few calls are open to fill the link, this costs about a tenth. The share was not measured alone on real hosts.
+
+## Beside TCP
+
+`experiments/yield`: the kernel's TCP and a bulk transfer share a site's inbound link of 50 Mbit/s with a 50 ms queue. Round trips are 20 ms unless stated. One run of 30 s
+each; cells are percent of the link. Alone, TCP had 96-97% and bulk 92-94%.
+
+| TCP | Bulk sources | TCP | Bulk | Bulk, 2-7 s after TCP ends |
+|---|---|---|---|---|
+| CUBIC, 1 or 4 flows, started before or after bulk | 1 | 94-95 | 1-3 | 94 |
+| CUBIC, 1 flow at 100 ms | 1 | 95 | 2 | 91 |
+| BBR, 1 flow | 1 | 91 | 3 | 94 |
+| CUBIC, 4 flows | 8 | 77 | 20 | 91 |
+| CUBIC; BBR, 4 flows | 8 at 220 ms | 85; 82 | 11; 13 | 70; 69 |
+| BBR, 1 flow; 4 flows, 5% loss | 1 | 79; 91 | 12; 4 | 94 |
+| CUBIC, 4 flows, 5% loss, which alone have 14 | 1 | 10 | 84 | 92 |
+
+I expected the known fault of delay-based control: a flow that starts late takes the standing queue for the path's delay, and competes. It did not appear, so
+nothing was changed. Eight sources keep more, partly because each has a minimum of 64 KB/s, which is 1% of this link.
+
 ## Not solved
 
-- The last row above: a receiver does not coordinate its sources. Receiver-issued credits, as in NDP or Homa, should fix
-  it and were not built. The delay falls on the node that is catching up.
 - During the first seconds, several flows that start together queued up to 126 ms at a 300 ms round trip. A flow starts at
   10 Mbit/s, so a slower link's buffer fills once.
-- Bursts of loss and competition with TCP were not measured.
+- A catch-up gets almost nothing while TCP keeps the queue full.
+- Bursts of loss, and queues that are managed by CoDel or shared fairly, were not measured.

@@ -69,3 +69,28 @@ func TestSocketPreservesPackets(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedDestinationDoesNotAffectOthers(t *testing.T) {
+	socket, err := Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	defer time.AfterFunc(30*time.Second, func() { _ = socket.Close() }).Stop()
+	// An IPv4 socket cannot send to an IPv6 address.
+	batch, invalid := new(Batch), netip.AddrPortFrom(netip.IPv6Loopback(), socket.LocalAddress().Port())
+	for _, to := range []netip.AddrPort{socket.LocalAddress(), invalid, socket.LocalAddress()} {
+		batch.Commit(Route{To: to}, append(batch.NextBuffer(), 1))
+	}
+	err = socket.Send(batch)
+	if sendError, ok := errors.AsType[*SendError](err); !ok || sendError.To != invalid {
+		t.Errorf("error = %v, expected a SendError for %v", err, invalid)
+	}
+	for receivedCount := 0; receivedCount < 2; {
+		packets, err := socket.Receive()
+		if err != nil {
+			t.Fatalf("received %d packets, expected 2: %v", receivedCount, err)
+		}
+		receivedCount += len(packets)
+	}
+}
