@@ -31,7 +31,8 @@ func (l *link) getExchangeLocked() *exchange {
 			link: l, streams: map[Channel]*stream{},
 			calls: map[uint64]*pendingCall{}, handlers: map[uint64]context.CancelFunc{},
 		}
-		l.exchange.conn = reliable.NewConn(&l.path, l.endpoint.budget, &l.endpoint.uplink, &l.endpoint.downlink, l.exchange)
+		l.exchange.conn = reliable.NewConn(&l.path, l.endpoint.budget, &l.endpoint.uplink, &l.endpoint.downlink,
+			l.exchange)
 	}
 	return l.exchange
 }
