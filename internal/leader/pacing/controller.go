@@ -29,7 +29,7 @@ const (
 	// maxMargin is the most by which the estimate exceeds the rate that the fleet has applied.
 	// The estimate grows by the margin in each round of feedback, of about half a second. A
 	// queue shows that the capacity is reached and removes the margin, which then recovers
-	// with the time constant marginRecoveryDuration.
+	// with the time constant marginRecoveryDuration. A queue that is only starting reduces it.
 	maxMargin              = 0.5
 	marginRecoveryDuration = 20 * time.Second
 	// maxGrowthRate bounds the relative growth of the estimate, per second.
@@ -52,7 +52,8 @@ const (
 	// maxPathDelay covers a commit and a round trip around the globe. Lag beyond it is a queue.
 	maxPathDelay = 600 * time.Millisecond
 	// pathDelayRise is how fast a path's delay follows a higher lag, in seconds a second.
-	pathDelayRise = 0.02
+	// It does so only once the log has been below lightRate for lightDuration.
+	pathDelayRise, lightDuration = 0.02, 3 * time.Second
 )
 
 // State is a Controller's decision, and the reason for it.
@@ -141,7 +142,7 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 func (c *Controller) readReports(now, elapsed time.Duration, reports []lag.Report) (fleetTime time.Duration) {
 	// A queue that stands for minutes must not pass for the path's own delay.
 	var rise time.Duration
-	if c.history.measureRate(now-freshnessLimit, now) < lightRate {
+	if c.history.measureRate(now-lightDuration, now) < lightRate {
 		rise = time.Duration(pathDelayRise * float64(elapsed))
 	}
 	c.state.SlowestReplica, c.state.QueueDelay = "", 0
@@ -162,9 +163,6 @@ func (c *Controller) readReports(now, elapsed time.Duration, reports []lag.Repor
 	return now - c.state.QueueDelay - longestPathDelay - lag.SampleInterval
 }
 
-// freshnessLimit is the promised time from a commit to every connected replica.
-const freshnessLimit = 3 * time.Second
-
 func (c *Controller) updateCapacity(now, elapsed, fleetTime time.Duration) {
 	earlier := c.history[c.history.findIndex(now-rateWindow)]
 	appliedRate := c.history.sumCost(earlier.fleetTime, fleetTime) / max(now-earlier.time, rateWindow).Seconds()
@@ -177,7 +175,8 @@ func (c *Controller) updateCapacity(now, elapsed, fleetTime time.Duration) {
 		const half = rateWindow / 2
 		lastingRate := min(appliedRate, c.history.measureRate(fleetTime-half, fleetTime),
 			c.history.measureRate(fleetTime-rateWindow, fleetTime-half))
-		*capacity = min(max(*capacity, (1+c.margin)*lastingRate), *capacity*(1+maxGrowthRate*elapsed.Seconds()))
+		margin := c.margin * float64(minQueueDelay-c.state.QueueDelay) / float64(minQueueDelay)
+		*capacity = min(max(*capacity, (1+margin)*lastingRate), *capacity*(1+maxGrowthRate*elapsed.Seconds()))
 	case c.history.measureRate(fleetTime-rateWindow, now) > lightRate:
 		*capacity += (max(appliedRate, FloorRate) - *capacity) * computeWeight(elapsed, rateWindow)
 		c.margin -= c.margin * computeWeight(elapsed, rateWindow)

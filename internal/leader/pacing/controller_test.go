@@ -47,7 +47,7 @@ func TestRuleSetIsStagedAtThePaceOfTheFleet(t *testing.T) {
 		{20, incompressible, 2400 * time.Millisecond, 150 * time.Millisecond},
 		{3, compressible, 1500 * time.Millisecond, 500 * time.Millisecond},
 		{3, incompressible, 6 * time.Second, 700 * time.Millisecond},
-		{5, incompressible, 3 * time.Second, 700 * time.Millisecond},
+		{5, incompressible, 3 * time.Second, 600 * time.Millisecond},
 	} {
 		f := newFleet(t, test.rate)
 		for range 3 {

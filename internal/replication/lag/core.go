@@ -16,7 +16,7 @@ const (
 	// minReportInterval, if its log time has moved by minReportedChange.
 	refreshInterval   = 500 * time.Millisecond
 	minReportInterval = 50 * time.Millisecond
-	minReportedChange = 40 * time.Millisecond
+	minReportedChange = 25 * time.Millisecond
 	// reportLifetime covers two lost reports.
 	reportLifetime = 3*refreshInterval + 2*SampleInterval
 )
