@@ -77,10 +77,10 @@ func TestMigratedStoresContinueToOneManifest(t *testing.T) {
 	fixture, chain := loadFormat1Fixture(t), blocktest.NewChain()
 	last := fixture.blocks[len(fixture.blocks)-1]
 	chain.Head, chain.Time, chain.Term = last.Position(), last.Time, last.Term
-	blocks := append(fixture.blocks, chain.SealOps(blocktest.Put("a", "after the upgrade")),
+	fixture.blocks = append(fixture.blocks, chain.SealOps(blocktest.Put("a", "after the upgrade")),
 		chain.SealBody(&block.Body{Checkpoint: true}))
 	finishLog := func(s *Store) *Manifest {
-		for _, next := range blocks {
+		for _, next := range fixture.blocks {
 			requireNoError(t, s.Apply(next))
 		}
 		writePendingCheckpoint(t, s)
@@ -197,13 +197,14 @@ func TestMigrationOfDamagedStore(t *testing.T) {
 			flipBit(t, path, 30)
 		}
 		s, err := Open(options)
-		if !options.Voter {
+		switch {
+		case !options.Voter:
 			requireNoError(t, err)
 			requireEqual(t, "head of a damaged replica", s.Head(), block.Origin)
 			requireNoError(t, s.Close())
-		} else if err == nil || !strings.Contains(err.Error(), "restore a backup") {
+		case err == nil || !strings.Contains(err.Error(), "restore a backup"):
 			t.Errorf("Open of a damaged voter: error %v, expected advice", err)
-		} else {
+		default:
 			requireEqual(t, "chunks of a damaged voter", listFiles(t, options.Directory, "*/chunks/*"), paths)
 		}
 	}

@@ -36,7 +36,7 @@ func (c *checkpointWriter) patchShard(space kv.Space, source *shard) error {
 		return errNeedsCompaction
 	}
 	infos := source.listChunkInfos()
-	kept := append(infos[:1:1], c.layout.selectKeptPatches(infos[1:])...)
+	kept := slices.Concat(infos[:1], c.layout.selectKeptPatches(infos[1:]))
 	mergedCount := len(infos) - len(kept)
 	p := patchBuilder{
 		checkpointWriter: c, space: space, source: source, lower: shard{chunks: source.chunks[mergedCount:]},

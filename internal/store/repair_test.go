@@ -26,16 +26,16 @@ func countFailedReads(t *testing.T, s *Store, load *workload) (count int) {
 
 func TestDamagedChunkCostsOneChunkWhileOthersAreServed(t *testing.T) {
 	t.Parallel()
-	for name, damageFile := range map[string]func(path string) error{
-		"missing":   os.Remove,
-		"truncated": func(path string) error { return os.Truncate(path, 0) },
-		"flipped":   func(path string) error { flipBit(t, path, 5000); return nil },
+	for name, damageFile := range map[string]func(path string){
+		"missing":   func(path string) { requireNoError(t, os.Remove(path)) },
+		"truncated": func(path string) { requireNoError(t, os.Truncate(path, 0)) },
+		"flipped":   func(path string) { flipBit(t, path, 5000) },
 	} {
 		source, load := openLoadedStore(t, Options{Voter: true})
 		directory := copyDirectory(t, source.options.Directory)
 		manifest, _ := source.NewestCheckpoint()
 		damaged := manifest.Chunks[3]
-		requireNoError(t, damageFile(getChunkPath(disk{root: directory}.getChunkDirectory(1), damaged.Hash)))
+		damageFile(getChunkPath(disk{root: directory}.getChunkDirectory(1), damaged.Hash))
 		s := openStore(t, Options{Directory: directory, layout: smallLayout})
 		if count := countFailedReads(t, s, load); count == 0 || count > damaged.ItemCount {
 			t.Errorf("%s: %d reads failed, expected 1 to %d", name, count, damaged.ItemCount)

@@ -1,6 +1,3 @@
-// Package store holds a node's replicated state: a base of immutable chunk
-// files, the block log, and layers that index the changes since the base. Each
-// applied block publishes an immutable View. docs/design/storage.md describes the design.
 package store
 
 import (

@@ -3,7 +3,6 @@ package chunk
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"iter"
 
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -24,11 +23,15 @@ func computeTag(key []byte) [tagSize]byte {
 }
 
 // AppendDifference appends the chunk's items, omitting those whose ModIndex is at
-// most baseIndex. Zero omits none, and tombstones (Version 0) are never omitted. Checksums and tables, which do
-// not compress, are always omitted. docs/design/catch-up.md describes the format.
+// most baseIndex. Zero omits none, and tombstones (Version 0) are never omitted. Checksums and the
+// hash table are always omitted. docs/design/catch-up.md describes the format.
 func (r *Reader) AppendDifference(buffer []byte, baseIndex uint64) ([]byte, error) {
-	tableID := r.table.ID()
-	buffer = append(buffer, tableID[:]...)
+	// The receiver may not have the table: it was away when the leader logged it, or has just migrated.
+	var table []byte
+	if r.table != nil {
+		table = r.table.Bytes()
+	}
+	buffer = wire.AppendBytes(buffer, table)
 	var omittedCount uint64
 	start, tags, cursor := len(buffer), []byte(nil), r.NewCursor(false)
 	buffer = littleEndian.AppendUint32(buffer, 0)
@@ -106,17 +109,14 @@ func (b *Builder) ApplyDifference(difference []byte, base iter.Seq[*Record], max
 	return b.Finish(), nil
 }
 
-// resetWithTable prepares b for a chunk with the table whose ID starts a difference. A store that
-// lacks the table has to fetch the chunk whole.
-func (b *Builder) resetWithTable(reader *wire.Reader) error {
+// resetWithTable prepares b for a chunk with the compression table that starts a difference.
+func (b *Builder) resetWithTable(reader *wire.Reader) (err error) {
 	b.Reset()
-	var tableID codec.TableID
-	copy(tableID[:], reader.Fixed(len(tableID)))
-	b.data, b.Table, b.OmitsTable = b.data[:0], codec.FindTable(tableID), false
-	if b.Table.ID() != tableID {
-		return fmt.Errorf("find compression table %x: %w", tableID, ErrMissingItem)
+	b.data, b.Table, b.OmitsTable = b.data[:0], nil, false
+	if encoded := reader.Bytes(); len(encoded) > 0 {
+		b.Table, err = codec.LoadTable(encoded)
 	}
-	return reader.Err()
+	return err
 }
 
 func (d *differenceDecoder) readItem() {

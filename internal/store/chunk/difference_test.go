@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
@@ -71,13 +73,31 @@ func TestDifferenceRequiresOmittedItems(t *testing.T) {
 	}
 }
 
+func TestDifferenceRebuildsChunkOfUnknownTable(t *testing.T) {
+	items := generateItems(3)
+	builder := &Builder{Table: codec.Train(slices.Repeat([][]byte{[]byte("value value, in no other test")}, 4))}
+	tableID, expected := builder.Table.ID(), buildChunk(builder, items[1:])
+	reader, err := NewReader(expected, 2, nil)
+	testutil.RequireNoError(t, err)
+	difference, err := reader.AppendDifference(nil, items[1].ModIndex)
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, "the table is unloaded", func() bool {
+		runtime.GC()
+		return codec.FindTable(tableID) == nil
+	})
+	base := slices.Values([]*Record{new(NewRecord(&items[1]))})
+	if actual, err := new(Builder).ApplyDifference(difference, base, 2*len(expected)); !bytes.Equal(actual, expected) {
+		t.Errorf("the rebuilt chunk differs, error %v", err)
+	}
+}
+
 func FuzzApplyDifference(f *testing.F) {
 	base, chunk, difference := buildDifference(f, 39, testBaseIndex)
 	f.Add(difference)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// The tables are smaller than the records.
 		rebuilt, err := new(Builder).ApplyDifference(data, slices.Values(base), len(chunk))
-		if err == nil && len(rebuilt) > 2*len(chunk) {
+		if err == nil && len(rebuilt) > 2*len(chunk)+len(data) {
 			t.Errorf("rebuilt %d bytes with a maxSize of %d", len(rebuilt), len(chunk))
 		}
 	})
