@@ -88,6 +88,10 @@ The upper limit was dropped for the sake of a fast source beside slow ones. With
 8.0-8.8 MB/s with a p99 of 41-94 ms before, and 7.5-7.7 MB/s with 5-22 ms after. Eight sources at 300 ms fell from 14.1 MB/s and 66 ms to 12.2 and 4.
 So where too few calls are open to fill the link, this costs about a tenth. The share was not measured alone on real hosts.
 
+Bursts are sized from their own delay, which scheduling delays can hide: once in about 70 runs, eight stalling sources sent 3.2 packets per wake-up. The
+sender's rate is also a lower bound on the bottleneck's, so a burst now holds at least 3 ms of it. Over 30 runs that gave 10.4-14.7 packets instead of
+6.1-12.3. In the emulated cases, throughput changed by at most 4%, and the median live delay rose by about 1 ms, in one case by 6. Real hosts did not measure it.
+
 ## Beside TCP
 
 `experiments/yield`: the kernel's TCP and a bulk transfer share a site's inbound link of 50 Mbit/s with a 50 ms queue. Round trips are 20 ms unless stated. One run of 30 s

@@ -19,9 +19,10 @@ type burstSizer struct{ size int }
 
 // addSample takes the queueing delay of a packet that followed offset bytes of its
 // burst. The bottleneck's rate is at least offset/delay; noise only lowers that bound.
-func (b *burstSizer) addSample(offset int, delay time.Duration) {
+// The sender's own rate is another lower bound, which scheduling delays do not hide.
+func (b *burstSizer) addSample(offset int, delay time.Duration, rate float64) {
 	provenSize := int(float64(offset) * float64(maxBurstDelay) / float64(max(delay, maxBurstDelay/2)))
-	b.size = min(max(provenSize, b.size-b.size/burstDecayDivisor), maxBurstSize)
+	b.size = min(max(provenSize, int(rate*maxBurstDelay.Seconds()), b.size-b.size/burstDecayDivisor), maxBurstSize)
 }
 
 // getQuantum returns the time between bursts at rate.

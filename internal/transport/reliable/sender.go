@@ -109,7 +109,7 @@ func (s *sender) receiveAck(ack *acknowledgement, now time.Duration) error {
 	s.rate.recordDelay(ack.receivedAt-newest.sentAt, s.conn.path.RoundTrip, now)
 	if s.class == classBackground {
 		s.rate.share = float64(ack.share)
-		s.rate.burst.addSample(int(newest.burstOffset), s.rate.delay.getRawDelay())
+		s.rate.burst.addSample(int(newest.burstOffset), s.rate.delay.getRawDelay(), s.rate.getRate())
 		s.sampleUplink(uplinkMark{newest.uplinkOffset, newest.sentAt, ack.receivedAt, s.rate.latestDelay}, now)
 	}
 	s.largestAcked, s.timeoutCount = max(s.largestAcked, largest), 0
