@@ -45,6 +45,20 @@ func (e *Endpoint) Call(ctx context.Context, to netip.AddrPort, channel Channel,
 // Stats.BulkBytesSent. Zero removes the limit, and less than 64 KB/s counts as that.
 func (e *Endpoint) SetBulkRateLimit(bytesPerSecond float64) { e.uplink.SetRateLimit(bytesPerSecond) }
 
+// SetPeerBulkRateLimit limits the bulk responses to one peer that has a session, in the same unit.
+// Zero removes the limit, and less than 16 KB/s counts as that.
+func (e *Endpoint) SetPeerBulkRateLimit(to netip.AddrPort, bytesPerSecond float64) {
+	const minBytesPerSecond = 16e3
+	if bytesPerSecond != 0 {
+		bytesPerSecond = max(bytesPerSecond, minBytesPerSecond)
+	}
+	if l := e.findLink(to); l != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.path.MaxBackgroundRate = bytesPerSecond
+	}
+}
+
 // CallBulk is Call with a response that uses only spare bandwidth.
 func (e *Endpoint) CallBulk(ctx context.Context, to netip.AddrPort, channel Channel, request []byte) ([]byte, error) {
 	return e.performCall(ctx, to, reliable.Header{Kind: reliable.KindBulkRequest, Channel: uint8(channel)}, request)

@@ -54,7 +54,7 @@ type Applier struct {
 	unreadableSequence atomic.Uint64
 
 	appliedBytes, term atomic.Uint64
-	liveDelay          atomic.Int64
+	liveRate           logRateMeter
 	failure            atomic.Pointer[error]
 }
 
@@ -92,6 +92,7 @@ func (a *Applier) applyBlock(committed *block.Block) error {
 // Deliver takes a live block from gossip. It spools the block if earlier ones are
 // missing or the store is damaged.
 func (a *Applier) Deliver(delivered *block.Block) error {
+	a.liveRate.addBlock(delivered)
 	err := a.applyBlock(delivered)
 	if errors.Is(err, store.ErrGap) || err != nil && a.config.Store.CheckIntegrity() != nil {
 		err = a.spoolLiveBlock(delivered)
@@ -104,7 +105,6 @@ func (a *Applier) Deliver(delivered *block.Block) error {
 
 func (a *Applier) spoolLiveBlock(delivered *block.Block) error {
 	state, err := a.spool.getState(), ErrSpoolFull
-	a.liveDelay.Store(time.Now().UnixNano() - delivered.Time)
 	if !state.isFull || delivered.History != state.history {
 		err = a.spool.addBlock(delivered)
 	}

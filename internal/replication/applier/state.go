@@ -1,10 +1,6 @@
 package applier
 
-import (
-	"time"
-
-	"github.com/hulvane/epilog/internal/model/block"
-)
+import "github.com/hulvane/epilog/internal/model/block"
 
 // State is what the store and the spool hold together.
 type State struct {
@@ -15,15 +11,15 @@ type State struct {
 	// Log is the blocks of History on disk, applied or spooled.
 	Log         block.Spans
 	IsSpoolFull bool
-	// LiveDelay is the local time at which the last live block was spooled, minus its leader's time.
-	LiveDelay time.Duration
+	// LiveBytesPerSecond is the recent rate of the log that gossip has delivered, or zero.
+	LiveBytesPerSecond float64
 }
 
 // GetState returns the current State.
 func (a *Applier) GetState() State {
 	// The spool is read first, so a block that moves to the store is never missed.
 	spooled, applied := a.spool.getState(), a.config.Store
-	state := State{Head: applied.Head(), IsSpoolFull: spooled.isFull, LiveDelay: time.Duration(a.liveDelay.Load())}
+	state := State{Head: applied.Head(), IsSpoolFull: spooled.isFull, LiveBytesPerSecond: a.liveRate.getRate()}
 	state.History = max(state.Head.History, spooled.history)
 	if spooled.history == state.History {
 		state.Log = spooled.spans

@@ -26,6 +26,8 @@ type Path struct {
 	LostCount, SampleCount uint16
 	// HasLargeMTU is set while the path carries packets of 1,500 bytes.
 	HasLargeMTU bool
+	// MaxBackgroundRate is the bytes per second that the peer accepts as background traffic, or zero for any.
+	MaxBackgroundRate float64
 
 	latest, deviation time.Duration
 	isMeasured        bool

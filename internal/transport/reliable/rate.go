@@ -68,6 +68,8 @@ type rateController struct {
 	// capacity estimates this sender's share of the bottleneck. The sending rate
 	// is capacity*(1-drainFraction).
 	capacity, drainFraction float64
+	// maxRate, unless it is nil or zero, overrides every other rate.
+	maxRate *float64
 
 	// share is the latest from the receiver's Downlink, or zero. lastSentAt is the time of the last packet.
 	share      float64
@@ -131,7 +133,14 @@ func (c *rateController) getRate() float64 {
 	if c.current != nil {
 		return c.current.rate
 	}
-	return max(c.capacity*(1-c.drainFraction), c.minRate)
+	return c.limitRate(max(c.capacity*(1-c.drainFraction), c.minRate))
+}
+
+func (c *rateController) limitRate(rate float64) float64 {
+	if c.maxRate == nil || *c.maxRate == 0 {
+		return rate
+	}
+	return min(rate, *c.maxRate)
 }
 
 func (c *rateController) getWindow(roundTrip time.Duration) int {
@@ -202,7 +211,7 @@ func (c *rateController) resumeAfterIdle() {
 func (c *rateController) openInterval(now time.Duration) {
 	i, minSize := &interval{rate: c.getRate(), delay: Never}, minIntervalSize
 	if c.wasLimited && now >= c.nextProbeAt && c.previousDelay <= c.targetDelay/2 {
-		i.isProbe, i.rate, c.nextProbeAt, minSize = true, i.rate*c.probeGain, Never, minProbeSize
+		i.isProbe, i.rate, c.nextProbeAt, minSize = true, c.limitRate(i.rate*c.probeGain), Never, minProbeSize
 	}
 	i.plannedSize = max(int(i.rate*intervalDuration.Seconds()), minSize)
 	i.remainingSize, c.current = i.plannedSize, i

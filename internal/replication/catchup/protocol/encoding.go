@@ -21,7 +21,7 @@ const (
 // EncodeRequest returns the payload of a call.
 func EncodeRequest(request Request) []byte {
 	buffer := wire.AppendUvarints([]byte{version, byte(request.Kind)}, request.History, request.Span.First,
-		request.Span.Last, request.BaseIndex)
+		request.Span.Last, request.BaseIndex, request.MaxBytesPerSecond)
 	return append(buffer, request.Hash[:]...)
 }
 
@@ -34,7 +34,7 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	request := Request{
 		Kind: Kind(reader.Enum(byte(FetchLog))), History: reader.Uvarint(),
 		Span:      block.Span{First: reader.Uvarint(), Last: reader.Uvarint()},
-		BaseIndex: reader.Uvarint(), Hash: block.ReadHash(reader),
+		BaseIndex: reader.Uvarint(), MaxBytesPerSecond: reader.Uvarint(), Hash: block.ReadHash(reader),
 	}
 	return request, reader.Finish()
 }

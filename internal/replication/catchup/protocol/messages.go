@@ -40,6 +40,9 @@ type Request struct {
 	// BaseIndex, if not zero, makes a FetchChunk return a difference, which omits
 	// the items that were last modified at or before that index.
 	BaseIndex uint64
+	// MaxBytesPerSecond limits all of the source's responses to this receiver, including
+	// those in progress, until its next request. Zero means no limit.
+	MaxBytesPerSecond uint64
 }
 
 // Status is the first byte of a response.

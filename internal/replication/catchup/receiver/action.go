@@ -1,8 +1,6 @@
 package receiver
 
 import (
-	"time"
-
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
@@ -21,9 +19,10 @@ type LocalState struct {
 	// Log is the blocks of History on disk, applied or spooled.
 	Log         block.Spans
 	IsSpoolFull bool
-	// LiveDelay is the local time at which the newest live block arrived, minus its
-	// leader's time. It includes the offset between the two clocks.
-	LiveDelay time.Duration
+	// LiveBytesPerSecond is the rate at which the leader writes the log, or zero if unknown.
+	LiveBytesPerSecond float64
+	// ReceivedBytes counts all that this node has received from its peers.
+	ReceivedBytes uint64
 }
 
 // Chunk is a file of a checkpoint.

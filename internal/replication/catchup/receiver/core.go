@@ -41,6 +41,7 @@ type Core struct {
 // attempt is the state of one catch-up, from falling behind until current.
 type attempt struct {
 	windows windows
+	guard   linkGuard
 	meter   progressMeter
 	// hasFollowedNeighbor is set once the target was changed to that of another receiver.
 	hasFollowedNeighbor bool
@@ -86,19 +87,21 @@ func (c *Core) Advance(now time.Duration) []Action {
 	}
 	if c.attempt == nil {
 		c.attempt = &attempt{
-			windows: newWindows(now, c.linkBytesPerSecond), meter: progressMeter{sampledAt: now},
+			windows: newWindows(now), guard: newLinkGuard(c.linkBytesPerSecond), meter: progressMeter{sampledAt: now},
 			lacksReplicaSince: now, lacksHolderSince: now, rotatedAt: now,
 		}
 	}
 	c.updatePieces()
 	c.updateRepairs()
+	c.advanceMeters(now)
+	c.yieldToLiveLog(now)
 	c.maintainSources(now)
 	if now >= c.pausedUntil {
 		c.planInstallation(now)
 	}
 	// Log that a snapshot is about to replace is not fetched.
 	isUndecided := c.installation == nil && (c.control.ID != 0 || c.lacksHolder())
-	if now >= c.pausedUntil && !isUndecided {
+	if now >= c.pausedUntil && !isUndecided && !c.attempt.guard.isPaused() {
 		c.scheduleTransfers(now)
 	}
 	c.attempt.meter.sampleRate(now)

@@ -24,6 +24,8 @@ type script struct {
 	local   LocalState
 	offers  map[string]protocol.Offer
 	pending map[uint64]Action
+	// rateLimit is that of the last poll.
+	rateLimit uint64
 }
 
 func listReplicas(region string, count int) (peers []peer.Info) {
@@ -46,7 +48,7 @@ func newScript(peers ...peer.Info) *script {
 	s.core.SetPeers(peers)
 	for _, info := range peers {
 		s.offers[info.Name] = protocol.Offer{
-			Head: block.Position{History: 1, Sequence: 2 * liveSequence}, BytesPerSecond: 20e6,
+			Head: block.Position{History: 1, Sequence: liveSequence}, BytesPerSecond: 20e6,
 			Log: block.Spans{{First: 1, Last: 2 * liveSequence}},
 		}
 	}
@@ -67,6 +69,7 @@ func (s *script) advanceBy(duration time.Duration) {
 			case action.Kind == Cancel:
 				delete(s.pending, action.ID)
 			case action.Kind == SendRequest && action.Request.Kind == protocol.Poll:
+				s.rateLimit = action.Request.MaxBytesPerSecond
 				s.core.HandleResult(s.now, Result{ID: action.ID, Offer: s.offers[action.Peer.Name]})
 			default:
 				s.pending[action.ID] = action
@@ -173,6 +176,7 @@ func TestStalledSourceLosesItsRequests(t *testing.T) {
 
 func TestTransferEndsOnVerySlowLink(t *testing.T) {
 	s := newScript(listReplicas("near", 1)...)
+	s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.Sequence *= 2 }) // The live log always lags.
 	startedAt := map[uint64]time.Duration{}
 	for s.local.Log[0].Last == 1 {
 		if s.advanceBy(time.Second); s.now > 10*time.Minute {
@@ -189,32 +193,33 @@ func TestTransferEndsOnVerySlowLink(t *testing.T) {
 }
 
 func TestDownloadYieldsToLiveLog(t *testing.T) {
-	tests := map[string]struct {
-		receiveLiveBlock func(*LocalState)
-		expectedCount    int
-	}{
-		"timely": {func(local *LocalState) { local.Log[len(local.Log)-1].Last++ }, 33},
-		"delayed": {func(local *LocalState) {
-			local.Log[len(local.Log)-1].Last++
-			local.LiveDelay += maxLiveQueueing
-		}, 1},
-		"with gaps": {func(local *LocalState) {
-			next := local.Log.GetLast().Last + 10
-			local.Log = append(local.Log, block.Span{First: next, Last: next})
-		}, 1},
+	s := newScript(listReplicas("near", 1)...)
+	commitBlock := func() { s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.Sequence++ }) }
+	receiveBlocks := func() { s.local.Log[len(s.local.Log)-1].Last = s.offers["near0"].Head.Sequence }
+	for range 5 {
+		commitBlock()
+		s.advanceBy(maxLiveLag / 2)
+		receiveBlocks()
 	}
-	for name, test := range tests {
-		t.Run(name, func(t *testing.T) {
-			s := newScript(listReplicas("near", 4)...)
-			s.local.LiveDelay = -time.Hour // The clocks need not agree.
-			for range 7 {
-				s.advanceBy(maxLiveQueueing)
-				test.receiveLiveBlock(&s.local)
-			}
-			if actual := len(s.pending); actual != test.expectedCount {
-				t.Errorf("%d transfers are pending, expected %d", actual, test.expectedCount)
-			}
-		})
+	fullCount := len(s.pending)
+	if fullCount < maxWindowSize/(pieceLength*assumedBlockSize) {
+		t.Fatalf("%d transfers are pending with a timely live log, expected a full window", fullCount)
+	}
+	commitBlock()
+	s.advanceBy(pollInterval + 2*maxLiveLag)
+	if len(s.pending) != 1 || s.rateLimit == 0 {
+		t.Errorf("%d transfers are pending at a rate limit of %d with a stalled live log, expected one with a limit",
+			len(s.pending), s.rateLimit)
+	}
+	for _, action := range s.listPending() {
+		s.deliverLog(action)
+	}
+	if s.advanceBy(TickInterval); len(s.pending) != 0 {
+		t.Errorf("%d transfers started while the live log is stalled, expected none", len(s.pending))
+	}
+	receiveBlocks()
+	if s.advanceBy(TickInterval); len(s.pending) == 0 {
+		t.Error("no transfer started after the live log had recovered")
 	}
 }
 

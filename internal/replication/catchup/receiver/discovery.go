@@ -46,6 +46,7 @@ func (c *Core) maintainSources(now time.Duration) {
 	}
 	for polled := range c.sources.scan(allSlots) {
 		if polled.poll.ID == 0 && (now >= polled.nextPollAt || polled.offerRequest.Hash != request.Hash) {
+			request.MaxBytesPerSecond = c.getRateLimit(polled)
 			polled.poll = c.outbox.startAction(Action{Peer: polled.info, Request: request})
 		}
 	}
@@ -65,7 +66,7 @@ func (c *Core) replaceIdleSources(now time.Duration) {
 		oldest := c.sources.findBest(idle&c.sources.tierSlots[replacedTier], func(s *source) float64 {
 			return -float64(s.deliveredAt)
 		})
-		if oldest != nil && c.attempt.windows.hasRoom(replacedTier) && c.sources.hasSpareCandidate(replacedTier) {
+		if oldest != nil && c.hasRoom(replacedTier) && c.sources.hasSpareCandidate(replacedTier) {
 			c.removeSource(oldest)
 		}
 	}
@@ -113,6 +114,7 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 	polled.nextPollAt = now + pollInterval
 	switch {
 	case c.isCurrent(polled):
+		c.attempt.guard.recordSourceHead(now, polled.offer.Head.Sequence, &c.local)
 	case polled.tier != nearTier && c.sources.hasSpareCandidate(polled.tier):
 		c.excludeSource(now, polled, retryDelay) // A distant receiver saves no link.
 	case polled.offer.BytesPerSecond > 0:

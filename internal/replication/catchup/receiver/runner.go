@@ -160,8 +160,9 @@ func (r *Runner) driveCore(ctx context.Context) {
 func (r *Runner) advanceCore() (actions []Action, progress Progress) {
 	held := r.config.Applier.GetState()
 	local := LocalState{
-		Head: held.Head, History: held.History, Log: held.Log, IsSpoolFull: held.IsSpoolFull, LiveDelay: held.LiveDelay,
-		IsDamaged: r.config.Store.NeedsSnapshot(),
+		Head: held.Head, History: held.History, Log: held.Log, IsSpoolFull: held.IsSpoolFull,
+		IsDamaged: r.config.Store.NeedsSnapshot(), LiveBytesPerSecond: held.LiveBytesPerSecond,
+		ReceivedBytes: r.config.Endpoint.Stats().BytesReceived,
 	}
 	if !local.IsDamaged {
 		for _, info := range r.config.Store.ListDamagedChunks() {

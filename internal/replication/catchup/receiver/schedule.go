@@ -29,17 +29,10 @@ type transfer struct {
 // scheduleTransfers fills the windows, each time from the source that is expected to answer first.
 func (c *Core) scheduleTransfers(now time.Duration) {
 	windows := &c.attempt.windows
-	c.advanceMeters(now)
-	if windows.yieldToLiveLog(now, &c.local) {
-		for len(c.transfers) > 1 && windows.getPendingBytes() > windows.limit {
-			newestID := c.transfers[len(c.transfers)-1].id
-			c.cancelTransfers(func(running transfer) bool { return running.id == newestID })
-		}
-	}
 	c.removeSlowSources(now, &windows.near)
 	c.removeSlowSources(now, &windows.remote)
 	for scheduledTier := range tierCount {
-		for len(c.transfers) < maxTransferCount && windows.hasRoom(scheduledTier) {
+		for len(c.transfers) < maxTransferCount && c.hasRoom(scheduledTier) {
 			ready := c.sources.tierSlots[scheduledTier] &
 				c.sources.selectSlots(func(s *source) bool { return s.admitsTransfer(now) })
 			if ready != 0 {
@@ -54,6 +47,10 @@ func (c *Core) scheduleTransfers(now time.Duration) {
 			c.startTransfer(c.chooseItem(from), from)
 		}
 	}
+}
+
+func (c *Core) hasRoom(sourceTier tier) bool {
+	return c.attempt.windows.hasRoom(sourceTier, c.attempt.guard.getWindowLimit(&c.local))
 }
 
 func (c *Core) advanceMeters(now time.Duration) {
@@ -121,6 +118,7 @@ func (c *Core) startTransfer(missing *item, from *source) {
 		expectedBytes = min(c.attempt.meter.log.estimateBytes(missing.span.CountBlocks(), assumedBlockSize),
 			protocol.LogResponseSize)
 	}
+	request.MaxBytesPerSecond = c.getRateLimit(from)
 	action := c.outbox.startAction(Action{Peer: from.info, Request: request, IsRepair: missing.key.kind == repairItem})
 	missing.isRequested = true
 	from.flow.addTransfer(expectedBytes)
@@ -145,7 +143,8 @@ func (c *Core) finishTransfer(now time.Duration, index int, result Result) {
 	}
 	finished.source.deliveredAt = now
 	finished.source.flow.recordDelivery(now, result.Bytes)
-	c.attempt.windows.recordDelivery(now, finished.source.tier, result.Bytes)
+	c.attempt.windows.selectWindow(finished.source.tier).flow.recordDelivery(now, result.Bytes)
+	c.attempt.guard.recordDelivery(result.Bytes, &c.local)
 	if finished.key.kind == pieceItem {
 		c.attempt.meter.log.add(result.Bytes, result.BlockCount)
 		return

@@ -3,8 +3,6 @@ package receiver
 import (
 	"math"
 	"time"
-
-	"github.com/hulvane/epilog/internal/model/block"
 )
 
 const (
@@ -12,15 +10,9 @@ const (
 	// receiver requests ahead. It exceeds the time of a transfer that a source admits.
 	rateHorizon = 5 * time.Second
 	// maxWindowSize fills 200 Mbit/s during the three round trips that a distant transfer
-	// takes under loss. A slower link is given linkWindow of its rate.
+	// takes under loss. A slower link is given linkWindow of its spare rate.
 	maxWindowSize = 16 << 20
-	linkWindow    = 700 * time.Millisecond
-	// maxLiveQueueing is how much later than usual live blocks may arrive before the
-	// download yields. Gossip abandons a gap that lasts a few times as long.
-	maxLiveQueueing = time.Second
-	// limitGrowth is the share of received bytes by which a lowered limit recovers, so
-	// that a link with little to spare is rarely overloaded again.
-	limitGrowth = 1.0 / 8
+	linkWindow    = 2 * time.Second
 )
 
 // flowMeter measures the transfers from a source or a group of sources. Its clock
@@ -77,22 +69,14 @@ type window struct {
 // outside it have a window each, because a narrow link may separate the regions.
 type windows struct {
 	near, remote window
-	// limit bounds both windows together, and is at most maxLimit. It is halved
-	// when the live log suffers.
-	limit, maxLimit float64
-	live            liveLogMonitor
 }
 
-func newWindows(now time.Duration, linkBytesPerSecond float64) windows {
-	limit := float64(maxWindowSize)
-	if linkBytesPerSecond > 0 {
-		limit = min(limit, linkBytesPerSecond*linkWindow.Seconds())
-	}
+func newWindows(now time.Duration) windows {
 	newWindow := func(size float64) window {
-		return window{flow: flowMeter{recentBytes: size, updatedAt: now}, stallTimeout: 2 * rateHorizon}
+		return window{flow: flowMeter{recentBytes: size, updatedAt: now}, stallTimeout: 4 * rateHorizon}
 	}
 	// The first imports of a whole region are duplicates once they exceed one snapshot.
-	return windows{near: newWindow(limit), remote: newWindow(limit / 2), limit: limit, maxLimit: limit}
+	return windows{near: newWindow(maxWindowSize), remote: newWindow(maxWindowSize / 2)}
 }
 
 func (w *windows) selectWindow(sourceTier tier) *window {
@@ -108,57 +92,16 @@ func (w *windows) advanceClock(now time.Duration) {
 }
 
 // hasRoom reports whether one more transfer may start. Remote sources get the part of
-// the limit that near sources leave. Near transfers beyond their window are stalled,
+// limit that near sources leave. Near transfers beyond their window are stalled,
 // and do not count.
-func (w *windows) hasRoom(sourceTier tier) bool {
-	flow, limit := &w.near.flow, w.limit
+func (w *windows) hasRoom(sourceTier tier, limit float64) bool {
+	flow := &w.near.flow
 	if sourceTier != nearTier {
 		flow, limit = &w.remote.flow, limit-min(w.near.flow.pendingBytes, w.near.flow.recentBytes)
 	}
 	return flow.pendingBytes < min(max(flow.recentBytes, 1), limit)
 }
 
-func (w *windows) recordDelivery(now time.Duration, sourceTier tier, size uint64) {
-	w.selectWindow(sourceTier).flow.recordDelivery(now, size)
-	w.limit = min(w.limit+limitGrowth*float64(size), w.maxLimit)
-}
-
 func (w *windows) getPendingBytes() float64 {
 	return w.near.flow.pendingBytes + w.remote.flow.pendingBytes
-}
-
-// yieldToLiveLog halves the limit if the live log is delayed or has a new gap.
-func (w *windows) yieldToLiveLog(now time.Duration, local *LocalState) (hasYielded bool) {
-	if !w.live.detectCongestion(now, local.Log.GetLast(), local.LiveDelay) || w.getPendingBytes() == 0 {
-		return false
-	}
-	w.limit = min(w.limit, w.getPendingBytes()) / 2
-	return true
-}
-
-// liveLogMonitor watches the live blocks that arrive during a catch-up.
-type liveLogMonitor struct {
-	// span is the newest range of the log, and zero before the first observation.
-	span     block.Span
-	minDelay time.Duration
-	// quietUntil gives a lower limit time to take effect.
-	quietUntil time.Duration
-}
-
-func (m *liveLogMonitor) detectCongestion(now time.Duration, span block.Span, delay time.Duration) bool {
-	previous := m.span
-	if span.Last <= previous.Last {
-		return false
-	}
-	m.span = span
-	if previous.Last == 0 || delay < m.minDelay {
-		m.minDelay = delay
-	}
-	hasNewGap := previous.Last != 0 && span.First > previous.Last+1
-	if now < m.quietUntil || !hasNewGap && delay-m.minDelay < maxLiveQueueing {
-		return false
-	}
-	// A lasting rise, as after a change of leader and clock, counts only once.
-	m.quietUntil, m.minDelay = now+maxLiveQueueing, max(m.minDelay, delay-maxLiveQueueing/2)
-	return true
 }

@@ -89,11 +89,12 @@ func (s *Server) Stats() Stats {
 }
 
 // ServeCall is the transport.CallHandler of the catch-up channel.
-func (s *Server) ServeCall(ctx context.Context, _ transport.Identity, encoded []byte) ([]byte, error) {
+func (s *Server) ServeCall(ctx context.Context, from transport.Identity, encoded []byte) ([]byte, error) {
 	request, err := protocol.DecodeRequest(encoded)
 	if err != nil {
 		return nil, err
 	}
+	s.config.Endpoint.SetPeerBulkRateLimit(from.Address, float64(request.MaxBytesPerSecond))
 	var response []byte
 	switch request.Kind {
 	case protocol.Poll:
