@@ -91,10 +91,15 @@ func (d *discovery) sendProbes(isLeader bool, confirmedAt time.Duration) {
 	}
 }
 
+// getSilenceTime returns when the next block becomes overdue.
+func (d *discovery) getSilenceTime() time.Duration {
+	return d.window.blocks[d.window.highest.Sequence].addedAt + maxBlockInterval
+}
+
 // refreshParents renews the subscriptions, and fetches confirmations and summaries.
 func (d *discovery) refreshParents() {
 	relayInterval := max(relayRefreshInterval, time.Duration(d.topology.getGroupSize())*groupRefreshInterval)
-	silentAt := d.window.blocks[d.window.highest.Sequence].addedAt + maxBlockInterval
+	silentAt := d.getSilenceTime()
 	for stripe := range d.upstream.sources {
 		source := &d.upstream.sources[stripe]
 		for _, n := range [...]*neighbor{source.parent, source.backup} {
@@ -102,8 +107,10 @@ func (d *discovery) refreshParents() {
 				continue
 			}
 			dueAt := n.probedAt + leaseRenewalInterval + refreshInterval
-			if n == source.parent && d.upstream.getRelation(n, stripe) != relationPredecessor {
-				dueAt = n.probedAt + relayInterval
+			if d.upstream.getRelation(n, stripe) != relationPredecessor {
+				if n == source.parent {
+					dueAt = n.probedAt + relayInterval
+				}
 				if n.probedAt < silentAt {
 					dueAt = min(dueAt, silentAt)
 				}
@@ -186,7 +193,7 @@ func (d *discovery) searchParents() {
 		needsGroup = needsGroup || isOverdue
 		if u.isRelay(stripe) {
 			d.probeRelayParents(stripe, isOverdue, refreshInterval/2)
-			needsFleet = needsFleet || isOverdue
+			needsFleet = needsFleet || isOverdue || (d.now > d.getSilenceTime() && u.voterGraftedAt > 0)
 		}
 	}
 	for range searchWidth {

@@ -90,7 +90,7 @@ func TestReplicaThatFallsBehindSpendsLess(t *testing.T) {
 	if staleness, _ := slow.Core.Staleness(fleet.Now()); staleness < 2*time.Second {
 		t.Fatalf("staleness of the slow replica = %v, expected at least 2s", staleness)
 	}
-	requireAtMost(t, "packets for each MB of log", behindCount, healthyCount)
+	requireAtMost(t, "packets for each MB of log", behindCount, healthyCount*3/4)
 	requireAtMost(t, "latency of the other replicas", report.Max, 300*time.Millisecond)
 
 	slow.Host.Slowdown = 1
