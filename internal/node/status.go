@@ -16,6 +16,9 @@ import (
 	"github.com/hulvane/epilog/internal/transport"
 )
 
+// maxReportedParents keeps a status short: a replica has up to 48 parents.
+const maxReportedParents = 5
+
 // cutOffSilence is how long a node hears from no peer before its status says so. A
 // connected node hears several heartbeats and probes in that time.
 const cutOffSilence = 1200 * time.Millisecond
@@ -62,7 +65,7 @@ func (n *Node) Status() apitypes.Status {
 		Alarms:                 n.clones.ListAlarms(),
 		CredentialsFingerprint: n.credentials.Fingerprint(),
 	}
-	for _, parent := range stats.Gossip.Parents {
+	for _, parent := range stats.Gossip.Parents[:min(len(stats.Gossip.Parents), maxReportedParents)] {
 		status.Parents = append(status.Parents, apitypes.Parent{
 			Name: parent.Name, Region: parent.Region, Loss: stats.Gossip.Loss,
 			RoundTripMs: float64(parent.RoundTrip) / float64(time.Millisecond),

@@ -11,7 +11,7 @@ import (
 // contribution records who sent a shard that an assembly used.
 type contribution struct {
 	sender   *neighbor
-	group    int
+	segment  int
 	index    uint8
 	checksum uint64
 }
@@ -24,56 +24,56 @@ type assembly struct {
 	creator *neighbor
 	// isExclusive restricts the assembly to the shards of creator.
 	isExclusive bool
-	// groups has nil for each group without a shard.
-	groups          []*erasure.Decoder
+	// segments has nil for each segment without a shard.
+	segments        []*erasure.Decoder
 	incompleteCount int
 	contributions   []contribution
 }
 
 func newAssembly(blockSize int, creator *neighbor, isExclusive bool) *assembly {
-	groupCount := countGroups(blockSize)
+	segmentCount := countSegments(blockSize)
 	return &assembly{
 		blockSize: blockSize, creator: creator, isExclusive: isExclusive,
-		groups: make([]*erasure.Decoder, groupCount), incompleteCount: groupCount,
-		contributions: make([]contribution, 0, locateGroup(blockSize, 0).getDataCount()),
+		segments: make([]*erasure.Decoder, segmentCount), incompleteCount: segmentCount,
+		contributions: make([]contribution, 0, locateSegment(blockSize, 0).getDataCount()),
 	}
 }
 
 // addShard reports whether the shard was needed.
 func (a *assembly) addShard(sender *neighbor, s *shard) bool {
-	if a.groups[s.group] == nil {
-		extent := locateGroup(a.blockSize, s.group)
+	if a.segments[s.segment] == nil {
+		extent := locateSegment(a.blockSize, s.segment)
 		decoder, err := erasure.NewDecoder(extent.getSize(), extent.getDataCount())
 		if err != nil {
 			return false
 		}
-		a.groups[s.group] = decoder
+		a.segments[s.segment] = decoder
 	}
-	decoder := a.groups[s.group]
+	decoder := a.segments[s.segment]
 	if decoder.MissingCount() == 0 || decoder.HasShard(int(s.index)) || decoder.AddShard(int(s.index), s.data) != nil {
 		return false
 	}
-	a.contributions = append(a.contributions, contribution{sender, s.group, s.index, xxhash.Sum64(s.data)})
+	a.contributions = append(a.contributions, contribution{sender, s.segment, s.index, xxhash.Sum64(s.data)})
 	if decoder.MissingCount() == 0 {
 		a.incompleteCount--
 	}
 	return true
 }
 
-func (a *assembly) countMissingShards(group int) int {
-	if a.groups[group] == nil {
-		return locateGroup(a.blockSize, group).getDataCount()
+func (a *assembly) countMissingShards(segment int) int {
+	if a.segments[segment] == nil {
+		return locateSegment(a.blockSize, segment).getDataCount()
 	}
-	return a.groups[group].MissingCount()
+	return a.segments[segment].MissingCount()
 }
 
-// joinGroups returns the bytes of a complete assembly.
-func (a *assembly) joinGroups() []byte {
-	if len(a.groups) == 1 {
-		return a.groups[0].Data()
+// joinSegments returns the bytes of a complete assembly.
+func (a *assembly) joinSegments() []byte {
+	if len(a.segments) == 1 {
+		return a.segments[0].Data()
 	}
 	encoded := make([]byte, 0, a.blockSize)
-	for _, decoder := range a.groups {
+	for _, decoder := range a.segments {
 		encoded = append(encoded, decoder.Data()...)
 	}
 	return encoded
@@ -91,7 +91,7 @@ func (a *assembly) findWrongSenders(verified []byte) (senders []*neighbor) {
 	}
 	var expected []byte
 	for _, c := range a.contributions {
-		expected = appendShardData(expected[:0], verified, c.group, c.index)
+		expected = appendShardData(expected[:0], verified, c.segment, c.index)
 		if xxhash.Sum64(expected) != c.checksum && !slices.Contains(senders, c.sender) {
 			senders = append(senders, c.sender)
 		}

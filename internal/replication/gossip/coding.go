@@ -13,9 +13,9 @@ const (
 	// shards need fewer repairs but more packets; see journal/overlay.md.
 	maxShardSize       = 1392
 	maxShardHeaderSize = 32
-	// maxGroupSize bounds the bytes that are coded together, and so the cost of
+	// maxSegmentSize bounds the bytes that are coded together, and so the cost of
 	// one parity shard.
-	maxGroupSize = 32 * maxShardSize
+	maxSegmentSize = 32 * maxShardSize
 	// firstRepairIndex separates the shard indexes of push from those of repair,
 	// so that a repair shard never duplicates a pushed one.
 	firstRepairIndex = erasure.MaxShardCount / 2
@@ -29,7 +29,7 @@ const (
 	stripeRotation = 17
 	allStripes     = 1<<stripeCount - 1
 
-	// The accepted probabilities that random loss leaves a group incomplete.
+	// The accepted probabilities that random loss leaves a segment incomplete.
 	// Inside a region that costs one short round trip at one replica.
 	localFailureProbability    = 2e-4
 	criticalFailureProbability = 2e-6
@@ -37,8 +37,8 @@ const (
 )
 
 // getStripe returns the stripe of a pushed shard.
-func getStripe(id blockID, group, index int) int {
-	return ((int(id.sequence%stripeCount)+group)*stripeRotation + index) % stripeCount
+func getStripe(id blockID, segment, index int) int {
+	return ((int(id.sequence%stripeCount)+segment)*stripeRotation + index) % stripeCount
 }
 
 // stripeSet has one bit for each stripe.
@@ -58,18 +58,18 @@ func (s stripeSet) listStripes() iter.Seq[int] {
 // shardSet holds shards of one block. The zero value is empty.
 type shardSet map[uint32]struct{}
 
-func (s shardSet) contains(group int, index uint8) bool {
-	_, isFound := s[uint32(group)<<8|uint32(index)]
+func (s shardSet) contains(segment int, index uint8) bool {
+	_, isFound := s[uint32(segment)<<8|uint32(index)]
 	return isFound
 }
 
 // add reports whether the shard is new.
-func (s *shardSet) add(group int, index uint8) bool {
+func (s *shardSet) add(segment int, index uint8) bool {
 	if *s == nil {
 		*s = shardSet{}
 	}
 	count := len(*s)
-	(*s)[uint32(group)<<8|uint32(index)] = struct{}{}
+	(*s)[uint32(segment)<<8|uint32(index)] = struct{}{}
 	return len(*s) > count
 }
 
@@ -86,11 +86,11 @@ func (l lossRate) countParity(dataCount int, failureProbability float64) int {
 	return erasure.ParityCount(dataCount, float64(l)*lossRateUnit, failureProbability)
 }
 
-// countMinShards returns how many shards of a group every subscription includes. Even
+// countMinShards returns how many shards of a segment every subscription includes. Even
 // without loss, the parity covers the failure of an eighth of the relays, and of at least two.
 func countMinShards(dataCount int) int { return dataCount + max((dataCount+7)/8, 2) }
 
-// countShards returns how many shards of a group all stripes hold together.
+// countShards returns how many shards of a segment all stripes hold together.
 func (s subscription) countShards(dataCount int) int {
 	failureProbability := localFailureProbability
 	if s.isCritical {
@@ -99,30 +99,30 @@ func (s subscription) countShards(dataCount int) int {
 	return max(dataCount+s.loss.countParity(dataCount, failureProbability), countMinShards(dataCount))
 }
 
-// groupExtent is the byte range of one group in its block.
-type groupExtent struct{ start, end int }
+// segmentExtent is the byte range of one segment in its block.
+type segmentExtent struct{ start, end int }
 
-func countGroups(blockSize int) int { return erasure.DataCount(blockSize, maxGroupSize) }
+func countSegments(blockSize int) int { return erasure.DataCount(blockSize, maxSegmentSize) }
 
-func locateGroup(blockSize, group int) groupExtent {
-	groupSize := erasure.ShardSize(blockSize, countGroups(blockSize))
-	return groupExtent{group * groupSize, min((group+1)*groupSize, blockSize)}
+func locateSegment(blockSize, segment int) segmentExtent {
+	segmentSize := erasure.ShardSize(blockSize, countSegments(blockSize))
+	return segmentExtent{segment * segmentSize, min((segment+1)*segmentSize, blockSize)}
 }
 
-func (g groupExtent) getSize() int      { return g.end - g.start }
-func (g groupExtent) getDataCount() int { return erasure.DataCount(g.getSize(), maxShardSize) }
-func (g groupExtent) getShardSize() int { return erasure.ShardSize(g.getSize(), g.getDataCount()) }
+func (g segmentExtent) getSize() int      { return g.end - g.start }
+func (g segmentExtent) getDataCount() int { return erasure.DataCount(g.getSize(), maxShardSize) }
+func (g segmentExtent) getShardSize() int { return erasure.ShardSize(g.getSize(), g.getDataCount()) }
 
-// appendShardData appends one shard of one group of an encoded block.
-func appendShardData(buffer, encoded []byte, group int, index uint8) []byte {
-	extent := locateGroup(len(encoded), group)
+// appendShardData appends one shard of one segment of an encoded block.
+func appendShardData(buffer, encoded []byte, segment int, index uint8) []byte {
+	extent := locateSegment(len(encoded), segment)
 	return erasure.AppendShard(buffer, encoded[extent.start:extent.end], extent.getDataCount(), int(index))
 }
 
 // encodeShard returns the datagram of one shard of source.
-func encodeShard(kind messageKind, source *block.Block, group int, index uint8) []byte {
+func encodeShard(kind messageKind, source *block.Block, segment int, index uint8) []byte {
 	size := len(source.Bytes())
-	header := shard{kind: kind, id: getBlockID(source.Position()), blockSize: size, group: group, index: index}
-	buffer := make([]byte, 0, maxShardHeaderSize+locateGroup(size, group).getShardSize())
-	return appendShardData(appendShardHeader(buffer, &header), source.Bytes(), group, index)
+	header := shard{kind: kind, id: getBlockID(source.Position()), blockSize: size, segment: segment, index: index}
+	buffer := make([]byte, 0, maxShardHeaderSize+locateSegment(size, segment).getShardSize())
+	return appendShardData(appendShardHeader(buffer, &header), source.Bytes(), segment, index)
 }

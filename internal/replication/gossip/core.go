@@ -221,7 +221,8 @@ func (c *Core) getDepths() stripeDepths {
 func (c *Core) buildSummary() summary {
 	return summary{
 		labels: c.labels, head: c.window.head, first: c.window.first, heldBeyond: c.window.getHeldBeyond(),
-		depths: c.downstream.depths, load: c.load.getLoad(), loadLevel: c.upstream.loadLevel, isLeader: c.voter.isLeader,
+		depths: c.downstream.depths, load: c.load.getLoad(), loadLevel: c.upstream.loadLevel,
+		isLeader: c.voter.isLeader,
 	}
 }
 

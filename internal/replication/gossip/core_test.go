@@ -112,9 +112,9 @@ func TestReplyAfterPauseDoesNotPostponeRetries(t *testing.T) {
 }
 
 func TestPushedIndexesStayBelowRepairIndexes(t *testing.T) {
-	count := (subscription{loss: maxLossRate, isCritical: true}).countShards(maxGroupSize / maxShardSize)
+	count := (subscription{loss: maxLossRate, isCritical: true}).countShards(maxSegmentSize / maxShardSize)
 	if count > firstRepairIndex {
-		t.Errorf("a group has %d pushed shards, expected at most %d", count, firstRepairIndex)
+		t.Errorf("a segment has %d pushed shards, expected at most %d", count, firstRepairIndex)
 	}
 }
 
@@ -127,7 +127,9 @@ func FuzzHandleDatagram(f *testing.F) {
 			nonce: newTestCore(peer.Replica).prober.nextNonce, summary: claim, offered: allStripes,
 			confirmed: claim.head,
 		}),
-		appendProbe(nil, &probe{nonce: 1, summary: claim, subscription: subscription{stripeRequest: stripeRequest{allStripes, 1}, loss: 20}}),
+		appendProbe(nil, &probe{
+			nonce: 1, summary: claim, subscription: subscription{stripeRequest: stripeRequest{allStripes, 1}, loss: 20},
+		}),
 		encodeOnlyShard(blocks[2]),
 		appendPull(nil, &pull{
 			id: blockID{1, 1}, blockSize: len(blocks[0].Bytes()), ranges: []shardRange{{offset: 250, count: 9}},

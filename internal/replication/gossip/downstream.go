@@ -122,9 +122,9 @@ func (d *downstream) expireChildren() {
 // relayShard forwards a parent's shard, of which payload is the datagram, unless it is in
 // relayed.
 func (d *downstream) relayShard(s *shard, payload []byte, relayed *shardSet) {
-	if !d.isSuspended && d.served.contains(s.getStripe()) && relayed.add(s.group, s.index) {
+	if !d.isSuspended && d.served.contains(s.getStripe()) && relayed.add(s.segment, s.index) {
 		d.sender.enqueuePush(&push{
-			id: s.id, group: s.group, dataCount: locateGroup(s.blockSize, s.group).getDataCount(),
+			id: s.id, segment: s.segment, dataCount: locateSegment(s.blockSize, s.segment).getDataCount(),
 			stripes: 1 << s.getStripe(), shards: []encodedShard{{s.index, slices.Clone(payload)}},
 		})
 	}
@@ -142,12 +142,15 @@ func (d *downstream) pushBlock(pushed *block.Block, relayed shardSet) {
 		strongest.isCritical = strongest.isCritical || child.subscription.isCritical
 	}
 	id, size := getBlockID(pushed.Position()), len(pushed.Bytes())
-	for group := range countGroups(size) {
-		queued := &push{id: id, group: group, dataCount: locateGroup(size, group).getDataCount()}
+	for segment := range countSegments(size) {
+		queued := &push{id: id, segment: segment, dataCount: locateSegment(size, segment).getDataCount()}
 		for index := range uint8(strongest.countShards(queued.dataCount)) {
-			if stripe := getStripe(id, group, int(index)); d.served.contains(stripe) && !relayed.contains(group, index) {
+			stripe := getStripe(id, segment, int(index))
+			if d.served.contains(stripe) && !relayed.contains(segment, index) {
 				queued.stripes |= 1 << stripe
-				queued.shards = append(queued.shards, encodedShard{index, encodeShard(kindPushedShard, pushed, group, index)})
+				queued.shards = append(queued.shards, encodedShard{
+					index, encodeShard(kindPushedShard, pushed, segment, index),
+				})
 			}
 		}
 		if len(queued.shards) > 0 {

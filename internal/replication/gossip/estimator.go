@@ -70,10 +70,10 @@ type inboundEstimator struct {
 }
 
 // countReceivedShard counts the shards that every subscription includes. The upstream adds
-// them to expectedCount at the first shard of their group.
+// them to expectedCount at the first shard of their segment.
 func (e *inboundEstimator) countReceivedShard(s *shard) {
 	e.intervalBytes += len(s.data)
-	if int(s.index) < countMinShards(locateGroup(s.blockSize, s.group).getDataCount()) {
+	if int(s.index) < countMinShards(locateSegment(s.blockSize, s.segment).getDataCount()) {
 		e.receivedCount++
 	}
 }

@@ -35,7 +35,7 @@ func rewriteReplies(edit func(*reply)) Rewriter {
 }
 
 func (s *shard) setBlockSize(blockSize int) {
-	s.blockSize, s.data = blockSize, make([]byte, locateGroup(blockSize, 0).getShardSize())
+	s.blockSize, s.data = blockSize, make([]byte, locateSegment(blockSize, 0).getShardSize())
 }
 
 // BuildFaults returns the behaviors of a faulty peer by name. Each has its own state.

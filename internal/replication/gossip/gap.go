@@ -100,7 +100,7 @@ func (t *gapTable) findAssembly(from *neighbor, s *shard) (*gap, *assembly) {
 	}
 	from.assemblyBytes += charge
 	t.assemblyBytes += charge
-	g := t.openGap(s.id, t.inbound.getRepairDelay())
+	g := t.openGap(s.id, t.inbound.getRepairDelay()+relayAllowance)
 	created := newAssembly(s.blockSize, from, g.rejected != nil)
 	g.assemblies = append(g.assemblies, created)
 	return g, created

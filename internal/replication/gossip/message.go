@@ -56,28 +56,28 @@ func readDuration(reader *wire.Reader, maximum time.Duration) time.Duration {
 	return time.Duration(readBounded(reader, "duration", uint64(maximum/time.Microsecond))) * time.Microsecond
 }
 
-// shard is one erasure-coded piece of one group of a block.
+// shard is one erasure-coded piece of one segment of a block.
 type shard struct {
-	kind             messageKind
-	id               blockID
-	blockSize, group int
-	index            uint8
-	data             []byte
+	kind               messageKind
+	id                 blockID
+	blockSize, segment int
+	index              uint8
+	data               []byte
 }
 
-func (s *shard) getStripe() int { return getStripe(s.id, s.group, int(s.index)) }
+func (s *shard) getStripe() int { return getStripe(s.id, s.segment, int(s.index)) }
 
 func appendShardHeader(buffer []byte, s *shard) []byte {
 	buffer = wire.AppendUvarints(append(buffer, byte(s.kind)), s.id.history, s.id.sequence, uint64(s.blockSize),
-		uint64(s.group))
+		uint64(s.segment))
 	return append(buffer, s.index)
 }
 
 func readShard(reader *wire.Reader, kind messageKind) shard {
 	s := shard{kind: kind, id: readBlockID(reader), blockSize: int(readBounded(reader, "block size", block.MaxSize))}
-	s.group = int(readBounded(reader, "group", uint64(countGroups(s.blockSize)-1)))
+	s.segment = int(readBounded(reader, "segment", uint64(countSegments(s.blockSize)-1)))
 	s.index = reader.Byte()
-	s.data = reader.Fixed(locateGroup(s.blockSize, s.group).getShardSize())
+	s.data = reader.Fixed(locateSegment(s.blockSize, s.segment).getShardSize())
 	return s
 }
 
@@ -197,14 +197,15 @@ func appendReply(buffer []byte, r *reply) []byte {
 
 func readReply(reader *wire.Reader) reply {
 	return reply{
-		nonce: reader.Uint64(), summary: readSummary(reader), granted: readStripeSet(reader), offered: readStripeSet(reader),
+		nonce: reader.Uint64(), summary: readSummary(reader), granted: readStripeSet(reader),
+		offered:   readStripeSet(reader),
 		confirmed: block.ReadPosition(reader), confirmedAge: readDuration(reader, never/2),
 	}
 }
 
-// shardRange names count consecutive repair shards of one group.
+// shardRange names count consecutive repair shards of one segment.
 type shardRange struct {
-	group         int
+	segment       int
 	offset, count uint8
 }
 
@@ -223,7 +224,7 @@ const maxPullRanges = 256
 func appendPull(buffer []byte, p *pull) []byte {
 	buffer = wire.AppendUvarints(append(buffer, byte(kindPull)), p.id.history, p.id.sequence, uint64(p.blockSize))
 	return wire.AppendList(append(buffer, byte(p.loss)), p.ranges, func(buffer []byte, r *shardRange) []byte {
-		return append(binary.AppendUvarint(buffer, uint64(r.group)), r.offset, r.count)
+		return append(binary.AppendUvarint(buffer, uint64(r.segment)), r.offset, r.count)
 	})
 }
 
@@ -231,9 +232,9 @@ func readPull(reader *wire.Reader) pull {
 	p := pull{id: readBlockID(reader), blockSize: int(readBounded(reader, "block size", block.MaxSize))}
 	p.loss = lossRate(reader.Enum(maxLossRate))
 	for range readBounded(reader, "range count", maxPullRanges) {
-		group := readBounded(reader, "group", uint64(countGroups(p.blockSize)-1))
+		segment := readBounded(reader, "segment", uint64(countSegments(p.blockSize)-1))
 		p.ranges = append(p.ranges, shardRange{
-			group: int(group), offset: reader.Byte(), count: reader.Enum(firstRepairIndex),
+			segment: int(segment), offset: reader.Byte(), count: reader.Enum(firstRepairIndex),
 		})
 	}
 	return p

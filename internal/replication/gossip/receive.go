@@ -134,8 +134,8 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 		return
 	}
 	if isFromParent {
-		if a.groups[s.group] == nil {
-			c.upstream.expectGroup(s)
+		if a.segments[s.segment] == nil {
+			c.upstream.expectSegment(s)
 		}
 		c.downstream.relayShard(s, payload, &g.relayed)
 	}
@@ -145,7 +145,7 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 	g.progressAt = c.now
 	if 2*len(a.contributions)*len(s.data) > a.blockSize || a.incompleteCount == 0 {
 		g.halfAt = min(g.halfAt, c.now)
-		c.gaps.repairAt = min(c.gaps.repairAt, c.now+c.inbound.getRepairDelay())
+		c.gaps.openGap(s.id, c.inbound.getRepairDelay())
 	}
 	if s.kind == kindPushedShard {
 		g.pushedAt = c.now
@@ -156,7 +156,7 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 }
 
 func (c *Core) completeAssembly(id blockID, g *gap, complete *assembly) {
-	opened, err := c.config.OpenBlock(complete.joinGroups())
+	opened, err := c.config.OpenBlock(complete.joinSegments())
 	if err == nil && getBlockID(opened.Position()) != id {
 		err = fmt.Errorf("block %d of history %d was sent as block %d of history %d", opened.Sequence, opened.History,
 			id.sequence, id.history)
@@ -176,7 +176,7 @@ func (c *Core) completeAssembly(id blockID, g *gap, complete *assembly) {
 	c.counters.BlockBytesReceived += uint64(complete.blockSize)
 	if g.pushedAt != c.now {
 		c.counters.BlocksRepaired++
-	} else if len(complete.groups) == 1 {
+	} else if len(complete.segments) == 1 {
 		c.inbound.assemblyTime.addSample(c.now - g.halfAt)
 	}
 	c.inbound.meanBlockSize += (complete.blockSize - c.inbound.meanBlockSize) / 8

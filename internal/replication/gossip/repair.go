@@ -88,7 +88,7 @@ func (r *repairer) getIdleTimeout(g *gap) time.Duration {
 	if len(g.assemblies) > 0 && g.halfAt == never {
 		return r.inbound.getRepairDelay() + relayAllowance
 	}
-	if r.inbound.isBursting(r.now) || (len(g.assemblies) == 1 && len(g.assemblies[0].groups) > 1) {
+	if r.inbound.isBursting(r.now) || (len(g.assemblies) == 1 && len(g.assemblies[0].segments) > 1) {
 		return r.inbound.getRepairDelay() + pacingAllowance
 	}
 	return r.inbound.getRepairDelay()
@@ -173,12 +173,14 @@ func (r *repairer) sendPull(to *neighbor, id blockID, g *gap) {
 func (g *gap) addMissingRanges(request *pull, a *assembly) {
 	request.blockSize, g.requestedBytes = a.blockSize, 0
 	largestCount := 0
-	// A late parent pushes from the first group, so pulls start at the last.
-	for group := len(a.groups) - 1; group >= 0 && len(request.ranges) < maxPullRanges &&
-		g.requestedBytes < maxRequestedBytes; group-- {
-		if count := a.countMissingShards(group); count > 0 {
+	// A late parent pushes from the first segment, so pulls start at the last.
+	for segment := len(a.segments) - 1; segment >= 0 && len(request.ranges) < maxPullRanges &&
+		g.requestedBytes < maxRequestedBytes; segment-- {
+		if count := a.countMissingShards(segment); count > 0 {
 			count += request.loss.countParity(count, pullFailureProbability)
-			request.ranges = append(request.ranges, shardRange{group: group, offset: g.nextOffset, count: uint8(count)})
+			request.ranges = append(request.ranges, shardRange{
+				segment: segment, offset: g.nextOffset, count: uint8(count),
+			})
 			g.requestedBytes += count * maxShardSize
 			largestCount = max(largestCount, count)
 		}
@@ -198,7 +200,7 @@ func (r *repairer) answerParkedPulls(arrived *block.Block) {
 	r.parked = slices.DeleteFunc(r.parked, func(p parkedPull) bool {
 		isAnswered := p.request.id == getBlockID(arrived.Position())
 		// The requester also pulled from a holder, so a large response would be wasted.
-		if isAnswered && (len(p.request.ranges) > 0 || len(arrived.Bytes()) <= maxGroupSize) {
+		if isAnswered && (len(p.request.ranges) > 0 || len(arrived.Bytes()) <= maxSegmentSize) {
 			r.sender.enqueueResponse(p.from, arrived, p.request)
 		}
 		return isAnswered

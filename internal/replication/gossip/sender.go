@@ -44,23 +44,23 @@ type encodedShard struct {
 	payload []byte
 }
 
-// push is shards of one group. It is sent in steps of one child.
+// push is shards of one segment. It is sent in steps of one child.
 type push struct {
-	id               blockID
-	group, dataCount int
-	shards           []encodedShard
-	stripes          stripeSet
-	childIndex       int
+	id                 blockID
+	segment, dataCount int
+	shards             []encodedShard
+	stripes            stripeSet
+	childIndex         int
 }
 
 func (p *push) countBytes() int { return len(p.shards) * len(p.shards[0].payload) }
 
-// response answers a pull. It is sent in steps of one group.
+// response answers a pull. It is sent in steps of one segment.
 type response struct {
 	to      *neighbor
 	block   *block.Block
 	request pull
-	// step is the next group, or the next index of request.ranges.
+	// step is the next segment, or the next index of request.ranges.
 	step int
 }
 
@@ -187,7 +187,7 @@ func (s *sender) pushToChild(p *push, child *neighbor) {
 	}
 	shardCount := child.subscription.countShards(p.dataCount)
 	for _, encoded := range p.shards {
-		stripe := getStripe(p.id, p.group, int(encoded.index))
+		stripe := getStripe(p.id, p.segment, int(encoded.index))
 		if int(encoded.index) < shardCount && child.subscription.stripes.contains(stripe) &&
 			(!child.subscription.backups.contains(stripe) || s.reserveBackup(len(encoded.payload))) {
 			s.sendShard(child, encoded.payload)
@@ -207,7 +207,8 @@ func (s *sender) reserveBackup(byteCount int) bool {
 func (s *sender) sendRepairStep(r *response) (isDone bool) {
 	requested := r.request.ranges[r.step]
 	for i := range requested.count {
-		s.sendShard(r.to, encodeShard(kindPulledShard, r.block, requested.group, firstRepairIndex|(requested.offset+i)))
+		s.sendShard(r.to,
+			encodeShard(kindPulledShard, r.block, requested.segment, firstRepairIndex|(requested.offset+i)))
 	}
 	r.step++
 	return r.step == len(r.request.ranges)
@@ -215,10 +216,10 @@ func (s *sender) sendRepairStep(r *response) (isDone bool) {
 
 func (s *sender) sendWholeBlockStep(r *response) (isDone bool) {
 	size := len(r.block.Bytes())
-	dataCount := locateGroup(size, r.step).getDataCount()
+	dataCount := locateSegment(size, r.step).getDataCount()
 	for index := range uint8(dataCount + r.request.loss.countParity(dataCount, pullFailureProbability)) {
 		s.sendShard(r.to, encodeShard(kindPulledShard, r.block, r.step, index))
 	}
 	r.step++
-	return r.step == countGroups(size)
+	return r.step == countSegments(size)
 }

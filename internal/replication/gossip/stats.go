@@ -37,6 +37,7 @@ type Parent struct {
 	// Region is empty for a parent that is not among the peers of SetPeers.
 	Name, Region string
 	Address      netip.AddrPort
+	IsVoter      bool
 	// StripeCount is how many of the 48 stripes it pushes.
 	StripeCount int
 	RoundTrip   time.Duration
@@ -45,6 +46,7 @@ type Parent struct {
 // Stats is a snapshot of a node's gossip state.
 type Stats struct {
 	Counters
+	// Parents has voters and other regions first, and otherwise descends in StripeCount.
 	Parents    []Parent
 	ChildCount int
 	// IsEntry is set on a node with a parent that is a voter or in another region.
@@ -81,11 +83,18 @@ func (c *Core) Stats() Stats {
 		}
 		stats.Parents[index].StripeCount++
 	}
+	getRank := func(p Parent) int {
+		if p.IsVoter || p.Region != c.config.Self.Region {
+			return stripeCount + p.StripeCount
+		}
+		return p.StripeCount
+	}
+	slices.SortStableFunc(stats.Parents, func(a, b Parent) int { return getRank(b) - getRank(a) })
 	return stats
 }
 
 func (c *Core) describeParent(n *neighbor) Parent {
-	parent := Parent{Name: n.name, Address: n.address, RoundTrip: n.roundTrip.mean}
+	parent := Parent{Name: n.name, Address: n.address, IsVoter: n.isVoter, RoundTrip: n.roundTrip.mean}
 	if c.isLocal(n) {
 		parent.Region = c.config.Self.Region
 	} else if index := slices.IndexFunc(c.topology.all, func(info peer.Info) bool {

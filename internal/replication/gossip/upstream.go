@@ -35,7 +35,7 @@ type stripeSource struct {
 	connectedAt, coveredAt time.Duration
 
 	// lastPushed is the block of the latest shard from parent. Since missedAt, missCount
-	// later blocks were completed without one.
+	// later blocks were completed without one. missCount is zero while parent is nil.
 	lastPushed blockID
 	missCount  int
 	missedAt   time.Duration
@@ -110,7 +110,8 @@ func (u *upstream) hasPush() bool {
 func (u *upstream) getDepths() stripeDepths {
 	depths := fillDepths(noDepth)
 	for stripe := range u.sources {
-		if parent := u.sources[stripe].parent; u.isConnected(stripe) && u.getRelation(parent, stripe) != relationSuccessor {
+		parent := u.sources[stripe].parent
+		if u.isConnected(stripe) && u.getRelation(parent, stripe) != relationSuccessor {
 			depths[stripe] = parent.summary.depths[stripe] + 1
 		}
 	}
@@ -270,11 +271,11 @@ func (u *upstream) measureLateness(parent *neighbor, id blockID) {
 	parent.lateness += (min(sample, lagTimeout) - parent.lateness) / 64
 }
 
-// getExpectedStripes returns the stripes that have a parent and one of the shards of a group
+// getExpectedStripes returns the stripes that have a parent and one of the shards of a segment
 // that every subscription includes, and the number of these shards.
-func (u *upstream) getExpectedStripes(id blockID, blockSize, group int) (expected stripeSet, shardCount int) {
-	for index := range countMinShards(locateGroup(blockSize, group).getDataCount()) {
-		if stripe := getStripe(id, group, index); u.sources[stripe].parent != nil {
+func (u *upstream) getExpectedStripes(id blockID, blockSize, segment int) (expected stripeSet, shardCount int) {
+	for index := range countMinShards(locateSegment(blockSize, segment).getDataCount()) {
+		if stripe := getStripe(id, segment, index); u.sources[stripe].parent != nil {
 			expected |= 1 << stripe
 			shardCount++
 		}
@@ -282,9 +283,9 @@ func (u *upstream) getExpectedStripes(id blockID, blockSize, group int) (expecte
 	return expected, shardCount
 }
 
-// expectGroup records, for the loss estimate, that the parents are pushing the group of s.
-func (u *upstream) expectGroup(s *shard) {
-	_, shardCount := u.getExpectedStripes(s.id, s.blockSize, s.group)
+// expectSegment records, for the loss estimate, that the parents are pushing the segment of s.
+func (u *upstream) expectSegment(s *shard) {
+	_, shardCount := u.getExpectedStripes(s.id, s.blockSize, s.segment)
 	u.inbound.expectedCount += shardCount
 }
 

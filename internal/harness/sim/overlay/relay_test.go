@@ -114,7 +114,8 @@ func TestSlowLinkRecoversFromOutage(t *testing.T) {
 		fleet.IsBlocked = nil
 		fleet.RunFor(12 * time.Second)
 		slow.IsExcluded = false
-		requireAtMost(t, "latency after an outage of "+outage.String(), measureFleet(t, fleet, time.Second).Max, time.Second)
+		requireAtMost(t, "latency after an outage of "+outage.String(), measureFleet(t, fleet, time.Second).Max,
+			time.Second)
 		requireAtMost(t, "jumps after an outage of "+outage.String(), slow.Core.Stats().Jumps, 1)
 	}
 }
