@@ -123,10 +123,10 @@ func (d *downstream) expireChildren() {
 // relayed.
 func (d *downstream) relayShard(s *shard, payload []byte, relayed *shardSet) {
 	if !d.isSuspended && d.served.contains(s.getStripe()) && relayed.add(s.segment, s.index) {
-		d.sender.enqueuePush(&push{
-			id: s.id, segment: s.segment, dataCount: locateSegment(s.blockSize, s.segment).getDataCount(),
-			stripes: 1 << s.getStripe(), shards: []encodedShard{{s.index, slices.Clone(payload)}},
-		})
+		if s.blockSize > 2*maxSegmentSize {
+			d.sender.waitForMoreShards()
+		}
+		d.sender.enqueueShard(s, slices.Clone(payload))
 	}
 }
 
@@ -143,18 +143,11 @@ func (d *downstream) pushBlock(pushed *block.Block, relayed shardSet) {
 	}
 	id, size := getBlockID(pushed.Position()), len(pushed.Bytes())
 	for segment := range countSegments(size) {
-		queued := &push{id: id, segment: segment, dataCount: locateSegment(size, segment).getDataCount()}
-		for index := range uint8(strongest.countShards(queued.dataCount)) {
-			stripe := getStripe(id, segment, int(index))
-			if d.served.contains(stripe) && !relayed.contains(segment, index) {
-				queued.stripes |= 1 << stripe
-				queued.shards = append(queued.shards, encodedShard{
-					index, encodeShard(kindPushedShard, pushed, segment, index),
-				})
+		for index := range uint8(strongest.countShards(locateSegment(size, segment).getDataCount())) {
+			s := shard{id: id, blockSize: size, segment: segment, index: index}
+			if d.served.contains(s.getStripe()) && !relayed.contains(segment, index) {
+				d.sender.enqueueShard(&s, encodeShard(kindPushedShard, pushed, segment, index))
 			}
-		}
-		if len(queued.shards) > 0 {
-			d.sender.enqueuePush(queued)
 		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 	backupRateDivisor = 10
 	backupBurst       = 100 * time.Millisecond
 
+	// maxPushBytes bounds what one step sends to a child.
+	maxPushBytes = 64 << 10
 	// maxQueuedPushBytes bounds the shards that await a push. The oldest are
 	// dropped, and children pull them elsewhere.
 	maxQueuedPushBytes = 32 << 20
@@ -40,20 +42,21 @@ func getEgressRate(role peer.Role, uplink int64) int64 {
 }
 
 type encodedShard struct {
-	index   uint8
-	payload []byte
+	index, stripe uint8
+	payload       []byte
 }
 
-// push is shards of one segment. It is sent in steps of one child.
+// push is shards of one block, from segments of dataCount data shards. It is sent in steps of
+// one child.
 type push struct {
-	id                 blockID
-	segment, dataCount int
-	shards             []encodedShard
-	stripes            stripeSet
-	childIndex         int
+	id        blockID
+	dataCount int
+	shards    []encodedShard
+	// stripes and byteCount sum the shards.
+	stripes    stripeSet
+	byteCount  int
+	childIndex int
 }
-
-func (p *push) countBytes() int { return len(p.shards) * len(p.shards[0].payload) }
 
 // response answers a pull. It is sent in steps of one segment.
 type response struct {
@@ -111,14 +114,35 @@ func (s *sender) getSendTime(byteCount int) time.Duration {
 	return time.Duration(int64(byteCount) * int64(time.Second) / s.bytesPerSecond)
 }
 
+// waitForMoreShards delays an idle sender, so that the shards that arrive meanwhile share a push.
+func (s *sender) waitForMoreShards() {
+	if s.isIdle() {
+		s.busyUntil = max(s.busyUntil, s.now+pacingQuantum)
+	}
+}
+
 func (s *sender) removeFirstPush() {
-	s.queuedPushBytes -= s.pushes[0].value.countBytes()
+	s.queuedPushBytes -= s.pushes[0].value.byteCount
 	s.pushes.removeFirst()
 }
 
-func (s *sender) enqueuePush(queued *push) {
-	s.pushes = append(s.pushes, queueEntry[push]{queued, s.now})
-	s.queuedPushBytes += queued.countBytes()
+// enqueueShard adds a shard to the last push if possible, since consecutive datagrams for one
+// peer are cheaper to send and to receive.
+func (s *sender) enqueueShard(added *shard, payload []byte) {
+	dataCount := locateSegment(added.blockSize, added.segment).getDataCount()
+	var last *push
+	if len(s.pushes) > 0 {
+		last = s.pushes[len(s.pushes)-1].value
+	}
+	if last == nil || last.id != added.id || last.dataCount != dataCount || last.childIndex > 0 ||
+		last.byteCount >= maxPushBytes {
+		last = &push{id: added.id, dataCount: dataCount}
+		s.pushes = append(s.pushes, queueEntry[push]{last, s.now})
+	}
+	last.shards = append(last.shards, encodedShard{added.index, uint8(added.getStripe()), payload})
+	last.stripes |= 1 << added.getStripe()
+	last.byteCount += len(payload)
+	s.queuedPushBytes += len(payload)
 	for s.queuedPushBytes > maxQueuedPushBytes {
 		s.removeFirstPush()
 		s.counters.PushesDropped++
@@ -187,7 +211,7 @@ func (s *sender) pushToChild(p *push, child *neighbor) {
 	}
 	shardCount := child.subscription.countShards(p.dataCount)
 	for _, encoded := range p.shards {
-		stripe := getStripe(p.id, p.segment, int(encoded.index))
+		stripe := int(encoded.stripe)
 		if int(encoded.index) < shardCount && child.subscription.stripes.contains(stripe) &&
 			(!child.subscription.backups.contains(stripe) || s.reserveBackup(len(encoded.payload))) {
 			s.sendShard(child, encoded.payload)
