@@ -10,6 +10,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/harness/checker"
 	"github.com/hulvane/epilog/internal/harness/faults/load"
+	"github.com/hulvane/epilog/internal/replication/gossip"
 )
 
 // interruptMinority requires the other nodes to commit while nodes are out for at least duration.
@@ -106,7 +107,7 @@ func exceedRetention(r *run) {
 }
 
 // gossipWindowDuration exceeds the time for which gossip keeps a block in memory.
-const gossipWindowDuration = 6 * time.Second
+const gossipWindowDuration = gossip.WindowRetention + time.Second
 
 func (r *run) waitForCompaction(missedIndex uint64, sources []*node) {
 	for _, source := range sources {

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// windowRetention is how long a block stays available for pulls. A node that
+	// WindowRetention is how long a block stays available for pulls. A node that
 	// is further behind jumps, and catch-up fills the gap at background priority.
-	windowRetention = 10 * time.Second
+	WindowRetention = 10 * time.Second
 	// maxWindowBytes bounds the window, also while the store accepts nothing.
 	maxWindowBytes = 64 << 20
 	// heldBlockOverhead is the memory of a held block beyond its encoding.
@@ -126,7 +126,7 @@ func (w *window) trim(now time.Duration) {
 	consumed := selectNewer(w.applied, w.delivered)
 	for ; w.first < w.head.Sequence; w.first++ {
 		oldest := w.blocks[w.first]
-		if !w.isFull() && (now-oldest.addedAt < windowRetention || oldest.block.Position().Compare(consumed) > 0) {
+		if !w.isFull() && (now-oldest.addedAt < WindowRetention || oldest.block.Position().Compare(consumed) > 0) {
 			return
 		}
 		w.remove(w.first)
