@@ -18,9 +18,9 @@ Per change at the reference load, with a request ID on each transaction:
 | | Floor | Before | Now |
 |---|---|---|---|
 | Disk bytes: log | 192, the log itself | 192 | 192 |
-| Disk bytes: everything else | 85: each minute's surviving records once, and the request records | 2,470 | 350 |
+| Disk bytes: everything else | 85: each minute's surviving records once, and the request records | 2,470 | 330 |
 | Apply, CPU | 1.2 µs to decompress | 5.3 µs | 3.0 µs in a replay, 4.6 µs live |
-| Checkpoint, CPU | About 2 µs to encode the 40% of changes that survive a minute, and to hash and write 85 bytes | 8.9 µs | 7 µs |
+| Checkpoint, CPU | About 2 µs to encode the 40% of changes that survive a minute, and to hash and write 85 bytes | 8.9 µs | 6.5 µs |
 | Page faults in a checkpoint | 0 | Not counted | 0.03 |
 
 The log alone is 50 GB a day, so the goal of 80 leaves 30 for checkpoints, and writing each minute's changes once takes 22 of those
@@ -57,13 +57,13 @@ Each parameter by itself, on the reference data with skewed writes. The default 
 
 | Variant | Checkpoints, GB a day | Snapshot, MB | Peak disk, MB |
 |---|---|---|---|
-| Before: uncompressed, K = 0, 10 minutes | About 450 | 770 after zstd | 5,500 |
+| Before: uncompressed, K = 0, 10 minutes | About 450, and 190 of delta files | 770 after zstd | 5,500 |
 | Compression alone: K = 0, 10 minutes | 108 | 752 | 2,903 |
 | K = 0 | 988 | | |
 | K = 1; 2; **3**; 4 | 229; 101; **87**; 85 | 881; 890; **880**; 877 | 2,551; 1,854; **1,788**; 1,806 |
 | Compaction at 15; 20; **30**; 45% | 130; 107; **87**; 78 | 814; 836; **880**; 944 | 1,953; 1,866; **1,788**; 1,759 |
 | K = 1, compaction at 15% | 175 | 817 | 2,165 |
-| Every 2 minutes | 69 | 882 | 1,763 |
+| Every 30 s; 2 minutes | 105; 69 | 883; 882 | 1,792; 1,763 |
 | Every 10 minutes: K = 1; 3 | 45; 45 | 867; 849 | 2,202; 2,186 |
 
 - Compression alone would have met the limit within 3 GB, with a ten-minute replay. What patches buy is the frequency.
@@ -79,6 +79,33 @@ compaction would no longer have one unit. The design with full rewrites, mixed b
 **Which patches to merge.** In a model where t minutes change 16 × t^0.67 MB, the greedy-dual rule writes 75 GB a day with K = 3.
 Merging by equal counts, a binomial counter, also writes 75. The best schedule for a 40-minute cycle, by dynamic programming, writes 69.
 Greedy-dual stayed, because it also adapts to a shard that gets one large change.
+
+## At full size
+
+4M keys with request IDs, measured over the second of two hours of block time. Writes count the bytes of files, without the file
+system's own.
+
+| | Checkpoints and log, GB a day | Snapshot | Peak disk | Checkpoint CPU per change |
+|---|---|---|---|---|
+| First version | 94 + 50 | 904 MB | 1,776 MB | 7.0 µs |
+| Chunks of request records a quarter as large, since both ends are rewritten every minute | **85 + 50** | 908 MB | 1,741 MB | 6.5 µs |
+
+In the first version's profile, a fifth of the checkpoint's CPU went to creating its 330 files, a tenth to writing them, and a tenth to encoding.
+One file per checkpoint would save the first, and lose the reuse of files by hash.
+
+Opening the log used to read and checksum all 400 MB of it. With an index beside each full segment it reads two records of each.
+Replaying a whole minute then takes 0.54 s on one pinned core, half of it in decompression. The old store needed 2.2 s at its worst.
+
+Ten times the keys at the same write rate, in the first minutes after a compaction, on the busy machine:
+
+| Keys; checkpoint interval | Base | Checkpoints, GB a day | Checkpoint CPU per change | Restart at the worst moment, CPU |
+|---|---|---|---|---|
+| 4M; 1 minute | 718 MB | 37 | 4.3 µs | 1.2 s |
+| 40M; 9 minutes | 7,005 MB | 37 | 5.7 µs | 13.0 s |
+| 40M; 2 minutes | 6,825 MB | 46 | 6.3 µs | 4.4 s |
+
+The first rule scaled the interval with the data, for fear of 2,600 small files per checkpoint. They cost a tenth more CPU, and the
+shorter interval restarts three times as fast and keeps the delta in memory. So it now grows a quarter as fast.
 
 ## The same bytes everywhere
 
@@ -102,6 +129,12 @@ replays an old attestation. Attestations now carry their manifest version, and o
 
 The tests open eight stores that b42310f's code wrote, among them a half-written checkpoint and a snapshot of two checkpoints, with a crash
 before each write and a power loss before each sync.
+
+On real processes, three voters and two replicas with 200,000 keys (107 MB) were written by b42310f and restarted with the new build. Each
+migrated in 0.6 to 2.2 s, the export was unchanged, and `verify` found all equal. One site was then put back to its old data, after the others had
+compressed theirs and trimmed their log. **It downloaded the whole snapshot, 17 MB.** A difference named its compression table by hash, and the
+site had never seen that table. The tests had missed it, because all their stores share one process and so one set of loaded tables. A difference now
+carries the table, and the site received 1.9 MB.
 
 ## On one-core hosts
 
