@@ -1,5 +1,7 @@
 # The push overlay
 
+This tree was replaced by the [shard relay](shard-relay.md).
+
 ## Problem
 
 A block must reach the last of 900 replicas about every 10 ms, at 5% loss. The farthest region is 110 ms from the
