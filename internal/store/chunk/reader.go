@@ -3,7 +3,6 @@ package chunk
 import (
 	"bytes"
 	"fmt"
-	"math/bits"
 
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/codec"
@@ -89,27 +88,13 @@ func (r *Reader) PrefetchRecord(hash uint64) bool {
 		return false
 	}
 	bucket := (*[bucketSize]byte)(r.buckets[selectBucket(hash, bucketCount)*bucketSize:])
-	matches := r.matchSlots(bucket, hash)
-	if matches != 0 {
-		r.prefetchRecordAt(r.getSlotOffset(bucket, matches))
+	for slot := range slotsPerBucket {
+		if entry := littleEndian.Uint32(bucket[4*slot:]); entry^uint32(hash) <= r.offsetMask {
+			r.prefetchRecordAt(int(entry & r.offsetMask))
+			return true
+		}
 	}
-	return matches != 0
-}
-
-// matchSlots returns a bit for each slot whose tag is that of hash. It has no branches, because a
-// processor cannot predict which slot matches.
-func (r *Reader) matchSlots(bucket *[bucketSize]byte, hash uint64) uint32 {
-	tag, limit := uint32(hash), uint64(r.offsetMask)+1
-	match := func(slot int) uint32 {
-		return uint32((uint64(littleEndian.Uint32(bucket[4*slot:])^tag)-limit)>>63) << slot
-	}
-	return match(0) | match(1) | match(2) | match(3) | match(4) | match(5) | match(6) | match(7) | match(8) |
-		match(9) | match(10) | match(11) | match(12) | match(13) | match(14)
-}
-
-// getSlotOffset returns the record offset in the first slot of matches, or 0 if that slot is empty.
-func (r *Reader) getSlotOffset(bucket *[bucketSize]byte, matches uint32) int {
-	return int(littleEndian.Uint32(bucket[4*bits.TrailingZeros32(matches):]) & r.offsetMask)
+	return false
 }
 
 func (r *Reader) prefetchRecordAt(offset int) {
@@ -126,13 +111,11 @@ func (r *Reader) Find(key []byte, hash uint64, record *Record) (found bool, err 
 		if computeChecksum(bucket[:4*slotsPerBucket], index) != littleEndian.Uint32(bucket[4*slotsPerBucket:]) {
 			return false, newCorruptionError("bucket", index)
 		}
-		for matches := r.matchSlots(bucket, hash); matches != 0; matches &= matches - 1 {
-			offset := r.getSlotOffset(bucket, matches)
-			if offset == 0 {
-				break
-			}
-			if found, err := r.matchRecord(offset, key, record); found || err != nil {
-				return found, err
+		for slot := range slotsPerBucket {
+			if entry := littleEndian.Uint32(bucket[4*slot:]); entry^uint32(hash) <= r.offsetMask && entry != 0 {
+				if found, err := r.matchRecord(int(entry&r.offsetMask), key, record); found || err != nil {
+					return found, err
+				}
 			}
 		}
 		if isFull := littleEndian.Uint32(bucket[4*(slotsPerBucket-1):]) != 0; !isFull {
