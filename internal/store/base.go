@@ -57,6 +57,7 @@ func (c *chunkFile) open(directory string, baseTable *codec.Table) error {
 		return err
 	}
 	region.DisableReadahead()
+	region.StartTailReadahead(chunk.GetIndexSize(c.info.ItemCount))
 	if c.reader, err = chunk.NewReader(region.Data, c.info.ItemCount, baseTable); err == nil {
 		c.region = region
 	}

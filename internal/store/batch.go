@@ -33,7 +33,7 @@ func (v *View) GetBatch(lookups []Lookup) {
 		v.layers[i].PrefetchValues(batch.hashes[:len(lookups)], isInDelta[:])
 	}
 	for i := range lookups {
-		if !isInDelta[i] {
+		if !isInDelta[i] && batch.sources[i] != nil {
 			batch.sources[i].prefetchRecord(batch.hashes[i])
 		}
 	}
@@ -84,9 +84,10 @@ func (v *View) startLookups(batch *lookupBatch, count int) {
 	}
 }
 
-// startLookup returns a shard of user keys, and starts loading the buckets of hash.
+// startLookup returns a shard of user keys, or nil if it lacks the key of hash, and starts loading its buckets.
 func (v *View) startLookup(rangeIndex int, hash uint64) *shard {
-	source := &v.base.spaces[kv.User][rangeIndex]
-	source.prefetchKey(hash)
-	return source
+	if source := &v.base.spaces[kv.User][rangeIndex]; source.prefetchKey(hash) {
+		return source
+	}
+	return nil
 }

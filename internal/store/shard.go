@@ -28,11 +28,12 @@ func (c *chunkFile) checkMapped() error {
 	return nil
 }
 
-// prefetchKey speeds up an imminent find of the key that has hash.
-func (s *shard) prefetchKey(hash uint64) {
+// prefetchKey speeds up an imminent find of the key that has hash. It reports false if that would find nothing.
+func (s *shard) prefetchKey(hash uint64) (mayContain bool) {
 	for _, file := range s.chunks {
-		file.reader.PrefetchKey(hash)
+		mayContain = file.reader.PrefetchKey(hash) || file.region == nil || mayContain
 	}
+	return mayContain
 }
 
 // prefetchRecord speeds up that find further, once the buckets have been loaded.

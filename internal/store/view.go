@@ -92,6 +92,9 @@ func (v *View) finishLookup(key []byte, hash uint64, source *shard) (value codec
 			return value, modIndex, state != delta.Deleted && err == nil
 		}
 	}
+	if source == nil {
+		return codec.Value{}, 0, false
+	}
 	var record chunk.Record
 	isPresent, err := source.find(key, hash, &record)
 	if isPresent {

@@ -134,7 +134,8 @@ func (b *Builder) fillBuckets(buckets []byte, offsetMask uint32) {
 		for usedSlots[index] == slotsPerBucket {
 			index = (index + 1) % len(usedSlots)
 		}
-		littleEndian.PutUint32(buckets[index*bucketSize+4*int(usedSlots[index]):], uint32(hash)&^offsetMask|b.offsets[i])
+		littleEndian.PutUint32(buckets[index*bucketSize+4*int(usedSlots[index]):],
+			uint32(hash)&^offsetMask|b.offsets[i])
 		usedSlots[index]++
 	}
 	for index := range usedSlots {

@@ -25,7 +25,8 @@ func generateItems(itemCount int) (items []kv.Item) {
 	for i := range itemCount {
 		item := kv.Item{
 			Key: fmt.Appendf(nil, "key/%05d", i), Value: fmt.Append(bytes.Repeat([]byte("value "), i%4), i*i),
-			ModIndex: uint64(i + 300), CreateIndex: uint64(300 + i*(i%2)), Version: uint64(i % 3), ExpiresAt: int64(i % 5),
+			ModIndex: uint64(i + 300), CreateIndex: uint64(300 + i*(i%2)), Version: uint64(i % 3),
+			ExpiresAt: int64(i % 5),
 		}
 		switch i % 100 {
 		case 3:
@@ -103,6 +104,24 @@ func TestReaderFindsEveryItem(t *testing.T) {
 		for _, itemCount := range []int{1, 7, 8, 9, 16, 3000} {
 			items := generateItems(itemCount)
 			testutil.RequireNoError(t, checkReads(t, buildChunk(&builder, items), items))
+		}
+	}
+}
+
+// Small chunks often have a full last bucket, whose search continues in the first.
+func TestFilterPassesKeysThatOverflowedTheirBucket(t *testing.T) {
+	var builder Builder
+	for round := range 2000 {
+		items := make([]kv.Item, 19+round%2*10)
+		for i := range items {
+			items[i].Key = fmt.Appendf(nil, "%d/%02d", round, i)
+		}
+		reader, err := NewReader(buildChunk(&builder, items), len(items), nil)
+		testutil.RequireNoError(t, err)
+		for _, item := range items {
+			if found, err := reader.Find(item.Key, HashKey(item.Key), new(Record)); !found {
+				t.Fatalf("Find(%s) = false, %v, expected true", item.Key, err)
+			}
 		}
 	}
 }

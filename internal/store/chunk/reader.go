@@ -12,28 +12,32 @@ import (
 
 // Reader reads one chunk. The zero Reader is empty.
 type Reader struct {
-	// A lookup needs only the fields up to offsetMask, which fit in a cache line.
+	// Most lookups need only the first two fields.
+	filter           filter
+	offsetMask       uint32
 	records, buckets []byte
 	table            *codec.Table
-	offsetMask       uint32
 
 	groups    []byte
 	itemCount int
 	shapes    keyshape.Set
 }
 
-// NewReader returns a Reader of the itemCount items in data. It reads the footer, and the table
-// unless that is loaded already, and returns a memory fault in doing so as an error. baseTable
+// GetIndexSize returns how many bytes at the end of a chunk NewReader reads, besides the table.
+func GetIndexSize(itemCount int) int { return countBuckets(itemCount)*bucketSize + footerSize }
+
+// NewReader returns a Reader of the itemCount items in data. It reads the buckets, the footer, and the
+// table unless that is loaded already, and returns a memory fault in doing so as an error. baseTable
 // stands in for an omitted table.
 func NewReader(data []byte, itemCount int, baseTable *codec.Table) (reader Reader, err error) {
 	reader.table = baseTable
-	if err := mapped.Guard(func() error { return reader.readFooter(data, itemCount) }); err != nil {
+	if err := mapped.Guard(func() error { return reader.readIndex(data, itemCount) }); err != nil {
 		return Reader{}, err
 	}
 	return reader, nil
 }
 
-func (r *Reader) readFooter(data []byte, itemCount int) error {
+func (r *Reader) readIndex(data []byte, itemCount int) error {
 	footerStart := len(data) - footerSize
 	bucketsStart := footerStart - countBuckets(itemCount)*bucketSize
 	groupsStart := bucketsStart - countGroups(itemCount)*groupEntrySize
@@ -52,6 +56,7 @@ func (r *Reader) readFooter(data []byte, itemCount int) error {
 	}
 	r.records, r.groups, r.buckets = data[:recordsEnd], data[groupsStart:bucketsStart], data[bucketsStart:footerStart]
 	r.offsetMask, r.itemCount = getOffsetMask(int(recordsEnd)), itemCount
+	r.filter = r.buildFilter()
 	if r.table.ID() != tableID {
 		r.table = codec.FindTable(tableID)
 	}
@@ -73,21 +78,35 @@ func (r *Reader) Table() *codec.Table { return r.table }
 // Shapes returns the shapes of the keys. The result must not be modified.
 func (r *Reader) Shapes() *keyshape.Set { return &r.shapes }
 
-// PrefetchKey speeds up an imminent Find of the key that has hash.
-func (r *Reader) PrefetchKey(hash uint64) {
-	if bucketCount := len(r.buckets) / bucketSize; bucketCount > 0 {
-		mapped.PrefetchStart(r.buckets[selectBucket(hash, bucketCount)*bucketSize:][:bucketSize])
+func (r *Reader) getBucket(index int) *[bucketSize]byte {
+	return (*[bucketSize]byte)(r.buckets[index*bucketSize:])
+}
+
+func isBucketIntact(bucket *[bucketSize]byte, index int) bool {
+	return computeChecksum(bucket[:4*slotsPerBucket], index) == littleEndian.Uint32(bucket[4*slotsPerBucket:])
+}
+
+func isBucketFull(bucket *[bucketSize]byte) bool {
+	return littleEndian.Uint32(bucket[4*(slotsPerBucket-1):]) != 0
+}
+
+// PrefetchKey speeds up an imminent Find of the key that has hash. It reports false if the chunk lacks the key.
+func (r *Reader) PrefetchKey(hash uint64) bool {
+	index, mayContain := r.findBucket(hash)
+	if mayContain {
+		mapped.PrefetchStart(r.getBucket(index)[:])
 	}
+	return mayContain
 }
 
 // PrefetchRecord speeds up that Find further, once the bucket has been loaded. It reports whether
 // the chunk probably has the key.
 func (r *Reader) PrefetchRecord(hash uint64) bool {
-	bucketCount := len(r.buckets) / bucketSize
-	if bucketCount == 0 {
+	index, mayContain := r.findBucket(hash)
+	if !mayContain {
 		return false
 	}
-	bucket := (*[bucketSize]byte)(r.buckets[selectBucket(hash, bucketCount)*bucketSize:])
+	bucket := r.getBucket(index)
 	for slot := range slotsPerBucket {
 		if entry := littleEndian.Uint32(bucket[4*slot:]); entry^uint32(hash) <= r.offsetMask {
 			r.prefetchRecordAt(int(entry & r.offsetMask))
@@ -104,11 +123,10 @@ func (r *Reader) prefetchRecordAt(offset int) {
 
 // Find reads the item of key into record, except for its Key. hash must be HashKey(key).
 func (r *Reader) Find(key []byte, hash uint64, record *Record) (found bool, err error) {
-	bucketCount := len(r.buckets) / bucketSize
-	index := selectBucket(hash, bucketCount)
-	for range bucketCount {
-		bucket := (*[bucketSize]byte)(r.buckets[index*bucketSize:])
-		if computeChecksum(bucket[:4*slotsPerBucket], index) != littleEndian.Uint32(bucket[4*slotsPerBucket:]) {
+	index, mayContain := r.findBucket(hash)
+	for probeCount := 0; mayContain && probeCount < len(r.filter); probeCount++ {
+		bucket := r.getBucket(index)
+		if !isBucketIntact(bucket, index) {
 			return false, newCorruptionError("bucket", index)
 		}
 		for slot := range slotsPerBucket {
@@ -118,10 +136,11 @@ func (r *Reader) Find(key []byte, hash uint64, record *Record) (found bool, err 
 				}
 			}
 		}
-		if isFull := littleEndian.Uint32(bucket[4*(slotsPerBucket-1):]) != 0; !isFull {
-			break
+		mayContain = isBucketFull(bucket)
+		index++
+		if index == len(r.filter) {
+			index = 0
 		}
-		index = (index + 1) % bucketCount
 	}
 	return false, nil
 }

@@ -62,10 +62,14 @@ func newRegion(data []byte) *Region {
 func (r *Region) DisableReadahead() { r.advise(r.Data, unix.MADV_RANDOM) }
 
 // StartReadahead hints that the whole region is about to be read.
-func (r *Region) StartReadahead() {
+func (r *Region) StartReadahead() { r.StartTailReadahead(len(r.Data)) }
+
+// StartTailReadahead hints that the last size bytes are about to be read.
+func (r *Region) StartTailReadahead(size int) {
+	start := max(0, len(r.Data)-size) &^ (os.Getpagesize() - 1)
 	// Linux truncates each request to the device's readahead window, by default this size.
 	const windowSize = 128 << 10
-	for window := range slices.Chunk(r.Data, windowSize) {
+	for window := range slices.Chunk(r.Data[start:], windowSize) {
 		r.advise(window, unix.MADV_WILLNEED)
 	}
 }
