@@ -100,6 +100,16 @@ func measureEmbeddedReads(embedded *replica.Replica, readerCount int, selected e
 	}
 }
 
+// useValue decodes value, as a real reader would. It verifies a sampled value and an unexpected one.
+func (k *keySource) useValue(id dataset.KeyID, value replica.Bytes, found, isSampled bool) error {
+	return value.Borrow(func(data []byte) error {
+		if isSampled || found != (id.Class() == dataset.Initial) {
+			return k.verifyValue(id, data)
+		}
+		return nil
+	})
+}
+
 func readSingleKeys(embedded *replica.Replica, keys *keySource) error {
 	for i := range embeddedKeyCount {
 		view, err := embedded.View()
@@ -108,8 +118,8 @@ func readSingleKeys(embedded *replica.Replica, keys *keySource) error {
 		}
 		id, key := keys.drawKey()
 		value, found, err := view.GetByBytes(key)
-		if err == nil && (i == 0 || found != (id.Class() == dataset.Initial)) {
-			err = value.Borrow(func(data []byte) error { return keys.verifyValue(id, data) })
+		if err == nil {
+			err = keys.useValue(id, value, found, i == 0)
 		}
 		if err != nil {
 			return err
@@ -130,8 +140,8 @@ func readInBatches(embedded *replica.Replica, keys *keySource, lookups []replica
 			err = view.GetBatch(lookups)
 		}
 		for i, id := range ids {
-			if err == nil && (start+i == 0 || lookups[i].Found != (id.Class() == dataset.Initial)) {
-				err = lookups[i].Value.Borrow(func(data []byte) error { return keys.verifyValue(id, data) })
+			if err == nil {
+				err = keys.useValue(id, lookups[i].Value, lookups[i].Found, start+i == 0)
 			}
 		}
 		if err != nil {
