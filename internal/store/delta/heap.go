@@ -3,6 +3,8 @@ package delta
 import (
 	"errors"
 	"os"
+	"runtime"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/hulvane/epilog/internal/store/mapped"
@@ -38,6 +40,9 @@ type Heap struct {
 
 	// extents is oldest first. Only the last one can be open.
 	extents []extent
+	// mappedSize also counts the released extents that a view still uses or the collector has not
+	// freed yet. It stays within twice MemoryLimit.
+	mappedSize *atomic.Int64
 	// region is the open extent, or nil. file is set if it is a file.
 	region *mapped.Region
 	file   *os.File
@@ -86,8 +91,15 @@ func (h *Heap) openExtent(sequence uint64, minSize int) error {
 	h.Seal()
 	memorySize, _ := h.GetSizes()
 	added := extent{firstSequence: sequence}
-	if memorySize+int64(max(memoryExtentSize, minSize)) <= h.MemoryLimit {
-		h.region = mapped.Allocate(max(memoryExtentSize, minSize))
+	if h.mappedSize == nil {
+		h.mappedSize = new(atomic.Int64)
+	}
+	size := int64(max(memoryExtentSize, minSize))
+	if memorySize+size <= h.MemoryLimit && h.mappedSize.Load()+size <= 2*h.MemoryLimit {
+		counter := h.mappedSize
+		counter.Add(size)
+		h.region = mapped.Allocate(int(size))
+		runtime.AddCleanup(h.region, func(size int64) { counter.Add(-size) }, size)
 	} else {
 		if err := h.RunWrite(func() error { return h.openFile(max(fileExtentSize, minSize)) }); err != nil {
 			return err

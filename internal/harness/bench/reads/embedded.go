@@ -101,10 +101,10 @@ func measureEmbeddedReads(embedded *replica.Replica, readerCount int, selected e
 }
 
 // useValue decodes value, as a real reader would. It verifies a sampled value and an unexpected one.
-func (k *keySource) useValue(id dataset.KeyID, value replica.Bytes, found, isSampled bool) error {
+func (s *keySource) useValue(id dataset.KeyID, value replica.Bytes, found, isSampled bool) error {
 	return value.Borrow(func(data []byte) error {
 		if isSampled || found != (id.Class() == dataset.Initial) {
-			return k.verifyValue(id, data)
+			return s.verifyValue(id, data)
 		}
 		return nil
 	})
