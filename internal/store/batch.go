@@ -53,11 +53,23 @@ func (v *View) GetFirst(keys [][]byte) (index int, value codec.Value, modIndex u
 	}
 	v.startLookups(&batch, len(keys))
 	for i, key := range keys {
+		if batch.sources[i] == nil && !v.mayHaveChanged(batch.hashes[i]) {
+			continue
+		}
 		if value, modIndex, found := v.finishLookup(key, batch.hashes[i], batch.sources[i]); found {
 			return i, value, modIndex
 		}
 	}
 	return -1, codec.Value{}, 0
+}
+
+func (v *View) mayHaveChanged(hash uint64) bool {
+	for i := range v.layers {
+		if v.layers[i].MayHaveKey(hash) {
+			return true
+		}
+	}
+	return false
 }
 
 // lookupBatch is the state of concurrent lookups. The caller sets the keys of searches.
@@ -75,12 +87,17 @@ func (v *View) startLookups(batch *lookupBatch, count int) {
 	v.base.userIndex.findRanges(v.base.spaces[kv.User], batch.searches[:count])
 	// A prefetch waits for its page walk, so only those in a short loop overlap.
 	for i, hash := range batch.hashes[:count] {
-		batch.sources[i] = v.startLookup(batch.searches[i].index, hash)
+		for _, file := range v.base.spaces[kv.User][batch.searches[i].index].chunks {
+			file.reader.PrefetchFilter(hash)
+		}
 	}
 	for i := range v.layers {
 		for _, hash := range batch.hashes[:count] {
 			v.layers[i].PrefetchKey(hash)
 		}
+	}
+	for i, hash := range batch.hashes[:count] {
+		batch.sources[i] = v.startLookup(batch.searches[i].index, hash)
 	}
 }
 

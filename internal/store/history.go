@@ -132,6 +132,7 @@ func (s *Store) replayInterval(ctx context.Context, index uint64, keys kv.Range)
 		return nil, err
 	}
 	g.userKeys, g.markApplied = keys, nil
+	g.values.MemoryLimit = 0 // Several replayed views can be retained at once, so their values go to files.
 	err = g.replayBlocks(ctx, current.log, lastIndex)
 	g.publishView()
 	view = g.view.Load()

@@ -1,7 +1,7 @@
 package chunk
 
 // filter has one word in memory for each bucket: a Bloom filter of the tags that a search from that
-// bucket can meet. A lookup passes up to four chunks, and this lets it skip nine in ten of those
+// bucket can meet. A lookup passes up to four chunks, and this lets it skip most of those
 // that lack the key without touching their pages.
 type filter []uint64
 

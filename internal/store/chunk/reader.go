@@ -3,6 +3,7 @@ package chunk
 import (
 	"bytes"
 	"fmt"
+	"unsafe"
 
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/codec"
@@ -88,6 +89,13 @@ func isBucketIntact(bucket *[bucketSize]byte, index int) bool {
 
 func isBucketFull(bucket *[bucketSize]byte) bool {
 	return littleEndian.Uint32(bucket[4*(slotsPerBucket-1):]) != 0
+}
+
+// PrefetchFilter speeds up an imminent PrefetchKey.
+func (r *Reader) PrefetchFilter(hash uint64) {
+	if len(r.filter) > 0 {
+		mapped.PrefetchLines(unsafe.Pointer(&r.filter[selectBucket(hash, len(r.filter))]), 1)
+	}
 }
 
 // PrefetchKey speeds up an imminent Find of the key that has hash. It reports false if the chunk lacks the key.

@@ -100,6 +100,9 @@ func (s *Snapshot) PrefetchKey(hash uint64) {
 	mapped.PrefetchLines(unsafe.Pointer(&slots[selectSlot(hash, len(slots))]), 1)
 }
 
+// MayHaveKey reports false if the layer neither puts nor individually deletes the key that has hash.
+func (s *Snapshot) MayHaveKey(hash uint64) bool { return s.layer.keys.findByHash(hash) != 0 }
+
 // GetValue returns the value of key, whose chunk.HashKey is hash. It reports
 // Updated for a Recreated key too.
 func (s *Snapshot) GetValue(
