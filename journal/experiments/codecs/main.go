@@ -1,4 +1,4 @@
-// Command codecs compares the store's value codec with zstd and a dictionary. Each argument is
+// Command codecs measures the store's value codec on generated values. Each argument is
 // NAME=DIRECTORY:EXTENSION, a corpus of real text that is cut into values at line ends.
 package main
 
@@ -16,15 +16,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/klauspost/compress/dict"
-	"github.com/klauspost/compress/zstd"
-
 	"github.com/hulvane/epilog/internal/harness/bench/dataset"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
-
-var skipsZstd = flag.Bool("skip-zstd", false, "measure only the store's codec")
 
 func requireValue[T any](value T, err error) T {
 	if err != nil {
@@ -67,7 +62,9 @@ func readValues(directory, extension string) (values [][]byte) {
 	return values
 }
 
-func measureCodec(name string, values [][]byte, encode func([]byte) []byte, decode func(buffer, data []byte, size int) []byte) {
+func measureCodec(
+	name string, values [][]byte, encode func([]byte) []byte, decode func(buffer, data []byte, size int) []byte,
+) {
 	var arena, buffer []byte
 	offsets, plainSize := []int{0}, 0
 	for _, value := range values {
@@ -131,25 +128,7 @@ func compareCodecs(name string, values [][]byte) {
 		func(buffer, data []byte, size int) []byte {
 			return codec.Value{Data: data, Size: size, Table: table}.AppendTo(buffer)
 		})
-	if *skipsZstd {
-		return
-	}
 	measureCodec("uncompressed", values, func(value []byte) []byte { return value }, nil)
-	dictionary, err := dict.BuildZstdDict(samples, dict.Options{MaxDictSize: 64 << 10, HashBytes: 6, ZstdDictID: 1})
-	if err != nil {
-		fmt.Println("  no zstd dictionary:", err)
-		return
-	}
-	decoder := requireValue(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderDicts(dictionary)))
-	for _, level := range []zstd.EncoderLevel{zstd.SpeedFastest, zstd.SpeedBetterCompression} {
-		var output []byte
-		zstdEncoder := requireValue(zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderCRC(false),
-			zstd.WithSingleSegment(true), zstd.WithEncoderConcurrency(1), zstd.WithEncoderDict(dictionary)))
-		measureCodec("zstd "+level.String(), values, func(value []byte) []byte {
-			output = zstdEncoder.EncodeAll(value, output[:0])
-			return output
-		}, func(buffer, data []byte, _ int) []byte { return requireValue(decoder.DecodeAll(data, buffer)) })
-	}
 }
 
 func main() {
