@@ -3,6 +3,7 @@ package transport_test
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -91,6 +92,26 @@ func TestBulkRateLimitCoversAllPeers(t *testing.T) {
 		rate := float64(p.server.Stats().BulkBytesSent) / duration.Seconds()
 		if rate < 0.85*limit || rate > 1.02*limit {
 			t.Errorf("sent %.0f bytes/s, expected about %.0f", rate, limit)
+		}
+	})
+}
+
+func TestPeerBulkRateLimitHoldsUntilItIsRemoved(t *testing.T) {
+	const limit, size = 50e3, 200_000
+	runPair(t, transporttest.Conditions{}, func(t *testing.T, p *pair) {
+		for _, test := range []struct{ limit, minRate, maxRate float64 }{
+			{limit, 0.85 * limit, 1.02 * limit}, {0, 2 * limit, math.Inf(1)},
+		} {
+			p.server.HandleCalls(transport.ChannelCatchup,
+				func(_ context.Context, from transport.Identity, _ []byte) ([]byte, error) {
+					p.server.SetPeerBulkRateLimit(from.Address, test.limit)
+					return generatePayload(size), nil
+				})
+			start := time.Now()
+			_, err := p.client.CallBulk(t.Context(), p.server.LocalAddress(), transport.ChannelCatchup, nil)
+			if rate := size / time.Since(start).Seconds(); err != nil || rate < test.minRate || rate > test.maxRate {
+				t.Errorf("received %.0f bytes/s with error %v, expected %+v", rate, err, test)
+			}
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
@@ -37,8 +38,7 @@ func TestDamagedChunkCostsOneChunkWhileCheckpointTrails(t *testing.T) {
 	cluster.waitUntil("a read meets the damage", func() bool {
 		view := damaged.store.Acquire()
 		defer view.Release()
-		for range view.Scan(kv.User, kv.Range{}) {
-		}
+		_ = slices.Collect(view.Scan(kv.User, kv.Range{}))
 		return len(damaged.store.ListDamagedChunks()) == 1
 	})
 	// The damaged node cannot write this checkpoint, which rewrites its chunk.

@@ -56,7 +56,11 @@ func TestRejoinSpreadsLoad(t *testing.T) {
 
 // The default must be near the better fixed policy, whichever that is.
 func TestPeerServingSuitsOpenAndNarrowLinks(t *testing.T) {
-	for _, megabits := range []float64{0, 1000, 200} {
+	links := []float64{0, 200}
+	if *isFullSize {
+		links = append(links, 1000)
+	}
+	for _, megabits := range links {
 		t.Run(fmt.Sprint(megabits, " Mbit"), func(t *testing.T) {
 			t.Parallel()
 			var last [3]time.Duration

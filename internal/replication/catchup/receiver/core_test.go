@@ -244,12 +244,12 @@ func TestTargetChangesOnlyForOneNeighborOrWhenLost(t *testing.T) {
 			}
 		})
 		s.offers["near0"] = protocol.Offer{Checkpoint: summarizeCheckpoint(step.neighbor)}
-		var targets []byte
+		var targets []int
 		for end := s.now + 2*targetLossTimeout; s.now < end; {
 			s.advanceBy(TickInterval)
 			for _, action := range s.listPending() {
 				if action.Request.Kind == protocol.FetchCheckpoint {
-					targets = append(targets, action.Request.Hash[0])
+					targets = append(targets, int(action.Request.Hash[0]))
 					s.finishAction(action, Result{Installation: &Installation{action.Checkpoint, []Chunk{{Size: 1}}}})
 				}
 			}

@@ -125,7 +125,7 @@ func (r *Runner) driveCore(ctx context.Context) {
 	reporter := progressReporter{logger: r.config.Logger}
 	for {
 		actions, progress := r.advanceCore()
-		reporter.logProgress(progress)
+		reporter.logProgress(progress, r.receivedBytes.Load())
 		for _, action := range actions {
 			if action.Kind == Cancel {
 				cancels[action.ID]()
@@ -181,18 +181,19 @@ type progressReporter struct {
 	logger *slog.Logger
 	// startedAt is zero while the node is current.
 	startedAt, loggedAt time.Time
-	receivedBytes       uint64
+	// initialBytes is the Runner's count of received bytes at startedAt.
+	initialBytes uint64
 }
 
-func (p *progressReporter) logProgress(progress Progress) {
+func (p *progressReporter) logProgress(progress Progress, receivedBytes uint64) {
 	switch now := time.Now(); {
 	case progress.Phase == PhaseIdle && p.startedAt.IsZero():
 	case progress.Phase == PhaseIdle:
 		p.logger.Info("caught up", "duration", now.Sub(p.startedAt).Round(time.Millisecond), "received_bytes",
-			p.receivedBytes)
+			receivedBytes-p.initialBytes)
 		p.startedAt = time.Time{}
 	case p.startedAt.IsZero():
-		p.startedAt, p.loggedAt = now, now
+		p.startedAt, p.loggedAt, p.initialBytes = now, now, receivedBytes
 		p.logger.Info("catching up")
 	case now.Sub(p.loggedAt) >= progressLogInterval:
 		p.loggedAt = now
@@ -201,5 +202,4 @@ func (p *progressReporter) logProgress(progress Progress) {
 			"bytes_per_second", int64(progress.BytesPerSecond), "time_left", progress.TimeLeft.Round(time.Second),
 			"sources", progress.SourceCount)
 	}
-	p.receivedBytes = progress.ReceivedBytes
 }

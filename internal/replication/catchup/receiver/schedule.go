@@ -68,8 +68,9 @@ func (c *Core) removeSlowSources(now time.Duration, checked *window) {
 	for member := range c.sources.scan(members) {
 		waited := now - member.flow.waitingSince
 		isMuchFaster := func(other *source) bool {
+			maxRate := member.flow.pendingBytes / waited.Seconds()
 			return other.slot&members != 0 && other.deliveredAt > member.flow.waitingSince &&
-				other.flow.recentBytes*waited.Seconds() > slowSourceFactor*member.flow.pendingBytes*other.flow.recentSeconds
+				other.flow.recentBytes > slowSourceFactor*maxRate*other.flow.recentSeconds
 		}
 		if waited > protocol.MaxBacklog && c.sources.find(isMuchFaster) != nil {
 			c.excludeSource(now, member, rateHorizon)
