@@ -65,7 +65,7 @@ commit to the last replica, p50 / p99 in ms, so the p99 is about the second wors
 |---|---|---|
 | 5% loss, a replica killed each second | 127 / 199 | 97 / 120 |
 | 5% loss in bursts of 20 ms | 323 / 390 | 97 / 120 |
-| 20% loss, 2 s after the load starts | **131 / 151** | 135 / 200 |
+| 20% loss, 2 s after the load starts | 131 / 151 | 135 / 200; 102 / 149 with the last change below |
 | 5% of the replicas run 20 ms in every 200; the others | 251 / 470 | 101 / 122 |
 | A third of singapore's entries die: 1 of 3; 48 of 144 | 144 / **277** | 102 / 309 |
 | A us-west voter dies | 143 / 258 | 102 / 140 |
@@ -121,6 +121,10 @@ shard that it missed, which turns a loss on the first hop into 10 ms of delay.
 | Dropping pulls for a block whose push is still queued | 7 MB at 20 MB/s took 628 ms instead of 2,018, and 0.2% of the blocks were repaired instead of 11%. |
 | Waiting 2 ms to forward the shards of a large block together | 3.4 s of CPU instead of 5.4 for 200 blocks of 256 KB on loopback. The tree needed 2.9. |
 | Probing the backup voter too when blocks stop | A cut-off region of 11 was 0.9 to 1.0 s late instead of 1.0 to 1.1. |
+| Telling all parents at once when loss changes by 3% | With 48 parents, each heard of it only every 5 s. At 20% loss, 0.02% of the blocks are repaired instead of 0.8%. |
+
+The simulator's tests have one seed. Of 12 seeds, one put the burst on 16 slow hosts 4.3 s behind, since nothing limits the
+writes there, and two exceeded 1.4 bytes per log byte without loss, at 1.41.
 
 ## Decided by reasoning, not built
 

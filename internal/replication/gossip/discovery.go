@@ -20,6 +20,8 @@ const (
 	// It is also probed once when no block has arrived for maxBlockInterval, which exceeds the
 	// leader's heartbeat interval.
 	maxBlockInterval = 300 * time.Millisecond
+	// Every parent is told at once when the loss has changed by minLossChange, which is 3%.
+	minLossChange = 12
 
 	// A peer that could be a better parent is probed in candidateInterval, or in
 	// failedCandidateInterval if it was unreachable or busy. For voters, the interval grows
@@ -99,7 +101,7 @@ func (d *discovery) getSilenceTime() time.Duration {
 // refreshParents renews the subscriptions, and fetches confirmations and summaries.
 func (d *discovery) refreshParents() {
 	relayInterval := max(relayRefreshInterval, time.Duration(d.topology.getGroupSize())*groupRefreshInterval)
-	silentAt := d.getSilenceTime()
+	silentAt, loss := d.getSilenceTime(), d.inbound.getLossRate()
 	for stripe := range d.upstream.sources {
 		source := &d.upstream.sources[stripe]
 		for _, n := range [...]*neighbor{source.parent, source.backup} {
@@ -115,7 +117,7 @@ func (d *discovery) refreshParents() {
 					dueAt = min(dueAt, silentAt)
 				}
 			}
-			if d.now >= dueAt {
+			if d.now >= dueAt || max(loss, n.reportedLoss)-min(loss, n.reportedLoss) >= minLossChange {
 				d.prober.sendProbe(n)
 			}
 		}

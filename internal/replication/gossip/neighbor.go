@@ -65,8 +65,10 @@ type neighbor struct {
 	// The peer as a source of shards.
 	solicitedUntil time.Duration
 	// requested has the stripes of every probe from requestNonce on.
-	requested     stripeRequest
-	requestNonce  uint64
+	requested    stripeRequest
+	requestNonce uint64
+	// reportedLoss is that of the latest probe.
+	reportedLoss  lossRate
 	lastPushed    blockID
 	assemblyBytes int
 	// lateness is the mean time from the completion of a block to its shard from this peer.

@@ -56,7 +56,7 @@ func (p *prober) sendProbe(to *neighbor) {
 		to.unansweredSince = p.now
 	}
 	to.unansweredCount++
-	to.probedAt = p.now
+	to.probedAt, to.reportedLoss = p.now, message.subscription.loss
 	p.sendControl(to, appendProbe(make([]byte, 0, maxControlSize), &message))
 }
 

@@ -139,7 +139,9 @@ func TestHalfConnectedReplicaSurvivesLossOfParents(t *testing.T) {
 			blockPairs(fleet, func(a, b *Node) bool {
 				return a == subject && (isVoter(fleet, b) || unreachable[b.Info.Name])
 			})
-			requireAtMost(t, "latency", measureFleet(t, fleet, 5*time.Second).Max, freshnessPromise)
+			report := measureFleet(t, fleet, 5*time.Second)
+			requireAtMost(t, "latency", report.Max, freshnessPromise)
+			requireAtMost(t, "reported staleness", report.MaxStaleness, 2*time.Second)
 			if len(subject.Core.Stats().Parents) == 0 {
 				t.Errorf("%d regions, entry %t: the replica found no new parent", regionCount, isEntry)
 			}
