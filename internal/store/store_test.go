@@ -236,7 +236,8 @@ func TestReadersSeeWholeTransactionsDuringMaintenance(t *testing.T) {
 				view, count := s.Acquire(), 0
 				index = view.Position().Index
 				for item := range view.Scan(kv.User, kv.Range{}) {
-					if value, _, _ := view.Get(item.Key); string(value.Decode()) == fmt.Sprint(index) && item.ModIndex == index {
+					value, _, _ := view.Get(item.Key)
+					if string(value.Decode()) == fmt.Sprint(index) && item.ModIndex == index {
 						count++
 					}
 				}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"weak"
 
@@ -122,7 +123,7 @@ func decodeTokens(encoded []byte) (tokens [][]byte, err error) {
 	var previous []byte
 	for poolSize := 0; reader.Err() == nil && reader.Len() > 0; {
 		shared := min(int(reader.Byte()), len(previous))
-		token := append(previous[:shared:shared], reader.Bytes()...)
+		token := slices.Concat(previous[:shared], reader.Bytes())
 		tokens, poolSize = append(tokens, token), poolSize+len(token)
 		if len(token) < 2 || len(token) > maxTokenSize || bytes.Compare(previous, token) >= 0 {
 			reader.Failf("token %d is out of order, or its size %d is outside [2, %d]", len(tokens), len(token),
