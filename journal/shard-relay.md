@@ -56,6 +56,9 @@ took a larger share of every core, and the slow hosts fell 30 to 100 ms behind; 
 below 78% of its relays' idle CPU, not 67%, resumes only at 95%, and counts late timers without a floor. **These thresholds were not measured on these hosts.**
 Commits were 4 ms slower at the median in the relay's run. I did not find out why.
 
+In one later run on 67 such hosts, the first window had a p50 of 160 ms and a p99 of 181. One host then lost 30 to 55% of its core to its hypervisor for
+the rest of the run. It stopped relaying, and sent 0.1 Mbit/s instead of 7, but its own delay still set the p99: 588 ms in the steady window.
+
 ## Simulated
 
 900 replicas, 650 KB/s in blocks every 20 ms, seed 1, one run of 4 s from the start of the fault. Times are from the first
@@ -77,12 +80,12 @@ commit to the last replica, p50 / p99 in ms, so the p99 is about the second wors
 | Bytes per log byte; datagrams/s of a replica | 1.49; 858 | 1.54; 745 |
 | Egress per log byte: busiest replica; busiest voter | 6.2; **7.3** | 2.7; 12.3 |
 
-Growth, from one second at commit 51402b6:
+Growth, from one second at commit b643b12:
 
 | Replicas | p50 / maximum | Datagrams/s | Bytes per log byte | Busiest voter |
 |---|---|---|---|---|
-| 1,000 | 98 / 116 | 742 | 1.56 | 12.6 |
-| 10,000 | 121 / 149 | 781 | 1.51 | 12.2 |
+| 1,000 | 98 / 123 | 743 | 1.56 | 12.5 |
+| 10,000 | 126 / 147 | 781 | 1.51 | 12.2 |
 
 **The collapse.** A simulated host now has one core, with 90 µs for a packet sent, 60 µs for one received, 40 µs for a wake-up, and 600 µs and
 80 ns a byte for a block, times a slowdown of 1.1 to 2.3. I fitted that range twice: with 0.8 to 1.7 the tree fell only 4.5 s behind. With 66 replicas and 30 s
