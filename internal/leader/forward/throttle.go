@@ -14,8 +14,8 @@ const (
 	// throttledBytesPerSecond is how much a node forwards for a token whose writes
 	// fail from overload. Forwarded writes share the leader's link with Raft.
 	throttledBytesPerSecond = 64 << 10
-	// maxThrottleDuration is below the backlog at which the leader starts to refuse
-	// writes, so the log does not become idle meanwhile.
+	// maxThrottleDuration is about the backlog at which the leader starts to refuse
+	// writes, so the log is rarely idle meanwhile.
 	maxThrottleDuration = 400 * time.Millisecond
 	// maxUnthrottledSize is the largest write that is forwarded although its keys are locked.
 	maxUnthrottledSize = 4 << 10

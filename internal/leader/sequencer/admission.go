@@ -126,8 +126,16 @@ func (a *admission) getAccount(tokenName string) *account {
 	return a.accounts[tokenName]
 }
 
+// getBurstDuration returns how far writes may run ahead of the tightest limit.
+func (a *admission) getBurstDuration() time.Duration {
+	if a.isFleetLimitTightest {
+		return a.fleet.GetState().GetBurstDuration()
+	}
+	return pacing.MaxBurstDuration
+}
+
 func (a *admission) admit(now time.Duration, w *writer, submission *Submission) error {
-	backlogLimit := a.fleet.GetState().GetBurstDuration()
+	backlogLimit := a.getBurstDuration()
 	totalLimit := backlogLimit
 	if w.Admin {
 		totalLimit += backlogLimit / 2 // A reserve for correcting an overload.

@@ -42,7 +42,7 @@ func (c *Core) nextResumeTime() (resumeTime time.Duration, isPossible bool) {
 		return 0, false
 	}
 	busyUntil := max(c.admission.total.busyUntil, c.deferred.released[0].account.busyUntil)
-	return busyUntil - c.admission.fleet.GetState().GetBurstDuration()/2, true
+	return busyUntil - c.admission.getBurstDuration()/2, true
 }
 
 // resumeDeferred processes released submissions in order of arrival.
