@@ -72,6 +72,26 @@ These hosts apply about three times the rated load. A rule set is 3.1 seconds of
 however it is staged, and staging faster only builds a queue. **One-key writes beside it miss the goal of 300 ms here.** The leader cannot know a
 capacity without exceeding it. Idle CPU time in the reports would tell it in advance, but not of a full link or a container's quota. That was not built.
 
+### In the small-hosts profile
+
+One run with 67 replicas and the full data. Times are from the send, and for the last two rows from the acknowledgement.
+
+| Window | Accepted | p99, ms | Rule sets |
+|---|---|---|---|
+| 30,000 small changes/s, in two windows | All | 288; 447 | |
+| The same, incompressible | 79% | 993 | |
+| Four 7 MB rule sets, in two windows | All | 521; 615 | 1.6 to 2.0 s |
+| Two incompressible ones | All | 835 | **6.6 and 10.8 s** |
+| Ten times the rated load | 63% | 986, at most 1,190 | |
+| The same, incompressible | 18% | 851, at most 1,125 | |
+
+The burst puts the slowest host's capacity near 2.7, at which an incompressible rule set needs 6.1 s in the model. **That misses the target of 3 s, and is slower
+than the fixed pace's 5.8 s.** We suspected that other hosts' stalls kept the estimate low in the slower of the two. In the model, stalls of 400 ms cost at most a
+tenth, and a least margin of 0.15 gained little, so nothing was changed and the 10.8 s are unexplained.
+
+**The run failed, because of the benchmark.** Its writer fell up to 27 s behind in the overload, and never sent the last two windows' writes. So its overload was
+lower and longer than planned. The writer now skips, and counts, what it cannot send in time above the rated load.
+
 ## On one machine
 
 Six replicas, one of which runs for 8 ms in every 100, and five times the rated load, incompressible. The leader accepted 32%. The latest

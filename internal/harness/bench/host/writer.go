@@ -22,6 +22,9 @@ const (
 	// maxWritesInFlight covers 2 s of the reference load. Further transactions
 	// wait, and the wait counts toward their latency.
 	maxWritesInFlight = 4096
+	// maxOverloadSendDelay is how late a transaction above the rated load may be sent. A host
+	// that cannot generate such a load would otherwise delay every later window.
+	maxOverloadSendDelay = 250 * time.Millisecond
 	// writeAttemptTimeout only guards against a node that hangs. It is long because
 	// a retry may be applied twice by a system without request IDs.
 	writeAttemptTimeout = 30 * time.Second
@@ -63,6 +66,10 @@ func runWriter(ctx context.Context, p *plan.Plan, clients []driver.Client, clock
 			windowIndex = current
 			w.failoverCount.Store(0)
 		}
+		if p.Windows[windowIndex].Load.IsAboveRated() && clock.now()-transaction.ScheduledAt > maxOverloadSendDelay {
+			w.recordOutcome(transaction, record.Outcome{Omission: record.Unsent})
+			continue
+		}
 		inFlight.Go(func() error {
 			w.commitTransaction(ctx, transaction)
 			return nil
@@ -84,10 +91,12 @@ func (w *writer) commitTransaction(ctx context.Context, transaction workload.Tra
 		index, err := w.clients[failoverCount%uint64(len(w.clients))].Write(attemptContext, requestID, ops)
 		outcome := record.Outcome{
 			Index: index, SendDelay: sendDelay, CommitLatency: w.clock.now() - transaction.ScheduledAt,
-			IsRefused: mayBeRefused && delay == 0 && errors.Is(err, driver.ErrOverloaded),
 		}
 		cancel()
-		if err == nil || outcome.IsRefused {
+		if mayBeRefused && delay == 0 && errors.Is(err, driver.ErrOverloaded) {
+			outcome.Omission = record.Refused
+		}
+		if err == nil || outcome.Omission != 0 {
 			w.recordOutcome(transaction, outcome)
 			return
 		}

@@ -123,16 +123,9 @@ var outcomeColumns = []column[Outcome]{
 		func(o *Outcome, v int64) { o.CommitLatency = time.Duration(v) * finestResolution },
 	},
 	{
-		false, func(o Outcome) int64 { return encodeBool(o.IsRefused) },
-		func(o *Outcome, v int64) { o.IsRefused = v != 0 },
+		false, func(o Outcome) int64 { return int64(o.Omission) },
+		func(o *Outcome, v int64) { o.Omission = Omission(v) },
 	},
-}
-
-func encodeBool(value bool) int64 {
-	if value {
-		return 1
-	}
-	return 0
 }
 
 func encodeSections(file File) ([]byte, error) {

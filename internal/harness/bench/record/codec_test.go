@@ -18,7 +18,7 @@ var smallFile = File{
 		},
 	}}},
 	Writer: &Writer{Outcomes: []Outcome{
-		{5, time.Millisecond, time.Second, false}, {}, {IsRefused: true}, {4, 0, 60 * time.Millisecond, false},
+		{5, time.Millisecond, time.Second, 0}, {}, {Omission: Unsent}, {4, 0, 60 * time.Millisecond, 0},
 	}},
 }
 

@@ -133,6 +133,16 @@ type Outcome struct {
 	Index         uint64
 	SendDelay     time.Duration
 	CommitLatency time.Duration
-	// IsRefused is set if the system refused the transaction above the rated load. It was not applied.
-	IsRefused bool
+	// Omission is 0 unless the transaction was certainly not applied.
+	Omission Omission
 }
+
+// Omission is why a transaction above the rated load was not applied.
+type Omission uint8
+
+const (
+	// Refused is an answer of the system.
+	Refused Omission = 1 + iota
+	// Unsent means that the writer had fallen behind its schedule.
+	Unsent
+)

@@ -43,9 +43,9 @@ type keyState struct {
 type history struct {
 	data       dataset.Dataset
 	guarantees driver.Guarantees
-	// transactions, which omits the refused, ascends in ScheduledAt, and committed in Index.
+	// transactions, which excludes the omitted, ascends in ScheduledAt, and committed in Index.
 	transactions, committed []*transaction
-	refused                 []*transaction
+	omitted                 []*transaction
 	// states holds each written key's states in index order.
 	states map[dataset.KeyID][]keyState
 	// uncertainKeys belong to unacknowledged transactions, which may have been applied.
@@ -73,15 +73,15 @@ func buildHistory(p *plan.Plan, writer *record.Writer) (*history, error) {
 		switch {
 		case t.isCommitted():
 			h.committed = append(h.committed, t)
-		case t.IsRefused:
-			h.refused = append(h.refused, t)
+		case t.Omission != 0:
+			h.omitted = append(h.omitted, t)
 		default:
 			for _, change := range t.Changes {
 				h.uncertainKeys[change.Key] = true
 			}
 		}
 	}
-	h.transactions = slices.DeleteFunc(h.transactions, func(t *transaction) bool { return t.IsRefused })
+	h.transactions = slices.DeleteFunc(h.transactions, func(t *transaction) bool { return t.Omission != 0 })
 	slices.SortFunc(h.committed, func(a, b *transaction) int { return cmp.Compare(a.Index, b.Index) })
 	for rank, t := range h.committed {
 		t.rank = rank

@@ -6,14 +6,17 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/hulvane/epilog/internal/harness/bench/record"
 )
 
 // Latency holds the figures of a set of transactions. Unless stated otherwise,
 // times count from the scheduled send, and are never if it was not acknowledged.
 type Latency struct {
-	// RefusedCount counts the transactions that were refused above the rated load. The other
+	// RefusedCount and UnsentCount count the transactions with each record.Omission. The other
 	// figures omit them. AcceptedShare is the share of the scheduled ones that committed.
 	RefusedCount  int     `json:"refused_count"`
+	UnsentCount   int     `json:"unsent_count"`
 	AcceptedShare float64 `json:"accepted_share"`
 	// PublishToFleet ends when the last eligible replica serves the transaction.
 	PublishToFleet Distribution `json:"publish_to_fleet"`
@@ -83,7 +86,7 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 	}
 	latency.AcknowledgementToFleet = newDistribution(spreads)
 	latency.LaterThan1s, latency.LaterThan3s = countAbove(spreads, time.Second), countAbove(spreads, freshnessLimit)
-	latency.RefusedCount, latency.AcceptedShare = a.measureAcceptance(transactions, windowIndexes)
+	a.measureAcceptance(&latency, transactions, windowIndexes)
 	latency.TailHosts = a.countTailHosts(transactions, time.Duration(latency.PublishToFleet.P99))
 	for _, i := range windowIndexes {
 		latency.WriteGap = max(latency.WriteGap, Milliseconds(a.writeGaps[i]))
@@ -106,21 +109,22 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 	return latency
 }
 
-func (a *analysis) measureAcceptance(
-	transactions []*transaction, windowIndexes []int,
-) (refusedCount int, share float64) {
-	for _, t := range a.history.refused {
+func (a *analysis) measureAcceptance(latency *Latency, transactions []*transaction, windowIndexes []int) {
+	counts := map[record.Omission]int{}
+	for _, t := range a.history.omitted {
 		if slices.Contains(windowIndexes, t.windowIndex) {
-			refusedCount++
+			counts[t.Omission]++
 		}
 	}
+	latency.RefusedCount, latency.UnsentCount = counts[record.Refused], counts[record.Unsent]
 	committedCount := 0
 	for _, t := range transactions {
 		if t.isCommitted() {
 			committedCount++
 		}
 	}
-	return refusedCount, divideOrZero(float64(committedCount), float64(len(transactions)+refusedCount))
+	scheduledCount := len(transactions) + latency.RefusedCount + latency.UnsentCount
+	latency.AcceptedShare = divideOrZero(float64(committedCount), float64(scheduledCount))
 }
 
 func (a *analysis) countTailHosts(transactions []*transaction, minLatency time.Duration) map[string]int {

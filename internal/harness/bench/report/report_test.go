@@ -198,7 +198,7 @@ func TestRefusalsAreCountedBesideTheLatency(t *testing.T) {
 	acceptedCount := len(run.transactions) - 600
 	run.transactions = run.transactions[:acceptedCount]
 	for i := range run.writer.Outcomes[acceptedCount:] {
-		run.writer.Outcomes[acceptedCount+i] = record.Outcome{IsRefused: true}
+		run.writer.Outcomes[acceptedCount+i] = record.Outcome{Omission: record.Refused + record.Omission(i%2)}
 	}
 	for _, host := range run.hosts {
 		for i := range host.Nodes {
@@ -207,9 +207,10 @@ func TestRefusalsAreCountedBesideTheLatency(t *testing.T) {
 	}
 	report, text := run.buildReport(t)
 	total := report.Total
-	if !report.Passed || total.RefusedCount != 600 || total.AcceptedShare < 0.7 || total.AcceptedShare > 0.8 ||
+	if !report.Passed || total.RefusedCount != 300 || total.UnsentCount != 300 ||
+		total.AcceptedShare < 0.7 || total.AcceptedShare > 0.8 ||
 		time.Duration(total.PublishToFleet.Max) > 2*fleetLatency {
-		t.Errorf("expected a pass with 600 refusals, a quarter of the writes, in:\n%s", text)
+		t.Errorf("expected a pass with 300 refused and 300 unsent, a quarter of the writes, in:\n%s", text)
 	}
 }
 
