@@ -98,3 +98,28 @@ the checkpoint for which it is polled.
 | Six of 18 replicas emptied, 600,000 keys; the leader and the busy sources killed | [Current after 12.5 s](reports/catch-up-under-kills.txt), for 98 MB; passed |
 | The same with incompressible values and 1,000 changes/s | [32.1 s](reports/catch-up-incompressible.txt), for 430 MB; passed |
 | Four of 24 replicas restarted after 20 s, 400,000 keys | 2.2 s at the median and 2.4 s at most; passed |
+| Full data, a replica and a voter that kept theirs. Forty minutes were [emulated](reports/catch-up-long-outage.yaml) by ten at four times the load. | [29 s and 38 s](reports/catch-up-long-outage.txt), for 507 MB each; passed |
+| In the same run, a replica that missed a quarter of that | 23 s, for 293 MB |
+
+The emulation overstates the bytes: the request records and the log after the checkpoint grow with the rate of writes too.
+
+## One-core hosts
+
+One run of the small-hosts profile, before the rate in requests was added: 22 of 67 replicas emptied, 745 MB each. No answer was
+wrong. The run failed in its later overload windows.
+
+| | Release | Now |
+|---|---|---|
+| Median current | 207 s | 102 s |
+| Last | over 300 s | 178 s; the other 21 within 121 s |
+| Local read p99 in that window | | 6.9 ms |
+| Restart after 20 s, median | 6.2 s | 3.3 s |
+
+The last host lost 42-65% of its core to steal time for a minute, and fetched 1-2 MB/s meanwhile.
+
+## Not solved
+
+- Most receivers were still 10-20% idle, and a source that we sampled about 38%. A receiver with that much idle time serves its
+  neighbors. So the 16 MiB window or the ten distant sources may be the limit, not CPU. Larger ones were not tried.
+- If a replica trails a rewrite of every chunk for longer than its peers keep checkpoints, nobody has its damaged chunk, and it
+  fetches the whole snapshot. We saw that with 10 s of retention.
