@@ -145,3 +145,22 @@ answer: publish-to-fleet p99 was 9.3 s in the steady window. The slow hosts had 
 - A replica was ready 1.2 to 1.4 s after a cold start, and had all 677 MB mapped at the first sample, 20 s in.
 - Wrong guess: resting seven times as long as each step had taken would yield to a busy host. It did, until a checkpoint took 55 to 85 s,
   longer than the interval, and restarts replayed two minutes of log. The pace now counts the thread's CPU time, so waiting counts as rest.
+
+The [second run](reports/half-memory.txt) also had 12 one-core hosts, with 20 ms blocks. Another process then took memory until 430 MB
+were available, of which the delta's growth took over 100 more. About 350 of the base's 675 MB stayed mapped. **It passed:**
+
+| Window | Publish-to-fleet p99; maximum | Local read p99 | Replica cores |
+|---|---|---|---|
+| 15 s after a cold start | 203; 239 ms | 11.6 ms | 0.18 |
+| While the memory is taken | 206; 287 ms | 17.9 ms | 0.18 |
+| Half the memory, during a checkpoint | 182; 215 ms | 15.0 ms | 0.27 |
+
+One host had 1,400 major faults a second, and its checkpoint took 43 s, because it looks up each changed key in the base to complete its
+version. The live log did not notice either.
+
+On 67 such hosts with enough memory, in one run, a checkpoint wrote 13 to 38 MB in 10 to 22 s on the host that was examined. Replicas used 0.15 to 0.16
+cores and at most 331 MB of anonymous memory in the windows with checkpoints. Two things are not shown:
+
+- Whether a checkpoint adds under 10 ms to p99. One host lost half of its core to another tenant, and set the tail in those windows.
+- A site that was down for 20 s took 2.6 to 4.0 s to serve, against a limit of 3. Opening the store took 0.2 to 1.0 s of that, and
+  fetching and applying the missed log the rest.
