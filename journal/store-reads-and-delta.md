@@ -59,6 +59,37 @@ Both are within a factor of about 2.5, and together they are about 2.5% of a cor
 - Key shapes are kept for the whole store, not for each prefix, because a key does not say where its prefix ends. Networks of many lengths
   in one rule set therefore slow the misses of another.
 
+## Against the first release
+
+`epilog-bench reads --initial-changes 600000 --cores 4 --rounds 1 --duration 1.2s`, on the same idle machine, three alternating runs. All data
+is in the page cache, so this shows what compression costs and not what it saves. No answer was wrong. The second column includes the other
+changes of the release, and a prefetch for single lookups that showed no gain and was dropped.
+
+| Thousand keys/s | b42310f | Now | |
+|---|---|---|---|
+| RESP, pipeline 32, uniform | 1,896 2,148 2,127 | 1,610 1,423 1,467 | **31% slower** |
+| The same, skewed | 2,140 2,142 2,358 | 1,924 1,704 1,873 | 13% slower |
+| The same, absent | 3,142 3,173 3,350 | 3,154 3,069 3,141 | |
+| RESP, pipeline 1, skewed | 235 244 245 | 232 214 227 | 7% slower |
+| etcd protocol, uniform | 183 204 194 | 81 77 81 | Now on grpc-go |
+| HTTP scans of 100 keys | 732 782 768 | 1,241 1,287 1,262 | Now with binary pages |
+| HTTP scan of 1M keys | 109 114 115 | 446 424 412 | The same |
+| In process on 8 cores, uniform | 5,089 5,744 5,715 | 4,675 3,609 3,699 | **Below the required 6M** |
+| The same, skewed | 5,953 6,416 6,454 | 6,225 4,787 4,881 | **Below it in two runs** |
+| In batches of 16, uniform | 8,389 8,661 9,169 | 5,633 4,723 4,695 | **Below it** |
+| In batches of 16, skewed | 10,235 11,471 10,684 | 9,258 6,787 6,744 | |
+| Restart to serving, seconds | 0.74 0.72 0.80 | 1.67 1.93 2.08 | **2.6 times as long** |
+
+The old in-process figures verify each value's checksum but hand out no bytes, and the new ones decode every value. Valkey and etcd were not
+run again. Against their figures in [read-path.md](read-path.md), pipeline 32 is 2.2x to 2.3x Valkey where 2.5x is required, the etcd protocol is 2.2x
+and the long scan 2.9x. The restart follows a burst of over three periods' changes, which it probably replays whole; one period takes 0.55 s.
+
+CIDR misses, measured beside those runs, took 0.9 µs with 3 IPv4 prefix lengths and 3.5 µs with 17, and 1.7 µs with 4 IPv6 lengths and 5.7 µs
+with 17. **The required 2 and 3 µs therefore hold only up to about 8 lengths, by interpolation.** The profile is flat: formatting, hashing and filtering each candidate.
+
+A hit pays for decoding and for a chain of three cache misses. Still untried: a cache of decoded values for busy keys, and an assembly decoder
+with 32-byte moves.
+
 ## Deleted runs
 
 Whether a run of tombstones hides everything below it depends on all lower layers and the base, and applying a block never reads those.
