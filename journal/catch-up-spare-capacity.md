@@ -98,6 +98,7 @@ the checkpoint for which it is polled.
 | Six of 18 replicas emptied, 600,000 keys; the leader and the busy sources killed | [Current after 12.5 s](reports/catch-up-under-kills.txt), for 98 MB; passed |
 | The same with incompressible values and 1,000 changes/s | [32.1 s](reports/catch-up-incompressible.txt), for 430 MB; passed |
 | Four of 24 replicas restarted after 20 s, 400,000 keys | 2.2 s at the median and 2.4 s at most; passed |
+| Full data, one replica that kept its data, after ten real minutes | [8.9 s](reports/catch-up-ten-minutes.txt), for 133 MB instead of about 360 MB of log; passed |
 | Full data, a replica and a voter that kept theirs. Forty minutes were [emulated](reports/catch-up-long-outage.yaml) by ten at four times the load. | [29 s and 38 s](reports/catch-up-long-outage.txt), for 507 MB each; passed |
 | In the same run, a replica that missed a quarter of that | 23 s, for 293 MB |
 
