@@ -90,6 +90,19 @@ func TestReadRefusesTruncatedExtendedAndDamagedInput(t *testing.T) {
 	}
 }
 
+func TestReadAcceptsOnlyKnownVersions(t *testing.T) {
+	encoded := encodeState(t, testHeader, buildState())
+	if version := encoded[len(magic)]; version < 2 {
+		t.Errorf("Write used version %d, whose readers would restore expired tokens as valid", version)
+	}
+	for version, isKnown := range map[byte]bool{0: false, 1: true, formatVersion: true, formatVersion + 1: false} {
+		encoded[len(magic)] = version
+		if _, err := Verify(bytes.NewReader(encoded)); (err == nil) != isKnown {
+			t.Errorf("version %d: error %v, expected success=%t", version, err, isKnown)
+		}
+	}
+}
+
 func TestDamagedStateGivesNoValidBackup(t *testing.T) {
 	state, output := buildState(), &bytes.Buffer{}
 	state.err = errors.New("chunk is damaged")

@@ -76,9 +76,9 @@ func readPreamble(input io.Reader) error {
 		return err
 	case len(preamble) <= len(magic) || string(preamble[:len(magic)]) != magic:
 		return errors.New("it was not written by `epilog backup`")
-	case preamble[len(magic)] != formatVersion:
-		return fmt.Errorf("format version is %d, expected %d; use the release that wrote it", preamble[len(magic)],
-			formatVersion)
+	case preamble[len(magic)] < 1 || preamble[len(magic)] > formatVersion:
+		return fmt.Errorf("format version is %d, expected 1 to %d; use the release that wrote it",
+			preamble[len(magic)], formatVersion)
 	}
 	return nil
 }

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	magic         = "EPILOG BACKUP\n"
-	formatVersion = 1
+	magic = "EPILOG BACKUP\n"
+	// formatVersion 2 has the layout of version 1. Its system records have members that a reader of
+	// version 1 would drop, such as a token's expiry, so that reader must refuse the file.
+	formatVersion = 2
 	// windowSize is the compressor's, and so bounds the memory of a reader.
 	windowSize = 4 << 20
 )
