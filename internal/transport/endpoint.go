@@ -5,6 +5,7 @@ package transport
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport/auth"
 	"github.com/hulvane/epilog/internal/transport/reliable"
@@ -195,17 +197,12 @@ func (e *Endpoint) Close() (err error) {
 }
 
 func (e *Endpoint) waitForGoroutines() error {
-	done := make(chan struct{})
-	go func() {
-		e.goroutines.Wait()
-		close(done)
-	}()
-	select {
-	case <-done:
-		return nil
-	case <-time.After(closeTimeout):
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	if syncutil.StartCall(e.goroutines.Wait)(ctx) != nil {
 		return fmt.Errorf("close endpoint: a handler is still running after %v", closeTimeout)
 	}
+	return nil
 }
 
 // now returns the monotonic time since the endpoint started.

@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/service"
 )
@@ -108,18 +109,9 @@ func (s *Server) Serve(socket net.Listener) error {
 // and waits for the other requests until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.startStop()
-	drained := make(chan struct{})
-	go func() {
-		defer close(drained)
-		s.grpc.GracefulStop()
-	}()
+	waitForDrain := syncutil.StartCall(s.grpc.GracefulStop)
 	err := s.gateway.Shutdown(ctx)
-	select {
-	case <-drained:
-		return err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return cmp.Or(waitForDrain(ctx), err)
 }
 
 // Close drops every connection.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/service"
 )
 
@@ -112,17 +113,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	s.startMutex.Lock()
 	s.startDrain()
 	s.startMutex.Unlock()
-	finished := make(chan struct{})
-	go func() {
-		s.goroutines.Wait()
-		close(finished)
-	}()
-	select {
-	case <-finished:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return syncutil.StartCall(s.goroutines.Wait)(ctx)
 }
 
 // Close drops every connection and waits for their goroutines.

@@ -25,3 +25,21 @@ func Notify(signals chan<- struct{}) {
 	default:
 	}
 }
+
+// StartCall runs call in a goroutine. waitForReturn returns nil once call has returned, or the
+// error of ctx if that ends first, in which case call keeps running.
+func StartCall(call func()) (waitForReturn func(ctx context.Context) error) {
+	returned := make(chan struct{})
+	go func() {
+		defer close(returned)
+		call()
+	}()
+	return func(ctx context.Context) error {
+		select {
+		case <-returned:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
