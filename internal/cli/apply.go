@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/ruleset"
 	"github.com/hulvane/epilog/internal/cli/terminal"
 	"github.com/hulvane/epilog/internal/model/txn"
@@ -140,7 +141,7 @@ func (f *publishFlags) publishPlan(
 			return err
 		}
 	}
-	progress := terminal.StartSpinner(streams.stderr, fmt.Sprintf("committing %d changes", len(plan.Changes)))
+	progress := terminal.StartSpinner(streams.stderr, "committing "+plural.FormatCount(len(plan.Changes), "change"))
 	index, isCommitted, err := plan.Commit(ctx, connection, f.annotateTxn(client.Txn{Freeze: freezes}))
 	progress.Stop()
 	if err != nil {
@@ -161,6 +162,8 @@ func (f *publishFlags) publishPlan(
 // rollback has no input that could be truncated, and must not wait in an incident.
 func describeLoss(plan *ruleset.Plan) string {
 	switch {
+	case plan.EmptiesRuleSet() && plan.Deleted == 1:
+		return fmt.Sprintf("delete the only key of the rule set %q", plan.Prefix)
 	case plan.EmptiesRuleSet():
 		return fmt.Sprintf("delete all %d keys of the rule set %q", plan.Deleted, plan.Prefix)
 	case plan.LooksTruncated() && plan.RestoredIndex == 0:

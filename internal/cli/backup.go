@@ -11,6 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/terminal"
 	"github.com/hulvane/epilog/internal/model/backup"
 )
@@ -71,7 +72,8 @@ func (c *backupCreateCommand) downloadBackup(
 }
 
 func describeBackup(summary backup.Summary) string {
-	return fmt.Sprintf("%d keys at index %d, as of %s", summary.KeyCount, summary.Index, formatTime(summary.Time))
+	return fmt.Sprintf("%s at index %d, as of %s", plural.FormatCount(summary.KeyCount, "key"),
+		summary.Index, formatTime(summary.Time))
 }
 
 // backupArgument is embedded by each command that reads a backup.

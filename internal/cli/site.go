@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/bundle"
 	"github.com/hulvane/epilog/internal/cli/terminal"
 )
@@ -49,12 +50,12 @@ func (c *initCommand) Run(streams *console) error {
 	}
 	result := map[string]any{"directory": c.Dir, "voters": len(layout.Voters), "sites": len(layout.Sites)}
 	return c.printResult(streams, result,
-		`Created bundles for %d voters and %d sites. The administrator's token is in %s.
+		`Created bundles for %s and %s. The administrator's token is in %s.
 Copy %s to the host of each node, and start it there:
   epilog voter --config NAME/epilog.yaml --data-dir /var/lib/epilog
   epilog replica --config NAME/epilog.yaml --data-dir /var/lib/epilog`,
-		len(layout.Voters), len(layout.Sites), filepath.Join(c.Dir, bundle.AdminTokenFile),
-		bundle.BuildPath(c.Dir, "NAME"))
+		plural.FormatCount(len(layout.Voters), "voter"), plural.FormatCount(len(layout.Sites), "site"),
+		filepath.Join(c.Dir, bundle.AdminTokenFile), bundle.BuildPath(c.Dir, "NAME"))
 }
 
 func (c *initCommand) readLayout() (layout bundle.Layout, err error) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/ruleset"
 	"github.com/hulvane/epilog/internal/cli/terminal"
 )
@@ -67,7 +68,7 @@ func (c *importCommand) Run(ctx context.Context, streams *console) error {
 	if result.Index == 0 {
 		return c.printResult(streams, result, "the input has no keys")
 	}
-	summary := fmt.Sprintf("%d keys imported", result.KeyCount)
+	summary := plural.FormatCount(result.KeyCount, "key") + " imported"
 	if result.KeptPermanentCount > 0 {
 		summary += fmt.Sprintf(", %d kept as they are because they are permanent", result.KeptPermanentCount)
 	}
@@ -103,7 +104,8 @@ func (c *exportCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	return c.printResult(streams, result, "index %d: %d keys exported", result.Index, result.KeyCount)
+	return c.printResult(streams, result, "index %d: %s exported", result.Index,
+		plural.FormatCount(result.KeyCount, "key"))
 }
 
 func (c *exportCommand) exportKeys(ctx context.Context, streams *console, output io.Writer) (ruleset.Transfer, error) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/terminal"
 )
 
@@ -44,9 +45,10 @@ func (c *verifyCommand) Run(ctx context.Context, streams *console) error {
 		for _, site := range unequal {
 			unconfirmed = append(unconfirmed, site.Name)
 		}
-		return c.printResult(streams, result, "%s are equal at index %d: %d keys, digest %s%s",
-			describeCoverage(len(result.Sites)-len(unequal), len(result.Sites)), result.Index, result.KeyCount,
-			result.Digest, describeExceptions(unconfirmed, result.Maintenance))
+		return c.printResult(streams, result, "%s are equal at index %d: %s, digest %s%s",
+			describeCoverage(len(result.Sites)-len(unequal), len(result.Sites)), result.Index,
+			plural.FormatCount(result.KeyCount, "key"), result.Digest,
+			describeExceptions(unconfirmed, result.Maintenance))
 	}
 	if c.JSON {
 		err = printJSON(streams.stdout, result)

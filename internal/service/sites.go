@@ -3,13 +3,13 @@ package service
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"net"
 	"regexp"
 	"slices"
 	"strconv"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -51,7 +51,7 @@ func (r *Read) ListVoters() ([]system.Site, error) {
 // AddSites enrols sites, or updates their addresses and labels. It never makes a
 // revoked certificate valid again.
 func (s *Service) AddSites(ctx context.Context, caller *Caller, sites []system.Site) (uint64, error) {
-	return updateTable(ctx, s, caller, system.Sites, fmt.Sprintf("add %d sites", len(sites)),
+	return updateTable(ctx, s, caller, system.Sites, "add "+plural.FormatCount(len(sites), "site"),
 		func(state kv.Reader) ([]kv.Op, error) {
 			var ops []kv.Op
 			isListed := make(map[string]bool, len(sites))

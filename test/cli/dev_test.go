@@ -67,7 +67,7 @@ func TestDevCluster(t *testing.T) {
 		requireEqual[error](t, "error of a null signal to "+node.Name, syscall.Kill(node.PID, 0), syscall.ESRCH)
 	}
 	shell.RequireExit(1, "no local cluster is running", "dev", "heal", "replica-1")
-	shell.RequireExit(1, "holds a cluster of 1 voters", "dev", "--data-dir", directory, "--voters", "3")
+	shell.RequireExit(1, "holds a cluster of 1 voter and", "dev", "--data-dir", directory, "--voters", "3")
 	dev, _ = startDev(t, shell, directory)
 	requireEqual(t, "value after resuming", shell.RequireSuccess("get", "k", "--node", "replica-1"), "1")
 	dev.Terminate()

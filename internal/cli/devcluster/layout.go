@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/bundle"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -82,9 +83,10 @@ func (o *Options) chooseLayout() (chosen layout, exists bool, err error) {
 	switch {
 	case exists && chosen != stored:
 		return chosen, true, fmt.Errorf(
-			"%s holds a cluster of %d voters and %d replicas; omit --voters and --replicas to resume it, or choose "+
+			"%s holds a cluster of %s and %s; omit --voters and --replicas to resume it, or choose "+
 				"another --data-dir",
-			o.Directory, stored.VoterCount, stored.ReplicaCount)
+			o.Directory, plural.FormatCount(stored.VoterCount, "voter"),
+			plural.FormatCount(stored.ReplicaCount, "replica"))
 	case chosen.VoterCount < 1 || chosen.ReplicaCount < 0:
 		return chosen, exists, fmt.Errorf("--voters is %d and --replicas is %d, expected at least 1 and 0",
 			chosen.VoterCount, chosen.ReplicaCount)

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"net/netip"
 	"strings"
+
+	"github.com/hulvane/epilog/internal/base/plural"
 )
 
 // ipv4MappedRange holds the IPv6 forms of IPv4 addresses.
@@ -56,8 +58,8 @@ func listNetworks(output *Output, snapshot *Snapshot) iter.Seq2[netip.Prefix, It
 			}
 		}
 		if invalidCount > 0 {
-			output.addWarning("omitted %d keys that are not addresses or networks in canonical form "+
-				"and so never match, such as %.200q", invalidCount, firstInvalidKey)
+			output.addWarning("omitted %s, such as %.200q: only an address or network in canonical form can match",
+				plural.FormatCount(invalidCount, "key"), firstInvalidKey)
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"regexp"
 	"strings"
+
+	"github.com/hulvane/epilog/internal/base/plural"
 )
 
 const (
@@ -56,9 +58,9 @@ func NewNginxMapFormatter(bucketSize int) Formatter {
 			output.writeStrings(`"`, key, `" "`, value, "\";\n")
 		}
 		if longKeyCount > 0 {
-			output.addWarning("%d keys are too long for nginx's hash table, so it tries them one by one; "+
+			output.addWarning("nginx tries keys that are too long for its hash table one by one (%s); "+
 				"put 'map_hash_bucket_size %d;' before the first map block, then pass --nginx-bucket-size %[2]d",
-				longKeyCount, requiredBucketSize)
+				plural.FormatCount(longKeyCount, "key"), requiredBucketSize)
 		}
 		if totalEntrySize > nginxDefaultHashCapacity {
 			output.addWarning("a map of this size needs 'map_hash_max_size %d;' or more before the first map block",

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/ruleset/input"
 )
 
@@ -144,7 +145,8 @@ func ImportNonAtomic(
 		}
 	}
 	if err != nil {
-		return p.result, fmt.Errorf("import stopped with %d keys written: %w", p.result.KeyCount, err)
+		return p.result, fmt.Errorf("import stopped with %s written: %w",
+			plural.FormatCount(p.result.KeyCount, "key"), err)
 	}
 	return p.result, nil
 }

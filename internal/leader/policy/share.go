@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -62,8 +65,9 @@ func (g *compiledGuard) checkShares(state kv.Reader, writes *writeset.Set, keys 
 			keyCount, isOver = measureShare(state, keys, func(*kv.Item) bool { return true }, count, *limit.maxPercent)
 		}
 		if isOver {
-			return fmt.Errorf("transaction %s %d keys where %d exist, over the limit of %d%%",
-				limit.verb, count, keyCount, *limit.maxPercent)
+			return fmt.Errorf("transaction %s %s where %d %s, over the limit of %d%%", limit.verb,
+				plural.FormatCount(count, "key"), keyCount, english.PluralWord(keyCount, "exists", "exist"),
+				*limit.maxPercent)
 		}
 	}
 	return nil
