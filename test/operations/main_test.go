@@ -46,7 +46,7 @@ func requirePage(t *testing.T, address, path, token string, expectedStatus int) 
 // decompressBackup returns the records of a backup file.
 func decompressBackup(t *testing.T, content string) string {
 	t.Helper()
-	records, err := zstd.DecodeTo(nil, []byte(strings.TrimPrefix(content, "EPILOG BACKUP\n\x01")))
+	records, err := zstd.DecodeTo(nil, []byte(strings.TrimPrefix(content, "EPILOG BACKUP\n\x02")))
 	testutil.RequireNoError(t, err)
 	return string(records)
 }
