@@ -89,12 +89,9 @@ func (a *analysis) visitCalls(visit func(kind string, call Call, isRefusalValid 
 	}
 }
 
-// IsLarge reports whether the leader must stage the request.
-func (r *Request) IsLarge() bool { return len(r.Ops) >= largeOpCount }
-
 func (r *Request) describeKind() string {
 	switch {
-	case r.IsLarge():
+	case len(r.Ops) >= largeOpCount:
 		return "large transactions"
 	case r.Condition != nil:
 		return "conditional writes"

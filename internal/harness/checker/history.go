@@ -95,7 +95,9 @@ type Request struct {
 	// Condition requires a key to be as an earlier read returned it. A ModIndex of 0 means absent.
 	Condition *Item `json:",omitempty"`
 	Ops       []Op
-	Attempts  []Attempt
+	// Timeout is the server's timeout for each attempt, if the protocol has one.
+	Timeout  time.Duration `json:",omitempty"`
+	Attempts []Attempt
 }
 
 // FindAttempt returns the first attempt with outcome, or nil.

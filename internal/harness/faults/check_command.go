@@ -38,11 +38,10 @@ func (f LoadFlags) checkRates() error {
 // defaultFeedBatchSize keeps the clients' cost low enough to run many scenarios at once.
 const defaultFeedBatchSize = 10
 
-func (f LoadFlags) startWorkload(ctx context.Context, endpoints []load.Endpoint, feedBatchSize int) *load.Workload {
-	return load.Start(ctx, load.Config{
-		Endpoints: endpoints, Seed: f.Seed, WriteRate: f.WriteRate, ReadRate: f.ReadRate,
-		FeedRate: f.FeedRate, FeedBatchSize: feedBatchSize,
-	})
+// startWorkload completes config with the flags.
+func (f LoadFlags) startWorkload(ctx context.Context, config load.Config) *load.Workload {
+	config.Seed, config.WriteRate, config.ReadRate, config.FeedRate = f.Seed, f.WriteRate, f.ReadRate, f.FeedRate
+	return load.Start(ctx, config)
 }
 
 // CheckCommand is "epilog-bench check".
@@ -96,7 +95,7 @@ func (c *CheckCommand) recordHistory(ctx context.Context) (*checker.History, err
 	if err := errors.Join(err, c.checkRates()); err != nil {
 		return nil, err
 	}
-	workload := c.startWorkload(ctx, endpoints, defaultFeedBatchSize)
+	workload := c.startWorkload(ctx, load.Config{Endpoints: endpoints, FeedBatchSize: defaultFeedBatchSize})
 	for workload.GetTime() < c.Duration && syncutil.Sleep(ctx, min(progressInterval, c.Duration-workload.GetTime())) {
 		slog.Info("running", "prefix", workload.GetPrefix(), "elapsed", workload.GetTime().Round(time.Second),
 			"acknowledged_index", workload.GetHighestIndex())

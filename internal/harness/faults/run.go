@@ -88,6 +88,7 @@ type run struct {
 	token            string
 	workload         *load.Workload
 	feedBatchSize    int
+	ruleSetTimeout   time.Duration
 	// isImpaired is set during a fault that leaves every node healthy, such as a broken link.
 	isImpaired bool
 }
@@ -149,7 +150,8 @@ func (r *run) startCluster(scenario Scenario) {
 	endpoints := r.installNodes(r.listNodes()...)
 	r.startNodes(r.listNodes()...)
 	r.waitForFullMembership()
-	r.workload = r.startWorkload(r.ctx, endpoints, r.feedBatchSize)
+	r.workload = r.startWorkload(r.ctx,
+		load.Config{Endpoints: endpoints, FeedBatchSize: r.feedBatchSize, RuleSetTimeout: r.ruleSetTimeout})
 	r.waitForRecovery(r.listNodes()...)
 	r.enableVersions()
 	r.runLoad(warmUpDuration)

@@ -20,20 +20,10 @@ const (
 	// serverTimeout is how long a node may wait for a commit or an index. It is
 	// short so that an outage yields many refusals and unknown outcomes.
 	serverTimeout = time.Second
-	// stagedTimeout replaces serverTimeout for a rule set. At the lowest admission
-	// limit of any scenario, staging one takes a second.
-	stagedTimeout = 3 * time.Second
 	// responseMargin after the server's timeout ends a call to a paused or unreachable node.
 	responseMargin = 2 * time.Second
 	callTimeout    = serverTimeout + responseMargin
 )
-
-func getServerTimeout(request *checker.Request) time.Duration {
-	if request.IsLarge() {
-		return stagedTimeout
-	}
-	return serverTimeout
-}
 
 // Error codes that no server sends.
 const (

@@ -115,7 +115,7 @@ func (c *HTTPClient) ExchangeJSON(
 // Write implements Client.
 func (c *HTTPClient) Write(ctx context.Context, request *checker.Request) (index uint64, err error) {
 	var result struct{ Index uint64 }
-	parameters := "?timeout=" + getServerTimeout(request).String()
+	parameters := "?timeout=" + request.Timeout.String()
 	if op := request.Ops[0]; len(request.Ops) == 1 && request.Condition == nil {
 		_, err = c.exchangeBytes(ctx, http.MethodPut, "/v1/kv/"+url.PathEscape(op.Key)+parameters, request.ID,
 			[]byte(op.Value), &result)

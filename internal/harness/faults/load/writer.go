@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -50,7 +51,7 @@ func (w *Workload) formatMarker(requestNumber uint64) string {
 // changes, so that the final state shows whether and where the request committed.
 func (w *Workload) newMarkedRequest() *checker.Request {
 	number := w.requestCount.Add(1)
-	request := &checker.Request{ID: fmt.Sprint(w.runID, "-", number)}
+	request := &checker.Request{ID: fmt.Sprint(w.runID, "-", number), Timeout: serverTimeout}
 	appendPut(request, w.formatMarker(number), "")
 	return request
 }
@@ -135,6 +136,7 @@ func (w *Workload) replaceRuleSet(random *rand.Rand) {
 	w.writeGate.RLock()
 	defer w.writeGate.RUnlock()
 	request := w.newMarkedRequest()
+	request.Timeout = cmp.Or(w.config.RuleSetTimeout, serverTimeout)
 	request.Ops = append(request.Ops, checker.Op{Kind: checker.DeletePrefix, Key: w.getRulePrefix()})
 	for i := range ruleCount {
 		if random.IntN(5) > 0 {
@@ -187,8 +189,7 @@ func (w *Workload) sendUntilSettled(
 }
 
 func (w *Workload) sendAttempt(endpoint Endpoint, request *checker.Request) (attempt checker.Attempt) {
-	clientTimeout := getServerTimeout(request) + responseMargin
-	attempt.Call = w.timeCall(endpoint, clientTimeout, func(ctx context.Context) (err error) {
+	attempt.Call = w.timeCall(endpoint, request.Timeout+responseMargin, func(ctx context.Context) (err error) {
 		attempt.Index, err = endpoint.Write(ctx, request)
 		return err
 	})
