@@ -60,11 +60,12 @@ func (b *backlog) hasOverdueCalls(startedBefore time.Time) bool {
 	return size > maxOverdueSize
 }
 
-func (b *backlog) finishCall(call trackedCall, hasCommitted bool) {
+// finishCall ends call, and returns the duration of the fastest write to its leader, or 0.
+func (b *backlog) finishCall(call trackedCall, hasCommitted bool) (minCommitDuration time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.leader != call.leader {
-		return
+		return 0
 	}
 	for len(b.calls) > 0 && !b.calls[0].startTime.After(call.startTime) {
 		b.calls = b.calls[1:]
@@ -73,4 +74,5 @@ func (b *backlog) finishCall(call trackedCall, hasCommitted bool) {
 		(b.minCommitDuration == 0 || duration < b.minCommitDuration) {
 		b.minCommitDuration = duration
 	}
+	return b.minCommitDuration
 }

@@ -51,12 +51,14 @@ type Router struct {
 	finder     pathFinder
 	throttle   throttle
 	backlog    backlog
+	windows    windowSet
 }
 
 // NewRouter returns a Router. On a voter, it also answers the calls that other nodes
 // forward to config.Endpoint.
 func NewRouter(config Config) *Router {
 	r := &Router{local: config.Local, endpoint: config.Endpoint}
+	r.windows.bySender = map[throttleKey]window{}
 	r.finder = pathFinder{
 		getRoute: config.GetRoute, listVoters: config.ListVoters, probePath: r.probePath,
 		watched: map[path]watchedPath{},
@@ -105,11 +107,16 @@ func (r *Router) sendWrite(ctx context.Context, through path, request *txn.Reque
 	if err := r.throttle.checkRequest(sender, call.size); err != nil {
 		return txn.Result{}, err
 	}
-	if deadline, _ := ctx.Deadline(); r.backlog.startCall(call, deadline) {
+	if !r.windows.startWrite(sender, call.startTime) {
+		return txn.Result{}, errCongested
+	}
+	deadline, _ := ctx.Deadline()
+	if r.backlog.startCall(call, deadline) {
 		r.throttle.chargeRequest(sender, call.size, errCongested)
 	}
 	result, err := r.getLeader(through).Write(ctx, request)
-	r.backlog.finishCall(call, err == nil)
+	minCommitDuration := r.backlog.finishCall(call, err == nil)
+	r.windows.finishWrite(sender, call.startTime.Add(minCommitDuration), deadline, err == nil)
 	if isThrottlingNeeded(err, call.size) {
 		r.throttle.chargeRequest(sender, call.size, err)
 	}

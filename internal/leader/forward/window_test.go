@@ -1,0 +1,123 @@
+package forward
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// smallWriteRate is the share of one node in eight of the rated load, in writes a second.
+const smallWriteRate = 375
+
+// startQueueingLeader returns a Router whose leader serves writes in order, also after their timeout.
+// getServiceTime takes the time since the start, and each response takes pathDelay on top.
+func startQueueingLeader(
+	t *testing.T, pathDelay time.Duration, getServiceTime func(elapsed time.Duration) time.Duration,
+) *Router {
+	var mutex sync.Mutex
+	var busyUntil time.Duration
+	start := time.Now()
+	return startRouter(t, func(context.Context, *txn.Request) (txn.Result, error) {
+		mutex.Lock()
+		busyUntil = max(busyUntil, time.Since(start))
+		busyUntil += getServiceTime(busyUntil)
+		responseTime := start.Add(busyUntil + pathDelay)
+		mutex.Unlock()
+		time.Sleep(time.Until(responseTime))
+		return txn.Result{}, nil
+	})
+}
+
+// offerSmallWrites sends smallWriteRate writes a second, each with a timeout of 1 s, and counts the
+// commits by the second in which the write began.
+func offerSmallWrites(ctx context.Context, router *Router, secondCount int) []int {
+	commitCounts := make([]int, secondCount)
+	var mutex sync.Mutex
+	var writers sync.WaitGroup
+	for i := range secondCount * smallWriteRate {
+		time.Sleep(time.Second / smallWriteRate)
+		writers.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			if _, err := router.Write(ctx, buildRequest("feed", 60)); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				commitCounts[i/smallWriteRate]++
+			}
+		})
+	}
+	writers.Wait()
+	return commitCounts
+}
+
+func sumCounts(counts []int) (sum int) {
+	for _, count := range counts {
+		sum += count
+	}
+	return sum
+}
+
+func TestSlowLeaderKeepsCommittingSmallWritesAndRecovers(t *testing.T) {
+	const slowRate, slowSecondCount = smallWriteRate / 3, 12
+	virtualtime.RunTest(t, func(t *testing.T) {
+		router := startQueueingLeader(t, 0, func(elapsed time.Duration) time.Duration {
+			if elapsed < slowSecondCount*time.Second {
+				return time.Second / slowRate
+			}
+			return time.Second / 500
+		})
+		counts := offerSmallWrites(t.Context(), router, slowSecondCount+2)
+		if sumCounts(counts[1:slowSecondCount]) < slowRate*slowSecondCount/3 {
+			t.Errorf("commits by second = %v, expected a third of the leader's rate of %d", counts, slowRate)
+		}
+		if counts[slowSecondCount+1] != smallWriteRate {
+			t.Errorf("commits by second = %v, expected %d a second after the leader recovered", counts, smallWriteRate)
+		}
+	})
+}
+
+func TestDistantNodeReturnsToFullRateAfterStall(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		router := startQueueingLeader(t, 400*time.Millisecond, func(elapsed time.Duration) time.Duration {
+			if elapsed.Truncate(time.Second) == time.Second {
+				return 1500 * time.Millisecond
+			}
+			return time.Second / 5000
+		})
+		if counts := offerSmallWrites(t.Context(), router, 6); counts[5] != smallWriteRate {
+			t.Errorf("commits by second = %v, expected %d in the last", counts, smallWriteRate)
+		}
+	})
+}
+
+func TestTimeoutsOfOneTokenDoNotLimitAnother(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		router := startRouter(t, func(_ context.Context, request *txn.Request) (txn.Result, error) {
+			if request.Token == "feed" {
+				time.Sleep(2 * time.Second)
+			}
+			time.Sleep(100 * time.Millisecond)
+			return txn.Result{}, nil
+		})
+		var writers sync.WaitGroup
+		writers.Go(func() { offerSmallWrites(t.Context(), router, 4) })
+		time.Sleep(3 * time.Second)
+		for range 4 * minWindowSize {
+			writers.Go(func() {
+				if _, err := router.Write(t.Context(), buildRequest("other", 60)); err != nil {
+					t.Errorf("code = %q, expected a commit", errcode.Of(err))
+				}
+			})
+		}
+		writers.Wait()
+		if count := len(router.windows.bySender); count != 0 {
+			t.Errorf("%d windows remain, expected none without a write in flight", count)
+		}
+		time.Sleep(3 * time.Second) // The leader's handlers end.
+	})
+}
