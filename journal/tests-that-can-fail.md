@@ -110,7 +110,7 @@ Wrong guesses:
 - A dial into a network namespace takes a thread. A failover under the feed made thousands of dials, and loopback dials timed
   out. Each client now makes eight at a time and keeps its connections.
 - Rule sets had the same timeout of 1 s as small writes. At the `overload` scenario's 4 Mbit/s one takes about that long to
-  stage, and 0 of 54 committed. They now have 3 s.
+  stage, and 0 of 54 committed. They now have 3 s in that scenario, and [at first had it in all](promise-check.md#changes-to-tests).
 - One process ran several scenarios, each with its emulated network and its checker. CI now gives each its own.
 
 The scenarios need the cores that they ask for. With other work holding the host's load average at 200 to 300 on 32 cores, 7 of
