@@ -82,7 +82,7 @@ func describeCPUTime() func(size float64) string {
 func serveChunks(endpoint *transport.Endpoint) {
 	chunk, describeCost := make([]byte, chunkSize), describeCPUTime()
 	var servedSize atomic.Int64
-	endpoint.HandleCalls(transport.ChannelCatchup, func(ctx context.Context, _ transport.Identity, _ []byte) ([]byte, error) {
+	endpoint.HandleCalls(transport.ChannelCatchup, func(_ context.Context, _ transport.Identity, _ []byte) ([]byte, error) {
 		servedSize.Add(chunkSize)
 		return chunk, nil
 	})
@@ -136,7 +136,7 @@ func measureDownload(endpoint *transport.Endpoint) {
 	for index, name := range strings.Split(*remote, ",") {
 		source := must(net.ResolveUDPAddr("udp4", name)).AddrPort()
 		if index == 0 {
-			go endpoint.Call(context.Background(), source, transport.ChannelGossip, nil)
+			go func() { _, _ = endpoint.Call(context.Background(), source, transport.ChannelGossip, nil) }()
 		}
 		for range *flowCount {
 			go downloadChunks(endpoint, source, &receivedSize)
