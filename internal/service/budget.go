@@ -92,7 +92,12 @@ func (t *budgetTier) waitForCapacity(ctx context.Context, size int64) bool {
 	if t.waiterCount.Add(1) > maxWaitersPerTier {
 		return false
 	}
-	ctx, cancel := context.WithTimeout(ctx, reservationTimeout)
+	timeout := reservationTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		// The client has said how long it waits. The other half is for its request.
+		timeout = max(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return t.available.Acquire(ctx, size) == nil
 }
