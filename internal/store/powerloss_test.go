@@ -104,6 +104,10 @@ func TestLogBeforeCheckpointSurvivesPowerLoss(t *testing.T) {
 	addCertifiedCheckpoint(t, s, m, 10)
 	image := disk.TakeSnapshot().WriteImage(t, powerloss.KeepSynced)
 	recovered := openStore(t, Options{Directory: filepath.Join(image, "store"), Voter: true})
+	// AcquireAt would wait without end for an index that the store has lost.
+	if index := recovered.Head().Index; index < 2 {
+		t.Fatalf("recovered index %d, expected at least 2", index)
+	}
 	view, err := recovered.AcquireAt(t.Context(), 2, kv.Range{})
 	requireNoError(t, err)
 	checkView(t, view, m, kv.Range{})
