@@ -120,3 +120,13 @@ All seven passed when they were run again at a load average of 60 to 150, two or
 CI was first to run the scenarios on any machine, at lower rates below 8 cores. That does not work. At those rates `backlog` still
 used 6 cores, and `overload` and `mass-rejoin` 3, and the first two failed when pinned to two shared cores. A smaller machine now
 skips the step and says so.
+
+## After the data path was rebuilt
+
+The mutation run noticed three regressions in the tests themselves.
+
+| Finding | Cause | Change |
+|---|---|---|
+| Removing the replica's periodic log sync went unnoticed | The record of the last confirmed state now syncs the log too, every 10 s, so the first sync only keeps writeback steady | The mutation disables `Store.Sync`, which both use |
+| A read without a quorum went unnoticed in 400 seeds | It shows in 3 of seeds 0 to 1,499, the first being 688 | The search runs on every core, for up to 5,000 seeds. The simulator is weak here: few of its reads reach a deposed leader |
+| Two removed syncs hung a power-loss test | It waited for an index that the store had lost | It checks the index first |

@@ -55,7 +55,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			mutation{"node", `!token\.Admin`, "false"}, "node", "MemberChanges", "expected forbidden",
 		},
 		"a replica never syncs its log": {
-			returnEarly("node", "syncLog", "nil"), "test/recovery", "StaleStateAfterPowerLoss",
+			returnEarly("store", "Sync", "s.Head(), nil"), "test/recovery", "StaleStateAfterPowerLoss",
 			"the replica syncs value",
 		},
 	} {

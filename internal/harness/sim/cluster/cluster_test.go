@@ -3,20 +3,30 @@ package cluster
 import (
 	"flag"
 	"io"
+	"runtime"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 var searchedCheck = flag.String("search", "", "run seeds until this check fails, as test/mutation does")
 
 // searchViolation fails the test at the first violation of check. A seeded bug may also violate others.
 func searchViolation(t *testing.T, check string) {
-	const maxSeedCount = 400
-	for seed := range uint64(maxSeedCount) {
-		if violation := Run(Config{Seed: seed}).Violation; violation != nil && violation.Check == check {
-			t.Fatal(violation)
-		}
+	// The rarest seeded bug shows in about one seed of 500.
+	const maxSeedCount = 5000
+	var searches errgroup.Group
+	searches.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := uint64(0); seed < maxSeedCount && !t.Failed(); seed++ {
+		searches.Go(func() error {
+			if violation := Run(Config{Seed: seed}).Violation; violation != nil && violation.Check == check {
+				t.Error(violation)
+			}
+			return nil
+		})
 	}
+	_ = searches.Wait() // A search reports through t.
 }
 
 func TestFixedSeedsPass(t *testing.T) {
