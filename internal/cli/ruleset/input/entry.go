@@ -72,6 +72,7 @@ const (
 	ordinaryKey keyKind = iota
 	listEntry
 	hostName
+	networkEntry
 	exactKey
 )
 
@@ -167,7 +168,7 @@ func (p *parser) convertKey(fullKey string, kind keyKind) (keys []string, err er
 	switch name := fullKey[len(p.Prefix):]; kind {
 	case ordinaryKey:
 		return p.Notation.NormalizeKey(fullKey)
-	case listEntry:
+	case listEntry, networkEntry:
 		keys, err = p.Notation.NormalizeEntry(name)
 	case hostName:
 		keys, err = p.Notation.NormalizeHost(name)

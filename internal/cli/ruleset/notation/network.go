@@ -33,6 +33,11 @@ func IsNetwork(text string) bool {
 	return names != nil
 }
 
+// ParseNetworks returns the canonical networks that text denotes, or nil if it is in no notation for networks.
+func ParseNetworks(text string) ([]string, error) {
+	return Rules{}.convertNetwork(cleanName(text), true)
+}
+
 // convertNetwork returns the canonical networks that text denotes. It returns
 // neither names nor an error if text is not in a notation for networks.
 func (r Rules) convertNetwork(text string, isListEntry bool) (names []string, err error) {
