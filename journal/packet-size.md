@@ -22,6 +22,20 @@ ordinary ping reported packets from before the path shrank. Now only the answer 
 
 A path with an MTU between the sizes, such as a tunnel's 1,420, takes two packets for each full datagram, and so about twice the loss.
 
+### A count is not enough
+
+A count of large packets was wrong when a path shrank to a size between the two. Shards have many sizes, so those that still fitted kept
+confirming the ones that did not, and a site stayed 35 s stale. The test had sent one size only.
+
+| Option | Decision |
+|---|---|
+| Probe every link that is in use, and ignore the feedback | Rejected by arithmetic: two more packets a second for each of about 50 peers. |
+| Count only packets of the full size | Rejected: shards seldom have it, so this is the first option. |
+| **The feedback is the largest size received, and confirms no larger one** | Kept. With traffic in both directions at 5% loss, 3,000 datagrams of mixed sizes need under 70 other packets, pings included. |
+
+The timeout fell from 1 s to 0.5 s and the unanswered probes from three to two, so that the fallback takes under 2 s at a round trip of 300 ms.
+`TestMixedSizesFallBackFromEveryMTU` has 30 cases, of which the count failed 23.
+
 ## Roofline
 
 Goodput on 200 Mbit/s at 5% loss is at most 22.4 MB/s. Real hosts, `experiments/bulk`, one run of 6 s for each cell, 5% loss. Their processors differ, so only

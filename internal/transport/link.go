@@ -187,7 +187,7 @@ func (l *link) sealFrameLocked(s *session, batch *udp.Batch, frame []byte) {
 
 func (l *link) sealPacketLocked(s *session, batch *udp.Batch, frame []byte) {
 	route := udp.Route{To: l.address, AllowOffload: reliable.IsBulkShard(frame) || l.path.Loss() < maxOffloadLoss}
-	batch.Commit(route, s.Seal(batch.NextBuffer(), frame, l.mtu.receivedCount))
+	batch.Commit(route, s.Seal(batch.NextBuffer(), frame, l.mtu.takeFeedback()))
 	l.probe.sentCount++
 	l.endpoint.uplink.RecordFrame(frame)
 }

@@ -15,27 +15,31 @@ const (
 	// transfers, which fit in base packets until large ones are known to work.
 	minDiscoveryFrameSize = 1100
 
-	// confirmationTimeout is how long large packets may stay unconfirmed before the first probe.
-	confirmationTimeout = time.Second
+	// confirmationTimeout is how long a large packet may stay unconfirmed before the first probe.
+	confirmationTimeout = 500 * time.Millisecond
 	// probeTimeoutMargin is added to the round trip to wait for the answer to a probe.
 	probeTimeoutMargin = 100 * time.Millisecond
 	// maxProbeCount unanswered probes end the use of large packets. Later probes back off
 	// exponentially, by up to maxProbeBackoffShift doublings.
-	maxProbeCount        = 3
+	maxProbeCount        = 2
 	maxProbeBackoffShift = 6
+
+	// sizeFeedbackVersion is the first protocol version whose feedback byte is a size.
+	sizeFeedbackVersion = 3
 )
 
 // mtuDiscovery learns whether the path to one peer carries large packets, without ICMP, in the
 // manner of RFC 8899. A probe is a ping padded to the largest size, and only accompanies other
 // traffic. Its answer enables large packets. After that, traffic in the other direction confirms
-// the MTU at no cost, because every packet reports how many large ones its sender has received.
+// the MTU at no cost, because every packet reports the largest one that its sender has received
+// since its previous packet. A report confirms no size above its own.
 type mtuDiscovery struct {
 	// isLarge is set while large packets may be sent. The zero value splits large frames.
 	isLarge bool
-	// receivedCount counts the peer's large packets, and reportedCount is the peer's count of
-	// this side's. Both wrap.
-	receivedCount, reportedCount byte
-	// isInUse is set by a frame that needs or would gain from a large packet, and cleared by startProbe.
+	// receivedExcess is the next report, in bytes above udp.BasePacketSize. unconfirmedExcess is
+	// the same measure of the largest packet sent since the last confirmation.
+	receivedExcess, unconfirmedExcess byte
+	// isInUse is set by a frame that would gain from a large packet, and cleared by startProbe.
 	isInUse bool
 	// probeCount counts the probes since the last confirmation.
 	probeCount int
@@ -44,21 +48,28 @@ type mtuDiscovery struct {
 }
 
 func (m *mtuDiscovery) recordFrame(size int) {
-	m.isInUse = m.isInUse || size > maxBaseFrameSize || !m.isLarge && size >= minDiscoveryFrameSize
+	if !m.isLarge {
+		m.isInUse = m.isInUse || size >= minDiscoveryFrameSize
+	} else if size > maxBaseFrameSize {
+		m.unconfirmedExcess = max(m.unconfirmedExcess, byte(size-maxBaseFrameSize))
+	}
 }
 
-// recordPacket takes an authenticated packet. isNewest is false if it was reordered.
-func (m *mtuDiscovery) recordPacket(packet udp.Packet, isNewest bool) {
+// recordPacket takes an authenticated packet of a peer that supports peerVersion.
+func (m *mtuDiscovery) recordPacket(packet udp.Packet, peerVersion byte) {
 	if isLargePacket(packet) {
-		m.receivedCount++
+		m.receivedExcess = max(m.receivedExcess, byte(len(packet.Data)-udp.BasePacketSize))
 	}
-	if count := secure.GetFeedback(packet.Data); isNewest && count != m.reportedCount {
-		m.reportedCount = count
-		// After a fallback, the report may be about packets from before the MTU shrank.
-		if m.isLarge {
-			m.confirmLargePackets()
-		}
+	if peerVersion >= sizeFeedbackVersion && m.unconfirmedExcess > 0 &&
+		secure.GetFeedback(packet.Data) >= m.unconfirmedExcess {
+		m.confirmLargePackets()
 	}
+}
+
+// takeFeedback returns the report for the next outgoing packet.
+func (m *mtuDiscovery) takeFeedback() (excess byte) {
+	excess, m.receivedExcess = m.receivedExcess, 0
+	return excess
 }
 
 // isLargePacket excludes IP fragments. They cost as much as a split frame, and firewalls often drop them.
@@ -66,11 +77,13 @@ func isLargePacket(packet udp.Packet) bool {
 	return len(packet.Data) > udp.BasePacketSize && !packet.IsFragmented
 }
 
-func (m *mtuDiscovery) confirmLargePackets() { m.isLarge, m.probeCount, m.probeAt = true, 0, 0 }
+func (m *mtuDiscovery) confirmLargePackets() {
+	*m = mtuDiscovery{isLarge: true, receivedExcess: m.receivedExcess}
+}
 
 // startProbe reports whether a probe must follow the frames recorded since the last call.
 func (m *mtuDiscovery) startProbe(roundTrip, now time.Duration) bool {
-	if !m.isInUse {
+	if !m.isInUse && m.unconfirmedExcess == 0 {
 		return false
 	}
 	m.isInUse = false
@@ -80,7 +93,9 @@ func (m *mtuDiscovery) startProbe(roundTrip, now time.Duration) bool {
 	if now < m.probeAt {
 		return false
 	}
-	m.isLarge = m.isLarge && m.probeCount < maxProbeCount
+	if m.probeCount >= maxProbeCount {
+		m.isLarge, m.unconfirmedExcess = false, 0
+	}
 	m.probeAt = now + (roundTrip+probeTimeoutMargin)<<min(max(m.probeCount-maxProbeCount, 0), maxProbeBackoffShift)
 	m.probeCount++
 	return true

@@ -70,6 +70,72 @@ func TestDatagramsFollowPathMTU(t *testing.T) {
 	})
 }
 
+// Packets that still fit must not confirm the larger ones that the path drops.
+func TestMixedSizesFallBackFromEveryMTU(t *testing.T) {
+	const (
+		interval        = 10 * time.Millisecond
+		maxLossDuration = 2 * time.Second
+	)
+	for _, delay := range []time.Duration{time.Millisecond, 150 * time.Millisecond} {
+		for _, replyInterval := range []int{1, 45, 1000} {
+			for _, maxSize := range []int64{udp.BasePacketSize, 1252, 1372, 1440, udp.MaxPacketSize - 1} {
+				t.Run(fmt.Sprint(delay, "/", replyInterval, "/", maxSize), func(t *testing.T) {
+					runPair(t, transporttest.Conditions{}, func(t *testing.T, p *pair) {
+						filter := &mtuFilter{}
+						filter.maxSize.Store(udp.MaxPacketSize)
+						p.SetConditions(transporttest.Conditions{Delay: delay, Drop: filter.dropPacket})
+						var receivedCount atomic.Int64
+						p.server.HandleDatagrams(transport.ChannelGossip, func(_ transport.Identity, payload []byte) {
+							receivedCount.Add(int64(payload[0]))
+						})
+						sendMixedSizes := func(duration time.Duration, weight byte) {
+							for index := range int(duration / interval) {
+								payload := make([]byte, transport.MaxDatagramPayload-index%10*25)
+								payload[0] = weight
+								p.client.SendDatagrams(p.server.LocalAddress(), transport.ChannelGossip, payload)
+								if index%replyInterval == 0 {
+									p.server.SendDatagrams(p.client.LocalAddress(), transport.ChannelGossip, nil)
+								}
+								time.Sleep(interval)
+							}
+						}
+						sendMixedSizes(3*time.Second, 0)
+						if count := filter.largeCount.Load(); count < 100 {
+							t.Fatalf("%d large packets before the MTU fell, expected at least 100", count)
+						}
+						filter.maxSize.Store(maxSize)
+						sendMixedSizes(maxLossDuration, 0)
+						sendMixedSizes(200*interval, 1)
+						time.Sleep(2 * delay)
+						if count := receivedCount.Load(); count != 200 {
+							t.Errorf("%d datagrams arrived after the fallback, expected 200", count)
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestReverseTrafficReplacesProbes(t *testing.T) {
+	const datagramCount = 3000
+	runPair(t, transporttest.Conditions{Loss: 0.05}, func(t *testing.T, p *pair) {
+		streamDatagrams(t, p.client, p.server, time.Second)
+		p.server.HandleDatagrams(transport.ChannelGossip, nil)
+		sentBefore := p.client.Stats().PacketsSent
+		for index := range datagramCount {
+			p.client.SendDatagrams(p.server.LocalAddress(), transport.ChannelGossip,
+				make([]byte, transport.MaxDatagramPayload-index*37%100))
+			p.server.SendDatagrams(p.client.LocalAddress(), transport.ChannelGossip, nil)
+			time.Sleep(20 * time.Millisecond)
+		}
+		// Pings and pongs take about 24 packets. A probe for every timeout would add 100.
+		if extraCount := p.client.Stats().PacketsSent - sentBefore - datagramCount; extraCount > 70 {
+			t.Errorf("%d packets beside the datagrams, expected at most 70", extraCount)
+		}
+	})
+}
+
 func TestRandomLossKeepsLargePackets(t *testing.T) {
 	runPair(t, transporttest.Conditions{Loss: 0.05}, func(t *testing.T, p *pair) {
 		streamDatagrams(t, p.client, p.server, time.Second)

@@ -124,6 +124,8 @@ func enableBatching(portable *portableSocket) Socket {
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_GRO, 1)
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_RECVFRAGSIZE, 1)
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IPV6, unix.IPV6_RECVFRAGSIZE, 1)
+		// Without the DF flag, an IPv4 router fragments a packet that exceeds its MTU instead of dropping it.
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT)
 		s.canOffload.Store(unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT, 0) == nil)
 	})
 	return s
