@@ -156,7 +156,7 @@ func (s *Service) readHistoryWindow(
 		var events []watch.Event
 		events, progressIndex, err = watcher.Next(ctx)
 		for i := max(0, len(events)-limit); i < len(events); i++ {
-			entry, err := summarizeEvent(ctx, &events[i], window.Range, keyLimit)
+			entry, err := summarizeEvent(ctx, &events[i], keyLimit)
 			if err != nil {
 				return nil, err
 			}
@@ -168,9 +168,7 @@ func (s *Service) readHistoryWindow(
 	return entries, err
 }
 
-func summarizeEvent(
-	ctx context.Context, event *watch.Event, keys kv.Range, keyLimit int,
-) (apitypes.HistoryEntry, error) {
+func summarizeEvent(ctx context.Context, event *watch.Event, keyLimit int) (apitypes.HistoryEntry, error) {
 	entry := apitypes.HistoryEntry{Commit: DescribeCommit(event)}
 	err := event.VisitOps(ctx, func(op *kv.Op) bool {
 		switch op.Kind {
@@ -180,7 +178,7 @@ func summarizeEvent(
 			entry.DeleteCount++
 		case kv.DeleteRange:
 			entry.DeleteRangeCount++
-			if deleted := op.Range().Intersect(keys); entry.DeleteRangeCount <= keyLimit {
+			if deleted := op.Range(); entry.DeleteRangeCount <= keyLimit {
 				entry.DeletedRanges = append(entry.DeletedRanges, apitypes.DeletedRange{
 					Start: string(deleted.Start), End: string(deleted.End),
 					IsPrefix: bytes.Equal(deleted.End, kv.PrefixRange(deleted.Start).End),

@@ -2,6 +2,7 @@ package http
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -22,7 +23,7 @@ import (
 type watchLine struct {
 	Index    uint64
 	Progress bool
-	Ops      []struct{ Key string }
+	Ops      []struct{ Key, End string }
 }
 
 // openWatch returns a function that reads the next line of a watch.
@@ -105,5 +106,19 @@ func TestStalledWatchersNeitherDelayOthersNorHoldTheTransaction(t *testing.T) {
 	f.WaitUntil("every watcher stalls", func() bool { return count.Load() == stalledCount })
 	if growth, limit := testutil.MeasureHeapSize()-heapSize, stalledCount<<20; growth > limit {
 		t.Errorf("the heap grew by %d bytes, expected at most %d", growth, limit)
+	}
+}
+
+func TestDeletedRangeNamesNoKeyOutsideThePrefix(t *testing.T) {
+	f := newFixture(t)
+	index := f.CommitOps(blocktest.Put("tenants/beta/route", "")) + 1
+	f.CommitOps(kv.Op{Kind: kv.DeleteRange, Key: []byte("tenants/acme/secret"), End: []byte("tenants/zenith/secret")})
+	line := f.openWatch(fmt.Sprintf("prefix=tenants/beta/&from_index=%d", index))()
+	if actual, expected := fmt.Sprint(line.Ops), "[{tenants/beta/ }]"; actual != expected {
+		t.Errorf("operations = %s, expected %s", actual, expected)
+	}
+	history := f.expectResponse(admin, "GET /v1/history?prefix=tenants/beta/", 200, `"is_prefix":true`).Body
+	if bytes.Contains(history.Bytes(), []byte("secret")) {
+		t.Errorf("history %s names a key outside its prefix", history)
 	}
 }

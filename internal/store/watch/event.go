@@ -37,13 +37,19 @@ type Change struct {
 	Deleted  bool
 }
 
-// VisitOps visits the operations on kv.User that overlap the watched range. A
-// DeleteRange keeps its own bounds. The bytes stay valid and must not be modified.
+// VisitOps visits the operations on kv.User that overlap the watched range. A DeleteRange
+// is clipped to that range, because its own bounds may be keys that the watcher has no right
+// to read. The bytes stay valid and must not be modified.
 func (e *Event) VisitOps(ctx context.Context, visit func(*kv.Op) bool) (err error) {
 	canContinue := true
 	visitAll := func(ops []kv.Op) bool {
 		for i := 0; i < len(ops) && canContinue; i++ {
-			canContinue = visit(&ops[i])
+			op := &ops[i]
+			if op.Kind == kv.DeleteRange {
+				clipped := e.keys.Intersect(op.Range())
+				op = &kv.Op{Kind: kv.DeleteRange, Key: clipped.Start, End: clipped.End}
+			}
+			canContinue = visit(op)
 		}
 		return canContinue
 	}
@@ -94,7 +100,7 @@ func (e *Event) VisitChanges(ctx context.Context, visit func(*Change) bool) erro
 			if op.Kind != kv.DeleteRange {
 				return visitKey(op.Key)
 			}
-			for item := range states.before.Scan(kv.User, e.keys.Intersect(op.Range())) {
+			for item := range states.before.Scan(kv.User, op.Range()) {
 				if !visitKey(item.Key) {
 					return false
 				}
@@ -127,7 +133,7 @@ func (e *Event) listSortedTargets(ctx context.Context) (keys [][]byte, ranges []
 	err = e.VisitOps(ctx, func(op *kv.Op) bool {
 		// The clones let the values of a fragment be collected.
 		if op.Kind == kv.DeleteRange {
-			ranges = append(ranges, cloneRange(e.keys.Intersect(op.Range())))
+			ranges = append(ranges, cloneRange(op.Range()))
 		} else {
 			keys = append(keys, bytes.Clone(op.Key))
 		}
