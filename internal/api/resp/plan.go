@@ -78,7 +78,7 @@ func newWritePlan(commands []writeCommand) *writePlan {
 
 func (p *writePlan) needsRead() bool {
 	return !p.isAssumed && slices.ContainsFunc(p.commands, func(command writeCommand) bool {
-		return command.effect != effectPut && command.effect != effectDelete
+		return command.effect != effectPut && (command.effect != effectDelete || len(command.prefix) == 0)
 	})
 }
 
@@ -125,6 +125,11 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 	isCounted, exists, ttl := true, command.effect != effectDelete, command.ttl
 	switch command.effect {
 	case effectPut, effectDelete:
+		if command.effect == effectDelete && len(command.prefix) == 0 {
+			if err := p.refuseCollection(key); err != nil {
+				return err
+			}
+		}
 		isCounted = key.isKnown && key.exists != exists
 		if !key.isKnown && command.reply == replyCount {
 			p.deferredCounts = append(p.deferredCounts, deferredCount{commandIndex, key.key})
@@ -162,7 +167,7 @@ func (p *writePlan) decideExpiry(command *writeCommand, key *plannedKey) (isAppl
 		return false, err
 	}
 	if !key.exists && command.effect == effectExpire {
-		return false, p.refuseCollection(key.key)
+		return false, p.refuseCollection(key)
 	}
 	isPermanent := key.ttl == 0
 	isRefused := rules.ifPermanent && !isPermanent || rules.ifExpiring && isPermanent ||
@@ -171,21 +176,25 @@ func (p *writePlan) decideExpiry(command *writeCommand, key *plannedKey) (isAppl
 	return key.exists && !isRefused, nil
 }
 
-// refuseCollection fails if name is a set or hash. With the reply 0, the client would not notice
-// that the members do not expire.
-func (p *writePlan) refuseCollection(name []byte) error {
-	prefix := appendCollectionPrefix(nil, name)
-	hasMembers := p.prefixes[string(prefix)]
-	err := p.read.Scan(kv.PrefixRange(prefix), func(kv.Item) bool {
+// refuseCollection fails if key does not exist and names a set or hash. With the reply 0, the
+// client would not notice that the members stay.
+func (p *writePlan) refuseCollection(key *plannedKey) error {
+	if _, isStored, err := p.read.GetItem(key.key); err != nil || isStored || key.exists {
+		return err
+	}
+	prefix := appendCollectionPrefix(nil, key.key)
+	members, hasMembers := kv.PrefixRange(prefix), p.prefixes[string(prefix)]
+	err := p.read.Scan(members, func(kv.Item) bool {
 		hasMembers = true
 		return false
 	})
-	if !hasMembers {
-		return err
+	if hasMembers {
+		return errcode.New(errcode.InvalidRequest, "%.200q is a set or hash, which cannot be deleted or expire as a "+
+			"whole; use SREM or HDEL, or EXPIRE on the key %.200q of each member", key.key, string(prefix)+"MEMBER")
 	}
-	return errcode.New(errcode.InvalidRequest,
-		"%.200q is a set or hash, which cannot expire as a whole; use EXPIRE or SETEX on the key %.200q of each member",
-		name, string(prefix)+"MEMBER")
+	// The local state may lack members that the leader has. Every stored key has a ModIndex above 0.
+	p.conditions = append(p.conditions, txn.Condition{Keys: members, Target: txn.ModIndex, Comparison: txn.Equal})
+	return err
 }
 
 // requireState reads key if necessary, and adds the condition that the property needed is unchanged.

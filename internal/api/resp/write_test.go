@@ -38,6 +38,12 @@ func TestBlocklistCommands(t *testing.T) {
 		EXPIRE s/c 400 XX => :0
 		EXPIRE s 10 => -ERR invalid_request: "s" is a set or hash...
 		EXPIRE absent 10 => :0
+		DEL s => -ERR invalid_request: "s" is a set or hash...
+		MULTI => +OK
+		UNLINK s => +QUEUED
+		SADD s new => +QUEUED
+		EXEC => -ERR invalid_request: "s" is a set or hash...
+		SISMEMBER s new => :0
 		PERSIST s/a => :1
 		PERSIST s/a => :0
 		SETEX k 0 v => -ERR invalid expire time in 'setex' command
