@@ -62,13 +62,16 @@ type freshnessTracker struct {
 func (c *Client) checkResponseFreshness(
 	ctx context.Context, position int, request *call, response *http.Response,
 ) error {
-	if request.kind != kindRead || request.query.Has("consistency") {
-		return nil
+	status, hasStaleness := response.StatusCode, response.Header.Get(apitypes.HeaderStaleness) != ""
+	if request.kind == kindRead && !request.query.Has("consistency") && status <= http.StatusNotFound && hasStaleness {
+		return c.checkFreshness(ctx, endpointState{position, parseIndex(response.Header), parseStaleness(response.Header)})
 	}
-	if response.StatusCode > http.StatusNotFound || response.Header.Get(apitypes.HeaderStaleness) == "" {
-		return nil
+	if len(c.endpoints) > 1 && !request.isProbe && (status == http.StatusUnauthorized || status == http.StatusForbidden) {
+		if state, _ := c.fetchEndpointState(ctx, position); !state.isCurrent() {
+			return c.failOverIfFresher(ctx, state)
+		}
 	}
-	return c.checkFreshness(ctx, endpointState{position, parseIndex(response.Header), parseStaleness(response.Header)})
+	return nil
 }
 
 // checkEndpointFreshness is checkResponseFreshness for a call whose response does
@@ -83,8 +86,7 @@ func (c *Client) checkEndpointFreshness(ctx context.Context, position int) error
 }
 
 // checkFreshness returns nil if state is current, or if no endpoint is fresher, in
-// which case it logs a warning. Otherwise it makes a fresher endpoint the preferred
-// one and returns Unreachable, the code that any other endpoint's refusal overrides.
+// which case it logs a warning.
 func (c *Client) checkFreshness(ctx context.Context, state endpointState) error {
 	endpoint := c.endpoints[state.position]
 	if state.isCurrent() {
@@ -93,7 +95,18 @@ func (c *Client) checkFreshness(ctx context.Context, state endpointState) error 
 		}
 		return nil
 	}
-	best := c.findFreshestEndpoint(ctx)
+	err := c.failOverIfFresher(ctx, state)
+	if err == nil && !c.freshness.hasWarned.Swap(true) {
+		c.logger.Warn("every reachable endpoint is stale or refuses the token, so the answer may be out of date",
+			"endpoint", endpoint, "index", state.index, "staleness", state.formatStaleness())
+	}
+	return err
+}
+
+// failOverIfFresher prefers an endpoint that is fresher than state, if there is one. It then
+// returns Unreachable, the code that any other endpoint's refusal overrides.
+func (c *Client) failOverIfFresher(ctx context.Context, state endpointState) error {
+	endpoint, best := c.endpoints[state.position], c.findFreshestEndpoint(ctx)
 	switch {
 	case ctx.Err() != nil:
 		return errcode.New(Unreachable, "%s: %v", endpoint, context.Cause(ctx))
@@ -103,9 +116,6 @@ func (c *Client) checkFreshness(ctx context.Context, state endpointState) error 
 				"endpoint", endpoint, "staleness", state.formatStaleness(), "next_endpoint", c.endpoints[best.position])
 		}
 		return errcode.New(Unreachable, "%s is stale at index %d", endpoint, state.index)
-	case !c.freshness.hasWarned.Swap(true):
-		c.logger.Warn("every reachable endpoint is stale, so the answer may be out of date",
-			"endpoint", endpoint, "index", state.index, "staleness", state.formatStaleness())
 	}
 	return nil
 }
@@ -168,16 +178,17 @@ func (c *Client) probeEndpoints() endpointState {
 	return best
 }
 
-// fetchEndpointState asks one endpoint for its status. An endpoint that is not
-// ready has no data to offer, so it gets index 0 and an unknown staleness.
+// fetchEndpointState asks one endpoint for its status. An endpoint that is not ready, or does
+// not know the token, has no data to offer, so it gets index 0 and an unknown staleness.
 func (c *Client) fetchEndpointState(ctx context.Context, position int) (state endpointState, hasAnswered bool) {
 	ctx, cancel := context.WithTimeout(ctx, c.probeTimeout)
 	defer cancel()
 	var status Status
 	request := newCall(kindQuery, http.MethodGet, "/v1/status", nil)
+	request.isProbe = true
 	receiveJSON(request, &status)
 	if err := c.sendAttempt(ctx, position, request); err != nil || !status.Ready {
-		return endpointState{position: position}, err == nil
+		return endpointState{position: position}, err == nil || CodeOf(err) == Unauthenticated
 	}
 	return endpointState{position, status.AppliedIndex, status.StalenessMs}, true
 }

@@ -149,3 +149,32 @@ func TestCurrentEndpointsRefusalOverridesAStaleAnswer(t *testing.T) {
 		break
 	}
 }
+
+func TestTokenThatAStaleEndpointLacksFailsOver(t *testing.T) {
+	_, serveNew := startNodeWithValues(t, 0, "old", "new")
+	refuseToken := func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"error":{"code":"unauthenticated","message":"unknown token"}}`, http.StatusUnauthorized)
+	}
+	if _, err := connectClient(t, client.Config{}, refuseToken, serveNew).Put(t.Context(), "b", nil); err != nil {
+		t.Errorf("put failed with %v, expected a failover", err)
+	}
+	_, err := connectClient(t, client.Config{}, refuseToken, refuseToken).Put(t.Context(), "b", nil)
+	if client.CodeOf(err) != client.Unauthenticated {
+		t.Errorf("put without a node that knows the token: error = %v, expected %s", err, client.Unauthenticated)
+	}
+
+	// The watch starts before the token is rotated, so only its status requests are refused.
+	oldNode, serveOld := startNodeWithValues(t, 0, "old")
+	config, _ := newLoggedConfig()
+	progressCount := 0
+	for event, err := range connectClient(t, config, serveInOrder(serveOld, refuseToken), serveNew).
+		Watch(t.Context(), "a", 0) {
+		if progressCount++; err != nil || progressCount > 30 {
+			t.Fatalf("error = %v after %d progress events, expected the new value", err, progressCount)
+		}
+		if !event.Progress {
+			break
+		}
+		oldNode.SetStaleness(time.Minute)
+	}
+}

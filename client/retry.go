@@ -52,6 +52,8 @@ type call struct {
 	accept string
 	// isStream exempts the response body from the attempt timeout.
 	isStream bool
+	// isProbe marks the status request that finds out whether an endpoint is stale.
+	isProbe bool
 	// receive consumes a successful response. If it fails, the attempt has failed.
 	receive func(*http.Response) error
 	// header is that of the last response, and position that of its endpoint.
