@@ -13,13 +13,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/hulvane/epilog/internal/base/cpuidle"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node/roster"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup"
 	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/replication/membership"
@@ -38,6 +38,7 @@ type Node struct {
 	startTime   time.Time
 	credentials *auth.Credentials
 
+	capacity   capacity.Meter
 	store      *store.Store
 	divergence *divergenceGuard
 	endpoint   *transport.Endpoint
@@ -125,7 +126,7 @@ func (n *Node) openReplication() (err error) {
 	roster.ServeInstanceID(n.endpoint, n.self.Name)
 	uplink, logger := cmp.Or(int64(n.config.UplinkBytesPerSecond), n.self.GetDefaultUplink()), n.config.Logger
 	n.catchup, err = catchup.NewRunner(catchup.Config{
-		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, ReadIdleTime: cpuidle.ReadIdleTime,
+		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, ReadIdleTime: capacity.ReadIdleTime,
 		Directory: filepath.Join(n.config.DataDirectory, CatchupDirectoryName), LinkBytesPerSecond: uplink,
 		Logger: logger,
 	})
@@ -136,7 +137,7 @@ func (n *Node) openReplication() (err error) {
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Log: n.store,
 		Deliver: n.catchup.Applier.Deliver, OnDiverge: n.divergence.recordDivergence, UplinkBytesPerSecond: uplink,
 		Logger:       logger,
-		ReadIdleTime: cpuidle.ReadIdleTime,
+		ReadIdleTime: capacity.ReadIdleTime,
 	})
 	n.membership, err = membership.New(membership.Config{
 		Self: n.self, Endpoint: n.endpoint, Directory: n.config.DataDirectory, Logger: logger,

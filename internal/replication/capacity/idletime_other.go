@@ -1,6 +1,6 @@
 //go:build !linux
 
-package cpuidle
+package capacity
 
 import "time"
 

@@ -1,4 +1,4 @@
-package cpuidle
+package capacity
 
 import (
 	"fmt"
