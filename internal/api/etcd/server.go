@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
-	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/service"
 )
 
@@ -41,7 +40,7 @@ const (
 // Config configures a Server.
 type Config struct {
 	Service *service.Service
-	// Mode defaults to Linearizable on a voter and to Cache on a replica.
+	// Mode defaults to Linearizable.
 	Mode Mode
 	// IsLoopback lets clients read the prefixes of anonymous-read without a token.
 	IsLoopback bool
@@ -73,9 +72,6 @@ type Server struct {
 // New returns a Server. The caller must call Shutdown or Close.
 func New(config Config) *Server {
 	nodeStatus := config.Service.GetStatus()
-	if config.Mode == "" && nodeStatus.Role == string(peer.Replica) {
-		config.Mode = Cache
-	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{
 		config: config, memberID: computeMemberID(nodeStatus.Name), errorCounts: map[string]uint64{},

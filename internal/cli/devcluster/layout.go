@@ -147,6 +147,8 @@ func (o *Options) describeNodes(l layout) []*Node {
 		}
 		if node.Role == peer.Voter {
 			node.Command = append(node.Command, "--max-log-mbit", "192", "--max-keys-per-second", "300000")
+		} else {
+			node.Command = append(node.Command, "--etcd-mode", "cache")
 		}
 		if o.LogRetention != 0 {
 			node.Command = append(node.Command, "--log-retention", o.LogRetention.String())

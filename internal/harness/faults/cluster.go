@@ -167,7 +167,9 @@ func (r *run) installNodes(nodes ...*node) (endpoints []load.Endpoint) {
 		}
 		n.http = load.NewHTTPClient("http://"+n.HTTP, r.token, dial, nil)
 		isEtcdCache := !n.isVoter && n.hostIndex%2 == 1
-		if !isEtcdCache {
+		if isEtcdCache {
+			n.Command = append(n.Command, "--etcd-mode", "cache")
+		} else {
 			n.Command = append(n.Command, "--etcd-mode", "linearizable")
 		}
 		etcd, err := load.NewEtcdClient(n.Etcd, r.token, dial, nil, isEtcdCache)

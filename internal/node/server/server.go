@@ -11,6 +11,7 @@ import (
 	"time"
 
 	etcdapi "github.com/hulvane/epilog/internal/api/etcd"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node"
 	"github.com/hulvane/epilog/internal/node/metrics"
 	"github.com/hulvane/epilog/internal/service"
@@ -33,7 +34,7 @@ type Config struct {
 	// socket for it. Each is off if empty.
 	RESP, RESPSocket string
 	// Etcd is the host:port of the etcd v3 protocol, which is off if it is empty.
-	// EtcdMode defaults according to the node's role.
+	// A replica with Etcd needs EtcdMode.
 	Etcd     string
 	EtcdMode etcdapi.Mode
 	// Metrics is the host:port of a listener for /metrics alone, which is off if it
@@ -82,6 +83,9 @@ func (c *Config) listProtocols() []protocol {
 // Run serves until ctx ends or a part fails. It then lets the open requests
 // finish before it stops the node, so that a graceful stop fails none of them.
 func Run(ctx context.Context, config Config) error {
+	if config.Node.Role == peer.Replica && config.Etcd != "" && config.EtcdMode == "" {
+		return errEtcdModeRequired
+	}
 	limitGarbage(ctx)
 	logger := cmp.Or(config.Node.Logger, slog.Default())
 	// Listening comes first: a wrong address must not touch the data directory.

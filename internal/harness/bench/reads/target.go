@@ -152,7 +152,7 @@ func (t *target) restartNode(node plan.Node, cpus cpuSet, arguments ...string) e
 func (t *target) restartReplica(ctx context.Context, coreCount int, arguments ...string) (sample, error) {
 	switch t.Plan.System {
 	case Epilog:
-		arguments = append(arguments, "--etcd", t.replica.GetLoopbackAddress(epilog.EtcdPortOffset))
+		arguments = append(arguments, "--etcd", t.replica.GetLoopbackAddress(epilog.EtcdPortOffset), "--etcd-mode", "cache")
 	case Valkey:
 		arguments = append(arguments, "--io-threads", strconv.Itoa(coreCount))
 	}

@@ -82,7 +82,7 @@ func (s system) BuildCommand(node plan.Node) *exec.Cmd {
 		"--log-retention", s.Plan.LogRetention.String(),
 	}
 	if s.Plan.WriteProtocol == "etcd" {
-		arguments = append(arguments, "--etcd", node.GetLoopbackAddress(EtcdPortOffset))
+		arguments = append(arguments, "--etcd", node.GetLoopbackAddress(EtcdPortOffset), "--etcd-mode", "linearizable")
 	}
 	if s.usesRESP() || s.Plan.WriteProtocol == "resp" {
 		arguments = append(arguments, "--resp", node.GetLoopbackAddress(RESPPortOffset))
