@@ -26,6 +26,7 @@ func (n *Node) getProgress() lag.Progress {
 	defer view.Release()
 	progress := lag.Progress{
 		BlockTime: view.Time(), KnownHead: n.gossip.KnownHead(), IsCatchingUp: n.describeCatchup() != nil,
+		IsBacklogged: n.store.IsBacklogged(),
 	}
 	progress.Staleness, progress.IsStalenessKnown = n.Staleness()
 	return progress

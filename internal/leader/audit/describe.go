@@ -22,14 +22,23 @@ const (
 	maxNamedOpCount = 20
 )
 
-// addChange keeps the first change whatever its size, which the limit of a request bounds.
+// addChange always keeps the first change. An entry is never staged, so each part of a change is
+// bounded: too many prefixes are replaced by the one that covers them.
 func (d *Draft) addChange(change system.AuditChange) {
-	const changeOverhead, prefixOverhead = 48, 3
-	d.changesSize += changeOverhead + len(change.Action) + len(change.Subject) + len(change.Detail)
+	const changeOverhead, prefixOverhead, maxTextLength = 48, 3, 32 << 10
+	change.Subject = fmt.Sprintf("%.*s", maxTextLength, change.Subject)
+	change.Detail = fmt.Sprintf("%.*s", maxTextLength, change.Detail)
+	prefixesSize := 0
 	for i, prefix := range change.Prefixes {
 		change.Prefixes[i] = trimToUTF8(prefix)
-		d.changesSize += prefixOverhead + len(prefix)
+		prefixesSize += prefixOverhead + len(prefix)
 	}
+	if prefixesSize > maxChangesSize {
+		covering := findCommonPrefix([]byte(slices.Min(change.Prefixes)), []byte(slices.Max(change.Prefixes)))
+		covering = covering[:min(len(covering), kv.MaxKeySize)]
+		change.Prefixes, prefixesSize = []string{trimToUTF8(string(covering))}, prefixOverhead+len(covering)
+	}
+	d.changesSize += changeOverhead + len(change.Action) + len(change.Subject) + len(change.Detail) + prefixesSize
 	if d.changesSize > maxChangesSize && len(d.entry.Changes) > 0 {
 		d.entry.OmittedCount++
 	} else {

@@ -33,6 +33,11 @@ const (
 
 	// tokenShare is the part of the capacity that one token can take.
 	tokenShare = 0.9
+	// A load within both floors is admitted whatever the fleet reports. The bytes are those of
+	// the requests, before compression. floorBurst covers the writes that queue during an election.
+	floorKeysPerSecond, floorBytesPerSecond, floorBurst = 3300, 2_500_000, time.Second
+	// maxFleetDebt bounds the debt of the writes that the floor admits beyond the fleet's limit.
+	maxFleetDebt = 2 * pacing.MaxBurstDuration
 	// writeRateBurst is how far a token may run ahead of its own WriteRate.
 	writeRateBurst = time.Second
 	// Staging and expiry fill the log up to backgroundFillShare of the byte limit.
@@ -45,9 +50,8 @@ const (
 	rangeDeleteKeyCount = 20
 )
 
-// admission limits the log to what the fleet can carry. It converts bytes and keys into
-// the time that they take at the fixed limits or at those of the fleet, whichever is longer,
-// and runs the generic cell rate algorithm on that time, for the whole log and for each token.
+// admission limits the log to what the fleet can carry, for the whole log and for each token.
+// A write must be within the fixed limits, and within either the fleet's limit or the floor.
 type admission struct {
 	bytesPerSecond, keysPerSecond float64
 	// fillBytesPerSecond is the log rate up to which background work adds to it.
@@ -61,23 +65,28 @@ type admission struct {
 	commitLatency time.Duration
 	// compressionRatio is that of the last block that was not small.
 	compressionRatio float64
-	// isFleetLimitTightest is set if the last block took longest at the limit of fleet.
-	isFleetLimitTightest bool
 
-	// total and fill are both the whole log, at their respective byte rates.
-	total, fill account
-	// background pays for staging and expiry.
-	background account
-	accounts   map[string]*account
+	// total is the whole log, and background its staging and expiry.
+	total, background account
+	// fill is the whole log at the rate up to which background work adds to it, and
+	// backgroundReserve is background work at its least rate.
+	fill, backgroundReserve bucket
+	accounts                map[string]*account
 	// chargedAccounts lists the accounts with usage in the open block.
 	chargedAccounts []*account
 }
 
+// bucket is the state of the generic cell rate algorithm: the time at which everything
+// charged so far is paid off.
+type bucket = time.Duration
+
+func addDebt(debtor *bucket, now time.Duration, seconds float64) {
+	*debtor = max(now, *debtor) + time.Duration(seconds*float64(time.Second))
+}
+
 type account struct {
-	// busyUntil is when everything charged so far is paid off.
-	busyUntil time.Duration
-	// rateBusyUntil is the same for a token's own WriteRate.
-	rateBusyUntil time.Duration
+	// One bucket for each limit. The floors pay only for the writes that exceed fleet.
+	fixed, fleet, floorKeys, floorBytes, writeRate bucket
 	// size and keyCount are the usage in the open block.
 	size, keyCount int
 }
@@ -126,40 +135,64 @@ func (a *admission) getAccount(tokenName string) *account {
 	return a.accounts[tokenName]
 }
 
-// getBurstDuration returns how far writes may run ahead of the tightest limit.
-func (a *admission) getBurstDuration() time.Duration {
-	if a.isFleetLimitTightest {
-		return a.fleet.GetState().GetBurstDuration()
+// openTimes holds the earliest time at which each limit admits another write.
+type openTimes struct{ fixed, fleet, floor time.Duration }
+
+func (t openTimes) getAdmissionTime() time.Duration { return max(t.fixed, min(t.fleet, t.floor)) }
+
+// getOpenTimes lets token use tokenBurstShare of each burst, and the whole log totalBurstShare.
+func (a *admission) getOpenTimes(token *account, tokenBurstShare, totalBurstShare float64) openTimes {
+	getOpenTime := func(ofToken, ofTotal bucket, burst time.Duration) time.Duration {
+		return max(ofToken-time.Duration(tokenBurstShare*float64(burst)), ofTotal-time.Duration(totalBurstShare*float64(burst)))
 	}
-	return pacing.MaxBurstDuration
+	return openTimes{
+		fixed: getOpenTime(token.fixed, a.total.fixed, pacing.MaxBurstDuration),
+		fleet: getOpenTime(token.fleet, a.total.fleet, a.fleet.GetState().GetBurstDuration()),
+		floor: getOpenTime(max(token.floorKeys, token.floorBytes), max(a.total.floorKeys, a.total.floorBytes), floorBurst),
+	}
 }
 
 func (a *admission) admit(now time.Duration, w *writer, submission *Submission) error {
-	backlogLimit := a.getBurstDuration()
-	totalLimit := backlogLimit
+	totalBurstShare := 1.0
 	if w.Admin {
-		totalLimit += backlogLimit / 2 // A reserve for correcting an overload.
+		totalBurstShare = 1.5 // A reserve for correcting an overload.
 	}
-	if a.total.busyUntil-now > totalLimit || w.account.busyUntil-now > backlogLimit {
-		return a.describeOverload()
+	open := a.getOpenTimes(w.account, 1, totalBurstShare)
+	if open.getAdmissionTime() > now {
+		return a.describeOverload(open.fixed > now)
 	}
 	if w.WriteRate > 0 {
-		if w.account.rateBusyUntil-now >= writeRateBurst {
+		if w.account.writeRate-now >= writeRateBurst {
 			return errcode.New(errcode.Overloaded, "token %q exceeds its write rate of %d keys/s; retry later", w.Name,
 				w.WriteRate)
 		}
-		keyCount := max(1, len(submission.then.ops), len(submission.otherwise.ops))
+		keyCount := submission.countOps()
 		if submission.isDifference() {
 			keyCount = 1 // commitDecision charges the rest.
 		}
 		w.chargeWriteRate(now, keyCount)
 	}
+	if open.fleet > now {
+		a.chargeFloor(now, w.account, submission)
+	}
 	return nil
 }
 
-// describeOverload names the limit that the last block came closest to.
-func (a *admission) describeOverload() error {
-	if !a.isFleetLimitTightest {
+// chargeFloor leaves the rest of tokenShare to other tokens when one takes the whole floor.
+func (a *admission) chargeFloor(now time.Duration, token *account, submission *Submission) {
+	keyCount, size := submission.countOps(), submission.Request.Size()+len(submission.Request.Message)
+	if submission.size > maxInlineSize { // Its staging is paced as background work.
+		keyCount, size = 1, maxInlineSize
+	}
+	keySeconds, byteSeconds := float64(keyCount)/floorKeysPerSecond, float64(size)/floorBytesPerSecond
+	addDebt(&token.floorKeys, now, keySeconds)
+	addDebt(&token.floorBytes, now, byteSeconds)
+	addDebt(&a.total.floorKeys, now, keySeconds*tokenShare)
+	addDebt(&a.total.floorBytes, now, byteSeconds*tokenShare)
+}
+
+func (a *admission) describeOverload(isFixedLimit bool) error {
+	if isFixedLimit {
 		return errcode.New(errcode.Overloaded,
 			"writes exceed the cluster's limit of %.0f log bytes/s or %.0f keys/s; retry later", a.bytesPerSecond,
 			a.keysPerSecond)
@@ -174,8 +207,7 @@ func (a *admission) describeOverload() error {
 
 func (w *writer) chargeWriteRate(now time.Duration, keyCount int) {
 	if w.WriteRate > 0 {
-		duration := time.Duration(keyCount) * time.Second / time.Duration(w.WriteRate)
-		w.account.rateBusyUntil = max(now, w.account.rateBusyUntil) + duration
+		addDebt(&w.account.writeRate, now, float64(keyCount)/float64(w.WriteRate))
 	}
 }
 
@@ -223,15 +255,14 @@ func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compres
 		switch used.account {
 		case &a.total:
 			a.fleet.AddCost(cost)
-			a.isFleetLimitTightest = cost/fleet.WriteLimit > seconds
-			a.total.addDebt(now, max(seconds, cost/fleet.WriteLimit))
-			a.fill.busyUntil = min(a.fill.busyUntil, now+pacing.MaxBurstDuration)
-			a.fill.addDebt(now, max(compressedBytes/a.fillBytesPerSecond, keySeconds, cost/fleet.StagingLimit))
+			a.total.charge(now, seconds, cost/fleet.WriteLimit)
+			a.fill = min(a.fill, now+pacing.MaxBurstDuration)
+			addDebt(&a.fill, now, max(compressedBytes/a.fillBytesPerSecond, keySeconds, cost/fleet.StagingLimit))
 		case &a.background:
-			a.background.busyUntil = now
-			a.background.addDebt(now, max(seconds, cost/pacing.FloorRate)/minBackgroundShare)
+			a.backgroundReserve = now
+			addDebt(&a.backgroundReserve, now, max(seconds, cost/pacing.FloorRate)/minBackgroundShare)
 		default:
-			used.account.addDebt(now, max(seconds, cost/fleet.WriteLimit)/tokenShare)
+			used.account.charge(now, seconds/tokenShare, cost/fleet.WriteLimit/tokenShare)
 		}
 	}
 	if size >= minFullBlockSize {
@@ -239,8 +270,10 @@ func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compres
 	}
 }
 
-func (a *account) addDebt(now time.Duration, seconds float64) {
-	a.busyUntil = max(now, a.busyUntil) + time.Duration(seconds*float64(time.Second))
+func (a *account) charge(now time.Duration, fixedSeconds, fleetSeconds float64) {
+	addDebt(&a.fixed, now, fixedSeconds)
+	a.fleet = min(a.fleet, now+maxFleetDebt)
+	addDebt(&a.fleet, now, fleetSeconds)
 }
 
 // getFullBlockSize returns the uncompressed size that ends a fragment or a block:
@@ -259,5 +292,5 @@ func (a *admission) getFullBlockSize() int {
 // nextBackgroundTime returns when staging or expiry may next add to the log.
 func (a *admission) nextBackgroundTime() time.Duration {
 	const timerTolerance = fullBlockInterval / 2
-	return min(a.fill.busyUntil-timerTolerance, a.background.busyUntil)
+	return min(a.fill-timerTolerance, a.backgroundReserve)
 }

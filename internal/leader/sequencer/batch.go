@@ -108,14 +108,26 @@ func (c *Core) closeBatch() *block.Draft {
 // abandoned already.
 func (c *Core) SealDrafts(last *block.Draft) {
 	for _, closed := range c.inFlight {
-		if closed.draft == nil || closed.position.Compare(last.Position()) > 0 {
+		if c.effects.Failure != nil || closed.draft == nil || closed.position.Compare(last.Position()) > 0 {
 			continue
+		}
+		if err := c.checker.CheckDraft(closed.draft); err != nil {
+			c.rejectBatch(closed, err)
+			return
 		}
 		proposal := closed.draft.Seal(c.sealed.Hash, c.settings.Signer)
 		closed.draft, closed.position, c.sealed = nil, proposal.Position(), proposal.Position()
 		c.admission.chargeBlock(c.now, closed.usages, closed.size, len(proposal.Bytes()))
 		c.effects.Blocks = append(c.effects.Blocks, proposal)
 	}
+}
+
+// rejectBatch makes Tick end the leadership, since c.state holds the writes of invalid. Their
+// error is final: sent to the next leader, they would end its term too.
+func (c *Core) rejectBatch(invalid *batch, cause error) {
+	c.effects.Failure = cause
+	c.inFlight = slices.DeleteFunc(c.inFlight, func(other *batch) bool { return other == invalid })
+	c.finishBatch(invalid, errcode.New(errcode.Internal, "the leader built an invalid block; nothing was applied: %v", cause))
 }
 
 // Advance replaces the applied state and answers the requests that it settles.

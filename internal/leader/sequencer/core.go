@@ -65,6 +65,8 @@ type Effects struct {
 	// NeedsExpiryScan asks for a call of FinishExpiryScan with the result of
 	// CollectExpiries on the applied state, or on a newer one.
 	NeedsExpiryScan bool
+	// Failure is set if the Core has stepped down instead of sealing an invalid block.
+	Failure error
 }
 
 // Core sequences the writes of one term. It performs no I/O and
@@ -86,6 +88,7 @@ type Core struct {
 	head, sealed block.Position
 	open         batch
 	inFlight     []*batch
+	checker      block.Checker
 	// inFlightSize is the total size of inFlight, in uncompressed bytes.
 	inFlightSize int
 	lastSealTime time.Duration
@@ -148,6 +151,9 @@ func (c *Core) Tick() Effects {
 		c.resumeDeferred()
 		c.requestExpiryScanIfDue()
 		c.sealDueBlock()
+	}
+	if c.effects.Failure != nil {
+		c.StepDown(nil)
 	}
 	effects := c.effects
 	c.effects = Effects{}

@@ -41,8 +41,12 @@ func (c *Core) nextResumeTime() (resumeTime time.Duration, isPossible bool) {
 	if len(c.deferred.released) == 0 || isBacklogged {
 		return 0, false
 	}
-	busyUntil := max(c.admission.total.busyUntil, c.deferred.released[0].account.busyUntil)
-	return busyUntil - c.admission.getBurstDuration()/2, true
+	return c.getResumeTimes().getAdmissionTime(), true
+}
+
+func (c *Core) getResumeTimes() openTimes {
+	const burstShare = 0.5
+	return c.admission.getOpenTimes(c.deferred.released[0].account, burstShare, burstShare)
 }
 
 // resumeDeferred processes released submissions in order of arrival.
@@ -52,6 +56,9 @@ func (c *Core) resumeDeferred() {
 			return
 		}
 		first := c.deferred.released[0]
+		if c.getResumeTimes().fleet > c.now {
+			c.admission.chargeFloor(c.now, first.account, first.Submission)
+		}
 		c.deferred.released[0], c.deferred.released = deferredSubmission{}, c.deferred.released[1:]
 		c.deferred.size -= first.measureMemory()
 		c.processSubmission(first.Submission, true)

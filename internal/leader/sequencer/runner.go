@@ -294,6 +294,9 @@ func (r *Runner) tickCore() time.Duration {
 	}
 	effects := core.Tick()
 	defer sendReplies(effects.Replies) // Waking the writers must not delay the next blocks.
+	if effects.Failure != nil {
+		r.config.Logger.Error("stopped sequencing instead of proposing an invalid block", "error", effects.Failure)
+	}
 	for _, draft := range effects.Drafts {
 		r.background.Go(func() {
 			draft.Compress()

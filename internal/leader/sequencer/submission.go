@@ -85,6 +85,9 @@ func (s *Submission) isCancelled() bool { return s.flags.Load()&flagCancelled !=
 // claim reports whether s may be sequenced. If so, a later Cancel returns false.
 func (s *Submission) claim() bool { return s.flags.Or(flagClaimed)&flagCancelled == 0 }
 
+// countOps returns the operations of the longer branch, and at least 1.
+func (s *Submission) countOps() int { return max(1, len(s.then.ops), len(s.otherwise.ops)) }
+
 // isDifference reports whether the changes of s are known only after its evaluation.
 func (s *Submission) isDifference() bool { return s.hasReplacement || s.Request.Publication != nil }
 

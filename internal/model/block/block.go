@@ -100,17 +100,23 @@ func Seal(previous Position, term uint64, time int64, body *Body, signer Signer)
 // Draft is a block without its link to the hash chain, so several can be
 // compressed in parallel. It is safe for concurrent use.
 type Draft struct {
-	header       Header
-	compressBody func() []byte
+	header Header
+	body   *Body
+	// compressBody also returns the error with which a node would refuse to decode the body.
+	compressBody func() ([]byte, error)
 }
 
 // NewDraft returns the Draft that follows previous, whose Hash it ignores. body
 // must not change afterwards.
 func NewDraft(previous Position, term uint64, time int64, body *Body) *Draft {
-	return &Draft{compressBody: sync.OnceValue(body.compress), header: Header{
+	header := Header{
 		History: previous.History, Sequence: previous.Sequence + 1, Term: term,
 		PreviousIndex: previous.Index, Index: body.assignIndexes(previous.Index), Time: time,
-	}}
+	}
+	return &Draft{header: header, body: body, compressBody: sync.OnceValues(func() ([]byte, error) {
+		encoded := body.encode()
+		return wire.Compress(encoded), checkEncodedBody(encoded, header)
+	})}
 }
 
 // Position returns the position of the block, without its Hash.
@@ -119,11 +125,12 @@ func (d *Draft) Position() Position {
 }
 
 // Compress does most of the work of Seal in advance.
-func (d *Draft) Compress() { d.compressBody() }
+func (d *Draft) Compress() { _, _ = d.compressBody() }
 
-// Seal returns the signed block.
+// Seal returns the signed block. A leader must first pass d to its Checker.
 func (d *Draft) Seal(previousHash Hash, signer Signer) *Block {
-	header, compressedBody := d.header, d.compressBody()
+	header := d.header
+	compressedBody, _ := d.compressBody()
 	header.PreviousHash = previousHash
 	const headerAndSignatureSize = 256
 	encoded := append(make([]byte, 0, len(compressedBody)+headerAndSignatureSize), FormatVersion)

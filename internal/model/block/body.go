@@ -91,13 +91,17 @@ func (b *Block) DecodeBody() (*Body, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode block %d: %w", b.Sequence, err)
 	}
+	return decodeBody(encoded, b.Header)
+}
+
+func decodeBody(encoded []byte, header Header) (*Body, error) {
 	reader := wire.NewReader(encoded)
 	body := readBody(reader)
-	if lastIndex := body.assignIndexes(b.PreviousIndex); lastIndex != b.Index {
-		reader.Failf("transactions end at index %d, expected %d", lastIndex, b.Index)
+	if lastIndex := body.assignIndexes(header.PreviousIndex); lastIndex != header.Index {
+		reader.Failf("transactions end at index %d, expected %d", lastIndex, header.Index)
 	}
 	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("decode block %d: %w", b.Sequence, err)
+		return nil, fmt.Errorf("decode block %d: %w", header.Sequence, err)
 	}
 	return body, nil
 }
@@ -116,7 +120,7 @@ func (b *Body) assignIndexes(index uint64) uint64 {
 // estimateSize returns a buffer capacity that usually holds a record with ops.
 func estimateSize(ops []kv.Op) int { return kv.SumSizes(ops) + 8*len(ops) + 96 }
 
-func (b *Body) compress() []byte {
+func (b *Body) encode() []byte {
 	capacity := 0
 	for i := range b.Fragments {
 		capacity += b.Fragments[i].estimateSize()
@@ -124,7 +128,7 @@ func (b *Body) compress() []byte {
 	for i := range b.Transactions {
 		capacity += estimateSize(b.Transactions[i].Ops)
 	}
-	return wire.Compress(appendBody(make([]byte, 0, capacity), b))
+	return appendBody(make([]byte, 0, capacity), b)
 }
 
 func appendBody(buffer []byte, body *Body) []byte {

@@ -148,7 +148,19 @@ func TestReplicaCountsOnlyAfterItHasKeptUp(t *testing.T) {
 	n.expectSlowest("", 0)
 }
 
-func TestStalledReplicaReportsWhileItHearsOfNewBlocks(t *testing.T) {
+func TestCheckpointBacklogIsReportedAsLag(t *testing.T) {
+	var m meter
+	for now := SampleInterval; now <= 5*time.Second; now += SampleInterval {
+		progress := buildProgress(now, 0)
+		progress.IsBacklogged = true
+		m.addSample(now, progress)
+	}
+	if lag := time.Hour - m.getOffset(); !m.isKeepingUp || lag != backlogLag {
+		t.Errorf("isKeepingUp = %t with a lag of %v, expected true and %v", m.isKeepingUp, lag, backlogLag)
+	}
+}
+
+func TestStalledReplicaReportsUntilTheStallTimeout(t *testing.T) {
 	var m meter
 	now := SampleInterval
 	for ; now <= 2*time.Second; now += SampleInterval {
@@ -161,6 +173,12 @@ func TestStalledReplicaReportsWhileItHearsOfNewBlocks(t *testing.T) {
 	}
 	if lag := time.Hour - m.getOffset(); !m.isKeepingUp || lag < 2400*time.Millisecond {
 		t.Errorf("isKeepingUp = %t with a lag of %v, expected true and 2.5s", m.isKeepingUp, lag)
+	}
+	for ; now <= time.Minute; now += SampleInterval {
+		stalled.KnownHead.Sequence++
+		if m.addSample(now, stalled); m.isKeepingUp && now-stalled.AppliedAt > stallTimeout {
+			t.Fatalf("the replica counts %v after it last applied a block", now-stalled.AppliedAt)
+		}
 	}
 }
 

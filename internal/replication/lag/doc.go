@@ -14,5 +14,5 @@
 // Invariants:
 //   - Reports travel only toward lower hashes, so differing member lists cause no cycle.
 //   - A replica sends at most one report to each recipient in each minReportInterval.
-//   - A replica that is cut off, catching up or in maintenance is in no report.
+//   - A replica that is cut off, catching up, in maintenance or applies nothing is in no report.
 package lag

@@ -11,6 +11,11 @@ const (
 	maxBlockGap = 300 * time.Millisecond
 	// A replica that learns of no new block for cutOffTimeout is cut off or was paused.
 	cutOffTimeout = time.Second
+	// A replica that applies nothing for stallTimeout has failed, and a slower log would not help it.
+	stallTimeout = 3 * time.Second
+	// backlogLag is added to the lag while checkpoints are backlogged. It takes a leader of any
+	// release to its lowest limits.
+	backlogLag = 2 * time.Second
 	// A replica starts to count once its staleness has been at most maxCurrentStaleness
 	// for minCurrentDuration, so the end of its recovery is not taken for an overload.
 	maxCurrentStaleness = time.Second
@@ -28,6 +33,8 @@ type Progress struct {
 	Staleness        time.Duration
 	IsStalenessKnown bool
 	IsCatchingUp     bool
+	// IsBacklogged is set while the log arrives faster than the store checkpoints it.
+	IsBacklogged bool
 }
 
 // meter measures the local log time, and decides whether the replica is keeping up.
@@ -42,7 +49,7 @@ type meter struct {
 }
 
 func (m *meter) addSample(now time.Duration, progress Progress) {
-	isFollowing := now-m.headAdvancedAt <= cutOffTimeout && !progress.IsCatchingUp
+	isFollowing := now-m.headAdvancedAt <= cutOffTimeout && now-progress.AppliedAt <= stallTimeout && !progress.IsCatchingUp
 	if progress.KnownHead != m.knownHead {
 		m.knownHead, m.headAdvancedAt = progress.KnownHead, now
 	}
@@ -51,6 +58,9 @@ func (m *meter) addSample(now time.Duration, progress Progress) {
 	}
 	m.isKeepingUp = isFollowing && (m.isKeepingUp || now-m.lastNotCurrentAt >= minCurrentDuration)
 	offset := time.Duration(progress.BlockTime) - max(progress.AppliedAt, now-maxBlockGap)
+	if progress.IsBacklogged {
+		offset -= backlogLag
+	}
 	m.offsets = [2]time.Duration{offset, m.offsets[0]}
 }
 

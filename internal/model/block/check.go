@@ -1,0 +1,55 @@
+package block
+
+import "fmt"
+
+// Checker refuses the blocks of one term that a node could not decode or apply. Such a block
+// would stop every node once it committed. The zero value is ready to use.
+type Checker struct {
+	// stagings holds the fragments so far of each open staging, by ID.
+	stagings map[uint64]StagedReference
+}
+
+// CheckDraft takes each Draft of the term, in order. After an error, no later one may be proposed.
+func (c *Checker) CheckDraft(draft *Draft) error {
+	_, err := draft.compressBody()
+	if err == nil {
+		err = c.checkStagings(draft.body)
+	}
+	if err != nil {
+		return fmt.Errorf("check block %d: %w", draft.header.Sequence, err)
+	}
+	return nil
+}
+
+func (c *Checker) checkStagings(body *Body) error {
+	if c.stagings == nil {
+		c.stagings = map[uint64]StagedReference{}
+	}
+	for _, fragment := range body.Fragments {
+		previous := c.stagings[fragment.StagingID]
+		c.stagings[fragment.StagingID] = StagedReference{
+			ID: fragment.StagingID, FragmentCount: previous.FragmentCount + 1, Hash: fragment.ExtendHash(previous.Hash),
+		}
+	}
+	for i := range body.Transactions {
+		if staged := body.Transactions[i].Staged; staged != nil {
+			if expected := c.stagings[staged.ID]; *staged != expected {
+				return fmt.Errorf("transaction %d commits staging %+v, expected %+v", i, *staged, expected)
+			}
+			delete(c.stagings, staged.ID)
+		}
+	}
+	for _, id := range body.AbortedStagings {
+		delete(c.stagings, id)
+	}
+	return nil
+}
+
+// checkEncodedBody applies the limit and the decoder of DecodeBody.
+func checkEncodedBody(encoded []byte, header Header) error {
+	if len(encoded) > MaxBodySize {
+		return fmt.Errorf("body has %d bytes, over the limit of %d", len(encoded), MaxBodySize)
+	}
+	_, err := decodeBody(encoded, header)
+	return err
+}
