@@ -12,8 +12,6 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
-
-	"golang.org/x/text/transform"
 )
 
 // headerSearchSize is how far into a file the header row may be.
@@ -84,8 +82,10 @@ func OpenTable(input io.Reader, keyColumns ...string) (*Table, error) {
 			}
 		}
 	}
-	if index := slices.IndexFunc(lines, func(text []byte) bool { return !IsText(text) }); index >= 0 {
-		return nil, &LineError{Line: index + 1, Err: ErrEncoding}
+	for i, text := range lines {
+		if err := checkLine(i+1, text); err != nil {
+			return nil, err
+		}
 	}
 	return nil, fmt.Errorf("%w names the column %q", ErrNoHeader, keyColumns[0])
 }
@@ -124,8 +124,9 @@ func peekLines(input io.Reader) (*bufio.Reader, [][]byte, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, nil, err
 	}
-	if bytes.Contains(head, []byte("\r")) && !bytes.Contains(head, []byte("\n")) {
-		return peekLines(transform.NewReader(buffered, carriageReturnConverter{}))
+	firstLine, _, _ := bytes.Cut(head, []byte("\n"))
+	if bytes.Contains(bytes.TrimRight(firstLine, "\r"), []byte("\r")) {
+		return nil, nil, &LineError{Line: 1, Err: ErrLineEnding}
 	}
 	if end := bytes.LastIndexByte(head, '\n'); err == nil && end >= 0 {
 		head = head[:end+1]
@@ -150,8 +151,8 @@ func newTable(input *bufio.Reader, lines [][]byte, columns []string, separator r
 	}
 	table := &Table{HeaderLine: len(lines), columns: columns, records: newRecordReader(input, separator, len(lines))}
 	for i, text := range lines {
-		if !IsText(text) {
-			return nil, &LineError{Line: i + 1, Err: ErrEncoding}
+		if err := checkLine(i+1, text); err != nil {
+			return nil, err
 		}
 		if i < len(lines)-1 && hasContent(text) {
 			table.Titles = append(table.Titles, Row{Line: i + 1, fields: splitLine(text, separator)})
@@ -243,16 +244,4 @@ func (t *Table) isHeader(fields []string) bool {
 		return false
 	}
 	return NormalizeColumn(fields[0]) == expected && slices.Equal(normalizeColumns(fields), t.columns)
-}
-
-// carriageReturnConverter replaces each CR with LF and keeps all other bytes,
-// valid or not.
-type carriageReturnConverter struct{ transform.NopResetter }
-
-func (carriageReturnConverter) Transform(destination, source []byte, _ bool) (int, int, error) {
-	count := copy(destination, bytes.ReplaceAll(source, []byte("\r"), []byte("\n")))
-	if count < len(source) {
-		return count, count, transform.ErrShortDst
-	}
-	return count, count, nil
 }

@@ -24,6 +24,9 @@ const maxLineSize = 100 << 20
 var ErrEncoding = errors.New(
 	"text is not valid UTF-8 or has a NUL byte; save the file as UTF-8, or as UTF-16 with a byte-order mark")
 
+// ErrLineEnding reports a carriage return inside a line.
+var ErrLineEnding = errors.New("line contains a carriage return (CR); save the file with LF or CRLF line endings")
+
 // LineError is an error at a line of a file. The first line is 1.
 type LineError struct {
 	Line int
@@ -42,31 +45,36 @@ func Errorf(line int, format string, arguments ...any) error {
 // Decode removes a byte-order mark from input and, if it marks UTF-16,
 // converts the text to UTF-8. Other input passes through unchanged.
 func Decode(input io.Reader) io.Reader {
-	buffered := bufio.NewReader(input)
-	// The UTF-8 decoder would replace invalid bytes, which must be reported.
-	if head, _ := buffered.Peek(3); string(head) == "\ufeff" {
-		_, _ = buffered.Discard(len(head))
-		return buffered
-	}
-	return transform.NewReader(buffered, unicode.BOMOverride(transform.Nop))
+	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 }
 
 // IsText reports whether text is UTF-8 without NUL bytes, which indicate
 // UTF-16 without a byte-order mark or a binary file.
 func IsText(text []byte) bool { return utf8.Valid(text) && bytes.IndexByte(text, 0) < 0 }
 
-// ScanLines calls visit with each line of input, which may end in LF, CRLF or
-// CR. text is valid only during the call.
+// checkLine refuses a line that is not text, or that is several lines ending in CR.
+func checkLine(line int, text []byte) error {
+	if !IsText(text) {
+		return &LineError{Line: line, Err: ErrEncoding}
+	}
+	if bytes.IndexByte(bytes.TrimRight(text, "\r\n"), '\r') >= 0 {
+		return &LineError{Line: line, Err: ErrLineEnding}
+	}
+	return nil
+}
+
+// ScanLines calls visit with each line of input, which may end in LF or CRLF.
+// text is valid only during the call.
 func ScanLines(input io.Reader, visit func(line int, text []byte) error) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, 64<<10), maxLineSize)
-	scanner.Split(newLineSplitter())
 	line := 1
 	for ; scanner.Scan(); line++ {
-		if !IsText(scanner.Bytes()) {
-			return &LineError{Line: line, Err: ErrEncoding}
+		if err := checkLine(line, scanner.Bytes()); err != nil {
+			return err
 		}
-		if err := visit(line, scanner.Bytes()); err != nil {
+		// Concatenating files leaves their byte-order marks at the start of lines.
+		if err := visit(line, bytes.TrimRight(bytes.TrimPrefix(scanner.Bytes(), []byte("\ufeff")), "\r")); err != nil {
 			return err
 		}
 	}
@@ -85,36 +93,8 @@ func ReadAll(input io.Reader, maxSize int) ([]byte, error) {
 	if len(text) > maxSize {
 		return nil, fmt.Errorf("file is larger than %d bytes", maxSize)
 	}
-	if !bytes.Contains(text, []byte("\n")) {
-		text = bytes.ReplaceAll(text, []byte("\r"), []byte("\n"))
-	}
 	if !IsText(text) {
 		return nil, ScanLines(bytes.NewReader(text), func(int, []byte) error { return nil })
 	}
 	return text, nil
-}
-
-func newLineSplitter() bufio.SplitFunc {
-	// searched is the length of the current line known to hold no terminator. It
-	// keeps a long line that arrives in small reads linear.
-	searched := 0
-	return func(data []byte, atEOF bool) (int, []byte, error) {
-		end := len(data)
-		if index := bytes.IndexByte(data[searched:], '\n'); index >= 0 {
-			end = searched + index
-		}
-		if index := bytes.IndexByte(data[searched:end], '\r'); index >= 0 {
-			end = searched + index
-		}
-		rest := data[end:]
-		if len(data) == 0 || !atEOF && (len(rest) == 0 || string(rest) == "\r") {
-			searched = end
-			return 0, nil, nil
-		}
-		searched = 0
-		if bytes.HasPrefix(rest, []byte("\r\n")) {
-			return end + 2, data[:end], nil
-		}
-		return min(end+1, len(data)), data[:end], nil
-	}
 }

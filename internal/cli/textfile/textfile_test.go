@@ -21,15 +21,16 @@ func FuzzScanLines(f *testing.F) {
 			actual = append(actual, string(line))
 			return nil
 		})
-		if !IsText([]byte(text)) {
-			if !errors.Is(err, ErrEncoding) {
-				t.Fatalf("error = %v, expected ErrEncoding", err)
-			}
-			return
-		}
 		var expected []string
-		for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text)) {
-			expected = append(expected, strings.TrimSuffix(line, "\n"))
+		for line := range strings.Lines(text) {
+			line = strings.TrimRight(line, "\r\n")
+			if !IsText([]byte(line)) || strings.Contains(line, "\r") {
+				if !errors.Is(err, ErrEncoding) && !errors.Is(err, ErrLineEnding) {
+					t.Fatalf("error = %v, expected ErrEncoding or ErrLineEnding", err)
+				}
+				return
+			}
+			expected = append(expected, strings.TrimPrefix(line, "\ufeff"))
 		}
 		if err != nil || !slices.Equal(actual, expected) {
 			t.Fatalf("lines = %q, error = %v, expected %q", actual, err, expected)
@@ -42,7 +43,7 @@ func TestTableReadsSpreadsheetOutput(t *testing.T) {
 		{"plain", "name,unit price\na,1\n", "2:a=1"},
 		{"UTF-8 mark and CRLF", "\ufeffname,unit_price\r\na,1\r\n", "2:a=1"},
 		{"UTF-16", "\xff\xfen\x00a\x00m\x00e\x00\n\x00\xe9\x00", "2:é="},
-		{"CR", "name,unit_price\ra,1\rb,2", "2:a=1 3:b=2"},
+		{"CR", "name,unit_price\ra,1\rb,2", "line 1: line contains a carriage return"},
 		{"semicolons", "sep=;\nName;Unit-Price\na;1,5\n", "3:a=1,5"},
 		{"tabs and other columns", "id\tunit_price\tname\n\t1\ta\n", "2:a=1"},
 		{"title, comment and empty rows", "Prices,\n\nname,unit_price,\n# note\n,,\na,1,\n", "6:a=1"},

@@ -40,7 +40,7 @@ func (p *parser) startBatch(batch *recordBatch) {
 		defer close(batch.decoded)
 		for i := range batch.lines {
 			line := &batch.lines[i]
-			line.isDecoded = worker.decodeRecord(&line.fields, batch.text[line.start:line.end], line.number) == nil
+			line.isDecoded = worker.decodeRecord(&line.fields, batch.text[line.start:line.end]) == nil
 		}
 	}()
 }

@@ -31,32 +31,3 @@ func (p *parser) addEmptyCollection(entry Entry, from origin, isArray bool) erro
 	entry.Value = ""
 	return p.addEntry(entry, from)
 }
-
-// documentShape summarizes the top-level members of a mapping.
-type documentShape struct {
-	scalarCount, collectionCount int
-	firstKey                     string
-	firstLine                    int
-}
-
-func (s *documentShape) addMember(key string, line int, isCollection bool) {
-	if s.firstLine == 0 {
-		s.firstKey, s.firstLine = key, line
-	}
-	if isCollection {
-		s.collectionCount++
-	} else {
-		s.scalarCount++
-	}
-}
-
-// noteShape points to --flatten if a document is only a few large collections, as
-// a program's configuration file is.
-func (p *parser) noteShape(shape documentShape) {
-	const maxSectionCount = 4
-	if !p.Flatten && shape.scalarCount == 0 && shape.collectionCount > 0 && shape.collectionCount <= maxSectionCount {
-		p.addNotice(shape.firstLine,
-			"all of %.200q is stored as one JSON value; --flatten makes each nested value a key",
-			shape.firstKey)
-	}
-}

@@ -28,7 +28,6 @@ const (
 	TOML       Format = "toml"
 	CSV        Format = "csv"
 	List       Format = "list"
-	RPZ        Format = "rpz"
 	HAProxyMap Format = "haproxy-map"
 	NginxMap   Format = "nginx-map"
 	Consul     Format = "consul"
@@ -42,20 +41,19 @@ const headSize = 16 << 10
 var (
 	parsersByFormat = map[Format]func(*parser, io.Reader) error{
 		JSONLines: (*parser).parseJSONLines, JSON: (*parser).parseJSON, YAML: (*parser).parseYAML,
-		TOML: (*parser).parseTOML, CSV: (*parser).parseCSV, List: (*parser).parseList, RPZ: (*parser).parseRPZ,
+		TOML: (*parser).parseTOML, CSV: (*parser).parseCSV, List: (*parser).parseList,
 		HAProxyMap: (*parser).parseHAProxyMap, NginxMap: (*parser).parseNginxMap,
 		Consul: (*parser).parseForeignExport, Etcdctl: (*parser).parseForeignExport,
 	}
 	formatsByExtension = map[string]Format{
 		".jsonl": JSONLines, ".ndjson": JSONLines, ".json": JSON, ".yaml": YAML, ".yml": YAML, ".toml": TOML,
-		".csv": CSV, ".tsv": CSV, ".rpz": RPZ, ".map": HAProxyMap,
+		".csv": CSV, ".tsv": CSV, ".map": HAProxyMap,
 		"": List, ".txt": List, ".list": List, ".lst": List, ".acl": List, ".blocklist": List, ".hosts": List,
-		".netset": List, ".ipset": List, ".conf": List, ".zone": List, ".deny": List, ".rsc": List, ".p2p": List,
+		".netset": List, ".ipset": List, ".conf": List, ".zone": List, ".deny": List,
 	}
-	recordPattern   = regexp.MustCompile(`^\s*\{\s*"(key|value)(_base64)?"\s*:|^\s*\{"cidr":.*"sblid":`)
+	recordPattern   = regexp.MustCompile(`^\s*\{\s*"(key|value)(_base64)?"\s*:`)
 	documentPattern = regexp.MustCompile(`^\s*(\{|\[\s*["{\]])`)
 	etcdctlPattern  = regexp.MustCompile(`^\s*\{\s*"header"\s*:\s*\{\s*"cluster_id"`)
-	rpzPattern      = regexp.MustCompile(`(?m)^(\$TTL|\$ORIGIN|[^#;!\n]*\sSOA|[^#;!\n]*\sCNAME)\s`)
 	nginxMapPattern = regexp.MustCompile(`(?m)^\s*(map|geo)\s[^#\n]*\{`)
 	// statementPattern matches text whose first line other than comments ends in ";".
 	statementPattern = regexp.MustCompile(`^(\s*#.*)*\s*[^#\s].*;[ \t]*(#.*)?(\r|\n|$)`)
@@ -94,8 +92,6 @@ func detectFormat(extension string, head []byte) Format {
 		return JSON
 	case format == List && documentPattern.Match(head):
 		return JSON
-	case format == List && rpzPattern.Match(head):
-		return RPZ
 	case (format == List || format == HAProxyMap) && nginxMapPattern.Match(head):
 		return NginxMap
 	case format == HAProxyMap && statementPattern.Match(head):

@@ -67,8 +67,6 @@ var recordCases = []fileCase{
 		name: "exact.jsonl", content: `{"key":"p/2001:DB8::/32","value":"1","exact_key":true}`,
 		expected: "p/2001:DB8::/32=1",
 	},
-	{name: "drop_v4.json", expected: "p/192.0.2.0/24=1", notice: `"sblid" is neither the key nor the value`,
-		content: `{"cidr":"192.0.2.0/24","sblid":"SBL1"}` + "\n" + `{"type":"metadata","records":1}`},
 	{name: "members.jsonl", content: `{"asn":64500,"cc":"NL"}`, options: Options{KeyColumn: "asn", ValueColumn: "cc"},
 		expected: "p/64500=NL"},
 	{name: "expired.jsonl", content: `{"key":"p/a","value":"b","expires_at":"2001-01-01T00:00:00Z"}`,
@@ -79,16 +77,16 @@ var recordCases = []fileCase{
 		{"key":"p/b","value":1,"ttl":"1h"}`},
 	{name: "flatten.jsonl", content: `{"key":"p/a","value":{"b":[1]},"ttl":"1s"}`, options: Options{Flatten: true},
 		expected: "p/a/b/0=1@1s"},
-	{name: "keyless.jsonl", content: `{"ip":"192.0.2.1"}`, refusal: "line 1: record has no \"key\"; pass --key-column"},
+	{name: "keyless.jsonl", content: `{"ip":"192.0.2.1"}`, refusal: `line 1: unknown field "ip"`},
 	{
 		name: "expiry.jsonl", content: `{"key":"p/a","value":"b","expires":"1h"}`,
-		refusal: `"expires" looks like an expiry`,
+		refusal: `unknown field "expires"`,
 	},
-	{name: "operation.jsonl", content: `{"op":"delete","key":"p/a","value":""}`, refusal: `--ignore-column="op"`},
+	{name: "operation.jsonl", content: `{"op":"delete","key":"p/a","value":""}`, refusal: `unknown field "op"`},
 	{name: "truncated.jsonl", content: `{"key":"p/a","value":"b"}` + "\n" + `{"key":"p/b","val`, refusal: "line 2: "},
 	{name: "indented.json", content: "{\n \"key\": \"p/a\",\n \"value\": \"b\"\n}", refusal: "`jq -c`"},
 	{name: "two.jsonl", content: `{"key":"p/a","value":"b"}{"key":"p/b","value":"b"}`, refusal: "line 1: text follows"},
-	{name: "misspelled.jsonl", content: `{"key":"p/a","val":"b"}`, refusal: `line 1: "value" is missing`},
+	{name: "misspelled.jsonl", content: `{"key":"p/a","val":"b"}`, refusal: `line 1: unknown field "val"`},
 	{name: "null.jsonl", content: `{"key":"p/a","value":null}`, refusal: "line 1: value is null"},
 	{name: "outside.jsonl", content: `{"key":"q/a","value":"b"}`, refusal: `line 1: key "q/a" is outside prefix "p/"`},
 	{name: "ttl.jsonl", content: `{"key":"p/a","value":"b","ttl":3600}`, refusal: `line 1: ttl is "3600"`},
@@ -161,9 +159,8 @@ var documentCases = []fileCase{
 
 var tableCases = []fileCase{
 	{name: "TABLE.CSV", content: "Value;Key;TTL\n\"x;y\"; a ;\n;b;1s\n", expected: "p/a=x;y p/b=@1s"},
-	{name: "columns.csv", content: "host,backend,owner\na,b,c\n",
-		options:  Options{KeyColumn: "Host", ValueColumn: "backend"},
-		expected: "p/a=b", notice: `line 1: "owner" is neither`},
+	{name: "columns.csv", content: "host,backend,owner,unused,Comment\na,b,c,,d\n", expected: "p/a=b",
+		options: Options{KeyColumn: "Host", ValueColumn: "backend", IgnoredColumns: []string{"owner"}}},
 	{
 		name: "keys.csv", content: "key,note\nAds.Shop,b\n", options: Options{ListValue: new("deny")},
 		expected: "p/ads.shop=deny",
@@ -180,11 +177,11 @@ var tableCases = []fileCase{
 	{name: "binary.csv", content: "key_base64,value_base64\n/w==,AA==\n", expected: "p/\xff=\x00"},
 	{
 		name: "title.csv", content: "Routes,\n\nkey,value\na,b\n", expected: "p/a=b",
-		notice: "line 1: a line above the header",
+		notice: "line 1: a title above the header",
 	},
 	{name: "no-header.csv", content: "\"a;\",b;c\nd,e\n", options: Options{NoHeader: true}, expected: "p/a;=b;c p/d=e"},
 	{name: "no-header.tsv", content: "7\t192.0.2.*\n",
-		options:  Options{NoHeader: true, KeyColumn: "2", ListValue: new("1")},
+		options:  Options{NoHeader: true, KeyColumn: "2", ListValue: new("1"), IgnoredColumns: []string{"1"}},
 		expected: "p/192.0.2.0/24=1"},
 	{name: "ignored.csv", content: "key,value,enabled\na,b,yes\n",
 		options:  Options{IgnoredColumns: []string{"Enabled"}},
@@ -193,9 +190,9 @@ var tableCases = []fileCase{
 		name: "hash.csv", content: "key,value\na,b\n#promo,pool-a",
 		refusal: `line 3: "#promo" may start a row or a comment`,
 	},
-	{name: "enabled.csv", content: "key,value,enabled\na,b,no\n", refusal: `line 1: "enabled" may say`},
-	{name: "end.csv", content: "key,value,End IP\na,b,c\n", refusal: "looks like part of a network"},
-	{name: "until.csv", content: "key,value,Valid Until\na,b,c\n", refusal: "looks like an expiry"},
+	{name: "enabled.csv", content: "key,value,enabled\na,b,no\n", refusal: `line 2: unknown field "enabled"`},
+	{name: "end.csv", content: "key,value,End IP\na,b,c\n", refusal: `unknown field "end_ip"`},
+	{name: "until.csv", content: "key,value,Valid Until\na,b,c\n", refusal: `unknown field "valid_until"`},
 	{name: "zone.csv", content: "key,value,expires_at\na,b,2200-01-01 00:00\n", refusal: "line 2: expires_at is"},
 	{name: "sorted.csv", content: "a,1\nkey,value\nz,2\n", refusal: "line 1: a row is above the header"},
 	{name: "formula.csv", content: "key,value\na,#N/A\n", refusal: "line 2: #N/A is a spreadsheet's error"},
@@ -218,23 +215,6 @@ var listCases = []fileCase{
 	{name: "ranges.txt", content: "10.0.0.0 - 10.0.0.2\n127.0.0.0 255.0.0.0\n0.0.0.0 - 0.255.255.255\n10.1.0.0 /16",
 		expected: "p/0.0.0.0/8=1 p/10.0.0.0/31=1 p/10.0.0.2=1 p/10.1.0.0/16=1 p/127.0.0.0/8=1",
 		notice:   "(and 2 more like it)"},
-	{name: "dshield.txt", content: "Start\tEnd\tNetblock\tAttacks\n192.000.002.000\t192.000.002.255\t24\t9\tA, B\tNL",
-		expected: "p/192.0.2.0/24=1"},
-	{name: "ranges.p2p", content: "Some Org, Inc:192.0.2.0-192.0.2.3\nx:10.0.0.0-10.0.0.1\n" +
-		"010.001.000.000 - 010.001.000.255 , 000 , Name", expected: "p/10.0.0.0/31=1 p/10.1.0.0/24=1 p/192.0.2.0/30=1"},
-	{name: "save.ipset",
-		content: "create s hash:net family inet timeout 600\nadd s 10.0.0.0/8\nadd s 192.0.2.1 timeout 0\n" +
-			`add s 192.0.2.2 timeout 5 comment "a b"`, expected: "p/10.0.0.0/8=1@10m0s p/192.0.2.1=1 p/192.0.2.2=1@5s"},
-	{name: "deny.conf",
-		content: "deny 192.0.2.1; # note\nDeny from 192.0.2.2 192.0.2.3\n-A INPUT -s 192.0.2.4/32 -j DROP\n" +
-			"add list=x address=192.0.2.5\nallow all;",
-		expected: "p/192.0.2.1=1 p/192.0.2.2=1 p/192.0.2.3=1 p/192.0.2.4/32=1 p/192.0.2.5=1"},
-	{name: "dns.conf", content: "address=/a.example/B.example/#\nlocal=/c.example/\nserver:\n" +
-		"  local-zone: \"d.example.\" always_nxdomain\n  local-data: \"e.example A 0.0.0.0\"",
-		notice:   "includes subdomains",
-		expected: "p/a.example=1 p/b.example=1 p/c.example=1 p/d.example=1 p/e.example=1"},
-	{name: "adblock.txt", content: "[Adblock Plus 2.0]\n! Title\n||a.example^\n@@||b.example^\nc.example##.ad",
-		options: Options{SkipInvalid: true}, expected: "p/a.example=1", notice: `line 4: skipped: "@@||b.example^"`},
 	{name: "counts.txt", content: "# IP count\n192.0.2.1\t7\n192.0.2.2#4#x\n0.0.0.0 a.example",
 		options: Options{KeyColumn: "1"}, expected: "p/192.0.2.1=1 p/192.0.2.2=1 p/a.example=1"},
 	{
@@ -248,29 +228,17 @@ var listCases = []fileCase{
 		expected: "p/192.0.2.7/24=1 p/::A=1"},
 	{
 		name: "count.txt", content: "192.0.2.1\t7",
-		refusal: `line 1: "192.0.2.1 7" has several words; pass --key-column=1`,
+		refusal: `line 1: "192.0.2.1 7" has several words`,
 	},
 	{
 		name: "two-columns.txt", content: "192.0.2.1,192.0.2.9", options: Options{KeyColumn: "1"},
 		refusal: "two addresses",
 	},
-	{name: "two.txt", content: "192.0.2.1 192.0.2.9", refusal: "line 1: line has two addresses"},
+	{name: "two.txt", content: "192.0.2.1 192.0.2.9", refusal: "several words"},
 	{name: "mapping.hosts", content: "192.0.2.1 a.example", refusal: "several words"},
-	{
-		name: "exception.txt", content: "||a.example^\n@@||b.a.example^",
-		refusal: "line 2: \"@@||b.a.example^\" is an exception",
-	},
-	{
-		name: "negation.txt", content: "10.0.0.0/8\n!10.1.0.0/16",
-		refusal: "line 2: \"!10.1.0.0/16\" may be an exception",
-	},
-	{name: "allow.conf", content: "allow 192.0.2.1;", refusal: "something other than block"},
-	{name: "deny-all.conf", content: "deny all;", refusal: "something other than block"},
-	{name: "nomatch.ipset", content: "add s 10.0.0.0/8 nomatch", refusal: "something other than block"},
-	{name: "forward.conf", content: "server=/a.example/192.0.2.53", refusal: "something other than block"},
 	{name: "words.txt", content: "a\n404 Not Found\n", refusal: `line 2: "404 Not Found" has several words`},
 	{name: "host-bits.txt", content: "192.0.2.7/24\n", refusal: `line 1: "192.0.2.7/24" has host bits set`},
-	{name: "page.txt", content: "<html>\n", refusal: "line 1: entry"},
+	{name: "page.txt", content: "<html>\n", refusal: `line 1: "<html>" contains`},
 	{name: "invisible.txt", content: "a\u200bb\n", refusal: `line 1: key "a\u200bb" contains an invisible`},
 	{name: "long.txt", content: strings.Repeat("a", kv.MaxKeySize), refusal: "line 1: key has 4098 bytes"},
 }
@@ -281,7 +249,6 @@ const (
 	etcdctlOutput = `{"header":{"cluster_id":14841639068965178418,"revision":3},"kvs":[` +
 		`{"key":"cC9hcGk=","create_revision":2,"mod_revision":2,"version":1,"value":"cG9vbC1h"},` +
 		`{"key":"cC9lbXB0eQ==","create_revision":3,"mod_revision":3,"version":1}],"count":2}` + "\n"
-	zoneHeader = "$TTL 300\n@ SOA localhost. root.localhost. (\n 1 1h 15m 30d 2h )\n  NS localhost.\n"
 )
 
 var foreignCases = []fileCase{
@@ -291,7 +258,7 @@ var foreignCases = []fileCase{
 		options: Options{Format: Consul}, expected: "p/a="},
 	{
 		name: "consul-auto.json", content: consulExport,
-		refusal: "line 1: \"flags\" marks the output of `consul kv export`",
+		refusal: "line 1: \"flags\" marks an export of Consul",
 	},
 	{name: "consul-flags.json", content: `[{"key":"p/a","flags":42,"value":""}]`, options: Options{Format: Consul},
 		refusal: "has flags 42"},
@@ -318,20 +285,10 @@ var foreignCases = []fileCase{
 	{name: "geo.conf", content: "geo $blocked {\n ranges;\n 10.0.0.0-10.0.0.3 1;\n}", expected: "p/10.0.0.0/30=1"},
 	{
 		name: "default.conf", content: "map $host $pool {\n default none;\n}",
-		refusal: `line 2: "default" is a parameter`,
+		refusal: `line 2: "default" is a directive`,
 	},
 	{name: "pattern.map", content: "a b;\n~^www c;", refusal: `line 2: "~^www" is a pattern`},
 	{name: "hostnames.map", content: "hostnames;\n*.a.example c;", refusal: "line 2: \"*.a.example\" is a pattern"},
 	{name: "variable.map", content: "a $host;", refusal: "has a variable"},
 	{name: "truncated.map", content: "a b;\nc d", refusal: "line 2: the file ends"},
-
-	{name: "rpz.txt", content: zoneHeader + "A.example CNAME .\n*.a.example CNAME .\n24.0.2.0.192.rpz-ip CNAME .\n" +
-		"32.zz.db8.2001.rpz-client-ip IN CNAME rpz-drop.",
-		expected: "p/192.0.2.0/24=1 p/2001:db8::/32=1 p/a.example=1"},
-	{name: "origin.rpz",
-		content:  "$ORIGIN rpz.test.\n" + zoneHeader + "a.example A 0.0.0.0\nb.example.rpz.test. CNAME *.\n",
-		expected: "p/a.example=1 p/b.example=1"},
-	{name: "passthru.rpz", content: zoneHeader + "a.example CNAME rpz-passthru.\nb.example CNAME .\n",
-		refusal: `line 5: the rule for "a.example" answers "rpz-passthru."`},
-	{name: "wildcard.rpz", content: "*.a.example CNAME .\n", refusal: "line 1: \"*.a.example\" is a wildcard"},
 }

@@ -11,17 +11,16 @@ import (
 // The input spans many batches, sorted runs and partitions.
 func TestLargeInputLoadsAsIfReadLineByLine(t *testing.T) {
 	const keyCount = 70_000
-	var lines, notices []string
+	var lines []string
 	for _, number := range rand.New(rand.NewPCG(1, 2)).Perm(keyCount) {
 		lines = append(lines, fmt.Sprintf(`{"key":"%06d","value":"%[1]d"}`, number))
 	}
 	lines = append(lines, lines[:100]...)
 	for _, index := range []int{20_000, 20_001, 60_000} {
-		lines[index] = strings.Replace(lines[index], "}", `,"note":1}`, 1)
+		lines[index] = strings.Replace(lines[index], "}", `,"TTL":null}`, 1)
 	}
 	loadLines := func() ([]Entry, error) {
-		options := Options{Notify: func(notice string) { notices = append(notices, notice) }}
-		source, _ := OpenSource(StandardInput, strings.NewReader(strings.Join(lines, "\n")), options)
+		source, _ := OpenSource(StandardInput, strings.NewReader(strings.Join(lines, "\n")), Options{})
 		return source.Load()
 	}
 	entries, err := loadLines()
@@ -29,9 +28,8 @@ func TestLargeInputLoadsAsIfReadLineByLine(t *testing.T) {
 	for number := range expected {
 		expected[number] = Entry{Key: fmt.Sprintf("%06d", number), Value: fmt.Sprint(number)}
 	}
-	if err != nil || !slices.Equal(entries, expected) || len(notices) != 1 ||
-		!strings.HasSuffix(notices[0], `line 20001: "note" is neither the key nor the value, and is left out`) {
-		t.Errorf("loaded %d entries with error %v and notices %q", len(entries), err, notices)
+	if err != nil || !slices.Equal(entries, expected) {
+		t.Errorf("loaded %d entries with error %v", len(entries), err)
 	}
 	lines[30_000], lines[31_500], lines[32_000] = `{"key":"a"`, "[]", "\xff"
 	if _, err := loadLines(); err == nil || !strings.Contains(err.Error(), "line 30001") {

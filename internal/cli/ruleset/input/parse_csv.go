@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
-	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/hulvane/epilog/internal/cli/textfile"
@@ -24,7 +24,7 @@ func (p *parser) parseCSV(input io.Reader) error {
 	if err != nil {
 		return err
 	}
-	roles, err := p.findColumnRoles(table)
+	roles, unknownColumns, err := p.findColumnRoles(table)
 	if err != nil {
 		return err
 	}
@@ -33,6 +33,9 @@ func (p *parser) parseCSV(input io.Reader) error {
 	}
 	table.VisitComment = p.checkComment
 	return table.ScanRows(func(row textfile.Row) error {
+		if err := checkUnknownColumns(table, row, unknownColumns); err != nil {
+			return err
+		}
 		var fields record
 		for column, role := range roles {
 			if role == ignoredRole {
@@ -65,45 +68,54 @@ func (p *parser) openTable(input io.Reader) (*textfile.Table, error) {
 	return table, err
 }
 
-// findColumnRoles returns the role of each column.
-func (p *parser) findColumnRoles(table *textfile.Table) ([]role, error) {
-	roles := make([]role, len(table.Columns()))
-	hasRole := func(expected ...role) bool {
-		return slices.ContainsFunc(roles, func(actual role) bool { return slices.Contains(expected, actual) })
-	}
-	for column, name := range table.Columns() {
-		found, err := p.findRole(name, table.HeaderLine)
-		if err == nil && found != ignoredRole && hasRole(found) {
-			err = fmt.Errorf("column %q appears twice", name)
-		}
-		if err != nil {
-			return nil, &textfile.LineError{Line: table.HeaderLine, Err: err}
-		}
-		roles[column] = found
-	}
-	for named, plain := range map[role]role{namedKeyRole: keyRole, namedValueRole: valueRole} {
-		if column := slices.Index(roles, plain); column >= 0 && hasRole(named) {
-			p.noteIgnoredColumn(table.Columns()[column], table.HeaderLine)
-		}
-	}
-	if p.ValueColumn != "" && table.FindColumn(p.ValueColumn) < 0 ||
-		!hasRole(valueRole, valueBase64Role, namedValueRole) {
-		if err := p.checkListValue(p.KeyColumn == "cidr"); err != nil {
-			return nil, textfile.Errorf(table.HeaderLine, "the columns are %q, and %w", table.Columns(), err)
-		}
-	}
-	return roles, nil
+// getColumnName returns the header of column, or its number if that is empty.
+func getColumnName(table *textfile.Table, column int) string {
+	return cmp.Or(table.Columns()[column], strconv.Itoa(column+1))
 }
 
-// checkTitles refuses a table whose header was sorted in among its rows.
+// findColumnRoles returns the role of each column, and the indexes of those that have none.
+func (p *parser) findColumnRoles(table *textfile.Table) (roles []role, unknownColumns []int, err error) {
+	var hasRole [roleCount]bool
+	for column := range table.Columns() {
+		found, isKnown := p.findRole(getColumnName(table, column))
+		if !isKnown {
+			unknownColumns = append(unknownColumns, column)
+		} else if found != ignoredRole && hasRole[found] {
+			return nil, nil, textfile.Errorf(table.HeaderLine, "column %q appears twice", getColumnName(table, column))
+		}
+		roles, hasRole[found] = append(roles, found), true
+	}
+	if p.ValueColumn != "" && table.FindColumn(p.ValueColumn) < 0 ||
+		!hasRole[valueRole] && !hasRole[valueBase64Role] && !hasRole[namedValueRole] {
+		if err := p.checkListValue(); err != nil {
+			return nil, nil, textfile.Errorf(table.HeaderLine, "the columns are %q, and %w", table.Columns(), err)
+		}
+	}
+	return roles, unknownColumns, nil
+}
+
+// checkUnknownColumns refuses a row that has text in one of unknownColumns.
+func checkUnknownColumns(table *textfile.Table, row textfile.Row, unknownColumns []int) error {
+	var names []string
+	for _, column := range unknownColumns {
+		if strings.TrimSpace(row.Field(column)) != "" {
+			names = append(names, getColumnName(table, column))
+		}
+	}
+	if names == nil {
+		return nil
+	}
+	return &textfile.LineError{Line: row.Line, Err: describeUnknownFields(names...)}
+}
+
+// checkTitles refuses a line above the header that could be a row, as sorting leaves them.
 func (p *parser) checkTitles(table *textfile.Table) error {
 	for _, title := range table.Titles {
-		isAdjacent := title.Line == table.HeaderLine-1
-		if columnCount := len(table.Columns()); isAdjacent && columnCount > 1 && title.CountFields() == columnCount {
+		if title.CountFields() >= min(2, len(table.Columns())) {
 			return textfile.Errorf(title.Line,
 				"a row is above the header; move it below, or start it with # if it is a title")
 		}
-		p.addNotice(title.Line, "a line above the header is left out")
+		p.addNotice(title.Line, "a title above the header is left out")
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 
 	"github.com/hulvane/epilog/internal/cli/textfile"
@@ -27,20 +26,17 @@ var foreignRoles = map[Format]map[string]role{
 var errEtcdctlOutput = errors.New("this is the output of `etcdctl get -w json`, whose keys and values are in base64; " +
 	"pass --format=etcdctl")
 
-// checkForeignMember refuses a member that marks the export of another store, in
-// a file that is not being read as one.
-func (p *parser) checkForeignMember(name string) error {
-	simple := simplifyName(name)
-	isSelected := func(column string) bool { return simplifyName(column) == simple }
-	switch {
-	case foreignRoles[p.Format] != nil || p.KeyColumn != "" || slices.ContainsFunc(p.IgnoredColumns, isSelected):
-	case simple == "flags":
-		return errors.New(`"flags" marks the output of ` + "`consul kv export`" + ", whose values are in base64; " +
-			"pass --format=consul, or --ignore-column=flags to store the values as written")
+// describeUnknownMember names the format of another store's export if the member called name
+// marks one, because ignoring that member would store base64.
+func (p *parser) describeUnknownMember(name string) error {
+	switch simple := simplifyName(name); {
+	case foreignRoles[p.Format] != nil:
+	case simple == "flags" || simple == "lockindex":
+		return fmt.Errorf("%q marks an export of Consul, whose values are in base64; pass --format=consul", name)
 	case simple == "createrevision" || simple == "kvs":
 		return errEtcdctlOutput
 	}
-	return nil
+	return describeUnknownFields(name)
 }
 
 func (p *parser) addForeignRecord(fields *record, line int) error {

@@ -134,9 +134,10 @@ func (p *parser) parseJSON(input io.Reader) error {
 	document := newJSONDocument(text, 1)
 	switch document.PeekKind() {
 	case '{':
-		var shape documentShape
-		err = document.scanCollection(func() error { return p.addJSONMember(document, &shape) })
-		p.noteShape(shape)
+		mapping := &mappingReader{parser: p}
+		if err = document.scanCollection(func() error { return mapping.addJSONMember(document) }); err == nil {
+			err = mapping.checkShape()
+		}
 	case '[':
 		err = document.scanCollection(func() error { return p.addJSONElement(document) })
 	default:
@@ -151,13 +152,20 @@ func (p *parser) parseJSON(input io.Reader) error {
 	return err
 }
 
-func (p *parser) addJSONMember(document *jsonDocument, shape *documentShape) error {
+func (m *mappingReader) addJSONMember(document *jsonDocument) error {
 	key, line, err := document.readText()
 	if err != nil {
 		return err
 	}
-	shape.addMember(key, line, document.isAtCollection())
-	return p.flattenJSON(document, Entry{Key: key}, origin{line: line})
+	if m.Flatten {
+		return m.flattenJSON(document, Entry{Key: key}, origin{line: line})
+	}
+	isCollection := document.isAtCollection()
+	value, _, err := document.readText()
+	if err != nil {
+		return err
+	}
+	return m.addMember(key, value, line, isCollection)
 }
 
 func (p *parser) addJSONElement(document *jsonDocument) error {
@@ -171,10 +179,10 @@ func (p *parser) addJSONElement(document *jsonDocument) error {
 	return p.addEntry(Entry{Key: key, Value: p.getListValue()}, origin{line: line, kind: listEntry})
 }
 
-// flattenJSON adds the next value of document as that of entry or, with Flatten,
-// each of its scalars below entry.Key.
+// flattenJSON adds the next value of document as that of entry or, if it is a
+// collection, each of its scalars below entry.Key.
 func (p *parser) flattenJSON(document *jsonDocument, entry Entry, from origin) (err error) {
-	if !p.Flatten || !document.isAtCollection() {
+	if !document.isAtCollection() {
 		if entry.Value, _, err = document.readText(); err != nil {
 			return err
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -14,9 +13,6 @@ import (
 	"github.com/hulvane/epilog/internal/cli/textfile"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
-
-// metadataPattern matches the last line of Spamhaus's lists.
-var metadataPattern = regexp.MustCompile(`^\{\s*"type"\s*:\s*"metadata"`)
 
 // AppendRecord appends the line of JSON Lines that is read back as exactly these
 // arguments. A key that reading would convert or refuse is marked as exact.
@@ -30,12 +26,8 @@ func AppendRecord(buffer []byte, key string, value []byte, expiresAt time.Time) 
 
 // trimRecordLine returns the record of a line, or nothing if it has none.
 func trimRecordLine(text []byte) []byte {
-	// Concatenating files leaves their byte-order marks at the start of lines.
-	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff")))
+	text = bytes.TrimSpace(text)
 	if len(text) == 0 || text[0] == '#' || bytes.HasPrefix(text, []byte("//")) {
-		return nil
-	}
-	if bytes.HasPrefix(text, []byte(`{"t`)) && metadataPattern.Match(text) && !bytes.Contains(text, []byte(`"key`)) {
 		return nil
 	}
 	return text
@@ -51,12 +43,9 @@ type recordDecoder struct {
 	isReadOnly bool
 }
 
-// maxCachedRoles bounds recordDecoder.roles if records have ever new members.
-const maxCachedRoles = 1000
-
 func (p *parser) addJSONRecord(text []byte, line int) error {
 	var fields record
-	if err := p.decodeRecord(&fields, text, line); errors.Is(err, io.ErrUnexpectedEOF) {
+	if err := p.decodeRecord(&fields, text); errors.Is(err, io.ErrUnexpectedEOF) {
 		return textfile.Errorf(line, "record is incomplete; expected all of it on one line, as `jq -c` prints it")
 	} else if err != nil {
 		return &textfile.LineError{Line: line, Err: simplifyJSONError(err)}
@@ -71,7 +60,7 @@ func (p *parser) addDecodedRecord(fields *record, line int) error {
 	return p.addRecord(fields, origin{line: line, isFull: true})
 }
 
-func (p *parser) decodeRecord(fields *record, text []byte, line int) error {
+func (p *parser) decodeRecord(fields *record, text []byte) error {
 	p.records.source = *bytes.NewBuffer(text)
 	decoder := &p.records.decoder
 	decoder.Reset(&p.records.source)
@@ -84,7 +73,7 @@ func (p *parser) decodeRecord(fields *record, text []byte, line int) error {
 		if err != nil {
 			return err
 		}
-		role, err := p.findMemberRole(name, line)
+		role, err := p.findMemberRole(name)
 		if err != nil {
 			return err
 		}
@@ -102,7 +91,7 @@ func (p *parser) decodeRecord(fields *record, text []byte, line int) error {
 	return errors.New("text follows the record; expected one record on each line, without a comma")
 }
 
-func (p *parser) findMemberRole(quotedName jsontext.Value, line int) (role, error) {
+func (p *parser) findMemberRole(quotedName jsontext.Value) (role, error) {
 	if cached, found := p.records.roles[string(quotedName)]; found {
 		return cached, nil
 	}
@@ -113,15 +102,15 @@ func (p *parser) findMemberRole(quotedName jsontext.Value, line int) (role, erro
 	if err != nil {
 		return 0, err
 	}
-	if err := p.checkForeignMember(name); err != nil {
-		return 0, err
+	found, isKnown := p.findRole(name)
+	if !isKnown {
+		return 0, p.describeUnknownMember(name)
 	}
-	if p.records.roles == nil || len(p.records.roles) == maxCachedRoles {
+	if p.records.roles == nil {
 		p.records.roles = map[string]role{}
 	}
-	found, err := p.findRole(name, line)
 	p.records.roles[string(quotedName)] = found
-	return found, err
+	return found, nil
 }
 
 func (p *parser) setMember(fields *record, role role, value jsontext.Value) error {

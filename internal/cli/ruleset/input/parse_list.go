@@ -2,209 +2,175 @@ package input
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/cli/textfile"
 )
 
-// listLine is the meaning of one line of a list.
-type listLine struct {
-	names []string
-	// areHosts is set if the syntax allows only host names.
-	areHosts bool
-	// coversSubdomains is set if the source program also applies the line to subdomains.
-	coversSubdomains bool
-	ttl              time.Duration
-}
-
-var errTwoAddresses = errors.New("line has two addresses; write one on each line, or FIRST-LAST for a range")
-
 var (
-	// adblockHeaderPattern matches the first line of an ad blocker's list.
-	adblockHeaderPattern = regexp.MustCompile(`(?i)^\[(adblock|adguard|ublock)[^\]]*\]$`)
+	// sinkAddresses start the lines by which a hosts file blocks names. "0" abbreviates 0.0.0.0.
+	sinkAddresses = []string{"0.0.0.0", "0", "127.0.0.1", "::", "::0", "::1"}
+	// localNames are those that operating systems define in a hosts file, besides ip6-*.
+	localNames = []string{
+		"localhost", "localhost.localdomain", "local", "broadcasthost", "0.0.0.0", "loopback",
+		"localhost4", "localhost4.localdomain4", "localhost6", "localhost6.localdomain6",
+	}
+	// syntaxPattern matches a word that is a statement and not a key: a negation, a filter
+	// rule, a [section], NAME=VALUE, a heading, a labeled range, or columns between bars.
+	syntaxPattern = regexp.MustCompile(`^(!|@@|\||\[[^:]*\]$|[\w-]+=[^=]|[\w-]+:$)|:[\d.]{7,}-[\d.]{7,}$|\|.*\|`)
 	// columnSeparatorPattern separates the columns of a list, if some are selected.
 	columnSeparatorPattern = regexp.MustCompile(`\s*[,;#]\s*|\s+`)
 )
 
-// parseList reads one key per line, or the lines of a hosts file or of another
-// program's blocklist.
+// parseList reads one key on each line, or the lines of a hosts file.
 func (p *parser) parseList(input io.Reader) error {
-	directives := directiveParser{setTimeouts: map[string]time.Duration{}}
-	// Names of columns are for the tables in the same directory.
+	// A KeyColumn that is not a number is for the tables in the same directory.
 	keyColumn, _ := strconv.Atoi(p.KeyColumn)
+	// With --key-column=1, a range or a hosts file in the same directory keeps its meaning.
+	canReadWholeLine := keyColumn < 1 || keyColumn == 1 && p.ValueColumn == ""
 	return textfile.ScanLines(input, func(line int, text []byte) error {
-		words, err := splitWords(string(text))
-		var parsed listLine
-		if len(words) > 0 {
-			parsed, err = parseListLine(words, &directives)
+		words := splitWords(string(text))
+		if len(words) == 0 {
+			return nil
 		}
-		// With --key-column=1, a range or a hosts file in the same directory keeps its meaning.
-		if len(words) > 0 && keyColumn > 0 && (err != nil || keyColumn > 1 || p.ValueColumn != "") {
-			return p.addColumns(strings.Join(words, " "), keyColumn, line)
+		entry := Entry{Key: joinNetwork(words), Value: p.getListValue()}
+		var err error
+		switch {
+		case canReadWholeLine && entry.Key != "":
+		case canReadWholeLine && isHostsLine(words):
+			return p.addHostNames(words[1:], line)
+		case keyColumn > 0:
+			err = p.selectColumns(&entry, strings.Join(words, " "), keyColumn)
+		default:
+			entry.Key = strings.Join(words, " ")
+			err = p.checkListEntry(entry.Key)
 		}
 		if err != nil {
 			return p.refuseLine(line, err)
 		}
-		return p.addListLine(parsed, line)
+		return p.addEntry(entry, origin{line: line, kind: listEntry, isUnescaped: true})
 	})
 }
 
-func (p *parser) addListLine(parsed listLine, line int) error {
-	from := origin{line: line, kind: listEntry, isUnescaped: true}
-	if parsed.areHosts {
-		from.kind = hostName
-	}
-	for _, name := range parsed.names {
-		if parsed.coversSubdomains && !p.Notation.Exact {
-			p.addNotice(line,
-				"the rule for %.200q includes subdomains, so a lookup must also try a host's parent domains", name)
-		}
-		if err := p.addEntry(Entry{Key: name, Value: p.getListValue(), TTL: parsed.ttl}, from); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// addColumns adds the entry in the selected columns of a line.
-func (p *parser) addColumns(text string, keyColumn, line int) error {
-	columns := columnSeparatorPattern.Split(text, -1)
-	valueColumn, err := strconv.Atoi(cmp.Or(p.ValueColumn, p.KeyColumn))
-	if err != nil || valueColumn < 1 || max(keyColumn, valueColumn) > len(columns) {
-		return p.refuseLine(line,
-			fmt.Errorf("%.200q has %d columns, expected --key-column and --value-column among them",
-				text, len(columns)))
-	}
-	if rest := columns[keyColumn:]; len(rest) > 0 && valueColumn != keyColumn+1 &&
-		notation.IsNetwork(columns[keyColumn-1]) && (rest[0] == "-" || rest[0] == "to" || notation.IsNetwork(rest[0])) {
-		return p.refuseLine(line, errTwoAddresses)
-	}
-	entry := Entry{Key: strings.Trim(columns[keyColumn-1], `"`), Value: p.getListValue()}
-	if p.ValueColumn != "" {
-		entry.Value = columns[valueColumn-1]
-	}
-	return p.addEntry(entry, origin{line: line, kind: listEntry, isUnescaped: true})
-}
-
-// splitWords returns the words of a line, without its comment.
-func splitWords(text string) ([]string, error) {
-	// Concatenating files leaves their byte-order marks at the start of lines.
-	words := strings.Fields(strings.TrimPrefix(text, "\ufeff"))
+// splitWords returns the words of a line, without its comment. "!" starts a comment
+// unless it could negate an entry.
+func splitWords(text string) []string {
+	words := strings.Fields(text)
 	if index := slices.IndexFunc(words, startsComment); index >= 0 {
 		words = words[:index]
 	}
 	if len(words) == 0 || words[0][0] != '!' {
-		return words, nil
+		return words
 	}
-	if name := strings.Join(words, "")[1:]; notation.IsNetwork(name) || len(words) == 1 && notation.IsHost(name) {
-		return nil, fmt.Errorf(
-			"%.200q may be an exception, which cannot be stored; start the line with # for a comment", text)
+	rest := strings.Fields(strings.Join(words, " ")[1:])
+	if len(rest) > 0 && notation.IsNetwork(rest[0]) ||
+		len(rest) == 1 && (notation.IsHost(rest[0]) || len(words) == 1 && isAlphanumeric(rest[0][0])) {
+		return words
 	}
-	return nil, nil
+	return nil
 }
 
 func startsComment(word string) bool {
 	return word[0] == '#' || word[0] == ';' || strings.HasPrefix(word, "//")
 }
 
-func parseListLine(words []string, directives *directiveParser) (listLine, error) {
-	if len(words) > 1 {
-		if parsed, isKnown, err := parseAddressLine(words); isKnown {
-			return parsed, err
-		}
-	} else if word := words[0]; !mayBeDirective(word) {
-		coversSubdomains := strings.HasPrefix(word, "||") || word[0] == '.' && notation.IsHost(word[1:])
-		return listLine{names: words, coversSubdomains: coversSubdomains}, nil
+// joinNetwork returns "FIRST - LAST", "ADDRESS /LENGTH" or "ADDRESS NETMASK" as one word, or else "".
+func joinNetwork(words []string) string {
+	if len(words) < 2 || len(words) > 3 {
+		return ""
 	}
-	text := strings.Join(words, " ")
-	if parsed, isKnown, err := directives.parseLine(text); isKnown {
-		return parsed, err
+	separator := ""
+	if len(words) == 2 && strings.HasPrefix(words[1], "255.") {
+		separator = "/"
+	} else if words[1] != "-" && words[1] != "\u2013" && words[1][0] != '/' {
+		return ""
 	}
-	switch {
-	case adblockHeaderPattern.MatchString(text):
-		return listLine{}, nil
-	case len(words) > 1:
-		return listLine{}, fmt.Errorf("%.200q has several words; pass --key-column=1 to read only the first, "+
-			"--format=haproxy-map to store the rest as its value, or --format for another format", text)
-	case strings.ContainsAny(text, `,;"<#`):
-		return listLine{}, fmt.Errorf("entry %.200q contains %q; put a space before a comment, pass --key-column=1 to "+
-			"read only the first column, or pass --format for another format", text,
-			text[strings.IndexAny(text, `,;"<#`)])
+	if joined := strings.Join(words, separator); notation.IsNetwork(joined) {
+		return joined
 	}
-	return listLine{names: words}, nil
+	return ""
 }
 
-// mayBeDirective is false for the words that are certainly one entry.
-func mayBeDirective(word string) bool {
-	return strings.ContainsAny(word, `,;"<#=[`) || strings.Contains(word, ":") &&
-		(strings.Contains(word, "-") || word == "server:" || strings.HasPrefix(word, "ALL:"))
-}
-
-// parseAddressLine reads a line of several words that starts with an address.
-func parseAddressLine(words []string) (parsed listLine, isKnown bool, err error) {
-	address, addressErr := netip.ParseAddr(words[0])
-	switch {
-	case len(words) == 2 && strings.HasPrefix(words[1], "255.") && notation.IsNetwork(words[0]+"/"+words[1]):
-		return listLine{names: []string{words[0] + "/" + words[1]}}, true, nil
-	case len(words) > 2 && isDShieldLine(words):
-		return listLine{names: []string{words[0] + "/" + words[2]}}, true, nil
-	case words[0] == "0" && notation.IsHost(words[1]), // Compact hosts files abbreviate 0.0.0.0.
-		addressErr == nil && (address.IsUnspecified() || address.IsLoopback()) && !isRangeSeparator(words[1]):
-		return parseHostNames(words[1:]), true, nil
-	case len(words) <= 3 && isRangeSeparator(words[1]):
-		joined := strings.Join(words, "")
-		return listLine{names: []string{joined}}, notation.IsNetwork(joined), nil
-	case addressErr != nil:
-		return parsed, false, nil
-	case len(words) == 2 && notation.IsNetwork(words[1]):
-		return parsed, true, errTwoAddresses
+// checkListEntry refuses a line that is more than a key. Its messages name no option that
+// drops the rest of the line, which may reverse the entry, as "nomatch" or "allow" does.
+func (p *parser) checkListEntry(text string) error {
+	switch index := strings.IndexAny(text, ` ,;"<#`); {
+	case strings.Contains(text, " "):
+		return fmt.Errorf("%.200q has several words; expected one key on each line, "+
+			"or a hosts file's 0.0.0.0 and names", text)
+	case index >= 0:
+		return fmt.Errorf("%.200q contains %q; expected one key on each line, and a space before a comment",
+			text, text[index])
+	case !p.Notation.Exact && strings.ContainsAny(text, "!@|[=:") && syntaxPattern.MatchString(text) &&
+		!notation.IsNetwork(text):
+		return fmt.Errorf("%.200q is a rule, exception or heading in another program's syntax; "+
+			"expected only the address, host name or other key", text)
 	}
-	return parsed, !slices.ContainsFunc(words[1:], func(name string) bool { return !isLocalHostname(name) }), nil
+	return nil
 }
 
-// parseHostNames reads the names on a line of a hosts file, where a comment needs no space.
-func parseHostNames(words []string) listLine {
-	names := make([]string, 0, len(words))
-	for _, word := range words {
-		name, _, hasComment := strings.Cut(word, "#")
-		if !isLocalHostname(name) {
-			names = append(names, name)
-		}
-		if hasComment {
-			break
-		}
+// selectColumns sets entry from the columns of text that KeyColumn and ValueColumn select.
+func (p *parser) selectColumns(entry *Entry, text string, keyColumn int) error {
+	columns := columnSeparatorPattern.Split(text, -1)
+	valueColumn, err := strconv.Atoi(cmp.Or(p.ValueColumn, p.KeyColumn))
+	if err != nil || valueColumn < 1 || max(keyColumn, valueColumn) > len(columns) {
+		return fmt.Errorf("%.200q has %d columns, expected --key-column and --value-column among them",
+			text, len(columns))
 	}
-	return listLine{names: names, areHosts: true}
+	entry.Key = strings.Trim(columns[keyColumn-1], `"`)
+	if p.ValueColumn != "" {
+		entry.Value = columns[valueColumn-1]
+	}
+	if rest := columns[keyColumn:]; len(rest) > 0 && valueColumn != keyColumn+1 &&
+		notation.IsNetwork(entry.Key) && (rest[0] == "-" || rest[0] == "to" || notation.IsNetwork(rest[0])) {
+		return fmt.Errorf("%.200q has two addresses; write one on each line, or FIRST-LAST for a range", text)
+	}
+	if text[0] == '!' {
+		return p.checkListEntry(columns[0])
+	}
+	return p.checkListEntry(entry.Key)
 }
 
-func isRangeSeparator(word string) bool { return word == "-" || word == "\u2013" || word[0] == '/' }
-
-// isDShieldLine reports whether words are the first address, last address and
-// prefix length of one network.
-func isDShieldLine(words []string) bool {
-	if _, err := strconv.ParseUint(words[2], 10, 8); err != nil {
+// isHostsLine reports whether words block names, or define only local names. After an address,
+// a word without a dot may instead be a count or an action.
+func isHostsLine(words []string) bool {
+	if len(words) < 2 {
 		return false
 	}
-	fromRange, _ := notation.Rules{}.NormalizeEntry(words[0] + "-" + words[1])
-	return len(fromRange) == 1 && strings.HasSuffix(fromRange[0], "/"+words[2])
-}
-
-// isLocalHostname reports whether name belongs to the preamble of a hosts file.
-func isLocalHostname(name string) bool {
-	name = strings.ToLower(name)
-	switch name {
-	case "localhost", "localhost.localdomain", "local", "broadcasthost", "0.0.0.0", "loopback",
-		"localhost4", "localhost4.localdomain4", "localhost6", "localhost6.localdomain6":
+	if name := words[1]; slices.Contains(sinkAddresses, words[0]) && strings.Trim(name, "0123456789./;") != "" &&
+		(strings.Contains(name, ".") || words[0] == "0.0.0.0") {
 		return true
 	}
-	return strings.HasPrefix(name, "ip6-") && !strings.Contains(name, ".")
+	address, _, _ := strings.Cut(words[0], "%")
+	return !slices.ContainsFunc(words[1:], func(name string) bool { return !isLocalName(name) }) &&
+		notation.IsNetwork(address)
+}
+
+// addHostNames adds the names on a line of a hosts file, where a comment needs no space.
+func (p *parser) addHostNames(words []string, line int) error {
+	for _, word := range words {
+		name, _, hasComment := strings.Cut(word, "#")
+		var err error
+		if isLocalName(name) {
+			p.addNotice(line, "%.200q names the machine itself, and is left out", name)
+		} else {
+			err = p.addEntry(Entry{Key: name, Value: p.getListValue()},
+				origin{line: line, kind: hostName, isUnescaped: true})
+		}
+		if err != nil || hasComment {
+			return err
+		}
+	}
+	return nil
+}
+
+func isLocalName(name string) bool {
+	name = strings.ToLower(name)
+	return slices.Contains(localNames, name) || strings.HasPrefix(name, "ip6-") && !strings.Contains(name, ".")
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/hulvane/epilog/internal/cli/textfile"
@@ -15,11 +16,16 @@ var (
 	// string, punctuation or a word.
 	nginxTokenPattern = regexp.MustCompile(`^(?:#.*|"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'|[;{}]|` +
 		`(?:[^\s;{}"'\\]|\\.)(?:[^\s;{\\]|\\.)*)`)
-	nginxUnescaper = strings.NewReplacer(`\\`, `\`, `\"`, `"`, `\'`, `'`, `\n`, "\n", `\r`, "\r", `\t`, "\t")
+	// nginxModifiers change no entry that checkStatement accepts.
+	nginxModifiers = []string{"hostnames", "volatile", "ranges"}
+	// nginxDirectives have the shape of an entry.
+	nginxDirectives = []string{"default", "include", "delete", "proxy", "allow", "deny"}
+	nginxUnescaper  = strings.NewReplacer(`\\`, `\`, `\"`, `"`, `\'`, `'`, `\n`, "\n", `\r`, "\r", `\t`, "\t")
 )
 
 // parseHAProxyMap reads lines of a key, white space and a value.
 func (p *parser) parseHAProxyMap(input io.Reader) error {
+	suffixValues := map[string]string{}
 	return textfile.ScanLines(input, func(line int, raw []byte) error {
 		text := strings.Trim(string(raw), " \t")
 		if text == "" || text[0] == '#' {
@@ -27,10 +33,12 @@ func (p *parser) parseHAProxyMap(input io.Reader) error {
 		}
 		end := strings.IndexAny(text, " \t")
 		if end < 0 {
-			return p.refuseLine(line,
-				fmt.Errorf("key %.200q has no value; pass --format=list for a file of keys", text))
+			return p.refuseLine(line, fmt.Errorf("key %.200q has no value", text))
 		}
 		entry := Entry{Key: text[:end], Value: strings.TrimLeft(text[end:], " \t")}
+		if err := checkRuleOrder(entry, suffixValues); err != nil {
+			return p.refuseLine(line, err)
+		}
 		if strings.Contains(entry.Value, " #") {
 			p.addNotice(line, "value %.200q includes the text after #, as it does in HAProxy", entry.Value)
 		}
@@ -38,14 +46,35 @@ func (p *parser) parseHAProxyMap(input io.Reader) error {
 	})
 }
 
+// checkRuleOrder refuses an entry whose effect depends on the order of the lines, which keys do
+// not have. HAProxy takes the first regular expression or suffix that matches, and a rendered map
+// starts with the longest keys. suffixValues holds the earlier keys that start with a dot.
+func checkRuleOrder(entry Entry, suffixValues map[string]string) error {
+	if entry.Key[0] == '^' || strings.HasSuffix(entry.Key, "$") || strings.Contains(entry.Key, `\.`) {
+		return fmt.Errorf("%.200q is a regular expression, but stored keys are literal and have no order; "+
+			"keep it in HAProxy's configuration", entry.Key)
+	}
+	for start := 1; start < len(entry.Key) && len(suffixValues) > 0; start++ {
+		if value, found := suffixValues[entry.Key[start:]]; found && value != entry.Value {
+			return fmt.Errorf("%.200q comes after the suffix %.200q, which hides it in this file but would not "+
+				"in a rendered one; remove the line, or move it above the suffix", entry.Key, entry.Key[start:])
+		}
+	}
+	if entry.Key[0] == '.' {
+		suffixValues[entry.Key] = entry.Value
+	}
+	return nil
+}
+
 // nginxMapParser holds the state of a map or geo block between lines.
 type nginxMapParser struct {
 	*parser
 	// words is the incomplete statement, which starts at line.
-	words                []string
-	line                 int
-	hasBlock, isInBlock  bool
-	hasHostnameWildcards bool
+	words []string
+	line  int
+	// block is "map" or "geo" once one has started. hasStatement is set by any complete statement.
+	block                              string
+	hasStatement, hasRanges, isInBlock bool
 }
 
 // parseNginxMap reads one map or geo block, or the lines that such a block includes.
@@ -76,11 +105,13 @@ func (n *nginxMapParser) addToken(token string, line int) error {
 		n.line = line
 	}
 	switch {
+	case n.block != "" && !n.isInBlock:
+		return textfile.Errorf(line, "%.200q follows the %s block; expected the file to hold nothing else", token, n.block)
 	case token == ";":
-		n.words = words[:0]
+		n.words, n.hasStatement = words[:0], true
 		return n.addStatement(words)
-	case token == "{" && !n.hasBlock && len(words) > 0 && (words[0] == "map" || words[0] == "geo"):
-		n.words, n.hasBlock, n.isInBlock = words[:0], true, true
+	case token == "{" && n.block == "" && !n.hasStatement && len(words) > 0 && (words[0] == "map" || words[0] == "geo"):
+		n.words, n.block, n.isInBlock = words[:0], words[0], true
 	case token == "}" && n.isInBlock && len(words) == 0:
 		n.isInBlock = false
 	case token == "{" || token == "}" || len(words) == 3:
@@ -94,26 +125,31 @@ func (n *nginxMapParser) addToken(token string, line int) error {
 }
 
 func (n *nginxMapParser) addStatement(words []string) error {
-	if len(words) == 1 && (words[0] == "hostnames" || words[0] == "volatile" || words[0] == "ranges") {
-		n.hasHostnameWildcards = n.hasHostnameWildcards || words[0] == "hostnames"
+	if len(words) == 1 && slices.Contains(nginxModifiers, words[0]) {
+		n.hasRanges = n.hasRanges || words[0] == "ranges"
 		return nil
 	}
-	if err := n.checkStatement(words); err != nil {
+	if err := checkStatement(words); err != nil {
 		return n.refuseLine(n.line, err)
 	}
-	return n.addEntry(Entry{Key: strings.TrimPrefix(words[0], `\`), Value: words[1]}, origin{line: n.line})
+	from := origin{line: n.line}
+	if n.block == "geo" || n.hasRanges {
+		from.kind = networkEntry
+	}
+	return n.addEntry(Entry{Key: strings.TrimPrefix(words[0], `\`), Value: words[1]}, from)
 }
 
-// checkStatement refuses what only nginx can evaluate.
-func (n *nginxMapParser) checkStatement(words []string) error {
+// checkStatement refuses what only nginx can evaluate. Whether "hostnames" makes a key a
+// pattern may be declared outside the file, so every key that could be one is refused.
+func checkStatement(words []string) error {
 	if len(words) != 2 {
 		return errors.New(`expected "KEY VALUE;"`)
 	}
 	switch key := words[0]; {
-	case key == "default" || key == "include" || n.hasBlock && (key == "delete" || key == "proxy"):
-		return fmt.Errorf("%q is a parameter of the block, not a key; keep it in nginx's configuration", key)
-	case strings.HasPrefix(key, "~") ||
-		n.hasHostnameWildcards && (strings.Contains(key, "*") || strings.HasPrefix(key, ".")):
+	case slices.Contains(nginxDirectives, key):
+		return fmt.Errorf("%q is a directive of nginx, not a key; keep it in nginx's configuration", key)
+	case strings.HasPrefix(key, "~") || strings.HasPrefix(key, ".") || strings.HasPrefix(key, "*.") ||
+		strings.HasSuffix(key, ".*"):
 		return fmt.Errorf("%.200q is a pattern, but stored keys are literal; keep it in nginx's configuration", key)
 	case strings.Contains(words[1], "$"):
 		return fmt.Errorf("value %.200q has a variable, but stored values are literal", words[1])

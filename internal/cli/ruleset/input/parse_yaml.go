@@ -61,12 +61,7 @@ func (p *parser) addYAMLDocument(root *yaml.Node) error {
 	}
 	switch {
 	case root.Kind == yaml.MappingNode:
-		var shape documentShape
-		defer func() { p.noteShape(shape) }()
-		return walker.scanMembers(root, 0, true, func(key, value *yaml.Node) error {
-			shape.addMember(key.Value, key.Line, value.Kind != yaml.ScalarNode)
-			return walker.flattenNode(value, 0, Entry{Key: key.Value}, origin{line: key.Line})
-		})
+		return walker.addMapping(root)
 	case root.Kind == yaml.SequenceNode:
 		for _, element := range root.Content {
 			if err := walker.addElement(resolveAlias(element), element.Line); err != nil {
@@ -77,6 +72,25 @@ func (p *parser) addYAMLDocument(root *yaml.Node) error {
 		return textfile.Errorf(root.Line, `expected "key: value" or "- key"`)
 	}
 	return nil
+}
+
+// addMapping adds the members of a top-level mapping.
+func (w *yamlWalker) addMapping(root *yaml.Node) error {
+	mapping := &mappingReader{parser: w.parser}
+	err := w.scanMembers(root, 0, true, func(key, value *yaml.Node) error {
+		if w.Flatten || isYAMLNull(value) {
+			return w.flattenNode(value, 0, Entry{Key: key.Value}, origin{line: key.Line})
+		}
+		text, err := w.convertToText(value, 0)
+		if err != nil {
+			return err
+		}
+		return mapping.addMember(key.Value, text, key.Line, value.Kind != yaml.ScalarNode)
+	})
+	if err != nil {
+		return err
+	}
+	return mapping.checkShape()
 }
 
 // addElement adds a key or a record of a top-level sequence.
@@ -94,13 +108,13 @@ func (w *yamlWalker) addElement(element *yaml.Node, line int) error {
 	return w.addEntry(Entry{Key: text, Value: w.getListValue()}, origin{line: line, kind: listEntry})
 }
 
-// flattenNode adds node as the value of entry or, with Flatten, each of its
+// flattenNode adds node as the value of entry or, if it is a collection, each of its
 // scalars below entry.Key.
 func (w *yamlWalker) flattenNode(node *yaml.Node, depth int, entry Entry, from origin) (err error) {
 	if isYAMLNull(node) {
 		return textfile.Errorf(from.line, `key %.200q has no value; write "" for an empty value`, entry.Key)
 	}
-	if !w.Flatten || node.Kind == yaml.ScalarNode {
+	if node.Kind == yaml.ScalarNode {
 		if entry.Value, err = w.convertToText(node, depth); err != nil {
 			return err
 		}

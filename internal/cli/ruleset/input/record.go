@@ -5,7 +5,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -28,77 +27,49 @@ const (
 	// namedKeyRole and namedValueRole are Options.KeyColumn and Options.ValueColumn.
 	namedKeyRole
 	namedValueRole
-	// cidrRole is the key of a record that has no other, as in Spamhaus's lists.
-	cidrRole
 	// zeroRole is an attribute of Consul or etcd that a key can do without only if it is 0.
 	zeroRole
 	roleCount
 )
 
-var (
-	// rolesByName is indexed by the result of simplifyName. The ignored names are
-	// those that `epilog list --json` and `epilog get --json` print.
-	rolesByName = map[string]role{
-		"key": keyRole, "keybase64": keyBase64Role, "value": valueRole, "valuebase64": valueBase64Role,
-		"ttl": ttlRole, "expiresat": expiresAtRole, "exactkey": exactRole, "cidr": cidrRole,
-		"": ignoredRole, "modindex": ignoredRole, "index": ignoredRole, "stalenessms": ignoredRole,
-	}
-	expiryNamePattern = regexp.MustCompile(
-		`^ttl|ttl$|expir|timetolive|until$|^(validto|notafter|end(date|time)|lease|timeout|duration|lifetime)$`)
-	networkPartPattern = regexp.MustCompile(
-		`^((end|last|to)(ip|address)|(ip|range|address)(end|to)|end|(net|subnet)?mask|prefixlen(gth)?)$`)
-	stateNamePattern = regexp.MustCompile(`^(is)?((en|dis)abled?|(in)?active|deleted?|removed?|op|operation|action)$`)
-)
+// rolesByName is indexed by the result of simplifyName. The ignored names are remarks,
+// and those that `epilog list --json` and `epilog get --json` print.
+var rolesByName = map[string]role{
+	"key": keyRole, "keybase64": keyBase64Role, "value": valueRole, "valuebase64": valueBase64Role,
+	"ttl": ttlRole, "expiresat": expiresAtRole, "exactkey": exactRole,
+	"comment": ignoredRole, "comments": ignoredRole, "note": ignoredRole, "notes": ignoredRole,
+	"description": ignoredRole, "modindex": ignoredRole, "index": ignoredRole, "stalenessms": ignoredRole,
+}
 
 // simplifyName makes "Expires At", "expires_at" and "expiresAt" equal.
 func simplifyName(name string) string {
 	return strings.ReplaceAll(textfile.NormalizeColumn(name), "_", "")
 }
 
-// findRole returns the role of the column or member called name. It refuses one
-// that would change what its entries do, and gives notice of any other unknown one.
-func (p *parser) findRole(name string, line int) (role, error) {
+// findRole returns the role of the column or member called name.
+func (p *parser) findRole(name string) (found role, isKnown bool) {
 	simple := simplifyName(name)
 	isSelected := func(column string) bool { return column != "" && simplifyName(column) == simple }
-	known, isKnown := rolesByName[simple]
-	foreign, isForeign := foreignRoles[p.Format][simple]
-	switch {
-	case isSelected(p.KeyColumn) && known != keyRole:
-		return namedKeyRole, nil
-	case isSelected(p.ValueColumn) && known != valueRole:
-		return namedValueRole, nil
-	case slices.ContainsFunc(p.IgnoredColumns, isSelected):
-		return ignoredRole, nil
-	case isForeign:
-		return foreign, nil
-	case isKnown:
-		return known, nil
-	case expiryNamePattern.MatchString(simple):
-		return 0, fmt.Errorf(`%q looks like an expiry; rename it to "ttl" or "expires_at", `+
-			"or pass --ignore-column=%[1]q to store the keys without it", name)
-	case networkPartPattern.MatchString(simple):
-		return 0, fmt.Errorf("%q looks like part of a network; join it to the key as FIRST-LAST or ADDRESS/MASK, "+
-			"or pass --ignore-column=%[1]q", name)
-	case stateNamePattern.MatchString(simple):
-		return 0, fmt.Errorf("%q may say that an entry does not apply; remove such entries and pass "+
-			"--ignore-column=%[1]q, or store it with --value-column=%[1]q", name)
+	if found, isKnown = foreignRoles[p.Format][simple]; !isKnown {
+		found, isKnown = rolesByName[simple]
 	}
-	p.noteIgnoredColumn(name, line)
-	return ignoredRole, nil
+	switch {
+	case isSelected(p.KeyColumn) && simple != "key":
+		return namedKeyRole, true
+	case isSelected(p.ValueColumn) && simple != "value":
+		return namedValueRole, true
+	case slices.ContainsFunc(p.IgnoredColumns, isSelected):
+		return ignoredRole, true
+	}
+	return found, isKnown
 }
 
-// noteIgnoredColumn names each of the first few ignored columns in its own notice.
-func (p *parser) noteIgnoredColumn(name string, line int) {
-	const maxNoticeCount = 20
-	format := strings.ReplaceAll(fmt.Sprintf("%.100q is neither the key nor the value, and is left out", name), "%",
-		"%%")
-	if p.notices.byFormat[format] != nil {
-		return
-	}
-	if len(p.notices.ordered) >= maxNoticeCount {
-		format = "a column or member is left out"
-	}
-	p.addNotice(line, format, []any{}...)
+// describeUnknownFields refuses columns or members without a role, since any of them may
+// hold an expiry, part of the key, or an action that reverses the entry.
+func describeUnknownFields(names ...string) error {
+	return fmt.Errorf(`unknown field %.200q; rename it to "key", "value", "ttl", "expires_at" or "comment", or select `+
+		"it with --key-column or --value-column. If every entry applies whatever the field holds, name it in "+
+		"--ignore-column", strings.Join(names, ","))
 }
 
 // record is a CSV row or a JSON record, indexed by role.
@@ -111,9 +82,11 @@ type record struct {
 
 func (r *record) setField(role role, text string) { r.fields[role], r.has[role] = text, true }
 
-// selectField returns the text of whichever of the roles r has. named takes priority.
+// selectField returns the text of whichever of the roles r has.
 func (r *record) selectField(name string, named, plain, encoded role) (text string, selected role, err error) {
 	switch {
+	case r.has[named] && (r.has[plain] || r.has[encoded]):
+		return "", 0, fmt.Errorf("record has both a %s and the field of --%[1]s-column; name one in --ignore-column", name)
 	case r.has[named]:
 		return r.fields[named], named, nil
 	case r.has[plain] && r.has[encoded]:
@@ -135,11 +108,6 @@ func (p *parser) addRecord(r *record, from origin) error {
 	key, keySource, keyErr := r.selectField("key", namedKeyRole, keyRole, keyBase64Role)
 	value, valueSource, valueErr := r.selectField("value", namedValueRole, valueRole, valueBase64Role)
 	ttl, expiresAt, expiryErr := parseExpiry(r.fields[ttlRole], r.fields[expiresAtRole])
-	if keySource == ignoredRole && r.has[cidrRole] {
-		key, keySource = r.fields[cidrRole], cidrRole
-	} else if r.has[cidrRole] {
-		p.noteIgnoredColumn("cidr", from.line)
-	}
 	switch {
 	case keySource == ignoredRole:
 		keyErr = cmp.Or(keyErr, fmt.Errorf("record has no %q; pass --key-column with the member that holds the key, "+
@@ -148,12 +116,12 @@ func (p *parser) addRecord(r *record, from origin) error {
 		keyErr = fmt.Errorf("key is %.100s, expected a string", key)
 	case valueSource == ignoredRole:
 		value, from.kind = p.getListValue(), listEntry
-		valueErr = cmp.Or(valueErr, p.checkListValue(keySource == cidrRole || p.KeyColumn == "cidr"))
+		valueErr = cmp.Or(valueErr, p.checkListValue())
 	}
 	if err := cmp.Or(keyErr, valueErr, expiryErr); err != nil {
 		return &textfile.LineError{Line: from.line, Err: err}
 	}
-	if keySource == namedKeyRole || keySource == cidrRole {
+	if keySource == namedKeyRole {
 		from.isFull = false
 	}
 	if keySource == keyBase64Role && foreignRoles[p.Format] == nil || r.fields[exactRole] == "true" {
@@ -168,8 +136,8 @@ func (p *parser) addRecord(r *record, from origin) error {
 
 // checkListValue decides whether a record without a value may get the list value.
 // A table of routes that has lost a column must not set every route to 1.
-func (p *parser) checkListValue(isNetworkList bool) error {
-	if p.ValueColumn == "" && (p.ListValue != nil || isNetworkList) {
+func (p *parser) checkListValue() error {
+	if p.ValueColumn == "" && p.ListValue != nil {
 		return nil
 	}
 	return fmt.Errorf("%q is missing; pass --value-column with the name of the values, "+

@@ -1,0 +1,67 @@
+package input
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/hulvane/epilog/internal/cli/textfile"
+)
+
+var (
+	// addressListPattern matches the compact JSON of an array of addresses or networks.
+	addressListPattern = regexp.MustCompile(`^\["((\d+\.){3}\d+|[[:xdigit:]:]*::[[:xdigit:]:]*)(/\d+)?"`)
+	// entryListPattern matches an array of objects, or a value that contains an array of
+	// networks or of records.
+	entryListPattern = regexp.MustCompile(`^\[\{|\["[[:xdigit:]]*[.:][[:xdigit:].:]*/\d+"|\[\{"[kK]ey":`)
+)
+
+// mappingReader adds the top-level members of a mapping, each as one key. It refuses an
+// envelope: a document that wraps its list of entries, as the exports of firewalls, clouds
+// and stores do. The members of an envelope would become keys that match nothing.
+type mappingReader struct {
+	*parser
+	scalarCount, collectionCount int
+	// firstKey and firstLine locate the first collection, and listKey and listLine the
+	// first that matches entryListPattern.
+	firstKey, listKey   string
+	firstLine, listLine int
+}
+
+// addMember adds a member whose value is a scalar's text or a collection's JSON.
+func (m *mappingReader) addMember(key, value string, line int, isCollection bool) error {
+	if !isCollection {
+		m.scalarCount++
+	} else if m.collectionCount++; m.firstLine == 0 {
+		m.firstKey, m.firstLine = key, line
+	}
+	if isCollection && !m.hasExplicitKeys() && strings.Contains(value, "[") {
+		if addressListPattern.MatchString(value) {
+			return describeEnvelope(key, line)
+		}
+		if m.listLine == 0 && entryListPattern.MatchString(value) {
+			m.listKey, m.listLine = key, line
+		}
+	}
+	return m.addEntry(Entry{Key: key, Value: value}, origin{line: line})
+}
+
+func (m *mappingReader) hasExplicitKeys() bool { return m.Keys == FullKeys || m.Keys == RelativeKeys }
+
+// checkShape runs after the last member. A list marks an envelope if it is alone or beside
+// scalars. Among other collections only, it is one of several values.
+func (m *mappingReader) checkShape() error {
+	const maxSectionCount = 4
+	if m.listLine != 0 && (m.scalarCount > 0 || m.collectionCount == 1) {
+		return describeEnvelope(m.listKey, m.listLine)
+	}
+	if m.scalarCount == 0 && m.collectionCount > 0 && m.collectionCount <= maxSectionCount {
+		m.addNotice(m.firstLine, "all of %.200q is stored as one JSON value; --flatten makes each nested value a key",
+			m.firstKey)
+	}
+	return nil
+}
+
+func describeEnvelope(key string, line int) error {
+	return textfile.Errorf(line, "%.200q holds a list, whose entries would not become keys; extract them first, "+
+		"as with jq, or pass --keys=relative if %[1]q itself is the key and the list is its value", key)
+}
