@@ -139,7 +139,7 @@ func (p *parser) refuseLine(line int, err error) error {
 		p.addNotice(line, "skipped: %v", err)
 		return nil
 	}
-	return textfile.Errorf(line, "%w; --skip-invalid leaves such lines out", err)
+	return &textfile.LineError{Line: line, Err: err}
 }
 
 // appendKeys appends the keys to store for fullKey.
