@@ -28,7 +28,7 @@ type backupCommand struct {
 type backupCreateCommand struct {
 	Output     string `short:"o" required:"" placeholder:"FILE" help:"File to write. It appears only once it is complete and verified."`
 	MinIndex   uint64 `placeholder:"INDEX" help:"Never save a state older than this index."`
-	AllowStale bool   `help:"Accept a node that is over a minute stale, such as a replica that has outlived the voters."`
+	AllowStale bool   `help:"Accept a node that is over a minute stale or has diverged, such as a replica that has outlived the voters."`
 	clientFlags
 }
 

@@ -9,17 +9,12 @@ import (
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
-	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store"
 )
 
 // divergedFileName holds the position of divergenceGuard across restarts.
 const divergedFileName = "diverged"
-
-var errDiverged = errcode.New(errcode.NotReady,
-	"the node's log differs from the cluster's, so it may hold writes that never committed; "+
-		"stop the node, empty its data directory and start it again")
 
 // divergenceGuard keeps a node from answering once a committed block has contradicted
 // its store. No block of the cluster follows the contradicted position, so the store

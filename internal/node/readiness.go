@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/service"
 )
 
 const (
@@ -28,7 +29,7 @@ var errCatchingUp = errcode.New(errcode.NotReady, "the node has not caught up wi
 // CheckReady returns a NotReady error while the node must not answer reads.
 func (n *Node) CheckReady() error {
 	if n.divergence.hasDiverged(n.store) {
-		return errDiverged
+		return service.ErrDiverged
 	}
 	if !n.checkCaughtUp() {
 		if cause := n.connectivity.GetCause(); cause != "" {

@@ -31,7 +31,14 @@ type ReadOptions struct {
 	// be read; the smaller the range, the cheaper the state is to rebuild.
 	Index uint64
 	Keys  kv.Range
+	// AllowDiverged lets a diverged node answer, unless another option requires something of the state.
+	AllowDiverged bool
 }
+
+// ErrDiverged is the result of Node.CheckReady once the cluster's log has contradicted the node's.
+var ErrDiverged = errcode.New(errcode.NotReady,
+	"the node's log differs from the cluster's, so it holds writes that the cluster does not; "+
+		"save them with `epilog backup --allow-stale` before you empty its data directory")
 
 // Freshness says how new a state is.
 type Freshness struct {
@@ -60,6 +67,10 @@ func (s *Service) EstimateStaleness() (estimate time.Duration, isKnown bool) {
 // rebuild a past state, it neither locks nor allocates.
 func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOptions) (Read, error) {
 	if err := s.node.CheckReady(); err != nil {
+		isUnconditional := !options.Linearizable && options.MinIndex|options.Index == 0 && options.MaxStaleness == 0
+		if options.AllowDiverged && isUnconditional && errors.Is(err, ErrDiverged) {
+			return s.openDivergedRead(caller)
+		}
 		return Read{}, err
 	}
 	if options.Linearizable || options.MinIndex|options.Index != 0 {
@@ -87,6 +98,15 @@ func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOpt
 		return s.openPastRead(ctx, caller, options.Index, options.Keys)
 	}
 	return read, nil
+}
+
+// openDivergedRead reports an unknown staleness, because the state is not one of the cluster's.
+func (s *Service) openDivergedRead(caller *Caller) (Read, error) {
+	if err := s.CheckCaller(caller); err != nil {
+		return Read{}, err
+	}
+	view := s.store.Acquire()
+	return Read{Freshness: Freshness{Index: view.Position().Index}, view: view, caller: caller}, nil
 }
 
 // openPastRead reports an unknown staleness: nothing bounds when index was replaced.

@@ -103,10 +103,17 @@ func TestDivergedReplicaStopsAnswering(t *testing.T) {
 		return err == nil
 	})
 	killNodes(cluster)
+	replica.Command = append(replica.Command, "--max-staleness", "1ms") // It must not prevent the backup.
 	testutil.RequireNoError(t, replica.Start())
 	waitForBody("differs from the cluster's")
 
+	backupCommand := []string{"backup", "--output", "site.backup", "--endpoints", replica.HTTP, "--retry-timeout", "1s"}
+	cluster.RequireExit(7, "differs from the cluster's", backupCommand...)
+	cluster.RequireExit(7, "differs from the cluster's", append(backupCommand, "--allow-stale", "--min-index", "1")...)
+	cluster.RequireExit(0, "1 key at index "+index, append(backupCommand, "--allow-stale")...)
+
 	replica.Kill()
+	replica.Command = testcluster.ReplaceFlags(replica.Command, "--max-staleness", "0s")
 	testutil.RequireNoError(t, os.RemoveAll(replica.DataDirectory))
 	testcluster.StartNodes(t, voter, replica)
 	cluster.RequireExit(0, "current", "get", "key", "--endpoints", replica.HTTP)

@@ -1,13 +1,11 @@
 package http
 
-import (
-	"net/http"
-
-	"github.com/hulvane/epilog/internal/model/kv"
-)
+import "net/http"
 
 func serveBackup(x *exchange) error {
-	read, err := x.openRange(kv.Range{})
+	options := x.query.getReadOptions()
+	options.AllowDiverged = true // The node may hold the only copy of its writes.
+	read, err := x.openRead(&options)
 	if err != nil {
 		return err
 	}
