@@ -45,9 +45,6 @@ func (c *restorePlanCommand) readLaterStates(ctx context.Context, streams *conso
 
 func readAccessState(ctx context.Context, streams *console, path string) (*restore.AccessState, error) {
 	if status, err := os.Stat(path); err == nil && status.IsDir() {
-		if err := checkOwner(path); err != nil {
-			return nil, err
-		}
 		return restore.ReadDirectoryAccess(path)
 	}
 	return readBackup(ctx, streams, path, func(input io.Reader) (*restore.AccessState, error) {

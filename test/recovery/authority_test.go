@@ -67,6 +67,12 @@ func TestMemberChangesRevokeOldCertificates(t *testing.T) {
 
 			oldProcess.Terminate()
 			if action == "remove" {
+				cluster.RequireSuccess("cert", "renew", "--all")
+				testutil.RequireNoError(t, former.Start())
+				if receivesWrites(cluster, former) {
+					t.Errorf("the removed %s receives writes with a renewed certificate", former.Name)
+				}
+				former.Stop()
 				cluster.RequireSuccess("member", "add", former.Name, "--address", former.Peer)
 			}
 			testcluster.StartNodes(t, former)

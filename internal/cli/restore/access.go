@@ -40,7 +40,8 @@ func ReadBackupAccess(input io.Reader, source string) (*AccessState, backup.Summ
 }
 
 // ReadDirectoryAccess returns the AccessState in the data directory of a stopped node.
-func ReadDirectoryAccess(dataDirectory string) (*AccessState, error) {
+// It changes no file there.
+func ReadDirectoryAccess(dataDirectory string) (state *AccessState, err error) {
 	storeDirectory := filepath.Join(dataDirectory, node.StoreDirectoryName)
 	if _, err := os.Stat(storeDirectory); err != nil {
 		return nil, fmt.Errorf("%s is not the data directory of a node: %w", dataDirectory, err)
@@ -50,17 +51,14 @@ func ReadDirectoryAccess(dataDirectory string) (*AccessState, error) {
 		return nil, err
 	}
 	defer lock.Close()
-	opened, err := store.Open(store.Options{Directory: storeDirectory, Voter: true})
-	if err != nil {
-		return nil, err
-	}
-	defer opened.Close()
-	return readStoreAccess(opened, dataDirectory)
+	err = store.Inspect(storeDirectory, func(view *store.View) (err error) {
+		state, err = readViewAccess(view, dataDirectory)
+		return err
+	})
+	return state, err
 }
 
-func readStoreAccess(opened *store.Store, source string) (*AccessState, error) {
-	view := opened.Acquire()
-	defer view.Release()
+func readViewAccess(view *store.View, source string) (*AccessState, error) {
 	state := &AccessState{Source: source, revokedBefore: system.RevocationTimes{}}
 	state.History, state.Index = view.Position().History, view.Position().Index
 	state.Time = time.Unix(0, view.Time()).UTC()
@@ -108,6 +106,12 @@ func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 // acceptsToken reports whether s has token, with the same rights.
 func (s *AccessState) acceptsToken(token system.Token) bool {
 	return slices.ContainsFunc(s.tokens, func(other system.Token) bool { return reflect.DeepEqual(other, token) })
+}
+
+// acceptsVoter reports whether a node with the state s accepts a new certificate of voter.
+func (s *AccessState) acceptsVoter(voter system.Site) bool {
+	_, hasRevocation := s.revokedBefore[voter.Name]
+	return !hasRevocation || system.VoterSet{Voters: s.voters}.Contains(voter.Name)
 }
 
 // checkFollows fails unless s is a state of the cluster of earlier, and no older.

@@ -96,21 +96,28 @@ func (p *Plan) checkExistingStore(directory string, overwrite bool) error {
 	} else if !overwrite {
 		return fmt.Errorf("%w: %s exists", ErrDataExists, directory)
 	}
-	existing, err := store.Open(store.Options{Directory: directory, Voter: true})
-	if err != nil {
-		return nil // An unreadable store is a reason to restore.
+	var refusal error
+	err := store.Inspect(directory, func(view *store.View) error {
+		refusal = p.checkExistingState(view, directory)
+		return nil
+	})
+	if errors.Is(err, store.ErrTemporaryDirectory) {
+		return err
 	}
-	defer existing.Close()
+	return refusal // An unreadable store is a reason to restore.
+}
+
+func (p *Plan) checkExistingState(view *store.View, directory string) error {
 	// Starting a history twice would give two different blocks at one position.
-	head := existing.Head()
+	head := view.Position()
 	if head != p.computePosition() && (head.History >= p.History || head.Index >= p.FirstIndex) {
 		return fmt.Errorf("%s has reached index %d of history %d, and the plan starts at index %d of history %d; "+
 			"create a new plan with --after-index %d",
 			directory, head.Index, head.History, p.FirstIndex, p.History, head.Index+laggingIndexMargin)
 	}
-	state, err := readStoreAccess(existing, filepath.Dir(directory))
+	state, err := readViewAccess(view, filepath.Dir(directory))
 	if err != nil {
-		return nil // So is a damaged one.
+		return nil // A damaged store is a reason to restore.
 	}
 	return p.checkRevocations(state)
 }

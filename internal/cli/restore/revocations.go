@@ -42,6 +42,10 @@ func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
 	}
 	if len(options.Voters) > 0 {
 		p.Voters = options.Voters
+		if newest := cmp.Or(p.LaterState, saved); !slices.ContainsFunc(p.Voters, newest.acceptsVoter) {
+			return fmt.Errorf("every voter of --voters was removed from the cluster, so the sites would refuse them; "+
+				"include a voter that %s lists, at any address", newest.Source)
+		}
 	}
 	return p.chooseTokens(saved.tokens, options)
 }

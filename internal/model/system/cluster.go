@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	// configuration, which is how replicas learn the voters.
 	VoterSets Table[VoterSet] = "voters"
 	// Revocations holds, by name, the revocations of nodes that are not on the
-	// roster: voters and former voters.
+	// roster: voters and former voters. No certificate of a former voter is valid.
 	Revocations Table[Revocation] = "revocation/"
 	// Restores has one record for each restore, by its History in decimal.
 	Restores Table[Restore] = "restore/"
@@ -66,6 +67,11 @@ func (r RevocationTimes) IsRevoked(name string, issuedAt time.Time) bool {
 type VoterSet struct {
 	Leader string `json:"leader"`
 	Voters []Site `json:"voters"`
+}
+
+// Contains reports whether s has a voter called name.
+func (s VoterSet) Contains(name string) bool {
+	return slices.ContainsFunc(s.Voters, func(voter Site) bool { return voter.Name == name })
 }
 
 // Restore records that the indexes in (BackupIndex, FirstIndex) belong to a

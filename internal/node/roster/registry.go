@@ -54,6 +54,8 @@ type snapshot struct {
 	fingerprint   uint64
 	voters, sites []system.Site
 	isRetired     map[string]bool
+	// isFormerVoter holds the names that have a revocation and are not in voters.
+	isFormerVoter map[string]bool
 	revokedBefore system.RevocationTimes
 }
 
@@ -125,7 +127,7 @@ func (r *Registry) reloadSnapshot() error {
 	}
 	loaded := &snapshot{
 		fingerprint: fingerprint, voters: voterSet.Voters,
-		isRetired: map[string]bool{}, revokedBefore: system.RevocationTimes{},
+		isRetired: map[string]bool{}, isFormerVoter: map[string]bool{}, revokedBefore: system.RevocationTimes{},
 	}
 	for _, site := range sites {
 		loaded.revokedBefore.AddRevocation(site.Name, site.RevokedBefore)
@@ -137,6 +139,7 @@ func (r *Registry) reloadSnapshot() error {
 	}
 	for _, revocation := range revocations {
 		loaded.revokedBefore.AddRevocation(revocation.Name, revocation.IssuedBefore)
+		loaded.isFormerVoter[revocation.Name] = !voterSet.Contains(revocation.Name)
 	}
 	r.snapshot.Store(loaded)
 	syncutil.Notify(r.changed)
@@ -144,10 +147,12 @@ func (r *Registry) reloadSnapshot() error {
 	return nil
 }
 
-// IsRevoked reports whether identity is a retired site or has a revoked certificate.
+// IsRevoked reports whether identity is a retired site or a removed voter, whenever its
+// certificate was issued, or has a revoked certificate.
 func (r *Registry) IsRevoked(identity transport.Identity) bool {
 	current := r.snapshot.Load()
-	return current.isRetired[identity.Name] || current.revokedBefore.IsRevoked(identity.Name, identity.IssuedAt)
+	return current.isRetired[identity.Name] || identity.Role == peer.Voter && current.isFormerVoter[identity.Name] ||
+		current.revokedBefore.IsRevoked(identity.Name, identity.IssuedAt)
 }
 
 // ListVoters returns the voters, learners included. The caller must not modify them.
