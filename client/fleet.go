@@ -56,6 +56,14 @@ func (c *Client) ReportRenderer(ctx context.Context, report RendererReport) erro
 	return c.sendAttempt(ctx, 0, request)
 }
 
+// RemoveRenderer ends the registration of a RendererReport's Output at the first endpoint.
+// It makes one attempt.
+func (c *Client) RemoveRenderer(ctx context.Context, output string) error {
+	request := newCall(kindQuery, http.MethodDelete, "/v1/renderers", nil, withParameter("output", output))
+	receiveJSON(request, &struct{}{})
+	return c.sendAttempt(ctx, 0, request)
+}
+
 // WithSites selects the nodes of GetFleetStatus, WaitFleet and VerifyFleet.
 func WithSites(selector SiteSelector) Option {
 	parameters := map[string]string{

@@ -35,6 +35,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.job }} refuses {{ $value | humanize }} requests per second as overloaded."
+      - alert: EpilogTokenExpiring
+        expr: min by (job) (epilog_token_expiry_timestamp_seconds) - time() < 7 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A token of {{ $labels.job }} expires in {{ $value | humanizeDuration }}."
 
   - name: epilog-node
     rules:

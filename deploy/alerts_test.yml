@@ -45,3 +45,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="EpilogRenderFailing"}', value: 1}
           - {labels: '{alertname="EpilogNodeAlarm"}', value: 1}
+  - name: a token expires 7 days and 10 minutes after the start
+    interval: 1m
+    input_series:
+      - {series: 'epilog_token_expiry_timestamp_seconds{job="epilog", instance="a"}', values: 605400+0x30}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="EpilogTokenExpiring"}', value: 1}

@@ -4,7 +4,8 @@
 set -euo pipefail
 
 directory=$(mktemp -d)
-trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -r "$directory"' EXIT
+# SIGINT makes epilog render unregister its temporary file.
+trap 'kill -INT $(jobs -p) 2>/dev/null || true; wait; rm -r "$directory"' EXIT
 EXAMPLE_DIRECTORY=$(dirname "$0")
 export EXAMPLE_DIRECTORY HAPROXY_CONFIG=$EXAMPLE_DIRECTORY/haproxy.cfg PROXY_PORT=${PROXY_PORT:-8080}
 export MASTER_SOCKET=$directory/master.sock ROUTES_MAP=$directory/routes.map BLOCK_MAP=$directory/block.map

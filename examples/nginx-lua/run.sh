@@ -5,7 +5,8 @@ set -euo pipefail
 address=${REPLICA_RESP:-127.0.0.1:7116}
 directory=$(mktemp -d)
 chmod 755 "$directory"
-trap 'kill $(jobs -p) 2>/dev/null || true; wait; rm -r "$directory"' EXIT
+# SIGINT makes epilog render unregister its temporary file.
+trap 'kill -INT $(jobs -p) 2>/dev/null || true; wait; rm -r "$directory"' EXIT
 for file in nginx.conf route.lua; do
   sed -e "s|\${NGINX_MODULES}|${NGINX_MODULES:-/usr/lib/nginx/modules}|; s|\${PROXY_PORT}|${PROXY_PORT:-8080}|" \
     -e "s|\${REPLICA_HOST}|${address%:*}|; s|\${REPLICA_PORT}|${address##*:}|" "$(dirname "$0")/$file" >"$directory/$file"

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
+	"os/signal"
 	"strconv"
 	"time"
 
@@ -44,6 +46,8 @@ func (m *fileMode) UnmarshalText(text []byte) error {
 func (*renderCommand) Help() string {
 	return `Each version of the file holds the prefix at one index, and replaces the last by an atomic rename. If a key or value cannot be written safely, the check fails, or every endpoint is behind the file, the last good file stays.
 
+The file is registered at the first endpoint, and --wait waits for it from then on. Only Ctrl-C or 'epilog site forget-render' ends that.
+
 Examples:
 
 	epilog render --prefix routes/ --format nginx-map \
@@ -75,7 +79,15 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 	if c.Once {
 		return renderer.RenderOnce(ctx)
 	}
-	return renderer.Run(ctx)
+	// SIGINT is a user's decision to stop. SIGTERM also precedes every restart, which may fail.
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	err = renderer.Run(ctx)
+	signal.Stop(interrupts)
+	if len(interrupts) > 0 {
+		renderer.Unregister(ctx)
+	}
+	return err
 }
 
 func (c *renderCommand) chooseFormatter(ctx context.Context, streams *console) (render.Formatter, error) {
@@ -93,4 +105,28 @@ func (c *renderCommand) chooseFormatter(ctx context.Context, streams *console) (
 		return nil, err
 	}
 	return render.ParseTemplate(c.Template, string(text))
+}
+
+type forgetRenderCommand struct {
+	Output string `arg:"" help:"The file as 'epilog status' names it: HOST:PATH."`
+	clientFlags
+}
+
+func (*forgetRenderCommand) Help() string {
+	return `Stop the render first, or it registers again. The first endpoint must be the node that lists the file.
+
+Example:
+
+	epilog site forget-render edge-7:/etc/nginx/routes.map --endpoints 127.0.0.1:7100`
+}
+
+func (c *forgetRenderCommand) Run(ctx context.Context, streams *console) error {
+	connection, err := c.connect(streams)
+	if err == nil {
+		err = connection.RemoveRenderer(ctx, c.Output)
+	}
+	if err != nil {
+		return err
+	}
+	return c.printResult(streams, map[string]string{"output": c.Output}, "unregistered %s", c.Output)
 }

@@ -74,6 +74,8 @@ type siteCommand struct {
 	List        siteListCommand        `cmd:"" help:"List the roster."`
 	Maintenance siteMaintenanceCommand `cmd:"" help:"Mark a site as expected to be down, or end that."`
 	Retire      siteRetireCommand      `cmd:"" help:"Take a site off the roster and revoke its certificates."`
+
+	ForgetRender forgetRenderCommand `cmd:"" help:"Make a node stop waiting for a file that is no longer rendered."`
 }
 
 type siteAddCommand struct {

@@ -169,6 +169,9 @@ func (n *Node) openService() error {
 		MaxStaleness: n.config.MaxStaleness, EstimateStaleness: n.estimateStaleness,
 		AnonymousRead: n.config.AnonymousRead,
 	})
+	if err := n.service.LoadRenderers(filepath.Join(n.config.DataDirectory, "renderers.json")); err != nil {
+		n.config.Logger.Error("cannot read the registered renderers; only running ones will be known", "error", err)
+	}
 	return nil
 }
 

@@ -148,3 +148,21 @@ func (s *Service) RevokeToken(ctx context.Context, caller *Caller, name string) 
 		return buildGraceOps(secrets, time.Time{}, 0), cmp.Or(err, checkAdministrator(name, others))
 	})
 }
+
+// FindNextTokenExpiry returns when the next token expires, if one will. A secret that a rotation has
+// replaced counts only while a renderer of this node uses it.
+func (s *Service) FindNextTokenExpiry() (next time.Time, found bool) {
+	view := s.store.Acquire()
+	defer view.Release()
+	tokens, _ := system.Tokens.List(view) // A damaged state has an alarm of its own.
+	expiries := s.renderers.listSecretExpiries()
+	for _, token := range tokens {
+		if !token.IsPrevious {
+			expiries = append(expiries, token.ExpiresAt)
+		}
+	}
+	if expiries = slices.DeleteFunc(expiries, time.Now().After); len(expiries) == 0 {
+		return time.Time{}, false
+	}
+	return slices.MinFunc(expiries, time.Time.Compare), true
+}

@@ -112,6 +112,6 @@ func TestRenderFailureReachesStatusMetricsAndWait(t *testing.T) {
 
 	cluster.RequireSuccess("rollback", "--prefix", "r/", "--to", "previous", "--wait")
 	cluster.RequireSuccess("status", "--stale")
-	renderer.Terminate()
+	renderer.Interrupt()
 	apply(0, "at all 2 nodes", "r/", "a: third")
 }

@@ -35,7 +35,7 @@ func BenchmarkOneChangedKey(b *testing.B) {
 		output, connection := filepath.Join(b.TempDir(), "rules.map"), cluster.NewClient()
 		renderer := cluster.StartCommand("", "render", "--prefix", rulePrefix, "--format", "haproxy-map",
 			"--output", output, "--min-interval", "1ms")
-		defer renderer.Terminate()
+		defer renderer.Interrupt()
 		var rendered os.FileInfo
 		waitForNewFile := func() {
 			for deadline := time.Now().Add(testcluster.Timeout); time.Now().Before(deadline); {

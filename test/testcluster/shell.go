@@ -93,6 +93,12 @@ func (p *Process) Terminate() Result {
 	return p.Wait()
 }
 
+// Interrupt sends SIGINT, as Ctrl-C does, and waits for the exit.
+func (p *Process) Interrupt() Result {
+	_ = p.command.Process.Signal(syscall.SIGINT) // It fails only after the exit.
+	return p.Wait()
+}
+
 // RunCommand runs a command with empty standard input.
 func (s *Shell) RunCommand(arguments ...string) Result {
 	s.t.Helper()

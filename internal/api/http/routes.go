@@ -39,6 +39,7 @@ func buildRoutes() []route {
 	add("GET /v1/fleet/wait", accessRoster, selector+"index timeout names_only render_prefix", serveFleetWait)
 	add("POST /v1/fleet/verify", accessAdmin, selector+"timeout", serveFleetVerify)
 	add("PUT /v1/renderers", accessReader, "", serveRendererReport)
+	add("DELETE /v1/renderers", accessReader, "output", serveRemoveRenderer)
 
 	add("GET /v1/sites", accessRoster, read, serveList((*service.Read).ListSites))
 	add("POST /v1/sites", accessAdmin, "", serveAddSites)

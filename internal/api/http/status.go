@@ -100,3 +100,7 @@ func serveRendererReport(x *exchange) error {
 	}
 	return x.sendResult(healthy, x.service.RecordRenderer(x.caller, report))
 }
+
+func serveRemoveRenderer(x *exchange) error {
+	return x.sendResult(healthy, x.service.RemoveRenderer(x.caller, x.query.Get("output")))
+}

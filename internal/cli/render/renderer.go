@@ -52,7 +52,7 @@ type Renderer struct {
 // RenderOnce makes the file equal to the prefix at one index.
 func (r *Renderer) RenderOnce(ctx context.Context) error {
 	r.reporter = newReporter(r)
-	defer func() { r.reporter.sendFinalReport(ctx, ctx.Err() == nil) }()
+	defer r.reporter.sendSingleReport(ctx)
 	m, err := r.loadMirror(ctx)
 	if err != nil {
 		r.reporter.recordReadFailure()
@@ -67,7 +67,8 @@ func (r *Renderer) RenderOnce(ctx context.Context) error {
 }
 
 // Run keeps the file current until ctx ends. After a failure it keeps the last
-// good file and retries, unless the token is refused and cannot change.
+// good file and retries, unless the token is refused and cannot change. The file
+// stays registered at the site's node afterwards; see Unregister.
 func (r *Renderer) Run(ctx context.Context) error {
 	r.reporter = newReporter(r)
 	reportContext, stopReports := context.WithCancel(ctx)
@@ -76,7 +77,6 @@ func (r *Renderer) Run(ctx context.Context) error {
 	err := r.keepCurrent(ctx)
 	stopReports()
 	reports.Wait()
-	r.reporter.sendFinalReport(ctx, err != nil)
 	return err
 }
 

@@ -85,7 +85,7 @@ func (r *reporter) buildReport() client.RendererReport {
 // run repeats the report until ctx ends.
 func (r *reporter) run(ctx context.Context) {
 	for ticks := time.Tick(apitypes.RendererReportInterval); ; {
-		// A request that was cancelled could arrive after the final report.
+		// A request that was cancelled could arrive after Unregister.
 		r.sendReport(context.WithoutCancel(ctx), r.buildReport())
 		select {
 		case <-ticks:
@@ -96,14 +96,23 @@ func (r *reporter) run(ctx context.Context) {
 	}
 }
 
-// sendFinalReport leaves a failure in the site's status if hasFailed, and otherwise nothing.
-func (r *reporter) sendFinalReport(ctx context.Context, hasFailed bool) {
-	report := r.buildReport()
-	report.Once = true
-	if !hasFailed {
-		report.Failure = ""
+// sendSingleReport ends a single run. It leaves a failure in the site's status, unless ctx has ended.
+func (r *reporter) sendSingleReport(ctx context.Context) {
+	if ctx.Err() == nil {
+		report := r.buildReport()
+		report.Once = true
+		r.sendReport(ctx, report)
 	}
-	r.sendReport(context.WithoutCancel(ctx), report)
+}
+
+// Unregister removes the file from the site's status, after Run has returned.
+func (r *Renderer) Unregister(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
+	defer cancel()
+	if err := r.Client.RemoveRenderer(ctx, r.reporter.output); err != nil && client.CodeOf(err) != client.NotFound {
+		r.Logger.Warn("cannot unregister the file; run `epilog site forget-render`",
+			"output", r.reporter.output, "error", err)
+	}
 }
 
 func (r *reporter) sendReport(ctx context.Context, report client.RendererReport) {
@@ -111,7 +120,7 @@ func (r *reporter) sendReport(ctx context.Context, report client.RendererReport)
 	defer cancel()
 	err := r.renderer.Client.ReportRenderer(ctx, report)
 	if err != nil && !r.hasWarned && !report.Once {
-		r.renderer.Logger.Warn("cannot report to the first endpoint, so its status omits this file", "error", err)
+		r.renderer.Logger.Warn("cannot report to the first endpoint, so it cannot confirm this file", "error", err)
 	}
 	r.hasWarned = err != nil
 }

@@ -22,6 +22,10 @@ func writeNode(w sampleWriter, localNode *node.Node) {
 	writeStatus(w, &status)
 	w.addGauge("certificate_expiry_timestamp_seconds", "When the node's peer certificate or its authority expires.",
 		float64(stats.CertificateExpiry.Unix()))
+	if expiry, found := localNode.Service().FindNextTokenExpiry(); found {
+		w.addGauge("token_expiry_timestamp_seconds", "When the next token expires; absent if none will.",
+			float64(expiry.Unix()))
+	}
 	writeService(w, localNode.Service().Stats())
 	writeStore(w, &stats.Store)
 	writeGossip(w, &stats.Gossip)
@@ -66,7 +70,7 @@ func writeStatus(w sampleWriter, status *apitypes.Status) {
 			renderFailureCount++
 		}
 	}
-	w.addGauge("renderers", "Processes of epilog render that report to the node.", float64(len(status.Renderers)))
+	w.addGauge("renderers", "Files of epilog render that are registered at the node.", float64(len(status.Renderers)))
 	w.addGauge("renderers_failing", "Those whose last update failed, or that no longer report; each is an alarm.",
 		float64(renderFailureCount))
 	w.addGauge("disk_used_bytes", "Size of the node's data.", float64(status.Disk.UsedBytes))

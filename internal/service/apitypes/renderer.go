@@ -30,7 +30,7 @@ var renderFailureDescriptions = map[RenderFailure]string{
 	RenderCheck:   "its check command rejects the file",
 	RenderInstall: "it cannot replace the file",
 	RenderReload:  "its reload command fails",
-	RenderSilent:  "the process has stopped reporting",
+	RenderSilent:  "it has stopped or its token is refused; if it is gone for good, run `epilog site forget-render`",
 }
 
 // IsValid reports whether f is empty or one of the failures.
@@ -45,7 +45,7 @@ type RendererReport struct {
 	// Failure is set if that attempt failed.
 	Index   uint64        `json:"index"`
 	Failure RenderFailure `json:"failure,omitempty"`
-	// Once says that no further report follows. Without a Failure, that removes the renderer.
+	// Once marks the report of a single run. It registers only a Failure, until a later run succeeds.
 	Once bool `json:"once,omitzero"`
 }
 

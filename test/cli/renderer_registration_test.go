@@ -1,0 +1,69 @@
+package cli_test
+
+import (
+	"io"
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+func TestRendererThatCannotConfirmFailsWaitAcrossRestarts(t *testing.T) {
+	t.Parallel()
+	for _, cause := range []string{"revoked token", "SIGTERM"} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, 1, 1)
+			site := cluster.Nodes[1]
+			cluster.RequireSuccess("put", "r/a", "first")
+			tokenPath := cluster.WriteFile("token", cluster.RequireSuccess("token", "create", "proxy", "--read", "r/"))
+			renderer := cluster.StartCommand("", "render", "--prefix", "r/", "--format", "haproxy-map",
+				"--output", "r.map", "--endpoints", site.HTTP, "--token-file", tokenPath)
+			var match []string
+			testcluster.WaitUntil(t, "the site lists the file", func() bool {
+				status := cluster.RequireSuccess("status", "--site", site.Name)
+				match = regexp.MustCompile(`Rendered: +(.*) at index [1-9]`).FindStringSubmatch(status)
+				return match != nil
+			})
+			if cause == "SIGTERM" {
+				renderer.Terminate()
+			} else {
+				cluster.RequireSuccess("wait", strings.Fields(cluster.RequireSuccess("token", "revoke", "proxy"))[1])
+			}
+			site.Kill()
+			testcluster.StartNodes(t, site)
+
+			cluster.RequireExit(9, "not rendered to", "apply", "--prefix", "r/",
+				cluster.WriteFile("r.yaml", "a: second"), "--wait", "--timeout", "5s")
+			cluster.RequireExit(9, "forget-render", "status", "--stale")
+			cluster.RequireExit(3, "no renderer", "site", "forget-render", "other", "--endpoints", site.HTTP)
+			cluster.RequireSuccess("site", "forget-render", match[1], "--endpoints", site.HTTP)
+			cluster.RequireSuccess("apply", "--prefix", "r/", cluster.WriteFile("r.yaml", "a: third"), "--wait")
+		})
+	}
+}
+
+func TestMetricGivesTheNextExpiryOfAToken(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	hasExpiry := func() bool {
+		response, err := http.Get("http://" + cluster.Nodes[0].HTTP + "/metrics")
+		testutil.RequireNoError(t, err)
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		return strings.Contains(string(body), "\nepilog_token_expiry_timestamp_seconds ")
+	}
+	oldSecret := strings.TrimSpace(cluster.RequireSuccess("token", "create", "proxy", "--read", "r/"))
+	cluster.RequireSuccess("token", "rotate", "proxy")
+	requireEqual(t, "an expiry while nothing uses the previous secret", hasExpiry(), false)
+	renderer := cluster.StartCommand("", "render", "--prefix", "r/", "--format", "haproxy-map", "--output", "r.map",
+		"--allow-empty", "--token", oldSecret)
+	testcluster.WaitUntil(t, "the renderer's previous secret counts", hasExpiry)
+	renderer.Interrupt()
+	requireEqual(t, "an expiry after the renderer has unregistered", hasExpiry(), false)
+	cluster.RequireSuccess("token", "create", "ci", "--write", "r/", "--expires-in", "3d")
+	requireEqual(t, "an expiry of a token with a lifetime", hasExpiry(), true)
+}
