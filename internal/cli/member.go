@@ -17,6 +17,7 @@ import (
 
 type memberCommand struct {
 	List     memberListCommand     `cmd:"" default:"withargs" help:"List the voters (the default)."`
+	Found    memberFoundCommand    `cmd:"" help:"Let a stopped voter form a new, empty cluster, once."`
 	Add      memberAddCommand      `cmd:"" help:"Add a voter and write its bundle."`
 	Remove   memberRemoveCommand   `cmd:"" help:"Remove a voter."`
 	Replace  memberReplaceCommand  `cmd:"" help:"Replace a voter by a new one, and write that one's bundle."`
@@ -208,6 +209,29 @@ func checkOwner(paths ...string) error {
 		}
 	}
 	return nil
+}
+
+type memberFoundCommand struct{ stoppedVoterFlags }
+
+func (*memberFoundCommand) Help() string {
+	return `Run it on each voter's host before the first start of a new cluster. The cluster forms once a majority of such voters runs.
+
+Keep it out of scripts that rebuild a host: a rebuilt voter rejoins by itself, and a majority that founds again starts an empty cluster.
+
+Example:
+
+	epilog member found --config voter-1/epilog.yaml --data-dir /var/lib/epilog`
+}
+
+func (c *memberFoundCommand) Run(streams *console) error {
+	config, err := c.loadNodeConfig()
+	if err != nil {
+		return err
+	}
+	if err := node.Found(config); err != nil {
+		return err
+	}
+	return streams.printLine("The voter in %s can form a new cluster at its next start.", config.DataDirectory)
 }
 
 type memberVouchCommand struct {

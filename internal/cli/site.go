@@ -51,7 +51,9 @@ func (c *initCommand) Run(streams *console) error {
 	result := map[string]any{"directory": c.Dir, "voters": len(layout.Voters), "sites": len(layout.Sites)}
 	return c.printResult(streams, result,
 		`Created bundles for %s and %s. The administrator's token is in %s.
-Copy %s to the host of each node, and start it there:
+Copy %s to the host of each node. On each voter's host, run this once to found the cluster:
+  epilog member found --config NAME/epilog.yaml --data-dir /var/lib/epilog
+Then start the nodes:
   epilog voter --config NAME/epilog.yaml --data-dir /var/lib/epilog
   epilog replica --config NAME/epilog.yaml --data-dir /var/lib/epilog`,
 		plural.FormatCount(len(layout.Voters), "voter"), plural.FormatCount(len(layout.Sites), "site"),

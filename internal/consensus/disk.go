@@ -26,7 +26,7 @@ type Paths struct {
 	Directory string
 	// Witness must be outside the data directory.
 	Witness string
-	// InitialWitness, if set, is read while Witness does not exist. It is never written.
+	// InitialWitness, if set, is where format 1 kept the witness. It is read while Witness does not exist.
 	InitialWitness string
 }
 
@@ -112,8 +112,8 @@ func (d *disk) readState(paths Paths) (state DiskState, err error) {
 	}
 	state.Witness = record.Witness
 	if record.identity != d.identity {
-		if record.Permission == PermissionVouched {
-			state.Witness.Permission = PermissionNormal // The operator vouched for other files.
+		if record.Permission == PermissionVouched || record.Permission == PermissionBootstrap {
+			state.Witness.Permission = PermissionNormal // The operator gave it for other files.
 		}
 		if record.ID != 0 && state.Log.ID != 0 {
 			state.Damage = fmt.Errorf("directory %s is a copy of the one that the witness file describes", d.directory)

@@ -14,14 +14,11 @@ import (
 
 func TestNewDirectoriesSurvivePowerLoss(t *testing.T) {
 	device := powerloss.NewDisk(t)
-	lock, err := lockDirectory(filepath.Join(device.Root, "data", "raft"))
-	requireNoError(t, err)
-	defer lock.Close()
-	requireNoError(t, PrepareBootstrap(filepath.Join(device.Root, "state", "witness")))
-	// The first write syncs the identity file's name.
-	expected := []string{filepath.Join("data", "raft", identityFileName)}
-	if actual := device.TakeSnapshot().ListUnsynced(); !slices.Equal(actual, expected) {
-		t.Errorf("unsynced paths = %q, expected %q", actual, expected)
+	requireNoError(t, PrepareBootstrap(Paths{
+		Directory: filepath.Join(device.Root, "data", "raft"), Witness: filepath.Join(device.Root, "state", "witness"),
+	}))
+	if paths := device.TakeSnapshot().ListUnsynced(); len(paths) > 0 {
+		t.Errorf("unsynced paths = %q, expected none", paths)
 	}
 }
 

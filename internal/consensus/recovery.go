@@ -5,11 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 // foundingTerm is the term and the index of a new cluster's first snapshot. A
 // higher term needs a pre-vote, so it proves that a majority has a Raft log.
 const foundingTerm = 1
+
+const foundingAdvice = "If the cluster has never run, stop this voter and run `epilog member found`. " +
+	"Otherwise it needs a majority of the voters, or a restore"
 
 // phase says whether, and why not, a voter takes part in Raft.
 type phase int
@@ -68,6 +73,9 @@ func (c *Core) inspectDisk(disk DiskState) {
 		if err := cmp.Or(disk.Damage, checkWitness(witness, &log)); err != nil {
 			c.adoptConfiguration(log.Snapshot.Configuration)
 			c.startRejoin(err)
+			if c.isBlank() {
+				c.logger.Warn("this voter has no data. " + foundingAdvice)
+			}
 			return
 		}
 		c.recovery.phase = phaseVerifying
@@ -114,6 +122,9 @@ func (c *Core) revokeID(cause error) {
 func (c *Core) isFormed() bool {
 	return c.recovery.isFormed || c.log != nil && c.election.term > foundingTerm
 }
+
+// isBlank reports whether nothing shows that the cluster has ever run.
+func (c *Core) isBlank() bool { return c.store.Head == block.Origin && !c.isFormed() }
 
 func (c *Core) checkPeerAcknowledgement(from string, message *probe) {
 	if c.log == nil || message.acknowledgedID != c.log.id || c.recovery.vouched != nil {
@@ -235,6 +246,8 @@ func (c *Core) describeRecovery() string {
 		return "waiting for a majority of voters to report what this voter has acknowledged"
 	case phase == phaseAdopting:
 		return "waiting for a voter with a Raft log to report this voter's ID"
+	case phase == phaseRejoining && c.isBlank():
+		return "this voter has no data, and reaches no running cluster. " + foundingAdvice
 	case phase == phaseRejoining:
 		return fmt.Sprintf(
 			"%v; waiting for a majority of voters to admit this voter under a new ID. If no majority can return, "+

@@ -21,7 +21,7 @@ func TestRunnerRecoversFromFullDisk(t *testing.T) {
 	c := newRunnerCluster(t, 3)
 	voter := c.voters[0]
 	voter.directory, voter.witnessPath = filepath.Join(mountPoint, "raft"), filepath.Join(mountPoint, "witness")
-	requireNoError(t, PrepareBootstrap(voter.witnessPath))
+	requireNoError(t, voter.prepareBootstrap())
 	c.startVoters(c.voters...)
 	c.waitForVoters(c.voters...)
 	c.callLeader(func(leader *runnerVoter, _ *blocktest.Chain) error {

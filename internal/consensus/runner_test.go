@@ -122,7 +122,7 @@ func (c *runnerCluster) addVoter() *runnerVoter {
 		directory: filepath.Join(root, "raft"), witnessPath: filepath.Join(root, "witness"),
 		endpoint: endpoint, store: newPositionStore(),
 	}
-	requireNoError(c.t, PrepareBootstrap(voter.witnessPath))
+	requireNoError(c.t, voter.prepareBootstrap())
 	c.voters = append(c.voters, voter)
 	return voter
 }
@@ -259,7 +259,7 @@ func TestRunnerRejoinsAfterDiskFault(t *testing.T) {
 	faults := []func() error{
 		func() error { return errors.Join(os.RemoveAll(voter.directory), os.Rename(backup, voter.directory)) },
 		func() error { return os.RemoveAll(voter.directory) },
-		func() error { return errors.Join(os.RemoveAll(voter.directory), PrepareBootstrap(voter.witnessPath)) },
+		func() error { return errors.Join(os.RemoveAll(voter.directory), voter.prepareBootstrap()) },
 		func() error {
 			paths, err := listSegments(voter.disk.getWALDirectory())
 			overwriteBytes(t, paths[0], 100, []byte("damage"))
@@ -408,4 +408,8 @@ func parseConsensusAddresses(configured []string) (addresses []netip.AddrPort) {
 		addresses = append(addresses, peer.ConsensusAddress(parsed))
 	}
 	return addresses
+}
+
+func (v *runnerVoter) prepareBootstrap() error {
+	return PrepareBootstrap(Paths{Directory: v.directory, Witness: v.witnessPath})
 }

@@ -162,10 +162,30 @@ func (w *witnessFile) closeFile() error {
 	return err
 }
 
-// PrepareBootstrap writes a witness that permits its voter to form a cluster
-// once. It replaces any witness at witnessPath.
-func PrepareBootstrap(witnessPath string) error {
-	return replaceWitness(witnessPath, witnessRecord{Witness: Witness{Permission: PermissionBootstrap}})
+// PrepareBootstrap replaces the witness of a stopped voter by one that permits it to form
+// a cluster once. The permission applies only to paths.Directory as it exists now, so
+// a copy of the witness permits nothing.
+func PrepareBootstrap(paths Paths) error {
+	lock, err := lockDirectory(paths.Directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	identity, err := readFileIdentity(lock.File)
+	if err := errors.Join(err, lock.Sync(), fsutil.SyncDirectory(paths.Directory)); err != nil {
+		return err
+	}
+	return replaceWitness(paths.Witness,
+		witnessRecord{Witness: Witness{Permission: PermissionBootstrap}, identity: identity})
+}
+
+// HasJoined reports whether the files of a stopped voter show that it was a member of a cluster.
+func HasJoined(paths Paths) (bool, error) {
+	opened, state, err := openDisk(paths)
+	if err != nil {
+		return false, err
+	}
+	return state.Witness.ID != 0 || state.Log.ID != 0 || state.Damage != nil, opened.Close()
 }
 
 // Vouch lets the stopped voter with the given files vote under its old ID at its

@@ -121,7 +121,8 @@ func TestVersion1OpensWholeAfterCrashAtAnyStep(t *testing.T) {
 }
 
 func TestRunningVoterRestoresItsWitnessFile(t *testing.T) {
-	for _, changeFile := range []func(string) error{os.Remove, PrepareBootstrap} {
+	replaceFile := func(path string) error { return replaceWitness(path, witnessRecord{}) }
+	for _, changeFile := range []func(string) error{os.Remove, replaceFile} {
 		d := createTestDisk(t)
 		d.appendEntries(2, 10)
 		requireNoError(t, changeFile(d.witnessPath))

@@ -47,6 +47,9 @@ func startVoters(t *testing.T) *voterCluster {
 		})
 	}
 	testutil.RequireNoError(t, bundle.Init(directory, bundle.Layout{Voters: voters}))
+	for _, config := range c.configs {
+		testutil.RequireNoError(t, node.Found(config))
+	}
 	secret, err := os.ReadFile(filepath.Join(directory, bundle.AdminTokenFile))
 	testutil.RequireNoError(t, err)
 	c.adminToken = strings.TrimSpace(string(secret))

@@ -1,15 +1,18 @@
 package node
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 const (
-	// InitialWitnessFileName is the witness that a founding voter's bundle is created
-	// with. The voter only reads it, so the bundle can be copied any number of times.
+	// InitialWitnessFileName is the witness that the first release kept in the bundle. It is only read.
 	InitialWitnessFileName = "witness"
 	// WitnessFileName is the witness that a running voter writes.
 	WitnessFileName = "witness.current"
@@ -44,3 +47,36 @@ func (c Config) buildConsensusPaths() consensus.Paths {
 
 // Vouch lets a stopped voter vote again with the disk that it has.
 func Vouch(config Config) error { return consensus.Vouch(config.buildConsensusPaths()) }
+
+// PermitFounding lets a stopped voter form a cluster with the store that it has. It
+// replaces the voter's witness.
+func PermitFounding(config Config) error {
+	return consensus.PrepareBootstrap(config.buildConsensusPaths())
+}
+
+// Found is PermitFounding for a voter that has never been part of a cluster. It refuses any other.
+func Found(config Config) (err error) {
+	n := &Node{config: config}
+	defer func() { err = errors.Join(err, n.closeParts()) }()
+	if err := n.loadIdentity(); err != nil {
+		return err
+	}
+	if err := n.claimDataDirectory(); err != nil {
+		return err
+	}
+	hasState, err := consensus.HasJoined(config.buildConsensusPaths())
+	storeDirectory := filepath.Join(config.DataDirectory, StoreDirectoryName)
+	if _, statErr := os.Stat(storeDirectory); err == nil && !hasState && statErr == nil {
+		err = store.Inspect(storeDirectory, func(view *store.View) error {
+			hasState = view.Position() != block.Origin
+			return nil
+		})
+	}
+	if err != nil {
+		return err
+	} else if hasState {
+		return fmt.Errorf("data directory %s or witness %s shows that this voter was part of a cluster; start it to "+
+			"let it rejoin, or run `epilog restore`", config.DataDirectory, config.GetWitnessPath())
+	}
+	return PermitFounding(config)
+}

@@ -25,6 +25,7 @@ func TestDeploymentLifecycle(t *testing.T) {
 	shell.Environment = append(shell.Environment,
 		"EPILOG_DIR=d", "EPILOG_TOKEN_FILE=d/admin-token", "EPILOG_RETRY_TIMEOUT=1m",
 		"EPILOG_ENDPOINTS="+addresses["v1"]+","+addresses["v2"])
+	shell.RequireSuccess("member", "found", "--config", "d/nodes/v1/epilog.yaml", "--data-dir", "v1")
 	firstVoter := startNode("voter", "v1")
 
 	sites := shell.WriteFile("sites.csv",

@@ -95,8 +95,13 @@ func (p *hostPair) startNodes(voterAddress, siteAddress string) {
 		"--voters", shell.WriteFile("voters.csv", "name,address\nvoter,"+voterAddress),
 		"--sites", shell.WriteFile("sites.csv", "name,address\nreplica,"+siteAddress))
 	for role, h := range map[string]*host{"voter": p.voter, "replica": p.site} {
-		node := h.buildCommand(testcluster.GetExecutable(), role, "--data-dir", p.t.TempDir(),
-			"--config", filepath.Join(p.deployment, "nodes", role, "epilog.yaml"))
+		flags := []string{
+			"--data-dir", p.t.TempDir(), "--config", filepath.Join(p.deployment, "nodes", role, "epilog.yaml"),
+		}
+		if role == "voter" {
+			shell.RequireSuccess(append([]string{"member", "found"}, flags...)...)
+		}
+		node := h.buildCommand(append([]string{testcluster.GetExecutable(), role}, flags...)...)
 		logFile, err := os.Create(h.logPath)
 		testutil.RequireNoError(p.t, err)
 		node.Stderr, node.SysProcAttr = logFile, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -75,6 +75,10 @@ func startTroubledFleet(t *testing.T) *troubledFleet {
 		"--sites", f.shell.WriteFile("sites.csv", "name,address"+lists["replica"]))
 	for _, node := range f.nodes {
 		f.copyBundle(node, "*")
+		if node.role == "voter" {
+			f.shell.RequireSuccess("member", "found", "--config", node.name+"/epilog.yaml", "--data-dir",
+				node.name+"-data")
+		}
 		f.startNode(node)
 	}
 	return f

@@ -20,20 +20,76 @@ func getConfigPath(node *devcluster.Node) string {
 	return node.Command[slices.Index(node.Command, "--config")+1]
 }
 
+// writeFoundingWitness puts a permission to found into the voter's bundle, as an earlier `epilog init` did.
+func writeFoundingWitness(t *testing.T, voter *devcluster.Node) {
+	testutil.RequireNoError(t, consensus.PrepareBootstrap(consensus.Paths{
+		Directory: t.TempDir(), Witness: filepath.Join(filepath.Dir(getConfigPath(voter)), "witness"),
+	}))
+}
+
 func TestCopyingBundlesAgainIsHarmless(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 3, 0)
 	for _, voter := range cluster.Nodes {
-		// This replaces the file by the one that `epilog init` wrote.
-		testutil.RequireNoError(
-			t,
-			consensus.PrepareBootstrap(filepath.Join(filepath.Dir(getConfigPath(voter)), "witness")),
-		)
+		writeFoundingWitness(t, voter)
 	}
 	cluster.RequireCommit("put", "key", "before")
 	killNodes(cluster)
 	testcluster.StartNodes(t, cluster.Nodes...)
 	cluster.RequireCommit("put", "key", "after")
+}
+
+func TestRebuiltMajorityDoesNotFoundACluster(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 3, 1)
+	rebuilt, replica := cluster.Nodes[:2], cluster.Nodes[3]
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "saved"))
+	testutil.RequireNoError(t, cluster.SetIsolated(replica.Name, true))
+	for _, voter := range cluster.Nodes[:3] {
+		voter.Kill()
+	}
+	for _, voter := range rebuilt {
+		found := []string{"member", "found", "--config", getConfigPath(voter), "--data-dir", voter.DataDirectory}
+		cluster.RequireExit(1, "was part of a cluster", found...)
+		testutil.RequireNoError(t, errors.Join(os.RemoveAll(filepath.Join(voter.DataDirectory, "raft")),
+			os.Remove(filepath.Join(filepath.Dir(getConfigPath(voter)), "witness.current"))))
+		cluster.RequireExit(1, "was part of a cluster", found...)
+		testutil.RequireNoError(t, os.RemoveAll(voter.DataDirectory))
+		writeFoundingWitness(t, voter)
+		testutil.RequireNoError(t, voter.Start())
+	}
+	for _, voter := range rebuilt {
+		testcluster.WaitUntil(t, voter.Name+" reports that it cannot found", func() bool {
+			return strings.Contains(voter.ReadLogTail(), "epilog member found")
+		})
+	}
+	cluster.RequireExit(7, "", "put", "key", "lost", "--endpoints", rebuilt[0].HTTP, "--retry-timeout", "5s")
+	testutil.RequireNoError(t, cluster.SetIsolated(replica.Name, false))
+	cluster.RequireExit(0, "saved", "get", "key", "--endpoints", replica.HTTP)
+}
+
+func TestVoterThatStartedTooEarlyCanFound(t *testing.T) {
+	t.Parallel()
+	shell, address := testcluster.NewShell(t), testcluster.FormatAddress(testcluster.ReservePorts(t))
+	shell.RequireSuccess("init", "--dir", "d", "--voters", shell.WriteFile("voters.csv", "name,address\nv1,"+address))
+	shell.Environment = append(shell.Environment, "EPILOG_CONFIG=d/nodes/v1/epilog.yaml", "EPILOG_DATA_DIR=data",
+		"EPILOG_ENDPOINTS="+address, "EPILOG_TOKEN_FILE=d/admin-token")
+	voter := shell.StartCommand("", "voter", "--http", address)
+	testcluster.WaitUntil(t, "the voter's status names the missing step", func() bool {
+		response, err := http.Get("http://" + address + "/v1/status")
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		return err == nil && strings.Contains(string(body), "epilog member found")
+	})
+	shell.RequireExit(1, "stop it first", "member", "found")
+	voter.Terminate()
+	shell.RequireSuccess("member", "found")
+	shell.RequireSuccess("member", "found")
+	shell.StartCommand("", "voter", "--http", address)
+	shell.RequireCommit("put", "key", "value", "--retry-timeout", "1m")
 }
 
 func TestWitnessDirectoryKeepsBundleUnchanged(t *testing.T) {

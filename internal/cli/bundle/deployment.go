@@ -16,7 +16,6 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/cli/textfile"
-	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node"
@@ -94,11 +93,7 @@ func Init(directory string, layout Layout) error {
 	adminToken := system.Token{Name: "admin", SecretHash: system.HashSecret(secret), Admin: true}
 	genesis := system.Genesis{Voters: layout.Voters, Sites: layout.Sites, Tokens: []system.Token{adminToken}}
 	err = runConcurrently(layout.Voters, func(voter system.Site) error {
-		err := d.writeBundle(voter, peer.Voter, genesis, cmp.Or(layout.LeaderRegion, layout.Voters[0].Region))
-		if err != nil {
-			return err
-		}
-		return consensus.PrepareBootstrap(filepath.Join(BuildPath(directory, voter.Name), node.InitialWitnessFileName))
+		return d.writeBundle(voter, peer.Voter, genesis, cmp.Or(layout.LeaderRegion, layout.Voters[0].Region))
 	})
 	if err != nil {
 		return err
@@ -124,7 +119,7 @@ func (d *Deployment) writeReplicas(sites, voters, roster []system.Site) error {
 }
 
 // writeJoiningVoter writes the bundle of a voter that joins the running cluster
-// of others. It has no permission to bootstrap a cluster.
+// of others, without the witness of an earlier voter of that name.
 func (d *Deployment) writeJoiningVoter(voter system.Site, others []system.Site) error {
 	var leaderRegion string
 	for _, other := range others {

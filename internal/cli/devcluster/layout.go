@@ -16,6 +16,7 @@ import (
 	"github.com/hulvane/epilog/internal/cli/bundle"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
+	epilognode "github.com/hulvane/epilog/internal/node"
 )
 
 // PortsPerNode is the number of consecutive ports of each node. Over TCP they
@@ -43,6 +44,8 @@ type layout struct {
 // BuildDeploymentPath returns the directory of the authority and the bundles of
 // the cluster in directory.
 func BuildDeploymentPath(directory string) string { return filepath.Join(directory, "config") }
+
+func buildDataPath(directory, name string) string { return filepath.Join(directory, "data", name) }
 
 func buildIsolationPath(directory, name string) string {
 	return filepath.Join(bundle.BuildPath(BuildDeploymentPath(directory), name), "isolated")
@@ -98,7 +101,7 @@ func (o *Options) chooseLayout() (chosen layout, exists bool, err error) {
 	return chosen, exists, nil
 }
 
-// createDeployment writes the deployment atomically, so that an interrupted
+// createDeployment founds the cluster. It writes the deployment atomically, so that an interrupted
 // first run leaves no partial cluster.
 func (l *layout) createDeployment(directory string) error {
 	staging, err := os.MkdirTemp(directory, ".config")
@@ -111,6 +114,13 @@ func (l *layout) createDeployment(directory string) error {
 		Voters: sites[:l.VoterCount], Sites: sites[l.VoterCount:],
 	}); err != nil {
 		return err
+	}
+	for _, voter := range sites[:l.VoterCount] {
+		if err := epilognode.PermitFounding(epilognode.Config{
+			BundleDirectory: bundle.BuildPath(staging, voter.Name), DataDirectory: buildDataPath(directory, voter.Name),
+		}); err != nil {
+			return err
+		}
 	}
 	if err := writeJSON(filepath.Join(staging, layoutFile), l); err != nil {
 		return err
@@ -129,7 +139,7 @@ func (o *Options) describeNodes(l layout) []*Node {
 		port := cmp.Or(o.BasePort, l.BasePort) + i*PortsPerNode
 		node := &Node{
 			Name: site.Name, Role: peer.Replica, Peer: site.Address,
-			DataDirectory: filepath.Join(o.Directory, "data", site.Name),
+			DataDirectory: buildDataPath(o.Directory, site.Name),
 			LogPath:       filepath.Join(o.Directory, "logs", site.Name+".log"),
 			HTTP:          formatLoopback(port), RESP: formatLoopback(port + 1), Etcd: formatLoopback(port + 2),
 		}

@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
-	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node"
@@ -62,7 +61,7 @@ func (p *Plan) Apply(input io.Reader, config node.Config, overwrite bool) (resul
 		return result, err
 	}
 	// This comes last: with any other store, the permission would found another cluster.
-	return result, consensus.PrepareBootstrap(config.GetWitnessPath())
+	return result, node.PermitFounding(config)
 }
 
 // checkVoter returns the name of the voter of config, if the plan applies to it.

@@ -148,6 +148,9 @@ func (r *run) startCluster(scenario Scenario) {
 		prepare(r)
 	}
 	endpoints := r.installNodes(r.listNodes()...)
+	for _, voter := range r.voters {
+		r.runEpilog(append([]string{"member", "found"}, voter.listStateFlags()...)...)
+	}
 	r.startNodes(r.listNodes()...)
 	r.waitForFullMembership()
 	r.workload = r.startWorkload(r.ctx,

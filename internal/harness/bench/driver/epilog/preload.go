@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	epilognode "github.com/hulvane/epilog/internal/node"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
@@ -57,6 +58,14 @@ func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
 			nil)
 		if err != nil {
 			return fmt.Errorf("copy bundle of %s: %w", node.Name, err)
+		}
+		if node.Role != plan.Voter {
+			continue
+		}
+		if err := epilognode.PermitFounding(epilognode.Config{
+			BundleDirectory: s.getBundleDirectory(node), DataDirectory: s.GetDataDirectory(node),
+		}); err != nil {
+			return fmt.Errorf("permit %s to found the cluster: %w", node.Name, err)
 		}
 	}
 	return ctx.Err()
