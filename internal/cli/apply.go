@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/ruleset"
+	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/cli/terminal"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
@@ -46,16 +47,19 @@ type planFlags struct {
 }
 
 func (f *planFlags) buildPlan(
-	ctx context.Context, streams *console, connection *client.Client, options ruleset.Options,
+	ctx context.Context, streams *console, connection *client.Client, options ruleset.Options, confirm confirmFunc,
 ) (*ruleset.Plan, error) {
-	source, err := f.openSource(ctx, streams, f.Path, string(f.Prefix))
+	source, progress, err := f.openSource(ctx, streams, connection, f.Path, options.Prefix, "comparing", confirm)
 	if err != nil {
 		return nil, err
 	}
-	progress := terminal.StartByteProgress(streams.stderr, "comparing", source.Size())
-	defer progress.Stop()
-	source.Progress = progress
-	return ruleset.BuildPlan(ctx, connection, options, source.Load)
+	plan, err := ruleset.BuildPlan(ctx, connection, options, source.Load)
+	progress.Stop()
+	if keyType := source.UnguardedType(); err == nil && keyType != 0 {
+		streams.printNotice("prefix %q has no key type, so only this file's keys are converted; declare it with %s",
+			options.Prefix, notation.FormatGuard(options.Prefix, keyType))
+	}
+	return plan, err
 }
 
 // waitFlags is embedded by each command that can follow its commit to the sites.
@@ -203,7 +207,7 @@ func (c *applyCommand) Run(ctx context.Context, streams *console) error {
 	}
 	options := c.buildOptions()
 	options.Tag, options.UnchangedSince = string(c.Tag), c.IfUnchangedSince
-	plan, err := c.buildPlan(ctx, streams, connection, options)
+	plan, err := c.buildPlan(ctx, streams, connection, options, c.confirm)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ type diffCommand struct {
 }
 
 func (*diffCommand) Help() string {
-	return `A line that starts with - shows a stored value, and one with + its replacement.
+	return `A line that starts with - shows a stored value, and one with + its replacement. The exit code is 6 if a guard or a freeze would refuse the change. A token that may only read the prefix is enough.
 
 Examples:
 
@@ -33,7 +33,7 @@ func (c *diffCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	plan, err := c.buildPlan(ctx, streams, connection, c.buildOptions())
+	plan, err := c.buildPlan(ctx, streams, connection, c.buildOptions(), announceConfirmation)
 	if err != nil {
 		return err
 	}
@@ -41,11 +41,22 @@ func (c *diffCommand) Run(ctx context.Context, streams *console) error {
 		return err
 	}
 	if consequence := describeLoss(plan); consequence != "" {
-		streams.printNotice("apply would ask for confirmation, because it would %s.", consequence)
+		_ = announceConfirmation(ctx, streams, consequence)
+	}
+	if err := plan.CheckRules(ctx, connection); client.CodeOf(err) == client.GuardFailed {
+		return fmt.Errorf("apply would be refused: %w", err)
+	} else if err != nil {
+		return fmt.Errorf("check the guards and freezes: %w", err)
 	}
 	if c.ExitCode && len(plan.Changes) > 0 {
 		return newExitError(exitCheckFailed, "prefix %q differs from the input", plan.Prefix)
 	}
+	return nil
+}
+
+// announceConfirmation is the confirmFunc of diff, which accepts everything.
+func announceConfirmation(_ context.Context, streams *console, consequence string) error {
+	streams.printNotice("apply would ask for confirmation, because it would %s.", consequence)
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/ruleset/input"
+	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 )
 
 // The exit codes. Scripts depend on these numbers.
@@ -67,6 +68,8 @@ func chooseExitCode(err error) int {
 	switch {
 	case errors.Is(err, context.Canceled) && exitCode != exitOutcomeUnknown:
 		return exitInterrupted
+	case errors.Is(err, notation.ErrWrongType):
+		return exitRefused
 	case isExplicit:
 		return explicit.exitCode
 	case isInput:

@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/ruleset/input"
 	"github.com/hulvane/epilog/internal/cli/terminal"
 )
@@ -25,13 +26,24 @@ type inputFlags struct {
 	KeyFlags     keyFlags      `group:"Input:" embed:""`
 }
 
-func (f *inputFlags) openSource(ctx context.Context, streams *console, path, prefix string) (*input.Source, error) {
+// confirmFunc returns nil if the user accepts consequence.
+type confirmFunc func(ctx context.Context, streams *console, consequence string) error
+
+// openSource also starts a progress bar with the given verb, which the caller must stop.
+func (f *inputFlags) openSource(
+	ctx context.Context, streams *console, connection *client.Client, path, prefix, verb string, confirm confirmFunc,
+) (*input.Source, *terminal.Progress, error) {
+	rules, err := f.KeyFlags.fetchRules(ctx, connection, client.WithLinearizable())
+	if err != nil {
+		return nil, nil, err
+	}
+	var progress *terminal.Progress
 	var stdin io.Reader
 	if path == input.StandardInput {
 		stdin = streams.openStdin(ctx)
 	}
-	return input.OpenSource(path, stdin, input.Options{
-		Prefix: prefix, Format: f.Format, Keys: f.Keys, Notation: f.KeyFlags.buildRules(), Flatten: f.Flatten,
+	source, err := input.OpenSource(path, stdin, input.Options{
+		Prefix: prefix, Format: f.Format, Keys: f.Keys, Notation: rules, Flatten: f.Flatten,
 		ListValue: f.Value, KeyColumn: f.KeyColumn, ValueColumn: f.ValueColumn, IgnoredColumns: f.IgnoreColumn,
 		NoHeader: f.NoHeader, SkipInvalid: f.SkipInvalid, TTL: f.TTL,
 		Notify: func(notice string) {
@@ -40,5 +52,19 @@ func (f *inputFlags) openSource(ctx context.Context, streams *console, path, pre
 			}
 			streams.printNotice("%s", notice)
 		},
+		ConfirmAllAddresses: func(key string) error {
+			_, err := connection.Get(ctx, key, client.WithLinearizable())
+			if client.CodeOf(err) != client.NotFound {
+				return err
+			}
+			progress.Stop()
+			return confirm(ctx, streams, fmt.Sprintf("add %q, which matches every address", key))
+		},
 	})
+	if err != nil {
+		return nil, nil, err
+	}
+	progress = terminal.StartByteProgress(streams.stderr, verb, source.Size())
+	source.Progress = progress
+	return source, progress, nil
 }

@@ -2,8 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/ruleset/input"
@@ -12,93 +10,64 @@ import (
 
 // keyFlags is embedded by each command that takes keys as people write them.
 type keyFlags struct {
-	ExactKeys bool `env:"EPILOG_EXACT_KEYS" help:"Use keys as written. Otherwise an address or host name at the end of a key gets the spelling that lookups find."`
-	Widen     bool `help:"Use the whole host or network of a key that has a port, URL, wildcard, zone or host bits."`
+	ExactKeys bool `env:"EPILOG_EXACT_KEYS" help:"Use keys as written, even under a guard with a key type or in a list of networks."`
+	Widen     bool `help:"Use the whole host or network of a list entry or typed key that has a port, URL, wildcard, zone or host bits."`
 }
 
-func (f keyFlags) buildRules() notation.Rules {
-	return notation.Rules{Exact: f.ExactKeys, Widen: f.Widen}
+// fetchRules reads the key types. A write must read them linearizably, or it could change another key.
+func (f keyFlags) fetchRules(
+	ctx context.Context, connection *client.Client, options ...client.Option,
+) (rules notation.Rules, err error) {
+	if rules = (notation.Rules{Exact: f.ExactKeys, Widen: f.Widen}); !rules.Exact {
+		rules.Guards, err = connection.ListGuards(ctx, options...)
+	}
+	if client.CodeOf(err) == client.NotFound { // The endpoint is wrong. That exit code would say that a key is absent.
+		err = newExitError(exitUsage, "%w", err)
+	}
+	return rules, err
 }
 
-// normalizeTxn gives the keys of txn the spelling that apply and import store.
-func (f keyFlags) normalizeTxn(
-	ctx context.Context, streams *console, connection *client.Client, txn *client.Txn,
-) error {
-	// replacements has each key that is put, and each other key that has been looked up.
-	replacements := map[string][]string{}
-	for _, op := range txn.Ops {
-		if op.Kind != client.OpPut {
-			continue
-		}
-		keys, err := f.buildRules().NormalizeKey(op.Key)
-		if err != nil {
-			return newExitError(exitUsage, "key %w", err)
-		}
-		if keys != nil {
-			streams.printNotice("%q is stored as %s", op.Key, input.KeyList(keys))
-			replacements[op.Key] = keys
-		}
-	}
-	resolveKey := func(key string) (keys []string, err error) {
-		if keys, found := replacements[key]; found {
-			return keys, nil
-		}
-		return f.findStoredKeys(ctx, streams, connection, key, client.WithLinearizable())
-	}
-	var err error
-	txn.Ops, err = replaceKeys(txn.Ops, resolveKey, func(op *client.Op) *string {
-		if op.Kind == client.OpPut || op.Kind == client.OpDelete {
-			return &op.Key
-		}
-		return nil
-	})
+// resolveKey returns the keys that key stands for according to resolve, and reports a conversion.
+func resolveKey(streams *console, resolve func(string) ([]string, error), key string) ([]string, error) {
+	keys, err := resolve(key)
 	if err != nil {
-		return err
+		return nil, newExitError(exitUsage, "%w", err)
 	}
-	txn.Conditions, err = replaceKeys(txn.Conditions, resolveKey, func(c *client.Condition) *string { return &c.Key })
-	return err
-}
-
-// replaceKeys repeats each item once for every key that its own resolves to.
-// findKey returns nil for an item without a key.
-func replaceKeys[T any](items []T, resolveKey func(string) ([]string, error), findKey func(*T) *string) ([]T, error) {
-	replaced := make([]T, 0, len(items))
-	for _, item := range items {
-		key := findKey(&item)
-		if key == nil {
-			replaced = append(replaced, item)
-			continue
-		}
-		keys, err := resolveKey(*key)
-		if err != nil {
-			return nil, err
-		}
-		for _, *key = range keys {
-			replaced = append(replaced, item)
-		}
-	}
-	return replaced, nil
-}
-
-// findStoredKeys returns the keys that key refers to: itself if it exists or has
-// no other spelling, and otherwise what it would have been stored as.
-func (f keyFlags) findStoredKeys(
-	ctx context.Context, streams *console, connection *client.Client, key string, options ...client.Option,
-) ([]string, error) {
-	converted := f.buildRules().FindStoredKeys(key)
-	if converted == nil {
+	if keys == nil {
 		return []string{key}, nil
 	}
-	page, err := connection.Read(ctx, append([]string{key}, converted...), options...)
-	if err != nil {
-		return nil, fmt.Errorf("look up the spelling of key %q: %w", key, err)
+	streams.printNotice("%q is stored as %s", key, input.KeyList(keys))
+	return keys, nil
+}
+
+// resolveTxnKeys repeats each operation and condition of txn for every key that its own stands for.
+func resolveTxnKeys(streams *console, rules notation.Rules, txn *client.Txn) error {
+	ops, conditions := txn.Ops, txn.Conditions
+	txn.Ops, txn.Conditions = nil, nil
+	for _, op := range ops {
+		keys := []string{op.Key}
+		var err error
+		switch op.Kind {
+		case client.OpPut:
+			keys, err = resolveKey(streams, rules.ResolveNewKey, op.Key)
+		case client.OpDelete:
+			keys, err = resolveKey(streams, rules.ResolveKey, op.Key)
+		}
+		if err != nil {
+			return err
+		}
+		for _, op.Key = range keys {
+			txn.Ops = append(txn.Ops, op)
+		}
 	}
-	if !slices.ContainsFunc(page.Items, func(item client.Item) bool { return item.Key == key }) {
-		streams.printNotice("%q is read as %s", key, input.KeyList(converted))
-		return converted, nil
+	for _, condition := range conditions {
+		keys, err := resolveKey(streams, rules.ResolveKey, condition.Key)
+		if err != nil {
+			return err
+		}
+		for _, condition.Key = range keys {
+			txn.Conditions = append(txn.Conditions, condition)
+		}
 	}
-	if len(page.Items) > 1 {
-		streams.printNotice("%q is used as written; it is also stored as %s", key, input.KeyList(converted))
-	}
-	return []string{key}, nil
+	return nil
 }

@@ -26,13 +26,16 @@ type policyFlags struct {
 
 type guardSetCommand struct {
 	policyFlags
-	Schema           string `placeholder:"FILE" help:"JSON Schema that every value must match."`
-	MaxValueSize     int    `placeholder:"BYTES" help:"Largest allowed value."`
-	NoEmptyValues    bool   `help:"Refuse empty values."`
-	MaxDeletePercent *int   `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may delete."`
-	MaxAddPercent    *int   `placeholder:"PERCENT" help:"Most keys that one transaction may add, relative to those present."`
-	MaxChangePercent *int   `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may give another value."`
-	NetworkKeys      bool   `help:"Refuse a key that is not the prefix plus an IP address or network that CIDR lookups can match."`
+	Schema           string   `placeholder:"FILE" help:"JSON Schema that every value must match."`
+	MaxValueSize     int      `placeholder:"BYTES" help:"Largest allowed value."`
+	NoEmptyValues    bool     `help:"Refuse empty values."`
+	MaxDeletePercent *int     `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may delete."`
+	MaxAddPercent    *int     `placeholder:"PERCENT" help:"Most keys that one transaction may add, relative to those present."`
+	MaxChangePercent *int     `placeholder:"PERCENT" help:"Largest share of the keys that one transaction may give another value."`
+	NetworkKeys      bool     `help:"Refuse a key that is not the prefix plus an IP address or network that CIDR lookups can match."`
+	HostKeys         bool     `help:"Refuse a key that is not the prefix plus a host name as lookups spell it. With --network-keys, either is allowed."`
+	MinPrefixLength  []int    `placeholder:"IPV4,IPV6" help:"Refuse a network with a shorter prefix length, such as 8,16."`
+	Protect          []string `placeholder:"CIDR" help:"Refuse a key that overlaps this address or network. Repeatable."`
 	confirmFlags
 }
 
@@ -41,7 +44,7 @@ func (*guardSetCommand) Help() string {
 
 Examples:
 
-	epilog guard set --prefix block/ --max-delete-percent 20 --max-add-percent 50 --network-keys
+	epilog guard set --prefix block/ --max-delete-percent 20 --network-keys --min-prefix-length 8,16 --protect 10.0.0.0/8
 	epilog guard set --prefix routes/ --schema route.schema.json --no-empty-values`
 }
 
@@ -49,8 +52,12 @@ func (c *guardSetCommand) Run(ctx context.Context, streams *console) error {
 	guard := client.Guard{
 		Prefix: c.Prefix, MaxValueSize: c.MaxValueSize, NoEmptyValues: c.NoEmptyValues,
 		MaxDeletePercent: c.MaxDeletePercent, MaxAddPercent: c.MaxAddPercent, MaxChangePercent: c.MaxChangePercent,
-		NetworkKeys: c.NetworkKeys,
+		NetworkKeys: c.NetworkKeys, HostKeys: c.HostKeys, Protect: c.Protect,
 	}
+	if c.MinPrefixLength != nil && len(c.MinPrefixLength) != len(guard.MinPrefixLength) {
+		return newExitError(exitUsage, "--min-prefix-length needs one length for IPv4 and one for IPv6, such as 8,16")
+	}
+	copy(guard.MinPrefixLength[:], c.MinPrefixLength)
 	if c.Schema != "" {
 		schema, err := streams.readText(ctx, c.Schema, maxSchemaSize)
 		if err != nil {
@@ -58,7 +65,7 @@ func (c *guardSetCommand) Run(ctx context.Context, streams *console) error {
 		}
 		guard.Schema = string(schema)
 	}
-	if guard == (client.Guard{Prefix: c.Prefix}) {
+	if describeGuard(&guard) == "" {
 		return newExitError(exitUsage, "the guard would have no rule; see `epilog guard set --help`")
 	}
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
@@ -80,7 +87,10 @@ func (c *guardSetCommand) confirmRemovedRules(
 		current.MaxDeletePercent != nil && next.MaxDeletePercent == nil ||
 		current.MaxAddPercent != nil && next.MaxAddPercent == nil ||
 		current.MaxChangePercent != nil && next.MaxChangePercent == nil ||
-		current.NetworkKeys && !next.NetworkKeys
+		current.NetworkKeys && !next.NetworkKeys ||
+		current.HostKeys && !next.HostKeys ||
+		current.MinPrefixLength != [2]int{} && next.MinPrefixLength == [2]int{} ||
+		slices.ContainsFunc(current.Protect, func(network string) bool { return !slices.Contains(next.Protect, network) })
 	if !removesRule {
 		return err
 	}
@@ -131,6 +141,15 @@ func describeGuard(guard *client.Guard) string {
 	}
 	if guard.NetworkKeys {
 		rules = append(rules, "network keys")
+	}
+	if guard.HostKeys {
+		rules = append(rules, "host keys")
+	}
+	if lengths := guard.MinPrefixLength; lengths != [2]int{} {
+		rules = append(rules, fmt.Sprintf("networks no wider than /%d (IPv4) and /%d (IPv6)", lengths[0], lengths[1]))
+	}
+	for _, network := range guard.Protect {
+		rules = append(rules, "protect "+network)
 	}
 	return strings.Join(rules, ", ")
 }

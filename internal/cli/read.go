@@ -35,7 +35,13 @@ func (c *getCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	keys, err := c.findStoredKeys(ctx, streams, connection, c.Key, c.buildOptions()...)
+	current := c.readFlags
+	current.Index = 0
+	rules, err := c.fetchRules(ctx, connection, current.buildOptions()...)
+	if err != nil {
+		return err
+	}
+	keys, err := resolveKey(streams, rules.ResolveKey, c.Key)
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ type importCommand struct {
 	// The default keeps a feed of temporary blocks from lifting a permanent one.
 	ExpirePermanent bool `help:"Let an entry with an expiry replace a permanent key, which otherwise stays as it is."`
 	writeFlags
+	confirmFlags
 	inputFlags
 	waitFlags
 }
@@ -50,7 +51,7 @@ func (c *importCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	source, err := c.openSource(ctx, streams, c.Path, c.Prefix)
+	source, progress, err := c.openSource(ctx, streams, connection, c.Path, c.Prefix, "importing", c.confirm)
 	if err != nil {
 		return err
 	}
@@ -58,8 +59,6 @@ func (c *importCommand) Run(ctx context.Context, streams *console) error {
 	if c.NonAtomic {
 		importSource = ruleset.ImportNonAtomic
 	}
-	progress := terminal.StartByteProgress(streams.stderr, "importing", source.Size())
-	source.Progress = progress
 	result, err := importSource(ctx, connection, source, c.annotateTxn(client.Txn{KeepPermanent: !c.ExpirePermanent}))
 	progress.Stop()
 	if err != nil {

@@ -26,7 +26,11 @@ type commitFlags struct {
 func (f *commitFlags) commitTxn(ctx context.Context, streams *console, txn client.Txn) error {
 	txn.RequestID = cmp.Or(f.RequestID, txn.RequestID)
 	return f.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		if err := f.normalizeTxn(ctx, streams, connection, &txn); err != nil {
+		rules, err := f.fetchRules(ctx, connection, client.WithLinearizable())
+		if err != nil {
+			return 0, err
+		}
+		if err := resolveTxnKeys(streams, rules, &txn); err != nil {
 			return 0, err
 		}
 		return connection.Txn(ctx, f.annotateTxn(txn))

@@ -115,6 +115,9 @@ func (s *Service) SetGuard(ctx context.Context, caller *Caller, guard system.Gua
 		return 0, errcode.New(errcode.InvalidRequest,
 			"max_value_size, max_delete_percent, max_add_percent and max_change_percent must not be negative")
 	}
+	if _, err := policy.CompileKeyRules(&guard); err != nil {
+		return 0, errcode.New(errcode.InvalidRequest, "%v", err)
+	}
 	if guard.Schema != "" {
 		if _, err := policy.CompileSchema(guard.Schema); err != nil {
 			return 0, errcode.New(errcode.InvalidRequest, "schema: %s", errcode.From(err).Message)

@@ -13,13 +13,18 @@ func TestStoredBlocksMatch(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 0)
 	feed := cluster.WriteFile("feed.txt",
 		"192.0.2.1-192.0.2.4\n192.0.2.1\n198.51.100.0/255.255.255.0\n0.0.0.0 Ads.Example\n")
-	cluster.RequireExit(0, `line 1: "192.0.2.1-192.0.2.4" is stored as`, "apply", "--prefix", "block/", feed)
+	cluster.RequireExit(0, `is stored as "block/ads.example" (and 2 more`, "apply", "--prefix", "block/", feed)
+	cluster.RequireExit(0, `guard set --prefix "block/" --network-keys --host-keys`, "apply", "--prefix", "block/", feed)
+	cluster.RequireSuccess("guard", "set", "--prefix", "block/", "--network-keys", "--host-keys")
 	cluster.RequireSuccess("diff", "--prefix", "block/", feed, "--exit-code")
 	cluster.RequireSuccess("import", cluster.WriteFile("record.jsonl", `{"key":"block/2001:DB8:1::/48","value":"1"}`))
 	cluster.RequireSuccess("put", "block/203.0.113.8-203.0.113.10", "1")
 	cluster.RequireSuccess("txn", cluster.WriteFile("txn.json",
 		`{"ops": [{"op": "put", "key": "block/[2001:db8:2::0001]", "value": "1"}]}`))
-	cluster.RequireExit(2, "write 10.0.0.0/8, or pass --widen", "put", "block/10.1.2.3/8", "1")
+	cluster.RequireExit(6, "write 10.0.0.0/8, or pass --widen", "put", "block/10.1.2.3/8", "1")
+	cluster.RequireExit(6, "pattern for subdomains", "del", "block/.ads.example")
+	cluster.RequireExit(6, "no lookup would match it", "put", "block/Ads.Example", "1", "--exact-keys")
+	cluster.RequireExit(4, "", "put", "block/ADS.example", "2", "--if-mod-index", "0")
 
 	connection := cluster.NewClient(cluster.Nodes[0])
 	requireMatches := func(expected bool, addresses ...string) {
@@ -45,10 +50,11 @@ func TestExactKeysSurviveExportAndImport(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
 	listKeys := func() string { return cluster.RequireSuccess("list", "--linearizable") }
-	cluster.RequireSuccess("put", "block/2001:DB8::/32", "converted")
+	cluster.RequireExit(2, "--exact-keys", "put", "block/2001:DB8::/32", "ambiguous")
+	cluster.RequireSuccess("put", "block/2001:db8::/32", "canonical")
 	cluster.RequireSuccess("put", "block/2001:DB8::/32", "exact", "--exact-keys")
 	cluster.RequireSuccess("put", "block/192.0.2.7/24", "exact", "--exact-keys")
-	const expected = "block/192.0.2.7/24\texact\nblock/2001:DB8::/32\texact\nblock/2001:db8::/32\tconverted\n"
+	const expected = "block/192.0.2.7/24\texact\nblock/2001:DB8::/32\texact\nblock/2001:db8::/32\tcanonical\n"
 	requireEqual(t, "keys", listKeys(), expected)
 
 	cluster.RequireSuccess("export", "--linearizable", "--output", "dump.jsonl")
@@ -57,9 +63,9 @@ func TestExactKeysSurviveExportAndImport(t *testing.T) {
 	requireEqual(t, "imported keys", listKeys(), expected)
 
 	// Removing a misspelled key must not lift the block that works.
-	cluster.RequireExit(0, "it is also stored as", "del", "block/2001:DB8::/32")
+	cluster.RequireSuccess("del", "block/2001:DB8::/32")
 	cluster.RequireSuccess("del", "block/192.0.2.7/24")
-	requireEqual(t, "remaining keys", listKeys(), "block/2001:db8::/32\tconverted\n")
+	requireEqual(t, "remaining keys", listKeys(), "block/2001:db8::/32\tcanonical\n")
 }
 
 func TestInputFlagsReachTheParser(t *testing.T) {

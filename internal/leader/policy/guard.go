@@ -2,8 +2,8 @@ package policy
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
-	"net/netip"
 	"strings"
 	"sync"
 
@@ -12,7 +12,6 @@ import (
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
-	"github.com/hulvane/epilog/internal/service/match"
 )
 
 // CompileSchema compiles the text of a JSON Schema. It refuses references to
@@ -36,13 +35,15 @@ type compiledGuard struct {
 	system.Guard
 	// modIndex is the index at which the guard was set.
 	modIndex uint64
-	// getSchema compiles on first use, so that reloading many rules is cheap.
-	getSchema func() (*jsonschema.Schema, error)
+	// getSchema and getKeyRules compile on first use, so that reloading many rules is cheap.
+	getSchema   func() (*jsonschema.Schema, error)
+	getKeyRules func() (*KeyRules, error)
 }
 
 func newCompiledGuard(guard system.Guard, modIndex uint64) *compiledGuard {
 	getSchema := sync.OnceValues(func() (*jsonschema.Schema, error) { return CompileSchema(guard.Schema) })
-	return &compiledGuard{Guard: guard, modIndex: modIndex, getSchema: getSchema}
+	getKeyRules := sync.OnceValues(func() (*KeyRules, error) { return CompileKeyRules(&guard) })
+	return &compiledGuard{Guard: guard, modIndex: modIndex, getSchema: getSchema, getKeyRules: getKeyRules}
 }
 
 func (g *compiledGuard) limitsShares() bool {
@@ -50,27 +51,19 @@ func (g *compiledGuard) limitsShares() bool {
 }
 
 func (g *compiledGuard) check(state kv.Reader, writes *writeset.Set, keys kv.Range) error {
+	keyRules, err := g.getKeyRules()
+	if err != nil {
+		return err
+	}
 	for op := range writes.ScanPuts(kv.User, keys) {
-		if err := g.checkValue(op.Value); err != nil {
+		if err := cmp.Or(g.checkValue(op.Value), keyRules.checkName(op.Key[len(keys.Start):])); err != nil {
 			return fmt.Errorf("key %q: %w", op.Key, err)
-		}
-		if g.NetworkKeys && !isMatchableNetwork(op.Key[len(keys.Start):]) {
-			return fmt.Errorf("key %q is not the prefix followed by an IP address or network in canonical form, "+
-				"such as 192.0.2.0/24 or 2001:db8::/32, so no CIDR lookup would match it", op.Key)
 		}
 	}
 	if !g.limitsShares() {
 		return nil
 	}
 	return g.checkShares(state, writes, keys)
-}
-
-// isMatchableNetwork runs the lookup itself, so that the two cannot disagree.
-func isMatchableNetwork(name []byte) bool {
-	addressText, _, _ := bytes.Cut(name, []byte("/"))
-	address, err := netip.ParseAddr(string(addressText))
-	_, found := match.CIDR(match.KeySet{string(name): true}, "", address)
-	return err == nil && found
 }
 
 func (g *compiledGuard) checkValue(value []byte) error {

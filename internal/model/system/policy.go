@@ -22,6 +22,12 @@ type Guard struct {
 	MaxChangePercent *int `json:"max_change_percent,omitempty"`
 	// NetworkKeys requires of each key that is put that a CIDR lookup under Prefix can match it.
 	NetworkKeys bool `json:"network_keys,omitempty"`
+	// HostKeys likewise requires a host name as lookups spell it. With both, a key may be either.
+	HostKeys bool `json:"host_keys,omitempty"`
+	// MinPrefixLength refuses a key that ends in a wider network, for IPv4 and for IPv6.
+	MinPrefixLength [2]int `json:"min_prefix_length,omitzero"`
+	// Protect refuses a key that ends in an address or network that overlaps one of these.
+	Protect []string `json:"protect,omitempty"`
 }
 
 // Freeze refuses every change under Prefix, short of an override.

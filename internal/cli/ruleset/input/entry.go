@@ -63,18 +63,9 @@ type Options struct {
 	// Notify, if set, receives one line for each kind of conversion or omission,
 	// once all input has been read.
 	Notify func(notice string)
+	// ConfirmAllAddresses, if set, can refuse a list entry that is 0.0.0.0/0 or ::/0.
+	ConfirmAllAddresses func(key string) error
 }
-
-// keyKind selects the method of notation.Rules that converts a key.
-type keyKind uint8
-
-const (
-	ordinaryKey keyKind = iota
-	listEntry
-	hostName
-	networkEntry
-	exactKey
-)
 
 // origin is what a format knows about an entry's key.
 type origin struct {
@@ -95,6 +86,9 @@ type parser struct {
 	notices *noticeSet
 	records recordDecoder
 	now     time.Time
+	list    listClassifier
+	// unguardedType is that of the Source.
+	unguardedType *notation.KeyType
 }
 
 func (p *parser) getListValue() string {
@@ -111,12 +105,23 @@ func (p *parser) addEntry(entry Entry, from origin) error {
 		return textfile.Errorf(from.line, "value of key %.200q has %d bytes, over the limit of %d",
 			entry.Key, len(entry.Value), kv.MaxValueSize)
 	}
-	fullKey, err := p.addPrefix(entry.Key, from.isFull)
-	if err != nil {
+	var err error
+	if entry.Key, err = p.addPrefix(entry.Key, from.isFull); err != nil {
 		return &textfile.LineError{Line: from.line, Err: err}
 	}
+	if p.list.isDecided || !p.dependsOnList(entry.Key, from.kind) {
+		return p.addKeys(entry, from)
+	}
+	if p.list.sample = append(p.list.sample, pendingEntry{entry, from}); len(p.list.sample) < listSampleSize {
+		return nil
+	}
+	return p.flushSample()
+}
+
+// addKeys is the part of addEntry that follows the prefix and the decision on the list.
+func (p *parser) addKeys(entry Entry, from origin) error {
 	var buffer [1]string
-	keys, err := p.appendKeys(buffer[:0], fullKey, from)
+	keys, err := p.appendKeys(buffer[:0], entry.Key, from)
 	if err != nil {
 		return p.refuseLine(from.line, err)
 	}
@@ -126,6 +131,12 @@ func (p *parser) addEntry(entry Entry, from origin) error {
 		p.addNotice(from.line, "key %.200q has already expired, and is left out", entry.Key)
 	}
 	for _, entry.Key = range keys {
+		if (from.kind == listEntry || from.kind == hostName) && coversAllAddresses(entry.Key) &&
+			p.ConfirmAllAddresses != nil {
+			if err := p.ConfirmAllAddresses(entry.Key); err != nil {
+				return &textfile.LineError{Line: from.line, Err: err}
+			}
+		}
 		if err := p.visit(entry, from.line); err != nil {
 			return err
 		}
@@ -148,7 +159,7 @@ func (p *parser) appendKeys(keys []string, fullKey string, from origin) ([]strin
 	if len(fullKey) > kv.MaxKeySize {
 		return nil, fmt.Errorf("key has %d bytes, over the limit of %d", len(fullKey), kv.MaxKeySize)
 	}
-	converted, err := p.convertKey(fullKey, from.kind)
+	converted, err := p.convertKey(fullKey, from)
 	switch {
 	case err != nil:
 		return nil, err
@@ -161,22 +172,6 @@ func (p *parser) appendKeys(keys []string, fullKey string, from origin) ([]strin
 	}
 	p.addNotice(from.line, "%.200q is stored as %s", key, KeyList(converted))
 	return append(keys, converted...), nil
-}
-
-// convertKey returns nil if fullKey is to be stored as it is.
-func (p *parser) convertKey(fullKey string, kind keyKind) (keys []string, err error) {
-	switch name := fullKey[len(p.Prefix):]; kind {
-	case ordinaryKey:
-		return p.Notation.NormalizeKey(fullKey)
-	case listEntry, networkEntry:
-		keys, err = p.Notation.NormalizeEntry(name)
-	case hostName:
-		keys, err = p.Notation.NormalizeHost(name)
-	}
-	for i := range keys {
-		keys[i] = p.Prefix + keys[i]
-	}
-	return keys, err
 }
 
 func (p *parser) addPrefix(key string, isFullByDefault bool) (string, error) {

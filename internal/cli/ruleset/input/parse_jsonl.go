@@ -5,24 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/cli/textfile"
-	"github.com/hulvane/epilog/internal/service/apitypes"
 )
-
-// AppendRecord appends the line of JSON Lines that is read back as exactly these
-// arguments. A key that reading would convert or refuse is marked as exact.
-func AppendRecord(buffer []byte, key string, value []byte, expiresAt time.Time) []byte {
-	buffer = apitypes.AppendItem(buffer, key, value, 0, expiresAt)
-	if converted, err := (notation.Rules{}).NormalizeKey(key); converted != nil || err != nil {
-		buffer = append(buffer[:len(buffer)-len("}")], `,"exact_key":true}`...)
-	}
-	return append(buffer, '\n')
-}
 
 // trimRecordLine returns the record of a line, or nothing if it has none.
 func trimRecordLine(text []byte) []byte {

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
@@ -50,10 +51,11 @@ type Source struct {
 	root  string
 	paths []string
 	// skippedPaths are the ignored files that could have been meant as input.
-	skippedPaths []string
-	size         int64
-	stdin        io.Reader
-	options      Options
+	skippedPaths  []string
+	size          int64
+	stdin         io.Reader
+	options       Options
+	unguardedType notation.KeyType
 }
 
 // OpenSource lists the files at path. In a directory it skips hidden files,
@@ -116,12 +118,18 @@ func (s *Source) scanEntries(visit func(Entry, location) error) error {
 	}
 	for file, path := range s.paths {
 		var visitErr error
-		fileParser := &parser{Options: s.options, path: path, notices: notices, now: time.Now()}
+		fileParser := &parser{
+			Options: s.options, path: path, notices: notices, now: time.Now(), unguardedType: &s.unguardedType,
+		}
 		fileParser.visit = func(entry Entry, line int) error {
 			visitErr = visit(entry, location{file, line})
 			return visitErr
 		}
-		if err := s.parseFile(fileParser, path); err != nil {
+		err := s.parseFile(fileParser, path)
+		if err == nil {
+			err = fileParser.flushSample()
+		}
+		if err != nil {
 			return cmp.Or(visitErr, error(&Error{Path: path, Err: err}))
 		}
 	}

@@ -1,10 +1,8 @@
 // Package notation converts the ways in which people write an IP address, a
 // network or a host name to the one spelling that lookups find. It performs no I/O.
 //
-// Only the name at the end of a key is converted. How much is read into a name
-// depends on whether it is a list entry: a line of a list, or the end of a key
-// under a prefix such as block/. Outside a list, text that has another common
-// meaning, such as the upstream 10.0.0.1:8080 or the version 1.2.*, is kept.
+// A key is converted only if a guard or an input file declares its KeyType. The
+// words of its prefix mean nothing.
 //
 // Invariants:
 //   - A conversion matches the same addresses or host as its input, unless

@@ -27,37 +27,32 @@ var (
 	errNotAddress = errors.New("is not an address")
 )
 
-// IsNetwork reports whether text is an address, network or range in a known notation.
+// IsNetwork reports whether text is in a notation for an address, a network or a range,
+// even if converting it is an error.
 func IsNetwork(text string) bool {
-	names, _ := Rules{Widen: true}.convertNetwork(cleanName(text), true)
-	return names != nil
-}
-
-// ParseNetworks returns the canonical networks that text denotes, or nil if it is in no notation for networks.
-func ParseNetworks(text string) ([]string, error) {
-	return Rules{}.convertNetwork(cleanName(text), true)
+	names, err := Rules{}.convertNetwork(cleanName(text))
+	return names != nil || err != nil
 }
 
 // convertNetwork returns the canonical networks that text denotes. It returns
 // neither names nor an error if text is not in a notation for networks.
-func (r Rules) convertNetwork(text string, isListEntry bool) (names []string, err error) {
+func (r Rules) convertNetwork(text string) (names []string, err error) {
 	text = width.Fold.String(text) // East Asian keyboards type full-width digits.
-	// Without a digit, text such as Face::Add is more likely an identifier.
-	if !isListEntry && !strings.ContainsAny(text, "0123456789") {
-		return nil, nil
+	if text == "" || text[0] > '9' && !strings.Contains(text, ":") && text[0] != '[' {
+		return nil, nil // Most host names end here, without the allocation of a parse error.
 	}
 	if addressText, maskText, hasMask := strings.Cut(text, "/"); hasMask {
-		names, err = r.convertMasked(addressText, maskText, isListEntry)
+		names, err = r.convertMasked(addressText, maskText)
 	} else if first, last, isRange := strings.Cut(text, "-"); isRange && !strings.Contains(first, "%") {
-		names, err = convertRange(first, last, isListEntry)
+		names, err = convertRange(first, last)
 	} else if match := wildcardPattern.FindStringSubmatch(text); match != nil {
-		if dotCount := strings.Count(text, "."); dotCount == 3 || isListEntry && dotCount < 3 {
+		if strings.Count(text, ".") <= 3 {
 			octetCount := strings.Count(match[1], ".")
 			addressText := match[1] + strings.Repeat("0.", 3-octetCount) + "0"
-			names, err = r.convertMasked(addressText, strconv.Itoa(8*octetCount), isListEntry)
+			names, err = r.convertMasked(addressText, strconv.Itoa(8*octetCount))
 		}
 	} else {
-		names, err = r.convertAddress(text, isListEntry)
+		names, err = r.convertAddress(text)
 	}
 	if errors.Is(err, errNotAddress) {
 		return nil, nil
@@ -65,8 +60,8 @@ func (r Rules) convertNetwork(text string, isListEntry bool) (names []string, er
 	return names, err
 }
 
-func (r Rules) convertAddress(text string, isListEntry bool) ([]string, error) {
-	address, err := parseAddress(text, isListEntry)
+func (r Rules) convertAddress(text string) ([]string, error) {
+	address, err := parseAddress(text)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +73,7 @@ func (r Rules) convertAddress(text string, isListEntry bool) ([]string, error) {
 }
 
 // parseAddress also accepts brackets, and leading zeros that cannot mean octal.
-func parseAddress(text string, isListEntry bool) (netip.Addr, error) {
+func parseAddress(text string) (netip.Addr, error) {
 	text = strings.TrimSpace(text)
 	if strings.HasPrefix(text, "[") && strings.HasSuffix(text, "]") {
 		text = text[1 : len(text)-1]
@@ -90,8 +85,7 @@ func parseAddress(text string, isListEntry bool) (netip.Addr, error) {
 		return netip.Addr{}, errNotAddress
 	}
 	var octets [4]byte
-	// Outside a list, 1.02.03.04 may be a version.
-	isAmbiguous := !isListEntry
+	isAmbiguous := false
 	for i, digits := range strings.Split(text, ".") {
 		octet, err := strconv.ParseUint(digits, 10, 8)
 		if err != nil {
@@ -108,8 +102,8 @@ func parseAddress(text string, isListEntry bool) (netip.Addr, error) {
 	return netip.AddrFrom4(octets), nil
 }
 
-func (r Rules) convertMasked(addressText, maskText string, isListEntry bool) ([]string, error) {
-	address, err := parseAddress(addressText, isListEntry)
+func (r Rules) convertMasked(addressText, maskText string) ([]string, error) {
+	address, err := parseAddress(addressText)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +132,7 @@ func parseMask(text string) (bitCount int, isMask bool) {
 	if number, err := strconv.ParseUint(text, 10, 8); err == nil {
 		return int(number), true
 	}
-	address, err := parseAddress(text, true)
+	address, err := parseAddress(text)
 	if err != nil || !address.Is4() {
 		return 0, false
 	}
@@ -151,19 +145,19 @@ func parseMask(text string) (bitCount int, isMask bool) {
 	return 0, false
 }
 
-// convertRange returns the fewest networks that cover an inclusive range. In a
-// list, lastText may be only the last octet.
-func convertRange(firstText, lastText string, isListEntry bool) ([]string, error) {
-	first, err := parseAddress(firstText, isListEntry)
+// convertRange returns the fewest networks that cover an inclusive range.
+// lastText may be only the last octet.
+func convertRange(firstText, lastText string) ([]string, error) {
+	first, err := parseAddress(firstText)
 	if err != nil {
 		return nil, err
 	}
-	if octet, err := strconv.ParseUint(lastText, 10, 8); err == nil && isListEntry && first.Is4() {
+	if octet, err := strconv.ParseUint(lastText, 10, 8); err == nil && first.Is4() {
 		octets := first.As4()
 		octets[3] = byte(octet)
 		lastText = netip.AddrFrom4(octets).String()
 	}
-	last, err := parseAddress(lastText, isListEntry)
+	last, err := parseAddress(lastText)
 	if err != nil {
 		return nil, err
 	}

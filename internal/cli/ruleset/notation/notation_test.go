@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/match"
 )
 
@@ -14,7 +15,7 @@ import (
 // "error: " and a part of the message.
 type conversionCase struct{ text, expected string }
 
-var entryCases = []conversionCase{
+var nameCases = []conversionCase{
 	{"192.0.2.1", ""}, {"192.0.2.1/32", ""}, {"2001:db8::/32", ""}, {"0.0.0.0/0", ""}, {"ads.example", ""},
 	{"192.0.2.0-192.0.2.255", "192.0.2.0/24"},
 	{"192.0.2.1 \u2013 192.0.2.4", "192.0.2.1 192.0.2.2/31 192.0.2.4"},
@@ -25,10 +26,10 @@ var entryCases = []conversionCase{
 	{"192.0.2.0/255.255.255.0", "192.0.2.0/24"},
 	{"192.0.2.0/0.0.0.255", "192.0.2.0/24"},
 	{"192.0.2.0/024", "192.0.2.0/24"},
-	{"192.0.2.0/255.0.255.0", "error: not a valid address"},
+	{"192.0.2.0/255.0.255.0", "error: not a valid"},
 	{"192.0.2.*", "192.0.2.0/24"}, {"10.*.*.*", "10.0.0.0/8"}, {"172.16.*", "172.16.0.0/16"},
 	{"192.0.2.x", "192.0.2.0/24"}, {"192.0.2.xxx", "192.0.2.0/24"},
-	{"192.*.2.1", "error: not a valid address"},
+	{"192.*.2.1", "error: not a valid"},
 	{"192.000.002.010", "192.0.2.10"}, {"192.0.02.1", "192.0.2.1"},
 	{"192.0.2.010", "error: write 192.0.2.10 if it is decimal"},
 	{"2001:DB8:0::/32", "2001:db8::/32"}, {"[2001:0db8::0001]", "2001:db8::1"}, {"[2001:db8::]/32", "2001:db8::/32"},
@@ -39,51 +40,45 @@ var entryCases = []conversionCase{
 	{"192.0.2.1:8080", "error: has a port"}, {"[2001:db8::1]:443", "error: write 2001:db8::1,"},
 	{"fe80::1%eth-0", "error: has a zone"}, {"ads.example:443", "error: has a port"},
 	{"hxxp://Ads[.]Example/a.exe", "error: is a URL, so no lookup would match it; write ads.example,"},
-	{"*.ads.example", "error: is a wildcard"},
+	{"*.ads.example", "error: pattern for subdomains"}, {".ads.example", "error: pattern for subdomains"},
 	{"192.0.2.256", "error: not a valid"}, {"192.0.2", "error: not a valid"}, {"192.0.2.", "error: not a valid"},
 	{"192.0.2.0/33", "error: not a valid"}, {"192.0.2.0/", "error: not a valid"}, {"192.168/16", "error: not a valid"},
 	{"'192.0.2.1'", "error: not a valid"}, {"0xC0.0.2.1", "error: not a valid"}, {"192.0.2.1|80", "error: not a valid"},
 	{"2001:db8:*", "error: not a valid"}, {"2001:db8::/129", "error: not a valid"}, {"2001:db8:1/48", "error: not a"},
-	{"Ads.Example", "ads.example"}, {"ads.example.", "ads.example"}, {".ads.example", "ads.example"},
+	{"Ads.Example", "ads.example"}, {"ads.example.", "ads.example"}, {"Tracker", "tracker"},
 	{"B\u00fccher.de", "xn--bcher-kva.de"}, {"_Dmarc.R3---sn.co.za", "_dmarc.r3---sn.co.za"},
 	{"\u043f\u0440\u0438\u043c\u0435\u0440.\u0440\u0444", "xn--e1afmkfd.xn--p1ai"},
-	{"Ads.Example/Banner", "ads.example/Banner"},
-	{"||Ads.Example^", "ads.example"}, {"||ads.example^$important", "ads.example"}, {"||192.0.2.1^", "192.0.2.1"},
-	{"||ads.example^$third-party", "error: filter rule"}, {"||ads.example/banner", "error: filter rule"},
-	{"||ad*.example^", "error: filter rule"}, {`/^ad[0-9]\.example$/`, "error: filter rule"},
-	{"@@||good.example^", "error: is an exception"},
-	{"ad*.example.com", "error: not a valid host"}, {"ads..example", "error: not a valid host"},
-	{"+.ads.example", "error: not a valid host"}, {"full:ads.example", "error: not a valid host"},
-	{"ads.example:80/a", "error: not a valid host"}, {"Name:192.0.2.1", "error: not a valid address"},
-	{"192.0.2.1:80/a", "error: not a valid address"}, {"block:2001:DB8::1", "block:2001:db8::1"},
-	{"192.0.2.[0-255]", "error: not a valid address"}, {"10/8", "error: not a valid address"},
-	{"0xC0000201", "error: not a valid address"}, {"\uff11\uff10.0.0.1", "10.0.0.1"},
-	{"*.zip", "error: not a valid host"}, {"ads.example/*", "error: not a valid host"},
-	{"v6/2001:DB8::/32", "v6/2001:db8::/32"},
-	// Entries of lists of other things.
-	{"AS64500", ""}, {"Ann.Smith", ""}, {"Ann@Example.com", ""}, {"/wp-admin/*", ""}, {"*.php", ""}, {".sh", ""},
-	{"AA:BB:CC:DD:EE:FF", ""}, {"20:00:00:25:B5:00:00:0F", ""}, {"curl/8", ""}, {"curl/8.4.0", ""}, {"1.5", ""},
-	{"192.0.2.1.nip.io", ""}, {"/Backup.zip", ""}, {"shop.mx", ""},
+	{"Ads.Example/Banner", "error: not a valid"}, {"||ads.example^", "error: not a valid"},
+	{"ad*.example.com", "error: not a valid"}, {"ads..example", "error: not a valid"},
+	{"Name:192.0.2.1", "error: not a valid"}, {"0xC0000201", "error: not a valid"}, {"", "error: not a valid"},
+	{"\uff11\uff10.0.0.1", "10.0.0.1"}, {"192.0.2.1.nip.io", ""}, {"\xff.example", "error: not a valid"},
+	{strings.Repeat("a", 64) + ".example", "error: not a valid"},
 }
 
+var typedRules = Rules{Guards: []system.Guard{
+	{Prefix: "", NoEmptyValues: true}, {Prefix: "hosts/", HostKeys: true}, {Prefix: "n", NetworkKeys: true},
+	{Prefix: "nets/", NetworkKeys: true}, {Prefix: "nets/1", MaxValueSize: 1},
+}}
+
 var keyCases = []conversionCase{
-	{"geo/2001:DB8::/32", "geo/2001:db8::/32"}, {"geo:v6:2001:DB8::/32", "geo:v6:2001:db8::/32"},
-	{"2001:DB8::1", "2001:db8::1"}, {"geo/192.0.2.0/255.255.255.0", "geo/192.0.2.0/24"},
-	{"geo/192.0.2.0-192.0.2.2", "geo/192.0.2.0/31 geo/192.0.2.2"}, {"geo/192.0.2.*", "geo/192.0.2.0/24"},
-	{"geo/192.0.2.0/24\r", "geo/192.0.2.0/24"}, {"geo/192.0.2.7/24", "error: host bits"},
-	{"firmware/1.02.03.04", "error: --exact-keys"}, {"routes/Shop.Example.com", "error: write shop.example.com"},
-	{"block/Ads.Shop", "block/ads.shop"}, {"edge/ip-denylist/v4/192.0.2.8-15", "edge/ip-denylist/v4/192.0.2.8/29"},
-	{"block/||ads.example^", "block/ads.example"}, {"ban:Ads.Example.", "ban:ads.example"},
-	{"block/192.0.2.1:8080", "error: has a port"}, {"block/http://ads.example/a", "error: is a URL"},
-	{"block/192.0.2.256", "error: not a valid"}, {"block/192.0.2.0/33", "error: not a valid"},
-	{"feeds/||ads.example^", "error: write ads.example"}, {"block6/192.0.2.8-15", "block6/192.0.2.8/29"},
-	// Keys that only resemble an address or a host.
-	{"block//Backup.zip", ""},
-	{"upstreams/10.0.0.1:8080", ""}, {"services/10.0.0.1/8080", ""}, {"routes/10.0.0.1/API", ""},
-	{"versions/1.2.*", ""},
-	{"packages/1.2.3.4-5", ""}, {"builds/2024.01.02.03", ""}, {"pages/README.md", ""}, {"settings/DB.Host", ""},
-	{"cors/https://app.example.com", ""}, {"classes/Face::Add", ""}, {"routes/*.example.com", ""}, {"a/../b c", ""},
-	{"block/192.0.2.1/reason", ""}, {"block/v4/192.0.2.1", ""}, {"banners/Sale.Top", ""}, {"\xff.\xfe", ""}, {"", ""},
+	{"nets/2001:DB8::/32", "nets/2001:db8::/32"}, {"nets/192.0.2.0-192.0.2.2", "nets/192.0.2.0/31 nets/192.0.2.2"},
+	{"nets/192.0.2.7/24", "error: host bits"}, {"nets/ads.example", `error: guard on prefix "nets/"`},
+	{"hosts/Ads.Example.", "hosts/ads.example"}, {"hosts/192.0.2.1", "error: not a valid host name"},
+	{"hosts/.ads.example", "error: pattern for subdomains"}, {"hosts/ads.example", ""},
+	// Without a key type, a misspelled network is ambiguous.
+	{"geo/2001:DB8::/32", "error: spell 2001:db8::/32; write that, pass --exact-keys"},
+	{"geo:v6:2001:DB8::1", `error: --prefix "geo:v6:" --network-keys`}, {"10.1.2.3/24", "error: spell 10.1.2.0/24"},
+	{"ban:10.1.2.3/24", "error: spell 10.1.2.0/24"}, {"a/::ffff:192.0.2.7", "error: spell 192.0.2.7"},
+	{"a/fe80::1%eth0", "error: spell fe80::1"}, {"orders/2024::0001", "error: spell 2024::1"},
+	// Every other key is kept.
+	{"block/Ads.Example", ""}, {"cms/blocks/Footer.md", ""}, {"deny/files/.env.prod", ""}, {"versions/1.2.3.x", ""},
+	{"firmware/001.002.003.004", ""}, {"block/192.0.2.1-192.0.2.4", ""}, {"block/192.0.2.1:8080", ""},
+	{"block/192.0.2.0/24", ""}, {"block/2001:db8::1", ""}, {"services/10.0.0.1/8080", ""}, {"a/../b c", ""},
+	{"block/http://ads.example/a", ""}, {"\xff.\xfe", ""}, {"", ""},
+}
+
+func buildNameConverter(rules Rules) func(string) ([]string, error) {
+	return func(name string) ([]string, error) { return rules.ConvertName("", name, Networks|Hosts) }
 }
 
 func checkConversions(t *testing.T, convert func(string) ([]string, error), cases []conversionCase) {
@@ -100,32 +95,27 @@ func checkConversions(t *testing.T, convert func(string) ([]string, error), case
 	}
 }
 
-func TestNormalizeEntry(t *testing.T) { checkConversions(t, Rules{}.NormalizeEntry, entryCases) }
+func TestConvertName(t *testing.T) { checkConversions(t, buildNameConverter(Rules{}), nameCases) }
 
-func TestNormalizeKey(t *testing.T) { checkConversions(t, Rules{}.NormalizeKey, keyCases) }
+func TestResolveNewKey(t *testing.T) { checkConversions(t, typedRules.ResolveNewKey, keyCases) }
 
-func TestNormalizeHost(t *testing.T) {
-	checkConversions(t, Rules{}.NormalizeHost, []conversionCase{
-		{"Tracker", "tracker"}, {"Ads.Intranet.", "ads.intranet"}, {"192.0.2.1", ""},
-		{"*.ads.example", "error: wildcard"},
-		{"ads$", "error: not a valid host"},
+func TestResolveKeyKeepsAnAmbiguousKey(t *testing.T) {
+	checkConversions(t, typedRules.ResolveKey, []conversionCase{
+		{"geo/2001:DB8::/32", ""}, {"nets/2001:DB8::/32", "nets/2001:db8::/32"},
 	})
 }
 
 func TestWidenSelectsTheWholeHostOrNetwork(t *testing.T) {
-	checkConversions(t, Rules{Widen: true}.NormalizeEntry, []conversionCase{
+	checkConversions(t, buildNameConverter(Rules{Widen: true}), []conversionCase{
 		{"192.0.2.7/24", "192.0.2.0/24"}, {"192.0.2.1:8080", "192.0.2.1"}, {"fe80::1%eth0", "fe80::1"},
 		{"https://user@Ads.Example:8443/a?b", "ads.example"}, {"http://[2001:DB8::1]/", "2001:db8::1"},
 		{"*.ads.example", "ads.example"}, {"192.0.2.7/0.0.0.0", "error: all of 0.0.0.0/0"},
 	})
 }
 
-func TestExactKeepsEveryName(t *testing.T) {
-	for _, convert := range []func(string) ([]string, error){
-		Rules{Exact: true}.NormalizeKey, Rules{Exact: true}.NormalizeEntry, Rules{Exact: true}.NormalizeHost,
-	} {
-		checkConversions(t, convert, []conversionCase{{"2001:DB8::/32", ""}, {"192.0.2.7/24", ""}, {"Ads.Example", ""}})
-	}
+func TestExactKeepsEveryKey(t *testing.T) {
+	checkConversions(t, Rules{Guards: typedRules.Guards, Exact: true}.ResolveNewKey,
+		[]conversionCase{{"nets/2001:DB8::/32", ""}, {"192.0.2.7/24", ""}, {"hosts/Ads.Example", ""}})
 }
 
 func TestRangeMatchesExactlyItsAddresses(t *testing.T) {
@@ -134,7 +124,7 @@ func TestRangeMatchesExactlyItsAddresses(t *testing.T) {
 	for range 50 {
 		first := 1 + random.IntN(500)
 		last := first + random.IntN(500)
-		keys, err := Rules{}.NormalizeKey(fmt.Sprintf("b/%s-%s", buildAddress(first), buildAddress(last)))
+		keys, err := Rules{}.ConvertName("b/", fmt.Sprintf("%s-%s", buildAddress(first), buildAddress(last)), Networks)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -150,16 +140,21 @@ func TestRangeMatchesExactlyItsAddresses(t *testing.T) {
 	}
 }
 
-func FuzzNormalizationIsIdempotent(f *testing.F) {
-	for _, seed := range append(entryCases, keyCases...) {
+func FuzzConversionSatisfiesTheGuard(f *testing.F) {
+	for _, seed := range nameCases {
 		f.Add(seed.text, false)
 	}
 	f.Fuzz(func(t *testing.T, text string, widen bool) {
-		rules := Rules{Widen: widen}
-		for _, convert := range []func(string) ([]string, error){rules.NormalizeKey, rules.NormalizeEntry} {
-			names, _ := convert(text)
+		for _, keyType := range []KeyType{Networks, Hosts, Networks | Hosts} {
+			names, err := Rules{Widen: widen}.ConvertName("", text, keyType)
+			if names == nil && err == nil {
+				names = []string{text}
+			}
 			for _, name := range names {
-				if again, err := convert(name); again != nil || err != nil {
+				if (keyType&Networks == 0 || !match.IsNetworkName(name)) && (keyType&Hosts == 0 || !match.IsHostName(name)) {
+					t.Fatalf("%q gives %q, which %s refuses", text, name, keyType.FormatFlags())
+				}
+				if again, err := (Rules{Widen: widen}).ConvertName("", name, keyType); again != nil || err != nil {
 					t.Fatalf("%q gives %q, which gives %q, error = %v", text, name, again, err)
 				}
 			}

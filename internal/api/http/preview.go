@@ -1,0 +1,34 @@
+package http
+
+import (
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+// serveRuleSetCheck answers the body of a publication as the guards and freezes would, and applies nothing.
+func serveRuleSetCheck(x *exchange) error {
+	body, err := x.openBody(bodySizeSubject, maxTxnBodySize)
+	if err != nil {
+		return err
+	}
+	decoded, ops, err := decodeTxn(body, x.request.ContentLength)
+	if err != nil {
+		return err
+	}
+	if decoded.RuleSet == nil || len(decoded.Conditions)+len(decoded.Freeze) > 0 || decoded.Override ||
+		decoded.KeepVersions != nil || decoded.KeepPermanent {
+		return errcode.New(errcode.InvalidRequest, `expected only the members "rule_set" and "ops"`)
+	}
+	options := x.query.getReadOptions()
+	read, err := x.openRead(&options)
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	request := &txn.Request{Ops: ops}
+	if err := x.addPublication(request, decoded.RuleSet); err != nil {
+		return err
+	}
+	return x.sendResult(apitypes.WriteResult{Index: read.Index}, read.CheckPublication(request))
+}
