@@ -68,6 +68,17 @@ func checkLine(line int, text []byte) error {
 func ScanLines(input io.Reader, visit func(line int, text []byte) error) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(make([]byte, 64<<10), maxLineSize)
+	// searched is the length of the current line known to hold no LF. It keeps a long
+	// line that arrives in small reads linear.
+	searched := 0
+	scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
+		if !atEOF && bytes.IndexByte(data[searched:], '\n') < 0 {
+			searched = len(data)
+			return 0, nil, nil
+		}
+		searched = 0
+		return bufio.ScanLines(data, atEOF)
+	})
 	line := 1
 	for ; scanner.Scan(); line++ {
 		if err := checkLine(line, scanner.Bytes()); err != nil {
