@@ -6,8 +6,8 @@
 // prefix, the spelling of addresses and hosts (package notation), and the limits.
 //
 // Invariants:
-//   - An entry does what its author meant, or is refused with its line and the
-//     way to proceed.
+//   - A reader accounts for every line, member and option, or refuses the file with
+//     the line. No refusal suggests an option that would reverse an entry.
 //   - Whatever is converted or left out, other than comments and layout, is
 //     reported through Options.Notify.
 //   - Reading what AppendRecord wrote gives the same bytes, for every key.
