@@ -14,7 +14,7 @@ func TestFilesWithOtherMeaningsAreRefused(t *testing.T) {
 		name, content string
 		line          int
 	}{
-		{"two-sets.ipset", "# saved\ncreate bad hash:net\nadd bad 192.0.2.0/24\ncreate ok hash:ip\nadd ok 192.0.2.1", 2},
+		{"two-sets.ipset", "#\ncreate bad hash:net\nadd bad 192.0.2.0/24\ncreate ok hash:ip\nadd ok 192.0.2.1", 2},
 		{"nomatch.txt", "10.0.0.0/8\n10.1.0.0/16 nomatch", 2},
 		{"action.txt", "127.0.0.1 allow", 1},
 		{"geo.txt", "0.0.0.0 0;", 1},

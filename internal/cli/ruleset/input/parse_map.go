@@ -106,7 +106,7 @@ func (n *nginxMapParser) addToken(token string, line int) error {
 	}
 	switch {
 	case n.block != "" && !n.isInBlock:
-		return textfile.Errorf(line, "%.200q follows the %s block; expected the file to hold nothing else", token, n.block)
+		return textfile.Errorf(line, "%.200q follows the %s block; expected the end of the file", token, n.block)
 	case token == ";":
 		n.words, n.hasStatement = words[:0], true
 		return n.addStatement(words)

@@ -86,7 +86,8 @@ func (r *record) setField(role role, text string) { r.fields[role], r.has[role] 
 func (r *record) selectField(name string, named, plain, encoded role) (text string, selected role, err error) {
 	switch {
 	case r.has[named] && (r.has[plain] || r.has[encoded]):
-		return "", 0, fmt.Errorf("record has both a %s and the field of --%[1]s-column; name one in --ignore-column", name)
+		return "", 0, fmt.Errorf("record has both a %s and the field of --%[1]s-column; name one in --ignore-column",
+			name)
 	case r.has[named]:
 		return r.fields[named], named, nil
 	case r.has[plain] && r.has[encoded]:
