@@ -53,6 +53,9 @@ type StoreState struct {
 	Head, Durable block.Position
 	// Failing is set while the store cannot apply the next committed block.
 	Failing bool
+	// IsImpaired is set while the store applies blocks but cannot write checkpoints.
+	// Such a voter leads only if no other can.
+	IsImpaired bool
 }
 
 // Message is a payload for the Core of the voter called To.

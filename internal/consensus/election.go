@@ -78,7 +78,7 @@ func (c *Core) tickElection() {
 	}
 	timeout += election.jitter + time.Duration(c.computeRank())*campaignStagger
 	timeout += time.Duration(min(max(election.term-election.leaderTerm, 1)-1, maxElectionBackoff)) * electionTimeout
-	if !c.isStoreUsable() || c.isDegraded() {
+	if !c.isStoreUsable() || c.store.IsImpaired || c.isDegraded() {
 		timeout += impairedCampaignDelay
 	}
 	if elapsed >= timeout && c.canCampaign() {

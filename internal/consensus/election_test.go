@@ -46,6 +46,7 @@ func TestFaultyLeaderIsReplaced(t *testing.T) {
 		},
 		{"stalled disk", 2 * time.Second, func(_ *testCluster, leader *testVoter) { leader.isDiskStalled = true }},
 		{"failing store", 2 * time.Second, func(_ *testCluster, leader *testVoter) { leader.store.Failing = true }},
+		{"impaired store", time.Second, func(_ *testCluster, leader *testVoter) { leader.store.IsImpaired = true }},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
@@ -62,6 +63,21 @@ func TestFaultyLeaderIsReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestImpairedLeaderStaysUntilAnotherVoterCanLead(t *testing.T) {
+	c := startTestCluster(t, 1)
+	for _, voter := range c.voters {
+		voter.store.IsImpaired = true
+	}
+	leader := c.findLeader()
+	leader.store.IsImpaired = false
+	c.assertNoElection(time.Second)
+	leader.store.IsImpaired = true
+	c.assertNoElection(5 * time.Second)
+	successor := c.voters[(slices.Index(c.voters, leader)+1)%len(c.voters)]
+	successor.store.IsImpaired = false
+	c.waitUntil(3*time.Second, "the intact voter to lead", func() bool { return c.findLeader() == successor })
 }
 
 func TestLeaderWithDegradedLinksIsReplacedUntilTheyRecover(t *testing.T) {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -282,6 +283,8 @@ func (c *Core) detectLeaderFault() string {
 		return "the store is stalled"
 	case leader.commits.measureStall(c.now, committed, leader.proposed.Sequence) > progressTimeout:
 		return "no majority makes entries durable"
+	case c.store.IsImpaired && slices.ContainsFunc(c.log.applied.Configuration.Members, c.isEligibleSuccessor):
+		return "the store cannot write checkpoints"
 	default:
 		return ""
 	}

@@ -17,7 +17,7 @@ import (
 
 // Store is the state machine that committed blocks are applied to. Gossip and
 // catch-up may advance it too. If it also has a method CheckIntegrity() error, a voter
-// does not lead while that reports an error.
+// does not lead while that reports an error. A method CheckCheckpoints() error sets StoreState.IsImpaired.
 type Store interface {
 	// Apply ignores a block that the store already has.
 	Apply(*block.Block) error

@@ -27,6 +27,7 @@ const (
 type storeTracker struct {
 	head, durable     block.Position
 	applyErr, syncErr error
+	isImpaired        bool
 }
 
 func (r *Runner) reportStore(update func(*storeTracker)) {
@@ -34,6 +35,7 @@ func (r *Runner) reportStore(update func(*storeTracker)) {
 		update(&r.store)
 		r.core.ReportStore(now, StoreState{
 			Head: r.store.head, Durable: r.store.durable, Failing: r.store.applyErr != nil || r.store.syncErr != nil,
+			IsImpaired: r.store.isImpaired,
 		})
 	})
 }
@@ -107,8 +109,10 @@ func (r *Runner) runApply(ctx context.Context) {
 				backlog[0], backlog = nil, backlog[1:]
 			}
 		}
-		head := r.config.Store.Head()
-		r.reportStore(func(store *storeTracker) { store.head, store.applyErr = head, err })
+		head, isImpaired := r.config.Store.Head(), r.isStoreImpaired()
+		r.reportStore(func(store *storeTracker) {
+			store.head, store.applyErr, store.isImpaired = head, err, isImpaired
+		})
 		r.logTransition("apply a committed block", previous, err)
 		previous = err
 		if err == nil && len(backlog) > 0 {
@@ -131,6 +135,11 @@ func (r *Runner) checkStoreDamage() error {
 		return store.CheckIntegrity()
 	}
 	return nil
+}
+
+func (r *Runner) isStoreImpaired() bool {
+	store, writesCheckpoints := r.config.Store.(interface{ CheckCheckpoints() error })
+	return writesCheckpoints && store.CheckCheckpoints() != nil
 }
 
 func (r *Runner) runStoreSync(ctx context.Context) {

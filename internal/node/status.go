@@ -1,11 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/hulvane/epilog/internal/base/buildinfo"
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/replication/catchup"
@@ -74,6 +74,9 @@ func (n *Node) Status() apitypes.Status {
 	if n.divergence.hasDiverged(n.store) {
 		status.Alarms = append(status.Alarms, "the local log differs from the signed log of the peers")
 	}
+	if err := n.store.CheckCheckpoints(); err != nil {
+		status.Alarms = append(status.Alarms, err.Error())
+	}
 	// Silence alone is not enough: a sole voter whose sites are down receives nothing, but is current.
 	silence, cause := n.connectivity.MeasureSilence(n.buildObservation())
 	if silence >= cutOffSilence && (staleness == nil || *staleness >= cutOffSilence.Milliseconds()) {
@@ -97,13 +100,8 @@ func (n *Node) Status() apitypes.Status {
 
 func (n *Node) describeDisk(stats *Stats) apitypes.Disk {
 	disk := apitypes.Disk{UsedBytes: stats.Store.DiskBytes + stats.Catchup.Applier.SpoolBytes}
-	var filesystem unix.Statfs_t
-	if unix.Statfs(n.config.DataDirectory, &filesystem) == nil {
-		disk.FreeBytes = int64(filesystem.Bavail * uint64(filesystem.Bsize))
-	}
-	if err := n.store.CheckIntegrity(); err != nil {
-		disk.Error = err.Error()
-	} else if err := stats.Catchup.Applier.Failure; err != nil {
+	disk.FreeBytes, _ = fsutil.MeasureFreeSpace(n.config.DataDirectory) // 0 if it is unknown.
+	if err := cmp.Or(n.store.CheckIntegrity(), stats.Catchup.Applier.Failure, n.store.CheckCheckpoints()); err != nil {
 		disk.Error = err.Error()
 	}
 	return disk

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
@@ -83,6 +85,7 @@ func (d disk) writeFirstCatalog(generation uint64, manifest *Manifest) (catalog,
 	return files, d.writeCatalog(files)
 }
 
+// writeCatalog needs no free space if the file has the content already.
 func (d disk) writeCatalog(c catalog) error {
 	buffer := wire.AppendList(wire.AppendUvarints(nil, c.number), c.checkpoints,
 		func(buffer []byte, manifest **Manifest) []byte {
@@ -92,7 +95,11 @@ func (d disk) writeCatalog(c catalog) error {
 	buffer = wire.AppendList(buffer, c.earlierCertificates, func(buffer []byte, logged *loggedCertificate) []byte {
 		return append(wire.AppendUvarints(buffer, logged.blockSequence, logged.Sequence), logged.ManifestHash[:]...)
 	})
-	return d.writeFile(d.getPath(catalogName), sealEnvelope(formatVersion, buffer))
+	path, sealed := d.getPath(catalogName), sealEnvelope(formatVersion, buffer)
+	if existing, _ := os.ReadFile(path); bytes.Equal(existing, sealed) {
+		return d.runWrite(func() error { return fsutil.SyncDirectory(d.root) })
+	}
+	return d.writeFile(path, sealed)
 }
 
 // readCatalog decodes a catalog and loads its manifests. It skips a damaged one:
@@ -136,7 +143,7 @@ func (s *Store) changeFiles(g *generation, change func() error) error {
 // the files that it made obsolete. The caller holds filesMutex.
 func (s *Store) replaceCatalog(g *generation, next catalog, nextBase *base) error {
 	err := s.disk.writeCatalog(next)
-	g.hasUnknownCatalog = err != nil
+	g.hasUnknownCatalog.Store(err != nil)
 	if err != nil {
 		return err
 	}
@@ -156,6 +163,24 @@ func (s *Store) replaceCatalog(g *generation, next catalog, nextBase *base) erro
 	s.applyMutex.Unlock()
 
 	return s.disk.removeUnlistedFiles(next)
+}
+
+// restoreCatalog ensures that the catalog on disk is that of g. The caller holds filesMutex.
+func (s *Store) restoreCatalog(g *generation) error {
+	if !g.hasUnknownCatalog.Load() {
+		return nil
+	}
+	err := s.disk.writeCatalog(g.catalog)
+	g.hasUnknownCatalog.Store(err != nil)
+	return err
+}
+
+// removeUncommittedFiles removes what a failed checkpoint has left. The caller holds filesMutex.
+func (s *Store) removeUncommittedFiles(g *generation) error {
+	if err := s.restoreCatalog(g); err != nil {
+		return err
+	}
+	return s.disk.removeUnlistedFiles(g.catalog)
 }
 
 // removeUnlistedFiles removes the chunks and manifests that files does not list.

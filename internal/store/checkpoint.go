@@ -58,15 +58,14 @@ func (s *Store) writeCheckpoint(ctx context.Context, pace func(size int)) error 
 		return ctx.Err()
 	}
 	manifest, nextBase, err := c.writeFiles(g)
-	if err != nil {
-		// On a full disk, Apply needs the space of the new chunks. After a failed
-		// commit, the catalog on disk may list them.
-		if !g.hasUnknownCatalog {
-			err = errors.Join(err, s.changeFiles(g, func() error { return s.disk.removeUnlistedFiles(g.catalog) }))
-		}
-	} else {
+	if err == nil {
 		err = s.changeFiles(g, func() error { return s.commitCheckpoint(g, mark, manifest, nextBase) })
 	}
+	if err != nil {
+		// On a full disk, Apply needs the space of the new chunks.
+		err = errors.Join(err, s.changeFiles(g, func() error { return s.removeUncommittedFiles(g) }))
+	}
+	g.recordCheckpointResult(err)
 	if err != nil {
 		return fmt.Errorf("write checkpoint %d: %w", mark.position.Sequence, err)
 	}
@@ -85,6 +84,9 @@ func (c *checkpointWriter) writeFiles(g *generation) (*Manifest, *base, error) {
 		return nil, nil, err
 	}
 	if err := c.view.Guard(c.writeSpaces); err != nil {
+		if errors.Is(err, ErrCorrupt) { // Patches and compactions also read chunks without the view.
+			c.view.health.reportDamage(err)
+		}
 		return nil, nil, err
 	}
 	manifest, err := c.finish()
@@ -184,6 +186,9 @@ func (w *chunkWriter) addRange(view *View, space kv.Space, keys kv.Range, reques
 
 // commitCheckpoint switches to nextBase. The caller holds filesMutex.
 func (s *Store) commitCheckpoint(g *generation, mark checkpointMark, manifest *Manifest, nextBase *base) error {
+	if g.isSuperseded.Load() {
+		return errSuperseded
+	}
 	previous, certificates := g.view.Load(), s.getCertificates()
 	next := catalog{number: g.number}
 	next.checkpoints = s.selectCheckpoints(append(slices.Clip(g.checkpoints), manifest), manifest.Time)

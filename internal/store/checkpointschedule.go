@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"time"
@@ -31,17 +32,59 @@ const (
 	unpacedMemoryLoad = 2
 	// backloggedMemoryLoad is reached only if an unpaced checkpoint is too slow.
 	backloggedMemoryLoad = 3
+	// exhaustedMemoryLoad is reached only if the leader cannot slow down enough for this node.
+	exhaustedMemoryLoad   = 4
+	defaultMinMemoryLimit = 192 << 20
+
+	// maxCheckpointFailureCount consecutive failures are tolerated, which takes a few seconds.
+	maxCheckpointFailureCount = 2
 )
+
+type checkpointFailure struct {
+	cause error
+	count int
+}
+
+// CheckCheckpoints returns an error while attempts to write a checkpoint keep failing. Its cause
+// may be anything; damage, which prevents the attempt, is reported by CheckIntegrity.
+func (s *Store) CheckCheckpoints() error {
+	if failure := s.generation.Load().checkpointFailure.Load(); failure != nil &&
+		failure.count > maxCheckpointFailureCount {
+		return fmt.Errorf("checkpoints keep failing: %w", failure.cause)
+	}
+	return nil
+}
+
+// recordCheckpointResult is called by the one goroutine that writes checkpoints.
+func (g *generation) recordCheckpointResult(err error) {
+	var next *checkpointFailure
+	if err != nil {
+		next = &checkpointFailure{cause: err, count: 1}
+		if previous := g.checkpointFailure.Load(); previous != nil {
+			next.count += previous.count
+		}
+	}
+	g.checkpointFailure.Store(next)
+}
 
 // measureMemoryLoad returns the size of the changes since the base, as a fraction
 // of the size that demands a checkpoint. The caller holds applyMutex.
 func (g *generation) measureMemoryLoad() float64 {
-	const minValueLimit, minMemoryLimit, memoryPerBaseKey = 256 << 20, 192 << 20, 48
+	const minValueLimit = 256 << 20
 	memorySize, fileSize := g.values.GetSizes()
-	return max(
-		float64(memorySize+fileSize)/float64(max(minValueLimit, g.base.size/2)),
-		float64(g.measureLayerMemory())/float64(max(minMemoryLimit, memoryPerBaseKey*g.base.userKeyCount)),
-	)
+	return max(float64(memorySize+fileSize)/float64(max(minValueLimit, g.base.size/2)), g.measureLayerLoad())
+}
+
+// measureLayerLoad is measureMemoryLoad without the values, whose excess goes to files.
+func (g *generation) measureLayerLoad() float64 {
+	const memoryPerBaseKey = 48
+	return float64(g.measureLayerMemory()) / float64(max(g.minMemoryLimit, memoryPerBaseKey*g.base.userKeyCount))
+}
+
+// isMemoryExhausted reports whether Apply must wait for a checkpoint. The leader marks one after it
+// has written the previous one, so a single large transaction stops no node. The caller holds applyMutex.
+func (g *generation) isMemoryExhausted() bool {
+	return len(g.marks) > 1 && g.measureLayerLoad() >= exhaustedMemoryLoad
 }
 
 // isReplayLong reports whether a checkpoint would notably shorten a restart. The caller holds applyMutex.
@@ -74,7 +117,7 @@ func (s *Store) IsBacklogged() bool {
 func (s *Store) getCheckpointLoad() (memoryLoad float64, isPending bool) {
 	g := s.lockGeneration()
 	defer s.applyMutex.Unlock()
-	return g.measureMemoryLoad(), len(g.marks) > 0
+	return g.measureMemoryLoad(), len(g.marks) > 0 && !g.isSuperseded.Load()
 }
 
 // shortenRest returns the part of rest that memoryLoad allows. It falls gradually,
@@ -120,6 +163,7 @@ func (s *Store) writePendingCheckpoints(ctx context.Context) error {
 			}
 		})
 		if err != nil {
+			s.requestSpaceAfter(err)
 			return err
 		}
 		syncutil.Notify(s.baseChanged)

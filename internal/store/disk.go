@@ -25,8 +25,17 @@ const (
 
 // disk makes every change to the store's files except those of the block log.
 type disk struct {
-	root        string
-	beforeWrite func() error // See Options.
+	root string
+	// See Options.
+	beforeWrite func() error
+	freeSpace   func() int64
+}
+
+func (d disk) measureFreeSpace() (int64, error) {
+	if d.freeSpace != nil {
+		return d.freeSpace(), nil
+	}
+	return fsutil.MeasureFreeSpace(d.root)
 }
 
 func (d disk) getPath(name string) string { return filepath.Join(d.root, name) }

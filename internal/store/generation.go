@@ -33,11 +33,17 @@ type generation struct {
 	hub       *watch.Hub
 
 	minStackedOpCount int
+	// minMemoryLimit is the least size of the layers that demands a checkpoint.
+	minMemoryLimit int64
 	// markApplied is Store.markApplied.
 	markApplied chan struct{}
 	// hasUnknownCatalog is set while a failed write may have replaced the catalog on
-	// disk. Only the goroutine that writes checkpoints uses it.
-	hasUnknownCatalog bool
+	// disk. Until restoreCatalog succeeds, the files of both catalogs must stay.
+	hasUnknownCatalog atomic.Bool
+	// isSuperseded is set once only a snapshot can continue the generation; see Store.supersede.
+	isSuperseded atomic.Bool
+	// checkpointFailure is nil unless the last attempt to write a checkpoint failed.
+	checkpointFailure atomic.Pointer[checkpointFailure]
 
 	// The other fields are guarded by Store.applyMutex. A change to the catalog
 	// or base holds Store.filesMutex too, and the catalog's number is constant.
@@ -91,6 +97,9 @@ func (g *generation) syncLog() error {
 	err := g.log.Sync()
 	if !g.isClosed() {
 		g.health.reportDamage(err)
+	}
+	if g.isSuperseded.Load() {
+		return errSuperseded
 	}
 	return err
 }

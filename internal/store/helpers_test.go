@@ -211,6 +211,12 @@ func checkWatch(t testingT, s *Store, m *model, options WatchOptions, checksChan
 			if len(ops) == 0 {
 				continue
 			}
+			for i := range ops {
+				if ops[i].Kind == kv.DeleteRange {
+					clipped := ops[i].Range().Intersect(options.Range)
+					ops[i].Key, ops[i].End = clipped.Start, clipped.End
+				}
+			}
 			if len(events) == 0 || events[0].Index != next {
 				t.Fatalf("events %v do not start at index %d", events, next)
 			}

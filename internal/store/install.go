@@ -120,6 +120,7 @@ func (n *Installer) hasChunk(hash block.Hash) bool {
 
 // SetTarget durably replaces the target. It keeps the received chunks that target
 // lists, and adopts those that the store has. The caller has verified the certificate's signature.
+// On a full disk it removes the store's files that target makes obsolete, or returns ENOSPC.
 func (n *Installer) SetTarget(target Checkpoint) error {
 	if err := target.Check(); err != nil {
 		return err
@@ -134,18 +135,17 @@ func (n *Installer) SetTarget(target Checkpoint) error {
 		return fmt.Errorf("checkpoint %d is of history %d, expected at least %d", position.Sequence, position.History,
 			history)
 	}
+	if err := n.store.makeRoom(target.Manifest, n.received); err != nil {
+		return err
+	}
 	if err := disk.makeDirectory(n.chunkDirectory); err != nil {
 		return err
 	}
-	encoded := append(target.Manifest.Encode(), target.Certificate.Bytes()...)
-	if err := disk.writeFile(n.targetPath, sealEnvelope(formatVersion, encoded)); err != nil {
-		return err
-	}
+	// Writing the target may need the space of the previous one's chunks.
 	n.replaceTarget(target)
-	if err := disk.removeChunksExcept(n.chunkDirectory, n.received); err != nil {
-		return err
-	}
-	return n.adoptLocalChunks()
+	encoded := sealEnvelope(formatVersion, append(target.Manifest.Encode(), target.Certificate.Bytes()...))
+	return errors.Join(disk.removeChunksExcept(n.chunkDirectory, n.received), disk.writeFile(n.targetPath, encoded),
+		n.adoptLocalChunks())
 }
 
 func (n *Installer) adoptLocalChunks() error {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -162,9 +163,13 @@ func listChunks(manifests ...*Manifest) chunkSizes {
 	return sizes
 }
 
-func (c chunkSizes) sumSizes() (total int64) {
-	for _, size := range c {
-		total += int64(size)
+func (c chunkSizes) sumSizes() int64 { return c.sumSizesExcept() }
+
+func (c chunkSizes) sumSizesExcept(excluded ...chunkSizes) (total int64) {
+	for hash, size := range c {
+		if !slices.ContainsFunc(excluded, func(other chunkSizes) bool { return other[hash] > 0 }) {
+			total += int64(size)
+		}
 	}
 	return total
 }

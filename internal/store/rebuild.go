@@ -17,10 +17,11 @@ import (
 func (s *Store) rebuildGeneration(
 	ctx context.Context, manifest *Manifest, chunkDirectory string, source BlockSource,
 ) error {
-	if s.generation.Load().isClosed() {
-		return ErrClosed
+	current := s.generation.Load()
+	if err := s.removeNextGeneration(current); err != nil {
+		return err
 	}
-	files := catalog{number: s.generation.Load().number + 1, checkpoints: []*Manifest{manifest}}
+	files := catalog{number: current.number + 1, checkpoints: []*Manifest{manifest}}
 	next, err := s.prepareGeneration(files, chunkDirectory)
 	if err == nil {
 		if err = s.switchGeneration(ctx, next, source); err != nil {
@@ -28,9 +29,9 @@ func (s *Store) rebuildGeneration(
 		}
 	}
 	if err != nil {
-		return errors.Join(err, s.disk.removeAll(s.disk.getGenerationPath(files.number, "")))
+		return errors.Join(err, s.removeNextGeneration(current))
 	}
-	if err := s.disk.removeAll(s.disk.getGenerationPath(files.number-1, "")); err != nil {
+	if err := s.disk.removeAll(s.disk.getGenerationPath(current.number, "")); err != nil {
 		s.options.Logger.Warn("the replaced generation stays on disk until the next start", "error", err)
 	}
 	s.history.expireViews(time.Now().Add(retainedViewMaxAge))
@@ -39,9 +40,17 @@ func (s *Store) rebuildGeneration(
 	return nil
 }
 
+// removeNextGeneration removes what a failed rebuild has left, once the catalog on disk cannot name it.
+func (s *Store) removeNextGeneration(current *generation) error {
+	if err := s.changeFiles(current, func() error { return s.restoreCatalog(current) }); err != nil {
+		return err
+	}
+	return s.disk.removeAll(s.disk.getGenerationPath(current.number+1, ""))
+}
+
 func (s *Store) prepareGeneration(files catalog, chunkDirectory string) (*generation, error) {
 	target := s.disk.getChunkDirectory(files.number)
-	err := errors.Join(s.disk.removeAll(s.disk.getGenerationPath(files.number, "")), s.disk.makeDirectory(target))
+	err := s.disk.makeDirectory(target)
 	if err != nil {
 		return nil, err
 	}
@@ -77,8 +86,8 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 				ErrGap)
 		}
 		if err := s.disk.writeCatalog(next.catalog); err != nil {
-			// The failed write may have replaced the file.
-			return errors.Join(err, s.disk.writeCatalog(current.catalog))
+			current.hasUnknownCatalog.Store(true)
+			return err
 		}
 		next.publishView()
 		s.generation.Store(next)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/blocklog"
@@ -35,7 +36,10 @@ func (s *Store) recoverGeneration() (*generation, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(s.disk.removeObsoleteFiles(files.number), s.disk.removeUnlistedFiles(files))
+	// A crash may have come between the catalog's rename and the sync of its directory.
+	if err = fsutil.SyncDirectory(s.disk.root); err == nil {
+		err = errors.Join(s.disk.removeObsoleteFiles(files.number), s.disk.removeUnlistedFiles(files))
+	}
 	if err == nil {
 		err = g.recoverChanges()
 	}
@@ -102,6 +106,7 @@ func (s *Store) newGeneration(files catalog, deltaDirectory string, requests *re
 			RunWrite: s.disk.runWrite,
 		},
 		health: &health{logger: s.options.Logger}, closed: make(chan struct{}),
+		minMemoryLimit:    cmp.Or(s.options.minMemoryLimit, defaultMinMemoryLimit),
 		minStackedOpCount: cmp.Or(s.options.minStackedOpCount, defaultMinStackedOpCount),
 	}
 	g.hub, g.readHealth = watch.NewHub(watchedLog{g}), g.health.newChild(s.options.Logger)
@@ -167,6 +172,9 @@ func (g *generation) recoverChanges() error {
 	err := g.replayBlocks(context.Background(), g.log, math.MaxUint64)
 	if errors.Is(err, blocklog.ErrCorrupt) || errors.Is(err, ErrDiverged) {
 		err = g.log.TruncateAfter(g.head.Sequence)
+	}
+	if errors.Is(err, blocklog.ErrCorrupt) && g.head == g.base.position {
+		err = g.log.Reset() // The base's own block is damaged too, so the log cannot end with it.
 	}
 	return err
 }

@@ -29,12 +29,13 @@ func (s *Store) ListDamagedChunks() []ChunkInfo {
 	return nil
 }
 
-// NeedsSnapshot reports damage that is not confined to some chunks, or chunks of which
-// none has been repaired for ten seconds.
+// NeedsSnapshot reports damage that is not confined to some chunks, chunks of which none
+// has been repaired for ten seconds, or that the log has made room for a snapshot.
 func (s *Store) NeedsSnapshot() bool {
 	g := s.generation.Load()
 	damage := g.chunkDamage.Load()
-	return g.health.getError() != nil || damage != nil && time.Since(damage.updatedAt) > chunkRepairTimeout
+	return g.health.getError() != nil || g.isSuperseded.Load() ||
+		damage != nil && time.Since(damage.updatedAt) > chunkRepairTimeout
 }
 
 // RepairChunk replaces a damaged chunk, and does nothing for any other. It returns

@@ -108,6 +108,13 @@ func (s *Store) findNewestCertified(checkpoints []*Manifest) *Manifest {
 // dropOldCheckpoints must not run while a checkpoint is being written.
 func (s *Store) dropOldCheckpoints() error {
 	g := s.generation.Load()
+	if g.isSuperseded.Load() {
+		return nil
+	}
+	if s.needsSpace.Load() {
+		defer s.needsSpace.Store(false)
+		return s.dropHistory()
+	}
 	return s.changeFiles(g, func() error {
 		next := g.catalog
 		next.checkpoints = s.selectCheckpoints(next.checkpoints, g.view.Load().time)

@@ -32,7 +32,7 @@ func (c *scrubber) runStep(ctx context.Context) error {
 	if g.view.Load().Err() == nil {
 		return c.verifyChunks(g)
 	}
-	if c.needsSnapshot || g.chunkDamage.Load() != nil {
+	if c.needsSnapshot || g.isSuperseded.Load() || g.chunkDamage.Load() != nil {
 		return nil
 	}
 	err := c.store.repairLocally(ctx, g)

@@ -29,6 +29,8 @@ var (
 	ErrCorrupt = mapped.ErrCorrupt
 	// ErrUnknownVersion reports data that a newer release wrote.
 	ErrUnknownVersion = errors.New("unknown store format version")
+	// ErrBacklogged reports a block that must be applied again after the next checkpoint is written.
+	ErrBacklogged = errors.New("the changes that wait for checkpoints have reached the memory limit")
 	// ErrClosed reports a call after Close.
 	ErrClosed = errors.New("store is closed")
 )
@@ -56,6 +58,10 @@ type Options struct {
 
 	// beforeWrite lets tests fail or observe each change to the disk.
 	beforeWrite func() error
+	// freeSpace lets tests replace the file system's free bytes.
+	freeSpace func() int64
+	// minMemoryLimit lets tests lower the memory that demands a checkpoint.
+	minMemoryLimit int64
 	// These let tests reach many chunks and layers with little data.
 	layout            layout
 	minStackedOpCount int
@@ -79,6 +85,8 @@ type Store struct {
 
 	// These wake the tasks of Run.
 	markApplied, baseChanged chan struct{}
+	// needsSpace is set from a write to a full disk until Run drops the history.
+	needsSpace atomic.Bool
 	// hasPreloaded belongs to preloadBase.
 	hasPreloaded bool
 
@@ -94,7 +102,8 @@ func Open(options Options) (*Store, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.layout = cmp.Or(options.layout, defaultLayout)
 	s := &Store{
-		options: options, disk: disk{root: options.Directory, beforeWrite: options.beforeWrite},
+		options:     options,
+		disk:        disk{root: options.Directory, beforeWrite: options.beforeWrite, freeSpace: options.freeSpace},
 		markApplied: make(chan struct{}, 1), baseChanged: make(chan struct{}, 1),
 	}
 	s.history.replaySlot = make(chan struct{}, 1)
@@ -149,14 +158,19 @@ func (s *Store) Apply(committed *block.Block) error {
 	switch {
 	case g.isClosed():
 		err = ErrClosed
-	case committed.Follows(g.head):
+	case !committed.Follows(g.head):
+		err = g.classifyNonSuccessor(committed)
+	case g.isSuperseded.Load():
+		err = errSuperseded
+	case g.isMemoryExhausted():
+		err = ErrBacklogged
+	default:
 		if err = g.applyBlock(committed); err == nil {
 			g.publishView()
 			s.notifyApplied(g.head)
 		}
-	default:
-		err = g.classifyNonSuccessor(committed)
 	}
+	s.requestSpaceAfter(err)
 	if errors.Is(err, ErrDiverged) && s.options.OnDiverge != nil {
 		s.options.OnDiverge(g.head)
 	}
@@ -177,7 +191,10 @@ func (s *Store) notifyApplied(position block.Position) {
 func (s *Store) Sync() (position block.Position, err error) {
 	err = s.useGeneration(func(g *generation) error {
 		position = g.view.Load().position
-		return g.syncLog()
+		if err := g.syncLog(); err != nil || !g.hasUnknownCatalog.Load() {
+			return err
+		}
+		return s.changeFiles(g, func() error { return s.restoreCatalog(g) })
 	})
 	if err != nil {
 		return block.Position{}, err

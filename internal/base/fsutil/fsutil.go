@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 )
 
 // WriteFileAtomic durably replaces path: after a crash it holds either its old
@@ -39,4 +40,13 @@ func CreateDirectory(path string) error {
 		return err
 	}
 	return errors.Join(os.MkdirAll(path, 0o700), SyncDirectory(parent))
+}
+
+// MeasureFreeSpace returns the bytes that an unprivileged user may still write to the file system of path.
+func MeasureFreeSpace(path string) (int64, error) {
+	var filesystem unix.Statfs_t
+	if err := unix.Statfs(path, &filesystem); err != nil {
+		return 0, &os.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return int64(filesystem.Bavail * uint64(filesystem.Bsize)), nil
 }

@@ -12,6 +12,8 @@ type LocalState struct {
 	Head block.Position
 	// IsDamaged is set if only a snapshot can repair the store.
 	IsDamaged bool
+	// IsDiskFull is set while live blocks are refused for lack of space. A snapshot beyond Head frees it.
+	IsDiskFull bool
 	// DamagedChunks are the chunks that the store needs again. It is empty if IsDamaged is set.
 	DamagedChunks []Chunk
 	// History is the highest one seen in a verified block, and at least Head's.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -109,7 +110,12 @@ func (r *Runner) acceptCheckpoint(action Action, payload []byte) error {
 	if err != nil {
 		return err
 	}
-	return markLocal(r.installer.SetTarget(checkpoint))
+	r.config.Applier.DropThrough(checkpoint.Manifest.Position)
+	err = r.installer.SetTarget(checkpoint)
+	if store.IsDiskFull(err) { // The snapshot needs the space first, and peers keep the log after it.
+		r.config.Applier.DropThrough(block.Position{History: action.Request.History, Sequence: math.MaxUint64})
+	}
+	return markLocal(err)
 }
 
 // fetchChunk requests only the items that the store lacks. If they do not give the

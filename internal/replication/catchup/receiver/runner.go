@@ -164,6 +164,7 @@ func (r *Runner) advanceCore() (actions []Action, progress Progress) {
 		IsDamaged: r.config.Store.NeedsSnapshot(), LiveBytesPerSecond: held.LiveBytesPerSecond,
 		ReceivedBytes: r.config.Endpoint.Stats().BytesReceived,
 	}
+	local.IsDiskFull = store.IsDiskFull(r.config.Applier.Stats().Failure)
 	if !local.IsDamaged {
 		for _, info := range r.config.Store.ListDamagedChunks() {
 			local.DamagedChunks = append(local.DamagedChunks, Chunk{Hash: info.Hash, Size: uint64(info.Size)})

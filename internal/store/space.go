@@ -1,0 +1,139 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+// installReserve is for a new generation's manifest and catalog, and for the first blocks after it.
+const installReserve = 1 << 20
+
+// errSuperseded reports a generation that has given its disk space to a snapshot.
+var errSuperseded = fmt.Errorf("the log was removed to make room for a snapshot: %w", ErrGap)
+
+// IsDiskFull reports whether err is a lack of disk space or quota.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// requestSpaceAfter has Run drop the history if err is a lack of disk space.
+func (s *Store) requestSpaceAfter(err error) {
+	if IsDiskFull(err) && !s.needsSpace.Swap(true) {
+		syncutil.Notify(s.markApplied)
+	}
+}
+
+// dropHistory removes, whatever their age, the log and the checkpoints that neither the state nor
+// the newest certified checkpoint needs. It must not run while a checkpoint is being written.
+func (s *Store) dropHistory() error {
+	g := s.generation.Load()
+	return s.changeFiles(g, func() error {
+		next, certified := g.catalog, s.findNewestCertified(g.checkpoints)
+		next.checkpoints = slices.DeleteFunc(slices.Clone(g.checkpoints), func(manifest *Manifest) bool {
+			return manifest != g.getNewestCheckpoint() && manifest != certified
+		})
+		// Writing the catalog needs space, so it comes last. Recovery skips a checkpoint without a manifest.
+		err := g.log.Trim(next.checkpoints[0].Position.Sequence+1, time.Unix(0, g.view.Load().time+1))
+		if len(next.checkpoints) == len(g.checkpoints) {
+			return err
+		}
+		return errors.Join(err, s.removeCheckpointsExcept(g, next.checkpoints), s.replaceCatalog(g, next, g.base))
+	})
+}
+
+// removeCheckpointsExcept removes the files of g's checkpoints that kept does not use. The caller holds filesMutex.
+func (s *Store) removeCheckpointsExcept(g *generation, kept []*Manifest) (err error) {
+	keptChunks := listChunks(kept...)
+	g.liveChunks.Store(&keptChunks)
+	for _, manifest := range g.checkpoints {
+		if !slices.Contains(kept, manifest) {
+			err = errors.Join(err, s.disk.removeAll(s.disk.getManifestPath(g.number, manifest.Hash())))
+		}
+	}
+	for hash := range listChunks(g.checkpoints...) {
+		if keptChunks[hash] == 0 {
+			err = errors.Join(err, s.disk.removeAll(getChunkPath(s.disk.getChunkDirectory(g.number), hash)))
+		}
+	}
+	s.history.expireViews(time.Now().Add(retainedViewMaxAge))
+	runtime.GC() // A removed file keeps its space until the collector unmaps it.
+	return err
+}
+
+// makeRoom ensures that the disk has room for target, given the chunks that have been received for an
+// earlier target. It returns ENOSPC, and removes nothing, if no removal would be enough.
+//
+// It removes files only for a target beyond the head. A majority of the voters has written that
+// checkpoint, so it replaces everything that this store holds.
+func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
+	g := s.lockGeneration()
+	baseChunks, isAhead := listChunks(g.getNewestCheckpoint()), target.Position.Compare(g.head) > 0
+	_, valueFileSize := g.values.GetSizes()
+	s.applyMutex.Unlock()
+	targetChunks, liveChunks := listChunks(target), *g.liveChunks.Load()
+	freeSize, err := s.disk.measureFreeSpace()
+	shortage := installReserve + targetChunks.sumSizesExcept(baseChunks, received) - freeSize -
+		received.sumSizesExcept(targetChunks, liveChunks)
+	if err != nil || shortage <= 0 {
+		return err
+	}
+	historySize := g.log.SizeFrom(0) + liveChunks.sumSizesExcept(baseChunks)
+	obsoleteStateSize := valueFileSize + baseChunks.sumSizesExcept(targetChunks)
+	switch {
+	case isAhead && shortage <= historySize:
+		return s.changeFiles(g, func() error { return s.supersede(g, target.Position) })
+	// Reads fail until the snapshot is installed. That is justified only if the old state itself fills the disk.
+	case isAhead && shortage <= historySize+obsoleteStateSize && obsoleteStateSize > targetChunks.sumSizes():
+		return s.changeFiles(g, func() error {
+			if err := s.supersede(g, target.Position); err != nil {
+				return err
+			}
+			return s.discardState(g, targetChunks)
+		})
+	}
+	return fmt.Errorf("checkpoint %d needs %d more bytes than the disk has free: %w", target.Position.Sequence,
+		shortage, syscall.ENOSPC)
+}
+
+// supersede removes all but the files of the newest view, which reads go on using. The generation applies
+// nothing more, and a restart finds it at its base. The caller holds filesMutex.
+func (s *Store) supersede(g *generation, target block.Position) error {
+	s.applyMutex.Lock()
+	if target.Compare(g.head) <= 0 {
+		s.applyMutex.Unlock()
+		return fmt.Errorf("the store has passed checkpoint %d: %w", target.Sequence, syscall.ENOSPC)
+	}
+	g.isSuperseded.Store(true)
+	s.applyMutex.Unlock()
+	s.options.Logger.Warn("the disk is full; removing the log to make room for a snapshot",
+		"checkpoint", target.Sequence)
+	return errors.Join(g.log.Reset(), s.removeCheckpointsExcept(g, []*Manifest{g.getNewestCheckpoint()}))
+}
+
+// discardState frees the files of a superseded generation's view, except the chunks in kept.
+// It truncates them, because views have them mapped. The caller holds filesMutex.
+func (s *Store) discardState(g *generation, kept chunkSizes) (err error) {
+	g.health.reportDamage(errors.New("the outdated state was removed to make room for a snapshot"))
+	s.applyMutex.Lock()
+	paths := g.values.ListFiles()
+	s.applyMutex.Unlock()
+	for hash := range listChunks(g.getNewestCheckpoint()) {
+		if kept[hash] == 0 {
+			paths = append(paths, getChunkPath(s.disk.getChunkDirectory(g.number), hash))
+		}
+	}
+	for _, path := range paths {
+		if failure := s.disk.runWrite(func() error { return os.Truncate(path, 0) }); !isDamage(failure) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
+}

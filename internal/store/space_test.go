@@ -1,0 +1,126 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// measureDirectory returns the bytes of the files under directory.
+func measureDirectory(t *testing.T, directory string) (size int64) {
+	t.Helper()
+	requireNoError(t, filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			var info fs.FileInfo
+			if info, err = entry.Info(); err == nil {
+				size += info.Size()
+			}
+		}
+		return err
+	}))
+	return size
+}
+
+func TestSnapshotTakesTheSpaceOfObsoleteFiles(t *testing.T) {
+	t.Parallel()
+	const keyCount = 40_000
+	tests := []struct {
+		name string
+		// The source keeps keptKeyCount keys, and the full store has its keys in the log, the base or value files.
+		keptKeyCount                                 int
+		hasLog, hasValueFiles                        bool
+		isAccepted, isServedUntilSnapshotIsInstalled bool
+	}{
+		{name: "log", keptKeyCount: 2000, hasLog: true, isAccepted: true, isServedUntilSnapshotIsInstalled: true},
+		{name: "base", keptKeyCount: 2000, isAccepted: true},
+		{name: "value files", keptKeyCount: 15_000, hasLog: true, hasValueFiles: true, isAccepted: true},
+		{name: "state does not fit", keptKeyCount: keyCount, isServedUntilSnapshotIsInstalled: true},
+	}
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			directory, diskSize := t.TempDir(), int64(1<<40)
+			source := openStore(t, Options{Directory: t.TempDir(), layout: smallLayout})
+			s := openStore(t, Options{
+				Directory: directory, layout: smallLayout, Voter: test.hasValueFiles,
+				freeSpace: func() int64 { return diskSize - measureDirectory(t, directory) },
+			})
+			load, number := newWorkload(keyCount, 100), -1
+			for range 4 {
+				next := load.sealPuts(keyCount/4, func() int { number++; return number }, true)
+				requireNoError(t, errors.Join(source.Apply(next), s.Apply(next)))
+			}
+			if !test.hasLog {
+				writePendingCheckpoint(t, s)
+				// The log's last segment is never trimmed.
+				requireNoError(t, errors.Join(s.dropHistory(), s.generation.Load().log.Reset()))
+			}
+			diskSize = measureDirectory(t, directory) + installReserve
+			head := s.Head()
+
+			refused := load.chain.SealBody(&block.Body{Transactions: []block.Transaction{{
+				Modifies: true, Ops: []kv.Op{{Kind: kv.DeleteRange}},
+			}}})
+			number = -1
+			requireNoError(t, errors.Join(source.Apply(refused),
+				source.Apply(load.sealPuts(test.keptKeyCount/2, func() int { number++; return number }, false)),
+				source.Apply(load.sealPuts(test.keptKeyCount/2, func() int { number++; return number }, true))))
+			target := certifyCheckpoint(t, source, load.chain)
+			installer, _, err := transferChunks(source, s, target, nil)
+			load.keyCount = keyCount
+			requireEqual(t, "the old state is served", s.CheckIntegrity() == nil && countFailedReads(t, s, load) == 0,
+				test.isServedUntilSnapshotIsInstalled)
+			if !test.isAccepted {
+				requireEqual(t, "error is ENOSPC", errors.Is(err, syscall.ENOSPC), true)
+				requireEqual(t, "head after a restart", reopenStore(t, s).Head(), head)
+				return
+			}
+			requireNoError(t, err)
+			if size := measureDirectory(t, directory); size > diskSize {
+				t.Errorf("the store has %d bytes, expected at most %d", size, diskSize)
+			}
+			_, syncError := s.Sync()
+			requireEqual(t, "Apply and Sync fail, NeedsSnapshot",
+				[]bool{errors.Is(s.Apply(refused), ErrGap), syncError != nil, s.NeedsSnapshot()},
+				[]bool{true, true, true})
+			requireNoError(t, installer.Finish(t.Context(), source))
+			load.keyCount = test.keptKeyCount
+			s = reopenStore(t, s)
+			requireEqual(t, "head", s.Head(), source.Head())
+			requireEqual(t, "failed reads", countFailedReads(t, s, load), 0)
+		})
+	}
+}
+
+func TestFullDiskDropsHistoryButKeepsTheCertifiedCheckpoint(t *testing.T) {
+	t.Parallel()
+	var failure error
+	s, load := openLoadedStore(t, Options{Voter: true, beforeWrite: func() error { return failure }})
+	var certified Checkpoint
+	for range 3 {
+		requireNoError(t, s.Apply(load.sealPuts(3000, load.drawUniform, true)))
+		certified = certifyCheckpoint(t, s, load.chain)
+	}
+	requireNoError(t, s.Apply(load.sealPuts(3000, load.drawUniform, true)))
+	writePendingCheckpoint(t, s)
+	requireNoError(t, s.dropOldCheckpoints())
+	initialSize, next := measureDirectory(t, s.options.Directory), load.sealPuts(1, load.drawUniform, false)
+
+	failure = syscall.ENOSPC
+	requireEqual(t, "Apply fails", IsDiskFull(s.Apply(next)), true)
+	failure = nil
+	requireNoError(t, errors.Join(s.dropOldCheckpoints(), s.Apply(next)))
+	requireEqual(t, "first sequence", s.FirstSequence(), certified.Manifest.Position.Sequence+1)
+	if size := measureDirectory(t, s.options.Directory); size >= initialSize {
+		t.Errorf("the store has %d bytes, expected fewer than %d", size, initialSize)
+	}
+	s = reopenStore(t, s)
+	actual, _ := s.CertifiedCheckpoint()
+	requireEqual(t, "certified manifest", actual.Manifest.Hash(), certified.Manifest.Hash())
+	requireEqual(t, "failed reads", countFailedReads(t, s, load), 0)
+}
