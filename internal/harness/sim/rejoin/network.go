@@ -21,6 +21,9 @@ const (
 	bytesPerCoreSecond = 15e6
 	// replayedBytesPerCoreSecond is the rate at which spooled log is applied.
 	replayedBytesPerCoreSecond = 20e6
+	// rebuiltBytesPerCoreSecond is the rate at which a chunk is read, merged with a difference,
+	// hashed and written.
+	rebuiltBytesPerCoreSecond = 100e6
 	// currentCores is for the live log and reads, and behindCores for spooling the live log.
 	currentCores, behindCores = 0.42, 0.25
 	// saturatedCores is the idle CPU under which reads suffer.
@@ -67,9 +70,11 @@ func (s *simulation) resetResources() {
 		if n.head != 0 {
 			cores = n.coreCount - behindCores
 		}
+		rebuildSeconds := min(n.rebuildSeconds, cores*step.Seconds())
+		n.rebuildSeconds -= rebuildSeconds
 		n.downlink = resource{spareBytes: rate * step.Seconds()}
 		n.uplink = resource{spareBytes: min(rate, n.getRateLimit()*linkEfficiency) * step.Seconds()}
-		n.cpu = resource{spareBytes: cores * bytesPerCoreSecond * step.Seconds()}
+		n.cpu = resource{spareBytes: (cores*step.Seconds() - rebuildSeconds) * bytesPerCoreSecond}
 	}
 	for i := range s.regionLinks {
 		s.regionLinks[i] = resource{spareBytes: math.Inf(1)}

@@ -35,6 +35,8 @@ type node struct {
 	currentAt time.Duration
 	// replayedBlocks is the fraction of the next block that has been applied.
 	replayedBlocks float64
+	// rebuildSeconds is the CPU time that the received differences still need.
+	rebuildSeconds float64
 	fetched        block.Spans
 	installer      installer.Model
 	// installed is the checkpoint that the node switched to, and polledAt when peers
@@ -150,6 +152,9 @@ func (n *node) applyAction(action receiver.Action, result *receiver.Result) {
 	n.usage.ReceivedBytes += result.Bytes
 	if first := action.Request.Span.First; action.Request.Kind == protocol.FetchLog {
 		n.fetched = block.MergeSpans(append(n.fetched, block.Span{First: first, Last: first + result.BlockCount - 1}))
+	}
+	if action.Request.Kind == protocol.FetchChunk {
+		n.rebuildSeconds += n.simulation.getRebuildSeconds()
 	}
 	if action.Kind == receiver.Install {
 		if !n.installer.IsComplete() {

@@ -33,7 +33,10 @@ func TestRejoinSpreadsLoad(t *testing.T) {
 	}{
 		{"snapshot", 1.5, func(*Scenario) {}},
 		{"fast hosts", 1.5, func(s *Scenario) { s.CoreCount = 8 }},
-		{"log", 1.6, func(s *Scenario) { s.Outage = 90 * time.Second }},
+		{"away for 90 s", 1.6, func(s *Scenario) { s.Outage, s.KeepsData = 90*time.Second, true }},
+		{"away for 3 minutes", 1.6, func(s *Scenario) { s.Outage, s.KeepsData = 3*time.Minute, true }},
+		{"away for 8 minutes", 1.6, func(s *Scenario) { s.Outage, s.KeepsData = 8*time.Minute, true }},
+		{"away for 40 minutes", 1.6, func(s *Scenario) { s.KeepsData = true }},
 		{"one replica", 1.5, func(s *Scenario) { s.RejoiningCount = 1 }},
 		{"one replica after 20 s", 1.5, func(s *Scenario) { s.RejoiningCount, s.Outage = 1, 20*time.Second }},
 		{"busiest sources killed", 3, func(s *Scenario) { s.KillInterval = 3 * time.Second }},

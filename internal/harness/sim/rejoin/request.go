@@ -95,7 +95,7 @@ func (n *node) buildResult(served protocol.Request) (result receiver.Result) {
 		}
 	case protocol.FetchChunk:
 		if n.hasChunk(sequence, index) {
-			result.Bytes = chunkSize
+			result.Bytes = uint64(n.simulation.getChunkResponseSize())
 		}
 	case protocol.FetchLog:
 		if span, found := n.listLog().FindSpan(served.Span.First); found {

@@ -27,6 +27,8 @@ type Scenario struct {
 	RejoiningCount int
 	// Outage is how far behind they are. Sources keep ten minutes of log.
 	Outage time.Duration
+	// KeepsData makes them fetch each chunk as a difference from their own.
+	KeepsData bool
 	// CheckpointAge is the age of the newest checkpoint at time zero. The next
 	// follows at CheckpointInterval, and each node writes it up to 15 s later.
 	CheckpointAge, CheckpointInterval time.Duration
@@ -49,7 +51,7 @@ type Scenario struct {
 	CorruptShare, SlowShare float64
 }
 
-// NewReferenceScenario returns two of six regions of one-core hosts, 40 minutes behind,
+// NewReferenceScenario returns two of six regions of one-core hosts, emptied and 40 minutes behind,
 // with a snapshot of 750 MB.
 func NewReferenceScenario() Scenario {
 	return Scenario{
@@ -65,7 +67,7 @@ type Report struct {
 	Median, Last time.Duration
 	// Floor is what the slowest receiver's link, its region's link or its CPU, with replay,
 	// needs for one download. A download is the missing log, or the snapshot and
-	// the log after it, whichever is smaller.
+	// the log after it, whichever takes less time.
 	Floor time.Duration
 	// MaxServed is the most that a node served, and RegionCopies what entered each
 	// rejoining region, both in such downloads.

@@ -104,6 +104,22 @@ func (s *simulation) summarizeCheckpoint(sequence uint64) protocol.CheckpointSum
 	}
 }
 
+// getChunkResponseSize fits the differences in the journal: 14% of a chunk after 10 minutes, and 27% after 40.
+func (s *simulation) getChunkResponseSize() float64 {
+	if !s.KeepsData {
+		return chunkSize
+	}
+	return chunkSize * min(0.27*math.Sqrt(s.Outage.Minutes()/40), 1)
+}
+
+// getRebuildSeconds returns the CPU time that a chunk needs beyond its transfer.
+func (s *simulation) getRebuildSeconds() float64 {
+	if !s.KeepsData {
+		return 0
+	}
+	return chunkSize / rebuiltBytesPerCoreSecond
+}
+
 func (s *simulation) createFleet() {
 	for _, region := range []int{0, 0, 1, 1, 2} {
 		voter := s.addNode(peer.Voter, region)
@@ -168,19 +184,29 @@ func (s *simulation) injectFaults() {
 	}
 }
 
-func (s *simulation) buildReport() Report {
-	logSize := float64(countBlocks(s.CheckpointAge) * blockSize)
-	download := float64(s.ChunkCount*chunkSize) + logSize
-	if wholeLogSize := float64(countBlocks(s.Outage) * blockSize); s.Outage < logRetention && wholeLogSize < download {
-		logSize, download = wholeLogSize, wholeLogSize
-	}
-	regionCount := (s.RejoiningCount + s.ReplicasPerRegion - 1) / s.ReplicasPerRegion
+// computeFloor returns Report.Floor in seconds, and the bytes of that download.
+func (s *simulation) computeFloor() (seconds, download float64) {
 	slowest := slices.MinFunc(s.receivers, func(a, b *node) int { return cmp.Compare(a.coreCount, b.coreCount) })
 	linkRate := getSpareRate(min(s.ReplicaBytesPerSecond, cmp.Or(s.RegionBytesPerSecond, math.Inf(1))))
-	coreSeconds := download/bytesPerCoreSecond + logSize/replayedBytesPerCoreSecond
+	computeDownload := func(chunkCount int, logDuration time.Duration) (seconds, size float64) {
+		logSize := float64(countBlocks(logDuration) * blockSize)
+		size = float64(chunkCount)*s.getChunkResponseSize() + logSize
+		coreSeconds := size/bytesPerCoreSecond + logSize/replayedBytesPerCoreSecond +
+			float64(chunkCount)*s.getRebuildSeconds()
+		return max(size/linkRate, coreSeconds/(slowest.coreCount-behindCores)), size
+	}
+	seconds, download = computeDownload(s.ChunkCount, s.CheckpointAge)
+	if logSeconds, logSize := computeDownload(0, s.Outage); s.Outage < logRetention && logSeconds < seconds {
+		return logSeconds, logSize
+	}
+	return seconds, download
+}
+
+func (s *simulation) buildReport() Report {
+	floorSeconds, download := s.computeFloor()
+	regionCount := (s.RejoiningCount + s.ReplicasPerRegion - 1) / s.ReplicasPerRegion
 	report := Report{
-		Floor: time.Duration(
-			max(download/linkRate, coreSeconds/(slowest.coreCount-behindCores)) * float64(time.Second)),
+		Floor:          time.Duration(floorSeconds * float64(time.Second)),
 		RegionCopies:   s.crossRegionBytes / download / float64(regionCount),
 		SaturatedShare: float64(s.saturatedSteps) / float64(max(s.sourceSteps, 1)), InstallCount: s.installCount,
 	}
