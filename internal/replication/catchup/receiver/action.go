@@ -87,6 +87,8 @@ const (
 	Invalid
 	// FailedLocally means that this node's disk or store failed.
 	FailedLocally
+	// Outdated means that a valid response is no longer needed, because the target has changed.
+	Outdated
 )
 
 // Result is the end of the Action with the same ID.

@@ -87,7 +87,7 @@ func (c *Core) Advance(now time.Duration) []Action {
 	}
 	if c.attempt == nil {
 		c.attempt = &attempt{
-			windows: newWindows(now), guard: newLinkGuard(c.linkBytesPerSecond), meter: progressMeter{sampledAt: now},
+			windows: newWindows(now, c.linkBytesPerSecond), meter: progressMeter{sampledAt: now},
 			lacksReplicaSince: now, lacksHolderSince: now, rotatedAt: now,
 		}
 	}

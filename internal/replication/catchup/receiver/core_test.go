@@ -218,8 +218,31 @@ func TestDownloadYieldsToLiveLog(t *testing.T) {
 		t.Errorf("%d transfers started while the live log is stalled, expected none", len(s.pending))
 	}
 	receiveBlocks()
-	if s.advanceBy(TickInterval); len(s.pending) == 0 {
-		t.Error("no transfer started after the live log had recovered")
+	// The pause leaves no limit behind: the window doubles with each round of transfers.
+	for range 10 {
+		for _, action := range s.listPending() {
+			s.deliverLog(action)
+		}
+		s.advanceBy(pollInterval / 4)
+	}
+	if len(s.pending) < fullCount-1 || s.rateLimit != 0 {
+		t.Errorf("%d transfers are pending at a rate limit of %d after the live log has recovered, expected %d and none",
+			len(s.pending), s.rateLimit, fullCount)
+	}
+}
+
+func TestDownloadOnWideLinkIgnoresLiveLag(t *testing.T) {
+	s := newScript(listReplicas("near", 1)...)
+	s.local.LiveBytesPerSecond = 600e3
+	s.advanceBy(2 * TickInterval)
+	fullCount := len(s.pending)
+	s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.Sequence++ })
+	for range 2 * rateHorizon / TickInterval {
+		s.local.ReceivedBytes += uint64(3e6 * TickInterval.Seconds())
+		if s.advanceBy(TickInterval); fullCount == 0 || len(s.pending) != fullCount || s.rateLimit != 0 {
+			t.Fatalf("%d transfers are pending at a rate limit of %d, expected %d and none", len(s.pending),
+				s.rateLimit, fullCount)
+		}
 	}
 }
 

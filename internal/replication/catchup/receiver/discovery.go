@@ -46,7 +46,7 @@ func (c *Core) maintainSources(now time.Duration) {
 	}
 	for polled := range c.sources.scan(allSlots) {
 		if polled.poll.ID == 0 && (now >= polled.nextPollAt || polled.offerRequest.Hash != request.Hash) {
-			request.MaxBytesPerSecond = c.getRateLimit(polled)
+			request.MaxBytesPerSecond = c.attempt.guard.getRateLimit()
 			polled.poll = c.outbox.startAction(Action{Peer: polled.info, Request: request})
 		}
 	}
@@ -66,7 +66,7 @@ func (c *Core) replaceIdleSources(now time.Duration) {
 		oldest := c.sources.findBest(idle&c.sources.tierSlots[replacedTier], func(s *source) float64 {
 			return -float64(s.deliveredAt)
 		})
-		if oldest != nil && c.hasRoom(replacedTier) && c.sources.hasSpareCandidate(replacedTier) {
+		if oldest != nil && c.attempt.windows.hasRoom(replacedTier) && c.sources.hasSpareCandidate(replacedTier) {
 			c.removeSource(oldest)
 		}
 	}

@@ -2,6 +2,7 @@ package receiver
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -18,8 +19,11 @@ import (
 // from one source at a time. The Core cancels other transfers that stall.
 const checkpointTimeout = 20 * time.Second
 
-// errLocal marks a failure that is not the source's fault.
-var errLocal = errors.New("local failure")
+// These failures are not the source's fault.
+var (
+	errLocal    = errors.New("local failure")
+	errOutdated = errors.New("the target changed during the request")
+)
 
 func markLocal(err error) error {
 	if err == nil {
@@ -47,13 +51,12 @@ func (r *Runner) performAction(ctx context.Context, action Action) Result {
 		if ctx.Err() == nil {
 			r.config.Logger.Error("catch-up step failed and will be retried", "error", err)
 		}
+	} else if errors.Is(err, errOutdated) {
+		result.Outcome = Outdated
 	} else if err != nil {
-		// A cancelled chunk may be refused only because the target has changed.
 		result.Outcome = Invalid
-		if ctx.Err() == nil {
-			r.invalidResponses.Add(1)
-			r.config.Logger.Warn("catch-up source sent invalid data", "peer", action.Peer.Name, "error", err)
-		}
+		r.invalidResponses.Add(1)
+		r.config.Logger.Warn("catch-up source sent invalid data", "peer", action.Peer.Name, "error", err)
 	}
 	if action.ChangesInstallation() {
 		result.Installation = r.describeInstallation()
@@ -148,10 +151,13 @@ func (r *Runner) acceptChunk(action Action, payload []byte) error {
 		addChunk = r.installer.AddDifference
 	}
 	err := addChunk(action.Request.Hash, payload)
-	if errors.Is(err, store.ErrUnexpectedChunk) {
-		return err
+	switch {
+	case !errors.Is(err, store.ErrUnexpectedChunk):
+		return markLocal(err)
+	case sha256.Sum256(payload) == action.Request.Hash:
+		return errOutdated
 	}
-	return markLocal(err)
+	return err
 }
 
 func (r *Runner) acceptBlocks(action Action, payload []byte) (blockCount uint64, err error) {

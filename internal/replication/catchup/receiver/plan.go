@@ -117,7 +117,6 @@ func (c *Core) fetchCheckpoint(now time.Duration, isEligible func(*source) bool)
 		Peer: from.info, Checkpoint: checkpoint,
 		Request: protocol.Request{
 			Kind: protocol.FetchCheckpoint, History: c.local.History, Hash: checkpoint.ManifestHash,
-			MaxBytesPerSecond: c.getRateLimit(from),
 		},
 	})
 }

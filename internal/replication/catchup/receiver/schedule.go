@@ -32,7 +32,7 @@ func (c *Core) scheduleTransfers(now time.Duration) {
 	c.removeSlowSources(now, &windows.near)
 	c.removeSlowSources(now, &windows.remote)
 	for scheduledTier := range tierCount {
-		for len(c.transfers) < maxTransferCount && c.hasRoom(scheduledTier) {
+		for len(c.transfers) < maxTransferCount && windows.hasRoom(scheduledTier) {
 			ready := c.sources.tierSlots[scheduledTier] &
 				c.sources.selectSlots(func(s *source) bool { return s.admitsTransfer(now) })
 			if ready != 0 {
@@ -47,10 +47,6 @@ func (c *Core) scheduleTransfers(now time.Duration) {
 			c.startTransfer(c.chooseItem(from), from)
 		}
 	}
-}
-
-func (c *Core) hasRoom(sourceTier tier) bool {
-	return c.attempt.windows.hasRoom(sourceTier, c.attempt.guard.getWindowLimit(&c.local))
 }
 
 func (c *Core) advanceMeters(now time.Duration) {
@@ -119,7 +115,6 @@ func (c *Core) startTransfer(missing *item, from *source) {
 		expectedBytes = min(c.attempt.meter.log.estimateBytes(missing.span.CountBlocks(), assumedBlockSize),
 			protocol.LogResponseSize)
 	}
-	request.MaxBytesPerSecond = c.getRateLimit(from)
 	action := c.outbox.startAction(Action{Peer: from.info, Request: request, IsRepair: missing.key.kind == repairItem})
 	missing.isRequested = true
 	from.flow.addTransfer(expectedBytes)
@@ -145,7 +140,6 @@ func (c *Core) finishTransfer(now time.Duration, index int, result Result) {
 	finished.source.deliveredAt = now
 	finished.source.flow.recordDelivery(now, result.Bytes)
 	c.attempt.windows.selectWindow(finished.source.tier).flow.recordDelivery(now, result.Bytes)
-	c.attempt.guard.recordDelivery(result.Bytes, &c.local)
 	if finished.key.kind == pieceItem {
 		c.attempt.meter.log.add(result.Bytes, result.BlockCount)
 		return

@@ -1,6 +1,7 @@
 package receiver
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -10,7 +11,7 @@ const (
 	// receiver requests ahead. It exceeds the time of a transfer that a source admits.
 	rateHorizon = 5 * time.Second
 	// maxWindowSize fills 200 Mbit/s during the three round trips that a distant transfer
-	// takes under loss. A slower link is given linkWindow of its spare rate.
+	// takes under loss. A slower link is given linkWindow of its rate.
 	maxWindowSize = 16 << 20
 	linkWindow    = 2 * time.Second
 )
@@ -69,15 +70,23 @@ type window struct {
 // outside it have a window each, because a narrow link may separate the regions.
 type windows struct {
 	near, remote window
+	// maxSize bounds the pending bytes of both together.
+	maxSize float64
 }
 
-func newWindows(now time.Duration) windows {
+// newWindows takes the configured rate of this node's link, or zero if that is unknown.
+func newWindows(now time.Duration, linkBytesPerSecond float64) windows {
 	newWindow := func(size float64) window {
-		return window{flow: flowMeter{recentBytes: size, updatedAt: now}, stallTimeout: 4 * rateHorizon}
+		flow := flowMeter{recentBytes: size + typicalResponseSize, updatedAt: now}
+		return window{flow: flow, stallTimeout: 4 * rateHorizon}
 	}
-	// The first imports of a whole region are duplicates once they exceed one snapshot.
-	return windows{near: newWindow(maxWindowSize), remote: newWindow(maxWindowSize / 2)}
+	maxSize := min(cmp.Or(linkBytesPerSecond, math.Inf(1))*linkWindow.Seconds(), maxWindowSize)
+	// The remote window starts smaller: until a region's receivers hold something, they may import the same chunks.
+	return windows{near: newWindow(maxSize), remote: newWindow(maxSize / 2), maxSize: maxSize}
 }
+
+// resetSizes makes both windows start again from one transfer.
+func (w *windows) resetSizes() { w.near.flow.recentBytes, w.remote.flow.recentBytes = 0, 0 }
 
 func (w *windows) selectWindow(sourceTier tier) *window {
 	if sourceTier == nearTier {
@@ -92,16 +101,12 @@ func (w *windows) advanceClock(now time.Duration) {
 }
 
 // hasRoom reports whether one more transfer may start. Remote sources get the part of
-// limit that near sources leave. Near transfers beyond their window are stalled,
-// and do not count.
-func (w *windows) hasRoom(sourceTier tier, limit float64) bool {
-	flow := &w.near.flow
+// maxSize that near sources leave. Near transfers beyond their window are stalled,
+// and do not count. A window must have room for a whole response, or a narrow link would get two sources.
+func (w *windows) hasRoom(sourceTier tier) bool {
+	flow, limit := &w.near.flow, w.maxSize
 	if sourceTier != nearTier {
 		flow, limit = &w.remote.flow, limit-min(w.near.flow.pendingBytes, w.near.flow.recentBytes)
 	}
-	return flow.pendingBytes < min(max(flow.recentBytes, 1), limit)
-}
-
-func (w *windows) getPendingBytes() float64 {
-	return w.near.flow.pendingBytes + w.remote.flow.pendingBytes
+	return flow.pendingBytes < min(max(flow.recentBytes-typicalResponseSize, 1), limit)
 }
