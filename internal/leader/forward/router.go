@@ -20,8 +20,6 @@ const (
 	leaderTimeout = 2500 * time.Millisecond
 	// slowCallDuration exceeds most calls, which then cause no search for a path.
 	slowCallDuration = 250 * time.Millisecond
-	// callOverhead approximates the bytes that a call takes beyond its request.
-	callOverhead = 128
 )
 
 var (
@@ -29,8 +27,6 @@ var (
 		"this node knows no leader: a majority of voters is down or unreachable")
 	errSilent = errcode.New(errcode.NoQuorum,
 		"the leader does not answer this node, directly or through another voter")
-	errCongested = errcode.New(errcode.Overloaded,
-		"the leader answers this node's writes too slowly for the request's timeout; retry later")
 )
 
 // Config connects a Router to its node.
@@ -49,16 +45,13 @@ type Router struct {
 	local      LocalLeader
 	endpoint   *transport.Endpoint
 	finder     pathFinder
-	throttle   throttle
-	backlog    backlog
-	windows    windowSet
+	limiter    limiter
 }
 
 // NewRouter returns a Router. On a voter, it also answers the calls that other nodes
 // forward to config.Endpoint.
 func NewRouter(config Config) *Router {
 	r := &Router{local: config.Local, endpoint: config.Endpoint}
-	r.windows.bySender = map[throttleKey]window{}
 	r.finder = pathFinder{
 		getRoute: config.GetRoute, listVoters: config.ListVoters, probePath: r.probePath,
 		watched: map[path]watchedPath{},
@@ -99,27 +92,15 @@ func isOutcomeUnknown(err error) bool {
 	return errors.Is(err, errNoResponse) || errcode.Of(err) == errcode.OutcomeUnknown
 }
 
-// sendWrite makes one attempt. It refuses most of the writes that the leader would
-// refuse or answer too late, because only an unsent write has a certain outcome.
+// sendWrite makes one attempt.
 func (r *Router) sendWrite(ctx context.Context, through path, request *txn.Request) (txn.Result, error) {
-	call := trackedCall{leader: through.Address, startTime: time.Now(), size: request.Size() + callOverhead}
-	sender := throttleKey{leader: through.Address, token: request.Token}
-	if err := r.throttle.checkRequest(sender, call.size); err != nil {
+	deadline, _ := ctx.Deadline()
+	call, err := r.limiter.startWrite(through.Address, request, deadline)
+	if err != nil {
 		return txn.Result{}, err
 	}
-	if !r.windows.startWrite(sender, call.startTime) {
-		return txn.Result{}, errCongested
-	}
-	deadline, _ := ctx.Deadline()
-	if r.backlog.startCall(call, deadline) {
-		r.throttle.chargeRequest(sender, call.size, errCongested)
-	}
 	result, err := r.getLeader(through).Write(ctx, request)
-	minCommitDuration := r.backlog.finishCall(call, err == nil)
-	r.windows.finishWrite(sender, call.startTime.Add(minCommitDuration), deadline, err == nil)
-	if isThrottlingNeeded(err, call.size) {
-		r.throttle.chargeRequest(sender, call.size, err)
-	}
+	r.limiter.finishWrite(call, err)
 	return result, err
 }
 

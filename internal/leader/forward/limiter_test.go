@@ -7,8 +7,12 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
 
 // smallWriteRate is the share of one node in eight of the rated load, in writes a second.
@@ -115,9 +119,33 @@ func TestTimeoutsOfOneTokenDoNotLimitAnother(t *testing.T) {
 			})
 		}
 		writers.Wait()
-		if count := len(router.windows.bySender); count != 0 {
-			t.Errorf("%d windows remain, expected none without a write in flight", count)
+		if _, err := router.Write(t.Context(), buildRequest("third", 60)); err != nil || len(router.limiter.senders) != 1 {
+			t.Errorf("error = %v with %d senders, expected a commit and only its sender", err, len(router.limiter.senders))
 		}
 		time.Sleep(3 * time.Second) // The leader's handlers end.
+	})
+}
+
+func TestLockedKeysDoNotThrottleOtherWrites(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(t)
+		leader := network.Listen("leader", peer.Voter)
+		serveLeader(leader, func(_ context.Context, request *txn.Request) (txn.Result, error) {
+			if string(request.Ops[0].Key) == "locked" {
+				return txn.Result{}, txn.ErrKeysLocked
+			}
+			return txn.Result{}, nil
+		})
+		getRoute := func() Route { return Route{Address: leader.LocalAddress()} }
+		router := newSiteRouter(t, network.Listen("site", peer.Replica), getRoute)
+		for _, step := range []struct {
+			key      string
+			expected errcode.Code
+		}{{"locked", errcode.Overloaded}, {"other", ""}} {
+			_, err := router.Write(t.Context(), &txn.Request{Ops: []kv.Op{blocktest.Put(step.key, "")}})
+			if errcode.Of(err) != step.expected {
+				t.Errorf("write of %q: error = %v, expected code %q", step.key, err, step.expected)
+			}
+		}
 	})
 }
