@@ -14,6 +14,14 @@ type (
 	RuleSet = apitypes.RuleSet
 )
 
+// WithRemovedKeys makes GetRuleSet fill RemovedKeys for the applied versions after index, from startKey on.
+func WithRemovedKeys(index uint64, startKey string) Option {
+	return func(c *call) {
+		withNumber("removed_since", index)(c)
+		c.query.Set("removed_start", startKey)
+	}
+}
+
 // GetRuleSet describes the rule set under prefix. It has no versions unless prefix is marked.
 func (c *Client) GetRuleSet(ctx context.Context, prefix string, options ...Option) (RuleSet, error) {
 	request := newCall(kindRead, http.MethodGet, "/v1/ruleset", nil, options...)

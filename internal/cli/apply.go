@@ -186,11 +186,12 @@ type applyCommand struct {
 	planFlags
 	Tag              versionTag `placeholder:"NAME" help:"Name this version, for 'epilog rollback --to NAME'."`
 	IfUnchangedSince uint64     `placeholder:"INDEX" help:"Fail if the rule set has changed since this index, such as the one that diff printed."`
+	DeleteAdded      bool       `help:"Do not ask before deleting permanent keys that were added since the last apply."`
 	publishFlags
 }
 
 func (*applyCommand) Help() string {
-	return `Deletes the keys that the input lacks, but keeps nested rule sets and other writers' expiring keys. Nothing is applied if a line is invalid. It needs confirmation to delete more than half of the keys and leave fewer than before.
+	return `Deletes the keys that the input lacks, but keeps nested rule sets and other writers' expiring keys. Nothing is applied if a line is invalid. It needs confirmation to delete more than half of the keys and leave fewer than before, or to delete permanent keys that were added since the last apply.
 
 The input is JSON Lines of {"key", "value"} with full keys, or JSON, YAML, CSV or a plain list with keys relative to the prefix.
 
@@ -207,9 +208,41 @@ func (c *applyCommand) Run(ctx context.Context, streams *console) error {
 	}
 	options := c.buildOptions()
 	options.Tag, options.UnchangedSince = string(c.Tag), c.IfUnchangedSince
+	options.DeletesAdditions = c.DeleteAdded || c.Yes
 	plan, err := c.buildPlan(ctx, streams, connection, options, c.confirm)
 	if err != nil {
 		return err
 	}
+	if err := c.confirmRemovedAdditions(ctx, streams, plan); err != nil {
+		return err
+	}
 	return c.publishPlan(ctx, streams, connection, plan, nil)
+}
+
+// confirmRemovedAdditions names plan.RemovedAdditions, and asks unless a flag has confirmed it.
+func (c *applyCommand) confirmRemovedAdditions(ctx context.Context, streams *console, plan *ruleset.Plan) error {
+	consequence := describeRemovedAdditions(plan)
+	switch {
+	case consequence == "":
+	case plan.DeletesAdditions:
+		streams.printNotice("This will %s.", consequence)
+	case streams.isInteractive():
+		return c.confirm(ctx, streams, consequence)
+	default:
+		return newExitError(exitRefused, "this would %s; add them to the input, or pass --delete-added", consequence)
+	}
+	return nil
+}
+
+// describeRemovedAdditions returns the consequence for plan.RemovedAdditions, or "".
+func describeRemovedAdditions(plan *ruleset.Plan) string {
+	if len(plan.RemovedAdditions) == 0 {
+		return ""
+	}
+	quotedKeys := make([]string, len(plan.RemovedAdditions))
+	for i, key := range plan.RemovedAdditions {
+		quotedKeys[i] = fmt.Sprintf("%.200q", key)
+	}
+	return fmt.Sprintf("delete or expire %s added since the last apply: %s",
+		plural.FormatCount(len(quotedKeys), "permanent key"), joinNames(quotedKeys))
 }

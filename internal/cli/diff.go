@@ -40,8 +40,10 @@ func (c *diffCommand) Run(ctx context.Context, streams *console) error {
 	if err := printPlan(streams.stdout, plan, c.outputFlags, c.Summary); err != nil {
 		return err
 	}
-	if consequence := describeLoss(plan); consequence != "" {
-		_ = announceConfirmation(ctx, streams, consequence)
+	for _, consequence := range []string{describeRemovedAdditions(plan), describeLoss(plan)} {
+		if consequence != "" {
+			_ = announceConfirmation(ctx, streams, consequence)
+		}
 	}
 	if err := plan.CheckRules(ctx, connection); client.CodeOf(err) == client.GuardFailed {
 		return fmt.Errorf("apply would be refused: %w", err)

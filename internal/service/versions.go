@@ -64,7 +64,8 @@ func (r *Read) ListVersioned() ([]apitypes.VersionedPrefix, error) {
 }
 
 // DescribeRuleSet returns the applied versions of prefix, and which of its keys are its own.
-func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
+// Unless removedSince is 0, it also lists the removed keys from the key removedStart on.
+func (r *Read) DescribeRuleSet(prefix []byte, removedSince uint64, removedStart []byte) (apitypes.RuleSet, error) {
 	if err := r.caller.checkRange(kv.PrefixRange(prefix)); err != nil {
 		return apitypes.RuleSet{}, err
 	}
@@ -72,6 +73,12 @@ func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
 	kept, listErr := versions.List(r.view, prefix)
 	ruleSet := apitypes.RuleSet{
 		Index: r.Index, OwnerIndexes: scope.OwnerIndexes, RestoredDeadlines: scope.RestoredDeadlines,
+	}
+	var retiredErr, removedErr error
+	ruleSet.RetiredIndexes, ruleSet.RetiredDeadlines, retiredErr = versions.LoadRetiredOwners(r.view, prefix, kept)
+	if removedSince != 0 {
+		ruleSet.RemovedKeys, ruleSet.NextRemovedKey, removedErr = versions.ListRemovedKeys(r.view, kept,
+			scope.Extend(ruleSet.RetiredIndexes, ruleSet.RetiredDeadlines), kv.Range{Start: removedStart}, removedSince)
 	}
 	for _, nested := range scope.NestedPrefixes {
 		ruleSet.NestedPrefixes = append(ruleSet.NestedPrefixes, []byte(nested))
@@ -84,7 +91,7 @@ func (r *Read) DescribeRuleSet(prefix []byte) (apitypes.RuleSet, error) {
 			ruleSet.Edited = true
 		}
 	}
-	return ruleSet, cmp.Or(r.Err(), scopeErr, listErr)
+	return ruleSet, cmp.Or(r.Err(), scopeErr, listErr, retiredErr, removedErr)
 }
 
 // MarkVersioned starts keeping the versions of a prefix.

@@ -1,8 +1,14 @@
 package cli_test
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/ruleset"
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -48,5 +54,85 @@ func TestRollbackDoesNotOwnTheExpiringKeysThatItRestores(t *testing.T) {
 		requireKeys(t, cluster, prefix, "a=1 b=1 ban=1 c=1 d=1 lifted=1 own=1")
 		applyText(cluster, prefix, "a: 1\nb: 1\nc: 1\nd: 1\n")
 		requireKeys(t, cluster, prefix, "a=1 b=1 ban=1 c=1 d=1 lifted=1")
+	}
+}
+
+func TestRollbackRestoresTheOwnerOfAKeyOlderThanTheKeptVersions(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	listed := fmt.Sprintf("listed,1,%s\n", time.Now().Add(time.Hour).Format(time.RFC3339))
+	applyRows := func(rows string, flags ...string) {
+		path := cluster.WriteFile("feed.csv", "key,value,expires_at\n"+rows)
+		cluster.RequireSuccess(append([]string{"apply", "--prefix", "b/", path}, flags...)...)
+	}
+	for revision := range versions.RetainedCount + 2 {
+		applyRows(fmt.Sprintf("a,%d,\n%s", revision, listed), "--tag", "good")
+	}
+	applyRows("a,bad,\n")
+	applyRows("a,worse,\n")
+	cluster.RequireSuccess("rollback", "--prefix", "b/", "--to", "good")
+	requireKeys(t, cluster, "b/", "a=21 listed=1")
+	applyRows("a,last,\n")
+	requireKeys(t, cluster, "b/", "a=last")
+}
+
+func TestExpiryCannotRemovePermanentKeysPastAGuard(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	list := writeBlocklist(cluster, "list.txt", 0, 10)
+	cluster.RequireSuccess("apply", "--prefix", "b/", list)
+	cluster.RequireExit(6, "is permanent in the rule set", "put", "b/10.0.0.1", "1", "--ttl", "1h")
+	cluster.RequireSuccess("put", "b/10.0.0.1", "1", "--ttl", "1h", "--override")
+	cluster.RequireSuccess("guard", "set", "--prefix", "b/", "--max-delete-percent", "20")
+	cluster.RequireExit(6, "sets an expiry on 9 keys", "apply", "--prefix", "b/", list, "--ttl", "1h")
+}
+
+func TestApplyAsksAboutAddedPermanentKeys(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	cluster.RequireSuccess("put", "b/imported", "1")
+	applyText(cluster, "b/", "a: 1\nb: 1\nc: 1\nedited: 1\n", "--tag", "v1")
+	cluster.RequireSuccess("put", "b/edited", "2")
+	cluster.RequireSuccess("put", "b/manual", "1")
+	apply := []string{"apply", "--prefix", "b/", cluster.WriteFile("next.yaml", "a: 2\nb: 1\nc: 1\n")}
+	const named = `1 permanent key added since the last apply: "b/manual"`
+	cluster.RequireExit(0, named, "diff", "--prefix", "b/", "next.yaml")
+	cluster.RequireExit(6, named, apply...)
+	cluster.RequireExit(6, "may be truncated",
+		"apply", "--prefix", "b/", cluster.WriteFile("short.yaml", "a: 1\n"), "--delete-added")
+	requireKeys(t, cluster, "b/", "a=1 b=1 c=1 edited=2 manual=1")
+	for _, flag := range []string{"--delete-added", "--yes"} {
+		cluster.RequireExit(0, named, append(apply, flag)...)
+		requireKeys(t, cluster, "b/", "a=2 b=1 c=1")
+		cluster.RequireSuccess("put", "b/manual", "1")
+	}
+	cluster.RequireSuccess("rollback", "--prefix", "b/", "--to", "v1")
+	requireKeys(t, cluster, "b/", "a=1 b=1 c=1 edited=1")
+}
+
+func TestApplyKeepsAPermanentKeyThatIsAddedWhileItRuns(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	connection := cluster.NewClient()
+	for _, test := range []struct {
+		options      ruleset.Options
+		putKey       string
+		expectedCode client.Code
+		expectedKeys string
+	}{
+		{ruleset.Options{Prefix: "added/"}, "manual", client.ConditionFailed, "a=1 b=1 manual=x"},
+		{ruleset.Options{Prefix: "confirmed/", DeletesAdditions: true}, "manual", "", "a=2"},
+		{ruleset.Options{Prefix: "updated/"}, "a", "", "a=2"},
+		{ruleset.Options{Prefix: "deleted/"}, "b", "", "a=2"},
+	} {
+		prefix := test.options.Prefix
+		applyText(cluster, prefix, "a: 1\nb: 1\n")
+		plan, err := ruleset.BuildPlan(t.Context(), connection, test.options,
+			func() ([]ruleset.Entry, error) { return []ruleset.Entry{{Key: prefix + "a", Value: "2"}}, nil })
+		testutil.RequireNoError(t, err)
+		cluster.RequireSuccess("put", prefix+test.putKey, "x")
+		_, _, err = plan.Commit(t.Context(), connection, client.Txn{})
+		requireEqual(t, "error code under "+prefix, client.CodeOf(err), test.expectedCode)
+		requireKeys(t, cluster, prefix, test.expectedKeys)
 	}
 }

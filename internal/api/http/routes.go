@@ -25,7 +25,7 @@ func buildRoutes() []route {
 	add("GET /v1/match/prefix", accessReader, read+"index prefix subject", serveMatchPrefix)
 	add("GET /v1/match/cidr", accessReader, read+"index prefix address", serveMatchCIDR)
 	add("GET /v1/watch", accessReader, read+"prefix from_index progress_only", serveWatch)
-	add("GET /v1/ruleset", accessReader, read+"prefix", serveRuleSet)
+	add("GET /v1/ruleset", accessReader, read+"prefix removed_since removed_start", serveRuleSet)
 	add("POST /v1/ruleset/check", accessReader, read, serveRuleSetCheck)
 	add("GET /v1/audit", accessAdmin, read+"since prefix author", serveAudit)
 	add("GET /v1/history", accessReader, read+"index prefix limit key_limit count_deleted", serveHistory)

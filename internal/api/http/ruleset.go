@@ -12,12 +12,13 @@ import (
 
 func serveRuleSet(x *exchange) error {
 	options, prefix := x.query.getReadOptions(), x.query.getPrefix()
+	removedSince := x.query.getUint("removed_since")
 	read, err := x.openRead(&options)
 	if err != nil {
 		return err
 	}
 	defer read.Release()
-	return x.sendResult(read.DescribeRuleSet(prefix))
+	return x.sendResult(read.DescribeRuleSet(prefix, removedSince, []byte(x.query.Get("removed_start"))))
 }
 
 // addPublication makes request the publication that decoded describes.

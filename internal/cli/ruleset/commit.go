@@ -18,7 +18,7 @@ import (
 // It first sends only the changes, on the condition that the rule set is unchanged.
 // If it has changed, it sends every key, and the leader takes the difference. So
 // other writers cannot make it fail, unless p has UnchangedSince or is an apply
-// that races with another apply or rollback.
+// that races with another apply or rollback, or with the addition of a permanent key.
 func (p *Plan) Commit(ctx context.Context, connection *client.Client, txn client.Txn) (uint64, bool, error) {
 	if len(txn.Freeze) == 0 {
 		if isCurrent, err := p.isCurrentVersion(ctx, connection); isCurrent || err != nil {
@@ -27,13 +27,20 @@ func (p *Plan) Commit(ctx context.Context, connection *client.Client, txn client
 	}
 	// The changes are not worth an attempt if they are most of the rule set.
 	isComplete := 2*len(p.Changes) > len(p.desired)
-	commitTxn := func(isComplete bool) (uint64, error) {
+	commitTxn := func(isComplete, isConditional bool) (uint64, error) {
 		built := p.buildTxn(txn, isComplete, time.Now())
+		if isConditional {
+			built.RuleSet.UnchangedSince, built.RuleSet.PermanentKeyCount = p.BaseIndex, p.permanentKeyCount
+		}
 		return commitWhenAdmitted(ctx, connection, built, client.WithTimeout(p.estimateTimeout(built.Ops)))
 	}
-	index, err := commitTxn(isComplete)
-	if client.CodeOf(err) == client.ConditionFailed && !isComplete && p.UnchangedSince == 0 {
-		index, err = commitTxn(true)
+	isConditional := !isComplete || p.UnchangedSince != 0 || p.protectsAdditions()
+	index, err := commitTxn(isComplete, isConditional)
+	if client.CodeOf(err) == client.ConditionFailed && isConditional && p.UnchangedSince == 0 {
+		if err := p.checkLateAdditions(ctx, connection); err != nil {
+			return 0, false, err
+		}
+		index, err = commitTxn(true, false)
 	}
 	switch {
 	case client.CodeOf(err) != client.ConditionFailed:
@@ -88,7 +95,7 @@ func (p *Plan) isCurrentVersion(ctx context.Context, connection *client.Client) 
 			return false, err
 		case len(remaining) > 0 && remaining[0].Key == item.Key && isStoredAs(remaining[0], &item):
 			remaining = remaining[1:]
-		case item.ExpiresAt.IsZero() && p.scope.FindOwner(item.Key, item.ModIndex, 0) == versions.OwnerRuleSet:
+		case item.ExpiresAt.IsZero() && p.findOwner(&item) == versions.OwnerRuleSet:
 			return false, nil
 		}
 	}
@@ -105,9 +112,6 @@ func (p *Plan) buildTxn(txn client.Txn, isComplete bool, now time.Time) client.T
 	}
 	if !isComplete || p.RestoredIndex == 0 {
 		txn.RuleSet.NotPublishedSince = cmp.Or(p.UnchangedSince, p.ruleSet.Index)
-	}
-	if !isComplete || p.UnchangedSince != 0 {
-		txn.RuleSet.UnchangedSince, txn.RuleSet.PermanentKeyCount = p.BaseIndex, p.permanentKeyCount
 	}
 	if isComplete {
 		txn.Ops = make([]client.Op, len(p.desired))

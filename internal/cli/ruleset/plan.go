@@ -68,6 +68,8 @@ type Options struct {
 	// UnchangedSince, unless 0, is the index to compare with, instead of the newest.
 	// The commit then fails if the rule set has changed since.
 	UnchangedSince uint64
+	// DeletesAdditions lets the commit remove permanent keys that are added after the plan was built.
+	DeletesAdditions bool
 }
 
 // Plan is the changes, in key order, that make the rule set under Prefix at
@@ -82,6 +84,9 @@ type Plan struct {
 	// OwnKeyCount counts the stored keys that belong to the rule set without Prune,
 	// and OwnDeleteCount those of them that the plan deletes.
 	OwnKeyCount, OwnDeleteCount int
+	// RemovedAdditions holds, in order, the permanent keys that other writers have added since the
+	// newest applied version, and that the plan deletes or gives an expiry. A rollback has none.
+	RemovedAdditions []string
 
 	ruleSet client.RuleSet
 	scope   versions.Scope
@@ -122,7 +127,10 @@ func BuildPlan(
 	if err != nil {
 		return nil, err
 	}
-	return plan, plan.compareEntries(pages, desired)
+	if err := plan.compareEntries(pages, desired); err != nil {
+		return nil, err
+	}
+	return plan, plan.findRemovedAdditions(ctx, connection)
 }
 
 func (p *Plan) loadRuleSet(ctx context.Context, connection *client.Client) (err error) {
@@ -178,8 +186,11 @@ func (p *Plan) mergeItem(stored *client.Item, desired []Entry) ([]Entry, error) 
 
 // planStoredKey plans the key of stored. entry is nil if that key is not desired.
 func (p *Plan) planStoredKey(stored *client.Item, entry *Entry) error {
-	owner := p.scope.FindOwner(stored.Key, stored.ModIndex, getDeadline(stored))
-	isUnchanged := entry != nil && isStoredAs(entry, stored)
+	owner := p.findOwner(stored)
+	// Only a put changes the owner of an expiring key.
+	keepsOwner := owner == versions.OwnerNestedRuleSet ||
+		(owner == versions.OwnerOtherWriter) == p.otherWriterKeys[stored.Key]
+	isUnchanged := entry != nil && keepsOwner && isStoredAs(entry, stored)
 	switch {
 	case owner == versions.OwnerRuleSet:
 		p.OwnKeyCount++
@@ -200,11 +211,7 @@ func (p *Plan) planStoredKey(stored *client.Item, entry *Entry) error {
 	}
 	switch {
 	case entry == nil:
-		p.Deleted++
-		p.Changes = append(p.Changes, Change{Action: Delete, Stored: new(*stored)})
-		if owner == versions.OwnerRuleSet {
-			p.OwnDeleteCount++
-		}
+		p.planDelete(new(*stored))
 		return nil
 	case isUnchanged:
 		p.Unchanged++
@@ -214,6 +221,19 @@ func (p *Plan) planStoredKey(stored *client.Item, entry *Entry) error {
 	}
 	p.desired = append(p.desired, entry)
 	return nil
+}
+
+func (p *Plan) findOwner(stored *client.Item) versions.Owner {
+	return p.scope.FindOwner(stored.Key, stored.ModIndex, getDeadline(stored))
+}
+
+// planDelete retains stored.
+func (p *Plan) planDelete(stored *client.Item) {
+	p.Deleted++
+	p.Changes = append(p.Changes, Change{Action: Delete, Stored: stored})
+	if p.findOwner(stored) == versions.OwnerRuleSet {
+		p.OwnDeleteCount++
+	}
 }
 
 func (p *Plan) addEntries(entries []Entry) error {

@@ -3,12 +3,12 @@ package ruleset
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
@@ -43,66 +43,40 @@ func PlanRollback(ctx context.Context, connection *client.Client, options Option
 	return rollback, err
 }
 
-// keepOtherWritersDeletes drops from the plan each key of another writer that is missing,
-// unless an applied version deleted it. So a temporary block that was lifted stays lifted.
+// keepOtherWritersDeletes keeps the plan from putting back a key of another writer,
+// unless an undone version removed it. So a temporary block that was lifted stays lifted.
 func (r *Rollback) keepOtherWritersDeletes(ctx context.Context, connection *client.Client) error {
 	isLifted := map[string]bool{}
 	for _, change := range r.Changes {
-		if change.Action == Add && r.otherWriterKeys[change.Desired.Key] {
+		if change.Desired != nil && r.otherWriterKeys[change.Desired.Key] &&
+			(change.Stored == nil || r.findOwner(change.Stored) == versions.OwnerRuleSet) {
 			isLifted[change.Desired.Key] = true
 		}
 	}
-	for _, version := range r.ruleSet.Versions {
-		if len(isLifted) == 0 || version.Index <= r.RestoredIndex {
-			break
-		}
-		before, err := r.findOtherWriterKeys(ctx, connection, version.Index-1)
+	for startKey := r.Prefix; len(isLifted) > 0 && startKey != ""; {
+		page, err := connection.GetRuleSet(ctx, r.Prefix, client.WithMinIndex(r.BaseIndex),
+			client.WithRemovedKeys(r.RestoredIndex, startKey))
 		if err != nil {
-			return err
+			return fmt.Errorf("read the keys removed from prefix %q since index %d: %w", r.Prefix, r.RestoredIndex, err)
 		}
-		after, err := r.findOtherWriterKeys(ctx, connection, version.Index)
-		if err != nil {
-			return err
+		for _, key := range page.RemovedKeys {
+			delete(isLifted, string(key))
 		}
-		maps.DeleteFunc(isLifted, func(key string, _ bool) bool { return before[key] && !after[key] })
+		startKey = string(page.NextRemovedKey)
 	}
-	r.Added -= len(isLifted)
 	r.desired = slices.DeleteFunc(r.desired, func(entry *Entry) bool { return isLifted[entry.Key] })
-	r.Changes = slices.DeleteFunc(r.Changes, func(change Change) bool {
-		return change.Action == Add && isLifted[change.Desired.Key]
-	})
-	return nil
-}
-
-// findOtherWriterKeys returns those of otherWriterKeys that another writer still has at index.
-func (r *Rollback) findOtherWriterKeys(
-	ctx context.Context, connection *client.Client, index uint64,
-) (map[string]bool, error) {
-	isFound := map[string]bool{}
-	err := r.scanVersion(ctx, connection, index, func(item *client.Item, isTemporary bool) {
-		if isTemporary && r.otherWriterKeys[item.Key] {
-			isFound[item.Key] = true
+	changes := r.Changes
+	r.Changes = changes[:0]
+	for _, change := range changes {
+		switch {
+		case change.Desired == nil || !isLifted[change.Desired.Key]:
+			r.Changes = append(r.Changes, change)
+		case change.Action == Add:
+			r.Added--
+		default:
+			r.Updated--
+			r.planDelete(change.Stored)
 		}
-	})
-	return isFound, err
-}
-
-// scanVersion visits the items at index. isTemporary is as in versions.Scope.
-func (r *Rollback) scanVersion(
-	ctx context.Context, connection *client.Client, index uint64, visit func(item *client.Item, isTemporary bool),
-) error {
-	// OwnerIndexes omits the publications that no longer have keys.
-	scope := r.scope
-	scope.OwnerIndexes = slices.Clone(scope.OwnerIndexes)
-	for _, version := range r.ruleSet.Versions {
-		scope.OwnerIndexes = append(scope.OwnerIndexes, version.Index)
-	}
-	slices.Sort(scope.OwnerIndexes)
-	for item, err := range connection.Scan(ctx, r.Prefix, client.WithIndex(index), client.WithVersions()) {
-		if err != nil {
-			return fmt.Errorf("read prefix %q at index %d: %w", r.Prefix, index, err)
-		}
-		visit(&item, scope.IsTemporary(item.ModIndex, getDeadline(&item)))
 	}
 	return nil
 }
@@ -159,15 +133,19 @@ func (r *Rollback) readTarget(ctx context.Context, connection *client.Client) ([
 	var entries []Entry
 	hasDeadlines := false
 	r.otherWriterKeys = map[string]bool{}
-	err := r.scanVersion(ctx, connection, r.RestoredIndex, func(item *client.Item, isTemporary bool) {
-		entries = append(entries, Entry{Key: item.Key, Value: string(item.Value), ExpiresAt: getDeadline(item)})
+	scope := r.scope.Extend(r.ruleSet.RetiredIndexes, r.ruleSet.RetiredDeadlines)
+	for item, err := range connection.Scan(ctx, r.Prefix, client.WithIndex(r.RestoredIndex), client.WithVersions()) {
+		if err != nil {
+			return nil, fmt.Errorf("read prefix %q at index %d: %w", r.Prefix, r.RestoredIndex, err)
+		}
+		entries = append(entries, Entry{Key: item.Key, Value: string(item.Value), ExpiresAt: getDeadline(&item)})
 		hasDeadlines = hasDeadlines || !item.ExpiresAt.IsZero()
-		if isTemporary {
+		if scope.IsTemporary(item.ModIndex, getDeadline(&item)) {
 			r.otherWriterKeys[item.Key] = true
 		}
-	})
-	if err != nil || !hasDeadlines {
-		return entries, err
+	}
+	if !hasDeadlines {
+		return entries, nil
 	}
 	// The leader deletes an expired key in a commit after its deadline, so the
 	// newest commit's time excludes such keys even if the local clock is slow.

@@ -98,6 +98,11 @@ func (r *Rule) Check(state kv.Reader, writes *writeset.Set) error {
 	if r.freeze != nil {
 		return errcode.New(errcode.GuardFailed, "prefix %q is frozen (reason: %q)", r.Keys.Start, r.freeze.Reason)
 	}
+	if r.IsVersioned {
+		if err := checkPermanentKeys(state, writes, r.Keys); err != nil {
+			return err
+		}
+	}
 	if r.guard == nil {
 		return nil
 	}

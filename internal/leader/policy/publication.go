@@ -51,7 +51,7 @@ func ResolvePublication(
 		}
 	}
 	return append(resolved,
-		owners.BuildOps(publication.Prefix, publication.SelectOtherWriterOps(ops))...), nil
+		owners.BuildOps(state, publication.Prefix, publication.SelectOtherWriterOps(ops))...), nil
 }
 
 // meetsConditions ignores the deletion of an expiring key, so expiry is no conflict.

@@ -37,11 +37,19 @@ func (g *compiledGuard) checkShares(state kv.Reader, writes *writeset.Set, keys 
 			deleted.addKey(scope.IsTemporary(change.Previous.ModIndex, change.Previous.ExpiresAt))
 		}
 	}
+	deleteVerb := "deletes"
 	isPublication := versions.IsPublication(writes, keys.Start)
 	for op := range writes.ScanPuts(kv.User, keys) {
-		if item, found := state.GetItem(kv.User, op.Key); !found {
+		item, found := state.GetItem(kv.User, op.Key)
+		if !found {
 			added.addKey(op.ExpiresAt != 0 && !isPublication)
-		} else if !bytes.Equal(item.Value, op.Value) {
+			continue
+		}
+		if item.ExpiresAt == 0 && op.ExpiresAt != 0 {
+			deleted.addKey(false) // No guard is checked when the key expires.
+			deleteVerb = "deletes or sets an expiry on"
+		}
+		if !bytes.Equal(item.Value, op.Value) {
 			changed.addKey(scope.IsTemporary(item.ModIndex, item.ExpiresAt))
 		}
 	}
@@ -51,7 +59,7 @@ func (g *compiledGuard) checkShares(state kv.Reader, writes *writeset.Set, keys 
 		count      changeCount
 		maxPercent *int
 	}{
-		{"deletes", deleted, g.MaxDeletePercent},
+		{deleteVerb, deleted, g.MaxDeletePercent},
 		{"adds", added, g.MaxAddPercent},
 		{"changes the values of", changed, g.MaxChangePercent},
 	} {

@@ -1,23 +1,11 @@
 package versions
 
 import (
-	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
-	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/model/system"
-	"github.com/hulvane/epilog/internal/model/wire"
 )
-
-// ownerIndexes holds, by prefix, the earlier publications whose expiring keys were
-// live at the last one. The last one is the ModIndex of the record.
-const ownerIndexes system.Table[[]uint64] = "version-owners/"
-
-// restoredDeadlines holds, by prefix, Scope.RestoredDeadlines as varints of their differences.
-const restoredDeadlines system.Table[[]byte] = "version-restored/"
 
 // Scope tells which of the keys under a prefix belong to its rule set.
 type Scope struct {
@@ -52,21 +40,22 @@ func LoadScope(state kv.Reader, prefix []byte) (scope Scope, err error) {
 	if lastOwnerIndex != 0 {
 		scope.OwnerIndexes = append(scope.OwnerIndexes, lastOwnerIndex)
 	}
-	scope.RestoredDeadlines, err = loadRestoredDeadlines(state, prefix)
+	encoded, _, err := restoredDeadlines.Get(state, string(prefix))
+	if err == nil {
+		scope.RestoredDeadlines, err = decodeDeadlines(encoded)
+	}
 	return scope, err
 }
 
-func loadRestoredDeadlines(state kv.Reader, prefix []byte) (deadlines []int64, err error) {
-	encoded, _, err := restoredDeadlines.Get(state, string(prefix))
-	var deadline int64
-	for reader := wire.NewReader(encoded); err == nil && reader.Len() > 0; err = reader.Err() {
-		deadline += int64(reader.Uvarint())
-		deadlines = append(deadlines, deadline)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("decode the restored deadlines of prefix %q: %w", prefix, err)
-	}
-	return deadlines, nil
+// Extend returns a Scope that also classifies the keys of earlier states. Its
+// arguments are the result of LoadRetiredOwners.
+func (s *Scope) Extend(retiredIndexes []uint64, retiredDeadlines []int64) *Scope {
+	extended := *s
+	extended.OwnerIndexes = slices.Concat(s.OwnerIndexes, retiredIndexes)
+	extended.RestoredDeadlines = slices.Concat(s.RestoredDeadlines, retiredDeadlines)
+	slices.Sort(extended.OwnerIndexes)
+	slices.Sort(extended.RestoredDeadlines)
+	return &extended
 }
 
 // FindNestedPrefix returns the prefix of the nested rule set that holds key.
@@ -114,50 +103,4 @@ func (s *Scope) IsTemporary(modIndex uint64, expiresAt int64) bool {
 func (s *Scope) isOwnerIndex(index uint64) bool {
 	_, found := slices.BinarySearch(s.OwnerIndexes, index)
 	return found
-}
-
-// Owners collects what a publication must record of the expiring keys under its prefix.
-type Owners struct {
-	scope       *Scope
-	liveIndexes map[uint64]bool
-	deadlines   map[int64]bool
-}
-
-// NewOwners returns an Owners to which every stored item under the prefix of s must be added.
-func (s *Scope) NewOwners() *Owners {
-	return &Owners{scope: s, liveIndexes: map[uint64]bool{}, deadlines: map[int64]bool{}}
-}
-
-// AddItem takes a stored item.
-func (o *Owners) AddItem(item *kv.Item) {
-	if item.ExpiresAt == 0 || !o.scope.isOwnerIndex(item.ModIndex) {
-		return
-	}
-	o.liveIndexes[item.ModIndex] = true
-	if o.scope.IsTemporary(item.ModIndex, item.ExpiresAt) {
-		o.deadlines[item.ExpiresAt] = true
-	}
-}
-
-// BuildOps returns the operations that make their transaction the last publication of
-// prefix. That transaction also has otherWriterOps, whose keys keep their owner.
-func (o *Owners) BuildOps(prefix []byte, otherWriterOps []kv.Op) []kv.Op {
-	for i := range otherWriterOps {
-		o.deadlines[otherWriterOps[i].ExpiresAt] = true
-	}
-	ops := []kv.Op{ownerIndexes.Put(string(prefix), slices.Sorted(maps.Keys(o.liveIndexes)))}
-	if len(o.deadlines)+len(o.scope.RestoredDeadlines) == 0 {
-		return ops
-	}
-	var encoded []byte
-	var previous int64
-	for _, deadline := range slices.Sorted(maps.Keys(o.deadlines)) {
-		encoded, previous = wire.AppendUvarints(encoded, uint64(deadline-previous)), deadline
-	}
-	return append(ops, restoredDeadlines.Put(string(prefix), encoded))
-}
-
-// IsPublication reports whether writes is a publication of prefix.
-func IsPublication(writes *writeset.Set, prefix []byte) bool {
-	return writes.ContainsKey(kv.System, ownerIndexes.Key(string(prefix)))
 }

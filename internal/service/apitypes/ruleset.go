@@ -38,4 +38,11 @@ type RuleSet struct {
 	// RestoredDeadlines holds, in order and in Unix nanoseconds, the expires_at of the keys that
 	// have one of OwnerIndexes, but that a rollback has restored for another writer.
 	RestoredDeadlines []int64 `json:"restored_deadlines,omitempty"`
+	// RetiredIndexes and RetiredDeadlines extend those two lists to the keys of earlier states.
+	RetiredIndexes   []uint64 `json:"retired_indexes,omitempty"`
+	RetiredDeadlines []int64  `json:"retired_deadlines,omitempty"`
+	// RemovedKeys holds, in order, the other writers' keys that the applied versions after the
+	// parameter removed_since deleted or replaced. It continues at NextRemovedKey, if that is set.
+	RemovedKeys    [][]byte `json:"removed_keys_base64,omitempty"`
+	NextRemovedKey []byte   `json:"next_removed_key_base64,omitempty"`
 }

@@ -1,0 +1,127 @@
+package policy
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/kv/kvtest"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// parseOps reads operations such as "a=1" (a put), "a~1" (a put with an
+// expiry), "-a" (a delete), "-a*" (a prefix delete) and "@a" (a mark).
+func parseOps(text string) (ops []kv.Op) {
+	for field := range strings.FieldsSeq(text) {
+		var op kv.Op
+		if separator := strings.IndexAny(field, "=~"); separator >= 0 {
+			op = kv.Op{Key: []byte(field[:separator]), Value: []byte(field[separator+1:])}
+			if field[separator] == '~' {
+				op.ExpiresAt = 1
+			}
+		} else if field[0] == '@' {
+			op = versions.BuildMarkOp([]byte(field[1:]))
+		} else if prefix, isPrefix := strings.CutSuffix(field[1:], "*"); isPrefix {
+			op = kv.DeletePrefix(kv.User, []byte(prefix))
+		} else {
+			op = kv.Op{Kind: kv.Delete, Key: []byte(field[1:])}
+		}
+		ops = append(ops, op)
+	}
+	return ops
+}
+
+// formatState returns the user keys of state in the notation of parseOps.
+func formatState(state kv.Reader) string {
+	var fields []string
+	for item := range state.Scan(kv.User, kv.Range{}) {
+		separator := "="
+		if item.ExpiresAt != 0 {
+			separator = "~"
+		}
+		fields = append(fields, string(item.Key)+separator+string(item.Value))
+	}
+	return strings.Join(fields, " ")
+}
+
+// requireRefusal checks that the first refusal of ops by the rules of state contains
+// expected, or that there is none if expected is empty.
+func requireRefusal(t *testing.T, state kv.Reader, ops, expected string) {
+	t.Helper()
+	rules, err := Load(state)
+	testutil.RequireNoError(t, err)
+	writes := writeset.New(parseOps(ops))
+	for _, rule := range rules.Match(writes) {
+		if err = rule.Check(state, writes); err != nil {
+			break
+		}
+	}
+	if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+		t.Errorf("error of %q = %v, expected %q", ops, err, expected)
+	}
+}
+
+func buildRandomOps(random *rand.Rand) []kv.Op {
+	var text strings.Builder
+	for i := range random.IntN(8) {
+		key, value := []string{"a", "ab", "b"}[random.IntN(3)], strconv.Itoa(i%3)
+		text.WriteString([]string{key + "=" + value, key + "~" + value, "-" + key, "-" + key + "*"}[random.IntN(4)] + " ")
+	}
+	return parseOps(text.String())
+}
+
+func TestKeepPermanentJudgesEachPutAfterThePrecedingOps(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		state, ops := kvtest.Model{}.ApplyOps(2, buildRandomOps(random)), buildRandomOps(random)
+		expected := state
+		for _, op := range ops {
+			if item, found := expected.GetItem(kv.User, op.Key); op.ExpiresAt == 0 || !found || item.ExpiresAt != 0 {
+				expected = expected.ApplyOps(3, []kv.Op{op})
+			}
+		}
+		if actual := state.ApplyOps(3, DropExpiringOverwrites(state, ops)); formatState(actual) != formatState(expected) {
+			t.Fatalf("seed %d: keys = %q, expected %q", seed, formatState(actual), formatState(expected))
+		}
+	}
+}
+
+func TestOnlyAPublicationMakesARuleSetsPermanentKeyExpire(t *testing.T) {
+	state := kvtest.Model{}.ApplyOps(2, parseOps("@r/ @r/n/ r/a=1 r/n/a=1 r/own~1 other=1"))
+	for ops, expected := range map[string]string{
+		"r/a~1":         `key "r/a" is permanent in the rule set "r/"`,
+		"-r/* r/a~1":    `key "r/a" is permanent`,
+		"@r/n/ r/a~1":   `key "r/a" is permanent`,
+		"r/n/a~1":       `key "r/n/a" is permanent`,
+		"@r/ r/a~1":     "",
+		"@r/n/ r/n/a~1": "",
+		"r/a~1 r/a=2":   "",
+		"r/new~1":       "",
+		"r/own~1":       "",
+		"other~1":       "",
+	} {
+		requireRefusal(t, state, ops, expected)
+	}
+}
+
+func TestAnExpiryCountsAsADeletion(t *testing.T) {
+	guard := system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(50), MaxChangePercent: new(25)})
+	state := kvtest.Model{}.ApplyOps(2, slices.Concat(parseOps("r/a=1 r/b=1 r/c=1 r/d=1"), []kv.Op{guard}))
+	for ops, expected := range map[string]string{
+		"r/a~1 r/b~1":                "",
+		"r/a~1 r/b~1 r/c~1":          "sets an expiry on 3 keys where 4 exist",
+		"r/a~1 r/b~1 -r/c":           "sets an expiry on 3 keys",
+		"-r/* r/a~1 r/b~1 r/c=1":     "sets an expiry on 3 keys",
+		"@r/ r/a~1 r/b~1 r/c~1":      "sets an expiry on 3 keys",
+		"r/a~2 r/b~2":                "changes the values of 2 keys",
+		"r/new~1 r/next~1 r/third~1": "",
+	} {
+		requireRefusal(t, state, ops, expected)
+	}
+}

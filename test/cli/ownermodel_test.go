@@ -1,0 +1,222 @@
+package cli_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/ruleset"
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+type keyKind string
+
+const (
+	permanentKey   keyKind = "permanent"
+	ownExpiringKey keyKind = "expiring"
+	temporaryBlock keyKind = "block"
+)
+
+type modelKey struct {
+	Kind  keyKind
+	Value string
+}
+
+type modelState map[string]modelKey
+
+type modelSnapshot struct {
+	index uint64
+	tag   string
+	keys  modelState
+}
+
+// ownerModel performs each operation on a cluster and on a map that holds the owner of each key.
+type ownerModel struct {
+	t          *testing.T
+	connection *client.Client
+	random     *rand.Rand
+	prefix     string
+	deadline   time.Time
+	keys       modelState
+	// commits holds the state after every commit, and applied that after each applied version.
+	commits, applied []modelSnapshot
+	// removalIndexes holds, by key, the applied version that last removed its temporary block.
+	removalIndexes map[string]uint64
+}
+
+const modelKeyCount = 8
+
+func (m *ownerModel) pickKey() string   { return m.prefix + strconv.Itoa(m.random.IntN(modelKeyCount)) }
+func (m *ownerModel) pickValue() string { return strconv.Itoa(m.random.IntN(8) / 7) }
+
+// cloneBlocks returns what a publication keeps.
+func (m *ownerModel) cloneBlocks(isPruned bool) modelState {
+	kept := maps.Clone(m.keys)
+	maps.DeleteFunc(kept, func(_ string, key modelKey) bool { return isPruned || key.Kind != temporaryBlock })
+	return kept
+}
+
+func (m *ownerModel) recordVersion(index uint64, tag string, keys modelState) {
+	for name, key := range m.keys {
+		if key.Kind == temporaryBlock && keys[name].Kind != temporaryBlock {
+			m.removalIndexes[name] = index
+		}
+	}
+	m.keys = keys
+	m.applied = append(m.applied, modelSnapshot{index, tag, maps.Clone(keys)})
+	m.commits = append(m.commits, m.applied[len(m.applied)-1])
+}
+
+func (m *ownerModel) applyRandomInput(tag string) string {
+	options := ruleset.Options{Prefix: m.prefix, Tag: tag, Prune: m.random.IntN(6) == 0}
+	keys := m.cloneBlocks(options.Prune)
+	var entries []ruleset.Entry
+	for i := range modelKeyCount {
+		entry, kind := ruleset.Entry{Key: m.prefix + strconv.Itoa(i), Value: m.pickValue()}, ownExpiringKey
+		switch m.random.IntN(10) {
+		case 0, 1:
+			kind = permanentKey
+		case 2, 3:
+			entry.ExpiresAt = m.deadline.UnixNano()
+		case 4:
+			entry.TTL = time.Hour
+		default:
+			continue
+		}
+		entries, keys[entry.Key] = append(entries, entry), modelKey{kind, entry.Value}
+	}
+	var expectedAdditions []string
+	for _, name := range slices.Sorted(maps.Keys(m.keys)) {
+		if m.keys[name].Kind == permanentKey && keys[name].Kind != permanentKey &&
+			m.applied[len(m.applied)-1].keys[name].Kind != permanentKey {
+			expectedAdditions = append(expectedAdditions, name)
+		}
+	}
+	plan, err := ruleset.BuildPlan(m.t.Context(), m.connection, options,
+		func() ([]ruleset.Entry, error) { return entries, nil })
+	testutil.RequireNoError(m.t, err)
+	requireEqual(m.t, "removed additions", fmt.Sprint(plan.RemovedAdditions), fmt.Sprint(expectedAdditions))
+	index, _, err := plan.Commit(m.t.Context(), m.connection, client.Txn{})
+	testutil.RequireNoError(m.t, err)
+	m.recordVersion(index, tag, keys)
+	return fmt.Sprintf("apply %+v", options)
+}
+
+func (m *ownerModel) rollBackToRandomTarget() string {
+	options := ruleset.Options{Prefix: m.prefix, Prune: m.random.IntN(6) == 0}
+	target := m.applied[len(m.applied)-1-m.random.IntN(min(len(m.applied), versions.RetainedCount))]
+	if target.tag == "" || m.random.IntN(4) == 0 {
+		target = m.commits[m.random.IntN(len(m.commits))]
+		target.tag = ""
+	}
+	keys := m.cloneBlocks(options.Prune)
+	for name, key := range target.keys {
+		isKept := keys[name].Kind == temporaryBlock && key.Kind != permanentKey
+		isLifted := target.tag != "" && key.Kind == temporaryBlock && m.keys[name].Kind != temporaryBlock &&
+			m.removalIndexes[name] <= target.index
+		if !isKept && !isLifted {
+			keys[name] = key
+		}
+	}
+	argument := target.tag
+	if argument == "" {
+		argument = strconv.FormatUint(target.index, 10)
+	}
+	rollback, err := ruleset.PlanRollback(m.t.Context(), m.connection, options, argument)
+	testutil.RequireNoError(m.t, err)
+	index, isCommitted, err := rollback.Commit(m.t.Context(), m.connection, client.Txn{})
+	testutil.RequireNoError(m.t, err)
+	if isCommitted {
+		m.recordVersion(index, "", keys)
+	}
+	m.keys = keys
+	return fmt.Sprintf("rollback to %s %+v", argument, options)
+}
+
+// editRandomKey puts a key of that kind, or deletes one if kind is empty.
+func (m *ownerModel) editRandomKey(kind keyKind) string {
+	op := client.Op{Kind: client.OpPut, Key: m.pickKey(), Value: []byte(m.pickValue())}
+	switch kind {
+	case temporaryBlock:
+		op.TTL = time.Until(m.deadline) // So it can equal an entry of the next input.
+	case "":
+		op = client.Op{Kind: client.OpDelete, Key: op.Key}
+	case permanentKey, ownExpiringKey:
+	}
+	index, err := m.connection.Txn(m.t.Context(), client.Txn{Ops: []client.Op{op}})
+	if kind == temporaryBlock && m.keys[op.Key].Kind == permanentKey {
+		requireEqual(m.t, "error code of a block on a permanent key", client.CodeOf(err), client.GuardFailed)
+		return "refused block " + op.Key
+	}
+	testutil.RequireNoError(m.t, err)
+	if m.applied[len(m.applied)-1].keys[op.Key].Kind == temporaryBlock {
+		delete(m.removalIndexes, op.Key)
+	}
+	if m.keys[op.Key] = (modelKey{kind, string(op.Value)}); kind == "" {
+		delete(m.keys, op.Key)
+	}
+	m.commits = append(m.commits, modelSnapshot{index: index, keys: maps.Clone(m.keys)})
+	return fmt.Sprint(op.Kind, " ", op.Key, " ", kind)
+}
+
+// readKeys returns the cluster's keys. Those that an empty input would keep are the temporary blocks.
+func (m *ownerModel) readKeys() modelState {
+	keys := modelState{}
+	for item, err := range m.connection.Scan(m.t.Context(), m.prefix, client.WithLinearizable()) {
+		testutil.RequireNoError(m.t, err)
+		keys[item.Key] = modelKey{temporaryBlock, string(item.Value)}
+	}
+	plan, err := ruleset.BuildPlan(m.t.Context(), m.connection, ruleset.Options{Prefix: m.prefix},
+		func() ([]ruleset.Entry, error) { return nil, nil })
+	testutil.RequireNoError(m.t, err)
+	for _, change := range plan.Changes {
+		key := modelKey{ownExpiringKey, string(change.Stored.Value)}
+		if change.Stored.ExpiresAt.IsZero() {
+			key.Kind = permanentKey
+		}
+		keys[change.Stored.Key] = key
+	}
+	return keys
+}
+
+func TestOwnersMatchTheModel(t *testing.T) {
+	t.Parallel()
+	const seedCount, stepCount = 6, 150
+	cluster := testcluster.Start(t, 1, 0)
+	for seed := range uint64(seedCount) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			m := &ownerModel{
+				t: t, connection: cluster.NewClient(), random: rand.New(rand.NewPCG(seed, 0)),
+				prefix: fmt.Sprintf("seed-%d/", seed), deadline: time.Now().Add(time.Hour),
+				keys: modelState{}, removalIndexes: map[string]uint64{},
+			}
+			for step := range stepCount {
+				var description string
+				switch choice := m.random.IntN(12); {
+				case step == 0 || choice < 3:
+					description = m.applyRandomInput(fmt.Sprint("v", step))
+				case choice < 6:
+					description = m.rollBackToRandomTarget()
+				case choice < 9:
+					description = m.editRandomKey(temporaryBlock)
+				case choice < 11:
+					description = m.editRandomKey("")
+				default:
+					description = m.editRandomKey(permanentKey)
+				}
+				t.Logf("step %d: %s: %v", step, description, m.keys)
+				if actual := m.readKeys(); !maps.Equal(actual, m.keys) {
+					t.Fatalf("keys = %v, expected %v", actual, m.keys)
+				}
+			}
+		})
+	}
+}
