@@ -91,7 +91,9 @@ func (i *incidentTest) commitBlocklist(tokenFlag, tag, content string) []string 
 			i.t.Fatalf("git %s: %v: %s", arguments, err, output)
 		}
 	}
-	return []string{"apply", tokenFlag, "--prefix", "block/", i.repository, "--value", "git", "--tag", tag, "--wait"}
+	return []string{
+		"apply", tokenFlag, "--prefix", "block/", i.repository, "--value", "git", "--tag", tag, "--delete-added", "--wait",
+	}
 }
 
 // startProxies runs both programs and their `epilog render` as docs/render.md describes.
