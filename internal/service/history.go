@@ -31,6 +31,8 @@ const (
 	windowTimeout       = 3 * time.Second
 )
 
+var opNames = [...]string{kv.Put: "put", kv.Delete: "delete", kv.DeleteRange: "delete_range"}
+
 // HistoryQuery selects a page of history.
 type HistoryQuery struct {
 	Prefix []byte
@@ -186,7 +188,7 @@ func summarizeEvent(ctx context.Context, event *watch.Event, keyLimit int) (apit
 			}
 		}
 		if len(entry.Keys) < keyLimit {
-			entry.Keys = append(entry.Keys, string(op.Key))
+			entry.Keys, entry.KeyOps = append(entry.Keys, string(op.Key)), append(entry.KeyOps, opNames[op.Kind])
 		}
 		return true
 	})

@@ -76,6 +76,7 @@ interface HistoryEntry {
   delete_count: number;
   delete_range_count: number;
   keys: string[];
+  key_ops?: ("put" | "delete" | "delete_range")[];
   deleted_ranges?: DeletedRange[];
   tag?: string;
   restored_index?: number;

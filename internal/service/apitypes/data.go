@@ -146,6 +146,8 @@ type HistoryEntry struct {
 	DeleteRangeCount int `json:"delete_range_count"`
 	// Keys holds the keys of the first operations, for display.
 	Keys []string `json:"keys"`
+	// KeyOps holds "put", "delete" or "delete_range" for each of Keys. A kept version that has left the log lacks it.
+	KeyOps []string `json:"key_ops,omitempty"`
 	// DeletedRanges holds the first deletions of a range or a prefix.
 	DeletedRanges []DeletedRange `json:"deleted_ranges,omitempty"`
 	// Applied is set for a kept applied version. RestoredIndex is the target of a rollback.

@@ -41,9 +41,23 @@ export function renderChanges() {
     createButtonLink("Older", page?.next_index ? { until: String(page.next_index), change: null } : undefined),
   ]);
   const sites = listSites(fleetStatus);
-  const rows = page?.entries.map((entry) => createChangeRow(entry, sites)) ?? [];
-  const note = prefix === undefined ? explainMissingPrefix() : changePage.error || describeLimits(page);
+  // For an index that it lacks, the node returns the next older change.
+  const entries = page?.entries.filter((entry) => !change || entry.index === Number(change)) ?? [];
+  const rows = entries.map((entry) => createChangeRow(entry, sites));
+  const limits = page && change && !entries[0] ? explainMissingChange(page, Number(change)) : describeLimits(page);
+  const note = prefix === undefined ? explainMissingPrefix() : changePage.error || limits;
   updateChildren("changes", note ? [...rows, createElement("p", "muted", note)] : rows);
+}
+
+/**
+ * @param {HistoryPage & {nodeIndex?: number}} page
+ * @param {number} index
+ */
+function explainMissingChange(page, index) {
+  if (page.nodeIndex === undefined) return "Loading.";
+  if (index > page.nodeIndex) return `This node does not have index ${index}. It is at index ${page.nodeIndex}.`;
+  if (index <= (page.compacted_index ?? 0)) return `This node no longer retains the change at index ${index}.`;
+  return `Index ${index} changed no key with this prefix.`;
 }
 
 /**
@@ -92,19 +106,31 @@ function createEffects(entry) {
   const lines = ranges.map(createRangeLine);
   const moreRanges = entry.delete_range_count - ranges.length;
   if (moreRanges > 0) lines.push(createElement("div", "effects", `and ${formatQuantity(moreRanges, "more range")}`));
-  const counts = Object.entries({ put: entry.put_count, deleted: entry.delete_count }).filter(([, count]) => count > 0);
-  if (counts.length === 0) return lines;
-  // The keys of an entry include the start of each range.
-  const keys = [...entry.keys];
-  for (const { start } of ranges) if (keys.includes(start)) keys.splice(keys.indexOf(start), 1);
-  const summary = counts.map(([verb, count]) => `${formatQuantity(count, "key")} ${verb}`).join(", ");
+  const { put_count: putCount, delete_count: deleteCount } = entry;
+  const [puts, deletions] = [`${formatQuantity(putCount, "key")} put`, `${formatQuantity(deleteCount, "key")} deleted`];
+  if (!entry.key_ops && putCount > 0 && deleteCount > 0) {
+    const summary = `${puts}, ${deletions}. Which is which is no longer known`;
+    return [...lines, createKeyLine(entry, summary, entry.keys, putCount + deleteCount)];
+  }
+  const selectKeys = (/** @type {string} */ op) => entry.keys.filter((_, i) => (entry.key_ops?.[i] ?? op) === op);
+  if (putCount > 0) lines.push(createKeyLine(entry, puts, selectKeys("put"), putCount));
+  if (deleteCount > 0) lines.push(createKeyLine(entry, deletions, selectKeys("delete"), deleteCount));
+  return lines;
+}
+
+/**
+ * @param {HistoryEntry} entry
+ * @param {string} summary
+ * @param {string[]} keys the first of keyCount
+ * @param {number} keyCount
+ */
+function createKeyLine(entry, summary, keys, keyCount) {
   const line = createElement("div", "effects", `${summary}:`, ...keys.map(showKey));
-  const omittedCount = entry.put_count + entry.delete_count - keys.length;
-  if (omittedCount > 0) {
-    const label = `and ${formatCount(omittedCount)} more`;
+  if (keyCount > keys.length) {
+    const label = keys.length > 0 ? `and ${formatCount(keyCount - keys.length)} more` : "not listed";
     line.append(getParameter("change") ? label : createLink({ change: String(entry.index) }, "", label));
   }
-  return [...lines, line];
+  return line;
 }
 
 /** @param {DeletedRange} range */

@@ -78,7 +78,7 @@ export function renderHealth() {
     banners.unshift(createBanner("stale", fleetStatus.value ? age : "The sites cannot be polled.", fleetStatus.error));
   }
   if (writeOutage) banners.unshift(createBanner("unreachable", writeOutage, ""));
-  if (problem) banners.unshift(createBanner("unreachable", problem.headline, problem.detail));
+  if (problem) banners.unshift(createBanner("unreachable pinned", problem.headline, problem.detail));
   updateChildren("banners", banners);
 
   const label = problem?.label ?? (writeOutage && "No writes");

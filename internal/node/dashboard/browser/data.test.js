@@ -98,3 +98,30 @@ testPage("a change shows who, what, when and why in full", async (page) => {
   await clickLink(page, "and 2,995 more");
   await waitForText(page, "#changes", "changes/bulk/2999");
 });
+
+testPage("a change lists its put and its deleted keys apart", async (page) => {
+  await commitOps([{ op: "put", key: "mixed/b", value: "1" }]);
+  await commitOps([
+    { op: "put", key: "mixed/a", value: "1" },
+    { op: "delete", key: "mixed/b" },
+    { op: "delete_prefix", key: "mixed/c" },
+    { op: "put", key: "mixed/c", value: "1" },
+  ]);
+  await browsePrefix(page, "mixed/");
+  await waitForText(page, "#changes .row:first-child", "mixed/c");
+  assert.deepEqual(await page.locator("#changes .row:first-child .effects").allTextContents(), [
+    "0 keys deleted under mixed/c", "2 keys put:mixed/amixed/c", "1 key deleted:mixed/b",
+  ]);
+});
+
+testPage("a link to a change that the node lacks shows no other", async (page) => {
+  await commitOps([{ op: "put", key: "linked/a", value: "1" }]);
+  const index = await commitOps([{ op: "put", key: "unlinked", value: "1" }]);
+  for (const [change, expected] of [[index, "changed no key with this prefix"], [index + 1, "does not have index"]]) {
+    await page.goto(`${dashboardURL}#?prefix=linked/&change=${change}`);
+    await waitForText(page, "#changes", String(expected));
+    assert.equal(await page.locator("#changes .row").count(), 0);
+  }
+  await commitOps([{ op: "put", key: "linked/b", value: "1" }]);
+  await waitForText(page, "#changes .row", "linked/b");
+});

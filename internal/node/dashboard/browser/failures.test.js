@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { dirname } from "node:path";
 import { cluster, clusterPath, dashboardURL, runEpilog } from "./harness.js";
 import { serveSyntheticFleet } from "./synthetic-fleet.js";
-import { checkLayouts, commitOps, testPage, waitForText } from "./testing.js";
+import { checkLayouts, commitOps, phoneViewport, testPage, waitForText, waitUntilInView } from "./testing.js";
 
 /** @typedef {import("playwright-core").Page} Page */
 
@@ -70,6 +70,11 @@ testPage("a node that is cut off says so, and blames no other", async (page, con
   assert.equal(await page.locator("#problems .row").count(), 1);
   assert.equal(await page.locator("#regions .unreachable, #voters .unreachable, #voters .badge").count(), 0);
   await checkLayouts(page, "cut-off");
+  await page.setViewportSize(phoneViewport);
+  await page.locator("#keys a").first().click();
+  await waitUntilInView(page, "#value pre");
+  assert.ok((await page.evaluate(() => scrollY)) > phoneViewport.height);
+  await waitUntilInView(page, "#banners .banner");
   changeNetwork("heal", site.name);
   await waitForHealth(page);
 });

@@ -93,3 +93,17 @@ export function buildPuts(prefix, length) {
 export function clickLink(page, name) {
   return page.getByRole("link", { name, exact: true }).first().click();
 }
+
+/**
+ * Waits until the element of selector is inside the viewport, and nothing covers its top.
+ * @param {Page} page
+ * @param {string} selector
+ */
+export function waitUntilInView(page, selector) {
+  return page.waitForFunction((query) => {
+    const element = document.querySelector(query);
+    const box = element?.getBoundingClientRect();
+    return box && box.top >= 0 && box.bottom <= innerHeight &&
+      element?.contains(document.elementFromPoint(box.left + box.width / 2, box.top + 2));
+  }, selector);
+}
