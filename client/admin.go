@@ -16,13 +16,21 @@ func fetchList[T any](ctx context.Context, c *Client, path string, options []Opt
 	return list.Items, err
 }
 
-func newPost(path string, body any) *call {
-	return newCall(kindWrite, http.MethodPost, path, apitypes.Marshal(body))
+func newPost(path string, body any, options []Option) *call {
+	return newCall(kindWrite, http.MethodPost, path, apitypes.Marshal(body), options...)
+}
+
+func newDelete(path string, options []Option) *call {
+	return newCall(kindWrite, http.MethodDelete, path, nil, options...)
+}
+
+func (c *Client) deletePolicy(ctx context.Context, path, prefix string, options []Option) (uint64, error) {
+	return c.commitWrite(ctx, newDelete(path, append([]Option{withParameter("prefix", prefix)}, options...)))
 }
 
 // AddSites enrols sites in one transaction, or updates their addresses and labels.
-func (c *Client) AddSites(ctx context.Context, sites []Site) (uint64, error) {
-	return c.commitWrite(ctx, newPost("/v1/sites", apitypes.List[Site]{Items: sites}))
+func (c *Client) AddSites(ctx context.Context, sites []Site, options ...Option) (uint64, error) {
+	return c.commitWrite(ctx, newPost("/v1/sites", apitypes.List[Site]{Items: sites}, options))
 }
 
 // ListSites returns the roster, retired sites included.
@@ -31,22 +39,24 @@ func (c *Client) ListSites(ctx context.Context, options ...Option) ([]Site, erro
 }
 
 // RetireSite takes a site off the roster and revokes its certificates.
-func (c *Client) RetireSite(ctx context.Context, name string) (uint64, error) {
-	return c.commitWrite(ctx, newCall(kindWrite, http.MethodDelete, "/v1/sites/"+url.PathEscape(name), nil))
+func (c *Client) RetireSite(ctx context.Context, name string, options ...Option) (uint64, error) {
+	return c.commitWrite(ctx, newDelete("/v1/sites/"+url.PathEscape(name), options))
 }
 
 // RevokeCertificates revokes the certificates of a site issued before issuedBefore.
-func (c *Client) RevokeCertificates(ctx context.Context, name string, issuedBefore time.Time) (uint64, error) {
+func (c *Client) RevokeCertificates(
+	ctx context.Context, name string, issuedBefore time.Time, options ...Option,
+) (uint64, error) {
 	return c.commitWrite(ctx,
-		newPost("/v1/sites/"+url.PathEscape(name)+"/revoke", apitypes.Revocation{IssuedBefore: issuedBefore}))
+		newPost("/v1/sites/"+url.PathEscape(name)+"/revoke", apitypes.Revocation{IssuedBefore: issuedBefore}, options))
 }
 
 // CreateToken creates a token. Its secret is generated here, only its hash is
 // sent, and it cannot be retrieved later.
-func (c *Client) CreateToken(ctx context.Context, token Token) (CreatedToken, error) {
+func (c *Client) CreateToken(ctx context.Context, token Token, options ...Option) (CreatedToken, error) {
 	secret := system.GenerateSecret()
 	index, err := c.commitWrite(ctx,
-		newPost("/v1/tokens", apitypes.TokenRequest{Token: token, SecretHash: system.HashSecret(secret)}))
+		newPost("/v1/tokens", apitypes.TokenRequest{Token: token, SecretHash: system.HashSecret(secret)}, options))
 	if err != nil {
 		return CreatedToken{}, err
 	}
@@ -55,10 +65,12 @@ func (c *Client) CreateToken(ctx context.Context, token Token) (CreatedToken, er
 
 // RotateToken gives a token a new secret with the same rights, generated as in CreateToken.
 // The previous secret stays valid for rotation.Grace.
-func (c *Client) RotateToken(ctx context.Context, name string, rotation Rotation) (CreatedToken, error) {
+func (c *Client) RotateToken(
+	ctx context.Context, name string, rotation Rotation, options ...Option,
+) (CreatedToken, error) {
 	secret := system.GenerateSecret()
 	rotation.SecretHash = system.HashSecret(secret)
-	index, err := c.commitWrite(ctx, newPost("/v1/tokens/"+url.PathEscape(name)+"/rotate", rotation))
+	index, err := c.commitWrite(ctx, newPost("/v1/tokens/"+url.PathEscape(name)+"/rotate", rotation, options))
 	if err != nil {
 		return CreatedToken{}, err
 	}
@@ -66,9 +78,8 @@ func (c *Client) RotateToken(ctx context.Context, name string, rotation Rotation
 }
 
 // RevokePreviousSecrets ends the grace period of a rotated token.
-func (c *Client) RevokePreviousSecrets(ctx context.Context, name string) (uint64, error) {
-	return c.commitWrite(ctx,
-		newCall(kindWrite, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name)+"/previous", nil))
+func (c *Client) RevokePreviousSecrets(ctx context.Context, name string, options ...Option) (uint64, error) {
+	return c.commitWrite(ctx, newDelete("/v1/tokens/"+url.PathEscape(name)+"/previous", options))
 }
 
 // ListTokens returns the tokens, expired ones included, without secrets.
@@ -77,13 +88,13 @@ func (c *Client) ListTokens(ctx context.Context, options ...Option) ([]Token, er
 }
 
 // RevokeToken deletes a token, which also ends its watches and connections.
-func (c *Client) RevokeToken(ctx context.Context, name string) (uint64, error) {
-	return c.commitWrite(ctx, newCall(kindWrite, http.MethodDelete, "/v1/tokens/"+url.PathEscape(name), nil))
+func (c *Client) RevokeToken(ctx context.Context, name string, options ...Option) (uint64, error) {
+	return c.commitWrite(ctx, newDelete("/v1/tokens/"+url.PathEscape(name), options))
 }
 
 // SetGuard creates or replaces the guard of guard.Prefix.
-func (c *Client) SetGuard(ctx context.Context, guard Guard) (uint64, error) {
-	return c.commitWrite(ctx, newPost("/v1/guards", guard))
+func (c *Client) SetGuard(ctx context.Context, guard Guard, options ...Option) (uint64, error) {
+	return c.commitWrite(ctx, newPost("/v1/guards", guard, options))
 }
 
 // ListGuards returns every guard.
@@ -92,13 +103,13 @@ func (c *Client) ListGuards(ctx context.Context, options ...Option) ([]Guard, er
 }
 
 // DeleteGuard removes the guard of prefix.
-func (c *Client) DeleteGuard(ctx context.Context, prefix string) (uint64, error) {
-	return c.commitWrite(ctx, newCall(kindWrite, http.MethodDelete, "/v1/guards", nil, withParameter("prefix", prefix)))
+func (c *Client) DeleteGuard(ctx context.Context, prefix string, options ...Option) (uint64, error) {
+	return c.deletePolicy(ctx, "/v1/guards", prefix, options)
 }
 
 // SetFreeze refuses every change under freeze.Prefix, short of an override.
-func (c *Client) SetFreeze(ctx context.Context, freeze Freeze) (uint64, error) {
-	return c.commitWrite(ctx, newPost("/v1/freezes", freeze))
+func (c *Client) SetFreeze(ctx context.Context, freeze Freeze, options ...Option) (uint64, error) {
+	return c.commitWrite(ctx, newPost("/v1/freezes", freeze, options))
 }
 
 // ListFreezes returns every freeze.
@@ -107,14 +118,13 @@ func (c *Client) ListFreezes(ctx context.Context, options ...Option) ([]Freeze, 
 }
 
 // DeleteFreeze removes the freeze of prefix.
-func (c *Client) DeleteFreeze(ctx context.Context, prefix string) (uint64, error) {
-	return c.commitWrite(ctx,
-		newCall(kindWrite, http.MethodDelete, "/v1/freezes", nil, withParameter("prefix", prefix)))
+func (c *Client) DeleteFreeze(ctx context.Context, prefix string, options ...Option) (uint64, error) {
+	return c.deletePolicy(ctx, "/v1/freezes", prefix, options)
 }
 
 // MarkVersioned starts keeping the last versions of prefix, however old.
-func (c *Client) MarkVersioned(ctx context.Context, prefix string) (uint64, error) {
-	return c.commitWrite(ctx, newPost("/v1/versioned", VersionedPrefix{Prefix: prefix}))
+func (c *Client) MarkVersioned(ctx context.Context, prefix string, options ...Option) (uint64, error) {
+	return c.commitWrite(ctx, newPost("/v1/versioned", VersionedPrefix{Prefix: prefix}, options))
 }
 
 // ListVersioned returns the prefixes whose versions are kept.
@@ -123,9 +133,8 @@ func (c *Client) ListVersioned(ctx context.Context, options ...Option) ([]Versio
 }
 
 // UnmarkVersioned stops keeping versions of prefix and deletes those kept.
-func (c *Client) UnmarkVersioned(ctx context.Context, prefix string) (uint64, error) {
-	return c.commitWrite(ctx,
-		newCall(kindWrite, http.MethodDelete, "/v1/versioned", nil, withParameter("prefix", prefix)))
+func (c *Client) UnmarkVersioned(ctx context.Context, prefix string, options ...Option) (uint64, error) {
+	return c.deletePolicy(ctx, "/v1/versioned", prefix, options)
 }
 
 // ListMembers returns the voters and learners, as the leader knows them.
@@ -135,26 +144,27 @@ func (c *Client) ListMembers(ctx context.Context) ([]Member, error) {
 }
 
 // AddMember adds a learner, which becomes a voter once it has caught up.
-func (c *Client) AddMember(ctx context.Context, member Member) ([]Member, error) {
-	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberAdd, Member: member})
+func (c *Client) AddMember(ctx context.Context, member Member, options ...Option) ([]Member, error) {
+	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberAdd, Member: member}, options)
 }
 
 // RemoveMember removes a voter.
-func (c *Client) RemoveMember(ctx context.Context, name string) ([]Member, error) {
-	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberRemove, Name: name})
+func (c *Client) RemoveMember(ctx context.Context, name string, options ...Option) ([]Member, error) {
+	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberRemove, Name: name}, options)
 }
 
 // ReplaceMember replaces the voter called name by member.
-func (c *Client) ReplaceMember(ctx context.Context, name string, member Member) ([]Member, error) {
-	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberReplace, Name: name, Member: member})
+func (c *Client) ReplaceMember(ctx context.Context, name string, member Member, options ...Option) ([]Member, error) {
+	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberReplace, Name: name, Member: member},
+		options)
 }
 
 // TransferLeadership makes the voter called name the leader.
-func (c *Client) TransferLeadership(ctx context.Context, name string) ([]Member, error) {
-	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberTransfer, Name: name})
+func (c *Client) TransferLeadership(ctx context.Context, name string, options ...Option) ([]Member, error) {
+	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberTransfer, Name: name}, options)
 }
 
-func (c *Client) changeMembers(ctx context.Context, change apitypes.MemberChange) ([]Member, error) {
-	list, err := fetchJSON[apitypes.List[Member]](ctx, c, newPost("/v1/members", change))
+func (c *Client) changeMembers(ctx context.Context, change apitypes.MemberChange, options []Option) ([]Member, error) {
+	list, err := fetchJSON[apitypes.List[Member]](ctx, c, newPost("/v1/members", change, options))
 	return list.Items, err
 }

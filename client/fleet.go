@@ -43,9 +43,9 @@ func (c *Client) VerifyFleet(ctx context.Context, timeout time.Duration, options
 }
 
 // SetMaintenance records whether a site is expected to be down.
-func (c *Client) SetMaintenance(ctx context.Context, name string, isEnabled bool) (uint64, error) {
+func (c *Client) SetMaintenance(ctx context.Context, name string, isEnabled bool, options ...Option) (uint64, error) {
 	return c.commitWrite(ctx,
-		newPost("/v1/sites/"+url.PathEscape(name)+"/maintenance", apitypes.Maintenance{Enabled: &isEnabled}))
+		newPost("/v1/sites/"+url.PathEscape(name)+"/maintenance", apitypes.Maintenance{Enabled: &isEnabled}, options))
 }
 
 // ReportRenderer tells the first endpoint, which is taken to be the program's own site,

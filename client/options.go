@@ -67,8 +67,13 @@ func WithLimit(limit int) Option { return withParameter("limit", strconv.Itoa(li
 // WithTTL makes the key of a Put expire.
 func WithTTL(ttl time.Duration) Option { return withParameter("ttl", ttl.String()) }
 
-// WithMessage records the reason for a Put or Delete.
-func WithMessage(message string) Option { return withParameter("message", message) }
+// WithMessage records the reason for a Put, a Delete or an administrative change.
+func WithMessage(message string) Option {
+	if message == "" {
+		return func(*call) {}
+	}
+	return withParameter("message", message)
+}
 
 // WithRequestID replaces the generated request ID of a Put or Delete, so that a
 // later call can settle an OutcomeUnknown.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -38,6 +39,9 @@ func (c *auditCommand) Run(ctx context.Context, streams *console) error {
 	if audit.CompleteSince.After(filter.Since) {
 		streams.printNotice("The audit has reached its size limit, so some entries before %s are no longer kept.",
 			formatTime(audit.CompleteSince))
+	} else if start := cmp.Or(audit.StartsAt, time.Now()); !filter.Since.IsZero() && start.After(filter.Since) {
+		streams.printNotice("The audit starts at %s, later than --since. It has no record of earlier changes.",
+			formatTime(start))
 	}
 	if c.JSON {
 		return printJSON(streams.stdout, audit.Entries)

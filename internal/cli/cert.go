@@ -133,6 +133,7 @@ func (c *certCheckCommand) Run(ctx context.Context, streams *console) error {
 
 type certRevokeCommand struct {
 	Name string `arg:"" help:"Node whose earlier certificates to revoke."`
+	messageFlags
 	confirmFlags
 	deploymentFlags
 }
@@ -157,7 +158,7 @@ func (c *certRevokeCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	index, err := connection.RevokeCertificates(ctx, c.Name, issuedAt)
+	index, err := connection.RevokeCertificates(ctx, c.Name, issuedAt, c.withMessage())
 	if err != nil {
 		return err
 	}

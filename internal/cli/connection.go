@@ -212,6 +212,13 @@ func (f *writeFlags) annotateTxn(txn client.Txn) client.Txn {
 	return txn
 }
 
+// messageFlags is embedded by each command that commits an administrative change.
+type messageFlags struct {
+	Message string `short:"m" placeholder:"TEXT" help:"Reason for the change, shown by 'epilog audit'."`
+}
+
+func (f *messageFlags) withMessage() client.Option { return client.WithMessage(f.Message) }
+
 // directoryFlags is embedded by each command that uses a deployment directory.
 type directoryFlags struct {
 	Dir string `env:"EPILOG_DIR" placeholder:"DIR" help:"Directory from 'epilog init' (default: that of the running 'epilog dev')."`

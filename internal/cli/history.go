@@ -87,18 +87,22 @@ func summarizeChanges(entry *client.HistoryEntry) string {
 	return strings.Join(parts, ", ") + suffix
 }
 
-type historyMarkCommand struct{ policyFlags }
+type historyMarkCommand struct {
+	policyFlags
+	messageFlags
+}
 
 func (*historyMarkCommand) Help() string { return "Example:\n\n\tepilog history mark --prefix limits/" }
 
 func (c *historyMarkCommand) Run(ctx context.Context, streams *console) error {
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return connection.MarkVersioned(ctx, c.Prefix)
+		return connection.MarkVersioned(ctx, c.Prefix, c.withMessage())
 	})
 }
 
 type historyUnmarkCommand struct {
 	policyFlags
+	messageFlags
 	confirmFlags
 }
 
@@ -111,7 +115,7 @@ func (c *historyUnmarkCommand) Run(ctx context.Context, streams *console) error 
 		return err
 	}
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return connection.UnmarkVersioned(ctx, c.Prefix)
+		return connection.UnmarkVersioned(ctx, c.Prefix, c.withMessage())
 	})
 }
 

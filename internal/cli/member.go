@@ -96,6 +96,7 @@ type newVoterFlags struct {
 	Name    string `arg:"" help:"Name of the new voter."`
 	Address string `required:"" placeholder:"HOST:PORT" help:"Its peer address. It also uses the next port."`
 	Region  string `placeholder:"REGION" help:"Its region."`
+	messageFlags
 	deploymentFlags
 }
 
@@ -105,7 +106,7 @@ func (f *newVoterFlags) addVoter(ctx context.Context, streams *console, replaced
 		return err
 	}
 	members, err := deployment.AddVoter(ctx, connection,
-		client.Site{Name: f.Name, Address: f.Address, Region: f.Region}, replacedName)
+		client.Site{Name: f.Name, Address: f.Address, Region: f.Region}, replacedName, f.withMessage())
 	if err != nil {
 		return err
 	}
@@ -153,6 +154,7 @@ func (c *memberReplaceCommand) Run(ctx context.Context, streams *console) error 
 
 type memberRemoveCommand struct {
 	Name string `arg:"" help:"Voter to remove."`
+	messageFlags
 	confirmFlags
 	clientFlags
 }
@@ -163,12 +165,15 @@ func (c *memberRemoveCommand) Run(ctx context.Context, streams *console) error {
 	if err := c.confirmOnTerminal(ctx, streams, "remove voter "+c.Name+" and revoke its certificates"); err != nil {
 		return err
 	}
-	remove := func(connection *client.Client) ([]client.Member, error) { return connection.RemoveMember(ctx, c.Name) }
+	remove := func(connection *client.Client) ([]client.Member, error) {
+		return connection.RemoveMember(ctx, c.Name, c.withMessage())
+	}
 	return runListing(streams, &c.clientFlags, remove, memberHeader, buildMemberRow)
 }
 
 type memberTransferCommand struct {
 	Name string `arg:"" help:"The next leader."`
+	messageFlags
 	clientFlags
 }
 
@@ -176,7 +181,7 @@ func (*memberTransferCommand) Help() string { return "Example:\n\n\tepilog membe
 
 func (c *memberTransferCommand) Run(ctx context.Context, streams *console) error {
 	transfer := func(connection *client.Client) ([]client.Member, error) {
-		return connection.TransferLeadership(ctx, c.Name)
+		return connection.TransferLeadership(ctx, c.Name, c.withMessage())
 	}
 	return runListing(streams, &c.clientFlags, transfer, memberHeader, buildMemberRow)
 }

@@ -36,6 +36,7 @@ type guardSetCommand struct {
 	HostKeys         bool     `help:"Refuse a key that is not the prefix plus a host name as lookups spell it. With --network-keys, either is allowed."`
 	MinPrefixLength  []int    `placeholder:"IPV4,IPV6" help:"Refuse a network with a shorter prefix length, such as 8,16."`
 	Protect          []string `placeholder:"CIDR" help:"Refuse a key that overlaps this address or network. Repeatable."`
+	messageFlags
 	confirmFlags
 }
 
@@ -72,7 +73,7 @@ func (c *guardSetCommand) Run(ctx context.Context, streams *console) error {
 		if err := c.confirmRemovedRules(ctx, streams, connection, guard); err != nil {
 			return 0, err
 		}
-		return connection.SetGuard(ctx, guard)
+		return connection.SetGuard(ctx, guard, c.withMessage())
 	})
 }
 
@@ -156,6 +157,7 @@ func describeGuard(guard *client.Guard) string {
 
 type guardRemoveCommand struct {
 	policyFlags
+	messageFlags
 	confirmFlags
 }
 
@@ -171,7 +173,7 @@ func (c *guardRemoveCommand) Run(ctx context.Context, streams *console) error {
 		if err != nil {
 			return 0, err
 		}
-		return connection.DeleteGuard(ctx, c.Prefix)
+		return connection.DeleteGuard(ctx, c.Prefix, c.withMessage())
 	})
 }
 
@@ -183,7 +185,7 @@ type freezeCommand struct {
 
 type freezeSetCommand struct {
 	policyFlags
-	Reason string `short:"m" placeholder:"TEXT" help:"Shown to each writer that is refused."`
+	Reason string `short:"m" aliases:"message" placeholder:"TEXT" help:"Shown to each writer that is refused, and by 'epilog audit'. --message is the same."`
 }
 
 func (*freezeSetCommand) Help() string {
@@ -214,6 +216,7 @@ func (c *freezeListCommand) Run(ctx context.Context, streams *console) error {
 
 type freezeRemoveCommand struct {
 	policyFlags
+	messageFlags
 	confirmFlags
 }
 
@@ -226,6 +229,6 @@ func (c *freezeRemoveCommand) Run(ctx context.Context, streams *console) error {
 		return err
 	}
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return connection.DeleteFreeze(ctx, c.Prefix)
+		return connection.DeleteFreeze(ctx, c.Prefix, c.withMessage())
 	})
 }

@@ -86,6 +86,7 @@ type siteAddCommand struct {
 	Region        string `placeholder:"REGION" help:"Its region."`
 	FailureDomain string `placeholder:"LABEL" help:"Its failure domain (default: its host)."`
 	From          string `placeholder:"FILE" help:"CSV file of sites, with the header name,address,region,failure_domain."`
+	messageFlags
 	deploymentFlags
 }
 
@@ -119,7 +120,7 @@ func (c *siteAddCommand) Run(ctx context.Context, streams *console) error {
 		return err
 	}
 	progress := terminal.StartSpinner(streams.stderr, "adding sites")
-	result, err := deployment.AddSites(ctx, connection, sites)
+	result, err := deployment.AddSites(ctx, connection, sites, c.withMessage())
 	progress.Stop()
 	if err != nil {
 		return err
@@ -157,6 +158,7 @@ func (c *siteListCommand) Run(ctx context.Context, streams *console) error {
 type siteMaintenanceCommand struct {
 	Name  string `arg:"" help:"Name of the site."`
 	State string `arg:"" enum:"on,off" help:"One of ${enum}."`
+	messageFlags
 	clientFlags
 }
 
@@ -171,12 +173,13 @@ Examples:
 
 func (c *siteMaintenanceCommand) Run(ctx context.Context, streams *console) error {
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return connection.SetMaintenance(ctx, c.Name, c.State == "on")
+		return connection.SetMaintenance(ctx, c.Name, c.State == "on", c.withMessage())
 	})
 }
 
 type siteRetireCommand struct {
 	Name string `arg:"" help:"Site to retire."`
+	messageFlags
 	confirmFlags
 	clientFlags
 }
@@ -194,6 +197,6 @@ func (c *siteRetireCommand) Run(ctx context.Context, streams *console) error {
 		return err
 	}
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return connection.RetireSite(ctx, c.Name)
+		return connection.RetireSite(ctx, c.Name, c.withMessage())
 	})
 }

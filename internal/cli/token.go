@@ -24,6 +24,7 @@ type tokenCreateCommand struct {
 	Admin     bool          `help:"Allow everything, including administration and --override."`
 	WriteRate int           `placeholder:"KEYS" help:"Limit of changed keys per second (default: a share of the cluster's rate)."`
 	ExpiresIn *longDuration `placeholder:"DURATION" help:"Lifetime of the token, such as 90d or 12h (default: unlimited)."`
+	messageFlags
 	confirmFlags
 	clientFlags
 }
@@ -56,7 +57,7 @@ func (c *tokenCreateCommand) Run(ctx context.Context, streams *console) error {
 	created, err := connection.CreateToken(ctx, client.Token{
 		Name: c.Name, Admin: c.Admin, ReadPrefixes: c.Read, WritePrefixes: c.Write, WriteRate: c.WriteRate,
 		ExpiresIn: formatOptionalDuration(c.ExpiresIn),
-	})
+	}, c.withMessage())
 	if err != nil {
 		return err
 	}
@@ -75,6 +76,7 @@ type tokenRotateCommand struct {
 	Name      string        `arg:"" help:"Name of the token."`
 	Grace     *longDuration `placeholder:"DURATION" help:"How long the previous secret stays valid (default: 24h). 0 ends it at once."`
 	ExpiresIn *longDuration `placeholder:"DURATION" help:"Lifetime of the new secret (default: that of the previous one)."`
+	messageFlags
 	clientFlags
 }
 
@@ -93,7 +95,7 @@ func (c *tokenRotateCommand) Run(ctx context.Context, streams *console) error {
 		return err
 	}
 	rotation := client.Rotation{Grace: formatOptionalDuration(c.Grace), ExpiresIn: formatOptionalDuration(c.ExpiresIn)}
-	created, err := connection.RotateToken(ctx, c.Name, rotation)
+	created, err := connection.RotateToken(ctx, c.Name, rotation, c.withMessage())
 	if err != nil {
 		return err
 	}
@@ -148,6 +150,7 @@ func formatExpiry(token *client.Token) string {
 type tokenRevokeCommand struct {
 	Name     string `arg:"" help:"Name of the token."`
 	Previous bool   `help:"Revoke only the secrets that a rotation has replaced."`
+	messageFlags
 	confirmFlags
 	clientFlags
 }
@@ -163,6 +166,6 @@ func (c *tokenRevokeCommand) Run(ctx context.Context, streams *console) error {
 		return err
 	}
 	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return revoke(connection, ctx, c.Name)
+		return revoke(connection, ctx, c.Name, c.withMessage())
 	})
 }

@@ -40,7 +40,7 @@ func updateTable[T any](
 		if err != nil || len(request.Ops) == 0 {
 			return index, err
 		}
-		request.Message = message[:min(len(message), txn.MaxMessageSize)]
+		request.Message = getMessage(ctx, message)
 		result, err := s.Write(ctx, caller, request)
 		if err != nil {
 			return 0, err
@@ -138,6 +138,7 @@ func (r *Read) ListFreezes() ([]system.Freeze, error) {
 
 // SetFreeze creates or replaces a freeze.
 func (s *Service) SetFreeze(ctx context.Context, caller *Caller, freeze system.Freeze) (uint64, error) {
+	ctx = WithMessage(ctx, getMessage(ctx, freeze.Reason))
 	return setPolicy(ctx, s, caller, system.Freezes, "freeze", freeze.Prefix, freeze)
 }
 

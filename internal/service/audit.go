@@ -20,8 +20,23 @@ func (r *Read) ListAudit(filter apitypes.AuditFilter) (apitypes.Audit, error) {
 	if err := r.caller.CheckAdmin(); err != nil {
 		return apitypes.Audit{}, err
 	}
-	entries, completeSince, err := audit.List(r.view, audit.Filter(filter))
-	return apitypes.Audit{Index: r.Index, Entries: entries, CompleteSince: completeSince}, cmp.Or(r.Err(), err)
+	listing, err := audit.List(r.view, audit.Filter(filter))
+	return apitypes.Audit{
+		Index: r.Index, Entries: listing.Entries, StartsAt: listing.StartsAt, CompleteSince: listing.CompleteSince,
+	}, cmp.Or(r.Err(), err)
+}
+
+type messageKey struct{}
+
+// WithMessage returns a context whose administrative changes are committed with message, unless that is empty.
+func WithMessage(ctx context.Context, message string) context.Context {
+	return context.WithValue(ctx, messageKey{}, message)
+}
+
+// getMessage returns the message of WithMessage, or else as much of defaultMessage as a commit can hold.
+func getMessage(ctx context.Context, defaultMessage string) string {
+	message, _ := ctx.Value(messageKey{}).(string)
+	return cmp.Or(message, defaultMessage[:min(len(defaultMessage), txn.MaxMessageSize)])
 }
 
 // recordMemberRequest adds the author of change to the audit. A failure must not prevent the
@@ -33,5 +48,6 @@ func (s *Service) recordMemberRequest(ctx context.Context, caller *Caller, chang
 		Action: string(change.Action), Name: change.Name,
 		Added: system.Site{Name: change.Member.Name, Address: change.Member.Address},
 	})
-	_, _ = s.Write(ctx, caller, &txn.Request{Message: "member " + string(change.Action), Ops: []kv.Op{op}})
+	message := getMessage(ctx, "member "+string(change.Action))
+	_, _ = s.Write(ctx, caller, &txn.Request{Message: message, Ops: []kv.Op{op}})
 }

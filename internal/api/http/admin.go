@@ -8,12 +8,26 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // changeFunc is a method of service.Service that commits an administrative change.
 type changeFunc[T any] func(*service.Service, context.Context, *service.Caller, T) (uint64, error)
+
+// passMessage gives the parameter message to the administrative change that serve commits.
+func passMessage(serve func(*exchange) error) func(*exchange) error {
+	return func(x *exchange) error {
+		message := x.query.Get("message")
+		if len(message) > txn.MaxMessageSize {
+			return errcode.New(errcode.TooLarge, "message has %d bytes, over the limit of %d", len(message),
+				txn.MaxMessageSize)
+		}
+		x.request = x.request.WithContext(service.WithMessage(x.request.Context(), message))
+		return serve(x)
+	}
+}
 
 func serveList[T any](list func(*service.Read) ([]T, error)) func(*exchange) error {
 	return func(x *exchange) error {

@@ -24,7 +24,9 @@ type Enrolment struct {
 
 // AddSites puts sites on the roster of a running cluster and writes their
 // bundles. Repeating it completes an interrupted run and changes nothing else.
-func (d *Deployment) AddSites(ctx context.Context, connection *client.Client, sites []system.Site) (Enrolment, error) {
+func (d *Deployment) AddSites(
+	ctx context.Context, connection *client.Client, sites []system.Site, options ...client.Option,
+) (Enrolment, error) {
 	var result Enrolment
 	voters, roster, err := d.fetchNodes(ctx, connection)
 	if err != nil {
@@ -57,7 +59,7 @@ func (d *Deployment) AddSites(ctx context.Context, connection *client.Client, si
 		return result, errcode.New(errcode.InvalidRequest, "%v", err)
 	}
 	if len(changed) > 0 {
-		if _, err := connection.AddSites(ctx, changed); err != nil {
+		if _, err := connection.AddSites(ctx, changed, options...); err != nil {
 			return result, err
 		}
 	}
@@ -74,7 +76,7 @@ func inheritLabels(site, existing system.Site) system.Site {
 // AddVoter writes the bundle of voter and adds it to a running cluster, in place
 // of the voter called replacedName unless that is empty.
 func (d *Deployment) AddVoter(
-	ctx context.Context, connection *client.Client, voter system.Site, replacedName string,
+	ctx context.Context, connection *client.Client, voter system.Site, replacedName string, options ...client.Option,
 ) ([]client.Member, error) {
 	voters, roster, err := d.fetchNodes(ctx, connection)
 	if err != nil {
@@ -103,16 +105,16 @@ func (d *Deployment) AddVoter(
 	}
 	member := client.Member{Name: voter.Name, Address: voter.Address, Region: voter.Region}
 	if replacedName == "" {
-		return connection.AddMember(ctx, member)
+		return connection.AddMember(ctx, member, options...)
 	}
-	members, err := connection.ReplaceMember(ctx, replacedName, member)
+	members, err := connection.ReplaceMember(ctx, replacedName, member, options...)
 	if err != nil || voter.Name != replacedName {
 		return members, err
 	}
 	// The leader revokes a name that leaves, but cannot tell two certificates of one name apart.
 	issuedAt, err := d.ReadIssueTime(voter.Name)
 	if err == nil {
-		_, err = connection.RevokeCertificates(ctx, voter.Name, issuedAt)
+		_, err = connection.RevokeCertificates(ctx, voter.Name, issuedAt, options...)
 	}
 	if err != nil {
 		return nil, fmt.Errorf(

@@ -33,9 +33,9 @@ func (l *testLog) commitOps(ops ...kv.Op) { l.commitRequest("admin", txn.Request
 // listChanges returns one line for each change, oldest first.
 func (l *testLog) listChanges(t *testing.T, filter Filter) (lines []string) {
 	t.Helper()
-	listed, _, err := List(l.state, filter)
+	listing, err := List(l.state, filter)
 	testutil.RequireNoError(t, err)
-	for _, entry := range slices.Backward(listed) {
+	for _, entry := range slices.Backward(listing.Entries) {
 		for _, change := range entry.Changes {
 			lines = append(lines, fmt.Sprintf("%d %s|%s|%s", entry.Index, change.Action, change.Subject, change.Detail))
 		}
@@ -62,8 +62,8 @@ func TestEntriesDescribeCommits(t *testing.T) {
 		`2 token create|bot|write_prefixes=["routes/"]`,
 		`2 guard set|block/|max_add_percent=5`,
 		`3 guard set|block/|max_add_percent=5->90 network_keys=unset->true`,
-		`4 guard remove|block/|max_add_percent=90 network_keys=true`,
 		`4 token revoke|bot|write_prefixes=["routes/"]`,
+		`4 guard remove|block/|max_add_percent=90 network_keys=true`,
 		`5 site add|fra|address="a:1"`,
 		`6 site retire|fra|retired=unset->true`,
 		`7 put|block/a|`,
@@ -97,7 +97,8 @@ func TestEachClassKeepsItsOwnSize(t *testing.T) {
 	for item := range log.state.Scan(kv.System, kv.PrefixRange(entries.Key(string(classRuleSet)))) {
 		size += len(item.Key) + len(item.Value)
 	}
-	listed, completeSince, err := List(log.state, Filter{})
+	listing, err := List(log.state, Filter{})
+	listed, completeSince := listing.Entries, listing.CompleteSince
 	testutil.RequireNoError(t, err)
 	if size > MaxClassSize || len(listed) != 32 || listed[0].Index != commitCount+1 || listed[31].Index != 1 ||
 		!completeSince.Equal(listed[30].Time) {

@@ -55,9 +55,12 @@ func trimToUTF8(prefix string) string {
 }
 
 // DescribeCommit returns the entry for applying ops, which request has resolved to, to state.
-// It is nil if the commit is an ordinary write.
-func DescribeCommit(state kv.Reader, request *txn.Request, author string, ops []kv.Op) *Draft {
-	if !request.Override && !slices.ContainsFunc(ops, func(op kv.Op) bool { return op.Space == kv.System }) {
+// It is nil if the commit is an ordinary write. deletions is the result of DescribeDeletions.
+func DescribeCommit(
+	state kv.Reader, request *txn.Request, author string, ops []kv.Op, deletions ...system.AuditChange,
+) *Draft {
+	isSystemOp := func(op kv.Op) bool { return op.Space == kv.System }
+	if !request.Override && len(deletions) == 0 && !slices.ContainsFunc(ops, isSystemOp) {
 		return nil
 	}
 	draft := &Draft{
@@ -70,8 +73,17 @@ func DescribeCommit(state kv.Reader, request *txn.Request, author string, ops []
 	summary := summarizeOps(ops)
 	if request.Publication != nil {
 		draft.addChange(describePublication(request.Publication, summary))
-	} else if request.Override {
-		draft.addOverride(ops, summary)
+	} else {
+		for _, deletion := range deletions {
+			draft.addChange(deletion)
+		}
+		if request.Override {
+			draft.addOverride(ops, summary)
+		}
+	}
+	for _, change := range describeTokens(state, ops) {
+		draft.addChange(change)
+		draft.class = classAdministration
 	}
 	for i := range ops {
 		op := &ops[i]
@@ -219,9 +231,7 @@ func DescribeRestore(state kv.Reader, restore system.Restore) (*Draft, error) {
 	})
 	tokens, err := system.Tokens.List(state)
 	for _, token := range tokens {
-		change := describeToken(nil, &token)
-		change.Action = "token restore"
-		draft.addChange(change)
+		draft.addChange(describeToken("token restore", &token, formatFields(nil, &token)))
 	}
 	return draft, err
 }

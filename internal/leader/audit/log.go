@@ -86,27 +86,38 @@ func (f *Filter) matchesEntry(entry *system.AuditEntry) bool {
 	})
 }
 
-// List returns the entries that filter selects, newest first. If any entries were
-// dropped, none of them is newer than completeSince.
-func List(state kv.Reader, filter Filter) (selected []system.AuditEntry, completeSince time.Time, err error) {
+// Listing is the result of List.
+type Listing struct {
+	// Entries is newest first.
+	Entries []system.AuditEntry
+	// StartsAt is the time of the oldest kept entry, selected or not. If any entries were dropped,
+	// none of them is newer than CompleteSince.
+	StartsAt, CompleteSince time.Time
+}
+
+// List returns the entries that filter selects.
+func List(state kv.Reader, filter Filter) (listing Listing, err error) {
 	for _, listed := range []class{classAdministration, classOverride, classRuleSet} {
 		kept, _, err := extents.Get(state, string(listed))
 		if err != nil {
-			return nil, time.Time{}, err
+			return Listing{}, err
 		}
 		for number := kept.End; number > kept.First; number-- {
 			entry, _, err := entries.Get(state, listed.formatName(number-1))
 			if err != nil {
-				return nil, time.Time{}, err
+				return Listing{}, err
 			}
 			if filter.matchesEntry(&entry) {
-				selected = append(selected, entry)
+				listing.Entries = append(listing.Entries, entry)
 			}
-			if kept.First > 0 && number-1 == kept.First && entry.Time.After(completeSince) {
-				completeSince = entry.Time
+			if listing.StartsAt.IsZero() || entry.Time.Before(listing.StartsAt) {
+				listing.StartsAt = entry.Time
+			}
+			if kept.First > 0 && number-1 == kept.First && entry.Time.After(listing.CompleteSince) {
+				listing.CompleteSince = entry.Time
 			}
 		}
 	}
-	slices.SortStableFunc(selected, func(a, b system.AuditEntry) int { return cmp.Compare(b.Index, a.Index) })
-	return selected, completeSince, nil
+	slices.SortStableFunc(listing.Entries, func(a, b system.AuditEntry) int { return cmp.Compare(b.Index, a.Index) })
+	return listing, nil
 }

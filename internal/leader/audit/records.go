@@ -17,10 +17,9 @@ import (
 const maxFieldLength = 2000
 
 // describeRecordOp describes an operation on kv.System, if an administrator manages its record.
+// Tokens have describeTokens.
 func describeRecordOp(state kv.Reader, op *kv.Op) (change system.AuditChange, isAudited bool) {
 	switch {
-	case system.Tokens.Contains(op.Key):
-		change = describeRecord(state, op, system.Tokens, describeToken)
 	case system.Sites.Contains(op.Key):
 		change = describeRecord(state, op, system.Sites, describeSite)
 	case system.Revocations.Contains(op.Key):
@@ -37,13 +36,9 @@ func describeRecordOp(state kv.Reader, op *kv.Op) (change system.AuditChange, is
 	return change, change.Action != ""
 }
 
-// describeRecord passes nil for a record that is absent before or after op. It describes
-// nothing if both are.
-func describeRecord[T any](
-	state kv.Reader, op *kv.Op, table system.Table[T], describe func(before, after *T) system.AuditChange,
-) system.AuditChange {
-	var before, after *T
-	// A record that cannot be decoded is described by the fields that could.
+// decodeRecords returns the record of op before and after it, or nil for one that is absent. A record
+// that cannot be decoded has the fields that could.
+func decodeRecords[T any](state kv.Reader, op *kv.Op, table system.Table[T]) (before, after *T) {
 	if item, found := state.GetItem(kv.System, op.Key); found {
 		record, _ := table.Decode(item)
 		before = &record
@@ -52,6 +47,14 @@ func describeRecord[T any](
 		record, _ := table.Decode(kv.Item{Key: op.Key, Value: op.Value})
 		after = &record
 	}
+	return before, after
+}
+
+// describeRecord describes nothing if the record is absent both before and after op.
+func describeRecord[T any](
+	state kv.Reader, op *kv.Op, table system.Table[T], describe func(before, after *T) system.AuditChange,
+) system.AuditChange {
+	before, after := decodeRecords(state, op, table)
 	if before == nil && after == nil {
 		return system.AuditChange{}
 	}
@@ -70,30 +73,12 @@ func describePolicy[T any](
 	})
 }
 
-func describeToken(before, after *system.Token) system.AuditChange {
-	token := cmp.Or(after, before)
-	change := system.AuditChange{
-		Action: "token create", Subject: token.Name, Detail: formatFields(before, after),
-		Prefixes: slices.Concat(token.ReadPrefixes, token.WritePrefixes),
-	}
-	if token.Admin {
-		change.Prefixes = []string{""}
-	}
-	switch {
-	case after == nil:
-		change.Action = "token revoke"
-	case before != nil:
-		change.Action = "token rotate"
-	}
-	return change
-}
-
 func describeSite(before, after *system.Site) system.AuditChange {
 	change := system.AuditChange{
 		Action: "site update", Subject: cmp.Or(after, before).Name, Detail: formatFields(before, after),
 	}
 	switch {
-	case before == nil:
+	case before == nil || after != nil && before.Retired && !after.Retired:
 		change.Action = "site add"
 	case after == nil || after.Retired && !before.Retired:
 		change.Action = "site retire"

@@ -116,7 +116,8 @@ func (e *Evaluation) decide(state kv.Reader) {
 		e.ops, e.writes = slices.Concat(e.ops, versionOps), append(e.writes, writeset.New(versionOps))
 	}
 	e.size = measureOps(e.ops)
-	e.auditDraft = audit.DescribeCommit(state, request, e.writer.Name, chosen.ops)
+	e.auditDraft = audit.DescribeCommit(state, request, e.writer.Name, chosen.ops,
+		audit.DescribeDeletions(state, rules, chosen.ops, chosen.writes)...)
 	for i := range chosen.ops {
 		e.expiries.addKey(chosen.ops[i].Key, chosen.ops[i].ExpiresAt, e.blockTime)
 	}

@@ -50,9 +50,9 @@ func TestAuditEntryOfLargeRecordFitsIntoABlock(t *testing.T) {
 	}
 	h.writeOps(system.Tokens.Put(token.Name, token))
 	h.writeOps(system.Tokens.Delete(token.Name))
-	entries, _, err := audit.List(h.state, audit.Filter{Prefix: token.ReadPrefixes[63_999]})
-	if err != nil || len(entries) != 2 {
-		t.Errorf("%d audit entries concern the last prefix (error %v), expected 2", len(entries), err)
+	listing, err := audit.List(h.state, audit.Filter{Prefix: token.ReadPrefixes[63_999]})
+	if err != nil || len(listing.Entries) != 2 {
+		t.Errorf("%d audit entries concern the last prefix (error %v), expected 2", len(listing.Entries), err)
 	}
 	h.writeOps(system.Sites.Put("site", system.Site{Name: strings.Repeat("n", block.MaxBodySize)}))
 }

@@ -25,6 +25,8 @@ type Audit struct {
 	Index uint64 `json:"index"`
 	// Entries is newest first.
 	Entries []AuditEntry `json:"entries"`
+	// StartsAt is the time of the oldest kept entry, whatever the filter. Nothing earlier is known.
+	StartsAt time.Time `json:"starts_at,omitzero"`
 	// CompleteSince is set once the audit has dropped entries. None of those is newer.
 	CompleteSince time.Time `json:"complete_since,omitzero"`
 }
