@@ -69,6 +69,14 @@ func printGetResult(output io.Writer, result *client.GetResult) error {
 	return err
 }
 
+// buildScanOptions lets --index also name a kept version.
+func (f *readFlags) buildScanOptions() []client.Option {
+	if f.Index == 0 {
+		return f.buildOptions()
+	}
+	return append(f.buildOptions(), client.WithVersions())
+}
+
 type listCommand struct {
 	optionalPrefix
 	KeysOnly bool `help:"Omit the values from text output."`
@@ -92,7 +100,7 @@ func (c *listCommand) Run(ctx context.Context, streams *console) error {
 	if err != nil {
 		return err
 	}
-	options := c.buildOptions()
+	options := c.buildScanOptions()
 	if c.Limit != 0 {
 		options = append(options, client.WithLimit(int(min(c.Limit, maxPageSize))))
 	}

@@ -117,7 +117,7 @@ func (c *exportCommand) exportKeys(ctx context.Context, streams *console, output
 		defer progress.Stop()
 		output = io.MultiWriter(output, progress)
 	}
-	return ruleset.Export(ctx, connection, c.getPrefix(), output, c.buildOptions()...)
+	return ruleset.Export(ctx, connection, c.getPrefix(), output, c.buildScanOptions()...)
 }
 
 // writeOutputFile durably replaces the --output at path, if write succeeds.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/terminal"
 )
 
@@ -60,6 +61,10 @@ func (w *fleetWait) reportOutcome(
 	case err != nil:
 		return nil, err
 	case flags.JSON:
+	case result.Complete && len(w.selector.Sites)+len(w.selector.Regions) > 0:
+		err = streams.printLine("index %d goes to every site, and is applied at %d of %s%s", w.index,
+			result.ReachedCount, plural.FormatCount(result.SiteCount, "checked node"),
+			describeExceptions(result.BehindNames, result.Maintenance))
 	case result.Complete:
 		err = streams.printLine("index %d is applied at %s%s", w.index,
 			describeCoverage(result.ReachedCount, result.SiteCount),

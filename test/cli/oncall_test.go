@@ -25,6 +25,8 @@ func TestChecksPassWithoutASiteInMaintenance(t *testing.T) {
 	cluster.RequireExit(3, "", "get", "r/a")
 	cluster.RequireExit(0, "at 2 of 3 nodes; not confirmed by replica-2",
 		append(apply, "--wait", "--min-percent=60")...)
+	cluster.RequireExit(0, "goes to every site, and is applied at 1 of 1 checked node",
+		append(apply, "--wait", "--site", "replica-1")...)
 	cluster.RequireExit(9, "no response for at least", "status", "--stale")
 	cluster.RequireSuccess("status", "--stale", "--min-percent", "60")
 	cluster.RequireExit(9, "not confirmed by replica-2", "cert", "check", deployment)

@@ -82,9 +82,12 @@ func TestExpiryCannotRemovePermanentKeysPastAGuard(t *testing.T) {
 	list := writeBlocklist(cluster, "list.txt", 0, 10)
 	cluster.RequireSuccess("apply", "--prefix", "b/", list)
 	cluster.RequireExit(6, "is permanent in the rule set", "put", "b/10.0.0.1", "1", "--ttl", "1h")
+	cluster.RequireSuccess("diff", "--prefix", "b/", list, "--ttl", "1h")
 	cluster.RequireSuccess("put", "b/10.0.0.1", "1", "--ttl", "1h", "--override")
 	cluster.RequireSuccess("guard", "set", "--prefix", "b/", "--max-delete-percent", "20")
-	cluster.RequireExit(6, "sets an expiry on 9 keys", "apply", "--prefix", "b/", list, "--ttl", "1h")
+	for _, command := range []string{"diff", "apply"} {
+		cluster.RequireExit(6, "sets an expiry on 9 keys", command, "--prefix", "b/", list, "--ttl", "1h")
+	}
 }
 
 func TestApplyAsksAboutAddedPermanentKeys(t *testing.T) {

@@ -62,6 +62,8 @@ func TestAppliedVersionsOutliveEditsAndTheLog(t *testing.T) {
 			t.Errorf("history = %+v, expected the deletion of the key", result)
 		}
 	})
+	cluster.RequireExit(0, `{"key":"routes/wiki.test","value":"a"}`, "export", "routes/", "--index", goodIndex)
+	cluster.RequireExit(0, "routes/shop.test\ta\n", "list", "routes/", "--index", goodIndex)
 	cluster.RequireSuccess("rollback", "--prefix", "routes/", "--to", goodIndex)
 	requireKeys(t, cluster, "routes/", "shop.test=a wiki.test=a")
 }
@@ -129,6 +131,8 @@ func TestGuardDoesNotRefuseTheRollbackOfWhatItAllowed(t *testing.T) {
 	goodIndex := applyText(cluster, "r/", "a: long\n")
 	cluster.RequireSuccess("guard", "set", "--prefix", "r/", "--max-delete-percent", "20")
 	badIndex := applyText(cluster, "r/", "a: 1\nb: 1\nc: 1\n", "--token", token)
+	cluster.RequireExit(5, `freeze of prefix "r/"; that needs an administrator's token`,
+		"rollback", "--prefix", "r/", "--to", goodIndex, "--token", token, "--freeze")
 	cluster.RequireSuccess("rollback", "--prefix", "r/", "--to", goodIndex, "--token", token)
 	requireKeys(t, cluster, "r/", "a=long")
 

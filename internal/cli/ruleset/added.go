@@ -15,7 +15,7 @@ import (
 // isRemoval reports whether entry, which is nil for a key that is not desired,
 // deletes the permanent key of stored or makes it expire.
 func isRemoval(stored *client.Item, entry *Entry) bool {
-	return stored.ExpiresAt.IsZero() && (entry == nil || entry.TTL != 0 || entry.ExpiresAt != 0)
+	return stored != nil && stored.ExpiresAt.IsZero() && (entry == nil || entry.TTL != 0 || entry.ExpiresAt != 0)
 }
 
 // isOwnedAfter reports whether stored belongs to the rule set and was put after index.
@@ -30,7 +30,7 @@ func (p *Plan) findRemovedAdditions(ctx context.Context, connection *client.Clie
 	}
 	appliedIndex, isAdded := p.ruleSet.Versions[0].Index, map[string]bool{}
 	for _, change := range p.Changes {
-		if change.Stored != nil && isRemoval(change.Stored, change.Desired) && p.isOwnedAfter(change.Stored, appliedIndex) {
+		if isRemoval(change.Stored, change.Desired) && p.isOwnedAfter(change.Stored, appliedIndex) {
 			isAdded[change.Stored.Key] = true
 		}
 	}
@@ -62,7 +62,7 @@ func (p *Plan) checkLateAdditions(ctx context.Context, connection *client.Client
 	}
 	isPlanned := map[string]bool{}
 	for _, change := range p.Changes {
-		if change.Stored != nil && isRemoval(change.Stored, change.Desired) {
+		if isRemoval(change.Stored, change.Desired) {
 			isPlanned[change.Stored.Key] = true
 		}
 	}
@@ -79,8 +79,9 @@ func (p *Plan) checkLateAdditions(ctx context.Context, connection *client.Client
 			entry = p.desired[index]
 		}
 		if isRemoval(&item, entry) {
-			return errcode.New(errcode.ConditionFailed, "prefix %q has changed since index %d, so nothing was applied: "+
-				"the input would remove the new permanent key %.200q", p.Prefix, p.BaseIndex, item.Key)
+			return errcode.New(errcode.ConditionFailed, "prefix %q has changed since index %d, so nothing was "+
+				"applied: the input would remove the new permanent key %.200q",
+				p.Prefix, p.BaseIndex, item.Key)
 		}
 	}
 	return nil

@@ -38,8 +38,8 @@ func checkPermanentKeys(state kv.Reader, writes *writeset.Set, keys kv.Range) er
 			return bytes.HasPrefix(op.Key, prefix)
 		})
 		if !isPublished && expiresPermanentKey(state, op) {
-			return errcode.New(errcode.GuardFailed, "key %q is permanent in the rule set %q, and a ttl would remove it; "+
-				"change it with `epilog apply`, or delete it first", op.Key, keys.Start)
+			return errcode.New(errcode.GuardFailed, "key %q is permanent in the rule set %q, and a ttl would "+
+				"remove it; change it with `epilog apply`, or delete it first", op.Key, keys.Start)
 		}
 	}
 	return nil

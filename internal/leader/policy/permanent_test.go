@@ -71,7 +71,8 @@ func buildRandomOps(random *rand.Rand) []kv.Op {
 	var text strings.Builder
 	for i := range random.IntN(8) {
 		key, value := []string{"a", "ab", "b"}[random.IntN(3)], strconv.Itoa(i%3)
-		text.WriteString([]string{key + "=" + value, key + "~" + value, "-" + key, "-" + key + "*"}[random.IntN(4)] + " ")
+		choices := []string{key + "=" + value, key + "~" + value, "-" + key, "-" + key + "*"}
+		text.WriteString(choices[random.IntN(len(choices))] + " ")
 	}
 	return parseOps(text.String())
 }
@@ -86,7 +87,8 @@ func TestKeepPermanentJudgesEachPutAfterThePrecedingOps(t *testing.T) {
 				expected = expected.ApplyOps(3, []kv.Op{op})
 			}
 		}
-		if actual := state.ApplyOps(3, DropExpiringOverwrites(state, ops)); formatState(actual) != formatState(expected) {
+		actual := state.ApplyOps(3, DropExpiringOverwrites(state, ops))
+		if formatState(actual) != formatState(expected) {
 			t.Fatalf("seed %d: keys = %q, expected %q", seed, formatState(actual), formatState(expected))
 		}
 	}

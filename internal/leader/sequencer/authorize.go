@@ -32,11 +32,26 @@ func (w *writer) authorize(request *txn.Request) error {
 	for _, ops := range [...][]kv.Op{request.Ops, request.ElseOps} {
 		for i := range ops {
 			if !w.allowsOp(&ops[i]) {
-				return errcode.New(errcode.Forbidden, "token %q may not write %q", w.Name, ops[i].Key)
+				return w.buildRefusal(&ops[i])
 			}
 		}
 	}
 	return nil
+}
+
+// buildRefusal names the right that w lacks for op.
+func (w *writer) buildRefusal(op *kv.Op) error {
+	switch {
+	case op.Space == kv.User:
+		return errcode.New(errcode.Forbidden, "token %q may not write %q", w.Name, op.Key)
+	case versions.Marks.Contains(op.Key) && op.Kind == kv.Put:
+		return errcode.New(errcode.Forbidden, "token %q may not write every key under prefix %q",
+			w.Name, op.Key[len(versions.Marks):])
+	case system.Freezes.Contains(op.Key):
+		return errcode.New(errcode.Forbidden, "token %q may not change the freeze of prefix %q; "+
+			"that needs an administrator's token", w.Name, op.Key[len(system.Freezes):])
+	}
+	return errcode.New(errcode.Forbidden, "token %q is not an administrator's token", w.Name)
 }
 
 func (w *writer) allowsOp(op *kv.Op) bool {

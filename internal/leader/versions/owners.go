@@ -57,7 +57,9 @@ func decodeDeadlines(encoded []byte) (deadlines []int64, err error) {
 
 // LoadRetiredOwners returns what the Scope of prefix lacks to classify the keys of earlier
 // states; see Scope.Extend. kept is the result of List.
-func LoadRetiredOwners(state kv.Reader, prefix []byte, kept []Version) (indexes []uint64, deadlines []int64, err error) {
+func LoadRetiredOwners(
+	state kv.Reader, prefix []byte, kept []Version,
+) (indexes []uint64, deadlines []int64, err error) {
 	firstRecordIndex := uint64(math.MaxUint64)
 	for item := range state.Scan(kv.System, getRetirementRange(prefix)) {
 		record, err := retiredOwners.Decode(item)
