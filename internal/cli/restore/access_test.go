@@ -48,7 +48,8 @@ func TestReadingAStoreChangesNoFile(t *testing.T) {
 			expected := readFiles(t, dataDirectory)
 
 			state, err := ReadDirectoryAccess(dataDirectory)
-			if isRead := err == nil && state.Index == plan.FirstIndex && len(state.tokens) > 0; isRead != test.isReadable {
+			isRead := err == nil && state.Index == plan.FirstIndex && len(state.tokens) > 0
+			if isRead != test.isReadable {
 				t.Errorf("state = %+v, error = %v, expected isReadable = %t", state, err, test.isReadable)
 			}
 			testutil.RequireNoError(t, plan.checkExistingStore(storeDirectory, true))

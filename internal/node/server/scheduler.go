@@ -43,7 +43,7 @@ func (c *Config) selectSchedulerSettings(coreCount int) schedulerSettings {
 }
 
 // ConfigureScheduler adapts the Go scheduler to the node and its host. It affects the whole
-// process, so call it once, before Run. An operator's GOMAXPROCS is kept.
+// process, and may execute it again, so call it once, before Run. An operator's GOMAXPROCS is kept.
 func (c *Config) ConfigureScheduler(logger *slog.Logger) {
 	coreCount := runtime.GOMAXPROCS(0)
 	settings := c.selectSchedulerSettings(coreCount)

@@ -1,30 +1,48 @@
 package server
 
 import (
-	"errors"
+	"os"
+	"os/exec"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-func TestTimerSlackReachesOtherGoroutines(t *testing.T) {
-	const slack = 70 * time.Microsecond
-	if err := setTimerSlack(slack); errors.Is(err, syscall.ENOTSUP) {
-		t.Skip("the test binary uses cgo")
-	} else if err != nil {
+// The check runs in a new process, because a build with cgo executes that process again.
+func TestTimerSlackReachesOtherThreads(t *testing.T) {
+	const childVariable, slack, threadCount = "EPILOG_TEST_TIMER_SLACK", 70 * time.Microsecond, 16
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=1m")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		runtime.LockOSThread() // The signal follows the exit of this thread.
+		defer runtime.UnlockOSThread()
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("child process: %v: %s", err, output)
+		}
+		return
+	}
+	// These threads exist before the call.
+	started, isSet, results := make(chan struct{}), make(chan struct{}), make(chan time.Duration)
+	for range threadCount {
+		go func() {
+			runtime.LockOSThread()
+			started <- struct{}{}
+			<-isSet
+			results <- getTimerSlack()
+		}()
+		<-started
+	}
+	if err := setTimerSlack(slack); err != nil {
 		t.Fatal(err)
 	}
-	results := make(chan int)
-	for range 8 {
-		go func() {
-			actual, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
-			results <- actual
-		}()
+	if parentDeathSignal != syscall.SIGKILL {
+		t.Errorf("parent death signal = %d, expected %d", parentDeathSignal, syscall.SIGKILL)
 	}
-	for range 8 {
-		if actual := time.Duration(<-results); actual != slack {
+	close(isSet)
+	for range threadCount {
+		if actual := <-results; actual != slack {
 			t.Errorf("timer slack = %v, expected %v", actual, slack)
 		}
 	}
