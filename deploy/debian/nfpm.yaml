@@ -14,11 +14,10 @@ contents:
   - {src: deploy/epilog@.service, dst: /usr/lib/systemd/system/epilog@.service}
   - {src: deploy/sysctl.conf, dst: /usr/lib/sysctl.d/10-epilog.conf}
   - {src: deploy/alerts.yml, dst: /usr/share/epilog/alerts.yml}
+  - {src: examples/haproxy/reload.sh, dst: /usr/share/epilog/reload.sh}
   - {src: "${STAGING}/completion.bash", dst: /usr/share/bash-completion/completions/epilog, expand: true}
   - {src: "${STAGING}/completion.fish", dst: /usr/share/fish/vendor_completions.d/epilog.fish, expand: true}
-  - {src: docs/*.md, dst: /usr/share/doc/epilog/docs/}
-  - {src: docs/images/, dst: /usr/share/doc/epilog/docs/images}
-  - {src: CHANGELOG.md, dst: /usr/share/doc/epilog/CHANGELOG.md}
+  - {src: "${STAGING}/manual", dst: /usr/share/doc/epilog, type: tree, expand: true}
   - {src: LICENSE, dst: /usr/share/doc/epilog/copyright}
 scripts:
   postinstall: deploy/debian/postinst

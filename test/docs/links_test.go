@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"os/exec"
 	"path"
 	"regexp"
 	"slices"
@@ -132,6 +133,16 @@ func findBadLinks(t *testing.T, repository fs.FS) (problems []string) {
 
 func TestLinksResolve(t *testing.T) {
 	for _, problem := range findBadLinks(t, os.DirFS("../..")) {
+		t.Error(problem)
+	}
+}
+
+func TestPackagedLinksResolve(t *testing.T) {
+	directory := t.TempDir()
+	if output, err := exec.Command("../../deploy/stage-manual", directory).CombinedOutput(); err != nil {
+		t.Fatalf("stage the manual: %v: %s", err, output)
+	}
+	for _, problem := range findBadLinks(t, os.DirFS(directory)) {
 		t.Error(problem)
 	}
 }
