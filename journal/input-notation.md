@@ -1,5 +1,7 @@
 # Storing entries so that they match
 
+The guessing from prefix words that this entry chose was later removed; see [key-types.md](key-types.md).
+
 ## Problem
 
 Lookups compare bytes. A range, a netmask, `block/2001:DB8::/32` in a record or a `put`, and `Ads.Example` in a hosts

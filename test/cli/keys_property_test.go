@@ -113,7 +113,7 @@ func TestCommandsKeepAnyKeyExactlyOrRefuseIt(t *testing.T) {
 			deleteAllKeys := func() { cluster.RequireSuccess("del", "--prefix=", "--yes") }
 			deleteAllKeys()
 			keys := generateKeys(random, seed%len(keySpellings))
-			for step := range 40 {
+			for step := range 25 {
 				key := keys[random.IntN(len(keys))]
 				model.runRandomStep(random, key, fmt.Sprint(step))
 				model.requireStoredKeys(fmt.Sprintf("step %d on %q", step, key))

@@ -28,11 +28,11 @@ func CompileKeyRules(guard *system.Guard) (*KeyRules, error) {
 		return nil, fmt.Errorf("min_prefix_length is %d,%d, expected 0 to 32 for IPv4 and 0 to 128 for IPv6", v4, v6)
 	}
 	for _, name := range guard.Protect {
-		if !match.IsNetworkName(name) {
+		network, isValid := match.ParseNetworkName(name)
+		if !isValid {
 			return nil, fmt.Errorf("protect has %.100q, expected an address or network in canonical form, "+
 				"such as 192.0.2.0/24 or 2001:db8::/32", name)
 		}
-		network, _ := match.ParseNetwork(name)
 		rules.protected = append(rules.protected, network)
 	}
 	return rules, nil

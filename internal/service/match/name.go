@@ -46,10 +46,16 @@ func ParseNetwork(text string) (network netip.Prefix, isValid bool) {
 
 // IsNetworkName reports whether CIDR can find name after its prefix.
 func IsNetworkName(name string) bool {
+	_, isValid := ParseNetworkName(name)
+	return isValid
+}
+
+// ParseNetworkName is ParseNetwork for only the spelling that CIDR can find.
+func ParseNetworkName(name string) (network netip.Prefix, isValid bool) {
 	var buffer [64]byte
-	network, isValid := ParseNetwork(name)
+	network, isValid = ParseNetwork(name)
 	spelling := Network{Network: network, IsBareAddress: !strings.Contains(name, "/")}
-	return isValid && string(spelling.AppendName(buffer[:0])) == name
+	return network, isValid && string(spelling.AppendName(buffer[:0])) == name
 }
 
 // FindNetworkName returns the end of key that ParseNetwork accepts, or "". It is
