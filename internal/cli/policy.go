@@ -45,7 +45,8 @@ func (*guardSetCommand) Help() string {
 
 Examples:
 
-	epilog guard set --prefix block/ --max-delete-percent 20 --network-keys --min-prefix-length 8,16 --protect 10.0.0.0/8
+	epilog guard set --prefix block/ --max-delete-percent 20 --network-keys \
+		--min-prefix-length 8,16 --protect 10.0.0.0/8
 	epilog guard set --prefix routes/ --schema route.schema.json --no-empty-values`
 }
 
@@ -91,7 +92,7 @@ func (c *guardSetCommand) confirmRemovedRules(
 		current.NetworkKeys && !next.NetworkKeys ||
 		current.HostKeys && !next.HostKeys ||
 		current.MinPrefixLength != [2]int{} && next.MinPrefixLength == [2]int{} ||
-		slices.ContainsFunc(current.Protect, func(network string) bool { return !slices.Contains(next.Protect, network) })
+		slices.ContainsFunc(current.Protect, func(name string) bool { return !slices.Contains(next.Protect, name) })
 	if !removesRule {
 		return err
 	}

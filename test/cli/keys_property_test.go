@@ -17,8 +17,8 @@ var (
 	keyPrefixes = []string{"", "block/", "cms/blocks/", "deny:", "ip-allowlist/v4/", "/", "a//", "a/../", "-", "./"}
 	// keySpellings has in each row the spellings that a conversion would merge.
 	keySpellings = [][]string{
-		{"ads.example", "Ads.Example", "ads.example.", ".ads.example", "*.ads.example", "||ads.example^", "ads[.]example",
-			"https://ads.example/a?b#c", "ads.example:80"},
+		{"ads.example", "Ads.Example", "ads.example.", ".ads.example", "*.ads.example", "||ads.example^",
+			"ads[.]example", "https://ads.example/a?b#c", "ads.example:80"},
 		{"footer.md", "Footer.md", "footer.md ", "footer.md\n", "footer.md\u200b", "footer%2Emd", "\ufefffooter.md"},
 		{"b\u00fccher.de", "bu\u0308cher.de", "xn--bcher-kva.de", "b\xfccher.de", "b\ufffdcher.de"},
 		{"10.1.2.0/24", "10.1.2.3/24", "10.1.2.*", "10.1.2.x", "10.1.2.0-10.1.2.255", "10.1.2.0/255.255.255.0"},
@@ -73,7 +73,8 @@ func (m *keyModel) runRandomStep(random *rand.Rand, key, value string) {
 		exitCode, _, stderr := m.runCommand("", "put", "--", key, value)
 		m.recordPut(key, value, exitCode, stderr)
 	case 1:
-		exitCode, _, stderr := m.runCommand(string(apitypes.Marshal(client.Item{Key: key, Value: []byte(value)})), "import")
+		record := apitypes.Marshal(client.Item{Key: key, Value: []byte(value)})
+		exitCode, _, stderr := m.runCommand(string(record), "import")
 		m.recordPut(key, value, exitCode, stderr)
 	case 2, 3:
 		exitCode, _, stderr := m.runCommand("", "put", "--exact-keys", "--if-mod-index=0", "--", key, value)

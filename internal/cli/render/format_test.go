@@ -3,11 +3,8 @@ package render
 import (
 	"bufio"
 	"cmp"
-	"net/netip"
 	"strings"
 	"testing"
-
-	"github.com/hulvane/epilog/internal/service/match"
 )
 
 // checkFormat compares the lines after the header with expected, which is empty
@@ -94,21 +91,4 @@ func TestNetworkFormatsOmitKeysThatNeverMatch(t *testing.T) {
 func TestHAProxyNetworksExcludeMappedIPv4Addresses(t *testing.T) {
 	checkFormat(t, FormatHAProxyMap, "::fffc:0:0/95 inner\n::fff8:0:0/94 outer\n::fffe:0:0/96 outer",
 		Item{"::fff8:0:0/93", "outer"}, Item{"::fffc:0:0/95", "inner"})
-}
-
-func FuzzNetworkKeyAgreesWithLookup(f *testing.F) {
-	seeds := "10.0.0.0/8 10.0.0.1/8 10.0.0.0/08 10.0.0.0/+8 010.0.0.1 ::/0 ::1 0::1 fe80::1%eth0 " +
-		"::ffff:1.2.3.4 ::ffff:0:0/96 A::"
-	for key := range strings.FieldsSeq(seeds) {
-		f.Add(key)
-	}
-	f.Fuzz(func(t *testing.T, key string) {
-		addressText, _, _ := strings.Cut(key, "/")
-		address, _ := netip.ParseAddr(addressText)
-		expected, isExpected := match.CIDR(match.KeySet{key: true}, "", address)
-		if actual, isValid := parseNetworkKey(key); isValid != isExpected || isValid && actual != expected.Network {
-			t.Errorf("key %q: network = %v, valid = %t, expected %v, %t",
-				key, actual, isValid, expected.Network, isExpected)
-		}
-	})
 }

@@ -5,6 +5,8 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+
+	"github.com/hulvane/epilog/internal/service/match"
 )
 
 // maxHAProxyLineSize is below the buffer into which HAProxy reads a line,
@@ -17,7 +19,7 @@ const maxHAProxyLineSize = 16000
 // network, the file is that of FormatHAProxyIPMap.
 func FormatHAProxyMap(output *Output, snapshot *Snapshot) error {
 	hasText := slices.ContainsFunc(snapshot.Items, func(item Item) bool {
-		_, isNetwork := parseNetworkKey(item.Key)
+		isNetwork := match.IsNetworkName(item.Key)
 		return !isNetwork
 	})
 	if !hasText {

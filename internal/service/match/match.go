@@ -23,27 +23,6 @@ type State interface {
 	GetFirst(keys [][]byte) (index int, value codec.Value, modIndex uint64)
 }
 
-// KeySet is a State of keys without values, for asking whether a lookup would find one.
-type KeySet map[string]bool
-
-// GetKeyShapes implements State.
-func (s KeySet) GetKeyShapes() (shapes keyshape.Set) {
-	for key := range s {
-		shapes.Add([]byte(key))
-	}
-	return shapes
-}
-
-// GetFirst implements State.
-func (s KeySet) GetFirst(keys [][]byte) (index int, value codec.Value, modIndex uint64) {
-	for i, key := range keys {
-		if s[string(key)] {
-			return i, codec.Value{}, 0
-		}
-	}
-	return -1, codec.Value{}, 0
-}
-
 // candidates is one batch of keys, most specific first.
 type candidates struct {
 	keys [MaxCandidateCount][]byte

@@ -116,7 +116,8 @@ func (r Rules) ConvertName(prefix, name string, keyType KeyType) ([]string, erro
 		return nil, fmt.Errorf("%.200q %w", name, err)
 	case names == nil:
 		expected := [...]string{
-			Networks: "address, network or range", Hosts: "host name", Networks | Hosts: "host name, address or network",
+			Networks: "address, network or range", Hosts: "host name",
+			Networks | Hosts: "host name, address or network",
 		}
 		return nil, fmt.Errorf("%.200q is not a valid %s", name, expected[keyType])
 	case len(names) == 1 && names[0] == name:

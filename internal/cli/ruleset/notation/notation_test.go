@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -128,12 +129,12 @@ func TestRangeMatchesExactlyItsAddresses(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		state := match.KeySet{}
-		for _, key := range keys {
-			state[key] = true
-		}
 		for n := range 1024 {
-			if _, found := match.CIDR(state, "b/", buildAddress(n)); found != (first <= n && n <= last) {
+			found := slices.ContainsFunc(keys, func(key string) bool {
+				network, isValid := match.ParseNetworkName(strings.TrimPrefix(key, "b/"))
+				return isValid && network.Contains(buildAddress(n))
+			})
+			if found != (first <= n && n <= last) {
 				t.Fatalf("keys %q of range %d to %d: address %d found = %t", keys, first, last, n, found)
 			}
 		}
@@ -151,7 +152,8 @@ func FuzzConversionSatisfiesTheGuard(f *testing.F) {
 				names = []string{text}
 			}
 			for _, name := range names {
-				if (keyType&Networks == 0 || !match.IsNetworkName(name)) && (keyType&Hosts == 0 || !match.IsHostName(name)) {
+				if (keyType&Networks == 0 || !match.IsNetworkName(name)) &&
+					(keyType&Hosts == 0 || !match.IsHostName(name)) {
 					t.Fatalf("%q gives %q, which %s refuses", text, name, keyType.FormatFlags())
 				}
 				if again, err := (Rules{Widen: widen}).ConvertName("", name, keyType); again != nil || err != nil {
