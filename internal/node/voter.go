@@ -72,7 +72,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		},
 	})
 	v.attester = attestation.New(attestation.Config{
-		Store: n.store, ListPeers: v.listDigestPeers, Propose: v.proposeCertificate,
+		Store: n.store, ListPeers: v.listDigestPeers, Propose: v.proposeCertificate, OnSplit: v.sequencer.NoteSplit,
 	})
 	v.serveQuorumQueries()
 	return v, nil

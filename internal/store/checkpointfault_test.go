@@ -5,6 +5,8 @@ import (
 	"os"
 	"syscall"
 	"testing"
+
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 func TestCheckpointReportsTheDamageThatItFinds(t *testing.T) {
@@ -123,4 +125,31 @@ func TestOpenSurvivesDamageAroundTheBaseInAnIndexedSegment(t *testing.T) {
 	requireNoError(t, s.CheckIntegrity())
 	_, err := os.Stat(segment)
 	requireEqual(t, "the damaged segment is removed", errors.Is(err, os.ErrNotExist), true)
+}
+
+// A replica of format 1 could write a checkpoint between two marks while it downloaded a snapshot.
+// Its migrated store has the right items, but its next manifest differs from that of the voters.
+func TestStoreWithAnotherBaseRejoinsTheVotersManifests(t *testing.T) {
+	t.Parallel()
+	for name, isMarkFull := range map[string]bool{"by a full checkpoint": true, "by a snapshot": false} {
+		source, load := openLoadedStore(t, Options{Voter: true})
+		s := openStore(t, Options{Directory: copyDirectory(t, source.options.Directory), layout: smallLayout})
+		applyBlock := func(next *block.Block) { requireNoError(t, errors.Join(source.Apply(next), s.Apply(next))) }
+		applyBlock(load.sealPuts(100, load.drawUniform, false))
+		s.generation.Load().markCheckpoint(true)
+		applyBlock(load.chain.SealBody(&block.Body{Checkpoint: true, IsFullCheckpoint: isMarkFull}))
+		writePendingCheckpoint(t, s)
+		target := certifyCheckpoint(t, source, load.chain)
+		applyBlock(target.Certificate)
+		requireEqual(t, name+": NeedsSnapshot", s.NeedsSnapshot(), !isMarkFull)
+		if s.NeedsSnapshot() {
+			installer, _, err := transferChunks(source, s, target, nil)
+			requireNoError(t, errors.Join(err, installer.Finish(t.Context(), nil)))
+		}
+		applyBlock(load.sealPuts(100, load.drawUniform, true))
+		writePendingCheckpoint(t, s)
+		actual, _ := s.NewestCheckpoint()
+		requireEqual(t, name+": manifest", actual.Hash(), certifyCheckpoint(t, source, load.chain).Manifest.Hash())
+		requireEqual(t, name+": failed reads", countFailedReads(t, s, load), 0)
+	}
 }

@@ -35,6 +35,9 @@ type Config struct {
 	ListPeers func() []Peer
 	// Propose adds a certificate to the log, or returns false if this voter cannot yet.
 	Propose func(block.CheckpointAttestation) bool
+	// OnSplit is called when a majority has written the checkpoint at sequence, but without agreeing
+	// on its manifest. Later checkpoints extend those manifests, so only a full one can be certified.
+	OnSplit func(sequence uint64)
 }
 
 // Attester certifies checkpoints while its voter leads.
@@ -128,12 +131,18 @@ func (a *Attester) findMajorityDigest(ctx context.Context) digest {
 	for _, peer := range peers {
 		go func() { digests <- fetchDigest(ctx, peer) }()
 	}
-	counts := map[digest]int{}
+	counts, positionCounts := map[digest]int{}, map[block.Position]int{}
 	for range voterCount {
 		reported := <-digests
 		counts[reported]++
+		positionCounts[reported.position]++
 		if counts[reported] > voterCount/2 {
 			return reported
+		}
+	}
+	for position, count := range positionCounts {
+		if 2*count > voterCount {
+			a.config.OnSplit(position.Sequence)
 		}
 	}
 	return digest{}

@@ -102,8 +102,15 @@ func TestCertificateNeedsMajority(t *testing.T) {
 		"newest one is attested": {fakeStore{correct, correct}, manifests{correct, correct}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			config := Config{Store: test.local, ListPeers: func() []Peer { return listPeers(test.peers...) }}
+			var splitSequence uint64
+			config := Config{
+				Store: test.local, ListPeers: func() []Peer { return listPeers(test.peers...) },
+				OnSplit: func(sequence uint64) { splitSequence = sequence },
+			}
 			requireCertificates(t, runAttester(t, config, 0, true), test.expected...)
+			if isSplit := splitSequence == correct.Position.Sequence; isSplit != (name == "two of four") {
+				t.Errorf("OnSplit received sequence %d", splitSequence)
+			}
 		})
 	}
 }

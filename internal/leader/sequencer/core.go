@@ -106,6 +106,8 @@ type Core struct {
 	expiries  expirySchedule
 
 	lastCheckpointRequest checkpointRequest
+	// splitSequence is the last checkpoint on whose manifest no majority of the voters agreed.
+	splitSequence uint64
 
 	hasSteppedDown bool
 	stepDownTime   time.Duration

@@ -268,6 +268,20 @@ func TestCheckpointIsMarkedOnlyAfterChanges(t *testing.T) {
 	}
 }
 
+func TestOnlyTheCheckpointAfterASplitIsFull(t *testing.T) {
+	h := newHarness(t)
+	markCheckpoint := func() (isFull bool) {
+		h.runFor(2 * time.Second)
+		h.core.ConsiderCheckpoint(h.core.lastCheckpointRequest.Sequence, true)
+		return h.core.open.body.IsFullCheckpoint
+	}
+	before := markCheckpoint()
+	h.core.NoteSplit(h.core.lastCheckpointRequest.Sequence)
+	if next, later := markCheckpoint(), markCheckpoint(); before || !next || later {
+		t.Errorf("IsFullCheckpoint = %v, %v, %v, expected only the second", before, next, later)
+	}
+}
+
 func TestClockIgnoresWallClockJumps(t *testing.T) {
 	const logStart = int64(1000 * time.Hour)
 	var blockClock Clock

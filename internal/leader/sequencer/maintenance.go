@@ -84,10 +84,14 @@ func (c *Core) ConsiderCheckpoint(newestSequence uint64, isUrgent bool) {
 	}
 	hasChanged := c.getLastIndex() > c.lastCheckpointRequest.Index || c.head.Sequence-newestSequence > maxIdleBlockCount
 	if isUrgent || hasChanged && elapsed >= c.settings.CheckpointInterval {
+		c.open.body.IsFullCheckpoint = c.splitSequence != 0 && c.splitSequence == c.lastCheckpointRequest.Sequence
 		c.putCheckpointRequest(c.head.Sequence + 1)
 		c.open.body.Checkpoint = true
 	}
 }
+
+// NoteSplit makes the checkpoint after the one at sequence a full one, on which the voters agree again.
+func (c *Core) NoteSplit(sequence uint64) { c.splitSequence = sequence }
 
 // AddCertificate logs that a majority of voters agree on a checkpoint.
 func (c *Core) AddCertificate(certificate block.CheckpointAttestation) {

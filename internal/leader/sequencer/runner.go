@@ -153,6 +153,15 @@ func (r *Runner) RequestCheckpoint(newestSequence uint64) {
 	})
 }
 
+// NoteSplit calls Core.NoteSplit if this voter leads.
+func (r *Runner) NoteSplit(sequence uint64) {
+	r.runInLoop(func() {
+		if r.core != nil {
+			r.core.NoteSplit(sequence)
+		}
+	})
+}
+
 func (r *Runner) runInLoop(function func()) {
 	select {
 	case r.results <- function:
