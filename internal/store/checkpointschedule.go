@@ -139,29 +139,22 @@ func (s *Store) restUnlessLoaded(ctx context.Context, rest time.Duration) {
 	}
 }
 
-// writePendingCheckpoints writes every pending checkpoint in order, with a bounded share of one
-// core. Time spent waiting for the processor or the disk counts as rest: on a busy host, resting
-// for it too would only build a backlog.
-func (s *Store) writePendingCheckpoints(ctx context.Context) error {
-	slowdown := time.Duration(replicaSlowdown)
-	if s.options.Voter {
-		slowdown = voterSlowdown
-	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+// writePendingCheckpoints writes every pending checkpoint in order.
+func (s *Store) writePendingCheckpoints(ctx context.Context) (err error) {
 	rest := time.Duration(rand.Float64() * float64(s.options.CheckpointJitter))
 	for ; s.CheckIntegrity() == nil && ctx.Err() == nil; rest = 0 {
-		if _, isPending := s.getCheckpointLoad(); !isPending {
+		load, isPending := s.getCheckpointLoad()
+		if !isPending {
 			break
 		}
 		s.restUnlessLoaded(ctx, rest)
-		resumedAt, threadTime := time.Now(), readThreadTime()
-		err := s.writeCheckpoint(ctx, func(int) {
-			if worked := readThreadTime() - threadTime; worked >= minWorkDuration {
-				s.restUnlessLoaded(ctx, slowdown*worked-time.Since(resumedAt))
-				resumedAt, threadTime = time.Now(), readThreadTime()
-			}
-		})
+		// A background thread gets a tenth of a core beside a busy process. If that has let
+		// a backlog form, the next checkpoint takes its full share.
+		if write := func() { err = s.writePacedCheckpoint(ctx) }; load < backloggedMemoryLoad {
+			s.runInBackground(write)
+		} else {
+			write()
+		}
 		if err != nil {
 			s.requestSpaceAfter(err)
 			return err
@@ -169,6 +162,24 @@ func (s *Store) writePendingCheckpoints(ctx context.Context) error {
 		syncutil.Notify(s.baseChanged)
 	}
 	return nil
+}
+
+// writePacedCheckpoint takes a bounded share of one core. Time spent waiting for the processor
+// or the disk counts as rest: on a busy host, resting for it too would only build a backlog.
+func (s *Store) writePacedCheckpoint(ctx context.Context) error {
+	slowdown := time.Duration(replicaSlowdown)
+	if s.options.Voter {
+		slowdown = voterSlowdown
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	resumedAt, threadTime := time.Now(), readThreadTime()
+	return s.writeCheckpoint(ctx, func(int) {
+		if worked := readThreadTime() - threadTime; worked >= minWorkDuration {
+			s.restUnlessLoaded(ctx, slowdown*worked-time.Since(resumedAt))
+			resumedAt, threadTime = time.Now(), readThreadTime()
+		}
+	})
 }
 
 // readThreadTime returns the processor time of the calling thread.

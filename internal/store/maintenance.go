@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/priority"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/store/delta"
 )
@@ -26,45 +27,56 @@ const (
 // local files can repair, until ctx ends. It logs and retries failures, and returns nil.
 func (s *Store) Run(ctx context.Context) error {
 	var group sync.WaitGroup
-	// startTask runs task after each interval, and when event, which may be nil, is notified.
-	startTask := func(interval time.Duration, event chan struct{}, task func() error) {
-		group.Go(func() {
-			timer := time.NewTimer(interval)
-			for ; ; timer.Reset(interval) {
-				select {
-				case <-ctx.Done():
-					return
-				case <-timer.C:
-				case <-event:
-				}
-				g := s.generation.Load()
-				if err := task(); err != nil && ctx.Err() == nil && !g.isClosed() {
-					s.options.Logger.Error("store maintenance failed", "error", err)
-					syncutil.Sleep(ctx, maintenanceRetryDelay)
-					syncutil.Notify(event)
-				}
-			}
-		})
+	startBackgroundTask := func(interval time.Duration, event chan struct{}, task func() error) {
+		group.Go(func() { s.runInBackground(func() { s.repeatTask(ctx, interval, event, task) }) })
 	}
-	syncutil.Notify(s.baseChanged)
-	startTask(preloadInterval, s.baseChanged, func() error {
+	group.Go(func() { s.preloadBase(ctx) }) // Reads wait for the first one.
+	startBackgroundTask(preloadInterval, s.baseChanged, func() error {
 		s.preloadBase(ctx)
 		return nil
 	})
 	scrub := scrubber{store: s}
-	startTask(scrubInterval, nil, func() error { return scrub.runStep(ctx) })
-	retentionInterval := max(s.options.Retention/20, maintenanceInterval)
-	startTask(retentionInterval, s.markApplied, func() error {
-		return errors.Join(s.writePendingCheckpoints(ctx), s.dropOldCheckpoints())
-	})
-	startTask(maintenanceInterval, nil, func() error {
+	startBackgroundTask(scrubInterval, nil, func() error { return scrub.runStep(ctx) })
+	startBackgroundTask(maintenanceInterval, nil, func() error {
 		s.sortNewKeys()
 		s.history.expireViews(time.Now())
 		return nil
 	})
-	startTask(min(time.Second, retentionInterval), nil, s.trimLog)
+	retentionInterval := max(s.options.Retention/20, maintenanceInterval)
+	group.Go(func() { s.repeatTask(ctx, min(time.Second, retentionInterval), nil, s.trimLog) })
+	s.repeatTask(ctx, retentionInterval, s.markApplied, func() error {
+		return errors.Join(s.writePendingCheckpoints(ctx), s.dropOldCheckpoints())
+	})
 	group.Wait()
 	return nil
+}
+
+// repeatTask runs task after each interval, and when event, which may be nil, is notified.
+func (s *Store) repeatTask(ctx context.Context, interval time.Duration, event chan struct{}, task func() error) {
+	for timer := time.NewTimer(interval); ; timer.Reset(interval) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		case <-event:
+		}
+		g := s.generation.Load()
+		if err := task(); err != nil && ctx.Err() == nil && !g.isClosed() {
+			s.options.Logger.Error("store maintenance failed", "error", err)
+			syncutil.Sleep(ctx, maintenanceRetryDelay)
+			syncutil.Notify(event)
+		}
+	}
+}
+
+// runInBackground lets work yield the processor to the live log and to reads. On a voter it
+// does not, because certificates wait for its checkpoints, and the leader scans its keys.
+func (s *Store) runInBackground(work func()) {
+	if s.options.Voter {
+		work()
+	} else {
+		priority.RunInBackground(work)
+	}
 }
 
 // sortNewKeys prepares for scans the keys that were applied or staged since the last call.

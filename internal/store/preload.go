@@ -23,10 +23,9 @@ func (s *Store) preloadBase(ctx context.Context) {
 		}
 	}
 	// Reloading a part of the base again and again would evict the pages that reads chose.
-	if s.Acquire().base.size > budget && s.hasPreloaded {
+	if s.hasPreloaded.Swap(true) && s.Acquire().base.size > budget {
 		return
 	}
-	s.hasPreloaded = true
 	const batchSize = 4 // Keeps the disk busy, and a page fault's wait behind the batch short.
 	for batch := range slices.Chunk(selected, batchSize) {
 		for _, file := range batch {

@@ -88,7 +88,7 @@ type Store struct {
 	// needsSpace is set from a write to a full disk until Run drops the history.
 	needsSpace atomic.Bool
 	// hasPreloaded belongs to preloadBase.
-	hasPreloaded bool
+	hasPreloaded atomic.Bool
 
 	checkpointsWritten, checkpointBytes       atomic.Uint64
 	localRepairs, chunkRepairs, scrubbedBytes atomic.Uint64

@@ -1,0 +1,34 @@
+package priority
+
+import (
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// niceIncrement gives the thread a tenth of the weight of an ordinary one. A lower weight, or
+// SCHED_IDLE, stalls the process for up to seconds: the garbage collector has to wait for every
+// thread that runs Go code. journal/background-priority.md has the measurements.
+const niceIncrement = 10
+
+// RunInBackground calls work on a thread of low priority, and waits for it. The goroutines
+// that work starts have the usual priority.
+func RunInBackground(work func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		// Only a privileged thread can raise its priority again, so the thread ends with this goroutine.
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() { // The main thread cannot end, and its priority is the process's.
+			defer runtime.UnlockOSThread()
+			RunInBackground(work)
+			return
+		}
+		const niceOffset = 20 // The system call returns this minus the nice value.
+		if current, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil {
+			_ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceOffset-current+niceIncrement) // It affects speed only.
+		}
+		work()
+	}()
+	<-done
+}
