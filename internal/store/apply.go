@@ -80,9 +80,12 @@ func (g *generation) recycleScratch() {
 
 // applyOps applies g.scratch.ops, whose joined values are stored.
 func (g *generation) applyOps(stored delta.StoredValue) {
-	rest := stored.Data
-	for i := range g.scratch.ops {
-		op := &g.scratch.ops[i]
+	rest, ops := stored.Data, g.scratch.ops
+	for i := range ops {
+		if g.activeLayer != nil {
+			g.activeLayer.PrefetchAhead(i, len(ops), func(i int) []byte { return ops[i].Key })
+		}
+		op := &ops[i]
 		g.applyOp(op, stored.Slice(rest[:len(op.Value)]))
 		rest = rest[len(op.Value):]
 	}

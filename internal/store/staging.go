@@ -83,6 +83,7 @@ func (g *generation) indexFragment(key []byte, value delta.StoredValue) error {
 	open.term, open.fragmentCount, open.hash = fragment.term, fragment.fragmentCount, fragment.hash
 	open.pending = append(open.pending, fragment.pending...)
 	for i := range ops {
+		open.layer.PrefetchAhead(i, len(ops), func(i int) []byte { return ops[i].Key })
 		open.layer.Add(&ops[i], 0, value.Slice(ops[i].Value))
 	}
 	return nil

@@ -71,13 +71,20 @@ func (l *Layer) Add(op *kv.Op, index uint64, value StoredValue) {
 
 // AddLayer records every operation of source at index.
 func (l *Layer) AddLayer(source *Layer, index uint64) {
-	for id := uint32(1); id <= source.versions.last; id++ {
-		added := *source.versions.get(id)
+	getKey := func(i int) []byte {
+		if v := source.versions.get(uint32(i + 1)); v.kind != kv.DeleteRange {
+			return source.keys.getKey(v.keyID)
+		}
+		return nil
+	}
+	for i := range source.OpCount() {
+		l.PrefetchAhead(i, source.OpCount(), getKey)
+		added := *source.versions.get(uint32(i + 1))
 		added.index = index
 		if added.kind == kv.DeleteRange {
 			l.addTombstone(added, source.deletedRanges[added.keyID])
 		} else {
-			l.addVersion(added, source.keys.getKey(added.keyID), source.regions[added.region])
+			l.addVersion(added, getKey(i), source.regions[added.region])
 		}
 	}
 }
