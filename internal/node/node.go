@@ -126,7 +126,7 @@ func (n *Node) openReplication() (err error) {
 	roster.ServeInstanceID(n.endpoint, n.self.Name)
 	uplink, logger := cmp.Or(int64(n.config.UplinkBytesPerSecond), n.self.GetDefaultUplink()), n.config.Logger
 	n.catchup, err = catchup.NewRunner(catchup.Config{
-		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, ReadIdleTime: capacity.ReadIdleTime,
+		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, Capacity: &n.capacity,
 		Directory: filepath.Join(n.config.DataDirectory, CatchupDirectoryName), LinkBytesPerSecond: uplink,
 		Logger: logger,
 	})

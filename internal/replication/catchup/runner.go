@@ -10,11 +10,11 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/applier"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup/receiver"
 	"github.com/hulvane/epilog/internal/replication/catchup/source"
 	"github.com/hulvane/epilog/internal/store"
@@ -36,9 +36,9 @@ type Config struct {
 	MaxSpoolSize int64
 	// LinkBytesPerSecond is the configured rate of the node's link, or zero if unknown.
 	LinkBytesPerSecond int64
-	// ReadIdleTime is cpuidle.ReadIdleTime, or nil to serve regardless of the host's CPU use.
-	ReadIdleTime func() time.Duration
-	Logger       *slog.Logger
+	// Capacity is nil to serve regardless of the host's CPU use.
+	Capacity *capacity.Meter
+	Logger   *slog.Logger
 }
 
 // Stats holds the counters of the three parts.
@@ -60,9 +60,6 @@ type Runner struct {
 // releases the Runner's resources when it returns.
 func NewRunner(config Config) (r *Runner, err error) {
 	logger := cmp.Or(config.Logger, slog.Default())
-	if config.ReadIdleTime == nil {
-		config.ReadIdleTime = func() time.Duration { return 0 }
-	}
 	r = &Runner{endpoint: config.Endpoint}
 	r.Applier, err = applier.Open(applier.Config{
 		Store: config.Store, Directory: filepath.Join(config.Directory, "spool"),
@@ -79,8 +76,9 @@ func NewRunner(config Config) (r *Runner, err error) {
 	})
 	r.Source = source.NewServer(source.Config{
 		Role: config.Self.Role, Endpoint: config.Endpoint, Verifier: config.Verifier, Store: config.Store,
-		Applier: r.Applier, UplinkBytesPerSecond: config.LinkBytesPerSecond, ReadIdleTime: config.ReadIdleTime,
-		GetReceivedBytes: func() uint64 { return r.Receiver.Stats().ReceivedBytes },
+		Applier: r.Applier, UplinkBytesPerSecond: config.LinkBytesPerSecond,
+		Capacity:     cmp.Or(config.Capacity, new(capacity.Meter)),
+		IsCatchingUp: func() bool { return r.Progress().Phase != PhaseIdle },
 	})
 	config.Endpoint.HandleCalls(transport.ChannelCatchup, r.Source.ServeCall)
 	return r, nil

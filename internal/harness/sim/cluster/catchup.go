@@ -32,7 +32,7 @@ type catchupDriver struct {
 func (p *process) startCatchup() {
 	p.catchup = catchupDriver{
 		core: receiver.NewCore(p.info, float64(p.host.LinkRate), p.NewRandom()), cancels: map[uint64]func(){},
-		admission: source.NewAdmission(p.info.Role, float64(p.host.LinkRate), source.Usage{}),
+		admission: source.NewAdmission(p.info.Role, float64(p.host.LinkRate)),
 	}
 	p.catchup.core.SetPeers(p.peers)
 	p.catchup.core.SetInstallation(p.store.installer.DescribeInstallation(p.summarizeCheckpoint))

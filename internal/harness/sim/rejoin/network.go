@@ -104,7 +104,7 @@ func (s *simulation) advanceFlows() {
 	}
 	for _, n := range s.nodes {
 		idleSeconds := n.replayLog(n.cpu.spareBytes / bytesPerCoreSecond)
-		n.usage.IdleTime += time.Duration(idleSeconds * float64(time.Second))
+		n.idleSeconds += idleSeconds
 		if !n.isRejoining && !n.isDead && n.info.Role == peer.Replica {
 			s.sourceSteps++
 			if idleSeconds < saturatedCores*step.Seconds() {

@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 	"github.com/hulvane/epilog/internal/replication/catchup/receiver"
 	"github.com/hulvane/epilog/internal/replication/catchup/source"
@@ -24,7 +25,9 @@ type node struct {
 
 	core      *receiver.Core
 	admission *source.Admission
-	usage     source.Usage
+	spare     capacity.Spare
+	// idleSeconds is the idle CPU time since the last sample of spare.
+	idleSeconds float64
 	// requests are the Core's unanswered actions.
 	requests  map[uint64]*request
 	contacted map[*node]bool
@@ -44,8 +47,8 @@ type node struct {
 	installed uint64
 	polledAt  map[uint64]time.Duration
 
-	uplink, downlink, cpu resource
-	servedBytes           float64
+	uplink, downlink, cpu           resource
+	servedBytes, servedBytesAtStart float64
 }
 
 func toPosition(sequence uint64) block.Position {
@@ -110,11 +113,18 @@ func (n *node) overridesServing(policy PeerServing) bool {
 // getRateLimit also samples the usage when that is due.
 func (n *node) getRateLimit() float64 {
 	if now := n.simulation.now; n.admission.IsSampleDue(now) {
-		n.usage.SentBytes = uint64(n.servedBytes / linkEfficiency)
-		if n.overridesServing(ServeAlways) {
-			n.usage.IdleTime += time.Minute
+		if now > 0 {
+			n.spare.AddSample(n.idleSeconds / capacity.SampleInterval.Seconds())
 		}
-		n.admission.UpdateRate(now, n.usage)
+		n.idleSeconds = 0
+		usage := source.Usage{
+			Spare: n.spare, SentBytes: uint64((n.servedBytes - n.servedBytesAtStart) / linkEfficiency),
+			IsCatchingUp: n.head != 0,
+		}
+		if n.overridesServing(ServeAlways) {
+			usage.Spare = capacity.Spare{Recent: math.Inf(1), Sustained: math.Inf(1)}
+		}
+		n.admission.UpdateRate(now, usage)
 	}
 	return n.admission.GetRateLimit()
 }
@@ -149,7 +159,6 @@ func (n *node) describeInstallation() *receiver.Installation {
 // applyAction changes the node's disk for an action that succeeded.
 func (n *node) applyAction(action receiver.Action, result *receiver.Result) {
 	n.installer.ApplyAction(action)
-	n.usage.ReceivedBytes += result.Bytes
 	if first := action.Request.Span.First; action.Request.Kind == protocol.FetchLog {
 		n.fetched = block.MergeSpans(append(n.fetched, block.Span{First: first, Last: first + result.BlockCount - 1}))
 	}

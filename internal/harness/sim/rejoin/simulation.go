@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 	"github.com/hulvane/epilog/internal/replication/catchup/receiver"
 	"github.com/hulvane/epilog/internal/replication/catchup/source"
@@ -151,7 +152,6 @@ func (s *simulation) addNode(role peer.Role, region int) *node {
 		installer:       installer.New(s.ChunkCount),
 		coreCount:       s.CoreCount * (0.7 + 0.6*s.random.Float64()),
 		polledAt:        map[uint64]time.Duration{},
-		usage:           source.Usage{IdleTime: 1},
 	}
 	added.info.Region = fmt.Sprint(region)
 	s.nodes, s.peers, s.nodesByName[added.info.Name] = append(s.nodes, added), append(s.peers, added.info), added
@@ -166,7 +166,8 @@ func (s *simulation) startCore(n *node) {
 	n.requests, n.contacted = map[uint64]*request{}, map[*node]bool{}
 	configuredRate := max(n.bytesPerSecond, s.ReplicaBytesPerSecond)
 	n.core = receiver.NewCore(n.info, configuredRate, s.random)
-	n.admission = source.NewAdmission(n.info.Role, configuredRate, n.usage)
+	n.admission = source.NewAdmission(n.info.Role, configuredRate)
+	n.spare, n.servedBytesAtStart = capacity.Spare{Recent: n.coreCount, Sustained: n.coreCount}, n.servedBytes
 	if n.isRejoining {
 		n.core.SetPeers(s.peers)
 		n.core.SetInstallation(n.describeInstallation())

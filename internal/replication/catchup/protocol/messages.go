@@ -13,6 +13,10 @@ import (
 // requests more at the rate of an Offer is answered with Busy.
 const MaxBacklog = 2 * time.Second
 
+// LastResortBytesPerSecond is what a source without spare CPU offers, so that a catch-up ends even
+// if no host has any. It takes under a tenth of a slow core. Receivers avoid such a source.
+const LastResortBytesPerSecond = 1 << 20
+
 // LogResponseSize ends the answer to a FetchLog, with the block that reaches it.
 const LogResponseSize = 1 << 20
 

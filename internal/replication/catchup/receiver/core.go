@@ -95,7 +95,6 @@ func (c *Core) Advance(now time.Duration) []Action {
 	c.updateRepairs()
 	c.advanceMeters(now)
 	c.yieldToLiveLog(now)
-	c.maintainSources(now)
 	if now >= c.pausedUntil {
 		c.planInstallation(now)
 	}
@@ -104,6 +103,7 @@ func (c *Core) Advance(now time.Duration) []Action {
 	if now >= c.pausedUntil && !isUndecided && !c.attempt.guard.isPaused() {
 		c.scheduleTransfers(now)
 	}
+	c.maintainSources(now) // It replaces sources only if the windows still have room.
 	c.attempt.meter.sampleRate(now)
 	return c.outbox.takeActions()
 }

@@ -145,6 +145,18 @@ func TestNeighborIsUsedOnlyWithSpareCapacity(t *testing.T) {
 	}
 }
 
+func TestSourceWithoutSpareCapacityIsLastResort(t *testing.T) {
+	for expected, otherLog := range map[string]block.Spans{"far0": nil, "far1": {{First: 1, Last: liveSequence}}} {
+		s := newScript(listReplicas("far", 2)...)
+		s.editOffer("far0", func(offer *protocol.Offer) { offer.BytesPerSecond = protocol.LastResortBytesPerSecond })
+		s.editOffer("far1", func(offer *protocol.Offer) { offer.BytesPerSecond, offer.Log = 2e6, otherLog })
+		s.advanceBy(2 * TickInterval)
+		if counts := s.countPendingByPeer(); len(counts) != 1 || counts[expected] == 0 {
+			t.Errorf("requests by source are %v while far1 holds %v, expected all to %s", counts, otherLog, expected)
+		}
+	}
+}
+
 func TestRequestsFollowOfferedRatesInLogOrder(t *testing.T) {
 	s := newScript(listReplicas("near", 2)...)
 	s.editOffer("near1", func(offer *protocol.Offer) { offer.BytesPerSecond /= 4 })

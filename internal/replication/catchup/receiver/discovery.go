@@ -91,8 +91,7 @@ func (c *Core) maintainVoters(now time.Duration) {
 // capacity, and has not refused every request for longer than its backlog can last.
 func (c *Core) canReplicasSupplyAll(now time.Duration) bool {
 	suppliers := c.sources.selectSlots(func(s *source) bool {
-		isRefusing := s.flow.pendingCount == 0 && s.busyUntil > s.deliveredAt+rateHorizon &&
-			now < s.busyUntil+retryDelay
+		isRefusing := s.isRefusing() && now < s.busyUntil+retryDelay
 		return s.tier != voterTier && s.offer.BytesPerSecond > 0 && !isRefusing
 	})
 	for missing := range c.missing.scan(0) {
@@ -119,6 +118,8 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 		c.excludeSource(now, polled, retryDelay) // A distant receiver saves no link.
 	case polled.offer.BytesPerSecond > 0:
 		polled.nextPollAt = now + receiverPollInterval
+	default:
+		polled.nextPollAt = now + rateHorizon // Both hosts need their CPU.
 	}
 }
 

@@ -1,6 +1,7 @@
 package receiver
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -27,6 +28,7 @@ type transfer struct {
 }
 
 // scheduleTransfers fills the windows, each time from the source that is expected to answer first.
+// A source without spare capacity is used only if no other of its tier holds anything that is missing.
 func (c *Core) scheduleTransfers(now time.Duration) {
 	windows := &c.attempt.windows
 	c.removeSlowSources(now, &windows.near)
@@ -36,7 +38,8 @@ func (c *Core) scheduleTransfers(now time.Duration) {
 			ready := c.sources.tierSlots[scheduledTier] &
 				c.sources.selectSlots(func(s *source) bool { return s.admitsTransfer(now) })
 			if ready != 0 {
-				ready &= c.missing.selectHolders()
+				holders := c.missing.selectHolders() & c.sources.tierSlots[scheduledTier]
+				ready &= cmp.Or(holders&c.sources.selectSlots((*source).hasSpareCapacity), holders)
 			}
 			if ready == 0 {
 				break

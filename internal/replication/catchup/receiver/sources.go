@@ -58,6 +58,15 @@ func (s *source) getRate() float64 {
 	return min(offered, (s.flow.recentBytes+offered*offerWeightSeconds)/(s.flow.recentSeconds+offerWeightSeconds))
 }
 
+func (s *source) hasSpareCapacity() bool {
+	return s.offer.BytesPerSecond > protocol.LastResortBytesPerSecond && !s.isRefusing()
+}
+
+// isRefusing reports whether the source has refused every request for longer than its backlog can last.
+func (s *source) isRefusing() bool {
+	return s.flow.pendingCount == 0 && s.busyUntil > s.deliveredAt+rateHorizon
+}
+
 // admitsTransfer reports whether a request has a chance of being admitted.
 func (s *source) admitsTransfer(now time.Duration) bool {
 	return now >= s.busyUntil && s.flow.pendingBytes < float64(s.offer.BytesPerSecond)*protocol.MaxBacklog.Seconds()

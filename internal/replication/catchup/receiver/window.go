@@ -10,9 +10,9 @@ const (
 	// rateHorizon is the time over which throughput is measured, and the most that a
 	// receiver requests ahead. It exceeds the time of a transfer that a source admits.
 	rateHorizon = 5 * time.Second
-	// maxWindowSize fills 200 Mbit/s during the three round trips that a distant transfer
-	// takes under loss. A slower link is given linkWindow of its rate.
-	maxWindowSize = 16 << 20
+	// maxWindowSize fills 200 Mbit/s from a dozen distant sources that each have little to spare.
+	// A slower link is given linkWindow of its rate.
+	maxWindowSize = 32 << 20
 	linkWindow    = 2 * time.Second
 )
 

@@ -1,27 +1,21 @@
 package source
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 )
 
 const (
-	// SampleInterval is the least time between samples: 25 units of the kernel's idle counter.
-	SampleInterval = 250 * time.Millisecond
 	// reservedCores is the CPU that serving leaves idle. Each read needs several
 	// wake-ups, so its latency rises steeply as a core fills.
-	reservedCores = 0.25
-	// downloadReservedCores applies while the node downloads. Idle time beyond it shows
-	// that the download waits for a link, which serving the neighbors relieves.
-	downloadReservedCores = 0.1
+	reservedCores = 0.3
 	// bytesPerCoreSecond is half of what a slow core sends, so that the rate approaches
 	// the spare capacity from below on any host.
 	bytesPerCoreSecond = 7 << 20
-	// minBytesPerSecond takes under a tenth of a slow core. It lets a catch-up end
-	// even if no host has idle CPU.
-	minBytesPerSecond = 1 << 20
 	// The shares of the uplink that catch-up may take. The rest is for gossip and, on a
 	// voter, Raft. On a link that is slower than configured, the transport yields instead.
 	replicaUplinkShare = 0.85
@@ -33,69 +27,58 @@ const (
 	maxTransferCount = 256
 )
 
-// Usage holds a host's counters since any fixed time.
+// Usage is the state of a source's host.
 type Usage struct {
-	// IdleTime sums the cores. Zero means unknown.
-	IdleTime time.Duration
-	// SentBytes and ReceivedBytes count catch-up traffic.
-	SentBytes, ReceivedBytes uint64
+	Spare capacity.Spare
+	// SentBytes counts catch-up traffic since time zero.
+	SentBytes    uint64
+	IsCatchingUp bool
 }
 
-// Admission derives a source's sending rate from the idle CPU of its host, and admits
+// Admission derives a source's sending rate from the spare CPU of its host, and admits
 // transfers up to protocol.MaxBacklog of that rate. It performs no I/O and is not safe
 // for concurrent use.
 type Admission struct {
-	maxBytesPerSecond, bytesPerSecond, receivedBytesPerSecond float64
-	// isWithdrawn is set while the node's own download needs its CPU.
+	maxBytesPerSecond, bytesPerSecond float64
+	// isWithdrawn is set while the node's own catch-up needs its CPU.
 	isWithdrawn bool
-	usage       Usage
+	sentBytes   uint64
 	sampledAt   time.Duration
 
 	transferCount int
 	backlogSize   int64
 }
 
-// NewAdmission returns the Admission of a node whose uplink carries uplinkBytesPerSecond,
-// given its usage at time zero. An uplink of zero means unknown.
-func NewAdmission(role peer.Role, uplinkBytesPerSecond float64, usage Usage) *Admission {
+// NewAdmission returns the Admission of a node whose uplink carries uplinkBytesPerSecond.
+// Zero means unknown. Until the first UpdateRate, only the uplink limits it.
+func NewAdmission(role peer.Role, uplinkBytesPerSecond float64) *Admission {
 	share := replicaUplinkShare
 	if role == peer.Voter {
 		share = voterUplinkShare
 	}
-	if uplinkBytesPerSecond == 0 {
-		uplinkBytesPerSecond = unknownUplink
-	}
-	a := &Admission{maxBytesPerSecond: share * uplinkBytesPerSecond, usage: usage}
-	a.bytesPerSecond = a.maxBytesPerSecond
-	if usage.IdleTime != 0 {
-		a.bytesPerSecond = min(minBytesPerSecond, a.maxBytesPerSecond)
-	}
-	return a
+	rate := share * cmp.Or(uplinkBytesPerSecond, unknownUplink)
+	return &Admission{maxBytesPerSecond: rate, bytesPerSecond: rate, sampledAt: -capacity.SampleInterval}
 }
 
 // IsSampleDue reports whether UpdateRate should be called.
-func (a *Admission) IsSampleDue(now time.Duration) bool { return now-a.sampledAt >= SampleInterval }
+func (a *Admission) IsSampleDue(now time.Duration) bool {
+	return now-a.sampledAt >= capacity.SampleInterval
+}
 
-// UpdateRate sets the rate to what was sent since the last sample, plus what the idle
+// UpdateRate sets the rate to what was sent since the last sample, plus what the spare
 // CPU beyond reservedCores could have sent, or minus what the shortfall has cost.
 func (a *Admission) UpdateRate(now time.Duration, usage Usage) {
-	if !a.IsSampleDue(now) || usage.IdleTime == 0 {
+	if !a.IsSampleDue(now) {
 		return
 	}
-	seconds := (now - a.sampledAt).Seconds()
-	idleCores := (usage.IdleTime - a.usage.IdleTime).Seconds() / seconds
-	// Bytes are counted when a whole response has arrived, so one sample says little.
-	received := float64(usage.ReceivedBytes-a.usage.ReceivedBytes) / seconds
-	a.receivedBytesPerSecond += (received - a.receivedBytesPerSecond) * min(1, seconds/protocol.MaxBacklog.Seconds())
-	isDownloading := a.receivedBytesPerSecond > minBytesPerSecond
-	spareCores := idleCores - reservedCores
-	if isDownloading {
-		spareCores = idleCores - downloadReservedCores
-	}
-	rate := float64(usage.SentBytes-a.usage.SentBytes)/seconds + spareCores*bytesPerCoreSecond
-	a.isWithdrawn = rate < minBytesPerSecond && isDownloading
-	a.bytesPerSecond = min(max(rate, minBytesPerSecond), a.maxBytesPerSecond)
-	a.usage, a.sampledAt = usage, now
+	sentRate := float64(usage.SentBytes-a.sentBytes) / (now - a.sampledAt).Seconds()
+	spareCores := min(usage.Spare.Recent, usage.Spare.Sustained)
+	rate := max(sentRate, protocol.LastResortBytesPerSecond) + (spareCores-reservedCores)*bytesPerCoreSecond
+	// A core that is nearly full hides how much it lacks, so the rate falls in proportion.
+	rate *= min(spareCores/(reservedCores/2), 1)
+	a.isWithdrawn = rate <= protocol.LastResortBytesPerSecond && usage.IsCatchingUp
+	a.bytesPerSecond = min(max(rate, protocol.LastResortBytesPerSecond), a.maxBytesPerSecond)
+	a.sentBytes, a.sampledAt = usage.SentBytes, now
 }
 
 // GetRateLimit returns the bytes per second at which admitted responses are sent.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/capacity"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 )
 
 // hostModel sends at the limit of an Admission, with the CPU that its other work leaves.
@@ -16,29 +18,27 @@ type hostModel struct {
 }
 
 func newHostModel(role peer.Role, uplinkBytesPerSecond float64) *hostModel {
-	usage := Usage{IdleTime: time.Hour}
-	return &hostModel{admission: NewAdmission(role, uplinkBytesPerSecond, usage), usage: usage}
+	return &hostModel{admission: NewAdmission(role, uplinkBytesPerSecond)}
 }
 
 // run returns the least idle cores of any sample, and those of the last.
-func (h *hostModel) run(freeCores, sentBytesPerCoreSecond, receivedBytesPerSecond float64) (least, last float64) {
+func (h *hostModel) run(duration time.Duration, freeCores, sentBytesPerCoreSecond float64) (least, last float64) {
 	least = freeCores
-	for range 10 * time.Second / SampleInterval {
+	for range duration / capacity.SampleInterval {
+		h.admission.UpdateRate(h.now, h.usage)
 		sent := min(float64(h.admission.GetOfferedRate()), freeCores*sentBytesPerCoreSecond)
 		last = freeCores - sent/sentBytesPerCoreSecond
 		least = min(least, last)
-		h.now += SampleInterval
-		h.usage.IdleTime += time.Duration(last * float64(SampleInterval))
-		h.usage.SentBytes += uint64(sent * SampleInterval.Seconds())
-		h.usage.ReceivedBytes += uint64(receivedBytesPerSecond * SampleInterval.Seconds())
-		h.admission.UpdateRate(h.now, h.usage)
+		h.now += capacity.SampleInterval
+		h.usage.Spare.AddSample(last)
+		h.usage.SentBytes += uint64(sent * capacity.SampleInterval.Seconds())
 	}
 	return least, last
 }
 
 func TestRateLeavesReservedCoresIdle(t *testing.T) {
 	for _, sentBytesPerCoreSecond := range []float64{8e6, 14e6, 50e6} {
-		least, last := newHostModel(peer.Replica, 0).run(0.6, sentBytesPerCoreSecond, 0)
+		least, last := newHostModel(peer.Replica, 0).run(20*time.Second, 0.6, sentBytesPerCoreSecond)
 		if least < reservedCores-0.01 || last > reservedCores+0.01 {
 			t.Errorf("at %g bytes per core second: least idle cores %.2f, finally %.2f, expected %.2f",
 				sentBytesPerCoreSecond, least, last, reservedCores)
@@ -46,22 +46,34 @@ func TestRateLeavesReservedCoresIdle(t *testing.T) {
 	}
 }
 
+func TestRateFallsAtOnceWhenHostLosesItsCore(t *testing.T) {
+	host := newHostModel(peer.Replica, 0)
+	host.run(20*time.Second, 0.7, 20e6)
+	before := host.admission.GetRateLimit()
+	host.run(2*capacity.SampleInterval, 0.3, 20e6)
+	if after := host.admission.GetRateLimit(); before < 7e6 || after != protocol.LastResortBytesPerSecond {
+		t.Errorf("the rate fell from %g to %g in one sample, expected from over 7e6 to the last resort", before, after)
+	}
+}
+
 func TestOfferedRate(t *testing.T) {
 	tests := []struct {
-		name                                        string
-		role                                        peer.Role
-		freeCores, receivedBytesPerSecond, expected float64
+		name                string
+		role                peer.Role
+		isCatchingUp        bool
+		freeCores, expected float64
 	}{
-		{"large replica", peer.Replica, 8, 0, replicaUplinkShare * 25e6},
-		{"large voter", peer.Voter, 8, 0, voterUplinkShare * 25e6},
-		{"busy host", peer.Replica, 0.1, 0, minBytesPerSecond},
-		{"receiver that is short of CPU", peer.Replica, 0.1, 8e6, 0},
-		{"receiver with spare CPU", peer.Replica, downloadReservedCores + 0.5, 2e6, 7e6},
+		{"large replica", peer.Replica, false, 8, replicaUplinkShare * 25e6},
+		{"large voter", peer.Voter, false, 8, voterUplinkShare * 25e6},
+		{"busy host", peer.Replica, false, 0.1, protocol.LastResortBytesPerSecond},
+		{"receiver that is short of CPU", peer.Replica, true, reservedCores - 0.01, 0},
+		{"receiver with spare CPU", peer.Replica, true, reservedCores + 0.5, 7e6},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			host := newHostModel(test.role, 25e6)
-			host.run(test.freeCores, 14e6, test.receivedBytesPerSecond)
+			host.usage.IsCatchingUp = test.isCatchingUp
+			host.run(20*time.Second, test.freeCores, 14e6)
 			if actual := float64(host.admission.GetOfferedRate()); math.Abs(actual-test.expected) > test.expected/100 {
 				t.Errorf("offered rate = %g, expected %g", actual, test.expected)
 			}
@@ -74,7 +86,7 @@ func TestOfferedRate(t *testing.T) {
 
 func TestBacklogIsBounded(t *testing.T) {
 	for uplink, expected := range map[float64]int{2 << 20: 2, 1e12: maxBacklogSize >> 20} {
-		admission, admittedCount := NewAdmission(peer.Voter, uplink, Usage{}), 0
+		admission, admittedCount := NewAdmission(peer.Voter, uplink), 0
 		for admittedCount < 1000 && admission.AdmitTransfer(1<<20) {
 			admittedCount++
 		}

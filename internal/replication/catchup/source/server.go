@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/applier"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
@@ -27,9 +28,8 @@ type Config struct {
 	Applier  *applier.Applier
 	// UplinkBytesPerSecond is zero if unknown.
 	UplinkBytesPerSecond int64
-	// ReadIdleTime and GetReceivedBytes return the fields of Usage.
-	ReadIdleTime     func() time.Duration
-	GetReceivedBytes func() uint64
+	Capacity             *capacity.Meter
+	IsCatchingUp         func() bool
 }
 
 // Stats holds a Server's counters since the start.
@@ -67,8 +67,7 @@ func NewServer(config Config) *Server {
 		config: config, startedAt: time.Now(), checkpoints: checkpointCache{store: config.Store},
 		buildSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerBuildSlot)),
 	}
-	s.admission = NewAdmission(config.Role, float64(config.UplinkBytesPerSecond), s.readUsage())
-	config.Endpoint.SetBulkRateLimit(s.admission.GetRateLimit())
+	s.admission = NewAdmission(config.Role, float64(config.UplinkBytesPerSecond))
 	return s
 }
 
@@ -157,7 +156,7 @@ func (s *Server) admitTransfer(size int64) bool {
 		return false
 	}
 	if s.sampleTimer == nil {
-		s.sampleTimer = time.AfterFunc(SampleInterval, s.sampleWhileSending)
+		s.sampleTimer = time.AfterFunc(capacity.SampleInterval, s.sampleWhileSending)
 	}
 	return true
 }
@@ -167,7 +166,7 @@ func (s *Server) sampleWhileSending() {
 	defer s.mutex.Unlock()
 	s.updateRate()
 	if s.admission.transferCount > 0 {
-		s.sampleTimer.Reset(SampleInterval)
+		s.sampleTimer.Reset(capacity.SampleInterval)
 	} else {
 		s.sampleTimer = nil
 	}
@@ -183,8 +182,8 @@ func (s *Server) updateRate() {
 
 func (s *Server) readUsage() Usage {
 	return Usage{
-		IdleTime: s.config.ReadIdleTime(), SentBytes: s.config.Endpoint.Stats().BulkBytesSent,
-		ReceivedBytes: s.config.GetReceivedBytes(),
+		Spare: s.config.Capacity.GetSpare(), SentBytes: s.config.Endpoint.Stats().BulkBytesSent,
+		IsCatchingUp: s.config.IsCatchingUp(),
 	}
 }
 
