@@ -139,3 +139,19 @@ func TestApplyKeepsAPermanentKeyThatIsAddedWhileItRuns(t *testing.T) {
 		requireKeys(t, cluster, prefix, test.expectedKeys)
 	}
 }
+
+func TestRollbackDoesNotReviveALiftedBlock(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	for _, key := range []string{"b/listed", "b/pruned"} {
+		cluster.RequireSuccess("put", key, "block", "--ttl", "1h")
+	}
+	applyText(cluster, "b/", "a: 1\n", "--tag", "good")
+	cluster.RequireSuccess("del", "b/listed")
+	applyText(cluster, "b/", "a: 2\nlisted: 2\n", "--prune")
+	cluster.RequireExit(0, "1 added, 1 updated, 1 deleted", "rollback", "--prefix", "b/", "--to", "good")
+	requireKeys(t, cluster, "b/", "a=1 pruned=block")
+	cluster.RequireSuccess("del", "b/pruned")
+	cluster.RequireSuccess("rollback", "--prefix", "b/", "--to", "good")
+	requireKeys(t, cluster, "b/", "a=1")
+}
