@@ -92,7 +92,8 @@ func (i *incidentTest) commitBlocklist(tokenFlag, tag, content string) []string 
 		}
 	}
 	return []string{
-		"apply", tokenFlag, "--prefix", "block/", i.repository, "--value", "git", "--tag", tag, "--delete-added", "--wait",
+		"apply", tokenFlag, "--prefix", "block/", i.repository, "--value", "git", "--tag", tag, "--wait",
+		"--delete-added",
 	}
 }
 
