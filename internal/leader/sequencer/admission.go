@@ -26,18 +26,18 @@ const (
 	// to commit. Each block costs every voter a sync, whatever its size.
 	pipelinedBlockInterval = time.Millisecond
 
-	// fullBlockInterval separates full blocks while background work fills the log.
-	fullBlockInterval = 10 * time.Millisecond
-	// Bounds on the uncompressed size of a full block; see getFullBlockSize.
-	minFullBlockSize, maxFullBlockSize = 16 << 10, 192 << 10
+	// fullBlockSize, before compression, ends a block before its interval has passed. It does not
+	// depend on the fleet's lag, because more blocks would add work at a site that is behind.
+	fullBlockSize = 192 << 10
+	// A fragment has at least minFragmentSize, and takes what the limits allow in one block
+	// interval, or in minFragmentInterval if that is longer.
+	minFragmentSize, minFragmentInterval = 16 << 10, 10 * time.Millisecond
 
 	// tokenShare is the part of the capacity that one token can take.
 	tokenShare = 0.9
 	// A load within both floors is admitted whatever the fleet reports. The bytes are those of
 	// the requests, before compression. floorBurst covers the writes that queue during an election.
 	floorKeysPerSecond, floorBytesPerSecond, floorBurst = 3300, 2_500_000, time.Second
-	// maxFleetDebt bounds the debt of the writes that the floor admits beyond the fleet's limit.
-	maxFleetDebt = 2 * pacing.MaxBurstDuration
 	// writeRateBurst is how far a token may run ahead of its own WriteRate.
 	writeRateBurst = time.Second
 	// Staging and expiry fill the log up to backgroundFillShare of the byte limit.
@@ -255,42 +255,58 @@ func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compres
 		switch used.account {
 		case &a.total:
 			a.fleet.AddCost(cost)
-			a.total.charge(now, seconds, cost/fleet.WriteLimit)
+			a.chargeAccount(&a.total, now, seconds, cost/fleet.WriteLimit)
 			a.fill = min(a.fill, now+pacing.MaxBurstDuration)
 			addDebt(&a.fill, now, max(compressedBytes/a.fillBytesPerSecond, keySeconds, cost/fleet.StagingLimit))
 		case &a.background:
-			a.backgroundReserve = now
+			a.backgroundReserve = min(a.backgroundReserve, now+a.getBlockInterval())
 			addDebt(&a.backgroundReserve, now, max(seconds, cost/pacing.FloorRate)/minBackgroundShare)
 		default:
-			used.account.charge(now, seconds/tokenShare, cost/fleet.WriteLimit/tokenShare)
+			a.chargeAccount(used.account, now, seconds/tokenShare, cost/fleet.WriteLimit/tokenShare)
 		}
 	}
-	if size >= minFullBlockSize {
+	if size >= minFragmentSize {
 		a.compressionRatio = float64(size) / float64(compressedSize)
 	}
 }
 
-func (a *account) charge(now time.Duration, fixedSeconds, fleetSeconds float64) {
-	addDebt(&a.fixed, now, fixedSeconds)
-	a.fleet = min(a.fleet, now+maxFleetDebt)
-	addDebt(&a.fleet, now, fleetSeconds)
+func (a *admission) chargeAccount(charged *account, now time.Duration, fixedSeconds, fleetSeconds float64) {
+	addDebt(&charged.fixed, now, fixedSeconds)
+	// The floor admits writes beyond the fleet's limit, so their debt needs a bound.
+	charged.fleet = min(charged.fleet, now+2*a.fleet.GetState().GetBurstDuration())
+	addDebt(&charged.fleet, now, fleetSeconds)
 }
 
-// getFullBlockSize returns the uncompressed size that ends a fragment or a block:
-// what compresses to one fullBlockInterval of log. A relay forwards whole blocks, so
-// their size adds to the latency of every hop.
-func (a *admission) getFullBlockSize() int {
+// getBackgroundRates returns, in uncompressed bytes a second, the rates of fill and of backgroundReserve.
+func (a *admission) getBackgroundRates() (fillRate, reserveRate float64) {
 	compressionRatio := max(a.compressionRatio, 1)
-	bytesPerSecond := a.fillBytesPerSecond * compressionRatio
+	fillRate, reserveRate = a.fillBytesPerSecond*compressionRatio, a.bytesPerSecond*compressionRatio
 	if a.hasSites {
-		bytesPerSecond = min(bytesPerSecond, a.fleet.GetState().Capacity/pacing.ComputeCost(1/compressionRatio, 1, 0))
+		costPerByte := pacing.ComputeCost(1/compressionRatio, 1, 0)
+		fillRate = min(fillRate, a.fleet.GetState().StagingLimit/costPerByte)
+		reserveRate = min(reserveRate, pacing.FloorRate/costPerByte)
 	}
-	size := bytesPerSecond * fullBlockInterval.Seconds()
-	return int(min(max(size, minFullBlockSize), maxFullBlockSize))
+	return fillRate, reserveRate * minBackgroundShare
 }
 
-// nextBackgroundTime returns when staging or expiry may next add to the log.
-func (a *admission) nextBackgroundTime() time.Duration {
-	const timerTolerance = fullBlockInterval / 2
-	return min(a.fill-timerTolerance, a.backgroundReserve)
+// getBackgroundInterval returns the least time from a block to one with background work. That work
+// travels in the blocks that ordinary writes need anyway, unless it would overfill them.
+func (a *admission) getBackgroundInterval() time.Duration {
+	fillRate, _ := a.getBackgroundRates()
+	return min(a.getBlockInterval(), time.Duration(fullBlockSize/fillRate*float64(time.Second)))
+}
+
+// getFragmentSize returns the uncompressed size that ends a fragment which is staged now.
+func (a *admission) getFragmentSize(now time.Duration) int {
+	end := now + max(a.getBlockInterval(), minFragmentInterval)
+	fillRate, reserveRate := a.getBackgroundRates()
+	size := max(fillRate*(end-max(a.fill, now)).Seconds(), reserveRate*(end-max(a.backgroundReserve, now)).Seconds())
+	return int(min(max(size, minFragmentSize), fullBlockSize))
+}
+
+// getBackgroundTime returns when the limits next allow staging or expiry. That is a block interval
+// before their debt is paid off, so that waiting for a block costs them nothing.
+func (a *admission) getBackgroundTime() time.Duration {
+	interval := a.getBackgroundInterval()
+	return min(a.fill-max(interval, minFragmentInterval/2), a.backgroundReserve-interval)
 }

@@ -84,8 +84,9 @@ func (c *Core) getLastIndex() uint64 {
 }
 
 func (c *Core) sealIfFull() {
-	if c.open.size >= c.admission.getFullBlockSize() {
+	if c.open.size >= fullBlockSize {
 		c.sealBlock()
+		c.backgroundBlockTime = c.now // A stream of full blocks must not starve background work.
 	}
 }
 
@@ -99,6 +100,7 @@ func (c *Core) closeBatch() *block.Draft {
 	closed.draft, closed.usages = block.NewDraft(c.head, c.term, c.blockTime, &closed.body), c.admission.takeUsages()
 	closed.position, closed.closedAt = closed.draft.Position(), c.now
 	c.open, c.head, c.lastSealTime = batch{}, closed.position, c.now
+	c.backgroundBlockTime = c.now + c.admission.getBackgroundInterval()
 	c.inFlight = append(c.inFlight, &closed)
 	c.inFlightSize += closed.size
 	return closed.draft

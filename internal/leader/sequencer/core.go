@@ -92,6 +92,8 @@ type Core struct {
 	// inFlightSize is the total size of inFlight, in uncompressed bytes.
 	inFlightSize int
 	lastSealTime time.Duration
+	// backgroundBlockTime is the earliest time for a block with staging or expiry.
+	backgroundBlockTime time.Duration
 	// pendingRequests holds the request keys in open and inFlight.
 	pendingRequests map[string]block.RequestRecord
 	// waitingCount counts the submissions without a reply, and uncommittedCount those
@@ -163,13 +165,12 @@ func (c *Core) Tick() Effects {
 }
 
 func (c *Core) sealDueBlock() {
-	if c.hasBackgroundWork() && c.now >= c.admission.nextBackgroundTime() {
+	if c.hasBackgroundWork() && c.now >= c.nextBackgroundTime() {
 		c.expireKeys()
 		c.stageFragment()
 	}
 	c.advanceJobs()
-	c.sealIfFull()
-	if len(c.open.body.Fragments) > 0 {
+	if c.admission.background.size > 0 {
 		c.sealBlock()
 	} else if c.now >= c.nextSealTime() {
 		c.effects.Drafts = append(c.effects.Drafts, c.closeBatch())
@@ -180,6 +181,10 @@ func (c *Core) sealDueBlock() {
 // also bounds how long they queue behind fragments for the disks.
 func (c *Core) hasBackgroundWork() bool {
 	return c.inFlightSize < maxInFlightSize/8 && (c.jobs.findStaging() != nil || c.findDueExpiries() != nil)
+}
+
+func (c *Core) nextBackgroundTime() time.Duration {
+	return max(c.backgroundBlockTime, c.admission.getBackgroundTime())
 }
 
 func (c *Core) nextSealTime() time.Duration {
@@ -203,7 +208,7 @@ func (c *Core) NextDeadline() time.Duration {
 	}
 	deadline := c.nextSealTime()
 	if c.hasBackgroundWork() {
-		deadline = min(deadline, c.admission.nextBackgroundTime())
+		deadline = min(deadline, c.nextBackgroundTime())
 	}
 	if resumeTime, isPossible := c.nextResumeTime(); isPossible {
 		deadline = min(deadline, max(resumeTime, c.now))

@@ -236,24 +236,6 @@ func TestStagingLeavesSlackAndAlwaysProgresses(t *testing.T) {
 	}
 }
 
-func TestBurstIsSplitByCompressedSize(t *testing.T) {
-	for _, randomSize := range []int{150, 700} {
-		h := newHarness(t)
-		for _, op := range buildPuts("app/", 1000, 700) {
-			clear(op.Value[randomSize:])
-			h.submitRequest(txn.Request{Ops: []kv.Op{op}})
-		}
-		h.runFor(20 * time.Millisecond)
-		if _, largestSize := h.measureLog(); largestSize < 18<<10 || largestSize > 24<<10 {
-			t.Errorf(
-				"%d random bytes per value: the largest block has %d bytes, expected about 21,000",
-				randomSize,
-				largestSize,
-			)
-		}
-	}
-}
-
 func TestCheckpointIsMarkedOnlyAfterChanges(t *testing.T) {
 	h := newHarness(t)
 	isMarked := func() bool {

@@ -92,7 +92,7 @@ func (c *Core) stageFragment() {
 		// A fragment ends its block, so this ID is unique.
 		j.staging.reference = &block.StagedReference{ID: j.staging.lastSequence}
 	}
-	fragment, size := j.staging.takeFragment(j.getStageableOps(), c.admission.getFullBlockSize())
+	fragment, size := j.staging.takeFragment(j.getStageableOps(), c.admission.getFragmentSize(c.now))
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
 	c.admission.addUsage(&c.admission.background, size, fragment.Ops)
