@@ -3,6 +3,7 @@ package node
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/lag"
@@ -12,8 +13,7 @@ import (
 // openLagReports starts to receive the fleet's lag. On a voter, admission then follows it.
 func (n *Node) openLagReports() *lag.Runner {
 	reports := lag.NewRunner(lag.Config{
-		Self: n.self, Endpoint: n.endpoint, GetProgress: n.getProgress, StoreChanged: n.store.Changed,
-		Logger: n.config.Logger,
+		Self: n.self, Endpoint: n.endpoint, GetProgress: n.getProgress, Logger: n.config.Logger,
 	})
 	if n.voter != nil {
 		n.voter.sequencer.FollowFleet(reports.ListReports)
@@ -21,15 +21,19 @@ func (n *Node) openLagReports() *lag.Runner {
 	return reports
 }
 
-func (n *Node) getProgress() lag.Progress {
+func (n *Node) getProgress() (lag.Progress, time.Time) {
+	// In this order, a block that is applied meanwhile makes the sample too good, never too bad.
+	appliedAt := n.catchup.Applier.GetLastApplyTime()
 	view := n.store.Acquire()
 	defer view.Release()
 	progress := lag.Progress{
 		BlockTime: view.Time(), KnownHead: n.gossip.KnownHead(), IsCatchingUp: n.describeCatchup() != nil,
-		IsBacklogged: n.store.IsBacklogged(),
+		// A slower log does not help checkpoints that fail.
+		IsBacklogged: n.store.IsBacklogged() && n.store.CheckCheckpoints() == nil,
+		SpareCores:   n.capacity.GetSpare().Sustained,
 	}
 	progress.Staleness, progress.IsStalenessKnown = n.Staleness()
-	return progress
+	return progress, appliedAt
 }
 
 // publishLagPeers leaves out the replicas that are not known to be alive, since they relay no reports.
@@ -48,7 +52,8 @@ func (v *voter) describeAdmission() *apitypes.Admission {
 		return nil
 	}
 	return &apitypes.Admission{
-		WriteLimit: state.WriteLimit, StagingLimit: state.StagingLimit, SlowestSite: state.SlowestReplica,
+		WriteLimit:   max(state.WriteLimit, 1), // The floor always admits the rated load.
+		StagingLimit: state.StagingLimit, SlowestSite: state.SlowestReplica,
 		QueueDelayMs: state.QueueDelay.Milliseconds(), IsLimiting: state.IsLimiting(),
 	}
 }

@@ -39,8 +39,8 @@ func TestStarvedSiteLimitsAdmissionUntilItIsInMaintenance(t *testing.T) {
 			}
 		})
 	}
-	waitForAdmission("a limit above the floor", func(a *apitypes.Admission) bool {
-		return a.WriteLimit > pacing.FloorRate && a.SlowestSite == starved.Name
+	waitForAdmission("a limit above the base", func(a *apitypes.Admission) bool {
+		return a.WriteLimit > pacing.BaseWriteLimit && a.SlowestSite == starved.Name
 	})
 
 	// The site is starved in periods, and recovers between them, since one that drops out of the
@@ -57,14 +57,14 @@ func TestStarvedSiteLimitsAdmissionUntilItIsInMaintenance(t *testing.T) {
 		}
 	})
 	waitForAdmission("a limit because of "+starved.Name, func(a *apitypes.Admission) bool {
-		return a.IsLimiting && a.SlowestSite == starved.Name && a.WriteLimit >= pacing.FloorRate
+		return a.IsLimiting && a.SlowestSite == starved.Name && a.WriteLimit >= 1
 	})
 
 	for _, site := range cluster.Nodes[1:] {
 		cluster.RequireSuccess("site", "maintenance", site.Name, "on")
 	}
-	waitForAdmission("the floor without reports", func(a *apitypes.Admission) bool {
-		return a.SlowestSite == "" && a.WriteLimit == pacing.FloorRate
+	waitForAdmission("the base limit without reports", func(a *apitypes.Admission) bool {
+		return a.SlowestSite == "" && a.WriteLimit == pacing.BaseWriteLimit
 	})
 	stopLoad()
 	workers.Wait()

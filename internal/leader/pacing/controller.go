@@ -1,7 +1,9 @@
 package pacing
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/replication/lag"
@@ -12,36 +14,32 @@ const UpdateInterval = 20 * time.Millisecond
 
 // Rates, in multiples of the rated load.
 const (
-	// FloorRate is the least write limit, whatever a replica reports.
-	FloorRate = 2.0
-	// initialCapacity is assumed of a fleet that has shown no more and no less. A replica
-	// that sustains little more than FloorRate absorbs it until its first report acts.
-	initialCapacity = 3.5
-	// Below lightRate the log is not the cause of any lag.
-	lightRate = 1.5
+	// BaseWriteLimit and minStagingLimit apply while no replica reports, or one has no spare CPU.
+	// Only a queue lowers the first, and nothing the second. Their ratio holds for higher limits too.
+	BaseWriteLimit, minStagingLimit = 2.0, 1.75
+	// minWriteLimit keeps the debt of a write finite. The sequencer's floor is apart from it.
+	minWriteLimit = 0.25
+	// Up to lightRate the log is not the cause of any lag.
+	lightRate = 1.25
+	// maxHeadroom is the most by which the capacity exceeds the rate that the fleet has applied,
+	// because spare CPU says nothing of a link or a disk. A queue removes the headroom, which
+	// then returns with the time constant headroomRecoveryDuration.
+	maxHeadroom, headroomRecoveryDuration = 2.5, 10 * time.Second
 )
 
-// MaxBurstDuration covers, at FloorRate, the writes that queue up during an election, after
+// MaxBurstDuration covers, at BaseWriteLimit, the writes that queue up during an election, after
 // which no replica may be reporting. With reports, the limit is higher and the burst shorter.
 const MaxBurstDuration = 500 * time.Millisecond
 
 const (
-	// maxMargin is the most by which the estimate exceeds the rate that the fleet has applied.
-	// The estimate grows by the margin in each round of feedback, of about half a second. A
-	// queue shows that the capacity is reached and removes the margin, which then recovers
-	// with the time constant marginRecoveryDuration. A queue that is only starting reduces it.
-	maxMargin              = 0.5
-	marginRecoveryDuration = 20 * time.Second
-	// maxGrowthRate bounds the relative growth of the estimate, per second.
-	maxGrowthRate = 1.5
-	// stagingShare is the most that the staging limit can be of the write limit.
-	stagingShare = 0.8
+	// A slow host spends coresPerRatedLoad on each further rated load, and its delay rises
+	// steeply with less than reservedCores to spare.
+	coresPerRatedLoad, reservedCores = 0.2, 0.2
+	// sustainedWindow is the time constant of a report's SpareCores.
+	sustainedWindow = 4 * time.Second
 	// rateWindow is the period over which rates are measured, and the time constant with
-	// which the estimate follows a replica that has a queue.
+	// which the capacity falls.
 	rateWindow = 300 * time.Millisecond
-	// memoryDuration is the time constant with which the estimate returns to initialCapacity.
-	// A checkpoint or a cold cache can change a host's speed in that time.
-	memoryDuration = time.Minute
 
 	// Queueing delay up to minQueueDelay is noise. Each limit falls linearly with the delay,
 	// and would reach zero at its own constant.
@@ -59,8 +57,8 @@ const (
 // State is a Controller's decision, and the reason for it.
 type State struct {
 	// WriteLimit is the rate past which writes are refused. StagingLimit is the rate up to
-	// which background work fills the log. Capacity is the estimate behind both.
-	WriteLimit, StagingLimit, Capacity float64
+	// which background work fills the log.
+	WriteLimit, StagingLimit float64
 	// SlowestReplica has the longest QueueDelay. It is empty while no replica reports.
 	SlowestReplica string
 	QueueDelay     time.Duration
@@ -74,16 +72,19 @@ func (s State) GetBurstDuration() time.Duration {
 	if s.SlowestReplica == "" {
 		return MaxBurstDuration
 	}
-	return MaxBurstDuration / 2
+	return MaxBurstDuration / 4
 }
 
 // Controller holds the estimate of one leader's term. Its times are block times. It is not
 // safe for concurrent use.
 type Controller struct {
-	state     State
-	margin    float64
-	totalCost float64
-	history   history
+	state State
+	// capacity estimates the rate at which the slowest replica can apply the log.
+	capacity, headroom float64
+	// sustainedRate is the mean rate of the log while the replicas measured their spare CPU.
+	sustainedRate float64
+	totalCost     float64
+	history       history
 	// paths holds the delays between the leader and each sender's subtree, by sender.
 	paths map[string]path
 }
@@ -97,8 +98,8 @@ type path struct {
 // NewController returns a Controller that has no feedback yet.
 func NewController(now time.Duration) *Controller {
 	c := &Controller{
-		state: State{Capacity: initialCapacity}, history: history{{time: now, fleetTime: now}},
-		margin: maxMargin, paths: map[string]path{},
+		capacity: minStagingLimit, headroom: maxHeadroom,
+		history: history{{time: now, fleetTime: now}}, paths: map[string]path{},
 	}
 	c.Update(now, nil)
 	return c
@@ -117,15 +118,20 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 	c.history.addPoint(historyPoint{time: now, totalCost: c.totalCost, fleetTime: fleetTime})
 
 	state := &c.state
-	state.WriteLimit, state.StagingLimit = FloorRate, FloorRate*stagingShare
-	state.Capacity += (initialCapacity - state.Capacity) * computeWeight(elapsed, memoryDuration)
+	state.WriteLimit, state.StagingLimit = BaseWriteLimit, minStagingLimit
 	if state.SlowestReplica == "" {
+		c.capacity, c.sustainedRate = minStagingLimit, 0
 		return
 	}
-	c.updateCapacity(now, elapsed, fleetTime)
+	c.sustainedRate += (c.history.measureRate(fleetTime-rateWindow, fleetTime) - c.sustainedRate) *
+		computeWeight(elapsed, sustainedWindow)
+	busiest := slices.MinFunc(reports, func(a, b lag.Report) int { return cmp.Compare(a.SpareCores, b.SpareCores) })
+	cpuLimit := c.sustainedRate + (busiest.SpareCores-reservedCores)/coresPerRatedLoad
+	c.updateCapacity(now, elapsed, fleetTime, cpuLimit)
+
 	// QueueDelay is that of blocks that were sealed a round of feedback ago. The limits follow
 	// the delay that the next block will have, which keeps them from oscillating.
-	backlog := time.Duration(c.history.sumCost(fleetTime, now) / state.Capacity * float64(time.Second))
+	backlog := time.Duration(c.history.sumCost(fleetTime, now) / c.capacity * float64(time.Second))
 	predictedDelay := backlog - (now - fleetTime - state.QueueDelay)
 	if fleetTime < c.history[0].time { // The queue holds blocks of an earlier leader.
 		predictedDelay = max(predictedDelay, state.QueueDelay)
@@ -133,8 +139,9 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 	computeGain := func(maxDelay time.Duration) float64 {
 		return min(float64(maxDelay-predictedDelay)/float64(maxDelay-minQueueDelay), 1)
 	}
-	state.WriteLimit = max(state.WriteLimit, state.Capacity/stagingShare*computeGain(writeMaxQueueDelay))
-	state.StagingLimit = max(state.StagingLimit, state.Capacity*computeGain(stagingMaxQueueDelay))
+	writeCapacity := BaseWriteLimit * max(c.capacity/minStagingLimit, 1)
+	state.WriteLimit = max(minWriteLimit, writeCapacity*computeGain(writeMaxQueueDelay))
+	state.StagingLimit = max(minStagingLimit, min(cpuLimit, c.capacity*computeGain(stagingMaxQueueDelay)))
 }
 
 // readReports finds the slowest replica, and returns the block time up to which the reports
@@ -159,27 +166,29 @@ func (c *Controller) readReports(now, elapsed time.Duration, reports []lag.Repor
 			c.state.SlowestReplica, c.state.QueueDelay = report.Replica, queueDelay
 		}
 	}
-	maps.DeleteFunc(c.paths, func(_ string, known path) bool { return now-known.reportedAt > memoryDuration })
+	maps.DeleteFunc(c.paths, func(_ string, known path) bool { return now-known.reportedAt > historyDuration })
 	return now - c.state.QueueDelay - longestPathDelay - lag.SampleInterval
 }
 
-func (c *Controller) updateCapacity(now, elapsed, fleetTime time.Duration) {
+func (c *Controller) updateCapacity(now, elapsed, fleetTime time.Duration, cpuLimit float64) {
 	earlier := c.history[c.history.findIndex(now-rateWindow)]
 	appliedRate := c.history.sumCost(earlier.fleetTime, fleetTime) / max(now-earlier.time, rateWindow).Seconds()
 
-	capacity := &c.state.Capacity
+	weight := computeWeight(elapsed, rateWindow)
 	switch {
 	case !c.state.IsLimiting():
-		c.margin += (maxMargin - c.margin) * computeWeight(elapsed, marginRecoveryDuration)
+		c.headroom += (maxHeadroom - c.headroom) * computeWeight(elapsed, headroomRecoveryDuration)
 		// A short burst fits into a replica's buffers, so only a rate that has lasted is evidence.
 		const half = rateWindow / 2
 		lastingRate := min(appliedRate, c.history.measureRate(fleetTime-half, fleetTime),
 			c.history.measureRate(fleetTime-rateWindow, fleetTime-half))
-		margin := c.margin * float64(minQueueDelay-c.state.QueueDelay) / float64(minQueueDelay)
-		*capacity = min(max(*capacity, (1+margin)*lastingRate), *capacity*(1+maxGrowthRate*elapsed.Seconds()))
+		headroom := c.headroom * float64(minQueueDelay-c.state.QueueDelay) / float64(minQueueDelay)
+		target := max(min(lastingRate+headroom, cpuLimit), lastingRate, minStagingLimit)
+		c.capacity = max(target, c.capacity+(target-c.capacity)*weight)
 	case c.history.measureRate(fleetTime-rateWindow, now) > lightRate:
-		*capacity += (max(appliedRate, FloorRate) - *capacity) * computeWeight(elapsed, rateWindow)
-		c.margin -= c.margin * computeWeight(elapsed, rateWindow)
+		// A replica that applies less than the rated load is stalled, and a slower log gains it little.
+		c.capacity += (max(appliedRate, 1) - c.capacity) * weight
+		c.headroom -= c.headroom * weight
 	}
 }
 

@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -32,8 +33,8 @@ func TestFleetWithRoomAcceptsWhatItApplies(t *testing.T) {
 		t.Errorf("accepted %.2f of 15 times the rated load with a lag of %v, expected all and 300ms", share, f.maxLag)
 	}
 	f.offerLoad(5*time.Minute, 1)
-	if capacity := f.GetState().Capacity; capacity > 1.1*initialCapacity {
-		t.Errorf("capacity = %.1f five minutes after the load, expected about %.1f", capacity, initialCapacity)
+	if capacity := f.capacity; capacity > 1.1+maxHeadroom {
+		t.Errorf("capacity = %.1f five minutes after the load, expected about %.1f", capacity, 1+maxHeadroom)
 	}
 }
 
@@ -57,6 +58,48 @@ func TestRuleSetIsStagedAtThePaceOfTheFleet(t *testing.T) {
 				t.Errorf("%+v: staging took %v with a lag of %v", test, duration, f.maxLag)
 			}
 		}
+	}
+}
+
+func TestStagingWithinSpareCPUCausesNoQueue(t *testing.T) {
+	cost := ComputeCost(1.6e6, 7.2e6, 10_000)
+	for _, test := range []struct {
+		rate, busyCores float64
+		maxDuration     time.Duration
+	}{{2, 0.8, 4200 * time.Millisecond}, {3, 0.6, 3300 * time.Millisecond}, {12, 0.15, 1200 * time.Millisecond}} {
+		f := newFleet(t, 200, test.rate)
+		f.replicas[1].limitByCPU(test.busyCores)
+		f.offerLoad(15*time.Second, 1)
+		f.maxLag = 0
+		if duration := f.stageRuleSet(cost); duration > test.maxDuration || f.maxLag > oneWayDelay+step {
+			t.Errorf("%+v: staging took %v with a lag of %v", test, duration, f.maxLag)
+		}
+	}
+}
+
+func TestOverloadStartsNearTheCapacityOfABusyHost(t *testing.T) {
+	for _, rate := range []float64{1.1, 1.5, 2.3} {
+		f := newFleet(t, 200, rate)
+		f.replicas[1].limitByCPU(1 - (rate-1)*coresPerRatedLoad)
+		f.offerLoad(15*time.Second, 1)
+		if acceptedRate := 100 * f.offerLoad(time.Minute, 100); acceptedRate < 0.9*rate || f.maxLag > 1300*time.Millisecond {
+			t.Errorf("a host that applies %.1f: accepted %.2f with a lag of %v", rate, acceptedRate, f.maxLag)
+		}
+	}
+}
+
+func TestBurstContinuesWhileSomeHostAlwaysLosesItsCore(t *testing.T) {
+	const rate, reducedRate, burstRate = 3, 0.9, 1.8
+	f := newFleet(t, slices.Repeat([]float64{rate}, 8)...)
+	for _, replica := range f.replicas {
+		replica.limitByCPU(0.6)
+	}
+	for _, replica := range f.replicas {
+		replica.rate = reducedRate
+		if share := f.offerLoad(8*time.Second, burstRate); share < 0.45 || f.maxLag > 1500*time.Millisecond {
+			t.Errorf("while %s is slow: accepted %.2f with a lag of %v", replica.name, share, f.maxLag)
+		}
+		replica.rate = rate
 	}
 }
 
@@ -88,23 +131,22 @@ func TestOnlyAReplicaThatKeepsUpCostsHeadroom(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFleet(t, 20, 20)
 			test.applyFault(f, f.replicas[1])
-			if share := f.offerLoad(3*time.Second, 1); share != 1 {
-				t.Errorf("accepted %.2f of the rated load", share)
-			}
+			f.floorRate = 1
+			f.offerLoad(3*time.Second, 1)
 			share := f.offerLoad(5*time.Second, 3)
-			if test.isLimiting && (f.state.WriteLimit != FloorRate || f.state.SlowestReplica != "site-1") {
+			if test.isLimiting && (f.state.WriteLimit > f.floorRate || f.state.SlowestReplica != "site-1") {
 				t.Errorf("state = %+v, expected the floor because of site-1", f.state)
 			}
-			if f.state.IsLimiting() != test.isLimiting || (share < 1) != test.isLimiting || share < 0.6 {
+			if f.state.IsLimiting() != test.isLimiting || (share < 1) != test.isLimiting {
 				t.Errorf("accepted %.2f of three times the rated load in state %+v", share, f.state)
 			}
 		})
 	}
 }
 
-func TestFloorAppliesWithoutFeedback(t *testing.T) {
+func TestBaseLimitAppliesWithoutFeedback(t *testing.T) {
 	f := newFleet(t)
-	if acceptedRate := 10 * f.offerLoad(time.Minute, 10); math.Abs(acceptedRate-FloorRate) > 0.05 {
-		t.Errorf("accepted %.2f times the rated load, expected %.2f", acceptedRate, FloorRate)
+	if acceptedRate := 10 * f.offerLoad(time.Minute, 10); math.Abs(acceptedRate-BaseWriteLimit) > 0.05 {
+		t.Errorf("accepted %.2f times the rated load, expected %.2f", acceptedRate, BaseWriteLimit)
 	}
 }

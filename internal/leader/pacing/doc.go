@@ -1,17 +1,18 @@
-// Package pacing decides how much log the leader may produce, from the lag that the fleet reports.
+// Package pacing decides how much log the leader may produce, from the spare CPU and the lag
+// that the fleet reports.
 //
-// A Controller estimates the capacity of the slowest replica that is keeping up. While that
-// replica has no queue, the estimate stays a margin above what it has been seen to apply.
-// While it has one, the estimate is the rate at which it applies. As the queue grows, staging
-// slows first, and the limit past which writes are refused falls later.
+// A Controller estimates the capacity of the slowest replica that is keeping up. While no
+// replica has a queue, the estimate is what the fleet has been seen to apply, plus what the least
+// spare CPU allows. While one has a queue, the estimate is the rate at which it applies. As the
+// queue grows, staging slows first, and the limit past which writes are refused falls later.
 //
 // Rates are in multiples of the rated load, and ComputeCost converts a block to that unit.
 // The sequencer drives a Controller from its loop: it performs no I/O and has no timer.
 //
 // Invariants:
-//   - The write limit is never below FloorRate, and equals it while no replica reports.
-//   - The staging limit is below the write limit, so staging alone gets no write refused.
-//   - The estimate exceeds initialCapacity only after the fleet has applied nearly that much.
+//   - The write limit is BaseWriteLimit while no replica reports, and lower only with a queue.
+//   - Without a queue, the staging limit is below the write limit.
+//   - The estimate is at most maxHeadroom above a rate that the fleet has applied.
 //
 // journal/admission-feedback.md has the measurements behind the constants.
 package pacing

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/lag"
 )
 
@@ -30,6 +31,8 @@ type fleet struct {
 	// costs and sealTimes describe the log.
 	costs     []float64
 	sealTimes []time.Duration
+	// floorRate is the part of the offered load that the sequencer's floor admits.
+	floorRate float64
 	// busyUntil is the leader's account for the whole log. unstagedCost waits to be staged.
 	busyUntil    time.Duration
 	unstagedCost float64
@@ -42,6 +45,12 @@ type simulatedReplica struct {
 	core *lag.Core
 	// rate is what the replica can apply, in multiples of the rated load.
 	rate float64
+	// fixedCores is the CPU that the host uses without any log, and coresPerCost what the log adds.
+	// Both are 0 if something else limits rate, such as the link.
+	fixedCores, coresPerCost float64
+	coreCount                float64
+	spare                    capacity.Spare
+	usedCost                 float64
 	// claimedLag is added to what the replica reports.
 	claimedLag   time.Duration
 	isCatchingUp bool
@@ -60,9 +69,9 @@ type reportInFlight struct {
 // newFleet returns a fleet with one replica for each rate, after all have become current.
 func newFleet(t *testing.T, rates ...float64) *fleet {
 	voter := peer.Info{Name: "voter", Role: peer.Voter, Address: netip.MustParseAddrPort("127.0.0.1:1")}
-	f := &fleet{T: t, Controller: NewController(0), voter: lag.NewCore(voter)}
+	f := &fleet{T: t, Controller: NewController(0), voter: lag.NewCore(voter), floorRate: 0.2}
 	for i, rate := range rates {
-		replica := &simulatedReplica{name: fmt.Sprint("site-", i), rate: rate}
+		replica := &simulatedReplica{name: fmt.Sprint("site-", i), rate: rate, coreCount: 4}
 		replica.core = lag.NewCore(peer.Info{Name: replica.name, Role: peer.Replica})
 		replica.core.SetPeers([]peer.Info{voter}, nil)
 		f.replicas = append(f.replicas, replica)
@@ -71,14 +80,20 @@ func newFleet(t *testing.T, rates ...float64) *fleet {
 	return f
 }
 
+// limitByCPU gives r one core, of which it uses busyCores at the rated load and all at r.rate.
+func (r *simulatedReplica) limitByCPU(busyCores float64) {
+	r.coreCount, r.coresPerCost = 1, (1-busyCores)/(r.rate-1)
+	r.fixedCores, r.spare.Sustained = busyCores-r.coresPerCost, 1-busyCores
+}
+
 // offerLoad offers writes at rate, as an administrator, and returns the accepted share.
 func (f *fleet) offerLoad(duration time.Duration, rate float64) (acceptedShare float64) {
 	refusedCost := 0.0
 	for end := f.now + duration; f.now < end; f.now += step {
 		state := f.GetState()
-		f.busyUntil = max(f.busyUntil, f.now)
+		f.busyUntil = min(max(f.busyUntil, f.now), f.now+2*state.GetBurstDuration())
 		admissible := max(f.now+state.GetBurstDuration()*3/2-f.busyUntil, 0).Seconds() * state.WriteLimit
-		cost := min(rate*step.Seconds(), admissible)
+		cost := min(rate*step.Seconds(), max(admissible, f.floorRate*step.Seconds()))
 		refusedCost += rate*step.Seconds() - cost
 		stagedCost := min(f.unstagedCost, max(state.StagingLimit*step.Seconds()-cost, 0))
 		f.unstagedCost -= stagedCost
@@ -109,12 +124,18 @@ func (f *fleet) advanceReplica(replica *simulatedReplica) {
 	replica.budget += replica.rate * step.Seconds()
 	for replica.appliedCount < receivedCount && replica.budget >= f.costs[replica.appliedCount] {
 		replica.budget -= f.costs[replica.appliedCount]
+		replica.usedCost += f.costs[replica.appliedCount]
 		replica.appliedCount, replica.appliedAt = replica.appliedCount+1, f.now
 	}
 	if replica.appliedCount == receivedCount {
 		replica.budget = 0
 	}
 	f.maxLag = max(f.maxLag, f.now+step-f.sealTimes[replica.appliedCount])
+	if f.now%capacity.SampleInterval == 0 {
+		usedCores := replica.fixedCores + replica.coresPerCost*replica.usedCost/capacity.SampleInterval.Seconds()
+		replica.spare.AddSample(replica.coreCount - usedCores)
+		replica.usedCost = 0
+	}
 	if f.now%lag.SampleInterval != 0 || replica.appliedCount == 0 {
 		return
 	}
@@ -122,7 +143,7 @@ func (f *fleet) advanceReplica(replica *simulatedReplica) {
 	replica.core.AddSample(f.now, lag.Progress{
 		BlockTime: int64(blockTime - replica.claimedLag), AppliedAt: replica.appliedAt,
 		KnownHead: block.Position{Sequence: uint64(receivedCount)}, IsCatchingUp: replica.isCatchingUp,
-		Staleness: f.now - blockTime, IsStalenessKnown: true,
+		Staleness: f.now - blockTime, IsStalenessKnown: true, SpareCores: replica.spare.Sustained,
 	})
 	if payload, _ := replica.core.TakeReport(f.now); payload != nil {
 		f.reports = append(f.reports, reportInFlight{f.now + oneWayDelay, replica.name, payload})

@@ -37,7 +37,7 @@ const (
 	tokenShare = 0.9
 	// A load within both floors is admitted whatever the fleet reports. The bytes are those of
 	// the requests, before compression. floorBurst covers the writes that queue during an election.
-	floorKeysPerSecond, floorBytesPerSecond, floorBurst = 3300, 2_500_000, time.Second
+	floorKeysPerSecond, floorBytesPerSecond, floorBurst = 3300, 2_500_000, 750 * time.Millisecond
 	// writeRateBurst is how far a token may run ahead of its own WriteRate.
 	writeRateBurst = time.Second
 	// Staging and expiry fill the log up to backgroundFillShare of the byte limit.
@@ -260,7 +260,7 @@ func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compres
 			addDebt(&a.fill, now, max(compressedBytes/a.fillBytesPerSecond, keySeconds, cost/fleet.StagingLimit))
 		case &a.background:
 			a.backgroundReserve = min(a.backgroundReserve, now+a.getBlockInterval())
-			addDebt(&a.backgroundReserve, now, max(seconds, cost/pacing.FloorRate)/minBackgroundShare)
+			addDebt(&a.backgroundReserve, now, max(seconds, cost/pacing.BaseWriteLimit)/minBackgroundShare)
 		default:
 			a.chargeAccount(used.account, now, seconds/tokenShare, cost/fleet.WriteLimit/tokenShare)
 		}
@@ -284,7 +284,7 @@ func (a *admission) getBackgroundRates() (fillRate, reserveRate float64) {
 	if a.hasSites {
 		costPerByte := pacing.ComputeCost(1/compressionRatio, 1, 0)
 		fillRate = min(fillRate, a.fleet.GetState().StagingLimit/costPerByte)
-		reserveRate = min(reserveRate, pacing.FloorRate/costPerByte)
+		reserveRate = min(reserveRate, pacing.BaseWriteLimit/costPerByte)
 	}
 	return fillRate, reserveRate * minBackgroundShare
 }

@@ -54,6 +54,7 @@ type Applier struct {
 	unreadableSequence atomic.Uint64
 
 	appliedBytes, term atomic.Uint64
+	appliedAt          atomic.Value
 	liveRate           logRateMeter
 	failure            atomic.Pointer[error]
 }
@@ -84,9 +85,16 @@ func (a *Applier) applyBlock(committed *block.Block) error {
 	if err == nil && isNew {
 		a.failure.Store(nil)
 		a.term.Store(committed.Term)
+		a.appliedAt.Store(time.Now())
 		a.appliedBytes.Add(uint64(len(committed.Bytes())))
 	}
 	return err
+}
+
+// GetLastApplyTime returns when a block was last applied, or the zero time.
+func (a *Applier) GetLastApplyTime() time.Time {
+	appliedAt, _ := a.appliedAt.Load().(time.Time)
+	return appliedAt
 }
 
 // Deliver takes a live block from gossip. It spools the block if earlier ones are

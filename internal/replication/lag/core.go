@@ -38,9 +38,14 @@ type Core struct {
 type entry struct {
 	replica string
 	// offset is log time minus monotonic time.
-	offset time.Duration
+	offset     time.Duration
+	spareCores float64
 	// at is when the report was received or sent.
 	at time.Duration
+}
+
+func (e entry) buildReport(sender string, now time.Duration) Report {
+	return Report{Sender: sender, Replica: e.replica, LogTime: int64(now + e.offset), SpareCores: e.spareCores}
 }
 
 // NewCore returns the Core of self, without peers.
@@ -67,7 +72,9 @@ func (c *Core) ReceiveReport(now time.Duration, sender string, payload []byte) e
 	if report.Replica == "" || c.isInMaintenance[sender] || c.isInMaintenance[report.Replica] {
 		delete(c.received, sender)
 	} else {
-		c.received[sender] = entry{replica: report.Replica, offset: time.Duration(report.LogTime) - now, at: now}
+		c.received[sender] = entry{
+			replica: report.Replica, offset: time.Duration(report.LogTime) - now, spareCores: report.SpareCores, at: now,
+		}
 	}
 	return nil
 }
@@ -84,19 +91,22 @@ func (c *Core) TakeReport(now time.Duration) (payload []byte, recipients []netip
 		return nil, nil
 	}
 	c.lastSent = entry{replica: slowest.replica, offset: slowest.offset, at: now}
-	return encodeReport(Report{Replica: slowest.replica, LogTime: int64(now + slowest.offset)}), c.recipients
+	return encodeReport(slowest.buildReport("", now)), c.recipients
 }
 
 // findSlowest returns the zero entry if no replica of the subtree is keeping up.
 func (c *Core) findSlowest(now time.Duration) (slowest entry) {
 	if c.meter.isKeepingUp {
-		slowest = entry{replica: c.self.Name, offset: c.meter.getOffset()}
+		slowest = entry{replica: c.self.Name, offset: c.meter.getOffset(), spareCores: c.meter.spareCores}
 	}
 	c.dropExpired(now)
 	for _, candidate := range c.received {
-		if slowest.replica == "" || candidate.offset < slowest.offset {
+		if slowest.replica == "" {
 			slowest = candidate
+		} else if candidate.offset < slowest.offset {
+			slowest.replica, slowest.offset = candidate.replica, candidate.offset
 		}
+		slowest.spareCores = min(slowest.spareCores, candidate.spareCores)
 	}
 	return slowest
 }
@@ -110,9 +120,7 @@ func (c *Core) ListReports(now time.Duration) []Report {
 	c.dropExpired(now)
 	reports := make([]Report, 0, len(c.received))
 	for sender, received := range c.received {
-		reports = append(reports, Report{
-			Sender: sender, Replica: received.replica, LogTime: int64(now + received.offset),
-		})
+		reports = append(reports, received.buildReport(sender, now))
 	}
 	return reports
 }

@@ -23,6 +23,8 @@ type network struct {
 	lags                      []time.Duration
 	isDown                    []bool
 	sentCounts, receiveCounts []int
+	// busyIndex is the replica with 0.25 spare cores. The others have 1.
+	busyIndex int
 }
 
 func newNetwork(t *testing.T, replicaCount int) *network {
@@ -58,7 +60,11 @@ func (n *network) runFor(duration time.Duration) {
 		n.now += SampleInterval
 		for i := 1; i < len(n.cores); i++ {
 			if !n.isDown[i] {
-				n.cores[i].AddSample(n.now, buildProgress(n.now, n.lags[i]))
+				progress := buildProgress(n.now, n.lags[i])
+				if progress.SpareCores = 1; i == n.busyIndex {
+					progress.SpareCores = 0.25
+				}
+				n.cores[i].AddSample(n.now, progress)
 				n.sendReport(i)
 			}
 		}
@@ -106,6 +112,34 @@ func TestVoterLearnsOfEverySlowReplicaDespiteDeadOnes(t *testing.T) {
 		clear(n.isDown)
 		n.runFor(4 * time.Second)
 		n.expectSlowest("", 0)
+	}
+}
+
+func TestVoterLearnsOfTheLeastSpareCPUAmongReplicasThatCount(t *testing.T) {
+	n := newNetwork(t, 120)
+	expectLeast := func(expected float64) {
+		t.Helper()
+		n.runFor(4 * time.Second)
+		least := 1.0
+		for _, report := range n.cores[0].ListReports(n.now) {
+			least = min(least, report.SpareCores)
+		}
+		if least != expected {
+			t.Fatalf("with busyIndex %d, the least spare CPU is %.2f, expected %.2f", n.busyIndex, least, expected)
+		}
+	}
+	n.lags[2] = 500 * time.Millisecond
+	for n.busyIndex = 1; n.busyIndex <= 120; n.busyIndex += 7 {
+		expectLeast(0.25)
+	}
+	n.busyIndex, n.isDown[5] = 5, true
+	expectLeast(1)
+}
+
+func TestReportWithoutSpareCPULimitsNothing(t *testing.T) {
+	report, err := decodeReport([]byte("\x01\x06site-1\x07"))
+	if expected := (Report{Replica: "site-1", LogTime: 7, SpareCores: maxSpareCores}); err != nil || report != expected {
+		t.Errorf("report = %+v, %v; expected %+v", report, err, expected)
 	}
 }
 
@@ -183,7 +217,7 @@ func TestStalledReplicaReportsUntilTheStallTimeout(t *testing.T) {
 }
 
 func FuzzDecodeReport(f *testing.F) {
-	f.Add(encodeReport(Report{Replica: "site-1", LogTime: 1 << 60}))
+	f.Add(encodeReport(Report{Replica: "site-1", LogTime: 1 << 60, SpareCores: 0.29}))
 	f.Add(encodeReport(Report{Replica: "site-1", LogTime: -1}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		report, err := decodeReport(payload)

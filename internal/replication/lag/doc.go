@@ -1,4 +1,5 @@
-// Package lag tells the voters how far the slowest replica of each region trails the log.
+// Package lag tells the voters how far the slowest replica of each region trails the log,
+// and how little CPU the busiest one has to spare.
 //
 // A replica's log time is the Time of the block that it applied last, plus the time since.
 // It trails the leader's block time by the replica's delay. A report carries the earliest

@@ -35,6 +35,8 @@ type Progress struct {
 	IsCatchingUp     bool
 	// IsBacklogged is set while the log arrives faster than the store checkpoints it.
 	IsBacklogged bool
+	// SpareCores is the host's sustained spare CPU.
+	SpareCores float64
 }
 
 // meter measures the local log time, and decides whether the replica is keeping up.
@@ -45,7 +47,8 @@ type meter struct {
 	// isKeepingUp stays set however far the replica falls behind, while it follows the live log.
 	isKeepingUp bool
 	// offsets holds the last two samples of log time minus monotonic time.
-	offsets [2]time.Duration
+	offsets    [2]time.Duration
+	spareCores float64
 }
 
 func (m *meter) addSample(now time.Duration, progress Progress) {
@@ -61,7 +64,7 @@ func (m *meter) addSample(now time.Duration, progress Progress) {
 	if progress.IsBacklogged {
 		offset -= backlogLag
 	}
-	m.offsets = [2]time.Duration{offset, m.offsets[0]}
+	m.offsets, m.spareCores = [2]time.Duration{offset, m.offsets[0]}, progress.SpareCores
 }
 
 // getOffset returns the better of the last two samples: a queue delays both, while one

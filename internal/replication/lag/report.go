@@ -2,6 +2,7 @@ package lag
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/hulvane/epilog/internal/model/wire"
 )
@@ -14,6 +15,8 @@ const (
 	maxNameSize = 255
 	// maxLogTime, in the year 2116, keeps sums of times from overflowing.
 	maxLogTime = 1 << 62
+	// maxSpareCores limits nothing. It stands in for the field in a report of an earlier release.
+	maxSpareCores = 1000
 )
 
 // Report names the slowest replica of a subtree.
@@ -24,15 +27,22 @@ type Report struct {
 	Replica string
 	// LogTime is that of Replica, in Unix nanoseconds.
 	LogTime int64
+	// SpareCores is the least sustained spare CPU of the subtree, which may be another replica's.
+	SpareCores float64
 }
 
 func encodeReport(report Report) []byte {
-	return wire.AppendUvarints(wire.AppendBytes([]byte{reportVersion}, report.Replica), uint64(report.LogTime))
+	return wire.AppendUvarints(wire.AppendBytes([]byte{reportVersion}, report.Replica), uint64(report.LogTime),
+		uint64(math.Round(report.SpareCores*100)))
 }
 
 func decodeReport(payload []byte) (Report, error) {
 	reader := wire.NewReader(payload)
 	version, replica, logTime := reader.Byte(), reader.Text(), reader.Uvarint()
+	spareCores := float64(maxSpareCores)
+	if reader.Len() > 0 {
+		spareCores = min(spareCores, float64(reader.Uvarint())/100)
+	}
 	if version != reportVersion {
 		reader.Failf("version %d, expected %d", version, reportVersion)
 	}
@@ -43,5 +53,5 @@ func decodeReport(payload []byte) (Report, error) {
 	if err := reader.Err(); err != nil {
 		return Report{}, fmt.Errorf("decode lag report: %w", err)
 	}
-	return Report{Replica: replica, LogTime: int64(logTime)}, nil
+	return Report{Replica: replica, LogTime: int64(logTime), SpareCores: spareCores}, nil
 }

@@ -14,11 +14,9 @@ import (
 type Config struct {
 	Self     peer.Info
 	Endpoint *transport.Endpoint
-	// GetProgress returns the state of the local replica, apart from AppliedAt.
-	GetProgress func() Progress
-	// StoreChanged returns a channel that is closed when the next block has been applied.
-	StoreChanged func() <-chan struct{}
-	Logger       *slog.Logger
+	// GetProgress returns the state of the local replica, with AppliedAt as a time.Time.
+	GetProgress func() (progress Progress, appliedAt time.Time)
+	Logger      *slog.Logger
 }
 
 // Runner drives a Core. It is safe for concurrent use.
@@ -42,17 +40,13 @@ func (r *Runner) Run(ctx context.Context) error {
 	if r.config.Self.Role == peer.Voter {
 		return nil
 	}
-	var appliedAt time.Duration
-	for ticks, applied := time.Tick(SampleInterval), r.config.StoreChanged(); ; {
+	for ticks := time.Tick(SampleInterval); ; {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-applied:
-			applied, appliedAt = r.config.StoreChanged(), time.Since(r.startTime)
 		case <-ticks:
-			// A block that was applied just now makes the sample too good, never too bad.
-			progress := r.config.GetProgress()
-			progress.AppliedAt = appliedAt
+			progress, appliedAt := r.config.GetProgress()
+			progress.AppliedAt = max(appliedAt.Sub(r.startTime), 0)
 			r.updateCore(func(now time.Duration) { r.core.AddSample(now, progress) })
 		}
 	}
