@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/priority"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/store/delta"
+	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
 const (
@@ -38,6 +39,7 @@ func (s *Store) Run(ctx context.Context) error {
 	scrub := scrubber{store: s}
 	startBackgroundTask(scrubInterval, nil, func() error { return scrub.runStep(ctx) })
 	startBackgroundTask(maintenanceInterval, nil, func() error {
+		s.prepareMemory()
 		s.sortNewKeys()
 		s.history.expireViews(time.Now())
 		return nil
@@ -77,6 +79,16 @@ func (s *Store) runInBackground(work func()) {
 	} else {
 		priority.RunInBackground(work)
 	}
+}
+
+// prepareMemory spares Apply the page faults of the next values, and releases the memory that it no longer needs.
+func (s *Store) prepareMemory() {
+	isFilling := s.lockGeneration().values.IsFilling()
+	s.applyMutex.Unlock()
+	if isFilling {
+		delta.PrepareExtent()
+	}
+	mapped.ReleaseSpares(time.Now())
 }
 
 // sortNewKeys prepares for scans the keys that were applied or staged since the last call.

@@ -34,7 +34,7 @@ func (a *arena[T]) getFrom(index uint32) []T {
 	return a.extents[extent][offset:]
 }
 
-// allocate returns the index of the first of count contiguous, zeroed elements.
+// allocate returns the index of the first of count contiguous elements, whose content is arbitrary.
 func (a *arena[T]) allocate(count int) uint32 {
 	for {
 		index := a.last + 1

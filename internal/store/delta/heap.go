@@ -10,7 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
-// An extent has one of these sizes, unless its first data is larger. Untouched pages cost nothing.
+// An extent has one of these sizes, unless its first data is larger.
 const memoryExtentSize, fileExtentSize = 8 << 20, 64 << 20
 
 // StoredValue is a value whose Data has a copy at Offset in Region.
@@ -122,6 +122,15 @@ func (h *Heap) openFile(size int) error {
 	h.region, h.file = region, file
 	return nil
 }
+
+// IsFilling reports whether PrepareExtent is worth its memory.
+func (h *Heap) IsFilling() bool {
+	memorySize, _ := h.GetSizes()
+	return memorySize >= memoryExtentSize/2 && memorySize+memoryExtentSize <= h.MemoryLimit
+}
+
+// PrepareExtent takes the page faults of the next extent that any Heap opens in memory.
+func PrepareExtent() { mapped.PrepareAllocation(memoryExtentSize) }
 
 // Seal makes the next Write start an extent. Call it at a checkpoint, so that no extent has values
 // from both sides of one.

@@ -64,6 +64,7 @@ func (t *keyTable) intern(space kv.Space, key []byte, hash uint64) uint32 {
 		return keyID
 	}
 	keyID := t.words.allocate(keyHeaderWords + (len(key)+3)/4)
+	t.getHead(keyID).Store(0)
 	t.words.get(keyID + 1).Store(uint32(len(key))*SpaceCount + uint32(space))
 	copy(t.getKey(keyID), key)
 	t.count++

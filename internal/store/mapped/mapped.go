@@ -26,7 +26,7 @@ func PrefetchStart(data []byte) {
 	PrefetchLines(unsafe.Pointer(unsafe.SliceData(data)), min(len(data), maxSize))
 }
 
-// Region is one mapping. It is unmapped after it becomes unreachable.
+// Region is one mapping. It is unmapped or reused after it becomes unreachable.
 type Region struct{ Data []byte }
 
 // MapFile maps size bytes of file read-only. The size may exceed that of a file
@@ -36,26 +36,9 @@ func MapFile(file *os.File, size int) (*Region, error) {
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes of %s: %w", size, file.Name(), err)
 	}
-	return newRegion(data), nil
-}
-
-// Allocate returns size zeroed bytes. It prefers memory outside the Go heap,
-// which costs nothing until it is written and does not raise the heap target.
-func Allocate(size int) *Region {
-	const minMappedSize = 256 << 10
-	if size >= minMappedSize {
-		data, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
-		if err == nil {
-			return newRegion(data)
-		}
-	}
-	return &Region{Data: make([]byte, size)}
-}
-
-func newRegion(data []byte) *Region {
 	region := &Region{Data: data}
 	runtime.AddCleanup(region, func(data []byte) { _ = unix.Munmap(data) }, data)
-	return region
+	return region, nil
 }
 
 // DisableReadahead hints that a page fault should read one page only.
