@@ -32,6 +32,7 @@ var (
 	layoutInterval = flag.Duration("layout.interval", time.Minute, "block time between checkpoints")
 	layoutDuration = flag.Duration("layout.duration", 10*time.Minute, "block time to run; the second half is measured")
 	layoutIDs      = flag.Bool("layout.request-ids", true, "give each transaction a request ID, as the Go client does")
+	layoutSmall    = flag.Bool("layout.small", false, "write the small changes of a burst")
 	layoutRate     = flag.Int("layout.rate", 0, "changes per second; the default scales 3,000 with store.keys")
 )
 
@@ -152,7 +153,7 @@ func BenchmarkLayout(b *testing.B) {
 	var sealedUntil, checkpointTime, applyTime time.Duration
 	body, nextMark := &block.Body{}, *layoutInterval
 	end := *layoutDuration + *layoutInterval - time.Second // The restart replays almost a whole interval.
-	phases := []schedule.Phase{{End: end, Load: schedule.Load{ChangesPerSecond: rate}}}
+	phases := []schedule.Phase{{End: end, Load: schedule.Load{ChangesPerSecond: rate, SmallChanges: *layoutSmall}}}
 	for scheduled := range schedule.GenerateSchedule(r.data, phases) {
 		body.Transactions = append(body.Transactions, r.buildTransaction(scheduled))
 		if scheduled.ScheduledAt < sealedUntil+time.Duration(scale*float64(blockInterval)) {
@@ -162,6 +163,9 @@ func BenchmarkLayout(b *testing.B) {
 		sealedUntil, body.Checkpoint = scheduled.ScheduledAt, scheduled.ScheduledAt >= nextMark
 		next, startedAt := chain.SealBody(body), readCPUTime()
 		requireNoError(b, s.Apply(next))
+		if next.Sequence%uint64(maintenanceInterval/blockInterval) == 0 {
+			s.sortNewKeys()
+		}
 		isMeasured := nextMark > *layoutDuration/2 && nextMark <= *layoutDuration
 		if isMeasured {
 			applyTime, logSize = applyTime+readCPUTime()-startedAt, logSize+float64(len(next.Bytes())+32)
