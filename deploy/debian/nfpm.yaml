@@ -15,6 +15,7 @@ contents:
   - {src: deploy/sysctl.conf, dst: /usr/lib/sysctl.d/10-epilog.conf}
   - {src: deploy/alerts.yml, dst: /usr/share/epilog/alerts.yml}
   - {src: examples/haproxy/reload.sh, dst: /usr/share/epilog/reload.sh}
+  - {src: examples/nginx-lua/reload.sh, dst: /usr/share/epilog/reload-nginx.sh}
   - {src: "${STAGING}/completion.bash", dst: /usr/share/bash-completion/completions/epilog, expand: true}
   - {src: "${STAGING}/completion.fish", dst: /usr/share/fish/vendor_completions.d/epilog.fish, expand: true}
   - {src: "${STAGING}/manual", dst: /usr/share/doc/epilog, type: tree, expand: true}

@@ -17,5 +17,5 @@ render=(epilog render --prefix edge/redirects/ --format nginx-map --nginx-bucket
   --output "$directory/redirects.map")
 "${render[@]}" --once
 "${nginx[@]}" &
-"${render[@]}" --reload "${nginx[*]} -s reload" &
+"${render[@]}" --reload "$(printf '%q ' "$(dirname "$0")/reload.sh" "$directory/nginx.pid" "${nginx[@]:1}")" &
 wait -n

@@ -51,7 +51,7 @@ The file is registered at the first endpoint, and --wait waits for it from then 
 Examples:
 
 	epilog render --prefix routes/ --format nginx-map \
-	    --output /etc/nginx/routes.map --reload 'nginx -s reload'
+	    --output /etc/nginx/routes.map --reload './reload.sh /run/nginx.pid'
 	epilog render --prefix block/ --format haproxy-ip-map --allow-empty \
 	    --output block.map --mode 0640 --reload ./reload.sh
 	epilog render --prefix pools/ --template pools.tmpl --output pools.cfg \

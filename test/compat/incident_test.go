@@ -123,8 +123,11 @@ func (i *incidentTest) startProxies() {
 	startProxy("haproxy", "haproxy-ip-map", incidentHAProxyConfig, getExamplePath("haproxy/reload.sh")+" "+socket,
 		"-W", "-db", "-f", filepath.Join(directory, "haproxy.conf"), "-S", socket)
 	nginxFlags := []string{"-e", "stderr", "-p", directory, "-c", filepath.Join(directory, "nginx.conf")}
-	startProxy("nginx", "nginx-geo", incidentNginxConfig, "nginx -s reload "+strings.Join(nginxFlags, " "),
-		nginxFlags...)
+	startProxy("nginx", "nginx-geo", incidentNginxConfig, formatNginxReload(directory, nginxFlags), nginxFlags...)
+}
+
+func formatNginxReload(directory string, flags []string) string {
+	return fmt.Sprintf("%s %s/nginx.pid %s", getExamplePath("nginx-lua/reload.sh"), directory, strings.Join(flags, " "))
 }
 
 // fetchAnswer uses a new connection if isNew, so that no process of an older reload answers.
