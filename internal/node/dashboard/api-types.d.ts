@@ -38,6 +38,7 @@ interface Site {
   state: "current" | "behind" | "unreachable" | "unknown";
   reason?: string;
   maintenance?: boolean;
+  maintenance_note?: Note;
   failing_for_ms?: number;
   staleness_ms: number | null;
   report_age_ms: number | null;
@@ -50,9 +51,14 @@ interface Fleet {
   sites: Site[];
 }
 
-interface Freeze {
-  prefix: string;
+interface Note {
+  author?: string;
+  time?: string;
   reason?: string;
+}
+
+interface Freeze extends Note {
+  prefix: string;
 }
 
 interface CallerRights {

@@ -2,7 +2,7 @@
 
 import { fetchJSON } from "./api.js";
 import { fleetStatus, getLiveReport, listSites, nodeStatus, slowPauseMs } from "./cluster.js";
-import { createElement, setIdentity, updateChildren } from "./dom.js";
+import { createElement, holdHeight, setIdentity, updateChildren } from "./dom.js";
 import { formatCount, formatQuantity, formatTime } from "./format.js";
 import { explainMissingPrefix, getReadablePrefix } from "./keys.js";
 import { Resource } from "./resource.js";
@@ -34,6 +34,7 @@ const changePage = new Resource(fetchHistory, (durationMs) => Math.max(slowPause
 export function renderChanges() {
   const [prefix, until, change] = [getReadablePrefix(), getParameter("until"), getParameter("change")];
   changePage.follow(prefix === undefined ? undefined : JSON.stringify([prefix, until, change]));
+  holdHeight("changes", changePage.isLoading);
   const page = changePage.value;
   updateChildren("changes-prefix", prefix ? [showKey(prefix)] : []);
   updateChildren("change-pages", [

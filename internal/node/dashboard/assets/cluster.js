@@ -61,5 +61,6 @@ export function getLiveReport(site) {
 
 /** @param {Site} site */
 export function isFailing(site) {
+  if (site.maintenance) return false;
   return site.state === "behind" || site.state === "unreachable" || Boolean(getLiveReport(site)?.alarms);
 }

@@ -47,6 +47,16 @@ export function updateChildren(id, children, emptyText) {
   patchChildren(getElement(id), expected.map((child) => (typeof child === "string" ? new Text(child) : child)));
 }
 
+/**
+ * Keeps the height of an element while its next content loads, so that the page does not move.
+ * @param {string} id
+ * @param {boolean} isLoading
+ */
+export function holdHeight(id, isLoading) {
+  const element = getElement(id);
+  element.style.minHeight = isLoading ? `${element.getBoundingClientRect().height}px` : "";
+}
+
 /** @param {Node} node */
 function getIdentity(node) {
   return node instanceof HTMLElement ? node.dataset.identity : undefined;

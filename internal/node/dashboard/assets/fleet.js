@@ -2,7 +2,7 @@
 
 import { fleetStatus, getLiveReport, isFailing, listSites, nodeStatus, voterStatus } from "./cluster.js";
 import { createElement, setIdentity, updateChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDuration, formatQuantity } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatNote, formatQuantity } from "./format.js";
 import { describeWriteOutage, diagnoseNode } from "./health.js";
 import { createLink, getParameter } from "./route.js";
 import { classifySite, createSiteFilter } from "./sites.js";
@@ -49,15 +49,18 @@ function createSiteTiles(sites) {
   if (sites.length === 0 || sites.some((site) => site.state === "unknown")) {
     return ["Sites current", "Median staleness"].map((label) => createTile(label, "Unknown", "No other node answers"));
   }
-  const replicas = sites.filter((site) => site.role === "replica");
+  const active = sites.filter((site) => !site.maintenance);
+  const replicas = active.filter((site) => site.role === "replica");
+  const maintenanceCount = sites.length - active.length;
+  const maintenance = maintenanceCount > 0 ? `, ${formatCount(maintenanceCount)} in maintenance` : "";
   const [current, behind, unreachable] = ["current", "behind", "unreachable"].map((state) =>
     formatCount(replicas.filter((site) => site.state === state).length),
   );
-  const staleness = Float64Array.from(sites.filter(getLiveReport), (site) => site.staleness_ms ?? Infinity).sort();
+  const staleness = Float64Array.from(active.filter(getLiveReport), (site) => site.staleness_ms ?? Infinity).sort();
   const [median, worst] = [staleness.length / 2, -1].map((position) => formatDuration(staleness.at(position)));
   return [
     createTile("Sites current", `${current} of ${formatCount(replicas.length)}`,
-      `${behind} behind, ${unreachable} unreachable`),
+      `${behind} behind, ${unreachable} unreachable${maintenance}`),
     createTile("Median staleness", median, `Worst node that answers: ${worst}`),
   ];
 }
@@ -119,7 +122,7 @@ function createProblemDescription(site) {
   if (site.maintenance) description.append(createElement("span", "badge", "In maintenance"));
   const transfer = report?.catchup;
   if (!transfer?.total_bytes || report?.disk.error) {
-    const causes = [site.reason, ...(report?.alarms ?? [])].filter(Boolean);
+    const causes = [formatNote(site.maintenance_note), site.reason, ...(report?.alarms ?? [])].filter(Boolean);
     description.append(createElement("span", "", showText(causes.join("; ") || site.state)));
     return description;
   }

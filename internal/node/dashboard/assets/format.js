@@ -38,3 +38,11 @@ export function formatTime(timestamp) {
 export function formatQuantity(count, noun) {
   return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
+
+/**
+ * Returns why a state began, who began it and when, as far as that is known.
+ * @param {Note} [note]
+ */
+export function formatNote({ author, time, reason } = {}) {
+  return [reason, author && `by ${author}`, time && `since ${formatTime(time)}`].filter(Boolean).join(" · ");
+}

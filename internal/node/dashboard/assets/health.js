@@ -2,7 +2,7 @@
 
 import { fleetStatus, freezes, getLiveReport, isFailing, listSites, nodeStatus, voterStatus } from "./cluster.js";
 import { createElement, getElement, updateChildren } from "./dom.js";
-import { formatCount, formatDuration } from "./format.js";
+import { formatCount, formatDuration, formatNote } from "./format.js";
 import { showKey, showText } from "./text.js";
 
 // A healthy node answers a status request from memory, so this is a round trip with much slack.
@@ -57,9 +57,9 @@ function createBanner(className, headline, detail) {
 }
 
 /** @param {Freeze} freeze */
-function createFreezeBanner({ prefix, reason }) {
+function createFreezeBanner({ prefix, ...note }) {
   const headline = prefix ? createElement("span", "", showKey(prefix), " is frozen.") : "Every key is frozen.";
-  return createBanner("catching-up", headline, showText(reason ?? ""));
+  return createBanner("catching-up", headline, showText(formatNote(note)));
 }
 
 export function renderHealth() {
@@ -87,7 +87,7 @@ export function renderHealth() {
   updateChildren("connection", [label || (node ? "Live" : "Connecting")]);
   updateChildren("node", node ? [`${node.name} · ${node.version}`] : []);
 
-  const failingCount = listSites(fleetStatus).filter((site) => isFailing(site) && !site.maintenance).length;
+  const failingCount = listSites(fleetStatus).filter(isFailing).length;
   const summary = label || (failingCount > 0 && `${formatCount(failingCount)} failing`);
   document.title = [summary, frozen.length > 0 && "Frozen", node?.name, "Epilog"].filter(Boolean).join(" · ");
 }

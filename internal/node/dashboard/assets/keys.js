@@ -2,7 +2,7 @@
 
 import { fetchJSON } from "./api.js";
 import { callerRights, slowPauseMs } from "./cluster.js";
-import { createElement, setIdentity, updateChildren } from "./dom.js";
+import { createElement, holdHeight, setIdentity, updateChildren } from "./dom.js";
 import { formatBytes } from "./format.js";
 import { Resource } from "./resource.js";
 import { createButtonLink, createLink, getParameter } from "./route.js";
@@ -48,6 +48,7 @@ export function renderKeys() {
   const prefix = getReadablePrefix();
   const query = JSON.stringify([prefix, getParameter("after"), getParameter("before")]);
   keyPage.follow(prefix === undefined ? undefined : query);
+  holdHeight("keys", keyPage.isLoading);
   renderReadablePrefixes();
   const page = keyPage.value;
   const keys = page?.items.map((item) => formatKey(item.key_base64)) ?? [];

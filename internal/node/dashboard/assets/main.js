@@ -7,7 +7,7 @@ import { getElement, getInput } from "./dom.js";
 import { renderProblems, renderSummary, renderVoters } from "./fleet.js";
 import { renderHealth } from "./health.js";
 import { renderKeys, selectPrefix } from "./keys.js";
-import { resourceEvents } from "./resource.js";
+import { isAnyLoading, resourceEvents } from "./resource.js";
 import { buildFragment, getParameter } from "./route.js";
 import { renderSites } from "./sites.js";
 import { renderValue } from "./value.js";
@@ -17,6 +17,13 @@ const healthIntervalMs = 200;
 // Several resources arrive within this time, and a large fleet takes milliseconds to render.
 const renderDelayMs = 100;
 
+// The element that shows each parameter of the route, most specific first.
+const subjects = /** @type {const} */ ([
+  ["key", "value"], ["change", "changes"], ["site", "site-details"], ["prefix", "keys"],
+]);
+
+/** @type {string | undefined} The id of a link's subject, until the page has loaded or the user takes over. */
+let scrollTarget;
 let isSignedOut = false;
 let isRenderScheduled = false;
 
@@ -27,6 +34,8 @@ function renderPage() {
   getElement("dashboard").hidden = !voterStatus.value && !voterStatus.error && !callerRights.value;
   const views = [renderHealth, renderSummary, renderVoters, renderSites, renderProblems];
   for (const renderView of [...views, renderKeys, renderValue, renderChanges]) renderView();
+  if (scrollTarget) getElement(scrollTarget).scrollIntoView({ block: "nearest" });
+  if (!isAnyLoading()) scrollTarget = undefined;
 }
 
 function scheduleRender() {
@@ -38,11 +47,9 @@ function scheduleRender() {
 function followRoute(event) {
   getInput("site-filter").value = getParameter("filter") ?? "";
   getInput("prefix").value = getParameter("prefix") ?? "";
+  const previous = new URLSearchParams(event ? new URL(event.oldURL).hash.slice(1) : "");
+  scrollTarget = subjects.find(([name]) => ![null, previous.get(name)].includes(getParameter(name)))?.[1];
   renderPage();
-  const previous = new URLSearchParams(new URL(event?.oldURL ?? location.href).hash.slice(1));
-  for (const [name, id] of /** @type {const} */ ([["site", "site-details"], ["key", "value"], ["change", "changes"]])) {
-    if (getParameter(name) !== previous.get(name)) getElement(id).scrollIntoView({ block: "nearest" });
-  }
 }
 
 function showSignIn() {
@@ -70,6 +77,7 @@ getInput("site-filter").addEventListener("input", () => {
   renderPage();
 });
 addEventListener("hashchange", followRoute);
+for (const type of ["wheel", "pointerdown", "keydown"]) addEventListener(type, () => (scrollTarget = undefined));
 resourceEvents.addEventListener("change", scheduleRender);
 setInterval(() => {
   if (isSignedOut) return;

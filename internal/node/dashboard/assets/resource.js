@@ -11,6 +11,13 @@ export const resourceEvents = new EventTarget();
 let isSignedOut = false;
 sessionEvents.addEventListener("unauthenticated", () => (isSignedOut = true));
 
+/** @type {Set<object>} The resources that have no result for their query yet. */
+const loading = new Set();
+
+export function isAnyLoading() {
+  return loading.size > 0;
+}
+
 /** @template T */
 export class Resource {
   /** @type {T | undefined} The last value for the current query. It outlives a failed refresh. */
@@ -48,7 +55,13 @@ export class Resource {
   follow(query) {
     if (query === this.#query) return;
     [this.#query, this.value, this.error] = [query, undefined, ""];
+    if (query === undefined) loading.delete(this);
+    else loading.add(this);
     this.#refresh();
+  }
+
+  get isLoading() {
+    return loading.has(this);
   }
 
   async #refresh() {
@@ -59,6 +72,7 @@ export class Resource {
     const [outcome] = await Promise.allSettled([this.#fetchValue()]);
     if (requestNumber !== this.#requestNumber) return;
     this.pendingSinceMs = undefined;
+    loading.delete(this);
     if (outcome.status === "fulfilled") [this.value, this.valueTimeMs, this.error] = [outcome.value, startMs, ""];
     else this.error = outcome.reason.message;
     const pauseMs = this.#computePauseMs(performance.now() - startMs);

@@ -42,5 +42,7 @@ export function createLink(changes, className, ...children) {
  * @param {RouteChanges | false | undefined} changes
  */
 export function createButtonLink(label, changes) {
-  return changes ? createLink(changes, "button", label) : createElement("a", "button disabled", label);
+  const link = changes ? createLink(changes, "button", label) : createElement("a", "button disabled", label);
+  link.tabIndex = changes ? 0 : -1; // It keeps the focus while the next page loads.
+  return link;
 }

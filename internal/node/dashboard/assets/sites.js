@@ -2,7 +2,7 @@
 
 import { fleetStatus, getLiveReport, listSites } from "./cluster.js";
 import { createElement, getElement, setIdentity, updateChildren } from "./dom.js";
-import { formatBytes, formatCount, formatDuration } from "./format.js";
+import { formatBytes, formatCount, formatDuration, formatNote } from "./format.js";
 import { createButtonLink, createLink, getParameter } from "./route.js";
 import { showText } from "./text.js";
 
@@ -30,11 +30,14 @@ export function classifySite(site) {
   return (site.staleness_ms ?? Infinity) <= freshLimitMs ? "fresh" : "delayed";
 }
 
-/** Returns a test of whether a site's name, region, state or reason has the text of the filter. */
+/** Returns a test of whether anything that describes a site has the text of the filter. */
 export function createSiteFilter() {
   const filter = getParameter("filter")?.trim().toLowerCase() ?? "";
-  return (/** @type {Site} */ site) =>
-    [site.name, site.region, site.state, site.reason].some((text) => text?.toLowerCase().includes(filter));
+  return (/** @type {Site} */ site) => {
+    const maintenance = site.maintenance ? ["In maintenance", formatNote(site.maintenance_note)] : [];
+    const texts = [site.name, site.region, site.state, site.reason, getLiveReport(site)?.alarms, maintenance];
+    return texts.flat().some((text) => text?.toLowerCase().includes(filter));
+  };
 }
 
 export function renderSites() {
@@ -72,20 +75,27 @@ function createRegion(region, members, isSparse) {
     return setIdentity(site.name, cell);
   });
   const isUnknown = members.some((site) => site.state === "unknown");
-  const currentCount = isUnknown ? "?" : members.filter((site) => site.state === "current").length;
-  const counter = createElement("span", "muted small number", `${currentCount} / ${members.length}`);
+  const active = members.filter((site) => !site.maintenance);
+  const currentCount = isUnknown ? "?" : active.filter((site) => site.state === "current").length;
+  const counter = createElement("span", "muted small number", `${currentCount} / ${active.length}`);
   const heading = createElement("div", "heading", createElement("h3", "small", showText(region)), counter);
   return setIdentity(region, createElement("div", "", heading, createElement("div", "cells", ...cells)));
 }
 
 /** @param {Site | undefined} site */
 function renderDetails(site) {
-  getElement("site-details").hidden = !site;
-  if (!site) return;
+  const name = getParameter("site");
+  getElement("site-details").hidden = name === null || !fleetStatus.value;
+  const heading = createElement("div", "heading", createElement("h3", "", showText(name ?? "")));
+  heading.append(createButtonLink("Close", { site: null }));
+  if (!site) {
+    updateChildren("site-details", [heading, createElement("p", "muted", "The roster has no site of this name.")]);
+    return;
+  }
   const fields = [
     ["State", [site.state, site.reason].filter(Boolean).join(": ")],
     ["Failing for", site.failing_for_ms ? `at least ${formatDuration(site.failing_for_ms)}` : ""],
-    ["Maintenance", site.maintenance ? "on" : ""],
+    ["Maintenance", site.maintenance ? formatNote(site.maintenance_note) || "on" : ""],
     ["Address", site.address],
     ...listReportFields(site),
   ];
@@ -93,10 +103,7 @@ function renderDetails(site) {
     createElement("dt", "muted", label),
     createElement("dd", "", showText(value)),
   ]);
-  updateChildren("site-details", [
-    createElement("div", "heading", createElement("h3", "", site.name), createButtonLink("Close", { site: null })),
-    createElement("dl", "", ...rows),
-  ]);
+  updateChildren("site-details", [heading, createElement("dl", "", ...rows)]);
 }
 
 /** @param {Site} site */

@@ -19,10 +19,13 @@ function markCharacters(text, pattern) {
   let position = 0;
   for (const { 1: character, index } of text.matchAll(pattern)) {
     if (character === undefined) continue;
-    const mark = character === " "
-      ? createElement("span", "space", " ")
-      : createElement("span", "escape", `\\u{${character.codePointAt(0)?.toString(16)}}`);
-    fragment.append(text.slice(position, index), mark);
+    const [className, shown] = character === " "
+      ? ["space", " "]
+      : ["escape", `\\u{${character.codePointAt(0)?.toString(16)}}`];
+    // A run of escapes shares an element, because each one is slow to lay out.
+    const last = index === position ? fragment.lastElementChild : null;
+    if (className === "escape" && last?.className === className) /** @type {Text} */ (last.firstChild).data += shown;
+    else fragment.append(text.slice(position, index), createElement("span", className, shown));
     position = index + character.length;
   }
   fragment.append(text.slice(position));
@@ -93,4 +96,22 @@ export function findCharacterStart(text, offset) {
   const windowStart = Math.max(offset - maxCharacterLength, 0);
   const segment = new Intl.Segmenter().segment(text.slice(windowStart, offset + 2)).containing(offset - windowStart);
   return segment ? windowStart + segment.index : text.length;
+}
+
+// A value can have 16 MiB, and a browser takes seconds to lay out that much text, or 50,000 escapes.
+const maxPartLength = 50_000;
+const maxPartEscapeCount = 1000;
+const escaped = String.raw`[${invisible}--[\n\t]]`;
+const partPattern = new RegExp(`^[^${escaped}]*(?:${escaped}[^${escaped}]*){0,${maxPartEscapeCount}}`, "v");
+
+/**
+ * Returns the offsets that divide text into parts that are quick to show, from 0 to its length.
+ * @param {string} text
+ */
+export function findPartOffsets(text) {
+  const offsets = [0];
+  for (let end = 0; end < text.length || offsets.length === 1; offsets.push(end)) {
+    end += partPattern.exec(text.slice(end, end + maxPartLength))?.[0].length ?? 0;
+  }
+  return offsets;
 }

@@ -2,16 +2,13 @@
 
 import { fetchJSON } from "./api.js";
 import { slowPauseMs } from "./cluster.js";
-import { createElement, getElement, updateChildren } from "./dom.js";
+import { createElement, getElement, holdHeight, updateChildren } from "./dom.js";
 import { formatBytes, formatTime } from "./format.js";
 import { Resource } from "./resource.js";
 import { createButtonLink, getParameter } from "./route.js";
-import { decodeBase64, findCharacterStart, parseKey, showKey, showText } from "./text.js";
+import { decodeBase64, findCharacterStart, findPartOffsets, parseKey, showKey, showText } from "./text.js";
 
-// A value can have 16 MiB, which would take the browser seconds to lay out.
-const partLength = 50_000;
-
-/** @typedef {{item: Item, size: number, downloadURL: string}} LoadedValue */
+/** @typedef {{item: Item, size: number, downloadURL: string, text: string, partOffsets: number[]}} LoadedValue */
 
 /** @type {LoadedValue | undefined} */
 let lastLoaded;
@@ -33,7 +30,8 @@ async function fetchValue() {
   const { items: [item] } = await fetchJSON("read", {}, { body: { keys_base64: [keyBase64] } });
   if (!item) return null;
   const file = new Blob([item.value ?? decodeBase64(item.value_base64 ?? "")], { type: "application/octet-stream" });
-  return { item, size: file.size, downloadURL: URL.createObjectURL(file) };
+  const text = item.value ?? item.value_base64 ?? "";
+  return { item, size: file.size, downloadURL: URL.createObjectURL(file), text, partOffsets: findPartOffsets(text) };
 }
 
 /** @type {Resource<LoadedValue | null>} */
@@ -42,6 +40,7 @@ const selectedValue = new Resource(fetchValue, () => slowPauseMs);
 export function renderValue() {
   const key = getParameter("key");
   selectedValue.follow(key ?? undefined);
+  holdHeight("value", selectedValue.isLoading);
   const loaded = selectedValue.value ?? undefined;
   if (lastLoaded && lastLoaded !== loaded) URL.revokeObjectURL(lastLoaded.downloadURL);
   lastLoaded = loaded;
@@ -62,11 +61,10 @@ export function renderValue() {
 }
 
 /** @param {LoadedValue} loaded */
-function createPart({ item, size }) {
-  const text = item.value ?? item.value_base64 ?? "";
-  const partCount = Math.max(Math.ceil(text.length / partLength), 1);
+function createPart({ item, size, text, partOffsets }) {
+  const partCount = partOffsets.length - 1;
   const part = Math.min(Math.max(Math.trunc(Number(getParameter("part"))) || 1, 1), partCount);
-  const [start, end] = [part - 1, part].map((count) => findCharacterStart(text, count * partLength));
+  const [start, end] = [part - 1, part].map((index) => findCharacterStart(text, partOffsets[index]));
   const facts = [
     formatBytes(size),
     `modified at index ${item.mod_index}`,

@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { dashboardURL } from "./harness.js";
-import { buildPuts, checkLayouts, clickLink, commitOps, testPage, waitForText } from "./testing.js";
+import {
+  buildPuts, checkLayouts, clickLink, commitOps, phoneViewport, testPage, waitForText, waitUntilInView,
+} from "./testing.js";
 
 /**
  * @param {import("playwright-core").Page} page
@@ -124,4 +126,54 @@ testPage("a link to a change that the node lacks shows no other", async (page) =
   }
   await commitOps([{ op: "put", key: "linked/b", value: "1" }]);
   await waitForText(page, "#changes .row", "linked/b");
+});
+
+testPage("an opened link scrolls to its subject", async (page) => {
+  const index = await commitOps(buildPuts("subject/", 20));
+  await page.setViewportSize({ ...phoneViewport, height: 500 });
+  for (const [route, selector] of [
+    ["prefix=subject/&key=subject/0003", "#value pre"],
+    [`prefix=subject/&change=${index}`, "#changes .row .heading"],
+    ["site=voter-1", "#site-details dl"],
+  ]) {
+    await page.goto("about:blank");
+    await page.goto(`${dashboardURL}#?${route}`);
+    await waitForText(page, "#summary", "1 of 1 voters reachable");
+    await waitUntilInView(page, selector);
+  }
+  await page.goto(`${dashboardURL}#?site=absent`);
+  await waitForText(page, "#site-details", "no site of this name");
+});
+
+testPage("paging keeps the position and the focus", async (page) => {
+  for (const put of buildPuts("paging/", 50)) await commitOps([put]);
+  await browsePrefix(page, "paging/");
+  await page.route(/\/v1\/(keys|history)/, (route) => setTimeout(() => route.continue().catch(() => {}), 300));
+  for (const [label, selector, keys] of /** @type {const} */ ([
+    ["Next", "#keys", ["0000", "0015", "0030"]],
+    ["Older", "#changes", ["0049", "0039", "0029"]],
+  ])) {
+    await waitForText(page, `${selector} .row:first-child`, keys[0]);
+    await page.evaluate(() => scrollTo(0, document.body.scrollHeight));
+    await page.getByRole("link", { name: label, exact: true }).evaluate((link) => link.focus({ preventScroll: true }));
+    const readPosition = () => page.evaluate(() => [scrollY, document.activeElement?.textContent]);
+    const expected = await readPosition();
+    for (const key of keys.slice(1)) {
+      await page.keyboard.press("Enter");
+      await waitForText(page, `${selector} .row:first-child`, key);
+      assert.deepEqual(await readPosition(), expected);
+    }
+  }
+});
+
+testPage("a value of control characters is shown in small parts", async (page, context) => {
+  for (const [name, unit, partCount] of /** @type {const} */ ([["zeros", "\0", 1000], ["mixed", "a\0", 500]])) {
+    await commitOps([{ op: "put", key: `control/${name}`, value: unit.repeat(1e6 / unit.length) }]);
+    const startMs = performance.now();
+    await page.goto(`${dashboardURL}#?prefix=control/&key=control/${name}`);
+    await waitForText(page, "#value", `part 1 of ${partCount}`);
+    await waitUntilInView(page, "#value pre");
+    context.diagnostic(`${name} appeared after ${Math.round(performance.now() - startMs)} ms`);
+    assert.equal((await page.locator("#value pre").textContent())?.split("\\u{0}").length, 1001);
+  }
 });

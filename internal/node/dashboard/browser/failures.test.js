@@ -109,15 +109,16 @@ testPage("a failing site can be found and judged, and confirms a change once it 
   runEpilog("put", "routes/b", "1");
   runEpilog("freeze", "--prefix", "routes/", "--reason", "release week");
   await waitForText(page, "#changes .row:first-child", /confirmed by 7 of 8 nodes.*routes\/b/);
-  await waitForText(page, "#banners", "routes/ is frozen. release week");
+  await waitForText(page, "#banners", /routes\/ is frozen. release week · by admin · since .*\d/);
   assert.equal(await page.title(), `1 failing · Frozen · ${site.name} · Epilog`);
   await page.locator("#problems").getByRole("link", { name: "replica-2" }).click();
   await page.reload();
   await waitForText(page, "#site-details", "unreachable");
   await checkLayouts(page, "failing-site");
 
-  runEpilog("site", "maintenance", "replica-2", "on");
-  await waitForText(page, "#problems", "In maintenance");
+  runEpilog("site", "maintenance", "replica-2", "on", "--message", "disk swap");
+  await waitForText(page, "#problems", /In maintenancedisk swap · by admin · since .*\d/);
+  await waitForText(page, "#summary", "2 of 20 behind, 0 unreachable, 1 in maintenance");
   assert.doesNotMatch(await page.title(), /failing/);
   runEpilog("site", "maintenance", "replica-2", "off");
   changeNetwork("heal", "replica-2");
@@ -129,12 +130,14 @@ testPage("every failing site of 1,000 is listed, and the filter applies", async 
   await page.goto(dashboardURL);
   await waitForText(page, "#summary", "896 of 1,000");
   assert.equal(await page.locator("#regions .cell").count(), 1000);
-  assert.equal(await page.locator("#problems .row").count(), 104);
+  assert.equal(await page.locator("#problems .row").count(), 105);
   assert.equal(await page.locator("#problems progress").count(), 3);
   await checkLayouts(page, "large-fleet");
   await page.getByLabel("Filter the sites").fill("asia-south-045");
   await page.reload();
-  await waitForText(page, "#problem-count", "1 of 104 nodes");
+  await waitForText(page, "#problem-count", "1 of 105 nodes");
   await page.locator("#regions .cell:not(.excluded)").click();
   await waitForText(page, "#site-details", "31% packet loss");
+  await page.getByLabel("Filter the sites").fill("reload command");
+  await waitForText(page, "#problems .row:only-child", "asia-east-008");
 });

@@ -55,6 +55,7 @@ function buildSites(deadSiteCount) {
     };
   });
   markBehind(214, "31% packet loss from parent asia-south-007", 4200);
+  replicas[7].report.alarms = ["render of edge:/block.map has failed for 2m0s: its reload command fails"];
   for (const site of replicas.slice(400 - deadSiteCount, 400)) {
     Object.assign(site, { state: "unreachable", reason: "no response", failing_for_ms: 840_000 });
   }
