@@ -64,9 +64,11 @@ func (c *Client) checkResponseFreshness(
 ) error {
 	status, hasStaleness := response.StatusCode, response.Header.Get(apitypes.HeaderStaleness) != ""
 	if request.kind == kindRead && !request.query.Has("consistency") && status <= http.StatusNotFound && hasStaleness {
-		return c.checkFreshness(ctx, endpointState{position, parseIndex(response.Header), parseStaleness(response.Header)})
+		state := endpointState{position, parseIndex(response.Header), parseStaleness(response.Header)}
+		return c.checkFreshness(ctx, state)
 	}
-	if len(c.endpoints) > 1 && !request.isProbe && (status == http.StatusUnauthorized || status == http.StatusForbidden) {
+	isRefused := status == http.StatusUnauthorized || status == http.StatusForbidden
+	if len(c.endpoints) > 1 && !request.isProbe && isRefused {
 		if state, _ := c.fetchEndpointState(ctx, position); !state.isCurrent() {
 			return c.failOverIfFresher(ctx, state)
 		}

@@ -36,6 +36,7 @@ type (
 	SiteState         = apitypes.SiteState
 	SiteSelector      = apitypes.SiteSelector
 	WriteAvailability = apitypes.WriteAvailability
+	Note              = apitypes.Note
 	Renderer          = apitypes.Renderer
 	RendererReport    = apitypes.RendererReport
 	WaitResult        = apitypes.WaitResult

@@ -2,6 +2,16 @@
 #
 # They expect one scrape job per cluster, with a name that starts with "epilog".
 groups:
+  - name: epilog-maintenance
+    rules:
+      # A node that is down has no metrics, so this rule keeps its last name.
+      - record: epilog:node_name
+        expr: >-
+          group by (job, instance, name) (epilog_node_info or on (job, instance) epilog:node_name)
+          and on (job, instance) up
+      - record: epilog:node_maintenance
+        expr: epilog:node_name and on (job, name) epilog_site_maintenance
+
   - name: epilog-cluster
     rules:
       - alert: EpilogNoLeader
@@ -24,7 +34,7 @@ groups:
         annotations:
           summary: "The leader of {{ $labels.job }} changed over 10 times in 15 minutes."
       - alert: EpilogFleetStale
-        expr: avg by (job) (epilog_staleness_seconds > bool 3) > 0.1
+        expr: avg by (job) (epilog_staleness_seconds > bool 3 unless on (job, instance) epilog:node_maintenance) > 0.1
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -45,19 +55,19 @@ groups:
   - name: epilog-node
     rules:
       - alert: EpilogNodeDown
-        expr: up{job=~"epilog.*"} == 0
+        expr: up{job=~"epilog.*"} == 0 unless on (job, instance) epilog:node_maintenance
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
       - alert: EpilogNodeStale
-        expr: epilog_staleness_seconds > 3 and epilog_ready == 1
+        expr: epilog_staleness_seconds > 3 and epilog_ready == 1 unless on (job, instance) epilog:node_maintenance
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} serves data that is over 3 s stale."
       - alert: EpilogNodeNotReady
-        expr: epilog_ready == 0
+        expr: epilog_ready == 0 unless on (job, instance) epilog:node_maintenance
         for: 10m
         labels: {severity: warning}
         annotations:
@@ -75,7 +85,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reports an alarm, such as a cloned identity."
       - alert: EpilogRenderFailing
-        expr: epilog_renderers_failing > 0
+        expr: epilog_renderers_failing > 0 unless on (job, instance) epilog:node_maintenance
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -57,3 +57,23 @@ tests:
         eval_time: 25m
         exp_samples:
           - {labels: '{alertname="EpilogTokenExpiring"}', value: 1}
+  - name: two sites stop at minute 5, and one is in maintenance from minute 20 to 60
+    interval: 1m
+    input_series:
+      - {series: 'up{job="epilog", instance="voter"}', values: 1+0x80}
+      - {series: 'up{job="epilog", instance="a"}', values: 1+0x4 0+0x75}
+      - {series: 'up{job="epilog", instance="b"}', values: 1+0x4 0+0x75}
+      - {series: 'epilog_consensus_is_leader{job="epilog", instance="voter"}', values: 1+0x80}
+      - {series: 'epilog_node_info{job="epilog", instance="a", name="fra-1"}', values: 1+0x4 stale}
+      - {series: 'epilog_node_info{job="epilog", instance="b", name="fra-2"}', values: 1+0x4 stale}
+      - {series: 'epilog_site_maintenance{job="epilog", instance="voter", name="fra-1"}', values: _x20 1+0x39 stale}
+    promql_expr_test:
+      - expr: &instances group by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 55m
+        exp_samples:
+          - {labels: '{instance="b"}', value: 1}
+      - expr: *instances
+        eval_time: 70m
+        exp_samples:
+          - {labels: '{instance="a"}', value: 1}
+          - {labels: '{instance="b"}', value: 1}

@@ -40,3 +40,24 @@ for a request that then fails, which says `requested`.
   that was still in use. Each previous secret now keeps its own deadline.
 - Write rates were accounted by secret, so a rotation would have doubled a token's rate. They are now accounted by name.
 - If every administrator's token could expire, a cluster could be locked for good, so one must not.
+
+## One change for each command
+
+Describing each record by itself listed a rotation as `token rotate` and `token create`, because a token has a record for each
+secret. Relabelling the second change would still have shown `rotate --grace 0` as a revocation. The audit now compares a
+token's current secret before and after the commit, which gives exactly one change for each name.
+
+Deleting a rule set left no entry, because it changes no system record. Auditing every range deletion would have let any Redis
+or etcd client fill the class with routine deletions, and would have missed a deletion key by key. The rule is that a commit
+deletes every key of a prefix that keeps versions. The check stops at the first key that stays.
+
+## Who froze a prefix
+
+Storing the author and time in the freeze was the first plan. A freeze can be part of a rollback's transaction, whose retry must
+have the same digest, so a time from the serving node would have made each retry a conflict. A listing instead finds the audit
+entry by the record's `mod_index`, with a binary search. That also covers freezes from before this change.
+
+Maintenance does store its note, because a later change of the site's address would move the `mod_index`.
+
+A stopped site has no metrics, so the voters export the names in maintenance, and a recording rule that refers to itself keeps
+each target's last name. `last_over_time` over weeks would have read every sample of 900 series at each evaluation.

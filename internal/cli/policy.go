@@ -210,8 +210,8 @@ func (*freezeListCommand) Help() string { return "Example:\n\n\tepilog freeze li
 
 func (c *freezeListCommand) Run(ctx context.Context, streams *console) error {
 	fetch := func(connection *client.Client) ([]client.Freeze, error) { return connection.ListFreezes(ctx) }
-	return runListing(streams, &c.clientFlags, fetch, "PREFIX REASON", func(freeze client.Freeze) []any {
-		return []any{strconv.Quote(freeze.Prefix), freeze.Reason}
+	return runListing(streams, &c.clientFlags, fetch, "PREFIX TIME AUTHOR REASON", func(freeze client.Freeze) []any {
+		return []any{strconv.Quote(freeze.Prefix), formatTime(freeze.Time), freeze.Author, freeze.Reason}
 	})
 }
 

@@ -149,7 +149,7 @@ func (c *siteListCommand) Run(ctx context.Context, streams *console) error {
 			if site.Retired {
 				state = "retired"
 			} else if site.Maintenance {
-				state = "maintenance"
+				state = "maintenance" + describeNote(site.MaintenanceNote)
 			}
 			return []any{site.Name, site.Address, site.Region, site.FailureDomain, state}
 		})
@@ -163,11 +163,11 @@ type siteMaintenanceCommand struct {
 }
 
 func (*siteMaintenanceCommand) Help() string {
-	return `A site in maintenance still replicates and is still listed. It fails no wait, verify, status --stale or cert check, unless --site names it.
+	return `A site in maintenance still replicates and is still listed. It fails no wait, verify, status --stale or cert check, unless --site names it. Listings show --message as the reason.
 
 Examples:
 
-	epilog site maintenance fra-1 on
+	epilog site maintenance fra-1 on --message 'disk swap'
 	epilog site maintenance fra-1 off`
 }
 

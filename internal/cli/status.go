@@ -172,7 +172,7 @@ func printSites(streams *console, sites []client.SiteStatus) error {
 				staleness, details = formatMilliseconds(site.StalenessMs), append(details, site.Report.Alarms...)
 			}
 			if site.Maintenance {
-				details = append(details, "in maintenance")
+				details = append(details, "in maintenance"+describeNote(site.MaintenanceNote))
 			}
 			detail := strings.TrimPrefix(strings.Join(details, "; "), "; ")
 			return []any{site.Name, describeRole(&site), site.Region, site.State, index, staleness, reportAge, detail}
@@ -186,6 +186,14 @@ func describeReason(site *client.SiteStatus) string {
 	}
 	duration := (time.Duration(site.FailingForMs) * time.Millisecond).Truncate(time.Second)
 	return fmt.Sprintf("%s for at least %s", site.Reason, duration)
+}
+
+// describeNote returns a suffix for the state that note explains, or "" if nothing is known.
+func describeNote(note client.Note) string {
+	if note.Author == "" {
+		return ""
+	}
+	return strings.TrimSuffix(fmt.Sprintf(" since %s by %s: %s", formatTime(note.Time), note.Author, note.Reason), ": ")
 }
 
 func describeRole(site *client.SiteStatus) string {
@@ -209,7 +217,7 @@ func printSiteDetail(streams *console, site *client.SiteStatus) error {
 	addRow("State", "%s", site.State)
 	addRow("Reason", "%s", describeReason(site))
 	if site.Maintenance {
-		addRow("Maintenance", "on")
+		addRow("Maintenance", "on%s", describeNote(site.MaintenanceNote))
 	}
 	addRow("Membership", "%s", site.MembershipHint)
 	report := site.Report

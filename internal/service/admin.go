@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/audit"
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -133,7 +134,13 @@ func (s *Service) DeleteGuard(ctx context.Context, caller *Caller, prefix string
 
 // ListFreezes returns the freezes of keys that the caller may read.
 func (r *Read) ListFreezes() ([]system.Freeze, error) {
-	return listPolicies(r, system.Freezes, func(freeze system.Freeze) string { return freeze.Prefix })
+	freezes, err := listPolicies(r, system.Freezes, func(freeze system.Freeze) string { return freeze.Prefix })
+	for i := range freezes {
+		item, _ := r.view.GetItem(kv.System, system.Freezes.Key(freezes[i].Prefix))
+		entry := audit.FindAdministration(r.view, item.ModIndex)
+		freezes[i].Author, freezes[i].Time = entry.Author, entry.Time
+	}
+	return freezes, cmp.Or(r.Err(), err)
 }
 
 // SetFreeze creates or replaces a freeze.

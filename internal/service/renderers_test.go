@@ -62,8 +62,8 @@ func TestRendererRegistrationIsSavedAfterADiskFailure(t *testing.T) {
 	var table, restarted rendererTable
 	path, report := filepath.Join(t.TempDir(), "absent", "renderers.json"), apitypes.RendererReport{Output: "host:/a"}
 	testutil.RequireNoError(t, table.loadFile(path, time.Now()))
-	if table.recordReport(LocalReader, report, time.Now()) == nil || table.removeRenderer(LocalReader, "host:/a") == nil ||
-		len(table.listRenderers(time.Now())) != 1 {
+	if table.recordReport(LocalReader, report, time.Now()) == nil ||
+		table.removeRenderer(LocalReader, "host:/a") == nil || len(table.listRenderers(time.Now())) != 1 {
 		t.Fatal("a failed write was not reported, or the renderer is not listed")
 	}
 	testutil.RequireNoError(t, os.Mkdir(filepath.Dir(path), 0o700))

@@ -42,6 +42,19 @@ func validateNode(name, address string) error {
 // ListSites returns the roster, retired sites included.
 func (r *Read) ListSites() ([]system.Site, error) { return listRecords(r, system.Sites) }
 
+// ListSitesInMaintenance returns their names, whether or not the node is ready.
+func (s *Service) ListSitesInMaintenance() (names []string) {
+	view := s.store.Acquire()
+	defer view.Release()
+	sites, _ := system.Sites.List(view) // A damaged state has an alarm of its own.
+	for _, site := range sites {
+		if site.Maintenance && !site.Retired {
+			names = append(names, site.Name)
+		}
+	}
+	return names
+}
+
 // ListVoters returns the voters that this state records. It does not ask the leader.
 func (r *Read) ListVoters() ([]system.Site, error) {
 	voterSet, _, err := system.VoterSets.Get(r.view, "")
@@ -80,7 +93,7 @@ func mergeSite(site *system.Site, existing system.Site) error {
 	if err := validateNode(site.Name, site.Address); err != nil {
 		return err
 	}
-	site.Maintenance = site.Maintenance || existing.Maintenance
+	site.Maintenance, site.MaintenanceNote = site.Maintenance || existing.Maintenance, existing.MaintenanceNote
 	switch {
 	case site.Retired && !existing.Retired:
 		return errcode.New(errcode.InvalidRequest, "site %s cannot be retired by adding it", site.Name)
@@ -120,22 +133,26 @@ func refuseVoter(state kv.Reader, name, advice string) error {
 	return err
 }
 
-// SetMaintenance records whether a site is expected to be down.
+// SetMaintenance records whether a site is expected to be down. The message of ctx is the reason.
 func (s *Service) SetMaintenance(ctx context.Context, caller *Caller, name string, isEnabled bool) (uint64, error) {
 	message := "end maintenance of site " + name
+	var note system.Note
 	if isEnabled {
 		message = "start maintenance of site " + name
+		now := time.Now().UTC().Truncate(time.Second)
+		note = system.Note{Author: caller.Name(), Time: now, Reason: getMessage(ctx, "")}
 	}
 	return updateTable(ctx, s, caller, system.Sites, message, func(state kv.Reader) ([]kv.Op, error) {
 		site, err := findSite(state, name)
 		err = cmp.Or(refuseVoter(state, name, "writes depend on it, so no check may ignore it by default"), err)
+		hasNewReason := note.Reason != "" && note.Reason != site.MaintenanceNote.Reason
 		switch {
-		case err != nil || site.Maintenance == isEnabled:
+		case err != nil || site.Maintenance == isEnabled && !hasNewReason:
 			return nil, err
 		case site.Retired:
 			return nil, errcode.New(errcode.InvalidRequest, "site %s is retired", name)
 		}
-		site.Maintenance = isEnabled
+		site.Maintenance, site.MaintenanceNote = isEnabled, note
 		return []kv.Op{system.Sites.Put(name, site)}, nil
 	})
 }

@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"encoding/json"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -66,4 +67,33 @@ func TestAuditListsEachCommandOnceWithItsMessage(t *testing.T) {
 	requireEqual(t, "the audit", strings.Join(actual, "\n"), strings.Join(expected, "\n"))
 	cluster.RequireExit(0, "later than --since", "audit", "--since", "30d")
 	cluster.RequireExit(2, "over the limit", "member", "transfer", "voter-1", "-m", strings.Repeat("m", 5000))
+}
+
+func TestFreezeAndMaintenanceShowWhoWhenAndWhy(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1)
+	token := "--token=" + strings.TrimSpace(cluster.RequireSuccess("token", "create", "alice", "--admin"))
+	cluster.RequireSuccess("apply", "--prefix", "a/", cluster.WriteFile("rules.yaml", "k: first"))
+	cluster.RequireSuccess("apply", "--prefix", "a/", cluster.WriteFile("rules.yaml", "k: second"))
+	cluster.RequireSuccess("rollback", "--prefix", "a/", "--to", "previous", "--freeze", token)
+	cluster.RequireSuccess("freeze", "--prefix", "b/", "--reason", "release week")
+	cluster.RequireSuccess("site", "maintenance", "replica-1", "on", "-m", "first reason")
+	cluster.RequireSuccess("site", "maintenance", "replica-1", "on", "-m", "disk swap", token)
+	cluster.RequireSuccess("site", "maintenance", "replica-1", "on")
+	const timestamp = `\d{4}-\d\d-\d\dT\S+`
+	for command, pattern := range map[string]string{
+		"freeze list":             `"a/" +` + timestamp + ` +alice .*\n"b/" +` + timestamp + ` +admin +release week`,
+		"site list":               `maintenance since ` + timestamp + ` by alice: disk swap`,
+		"status":                  `in maintenance since ` + timestamp + ` by alice: disk swap`,
+		"status --site replica-1": `on since ` + timestamp + ` by alice: disk swap`,
+	} {
+		printed := cluster.RequireSuccess(append(strings.Fields(command), "--endpoints", cluster.Nodes[0].HTTP)...)
+		if !regexp.MustCompile(pattern).MatchString(printed) {
+			t.Errorf("%s printed %q, expected a match of %s", command, printed, pattern)
+		}
+	}
+	const sample = `epilog_site_maintenance{name="replica-1"} 1`
+	requireEqual(t, sample, strings.Contains(fetchMetrics(t, cluster), sample), true)
+	cluster.RequireSuccess("site", "maintenance", "replica-1", "off")
+	requireEqual(t, sample, strings.Contains(fetchMetrics(t, cluster), sample), false)
 }

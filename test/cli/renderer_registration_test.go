@@ -46,15 +46,21 @@ func TestRendererThatCannotConfirmFailsWaitAcrossRestarts(t *testing.T) {
 	}
 }
 
+// fetchMetrics returns those of the first voter.
+func fetchMetrics(t *testing.T, cluster *testcluster.Cluster) string {
+	response, err := http.Get("http://" + cluster.Nodes[0].HTTP + "/metrics")
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	testutil.RequireNoError(t, err)
+	return string(body)
+}
+
 func TestMetricGivesTheNextExpiryOfAToken(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
 	hasExpiry := func() bool {
-		response, err := http.Get("http://" + cluster.Nodes[0].HTTP + "/metrics")
-		testutil.RequireNoError(t, err)
-		defer response.Body.Close()
-		body, _ := io.ReadAll(response.Body)
-		return strings.Contains(string(body), "\nepilog_token_expiry_timestamp_seconds ")
+		return strings.Contains(fetchMetrics(t, cluster), "\nepilog_token_expiry_timestamp_seconds ")
 	}
 	oldSecret := strings.TrimSpace(cluster.RequireSuccess("token", "create", "proxy", "--read", "r/"))
 	cluster.RequireSuccess("token", "rotate", "proxy")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -120,4 +121,23 @@ func List(state kv.Reader, filter Filter) (listing Listing, err error) {
 	}
 	slices.SortStableFunc(listing.Entries, func(a, b system.AuditEntry) int { return cmp.Compare(b.Index, a.Index) })
 	return listing, nil
+}
+
+// FindAdministration returns the entry of the administrative commit at index, or the zero value if
+// none is kept.
+func FindAdministration(state kv.Reader, index uint64) system.AuditEntry {
+	// Only a damaged state fails to decode, which its reader reports.
+	kept, _, _ := extents.Get(state, string(classAdministration))
+	getEntry := func(offset int) system.AuditEntry {
+		entry, _, _ := entries.Get(state, classAdministration.formatName(kept.First+uint64(offset)))
+		return entry
+	}
+	// The cluster's own entries take no index, and follow the commit whose index they have.
+	entry := getEntry(sort.Search(int(kept.End-kept.First), func(offset int) bool {
+		return getEntry(offset).Index >= index
+	}))
+	if entry.Index != index || entry.Author == ClusterAuthor {
+		return system.AuditEntry{}
+	}
+	return entry
 }

@@ -84,7 +84,7 @@ func describeSite(before, after *system.Site) system.AuditChange {
 		change.Action = "site retire"
 	case !after.RevokedBefore.Equal(before.RevokedBefore):
 		change.Action = "cert revoke"
-	case after.Maintenance != before.Maintenance:
+	case after.Maintenance != before.Maintenance || after.MaintenanceNote != before.MaintenanceNote:
 		change.Action = "site maintenance"
 	}
 	return change
@@ -127,14 +127,16 @@ func formatFields[T any](before, after *T) string {
 	return strings.Join(parts, " ")
 }
 
-// collectFields omits what a change's subject and time already say, and the hash of a secret.
+// omittedFields lists the hash of a secret, and what an entry says elsewhere.
+var omittedFields = []string{"secret_hash", "name", "prefix", "created_at", "author", "time", "maintenance_note"}
+
 func collectFields[T any](record *T) map[string]string {
 	var encodedFields map[string]json.RawMessage
 	encoded, _ := json.Marshal(record) // Records hold plain fields only.
 	_ = json.Unmarshal(encoded, &encodedFields)
 	fields := map[string]string{}
 	for name, value := range encodedFields {
-		if !slices.Contains([]string{"secret_hash", "name", "prefix", "created_at"}, name) {
+		if !slices.Contains(omittedFields, name) {
 			fields[name] = fmt.Sprintf("%.*s", maxFieldLength, value)
 		}
 	}

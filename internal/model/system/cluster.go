@@ -33,10 +33,19 @@ type Site struct {
 	FailureDomain string `json:"failure_domain,omitempty"`
 	// Maintenance says that the site is expected to be down, so it fails no check.
 	Maintenance bool `json:"maintenance,omitempty"`
+	// MaintenanceNote is set by the node that starts the maintenance.
+	MaintenanceNote Note `json:"maintenance_note,omitzero"`
 	// Retired takes the site off the roster and revokes its certificates.
 	Retired bool `json:"retired,omitempty"`
 	// RevokedBefore revokes the site's certificates that were issued earlier.
 	RevokedBefore time.Time `json:"revoked_before,omitzero"`
+}
+
+// Note says who made a change, when and why.
+type Note struct {
+	Author string    `json:"author"`
+	Time   time.Time `json:"time"`
+	Reason string    `json:"reason,omitempty"`
 }
 
 // AllNodes is the Name of a Revocation that applies to every node.

@@ -1,5 +1,7 @@
 package system
 
+import "time"
+
 // The policies that the leader enforces, each by its prefix.
 const (
 	Guards  Table[Guard]  = "guard/"
@@ -34,4 +36,7 @@ type Guard struct {
 type Freeze struct {
 	Prefix string `json:"prefix"`
 	Reason string `json:"reason,omitempty"`
+	// A listing takes Author and Time from the audit, so a request cannot choose them.
+	Author string    `json:"author,omitempty"`
+	Time   time.Time `json:"time,omitzero"`
 }

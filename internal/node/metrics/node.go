@@ -35,6 +35,9 @@ func writeNode(w sampleWriter, localNode *node.Node) {
 	if peer.Role(status.Role) == peer.Voter {
 		writeConsensus(w, &stats.Consensus, &stats.ConsensusStatus)
 		writeTransport(w, &stats.ConsensusTransport, "consensus")
+		for _, name := range localNode.Service().ListSitesInMaintenance() {
+			w.addGauge("site_maintenance", "1 for each site that is expected to be down.", 1, "name", name)
+		}
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 type (
 	// Site is a roster entry.
 	Site = system.Site
+	// Note says who made a change, when and why.
+	Note = system.Note
 	// Guard restricts the transactions under a prefix.
 	Guard = system.Guard
 	// Freeze refuses the changes under a prefix.

@@ -21,8 +21,8 @@ type roster struct {
 	sites []*site
 	// voters is the start of sites.
 	voters []*site
-	// isInMaintenance is keyed by name.
-	isInMaintenance map[string]bool
+	// maintenanceNotes has the name of each site in maintenance.
+	maintenanceNotes map[string]system.Note
 }
 
 // selection is the sites that an apitypes.SiteSelector matches, in roster order.
@@ -41,7 +41,7 @@ func (r *roster) selectSites(selector apitypes.SiteSelector) (selected selection
 			continue
 		}
 		selected.matched, isSiteKnown[s.name], isRegionKnown[s.region] = append(selected.matched, s), true, true
-		if selector.IsExempt(s.name, r.isInMaintenance[s.name]) {
+		if _, isInMaintenance := r.maintenanceNotes[s.name]; selector.IsExempt(s.name, isInMaintenance) {
 			selected.exemptNames = append(selected.exemptNames, s.name)
 		} else {
 			selected.required = append(selected.required, s)
@@ -118,7 +118,8 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 	for _, existing := range previous.sites {
 		known[existing.enrolment] = existing
 	}
-	decoded, isListed := &roster{leader: voterSet.Leader, isInMaintenance: map[string]bool{}}, map[string]bool{}
+	decoded := &roster{leader: voterSet.Leader, maintenanceNotes: map[string]system.Note{}}
+	isListed := map[string]bool{}
 	addSites := func(records []system.Site, role peer.Role) {
 		for _, record := range records {
 			if record.Retired || isListed[record.Name] {
@@ -127,7 +128,7 @@ func decodeRoster(state kv.Reader, previous *roster) (*roster, error) {
 			key := enrolment{record.Name, record.Region, record.Address, role}
 			isListed[record.Name] = true
 			if record.Maintenance {
-				decoded.isInMaintenance[record.Name] = true
+				decoded.maintenanceNotes[record.Name] = record.MaintenanceNote
 			}
 			if known[key] == nil {
 				known[key] = &site{enrolment: key, changed: make(chan struct{})}

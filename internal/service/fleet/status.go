@@ -122,7 +122,7 @@ func (f *Fleet) describeSites(
 			observed = observation{report: self, reportedAt: time.Now()}
 		}
 		status := describeSite(s.enrolment, observed, oldest)
-		status.Maintenance = current.isInMaintenance[s.name]
+		status.MaintenanceNote, status.Maintenance = current.maintenanceNotes[s.name]
 		switch isAlive, isKnown := liveness[s.name]; {
 		case self.CutOffMs > 0 && s.name != self.Name:
 			status.State, status.Reason = apitypes.SiteUnknown, self.Name+" is cut off"
