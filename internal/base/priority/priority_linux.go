@@ -14,19 +14,26 @@ const niceIncrement = 10
 // RunInBackground calls work on a thread of low priority, and waits for it. The goroutines
 // that work starts have the usual priority.
 func RunInBackground(work func()) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		// Only a privileged thread can raise its priority again, so the thread ends with this goroutine.
-		runtime.LockOSThread()
-		if unix.Gettid() == unix.Getpid() { // The main thread cannot end, and its priority is the process's.
-			defer runtime.UnlockOSThread()
-			RunInBackground(work)
-			return
-		}
+	// Only a privileged thread can raise its priority again, so the thread must end.
+	RunOnTemporaryThread(func() {
 		const niceOffset = 20 // The system call returns this minus the nice value.
 		if current, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil {
 			_ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceOffset-current+niceIncrement) // It affects speed only.
+		}
+		work()
+	})
+}
+
+// RunOnTemporaryThread calls work on a thread that runs nothing else afterwards, and waits for it.
+func RunOnTemporaryThread(work func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() { // The main thread cannot end, and stands for the process.
+			defer runtime.UnlockOSThread()
+			RunOnTemporaryThread(work)
+			return
 		}
 		work()
 	}()

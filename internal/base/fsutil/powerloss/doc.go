@@ -11,4 +11,6 @@
 //
 // A test creates a Disk, runs the code under test in Disk.Root, takes a Snapshot at
 // any instant, and recovers from the directories that Snapshot.WriteImage builds.
+//
+// InjectErrors uses the same interception to make single system calls fail.
 package powerloss

@@ -4,31 +4,41 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+)
+
+const (
+	loadWord    = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
+	jumpIfEqual = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
 )
 
 // notification is the kernel's struct seccomp_notif.
 type notification struct {
 	id        uint64
 	threadID  uint32
-	_         [5]uint32 // The flags, system call, architecture and instruction pointer.
+	_         uint32 // The flags.
+	number    uint32
+	_         [3]uint32 // The architecture and instruction pointer.
 	arguments [6]uint64
 }
 
 // response is the kernel's struct seccomp_notif_resp.
 type response struct {
-	id    uint64
-	_     [3]uint32 // The return value and the error number.
-	flags uint32
+	id           uint64
+	_            int64 // The return value.
+	negatedErrno int32
+	flags        uint32
 }
 
 // interceptSyncs blocks each later sync of this process and of its children until
 // handleSync has returned. The call then succeeds at once if handleSync returned
 // true, and otherwise goes to the file system. It cannot be undone.
 func interceptSyncs(handleSync func(descriptorPath string) bool) error {
-	listener, err := installFilter()
+	listener, err := installFilter(unix.SECCOMP_FILTER_FLAG_TSYNC|unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH, nil,
+		unix.SYS_FSYNC, unix.SYS_FDATASYNC)
 	if err != nil {
 		return fmt.Errorf("install a seccomp filter: %w", err)
 	}
@@ -52,28 +62,31 @@ func answerCall(listener uintptr, call notification, handleSync func(string) boo
 	if !handleSync(fmt.Sprintf("/proc/%d/fd/%d", call.threadID, call.arguments[0])) {
 		reply.flags = unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE
 	}
+	sendResponse(listener, reply)
+}
+
+func sendResponse(listener uintptr, reply response) {
 	// The only other error means that the caller was killed or will repeat its call.
 	for errors.Is(controlListener(listener, unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&reply)), unix.EINTR) {
 		runtime.Gosched()
 	}
 }
 
-func installFilter() (listener uintptr, err error) {
-	const jumpIfEqual = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
-	instructions := []unix.SockFilter{
-		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // Offset 0 holds the system call's number.
-		{Code: jumpIfEqual, K: unix.SYS_FSYNC, Jt: 2},
-		{Code: jumpIfEqual, K: unix.SYS_FDATASYNC, Jt: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF},
+// installFilter passes the system calls with numbers to the returned listener, unless the
+// instructions of preamble decide otherwise.
+func installFilter(flags uintptr, preamble []unix.SockFilter, numbers ...uint32) (listener uintptr, err error) {
+	instructions := append(slices.Clip(preamble), unix.SockFilter{Code: loadWord}) // Offset 0 holds the call's number.
+	for i, number := range numbers {
+		instructions = append(instructions, unix.SockFilter{Code: jumpIfEqual, K: number, Jt: uint8(len(numbers) - i)})
 	}
+	instructions = append(instructions, unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_USER_NOTIF})
 	runtime.LockOSThread() // The two calls below must come from one thread.
 	defer runtime.UnlockOSThread()
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return 0, err
 	}
-	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER |
-		unix.SECCOMP_FILTER_FLAG_TSYNC | unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH
+	flags |= unix.SECCOMP_FILTER_FLAG_NEW_LISTENER
 	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: &instructions[0]}
 	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags,
 		uintptr(unsafe.Pointer(&program)))
