@@ -86,7 +86,7 @@ func runCheckpointCycle(b *testing.B, drawWritten func(*workload) int) {
 	s.sortNewKeys()
 	b.Logf("sorting after a restart: %v", time.Since(startedAt))
 	cpuTime := readCPUTime()
-	requireNoError(b, s.writeCheckpoint(b.Context(), func(int) {}))
+	requireNoError(b, writeCheckpoints(b.Context(), s))
 	b.Logf("unpaced checkpoint: %v, CPU %v", s.Stats().LastCheckpointDuration, readCPUTime()-cpuTime)
 }
 

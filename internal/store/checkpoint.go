@@ -19,6 +19,13 @@ type checkpointMark struct {
 	isFull    bool // See block.Body.IsFullCheckpoint.
 }
 
+// pacer decides when and on which thread a checkpoint's work runs.
+type pacer interface {
+	runStep(step func())
+	// restAfterWork is called within a step, after each chunk.
+	restAfterWork(context.Context)
+}
+
 // checkpointWriter derives the checkpoint of one mark from the previous one. Each
 // shard is reused, patched or compacted. The result depends only on the previous
 // manifest and the log, so every node writes the same bytes.
@@ -26,6 +33,7 @@ type checkpointWriter struct {
 	*chunkWriter
 	layout layout
 	mark   checkpointMark
+	pacer  pacer
 	// view is the state at mark. Its base is the previous checkpoint.
 	view *View
 	// Records of requestSpace that expire before requestCutoff are dropped.
@@ -34,8 +42,8 @@ type checkpointWriter struct {
 	changedKeys [][]byte
 }
 
-// writeCheckpoint writes the oldest pending checkpoint, if there is one. It calls pace after each chunk.
-func (s *Store) writeCheckpoint(ctx context.Context, pace func(size int)) error {
+// writeCheckpoint writes the oldest pending checkpoint, if there is one.
+func (s *Store) writeCheckpoint(ctx context.Context, pacer pacer) error {
 	g := s.lockGeneration()
 	marks, view := slices.Clone(g.marks), *g.view.Load()
 	s.applyMutex.Unlock()
@@ -47,11 +55,12 @@ func (s *Store) writeCheckpoint(ctx context.Context, pace func(size int)) error 
 	view.layers = view.layers[view.countLayersAfter(mark.position.Sequence):]
 	c := checkpointWriter{
 		chunkWriter: newChunkWriter(s.disk, g.number, mark.position, mark.blockTime, s.options.layout.chunkSize),
-		layout:      s.options.layout, mark: mark, view: &view, requestCutoff: view.getRequestCutoff(mark.blockTime),
+		layout:      s.options.layout, mark: mark, pacer: pacer, view: &view,
+		requestCutoff: view.getRequestCutoff(mark.blockTime),
 	}
 	c.userTable = view.GetTable()
-	c.onChunk = func(size int) error {
-		pace(size)
+	c.onChunk = func() error {
+		pacer.restAfterWork(ctx)
 		if g.isClosed() {
 			return ErrClosed
 		}
@@ -83,7 +92,7 @@ func (c *checkpointWriter) writeFiles(g *generation) (*Manifest, *base, error) {
 	if err := g.syncLog(); err != nil {
 		return nil, nil, err
 	}
-	if err := c.view.Guard(c.writeSpaces); err != nil {
+	if err := c.writeSpaces(); err != nil {
 		if errors.Is(err, ErrCorrupt) { // Patches and compactions also read chunks without the view.
 			c.view.health.reportDamage(err)
 		}
@@ -94,21 +103,28 @@ func (c *checkpointWriter) writeFiles(g *generation) (*Manifest, *base, error) {
 		return nil, nil, err
 	}
 	next := newBase(manifest)
-	if err := next.openChunks(c.directory, c.view.base.indexChunks(), c.view.health); err != nil {
+	c.pacer.runStep(func() { err = next.openChunks(c.directory, c.view.base.indexChunks(), c.view.health) })
+	if err != nil {
 		return nil, nil, err
 	}
 	return manifest, next, c.disk.writeManifest(g.number, manifest)
 }
 
-func (c *checkpointWriter) writeSpaces() error {
+func (c *checkpointWriter) writeSpaces() (err error) {
 	for space := range spaceCount {
-		shards := c.view.base.spaces[space]
-		for i := range shards {
-			if err := errors.Join(c.writeShard(space, &shards[i]), c.view.Err()); err != nil {
+		const shardsPerStep = 8
+		for shards := range slices.Chunk(c.view.base.spaces[space], shardsPerStep) {
+			c.pacer.runStep(func() {
+				for i := 0; i < len(shards) && err == nil; i++ {
+					err = c.view.Guard(func() error { return c.writeShard(space, &shards[i]) })
+				}
+			})
+			if err != nil {
 				return err
 			}
 		}
-		if err := c.flushChunk(); err != nil {
+		c.pacer.runStep(func() { err = c.flushChunk() })
+		if err != nil {
 			return err
 		}
 	}

@@ -140,22 +140,14 @@ func (s *Store) restUnlessLoaded(ctx context.Context, rest time.Duration) {
 }
 
 // writePendingCheckpoints writes every pending checkpoint in order.
-func (s *Store) writePendingCheckpoints(ctx context.Context) (err error) {
+func (s *Store) writePendingCheckpoints(ctx context.Context) error {
 	rest := time.Duration(rand.Float64() * float64(s.options.CheckpointJitter))
 	for ; s.CheckIntegrity() == nil && ctx.Err() == nil; rest = 0 {
-		load, isPending := s.getCheckpointLoad()
-		if !isPending {
+		if _, isPending := s.getCheckpointLoad(); !isPending {
 			break
 		}
 		s.restUnlessLoaded(ctx, rest)
-		// A background thread gets a tenth of a core beside a busy process. If that has let
-		// a backlog form, the next checkpoint takes its full share.
-		if write := func() { err = s.writePacedCheckpoint(ctx) }; load < backloggedMemoryLoad {
-			s.runInBackground(write)
-		} else {
-			write()
-		}
-		if err != nil {
+		if err := s.writeCheckpoint(ctx, &checkpointPacer{store: s, resumedAt: time.Now()}); err != nil {
 			s.requestSpaceAfter(err)
 			return err
 		}
@@ -164,22 +156,42 @@ func (s *Store) writePendingCheckpoints(ctx context.Context) (err error) {
 	return nil
 }
 
-// writePacedCheckpoint takes a bounded share of one core. Time spent waiting for the processor
-// or the disk counts as rest: on a busy host, resting for it too would only build a backlog.
-func (s *Store) writePacedCheckpoint(ctx context.Context) error {
+// checkpointPacer gives a checkpoint a bounded share of one core.
+type checkpointPacer struct {
+	store *Store
+	// worked is the processor time from resumedAt until the step's thread had used threadTime.
+	resumedAt          time.Time
+	worked, threadTime time.Duration
+}
+
+// runStep calls step in the background while memory allows. There it gets only a tenth of a core
+// beside a busy process, so it takes its full share once a backlog forms.
+func (p *checkpointPacer) runStep(step func()) {
+	measureStep := func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		p.threadTime = readThreadTime()
+		step()
+		p.worked += readThreadTime() - p.threadTime
+	}
+	if load, _ := p.store.getCheckpointLoad(); load < unpacedMemoryLoad {
+		p.store.runInBackground(measureStep)
+	} else {
+		measureStep()
+	}
+}
+
+// restAfterWork is called during a step. Time spent waiting for the processor or the
+// disk counts as rest: on a busy host, resting for it too would only build a backlog.
+func (p *checkpointPacer) restAfterWork(ctx context.Context) {
 	slowdown := time.Duration(replicaSlowdown)
-	if s.options.Voter {
+	if p.store.options.Voter {
 		slowdown = voterSlowdown
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	resumedAt, threadTime := time.Now(), readThreadTime()
-	return s.writeCheckpoint(ctx, func(int) {
-		if worked := readThreadTime() - threadTime; worked >= minWorkDuration {
-			s.restUnlessLoaded(ctx, slowdown*worked-time.Since(resumedAt))
-			resumedAt, threadTime = time.Now(), readThreadTime()
-		}
-	})
+	if worked := p.worked + readThreadTime() - p.threadTime; worked >= minWorkDuration {
+		p.store.restUnlessLoaded(ctx, slowdown*worked-time.Since(p.resumedAt))
+		p.resumedAt, p.worked, p.threadTime = time.Now(), 0, readThreadTime()
+	}
 }
 
 // readThreadTime returns the processor time of the calling thread.

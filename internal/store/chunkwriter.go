@@ -20,7 +20,7 @@ type chunkWriter struct {
 	// cutSize is the size at which addItem ends a chunk.
 	cutSize int
 	// onChunk, if not nil, is called after each file is written.
-	onChunk func(size int) error
+	onChunk func() error
 
 	builder  chunk.Builder
 	pending  ChunkInfo // Describes the items in builder.
@@ -94,7 +94,7 @@ func (w *chunkWriter) flushChunk() error {
 	if w.onChunk == nil {
 		return nil
 	}
-	return w.onChunk(info.Size)
+	return w.onChunk()
 }
 
 // finish makes the chunks durable and returns their manifest.

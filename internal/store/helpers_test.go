@@ -99,10 +99,17 @@ func writePendingCheckpoint(t testingT, s *Store) {
 	requireNoError(t, writeCheckpoints(t.Context(), s))
 }
 
+// chunkHook is a pacer that calls itself after each chunk, and never rests.
+type chunkHook func()
+
+func (chunkHook) runStep(step func()) { step() }
+
+func (h chunkHook) restAfterWork(context.Context) { h() }
+
 // writeCheckpoints writes every pending checkpoint without rests.
 func writeCheckpoints(ctx context.Context, s *Store) (err error) {
 	for err == nil && s.Stats().IsCheckpointPending {
-		err = s.writeCheckpoint(ctx, func(int) {})
+		err = s.writeCheckpoint(ctx, chunkHook(func() {}))
 	}
 	return err
 }

@@ -35,7 +35,7 @@ func (c *storeMachine) writeCheckpoint(t *rapid.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	remainingChunks := c.model.random.IntN(20)
-	err := c.store.writeCheckpoint(ctx, func(int) {
+	err := c.store.writeCheckpoint(ctx, chunkHook(func() {
 		c.model.extendLog(c.model.random.IntN(2), false)
 		applyLog(t, c.store, c.model)
 		checkView(t, c.store.Acquire(), c.model, kv.Range{})
@@ -43,7 +43,7 @@ func (c *storeMachine) writeCheckpoint(t *rapid.T) {
 		if remainingChunks == 0 {
 			cancel()
 		}
-	})
+	}))
 	if !errors.Is(err, context.Canceled) {
 		requireNoError(t, err)
 	}

@@ -27,7 +27,7 @@ type Cursor struct {
 
 // NewCursor returns a Cursor at the first key of keys, or the last if reverse is set.
 func (s *Snapshot) NewCursor(space kv.Space, keys kv.Range, reverse bool) *Cursor {
-	s.sortSpace(space)
+	s.sortSpace(space, true)
 	cursor := &Cursor{snapshot: s, space: space, reverse: reverse}
 	cursor.Reset(keys)
 	return cursor

@@ -30,18 +30,23 @@ type keyOrder struct {
 	pages         [][]uint32 // Key IDs in key order. No page is empty.
 }
 
-// SortKeys does the sorting that the next scan of s would otherwise do.
+// SortKeys does the sorting that the next scan of s would otherwise do. It stops when it meets
+// a scan, which would have to take turns with a caller of low priority.
 func (s *Snapshot) SortKeys() {
 	for space := range kv.Space(SpaceCount) {
-		s.sortSpace(space)
+		s.sortSpace(space, false)
 	}
 }
 
-func (s *Snapshot) sortSpace(space kv.Space) {
+func (s *Snapshot) sortSpace(space kv.Space, isRequired bool) {
 	order := &s.layer.orders[space]
 	target := min(s.limit, order.newestKeyVersion.Load())
 	for order.sortedVersion.Load() < target {
-		order.mutex.Lock()
+		if isRequired {
+			order.mutex.Lock()
+		} else if !order.mutex.TryLock() {
+			return
+		}
 		id, keyIDs := order.sortedVersion.Load(), make([]uint32, 0, sortBatchSize)
 		for end := min(target, id+sortBatchSize); id < end; {
 			id++
