@@ -8,7 +8,12 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
+
+// maxUnsentSize does not count the bytes in flight, so it does not limit a distant client's throughput.
+const maxUnsentSize = 32 << 10
 
 // listener is the bound socket of one protocol.
 type listener struct {
@@ -58,7 +63,22 @@ func openListener(row protocol, tlsConfig *tls.Config) (*listener, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A Redis client may send a whole pipeline before it reads, so its replies need the full buffer.
+	if row.name != respProtocol {
+		limitUnsentBytes(socket)
+	}
 	return &listener{Listener: socket, protocol: row, isLoopback: address.IP.IsLoopback(), tlsConfig: tlsConfig}, nil
+}
+
+// limitUnsentBytes makes a write to an accepted connection block once maxUnsentSize bytes wait for the
+// client's receive window. Otherwise the kernel takes megabytes for each watcher that has stopped
+// reading, and encoding and copying them delays the other watchers.
+func limitUnsentBytes(socket *net.TCPListener) {
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) { // A kernel without the option only buffers more.
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
+		})
+	}
 }
 
 // certificateReloadInterval bounds how often handshakes read the files again.

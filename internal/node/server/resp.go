@@ -11,6 +11,7 @@ import (
 )
 
 const (
+	respProtocol = "resp"
 	// respSocketProtocol names the one listener whose address is a path.
 	respSocketProtocol = "resp-socket"
 	unixSocketMode     = 0o660

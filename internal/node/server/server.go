@@ -74,7 +74,7 @@ func (c *Config) listProtocols() []protocol {
 	return []protocol{
 		{"http", cmp.Or(c.HTTP, DefaultHTTPAddress), newHTTPFrontend},
 		{"etcd", c.Etcd, c.newEtcdFrontend},
-		{"resp", c.RESP, newRESPFrontend},
+		{respProtocol, c.RESP, newRESPFrontend},
 		{respSocketProtocol, c.RESPSocket, newRESPFrontend},
 		{metricsProtocol, c.Metrics, newMetricsFrontend},
 	}
