@@ -58,6 +58,48 @@ func TestTestsDetectMutations(t *testing.T) {
 			returnEarly("store", "Sync", "s.Head(), nil"), "test/recovery", "StaleStateAfterPowerLoss",
 			"the replica syncs value",
 		},
+		"the fleet's limit applies only to each token": {
+			mutation{"sequencer", `(a\.total\.charge\(now, seconds,) cost/fleet\.WriteLimit`, "$1 0"},
+			"sequencer", "AllTokensTogether", "log rate of all tokens",
+		},
+		"a wildcard listener counts as loopback": {
+			mutation{"server", `isLoopback: address\.IP\.IsLoopback\(\)`, "$0 || address.IP.IsUnspecified()"},
+			"server", "WildcardListener", "isLoopback = true",
+		},
+		"a cached token never expires at the leader": {
+			mutation{"sequencer", `cached\.CheckExpiry\(time\.Unix\(0, c\.blockTime\)\)`, "nil"},
+			"sequencer", "ExpiresAfterItsFirstWrite", "unauthenticated",
+		},
+		"the log forgets a failed fsync": {
+			mutation{"blocklog", `if l\.syncError != nil \|\|`, "if l.syncError = nil;"},
+			"blocklog", "FailedFsync", "expected both to fail",
+		},
+		"a missing chunk has no key shapes": {
+			mutation{"store", `b\.userShapes\.Fill\(\)`, "_ = b"}, "store", "HideKeyShapes", "report no match",
+		},
+		"a replacement keeps the expiry of an equal value": {
+			mutation{"policy", `p\.stored\.ExpiresAt == 0 && (p\.put\.ExpiresAt == 0)`, "$1"},
+			"sequencer", "ExpiryOfAnEqualValue", "app/key expired",
+		},
+		"a restart forgets the staleness": {
+			mutation{"node", `now\.Add\(-staleness\)\.UnixNano`, "now.Add(0 * staleness).UnixNano"},
+			"test/recovery", "StalenessBeforeTheStop", "estimated staleness",
+		},
+		"a rotation extends the previous secret": {
+			mutation{"service", `secret\.ExpiresAt\.IsZero\(\) \|\| secret\.ExpiresAt\.After\(end\)`, "true"},
+			"service", "ExtendPreviousSecret", "expected at most 1h",
+		},
+		"a snapshot moves the head back": {
+			mutation{"store", `next\.head\.Compare\(current\.head\) < 0`, "false"},
+			"store", "MovesTheHeadBack", "expected ErrGap",
+		},
+		"the spool mixes histories": {
+			mutation{"applier", `return history == s\.history`, "return true"}, "applier", "LowerHistory", "spans =",
+		},
+		"a watch needs the right to its first key only": {
+			mutation{"service", `caller\.checkRange\(options\.Range\)`, "caller.checkKey(options.Range.Start)"},
+			"service", "WholeRange", "expected",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tests := detector{
