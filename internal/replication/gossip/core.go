@@ -3,13 +3,11 @@ package gossip
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 )
 
 // maintenanceInterval is the resolution of every timeout except those of repair and
@@ -61,7 +59,7 @@ type Core struct {
 	discovery  *discovery
 	staleness  *stalenessTracker
 	voter      voterState
-	load       loadEstimator
+	leaf       *leafMode
 
 	maintenanceAt time.Duration
 	// hasDiverged is set once the divergence of the window has been reported.
@@ -83,19 +81,20 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 		neighbors: neighborTable{byName: map[string]*neighbor{}},
 		inbound:   inboundEstimator{loss: initialLoss, sampledAt: now},
 	}
+	leaf := &leafMode{environment: e, spare: capacity.Spare{Recent: 1, Sustained: 1}, fedAt: minTime}
 	c := &Core{
-		environment: e, upstream: newUpstream(e, xxhash.Sum64String(config.Self.Name)),
+		environment: e, leaf: leaf, upstream: newUpstream(e, leaf),
 		gaps: &gapTable{environment: e, byID: map[blockID]*gap{}, repairAt: never},
 		sender: &sender{
 			environment: e, bytesPerSecond: getEgressRate(config.Self.Role, config.UplinkBytesPerSecond),
 			busyUntil: minTime, backupsBusyUntil: minTime,
 		},
-		staleness: newStalenessTracker(e), load: loadEstimator{idleCores: 1}, maintenanceAt: now,
+		staleness: newStalenessTracker(e), maintenanceAt: now,
 		voter: voterState{isSource: config.Self.Role == peer.Voter, published: config.Applied},
 	}
 	c.repairer = &repairer{environment: e, gaps: c.gaps, upstream: c.upstream, sender: c.sender}
 	c.jumper = &jumper{environment: e, gaps: c.gaps, progressAt: now, availableAt: now}
-	c.downstream = &downstream{environment: e, sender: c.sender, depths: c.getDepths()}
+	c.downstream = &downstream{environment: e, sender: c.sender, leaf: leaf, depths: c.getDepths()}
 	c.prober = &prober{
 		environment: e, upstream: c.upstream, buildSummary: c.buildSummary, nextNonce: config.Random.Uint64()>>2 + 1,
 	}
@@ -116,8 +115,8 @@ func (c *Core) SetPeers(peers []peer.Info) {
 // SetLeader records whether this voter leads.
 func (c *Core) SetLeader(isLeader bool) { c.voter.isLeader = isLeader }
 
-// NoteIdleCores records how many cores of the machine were idle in about the last second.
-func (c *Core) NoteIdleCores(idleCores float64) { c.load.addIdleCores(idleCores) }
+// NoteSpare records the latest measurement of the host.
+func (c *Core) NoteSpare(spare capacity.Spare) { c.leaf.spare = spare }
 
 // Publish spreads a block that Raft has committed on this voter.
 func (c *Core) Publish(now time.Duration, committed *block.Block) {
@@ -159,7 +158,6 @@ func (c *Core) Tick(now time.Duration) {
 			c.prober.restartTimeouts()
 			c.jumper.progressAt = now
 		}
-		c.load.addTickLateness(now - c.maintenanceAt)
 		c.maintenanceAt = now + maintenanceInterval
 		c.inbound.update(now)
 		c.neighbors.expire(now)
@@ -181,27 +179,25 @@ func (c *Core) Tick(now time.Duration) {
 }
 
 func (c *Core) maintainLinks() {
-	relays := c.neighbors.filter(func(n *neighbor) bool { return n.isParent() && n.member != nil })
-	backlog := max(c.window.getBacklog(c.now), c.inbound.queueingDelay)
-	level, previousLevel := c.load.updateLevel(c.now, relays, backlog), c.upstream.loadLevel
-	if c.hasDiverged || c.downstream.getCapacity() < max(c.topology.getGroupSize(), stripeCount) {
-		level = maxLoadLevel
+	wasLeaf := c.leaf.isLeaf
+	if c.topology.getGroupSize() > 1 || wasLeaf {
+		c.leaf.maintain(max(c.window.getBacklog(c.now), c.inbound.queueingDelay),
+			!c.hasDiverged && c.downstream.getCapacity() >= max(c.topology.getGroupSize(), stripeCount))
 	}
-	c.downstream.isSuspended = c.inbound.queueingDelay > laggingBacklog && !areMostLagging(relays)
 	c.prober.retryProbes()
 	c.upstream.maintain(upstreamInput{
-		needsParents: !c.config.DisablePush && !c.voter.isSource, loadLevel: level, servedStripes: c.downstream.served,
+		needsParents: !c.config.DisablePush && !c.voter.isSource, servedStripes: c.downstream.served,
 	})
-	c.downstream.expireChildren()
-	// The children would otherwise learn of a change only when they renew their leases.
+	c.downstream.maintain()
+	// The peers would otherwise learn of a change only with the next periodic probe.
 	affected := c.downstream.setDepths(c.getDepths())
-	if level != previousLevel && c.topology.self != nil {
-		affected = slices.Clone(c.sender.children)
+	if c.leaf.isLeaf != wasLeaf {
+		affected = c.neighbors.filter(func(n *neighbor) bool { return c.isInGroup(n) || n.subscription.stripes != 0 })
+	}
+	for _, n := range affected {
+		c.prober.sendProbe(n)
 	}
 	c.prober.syncSubscriptions()
-	for _, child := range affected {
-		c.prober.sendProbe(child)
-	}
 	c.discovery.sendProbes(c.voter.isLeader, c.staleness.newest.asOf)
 }
 
@@ -221,7 +217,7 @@ func (c *Core) getDepths() stripeDepths {
 func (c *Core) buildSummary() summary {
 	return summary{
 		labels: c.labels, head: c.window.head, first: c.window.first, heldBeyond: c.window.getHeldBeyond(),
-		depths: c.downstream.depths, load: c.load.getLoad(), loadLevel: c.upstream.loadLevel,
+		depths: c.downstream.depths, sparePercent: uint8(100 * min(c.leaf.spare.Sustained, 1)), isLeaf: c.leaf.isLeaf,
 		isLeader: c.voter.isLeader,
 	}
 }

@@ -24,11 +24,14 @@ const (
 	minLossChange = 12
 
 	// A peer that could be a better parent is probed in candidateInterval, or in
-	// failedCandidateInterval if it was unreachable or busy. For voters, the interval grows
+	// failedCandidateInterval if it was unreachable. For voters, the interval grows
 	// to maxVoterInterval while the links do not change.
 	candidateInterval       = 2 * time.Second
 	failedCandidateInterval = 5 * time.Second
 	maxVoterInterval        = 20 * time.Second
+
+	// censusInterval is the longest silence of a member of the group, and below neighborExpiry.
+	censusInterval = 20 * time.Second
 
 	// A node compares summaries with contactCount random peers of the fleet, one in each
 	// contactInterval. It replaces one in contactLifetime: a new peer costs a handshake.
@@ -55,7 +58,8 @@ type discovery struct {
 	refreshAt, reviewAt, searchAt, contactAt, newContactAt time.Duration
 	searchInterval                                         time.Duration
 	// contacts has the peer that was probed longest ago first.
-	contacts []peer.Info
+	contacts    []peer.Info
+	censusIndex int
 }
 
 // probePeer probes a peer, which may be nil, unless that was done within interval.
@@ -88,8 +92,27 @@ func (d *discovery) sendProbes(isLeader bool, confirmedAt time.Duration) {
 		d.probeContact(d.now-confirmedAt > cutOffStaleness)
 	}
 	if d.upstream.needsParents {
+		d.probeGroup()
 		d.searchParents()
 		d.reviewParents()
+	}
+}
+
+// probeGroup keeps the roles of the whole group known, and finds a leaf its missing feeder.
+func (d *discovery) probeGroup() {
+	members := d.topology.getOwnOrder(0)
+	if len(members) == 0 {
+		return
+	}
+	d.censusIndex = (d.censusIndex + 1) % len(members)
+	info := members[d.censusIndex].info
+	if n := d.neighbors.byName[info.Name]; n == nil || d.now-n.summaryAt > censusInterval {
+		d.probePeer(info, failedCandidateInterval)
+	}
+	if leaf := d.upstream.leaf; leaf.isFed && leaf.lacksFeeder() {
+		if mesh := d.neighbors.filter(d.isInMesh); len(mesh) > 0 {
+			d.prober.sendProbe(mesh[d.config.Random.IntN(len(mesh))])
+		}
 	}
 }
 
@@ -170,7 +193,9 @@ func (d *discovery) searchParents() {
 	u := d.upstream
 	var missing []int
 	for stripe := range u.sources {
-		if u.sources[stripe].connectedAt != d.now || !u.isConnected(stripe) {
+		source := &u.sources[stripe]
+		if source.connectedAt != d.now || !u.isConnected(stripe) || source.parent.summary.isLeaf &&
+			d.isInGroup(source.parent) && !u.leaf.isLeaf {
 			missing = append(missing, stripe)
 		}
 	}
@@ -214,9 +239,12 @@ func (d *discovery) searchParents() {
 // the second level includes the voters.
 func (d *discovery) probeRelayParents(stripe int, isOverdue bool, interval time.Duration) {
 	if d.topology.isSecondLevel() {
-		order := d.topology.getOrder(d.topology.self.groupIndex%firstLevelGroupCount, stripe)
-		for _, m := range order[:candidateCount] {
-			d.probePeer(m.info, interval)
+		probedCount := 0
+		for _, m := range d.topology.getOrder(d.topology.self.groupIndex%firstLevelGroupCount, stripe) {
+			if probedCount < candidateCount && !d.getNeighbor(*m.info).summary.isLeaf {
+				d.probePeer(m.info, interval)
+				probedCount++
+			}
 		}
 		if !isOverdue {
 			return
@@ -237,12 +265,12 @@ func (d *discovery) reviewParents() {
 	var isOnDetour bool
 	for stripe := range u.sources {
 		parent := u.sources[stripe].parent
-		if parent == nil {
+		if parent == nil || u.leaf.isFeeder(parent, stripe) {
 			continue
 		}
 		priority := math.MaxInt
 		if u.getRelation(parent, stripe) == relationPredecessor {
-			priority = u.getPriority(parent, stripe)
+			priority = parent.getPriority(stripe)
 		} else if u.isRelay(stripe) {
 			interval := candidateInterval
 			if parent.isVoter {
@@ -259,21 +287,21 @@ func (d *discovery) reviewParents() {
 }
 
 // probeBetterMembers probes the members that would precede both this node and a parent of the
-// given priority if they were healthy. Beyond the candidates, it probes one at random.
+// given priority if they were reachable. For a leaf, that is its feeder.
 func (d *discovery) probeBetterMembers(stripe, priority int) {
-	order := d.topology.getOwnOrder(stripe)
-	if order == nil {
+	if feeder := d.upstream.leaf.feeders[stripe%feederCount]; feeder != nil && feeder.member != nil {
+		d.probePeer(feeder.member.info, refreshInterval)
 		return
 	}
-	priority = min(priority, d.topology.self.getPriority(stripe, d.upstream.loadLevel))
-	for _, m := range order[:min(priority, candidateCount, len(order))] {
-		interval := candidateInterval
-		if n := d.neighbors.byName[m.info.Name]; n != nil && (n.isUnreachable || n.summary.loadLevel != levelNormal) {
-			interval = failedCandidateInterval
+	for index, m := range d.topology.getOwnOrder(stripe) {
+		if index >= min(priority, d.upstream.getOwnPriority(stripe)) {
+			return
 		}
-		d.probePeer(m.info, interval)
-	}
-	if end := priority - int(maxLoadLevel)*candidateCount; end > candidateCount {
-		d.probePeer(sampleMember(d.config.Random, order[candidateCount:end]), failedCandidateInterval)
+		switch n := d.neighbors.byName[m.info.Name]; {
+		case n != nil && n.isUnreachable:
+			d.probePeer(m.info, failedCandidateInterval)
+		case n == nil || !n.summary.isLeaf:
+			d.probePeer(m.info, candidateInterval)
+		}
 	}
 }

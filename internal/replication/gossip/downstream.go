@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// maxReplicaStripes lets a relay serve its group with every stripe for which it is a
-	// candidate, and 32 groups of the second level.
-	maxReplicaStripes = candidateCount*maxGroupMembers + 32
+	// maxReplicaStripes lets a replica serve three times its share of a full group, and 32
+	// groups of the second level.
+	maxReplicaStripes = 3*maxGroupMembers + 32
 	// A voter pushes each stripe to a region's first level and to one relay that is being
 	// replaced, so its egress does not depend on the number of replicas.
 	maxVoterCopiesPerRegion = firstLevelGroupCount + 1
@@ -19,22 +19,38 @@ const (
 	// stripeEgress is the egress rate that one stripe reserves: twice its share
 	// of a log of 650 KB/s with parity.
 	stripeEgress = 2 * 1_000_000 / stripeCount
+	// maxBurstBlockSize is the largest block whose shards wait for each other on their way to a leaf.
+	maxBurstBlockSize = 2 * maxSegmentSize
 	// childLease is how long a subscription lasts without a probe.
 	childLease = 2 * leaseRenewalInterval
 	// reorderedNonceSpan separates a reordered probe from that of a new process.
 	reorderedNonceSpan = 1 << 16
 )
 
+// audience says when a child gets its shards.
+type audience uint8
+
+const (
+	// audienceMesh gets each shard as it arrives.
+	audienceMesh audience = iota
+	// audienceLeaves gets the shards of a block together, once this node has verified it.
+	audienceLeaves
+	audienceCount
+)
+
+// audienceSet has one bit for each audience.
+type audienceSet uint8
+
 // downstream grants subscriptions, and decides which shards the children get.
 type downstream struct {
 	*environment
 	sender *sender
+	leaf   *leafMode
 	// depths is how far from a voter this node offers each stripe.
 	depths stripeDepths
-	// served is the union of the children's stripes.
-	served stripeSet
-	// isSuspended is set while this node's shards would be too late to be of use.
-	isSuspended bool
+	// served is the union of the children's stripes, and servedTo that of each audience.
+	served   stripeSet
+	servedTo [audienceCount]stripeSet
 }
 
 // getCapacity returns how many stripes this node serves in total, without backups.
@@ -46,12 +62,21 @@ func (d *downstream) getCapacity() int {
 	return min(budget, maxReplicaStripes)
 }
 
+// countServedStripes counts the stripes of all children but excluded, without backups.
+func (d *downstream) countServedStripes(excluded *neighbor) (count int) {
+	for _, child := range d.sender.children {
+		if child != excluded {
+			count += (child.subscription.stripes &^ child.subscription.backups).countStripes()
+		}
+	}
+	return count
+}
+
 // findCapacity returns the stripes that requester could add, and how many of them.
 func (d *downstream) findCapacity(requester *neighbor) (available stripeSet, spareCount int) {
-	spareCount = d.getCapacity()
+	spareCount = d.getCapacity() - d.countServedStripes(nil)
 	var regionCopies [stripeCount]int
 	for _, child := range d.sender.children {
-		spareCount -= (child.subscription.stripes &^ child.subscription.backups).countStripes()
 		if d.config.Self.Role == peer.Voter && child.summary.labels.region == requester.summary.labels.region {
 			for stripe := range child.subscription.stripes.listStripes() {
 				regionCopies[stripe]++
@@ -103,14 +128,26 @@ func (d *downstream) setSubscription(child *neighbor, granted subscription) {
 	slices.SortStableFunc(children, func(a, b *neighbor) int {
 		return cmp.Compare(b.subscription.distance, a.subscription.distance)
 	})
-	d.sender.children, d.served = children, 0
-	for _, n := range children {
-		d.served |= n.subscription.stripes
+	d.sender.children = children
+	d.assignAudiences()
+}
+
+func (d *downstream) assignAudiences() {
+	d.served, d.servedTo = 0, [audienceCount]stripeSet{}
+	for _, child := range d.sender.children {
+		child.audience = audienceMesh
+		// Leaves without a mesh relay to each other, and could complete no block if they waited for it.
+		if child.summary.isLeaf && d.isInGroup(child) && !d.leaf.isLeaf {
+			child.audience = audienceLeaves
+		}
+		d.served |= child.subscription.stripes
+		d.servedTo[child.audience] |= child.subscription.stripes
 	}
 }
 
-// expireChildren drops the children that are dead or too slow to renew their lease.
-func (d *downstream) expireChildren() {
+// maintain drops the children that are dead or too slow to renew their lease.
+func (d *downstream) maintain() {
+	d.assignAudiences()
 	for _, child := range slices.Clone(d.sender.children) {
 		if d.now-child.subscribedAt > childLease+d.inbound.queueingDelay {
 			d.setSubscription(child, subscription{})
@@ -119,21 +156,30 @@ func (d *downstream) expireChildren() {
 	}
 }
 
+// isSuspended reports whether this node's shards would be too late to be of use.
+func (d *downstream) isSuspended() bool { return d.leaf.isFed && d.inbound.queueingDelay > maxBacklog }
+
+// isStreamed reports whether the shards of a block go to an audience as they arrive.
+func (a audience) isStreamed(blockSize int) bool {
+	return a == audienceMesh || blockSize > maxBurstBlockSize
+}
+
 // relayShard forwards a parent's shard, of which payload is the datagram, unless it is in
 // relayed.
 func (d *downstream) relayShard(s *shard, payload []byte, relayed *shardSet) {
-	if !d.isSuspended && d.served.contains(s.getStripe()) && relayed.add(s.segment, s.index) {
-		if s.blockSize > 2*maxSegmentSize {
+	recipients := d.selectAudiences(s, func(a audience) bool { return a.isStreamed(s.blockSize) })
+	if recipients != 0 && !d.isSuspended() && relayed.add(s.segment, s.index) {
+		if s.blockSize > maxBurstBlockSize {
 			d.sender.waitForMoreShards()
 		}
-		d.sender.enqueueShard(s, slices.Clone(payload))
+		d.sender.enqueueShard(s, recipients, slices.Clone(payload))
 	}
 }
 
-// pushBlock sends the shards of a verified block that the children expect and that are
-// not in relayed. On a relay, these are the ones that its parent lost.
+// pushBlock sends the shards of a verified block that the children expect and have not been
+// sent. For the mesh, those are the ones that this node's parent lost.
 func (d *downstream) pushBlock(pushed *block.Block, relayed shardSet) {
-	if d.served == 0 || d.isSuspended {
+	if d.served == 0 || d.isSuspended() {
 		return
 	}
 	var strongest subscription
@@ -144,12 +190,24 @@ func (d *downstream) pushBlock(pushed *block.Block, relayed shardSet) {
 	id, size := getBlockID(pushed.Position()), len(pushed.Bytes())
 	for segment := range countSegments(size) {
 		for index := range uint8(strongest.countShards(locateSegment(size, segment).getDataCount())) {
-			s := shard{id: id, blockSize: size, segment: segment, index: index}
-			if d.served.contains(s.getStripe()) && !relayed.contains(segment, index) {
-				d.sender.enqueueShard(&s, encodeShard(kindPushedShard, pushed, segment, index))
+			s, wasRelayed := shard{id: id, blockSize: size, segment: segment, index: index}, relayed.contains(segment, index)
+			if recipients := d.selectAudiences(&s, func(a audience) bool {
+				return !wasRelayed || !a.isStreamed(size)
+			}); recipients != 0 {
+				d.sender.enqueueShard(&s, recipients, encodeShard(kindPushedShard, pushed, segment, index))
 			}
 		}
 	}
+}
+
+// selectAudiences returns those that subscribe to the stripe of s and satisfy isIncluded.
+func (d *downstream) selectAudiences(s *shard, isIncluded func(audience) bool) (selected audienceSet) {
+	for a := range audienceCount {
+		if d.servedTo[a].contains(s.getStripe()) && isIncluded(a) {
+			selected |= 1 << a
+		}
+	}
+	return selected
 }
 
 // setDepths returns the children whose stripes changed depth.

@@ -71,3 +71,16 @@ func (e *environment) getRetryTimeout(n *neighbor) time.Duration {
 	measured := min(n.roundTrip.getUpperBound(), n.minRoundTrip+silenceTimeout)
 	return max(measured, n.minRoundTrip+e.inbound.queueingDelay*3/2) + time.Millisecond
 }
+
+func (e *environment) isInGroup(n *neighbor) bool {
+	return n.member != nil && n.member.groupIndex == e.topology.self.groupIndex
+}
+
+func (e *environment) isInMesh(n *neighbor) bool {
+	return e.isInGroup(n) && !n.summary.isLeaf && !n.isUnreachable
+}
+
+// drawDuration returns a random duration below limit.
+func (e *environment) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(e.config.Random.Int64N(int64(limit)))
+}

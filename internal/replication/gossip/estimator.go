@@ -105,7 +105,7 @@ func (e *inboundEstimator) update(now time.Duration) {
 	isSteep := sample > 2*e.loss+0.01
 	isRandom := e.burstUntil <= e.sampledAt && !e.isCongested(now) && (!isSteep || e.wasSteep)
 	e.wasSteep = isSteep
-	if isRandom || sample < e.loss/2 {
+	if isRandom {
 		e.sampleCount++
 		e.loss += (sample - e.loss) / float64(min(e.sampleCount, 4))
 	}

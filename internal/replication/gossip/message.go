@@ -107,17 +107,23 @@ type summary struct {
 	head              block.Position
 	first, heldBeyond uint64
 	depths            stripeDepths
-	load              load
-	loadLevel         loadLevel
-	isLeader          bool
+	// sparePercent is the share of one core that the host leaves unused, at most 100.
+	sparePercent     uint8
+	isLeaf, isLeader bool
 }
+
+// leafLevel is the load level of a leaf on the wire. Any level above 0 is read as a leaf.
+const leafLevel = 3
 
 func appendSummary(buffer []byte, s *summary) []byte {
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.labels.region)
 	buffer = binary.LittleEndian.AppendUint32(buffer, s.labels.failureDomain)
 	buffer = wire.AppendUvarints(block.AppendPosition(buffer, s.head), s.first, s.heldBeyond)
-	buffer = append(appendDuration(append(buffer, s.depths[:]...), s.load.starvation), s.load.idlePercent)
-	return wire.AppendBool(append(buffer, byte(s.loadLevel)), s.isLeader)
+	var level byte
+	if s.isLeaf {
+		level = leafLevel
+	}
+	return wire.AppendBool(append(append(buffer, s.depths[:]...), 0, s.sparePercent, level), s.isLeader)
 }
 
 func readSummary(reader *wire.Reader) summary {
@@ -128,8 +134,8 @@ func readSummary(reader *wire.Reader) summary {
 	for stripe := range s.depths {
 		s.depths[stripe] = reader.Enum(noDepth)
 	}
-	s.load = load{readDuration(reader, maxTickLateness), reader.Enum(100)}
-	s.loadLevel, s.isLeader = loadLevel(reader.Enum(byte(maxLoadLevel))), reader.Bool()
+	reader.Uvarint() // Reserved.
+	s.sparePercent, s.isLeaf, s.isLeader = reader.Enum(100), reader.Enum(leafLevel) > 0, reader.Bool()
 	return s
 }
 
@@ -187,12 +193,14 @@ type reply struct {
 	// reply. It is the zero Position if the sender knows no such bound.
 	confirmed    block.Position
 	confirmedAge time.Duration
+	// canFeed says that the sender has room to be a feeder of the requester. It is optional.
+	canFeed bool
 }
 
 func appendReply(buffer []byte, r *reply) []byte {
 	buffer = appendSummary(binary.LittleEndian.AppendUint64(append(buffer, byte(kindReply)), r.nonce), &r.summary)
 	buffer = appendStripeSets(buffer, r.granted, r.offered)
-	return appendDuration(block.AppendPosition(buffer, r.confirmed), r.confirmedAge)
+	return wire.AppendBool(appendDuration(block.AppendPosition(buffer, r.confirmed), r.confirmedAge), r.canFeed)
 }
 
 func readReply(reader *wire.Reader) reply {
@@ -200,6 +208,7 @@ func readReply(reader *wire.Reader) reply {
 		nonce: reader.Uint64(), summary: readSummary(reader), granted: readStripeSet(reader),
 		offered:   readStripeSet(reader),
 		confirmed: block.ReadPosition(reader), confirmedAge: readDuration(reader, never/2),
+		canFeed: reader.Len() > 0 && reader.Bool(),
 	}
 }
 

@@ -47,7 +47,8 @@ type neighbor struct {
 	member *member
 
 	summary summary
-	// offered is the stripes that the peer would have granted at offerAt.
+	// offered is the stripes that the peer would have granted at offerAt, and canFeed is of that time too.
+	canFeed                     bool
 	offered                     stripeSet
 	heardAt, summaryAt, offerAt time.Duration
 	roundTrip                   durationEstimator
@@ -79,6 +80,7 @@ type neighbor struct {
 	// The peer as a child. Invariant: it is in downstream.children if and only if
 	// subscription has stripes.
 	subscription      subscription
+	audience          audience
 	subscriptionNonce uint64
 	subscribedAt      time.Duration
 }

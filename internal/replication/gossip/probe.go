@@ -36,8 +36,8 @@ func (p *prober) getSlot(nonce uint64) *sentProbe { return &p.sent[nonce%uint64(
 func (p *prober) sendProbe(to *neighbor) {
 	message := probe{nonce: p.nextNonce, summary: p.buildSummary(), subscription: subscription{
 		stripeRequest: p.upstream.getRequest(to), loss: p.inbound.getLossRate(),
-		// A replica that is alone in its group may have no near peer to repair from.
-		isCritical: p.topology.getGroupSize() <= 1,
+		// Without backups, a loss on the first hop affects the whole mesh, so no near peer can repair it.
+		isCritical: !p.upstream.leaf.isFed && p.upstream.leaf.census.meshSize < minMeshSize,
 		distance:   uint8(to.minRoundTrip / distanceUnit),
 	}}
 	if message.subscription.stripes&p.upstream.servedStripes != 0 {

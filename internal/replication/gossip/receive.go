@@ -69,6 +69,7 @@ func (c *Core) handleProbe(from *neighbor, message *probe) {
 	offered := c.downstream.updateSubscription(from, message)
 	response := reply{
 		nonce: message.nonce, summary: c.buildSummary(), granted: from.subscription.stripes, offered: offered,
+		canFeed: c.leaf.canFeed(c.downstream.countServedStripes(from), c.downstream.getCapacity()),
 	}
 	if newest := c.staleness.newest; newest.asOf != minTime {
 		response.confirmed, response.confirmedAge = newest.position, addDriftMargin(c.now-newest.asOf)
@@ -88,7 +89,7 @@ func (c *Core) handleReply(from *neighbor, message *reply) {
 	}
 	if message.nonce >= from.requestNonce {
 		from.unansweredCount = 0
-		from.offered, from.offerAt = message.offered, c.now
+		from.offered, from.canFeed, from.offerAt = message.offered, message.canFeed, c.now
 		c.upstream.handleGrant(from, message.granted)
 	}
 }

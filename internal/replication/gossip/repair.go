@@ -130,8 +130,11 @@ func (r *repairer) selectHolder(id blockID, g *gap, avoided *neighbor) *neighbor
 			return never - 2
 		}
 		// The random factor spreads pulls over holders at similar distances.
-		timeout := r.getRetryTimeout(n) + n.summary.load.starvation + time.Duration(n.summary.loadLevel)*hopCost
-		return timeout + time.Duration(r.config.Random.Int64N(int64(timeout)))
+		timeout := r.getRetryTimeout(n)
+		if n.summary.isLeaf {
+			timeout += 3 * hopCost
+		}
+		return timeout + r.drawDuration(timeout)
 	})
 	return holder
 }
@@ -140,7 +143,7 @@ func (r *repairer) selectHolder(id blockID, g *gap, avoided *neighbor) *neighbor
 // region, neighbors in this one will probably have the block before it answers.
 func (r *repairer) selectHedges(id blockID, g *gap, holder *neighbor) []*neighbor {
 	if !r.isLocal(holder) {
-		local := r.neighbors.filter(func(n *neighbor) bool { return r.isLocal(n) && r.isUsable(n) })
+		local := r.neighbors.filter(func(n *neighbor) bool { return r.isLocal(n) && r.isUsable(n) && !n.summary.isLeaf })
 		r.config.Random.Shuffle(len(local), func(i, j int) { local[i], local[j] = local[j], local[i] })
 		if len(local) > 0 {
 			return local[:min(len(local), 2)]

@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -21,7 +22,6 @@ const (
 	publishQueueSize = 4096
 	// deliverRetryInterval paces the retries of a store that fails, as on a full disk.
 	deliverRetryInterval = 250 * time.Millisecond
-	idleSampleInterval   = time.Second
 
 	// This fails to compile if a shard does not fit in a datagram.
 	_ = uint(transport.MaxDatagramPayload - maxShardSize - maxShardHeaderSize)
@@ -45,9 +45,8 @@ type Config struct {
 	// OnDiverge, if not nil, is called repeatedly while a signed block contradicts the
 	// local log at head. It must not block.
 	OnDiverge func(head block.Position)
-	// ReadIdleTime, if not nil, returns the total idle time of the cores that this process
-	// may use, or zero if that is unknown.
-	ReadIdleTime func() time.Duration
+	// GetSpare, if not nil, is capacity.Meter.GetSpare.
+	GetSpare func() capacity.Spare
 	// These fields are those of CoreConfig.
 	UplinkBytesPerSecond int64
 	DisablePush          bool
@@ -106,9 +105,6 @@ func (r *Runner) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { r.runStoreLoop(ctx) })
-	if r.config.ReadIdleTime != nil {
-		group.Go(func() { r.sampleIdleTime(ctx) })
-	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -134,6 +130,9 @@ func (r *Runner) runTick() {
 		}
 		if applied != nil {
 			r.core.NoteApplied(now, *applied)
+		}
+		if r.config.GetSpare != nil {
+			r.core.NoteSpare(r.config.GetSpare())
 		}
 		r.core.SetLeader(r.isLeader.Load())
 		r.core.Tick(now)
@@ -172,21 +171,6 @@ func (r *Runner) exportState() {
 	}
 	if exported := r.knownHead.Load(); exported == nil || *exported != r.core.KnownHead() {
 		r.knownHead.Store(new(r.core.KnownHead()))
-	}
-}
-
-func (r *Runner) sampleIdleTime(ctx context.Context) {
-	previous, previousAt := r.config.ReadIdleTime(), time.Now()
-	for ticks := time.Tick(idleSampleInterval); previous > 0; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-		current := r.config.ReadIdleTime()
-		idleCores := (current - previous).Seconds() / time.Since(previousAt).Seconds()
-		previous, previousAt = current, time.Now()
-		r.updateCore(func(time.Duration) { r.core.NoteIdleCores(idleCores) })
 	}
 }
 

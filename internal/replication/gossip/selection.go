@@ -25,9 +25,6 @@ const (
 	avoidedPenalty   = 20 * time.Second
 	disconnectedCost = time.Minute
 
-	// maxLateness, beyond the round trip, makes a child treat its relay as overloaded.
-	maxLateness = 40 * time.Millisecond
-
 	// A stripe waits for its predecessors for predecessorTimeout, and for successionDelay
 	// more for each one up to candidateCount. That gives a relay time to find a detour,
 	// and the next candidate time to take over before the whole group turns to the voters.
@@ -52,11 +49,10 @@ const (
 	relationRemote
 )
 
-func (u *upstream) getPriority(n *neighbor, stripe int) int {
-	if n.lateness > maxLateness+n.minRoundTrip {
-		return n.member.getPriority(stripe, max(n.summary.loadLevel, levelOverloaded))
-	}
-	return n.member.getPriority(stripe, n.summary.loadLevel)
+func (n *neighbor) getPriority(stripe int) int { return n.member.getPriority(stripe, n.summary.isLeaf) }
+
+func (u *upstream) getOwnPriority(stripe int) int {
+	return u.topology.self.getPriority(stripe, u.leaf.isLeaf)
 }
 
 func (u *upstream) getRelation(n *neighbor, stripe int) relation {
@@ -69,7 +65,7 @@ func (u *upstream) getRelation(n *neighbor, stripe int) relation {
 		return relationSuccessor
 	case n.member.groupIndex < self.groupIndex:
 		return relationEarlierGroup
-	case u.getPriority(n, stripe) < self.getPriority(stripe, u.loadLevel):
+	case n.getPriority(stripe) < u.getOwnPriority(stripe):
 		return relationPredecessor
 	}
 	return relationSuccessor
@@ -81,10 +77,15 @@ func (u *upstream) getCost(n *neighbor, stripe int) time.Duration {
 	if depth >= maxDepth {
 		return disconnectedCost
 	}
-	cost := time.Duration(depth)*hopCost + n.summary.load.starvation + n.minRoundTrip/2 + n.lateness
+	cost := time.Duration(depth)*hopCost + n.minRoundTrip/2 + n.lateness
 	switch u.getRelation(n, stripe) {
 	case relationPredecessor:
-		cost = time.Duration(u.getPriority(n, stripe)) * priorityCost
+		cost = time.Duration(n.getPriority(stripe)) * priorityCost
+		if u.leaf.isFeeder(n, stripe) {
+			cost = 0
+		} else if u.leaf.isFed {
+			cost += priorityCost
+		}
 	case relationVoter:
 		cost += voterPenalty + time.Duration(hashStripe(uint64(n.summary.labels.failureDomain)^u.rank, stripe)%
 			uint64(maxSpreadCost))
@@ -109,23 +110,16 @@ func (u *upstream) getCost(n *neighbor, stripe int) time.Duration {
 // that are not known to have failed.
 func (u *upstream) listPredecessors(stripe int) (predecessors []*member) {
 	order := u.topology.getOwnOrder(stripe)
-	if len(order) > candidateCount {
-		order = order[:max(candidateCount, u.topology.self.priorities[stripe])]
-	}
-	for _, m := range order {
-		if len(predecessors) == candidateCount {
-			break
+	// The members of the mesh precede the leaves.
+	for priority := 0; order != nil && priority < u.getOwnPriority(stripe) && len(predecessors) < candidateCount; priority++ {
+		index := priority % maxGroupMembers
+		if index >= len(order) || order[index] == u.topology.self {
+			continue
 		}
-		n := u.neighbors.byName[m.info.Name]
-		switch {
-		case m == u.topology.self:
-		case n == nil:
-			if m.getPriority(stripe, levelNormal) < u.topology.self.getPriority(stripe, u.loadLevel) {
-				predecessors = append(predecessors, m)
-			}
-		case !n.isUnreachable && u.now >= max(n.bannedUntil, n.avoidedUntil) &&
-			u.getRelation(n, stripe) == relationPredecessor:
-			predecessors = append(predecessors, m)
+		n := u.neighbors.byName[order[index].info.Name]
+		if n == nil && index == priority ||
+			n != nil && n.getPriority(stripe) == priority && !n.isUnreachable && u.now >= max(n.bannedUntil, n.avoidedUntil) {
+			predecessors = append(predecessors, order[index])
 		}
 	}
 	return predecessors

@@ -43,6 +43,7 @@ func getEgressRate(role peer.Role, uplink int64) int64 {
 
 type encodedShard struct {
 	index, stripe uint8
+	recipients    audienceSet
 	payload       []byte
 }
 
@@ -128,7 +129,7 @@ func (s *sender) removeFirstPush() {
 
 // enqueueShard adds a shard to the last push if possible, since consecutive datagrams for one
 // peer are cheaper to send and to receive.
-func (s *sender) enqueueShard(added *shard, payload []byte) {
+func (s *sender) enqueueShard(added *shard, recipients audienceSet, payload []byte) {
 	dataCount := locateSegment(added.blockSize, added.segment).getDataCount()
 	var last *push
 	if len(s.pushes) > 0 {
@@ -139,7 +140,7 @@ func (s *sender) enqueueShard(added *shard, payload []byte) {
 		last = &push{id: added.id, dataCount: dataCount}
 		s.pushes = append(s.pushes, queueEntry[push]{last, s.now})
 	}
-	last.shards = append(last.shards, encodedShard{added.index, uint8(added.getStripe()), payload})
+	last.shards = append(last.shards, encodedShard{added.index, uint8(added.getStripe()), recipients, payload})
 	last.stripes |= 1 << added.getStripe()
 	last.byteCount += len(payload)
 	s.queuedPushBytes += len(payload)
@@ -213,6 +214,7 @@ func (s *sender) pushToChild(p *push, child *neighbor) {
 	for _, encoded := range p.shards {
 		stripe := int(encoded.stripe)
 		if int(encoded.index) < shardCount && child.subscription.stripes.contains(stripe) &&
+			encoded.recipients>>child.audience&1 == 1 &&
 			(!child.subscription.backups.contains(stripe) || s.reserveBackup(len(encoded.payload))) {
 			s.sendShard(child, encoded.payload)
 		}

@@ -51,7 +51,7 @@ type Stats struct {
 	ChildCount int
 	// IsEntry is set on a node with a parent that is a voter or in another region.
 	IsEntry bool
-	// IsBusy is set on a replica that leaves relaying to peers with more spare capacity.
+	// IsBusy is set on a leaf, which leaves relaying to peers with more spare capacity.
 	IsBusy bool
 	// IsDiverged is set while the next signed block does not follow the local log.
 	IsDiverged bool
@@ -65,7 +65,7 @@ type Stats struct {
 // Stats returns a snapshot of the counters and links.
 func (c *Core) Stats() Stats {
 	stats := Stats{
-		Counters: c.counters, ChildCount: len(c.sender.children), IsBusy: c.upstream.loadLevel != levelNormal,
+		Counters: c.counters, ChildCount: len(c.sender.children), IsBusy: c.leaf.isLeaf,
 		IsDiverged: c.window.isDiverged(), BufferedBytes: c.window.byteCount + c.gaps.assemblyBytes,
 	}
 	if c.inbound.sampleCount > 0 {

@@ -18,9 +18,7 @@ const (
 	// firstLevelGroupCount is how many groups of a region subscribe to voters. The
 	// relays of further groups subscribe to theirs, which bounds the voters' egress.
 	firstLevelGroupCount = 3
-	// candidateCount is how many members of a group are designated for each stripe. The
-	// first reachable one of the lowest loadLevel relays it. With more, the fast members of an
-	// overloaded group get so many stripes that they fall behind too (journal/shard-relay.md).
+	// candidateCount is how many of the first indexes of each stripe's order are spread evenly.
 	candidateCount = 3
 )
 
@@ -152,14 +150,12 @@ func (t *topology) isSecondLevel() bool {
 	return t.self != nil && t.self.groupIndex >= firstLevelGroupCount
 }
 
-// getPriority orders the members of a group for stripe, the lowest first. Load reorders
-// only the candidates, so that a few idle members never get all the stripes.
-func (m *member) getPriority(stripe int, level loadLevel) int {
-	index := int(m.priorities[stripe])
-	if index >= candidateCount {
-		level = maxLoadLevel
+// getPriority orders the members of a group for stripe, the lowest first and the leaves last.
+func (m *member) getPriority(stripe int, isLeaf bool) int {
+	if isLeaf {
+		return int(m.priorities[stripe]) + maxGroupMembers
 	}
-	return index + int(level)*candidateCount
+	return int(m.priorities[stripe])
 }
 
 // The sample functions return nil if there is no such peer.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
@@ -44,6 +46,7 @@ type stripeSource struct {
 // upstream chooses the parents. The prober sends its subscriptions.
 type upstream struct {
 	*environment
+	leaf    *leafMode
 	rank    uint64
 	sources [stripeCount]stripeSource
 	// isChanged is set when a neighbor's subscription may differ from the one last sent.
@@ -58,13 +61,12 @@ type upstream struct {
 
 type upstreamInput struct {
 	needsParents bool
-	loadLevel    loadLevel
 	// servedStripes is the stripes that have children.
 	servedStripes stripeSet
 }
 
-func newUpstream(e *environment, rank uint64) *upstream {
-	u := &upstream{environment: e, rank: rank}
+func newUpstream(e *environment, leaf *leafMode) *upstream {
+	u := &upstream{environment: e, leaf: leaf, rank: xxhash.Sum64String(e.config.Self.Name)}
 	u.restartTimeouts()
 	return u
 }
@@ -110,8 +112,13 @@ func (u *upstream) hasPush() bool {
 func (u *upstream) getDepths() stripeDepths {
 	depths := fillDepths(noDepth)
 	for stripe := range u.sources {
+		if !u.isConnected(stripe) {
+			continue
+		}
+		// A leaf offers only what it still brings into its group.
 		parent := u.sources[stripe].parent
-		if u.isConnected(stripe) && u.getRelation(parent, stripe) != relationSuccessor {
+		if relation := u.getRelation(parent, stripe); relation != relationSuccessor &&
+			(relation != relationPredecessor || !u.leaf.isFed) {
 			depths[stripe] = parent.summary.depths[stripe] + 1
 		}
 	}

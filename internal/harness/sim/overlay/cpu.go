@@ -5,6 +5,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 )
 
 // These costs are fitted to one-core virtual machines whose network tunnel uses the same
@@ -32,9 +33,11 @@ func (f *Fleet) addCPUCosts() {
 	for _, node := range f.Replicas {
 		node.Host.Costs, node.Host.Slowdown = hostCosts, minSlowdown+(maxSlowdown-minSlowdown)*f.Random.Float64()
 		var previous time.Duration
-		f.ScheduleEvery(time.Second, func() {
+		spare := capacity.Spare{Recent: 1, Sustained: 1}
+		f.ScheduleEvery(capacity.SampleInterval, func() {
+			spare.AddSample(1 - float64(node.Host.BusyTime-previous)/float64(capacity.SampleInterval))
 			if node.Core != nil {
-				node.Core.NoteIdleCores(1 - (node.Host.BusyTime - previous).Seconds())
+				node.Core.NoteSpare(spare)
 			}
 			previous = node.Host.BusyTime
 		})
