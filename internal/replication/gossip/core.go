@@ -81,7 +81,7 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 		neighbors: neighborTable{byName: map[string]*neighbor{}},
 		inbound:   inboundEstimator{loss: initialLoss, sampledAt: now},
 	}
-	leaf := &leafMode{environment: e, spare: capacity.Spare{Recent: 1, Sustained: 1}, fedAt: minTime}
+	leaf := &leafMode{environment: e, spare: capacity.Spare{Recent: 1, Sustained: 1}}
 	c := &Core{
 		environment: e, leaf: leaf, upstream: newUpstream(e, leaf),
 		gaps: &gapTable{environment: e, byID: map[blockID]*gap{}, repairAt: never},
@@ -186,7 +186,7 @@ func (c *Core) maintainLinks() {
 	}
 	c.prober.retryProbes()
 	c.upstream.maintain(upstreamInput{
-		needsParents: !c.config.DisablePush && !c.voter.isSource, servedStripes: c.downstream.served,
+		needsParents: !c.config.DisablePush && !c.voter.isSource, servedStripes: c.downstream.servedTo[audienceMesh],
 	})
 	c.downstream.maintain()
 	// The peers would otherwise learn of a change only with the next periodic probe.
@@ -217,7 +217,7 @@ func (c *Core) getDepths() stripeDepths {
 func (c *Core) buildSummary() summary {
 	return summary{
 		labels: c.labels, head: c.window.head, first: c.window.first, heldBeyond: c.window.getHeldBeyond(),
-		depths: c.downstream.depths, sparePercent: uint8(100 * min(c.leaf.spare.Sustained, 1)), isLeaf: c.leaf.isLeaf,
+		depths: c.downstream.depths, sparePercent: uint8(100 * c.leaf.getSpare()), isLeaf: c.leaf.isLeaf,
 		isLeader: c.voter.isLeader,
 	}
 }

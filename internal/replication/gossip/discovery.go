@@ -58,8 +58,9 @@ type discovery struct {
 	refreshAt, reviewAt, searchAt, contactAt, newContactAt time.Duration
 	searchInterval                                         time.Duration
 	// contacts has the peer that was probed longest ago first.
-	contacts    []peer.Info
-	censusIndex int
+	contacts       []peer.Info
+	censusIndex    int
+	feederSearchAt time.Duration
 }
 
 // probePeer probes a peer, which may be nil, unless that was done within interval.
@@ -109,7 +110,8 @@ func (d *discovery) probeGroup() {
 	if n := d.neighbors.byName[info.Name]; n == nil || d.now-n.summaryAt > censusInterval {
 		d.probePeer(info, failedCandidateInterval)
 	}
-	if leaf := d.upstream.leaf; leaf.isFed && leaf.lacksFeeder() {
+	if leaf := d.upstream.leaf; leaf.isFed && leaf.lacksFeeder() && d.now >= d.feederSearchAt {
+		d.feederSearchAt = d.now + refreshInterval + d.inbound.queueingDelay
 		if mesh := d.neighbors.filter(d.isInMesh); len(mesh) > 0 {
 			d.prober.sendProbe(mesh[d.config.Random.IntN(len(mesh))])
 		}
@@ -265,7 +267,7 @@ func (d *discovery) reviewParents() {
 	var isOnDetour bool
 	for stripe := range u.sources {
 		parent := u.sources[stripe].parent
-		if parent == nil || u.leaf.isFeeder(parent, stripe) {
+		if parent == nil || u.leaf.feeders[stripe%feederCount] != nil {
 			continue
 		}
 		priority := math.MaxInt
@@ -287,12 +289,8 @@ func (d *discovery) reviewParents() {
 }
 
 // probeBetterMembers probes the members that would precede both this node and a parent of the
-// given priority if they were reachable. For a leaf, that is its feeder.
+// given priority if they were reachable.
 func (d *discovery) probeBetterMembers(stripe, priority int) {
-	if feeder := d.upstream.leaf.feeders[stripe%feederCount]; feeder != nil && feeder.member != nil {
-		d.probePeer(feeder.member.info, refreshInterval)
-		return
-	}
 	for index, m := range d.topology.getOwnOrder(stripe) {
 		if index >= min(priority, d.upstream.getOwnPriority(stripe)) {
 			return

@@ -74,7 +74,11 @@ func (d *downstream) countServedStripes(excluded *neighbor) (count int) {
 
 // findCapacity returns the stripes that requester could add, and how many of them.
 func (d *downstream) findCapacity(requester *neighbor) (available stripeSet, spareCount int) {
+	if d.leaf.isFed {
+		return 0, 0
+	}
 	spareCount = d.getCapacity() - d.countServedStripes(nil)
+	isFeeding := d.getAudience(requester) == audienceLeaves && d.depths.hasPush()
 	var regionCopies [stripeCount]int
 	for _, child := range d.sender.children {
 		if d.config.Self.Role == peer.Voter && child.summary.labels.region == requester.summary.labels.region {
@@ -84,7 +88,7 @@ func (d *downstream) findCapacity(requester *neighbor) (available stripeSet, spa
 		}
 	}
 	for stripe, depth := range d.depths {
-		if spareCount > 0 && depth < maxDepth && regionCopies[stripe] < maxVoterCopiesPerRegion {
+		if spareCount > 0 && (depth < maxDepth || isFeeding) && regionCopies[stripe] < maxVoterCopiesPerRegion {
 			available |= 1 << stripe
 		}
 	}
@@ -132,14 +136,18 @@ func (d *downstream) setSubscription(child *neighbor, granted subscription) {
 	d.assignAudiences()
 }
 
+func (d *downstream) getAudience(child *neighbor) audience {
+	// Leaves without a mesh relay to each other, and could complete no block if they waited for it.
+	if child.summary.isLeaf && d.isInGroup(child) && (!d.leaf.isLeaf || d.leaf.isFed) {
+		return audienceLeaves
+	}
+	return audienceMesh
+}
+
 func (d *downstream) assignAudiences() {
 	d.served, d.servedTo = 0, [audienceCount]stripeSet{}
 	for _, child := range d.sender.children {
-		child.audience = audienceMesh
-		// Leaves without a mesh relay to each other, and could complete no block if they waited for it.
-		if child.summary.isLeaf && d.isInGroup(child) && !d.leaf.isLeaf {
-			child.audience = audienceLeaves
-		}
+		child.audience = d.getAudience(child)
 		d.served |= child.subscription.stripes
 		d.servedTo[child.audience] |= child.subscription.stripes
 	}
@@ -156,8 +164,10 @@ func (d *downstream) maintain() {
 	}
 }
 
-// isSuspended reports whether this node's shards would be too late to be of use.
-func (d *downstream) isSuspended() bool { return d.leaf.isFed && d.inbound.queueingDelay > maxBacklog }
+// isSuspended reports whether this node's shards would be too late to be of use, unlike those of most members.
+func (d *downstream) isSuspended() bool {
+	return d.inbound.queueingDelay > maxBacklog && d.leaf.census.getMedianSpare() > 0
+}
 
 // isStreamed reports whether the shards of a block go to an audience as they arrive.
 func (a audience) isStreamed(blockSize int) bool {
@@ -220,7 +230,7 @@ func (d *downstream) setDepths(depths stripeDepths) (affected []*neighbor) {
 	}
 	d.depths = depths
 	for _, child := range d.sender.children {
-		if child.subscription.stripes&changed != 0 {
+		if child.subscription.stripes&changed != 0 && (child.audience == audienceMesh || !depths.hasPush()) {
 			affected = append(affected, child)
 		}
 	}

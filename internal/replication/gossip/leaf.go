@@ -26,16 +26,16 @@ const (
 	minSustainedShare, minRecentShare = 0.75, 0.33
 	// maxBacklog detects what idle time does not show, such as a CPU quota or a narrow link.
 	maxBacklog = 200 * time.Millisecond
-	// leafHoldTime is long because a slow host stays slow. After it, a leaf considers returning
-	// at random intervals of up to returnInterval, so that few return together.
-	leafHoldTime   = 2 * time.Minute
-	returnInterval = 20 * time.Second
+	// leafHoldTime follows a shortage. It is long because a slow host stays slow.
+	leafHoldTime = 2 * time.Minute
 
-	// minFeederSpare is the spare, in cores, below which a member wants no more leaves.
-	minFeederSpare = 0.25
-	// A leaf returns to the mesh after feederTimeout without both feeders. It replaces a feeder
-	// that has too much load after up to that time, so that few leave one feeder together.
-	feederTimeout = 2 * time.Second
+	// minMeshSpare is the median spare below which the mesh is the bottleneck of its group.
+	minMeshSpare = 0.25
+	// feedOfferLifetime is short, because a burst of log uses up the spare of every member at once.
+	feedOfferLifetime = 500 * time.Millisecond
+	// Changes that can wait are considered at random intervals of up to reviewInterval, so that
+	// each member sees those of the others first.
+	reviewInterval = 3 * time.Second
 )
 
 // census describes the members of a group that may be working.
@@ -46,42 +46,59 @@ type census struct {
 	spares []float64
 }
 
+func (c *census) getMedianSpare() float64 {
+	if len(c.spares) == 0 {
+		return 0
+	}
+	return c.spares[len(c.spares)/2]
+}
+
+// isMeshTooSmall reports whether the mesh would be under a third of the group if leavingCount more members left it.
+func (c *census) isMeshTooSmall(leavingCount int) bool {
+	return 2*(c.meshSize-leavingCount) < c.leafCount+leavingCount
+}
+
 // leafMode decides whether this replica is a leaf, and chooses its feeders.
 type leafMode struct {
 	*environment
 	spare  capacity.Spare
 	census census
-	// isLeaf is what the node announces. isFed is set if it is a leaf because it has feeders.
+	// isFed is set on a leaf whose group has a mesh that can serve it.
 	isLeaf, isFed bool
-	// feeders has nil for a missing one. Feeder i pushes the stripes that are i modulo feederCount.
+	// feeders has nil for a missing one, whose stripes then come from their relays. Feeder i
+	// pushes the stripes that are i modulo feederCount.
 	feeders [feederCount]*neighbor
-	// needsFeeders is set while the node should be a leaf, and at least until reviewAt.
-	needsFeeders bool
-	reviewAt     time.Duration
-	// recentSpareAt is when spare.Recent was last sufficient, and fedAt when both feeders last worked.
-	recentSpareAt, fedAt, rebalanceAt time.Duration
+	// recentSpareAt is when spare.Recent was last sufficient.
+	recentSpareAt, heldUntil, reviewAt time.Duration
+	isBacklogged                       bool
 }
 
 // maintain takes the longest wait in the node's own queues, and whether it is able to relay.
 func (l *leafMode) maintain(backlog time.Duration, canRelay bool) {
 	l.countMembers()
+	isReviewDue := l.now >= l.reviewAt
+	if isReviewDue {
+		l.reviewAt = l.now + l.drawDuration(reviewInterval)
+	}
+	isShort := l.isShortOfCPU()
+	if l.isBacklogged = backlog > maxBacklog; isShort || l.isBacklogged {
+		l.heldUntil = l.now + leafHoldTime
+	}
 	switch {
-	case l.isShortOfCPU() || backlog > maxBacklog || !canRelay:
-		l.needsFeeders, l.reviewAt = true, l.now+leafHoldTime
+	case !canRelay:
+		l.isLeaf = true
 	case !l.isLeaf:
-		l.needsFeeders = l.spare.Sustained < ampleSpare && l.countFasterMembers() >= l.getTargetMeshSize()
-		l.reviewAt = l.now + leafHoldTime
-	case l.now >= l.reviewAt:
-		isNeeded := l.census.meshSize < l.getTargetMeshSize() && 2*l.countFasterMembers() < l.census.meshSize
-		l.needsFeeders = l.spare.Sustained < ampleSpare+meshCost && !isNeeded
-		l.reviewAt = l.now + l.drawDuration(returnInterval)
+		// The mesh is the half of the group with the most spare.
+		isSlow := isReviewDue && l.spare.Sustained < ampleSpare && l.countFasterMembers() >= l.getTargetMeshSize()
+		l.isLeaf = (isShort || isSlow || l.isBacklogged) && l.census.getMedianSpare() >= minMeshSpare &&
+			!l.census.isMeshTooSmall(1) && l.selectFeeders(false)
+	case isReviewDue && !l.isBacklogged:
+		l.isLeaf = !l.shouldReturn()
 	}
-	if l.needsFeeders && l.selectFeeders() {
-		l.fedAt = l.now
-	}
-	l.isFed = l.needsFeeders && l.now-l.fedAt < feederTimeout+l.inbound.queueingDelay
-	l.isLeaf = l.isFed || !canRelay
-	if !l.isFed {
+	l.isFed = l.isLeaf && !l.census.isMeshTooSmall(-1)
+	if l.isLeaf {
+		l.selectFeeders(isReviewDue)
+	} else {
 		clear(l.feeders[:])
 	}
 }
@@ -116,10 +133,7 @@ func (l *leafMode) countFasterMembers() int {
 }
 
 func (l *leafMode) isShortOfCPU() bool {
-	var median float64
-	if spares := l.census.spares; len(spares) > 0 {
-		median = spares[len(spares)/2]
-	}
+	median := l.census.getMedianSpare()
 	if l.spare.Recent >= minRecentShare*median {
 		l.recentSpareAt = l.now
 	}
@@ -127,22 +141,40 @@ func (l *leafMode) isShortOfCPU() bool {
 		l.now-l.recentSpareAt > capacity.SampleInterval+maintenanceInterval
 }
 
-// selectFeeders reports whether the node has both.
-func (l *leafMode) selectFeeders() bool {
-	mayRebalance := l.now >= l.rebalanceAt
-	if mayRebalance {
-		l.rebalanceAt = l.now + l.drawDuration(feederTimeout)
+// shouldReturn reports whether a leaf has no more need of its feeders, or the mesh has need of it.
+func (l *leafMode) shouldReturn() bool {
+	median := l.census.getMedianSpare()
+	switch spare := l.getSpare(); {
+	case l.census.isMeshTooSmall(0):
+		return true
+	case l.now < l.heldUntil:
+		return false
+	default:
+		return l.census.meshSize < l.getTargetMeshSize() && spare > median || spare > ampleSpare+meshCost
 	}
+}
+
+// getSpare returns what the node announces. It falls at once, and rises slowly.
+func (l *leafMode) getSpare() float64 {
+	if l.isBacklogged {
+		return 0
+	}
+	return min(l.spare.Sustained, l.spare.Recent, 1)
+}
+
+
+// selectFeeders reports whether the node has both. With mayRebalance, it replaces those that have too much load.
+func (l *leafMode) selectFeeders(mayRebalance bool) bool {
 	for i, feeder := range l.feeders {
 		if feeder != nil && !l.isWorkingMember(feeder) {
 			l.feeders[i] = nil
 		}
-		if l.feeders[i] != nil && (feeder.canFeed || !mayRebalance) {
+		if l.feeders[i] != nil && !feeder.summary.isLeaf && (feeder.canFeed || !mayRebalance) {
 			continue
 		}
 		// The choice is random, because other leaves have the same offers.
 		offering := l.neighbors.filter(func(n *neighbor) bool {
-			return n.canFeed && l.now-n.offerAt <= offerLifetime && l.isWorkingMember(n) &&
+			return n.canFeed && l.now-n.offerAt <= feedOfferLifetime+l.inbound.queueingDelay && l.isWorkingMember(n) && !n.summary.isLeaf &&
 				!slices.Contains(l.feeders[:], n)
 		})
 		if len(offering) > 0 {
@@ -152,10 +184,13 @@ func (l *leafMode) selectFeeders() bool {
 	return !l.lacksFeeder()
 }
 
-func (l *leafMode) lacksFeeder() bool { return slices.Contains(l.feeders[:], nil) }
+// lacksFeeder counts a feeder that has become a leaf itself, and is kept only until it is replaced.
+func (l *leafMode) lacksFeeder() bool {
+	return slices.ContainsFunc(l.feeders[:], func(n *neighbor) bool { return n == nil || n.summary.isLeaf })
+}
 
 func (l *leafMode) isWorkingMember(n *neighbor) bool {
-	return l.isInMesh(n) && l.isUsable(n) && l.now >= n.avoidedUntil
+	return l.isInGroup(n) && l.isUsable(n) && l.now >= n.avoidedUntil && n.summary.depths.hasPush()
 }
 
 func (l *leafMode) isFeeder(n *neighbor, stripe int) bool { return l.feeders[stripe%feederCount] == n }
@@ -165,6 +200,6 @@ func (l *leafMode) isFeeder(n *neighbor, stripe int) bool { return l.feeders[str
 // its group receives, and leaves room for the stripes that it may have to relay.
 func (l *leafMode) canFeed(servedCount, maxCount int) bool {
 	share := stripeCount + stripeCount*l.census.leafCount/max(l.census.meshSize, 1)
-	return !l.isLeaf && !l.needsFeeders && l.spare.Recent >= minFeederSpare &&
+	return !l.isLeaf && !l.isBacklogged && l.spare.Recent >= meshCost &&
 		servedCount < min(share+feederStripeCount/2, maxCount-feederStripeCount-stripeCount)
 }

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"time"
@@ -97,6 +98,11 @@ func fillDepths(depth uint8) (depths stripeDepths) {
 		depths[stripe] = depth
 	}
 	return depths
+}
+
+// hasPush reports whether enough stripes arrive to complete most blocks.
+func (d *stripeDepths) hasPush() bool {
+	return stripeCount-bytes.Count(d[:], []byte{noDepth}) >= stripeCount*3/4
 }
 
 // summary describes the blocks that a node can serve and its overlay position.

@@ -59,6 +59,8 @@ func (u *upstream) getRelation(n *neighbor, stripe int) relation {
 	switch self := u.topology.self; {
 	case n.isVoter:
 		return relationVoter
+	case u.leaf.isFeeder(n, stripe):
+		return relationPredecessor
 	case self == nil || !u.isLocal(n):
 		return relationRemote
 	case n.member == nil || n.member.groupIndex > self.groupIndex:
@@ -81,11 +83,6 @@ func (u *upstream) getCost(n *neighbor, stripe int) time.Duration {
 	switch u.getRelation(n, stripe) {
 	case relationPredecessor:
 		cost = time.Duration(n.getPriority(stripe)) * priorityCost
-		if u.leaf.isFeeder(n, stripe) {
-			cost = 0
-		} else if u.leaf.isFed {
-			cost += priorityCost
-		}
 	case relationVoter:
 		cost += voterPenalty + time.Duration(hashStripe(uint64(n.summary.labels.failureDomain)^u.rank, stripe)%
 			uint64(maxSpreadCost))

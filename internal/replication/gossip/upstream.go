@@ -61,7 +61,7 @@ type upstream struct {
 
 type upstreamInput struct {
 	needsParents bool
-	// servedStripes is the stripes that have children.
+	// servedStripes is the stripes that have children in the mesh.
 	servedStripes stripeSet
 }
 
@@ -94,7 +94,8 @@ func (u *upstream) getRequest(n *neighbor) (request stripeRequest) {
 
 func (u *upstream) isConnected(stripe int) bool {
 	parent := u.sources[stripe].parent
-	return parent != nil && parent.summary.depths[stripe] < maxDepth
+	// A feeder computes the shards of any stripe from the block.
+	return parent != nil && (parent.summary.depths[stripe] < maxDepth || u.leaf.isFeeder(parent, stripe))
 }
 
 // hasPush reports whether enough stripes arrive to complete most blocks.
@@ -112,14 +113,9 @@ func (u *upstream) hasPush() bool {
 func (u *upstream) getDepths() stripeDepths {
 	depths := fillDepths(noDepth)
 	for stripe := range u.sources {
-		if !u.isConnected(stripe) {
-			continue
-		}
-		// A leaf offers only what it still brings into its group.
 		parent := u.sources[stripe].parent
-		if relation := u.getRelation(parent, stripe); relation != relationSuccessor &&
-			(relation != relationPredecessor || !u.leaf.isFed) {
-			depths[stripe] = parent.summary.depths[stripe] + 1
+		if u.isConnected(stripe) && u.getRelation(parent, stripe) != relationSuccessor {
+			depths[stripe] = min(parent.summary.depths[stripe]+1, noDepth)
 		}
 	}
 	return depths
@@ -178,6 +174,14 @@ func (u *upstream) checkParent(stripe int) {
 
 func (u *upstream) selectParent(stripe int) {
 	source := &u.sources[stripe]
+	if feeder := u.leaf.feeders[stripe%feederCount]; feeder != nil {
+		// A former relay continues until its children have found the next one.
+		isRelaying := u.isConnected(stripe) && u.servedStripes.contains(stripe) && !u.isInGroup(source.parent)
+		if source.parent != feeder && !isRelaying {
+			source.pending, u.isChanged = feeder, true
+		}
+		return
+	}
 	if source.parent != nil && u.getCost(source.parent, stripe) == 0 {
 		return
 	}
@@ -225,7 +229,7 @@ func (u *upstream) handleGrant(from *neighbor, granted stripeSet) {
 			}
 		case source.pending == from:
 			source.pending = nil
-			if from.offered.contains(stripe) {
+			if from.offered.contains(stripe) || u.leaf.isFeeder(from, stripe) {
 				// A peer that refuses what it offers must not stay the best candidate.
 				from.avoidedUntil = u.now + avoidanceDuration
 			}
