@@ -70,7 +70,8 @@ type leafMode struct {
 	feeders [feederCount]*neighbor
 	// recentSpareAt is when spare.Recent was last sufficient.
 	recentSpareAt, heldUntil, reviewAt time.Duration
-	isBacklogged                       bool
+	// isShort is set while the node is short of CPU, or isBacklogged.
+	isShort, isBacklogged bool
 }
 
 // maintain takes the longest wait in the node's own queues, and whether it is able to relay.
@@ -80,8 +81,8 @@ func (l *leafMode) maintain(backlog time.Duration, canRelay bool) {
 	if isReviewDue {
 		l.reviewAt = l.now + l.drawDuration(reviewInterval)
 	}
-	isShort := l.isShortOfCPU()
-	if l.isBacklogged = backlog > maxBacklog; isShort || l.isBacklogged {
+	l.isBacklogged = backlog > maxBacklog
+	if l.isShort = l.isShortOfCPU() || l.isBacklogged; l.isShort {
 		l.heldUntil = l.now + leafHoldTime
 	}
 	switch {
@@ -90,7 +91,7 @@ func (l *leafMode) maintain(backlog time.Duration, canRelay bool) {
 	case !l.isLeaf:
 		// The mesh is the half of the group with the most spare.
 		isSlow := isReviewDue && l.spare.Sustained < ampleSpare && l.countFasterMembers() >= l.getTargetMeshSize()
-		l.isLeaf = (isShort || isSlow || l.isBacklogged) && l.census.getMedianSpare() >= minMeshSpare &&
+		l.isLeaf = (l.isShort || isSlow) && l.census.getMedianSpare() >= minMeshSpare &&
 			!l.census.isMeshTooSmall(1) && l.selectFeeders(false)
 	case isReviewDue && !l.isBacklogged:
 		l.isLeaf = !l.shouldReturn()
@@ -161,7 +162,6 @@ func (l *leafMode) getSpare() float64 {
 	}
 	return min(l.spare.Sustained, l.spare.Recent, 1)
 }
-
 
 // selectFeeders reports whether the node has both. With mayRebalance, it replaces those that have too much load.
 func (l *leafMode) selectFeeders(mayRebalance bool) bool {

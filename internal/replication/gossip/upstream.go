@@ -148,7 +148,7 @@ func (u *upstream) maintain(input upstreamInput) {
 	}
 	for stripe := range u.sources {
 		u.checkParent(stripe)
-		if u.sources[stripe].pending == nil && (mayReplace || !u.isConnected(stripe)) {
+		if u.sources[stripe].pending == nil && (mayReplace || u.leaf.isFed || !u.isConnected(stripe)) {
 			u.selectParent(stripe)
 			u.selectBackup(stripe)
 		}
@@ -160,7 +160,7 @@ func (u *upstream) checkParent(stripe int) {
 	if !u.isConnected(stripe) {
 		return
 	}
-	if source.missCount >= lagCount && u.now-source.missedAt > lagTimeout+source.parent.minRoundTrip {
+	if source.missCount >= lagCount && u.now-source.missedAt > lagTimeout+u.getRetryTimeout(source.parent) {
 		source.parent.avoidedUntil = u.now + avoidanceDuration
 	}
 	if u.now < source.parent.avoidedUntil {
@@ -177,7 +177,12 @@ func (u *upstream) selectParent(stripe int) {
 	if feeder := u.leaf.feeders[stripe%feederCount]; feeder != nil {
 		// A former relay continues until its children have found the next one.
 		isRelaying := u.isConnected(stripe) && u.servedStripes.contains(stripe) && !u.isInGroup(source.parent)
-		if source.parent != feeder && !isRelaying {
+		switch {
+		case source.parent == feeder || isRelaying:
+		case u.leaf.isShort:
+			// The stripe would otherwise arrive twice until the grant has passed this node's queues.
+			source.parent, source.missCount, u.isChanged = feeder, 0, true
+		default:
 			source.pending, u.isChanged = feeder, true
 		}
 		return
@@ -220,6 +225,9 @@ func (u *upstream) handleGrant(from *neighbor, granted stripeSet) {
 	for stripe := range u.sources {
 		source, isGranted := &u.sources[stripe], granted.contains(stripe)
 		previous := *source
+		if !isGranted && u.leaf.isFeeder(from, stripe) && from.requested.stripes.contains(stripe) {
+			from.avoidedUntil = u.now + avoidanceDuration
+		}
 		switch {
 		case source.pending == from && isGranted:
 			source.parent, source.pending, source.missCount = from, nil, 0
@@ -229,7 +237,7 @@ func (u *upstream) handleGrant(from *neighbor, granted stripeSet) {
 			}
 		case source.pending == from:
 			source.pending = nil
-			if from.offered.contains(stripe) || u.leaf.isFeeder(from, stripe) {
+			if from.offered.contains(stripe) {
 				// A peer that refuses what it offers must not stay the best candidate.
 				from.avoidedUntil = u.now + avoidanceDuration
 			}
