@@ -115,6 +115,10 @@ func (c *Core) SetPeers(peers []peer.Info) {
 // SetLeader records whether this voter leads.
 func (c *Core) SetLeader(isLeader bool) { c.voter.isLeader = isLeader }
 
+// SetPaused makes a replica leave the live log to catch-up, whose transfers cost much less for
+// each byte. A paused replica has no parents, and only jumps to a peer's head every few seconds.
+func (c *Core) SetPaused(isPaused bool) { c.isPaused = isPaused && c.config.Self.Role != peer.Voter }
+
 // NoteSpare records the latest measurement of the host.
 func (c *Core) NoteSpare(spare capacity.Spare) { c.leaf.spare = spare }
 
@@ -182,11 +186,12 @@ func (c *Core) maintainLinks() {
 	wasLeaf := c.leaf.isLeaf
 	if c.topology.getGroupSize() > 1 || wasLeaf {
 		c.leaf.maintain(max(c.window.getBacklog(c.now), c.inbound.queueingDelay),
-			!c.hasDiverged && c.downstream.getCapacity() >= max(c.topology.getGroupSize(), stripeCount))
+			!c.hasDiverged && !c.isPaused && c.downstream.getCapacity() >= max(c.topology.getGroupSize(), stripeCount))
 	}
 	c.prober.retryProbes()
 	c.upstream.maintain(upstreamInput{
-		needsParents: !c.config.DisablePush && !c.voter.isSource, servedStripes: c.downstream.servedTo[audienceMesh],
+		needsParents:  !c.config.DisablePush && !c.voter.isSource && !c.isPaused,
+		servedStripes: c.downstream.servedTo[audienceMesh],
 	})
 	c.downstream.maintain()
 	// The peers would otherwise learn of a change only with the next periodic probe.

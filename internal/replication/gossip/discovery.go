@@ -85,7 +85,7 @@ func (d *discovery) sendProbes(isLeader bool, confirmedAt time.Duration) {
 			d.prober.sendProbe(suspect)
 		}
 	}
-	if d.now >= d.refreshAt && !isLeader {
+	if d.now >= d.refreshAt && !isLeader && !d.isPaused {
 		d.refreshAt = d.now + refreshInterval - maintenanceInterval/2
 		d.refreshParents()
 	}
@@ -171,7 +171,7 @@ func (d *discovery) probeContact(isStale bool) {
 	if sampled == nil {
 		return
 	}
-	if isStale || (d.config.Self.Role != peer.Voter && !d.upstream.hasPush()) {
+	if !d.isPaused && (isStale || d.config.Self.Role != peer.Voter && !d.upstream.hasPush()) {
 		d.contactAt = d.now + cutOffInterval - maintenanceInterval/2
 		d.probePeer(sampled, refreshInterval)
 		return

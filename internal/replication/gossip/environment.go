@@ -24,6 +24,8 @@ type environment struct {
 	labels labels
 	// now is the time of the current event.
 	now time.Duration
+	// isPaused is set by Core.SetPaused.
+	isPaused bool
 
 	window    window
 	topology  topology

@@ -69,7 +69,7 @@ func (t *gapTable) openGap(id blockID, delay time.Duration) *gap {
 // openGapsThrough opens a gap for each missing block up to position.
 func (t *gapTable) openGapsThrough(position block.Position, delay time.Duration) {
 	head := t.window.head
-	if position.History != head.History {
+	if position.History != head.History || t.isPaused {
 		return
 	}
 	for sequence := head.Sequence + 1; sequence <= min(position.Sequence, head.Sequence+maxRepairSpan); sequence++ {

@@ -174,8 +174,8 @@ func (l *leafMode) selectFeeders(mayRebalance bool) bool {
 		}
 		// The choice is random, because other leaves have the same offers.
 		offering := l.neighbors.filter(func(n *neighbor) bool {
-			return n.canFeed && l.now-n.offerAt <= feedOfferLifetime+l.inbound.queueingDelay && l.isWorkingMember(n) && !n.summary.isLeaf &&
-				!slices.Contains(l.feeders[:], n)
+			return n.canFeed && l.now-n.offerAt <= feedOfferLifetime+l.inbound.queueingDelay &&
+				l.isWorkingMember(n) && !n.summary.isLeaf && !slices.Contains(l.feeders[:], n)
 		})
 		if len(offering) > 0 {
 			l.feeders[i] = offering[l.config.Random.IntN(len(offering))]

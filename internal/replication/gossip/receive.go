@@ -261,8 +261,10 @@ func (c *Core) considerJump() {
 // jumpTo makes first the next block after the head.
 func (c *Core) jumpTo(first *block.Block) {
 	c.counters.Jumps++
-	c.config.Logger.Info("joining the live log", "history", first.History, "sequence", first.Sequence,
-		"previous_history", c.window.head.History, "previous_sequence", c.window.head.Sequence)
+	if !c.isPaused {
+		c.config.Logger.Info("joining the live log", "history", first.History, "sequence", first.Sequence,
+			"previous_history", c.window.head.History, "previous_sequence", c.window.head.Sequence)
+	}
 	c.restartWindow(first.Previous())
 }
 

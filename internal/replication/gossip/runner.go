@@ -47,6 +47,8 @@ type Config struct {
 	OnDiverge func(head block.Position)
 	// GetSpare, if not nil, is capacity.Meter.GetSpare.
 	GetSpare func() capacity.Spare
+	// IsPaused, if not nil, is polled for Core.SetPaused. It must not block.
+	IsPaused func() bool
 	// These fields are those of CoreConfig.
 	UplinkBytesPerSecond int64
 	DisablePush          bool
@@ -134,6 +136,7 @@ func (r *Runner) runTick() {
 		if r.config.GetSpare != nil {
 			r.core.NoteSpare(r.config.GetSpare())
 		}
+		r.core.SetPaused(r.config.IsPaused != nil && r.config.IsPaused())
 		r.core.SetLeader(r.isLeader.Load())
 		r.core.Tick(now)
 		r.timerDeadline = never

@@ -119,3 +119,48 @@ func TestSlowLinkRecoversFromOutage(t *testing.T) {
 		requireAtMost(t, "jumps after an outage of "+outage.String(), slow.Core.Stats().Jumps, 1)
 	}
 }
+
+func TestPausedReplicaOnlyLearnsTheHead(t *testing.T) {
+	t.Parallel()
+	fleet := startLoadedFleet(buildConfig(12, 1))
+	paused := fleet.Replicas[0]
+	paused.Core.SetPaused(true)
+	paused.IsExcluded = true
+	fleet.RunFor(2 * time.Second)
+	before := paused.Core.Stats()
+	requireAtMost(t, "latency of the other replicas", measureFleet(t, fleet, 14*time.Second).Max, 100*time.Millisecond)
+	requireAtMost(t, "received bytes", paused.Core.Stats().BytesReceived-before.BytesReceived,
+		uint64(ReferenceLoad.BytesPerSecond))
+	requireAtMost(t, "age of the known head", fleet.Now()-fleet.findCommit(paused.Core.KnownHead()).time, 8*time.Second)
+
+	paused.Core.SetPaused(false)
+	fleet.RunFor(2 * time.Second)
+	paused.IsExcluded = false
+	requireAtMost(t, "latency after resuming", measureFleet(t, fleet, time.Second).Max, 200*time.Millisecond)
+}
+
+func TestLeafTakesTheLogFromTwoFeedersAndSurvivesTheirLoss(t *testing.T) {
+	t.Parallel()
+	config := buildConfig(24, 1)
+	config.HasCPUCost = true
+	fleet := startLoadedFleet(config)
+	leaf := fleet.Replicas[0]
+	leaf.Host.Slowdown = 2 * maxSlowdown
+	fleet.RunFor(6 * time.Second)
+	for range 3 {
+		stats := leaf.Core.Stats()
+		if len(stats.Parents) != 2 || stats.ChildCount != 0 {
+			t.Fatalf("parents = %v and %d children, expected two and none", stats.Parents, stats.ChildCount)
+		}
+		stopNodes(fleet.FilterReplicas(func(n *Node) bool { return n.Info.Name == stats.Parents[0].Name }))
+		requireAtMost(t, "latency after the loss of a feeder", measureFleet(t, fleet, 2*time.Second).Max,
+			300*time.Millisecond)
+	}
+}
+
+func TestGroupWithAmpleSpareHasNoLeaves(t *testing.T) {
+	t.Parallel()
+	fleet := startLoadedFleet(buildConfig(24, 1))
+	fleet.RunFor(4 * time.Second)
+	requireAtMost(t, "leaves", len(fleet.FilterReplicas(func(n *Node) bool { return n.Core.Stats().IsBusy })), 0)
+}
