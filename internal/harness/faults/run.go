@@ -51,7 +51,7 @@ type Result struct {
 	Report *checker.Report
 	// Events lists the faults and recoveries, with wall-clock and history times.
 	Events []string
-	// LongestWriteGap is the longest time between two acknowledgements.
+	// LongestWriteGap is the longest time without an acknowledgement while the workload ran.
 	LongestWriteGap time.Duration
 	// LongestWait is the longest time that the scenario waited for one event, LongestWaitEvent.
 	LongestWait      time.Duration
@@ -111,6 +111,10 @@ func RunScenario(ctx context.Context, scenario Scenario, options Options) *Resul
 	})
 	var history *checker.History
 	if r.workload != nil {
+		// Finish writes once more after an idle period, which is no gap of the cluster's.
+		r.workload.InspectHistory(func(history *checker.History) {
+			r.result.LongestWriteGap = findLongestGap(append(listCommitTimes(history), r.workload.GetTime()))
+		})
 		r.markDisturbed(r.listNodes()...)
 		timeout := recoveryTimeout
 		if !isComplete {
@@ -172,7 +176,6 @@ func (r *run) enableVersions() {
 
 func (r *run) evaluateHistory(history *checker.History) {
 	r.result.Report = checker.CheckHistory(history)
-	r.result.LongestWriteGap = findLongestGap(listCommitTimes(history))
 	if !r.result.HasPassed() {
 		r.reportError(history.Save(filepath.Join(r.Directory, "history.json.gz")))
 		r.reportError(os.WriteFile(filepath.Join(r.Directory, "result.txt"), []byte(r.result.String()), 0o600))

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -44,6 +45,9 @@ func (c *localCommand) Run(ctx context.Context, registry driver.Registry) (err e
 	p, err := c.Flags.buildPlan(hosts, "local", 0)
 	if err != nil {
 		return err
+	}
+	if slices.ContainsFunc(p.Faults, func(fault plan.Fault) bool { return fault.Action == plan.Steal }) {
+		return errors.New("the scenario has a steal fault, which needs hosts with one core each; use plan and host")
 	}
 	fleet, err := local.NewFleet(p)
 	if err != nil {

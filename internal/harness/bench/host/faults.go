@@ -14,7 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/harness/bench/record"
 )
 
-// applyFaults applies and records the plan's faults for this node.
+// applyFaults applies and records the plan's faults for this node. startMachineTasks applies a Steal fault.
 func (r *nodeRunner) applyFaults(ctx context.Context) {
 	var workers sync.WaitGroup
 	defer workers.Wait()

@@ -52,7 +52,7 @@ func (t timeline) sleepUntil(ctx context.Context, at time.Duration) bool {
 // the plan to its end, stops the nodes and writes the record files. If ctx ends
 // first, it writes what it has recorded.
 func Run(ctx context.Context, config Config, startTime time.Time) error {
-	if err := os.MkdirAll(config.OutputDirectory, 0o755); err != nil {
+	if err := errors.Join(checkStealFaults(ctx, config), os.MkdirAll(config.OutputDirectory, 0o755)); err != nil {
 		return err
 	}
 	if err := ensurePreloaded(ctx, config); err != nil {
@@ -100,7 +100,7 @@ func followPlan(ctx context.Context, config Config, clock timeline) (*record.Hos
 		runners, clients = append(runners, runner), append(clients, runner.client)
 		tasks.Go(func() { runner.run(runContext) })
 	}
-	tasks.Go(func() { hostRecord.BusyPercent = measureMachineLoad(runContext, config.Plan.Windows, clock) })
+	startMachineTasks(runContext, config, clock, &tasks, hostRecord, runners[0].reportFailure)
 	initialUsage := readProcessUsage(os.Getpid())
 	var writerRecord *record.Writer
 	if hasWriter {

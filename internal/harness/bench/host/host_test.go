@@ -171,6 +171,18 @@ func TestRunExposesEachDefect(t *testing.T) {
 	runs.Wait()
 }
 
+func TestMachineUsageOmitsOnlyTheStealFaults(t *testing.T) {
+	if ReadMachineTicks().Total == 0 {
+		t.Skip("the operating system reports no CPU counters")
+	}
+	p := &plan.Plan{Windows: []plan.Window{{Duration: time.Second}, {Start: time.Second, Duration: time.Second}}}
+	steals := []plan.Fault{{At: time.Second, Duration: time.Second}}
+	usages := measureMachineUsage(t.Context(), p, steals, timeline{time.Now()})
+	if usages[0].All.Total == 0 || usages[0].OutsideSteals != usages[0].All || usages[1].OutsideSteals.Total != 0 {
+		t.Errorf("usages = %+v, expected all of the first window and none of the second outside the fault", usages)
+	}
+}
+
 func TestPreloadDeletesOnlyItsOwnFiles(t *testing.T) {
 	config := newConfig(t, "")
 	if err := errors.Join(Preload(t.Context(), config), Preload(t.Context(), config)); err != nil {

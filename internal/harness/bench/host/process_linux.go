@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"syscall"
 	"time"
+
+	"github.com/hulvane/epilog/internal/harness/bench/record"
 )
 
 // NewChildAttributes gives a child its own session and process group, and ends it
@@ -38,20 +40,21 @@ func readProcessFields(pid int, fileName string) []int64 {
 	return parseFields(text[bytes.LastIndexByte(text, ')')+1:])
 }
 
-// ReadMachineTicks returns the time of all cores since boot. steal is the time that
-// they waited for a hypervisor.
-func ReadMachineTicks() (idle, steal, total int64) {
-	const idleField, ioWaitField, stealField = 4, 5, 8
+// ReadMachineTicks returns the time of all cores since boot.
+func ReadMachineTicks() (ticks record.Ticks) {
+	const niceField, idleField, ioWaitField, stealField = 2, 4, 5, 8
 	text, _ := os.ReadFile("/proc/stat")
 	line, _, _ := bytes.Cut(text, []byte{'\n'})
 	fields := parseFields(line)
 	if len(fields) <= stealField {
-		return 0, 0, 0
+		return ticks
 	}
-	for _, ticks := range fields[:stealField+1] {
-		total += ticks
+	for _, field := range fields[:stealField+1] {
+		ticks.Total += field
 	}
-	return fields[idleField] + fields[ioWaitField], fields[stealField], total
+	ticks.Busy = ticks.Total - fields[idleField] - fields[ioWaitField]
+	ticks.Nice, ticks.Hypervisor = fields[niceField], fields[stealField]
+	return ticks
 }
 
 // parseFields returns 0 for a field that is not a number.

@@ -2,7 +2,11 @@
 
 package host
 
-import "syscall"
+import (
+	"syscall"
+
+	"github.com/hulvane/epilog/internal/harness/bench/record"
+)
 
 // NewChildAttributes gives a child its own process group.
 func NewChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
@@ -10,4 +14,4 @@ func NewChildAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Set
 func readProcessUsage(int) processUsage { return processUsage{} }
 
 // ReadMachineTicks returns zeros: only Linux is supported.
-func ReadMachineTicks() (idle, steal, total int64) { return 0, 0, 0 }
+func ReadMachineTicks() record.Ticks { return record.Ticks{} }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/bench/driver"
-	"github.com/hulvane/epilog/internal/harness/bench/plan"
 	"github.com/hulvane/epilog/internal/harness/bench/record"
 )
 
@@ -92,16 +91,4 @@ func (r *nodeRunner) getStatus(ctx context.Context) (driver.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return r.client.GetStatus(ctx)
-}
-
-// measureMachineLoad returns how busy the machine's cores were in each window, in percent.
-func measureMachineLoad(ctx context.Context, windows []plan.Window, clock timeline) (percents []int) {
-	for _, window := range windows {
-		initialIdle, _, initialTotal := ReadMachineTicks()
-		clock.sleepUntil(ctx, window.End())
-		idle, _, total := ReadMachineTicks()
-		elapsed := total - initialTotal
-		percents = append(percents, int(100*(elapsed-idle+initialIdle)/max(1, elapsed)))
-	}
-	return percents
 }

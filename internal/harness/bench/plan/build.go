@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/hulvane/epilog/internal/harness/bench/workload"
 )
 
 const (
@@ -109,6 +111,11 @@ func (p *Plan) addWindow(window Window, random *rand.Rand) error {
 	}
 	window.Start = p.End()
 	window.Load.ChangesPerSecond = cmp.Or(window.Load.ChangesPerSecond, p.ChangesPerSecond)
+	if !(window.MinAcceptedShare >= 0 && window.MinAcceptedShare <= 1) {
+		return fmt.Errorf("min_accepted_share is %v, expected a fraction in [0, 1]", window.MinAcceptedShare)
+	}
+	ratedShare := min(1, workload.RatedChangesPerSecond/float64(window.Load.ChangesPerSecond))
+	window.MinAcceptedShare = max(window.MinAcceptedShare, ratedShare)
 	for _, fault := range window.Faults {
 		if err := fault.validate(window); err != nil {
 			return err
@@ -117,8 +124,10 @@ func (p *Plan) addWindow(window Window, random *rand.Rand) error {
 		if len(fault.Nodes) == 0 {
 			return fmt.Errorf("the %s fault at %v (regions %v) selects no node", fault.Action, fault.At, fault.Regions)
 		}
-		fault.At += window.Start
-		p.Faults = append(p.Faults, fault)
+		interval := cmp.Or(fault.RepeatInterval, window.Duration)
+		for fault.At += window.Start; fault.At < window.End(); fault.At += interval {
+			p.Faults = append(p.Faults, fault)
+		}
 	}
 	window.Faults = nil
 	p.Windows = append(p.Windows, window)

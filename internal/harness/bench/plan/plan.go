@@ -151,6 +151,15 @@ func (p *Plan) GetVoters() []Node {
 	return p.FilterNodes(func(node Node) bool { return node.Role == Voter })
 }
 
+// ListStealFaults returns the Steal faults that select any node of one host.
+func (p *Plan) ListStealFaults(hostIndex int) []Fault {
+	nodes := p.GetHostNodes(hostIndex)
+	return slices.DeleteFunc(slices.Clone(p.Faults), func(fault Fault) bool {
+		return fault.Action != Steal ||
+			!slices.ContainsFunc(nodes, func(node Node) bool { return slices.Contains(fault.Nodes, node.Name) })
+	})
+}
+
 // GetPhases returns the write load of the windows.
 func (p *Plan) GetPhases() []workload.Phase {
 	phases := make([]workload.Phase, len(p.Windows))

@@ -100,6 +100,9 @@ func TestInvalidScenariosAreRefused(t *testing.T) {
 		"selects no node":        "{action: kill, duration: 1s, regions: [mars]}",
 		"after the last window":  "{action: kill, duration: 1h}",
 		"by regions only":        "{action: isolate, duration: 1s, count: 3}",
+		"stolen_share is 0 ":     "{action: steal, duration: 1s}",
+		"stolen_share is 1 ":     "{action: steal, duration: 1s, stolen_share: 1}",
+		"repeat_interval is 1s":  "{action: kill, duration: 2s, repeat_interval: 1s}",
 		"expected kill":          "{action: pause, duration: 1s}",
 	} {
 		path := filepath.Join(t.TempDir(), "scenario.yaml")
@@ -108,6 +111,54 @@ func TestInvalidScenariosAreRefused(t *testing.T) {
 		}
 		if _, err := buildPlan(path); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("fault %s: error = %v, expected %q", fault, err, expected)
+		}
+	}
+}
+
+func TestSlowHostsStealsThreeTimesFromSixteenHosts(t *testing.T) {
+	p, err := buildPlan("slow-hosts")
+	if err != nil {
+		t.Fatal(err)
+	}
+	hostCount := 0
+	for hostIndex := range p.Hosts {
+		faults := p.ListStealFaults(hostIndex)
+		if len(faults) == 0 {
+			continue
+		}
+		hostCount++
+		if len(faults) != 3 || faults[2].At-faults[0].At != 100*time.Second || faults[2].StolenShare != 0.6 ||
+			faults[2].Duration != 8*time.Second || faults[2].End() > p.Windows[2].End() {
+			t.Errorf("faults of host %d = %+v", hostIndex, faults)
+		}
+	}
+	if hostCount != 16 {
+		t.Errorf("%d hosts have a steal fault, expected 16", hostCount)
+	}
+}
+
+func TestEveryWindowMustAcceptTheRatedLoad(t *testing.T) {
+	p, err := buildPlan("fault-free", "overload", "burst")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, expected := range []float64{1, 0.1, 0.5} {
+		if window := p.Windows[2+i]; window.MinAcceptedShare != expected {
+			t.Errorf("%s must accept %v, expected %v", window.Name, window.MinAcceptedShare, expected)
+		}
+	}
+}
+
+func TestMinLatency(t *testing.T) {
+	p, err := buildPlan("fault-free")
+	if err != nil {
+		t.Fatal(err)
+	}
+	// A voter in us-west knows of a commit after 40 ms, and the leader after 60 ms.
+	for region, expected := range map[string]time.Duration{"singapore": 125, "us-west": 50, "south-america": 120} {
+		replica := Node{Region: region, HostIndex: len(p.Hosts)}
+		if actual := ComputeMinLatency(p.GetVoters(), replica); actual != expected*time.Millisecond {
+			t.Errorf("floor in %s = %v, expected %d ms", region, actual, expected)
 		}
 	}
 }

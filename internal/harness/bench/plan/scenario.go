@@ -33,6 +33,9 @@ type Window struct {
 	RandomKills bool `json:"random_kills,omitempty" yaml:"random_kills"`
 	// Loss, if set, replaces the plan's packet loss during the window.
 	Loss *float64 `json:"loss,omitempty" yaml:"loss"`
+	// MinAcceptedShare is the share of the scheduled transactions that must commit for the run to pass.
+	// New raises it to the share that the rated load makes up.
+	MinAcceptedShare float64 `json:"min_accepted_share" yaml:"min_accepted_share"`
 	// Faults have times relative to the window. New moves them to Plan.Faults.
 	Faults []Fault `json:"-" yaml:"faults"`
 }
@@ -43,12 +46,14 @@ func (w Window) End() time.Duration { return w.Start + w.Duration }
 // Action is what a Fault does to its nodes.
 type Action string
 
-// Hosts apply Kill and Starve. The emulator or the operator applies Isolate and Cut.
+// Hosts apply Kill, Starve and Steal. The emulator or the operator applies Isolate and Cut.
 const (
 	// Kill sends SIGKILL and restarts the node when the fault ends.
 	Kill Action = "kill"
 	// Starve lets the node run for only Fault.RunShare of the time.
 	Starve Action = "starve"
+	// Steal takes Fault.StolenShare of the only core of the node's host from all its processes.
+	Steal Action = "steal"
 	// Isolate partitions Regions from all other regions.
 	Isolate Action = "isolate"
 	// Cut partitions Regions from FromRegions only. Their replicas stay eligible.
@@ -57,6 +62,9 @@ const (
 
 // DefaultRunShare applies to a Starve fault without a RunShare.
 const DefaultRunShare = 0.05
+
+// MaxStolenShare is below the 95% of a core at which Linux throttles real-time threads.
+const MaxStolenShare = 0.9
 
 // SuspendsEligibility reports whether the action stops or isolates its nodes.
 func (a Action) SuspendsEligibility() bool { return a == Kill || a == Isolate }
@@ -81,9 +89,12 @@ type Fault struct {
 	At       time.Duration `json:"at" yaml:"at"`
 	Duration time.Duration `json:"duration" yaml:"duration"`
 	// Empty deletes a killed node's data.
-	Empty    bool      `json:"empty,omitempty" yaml:"empty"`
-	OnlyIf   Condition `json:"only_if,omitempty" yaml:"only_if"`
-	RunShare float64   `json:"run_share,omitempty" yaml:"run_share"`
+	Empty       bool      `json:"empty,omitempty" yaml:"empty"`
+	OnlyIf      Condition `json:"only_if,omitempty" yaml:"only_if"`
+	RunShare    float64   `json:"run_share,omitempty" yaml:"run_share"`
+	StolenShare float64   `json:"stolen_share,omitempty" yaml:"stolen_share"`
+	// RepeatInterval, if set, starts the fault again on the same nodes until the window ends.
+	RepeatInterval time.Duration `json:"-" yaml:"repeat_interval"`
 	// Role (Replica by default), Regions and Nodes filter the nodes, and Count or
 	// Fraction picks among them at random. New stores the result in Nodes.
 	Role        Role     `json:"-" yaml:"role"`
@@ -108,12 +119,17 @@ func (f Fault) Separates(region, otherRegion string) bool {
 
 func (f Fault) validate(window Window) error {
 	switch {
-	case !slices.Contains([]Action{Kill, Starve, Isolate, Cut}, f.Action):
-		return fmt.Errorf("action is %q, expected kill, starve, isolate or cut", f.Action)
+	case !slices.Contains([]Action{Kill, Starve, Steal, Isolate, Cut}, f.Action):
+		return fmt.Errorf("action is %q, expected kill, starve, steal, isolate or cut", f.Action)
 	case !slices.Contains([]Condition{"", IsLeader, IsEntry, IsSource}, f.OnlyIf):
 		return fmt.Errorf("only_if is %q, expected leader, entry or source", f.OnlyIf)
 	case f.RunShare < 0 || f.RunShare >= 1:
 		return fmt.Errorf("run_share is %v, expected a fraction between 0 and 1", f.RunShare)
+	case f.Action == Steal && (!(f.StolenShare > 0 && f.StolenShare <= MaxStolenShare) || f.OnlyIf != ""):
+		return fmt.Errorf("stolen_share is %v and only_if is %q, expected a fraction in (0, %v] and no condition",
+			f.StolenShare, f.OnlyIf, MaxStolenShare)
+	case f.RepeatInterval != 0 && f.RepeatInterval <= f.Duration:
+		return fmt.Errorf("repeat_interval is %v, expected more than the duration of %v", f.RepeatInterval, f.Duration)
 	case f.At < 0 || f.At >= window.Duration || f.Duration <= 0:
 		return fmt.Errorf("at is %v and duration is %v, expected at in [0, %v) and a positive duration", f.At,
 			f.Duration, window.Duration)

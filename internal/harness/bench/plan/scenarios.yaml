@@ -20,7 +20,10 @@ leader-kill:
     faults: [{action: kill, at: 5s, duration: 20s, role: voter, only_if: leader}]
 
 burst:
-  - {name: burst, duration: 1m, load: {changes_per_second: 30000, small_changes: true}}
+  - name: burst
+    duration: 1m
+    load: &burst {changes_per_second: 30000, small_changes: true}
+    min_accepted_share: 0.5
 
 rule-set:
   - {name: rule-set, duration: 45s, load: {rule_set_interval: 15s}}
@@ -28,7 +31,8 @@ rule-set:
 burst-incompressible:
   - name: burst-incompressible
     duration: 1m
-    load: {changes_per_second: 30000, small_changes: true, incompressible: true}
+    load: &incompressible-burst {changes_per_second: 30000, small_changes: true, incompressible: true}
+    min_accepted_share: 0.333
 
 rule-set-incompressible:
   - {name: rule-set-incompressible, duration: 45s, load: {rule_set_interval: 15s, incompressible_rule_sets: true}}
@@ -113,3 +117,91 @@ long-outage:
   - {name: one-replica, duration: 3m}
   - {name: one-voter, duration: 3m}
   - {name: twelve-replicas, duration: 5m}
+
+# The profiles on real hosts. bench/generate-hosts prints their host lists.
+
+# Sixteen replicas each lose 60% of their core three times, for 8 s.
+slow-hosts:
+  - name: steal
+    duration: 150s
+    faults:
+      - &short {action: steal, stolen_share: 0.6, duration: 8s, repeat_interval: 50s, at: 2s, nodes: [replica-57]}
+      - {<<: *short, at: 6s, nodes: [replica-43]}
+      - {<<: *short, at: 8s, nodes: [replica-46]}
+      - {<<: *short, at: 10s, nodes: [replica-49]}
+      - {<<: *short, at: 12s, nodes: [replica-52]}
+      - {<<: *short, at: 14s, nodes: [replica-55]}
+      - {<<: *short, at: 20s, nodes: [replica-44]}
+      - {<<: *short, at: 22s, nodes: [replica-47]}
+      - {<<: *short, at: 24s, nodes: [replica-50]}
+      - {<<: *short, at: 26s, nodes: [replica-53]}
+      - {<<: *short, at: 28s, nodes: [replica-56]}
+      - {<<: *short, at: 32s, nodes: [replica-42]}
+      - {<<: *short, at: 34s, nodes: [replica-45]}
+      - {<<: *short, at: 36s, nodes: [replica-48]}
+      - {<<: *short, at: 38s, nodes: [replica-51]}
+      - {<<: *short, at: 40s, nodes: [replica-54]}
+  - &rest {name: rest, duration: 10s}
+  - &rule-sets {name: rule-set, duration: 30s, load: {rule_set_interval: 10s}}
+  - &slow-burst {name: burst, duration: 20s, load: *burst, min_accepted_share: 0.9}
+  - &slow-incompressible {name: burst-incompressible, duration: 12s, load: *incompressible-burst, min_accepted_share: 0.5}
+
+# Sixteen other replicas each lose 40% of their core for a minute.
+slow-hosts-long:
+  - name: steal
+    duration: 150s
+    faults:
+      - &long {action: steal, stolen_share: 0.4, duration: 1m, at: 2s, nodes: [replica-17]}
+      - {<<: *long, at: 6s, nodes: [replica-20]}
+      - {<<: *long, at: 18s, nodes: [replica-9]}
+      - {<<: *long, at: 22s, nodes: [replica-12]}
+      - {<<: *long, at: 26s, nodes: [replica-15]}
+      - {<<: *long, at: 30s, nodes: [replica-18]}
+      - {<<: *long, at: 34s, nodes: [replica-21]}
+      - {<<: *long, at: 42s, nodes: [replica-7]}
+      - {<<: *long, at: 46s, nodes: [replica-10]}
+      - {<<: *long, at: 50s, nodes: [replica-13]}
+      - {<<: *long, at: 54s, nodes: [replica-16]}
+      - {<<: *long, at: 58s, nodes: [replica-19]}
+      - {<<: *long, at: 62s, nodes: [replica-22]}
+      - {<<: *long, at: 70s, nodes: [replica-8]}
+      - {<<: *long, at: 74s, nodes: [replica-11]}
+      - {<<: *long, at: 78s, nodes: [replica-14]}
+  - *rest
+  - *rule-sets
+  - *slow-burst
+  - *slow-incompressible
+
+small-hosts:
+  - {name: cold-start, duration: 30s}
+  - {name: burst, duration: 30s, load: *burst, min_accepted_share: 0.5}
+  - {name: after-burst, duration: 15s}
+  - {name: steady, duration: 110s, random_kills: true}
+  - {name: checkpoint, duration: 150s}
+  - {name: rule-set, duration: 20s, load: {rule_set_interval: 10s}}
+  - name: emptying
+    duration: 10s
+    faults: [{action: kill, at: 7s, duration: 3s, empty: true, regions: [japan, singapore]}]
+  - {name: rejoin-snapshot, duration: 3m}
+
+full:
+  - *rule-sets
+  - {name: burst, duration: 30s, load: *burst, min_accepted_share: 0.5}
+  - {name: after-burst, duration: 20s}
+  - {name: steady, duration: 10m, random_kills: true}
+  - {name: rule-set-warm, duration: 20s, load: {rule_set_interval: 10s}}
+  - name: emptying
+    duration: 3s
+    faults: [{action: kill, duration: 3s, empty: true, regions: [japan, singapore]}]
+  - {name: rejoin-snapshot, duration: 5m}
+  - name: leader-kill
+    duration: 15s
+    faults: [{action: kill, at: 2s, duration: 5s, role: voter, only_if: leader}]
+  - name: outage
+    duration: 22s
+    faults: [{action: kill, at: 2s, duration: 20s, regions: [japan, singapore]}]
+  - {name: rejoin-log, duration: 35s}
+  - {name: burst-incompressible, duration: 15s, load: *incompressible-burst, min_accepted_share: 0.333}
+  - {name: rest, duration: 8s}
+  - {name: overload, duration: 15s, load: {changes_per_second: 30000}}
+  - *rest

@@ -40,6 +40,27 @@ func (p *Plan) GetNearestVoters(node Node) []Node {
 	return p.FilterNodes(func(other Node) bool { return other.Role == Voter && compare(other, nearest) == 0 })
 }
 
+// ComputeMinLatency returns the physical floor of a write's latency at replica, with voters[0] as the
+// leader. The write reaches replica from some voter, once that one has heard from a majority.
+func ComputeMinLatency(voters []Node, replica Node) time.Duration {
+	getDelay := func(from, to Node) time.Duration {
+		if from.HostIndex == to.HostIndex {
+			return 0
+		}
+		return GetReferenceRoundTrip(from.Region, to.Region) / 2
+	}
+	var latencies []time.Duration
+	for _, sender := range voters {
+		var acknowledgements []time.Duration
+		for _, voter := range voters {
+			acknowledgements = append(acknowledgements, getDelay(voters[0], voter)+getDelay(voter, sender))
+		}
+		slices.Sort(acknowledgements)
+		latencies = append(latencies, acknowledgements[len(voters)/2]+getDelay(sender, replica))
+	}
+	return slices.Min(latencies)
+}
+
 // Host is one machine.
 type Host struct {
 	// Address is the host name or IP address at which other hosts reach it.

@@ -152,7 +152,8 @@ func (t *target) restartNode(node plan.Node, cpus cpuSet, arguments ...string) e
 func (t *target) restartReplica(ctx context.Context, coreCount int, arguments ...string) (sample, error) {
 	switch t.Plan.System {
 	case Epilog:
-		arguments = append(arguments, "--etcd", t.replica.GetLoopbackAddress(epilog.EtcdPortOffset), "--etcd-mode", "cache")
+		arguments = append(arguments, "--etcd", t.replica.GetLoopbackAddress(epilog.EtcdPortOffset),
+			"--etcd-mode", "cache")
 	case Valkey:
 		arguments = append(arguments, "--io-threads", strconv.Itoa(coreCount))
 	}
@@ -232,10 +233,10 @@ type measureFunc func(ctx context.Context, measured *target) (sample, error)
 func (t *target) measureDuringWrites(ctx context.Context, measure measureFunc) (sample, error) {
 	stopWrites := t.writer.startLoad(ctx)
 	start, initialCPUTime, initialGeneratorTime := time.Now(), t.readCPUTime(), host.ReadCPUTime(os.Getpid())
-	initialIdle, initialSteal, initialTotal := host.ReadMachineTicks()
+	initialTicks := host.ReadMachineTicks()
 	result, err := measure(ctx, t)
-	idle, steal, total := host.ReadMachineTicks()
-	result.stealPercent = 100 * (steal - initialSteal) / max(1, total-initialTotal-(idle-initialIdle))
+	ticks := host.ReadMachineTicks().Subtract(initialTicks)
+	result.stealPercent = 100 * ticks.Hypervisor / max(1, ticks.Busy)
 	generatorTime := host.ReadCPUTime(os.Getpid()) - initialGeneratorTime
 	result.generatorCores = generatorTime.Seconds() / time.Since(start).Seconds()
 	result.serverCores = cmp.Or(result.serverCores,

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/binary"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/bench/dataset"
+	"github.com/hulvane/epilog/internal/harness/bench/realtime"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
@@ -19,7 +21,7 @@ import (
 // holds varints, mostly small differences. These have a narrow distribution but
 // no repeats, so Huffman coding alone compresses them best.
 const (
-	magic          = "epilog-bench record 1\n"
+	magic          = "epilog-bench record 2\n"
 	maxSectionSize = 256 << 20
 	// finestResolution is the unit of the writer's times, and of a host's if they fit.
 	finestResolution = 100 * time.Microsecond
@@ -38,8 +40,8 @@ var reductions = []struct {
 }
 
 // Encode returns the file's bytes. If maxSize is positive, it lowers a host's
-// time resolution and sample count until they fit, or as far as it can. Times
-// are only ever rounded up, so no latency is understated.
+// time resolution, sample count and pause count until they fit, or as far as it can.
+// Arrival times are only ever rounded up, so no latency is understated.
 func Encode(file File, maxSize int) (data []byte, err error) {
 	if file.Host == nil {
 		return encodeSections(file)
@@ -48,6 +50,7 @@ func Encode(file File, maxSize int) (data []byte, err error) {
 	for _, reduction := range reductions {
 		host := original
 		host.Resolution, host.Nodes = reduction.resolution, slices.Clone(original.Nodes)
+		host.Pauses = selectLongestPauses(original.Pauses, reduction.maxSampleCount)
 		for i := range host.Nodes {
 			node := &host.Nodes[i]
 			node.Progress = roundProgress(node.Progress, reduction.resolution)
@@ -84,6 +87,14 @@ func reduceSamples(samples []Sample, maxCount int) []Sample {
 	return kept
 }
 
+func selectLongestPauses(pauses []realtime.Pause, maxCount int) []realtime.Pause {
+	kept := slices.SortedFunc(slices.Values(pauses), func(a, b realtime.Pause) int {
+		return cmp.Compare(b.Duration, a.Duration)
+	})[:min(len(pauses), maxCount)]
+	slices.SortFunc(kept, func(a, b realtime.Pause) int { return cmp.Compare(a.Start, b.Start) })
+	return kept
+}
+
 // column converts one field of a row to an integer and back.
 type column[Row any] struct {
 	isDeltaCoded bool
@@ -112,6 +123,17 @@ var sampleColumns = []column[Sample]{
 	}, func(s *Sample, v int64) { s.Found, s.Version = v >= 0, uint64(max(v, 0)) }},
 }
 
+var pauseColumns = []column[realtime.Pause]{
+	{
+		true, func(p realtime.Pause) int64 { return p.Start.Milliseconds() },
+		func(p *realtime.Pause, v int64) { p.Start = time.Duration(v) * time.Millisecond },
+	},
+	{
+		false, func(p realtime.Pause) int64 { return p.Duration.Milliseconds() },
+		func(p *realtime.Pause, v int64) { p.Duration = time.Duration(v) * time.Millisecond },
+	},
+}
+
 var outcomeColumns = []column[Outcome]{
 	{true, func(o Outcome) int64 { return int64(o.Index) }, func(o *Outcome, v int64) { o.Index = uint64(v) }},
 	{
@@ -135,6 +157,7 @@ func encodeSections(file File) ([]byte, error) {
 	}
 	data := appendSection([]byte(magic), metadata, gzip.BestCompression)
 	if file.Host != nil {
+		data = appendTable(data, file.Host.Pauses, pauseColumns)
 		for _, node := range file.Host.Nodes {
 			data = appendTable(data, node.Progress, getProgressColumns(file.Host.Resolution))
 			data = appendTable(data, node.Samples, sampleColumns)
@@ -158,6 +181,7 @@ func Decode(data []byte) (File, error) {
 		reader.Failf("metadata: %v", err)
 	}
 	if file.Host != nil {
+		file.Host.Pauses = readTable(reader, pauseColumns)
 		for i := range file.Host.Nodes {
 			file.Host.Nodes[i].Progress = readTable(reader, getProgressColumns(file.Host.Resolution))
 			file.Host.Nodes[i].Samples = readTable(reader, sampleColumns)

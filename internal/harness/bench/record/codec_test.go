@@ -7,11 +7,14 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/bench/dataset"
+	"github.com/hulvane/epilog/internal/harness/bench/realtime"
 )
 
 var smallFile = File{
 	PlanID: "plan",
-	Host: &Host{Index: 3, Resolution: finestResolution, Nodes: []Node{{
+	Host: &Host{Index: 3, Resolution: finestResolution, Pauses: []realtime.Pause{
+		{Start: time.Second, Duration: 7 * time.Millisecond}, {Start: 3 * time.Second, Duration: time.Second},
+	}, Nodes: []Node{{
 		Name: "replica-1", Progress: []Progress{{time.Second, 9}, {2 * time.Second, 4}},
 		Samples: []Sample{
 			{Key: 8, Index: 4, Found: true}, {Key: 9, Index: 9}, {Key: 4, Index: 9, Found: true, Version: 7},
@@ -56,11 +59,19 @@ func TestLongRunFitsWithoutUnderstatingAnyTime(t *testing.T) {
 			})
 		}
 	}
-	data := encodeFile(t, File{Host: &Host{Nodes: []Node{node}}}, maxSize)
+	longestPause := realtime.Pause{Start: 15 * time.Minute, Duration: time.Second}
+	var pauses []realtime.Pause
+	for start := time.Duration(0); start < longestPause.Start-time.Second; start += 30 * time.Millisecond {
+		pauses = append(pauses, realtime.Pause{Start: start, Duration: time.Duration(5e6 + random.Int64N(20e6))})
+	}
+	data := encodeFile(t, File{Host: &Host{Pauses: append(pauses, longestPause), Nodes: []Node{node}}}, maxSize)
 	decoded, err := Decode(data)
 	if err != nil || len(data) > maxSize || decoded.Host.Resolution > 20*time.Millisecond {
 		t.Fatalf("%d bytes with error %v, expected at most %d at a resolution of 20 ms or better", len(data), err,
 			maxSize)
+	}
+	if kept := decoded.Host.Pauses; kept[len(kept)-1] != longestPause {
+		t.Errorf("the last pause is %v, expected %v", kept[len(kept)-1], longestPause)
 	}
 	t.Logf("%d events in %d bytes at %v", len(node.Progress), len(data), decoded.Host.Resolution)
 	rounded := decoded.Host.Nodes[0].Progress

@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/harness/bench/dataset"
 	"github.com/hulvane/epilog/internal/harness/bench/driver"
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
+	"github.com/hulvane/epilog/internal/harness/bench/realtime"
 )
 
 // Extension ends the name of every record file.
@@ -32,8 +33,11 @@ type Host struct {
 	SharesClock bool `json:"shares_clock,omitempty"`
 	// ObserverCPU is the CPU time of the benchmark's own process.
 	ObserverCPU time.Duration `json:"observer_cpu"`
-	// BusyPercent is the use of all the machine's cores in each window.
-	BusyPercent []int `json:"busy_percent"`
+	// Machine has one element for each window of the plan.
+	Machine []MachineUsage `json:"machine"`
+	// Pauses ascend in Start. There are none unless HasPauseMeter is set.
+	Pauses        []realtime.Pause `json:"-"`
+	HasPauseMeter bool             `json:"has_pause_meter,omitempty"`
 	// Resolution is set by Encode. Progress times are rounded up to a multiple of it.
 	Resolution time.Duration `json:"resolution"`
 	Nodes      []Node        `json:"nodes"`

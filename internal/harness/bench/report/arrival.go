@@ -1,98 +1,138 @@
 package report
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
+	"github.com/hulvane/epilog/internal/harness/bench/record"
 )
 
 // freshnessLimit is the promised time from a commit to a connected replica. It counts
 // from the acknowledgement.
 const freshnessLimit = 3 * time.Second
 
+// fleetArrival says when the eligible replicas served one committed transaction. A time is 0 if no replica defines it.
+type fleetArrival struct {
+	last, tenthLast time.Duration
+	lastReplica     *node
+	// undisturbed omits the replicas that any fault touches in the transaction's window.
+	undisturbed time.Duration
+	// floor is what last would be if only the round trips and the hosts' pauses delayed a transaction.
+	floor time.Duration
+}
+
 // regionArrivals holds, by rank, when the last eligible replica of a region
 // served each committed transaction, or 0 if none was eligible.
 type regionArrivals struct {
 	name     string
-	replicas []*node
 	eligible []time.Duration
-	// lastReplicas holds the replica of each time in eligible.
-	lastReplicas []*node
-	// undisturbed omits the replicas that any fault touches in the transaction's window.
-	undisturbed []time.Duration
+}
+
+// replicaCursor follows one replica through ascending indexes.
+type replicaCursor struct {
+	*node
+	region   *regionArrivals
+	progress []record.Progress
+	pauses   pauseCursor
+	// minLatency is the result of plan.ComputeMinLatency.
+	minLatency time.Duration
+	// isDisturbedIn has one element for each window.
+	isDisturbedIn []bool
 }
 
 func (a *analysis) computeArrivals() {
+	committed := a.history.committed
+	a.arrivals = make([]fleetArrival, len(committed))
+	writerHost, voters := new(record.Host), a.plan.GetVoters()
+	var cursors []replicaCursor
 	for _, node := range a.nodes {
+		if node.HostIndex == a.plan.WriterHostIndex {
+			writerHost = node.host
+		}
 		if node.Role != plan.Replica {
 			continue
 		}
-		i := slices.IndexFunc(a.regions, func(region *regionArrivals) bool { return region.name == node.Region })
-		if i < 0 {
-			i, a.regions = len(a.regions), append(a.regions, &regionArrivals{name: node.Region})
+		cursor := replicaCursor{
+			node: node, region: a.ensureRegion(node.Region), progress: node.observed.Progress,
+			pauses: pauseCursor{host: node.host}, minLatency: plan.ComputeMinLatency(voters, node.Node),
 		}
-		a.regions[i].replicas = append(a.regions[i].replicas, node)
+		for _, window := range a.plan.Windows {
+			cursor.isDisturbedIn = append(cursor.isDisturbedIn, node.isDisturbed(window))
+		}
+		cursors = append(cursors, cursor)
 	}
 	var workers sync.WaitGroup
-	for _, region := range a.regions {
+	for transactions := range slices.Chunk(committed, len(committed)/runtime.GOMAXPROCS(0)+1) {
 		workers.Go(func() {
-			region.eligible = make([]time.Duration, len(a.history.committed))
-			region.lastReplicas = make([]*node, len(a.history.committed))
-			region.undisturbed = make([]time.Duration, len(a.history.committed))
-			for _, replica := range region.replicas {
-				a.addReplica(region, replica)
+			cursors, writerPauses := slices.Clone(cursors), pauseCursor{host: writerHost}
+			for _, t := range transactions {
+				a.arrivals[t.rank] = computeArrival(t, writerPauses.skipPause(t.ScheduledAt), cursors)
 			}
 		})
 	}
 	workers.Wait()
 }
 
-func (a *analysis) addReplica(region *regionArrivals, replica *node) {
-	isDisturbed := make([]bool, len(a.plan.Windows))
-	for i, window := range a.plan.Windows {
-		isDisturbed[i] = replica.isDisturbed(window)
+func (a *analysis) ensureRegion(name string) *regionArrivals {
+	i := slices.IndexFunc(a.regions, func(region *regionArrivals) bool { return region.name == name })
+	if i < 0 {
+		i, a.regions = len(a.regions), append(a.regions, &regionArrivals{name, make([]time.Duration, len(a.arrivals))})
 	}
-	progress := replica.observed.Progress
-	for rank, t := range a.history.committed {
-		for len(progress) > 0 && progress[0].Index < t.Index {
-			progress = progress[1:]
+	return a.regions[i]
+}
+
+// computeArrival also updates the regions' arrivals and the replicas' late counts.
+func computeArrival(t *transaction, earliestSend time.Duration, replicas []replicaCursor) (fleet fleetArrival) {
+	var latest [10]time.Duration // In descending order.
+	for i := range replicas {
+		replica := &replicas[i]
+		arrival := replica.applyEligibility(t.ScheduledAt, replica.advanceTo(t.Index))
+		if arrival == 0 {
+			continue
 		}
-		arrival := never
-		if len(progress) > 0 {
-			arrival = progress[0].At
+		if arrival > fleet.last {
+			fleet.last, fleet.lastReplica = arrival, replica.node
 		}
-		arrival = replica.applyEligibility(t.ScheduledAt, arrival)
-		if arrival > region.eligible[rank] {
-			region.eligible[rank], region.lastReplicas[rank] = arrival, replica
+		for position := len(latest) - 1; position >= 0 && arrival > latest[position]; position-- {
+			if position+1 < len(latest) {
+				latest[position+1] = latest[position]
+			}
+			latest[position] = arrival
 		}
-		if !isDisturbed[t.windowIndex] {
-			region.undisturbed[rank] = max(region.undisturbed[rank], arrival)
+		if !replica.isDisturbedIn[t.windowIndex] {
+			fleet.undisturbed = max(fleet.undisturbed, arrival)
 		}
+		fleet.floor = max(fleet.floor, replica.pauses.skipPause(earliestSend+replica.minLatency))
+		replica.region.eligible[t.rank] = max(replica.region.eligible[t.rank], arrival)
 		if arrival-t.getAcknowledgementTime() > freshnessLimit {
-			replica.lateCounts[t.windowIndex]++
+			replica.lateCounts[t.windowIndex].Add(1)
 		}
 	}
+	fleet.tenthLast = latest[len(latest)-1]
+	return fleet
+}
+
+// advanceTo returns when the replica first served index, or never.
+func (c *replicaCursor) advanceTo(index uint64) time.Duration {
+	for len(c.progress) > 0 && c.progress[0].Index < index {
+		c.progress = c.progress[1:]
+	}
+	if len(c.progress) == 0 {
+		return never
+	}
+	return c.progress[0].At
+}
+
+// getArrival returns never for every observed time of a transaction that was not acknowledged.
+func (a *analysis) getArrival(t *transaction) fleetArrival {
+	if !t.isCommitted() {
+		return fleetArrival{last: never, tenthLast: never, undisturbed: never}
+	}
+	return a.arrivals[t.rank]
 }
 
 // getFleetArrival returns when the last eligible replica served t.
-func (a *analysis) getFleetArrival(t *transaction) time.Duration {
-	return getLastArrival(t, a.regions, func(region *regionArrivals) []time.Duration { return region.eligible })
-}
-
-func (a *analysis) getUndisturbedArrival(t *transaction) time.Duration {
-	return getLastArrival(t, a.regions, func(region *regionArrivals) []time.Duration { return region.undisturbed })
-}
-
-func getLastArrival(
-	t *transaction, regions []*regionArrivals, getArrivals func(*regionArrivals) []time.Duration,
-) (last time.Duration) {
-	if !t.isCommitted() {
-		return never
-	}
-	for _, region := range regions {
-		last = max(last, getArrivals(region)[t.rank])
-	}
-	return last
-}
+func (a *analysis) getFleetArrival(t *transaction) time.Duration { return a.getArrival(t).last }

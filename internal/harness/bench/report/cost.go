@@ -10,7 +10,8 @@ import (
 
 // Cost holds the figures that come from process accounting and the nodes' counters.
 type Cost struct {
-	Groups []GroupCost `json:"groups"`
+	Groups     []GroupCost      `json:"groups"`
+	HostGroups []HostGroupUsage `json:"host_groups"`
 	// MachineBusyPercent is the CPU use of a node's whole machine in its busiest
 	// window. Near 100, latencies measure the wait for a core.
 	MachineBusyPercent Spread `json:"machine_busy_percent"`
@@ -64,16 +65,20 @@ func addUsage(total *record.Usage, usage record.Usage) {
 }
 
 func (a *analysis) summarizeCost(windowIndexes []int) Cost {
-	cost := Cost{Elections: a.countElections(windowIndexes), RoundTripsMs: a.summarizeRoundTrips()}
+	cost := Cost{
+		HostGroups: a.summarizeHostUsage(windowIndexes), Elections: a.countElections(windowIndexes),
+		RoundTripsMs: a.summarizeRoundTrips(),
+	}
 	var fleet, allVoters record.Usage
 	var voters, replicas, readReplicas []record.Usage
 	var busyPercents, deadMembers, snapshotsServed []float64
 	for _, node := range a.nodes {
 		var usage record.Usage
-		var busyPercent int
+		var busyPercent int64
 		for _, i := range windowIndexes {
 			addUsage(&usage, node.observed.Usage[i])
-			busyPercent = max(busyPercent, node.busyPercent[i])
+			ticks := node.host.Machine[i].All
+			busyPercent = max(busyPercent, 100*ticks.Busy/max(1, ticks.Total))
 		}
 		busyPercents = append(busyPercents, float64(busyPercent))
 		addUsage(&fleet, usage)

@@ -24,6 +24,10 @@ type Latency struct {
 	AcknowledgementToFleet Distribution `json:"acknowledgement_to_fleet"`
 	// Undisturbed omits the replicas that a fault touches in the same window.
 	Undisturbed Distribution `json:"undisturbed"`
+	// TenthLast ends when all but nine eligible replicas serve the transaction.
+	TenthLast Distribution `json:"tenth_last"`
+	// Floor is what PublishToFleet would be with only the reference round trips and the hosts' measured pauses.
+	Floor Distribution `json:"floor"`
 	// Commit ends at the acknowledgement.
 	Commit Distribution `json:"commit"`
 	// SendDelay is the part of every latency that passed inside the load generator.
@@ -68,9 +72,16 @@ func collectLatencies(transactions []*transaction, getEnd func(*transaction) tim
 }
 
 func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes []int) Latency {
+	summarizeArrivals := func(getEnd func(fleetArrival) time.Duration) Distribution {
+		return newDistribution(collectLatencies(transactions, func(t *transaction) time.Duration {
+			return getEnd(a.getArrival(t))
+		}))
+	}
 	latency := Latency{
 		PublishToFleet: newDistribution(collectLatencies(transactions, a.getFleetArrival)),
-		Undisturbed:    newDistribution(collectLatencies(transactions, a.getUndisturbedArrival)),
+		Undisturbed:    summarizeArrivals(func(arrival fleetArrival) time.Duration { return arrival.undisturbed }),
+		TenthLast:      summarizeArrivals(func(arrival fleetArrival) time.Duration { return arrival.tenthLast }),
+		Floor:          summarizeArrivals(func(arrival fleetArrival) time.Duration { return arrival.floor }),
 		Commit:         newDistribution(collectLatencies(transactions, (*transaction).getAcknowledgementTime)),
 		SendDelay: newDistribution(collectLatencies(transactions, func(t *transaction) time.Duration {
 			return t.ScheduledAt + t.SendDelay
@@ -96,8 +107,8 @@ func (a *analysis) summarizeLatency(transactions []*transaction, windowIndexes [
 	}
 	for _, node := range a.nodes {
 		for _, i := range windowIndexes {
-			if node.lateCounts[i] > 0 {
-				latency.LateReplicas[node.Name] += node.lateCounts[i]
+			if count := node.lateCounts[i].Load(); count > 0 {
+				latency.LateReplicas[node.Name] += int(count)
 			}
 		}
 	}
@@ -124,18 +135,18 @@ func (a *analysis) measureAcceptance(latency *Latency, transactions []*transacti
 		}
 	}
 	scheduledCount := len(transactions) + latency.RefusedCount + latency.UnsentCount
-	latency.AcceptedShare = divideOrZero(float64(committedCount), float64(scheduledCount))
+	latency.AcceptedShare = 1
+	if scheduledCount > 0 {
+		latency.AcceptedShare = float64(committedCount) / float64(scheduledCount)
+	}
 }
 
 func (a *analysis) countTailHosts(transactions []*transaction, minLatency time.Duration) map[string]int {
 	counts := map[string]int{}
 	for _, t := range transactions {
-		arrival := a.getFleetArrival(t)
-		if t.isCommitted() && arrival != 0 && getElapsed(t.ScheduledAt, arrival) >= minLatency {
-			i := slices.IndexFunc(a.regions, func(region *regionArrivals) bool {
-				return region.eligible[t.rank] == arrival
-			})
-			counts[fmt.Sprint("host ", a.regions[i].lastReplicas[t.rank].HostIndex)]++
+		arrival := a.getArrival(t)
+		if arrival.lastReplica != nil && getElapsed(t.ScheduledAt, arrival.last) >= minLatency {
+			counts[fmt.Sprint("host ", arrival.lastReplica.HostIndex)]++
 		}
 	}
 	return counts

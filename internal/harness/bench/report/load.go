@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/bench/clocksync"
@@ -19,10 +20,9 @@ type node struct {
 	plan.Node
 	observed record.Node
 	outages  []outage
-	// busyPercent is record.Host.BusyPercent of the node's host.
-	busyPercent []int
+	host     *record.Host
 	// lateCounts counts, for each window, the commits later than 3 s here.
-	lateCounts []int
+	lateCounts []atomic.Int64
 }
 
 func findRecordFiles(paths []string) ([]string, error) {
@@ -85,7 +85,7 @@ func (r *Report) collectNodes(hosts map[int]*record.Host) []*node {
 	var nodes []*node
 	for _, planned := range r.plan.Nodes {
 		var records []record.Node
-		if host := hosts[planned.HostIndex]; host != nil && len(host.BusyPercent) == len(r.plan.Windows) {
+		if host := hosts[planned.HostIndex]; host != nil && len(host.Machine) == len(r.plan.Windows) {
 			records = host.Nodes
 		}
 		i := slices.IndexFunc(records, func(observed record.Node) bool {
@@ -98,9 +98,18 @@ func (r *Report) collectNodes(hosts map[int]*record.Host) []*node {
 		}
 		convertTimes(&records[i], estimates[planned.HostIndex])
 		nodes = append(nodes, &node{
-			Node: planned, observed: records[i], busyPercent: hosts[planned.HostIndex].BusyPercent,
-			lateCounts: make([]int, len(r.plan.Windows)),
+			Node: planned, observed: records[i], host: hosts[planned.HostIndex],
+			lateCounts: make([]atomic.Int64, len(r.plan.Windows)),
 		})
+	}
+	for hostIndex, host := range hosts {
+		for i := range host.Pauses {
+			host.Pauses[i].Start = estimates[hostIndex].ConvertTime(host.Pauses[i].Start)
+			r.Accuracy.LongestPause = max(r.Accuracy.LongestPause, Milliseconds(host.Pauses[i].Duration))
+		}
+		if host.HasPauseMeter {
+			r.Accuracy.PauseMeterCount++
+		}
 	}
 	return nodes
 }
@@ -122,7 +131,11 @@ func (r *Report) estimateClocks(hosts map[int]*record.Host) map[int]clocksync.Es
 		accuracy.ClockResidual = max(accuracy.ClockResidual, Milliseconds(estimate.Residual))
 		accuracy.ClockDriftPPM = max(accuracy.ClockDriftPPM, math.Abs(estimate.DriftPPM))
 		accuracy.Resolution = max(accuracy.Resolution, Milliseconds(host.Resolution))
-		observerCores = append(observerCores, host.ObserverCPU.Seconds()/(r.plan.End()-r.plan.StartupTime).Seconds())
+		observerSeconds := host.ObserverCPU.Seconds()
+		for _, fault := range r.plan.ListStealFaults(hostIndex) {
+			observerSeconds -= fault.StolenShare * fault.Duration.Seconds()
+		}
+		observerCores = append(observerCores, observerSeconds/(r.plan.End()-r.plan.StartupTime).Seconds())
 	}
 	r.Accuracy.ObserverCores = newSpread(observerCores)
 	return estimates

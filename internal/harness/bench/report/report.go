@@ -46,8 +46,8 @@ type Report struct {
 	VoterCount       int     `json:"voter_count"`
 	ReplicaCount     int     `json:"replica_count"`
 	CompressionRatio float64 `json:"compression_ratio"`
-	// Passed is set if no record is missing, no answer is wrong, no node failed,
-	// and no measured commit was later than 3 s at an eligible replica.
+	// Passed is set if no record is missing, no answer is wrong, no node failed, every window accepted
+	// its plan.Window.MinAcceptedShare, and no measured commit was later than 3 s at an eligible replica.
 	Passed       bool         `json:"passed"`
 	Verification Verification `json:"verification"`
 	Accuracy     Accuracy     `json:"accuracy"`
@@ -79,8 +79,11 @@ type Accuracy struct {
 	ClockDriftPPM   float64      `json:"clock_drift_ppm"`
 	// Resolution is the most by which rounding overstates a latency.
 	Resolution Milliseconds `json:"resolution_ms"`
-	// ObserverCores is the benchmark's own CPU use on each host.
+	// ObserverCores is the benchmark's own CPU use on each host, without its Steal faults.
 	ObserverCores Spread `json:"observer_cores"`
+	// PauseMeterCount is the number of hosts that measured their pauses.
+	PauseMeterCount int          `json:"pause_meter_count"`
+	LongestPause    Milliseconds `json:"longest_pause_ms"`
 }
 
 // Window holds the figures for the transactions scheduled in a period.
@@ -121,7 +124,12 @@ func Build(p *plan.Plan, recordPaths []string) (*Report, error) {
 	for i, window := range p.Windows {
 		if !window.WarmUp {
 			measured = append(measured, i)
-			report.Windows = append(report.Windows, analysis.summarizeWindows(window.Name, []int{i}))
+			summary := analysis.summarizeWindows(window.Name, []int{i})
+			report.Windows = append(report.Windows, summary)
+			if summary.AcceptedShare < window.MinAcceptedShare {
+				report.Verification.Failures.Addf("window %q accepted %.2f%% of its load, expected at least %.2f%%",
+					window.Name, 100*summary.AcceptedShare, 100*window.MinAcceptedShare)
+			}
 		}
 	}
 	report.Total = analysis.summarizeWindows("total", measured)
@@ -138,8 +146,10 @@ type analysis struct {
 	history          *history
 	nodes            []*node
 	compressionRatio float64
-	regions          []*regionArrivals
-	writeGaps        []time.Duration
+	// arrivals is indexed by a transaction's rank.
+	arrivals  []fleetArrival
+	regions   []*regionArrivals
+	writeGaps []time.Duration
 }
 
 func (a *analysis) summarizeWindows(name string, windowIndexes []int) Window {

@@ -16,6 +16,7 @@ import (
 	"github.com/hulvane/epilog/internal/harness/bench/dataset"
 	"github.com/hulvane/epilog/internal/harness/bench/driver"
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
+	"github.com/hulvane/epilog/internal/harness/bench/realtime"
 	"github.com/hulvane/epilog/internal/harness/bench/record"
 	"github.com/hulvane/epilog/internal/harness/bench/workload"
 )
@@ -32,11 +33,13 @@ type fakeRun struct {
 	replica *record.Node
 }
 
-func newFakeRun(t *testing.T) *fakeRun {
+func newFakeRun(t *testing.T) *fakeRun { return newFakeFleet(t, 2) }
+
+func newFakeFleet(t *testing.T, replicaCount int) *fakeRun {
 	p, err := plan.New(plan.Settings{
 		Dataset: dataset.Dataset{Seed: 1, KeyCount: 100, MeanItemSize: 200}, ChangesPerSecond: 60,
 		StartupTime: time.Second, WarmUpTime: time.Second, LogRetention: time.Minute, BasePort: 7000,
-	}, plan.BuildReferenceHosts(1, 2, strconv.Itoa), []plan.Window{{Name: "steady", Duration: time.Minute}})
+	}, plan.BuildReferenceHosts(1, replicaCount, strconv.Itoa), []plan.Window{{Name: "steady", Duration: time.Minute}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -52,7 +55,7 @@ func newFakeRun(t *testing.T) *fakeRun {
 		})
 	}
 	for i := range p.Hosts {
-		host := &record.Host{Index: i, SharesClock: true, BusyPercent: make([]int, len(p.Windows))}
+		host := &record.Host{Index: i, SharesClock: true, Machine: make([]record.MachineUsage, len(p.Windows))}
 		for _, node := range p.GetHostNodes(i) {
 			host.Nodes = append(host.Nodes, record.Node{
 				Name: node.Name, Progress: slices.Clone(progress), Usage: make([]record.Usage, len(p.Windows)),
@@ -168,6 +171,10 @@ func TestEligibility(t *testing.T) {
 			func(r *fakeRun) { r.addOutage(plan.Starve, false); r.stallReplica(10, 15) }, 5 * time.Second,
 		},
 		{
+			"a replica that loses its core stays eligible",
+			func(r *fakeRun) { r.addOutage(plan.Steal, false); r.stallReplica(10, 15) }, 5 * time.Second,
+		},
+		{
 			"a replica with other paths stays eligible",
 			func(r *fakeRun) { r.addOutage(plan.Cut, false); r.stallReplica(10, 15) }, 5 * time.Second,
 		},
@@ -205,6 +212,11 @@ func TestRefusalsAreCountedBesideTheLatency(t *testing.T) {
 			host.Nodes[i].Final = run.replayTransactions()
 		}
 	}
+	run.plan.Windows[2].MinAcceptedShare = 0.8
+	if report, text := run.buildReport(t); report.Passed || !strings.Contains(text, "expected at least 80.00%") {
+		t.Errorf("expected a failure for the accepted share in:\n%s", text)
+	}
+	run.plan.Windows[2].MinAcceptedShare = 0.7
 	report, text := run.buildReport(t)
 	total := report.Total
 	if !report.Passed || total.RefusedCount != 300 || total.UnsentCount != 300 ||
@@ -235,6 +247,58 @@ func TestTailIsAttributedToTheStalledHost(t *testing.T) {
 	report, text := run.buildReport(t)
 	if hosts := report.Total.TailHosts; len(hosts) != 1 || hosts["host 1"] < report.Total.PublishToFleet.Count/100 {
 		t.Errorf("expected 1%% of the commits at host 1 in:\n%s", text)
+	}
+}
+
+func TestTenthLastReplica(t *testing.T) {
+	run := newFakeFleet(t, 13)
+	for hostIndex, host := range run.hosts[1:] {
+		for i := range host.Nodes[0].Progress {
+			host.Nodes[0].Progress[i].At += time.Duration(hostIndex*5%12) * 10 * time.Millisecond
+		}
+	}
+	report, text := run.buildReport(t)
+	last, tenthLast := report.Total.PublishToFleet.P99, report.Total.TenthLast.P99
+	if time.Duration(last-tenthLast) != 90*time.Millisecond {
+		t.Errorf("expected the tenth-last replica 90 ms before the last in:\n%s", text)
+	}
+}
+
+func TestFloorIncludesThePausesOfEligibleHosts(t *testing.T) {
+	const pathDelay = 30 * time.Millisecond // From us-east to us-west.
+	for name, test := range map[string]struct {
+		hostIndex   int
+		pauseSecond time.Duration
+		expectedMax time.Duration
+	}{
+		"the writer": {0, 30, 2 * time.Second}, "a replica": {1, 30, 2 * time.Second},
+		"a killed one": {1, 11, pathDelay},
+	} {
+		run := newFakeRun(t)
+		run.addOutage(plan.Kill, false)
+		run.hosts[test.hostIndex].Pauses = []realtime.Pause{{Start: test.pauseSecond * time.Second, Duration: 2e9}}
+		report, text := run.buildReport(t)
+		floor := report.Total.Floor
+		if time.Duration(floor.P50) != pathDelay || (time.Duration(floor.Max)-test.expectedMax).Abs() > fleetLatency {
+			t.Errorf("%s: expected a floor of %v, and %v at most, in:\n%s", name, pathDelay, test.expectedMax, text)
+		}
+	}
+}
+
+func TestHostUsageOmitsStealFaults(t *testing.T) {
+	run := newFakeFleet(t, 3)
+	run.addOutage(plan.Steal, false)
+	run.hosts[1].Machine[2] = record.MachineUsage{
+		All: record.Ticks{Total: 1000, Busy: 700}, OutsideSteals: record.Ticks{Total: 400, Busy: 100, Nice: 20},
+	}
+	run.hosts[2].Machine[2].OutsideSteals = record.Ticks{Total: 1000, Busy: 400, Hypervisor: 10}
+	report, text := run.buildReport(t)
+	expected := []HostGroupUsage{
+		{"replica hosts without a steal fault", 1, Spread{40, 40}, Spread{40, 40}, Spread{}, Spread{1, 1}},
+		{"replica hosts between steal faults", 1, Spread{25, 25}, Spread{20, 20}, Spread{5, 5}, Spread{}},
+	}
+	if !slices.Equal(report.Total.HostGroups, expected) || report.Total.MachineBusyPercent.Max != 70 {
+		t.Errorf("expected %v and a busiest machine at 70%% in:\n%s", expected, text)
 	}
 }
 
