@@ -119,8 +119,9 @@ func TestTimeoutsOfOneTokenDoNotLimitAnother(t *testing.T) {
 			})
 		}
 		writers.Wait()
-		if _, err := router.Write(t.Context(), buildRequest("third", 60)); err != nil || len(router.limiter.senders) != 1 {
-			t.Errorf("error = %v with %d senders, expected a commit and only its sender", err, len(router.limiter.senders))
+		_, err := router.Write(t.Context(), buildRequest("third", 60))
+		if count := len(router.limiter.senders); err != nil || count != 1 {
+			t.Errorf("error = %v with %d senders, expected a commit and only its sender", err, count)
 		}
 		time.Sleep(3 * time.Second) // The leader's handlers end.
 	})

@@ -143,12 +143,14 @@ func (t openTimes) getAdmissionTime() time.Duration { return max(t.fixed, min(t.
 // getOpenTimes lets token use tokenBurstShare of each burst, and the whole log totalBurstShare.
 func (a *admission) getOpenTimes(token *account, tokenBurstShare, totalBurstShare float64) openTimes {
 	getOpenTime := func(ofToken, ofTotal bucket, burst time.Duration) time.Duration {
-		return max(ofToken-time.Duration(tokenBurstShare*float64(burst)), ofTotal-time.Duration(totalBurstShare*float64(burst)))
+		return max(ofToken-time.Duration(tokenBurstShare*float64(burst)),
+			ofTotal-time.Duration(totalBurstShare*float64(burst)))
 	}
 	return openTimes{
 		fixed: getOpenTime(token.fixed, a.total.fixed, pacing.MaxBurstDuration),
 		fleet: getOpenTime(token.fleet, a.total.fleet, a.fleet.GetState().GetBurstDuration()),
-		floor: getOpenTime(max(token.floorKeys, token.floorBytes), max(a.total.floorKeys, a.total.floorBytes), floorBurst),
+		floor: getOpenTime(max(token.floorKeys, token.floorBytes), max(a.total.floorKeys, a.total.floorBytes),
+			floorBurst),
 	}
 }
 

@@ -129,7 +129,8 @@ func (c *Core) SealDrafts(last *block.Draft) {
 func (c *Core) rejectBatch(invalid *batch, cause error) {
 	c.effects.Failure = cause
 	c.inFlight = slices.DeleteFunc(c.inFlight, func(other *batch) bool { return other == invalid })
-	c.finishBatch(invalid, errcode.New(errcode.Internal, "the leader built an invalid block; nothing was applied: %v", cause))
+	c.finishBatch(invalid, errcode.New(errcode.Internal,
+		"the leader built an invalid block; nothing was applied: %v", cause))
 }
 
 // Advance replaces the applied state and answers the requests that it settles.

@@ -14,7 +14,7 @@ func TestCheckerRefusesExactlyWhatANodeRefuses(t *testing.T) {
 		return block.Body{Transactions: []block.Transaction{transaction}}
 	}
 	buildOpBody := func(op kv.Op) block.Body { return buildBody(block.Transaction{Ops: []kv.Op{op}}) }
-	key := []byte("key")
+	key, value := []byte("key"), make([]byte, block.MaxBodySize)
 	fragment := block.Fragment{StagingID: 1, Ops: []kv.Op{{Key: key}}}
 	stage, abort := block.Body{Fragments: []block.Fragment{fragment}}, block.Body{AbortedStagings: []uint64{1}}
 	commit := buildBody(block.Transaction{
@@ -24,8 +24,8 @@ func TestCheckerRefusesExactlyWhatANodeRefuses(t *testing.T) {
 		bodies  []block.Body
 		isValid bool
 	}{
-		"large body":        {[]block.Body{buildOpBody(kv.Op{Key: key, Value: make([]byte, block.MaxBodySize-64)})}, true},
-		"oversized body":    {[]block.Body{buildOpBody(kv.Op{Key: key, Value: make([]byte, block.MaxBodySize)})}, false},
+		"large body":        {[]block.Body{buildOpBody(kv.Op{Key: key, Value: value[64:]})}, true},
+		"oversized body":    {[]block.Body{buildOpBody(kv.Op{Key: key, Value: value})}, false},
 		"unknown kind":      {[]block.Body{buildOpBody(kv.Op{Key: key, Kind: kv.DeleteRange + 1})}, false},
 		"private space":     {[]block.Body{buildOpBody(kv.Op{Key: key, Space: kv.System + 1})}, false},
 		"complete staging":  {[]block.Body{stage, commit}, true},
@@ -43,7 +43,8 @@ func TestCheckerRefusesExactlyWhatANodeRefuses(t *testing.T) {
 			state, _, applyErr = state.ApplyBlock(draft.Seal(state.Position().Hash, blocktest.Key{}))
 		}
 		if (checkErr == nil) != test.isValid || (applyErr == nil) != test.isValid {
-			t.Errorf("%s: check error = %v, apply error = %v, expected isValid=%t", name, checkErr, applyErr, test.isValid)
+			t.Errorf("%s: check error = %v, apply error = %v, expected isValid=%t",
+				name, checkErr, applyErr, test.isValid)
 		}
 	}
 }

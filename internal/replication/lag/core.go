@@ -73,7 +73,8 @@ func (c *Core) ReceiveReport(now time.Duration, sender string, payload []byte) e
 		delete(c.received, sender)
 	} else {
 		c.received[sender] = entry{
-			replica: report.Replica, offset: time.Duration(report.LogTime) - now, spareCores: report.SpareCores, at: now,
+			replica: report.Replica, offset: time.Duration(report.LogTime) - now, spareCores: report.SpareCores,
+			at: now,
 		}
 	}
 	return nil

@@ -138,7 +138,8 @@ func TestVoterLearnsOfTheLeastSpareCPUAmongReplicasThatCount(t *testing.T) {
 
 func TestReportWithoutSpareCPULimitsNothing(t *testing.T) {
 	report, err := decodeReport([]byte("\x01\x06site-1\x07"))
-	if expected := (Report{Replica: "site-1", LogTime: 7, SpareCores: maxSpareCores}); err != nil || report != expected {
+	expected := Report{Replica: "site-1", LogTime: 7, SpareCores: maxSpareCores}
+	if err != nil || report != expected {
 		t.Errorf("report = %+v, %v; expected %+v", report, err, expected)
 	}
 }

@@ -52,7 +52,8 @@ type meter struct {
 }
 
 func (m *meter) addSample(now time.Duration, progress Progress) {
-	isFollowing := now-m.headAdvancedAt <= cutOffTimeout && now-progress.AppliedAt <= stallTimeout && !progress.IsCatchingUp
+	isFollowing := now-m.headAdvancedAt <= cutOffTimeout && now-progress.AppliedAt <= stallTimeout &&
+		!progress.IsCatchingUp
 	if progress.KnownHead != m.knownHead {
 		m.knownHead, m.headAdvancedAt = progress.KnownHead, now
 	}
