@@ -32,9 +32,9 @@ const (
 const MaxBurstDuration = 500 * time.Millisecond
 
 const (
-	// A slow host spends coresPerRatedLoad on each further rated load, and its delay rises
-	// steeply with less than reservedCores to spare.
-	coresPerRatedLoad, reservedCores = 0.2, 0.2
+	// A slow host spends coresPerRatedLoad on each further rated load, and its bursts of work
+	// queue unless it has reservedCores to spare on average.
+	coresPerRatedLoad, reservedCores = 0.15, 0.4
 	// sustainedWindow is the time constant of a report's SpareCores.
 	sustainedWindow = 4 * time.Second
 	// rateWindow is the period over which rates are measured, and the time constant with
@@ -130,12 +130,10 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 	c.updateCapacity(now, elapsed, fleetTime, cpuLimit)
 
 	// QueueDelay is that of blocks that were sealed a round of feedback ago. The limits follow
-	// the delay that the next block will have, which keeps them from oscillating.
+	// the delay that the next block will have, which keeps them from oscillating. A stalled
+	// replica applies less than capacity, so no improvement counts before it is reported.
 	backlog := time.Duration(c.history.sumCost(fleetTime, now) / c.capacity * float64(time.Second))
-	predictedDelay := backlog - (now - fleetTime - state.QueueDelay)
-	if fleetTime < c.history[0].time { // The queue holds blocks of an earlier leader.
-		predictedDelay = max(predictedDelay, state.QueueDelay)
-	}
+	predictedDelay := max(backlog-(now-fleetTime-state.QueueDelay), state.QueueDelay)
 	computeGain := func(maxDelay time.Duration) float64 {
 		return min(float64(maxDelay-predictedDelay)/float64(maxDelay-minQueueDelay), 1)
 	}

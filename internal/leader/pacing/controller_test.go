@@ -66,7 +66,7 @@ func TestStagingWithinSpareCPUCausesNoQueue(t *testing.T) {
 	for _, test := range []struct {
 		rate, busyCores float64
 		maxDuration     time.Duration
-	}{{2, 0.8, 4200 * time.Millisecond}, {3, 0.6, 3300 * time.Millisecond}, {12, 0.15, 1200 * time.Millisecond}} {
+	}{{2, 0.8, 4200 * time.Millisecond}, {5, 0.4, 2400 * time.Millisecond}, {12, 0.15, 1200 * time.Millisecond}} {
 		f := newFleet(t, 200, test.rate)
 		f.replicas[1].limitByCPU(test.busyCores)
 		f.offerLoad(15*time.Second, 1)
