@@ -118,14 +118,11 @@ type Status struct {
 
 // Stats holds a voter's counters and gauges.
 type Stats struct {
-	// Elections counts this voter's candidacies that passed the pre-vote, and
-	// LeaderChanges the terms in which it saw a leader.
-	Elections, LeaderChanges        uint64
-	ProposedBlocks, CommittedBlocks uint64
-	SnapshotsInstalled, Recoveries  uint64
-	RejectedMessages                uint64
-	Term, CommitIndex               uint64
-	RetainedEntries, RetainedBytes  int
+	// LeaderChanges counts the terms in which this voter saw a leader.
+	LeaderChanges, CommittedBlocks uint64
+	SnapshotsInstalled, Recoveries uint64
+	RejectedMessages, CommitIndex  uint64
+	RetainedEntries, RetainedBytes int
 	// DiskWrites counts group commits, which took DiskWriteTime in total. Only a
 	// Runner sets these three.
 	DiskWrites, DiskErrors uint64
@@ -277,7 +274,7 @@ func (c *Core) Status() Status {
 func (c *Core) Stats() Stats {
 	stats := c.stats
 	if c.log != nil {
-		stats.Term, stats.CommitIndex = c.election.term, c.log.applied.Index
+		stats.CommitIndex = c.log.applied.Index
 		stats.RetainedEntries, stats.RetainedBytes = len(c.log.retained), c.log.retainedBytes
 	}
 	return stats

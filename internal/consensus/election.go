@@ -160,9 +160,6 @@ func (c *Core) observeRole() {
 	election.term, election.leaderID = status.GetTerm(), status.Lead
 	if isNewTerm {
 		c.resetElectionTimer(campaignStagger)
-		if status.RaftState == raft.StateCandidate {
-			c.stats.Elections++
-		}
 	}
 	if status.Lead != raft.None && election.leaderTerm != election.term {
 		election.leaderTerm = election.term

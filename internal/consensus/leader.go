@@ -121,7 +121,6 @@ func (c *Core) Propose(now time.Duration, term uint64, proposed *block.Block) er
 		return fmt.Errorf("%w: %w", ErrNotLeader, err)
 	}
 	c.leader.proposed = proposed.Position()
-	c.stats.ProposedBlocks++
 	return nil
 }
 

@@ -11,17 +11,16 @@ type Stats struct {
 	DeltaBytes, DeltaMemoryBytes int64
 	LogBytes                     int64
 	// DiskBytes counts the chunk, delta and log files, without a pending snapshot.
-	DiskBytes            int64
-	Layers, OpenStagings int
+	DiskBytes    int64
+	OpenStagings int
 
-	CheckpointSequence, CheckpointsWritten uint64
+	CheckpointsWritten uint64
 	// CheckpointBytes counts the bytes of the chunks that checkpoints have written.
 	CheckpointBytes        uint64
 	LastCheckpointDuration time.Duration
 	IsCheckpointPending    bool
 
 	ScrubbedBytes, LocalRepairs, ChunkRepairs uint64
-	IsDamaged                                 bool
 }
 
 // Stats returns the current statistics.
@@ -29,13 +28,11 @@ func (s *Store) Stats() Stats {
 	g := s.lockGeneration()
 	stats := Stats{
 		BaseKeys: g.base.userKeyCount, BaseBytes: g.base.size,
-		Layers: len(g.layers), OpenStagings: len(g.stagings),
-		CheckpointSequence: g.base.position.Sequence, IsCheckpointPending: len(g.marks) > 0,
+		OpenStagings: len(g.stagings), IsCheckpointPending: len(g.marks) > 0,
 		CheckpointsWritten:     s.checkpointsWritten.Load(),
 		LastCheckpointDuration: time.Duration(s.checkpointDuration.Load()),
 		ScrubbedBytes:          s.scrubbedBytes.Load(), LocalRepairs: s.localRepairs.Load(),
 		CheckpointBytes: s.checkpointBytes.Load(), ChunkRepairs: s.chunkRepairs.Load(),
-		IsDamaged: g.readHealth.getError() != nil,
 	}
 	memorySize, fileSize := g.values.GetSizes()
 	stats.DeltaBytes, stats.DeltaMemoryBytes = memorySize+fileSize, memorySize+g.measureLayerMemory()

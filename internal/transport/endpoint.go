@@ -90,8 +90,6 @@ type Identity struct {
 	Address netip.AddrPort
 	// IssuedAt is when the peer's certificate was issued.
 	IssuedAt time.Time
-	// ProtocolVersion is the newest version that both sides support.
-	ProtocolVersion byte
 }
 
 // Config configures an Endpoint.

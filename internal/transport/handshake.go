@@ -156,7 +156,6 @@ func (h *handshaker) establishSession(a *attempt, packet []byte, announce func(s
 	if err == nil {
 		s = &session{Session: keys, establishedAt: e.now(), rekeyAt: e.now() + rekeyAge, identity: Identity{
 			Name: keys.Peer.Name, Role: keys.Peer.Role, Address: l.address, IssuedAt: keys.Peer.IssuedAt,
-			ProtocolVersion: min(keys.PeerMaxVersion, secure.MaxVersion),
 		}}
 		if !e.isTrusted(s, time.Now()) {
 			err = fmt.Errorf("certificate of %q is revoked", keys.Peer.Name)

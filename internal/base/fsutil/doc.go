@@ -1,4 +1,4 @@
-// Package fsutil makes file changes that survive a power loss, and reads and writes large files
+// Package fsutil makes file changes that survive a power loss, and reads large files
 // without filling the page cache.
 //
 // When WriteFileAtomic or CreateDirectory returns nil, the change and its directory entry are

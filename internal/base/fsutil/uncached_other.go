@@ -4,8 +4,6 @@ package fsutil
 
 import "os"
 
-func evictPages(*os.File) {}
-
 // StartWriteback does nothing on this system.
 func StartWriteback(*os.File) {}
 

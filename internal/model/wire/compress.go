@@ -1,12 +1,9 @@
 package wire
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
-	"time"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -38,8 +35,6 @@ func (p *coderPool[T]) useCoder(newCoder func() *T, use func(*T)) {
 var (
 	encoders coderPool[zstd.Encoder]
 	decoders coderPool[zstd.Decoder]
-	// pausingEncoders is separate, so that Compress never waits for a pause.
-	pausingEncoders coderPool[zstd.Encoder]
 )
 
 // The constructors fail only on invalid options. Callers check a SHA-256, which
@@ -64,34 +59,9 @@ func Compress(data []byte) (compressed []byte) {
 	return compressed
 }
 
-// CompressInSteps is Compress for background work: it calls pause with the duration
-// of each step, which is a fraction of a millisecond. It overwrites buffer.
-func CompressInSteps(buffer, data []byte, pause func(time.Duration)) []byte {
-	if len(data) == 0 {
-		return Compress(data) // An empty stream would not state its size.
-	}
-	const stepSize = 64 << 10 // The encoder's block size.
-	compressed := bytes.NewBuffer(buffer[:0])
-	pausingEncoders.useCoder(newEncoder, func(encoder *zstd.Encoder) {
-		encoder.ResetContentSize(compressed, int64(len(data)))
-		for step := range slices.Chunk(data, stepSize) {
-			start := time.Now()
-			_, _ = encoder.Write(step) // Writes to a bytes.Buffer cannot fail.
-			pause(time.Since(start))
-		}
-		_ = encoder.Close()
-	})
-	return compressed.Bytes()
-}
-
 // Decompress reverses Compress. It refuses a result larger than maxSize before
 // allocating it.
-func Decompress(compressed []byte, maxSize int) ([]byte, error) {
-	return DecompressInto(nil, compressed, maxSize)
-}
-
-// DecompressInto is Decompress, overwriting buffer if its capacity suffices.
-func DecompressInto(buffer, compressed []byte, maxSize int) (data []byte, err error) {
+func Decompress(compressed []byte, maxSize int) (data []byte, err error) {
 	var header zstd.Header
 	if err := header.Decode(compressed); err != nil {
 		return nil, fmt.Errorf("%w: zstd header: %w", ErrMalformed, err)
@@ -101,12 +71,9 @@ func DecompressInto(buffer, compressed []byte, maxSize int) (data []byte, err er
 	}
 	// The decoder copies in 16-byte steps where the capacity allows it.
 	const copyPadding = 16
-	capacity := int(header.FrameContentSize) + copyPadding
-	if cap(buffer) < capacity {
-		buffer = make([]byte, 0, capacity)
-	}
+	buffer := make([]byte, 0, header.FrameContentSize+copyPadding)
 	decoders.useCoder(newDecoder, func(decoder *zstd.Decoder) {
-		data, err = decoder.DecodeAll(compressed, buffer[:0:capacity])
+		data, err = decoder.DecodeAll(compressed, buffer)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: zstd: %w", ErrMalformed, err)

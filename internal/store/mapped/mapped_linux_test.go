@@ -15,7 +15,7 @@ import (
 func TestReadaheadReachesLastPage(t *testing.T) {
 	const size = 32 << 20 // Above common readahead windows.
 	path := filepath.Join(t.TempDir(), "chunk")
-	if err := fsutil.WriteFileUncached(path, make([]byte, size), 0o600); err != nil {
+	if err := fsutil.WriteFileAtomic(path, make([]byte, size), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	file, err := os.Open(path)
@@ -23,6 +23,9 @@ func TestReadaheadReachesLastPage(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer file.Close()
+	if err := unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED); err != nil {
+		t.Fatal(err)
+	}
 	region, err := MapFile(file, size)
 	if err != nil {
 		t.Fatal(err)
