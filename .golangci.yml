@@ -46,6 +46,10 @@ linters:
           deny:
             - {pkg: github.com/hulvane/epilog/internal/leader, desc: replication carries blocks and knows no request}
             - {pkg: github.com/hulvane/epilog/internal/service, desc: replication carries blocks and knows no request}
+        leader:
+          files: ["**/internal/leader/**", "!$test"]
+          deny:
+            - {pkg: github.com/hulvane/epilog/internal/service, desc: imports point downward}
         below-adapters:
           files: ["**/internal/consensus/**", "**/internal/replication/**", "**/internal/leader/**", "**/internal/service/**", "!$test"]
           deny:

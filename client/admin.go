@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -145,26 +146,26 @@ func (c *Client) ListMembers(ctx context.Context) ([]Member, error) {
 
 // AddMember adds a learner, which becomes a voter once it has caught up.
 func (c *Client) AddMember(ctx context.Context, member Member, options ...Option) ([]Member, error) {
-	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberAdd, Member: member}, options)
+	return c.changeMembers(ctx, peer.MemberChange{Action: peer.MemberAdd, Member: member}, options)
 }
 
 // RemoveMember removes a voter.
 func (c *Client) RemoveMember(ctx context.Context, name string, options ...Option) ([]Member, error) {
-	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberRemove, Name: name}, options)
+	return c.changeMembers(ctx, peer.MemberChange{Action: peer.MemberRemove, Name: name}, options)
 }
 
 // ReplaceMember replaces the voter called name by member.
 func (c *Client) ReplaceMember(ctx context.Context, name string, member Member, options ...Option) ([]Member, error) {
-	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberReplace, Name: name, Member: member},
+	return c.changeMembers(ctx, peer.MemberChange{Action: peer.MemberReplace, Name: name, Member: member},
 		options)
 }
 
 // TransferLeadership makes the voter called name the leader.
 func (c *Client) TransferLeadership(ctx context.Context, name string, options ...Option) ([]Member, error) {
-	return c.changeMembers(ctx, apitypes.MemberChange{Action: apitypes.MemberTransfer, Name: name}, options)
+	return c.changeMembers(ctx, peer.MemberChange{Action: peer.MemberTransfer, Name: name}, options)
 }
 
-func (c *Client) changeMembers(ctx context.Context, change apitypes.MemberChange, options []Option) ([]Member, error) {
+func (c *Client) changeMembers(ctx context.Context, change peer.MemberChange, options []Option) ([]Member, error) {
 	list, err := fetchJSON[apitypes.List[Member]](ctx, c, newPost("/v1/members", change, options))
 	return list.Items, err
 }

@@ -5,18 +5,18 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 type (
 	// Audit is the result of GetAudit.
-	Audit = apitypes.Audit
+	Audit = system.Audit
 	// AuditFilter selects entries of the audit. Its zero value selects all.
-	AuditFilter = apitypes.AuditFilter
+	AuditFilter = system.AuditFilter
 	// AuditEntry describes one commit.
-	AuditEntry = apitypes.AuditEntry
+	AuditEntry = system.AuditEntry
 	// AuditChange is one action of an AuditEntry.
-	AuditChange = apitypes.AuditChange
+	AuditChange = system.AuditChange
 )
 
 // GetAudit returns the administrative commits, publications and overrides that filter

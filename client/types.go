@@ -2,6 +2,7 @@ package client
 
 import (
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -26,7 +27,7 @@ type (
 	Guard             = apitypes.Guard
 	Freeze            = apitypes.Freeze
 	VersionedPrefix   = apitypes.VersionedPrefix
-	Member            = apitypes.Member
+	Member            = peer.Member
 	Status            = apitypes.Status
 	Parent            = apitypes.Parent
 	Disk              = apitypes.Disk

@@ -14,11 +14,11 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/node/roster"
 	"github.com/hulvane/epilog/internal/replication/applier"
-	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -129,8 +129,8 @@ func (v *voter) ReadPosition(ctx context.Context) (block.Position, error) {
 }
 
 // ChangeMembers implements forward.Leader.
-func (v *voter) ChangeMembers(ctx context.Context, change apitypes.MemberChange) ([]apitypes.Member, error) {
-	if change.Action != apitypes.MemberList {
+func (v *voter) ChangeMembers(ctx context.Context, change peer.MemberChange) ([]peer.Member, error) {
+	if change.Action != peer.MemberList {
 		if err := v.applyMemberChange(ctx, change); err != nil {
 			return nil, v.classifyError(err)
 		}
@@ -139,9 +139,9 @@ func (v *voter) ChangeMembers(ctx context.Context, change apitypes.MemberChange)
 		}
 	}
 	status := v.consensus.Status()
-	members := make([]apitypes.Member, len(status.Members))
+	members := make([]peer.Member, len(status.Members))
 	for i, member := range status.Members {
-		members[i] = apitypes.Member{
+		members[i] = peer.Member{
 			Name: member.Name, ID: member.ID, Address: member.Address, Region: member.Region,
 			Learner: member.Learner, IsLeader: member.Name == status.Leader.Name,
 		}
@@ -149,7 +149,7 @@ func (v *voter) ChangeMembers(ctx context.Context, change apitypes.MemberChange)
 	return members, nil
 }
 
-func (v *voter) applyMemberChange(ctx context.Context, change apitypes.MemberChange) error {
+func (v *voter) applyMemberChange(ctx context.Context, change peer.MemberChange) error {
 	view := v.store.Acquire()
 	token, err := system.Authenticate(view, change.Token)
 	view.Release()
@@ -166,13 +166,13 @@ func (v *voter) applyMemberChange(ctx context.Context, change apitypes.MemberCha
 	defer cancel()
 	member := consensus.Member{Name: change.Member.Name, Address: change.Member.Address, Region: change.Member.Region}
 	switch change.Action {
-	case apitypes.MemberAdd:
+	case peer.MemberAdd:
 		return v.consensus.AddMember(ctx, member)
-	case apitypes.MemberRemove:
+	case peer.MemberRemove:
 		return v.consensus.RemoveMember(ctx, change.Name)
-	case apitypes.MemberReplace:
+	case peer.MemberReplace:
 		return v.consensus.ReplaceMember(ctx, change.Name, member)
-	case apitypes.MemberTransfer:
+	case peer.MemberTransfer:
 		return v.consensus.TransferLeadership(ctx, change.Name)
 	default:
 		return errcode.New(errcode.InvalidRequest, "unknown member action %q", change.Action)
@@ -181,9 +181,9 @@ func (v *voter) applyMemberChange(ctx context.Context, change apitypes.MemberCha
 
 // revokeFormerVoter revokes the certificates of the voter that change has removed.
 // They would still let their holder send Raft probes and signed blocks.
-func (v *voter) revokeFormerVoter(ctx context.Context, change apitypes.MemberChange) error {
-	if change.Action != apitypes.MemberRemove &&
-		(change.Action != apitypes.MemberReplace || change.Name == change.Member.Name) {
+func (v *voter) revokeFormerVoter(ctx context.Context, change peer.MemberChange) error {
+	if change.Action != peer.MemberRemove &&
+		(change.Action != peer.MemberReplace || change.Name == change.Member.Name) {
 		return nil
 	}
 	revocation := system.Revocations.Put(change.Name, system.Revocation{

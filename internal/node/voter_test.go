@@ -21,7 +21,6 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/node"
-	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -97,11 +96,11 @@ func TestLeaderRefusesMemberChangesOfOtherTokens(t *testing.T) {
 	leader := c.commitOp(system.Tokens.Put(writer.SecretHash, writer)).GetLeaderInterface()
 	expectedCodes := map[string]errcode.Code{writerSecret: errcode.Forbidden, "unknown": errcode.Unauthenticated}
 	for secret, expected := range expectedCodes {
-		for _, change := range []apitypes.MemberChange{
-			{Action: apitypes.MemberTransfer},
-			{Action: apitypes.MemberAdd, Member: apitypes.Member{Name: "voter-3", Address: c.configs[0].Address}},
-			{Action: apitypes.MemberReplace, Name: "voter-1", Member: apitypes.Member{Name: "voter-3"}},
-			{Action: apitypes.MemberRemove, Name: "voter-1"},
+		for _, change := range []peer.MemberChange{
+			{Action: peer.MemberTransfer},
+			{Action: peer.MemberAdd, Member: peer.Member{Name: "voter-3", Address: c.configs[0].Address}},
+			{Action: peer.MemberReplace, Name: "voter-1", Member: peer.Member{Name: "voter-3"}},
+			{Action: peer.MemberRemove, Name: "voter-1"},
 		} {
 			change.Token = secret
 			if _, err := leader.ChangeMembers(t.Context(), change); errcode.Of(err) != expected {

@@ -10,9 +10,9 @@ import (
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
-	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // maxUpdateAttempts bounds the retries of an update that races with updates
@@ -156,10 +156,10 @@ func (s *Service) DeleteFreeze(ctx context.Context, caller *Caller, prefix strin
 
 // ChangeMembers lists or changes the voters, and returns them.
 func (s *Service) ChangeMembers(
-	ctx context.Context, caller *Caller, change apitypes.MemberChange,
-) ([]apitypes.Member, error) {
+	ctx context.Context, caller *Caller, change peer.MemberChange,
+) ([]peer.Member, error) {
 	timeout := DefaultReadTimeout
-	if change.Action != apitypes.MemberList {
+	if change.Action != peer.MemberList {
 		if err := cmp.Or(caller.CheckAdmin(), validateMemberChange(&change)); err != nil {
 			return nil, err
 		}
@@ -172,13 +172,13 @@ func (s *Service) ChangeMembers(
 	return s.leader.ChangeMembers(ctx, change)
 }
 
-func validateMemberChange(change *apitypes.MemberChange) error {
+func validateMemberChange(change *peer.MemberChange) error {
 	switch change.Action {
-	case apitypes.MemberAdd:
+	case peer.MemberAdd:
 		return validateNode(change.Member.Name, change.Member.Address)
-	case apitypes.MemberReplace:
+	case peer.MemberReplace:
 		return cmp.Or(validateName(change.Name), validateNode(change.Member.Name, change.Member.Address))
-	case apitypes.MemberRemove, apitypes.MemberTransfer:
+	case peer.MemberRemove, peer.MemberTransfer:
 		return validateName(change.Name)
 	default:
 		return errcode.New(errcode.InvalidRequest, `action is %.64q, expected "add", "remove", "replace" or "transfer"`,

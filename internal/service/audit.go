@@ -7,23 +7,22 @@ import (
 
 	"github.com/hulvane/epilog/internal/leader/audit"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
-	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // memberRequestTimeout bounds how long the audit delays a change of the voters.
 const memberRequestTimeout = 3 * time.Second
 
 // ListAudit returns the entries that filter selects, to an administrator.
-func (r *Read) ListAudit(filter apitypes.AuditFilter) (apitypes.Audit, error) {
+func (r *Read) ListAudit(filter system.AuditFilter) (system.Audit, error) {
 	if err := r.caller.CheckAdmin(); err != nil {
-		return apitypes.Audit{}, err
+		return system.Audit{}, err
 	}
-	listing, err := audit.List(r.view, audit.Filter(filter))
-	return apitypes.Audit{
-		Index: r.Index, Entries: listing.Entries, StartsAt: listing.StartsAt, CompleteSince: listing.CompleteSince,
-	}, cmp.Or(r.Err(), err)
+	listing, err := audit.List(r.view, filter)
+	listing.Index = r.Index
+	return listing, cmp.Or(r.Err(), err)
 }
 
 type messageKey struct{}
@@ -41,7 +40,7 @@ func getMessage(ctx context.Context, defaultMessage string) string {
 
 // recordMemberRequest adds the author of change to the audit. A failure must not prevent the
 // change, which may be what lets writes work again. The leader records the new voters anyway.
-func (s *Service) recordMemberRequest(ctx context.Context, caller *Caller, change *apitypes.MemberChange) {
+func (s *Service) recordMemberRequest(ctx context.Context, caller *Caller, change *peer.MemberChange) {
 	ctx, cancel := context.WithTimeout(ctx, memberRequestTimeout)
 	defer cancel()
 	op := system.MemberRequests.Put("", system.MemberRequest{

@@ -13,8 +13,8 @@
 //     condition.
 //   - Reading the current state neither locks nor allocates.
 //
-// The node creates one Service with its store and its implementations of Node, Leader and
-// Fleet. Adapters call it from their own goroutines. An adapter first obtains a Caller from
+// The node creates one Service with its store and its implementations of Node, forward.Leader
+// and Fleet. Adapters call it from their own goroutines. An adapter first obtains a Caller from
 // Authenticate or GetLoopbackCaller. To read, it calls OpenRead, uses the returned bytes inside
 // Read.Guard, and calls Read.Release. To write, it calls Reserve before it reads the request,
 // then Write. OpenWatch follows the log. Drain begins a shutdown.

@@ -6,10 +6,10 @@ import (
 	"net/netip"
 
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/service/match"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/match"
 )
 
 // Read is one immutable state, as one caller may see it. Its methods check the

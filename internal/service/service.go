@@ -9,10 +9,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 )
@@ -24,14 +23,6 @@ type Node interface {
 	CheckReady() error
 	Staleness() (bound time.Duration, known bool)
 	Status() apitypes.Status
-}
-
-// Leader reaches the current leader, wherever it is.
-type Leader interface {
-	Write(ctx context.Context, request *txn.Request) (txn.Result, error)
-	// ReadPosition returns a position at or after every write acknowledged so far.
-	ReadPosition(ctx context.Context) (block.Position, error)
-	ChangeMembers(ctx context.Context, change apitypes.MemberChange) ([]apitypes.Member, error)
 }
 
 // Fleet observes the other nodes. *fleet.Fleet implements it. At the deadline of
@@ -50,7 +41,7 @@ type Fleet interface {
 type Config struct {
 	Store  *store.Store
 	Node   Node
-	Leader Leader
+	Leader forward.Leader
 	Fleet  Fleet
 	// MaxStaleness, if positive, applies to every read and to CheckReady.
 	MaxStaleness time.Duration
@@ -66,7 +57,7 @@ type Config struct {
 type Service struct {
 	store        *store.Store
 	node         Node
-	leader       Leader
+	leader       forward.Leader
 	fleet        Fleet
 	maxStaleness time.Duration
 	// estimateStaleness may be nil.

@@ -12,8 +12,8 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/service/match"
 	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/match"
 )
 
 // referenceStore holds the benchmark's reference data, compressed.

@@ -123,7 +123,7 @@ func TestSimulatorDetectsMutations(t *testing.T) {
 			insertStatement("consensus", "issueWrite", sendResponses), "durability",
 		},
 		"a proposal counts as committed": {
-			mutation{"consensus", `c\.stats\.ProposedBlocks\+\+`, "$0; c.emitEvent(Event{Committed: proposed})"},
+			mutation{"consensus", `c\.leader\.proposed = proposed.*`, "$0; c.emitEvent(Event{Committed: proposed})"},
 			"durability",
 		},
 		"a read needs no quorum": {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -118,18 +119,18 @@ func serveRotateToken(x *exchange) error {
 }
 
 func serveListMembers(x *exchange) error {
-	return x.sendMembers(apitypes.MemberChange{Action: apitypes.MemberList})
+	return x.sendMembers(peer.MemberChange{Action: peer.MemberList})
 }
 
 func serveChangeMembers(x *exchange) error {
-	change, err := readJSON[apitypes.MemberChange](x)
+	change, err := readJSON[peer.MemberChange](x)
 	if err != nil {
 		return err
 	}
 	return x.sendMembers(change)
 }
 
-func (x *exchange) sendMembers(change apitypes.MemberChange) error {
+func (x *exchange) sendMembers(change peer.MemberChange) error {
 	members, err := x.service.ChangeMembers(x.request.Context(), x.caller, change)
-	return x.sendResult(apitypes.List[apitypes.Member]{Items: members}, err)
+	return x.sendResult(apitypes.List[peer.Member]{Items: members}, err)
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/hulvane/epilog/internal/service/match"
+	"github.com/hulvane/epilog/internal/store/match"
 )
 
 // maxHAProxyLineSize is below the buffer into which HAProxy reads a line,

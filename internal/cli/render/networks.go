@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/internal/base/plural"
-	"github.com/hulvane/epilog/internal/service/match"
+	"github.com/hulvane/epilog/internal/store/match"
 )
 
 // ipv4MappedRange holds the IPv6 forms of IPv4 addresses.

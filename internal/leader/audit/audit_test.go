@@ -31,7 +31,7 @@ func (l *testLog) commitRequest(author string, request txn.Request) {
 func (l *testLog) commitOps(ops ...kv.Op) { l.commitRequest("admin", txn.Request{Ops: ops}) }
 
 // listChanges returns one line for each change, oldest first.
-func (l *testLog) listChanges(t *testing.T, filter Filter) (lines []string) {
+func (l *testLog) listChanges(t *testing.T, filter system.AuditFilter) (lines []string) {
 	t.Helper()
 	listing, err := List(l.state, filter)
 	testutil.RequireNoError(t, err)
@@ -71,7 +71,7 @@ func TestEntriesDescribeCommits(t *testing.T) {
 		`8 rollback|block/|to=1 puts=1 deletes=0`,
 		`9 history unmark|block/|`,
 	}
-	for filter, expected := range map[Filter][]string{
+	for filter, expected := range map[system.AuditFilter][]string{
 		{}:                       all,
 		{Since: time.Unix(8, 0)}: all[9:],
 		{Author: "oncall"}:       all[7:9],
@@ -97,7 +97,7 @@ func TestEachClassKeepsItsOwnSize(t *testing.T) {
 	for item := range log.state.Scan(kv.System, kv.PrefixRange(entries.Key(string(classRuleSet)))) {
 		size += len(item.Key) + len(item.Value)
 	}
-	listing, err := List(log.state, Filter{})
+	listing, err := List(log.state, system.AuditFilter{})
 	listed, completeSince := listing.Entries, listing.CompleteSince
 	testutil.RequireNoError(t, err)
 	if size > MaxClassSize || len(listed) != 32 || listed[0].Index != commitCount+1 || listed[31].Index != 1 ||

@@ -68,14 +68,7 @@ func (d *Draft) BuildOps(state kv.Reader, index uint64, blockTime int64) []kv.Op
 	return append(ops, extents.Put(string(d.class), kept))
 }
 
-// Filter selects entries. Its zero value selects all.
-type Filter struct {
-	Since time.Time
-	// Prefix selects the entries that concern a key under it.
-	Prefix, Author string
-}
-
-func (f *Filter) matchesEntry(entry *system.AuditEntry) bool {
+func matchesEntry(f *system.AuditFilter, entry *system.AuditEntry) bool {
 	if entry.Time.Before(f.Since) || f.Author != "" && entry.Author != f.Author {
 		return false
 	}
@@ -87,28 +80,19 @@ func (f *Filter) matchesEntry(entry *system.AuditEntry) bool {
 	})
 }
 
-// Listing is the result of List.
-type Listing struct {
-	// Entries is newest first.
-	Entries []system.AuditEntry
-	// StartsAt is the time of the oldest kept entry, selected or not. If any entries were dropped,
-	// none of them is newer than CompleteSince.
-	StartsAt, CompleteSince time.Time
-}
-
-// List returns the entries that filter selects.
-func List(state kv.Reader, filter Filter) (listing Listing, err error) {
+// List returns the entries that filter selects. The caller sets Index.
+func List(state kv.Reader, filter system.AuditFilter) (listing system.Audit, err error) {
 	for _, listed := range []class{classAdministration, classOverride, classRuleSet} {
 		kept, _, err := extents.Get(state, string(listed))
 		if err != nil {
-			return Listing{}, err
+			return system.Audit{}, err
 		}
 		for number := kept.End; number > kept.First; number-- {
 			entry, _, err := entries.Get(state, listed.formatName(number-1))
 			if err != nil {
-				return Listing{}, err
+				return system.Audit{}, err
 			}
-			if filter.matchesEntry(&entry) {
+			if matchesEntry(&filter, &entry) {
 				listing.Entries = append(listing.Entries, entry)
 			}
 			if listing.StartsAt.IsZero() || entry.Time.Before(listing.StartsAt) {

@@ -16,8 +16,8 @@ import (
 	"net/netip"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/txn"
-	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // Leader is the operations that only the leader performs. Each returns an error
@@ -26,7 +26,7 @@ type Leader interface {
 	Write(ctx context.Context, request *txn.Request) (txn.Result, error)
 	// ReadPosition returns a position that includes every acknowledged write.
 	ReadPosition(ctx context.Context) (block.Position, error)
-	ChangeMembers(ctx context.Context, change apitypes.MemberChange) ([]apitypes.Member, error)
+	ChangeMembers(ctx context.Context, change peer.MemberChange) ([]peer.Member, error)
 }
 
 // LocalLeader is the Leader in a voter's own process.

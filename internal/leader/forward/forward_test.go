@@ -14,7 +14,6 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/txn"
-	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/transport"
 	"github.com/hulvane/epilog/internal/transport/transporttest"
 )
@@ -28,8 +27,8 @@ func (f writeFunc) Write(ctx context.Context, request *txn.Request) (txn.Result,
 
 func (writeFunc) ReadPosition(context.Context) (block.Position, error) { return block.Origin, nil }
 
-func (writeFunc) ChangeMembers(_ context.Context, change apitypes.MemberChange) ([]apitypes.Member, error) {
-	return []apitypes.Member{change.Member}, nil
+func (writeFunc) ChangeMembers(_ context.Context, change peer.MemberChange) ([]peer.Member, error) {
+	return []peer.Member{change.Member}, nil
 }
 
 func (writeFunc) IsLeading() bool { return true }

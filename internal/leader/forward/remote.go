@@ -8,9 +8,9 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/model/wire"
-	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -65,8 +65,8 @@ func (l remoteLeader) ReadPosition(ctx context.Context) (position block.Position
 }
 
 func (l remoteLeader) ChangeMembers(
-	ctx context.Context, change apitypes.MemberChange,
-) (members []apitypes.Member, err error) {
+	ctx context.Context, change peer.MemberChange,
+) (members []peer.Member, err error) {
 	encoded, err := json.Marshal(change)
 	if err != nil {
 		return nil, err

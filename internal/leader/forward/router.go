@@ -8,9 +8,9 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/requestid"
 	"github.com/hulvane/epilog/internal/model/txn"
-	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -117,8 +117,8 @@ func (r *Router) ReadPosition(ctx context.Context) (position block.Position, err
 }
 
 // ChangeMembers implements Leader.
-func (r *Router) ChangeMembers(ctx context.Context, change apitypes.MemberChange) ([]apitypes.Member, error) {
-	var members []apitypes.Member
+func (r *Router) ChangeMembers(ctx context.Context, change peer.MemberChange) ([]peer.Member, error) {
+	var members []peer.Member
 	// The change itself can move the leadership, which must not cancel it.
 	err := r.callLeader(ctx, func(_ context.Context, through path) (isRetryable bool, err error) {
 		members, err = r.getLeader(through).ChangeMembers(ctx, change)

@@ -7,9 +7,9 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/model/wire"
-	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -69,7 +69,7 @@ func (r *Router) answerCall(ctx context.Context, method byte, arguments *wire.Re
 			return block.AppendPosition(nil, position), err
 		}
 	case methodChangeMembers:
-		var change apitypes.MemberChange
+		var change peer.MemberChange
 		readJSON(arguments, &change)
 		if arguments.Finish() == nil {
 			members, err := r.local.ChangeMembers(ctx, change)

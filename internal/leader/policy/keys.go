@@ -6,7 +6,7 @@ import (
 	"net/netip"
 
 	"github.com/hulvane/epilog/internal/model/system"
-	"github.com/hulvane/epilog/internal/service/match"
+	"github.com/hulvane/epilog/internal/store/match"
 )
 
 // mappedAddresses is the IPv6 form of every IPv4 address.

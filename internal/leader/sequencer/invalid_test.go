@@ -50,7 +50,7 @@ func TestAuditEntryOfLargeRecordFitsIntoABlock(t *testing.T) {
 	}
 	h.writeOps(system.Tokens.Put(token.Name, token))
 	h.writeOps(system.Tokens.Delete(token.Name))
-	listing, err := audit.List(h.state, audit.Filter{Prefix: token.ReadPrefixes[63_999]})
+	listing, err := audit.List(h.state, system.AuditFilter{Prefix: token.ReadPrefixes[63_999]})
 	if err != nil || len(listing.Entries) != 2 {
 		t.Errorf("%d audit entries concern the last prefix (error %v), expected 2", len(listing.Entries), err)
 	}

@@ -85,37 +85,3 @@ type CreatedToken struct {
 	Name   string `json:"name"`
 	Secret string `json:"secret,omitempty"`
 }
-
-// Member is a voter, or a learner that is becoming one.
-type Member struct {
-	Name     string `json:"name"`
-	ID       uint64 `json:"id,omitzero,string"`
-	Address  string `json:"address"`
-	Region   string `json:"region,omitempty"`
-	Learner  bool   `json:"learner,omitzero"`
-	IsLeader bool   `json:"is_leader,omitzero"`
-}
-
-// MemberAction selects what a MemberChange does.
-type MemberAction string
-
-// The actions. MemberList changes nothing.
-const (
-	MemberList     MemberAction = "list"
-	MemberAdd      MemberAction = "add"
-	MemberRemove   MemberAction = "remove"
-	MemberReplace  MemberAction = "replace"
-	MemberTransfer MemberAction = "transfer"
-)
-
-// MemberChange is the body of POST /v1/members.
-type MemberChange struct {
-	Action MemberAction `json:"action"`
-	// Name is the existing voter to remove, replace or transfer leadership to.
-	Name string `json:"name,omitempty"`
-	// Member is the new voter of MemberAdd and MemberReplace.
-	Member Member `json:"member,omitzero"`
-	// Token is the caller's secret. The service sets it from the request's
-	// credentials, and the leader authorizes every action but MemberList with it.
-	Token string `json:"token,omitempty"`
-}

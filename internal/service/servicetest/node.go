@@ -19,6 +19,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
@@ -180,8 +181,8 @@ func (n *Node) Status() apitypes.Status {
 func (n *Node) ReadPosition(context.Context) (block.Position, error) { return n.Store.Head(), nil }
 
 // ChangeMembers implements service.Leader. It changes nothing.
-func (n *Node) ChangeMembers(context.Context, apitypes.MemberChange) ([]apitypes.Member, error) {
-	return []apitypes.Member{{Name: Name, IsLeader: true}}, nil
+func (n *Node) ChangeMembers(context.Context, peer.MemberChange) ([]peer.Member, error) {
+	return []peer.Member{{Name: Name, IsLeader: true}}, nil
 }
 
 // certifyCheckpoints lets the store trim its log, which a voter keeps from the

@@ -7,7 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/service/apitypes"
-	"github.com/hulvane/epilog/internal/service/match"
+	"github.com/hulvane/epilog/internal/store/match"
 )
 
 // listSampleSize is how many entries decide what a list holds. It bounds the memory of a streamed list.

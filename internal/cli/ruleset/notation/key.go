@@ -7,7 +7,7 @@ import (
 	"unicode"
 
 	"github.com/hulvane/epilog/internal/model/system"
-	"github.com/hulvane/epilog/internal/service/match"
+	"github.com/hulvane/epilog/internal/store/match"
 )
 
 // KeyType says what follows the prefix of a key. The zero value allows any bytes.

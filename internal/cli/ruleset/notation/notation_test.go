@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/model/system"
-	"github.com/hulvane/epilog/internal/service/match"
+	"github.com/hulvane/epilog/internal/store/match"
 )
 
 // conversionCase expects the names, separated by spaces; "" for no conversion; or

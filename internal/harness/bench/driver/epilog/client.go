@@ -21,6 +21,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/harness/bench/driver"
 	"github.com/hulvane/epilog/internal/harness/bench/plan"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -130,7 +131,7 @@ func (c *client) callAPI(ctx context.Context, path string, body []byte, result a
 const txnPath, membersPath = "/v1/txn", "/v1/members"
 
 func (c *client) TakeLeadership(ctx context.Context) error {
-	change := apitypes.MemberChange{Action: apitypes.MemberTransfer, Name: c.nodeName}
+	change := peer.MemberChange{Action: peer.MemberTransfer, Name: c.nodeName}
 	return c.callAPI(ctx, membersPath, apitypes.Marshal(change), new(any))
 }
 
