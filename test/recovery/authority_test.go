@@ -73,7 +73,15 @@ func TestMemberChangesRevokeOldCertificates(t *testing.T) {
 					t.Errorf("the removed %s receives writes with a renewed certificate", former.Name)
 				}
 				former.Stop()
+				renewedBundle := t.TempDir()
+				testutil.RequireNoError(t, os.CopyFS(renewedBundle, os.DirFS(bundle.BuildPath(deployment, former.Name))))
 				cluster.RequireSuccess("member", "add", former.Name, "--address", former.Peer)
+				oldProcess = cluster.StartCommand("", "voter", "--config", filepath.Join(renewedBundle, bundle.ConfigFile),
+					"--data-dir", t.TempDir(), "--http", former.HTTP)
+				if receivesWrites(cluster, former) {
+					t.Errorf("the earlier %s receives writes once its name is used again", former.Name)
+				}
+				oldProcess.Terminate()
 			}
 			testcluster.StartNodes(t, former)
 			cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "after"))

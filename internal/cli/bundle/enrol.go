@@ -94,21 +94,24 @@ func (d *Deployment) AddVoter(
 	if err := validateSites(append(slices.Clone(others), voter), removeRetired(roster)); err != nil {
 		return nil, errcode.New(errcode.InvalidRequest, "%v", err)
 	}
+	// An existing bundle may hold the key of an earlier voter of that name, even one renewed since its removal.
+	reusesName := voter.Name == replacedName || !isMember && pathExists(BuildPath(d.directory, voter.Name))
 	if err := d.writeJoiningVoter(voter, others); err != nil {
 		return nil, err
 	}
-	// An existing bundle may hold the key of an earlier voter of that name.
-	if !isMember || voter.Name == replacedName {
+	if reusesName {
 		if err := d.issueCredentials(voter.Name, peer.Voter); err != nil {
 			return nil, err
 		}
 	}
 	member := client.Member{Name: voter.Name, Address: voter.Address, Region: voter.Region}
+	var members []client.Member
 	if replacedName == "" {
-		return connection.AddMember(ctx, member, options...)
+		members, err = connection.AddMember(ctx, member, options...)
+	} else {
+		members, err = connection.ReplaceMember(ctx, replacedName, member, options...)
 	}
-	members, err := connection.ReplaceMember(ctx, replacedName, member, options...)
-	if err != nil || voter.Name != replacedName {
+	if err != nil || !reusesName {
 		return members, err
 	}
 	// The leader revokes a name that leaves, but cannot tell two certificates of one name apart.
@@ -118,7 +121,7 @@ func (d *Deployment) AddVoter(
 	}
 	if err != nil {
 		return nil, fmt.Errorf(
-			"%[1]s is replaced, but its old certificate may still be valid; run `epilog cert revoke %[1]s`: %[2]w",
+			"%[1]s is a member, but an earlier certificate may still be valid; run `epilog cert revoke %[1]s`: %[2]w",
 			voter.Name, err)
 	}
 	return members, nil
