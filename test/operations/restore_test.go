@@ -193,34 +193,32 @@ func TestSurvivingVoterCannotDisturbTheNewHistory(t *testing.T) {
 func TestRestoreOnOtherVotersSupersedesARunningMajority(t *testing.T) {
 	r := startRecovery(t, 3, 1)
 	replica, address := r.Nodes[3], testcluster.FormatAddress(testcluster.ReservePorts(t))
-	// This leaves the bundle of a learner that has never started, and a copy with its revoked certificate.
-	added := &devcluster.Node{Name: "voter-4", HTTP: address, DataDirectory: filepath.Join(r.WorkingDirectory, "data")}
-	deployment, revokedBundle := devcluster.BuildDeploymentPath(r.Directory), t.TempDir()
-	r.RequireSuccess("member", "add", added.Name, "--address", address, "--dir", deployment)
-	r.RequireSuccess("member", "remove", added.Name)
-	testutil.RequireNoError(t, os.CopyFS(revokedBundle, os.DirFS(filepath.Dir(r.getConfigPath(added.Name)))))
+	deployment := devcluster.BuildDeploymentPath(r.Directory)
+	removed := &devcluster.Node{Name: "removed", DataDirectory: t.TempDir()}
+	r.RequireSuccess("member", "add", removed.Name, "--address", address, "--dir", deployment)
+	r.RequireSuccess("member", "remove", removed.Name)
 	testcluster.WaitUntil(t, "the replica omits the removed voter", func() bool {
 		status := r.RunCommand("status", "--json", "--endpoints", replica.HTTP)
-		return status.ExitCode == 0 && !strings.Contains(status.Stdout, added.Name)
+		return status.ExitCode == 0 && !strings.Contains(status.Stdout, `"`+removed.Name+`"`)
 	})
-	r.RequireSuccess("backup", "--output", backupFile, "--min-index", r.RequireCommit("put", "key", "early"))
-	r.RequireExit(1, "was removed from the cluster", "restore", "plan", backupFile, "--output", "removed.json",
-		"--voters", r.WriteFile("voters.csv", "name,address\nvoter-4,"+address))
-	r.RequireSuccess("member", "add", added.Name, "--address", address, "--dir", deployment)
-	testcluster.WaitUntil(t, "the replica lists the learner", func() bool {
-		return strings.Contains(r.RunCommand("status", "--json", "--endpoints", replica.HTTP).Stdout, added.Name)
-	})
+	// This leaves the bundle of a voter that no node has heard of.
+	added := &devcluster.Node{Name: "voter-4", HTTP: address, DataDirectory: filepath.Join(r.WorkingDirectory, "data")}
+	reader := strings.TrimSpace(r.RequireSuccess("token", "create", "reader", "--read", "key"))
+	r.RequireExit(5, "forbidden", "member", "add", added.Name, "--address", address, "--dir", deployment, "--token", reader)
 	r.RequireSuccess("backup", "--output", backupFile, "--min-index", r.RequireCommit("put", "key", "saved"))
 	r.RequireCommit("put", "key", "lost")
 
+	r.RequireExit(1, "was removed from the cluster", "restore", "plan", backupFile, "--output", "removed.json",
+		"--voters", r.WriteFile("voters.csv", "name,address\nremoved,"+address))
+	r.createPlan("both.json", "--voters",
+		r.WriteFile("voters.csv", "name,address\nremoved,"+address+"\nvoter-4,"+replica.Peer))
+	r.RequireExit(1, "revokes this certificate", r.buildRestoreCommand("both.json", removed)...)
 	r.createPlan("mistyped.json", "--voters", r.WriteFile("voters.csv", "name,address\nvoter-4,"+replica.Peer))
 	r.RequireExit(1, "has the address "+address, r.buildRestoreCommand("mistyped.json", added)...)
 	plan := r.createPlan("plan.json", "--voters", r.WriteFile("voters.csv", "name,address\nvoter-4,"+address),
 		"--revoke-token", "admin", "--admin-token-file",
 		r.WriteFile("new-token", "a-new-secret-of-sufficient-length\n"))
 	r.RequireExit(1, "not a voter of the plan", r.buildRestoreCommand("plan.json", r.Nodes[0])...)
-	r.RequireExit(1, "revokes this certificate", testcluster.ReplaceFlags(r.buildRestoreCommand("plan.json", added),
-		"--config", filepath.Join(revokedBundle, "epilog.yaml"))...)
 	r.RequireExit(6, "still accepts writes", r.buildRestoreCommand("plan.json", added)...)
 	r.RequireExit(0, `{"voter":"voter-4"}`, r.buildRestoreCommand("plan.json", added, "--json", "--yes")...)
 	r.StartCommand("", "voter", "--config", r.getConfigPath(added.Name), "--data-dir", added.DataDirectory, "--http",
