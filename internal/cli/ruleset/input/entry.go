@@ -109,13 +109,10 @@ func (p *parser) addEntry(entry Entry, from origin) error {
 	if entry.Key, err = p.addPrefix(entry.Key, from.isFull); err != nil {
 		return &textfile.LineError{Line: from.line, Err: err}
 	}
-	if p.list.isDecided || !p.dependsOnList(entry.Key, from.kind) {
-		return p.addKeys(entry, from)
+	if p.dependsOnList(entry.Key, from.kind) {
+		return p.addListEntry(entry, from)
 	}
-	if p.list.sample = append(p.list.sample, pendingEntry{entry, from}); len(p.list.sample) < listSampleSize {
-		return nil
-	}
-	return p.flushSample()
+	return p.addKeys(entry, from)
 }
 
 // addKeys is the part of addEntry that follows the prefix and the decision on the list.

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/cli/textfile"
 )
 
@@ -13,6 +14,8 @@ var (
 	// entryListPattern matches an array of objects, or a value that contains an array of
 	// networks or of records.
 	entryListPattern = regexp.MustCompile(`^\[\{|\["[[:xdigit:]]*[.:][[:xdigit:].:]*/\d+"|\[\{"[kK]ey":`)
+	// nameListPattern captures the end of the first string of an array, which may be a host name.
+	nameListPattern = regexp.MustCompile(`^\["[^"/:@]*?([\w-]+\.[a-z]+)"`)
 )
 
 // mappingReader adds the top-level members of a mapping, each as one key. It refuses an
@@ -22,7 +25,7 @@ type mappingReader struct {
 	*parser
 	scalarCount, collectionCount int
 	// firstKey and firstLine locate the first collection, and listKey and listLine the
-	// first that matches entryListPattern.
+	// first that lists records, networks or host names.
 	firstKey, listKey   string
 	firstLine, listLine int
 }
@@ -38,7 +41,8 @@ func (m *mappingReader) addMember(key, value string, line int, isCollection bool
 		if addressListPattern.MatchString(value) {
 			return describeEnvelope(key, line)
 		}
-		if m.listLine == 0 && entryListPattern.MatchString(value) {
+		name := nameListPattern.FindStringSubmatch(value)
+		if m.listLine == 0 && (entryListPattern.MatchString(value) || name != nil && notation.IsHost(name[1])) {
 			m.listKey, m.listLine = key, line
 		}
 	}

@@ -39,6 +39,8 @@ func TestFilesWithOtherMeaningsAreRefused(t *testing.T) {
 		{"parameters.json", `{"Parameters": [{"Name": "a", "Value": "b"}]}`, 1},
 		{"tree.json", `{"action": "get", "node": {"nodes": [{"key": "/a", "value": "b"}]}}`, 1},
 		{"firewall.yaml", "name: deny-bad\nsourceRanges:\n- 192.0.2.0/24", 2},
+		{"domains.json", `{"version": 1, "domains": ["ads.example", "tracker.example"]}`, 1},
+		{"provider.yaml", "payload:\n- '+.ads.example'", 1},
 		{"bulk.json", `[{"key": "p/a", "value": "Yg==", "base64": true}]`, 1},
 		{"networks.jsonl", `{"cidr": "192.0.2.0/24", "sblid": "SBL1"}`, 1},
 		{"rules.csv", "key,value,verdict\na,1,\nb,1,allow", 3},
@@ -72,6 +74,9 @@ func TestValuesWithListsAreStored(t *testing.T) {
 	checkFiles(t, []fileCase{
 		{name: "routes.yaml", content: "a: {allow: [10.0.0.0/8]}\nb: [{weight: 1}]",
 			expected: `p/a={"allow":["10.0.0.0/8"]} p/b=[{"weight":1}]`},
+		{name: "pools.yaml", content: "a: [a.internal]\nb: [b.internal]",
+			expected: `p/a=["a.internal"] p/b=["b.internal"]`},
+		{name: "settings.yaml", content: "index: [index.html]\nroot: /srv", expected: `p/index=["index.html"] p/root=/srv`},
 		{name: "explicit.json", content: `{"office": ["10.0.0.0/8"]}`, options: Options{Keys: RelativeKeys},
 			expected: `p/office=["10.0.0.0/8"]`},
 	})

@@ -127,7 +127,7 @@ func (s *Source) scanEntries(visit func(Entry, location) error) error {
 		}
 		err := s.parseFile(fileParser, path)
 		if err == nil {
-			err = fileParser.flushSample()
+			err = fileParser.flushList()
 		}
 		if err != nil {
 			return cmp.Or(visitErr, error(&Error{Path: path, Err: err}))

@@ -6,12 +6,10 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
+	"github.com/hulvane/epilog/internal/cli/textfile"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store/match"
 )
-
-// listSampleSize is how many entries decide what a list holds. It bounds the memory of a streamed list.
-const listSampleSize = 50_000
 
 // keyKind is what a format knows about the meaning of a key.
 type keyKind uint8
@@ -29,12 +27,15 @@ const (
 	exactKey
 )
 
-// listClassifier decides from the first entries of one file whether it lists networks, host names or neither.
+// listClassifier decides whether one file lists networks, host names or neither.
 type listClassifier struct {
-	// sample holds the entries that wait for the decision.
-	sample    []pendingEntry
-	isDecided bool
-	// majority is the type of most of the sample. Hosts count only as lookups spell them.
+	// pending holds the entries that wait for the decision. pendingSize bounds them by one
+	// transaction, so only a non-atomic import is judged in several parts.
+	pending     []pendingEntry
+	pendingSize transactionSize
+	// The counts cover every entry so far. Hosts count only as lookups spell them.
+	entryCount, networkCount, hostCount int
+	// majority is the type of most of them.
 	majority notation.KeyType
 }
 
@@ -49,25 +50,37 @@ func (p *parser) dependsOnList(fullKey string, kind keyKind) bool {
 	return kind == listEntry && declared == 0 && !p.Notation.Exact && !p.Notation.Widen
 }
 
-// flushSample decides what the list holds, and adds the entries that waited for that.
-func (p *parser) flushSample() error {
-	sample := p.list.sample
-	var networkCount, hostCount int
-	for i := range sample {
-		if name := sample[i].entry.Key[len(p.Prefix):]; notation.IsNetwork(name) {
-			networkCount++
-		} else if match.IsHostName(name) && notation.IsHost(name) {
-			hostCount++
-		}
+// addListEntry holds entry until the type of its list is known.
+func (p *parser) addListEntry(entry Entry, from origin) error {
+	list := &p.list
+	if name := entry.Key[len(p.Prefix):]; match.IsNetworkName(name) || notation.IsNetwork(name) {
+		list.networkCount++
+	} else if match.IsHostName(name) && notation.IsHost(name) {
+		list.hostCount++
 	}
-	p.list = listClassifier{isDecided: true}
-	if 2*networkCount >= len(sample) {
-		p.list.majority = notation.Networks
-	} else if 2*hostCount > len(sample) {
-		p.list.majority = notation.Hosts
+	list.entryCount++
+	list.pending = append(list.pending, pendingEntry{entry, from})
+	if list.pendingSize.addEntry(&entry); list.pendingSize.exceedsPercent(100) {
+		return p.flushList()
 	}
-	for _, pending := range sample {
-		if err := p.addKeys(pending.entry, pending.from); err != nil {
+	return nil
+}
+
+// flushList decides what the list holds, and adds the entries that waited for that.
+func (p *parser) flushList() error {
+	list, pending, previous := &p.list, p.list.pending, p.list.majority
+	list.pending, list.pendingSize, list.majority = nil, transactionSize{}, 0
+	if 2*list.networkCount >= list.entryCount {
+		list.majority = notation.Networks
+	} else if 2*list.hostCount > list.entryCount {
+		list.majority = notation.Hosts
+	}
+	if list.entryCount > len(pending) && list.majority != previous {
+		return textfile.Errorf(pending[0].from.line, "from here on, the list holds another kind of entry; %s",
+			notation.DescribeChoice(p.Prefix, list.majority|previous))
+	}
+	for i := range pending {
+		if err := p.addKeys(pending[i].entry, pending[i].from); err != nil {
 			return err
 		}
 	}

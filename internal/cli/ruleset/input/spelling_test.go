@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 )
 
@@ -23,8 +24,10 @@ func TestKeyTypes(t *testing.T) {
 			expected: "p/192.0.2.*=1 p/A.example=1"},
 		{name: "heading.txt", content: "Address\n192.0.2.1\n192.0.2.2", options: Options{SkipInvalid: true},
 			expected: "p/192.0.2.1=1 p/192.0.2.2=1", notice: "line 1: skipped"},
-		{name: "long.txt", content: strings.Repeat("192.0.2.1\n", listSampleSize+1) + "a",
-			refusal: "line 50002: the list mixes"},
+		{name: "sorted.txt", content: strings.Repeat("A.example\n", 60_000) + strings.Repeat("a.example\n", 60_001),
+			refusal: "line 1: most entries are lowercase"},
+		{name: "patterns.txt", content: "a.example\n*.b.example\n.c.example",
+			expected: "p/*.b.example=1 p/.c.example=1 p/a.example=1"},
 		{name: "hosts.txt", content: "a.example\nb.example\nintranet",
 			expected: "p/a.example=1 p/b.example=1 p/intranet=1"},
 		{name: "uppercase.txt", content: "C.example\na.example\nb.example",
@@ -47,4 +50,14 @@ func TestKeyTypes(t *testing.T) {
 		{name: "consul.json", content: consul, options: Options{Format: Consul, Notation: hosts.Notation},
 			expected: "p/10.1.2.3/24=1 p/Ads.Example=1"},
 	})
+}
+
+func TestAListBeyondOneTransactionIsJudgedByEveryEntry(t *testing.T) {
+	const partSize = kv.MaxTransactionOps + 1
+	content := strings.Repeat("A\n", partSize/2+1) + strings.Repeat("a.lan\n", partSize/2+2)
+	source, _ := OpenSource(StandardInput, strings.NewReader(content), Options{})
+	err := source.Scan(func(Entry) error { return nil })
+	if err == nil || !strings.Contains(err.Error(), "line 1000002: from here on") {
+		t.Errorf("error = %v, expected a refusal of the second part", err)
+	}
 }
