@@ -1,7 +1,13 @@
 package cli_test
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 	"time"
 
@@ -9,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/ruleset"
 	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -154,4 +161,78 @@ func TestRollbackDoesNotReviveALiftedBlock(t *testing.T) {
 	cluster.RequireSuccess("del", "b/pruned")
 	cluster.RequireSuccess("rollback", "--prefix", "b/", "--to", "good")
 	requireKeys(t, cluster, "b/", "a=1")
+}
+
+// startProxy returns the URL of a proxy for the first node. It passes each request to intercept
+// before it forwards it, and replaces each JSON response by the result of rewrite.
+func startProxy(
+	t *testing.T, cluster *testcluster.Cluster, intercept func(*http.Request), rewrite func([]byte) []byte,
+) string {
+	server := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) {
+			intercept(request.In)
+			request.SetURL(&url.URL{Scheme: "http", Host: cluster.Nodes[0].HTTP})
+		},
+		ModifyResponse: func(response *http.Response) error {
+			body, err := io.ReadAll(response.Body)
+			response.Header.Del("Content-Length")
+			response.Body = io.NopCloser(bytes.NewReader(rewrite(body)))
+			return err
+		},
+	})
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestApplyNamesAPermanentKeyThatItsSecondAttemptRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyText(cluster, "b/", "a: 1\nb: 1\n")
+	connection, keys := cluster.NewClient(), make(chan string, 2)
+	keys <- "b/a"
+	keys <- "b/manual"
+	endpoint := startProxy(t, cluster, func(request *http.Request) {
+		if request.URL.Path == "/v1/txn" {
+			if _, err := connection.Put(t.Context(), <-keys, []byte("x")); err != nil {
+				t.Error(err)
+			}
+		}
+	}, bytes.Clone)
+	cluster.RequireExit(9, `is committed, but: it removed the permanent key "b/manual"`,
+		"apply", "--prefix", "b/", cluster.WriteFile("next.yaml", "a: 2\nb: 1\n"), "--endpoints", endpoint)
+}
+
+// A node of the previous release has neither retired_indexes nor the check of a rule set.
+func TestCommandsAtANodeWithoutOwnerRecords(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	endpoint := startProxy(t, cluster, func(request *http.Request) {
+		if request.URL.Path == "/v1/ruleset/check" {
+			t.Error("diff sent its changes although no guard or freeze applies")
+		}
+	}, func(body []byte) []byte { return bytes.ReplaceAll(body, []byte("retired_"), []byte("unknown_")) })
+	cluster.RequireSuccess("freeze", "--prefix", "other/")
+	index := cluster.RequireCommit("apply", "--prefix", "b/", cluster.WriteFile("first.yaml", "a: 1\nb: 1\n"), "--ttl", "1h")
+	applyText(cluster, "b/", "a: 2\n")
+	applyText(cluster, "b/", "a: 3\n")
+	cluster.RequireSuccess("diff", "--prefix", "b/", "first.yaml", "--endpoints", endpoint)
+	cluster.RequireExit(2, "does not record who owned", "rollback", "--prefix", "b/", "--to", index, "--endpoints", endpoint)
+	cluster.RequireSuccess("rollback", "--prefix", "b/", "--to", "previous", "--endpoints", endpoint)
+	requireKeys(t, cluster, "b/", "a=2")
+	if encoded := apitypes.Marshal(client.Guard{NetworkKeys: true}); bytes.Contains(encoded, []byte("host_keys")) {
+		t.Errorf("guard %s has a member that the previous release refuses", encoded)
+	}
+}
+
+func TestAnAnonymousCheckIsLimited(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	txn := client.Txn{
+		RuleSet: &client.Publication{Prefix: "b/"},
+		Ops:     []client.Op{{Kind: client.OpPut, Key: "b/a", Value: bytes.Repeat([]byte("x"), 4<<20)}},
+	}
+	testutil.RequireNoError(t, cluster.NewClient().CheckRuleSet(t.Context(), txn))
+	anonymous, err := client.New(client.Config{Endpoints: []string{cluster.Nodes[0].HTTP}})
+	testutil.RequireNoError(t, err)
+	requireEqual(t, "error code", client.CodeOf(anonymous.CheckRuleSet(t.Context(), txn)), client.TooLarge)
 }

@@ -8,7 +8,11 @@ import (
 
 // serveRuleSetCheck answers the body of a publication as the guards and freezes would, and applies nothing.
 func serveRuleSetCheck(x *exchange) error {
-	body, err := x.openBody(bodySizeSubject, maxTxnBodySize)
+	maxBodySize := int64(maxTxnBodySize)
+	if !x.caller.HasToken() {
+		maxBodySize = maxJSONBodySize // The largest transaction takes hundreds of megabytes of memory.
+	}
+	body, err := x.openBody(bodySizeSubject, maxBodySize)
 	if err != nil {
 		return err
 	}

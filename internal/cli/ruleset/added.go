@@ -2,6 +2,7 @@ package ruleset
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,9 @@ import (
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
 )
+
+// ErrCommitted marks an error of Commit that follows a successful commit.
+var ErrCommitted = errors.New("is committed, but")
 
 // isRemoval reports whether entry, which is nil for a key that is not desired,
 // deletes the permanent key of stored or makes it expire.
@@ -54,11 +58,13 @@ func (p *Plan) protectsAdditions() bool {
 	return !p.DeletesAdditions && p.RestoredIndex == 0 && len(p.ruleSet.Versions) > 0
 }
 
-// checkLateAdditions returns an error if the desired rule set would remove a
-// permanent key that was added after p was built.
-func (p *Plan) checkLateAdditions(ctx context.Context, connection *client.Client) error {
+// findLateAddition returns a permanent key that was added after p was built, and that the
+// desired rule set removes, or "". options select the state to search.
+func (p *Plan) findLateAddition(
+	ctx context.Context, connection *client.Client, options ...client.Option,
+) (string, error) {
 	if !p.protectsAdditions() {
-		return nil
+		return "", nil
 	}
 	isPlanned := map[string]bool{}
 	for _, change := range p.Changes {
@@ -66,9 +72,9 @@ func (p *Plan) checkLateAdditions(ctx context.Context, connection *client.Client
 			isPlanned[change.Stored.Key] = true
 		}
 	}
-	for item, err := range connection.Scan(ctx, p.Prefix, client.WithLinearizable()) {
+	for item, err := range connection.Scan(ctx, p.Prefix, options...) {
 		if err != nil {
-			return fmt.Errorf("read prefix %q: %w", p.Prefix, err)
+			return "", fmt.Errorf("read prefix %q: %w", p.Prefix, err)
 		}
 		if !p.isOwnedAfter(&item, p.BaseIndex) || isPlanned[item.Key] {
 			continue
@@ -79,10 +85,34 @@ func (p *Plan) checkLateAdditions(ctx context.Context, connection *client.Client
 			entry = p.desired[index]
 		}
 		if isRemoval(&item, entry) {
-			return errcode.New(errcode.ConditionFailed, "prefix %q has changed since index %d, so nothing was "+
-				"applied: the input would remove the new permanent key %.200q",
-				p.Prefix, p.BaseIndex, item.Key)
+			return item.Key, nil
 		}
 	}
-	return nil
+	return "", nil
+}
+
+// commitUnlessAdded calls commit, which has no condition on the keys, unless it would remove a late
+// addition. The leader cannot check that, so it afterwards looks for one that arrived in between.
+func (p *Plan) commitUnlessAdded(
+	ctx context.Context, connection *client.Client, commit func() (uint64, error),
+) (uint64, error) {
+	if key, err := p.findLateAddition(ctx, connection, client.WithLinearizable()); err != nil {
+		return 0, err
+	} else if key != "" {
+		return 0, errcode.New(errcode.ConditionFailed, "prefix %q has changed since index %d, so nothing was "+
+			"applied: the input would remove the new permanent key %.200q", p.Prefix, p.BaseIndex, key)
+	}
+	index, err := commit()
+	if err != nil {
+		return 0, err
+	}
+	key, err := p.findLateAddition(ctx, connection, client.WithIndex(index-1), client.WithVersions())
+	if key != "" {
+		err = fmt.Errorf("it removed the permanent key %.200q, which was added during the command; "+
+			"`epilog list --index %d` shows the previous keys", key, index-1)
+	}
+	if err != nil {
+		return index, fmt.Errorf("index %d %w: %w", index, ErrCommitted, err)
+	}
+	return index, nil
 }

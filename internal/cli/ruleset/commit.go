@@ -27,32 +27,35 @@ func (p *Plan) Commit(ctx context.Context, connection *client.Client, txn client
 	}
 	// The changes are not worth an attempt if they are most of the rule set.
 	isComplete := 2*len(p.Changes) > len(p.desired)
-	commitTxn := func(isComplete, isConditional bool) (uint64, error) {
-		built := p.buildTxn(txn, isComplete, time.Now())
-		if isConditional {
-			built.RuleSet.UnchangedSince, built.RuleSet.PermanentKeyCount = p.BaseIndex, p.permanentKeyCount
-		}
-		return commitWhenAdmitted(ctx, connection, built, client.WithTimeout(p.estimateTimeout(built.Ops)))
-	}
 	isConditional := !isComplete || p.UnchangedSince != 0 || p.protectsAdditions()
-	index, err := commitTxn(isComplete, isConditional)
+	index, err := p.commitTxn(ctx, connection, txn, isComplete, isConditional)
 	if client.CodeOf(err) == client.ConditionFailed && isConditional && p.UnchangedSince == 0 {
-		if err := p.checkLateAdditions(ctx, connection); err != nil {
-			return 0, false, err
-		}
-		index, err = commitTxn(true, false)
-	}
-	switch {
-	case client.CodeOf(err) != client.ConditionFailed:
-	case p.UnchangedSince != 0:
-		err = errcode.New(errcode.ConditionFailed,
-			"prefix %q has changed since index %d, so nothing was applied", p.Prefix, p.UnchangedSince)
-	default:
-		err = errcode.New(errcode.ConditionFailed,
-			"prefix %q has changed since index %d by another apply or rollback, so nothing was applied",
-			p.Prefix, p.ruleSet.Index)
+		index, err = p.commitUnlessAdded(ctx, connection, func() (uint64, error) {
+			return p.commitTxn(ctx, connection, txn, true, false)
+		})
 	}
 	return index, err == nil, err
+}
+
+// commitTxn makes one attempt. With isConditional, it fails if the rule set has changed since BaseIndex.
+func (p *Plan) commitTxn(
+	ctx context.Context, connection *client.Client, txn client.Txn, isComplete, isConditional bool,
+) (uint64, error) {
+	txn = p.buildTxn(txn, isComplete, time.Now())
+	if isConditional {
+		txn.RuleSet.UnchangedSince, txn.RuleSet.PermanentKeyCount = p.BaseIndex, p.permanentKeyCount
+	}
+	index, err := commitWhenAdmitted(ctx, connection, txn, client.WithTimeout(p.estimateTimeout(txn.Ops)))
+	switch {
+	case client.CodeOf(err) != client.ConditionFailed:
+		return index, err
+	case p.UnchangedSince != 0:
+		return 0, errcode.New(errcode.ConditionFailed,
+			"prefix %q has changed since index %d, so nothing was applied", p.Prefix, p.UnchangedSince)
+	}
+	return 0, errcode.New(errcode.ConditionFailed,
+		"prefix %q has changed since index %d by another apply or rollback, so nothing was applied",
+		p.Prefix, p.ruleSet.Index)
 }
 
 // estimateTimeout replaces the node's estimate from the request's size, which

@@ -36,6 +36,11 @@ func PlanRollback(ctx context.Context, connection *client.Client, options Option
 	if err == nil {
 		err = plan.compareEntries(plan.scanStoredKeys(ctx, connection), desired)
 	}
+	// Without RetiredIndexes, an earlier version's own expiring keys look like another writer's.
+	if err == nil && plan.ruleSet.RetiredIndexes == nil && slices.ContainsFunc(plan.Changes, plan.restoresOtherWritersKey) {
+		err = errcode.New(errcode.InvalidRequest, "the node's release does not record who owned the expiring keys "+
+			"at index %d; use an upgraded node, or the epilog command of the node's release", plan.RestoredIndex)
+	}
 	// An index names a whole state, but a version names only the rule set.
 	if err == nil && target != strconv.FormatUint(plan.RestoredIndex, 10) {
 		err = rollback.keepOtherWritersDeletes(ctx, connection)
@@ -43,12 +48,16 @@ func PlanRollback(ctx context.Context, connection *client.Client, options Option
 	return rollback, err
 }
 
+func (p *Plan) restoresOtherWritersKey(change Change) bool {
+	return change.Desired != nil && p.otherWriterKeys[change.Desired.Key]
+}
+
 // keepOtherWritersDeletes keeps the plan from putting back a key of another writer,
 // unless an undone version removed it. So a temporary block that was lifted stays lifted.
 func (r *Rollback) keepOtherWritersDeletes(ctx context.Context, connection *client.Client) error {
 	isLifted := map[string]bool{}
 	for _, change := range r.Changes {
-		if change.Desired != nil && r.otherWriterKeys[change.Desired.Key] &&
+		if r.restoresOtherWritersKey(change) &&
 			(change.Stored == nil || r.findOwner(change.Stored) == versions.OwnerRuleSet) {
 			isLifted[change.Desired.Key] = true
 		}

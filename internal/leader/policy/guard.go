@@ -50,7 +50,7 @@ func (g *compiledGuard) limitsShares() bool {
 	return g.MaxAddPercent != nil || g.MaxDeletePercent != nil || g.MaxChangePercent != nil
 }
 
-func (g *compiledGuard) check(state kv.Reader, writes *writeset.Set, keys kv.Range) error {
+func (g *compiledGuard) check(state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64) error {
 	keyRules, err := g.getKeyRules()
 	if err != nil {
 		return err
@@ -63,7 +63,7 @@ func (g *compiledGuard) check(state kv.Reader, writes *writeset.Set, keys kv.Ran
 	if !g.limitsShares() {
 		return nil
 	}
-	return g.checkShares(state, writes, keys)
+	return g.checkShares(state, writes, keys, unixTime)
 }
 
 func (g *compiledGuard) checkValue(value []byte) error {

@@ -9,6 +9,9 @@ import (
 	"github.com/hulvane/epilog/internal/store/match"
 )
 
+// maxProtectedCount bounds the comparisons that the leader makes for each key.
+const maxProtectedCount = 1000
+
 // mappedAddresses is the IPv6 form of every IPv4 address.
 var mappedAddresses = netip.MustParsePrefix("::ffff:0:0/96")
 
@@ -26,6 +29,9 @@ func CompileKeyRules(guard *system.Guard) (*KeyRules, error) {
 	}
 	if v4, v6 := guard.MinPrefixLength[0], guard.MinPrefixLength[1]; min(v4, v6) < 0 || v4 > 32 || v6 > 128 {
 		return nil, fmt.Errorf("min_prefix_length is %d,%d, expected 0 to 32 for IPv4 and 0 to 128 for IPv6", v4, v6)
+	}
+	if len(guard.Protect) > maxProtectedCount {
+		return nil, fmt.Errorf("protect has %d networks, over the limit of %d", len(guard.Protect), maxProtectedCount)
 	}
 	for _, name := range guard.Protect {
 		network, isValid := match.ParseNetworkName(name)

@@ -58,7 +58,7 @@ func requireRefusal(t *testing.T, state kv.Reader, ops, expected string) {
 	testutil.RequireNoError(t, err)
 	writes := writeset.New(parseOps(ops))
 	for _, rule := range rules.Match(writes) {
-		if err = rule.Check(state, writes); err != nil {
+		if err = rule.Check(state, writes, 0); err != nil {
 			break
 		}
 	}
@@ -125,5 +125,38 @@ func TestAnExpiryCountsAsADeletion(t *testing.T) {
 		"r/new~1 r/next~1 r/third~1": "",
 	} {
 		requireRefusal(t, state, ops, expected)
+	}
+}
+
+func TestShorteningALifetimeCountsAsADeletion(t *testing.T) {
+	const unixTime, lifetime = 5000, 1000
+	buildPut := func(key string, lifetime int64) kv.Op { return kv.Op{Key: []byte(key), ExpiresAt: unixTime + lifetime} }
+	guard := system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(0)})
+	state := kvtest.Model{}.ApplyOps(2, append(parseOps("@r/"), guard, buildPut("r/own", lifetime))).
+		ApplyOps(3, []kv.Op{buildPut("r/temporary", lifetime)})
+	rules, err := Load(state)
+	testutil.RequireNoError(t, err)
+	for _, test := range []struct {
+		op        kv.Op
+		isRefused bool
+	}{
+		{buildPut("r/own", lifetime/2-1), true},
+		{buildPut("r/own", lifetime/2), false},
+		{buildPut("r/own", 2*lifetime), false},
+		{buildPut("r/temporary", 1), false},
+	} {
+		if err := rules[0].Check(state, writeset.New([]kv.Op{test.op}), unixTime); (err != nil) != test.isRefused {
+			t.Errorf("error of %s until %d = %v, expected refusal = %t", test.op.Key, test.op.ExpiresAt, err,
+				test.isRefused)
+		}
+	}
+}
+
+func TestProtectedNetworksAreLimited(t *testing.T) {
+	for _, count := range []int{maxProtectedCount, maxProtectedCount + 1} {
+		_, err := CompileKeyRules(&system.Guard{Protect: slices.Repeat([]string{"192.0.2.1"}, count)})
+		if (err != nil) != (count > maxProtectedCount) {
+			t.Errorf("error for %d networks = %v", count, err)
+		}
 	}
 }

@@ -93,10 +93,10 @@ func (rules Rules) Equal(other Rules) bool {
 // ReadsState reports whether enforcing r depends on the keys under its prefix.
 func (r *Rule) ReadsState() bool { return r.IsVersioned || r.guard != nil && r.guard.limitsShares() }
 
-// Check returns a GuardFailed error if applying writes to state violates r.
-func (r *Rule) Check(state kv.Reader, writes *writeset.Set) error {
+// Check returns a GuardFailed error if applying writes to state at unixTime violates r.
+func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64) error {
 	if r.freeze != nil {
-		return errcode.New(errcode.GuardFailed, "prefix %q is frozen (reason: %q)", r.Keys.Start, r.freeze.Reason)
+		return errcode.New(errcode.GuardFailed, "prefix %q is frozen (reason: %.1000q)", r.Keys.Start, r.freeze.Reason)
 	}
 	if r.IsVersioned {
 		if err := checkPermanentKeys(state, writes, r.Keys); err != nil {
@@ -106,7 +106,7 @@ func (r *Rule) Check(state kv.Reader, writes *writeset.Set) error {
 	if r.guard == nil {
 		return nil
 	}
-	if err := r.guard.check(state, writes, r.Keys); err != nil {
+	if err := r.guard.check(state, writes, r.Keys, unixTime); err != nil {
 		return errcode.New(errcode.GuardFailed, "guard on prefix %q: %v", r.Keys.Start, err)
 	}
 	return nil

@@ -26,7 +26,7 @@ func (c *changeCount) addKey(isTemporary bool) {
 
 // checkShares enforces the percentages of g. Changes to the rule set are measured against
 // the rule set alone, so that a flood of temporary blocks does not weaken its guard.
-func (g *compiledGuard) checkShares(state kv.Reader, writes *writeset.Set, keys kv.Range) error {
+func (g *compiledGuard) checkShares(state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64) error {
 	scope, err := versions.LoadScope(state, keys.Start)
 	if err != nil {
 		return err
@@ -45,12 +45,13 @@ func (g *compiledGuard) checkShares(state kv.Reader, writes *writeset.Set, keys 
 			added.addKey(op.ExpiresAt != 0 && !isPublication)
 			continue
 		}
-		if item.ExpiresAt == 0 && op.ExpiresAt != 0 {
+		isTemporary := scope.IsTemporary(item.ModIndex, item.ExpiresAt)
+		if !isTemporary && hastensExpiry(&item, op, unixTime) {
 			deleted.addKey(false) // No guard is checked when the key expires.
 			deleteVerb = "deletes or sets an expiry on"
 		}
 		if !bytes.Equal(item.Value, op.Value) {
-			changed.addKey(scope.IsTemporary(item.ModIndex, item.ExpiresAt))
+			changed.addKey(isTemporary)
 		}
 	}
 	isInRuleSet := func(item *kv.Item) bool { return !scope.IsTemporary(item.ModIndex, item.ExpiresAt) }
@@ -79,6 +80,12 @@ func (g *compiledGuard) checkShares(state kv.Reader, writes *writeset.Set, keys 
 		}
 	}
 	return nil
+}
+
+// hastensExpiry reports whether op makes a permanent item expire, or takes over half of the lifetime
+// that item has left at unixTime. A smaller change may be only the latency of a commit.
+func hastensExpiry(item *kv.Item, op *kv.Op, unixTime int64) bool {
+	return op.ExpiresAt != 0 && (item.ExpiresAt == 0 || op.ExpiresAt-unixTime < (item.ExpiresAt-unixTime)/2)
 }
 
 // measureShare reports whether count is over maxPercent of the keys that isCounted selects, if

@@ -29,7 +29,7 @@ func PreviewRules(state kv.Reader, request *txn.Request, unixTime int64) error {
 		return err
 	}
 	for _, rule := range rules {
-		if err := rule.Check(state, resolved.writes); err != nil {
+		if err := rule.Check(state, resolved.writes, unixTime); err != nil {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ type Guard struct {
 	// NetworkKeys requires of each key that is put that a CIDR lookup under Prefix can match it.
 	NetworkKeys bool `json:"network_keys,omitempty"`
 	// HostKeys likewise requires a host name as lookups spell it. With both, a key may be either.
-	HostKeys bool `json:"host_keys,omitempty"`
+	HostKeys bool `json:"host_keys,omitzero"`
 	// MinPrefixLength refuses a key that ends in a wider network, for IPv4 and for IPv6.
 	MinPrefixLength [2]int `json:"min_prefix_length,omitzero"`
 	// Protect refuses a key that ends in an address or network that overlaps one of these.

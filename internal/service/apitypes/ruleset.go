@@ -39,7 +39,7 @@ type RuleSet struct {
 	// have one of OwnerIndexes, but that a rollback has restored for another writer.
 	RestoredDeadlines []int64 `json:"restored_deadlines,omitempty"`
 	// RetiredIndexes and RetiredDeadlines extend those two lists to the keys of earlier states.
-	RetiredIndexes   []uint64 `json:"retired_indexes,omitempty"`
+	RetiredIndexes   []uint64 `json:"retired_indexes"`
 	RetiredDeadlines []int64  `json:"retired_deadlines,omitempty"`
 	// RemovedKeys holds, in order, the other writers' keys that the applied versions after the
 	// parameter removed_since deleted or replaced. It continues at NextRemovedKey, if that is set.
