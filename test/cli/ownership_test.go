@@ -212,11 +212,13 @@ func TestCommandsAtANodeWithoutOwnerRecords(t *testing.T) {
 		}
 	}, func(body []byte) []byte { return bytes.ReplaceAll(body, []byte("retired_"), []byte("unknown_")) })
 	cluster.RequireSuccess("freeze", "--prefix", "other/")
-	index := cluster.RequireCommit("apply", "--prefix", "b/", cluster.WriteFile("first.yaml", "a: 1\nb: 1\n"), "--ttl", "1h")
+	index := cluster.RequireCommit("apply", "--prefix", "b/", "--ttl", "1h",
+		cluster.WriteFile("first.yaml", "a: 1\nb: 1\n"))
 	applyText(cluster, "b/", "a: 2\n")
 	applyText(cluster, "b/", "a: 3\n")
 	cluster.RequireSuccess("diff", "--prefix", "b/", "first.yaml", "--endpoints", endpoint)
-	cluster.RequireExit(2, "does not record who owned", "rollback", "--prefix", "b/", "--to", index, "--endpoints", endpoint)
+	cluster.RequireExit(2, "does not record who owned",
+		"rollback", "--prefix", "b/", "--to", index, "--endpoints", endpoint)
 	cluster.RequireSuccess("rollback", "--prefix", "b/", "--to", "previous", "--endpoints", endpoint)
 	requireKeys(t, cluster, "b/", "a=2")
 	if encoded := apitypes.Marshal(client.Guard{NetworkKeys: true}); bytes.Contains(encoded, []byte("host_keys")) {

@@ -204,7 +204,8 @@ func TestRestoreOnOtherVotersSupersedesARunningMajority(t *testing.T) {
 	// This leaves the bundle of a voter that no node has heard of.
 	added := &devcluster.Node{Name: "voter-4", HTTP: address, DataDirectory: filepath.Join(r.WorkingDirectory, "data")}
 	reader := strings.TrimSpace(r.RequireSuccess("token", "create", "reader", "--read", "key"))
-	r.RequireExit(5, "forbidden", "member", "add", added.Name, "--address", address, "--dir", deployment, "--token", reader)
+	r.RequireExit(5, "forbidden",
+		"member", "add", added.Name, "--address", address, "--dir", deployment, "--token", reader)
 	r.RequireSuccess("backup", "--output", backupFile, "--min-index", r.RequireCommit("put", "key", "saved"))
 	r.RequireCommit("put", "key", "lost")
 

@@ -73,10 +73,10 @@ func TestMemberChangesRevokeOldCertificates(t *testing.T) {
 					t.Errorf("the removed %s receives writes with a renewed certificate", former.Name)
 				}
 				former.Stop()
-				renewedBundle := t.TempDir()
-				testutil.RequireNoError(t, os.CopyFS(renewedBundle, os.DirFS(bundle.BuildPath(deployment, former.Name))))
+				renewed := t.TempDir()
+				testutil.RequireNoError(t, os.CopyFS(renewed, os.DirFS(bundle.BuildPath(deployment, former.Name))))
 				cluster.RequireSuccess("member", "add", former.Name, "--address", former.Peer)
-				oldProcess = cluster.StartCommand("", "voter", "--config", filepath.Join(renewedBundle, bundle.ConfigFile),
+				oldProcess = cluster.StartCommand("", "voter", "--config", filepath.Join(renewed, bundle.ConfigFile),
 					"--data-dir", t.TempDir(), "--http", former.HTTP)
 				if receivesWrites(cluster, former) {
 					t.Errorf("the earlier %s receives writes once its name is used again", former.Name)

@@ -37,7 +37,8 @@ func PlanRollback(ctx context.Context, connection *client.Client, options Option
 		err = plan.compareEntries(plan.scanStoredKeys(ctx, connection), desired)
 	}
 	// Without RetiredIndexes, an earlier version's own expiring keys look like another writer's.
-	if err == nil && plan.ruleSet.RetiredIndexes == nil && slices.ContainsFunc(plan.Changes, plan.restoresOtherWritersKey) {
+	if err == nil && plan.ruleSet.RetiredIndexes == nil &&
+		slices.ContainsFunc(plan.Changes, plan.restoresOtherWritersKey) {
 		err = errcode.New(errcode.InvalidRequest, "the node's release does not record who owned the expiring keys "+
 			"at index %d; use an upgraded node, or the epilog command of the node's release", plan.RestoredIndex)
 	}

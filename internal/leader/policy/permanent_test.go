@@ -130,7 +130,9 @@ func TestAnExpiryCountsAsADeletion(t *testing.T) {
 
 func TestShorteningALifetimeCountsAsADeletion(t *testing.T) {
 	const unixTime, lifetime = 5000, 1000
-	buildPut := func(key string, lifetime int64) kv.Op { return kv.Op{Key: []byte(key), ExpiresAt: unixTime + lifetime} }
+	buildPut := func(key string, lifetime int64) kv.Op {
+		return kv.Op{Key: []byte(key), ExpiresAt: unixTime + lifetime}
+	}
 	guard := system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(0)})
 	state := kvtest.Model{}.ApplyOps(2, append(parseOps("@r/"), guard, buildPut("r/own", lifetime))).
 		ApplyOps(3, []kv.Op{buildPut("r/temporary", lifetime)})
