@@ -76,7 +76,7 @@ func (f *waitFlags) connect(ctx context.Context, streams *console) (*client.Clie
 		return nil, newExitError(exitUsage,
 			"--site, --region and --min-percent select what --wait checks; a change always goes to every site")
 	}
-	connection, err := f.clientFlags.connect(streams)
+	connection, err := f.clientFlags.connect(ctx, streams)
 	if err == nil && len(f.Site)+len(f.Region) > 0 {
 		_, err = connection.WaitFleet(ctx, 1, time.Millisecond, client.WithSites(f.buildSelector()),
 			client.WithNamesOnly())
@@ -201,11 +201,7 @@ Examples:
 	epilog apply --prefix block/ blocklists/`
 }
 
-func (c *applyCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(ctx, streams)
-	if err != nil {
-		return err
-	}
+func (c *applyCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	options := c.buildOptions()
 	options.Tag, options.UnchangedSince = string(c.Tag), c.IfUnchangedSince
 	options.DeletesAdditions = c.DeleteAdded || c.Yes

@@ -26,11 +26,7 @@ Examples:
 	epilog audit --prefix block/ --author deploy-bot --json`
 }
 
-func (c *auditCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
-	}
+func (c *auditCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	filter := client.AuditFilter{Since: time.Time(c.Since), Prefix: c.Prefix, Author: c.Author}
 	audit, err := connection.GetAudit(ctx, filter)
 	if err != nil {

@@ -40,10 +40,10 @@ Example:
 	epilog backup --output monday.backup`
 }
 
-func (c *backupCreateCommand) Run(ctx context.Context, streams *console) error {
+func (c *backupCreateCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	summary, err := writeOutputFile(c.Output, renameio.WithPermissions(0o600),
 		func(file *os.File) (backup.Summary, error) {
-			return c.downloadBackup(ctx, streams, file)
+			return c.downloadBackup(ctx, streams, connection, file)
 		})
 	if client.CodeOf(err) == client.TooStale && !c.AllowStale {
 		return fmt.Errorf("%w; use another node, or pass --allow-stale", err)
@@ -54,12 +54,8 @@ func (c *backupCreateCommand) Run(ctx context.Context, streams *console) error {
 }
 
 func (c *backupCreateCommand) downloadBackup(
-	ctx context.Context, streams *console, file *os.File,
+	ctx context.Context, streams *console, connection *client.Client, file *os.File,
 ) (backup.Summary, error) {
-	connection, err := c.connect(streams)
-	if err != nil {
-		return backup.Summary{}, err
-	}
 	options := []client.Option{client.WithMinIndex(c.MinIndex)}
 	if !c.AllowStale {
 		options = append(options, client.WithMaxStaleness(maxBackupStaleness))

@@ -106,11 +106,7 @@ Example:
 	epilog cert check --dir deployment`
 }
 
-func (c *certCheckCommand) Run(ctx context.Context, streams *console) error {
-	_, connection, err := c.openAndConnect(streams)
-	if err != nil {
-		return err
-	}
+func (c *certCheckCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	fleet, err := connection.GetFleetStatus(ctx, client.WithSites(c.buildSelector()))
 	if err != nil {
 		return err
@@ -146,15 +142,11 @@ Example:
 	epilog cert revoke fra-1 --dir deployment`
 }
 
-func (c *certRevokeCommand) Run(ctx context.Context, streams *console) error {
+func (c *certRevokeCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	if err := c.confirmOnTerminal(ctx, streams, "revoke the earlier certificates of "+c.Name); err != nil {
 		return err
 	}
-	deployment, connection, err := c.openAndConnect(streams)
-	if err != nil {
-		return err
-	}
-	issuedAt, err := deployment.ReadIssueTime(c.Name)
+	issuedAt, err := c.deployment.ReadIssueTime(c.Name)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/alecthomas/kong"
+	"github.com/hulvane/epilog/client"
 	"github.com/willabides/kongplete"
 )
 
@@ -81,12 +83,29 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		streams.printNotice("epilog: %v\nRun '%s --help' for usage.", err, path)
 		return exitUsage
 	}
-	parsed.BindTo(ctx, (*context.Context)(nil))
-	if err := parsed.Run(streams); err != nil {
+	if err := runCommand(ctx, parsed, streams); err != nil {
 		streams.printNotice("epilog: %v%s", err, suggestRemedy(err))
 		return chooseExitCode(err)
 	}
 	return 0
+}
+
+// connector is a command that embeds clientFlags.
+type connector interface {
+	connect(ctx context.Context, streams *console) (*client.Client, error)
+}
+
+// runCommand calls the Run method of the selected command with those of ctx, streams and a
+// connected client that it has parameters for.
+func runCommand(ctx context.Context, parsed *kong.Context, streams *console) error {
+	parsed.BindTo(ctx, (*context.Context)(nil))
+	var connectErr error // kong would start its message with the name of a Go type.
+	bindErr := parsed.BindToProvider(func() (connection *client.Client, _ error) {
+		connection, connectErr = parsed.Selected().Target.Addr().Interface().(connector).connect(ctx, streams)
+		return connection, connectErr
+	})
+	runErr := parsed.Run(streams)
+	return cmp.Or(bindErr, connectErr, runErr)
 }
 
 func newParser(stdout, stderr io.Writer) *kong.Kong {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -31,7 +32,7 @@ type clientFlags struct {
 }
 
 // connect returns a client. Its connections end with the process.
-func (f *clientFlags) connect(streams *console) (*client.Client, error) {
+func (f *clientFlags) connect(_ context.Context, streams *console) (*client.Client, error) {
 	return f.connectWithLogger(streams, slog.New(warningHandler{streams}))
 }
 
@@ -145,33 +146,12 @@ func findDevCluster(streams *console) *devcluster.Description {
 	return running[0]
 }
 
-// runWrite connects, calls write and prints the index of its commit.
-func (f *clientFlags) runWrite(streams *console, write func(*client.Client) (uint64, error)) error {
-	connection, err := f.connect(streams)
-	if err != nil {
-		return err
-	}
-	index, err := write(connection)
+// reportWrite prints the index of a commit, unless the write has failed with err.
+func (f *clientFlags) reportWrite(streams *console, index uint64, err error) error {
 	if err != nil {
 		return err
 	}
 	return f.printResult(streams, apitypes.WriteResult{Index: index}, "index %d", index)
-}
-
-// runListing connects, calls fetch and prints its records as printTable does.
-func runListing[T any](
-	streams *console, flags *clientFlags, fetch func(*client.Client) ([]T, error), header string,
-	buildRow func(T) []any,
-) error {
-	connection, err := flags.connect(streams)
-	if err != nil {
-		return err
-	}
-	records, err := fetch(connection)
-	if err != nil {
-		return err
-	}
-	return printTable(streams, flags.outputFlags, records, header, buildRow)
 }
 
 // readFlags is embedded by each command that reads keys.
@@ -248,23 +228,22 @@ func (f *directoryFlags) openDeployment(streams *console) (*bundle.Deployment, e
 type deploymentFlags struct {
 	directoryFlags
 	clientFlags
+	deployment *bundle.Deployment
 }
 
-// openAndConnect defaults the token to the deployment's.
-func (f *deploymentFlags) openAndConnect(streams *console) (*bundle.Deployment, *client.Client, error) {
+// connect also opens the deployment, and defaults the token to the deployment's.
+func (f *deploymentFlags) connect(ctx context.Context, streams *console) (_ *client.Client, err error) {
 	if f.Dir == "" && len(f.Endpoints) > 0 {
-		return nil, nil, newExitError(exitUsage,
+		return nil, newExitError(exitUsage,
 			"--dir is missing; pass the directory that `epilog init` created for these endpoints")
 	}
-	deployment, err := f.openDeployment(streams)
-	if err != nil {
-		return nil, nil, err
+	if f.deployment, err = f.openDeployment(streams); err != nil {
+		return nil, err
 	}
 	if f.Token == "" {
 		f.Token, _ = bundle.ReadAdminToken(f.Dir) // An operator may keep the token elsewhere.
 	}
-	connection, err := f.connect(streams)
-	return deployment, connection, err
+	return f.clientFlags.connect(ctx, streams)
 }
 
 // optionalPrefix accepts a prefix as an argument, or as the flag that the

@@ -28,11 +28,7 @@ Examples:
 	epilog diff --prefix block/ blocklist.txt --summary --exit-code`
 }
 
-func (c *diffCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
-	}
+func (c *diffCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	plan, err := c.buildPlan(ctx, streams, connection, c.buildOptions(), announceConfirmation)
 	if err != nil {
 		return err

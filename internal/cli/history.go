@@ -37,17 +37,16 @@ Examples:
 	epilog history --prefix routes/ --limit 100 --json`
 }
 
-func (c *historyShowCommand) Run(ctx context.Context, streams *console) error {
-	var history client.History
-	fetch := func(connection *client.Client) (_ []client.HistoryEntry, err error) {
-		history, err = c.fetchHistory(ctx, connection)
-		return history.Entries, err
+func (c *historyShowCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	history, err := c.fetchHistory(ctx, connection)
+	if err != nil {
+		return err
 	}
 	buildRow := func(entry client.HistoryEntry) []any {
 		author, changes := describeAuthor(&entry.Commit), summarizeChanges(&entry)
 		return []any{entry.Index, formatTime(entry.Time), author, entry.Tag, changes, entry.Message}
 	}
-	err := runListing(streams, &c.clientFlags, fetch, "INDEX TIME AUTHOR TAG CHANGES MESSAGE", buildRow)
+	err = printTable(streams, c.outputFlags, history.Entries, "INDEX TIME AUTHOR TAG CHANGES MESSAGE", buildRow)
 	if history.CompactedIndex != 0 {
 		streams.printNotice("The log up to index %d is no longer retained. Up to that index, only the kept "+
 			"versions of rule sets are listed, and other changes are no longer known.", history.CompactedIndex)
@@ -94,10 +93,9 @@ type historyMarkCommand struct {
 
 func (*historyMarkCommand) Help() string { return "Example:\n\n\tepilog history mark --prefix limits/" }
 
-func (c *historyMarkCommand) Run(ctx context.Context, streams *console) error {
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return connection.MarkVersioned(ctx, c.Prefix, c.withMessage())
-	})
+func (c *historyMarkCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	index, err := connection.MarkVersioned(ctx, c.Prefix, c.withMessage())
+	return c.reportWrite(streams, index, err)
 }
 
 type historyUnmarkCommand struct {
@@ -110,24 +108,24 @@ func (*historyUnmarkCommand) Help() string {
 	return "Example:\n\n\tepilog history unmark --prefix limits/"
 }
 
-func (c *historyUnmarkCommand) Run(ctx context.Context, streams *console) error {
+func (c *historyUnmarkCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	if err := c.confirm(ctx, streams, fmt.Sprintf("delete the kept versions of prefix %q", c.Prefix)); err != nil {
 		return err
 	}
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return connection.UnmarkVersioned(ctx, c.Prefix, c.withMessage())
-	})
+	index, err := connection.UnmarkVersioned(ctx, c.Prefix, c.withMessage())
+	return c.reportWrite(streams, index, err)
 }
 
 type historyMarksCommand struct{ clientFlags }
 
 func (*historyMarksCommand) Help() string { return "Example:\n\n\tepilog history marks" }
 
-func (c *historyMarksCommand) Run(ctx context.Context, streams *console) error {
-	fetch := func(connection *client.Client) ([]client.VersionedPrefix, error) {
-		return connection.ListVersioned(ctx)
+func (c *historyMarksCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	marks, err := connection.ListVersioned(ctx)
+	if err != nil {
+		return err
 	}
-	return runListing(streams, &c.clientFlags, fetch, "PREFIX", func(mark client.VersionedPrefix) []any {
+	return printTable(streams, c.outputFlags, marks, "PREFIX", func(mark client.VersionedPrefix) []any {
 		return []any{strconv.Quote(mark.Prefix)}
 	})
 }

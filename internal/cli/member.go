@@ -47,13 +47,9 @@ Example:
 	epilog member list`
 }
 
-func (c *memberListCommand) Run(ctx context.Context, streams *console) error {
+func (c *memberListCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	// leaderTimeout is enough for a leader that exists, and leaves time to poll the voters.
 	const leaderTimeout = 400 * time.Millisecond
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
-	}
 	shortContext, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	members, err := connection.ListMembers(shortContext)
@@ -100,12 +96,10 @@ type newVoterFlags struct {
 	deploymentFlags
 }
 
-func (f *newVoterFlags) addVoter(ctx context.Context, streams *console, replacedName string) error {
-	deployment, connection, err := f.openAndConnect(streams)
-	if err != nil {
-		return err
-	}
-	members, err := deployment.AddVoter(ctx, connection,
+func (f *newVoterFlags) addVoter(
+	ctx context.Context, streams *console, connection *client.Client, replacedName string,
+) error {
+	members, err := f.deployment.AddVoter(ctx, connection,
 		client.Site{Name: f.Name, Address: f.Address, Region: f.Region}, replacedName, f.withMessage())
 	if err != nil {
 		return err
@@ -127,8 +121,8 @@ Example:
 	epilog member add voter-6 --address 10.0.6.10:7400 --region east --dir deployment`
 }
 
-func (c *memberAddCommand) Run(ctx context.Context, streams *console) error {
-	return c.addVoter(ctx, streams, "")
+func (c *memberAddCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	return c.addVoter(ctx, streams, connection, "")
 }
 
 type memberReplaceCommand struct {
@@ -145,11 +139,11 @@ Example:
 	epilog member replace voter-3 voter-6 --address 10.0.6.10:7400 --dir deployment`
 }
 
-func (c *memberReplaceCommand) Run(ctx context.Context, streams *console) error {
+func (c *memberReplaceCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	if err := c.confirmOnTerminal(ctx, streams, "remove voter "+c.Old+" and revoke its certificates"); err != nil {
 		return err
 	}
-	return c.addVoter(ctx, streams, c.Old)
+	return c.addVoter(ctx, streams, connection, c.Old)
 }
 
 type memberRemoveCommand struct {
@@ -161,14 +155,15 @@ type memberRemoveCommand struct {
 
 func (*memberRemoveCommand) Help() string { return "Example:\n\n\tepilog member remove voter-6" }
 
-func (c *memberRemoveCommand) Run(ctx context.Context, streams *console) error {
+func (c *memberRemoveCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	if err := c.confirmOnTerminal(ctx, streams, "remove voter "+c.Name+" and revoke its certificates"); err != nil {
 		return err
 	}
-	remove := func(connection *client.Client) ([]client.Member, error) {
-		return connection.RemoveMember(ctx, c.Name, c.withMessage())
+	members, err := connection.RemoveMember(ctx, c.Name, c.withMessage())
+	if err != nil {
+		return err
 	}
-	return runListing(streams, &c.clientFlags, remove, memberHeader, buildMemberRow)
+	return printTable(streams, c.outputFlags, members, memberHeader, buildMemberRow)
 }
 
 type memberTransferCommand struct {
@@ -179,11 +174,12 @@ type memberTransferCommand struct {
 
 func (*memberTransferCommand) Help() string { return "Example:\n\n\tepilog member transfer voter-2" }
 
-func (c *memberTransferCommand) Run(ctx context.Context, streams *console) error {
-	transfer := func(connection *client.Client) ([]client.Member, error) {
-		return connection.TransferLeadership(ctx, c.Name, c.withMessage())
+func (c *memberTransferCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	members, err := connection.TransferLeadership(ctx, c.Name, c.withMessage())
+	if err != nil {
+		return err
 	}
-	return runListing(streams, &c.clientFlags, transfer, memberHeader, buildMemberRow)
+	return printTable(streams, c.outputFlags, members, memberHeader, buildMemberRow)
 }
 
 // stoppedVoterFlags is embedded by each command that changes a stopped voter's files.

@@ -50,7 +50,7 @@ Examples:
 	epilog guard set --prefix routes/ --schema route.schema.json --no-empty-values`
 }
 
-func (c *guardSetCommand) Run(ctx context.Context, streams *console) error {
+func (c *guardSetCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	guard := client.Guard{
 		Prefix: c.Prefix, MaxValueSize: c.MaxValueSize, NoEmptyValues: c.NoEmptyValues,
 		MaxDeletePercent: c.MaxDeletePercent, MaxAddPercent: c.MaxAddPercent, MaxChangePercent: c.MaxChangePercent,
@@ -70,12 +70,11 @@ func (c *guardSetCommand) Run(ctx context.Context, streams *console) error {
 	if describeGuard(&guard) == "" {
 		return newExitError(exitUsage, "the guard would have no rule; see `epilog guard set --help`")
 	}
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		if err := c.confirmRemovedRules(ctx, streams, connection, guard); err != nil {
-			return 0, err
-		}
-		return connection.SetGuard(ctx, guard, c.withMessage())
-	})
+	if err := c.confirmRemovedRules(ctx, streams, connection, guard); err != nil {
+		return err
+	}
+	index, err := connection.SetGuard(ctx, guard, c.withMessage())
+	return c.reportWrite(streams, index, err)
 }
 
 // confirmRemovedRules asks before next replaces a guard with a rule that next lacks.
@@ -114,9 +113,12 @@ type guardListCommand struct{ clientFlags }
 
 func (*guardListCommand) Help() string { return "Example:\n\n\tepilog guard list" }
 
-func (c *guardListCommand) Run(ctx context.Context, streams *console) error {
-	fetch := func(connection *client.Client) ([]client.Guard, error) { return connection.ListGuards(ctx) }
-	return runListing(streams, &c.clientFlags, fetch, "PREFIX RULES", func(guard client.Guard) []any {
+func (c *guardListCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	guards, err := connection.ListGuards(ctx)
+	if err != nil {
+		return err
+	}
+	return printTable(streams, c.outputFlags, guards, "PREFIX RULES", func(guard client.Guard) []any {
 		return []any{strconv.Quote(guard.Prefix), describeGuard(&guard)}
 	})
 }
@@ -164,18 +166,17 @@ type guardRemoveCommand struct {
 
 func (*guardRemoveCommand) Help() string { return "Example:\n\n\tepilog guard remove --prefix block/" }
 
-func (c *guardRemoveCommand) Run(ctx context.Context, streams *console) error {
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		guard, found, err := findGuard(ctx, connection, c.Prefix)
-		if found {
-			consequence := fmt.Sprintf("remove the guard of prefix %q (%s)", c.Prefix, describeGuard(&guard))
-			err = c.confirm(ctx, streams, consequence)
-		}
-		if err != nil {
-			return 0, err
-		}
-		return connection.DeleteGuard(ctx, c.Prefix, c.withMessage())
-	})
+func (c *guardRemoveCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	guard, found, err := findGuard(ctx, connection, c.Prefix)
+	if found {
+		consequence := fmt.Sprintf("remove the guard of prefix %q (%s)", c.Prefix, describeGuard(&guard))
+		err = c.confirm(ctx, streams, consequence)
+	}
+	if err != nil {
+		return err
+	}
+	index, err := connection.DeleteGuard(ctx, c.Prefix, c.withMessage())
+	return c.reportWrite(streams, index, err)
 }
 
 type freezeCommand struct {
@@ -197,20 +198,22 @@ Example:
 	epilog freeze --prefix routes/ --reason 'incident 4711'`
 }
 
-func (c *freezeSetCommand) Run(ctx context.Context, streams *console) error {
+func (c *freezeSetCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	freeze := client.Freeze{Prefix: c.Prefix, Reason: c.Reason}
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return connection.SetFreeze(ctx, freeze)
-	})
+	index, err := connection.SetFreeze(ctx, freeze)
+	return c.reportWrite(streams, index, err)
 }
 
 type freezeListCommand struct{ clientFlags }
 
 func (*freezeListCommand) Help() string { return "Example:\n\n\tepilog freeze list" }
 
-func (c *freezeListCommand) Run(ctx context.Context, streams *console) error {
-	fetch := func(connection *client.Client) ([]client.Freeze, error) { return connection.ListFreezes(ctx) }
-	return runListing(streams, &c.clientFlags, fetch, "PREFIX TIME AUTHOR REASON", func(freeze client.Freeze) []any {
+func (c *freezeListCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	freezes, err := connection.ListFreezes(ctx)
+	if err != nil {
+		return err
+	}
+	return printTable(streams, c.outputFlags, freezes, "PREFIX TIME AUTHOR REASON", func(freeze client.Freeze) []any {
 		return []any{strconv.Quote(freeze.Prefix), formatTime(freeze.Time), freeze.Author, freeze.Reason}
 	})
 }
@@ -225,11 +228,10 @@ func (*freezeRemoveCommand) Help() string {
 	return "Example:\n\n\tepilog freeze remove --prefix routes/"
 }
 
-func (c *freezeRemoveCommand) Run(ctx context.Context, streams *console) error {
+func (c *freezeRemoveCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	if err := c.confirmOnTerminal(ctx, streams, fmt.Sprintf("unfreeze prefix %q", c.Prefix)); err != nil {
 		return err
 	}
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return connection.DeleteFreeze(ctx, c.Prefix, c.withMessage())
-	})
+	index, err := connection.DeleteFreeze(ctx, c.Prefix, c.withMessage())
+	return c.reportWrite(streams, index, err)
 }

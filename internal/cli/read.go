@@ -30,11 +30,7 @@ Examples:
 	epilog get routes/api --min-index 42 --max-staleness 5s --json`
 }
 
-func (c *getCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
-	}
+func (c *getCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	current := c.readFlags
 	current.Index = 0
 	rules, err := c.fetchRules(ctx, connection, current.buildOptions()...)
@@ -94,12 +90,8 @@ Examples:
 	epilog list --keys-only --limit 20`
 }
 
-func (c *listCommand) Run(ctx context.Context, streams *console) error {
+func (c *listCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	const maxPageSize = 10_000
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
-	}
 	options := c.buildScanOptions()
 	if c.Limit != 0 {
 		options = append(options, client.WithLimit(int(min(c.Limit, maxPageSize))))
@@ -146,11 +138,7 @@ Examples:
 	epilog watch routes/ --from-index 42 --json`
 }
 
-func (c *watchCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
-	}
+func (c *watchCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	var eventCount uint
 	for event, err := range connection.Watch(ctx, c.getPrefix(), c.FromIndex) {
 		switch {

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/render"
 )
 
@@ -120,12 +121,8 @@ Example:
 	epilog site forget-render edge-7:/etc/nginx/routes.map --endpoints 127.0.0.1:7100`
 }
 
-func (c *forgetRenderCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
-	if err == nil {
-		err = connection.RemoveRenderer(ctx, c.Output)
-	}
-	if err != nil {
+func (c *forgetRenderCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	if err := connection.RemoveRenderer(ctx, c.Output); err != nil {
 		return err
 	}
 	return c.printResult(streams, map[string]string{"output": c.Output}, "unregistered %s", c.Output)

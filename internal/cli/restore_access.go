@@ -70,7 +70,7 @@ func (c *restorePlanCommand) listRunningNodes(ctx context.Context, streams *cons
 	for i, endpoint := range config.Endpoints {
 		flags := c.clientFlags
 		flags.Endpoints, flags.Node, flags.Token, flags.RetryTimeout = []string{endpoint}, "", config.Token, 0
-		connection, err := flags.connect(streams)
+		connection, err := flags.connect(ctx, streams)
 		if err != nil {
 			return nil, err
 		}

@@ -27,11 +27,7 @@ Examples:
 	epilog rollback --prefix routes/ --to 42 --dry-run`
 }
 
-func (c *rollbackCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(ctx, streams)
-	if err != nil {
-		return err
-	}
+func (c *rollbackCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	progress := terminal.StartSpinner(streams.stderr, "comparing")
 	rollback, err := ruleset.PlanRollback(ctx, connection, c.buildOptions(), c.To)
 	progress.Stop()

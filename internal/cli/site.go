@@ -110,17 +110,13 @@ func (c *siteAddCommand) readSites() ([]client.Site, error) {
 	return nil, errors.New("expected either a name with --address, or --from")
 }
 
-func (c *siteAddCommand) Run(ctx context.Context, streams *console) error {
+func (c *siteAddCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	sites, err := c.readSites()
 	if err != nil {
 		return newExitError(exitUsage, "%w", err)
 	}
-	deployment, connection, err := c.openAndConnect(streams)
-	if err != nil {
-		return err
-	}
 	progress := terminal.StartSpinner(streams.stderr, "adding sites")
-	result, err := deployment.AddSites(ctx, connection, sites, c.withMessage())
+	result, err := c.deployment.AddSites(ctx, connection, sites, c.withMessage())
 	progress.Stop()
 	if err != nil {
 		return err
@@ -141,9 +137,12 @@ type siteListCommand struct{ clientFlags }
 
 func (*siteListCommand) Help() string { return "Example:\n\n\tepilog site list" }
 
-func (c *siteListCommand) Run(ctx context.Context, streams *console) error {
-	fetch := func(connection *client.Client) ([]client.Site, error) { return connection.ListSites(ctx) }
-	return runListing(streams, &c.clientFlags, fetch, "NAME ADDRESS REGION FAILURE-DOMAIN STATE",
+func (c *siteListCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	sites, err := connection.ListSites(ctx)
+	if err != nil {
+		return err
+	}
+	return printTable(streams, c.outputFlags, sites, "NAME ADDRESS REGION FAILURE-DOMAIN STATE",
 		func(site client.Site) []any {
 			state := "active"
 			if site.Retired {
@@ -171,10 +170,9 @@ Examples:
 	epilog site maintenance fra-1 off`
 }
 
-func (c *siteMaintenanceCommand) Run(ctx context.Context, streams *console) error {
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return connection.SetMaintenance(ctx, c.Name, c.State == "on", c.withMessage())
-	})
+func (c *siteMaintenanceCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	index, err := connection.SetMaintenance(ctx, c.Name, c.State == "on", c.withMessage())
+	return c.reportWrite(streams, index, err)
 }
 
 type siteRetireCommand struct {
@@ -192,11 +190,10 @@ Example:
 	epilog site retire fra-1`
 }
 
-func (c *siteRetireCommand) Run(ctx context.Context, streams *console) error {
+func (c *siteRetireCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	if err := c.confirmOnTerminal(ctx, streams, "retire site "+c.Name+" permanently"); err != nil {
 		return err
 	}
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return connection.RetireSite(ctx, c.Name, c.withMessage())
-	})
+	index, err := connection.RetireSite(ctx, c.Name, c.withMessage())
+	return c.reportWrite(streams, index, err)
 }

@@ -41,11 +41,7 @@ func (c *statusCommand) Validate() error {
 	return nil
 }
 
-func (c *statusCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
-	}
+func (c *statusCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	stopExplaining := explainDelay(ctx, streams, connection)
 	fleet, err := connection.GetFleetStatus(ctx, client.WithSites(c.buildSelector()))
 	stopExplaining()

@@ -38,7 +38,7 @@ Examples:
 	epilog token create edge-proxy --read routes/ --read block/ > proxy.token`
 }
 
-func (c *tokenCreateCommand) Run(ctx context.Context, streams *console) error {
+func (c *tokenCreateCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	if !c.Admin && len(c.Read)+len(c.Write) == 0 {
 		return newExitError(exitUsage, "token %q would have no rights; pass --read, --write or --admin", c.Name)
 	}
@@ -49,10 +49,6 @@ func (c *tokenCreateCommand) Run(ctx context.Context, streams *console) error {
 		if err != nil {
 			return err
 		}
-	}
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
 	}
 	created, err := connection.CreateToken(ctx, client.Token{
 		Name: c.Name, Admin: c.Admin, ReadPrefixes: c.Read, WritePrefixes: c.Write, WriteRate: c.WriteRate,
@@ -89,11 +85,7 @@ Examples:
 	epilog token rotate deploy-bot --grace 0`
 }
 
-func (c *tokenRotateCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
-	}
+func (c *tokenRotateCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	rotation := client.Rotation{Grace: formatOptionalDuration(c.Grace), ExpiresIn: formatOptionalDuration(c.ExpiresIn)}
 	created, err := connection.RotateToken(ctx, c.Name, rotation, c.withMessage())
 	if err != nil {
@@ -110,10 +102,13 @@ type tokenListCommand struct{ clientFlags }
 
 func (*tokenListCommand) Help() string { return "Example:\n\n\tepilog token list" }
 
-func (c *tokenListCommand) Run(ctx context.Context, streams *console) error {
-	fetch := func(connection *client.Client) ([]client.Token, error) { return connection.ListTokens(ctx) }
+func (c *tokenListCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	tokens, err := connection.ListTokens(ctx)
+	if err != nil {
+		return err
+	}
 	const header = "NAME WRITE-RATE CREATED EXPIRES RIGHTS"
-	return runListing(streams, &c.clientFlags, fetch, header, func(token client.Token) []any {
+	return printTable(streams, c.outputFlags, tokens, header, func(token client.Token) []any {
 		var rights []string
 		if token.Admin {
 			rights = append(rights, "admin")
@@ -157,7 +152,7 @@ type tokenRevokeCommand struct {
 
 func (*tokenRevokeCommand) Help() string { return "Example:\n\n\tepilog token revoke deploy-bot" }
 
-func (c *tokenRevokeCommand) Run(ctx context.Context, streams *console) error {
+func (c *tokenRevokeCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	subject, revoke := "token "+c.Name, (*client.Client).RevokeToken
 	if c.Previous {
 		subject, revoke = "the previous secrets of "+subject, (*client.Client).RevokePreviousSecrets
@@ -165,7 +160,6 @@ func (c *tokenRevokeCommand) Run(ctx context.Context, streams *console) error {
 	if err := c.confirmOnTerminal(ctx, streams, "revoke "+subject+" permanently"); err != nil {
 		return err
 	}
-	return c.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		return revoke(connection, ctx, c.Name, c.withMessage())
-	})
+	index, err := revoke(connection, ctx, c.Name, c.withMessage())
+	return c.reportWrite(streams, index, err)
 }

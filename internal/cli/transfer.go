@@ -46,11 +46,7 @@ Examples:
 	zcat dump.jsonl.gz | epilog import --non-atomic`
 }
 
-func (c *importCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(ctx, streams)
-	if err != nil {
-		return err
-	}
+func (c *importCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	source, progress, err := c.openSource(ctx, streams, connection, c.Path, c.Prefix, "importing", c.confirm)
 	if err != nil {
 		return err
@@ -91,14 +87,14 @@ Examples:
 	epilog export --node replica-1 --min-index 42 | sha256sum`
 }
 
-func (c *exportCommand) Run(ctx context.Context, streams *console) error {
+func (c *exportCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	if c.Output == "" || c.Output == "-" {
-		_, err := c.exportKeys(ctx, streams, streams.stdout)
+		_, err := c.exportKeys(ctx, streams, connection, streams.stdout)
 		return err
 	}
 	result, err := writeOutputFile(c.Output, renameio.WithExistingPermissions(),
 		func(file *os.File) (ruleset.Transfer, error) {
-			return c.exportKeys(ctx, streams, file)
+			return c.exportKeys(ctx, streams, connection, file)
 		})
 	if err != nil {
 		return err
@@ -107,11 +103,9 @@ func (c *exportCommand) Run(ctx context.Context, streams *console) error {
 		plural.FormatCount(result.KeyCount, "key"))
 }
 
-func (c *exportCommand) exportKeys(ctx context.Context, streams *console, output io.Writer) (ruleset.Transfer, error) {
-	connection, err := c.connect(streams)
-	if err != nil {
-		return ruleset.Transfer{}, err
-	}
+func (c *exportCommand) exportKeys(
+	ctx context.Context, streams *console, connection *client.Client, output io.Writer,
+) (ruleset.Transfer, error) {
 	if !terminal.IsTerminal(output) {
 		progress := terminal.StartByteProgress(streams.stderr, "exporting", 0)
 		defer progress.Stop()

@@ -26,11 +26,7 @@ Examples:
 	epilog verify --site fra-1`
 }
 
-func (c *verifyCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
-	}
+func (c *verifyCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	progress := terminal.StartSpinner(streams.stderr, "comparing digests")
 	result, err := connection.VerifyFleet(ctx, c.Timeout, client.WithSites(c.buildSelector()))
 	progress.Stop()

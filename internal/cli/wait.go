@@ -28,11 +28,7 @@ Examples:
 	epilog wait 42 --region europe --min-percent 99`
 }
 
-func (c *waitCommand) Run(ctx context.Context, streams *console) error {
-	connection, err := c.connect(streams)
-	if err != nil {
-		return err
-	}
+func (c *waitCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	wait := fleetWait{connection, c.Index, c.Timeout, c.buildSelector(), c.Prefix}
 	result, err := wait.reportOutcome(ctx, streams, c.outputFlags)
 	if result != nil && c.JSON {

@@ -23,18 +23,19 @@ type commitFlags struct {
 	clientFlags
 }
 
-func (f *commitFlags) commitTxn(ctx context.Context, streams *console, txn client.Txn) error {
+func (f *commitFlags) commitTxn(
+	ctx context.Context, streams *console, connection *client.Client, txn client.Txn,
+) error {
 	txn.RequestID = cmp.Or(f.RequestID, txn.RequestID)
-	return f.runWrite(streams, func(connection *client.Client) (uint64, error) {
-		rules, err := f.fetchRules(ctx, connection, client.WithLinearizable())
-		if err != nil {
-			return 0, err
-		}
-		if err := resolveTxnKeys(streams, rules, &txn); err != nil {
-			return 0, err
-		}
-		return connection.Txn(ctx, f.annotateTxn(txn))
-	})
+	rules, err := f.fetchRules(ctx, connection, client.WithLinearizable())
+	if err != nil {
+		return err
+	}
+	if err := resolveTxnKeys(streams, rules, &txn); err != nil {
+		return err
+	}
+	index, err := connection.Txn(ctx, f.annotateTxn(txn))
+	return f.reportWrite(streams, index, err)
 }
 
 func buildSingleOpTxn(op client.Op, modIndex *uint64) client.Txn {
@@ -64,12 +65,12 @@ Examples:
 	epilog put pages/maintenance --file maintenance.html`
 }
 
-func (c *putCommand) Run(ctx context.Context, streams *console) error {
+func (c *putCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	value, err := c.readValue(ctx, streams)
 	if err != nil {
 		return err
 	}
-	return c.commitTxn(ctx, streams,
+	return c.commitTxn(ctx, streams, connection,
 		buildSingleOpTxn(client.Op{Kind: client.OpPut, Key: c.Key, Value: value, TTL: c.TTL}, c.IfModIndex))
 }
 
@@ -120,7 +121,7 @@ func (c *delCommand) Validate() error {
 	return nil
 }
 
-func (c *delCommand) Run(ctx context.Context, streams *console) error {
+func (c *delCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	op := client.Op{Kind: client.OpDelete, Key: c.Key}
 	if c.Prefix != nil {
 		if err := c.confirm(ctx, streams, fmt.Sprintf("delete every key under prefix %q", *c.Prefix)); err != nil {
@@ -128,7 +129,7 @@ func (c *delCommand) Run(ctx context.Context, streams *console) error {
 		}
 		op = client.Op{Kind: client.OpDeletePrefix, Key: *c.Prefix}
 	}
-	return c.commitTxn(ctx, streams, buildSingleOpTxn(op, c.IfModIndex))
+	return c.commitTxn(ctx, streams, connection, buildSingleOpTxn(op, c.IfModIndex))
 }
 
 type txnCommand struct {
@@ -148,7 +149,7 @@ Example:
 	END`
 }
 
-func (c *txnCommand) Run(ctx context.Context, streams *console) error {
+func (c *txnCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	// JSON syntax and base64 make a transaction's text larger than its data.
 	content, err := streams.readText(ctx, c.File, 2*kv.MaxTransactionSize)
 	if err != nil {
@@ -158,5 +159,5 @@ func (c *txnCommand) Run(ctx context.Context, streams *console) error {
 	if err := json.Unmarshal(content, &txn, json.RejectUnknownMembers(true)); err != nil {
 		return newExitError(exitUsage, "parse transaction: %w", err)
 	}
-	return c.commitTxn(ctx, streams, txn)
+	return c.commitTxn(ctx, streams, connection, txn)
 }
