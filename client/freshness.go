@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -205,9 +206,7 @@ func (c *Client) startStreamMonitor(position int, response *http.Response) strea
 	ctx, timer := response.Request.Context(), time.NewTimer(FreshnessLimit)
 	go func() {
 		for {
-			select {
-			case <-timer.C:
-			case <-ctx.Done():
+			if !syncutil.Wait(ctx, timer.C) {
 				return
 			}
 			if c.checkEndpointFreshness(ctx, position) != nil {

@@ -16,8 +16,7 @@ import (
 )
 
 // Store is the state machine that committed blocks are applied to. Gossip and
-// catch-up may advance it too. If it also has a method CheckIntegrity() error, a voter
-// does not lead while that reports an error. A method CheckCheckpoints() error sets StoreState.IsImpaired.
+// catch-up may advance it too.
 type Store interface {
 	// Apply ignores a block that the store already has.
 	Apply(*block.Block) error
@@ -26,6 +25,9 @@ type Store interface {
 	Head() block.Position
 	// Changed returns a channel that is closed when Head next changes.
 	Changed() <-chan struct{}
+	// A voter does not lead while CheckIntegrity fails. CheckCheckpoints sets StoreState.IsImpaired.
+	CheckIntegrity() error
+	CheckCheckpoints() error
 }
 
 // Config configures a Runner. The callbacks are required. They run in order on

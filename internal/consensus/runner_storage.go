@@ -103,13 +103,13 @@ func (r *Runner) runApply(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := r.config.Store.Changed()
 		backlog = append(backlog, r.blocks.takeItems()...)
-		err := r.checkStoreDamage()
+		err := r.config.Store.CheckIntegrity()
 		if err == nil && len(backlog) > 0 {
 			if err = r.config.Store.Apply(backlog[0]); err == nil {
 				backlog[0], backlog = nil, backlog[1:]
 			}
 		}
-		head, isImpaired := r.config.Store.Head(), r.isStoreImpaired()
+		head, isImpaired := r.config.Store.Head(), r.config.Store.CheckCheckpoints() != nil
 		r.reportStore(func(store *storeTracker) {
 			store.head, store.applyErr, store.isImpaired = head, err, isImpaired
 		})
@@ -128,18 +128,6 @@ func (r *Runner) runApply(ctx context.Context) {
 		case <-ticker.C:
 		}
 	}
-}
-
-func (r *Runner) checkStoreDamage() error {
-	if store, reportsDamage := r.config.Store.(interface{ CheckIntegrity() error }); reportsDamage {
-		return store.CheckIntegrity()
-	}
-	return nil
-}
-
-func (r *Runner) isStoreImpaired() bool {
-	store, writesCheckpoints := r.config.Store.(interface{ CheckCheckpoints() error })
-	return writesCheckpoints && store.CheckCheckpoints() != nil
 }
 
 func (r *Runner) runStoreSync(ctx context.Context) {

@@ -58,6 +58,9 @@ func (s *positionStore) Head() block.Position {
 	return s.head
 }
 
+func (*positionStore) CheckIntegrity() error   { return nil }
+func (*positionStore) CheckCheckpoints() error { return nil }
+
 func (s *positionStore) Changed() <-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"os"
 	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
 )
 
 // How often a node polls what has no change notification.
@@ -62,21 +64,16 @@ func (n *Node) repeatTaskOnEvent(
 	description string, interval time.Duration, events <-chan struct{}, task func(context.Context) error,
 ) part {
 	return func(ctx context.Context) error {
-		ticks, lastFailure := time.Tick(interval), ""
-		for {
+		lastFailure := ""
+		syncutil.Repeat(ctx, interval, events, func() {
 			if err := task(ctx); err == nil {
 				lastFailure = ""
 			} else if err.Error() != lastFailure && ctx.Err() == nil {
 				lastFailure = err.Error()
 				n.config.Logger.Warn("periodic task failed", "task", description, "error", err)
 			}
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-ticks:
-			case <-events:
-			}
-		}
+		})
+		return nil
 	}
 }
 

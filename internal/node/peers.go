@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node/roster"
@@ -25,8 +26,7 @@ const startResolveTimeout = 2 * time.Second
 
 // openRoster loads the peers, and with them chooses the node's own addresses.
 func (n *Node) openRoster() (err error) {
-	n.genesis, err = system.ReadGenesis(filepath.Join(n.config.BundleDirectory, GenesisFileName))
-	if err != nil {
+	if err := fsutil.ReadJSON(filepath.Join(n.config.BundleDirectory, GenesisFileName), &n.genesis); err != nil {
 		return err
 	}
 	n.peerRegistry = roster.NewRegistry(roster.Config{

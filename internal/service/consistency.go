@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -195,9 +196,7 @@ func (s *Service) syncWithLeader(ctx context.Context, timeout time.Duration) err
 		if head.History > target.History || head.History == target.History && head.Index >= target.Index {
 			return nil
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if !syncutil.Wait(ctx, changed) {
 			return s.explainTimeout(target.Index, timeout)
 		}
 	}

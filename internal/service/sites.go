@@ -5,7 +5,6 @@ import (
 	"context"
 	"net"
 	"regexp"
-	"slices"
 	"strconv"
 	"time"
 
@@ -127,7 +126,7 @@ func findSite(state kv.Reader, name string) (system.Site, error) {
 // refuseVoter fails with advice if name is a voter.
 func refuseVoter(state kv.Reader, name, advice string) error {
 	voterSet, _, err := system.VoterSets.Get(state, "")
-	if slices.ContainsFunc(voterSet.Voters, func(voter system.Site) bool { return voter.Name == name }) {
+	if voterSet.Contains(name) {
 		return errcode.New(errcode.InvalidRequest, "%s is a voter; %s", name, advice)
 	}
 	return err

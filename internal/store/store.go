@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/blocklog"
 	"github.com/hulvane/epilog/internal/store/mapped"
@@ -223,9 +224,7 @@ func (s *Store) Changed() <-chan struct{} { return s.getSharedView().replaced }
 // WaitIndex blocks until the store has applied index or ctx ends.
 func (s *Store) WaitIndex(ctx context.Context, index uint64) error {
 	for view := s.Acquire(); view.position.Index < index; view = s.Acquire() {
-		select {
-		case <-view.replaced:
-		case <-ctx.Done():
+		if !syncutil.Wait(ctx, view.replaced) {
 			return ctx.Err()
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store/watch"
@@ -58,9 +59,7 @@ func (w *rangeWatch) forwardEvents(source *service.Watch) error {
 			if released == nil {
 				break
 			}
-			select {
-			case <-released:
-			case <-w.ctx.Done():
+			if !syncutil.Wait(w.ctx, released) {
 				return w.ctx.Err()
 			}
 		}

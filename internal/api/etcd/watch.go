@@ -122,10 +122,7 @@ func (s *watchStream) handleRequest(request *pb.WatchRequest) {
 			s.cancelWatchLocked(w, &pb.WatchResponse{})
 		}
 	case *pb.WatchRequest_ProgressRequest:
-		select {
-		case <-s.raiseBarrier():
-		case <-s.ctx.Done():
-		}
+		syncutil.Wait(s.ctx, s.raiseBarrier())
 	}
 }
 

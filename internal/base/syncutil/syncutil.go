@@ -9,12 +9,32 @@ import (
 // Sleep waits for duration or the end of ctx. It returns false if ctx has ended.
 func Sleep(ctx context.Context, duration time.Duration) bool {
 	if duration > 0 {
-		select {
-		case <-time.After(duration):
-		case <-ctx.Done():
-		}
+		Wait(ctx, time.After(duration))
 	}
 	return ctx.Err() == nil
+}
+
+// Wait receives from events, or returns false if ctx ends first.
+func Wait[T any](ctx context.Context, events <-chan T) bool {
+	select {
+	case <-events:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Repeat calls task at once, then every interval and after each of events, which may be nil, until ctx ends.
+func Repeat(ctx context.Context, interval time.Duration, events <-chan struct{}, task func()) {
+	for ticks := time.Tick(interval); ; {
+		task()
+		select {
+		case <-ticks:
+		case <-events:
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // Notify wakes the receiver of signals, which must have a capacity of 1. It never

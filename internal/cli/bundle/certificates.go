@@ -128,8 +128,7 @@ func (d *Deployment) ReadIssueTime(name string) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	verified, err := credentials.VerifyPeer(credentials.TLSCertificate().Leaf)
-	return verified.IssuedAt, err
+	return credentials.IssuedAt(), nil
 }
 
 // PrepareRotation is the first stage of replacing the authority: it creates the

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -133,17 +132,11 @@ func (c *Config) BuildNodeConfig(role peer.Role) (node.Config, error) {
 }
 
 func readConfigDocument(path string) (*yaml.Node, Config, error) {
-	file, err := os.Open(path)
+	text, err := textfile.ReadFile(path, maxConfigSize)
 	if err != nil {
 		return nil, Config{}, err
 	}
-	defer file.Close()
-	var document *yaml.Node
-	var config Config
-	text, err := textfile.ReadAll(textfile.Decode(file), maxConfigSize)
-	if err == nil {
-		document, config, err = parseConfig(text)
-	}
+	document, config, err := parseConfig(text)
 	if err != nil {
 		return nil, Config{}, fmt.Errorf("%s: %w", path, err)
 	}

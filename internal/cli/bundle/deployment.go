@@ -218,14 +218,9 @@ func ReadAdminToken(directory string) (string, error) {
 // ReadTokenFile returns the token in the text file at path.
 func ReadTokenFile(path string) (string, error) {
 	const maxSize = 4 << 10
-	file, err := os.Open(path)
+	content, err := textfile.ReadFile(path, maxSize)
 	if err != nil {
-		return "", err
-	}
-	defer file.Close()
-	content, err := textfile.ReadAll(textfile.Decode(file), maxSize)
-	if err != nil {
-		return "", fmt.Errorf("token file %s: %w", path, err)
+		return "", fmt.Errorf("token file: %w", err)
 	}
 	token := strings.TrimSpace(string(content))
 	if token == "" {

@@ -13,6 +13,7 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/cli/bundle"
 )
 
@@ -43,7 +44,7 @@ type Description struct {
 // ReadDescription describes the cluster that last started in directory.
 func ReadDescription(directory string) (*Description, error) {
 	description := &Description{Directory: directory}
-	return description, readJSON(filepath.Join(directory, DescriptionFile), description)
+	return description, fsutil.ReadJSON(filepath.Join(directory, DescriptionFile), description)
 }
 
 // ListEndpoints returns the HTTP address of each node.
@@ -149,7 +150,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return writeJSON(filepath.Join(c.Directory, DescriptionFile), &c.Description)
+	return fsutil.WriteJSON(filepath.Join(c.Directory, DescriptionFile), &c.Description, 0o600)
 }
 
 // Stop stops every node that this process started. The directory stays.

@@ -2,7 +2,6 @@ package devcluster
 
 import (
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -74,7 +73,7 @@ func (o *Options) chooseLayout() (chosen layout, exists bool, err error) {
 	stored := layout{
 		VoterCount: defaultVoterCount, ReplicaCount: defaultReplicaCount, BasePort: cmp.Or(o.BasePort, defaultBasePort),
 	}
-	err = readJSON(filepath.Join(BuildDeploymentPath(o.Directory), layoutFile), &stored)
+	err = fsutil.ReadJSON(filepath.Join(BuildDeploymentPath(o.Directory), layoutFile), &stored)
 	exists = err == nil
 	if !exists && !errors.Is(err, fs.ErrNotExist) {
 		return chosen, false, err
@@ -122,7 +121,7 @@ func (l *layout) createDeployment(directory string) error {
 			return err
 		}
 	}
-	if err := writeJSON(filepath.Join(staging, layoutFile), l); err != nil {
+	if err := fsutil.WriteJSON(filepath.Join(staging, layoutFile), l, 0o600); err != nil {
 		return err
 	}
 	if err := os.Rename(staging, BuildDeploymentPath(directory)); err != nil {
@@ -208,23 +207,4 @@ func (o *Options) preserveExecutable() error {
 		return err
 	}
 	return fsutil.WriteFileAtomic(o.Executable, content, 0o755)
-}
-
-func readJSON(path string, value any) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(content, value); err != nil {
-		return fmt.Errorf("parse %s: %w", path, err)
-	}
-	return nil
-}
-
-func writeJSON(path string, value any) error {
-	content, err := json.MarshalIndent(value, "", "  ")
-	if err != nil {
-		return err
-	}
-	return fsutil.WriteFileAtomic(path, append(content, '\n'), 0o600)
 }

@@ -18,11 +18,7 @@ const maxHAProxyLineSize = 16000
 // map_end, map_sub, map_dir and map_dom return the first match. If every key is a
 // network, the file is that of FormatHAProxyIPMap.
 func FormatHAProxyMap(output *Output, snapshot *Snapshot) error {
-	hasText := slices.ContainsFunc(snapshot.Items, func(item Item) bool {
-		isNetwork := match.IsNetworkName(item.Key)
-		return !isNetwork
-	})
-	if !hasText {
+	if !slices.ContainsFunc(snapshot.Items, func(item Item) bool { return !match.IsNetworkName(item.Key) }) {
 		return FormatHAProxyIPMap(output, snapshot)
 	}
 	output.writeStrings(fileHeader)

@@ -84,16 +84,10 @@ func (r *reporter) buildReport() client.RendererReport {
 
 // run repeats the report until ctx ends.
 func (r *reporter) run(ctx context.Context) {
-	for ticks := time.Tick(apitypes.RendererReportInterval); ; {
+	syncutil.Repeat(ctx, apitypes.RendererReportInterval, r.changed, func() {
 		// A request that was cancelled could arrive after Unregister.
 		r.sendReport(context.WithoutCancel(ctx), r.buildReport())
-		select {
-		case <-ticks:
-		case <-r.changed:
-		case <-ctx.Done():
-			return
-		}
-	}
+	})
 }
 
 // sendSingleReport ends a single run. It leaves a failure in the site's status, unless ctx has ended.

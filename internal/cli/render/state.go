@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/google/renameio/v2"
+	"github.com/hulvane/epilog/internal/base/fsutil"
 )
 
 // The suffixes of the hidden files beside an output file.
@@ -34,19 +34,14 @@ func buildSiblingPath(path, suffix string) string {
 
 // readFileState returns the state of the output file at path, or the zero value if
 // none is recorded.
-func readFileState(path string) (fileState, error) {
-	statePath := buildSiblingPath(path, stateSuffix)
-	content, err := os.ReadFile(statePath)
-	if errors.Is(err, fs.ErrNotExist) {
+func readFileState(path string) (state fileState, err error) {
+	err = fsutil.ReadJSON(buildSiblingPath(path, stateSuffix), &state)
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); err != nil && !isUnreadable {
+		return fileState{}, fmt.Errorf("%w; delete it to continue", err)
+	} else if errors.Is(err, fs.ErrNotExist) {
 		return fileState{}, nil
-	} else if err != nil {
-		return fileState{}, err
 	}
-	var state fileState
-	if err := json.Unmarshal(content, &state); err != nil {
-		return fileState{}, fmt.Errorf("read %s: %w; delete it to continue", statePath, err)
-	}
-	return state, nil
+	return state, err
 }
 
 func writeFileState(path string, state fileState) error {

@@ -1,7 +1,6 @@
 package restore
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -34,9 +33,11 @@ type Result struct {
 // changes the voter's state only once it has verified the whole backup in input.
 // After an interruption it can be repeated.
 func (p *Plan) Apply(input io.Reader, config node.Config, overwrite bool) (result Result, err error) {
-	if result.Voter, err = p.checkVoter(config); err != nil {
+	credentials, err := p.loadVoterCredentials(config)
+	if err != nil {
 		return result, err
 	}
+	result.Voter = credentials.Name()
 	lock, err := node.LockDataDirectory(config.DataDirectory)
 	if err != nil {
 		return result, err
@@ -64,29 +65,29 @@ func (p *Plan) Apply(input io.Reader, config node.Config, overwrite bool) (resul
 	return result, node.PermitFounding(config)
 }
 
-// checkVoter returns the name of the voter of config, if the plan applies to it.
-func (p *Plan) checkVoter(config node.Config) (string, error) {
+// loadVoterCredentials returns the credentials of the voter of config, if the plan applies to it.
+func (p *Plan) loadVoterCredentials(config node.Config) (*auth.Credentials, error) {
 	credentials, err := auth.LoadCredentials(config.BundleDirectory)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	name := credentials.Name()
 	if credentials.Role() != peer.Voter {
-		return "", fmt.Errorf("%s is a replica; restore only the voters, and the replicas follow", name)
+		return nil, fmt.Errorf("%s is a replica; restore only the voters, and the replicas follow", name)
 	}
 	index := slices.IndexFunc(p.Voters, func(voter system.Site) bool { return voter.Name == name })
 	if index < 0 {
-		return "", fmt.Errorf("%s is not a voter of the plan; to change the voters, create a plan with --voters", name)
+		return nil, fmt.Errorf("%s is not a voter of the plan; to change the voters, create a plan with --voters", name)
 	}
 	if planned := p.Voters[index].Address; planned != config.Address {
-		return "", fmt.Errorf("%s has the address %s, but %s in the plan; create a plan with --voters", name,
+		return nil, fmt.Errorf("%s has the address %s, but %s in the plan; create a plan with --voters", name,
 			config.Address, planned)
 	}
-	verified, err := credentials.VerifyPeer(credentials.TLSCertificate().Leaf)
-	if err == nil && p.RevokedBefore.IsRevoked(name, verified.IssuedAt) {
-		err = fmt.Errorf("the plan revokes this certificate of %s; replace it with `epilog cert renew %[1]s`", name)
+	if p.RevokedBefore.IsRevoked(name, credentials.IssuedAt()) {
+		return nil, fmt.Errorf("the plan revokes this certificate of %s; replace it with `epilog cert renew %[1]s`",
+			name)
 	}
-	return name, err
+	return credentials, nil
 }
 
 func (p *Plan) checkExistingStore(directory string, overwrite bool) error {
@@ -126,7 +127,8 @@ const laggingIndexMargin = 1_000_000_000
 
 // updateGenesis lets the voter find the new voters even after it loses its disk.
 func (p *Plan) updateGenesis(path string) error {
-	genesis, err := system.ReadGenesis(path)
+	var genesis system.Genesis
+	err := fsutil.ReadJSON(path, &genesis)
 	isKnown := func(planned system.Site) bool {
 		return slices.ContainsFunc(genesis.Voters, func(voter system.Site) bool {
 			return voter.Name == planned.Name && voter.Address == planned.Address
@@ -136,11 +138,7 @@ func (p *Plan) updateGenesis(path string) error {
 		return err
 	}
 	genesis.Voters = p.Voters
-	encoded, err := json.MarshalIndent(genesis, "", "  ")
-	if err != nil {
-		return err
-	}
-	return fsutil.WriteFileAtomic(path, append(encoded, '\n'), 0o644)
+	return fsutil.WriteJSON(path, genesis, 0o644)
 }
 
 // replaceData installs the store in stagingDirectory. It keeps a previous store

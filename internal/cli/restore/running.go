@@ -10,7 +10,6 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/node"
 	"github.com/hulvane/epilog/internal/transport"
-	"github.com/hulvane/epilog/internal/transport/auth"
 )
 
 // ErrClusterRuns reports that the history which a restore would replace still commits.
@@ -19,10 +18,7 @@ var ErrClusterRuns = errors.New("the cluster still accepts writes")
 // CheckClusterStopped returns ErrClusterRuns if a leader of an earlier history accepts
 // the certificate of config. Restoring with it would replace that cluster's data.
 func (p *Plan) CheckClusterStopped(ctx context.Context, config node.Config) error {
-	if _, err := p.checkVoter(config); err != nil {
-		return err
-	}
-	credentials, err := auth.LoadCredentials(config.BundleDirectory)
+	credentials, err := p.loadVoterCredentials(config)
 	if err != nil {
 		return err
 	}

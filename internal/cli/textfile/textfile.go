@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -106,6 +107,20 @@ func ReadAll(input io.Reader, maxSize int) ([]byte, error) {
 	}
 	if !IsText(text) {
 		return nil, ScanLines(bytes.NewReader(text), func(int, []byte) error { return nil })
+	}
+	return text, nil
+}
+
+// ReadFile is ReadAll for the decoded content of the file at path. Its errors name path.
+func ReadFile(path string, maxSize int) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text, err := ReadAll(Decode(file), maxSize)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return text, nil
 }

@@ -1,9 +1,6 @@
 package system
 
 import (
-	"encoding/json"
-	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -103,18 +100,6 @@ type Genesis struct {
 	Voters []Site  `json:"voters"`
 	Sites  []Site  `json:"sites,omitempty"`
 	Tokens []Token `json:"tokens,omitempty"`
-}
-
-// ReadGenesis reads a genesis.json.
-func ReadGenesis(path string) (genesis Genesis, err error) {
-	encoded, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(encoded, &genesis)
-	}
-	if err != nil {
-		return Genesis{}, fmt.Errorf("read %s: %w", path, err)
-	}
-	return genesis, nil
 }
 
 // BuildOps returns the operations that store the sites and tokens of g.

@@ -66,14 +66,7 @@ func (c *CloneDetector) RecordSession(identity transport.Identity) {
 
 // Run checks the suspected names through endpoint until ctx ends.
 func (c *CloneDetector) Run(ctx context.Context, endpoint *transport.Endpoint, logger *slog.Logger) error {
-	for {
-		select {
-		case <-c.suspected:
-		case <-ctx.Done():
-		}
-		if !syncutil.Sleep(ctx, cloneCheckDelay) {
-			return nil
-		}
+	for syncutil.Wait(ctx, c.suspected) && syncutil.Sleep(ctx, cloneCheckDelay) {
 		alarms := c.findClones(ctx, endpoint)
 		if len(alarms) > 0 {
 			syncutil.Notify(c.suspected)
@@ -85,6 +78,7 @@ func (c *CloneDetector) Run(ctx context.Context, endpoint *transport.Endpoint, l
 		c.alarms = alarms
 		c.mutex.Unlock()
 	}
+	return nil
 }
 
 func (c *CloneDetector) findClones(ctx context.Context, endpoint *transport.Endpoint) (alarms []string) {

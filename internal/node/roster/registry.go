@@ -86,8 +86,10 @@ func (r *Registry) Run(ctx context.Context) error {
 	var resolver sync.WaitGroup
 	defer resolver.Wait()
 	// Sites have their own loop, so that one with a slow name does not delay the voters.
-	resolver.Go(func() { r.runResolver(ctx, r.listDueVoters, r.namesChanged) })
-	resolver.Go(func() { r.runResolver(ctx, r.listDueSites, nil) })
+	resolver.Go(func() {
+		syncutil.Repeat(ctx, resolveInterval, r.namesChanged, func() { r.resolveAll(ctx, r.listDueVoters()) })
+	})
+	resolver.Go(func() { syncutil.Repeat(ctx, resolveInterval, nil, func() { r.resolveAll(ctx, r.listDueSites()) }) })
 	for isFailing := false; ; {
 		storeChanged := r.config.Store.Changed()
 		err := r.reloadSnapshot()
@@ -95,12 +97,7 @@ func (r *Registry) Run(ctx context.Context) error {
 			r.config.Logger.Warn("cannot read the roster; keeping the previous one", "error", err)
 		}
 		isFailing = err != nil
-		if !syncutil.Sleep(ctx, minReloadInterval) {
-			return nil
-		}
-		select {
-		case <-storeChanged:
-		case <-ctx.Done():
+		if !syncutil.Sleep(ctx, minReloadInterval) || !syncutil.Wait(ctx, storeChanged) {
 			return nil
 		}
 	}

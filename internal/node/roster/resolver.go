@@ -93,18 +93,6 @@ func (r *Registry) CheckVoterNames() (err error) {
 	return err
 }
 
-func (r *Registry) runResolver(ctx context.Context, listDue func() []string, changed <-chan struct{}) {
-	for ticks := time.Tick(resolveInterval); ; {
-		r.resolveAll(ctx, listDue())
-		select {
-		case <-ticks:
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
 // ResolveNames looks up the names that are due. Run does so by itself.
 func (r *Registry) ResolveNames(ctx context.Context) {
 	r.resolveAll(ctx, append(r.listDueVoters(), r.listDueSites()...))

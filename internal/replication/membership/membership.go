@@ -153,10 +153,7 @@ func (m *Membership) runList(ctx context.Context) error {
 	if m.config.OnChange != nil {
 		workers.Go(func() { runOnSignal(ctx, m.table.membersChanged, notifyInterval, m.config.OnChange) })
 	}
-	select {
-	case <-m.addressChanged:
-	case <-ctx.Done():
-	}
+	syncutil.Wait(ctx, m.addressChanged)
 	cancel()
 	workers.Wait()
 	if len(m.table.peersChanged) > 0 {
@@ -222,11 +219,10 @@ func (m *Membership) savePeers() {
 
 // runOnSignal calls action after each signal, at most once per interval.
 func runOnSignal(ctx context.Context, signals <-chan struct{}, interval time.Duration, action func()) {
-	for running := true; running; running = syncutil.Sleep(ctx, interval) {
-		select {
-		case <-signals:
-			action()
-		case <-ctx.Done():
+	for syncutil.Wait(ctx, signals) {
+		action()
+		if !syncutil.Sleep(ctx, interval) {
+			return
 		}
 	}
 }

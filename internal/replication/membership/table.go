@@ -144,13 +144,10 @@ func (t *table) recordMember(node *memberlist.Node, alive bool) {
 
 // loadPeers adds the remembered peers as dead members. It runs before the table is shared.
 func (t *table) loadPeers(directory string) error {
-	data, err := os.ReadFile(filepath.Join(directory, peersFileName))
+	var peers []peer.Info
+	err := fsutil.ReadJSON(filepath.Join(directory, peersFileName), &peers)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
-	}
-	var peers []peer.Info
-	if err == nil {
-		err = json.Unmarshal(data, &peers)
 	}
 	for _, info := range peers {
 		if _, isKnown := t.members[info.Name]; !isKnown && info.Address.IsValid() && len(t.members) < maxMemberCount {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // BinaryPageType is the media type of a Page that needs no escaping. Every number is an
@@ -21,10 +22,6 @@ import (
 // A key is never empty, so a page that was cut short cannot be taken for a whole one.
 const BinaryPageType = "application/vnd.epilog.page"
 
-func appendString[T []byte | string](buffer []byte, text T) []byte {
-	return append(binary.AppendUvarint(buffer, uint64(len(text))), text...)
-}
-
 // AppendBinaryPageStart appends what precedes the items of a page.
 func AppendBinaryPageStart(buffer []byte, index uint64) []byte {
 	return binary.AppendUvarint(buffer, index)
@@ -33,10 +30,8 @@ func AppendBinaryPageStart(buffer []byte, index uint64) []byte {
 // StreamBinaryItem appends item, and calls spill after each part of its value.
 func StreamBinaryItem(buffer []byte, item *kv.Item, spill SpillFunc) []byte {
 	const pieceSize = 48 << 10
-	buffer = appendString(buffer, item.Key)
-	for _, number := range [...]uint64{item.ModIndex, uint64(item.ExpiresAt), uint64(len(item.Value))} {
-		buffer = binary.AppendUvarint(buffer, number)
-	}
+	buffer = wire.AppendBytes(buffer, item.Key)
+	buffer = wire.AppendUvarints(buffer, item.ModIndex, uint64(item.ExpiresAt), uint64(len(item.Value)))
 	for piece := range slices.Chunk(item.Value, pieceSize) {
 		buffer = spill(append(buffer, piece...))
 	}
@@ -45,7 +40,7 @@ func StreamBinaryItem(buffer []byte, item *kv.Item, spill SpillFunc) []byte {
 
 // AppendBinaryPageEnd appends what follows the items of a page.
 func AppendBinaryPageEnd(buffer []byte, cursor string) []byte {
-	return appendString(appendString(buffer, ""), cursor)
+	return wire.AppendBytes(wire.AppendBytes(buffer, ""), cursor)
 }
 
 // pageReader keeps its first error, after which it reads only zeros and empty strings.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -141,9 +142,7 @@ func (f *Fleet) waitForSites(ctx context.Context, sites []*site, isDone func(*si
 			sites = sites[1:]
 			continue
 		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
+		if !syncutil.Wait(ctx, changed) {
 			return
 		}
 	}

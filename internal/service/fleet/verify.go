@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -37,10 +38,7 @@ func (f *Fleet) VerifyState(ctx context.Context, selector apitypes.SiteSelector)
 	if err != nil {
 		return apitypes.VerifyResult{}, err
 	}
-	select {
-	case <-run.done:
-	case <-ctx.Done():
-	}
+	syncutil.Wait(ctx, run.done)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	run.requesterCount--

@@ -140,6 +140,9 @@ func (c *Credentials) Name() string { return c.current.Load().subject.Name }
 // Role returns the node's role.
 func (c *Credentials) Role() peer.Role { return c.current.Load().subject.Role }
 
+// IssuedAt returns when the certificate was issued.
+func (c *Credentials) IssuedAt() time.Time { return c.current.Load().subject.IssuedAt }
+
 // ExpiresAt returns when the certificate or its issuer expires.
 func (c *Credentials) ExpiresAt() time.Time { return c.current.Load().expiresAt }
 
