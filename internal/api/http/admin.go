@@ -30,6 +30,17 @@ func passMessage(serve func(*exchange) error) func(*exchange) error {
 	}
 }
 
+// passBody gives the strictly decoded request body to serve.
+func passBody[T any](serve func(*exchange, T) error) func(*exchange) error {
+	return func(x *exchange) error {
+		body, err := readJSON[T](x)
+		if err != nil {
+			return err
+		}
+		return serve(x, body)
+	}
+}
+
 func serveList[T any](list func(*service.Read) ([]T, error)) func(*exchange) error {
 	return func(x *exchange) error {
 		read, err := x.openRange(kv.Range{})
@@ -58,17 +69,13 @@ func decodePolicy[T any](encoded jsontext.Value) (record T, err error) {
 }
 
 func serveSetPolicy[T any](change changeFunc[T]) func(*exchange) error {
-	return func(x *exchange) error {
-		body, err := readJSON[jsontext.Value](x)
-		if err != nil {
-			return err
-		}
+	return passBody(func(x *exchange, body jsontext.Value) error {
 		record, err := decodePolicy[T](body)
 		if err != nil {
 			return err
 		}
 		return x.sendIndex(change(x.service, x.request.Context(), x.caller, record))
-	}
+	})
 }
 
 func serveDeleteByPrefix(change changeFunc[string]) func(*exchange) error {
@@ -86,51 +93,27 @@ func serveDeleteByName(change changeFunc[string]) func(*exchange) error {
 	}
 }
 
-func serveAddSites(x *exchange) error {
-	sites, err := readJSON[apitypes.List[apitypes.Site]](x)
-	if err != nil {
-		return err
-	}
+func serveAddSites(x *exchange, sites apitypes.List[apitypes.Site]) error {
 	return x.sendIndex(x.service.AddSites(x.request.Context(), x.caller, sites.Items))
 }
 
-func serveRevokeCertificates(x *exchange) error {
-	revocation, err := readJSON[apitypes.Revocation](x)
-	if err != nil {
-		return err
-	}
+func serveRevokeCertificates(x *exchange, revocation apitypes.Revocation) error {
 	return x.sendIndex(x.service.RevokeCertificates(x.request.Context(), x.caller, x.wildcard, revocation.IssuedBefore))
 }
 
-func serveCreateToken(x *exchange) error {
-	request, err := readJSON[apitypes.TokenRequest](x)
-	if err != nil {
-		return err
-	}
+func serveCreateToken(x *exchange, request apitypes.TokenRequest) error {
 	return x.sendResult(x.service.CreateToken(x.request.Context(), x.caller, request))
 }
 
-func serveRotateToken(x *exchange) error {
-	request, err := readJSON[apitypes.Rotation](x)
-	if err != nil {
-		return err
-	}
+func serveRotateToken(x *exchange, request apitypes.Rotation) error {
 	return x.sendResult(x.service.RotateToken(x.request.Context(), x.caller, x.wildcard, request))
 }
 
 func serveListMembers(x *exchange) error {
-	return x.sendMembers(peer.MemberChange{Action: peer.MemberList})
+	return serveChangeMembers(x, peer.MemberChange{Action: peer.MemberList})
 }
 
-func serveChangeMembers(x *exchange) error {
-	change, err := readJSON[peer.MemberChange](x)
-	if err != nil {
-		return err
-	}
-	return x.sendMembers(change)
-}
-
-func (x *exchange) sendMembers(change peer.MemberChange) error {
+func serveChangeMembers(x *exchange, change peer.MemberChange) error {
 	members, err := x.service.ChangeMembers(x.request.Context(), x.caller, change)
 	return x.sendResult(apitypes.List[peer.Member]{Items: members}, err)
 }

@@ -83,21 +83,14 @@ func serveFleetVerify(x *exchange) error {
 	return x.sendResult(x.service.VerifyFleet(x.request.Context(), x.caller, selector, timeout))
 }
 
-func serveSetMaintenance(x *exchange) error {
-	maintenance, err := readJSON[apitypes.Maintenance](x)
-	if err != nil {
-		return err
-	} else if maintenance.Enabled == nil {
+func serveSetMaintenance(x *exchange, maintenance apitypes.Maintenance) error {
+	if maintenance.Enabled == nil {
 		return errcode.New(errcode.InvalidRequest, `member "enabled" is missing`)
 	}
 	return x.sendIndex(x.service.SetMaintenance(x.request.Context(), x.caller, x.wildcard, *maintenance.Enabled))
 }
 
-func serveRendererReport(x *exchange) error {
-	report, err := readJSON[apitypes.RendererReport](x)
-	if err != nil {
-		return err
-	}
+func serveRendererReport(x *exchange, report apitypes.RendererReport) error {
 	return x.sendResult(healthy, x.service.RecordRenderer(x.caller, report))
 }
 
