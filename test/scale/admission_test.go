@@ -68,7 +68,7 @@ func TestStarvedSiteLimitsAdmissionUntilItIsInMaintenance(t *testing.T) {
 	})
 	stopLoad()
 	workers.Wait()
-	cluster.RequireExit(0, "up to 2.0 times the rated load", "status", "--site", cluster.Nodes[0].Name)
+	cluster.RequireExit(0, "up to 2.2 times the rated load", "status", "--site", cluster.Nodes[0].Name)
 	verified, err := leader.VerifyFleet(t.Context(), testcluster.Timeout)
 	testutil.RequireNoError(t, err)
 	if verified.Verdict != client.VerdictEqual {

@@ -15,8 +15,9 @@ const UpdateInterval = 20 * time.Millisecond
 // Rates, in multiples of the rated load.
 const (
 	// BaseWriteLimit and minStagingLimit apply while no replica reports, or one has no spare CPU.
-	// Only a queue lowers the first, and nothing the second. Their ratio holds for higher limits too.
-	BaseWriteLimit, minStagingLimit = 2.0, 1.75
+	// Only a queue lowers the first, and nothing the second. Their ratio holds for higher limits too,
+	// and lets a single token, which gets only a share of the limit, raise the capacity.
+	BaseWriteLimit, minStagingLimit = 2.25, 1.75
 	// minWriteLimit keeps the debt of a write finite. The sequencer's floor is apart from it.
 	minWriteLimit = 0.25
 	// Up to lightRate the log is not the cause of any lag.

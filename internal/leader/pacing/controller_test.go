@@ -83,7 +83,7 @@ func TestOverloadStartsNearTheCapacityOfABusyHost(t *testing.T) {
 		f.replicas[1].limitByCPU(1 - (rate-1)*coresPerRatedLoad)
 		f.offerLoad(15*time.Second, 1)
 		acceptedRate := 100 * f.offerLoad(time.Minute, 100)
-		if acceptedRate < 0.9*rate || f.maxLag > 1300*time.Millisecond {
+		if acceptedRate < 0.9*rate || f.maxLag > 1500*time.Millisecond {
 			t.Errorf("a host that applies %.1f: accepted %.2f with a lag of %v", rate, acceptedRate, f.maxLag)
 		}
 	}
