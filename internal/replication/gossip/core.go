@@ -197,6 +197,8 @@ func (c *Core) maintainLinks() {
 	// The peers would otherwise learn of a change only with the next periodic probe.
 	affected := c.downstream.setDepths(c.getDepths())
 	if c.leaf.isLeaf != wasLeaf {
+		c.config.Logger.Info("changed the role in the gossip group", "is_leaf", c.leaf.isLeaf,
+			"spare_cores", c.leaf.getSpare(), "is_short", c.leaf.isShort, "mesh_size", c.leaf.census.meshSize)
 		affected = c.neighbors.filter(func(n *neighbor) bool { return c.isInGroup(n) || n.subscription.stripes != 0 })
 	}
 	for _, n := range affected {

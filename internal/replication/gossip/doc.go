@@ -10,6 +10,7 @@
 // Runner is the production caller. The parts of a Core share one environment:
 //
 //   - topology orders the candidates for each stripe, from the membership list alone;
+//   - leafMode takes a slow replica out of the mesh of relays, and chooses its two feeders;
 //   - upstream chooses a parent for each stripe, and downstream serves the children;
 //   - prober exchanges summaries, subscriptions and confirmations;
 //   - gapTable assembles shards, repairer pulls them, and jumper skips what no peer holds;

@@ -164,9 +164,10 @@ func (d *downstream) maintain() {
 	}
 }
 
-// isSuspended reports whether this node's shards would be too late to be of use, unlike those of most members.
+// isSuspended reports whether this node's shards would be too late to be of use, unlike those of
+// most members. Parity and pulls replace them until the children have other parents.
 func (d *downstream) isSuspended() bool {
-	return d.inbound.queueingDelay > maxBacklog && d.leaf.census.getMedianSpare() > 0
+	return d.leaf.isFed && d.leaf.isShort || d.inbound.queueingDelay > maxBacklog && d.leaf.census.getMedianSpare() > 0
 }
 
 // isStreamed reports whether the shards of a block go to an audience as they arrive.
@@ -200,9 +201,9 @@ func (d *downstream) pushBlock(pushed *block.Block, relayed shardSet) {
 	id, size := getBlockID(pushed.Position()), len(pushed.Bytes())
 	for segment := range countSegments(size) {
 		for index := range uint8(strongest.countShards(locateSegment(size, segment).getDataCount())) {
-			s, wasRelayed := shard{id: id, blockSize: size, segment: segment, index: index}, relayed.contains(segment, index)
+			s := shard{id: id, blockSize: size, segment: segment, index: index}
 			if recipients := d.selectAudiences(&s, func(a audience) bool {
-				return !wasRelayed || !a.isStreamed(size)
+				return !a.isStreamed(size) || !relayed.contains(segment, index)
 			}); recipients != 0 {
 				d.sender.enqueueShard(&s, recipients, encodeShard(kindPushedShard, pushed, segment, index))
 			}

@@ -20,10 +20,10 @@ const (
 	// A leaf's hop costs latency, so a replica with more than ampleSpare cores stays in the
 	// mesh. The mesh itself takes about meshCost of them.
 	ampleSpare, meshCost = 0.7, 0.15
-	// A replica is short of CPU below these shares of the median spare of the mesh: in its
-	// moving mean, or in two consecutive samples. The test is relative, because a change of
+	// A replica is short of CPU below these shares of the median spare of the mesh, in its
+	// moving mean or in one sample. The test is relative, because a change of
 	// roles gains nothing when the whole group is short.
-	minSustainedShare, minRecentShare = 0.75, 0.33
+	minSustainedShare, minRecentShare = 0.75, 0.2
 	// maxBacklog detects what idle time does not show, such as a CPU quota or a narrow link.
 	maxBacklog = 200 * time.Millisecond
 	// leafHoldTime follows a shortage. It is long because a slow host stays slow.
@@ -67,9 +67,8 @@ type leafMode struct {
 	isLeaf, isFed bool
 	// feeders has nil for a missing one, whose stripes then come from their relays. Feeder i
 	// pushes the stripes that are i modulo feederCount.
-	feeders [feederCount]*neighbor
-	// recentSpareAt is when spare.Recent was last sufficient.
-	recentSpareAt, heldUntil, reviewAt time.Duration
+	feeders             [feederCount]*neighbor
+	heldUntil, reviewAt time.Duration
 	// isShort is set while the node is short of CPU, or isBacklogged.
 	isShort, isBacklogged bool
 }
@@ -135,11 +134,7 @@ func (l *leafMode) countFasterMembers() int {
 
 func (l *leafMode) isShortOfCPU() bool {
 	median := l.census.getMedianSpare()
-	if l.spare.Recent >= minRecentShare*median {
-		l.recentSpareAt = l.now
-	}
-	return l.spare.Sustained < min(minSustainedShare*median, ampleSpare) ||
-		l.now-l.recentSpareAt > capacity.SampleInterval+maintenanceInterval
+	return l.spare.Sustained < min(minSustainedShare*median, ampleSpare) || l.spare.Recent < minRecentShare*median
 }
 
 // shouldReturn reports whether a leaf has no more need of its feeders, or the mesh has need of it.
@@ -196,10 +191,11 @@ func (l *leafMode) isWorkingMember(n *neighbor) bool {
 func (l *leafMode) isFeeder(n *neighbor, stripe int) bool { return l.feeders[stripe%feederCount] == n }
 
 // canFeed reports whether this node has room for a leaf's half. It serves servedCount of at
-// most maxCount stripes to other children. Each member takes about an equal share of what
-// its group receives, and leaves room for the stripes that it may have to relay.
+// most maxCount stripes to other children. Each member takes a share of what its group
+// receives that grows with its spare, and leaves room for the stripes that it may have to relay.
 func (l *leafMode) canFeed(servedCount, maxCount int) bool {
 	share := stripeCount + stripeCount*l.census.leafCount/max(l.census.meshSize, 1)
+	share += int((l.spare.Sustained - l.census.getMedianSpare()) / meshCost * stripeCount)
 	return !l.isLeaf && !l.isBacklogged && l.spare.Recent >= meshCost &&
 		servedCount < min(share+feederStripeCount/2, maxCount-feederStripeCount-stripeCount)
 }

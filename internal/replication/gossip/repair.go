@@ -143,7 +143,9 @@ func (r *repairer) selectHolder(id blockID, g *gap, avoided *neighbor) *neighbor
 // region, neighbors in this one will probably have the block before it answers.
 func (r *repairer) selectHedges(id blockID, g *gap, holder *neighbor) []*neighbor {
 	if !r.isLocal(holder) {
-		local := r.neighbors.filter(func(n *neighbor) bool { return r.isLocal(n) && r.isUsable(n) && !n.summary.isLeaf })
+		local := r.neighbors.filter(func(n *neighbor) bool {
+			return r.isLocal(n) && r.isUsable(n) && !n.summary.isLeaf
+		})
 		r.config.Random.Shuffle(len(local), func(i, j int) { local[i], local[j] = local[j], local[i] })
 		if len(local) > 0 {
 			return local[:min(len(local), 2)]

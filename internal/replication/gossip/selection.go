@@ -106,17 +106,17 @@ func (u *upstream) getCost(n *neighbor, stripe int) time.Duration {
 // listPredecessors returns up to candidateCount predecessors that may be working: those
 // that are not known to have failed.
 func (u *upstream) listPredecessors(stripe int) (predecessors []*member) {
-	order := u.topology.getOwnOrder(stripe)
 	// The members of the mesh precede the leaves.
-	for priority := 0; order != nil && priority < u.getOwnPriority(stripe) && len(predecessors) < candidateCount; priority++ {
-		index := priority % maxGroupMembers
-		if index >= len(order) || order[index] == u.topology.self {
-			continue
-		}
-		n := u.neighbors.byName[order[index].info.Name]
-		if n == nil && index == priority ||
-			n != nil && n.getPriority(stripe) == priority && !n.isUnreachable && u.now >= max(n.bannedUntil, n.avoidedUntil) {
-			predecessors = append(predecessors, order[index])
+	for _, isLeaf := range [...]bool{false, true} {
+		for _, m := range u.topology.getOwnOrder(stripe) {
+			if len(predecessors) == candidateCount || m.getPriority(stripe, isLeaf) >= u.getOwnPriority(stripe) {
+				return predecessors
+			}
+			n := u.neighbors.byName[m.info.Name]
+			if n == nil && !isLeaf && m != u.topology.self || n != nil && n.summary.isLeaf == isLeaf &&
+				!n.isUnreachable && u.now >= max(n.bannedUntil, n.avoidedUntil) {
+				predecessors = append(predecessors, m)
+			}
 		}
 	}
 	return predecessors
