@@ -19,15 +19,16 @@ const (
 
 	// A leaf's hop costs latency, so a replica with more than ampleSpare cores stays in the
 	// mesh. The mesh itself takes about meshCost of them.
-	ampleSpare, meshCost = 0.7, 0.15
+	ampleSpare, meshCost = 0.7, 0.12
 	// A replica is short of CPU below these shares of the median spare of the mesh, in its
-	// moving mean or in one sample. The test is relative, because a change of
+	// moving mean or in two consecutive samples. The test is relative, because a change of
 	// roles gains nothing when the whole group is short.
 	minSustainedShare, minRecentShare = 0.75, 0.2
 	// maxBacklog detects what idle time does not show, such as a CPU quota or a narrow link.
 	maxBacklog = 200 * time.Millisecond
-	// leafHoldTime follows a shortage. It is long because a slow host stays slow.
-	leafHoldTime = 2 * time.Minute
+	// A replica stays a leaf for holdFactor times as long as it was short, up to maxHoldTime, because
+	// a slow host stays slow.
+	holdFactor, maxHoldTime = 30, 3 * time.Minute
 
 	// minMeshSpare is the median spare below which the mesh is the bottleneck of its group.
 	minMeshSpare = 0.25
@@ -67,8 +68,9 @@ type leafMode struct {
 	isLeaf, isFed bool
 	// feeders has nil for a missing one, whose stripes then come from their relays. Feeder i
 	// pushes the stripes that are i modulo feederCount.
-	feeders             [feederCount]*neighbor
-	heldUntil, reviewAt time.Duration
+	feeders [feederCount]*neighbor
+	// recentSpareAt is when spare.Recent was last sufficient.
+	recentSpareAt, heldUntil, reviewAt time.Duration
 	// isShort is set while the node is short of CPU, or isBacklogged.
 	isShort, isBacklogged bool
 }
@@ -82,7 +84,7 @@ func (l *leafMode) maintain(backlog time.Duration, canRelay bool) {
 	}
 	l.isBacklogged = backlog > maxBacklog
 	if l.isShort = l.isShortOfCPU() || l.isBacklogged; l.isShort {
-		l.heldUntil = l.now + leafHoldTime
+		l.heldUntil = min(max(l.heldUntil, l.now)+holdFactor*maintenanceInterval, l.now+maxHoldTime)
 	}
 	switch {
 	case !canRelay:
@@ -92,7 +94,7 @@ func (l *leafMode) maintain(backlog time.Duration, canRelay bool) {
 		isSlow := isReviewDue && l.spare.Sustained < ampleSpare && l.countFasterMembers() >= l.getTargetMeshSize()
 		l.isLeaf = (l.isShort || isSlow) && l.census.getMedianSpare() >= minMeshSpare &&
 			!l.census.isMeshTooSmall(1) && l.selectFeeders(false)
-	case isReviewDue && !l.isBacklogged:
+	case isReviewDue && !l.isShort:
 		l.isLeaf = !l.shouldReturn()
 	}
 	l.isFed = l.isLeaf && !l.census.isMeshTooSmall(-1)
@@ -134,20 +136,18 @@ func (l *leafMode) countFasterMembers() int {
 
 func (l *leafMode) isShortOfCPU() bool {
 	median := l.census.getMedianSpare()
-	return l.spare.Sustained < min(minSustainedShare*median, ampleSpare) || l.spare.Recent < minRecentShare*median
+	if l.spare.Recent >= minRecentShare*median {
+		l.recentSpareAt = l.now
+	}
+	return l.spare.Sustained < min(minSustainedShare*median, ampleSpare) ||
+		l.now-l.recentSpareAt > capacity.SampleInterval+maintenanceInterval
 }
 
 // shouldReturn reports whether a leaf has no more need of its feeders, or the mesh has need of it.
 func (l *leafMode) shouldReturn() bool {
-	median := l.census.getMedianSpare()
-	switch spare := l.getSpare(); {
-	case l.census.isMeshTooSmall(0):
-		return true
-	case l.now < l.heldUntil:
-		return false
-	default:
-		return l.census.meshSize < l.getTargetMeshSize() && spare > median || spare > ampleSpare+meshCost
-	}
+	surplus := l.getSpare() - l.census.getMedianSpare()
+	return l.census.isMeshTooSmall(0) && surplus >= 0 || l.now >= l.heldUntil &&
+		(l.census.meshSize < l.getTargetMeshSize() && surplus > meshCost || l.getSpare() > ampleSpare+meshCost)
 }
 
 // getSpare returns what the node announces. It falls at once, and rises slowly.
