@@ -43,6 +43,7 @@ type attempt struct {
 	windows windows
 	guard   linkGuard
 	meter   progressMeter
+	pause   gossipPause
 	// hasFollowedNeighbor is set once the target was changed to that of another receiver.
 	hasFollowedNeighbor bool
 	// Each time is when its condition was last false.
@@ -94,6 +95,7 @@ func (c *Core) Advance(now time.Duration) []Action {
 	c.updatePieces()
 	c.updateRepairs()
 	c.advanceMeters(now)
+	c.updateGossipPause(now)
 	c.yieldToLiveLog(now)
 	if now >= c.pausedUntil {
 		c.planInstallation(now)

@@ -1,6 +1,7 @@
 package receiver
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -292,6 +293,42 @@ func TestTargetChangesOnlyForOneNeighborOrWhenLost(t *testing.T) {
 		if actual := fmt.Sprint(targets); actual != step.expected {
 			t.Fatalf("targets for %+v = %s", step, actual)
 		}
+	}
+}
+
+func TestGossipPausesOnceWhileChunksArrive(t *testing.T) {
+	const chunkCount, chunkSize = 200, maxWindowSize / 8
+	for name, test := range map[string]struct{ deliveredCount, expectedMissingCount int }{
+		"complete": {chunkCount, 8}, "stalled": {20, chunkCount - 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, installation := newScript(listReplicas("near", 1)...), &Installation{Target: summarizeCheckpoint(0)}
+			for index := range chunkCount {
+				installation.MissingChunks = append(installation.MissingChunks,
+					Chunk{Hash: block.Hash{byte(index)}, Size: chunkSize, Index: index})
+			}
+			s.local.LiveBytesPerSecond = 600e3
+			s.editOffer("near0", func(offer *protocol.Offer) { offer.Chunks = bytes.Repeat([]byte{0xff}, chunkCount/8) })
+			s.core.SetInstallation(installation)
+			s.advanceBy(time.Second)
+			s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.Sequence++ }) // Gossip delivers nothing.
+			for deliveredCount := 0; s.core.IsGossipPaused(); s.advanceBy(time.Second / 2) {
+				if s.rateLimit != 0 || s.now > 3*pauseReviewInterval {
+					t.Fatalf("rate limit is %d after %v with gossip paused, expected none", s.rateLimit, s.now)
+				}
+				if pending := s.listPending(); len(pending) > 0 && deliveredCount < test.deliveredCount {
+					s.finishAction(pending[0], Result{Bytes: chunkSize})
+					deliveredCount++
+				}
+			}
+			if actual := len(s.core.missing.chunks); actual != test.expectedMissingCount {
+				t.Errorf("gossip resumed with %d chunks missing, expected %d", actual, test.expectedMissingCount)
+			}
+			s.core.SetInstallation(installation)
+			if s.advanceBy(time.Second); s.core.IsGossipPaused() {
+				t.Error("gossip was paused a second time")
+			}
+		})
 	}
 }
 

@@ -114,7 +114,7 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 	switch {
 	case c.isCurrent(polled):
 		c.attempt.guard.recordSourceHead(now, polled.offer.Head.Sequence, &c.local)
-	case polled.tier != nearTier && c.sources.hasSpareCandidate(polled.tier):
+	case polled.tier != nearTier && polled.flow.pendingCount == 0 && c.sources.hasSpareCandidate(polled.tier):
 		c.excludeSource(now, polled, retryDelay) // A distant receiver saves no link.
 	case polled.offer.BytesPerSecond > 0:
 		polled.nextPollAt = now + receiverPollInterval

@@ -43,6 +43,13 @@ type item struct {
 	isRequested bool
 }
 
+func sumSizes(chunks []*item) (size uint64) {
+	for _, missing := range chunks {
+		size += missing.chunk.Size
+	}
+	return size
+}
+
 // workList holds what is missing.
 type workList struct {
 	// gaps is the required log that is missing, and pieces its first maxPieceCount pieces.

@@ -1,9 +1,6 @@
 package receiver
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Phase is the current step of a catch-up.
 type Phase string
@@ -75,13 +72,11 @@ func (c *Core) Progress() Progress {
 	if c.attempt == nil {
 		return Progress{Phase: PhaseIdle}
 	}
-	var blockCount, chunkBytes uint64
+	var blockCount uint64
 	for _, gap := range c.missing.gaps {
 		blockCount += gap.CountBlocks()
 	}
-	for _, missing := range slices.Concat(c.missing.chunks, c.missing.repairs) {
-		chunkBytes += missing.chunk.Size
-	}
+	chunkBytes := sumSizes(c.missing.chunks) + sumSizes(c.missing.repairs)
 	measured := &c.attempt.meter
 	missingBytes := measured.log.estimateBytes(blockCount, assumedBlockSize) +
 		measured.chunks.estimateBytes(chunkBytes, 1)

@@ -60,6 +60,7 @@ type Runner struct {
 	mutex sync.Mutex
 	core  *Core
 
+	isGossipPaused                                      atomic.Bool
 	snapshotsInstalled, receivedBytes, invalidResponses atomic.Uint64
 }
 
@@ -93,6 +94,9 @@ func (r *Runner) Progress() (progress Progress) {
 	r.useCore(func(core *Core, _ time.Duration) { progress = core.Progress() })
 	return progress
 }
+
+// IsGossipPaused is gossip.Config.IsPaused.
+func (r *Runner) IsGossipPaused() bool { return r.isGossipPaused.Load() }
 
 // Stats returns the current counters.
 func (r *Runner) Stats() Stats {
@@ -173,6 +177,7 @@ func (r *Runner) advanceCore() (actions []Action, progress Progress) {
 	r.useCore(func(core *Core, now time.Duration) {
 		core.SetLocalState(local)
 		actions, progress = core.Advance(now), core.Progress()
+		r.isGossipPaused.Store(core.IsGossipPaused())
 	})
 	return actions, progress
 }

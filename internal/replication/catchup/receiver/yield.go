@@ -56,10 +56,10 @@ func (g *linkGuard) getArrivalRate(now time.Duration, local *LocalState) float64
 }
 
 // checkLiveLog starts or ends a pause, and reports whether it did.
-func (g *linkGuard) checkLiveLog(now time.Duration, local *LocalState) (hasChanged bool) {
+func (g *linkGuard) checkLiveLog(now time.Duration, local *LocalState, isGossipPaused bool) (hasChanged bool) {
 	wasPaused := g.isPaused()
 	switch {
-	case local.Log.GetLast().Last >= g.expectedSequence || local.IsSpoolFull:
+	case local.Log.GetLast().Last >= g.expectedSequence || local.IsSpoolFull || isGossipPaused:
 		g.expectedSequence, g.pausedUntil, g.pauseInterval = 0, 0, 0
 	case wasPaused && now >= g.pausedUntil:
 		g.pauseInterval = max(2*g.pauseInterval, maxLiveLag)
@@ -74,7 +74,7 @@ func (g *linkGuard) checkLiveLog(now time.Duration, local *LocalState) (hasChang
 // yieldToLiveLog applies the start or end of a pause to the windows and the running transfers.
 func (c *Core) yieldToLiveLog(now time.Duration) {
 	guard, windows := &c.attempt.guard, &c.attempt.windows
-	if !guard.checkLiveLog(now, &c.local) {
+	if !guard.checkLiveLog(now, &c.local, c.IsGossipPaused()) {
 		return
 	}
 	if guard.isPaused() {
