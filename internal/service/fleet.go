@@ -29,6 +29,12 @@ func (s *Service) CheckTokenAtVoters(ctx context.Context, secret string) error {
 func (s *Service) WaitFleet(
 	ctx context.Context, caller *Caller, query apitypes.WaitQuery, timeout time.Duration,
 ) (apitypes.WaitResult, error) {
+	// The result shows whether a renderer's prefix overlaps this one, which would spell it out byte by byte.
+	if prefix := query.RenderPrefix; prefix != nil && *prefix != "" {
+		if err := caller.checkPrefix([]byte(*prefix)); err != nil {
+			return apitypes.WaitResult{}, err
+		}
+	}
 	read, err := s.OpenRead(ctx, caller, &ReadOptions{})
 	if err == nil {
 		err = s.checkHistory(read.view, query.Index)

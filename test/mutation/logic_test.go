@@ -96,6 +96,25 @@ func TestTestsDetectMutations(t *testing.T) {
 		"the spool mixes histories": {
 			mutation{"applier", `return history == s\.history`, "return true"}, "applier", "LowerHistory", "spans =",
 		},
+		"a watch sees the bounds of a deleted range": {
+			mutation{"watch", `e\.keys\.Intersect\(op\.Range\(\)\)`, "op.Range()"},
+			"api/http", "AgainstEachCaller", "reveals a key",
+		},
+		"a reader sees the policies of every prefix": {
+			mutation{"service", `!read\.caller\.readsAll &&`, "false &&"}, "api/http", "AgainstEachCaller", "reveals a key",
+		},
+		"a reader checks any rule set": {
+			mutation{"service", `kv\.PrefixRange\(request\.Publication\.Prefix\)\); err != nil`, "$0 && false"},
+			"api/http", "AgainstEachCaller", "/v1/ruleset/check",
+		},
+		"an etcd write reads any key": {
+			mutation{"api/etcd", `read\.CheckRange\(keys\); err != nil`, "$0 && false"},
+			"api/etcd", "AgainstEachCaller", "expected no effect",
+		},
+		"a pipelined GET reads any key": {
+			mutation{"service", `checkKey\(lookups\[i\]\.Key\); err != nil`, "$0 && false"},
+			"api/resp", "AgainstEachCaller", "expected that it was refused",
+		},
 		"a watch needs the right to its first key only": {
 			mutation{"service", `caller\.checkRange\(options\.Range\)`, "caller.checkKey(options.Range.Start)"},
 			"service", "WholeRange", "expected",

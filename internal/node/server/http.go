@@ -40,17 +40,21 @@ type httpFrontend struct {
 	maxConnections int
 }
 
+func listMounts(metrics http.Handler) []httpapi.Mount {
+	return []httpapi.Mount{
+		{Pattern: "/", IsPublic: true, Handler: http.HandlerFunc(dashboard.ServeFile)},
+		{Pattern: "/assets/*", IsPublic: true, Handler: http.HandlerFunc(dashboard.ServeFile)},
+		{Pattern: "/metrics", Handler: metrics},
+		{Pattern: "/debug/pprof/profile", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Profile)},
+		{Pattern: "/debug/pprof/trace", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Trace)},
+		{Pattern: "/debug/pprof/*", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Index)},
+	}
+}
+
 func newHTTPFrontend(shared *backend, opened *listener) frontend {
 	handler := httpapi.New(httpapi.Config{
 		Service: shared.service, IsLoopback: opened.isLoopback, NewLatencyRecorder: shared.metrics.NewLatencyRecorder,
-		Mounts: []httpapi.Mount{
-			{Pattern: "/", IsPublic: true, Handler: http.HandlerFunc(dashboard.ServeFile)},
-			{Pattern: "/assets/*", IsPublic: true, Handler: http.HandlerFunc(dashboard.ServeFile)},
-			{Pattern: "/metrics", Handler: shared.metrics},
-			{Pattern: "/debug/pprof/profile", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Profile)},
-			{Pattern: "/debug/pprof/trace", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Trace)},
-			{Pattern: "/debug/pprof/*", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Index)},
-		},
+		Mounts: listMounts(shared.metrics),
 	})
 	shared.metrics.AddHTTP(opened.name, handler)
 	return httpFrontend{
