@@ -57,3 +57,34 @@ A lookup verified a value under a guard against SIGBUS and then returned the map
 and the copy ended the process in HTTP, in the Redis protocol and in the embedded replica, and the etcd adapter had the same gap. Each
 now copies inside a guard, which records the damage. Guarding the loop body inside `Scan` would have covered every caller, but Go forbids an
 iterator to recover a panic of its loop body. An HTTP GET copies through a buffer, because HTTP/2 reads its argument on another goroutine.
+
+## Many stalled watchers, and the kernel's send buffers
+
+1,200 watchers of the etcd gateway stopped reading, while one read, under 25 transactions a second of 50 keys with 1,000-byte values and
+`prev_kv`. The reader was up to 17 s late on three cores.
+
+A profile of the replica had 51% of its time in `write`, and 28% in encoding. `/proc/net/tcp` showed why: **3,210 MiB in send queues**. Linux
+grows a connection's send buffer up to 4 MiB, although the peer's window is closed. So each stalled watcher kept
+accepting revisions, about 25 of them, and the node served 1,201 watchers at 2.6 MB/s each until the buffers were full. No budget saw that memory.
+
+| Option | Outcome |
+|---|---|
+| Disconnect stalled watchers sooner | Not tried. They do not look stalled until the work is done |
+| A small `SO_SNDBUF` | Not tried. It also counts the bytes in flight, so it would cap a distant client's throughput |
+| Skip the private encoding of a revision that turns out to be large | Not tried. It is the 28%, and leaves the rest |
+| **`TCP_NOTSENT_LOWAT` of 32 KiB on the listener** | Adopted. A write blocks once that much is unsent, so a stalled watcher costs one revision |
+
+Replica, voter and clients pinned to three cores of a machine with a load average of 15 to 40:
+
+| Build | Stalled | Greatest delay of the reader, s | Replica's CPU, s | Send queues, MiB |
+|---|---|---|---|---|
+| Before | 1,200 | 17.3 / 11.5 / 5.9 | 47 / 42 / 25 | 3,210 |
+| This change alone | 1,200 | 0.38 | 6.6 | 37 |
+| With [one budget](client-memory.md) too | 1,200 | 0.15 / 0.31 / 0.15 | 5.5 / 5.3 / 5.2 | 37 |
+| The same | 0 | 0.02 | 2.6 | 0 |
+
+The remaining delay is presumably the first revision, which all 1,201 take. The replica's peak resident memory rose from 250-330 MB to about 380 MB.
+On loopback, a scan of 30 MB took 105 to 111 ms before and 104 to 107 ms after. A long round trip was not measured; the limit does not count bytes in flight.
+
+The option applies to HTTP too, whose watches have the same buffers. It does not apply to the Redis protocol, which has no fan-out, and whose clients
+may send a whole pipeline before they read a reply: a smaller buffer would block both sides sooner.

@@ -16,6 +16,6 @@
 // The node creates one Service with its store and its implementations of Node, forward.Leader
 // and Fleet. Adapters call it from their own goroutines. An adapter first obtains a Caller from
 // Authenticate or GetLoopbackCaller. To read, it calls OpenRead, uses the returned bytes inside
-// Read.Guard, and calls Read.Release. To write, it calls Reserve before it reads the request,
-// then Write. OpenWatch follows the log. Drain begins a shutdown.
+// Read.Guard, and calls Read.Release. To write, it reserves from Budget before it reads the request,
+// then calls Write. OpenWatch follows the log. Drain begins a shutdown.
 package service

@@ -2,7 +2,6 @@ package service
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -55,6 +55,9 @@ type Config struct {
 
 // Service is safe for concurrent use.
 type Service struct {
+	// Budget is shared by all protocols. An adapter authenticates a request, reserves, and then reads it.
+	Budget budget.Budget
+
 	store        *store.Store
 	node         Node
 	leader       forward.Leader
@@ -69,15 +72,13 @@ type Service struct {
 	// tokenLookups limits the leader round trips that unknown tokens can cause.
 	tokenLookups *rate.Limiter
 	restores     atomic.Pointer[restoreList]
-	writeBudget  []*budgetTier
-	readBudget   []*budgetTier
 	backupMutex  sync.Mutex
 	renderers    rendererTable
 
 	draining   context.Context
 	startDrain context.CancelFunc
 
-	watchCount, authenticationFailures, budgetRefusals atomic.Int64
+	watchCount, authenticationFailures atomic.Int64
 }
 
 // New returns a Service.
@@ -89,8 +90,7 @@ func New(config Config) *Service {
 		loopbackCaller:    newLoopbackCaller(config.AnonymousRead),
 		callers:           map[secretHash]*Caller{},
 		tokenLookups:      rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
-		writeBudget:       newWriteBudget(),
-		readBudget:        newReadBudget(),
+		Budget:            budget.New(),
 	}
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	return s
@@ -150,12 +150,10 @@ type Stats struct {
 
 // Stats returns the current gauges and counters.
 func (s *Service) Stats() Stats {
-	stats := Stats{
-		OpenWatches:            s.watchCount.Load(),
-		AuthenticationFailures: s.authenticationFailures.Load(), BudgetRefusals: s.budgetRefusals.Load(),
+	reads, writes := s.Budget.Reads, s.Budget.Writes
+	return Stats{
+		OpenWatches: s.watchCount.Load(), AuthenticationFailures: s.authenticationFailures.Load(),
+		ReservedBytes:  reads.ReservedBytes.Load() + writes.ReservedBytes.Load(),
+		BudgetRefusals: reads.RefusalCount.Load() + writes.RefusalCount.Load(),
 	}
-	for _, tier := range slices.Concat(s.writeBudget, s.readBudget) {
-		stats.ReservedBytes += tier.reservedBytes.Load()
-	}
-	return stats
 }

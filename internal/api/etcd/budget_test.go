@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -17,23 +16,20 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
-func getUsedSize(budget *memoryBudget) int {
-	budget.mutex.Lock()
-	defer budget.mutex.Unlock()
-	return budget.usedSize
+// startServerWithBudget returns a loopback server whose reads and writes each have one tier of size bytes.
+func startServerWithBudget(t *testing.T, size int) *fixture {
+	node, tier := servicetest.Start(t, servicetest.Options{}), budget.Tier{MaxSize: size, Capacity: size}
+	node.Service.Budget = budget.Budget{Reads: budget.NewShare(tier), Writes: budget.NewShare(tier)}
+	return startServer(t, node, Config{IsLoopback: true})
 }
 
-// leaveAvailable reserves all but size bytes of budget. The returned function waits until
-// every other reservation has been released.
-func (f *fixture) leaveAvailable(budget *memoryBudget, size int) (waitUntilReleased func()) {
-	held := reservation{budget: budget}
-	requireError(f.t, held.resize(f.ctx, budget.largeCapacity-size), nil)
-	return func() { f.WaitUntil("the budget is released", func() bool { return getUsedSize(budget) == held.size }) }
+func (f *fixture) waitUntilReleased() {
+	f.WaitUntil("the budget is released", func() bool { return f.Service.Stats().ReservedBytes == 0 })
 }
 
 func TestStalledWatcherIsDisconnectedWhenAnotherNeedsItsMemory(t *testing.T) {
@@ -51,28 +47,24 @@ func TestStalledWatcherIsDisconnectedWhenAnotherNeedsItsMemory(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := startLoopbackServer(t)
-			budget := &f.server.responseBudget
-			waitUntilReleased := f.leaveAvailable(budget, 3*keyCount*valueSize/2)
-			usedSize := getUsedSize(budget)
+			f := startServerWithBudget(t, 3*keyCount*valueSize/2)
 			readRest := stallWatch(f, f.putKeys(valueSize, listKeys("a", keyCount)...))
 			f.WaitUntil("the revision is encoded", func() bool {
-				return getUsedSize(budget) >= usedSize+keyCount*valueSize
+				return f.Service.Stats().ReservedBytes >= keyCount*valueSize
 			})
 
 			f.requireRevision("b", f.putKeys(valueSize, listKeys("b", keyCount)...), keyCount)
 			if readRest() == nil {
 				t.Error("the stalled watch continued, expected a broken connection")
 			}
-			waitUntilReleased()
+			f.waitUntilReleased()
 		})
 	}
 }
 
 func TestRevisionOverTheBudgetCancelsOnlyWatchesOfAllOfIt(t *testing.T) {
 	t.Parallel()
-	f := startLoopbackServer(t)
-	f.server.responseBudget.largeCapacity = 2 * chunkSize
+	f := startServerWithBudget(t, 2*chunkSize)
 	revision := f.putKeys(chunkSize, "a1", "a2", "a3")
 	response := <-f.newClient("").Watch(f.ctx, "a", clientv3.WithPrefix(), clientv3.WithRev(revision))
 	if response.CompactRevision != revision+1 || len(response.Events) > 0 {
@@ -85,69 +77,75 @@ func TestRevisionOverTheBudgetCancelsOnlyWatchesOfAllOfIt(t *testing.T) {
 func TestRequestsOverTheBudgetWaitForIt(t *testing.T) {
 	t.Parallel()
 	const valueSize = 200 << 10
-	f := startLoopbackServer(t)
-	waitUntilReleased := f.leaveAvailable(&f.server.requestBudget, 10*valueSize)
+	f := startServerWithBudget(t, 5*valueSize)
 	client := f.newClient(servicetest.AdminToken)
 	var group errgroup.Group
 	for _, key := range listKeys("", 20) {
 		group.Go(func() error { return getError(client.Put(f.ctx, key, strings.Repeat("v", valueSize))) })
 	}
 	requireError(t, group.Wait(), nil)
-	waitUntilReleased()
+	f.waitUntilReleased()
 }
 
-func TestRequestThatFillsTheBudgetCanStillBeDecoded(t *testing.T) {
+// Each request grows once it is decoded, and together they are more than their tier holds.
+func TestRequestsThatFillTheBudgetCanStillBeDecoded(t *testing.T) {
 	t.Parallel()
-	f := startLoopbackServer(t)
-	request := &pb.TxnRequest{}
+	node := servicetest.Start(t, servicetest.Options{})
+	node.Service.Budget.Writes = budget.NewShare(budget.Tier{MaxSize: 1 << 20, Capacity: 1 << 20},
+		budget.Tier{MaxSize: 2 << 20, Capacity: 2 << 20})
+	f, request := startServer(t, node, Config{}), &pb.TxnRequest{}
 	for _, key := range listKeys("", 1000) {
 		put := &pb.PutRequest{Key: []byte(key), Value: make([]byte, 200)}
 		request.Success = append(request.Success, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: put}})
 	}
-	waitUntilReleased := f.leaveAvailable(&f.server.requestBudget, 2*proto.Size(request)+messageOverhead)
 	client := pb.NewKVClient(f.newClient(servicetest.AdminToken).ActiveConnection())
-	requireError(t, getError(client.Txn(f.ctx, request)), nil)
-	waitUntilReleased()
+	var group errgroup.Group
+	for range 12 {
+		group.Go(func() error { return getError(client.Txn(f.ctx, request)) })
+	}
+	requireError(t, group.Wait(), nil)
+	f.waitUntilReleased()
 }
 
 func TestIncompleteRequestIsDisconnectedWhenAnotherNeedsItsMemory(t *testing.T) {
 	t.Parallel()
 	const size = 1 << 20
 	for path, isGRPC := range map[string]bool{pb.KV_Put_FullMethodName: true, "/v3/kv/put": false} {
-		f := startLoopbackServer(t)
-		budget := &f.server.requestBudget
-		budget.stallTimeout = time.Second
-		waitUntilReleased := f.leaveAvailable(budget, 3*size)
-		usedSize := getUsedSize(budget)
+		t.Run(path, func(t *testing.T) {
+			t.Parallel()
+			f := startServerWithBudget(t, 3*size/2)
 
-		// The body has gRPC's prefix of a message, and then nothing.
-		rest, restWriter := io.Pipe()
-		body := io.MultiReader(bytes.NewReader(binary.BigEndian.AppendUint32([]byte{0}, size)), rest)
-		request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, "http://"+f.address+path, body)
-		requireError(t, err, nil)
-		request.ContentLength = size
-		request.Header.Set("Content-Type", "application/grpc")
-		transport := &http.Transport{Protocols: &http.Protocols{}}
-		transport.Protocols.SetUnencryptedHTTP2(isGRPC)
-		transport.Protocols.SetHTTP1(!isGRPC)
-		var group errgroup.Group
-		group.Go(func() error {
-			return getError(transport.RoundTrip(request)) //nolint:bodyclose // It gets no response.
+			// The body has gRPC's prefix of a message, and then nothing.
+			rest, restWriter := io.Pipe()
+			body := io.MultiReader(bytes.NewReader(binary.BigEndian.AppendUint32([]byte{0}, size)), rest)
+			request, err := http.NewRequestWithContext(f.ctx, http.MethodPost, "http://"+f.address+path, body)
+			requireError(t, err, nil)
+			request.ContentLength = size
+			request.Header.Set("Content-Type", "application/grpc")
+			request.Header.Set("Authorization", servicetest.AdminToken)
+			transport := &http.Transport{Protocols: &http.Protocols{}}
+			transport.Protocols.SetUnencryptedHTTP2(isGRPC)
+			transport.Protocols.SetHTTP1(!isGRPC)
+			var group errgroup.Group
+			group.Go(func() error {
+				return getError(transport.RoundTrip(request)) //nolint:bodyclose // It gets no response.
+			})
+			f.WaitUntil("the request is admitted", func() bool { return f.Service.Stats().ReservedBytes > 0 })
+
+			_, err = f.newClient(servicetest.AdminToken).Put(f.ctx, "a", strings.Repeat("v", size))
+			requireError(t, err, nil)
+			f.waitUntilReleased()
+			restWriter.CloseWithError(errors.ErrUnsupported)
+			if group.Wait() == nil {
+				t.Errorf("the incomplete request to %s got a response", path)
+			}
 		})
-		f.WaitUntil("the request is admitted", func() bool { return getUsedSize(budget) > usedSize })
-
-		requireError(t, getError(f.newClient(servicetest.AdminToken).Put(f.ctx, "a", strings.Repeat("v", size))), nil)
-		waitUntilReleased()
-		restWriter.CloseWithError(errors.ErrUnsupported)
-		if group.Wait() == nil {
-			t.Errorf("the incomplete request to %s got a response", path)
-		}
 	}
 }
 
 func TestOversizedRequestsLeaveTheConnectionUsable(t *testing.T) {
 	t.Parallel()
-	f := startLoopbackServer(t)
+	f := startServerWithBudget(t, 16*maxRequestSize)
 	client := pb.NewKVClient(f.newClient(servicetest.AdminToken).ActiveConnection())
 	unlimited := grpc.MaxCallSendMsgSize(2 * maxRequestSize)
 	_, err := client.Put(f.ctx, &pb.PutRequest{Key: []byte("a"), Value: make([]byte, maxRequestSize)}, unlimited)
@@ -162,7 +160,7 @@ func TestOversizedRequestsLeaveTheConnectionUsable(t *testing.T) {
 	if !strings.Contains(refused.CancelReason, "too large") || !created.Created || created.Canceled {
 		t.Errorf("responses = %v and %v, expected a refusal and a creation", refused, created)
 	}
-	f.WaitUntil("the budget is released", func() bool { return getUsedSize(&f.server.requestBudget) == 0 })
+	f.waitUntilReleased()
 }
 
 func TestShutdownFinishesOpenCalls(t *testing.T) {

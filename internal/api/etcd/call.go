@@ -14,6 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 // Metadata keys. At the gateway they are HTTP headers.
@@ -34,16 +35,15 @@ type call struct {
 	// minIndex and maxStaleness come from the metadata.
 	minIndex     uint64
 	maxStaleness time.Duration
+	// reservation covers the larger of the request and the response.
+	reservation budget.Reservation
 	// responseSize counts the bytes of the response so far; see growResponse.
-	responseSize        int
-	responseReservation reservation
+	responseSize int
 }
 
 // readMetadata authenticates the call and parses its options.
 func (c *call) readMetadata() (err error) {
-	secret := cmp.Or(getMetadata(c.ctx, rpctypes.TokenFieldNameGRPC),
-		getMetadata(c.ctx, rpctypes.TokenFieldNameSwagger))
-	if c.caller, err = c.server.identifyCaller(c.ctx, secret); err != nil {
+	if c.caller, err = c.identifyCaller(); err != nil {
 		return err
 	}
 	if text := getMetadata(c.ctx, minIndexKey); text != "" {
@@ -67,12 +67,14 @@ func getMetadata(ctx context.Context, key string) string {
 	return ""
 }
 
-func (s *Server) identifyCaller(ctx context.Context, secret string) (*service.Caller, error) {
+func (c *call) identifyCaller() (*service.Caller, error) {
+	secret := cmp.Or(getMetadata(c.ctx, rpctypes.TokenFieldNameGRPC),
+		getMetadata(c.ctx, rpctypes.TokenFieldNameSwagger))
 	switch {
 	case secret != "":
-		return s.config.Service.Authenticate(ctx, strings.TrimPrefix(secret, "Bearer "))
-	case s.config.IsLoopback:
-		return s.config.Service.GetLoopbackCaller(), nil
+		return c.service.Authenticate(c.ctx, strings.TrimPrefix(secret, "Bearer "))
+	case c.server.config.IsLoopback:
+		return c.service.GetLoopbackCaller(), nil
 	default:
 		return nil, rpctypes.ErrGRPCUserEmpty
 	}

@@ -8,7 +8,7 @@
 // Invariants:
 //   - A client that resumes after the revision in the header of a whole watch response
 //     neither skips nor repeats an event.
-//   - A message over unmeteredSize is covered by a memoryBudget from before it is read
+//   - A message over unmeteredSize is covered by the memory budget from before it is read
 //     or built until it is handled or sent. A client that stalls such a transfer loses its
 //     connection once another call waits for that budget.
 //   - Bytes of the store are copied inside service.Read.Guard, and never sent directly.

@@ -158,8 +158,7 @@ func (w *rangeWatch) sendLargeRevisionLocked(event *watch.Event) error {
 		return err
 	}
 	defer c.server.revisions.releaseRevision(revision)
-	// The revision has its own reservation.
-	send := func(parts ...[]byte) error { return c.stream.sendResponse(parts) }
+	send := func(parts ...[]byte) error { return c.stream.sendResponse(parts, &revision.reservation) }
 	for events := revision.selectEvents(w.keys); len(events) > 0; {
 		count := len(events)
 		if w.request.Fragment {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 // maxJSONDepth allows maxTxnDepth transactions, each inside an operation.
@@ -31,79 +32,70 @@ func (s *Server) newGateway(methods []method) http.Handler {
 	for _, prefix := range []string{"/v3/", "/v3beta/"} {
 		for _, m := range methods {
 			mux.HandleFunc("POST "+prefix+m.gatewayPath, func(writer http.ResponseWriter, request *http.Request) {
-				stream := s.newGatewayStream(writer, request)
-				stream.isStreaming = m.isStreaming
-				if err := s.serveGatewayCall(&m, stream, request); err != nil {
+				stream := &gatewayStream{writer: writer, request: request, isStreaming: m.kind == kindStream}
+				if err := s.serveCall(convertHeaders(request), &m, stream); err != nil {
 					stream.sendError(err)
 				}
 			})
 		}
 		mux.HandleFunc("POST "+prefix, func(writer http.ResponseWriter, request *http.Request) {
-			s.newGatewayStream(writer, request).sendError(s.finishCall(newUnsupportedError(request.URL.Path)))
+			(&gatewayStream{writer: writer}).sendError(s.finishCall(newUnsupportedError(request.URL.Path)))
 		})
 	}
 	s.addHealthRoutes(mux)
 	return mux
 }
 
-func (s *Server) serveGatewayCall(m *method, stream *gatewayStream, request *http.Request) (err error) {
+// convertHeaders returns the context of request, with its headers as gRPC metadata.
+func convertHeaders(request *http.Request) context.Context {
 	incoming := metadata.Pairs(":authority", request.Host)
 	for _, key := range []string{rpctypes.TokenFieldNameSwagger, minIndexKey, maxStalenessKey} {
 		incoming.Set(key, request.Header.Values(key)...)
 	}
-	ctx := metadata.NewIncomingContext(request.Context(), incoming)
-	held := reservation{budget: &s.requestBudget}
-	defer held.release()
-	stream.body, err = stream.readBody(ctx, request, &held)
-	if err != nil {
-		return s.finishCall(err)
-	}
-	stream.requests = json.NewDecoder(bytes.NewReader(stream.body))
-	return s.serveCall(ctx, m, stream)
+	return metadata.NewIncomingContext(request.Context(), incoming)
 }
 
-// readBody reads a large body only from a client that may use the store, and makes held cover it.
-func (g *gatewayStream) readBody(ctx context.Context, request *http.Request, held *reservation) ([]byte, error) {
-	maxSize, sizeErr := int64(maxRequestSize), rpctypes.ErrGRPCRequestTooLarge
-	if caller, err := g.server.identifyCaller(ctx, getMetadata(ctx, rpctypes.TokenFieldNameSwagger)); err != nil {
-		maxSize, sizeErr = maxHeaderSize, err // Enough for Authenticate.
-	} else if !caller.HasToken() && request.Host != "" && !apitypes.IsLoopbackHost(request.Host) {
+// startCall reads the whole body, which may be large only if the call is authenticated.
+func (g *gatewayStream) startCall(c *call) (err error) {
+	maxSize, host := int64(maxRequestSize), g.request.Host
+	if c.caller == nil {
+		maxSize = maxHeaderSize
+	} else if !c.caller.HasToken() && host != "" && !apitypes.IsLoopbackHost(host) {
 		// A web page can point its own DNS name at loopback, but cannot change the Host header.
-		return nil, status.Errorf(codes.PermissionDenied,
-			"epilog: Host is %.200q; without a token it must be localhost or a loopback address", request.Host)
+		return status.Errorf(codes.PermissionDenied,
+			"epilog: Host is %.200q; without a token it must be localhost or a loopback address", host)
 	}
-	if request.ContentLength >= 0 {
-		maxSize = min(maxSize, request.ContentLength)
+	if g.request.ContentLength >= 0 {
+		maxSize = min(maxSize, g.request.ContentLength)
 	}
-	if err := reserveRequest(ctx, held, int(maxSize), 1); err != nil {
-		return nil, err
+	if err := reserveRequest(c.ctx, &c.reservation, int(maxSize), 1); err != nil {
+		return err
 	}
-	body, err := g.readWithinTimeout(http.MaxBytesReader(g.writer, request.Body, maxSize), held)
+	g.body, err = g.readBody(maxSize, &c.reservation)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, sizeErr
+		return rpctypes.ErrGRPCRequestTooLarge
 	} else if err != nil {
-		return nil, errcode.New(errcode.InvalidRequest, "read the request body: %v", err)
+		return errcode.New(errcode.InvalidRequest, "read the request body: %v", err)
 	}
-	return body, reserveRequest(ctx, held, len(body), bytes.Count(body, []byte("{")))
+	g.requests = json.NewDecoder(bytes.NewReader(g.body))
+	return reserveRequest(c.ctx, &c.reservation, len(g.body), bytes.Count(g.body, []byte("{")))
 }
 
-func (g *gatewayStream) readWithinTimeout(body io.Reader, held *reservation) ([]byte, error) {
-	reader := &observedReader{reader: body}
-	if held.size > 0 {
-		defer held.budget.abortOnStall(&reader.clock, g.abort)()
-	}
-	defer time.AfterFunc(transferTimeout, g.abort).Stop()
+func (g *gatewayStream) readBody(maxSize int64, held *budget.Reservation) ([]byte, error) {
+	reader := &observedReader{reader: http.MaxBytesReader(g.writer, g.request.Body, maxSize)}
+	defer held.AbortOnStall(&reader.clock, budget.RequestStallTimeout, g.abort)()
+	defer time.AfterFunc(budget.TransferTimeout, g.abort).Stop()
 	return io.ReadAll(reader)
 }
 
 // observedReader records each read on clock.
 type observedReader struct {
 	reader io.Reader
-	clock  progressClock
+	clock  budget.ProgressClock
 }
 
 func (r *observedReader) Read(buffer []byte) (int, error) {
-	defer r.clock.recordProgress()
+	defer r.clock.RecordProgress()
 	return r.reader.Read(buffer)
 }
 
@@ -121,29 +113,26 @@ func decodeJSON(text []byte, message proto.Message) error {
 
 // gatewayStream is the stream of one HTTP request.
 type gatewayStream struct {
-	server *Server
-	writer http.ResponseWriter
-	// abort closes the connection.
-	abort func()
-	body  []byte
+	writer  http.ResponseWriter
+	request *http.Request
+	body    []byte
 	// A streaming method reads a sequence of requests from body, and wraps each response.
 	isStreaming bool
 	requests    *json.Decoder
 	hasStarted  bool
 }
 
-func (s *Server) newGatewayStream(writer http.ResponseWriter, request *http.Request) *gatewayStream {
-	return &gatewayStream{server: s, writer: writer, abort: func() {
-		request.Context().Value(http.LocalAddrContextKey).(connectionAddress).connection.abort()
-	}}
+// abort closes the connection.
+func (g *gatewayStream) abort() {
+	g.request.Context().Value(http.LocalAddrContextKey).(connectionAddress).connection.abort()
 }
 
 func (g *gatewayStream) getEncoding() encoding { return jsonEncoding{} }
 
 func (g *gatewayStream) setStaleness(text string) { g.writer.Header().Set(stalenessKey, text) }
 
-// receiveRequest reserves nothing, because serveGatewayCall covers the whole body.
-func (g *gatewayStream) receiveRequest(request proto.Message, _ *reservation) error {
+// receiveRequest reserves nothing, because startCall covers the whole body.
+func (g *gatewayStream) receiveRequest(request proto.Message, _ *budget.Reservation) error {
 	if !g.isStreaming {
 		return decodeJSON(g.body, request)
 	}
@@ -156,11 +145,11 @@ func (g *gatewayStream) receiveRequest(request proto.Message, _ *reservation) er
 	return decodeJSON(text, request)
 }
 
-func (g *gatewayStream) sendResponse(parts [][]byte) error {
+func (g *gatewayStream) sendResponse(parts [][]byte, held *budget.Reservation) error {
 	if g.isStreaming {
 		parts = slices.Concat([][]byte{[]byte(`{"result":`)}, parts, [][]byte{[]byte("}")})
 	}
-	return g.writeLine(http.StatusOK, parts)
+	return g.writeLine(http.StatusOK, parts, held)
 }
 
 // sendError sends the fields of both the older and the current gateway of etcd.
@@ -179,31 +168,20 @@ func (g *gatewayStream) sendError(err error) {
 }
 
 func (g *gatewayStream) writeValue(statusCode int, value any) {
-	text, _ := json.Marshal(value)              // It holds only strings and numbers.
-	_ = g.writeLine(statusCode, [][]byte{text}) // It fails only if the client has left.
+	text, _ := json.Marshal(value)                                     // It holds only strings and numbers.
+	_ = g.writeLine(statusCode, [][]byte{text}, &budget.Reservation{}) // It fails only if the client has left.
 }
 
 // writeLine sends parts as one line. Only the first line's statusCode counts.
-func (g *gatewayStream) writeLine(statusCode int, parts [][]byte) error {
+func (g *gatewayStream) writeLine(statusCode int, parts [][]byte, held *budget.Reservation) error {
 	if !g.hasStarted {
 		g.hasStarted = true
 		g.writer.Header().Set("Content-Type", "application/json")
 		g.writer.WriteHeader(statusCode)
 	}
-	var clock progressClock
-	if sumSizes(parts) > unmeteredSize {
-		defer g.server.responseBudget.abortOnStall(&clock, g.abort)()
-	}
-	for _, part := range append(slices.Clip(parts), []byte("\n")) {
-		for piece := range slices.Chunk(part, pieceSize) {
-			if _, err := g.writer.Write(piece); err != nil {
-				return err
-			}
-			clock.recordProgress()
-		}
-	}
-	if !g.isStreaming {
-		return nil
+	err := held.WriteResponse(g.writer, g.abort, append(slices.Clip(parts), []byte("\n"))...)
+	if err != nil || !g.isStreaming {
+		return err
 	}
 	return http.NewResponseController(g.writer).Flush()
 }

@@ -20,6 +20,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 const (
@@ -64,7 +66,7 @@ func (s *Server) newGRPCServer(methods []method) *grpc.Server {
 		descriptions[m.service] = append(descriptions[m.service], grpc.StreamDesc{
 			StreamName: m.name, ClientStreams: true, ServerStreams: true,
 			Handler: func(_ any, serverStream grpc.ServerStream) error {
-				return s.serveCall(serverStream.Context(), &m, &grpcStream{server: s, stream: serverStream})
+				return s.serveCall(serverStream.Context(), &m, &grpcStream{serverStream})
 			},
 		})
 	}
@@ -96,12 +98,11 @@ type messageReader interface {
 }
 
 // grpcStream is the stream of a gRPC call.
-type grpcStream struct {
-	server *Server
-	stream grpc.ServerStream
-}
+type grpcStream struct{ stream grpc.ServerStream }
 
 func (g *grpcStream) getEncoding() encoding { return protobufEncoding{} }
+
+func (g *grpcStream) startCall(*call) error { return nil }
 
 func (g *grpcStream) setStaleness(text string) {
 	_ = g.stream.SetHeader(metadata.MD{stalenessKey: {text}}) // It fails only once the call has ended.
@@ -112,7 +113,7 @@ func (g *grpcStream) getConnection() *connection {
 	return client.LocalAddr.(connectionAddress).connection
 }
 
-func (g *grpcStream) receiveRequest(request proto.Message, held *reservation) error {
+func (g *grpcStream) receiveRequest(request proto.Message, held *budget.Reservation) error {
 	ctx := g.stream.Context()
 	transportStream := grpc.ServerTransportStreamFromContext(ctx)
 	reader, isReader := transportStream.(messageReader)
@@ -157,16 +158,16 @@ func readMessageSize(reader messageReader) (int, error) {
 	return int(size), nil
 }
 
-// readMessage waits for the request budget first. Flow control holds the client back meanwhile.
-func (g *grpcStream) readMessage(reader messageReader, size int, held *reservation) (mem.BufferSlice, error) {
+// readMessage waits for the budget first. Flow control holds the client back meanwhile.
+func (g *grpcStream) readMessage(reader messageReader, size int, held *budget.Reservation) (mem.BufferSlice, error) {
 	if err := reserveRequest(g.stream.Context(), held, size, 1); err != nil {
 		return nil, err
 	}
-	if held.size > 0 {
+	if held.Size() > 0 {
 		// A handler cannot reset its own stream while it reads, so it closes the connection.
 		c := g.getConnection()
-		defer held.budget.abortOnStall(&c.readClock, c.abort)()
-		defer time.AfterFunc(transferTimeout, c.abort).Stop()
+		defer held.AbortOnStall(&c.readClock, budget.RequestStallTimeout, c.abort)()
+		defer time.AfterFunc(budget.TransferTimeout, c.abort).Stop()
 	}
 	data, err := reader.Read(size)
 	if errors.Is(err, io.EOF) {
@@ -196,7 +197,7 @@ func countMessages(encoded []byte, descriptor protoreflect.MessageDescriptor, de
 }
 
 // sendResponse waits for a metered response to be written, because SendMsg only queues it.
-func (g *grpcStream) sendResponse(parts [][]byte) error {
+func (g *grpcStream) sendResponse(parts [][]byte, held *budget.Reservation) error {
 	message := make(mem.BufferSlice, 0, len(parts))
 	if sumSizes(parts) <= unmeteredSize {
 		for _, part := range parts {
@@ -206,12 +207,12 @@ func (g *grpcStream) sendResponse(parts [][]byte) error {
 	}
 	tracker := newWriteTracker()
 	for _, part := range parts {
-		for piece := range slices.Chunk(part, pieceSize) {
+		for piece := range slices.Chunk(part, budget.PieceSize) {
 			message = append(message, tracker.newBuffer(piece))
 		}
 	}
 	// grpc-go keeps queued output until the client takes it or the connection ends.
-	defer g.server.responseBudget.abortOnStall(&tracker.clock, g.getConnection().abort)()
+	defer held.AbortOnStall(&tracker.clock, budget.ResponseStallTimeout, g.getConnection().abort)()
 	if err := g.stream.SendMsg(message); err != nil {
 		return err
 	}
@@ -222,7 +223,7 @@ func (g *grpcStream) sendResponse(parts [][]byte) error {
 // pool once it has written it.
 type writeTracker struct {
 	mem.NopBufferPool
-	clock progressClock
+	clock budget.ProgressClock
 	// pendingCount counts the unwritten buffers, plus one until waitUntilWritten.
 	pendingCount atomic.Int64
 	written      chan struct{}
@@ -242,7 +243,7 @@ func (t *writeTracker) newBuffer(data []byte) mem.Buffer {
 }
 
 func (t *writeTracker) Put(*[]byte) {
-	t.clock.recordProgress()
+	t.clock.RecordProgress()
 	if t.pendingCount.Add(-1) == 0 {
 		close(t.written)
 	}

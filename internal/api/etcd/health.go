@@ -19,18 +19,18 @@ type healthCheck struct {
 
 // addHealthRoutes adds etcd's probes to mux. They need no token, so they reveal only error codes.
 func (s *Server) addHealthRoutes(mux *http.ServeMux) {
-	mux.HandleFunc("GET /version", func(writer http.ResponseWriter, request *http.Request) {
+	mux.HandleFunc("GET /version", func(writer http.ResponseWriter, _ *http.Request) {
 		versions := map[string]string{
 			"etcdserver": protocolVersion, "etcdcluster": protocolVersion, "storage": protocolVersion,
 		}
-		s.newGatewayStream(writer, request).writeValue(http.StatusOK, versions)
+		(&gatewayStream{writer: writer}).writeValue(http.StatusOK, versions)
 	})
-	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, request *http.Request) {
+	mux.HandleFunc("GET /health", func(writer http.ResponseWriter, _ *http.Request) {
 		statusCode, body := http.StatusOK, map[string]string{"health": "true", "reason": ""}
 		if err := s.config.Service.CheckReady(); err != nil {
 			statusCode, body["health"], body["reason"] = http.StatusServiceUnavailable, "false", string(errcode.Of(err))
 		}
-		s.newGatewayStream(writer, request).writeValue(statusCode, body)
+		(&gatewayStream{writer: writer}).writeValue(statusCode, body)
 	})
 
 	// A node that is catching up is alive: a restart would only delay it.

@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 const (
@@ -63,7 +65,7 @@ type connection struct {
 	socket net.Conn
 	// prefix holds the bytes that routeConnection has consumed and Read has not replayed.
 	prefix    []byte
-	readClock progressClock
+	readClock budget.ProgressClock
 }
 
 func newConnection(socket net.Conn, tlsConfig *tls.Config) *connection {
@@ -78,7 +80,7 @@ func (c *connection) abort() { c.socket.Close() }
 
 func (c *connection) Read(buffer []byte) (int, error) {
 	if len(c.prefix) == 0 {
-		defer c.readClock.recordProgress()
+		defer c.readClock.RecordProgress()
 		return c.Conn.Read(buffer)
 	}
 	size := copy(buffer, c.prefix)
@@ -86,9 +88,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return size, nil
 }
 
-// Write fails after transferTimeout. Its callers write at most pieceSize bytes at once.
+// Write fails after budget.TransferTimeout. Its callers write at most budget.PieceSize bytes at once.
 func (c *connection) Write(data []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+	if err := c.SetWriteDeadline(time.Now().Add(budget.TransferTimeout)); err != nil {
 		return 0, err
 	}
 	return c.Conn.Write(data)

@@ -16,36 +16,35 @@ import (
 // maxOpenCalls bounds the goroutines and unmetered messages of all connections.
 const maxOpenCalls = 50_000
 
+type methodKind uint8
+
+const (
+	kindRead   methodKind = iota
+	kindWrite             // May write.
+	kindStream            // Reads, and has more than one response.
+	kindPublic            // Needs no token.
+)
+
 // method is one supported RPC.
 type method struct {
 	service, name, gatewayPath string
+	kind                       methodKind
 	serve                      func(*call) error
-	// isStreaming is set if it has more than one response, and isPublic if it needs no token.
-	isStreaming, isPublic bool
 }
 
 func listMethods() []method {
-	unary := func(service, name, gatewayPath string, serve func(*call) error) method {
-		return method{service: service, name: name, gatewayPath: gatewayPath, serve: serve}
-	}
-	streaming := func(service, name, gatewayPath string, serve func(*call) error) method {
-		return method{service: service, name: name, gatewayPath: gatewayPath, serve: serve, isStreaming: true}
-	}
-	public := func(service, name, gatewayPath string, serve func(*call) error) method {
-		return method{service: service, name: name, gatewayPath: gatewayPath, serve: serve, isPublic: true}
-	}
 	return []method{
-		unary("KV", "Range", "kv/range", adaptRequest((*call).serveRange)),
-		streaming("KV", "RangeStream", "kv/rangestream", adaptRequest((*call).serveRangeStream)),
-		unary("KV", "Put", "kv/put", adaptUnary((*call).servePut)),
-		unary("KV", "DeleteRange", "kv/deleterange", adaptUnary((*call).serveDeleteRange)),
-		unary("KV", "Txn", "kv/txn", adaptUnary((*call).serveTxn)),
-		streaming("Watch", "Watch", "watch", (*call).serveWatch),
-		public("Auth", "Authenticate", "auth/authenticate", adaptUnary((*call).serveAuthenticate)),
-		public("Auth", "AuthStatus", "auth/status", adaptUnary((*call).serveAuthStatus)),
-		unary("Maintenance", "Status", "maintenance/status", adaptUnary((*call).serveStatus)),
-		unary("Maintenance", "Alarm", "maintenance/alarm", adaptUnary((*call).serveAlarm)),
-		unary("Cluster", "MemberList", "cluster/member/list", adaptUnary((*call).serveMemberList)),
+		{"KV", "Range", "kv/range", kindRead, adaptRequest((*call).serveRange)},
+		{"KV", "RangeStream", "kv/rangestream", kindStream, adaptRequest((*call).serveRangeStream)},
+		{"KV", "Put", "kv/put", kindWrite, adaptUnary((*call).servePut)},
+		{"KV", "DeleteRange", "kv/deleterange", kindWrite, adaptUnary((*call).serveDeleteRange)},
+		{"KV", "Txn", "kv/txn", kindWrite, adaptUnary((*call).serveTxn)},
+		{"Watch", "Watch", "watch", kindStream, (*call).serveWatch},
+		{"Auth", "Authenticate", "auth/authenticate", kindPublic, adaptUnary((*call).serveAuthenticate)},
+		{"Auth", "AuthStatus", "auth/status", kindPublic, adaptUnary((*call).serveAuthStatus)},
+		{"Maintenance", "Status", "maintenance/status", kindRead, adaptUnary((*call).serveStatus)},
+		{"Maintenance", "Alarm", "maintenance/alarm", kindRead, adaptUnary((*call).serveAlarm)},
+		{"Cluster", "MemberList", "cluster/member/list", kindRead, adaptUnary((*call).serveMemberList)},
 	}
 }
 
@@ -55,15 +54,19 @@ func (s *Server) serveCall(ctx context.Context, m *method, stream stream) error 
 	if s.openCallCount.Add(1) > maxOpenCalls {
 		return s.finishCall(errcode.New(errcode.Overloaded, "the node is at its limit of %d open calls", maxOpenCalls))
 	}
-	c := &call{
-		ctx: ctx, server: s, service: s.config.Service, stream: stream,
-		responseReservation: reservation{budget: &s.responseBudget},
-	}
-	defer c.responseReservation.release()
-	if !m.isPublic {
+	c := &call{ctx: ctx, server: s, service: s.config.Service, stream: stream}
+	c.reservation.Share = c.service.Budget.Reads
+	defer c.reservation.Release()
+	if m.kind != kindPublic {
 		if err := c.readMetadata(); err != nil {
 			return s.finishCall(err)
 		}
+	}
+	if m.kind == kindWrite && c.caller.CheckWriter() == nil {
+		c.reservation.Share = c.service.Budget.Writes
+	}
+	if err := stream.startCall(c); err != nil {
+		return s.finishCall(err)
 	}
 	return s.finishCall(m.serve(c))
 }
@@ -77,9 +80,8 @@ type messagePointer[Message any] interface {
 // adaptRequest returns the handler of a method with one request.
 func adaptRequest[Message any, Request messagePointer[Message]](serve func(*call, Request) error) func(*call) error {
 	return func(c *call) error {
-		request, held := Request(new(Message)), reservation{budget: &c.server.requestBudget}
-		defer held.release()
-		if err := c.stream.receiveRequest(request, &held); errors.Is(err, io.EOF) {
+		request := Request(new(Message))
+		if err := c.stream.receiveRequest(request, &c.reservation); errors.Is(err, io.EOF) {
 			return newDecodingError(io.ErrUnexpectedEOF)
 		} else if err != nil {
 			return err

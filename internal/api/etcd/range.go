@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
@@ -237,17 +238,17 @@ func sortAndLimit(items []kv.Item, request *pb.RangeRequest) []kv.Item {
 }
 
 // growResponse accounts for size more bytes of response. Beyond unmeteredSize they are
-// reserved, in multiples of pieceSize, until the call ends.
+// reserved, in multiples of budget.PieceSize, until the call ends.
 func (c *call) growResponse(size int) error {
 	c.responseSize += size
 	switch {
-	case c.responseSize <= max(unmeteredSize, c.responseReservation.size):
+	case c.responseSize <= max(unmeteredSize, c.reservation.Size()):
 		return nil
 	case c.responseSize > maxResponseSize:
 		return errcode.New(errcode.TooLarge,
 			"response size in bytes is over the limit of %d; set a limit or use RangeStream", maxResponseSize)
 	}
-	return c.responseReservation.resize(c.ctx, (c.responseSize/pieceSize+1)*pieceSize)
+	return c.reservation.Resize(c.ctx, (c.responseSize/budget.PieceSize+1)*budget.PieceSize)
 }
 
 // serveRangeStream sends a range of any size from one state, in bounded memory.

@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
@@ -39,7 +40,7 @@ func (f *eventFormat) appendChange(buffer []byte, change *watch.Change) []byte {
 // sending them. A revision is one message, so each watch would otherwise hold a whole copy
 // for as long as its client takes. It is safe for concurrent use.
 type revisionCache struct {
-	budget *memoryBudget
+	share *budget.Share
 	// encodingSlots has one element for each running encoding.
 	encodingSlots chan struct{}
 
@@ -53,9 +54,9 @@ type revisionID struct {
 	format eventFormat
 }
 
-func newRevisionCache(budget *memoryBudget) *revisionCache {
+func newRevisionCache(share *budget.Share) *revisionCache {
 	return &revisionCache{
-		budget: budget, encodingSlots: make(chan struct{}, maxConcurrentEncodings),
+		share: share, encodingSlots: make(chan struct{}, maxConcurrentEncodings),
 		revisions: map[revisionID][]*encodedRevision{},
 	}
 }
@@ -70,7 +71,7 @@ type encodedRevision struct {
 	encoded     chan struct{}
 	err         error
 	chunks      []eventChunk
-	reservation reservation
+	reservation budget.Reservation
 }
 
 // eventChunk holds consecutive events: at most chunkSize bytes, or one event.
@@ -108,7 +109,7 @@ func (c *revisionCache) acquireRevision(
 		// The failure of another watch's encoding may be due to its context or its wider range.
 		switch code := errcode.Of(err); {
 		case code == errcode.Overloaded:
-			syncutil.Sleep(ctx, stallCheckInterval)
+			syncutil.Sleep(ctx, reconnectDelay)
 		case isNew || code == errcode.TooLarge && keys.Covers(revision.keys):
 			return nil, err
 		}
@@ -136,7 +137,8 @@ func (c *revisionCache) referenceRevision(
 		return nil, false
 	}
 	revision = &encodedRevision{
-		id: id, keys: keys, referenceCount: 1, encoded: make(chan struct{}), reservation: reservation{budget: c.budget},
+		id: id, keys: keys, referenceCount: 1, encoded: make(chan struct{}),
+		reservation: budget.Reservation{Share: c.share},
 	}
 	c.revisions[id] = append(c.revisions[id], revision)
 	return revision, true
@@ -148,7 +150,7 @@ func (c *revisionCache) releaseRevision(revision *encodedRevision) {
 	revision.referenceCount--
 	if revision.referenceCount == 0 {
 		c.removeLocked(revision)
-		revision.reservation.release()
+		revision.reservation.Release()
 	}
 }
 
@@ -212,11 +214,11 @@ func (r *encodedRevision) moveToChunks(ctx context.Context, pending *eventChunk)
 	if len(pending.keys) == 0 {
 		return nil
 	}
-	size := r.reservation.size + len(pending.data)
+	size := r.reservation.Size() + len(pending.data)
 	for _, key := range pending.keys {
 		size += len(key) + eventOverhead
 	}
-	if err := cmp.Or(ctx.Err(), r.reservation.resize(ctx, size)); err != nil {
+	if err := cmp.Or(ctx.Err(), r.reservation.Resize(ctx, size)); err != nil {
 		return err
 	}
 	r.chunks = append(r.chunks, eventChunk{

@@ -56,9 +56,8 @@ type Server struct {
 	grpc     *grpc.Server
 	gateway  *http.Server
 
-	requestBudget, responseBudget memoryBudget
-	revisions                     *revisionCache
-	openCallCount                 atomic.Int64
+	revisions     *revisionCache
+	openCallCount atomic.Int64
 
 	// stopping ends at Shutdown or Close.
 	stopping  context.Context
@@ -75,10 +74,8 @@ func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{
 		config: config, memberID: computeMemberID(nodeStatus.Name), errorCounts: map[string]uint64{},
-		requestBudget:  memoryBudget{budgetPolicy: requestPolicy},
-		responseBudget: memoryBudget{budgetPolicy: responsePolicy},
+		revisions: newRevisionCache(config.Service.Budget.Reads),
 	}
-	s.revisions = newRevisionCache(&s.responseBudget)
 	s.stopping, s.startStop = context.WithCancel(context.Background())
 	methods := listMethods()
 	s.grpc = s.newGRPCServer(methods)

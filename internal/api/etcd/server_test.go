@@ -32,6 +32,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -279,18 +280,18 @@ func TestNestedTxnIsAtomicUnderContention(t *testing.T) {
 
 func TestLargeRanges(t *testing.T) {
 	t.Parallel()
-	f := startLoopbackServer(t)
+	f := startServerWithBudget(t, 4*chunkSize)
 	f.putKeys(chunkSize/2, "a", "b", "c", "d", "e", "f")
 	client, request := pb.NewKVClient(f.newClient("").ActiveConnection()),
 		&pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte{0}, Limit: 5}
 	expected, err := client.Range(f.ctx, request)
 	requireError(t, err, nil)
 	// This succeeds only once the first response has returned its reservation.
-	held := reservation{budget: &f.server.responseBudget}
-	requireError(t, held.resize(f.ctx, responsePolicy.largeCapacity), nil)
-	requireStatus(t, getError(client.Range(f.ctx, request)), codes.ResourceExhausted, "memory budget")
+	held := budget.Reservation{Share: f.Service.Budget.Reads}
+	requireError(t, held.Resize(f.ctx, 4*chunkSize), nil)
+	requireStatus(t, getError(client.Range(t.Context(), request)), codes.ResourceExhausted, "memory budget")
 	requireError(t, getError(client.Range(f.ctx, &pb.RangeRequest{Key: []byte("a"), KeysOnly: true})), nil)
-	held.release()
+	held.Release()
 
 	stream, err := client.RangeStream(f.ctx, request)
 	requireError(t, err, nil)

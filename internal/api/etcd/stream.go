@@ -8,10 +8,13 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
 const (
+	// unmeteredSize is the largest message that needs no reservation. maxOpenCalls bounds those.
+	unmeteredSize = 8 << 10
 	// maxRequestSize bounds one received message. It is gRPC's default.
 	maxRequestSize = 4 << 20
 	// maxHeaderSize bounds the metadata of a request.
@@ -27,12 +30,14 @@ var errResponseDropped = status.Error(codes.Internal,
 // stream is the transport of one call. One goroutine may receive while another sends.
 type stream interface {
 	getEncoding() encoding
+	// startCall precedes the first receiveRequest. It may resize the reservation of c.
+	startCall(c *call) error
 	// receiveRequest decodes the next request, or returns io.EOF after the last. It may
 	// resize held to cover the request's memory, also if it fails.
-	receiveRequest(request proto.Message, held *reservation) error
-	// sendResponse sends the concatenation of parts as one message. If that is over
-	// unmeteredSize, it returns once it no longer retains parts. It never modifies them.
-	sendResponse(parts [][]byte) error
+	receiveRequest(request proto.Message, held *budget.Reservation) error
+	// sendResponse sends the concatenation of parts as one message. If that is over unmeteredSize,
+	// held covers it, and it returns once it no longer retains parts. It never modifies them.
+	sendResponse(parts [][]byte, held *budget.Reservation) error
 	// setStaleness sets the response header stalenessKey.
 	setStaleness(text string)
 }
@@ -56,14 +61,13 @@ func sumSizes(parts [][]byte) (size int) {
 	return size
 }
 
-// reserveRequest makes held cover a request of encodedSize bytes and its decoded form.
-func reserveRequest(ctx context.Context, held *reservation, encodedSize, messageCount int) error {
-	size := 2*encodedSize + messageCount*messageOverhead
+// reserveRequest makes held cover a request of encodedSize bytes that decodes to messageCount messages.
+func reserveRequest(ctx context.Context, held *budget.Reservation, encodedSize, messageCount int) error {
+	size := encodedSize + messageCount*messageOverhead
 	if size <= unmeteredSize {
-		held.release()
-		return nil
+		size = 0
 	}
-	return held.resize(ctx, size)
+	return held.Resize(ctx, size)
 }
 
 func (c *call) sendMessage(response proto.Message) error {
@@ -74,14 +78,14 @@ func (c *call) sendMessage(response proto.Message) error {
 	return c.sendEncoded(encoded)
 }
 
-// sendEncoded covers the response by the response budget, unless growResponse has done so.
+// sendEncoded makes the call's reservation cover the response, unless growResponse has done so.
 func (c *call) sendEncoded(parts ...[]byte) error {
-	if size := sumSizes(parts); size > unmeteredSize && c.responseReservation.size == 0 {
-		held := reservation{budget: &c.server.responseBudget}
-		if held.resize(c.ctx, size) != nil {
+	size, previousSize := sumSizes(parts), c.reservation.Size()
+	if size > max(unmeteredSize, previousSize) && c.responseSize <= unmeteredSize {
+		if c.reservation.Resize(c.ctx, size) != nil {
 			return errResponseDropped
 		}
-		defer held.release()
+		defer c.reservation.Resize(c.ctx, previousSize) //nolint:errcheck // A decrease cannot fail.
 	}
-	return c.stream.sendResponse(parts)
+	return c.stream.sendResponse(parts, &c.reservation)
 }

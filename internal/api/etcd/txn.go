@@ -147,11 +147,9 @@ func (c *call) planTxn(request *pb.TxnRequest) (*txn.Request, error) {
 // commitRequest absorbs a burst above the cluster's write rate, because etcd's clients do
 // not repeat a refused write. The reservation bounds the writes that wait.
 func (c *call) commitRequest(request *txn.Request) (txn.Result, error) {
-	admission, err := c.service.Reserve(c.ctx, int64(request.Size()))
-	if err != nil {
+	if err := c.reservation.Resize(c.ctx, max(c.reservation.Size(), request.Size(), 1)); err != nil {
 		return txn.Result{}, err
 	}
-	defer admission.Release()
 	deadline := time.Now().Add(overloadTimeout)
 	for maxDelay := minOverloadDelay; ; maxDelay = min(2*maxDelay, maxOverloadDelay) {
 		result, err := c.service.Write(c.ctx, c.caller, request)

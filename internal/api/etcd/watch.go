@@ -16,6 +16,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -91,9 +92,9 @@ func (s *watchStream) receiveRequests(requests chan<- *pb.WatchRequest) {
 var oversizedWatchRequest = &pb.WatchRequest{}
 
 func (s *watchStream) receiveRequest(requests chan<- *pb.WatchRequest) error {
-	request, held := &pb.WatchRequest{}, reservation{budget: &s.call.server.requestBudget}
+	request, held := &pb.WatchRequest{}, budget.Reservation{Share: s.call.service.Budget.Reads}
 	err := s.call.stream.receiveRequest(request, &held)
-	held.release()
+	held.Release()
 	if err != nil {
 		return err
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
-	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 const (
@@ -70,7 +70,7 @@ func (x *exchange) openBody(subject string, limit int64) (body io.Reader, err er
 	body = &bodyReader{exchange: x, subject: subject, limit: limit}
 	if size < 0 {
 		// A body of unknown length must reserve the limit, unless it ends early.
-		head, err := io.ReadAll(io.LimitReader(body, service.SmallRequestSize))
+		head, err := io.ReadAll(io.LimitReader(body, budget.SmallSize))
 		if err != nil {
 			return nil, err
 		}
@@ -79,12 +79,11 @@ func (x *exchange) openBody(subject string, limit int64) (body io.Reader, err er
 			size = int64(len(head))
 		}
 	}
-	reserve := x.service.Reserve
+	x.reservation.Share = x.service.Budget.Writes
 	if x.access == accessReader {
-		reserve = x.service.ReserveRead
+		x.reservation.Share = x.service.Budget.Reads
 	}
-	x.reservation, err = reserve(x.request.Context(), size)
-	return body, err
+	return body, x.reservation.Resize(x.request.Context(), int(min(max(size, 1), budget.MaxSize)))
 }
 
 func (x *exchange) readBody(subject string, limit int64) ([]byte, error) {

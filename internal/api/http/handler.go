@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 // Config configures a Handler.
@@ -134,7 +135,7 @@ type exchange struct {
 	// wildcard is the decoded part of the path that the route's "*" matched.
 	wildcard    string
 	query       query
-	reservation service.Reservation
+	reservation budget.Reservation
 	// isBodyConsumed is set once the request body has been read to its end.
 	isBodyConsumed bool
 }
@@ -160,7 +161,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
-	defer func() { x.reservation.Release() }()
+	defer x.reservation.Release()
 	if matched.recordLatency != nil {
 		defer func(start time.Time) { matched.recordLatency(time.Since(start)) }(time.Now())
 	}

@@ -18,8 +18,8 @@ import (
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -363,14 +363,14 @@ func BenchmarkDecodeTxn(b *testing.B) {
 
 func TestWaitingReadsDoNotBlockWrites(t *testing.T) {
 	f := newFixture(t)
-	const readCount = 32 << 20 / service.SmallRequestSize
-	body := fmt.Sprintf("%*s", service.SmallRequestSize, `{"keys":["a"]}`)
+	const readCount = 32 << 20 / budget.SmallSize
+	body := fmt.Sprintf("%*s", budget.SmallSize, `{"keys":["a"]}`)
 	var reads sync.WaitGroup
 	for range readCount {
 		reads.Go(func() { f.expectResponse("", "POST /v1/read?min_index=2&timeout=30s "+body, 200, `"value":"1"`) })
 	}
-	f.WaitUntil("the reads fill their budget", func() bool {
-		return f.Service.Stats().ReservedBytes == readCount*service.SmallRequestSize
+	f.WaitUntil("the reads hold as much as small writes may", func() bool {
+		return f.Service.Stats().ReservedBytes == readCount*budget.SmallSize
 	})
 	f.expectResponse(admin, "PUT /v1/kv/a 1", 200, "")
 	reads.Wait()

@@ -12,11 +12,7 @@ func serveRuleSetCheck(x *exchange) error {
 	if !x.caller.HasToken() {
 		maxBodySize = maxJSONBodySize // The largest transaction takes hundreds of megabytes of memory.
 	}
-	body, err := x.openBody(bodySizeSubject, maxBodySize)
-	if err != nil {
-		return err
-	}
-	decoded, ops, err := decodeTxn(body, x.request.ContentLength)
+	decoded, ops, err := x.readTxn(maxBodySize)
 	if err != nil {
 		return err
 	}

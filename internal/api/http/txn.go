@@ -41,6 +41,14 @@ type opDecoder struct {
 	isPresent           bool
 }
 
+func (x *exchange) readTxn(maxBodySize int64) (apitypes.Txn, []kv.Op, error) {
+	body, err := x.openBody(bodySizeSubject, maxBodySize)
+	if err != nil {
+		return apitypes.Txn{}, nil, err
+	}
+	return decodeTxn(body, x.request.ContentLength)
+}
+
 // decodeTxn returns the operations of a transaction apart from its other members.
 func decodeTxn(body io.Reader, bodySize int64) (apitypes.Txn, []kv.Op, error) {
 	var decoded struct {

@@ -57,11 +57,7 @@ func (x *exchange) commitRequest(request *txn.Request) error {
 }
 
 func serveTxn(x *exchange) error {
-	body, err := x.openBody(bodySizeSubject, maxTxnBodySize)
-	if err != nil {
-		return err
-	}
-	decoded, ops, err := decodeTxn(body, x.request.ContentLength)
+	decoded, ops, err := x.readTxn(maxTxnBodySize)
 	if err != nil {
 		return err
 	}

@@ -1,9 +1,10 @@
 package resp
 
 import (
-	"sync/atomic"
+	"context"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 const (
@@ -12,19 +13,19 @@ const (
 	unmeteredBufferSize = 64 << 10
 	// maxBufferSize bounds one request, one MULTI block and one reply.
 	maxBufferSize = 64 << 20
-	// bufferBudgetSize bounds the large buffers of all connections together.
-	bufferBudgetSize = 256 << 20
 )
 
-var errOverBudget = errcode.New(errcode.Overloaded,
-	"large requests and replies already fill their memory budget of %d bytes; retry later", bufferBudgetSize)
+// noWait has ended, because neither an event loop nor an open read may wait for the budget.
+var noWait = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
 
 // buffer is a byte slice whose growth is charged to a budget.
 type buffer struct {
-	data []byte
-	// budgetUsed is the sum of chargedSize over the buffers of a Server.
-	budgetUsed  *atomic.Int64
-	chargedSize int
+	data        []byte
+	reservation budget.Reservation
 }
 
 // reserveSpace makes room to append size bytes to data.
@@ -42,31 +43,20 @@ func (b *buffer) growTo(size int) error {
 	capacity := min(max(size+size/8, 2*cap(b.data)), maxBufferSize)
 	if size <= unmeteredBufferSize {
 		capacity = min(capacity, unmeteredBufferSize)
-	} else if !b.chargeBudget(capacity) {
-		return errOverBudget
+	} else if err := b.reservation.Resize(noWait, capacity); err != nil {
+		return err
 	}
 	b.data = append(make([]byte, 0, capacity), b.data...)
 	return nil
-}
-
-func (b *buffer) chargeBudget(capacity int) bool {
-	for charge := int64(capacity - b.chargedSize); ; {
-		if used := b.budgetUsed.Load(); used+charge > bufferBudgetSize {
-			return false
-		} else if b.budgetUsed.CompareAndSwap(used, used+charge) {
-			b.chargedSize = capacity
-			return true
-		}
-	}
 }
 
 // discardPrefix removes the first size bytes, and returns a large buffer to the
 // budget once the rest is small.
 func (b *buffer) discardPrefix(size int) {
 	rest := b.data[size:]
-	if b.chargedSize > 0 && len(rest) < unmeteredBufferSize/2 {
-		b.budgetUsed.Add(-int64(b.chargedSize))
-		b.data, b.chargedSize = append([]byte(nil), rest...), 0
+	if b.reservation.Size() > 0 && len(rest) < unmeteredBufferSize/2 {
+		b.reservation.Release()
+		b.data = append([]byte(nil), rest...)
 	} else if size > 0 {
 		b.data = b.data[:copy(b.data, rest)]
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 const (
@@ -107,8 +108,8 @@ func (s *session) commitPlan(plan *writePlan, minIndex uint64) (txn.Result, erro
 	for i := range plan.commands {
 		size += plan.commands[i].measureSize()
 	}
-	reservation, err := s.server.service.Reserve(s.server.ctx, int64(size))
-	if err != nil {
+	reservation := budget.Reservation{Share: s.server.service.Budget.Writes}
+	if err := reservation.Resize(s.server.ctx, max(size, 1)); err != nil {
 		return txn.Result{}, err
 	}
 	defer reservation.Release()

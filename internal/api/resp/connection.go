@@ -141,7 +141,8 @@ func (c *connection) receiveInput() bool {
 }
 
 func (c *connection) updateReadDeadline() error {
-	needsDeadline := c.caller == nil || c.input.chargedSize > 0 || c.multi != nil && c.multi.requests.chargedSize > 0
+	needsDeadline := c.caller == nil || c.input.reservation.Size() > 0 ||
+		c.multi != nil && c.multi.requests.reservation.Size() > 0
 	switch {
 	case needsDeadline != c.readDeadline.IsZero():
 		return nil
@@ -167,7 +168,7 @@ func (c *connection) answerInput(sendReplies func() bool) (canContinue bool) {
 		}
 	}
 	c.input.discardPrefix(offset)
-	if offset > 0 && c.input.chargedSize > 0 {
+	if offset > 0 && c.input.reservation.Size() > 0 {
 		c.readDeadline = time.Time{} // The next large request gets its own.
 	}
 	return true
@@ -179,10 +180,19 @@ func (c *connection) sendReplies() bool {
 		if c.socket.SetWriteDeadline(time.Now().Add(transferTimeout)) != nil {
 			return false
 		}
-		if _, err := c.socket.Write(c.reply.data); err != nil {
+		if c.writeReplies() != nil {
 			return false
 		}
 		c.reply.discardAll()
 	}
 	return !c.isClosing
+}
+
+func (c *connection) writeReplies() error {
+	if c.reply.reservation.Size() == 0 {
+		_, err := c.socket.Write(c.reply.data)
+		return err
+	}
+	abort := func() { _ = c.socket.SetWriteDeadline(time.Now()) }
+	return c.reply.reservation.WriteResponse(c.socket, abort, c.reply.data)
 }

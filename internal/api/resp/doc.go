@@ -7,7 +7,7 @@
 //   - Pipelined writes may share a commit, but have the effects and replies of running in
 //     order. A command that depends on a stored key reads the local state, and adds a condition
 //     by which the leader confirms it.
-//   - Large requests and replies share one memory budget for each Server.
+//   - Large requests and replies are charged to the memory budget, and are refused when it is full.
 //
 // The caller creates a Server for each listener, runs Serve, and ends it with Shutdown or
 // Close. Each connection has a goroutine that performs the I/O for a session, which holds the

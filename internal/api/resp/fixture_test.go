@@ -35,8 +35,8 @@ func startFixture(t testing.TB, config Config) *fixture {
 	go func() { _ = f.server.Serve(listener) }()
 	t.Cleanup(func() {
 		f.server.Close()
-		if stats := f.server.Stats(); stats.OpenConnections != 0 || stats.LargeBufferBytes != 0 {
-			t.Errorf("stats after Close = %+v, expected no connection and no buffer", stats)
+		if count, size := f.server.Stats().OpenConnections, f.Service.Stats().ReservedBytes; count != 0 || size != 0 {
+			t.Errorf("%d connections and %d reserved bytes after Close, expected none", count, size)
 		}
 	})
 	return f

@@ -83,8 +83,8 @@ func executeExec(s *session, _ [][]byte) error {
 		return redisError("EXECABORT Transaction discarded because of previous errors.")
 	}
 	s.reply.writeArray(block.commandCount)
-	queued := parser{argumentCharge: s.server.newBuffer()}
-	defer queued.argumentCharge.discardAll()
+	queued := s.server.newParser()
+	defer queued.argumentCharge.Release()
 	for requests := block.requests.data; len(requests) > 0 && s.reply.overflow == nil; {
 		size, err := queued.parseRequest(requests)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 const (
@@ -34,8 +35,8 @@ type parser struct {
 	arguments [][]byte
 	// In an incomplete array, missingCount elements start at resumeOffset.
 	resumeOffset, missingCount int
-	// argumentCharge has no data. It charges arguments to the budget.
-	argumentCharge buffer
+	// argumentCharge covers arguments.
+	argumentCharge budget.Reservation
 }
 
 // parseRequest returns the size of the request at the start of input, or 0 if it
@@ -67,8 +68,8 @@ func (p *parser) parseRequest(input []byte) (size int, err error) {
 			p.resumeOffset, p.missingCount = offset, count
 			return p.parseRequest(input)
 		}
-		if !p.argumentCharge.chargeBudget(count * argumentOverhead) {
-			return 0, errOverBudget
+		if err := p.argumentCharge.Resize(noWait, count*argumentOverhead); err != nil {
+			return 0, err
 		}
 		p.arguments = make([][]byte, count)
 	}
@@ -146,7 +147,7 @@ func (p *parser) dropArguments() {
 	const maxRetainedCount = 128
 	if cap(p.arguments) > maxRetainedCount {
 		p.arguments = nil
-		p.argumentCharge.discardAll()
+		p.argumentCharge.Release()
 	}
 	clear(p.arguments[:cap(p.arguments)])
 }

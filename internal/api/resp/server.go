@@ -13,6 +13,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 const (
@@ -51,7 +52,6 @@ type Server struct {
 
 	eventLoops eventLoopGroup
 	cursors    cursorTable
-	budgetUsed atomic.Int64
 
 	openCount, acceptedCount, refusedCount       atomic.Int64
 	commandCount, errorCount, protocolErrorCount atomic.Int64
@@ -66,7 +66,11 @@ func New(config Config) *Server {
 	return s
 }
 
-func (s *Server) newBuffer() buffer { return buffer{budgetUsed: &s.budgetUsed} }
+func (s *Server) newBuffer() buffer {
+	return buffer{reservation: budget.Reservation{Share: s.service.Budget.Reads}}
+}
+
+func (s *Server) newParser() parser { return parser{argumentCharge: s.newBuffer().reservation} }
 
 // Serve accepts connections until Shutdown or Close, and then returns net.ErrClosed.
 func (s *Server) Serve(listener net.Listener) error {
@@ -127,8 +131,6 @@ type Stats struct {
 	OpenConnections, AcceptedConnections, RefusedConnections int64
 	// Errors counts error replies, and ProtocolErrors the connections closed for invalid input.
 	Commands, Errors, ProtocolErrors int64
-	// LargeBufferBytes is the memory of the requests and replies over 64 KiB.
-	LargeBufferBytes int64
 }
 
 // Stats returns the current gauges and counters.
@@ -137,7 +139,6 @@ func (s *Server) Stats() Stats {
 		OpenConnections: s.openCount.Load(), AcceptedConnections: s.acceptedCount.Load(),
 		RefusedConnections: s.refusedCount.Load(),
 		Commands:           s.commandCount.Load(), Errors: s.errorCount.Load(),
-		ProtocolErrors:   s.protocolErrorCount.Load(),
-		LargeBufferBytes: s.budgetUsed.Load(),
+		ProtocolErrors: s.protocolErrorCount.Load(),
 	}
 }

@@ -3,7 +3,6 @@ package resp
 import (
 	"bufio"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,10 +12,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 func TestInvalidInputClosesTheConnection(t *testing.T) {
@@ -117,7 +117,7 @@ func TestStalledClientsHoldBoundedMemoryAndDelayNobody(t *testing.T) {
 	active := f.connect()
 	active.runScript("MGET large large large large large => -ERR too_large...")
 	var stalled []*testClient
-	for range 2 * bufferBudgetSize / kv.MaxValueSize {
+	for range 2 * budget.MaxSize / kv.MaxValueSize {
 		for _, requests := range []string{
 			strings.Repeat("GET large\r\n", 100), fmt.Sprintf("EPILOG.MININDEX %d 60000\r\nGET k\r\n", index+100),
 		} {
@@ -131,28 +131,41 @@ func TestStalledClientsHoldBoundedMemoryAndDelayNobody(t *testing.T) {
 	active.enterEventLoop()
 	f.putPairs("k", "1")
 	active.runScript("GET k => 1\n" + authenticate + "SET k 2 => +OK\nGET k => 2")
-	if used := f.server.Stats().LargeBufferBytes; used > bufferBudgetSize {
-		t.Errorf("large buffers hold %d bytes, expected at most %d", used, bufferBudgetSize)
+	if used := f.Service.Stats().ReservedBytes; used > budget.MaxSize {
+		t.Errorf("large buffers hold %d bytes, expected at most %d", used, budget.MaxSize)
 	}
 	for _, c := range stalled {
 		c.Close()
 	}
-	f.WaitUntil("the budget is free", func() bool { return f.server.Stats().LargeBufferBytes == 0 })
+	f.WaitUntil("the budget is free", func() bool { return f.Service.Stats().ReservedBytes == 0 })
+}
+
+func TestStalledClientIsDisconnectedWhenAnotherWaitsForItsMemory(t *testing.T) {
+	f := startFixture(t, Config{IsLoopback: true})
+	f.putPairs("large", strings.Repeat("v", kv.MaxValueSize))
+	stalled := f.connect()
+	stalled.sendText("GET large\r\n")
+	_, _ = stalled.replies.Peek(1)
+	waiter := budget.Reservation{Share: f.Service.Budget.Reads}
+	defer waiter.Release()
+	if err := waiter.Resize(t.Context(), budget.MaxSize); err != nil {
+		t.Errorf("reserve the memory of the stalled reply: %v", err)
+	}
 }
 
 func TestManyArgumentsAreChargedToTheBudget(t *testing.T) {
-	var used atomic.Int64
-	input, p := []byte(encodeRequest(make([]string, unmeteredArgumentCount+1)...)),
-		parser{argumentCharge: buffer{budgetUsed: &used}}
+	share, input := budget.New().Reads, []byte(encodeRequest(make([]string, unmeteredArgumentCount+1)...))
+	p, used := parser{argumentCharge: budget.Reservation{Share: share}}, &share.ReservedBytes
 	if size, err := p.parseRequest(input); size != len(input) || used.Load() == 0 {
 		t.Errorf("size = %d, %v with %d bytes charged, expected %d and a charge", size, err, used.Load(), len(input))
 	}
 	p.dropArguments()
-	if used.Swap(bufferBudgetSize) != 0 {
+	if used.Load() != 0 {
 		t.Error("dropArguments kept the charge")
 	}
-	if _, err := p.parseRequest(input); !errors.Is(err, errOverBudget) {
-		t.Errorf("error with a full budget = %v, expected %v", err, errOverBudget)
+	p.argumentCharge.Share = budget.NewShare(budget.Tier{MaxSize: budget.MaxSize})
+	if _, err := p.parseRequest(input); errcode.Of(err) != errcode.Overloaded {
+		t.Errorf("error with a full budget = %v, expected overloaded", err)
 	}
 }
 

@@ -45,8 +45,9 @@ type session struct {
 }
 
 func (s *Server) newSession() *session {
-	created := &session{server: s, id: s.acceptedCount.Add(1), reply: replyWriter{buffer: s.newBuffer()}}
-	created.parser.argumentCharge = s.newBuffer()
+	created := &session{
+		server: s, id: s.acceptedCount.Add(1), parser: s.newParser(), reply: replyWriter{buffer: s.newBuffer()},
+	}
 	if s.config.IsUnixSocket {
 		created.caller = service.LocalReader
 	} else if s.config.IsLoopback {

@@ -1,0 +1,123 @@
+// Package budget bounds the memory that the requests and responses of all clients hold.
+//
+// A Budget has a Share for writes and one for everything else, because reads need no token on
+// loopback and may wait long. Each Share has tiers by size, so that an urgent change or a rule set
+// never queues behind a bulk import.
+package budget
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+const (
+	// SmallSize is the largest reservation in the first tier.
+	SmallSize = 64 << 10
+	// MaxSize is the largest reservation. It holds the largest transaction with the overhead of its items.
+	MaxSize = 384 << 20
+	// minCharge accounts for the fixed cost of a request.
+	minCharge = 2 << 10
+	// minLargeWriteCharge admits 32 large writes at once. The leader refuses those
+	// beyond its own limit on their number, so a burst must queue here.
+	minLargeWriteCharge = 2 << 20
+)
+
+// Budget is the memory of a node's clients.
+type Budget struct{ Reads, Writes *Share }
+
+// New returns an empty Budget.
+func New() Budget {
+	return Budget{
+		Reads: NewShare(Tier{SmallSize, minCharge, 192 << 20}, Tier{kv.MaxValueSize, 0, 192 << 20},
+			Tier{MaxSize, 0, MaxSize}),
+		Writes: NewShare(Tier{SmallSize, minCharge, 32 << 20}, Tier{kv.MaxValueSize, minLargeWriteCharge, 64 << 20},
+			Tier{MaxSize, minLargeWriteCharge, MaxSize}),
+	}
+}
+
+// Share is a list of tiers. It is safe for concurrent use.
+type Share struct {
+	tiers []*tier
+	// ReservedBytes and RefusalCount are statistics.
+	ReservedBytes, RefusalCount atomic.Int64
+}
+
+// NewShare takes tiers in ascending order of MaxSize.
+func NewShare(tiers ...Tier) *Share {
+	share := &Share{}
+	for _, limits := range tiers {
+		share.tiers = append(share.tiers, &tier{Tier: limits, head: make(chan struct{}, 1)})
+	}
+	return share
+}
+
+// Reservation is a part of Share, and is empty at first. It is not safe for concurrent use.
+type Reservation struct {
+	Share *Share
+	// charge is what size takes from its tier. It is 0 exactly if size is.
+	size, charge, tierIndex int
+}
+
+// Size returns the size of the last successful Resize.
+func (r *Reservation) Size() int { return r.size }
+
+// Resize waits for any increase, unless ctx has ended. It fails with Overloaded after
+// waitTimeout, and with TooLarge if size can never fit. r is then unchanged.
+func (r *Reservation) Resize(ctx context.Context, size int) error {
+	if size == 0 {
+		r.Release()
+		return nil
+	}
+	tiers := r.Share.tiers
+	index := slices.IndexFunc(tiers, func(t *tier) bool { return size <= t.MaxSize })
+	if index < 0 {
+		return errcode.New(errcode.TooLarge, "%d bytes are over the memory budget of %d bytes", size,
+			tiers[len(tiers)-1].MaxSize)
+	}
+	if r.size > 0 && index <= r.tierIndex {
+		if r.resizeWithinTier(ctx, size) {
+			return nil
+		}
+		index = r.tierIndex + 1
+	}
+	if index < len(tiers) {
+		if charge := max(size, tiers[index].MinCharge); tiers[index].acquire(ctx, charge, true) {
+			r.Release()
+			r.Share.ReservedBytes.Add(int64(charge))
+			r.size, r.charge, r.tierIndex = size, charge, index
+			return nil
+		}
+	}
+	r.Share.RefusalCount.Add(1)
+	return errcode.New(errcode.Overloaded, "requests and responses already fill their memory budget; retry later")
+}
+
+// resizeWithinTier waits only in the last tier. Reservations that fill a tier and grow
+// would wait for each other, so Resize moves them to the next one.
+func (r *Reservation) resizeWithinTier(ctx context.Context, size int) (isResized bool) {
+	held := r.Share.tiers[r.tierIndex]
+	increase := max(size, held.MinCharge) - r.charge
+	switch {
+	case increase <= 0:
+		held.release(-increase)
+	case held.tryAcquire(increase) == nil:
+	case r.tierIndex < len(r.Share.tiers)-1 || !held.acquire(ctx, increase, false):
+		return false
+	}
+	r.Share.ReservedBytes.Add(int64(increase))
+	r.size, r.charge = size, r.charge+increase
+	return true
+}
+
+// Release empties r. It does nothing for the zero Reservation.
+func (r *Reservation) Release() {
+	if r.size > 0 {
+		r.Share.ReservedBytes.Add(-int64(r.charge))
+		r.Share.tiers[r.tierIndex].release(r.charge)
+		r.size, r.charge = 0, 0
+	}
+}

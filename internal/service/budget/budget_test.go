@@ -1,0 +1,115 @@
+package budget
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+func newEndedContext() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}
+
+// fillTier takes reservations of size until one is refused.
+func fillTier(share *Share, size int) (held []*Reservation) {
+	for {
+		next := &Reservation{Share: share}
+		if next.Resize(newEndedContext(), size) != nil {
+			return held
+		}
+		held = append(held, next)
+	}
+}
+
+func TestWaitFollowsTheDeadline(t *testing.T) {
+	for timeout, expected := range map[time.Duration]time.Duration{
+		time.Second: time.Second, 15 * time.Second: waitTimeout, time.Minute: 30 * time.Second,
+	} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			waiter := Reservation{Share: New().Writes}
+			fillTier(waiter.Share, SmallSize)
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			start := time.Now()
+			if err := waiter.Resize(ctx, 1); errcode.Of(err) != errcode.Overloaded || time.Since(start) != expected {
+				t.Errorf("timeout %v: error = %v after %v, expected a refusal after %v",
+					timeout, err, time.Since(start), expected)
+			}
+		})
+	}
+}
+
+func TestFullTierBlocksNoOther(t *testing.T) {
+	empty := New()
+	for _, test := range []struct {
+		share               *Share
+		size, expectedCount int
+	}{
+		{empty.Reads, MaxSize, 1}, {empty.Reads, kv.MaxValueSize, 12}, {empty.Reads, SmallSize, 3072},
+		{empty.Writes, kv.MaxTransactionSize, 1}, {empty.Writes, SmallSize + 1, 32}, {empty.Writes, 1, 16384},
+	} {
+		if count := len(fillTier(test.share, test.size)); count != test.expectedCount {
+			t.Errorf("admitted %d reservations of %d bytes, expected %d", count, test.size, test.expectedCount)
+		}
+	}
+}
+
+func TestReservationsThatFillATierCanGrow(t *testing.T) {
+	for _, held := range fillTier(New().Writes, 4<<20) {
+		testutil.RequireNoError(t, held.Resize(newEndedContext(), 8<<20))
+	}
+}
+
+func TestGrowthDoesNotQueueBehindWaiterThatNeedsItsMemory(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		share := New().Reads
+		growing, waiter, small := Reservation{Share: share}, Reservation{Share: share}, Reservation{Share: share}
+		testutil.RequireNoError(t, growing.Resize(t.Context(), MaxSize/4))
+		result := make(chan error)
+		go func() { result <- waiter.Resize(t.Context(), MaxSize) }()
+		time.Sleep(time.Second)
+		testutil.RequireNoError(t, growing.Resize(newEndedContext(), MaxSize/2))
+		if small.Resize(newEndedContext(), MaxSize/4) == nil {
+			t.Error("a new reservation passed the waiter, expected the order of arrival")
+		}
+		growing.Release()
+		testutil.RequireNoError(t, <-result)
+	})
+}
+
+func TestRandomResizesStayWithinTheCapacityAndReleaseEverything(t *testing.T) {
+	random, share := rand.New(rand.NewPCG(1, 2)), NewShare(Tier{10, 2, 30}, Tier{50, 20, 100}, Tier{200, 0, 200})
+	held := make([]Reservation, 12)
+	for range 20_000 {
+		changed := &held[random.IntN(len(held))]
+		changed.Share = share
+		previous, size := changed.Size(), random.IntN(1+random.IntN(220))
+		err, expected := changed.Resize(newEndedContext(), size), size
+		if err != nil {
+			expected = previous
+		}
+		total := 0
+		for i := range held {
+			total += held[i].Size()
+		}
+		if changed.Size() != expected || err != nil && size <= previous || total > 330 ||
+			(errcode.Of(err) == errcode.TooLarge) != (size > 200) {
+			t.Fatalf("resize from %d to %d: size %d, total %d, error %v", previous, size, changed.Size(), total, err)
+		}
+	}
+	for i := range held {
+		held[i].Release()
+	}
+	if reserved := share.ReservedBytes.Load(); reserved != 0 || len(fillTier(share, 10))+len(fillTier(share, 50))+
+		len(fillTier(share, 200)) != 6 {
+		t.Errorf("%d bytes stay reserved or unavailable, expected none", reserved)
+	}
+}
