@@ -115,7 +115,7 @@ func TestEtcdLinearizableReplica(t *testing.T) {
 	ctx, cluster := newEtcdContext(t), testcluster.Start(t, 3, 1)
 	replica := cluster.Nodes[3]
 	replica.Stop()
-	replica.Command = append(replica.Command, "--etcd-mode", "linearizable")
+	replica.Command[slices.Index(replica.Command, "--etcd-mode")+1] = "linearizable"
 	startStoppedNode(t, replica)
 
 	const incrementsPerNode = 10
