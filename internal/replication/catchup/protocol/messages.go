@@ -11,7 +11,7 @@ import (
 
 // MaxBacklog is how much of its own sending time a source admits. A receiver that
 // requests more at the rate of an Offer is answered with Busy.
-const MaxBacklog = 2 * time.Second
+const MaxBacklog = 3 * time.Second
 
 // LastResortBytesPerSecond is what a source without spare CPU offers, so that a catch-up ends even
 // if no host has any. It takes under a tenth of a slow core. Receivers avoid such a source.

@@ -16,6 +16,8 @@ const (
 	// bytesPerCoreSecond is half of what a slow core sends, so that the rate approaches
 	// the spare capacity from below on any host.
 	bytesPerCoreSecond = 7 << 20
+	// A rate counts as used at minUtilization, because late timers and the ends of transfers waste some of it.
+	minUtilization = 0.8
 	// The shares of the uplink that catch-up may take. The rest is for gossip and, on a
 	// voter, Raft. On a link that is slower than configured, the transport yields instead.
 	replicaUplinkShare = 0.85
@@ -65,15 +67,16 @@ func (a *Admission) IsSampleDue(now time.Duration) bool {
 	return now-a.sampledAt >= capacity.SampleInterval
 }
 
-// UpdateRate sets the rate to what was sent since the last sample, plus what the spare
-// CPU beyond reservedCores could have sent, or minus what the shortfall has cost.
+// UpdateRate raises the rate by what the spare CPU beyond reservedCores could have sent, or lowers
+// it by what the shortfall has cost. A rate that was not used is first replaced by what was sent.
 func (a *Admission) UpdateRate(now time.Duration, usage Usage) {
 	if !a.IsSampleDue(now) {
 		return
 	}
 	sentRate := float64(usage.SentBytes-a.sentBytes) / (now - a.sampledAt).Seconds()
 	spareCores := min(usage.Spare.Recent, usage.Spare.Sustained)
-	rate := max(sentRate, protocol.LastResortBytesPerSecond) + (spareCores-reservedCores)*bytesPerCoreSecond
+	rate := max(min(a.bytesPerSecond, sentRate/minUtilization), protocol.LastResortBytesPerSecond) +
+		(spareCores-reservedCores)*bytesPerCoreSecond
 	// A core that is nearly full hides how much it lacks, so the rate falls in proportion.
 	rate *= min(spareCores/(reservedCores/2), 1)
 	a.isWithdrawn = rate <= protocol.LastResortBytesPerSecond && usage.IsCatchingUp

@@ -85,7 +85,7 @@ func TestOfferedRate(t *testing.T) {
 }
 
 func TestBacklogIsBounded(t *testing.T) {
-	for uplink, expected := range map[float64]int{2 << 20: 2, 1e12: maxBacklogSize >> 20} {
+	for uplink, expected := range map[float64]int{2 << 20: 3, 1e12: maxBacklogSize >> 20} {
 		admission, admittedCount := NewAdmission(peer.Voter, uplink), 0
 		for admittedCount < 1000 && admission.AdmitTransfer(1<<20) {
 			admittedCount++
