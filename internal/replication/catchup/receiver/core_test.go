@@ -79,6 +79,15 @@ func (s *script) advanceBy(duration time.Duration) {
 	}
 }
 
+// measureSources polls the sources, and credits each with rateHorizon of its offered rate.
+func (s *script) measureSources() {
+	s.advanceBy(TickInterval)
+	for measured := range s.core.sources.scan(allSlots) {
+		measured.flow.recentSeconds = rateHorizon.Seconds()
+		measured.flow.recentBytes = rateHorizon.Seconds() * float64(measured.offer.BytesPerSecond)
+	}
+}
+
 func (s *script) listPending() (actions []Action) {
 	for _, id := range slices.Sorted(maps.Keys(s.pending)) {
 		actions = append(actions, s.pending[id])
@@ -138,7 +147,8 @@ func TestNeighborIsUsedOnlyWithSpareCapacity(t *testing.T) {
 	for expected, neighborRate := range map[string]uint64{"near0": 20e6, "far0": 0} {
 		s := newScript(slices.Concat(listReplicas("near", 1), listReplicas("far", 1))...)
 		s.editOffer("near0", func(offer *protocol.Offer) { offer.BytesPerSecond = neighborRate })
-		s.advanceBy(2 * TickInterval)
+		s.measureSources()
+		s.advanceBy(TickInterval)
 		if counts := s.countPendingByPeer(); len(counts) != 1 || counts[expected] == 0 {
 			t.Errorf("requests by source are %v at a neighbor's rate of %d, expected all to %s", counts, neighborRate,
 				expected)
@@ -158,10 +168,18 @@ func TestSourceWithoutSpareCapacityIsLastResort(t *testing.T) {
 	}
 }
 
+func TestFirstSourceToAnswerGetsFewRequests(t *testing.T) {
+	s := newScript(listReplicas("near", 1)...)
+	if s.advanceBy(2 * TickInterval); len(s.pending) == 0 || len(s.pending) > 3 {
+		t.Errorf("%d requests are pending at a source that has delivered nothing, expected 1 to 3", len(s.pending))
+	}
+}
+
 func TestRequestsFollowOfferedRatesInLogOrder(t *testing.T) {
 	s := newScript(listReplicas("near", 2)...)
 	s.editOffer("near1", func(offer *protocol.Offer) { offer.BytesPerSecond /= 4 })
-	s.advanceBy(2 * TickInterval)
+	s.measureSources()
+	s.advanceBy(TickInterval)
 	if counts := s.countPendingByPeer(); counts["near1"] == 0 || counts["near0"] < 4*counts["near1"] {
 		t.Errorf("requests by source are %v, expected at least four times as many to near0", counts)
 	}
@@ -209,6 +227,7 @@ func TestDownloadYieldsToLiveLog(t *testing.T) {
 	s := newScript(listReplicas("near", 1)...)
 	commitBlock := func() { s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.Sequence++ }) }
 	receiveBlocks := func() { s.local.Log[len(s.local.Log)-1].Last = s.offers["near0"].Head.Sequence }
+	s.measureSources()
 	for range 5 {
 		commitBlock()
 		s.advanceBy(maxLiveLag / 2)

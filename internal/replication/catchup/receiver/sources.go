@@ -67,9 +67,11 @@ func (s *source) isRefusing() bool {
 	return s.flow.pendingCount == 0 && s.busyUntil > s.deliveredAt+rateHorizon
 }
 
-// admitsTransfer reports whether a request has a chance of being admitted.
+// admitsTransfer reports whether a request has a chance of being admitted. A source is trusted with little
+// more than it has delivered: the first to answer a poll would otherwise get every request.
 func (s *source) admitsTransfer(now time.Duration) bool {
-	return now >= s.busyUntil && s.flow.pendingBytes < float64(s.offer.BytesPerSecond)*protocol.MaxBacklog.Seconds()
+	backlog := float64(s.offer.BytesPerSecond) * protocol.MaxBacklog.Seconds()
+	return now >= s.busyUntil && s.flow.pendingBytes < min(backlog, s.flow.recentBytes+typicalResponseSize)
 }
 
 // sourcePool holds the known peers and the sample of them that is in use.
