@@ -49,3 +49,21 @@ Nine samples, one for each text syntax, were saved again in 191 ways and passed 
 | Other entries, because the content was changed | 28, among them a nested number written as a string or as `1.0` |
 
 Fuzzing found no fault: 111,000 inputs through every format, 499,000 through `ScanLines` and 36,000 through the CSV reader.
+
+## One reader for documents, and a simpler sort
+
+JSON and YAML each had their own code for mappings, arrays and `--flatten`. YAML, and TOML through it, is now converted to JSON, with each node
+on a line of its own and a table of source lines. Padding the JSON with newlines would have needed no table, but TOML's tables are not in
+the order of their lines. On 300,000 random YAML documents, the two readers differed on 154 in their entries or in whether they refused. The four
+that were inspected had a mapping that merges only an empty one, which `--flatten` had dropped silently.
+
+`apply` of one changed key among 1,000,000 records, four alternating runs at a load average of 8:
+
+| Variant | Time | Decision |
+|---|---|---|
+| Runs sorted during parsing, then merged in partitions | 1.51 to 1.64 s | Replaced |
+| A concurrent quicksort | 1.56 to 1.85 s | Kept: about 45 lines fewer |
+| The same, without copying the entries in their order | 2.42 to 2.82 s | Rejected |
+| That, and without decoding in batches | 3.32 to 3.68 s | Rejected |
+
+A wrapped list of host names, such as `{"version": 1, "domains": [...]}`, is now refused like one of networks.

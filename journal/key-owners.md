@@ -76,3 +76,11 @@ arrives during the second.
 | Rewriting an equal key whose owner changes | 3 |
 | Reading the records of edits | 1 |
 | Deleting a lifted block that an undone version listed | 0, so `TestRollbackDoesNotReviveALiftedBlock` covers it |
+
+## Changes after a review
+
+- **A shortened lifetime counts as a deletion.** `apply --ttl 2s` still emptied a guarded feed whose keys had a week left. The tolerance is half of the
+  remaining lifetime. Repeated steps pass it, as repeated small deletions pass a percentage. Temporary blocks are exempt, since their writers renew them with any `ttl`.
+- **A key that arrives during the second attempt is reported.** `apply` reads the state just before its commit, and exits with code 9 if it removed one. More
+  conditional attempts would let a stream of edits fail every `apply`.
+- **Not fixed:** an outer `rollback --prune` restores a nested rule set's expiring keys as temporary blocks. The commit would have to be a publication of every nested rule set too.

@@ -58,3 +58,11 @@ through `put`, `apply` and a Consul import, and the new one then opened its data
 | `diff` with the original file | All 3 names of the list and all 4 keys of the Consul entry, beside their original spelling |
 | `"exact_key":true` in the old binary's `export` | The one key that a later `put` had missed |
 | A pattern over `list --keys-only` | All 4 keys that `put` had converted, among other keys. It gives only candidates. |
+
+## Changes after a review
+
+- **Every entry decides what a list holds.** A sorted list starts with its capital letters, so a sample of 50,000 missed that most
+  were lowercase host names. Entries now wait up to the size of one transaction. A longer non-atomic import is refused if a later part changes the majority.
+- **`diff` skips the check if no guard or freeze overlaps the prefix.** Under a guard, 1,000,000 added addresses took 5.9 s against 1.5 s on a loaded machine,
+  and raised the replica's peak memory from 95 to 538 MB. Three concurrent bodies of 290 MB reached 756 MB. That is too much for a caller without a token, who now gets 4 MiB.
+- **`omitempty` does not omit `false`** in the client's JSON library, so the previous release refused every `guard set` for its `host_keys`.

@@ -41,30 +41,24 @@ Example:
 }
 
 func (c *backupCreateCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
-	summary, err := writeOutputFile(c.Output, renameio.WithPermissions(0o600),
-		func(file *os.File) (backup.Summary, error) {
-			return c.downloadBackup(ctx, streams, connection, file)
-		})
+	options := []client.Option{client.WithMinIndex(c.MinIndex)}
+	if !c.AllowStale {
+		options = append(options, client.WithMaxStaleness(maxBackupStaleness))
+	}
+	download := func(file *os.File) (backup.Summary, error) {
+		progress := terminal.StartByteProgress(streams.stderr, "saving", 0)
+		defer progress.Stop()
+		return connection.Backup(ctx, func() (io.Writer, error) {
+			return io.MultiWriter(io.NewOffsetWriter(file, 0), progress), file.Truncate(0)
+		}, options...)
+	}
+	summary, err := writeOutputFile(c.Output, renameio.WithPermissions(0o600), download)
 	if client.CodeOf(err) == client.TooStale && !c.AllowStale {
 		return fmt.Errorf("%w; use another node, or pass --allow-stale", err)
 	} else if err != nil {
 		return err
 	}
 	return c.printResult(streams, summary, "Saved %s.", describeBackup(summary))
-}
-
-func (c *backupCreateCommand) downloadBackup(
-	ctx context.Context, streams *console, connection *client.Client, file *os.File,
-) (backup.Summary, error) {
-	options := []client.Option{client.WithMinIndex(c.MinIndex)}
-	if !c.AllowStale {
-		options = append(options, client.WithMaxStaleness(maxBackupStaleness))
-	}
-	progress := terminal.StartByteProgress(streams.stderr, "saving", 0)
-	defer progress.Stop()
-	return connection.Backup(ctx, func() (io.Writer, error) {
-		return io.MultiWriter(io.NewOffsetWriter(file, 0), progress), file.Truncate(0)
-	}, options...)
 }
 
 func describeBackup(summary backup.Summary) string {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -67,36 +68,23 @@ func (c *guardSetCommand) Run(ctx context.Context, streams *console, connection 
 		}
 		guard.Schema = string(schema)
 	}
-	if describeGuard(&guard) == "" {
+	rules := listGuardRules(&guard)
+	if len(rules) == 0 {
 		return newExitError(exitUsage, "the guard would have no rule; see `epilog guard set --help`")
 	}
-	if err := c.confirmRemovedRules(ctx, streams, connection, guard); err != nil {
+	current, _, err := findGuard(ctx, connection, guard.Prefix)
+	isRemoved := func(rule guardRule) bool {
+		return !slices.ContainsFunc(rules, func(next guardRule) bool { return next.name == rule.name })
+	}
+	if slices.ContainsFunc(listGuardRules(&current), isRemoved) {
+		err = c.confirm(ctx, streams, fmt.Sprintf("replace the rules of prefix %q (%s) with only: %s",
+			guard.Prefix, describeGuard(&current), describeGuard(&guard)))
+	}
+	if err != nil {
 		return err
 	}
 	index, err := connection.SetGuard(ctx, guard, c.withMessage())
 	return c.reportWrite(streams, index, err)
-}
-
-// confirmRemovedRules asks before next replaces a guard with a rule that next lacks.
-func (c *guardSetCommand) confirmRemovedRules(
-	ctx context.Context, streams *console, connection *client.Client, next client.Guard,
-) error {
-	current, _, err := findGuard(ctx, connection, next.Prefix)
-	removesRule := current.Schema != "" && next.Schema == "" ||
-		current.MaxValueSize != 0 && next.MaxValueSize == 0 ||
-		current.NoEmptyValues && !next.NoEmptyValues ||
-		current.MaxDeletePercent != nil && next.MaxDeletePercent == nil ||
-		current.MaxAddPercent != nil && next.MaxAddPercent == nil ||
-		current.MaxChangePercent != nil && next.MaxChangePercent == nil ||
-		current.NetworkKeys && !next.NetworkKeys ||
-		current.HostKeys && !next.HostKeys ||
-		current.MinPrefixLength != [2]int{} && next.MinPrefixLength == [2]int{} ||
-		slices.ContainsFunc(current.Protect, func(name string) bool { return !slices.Contains(next.Protect, name) })
-	if !removesRule {
-		return err
-	}
-	return c.confirm(ctx, streams, fmt.Sprintf("replace the rules of prefix %q (%s) with only: %s",
-		next.Prefix, describeGuard(&current), describeGuard(&next)))
 }
 
 // findGuard reads linearizably, because a stale node would skip a confirmation.
@@ -123,39 +111,40 @@ func (c *guardListCommand) Run(ctx context.Context, streams *console, connection
 	})
 }
 
-func describeGuard(guard *client.Guard) string {
-	var rules []string
-	if guard.Schema != "" {
-		rules = append(rules, "JSON Schema")
+// guardRule is one rule of a guard. Its text is its name, followed by its limit.
+type guardRule struct{ name, limit string }
+
+func listGuardRules(guard *client.Guard) (rules []guardRule) {
+	addRule := func(isSet bool, name, limitFormat string, limits ...any) {
+		if isSet {
+			rules = append(rules, guardRule{name, fmt.Sprintf(limitFormat, limits...)})
+		}
 	}
-	if guard.MaxValueSize != 0 {
-		rules = append(rules, fmt.Sprintf("values up to %d bytes", guard.MaxValueSize))
+	addShare := func(name string, percent *int) {
+		addRule(percent != nil, name, " up to %d%%", *cmp.Or(percent, new(0)))
 	}
-	if guard.NoEmptyValues {
-		rules = append(rules, "no empty values")
-	}
-	if guard.MaxDeletePercent != nil {
-		rules = append(rules, fmt.Sprintf("delete up to %d%%", *guard.MaxDeletePercent))
-	}
-	if guard.MaxAddPercent != nil {
-		rules = append(rules, fmt.Sprintf("add up to %d%%", *guard.MaxAddPercent))
-	}
-	if guard.MaxChangePercent != nil {
-		rules = append(rules, fmt.Sprintf("change up to %d%%", *guard.MaxChangePercent))
-	}
-	if guard.NetworkKeys {
-		rules = append(rules, "network keys")
-	}
-	if guard.HostKeys {
-		rules = append(rules, "host keys")
-	}
-	if lengths := guard.MinPrefixLength; lengths != [2]int{} {
-		rules = append(rules, fmt.Sprintf("networks no wider than /%d (IPv4) and /%d (IPv6)", lengths[0], lengths[1]))
-	}
+	lengths := guard.MinPrefixLength
+	addRule(guard.Schema != "", "JSON Schema", "")
+	addRule(guard.MaxValueSize != 0, "values", " up to %d bytes", guard.MaxValueSize)
+	addRule(guard.NoEmptyValues, "no empty values", "")
+	addShare("delete", guard.MaxDeletePercent)
+	addShare("add", guard.MaxAddPercent)
+	addShare("change", guard.MaxChangePercent)
+	addRule(guard.NetworkKeys, "network keys", "")
+	addRule(guard.HostKeys, "host keys", "")
+	addRule(lengths != [2]int{}, "networks", " no wider than /%d (IPv4) and /%d (IPv6)", lengths[0], lengths[1])
 	for _, network := range guard.Protect {
-		rules = append(rules, "protect "+network)
+		addRule(true, "protect "+network, "")
 	}
-	return strings.Join(rules, ", ")
+	return rules
+}
+
+func describeGuard(guard *client.Guard) string {
+	var texts []string
+	for _, rule := range listGuardRules(guard) {
+		texts = append(texts, rule.name+rule.limit)
+	}
+	return strings.Join(texts, ", ")
 }
 
 type guardRemoveCommand struct {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/cli/ruleset/input"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/errcode"
 )
@@ -16,6 +17,9 @@ import (
 // expiryTolerance is how far two deadlines may differ and still be equal. A
 // deadline is written as a time to live, so it moves by the commit's latency.
 const expiryTolerance = 5 * time.Second
+
+// Entry is one key of a rule set.
+type Entry = input.Entry
 
 // Action is what a Change does to its key.
 type Action string

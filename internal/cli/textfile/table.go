@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
-	"unicode/utf8"
 )
 
 // headerSearchSize is how far into a file the header row may be.
@@ -235,13 +234,6 @@ func (t *Table) checkComment(line int, text []byte) error {
 }
 
 func (t *Table) isHeader(fields []string) bool {
-	if len(t.columns) < 2 || t.columns[0] == "1" {
-		return false
-	}
-	// Most rows differ from the header in their first letter, which is cheap to compare.
-	first, expected := strings.TrimLeft(fields[0], " \t_-\ufeff"), t.columns[0]
-	if first != "" && expected != "" && expected[0] < utf8.RuneSelf && !strings.EqualFold(first[:1], expected[:1]) {
-		return false
-	}
-	return NormalizeColumn(fields[0]) == expected && slices.Equal(normalizeColumns(fields), t.columns)
+	return len(t.columns) > 1 && t.columns[0] != "1" && NormalizeColumn(fields[0]) == t.columns[0] &&
+		slices.Equal(normalizeColumns(fields), t.columns)
 }

@@ -1,10 +1,9 @@
 package input
 
 import (
+	"bytes"
 	"cmp"
-	"errors"
 	"io"
-	"maps"
 
 	"github.com/hulvane/epilog/internal/cli/textfile"
 )
@@ -16,31 +15,28 @@ const (
 	maxPendingBatchCount = 6
 )
 
-var errUnknownMember = errors.New("the parser has not seen this member")
-
-// recordBatch is lines whose JSON is decoded in the background. Whatever needs a notice or an
-// error is left to the parser, which takes the lines in order. So its results do not change.
+// recordBatch is lines whose JSON is decoded in the background. The parser then takes them in order.
 type recordBatch struct {
-	text    []byte
-	lines   []batchLine
+	text  []byte
+	lines []batchLine
+	// decoded is closed once the fields and err of each line are set.
 	decoded chan struct{}
 }
 
 type batchLine struct {
 	number, start, end int
-	// fields is valid if isDecoded.
-	fields    record
-	isDecoded bool
+	fields             record
+	err                error
 }
 
 func (p *parser) startBatch(batch *recordBatch) {
-	worker := &parser{Options: p.Options, records: recordDecoder{roles: maps.Clone(p.records.roles), isReadOnly: true}}
 	batch.decoded = make(chan struct{})
 	go func() {
 		defer close(batch.decoded)
+		decoder := &recordDecoder{Options: p.Options}
 		for i := range batch.lines {
 			line := &batch.lines[i]
-			line.isDecoded = worker.decodeRecord(&line.fields, batch.text[line.start:line.end]) == nil
+			line.err = decoder.decodeRecord(&line.fields, batch.text[line.start:line.end])
 		}
 	}()
 }
@@ -49,11 +45,8 @@ func (p *parser) startBatch(batch *recordBatch) {
 func (p *parser) finishBatch(batch *recordBatch) (err error) {
 	<-batch.decoded
 	for i := 0; i < len(batch.lines) && err == nil; i++ {
-		if line := &batch.lines[i]; line.isDecoded {
-			err = p.addDecodedRecord(&line.fields, line.number)
-		} else {
-			err = p.addJSONRecord(batch.text[line.start:line.end], line.number)
-		}
+		line := &batch.lines[i]
+		err = p.addDecodedRecord(&line.fields, line.err, line.number)
 	}
 	batch.text, batch.lines = batch.text[:0], batch.lines[:0]
 	return err
@@ -64,7 +57,7 @@ func (p *parser) parseJSONLines(input io.Reader) error {
 	var pending []*recordBatch
 	var batchErr error
 	scanErr := textfile.ScanLines(input, func(number int, text []byte) error {
-		if text = trimRecordLine(text); len(text) == 0 {
+		if text = bytes.TrimSpace(text); len(text) == 0 || text[0] == '#' || bytes.HasPrefix(text, []byte("//")) {
 			return nil
 		}
 		start := len(current.text)

@@ -83,12 +83,10 @@ type parser struct {
 	Options
 	visit   func(entry Entry, line int) error
 	path    string
-	notices *noticeSet
+	source  *Source
 	records recordDecoder
 	now     time.Time
 	list    listClassifier
-	// unguardedType is that of the Source.
-	unguardedType *notation.KeyType
 }
 
 func (p *parser) getListValue() string {

@@ -1,32 +1,47 @@
 package input
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/hulvane/epilog/internal/cli/textfile"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
-// buildChild returns the entry for the member or array index called name below parent.
-func buildChild(parent Entry, from origin, name string, line int, isArray bool) (Entry, origin, error) {
-	if name == "" || len(parent.Key) > kv.MaxKeySize {
-		return parent, from, textfile.Errorf(line, "a key below %.200q is empty or longer than %d bytes",
-			parent.Key, kv.MaxKeySize)
+// flattenJSON adds the next value of document as that of entry or, if it is a
+// collection, each of its scalars below entry.Key.
+func (p *parser) flattenJSON(document *jsonDocument, entry Entry, from origin) (err error) {
+	if !document.isAtCollection() {
+		if entry.Value, from.line, err = document.readText(); err != nil {
+			return err
+		}
+		return p.addEntry(entry, from)
 	}
-	parent.Key, from.line, from.kind = strings.TrimSuffix(parent.Key, "/")+"/"+name, line, ordinaryKey
-	if isArray {
-		from.kind = exactKey // The index in 10.0.0.1/0 is not a prefix length.
-	}
-	return parent, from, nil
-}
-
-// addEmptyCollection keeps an empty mapping as a key, because its presence can be
-// a setting, as with Traefik's "tls: {}". An empty array has no such use.
-func (p *parser) addEmptyCollection(entry Entry, from origin, isArray bool) error {
-	if isArray {
+	isArray, childCount := document.PeekKind() == '[', 0
+	err = document.scanCollection(func() (err error) {
+		name, child, childOrigin := strconv.Itoa(childCount), entry, from
+		childOrigin.kind = exactKey // The index in 10.0.0.1/0 is not a prefix length.
+		if childCount++; !isArray {
+			childOrigin.kind = ordinaryKey
+			if name, childOrigin.line, err = document.readText(); err != nil {
+				return err
+			}
+		}
+		if name == "" || len(entry.Key) > kv.MaxKeySize {
+			return textfile.Errorf(childOrigin.line, "a key below %.200q is empty or longer than %d bytes",
+				entry.Key, kv.MaxKeySize)
+		}
+		child.Key = strings.TrimSuffix(entry.Key, "/") + "/" + name
+		return p.flattenJSON(document, child, childOrigin)
+	})
+	switch {
+	case err != nil || childCount > 0:
+		return err
+	case isArray:
 		p.addNotice(from.line, "%.200q is an empty array, and gives no key", entry.Key)
 		return nil
 	}
+	// The presence of an empty mapping can be a setting, as with Traefik's "tls: {}".
 	p.addNotice(from.line, "%.200q is an empty mapping, and is stored with an empty value", entry.Key)
 	entry.Value = ""
 	return p.addEntry(entry, from)

@@ -79,6 +79,7 @@ func (p *parser) parseText(input io.Reader, extension string) error {
 		return fmt.Errorf("extension %q is not a known format; pass --format, or first unpack an archive "+
 			"or save a spreadsheet as CSV", extension)
 	}
+	p.records.Options = p.Options
 	return parse(p, text)
 }
 

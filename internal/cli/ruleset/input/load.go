@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -14,27 +15,28 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
-// sortRunSize keeps the keys of one run in the processor's cache.
-const sortRunSize = 16 << 10
-
+// locatedEntry is an entry with the location that an error names.
 type locatedEntry struct {
 	Entry
 	location
 }
 
-func compareEntries(a, b *locatedEntry) int {
-	return cmp.Or(strings.Compare(a.Key, b.Key), a.file-b.file, a.line-b.line)
-}
-
 // Load returns the entries in key order, each key once. It refuses a key that has
 // two values, and input that one transaction cannot hold.
 func (s *Source) Load() ([]Entry, error) {
-	sorter := &entrySorter{source: s, now: time.Now()}
-	defer sorter.sorters.Wait()
-	if err := s.scanEntries(sorter.addEntry); err != nil {
-		return nil, err
+	var located []*locatedEntry
+	var size transactionSize
+	err := s.scanEntries(func(entry Entry, at location) (err error) {
+		located = append(located, &locatedEntry{entry, at})
+		// Duplicates do not count toward the limits. The margin keeps their removal infrequent.
+		if size.addEntry(&entry); size.exceedsPercent(125) {
+			located, size, err = s.removeDuplicates(located)
+		}
+		return err
+	})
+	if err == nil {
+		located, _, err = s.removeDuplicates(located)
 	}
-	located, err := sorter.mergeEntries()
 	if err != nil {
 		return nil, err
 	}
@@ -45,58 +47,27 @@ func (s *Source) Load() ([]Entry, error) {
 	return entries, nil
 }
 
-// entrySorter sorts each run of entries while the next is parsed.
-type entrySorter struct {
-	source  *Source
-	now     time.Time
-	sorters sync.WaitGroup
-	// runs are sorted once sorters is done. current is not sorted.
-	runs    [][]*locatedEntry
-	current []*locatedEntry
-	// size counts runs and current, including the duplicates that they still hold.
-	size transactionSize
-}
-
-func (s *entrySorter) addEntry(entry Entry, at location) error {
-	if full := s.current; len(full) == sortRunSize {
-		s.sorters.Go(func() { slices.SortFunc(full, compareEntries) })
-		s.runs, s.current = append(s.runs, full), make([]*locatedEntry, 0, sortRunSize)
-	}
-	s.current = append(s.current, &locatedEntry{entry, at})
-	s.size.addEntry(&entry)
-	// Duplicates do not count toward the limits. The margin keeps merges infrequent.
-	if s.size.exceedsPercent(125) {
-		_, err := s.mergeEntries()
-		return err
-	}
-	return nil
-}
-
-// mergeEntries replaces all entries by one run without duplicates, and returns it.
-func (s *entrySorter) mergeEntries() ([]*locatedEntry, error) {
-	slices.SortFunc(s.current, compareEntries)
-	s.sorters.Wait()
-	merged := mergeInPartitions(append(s.runs, s.current))
-	unique := merged[:0]
-	s.size = transactionSize{}
-	for _, entry := range merged {
+// removeDuplicates sorts entries, and keeps the longest lifetime of each key.
+func (s *Source) removeDuplicates(entries []*locatedEntry) (unique []*locatedEntry, size transactionSize, err error) {
+	sortEntries(entries)
+	unique, now := entries[:0], time.Now()
+	for _, entry := range entries {
 		if len(unique) == 0 || unique[len(unique)-1].Key != entry.Key {
 			unique = append(unique, entry)
-			s.size.addEntry(&entry.Entry)
+			size.addEntry(&entry.Entry)
 		} else if first := unique[len(unique)-1]; first.Value != entry.Value {
-			return nil, s.source.describeConflict(first, entry)
-		} else if computeLifetime(&entry.Entry, s.now) > computeLifetime(&first.Entry, s.now) {
+			return nil, size, s.describeConflict(first, entry)
+		} else if computeLifetime(&entry.Entry, now) > computeLifetime(&first.Entry, now) {
 			first.Entry = entry.Entry
 		}
 	}
-	clear(merged[len(unique):])
-	s.runs, s.current = [][]*locatedEntry{unique}, nil
-	if s.size.exceedsPercent(100) {
-		return nil, errcode.New(errcode.TooLarge, "input exceeds the transaction limit of %d keys and %d MiB; "+
+	clear(entries[len(unique):])
+	if size.exceedsPercent(100) {
+		err = errcode.New(errcode.TooLarge, "input exceeds the transaction limit of %d keys and %d MiB; "+
 			"`epilog import --non-atomic` writes it in several transactions", kv.MaxTransactionOps,
 			kv.MaxTransactionSize>>20)
 	}
-	return unique, nil
+	return unique, size, err
 }
 
 func computeLifetime(entry *Entry, now time.Time) time.Duration {
@@ -106,38 +77,32 @@ func computeLifetime(entry *Entry, now time.Time) time.Duration {
 	return cmp.Or(entry.TTL, math.MaxInt64)
 }
 
-// mergeInPartitions merges ranges of keys concurrently, because a merge mostly waits for memory.
-func mergeInPartitions(runs [][]*locatedEntry) []*locatedEntry {
-	const sampleInterval, samplesPerPartition = 256, 128
-	var samples []*locatedEntry
-	entryCount := 0
-	for _, run := range runs {
-		entryCount += len(run)
-		for i := 0; i < len(run); i += sampleInterval {
-			samples = append(samples, run[i])
-		}
-	}
-	slices.SortFunc(samples, compareEntries)
-	merged := make([]*locatedEntry, entryCount)
-	var mergers sync.WaitGroup
-	for rest, limitIndex := merged, samplesPerPartition; len(rest) > 0; limitIndex += samplesPerPartition {
-		partition, size := make([][]*locatedEntry, len(runs)), 0
-		for i, run := range runs {
-			end := len(run)
-			if limitIndex < len(samples) {
-				end, _ = slices.BinarySearchFunc(run, samples[limitIndex], compareEntries)
+func compareEntries(a, b *locatedEntry) int {
+	return cmp.Or(strings.Compare(a.Key, b.Key), a.file-b.file, a.line-b.line)
+}
+
+// sortEntries is a quicksort that sorts both sides of a pivot concurrently, because it mostly waits for memory.
+func sortEntries(entries []*locatedEntry) {
+	const maxSequentialCount = 16 << 10 // So many keys fit in the processor's cache.
+	lowerCount := 0
+	if len(entries) > maxSequentialCount {
+		pivot := entries[rand.N(len(entries))]
+		for i, entry := range entries {
+			if compareEntries(entry, pivot) < 0 {
+				entries[lowerCount], entries[i] = entry, entries[lowerCount]
+				lowerCount++
 			}
-			partition[i], runs[i], size = run[:end], run[end:], size+end
 		}
-		output := rest[:size]
-		mergers.Go(func() {
-			mergeRuns(output, partition)
-			compactEntries(output)
-		})
-		rest = rest[size:]
 	}
-	mergers.Wait()
-	return merged
+	if lowerCount == 0 {
+		slices.SortFunc(entries, compareEntries)
+		compactEntries(entries)
+		return
+	}
+	var lower sync.WaitGroup
+	lower.Go(func() { sortEntries(entries[:lowerCount]) })
+	sortEntries(entries[lowerCount:])
+	lower.Wait()
 }
 
 // compactEntries copies entries, with their keys and short values, to memory in their order. Every
@@ -160,26 +125,6 @@ func compactEntries(entries []*locatedEntry) {
 	for i, entry := range entries {
 		copies[i] = *entry
 		copies[i].Key, copies[i].Value, entries[i] = copyText(entry.Key), copyText(entry.Value), &copies[i]
-	}
-}
-
-// mergeRuns fills output from all runs in one pass, so that each key is fetched from memory
-// once. Merging them in pairs would fetch it at every level.
-func mergeRuns(output []*locatedEntry, runs [][]*locatedEntry) {
-	runs = slices.DeleteFunc(runs, func(run []*locatedEntry) bool { return len(run) == 0 })
-	compareRuns := func(a, b []*locatedEntry) int { return compareEntries(a[0], b[0]) }
-	slices.SortFunc(runs, compareRuns)
-	// Invariant: runs are not empty, and are ordered by their first entries.
-	for i := range output {
-		output[i] = runs[0][0]
-		rest := runs[0][1:]
-		if len(rest) == 0 {
-			runs = runs[1:]
-			continue
-		}
-		index, _ := slices.BinarySearchFunc(runs[1:], rest, compareRuns)
-		copy(runs, runs[1:index+1])
-		runs[index] = rest
 	}
 }
 

@@ -30,14 +30,26 @@ type mappingReader struct {
 	firstLine, listLine int
 }
 
-// addMember adds a member whose value is a scalar's text or a collection's JSON.
-func (m *mappingReader) addMember(key, value string, line int, isCollection bool) error {
+// addMember adds the next member of document, with a scalar's text or a collection's JSON as its value.
+func (m *mappingReader) addMember(document *jsonDocument) error {
+	key, line, err := document.readText()
+	if err != nil {
+		return err
+	}
+	if m.Flatten {
+		return m.flattenJSON(document, Entry{Key: key}, origin{line: line})
+	}
+	isCollection := document.isAtCollection()
+	value, _, err := document.readText()
+	if err != nil {
+		return err
+	}
 	if !isCollection {
 		m.scalarCount++
 	} else if m.collectionCount++; m.firstLine == 0 {
 		m.firstKey, m.firstLine = key, line
 	}
-	if isCollection && !m.hasExplicitKeys() && strings.Contains(value, "[") {
+	if isCollection && m.Keys != FullKeys && m.Keys != RelativeKeys && strings.Contains(value, "[") {
 		if addressListPattern.MatchString(value) {
 			return describeEnvelope(key, line)
 		}
@@ -48,8 +60,6 @@ func (m *mappingReader) addMember(key, value string, line int, isCollection bool
 	}
 	return m.addEntry(Entry{Key: key, Value: value}, origin{line: line})
 }
-
-func (m *mappingReader) hasExplicitKeys() bool { return m.Keys == FullKeys || m.Keys == RelativeKeys }
 
 // checkShape runs after the last member. A list marks an envelope if it is alone or beside
 // scalars. Among other collections only, it is one of several values.

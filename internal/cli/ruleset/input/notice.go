@@ -2,30 +2,25 @@ package input
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
-// noticeSet holds the first example and the count of each kind of notice, so that
-// a million converted lines give one line of output.
-type noticeSet struct {
-	// byFormat maps the format string, which identifies a kind, to its member of ordered.
-	byFormat map[string]*notice
-	ordered  []*notice
-}
-
+// notice is the first example and the count of one kind of notice, so that a million
+// converted lines give one line of output. The format string identifies the kind.
 type notice struct {
-	text  string
-	count int
+	format, text string
+	count        int
 }
 
 func (p *parser) addNotice(line int, format string, arguments ...any) {
-	if earlier := p.notices.byFormat[format]; earlier != nil {
-		earlier.count++
+	notices := p.source.notices
+	if index := slices.IndexFunc(notices, func(n notice) bool { return n.format == format }); index >= 0 {
+		notices[index].count++
 		return
 	}
 	text := fmt.Sprintf("%s: line %d: %s", describePath(p.path), line, fmt.Sprintf(format, arguments...))
-	p.notices.byFormat[format] = &notice{text: text, count: 1}
-	p.notices.ordered = append(p.notices.ordered, p.notices.byFormat[format])
+	p.source.notices = append(p.source.notices, notice{format, text, 1})
 }
 
 func (n *notice) String() string {

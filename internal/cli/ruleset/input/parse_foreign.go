@@ -28,9 +28,9 @@ var errEtcdctlOutput = errors.New("this is the output of `etcdctl get -w json`, 
 
 // describeUnknownMember names the format of another store's export if the member called name
 // marks one, because ignoring that member would store base64.
-func (p *parser) describeUnknownMember(name string) error {
+func (o *Options) describeUnknownMember(name string) error {
 	switch simple := simplifyName(name); {
-	case foreignRoles[p.Format] != nil:
+	case foreignRoles[o.Format] != nil:
 	case simple == "flags" || simple == "lockindex":
 		return fmt.Errorf("%q marks an export of Consul, whose values are in base64; pass --format=consul", name)
 	case simple == "createrevision" || simple == "kvs":
@@ -85,7 +85,8 @@ func (p *parser) addRecordElement(document *jsonDocument) error {
 	if err != nil {
 		return err
 	}
-	return p.addJSONRecord(element, line)
+	var fields record
+	return p.addDecodedRecord(&fields, p.records.decodeRecord(&fields, element), line)
 }
 
 func (p *parser) addEtcdctlMember(document *jsonDocument) error {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -58,6 +57,8 @@ type jsonDocument struct {
 	text []byte
 	// line is the line at text[offset].
 	offset, line int
+	// sourceLines, if set, maps each line to that of the file from which text was converted.
+	sourceLines []int
 }
 
 func newJSONDocument(text []byte, firstLine int) *jsonDocument {
@@ -70,6 +71,9 @@ func (d *jsonDocument) findLine(offset int64) int {
 	end := max(d.offset, min(int(offset), len(d.text)))
 	d.line += bytes.Count(d.text[d.offset:end], []byte("\n"))
 	d.offset = end
+	if d.sourceLines != nil {
+		return d.sourceLines[d.line]
+	}
 	return d.line
 }
 
@@ -125,17 +129,25 @@ func (d *jsonDocument) scanCollection(readNext func() error) error {
 	return nil
 }
 
-// parseJSON reads an object of keys and values, or an array of keys or records.
 func (p *parser) parseJSON(input io.Reader) error {
 	text, err := textfile.ReadAll(input, maxDocumentSize)
 	if err != nil {
 		return err
 	}
 	document := newJSONDocument(text, 1)
+	if err = p.addJSONDocument(document); err == nil && !document.isAtEnd() {
+		document.findLine(int64(len(text) - len(bytes.TrimLeft(text[document.InputOffset():], " \t\r\n"))))
+		return document.locateError(errors.New("text follows the JSON document; pass --format=jsonl for JSON Lines"))
+	}
+	return err
+}
+
+// addJSONDocument reads an object of keys and values, or an array of keys or records.
+func (p *parser) addJSONDocument(document *jsonDocument) (err error) {
 	switch document.PeekKind() {
 	case '{':
 		mapping := &mappingReader{parser: p}
-		if err = document.scanCollection(func() error { return mapping.addJSONMember(document) }); err == nil {
+		if err = document.scanCollection(func() error { return mapping.addMember(document) }); err == nil {
 			err = mapping.checkShape()
 		}
 	case '[':
@@ -145,27 +157,7 @@ func (p *parser) parseJSON(input io.Reader) error {
 			err = document.locateError(errors.New("expected an object or an array"))
 		}
 	}
-	if err == nil && !document.isAtEnd() {
-		document.findLine(int64(len(text) - len(bytes.TrimLeft(text[document.InputOffset():], " \t\r\n"))))
-		return document.locateError(errors.New("text follows the JSON document; pass --format=jsonl for JSON Lines"))
-	}
 	return err
-}
-
-func (m *mappingReader) addJSONMember(document *jsonDocument) error {
-	key, line, err := document.readText()
-	if err != nil {
-		return err
-	}
-	if m.Flatten {
-		return m.flattenJSON(document, Entry{Key: key}, origin{line: line})
-	}
-	isCollection := document.isAtCollection()
-	value, _, err := document.readText()
-	if err != nil {
-		return err
-	}
-	return m.addMember(key, value, line, isCollection)
 }
 
 func (p *parser) addJSONElement(document *jsonDocument) error {
@@ -177,34 +169,4 @@ func (p *parser) addJSONElement(document *jsonDocument) error {
 		return err
 	}
 	return p.addEntry(Entry{Key: key, Value: p.getListValue()}, origin{line: line, kind: listEntry})
-}
-
-// flattenJSON adds the next value of document as that of entry or, if it is a
-// collection, each of its scalars below entry.Key.
-func (p *parser) flattenJSON(document *jsonDocument, entry Entry, from origin) (err error) {
-	if !document.isAtCollection() {
-		if entry.Value, _, err = document.readText(); err != nil {
-			return err
-		}
-		return p.addEntry(entry, from)
-	}
-	isArray, childCount := document.PeekKind() == '[', 0
-	err = document.scanCollection(func() (err error) {
-		name, line := strconv.Itoa(childCount), document.findLine(document.InputOffset())
-		if !isArray {
-			if name, line, err = document.readText(); err != nil {
-				return err
-			}
-		}
-		childCount++
-		child, childOrigin, err := buildChild(entry, from, name, line, isArray)
-		if err != nil {
-			return err
-		}
-		return p.flattenJSON(document, child, childOrigin)
-	})
-	if err != nil || childCount > 0 {
-		return err
-	}
-	return p.addEmptyCollection(entry, from, isArray)
 }

@@ -42,7 +42,7 @@ func (p *parser) parseTOML(input io.Reader) error {
 		return err
 	}
 	tree := &tomlTree{text: text, line: 1, children: map[tomlName]tomlChild{}}
-	root := &yaml.Node{Kind: yaml.MappingNode}
+	root := &yaml.Node{Kind: yaml.MappingNode, Line: 1}
 	var syntax unstable.Parser
 	syntax.Reset(text)
 	for table := root; err == nil && syntax.NextExpression(); {

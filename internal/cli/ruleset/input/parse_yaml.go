@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"regexp"
-	"strconv"
 
 	"go.yaml.in/yaml/v4"
 
@@ -54,93 +53,18 @@ func describeSyntaxError(text []byte, line int, message string) error {
 	return textfile.Errorf(lineCount, "%s", message)
 }
 
+// addYAMLDocument converts root to JSON, so that one reader knows the shapes of a document.
 func (p *parser) addYAMLDocument(root *yaml.Node) error {
-	walker := &yamlWalker{parser: p}
-	if err := walker.enterNode(root, 0); err != nil {
-		return err
-	}
-	switch {
-	case root.Kind == yaml.MappingNode:
-		return walker.addMapping(root)
-	case root.Kind == yaml.SequenceNode:
-		for _, element := range root.Content {
-			if err := walker.addElement(resolveAlias(element), element.Line); err != nil {
-				return err
-			}
-		}
-	case !isYAMLNull(root):
+	if root.Kind == yaml.ScalarNode && root.Tag == "!!null" {
+		return nil
+	} else if root.Kind == yaml.ScalarNode {
 		return textfile.Errorf(root.Line, `expected "key: value" or "- key"`)
 	}
-	return nil
-}
-
-// addMapping adds the members of a top-level mapping.
-func (w *yamlWalker) addMapping(root *yaml.Node) error {
-	mapping := &mappingReader{parser: w.parser}
-	err := w.scanMembers(root, 0, true, func(key, value *yaml.Node) error {
-		if w.Flatten || isYAMLNull(value) {
-			return w.flattenNode(value, 0, Entry{Key: key.Value}, origin{line: key.Line})
-		}
-		text, err := w.convertToText(value, 0)
-		if err != nil {
-			return err
-		}
-		return mapping.addMember(key.Value, text, key.Line, value.Kind != yaml.ScalarNode)
-	})
-	if err != nil {
+	converter := &yamlConverter{parser: p, isFlattened: p.Flatten && root.Kind == yaml.MappingNode}
+	if err := converter.appendNode(root, 0); err != nil {
 		return err
 	}
-	return mapping.checkShape()
-}
-
-// addElement adds a key or a record of a top-level sequence.
-func (w *yamlWalker) addElement(element *yaml.Node, line int) error {
-	if isYAMLNull(element) {
-		return textfile.Errorf(line, "element is null; write it between quotes if it is a key")
-	}
-	text, err := w.convertToText(element, 0)
-	if err != nil {
-		return err
-	}
-	if element.Kind != yaml.ScalarNode {
-		return w.addJSONRecord([]byte(text), line)
-	}
-	return w.addEntry(Entry{Key: text, Value: w.getListValue()}, origin{line: line, kind: listEntry})
-}
-
-// flattenNode adds node as the value of entry or, if it is a collection, each of its
-// scalars below entry.Key.
-func (w *yamlWalker) flattenNode(node *yaml.Node, depth int, entry Entry, from origin) (err error) {
-	if isYAMLNull(node) {
-		return textfile.Errorf(from.line, `key %.200q has no value; write "" for an empty value`, entry.Key)
-	}
-	if node.Kind == yaml.ScalarNode {
-		if entry.Value, err = w.convertToText(node, depth); err != nil {
-			return err
-		}
-		return w.addEntry(entry, from)
-	}
-	isArray := node.Kind == yaml.SequenceNode
-	addChild := func(name string, line int, value *yaml.Node) error {
-		child, childOrigin, err := buildChild(entry, from, name, line, isArray)
-		if err != nil {
-			return err
-		}
-		return w.flattenNode(value, depth+1, child, childOrigin)
-	}
-	err = w.enterNode(node, depth)
-	switch {
-	case err != nil:
-	case len(node.Content) == 0:
-		err = w.addEmptyCollection(entry, from, isArray)
-	case isArray:
-		for i := 0; i < len(node.Content) && err == nil; i++ {
-			err = addChild(strconv.Itoa(i), node.Content[i].Line, resolveAlias(node.Content[i]))
-		}
-	default:
-		err = w.scanMembers(node, depth, false, func(key, value *yaml.Node) error {
-			return addChild(key.Value, key.Line, value)
-		})
-	}
-	return err
+	document := newJSONDocument(converter.output, 0)
+	document.sourceLines = converter.sourceLines
+	return p.addJSONDocument(document)
 }

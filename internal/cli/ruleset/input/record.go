@@ -47,18 +47,18 @@ func simplifyName(name string) string {
 }
 
 // findRole returns the role of the column or member called name.
-func (p *parser) findRole(name string) (found role, isKnown bool) {
+func (o *Options) findRole(name string) (found role, isKnown bool) {
 	simple := simplifyName(name)
 	isSelected := func(column string) bool { return column != "" && simplifyName(column) == simple }
-	if found, isKnown = foreignRoles[p.Format][simple]; !isKnown {
+	if found, isKnown = foreignRoles[o.Format][simple]; !isKnown {
 		found, isKnown = rolesByName[simple]
 	}
 	switch {
-	case isSelected(p.KeyColumn) && simple != "key":
+	case isSelected(o.KeyColumn) && simple != "key":
 		return namedKeyRole, true
-	case isSelected(p.ValueColumn) && simple != "value":
+	case isSelected(o.ValueColumn) && simple != "value":
 		return namedValueRole, true
-	case slices.ContainsFunc(p.IgnoredColumns, isSelected):
+	case slices.ContainsFunc(o.IgnoredColumns, isSelected):
 		return ignoredRole, true
 	}
 	return found, isKnown

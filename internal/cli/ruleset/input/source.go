@@ -56,6 +56,7 @@ type Source struct {
 	stdin         io.Reader
 	options       Options
 	unguardedType notation.KeyType
+	notices       []notice
 }
 
 // OpenSource lists the files at path. In a directory it skips hidden files,
@@ -111,16 +112,13 @@ func (s *Source) Scan(visit func(Entry) error) error {
 // scanEntries calls visit with each entry in input order. It returns the first
 // error of visit unchanged, and any other as an *Error.
 func (s *Source) scanEntries(visit func(Entry, location) error) error {
-	notices := &noticeSet{byFormat: map[string]*notice{}}
 	if len(s.skippedPaths) > 0 {
 		text := s.skippedPaths[0] + ": a hidden file, README or backup is left out"
-		notices.ordered = append(notices.ordered, &notice{text: text, count: len(s.skippedPaths)})
+		s.notices = []notice{{text: text, count: len(s.skippedPaths)}}
 	}
 	for file, path := range s.paths {
 		var visitErr error
-		fileParser := &parser{
-			Options: s.options, path: path, notices: notices, now: time.Now(), unguardedType: &s.unguardedType,
-		}
+		fileParser := &parser{Options: s.options, source: s, path: path, now: time.Now()}
 		fileParser.visit = func(entry Entry, line int) error {
 			visitErr = visit(entry, location{file, line})
 			return visitErr
@@ -133,7 +131,7 @@ func (s *Source) scanEntries(visit func(Entry, location) error) error {
 			return cmp.Or(visitErr, error(&Error{Path: path, Err: err}))
 		}
 	}
-	for _, notice := range notices.ordered {
+	for _, notice := range s.notices {
 		if s.options.Notify != nil {
 			s.options.Notify(notice.String())
 		}

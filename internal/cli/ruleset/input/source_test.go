@@ -69,8 +69,8 @@ func TestLoadReadsDirectories(t *testing.T) {
 	}
 }
 
-func TestLoadMergesSortedRuns(t *testing.T) {
-	const keyCount = 3 * sortRunSize
+func TestLoadSortsConcurrently(t *testing.T) {
+	const keyCount = 48 << 10
 	var input strings.Builder
 	for i := range keyCount {
 		fmt.Fprintf(&input, "%06d\n", i*7919%keyCount)

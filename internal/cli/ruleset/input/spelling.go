@@ -123,9 +123,9 @@ func (p *parser) convertUnguardedName(name string, keyType notation.KeyType) ([]
 		name = keys[0][len(p.Prefix):]
 	}
 	if match.IsHostName(name) {
-		*p.unguardedType |= notation.Hosts
+		p.source.unguardedType |= notation.Hosts
 	} else {
-		*p.unguardedType |= notation.Networks
+		p.source.unguardedType |= notation.Networks
 	}
 	return keys, nil
 }
