@@ -6,6 +6,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// EvictPrefix removes the clean pages of the file's first size bytes from the page cache.
+// A failure affects speed only.
+func EvictPrefix(file *os.File, size int64) {
+	if size > 0 { // 0 would mean the whole file.
+		_ = unix.Fadvise(int(file.Fd()), 0, size, unix.FADV_DONTNEED)
+	}
+}
+
 // StartWriteback starts writing the file's dirty pages, so that a later sync has little to
 // wait for and dirty pages do not pile up. It makes nothing durable, and a failure affects speed only.
 func StartWriteback(file *os.File) {

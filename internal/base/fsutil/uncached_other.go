@@ -4,6 +4,9 @@ package fsutil
 
 import "os"
 
+// EvictPrefix does nothing on this system.
+func EvictPrefix(*os.File, int64) {}
+
 // StartWriteback does nothing on this system.
 func StartWriteback(*os.File) {}
 

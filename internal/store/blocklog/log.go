@@ -28,6 +28,10 @@ var (
 // maxRetainedBufferSize keeps one large block from pinning its write buffer.
 const maxRetainedBufferSize = 1 << 20
 
+// cachedSize bytes at the end of the log stay in the page cache. That covers a restart's replay, and
+// the peers that were away for a minute at the reference load.
+const cachedSize = 48 << 20
+
 // Log is a gap-free, hash-chained range of blocks. It is safe for concurrent
 // use. Readers take no lock, and neither Sync nor Trim delays Append.
 type Log struct {
@@ -140,7 +144,22 @@ func (l *Log) Sync() error {
 		}
 	}
 	l.unsyncedSequence = current.last.Sequence + 1
+	current.evictOldPages()
 	return nil
+}
+
+// evictOldPages frees as many pages as the appends since its last call have taken, so the next
+// appends reuse them. In a virtual machine, a page that has been free for long is slow to write.
+// Pages further back stay if a reader has loaded them again.
+func (c *contents) evictOldPages() {
+	keptSize := cachedSize - c.active.size()
+	for _, sealed := range slices.Backward(c.sealed) {
+		fsutil.EvictPrefix(sealed.file, sealed.size()-max(keptSize, 0))
+		if keptSize <= 0 {
+			break
+		}
+		keptSize -= sealed.size()
+	}
 }
 
 // Trim drops the blocks that are both before beforeSequence and older than
