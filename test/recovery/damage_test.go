@@ -4,9 +4,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -43,4 +48,35 @@ func TestVotersRecoverBlocksThatRaftHasCompacted(t *testing.T) {
 	testcluster.StartNodes(t, cluster.Nodes...)
 	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "after"))
 	cluster.RequireExit(0, "all 3 nodes are equal", "verify")
+}
+
+func TestLeaderThatCannotWriteCheckpointsResignsAndRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 3, 0, func(options *devcluster.Options) { options.LogRetention = time.Second })
+	getStatus := func(node *devcluster.Node) client.Status {
+		status, err := cluster.NewClient(node).GetStatus(t.Context())
+		testutil.RequireNoError(t, err)
+		return status
+	}
+	var leader *devcluster.Node
+	testcluster.WaitUntil(t, "a voter leads", func() bool {
+		index := slices.IndexFunc(cluster.Nodes, func(node *devcluster.Node) bool { return getStatus(node).IsLeader })
+		leader = cluster.Nodes[max(index, 0)]
+		return index >= 0
+	})
+	// No manifest can be written while a file has the name of their directory.
+	manifests := filepath.Join(leader.DataDirectory, "store", "generation-1", "manifests")
+	testcluster.WaitUntil(t, "the directory is replaced", func() bool {
+		_ = os.Rename(manifests, filepath.Join(t.TempDir(), "manifests")) // The node may create it again.
+		return os.WriteFile(manifests, nil, 0o600) == nil
+	})
+	cluster.RequireCommit("put", "key", "value")
+	testcluster.WaitUntil(t, "the leader resigns with an alarm", func() bool {
+		status := getStatus(leader)
+		return !status.IsLeader && strings.Contains(strings.Join(status.Alarms, ""), "checkpoints keep failing")
+	})
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "later value"))
+
+	testutil.RequireNoError(t, os.Remove(manifests))
+	testcluster.WaitUntil(t, "the alarm ends", func() bool { return len(getStatus(leader).Alarms) == 0 })
 }

@@ -366,3 +366,29 @@ func FuzzOffer(f *testing.F) {
 		}
 	})
 }
+
+func TestFullDiskFollowsTheNewestCheckpointBeyondTheHead(t *testing.T) {
+	s := newScript(listReplicas("far", 1)...)
+	// The disk has refused the live blocks, so no gap shows.
+	s.local.Head.Sequence, s.local.Log = liveSequence+1, block.Spans{{First: 1, Last: liveSequence + 1}}
+	s.local.IsDiskFull = true
+	var targets []int
+	for number := range uint64(4) {
+		s.editOffer("far0", func(offer *protocol.Offer) {
+			offer.Head.Sequence = 2 * liveSequence
+			offer.Checkpoint, offer.Chunks = summarizeCheckpoint(number), protocol.Bitmap{1}
+		})
+		for end := s.now + 2*targetLossTimeout; s.now < end; {
+			s.advanceBy(TickInterval)
+			for _, action := range s.listPending() {
+				if action.Request.Kind == protocol.FetchCheckpoint {
+					targets = append(targets, int(action.Request.Hash[0]))
+					s.finishAction(action, Result{Installation: &Installation{action.Checkpoint, []Chunk{{Size: 1}}}})
+				}
+			}
+		}
+	}
+	if expected := []int{2, 3}; !slices.Equal(targets, expected) {
+		t.Errorf("targets = %v, expected %v", targets, expected)
+	}
+}
