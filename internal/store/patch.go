@@ -115,9 +115,6 @@ func (p *patchBuilder) mergeChanges() error {
 			order = bytes.Compare(keys[0], p.merged.record.Key)
 		}
 		if order <= 0 {
-			if (len(p.changedKeys)-len(keys))%MaxBatchSize == 0 {
-				p.prefetchKeys(keys[:min(len(keys), MaxBatchSize)])
-			}
 			err, keys = p.addChangedKey(keys[0]), keys[1:]
 		} else {
 			err = p.addMergedRecord(&p.merged.record)
@@ -130,28 +127,6 @@ func (p *patchBuilder) mergeChanges() error {
 		}
 	}
 	return err
-}
-
-// prefetchKeys overlaps the cache misses of addChangedKey, which reads each key in the layers and in the shard.
-func (p *patchBuilder) prefetchKeys(keys [][]byte) {
-	var buffer [MaxBatchSize]uint64
-	hashes := buffer[:len(keys)]
-	for i, key := range keys {
-		hashes[i] = chunk.HashKey(key)
-		p.source.prefetchKey(hashes[i])
-	}
-	for i := range p.view.layers {
-		for _, hash := range hashes {
-			p.view.layers[i].PrefetchKey(hash)
-		}
-	}
-	for _, hash := range hashes {
-		p.source.prefetchRecord(hash)
-	}
-	var isFound [MaxBatchSize]bool
-	for i := range p.view.layers {
-		p.view.layers[i].PrefetchValues(hashes, isFound[:])
-	}
 }
 
 func (p *patchBuilder) addChangedKey(key []byte) error {
