@@ -159,7 +159,6 @@ func (d *downstream) maintain() {
 	for _, child := range slices.Clone(d.sender.children) {
 		if d.now-child.subscribedAt > childLease+d.inbound.queueingDelay {
 			d.setSubscription(child, subscription{})
-			d.counters.ChildrenPruned++
 		}
 	}
 }

@@ -38,7 +38,6 @@ type environment struct {
 
 func (e *environment) sendDatagram(to *neighbor, payload []byte) {
 	e.counters.DatagramsSent++
-	e.counters.BytesSent += uint64(len(payload))
 	e.outbox = append(e.outbox, Datagram{To: to.address, Payload: payload})
 }
 

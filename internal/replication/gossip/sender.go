@@ -173,7 +173,6 @@ func (s *sender) enqueueResponse(to *neighbor, requested *block.Block, request p
 		s.counters.PullsDropped++
 		return
 	}
-	s.counters.PullsServed++
 	*queue = append(*queue, queueEntry[response]{&response{to: to, block: requested, request: request}, s.now})
 }
 

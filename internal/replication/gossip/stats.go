@@ -12,17 +12,17 @@ import (
 // the headers of the transport.
 type Counters struct {
 	DatagramsSent, DatagramsReceived uint64
-	BytesSent, BytesReceived         uint64
+	BytesReceived                    uint64
 	// ControlDatagramsSent counts the sent datagrams that are not shards.
 	ControlDatagramsSent uint64
 	// BlocksReceived counts verified blocks from peers, of BlockBytesReceived in
 	// total. A pull completed BlocksRepaired of them.
 	BlocksReceived, BlockBytesReceived, BlocksRepaired uint64
-	PullsSent, PullsServed                             uint64
+	PullsSent                                          uint64
 	// PullsDropped and PushesDropped count transfers beyond the egress rate.
 	PullsDropped, PushesDropped uint64
 	// Grafts and ParentsLost count stripes.
-	Grafts, ParentsLost, ChildrenPruned uint64
+	Grafts, ParentsLost uint64
 	// Jumps counts the gaps that were left to catch-up.
 	Jumps uint64
 	// InvalidBlocks counts rebuilt blocks that failed verification.
