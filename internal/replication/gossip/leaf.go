@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -119,7 +120,7 @@ func (l *leafMode) countMembers() {
 			l.census.meshSize--
 			l.census.leafCount++
 		case n.summaryAt != minTime:
-			l.census.spares = append(l.census.spares, float64(n.summary.sparePercent)/100)
+			l.census.spares = append(l.census.spares, n.summary.getSpare())
 		}
 	}
 	slices.Sort(l.census.spares)
@@ -164,19 +165,31 @@ func (l *leafMode) selectFeeders(mayRebalance bool) bool {
 		if feeder != nil && !l.isWorkingMember(feeder) {
 			l.feeders[i] = nil
 		}
-		if l.feeders[i] != nil && !feeder.summary.isLeaf && (feeder.canFeed || !mayRebalance) {
+		isMissing := l.feeders[i] == nil || feeder.summary.isLeaf
+		if !isMissing && (feeder.canFeed || !mayRebalance) {
 			continue
 		}
-		// The choice is random, because other leaves have the same offers.
-		offering := l.neighbors.filter(func(n *neighbor) bool {
-			return n.canFeed && l.now-n.offerAt <= feedOfferLifetime+l.inbound.queueingDelay &&
-				l.isWorkingMember(n) && !n.summary.isLeaf && !slices.Contains(l.feeders[:], n)
-		})
-		if len(offering) > 0 {
-			l.feeders[i] = offering[l.config.Random.IntN(len(offering))]
+		selected := l.sampleFeeder(func(n *neighbor) bool { return n.canFeed })
+		if selected == nil && isMissing && (l.isShort || l.isLeaf) {
+			// The node cannot wait for an offer, and rebalances later.
+			selected = l.sampleFeeder(func(n *neighbor) bool { return n.summary.getSpare() >= minMeshSpare })
 		}
+		l.feeders[i] = cmp.Or(selected, l.feeders[i])
 	}
 	return !l.lacksFeeder()
+}
+
+// sampleFeeder returns a member of the mesh that has just answered and satisfies isEligible, or nil.
+// The choice is random, because other leaves have the same answers.
+func (l *leafMode) sampleFeeder(isEligible func(*neighbor) bool) *neighbor {
+	eligible := l.neighbors.filter(func(n *neighbor) bool {
+		return l.now-n.offerAt <= feedOfferLifetime+l.inbound.queueingDelay && l.isWorkingMember(n) &&
+			!n.summary.isLeaf && !slices.Contains(l.feeders[:], n) && isEligible(n)
+	})
+	if len(eligible) == 0 {
+		return nil
+	}
+	return eligible[l.config.Random.IntN(len(eligible))]
 }
 
 // lacksFeeder counts a feeder that has become a leaf itself, and is kept only until it is replaced.

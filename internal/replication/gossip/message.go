@@ -118,6 +118,8 @@ type summary struct {
 	isLeaf, isLeader bool
 }
 
+func (s *summary) getSpare() float64 { return float64(s.sparePercent) / 100 }
+
 // leafLevel is the load level of a leaf on the wire. Any level above 0 is read as a leaf.
 const leafLevel = 3
 
