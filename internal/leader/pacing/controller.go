@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/lag"
 )
 
@@ -63,6 +64,8 @@ type State struct {
 	// SlowestReplica has the longest QueueDelay. It is empty while no replica reports.
 	SlowestReplica string
 	QueueDelay     time.Duration
+	// CPUShortage rises from 0 to 1 as the least spare CPU of a replica falls from ample to the reserve.
+	CPUShortage float64
 }
 
 // IsLimiting reports whether the queue of SlowestReplica is lowering the limits.
@@ -119,7 +122,7 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 	c.history.addPoint(historyPoint{time: now, totalCost: c.totalCost, fleetTime: fleetTime})
 
 	state := &c.state
-	state.WriteLimit, state.StagingLimit = BaseWriteLimit, minStagingLimit
+	state.WriteLimit, state.StagingLimit, state.CPUShortage = BaseWriteLimit, minStagingLimit, 0
 	if state.SlowestReplica == "" {
 		c.capacity, c.sustainedRate = minStagingLimit, 0
 		return
@@ -127,6 +130,7 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 	c.sustainedRate += (c.history.measureRate(fleetTime-rateWindow, fleetTime) - c.sustainedRate) *
 		computeWeight(elapsed, sustainedWindow)
 	busiest := slices.MinFunc(reports, func(a, b lag.Report) int { return cmp.Compare(a.SpareCores, b.SpareCores) })
+	state.CPUShortage = min(max(capacity.AmpleCores-busiest.SpareCores, 0)/(capacity.AmpleCores-reservedCores), 1)
 	cpuLimit := c.sustainedRate + (busiest.SpareCores-reservedCores)/coresPerRatedLoad
 	c.updateCapacity(now, elapsed, fleetTime, cpuLimit)
 

@@ -110,16 +110,17 @@ func (a *admission) setLimits(settings Settings, siteCount int) {
 }
 
 // getBlockInterval returns the least time between two blocks that are not full. A few sites
-// also get long blocks if that adds little to a write's latency, or if one of them lags.
+// also get long blocks if that adds little to a write's latency, or if one of them lags. A site
+// that is short of CPU up to doubles the interval; see journal/block-interval.md.
 func (a *admission) getBlockInterval() time.Duration {
-	switch {
-	case !a.hasSites:
+	if !a.hasSites {
 		return a.rosterInterval
-	case a.fleet.GetState().IsLimiting():
-		return maxBlockInterval
-	default:
-		return min(max(a.rosterInterval, a.commitLatency/3), maxBlockInterval)
 	}
+	fleet, interval := a.fleet.GetState(), min(max(a.rosterInterval, a.commitLatency/3), maxBlockInterval)
+	if fleet.IsLimiting() {
+		interval = maxBlockInterval
+	}
+	return time.Duration(float64(interval) * (1 + fleet.CPUShortage))
 }
 
 // recordCommit follows a decrease at once, because a stall of a disk only adds latency.

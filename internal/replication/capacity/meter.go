@@ -15,6 +15,9 @@ import (
 const (
 	// SampleInterval is 25 units of the kernel's idle counter.
 	SampleInterval = 250 * time.Millisecond
+	// AmpleCores is the spare with which a host keeps up even when it loses half of a core. Below
+	// it, saving CPU is worth some latency.
+	AmpleCores = 0.7
 	// sustainedSampleCount is the time constant of Spare.Sustained, in samples.
 	sustainedSampleCount = 16
 )

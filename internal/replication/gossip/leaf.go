@@ -18,9 +18,8 @@ const (
 	// minMeshSize is the least mesh in which every stripe has a backup.
 	minMeshSize = stripeCount / maxBackupCount
 
-	// A leaf's hop costs latency, so a replica with more than ampleSpare cores stays in the
-	// mesh. The mesh itself takes about meshCost of them.
-	ampleSpare, meshCost = 0.7, 0.12
+	// meshCost is about how many more cores a member of the mesh uses than a leaf.
+	meshCost = 0.12
 	// A replica is short of CPU below these shares of the median spare of the mesh, in its
 	// moving mean or in two consecutive samples. The test is relative, because a change of
 	// roles gains nothing when the whole group is short.
@@ -92,7 +91,8 @@ func (l *leafMode) maintain(backlog time.Duration, canRelay bool) {
 		l.isLeaf = true
 	case !l.isLeaf:
 		// The mesh is the half of the group with the most spare.
-		isSlow := isReviewDue && l.spare.Sustained < ampleSpare && l.countFasterMembers() >= l.getTargetMeshSize()
+		isSlow := isReviewDue && l.spare.Sustained < capacity.AmpleCores &&
+			l.countFasterMembers() >= l.getTargetMeshSize()
 		l.isLeaf = (l.isShort || isSlow) && l.census.getMedianSpare() >= minMeshSpare &&
 			!l.census.isMeshTooSmall(1) && l.selectFeeders(false)
 	case isReviewDue && !l.isShort:
@@ -140,7 +140,7 @@ func (l *leafMode) isShortOfCPU() bool {
 	if l.spare.Recent >= minRecentShare*median {
 		l.recentSpareAt = l.now
 	}
-	return l.spare.Sustained < min(minSustainedShare*median, ampleSpare) ||
+	return l.spare.Sustained < min(minSustainedShare*median, capacity.AmpleCores) ||
 		l.now-l.recentSpareAt > capacity.SampleInterval+maintenanceInterval
 }
 
@@ -148,7 +148,8 @@ func (l *leafMode) isShortOfCPU() bool {
 func (l *leafMode) shouldReturn() bool {
 	surplus := l.getSpare() - l.census.getMedianSpare()
 	return l.census.isMeshTooSmall(0) && surplus >= 0 || l.now >= l.heldUntil &&
-		(l.census.meshSize < l.getTargetMeshSize() && surplus > meshCost || l.getSpare() > ampleSpare+meshCost)
+		(l.census.meshSize < l.getTargetMeshSize() && surplus > meshCost ||
+			l.getSpare() > capacity.AmpleCores+meshCost)
 }
 
 // getSpare returns what the node announces. It falls at once, and rises slowly.

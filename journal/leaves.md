@@ -1,0 +1,63 @@
+# Leaves: a slow host takes the log from two peers
+
+## Problem
+
+On 901 one-core hosts the steady p99 was 1,845 ms, and whichever host was losing CPU at the moment set it. The median host was 47% busy at the rated load,
+so a host that lost 60% of its core saturated and fell seconds behind.
+
+The slow-hosts profile repeats that: 60 replicas in singapore, of which 16 lose 60% of their core for 8 s at a time. These were its first runs, of ca4a3d0 and prototypes, one each,
+on the same hosts. The first three columns are for the same nine hosts, and the others are the fleet's publish-to-fleet p99 in ms.
+
+| | Change | Busy before | Added delay: median; worst | Read p99 | Steal window | Beside a rule set; the set | Burst | Incompressible; accepted |
+|---|---|---|---|---|---|---|---|---|
+| A | None | 45% | 350; 5,813 | 262 | 5,450 | 1,700; 3.7 s | 871 | 1,804; 64% |
+| B | Stop relaying at 20 ms of inbound delay, not 600 | 46% | 862; 5,809 | 1,483 | 5,267 | 1,321; 3.3 s | 719 | 1,002; 64% |
+| C | The nine never relay | 40% | 273; 4,649 | 185 | 4,337 | 1,692; 3.5 s | 501 | 2,014; 61% |
+| D | The nine take every stripe from the voters | 34% | 115; 612 | 28 | 1,480 | 848; 3.5 s | 530 | 1,390; 68% |
+| E | Unsplit blocks, prefetch, a checkpoint that pauses, `GOMAXPROCS=1` | 45% | 454; 2,350 | 1,923 | 2,072 | 639; 2.4 s | 336 | 1,133; 88% |
+| F | The first three of those, idle-priority maintenance, staging at 1.7 times the rated load | 41% | 218; 4,337 | 85 | 3,766 | 296; 4.5 s | 630 | 984; 75% |
+| G | D and F, with only the nine stolen from. Two hosts were lost, so it FAILED | | | | 781 | 314; 4.4 s | 240 | 959; 85% |
+
+Reacting sooner did not help (B), and not relaying was not enough (C). Receiving from few senders was (D), but voters cannot feed hundreds of hosts.
+
+## What a packet costs
+
+`experiments/bursts` ran on 49 such hosts with 5% loss and a round trip of 20 ms. Each sent and received 600 packets of 1,400 bytes a second, the rated log with parity, for 7 s in each pattern.
+Cells are the whole host's CPU use in percent. An idle host used 2.
+
+| Peers × packets in a burst | Median host | Slowest host | Reads of the socket a second |
+|---|---|---|---|
+| 48 × 1, the mesh of relays; first and last | 16.9; 15.7 | 38.9; 37.6 | 545 |
+| 12 × 1 | 25.3 | 43.7 | 550 |
+| 48 × 3 | 11.3 | 27.9 | 330 |
+| 4 × 3 | 14.9 | 34.7 | 300 |
+| 2 × 6 | 11.4 | 27.4 | 215 |
+| 1 × 12 | 9.6 | 19.6 | 200 |
+| 1 × 24, with segmentation offload | 9.0 | 12.9 | 200 |
+
+Segmentation offload changed no pattern by more than 0.6 at the median, because these hosts' tunnel takes packets one by one. I had expected it to be the main gain, and did not build it.
+The cost follows wake-ups on both sides, and a slow host pays 2.3 times the median for them. So the slowest hosts should have the fewest.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| **The slower half of a group takes each block in two bursts from the faster half** | Kept |
+| One feeder | 1.8% of a core cheaper for sender and receiver together. But a leaf could not tell a dead feeder from a quiet log, and a replica is killed every 10 s. With two, the other half shows the gap at once. Not built |
+| Every member relays runs of three shards | Would save each host 5 of its 14%, and the slowest 11 of 36, where a leaf sends nothing at all. It changes which stripe a shard belongs to, so a fleet could not roll. Not built |
+| A tree of whole blocks | [Measured before](shard-relay.md): four hops, and worse in every burst |
+
+A feeder waits until it has verified a block, and computes the leaf's shards from it. So a leaf depends on no single stripe, and hears nothing of the changes among relays. The only change on the wire is an optional byte.
+
+## Wrong turns
+
+Roles looked like a matter of thresholds. They are a control loop, and each change of role costs every member of the group about eight packets.
+
+| Version | What happened |
+|---|---|
+| Any member that is short of CPU leaves | In a simulated burst on 16 hosts, 13 left. The last three carried five times the log, and the fleet fell 6 s behind. |
+| Leaves return while the mesh is overloaded | Members changed places all the time. On 60 simulated hosts: 3,000 changes of parent and 600 control packets a second for each host, and 9 s of lag. ca4a3d0 had 3.2 s. |
+| **Roles are frozen while most of the mesh is short** | 3.6 s in that burst, which the simulator admits whole, and in which a packet costs the same alone and in a burst. Kept. |
+| A new leaf leaves its relays only after its feeders have answered | The answer waits behind the very queue that is to be drained, and the log arrives twice meanwhile. A simulated host at a twelfth of its speed applied 370 KB/s; leaving at once, 580. |
+| One sample of 250 ms without idle time starts the change, not two | On real hosts, 316 changes in 262 s, because healthy hosts have such samples all the time. The mesh sank to its minimum, which caused more of them. The steal window's p99 rose from 624 to 1,169 ms. |
+| A fixed two minutes as a leaf after any shortage | The load of starting up made 18 of 60 hosts leaves, whatever their speed. The time now grows with the shortage. |
