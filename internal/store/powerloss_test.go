@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -111,4 +113,41 @@ func TestLogBeforeCheckpointSurvivesPowerLoss(t *testing.T) {
 	view, err := recovered.AcquireAt(t.Context(), 2, kv.Range{})
 	requireNoError(t, err)
 	checkView(t, view, m, kv.Range{})
+}
+
+// A generation may be removed only once the catalog that names the other one is durable.
+func TestPowerLossAfterAnUnsyncedCatalogFindsAGeneration(t *testing.T) {
+	t.Parallel()
+	m, source := newModel(3), openStore(t, Options{Directory: t.TempDir()})
+	target := addCertifiedCheckpoint(t, source, m, 10)
+	for _, isRestarted := range []bool{false, true} {
+		disk := powerloss.NewDisk(t)
+		s := openStore(t, Options{Directory: filepath.Join(disk.Root, "store")})
+		requireNoError(t, s.Apply(m.blocks[0]))
+		_, syncError := s.Sync()
+		installer, _, err := transferChunks(source, s, target, nil)
+		requireNoError(t, errors.Join(syncError, err))
+		current := s.generation.Load()
+		next, err := s.prepareGeneration(catalog{number: 2, checkpoints: []*Manifest{target.Manifest}},
+			installer.chunkDirectory)
+		requireNoError(t, errors.Join(err, next.close()))
+		renameCatalog := func(files catalog) {
+			other := s.disk
+			other.root = s.disk.getPath(installName)
+			requireNoError(t, errors.Join(other.writeCatalog(files),
+				os.Rename(other.getPath(catalogName), s.disk.getPath(catalogName))))
+		}
+		if isRestarted {
+			renameCatalog(next.catalog)
+			reopenStore(t, s)
+		} else {
+			requireNoError(t, s.disk.writeCatalog(next.catalog))
+			renameCatalog(current.catalog)
+			current.hasUnknownCatalog.Store(true)
+			requireNoError(t, s.removeNextGeneration(current))
+		}
+		for image := range disk.TakeSnapshot().ScanImages(t, rand.New(rand.NewPCG(1, 2)), 30) {
+			checkRecovery(t, Options{Directory: filepath.Join(image, "store")}, m, 1, 0)
+		}
+	}
 }
