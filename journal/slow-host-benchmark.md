@@ -25,6 +25,10 @@ On a shared 32-core guest, with each pair pinned to one core:
 
 The C meter also read `/proc/stat` every 2 s. The Go one reads it only where a window or a fault starts or ends.
 
+On real one-core hosts, profiles of three replicas in each of ten runs gave the C meter 0.44-0.62% of the core and the Go
+meter 0.36-0.65%. The report's figure for the benchmark's own cores now includes the meter, and rose by 0.01. That figure had
+also counted the servers that a fault killed, as reaped children: 0.185 in a run whose profile showed 0.075. It no longer does.
+
 The scenario lists each stolen-from replica with its start time, instead of drawing them from the seed. That keeps the
 hosts and times of the earlier runs.
 

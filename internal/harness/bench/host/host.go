@@ -101,7 +101,7 @@ func followPlan(ctx context.Context, config Config, clock timeline) (*record.Hos
 		tasks.Go(func() { runner.run(runContext) })
 	}
 	startMachineTasks(runContext, config, clock, &tasks, hostRecord, runners[0].reportFailure)
-	initialUsage := readProcessUsage(os.Getpid())
+	initialCPU := readOwnCPUTime()
 	var writerRecord *record.Writer
 	if hasWriter {
 		tasks.Go(func() { runners[0].takeLeadership(runContext) })
@@ -109,7 +109,7 @@ func followPlan(ctx context.Context, config Config, clock timeline) (*record.Hos
 		writerRecord.Guarantees = config.System.GetGuarantees()
 	}
 	tasks.Wait()
-	hostRecord.ObserverCPU = readProcessUsage(os.Getpid()).cpu - initialUsage.cpu
+	hostRecord.ObserverCPU = readOwnCPUTime() - initialCPU
 
 	hostRecord.Nodes = make([]record.Node, len(runners))
 	for i, runner := range runners {

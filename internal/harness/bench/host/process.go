@@ -31,6 +31,13 @@ type processUsage struct {
 	anonymousBytes int64
 }
 
+// readOwnCPUTime omits the reaped children, which are the servers that a fault killed.
+func readOwnCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The arguments are valid.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
 // startProcess appends the command's output to a log in nodeDirectory. It calls
 // reportCrash if the process exits by itself.
 func startProcess(command *exec.Cmd, nodeDirectory string, reportCrash func(error)) (*process, error) {
