@@ -309,14 +309,16 @@ func (u *upstream) expectSegment(s *shard) {
 }
 
 // noteCompletedBlock finds the parents that have not pushed their shards of completed. A
-// block that needed a pull says nothing about one relay, since all may have lacked it.
+// block that needed a pull says nothing about one relay, since all may have lacked it. It
+// does count against a feeder, without whose half every block needs a pull.
 func (u *upstream) noteCompletedBlock(completed *block.Block, wasPushed bool) {
 	id := getBlockID(completed.Position())
 	expected, _ := u.getExpectedStripes(id, len(completed.Bytes()), 0)
 	for stripe := range u.sources {
 		source := &u.sources[stripe]
 		isMissed := source.lastPushed.history != id.history || source.lastPushed.sequence < id.sequence
-		if expected.contains(stripe) && isMissed && (wasPushed || source.parent.isVoter) {
+		if expected.contains(stripe) && isMissed &&
+			(wasPushed || source.parent.isVoter || u.leaf.isFeeder(source.parent, stripe)) {
 			if source.missCount == 0 {
 				source.missedAt = u.now
 			}

@@ -1,10 +1,12 @@
 package overlay
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
+	"github.com/hulvane/epilog/internal/replication/gossip"
 )
 
 func startLoadedFleet(config Config) *Fleet {
@@ -155,6 +157,33 @@ func TestLeafTakesTheLogFromTwoFeedersAndSurvivesTheirLoss(t *testing.T) {
 		stopNodes(fleet.FilterReplicas(func(n *Node) bool { return n.Info.Name == stats.Parents[0].Name }))
 		requireAtMost(t, "latency after the loss of a feeder", measureFleet(t, fleet, 2*time.Second).Max,
 			300*time.Millisecond)
+	}
+}
+
+func TestLeafReplacesFeedersThatAnswerButSendNoShards(t *testing.T) {
+	t.Parallel()
+	const maxControlSize = 300
+	config := buildConfig(24, 1)
+	config.HasCPUCost = true
+	fleet := startLoadedFleet(config)
+	leaf := fleet.Replicas[0]
+	leaf.Host.Slowdown = 2 * maxSlowdown
+	fleet.RunFor(6 * time.Second)
+	isFeeder := func(n *Node) bool {
+		return slices.ContainsFunc(leaf.Core.Stats().Parents, func(p gossip.Parent) bool { return p.Name == n.Info.Name })
+	}
+	faultyFeeders := fleet.FilterReplicas(isFeeder)
+	for _, feeder := range faultyFeeders {
+		feeder.RewriteDatagram = func(payload []byte) []byte {
+			if len(payload) > maxControlSize {
+				return nil
+			}
+			return payload
+		}
+	}
+	requireAtMost(t, "latency", measureFleet(t, fleet, 4*time.Second).Max, freshnessPromise)
+	if len(faultyFeeders) != 2 || slices.ContainsFunc(faultyFeeders, isFeeder) {
+		t.Errorf("parents = %v, expected none of the %d faulty feeders", leaf.Core.Stats().Parents, len(faultyFeeders))
 	}
 }
 
