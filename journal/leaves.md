@@ -61,3 +61,4 @@ Roles looked like a matter of thresholds. They are a control loop, and each chan
 | A new leaf leaves its relays only after its feeders have answered | The answer waits behind the very queue that is to be drained, and the log arrives twice meanwhile. A simulated host at a twelfth of its speed applied 370 KB/s; leaving at once, 580. |
 | One sample of 250 ms without idle time starts the change, not two | On real hosts, 316 changes in 262 s, because healthy hosts have such samples all the time. The mesh sank to its minimum, which caused more of them. The steal window's p99 rose from 624 to 1,169 ms. |
 | A fixed two minutes as a leaf after any shortage | The load of starting up made 18 of 60 hosts leaves, whatever their speed. The time now grows with the shortage. |
+| A replica that resumes after a download stays a leaf until it has spare | When a region returned, the first to finish was the whole mesh. In simulation it sent 9 times the log and was 428 ms late; now 3.7 times and 88 ms, because a replica resumes in the mesh. |

@@ -39,7 +39,7 @@ const (
 	reviewInterval = 3 * time.Second
 )
 
-// census describes the members of a group that may be working.
+// census describes the members of a group that may be taking the live log.
 type census struct {
 	// meshSize includes this node unless it is a leaf, and members that have not answered yet.
 	meshSize, leafCount int
@@ -66,6 +66,8 @@ type leafMode struct {
 	census census
 	// isFed is set on a leaf whose group has a mesh that can serve it.
 	isLeaf, isFed bool
+	// couldRelay is the previous input of maintain.
+	couldRelay bool
 	// feeders has nil for a missing one, whose stripes then come from their relays. Feeder i
 	// pushes the stripes that are i modulo feederCount.
 	feeders [feederCount]*neighbor
@@ -87,8 +89,9 @@ func (l *leafMode) maintain(backlog time.Duration, canRelay bool) {
 		l.heldUntil = min(max(l.heldUntil, l.now)+holdFactor*maintenanceInterval, l.now+maxHoldTime)
 	}
 	switch {
-	case !canRelay:
-		l.isLeaf = true
+	case !canRelay || !l.couldRelay:
+		// A replica that resumes takes its share like one that starts, since its group may have no mesh.
+		l.isLeaf, l.couldRelay = !canRelay, canRelay
 	case !l.isLeaf:
 		// The mesh is the half of the group with the most spare.
 		isSlow := isReviewDue && l.spare.Sustained < capacity.AmpleCores &&
@@ -114,7 +117,7 @@ func (l *leafMode) countMembers() {
 	for _, n := range l.neighbors.all {
 		switch {
 		case !l.isInGroup(n):
-		case n.isUnreachable:
+		case n.isUnreachable, n.summary.isLeaf && !n.summary.depths.hasPush():
 			l.census.meshSize--
 		case n.summary.isLeaf:
 			l.census.meshSize--

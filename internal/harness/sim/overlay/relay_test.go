@@ -193,3 +193,25 @@ func TestGroupWithAmpleSpareHasNoLeaves(t *testing.T) {
 	fleet.RunFor(4 * time.Second)
 	requireAtMost(t, "leaves", len(fleet.FilterReplicas(func(n *Node) bool { return n.Core.Stats().IsBusy })), 0)
 }
+
+// A region returns from an outage. Each replica resumes its gossip while a replay still takes its
+// core, so the first to finish must not become the relay of all the others.
+func TestResumingGroupSharesTheRelaying(t *testing.T) {
+	t.Parallel()
+	config := buildConfig(32, 1)
+	config.HasCPUCost = true
+	fleet := startFleet(config)
+	for i, node := range fleet.Replicas {
+		node.Core.SetPaused(true)
+		node.IsExcluded = true
+		resumeDelay := 3*time.Second + time.Duration(i)*100*time.Millisecond
+		busyDuration := time.Second + time.Duration(i)*time.Second/4
+		fleet.ScheduleAfter(resumeDelay-time.Second, func() { node.Host.Compute(busyDuration, func() {}) })
+		fleet.ScheduleAfter(resumeDelay, func() { node.Core.SetPaused(false) })
+	}
+	fleet.RunFor(5 * time.Second)
+	fleet.Load, fleet.Replicas[0].IsExcluded = ReferenceLoad, false
+	report := measureFleet(t, fleet, 5*time.Second)
+	requireAtMost(t, "latency of the first replica", report.Max, 200*time.Millisecond)
+	requireAtMost(t, "shares that the busiest replica sends", report.MaxReplicaEgress/1.55, 3)
+}
