@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -9,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -96,12 +98,24 @@ func (r *run) getStatus(n *node) (result status) {
 	return result
 }
 
+// getMetric returns the value of a series without labels, or 0 if the node does not answer.
+func (r *run) getMetric(n *node, name string) float64 {
+	ctx, cancel := context.WithTimeout(r.ctx, statusTimeout)
+	defer cancel()
+	text, _ := n.http.FetchText(ctx, "/metrics")
+	_, text, _ = strings.Cut(text, "\n"+name+" ")
+	text, _, _ = strings.Cut(text, "\n")
+	value, _ := strconv.ParseFloat(text, 64)
+	return value
+}
+
 func (r *run) listNodes() []*node { return slices.Concat(r.voters, r.replicas) }
 
 func (r *run) getDeploymentDirectory() string { return filepath.Join(r.Directory, "deployment") }
 
 // createCluster writes the deployment and starts no process.
-func (r *run) createCluster(replicaCount int) {
+func (r *run) createCluster(scenario Scenario) {
+	replicaCount := scenario.getReplicaCount()
 	if r.LoopbackPort == 0 {
 		network, err := netem.New(voterCount+replicaCount+spareVoterCount, r.Seed)
 		r.skipOnError(err)
@@ -114,6 +128,7 @@ func (r *run) createCluster(replicaCount int) {
 	}
 	for i := range replicaCount {
 		r.replicas = append(r.replicas, r.describeNode("replica", i+1))
+		r.replicas[i].region = cmp.Or(scenario.replicaRegion, r.replicas[i].region)
 	}
 	r.runEpilog("init", "--dir", r.getDeploymentDirectory(),
 		"--voters", r.writeNodeList("voters.csv", r.voters), "--sites", r.writeNodeList("sites.csv", r.replicas))
@@ -136,7 +151,7 @@ func (r *run) describeNode(role string, number int) *node {
 	n.directory, n.LogPath = filepath.Join(r.Directory, "nodes", n.Name),
 		filepath.Join(r.Directory, "logs", n.Name+".log")
 	n.DataDirectory = filepath.Join(n.directory, "data")
-	n.Command = append([]string{r.Executable, role, "--http", n.HTTP, "--resp", n.RESP, "--etcd", n.Etcd},
+	n.Command = append([]string{r.executable, role, "--http", n.HTTP, "--resp", n.RESP, "--etcd", n.Etcd},
 		n.listStateFlags()...)
 	n.Command = append(n.Command, "--anonymous-read", "*")
 	return n
@@ -195,17 +210,22 @@ func (r *run) runOnHost(n *node, action func() error) error {
 	return r.network.Host(n.hostIndex).RunInside(action)
 }
 
-// runEpilog runs a command that must succeed, as a client of the first replica.
-func (r *run) runEpilog(arguments ...string) {
-	r.logEvent("epilog %s", strings.Join(arguments, " "))
+// captureEpilog runs a command as a client of the first replica, and returns its output.
+func (r *run) captureEpilog(arguments ...string) (string, error) {
 	var output []byte
-	command := exec.CommandContext(r.ctx, r.Executable, arguments...)
+	command := exec.CommandContext(r.ctx, r.executable, arguments...)
 	command.Env = []string{"HOME=" + r.Directory, "EPILOG_ENDPOINTS=" + r.replicas[0].HTTP, "EPILOG_TOKEN=" + r.token}
 	err := r.runOnHost(r.replicas[0], func() (err error) {
 		output, err = command.CombinedOutput()
 		return err
 	})
-	if err != nil {
+	return string(output), err
+}
+
+// runEpilog runs a command that must succeed.
+func (r *run) runEpilog(arguments ...string) {
+	r.logEvent("epilog %s", strings.Join(arguments, " "))
+	if output, err := r.captureEpilog(arguments...); err != nil {
 		r.abortRun("epilog %s: %v: %s", strings.Join(arguments, " "), err, output)
 	}
 }

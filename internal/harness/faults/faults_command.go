@@ -20,6 +20,7 @@ type Command struct {
 	Parallel  int      `default:"1" help:"Scenarios to run at once. Allow eight cores for each."`
 	Repeat    int      `default:"1" help:"Runs of each scenario, with consecutive seeds."`
 	BinDir    string   `type:"existingdir" default:"${binary_directory}" placeholder:"DIR" help:"Directory of the epilog program (default: that of this program)."`
+	Previous  string   `type:"existingfile" placeholder:"FILE" help:"The epilog program of the previous release, for rolling-upgrade."`
 	Output    string   `type:"existingdir" placeholder:"DIR" help:"Where to create each run's directory, which is kept if the run fails (default: the temporary directory)."`
 	Verbose   bool     `short:"v" help:"Print the events and counts of passing runs too."`
 	Keep      bool     `help:"Keep the directories of passing runs too."`
@@ -95,7 +96,9 @@ func (c *Command) runOnce(ctx context.Context, scenario Scenario, seed uint64) (
 	if ctx.Err() != nil {
 		return "", ctx.Err()
 	}
-	options := Options{Executable: filepath.Join(c.BinDir, "epilog"), LoadFlags: c.LoadFlags}
+	options := Options{
+		Executable: filepath.Join(c.BinDir, "epilog"), PreviousExecutable: c.Previous, LoadFlags: c.LoadFlags,
+	}
 	options.Seed = seed
 	if options.Directory, err = os.MkdirTemp(c.Output, fmt.Sprintf("epilog-%s-%d-", scenario.Name, seed)); err != nil {
 		return "", err

@@ -83,3 +83,12 @@ func (r *run) flipBits(path string, bitCount int) error {
 	}
 	return errors.Join(err, file.Close())
 }
+
+// listManifests returns the hashes of the manifests of the node's checkpoints.
+func listManifests(n *node) []string {
+	paths, _ := filepath.Glob(filepath.Join(n.DataDirectory, "store", "generation-*", "manifests", "*"))
+	for i, path := range paths {
+		paths[i] = filepath.Base(path)
+	}
+	return paths
+}

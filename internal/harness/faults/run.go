@@ -33,6 +33,8 @@ const (
 type Options struct {
 	// Executable is the path of the epilog binary.
 	Executable string
+	// PreviousExecutable is that of the previous release, or empty.
+	PreviousExecutable string
 	// Directory, an absolute path, receives the deployment, the nodes' data and logs, and the history.
 	Directory string
 	// LoopbackPort, unless 0, puts the nodes on loopback with ports from this one.
@@ -82,6 +84,8 @@ type run struct {
 	random   *rand.Rand
 	cleanups []func() error
 
+	// executable creates the cluster and runs commands.
+	executable       string
 	network          *netem.Network // nil on loopback.
 	hostCount        int
 	voters, replicas []*node
@@ -97,6 +101,7 @@ type run struct {
 func RunScenario(ctx context.Context, scenario Scenario, options Options) *Result {
 	r := &run{
 		Options: options, ctx: ctx, random: rand.New(rand.NewPCG(options.Seed, 0)), feedBatchSize: defaultFeedBatchSize,
+		executable: options.Executable,
 	}
 	r.reportError(os.MkdirAll(r.Directory, 0o700))
 	stopProbes := startStallProbes(r.Directory)
@@ -147,14 +152,15 @@ func runAbortable(action func()) (hasReturned bool) {
 }
 
 func (r *run) startCluster(scenario Scenario) {
-	r.createCluster(scenario.getReplicaCount())
+	if scenario.startsAsPreviousRelease {
+		r.usePreviousRelease()
+	}
+	r.createCluster(scenario)
 	for _, prepare := range scenario.preparations {
 		prepare(r)
 	}
 	endpoints := r.installNodes(r.listNodes()...)
-	for _, voter := range r.voters {
-		r.runEpilog(append([]string{"member", "found"}, voter.listStateFlags()...)...)
-	}
+	r.foundCluster()
 	r.startNodes(r.listNodes()...)
 	r.waitForFullMembership()
 	r.workload = r.startWorkload(r.ctx,
@@ -162,6 +168,16 @@ func (r *run) startCluster(scenario Scenario) {
 	r.waitForRecovery(r.listNodes()...)
 	r.enableVersions()
 	r.runLoad(warmUpDuration)
+}
+
+// foundCluster does nothing with a release whose voters found the cluster at their first start.
+func (r *run) foundCluster() {
+	if help, _ := r.captureEpilog("member", "--help"); !strings.Contains(help, "member found") {
+		return
+	}
+	for _, voter := range r.voters {
+		r.runEpilog(append([]string{"member", "found"}, voter.listStateFlags()...)...)
+	}
 }
 
 func (r *run) enableVersions() {

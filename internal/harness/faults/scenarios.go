@@ -21,6 +21,9 @@ type Scenario struct {
 	// preparations run before the nodes start.
 	preparations []func(*run)
 	replicaCount int
+	// replicaRegion, unless empty, is the region of every replica.
+	replicaRegion           string
+	startsAsPreviousRelease bool
 }
 
 func newScenario(name, description string, injectFaults func(*run), preparations ...func(*run)) Scenario {
@@ -144,10 +147,16 @@ func listFamilies() []family {
 				rejoinManyReplicas, retention).withReplicaCount(9),
 			newScenario("snapshot", "Watched nodes fall behind the retained log", exceedRetention, retention),
 		}},
+		{"slow hosts", []Scenario{
+			newScenario("feeder-loss", "Leaves on busy cores lose their feeders, and then the whole mesh",
+				interruptFeeders, network).withSlowGroup(),
+		}},
 		{"administration", []Scenario{
 			newScenario("member-changes", "Voters are added, replaced and removed, and leadership is transferred",
 				changeMembers),
 			newScenario("rolling-restart", "SIGTERM and restart of each node", restartEachNode),
+			newScenario("rolling-upgrade", "Sites and then voters roll from the --previous release",
+				upgradeFleet, network, (*run).useUpgradeRetention).withSlowGroup().fromPreviousRelease(),
 		}},
 		{"restore", []Scenario{
 			newScenario("backup-restore", "A backup taken under load is restored while replicas run or are cut off",

@@ -99,6 +99,17 @@ func (c *HTTPClient) exchangeBytes(
 	return response.Header, nil
 }
 
+// FetchText returns the body of a GET request.
+func (c *HTTPClient) FetchText(ctx context.Context, path string) (string, error) {
+	response, err := c.sendRequest(ctx, http.MethodGet, path, "", nil)
+	if err != nil {
+		return "", err
+	}
+	defer response.Body.Close()
+	body, err := readBody(response)
+	return string(body), err
+}
+
 // ExchangeJSON sends input, unless it is nil, and decodes the response into output.
 func (c *HTTPClient) ExchangeJSON(
 	ctx context.Context, method, path string, input, output any,

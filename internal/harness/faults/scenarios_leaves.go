@@ -1,0 +1,47 @@
+package faults
+
+// groupSize replicas in one region form a gossip group that is large enough to have leaves.
+const groupSize = 14
+
+// withSlowGroup puts groupSize replicas into one region, and pins the last ones to busy cores.
+func (s Scenario) withSlowGroup() Scenario {
+	s.replicaCount, s.replicaRegion = groupSize, regions[0]
+	s.preparations = append(s.preparations, (*run).pinSlowReplicas)
+	return s
+}
+
+// waitForLeaves returns the replicas that feed leaves.
+func (r *run) waitForLeaves(leaves ...*node) (feeders []*node) {
+	const feederCount = 2
+	for _, n := range leaves {
+		var parents []*node
+		r.waitUntil(recoveryTimeout, n.Name+" is a leaf with two feeders", func() bool {
+			parents = r.findNodes(r.getStatus(n).Parents)
+			return len(parents) == feederCount && r.getMetric(n, "epilog_gossip_busy") == 1
+		})
+		feeders = append(excludeNodes(feeders, parents...), parents...)
+	}
+	return feeders
+}
+
+// interruptFeeders leaves it to the freshness check that a leaf does not stall without them.
+func interruptFeeders(r *run) {
+	leaves := r.listSlowReplicas()
+	for i, o := range []outage{crash, pause, inboundLoss, outboundLoss} {
+		o.interruptMinority(r, observationDuration, r.waitForLeaves(leaves[i])...)
+	}
+	// A feeder that is cut off from the log together with its leaf must not make it look fresh.
+	island := append(r.waitForLeaves(leaves[0]), leaves[0])
+	r.isolateNodes(island...)
+	start := r.workload.GetTime()
+	r.runLoad(observationDuration)
+	r.expectStaleReads(start, island...)
+	r.healNetwork()
+	r.waitForRecovery(island...)
+
+	crash.interruptMinority(r, observationDuration, append(r.waitForLeaves(leaves[1]), r.waitForLeader())...)
+	r.waitForLeaves(leaves...)
+	pause.interruptMinority(r, observationDuration, leaves...)
+	r.waitForLeaves(leaves...)
+	pause.interruptMinority(r, 2*observationDuration, r.listFastReplicas()...)
+}
