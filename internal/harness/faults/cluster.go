@@ -78,6 +78,7 @@ type status struct {
 	AppliedIndex       uint64 `json:"applied_index"`
 	SnapshotsInstalled int    `json:"snapshots_installed"`
 	Parents            []struct{ Name string }
+	Catchup            struct{ Phase string }
 	Counters           struct {
 		CheckpointsWritten int `json:"checkpoints_written"`
 		MembersDead        int `json:"members_dead"`
@@ -167,11 +168,14 @@ func (r *run) writeNodeList(fileName string, nodes []*node) (path string) {
 	return path
 }
 
+func (r *run) copyBundle(n *node) {
+	r.requireNoError(copyDirectory(filepath.Join(r.getDeploymentDirectory(), "nodes", n.Name), n.getBundleDirectory()))
+}
+
 // installNodes copies each node's bundle to its directory and returns their clients.
 func (r *run) installNodes(nodes ...*node) (endpoints []load.Endpoint) {
 	for _, n := range nodes {
-		r.requireNoError(copyDirectory(filepath.Join(r.getDeploymentDirectory(), "nodes", n.Name),
-			n.getBundleDirectory()))
+		r.copyBundle(n)
 		r.addCleanup(func() error {
 			n.Kill()
 			return nil

@@ -154,3 +154,9 @@ func (r *run) expectNoElection(action func()) {
 		}
 	}
 }
+
+// findHealthyNode prefers a replica, whose writes are forwarded.
+func (r *run) findHealthyNode() *node {
+	nodes := slices.Concat(r.replicas, r.voters)
+	return nodes[slices.IndexFunc(nodes, func(n *node) bool { return n.isHealthy })]
+}

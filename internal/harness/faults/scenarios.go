@@ -80,6 +80,10 @@ func listFamilies() []family {
 				replaceWriteHolder),
 			newScenario("two-rolled-back-voters", "Two voters with a write are rolled back while the third is down",
 				rollBackTwoWriteHolders),
+			newScenario("two-rebuilt-voters", "Two voters with a write restart from their original bundles",
+				rebuildTwoWriteHolders),
+			newScenario("rebuilt-majority", "All three voters with a write restart from their original bundles",
+				rebuildMajority),
 		}},
 		{"partition", []Scenario{
 			newScenario("leader-with-replicas", "The leader reaches the replicas but no voter",
@@ -115,6 +119,8 @@ func listFamilies() []family {
 				fillDisks, (*run).mountMemoryVolumes, retention),
 			newScenario("disk-failure", "Every disk operation of the leader, a follower and a replica fails",
 				failDisks, disks, retention),
+			newScenario("disk-stays-full", "The disk of a replica and of the leader is full, and nobody frees space",
+				keepDisksFull, (*run).mountMemoryVolumes),
 		}},
 		{"corruption", []Scenario{
 			newScenario("corrupt-all", "Flipped bits in every data file, the Raft log included",
@@ -140,16 +146,22 @@ func listFamilies() []family {
 		}},
 		{"load", []Scenario{
 			newScenario("overload", "Ten times the admitted write rate", exceedWriteRate, (*run).limitWriteRate),
+			newScenario("floor", "Incompressible writes at the floor, with a site whose link cannot carry them",
+				writeAtFloor, network),
 			newScenario("idle", "No writes for 10 s", stopWrites),
 		}},
 		{"catch-up", []Scenario{
 			newScenario("mass-rejoin", "Six of nine replicas need a snapshot at once",
 				rejoinManyReplicas, retention).withReplicaCount(9),
 			newScenario("snapshot", "Watched nodes fall behind the retained log", exceedRetention, retention),
+			newScenario("interrupted-download", "Faults hit a replica and its sources while its gossip is paused",
+				interruptDownload, network, retention, disks),
 		}},
 		{"slow hosts", []Scenario{
 			newScenario("feeder-loss", "Leaves on busy cores lose their feeders, and then the whole mesh",
 				interruptFeeders, network).withSlowGroup(),
+			newScenario("busy-core", "Leaves on busy cores write checkpoints of 80 MB transactions",
+				writeBulkToBusyCores, network, retention).withSlowGroup(),
 		}},
 		{"administration", []Scenario{
 			newScenario("member-changes", "Voters are added, replaced and removed, and leadership is transferred",
@@ -167,6 +179,8 @@ func listFamilies() []family {
 				injectRandomFaults, network, retention, disks),
 			newScenario("random", "A minute of overlapping faults drawn from the seed",
 				injectRandomFaults, network, retention),
+			newScenario("random-leaves", "The same in a group with leaves",
+				injectRandomFaults, network, retention).withSlowGroup(),
 		}},
 	}
 }

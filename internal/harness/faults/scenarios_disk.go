@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -77,6 +78,41 @@ func emptyTwoWriteHolders(r *run) {
 	r.expectWaitForIntactHolder(holders[:1], holders[1:], others)
 }
 
+// rebuildHost gives the stopped n its original bundle and no data, and returns where its files went.
+func (r *run) rebuildHost(n *node) (savedPath string) {
+	r.logEvent("rebuild %s from its bundle", n)
+	savedPath = n.directory + "-saved"
+	r.requireNoError(os.Rename(n.directory, savedPath))
+	r.copyBundle(n)
+	return savedPath
+}
+
+func rebuildTwoWriteHolders(r *run) {
+	holders, others := r.commitOnBareMajority()
+	r.rebuildHost(holders[1])
+	r.rebuildHost(holders[2])
+	r.expectWaitForIntactHolder(holders[:1], holders[1:], others)
+}
+
+// rebuildMajority requires that rebuilt voters form no cluster, alone or with the intact
+// ones, and that the cluster resumes once they have their old disks again.
+func rebuildMajority(r *run) {
+	holders, others := r.commitOnBareMajority()
+	var savedPaths []string
+	for _, n := range holders {
+		savedPaths = append(savedPaths, r.rebuildHost(n))
+	}
+	r.startNodes(slices.Concat(holders, r.replicas)...)
+	r.expectWritesRefused(observationDuration, holders[0], r.replicas[0])
+	r.startNodes(excludeNodes(others, r.replicas...)...)
+	r.expectWritesRefused(observationDuration, holders[0], others[0])
+	r.killNodes(holders...)
+	for i, n := range holders {
+		r.requireNoError(errors.Join(os.RemoveAll(n.directory), os.Rename(savedPaths[i], n.directory)))
+	}
+	r.startNodes(holders...)
+}
+
 // rollBackMachine leaves one other holder reachable, without which the rollback is undetectable.
 func rollBackMachine(r *run) {
 	holders, others := r.commitOnBareMajority()
@@ -123,6 +159,20 @@ func fillDisks(r *run) {
 			r.waitForRecovery(n)
 			r.waitForFullMembership()
 		}
+	}
+}
+
+// keepDisksFull requires nodes to recover by freeing their own space, most of which is log of overwritten values.
+func keepDisksFull(r *run) {
+	r.overflowRaftLog(r.replicas[0])
+	for _, n := range []*node{r.replicas[1], r.waitForLeader()} {
+		r.requireNoError(r.createFiller(n).Close())
+		r.expectProgressWithout(n)
+		r.runLoad(gossipWindowDuration) // The node uses up its preallocated space.
+		r.waitForRecovery(n)
+		r.waitForFullMembership()
+		r.runLoad(observationDuration)
+		crash.interruptMinority(r, time.Second, n)
 	}
 }
 

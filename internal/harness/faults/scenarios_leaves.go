@@ -1,5 +1,7 @@
 package faults
 
+import "time"
+
 // groupSize replicas in one region form a gossip group that is large enough to have leaves.
 const groupSize = 14
 
@@ -44,4 +46,21 @@ func interruptFeeders(r *run) {
 	pause.interruptMinority(r, observationDuration, leaves...)
 	r.waitForLeaves(leaves...)
 	pause.interruptMinority(r, 2*observationDuration, r.listFastReplicas()...)
+}
+
+// writeBulkToBusyCores requires checkpoints to finish at low priority, and leaves to stay fresh meanwhile.
+func writeBulkToBusyCores(r *run) {
+	leaves := r.listSlowReplicas()
+	r.waitForLeaves(leaves...)
+	r.expectSteadyWrites(func() {
+		r.putBulk(bulkSize, ruleSetRandomPercent)
+		r.putBulk(bulkSize, ruleSetRandomPercent)
+		expectedCount := r.getStatus(r.waitForLeader()).Counters.CheckpointsWritten + 1
+		for _, n := range leaves {
+			r.waitUntil(recoveryTimeout, n.Name+" has written the checkpoints of those transactions", func() bool {
+				return r.getStatus(n).Counters.CheckpointsWritten >= expectedCount
+			})
+		}
+	})
+	crash.interruptMinority(r, time.Second, leaves...)
 }

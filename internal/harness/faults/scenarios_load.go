@@ -14,6 +14,8 @@ const (
 	voterPauseDuration = 1500 * time.Millisecond
 	bulkSize           = 80_000_000
 	bulkTimeout        = 2 * time.Minute
+	// ruleSetRandomPercent makes values compress about as well as rule sets do.
+	ruleSetRandomPercent = 10
 )
 
 // sendFeedAsSinglePuts gives the leader, with the default --feed-rate, 3,000 requests per second.
@@ -37,13 +39,15 @@ func createBacklogs(r *run) {
 		r.waitForRecovery(r.listNodes()...)
 	})
 
-	r.expectSteadyWrites(func() {
-		call := r.workload.PutBulk(r.replicas[0].getEndpoint(), bulkSize, bulkTimeout)
-		if call.ErrorCode != "" {
-			r.reportFailure("a transaction of %d bytes gave %s: %s", bulkSize, call.ErrorCode, call.ErrorMessage)
-		}
-		r.logEvent("a transaction of %d bytes took %s", bulkSize, call.End-call.Start)
-	})
+	r.expectSteadyWrites(func() { r.putBulk(bulkSize, ruleSetRandomPercent) })
+}
+
+func (r *run) putBulk(size, randomPercent int) {
+	call := r.workload.PutBulk(r.replicas[0].getEndpoint(), size, randomPercent, bulkTimeout)
+	if call.ErrorCode != "" {
+		r.reportFailure("a transaction of %d bytes gave %s: %s", size, call.ErrorCode, call.ErrorMessage)
+	}
+	r.logEvent("a transaction of %d bytes took %s", size, call.End-call.Start)
 }
 
 // expectSteadyWrites requires an acknowledgement within every maxWriteDelay, during action and

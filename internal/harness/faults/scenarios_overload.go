@@ -38,27 +38,15 @@ func exceedWriteRate(r *run) {
 	for i, n := range nodes {
 		initialSizes[i] = r.measureResidentSize(n)
 	}
-	attempts := make([]checker.Attempt, overloadRate*int(overloadDuration.Seconds()))
-	var group sync.WaitGroup
-	defer group.Wait()
-	start := time.Now()
-	group.Go(func() {
-		// The load is open-loop: a slow response does not lower the offered rate.
-		for i := range attempts {
-			syncutil.Sleep(r.ctx, time.Until(start.Add(time.Duration(i)*time.Second/overloadRate)))
-			group.Go(func() {
-				attempts[i] = r.workload.WriteOnce(nodes[i%len(nodes)].getEndpoint(), fmt.Sprint("overload/", i%100),
-					overloadPaddingSize)
-			})
-		}
-	})
+	start, waitForAttempts := time.Now(), r.startLargeWrites(nodes, overloadRate)
+	defer waitForAttempts()
 	highestGrowth := 0
 	for ; time.Since(start) < overloadDuration; r.runLoad(time.Second) {
 		for i, n := range nodes {
 			highestGrowth = max(highestGrowth, r.measureResidentSize(n)-initialSizes[i])
 		}
 	}
-	group.Wait()
+	attempts := waitForAttempts()
 	r.logEvent("resident memory grew by at most %d MiB", highestGrowth>>20)
 	if highestGrowth > maxMemoryGrowth {
 		r.reportFailure("a node's resident memory grew by %d MiB, expected at most %d", highestGrowth>>20,
@@ -67,11 +55,57 @@ func exceedWriteRate(r *run) {
 	r.expectClearOutcomes(attempts)
 }
 
-func (r *run) expectClearOutcomes(attempts []checker.Attempt) {
+// startLargeWrites sends rate writes a second for overloadDuration. The load is open-loop:
+// a slow response does not lower the offered rate.
+func (r *run) startLargeWrites(nodes []*node, rate int) (waitForAttempts func() []checker.Attempt) {
+	attempts := make([]checker.Attempt, rate*int(overloadDuration.Seconds()))
+	var group sync.WaitGroup
+	start := time.Now()
+	group.Go(func() {
+		for i := range attempts {
+			syncutil.Sleep(r.ctx, time.Until(start.Add(time.Duration(i)*time.Second/time.Duration(rate))))
+			group.Go(func() {
+				attempts[i] = r.workload.WriteOnce(nodes[i%len(nodes)].getEndpoint(), fmt.Sprint("overload/", i%100),
+					overloadPaddingSize)
+			})
+		}
+	})
+	return func() []checker.Attempt {
+		group.Wait()
+		return attempts
+	}
+}
+
+// writeAtFloor requires the leader to admit the floor although a site's link carries only half of its log.
+func writeAtFloor(r *run) {
+	const floorBytesPerSecond, linkRate = 2_500_000, 6_000_000
+	// The rest is for keys and markers.
+	const rate = floorBytesPerSecond * 98 / 100 / overloadPaddingSize
+	defer r.workload.PauseWrites()()
+	r.runLoad(observationDuration) // The feed's keys expire.
+	slow := r.replicas[1]
+	r.beginFault("limit the link of", slow)
+	r.network.Host(slow.hostIndex).SetLinkRate(linkRate)
+	attempts := r.startLargeWrites(excludeNodes(r.listNodes(), slow), rate)()
+	if counts := countErrorCodes(attempts); counts[""] < len(attempts) {
+		r.reportFailure("the writes' error codes were %v, expected only commits", counts)
+	}
+	r.logEvent("%s gave %s", slow, describeStaleness(r.readProbe(slow, checker.Query{})))
+	r.network.Host(slow.hostIndex).SetLinkRate(0)
+}
+
+func countErrorCodes(attempts []checker.Attempt) map[string]int {
 	counts := map[string]int{}
-	var slowestCommit time.Duration
 	for _, attempt := range attempts {
 		counts[attempt.ErrorCode]++
+	}
+	return counts
+}
+
+func (r *run) expectClearOutcomes(attempts []checker.Attempt) {
+	counts := countErrorCodes(attempts)
+	var slowestCommit time.Duration
+	for _, attempt := range attempts {
 		if attempt.Outcome == checker.Committed {
 			slowestCommit = max(slowestCommit, attempt.End-attempt.Start)
 		}

@@ -17,7 +17,7 @@ import (
 func (o outage) interruptMinority(r *run, duration time.Duration, nodes ...*node) {
 	o.begin(r, nodes...)
 	r.waitForLeader()
-	r.waitForCommit(excludeNodes(r.replicas, nodes...)[0])
+	r.waitForCommit(r.findHealthyNode())
 	r.runLoad(duration)
 	o.end(r, nodes...)
 	r.waitForRecovery(nodes...)

@@ -27,37 +27,50 @@ func (r *run) useUpgradeRetention() {
 	appendFlags(r.listNodes(), "--log-retention", upgradeRetention.String())
 }
 
-// upgradeFleet follows "Rolling upgrade" in docs/operations.md. Two sites keep the previous release
-// until the end, as those that were down would.
+// upgradeFleet follows "Rolling upgrade" in docs/operations.md. One site is down meanwhile,
+// and returns with the previous release. Nodes of each release catch up from those of the other.
 func upgradeFleet(r *run) {
 	const batchSize = 2
-	fast, slow := r.listFastReplicas(), r.listSlowReplicas()
-	first, last := []*node{fast[1], slow[0]}, []*node{fast[2], slow[1]}
+	slow := r.listSlowReplicas()
+	firstFast, firstSlow, down := r.replicas[1], slow[0], slow[1]
 	r.runEpilog("backup", "--output", filepath.Join(r.Directory, "before-upgrade.backup"))
+	r.killNodes(down)
+	r.runEpilog("site", "maintenance", down.Name, "on")
 	r.expectSteadyWrites(func() {
-		r.upgradeNodes(first[0])
-		r.upgradeNodes(first[1])
-		r.expectCatchUp(first[0], first[1]) // Every source has the previous release.
-		for batch := range slices.Chunk(r.shuffleNodes(excludeNodes(r.replicas, slices.Concat(first, last)...)),
+		r.upgradeNodes(firstFast)
+		r.upgradeNodes(firstSlow)
+		r.killNodes(firstSlow)
+		missedIndex := r.waitForCommit(r.replicas[0])
+		crash.interruptMinority(r, gossipWindowDuration, firstFast)
+		r.waitForCompaction(missedIndex, excludeNodes(r.listNodes(), firstSlow, down))
+		r.startNodes(firstSlow)
+		r.waitForSnapshots([]*node{firstSlow})
+		crash.interruptMinority(r, observationDuration, r.replicas[2], r.replicas[3])
+
+		for batch := range slices.Chunk(r.shuffleNodes(excludeNodes(r.replicas, firstFast, firstSlow, down)),
 			batchSize) {
 			r.upgradeNodes(batch...)
+			r.runLoad(observationDuration) // Roles change in each mixture of the releases.
 		}
-		feeders := r.waitForLeaves(excludeNodes(slow, last...)...)
-		crash.interruptMinority(r, observationDuration, feeders...)
+		crash.interruptMinority(r, observationDuration, r.waitForLeaves(excludeNodes(slow, down)...)...)
 
 		voters := r.listVotersFromLeader()
 		r.upgradeNodes(voters[1])
 		r.upgradeNodes(voters[2])
-		r.expectEqualCheckpoints()
-		r.expectCatchUp(voters[1], voters[3])
+		r.expectEqualCheckpoints(excludeNodes(r.listNodes(), down))
+		crash.interruptMinority(r, gossipWindowDuration, voters[1], voters[3])
 		for _, voter := range []*node{voters[3], voters[4], voters[0]} {
 			r.upgradeNodes(voter)
 		}
-		r.expectCatchUp(last[0], last[1]) // Every source has this release.
-		r.expectEqualCheckpoints()
-		r.upgradeNodes(last...)
+
+		r.startNodes(down)
+		r.waitForSnapshots([]*node{down})
+		crash.interruptMinority(r, gossipWindowDuration, down)
+		r.expectEqualCheckpoints(r.listNodes())
+		r.upgradeNodes(down)
 	})
 	r.executable = r.Executable
+	r.runEpilog("site", "maintenance", down.Name, "off")
 }
 
 func (r *run) upgradeNodes(nodes ...*node) {
@@ -74,22 +87,10 @@ func (r *run) upgradeNodes(nodes ...*node) {
 	})
 }
 
-// expectCatchUp stops two nodes, until the first lacks more than gossip keeps and the second needs a snapshot.
-func (r *run) expectCatchUp(logReceiver, snapshotReceiver *node) {
-	r.killNodes(logReceiver, snapshotReceiver)
-	missedIndex := r.waitForCommit(r.replicas[0])
-	r.runLoad(gossipWindowDuration)
-	r.startNodes(logReceiver)
-	r.waitForRecovery(logReceiver)
-	r.waitForCompaction(missedIndex, excludeNodes(r.listNodes(), snapshotReceiver))
-	r.startNodes(snapshotReceiver)
-	r.waitForSnapshots([]*node{snapshotReceiver})
-}
-
-// expectEqualCheckpoints requires every node to write the next manifest of the first voter, without a snapshot.
-func (r *run) expectEqualCheckpoints() {
+// expectEqualCheckpoints requires each of nodes to write the next manifest of the first voter, without a snapshot.
+func (r *run) expectEqualCheckpoints(nodes []*node) {
 	countSnapshots := func() (count int) {
-		for _, n := range r.listNodes() {
+		for _, n := range nodes {
 			count += r.getStatus(n).SnapshotsInstalled
 		}
 		return count
@@ -102,7 +103,7 @@ func (r *run) expectEqualCheckpoints() {
 			return len(hash) == 2*sha256.Size && !slices.Contains(earlier, hash)
 		})
 	})
-	for _, n := range r.listNodes() {
+	for _, n := range nodes {
 		r.waitUntil(upgradeRetention, n.Name+" has manifest "+expected, func() bool {
 			return slices.Contains(listManifests(n), expected)
 		})

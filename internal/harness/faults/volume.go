@@ -135,26 +135,34 @@ func (r *run) stallDisk(n *node) (resume func()) {
 	}
 }
 
-// fillDisk takes all free space of the node's volume, and whatever the node frees, until release is called.
-func (r *run) fillDisk(n *node) (release func()) {
+var zeros [1 << 20]byte
+
+func writeUntilFull(file *os.File) (err error) {
+	for err == nil {
+		_, err = file.Write(zeros[:])
+	}
+	return err
+}
+
+// createFiller takes all free space of the node's volume. The caller must close the file.
+func (r *run) createFiller(n *node) *os.File {
 	r.beginFault("fill the disk of", n)
 	file, err := os.Create(filepath.Join(n.volume.mountPoint, "filler"))
 	r.requireNoError(err)
-	zeros := make([]byte, 1<<20)
-	writeUntilFull := func() (err error) {
-		for err == nil {
-			_, err = file.Write(zeros)
-		}
-		return err
-	}
-	if err := writeUntilFull(); !errors.Is(err, syscall.ENOSPC) {
+	if err := writeUntilFull(file); !errors.Is(err, syscall.ENOSPC) {
 		r.reportError(err)
 	}
+	return file
+}
+
+// fillDisk takes all free space of the node's volume, and whatever the node frees, until release is called.
+func (r *run) fillDisk(n *node) (release func()) {
+	file := r.createFiller(n)
 	ctx, cancel := context.WithCancel(r.ctx)
 	var group sync.WaitGroup
 	group.Go(func() {
 		for syncutil.Sleep(ctx, time.Millisecond) {
-			_ = writeUntilFull() // It ends with ENOSPC.
+			_ = writeUntilFull(file) // It ends with ENOSPC.
 		}
 	})
 	return func() {

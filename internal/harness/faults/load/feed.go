@@ -73,9 +73,10 @@ func (w *Workload) probeExpiry(endpoint Endpoint, key string) (probes []checker.
 }
 
 // PutBulk puts size bytes under the feed's prefix in one transaction, which the history omits.
-func (w *Workload) PutBulk(endpoint Endpoint, size int, timeout time.Duration) checker.Call {
-	const valueSize, randomSize = 1000, 100 // Rule sets compress about as well.
-	random := w.newRandom()
+// randomPercent of them are random letters, and the rest compresses to nothing.
+func (w *Workload) PutBulk(endpoint Endpoint, size, randomPercent int, timeout time.Duration) checker.Call {
+	const valueSize = 1000
+	random, randomSize := w.newRandom(), valueSize*randomPercent/100
 	ops := make([]map[string]string, size/valueSize)
 	for i := range ops {
 		value := generatePadding(random, randomSize) + strings.Repeat("-", valueSize-randomSize)
