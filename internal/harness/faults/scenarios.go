@@ -155,7 +155,7 @@ func listFamilies() []family {
 				rejoinManyReplicas, retention).withReplicaCount(9),
 			newScenario("snapshot", "Watched nodes fall behind the retained log", exceedRetention, retention),
 			newScenario("interrupted-download", "Faults hit a replica and its sources while its gossip is paused",
-				interruptDownload, network, retention, disks),
+				interruptDownload, network, retention, (*run).mountReceiverVolume),
 		}},
 		{"slow hosts", []Scenario{
 			newScenario("feeder-loss", "Leaves on busy cores lose their feeders, and then the whole mesh",

@@ -164,11 +164,13 @@ func fillDisks(r *run) {
 
 // keepDisksFull requires nodes to recover by freeing their own space, most of which is log of overwritten values.
 func keepDisksFull(r *run) {
+	r.setImpaired(true)
 	r.overflowRaftLog(r.replicas[0])
+	r.setImpaired(false)
 	for _, n := range []*node{r.replicas[1], r.waitForLeader()} {
 		r.requireNoError(r.createFiller(n).Close())
-		r.expectProgressWithout(n)
-		r.runLoad(gossipWindowDuration) // The node uses up its preallocated space.
+		// The node uses up its preallocated space. A leader that frees space at once may keep leading.
+		r.expectSteadyWrites(func() { r.runLoad(gossipWindowDuration) })
 		r.waitForRecovery(n)
 		r.waitForFullMembership()
 		r.runLoad(observationDuration)

@@ -100,10 +100,14 @@ func (r *run) mountMemoryVolumes() {
 // mountDiskVolumes gives each node an ext4 file system on a loop device, for cutPower and stallDisk.
 func (r *run) mountDiskVolumes() {
 	for _, n := range r.listNodes() {
-		imagePath := filepath.Join(r.Directory, n.Name+".img")
-		r.skipOnError(runCommand("mkfs.ext4", "-q", "-b", "4096", imagePath, volumeSize))
-		r.mountVolume(n, "-t", "ext4", "-o", "loop", imagePath)
+		r.mountDiskVolume(n)
 	}
+}
+
+func (r *run) mountDiskVolume(n *node) {
+	imagePath := filepath.Join(r.Directory, n.Name+".img")
+	r.skipOnError(runCommand("mkfs.ext4", "-q", "-b", "4096", imagePath, volumeSize))
+	r.mountVolume(n, "-t", "ext4", "-o", "loop", imagePath)
 }
 
 // cutPower kills nodes and discards whatever they have not synced.
