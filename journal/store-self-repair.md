@@ -1,0 +1,60 @@
+# A store that repairs a full disk and failing checkpoints
+
+## Problem
+
+Five faults of ca4a3d0 had one cause: an error in the background was logged and retried, and nothing changed between the attempts.
+
+| Fault | Result |
+|---|---|
+| An import larger than a replica's disk, deleted afterwards | The replica stayed stale for good. Retention counts block time, which stops when nothing is applied, so its log was never trimmed |
+| One flipped bit in a chunk of the leader, whose key is then overwritten | No node wrote a checkpoint until the scrubber got there. The patch builder reads chunks without a view, so nobody recorded the damage |
+| Small updates as fast as the leader admits them | A one-core replica applied them in time, but wrote checkpoints more slowly than they were marked. It passed 2 GB |
+| A catalog write that fails after its rename, twice | The new generation was removed although the catalog named it |
+| Damage to the base's own block and the next one, in an indexed segment | Every start failed |
+
+## Full disk
+
+| Option | Verdict |
+|---|---|
+| Keep a reserve of free space | It only moves the point at which the disk is full |
+| Drop the history: older checkpoints, and the log before the base | Kept as the first step. It is all that voters can do if they fill up together. It is not enough, because the mistaken import is in the log *after* the base |
+| Empty the store | The site would refuse reads although its disk might never hold the state, or be full of another program's files |
+| Remove the log once a certified checkpoint beyond the head is on offer and would then fit | Kept. A majority of the voters has written that checkpoint, so nothing is lost, also on a voter. Reads go on from memory and from the base |
+| Then also remove the base and the value files | Kept, but only if their obsolete part is larger than the snapshot. Without that condition, a disk that another program keeps full would cost the site its reads |
+
+Three details were needed beyond the store. The catch-up did not know that it was behind, because the spool could not take a block either; a
+full disk now starts it. It must follow each newer checkpoint, since its first target is usually the one that is too large. And a removed file
+keeps its space while it is mapped, so the store truncates it or forces a collection.
+
+On real processes, with 10 s of retention, the replica recovered in each of four runs: 120 MB in one import on disks of 80 and 60 MiB, 24 imports of 4 MB on
+60 MiB, and 840 MB on 700 MiB, which fills the value files. The fault scenario in which another program fills the disk still passes.
+
+## Failing checkpoints
+
+Reporting the damage fixes the example. For every other cause, three failures in a row raise an alarm and mark the voter as impaired.
+The first idea was to reuse the flag of a store that cannot apply. That would stop all writes when every voter has the same fault, or there is only
+one. An impaired voter therefore hands over only to one that can lead, and keeps applying.
+
+## Memory
+
+Admission slows the leader when a site reports a backlog, but never below the rated load. So the store has its own limit: `Apply` refuses
+at four times the index size that demands a checkpoint. The limit needs two pending checkpoints. With one, a single large transaction would
+stop every node, the leader included, for as long as its checkpoint takes.
+
+## Manifests that split
+
+Each manifest extends the previous one, so voters that disagree once would never certify another, and no log would be trimmed. No such case is
+known, but a full checkpoint depends on the state alone, and every release since format 2 reads its flag. The leader now marks one when a majority has
+written a checkpoint without agreeing on it. Counting uncertified checkpoints would have been simpler, but a slow voter causes those too, and a full
+checkpoint makes it slower.
+
+A replica of format 1 could write a checkpoint between two marks, only while it downloaded a snapshot. After the migration its items are right and its next manifest
+may differ. The certificate shows that, and it fetches a snapshot, as it was doing anyway. A test covers both ways back.
+
+## Making each disk call fail
+
+The older tests failed the store's own wrappers, which hide several system calls each, and did not reach the log. `TestEachDiskCallFails` intercepts
+the real calls of one thread with seccomp. Failing the first call of each of 356 distinct stacks, with two errors each, took 65 s. Keying by the three innermost functions leaves 101 calls
+and 18 s. The log's test fails every call. Neither found a further fault. `close` and `mmap` are not covered.
+
+An `EIO` while reading the catalog still counts as damage, so that store starts empty. A bad sector must not stop a node for good, and the store cannot tell it from a passing error.
