@@ -54,7 +54,7 @@ scheduled `apply --prune` sets it on all of them, and older versions lack it.
 | After | 0.33 to 0.39 s |
 
 The first draft read only the applied versions' records, so a block that was pruned, restored and then lifted came back at the next rollback. The
-records that edits write for their base version settle that. One case remains: a block that is pruned, put again and lifted, with no version in between, leaves no lasting record, and comes back.
+records that edits write for their base version settle that. One case remains: a block that is pruned, put again and lifted, with no version in between, left no lasting record, and came back. The last section fixes it.
 
 ## apply deleted a permanent key that was added by hand
 
@@ -83,4 +83,21 @@ arrives during the second.
   remaining lifetime. Repeated steps pass it, as repeated small deletions pass a percentage. Temporary blocks are exempt, since their writers renew them with any `ttl`.
 - **A key that arrives during the second attempt is reported.** `apply` reads the state just before its commit, and exits with code 9 if it removed one. More
   conditional attempts would let a stream of edits fail every `apply`.
-- **Not fixed:** an outer `rollback --prune` restores a nested rule set's expiring keys as temporary blocks. The commit would have to be a publication of every nested rule set too.
+- **An outer `rollback --prune` refuses a nested rule set's expiring keys.** It restored them as temporary blocks, which the nested `apply` then kept. To
+  restore their owners, the commit would have to be a publication of every nested rule set too. The message gives the two rollbacks that do it.
+
+## A block that is pruned, put again and lifted
+
+The deletion was recorded only in its own version, which 20 more edits displace.
+
+| Option | Why not |
+|---|---|
+| Also read the kept edits' records | Right for only 20 transactions |
+| Refuse the rollback once an edit is gone | That is the usual case under automation, and the alternative, `--to INDEX`, restores every lifted block. |
+| Look up each deleted key in the applied versions' records | Up to 200 seeks for each key, on the leader |
+| Keep every lift until its base version is dropped | It grows without bound on a prefix that is never applied again. |
+| The same, but only until the last deadline of any key that an applied version removed (chosen) | One more number in each version |
+
+A base version has one record for each key, so a lift after another edit of that key has none of its own. Any such record therefore keeps the block
+from returning. The cost: a block that an `apply` replaced does not return if someone edited the new key. The model test now also puts and lifts a
+block in one step. Without the fix, 2 of its 6 seeds fail; with it, 100 seeds pass.

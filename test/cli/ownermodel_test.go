@@ -47,7 +47,8 @@ type ownerModel struct {
 	keys       modelState
 	// commits holds the state after every commit, and applied that after each applied version.
 	commits, applied []modelSnapshot
-	// removalIndexes holds, by key, the applied version that last removed its temporary block.
+	// removalIndexes holds, by key, the applied version that last removed its temporary block,
+	// unless an edit has superseded that removal.
 	removalIndexes map[string]uint64
 }
 
@@ -140,9 +141,9 @@ func (m *ownerModel) rollBackToRandomTarget() string {
 	return fmt.Sprintf("rollback to %s %+v", argument, options)
 }
 
-// editRandomKey puts a key of that kind, or deletes one if kind is empty.
-func (m *ownerModel) editRandomKey(kind keyKind) string {
-	op := client.Op{Kind: client.OpPut, Key: m.pickKey(), Value: []byte(m.pickValue())}
+// editKey puts key as that kind, or deletes it if kind is empty.
+func (m *ownerModel) editKey(key string, kind keyKind) string {
+	op := client.Op{Kind: client.OpPut, Key: key, Value: []byte(m.pickValue())}
 	switch kind {
 	case temporaryBlock:
 		op.TTL = time.Until(m.deadline) // So it can equal an entry of the next input.
@@ -156,7 +157,8 @@ func (m *ownerModel) editRandomKey(kind keyKind) string {
 		return "refused block " + op.Key
 	}
 	testutil.RequireNoError(m.t, err)
-	if m.applied[len(m.applied)-1].keys[op.Key].Kind == temporaryBlock {
+	_, isInVersion := m.applied[len(m.applied)-1].keys[op.Key]
+	if stored, isStored := m.keys[op.Key]; isStored && (isInVersion || kind == "" && stored.Kind == temporaryBlock) {
 		delete(m.removalIndexes, op.Key)
 	}
 	if m.keys[op.Key] = (modelKey{kind, string(op.Value)}); kind == "" {
@@ -200,17 +202,20 @@ func TestOwnersMatchTheModel(t *testing.T) {
 			}
 			for step := range stepCount {
 				var description string
-				switch choice := m.random.IntN(12); {
+				switch choice := m.random.IntN(13); {
 				case step == 0 || choice < 3:
 					description = m.applyRandomInput(fmt.Sprint("v", step))
 				case choice < 6:
 					description = m.rollBackToRandomTarget()
 				case choice < 9:
-					description = m.editRandomKey(temporaryBlock)
+					description = m.editKey(m.pickKey(), temporaryBlock)
 				case choice < 11:
-					description = m.editRandomKey("")
+					description = m.editKey(m.pickKey(), "")
+				case choice < 12:
+					key := m.pickKey()
+					description = m.editKey(key, temporaryBlock) + ", " + m.editKey(key, "")
 				default:
-					description = m.editRandomKey(permanentKey)
+					description = m.editKey(m.pickKey(), permanentKey)
 				}
 				t.Logf("step %d: %s: %v", step, description, m.keys)
 				if actual := m.readKeys(); !maps.Equal(actual, m.keys) {

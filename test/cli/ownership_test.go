@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strconv"
 	"testing"
 	"time"
 
@@ -161,6 +162,41 @@ func TestRollbackDoesNotReviveALiftedBlock(t *testing.T) {
 	cluster.RequireSuccess("del", "b/pruned")
 	cluster.RequireSuccess("rollback", "--prefix", "b/", "--to", "good")
 	requireKeys(t, cluster, "b/", "a=1")
+}
+
+func TestRollbackDoesNotReviveAPrunedBlockThatWasPutAgainAndLifted(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	for _, key := range []string{"b/lifted", "b/pruned"} {
+		cluster.RequireSuccess("put", key, "block", "--ttl", "1h")
+	}
+	applyText(cluster, "b/", "a: 1\n", "--tag", "good")
+	applyText(cluster, "b/", "a: 2\n", "--prune")
+	applyText(cluster, "b/", "a: 3\n")
+	cluster.RequireSuccess("put", "b/lifted", "block", "--ttl", "1h")
+	cluster.RequireSuccess("del", "b/lifted")
+	for i := range versions.RetainedCount { // These edits displace the deletion's version.
+		cluster.RequireSuccess("put", "b/a", strconv.Itoa(i))
+	}
+	cluster.RequireSuccess("rollback", "--prefix", "b/", "--to", "good")
+	requireKeys(t, cluster, "b/", "a=1 pruned=block")
+}
+
+func TestOuterRollbackRefusesToRestoreANestedExpiringKey(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyText(cluster, "team/eu/", "x: 1\n", "--ttl", "1h")
+	index := applyText(cluster, "team/", "a: 1\n")
+	applyText(cluster, "team/", "a: 2\nb: 2\n", "--prune")
+	cluster.RequireExit(2, `epilog rollback --prefix "team/eu/" --to `+index,
+		"rollback", "--prefix", "team/", "--to", "previous", "--prune")
+	requireKeys(t, cluster, "team/", "a=2 b=2")
+
+	cluster.RequireSuccess("rollback", "--prefix", "team/eu/", "--to", index)
+	cluster.RequireSuccess("rollback", "--prefix", "team/", "--to", "previous")
+	requireKeys(t, cluster, "team/", "a=1 eu/x=1")
+	applyText(cluster, "team/eu/", "y: 1\n")
+	requireKeys(t, cluster, "team/", "a=1 eu/y=1")
 }
 
 // startProxy returns the URL of a proxy for the first node. It passes each request to intercept

@@ -36,6 +36,9 @@ func PlanRollback(ctx context.Context, connection *client.Client, options Option
 	if err == nil {
 		err = plan.compareEntries(plan.scanStoredKeys(ctx, connection), desired)
 	}
+	if err == nil {
+		err = rollback.checkNestedDeadlines()
+	}
 	// Without RetiredIndexes, an earlier version's own expiring keys look like another writer's.
 	if err == nil && plan.ruleSet.RetiredIndexes == nil &&
 		slices.ContainsFunc(plan.Changes, plan.restoresOtherWritersKey) {
@@ -47,6 +50,19 @@ func PlanRollback(ctx context.Context, connection *client.Client, options Option
 		err = rollback.keepOtherWritersDeletes(ctx, connection)
 	}
 	return rollback, err
+}
+
+// checkNestedDeadlines refuses to write an expiring key of a nested rule set. Only a
+// publication of that rule set can record the key's owner.
+func (r *Rollback) checkNestedDeadlines() error {
+	for _, entry := range r.desired {
+		if nested, isNested := r.scope.FindNestedPrefix(entry.Key); isNested && entry.ExpiresAt != 0 {
+			return errcode.New(errcode.InvalidRequest, "--prune cannot restore the owner of the expiring key %.200q "+
+				"in a nested rule set; run `epilog rollback --prefix %q --to %d`, then this command without --prune",
+				entry.Key, nested, r.RestoredIndex)
+		}
+	}
+	return nil
 }
 
 func (p *Plan) restoresOtherWritersKey(change Change) bool {

@@ -12,8 +12,9 @@
 // Each item that a version overwrites or deletes is stored once, in an undo record:
 //
 //   - If an edit replaces an item that existed at the preceding applied version,
-//     the record belongs to that applied version and is deleted with it. There is
-//     at most one such record for each key of the applied version.
+//     the record belongs to that applied version and is deleted with it. So does the
+//     record of a lifted block, until Version.RemovedDeadline. There is at most one
+//     such record for each key and applied version.
 //   - Any other record belongs to the version that replaced the item.
 //
 // Invariant: an item was live from its own ModIndex until the ModIndex of its undo

@@ -11,7 +11,7 @@ import (
 const maxRemovedPageSize = 1 << 20
 
 // ListRemovedKeys returns, in order, the temporary keys within keys that an applied version after index
-// deleted or replaced. It omits a key that was temporary at a later applied version and then edited.
+// deleted or replaced. It omits a key that an edit has since lifted, or changed from an applied version.
 // kept is the result of List, and scope must be extended. If next is not nil, the list continues at that key.
 func ListRemovedKeys(
 	state kv.Reader, kept []Version, scope *Scope, keys kv.Range, index uint64,
@@ -20,10 +20,8 @@ func ListRemovedKeys(
 	mergeRecords := func(keyPrefix []byte, isApplied bool) {
 		entries := scanUndoEntries(state, keyPrefix, keys, &failure)
 		items = kv.Merge(items, entries, func(entry undoEntry, _ kv.Item, isRemoved bool) (kv.Item, bool) {
-			if scope.IsTemporary(entry.Previous.ModIndex, entry.Previous.ExpiresAt) {
-				isRemoved = isApplied
-			}
-			return kv.Item{Key: entry.Key}, isRemoved
+			isRemoved = isRemoved || scope.IsTemporary(entry.Previous.ModIndex, entry.Previous.ExpiresAt)
+			return kv.Item{Key: entry.Key}, isRemoved && isApplied
 		})
 	}
 	for _, version := range slices.Backward(kept) {

@@ -25,6 +25,7 @@ const (
 // undoWriter packs changes, which must come in key order, into undo records. A
 // record for each key would double the keys that every node has to index.
 type undoWriter struct {
+	state     kv.Reader
 	version   *Version
 	keyPrefix []byte
 	ops       []kv.Op
@@ -36,12 +37,14 @@ type undoWriter struct {
 	editPrefix []byte
 }
 
-func newUndoWriter(version *Version, ops []kv.Op) undoWriter {
-	return undoWriter{version: version, keyPrefix: version.formatUndoPrefix(), ops: ops}
+func newUndoWriter(state kv.Reader, version *Version, ops []kv.Op) undoWriter {
+	return undoWriter{state: state, version: version, keyPrefix: version.formatUndoPrefix(), ops: ops}
 }
 
 func (w *undoWriter) addChange(change *writeset.Change) {
-	if change.Existed && change.Previous.ModIndex <= w.version.BaseIndex {
+	if w.version.IsApplied() {
+		w.version.RemovedDeadline = max(w.version.RemovedDeadline, change.Previous.ExpiresAt)
+	} else if change.Existed && (change.Previous.ModIndex <= w.version.BaseIndex || w.isFirstLift(change)) {
 		w.addBaseRecord(change)
 		return
 	}
@@ -60,13 +63,27 @@ func (w *undoWriter) addChange(change *writeset.Change) {
 	}
 }
 
-// addBaseRecord gives the entry a record of its own, because the records of all
-// edits of one base must be in key order together.
-func (w *undoWriter) addBaseRecord(change *writeset.Change) {
+// isFirstLift reports whether an edit deletes an expiring key that has no base record yet,
+// while a rollback could restore an earlier block of that key.
+func (w *undoWriter) isFirstLift(change *writeset.Change) bool {
+	if !change.Deleted || change.Previous.ExpiresAt == 0 || w.version.Time.UnixNano() >= w.version.RemovedDeadline {
+		return false
+	}
+	_, found := w.state.GetItem(kv.System, w.formatBaseKey(change.Key))
+	return !found
+}
+
+func (w *undoWriter) formatBaseKey(key []byte) []byte {
 	if w.editPrefix == nil {
 		w.editPrefix = formatEditPrefix(w.version.prefix, w.version.BaseIndex)
 	}
-	op := kv.Op{Space: kv.System, Key: slices.Concat(w.editPrefix, change.Key), Value: appendUndoEntry(nil, change)}
+	return slices.Concat(w.editPrefix, key)
+}
+
+// addBaseRecord gives the entry a record of its own, because the records of all
+// edits of one base must be in key order together.
+func (w *undoWriter) addBaseRecord(change *writeset.Change) {
+	op := kv.Op{Space: kv.System, Key: w.formatBaseKey(change.Key), Value: appendUndoEntry(nil, change)}
 	w.ops = append(w.ops, op)
 	w.totalSize += len(op.Value)
 	w.baseSize += op.Size()

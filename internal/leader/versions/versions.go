@@ -44,6 +44,9 @@ type Version struct {
 	// UndoID, if set, replaces the version's number in the keys of its undo records. So
 	// a large transaction can stage them before it knows that number.
 	UndoID string `json:"undo_id,omitempty"`
+	// RemovedDeadline is the latest ExpiresAt of the items that applied versions up to this one have
+	// deleted or replaced. Until then a rollback may restore one, so it must know which were lifted.
+	RemovedDeadline int64 `json:"removed_deadline,omitempty"`
 
 	prefix []byte
 	number uint64
@@ -127,7 +130,7 @@ func linkVersion(state kv.Reader, version *Version, isApplied bool) error {
 		return err
 	}
 	last, _, err := getVersion(state, version.prefix, lastNumber)
-	version.number, version.BaseIndex = lastNumber+1, last.Index
+	version.number, version.BaseIndex, version.RemovedDeadline = lastNumber+1, last.Index, last.RemovedDeadline
 	if !last.IsApplied() {
 		version.BaseIndex, version.UndoSize = last.BaseIndex, last.UndoSize
 	}
@@ -148,7 +151,7 @@ func AppendOps(ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set
 	if err := linkVersion(state, &version, isApplied); err != nil {
 		return nil, err
 	}
-	undo := newUndoWriter(&version, ops)
+	undo := newUndoWriter(state, &version, ops)
 	for change := range writes.Diff(state, kv.User, keys) {
 		undo.addChange(&change)
 		if undo.totalSize > MaxUndoSize {
