@@ -318,7 +318,7 @@ func TestTargetChangesOnlyForOneNeighborOrWhenLost(t *testing.T) {
 func TestGossipPausesOnceWhileChunksArrive(t *testing.T) {
 	const chunkCount, chunkSize = 200, maxWindowSize / 8
 	for name, test := range map[string]struct{ deliveredCount, expectedMissingCount int }{
-		"complete": {chunkCount, 8}, "stalled": {20, chunkCount - 20},
+		"complete": {chunkCount, 0}, "stalled": {20, chunkCount - 20},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, installation := newScript(listReplicas("near", 1)...), &Installation{Target: summarizeCheckpoint(0)}

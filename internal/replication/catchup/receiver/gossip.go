@@ -18,19 +18,19 @@ type gossipPause struct {
 // IsGossipPaused reports whether gossip should leave the live log to this Core.
 func (c *Core) IsGossipPaused() bool { return c.attempt != nil && c.attempt.pause.isActive }
 
-// updateGossipPause pauses gossip while more than a window of chunks is missing, so that it has
-// rejoined by the switch. Bulk transfers yield to all other traffic and gossip does not, so
-// the pause also ends if the log takes most of the download.
+// updateGossipPause pauses gossip if more than a window of chunks is missing, until the last has arrived:
+// the start of gossip would slow down the transfers. Those yield to all other traffic and gossip
+// does not, so the pause also ends if the log takes most of the download.
 func (c *Core) updateGossipPause(now time.Duration) {
 	pause, meter := &c.attempt.pause, &c.attempt.meter
-	isLong := sumSizes(c.missing.chunks) > maxWindowSize
 	switch {
 	case pause.hasEnded:
 	case !pause.isActive:
 		// The linkGuard needs the live log's rate afterwards.
-		pause.isActive = isLong && c.local.LiveBytesPerSecond > 0 && !c.attempt.guard.isPaused()
+		pause.isActive = sumSizes(c.missing.chunks) > maxWindowSize && c.local.LiveBytesPerSecond > 0 &&
+			!c.attempt.guard.isPaused()
 		pause.reviewed, pause.reviewedAt = *meter, now
-	case !isLong:
+	case len(c.missing.chunks) == 0:
 		pause.isActive, pause.hasEnded = false, true
 	case now-pause.reviewedAt >= pauseReviewInterval:
 		pause.isActive = meter.chunks.units-pause.reviewed.chunks.units > meter.log.bytes-pause.reviewed.log.bytes

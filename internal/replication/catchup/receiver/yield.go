@@ -42,8 +42,8 @@ func (g *linkGuard) getRateLimit() uint64 {
 // recordSourceHead starts a measurement, unless one is running. Transfers wait for the first: one
 // that starts while gossip's repairs fill the link mistakes their queue for the path's delay.
 func (g *linkGuard) recordSourceHead(now time.Duration, sourceSequence uint64, local *LocalState) {
-	if !g.hasMeasured {
-		g.hasMeasured, g.pausedUntil = true, now+rateHorizon
+	if !g.hasMeasured && sourceSequence > 0 {
+		g.hasMeasured, g.pausedUntil = true, now+2*maxLiveLag
 	}
 	if g.expectedSequence == 0 {
 		g.expectedSequence, g.expectedAt, g.receivedBytes = sourceSequence, now, local.ReceivedBytes
@@ -59,11 +59,12 @@ func (g *linkGuard) getArrivalRate(now time.Duration, local *LocalState) float64
 func (g *linkGuard) checkLiveLog(now time.Duration, local *LocalState, isGossipPaused bool) (hasChanged bool) {
 	wasPaused := g.isPaused()
 	switch {
+	case g.expectedSequence == 0:
 	case local.Log.GetLast().Last >= g.expectedSequence || local.IsSpoolFull || isGossipPaused:
 		g.expectedSequence, g.pausedUntil, g.pauseInterval = 0, 0, 0
 	case wasPaused && now >= g.pausedUntil:
 		g.pauseInterval = max(2*g.pauseInterval, maxLiveLag)
-		g.pausedUntil, g.nextPauseAt = 0, now+g.pauseInterval
+		g.expectedSequence, g.pausedUntil, g.nextPauseAt = 0, 0, now+g.pauseInterval
 	case !wasPaused && now >= max(g.expectedAt+maxLiveLag, g.nextPauseAt) &&
 		(local.LiveBytesPerSecond == 0 || g.getArrivalRate(now, local) < wideLinkFactor*local.LiveBytesPerSecond):
 		g.pausedUntil = now + rateHorizon

@@ -12,7 +12,7 @@ import (
 const (
 	// reservedCores is the CPU that serving leaves idle. Each read needs several
 	// wake-ups, so its latency rises steeply as a core fills.
-	reservedCores = 0.3
+	reservedCores = 0.35
 	// bytesPerCoreSecond is half of what a slow core sends, so that the rate approaches
 	// the spare capacity from below on any host.
 	bytesPerCoreSecond = 7 << 20
