@@ -1,6 +1,10 @@
 package receiver
 
-import "time"
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/peer"
+)
 
 // pauseReviewInterval is long enough for a slow host to fetch the log that precedes the chunks.
 const pauseReviewInterval = time.Minute
@@ -24,7 +28,7 @@ func (c *Core) IsGossipPaused() bool { return c.attempt != nil && c.attempt.paus
 func (c *Core) updateGossipPause(now time.Duration) {
 	pause, meter := &c.attempt.pause, &c.attempt.meter
 	switch {
-	case pause.hasEnded:
+	case pause.hasEnded || c.self.Role == peer.Voter:
 	case !pause.isActive:
 		// The linkGuard needs the live log's rate afterwards.
 		pause.isActive = sumSizes(c.missing.chunks) > maxWindowSize && c.local.LiveBytesPerSecond > 0 &&
