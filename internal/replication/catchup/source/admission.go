@@ -13,6 +13,9 @@ const (
 	// reservedCores is the CPU that serving leaves idle. Each read needs several
 	// wake-ups, so its latency rises steeply as a core fills.
 	reservedCores = 0.35
+	// catchUpReservedCores applies while the node catches up, and has no current data to read. Idle time
+	// beyond it shows that the download waits for a link or for sources, which serving the neighbors relieves.
+	catchUpReservedCores = 0.25
 	// bytesPerCoreSecond is half of what a slow core sends, so that the rate approaches
 	// the spare capacity from below on any host.
 	bytesPerCoreSecond = 7 << 20
@@ -67,18 +70,21 @@ func (a *Admission) IsSampleDue(now time.Duration) bool {
 	return now-a.sampledAt >= capacity.SampleInterval
 }
 
-// UpdateRate raises the rate by what the spare CPU beyond reservedCores could have sent, or lowers
+// UpdateRate raises the rate by what the spare CPU beyond the reserve could have sent, or lowers
 // it by what the shortfall has cost. A rate that was not used is first replaced by what was sent.
 func (a *Admission) UpdateRate(now time.Duration, usage Usage) {
 	if !a.IsSampleDue(now) {
 		return
 	}
 	sentRate := float64(usage.SentBytes-a.sentBytes) / (now - a.sampledAt).Seconds()
-	spareCores := min(usage.Spare.Recent, usage.Spare.Sustained)
+	spareCores, reserve := min(usage.Spare.Recent, usage.Spare.Sustained), reservedCores
+	if usage.IsCatchingUp {
+		reserve = catchUpReservedCores
+	}
 	rate := max(min(a.bytesPerSecond, sentRate/minUtilization), protocol.LastResortBytesPerSecond) +
-		(spareCores-reservedCores)*bytesPerCoreSecond
+		(spareCores-reserve)*bytesPerCoreSecond
 	// A core that is nearly full hides how much it lacks, so the rate falls in proportion.
-	rate *= min(spareCores/(reservedCores/2), 1)
+	rate *= min(spareCores/(reserve/2), 1)
 	a.isWithdrawn = rate <= protocol.LastResortBytesPerSecond && usage.IsCatchingUp
 	a.bytesPerSecond = min(max(rate, protocol.LastResortBytesPerSecond), a.maxBytesPerSecond)
 	a.sentBytes, a.sampledAt = usage.SentBytes, now

@@ -66,8 +66,8 @@ func TestOfferedRate(t *testing.T) {
 		{"large replica", peer.Replica, false, 8, replicaUplinkShare * 25e6},
 		{"large voter", peer.Voter, false, 8, voterUplinkShare * 25e6},
 		{"busy host", peer.Replica, false, 0.1, protocol.LastResortBytesPerSecond},
-		{"receiver that is short of CPU", peer.Replica, true, reservedCores - 0.01, 0},
-		{"receiver with spare CPU", peer.Replica, true, reservedCores + 0.5, 7e6},
+		{"receiver that is short of CPU", peer.Replica, true, catchUpReservedCores - 0.01, 0},
+		{"receiver with spare CPU", peer.Replica, true, catchUpReservedCores + 0.5, 7e6},
 	}
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
