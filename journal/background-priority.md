@@ -31,7 +31,7 @@ which the capacity meter treats as spare.
 ## Locks
 
 A niced thread can be descheduled while it holds a lock. It takes `applyMutex` only to copy a few fields, and a checkpoint commits at the usual priority. Sorting holds the mutex of the
-key order nearly all the time, so it gives up when it meets a scan. On 67 real hosts, no `Apply` that took over 40 ms among the slowest examined had waited for the lock.
+key order nearly all the time, so it gives up when it meets a scan. In the run below, 2 of the 604 calls of `Apply` that took over 40 ms had waited over 10 ms for the lock, and 87 at most.
 
 ## Beside a process that wants the whole core
 
@@ -57,8 +57,8 @@ Half of the 67 replicas of one run had the low priority, in 70 s of rule sets an
 | Calls of `Apply` over 40 ms on the other hosts | 16 | 12 |
 
 **The gain in delay is within the noise,** far from the prototype's. The leader now paces a burst by the sites' spare CPU, so a checkpoint seldom runs unpaced on a
-saturated core. The late timers may be a cost: a goroutine can wait in the queue of a processor that a niced thread holds. The three busiest hosts were also in that half.
+saturated core. The late timers may be a cost: a goroutine can wait in the queue of a processor that a niced thread holds. The two busiest hosts were also in that half.
 What the change does give is a measure of spare CPU that leaves out maintenance: 1% of a core at the rated load, and 5% in a burst.
 
 Wrong guess: a run showed stalls of 300 ms inside checkpoints, and priority inversion was the suspect. Delays of over 120 ms are 1.6 times as frequent during checkpoints
-at ca4a3d0 too, and 0.4 to 2.6 times in seven later runs. They come at the same instant on many hosts. The slow calls of `Apply` spent their time in decoding and indexing, with either priority.
+at ca4a3d0 too, and 0.4 to 2.6 times in seven later runs. Many come at the same instant on several hosts. The slow calls of `Apply` spent most of their time in decoding and indexing, with either priority.

@@ -10,7 +10,8 @@
 //   - A base is one whole checkpoint. Its bytes depend only on the previous checkpoint and the
 //     log, so every node writes every checkpoint in order, and all have the same files.
 //   - Replacing the catalog is the only commit point. Every file that it lists is durable first.
-//   - The log reaches back to the oldest checkpoint that is kept.
+//   - The log reaches back to the oldest checkpoint that is kept, unless a full disk has made it
+//     give way to a snapshot.
 //   - Apply never reads the base, so it never waits for one of its pages.
 //   - A read that meets damage reports it through View.Err, and never returns a wrong result.
 package store
