@@ -1,4 +1,4 @@
-// Package docs checks the links in the repository's Markdown files.
+// Package docs checks the links and the names of tests in the repository's Markdown files.
 package docs
 
 import (
