@@ -48,4 +48,4 @@ The 12 directories of `internal/` now have no import cycle and no upward import.
 | Stop reporting the log format | | It is documented |
 | Check that the cluster is stopped inside the restore's `Apply` | | The CLI asks for confirmation between the check and the restore |
 
-A reduction of the size that was asked for means removing a feature or a measured optimization. That is a decision about the product, and not a refactoring.
+A much larger reduction means removing a feature or a measured optimization. That is a decision about the product, and not a refactoring.

@@ -1,6 +1,6 @@
 # Checking the promises after the rewrite
 
-The store, the overlay, catch-up, admission, voter recovery and the leader's queues were rewritten within two hours. A model that
+The store, the overlay, catch-up, admission, voter recovery and the leader's queues were all rewritten for the second release. A model that
 had written none of them then checked the [guarantees](../docs/guarantees.md). [Tests of the guarantees](../docs/design/guarantee-tests.md)
 lists the promises and the checks of each. The machine had 32 cores and was shared with other work.
 

@@ -1,0 +1,143 @@
+# Journal
+
+Each entry records one design decision or measurement: the problem, the options with their numbers, and what failed. An entry describes
+the code of its time. The [design pages](../docs/design/architecture.md) describe today's. `experiments/` has the programs that the
+entries cite, and `reports/` the full output of their runs.
+
+## Measurements of the whole system
+
+- [benchmark-method](benchmark-method.md): Measuring publish-to-fleet latency from outside
+- [slow-host-benchmark](slow-host-benchmark.md): Making a slow host repeatable, and explaining the tail
+- [baseline](baseline.md): The first commit at which the main job passed on real processes
+- [baseline-comparison](baseline-comparison.md): A later commit against that baseline
+- [release-comparison](release-comparison.md): The first release against that baseline
+- [full-fleet](full-fleet.md): The first runs on 1,014 nodes
+- [full-fleet-second-run](full-fleet-second-run.md): The second run on a full fleet, with 901 replicas
+- [small-hosts](small-hosts.md): Store, relay, admission and catch-up together on 67 small hosts
+- [latency-budget](latency-budget.md): Where the time goes from a write to the last replica
+- [ten-times-the-data](ten-times-the-data.md): One voter and one replica with 40 million keys
+
+## Consensus and voters
+
+- [consensus-elections](consensus-elections.md): Election timing: a short write gap, and no election under loss
+- [early-commit](early-commit.md): Followers detect commits themselves
+- [commit-stalls](commit-stalls.md): Why commits stalled without an election
+- [voter-recovery](voter-recovery.md): The first witness file, which lost writes
+- [voter-recovery-invariant](voter-recovery-invariant.md): The witness that replaced it, and its invariant
+- [founding](founding.md): Founding a cluster as an explicit step, and keeping the last copy
+
+## The leader's write path
+
+- [forwarding](forwarding.md): One search for the leader, shared by all waiting requests
+- [leader-evaluation](leader-evaluation.md): Evaluating conditions and guards at the leader; partly replaced by the next two
+- [leader-backlog](leader-backlog.md): A leader whose work does not grow with its backlog
+- [large-transaction-locks](large-transaction-locks.md): Large transactions on a prefix that others write
+- [large-operations](large-operations.md): `apply` and `rollback` of a million keys
+- [replace-prefix](replace-prefix.md): Publishing a whole prefix while logging only the difference
+- [checking-proposals](checking-proposals.md): The leader checks each block before it proposes it
+- [request-id-scope](request-id-scope.md): Request IDs belong to a token
+- [write-throughput](write-throughput.md): Durable writes per second against etcd
+
+## Admission
+
+- [overload](overload.md): Refusing an overload at its source
+- [staging-pace](staging-pace.md): A fixed pace for large transactions
+- [admission-feedback](admission-feedback.md): Limits that follow the fleet's lag
+- [admission-floor](admission-floor.md): The rated load as the floor
+- [admission-spare-cpu](admission-spare-cpu.md): Pacing by spare CPU, and blocks that lag does not split
+
+## Gossip
+
+- [overlay](overlay.md): The push tree, since replaced
+- [overlay-faults](overlay-faults.md): That tree under faults and bursts
+- [shard-relay](shard-relay.md): One hop inside a region, by relaying coded shards
+- [leaves](leaves.md): A slow host takes the log from two peers, and relays nothing
+- [membership](membership.md): memberlist, with rejoining and a table filter
+- [staleness](staleness.md): A bound on staleness that is never too low
+- [replica-cpu](replica-cpu.md): A replica's CPU at the reference write load
+- [replica-wake-ups](replica-wake-ups.md): Halving a replica's wake-ups
+
+## Transport
+
+- [transport-sessions](transport-sessions.md): Sessions and reliable messages over UDP
+- [transport-bulk](transport-bulk.md): Bulk transfer under loss
+- [packet-size](packet-size.md): Packet size, and the cost of a bulk byte
+- [peer-addresses](peer-addresses.md): Which address a node binds
+
+## Catch-up
+
+- [catch-up-transfer](catch-up-transfer.md): What to send, and how fast
+- [catch-up-mass-rejoin](catch-up-mass-rejoin.md): Spreading the downloads of 300 replicas
+- [catch-up-one-core](catch-up-one-core.md): Downloads on one-core hosts
+- [catch-up-differences](catch-up-differences.md): Differences, disk space and the sources' reads
+- [catch-up-spare-capacity](catch-up-spare-capacity.md): Serving with spare capacity
+- [snapshot-read-latency](snapshot-read-latency.md): Read latency while serving a snapshot
+
+## Storage
+
+- [store](store.md): The layout of chunks, log and views
+- [store-reads-and-delta](store-reads-and-delta.md): The delta, and reads of a compressed store
+- [value-codec](value-codec.md): Compressing values at rest
+- [read-checksum](read-checksum.md): CRC-32C with carry-less multiplication
+- [checkpoint-schedule](checkpoint-schedule.md): Checkpoints and the fleet's tail
+- [incremental-checkpoints](incremental-checkpoints.md): Checkpoints that write what changed
+- [snapshot-size](snapshot-size.md): What a smaller snapshot would cost in disk writes
+- [apply-memory](apply-memory.md): What applying a block costs on a virtual machine
+- [background-priority](background-priority.md): Maintenance that yields the processor
+- [store-self-repair](store-self-repair.md): Repairing a full disk and failing checkpoints
+- [upgrade-from-format-1](upgrade-from-format-1.md): Upgrading a deployment of the first release
+
+## Client protocols
+
+- [read-path](read-path.md): Reads beside Valkey and etcd
+- [http-api](http-api.md): Large bodies, cursors and history over HTTP
+- [scan-encoding](scan-encoding.md): A binary encoding for long scans
+- [etcd-protocol](etcd-protocol.md): Transactions and watches of the etcd protocol
+- [grpc-server](grpc-server.md): grpc-go in place of a gRPC server of our own
+- [resp-server](resp-server.md): The Redis protocol's parser, I/O model and batched lookups
+- [resp-writes](resp-writes.md): Redis writes in a pipeline
+- [stalled-watchers](stalled-watchers.md): Resuming watches, and clients that stop reading
+- [client-memory](client-memory.md): One memory budget for all protocols
+- [client-failover](client-failover.md): Leaving a stale endpoint
+
+## Rule sets and rendered files
+
+- [rule-set-input](rule-set-input.md): Reading a rule set's files
+- [input-notation](input-notation.md): Storing entries so that they match; partly replaced by the next
+- [key-types](key-types.md): Converting a key only if its type is declared
+- [input-readers](input-readers.md): Readers that account for all of their input
+- [rule-set-publication](rule-set-publication.md): Publishing among other writers
+- [temporary-blocks](temporary-blocks.md): Temporary blocks beside a rule set
+- [key-owners](key-owners.md): Who owns a key, and what may remove it
+- [rule-set-speed](rule-set-speed.md): Speed of the rule-set commands
+- [rendered-files](rendered-files.md): Files that give the same answers in nginx and HAProxy
+- [renderer-registration](renderer-registration.md): A renderer stays registered until it confirms
+
+## Operations and security
+
+- [fleet-view](fleet-view.md): Polling every site on demand
+- [on-call-view](on-call-view.md): What status and the dashboard show during a failure
+- [operations](operations.md): Metrics, dashboard and packaging
+- [audit](audit.md): The audit, and tokens that end
+- [local-access](local-access.md): Reads without a token on loopback
+- [authority-rotation](authority-rotation.md): Rotating the certificate authority
+- [restore](restore.md): Restoring into a new history
+- [restore-revocations](restore-revocations.md): Revocations across a restore
+
+## Testing
+
+- [fault-testing](fault-testing.md): Black-box fault tests on real processes
+- [simulator](simulator.md): Simulating the whole cluster from a seed
+- [tests-that-can-fail](tests-that-can-fail.md): Seeded bugs that the tests must catch
+- [fault-test-audit](fault-test-audit.md): Whether each changed fault test is as strict
+- [final-fault-check](final-fault-check.md): The fault suite before the first release
+- [release-fault-check](release-fault-check.md): The same after that release's speed changes
+- [promise-check](promise-check.md): Checking the promises after the second release's rewrite
+
+## Structure of the code
+
+- [design-review](design-review.md): Reading the path of one write across the packages
+- [speed-changes-review](speed-changes-review.md): Review of the speed changes
+- [library-use](library-use.md): Checking the use of libraries and system calls
+- [layout](layout.md): A directory tree that follows the data
+- [product-size](product-size.md): What made the product smaller, and what did not
