@@ -115,3 +115,39 @@ func TestPeerBulkRateLimitHoldsUntilItIsRemoved(t *testing.T) {
 		}
 	})
 }
+
+// The round trips that a past queue inflated must not delay the next probe.
+func TestBulkRecoversSoonAfterCongestion(t *testing.T) {
+	const sourceCount, linkBitsPerSecond = 8, 100e6
+	virtualtime.RunTest(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(t)
+		network.SetConditions(transporttest.Conditions{Loss: 0.05, Delay: 10 * time.Millisecond})
+		receiver := network.Listen("receiver", peer.Replica)
+		ctx, cancel := context.WithCancel(t.Context())
+		var workers sync.WaitGroup
+		defer workers.Wait()
+		defer cancel()
+		for index := range sourceCount {
+			source := network.Listen(fmt.Sprint("source-", index), peer.Replica)
+			source.HandleCalls(transport.ChannelCatchup, respondWith(generatePayload(2<<20)))
+			workers.Go(func() {
+				for ctx.Err() == nil {
+					_, _ = receiver.CallBulk(ctx, source.LocalAddress(), transport.ChannelCatchup, nil)
+				}
+			})
+		}
+		measureRate := func(bitsPerSecond float64, duration time.Duration) float64 {
+			network.SetLink(receiver.LocalAddress(),
+				transporttest.Link{BitsPerSecond: bitsPerSecond, Buffer: 500 * time.Millisecond})
+			before := receiver.Stats().BytesReceived
+			time.Sleep(duration)
+			return 8 * float64(receiver.Stats().BytesReceived-before) / duration.Seconds()
+		}
+		measureRate(linkBitsPerSecond, time.Second)
+		measureRate(3e6, 2*time.Second)
+		measureRate(linkBitsPerSecond, 3*time.Second)
+		if rate := measureRate(linkBitsPerSecond, time.Second); rate < linkBitsPerSecond/3 {
+			t.Errorf("%.0f bit/s in the fourth second after the congestion, expected a third of the link", rate)
+		}
+	})
+}

@@ -29,16 +29,17 @@ type Path struct {
 	// MaxBackgroundRate is the bytes per second that the peer accepts as background traffic, or zero for any.
 	MaxBackgroundRate float64
 
-	latest, deviation time.Duration
-	isMeasured        bool
+	latest, least, deviation time.Duration
+	isMeasured               bool
 }
 
 // AddRoundTrip records one measurement.
 func (p *Path) AddRoundTrip(sample time.Duration) {
 	p.latest = min(max(sample, 0), maxRoundTrip)
 	if !p.isMeasured {
-		p.RoundTrip, p.deviation, p.isMeasured = p.latest, p.latest/8, true
+		p.RoundTrip, p.least, p.deviation, p.isMeasured = p.latest, p.latest, p.latest/8, true
 	}
+	p.least = min(p.least, p.latest)
 	p.deviation += ((p.RoundTrip - p.latest).Abs() - p.deviation) / 4
 	p.RoundTrip += (p.latest - p.RoundTrip) / 8
 }

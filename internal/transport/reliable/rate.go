@@ -230,6 +230,7 @@ func (c *rateController) recordDelay(oneWayDelay, roundTrip, now time.Duration) 
 // getRound returns the time from a decision until its effect has been evaluated.
 func getRound(roundTrip time.Duration) time.Duration { return max(roundTrip, 0) + 2*intervalDuration }
 
+// recordOutcome takes the round trip without a queue: one that has drained must not lengthen the pause of probing.
 func (c *rateController) recordOutcome(sample rateSample, isLost bool, roundTrip, now time.Duration) {
 	i := sample.interval
 	if isLost {

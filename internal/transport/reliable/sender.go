@@ -124,7 +124,7 @@ func (s *sender) receiveAck(ack *acknowledgement, now time.Duration) error {
 
 func (s *sender) resolvePacket(packet *sentPacket, isLost bool, now time.Duration) {
 	s.inFlightSize -= int(packet.size)
-	s.rate.recordOutcome(packet.sample, isLost, s.conn.path.RoundTrip, now)
+	s.rate.recordOutcome(packet.sample, isLost, s.conn.path.least, now)
 	packet.group.lane.resolveShard(packet.group, int(packet.index), isLost)
 	packet.group = nil
 }
