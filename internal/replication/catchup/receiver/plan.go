@@ -48,7 +48,9 @@ func (c *Core) planInstallation(now time.Duration) {
 	case !c.attempt.hasFollowedNeighbor:
 		// Only receivers with the same target can serve each other. The chunks that both
 		// checkpoints share are kept.
-		c.fetchCheckpoint(now, func(s *source) bool { return s.tier == nearTier && !c.isCurrent(s) })
+		c.fetchCheckpoint(now, func(s *source) bool {
+			return s.tier == nearTier && s.offer.Head.Compare(s.offer.Checkpoint.Position) < 0
+		})
 		c.attempt.hasFollowedNeighbor = c.control.ID != 0
 	}
 }
