@@ -42,6 +42,12 @@ hosts and times of the earlier runs.
   So does dropping the shortest pauses from a record that is too large.
 - **CPU use between faults** omits exactly the fault. The catching up after it counts.
 
+[One run](reports/slow-hosts-d8bb391.txt) of `slow-hosts` at d8bb391 used no C program. Counters that were sampled beside it
+every 2 s show the three faults on each of the two stolen-from hosts that were examined: from about 20% busy to about 80%.
+They give 38.8% for the median host without a fault and 31.0% between faults, and the report 38.4% and 30.5%. In the steal
+window the p99 was 335 ms, the tenth-last replica's 212 and the floor's 131. The largest host record had 213,073 bytes.
+`slow-hosts-long`, `small-hosts` and `full` were not part of this check.
+
 ## Two checks that could not fail
 
 - A build that refused a whole burst passed, with an excellent p99 over no writes. Every window now has a least accepted
