@@ -62,3 +62,20 @@ Roles looked like a matter of thresholds. They are a control loop, and each chan
 | One sample of 250 ms without idle time starts the change, not two | On real hosts, 316 changes in 262 s, because healthy hosts have such samples all the time. The mesh sank to its minimum, which caused more of them. The steal window's p99 rose from 624 to 1,169 ms. |
 | A fixed two minutes as a leaf after any shortage | The load of starting up made 18 of 60 hosts leaves, whatever their speed. The time now grows with the shortage. |
 | A replica that resumes after a download stays a leaf until it has spare | When a region returned, the first to finish was the whole mesh. In simulation it sent 9 times the log and was 428 ms late; now 3.7 times and 88 ms, because a replica resumes in the mesh. |
+| A member leaves whenever it is short, also as the log grows | A review found this. A burst takes every member's spare at once, and each compares its own with figures that are a second old. So they leave until the mesh is a third of the group, and then roles freeze. See the next table. |
+
+The worst latency in seconds of an incompressible burst of 2.2 MB/s for 10 s, simulated, after 14 s of the rated load. Cells are the range over 8 seeds, or 4 where marked.
+
+| | 16 replicas | 40 replicas |
+|---|---|---|
+| ca4a3d0, without leaves | 0.3-1.2 | 0.9-2.7 |
+| Leaves, 4 seeds | 1.5-7.2 | 1.2-20.0 |
+| Idle leaves feed other leaves, 4 seeds | 1.0-3.0 | 1.1-7.1 |
+| Nobody leaves while the log is rising, 4 seeds | 0.3-1.3 | 0.6-3.5 |
+| **That, unless its own queues are late, and pulls prefer holders with spare** | 0.1-1.1 | 0.5-1.5 |
+| That, and leaves feed other leaves | 0.2-1.2 | 0.5-1.5 |
+| The chosen row with a burst of 30 s | 0.1-2.8 | 0.9-3.4 |
+| ca4a3d0 with a burst of 30 s | 0.3-1.2 | 0.9-2.7 |
+
+I had expected the chain of leaves to be the fix, and it added nothing to the simpler rule. In a long overload, half a group that relays is still worse than all of it in this model, which gives bursts no discount.
+Of 16 other seeds, one exceeds 3 s in `TestIncompressibleBurstDoesNotCollapseSlowHosts` and two in `TestBurstDoesNotShrinkTheMesh`, by at most 0.6 s. Admission prevents such a load, except at its floor.

@@ -61,8 +61,9 @@ type inboundEstimator struct {
 	recentDelays   [4]time.Duration
 	congestedUntil time.Duration
 
-	intervalBytes, meanIntervalBytes int
-	burstUntil                       time.Duration
+	// The means of intervalBytes cover about 0.4 s and 6 s.
+	intervalBytes, recentIntervalBytes, meanIntervalBytes int
+	burstUntil                                            time.Duration
 
 	// assemblyTime is the time from the arrival of half of a block to its completion.
 	assemblyTime  durationEstimator
@@ -94,6 +95,7 @@ func (e *inboundEstimator) update(now time.Duration) {
 	if e.queueingDelay > congestionDelay {
 		e.congestedUntil = now + congestionHoldTime
 	}
+	e.recentIntervalBytes += (e.intervalBytes - e.recentIntervalBytes) / 8
 	e.meanIntervalBytes += (e.intervalBytes - e.meanIntervalBytes) / 128
 	e.intervalBytes = 0
 	if now-e.sampledAt < lossSampleInterval || e.expectedCount < minLossSampleCount {
@@ -111,6 +113,9 @@ func (e *inboundEstimator) update(now time.Duration) {
 	}
 	e.sampledAt, e.expectedCount, e.receivedCount = now, 0, 0
 }
+
+// isRising reports whether the log has recently grown by half.
+func (e *inboundEstimator) isRising() bool { return 2*e.recentIntervalBytes > 3*e.meanIntervalBytes }
 
 func (e *inboundEstimator) isBursting(now time.Duration) bool { return now < e.burstUntil }
 

@@ -57,7 +57,11 @@ func (j *jumper) findJump() *block.Block {
 	if !j.hasProgressed {
 		timeout = initialUnavailableTimeout
 	}
-	// A claim of several holders gets longer: a largest block may be in transit.
+	// A claim of several holders gets longer: a largest block may be in transit. On a congested
+	// link the pulls only compete with the push.
+	if j.inbound.isCongested(j.now) {
+		holderCount = 1
+	}
 	isStalled := j.now-j.progressAt > stallTimeout*time.Duration(min(max(holderCount, 1), 3))
 	canFillGap := j.now-j.availableAt < timeout && !isStalled && !j.window.isFull()
 	// A restore supersedes this history even while surviving voters extend it.

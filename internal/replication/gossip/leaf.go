@@ -96,7 +96,9 @@ func (l *leafMode) maintain(backlog time.Duration, canRelay bool) {
 		// The mesh is the half of the group with the most spare.
 		isSlow := isReviewDue && l.spare.Sustained < capacity.AmpleCores &&
 			l.countFasterMembers() >= l.getTargetMeshSize()
-		l.isLeaf = (l.isShort || isSlow) && l.census.getMedianSpare() >= minMeshSpare &&
+		// When the log grows, every member loses spare before it hears that the others have.
+		hasCause := l.isBacklogged || (l.isShort || isSlow) && !l.inbound.isRising()
+		l.isLeaf = hasCause && l.census.getMedianSpare() >= minMeshSpare &&
 			!l.census.isMeshTooSmall(1) && l.selectFeeders(false)
 	case isReviewDue && !l.isShort:
 		l.isLeaf = !l.shouldReturn()

@@ -25,6 +25,8 @@ const (
 	// maxHedgedBytes is the largest response that is requested from several peers
 	// at once, so that a lost pull does not cost a second round trip.
 	maxHedgedBytes = 16 << 10
+	// busyHolderPenalty is the assumed delay of a holder without spare CPU.
+	busyHolderPenalty = 60 * time.Millisecond
 	// A pull for a block that has not arrived waits for parkTimeout, since the
 	// requester may be closer to the voters than this node.
 	parkTimeout    = 200 * time.Millisecond
@@ -130,10 +132,7 @@ func (r *repairer) selectHolder(id blockID, g *gap, avoided *neighbor) *neighbor
 			return never - 2
 		}
 		// The random factor spreads pulls over holders at similar distances.
-		timeout := r.getRetryTimeout(n)
-		if n.summary.isLeaf {
-			timeout += 3 * hopCost
-		}
+		timeout := r.getRetryTimeout(n) + time.Duration((1-n.summary.getSpare())*float64(busyHolderPenalty))
 		return timeout + r.drawDuration(timeout)
 	})
 	return holder

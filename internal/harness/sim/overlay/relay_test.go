@@ -215,3 +215,19 @@ func TestResumingGroupSharesTheRelaying(t *testing.T) {
 	requireAtMost(t, "latency of the first replica", report.Max, 200*time.Millisecond)
 	requireAtMost(t, "shares that the busiest replica sends", report.MaxReplicaEgress/1.55, 3)
 }
+
+// Members that left the mesh as a burst began overloaded the others for as long as it lasted.
+func TestBurstDoesNotShrinkTheMesh(t *testing.T) {
+	t.Parallel()
+	config := buildConfig(20, 1)
+	config.HasCPUCost = true
+	fleet := startFleet(config)
+	fleet.Load = Load{BytesPerSecond: ReferenceLoad.BytesPerSecond, BlockInterval: 2 * ReferenceLoad.BlockInterval}
+	fleet.RunFor(14 * time.Second)
+	countLeaves := func() int { return len(fleet.FilterReplicas(func(n *Node) bool { return n.Core.Stats().IsBusy })) }
+	leafCount := countLeaves()
+	runBurst(fleet, time.Minute)
+	fleet.RunFor(2 * time.Second)
+	requireAtMost(t, "leaves", countLeaves(), leafCount+1)
+	requireAtMost(t, "latency", measureFleet(t, fleet, 6*time.Second).Max, freshnessPromise)
+}
