@@ -66,10 +66,27 @@ func (t *gapTable) openGap(id blockID, delay time.Duration) *gap {
 	return g
 }
 
+// isNextBlockExpired reports whether the neighbors that have reached position have all dropped the next
+// block. Pulling their oldest blocks would then make the node jump there, instead of to the live log.
+func (t *gapTable) isNextBlockExpired(position block.Position) (isExpired bool) {
+	next := t.window.getNextID()
+	if position.Sequence <= next.sequence {
+		return false
+	}
+	for _, n := range t.neighbors.all {
+		if n.summary.head.Compare(position) >= 0 {
+			if isExpired = !n.holdsBlock(next); !isExpired {
+				break
+			}
+		}
+	}
+	return isExpired
+}
+
 // openGapsThrough opens a gap for each missing block up to position.
 func (t *gapTable) openGapsThrough(position block.Position, delay time.Duration) {
 	head := t.window.head
-	if position.History != head.History || t.isPaused {
+	if position.History != head.History || t.isPaused || t.isNextBlockExpired(position) {
 		return
 	}
 	for sequence := head.Sequence + 1; sequence <= min(position.Sequence, head.Sequence+maxRepairSpan); sequence++ {
