@@ -28,9 +28,7 @@ func (n *Node) getProgress() (lag.Progress, time.Time) {
 	defer view.Release()
 	progress := lag.Progress{
 		BlockTime: view.Time(), KnownHead: n.gossip.KnownHead(), IsCatchingUp: n.describeCatchup() != nil,
-		// A slower log does not help checkpoints that fail.
-		IsBacklogged: n.store.IsBacklogged() && n.store.CheckCheckpoints() == nil,
-		SpareCores:   n.capacity.GetSpare().Sustained,
+		IsBacklogged: n.store.NeedsSlowerLog(), SpareCores: n.capacity.GetSpare().Sustained,
 	}
 	progress.Staleness, progress.IsStalenessKnown = n.Staleness()
 	return progress, appliedAt

@@ -62,6 +62,22 @@ func TestApplyWaitsForCheckpointsAtTheMemoryLimit(t *testing.T) {
 	requireNoError(t, s.Apply(next))
 }
 
+func TestFailingCheckpointsDoNotSlowTheLog(t *testing.T) {
+	t.Parallel()
+	var failure error
+	s := openStore(t, Options{Directory: t.TempDir(), minMemoryLimit: 100 << 10, beforeWrite: func() error {
+		return failure
+	}})
+	load := newWorkload(10_000, 100)
+	requireNoError(t, s.Apply(load.sealPuts(15_000, load.drawUniform, true)))
+	failure = syscall.EACCES
+	for range maxCheckpointFailureCount + 1 {
+		requireEqual(t, "NeedsSlowerLog before the failures", s.NeedsSlowerLog(), true)
+		requireEqual(t, "the checkpoint fails", errors.Is(writeCheckpoints(t.Context(), s), failure), true)
+	}
+	requireEqual(t, "NeedsSlowerLog after the failures", s.NeedsSlowerLog(), false)
+}
+
 func TestGenerationStaysWhileTheCatalogMayNameIt(t *testing.T) {
 	t.Parallel()
 	m, source := newModel(3), openStore(t, Options{Directory: t.TempDir()})

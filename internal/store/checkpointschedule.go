@@ -114,6 +114,9 @@ func (s *Store) IsBacklogged() bool {
 	return load >= backloggedMemoryLoad && isPending
 }
 
+// NeedsSlowerLog is IsBacklogged, except while checkpoints keep failing: a slower log does not help those.
+func (s *Store) NeedsSlowerLog() bool { return s.IsBacklogged() && s.CheckCheckpoints() == nil }
+
 func (s *Store) getCheckpointLoad() (memoryLoad float64, isPending bool) {
 	g := s.lockGeneration()
 	defer s.applyMutex.Unlock()

@@ -97,6 +97,19 @@ func TestSnapshotTakesTheSpaceOfObsoleteFiles(t *testing.T) {
 	}
 }
 
+// makeRoom counts no space for the chunks that the target shares with the base.
+func TestDiscardedStateKeepsTheChunksOfTheSnapshot(t *testing.T) {
+	t.Parallel()
+	s, _ := openLoadedStore(t, Options{})
+	manifest, _ := s.NewestCheckpoint()
+	g, shared := s.generation.Load(), manifest.Chunks[1]
+	requireNoError(t, s.changeFiles(g, func() error { return s.discardState(g, chunkSizes{shared.Hash: shared.Size}) }))
+	for _, info := range manifest.Chunks {
+		err := verifyChunkFile(s.disk.getChunkDirectory(g.number), info.Hash)
+		requireEqual(t, "the chunk is intact", err == nil, info.Hash == shared.Hash)
+	}
+}
+
 func TestFullDiskDropsHistoryButKeepsTheCertifiedCheckpoint(t *testing.T) {
 	t.Parallel()
 	var failure error

@@ -119,6 +119,43 @@ func TestTestsDetectMutations(t *testing.T) {
 			mutation{"service", `caller\.checkRange\(options\.Range\)`, "caller.checkKey(options.Range.Start)"},
 			"service", "WholeRange", "expected",
 		},
+		"a diverged node serves a revoked token": {
+			mutation{"service", `(openDivergedRead\(caller \*Caller\).* if err := .*; err != nil)`, "$1 && false"},
+			"service", "DivergedNode", "read with a revoked token",
+		},
+		"a diverged node ignores min_index": {
+			mutation{"service", `(!options\.Linearizable &&) options\.MinIndex\|`, "$1 "},
+			"service", "DivergedNode", "MinIndex:1",
+		},
+		"any reader removes a renderer": {
+			mutation{"service", `caller\.checkPrefix\(record\.Prefix\) != nil`, "false"},
+			"service", "ConfirmsOrIsRemoved", "forbidden",
+		},
+		"making room truncates the snapshot's chunks": {
+			mutation{"store", `kept\[hash\] == 0`, "true"}, "store", "DiscardedState", "the chunk is intact",
+		},
+		"a sync ignores a catalog that is not durable": {
+			mutation{"store", `err != nil \|\| !g\.hasUnknownCatalog\.Load\(\)`, "true"},
+			"store", "CatalogMayNameIt", "Sync succeeded",
+		},
+		"a new key inherits the versions in reused memory": {
+			mutation{"delta", `t\.getHead\(keyID\)\.Store\(0\)`, ""}, "delta", "ReusedMemory", "expected 3 and 1",
+		},
+		"DEL trusts the local state that a set is empty": {
+			mutation{"api/resp", `p\.conditions = append\(p\.conditions, txn\.Condition\{Keys: members.*`, ""},
+			"api/resp", "LocalStateLacks", "expected a failed condition",
+		},
+		"a reservation that changes its tier leaks the first": {
+			mutation{"budget", `r\.Release\(\) (r\.Share\.ReservedBytes\.Add\(int64\(charge)`, "$1 - r.charge"},
+			"budget", "RandomResizes", "expected",
+		},
+		"a site whose checkpoints fail slows the log": {
+			mutation{"store", `&& s\.CheckCheckpoints\(\) == nil`, ""}, "store", "DoNotSlowTheLog", "after the failures",
+		},
+		"a voter with a store founds a cluster": {
+			mutation{"node", `view\.Position\(\) != block\.Origin`, "$0 && false"},
+			"test/recovery", "RebuiltMajority", "was part of a cluster",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tests := detector{

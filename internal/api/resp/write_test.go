@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -73,6 +75,20 @@ func TestBlocklistCommands(t *testing.T) {
 			c.runScript(authenticate)
 			run(c, script)
 		})
+	}
+}
+
+func TestLeaderRefusesDELOfASetThatTheLocalStateLacks(t *testing.T) {
+	f := startFixture(t, Config{})
+	staleRead, err := f.Service.OpenRead(t.Context(), f.Admin, &service.ReadOptions{})
+	testutil.RequireNoError(t, err)
+	defer staleRead.Release()
+	f.putPairs("s/member", "1")
+	plan := newWritePlan([]writeCommand{{effect: effectDelete, names: [][]byte{[]byte("s")}}})
+	plan.read = &staleRead
+	testutil.RequireNoError(t, staleRead.Guard(func() error { return plan.planCommands(f.Admin) }))
+	if result, err := f.Service.Write(t.Context(), f.Admin, plan.buildRequest()); !result.ConditionFailed {
+		t.Errorf("result = %+v, error = %v, expected a failed condition", result, err)
 	}
 }
 

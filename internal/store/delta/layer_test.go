@@ -88,3 +88,18 @@ func TestCursorOrdersKeysOfManyPages(t *testing.T) {
 		}
 	}
 }
+
+func TestNewKeyInReusedMemoryHasNoEarlierVersion(t *testing.T) {
+	layer, key := NewLayer(), []byte("second")
+	layer.Add(&kv.Op{Key: []byte("first")}, 2, StoredValue{})
+	unusedWords := layer.keys.words.getFrom(layer.keys.words.last + 1)
+	for i := range unusedWords {
+		unusedWords[i].Store(1) // The ID of the first key's version.
+	}
+	layer.Add(&kv.Op{Key: key}, 3, StoredValue{})
+	snapshot, item := layer.Snapshot(), chunk.Record{Key: key}
+	_, err := snapshot.MergeItem(kv.User, chunk.HashKey(key), &item)
+	if err != nil || item.CreateIndex != 3 || item.Version != 1 {
+		t.Errorf("CreateIndex %d, Version %d, error %v, expected 3 and 1", item.CreateIndex, item.Version, err)
+	}
+}

@@ -170,7 +170,8 @@ func TestLeafReplacesFeedersThatAnswerButSendNoShards(t *testing.T) {
 	leaf.Host.Slowdown = 2 * maxSlowdown
 	fleet.RunFor(6 * time.Second)
 	isFeeder := func(n *Node) bool {
-		return slices.ContainsFunc(leaf.Core.Stats().Parents, func(p gossip.Parent) bool { return p.Name == n.Info.Name })
+		parents := leaf.Core.Stats().Parents
+		return slices.ContainsFunc(parents, func(p gossip.Parent) bool { return p.Name == n.Info.Name })
 	}
 	faultyFeeders := fleet.FilterReplicas(isFeeder)
 	for _, feeder := range faultyFeeders {
