@@ -250,8 +250,9 @@ func TestDownloadYieldsToLiveLog(t *testing.T) {
 		t.Errorf("%d transfers started while the live log is stalled, expected none", len(s.pending))
 	}
 	receiveBlocks()
+	s.advanceBy(pollInterval)
 	// The pause leaves no limit behind: the window doubles with each round of transfers.
-	for range 10 {
+	for range 9 {
 		for _, action := range s.listPending() {
 			s.deliverLog(action)
 		}

@@ -6,6 +6,8 @@ const (
 	// maxLiveLag is how long a block that a source has may take to arrive by gossip before the
 	// download yields. Gossip abandons a gap that lasts a few times as long.
 	maxLiveLag = time.Second
+	// timelyLiveLag ends a pause. More means that gossip still needs the link for its repairs.
+	timelyLiveLag = maxLiveLag / 4
 	// A link that delivers wideLinkFactor times the live log can carry gossip's copy of it, and
 	// a download that replaces that copy twice over. Lag there has another cause, such as a busy core.
 	wideLinkFactor = 4
@@ -40,10 +42,11 @@ func (g *linkGuard) getRateLimit() uint64 {
 }
 
 // recordSourceHead starts a measurement, unless one is running. Transfers wait for the first: one
-// that starts while gossip's repairs fill the link mistakes their queue for the path's delay.
+// that starts while gossip's repairs fill the link mistakes their queue for the path's delay. A node that
+// has just started waits no longer than it has run, since its gap says nothing about its link.
 func (g *linkGuard) recordSourceHead(now time.Duration, sourceSequence uint64, local *LocalState) {
-	if !g.hasMeasured && sourceSequence > 0 {
-		g.hasMeasured, g.pausedUntil = true, now+2*maxLiveLag
+	if !g.hasMeasured {
+		g.hasMeasured, g.pausedUntil = true, now+min(now, rateHorizon)
 	}
 	if g.expectedSequence == 0 {
 		g.expectedSequence, g.expectedAt, g.receivedBytes = sourceSequence, now, local.ReceivedBytes
@@ -57,14 +60,16 @@ func (g *linkGuard) getArrivalRate(now time.Duration, local *LocalState) float64
 
 // checkLiveLog starts or ends a pause, and reports whether it did.
 func (g *linkGuard) checkLiveLog(now time.Duration, local *LocalState, isGossipPaused bool) (hasChanged bool) {
-	wasPaused := g.isPaused()
+	wasPaused, hasArrived := g.isPaused(), local.Log.GetLast().Last >= g.expectedSequence
 	switch {
-	case g.expectedSequence == 0:
-	case local.Log.GetLast().Last >= g.expectedSequence || local.IsSpoolFull || isGossipPaused:
+	case local.IsSpoolFull || isGossipPaused,
+		hasArrived && g.expectedSequence > 0 && (!wasPaused || now-g.expectedAt <= timelyLiveLag):
 		g.expectedSequence, g.pausedUntil, g.pauseInterval = 0, 0, 0
 	case wasPaused && now >= g.pausedUntil:
 		g.pauseInterval = max(2*g.pauseInterval, maxLiveLag)
 		g.expectedSequence, g.pausedUntil, g.nextPauseAt = 0, 0, now+g.pauseInterval
+	case hasArrived:
+		g.expectedSequence = 0
 	case !wasPaused && now >= max(g.expectedAt+maxLiveLag, g.nextPauseAt) &&
 		(local.LiveBytesPerSecond == 0 || g.getArrivalRate(now, local) < wideLinkFactor*local.LiveBytesPerSecond):
 		g.pausedUntil = now + rateHorizon
