@@ -1,12 +1,14 @@
 package server
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -59,13 +61,15 @@ func openListener(row protocol, tlsConfig *tls.Config) (*listener, error) {
 	} else if !address.IP.IsLoopback() && tlsConfig == nil {
 		return nil, fmt.Errorf("address %s is not loopback, so it needs a TLS certificate and key", row.address)
 	}
-	socket, err := net.ListenTCP("tcp", address)
-	if err != nil {
-		return nil, err
-	}
+	var config net.ListenConfig
 	// A Redis client may send a whole pipeline before it reads, so its replies need the full buffer.
 	if row.name != respProtocol {
-		limitUnsentBytes(socket)
+		config.Control = limitUnsentBytes
+		config.SetMultipathTCP(false) // Plain connections do not inherit the limit from Go's default listener.
+	}
+	socket, err := config.Listen(context.Background(), "tcp", address.String())
+	if err != nil {
+		return nil, err
 	}
 	return &listener{Listener: socket, protocol: row, isLoopback: address.IP.IsLoopback(), tlsConfig: tlsConfig}, nil
 }
@@ -73,12 +77,10 @@ func openListener(row protocol, tlsConfig *tls.Config) (*listener, error) {
 // limitUnsentBytes makes a write to an accepted connection block once maxUnsentSize bytes wait for the
 // client's receive window. Otherwise the kernel takes megabytes for each watcher that has stopped
 // reading, and encoding and copying them delays the other watchers.
-func limitUnsentBytes(socket *net.TCPListener) {
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) { // A kernel without the option only buffers more.
-			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
-		})
-	}
+func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(descriptor uintptr) { // A kernel without the option only buffers more.
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)
+	})
 }
 
 // certificateReloadInterval bounds how often handshakes read the files again.

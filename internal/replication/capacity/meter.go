@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
 )
 
 const (
@@ -48,20 +50,25 @@ func (m *Meter) GetSpare() Spare {
 
 // Run samples until ctx ends, and then returns nil.
 func (m *Meter) Run(ctx context.Context) error {
-	previous, previousAt := ReadIdleTime(), time.Now()
-	for ticks := time.Tick(SampleInterval); previous > 0; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticks:
-		}
-		// A tick that follows a late one would give a sample of only a few counter units.
-		if elapsed := time.Since(previousAt); elapsed > SampleInterval/2 {
-			current, spare := ReadIdleTime(), m.GetSpare()
-			spare.AddSample((current - previous).Seconds() / elapsed.Seconds())
-			m.spare.Store(&spare)
-			previous, previousAt = current, time.Now()
-		}
-	}
+	m.sampleIdleTime(ctx, ReadIdleTime)
 	return nil
+}
+
+// sampleIdleTime skips a reading of zero. A process that is out of file descriptors gets those for a while.
+func (m *Meter) sampleIdleTime(ctx context.Context, readIdleTime func() time.Duration) {
+	var previous time.Duration
+	var previousAt time.Time
+	syncutil.Repeat(ctx, SampleInterval, nil, func() {
+		current, now := readIdleTime(), time.Now()
+		// A tick that follows a late one would give a sample of only a few counter units.
+		if current == 0 || now.Sub(previousAt) <= SampleInterval/2 {
+			return
+		}
+		if previous > 0 {
+			spare := m.GetSpare()
+			spare.AddSample((current - previous).Seconds() / now.Sub(previousAt).Seconds())
+			m.spare.Store(&spare)
+		}
+		previous, previousAt = current, now
+	})
 }
