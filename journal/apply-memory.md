@@ -36,5 +36,8 @@ delta stopped freeing memory, its share more than tripled.
 | Decode into a reused buffer | Not built. Watchers keep decoded blocks, and [replica-cpu.md](replica-cpu.md) found no gain even without them. The Go heap takes no new pages once it has its size |
 | Huge pages for the index | Slower in the prototype |
 
+Not tried on real hosts: a least heap size. In a burst the collector runs every 2 to 4 s for about 10 ms of CPU, and most calls of `Apply` that took over 40 ms were
+decoding, which is where it allocates. 64 MB of garbage between cycles would make them about half as frequent.
+
 On the shared development machine, the layout benchmark's times varied by 30% between runs and showed none of these gains. The figures above are from CPU profiles, in which
 decompression took 1.53 to 1.78 s in every run.
