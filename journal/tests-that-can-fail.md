@@ -130,3 +130,17 @@ The mutation run noticed three regressions in the tests themselves.
 | Removing the replica's periodic log sync went unnoticed | The record of the last confirmed state now syncs the log too, every 10 s, so the first sync only keeps writeback steady | The mutation disables `Store.Sync`, which both use |
 | A read without a quorum went unnoticed in 400 seeds | It shows in 3 of seeds 0 to 1,499, the first being 688 | The search runs on every core, for up to 5,000 seeds. The simulator is weak here: few of its reads reach a deposed leader |
 | Two removed syncs hung a power-loss test | It waited for an index that the store had lost | It checks the index first |
+
+## Ten bugs from a reader who had not seen the tests
+
+A reviewer wrote ten one-line bugs from the production code alone. The tests of the nearest packages detected four, `test/recovery` two more, and four survived.
+
+| Survivor | Test that now detects it |
+|---|---|
+| A diverged node serves a revoked token | `TestDivergedNodeAnswersOnlyUnconditionalReadsOfValidTokens` |
+| `DEL` trusts the local state that a set is empty | `TestLeaderRefusesDELOfASetThatTheLocalStateLacks` |
+| Making room for a snapshot truncates the chunks that it shares with the base | `TestDiscardedStateKeepsTheChunksOfTheSnapshot` |
+| A site whose checkpoints fail slows the log | `TestFailingCheckpointsDoNotSlowTheLog`. The condition moved from the node into the store, where a test can lower the memory limit |
+
+Each survivor needs two conditions at once, and the tests had each condition alone. The same review stopped the shards of both feeders of a leaf in the simulator. The leaf kept them, because a
+block that needed a pull counted against no parent, and was up to 3.05 s late. It now replaces them, and was at most 2.4 s late in three seeds.
