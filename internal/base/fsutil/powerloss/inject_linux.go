@@ -94,7 +94,13 @@ func (n *notification) findPath() string {
 		}
 		address = n.arguments[1]
 	}
-	return unix.BytePtrToString(*(**byte)(unsafe.Pointer(&address)))
+	// The race detector does not know that the caller is blocked, so the kernel copies its memory.
+	path := make([]byte, unix.PathMax)
+	local := unix.Iovec{Base: &path[0]}
+	local.SetLen(len(path))
+	_, _ = unix.ProcessVMReadv(os.Getpid(), []unix.Iovec{local}, // A failure leaves path empty.
+		[]unix.RemoteIovec{{Base: uintptr(address), Len: len(path)}}, 0)
+	return unix.ByteSliceToString(path)
 }
 
 func readStacks(includesAll bool) string {
