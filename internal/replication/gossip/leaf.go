@@ -100,6 +100,8 @@ func (l *leafMode) maintain(backlog time.Duration, canRelay bool) {
 		hasCause := l.isBacklogged || (l.isShort || isSlow) && !l.inbound.isRising()
 		l.isLeaf = hasCause && l.census.getMedianSpare() >= minMeshSpare &&
 			!l.census.isMeshTooSmall(1) && l.selectFeeders(false)
+	case l.inbound.isRising() && l.canRelieveFeeders():
+		l.isLeaf = false
 	case isReviewDue && !l.isShort:
 		l.isLeaf = !l.shouldReturn()
 	}
@@ -155,6 +157,12 @@ func (l *leafMode) shouldReturn() bool {
 	return l.census.isMeshTooSmall(0) && surplus >= 0 || l.now >= l.heldUntil &&
 		(l.census.meshSize < l.getTargetMeshSize() && surplus > meshCost ||
 			l.getSpare() > capacity.AmpleCores+meshCost)
+}
+
+// canRelieveFeeders reports whether this leaf has spare for the mesh, and its feeders have none.
+func (l *leafMode) canRelieveFeeders() bool {
+	isFree := func(n *neighbor) bool { return n == nil || n.summary.getSpare() >= meshCost }
+	return min(l.spare.Sustained, l.spare.Recent) > minMeshSpare && !slices.ContainsFunc(l.feeders[:], isFree)
 }
 
 // getSpare returns what the node announces. It falls at once, and rises slowly.
