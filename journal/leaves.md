@@ -49,6 +49,30 @@ The cost follows wake-ups on both sides, and a slow host pays 2.3 times the medi
 
 A feeder waits until it has verified a block, and computes the leaf's shards from it. So a leaf depends on no single stripe, and hears nothing of the changes among relays. The only change on the wire is an optional byte.
 
+## Results
+
+Slow-hosts runs on one set of hosts, one each, in this order. Latencies are publish-to-fleet p99 in ms. Runs of one build differ by up to 200 ms in the steal window, so only larger differences count.
+
+| Build | Steal window | Later than 3 s | Its read p99 | Beside a rule set | Burst | Incompressible; accepted | CPU: others; slow hosts |
+|---|---|---|---|---|---|---|---|
+| No leaves; prefetch and low-priority maintenance | 5,566 | 66,269 | 882 | 954 | 505 | 3,410; 59% | 47%; 43% |
+| **Leaves, and nothing else** | **624** | **0** | 16 | 1,770 | 560 | 1,874; 62% | 44%; 35% |
+| No leaves; pacing by spare CPU and reused memory | 5,974 | 38,700 | 809 | 433 | 938 | 466; 53% | 48%; 43% |
+| Leaves with stable roles, and those two | 617 | 0 | 9.7 | 266 | 243 | 670; 63% | 43%; 33% |
+| And [longer blocks](block-interval.md), twice | 523; 335 | 0 | 6.9; 7.5 | 252; 268 | 294; 269 | 886; 79%, 627; 83% | 37%; 31%, 39%; 31% |
+| That, with two consecutive stripes for each relay | 327 | 0 | 5.8 | 293 | 422 | 745; 72% | 37%; 29% |
+| Or with no forwarding after one sample without spare | 317 | 0 | 7.5 | 281 | 504 | 632; 88% | 35%; 30% |
+| Longer blocks; 16 other hosts lose 40% for a minute | 248 | 0 | 5.3 | 232 | 264 | 768; 77% | 35%; 31% |
+
+Leaves remove the collapse of a host that loses its core, and make a rule set worse unless [staging is paced](admission-feedback.md), because half of the hosts do all the sending.
+
+I nearly adopted the paired stripes for 327 against 523 ms, before a second run of the unchanged build gave 335. They did not lower the median host's CPU use. A version that keeps today's orders
+also failed the simulator's tests of bursts of loss and of log, since a relay then carries twice the share. Both variants are in `experiments/leaves`.
+
+What remains is the change of role. A member of the mesh needs 0.6 to 0.9 s to be sure that it has lost its core, and is up to 550 ms later than usual by then. A host that is already a leaf mostly adds 30 to 150 ms.
+
+Growth in the simulator, from one second each and without CPU costs, so without leaves: 748 datagrams a second and 1.56 bytes per log byte with 1,000 replicas, 782 and 1.51 with 10,000. The busiest voter sends 12.6 and 12.1 times the log.
+
 ## Wrong turns
 
 Roles looked like a matter of thresholds. They are a control loop, and each change of role costs every member of the group about eight packets.
