@@ -64,7 +64,7 @@ Slow-hosts runs on one set of hosts, one each, in this order. Latencies are publ
 | Or with no forwarding after one sample without spare | 317 | 0 | 7.5 | 281 | 504 | 632; 88% | 35%; 30% |
 | Longer blocks; 16 other hosts lose 40% for a minute | 248 | 0 | 5.3 | 232 | 264 | 768; 77% | 35%; 31% |
 
-Leaves remove the collapse of a host that loses its core, and make a rule set worse unless [staging is paced](admission-feedback.md), because half of the hosts do all the sending.
+Leaves remove the collapse of a host that loses its core, and make a rule set worse unless [staging is paced](admission-spare-cpu.md), because half of the hosts do all the sending.
 
 I nearly adopted the paired stripes for 327 against 523 ms, before a second run of the unchanged build gave 335. They did not lower the median host's CPU use. A version that keeps today's orders
 also failed the simulator's tests of bursts of loss and of log, since a relay then carries twice the share. Both variants are in `experiments/leaves`.
