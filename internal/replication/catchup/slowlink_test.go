@@ -24,7 +24,8 @@ func (c *testCluster) startGossip() (leader *gossip.Runner) {
 	for _, node := range c.nodes {
 		runner := gossip.NewRunner(gossip.Config{
 			Self: node.info, Endpoint: node.endpoint, Verifier: blocktest.Key{}, Log: node.store,
-			Deliver: node.Applier.Deliver, IsPaused: node.Receiver.IsGossipPaused, Logger: slog.New(slog.DiscardHandler),
+			Deliver: node.Applier.Deliver, IsPaused: node.Receiver.IsGossipPaused,
+			Logger: slog.New(slog.DiscardHandler),
 		})
 		runner.SetPeers(peers)
 		node.Receiver.SetPeers(peers)

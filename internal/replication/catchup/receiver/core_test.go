@@ -259,7 +259,7 @@ func TestDownloadYieldsToLiveLog(t *testing.T) {
 		s.advanceBy(pollInterval / 4)
 	}
 	if len(s.pending) < fullCount-1 || s.rateLimit != 0 {
-		t.Errorf("%d transfers are pending at a rate limit of %d after the live log has recovered, expected %d and none",
+		t.Errorf("%d transfers are pending at a rate limit of %d after the recovery, expected %d and none",
 			len(s.pending), s.rateLimit, fullCount)
 	}
 }
@@ -328,7 +328,8 @@ func TestGossipPausesOnceWhileChunksArrive(t *testing.T) {
 					Chunk{Hash: block.Hash{byte(index)}, Size: chunkSize, Index: index})
 			}
 			s.local.LiveBytesPerSecond = 600e3
-			s.editOffer("near0", func(offer *protocol.Offer) { offer.Chunks = bytes.Repeat([]byte{0xff}, chunkCount/8) })
+			allChunks := bytes.Repeat([]byte{0xff}, chunkCount/8)
+			s.editOffer("near0", func(offer *protocol.Offer) { offer.Chunks = allChunks })
 			s.core.SetInstallation(installation)
 			s.advanceBy(time.Second)
 			s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.Sequence++ }) // Gossip delivers nothing.

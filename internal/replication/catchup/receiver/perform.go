@@ -46,14 +46,15 @@ func (r *Runner) performAction(ctx context.Context, action Action) Result {
 	default:
 		err = r.sendRequest(ctx, action, &result)
 	}
-	if errors.Is(err, errLocal) {
+	switch {
+	case errors.Is(err, errLocal):
 		result.Outcome = FailedLocally
 		if ctx.Err() == nil {
 			r.config.Logger.Error("catch-up step failed and will be retried", "error", err)
 		}
-	} else if errors.Is(err, errOutdated) {
+	case errors.Is(err, errOutdated):
 		result.Outcome = Outdated
-	} else if err != nil {
+	case err != nil:
 		result.Outcome = Invalid
 		r.invalidResponses.Add(1)
 		r.config.Logger.Warn("catch-up source sent invalid data", "peer", action.Peer.Name, "error", err)
