@@ -71,6 +71,7 @@ entries cite, and `reports/` the full output of their runs.
 - [catch-up-one-core](catch-up-one-core.md): Downloads on one-core hosts
 - [catch-up-differences](catch-up-differences.md): Differences, disk space and the sources' reads
 - [catch-up-spare-capacity](catch-up-spare-capacity.md): Serving with spare capacity
+- [catch-up-without-estimates](catch-up-without-estimates.md): A receiver that does nothing else
 - [snapshot-read-latency](snapshot-read-latency.md): Read latency while serving a snapshot
 
 ## Storage
