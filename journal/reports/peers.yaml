@@ -1,0 +1,3 @@
+- {name: no-loss, duration: 45s}
+- {name: loss-starts, duration: 10s, loss: 0.05, warm_up: true}
+- {name: loss-5, duration: 30s, loss: 0.05}
