@@ -8,6 +8,7 @@ entries cite, and `reports/` the full output of their runs.
 
 - [benchmark-method](benchmark-method.md): Measuring publish-to-fleet latency from outside
 - [slow-host-benchmark](slow-host-benchmark.md): Making a slow host repeatable, and explaining the tail
+- [peers-and-loss](peers-and-loss.md): Elections at 20% loss, and latency against etcd, NATS and Valkey
 - [baseline](baseline.md): The first commit at which the main job passed on real processes
 - [baseline-comparison](baseline-comparison.md): A later commit against that baseline
 - [release-comparison](release-comparison.md): The first release against that baseline
