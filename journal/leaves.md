@@ -62,9 +62,13 @@ Slow-hosts runs on one set of hosts, one each, in this order. Latencies are publ
 | And [longer blocks](block-interval.md), twice | 523; 335 | 0 | 6.9; 7.5 | 252; 268 | 294; 269 | 886; 79%, 627; 83% | 37%; 31%, 39%; 31% |
 | That, with two consecutive stripes for each relay | 327 | 0 | 5.8 | 293 | 422 | 745; 72% | 37%; 29% |
 | Or with no forwarding after one sample without spare | 317 | 0 | 7.5 | 281 | 504 | 632; 88% | 35%; 30% |
+| Leaves with spare also rejoin the mesh in a burst | 331 | 0 | 6.9 | 262 | 319 | 717; 84% | 35%; 29% |
+| **The release candidate,** 23617d2, with the same gossip | 538 | 0 | 8.2 | 572 | 379 | 978; 73% | 38%; 30% |
 | Longer blocks; 16 other hosts lose 40% for a minute | 248 | 0 | 5.3 | 232 | 264 | 768; 77% | 35%; 31% |
 
 Leaves remove the collapse of a host that loses its core, and make a rule set worse unless [staging is paced](admission-spare-cpu.md), because half of the hosts do all the sending.
+
+The candidate's run missed the 350 ms beside a rule set, which the six runs before it met. Two members of the mesh each ran out of CPU for about a second, at times when nothing was being staged, and became leaves.
 
 I nearly adopted the paired stripes for 327 against 523 ms, before a second run of the unchanged build gave 335. They did not lower the median host's CPU use. A version that keeps today's orders
 also failed the simulator's tests of bursts of loss and of log, since a relay then carries twice the share. Both variants are in `experiments/leaves`.
@@ -103,3 +107,5 @@ The worst latency in seconds of an incompressible burst of 2.2 MB/s for 10 s, si
 
 I had expected the chain of leaves to be the fix, and it added nothing to the simpler rule. In a long overload, half a group that relays is still worse than all of it in this model, which gives bursts no discount.
 Of 16 other seeds, one exceeds 3 s in `TestIncompressibleBurstDoesNotCollapseSlowHosts` and two in `TestBurstDoesNotShrinkTheMesh`, by at most 0.6 s. Admission prevents such a load, except at its floor.
+
+The same review added one more rule, for the long burst: while the log is rising, a leaf with spare returns if both of its feeders have none. Over 30 s that gave 0.5-1.2 s with 16 replicas, and 0.9-1.9 s with 40, except for one seed at 5.9.

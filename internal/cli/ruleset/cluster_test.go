@@ -23,6 +23,9 @@ import (
 func startServer(t *testing.T, respond func(*http.Request) (int, any)) *client.Client {
 	t.Helper()
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/healthz" { // The client sends this beside a slow request.
+			return
+		}
 		status, body := respond(request)
 		writer.WriteHeader(status)
 		_, _ = writer.Write(apitypes.Marshal(body))

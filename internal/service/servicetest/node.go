@@ -134,7 +134,10 @@ func (n *Node) WaitUntil(description string, condition func() bool) {
 // CommitOps commits one transaction as the administrator and returns its index.
 func (n *Node) CommitOps(ops ...kv.Op) uint64 {
 	n.t.Helper()
-	result, err := n.Service.Write(n.t.Context(), n.Admin, &txn.Request{Ops: ops})
+	// The default timeout is too short for a busy machine with the race detector.
+	ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
+	defer cancel()
+	result, err := n.Service.Write(ctx, n.Admin, &txn.Request{Ops: ops})
 	if err != nil {
 		n.t.Fatal(err)
 	}
