@@ -24,11 +24,31 @@ the history checker. Rows are cumulative, and gossip changed between them too, s
 
 \* The last ones were still downloading when they were stopped for 20 s, which their times include.
 
+The last row has [a report](reports/catch-up-one-core-rejoin.txt) and [a scenario](reports/catch-up-one-core-rejoin.yaml). Two more runs, on other hosts, both passed:
+
+| Run | Current after: median; last | Others' p99 | Read p99 |
+|---|---|---|---|
+| The whole small-hosts profile with the final build: 22 emptied | 81; 107 s | 238 ms, against 246 in the steady window | 8.2 ms |
+| In that run, nine single replicas after 20 s | 3.0; 4.2 s | | |
+| [Forty real minutes](reports/catch-up-forty-minutes.txt) with ten minutes of log, on 29 hosts: twelve replicas and a voter, about 350 MB each. The build resumed gossip early and had a reserve of 0.3 | 52; 70 s | 193 ms | 6.3 ms |
+
+The 300 of the full profile are not part of this entry.
+
+## On one machine
+
+18 replicas, of which six return empty. The load average was 100-260 from other work, so sources offered little. One run each; all passed the history checker.
+
+| Case | Fetched | Last current after |
+|---|---|---|
+| 2M keys, while the leader and the busy sources are killed | 355 MB | 31 s |
+| 600,000 incompressible values, 1,000 changes/s | 473 MB | 30 s |
+| 2M keys; two receivers are stopped for 40% of the first 40 s | 360 MB | Those two: 44 and 50 s. The other four: 47-51 s |
+
 ## What each change was for
 
 **No estimate of the link.** The receiver used to lower an estimate whenever the live log was late, and raised it with each delivery. Loss or a
 full core lowered it as well as a narrow link did, and a low estimate allows few deliveries. Now lateness only pauses the download and restarts
-its windows, and is ignored while the link delivers four times the live log. That removed the estimate and five constants.
+its windows, and is ignored while the link delivers four times the live log. That removed the estimate and its six constants, and added three.
 
 **Gossip pauses during a snapshot.** A slow receiver relayed 0.8 MB/s. The same log costs about 3% of a core in bulk. This mostly helps the
 slowest: the spread between the median and the last fell from 47 s to 8-13 s.
@@ -127,3 +147,22 @@ still repairing. Gossip then filled the link by itself, made almost no progress,
 | **Wait until a block arrives within 250 ms** | **0 of 72** |
 
 A node that has just started waits no longer than it has run, because the wait would cost every restart on a good link.
+
+**Real processes do worse.** One voter and three replicas, 4.9 Mbit/s of incompressible log, which gossip delivers with 6.1 Mbit/s, and a queue of 200 ms, on a busy machine:
+
+| Seconds until current | A quarter to spare | Half to spare |
+|---|---|---|
+| Cut off for 10 s | 45, 46 | not run |
+| Stopped for 10 s | 76, 87, 96, 100, 164; one not within 200 | 32, 37, 38 |
+| Emptied, about 50 MB of chunks | Three not within 420-500 | 228, 283 |
+| The same, with gossip paused for as long as the missing data shrinks | 369; one still replaying at 500 | not run |
+
+At ca4a3d0, one of three restarts with a quarter to spare had ended after 50 s, and none of three now. So the manual asks for half. The last row's change is in
+`experiments/longer-gossip-pause.patch`; two runs did not justify it.
+
+## Not solved
+
+- A link with only a quarter to spare. Gossip that is a few seconds behind on a full link recovers slowly or not at all, and a download's start can put it there.
+- Of the replicas that restart together, some first jump to a neighbor's old head, and join the live log 0.6 s later.
+- A replica polls its sources only once gossip has found the gap. Polling at the start would save about three round trips.
+- Hosts that lose 40% of their core were emulated only by stopping the process, on a machine where the sources were the limit.
