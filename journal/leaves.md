@@ -68,7 +68,7 @@ Slow-hosts runs on one set of hosts, one each, in this order. Latencies are publ
 
 Leaves remove the collapse of a host that loses its core, and make a rule set worse unless [staging is paced](admission-spare-cpu.md), because half of the hosts do all the sending.
 
-The candidate's run missed the 350 ms beside a rule set, which the six runs before it met. Two members of the mesh each ran out of CPU for about a second, at times when nothing was being staged, and became leaves.
+The candidate's run missed the 350 ms beside a rule set, which every run with stable roles had met. Two members of the mesh each ran out of CPU for about a second and became leaves, one of them while nothing was being staged.
 
 I nearly adopted the paired stripes for 327 against 523 ms, before a second run of the unchanged build gave 335. They did not lower the median host's CPU use. A version that keeps today's orders
 also failed the simulator's tests of bursts of loss and of log, since a relay then carries twice the share. Both variants are in `experiments/leaves`.
