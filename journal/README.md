@@ -135,6 +135,7 @@ entries cite, and `reports/` the full output of their runs.
 - [fault-test-audit](fault-test-audit.md): Whether each changed fault test is as strict
 - [final-fault-check](final-fault-check.md): The fault suite before the first release
 - [release-fault-check](release-fault-check.md): The same after that release's speed changes
+- [release-3-fault-check](release-3-fault-check.md): The same before the third release, with upgrades, real power loss and an open fault
 - [promise-check](promise-check.md): Checking the promises after the second release's rewrite
 
 ## Structure of the code
