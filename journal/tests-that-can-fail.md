@@ -133,7 +133,7 @@ The mutation run noticed three regressions in the tests themselves.
 
 ## Ten bugs from a reader who had not seen the tests
 
-A reviewer wrote ten one-line bugs from the production code alone. The tests of the nearest packages detected four, `test/recovery` two more, and four survived.
+A model that had read none of the tests wrote ten one-line bugs from the production code alone. The tests of the nearest packages detected four, `test/recovery` two more, and four survived.
 
 | Survivor | Test that now detects it |
 |---|---|
