@@ -12,6 +12,7 @@ entries cite, and `reports/` the full output of their runs.
 - [baseline](baseline.md): The first commit at which the main job passed on real processes
 - [baseline-comparison](baseline-comparison.md): A later commit against that baseline
 - [release-comparison](release-comparison.md): The first release against that baseline
+- [release-3-comparison](release-3-comparison.md): The third release against both earlier ones and a baseline
 - [full-fleet](full-fleet.md): The first runs on 1,014 nodes
 - [full-fleet-second-run](full-fleet-second-run.md): The second run on a full fleet, with 901 replicas
 - [small-hosts](small-hosts.md): Store, relay, admission and catch-up together on 67 small hosts
