@@ -15,6 +15,7 @@ entries cite, and `reports/` the full output of their runs.
 - [release-3-comparison](release-3-comparison.md): The third release against both earlier ones and a baseline
 - [full-fleet](full-fleet.md): The first runs on 1,014 nodes
 - [full-fleet-second-run](full-fleet-second-run.md): The second run on a full fleet, with 901 replicas
+- [full-fleet-third-run](full-fleet-third-run.md): The first full run that passed, and the hosts that set its tail
 - [small-hosts](small-hosts.md): Store, relay, admission and catch-up together on 67 small hosts
 - [latency-budget](latency-budget.md): Where the time goes from a write to the last replica
 - [ten-times-the-data](ten-times-the-data.md): One voter and one replica with 40 million keys
