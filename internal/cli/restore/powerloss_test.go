@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/node"
 )
 
 func TestNewVotersSurvivePowerLoss(t *testing.T) {
@@ -21,5 +22,17 @@ func TestNewVotersSurvivePowerLoss(t *testing.T) {
 	err := fsutil.ReadJSON(path, &genesis)
 	if err != nil || len(genesis.Voters) != 1 {
 		t.Errorf("voters = %v, %v, expected %v", genesis.Voters, err, plan.Voters)
+	}
+}
+
+func TestInstalledStoreSurvivesPowerLoss(t *testing.T) {
+	disk := powerloss.NewDisk(t)
+	stagingDirectory := filepath.Join(disk.Root, "staging")
+	testutil.RequireNoError(t, fsutil.CreateDirectory(stagingDirectory))
+	_, err := replaceData(disk.Root, stagingDirectory)
+	testutil.RequireNoError(t, err)
+	image := disk.TakeSnapshot().WriteImage(t, powerloss.KeepSynced)
+	if _, err := os.Stat(filepath.Join(image, node.StoreDirectoryName)); err != nil {
+		t.Errorf("store after a power loss: %v, expected the staged directory", err)
 	}
 }
