@@ -70,6 +70,10 @@ Leaves remove the collapse of a host that loses its core, and make a rule set wo
 
 The candidate's run missed the 350 ms beside a rule set, which every run with stable roles had met. Two members of the mesh each ran out of CPU for about a second and became leaves, one of them while nothing was being staged.
 
+One more run of 23617d2, on new hosts, [passed](reports/slow-hosts-23617d2-second.txt) and missed a different target: 308 ms in the steal window, 229 beside a rule set, **479 in the burst** (400 required),
+589 with 88% of the incompressible burst accepted, and 33% and 26% of the CPU. The hosts differ, so it does not explain the first run. The second release then [failed](reports/slow-hosts-ca4a3d0-second.txt) on those hosts,
+with 4,043 ms in the steal window, 6,865 commits later than 3 s, and 41% and 37% of the CPU. Only the CPU figures compare: during that run the hypervisor took a further 30% from one slow host.
+
 I nearly adopted the paired stripes for 327 against 523 ms, before a second run of the unchanged build gave 335. They did not lower the median host's CPU use. A version that keeps today's orders
 also failed the simulator's tests of bursts of loss and of log, since a relay then carries twice the share. Both variants are in `experiments/leaves`.
 
