@@ -48,8 +48,7 @@ type downstream struct {
 	leaf   *leafMode
 	// depths is how far from a voter this node offers each stripe.
 	depths stripeDepths
-	// served is the union of the children's stripes, and servedTo that of each audience.
-	served   stripeSet
+	// servedTo is the union of the children's stripes in each audience.
 	servedTo [audienceCount]stripeSet
 }
 
@@ -145,10 +144,9 @@ func (d *downstream) getAudience(child *neighbor) audience {
 }
 
 func (d *downstream) assignAudiences() {
-	d.served, d.servedTo = 0, [audienceCount]stripeSet{}
+	clear(d.servedTo[:])
 	for _, child := range d.sender.children {
 		child.audience = d.getAudience(child)
-		d.served |= child.subscription.stripes
 		d.servedTo[child.audience] |= child.subscription.stripes
 	}
 }
@@ -189,7 +187,7 @@ func (d *downstream) relayShard(s *shard, payload []byte, relayed *shardSet) {
 // pushBlock sends the shards of a verified block that the children expect and have not been
 // sent. For the mesh, those are the ones that this node's parent lost.
 func (d *downstream) pushBlock(pushed *block.Block, relayed shardSet) {
-	if d.served == 0 || d.isSuspended() {
+	if d.servedTo[audienceMesh]|d.servedTo[audienceLeaves] == 0 || d.isSuspended() {
 		return
 	}
 	var strongest subscription
