@@ -141,14 +141,20 @@ func TestPausedReplicaOnlyLearnsTheHead(t *testing.T) {
 	requireAtMost(t, "latency after resuming", measureFleet(t, fleet, time.Second).Max, 200*time.Millisecond)
 }
 
-func TestLeafTakesTheLogFromTwoFeedersAndSurvivesTheirLoss(t *testing.T) {
-	t.Parallel()
+// startFleetWithLeaf returns a loaded fleet, and a replica that is slow enough to have left its mesh.
+func startFleetWithLeaf() (*Fleet, *Node) {
 	config := buildConfig(24, 1)
 	config.HasCPUCost = true
 	fleet := startLoadedFleet(config)
 	leaf := fleet.Replicas[0]
 	leaf.Host.Slowdown = 2 * maxSlowdown
 	fleet.RunFor(6 * time.Second)
+	return fleet, leaf
+}
+
+func TestLeafTakesTheLogFromTwoFeedersAndSurvivesTheirLoss(t *testing.T) {
+	t.Parallel()
+	fleet, leaf := startFleetWithLeaf()
 	for range 3 {
 		stats := leaf.Core.Stats()
 		if len(stats.Parents) != 2 || stats.ChildCount != 0 {
@@ -163,12 +169,7 @@ func TestLeafTakesTheLogFromTwoFeedersAndSurvivesTheirLoss(t *testing.T) {
 func TestLeafReplacesFeedersThatAnswerButSendNoShards(t *testing.T) {
 	t.Parallel()
 	const maxControlSize = 300
-	config := buildConfig(24, 1)
-	config.HasCPUCost = true
-	fleet := startLoadedFleet(config)
-	leaf := fleet.Replicas[0]
-	leaf.Host.Slowdown = 2 * maxSlowdown
-	fleet.RunFor(6 * time.Second)
+	fleet, leaf := startFleetWithLeaf()
 	isFeeder := func(n *Node) bool {
 		parents := leaf.Core.Stats().Parents
 		return slices.ContainsFunc(parents, func(p gossip.Parent) bool { return p.Name == n.Info.Name })
