@@ -23,7 +23,7 @@ func (n *Node) openLagReports() *lag.Runner {
 
 func (n *Node) getProgress() (lag.Progress, time.Time) {
 	// In this order, a block that is applied meanwhile makes the sample too good, never too bad.
-	appliedAt := n.catchup.Applier.GetLastApplyTime()
+	appliedAt := n.applier.GetLastApplyTime()
 	view := n.store.Acquire()
 	defer view.Release()
 	progress := lag.Progress{

@@ -19,6 +19,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node/roster"
+	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup"
 	"github.com/hulvane/epilog/internal/replication/gossip"
@@ -43,6 +44,7 @@ type Node struct {
 	divergence *divergenceGuard
 	endpoint   *transport.Endpoint
 	gossip     *gossip.Runner
+	applier    *applier.Applier
 	catchup    *catchup.Runner
 	membership *membership.Membership
 	service    *service.Service
@@ -74,7 +76,8 @@ type Node struct {
 func Open(config Config) (*Node, error) {
 	n := &Node{config: config.withDefaults(), startTime: time.Now()}
 	for _, openPart := range []func() error{
-		n.loadIdentity, n.claimDataDirectory, n.openStore, n.openRoster, n.openReplication, n.openService,
+		n.loadIdentity, n.claimDataDirectory, n.openStore, n.openApplier, n.openRoster, n.openReplication,
+		n.openService,
 	} {
 		if err := openPart(); err != nil {
 			return nil, errors.Join(err, n.closeParts())
@@ -119,23 +122,30 @@ func (n *Node) openStore() (err error) {
 	return nil
 }
 
+func (n *Node) openApplier() (err error) {
+	n.applier, err = applier.Open(applier.Config{
+		Store: n.store, Directory: filepath.Join(n.config.DataDirectory, CatchupDirectoryName, "spool"),
+		MaxSpoolSize: applier.DefaultMaxSpoolSize, Logger: n.config.Logger,
+	})
+	if err == nil {
+		n.closers = append(n.closers, n.applier.Close)
+	}
+	return err
+}
+
 func (n *Node) openReplication() (err error) {
 	if n.endpoint, err = n.openEndpoint(n.binding.Listen, n.recordSession); err != nil {
 		return err
 	}
 	roster.ServeInstanceID(n.endpoint, n.self.Name)
 	uplink, logger := cmp.Or(int64(n.config.UplinkBytesPerSecond), n.self.GetDefaultUplink()), n.config.Logger
-	n.catchup, err = catchup.NewRunner(catchup.Config{
-		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, Capacity: &n.capacity,
-		Directory: filepath.Join(n.config.DataDirectory, CatchupDirectoryName), LinkBytesPerSecond: uplink,
-		Logger: logger,
+	n.catchup = catchup.NewRunner(catchup.Config{
+		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, Applier: n.applier,
+		Capacity: &n.capacity, LinkBytesPerSecond: uplink, Logger: logger,
 	})
-	if err != nil {
-		return err
-	}
 	n.gossip = gossip.NewRunner(gossip.Config{
 		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Log: n.store,
-		Deliver: n.catchup.Applier.Deliver, OnDiverge: n.divergence.recordDivergence, UplinkBytesPerSecond: uplink,
+		Deliver: n.applier.Deliver, OnDiverge: n.divergence.recordDivergence, UplinkBytesPerSecond: uplink,
 		Logger: logger, GetSpare: n.capacity.GetSpare, IsPaused: n.catchup.Receiver.IsGossipPaused,
 	})
 	n.membership, err = membership.New(membership.Config{

@@ -28,7 +28,7 @@ type part func(context.Context) error
 func (n *Node) listParts() []part {
 	lagReports := n.openLagReports()
 	parts := []part{
-		n.store.Run, n.capacity.Run, n.gossip.Run, n.catchup.Run, n.membership.Run, n.recordCatchUp,
+		n.store.Run, n.capacity.Run, n.applier.Run, n.gossip.Run, n.catchup.Run, n.membership.Run, n.recordCatchUp,
 		n.repeatTaskOnEvent("record a divergence", settingsInterval, n.divergence.changed, n.divergence.savePosition),
 		n.peerRegistry.Run, n.fleet.Run, lagReports.Run,
 		func(ctx context.Context) error { return n.publishPeers(ctx, lagReports) },

@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/catchup"
 	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/replication/membership"
@@ -28,6 +29,7 @@ type Stats struct {
 	Store      store.Stats
 	Transport  transport.Stats
 	Gossip     gossip.Stats
+	Applier    applier.Stats
 	Catchup    catchup.Stats
 	Membership membership.Stats
 	// CertificateExpiry is when peers start to refuse the loaded credentials.
@@ -42,7 +44,8 @@ type Stats struct {
 func (n *Node) Stats() Stats {
 	stats := Stats{
 		Store: n.store.Stats(), Transport: n.endpoint.Stats(), Gossip: n.gossip.Stats(),
-		Catchup: n.catchup.Stats(), Membership: n.membership.Stats(), CertificateExpiry: n.credentials.ExpiresAt(),
+		Applier: n.applier.Stats(), Catchup: n.catchup.Stats(), Membership: n.membership.Stats(),
+		CertificateExpiry: n.credentials.ExpiresAt(),
 	}
 	if n.voter != nil {
 		stats.Consensus, stats.ConsensusTransport = n.voter.consensus.Stats(), n.voter.endpoint.Stats()
@@ -58,7 +61,7 @@ func (n *Node) Status() apitypes.Status {
 	status := apitypes.Status{
 		Name: n.self.Name, Role: string(n.self.Role), Region: n.self.Region, Version: buildinfo.GetVersion(),
 		StartedAt: n.startTime, LogFormat: block.FormatVersion,
-		Leader: n.peerRegistry.GetLeader().Name, Term: stats.Catchup.Applier.Term, History: head.History,
+		Leader: n.peerRegistry.GetLeader().Name, Term: stats.Applier.Term, History: head.History,
 		AppliedIndex: head.Index, KnownCommitIndex: max(head.Index, n.gossip.KnownHead().Index), StalenessMs: staleness,
 		SnapshotsInstalled: stats.Catchup.Receiver.SnapshotsInstalled, ChildCount: stats.Gossip.ChildCount,
 		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats),
@@ -99,9 +102,9 @@ func (n *Node) Status() apitypes.Status {
 }
 
 func (n *Node) describeDisk(stats *Stats) apitypes.Disk {
-	disk := apitypes.Disk{UsedBytes: stats.Store.DiskBytes + stats.Catchup.Applier.SpoolBytes}
+	disk := apitypes.Disk{UsedBytes: stats.Store.DiskBytes + stats.Applier.SpoolBytes}
 	disk.FreeBytes, _ = fsutil.MeasureFreeSpace(n.config.DataDirectory) // 0 if it is unknown.
-	if err := cmp.Or(n.store.CheckIntegrity(), stats.Catchup.Applier.Failure, n.store.CheckCheckpoints()); err != nil {
+	if err := cmp.Or(n.store.CheckIntegrity(), stats.Applier.Failure, n.store.CheckCheckpoints()); err != nil {
 		disk.Error = err.Error()
 	}
 	return disk
@@ -124,7 +127,7 @@ func (n *Node) sumCounters(stats *Stats) apitypes.Counters {
 		BytesSent: peers.BytesSent + voters.BytesSent, BytesReceived: peers.BytesReceived + voters.BytesReceived,
 		PacketsSent: peers.PacketsSent +
 			voters.PacketsSent, PacketsReceived: peers.PacketsReceived + voters.PacketsReceived,
-		LogBytesApplied: stats.Catchup.Applier.AppliedBytes, CatchupBytesServed: stats.Catchup.Source.ServedBytes,
+		LogBytesApplied: stats.Applier.AppliedBytes, CatchupBytesServed: stats.Catchup.Source.ServedBytes,
 		SnapshotsServed:    stats.Catchup.Source.SnapshotsServed,
 		CheckpointsWritten: stats.Store.CheckpointsWritten, Suspicions: stats.Membership.Suspicions,
 		MembersDeclaredDead: stats.Membership.Deaths, MembersDead: uint64(stats.Membership.DeadMembers),

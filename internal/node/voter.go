@@ -50,7 +50,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	}
 	v.consensus, err = consensus.NewRunner(consensus.Config{
 		Name: v.name, Paths: n.config.buildConsensusPaths(),
-		InitialMembers: members, Endpoint: v.endpoint, Store: raftStateMachine{n.store, n.catchup.Applier},
+		InitialMembers: members, Endpoint: v.endpoint, Store: raftStateMachine{n.store, n.applier},
 		PreferredRegion: n.config.PreferredLeaderRegion,
 		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		FindAddresses: n.peerRegistry.TrackRaftMembers,

@@ -59,7 +59,7 @@ type Applier struct {
 	failure            atomic.Pointer[error]
 }
 
-// Open recovers the spool. Run releases it.
+// Open recovers the spool.
 func Open(config Config) (*Applier, error) {
 	recovered, err := openSpool(config.Directory, config.MaxSpoolSize)
 	if err != nil {
@@ -160,8 +160,11 @@ func (a *Applier) Run(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}
-	return a.spool.close()
+	return nil
 }
+
+// Close releases the spool. Call it after Run has returned, and after the last block was passed.
+func (a *Applier) Close() error { return a.spool.close() }
 
 // applySpooledBlocks leaves the spool of a damaged store to the snapshot that repairs it.
 func (a *Applier) applySpooledBlocks(ctx context.Context) error {

@@ -27,7 +27,7 @@ func startApplier(t *testing.T) (*Applier, []*block.Block) {
 	go func() { result <- a.Run(ctx) }()
 	t.Cleanup(func() {
 		cancel()
-		testutil.RequireNoError(t, errors.Join(<-result, opened.Close()))
+		testutil.RequireNoError(t, errors.Join(<-result, a.Close(), opened.Close()))
 	})
 	var blocks []*block.Block
 	for position := block.Origin; len(blocks) < 10; position = blocks[len(blocks)-1].Position() {

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -18,6 +19,8 @@ import (
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/applier"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
@@ -38,6 +41,7 @@ type testCluster struct {
 
 type testNode struct {
 	*Runner
+	Applier   *applier.Applier
 	info      peer.Info
 	directory string
 	store     *store.Store
@@ -82,21 +86,26 @@ func (c *testCluster) startNode(node *testNode) {
 		Directory: filepath.Join(node.directory, "store"), Retention: time.Minute, Logger: logger,
 	})
 	requireNoError(c.t, err)
-	node.Runner, err = NewRunner(Config{
-		Self: node.info, Endpoint: endpoint, Verifier: blocktest.Key{}, Store: node.store,
-		Directory: node.directory, LinkBytesPerSecond: c.linkBytesPerSecond, MaxSpoolSize: c.maxSpoolSize,
-		Logger: logger,
+	node.Applier, err = applier.Open(applier.Config{
+		Store: node.store, Directory: filepath.Join(node.directory, "spool"),
+		MaxSpoolSize: cmp.Or(c.maxSpoolSize, applier.DefaultMaxSpoolSize), Logger: logger,
 	})
 	requireNoError(c.t, err)
+	node.Runner = NewRunner(Config{
+		Self: node.info, Endpoint: endpoint, Verifier: blocktest.Key{}, Store: node.store, Applier: node.Applier,
+		LinkBytesPerSecond: c.linkBytesPerSecond, Capacity: new(capacity.Meter), Logger: logger,
+	})
 
 	ctx, cancel := context.WithCancel(context.Background())
 	results := make(chan error)
 	go func() { results <- node.Run(ctx) }()
+	go func() { results <- node.Applier.Run(ctx) }()
 	go func() { results <- node.store.Run(ctx) }()
 	node.stop = sync.OnceFunc(func() {
 		cancel()
 		node.stop = nil
-		requireNoError(c.t, errors.Join(<-results, <-results, endpoint.Close(), node.store.Close()))
+		requireNoError(c.t, errors.Join(<-results, <-results, <-results))
+		requireNoError(c.t, errors.Join(endpoint.Close(), node.Applier.Close(), node.store.Close()))
 	})
 	c.t.Cleanup(node.stop)
 }
@@ -199,7 +208,7 @@ func (c *testCluster) waitUntilCurrent(node *testNode, expectedSnapshots uint64)
 			node.Stats().Receiver.SnapshotsInstalled >= expectedSnapshots
 	})
 	c.waitUntil("the spool is empty", func() bool {
-		return node.Stats().Applier.SpoolBytes == 0 && node.Progress().Phase == PhaseIdle
+		return node.Applier.Stats().SpoolBytes == 0 && node.Progress().Phase == PhaseIdle
 	})
 	if digestState(node.store) != digestState(c.nodes[0].store) {
 		c.t.Errorf("%s has a different state", node.info.Name)
