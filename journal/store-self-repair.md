@@ -57,4 +57,26 @@ The older tests failed the store's own wrappers, which hide several system calls
 the real calls of one thread with seccomp. Failing the first call of each of 356 distinct stacks, with two errors each, took 65 s. Keying by the three innermost functions leaves 101 calls
 and 18 s. The log's test fails every call. Neither found a further fault. `close` and `mmap` are not covered.
 
-An `EIO` while reading the catalog still counts as damage, so that store starts empty. A bad sector must not stop a node for good, and the store cannot tell it from a passing error.
+## Read errors at the start
+
+An `EIO` on the catalog first counted as damage, so that a bad sector would not stop a node for good. The store then removed every generation. With one
+voter, or at the last surviving site, one transient error destroyed the only copy. The test of each disk call even allowed that loss.
+
+| Option | Verdict |
+|---|---|
+| Read again a few times | Any count is a guess at how long a storage outage lasts |
+| Start empty on replicas only | A replica's disk is what a restore reads after the voters are lost, and a cut-off site would lose its reads |
+| Move the old files aside | Needs twice the space, and a rule for removing them |
+| **Exit, and change nothing** | Adopted. The log and the witness already did so, and the supervisor retries. A permanent error now needs an operator |
+
+The other files of a start, tried on a real voter with a symbolic link to `/proc/self/mem`, whose reads fail with `EIO`, or by reading the code:
+
+| File | Before | Now |
+|---|---|---|
+| The only manifest | The store started empty | Exit |
+| `cluster-id` | Overwritten, which skips the check for another cluster's data | Exit |
+| `diverged` | Ignored, so a diverged state was served | Exit |
+| `renderers.json` | Ignored and later overwritten, so `wait` forgot stopped renderers | Exit |
+| A chunk with an open staging | Its commit in the log looked diverged, and the log was truncated there | The log stays, and the repair replays it |
+| The Raft log | The voter rejoins, and changes no file until a majority readmits it | The same |
+| Other chunks, the caught-up record, peers, the spool, a download | Verified again or recomputed | The same |

@@ -60,9 +60,11 @@ func containsPath(directory, path string) bool {
 // and be served as current.
 func checkCluster(directory, clusterID string) error {
 	path := filepath.Join(directory, ClusterFileName)
-	content, _ := os.ReadFile(path) // A missing or unreadable file is replaced.
+	content, err := fsutil.ReadOptionalFile(path)
 	switch recorded := strings.Fields(string(content)); {
-	case len(recorded) != 2 || recorded[0] != recorded[1]:
+	case err != nil:
+		return err
+	case len(recorded) != 2 || recorded[0] != recorded[1]: // The file is missing or corrupt.
 		return fsutil.WriteFileAtomic(path, []byte(strings.Repeat(clusterID+"\n", 2)), 0o600)
 	case recorded[0] != clusterID:
 		return fmt.Errorf("data directory %s belongs to cluster %s, but the bundle to cluster %s; use another "+

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 
@@ -28,16 +27,16 @@ type divergenceGuard struct {
 	changed chan struct{}
 }
 
-func loadDivergenceGuard(dataDirectory string) *divergenceGuard {
+func loadDivergenceGuard(dataDirectory string) (*divergenceGuard, error) {
 	g := &divergenceGuard{path: filepath.Join(dataDirectory, divergedFileName), changed: make(chan struct{}, 1)}
-	encoded, err := os.ReadFile(g.path)
+	encoded, err := fsutil.ReadOptionalFile(g.path)
 	reader := wire.NewReader(encoded)
 	position := block.ReadPosition(reader)
-	if err == nil && reader.Finish() == nil { // Otherwise the peers reveal the divergence again.
+	if reader.Finish() == nil { // Otherwise the peers reveal the divergence again.
 		g.saved = &position
 		g.position.Store(g.saved)
 	}
-	return g
+	return g, err
 }
 
 // recordDivergence notes that the cluster's log does not contain position.

@@ -10,11 +10,14 @@ import (
 
 func TestDivergenceSurvivesPowerLoss(t *testing.T) {
 	disk, expected := powerloss.NewDisk(t), block.Position{History: 1, Sequence: 7, Index: 3}
-	guard := loadDivergenceGuard(disk.Root)
+	guard, err := loadDivergenceGuard(disk.Root)
+	testutil.RequireNoError(t, err)
 	guard.position.Store(&expected)
 	testutil.RequireNoError(t, guard.savePosition(t.Context()))
 	image := disk.TakeSnapshot().WriteImage(t, powerloss.KeepSynced)
-	if actual := loadDivergenceGuard(image).position.Load(); actual == nil || *actual != expected {
+	guard, err = loadDivergenceGuard(image)
+	testutil.RequireNoError(t, err)
+	if actual := guard.position.Load(); actual == nil || *actual != expected {
 		t.Errorf("position after a power loss = %v, expected %v", actual, expected)
 	}
 }

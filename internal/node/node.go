@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -103,7 +104,9 @@ func (n *Node) openStore() (err error) {
 	if n.config.Role == peer.Voter {
 		jitter = 0
 	}
-	n.divergence = loadDivergenceGuard(n.config.DataDirectory)
+	if n.divergence, err = loadDivergenceGuard(n.config.DataDirectory); err != nil {
+		return err
+	}
 	n.store, err = store.Open(store.Options{
 		Directory: filepath.Join(n.config.DataDirectory, StoreDirectoryName), Retention: n.config.LogRetention,
 		Voter: n.config.Role == peer.Voter, CheckpointJitter: jitter, Logger: n.config.Logger,
@@ -178,8 +181,11 @@ func (n *Node) openService() error {
 		MaxStaleness: n.config.MaxStaleness, EstimateStaleness: n.estimateStaleness,
 		AnonymousRead: n.config.AnonymousRead,
 	})
-	if err := n.service.LoadRenderers(filepath.Join(n.config.DataDirectory, "renderers.json")); err != nil {
-		n.config.Logger.Error("cannot read the registered renderers; only running ones will be known", "error", err)
+	err := n.service.LoadRenderers(filepath.Join(n.config.DataDirectory, "renderers.json"))
+	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
+		return err
+	} else if err != nil {
+		n.config.Logger.Error("cannot parse the registered renderers; only running ones will be known", "error", err)
 	}
 	return nil
 }

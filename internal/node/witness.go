@@ -66,7 +66,7 @@ func Found(config Config) (err error) {
 	}
 	hasState, err := consensus.HasJoined(config.buildConsensusPaths())
 	storeDirectory := filepath.Join(config.DataDirectory, StoreDirectoryName)
-	if _, statErr := os.Stat(storeDirectory); err == nil && !hasState && statErr == nil {
+	if _, statErr := os.Stat(storeDirectory); err == nil && !hasState && !errors.Is(statErr, os.ErrNotExist) {
 		err = store.Inspect(storeDirectory, func(view *store.View) error {
 			hasState = view.Position() != block.Origin
 			return nil

@@ -102,7 +102,7 @@ func (d disk) writeCatalog(c catalog) error {
 	return d.writeFile(path, sealed)
 }
 
-// readCatalog decodes a catalog and loads its manifests. It skips a damaged one:
+// readCatalog decodes a catalog and loads its manifests. It skips a corrupt or missing one:
 // the log reaches back to the oldest checkpoint, so any of them can be the base.
 func (d disk) readCatalog(reader *wire.Reader) (catalog, error) {
 	const hashSize = len(block.Hash{})
@@ -119,7 +119,7 @@ func (d disk) readCatalog(reader *wire.Reader) (catalog, error) {
 	for _, hash := range hashes {
 		if manifest, err := d.readManifest(files.number, hash); err == nil {
 			files.checkpoints = append(files.checkpoints, manifest)
-		} else if !isDamage(err) {
+		} else if !isLost(err) {
 			return files, err
 		}
 	}

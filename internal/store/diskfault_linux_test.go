@@ -116,7 +116,7 @@ func TestEachDiskCallFails(t *testing.T) {
 	group.SetLimit(4)
 	for stack, number := range firstCalls {
 		errnos := []syscall.Errno{syscall.ENOSPC}
-		if name, _, _ := strings.Cut(stack, " "); isReadCall(name) { // The store takes EIO for damage.
+		if name, _, _ := strings.Cut(stack, " "); isReadCall(name) { // The store replaces a chunk after EIO.
 			errnos = append(errnos, syscall.EIO)
 		}
 		for _, errno := range errnos {
@@ -152,13 +152,12 @@ func checkFailedCall(r *diskFaultRun, failedNumber int, errno syscall.Errno) {
 		t.Errorf("the failure of %v was not reported", failed)
 	}
 
-	// A crash now loses nothing that was synced, unless a file that was unreadable has been discarded.
+	// A crash now loses nothing that was synced.
 	crashed := r.options
 	crashed.Directory = copyDirectory(t, r.options.Directory)
 	recovered := openStore(t, crashed)
 	checkNothingWrongIsServed(t, recovered, m)
-	mayDiscard := errno == syscall.EIO && isReadCall(failed.Name)
-	if head := recovered.Head().Sequence; head < r.durableSequence && !mayDiscard {
+	if head := recovered.Head().Sequence; head < r.durableSequence {
 		t.Errorf("recovered sequence %d, expected at least %d", head, r.durableSequence)
 	}
 	requireNoError(t, recovered.Close())

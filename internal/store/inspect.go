@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 )
 
 // ErrTemporaryDirectory reports that Inspect had no space for its copy.
@@ -25,7 +24,7 @@ func Inspect(directory string, read func(*View) error) error {
 	if err = copyStore(directory, copyDirectory); err == nil {
 		opened, err = Open(Options{Directory: copyDirectory})
 	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if IsDiskFull(err) {
 		return fmt.Errorf("%w: %w", ErrTemporaryDirectory, err)
 	} else if err != nil {
 		return fmt.Errorf("read a copy of %s: %w", directory, err)

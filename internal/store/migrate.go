@@ -81,8 +81,8 @@ func (s *Store) alignRanges(old *format1.Catalog, converted *Manifest) (aligned 
 	defer func() { err = errors.Join(err, g.close()) }()
 	for g.head.Sequence < old.Newest.Sequence {
 		blocks, err := log.ReadBlocks(g.head.Sequence+1, 1)
-		isLost := errors.Is(err, ErrCompacted) || errors.Is(err, blocklog.ErrCorrupt)
-		if isLost || err == nil && (len(blocks) == 0 || !blocks[0].Follows(g.head)) {
+		isAbsent := errors.Is(err, ErrCompacted) || errors.Is(err, blocklog.ErrCorrupt)
+		if isAbsent || err == nil && (len(blocks) == 0 || !blocks[0].Follows(g.head)) {
 			err = fmt.Errorf("the log lacks block %d, before checkpoint %d: %w", g.head.Sequence+1,
 				old.Newest.Sequence, ErrCorrupt)
 		}

@@ -54,7 +54,7 @@ func (s *Store) recoverGeneration() (*generation, error) {
 	return g, nil
 }
 
-// loadCatalog reads the catalog, or migrates an older one. If it is missing or damaged,
+// loadCatalog reads the catalog, or migrates an older one. If it is missing or corrupt,
 // no other file can be interpreted, so the store starts empty.
 func (s *Store) loadCatalog() (files catalog, err error) {
 	version, payload, err := readEnvelope(s.disk.getPath(catalogName))
@@ -66,7 +66,7 @@ func (s *Store) loadCatalog() (files catalog, err error) {
 	default:
 		files, err = s.disk.readCatalog(payload)
 	}
-	if !isDamage(err) {
+	if !isLost(err) {
 		return files, err
 	}
 	if !isNew {
@@ -170,6 +170,9 @@ func (g *generation) recoverChanges() error {
 		}
 	}
 	err := g.replayBlocks(context.Background(), g.log, math.MaxUint64)
+	if errors.Is(err, ErrDiverged) && g.health.getError() != nil {
+		return nil // A staging of the base is unreadable. The repair needs the rest of the log.
+	}
 	if errors.Is(err, blocklog.ErrCorrupt) || errors.Is(err, ErrDiverged) {
 		err = g.log.TruncateAfter(g.head.Sequence)
 	}

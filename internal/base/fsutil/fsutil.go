@@ -50,3 +50,12 @@ func MeasureFreeSpace(path string) (int64, error) {
 	}
 	return int64(filesystem.Bavail * uint64(filesystem.Bsize)), nil
 }
+
+// ReadOptionalFile is os.ReadFile, except that a missing file is empty.
+func ReadOptionalFile(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	return content, err
+}
