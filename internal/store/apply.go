@@ -14,9 +14,10 @@ const defaultValueMemoryLimit = 320 << 20
 
 // applyScratch is reused from block to block.
 type applyScratch struct {
-	ops []indexedOp
-	// values is the concatenated values of ops.
-	values []byte
+	decoder *block.Decoder
+	ops     []indexedOp
+	// values is the concatenated values of ops, and requests is one of them.
+	values, requests []byte
 }
 
 // applyBlock logs and applies the successor of the head, without publishing a
@@ -27,7 +28,14 @@ func (g *generation) applyBlock(next *block.Block) error {
 	if g.activeLayer != nil && g.activeLayer.MemorySize() > maxLayerMemory {
 		g.activeLayer = nil
 	}
-	body, err := next.DecodeBody()
+	if g.scratch.decoder == nil {
+		g.scratch.decoder = block.NewDecoder()
+	}
+	decoder, isWatched := g.scratch.decoder, g.hub.IsRunning()
+	if isWatched {
+		decoder = new(block.Decoder) // Watchers retain the body.
+	}
+	body, err := decoder.DecodeBody(next)
 	if err != nil {
 		return err
 	}
@@ -46,7 +54,9 @@ func (g *generation) applyBlock(next *block.Block) error {
 	g.head, g.headTime = next.Position(), next.Time
 	g.applyOps(stored)
 	g.finishBlock(body)
-	g.blocks.add(next.Sequence, newDecodedBlock(next, body), estimateBodySize(body))
+	if isWatched {
+		g.blocks.add(next.Sequence, newDecodedBlock(next, body), estimateBodySize(body))
+	}
 	return nil
 }
 
@@ -74,7 +84,7 @@ func (g *generation) recycleScratch() {
 	clear(g.scratch.ops)
 	g.scratch.ops, g.scratch.values = g.scratch.ops[:0], g.scratch.values[:0]
 	if cap(g.scratch.values) > maxRetainedSize || cap(g.scratch.ops) > maxRetainedOpCount {
-		g.scratch = applyScratch{}
+		g.scratch = applyScratch{decoder: g.scratch.decoder}
 	}
 }
 

@@ -54,10 +54,11 @@ func (g *generation) compileOps(source *block.Block, body *block.Body) error {
 	if g.head != block.Origin && source.Time-g.headTime > maxBlockTimeStep {
 		c.addOp(source.Index, &kv.Op{Space: requestSpace, Key: requestHoldKey, ExpiresAt: expiresAt})
 	}
-	if records := encodeRequests(body.Transactions); records != nil {
+	g.scratch.requests = appendRequests(g.scratch.requests[:0], body.Transactions)
+	if len(g.scratch.requests) > 0 {
 		c.addOp(source.Index, &kv.Op{
 			Space: requestSpace, Key: binary.BigEndian.AppendUint64(nil, source.Sequence),
-			Value: records, ExpiresAt: expiresAt,
+			Value: g.scratch.requests, ExpiresAt: expiresAt,
 		})
 	}
 	g.scratch.ops = c.ops

@@ -34,8 +34,8 @@ func (v *View) getRequestCutoff(blockTime int64) int64 {
 	return blockTime
 }
 
-// encodeRequests returns a value of requestSpace, or nil if no transaction has an ID.
-func encodeRequests(transactions []block.Transaction) (encoded []byte) {
+// appendRequests appends a value of requestSpace, which is empty if no transaction has an ID.
+func appendRequests(encoded []byte, transactions []block.Transaction) []byte {
 	for i := range transactions {
 		if t := &transactions[i]; t.RequestID != "" {
 			encoded = wire.AppendUvarints(wire.AppendBytes(encoded, t.RequestKey()), t.RequestDigest, packOutcome(t))

@@ -106,8 +106,8 @@ func estimateBodySize(body *block.Body) int {
 	return estimateDecodedSize(dataSize, opCount)
 }
 
-// loadBlock returns an applied block. Only Apply fills g.blocks, so watchers
-// that read old blocks do not evict the recent ones.
+// loadBlock returns an applied block. Only Apply fills g.blocks, while there are
+// watchers, so those that read old blocks do not evict the recent ones.
 func (g *generation) loadBlock(sequence uint64) (*watch.Block, error) {
 	if cached, found := g.blocks.get(sequence); found {
 		return cached, nil

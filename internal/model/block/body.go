@@ -86,17 +86,41 @@ func (t *Transaction) RequestRecord() RequestRecord {
 
 // DecodeBody decompresses and decodes the body. Its keys and values share one
 // new allocation.
-func (b *Block) DecodeBody() (*Body, error) {
-	encoded, err := wire.Decompress(b.compressedBody, MaxBodySize)
-	if err != nil {
-		return nil, fmt.Errorf("decode block %d: %w", b.Sequence, err)
-	}
-	return decodeBody(encoded, b.Header)
+func (b *Block) DecodeBody() (*Body, error) { return new(Decoder).DecodeBody(b) }
+
+// Decoder holds the buffers of a decoded body. What does not fit in them is allocated.
+type Decoder struct {
+	encoded      []byte
+	transactions []Transaction
+	ops          []kv.Op
+	// These many elements belong to the last body.
+	usedTransactionCount, usedOpCount int
 }
 
-func decodeBody(encoded []byte, header Header) (*Body, error) {
+// NewDecoder returns a Decoder with room for a block at ten times the reference load.
+func NewDecoder() *Decoder {
+	return &Decoder{
+		encoded: make([]byte, 1<<20), transactions: make([]Transaction, 1<<10), ops: make([]kv.Op, 2<<10),
+	}
+}
+
+// DecodeBody is Block.DecodeBody, but its result is valid only until the next call.
+func (d *Decoder) DecodeBody(source *Block) (*Body, error) {
+	encoded, err := wire.DecompressInto(d.encoded, source.compressedBody, MaxBodySize)
+	if err != nil {
+		return nil, fmt.Errorf("decode block %d: %w", source.Sequence, err)
+	}
+	if len(encoded) > len(d.encoded) {
+		d = new(Decoder) // Reused operations would keep the allocation reachable.
+	}
+	clear(d.transactions[:d.usedTransactionCount])
+	d.usedOpCount = 0
+	return d.decodeBody(encoded, source.Header)
+}
+
+func (d *Decoder) decodeBody(encoded []byte, header Header) (*Body, error) {
 	reader := wire.NewReader(encoded)
-	body := readBody(reader)
+	body := d.readBody(reader)
 	if lastIndex := body.assignIndexes(header.PreviousIndex); lastIndex != header.Index {
 		reader.Failf("transactions end at index %d, expected %d", lastIndex, header.Index)
 	}
@@ -162,13 +186,14 @@ const (
 // older format says nothing about today's manifests, so it is decoded as absent.
 const manifestVersion = 2
 
-func readBody(reader *wire.Reader) *Body {
+func (d *Decoder) readBody(reader *wire.Reader) *Body {
 	const minFragmentSize, minTransactionSize = 3, 8
 	body := &Body{
 		Fragments:       wire.ReadList(reader, minFragmentSize, readFragment),
-		Transactions:    wire.ReadList(reader, minTransactionSize, readTransaction),
+		Transactions:    wire.ReadListInto(d.transactions, reader, minTransactionSize, d.readTransaction),
 		AbortedStagings: wire.ReadList(reader, 1, (*wire.Reader).Uvarint),
 	}
+	d.usedTransactionCount = min(len(body.Transactions), len(d.transactions))
 	checkpoint := reader.Enum(incrementalCheckpoint)
 	body.Checkpoint, body.IsFullCheckpoint = checkpoint != noCheckpoint, checkpoint == fullCheckpoint
 	if version := reader.Enum(manifestVersion); version > 0 {
@@ -208,7 +233,7 @@ func appendTransaction(buffer []byte, t *Transaction) []byte {
 	return kv.AppendOps(buffer, t.Ops)
 }
 
-func readTransaction(reader *wire.Reader) Transaction {
+func (d *Decoder) readTransaction(reader *wire.Reader) Transaction {
 	t := Transaction{Modifies: reader.Bool(), ConditionFailed: reader.Bool()}
 	options := reader.Enum(optionOverride | optionScopedRequestID)
 	t.Override, t.IsRequestIDScoped = options&optionOverride != 0, options&optionScopedRequestID != 0
@@ -219,6 +244,7 @@ func readTransaction(reader *wire.Reader) Transaction {
 	if reader.Bool() {
 		t.Staged = &StagedReference{ID: reader.Uvarint(), FragmentCount: reader.Uvarint(), Hash: ReadHash(reader)}
 	}
-	t.Ops = kv.ReadOps(reader)
+	t.Ops = kv.ReadOpsInto(d.ops[d.usedOpCount:], reader)
+	d.usedOpCount = min(d.usedOpCount+len(t.Ops), len(d.ops))
 	return t
 }

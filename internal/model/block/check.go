@@ -50,6 +50,6 @@ func checkEncodedBody(encoded []byte, header Header) error {
 	if len(encoded) > MaxBodySize {
 		return fmt.Errorf("body has %d bytes, over the limit of %d", len(encoded), MaxBodySize)
 	}
-	_, err := decodeBody(encoded, header)
+	_, err := new(Decoder).decodeBody(encoded, header)
 	return err
 }

@@ -89,10 +89,13 @@ func AppendOp(buffer []byte, op *Op) []byte {
 }
 
 // ReadOps reads what AppendOps wrote. The operations alias the reader's input.
-func ReadOps(reader *wire.Reader) []Op {
+func ReadOps(reader *wire.Reader) []Op { return ReadOpsInto(nil, reader) }
+
+// ReadOpsInto is ReadOps, but overwrites buffer if the operations fit in it.
+func ReadOpsInto(buffer []Op, reader *wire.Reader) []Op {
 	const minEncodedOpSize = 3
 	opCount := 0
-	return wire.ReadList(reader, minEncodedOpSize, func(reader *wire.Reader) Op {
+	return wire.ReadListInto(buffer, reader, minEncodedOpSize, func(reader *wire.Reader) Op {
 		opCount++
 		if opCount > MaxTransactionOps+MaxSystemOps {
 			reader.Failf("more than %d operations", MaxTransactionOps+MaxSystemOps)

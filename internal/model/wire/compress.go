@@ -61,7 +61,12 @@ func Compress(data []byte) (compressed []byte) {
 
 // Decompress reverses Compress. It refuses a result larger than maxSize before
 // allocating it.
-func Decompress(compressed []byte, maxSize int) (data []byte, err error) {
+func Decompress(compressed []byte, maxSize int) ([]byte, error) {
+	return DecompressInto(nil, compressed, maxSize)
+}
+
+// DecompressInto is Decompress, but overwrites buffer if the result fits in it.
+func DecompressInto(buffer, compressed []byte, maxSize int) (data []byte, err error) {
 	var header zstd.Header
 	if err := header.Decode(compressed); err != nil {
 		return nil, fmt.Errorf("%w: zstd header: %w", ErrMalformed, err)
@@ -71,9 +76,12 @@ func Decompress(compressed []byte, maxSize int) (data []byte, err error) {
 	}
 	// The decoder copies in 16-byte steps where the capacity allows it.
 	const copyPadding = 16
-	buffer := make([]byte, 0, header.FrameContentSize+copyPadding)
+	capacity := int(header.FrameContentSize) + copyPadding
+	if capacity > len(buffer) {
+		buffer = make([]byte, capacity)
+	}
 	decoders.useCoder(newDecoder, func(decoder *zstd.Decoder) {
-		data, err = decoder.DecodeAll(compressed, buffer)
+		data, err = decoder.DecodeAll(compressed, buffer[:0:capacity])
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%w: zstd: %w", ErrMalformed, err)

@@ -148,6 +148,11 @@ func AppendList[T any](buffer []byte, elements []T, appendElement func([]byte, *
 
 // ReadList reads what AppendList wrote. An empty list is nil.
 func ReadList[T any](r *Reader, minElementSize int, readElement func(*Reader) T) []T {
+	return ReadListInto(nil, r, minElementSize, readElement)
+}
+
+// ReadListInto is ReadList, but overwrites buffer if the list fits in it.
+func ReadListInto[T any](buffer []T, r *Reader, minElementSize int, readElement func(*Reader) T) []T {
 	count := r.Count(minElementSize)
 	if count == 0 {
 		return nil
@@ -155,7 +160,10 @@ func ReadList[T any](r *Reader, minElementSize int, readElement func(*Reader) T)
 	// A decoded element can be much larger than its encoding, so a count alone
 	// reserves little memory.
 	const maxReservedCount = 1 << 14
-	elements := make([]T, 0, min(count, maxReservedCount))
+	if count > len(buffer) {
+		buffer = make([]T, min(count, maxReservedCount))
+	}
+	elements := buffer[:0:min(count, len(buffer))]
 	for len(elements) < count && r.err == nil {
 		elements = append(elements, readElement(r))
 	}

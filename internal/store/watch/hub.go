@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -22,9 +23,10 @@ const MaxMatchCount = 128
 // block against all of them in time proportional to the block's size.
 type Hub struct {
 	log Log
+	// isRunning changes only under mutex.
+	isRunning atomic.Bool
 	// mutex also guards the variable fields of each subscription.
-	mutex     sync.Mutex
-	isRunning bool
+	mutex sync.Mutex
 	// position is the last block that was matched.
 	position block.Position
 	// subscriptions is keyed by the length, then the bytes, of their prefix.
@@ -38,6 +40,9 @@ type Hub struct {
 
 // NewHub returns the hub of log. It does not use log until a watcher subscribes.
 func NewHub(log Log) *Hub { return &Hub{log: log} }
+
+// IsRunning reports whether the hub loads every new block. It does not block.
+func (h *Hub) IsRunning() bool { return h.isRunning.Load() }
 
 // HubStats describes a Hub at one moment.
 type HubStats struct {
@@ -96,8 +101,8 @@ func (h *Hub) addWatcher(keys kv.Range) *subscription {
 	prefix := id.getPrefix()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if !h.isRunning {
-		h.isRunning, h.subscriptions = true, map[int]map[string]map[rangeID]*subscription{}
+	if !h.isRunning.Swap(true) {
+		h.subscriptions = map[int]map[string]map[rangeID]*subscription{}
 		h.position, _ = h.log.GetHead()
 		h.maxWokenCount = max(1, runtime.GOMAXPROCS(0)/2) // The other processors stay free for apply and reads.
 		go h.runMatcher()
@@ -221,7 +226,7 @@ func (h *Hub) runMatcher() {
 		h.mutex.Lock()
 		replaced := h.matchNewBlocks()
 		isRunning := len(h.subscriptions) > 0
-		h.isRunning = isRunning
+		h.isRunning.Store(isRunning)
 		h.mutex.Unlock()
 		if !isRunning {
 			return
