@@ -2,7 +2,7 @@
 // relays, admission how fast deferrable log is staged, and catch-up how much a node serves.
 //
 // The whole host is measured, because the kernel or a tunnel bears much of the cost of a
-// packet. Time in niced threads is spare, and time that a hypervisor steals is not.
+// packet. Time in niced threads and iowait is spare, and time that a hypervisor steals is not.
 package capacity
 
 import (
