@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -56,6 +57,25 @@ func TestLiveWatchersMissNothing(t *testing.T) {
 		requireNoError(t, s.Apply(next))
 	}
 	watchers.Wait()
+}
+
+func TestApplyWithoutWatchersDoesNotAllocateTheBody(t *testing.T) {
+	const blockCount, valueSize = 50, 100 << 10
+	s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
+	var blocks []*block.Block
+	for range blockCount + 1 {
+		blocks = append(blocks, chain.SealOps(kv.Op{Key: []byte("a"), Value: make([]byte, valueSize)}))
+	}
+	requireNoError(t, s.Apply(blocks[0]))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for _, next := range blocks[1:] {
+		requireNoError(t, s.Apply(next))
+	}
+	runtime.ReadMemStats(&after)
+	if size := (after.TotalAlloc - before.TotalAlloc) / blockCount; size > valueSize/4 {
+		t.Errorf("Apply allocated %d bytes for a value of %d, expected at most a quarter", size, valueSize)
+	}
 }
 
 func TestInterruptedWatchersMissNothingAndLeaveNoState(t *testing.T) {

@@ -3,6 +3,7 @@ package block_test
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -47,6 +48,28 @@ func TestBlockRoundTrip(t *testing.T) {
 	}
 	if decoded, err := parsed.DecodeBody(); err != nil || !reflect.DeepEqual(decoded, body) {
 		t.Errorf("DecodeBody = %+v, %v, expected %+v", decoded, err, body)
+	}
+}
+
+func TestReusedDecoderMatchesDecodeBody(t *testing.T) {
+	random, decoder := rand.New(rand.NewPCG(1, 2)), block.NewDecoder()
+	// The larger sizes exceed each of the decoder's buffers.
+	for _, size := range []struct{ transactionCount, maxOpCount, valueSize int }{
+		{20, 5, 100}, {0, 1, 0}, {3000, 3, 10}, {10, 3, 50}, {4, 5000, 1}, {300, 3, 5000}, {50, 10, 10},
+	} {
+		body := &block.Body{}
+		for range size.transactionCount {
+			var ops []kv.Op
+			for range random.IntN(size.maxOpCount) {
+				value := bytes.Repeat([]byte{byte(random.Uint32())}, size.valueSize)
+				ops = append(ops, kv.Op{Key: value[:1], Value: value})
+			}
+			body.Transactions = append(body.Transactions, block.Transaction{Modifies: true, Ops: ops})
+		}
+		decoded, err := decoder.DecodeBody(blocktest.NewChain().SealBody(body))
+		if err != nil || !reflect.DeepEqual(decoded, body) {
+			t.Errorf("the decoded body of size %+v differs from the sealed one; error = %v", size, err)
+		}
 	}
 }
 
