@@ -47,7 +47,7 @@ type tokenRecord struct {
 // LocalReader is a client that the operating system has authorized: the program
 // that embeds the node, or a client of its Unix socket. It may read every key and
 // change nothing.
-var LocalReader = &Caller{readsAll: true}
+var LocalReader = newLoopbackCaller([]string{""})
 
 // ErrAnonymousRead refuses a loopback client without a token.
 var ErrAnonymousRead = errcode.New(errcode.Unauthenticated,

@@ -101,3 +101,20 @@ func TestDiffAnswersAsApplyDoes(t *testing.T) {
 	err = connection.CheckRuleSet(t.Context(), other)
 	requireEqual(t, "code for an unreadable prefix", client.CodeOf(err), client.Forbidden)
 }
+
+func TestGuardRefusalCountsOnlyReadableKeys(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyText(cluster, "team/other/", "a: 1\nb: 1\nc: 1\n")
+	cluster.RequireSuccess("guard", "set", "--prefix", "team/", "--max-add-percent", "10")
+	file := cluster.WriteFile("own.yaml", "a: 1\n")
+	for name, expected := range map[string]string{
+		"own": "adds 1 key, over the limit of 10%", "all": "adds 1 key where 3 exist, over the limit of 10%",
+	} {
+		readPrefix := map[string]string{"own": "team/own/", "all": "team/"}[name]
+		token := strings.TrimSpace(
+			cluster.RequireSuccess("token", "create", name, "--write", "team/own/", "--read", readPrefix))
+		cluster.RequireExit(6, expected, "put", "team/own/a", "1", "--token", token)
+		cluster.RequireExit(6, expected, "diff", "--prefix", "team/own/", file, "--token", token)
+	}
+}

@@ -60,9 +60,9 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	}
 }
 
-// openBody reserves memory for the request body, which may have limit bytes.
+// openBody reserves memoryPerByte for each byte of the request body, which may have limit bytes.
 // subject names its size in an error.
-func (x *exchange) openBody(subject string, limit int64) (body io.Reader, err error) {
+func (x *exchange) openBody(subject string, limit, memoryPerByte int64) (body io.Reader, err error) {
 	size := x.request.ContentLength
 	if size > limit {
 		return nil, newLimitError(subject, size, limit)
@@ -83,11 +83,11 @@ func (x *exchange) openBody(subject string, limit int64) (body io.Reader, err er
 	if x.access == accessReader {
 		x.reservation.Share = x.service.Budget.Reads
 	}
-	return body, x.reservation.Resize(x.request.Context(), int(min(max(size, 1), budget.MaxSize)))
+	return body, x.reservation.Resize(x.request.Context(), int(min(max(size*memoryPerByte, 1), budget.MaxSize)))
 }
 
 func (x *exchange) readBody(subject string, limit int64) ([]byte, error) {
-	body, err := x.openBody(subject, limit)
+	body, err := x.openBody(subject, limit, 1)
 	if err != nil {
 		return nil, err
 	}

@@ -2,17 +2,19 @@ package http
 
 import (
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
-	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service"
 )
 
 // serveRuleSetCheck answers the body of a publication as the guards and freezes would, and applies nothing.
 func serveRuleSetCheck(x *exchange) error {
-	maxBodySize := int64(maxTxnBodySize)
+	const minOpJSONSize = int64(len(`{"op":"delete","key":"k"},`))
+	maxBodySize := int64(kv.MaxTransactionSize)
 	if !x.caller.HasToken() {
-		maxBodySize = maxJSONBodySize // The largest transaction takes hundreds of megabytes of memory.
+		maxBodySize = maxJSONBodySize
 	}
-	decoded, ops, err := x.readTxn(maxBodySize)
+	decoded, ops, err := x.readTxn(maxBodySize, 1+service.CheckedOpMemory/minOpJSONSize)
 	if err != nil {
 		return err
 	}
@@ -30,5 +32,5 @@ func serveRuleSetCheck(x *exchange) error {
 	if err := x.addPublication(request, decoded.RuleSet); err != nil {
 		return err
 	}
-	return x.sendResult(apitypes.WriteResult{Index: read.Index}, read.CheckPublication(request))
+	return x.sendIndex(read.Index, read.CheckPublication(x.request.Context(), request, &x.reservation))
 }

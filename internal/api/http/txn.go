@@ -41,8 +41,8 @@ type opDecoder struct {
 	isPresent           bool
 }
 
-func (x *exchange) readTxn(maxBodySize int64) (apitypes.Txn, []kv.Op, error) {
-	body, err := x.openBody(bodySizeSubject, maxBodySize)
+func (x *exchange) readTxn(maxBodySize, memoryPerByte int64) (apitypes.Txn, []kv.Op, error) {
+	body, err := x.openBody(bodySizeSubject, maxBodySize, memoryPerByte)
 	if err != nil {
 		return apitypes.Txn{}, nil, err
 	}

@@ -57,7 +57,7 @@ func (x *exchange) commitRequest(request *txn.Request) error {
 }
 
 func serveTxn(x *exchange) error {
-	decoded, ops, err := x.readTxn(maxTxnBodySize)
+	decoded, ops, err := x.readTxn(maxTxnBodySize, 1)
 	if err != nil {
 		return err
 	}

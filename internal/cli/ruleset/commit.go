@@ -107,12 +107,8 @@ func (p *Plan) isCurrentVersion(ctx context.Context, connection *client.Client) 
 
 // buildTxn adds the changes of p to txn, or every desired key if isComplete.
 func (p *Plan) buildTxn(txn client.Txn, isComplete bool, now time.Time) client.Txn {
-	txn.RuleSet = &client.Publication{Complete: isComplete, Prune: p.Prune, Tag: p.Tag, RestoredIndex: p.RestoredIndex}
-	if utf8.ValidString(p.Prefix) {
-		txn.RuleSet.Prefix = p.Prefix
-	} else {
-		txn.RuleSet.PrefixBase64 = []byte(p.Prefix)
-	}
+	txn.RuleSet = p.buildPublication()
+	txn.RuleSet.Complete = isComplete
 	if !isComplete || p.RestoredIndex == 0 {
 		txn.RuleSet.NotPublishedSince = cmp.Or(p.UnchangedSince, p.ruleSet.Index)
 	}
@@ -122,17 +118,29 @@ func (p *Plan) buildTxn(txn client.Txn, isComplete bool, now time.Time) client.T
 			txn.Ops[i] = buildOp(entry, now)
 		}
 	} else {
-		txn.Ops = make([]client.Op, len(p.Changes))
-		for i, change := range p.Changes {
-			if change.Action == Delete {
-				txn.Ops[i] = client.Op{Kind: client.OpDelete, Key: change.Stored.Key}
-			} else {
-				txn.Ops[i] = buildOp(change.Desired, now)
-			}
-		}
+		txn.Ops = buildChangeOps(p.Changes, now)
 	}
 	txn.RuleSet.OtherWriterOpCount = p.moveOtherWriterOpsFirst(txn.Ops)
 	return txn
+}
+
+func (p *Plan) buildPublication() *client.Publication {
+	publication := &client.Publication{Prefix: p.Prefix, Prune: p.Prune, Tag: p.Tag, RestoredIndex: p.RestoredIndex}
+	if !utf8.ValidString(p.Prefix) {
+		publication.Prefix, publication.PrefixBase64 = "", []byte(p.Prefix)
+	}
+	return publication
+}
+
+func buildChangeOps(changes []Change, now time.Time) []client.Op {
+	ops := make([]client.Op, len(changes))
+	for i, change := range changes {
+		ops[i] = client.Op{Kind: client.OpDelete, Key: change.getKey()}
+		if change.Action != Delete {
+			ops[i] = buildOp(change.Desired, now)
+		}
+	}
+	return ops
 }
 
 // moveOtherWriterOpsFirst reorders ops, whose keys are distinct, and counts those that it moved.

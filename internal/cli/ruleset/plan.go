@@ -39,6 +39,13 @@ type Change struct {
 	Desired *Entry
 }
 
+func (c *Change) getKey() string {
+	if c.Action == Delete {
+		return c.Stored.Key
+	}
+	return c.Desired.Key
+}
+
 // Summary counts the keys of a Plan by what happens to them.
 type Summary struct {
 	Added     int `json:"added"`

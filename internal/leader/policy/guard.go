@@ -50,20 +50,32 @@ func (g *compiledGuard) limitsShares() bool {
 	return g.MaxAddPercent != nil || g.MaxDeletePercent != nil || g.MaxChangePercent != nil
 }
 
-func (g *compiledGuard) check(state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64) error {
+// CompilePutCheck returns the rules of guard that do not depend on the state.
+// name is the part of a key that follows guard.Prefix. The result is safe for concurrent use.
+func CompilePutCheck(guard system.Guard) func(name string, value []byte) error {
+	return newCompiledGuard(guard, 0).checkPut
+}
+
+func (g *compiledGuard) checkPut(name string, value []byte) error {
 	keyRules, err := g.getKeyRules()
 	if err != nil {
 		return err
 	}
+	return cmp.Or(g.checkValue(value), keyRules.checkName(name))
+}
+
+func (g *compiledGuard) check(
+	state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64, readGrant system.Grant,
+) error {
 	for op := range writes.ScanPuts(kv.User, keys) {
-		if err := cmp.Or(g.checkValue(op.Value), keyRules.checkName(op.Key[len(keys.Start):])); err != nil {
+		if err := g.checkPut(string(op.Key[len(keys.Start):]), op.Value); err != nil {
 			return fmt.Errorf("key %q: %w", op.Key, err)
 		}
 	}
 	if !g.limitsShares() {
 		return nil
 	}
-	return g.checkShares(state, writes, keys, unixTime)
+	return g.checkShares(state, writes, keys, unixTime, readGrant.AllowsRange(keys))
 }
 
 func (g *compiledGuard) checkValue(value []byte) error {

@@ -45,18 +45,24 @@ func CompileKeyRules(guard *system.Guard) (*KeyRules, error) {
 }
 
 // checkName checks the part of a key that follows the guard's prefix.
-func (r *KeyRules) checkName(name []byte) error {
-	if r.allowsNetworks || r.allowsHosts {
-		if err := r.checkType(string(name)); err != nil {
+func (r *KeyRules) checkName(name string) error {
+	var network netip.Prefix
+	var isNetwork bool
+	if r.allowsNetworks {
+		network, isNetwork = match.ParseNetworkName(name)
+	}
+	if !isNetwork && (r.allowsNetworks || r.allowsHosts) {
+		if err := r.checkType(name); err != nil {
 			return err
 		}
 	}
 	if r.minPrefixLength == [2]int{} && len(r.protected) == 0 {
 		return nil
 	}
-	network, isNetwork := match.ParseNetwork(match.FindNetworkName(string(name)))
 	if !isNetwork {
-		return nil
+		if network, isNetwork = match.ParseNetwork(match.FindNetworkName(name)); !isNetwork {
+			return nil
+		}
 	}
 	if err := r.checkNetwork(network); err != nil || !network.Overlaps(mappedAddresses) {
 		return err
@@ -68,13 +74,14 @@ func (r *KeyRules) checkName(name []byte) error {
 	return nil
 }
 
+// checkType checks a name that is not an allowed network.
 func (r *KeyRules) checkType(name string) error {
 	const (
 		network = "an IP address or network in canonical form, such as 192.0.2.0/24 or 2001:db8::/32"
 		host    = "a host name in lower case and Punycode, such as ads.example"
 	)
 	switch {
-	case r.allowsNetworks && match.IsNetworkName(name), r.allowsHosts && match.IsHostName(name):
+	case r.allowsHosts && match.IsHostName(name):
 		return nil
 	case !r.allowsHosts:
 		return errors.New("no CIDR lookup would match it; expected the prefix and " + network)

@@ -58,7 +58,7 @@ func requireRefusal(t *testing.T, state kv.Reader, ops, expected string) {
 	testutil.RequireNoError(t, err)
 	writes := writeset.New(parseOps(ops))
 	for _, rule := range rules.Match(writes) {
-		if err = rule.Check(state, writes, 0); err != nil {
+		if err = rule.Check(state, writes, 0, system.Grant{{}}); err != nil {
 			break
 		}
 	}
@@ -147,7 +147,7 @@ func TestShorteningALifetimeCountsAsADeletion(t *testing.T) {
 		{buildPut("r/own", 2*lifetime), false},
 		{buildPut("r/temporary", 1), false},
 	} {
-		if err := rules[0].Check(state, writeset.New([]kv.Op{test.op}), unixTime); (err != nil) != test.isRefused {
+		if err := rules[0].Check(state, writeset.New([]kv.Op{test.op}), unixTime, nil); (err != nil) != test.isRefused {
 			t.Errorf("error of %s until %d = %v, expected refusal = %t", test.op.Key, test.op.ExpiresAt, err,
 				test.isRefused)
 		}

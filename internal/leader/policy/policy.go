@@ -94,7 +94,8 @@ func (rules Rules) Equal(other Rules) bool {
 func (r *Rule) ReadsState() bool { return r.IsVersioned || r.guard != nil && r.guard.limitsShares() }
 
 // Check returns a GuardFailed error if applying writes to state at unixTime violates r.
-func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64) error {
+// The error counts the stored keys only if readGrant allows all of them.
+func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64, readGrant system.Grant) error {
 	if r.freeze != nil {
 		return errcode.New(errcode.GuardFailed, "prefix %q is frozen (reason: %.1000q)", r.Keys.Start, r.freeze.Reason)
 	}
@@ -106,7 +107,7 @@ func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64) erro
 	if r.guard == nil {
 		return nil
 	}
-	if err := r.guard.check(state, writes, r.Keys, unixTime); err != nil {
+	if err := r.guard.check(state, writes, r.Keys, unixTime, readGrant); err != nil {
 		return errcode.New(errcode.GuardFailed, "guard on prefix %q: %v", r.Keys.Start, err)
 	}
 	return nil

@@ -41,17 +41,17 @@ func ResolvePublication(
 	if !set.meetsConditions(owners) {
 		return nil, ErrPublicationConflict
 	}
-	resolved := slices.Clip(ops)
-	if publication.IsComplete {
-		resolved = set.buildDifference(writes)
-		for i := range ops {
-			if ops[i].Space == kv.System {
-				resolved = append(resolved, ops[i])
-			}
+	systemOps := owners.BuildOps(state, publication.Prefix, publication.SelectOtherWriterOps(ops))
+	if !publication.IsComplete {
+		return slices.Concat(ops, systemOps), nil
+	}
+	var requestedOps []kv.Op
+	for i := range ops {
+		if ops[i].Space == kv.System {
+			requestedOps = append(requestedOps, ops[i])
 		}
 	}
-	return append(resolved,
-		owners.BuildOps(state, publication.Prefix, publication.SelectOtherWriterOps(ops))...), nil
+	return set.buildDifference(writes, append(requestedOps, systemOps...)), nil
 }
 
 // meetsConditions ignores the deletion of an expiring key, so expiry is no conflict.
@@ -77,26 +77,35 @@ func (r *ruleSet) meetsConditions(owners *versions.Owners) bool {
 }
 
 // buildDifference returns the deletes and puts that make the rule set equal to the
-// puts of writes. A put with an expiry always renews its key.
-func (r *ruleSet) buildDifference(writes *writeset.Set) []kv.Op {
-	var deletes, puts []kv.Op
+// puts of writes, followed by systemOps. A put with an expiry always renews its key.
+func (r *ruleSet) buildDifference(writes *writeset.Set, systemOps []kv.Op) []kv.Op {
+	var deletedKeys [][]byte
+	var puts []*kv.Op
 	storedCount := 0
 	for pair := range joinKeys(r.state, writes, r.keys) {
 		if pair.stored != nil {
 			storedCount++
 		}
 		if pair.put == nil && r.containsItem(pair.stored) {
-			deletes = append(deletes, kv.Op{Kind: kv.Delete, Key: bytes.Clone(pair.stored.Key)})
+			deletedKeys = append(deletedKeys, bytes.Clone(pair.stored.Key))
 		} else if pair.put != nil && !pair.isUnchanged() {
 			if _, isNested := r.scope.FindNestedPrefix(string(pair.put.Key)); r.Prune || !isNested {
-				puts = append(puts, *pair.put)
+				puts = append(puts, pair.put)
 			}
 		}
 	}
+	var ops []kv.Op
 	// One prefix delete replaces the single deletes, unless there is a nested rule set:
 	// even an empty one's guard or freeze would apply to it.
-	if storedCount > 1 && len(deletes) == storedCount && len(r.scope.NestedPrefixes) == 0 {
-		deletes = []kv.Op{kv.DeletePrefix(kv.User, r.Prefix)}
+	if storedCount > 1 && len(deletedKeys) == storedCount && len(r.scope.NestedPrefixes) == 0 {
+		ops, deletedKeys = []kv.Op{kv.DeletePrefix(kv.User, r.Prefix)}, nil
 	}
-	return append(deletes, puts...)
+	ops = slices.Grow(ops, len(deletedKeys)+len(puts)+len(systemOps))
+	for _, key := range deletedKeys {
+		ops = append(ops, kv.Op{Kind: kv.Delete, Key: key})
+	}
+	for _, put := range puts {
+		ops = append(ops, *put)
+	}
+	return append(ops, systemOps...)
 }

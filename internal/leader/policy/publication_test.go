@@ -133,7 +133,7 @@ func TestRollbackIsExemptOnlyIfItRestoresItsTarget(t *testing.T) {
 		writes := writeset.New(ops)
 		rules, err = rules.Match(writes).ExemptRollback(f.state, rollback, writes, false)
 		testutil.RequireNoError(t, err)
-		if err := rules[0].Check(f.state, writes, 0); (err == nil) != test.expectedToBeExempt {
+		if err := rules[0].Check(f.state, writes, 0, nil); (err == nil) != test.expectedToBeExempt {
 			t.Errorf("error of %+v = %v", test, err)
 		}
 	}

@@ -26,7 +26,9 @@ func (c *changeCount) addKey(isTemporary bool) {
 
 // checkShares enforces the percentages of g. Changes to the rule set are measured against
 // the rule set alone, so that a flood of temporary blocks does not weaken its guard.
-func (g *compiledGuard) checkShares(state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64) error {
+func (g *compiledGuard) checkShares(
+	state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64, mayReadKeys bool,
+) error {
 	scope, err := versions.LoadScope(state, keys.Start)
 	if err != nil {
 		return err
@@ -74,9 +76,11 @@ func (g *compiledGuard) checkShares(state kv.Reader, writes *writeset.Set, keys 
 			keyCount, isOver = measureShare(state, keys, func(*kv.Item) bool { return true }, count, *limit.maxPercent)
 		}
 		if isOver {
-			return fmt.Errorf("transaction %s %s where %d %s, over the limit of %d%%", limit.verb,
-				plural.FormatCount(count, "key"), keyCount, english.PluralWord(keyCount, "exists", "exist"),
-				*limit.maxPercent)
+			counts := plural.FormatCount(count, "key")
+			if mayReadKeys {
+				counts += " where " + english.Plural(keyCount, "exists", "exist")
+			}
+			return fmt.Errorf("transaction %s %s, over the limit of %d%%", limit.verb, counts, *limit.maxPercent)
 		}
 	}
 	return nil

@@ -131,7 +131,7 @@ func (e *Evaluation) enforceRules(
 	request := e.submission.Request
 	for _, rule := range rules {
 		if !request.Override {
-			if err := rule.Check(state, writes, e.blockTime); err != nil {
+			if err := rule.Check(state, writes, e.blockTime, e.writer.readGrant); err != nil {
 				return nil, err
 			}
 		}

@@ -4,12 +4,13 @@ import (
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // PreviewRules returns the error with which the guards and freezes of state would refuse
 // request, which has no Conditions, at unixTime. It changes nothing, so any node can run it.
-func PreviewRules(state kv.Reader, request *txn.Request, unixTime int64) error {
+func PreviewRules(state kv.Reader, request *txn.Request, unixTime int64, readGrant system.Grant) error {
 	submission, err := Prepare(request, unixTime)
 	if err != nil {
 		return err
@@ -29,7 +30,7 @@ func PreviewRules(state kv.Reader, request *txn.Request, unixTime int64) error {
 		return err
 	}
 	for _, rule := range rules {
-		if err := rule.Check(state, resolved.writes, unixTime); err != nil {
+		if err := rule.Check(state, resolved.writes, unixTime, readGrant); err != nil {
 			return err
 		}
 	}

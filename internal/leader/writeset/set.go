@@ -39,6 +39,9 @@ type point struct {
 // New returns the net effect of ops, which it retains.
 func New(ops []kv.Op) *Set {
 	set := &Set{}
+	if len(ops) > 0 {
+		set.spaces[ops[0].Space].points = make([]point, 0, len(ops))
+	}
 	var rangeOps [len(set.spaces)][]point
 	for i := range ops {
 		op := &ops[i]

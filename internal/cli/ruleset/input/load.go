@@ -2,6 +2,7 @@ package input
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -21,13 +22,22 @@ type locatedEntry struct {
 	location
 }
 
+// sortItem lets most comparisons avoid a cache miss on the entry and another on its key.
+type sortItem struct {
+	// keyStart is the first bytes of the key after the prefix, in big-endian order.
+	keyStart uint64
+	*locatedEntry
+}
+
 // Load returns the entries in key order, each key once. It refuses a key that has
 // two values, and input that one transaction cannot hold.
 func (s *Source) Load() ([]Entry, error) {
-	var located []*locatedEntry
+	var located []sortItem
 	var size transactionSize
 	err := s.scanEntries(func(entry Entry, at location) (err error) {
-		located = append(located, &locatedEntry{entry, at})
+		var keyStart [8]byte
+		copy(keyStart[:], entry.Key[len(s.options.Prefix):])
+		located = append(located, sortItem{binary.BigEndian.Uint64(keyStart[:]), &locatedEntry{entry, at}})
 		// Duplicates do not count toward the limits. The margin keeps their removal infrequent.
 		if size.addEntry(&entry); size.exceedsPercent(125) {
 			located, size, err = s.removeDuplicates(located)
@@ -48,7 +58,7 @@ func (s *Source) Load() ([]Entry, error) {
 }
 
 // removeDuplicates sorts entries, and keeps the longest lifetime of each key.
-func (s *Source) removeDuplicates(entries []*locatedEntry) (unique []*locatedEntry, size transactionSize, err error) {
+func (s *Source) removeDuplicates(entries []sortItem) (unique []sortItem, size transactionSize, err error) {
 	sortEntries(entries)
 	unique, now := entries[:0], time.Now()
 	for _, entry := range entries {
@@ -77,12 +87,15 @@ func computeLifetime(entry *Entry, now time.Time) time.Duration {
 	return cmp.Or(entry.TTL, math.MaxInt64)
 }
 
-func compareEntries(a, b *locatedEntry) int {
+func compareEntries(a, b sortItem) int {
+	if a.keyStart != b.keyStart {
+		return cmp.Compare(a.keyStart, b.keyStart)
+	}
 	return cmp.Or(strings.Compare(a.Key, b.Key), a.file-b.file, a.line-b.line)
 }
 
 // sortEntries is a quicksort that sorts both sides of a pivot concurrently, because it mostly waits for memory.
-func sortEntries(entries []*locatedEntry) {
+func sortEntries(entries []sortItem) {
 	const maxSequentialCount = 16 << 10 // So many keys fit in the processor's cache.
 	lowerCount := 0
 	if len(entries) > maxSequentialCount {
@@ -107,7 +120,7 @@ func sortEntries(entries []*locatedEntry) {
 
 // compactEntries copies entries, with their keys and short values, to memory in their order. Every
 // later pass over unsorted input would otherwise miss the processor's cache three times a key.
-func compactEntries(entries []*locatedEntry) {
+func compactEntries(entries []sortItem) {
 	const maxCopiedSize, arenaSize = 256, 64 << 10
 	var arena strings.Builder
 	copyText := func(text string) string {
@@ -123,12 +136,13 @@ func compactEntries(entries []*locatedEntry) {
 	}
 	copies := make([]locatedEntry, len(entries))
 	for i, entry := range entries {
-		copies[i] = *entry
-		copies[i].Key, copies[i].Value, entries[i] = copyText(entry.Key), copyText(entry.Value), &copies[i]
+		copies[i] = *entry.locatedEntry
+		copies[i].Key, copies[i].Value = copyText(entry.Key), copyText(entry.Value)
+		entries[i].locatedEntry = &copies[i]
 	}
 }
 
-func (s *Source) describeConflict(first, second *locatedEntry) error {
+func (s *Source) describeConflict(first, second sortItem) error {
 	firstLocation := fmt.Sprintf("line %d", first.line)
 	if first.file != second.file {
 		firstLocation += " of " + s.paths[first.file]
