@@ -33,10 +33,6 @@ var harnessPattern = regexp.MustCompile(`/(bench|harness|sim|test|powerloss|devc
 
 // redundantSyncs holds the calls whose removal no test needs to notice, with the reason.
 var redundantSyncs = map[string]string{
-	"consensus.PrepareBootstrap:lock.Sync": "the file is empty, and package powerloss does not model " +
-		"inode metadata",
-	"consensus.rewriteLog:d.lock.Sync": "the file is empty, and package powerloss does not model " +
-		"inode metadata",
 	"membership.savePeers:fsutil.CreateDirectory": "the list of peers is only a hint",
 	"membership.savePeers:fsutil.WriteFileAtomic": "the list of peers is only a hint",
 	"render.prepareCandidate:candidate.Sync": "the rename syncs again; this call only shortens the time " +
