@@ -3,6 +3,7 @@ package client
 import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -20,12 +21,12 @@ type (
 	Event             = apitypes.Event
 	History           = apitypes.History
 	HistoryEntry      = apitypes.HistoryEntry
-	Site              = apitypes.Site
+	Site              = system.Site
 	Token             = apitypes.Token
 	CreatedToken      = apitypes.CreatedToken
 	Rotation          = apitypes.Rotation
-	Guard             = apitypes.Guard
-	Freeze            = apitypes.Freeze
+	Guard             = system.Guard
+	Freeze            = system.Freeze
 	VersionedPrefix   = apitypes.VersionedPrefix
 	Member            = peer.Member
 	Status            = apitypes.Status
@@ -37,7 +38,7 @@ type (
 	SiteState         = apitypes.SiteState
 	SiteSelector      = apitypes.SiteSelector
 	WriteAvailability = apitypes.WriteAvailability
-	Note              = apitypes.Note
+	Note              = system.Note
 	Renderer          = apitypes.Renderer
 	RendererReport    = apitypes.RendererReport
 	WaitResult        = apitypes.WaitResult

@@ -60,9 +60,9 @@ func (n *Node) checkCaughtUp() bool {
 	return isCurrent
 }
 
-// estimateStaleness returns how long ago the state was last confirmed before this
+// EstimateStaleness returns how long ago the state was last confirmed before this
 // start. It is no bound, because only the wall clock runs while the node is down.
-func (n *Node) estimateStaleness() (estimate time.Duration, isKnown bool) {
+func (n *Node) EstimateStaleness() (estimate time.Duration, isKnown bool) {
 	estimate = time.Since(n.confirmedAtStart)
 	if n.confirmedAtStart.IsZero() || estimate < 0 { // A host without a hardware clock starts in the past.
 		return 0, false

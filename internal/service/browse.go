@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -61,12 +60,8 @@ func (r *Read) PreviewKeys(keys kv.Range, boundary []byte, isBackward bool, limi
 }
 
 func buildPreview(item *kv.Item) apitypes.KeyPreview {
-	preview := apitypes.KeyPreview{
+	return apitypes.KeyPreview{
 		Key: bytes.Clone(item.Key), Preview: bytes.Clone(item.Value[:min(len(item.Value), previewSize)]),
-		ValueSize: len(item.Value), ModIndex: item.ModIndex,
+		ValueSize: len(item.Value), ModIndex: item.ModIndex, ExpiresAt: apitypes.ConvertExpiry(item.ExpiresAt),
 	}
-	if item.ExpiresAt != 0 {
-		preview.ExpiresAt = time.Unix(0, item.ExpiresAt).UTC()
-	}
-	return preview
 }

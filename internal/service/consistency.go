@@ -58,10 +58,10 @@ func (s *Service) GetFreshness() Freshness {
 // EstimateStaleness returns an estimate from the wall clock, for as long as the
 // node has no bound after its start.
 func (s *Service) EstimateStaleness() (estimate time.Duration, isKnown bool) {
-	if _, hasBound := s.node.Staleness(); hasBound || s.estimateStaleness == nil {
+	if _, hasBound := s.node.Staleness(); hasBound {
 		return 0, false
 	}
-	return s.estimateStaleness()
+	return s.node.EstimateStaleness()
 }
 
 // OpenRead returns the state that options select. Unless it has to wait or
@@ -101,6 +101,16 @@ func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOpt
 	return read, nil
 }
 
+// CheckRead waits and fails as OpenRead does, for a caller that needs no Read.
+func (s *Service) CheckRead(ctx context.Context, caller *Caller, options *ReadOptions) error {
+	read, err := s.OpenRead(ctx, caller, options)
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	return read.Err()
+}
+
 // openDivergedRead reports an unknown staleness, because the state is not one of the cluster's.
 func (s *Service) openDivergedRead(caller *Caller) (Read, error) {
 	if err := s.CheckCaller(caller); err != nil {
@@ -122,8 +132,8 @@ func (s *Service) openPastRead(ctx context.Context, caller *Caller, index uint64
 // checkOwnMaxStaleness applies the node's own limit, for which an estimate of the staleness is enough.
 // A client's max_staleness needs a proven bound.
 func (s *Service) checkOwnMaxStaleness(freshness Freshness) error {
-	if !freshness.IsStalenessKnown && s.estimateStaleness != nil {
-		freshness.Staleness, freshness.IsStalenessKnown = s.estimateStaleness()
+	if !freshness.IsStalenessKnown {
+		freshness.Staleness, freshness.IsStalenessKnown = s.node.EstimateStaleness()
 	}
 	return freshness.checkStaleness(s.maxStaleness, "the node's maximum")
 }

@@ -71,43 +71,25 @@ func (s *Service) ListHistory(ctx context.Context, read *Read, query HistoryQuer
 		history.NextIndex = 0
 	}
 	if err == nil && query.CountsDeleted {
-		s.countDeletedKeys(ctx, history.Entries)
+		s.countDeletedKeys(ctx, read.caller, history.Entries)
 	}
 	return history, err
 }
 
 // countDeletedKeys sets the KeyCount of the ranges whose previous state the node
 // retains, as far as countTimeout allows.
-func (s *Service) countDeletedKeys(ctx context.Context, entries []apitypes.HistoryEntry) {
+func (s *Service) countDeletedKeys(ctx context.Context, caller *Caller, entries []apitypes.HistoryEntry) {
 	ctx, cancel := context.WithTimeout(ctx, countTimeout)
 	defer cancel()
 	for _, entry := range entries {
 		for i := 0; i < len(entry.DeletedRanges) && ctx.Err() == nil; i++ {
 			deleted := &entry.DeletedRanges[i]
 			keys := kv.Range{Start: []byte(deleted.Start), End: []byte(deleted.End)}
-			deleted.KeyCount = s.countKeysAt(ctx, entry.Index-1, keys)
+			if keyCount, err := s.CountKeys(ctx, caller, keys, entry.Index-1); err == nil {
+				deleted.KeyCount = new(int(keyCount))
+			}
 		}
 	}
-}
-
-// countKeysAt returns nil if it cannot count keys at index.
-func (s *Service) countKeysAt(ctx context.Context, index uint64, keys kv.Range) *int {
-	view, err := s.store.AcquireAt(ctx, index, keys)
-	if err != nil {
-		return nil
-	}
-	defer view.Release()
-	keyCount := 0
-	for range view.ScanRecords(kv.User, keys) {
-		keyCount++
-		if ctx.Err() != nil {
-			return nil
-		}
-	}
-	if view.Err() != nil {
-		return nil
-	}
-	return &keyCount
 }
 
 // searchLog adds entries to history and lowers its NextIndex. The log reads

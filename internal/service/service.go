@@ -16,12 +16,14 @@ import (
 	"github.com/hulvane/epilog/internal/store"
 )
 
-// Node is the local node. Every read calls CheckReady and Staleness, so neither
+// Node is the local node. Reads call every method but Status, so none of those
 // may lock or allocate while the node is ready.
 type Node interface {
 	// CheckReady returns a NotReady error while the node must not answer reads.
 	CheckReady() error
 	Staleness() (bound time.Duration, known bool)
+	// EstimateStaleness stands in for an unknown Staleness against Config.MaxStaleness.
+	EstimateStaleness() (estimate time.Duration, isKnown bool)
 	Status() apitypes.Status
 }
 
@@ -45,9 +47,6 @@ type Config struct {
 	Fleet  Fleet
 	// MaxStaleness, if positive, applies to every read and to CheckReady.
 	MaxStaleness time.Duration
-	// EstimateStaleness, if set, stands in for an unknown staleness against
-	// MaxStaleness. It may neither lock nor allocate.
-	EstimateStaleness func() (estimate time.Duration, isKnown bool)
 	// AnonymousRead lists the prefixes that loopback clients may read without a
 	// token. The empty prefix covers every key.
 	AnonymousRead []string
@@ -63,8 +62,6 @@ type Service struct {
 	leader       forward.Leader
 	fleet        Fleet
 	maxStaleness time.Duration
-	// estimateStaleness may be nil.
-	estimateStaleness func() (time.Duration, bool)
 
 	loopbackCaller *Caller
 	callersMutex   sync.RWMutex
@@ -85,12 +82,11 @@ type Service struct {
 func New(config Config) *Service {
 	s := &Service{
 		store: config.Store, node: config.Node, leader: config.Leader, fleet: config.Fleet,
-		maxStaleness:      config.MaxStaleness,
-		estimateStaleness: config.EstimateStaleness,
-		loopbackCaller:    newLoopbackCaller(config.AnonymousRead),
-		callers:           map[secretHash]*Caller{},
-		tokenLookups:      rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
-		Budget:            budget.New(),
+		maxStaleness:   config.MaxStaleness,
+		loopbackCaller: newLoopbackCaller(config.AnonymousRead),
+		callers:        map[secretHash]*Caller{},
+		tokenLookups:   rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),
+		Budget:         budget.New(),
 	}
 	s.draining, s.startDrain = context.WithCancel(context.Background())
 	return s
@@ -117,12 +113,7 @@ func (s *Service) CheckReady() error {
 	if s.draining.Err() != nil {
 		return errDraining
 	}
-	read, err := s.OpenRead(context.Background(), LocalReader, &ReadOptions{})
-	if err != nil {
-		return err
-	}
-	defer read.Release()
-	return read.Err()
+	return s.CheckRead(context.Background(), LocalReader, &ReadOptions{})
 }
 
 // GetStatus returns the node's status, with Ready as CheckReady reports it.

@@ -3,14 +3,13 @@ package service
 import (
 	"cmp"
 	"context"
-	"net"
 	"regexp"
-	"strconv"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 )
 
@@ -31,8 +30,7 @@ func validateNode(name, address string) error {
 	if err := validateName(name); err != nil {
 		return err
 	}
-	host, portText, _ := net.SplitHostPort(address) // A failure leaves both empty.
-	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port == 0 || host == "" {
+	if host, port, err := peer.SplitAddress(address); err != nil || port == 0 || host == "" {
 		return errcode.New(errcode.InvalidRequest, "address of %s is %.300q, expected host:port", name, address)
 	}
 	return nil

@@ -46,11 +46,7 @@ func (s *Server) addHealthRoutes(mux *http.ServeMux) {
 }
 
 func (s *Server) checkLinearizableRead(ctx context.Context) error {
-	read, err := s.config.Service.OpenRead(ctx, service.LocalReader, &service.ReadOptions{Linearizable: true})
-	if err == nil {
-		read.Release()
-	}
-	return err
+	return s.config.Service.CheckRead(ctx, service.LocalReader, &service.ReadOptions{Linearizable: true})
 }
 
 // newProbeHandler answers in etcd's format, with its query parameters verbose and exclude.

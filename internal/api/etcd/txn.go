@@ -171,9 +171,7 @@ func (c *call) describeCommit(request *pb.TxnRequest, summary *txnSummary, resul
 	readsState := func(op *pb.RequestOp) bool { return op.GetRequestPut() == nil || op.GetRequestPut().PrevKv }
 	if !summary.needsPlanning && !slices.ContainsFunc(branch, readsState) {
 		// The response is known even if this node fails to apply the commit in time.
-		if read, err := c.service.OpenRead(c.ctx, c.caller, &options); err == nil {
-			read.Release()
-		}
+		_ = c.service.CheckRead(c.ctx, c.caller, &options)
 		header := c.server.newHeader(result.Index)
 		put := &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: &pb.PutResponse{Header: header}}}
 		return &pb.TxnResponse{

@@ -100,12 +100,7 @@ func (s *txnSummary) addOp(op *pb.RequestOp, depth int) error {
 func (s *txnSummary) mergeReadRanges() kv.Range {
 	merged := s.readRanges[0]
 	for _, keys := range s.readRanges {
-		if bytes.Compare(keys.Start, merged.Start) < 0 {
-			merged.Start = keys.Start
-		}
-		if !merged.Covers(keys) {
-			merged.End = keys.End
-		}
+		merged = merged.Extend(keys)
 	}
 	return merged
 }

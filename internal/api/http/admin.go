@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -93,7 +94,7 @@ func serveDeleteByName(change changeFunc[string]) func(*exchange) error {
 	}
 }
 
-func serveAddSites(x *exchange, sites apitypes.List[apitypes.Site]) error {
+func serveAddSites(x *exchange, sites apitypes.List[system.Site]) error {
 	return x.sendIndex(x.service.AddSites(x.request.Context(), x.caller, sites.Items))
 }
 

@@ -80,7 +80,7 @@ func (x *exchange) openBody(subject string, limit, memoryPerByte int64) (body io
 		}
 	}
 	x.reservation.Share = x.service.Budget.Writes
-	if x.access == accessReader {
+	if x.access == AccessReader {
 		x.reservation.Share = x.service.Budget.Reads
 	}
 	return body, x.reservation.Resize(x.request.Context(), int(min(max(size*memoryPerByte, 1), budget.MaxSize)))

@@ -26,38 +26,35 @@ type Config struct {
 	NewLatencyRecorder func(endpoint string) func(time.Duration)
 }
 
-// Mount attaches a handler for GET and HEAD requests. By default it has the access
-// rule of the node's status, so it must reveal no stored data.
+// Mount attaches a handler for GET and HEAD requests.
 type Mount struct {
 	// Pattern is a path. A final "*" matches any remainder.
 	Pattern string
-	// IsPublic exempts the handler from the token that reads need. It must then
-	// reveal nothing about the cluster.
-	IsPublic bool
-	// NeedsAdmin reserves the handler for administrators.
-	NeedsAdmin bool
-	Handler    http.Handler
+	Access  Access
+	Handler http.Handler
 }
 
-// access is who may use a route.
-type access uint8
+// Access is who may use a route.
+type Access uint8
 
+// The access rules. The zero value is the strictest.
 const (
-	accessReader access = iota
-	// accessRoster is for the routes that describe other nodes.
-	accessRoster
-	// accessStatus is for the routes that hold no stored data. They are open on loopback.
-	accessStatus
-	accessWriter
-	accessAdmin
-	accessPublic
+	AccessAdmin Access = iota
+	AccessWriter
+	AccessReader
+	// AccessRoster is for the routes that describe other nodes.
+	AccessRoster
+	// AccessStatus is for the routes that hold no stored data. They are open on loopback.
+	AccessStatus
+	// AccessPublic needs no token, so the route must reveal nothing about the cluster.
+	AccessPublic
 )
 
 type route struct {
 	method string
 	// pattern is a path with at most one "*", which matches any bytes.
 	pattern string
-	access  access
+	access  Access
 	// parameters lists the query parameters. Any other is refused, because a
 	// misspelled min_index would silently weaken a read.
 	parameters []string
@@ -89,18 +86,12 @@ func New(config Config) *Handler {
 		h.errorCounts[code] = new(atomic.Uint64)
 	}
 	for _, mount := range config.Mounts {
-		mounted := route{method: http.MethodGet, pattern: mount.Pattern, isMount: true, serve: func(x *exchange) error {
+		serve := func(x *exchange) error {
 			mount.Handler.ServeHTTP(x.writer, x.request)
 			return nil
-		}}
-		mounted.access = accessStatus
-		if mount.IsPublic {
-			mounted.access = accessPublic
 		}
-		if mount.NeedsAdmin {
-			mounted.access = accessAdmin
-		}
-		h.routes = append(h.routes, mounted)
+		h.routes = append(h.routes,
+			route{method: http.MethodGet, pattern: mount.Pattern, access: mount.Access, isMount: true, serve: serve})
 	}
 	if config.NewLatencyRecorder != nil {
 		for i, timed := range h.routes {
@@ -131,7 +122,7 @@ type exchange struct {
 	writer  http.ResponseWriter
 	request *http.Request
 	caller  *service.Caller
-	access  access
+	access  Access
 	// wildcard is the decoded part of the path that the route's "*" matched.
 	wildcard    string
 	query       query
@@ -211,11 +202,11 @@ func matchPattern(pattern, path string) (wildcard string, isMatch bool) {
 }
 
 func (h *Handler) authorize(x *exchange) (err error) {
-	if x.access == accessPublic {
+	if x.access == AccessPublic {
 		return nil
 	}
 	x.caller, err = h.authenticate(x.request)
-	if x.access == accessStatus && errcode.Of(err) == errcode.NotReady {
+	if x.access == AccessStatus && errcode.Of(err) == errcode.NotReady {
 		// A node that is catching up cannot check the token itself.
 		if !h.isLoopback {
 			secret, _ := parseBearerToken(x.request)
@@ -227,13 +218,13 @@ func (h *Handler) authorize(x *exchange) (err error) {
 		return err
 	}
 	switch x.access {
-	case accessReader:
+	case AccessReader:
 		return x.caller.CheckReader()
-	case accessRoster:
+	case AccessRoster:
 		return x.caller.CheckRosterReader()
-	case accessWriter:
+	case AccessWriter:
 		return x.caller.CheckWriter()
-	case accessAdmin:
+	case AccessAdmin:
 		return x.caller.CheckAdmin()
 	default:
 		return nil

@@ -215,7 +215,10 @@ func TestRights(t *testing.T) {
 		t.Errorf("a foreign Host on loopback got status %d, expected 403", rebound.Code)
 	}
 	f.handler = New(Config{
-		Service: f.Service, Mounts: []Mount{{Pattern: "/page/*", Handler: http.RedirectHandler("/", http.StatusFound)}},
+		Service: f.Service,
+		Mounts: []Mount{
+			{Pattern: "/page/*", Access: AccessStatus, Handler: http.RedirectHandler("/", http.StatusFound)},
+		},
 	})
 	for _, request := range []string{"GET /v1/kv/a/1", "GET /v1/status", "GET /page/1"} {
 		f.expectResponse("", request, 401, "unauthenticated")

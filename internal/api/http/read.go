@@ -23,13 +23,6 @@ var keyNotFoundBody = encodeError(errcode.New(errcode.NotFound, "the key does no
 
 func validateKey(key []byte) error { return txn.ValidateOp(&kv.Op{Kind: kv.Delete, Key: key}) }
 
-func convertExpiry(unixNanoseconds int64) time.Time {
-	if unixNanoseconds == 0 {
-		return time.Time{}
-	}
-	return time.Unix(0, unixNanoseconds).UTC()
-}
-
 // openRead reports an invalid parameter, or opens the state that options select
 // and describes it in the response headers.
 func (x *exchange) openRead(options *service.ReadOptions) (service.Read, error) {
@@ -101,7 +94,7 @@ func (x *exchange) describeValue(item *kv.Item) {
 	header["Content-Security-Policy"], header["Content-Length"] = sandbox, []string{strconv.Itoa(len(item.Value))}
 	header[apitypes.HeaderModIndex] = []string{strconv.FormatUint(item.ModIndex, 10)}
 	if item.ExpiresAt != 0 {
-		header.Set(apitypes.HeaderExpiresAt, convertExpiry(item.ExpiresAt).Format(time.RFC3339Nano))
+		header.Set(apitypes.HeaderExpiresAt, apitypes.ConvertExpiry(item.ExpiresAt).Format(time.RFC3339Nano))
 	}
 }
 
@@ -215,8 +208,8 @@ func (p *pageWriter) addItem(item kv.Item) bool {
 	if p.itemCount > 1 {
 		p.buffer = append(p.buffer, ',')
 	}
-	p.buffer = p.spill(apitypes.StreamItem(p.buffer, item.Key, item.Value, item.ModIndex, convertExpiry(item.ExpiresAt),
-		p.spill))
+	expiresAt := apitypes.ConvertExpiry(item.ExpiresAt)
+	p.buffer = p.spill(apitypes.StreamItem(p.buffer, item.Key, item.Value, item.ModIndex, expiresAt, p.spill))
 	return p.err == nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -62,8 +63,8 @@ func decodeTxn(body io.Reader, bodySize int64) (apitypes.Txn, []kv.Op, error) {
 		err = errcode.New(errcode.InvalidRequest, `member "ops" is missing`)
 	}
 	for i := 0; i < len(decoded.EncodedFreezes) && err == nil; i++ {
-		var freeze apitypes.Freeze
-		freeze, err = decodePolicy[apitypes.Freeze](decoded.EncodedFreezes[i])
+		var freeze system.Freeze
+		freeze, err = decodePolicy[system.Freeze](decoded.EncodedFreezes[i])
 		decoded.Freeze = append(decoded.Freeze, freeze)
 	}
 	return decoded.Txn, decoded.Decoder.ops, err

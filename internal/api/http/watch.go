@@ -106,7 +106,8 @@ func describeOp(op *kv.Op) apitypes.Op {
 	described := apitypes.Op{Key: string(op.Key)}
 	switch {
 	case op.Kind == kv.Put:
-		described.Kind, described.Value, described.ExpiresAt = apitypes.OpPut, op.Value, convertExpiry(op.ExpiresAt)
+		described.Kind, described.Value = apitypes.OpPut, op.Value
+		described.ExpiresAt = apitypes.ConvertExpiry(op.ExpiresAt)
 	case op.Kind == kv.Delete:
 		described.Kind = apitypes.OpDelete
 	case bytes.Equal(op.End, kv.PrefixRange(op.Key).End):

@@ -150,12 +150,7 @@ func (s *session) finishPlan(plan *writePlan, result txn.Result) error {
 // After a timeout the write is acknowledged anyway, and only this connection waits for it.
 func (s *session) waitForLocalApply(index uint64) {
 	const timeout = time.Second // Clients retry a write after about 3 s.
-	read, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{
-		MinIndex: index, Timeout: timeout,
-	})
-	if err == nil {
-		read.Release()
-	}
+	_ = s.server.service.CheckRead(s.server.ctx, s.caller, &service.ReadOptions{MinIndex: index, Timeout: timeout})
 }
 
 // countChangedKeys resolves the deferred counts of plan, from the state just before result.

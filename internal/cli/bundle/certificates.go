@@ -2,8 +2,6 @@ package bundle
 
 import (
 	"bytes"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -52,28 +50,24 @@ func ListCertificates(directory string) ([]Certificate, error) {
 }
 
 // readCertificates returns at least one certificate.
-func readCertificates(path string) ([]Certificate, error) {
+func readCertificates(path string) (certificates []Certificate, err error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	var certificates []Certificate
-	for pemBlock, rest := pem.Decode(content); pemBlock != nil; pemBlock, rest = pem.Decode(rest) {
-		parsed, err := x509.ParseCertificate(pemBlock.Bytes)
-		if err != nil {
-			return nil, fmt.Errorf("parse %s: %w", path, err)
-		}
+	all, err := auth.ParseCertificates(content)
+	if err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
+	for _, parsed := range all {
 		role := strings.Join(parsed.Subject.OrganizationalUnit, ",")
 		if parsed.IsCA {
 			role = "authority"
 		}
 		certificates = append(certificates, Certificate{
-			Name: parsed.Subject.CommonName, Role: role, Issuer: parsed.Issuer.CommonName, ExpiresAt: parsed.NotAfter,
-			Path: path,
+			Name: parsed.Subject.CommonName, Role: role, Issuer: parsed.Issuer.CommonName,
+			ExpiresAt: parsed.NotAfter, Path: path,
 		})
-	}
-	if len(certificates) == 0 {
-		return nil, fmt.Errorf("%s holds no PEM certificate", path)
 	}
 	return certificates, nil
 }

@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"github.com/hulvane/epilog/internal/cli/textfile"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 )
 
@@ -127,9 +128,8 @@ func (c claimSet) addSite(site system.Site, portCount int) error {
 }
 
 func parseAddress(address string) (canonicalHost string, port int, ok bool) {
-	host, portText, splitErr := net.SplitHostPort(address)
-	number, portErr := strconv.ParseUint(portText, 10, 16)
-	if splitErr != nil || portErr != nil || number == 0 {
+	host, number, err := peer.SplitAddress(address)
+	if err != nil || number == 0 {
 		return "", 0, false
 	}
 	if ip, err := netip.ParseAddr(host); err == nil {

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/ruleset/input"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
 // A non-atomic import keeps maxPendingBatches transactions in flight, which
@@ -51,9 +51,7 @@ func Import(
 	result, err := commitImport(ctx, connection, template)
 	result.CommonPrefix = template.Ops[0].Key
 	for i := range template.Ops {
-		for !strings.HasPrefix(template.Ops[i].Key, result.CommonPrefix) {
-			result.CommonPrefix = result.CommonPrefix[:len(result.CommonPrefix)-1]
-		}
+		result.CommonPrefix = kv.FindCommonPrefix(result.CommonPrefix, template.Ops[i].Key)
 	}
 	return result, err
 }

@@ -34,9 +34,9 @@ func (d *Draft) addChange(change system.AuditChange) {
 		prefixesSize += prefixOverhead + len(prefix)
 	}
 	if prefixesSize > maxChangesSize {
-		covering := findCommonPrefix([]byte(slices.Min(change.Prefixes)), []byte(slices.Max(change.Prefixes)))
+		covering := kv.FindCommonPrefix(slices.Min(change.Prefixes), slices.Max(change.Prefixes))
 		covering = covering[:min(len(covering), kv.MaxKeySize)]
-		change.Prefixes, prefixesSize = []string{trimToUTF8(string(covering))}, prefixOverhead+len(covering)
+		change.Prefixes, prefixesSize = []string{trimToUTF8(covering)}, prefixOverhead+len(covering)
 	}
 	d.changesSize += changeOverhead + len(change.Action) + len(change.Subject) + len(change.Detail) + prefixesSize
 	if d.changesSize > maxChangesSize && len(d.entry.Changes) > 0 {
@@ -122,7 +122,7 @@ func summarizeOps(ops []kv.Op) (summary opSummary) {
 		}
 		prefix := findCoveringPrefix(&ops[i])
 		if summary.totalCount > 0 {
-			prefix = findCommonPrefix(summary.commonPrefix, prefix)
+			prefix = kv.FindCommonPrefix(summary.commonPrefix, prefix)
 		}
 		summary.commonPrefix = prefix
 		summary.counts[ops[i].Kind]++
@@ -144,15 +144,7 @@ func findCoveringPrefix(op *kv.Op) []byte {
 	if op.Kind != kv.DeleteRange || bytes.Equal(op.End, kv.PrefixRange(op.Key).End) {
 		return op.Key
 	}
-	return findCommonPrefix(op.Key, op.End)
-}
-
-func findCommonPrefix(a, b []byte) []byte {
-	length := 0
-	for length < min(len(a), len(b)) && a[length] == b[length] {
-		length++
-	}
-	return a[:length]
+	return kv.FindCommonPrefix(op.Key, op.End)
 }
 
 func describePrefixChange(action, prefix, detail string) system.AuditChange {

@@ -136,28 +136,25 @@ func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, e
 
 // AddCertificate logs certificate if this voter leads.
 func (r *Runner) AddCertificate(certificate block.CheckpointAttestation) {
-	r.runInLoop(func() {
-		if r.core != nil {
-			r.core.AddCertificate(certificate)
-		}
-	})
+	r.runOnCore(func(core *Core) { core.AddCertificate(certificate) })
 }
 
 // RequestCheckpoint marks a checkpoint if this voter leads, unless one after
 // newestSequence is marked already.
 func (r *Runner) RequestCheckpoint(newestSequence uint64) {
-	r.runInLoop(func() {
-		if r.core != nil {
-			r.core.ConsiderCheckpoint(newestSequence, true)
-		}
-	})
+	r.runOnCore(func(core *Core) { core.ConsiderCheckpoint(newestSequence, true) })
 }
 
 // NoteSplit calls Core.NoteSplit if this voter leads.
 func (r *Runner) NoteSplit(sequence uint64) {
+	r.runOnCore(func(core *Core) { core.NoteSplit(sequence) })
+}
+
+// runOnCore calls use in the loop, if the Runner has a Core.
+func (r *Runner) runOnCore(use func(*Core)) {
 	r.runInLoop(func() {
 		if r.core != nil {
-			r.core.NoteSplit(sequence)
+			use(r.core)
 		}
 	})
 }

@@ -113,3 +113,23 @@ func (r Range) Intersect(other Range) Range {
 	}
 	return r
 }
+
+// Extend returns the smallest range that covers both r and other.
+func (r Range) Extend(other Range) Range {
+	if bytes.Compare(other.Start, r.Start) < 0 {
+		r.Start = other.Start
+	}
+	if !r.Covers(other) {
+		r.End = other.End
+	}
+	return r
+}
+
+// FindCommonPrefix returns the longest start of a with which b starts too.
+func FindCommonPrefix[T []byte | string](a, b T) T {
+	length := 0
+	for length < min(len(a), len(b)) && a[length] == b[length] {
+		length++
+	}
+	return a[:length]
+}

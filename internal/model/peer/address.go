@@ -13,6 +13,16 @@ import (
 // probePort is any valid port: connecting a UDP socket sends nothing.
 const probePort = 9
 
+// SplitAddress returns the parts of a "host:port" address whose port is a number.
+func SplitAddress(address string) (host string, port uint16, err error) {
+	host, portText, splitErr := net.SplitHostPort(address)
+	number, portErr := strconv.ParseUint(portText, 10, 16)
+	if splitErr != nil || portErr != nil {
+		return "", 0, fmt.Errorf("address is %q, expected host:port", address)
+	}
+	return host, uint16(number), nil
+}
+
 // Resolve returns the first result of ResolveAll.
 func Resolve(ctx context.Context, address string) (netip.AddrPort, error) {
 	addresses, err := ResolveAll(ctx, address)
@@ -25,13 +35,9 @@ func Resolve(ctx context.Context, address string) (netip.AddrPort, error) {
 // ResolveAll looks up a "host:port" address. The results to which this host has a
 // route come first, and among those IPv4.
 func ResolveAll(ctx context.Context, address string) ([]netip.AddrPort, error) {
-	host, portText, err := net.SplitHostPort(address)
+	host, port, err := SplitAddress(address)
 	if err != nil {
 		return nil, err
-	}
-	port, err := strconv.ParseUint(portText, 10, 16)
-	if err != nil {
-		return nil, fmt.Errorf("address %s: invalid port %q", address, portText)
 	}
 	candidates, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	if err != nil {
@@ -39,7 +45,7 @@ func ResolveAll(ctx context.Context, address string) ([]netip.AddrPort, error) {
 	}
 	addresses := make([]netip.AddrPort, len(candidates))
 	for i, candidate := range candidates {
-		addresses[i] = netip.AddrPortFrom(candidate.Unmap(), uint16(port))
+		addresses[i] = netip.AddrPortFrom(candidate.Unmap(), port)
 	}
 	// The order of a round-robin record must not move a node.
 	slices.SortFunc(addresses, func(a, b netip.AddrPort) int {

@@ -2,10 +2,8 @@ package roster
 
 import (
 	"fmt"
-	"net"
 	"net/netip"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -28,12 +26,11 @@ type Binding struct {
 // It fails only if the configured address is malformed.
 func (r *Registry) ChooseBinding() (Binding, error) {
 	configured := r.config.Self.Address
-	host, portText, err := net.SplitHostPort(configured)
-	port, portErr := strconv.ParseUint(portText, 10, 16)
-	if err != nil || portErr != nil {
-		return Binding{}, fmt.Errorf("address is %q, expected host:port", configured)
+	host, port, err := peer.SplitAddress(configured)
+	if err != nil {
+		return Binding{}, err
 	}
-	wildcard := netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(port)) // Go binds both IP versions for it.
+	wildcard := netip.AddrPortFrom(netip.IPv4Unspecified(), port) // Go binds both IP versions for it.
 	own := r.getResolution(configured)
 	binding := Binding{Listen: wildcard, Advertised: own.address}
 	switch {
@@ -55,7 +52,7 @@ func (r *Registry) ChooseBinding() (Binding, error) {
 		}
 		return binding, nil
 	}
-	binding.Advertised = netip.AddrPortFrom(r.findSourceAddress(), uint16(port))
+	binding.Advertised = netip.AddrPortFrom(r.findSourceAddress(), port)
 	return binding, nil
 }
 

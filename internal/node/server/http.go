@@ -42,12 +42,12 @@ type httpFrontend struct {
 
 func listMounts(metrics http.Handler) []httpapi.Mount {
 	return []httpapi.Mount{
-		{Pattern: "/", IsPublic: true, Handler: http.HandlerFunc(dashboard.ServeFile)},
-		{Pattern: "/assets/*", IsPublic: true, Handler: http.HandlerFunc(dashboard.ServeFile)},
-		{Pattern: "/metrics", Handler: metrics},
-		{Pattern: "/debug/pprof/profile", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Profile)},
-		{Pattern: "/debug/pprof/trace", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Trace)},
-		{Pattern: "/debug/pprof/*", NeedsAdmin: true, Handler: http.HandlerFunc(pprof.Index)},
+		{Pattern: "/", Access: httpapi.AccessPublic, Handler: http.HandlerFunc(dashboard.ServeFile)},
+		{Pattern: "/assets/*", Access: httpapi.AccessPublic, Handler: http.HandlerFunc(dashboard.ServeFile)},
+		{Pattern: "/metrics", Access: httpapi.AccessStatus, Handler: metrics},
+		{Pattern: "/debug/pprof/profile", Access: httpapi.AccessAdmin, Handler: http.HandlerFunc(pprof.Profile)},
+		{Pattern: "/debug/pprof/trace", Access: httpapi.AccessAdmin, Handler: http.HandlerFunc(pprof.Trace)},
+		{Pattern: "/debug/pprof/*", Access: httpapi.AccessAdmin, Handler: http.HandlerFunc(pprof.Index)},
 	}
 }
 

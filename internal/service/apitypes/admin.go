@@ -1,22 +1,6 @@
 package apitypes
 
-import (
-	"time"
-
-	"github.com/hulvane/epilog/internal/model/system"
-)
-
-// The replicated records appear in the API as they are stored.
-type (
-	// Site is a roster entry.
-	Site = system.Site
-	// Note says who made a change, when and why.
-	Note = system.Note
-	// Guard restricts the transactions under a prefix.
-	Guard = system.Guard
-	// Freeze refuses the changes under a prefix.
-	Freeze = system.Freeze
-)
+import "time"
 
 // List is the body of the administrative lists, and of POST /v1/sites.
 type List[T any] struct {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
@@ -89,9 +88,7 @@ func ReadBinaryPage(input io.Reader) (Page, error) {
 	page := Page{Index: reader.readNumber(), Items: []Item{}}
 	for key := reader.readText(); key != "" && reader.err == nil; key = reader.readText() {
 		item := Item{Key: key, ModIndex: reader.readNumber()}
-		if expiresAt := reader.readNumber(); expiresAt != 0 {
-			item.ExpiresAt = time.Unix(0, int64(expiresAt)).UTC()
-		}
+		item.ExpiresAt = ConvertExpiry(int64(reader.readNumber()))
 		item.Value = reader.readValue()
 		if len(page.Items) == cap(page.Items) {
 			page.Items = slices.Grow(page.Items, max(128, 3*len(page.Items))) // append would copy five times as much.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // The headers of the HTTP API.
@@ -33,6 +34,14 @@ type Item struct {
 	ModIndex uint64
 	// ExpiresAt is zero for a key without a time to live.
 	ExpiresAt time.Time
+}
+
+// ConvertExpiry returns the ExpiresAt of an Item or an Op for that of a kv.Item or a kv.Op.
+func ConvertExpiry(unixNanoseconds int64) time.Time {
+	if unixNanoseconds == 0 {
+		return time.Time{}
+	}
+	return time.Unix(0, unixNanoseconds).UTC()
 }
 
 // Page is the result of a read, a match or one page of a scan.
@@ -102,8 +111,8 @@ type Txn struct {
 	Ops        []Op        `json:"ops,omitempty"`
 	// Override bypasses guards and freezes. Freeze freezes prefixes in the same
 	// commit. Both need an administrator's token.
-	Override bool     `json:"override,omitzero"`
-	Freeze   []Freeze `json:"freeze,omitempty"`
+	Override bool            `json:"override,omitzero"`
+	Freeze   []system.Freeze `json:"freeze,omitempty"`
 	// KeepVersions marks a prefix, so that its last versions outlive the log.
 	KeepVersions *string `json:"keep_versions,omitzero"`
 	// RuleSet, if set, publishes Ops as a version of a rule set.

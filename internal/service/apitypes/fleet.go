@@ -1,5 +1,7 @@
 package apitypes
 
+import "github.com/hulvane/epilog/internal/model/system"
+
 // SiteState classifies a site in the fleet view.
 type SiteState string
 
@@ -22,8 +24,8 @@ type SiteStatus struct {
 	// Reason says why State is not SiteCurrent.
 	Reason string `json:"reason,omitempty"`
 	// Maintenance says that the site is expected to be down.
-	Maintenance     bool `json:"maintenance,omitzero"`
-	MaintenanceNote Note `json:"maintenance_note,omitzero"`
+	Maintenance     bool        `json:"maintenance,omitzero"`
+	MaintenanceNote system.Note `json:"maintenance_note,omitzero"`
 	// FailingForMs is how long the site has been behind or unreachable, as far as
 	// the asked node has observed. It is 0 if that is unknown.
 	FailingForMs int64 `json:"failing_for_ms,omitzero"`

@@ -38,7 +38,7 @@ type Config struct {
 	ResolveAddress func(ctx context.Context, address string, maxAge time.Duration) (netip.AddrPort, error)
 	// Status returns the local node's report.
 	Status func() apitypes.Status
-	// Liveness, if set, returns whether SWIM believes each member to be alive.
+	// Liveness returns whether SWIM believes each member to be alive.
 	Liveness func() map[string]bool
 	// ListVoters, if set, returns the voters even while the store has no roster.
 	ListVoters func() []system.Site

@@ -66,9 +66,6 @@ func (f *Fleet) contactRelays(ctx context.Context, current *roster) {
 }
 
 func (f *Fleet) recordLiveness(current *roster) {
-	if f.config.Liveness == nil {
-		return
-	}
 	liveness, now := f.config.Liveness(), time.Now()
 	f.visitSites(current.sites, func(s *site) {
 		if isAlive, isKnown := liveness[s.name]; isAlive || !isKnown {

@@ -112,7 +112,7 @@ func (f *Fleet) describeSites(
 	current *roster, sites []*site, oldest time.Time, self *apitypes.Status,
 ) []apitypes.SiteStatus {
 	var liveness map[string]bool
-	if f.config.Liveness != nil && len(sites) > 0 {
+	if len(sites) > 0 {
 		liveness = f.config.Liveness()
 	}
 	described := make([]apitypes.SiteStatus, 0, len(sites))

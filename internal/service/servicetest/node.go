@@ -163,6 +163,9 @@ func (n *Node) Staleness() (time.Duration, bool) {
 	return staleness, staleness != UnknownStaleness
 }
 
+// EstimateStaleness implements service.Node. It has no estimate.
+func (*Node) EstimateStaleness() (time.Duration, bool) { return 0, false }
+
 // CheckReady implements service.Node.
 func (n *Node) CheckReady() error {
 	if n.IsNotReady.Load() {

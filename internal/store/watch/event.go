@@ -70,13 +70,7 @@ func (e *Event) FindSpan(ctx context.Context) (span kv.Range, err error) {
 		case isFirst:
 			span, isFirst = op.Range(), false
 		case op.Kind == kv.DeleteRange || !span.Contains(op.Key):
-			added := op.Range()
-			if bytes.Compare(added.Start, span.Start) < 0 {
-				span.Start = added.Start
-			}
-			if len(span.End) > 0 && added.EndsAfter(span.End) {
-				span.End = added.End
-			}
+			span = span.Extend(op.Range())
 		}
 		return true
 	})

@@ -67,13 +67,7 @@ func (h *Hub) GetStats() HubStats {
 type rangeID struct{ start, end string }
 
 // getPrefix returns bytes that every key of the range starts with.
-func (id rangeID) getPrefix() string {
-	length := 0
-	for length < min(len(id.start), len(id.end)) && id.start[length] == id.end[length] {
-		length++
-	}
-	return id.start[:length]
-}
+func (id rangeID) getPrefix() string { return kv.FindCommonPrefix(id.start, id.end) }
 
 // subscription is shared by the watchers of one range.
 type subscription struct {

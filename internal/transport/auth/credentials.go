@@ -67,7 +67,7 @@ func newKeyMaterial(
 }
 
 func parseKeyMaterial(authorityContent, certificateContent, keyContent []byte) (*keyMaterial, error) {
-	authorities, err := parseCertificates(authorityContent)
+	authorities, err := ParseCertificates(authorityContent)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", AuthorityFile, err)
 	}

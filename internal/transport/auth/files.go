@@ -54,9 +54,9 @@ func writeCertificates(directory, name string, certificates ...*x509.Certificate
 	return fsutil.WriteFileAtomic(filepath.Join(directory, name), content, 0o644)
 }
 
-// parseCertificates returns at least one certificate. It rejects a partial last
+// ParseCertificates returns at least one certificate. It rejects a partial last
 // block, which indicates a file that is still being written.
-func parseCertificates(content []byte) ([]*x509.Certificate, error) {
+func ParseCertificates(content []byte) ([]*x509.Certificate, error) {
 	var certificates []*x509.Certificate
 	for len(certificates) == 0 || len(bytes.TrimSpace(content)) > 0 {
 		var pemBlock *pem.Block
@@ -75,7 +75,7 @@ func parseCertificates(content []byte) ([]*x509.Certificate, error) {
 
 // parseKeyPair also returns the index of the certificate that matches the key.
 func parseKeyPair(certificateContent, keyContent []byte) ([]*x509.Certificate, ed25519.PrivateKey, int, error) {
-	certificates, err := parseCertificates(certificateContent)
+	certificates, err := ParseCertificates(certificateContent)
 	if err != nil {
 		return nil, nil, 0, err
 	}
