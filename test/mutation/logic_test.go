@@ -104,7 +104,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			mutation{"service", `!read\.caller\.readsAll &&`, "false &&"}, "api/http", "AgainstEachCaller", "reveals a key",
 		},
 		"a reader checks any rule set": {
-			mutation{"service", `kv\.PrefixRange\(request\.Publication\.Prefix\)\); err != nil`, "$0 && false"},
+			mutation{"service", `Publication\.Prefix\)\s+if err := r\.caller\.checkRange\(keys\); err != nil`, "$0 && false"},
 			"api/http", "AgainstEachCaller", "/v1/ruleset/check",
 		},
 		"an etcd write reads any key": {

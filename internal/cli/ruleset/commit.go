@@ -217,7 +217,8 @@ func (p *Plan) CheckRules(ctx context.Context, connection *client.Client) error 
 // selectChanges returns the changes of the keys under prefix.
 func (p *Plan) selectChanges(prefix string) []Change {
 	changes := p.Changes[sort.Search(len(p.Changes), func(i int) bool { return p.Changes[i].getKey() >= prefix }):]
-	return changes[:sort.Search(len(changes), func(i int) bool { return !strings.HasPrefix(changes[i].getKey(), prefix) })]
+	isOutside := func(i int) bool { return !strings.HasPrefix(changes[i].getKey(), prefix) }
+	return changes[:sort.Search(len(changes), isOutside)]
 }
 
 // findInvalidPuts returns, in order, the first put that guard refuses in each part of changes.
