@@ -3,9 +3,10 @@
 ## Problem
 
 The product had 73,206 lines of Go at ca4a3d0, without tests, the harness and the benchmarks. Fixes added about 2,000.
+The count leaves out `examples`, `journal` and `test` too, and includes the packages that only tests import.
 The goal was to remove 1,500 by simplification alone: the same behaviour, no test loosened, no lines joined and no useful comment deleted.
 
-**The goal was missed.** The changes below remove 279 lines.
+**The goal was missed.** A first search removed 279 lines, and a [second](#second-search) 225 of the 2,144 that were over by then.
 
 ## Method
 
@@ -40,12 +41,39 @@ The 12 directories of `internal/` now have no import cycle and no upward import.
 |---|---|---|
 | Move the packages that only tests import, such as `powerloss` and `transporttest`, into the harness | 1,470 | The binary would be the same, and the earlier count includes 1,340 of them |
 | Move help texts into embedded files | | The same text in another file, further from its flags |
-| Let `node` build the applier, instead of `catchup` | 0 | It moves about 100 lines, and the tests of catch-up would have to repeat them |
 | One generic merge for `kv.Merge`, the write set and the guards | 25 | An indirection for each key on the write path |
 | One roster for the fleet view and the node | | The node's lags by up to a second, and a wait needs the roster at its index |
 | A generic encoding of fleet reports | | A rolling upgrade needs the present bytes |
 | Drop the witness of format 1 and request IDs without a scope | | Data of formats 1 and 2 must open |
 | Stop reporting the log format | | It is documented |
 | Check that the cluster is stopped inside the restore's `Apply` | | The CLI asks for confirmation between the check and the restore |
+
+## Second search
+
+It read these whole: `api`, `cli`, `node`, `service`, `model`, `base`, `client`, `replica`, `leader` without `policy`, `versions` and `pacing`, and
+`membership`, `auth` and `watch`. It looked for what a library does, logic that each protocol repeats, parallel types, and options that nobody sets.
+
+The wrong guess was the same as before. Logic that was written twice came to 69 lines. A new listing of what only tests use found no
+option, only a few counters and accessors. Of 36 parameters, routes and commands that looked optional, the manual has all that are over a few lines.
+
+| Change | Lines |
+|---|---|
+| `node` builds and closes the applier. `catchup` takes it as a parameter, and no longer orders its shutdown. The first search had estimated no gain | −11 |
+| One function each to split `host:port`, find a common prefix, extend a range, convert an expiry and parse certificates. History counts keys with `CountKeys`, and adapters wait with `CheckRead`. A mounted handler names its access rule. The staleness estimate is a method of `service.Node`. `apitypes` has no aliases | −69 |
+| 22 files that held a fragment of a topic joined the file of that topic, such as the four called `preview.go` | −145 |
+
+The last row removes only package clauses and imports. It makes a topic easier to find, and no logic smaller.
+`BenchmarkRead` and `BenchmarkRange` did not change beyond their noise, which was 20% on a shared machine.
+Two effects are visible: the `cert` commands refuse a certificate file with trailing text, as a node does, and a malformed address has one error message.
+
+| Rejected | Lines, estimated | Why not |
+|---|---|---|
+| Join more files. Package clauses and imports are 6,000 lines | 9 a file | The others have a job of their own |
+| Struct tags in place of the decoder of items and operations; `protojson` in place of the etcd gateway's encoder; a plain sort of rule sets | 400 | Each was written for speed, on bodies of up to a million keys |
+| One type for the settings of `bundle`, `node` and `server` | 60 | `node` would carry the flags' help texts, and Mbit/s in place of bytes |
+| One Prometheus counter in place of each protocol's `Stats` | 45 | The adapters would import the metrics library, and Redis's `INFO` needs its own |
+| `cmux` in place of the etcd listener's routing | 50 | The stall timeouts need their own connection type anyway |
+| One function for the five calls that poll several peers at once | 5 | Each stops on another condition |
+| Drop `keep_versions`, `progress_only` and the `/v3beta/` paths, which no command uses | 70 | The first two are documented, and older etcd clients use the third |
 
 A much larger reduction means removing a feature or a measured optimization. That is a decision about the product, and not a refactoring.
