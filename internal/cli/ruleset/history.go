@@ -25,7 +25,7 @@ func ListHistory(
 		if page.NextIndex == 0 {
 			break
 		}
-		options = []client.Option{client.WithIndex(page.NextIndex)}
+		options = append(options, client.WithIndex(page.NextIndex)) // A later option replaces an earlier one.
 	}
 	return history, nil
 }
