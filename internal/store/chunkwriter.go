@@ -7,6 +7,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
+	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
 // chunkWriter turns items, ordered by space and key, into the chunk files and the
@@ -25,13 +26,18 @@ type chunkWriter struct {
 	builder  chunk.Builder
 	pending  ChunkInfo // Describes the items in builder.
 	unsynced chunkSizes
+	// buffer keeps the builder's memory mapped. The next checkpoint reuses its pages.
+	buffer *mapped.Region
 }
 
 func newChunkWriter(target disk, generation uint64, position block.Position, time int64, cutSize int) *chunkWriter {
-	return &chunkWriter{
+	w := &chunkWriter{
 		disk: target, directory: target.getChunkDirectory(generation), cutSize: cutSize,
 		manifest: Manifest{Position: position, Time: time}, unsynced: chunkSizes{},
+		buffer: mapped.Allocate(3 * cutSize), // A compaction cuts at up to twice cutSize.
 	}
+	w.builder.SetBuffer(w.buffer.Data)
+	return w
 }
 
 // addItem appends item to the base chunks.

@@ -61,6 +61,9 @@ type Builder struct {
 	keyEncoder, valueEncoder codec.Encoder
 }
 
+// SetBuffer makes an empty Builder overwrite buffer, until a chunk outgrows it.
+func (b *Builder) SetBuffer(buffer []byte) { b.data = buffer[:0] }
+
 // Reset discards the records that were added since the last Finish.
 func (b *Builder) Reset() {
 	b.offsets, b.hashes, b.shapes = b.offsets[:0], b.hashes[:0], keyshape.Set{}
