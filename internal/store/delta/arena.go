@@ -45,13 +45,18 @@ func (a *arena[T]) allocate(count int) uint32 {
 			continue
 		}
 		if a.extents[extent] == nil {
-			region := mapped.Allocate(length * int(unsafe.Sizeof(*new(T))))
-			a.regions = append(a.regions, region)
-			a.extents[extent] = unsafe.Slice((*T)(unsafe.Pointer(&region.Data[0])), length)
+			a.extents[extent] = allocateSlice[T](&a.regions, length)
 		}
 		a.last += uint32(count)
 		return index
 	}
+}
+
+// allocateSlice returns length pointer-free elements of arbitrary content, and appends their region to regions.
+func allocateSlice[T any](regions *[]*mapped.Region, length int) []T {
+	region := mapped.Allocate(length * int(unsafe.Sizeof(*new(T))))
+	*regions = append(*regions, region)
+	return unsafe.Slice((*T)(unsafe.Pointer(&region.Data[0])), length)
 }
 
 func (a *arena[T]) sizeInBytes() int64 { return int64(a.last) * int64(unsafe.Sizeof(*new(T))) }

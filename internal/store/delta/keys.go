@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/mapped"
 )
 
 // keyTable interns keys. It supports one writer and lock-free readers.
@@ -13,6 +14,8 @@ type keyTable struct {
 	// slots is an open-addressing hash table, at most 3/4 full. A slot holds the
 	// upper half of the key's hash above its key ID, or 0.
 	slots atomic.Pointer[[]atomic.Uint64]
+	// slotRegions keeps every table mapped, since a reader may still use an old one.
+	slotRegions []*mapped.Region
 	// A key ID indexes words: the key's newest version ID, its length and space,
 	// then its bytes.
 	words arena[atomic.Uint32]
@@ -79,7 +82,8 @@ func (t *keyTable) intern(space kv.Space, key []byte, hash uint64) uint32 {
 // writes sequentially.
 func (t *keyTable) growSlots() {
 	old := *t.slots.Load()
-	slots := make([]atomic.Uint64, 2*len(old))
+	slots := allocateSlice[atomic.Uint64](&t.slotRegions, 2*len(old))
+	clear(slots)
 	for i := range old {
 		if slot := old[i].Load(); slot != 0 {
 			insertSlot(slots, slot)
