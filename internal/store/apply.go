@@ -16,8 +16,8 @@ const defaultValueMemoryLimit = 320 << 20
 type applyScratch struct {
 	decoder *block.Decoder
 	ops     []indexedOp
-	// values is the concatenated values of ops, and requests is one of them.
-	values, requests []byte
+	// values is the concatenated values of ops. records holds those of the private key spaces.
+	values, records []byte
 }
 
 // applyBlock logs and applies the successor of the head, without publishing a
@@ -82,7 +82,7 @@ func (s *applyScratch) joinValues() []byte {
 func (g *generation) recycleScratch() {
 	const maxRetainedSize, maxRetainedOpCount = 2 << 20, 16 << 10
 	clear(g.scratch.ops)
-	g.scratch.ops, g.scratch.values = g.scratch.ops[:0], g.scratch.values[:0]
+	g.scratch.ops, g.scratch.values, g.scratch.records = g.scratch.ops[:0], g.scratch.values[:0], g.scratch.records[:0]
 	if cap(g.scratch.values) > maxRetainedSize || cap(g.scratch.ops) > maxRetainedOpCount {
 		g.scratch = applyScratch{decoder: g.scratch.decoder}
 	}

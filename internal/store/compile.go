@@ -24,14 +24,14 @@ type blockCompiler struct {
 	userKeys kv.Range
 	// stagings holds the open stagings as of the last compiled operation.
 	stagings map[uint64]stagingSummary
-	ops      []indexedOp
+	*applyScratch
 }
 
 // compileOps sets g.scratch.ops to the operations of source.
 func (g *generation) compileOps(source *block.Block, body *block.Body) error {
 	c := blockCompiler{
 		source: source, userKeys: g.userKeys, stagings: map[uint64]stagingSummary{},
-		ops: g.scratch.ops,
+		applyScratch: &g.scratch,
 	}
 	for id, open := range g.stagings {
 		c.stagings[id] = open.stagingSummary
@@ -54,14 +54,14 @@ func (g *generation) compileOps(source *block.Block, body *block.Body) error {
 	if g.head != block.Origin && source.Time-g.headTime > maxBlockTimeStep {
 		c.addOp(source.Index, &kv.Op{Space: requestSpace, Key: requestHoldKey, ExpiresAt: expiresAt})
 	}
-	g.scratch.requests = appendRequests(g.scratch.requests[:0], body.Transactions)
-	if len(g.scratch.requests) > 0 {
+	start := len(c.records)
+	c.records = appendRequests(c.records, body.Transactions)
+	if len(c.records) > start {
 		c.addOp(source.Index, &kv.Op{
 			Space: requestSpace, Key: binary.BigEndian.AppendUint64(nil, source.Sequence),
-			Value: g.scratch.requests, ExpiresAt: expiresAt,
+			Value: c.records[start:], ExpiresAt: expiresAt,
 		})
 	}
-	g.scratch.ops = c.ops
 	return nil
 }
 
@@ -88,8 +88,10 @@ func (c *blockCompiler) addFragment(fragment *block.Fragment) {
 	}
 	summary.pending = fragment.PartialValue
 	stored := storedFragment{stagingSummary: summary, extendsPending: len(fragment.Ops) == 0, ops: ops}
+	start := len(c.records)
+	c.records = stored.appendTo(c.records)
 	c.addOp(c.source.PreviousIndex, &kv.Op{
-		Space: stagingSpace, Key: getFragmentKey(fragment.StagingID, summary.fragmentCount), Value: stored.encode(),
+		Space: stagingSpace, Key: getFragmentKey(fragment.StagingID, summary.fragmentCount), Value: c.records[start:],
 	})
 }
 

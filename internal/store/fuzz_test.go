@@ -21,7 +21,7 @@ func FuzzDecoders(f *testing.F) {
 	requireNoError(f, err)
 	for _, seed := range [][]byte{
 		checkpoint.Manifest.Encode(), files[envelopeSize:], plan[envelopeSize:],
-		(&storedFragment{ops: m.drawOps()}).encode(),
+		(&storedFragment{ops: m.drawOps()}).appendTo(nil),
 	} {
 		f.Add(seed)
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -44,9 +45,9 @@ type storedFragment struct {
 	ops            []kv.Op // Their values are complete.
 }
 
-func (f *storedFragment) encode() []byte {
+func (f *storedFragment) appendTo(buffer []byte) []byte {
 	const summarySize, overheadPerOp = 64, 8
-	buffer := make([]byte, 0, summarySize+len(f.pending)+kv.SumSizes(f.ops)+overheadPerOp*len(f.ops))
+	buffer = slices.Grow(buffer, summarySize+len(f.pending)+kv.SumSizes(f.ops)+overheadPerOp*len(f.ops))
 	buffer = append(wire.AppendUvarints(buffer, f.term, f.fragmentCount), f.hash[:]...)
 	return kv.AppendOps(wire.AppendBool(wire.AppendBytes(buffer, f.pending), f.extendsPending), f.ops)
 }

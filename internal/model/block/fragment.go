@@ -3,6 +3,7 @@ package block
 import (
 	"crypto/sha256"
 	"slices"
+	"sync"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
@@ -40,8 +41,13 @@ func (f *Fragment) Assemble(pending []byte) (ops []kv.Op, nextPending []byte) {
 // ExtendHash returns the hash of a staging after f, given its hash before. The
 // first fragment extends the zero Hash.
 func (f *Fragment) ExtendHash(previous Hash) Hash {
-	return sha256.Sum256(appendFragment(append(make([]byte, 0, f.estimateSize()), previous[:]...), f))
+	buffer := hashBuffers.Get().(*[]byte)
+	defer hashBuffers.Put(buffer)
+	*buffer = appendFragment(append(slices.Grow((*buffer)[:0], f.estimateSize()), previous[:]...), f)
+	return sha256.Sum256(*buffer)
 }
+
+var hashBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func (f *Fragment) estimateSize() int { return estimateSize(f.Ops) + len(f.PartialValue) }
 
