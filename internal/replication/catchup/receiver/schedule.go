@@ -14,6 +14,9 @@ const (
 	maxTransferCount = 64
 	// typicalResponseSize weighs a source's rate against what is pending from it.
 	typicalResponseSize = 1 << 20
+	// initialSourceCredit is what a new path sends in a long round trip. Requests beyond it would
+	// wait at a source that may prove slow, while another could serve them.
+	initialSourceCredit = 256 << 10
 	// A source is replaced if another one has been measured to be slowSourceFactor times as fast.
 	slowSourceFactor = 8
 )
