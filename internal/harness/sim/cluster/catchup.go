@@ -6,6 +6,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 	"github.com/hulvane/epilog/internal/replication/catchup/receiver"
 	"github.com/hulvane/epilog/internal/replication/catchup/source"
@@ -76,10 +77,8 @@ func (p *process) applySpooledBlocks() {
 func (p *process) advanceCatchup() {
 	p.applySpooledBlocks()
 	core := p.catchup.core
-	core.SetLocalState(receiver.LocalState{
-		Head: p.getState().Position(), IsDamaged: p.store.isDamaged, History: block.Origin.History,
-		Log: p.store.listLog(),
-	})
+	held := applier.State{Head: p.getState().Position(), History: block.Origin.History, Log: p.store.listLog()}
+	core.SetLocalState(receiver.LocalState{State: held, IsDamaged: p.store.isDamaged})
 	for _, action := range core.Advance(p.readClock()) {
 		p.startAction(action)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 	"github.com/hulvane/epilog/internal/replication/catchup/receiver"
@@ -179,7 +180,8 @@ func (n *node) applyAction(action receiver.Action, result *receiver.Result) {
 }
 
 func (n *node) advanceCore() {
-	n.core.SetLocalState(receiver.LocalState{Head: toPosition(n.getHead()), History: 1, Log: n.listLog()})
+	held := applier.State{Head: toPosition(n.getHead()), History: 1, Log: n.listLog()}
+	n.core.SetLocalState(receiver.LocalState{State: held})
 	for _, action := range n.core.Advance(n.simulation.now) {
 		n.startAction(action)
 	}

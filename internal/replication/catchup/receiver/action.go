@@ -3,26 +3,19 @@ package receiver
 import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 )
 
 // LocalState is what this node holds.
 type LocalState struct {
-	// Head is the store's applied position.
-	Head block.Position
+	applier.State
 	// IsDamaged is set if only a snapshot can repair the store.
 	IsDamaged bool
 	// IsDiskFull is set while live blocks are refused for lack of space. A snapshot beyond Head frees it.
 	IsDiskFull bool
 	// DamagedChunks are the chunks that the store needs again. It is empty if IsDamaged is set.
 	DamagedChunks []Chunk
-	// History is the highest one seen in a verified block, and at least Head's.
-	History uint64
-	// Log is the blocks of History on disk, applied or spooled.
-	Log         block.Spans
-	IsSpoolFull bool
-	// LiveBytesPerSecond is the rate at which the leader writes the log, or zero if unknown.
-	LiveBytesPerSecond float64
 	// ReceivedBytes counts all that this node has received from its peers.
 	ReceivedBytes uint64
 }

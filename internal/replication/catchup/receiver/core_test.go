@@ -12,6 +12,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 )
 
@@ -40,10 +41,10 @@ func listReplicas(region string, count int) (peers []peer.Info) {
 func newScript(peers ...peer.Info) *script {
 	s := &script{
 		core: NewCore(peer.Info{Name: "receiver", Role: peer.Replica, Region: "near"}, 0, rand.New(rand.NewPCG(1, 1))),
-		local: LocalState{
+		local: LocalState{State: applier.State{
 			Head: block.Position{History: 1, Sequence: 1}, History: 1,
 			Log: block.Spans{{First: 1, Last: 1}, {First: liveSequence, Last: liveSequence}},
-		},
+		}},
 		offers: map[string]protocol.Offer{}, pending: map[uint64]Action{},
 	}
 	s.core.SetPeers(peers)
@@ -124,7 +125,8 @@ func TestReceiverPollsOnlyWhileDataIsMissing(t *testing.T) {
 	}
 	s.local.Log = append(s.local.Log, block.Span{First: 2000, Last: 2000})
 	s.core.SetLocalState(s.local)
-	if actions := s.core.Advance(PollTimeout + TickInterval); len(actions) != 1 || actions[0].Request.Kind != protocol.Poll {
+	actions := s.core.Advance(PollTimeout + TickInterval)
+	if len(actions) != 1 || actions[0].Request.Kind != protocol.Poll {
 		t.Fatalf("actions are %v with a new gap, expected one poll", actions)
 	}
 }

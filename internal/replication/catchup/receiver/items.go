@@ -154,7 +154,9 @@ func (c *Core) updatePieces() {
 	}
 	previous, pieces := c.missing.pieces, []*item(nil)
 	if len(previous) == 0 {
-		c.missing.pieceLength = choosePieceLength(gaps)
+		// A short gap gets one or two pieces for each transfer, so that all sources share it.
+		length := min(max(countBlocks(gaps)/maxTransferCount, minPieceLength), maxPieceLength)
+		c.missing.pieceLength = 1 << (bits.Len64(length) - 1)
 		for polled := range c.sources.scan(allSlots) {
 			polled.nextPollAt = 0 // Its offer is older than the gap.
 		}
@@ -174,12 +176,6 @@ func (c *Core) updatePieces() {
 		}
 	}
 	c.missing.gaps, c.missing.pieces = gaps, pieces
-}
-
-// choosePieceLength gives a short gap one to two pieces for each transfer, so that all sources share it.
-func choosePieceLength(gaps block.Spans) uint64 {
-	length := min(max(countBlocks(gaps)/maxTransferCount, minPieceLength), maxPieceLength)
-	return 1 << (bits.Len64(length) - 1)
 }
 
 func countBlocks(spans block.Spans) (count uint64) {

@@ -162,13 +162,11 @@ func (r *Runner) driveCore(ctx context.Context) {
 }
 
 func (r *Runner) advanceCore() (actions []Action, progress Progress) {
-	held := r.config.Applier.GetState()
 	local := LocalState{
-		Head: held.Head, History: held.History, Log: held.Log, IsSpoolFull: held.IsSpoolFull,
-		IsDamaged: r.config.Store.NeedsSnapshot(), LiveBytesPerSecond: held.LiveBytesPerSecond,
+		State: r.config.Applier.GetState(), IsDamaged: r.config.Store.NeedsSnapshot(),
+		IsDiskFull:    store.IsDiskFull(r.config.Applier.Stats().Failure),
 		ReceivedBytes: r.config.Endpoint.Stats().BytesReceived,
 	}
-	local.IsDiskFull = store.IsDiskFull(r.config.Applier.Stats().Failure)
 	if !local.IsDamaged {
 		for _, info := range r.config.Store.ListDamagedChunks() {
 			local.DamagedChunks = append(local.DamagedChunks, Chunk{Hash: info.Hash, Size: uint64(info.Size)})
