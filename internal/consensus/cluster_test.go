@@ -47,6 +47,8 @@ type testCluster struct {
 	isReordering bool
 	blockedLinks map[[2]string]bool
 	linkFreeAt   map[[2]string]time.Duration
+	// isDropped, if not nil, selects messages to lose.
+	isDropped func(from *testVoter, message Message) bool
 
 	// committed[i] has the sequence genesis.Sequence+1+i, and committedAt[i] is
 	// when a voter first reported it.
@@ -55,6 +57,8 @@ type testCluster struct {
 	committedAt     []time.Duration
 	leaders         map[uint64]string
 	trafficChecksum uint32
+	// appliedTerms, if not nil, holds the term of each applied Raft index. Vouching and restores change those.
+	appliedTerms map[uint64]uint64
 }
 
 type testTimer struct {
@@ -205,6 +209,7 @@ func (c *testCluster) dispatchEffects(voter *testVoter) {
 	if effects.Failure != nil {
 		c.t.Fatalf("%s failed: %v", voter.name, effects.Failure)
 	}
+	c.checkAppliedEntries(voter)
 	for _, message := range effects.Messages {
 		c.sendMessage(voter, message)
 	}
@@ -219,6 +224,22 @@ func (c *testCluster) dispatchEffects(voter *testVoter) {
 	if effects.SyncStore || len(effects.Events) > 0 {
 		voter.core.ReportStore(c.now, voter.store)
 		c.dispatchEffects(voter)
+	}
+}
+
+// checkAppliedEntries also covers the entries that hold no block.
+func (c *testCluster) checkAppliedEntries(voter *testVoter) {
+	if c.appliedTerms == nil || voter.core.log == nil {
+		return
+	}
+	for _, entry := range slices.Backward(voter.core.log.retained) {
+		index, term := entry.metadata.Index, entry.metadata.Term
+		if expected := c.appliedTerms[index]; expected == term {
+			return
+		} else if expected != 0 {
+			c.t.Fatalf("%s committed a second entry %d: term %d, expected %d", voter.name, index, term, expected)
+		}
+		c.appliedTerms[index] = term
 	}
 }
 
@@ -252,7 +273,7 @@ func (c *testCluster) syncDisk(voter *testVoter) {
 func (c *testCluster) sendMessage(from *testVoter, message Message) {
 	to, link := c.getVoter(message.To), [2]string{from.name, message.To}
 	c.trafficChecksum = crc32.Update(c.trafficChecksum, crc32.IEEETable, message.Payload)
-	if c.blockedLinks[link] {
+	if c.blockedLinks[link] || c.isDropped != nil && c.isDropped(from, message) {
 		return
 	}
 	delay := wanRoundTrips[from.index%5][to.index%5] * time.Millisecond / 2
@@ -343,6 +364,16 @@ func (c *testCluster) waitUntil(timeout time.Duration, description string, condi
 		}
 		c.t.Fatalf("timed out after %s waiting for %s", timeout, description)
 	}
+}
+
+// stepUntil evaluates condition after each event, and reports whether it held within timeout.
+func (c *testCluster) stepUntil(timeout time.Duration, condition func() bool) bool {
+	for deadline := c.now + timeout; !condition(); c.advanceTime(c.timers[0].deadline - c.now) {
+		if c.now >= deadline {
+			return false
+		}
+	}
+	return true
 }
 
 // findLeader returns the leading voter with the highest term, or nil.

@@ -110,6 +110,7 @@ func (c *Core) installSnapshot(snapshot *raftpb.Snapshot) *SnapshotMetadata {
 	mustSucceed(err)
 	c.log.applied, c.log.compacted = metadata, metadata.Position
 	c.log.retained, c.log.retainedBytes = nil, 0
+	c.log.activateConfiguration(metadata.Configuration)
 	c.adoptConfiguration(metadata.Configuration)
 	c.stats.SnapshotsInstalled++
 	return &metadata

@@ -65,7 +65,7 @@ func (c *Core) deferToCandidate(response *raftpb.Message) {
 func (c *Core) tickElection() {
 	election := &c.election
 	elapsed, timeout := c.now-election.timerStartedAt, electionTimeout+c.scheduling.margin
-	isOnlyVoter := c.log.isVoter() && c.log.applied.Configuration.computeQuorumSize() == 1
+	isOnlyVoter := c.log.isVoter() && c.log.active.computeQuorumSize() == 1
 	if isOnlyVoter && len(c.pendingWrites) == 0 && c.isStoreUsable() {
 		timeout = 0
 	}
@@ -83,13 +83,17 @@ func (c *Core) tickElection() {
 	}
 	if elapsed >= timeout && c.canCampaign() {
 		c.resetElectionTimer(campaignStagger)
+		c.activatePendingConfiguration()
 		mustSucceed(c.log.node.Campaign())
 		c.observeRole()
 	}
 }
 
 func (c *Core) canCampaign() bool {
-	return c.log != nil && c.log.isVoter() && !c.isStopping && !c.isDiskStalled()
+	if c.log == nil || c.isStopping || c.isDiskStalled() {
+		return false
+	}
+	return c.log.isVoter() || c.log.findPendingConfiguration().isVoter(c.log.id)
 }
 
 func (c *Core) isStoreUsable() bool {
@@ -156,6 +160,10 @@ func (c *Core) observeRole() {
 	if c.leader != nil && !isLeader {
 		c.stopLeading("a higher term started")
 		c.leader = nil
+	}
+	if applied := c.log.applied.Configuration; status.RaftState == raft.StateFollower &&
+		c.log.active.Index != applied.Index {
+		c.log.activateConfiguration(applied) // A follower's uncommitted entries can be replaced.
 	}
 	election.term, election.leaderID = status.GetTerm(), status.Lead
 	if isNewTerm {

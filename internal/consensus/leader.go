@@ -50,8 +50,11 @@ type leaderState struct {
 	electedAt, nextHeartbeatAt, transferDeadline time.Duration
 	// initial is the position before the first accepted block, proposed after the last.
 	initial, proposed block.Position
-	isChangePending   bool
-	followers         map[uint64]followerState
+	// isChangePending is set while a proposed member list is not applied. If that is
+	// a barrier, queuedMembers is the list to propose after it.
+	isChangePending bool
+	queuedMembers   []Member
+	followers       map[uint64]followerState
 	// lagSamples are the commit indexes at the last two samples, oldest first.
 	lagSamples      [2]uint64
 	nextLagSampleAt time.Duration
@@ -238,7 +241,7 @@ func (c *Core) isDiskStalled() bool {
 
 func (c *Core) tickLeader() {
 	leader, margin := c.leader, c.scheduling.margin
-	if c.now-leader.electedAt >= quorumTimeout+margin && !c.log.applied.Configuration.hasQuorum(c.isResponsive) {
+	if c.now-leader.electedAt >= quorumTimeout+margin && !c.log.active.hasQuorum(c.isResponsive) {
 		c.stepDown("no majority responds")
 		return
 	}
@@ -260,7 +263,7 @@ func (c *Core) tickLeader() {
 		c.markDegraded()
 		c.stepDown("another voter has much better links to a majority")
 	} else if c.isLeading() {
-		c.promoteLearner()
+		c.advanceMemberChange()
 		c.moveToBetterPlacement()
 	}
 }

@@ -33,7 +33,7 @@ type Member struct {
 	RetiredID uint64
 }
 
-// Configuration is a committed member list. It is immutable.
+// Configuration is a member list, which is committed unless stated otherwise. It is immutable.
 type Configuration struct {
 	History uint64
 	// Index is the Raft index that committed Members, or 0 for InitialMembers.
@@ -99,9 +99,25 @@ func (c Configuration) buildConfState() *raftpb.ConfState {
 	return state
 }
 
-func (c Configuration) computeQuorumSize() int {
-	return c.countMembers(func(member Member) bool { return !member.Learner || member.RetiredID != 0 })/2 + 1
+func (c Configuration) hasSameVoters(other Configuration) bool {
+	return slices.Equal(
+		slices.Sorted(slices.Values(c.buildConfState().Voters)),
+		slices.Sorted(slices.Values(other.buildConfState().Voters)),
+	)
 }
+
+// isVoter reports whether id belongs to a member that is no learner.
+func (c Configuration) isVoter(id uint64) bool {
+	member, found := c.findID(id)
+	return found && !member.Learner
+}
+
+// countVoters includes each RetiredID.
+func (c Configuration) countVoters() int {
+	return c.countMembers(func(member Member) bool { return !member.Learner || member.RetiredID != 0 })
+}
+
+func (c Configuration) computeQuorumSize() int { return c.countVoters()/2 + 1 }
 
 func (c Configuration) countMembers(matches func(Member) bool) int {
 	count := 0

@@ -37,6 +37,9 @@ type raftLog struct {
 	// applied describes the last committed entry that Core has handled. The store
 	// may be behind or ahead of it.
 	applied SnapshotMetadata
+	// active is the Configuration whose majority Raft counts. It is the applied one,
+	// except that a candidate, and then the leader, may use an uncommitted one.
+	active Configuration
 	// shared is the newest durable acknowledgement, and reportedIndex the last entry
 	// reported as committed, which may be beyond applied.
 	shared        entryID
@@ -91,10 +94,7 @@ func (l *raftLog) containsEntry(entry entryID) bool {
 	return entry.index < firstIndex || entry.matchesTerm(l.getTerm(entry.index))
 }
 
-func (l *raftLog) isVoter() bool {
-	self, found := l.applied.Configuration.findID(l.id)
-	return found && !self.Learner && l.applied.Index > 0
-}
+func (l *raftLog) isVoter() bool { return l.applied.Configuration.isVoter(l.id) && l.applied.Index > 0 }
 
 // computeCommitIndex returns the highest index that log proves to be committed.
 // The stored one is not synced, and a voter that is two member changes behind
@@ -116,7 +116,7 @@ func (c *Core) startRaft(log Log) {
 	log.HardState.Commit = computeCommitIndex(&log)
 	c.log = &raftLog{
 		MemoryStorage: raft.NewMemoryStorage(), id: log.ID, hardState: log.HardState,
-		applied: log.Snapshot, compacted: log.Snapshot.Position,
+		applied: log.Snapshot, active: log.Snapshot.Configuration, compacted: log.Snapshot.Position,
 	}
 	if log.Snapshot.Index > 0 {
 		mustSucceed(c.log.ApplySnapshot(log.Snapshot.buildSnapshot()))

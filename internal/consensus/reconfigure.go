@@ -3,7 +3,6 @@ package consensus
 import (
 	"fmt"
 	"net"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -18,7 +17,7 @@ func (c *Core) ChangeMembers(now time.Duration, removedName string, added *Membe
 	if !c.isLeading() {
 		return ErrNotLeader
 	}
-	if c.leader.isChangePending {
+	if c.HasPendingChange() {
 		return ErrChangePending
 	}
 	next, err := planChange(c.log.applied.Configuration, removedName, added)
@@ -43,7 +42,9 @@ func (c *Core) ChangeMembers(now time.Duration, removedName string, added *Membe
 }
 
 // HasPendingChange reports whether this leader's last member change is uncommitted.
-func (c *Core) HasPendingChange() bool { return c.leader != nil && c.leader.isChangePending }
+func (c *Core) HasPendingChange() bool {
+	return c.leader != nil && (c.leader.isChangePending || c.leader.queuedMembers != nil)
+}
 
 func planChange(current Configuration, removedName string, added *Member) (Configuration, error) {
 	removed, found := current.findMember(removedName)
@@ -73,10 +74,32 @@ func buildLearner(member Member, id uint64, predecessor Member) Member {
 	return member
 }
 
-// proposeConfiguration appends an entry that holds the whole member list.
+// proposeConfiguration starts a change to next. If it changes the voter IDs, it is queued
+// until a barrier has committed: see quorum.go.
 // Invariant: the voter IDs of next differ from the applied ones by at most one.
 func (c *Core) proposeConfiguration(next Configuration) {
-	if err := c.log.node.ProposeConfChange(&raftpb.ConfChange{Context: appendMembers(nil, next.Members)}); err != nil {
+	if current := c.log.applied.Configuration; !current.hasSameVoters(next) {
+		c.leader.queuedMembers, next = next.Members, current
+	}
+	c.proposeConfChange(&raftpb.ConfChange{Context: appendMembers(nil, next.Members)})
+}
+
+// advanceMemberChange proposes the next entry of a change, once the previous one is applied.
+func (c *Core) advanceMemberChange() {
+	if c.leader.isChangePending {
+		return
+	}
+	if members := c.leader.queuedMembers; members != nil {
+		c.leader.queuedMembers = nil
+		c.proposeConfChange(&raftpb.ConfChange{Id: new(afterBarrierID), Context: appendMembers(nil, members)})
+	} else {
+		c.promoteLearner()
+	}
+}
+
+// proposeConfChange appends change, whose Context holds the whole member list.
+func (c *Core) proposeConfChange(change *raftpb.ConfChange) {
+	if err := c.log.node.ProposeConfChange(change); err != nil {
 		c.stepDown(fmt.Sprintf("propose member change: %v", err))
 		return
 	}
@@ -85,7 +108,7 @@ func (c *Core) proposeConfiguration(next Configuration) {
 
 // admitLearner gives the member called name the new ID that request asks for.
 func (c *Core) admitLearner(name string, request *probe) {
-	if !c.isLeading() || c.leader.isChangePending {
+	if !c.isLeading() || c.HasPendingChange() {
 		return
 	}
 	// A request that was sent under an older Configuration may be a delayed one.
@@ -120,9 +143,6 @@ func (c *Core) admitLearner(name string, request *probe) {
 // RetiredID, or else makes the learner a voter. The second step has priority, so
 // that concurrent recoveries shrink the voter set by at most one.
 func (c *Core) promoteLearner() {
-	if c.leader.isChangePending {
-		return
-	}
 	current := c.log.applied.Configuration
 	var learner Member
 	for _, member := range current.Members {
@@ -136,25 +156,11 @@ func (c *Core) promoteLearner() {
 	}
 }
 
-// applyMembers passes the difference to the committed member list on to Raft.
+// applyMembers makes the member list that committed at index the applied Configuration.
 func (c *Core) applyMembers(index uint64, members []Member) {
 	current := &c.log.applied.Configuration
-	previous := current.buildConfState()
 	current.Index, current.Members = index, members
-	next := current.buildConfState()
-
-	applyDifference := func(kind raftpb.ConfChangeType, ids, excluded []uint64) {
-		for _, id := range ids {
-			if !slices.Contains(excluded, id) {
-				c.log.node.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id})
-			}
-		}
-	}
-	applyDifference(raftpb.ConfChangeAddNode, next.Voters, previous.Voters)
-	applyDifference(raftpb.ConfChangeAddLearnerNode, next.Learners, previous.Learners)
-	applyDifference(raftpb.ConfChangeRemoveNode,
-		slices.Concat(previous.Voters, previous.Learners), slices.Concat(next.Voters, next.Learners))
-
+	c.log.activateConfiguration(*current)
 	if c.leader != nil {
 		c.leader.isChangePending = false
 		c.probes.nextAt = c.now // Only a probe tells a new learner that it was admitted.

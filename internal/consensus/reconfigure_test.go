@@ -18,13 +18,7 @@ func (c *testCluster) changeMembers(removedName string, added *Member) {
 func (c *testCluster) assertVoters(expected string) {
 	c.t.Helper()
 	c.waitForConvergence()
-	actual := ""
-	for _, member := range c.findLeader().core.Status().Members {
-		if !member.Learner {
-			actual += member.Name
-		}
-	}
-	if actual != expected {
+	if actual := listVoterNames(c.findLeader().core.Status().Members); actual != expected {
 		c.t.Fatalf("voters = %s, expected %s", actual, expected)
 	}
 }

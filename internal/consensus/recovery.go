@@ -173,7 +173,8 @@ func (c *Core) advanceRecovery() {
 		c.bootstrapCluster(self)
 	case phaseVerifying:
 		hasLeader := c.countResponses(func(response *probe) bool { return response.isLeader }) > 0
-		if c.hasAskedAllPeers() && (hasLeader || c.newest.countMembers(c.isReachable) >= c.newest.computeQuorumSize()) {
+		// Half of an even number is a majority after a removal that this voter may not know of.
+		if c.hasAskedAllPeers() && (hasLeader || 2*c.newest.countMembers(c.isReachable) >= c.newest.countVoters()) {
 			c.activateVoter()
 		}
 	case phaseRejoining:
