@@ -27,6 +27,7 @@ entries cite, and `reports/` the full output of their runs.
 - [commit-stalls](commit-stalls.md): Why commits stalled without an election
 - [voter-recovery](voter-recovery.md): The first witness file, which lost writes
 - [voter-recovery-invariant](voter-recovery-invariant.md): The witness that replaced it, and its invariant
+- [promotion-commit](promotion-commit.md): Electing after a member change whose commit only the lost leader knew of
 - [founding](founding.md): Founding a cluster as an explicit step, and keeping the last copy
 
 ## The leader's write path
@@ -137,7 +138,7 @@ entries cite, and `reports/` the full output of their runs.
 - [fault-test-audit](fault-test-audit.md): Whether each changed fault test is as strict
 - [final-fault-check](final-fault-check.md): The fault suite before the first release
 - [release-fault-check](release-fault-check.md): The same after that release's speed changes
-- [release-3-fault-check](release-3-fault-check.md): The same before the third release, with upgrades, real power loss and an open fault
+- [release-3-fault-check](release-3-fault-check.md): The same before the third release, with upgrades, real power loss and a fault in promotions
 - [promise-check](promise-check.md): Checking the promises after the second release's rewrite
 
 ## Structure of the code

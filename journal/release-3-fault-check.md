@@ -2,7 +2,7 @@
 
 A model that wrote none of the system checked commit 23617d2 against the [guarantees](../docs/guarantees.md).
 [Tests of the guarantees](../docs/design/guarantee-tests.md) lists each promise and its checks. No run found a wrong answer or a lost write.
-Two simulator seeds stopped committing, and **that fault is not fixed**.
+Two simulator seeds stopped committing, and that fault was [fixed afterwards](promotion-commit.md).
 
 | Run | Result |
 |---|---|

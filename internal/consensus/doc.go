@@ -12,6 +12,8 @@
 //     entry that its Witness records. Otherwise it rejoins under a new ID.
 //   - An entry is committed locally only if this process has matched it, by term and
 //     index, with a leader's log or a committed one.
+//   - Only a candidate or a leader counts the majority of an uncommitted member list,
+//     and only of one that its Log holds after a committed barrier.
 //   - Only a peer's proof of a lost entry revokes an ID durably. An internal error
 //     stops the Core and leaves the disk as it is.
 //

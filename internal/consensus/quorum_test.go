@@ -115,11 +115,11 @@ func (c *testCluster) destroyDisks(names string) {
 }
 
 // runInterruptedChange returns once the leader a has committed the change, if the holders are enough for that.
-func runInterruptedChange(t *testing.T, founders, removedName, addedName string, change interruptedChange) *testCluster {
+func runInterruptedChange(t *testing.T, founders, removed, added string, change interruptedChange) *testCluster {
 	c := startClusterWithSpares(t, 1, founders)
 	c.moveLeadership("a")
 	isHeld := c.interruptChange(change)
-	requireNoError(t, c.beginChange(removedName, addedName))
+	requireNoError(t, c.beginChange(removed, added))
 	c.waitUntil(10*time.Second, "the change in the logs of "+change.holders, isHeld)
 	c.advanceTime(200 * time.Millisecond)
 	return c
@@ -137,15 +137,17 @@ func TestMajorityOfNewVotersElectsWithoutKnowingOfCommit(t *testing.T) {
 			"rejoin, learner has the longest log", "abc", "b", "b",
 			interruptedChange{voters: "abc", holders: "bc", informed: "c", advanced: "b"}, "a",
 		},
-		{"rejoin, only the learner has the entry", "abc", "c", "c", interruptedChange{voters: "abc", holders: "c"}, "a"},
+		{"rejoin, follower lacks the entry", "abc", "c", "c", interruptedChange{voters: "abc", holders: "c"}, "a"},
 		{"rejoin, follower is lost", "abc", "c", "c", interruptedChange{voters: "abc", holders: "c"}, "b"},
 		{"replacement", "abc", "c", "d", interruptedChange{voters: "abd", holders: "bd"}, "a"},
+		{"addition to one", "a", "", "b", interruptedChange{voters: "ab", holders: "b"}, ""},
 		{"addition to two", "ab", "", "c", interruptedChange{voters: "abc", holders: "bc"}, "a"},
 		{
 			"addition to three, learner has the longest log", "abc", "", "d",
 			interruptedChange{voters: "abcd", holders: "cd", informed: "c", advanced: "d"}, "a",
 		},
 		{"addition to four", "abcd", "", "e", interruptedChange{voters: "abcde", holders: "bc"}, "ab"},
+		{"removal from two", "ab", "b", "", interruptedChange{voters: "a"}, ""},
 		{"removal from four", "abcd", "d", "", interruptedChange{voters: "abc", holders: "bd"}, "a"},
 		{"removal from six", "abcdef", "f", "", interruptedChange{voters: "abcde", holders: "bcf"}, "ab"},
 		{"rejoin of one of five", "abcde", "e", "e", interruptedChange{voters: "abcde", holders: "bce"}, "ab"},
@@ -221,19 +223,39 @@ func TestRevivedIDCountsTowardNoMajority(t *testing.T) {
 	}
 }
 
-func TestReplacedChangeNoLongerCounts(t *testing.T) {
+// abandonChange leaves a promotion in the log of a alone. It heals the network once a
+// campaigns with it, and b or c leads.
+func abandonChange(t *testing.T) *testCluster {
 	c := runInterruptedChange(t, "abc", "", "d", interruptedChange{voters: "abcd"})
 	c.crashVoters("d")
 	c.partitionVoters("a", "bc")
 	c.isDropped = nil
-	former := c.getVoter("a").core
 	c.waitUntil(10*time.Second, "a campaign among four voters, and another leader", func() bool {
-		return former.log.active.countVoters() == 4 && c.findLeader() != nil
+		return c.getVoter("a").core.log.active.countVoters() == 4 && c.findLeader() != nil
 	})
 	clear(c.blockedLinks)
+	return c
+}
+
+func TestReplacedChangeNoLongerCounts(t *testing.T) {
+	c := abandonChange(t)
 	c.assertVoters("abc")
-	c.crashVoters(strings.Trim("bc", c.findLeader().name))
+	c.crashVoters(removeNames("bc", c.findLeader().name))
 	c.moveLeadership("a")
+}
+
+func TestChangeDoesNotCountWhileItsReplacementIsUnsynced(t *testing.T) {
+	c := abandonChange(t)
+	former := c.getVoter("a")
+	if !c.stepUntil(time.Second, func() bool {
+		return slices.ContainsFunc(former.core.pendingWrites, pendingWrite.changesLog)
+	}) {
+		t.Fatal("a received no entries of the new leader")
+	}
+	former.core.activatePendingConfiguration()
+	if count := former.core.log.active.countVoters(); count != 3 {
+		t.Errorf("a would campaign among %d voters, expected 3", count)
+	}
 }
 
 // After two promotions, a, d and e would be a majority of five voters, while b and c are a
