@@ -152,6 +152,34 @@ func TestTestsDetectMutations(t *testing.T) {
 		"a site whose checkpoints fail slows the log": {
 			mutation{"store", `&& s\.CheckCheckpoints\(\) == nil`, ""}, "store", "DoNotSlowTheLog", "after the failures",
 		},
+		"a candidate ignores a pending member change": {
+			returnEarly("consensus", "activatePendingConfiguration", ""),
+			"consensus", "RandomFaultsDuringMemberChanges", "waiting for convergence",
+		},
+		"a member change needs no barrier": {
+			mutation{"consensus", `c\.leader\.queuedMembers, next = .*`, "c.leader.queuedMembers = next.Members; return"},
+			"consensus", "ConsecutiveChanges", "committed a second entry",
+		},
+		"a candidate uses a member change of an earlier release": {
+			mutation{"consensus", `\|\| change\.GetId\(\) != afterBarrierID`, ""},
+			"consensus", "ConsecutiveChanges", "committed a second entry",
+		},
+		"a follower keeps an uncommitted member list": {
+			mutation{"consensus", `c\.log\.active\.Index != applied\.Index`, "false"},
+			"consensus", "ReplacedChange", "waiting for leader a",
+		},
+		"a new leader expects the majority of the applied members": {
+			mutation{"consensus", `c\.log\.active\.hasQuorum`, "c.log.applied.Configuration.hasQuorum"},
+			"consensus", "CountsItsMajority", "term of b",
+		},
+		"a starting voter waits for a majority that a removal has shrunk": {
+			mutation{"consensus", `>= c\.newest\.countVoters\(\)`, "> c.newest.countVoters()"},
+			"consensus", "WithoutKnowingOfCommit", "waiting for convergence",
+		},
+		"a candidate uses a member change that Raft has replaced": {
+			mutation{"consensus", `c\.log\.node\.HasReady\(\) \|\| slices[^{]*`, "false "},
+			"consensus", "ReplacementIsUnsynced", "expected 3",
+		},
 		"a voter with a store founds a cluster": {
 			mutation{"node", `view\.Position\(\) != block\.Origin`, "$0 && false"},
 			"test/recovery", "RebuiltMajority", "was part of a cluster",
