@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"runtime"
 	"slices"
 	"time"
 
@@ -126,6 +127,8 @@ func BuildPlan(
 ) (*Plan, error) {
 	// This many pages hold the largest rule set.
 	const pageCount = 100
+	// Most of what a plan allocates stays live. This ballast is never resident, and delays the useless collections.
+	defer runtime.KeepAlive(make([]byte, 192<<20))
 	plan := &Plan{Options: options}
 	pages, stop := syncutil.ReadAhead(ctx, pageCount, func(ctx context.Context) iter.Seq2[client.Page, error] {
 		if err := plan.loadRuleSet(ctx, connection); err != nil {
