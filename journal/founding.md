@@ -40,6 +40,10 @@ would be simpler, but a site that was cut off would then refuse voters that were
 We had overlooked that a restore could use a removed voter's renewed bundle as its only voter; a test did. The sites would now refuse it, so
 `restore plan` refuses such a list. The bundle of any current voter serves instead, at any address.
 
+`renew --all` still wrote the useless bundle, and `cert list --expires-within` would have alarmed for it. Asking the cluster would end offline renewal, which a restore
+needs. Deleting the bundle would break `epilog dev`, whose nodes run from it, and lose its settings. So the commands that remove a node now leave a marker in its bundle,
+if they know the deployment directory and its voters match the cluster's. A restore can bring such a node back, and a rotation would then skip it; `cert check` reports that.
+
 ## Reading a surviving disk
 
 `restore plan --later-state DIR` opened the store as a node does. That migrates an old format, removes unlisted files, and empties a store whose
