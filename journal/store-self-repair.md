@@ -80,3 +80,8 @@ The other files of a start, tried on a real voter with a symbolic link to `/proc
 | A chunk with an open staging | Its commit in the log looked diverged, and the log was truncated there | The log stays, and the repair replays it |
 | The Raft log | The voter rejoins, and changes no file until a majority readmits it | The same |
 | Other chunks, the caught-up record, peers, the spool, a download | Verified again or recomputed | The same |
+
+## The wait for a checkpoint
+
+A full node needs a certified checkpoint beyond its head, and with few writes the leader marks one only after the log retention. This remains. The leader would need a
+new report from the node, and a limit so that one disk that another program keeps full does not make the whole fleet write checkpoints all the time.

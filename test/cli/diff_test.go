@@ -37,6 +37,14 @@ func TestDiffSendsOnlyChangesThatAGuardMayRefuse(t *testing.T) {
 	requireDiff(6, "overlaps the protected network", feed.String()+"192.0.2.1\n")
 	cluster.RequireSuccess("freeze", "--prefix", "b/10.0.3.")
 	requireDiff(6, "is frozen", feed.String())
+
+	cluster.RequireSuccess("freeze", "remove", "--prefix", "b/10.0.3.")
+	cluster.RequireSuccess("put", "b/10.0.0.0", "1")
+	for i := range 30_000 {
+		fmt.Fprintf(&feed, "10.1.%d.%d\n", i/256, i%256)
+	}
+	cluster.RequireExit(6, "in the first 20000 of 31999 such changes", "diff", "--prefix", "b/",
+		cluster.WriteFile("feed.txt", feed.String()), "--summary")
 }
 
 func TestDiffRefusesExactlyWhatApplyRefuses(t *testing.T) {

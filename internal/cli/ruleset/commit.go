@@ -3,6 +3,7 @@ package ruleset
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"sort"
@@ -193,6 +194,7 @@ func (p *Plan) CheckRules(ctx context.Context, connection *client.Client) error 
 	}
 	guards, guardErr := connection.ListGuards(ctx, client.WithMinIndex(p.BaseIndex))
 	freezes, freezeErr := connection.ListFreezes(ctx, client.WithMinIndex(p.BaseIndex))
+	const firstCheckCount = 20_000
 	var candidates [][]Change
 	for _, freeze := range freezes {
 		changes := p.selectChanges(freeze.Prefix)
@@ -204,11 +206,18 @@ func (p *Plan) CheckRules(ctx context.Context, connection *client.Client) error 
 			p.selectExcess(guard.Prefix, guard.MaxAddPercent, Add),
 			p.selectExcess(guard.Prefix, guard.MaxChangePercent, Update))
 	}
-	for _, changes := range slices.DeleteFunc(candidates, func(changes []Change) bool { return len(changes) == 0 }) {
-		txn := client.Txn{RuleSet: p.buildPublication(), Ops: buildChangeOps(changes, time.Now())}
-		timeout := client.WithTimeout(p.estimateTimeout(txn.Ops))
-		if err := connection.CheckRuleSet(ctx, txn, client.WithLinearizable(), timeout); err != nil {
-			return err
+	for _, changes := range candidates {
+		// A rule that refuses the first changes also refuses all of them.
+		for count := 0; count < len(changes); {
+			count = min(len(changes), max(firstCheckCount, 8*count))
+			txn := client.Txn{RuleSet: p.buildPublication(), Ops: buildChangeOps(changes[:count], time.Now())}
+			timeout := client.WithTimeout(p.estimateTimeout(txn.Ops))
+			if err := connection.CheckRuleSet(ctx, txn, client.WithLinearizable(), timeout); err != nil {
+				if count < len(changes) {
+					err = fmt.Errorf("in the first %d of %d such changes: %w", count, len(changes), err)
+				}
+				return err
+			}
 		}
 	}
 	return cmp.Or(guardErr, freezeErr)
