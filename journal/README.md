@@ -116,6 +116,7 @@ entries cite, and `reports/` the full output of their runs.
 - [temporary-blocks](temporary-blocks.md): Temporary blocks beside a rule set
 - [key-owners](key-owners.md): Who owns a key, and what may remove it
 - [rule-set-speed](rule-set-speed.md): Speed of the rule-set commands
+- [rule-set-check](rule-set-check.md): The memory and time of asking the guards
 - [rendered-files](rendered-files.md): Files that give the same answers in nginx and HAProxy
 - [renderer-registration](renderer-registration.md): A renderer stays registered until it confirms
 
