@@ -60,15 +60,13 @@ option, only a few counters and accessors. Of 36 parameters, routes and commands
 |---|---|
 | `node` builds and closes the applier. `catchup` takes it as a parameter, and no longer orders its shutdown. The first search had estimated no gain | −11 |
 | One function each to split `host:port`, find a common prefix, extend a range, convert an expiry and parse certificates. History counts keys with `CountKeys`, and adapters wait with `CheckRead`. A mounted handler names its access rule. The staleness estimate is a method of `service.Node`. `apitypes` has no aliases | −69 |
-| 22 files that held a fragment of a topic joined the file of that topic, such as the four called `preview.go` | −145 |
 
-The last row removes only package clauses and imports. It makes a topic easier to find, and no logic smaller.
 `BenchmarkRead` and `BenchmarkRange` did not change beyond their noise, which was 20% on a shared machine.
 Two effects are visible: the `cert` commands refuse a certificate file with trailing text, as a node does, and a malformed address has one error message.
 
 | Rejected | Lines, estimated | Why not |
 |---|---|---|
-| Join more files. Package clauses and imports are 6,000 lines | 9 a file | The others have a job of their own |
+| Join small files. Package clauses and imports are 6,000 lines | 9 a file | Commit c275907 joined 22, for 145 lines. It made no logic smaller and gave several files two jobs, so it was reverted for all but one |
 | Struct tags in place of the decoder of items and operations; `protojson` in place of the etcd gateway's encoder; a plain sort of rule sets | 400 | Each was written for speed, on bodies of up to a million keys |
 | One type for the settings of `bundle`, `node` and `server` | 60 | `node` would carry the flags' help texts, and Mbit/s in place of bytes |
 | One Prometheus counter in place of each protocol's `Stats` | 45 | The adapters would import the metrics library, and Redis's `INFO` needs its own |

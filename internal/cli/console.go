@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"strings"
 	"time"
@@ -169,23 +168,3 @@ func describeAuthor(commit *client.Commit) string {
 	}
 	return commit.Author
 }
-
-// warningHandler prints a library's warnings as notices, and drops lower levels.
-type warningHandler struct{ streams *console }
-
-func (warningHandler) Enabled(_ context.Context, level slog.Level) bool {
-	return level >= slog.LevelWarn
-}
-
-func (h warningHandler) Handle(_ context.Context, record slog.Record) error {
-	var details []string
-	for attribute := range record.Attrs {
-		details = append(details, attribute.Key+" "+attribute.Value.String())
-	}
-	h.streams.printNotice("epilog: warning: %s (%s)", record.Message, strings.Join(details, ", "))
-	return nil
-}
-
-func (h warningHandler) WithAttrs([]slog.Attr) slog.Handler { return h }
-
-func (h warningHandler) WithGroup(string) slog.Handler { return h }

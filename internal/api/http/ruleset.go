@@ -7,7 +7,6 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
-	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -45,32 +44,4 @@ func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Public
 		request.Ops = slices.Insert(request.Ops, 0, kv.DeletePrefix(kv.User, prefix))
 	}
 	return nil
-}
-
-// serveRuleSetCheck answers the body of a publication as the guards and freezes would, and applies nothing.
-func serveRuleSetCheck(x *exchange) error {
-	const minOpJSONSize = int64(len(`{"op":"delete","key":"k"},`))
-	maxBodySize := int64(kv.MaxTransactionSize)
-	if !x.caller.HasToken() {
-		maxBodySize = maxJSONBodySize
-	}
-	decoded, ops, err := x.readTxn(maxBodySize, 1+service.CheckedOpMemory/minOpJSONSize)
-	if err != nil {
-		return err
-	}
-	if decoded.RuleSet == nil || len(decoded.Conditions)+len(decoded.Freeze) > 0 || decoded.Override ||
-		decoded.KeepVersions != nil || decoded.KeepPermanent {
-		return errcode.New(errcode.InvalidRequest, `expected only the members "rule_set" and "ops"`)
-	}
-	options := x.query.getReadOptions()
-	read, err := x.openRead(&options)
-	if err != nil {
-		return err
-	}
-	defer read.Release()
-	request := &txn.Request{Ops: ops}
-	if err := x.addPublication(request, decoded.RuleSet); err != nil {
-		return err
-	}
-	return x.sendIndex(read.Index, read.CheckPublication(x.request.Context(), request, &x.reservation))
 }

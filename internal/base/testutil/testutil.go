@@ -1,10 +1,7 @@
 // Package testutil holds the assertions that the tests of several packages share.
 package testutil
 
-import (
-	"runtime"
-	"time"
-)
+import "time"
 
 const (
 	// waitTimeout is far above any expected wait, also on a loaded machine.
@@ -34,13 +31,4 @@ func WaitUntil(t T, description string, condition func() bool) {
 			t.Fatalf("timeout of %s while waiting: %s", waitTimeout, description)
 		}
 	}
-}
-
-// MeasureHeapSize returns the bytes of reachable objects in the process. A test that
-// calls it must not run in parallel with others.
-func MeasureHeapSize() int {
-	var stats runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&stats)
-	return int(stats.HeapAlloc)
 }

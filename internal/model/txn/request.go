@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"time"
-
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
@@ -125,18 +123,4 @@ func ValidateOp(op *kv.Op) error {
 		return errcode.New(errcode.InvalidRequest, "ttl of key %q is negative or over %d years", op.Key, maxTTLYears)
 	}
 	return nil
-}
-
-// The default timeout of a write covers two elections, plus staging at less than
-// the share of the default admission limits that it is guaranteed.
-const (
-	baseWriteTimeout        = 5 * time.Second
-	minStagedBytesPerSecond = 512 << 10
-	minStagedOpsPerSecond   = 25_000
-)
-
-// EstimateTimeout returns the timeout for a write that logs size bytes in opCount operations.
-func EstimateTimeout(size, opCount int) time.Duration {
-	seconds := size/minStagedBytesPerSecond + opCount/minStagedOpsPerSecond
-	return baseWriteTimeout + time.Duration(seconds)*time.Second
 }

@@ -6,13 +6,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store"
@@ -120,40 +118,4 @@ func readItem(reader *wire.Reader) kv.Item {
 		ModIndex: reader.Uvarint(), CreateIndex: reader.Uvarint(), Version: reader.Uvarint(),
 		ExpiresAt: int64(reader.Uvarint()),
 	}
-}
-
-// voterScanTimeout lets a voter replay its whole retained log.
-const voterScanTimeout = 25 * time.Second
-
-// ScanVoter returns the first items of keys at index from the leader, which
-// retains more past states than a replica. If hasMore is set, items is not empty.
-func (f *Fleet) ScanVoter(
-	ctx context.Context, index uint64, keys kv.Range, limit int,
-) (items []kv.Item, hasMore bool, err error) {
-	current, err := f.loadRoster()
-	if err != nil {
-		return nil, false, err
-	}
-	leaderIndex := slices.IndexFunc(current.sites, func(s *site) bool {
-		return s.role == peer.Voter && s.name == current.leader
-	})
-	voter := current.sites[max(leaderIndex, 0)]
-	ctx, cancel := context.WithTimeout(ctx, voterScanTimeout)
-	defer cancel()
-	response, err := f.callSite(ctx, voter, request{method: methodScan, index: index, keys: keys, limit: uint64(limit)})
-	if err == nil {
-		items, hasMore, err = decodePage(response)
-	}
-	if err != nil && errcode.Of(err) != errcode.Compacted {
-		err = errcode.New(errcode.NoQuorum, "read index %d from voter %s: %s", index, voter.name, describeFailure(err))
-	}
-	return items, hasMore, err
-}
-
-func decodePage(response *wire.Reader) (items []kv.Item, hasMore bool, err error) {
-	hasMore, items = response.Bool(), wire.ReadList(response, minItemSize, readItem)
-	if hasMore && len(items) == 0 {
-		response.Failf("an empty page announces more items")
-	}
-	return items, hasMore, response.Finish()
 }

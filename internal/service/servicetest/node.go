@@ -7,11 +7,7 @@ package servicetest
 
 import (
 	"context"
-	"io/fs"
 	"log/slog"
-	"os"
-	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -29,7 +25,6 @@ import (
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
-	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 const (
@@ -149,27 +144,6 @@ func (n *Node) CommitOps(ops ...kv.Op) uint64 {
 	return result.Index
 }
 
-// CommitCompressed is CommitOps that returns once the first put of ops is stored compressed, which
-// otherwise takes megabytes of data. Its value must have at least 8 bytes.
-func (n *Node) CommitCompressed(ops ...kv.Op) uint64 {
-	n.t.Helper()
-	index := n.CommitOps(ops...)
-	var samples [][]byte
-	for _, op := range ops {
-		samples = append(samples, op.Key, op.Value)
-	}
-	const repetitionCount = 8 // Training ignores what is rare.
-	request := &txn.Request{Ops: []kv.Op{store.BuildTableOp(codec.Train(slices.Repeat(samples, repetitionCount)))}}
-	if _, err := n.Service.Write(n.t.Context(), n.Admin, request); err != nil {
-		n.t.Fatal(err)
-	}
-	n.WaitUntil("a checkpoint has compressed the items", func() bool {
-		value, _, _ := n.Store.Acquire().Get(ops[0].Key)
-		return value.IsCompressed()
-	})
-	return index
-}
-
 // CreateToken returns the secret of a new token.
 func (n *Node) CreateToken(token apitypes.Token) string {
 	n.t.Helper()
@@ -178,20 +152,6 @@ func (n *Node) CreateToken(token apitypes.Token) string {
 		n.t.Fatal(err)
 	}
 	return created.Secret
-}
-
-// TruncateFiles empties the files of the store. The next access to one of their mappings
-// then faults, as it does if a failing disk cannot read an evicted page again.
-func (n *Node) TruncateFiles() {
-	err := filepath.WalkDir(n.directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		return os.Truncate(path, 0)
-	})
-	if err != nil {
-		n.t.Error(err)
-	}
 }
 
 // SetStaleness sets what Staleness returns. It is 0 at first.

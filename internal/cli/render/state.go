@@ -1,0 +1,54 @@
+package render
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/hulvane/epilog/internal/base/fsutil"
+)
+
+// The suffixes of the hidden files beside an output file.
+const (
+	// stateSuffix names the file that holds a fileState.
+	stateSuffix = ".state"
+	// reloadMarkerSuffix names a file that exists from before the rename until the
+	// reload succeeds, so that a restart repeats a failed or interrupted reload.
+	reloadMarkerSuffix = ".reload-pending"
+)
+
+// fileState records what an output file was last rendered from. It is written
+// before the file, so its Index is never below the file's.
+type fileState struct {
+	// Prefix is a byte slice because it need not be UTF-8.
+	Prefix []byte `json:"prefix_base64"`
+	Index  uint64 `json:"index"`
+}
+
+func buildSiblingPath(path, suffix string) string {
+	return filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+suffix)
+}
+
+// readFileState returns the state of the output file at path, or the zero value if
+// none is recorded.
+func readFileState(path string) (state fileState, err error) {
+	err = fsutil.ReadJSON(buildSiblingPath(path, stateSuffix), &state)
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); err != nil && !isUnreadable {
+		return fileState{}, fmt.Errorf("%w; delete it to continue", err)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return fileState{}, nil
+	}
+	return state, err
+}
+
+func writeFileState(path string, state fileState) error {
+	content, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(buildSiblingPath(path, stateSuffix), content, 0o644,
+		renameio.WithTempDir(filepath.Dir(path)))
+}
