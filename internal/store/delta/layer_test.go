@@ -3,6 +3,7 @@ package delta
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -101,5 +102,23 @@ func TestNewKeyInReusedMemoryHasNoEarlierVersion(t *testing.T) {
 	_, err := snapshot.MergeItem(kv.User, chunk.HashKey(key), &item)
 	if err != nil || item.CreateIndex != 3 || item.Version != 1 {
 		t.Errorf("CreateIndex %d, Version %d, error %v, expected 3 and 1", item.CreateIndex, item.Version, err)
+	}
+}
+
+func TestHashTableInReusedMemoryHasNoEarlierSlots(t *testing.T) {
+	const keyCount = 50_000 // The larger tables are mappings, which the next layer reuses.
+	for round := range 3 {
+		layer := NewLayer()
+		for i := range keyCount {
+			layer.Add(&kv.Op{Key: fmt.Appendf(nil, "%d/%d", round, i)}, 2, StoredValue{})
+		}
+		slots, usedCount := *layer.keys.slots.Load(), 0
+		for i := range slots {
+			usedCount += int(min(slots[i].Load(), 1))
+		}
+		if usedCount != layer.keys.count {
+			t.Fatalf("round %d: %d slots are in use, expected %d", round, usedCount, layer.keys.count)
+		}
+		runtime.GC()
 	}
 }
