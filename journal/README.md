@@ -89,6 +89,7 @@ entries cite, and `reports/` the full output of their runs.
 - [incremental-checkpoints](incremental-checkpoints.md): Checkpoints that write what changed
 - [snapshot-size](snapshot-size.md): What a smaller snapshot would cost in disk writes
 - [apply-memory](apply-memory.md): What applying a block costs on a virtual machine
+- [replica-allocation](replica-allocation.md): A replica's allocations, page faults and memory
 - [background-priority](background-priority.md): Maintenance that yields the processor
 - [store-self-repair](store-self-repair.md): Repairing a full disk and failing checkpoints
 - [upgrade-from-format-1](upgrade-from-format-1.md): Upgrading a deployment of the first release

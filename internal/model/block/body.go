@@ -106,7 +106,7 @@ func NewDecoder() *Decoder {
 
 // DecodeBody is Block.DecodeBody, but its result is valid only until the next call.
 func (d *Decoder) DecodeBody(source *Block) (*Body, error) {
-	encoded, err := wire.DecompressInto(d.encoded, source.compressedBody, MaxBodySize)
+	encoded, err := wire.Decompress(d.encoded, source.compressedBody, MaxBodySize)
 	if err != nil {
 		return nil, fmt.Errorf("decode block %d: %w", source.Sequence, err)
 	}

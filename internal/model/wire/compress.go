@@ -60,13 +60,8 @@ func Compress(data []byte) (compressed []byte) {
 }
 
 // Decompress reverses Compress. It refuses a result larger than maxSize before
-// allocating it.
-func Decompress(compressed []byte, maxSize int) ([]byte, error) {
-	return DecompressInto(nil, compressed, maxSize)
-}
-
-// DecompressInto is Decompress, but overwrites buffer if the result fits in it.
-func DecompressInto(buffer, compressed []byte, maxSize int) (data []byte, err error) {
+// allocating it. It overwrites buffer, which may be nil, if the result fits in it.
+func Decompress(buffer, compressed []byte, maxSize int) (data []byte, err error) {
 	var header zstd.Header
 	if err := header.Decode(compressed); err != nil {
 		return nil, fmt.Errorf("%w: zstd header: %w", ErrMalformed, err)

@@ -83,7 +83,7 @@ type (
 // refute. After a partition those entries name every healthy node on this side,
 // and memberlist would suspect them all at once.
 func decodeStream(compressed []byte, selfName string) ([]byte, error) {
-	data, err := wire.Decompress(compressed, maxStreamSize)
+	data, err := wire.Decompress(nil, compressed, maxStreamSize)
 	if err != nil || len(data) == 0 || data[0] != pushPullMessageType {
 		return data, err
 	}
