@@ -45,6 +45,8 @@ type testCluster struct {
 	// isReordering also reorders and loses the messages that the transport would
 	// deliver in order.
 	isReordering bool
+	// isBatching lets several inputs precede a call of TakeEffects, as a Runner does.
+	isBatching   bool
 	blockedLinks map[[2]string]bool
 	linkFreeAt   map[[2]string]time.Duration
 	// isDropped, if not nil, selects messages to lose.
@@ -140,6 +142,8 @@ func (c *testCluster) scheduleInput(voter *testVoter, delay time.Duration, input
 		case core == nil || voter.core != core:
 		case c.now < voter.pausedUntil:
 			c.scheduleInput(voter, voter.pausedUntil-c.now, input)
+		case c.isBatching && c.random.IntN(2) == 0:
+			input() // The next Tick or message dispatches its effects.
 		default:
 			input()
 			c.dispatchEffects(voter)
@@ -210,6 +214,7 @@ func (c *testCluster) dispatchEffects(voter *testVoter) {
 		c.t.Fatalf("%s failed: %v", voter.name, effects.Failure)
 	}
 	c.checkAppliedEntries(voter)
+	c.checkCommitIndex(voter)
 	for _, message := range effects.Messages {
 		c.sendMessage(voter, message)
 	}
@@ -243,31 +248,45 @@ func (c *testCluster) checkAppliedEntries(voter *testVoter) {
 	}
 }
 
+// checkCommitIndex requires Raft to know of the commit of each member list but the last in its log.
+func (c *testCluster) checkCommitIndex(voter *testVoter) {
+	if c.appliedTerms == nil || voter.core.log == nil || len(voter.core.pendingWrites) > 0 {
+		return
+	}
+	log := voter.disk.Log
+	log.HardState.Commit = 0
+	if actual, expected := voter.core.log.hardState.Commit, computeCommitIndex(&log); actual < expected {
+		c.t.Fatalf("%s: commit index = %d, expected at least %d, which its log proves", voter.name, actual, expected)
+	}
+}
+
 func (c *testCluster) syncDisk(voter *testVoter) {
 	count := len(voter.writes)
 	if voter.isSyncing || voter.isDiskStalled || count == 0 {
 		return
 	}
 	voter.isSyncing = true
-	c.scheduleInput(voter, c.drawDuration(4*time.Millisecond), func() {
-		for _, write := range voter.writes[:count] {
-			if write.Snapshot != nil && write.Snapshot.Position.Compare(voter.store.Durable) > 0 {
-				c.t.Fatalf(
-					"%s: snapshot at block %d, store durable at %d",
-					voter.name,
-					write.Snapshot.Position.Sequence,
-					voter.store.Durable.Sequence,
-				)
-			}
-			if write.ID != 0 {
-				voter.disk.Damage = nil
-			}
-			voter.disk.Log.Apply(write)
-			voter.disk.Witness.Apply(write, &voter.disk.Log)
+	c.scheduleInput(voter, c.drawDuration(4*time.Millisecond), func() { c.completeWrites(voter, count) })
+}
+
+func (c *testCluster) completeWrites(voter *testVoter, count int) {
+	for _, write := range voter.writes[:count] {
+		if write.Snapshot != nil && write.Snapshot.Position.Compare(voter.store.Durable) > 0 {
+			c.t.Fatalf(
+				"%s: snapshot at block %d, store durable at %d",
+				voter.name,
+				write.Snapshot.Position.Sequence,
+				voter.store.Durable.Sequence,
+			)
 		}
-		voter.writes, voter.isSyncing = voter.writes[count:], false
-		voter.core.CompleteWrites(c.now, count)
-	})
+		if write.ID != 0 {
+			voter.disk.Damage = nil
+		}
+		voter.disk.Log.Apply(write)
+		voter.disk.Witness.Apply(write, &voter.disk.Log)
+	}
+	voter.writes, voter.isSyncing = voter.writes[count:], false
+	voter.core.CompleteWrites(c.now, count)
 }
 
 func (c *testCluster) sendMessage(from *testVoter, message Message) {

@@ -109,7 +109,9 @@ func (c *Core) receiveFetchRequest(from string, reader *wire.Reader) error {
 	if logTerm := c.log.getTerm(index); logTerm == 0 {
 		message.Type, message.Snapshot = raftpb.MsgSnap.Enum(), c.log.applied.buildSnapshot()
 	} else {
-		message.Type, message.Commit = raftpb.MsgApp.Enum(), new(c.log.applied.Index)
+		// The applied index can trail the durable log by several member changes. A recipient that
+		// held them without knowing of their commit would campaign among outdated voters.
+		message.Type, message.Commit = raftpb.MsgApp.Enum(), new(c.log.hardState.Commit)
 		message.Index, message.LogTerm = &index, &logTerm
 		if index < last.index {
 			entries, err := c.log.Entries(index+1, last.index+1, maxAppendBytes)

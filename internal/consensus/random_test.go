@@ -208,7 +208,7 @@ func TestRandomFaultsDuringMemberChanges(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			c := startClusterWithSpares(t, seed, "abcde"[:3+seed%3])
-			c.isReordering = seed%2 == 0
+			c.isReordering, c.isBatching = seed%2 == 0, seed/2%2 == 0
 			for _, injectFaults := range slices.Repeat([]func(){c.loseMinorityAtCommit, c.partitionAtProposals}, 3) {
 				c.loss = []float64{0, 0.05, 0.2}[c.random.IntN(3)]
 				injectFaults()
