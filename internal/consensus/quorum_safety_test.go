@@ -100,15 +100,16 @@ func TestSnapshotReplacesMemberListOfCandidate(t *testing.T) {
 }
 
 func TestTransferDuringPromotion(t *testing.T) {
-	for name, isBarrierPending := range map[string]bool{"at the barrier": true, "at the change": false} {
+	for name, queueStates := range map[string][]bool{"at the barrier": {true}, "at the change": {true, false}} {
 		t.Run(name, func(t *testing.T) {
 			c := startClusterWithSpares(t, 1, "abc")
 			c.moveLeadership("a")
 			requireNoError(t, c.beginChange("", "d"))
 			core := c.getVoter("a").core
-			if !c.stepUntil(5*time.Second, func() bool { return core.leader.queuedMembers != nil }) ||
-				!isBarrierPending && !c.stepUntil(time.Second, func() bool { return core.leader.queuedMembers == nil }) {
-				t.Fatal("a did not propose the promotion of d")
+			for _, isQueued := range queueStates {
+				if !c.stepUntil(5*time.Second, func() bool { return (core.leader.queuedMembers != nil) == isQueued }) {
+					t.Fatalf("queuedMembers = %v, expected isQueued = %t", core.leader.queuedMembers, isQueued)
+				}
 			}
 			c.moveLeadership("b")
 			c.assertVoters("abcd")

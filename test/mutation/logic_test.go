@@ -180,6 +180,14 @@ func TestTestsDetectMutations(t *testing.T) {
 			mutation{"consensus", `c\.log\.node\.HasReady\(\) \|\| slices[^{]*`, "false "},
 			"consensus", "ReplacementIsUnsynced", "expected 3",
 		},
+		"fetched member changes arrive without their commit index": {
+			mutation{"consensus", `new\(c\.log\.hardState\.Commit\)`, "new(c.log.applied.Index)"},
+			"consensus", "FetchConveysCommit", "which its log proves",
+		},
+		"a candidate keeps its member list after a snapshot": {
+			mutation{"consensus", `c\.log\.activateConfiguration\(metadata\.Configuration\)`, "c.log.active = metadata.Configuration"},
+			"consensus", "SnapshotReplacesMemberList", "voter IDs of a",
+		},
 		"a voter with a store founds a cluster": {
 			mutation{"node", `view\.Position\(\) != block\.Origin`, "$0 && false"},
 			"test/recovery", "RebuiltMajority", "was part of a cluster",
