@@ -137,7 +137,8 @@ func (c *Core) sendProbe(to string, message probe) {
 	if c.canCampaign() {
 		message.lastEntry = c.log.getLastEntry()
 		message.canLead = c.recovery.phase == phaseActive && c.isStoreUsable() && !c.isDegraded() &&
-			!c.store.IsImpaired && c.newest.hasQuorum(c.isReachable)
+			!c.store.IsImpaired &&
+			(c.newest.hasQuorum(c.isReachable) || c.log.findPendingConfiguration().hasQuorum(c.isReachable))
 		message.quorumQuality = c.probes.quorumQualities[0]
 	}
 	if peer := c.probes.peers[to]; peer != nil {

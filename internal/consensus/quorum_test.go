@@ -300,3 +300,22 @@ func TestConsecutiveChangesCommitOneLog(t *testing.T) {
 		})
 	}
 }
+
+// Equal ranks split the vote again and again, because the round trip to e exceeds the jitter.
+func TestCandidatesWithPendingChangeCampaignInOrder(t *testing.T) {
+	for seed := range uint64(5) {
+		c := startClusterWithSpares(t, seed, "abcd")
+		c.moveLeadership("a")
+		isHeld := c.interruptChange(interruptedChange{voters: "abcde", holders: "cde"})
+		requireNoError(t, c.beginChange("", "e"))
+		c.waitUntil(10*time.Second, "the promotion in the logs of c, d and e", isHeld)
+		c.crashVoters("abcde")
+		c.isDropped = nil
+		c.startVoters("cde")
+		expected := c.getVoter("c").core.Status().Term+1
+		c.waitUntil(time.Minute, "a leader", func() bool { return c.findLeader() != nil })
+		if actual := c.findLeader().leadingTerm; actual != expected {
+			t.Errorf("seed %d: term = %d, expected %d", seed, actual, expected)
+		}
+	}
+}

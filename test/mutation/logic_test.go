@@ -188,6 +188,10 @@ func TestTestsDetectMutations(t *testing.T) {
 			mutation{"consensus", `c\.log\.activateConfiguration\(metadata\.Configuration\)`, "c.log.active = metadata.Configuration"},
 			"consensus", "SnapshotReplacesMemberList", "voter IDs of a",
 		},
+		"candidates with a pending member change have equal ranks": {
+			mutation{"consensus", `\|\| c\.log\.findPendingConfiguration\(\)\.hasQuorum\(c\.isReachable\)`, ""},
+			"consensus", "CampaignInOrder", "term = ",
+		},
 		"a voter with a store founds a cluster": {
 			mutation{"node", `view\.Position\(\) != block\.Origin`, "$0 && false"},
 			"test/recovery", "RebuiltMajority", "was part of a cluster",
