@@ -312,7 +312,7 @@ func TestCandidatesWithPendingChangeCampaignInOrder(t *testing.T) {
 		c.crashVoters("abcde")
 		c.isDropped = nil
 		c.startVoters("cde")
-		expected := c.getVoter("c").core.Status().Term+1
+		expected := c.getVoter("c").core.Status().Term + 1
 		c.waitUntil(time.Minute, "a leader", func() bool { return c.findLeader() != nil })
 		if actual := c.findLeader().leadingTerm; actual != expected {
 			t.Errorf("seed %d: term = %d, expected %d", seed, actual, expected)
