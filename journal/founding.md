@@ -40,10 +40,6 @@ would be simpler, but a site that was cut off would then refuse voters that were
 We had overlooked that a restore could use a removed voter's renewed bundle as its only voter; a test did. The sites would now refuse it, so
 `restore plan` refuses such a list. The bundle of any current voter serves instead, at any address.
 
-`renew --all` still wrote the useless bundle, and `cert list --expires-within` would have alarmed for it. Asking the cluster would end offline renewal, which a restore
-needs. Deleting the bundle would break `epilog dev`, whose nodes run from it, and lose its settings. So the commands that remove a node now leave a marker in its bundle,
-if they know the deployment directory and its voters match the cluster's. A restore can bring such a node back, and a rotation would then skip it; `cert check` reports that.
-
 ## Reading a surviving disk
 
 `restore plan --later-state DIR` opened the store as a node does. That migrates an old format, removes unlisted files, and empties a store whose
@@ -65,3 +61,7 @@ of a one-core replica then had 2 ms; its CPU time was not measured again. The fi
 The changelog's steps were run with both binaries, on three voters and two sites, after revoking a token, rotating two, retiring a site, revoking
 a certificate and removing a voter. The revoked and the rotated token were refused afterwards, the remaining nodes verified equal, and a second upgrade worked.
 The first release cannot revoke certificates in its plan, so they are valid between the start of the voters and the repeated commands.
+
+Leaving removed nodes out of `cert renew --all` was tried with a marker file in the bundle, and reverted. It took 55 lines and a `--dir` flag on two commands, did nothing without
+that flag, and was a second record of the membership. After a restore had brought a node back, `cert list` hid its expiry and a rotation skipped it. The cluster already refuses
+a removed node whatever its certificate, and renewal must work without a cluster.

@@ -64,7 +64,7 @@ func (c *certListCommand) Run(streams *console) error {
 
 type certRenewCommand struct {
 	Names []string `arg:"" optional:"" name:"name" help:"Nodes to renew."`
-	All   bool     `help:"Renew every node that was not removed or retired."`
+	All   bool     `help:"Renew every node."`
 	directoryFlags
 }
 

@@ -223,14 +223,6 @@ func (f *directoryFlags) openDeployment(streams *console) (*bundle.Deployment, e
 	return bundle.Open(f.Dir)
 }
 
-// markRemoved follows a removal that has committed, so a failure is only a notice.
-func (f *directoryFlags) markRemoved(streams *console, name string, members []client.Member) {
-	if f.resolveDirectory(streams) != nil || bundle.MarkRemoved(f.Dir, name, members) != nil {
-		streams.printNotice("Delete %s from this cluster's deployment directory, or `epilog cert renew --all` renews it.",
-			bundle.BuildPath("", name))
-	}
-}
-
 // deploymentFlags is embedded by each command that uses both a deployment
 // directory and its running cluster.
 type deploymentFlags struct {

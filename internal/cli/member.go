@@ -150,13 +150,10 @@ type memberRemoveCommand struct {
 	Name string `arg:"" help:"Voter to remove."`
 	messageFlags
 	confirmFlags
-	directoryFlags
 	clientFlags
 }
 
-func (*memberRemoveCommand) Help() string {
-	return "Example:\n\n\tepilog member remove voter-6 --dir deployment"
-}
+func (*memberRemoveCommand) Help() string { return "Example:\n\n\tepilog member remove voter-6" }
 
 func (c *memberRemoveCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	if err := c.confirmOnTerminal(ctx, streams, "remove voter "+c.Name+" and revoke its certificates"); err != nil {
@@ -166,7 +163,6 @@ func (c *memberRemoveCommand) Run(ctx context.Context, streams *console, connect
 	if err != nil {
 		return err
 	}
-	c.markRemoved(streams, c.Name, members)
 	return printTable(streams, c.outputFlags, members, memberHeader, buildMemberRow)
 }
 

@@ -179,7 +179,6 @@ type siteRetireCommand struct {
 	Name string `arg:"" help:"Site to retire."`
 	messageFlags
 	confirmFlags
-	directoryFlags
 	clientFlags
 }
 
@@ -188,7 +187,7 @@ func (*siteRetireCommand) Help() string {
 
 Example:
 
-	epilog site retire fra-1 --dir deployment`
+	epilog site retire fra-1`
 }
 
 func (c *siteRetireCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
@@ -196,9 +195,5 @@ func (c *siteRetireCommand) Run(ctx context.Context, streams *console, connectio
 		return err
 	}
 	index, err := connection.RetireSite(ctx, c.Name, c.withMessage())
-	if err == nil {
-		members, _ := connection.ListMembers(ctx) // markRemoved reports a failure.
-		c.markRemoved(streams, c.Name, members)
-	}
 	return c.reportWrite(streams, index, err)
 }

@@ -48,17 +48,6 @@ func TestDeploymentLifecycle(t *testing.T) {
 	shell.RequireSuccess("member", "transfer", "v2")
 	shell.RequireSuccess("member", "remove", "v1")
 	firstVoter.Terminate()
-	shell.RequireExit(0, "learner", "member", "add", "v3", "--address", testcluster.FormatAddress(basePort+8))
-	shell.RequireSuccess("member", "replace", "v3", "v4", "--address", testcluster.FormatAddress(basePort+10))
-	shell.RequireSuccess("member", "remove", "v4")
-	readRemovedKeys := func() (keys string) {
-		for _, name := range []string{"v1", "v3", "v4", "s2"} {
-			keys += shell.ReadFile("d/nodes/" + name + "/node-key.pem")
-		}
-		return keys
-	}
-	removedKeys := readRemovedKeys()
-	shell.RequireExit(0, "Renewed 2 certificates", "cert", "renew", "--all")
 
 	for _, stage := range []string{"prepare", "activate", "finish"} {
 		shell.RequireSuccess("cert", "rotate-ca", stage)
@@ -66,7 +55,6 @@ func TestDeploymentLifecycle(t *testing.T) {
 			stage, func() bool { return shell.RunCommand("cert", "check").ExitCode == 0 })
 		shell.RequireSuccess("wait", shell.RequireCommit("put", "k", stage))
 	}
-	requireEqual(t, "removed nodes keep their keys", readRemovedKeys() == removedKeys, true)
 	shell.RequireSuccess("cert", "revoke", "s1")
 	requireEqual(t, "exit code of the replica", replica.Terminate().ExitCode, 0)
 	shell.RequireSuccess("cert", "renew", "s1")

@@ -67,8 +67,7 @@ func TestMemberChangesRevokeOldCertificates(t *testing.T) {
 
 			oldProcess.Terminate()
 			if action == "remove" {
-				cluster.RequireExit(0, "Renewed 2 certificates", "cert", "renew", "--all")
-				cluster.RequireSuccess("cert", "renew", former.Name)
+				cluster.RequireSuccess("cert", "renew", "--all")
 				testutil.RequireNoError(t, former.Start())
 				if receivesWrites(cluster, former) {
 					t.Errorf("the removed %s receives writes with a renewed certificate", former.Name)

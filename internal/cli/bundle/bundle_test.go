@@ -40,7 +40,7 @@ func createDeployment(t *testing.T) *Deployment {
 func TestInitKeepsSecretsOutOfReplicaBundles(t *testing.T) {
 	d := createDeployment(t)
 	requireErrorText(t, Init(d.directory, testLayout), "already exists")
-	if region := readConfig(d.directory, "voter").LeaderRegion; region != "east" {
+	if region := d.readConfig("voter").LeaderRegion; region != "east" {
 		t.Errorf("leader region = %q, expected that of the first voter", region)
 	}
 	secret, err := ReadAdminToken(d.directory)
@@ -75,7 +75,7 @@ func TestRewrittenBundleKeepsCredentialsAndSettings(t *testing.T) {
 		BundleDir: directory, DataDir: filepath.Join(directory, "state"), Address: "[::1]:3000", Region: "no",
 		LogRetention: 5 * time.Minute,
 	}
-	if actual := readConfig(d.directory, "site"); !reflect.DeepEqual(actual, expected) {
+	if actual := d.readConfig("site"); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("configuration = %+v, expected %+v", actual, expected)
 	}
 	if actual, _ := d.ReadIssueTime("site"); !actual.Equal(issuedAt) {

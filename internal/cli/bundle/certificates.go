@@ -15,12 +15,8 @@ import (
 	"github.com/hulvane/epilog/internal/transport/auth"
 )
 
-const (
-	// nextAuthorityDirectory holds the new authority while a rotation is under way.
-	nextAuthorityDirectory = "next-ca"
-	// removedFile marks the bundle of a removed voter or a retired site, until its next certificate.
-	removedFile = "removed"
-)
+// nextAuthorityDirectory holds the new authority while a rotation is under way.
+const nextAuthorityDirectory = "next-ca"
 
 // Certificate describes a certificate file.
 type Certificate struct {
@@ -76,16 +72,11 @@ func readCertificates(path string) (certificates []Certificate, err error) {
 	return certificates, nil
 }
 
-func isRemoved(directory, name string) bool {
-	return pathExists(filepath.Join(BuildPath(directory, name), removedFile))
-}
-
-// listBundles omits the bundles of removed nodes.
 func listBundles(directory string) ([]string, error) {
 	children, err := os.ReadDir(filepath.Join(directory, NodesDirectory))
 	var names []string
 	for _, child := range children {
-		if child.IsDir() && !isRemoved(directory, child.Name()) {
+		if child.IsDir() {
 			names = append(names, child.Name())
 		}
 	}
@@ -97,14 +88,11 @@ func (d *Deployment) issueCredentials(name string, role peer.Role) error {
 	if err != nil {
 		return err
 	}
-	if err := credentials.Save(BuildPath(d.directory, name)); err != nil {
-		return err
-	}
-	return os.RemoveAll(filepath.Join(BuildPath(d.directory, name), removedFile))
+	return credentials.Save(BuildPath(d.directory, name))
 }
 
 // RenewCertificates replaces the keys and certificates in the bundles of names,
-// or of every node that is not removed if names is empty. It returns the number of bundles.
+// or in every bundle if names is empty. It returns the number of bundles.
 func (d *Deployment) RenewCertificates(names []string) (int, error) {
 	all, err := listBundles(d.directory)
 	if err != nil {
@@ -115,7 +103,7 @@ func (d *Deployment) RenewCertificates(names []string) (int, error) {
 	}
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	for _, name := range names {
-		if !slices.Contains(all, name) && !isRemoved(d.directory, name) {
+		if !slices.Contains(all, name) {
 			return 0, fmt.Errorf("%s has no bundle called %q", d.directory, name)
 		}
 	}

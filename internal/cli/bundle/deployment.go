@@ -123,7 +123,7 @@ func (d *Deployment) writeReplicas(sites, voters, roster []system.Site) error {
 func (d *Deployment) writeJoiningVoter(voter system.Site, others []system.Site) error {
 	var leaderRegion string
 	for _, other := range others {
-		leaderRegion = cmp.Or(leaderRegion, readConfig(d.directory, other.Name).LeaderRegion)
+		leaderRegion = cmp.Or(leaderRegion, d.readConfig(other.Name).LeaderRegion)
 	}
 	err := d.writeBundle(voter, peer.Voter, system.Genesis{Voters: append(slices.Clone(others), voter)}, leaderRegion)
 	if err != nil {
@@ -136,8 +136,8 @@ func (d *Deployment) writeJoiningVoter(voter system.Site, others []system.Site) 
 }
 
 // readConfig returns the settings of a bundle, or none if they cannot be read.
-func readConfig(directory, name string) Config {
-	config, _ := LoadConfig(filepath.Join(BuildPath(directory, name), ConfigFile))
+func (d *Deployment) readConfig(name string) Config {
+	config, _ := LoadConfig(filepath.Join(BuildPath(d.directory, name), ConfigFile))
 	return config
 }
 
@@ -145,7 +145,7 @@ func (d *Deployment) writeBundle(site system.Site, role peer.Role, genesis syste
 	directory := BuildPath(d.directory, site.Name)
 	existing, err := auth.LoadCredentials(directory)
 	switch {
-	case errors.Is(err, fs.ErrNotExist), err == nil && existing.Role() == role && isRemoved(d.directory, site.Name):
+	case errors.Is(err, fs.ErrNotExist):
 		err = d.issueCredentials(site.Name, role)
 	case err == nil && (existing.Role() != role || existing.Name() != site.Name):
 		err = fmt.Errorf("bundle %s is that of %s %q, expected %s %q", directory, existing.Role(), existing.Name(),

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"github.com/hulvane/epilog/client"
@@ -113,9 +111,6 @@ func (d *Deployment) AddVoter(
 	} else {
 		members, err = connection.ReplaceMember(ctx, replacedName, member, options...)
 	}
-	if err == nil && replacedName != "" && replacedName != voter.Name {
-		err = MarkRemoved(d.directory, replacedName, members)
-	}
 	if err != nil || !reusesName {
 		return members, err
 	}
@@ -138,8 +133,6 @@ func ExplainOutdatedCredentials(site *client.SiteStatus, directory string) strin
 	switch expected, err := auth.LoadCredentials(BuildPath(directory, site.Name)); {
 	case err != nil:
 		return err.Error()
-	case isRemoved(directory, site.Name):
-		return "its bundle is marked as removed; renew its certificate by name"
 	case !site.HasAnswered():
 		return site.Reason
 	case site.Report.CredentialsFingerprint != expected.Fingerprint():
@@ -161,30 +154,15 @@ func (d *Deployment) fetchNodes(
 	for _, member := range members {
 		voters = append(voters, system.Site{Name: member.Name, Address: member.Address, Region: member.Region})
 	}
-	if err := checkCluster(d.directory, members); err != nil {
-		return nil, nil, err
+	if !slices.ContainsFunc(voters, func(voter system.Site) bool {
+		return d.readConfig(voter.Name).Address == voter.Address
+	}) {
+		return nil, nil, fmt.Errorf(
+			"%s has no bundle for any voter of the cluster at these endpoints; check --dir and --endpoints",
+			d.directory)
 	}
 	roster, err = connection.ListSites(ctx, client.WithLinearizable())
 	return voters, roster, err
-}
-
-// checkCluster refuses a deployment directory that is not that of the cluster of members.
-func checkCluster(directory string, members []client.Member) error {
-	for _, member := range members {
-		if readConfig(directory, member.Name).Address == member.Address {
-			return nil
-		}
-	}
-	return fmt.Errorf("%s has no bundle for any voter of the cluster at these endpoints; check --dir and --endpoints",
-		directory)
-}
-
-// MarkRemoved excludes the bundle of name, which has left the cluster of members, from the commands for all bundles.
-func MarkRemoved(directory, name string, members []client.Member) error {
-	if err := checkCluster(directory, members); err != nil || !pathExists(BuildPath(directory, name)) {
-		return err
-	}
-	return os.WriteFile(filepath.Join(BuildPath(directory, name), removedFile), nil, 0o600)
 }
 
 func removeRetired(sites []system.Site) []system.Site {
