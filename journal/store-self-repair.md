@@ -66,14 +66,18 @@ voter, or at the last surviving site, one transient error destroyed the only cop
 |---|---|
 | Read again a few times | Any count is a guess at how long a storage outage lasts |
 | Start empty on replicas only | A replica's disk is what a restore reads after the voters are lost, and a cut-off site would lose its reads |
-| Move the old files aside | Needs twice the space, and a rule for removing them |
-| **Exit, and change nothing** | Adopted. The log and the witness already did so, and the supervisor retries. A permanent error now needs an operator |
+| Exit, and change nothing | Adopted first, then dropped. A bad sector stopped a replica until an operator came, and a corrupt catalog still destroyed the only copy |
+| **Continue from the manifests, or start empty beside the old files** | Adopted, for corruption and read errors alike |
+
+The catalog holds nothing essential: a manifest's name is its hash. So its loss now costs no download. Without an intact manifest, the empty generation gets the next number
+and no catalog. Nothing is moved, the next start reads the old files again, and the commit of a snapshot or a checkpoint is what makes them obsolete.
+A node does not retry while it runs, so after a transient error on the only copy it needs a restart.
 
 The other files of a start, tried on a real voter with a symbolic link to `/proc/self/mem`, whose reads fail with `EIO`, or by reading the code:
 
 | File | Before | Now |
 |---|---|---|
-| The only manifest | The store started empty | Exit |
+| The only manifest | The store started empty | The same, but the files stay |
 | `cluster-id` | Overwritten, which skips the check for another cluster's data | Exit |
 | `diverged` | Ignored, so a diverged state was served | Exit |
 | `renderers.json` | Ignored and later overwritten, so `wait` forgot stopped renderers | Exit |

@@ -64,11 +64,10 @@ func (c *chunkFile) open(directory string, baseTable *codec.Table) error {
 	return err
 }
 
-// isLost reports a corrupt or missing file. Only that justifies removing other files: EIO may be transient.
-func isLost(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, os.ErrNotExist) }
-
 // isDamage reports a file that should be replaced by another copy.
-func isDamage(err error) bool { return isLost(err) || errors.Is(err, syscall.EIO) }
+func isDamage(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
 
 // newBase returns the base of a checkpoint. Its chunks are not opened.
 func newBase(manifest *Manifest) *base {

@@ -24,6 +24,9 @@ type catalog struct {
 	checkpoints []*Manifest
 	// earlierCertificates holds those that precede the base in the log, which recovery does not replay.
 	earlierCertificates []loggedCertificate
+	// isProvisional marks a generation that started empty beside unreadable ones. The catalog
+	// file names it only from its first checkpoint, so until then each start tries those again.
+	isProvisional bool
 }
 
 func (c *catalog) getNewestCheckpoint() *Manifest { return c.checkpoints[len(c.checkpoints)-1] }
@@ -102,8 +105,7 @@ func (d disk) writeCatalog(c catalog) error {
 	return d.writeFile(path, sealed)
 }
 
-// readCatalog decodes a catalog and loads its manifests. It skips a corrupt or missing one:
-// the log reaches back to the oldest checkpoint, so any of them can be the base.
+// readCatalog decodes a catalog and loads its manifests.
 func (d disk) readCatalog(reader *wire.Reader) (catalog, error) {
 	const hashSize = len(block.Hash{})
 	files := catalog{number: reader.Uvarint()}
@@ -116,17 +118,27 @@ func (d disk) readCatalog(reader *wire.Reader) (catalog, error) {
 	if err := reader.Finish(); err != nil {
 		return files, fmt.Errorf("decode catalog: %w: %w", ErrCorrupt, err)
 	}
+	var err error
+	files.checkpoints, err = d.readManifests(files.number, hashes)
+	return files, err
+}
+
+// readManifests returns at least one manifest, oldest first. It skips a damaged one:
+// the log reaches back to the oldest checkpoint, so any of them can be the base.
+func (d disk) readManifests(generation uint64, hashes []block.Hash) (manifests []*Manifest, err error) {
+	damage := ErrCorrupt
 	for _, hash := range hashes {
-		if manifest, err := d.readManifest(files.number, hash); err == nil {
-			files.checkpoints = append(files.checkpoints, manifest)
-		} else if !isLost(err) {
-			return files, err
+		if manifest, err := d.readManifest(generation, hash); err == nil {
+			manifests = append(manifests, manifest)
+		} else if damage = err; !isDamage(err) {
+			return nil, err
 		}
 	}
-	if len(files.checkpoints) == 0 {
-		return files, fmt.Errorf("none of the catalog's %d manifests is intact: %w", len(hashes), ErrCorrupt)
+	if len(manifests) == 0 {
+		return nil, fmt.Errorf("none of %d manifests is intact: %w", len(hashes), damage)
 	}
-	return files, nil
+	slices.SortFunc(manifests, func(a, b *Manifest) int { return a.Position.Compare(b.Position) })
+	return manifests, nil
 }
 
 // changeFiles calls change while holding filesMutex, unless g was closed.

@@ -37,7 +37,8 @@ func createStore(writer *chunkWriter, items iter.Seq2[kv.Space, kv.Item]) error 
 	if _, err := os.Stat(target.getPath(catalogName)); !errors.Is(err, os.ErrNotExist) {
 		return errors.Join(os.ErrExist, err)
 	}
-	if err := errors.Join(target.prepareEmptyRoot(), target.makeDirectory(writer.directory)); err != nil {
+	if err := errors.Join(target.makeDirectory(target.root), target.removeObsoleteFiles(0),
+		target.makeDirectory(writer.directory)); err != nil {
 		return err
 	}
 	var previous, current []byte // The space, then the key.

@@ -31,7 +31,7 @@ func (s *Store) rebuildGeneration(
 	if err != nil {
 		return errors.Join(err, s.removeNextGeneration(current))
 	}
-	if err := s.disk.removeAll(s.disk.getGenerationPath(current.number, "")); err != nil {
+	if err := s.disk.removeGenerationsBefore(files.number); err != nil {
 		s.options.Logger.Warn("the replaced generation stays on disk until the next start", "error", err)
 	}
 	s.history.expireViews(time.Now().Add(retainedViewMaxAge))

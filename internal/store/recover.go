@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
@@ -37,7 +40,7 @@ func (s *Store) recoverGeneration() (*generation, error) {
 		return nil, err
 	}
 	// A crash may have come between the catalog's rename and the sync of its directory.
-	if err = fsutil.SyncDirectory(s.disk.root); err == nil {
+	if err = fsutil.SyncDirectory(s.disk.root); err == nil && !files.isProvisional {
 		err = errors.Join(s.disk.removeObsoleteFiles(files.number), s.disk.removeUnlistedFiles(files))
 	}
 	if err == nil {
@@ -54,11 +57,13 @@ func (s *Store) recoverGeneration() (*generation, error) {
 	return g, nil
 }
 
-// loadCatalog reads the catalog, or migrates an older one. If it is missing or corrupt,
-// no other file can be interpreted, so the store starts empty.
+// loadCatalog reads the catalog, or migrates an older one. If it is damaged, the store continues from
+// its manifests, or else starts empty beside the old files, which may be the only copy.
 func (s *Store) loadCatalog() (files catalog, err error) {
+	if err := s.disk.makeDirectory(s.disk.root); err != nil {
+		return files, err
+	}
 	version, payload, err := readEnvelope(s.disk.getPath(catalogName))
-	isNew := errors.Is(err, os.ErrNotExist)
 	switch {
 	case err != nil:
 	case version == format1.Version:
@@ -66,23 +71,52 @@ func (s *Store) loadCatalog() (files catalog, err error) {
 	default:
 		files, err = s.disk.readCatalog(payload)
 	}
-	if !isLost(err) {
+	if !isDamage(err) {
 		return files, err
 	}
-	if !isNew {
-		s.options.Logger.Error("store catalog is damaged; starting empty", "error", err)
-	}
-	if err := s.disk.prepareEmptyRoot(); err != nil {
+	damage, origin := err, &Manifest{Position: block.Origin}
+	generations, err := s.disk.listGenerations()
+	if err != nil {
 		return files, err
+	} else if len(generations) == 0 {
+		return s.disk.writeFirstCatalog(firstGeneration, origin)
 	}
-	return s.disk.writeFirstCatalog(firstGeneration, &Manifest{Position: block.Origin})
+	number := slices.Max(slices.Collect(maps.Keys(generations)))
+	files = catalog{number: number}
+	// Of several generations, any may be incomplete.
+	if files.checkpoints, err = s.disk.readManifests(number, generations[number]); err == nil && len(generations) == 1 {
+		s.options.Logger.Warn("store catalog is damaged; continuing from its manifests", "error", damage)
+		return files, nil
+	}
+	s.options.Logger.Error("store is damaged; starting empty, and keeping its files until peers have replaced them. "+
+		"Each start tries to read them again", "error", damage)
+	return catalog{number: number + 1, checkpoints: []*Manifest{origin}, isProvisional: true}, nil
 }
 
-func (d disk) prepareEmptyRoot() error {
-	if err := d.makeDirectory(d.root); err != nil {
+// listGenerations returns the hashes of the manifests of each generation that has a manifest or a chunk.
+func (d disk) listGenerations() (map[uint64][]block.Hash, error) {
+	generations := map[uint64][]block.Hash{}
+	return generations, fs.WalkDir(os.DirFS(d.root), ".", func(path string, _ fs.DirEntry, err error) error {
+		var number uint64
+		var name string
+		var hash []byte
+		_, _ = fmt.Sscanf(path, generationPrefix+"%d/%s", &number, &name) // Other paths leave name empty.
+		if _, _ = fmt.Sscanf(name, manifestsName+"/%x", &hash); len(hash) == len(block.Hash{}) {
+			generations[number] = append(generations[number], block.Hash(hash))
+		} else if strings.HasPrefix(name, chunksName+"/") {
+			generations[number] = nil // The walk reaches the manifests after the chunks.
+		}
 		return err
-	}
-	return d.removeObsoleteFiles(0)
+	})
+}
+
+// removeGenerationsBefore removes a replaced generation, and those that loadCatalog has kept.
+func (d disk) removeGenerationsBefore(firstKept uint64) error {
+	return d.removeEntries(d.root, func(path string) bool {
+		var number uint64
+		_, err := fmt.Sscanf(filepath.Base(path), generationPrefix+"%d", &number)
+		return err == nil && number < firstKept
+	})
 }
 
 // removeObsoleteFiles removes temporary files and every generation but keptGeneration.
@@ -130,8 +164,10 @@ func (s *Store) openGeneration(files catalog) (*generation, error) {
 	if s.options.Voter {
 		requests = newRequestIndex()
 	}
-	if err := s.disk.makeDirectory(s.disk.getChunkDirectory(files.number)); err != nil {
-		return nil, err
+	for _, name := range []string{chunksName, manifestsName} {
+		if err := s.disk.makeDirectory(s.disk.getGenerationPath(files.number, name)); err != nil {
+			return nil, err
+		}
 	}
 	g, err := s.newGeneration(files, s.disk.getGenerationPath(files.number, "delta"), requests)
 	if err == nil {

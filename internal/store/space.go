@@ -69,7 +69,7 @@ func (s *Store) removeCheckpointsExcept(g *generation, kept []*Manifest) (err er
 }
 
 // makeRoom ensures that the disk has room for target, given the chunks that have been received for an
-// earlier target. It returns ENOSPC, and removes nothing, if no removal would be enough.
+// earlier target. It returns ENOSPC, and removes no readable file, if no removal would be enough.
 //
 // It removes files only for a target beyond the head. A majority of the voters has written that
 // checkpoint, so it replaces everything that this store holds.
@@ -80,6 +80,11 @@ func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
 	s.applyMutex.Unlock()
 	targetChunks, liveChunks := listChunks(target), *g.liveChunks.Load()
 	freeSize, err := s.disk.measureFreeSpace()
+	if g.isProvisional && isAhead && err == nil && freeSize < installReserve+targetChunks.sumSizesExcept(received) {
+		removalErr := s.disk.removeGenerationsBefore(g.number)
+		freeSize, err = s.disk.measureFreeSpace()
+		err = errors.Join(removalErr, err)
+	}
 	shortage := installReserve + targetChunks.sumSizesExcept(baseChunks, received) - freeSize -
 		received.sumSizesExcept(targetChunks, liveChunks)
 	if err != nil || shortage <= 0 {

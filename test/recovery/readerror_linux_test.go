@@ -29,7 +29,13 @@ func TestReadErrorAtStartLosesNothing(t *testing.T) {
 			}
 			// Offset 0 is not mapped, so a read of this file fails with EIO.
 			testutil.RequireNoError(t, os.Symlink("/proc/self/mem", path))
-			cluster.RequireExit(1, "input/output error", voter.Command[1:]...)
+			if pattern == "store/catalog" || pattern == "store/*/manifests/*" {
+				testcluster.StartNodes(t, voter)
+				cluster.RequireExit(0, "only copy", "get", "key", "--linearizable")
+				voter.Kill()
+			} else {
+				cluster.RequireExit(1, "input/output error", voter.Command[1:]...)
+			}
 
 			testutil.RequireNoError(t, os.Remove(path))
 			if len(paths) > 0 {

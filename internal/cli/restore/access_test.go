@@ -36,13 +36,17 @@ func TestReadingAStoreChangesNoFile(t *testing.T) {
 	}{
 		{"unlisted chunk", "generation-1/chunks/unlisted", true},
 		{"unlisted generation", "generation-9/chunks/unlisted", true},
-		{"damaged catalog", "catalog", false},
+		{"damaged catalog", "catalog", true},
+		{"damaged manifest", "generation-1/manifests/*", false},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			dataDirectory := t.TempDir()
 			storeDirectory := filepath.Join(dataDirectory, node.StoreDirectoryName)
 			testutil.RequireNoError(t, plan.createStore(storeDirectory, bytes.NewReader(content)))
 			path := filepath.Join(storeDirectory, test.writtenPath)
+			if matches, _ := filepath.Glob(path); len(matches) > 0 {
+				path = matches[0]
+			}
 			testutil.RequireNoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
 			testutil.RequireNoError(t, os.WriteFile(path, []byte("invalid content"), 0o600))
 			expected := readFiles(t, dataDirectory)
