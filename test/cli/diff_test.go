@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -84,5 +85,33 @@ func TestDiffRefusesExactlyWhatApplyRefuses(t *testing.T) {
 	}
 	if countByExitCode[0] < 10 || countByExitCode[6] < 10 {
 		t.Errorf("counts by exit code = %v, expected at least 10 each of 0 and 6", countByExitCode)
+	}
+}
+
+// A complete transaction writes more than the changes: it deletes the whole prefix, or renews unchanged deadlines.
+func TestDiffChecksWhatACompleteTransactionWrites(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	expiring := "n/a,22," + time.Now().Add(time.Hour).Format(time.RFC3339) + "\n"
+	const unchanged = "a,1,\nb,1,\nc,1,\n"
+	freeze, guard := []string{"freeze"}, []string{"guard", "set", "--max-value-size", "1"}
+	for i, test := range []struct {
+		rule            []string
+		stored, desired string
+		exitCode        int
+	}{
+		{freeze, "a,1,\nb,1,\n", "c,1,\n", 6},
+		{freeze, "a,1,\nb,1,\n", "a,1,\nc,1,\n", 0},
+		{freeze, "a,1,\n", "c,1,\n", 0},
+		{freeze, expiring, expiring + unchanged, 6},
+		{guard, expiring, expiring + unchanged, 6},
+		{freeze, expiring + unchanged, expiring + unchanged + "d,1,\n", 0},
+	} {
+		prefix, header := fmt.Sprint(i, "/"), "key,value,expires_at\n"
+		cluster.RequireSuccess("apply", "--prefix", prefix, cluster.WriteFile("rules.csv", header+test.stored))
+		cluster.RequireSuccess(append(test.rule, "--prefix", prefix+"n/")...)
+		file := cluster.WriteFile("rules.csv", header+test.desired)
+		cluster.RequireExit(test.exitCode, "", "diff", "--prefix", prefix, file)
+		cluster.RequireExit(test.exitCode, "", "apply", "--prefix", prefix, file, "--yes")
 	}
 }

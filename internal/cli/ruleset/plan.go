@@ -104,6 +104,8 @@ type Plan struct {
 	scope   versions.Scope
 	// desired is every key of the resulting rule set.
 	desired []*Entry
+	// renewals holds the unchanged keys with a deadline, which a complete transaction puts again.
+	renewals []Change
 	// otherWriterKeys holds the desired keys of a rollback that were another writer's at its target.
 	otherWriterKeys map[string]bool
 	// permanentKeyCount counts the stored permanent keys that the plan may change.
@@ -229,6 +231,9 @@ func (p *Plan) planStoredKey(stored *client.Item, entry *Entry) error {
 		return nil
 	case isUnchanged:
 		p.Unchanged++
+		if entry.ExpiresAt != 0 {
+			p.renewals = append(p.renewals, Change{Action: Update, Desired: entry})
+		}
 	default:
 		p.Updated++
 		p.Changes = append(p.Changes, Change{Action: Update, Stored: new(*stored), Desired: entry})

@@ -95,9 +95,7 @@ func (r *ruleSet) buildDifference(writes *writeset.Set, systemOps []kv.Op) []kv.
 		}
 	}
 	var ops []kv.Op
-	// One prefix delete replaces the single deletes, unless there is a nested rule set:
-	// even an empty one's guard or freeze would apply to it.
-	if storedCount > 1 && len(deletedKeys) == storedCount && len(r.scope.NestedPrefixes) == 0 {
+	if DeletesWholePrefix(&r.scope, storedCount, len(deletedKeys)) {
 		ops, deletedKeys = []kv.Op{kv.DeletePrefix(kv.User, r.Prefix)}, nil
 	}
 	ops = slices.Grow(ops, len(deletedKeys)+len(puts)+len(systemOps))
@@ -108,4 +106,10 @@ func (r *ruleSet) buildDifference(writes *writeset.Set, systemOps []kv.Op) []kv.
 		ops = append(ops, *put)
 	}
 	return append(ops, systemOps...)
+}
+
+// DeletesWholePrefix reports whether one prefix delete replaces the single deletes of a complete publication.
+// It does not if there is a nested rule set: even an empty one's guard or freeze would apply to it.
+func DeletesWholePrefix(scope *versions.Scope, storedCount, deletedCount int) bool {
+	return storedCount > 1 && deletedCount == storedCount && len(scope.NestedPrefixes) == 0
 }

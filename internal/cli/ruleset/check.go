@@ -1,0 +1,124 @@
+package ruleset
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/leader/policy"
+)
+
+// CheckRules returns the error with which the current guards and freezes would refuse Commit.
+// The node decides. It gets only the changes that a rule may refuse, because sending a million takes seconds.
+func (p *Plan) CheckRules(ctx context.Context, connection *client.Client) error {
+	if len(p.Changes) == 0 {
+		return nil
+	}
+	guards, guardErr := connection.ListGuards(ctx, client.WithMinIndex(p.BaseIndex))
+	freezes, freezeErr := connection.ListFreezes(ctx, client.WithMinIndex(p.BaseIndex))
+	const firstCheckCount = 20_000
+	for _, changes := range p.listRefusableChanges(guards, freezes) {
+		// A rule that refuses the first changes also refuses all of them.
+		for count := 0; count < len(changes); {
+			count = min(len(changes), max(firstCheckCount, 8*count))
+			txn := client.Txn{RuleSet: p.buildPublication(), Ops: buildChangeOps(changes[:count], time.Now())}
+			timeout := client.WithTimeout(p.estimateTimeout(txn.Ops))
+			if err := connection.CheckRuleSet(ctx, txn, client.WithLinearizable(), timeout); err != nil {
+				if count < len(changes) {
+					err = fmt.Errorf("in the first %d of %d such changes: %w", count, len(changes), err)
+				}
+				return err
+			}
+		}
+	}
+	return cmp.Or(guardErr, freezeErr)
+}
+
+// listRefusableChanges returns parts of what Commit writes. If a rule refuses the whole, it refuses one of them.
+func (p *Plan) listRefusableChanges(guards []client.Guard, freezes []client.Freeze) (parts [][]Change) {
+	writes := [][]Change{p.Changes}
+	if p.prefersCompleteTxn() {
+		writes = append(writes, p.renewals)
+	}
+	storedCount := p.Deleted + p.Updated + p.Unchanged + p.KeptExpiring + p.KeptNested
+	for _, freeze := range freezes {
+		for _, changes := range writes {
+			changes = selectChanges(changes, freeze.Prefix)
+			parts = append(parts, changes[:min(1, len(changes))])
+		}
+		if strings.HasPrefix(freeze.Prefix, p.Prefix) && policy.DeletesWholePrefix(&p.scope, storedCount, p.Deleted) {
+			parts = append(parts, []Change{{Action: Delete, Stored: &client.Item{Key: freeze.Prefix}}})
+		}
+	}
+	for _, guard := range guards {
+		for _, changes := range writes {
+			parts = append(parts, findInvalidPuts(guard, selectChanges(changes, guard.Prefix)))
+		}
+		if storedCount == 0 && strings.HasPrefix(guard.Prefix, p.Prefix) {
+			continue // No percentage applies to an empty prefix.
+		}
+		parts = append(parts,
+			p.selectExcess(guard.Prefix, guard.MaxDeletePercent, func(change Change) bool {
+				return change.Action == Delete || change.Action == Update &&
+					(change.Desired.TTL != 0 || change.Desired.ExpiresAt != 0)
+			}),
+			p.selectExcess(guard.Prefix, guard.MaxAddPercent, func(change Change) bool { return change.Action == Add }),
+			p.selectExcess(guard.Prefix, guard.MaxChangePercent, func(change Change) bool {
+				return change.Action == Update && change.Desired.Value != string(change.Stored.Value)
+			}))
+	}
+	return parts
+}
+
+// selectChanges returns those of the ordered changes whose keys are under prefix.
+func selectChanges(changes []Change, prefix string) []Change {
+	changes = changes[sort.Search(len(changes), func(i int) bool { return changes[i].getKey() >= prefix }):]
+	isOutside := func(i int) bool { return !strings.HasPrefix(changes[i].getKey(), prefix) }
+	return changes[:sort.Search(len(changes), isOutside)]
+}
+
+// findInvalidPuts returns, in order, the first put that guard refuses in each part of changes.
+func findInvalidPuts(guard client.Guard, changes []Change) []Change {
+	checkPut, partCount := policy.CompilePutCheck(guard), runtime.GOMAXPROCS(0)
+	isInvalid := func(change Change) bool {
+		return change.Action != Delete &&
+			checkPut(change.Desired.Key[len(guard.Prefix):], []byte(change.Desired.Value)) != nil
+	}
+	invalid := make([][]Change, partCount)
+	var group sync.WaitGroup
+	for i := range partCount {
+		group.Go(func() {
+			part := changes[i*len(changes)/partCount : (i+1)*len(changes)/partCount]
+			if index := slices.IndexFunc(part, isInvalid); index >= 0 {
+				invalid[i] = part[index : index+1]
+			}
+		})
+	}
+	group.Wait()
+	return slices.Concat(invalid...)
+}
+
+// selectExcess returns the changes under prefix that isCounted selects, unless they
+// are certainly within maxPercent of the keys under prefix.
+func (p *Plan) selectExcess(prefix string, maxPercent *int, isCounted func(Change) bool) (selected []Change) {
+	if maxPercent == nil {
+		return nil
+	}
+	for _, change := range selectChanges(p.Changes, prefix) {
+		if isCounted(change) {
+			selected = append(selected, change)
+		}
+	}
+	// A guard counts at least the permanent keys under its prefix.
+	if strings.HasPrefix(p.Prefix, prefix) && 100*len(selected) <= *maxPercent*int(p.permanentKeyCount) {
+		return nil
+	}
+	return selected
+}
