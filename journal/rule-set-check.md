@@ -17,7 +17,22 @@ The known figure of 0.75 GB came from the largest body, which was the mildest ca
 
 A check now reserves the worst case of its body before it reads it, so decoders never wait for each other to grow. It then resizes to its real size.
 That alone gave 660 in the second row. Allocating the operation lists once gave 543: the 384 of the budget, and the collector's allowance of 128.
-Writes are still charged only their body's size.
+
+### Writes
+
+Writes had the same fault, and now use the same charge. Reserving the worst case of every body would have put a write of 5 KiB into the cell of 32 requests, and one of 1.3 MiB
+behind an import. So a reservation takes the worst case only as far as its cell allows, and moves to the next cell when the decoded operations need it. One run each, in MiB:
+
+| Concurrent requests | Receiving node before | After | Leader before | After |
+|---|---|---|---|---|
+| HTTP, 12 of 1,000,000 deletes | 1,832 | 261; ten get `overloaded` | 6,998 | 443 |
+| HTTP, 32 of 60,000 | 288 | 268 | 729 | 406 |
+| HTTP, 500 of 2,000 | 229; 459 get `overloaded` | 128; none does | 51 | 70 |
+| Redis, 40 of 199,000 members | 1,582 | 860, with the arguments in the cells of reads | 651 | 400 |
+| Redis, 500 of 1,000 | 292; 388 get `overloaded` | 195; none does | 57 | 58 |
+| etcd, 24 of 300,000 puts, sent to the leader | | | 930 | 770 |
+
+etcd was already charged for its decoded messages, so its difference may be noise.
 
 ## Time
 
@@ -50,8 +65,8 @@ Three alternating runs of `diff --summary` with 1,000,000 addresses, in seconds.
 
 A separate series of nine gave medians of 1.54 for ca4a3d0 and 1.47 for the first row. So the command is between equal and a quarter slower.
 
-The price is that a command does not know a guard rule that is newer than itself. And `diff` misses one refusal of `apply`: a freeze on an empty prefix inside
-a rule set whose keys are all deleted, which the leader does with one range delete.
+The price is that a command does not know a guard rule that is newer than itself. It must also know what a complete transaction writes
+beside the changes. The first version missed a freeze on an empty prefix that the leader's one range delete covers, and unchanged keys with a deadline, which are put again.
 
 ## Counts in a refusal
 

@@ -10,9 +10,6 @@ import (
 	"github.com/hulvane/epilog/internal/service/budget"
 )
 
-// CheckedOpMemory is the memory that CheckPublication needs for an operation, beside its key and value.
-const CheckedOpMemory = 320
-
 // CheckPublication returns the error with which guards and freezes would refuse request, which has a
 // Publication. It needs only the right to read that prefix. It resizes reservation to the memory that it needs.
 func (r *Read) CheckPublication(ctx context.Context, request *txn.Request, reservation *budget.Reservation) error {
@@ -21,10 +18,10 @@ func (r *Read) CheckPublication(ctx context.Context, request *txn.Request, reser
 		return err
 	}
 	return r.Guard(func() error {
-		size := request.Size() + CheckedOpMemory*len(request.Ops)
+		size := MeasureMemory(request)
 		if request.Publication.IsComplete { // Each stored key may become a delete.
 			for item := range r.view.Scan(kv.User, keys) {
-				if size += CheckedOpMemory + len(item.Key); size > budget.MaxSize {
+				if size += budget.OpMemory + len(item.Key); size > budget.MaxSize {
 					break
 				}
 			}

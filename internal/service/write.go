@@ -7,6 +7,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store/chunk"
 )
 
@@ -25,6 +26,11 @@ func (s *Service) Write(ctx context.Context, caller *Caller, request *txn.Reques
 	}
 	request.Token = caller.secret
 	return s.leader.Write(ctx, request)
+}
+
+// MeasureMemory returns what request takes from a budget.
+func MeasureMemory(request *txn.Request) int {
+	return request.Size() + budget.OpMemory*(len(request.Ops)+len(request.ElseOps)+len(request.Conditions))
 }
 
 // RequireUnchanged returns the conditions that keys, which numbered keyCount at

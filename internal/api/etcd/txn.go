@@ -147,7 +147,7 @@ func (c *call) planTxn(request *pb.TxnRequest) (*txn.Request, error) {
 // commitRequest absorbs a burst above the cluster's write rate, because etcd's clients do
 // not repeat a refused write. The reservation bounds the writes that wait.
 func (c *call) commitRequest(request *txn.Request) (txn.Result, error) {
-	if err := c.reservation.Resize(c.ctx, max(c.reservation.Size(), request.Size(), 1)); err != nil {
+	if err := c.reservation.Grow(c.ctx, max(service.MeasureMemory(request), 1), 0); err != nil {
 		return txn.Result{}, err
 	}
 	deadline := time.Now().Add(overloadTimeout)

@@ -60,8 +60,8 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 	}
 }
 
-// openBody reserves memoryPerByte for each byte of the request body, which may have limit bytes.
-// subject names its size in an error.
+// openBody reserves memory for the request body, which may have limit bytes and take up to memoryPerByte
+// for each. subject names its size in an error.
 func (x *exchange) openBody(subject string, limit, memoryPerByte int64) (body io.Reader, err error) {
 	size := x.request.ContentLength
 	if size > limit {
@@ -83,7 +83,12 @@ func (x *exchange) openBody(subject string, limit, memoryPerByte int64) (body io
 	if x.access == AccessReader {
 		x.reservation.Share = x.service.Budget.Reads
 	}
-	return body, x.reservation.Resize(x.request.Context(), int(min(max(size*memoryPerByte, 1), budget.MaxSize)))
+	x.maxBodyMemory = int(min(size*memoryPerByte, budget.MaxSize))
+	return body, x.reserveBodyMemory(int(max(size, 1)))
+}
+
+func (x *exchange) reserveBodyMemory(size int) error {
+	return x.reservation.Grow(x.request.Context(), size, x.maxBodyMemory)
 }
 
 func (x *exchange) readBody(subject string, limit int64) ([]byte, error) {

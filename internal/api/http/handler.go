@@ -127,6 +127,8 @@ type exchange struct {
 	wildcard    string
 	query       query
 	reservation budget.Reservation
+	// maxBodyMemory is the most that the decoded body can take.
+	maxBodyMemory int
 	// isBodyConsumed is set once the request body has been read to its end.
 	isBodyConsumed bool
 }

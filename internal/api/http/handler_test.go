@@ -286,7 +286,8 @@ func TestEndlessTransactionIsRefused(t *testing.T) {
 		`{"ops":[`:        `{"op":"delete","key":"` + strings.Repeat("x", kv.MaxKeySize+1) + `"},`,
 		`{"conditions":[`: `{"key":"` + strings.Repeat("x", 1000) + `","mod_index":0},`,
 	} {
-		_, _, err := decodeTxn(io.MultiReader(strings.NewReader(start), &repeatingReader{unit: unit}), -1)
+		_, _, err := decodeTxn(io.MultiReader(strings.NewReader(start), &repeatingReader{unit: unit}), -1,
+			acceptSize)
 		if errcode.Of(err) != errcode.TooLarge {
 			t.Errorf("%s...: error %v, expected too_large", start, err)
 		}
@@ -296,7 +297,7 @@ func TestEndlessTransactionIsRefused(t *testing.T) {
 func FuzzDecodeTxn(f *testing.F) {
 	f.Add(`{"request_id":"r","conditions":[{"prefix":"","unchanged_since":1}],"ops":[{"op":"put","key_base64":"/w==","value":"\n","ttl":"1s"},{"op":"delete_prefix","key":""}]}`)
 	f.Fuzz(func(t *testing.T, body string) {
-		_, ops, err := decodeTxn(strings.NewReader(body), int64(len(body)))
+		_, ops, err := decodeTxn(strings.NewReader(body), int64(len(body)), acceptSize)
 		var reference struct {
 			Ops []any `json:"ops"`
 		}
@@ -344,7 +345,10 @@ func BenchmarkDecodeTxn(b *testing.B) {
 	}
 	body := string(apitypes.EncodeTxn(apitypes.Txn{Ops: ops}))
 	for name, decode := range map[string]func() error{
-		"streaming": func() error { _, _, err := decodeTxn(strings.NewReader(body), int64(len(body))); return err },
+		"streaming": func() error {
+			_, _, err := decodeTxn(strings.NewReader(body), int64(len(body)), acceptSize)
+			return err
+		},
 		"encoding-json": func() error {
 			var decoded struct {
 				Ops []struct{ Op, Key, Value string }
@@ -378,3 +382,5 @@ func TestWaitingReadsDoNotBlockWrites(t *testing.T) {
 	f.expectResponse(admin, "PUT /v1/kv/a 1", 200, "")
 	reads.Wait()
 }
+
+func acceptSize(int) error { return nil }

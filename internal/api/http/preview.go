@@ -4,17 +4,15 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
-	"github.com/hulvane/epilog/internal/service"
 )
 
 // serveRuleSetCheck answers the body of a publication as the guards and freezes would, and applies nothing.
 func serveRuleSetCheck(x *exchange) error {
-	const minOpJSONSize = int64(len(`{"op":"delete","key":"k"},`))
 	maxBodySize := int64(kv.MaxTransactionSize)
 	if !x.caller.HasToken() {
 		maxBodySize = maxJSONBodySize
 	}
-	decoded, ops, err := x.readTxn(maxBodySize, 1+service.CheckedOpMemory/minOpJSONSize)
+	decoded, ops, err := x.readTxn(maxBodySize)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package http
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -34,5 +35,27 @@ func TestRuleSetCheckIsChargedForItsOperations(t *testing.T) {
 	checkRuleSet(http.StatusOK, "", op)
 	if size := f.Service.Budget.Reads.ReservedBytes.Load(); size != 0 {
 		t.Errorf("%d bytes stay reserved, expected 0", size)
+	}
+}
+
+func TestTransactionIsChargedForItsOperations(t *testing.T) {
+	const largeSize = 4 << 20
+	f := newFixture(t)
+	share := budget.NewShare(budget.Tier{MaxSize: budget.SmallSize, Capacity: budget.SmallSize},
+		budget.Tier{MaxSize: largeSize, Capacity: largeSize})
+	f.Service.Budget.Writes = share
+	for _, test := range []struct{ opCount, valueSize int }{{1, 20_000}, {1000, 0}, {5000, 0}, {20_000, 0}} {
+		op := `{"op":"put","key":"k","value":"` + strings.Repeat("v", test.valueSize) + `"}`
+		body := `{"ops":[` + strings.Repeat(op+",", test.opCount-1) + op + `]}`
+		x := exchange{
+			service: f.Service, access: AccessWriter, writer: httptest.NewRecorder(),
+			request: httptest.NewRequest(http.MethodPost, "/v1/txn", strings.NewReader(body)),
+		}
+		_, _, err := x.readTxn(maxTxnBodySize)
+		expected := int64(min(len(body)+test.opCount*budget.OpMemory, largeSize))
+		if actual := share.ReservedBytes.Load(); err != nil || actual != expected {
+			t.Errorf("%+v: reserved %d bytes with error %v, expected %d", test, actual, err, expected)
+		}
+		x.reservation.Release()
 	}
 }

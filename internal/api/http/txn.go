@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 const (
@@ -35,6 +36,8 @@ type opDecoder struct {
 	body io.Reader
 	// bodySize is negative if unknown.
 	bodySize int64
+	// reserveMemory gets the total that the operations need.
+	reserveMemory func(size int) error
 	// partSize is the bytes read for the current part, which may have partLimit.
 	partSize, partLimit int64
 	ops                 []kv.Op
@@ -42,22 +45,32 @@ type opDecoder struct {
 	isPresent           bool
 }
 
-func (x *exchange) readTxn(maxBodySize, memoryPerByte int64) (apitypes.Txn, []kv.Op, error) {
-	body, err := x.openBody(bodySizeSubject, maxBodySize, memoryPerByte)
+// readTxn leaves the reservation at the size of the result.
+func (x *exchange) readTxn(maxBodySize int64) (apitypes.Txn, []kv.Op, error) {
+	const minOpJSONSize = int64(len(`{"op":"delete","key":"k"},`))
+	body, err := x.openBody(bodySizeSubject, maxBodySize, 2+budget.OpMemory/minOpJSONSize)
 	if err != nil {
 		return apitypes.Txn{}, nil, err
 	}
-	return decodeTxn(body, x.request.ContentLength)
+	decoded, ops, err := decodeTxn(body, x.request.ContentLength, x.reserveBodyMemory)
+	if err == nil {
+		size := max(int(x.request.ContentLength), kv.SumSizes(ops), 1) +
+			budget.OpMemory*(len(ops)+len(decoded.Conditions))
+		err = x.reservation.Resize(x.request.Context(), min(size, x.reservation.Size()))
+	}
+	return decoded, ops, err
 }
 
 // decodeTxn returns the operations of a transaction apart from its other members.
-func decodeTxn(body io.Reader, bodySize int64) (apitypes.Txn, []kv.Op, error) {
+func decodeTxn(body io.Reader, bodySize int64, reserveMemory func(size int) error) (apitypes.Txn, []kv.Op, error) {
 	var decoded struct {
 		apitypes.Txn
 		Decoder        opDecoder        `json:"ops"`
 		EncodedFreezes []jsontext.Value `json:"freeze"`
 	}
-	decoded.Decoder = opDecoder{body: body, bodySize: bodySize, partLimit: maxMemberJSONSize}
+	decoded.Decoder = opDecoder{
+		body: body, bodySize: bodySize, reserveMemory: reserveMemory, partLimit: maxMemberJSONSize,
+	}
 	err := convertJSONError(json.UnmarshalRead(&decoded.Decoder, &decoded, json.RejectUnknownMembers(true)))
 	if err == nil && !decoded.Decoder.isPresent {
 		err = errcode.New(errcode.InvalidRequest, `member "ops" is missing`)
@@ -96,11 +109,16 @@ func (d *opDecoder) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 		if err != nil {
 			return errcode.New(errcode.Of(err), "ops[%d]: %s", len(d.ops), errcode.From(err).Message)
 		}
-		if len(d.ops) == sampledOpCount {
+		opCount := len(d.ops)
+		if opCount == sampledOpCount {
 			// Growing by append would copy a million operations five times.
-			estimate := d.bodySize * sampledOpCount / decoder.InputOffset()
-			d.ops = slices.Grow(d.ops, int(min(max(estimate, 0), kv.MaxTransactionOps)))
+			estimate := d.bodySize*sampledOpCount/decoder.InputOffset() + sampledOpCount
+			opCount = int(min(max(estimate, sampledOpCount), kv.MaxTransactionOps+sampledOpCount))
 		}
+		if err := d.reserveMemory(d.size + budget.OpMemory*opCount); err != nil {
+			return err
+		}
+		d.ops = slices.Grow(d.ops, opCount-len(d.ops))
 	}
 	d.partLimit = maxMemberJSONSize
 	_, err := decoder.ReadToken()

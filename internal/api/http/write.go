@@ -57,7 +57,7 @@ func (x *exchange) commitRequest(request *txn.Request) error {
 }
 
 func serveTxn(x *exchange) error {
-	decoded, ops, err := x.readTxn(maxTxnBodySize, 1)
+	decoded, ops, err := x.readTxn(maxTxnBodySize)
 	if err != nil {
 		return err
 	}

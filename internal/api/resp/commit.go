@@ -106,7 +106,7 @@ func (s *session) commitWrites(commands []writeCommand, isDivisible, waitsForAdm
 func (s *session) commitPlan(plan *writePlan, minIndex uint64) (txn.Result, error) {
 	size := 0
 	for i := range plan.commands {
-		size += plan.commands[i].measureSize()
+		size += plan.commands[i].measureSize() + budget.OpMemory*len(plan.commands[i].names)
 	}
 	reservation := budget.Reservation{Share: s.server.service.Budget.Writes}
 	if err := reservation.Resize(s.server.ctx, max(size, 1)); err != nil {

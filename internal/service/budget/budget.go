@@ -19,6 +19,8 @@ const (
 	SmallSize = 64 << 10
 	// MaxSize is the largest reservation. It holds the largest transaction with the overhead of its items.
 	MaxSize = 384 << 20
+	// OpMemory is what an operation or a condition of a request takes, beside its key and value.
+	OpMemory = 320
 	// minCharge accounts for the fixed cost of a request.
 	minCharge = 2 << 10
 	// minLargeWriteCharge admits 32 large writes at once. The leader refuses those
@@ -94,6 +96,17 @@ func (r *Reservation) Resize(ctx context.Context, size int) error {
 	}
 	r.Share.RefusalCount.Add(1)
 	return errcode.New(errcode.Overloaded, "requests and responses already fill their memory budget; retry later")
+}
+
+// Grow makes r cover size, or the last tier if nothing else does. It also reserves as much of
+// finalSize as the tier of size allows, so that growing reservations never wait for each other.
+func (r *Reservation) Grow(ctx context.Context, size, finalSize int) error {
+	for i, t := range r.Share.tiers {
+		if size > r.size && (size <= t.MaxSize || i == len(r.Share.tiers)-1) {
+			return r.Resize(ctx, min(max(size, finalSize), t.MaxSize))
+		}
+	}
+	return nil
 }
 
 // resizeWithinTier waits only in the last tier. Reservations that fill a tier and grow
