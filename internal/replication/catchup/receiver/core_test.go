@@ -249,6 +249,25 @@ func TestStalledSourceLosesItsRequests(t *testing.T) {
 	}
 }
 
+func TestLastPiecesMoveFromStalledNeighborToDistantSource(t *testing.T) {
+	const gapLength = 5 * minPieceLength
+	s := newScript(slices.Concat(listReplicas("near", 1), listReplicas("far", 1))...)
+	s.local.Log = block.Spans{{First: 1, Last: 1}, {First: gapLength, Last: gapLength}}
+	for name := range s.offers {
+		s.editOffer(name, func(offer *protocol.Offer) { offer.Head.Sequence = gapLength })
+	}
+	for s.local.Log[0].Last < gapLength {
+		if s.advanceBy(time.Second / 2); s.now > 2*protocol.MaxBacklog {
+			t.Fatalf("the log is %v after %v, expected it to be complete", s.local.Log, s.now)
+		}
+		for _, action := range s.listPending() {
+			if action.Peer.Name == "far0" {
+				s.deliverLog(action)
+			}
+		}
+	}
+}
+
 func TestTransferEndsOnVerySlowLink(t *testing.T) {
 	s := newScript(listReplicas("near", 1)...)
 	s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.Sequence *= 2 }) // The live log always lags.
