@@ -327,6 +327,26 @@ func TestDownloadYieldsToLiveLog(t *testing.T) {
 	}
 }
 
+func TestPausedDownloadResumesWithLongPieces(t *testing.T) {
+	const gapLength = 8 * maxPieceLength
+	s := newScript(listReplicas("near", 1)...)
+	s.local.Log = block.Spans{{First: 1, Last: 1}, {First: gapLength, Last: gapLength}}
+	s.advanceBy(pollInterval + maxLiveLag) // The source's head does not arrive, so the download pauses.
+	s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.Sequence = gapLength })
+	longestLength := uint64(0)
+	for range 4 * rateHorizon / time.Second {
+		s.advanceBy(time.Second)
+		for _, action := range s.listPending() {
+			longestLength = max(longestLength, action.Request.Span.CountBlocks())
+			s.deliverLog(action)
+		}
+	}
+	if longestLength != maxPieceLength || s.local.Log[0].Last != gapLength {
+		t.Errorf("the log is %v after requests for up to %d blocks, expected it to be complete after requests for %d",
+			s.local.Log, longestLength, maxPieceLength)
+	}
+}
+
 func TestDownloadOnWideLinkIgnoresLiveLag(t *testing.T) {
 	s := newScript(listReplicas("near", 1)...)
 	s.local.LiveBytesPerSecond = 600e3

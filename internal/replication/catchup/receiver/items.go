@@ -56,7 +56,7 @@ type workList struct {
 	// gaps is the required log that is missing, and pieces its first maxPieceCount pieces.
 	gaps                    block.Spans
 	repairs, pieces, chunks []*item
-	// pieceLength changes only while pieces is empty.
+	// pieceLength only grows during an attempt, and only while pieces is empty.
 	pieceLength uint64
 }
 
@@ -155,7 +155,7 @@ func (c *Core) updatePieces() {
 	previous, pieces := c.missing.pieces, []*item(nil)
 	if len(previous) == 0 {
 		// A short gap gets one or two pieces for each transfer, so that all sources share it.
-		length := min(max(countBlocks(gaps)/maxTransferCount, minPieceLength), maxPieceLength)
+		length := min(max(countBlocks(gaps)/maxTransferCount, minPieceLength, c.missing.pieceLength), maxPieceLength)
 		c.missing.pieceLength = 1 << (bits.Len64(length) - 1)
 		for polled := range c.sources.scan(allSlots) {
 			polled.nextPollAt = 0 // Its offer is older than the gap.
