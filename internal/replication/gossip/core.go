@@ -156,11 +156,8 @@ func (c *Core) NextDeadline() time.Duration {
 func (c *Core) Tick(now time.Duration) {
 	c.now = now
 	if now >= c.maintenanceAt {
-		if now-c.maintenanceAt > silenceTimeout/2 {
-			// The process was paused, and its own silence must not be attributed to its peers.
-			c.upstream.restartTimeouts()
-			c.prober.restartTimeouts()
-			c.jumper.progressAt = now
+		if pause := now - c.maintenanceAt; pause > silenceTimeout/2 {
+			c.extendTimeouts(pause)
 		}
 		c.maintenanceAt = now + maintenanceInterval
 		c.inbound.update(now)
@@ -180,6 +177,22 @@ func (c *Core) Tick(now time.Duration) {
 		c.repairer.requestRepairs(c.jumper.target)
 	}
 	c.sender.flushShards()
+}
+
+// extendTimeouts keeps a pause of this process from counting as silence of its peers. A timeout
+// that restarted instead would never expire on a host that pauses all the time.
+func (c *Core) extendTimeouts(pause time.Duration) {
+	extend := func(startedAt *time.Duration) { *startedAt = min(*startedAt+pause, c.now) }
+	extend(&c.jumper.progressAt)
+	for _, n := range c.neighbors.all {
+		extend(&n.unansweredSince)
+	}
+	for stripe := range c.upstream.sources {
+		source := &c.upstream.sources[stripe]
+		extend(&source.connectedAt)
+		extend(&source.coveredAt)
+		extend(&source.missedAt)
+	}
 }
 
 func (c *Core) maintainLinks() {

@@ -113,9 +113,3 @@ func (p *prober) matchReply(from *neighbor, nonce uint64) (sentAt time.Duration,
 	}
 	return sentAt, true
 }
-
-func (p *prober) restartTimeouts() {
-	for _, n := range p.neighbors.all {
-		n.unansweredCount = 0
-	}
-}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
+	"github.com/hulvane/epilog/internal/replication/capacity"
 	"github.com/hulvane/epilog/internal/replication/gossip"
 )
 
@@ -166,15 +167,34 @@ func TestLeafTakesTheLogFromTwoFeedersAndSurvivesTheirLoss(t *testing.T) {
 	}
 }
 
+// A starved host pauses more often than a timeout lasts.
+func TestLeafThatKeepsPausingReplacesBothFeeders(t *testing.T) {
+	t.Parallel()
+	const pause = 200 * time.Millisecond
+	fleet := startLoadedFleet(buildConfig(24, 1))
+	leaf := fleet.Replicas[0]
+	leaf.Core.NoteSpare(capacity.Spare{})
+	fleet.RunFor(8 * time.Second)
+	fleet.ScheduleEvery(pause*5/4, func() { leaf.Host.Pause(pause) })
+	fleet.RunFor(time.Second)
+	feeders := fleet.FilterReplicas(leaf.hasParent)
+	if len(feeders) != 2 {
+		t.Fatalf("parents = %v, expected two", leaf.Core.Stats().Parents)
+	}
+	stopNodes(feeders)
+	requireAtMost(t, "latency during the change", measureFleet(t, fleet, 3*time.Second).Max, freshnessPromise)
+	requireAtMost(t, "latency afterwards", measureFleet(t, fleet, 3*time.Second).Max, 2*pause)
+}
+
+func (n *Node) hasParent(other *Node) bool {
+	return slices.ContainsFunc(n.Core.Stats().Parents, func(p gossip.Parent) bool { return p.Name == other.Info.Name })
+}
+
 func TestLeafReplacesFeedersThatAnswerButSendNoShards(t *testing.T) {
 	t.Parallel()
 	const maxControlSize = 300
 	fleet, leaf := startFleetWithLeaf()
-	isFeeder := func(n *Node) bool {
-		parents := leaf.Core.Stats().Parents
-		return slices.ContainsFunc(parents, func(p gossip.Parent) bool { return p.Name == n.Info.Name })
-	}
-	faultyFeeders := fleet.FilterReplicas(isFeeder)
+	faultyFeeders := fleet.FilterReplicas(leaf.hasParent)
 	for _, feeder := range faultyFeeders {
 		feeder.RewriteDatagram = func(payload []byte) []byte {
 			if len(payload) > maxControlSize {
@@ -184,7 +204,7 @@ func TestLeafReplacesFeedersThatAnswerButSendNoShards(t *testing.T) {
 		}
 	}
 	requireAtMost(t, "latency", measureFleet(t, fleet, 4*time.Second).Max, freshnessPromise)
-	if len(faultyFeeders) != 2 || slices.ContainsFunc(faultyFeeders, isFeeder) {
+	if len(faultyFeeders) != 2 || slices.ContainsFunc(faultyFeeders, leaf.hasParent) {
 		t.Errorf("parents = %v, expected none of the %d faulty feeders", leaf.Core.Stats().Parents, len(faultyFeeders))
 	}
 }
@@ -233,3 +253,4 @@ func TestBurstDoesNotShrinkTheMesh(t *testing.T) {
 	requireAtMost(t, "leaves", countLeaves(), leafCount+1)
 	requireAtMost(t, "latency", measureFleet(t, fleet, 6*time.Second).Max, freshnessPromise)
 }
+
