@@ -87,3 +87,23 @@ func TestStoreWithoutIntactManifestKeepsItsFilesUntilReplaced(t *testing.T) {
 		}
 	}
 }
+
+// A second generation beside a damaged catalog would make the next start begin empty.
+func TestCrashAfterDamagedCatalogLosesNothing(t *testing.T) {
+	t.Parallel()
+	m, source := newModel(3), openStore(t, Options{Directory: t.TempDir()})
+	addCertifiedCheckpoint(t, source, m, 5)
+	directory, minSequence := copyDirectory(t, source.options.Directory), source.Head().Sequence
+	checkpoint := addCertifiedCheckpoint(t, source, m, 5)
+	damageFiles(t, directory, catalogName, damageByName["corrupt"])
+	s := openStore(t, Options{Directory: directory, beforeWrite: func() error {
+		recovered := openStore(t, Options{Directory: copyDirectory(t, directory)})
+		if sequence := recovered.Head().Sequence; sequence < minSequence {
+			t.Fatalf("recovered sequence %d, expected at least %d", sequence, minSequence)
+		}
+		checkHead(t, recovered, m)
+		return recovered.Close()
+	}})
+	installer, _, err := transferChunks(source, s, checkpoint, nil)
+	requireNoError(t, errors.Join(err, installer.Finish(t.Context(), m)))
+}

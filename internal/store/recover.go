@@ -85,6 +85,9 @@ func (s *Store) loadCatalog() (files catalog, err error) {
 	files = catalog{number: number}
 	// Of several generations, any may be incomplete.
 	if files.checkpoints, err = s.disk.readManifests(number, generations[number]); err == nil && len(generations) == 1 {
+		// Without a catalog, a crash during the next rebuild would leave several generations. A full disk
+		// must not fail the start, and the next checkpoint writes the catalog again.
+		damage = errors.Join(damage, s.disk.writeCatalog(files))
 		s.options.Logger.Warn("store catalog is damaged; continuing from its manifests", "error", damage)
 		return files, nil
 	}
