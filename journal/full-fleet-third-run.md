@@ -53,5 +53,5 @@ The fleet changed roles 4,979 times in 21 minutes. Many changes are at the start
 
 ## What to try next
 
-1. Find why a healthy host runs out of CPU for a second. [The slow calls of `Apply`](background-priority.md) are mostly in decoding, where it allocates.
+1. Find why a healthy host runs out of CPU for a second. [The slow calls of `Apply`](background-priority.md) are mostly in decoding, where it allocates. [A later search](saturated-host.md) did not find it.
 2. Let the log carry values in the store's encoding, which would lower a leaf's cost. That needs a new block format, and its gate.

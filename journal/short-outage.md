@@ -112,6 +112,8 @@ during congestion. `TestNarrow` in the experiment reproduces it; its floor is 33
 | After them | 73, 92, and four not within 200 |
 | An initial estimate of 0 | 45, 47, 47, 48, 54, 74 |
 | The initial estimate falls to 0 if congestion comes before the first sample | 45-55 in eight runs |
+| Congestion may lower the estimate, but not raise it | 58, 69, 97, 98, 108, 113, 161, 198, and four not within 200 |
+| The same, only by samples under half of it | 59, 60, 67, 91, 96, 99, 99, 101, 106, 198, and two not within 200 |
 
-Neither fix was kept. The first leaves a quiet fleet without parity until 200 shards have arrived. The second is a special case, and would also remove the parity of
+The last two rows need no special case, but the estimate falls too slowly, and they do not cure it. Neither of the other fixes was kept. The first leaves a quiet fleet without parity until 200 shards have arrived. The second is a special case, and would also remove the parity of
 receivers whose full core looks like congestion, as in a mass rejoin. Both need a run on small hosts.
