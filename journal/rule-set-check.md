@@ -21,7 +21,8 @@ That alone gave 660 in the second row. Allocating the operation lists once gave 
 ### Writes
 
 Writes had the same fault, and now use the same charge. Reserving the worst case of every body would have put a write of 5 KiB into the cell of 32 requests, and one of 1.3 MiB
-behind an import. So a reservation takes the worst case only as far as its cell allows, and moves to the next cell when the decoded operations need it. One run each, in MiB:
+behind an import. So a reservation takes the worst case only as far as its cell allows, and moves to the next cell when the decoded operations need it.
+A review then found that four slow uploads of 1.2 MB filled the middle cell. Now only the last cell gets the worst case, and the others half more than the present need. The table is from before that change. One run each, in MiB:
 
 | Concurrent requests | Receiving node before | After | Leader before | After |
 |---|---|---|---|---|

@@ -98,15 +98,20 @@ func (r *Reservation) Resize(ctx context.Context, size int) error {
 	return errcode.New(errcode.Overloaded, "requests and responses already fill their memory budget; retry later")
 }
 
-// Grow makes r cover size, or the last tier if nothing else does. It also reserves as much of
-// finalSize as the tier of size allows, so that growing reservations never wait for each other.
+// Grow makes r cover size, or the last tier if nothing else does. In that tier it reserves
+// finalSize at once, because growing reservations would wait for each other there. In the others
+// it adds only half of size, so that a few slow uploads cannot fill them.
 func (r *Reservation) Grow(ctx context.Context, size, finalSize int) error {
-	for i, t := range r.Share.tiers {
-		if size > r.size && (size <= t.MaxSize || i == len(r.Share.tiers)-1) {
-			return r.Resize(ctx, min(max(size, finalSize), t.MaxSize))
+	if size <= r.size {
+		return nil
+	}
+	tiers := r.Share.tiers
+	for _, t := range tiers[:len(tiers)-1] {
+		if size <= t.MaxSize {
+			return r.Resize(ctx, min(max(size, finalSize), size+size/2, t.MaxSize))
 		}
 	}
-	return nil
+	return r.Resize(ctx, min(max(size, finalSize), tiers[len(tiers)-1].MaxSize))
 }
 
 // resizeWithinTier waits only in the last tier. Reservations that fill a tier and grow

@@ -68,6 +68,19 @@ func TestReservationsThatFillATierCanGrow(t *testing.T) {
 	}
 }
 
+// A body of 1.25 MiB can take 14 times that once it is decoded, but seldom does.
+func TestUploadsReserveTheirWorstCaseOnlyInTheLastTier(t *testing.T) {
+	for size, expectedCount := range map[int]int{5 << 18: 32, 2 * kv.MaxValueSize: 1} {
+		share, count := New().Writes, 0
+		for (&Reservation{Share: share}).Grow(newEndedContext(), size, 14*size) == nil {
+			count++
+		}
+		if count != expectedCount {
+			t.Errorf("admitted %d uploads of %d bytes, expected %d", count, size, expectedCount)
+		}
+	}
+}
+
 func TestGrowthDoesNotQueueBehindWaiterThatNeedsItsMemory(t *testing.T) {
 	virtualtime.RunTest(t, func(t *testing.T) {
 		share := New().Reads
