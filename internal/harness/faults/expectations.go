@@ -65,18 +65,22 @@ func (r *run) waitForRecovery(nodes ...*node) {
 
 // waitForFullMembership waits until exactly r.voters are members, and none is a learner.
 func (r *run) waitForFullMembership() {
+	r.waitUntil(recoveryTimeout, fmt.Sprintf("the voting members are %v", r.voters), func() bool {
+		return r.listsAllVoters(r.voters[0]) &&
+			!slices.ContainsFunc(r.voters, func(n *node) bool { return !r.getStatus(n).Ready })
+	})
+}
+
+// listsAllVoters reports whether source lists exactly r.voters as members, and none as a learner.
+func (r *run) listsAllVoters(source *node) bool {
 	type member struct {
 		Name    string
 		Learner bool
 	}
-	r.waitUntil(recoveryTimeout, fmt.Sprintf("the voting members are %v", r.voters), func() bool {
-		var members struct{ Items []member }
-		_, err := r.fetchJSON(r.voters[0], "/v1/members", &members)
-		isMissing := func(n *node) bool {
-			return !slices.Contains(members.Items, member{Name: n.Name}) || !r.getStatus(n).Ready
-		}
-		return err == nil && len(members.Items) == len(r.voters) && !slices.ContainsFunc(r.voters, isMissing)
-	})
+	var members struct{ Items []member }
+	_, err := r.fetchJSON(source, "/v1/members", &members)
+	isMissing := func(n *node) bool { return !slices.Contains(members.Items, member{Name: n.Name}) }
+	return err == nil && len(members.Items) == len(r.voters) && !slices.ContainsFunc(r.voters, isMissing)
 }
 
 // expectWritesRefused requires that no new write commits for duration, and that

@@ -250,6 +250,23 @@ func (r *run) runLoad(duration time.Duration) {
 	r.checkProcesses()
 }
 
+// startToggling calls set with true for onDuration and with false for offDuration, in turn. It ends with false.
+func (r *run) startToggling(onDuration, offDuration time.Duration, set func(isOn bool)) (stop func()) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		for ; ctx.Err() == nil; syncutil.Sleep(ctx, offDuration) {
+			set(true)
+			syncutil.Sleep(ctx, onDuration)
+			set(false)
+		}
+	})
+	return func() {
+		cancel()
+		group.Wait()
+	}
+}
+
 func (r *run) waitUntil(timeout time.Duration, description string, condition func() bool) {
 	start := time.Now()
 	for ; !condition(); r.runLoad(pollInterval) {

@@ -5,9 +5,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/checker"
+	"github.com/hulvane/epilog/internal/harness/netem"
 )
 
 // restoreBackup restores a bare majority of voters. The other voters, the running
@@ -95,12 +98,62 @@ func (r *run) forgetVoter(n *node) {
 }
 
 func (r *run) addVoter(number int, action ...string) {
+	n := r.addLearner(number, action...)
+	r.startNodes(n)
+	r.waitForRecovery(n)
+	r.waitForFullMembership()
+}
+
+// addLearner does not start the new member.
+func (r *run) addLearner(number int, action ...string) *node {
 	n := r.describeNode("voter", number)
 	r.runEpilog(append(append([]string{"member"}, action...), n.Name, "--address", n.Peer, "--dir",
 		r.getDeploymentDirectory())...)
 	r.voters = append(r.voters, n)
 	r.workload.AddEndpoints(r.installNodes(n))
-	r.startNodes(n)
-	r.waitForRecovery(n)
+	return n
+}
+
+func loseDisksAtMemberChanges(r *run) {
+	failed := r.listVotersFromLeader()[1]
+	r.killNodes(failed)
+	r.forgetVoter(failed)
+	learner := r.addLearner(voterCount+1, "replace", failed.Name)
+	r.loseDisksAtCommit(learner, func() { r.startNodes(learner) })
+
+	r.addVoter(voterCount+2, "add")
+	removed := r.listVotersFromLeader()[1]
+	r.killNodes(removed)
+	r.forgetVoter(removed)
+	var group sync.WaitGroup
+	defer group.Wait()
+	r.loseDisksAtCommit(nil, func() {
+		group.Go(func() { _, _ = r.captureEpilog("member", "remove", removed.Name) }) // Its response is lost.
+	})
+}
+
+// loseDisksAtCommit kills every voter once the leader lists the result of change, before that news can reach
+// another. It empties the leader and a follower other than spared. The other three must elect a leader.
+func (r *run) loseDisksAtCommit(spared *node, change func()) {
+	r.beginFault("delay the links of", r.listNodes()...)
+	r.setPaths(r.voters, netem.Path{Delay: 150 * time.Millisecond})
+	change()
+	var leader *node
+	r.waitUntil(recoveryTimeout, "a voter lists the change", func() bool {
+		if offset := slices.IndexFunc(r.voters, r.listsAllVoters); offset >= 0 {
+			leader = r.voters[offset]
+		}
+		return leader != nil
+	})
+	r.killNodes(r.voters...)
+	r.restoreLinks(r.voters...)
+	emptied := []*node{leader, r.shuffleNodes(excludeNodes(r.voters, leader, spared))[0]}
+	r.startNodes(excludeNodes(r.voters, emptied...)...)
+	r.waitForRecovery(excludeNodes(r.listNodes(), emptied...)...)
+	for _, n := range emptied {
+		r.emptyData(n)
+	}
+	r.startNodes(emptied...)
+	r.waitForRecovery(emptied...)
 	r.waitForFullMembership()
 }

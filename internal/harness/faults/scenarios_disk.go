@@ -223,6 +223,52 @@ func newCorruption(pattern string) func(*run) {
 	}
 }
 
+// damageCatalogs requires the stores to continue from their manifests when no intact catalog remains. Then the
+// manifests of the leader and a replica are missing for one short run, and again until peers have replaced them.
+func damageCatalogs(r *run) {
+	r.setImpaired(true)
+	r.overflowRaftLog(r.replicas[0]) // Otherwise it could rebuild the stores.
+	r.killNodes(r.listNodes()...)
+	r.setImpaired(false)
+	for _, n := range r.listNodes() {
+		if r.corruptFiles(n, "catalog", 1) == 0 {
+			r.abortRun("%s has no catalog", n)
+		}
+	}
+	r.startNodes(r.listNodes()...)
+	r.waitForRecovery(r.listNodes()...)
+	crash.interruptAll(r)
+
+	for _, runDuration := range []time.Duration{time.Second / 2, observationDuration} {
+		nodes := []*node{r.waitForLeader(), r.replicas[0]}
+		r.killNodes(nodes...)
+		var paths []string
+		for _, n := range nodes {
+			matches, _ := filepath.Glob(filepath.Join(n.DataDirectory, "store", "generation-*", "manifests", "*"))
+			paths = append(paths, matches...)
+		}
+		r.logEvent("move away %d manifests of %v", len(paths), nodes)
+		savedDirectory := filepath.Join(r.Directory, "manifests")
+		r.requireNoError(os.MkdirAll(savedDirectory, 0o700))
+		for _, path := range paths {
+			r.requireNoError(os.Rename(path, filepath.Join(savedDirectory, filepath.Base(path))))
+		}
+		r.startNodes(nodes...)
+		r.runLoad(runDuration)
+		r.killNodes(nodes...)
+		for _, path := range paths {
+			// The directory is gone if a snapshot has replaced its generation.
+			if err := copyFile(filepath.Join(savedDirectory, filepath.Base(path)), path); !os.IsNotExist(err) {
+				r.requireNoError(err)
+			}
+		}
+		r.startNodes(nodes...)
+		for _, n := range nodes {
+			r.expectRepair(n)
+		}
+	}
+}
+
 // expectRepair reads every key at n, so that the checker sees any damage that it serves, until that succeeds.
 func (r *run) expectRepair(n *node) {
 	r.waitUntil(recoveryTimeout, n.Name+" serves every key", func() bool {

@@ -1,6 +1,10 @@
 package faults
 
-import "time"
+import (
+	"slices"
+	"syscall"
+	"time"
+)
 
 // groupSize replicas in one region form a gossip group that is large enough to have leaves.
 const groupSize = 14
@@ -46,6 +50,31 @@ func interruptFeeders(r *run) {
 	pause.interruptMinority(r, observationDuration, leaves...)
 	r.waitForLeaves(leaves...)
 	pause.interruptMinority(r, 2*observationDuration, r.listFastReplicas()...)
+}
+
+// killFeedersOfPausingLeaf requires a leaf to replace its feeders, although it never runs for as long as
+// gossip's timeout of 250 ms.
+func killFeedersOfPausingLeaf(r *run) {
+	const pauseDuration, runDuration = 180 * time.Millisecond, 120 * time.Millisecond
+	for _, leaf := range r.listSlowReplicas()[:2] {
+		r.waitForLeaves(leaf)
+		r.beginFault("repeated SIGSTOP", leaf)
+		stop := r.startToggling(pauseDuration, runDuration, func(isPaused bool) {
+			leaf.Signal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[isPaused])
+		})
+		defer stop()
+		r.runLoad(time.Second)
+		feeders := r.waitForLeaves(leaf)
+		r.killNodes(feeders...)
+		r.waitUntil(observationDuration, leaf.Name+" has only running parents", func() bool {
+			parents := r.findNodes(r.getStatus(leaf).Parents)
+			return len(parents) > 0 && !slices.ContainsFunc(parents, func(n *node) bool { return !n.isRunning })
+		})
+		r.expectFreshReads(observationDuration, leaf)
+		stop()
+		r.startNodes(feeders...)
+		r.waitForRecovery(append(feeders, leaf)...)
+	}
 }
 
 // writeBulkToBusyCores requires checkpoints to finish at low priority, and leaves to stay fresh meanwhile.

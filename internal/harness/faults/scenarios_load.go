@@ -2,6 +2,7 @@ package faults
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/checker"
@@ -42,8 +43,43 @@ func createBacklogs(r *run) {
 	r.expectSteadyWrites(func() { r.putBulk(bulkSize, ruleSetRandomPercent) })
 }
 
+// interruptWithoutWatchers restarts nodes while the watches keep closing and resuming, because a store
+// reuses its decoding buffers only without watchers. In each outage, transactions of many small operations
+// exceed a replica's memory budget. A charge that outlives one would starve the workload's rule sets.
+func interruptWithoutWatchers(r *run) {
+	const transactionCount, size, valueSize = 6, 400_000, 10
+	defer r.startToggling(1300*time.Millisecond, 400*time.Millisecond, r.workload.SetWatchesPaused)()
+	entry := r.replicas[0].getEndpoint()
+	for _, o := range []outage{crash, pause, partition} {
+		r.setImpaired(true)
+		var group sync.WaitGroup
+		defer group.Wait()
+		calls := make([]checker.Call, transactionCount)
+		for i := range calls {
+			group.Go(func() { calls[i] = r.workload.PutBulk(entry, size, valueSize, 100, bulkTimeout) })
+		}
+		r.runLoad(time.Second / 2)
+		nodes := append([]*node{r.waitForLeader()}, r.replicas[1:3]...)
+		o.begin(r, nodes...)
+		r.runLoad(2 * time.Second)
+		o.end(r, nodes...)
+		r.setImpaired(true)
+		r.waitForRecovery(nodes...)
+		group.Wait()
+		for _, call := range calls {
+			r.logEvent("a transaction took %s, with error code %q", call.End-call.Start, call.ErrorCode)
+			if !slices.Contains([]string{"", "overloaded", "no_quorum", "outcome_unknown"}, call.ErrorCode) {
+				r.reportFailure("a transaction gave %s: %s", call.ErrorCode, call.ErrorMessage)
+			}
+		}
+		r.setImpaired(false)
+		r.runLoad(observationDuration)
+	}
+}
+
 func (r *run) putBulk(size, randomPercent int) {
-	call := r.workload.PutBulk(r.replicas[0].getEndpoint(), size, randomPercent, bulkTimeout)
+	const valueSize = 1000
+	call := r.workload.PutBulk(r.replicas[0].getEndpoint(), size, valueSize, randomPercent, bulkTimeout)
 	if call.ErrorCode != "" {
 		r.reportFailure("a transaction of %d bytes gave %s: %s", size, call.ErrorCode, call.ErrorMessage)
 	}

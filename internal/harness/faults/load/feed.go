@@ -74,8 +74,7 @@ func (w *Workload) probeExpiry(endpoint Endpoint, key string) (probes []checker.
 
 // PutBulk puts size bytes under the feed's prefix in one transaction, which the history omits.
 // randomPercent of them are random letters, and the rest compresses to nothing.
-func (w *Workload) PutBulk(endpoint Endpoint, size, randomPercent int, timeout time.Duration) checker.Call {
-	const valueSize = 1000
+func (w *Workload) PutBulk(endpoint Endpoint, size, valueSize, randomPercent int, timeout time.Duration) checker.Call {
 	random, randomSize := w.newRandom(), valueSize*randomPercent/100
 	ops := make([]map[string]string, size/valueSize)
 	for i := range ops {

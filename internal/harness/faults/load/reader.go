@@ -130,6 +130,9 @@ func (w *Workload) advanceWatchIndex(endpoint Endpoint, index uint64) {
 // error, and takes a new starting index from a read when the node says so.
 func (w *Workload) runWatcher(endpoint Endpoint) {
 	for mustList := true; w.watchContext.Err() == nil; syncutil.Sleep(w.watchContext, retryInterval) {
+		if w.areWatchesPaused.Load() {
+			continue
+		}
 		if mustList {
 			read := w.Read(endpoint, checker.Query{Prefix: w.GetPrefix() + "group/"})
 			if read.ErrorCode != "" {
@@ -145,9 +148,14 @@ func (w *Workload) runWatcher(endpoint Endpoint) {
 func (w *Workload) recordWatch(endpoint Endpoint) *checker.Watch {
 	watch := &checker.Watch{Protocol: endpoint.GetFeatures().Protocol, FromIndex: w.getWatchIndex(endpoint) + 1}
 	watch.Call = w.timeCall(endpoint, maxWatchDuration, func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
 		return endpoint.Watch(ctx, w.GetPrefix(), watch.FromIndex, func(index uint64, ops []checker.Op) {
 			watch.Events = append(watch.Events, buildEvent(w.GetTime(), index, ops))
 			w.advanceWatchIndex(endpoint, index)
+			if w.areWatchesPaused.Load() {
+				cancel()
+			}
 		})
 	})
 	w.withLock(func() { w.history.Watches = append(w.history.Watches, watch) })

@@ -42,7 +42,8 @@ type Workload struct {
 	stopLoad, stopWatches     context.CancelFunc
 	loadGroup, watchGroup     sync.WaitGroup
 	// writeGate is held for reading during each request.
-	writeGate sync.RWMutex
+	writeGate        sync.RWMutex
+	areWatchesPaused atomic.Bool
 
 	requestCount, streamCount atomic.Uint64
 
@@ -124,6 +125,9 @@ func (w *Workload) PauseWrites() (resume func()) {
 	w.writeGate.Lock()
 	return sync.OnceFunc(w.writeGate.Unlock)
 }
+
+// SetWatchesPaused ends each watch at its next event. It later resumes from there.
+func (w *Workload) SetWatchesPaused(isPaused bool) { w.areWatchesPaused.Store(isPaused) }
 
 // Finish stops the load, commits a last write, reads every node's final state
 // and returns the history. Whatever has not converged within timeout is recorded as failed.
