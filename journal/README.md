@@ -78,7 +78,7 @@ entries cite, and `reports/` the full output of their runs.
 - [catch-up-differences](catch-up-differences.md): Differences, disk space and the sources' reads
 - [catch-up-spare-capacity](catch-up-spare-capacity.md): Serving with spare capacity
 - [catch-up-without-estimates](catch-up-without-estimates.md): A receiver that does nothing else
-- [short-outage](short-outage.md): Returning after 20 s, alone or with a whole region
+- [short-outage](short-outage.md): A faster return after 20 s, which real hosts did not confirm
 - [snapshot-read-latency](snapshot-read-latency.md): Read latency while serving a snapshot
 
 ## Storage

@@ -94,6 +94,22 @@ On the quiet machine it was 174 ms before and 174 ms after. Nothing here was mea
   111 to 103 s, but always serving from 91 to 82 s. That broke the test's limit of 1.25 for their ratio. The lower reserve gives 94 s. Over four seeds the ratio was
   1.16-1.22 before, 1.15-1.27 without this correction, and is 1.09-1.19.
 
+## On real hosts: no gain, so it was removed
+
+Both builds ran [a short scenario](reports/short-outage.yaml) on the same 67 one-core replicas with 4M keys, one run each, the new one first. Both passed. Their worst 10 s had a p99 of 428 and 417 ms.
+
+| Seconds until current: mean; median; last | [With the changes, dd5a1d5](reports/short-outage-dd5a1d5.txt) | [Without, 08c27fa](reports/short-outage-08c27fa.txt) |
+|---|---|---|
+| One replica, seven times | 3.3; 2.7; 4.8 | 3.1; 3.0; 3.6 |
+| 22 together | 5.6; 5.3; 8.2 | 5.7; 5.9; 7.1 |
+| 22 emptied | 73; 74; 100 | 70; 69; 82 |
+| The other replicas' p99 meanwhile, ms | 252 | 227 |
+
+With all but the last two changes, one of 301 replicas needed 3.6 s at the median of 40 restarts, as in the full run without them. A profile of those restarts shows why: the guest was busy for 2.6 of the 3.7 s,
+and the hypervisor took more. Epilog used 1.7 s and the tunnel 0.7. The model in virtual time has no cost for packets, so it rewarded the removal of waits that a real core spends working.
+
+Two medians improved, no mean did by more than 0.1 s, and every last replica was later, one of them on a host that lost 14% of its core. That does not pay for five more rules. Commit 9801da2 has them all, and the commit that added this section removes them.
+
 ## Failed reads in the benchmark
 
 The full run counted 85,632 failed reads, and a small-hosts run 4,992. All fall in a window in which that node was killed: one to five batches of 64, usually two.

@@ -184,24 +184,3 @@ func TestBulkFillsLinkWithoutQueueing(t *testing.T) {
 		})
 	}
 }
-
-func TestShortBulkResponseSeldomWaitsForRepair(t *testing.T) {
-	const callCount, responseSize = 40, 32 << 10
-	runPair(t, transporttest.Conditions{Loss: 0.05}, func(t *testing.T, p *pair) {
-		p.server.HandleCalls(echoChannel, respondWith(generatePayload(responseSize)))
-		repairedCount := 0
-		for range callCount {
-			start := time.Now()
-			if _, err := p.client.CallBulk(t.Context(), p.server.LocalAddress(), echoChannel, nil); err != nil {
-				t.Fatal(err)
-			}
-			if time.Since(start) >= 4*oneWayDelay {
-				repairedCount++
-			}
-		}
-		// Without parity, three responses in four lose a packet.
-		if repairedCount > callCount/4 {
-			t.Errorf("%d of %d calls took two round trips, expected at most a quarter", repairedCount, callCount)
-		}
-	})
-}

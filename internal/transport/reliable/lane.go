@@ -137,8 +137,8 @@ func (l *lane) scheduleShards(g *group) {
 		l.unsentCount += erasure.ParityCount(deficit, path.getLossBound(), smallFailureProbability)
 	case l.sender.class == classForeground:
 		l.unsentCount += erasure.ParityCount(deficit, loss, largeFailureProbability)
-	case l.isDraining():
-		// Bulk data gets parity only where a repair would extend the last transfer.
+	case g.isRepairing && !l.canOpenGroup():
+		// Bulk data gets parity only where it displaces no other data.
 		l.unsentCount += erasure.ParityCount(deficit, loss, bulkFailureProbability)
 	}
 }

@@ -26,15 +26,6 @@ func (l *lane) getActiveTransfers() []*Outgoing {
 	return l.queue[:min(len(l.queue), maxActiveTransfers)]
 }
 
-// isDraining reports whether the transfers will be sent before a loss of the next packet is detected.
-func (l *lane) isDraining() bool {
-	unsentSize := 0
-	for _, m := range l.getActiveTransfers() {
-		unsentSize += m.remainingSize()
-	}
-	return float64(unsentSize) < l.sender.rate.getRate()*l.sender.conn.path.getLossDelay().Seconds()
-}
-
 // packFragment opens a group with the next fragment of one transfer. It
 // alternates between the oldest transfer, so that none starves, and the one
 // nearest completion, so that a huge one blocks no other.

@@ -35,10 +35,7 @@ type Core struct {
 	// control is the one running action that changes the installation, if its ID is not 0.
 	control     Action
 	pausedUntil time.Duration
-	// A node that has just started expects a gap, and polls while gossip looks for it. It does so
-	// until searchDeadline, which becomes zero when a block arrives.
-	searchDeadline time.Duration
-	outbox         outbox
+	outbox      outbox
 }
 
 // attempt is the state of one catch-up, from falling behind until current.
@@ -56,7 +53,7 @@ type attempt struct {
 
 // NewCore returns a Core for a node whose link carries linkBytesPerSecond. Zero means unknown.
 func NewCore(self peer.Info, linkBytesPerSecond float64, random *rand.Rand) *Core {
-	return &Core{self: self, linkBytesPerSecond: linkBytesPerSecond, random: random, searchDeadline: PollTimeout}
+	return &Core{self: self, linkBytesPerSecond: linkBytesPerSecond, random: random}
 }
 
 // SetPeers replaces the candidate sources.
@@ -70,9 +67,6 @@ func (c *Core) SetLocalState(state LocalState) {
 	if state.History != c.local.History {
 		c.endAttempt()
 	}
-	if len(c.local.Log) > 0 && state.Log.GetLast().Last != c.local.Log.GetLast().Last {
-		c.searchDeadline = 0
-	}
 	c.local = state
 }
 
@@ -85,7 +79,7 @@ func (c *Core) SetInstallation(installation *Installation) {
 
 // Advance returns the actions to start. Call it after each Result and every TickInterval.
 func (c *Core) Advance(now time.Duration) []Action {
-	if !c.isBehind() && len(c.local.DamagedChunks) == 0 && now >= c.searchDeadline {
+	if !c.isBehind() && len(c.local.DamagedChunks) == 0 {
 		c.endAttempt()
 		if c.installation != nil && c.control.ID == 0 && now >= c.pausedUntil {
 			c.control = c.outbox.startAction(Action{Kind: Abort})

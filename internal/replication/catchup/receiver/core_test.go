@@ -16,7 +16,7 @@ import (
 	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
 )
 
-const liveSequence = 200 * maxPieceLength
+const liveSequence = 200 * pieceLength
 
 // script drives a Core that has applied block 1 and spooled liveSequence. It answers
 // polls at once, and leaves other actions pending.
@@ -120,56 +120,13 @@ func TestReceiverPollsOnlyWhileDataIsMissing(t *testing.T) {
 	s := newScript(listReplicas("near", 1)...)
 	s.local.Log = block.Spans{{First: 1, Last: 1000}}
 	s.core.SetLocalState(s.local)
-	if actions := s.core.Advance(PollTimeout); len(actions) != 0 {
+	if actions := s.core.Advance(0); len(actions) != 0 {
 		t.Fatalf("actions are %v with a complete log, expected none", actions)
 	}
 	s.local.Log = append(s.local.Log, block.Span{First: 2000, Last: 2000})
 	s.core.SetLocalState(s.local)
-	actions := s.core.Advance(PollTimeout + TickInterval)
-	if len(actions) != 1 || actions[0].Request.Kind != protocol.Poll {
+	if actions := s.core.Advance(TickInterval); len(actions) != 1 || actions[0].Request.Kind != protocol.Poll {
 		t.Fatalf("actions are %v with a new gap, expected one poll", actions)
-	}
-}
-
-func TestStartingReceiverPollsUntilBlockArrives(t *testing.T) {
-	for name, test := range map[string]struct {
-		nextLog       block.Spans
-		elapsed       time.Duration
-		expectedPhase Phase
-	}{
-		"next block": {block.Spans{{First: 1, Last: 2}}, 0, PhaseIdle},
-		"no block":   {block.Spans{{First: 1, Last: 1}}, PollTimeout, PhaseIdle},
-		"gap":        {block.Spans{{First: 1, Last: 1}, {First: 600, Last: 600}}, 0, PhaseReplaying},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newScript(listReplicas("near", 1)...)
-			s.local.Log = block.Spans{{First: 1, Last: 1}}
-			if s.advanceBy(2 * TickInterval); s.core.Progress().Phase != PhaseSearching || len(s.pending) != 0 {
-				t.Fatalf("progress is %+v with requests %v, expected only a search", s.core.Progress(), s.pending)
-			}
-			s.local.Log, s.local.Head.Sequence = test.nextLog, test.nextLog[0].Last
-			s.advanceBy(test.elapsed + TickInterval)
-			// With a gap, the first Advance already requests it from the source that has answered.
-			if phase := s.core.Progress().Phase; phase != test.expectedPhase ||
-				(len(s.pending) > 0) != (phase == PhaseReplaying) {
-				t.Errorf("phase is %s with requests %v, expected %s", phase, s.pending, test.expectedPhase)
-			}
-		})
-	}
-}
-
-func TestShortGapIsSpreadOverAllSources(t *testing.T) {
-	const sourceCount, gapLength = 12, 560
-	s := newScript(listReplicas("near", sourceCount)...)
-	s.local.Log = block.Spans{{First: 1, Last: 1}, {First: gapLength, Last: gapLength}}
-	s.advanceBy(2 * TickInterval)
-	if counts := s.countPendingByPeer(); len(counts) != sourceCount || len(s.pending) > 2*sourceCount+1 {
-		t.Errorf("requests by source are %v, expected two at each of %d sources", counts, sourceCount)
-	}
-	for _, action := range s.pending {
-		if span := action.Request.Span; span.CountBlocks() > minPieceLength {
-			t.Errorf("requested %v, expected at most %d blocks", span, minPieceLength)
-		}
 	}
 }
 
@@ -228,7 +185,7 @@ func TestRequestsFollowOfferedRatesInLogOrder(t *testing.T) {
 		t.Errorf("requests by source are %v, expected at least four times as many to near0", counts)
 	}
 	for index, action := range s.listPending() {
-		if action.Request.Span.First/maxPieceLength != uint64(index) {
+		if action.Request.Span.First/pieceLength != uint64(index) {
 			t.Errorf("request %d is for %v, expected piece %d", index, action.Request.Span, index)
 		}
 	}
@@ -246,25 +203,6 @@ func TestStalledSourceLosesItsRequests(t *testing.T) {
 	}
 	if s.now > rateHorizon {
 		t.Errorf("the log is %v after %v, expected it to be complete within %v", s.local.Log, s.now, rateHorizon)
-	}
-}
-
-func TestLastPiecesMoveFromStalledNeighborToDistantSource(t *testing.T) {
-	const gapLength = 5 * minPieceLength
-	s := newScript(slices.Concat(listReplicas("near", 1), listReplicas("far", 1))...)
-	s.local.Log = block.Spans{{First: 1, Last: 1}, {First: gapLength, Last: gapLength}}
-	for name := range s.offers {
-		s.editOffer(name, func(offer *protocol.Offer) { offer.Head.Sequence = gapLength })
-	}
-	for s.local.Log[0].Last < gapLength {
-		if s.advanceBy(time.Second / 2); s.now > 2*protocol.MaxBacklog {
-			t.Fatalf("the log is %v after %v, expected it to be complete", s.local.Log, s.now)
-		}
-		for _, action := range s.listPending() {
-			if action.Peer.Name == "far0" {
-				s.deliverLog(action)
-			}
-		}
 	}
 }
 
@@ -297,7 +235,7 @@ func TestDownloadYieldsToLiveLog(t *testing.T) {
 		receiveBlocks()
 	}
 	fullCount := len(s.pending)
-	if fullCount < maxWindowSize/(maxPieceLength*assumedBlockSize) {
+	if fullCount < maxWindowSize/(pieceLength*assumedBlockSize) {
 		t.Fatalf("%d transfers are pending with a timely live log, expected a full window", fullCount)
 	}
 	commitBlock()
@@ -324,26 +262,6 @@ func TestDownloadYieldsToLiveLog(t *testing.T) {
 	if len(s.pending) < fullCount-1 || s.rateLimit != 0 {
 		t.Errorf("%d transfers are pending at a rate limit of %d after the recovery, expected %d and none",
 			len(s.pending), s.rateLimit, fullCount)
-	}
-}
-
-func TestPausedDownloadResumesWithLongPieces(t *testing.T) {
-	const gapLength = 8 * maxPieceLength
-	s := newScript(listReplicas("near", 1)...)
-	s.local.Log = block.Spans{{First: 1, Last: 1}, {First: gapLength, Last: gapLength}}
-	s.advanceBy(pollInterval + maxLiveLag) // The source's head does not arrive, so the download pauses.
-	s.editOffer("near0", func(offer *protocol.Offer) { offer.Head.Sequence = gapLength })
-	longestLength := uint64(0)
-	for range 4 * rateHorizon / time.Second {
-		s.advanceBy(time.Second)
-		for _, action := range s.listPending() {
-			longestLength = max(longestLength, action.Request.Span.CountBlocks())
-			s.deliverLog(action)
-		}
-	}
-	if longestLength != maxPieceLength || s.local.Log[0].Last != gapLength {
-		t.Errorf("the log is %v after requests for up to %d blocks, expected it to be complete after requests for %d",
-			s.local.Log, longestLength, maxPieceLength)
 	}
 }
 

@@ -28,7 +28,7 @@ const (
 
 // maintainSources keeps a sample of peers in each tier and polls them.
 func (c *Core) maintainSources(now time.Duration) {
-	if c.isDownloadComplete() && now >= c.searchDeadline {
+	if c.isDownloadComplete() {
 		c.attempt.lacksReplicaSince = now
 		return // Polls would take CPU from replay, here and at the neighbors.
 	}

@@ -2,16 +2,15 @@ package receiver
 
 import (
 	"iter"
-	"math/bits"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
 const (
-	// A log piece has minPieceLength to maxPieceLength blocks: 0.16 to 1.3 MB at the reference load.
-	// Pieces are aligned to their length, a power of two, so that all receivers divide the log alike.
-	minPieceLength, maxPieceLength = 8, 64
+	// pieceLength is the number of blocks in a log piece: up to 0.8 MB at the reference load.
+	// Pieces are aligned, so that all receivers divide the log alike.
+	pieceLength = 64
 	// maxPieceCount is the range of pieces that may be fetched in any order. It keeps the
 	// spool within its number of files.
 	maxPieceCount = 512
@@ -56,8 +55,6 @@ type workList struct {
 	// gaps is the required log that is missing, and pieces its first maxPieceCount pieces.
 	gaps                    block.Spans
 	repairs, pieces, chunks []*item
-	// pieceLength only grows during an attempt, and only while pieces is empty.
-	pieceLength uint64
 }
 
 func (l *workList) isEmpty() bool { return len(l.repairs)+len(l.pieces)+len(l.chunks) == 0 }
@@ -146,22 +143,14 @@ func (c *Core) updatePieces() {
 		required.Last = 0
 	case c.local.IsSpoolFull:
 		// Only what the store can apply at once may exceed the spool's limit.
-		required.Last = min(required.Last, c.local.Head.Sequence+maxPieceLength)
+		required.Last = min(required.Last, c.local.Head.Sequence+pieceLength)
 	}
 	gaps := c.local.Log.ListGaps(required)
 	if slices.Equal(gaps, c.missing.gaps) {
 		return
 	}
 	previous, pieces := c.missing.pieces, []*item(nil)
-	if len(previous) == 0 {
-		// A short gap gets one or two pieces for each transfer, so that all sources share it.
-		length := min(max(countBlocks(gaps)/maxTransferCount, minPieceLength, c.missing.pieceLength), maxPieceLength)
-		c.missing.pieceLength = 1 << (bits.Len64(length) - 1)
-		for polled := range c.sources.scan(allSlots) {
-			polled.nextPollAt = 0 // Its offer is older than the gap.
-		}
-	}
-	for span := range splitIntoPieces(gaps, c.missing.pieceLength) {
+	for span := range splitIntoPieces(gaps) {
 		if c.local.IsSpoolFull && len(pieces) > 0 {
 			break // The first piece extends a segment of the spool instead of adding one.
 		}
@@ -171,22 +160,15 @@ func (c *Core) updatePieces() {
 		if len(previous) > 0 && previous[0].span == span {
 			pieces = append(pieces, previous[0])
 		} else {
-			key := itemKey{kind: pieceItem, pieceNumber: span.First / c.missing.pieceLength}
+			key := itemKey{kind: pieceItem, pieceNumber: span.First / pieceLength}
 			pieces = c.addItem(pieces, &item{key: key, span: span})
 		}
 	}
 	c.missing.gaps, c.missing.pieces = gaps, pieces
 }
 
-func countBlocks(spans block.Spans) (count uint64) {
-	for _, span := range spans {
-		count += span.CountBlocks()
-	}
-	return count
-}
-
 // splitIntoPieces yields the first missing span of each of the first maxPieceCount pieces.
-func splitIntoPieces(gaps block.Spans, pieceLength uint64) iter.Seq[block.Span] {
+func splitIntoPieces(gaps block.Spans) iter.Seq[block.Span] {
 	return func(yield func(block.Span) bool) {
 		var nextPieceStart uint64
 		for _, gap := range gaps {

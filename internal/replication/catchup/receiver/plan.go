@@ -81,7 +81,10 @@ func (c *Core) isSnapshotCheaper(s *source) bool {
 		s.offer.SkippedLogBytes <= threshold {
 		return false
 	}
-	missingCount := countBlocks(c.local.Log.ListGaps(block.Span{First: c.missing.gaps[0].First, Last: skipped.Last}))
+	var missingCount uint64
+	for _, gap := range c.local.Log.ListGaps(block.Span{First: c.missing.gaps[0].First, Last: skipped.Last}) {
+		missingCount += gap.CountBlocks()
+	}
 	return float64(s.offer.SkippedLogBytes)*float64(missingCount)/float64(skipped.CountBlocks()) > float64(threshold)
 }
 

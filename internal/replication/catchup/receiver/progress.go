@@ -30,9 +30,8 @@ const (
 	rateSampleInterval = 500 * time.Millisecond
 	// rateSampleWeight averages the rate over about three seconds.
 	rateSampleWeight = 0.2
-	// assumedBlockSize estimates the log until minSampleUnits blocks are received. It is that of the reference load.
-	assumedBlockSize = 20 << 10
-	minSampleUnits   = 64
+	// assumedBlockSize estimates the log before any is received.
+	assumedBlockSize = 8 << 10
 )
 
 // byteRatio relates received bytes to the units they carried: blocks, or chunk bytes.
@@ -41,7 +40,7 @@ type byteRatio struct{ bytes, units uint64 }
 func (r *byteRatio) add(bytes, units uint64) { r.bytes, r.units = r.bytes+bytes, r.units+units }
 
 func (r *byteRatio) estimateBytes(units uint64, assumedBytesPerUnit float64) float64 {
-	if r.units < minSampleUnits {
+	if r.units == 0 {
 		return float64(units) * assumedBytesPerUnit
 	}
 	return float64(units) * float64(r.bytes) / float64(r.units)
@@ -73,9 +72,13 @@ func (c *Core) Progress() Progress {
 	if c.attempt == nil {
 		return Progress{Phase: PhaseIdle}
 	}
+	var blockCount uint64
+	for _, gap := range c.missing.gaps {
+		blockCount += gap.CountBlocks()
+	}
 	chunkBytes := sumSizes(c.missing.chunks) + sumSizes(c.missing.repairs)
 	measured := &c.attempt.meter
-	missingBytes := measured.log.estimateBytes(countBlocks(c.missing.gaps), assumedBlockSize) +
+	missingBytes := measured.log.estimateBytes(blockCount, assumedBlockSize) +
 		measured.chunks.estimateBytes(chunkBytes, 1)
 	progress := Progress{
 		Phase: c.getPhase(), ReceivedBytes: measured.log.bytes + measured.chunks.bytes,
@@ -97,7 +100,7 @@ func (c *Core) getPhase() Phase {
 		return PhaseInstalling
 	case c.installation != nil || len(c.missing.repairs) > 0:
 		return PhaseDownloading
-	case c.needsSnapshot() || !c.isBehind() || len(c.missing.pieces) > 0 && c.missing.pieces[0].holders == 0:
+	case c.needsSnapshot() || len(c.missing.pieces) > 0 && c.missing.pieces[0].holders == 0:
 		return PhaseSearching
 	default:
 		return PhaseReplaying

@@ -14,12 +14,8 @@ const (
 	maxTransferCount = 64
 	// typicalResponseSize weighs a source's rate against what is pending from it.
 	typicalResponseSize = 1 << 20
-	// initialSourceCredit is what a new path sends in a long round trip. Requests beyond it would
-	// wait at a source that may prove slow, while another could serve them.
-	initialSourceCredit = 256 << 10
-	// A source is replaced if another one has been measured to be slowSourceFactor times as fast,
-	// or finalSlowSourceFactor times once everything is requested and the others fall idle.
-	slowSourceFactor, finalSlowSourceFactor = 8.0, 2.0
+	// A source is replaced if another one has been measured to be slowSourceFactor times as fast.
+	slowSourceFactor = 8
 )
 
 // transfer is a FetchChunk or FetchLog in flight.
@@ -68,16 +64,12 @@ func (c *Core) advanceMeters(now time.Duration) {
 // own link may be slow, or may have become so.
 func (c *Core) removeSlowSources(now time.Duration, checked *window) {
 	members := c.sources.selectSlots(func(s *source) bool { return c.attempt.windows.selectWindow(s.tier) == checked })
-	factor, compared := slowSourceFactor, members
-	if c.missing.selectHolders() == 0 {
-		factor, compared = finalSlowSourceFactor, c.sources.selectSlots(c.isCurrent)
-	}
 	for member := range c.sources.scan(members) {
 		waited := now - member.flow.waitingSince
 		isMuchFaster := func(other *source) bool {
 			maxRate := member.flow.pendingBytes / waited.Seconds()
-			return other.slot&compared != 0 && other.deliveredAt > member.flow.waitingSince &&
-				other.flow.recentBytes > factor*maxRate*other.flow.recentSeconds
+			return other.slot&members != 0 && other.deliveredAt > member.flow.waitingSince &&
+				other.flow.recentBytes > slowSourceFactor*maxRate*other.flow.recentSeconds
 		}
 		if waited > protocol.MaxBacklog && c.sources.find(isMuchFaster) != nil {
 			c.excludeSource(now, member, rateHorizon)

@@ -71,7 +71,7 @@ func (s *source) isRefusing() bool {
 // more than it has delivered: the first to answer a poll would otherwise get every request.
 func (s *source) admitsTransfer(now time.Duration) bool {
 	backlog := float64(s.offer.BytesPerSecond) * protocol.MaxBacklog.Seconds()
-	return now >= s.busyUntil && s.flow.pendingBytes < min(backlog, s.flow.recentBytes+initialSourceCredit)
+	return now >= s.busyUntil && s.flow.pendingBytes < min(backlog, s.flow.recentBytes+typicalResponseSize)
 }
 
 // sourcePool holds the known peers and the sample of them that is in use.

@@ -85,9 +85,6 @@ func (c *Core) yieldToLiveLog(now time.Duration) {
 	}
 	if guard.isPaused() {
 		windows.resetSizes()
-		// A narrow link carries one transfer at a time, and each leaves it underused at first.
-		c.missing.gaps, c.missing.pieces, c.missing.pieceLength = nil, nil, maxPieceLength
-		c.updatePieces()
 		for len(c.transfers) > 1 {
 			newestID := c.transfers[len(c.transfers)-1].id
 			c.cancelTransfers(func(running transfer) bool { return running.id == newestID })

@@ -15,7 +15,7 @@ const (
 	reservedCores = 0.35
 	// catchUpReservedCores applies while the node catches up, and has no current data to read. Idle time
 	// beyond it shows that the download waits for a link or for sources, which serving the neighbors relieves.
-	catchUpReservedCores = 0.2
+	catchUpReservedCores = 0.25
 	// bytesPerCoreSecond is half of what a slow core sends, so that the rate approaches
 	// the spare capacity from below on any host.
 	bytesPerCoreSecond = 7 << 20
