@@ -143,6 +143,7 @@ entries cite, and `reports/` the full output of their runs.
 - [final-fault-check](final-fault-check.md): The fault suite before the first release
 - [release-fault-check](release-fault-check.md): The same after that release's speed changes
 - [release-3-fault-check](release-3-fault-check.md): The same before the third release, with upgrades, real power loss and a fault in promotions
+- [release-3-second-fault-check](release-3-second-fault-check.md): The same after the last fixes, with scenarios for member changes, catalogs and pausing leaves
 - [promise-check](promise-check.md): Checking the promises after the second release's rewrite
 
 ## Structure of the code
