@@ -1,7 +1,7 @@
 # Second fault check of the third release
 
 The system changed after the [first check](release-3-fault-check.md). So another model that wrote none of it checked commit a62e4da against the
-[guarantees](../docs/guarantees.md). No run of that commit failed, and none was repeated. The simulator's seeds and real power loss were run separately, and are not counted here.
+[guarantees](../docs/guarantees.md). No run of that commit failed, and none was repeated.
 
 | Run | Result |
 |---|---|
@@ -10,8 +10,10 @@ The system changed after the [first check](release-3-fault-check.md). So another
 | Checked in those 59 runs | 3.9 million operations for linearizability, 2.5 million reads for freshness, and 14.4 million watch events |
 | Upgrade of a running deployment of b42310f, and of ca4a3d0 | No wrong answer and no lost write |
 | Restore of a backup of each | Whole on all nine nodes |
+| Simulator, seeds 1 to 10,000, on another machine | All passed |
+| Power loss on separate virtual machines, by [the first check's plan](release-3-fault-check.md#power-loss) | Passed: 126,986 operations checked, 21 torn log tails discarded, and all eight nodes equal at index 37,701 |
 
-The host had 32 cores. The load average was meant to stay under 60, but its median was 76 and its maximum 127, because `island` and the scenarios with 14 replicas overlapped.
+The scenarios' host had 32 cores. The load average was meant to stay under 60, but its median was 76 and its maximum 127, because `island` and the scenarios with 14 replicas overlapped.
 So these runs say little about speed.
 
 ## New scenarios
