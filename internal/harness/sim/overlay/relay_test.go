@@ -253,4 +253,3 @@ func TestBurstDoesNotShrinkTheMesh(t *testing.T) {
 	requireAtMost(t, "leaves", countLeaves(), leafCount+1)
 	requireAtMost(t, "latency", measureFleet(t, fleet, 6*time.Second).Max, freshnessPromise)
 }
-
