@@ -6,7 +6,7 @@ The product had 73,206 lines of Go at ca4a3d0, without tests, the harness and th
 The count leaves out `examples`, `journal` and `test` too, and includes the packages that only tests import.
 The goal was to remove 1,500 by simplification alone: the same behaviour, no test loosened, no lines joined and no useful comment deleted.
 
-**The goal was missed.** A first search removed 279 lines, and a [second](#second-search) 80 of the 2,144 that were over by then.
+**The goal was missed.** A first search removed 279 lines, and a [second](#second-search) 80 of the 2,144 that were over by then. Later fixes brought the product to 75,786 lines.
 
 ## Method
 
