@@ -147,7 +147,14 @@ func TestPowerLossAfterAnUnsyncedCatalogFindsAGeneration(t *testing.T) {
 			requireNoError(t, s.removeNextGeneration(current))
 		}
 		for image := range disk.TakeSnapshot().ScanImages(t, rand.New(rand.NewPCG(1, 2)), 30) {
-			checkRecovery(t, Options{Directory: filepath.Join(image, "store")}, m, 1, 0)
+			// A start would hide a catalog that names a removed generation, by repairing it from the manifests.
+			crashed := s.disk
+			crashed.root = filepath.Join(image, "store")
+			_, payload, err := readEnvelope(crashed.getPath(catalogName))
+			requireNoError(t, err)
+			_, err = crashed.readCatalog(payload)
+			requireNoError(t, err)
+			checkRecovery(t, Options{Directory: crashed.root}, m, 1, 0)
 		}
 	}
 }
