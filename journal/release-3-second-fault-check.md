@@ -1,7 +1,7 @@
 # Second fault check of the third release
 
 The system changed after the [first check](release-3-fault-check.md). So another model that wrote none of it checked commit a62e4da against the
-[guarantees](../docs/guarantees.md). No run of that commit failed, and none was repeated.
+[guarantees](../docs/guarantees.md). No run of the check failed, and none was repeated. [A later run did](#a-failure-after-the-check).
 
 | Run | Result |
 |---|---|
@@ -52,6 +52,14 @@ The first check's script ran on five voters, four sites and 200,000 keys, with a
 
 The other reads failed while their site restarted, or asked for an index that it did not have yet. Sites of ca4a3d0 also refused the script's reads until their turn, because
 it sends no token and allows anonymous reads only at the upgrade. `rolling-upgrade` covers reads at those sites.
+
+## A failure after the check
+
+One later run of `random-power-loss`, seed 1, **failed** in CI. Its last round flipped a bit in every chunk of a replica. That replica served new writes at once, so the scenario took it for recovered,
+and ran `epilog verify` 5.6 s after the damage was detected. It had fetched 4.4 of 10.5 MB, and had no source for the rest. A store waits 10 s for chunks before it asks for a snapshot,
+and the run ended at about that time, so `convergence` failed too. No answer was wrong.
+
+The corruption scenarios wait up to a minute until a damaged node serves every key, and the random ones now end with the same wait. That run does not show that the replica would have finished its repair.
 
 ## Still open
 

@@ -269,11 +269,16 @@ func damageCatalogs(r *run) {
 	}
 }
 
-// expectRepair reads every key at n, so that the checker sees any damage that it serves, until that succeeds.
-func (r *run) expectRepair(n *node) {
+// waitForEveryKey reads every key at n, so that the checker sees any damage that it serves, until that succeeds.
+func (r *run) waitForEveryKey(n *node) {
 	r.waitUntil(recoveryTimeout, n.Name+" serves every key", func() bool {
 		return r.workload.Read(n.getEndpoint(), checker.Query{Prefix: r.workload.GetPrefix()}).ErrorCode == ""
 	})
+}
+
+// expectRepair waits until n has replaced its damaged files.
+func (r *run) expectRepair(n *node) {
+	r.waitForEveryKey(n)
 	r.runLoad(2 * shortRetention) // The next checkpoint reads the old one.
 	r.waitForRecovery(n)
 	r.waitForFullMembership()
