@@ -59,7 +59,8 @@ One later run of `random-power-loss`, seed 1, **failed** in CI. Its last round f
 and ran `epilog verify` 5.6 s after the damage was detected. It had fetched 4.4 of 10.5 MB, and had no source for the rest. A store waits 10 s for chunks before it asks for a snapshot,
 and the run ended at about that time, so `convergence` failed too. No answer was wrong.
 
-The corruption scenarios wait up to a minute until a damaged node serves every key, and the random ones now end with the same wait. That run does not show that the replica would have finished its repair.
+The corruption scenarios wait up to a minute until a damaged node serves every key, and the random ones now end with the same wait. That run does not show that the replica would have finished its repair, but in `corrupt-chunk` a repair ended after 10.7 s.
+Another model read the change and found it as strict. Three runs passed after it, and none of them damaged chunks alone in its last round.
 
 ## Still open
 

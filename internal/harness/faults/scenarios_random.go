@@ -14,7 +14,7 @@ func (r *run) drawDuration(limit time.Duration) time.Duration {
 }
 
 // injectRandomFaults runs rounds of up to three overlapping outages. A round
-// damages at most one disk, and ends only when every node has recovered.
+// damages at most one disk, and ends only when every node serves a new write.
 func injectRandomFaults(r *run) {
 	for deadline := time.Now().Add(randomDuration); time.Now().Before(deadline); {
 		remaining := r.shuffleNodes(r.listNodes())
