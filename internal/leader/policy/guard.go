@@ -1,47 +1,26 @@
 package policy
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"strings"
 	"sync"
-
-	"github.com/santhosh-tekuri/jsonschema/v6"
 
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 )
 
-// CompileSchema compiles the text of a JSON Schema. It refuses references to
-// files and URLs, which would be resolved on the leader's host.
-func CompileSchema(text string) (*jsonschema.Schema, error) {
-	const location = "epilog:///guard"
-	document, err := jsonschema.UnmarshalJSON(strings.NewReader(text))
-	if err != nil {
-		return nil, err
-	}
-	compiler := jsonschema.NewCompiler()
-	compiler.UseLoader(jsonschema.SchemeURLLoader{})
-	compiler.AssertFormat()
-	if err := compiler.AddResource(location, document); err != nil {
-		return nil, err
-	}
-	return compiler.Compile(location)
-}
-
 type compiledGuard struct {
 	system.Guard
 	// modIndex is the index at which the guard was set.
 	modIndex uint64
 	// getSchema and getKeyRules compile on first use, so that reloading many rules is cheap.
-	getSchema   func() (*jsonschema.Schema, error)
+	getSchema   func() (*Schema, error)
 	getKeyRules func() (*KeyRules, error)
 }
 
 func newCompiledGuard(guard system.Guard, modIndex uint64) *compiledGuard {
-	getSchema := sync.OnceValues(func() (*jsonschema.Schema, error) { return CompileSchema(guard.Schema) })
+	getSchema := sync.OnceValues(func() (*Schema, error) { return CompileSchema(guard.Schema) })
 	getKeyRules := sync.OnceValues(func() (*KeyRules, error) { return CompileKeyRules(&guard) })
 	return &compiledGuard{Guard: guard, modIndex: modIndex, getSchema: getSchema, getKeyRules: getKeyRules}
 }
@@ -91,9 +70,5 @@ func (g *compiledGuard) checkValue(value []byte) error {
 	if err != nil {
 		return fmt.Errorf("schema is invalid: %w", err)
 	}
-	document, err := jsonschema.UnmarshalJSON(bytes.NewReader(value))
-	if err != nil {
-		return fmt.Errorf("value is not JSON: %w", err)
-	}
-	return schema.Validate(document)
+	return schema.checkValue(value)
 }
