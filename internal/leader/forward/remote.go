@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -27,6 +28,17 @@ const (
 	methodChangeMembers
 	methodProbe
 )
+
+// decodeFailure starts the message with which every release refuses a method or a part of a
+// request that it does not know.
+const decodeFailure = "decode forwarded request: "
+
+// ErrLeaderOutdated reports that the leader could not decode a request, and so applied nothing.
+var ErrLeaderOutdated = &errcode.Error{
+	Code: errcode.InvalidRequest,
+	Message: "the leader runs an older release, which cannot enforce this request, so nothing was applied; " +
+		"repeat it once the voters are upgraded",
+}
 
 // remoteLeader is the calling side of the protocol.
 type remoteLeader struct {
@@ -95,7 +107,11 @@ func (l remoteLeader) sendCall(ctx context.Context, request []byte, readResponse
 // or with errNoResponse.
 func (l remoteLeader) exchangeBytes(ctx context.Context, request []byte) ([]byte, error) {
 	response, err := l.endpoint.Call(ctx, l.path.Address, transport.ChannelForward, request)
-	if _, isFromLeader := errors.AsType[*errcode.Error](err); err == nil || isFromLeader {
+	refusal, isFromLeader := errors.AsType[*errcode.Error](err)
+	if isFromLeader && refusal.Code == errcode.InvalidRequest && strings.HasPrefix(refusal.Message, decodeFailure) {
+		return nil, ErrLeaderOutdated
+	}
+	if err == nil || isFromLeader {
 		return response, err
 	}
 	if errors.Is(err, transport.ErrNotSent) {

@@ -86,5 +86,5 @@ func (r *Router) answerCall(ctx context.Context, method byte, arguments *wire.Re
 			return []byte{}, nil
 		}
 	}
-	return nil, errcode.New(errcode.InvalidRequest, "decode forwarded request: %v", arguments.Err())
+	return nil, errcode.New(errcode.InvalidRequest, decodeFailure+"%v", arguments.Err())
 }

@@ -18,10 +18,10 @@ func AppendRequest(buffer []byte, request *Request) []byte {
 	})
 	buffer = wire.AppendList(buffer, request.Ops, appendRequestOp)
 	buffer = request.appendOptions(wire.AppendList(buffer, request.ElseOps, appendRequestOp))
-	return appendIndexes(buffer, request.listReplacements())
+	return request.appendExtensions(appendIndexes(buffer, request.listReplacements()), true)
 }
 
-// ReadRequest reads what AppendRequest wrote. The request aliases the input.
+// ReadRequest reads what AppendRequest wrote, up to the end of reader. The request aliases the input.
 func ReadRequest(reader *wire.Reader) *Request {
 	const minConditionSize = 7
 	request := &Request{
@@ -38,6 +38,7 @@ func ReadRequest(reader *wire.Reader) *Request {
 		}
 		request.Ops[index].IsReplacement = true
 	}
+	request.readExtensions(reader)
 	return request
 }
 
@@ -84,6 +85,7 @@ func (r *Request) Digest() uint64 {
 	if indexes := r.listReplacements(); len(indexes) > 0 {
 		_, _ = digest.Write(appendIndexes(buffer[:0], indexes))
 	}
+	_, _ = digest.Write(r.appendExtensions(buffer[:0], false))
 	return digest.Sum64()
 }
 

@@ -1,0 +1,47 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+// extension is a part of a Request that an older leader does not know, and must not ignore.
+//
+// It is encoded after the rest of the request, and only if it is set. So a request without
+// one is the same in every release, and a leader that lacks one refuses the whole request.
+type extension struct {
+	// tag identifies it in the encoding and in digests, so it never changes.
+	tag byte
+	// isDerived is set if a node, not the client, supplies it. Request.Digest then leaves it out.
+	isDerived bool
+	isSet     func(*Request) bool
+	appendTo  func([]byte, *Request) []byte
+	readInto  func(*wire.Reader, *Request)
+}
+
+// extensions is in the order of the tags.
+var extensions = []extension{}
+
+func (r *Request) appendExtensions(buffer []byte, includesDerived bool) []byte {
+	for i := range extensions {
+		if e := &extensions[i]; (includesDerived || !e.isDerived) && e.isSet(r) {
+			buffer = e.appendTo(append(buffer, e.tag), r)
+		}
+	}
+	return buffer
+}
+
+// readExtensions reads the rest of reader.
+func (r *Request) readExtensions(reader *wire.Reader) {
+	for remaining := extensions; reader.Len() > 0; {
+		tag := reader.Byte()
+		index := slices.IndexFunc(remaining, func(e extension) bool { return e.tag == tag })
+		if index < 0 {
+			reader.Failf("extension %d is unknown, repeated or out of order", tag)
+			return
+		}
+		remaining[index].readInto(reader, r)
+		remaining = remaining[index+1:]
+	}
+}
