@@ -11,7 +11,7 @@ const (
 	// unmeteredBufferSize is the capacity up to which a buffer is not charged to the
 	// budget, so that large requests and replies cannot starve ordinary ones.
 	unmeteredBufferSize = 64 << 10
-	// maxBufferSize bounds one request, one MULTI block and one reply.
+	// maxBufferSize bounds one request, one MULTI block, one reply, and a pipeline whose client does not read.
 	maxBufferSize = 64 << 20
 )
 
@@ -38,7 +38,8 @@ func (b *buffer) reserveSpace(size int) error {
 
 func (b *buffer) growTo(size int) error {
 	if size > maxBufferSize {
-		return errcode.New(errcode.TooLarge, "the request or its reply is over the limit of %d bytes", maxBufferSize)
+		return errcode.New(errcode.TooLarge, "the request, the pipeline or the reply is over the limit of %d bytes",
+			maxBufferSize)
 	}
 	capacity := min(max(size+size/8, 2*cap(b.data)), maxBufferSize)
 	if size <= unmeteredBufferSize {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
@@ -26,6 +27,37 @@ func appendCollectionPrefix(buffer, collection []byte) []byte {
 		return buffer
 	}
 	return append(buffer, '/')
+}
+
+var errWrongType = redisError("WRONGTYPE Operation against a key holding the wrong kind of value")
+
+func newCollectionError(name []byte) error {
+	return errcode.New(errcode.InvalidRequest, "%.200q is a set or hash, which this command cannot use as a whole; "+
+		"use the commands of sets and hashes, or the key %.200q of each member",
+		name, string(appendCollectionPrefix(nil, name))+"MEMBER")
+}
+
+// isPlainName reports whether a lookup of name, if no such key exists, refers to a set or hash. Any
+// other name may be a path, host or address that only precedes longer keys, as 10.0.0.0 does 10.0.0.0/8.
+func isPlainName(name []byte) bool {
+	return len(name) > 0 && len(name) < kv.MaxKeySize && !bytes.ContainsAny(name, "/:.")
+}
+
+// hasStoredMembers reports whether the set or hash name has a member in read.
+func hasStoredMembers(read *service.Read, name []byte) (hasMembers bool, err error) {
+	err = read.ScanRecords(kv.PrefixRange(appendCollectionPrefix(nil, name)), func(*chunk.Record) bool {
+		hasMembers = true
+		return false
+	})
+	return hasMembers, err
+}
+
+// findCollection reports whether name is a set or hash. found and lookupErr are the result of looking up its key.
+func (s *session) findCollection(name []byte, found bool, lookupErr error) (bool, error) {
+	if found || lookupErr != nil || !isPlainName(name) {
+		return false, lookupErr
+	}
+	return hasStoredMembers(&s.read, name)
 }
 
 // buildMemberKey returns a key that is valid until the next call.

@@ -26,7 +26,7 @@ func TestReadCommands(t *testing.T) {
 			MGET a b h/x => *[1 $-1 X]
 			EXISTS a a b empty => :3
 			TYPE a => +string
-			TYPE h => +none
+			TYPE absent => +none
 			STRLEN r/ => :7
 			TTL a => :-1
 			PTTL b => :-2

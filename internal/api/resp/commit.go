@@ -4,7 +4,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/budget"
@@ -82,7 +84,7 @@ func (s *session) commitWrites(commands []writeCommand, isDivisible, waitsForAdm
 	}
 	minIndex, conflictCount := s.lastWriteIndex, 0
 	for deadline := time.Now().Add(retryTimeout); ; {
-		plan := newWritePlan(commands)
+		plan := newWritePlan(commands, isDivisible)
 		result, err := s.commitPlan(plan, minIndex)
 		switch {
 		case err == nil && (!result.ConditionFailed || plan.isAssumed):
@@ -116,7 +118,14 @@ func (s *session) commitPlan(plan *writePlan, minIndex uint64) (txn.Result, erro
 	if err := s.completePlan(plan, minIndex); err != nil {
 		return txn.Result{}, err
 	}
-	return s.server.service.Write(s.server.ctx, s.caller, plan.buildRequest())
+	result, err := s.server.service.Write(s.server.ctx, s.caller, &plan.request)
+	if errors.Is(err, forward.ErrLeaderOutdated) && len(plan.request.Ops) == plan.changedKeyCount {
+		// During a rolling upgrade. No step hides another, so the leader checks every write.
+		request := plan.request
+		request.StepOpCounts = nil
+		return s.server.service.Write(s.server.ctx, s.caller, &request)
+	}
+	return result, err
 }
 
 func (s *session) completePlan(plan *writePlan, minIndex uint64) error {
@@ -156,7 +165,8 @@ func (s *session) waitForLocalApply(index uint64) {
 // countChangedKeys resolves the deferred counts of plan, from the state just before result.
 func (s *session) countChangedKeys(plan *writePlan, result txn.Result) error {
 	// A transaction of deletes modifies the store exactly if one of its keys existed.
-	if len(plan.deferredCounts) == 0 || !result.Modified || len(plan.keys) == 1 && !plan.orderedKeys[0].exists {
+	ops := plan.request.Ops
+	if len(plan.deferredCounts) == 0 || !result.Modified || len(ops) == 1 && ops[0].Kind == kv.Delete {
 		return plan.resolveCounts(func([]byte) (bool, error) { return result.Modified, nil })
 	}
 	before, err := s.server.service.OpenRead(s.server.ctx, s.caller, &service.ReadOptions{Index: result.Index - 1})

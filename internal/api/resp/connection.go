@@ -130,6 +130,11 @@ func (c *connection) receiveInput() bool {
 	if c.updateReadDeadline() != nil || c.server.draining.Err() != nil {
 		return false
 	}
+	return c.readInput()
+}
+
+// readInput reads once into the free capacity of c.input. It returns false after an error.
+func (c *connection) readInput() bool {
 	data := c.input.data
 	size, err := c.socket.Read(data[len(data):cap(data)])
 	c.input.data = data[:len(data)+size]
@@ -176,14 +181,19 @@ func (c *connection) answerInput(sendReplies func() bool) (canContinue bool) {
 
 // sendReplies returns false if the connection must close.
 func (c *connection) sendReplies() bool {
-	if len(c.reply.data) > 0 {
+	for len(c.reply.data) > 0 {
 		if c.socket.SetWriteDeadline(time.Now().Add(transferTimeout)) != nil {
 			return false
 		}
-		if c.writeReplies() != nil {
+		stopReadAhead := c.startReadAhead()
+		err, overflow := c.writeReplies(), stopReadAhead()
+		if err != nil {
 			return false
 		}
 		c.reply.discardAll()
+		if overflow != nil {
+			c.failConnection(overflow)
+		}
 	}
 	return !c.isClosing
 }

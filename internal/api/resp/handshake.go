@@ -25,7 +25,7 @@ func (s *session) authenticateToken(secret []byte) error {
 	if errcode.Of(err) == errcode.Unauthenticated {
 		return redisError("WRONGPASS " + err.Error())
 	} else if err == nil {
-		s.caller = caller
+		s.caller, s.reply.mayWrite = caller, s.reply.mayWrite || caller.CheckWriter() == nil
 		s.sharedCaller.Store(caller)
 	}
 	return err

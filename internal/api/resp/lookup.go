@@ -10,8 +10,18 @@ import (
 	"github.com/hulvane/epilog/internal/store/codec"
 )
 
+// getString fails as Redis does if key names a set or hash.
+func (s *session) getString(key []byte) (value codec.Value, found bool, err error) {
+	value, _, found, err = s.read.Get(key)
+	isCollection, err := s.findCollection(key, found, err)
+	if isCollection {
+		err = errWrongType
+	}
+	return value, found, err
+}
+
 func executeGet(s *session, arguments [][]byte) error {
-	value, _, found, err := s.read.Get(arguments[0])
+	value, found, err := s.getString(arguments[0])
 	s.reply.writeOptional(value, found)
 	return err
 }
@@ -36,9 +46,10 @@ func executeMGet(s *session, keys [][]byte) error {
 func executeExists(s *session, keys [][]byte) error {
 	var count int64
 	for _, key := range keys {
-		if _, _, found, err := s.read.Get(key); err != nil {
+		_, _, found, err := s.read.Get(key)
+		if isCollection, err := s.findCollection(key, found, err); err != nil {
 			return err
-		} else if found {
+		} else if found || isCollection {
 			count++
 		}
 	}
@@ -48,16 +59,20 @@ func executeExists(s *session, keys [][]byte) error {
 
 func executeType(s *session, arguments [][]byte) error {
 	_, _, found, err := s.read.Get(arguments[0])
-	if found {
+	isCollection, err := s.findCollection(arguments[0], found, err)
+	switch {
+	case isCollection:
+		return newCollectionError(arguments[0])
+	case found:
 		s.reply.writeLine("+string")
-	} else {
+	default:
 		s.reply.writeLine("+none")
 	}
 	return err
 }
 
 func executeStrLen(s *session, arguments [][]byte) error {
-	value, _, _, err := s.read.Get(arguments[0])
+	value, _, err := s.getString(arguments[0])
 	s.reply.writeInteger(int64(value.Size))
 	return err
 }
@@ -71,8 +86,9 @@ func executePTTL(s *session, arguments [][]byte) error {
 func (s *session) writeTTL(key []byte, unit time.Duration) error {
 	const noExpiry, noKey = -1, -2
 	item, found, err := s.read.GetItem(key)
+	isCollection, err := s.findCollection(key, found, err)
 	switch {
-	case !found:
+	case !found && !isCollection:
 		s.reply.writeInteger(noKey)
 	case item.ExpiresAt == 0:
 		s.reply.writeInteger(noExpiry)

@@ -6,10 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tidwall/btree"
+
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/store/chunk"
 )
 
 // memberValue is the value of a key that SADD creates. A list file gives the same.
@@ -30,8 +33,10 @@ type plannedKey struct {
 	key []byte
 	// isKnown is set once the key was read or written, and isChanged once it was written.
 	isKnown, isChanged bool
-	exists             bool
-	value              []byte
+	// isInStep is set while the key is one of writePlan.stepKeys.
+	isInStep bool
+	exists   bool
+	value    []byte
 	// ttl is 0 for a permanent key.
 	ttl time.Duration
 	// modIndex is that of the stored key, and checked what the conditions require of it.
@@ -50,15 +55,20 @@ type deferredCount struct {
 // Commands that depend on a stored key read the local state, and the conditions make the
 // leader confirm what they read.
 type writePlan struct {
-	commands    []writeCommand
-	keys        map[string]*plannedKey
-	orderedKeys []*plannedKey
-	conditions  []txn.Condition
+	commands []writeCommand
+	// isPipeline makes each command a step of its own. A MULTI block is one step.
+	isPipeline bool
+	keys       map[string]*plannedKey
+	request    txn.Request
+	// stepKeys holds the keys that the current step changes.
+	stepKeys []*plannedKey
+	// putKeys holds the keys that the commands have put, and not deleted since.
+	putKeys btree.Set[string]
+	// changedKeyCount counts the keys that have isChanged.
+	changedKeyCount int
 	// counts holds the replyCount of each command, apart from deferredCounts.
 	counts         []int64
 	deferredCounts []deferredCount
-	// prefixes holds the sets and hashes that the commands have named.
-	prefixes map[string]bool
 	// read is nil if no command depends on the state, or if isAssumed.
 	read *service.Read
 	// isAssumed is set if the only command has one key whose existence decides it. The plan
@@ -66,13 +76,12 @@ type writePlan struct {
 	isAssumed bool
 }
 
-func newWritePlan(commands []writeCommand) *writePlan {
+func newWritePlan(commands []writeCommand, isPipeline bool) *writePlan {
 	first := &commands[0]
 	return &writePlan{
-		commands: commands, counts: make([]int64, len(commands)),
-		keys: map[string]*plannedKey{}, prefixes: map[string]bool{},
-		isAssumed: len(commands) == 1 && len(first.names) == 1 &&
-			(first.effect == effectPutIfAbsent || first.effect == effectPutIfPresent),
+		commands: commands, isPipeline: isPipeline, counts: make([]int64, len(commands)), keys: map[string]*plannedKey{},
+		isAssumed: len(commands) == 1 && len(first.names) == 1 && (first.effect == effectPutIfAbsent ||
+			first.effect == effectPutIfPresent && !isPlainName(first.names[0])),
 	}
 }
 
@@ -99,13 +108,33 @@ func (p *writePlan) planCommands(caller *service.Caller) error {
 				return err
 			}
 		}
-		p.prefixes[string(command.prefix)] = true
+		if p.isPipeline || commandIndex == len(p.commands)-1 {
+			p.finishStep()
+		}
 	}
-	if len(p.conditions) > txn.MaxConditions {
+	if len(p.request.StepOpCounts) == 1 {
+		p.request.StepOpCounts = nil
+	}
+	if count := len(p.request.Conditions); count > txn.MaxConditions {
 		return errcode.New(errcode.TooLarge, "the command or MULTI block depends on %d stored keys, over the limit "+
-			"of %d; send fewer members at once", len(p.conditions), txn.MaxConditions)
+			"of %d; send fewer members at once", count, txn.MaxConditions)
 	}
 	return nil
+}
+
+// finishStep adds only the last write of each key, so no watcher sees a value that no guard has checked.
+func (p *writePlan) finishStep() {
+	for _, key := range p.stepKeys {
+		op := kv.Op{Kind: kv.Delete, Key: key.key}
+		if key.exists {
+			op.Kind, op.Value, op.TTL = kv.Put, key.value, key.ttl
+		}
+		p.request.Ops, key.isInStep = append(p.request.Ops, op), false
+	}
+	if len(p.stepKeys) > 0 {
+		p.request.StepOpCounts = append(p.request.StepOpCounts, uint64(len(p.stepKeys)))
+	}
+	p.stepKeys = p.stepKeys[:0]
 }
 
 func (p *writePlan) getKey(prefix, name []byte) *plannedKey {
@@ -115,7 +144,7 @@ func (p *writePlan) getKey(prefix, name []byte) *plannedKey {
 	key := p.keys[string(name)]
 	if key == nil {
 		key = &plannedKey{key: name}
-		p.keys[string(name)], p.orderedKeys = key, append(p.orderedKeys, key)
+		p.keys[string(name)] = key
 	}
 	return key
 }
@@ -139,8 +168,19 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 		if p.isAssumed {
 			key.isKnown, key.exists = true, mustExist
 		}
-		if err := p.requireState(key, dependsOnExistence); err != nil || key.exists != mustExist {
+		if err := p.requireState(key, dependsOnExistence); err != nil {
 			return err
+		}
+		if !key.exists && len(command.prefix) == 0 && isPlainName(key.key) {
+			if mustExist {
+				return p.refuseCollection(key)
+			}
+			if hasMembers, err := p.requireMembers(key.key); hasMembers || err != nil {
+				return err
+			}
+		}
+		if key.exists != mustExist {
+			return nil
 		}
 	case effectExpire, effectPersist:
 		if isApplied, err := p.decideExpiry(command, key); !isApplied {
@@ -148,11 +188,27 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 		}
 		exists, value = command.effect == effectPersist || ttl > 0, key.value
 	}
-	key.isKnown, key.isChanged, key.exists, key.value, key.ttl = true, true, exists, value, ttl
+	key.exists, key.value, key.ttl = exists, value, ttl
+	p.recordChange(key)
 	if isCounted {
 		p.counts[commandIndex]++
 	}
 	return nil
+}
+
+func (p *writePlan) recordChange(key *plannedKey) {
+	if !key.isChanged {
+		p.changedKeyCount++
+	}
+	if !key.isInStep {
+		p.stepKeys = append(p.stepKeys, key)
+	}
+	key.isKnown, key.isChanged, key.isInStep = true, true, true
+	if key.exists {
+		p.putKeys.Insert(string(key.key))
+	} else {
+		p.putKeys.Delete(string(key.key))
+	}
 }
 
 // decideExpiry reports whether command, an EXPIRE or PERSIST, changes key.
@@ -178,23 +234,60 @@ func (p *writePlan) decideExpiry(command *writeCommand, key *plannedKey) (isAppl
 
 // refuseCollection fails if key does not exist and names a set or hash. With the reply 0, the
 // client would not notice that the members stay.
-func (p *writePlan) refuseCollection(key *plannedKey) error {
-	if _, isStored, err := p.read.GetItem(key.key); err != nil || isStored || key.exists {
+func (p *writePlan) refuseCollection(key *plannedKey) (err error) {
+	exists := key.exists
+	if !key.isKnown {
+		_, _, exists, err = p.read.Get(key.key)
+	}
+	if exists || err != nil {
 		return err
 	}
-	prefix := appendCollectionPrefix(nil, key.key)
-	members, hasMembers := kv.PrefixRange(prefix), p.prefixes[string(prefix)]
-	err := p.read.Scan(members, func(kv.Item) bool {
-		hasMembers = true
+	if hasMembers, err := p.requireMembers(key.key); !hasMembers {
+		return err
+	}
+	return newCollectionError(key.key)
+}
+
+// requireMembers reports whether the set or hash name has members after the commands that were
+// planned so far, and adds the conditions for that. The local state may differ from the leader's.
+func (p *writePlan) requireMembers(name []byte) (hasMembers bool, err error) {
+	members := kv.PrefixRange(appendCollectionPrefix(nil, name))
+	p.putKeys.Ascend(string(members.Start), func(key string) bool {
+		hasMembers = members.Contains([]byte(key))
 		return false
 	})
 	if hasMembers {
-		return errcode.New(errcode.InvalidRequest, "%.200q is a set or hash, which cannot be deleted or expire as a "+
-			"whole; use SREM or HDEL, or EXPIRE on the key %.200q of each member", key.key, string(prefix)+"MEMBER")
+		return true, nil
 	}
-	// The local state may lack members that the leader has. Every stored key has a ModIndex above 0.
-	p.conditions = append(p.conditions, txn.Condition{Keys: members, Target: txn.ModIndex, Comparison: txn.Equal})
-	return err
+	var deletedCount uint64
+	if !p.isAssumed {
+		scanErr := p.read.ScanRecords(members, func(record *chunk.Record) bool {
+			member := p.getKey(nil, bytes.Clone(record.Key))
+			if hasMembers = !member.isChanged; hasMembers {
+				err = p.requireState(member, dependsOnExistence)
+			} else {
+				p.request.Conditions = append(p.request.Conditions, requireExistence(member.key))
+				deletedCount++
+			}
+			return !hasMembers && len(p.request.Conditions) <= txn.MaxConditions
+		})
+		err = cmp.Or(scanErr, err)
+	}
+	if hasMembers || err != nil {
+		return err == nil, err
+	}
+	condition := txn.Condition{Keys: members, Target: txn.KeyCount, Comparison: txn.Equal, Number: deletedCount}
+	if deletedCount == 0 {
+		condition.Target = txn.ModIndex // Every stored key has one above 0, so the leader stops at the first.
+	}
+	p.request.Conditions = append(p.request.Conditions, condition)
+	return false, nil
+}
+
+func requireExistence(key []byte) txn.Condition {
+	condition := txn.RequireModIndex(kv.User, key, 0)
+	condition.Comparison = txn.NotEqual
+	return condition
 }
 
 // requireState reads key if necessary, and adds the condition that the property needed is unchanged.
@@ -228,23 +321,10 @@ func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 		key.value = bytes.Clone(key.value)
 		condition.Target, condition.Value = txn.Value, key.value
 	case key.exists:
-		condition.Comparison = txn.NotEqual
+		condition = requireExistence(key.key)
 	}
-	p.conditions = append(p.conditions, condition)
+	p.request.Conditions = append(p.request.Conditions, condition)
 	return nil
-}
-
-// buildRequest includes only the last write of each key, so no watcher sees a value that no guard has checked.
-func (p *writePlan) buildRequest() *txn.Request {
-	request := &txn.Request{Conditions: p.conditions}
-	for _, key := range p.orderedKeys {
-		if key.isChanged && key.exists {
-			request.Ops = append(request.Ops, kv.Op{Kind: kv.Put, Key: key.key, Value: key.value, TTL: key.ttl})
-		} else if key.isChanged {
-			request.Ops = append(request.Ops, kv.Op{Kind: kv.Delete, Key: key.key})
-		}
-	}
-	return request
 }
 
 // resolveCounts completes counts. hasExisted reports on the state just before the commit.

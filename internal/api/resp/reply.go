@@ -19,6 +19,8 @@ const maxHeaderSize = 25
 type replyWriter struct {
 	buffer
 	isRESP3 bool
+	// mayWrite is set once the connection has had the right to write.
+	mayWrite bool
 	// overflow is set if the current reply did not fit.
 	overflow error
 }
@@ -107,10 +109,19 @@ func (e redisError) Error() string { return string(e) }
 
 // errorPrefixes holds the codes that have an equivalent in Redis.
 var errorPrefixes = map[errcode.Code]string{
-	errcode.NotReady:        "LOADING",
-	errcode.TooStale:        "MASTERDOWN",
 	errcode.Unauthenticated: "NOAUTH",
 	errcode.Forbidden:       "NOPERM",
+}
+
+// retriedErrorPrefixes holds those after which a client repeats its whole pipeline, because Redis
+// would have refused every command of it. A write does not need the local state, and may have committed.
+var retriedErrorPrefixes = map[errcode.Code]string{errcode.NotReady: "LOADING", errcode.TooStale: "MASTERDOWN"}
+
+func (w *replyWriter) selectErrorPrefix(code errcode.Code) string {
+	if prefix, isRetried := retriedErrorPrefixes[code]; isRetried && !w.mayWrite {
+		return prefix
+	}
+	return cmp.Or(errorPrefixes[code], "ERR")
 }
 
 var lineBreakReplacer = strings.NewReplacer("\r", " ", "\n", " ")
@@ -120,7 +131,7 @@ func (w *replyWriter) replaceWithError(start int, err error) {
 	text := err.Error()
 	if _, isVerbatim := errors.AsType[redisError](err); !isVerbatim {
 		coded := errcode.From(err)
-		text = cmp.Or(errorPrefixes[coded.Code], "ERR") + " " + coded.Error()
+		text = w.selectErrorPrefix(coded.Code) + " " + coded.Error()
 	}
 	line := "-" + lineBreakReplacer.Replace(text) + "\r\n"
 	// The error is sent even if the budget is full. Replies are flushed long before

@@ -84,10 +84,10 @@ func TestLeaderRefusesDELOfASetThatTheLocalStateLacks(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer staleRead.Release()
 	f.putPairs("s/member", "1")
-	plan := newWritePlan([]writeCommand{{effect: effectDelete, names: [][]byte{[]byte("s")}}})
+	plan := newWritePlan([]writeCommand{{effect: effectDelete, names: [][]byte{[]byte("s")}}}, false)
 	plan.read = &staleRead
 	testutil.RequireNoError(t, staleRead.Guard(func() error { return plan.planCommands(f.Admin) }))
-	if result, err := f.Service.Write(t.Context(), f.Admin, plan.buildRequest()); !result.ConditionFailed {
+	if result, err := f.Service.Write(t.Context(), f.Admin, &plan.request); !result.ConditionFailed {
 		t.Errorf("result = %+v, error = %v, expected a failed condition", result, err)
 	}
 }

@@ -23,7 +23,7 @@ func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 	case e.submission.hasReplacement:
 		ops = policy.ResolveReplacements(state, submitted.ops, submitted.writes)
 	default:
-		return submitted, e.thenRules, nil
+		return submitted, e.thenRules, e.checkSteps(state)
 	}
 	if errors.Is(err, policy.ErrPublicationConflict) {
 		e.conditionFailed = true

@@ -21,7 +21,9 @@ type extension struct {
 }
 
 // extensions is in the order of the tags.
-var extensions = []extension{}
+var extensions = []extension{
+	stepsExtension,
+}
 
 func (r *Request) appendExtensions(buffer []byte, includesDerived bool) []byte {
 	for i := range extensions {

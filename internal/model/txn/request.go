@@ -28,6 +28,9 @@ type Request struct {
 	Conditions []Condition
 	// Ops apply if every condition holds, and ElseOps otherwise.
 	Ops, ElseOps []kv.Op
+	// StepOpCounts, if set, divides Ops into independent writes that only share a commit. Guards and
+	// freezes must accept each in turn, as if it were a transaction of its own.
+	StepOpCounts []uint64
 	// Override bypasses guards and freezes. It needs an administrator's token.
 	Override bool
 	// Publication, if set, makes Ops a version of a rule set.
@@ -89,6 +92,9 @@ func (r *Request) Validate() error {
 				return err
 			}
 		}
+	}
+	if err := r.validateSteps(); err != nil {
+		return err
 	}
 	if r.KeepsPermanentKeys && r.HasReplacement() {
 		return errcode.New(errcode.InvalidRequest, "keep_permanent cannot be combined with replace_prefix")

@@ -1,0 +1,149 @@
+package resp
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// generateWrites returns commands on few keys. No two have the same ttl, which GT and LT would compare by latency.
+func generateWrites(seed uint64, count int) (commands []string) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	choose := func(options string) string {
+		fields := strings.Fields(options)
+		return fields[random.IntN(len(fields))]
+	}
+	templates := []string{
+		"SET {key} {value}", "SET {key} {value} EX {ttl}", "SET {key} {value} {condition}", "SETNX {key} {value}",
+		"DEL {key}", "DEL {key} {set}/b", "EXPIRE {key} {ttl}", "EXPIRE {key} {ttl} {rule}", "PERSIST {key}",
+		"SADD {set} {member} c", "SREM {set} {member}", "HSET {set} {member} {value}", "SREM {set} a b c",
+		"DEL {set}", "SETNX {set} {value}", "SET {set} {value} XX", "EXPIRE {set} {ttl}",
+	}
+	sets := choose("plain frozen small marked shares") + " " + choose("plain marked shares")
+	for _, ttlStep := range random.Perm(count) {
+		set, member := choose(sets), choose("a b c")
+		commands = append(commands, strings.NewReplacer(
+			"{set}", set, "{member}", member, "{key}", set+"/"+member, "{value}", choose("1 2 too-long"),
+			"{ttl}", fmt.Sprint(1001+1000*ttlStep), "{condition}", choose("NX XX"), "{rule}", choose("NX XX GT LT"),
+		).Replace(templates[random.IntN(len(templates))]))
+	}
+	return commands
+}
+
+// runWrites returns the replies to commands, and then the resulting state.
+func runWrites(t *testing.T, commands []string, isPipelined bool) (results []string) {
+	f := startFixture(t, Config{})
+	f.putPairs("frozen/a", "1", "shares/a", "1", "shares/b", "1", "marked/a", "1")
+	f.CommitOps(system.Freezes.Put("frozen/", system.Freeze{}), versions.BuildMarkOp([]byte("marked/")),
+		system.Guards.Put("small/", system.Guard{Prefix: "small/", MaxValueSize: 1}),
+		system.Guards.Put("shares/", system.Guard{Prefix: "shares/", MaxDeletePercent: new(50), MaxAddPercent: new(50)}))
+	c := f.connect()
+	c.runScript(authenticate)
+	var requests strings.Builder
+	for _, command := range commands {
+		if requests.WriteString(encodeRequest(strings.Fields(command)...)); !isPipelined {
+			results = append(results, command+" => "+c.call(command))
+		}
+	}
+	if isPipelined {
+		c.sendText(requests.String())
+		for _, command := range commands {
+			results = append(results, command+" => "+c.readReply())
+		}
+	}
+	for key := range strings.FieldsSeq(strings.Trim(c.call("KEYS *"), "*[]")) {
+		ttl := c.call("TTL " + key)
+		results = append(results, fmt.Sprint(key, " ", c.call("GET "+key), " ", len(ttl), ttl[:2]))
+	}
+	return append(results, "end")
+}
+
+func TestRandomPipelinesEqualTheirCommandsInOrder(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			commands := generateWrites(seed, 2+int(seed)/2)
+			expected, actual := runWrites(t, commands, false), runWrites(t, commands, true)
+			for i := range expected {
+				if actual[i] != expected[i] {
+					t.Fatalf("pipelined: %s\none by one: %s\nafter %q", actual[i], expected[i], expected[:i])
+				}
+			}
+		})
+	}
+}
+
+func TestPipelinedTTLDoesNotRemoveAPermanentKeyOfARuleSet(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.CommitOps(versions.BuildMarkOp([]byte("s/")))
+	f.connect().runPipeline(authenticate + `
+		SADD s a => :1
+		SET s/a reason EX 100 => -ERR guard_failed...
+		TTL s/a => :-1`[1:])
+}
+
+// go-redis repeats a whole pipeline whose first reply is LOADING or MASTERDOWN.
+func TestWriterGetsNoErrorThatRepeatsItsPipeline(t *testing.T) {
+	f := startFixture(t, Config{})
+	c := f.connect()
+	c.runScript(authenticate + "EPILOG.MAXSTALENESS 1 => +OK")
+	f.SetStaleness(1e9)
+	c.runPipeline("GET k => -ERR too_stale...\nSETNX a 1 => :1")
+	f.IsNotReady.Store(true)
+	c.runPipeline("GET k => -ERR not_ready...\nPING => -ERR not_ready...")
+}
+
+func TestCommandsOnKeysSeeASetWithMembers(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.putPairs("s/a", "1", "routes/example.com/api", "1", "networks/10.0.0.0/8", "1")
+	f.connect().runScript(authenticate + `
+		EXISTS s absent => :1
+		TTL s => :-1
+		TYPE s => -ERR invalid_request: "s" is a set or hash...
+		GET s => -WRONGTYPE...
+		STRLEN s => -WRONGTYPE...
+		MGET s => *[$-1]
+		SETNX s x => :0
+		SET s x NX => $-1
+		SET s x XX => -ERR invalid_request: "s" is a set or hash...
+		GET routes/example.com => $-1
+		EXISTS networks/10.0.0.0 => :0
+		SETNX routes/example.com x => :1
+		SREM s a => :1
+		EXISTS s => :0
+		SETNX s x => :1`[1:])
+	c := f.connect()
+	c.runScript(authenticate)
+	c.runPipeline("GET routes => -WRONGTYPE...\nGET routes => -WRONGTYPE...\nGET s => x\nGET absent => $-1")
+}
+
+func TestClientMayWriteALargePipelineBeforeItReads(t *testing.T) {
+	const commandCount = 200_000
+	runInBothModes(t, func(t *testing.T, f *fixture, c *testClient) {
+		key, value := strings.Repeat("k", 100), strings.Repeat("v", 100)
+		f.putPairs(key, value)
+		c.sendText(strings.Repeat(encodeRequest("GET", key), commandCount))
+		for i := range commandCount {
+			if actual := c.readReply(); actual != value {
+				t.Fatalf("reply %d = %q, expected the value", i, actual)
+			}
+		}
+	})
+}
+
+func TestPipelineOverTheLimitEndsWithAnError(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, Config{IsLoopback: true})
+	c, message := f.connect(), strings.Repeat("m", 1000)
+	c.sendText(strings.Repeat(encodeRequest("ECHO", message), 2*maxBufferSize/len(message)))
+	reply := c.readReply()
+	for reply == message {
+		reply = c.readReply()
+	}
+	if next := c.readReply(); !strings.HasPrefix(reply, "-ERR too_large") || next != "closed" {
+		t.Errorf("last replies = %q and %q, expected too_large and a closed connection", reply, next)
+	}
+}

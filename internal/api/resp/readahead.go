@@ -1,0 +1,57 @@
+package resp
+
+import (
+	"io"
+	"time"
+
+	"github.com/hulvane/epilog/internal/service/budget"
+)
+
+// readAheadDelay is how long a write of replies lasts before it counts as blocked.
+const readAheadDelay = 5 * time.Millisecond
+
+// startReadAhead receives requests while a write of replies blocks, because many clients write a whole
+// pipeline before they read. The caller must not use c.input until stop returns. If the requests
+// do not fit, the rest is discarded so that the client gets to read, and stop returns the reason.
+func (c *connection) startReadAhead() (stop func() error) {
+	if c.caller == nil {
+		return func() error { return nil }
+	}
+	var overflow error
+	stopped, finished := make(chan struct{}), make(chan struct{})
+	timer := time.AfterFunc(readAheadDelay, func() {
+		defer close(finished)
+		overflow = c.readAhead(stopped)
+	})
+	return func() error {
+		if timer.Stop() {
+			return nil
+		}
+		close(stopped)
+		_ = c.socket.SetReadDeadline(time.Now()) // It fails only for a closed socket, which ends the read too.
+		<-finished
+		_ = c.socket.SetReadDeadline(c.readDeadline)
+		return overflow
+	}
+}
+
+// readAhead leaves an error of the socket to the next read.
+func (c *connection) readAhead(stopped <-chan struct{}) (overflow error) {
+	for !c.isClosing && overflow == nil {
+		if c.server.draining.Err() != nil {
+			return nil
+		}
+		if overflow = c.input.reserveSpace(minReadSize); overflow == nil && !c.readInput() {
+			return nil
+		}
+	}
+	if overflow != nil {
+		select { // A client that reads while it writes only needs time.
+		case <-stopped:
+			return nil
+		case <-time.After(budget.RequestStallTimeout):
+		}
+	}
+	_, _ = io.Copy(io.Discard, c.socket)
+	return overflow
+}

@@ -1,0 +1,22 @@
+# A Redis pipeline removed a permanent block
+
+**Found by** an independent tester (a model).
+
+**How it showed.** One pipeline held `SADD blocklist IP` and `SET blocklist/IP x EX 1`. Both succeeded, and the permanent block expired. One by one, the
+`SET` is refused. Freezes and guards also answered differently, and `DEL set` after `SET set/member` answered 0.
+
+**Cause.** The node merged a pipeline into one transaction with the last write of each key, so the leader never saw the states in between.
+
+**Fix.** The transaction now holds every command's writes, and `StepOpCounts` says where each command ends. Where a guard, a freeze or a rule set applies,
+the leader checks each step on the state after the earlier ones. After a refusal the node halves the pipeline, as it did before. The test for members
+of a set now uses the planned state, and the leader confirms it both ways.
+
+**Rejected.**
+- A new commit at each repeated key. `SADD` and `EXPIRE` of 1,000 members would take 1,000 round trips, and clients repeat a pipeline that times out.
+  It is also inexact: `--max-add-percent` accepts any first transaction, but not the same keys one by one.
+- Checking the steps at the node. Its guards may be old, so each pipeline would need a linearizable read first.
+
+**Cost.** A pipeline under a rule is checked twice. A watch now sees each write of a pipeline. The forwarded request has a new extension. While the leader is
+of the previous release, a pipeline that repeats a key is halved until it does not, and the percentages are checked only for each whole commit.
+
+**Tests.** `TestRandomPipelinesEqualTheirCommandsInOrder` (11 of 40 seeds failed before) and `TestPipelinedTTLDoesNotRemoveAPermanentKeyOfARuleSet`.

@@ -1,0 +1,18 @@
+# `EXISTS` said that a set with members was absent
+
+**Found by** an independent tester (a model). It had been documented as a limit.
+
+**How it showed.** After `SADD blocklist IP`, the commands `EXISTS`, `TYPE`, `TTL`, `GET` and `SETNX` of `blocklist` answered as for an absent key.
+
+**Cause.** A set is only a view of the keys under `blocklist/`, and these commands looked for the key `blocklist`.
+
+**Fix.** If that key is absent and the name has no `/`, `:` or `.`, they look for a member, and answer as Redis does. `TYPE` is an error, because the view is a set and a hash at once.
+
+**What cannot be fixed.** `SADD app:blocklist x` and `SET app:blocklist/x 1` store the same key. Redis says that `app:blocklist` exists after the first and not after the second, so no answer
+from the stored keys is right for both. A first version looked for members under every name. That made `GET routes/example.com` an error beside `routes/example.com/api`, and
+`EXISTS block:2001:db8::` true beside `block:2001:db8::1`, which would misroute programs that use no set. A record of each name that `SADD` has used would miss every existing set,
+and every set that `apply` fills. So names with those characters stay keys.
+
+**Cost.** One seek for each lookup of an absent name without those characters. `GET routes` beside `routes/api` is now `WRONGTYPE`; `MGET` still gives null.
+
+**Test.** `TestCommandsOnKeysSeeASetWithMembers`.
