@@ -8,6 +8,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/leader/audit"
 	"github.com/hulvane/epilog/internal/leader/policy"
+	"github.com/hulvane/epilog/internal/leader/policy/schema"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -120,7 +121,7 @@ func (s *Service) SetGuard(ctx context.Context, caller *Caller, guard system.Gua
 		return 0, errcode.New(errcode.InvalidRequest, "%v", err)
 	}
 	if guard.Schema != "" {
-		if _, err := policy.CompileSchema(guard.Schema); err != nil {
+		if err := schema.CheckText(guard.Schema); err != nil {
 			return 0, errcode.New(errcode.InvalidRequest, "schema: %s", errcode.From(err).Message)
 		}
 	}

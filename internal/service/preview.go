@@ -29,6 +29,7 @@ func (r *Read) CheckPublication(ctx context.Context, request *txn.Request, reser
 		if err := reservation.Resize(ctx, size); err != nil {
 			return err
 		}
-		return sequencer.PreviewRules(r.view, request, time.Now().UnixNano(), r.caller.readGrant)
+		return sequencer.PreviewRules(ctx, r.view, request, time.Now().UnixNano(), r.caller.readGrant,
+			func(schemaSize int) error { return reservation.Resize(ctx, min(size+schemaSize, budget.MaxSize)) })
 	})
 }

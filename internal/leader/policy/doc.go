@@ -3,6 +3,6 @@
 //
 // Every function is a pure function of a state and a transaction. The sequencer
 // calls Load whenever IsChangedBy says so. For each request it resolves a
-// publication to its operations, selects rules with Match, and calls Check on each.
+// publication to its operations, selects rules with Match, and calls Check and CheckSchema on each.
 // So guards and freezes judge what a publication really changes, not what it sent.
 package policy

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/hulvane/epilog/internal/leader/policy/schema"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -14,15 +15,18 @@ type compiledGuard struct {
 	system.Guard
 	// modIndex is the index at which the guard was set.
 	modIndex uint64
-	// getSchema and getKeyRules compile on first use, so that reloading many rules is cheap.
-	getSchema   func() (*Schema, error)
+	// schema is nil without one. It and getKeyRules compile on first use, so that reloading many rules is cheap.
+	schema      *schema.Schema
 	getKeyRules func() (*KeyRules, error)
 }
 
 func newCompiledGuard(guard system.Guard, modIndex uint64) *compiledGuard {
-	getSchema := sync.OnceValues(func() (*Schema, error) { return CompileSchema(guard.Schema) })
 	getKeyRules := sync.OnceValues(func() (*KeyRules, error) { return CompileKeyRules(&guard) })
-	return &compiledGuard{Guard: guard, modIndex: modIndex, getSchema: getSchema, getKeyRules: getKeyRules}
+	compiled := &compiledGuard{Guard: guard, modIndex: modIndex, getKeyRules: getKeyRules}
+	if guard.Schema != "" {
+		compiled.schema = schema.New(guard.Schema)
+	}
+	return compiled
 }
 
 func (g *compiledGuard) limitsShares() bool {
@@ -32,7 +36,13 @@ func (g *compiledGuard) limitsShares() bool {
 // CompilePutCheck returns the rules of guard that do not depend on the state.
 // name is the part of a key that follows guard.Prefix. The result is safe for concurrent use.
 func CompilePutCheck(guard system.Guard) func(name string, value []byte) error {
-	return newCompiledGuard(guard, 0).checkPut
+	compiled := newCompiledGuard(guard, 0)
+	return func(name string, value []byte) error {
+		if err := compiled.checkPut(name, value); err != nil || compiled.schema == nil {
+			return err
+		}
+		return compiled.schema.CheckValue(value, nil)
+	}
 }
 
 func (g *compiledGuard) checkPut(name string, value []byte) error {
@@ -63,12 +73,6 @@ func (g *compiledGuard) checkValue(value []byte) error {
 		return fmt.Errorf("value is empty")
 	case g.MaxValueSize > 0 && len(value) > g.MaxValueSize:
 		return fmt.Errorf("value has %d bytes, over the limit of %d", len(value), g.MaxValueSize)
-	case g.Schema == "":
-		return nil
 	}
-	schema, err := g.getSchema()
-	if err != nil {
-		return fmt.Errorf("schema is invalid: %w", err)
-	}
-	return schema.checkValue(value)
+	return nil
 }

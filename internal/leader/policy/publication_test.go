@@ -28,7 +28,7 @@ type fixture struct {
 
 func (f *fixture) commitOps(ops ...kv.Op) uint64 {
 	f.t.Helper()
-	ops, err := versions.AppendOps(slices.Clip(ops), f.state, testPrefix, writeset.New(ops), versions.Version{})
+	ops, err := versions.AppendOps(slices.Clip(ops), f.state, testPrefix, writeset.New(ops), versions.Version{}, nil)
 	testutil.RequireNoError(f.t, err)
 	f.index++
 	f.state = f.state.ApplyOps(f.index, ops)

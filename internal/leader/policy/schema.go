@@ -1,43 +1,77 @@
 package policy
 
 import (
-	"bytes"
-	"fmt"
-	"strings"
+	"slices"
 
-	"github.com/santhosh-tekuri/jsonschema/v6"
+	"github.com/hulvane/epilog/internal/leader/policy/schema"
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
 )
 
-// Schema is a compiled JSON Schema. It is safe for concurrent use.
-type Schema struct {
-	compiled *jsonschema.Schema
+// MatchedValues records the values of one request that have matched a schema, by the schema's
+// text, so that a repeated evaluation skips them. A nil MatchedValues records nothing.
+type MatchedValues map[string]map[valueID]struct{}
+
+// valueID identifies an immutable value by its address and size.
+type valueID struct {
+	address *byte
+	size    int
 }
 
-// CompileSchema compiles the text of a JSON Schema. It refuses references to
-// files and URLs, which would be resolved on the leader's host.
-func CompileSchema(text string) (*Schema, error) {
-	const location = "epilog:///guard"
-	document, err := jsonschema.UnmarshalJSON(strings.NewReader(text))
-	if err != nil {
-		return nil, err
+// CheckSchema returns a GuardFailed error if writes puts a value that the schema of r refuses.
+// The result is meaningless once budget is exhausted.
+func (r *Rule) CheckSchema(writes *writeset.Set, budget *kv.Budget, matched MatchedValues) error {
+	if r.guard == nil || r.guard.schema == nil {
+		return nil
 	}
-	compiler := jsonschema.NewCompiler()
-	compiler.UseLoader(jsonschema.SchemeURLLoader{})
-	compiler.AssertFormat()
-	if err := compiler.AddResource(location, document); err != nil {
-		return nil, err
+	matchedIDs := matched[r.guard.Schema]
+	if matched != nil && matchedIDs == nil {
+		matchedIDs = map[valueID]struct{}{}
+		matched[r.guard.Schema] = matchedIDs
 	}
-	compiled, err := compiler.Compile(location)
-	if err != nil {
-		return nil, err
+	for op := range writes.ScanPuts(kv.User, r.Keys) {
+		id := valueID{size: len(op.Value)}
+		if id.size > 0 {
+			id.address = &op.Value[0]
+		}
+		if _, isMatched := matchedIDs[id]; isMatched {
+			continue
+		}
+		if err := r.guard.schema.CheckValue(op.Value, budget); err != nil {
+			return errcode.New(errcode.GuardFailed, "guard on prefix %q: key %q: %v", r.Keys.Start, op.Key, err)
+		}
+		if matchedIDs != nil {
+			matchedIDs[id] = struct{}{}
+		}
 	}
-	return &Schema{compiled: compiled}, nil
+	return nil
 }
 
-func (s *Schema) checkValue(value []byte) error {
-	document, err := jsonschema.UnmarshalJSON(bytes.NewReader(value))
-	if err != nil {
-		return fmt.Errorf("value is not JSON: %w", err)
+// EstimateSchemaMemory returns the most that CheckSchema holds at once for any of rules.
+func (rules Rules) EstimateSchemaMemory(ops []kv.Op) (size int) {
+	maxValueSize := 0
+	for i := range ops {
+		maxValueSize = max(maxValueSize, len(ops[i].Value))
 	}
-	return s.compiled.Validate(document)
+	for _, rule := range rules {
+		if rule.guard != nil && rule.guard.schema != nil {
+			size = max(size, rule.guard.schema.EstimateMemory(maxValueSize))
+		}
+	}
+	return size
+}
+
+// ReuseSchemas gives rules, which nobody else may use yet, the schemas that previous has compiled.
+func (rules Rules) ReuseSchemas(previous Rules) {
+	byText := map[string]*schema.Schema{}
+	for _, rule := range slices.Concat(previous, rules) {
+		if guard := rule.guard; guard != nil && guard.schema != nil {
+			if known := byText[guard.Schema]; known == nil {
+				byText[guard.Schema] = guard.schema
+			} else if known != guard.schema {
+				guard.schema = known
+			}
+		}
+	}
 }

@@ -25,8 +25,13 @@ func (c *Core) dropCancelled() {
 
 // dropCancelledJobs drops the jobs that no client waits for. One with a request ID first
 // waits for a retry, for as long as it had run, because the retry continues its work.
+// A job also ends with its token.
 func (c *Core) dropCancelledJobs() {
 	for _, j := range slices.Clone(c.jobs.list) {
+		if _, err := c.findWriter(j.submissions[0].Request.Token); err != nil {
+			c.refuseJob(j, err)
+			continue
+		}
 		retries := slices.DeleteFunc(j.submissions[1:], func(retry *Submission) bool {
 			if !retry.isCancelled() {
 				return false

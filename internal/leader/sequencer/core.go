@@ -67,6 +67,8 @@ type Effects struct {
 	NeedsExpiryScan bool
 	// Failure is set if the Core has stepped down instead of sealing an invalid block.
 	Failure error
+	// Panics describes each panic that has failed a request.
+	Panics []error
 }
 
 // Core sequences the writes of one term. It performs no I/O and

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -8,8 +9,8 @@ import (
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // Evaluation decides the outcome of one request from immutable inputs.
@@ -22,6 +23,16 @@ type Evaluation struct {
 	sequenced writeset.Stack
 	// budget is unlimited. Cancelling it ends Run early.
 	budget *kv.Budget
+	// schemaBudget is budget, unless the evaluation keeps other writes waiting.
+	schemaBudget  *kv.Budget
+	matchedValues policy.MatchedValues
+	// outcome is that of the conditions. If isOutcomeReused, the Core has supplied it.
+	outcome         conditionOutcome
+	isOutcomeReused bool
+	// index is that of the state that a job's evaluation reads.
+	index uint64
+	// undoMemory is nil for an inline evaluation, whose budget bounds its undo records.
+	undoMemory *undoReservation
 	// undoID is that of the job, or empty for an inline evaluation.
 	undoID string
 	// stagedOps is what the job had staged by then. isElseStaged is set if
@@ -40,6 +51,8 @@ type decision struct {
 	// refusal, if set, is the reply, and nothing is logged.
 	refusal         error
 	conditionFailed bool
+	// panicStack is set if refusal reports a panic.
+	panicStack []byte
 	// ops is empty if the request modifies nothing. writes is its net effect.
 	ops []kv.Op
 	// unlockedOpCount counts the leading ops that a job stages without its lock, because
@@ -72,8 +85,9 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 // Run evaluates the request. state must be at least as new as the Core's was
 // when it issued e. The result holds no reference into state.
 func (e *Evaluation) Run(state State) {
+	defer e.refuseAfterPanic()
 	e.sequenced.Rebase(state, state.Position().Sequence)
-	e.sequenced.Budget = e.budget
+	e.sequenced.Budget, e.index = e.budget, max(e.index, state.Position().Index)
 	e.refusal = e.writer.authorize(e.submission.Request)
 	if e.refusal == nil {
 		e.decide(&e.sequenced)
@@ -84,16 +98,21 @@ func (e *Evaluation) Run(state State) {
 		stagedCount = min(len(e.stagedOps), e.unlockedOpCount)
 	}
 	e.unstagedSize = measureOps(e.ops[stagedCount:e.unlockedOpCount])
-	e.sequenced, e.stagedOps = writeset.Stack{}, nil
+	e.sequenced = writeset.Stack{}
 }
 
 // decide evaluates an authorized request.
 func (e *Evaluation) decide(state kv.Reader) {
+	defer e.refuseAfterPanic()
 	request := e.submission.Request
 	var chosen branch
 	var rules policy.Rules
-	isFalse := func(condition txn.Condition) bool { return !condition.Holds(state) }
-	if slices.ContainsFunc(request.Conditions, isFalse) {
+	if !e.isOutcomeReused {
+		if e.decideConditions(state); e.refusal != nil {
+			return
+		}
+	}
+	if e.outcome == outcomeFalse {
 		chosen, rules, e.conditionFailed = e.submission.otherwise, e.elseRules, true
 	} else {
 		chosen, rules, e.refusal = e.resolveOps(state)
@@ -124,17 +143,33 @@ func (e *Evaluation) decide(state kv.Reader) {
 	e.expiries.sortEntries()
 }
 
+// refuseAfterPanic makes a panic fail only the request, which is safe because an evaluation
+// changes nothing but e. A fault in mapped memory is the store's to handle.
+func (e *Evaluation) refuseAfterPanic() {
+	recovered := recover()
+	if _, isFault := recovered.(interface{ Addr() uintptr }); isFault {
+		panic(recovered)
+	} else if recovered != nil {
+		e.decision = decision{panicStack: debug.Stack(), refusal: errcode.New(errcode.Internal,
+			"the leader failed to evaluate the request; nothing was applied: %.200v", recovered)}
+	}
+}
+
 // enforceRules checks writes and returns the operations that record its versions.
 func (e *Evaluation) enforceRules(
 	state kv.Reader, rules policy.Rules, writes *writeset.Set,
 ) (versionOps []kv.Op, err error) {
 	request := e.submission.Request
-	for _, rule := range rules {
-		if !request.Override {
-			if err := rule.Check(state, writes, e.blockTime, e.writer.readGrant); err != nil {
-				return nil, err
-			}
+	if !request.Override {
+		if err := e.checkRules(state, rules, writes); err != nil {
+			return nil, err
 		}
+	}
+	var reserveMemory func(size int) error
+	if e.undoMemory != nil {
+		reserveMemory = e.undoMemory.addSize
+	}
+	for _, rule := range rules {
 		if !rule.IsVersioned {
 			continue
 		}
@@ -145,31 +180,41 @@ func (e *Evaluation) enforceRules(
 		if publication := request.Publication; publication != nil {
 			version.Tag, version.RestoredIndex = publication.Tag, publication.RestoredIndex
 		}
-		if versionOps, err = versions.AppendOps(versionOps, state, rule.Keys.Start, writes, version); err != nil {
+		versionOps, err = versions.AppendOps(versionOps, state, rule.Keys.Start, writes, version, reserveMemory)
+		if err != nil {
 			return nil, err
 		}
 	}
 	return versionOps, nil
 }
 
+// checkRules returns the error with which a guard or a freeze refuses writes.
+func (e *Evaluation) checkRules(state kv.Reader, rules policy.Rules, writes *writeset.Set) error {
+	for _, rule := range rules {
+		if err := rule.Check(state, writes, e.blockTime, e.writer.readGrant); err != nil {
+			return err
+		}
+	}
+	for _, rule := range rules {
+		if err := rule.CheckSchema(writes, e.schemaBudget, e.matchedValues); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func buildRangeOp(space kv.Space, keys kv.Range) kv.Op {
+	return kv.Op{Kind: kv.DeleteRange, Space: space, Key: keys.Start, End: keys.End}
+}
+
 // listReads returns the keys on which the decision can depend, apart from the
-// token and the rules.
+// token, the rules and the conditions.
 func (e *Evaluation) listReads() []*writeset.Set {
 	var ranges []kv.Op
-	addRange := func(space kv.Space, keys kv.Range) {
-		ranges = append(ranges, kv.Op{Kind: kv.DeleteRange, Space: space, Key: keys.Start, End: keys.End})
-	}
-	for _, condition := range e.submission.Request.Conditions {
-		addRange(condition.Space, condition.Keys)
-	}
+	addRange := func(space kv.Space, keys kv.Range) { ranges = append(ranges, buildRangeOp(space, keys)) }
 	if publication := e.submission.Request.Publication; publication != nil {
 		addRange(kv.User, kv.PrefixRange(publication.Prefix))
 		addRange(kv.System, kv.PrefixRange(versions.Marks.Key(string(publication.Prefix))))
-	}
-	for i := range e.submission.then.ops {
-		if op := &e.submission.then.ops[i]; op.IsReplacement {
-			addRange(op.Space, op.Range())
-		}
 	}
 	for _, rule := range slices.Concat(e.thenRules, e.elseRules) {
 		if rule.ReadsState() {
@@ -178,6 +223,9 @@ func (e *Evaluation) listReads() []*writeset.Set {
 		}
 	}
 	reads := []*writeset.Set{writeset.New(ranges)}
+	if e.submission.hasReplacement { // It may resolve to no put, and then the other deletes decide.
+		reads = append(reads, e.submission.deletes)
+	}
 	for _, candidate := range []branch{e.submission.then, e.submission.otherwise} {
 		if !candidate.writes.HasPut() || e.submission.Request.KeepsPermanentKeys {
 			reads = append(reads, candidate.writes) // Deletes modify only existing keys.

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -21,6 +23,12 @@ const (
 	maxDecisionsSize = kv.MaxTransactionSize * 4
 	// maxEvaluationCount bounds the cores and the memory that jobs without a lock use.
 	maxEvaluationCount = 4
+	// So that no token can keep out the others, one without a running evaluation may use a reserved
+	// one, and one with fewer than reservedJobsPerToken may use the reserved jobs.
+	reservedEvaluationCount = 4
+	reservedJobCount        = 32
+	reservedJobsSize        = 64 << 20
+	reservedJobsPerToken    = 4
 	// maxLockedStagingSize is staged in about a tenth of a second.
 	maxLockedStagingSize = 256 << 10
 	// minRecheckInterval is the least time between two evaluations of a job without a lock.
@@ -39,12 +47,14 @@ var (
 //
 //  1. It is evaluated in the background, so a refused request is never staged.
 //  2. Its operations and undo records are staged between other writes, without a lock.
-//  3. It locks the keys that it read, and is evaluated again if one has changed.
+//  3. It locks the keys that it read, except for its conditions, and is evaluated again if one
+//     has changed.
 //  4. The difference from what is staged follows, with the version record, and it commits.
 //
 // A small request takes the lock before step 1, so the writes behind it wait instead of
 // repeating the same expensive reads. A job that finds much left to stage after an
-// evaluation releases its lock and returns to step 2.
+// evaluation releases its lock and returns to step 2. Expensive conditions and schema checks
+// never run under the lock.
 type job struct {
 	// submissions is the request, then its retries.
 	submissions []*Submission
@@ -62,7 +72,15 @@ type job struct {
 	evaluationTime time.Duration
 	reads          []*writeset.Set
 	hasConflict    bool
-	staging        staging
+	// outcome is that of the conditions, unless hasConditionConflict: one of their keys may have
+	// changed since. conditionScanCount counts the evaluations that have had to find it.
+	outcome              conditionOutcome
+	hasConditionConflict bool
+	conditionScanCount   int
+	// needsSchemaCheck is set while schema checks remain that are too expensive for the lock.
+	needsSchemaCheck bool
+	matchedValues    policy.MatchedValues
+	staging          staging
 	// roundSize is what the job last set out to stage without its lock, or math.MaxInt.
 	roundSize int
 
@@ -87,8 +105,10 @@ type jobQueue struct {
 	list []*job
 	// addedCount counts all jobs of the term.
 	addedCount uint64
-	// evaluationCount counts the evaluations that are running, also of dropped jobs.
-	evaluationCount int
+	// running holds the evaluations that are running, also of dropped jobs, and undoSize counts
+	// the undo records that they have built.
+	running  []*Evaluation
+	undoSize atomic.Int64
 	// hasReleasedLock is set if a job may proceed that advanceJobs has already visited.
 	hasReleasedLock bool
 	// isPaused keeps new stagings from starting.
@@ -104,14 +124,30 @@ func (q *jobQueue) findByRequestKey(key string) *job {
 	return nil
 }
 
+func (q *jobQueue) hasCapacityFor(submission *Submission, tokenName string) bool {
+	size, ownCount := submission.size, 0
+	for _, j := range q.list {
+		size += j.submissions[0].size
+		if j.evaluation.writer.Name == tokenName {
+			ownCount++
+		}
+	}
+	if ownCount < reservedJobsPerToken {
+		return len(q.list) < maxJobCount+reservedJobCount && size <= maxJobsSize+reservedJobsSize
+	}
+	return len(q.list) < maxJobCount && size <= maxJobsSize
+}
+
+func (q *jobQueue) canStartEvaluation(tokenName string) bool {
+	isOwn := func(running *Evaluation) bool { return running.writer.Name == tokenName }
+	return len(q.running) < maxEvaluationCount ||
+		len(q.running) < maxEvaluationCount+reservedEvaluationCount && !slices.ContainsFunc(q.running, isOwn)
+}
+
 // addJob takes the incomplete evaluation of a request.
 func (c *Core) addJob(evaluation Evaluation) {
 	submission := evaluation.submission
-	size := submission.size
-	for _, j := range c.jobs.list {
-		size += j.submissions[0].size
-	}
-	if len(c.jobs.list) == maxJobCount || size > maxJobsSize {
+	if !c.jobs.hasCapacityFor(submission, evaluation.writer.Name) {
 		c.reply(submission, txn.Result{}, errTooManyJobs)
 		return
 	}
@@ -120,6 +156,10 @@ func (c *Core) addJob(evaluation Evaluation) {
 		startTime:       c.now,
 		lastAwaitedTime: c.now,
 		roundSize:       math.MaxInt,
+		matchedValues:   policy.MatchedValues{},
+
+		hasConditionConflict: true,
+		needsSchemaCheck:     evaluation.schemaBudget.IsExhausted(),
 	}
 	c.jobs.addedCount++
 	added.undoID = fmt.Sprintf("%d.%d.%d", c.head.History, c.head.Sequence+1, c.jobs.addedCount)
@@ -152,7 +192,11 @@ func (c *Core) advanceJobs() {
 
 func (c *Core) advanceEvaluatedJob(j *job) {
 	switch {
+	case j.evaluation.isOutcomeReused && j.evaluation.refusal != nil && !c.hasCurrentOutcome(j):
+		j.phase = phaseQueued
 	case j.evaluation.refusal != nil: // It was true when it was evaluated, and it is not logged.
+		c.finishJob(j)
+	case j.evaluation.isFinalFailure():
 		c.finishJob(j)
 	case j.lock != lockHeld && j.hasOpsToStage():
 		if j.isRecheckDue(c.now) {
@@ -162,7 +206,7 @@ func (c *Core) advanceEvaluatedJob(j *job) {
 	case j.hasConflict:
 		j.phase = phaseQueued
 	case j.hasOpsToStage():
-	case !c.hasCurrentInputs(j):
+	case !c.hasCurrentInputs(j), !c.hasCurrentOutcome(j):
 		j.phase = phaseQueued
 	default:
 		c.finishJob(j)
@@ -172,7 +216,7 @@ func (c *Core) advanceEvaluatedJob(j *job) {
 // isRecheckDue reports whether to stop staging and see if the conditions still hold. The
 // interval doubles each time, so constant conflicts cause few evaluations.
 func (j *job) isRecheckDue(now time.Duration) bool {
-	return j.hasConflict && len(j.submissions[0].Request.Conditions) > 0 &&
+	return j.hasConditionConflict &&
 		now-j.evaluationTime >= max(j.evaluationTime-j.startTime, minRecheckInterval)
 }
 
@@ -185,39 +229,67 @@ func (c *Core) hasCurrentInputs(j *job) bool {
 
 // startEvaluation issues the evaluation of j against the current state.
 func (c *Core) startEvaluation(j *job) {
-	if j.lock != lockHeld {
-		hasRequestToStage := j.submissions[0].size > maxInlineSize
-		if c.jobs.evaluationCount >= maxEvaluationCount || !hasRequestToStage && !c.jobs.acquireLock(j) {
+	hasFreeSlot := c.jobs.canStartEvaluation(j.evaluation.writer.Name)
+	if j.lock != lockHeld && (!hasFreeSlot || j.blocker != nil && j.submissions[0].size <= maxInlineSize) {
+		return
+	}
+	outcome := c.findCurrentOutcome(j)
+	switch {
+	case outcome == outcomeUnknown || j.needsSchemaCheck:
+		if j.lock != lockUnneeded {
+			c.releaseLock(j)
+		}
+		if !hasFreeSlot {
 			return
 		}
-	}
-	if j.lock == lockHeld && !c.hasCurrentInputs(j) {
+	case j.submissions[0].size <= maxInlineSize && !c.jobs.acquireLock(j):
+		return
+	case j.lock == lockHeld && !c.hasCurrentInputs(j):
 		c.releaseLock(j) // Other rules read other keys.
 	}
 	evaluation, err := c.newEvaluation(j.submissions[0])
+	if outcome == outcomeUnknown {
+		if j.conditionScanCount++; j.conditionScanCount > maxConditionScanCount {
+			err = errConditionsKeepChanging
+		}
+	}
 	if err != nil {
-		j.evaluation = &Evaluation{submission: j.submissions[0], decision: decision{refusal: err}}
-		c.finishJob(j)
+		c.refuseJob(j, err)
 		return
 	}
-	evaluation.sequenced, evaluation.budget = c.state.CloneLayers(), kv.NewBudget(math.MaxInt64)
+	evaluation.sequenced, evaluation.index = c.state.CloneLayers(), c.getLastIndex()
+	evaluation.budget = kv.NewBudget(math.MaxInt64)
+	evaluation.schemaBudget, evaluation.matchedValues = evaluation.budget, j.matchedValues
+	if j.lock == lockHeld {
+		evaluation.schemaBudget = kv.NewBudget(maxInlineSchemaStepCount)
+	}
+	evaluation.outcome, evaluation.isOutcomeReused = outcome, outcome != outcomeUnknown
+	evaluation.undoMemory = &undoReservation{sharedSize: &c.jobs.undoSize, decisionsSize: c.jobs.measureDecisions()}
 	evaluation.undoID, evaluation.stagedOps = j.undoID, j.getStagedOps()
 	evaluation.isElseStaged = j.evaluation.conditionFailed
 	j.phase, j.evaluation, j.evaluationTime = phaseEvaluating, &evaluation, c.now
-	j.reads, j.hasConflict = evaluation.listReads(), false
-	c.jobs.evaluationCount++
+	j.reads, j.hasConflict, j.hasConditionConflict = evaluation.listReads(), false, false
+	c.jobs.running = append(c.jobs.running, j.evaluation)
 	c.effects.Evaluations = append(c.effects.Evaluations, j.evaluation)
 }
 
 // FinishEvaluation takes an Evaluation of Effects after its Run has returned.
 func (c *Core) FinishEvaluation(evaluation *Evaluation) {
-	c.jobs.evaluationCount--
+	c.jobs.running = slices.DeleteFunc(c.jobs.running, func(running *Evaluation) bool { return running == evaluation })
+	evaluation.undoMemory.release()
 	index := slices.IndexFunc(c.jobs.list, func(j *job) bool { return j.evaluation == evaluation })
 	if index < 0 {
 		return
 	}
 	j := c.jobs.list[index]
-	j.phase = phaseEvaluated
+	j.phase, j.outcome, j.needsSchemaCheck = phaseEvaluated, evaluation.outcome, evaluation.schemaBudget.IsExhausted()
+	if j.needsSchemaCheck {
+		// The staged operations stay, for the next evaluation to continue.
+		evaluation.decision = decision{ops: evaluation.stagedOps, conditionFailed: evaluation.isElseStaged}
+		j.phase = phaseQueued
+		return
+	}
+	evaluation.stagedOps = nil
 	// Each round of staging without the lock must be at most half the size of the
 	// previous one, which bounds the number of rounds.
 	isRoundUseful := evaluation.unstagedSize > maxLockedStagingSize && evaluation.unstagedSize <= j.roundSize/2
@@ -242,6 +314,15 @@ func (q *jobQueue) measureDecisions() (size int) {
 		}
 	}
 	return size
+}
+
+// refuseJob answers j with err, and ends its evaluation if that is running.
+func (c *Core) refuseJob(j *job, err error) {
+	if j.phase == phaseEvaluating {
+		j.evaluation.budget.Cancel()
+	}
+	j.evaluation = &Evaluation{submission: j.submissions[0], decision: decision{refusal: err}}
+	c.finishJob(j)
 }
 
 // finishJob sequences the decision of j.

@@ -29,6 +29,7 @@ func (j *job) isAffectedBy(submission *Submission) bool {
 func (q *jobQueue) markConflicts(writes *writeset.Set) {
 	for _, j := range q.list {
 		j.hasConflict = j.hasConflict || j.readsAnyOf(writes)
+		j.hasConditionConflict = j.hasConditionConflict || j.submissions[0].conditionReads.Intersects(writes)
 	}
 }
 

@@ -1,6 +1,9 @@
 package sequencer
 
 import (
+	"context"
+	"math"
+
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -10,7 +13,11 @@ import (
 
 // PreviewRules returns the error with which the guards and freezes of state would refuse
 // request, which has no Conditions, at unixTime. It changes nothing, so any node can run it.
-func PreviewRules(state kv.Reader, request *txn.Request, unixTime int64, readGrant system.Grant) error {
+// It first passes what its schema checks may hold to reserveMemory. It ends early with ctx.
+func PreviewRules(
+	ctx context.Context, state kv.Reader, request *txn.Request, unixTime int64, readGrant system.Grant,
+	reserveMemory func(size int) error,
+) error {
 	submission, err := Prepare(request, unixTime)
 	if err != nil {
 		return err
@@ -20,7 +27,12 @@ func PreviewRules(state kv.Reader, request *txn.Request, unixTime int64, readGra
 		return err
 	}
 	evaluation := Evaluation{
-		submission: submission, writer: &writer{}, thenRules: rules.Match(submission.then.writes), blockTime: unixTime,
+		submission: submission, writer: &writer{readGrant: readGrant}, thenRules: rules.Match(submission.then.writes),
+		blockTime: unixTime, schemaBudget: kv.NewBudget(math.MaxInt64),
+	}
+	defer context.AfterFunc(ctx, evaluation.schemaBudget.Cancel)()
+	if err := reserveMemory(evaluation.thenRules.EstimateSchemaMemory(request.Ops)); err != nil {
+		return err
 	}
 	resolved, rules, err := evaluation.resolveOps(state)
 	if evaluation.conditionFailed {
@@ -29,10 +41,5 @@ func PreviewRules(state kv.Reader, request *txn.Request, unixTime int64, readGra
 	if err != nil || !resolved.writes.Modifies(state) {
 		return err
 	}
-	for _, rule := range rules {
-		if err := rule.Check(state, resolved.writes, unixTime, readGrant); err != nil {
-			return err
-		}
-	}
-	return nil
+	return evaluation.checkRules(state, rules, resolved.writes)
 }

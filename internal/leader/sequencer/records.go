@@ -42,6 +42,7 @@ func (c *Core) loadRules() (policy.Rules, error) {
 		if err != nil {
 			return nil, err
 		}
+		rules.ReuseSchemas(c.records.rules)
 		c.records.rules, c.records.hasRules = rules, true
 	}
 	return c.records.rules, nil

@@ -303,6 +303,9 @@ func (r *Runner) tickCore() time.Duration {
 	if effects.Failure != nil {
 		r.config.Logger.Error("stopped sequencing instead of proposing an invalid block", "error", effects.Failure)
 	}
+	for _, err := range effects.Panics {
+		r.config.Logger.Error("refused a write whose evaluation panicked", "error", err)
+	}
 	for _, draft := range effects.Drafts {
 		r.background.Go(func() {
 			draft.Compress()

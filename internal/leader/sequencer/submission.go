@@ -30,7 +30,12 @@ type Submission struct {
 	size            int
 	then, otherwise branch
 	hasReplacement  bool
-	flags           atomic.Uint32
+	// conditions is those of Request without repetitions, and conditionReads their keys.
+	conditions     []txn.Condition
+	conditionReads *writeset.Set
+	// deletes is the keys that Ops delete, if it has a replacement.
+	deletes *writeset.Set
+	flags   atomic.Uint32
 	// replies is where a Runner sends the Reply.
 	replies chan Reply
 }
@@ -51,7 +56,17 @@ func Prepare(request *txn.Request, unixTime int64) (*Submission, error) {
 	submission := &Submission{
 		Request: request, size: request.Size() + recordOverhead*partCount,
 		then: prepareBranch(request.Ops, unixTime), otherwise: prepareBranch(request.ElseOps, unixTime),
-		hasReplacement: request.HasReplacement(),
+		hasReplacement: request.HasReplacement(), conditions: request.ListDistinctConditions(),
+	}
+	submission.conditionReads = listConditionReads(submission.conditions)
+	if submission.hasReplacement {
+		var deletes []kv.Op
+		for _, op := range request.Ops {
+			if op.Kind != kv.Put {
+				deletes = append(deletes, op)
+			}
+		}
+		submission.deletes = writeset.New(deletes)
 	}
 	if request.ID != "" {
 		submission.digest = request.Digest()
@@ -92,7 +107,10 @@ func (s *Submission) countOps() int { return max(1, len(s.then.ops), len(s.other
 func (s *Submission) isDifference() bool { return s.hasReplacement || s.Request.Publication != nil }
 
 // releaseRequest frees the keys and values of a submission that only waits for its Reply.
-func (s *Submission) releaseRequest() { s.Request, s.then, s.otherwise = nil, branch{}, branch{} }
+func (s *Submission) releaseRequest() {
+	s.Request, s.then, s.otherwise = nil, branch{}, branch{}
+	s.conditions, s.conditionReads, s.deletes = nil, nil, nil
+}
 
 // measureMemory returns what s counts toward the limit of a queue.
 func (s *Submission) measureMemory() int {

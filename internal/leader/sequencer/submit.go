@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/writeset"
@@ -17,6 +19,8 @@ const (
 	// so that it does not delay the requests behind it.
 	maxInlineSize      = 96 << 10
 	maxInlineStepCount = 2000
+	// maxInlineSchemaStepCount is the same for schema checks, in the loop and under a lock.
+	maxInlineSchemaStepCount = 10_000
 	// maxSubmissionsPerTick bounds the requests that the loop evaluates before it
 	// next seals blocks and sends replies.
 	maxSubmissionsPerTick = 256
@@ -60,7 +64,7 @@ func (c *Core) processSubmission(submission *Submission, isAdmitted bool) {
 	if c.answerRetry(submission, evaluation.writer) {
 		return
 	}
-	if err := c.checkFirstAttempt(submission.Request); err != nil {
+	if err := cmp.Or(c.checkFirstAttempt(submission.Request), c.checkNewMarks(submission)); err != nil {
 		c.replyAfterCommit(submission, txn.Result{}, err)
 		return
 	}
@@ -103,10 +107,10 @@ func (c *Core) decideInline(evaluation *Evaluation) bool {
 		return false
 	}
 	budget := kv.NewBudget(maxInlineStepCount)
-	c.state.Budget = budget
+	c.state.Budget, evaluation.schemaBudget = budget, kv.NewBudget(maxInlineSchemaStepCount)
 	evaluation.decide(&c.state)
 	c.state.Budget = nil
-	return !budget.IsExhausted() && evaluation.size <= maxInlineSize
+	return !budget.IsExhausted() && !evaluation.schemaBudget.IsExhausted() && evaluation.size <= maxInlineSize
 }
 
 // commitDecision sequences the outcome of evaluation, which must be valid for
@@ -115,6 +119,12 @@ func (c *Core) decideInline(evaluation *Evaluation) bool {
 func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedReference, submissions ...*Submission) {
 	request := evaluation.submission.Request
 	result := txn.Result{Index: c.getLastIndex(), ConditionFailed: evaluation.conditionFailed}
+	if evaluation.isFinalFailure() {
+		result.Index = evaluation.index
+	}
+	if evaluation.panicStack != nil {
+		c.effects.Panics = append(c.effects.Panics, fmt.Errorf("%w\n%s", evaluation.refusal, evaluation.panicStack))
+	}
 	if evaluation.refusal != nil {
 		result = txn.Result{}
 	} else if len(evaluation.ops) > 0 || request.ID != "" {

@@ -143,8 +143,12 @@ func linkVersion(state kv.Reader, version *Version, isApplied bool) error {
 }
 
 // AppendOps appends the operations that record the effect of writes on prefix
-// as its next version, and drop the versions that are no longer retained.
-func AppendOps(ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set, version Version) ([]kv.Op, error) {
+// as its next version, and drop the versions that are no longer retained. It passes the size
+// of each undo entry to reserveMemory, unless that is nil, and ends at its error.
+func AppendOps(
+	ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set, version Version,
+	reserveMemory func(size int) error,
+) ([]kv.Op, error) {
 	version.prefix = prefix
 	keys := kv.PrefixRange(prefix)
 	isApplied := writes.ContainsKey(kv.System, Marks.Key(string(prefix))) || writes.DeletesRange(kv.User, keys)
@@ -153,6 +157,11 @@ func AppendOps(ops []kv.Op, state kv.Reader, prefix []byte, writes *writeset.Set
 	}
 	undo := newUndoWriter(state, &version, ops)
 	for change := range writes.Diff(state, kv.User, keys) {
+		if reserveMemory != nil {
+			if err := reserveMemory(len(change.Key) + len(change.Previous.Value)); err != nil {
+				return nil, err
+			}
+		}
 		undo.addChange(&change)
 		if undo.totalSize > MaxUndoSize {
 			return nil, errcode.New(errcode.TooLarge, "the previous version of prefix %q is over the limit "+

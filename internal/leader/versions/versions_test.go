@@ -28,7 +28,7 @@ type fixture struct {
 
 func (f *fixture) commitOps(ops ...kv.Op) {
 	f.t.Helper()
-	allOps, err := AppendOps(slices.Clip(ops), f.state, testPrefix, writeset.New(ops), Version{})
+	allOps, err := AppendOps(slices.Clip(ops), f.state, testPrefix, writeset.New(ops), Version{}, nil)
 	testutil.RequireNoError(f.t, err)
 	f.index++
 	f.state = f.state.ApplyOps(f.index, allOps)

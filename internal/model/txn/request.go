@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"cmp"
+
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
@@ -99,7 +101,7 @@ func (r *Request) Validate() error {
 	if r.KeepsPermanentKeys && r.HasReplacement() {
 		return errcode.New(errcode.InvalidRequest, "keep_permanent cannot be combined with replace_prefix")
 	}
-	return r.validatePublication()
+	return cmp.Or(r.validateConditionOverlap(), r.validatePublication())
 }
 
 func countSystemOps(ops []kv.Op) (count int) {

@@ -1,0 +1,77 @@
+package sequencer
+
+import (
+	"slices"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// A condition needs only the right to read, so no lock covers its keys. A job instead checks its
+// conditions again if one of those keys has changed: in the loop if that is cheap, and otherwise in
+// another evaluation, at most maxConditionScanCount times.
+const maxConditionScanCount = 16
+
+var errConditionsKeepChanging = errcode.New(errcode.Overloaded,
+	"the keys of the conditions changed during each of %d evaluations; nothing was applied", maxConditionScanCount)
+
+// conditionOutcome is what a request's conditions have yielded together.
+type conditionOutcome uint8
+
+const (
+	outcomeUnknown conditionOutcome = iota
+	outcomeTrue
+	outcomeFalse
+)
+
+// decideConditions sets e.outcome, or else e.refusal.
+func (e *Evaluation) decideConditions(state kv.Reader) {
+	defer e.refuseAfterPanic()
+	isFalse := func(condition txn.Condition) bool { return !condition.Holds(state) }
+	if slices.ContainsFunc(e.submission.conditions, isFalse) {
+		e.outcome = outcomeFalse
+	} else {
+		e.outcome = outcomeTrue
+	}
+}
+
+// listConditionReads returns the keys of conditions.
+func listConditionReads(conditions []txn.Condition) *writeset.Set {
+	if len(conditions) == 0 {
+		return emptyWrites
+	}
+	ranges := make([]kv.Op, len(conditions))
+	for i := range conditions {
+		ranges[i] = buildRangeOp(conditions[i].Space, conditions[i].Keys)
+	}
+	return writeset.New(ranges)
+}
+
+// findCurrentOutcome returns what the conditions of j yield in the leader's state, or
+// outcomeUnknown if that takes an evaluation.
+func (c *Core) findCurrentOutcome(j *job) conditionOutcome {
+	if !j.hasConditionConflict {
+		return j.outcome
+	}
+	budget := kv.NewBudget(maxInlineStepCount)
+	trial := Evaluation{submission: j.submissions[0]}
+	c.state.Budget = budget
+	trial.decideConditions(&c.state)
+	c.state.Budget = nil
+	if budget.IsExhausted() || trial.outcome == outcomeUnknown {
+		return outcomeUnknown
+	}
+	j.outcome, j.hasConditionConflict = trial.outcome, false
+	return j.outcome
+}
+
+// hasCurrentOutcome reports whether the conditions of j are known to yield what they did in its evaluation.
+func (c *Core) hasCurrentOutcome(j *job) bool { return c.findCurrentOutcome(j) == j.evaluation.outcome }
+
+// isFinalFailure reports whether a job's evaluation has itself found a false condition, and there is
+// nothing to do in that case. The request then takes effect at e.index, whatever has changed since.
+func (e *Evaluation) isFinalFailure() bool {
+	return e.index != 0 && !e.isOutcomeReused && e.outcome == outcomeFalse && len(e.submission.otherwise.ops) == 0
+}
