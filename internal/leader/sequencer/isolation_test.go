@@ -93,7 +93,8 @@ func TestConditionsEndUnderConstantWrites(t *testing.T) {
 		}
 		reply, found := h.replies[conditional]
 		if !found || errcode.Of(reply.Err) != test.expected || reply.Result.ConditionFailed != test.isFailed {
-			t.Errorf("%s: reply = %+v, expected code %q and ConditionFailed = %t", name, reply, test.expected, test.isFailed)
+			t.Errorf("%s: reply = %+v, expected code %q and ConditionFailed = %t",
+				name, reply, test.expected, test.isFailed)
 		}
 	}
 }
@@ -227,7 +228,8 @@ func TestUndoRecordsAreCountedBeforeTheyAreBuilt(t *testing.T) {
 	const valueSize = 4 << 20
 	h := newHarnessWithLimit(t, 1<<30)
 	h.writeOps(buildPuts("app/", 1, valueSize)...)
-	h.writeOps(versions.BuildMarkOp([]byte("a")), versions.BuildMarkOp([]byte("ap")), versions.BuildMarkOp([]byte("app")))
+	h.writeOps(versions.BuildMarkOp([]byte("a")), versions.BuildMarkOp([]byte("ap")),
+		versions.BuildMarkOp([]byte("app")))
 	h.core.jobs.undoSize.Add(maxDecisionsSize - 2*valueSize)
 	h.expectCode(txn.Request{Ops: buildPuts("app/", 1, 1)}, errcode.Overloaded)
 	if size := h.core.jobs.undoSize.Add(2*valueSize - maxDecisionsSize); size != 0 {

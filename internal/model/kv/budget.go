@@ -26,7 +26,9 @@ func NewBudget(stepCount int64) *Budget {
 func (b *Budget) ChargeKey(value []byte) bool { return b.Charge(1 + int64(len(value)/bytesPerStep)) }
 
 // Charge charges stepCount steps, and reports whether b allows them.
-func (b *Budget) Charge(stepCount int64) bool { return b == nil || b.remainingSteps.Add(-stepCount) >= 0 }
+func (b *Budget) Charge(stepCount int64) bool {
+	return b == nil || b.remainingSteps.Add(-stepCount) >= 0
+}
 
 // IsExhausted reports whether a read was cut short, or Cancel was called.
 func (b *Budget) IsExhausted() bool { return b != nil && b.remainingSteps.Load() < 0 }

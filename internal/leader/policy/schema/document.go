@@ -39,7 +39,7 @@ func checkLimits(data []byte, elementLimit int, m *meter) error {
 		parentKind, tokenCount := decoder.StackIndex(decoder.StackDepth())
 		token, err := decoder.ReadToken()
 		if err != nil {
-			return fmt.Errorf("is not JSON: %.200v", err)
+			return fmt.Errorf("is not JSON: %.200s", err.Error())
 		}
 		if isName := parentKind == '{' && tokenCount%2 == 0; isName || token.Kind() == ']' {
 			continue

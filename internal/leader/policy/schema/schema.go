@@ -73,10 +73,11 @@ func (s *Schema) CheckValue(value []byte, budget *kv.Budget) error {
 		if err != nil {
 			return fmt.Errorf("value %w", err)
 		}
-		if failure, isInvalid := errors.AsType[*jsonschema.ValidationError](checker.root.Validate(document)); isInvalid {
+		err = checker.root.Validate(document)
+		if failure, isInvalid := errors.AsType[*jsonschema.ValidationError](err); isInvalid {
 			return fmt.Errorf("value does not match the schema: %s", describeFailure(failure))
 		}
-		return nil
+		return err
 	})
 }
 

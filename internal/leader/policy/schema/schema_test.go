@@ -17,8 +17,8 @@ func repeatElement(element string, count int) string {
 	return "[" + strings.Repeat(element+",", count-1) + element + "]"
 }
 
-func nestArrays(innermost string, depth int) string {
-	return strings.Repeat("[", depth) + innermost + strings.Repeat("]", depth)
+func nestArrays(depth int) string {
+	return strings.Repeat("[", depth) + strings.Repeat("]", depth)
 }
 
 // listSignVariants returns an array of distinct elements that differ only in signs.
@@ -37,7 +37,8 @@ func TestExtremeValuesGetShortErrors(t *testing.T) {
 	const (
 		exponential = `{"anyOf": [{"items": {"$ref": "#"}, "minItems": 2}, {"items": {"$ref": "#"}}]}`
 		dynamic     = `{"$id": "urn:outer", "$ref": "urn:inner", "$defs": {
-			"target": {"$dynamicAnchor": "a", "allOf": [{"items": {"$dynamicRef": "#a"}}, {"items": {"$dynamicRef": "#a"}}]},
+			"target": {"$dynamicAnchor": "a",
+				"allOf": [{"items": {"$dynamicRef": "#a"}}, {"items": {"$dynamicRef": "#a"}}]},
 			"inner": {"$id": "urn:inner", "$dynamicRef": "#a", "$defs": {"default": {"$dynamicAnchor": "a"}}}}}`
 	)
 	for _, test := range []struct{ name, schema, value, expected string }{
@@ -48,16 +49,16 @@ func TestExtremeValuesGetShortErrors(t *testing.T) {
 		{"digits", `{"multipleOf": 3}`, strings.Repeat("7", 1<<20), "length or exponent"},
 		{"largest numbers", `{"items": {"minimum": 0}}`, `[1e1000, 1e-1000, 1.7976931348623157e308]`, ""},
 		{"elements", `{}`, repeatElement("0", maxElementCount), "more JSON elements"},
-		{"depth", `{}`, nestArrays("", maxDepth+1), "nested deeper"},
-		{"greatest depth", `{"items": {"$ref": "#"}}`, nestArrays("", maxDepth), ""},
+		{"depth", `{}`, nestArrays(maxDepth+1), "nested deeper"},
+		{"greatest depth", `{"items": {"$ref": "#"}}`, nestArrays(maxDepth), ""},
 		{"many failures", `{"items": {"type": "string"}}`, repeatElement("0", 50_000), "at '/0': got number"},
 		{
 			"failure after many failed alternatives", `{"items": {"anyOf": [{"type": "string"}, {"minimum": 1}]}}`,
 			"[" + strings.Repeat("1,", 1000) + "0]", "at '/1000': minimum",
 		},
 		{"long string", `{"pattern": "^b"}`, `"` + strings.Repeat("a", 1<<20) + `"`, "aaa"},
-		{"exponential schema", exponential, nestArrays("", 100), "steps"},
-		{"exponential $dynamicRef", dynamic, nestArrays("", 100), "steps"},
+		{"exponential schema", exponential, nestArrays(100), "steps"},
+		{"exponential $dynamicRef", dynamic, nestArrays(100), "steps"},
 		{"colliding elements", `{"uniqueItems": true}`, listSignVariants(13), ""},
 		{"equal elements", `{"uniqueItems": true}`, `[{"a": 1, "b": [10]}, {"b": [1e1], "a": 1.0}]`, "0 and 1 are equal"},
 		{"costly pattern", `{"pattern": "` + strings.Repeat("a{999}", 20) + `b"}`, `"` + strings.Repeat("c", 1<<20) + `"`, "steps"},
@@ -169,9 +170,11 @@ func (g generator) buildSchema(depth int) any {
 			addKeyword(g.buildSchema(depth-1), "not", "if", "then", "else", "items", "contains", "propertyNames",
 				"additionalProperties", "unevaluatedProperties", "unevaluatedItems")
 		case 3, 4:
-			addKeyword([]any{g.buildSchema(depth - 1), g.buildSchema(depth - 1)}, "allOf", "anyOf", "oneOf", "prefixItems")
+			addKeyword([]any{g.buildSchema(depth - 1), g.buildSchema(depth - 1)},
+				"allOf", "anyOf", "oneOf", "prefixItems")
 		case 5:
-			addKeyword(map[string]any{"a": g.buildSchema(depth - 1)}, "properties", "patternProperties", "dependentSchemas")
+			addKeyword(map[string]any{"a": g.buildSchema(depth - 1)},
+				"properties", "patternProperties", "dependentSchemas")
 		case 6:
 			addKeyword(1+g.IntN(2), "maximum", "multipleOf", "minItems", "maxLength", "maxProperties")
 		case 7:
