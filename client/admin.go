@@ -13,7 +13,6 @@ import (
 
 func fetchList[T any](ctx context.Context, c *Client, path string, options []Option) ([]T, error) {
 	list, err := fetchJSON[apitypes.List[T]](ctx, c, newCall(kindRead, http.MethodGet, path, nil, options...))
-	c.ObserveIndex(list.Index)
 	return list.Items, err
 }
 

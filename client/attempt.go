@@ -69,6 +69,7 @@ func (c *Client) sendAttempt(ctx context.Context, position int, request *call) e
 			stopMonitor()
 		}
 		request.position = position
+		c.observeResponse(request, response)
 		if err = receiveResponse(request, response); err == nil {
 			return nil
 		}
@@ -85,6 +86,17 @@ func (c *Client) sendAttempt(ctx context.Context, position int, request *call) e
 		request.unknownCause = err
 	}
 	return err
+}
+
+// observeResponse raises HighestIndex to the state from which response answers. Other errors
+// only report how far the node is.
+func (c *Client) observeResponse(request *call, response *http.Response) {
+	switch response.StatusCode {
+	case http.StatusOK, http.StatusNotFound, http.StatusConflict, http.StatusUnprocessableEntity:
+		if request.path != statusPath {
+			c.ObserveIndex(parseIndex(response.Header))
+		}
+	}
 }
 
 func (c *Client) buildRequest(ctx context.Context, endpoint string, request *call) (*http.Request, error) {

@@ -28,7 +28,5 @@ func (c *Client) GetAudit(ctx context.Context, filter AuditFilter, options ...Op
 	if !filter.Since.IsZero() {
 		request.query.Set("since", filter.Since.UTC().Format(time.RFC3339Nano))
 	}
-	audit, err := fetchJSON[Audit](ctx, c, request)
-	c.ObserveIndex(audit.Index)
-	return audit, err
+	return fetchJSON[Audit](ctx, c, request)
 }

@@ -88,7 +88,6 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (GetRes
 			errcode.From(err).Message)
 	}
 	result.Index, result.StalenessMs = parseIndex(request.header), parseStaleness(request.header)
-	c.ObserveIndex(result.Index)
 	return result, err
 }
 
@@ -123,7 +122,6 @@ func (c *Client) fetchPage(ctx context.Context, request *call) (Page, error) {
 		return Page{}, err
 	}
 	page.StalenessMs = parseStaleness(request.header)
-	c.ObserveIndex(page.Index)
 	return page, nil
 }
 

@@ -13,7 +13,7 @@ import (
 
 // GetStatus returns the status of the first endpoint that answers, ready or not.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
-	return fetchJSON[Status](ctx, c, newCall(kindQuery, http.MethodGet, "/v1/status", nil))
+	return fetchJSON[Status](ctx, c, newCall(kindQuery, http.MethodGet, statusPath, nil))
 }
 
 // GetFleetStatus returns the status of every voter and every site on the roster, as a

@@ -19,6 +19,8 @@ const (
 	FreshnessLimit = 3 * time.Second
 	// probeInterval spaces the probes of all endpoints while none is current.
 	probeInterval = time.Second
+	// statusPath describes a node, ready or not, and reads no keys.
+	statusPath = "/v1/status"
 )
 
 // endpointState is what an endpoint last said about its copy of the data.
@@ -187,7 +189,7 @@ func (c *Client) fetchEndpointState(ctx context.Context, position int) (state en
 	ctx, cancel := context.WithTimeout(ctx, c.probeTimeout)
 	defer cancel()
 	var status Status
-	request := newCall(kindQuery, http.MethodGet, "/v1/status", nil)
+	request := newCall(kindQuery, http.MethodGet, statusPath, nil)
 	request.isProbe = true
 	receiveJSON(request, &status)
 	if err := c.sendAttempt(ctx, position, request); err != nil || !status.Ready {

@@ -71,6 +71,7 @@ type Service struct {
 	restores     atomic.Pointer[restoreList]
 	backupMutex  sync.Mutex
 	renderers    rendererTable
+	barrier      sharedBarrier
 
 	draining   context.Context
 	startDrain context.CancelFunc

@@ -32,9 +32,10 @@ type call struct {
 	stream  stream
 	// caller is nil in a public method.
 	caller *service.Caller
-	// minIndex and maxStaleness come from the metadata.
-	minIndex     uint64
-	maxStaleness time.Duration
+	// minIndex, maxStaleness and requiresLeader come from the metadata.
+	requiresLeader bool
+	minIndex       uint64
+	maxStaleness   time.Duration
 	// reservation covers the larger of the request and the response.
 	reservation budget.Reservation
 	// responseSize counts the bytes of the response so far; see growResponse.
@@ -57,7 +58,9 @@ func (c *call) readMetadata() (err error) {
 				maxStalenessKey, text)
 		}
 	}
-	return nil
+	c.requiresLeader = c.server.config.Mode != Cache &&
+		getMetadata(c.ctx, rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
+	return c.checkLeader()
 }
 
 func getMetadata(ctx context.Context, key string) string {
@@ -109,7 +112,10 @@ func (c *call) openRead(isSerializable bool, maxRevision int64) (service.Read, e
 	options := service.ReadOptions{MinIndex: c.minIndex, MaxStaleness: c.maxStaleness}
 	if c.server.config.Mode != Cache {
 		options.Linearizable = !isSerializable
-	} else if !isSerializable && maxRevision > 0 {
+	} else if !isSerializable {
+		c.waitUntilCurrent()
+	}
+	if !options.Linearizable && maxRevision > 0 {
 		// The client may have the revision from a node that is ahead of this one.
 		options.MinIndex = max(c.minIndex, uint64(maxRevision))
 	}
@@ -120,6 +126,25 @@ func (c *call) openRead(isSerializable bool, maxRevision int64) (service.Read, e
 		err = rpctypes.ErrGRPCFutureRev
 	}
 	return read, err
+}
+
+// waitUntilCurrent leaves half of the call's time for an answer from an older state.
+func (c *call) waitUntilCurrent() {
+	ctx := c.ctx
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	c.service.WaitUntilCurrent(ctx)
+}
+
+// checkLeader fails a call that requires a leader while the node is cut off. A cache keeps serving.
+func (c *call) checkLeader() error {
+	if c.requiresLeader && !c.service.IsConnected() {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return nil
 }
 
 func formatStaleness(freshness service.Freshness) string {

@@ -21,10 +21,12 @@ var etcdErrors = map[errcode.Code]error{
 	errcode.Forbidden:       rpctypes.ErrGRPCPermissionDenied,
 }
 
-// statusCodes holds the other errors after which nothing was applied. The rest
-// become codes.Unknown. They must not become Unavailable, which gRPC defines as
-// retryable, nor DeadlineExceeded or Canceled, after which etcd's Go client
-// repeats even a write.
+// codeMayHaveCommitted is the code of a write that was or may be applied. Only it is no refusal and is one
+// that no client retries: npm's etcd3 repeats a write after Unknown, Internal, Unavailable and Aborted, and
+// etcd's Go client after DeadlineExceeded and Canceled.
+const codeMayHaveCommitted = codes.DataLoss
+
+// statusCodes holds the other errors after which nothing was applied. The rest become codes.Unknown.
 var statusCodes = map[errcode.Code]codes.Code{
 	errcode.NotReady:        codes.Unavailable,
 	errcode.TooStale:        codes.Unavailable,
@@ -52,6 +54,15 @@ func convertError(err error) error {
 		code = codes.Unknown
 	}
 	return status.Error(code, "epilog: "+coded.Error())
+}
+
+// convertWriteError is convertError for a method that may write.
+func convertWriteError(err error) error {
+	converted := status.Convert(convertError(err))
+	if code := converted.Code(); code == codes.Unknown || code == codes.Internal {
+		return status.Error(codeMayHaveCommitted, converted.Message())
+	}
+	return err
 }
 
 func newDecodingError(err error) error {

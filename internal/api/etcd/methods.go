@@ -68,7 +68,11 @@ func (s *Server) serveCall(ctx context.Context, m *method, stream stream) error 
 	if err := stream.startCall(c); err != nil {
 		return s.finishCall(err)
 	}
-	return s.finishCall(m.serve(c))
+	err := m.serve(c)
+	if err != nil && m.kind == kindWrite {
+		err = convertWriteError(err)
+	}
+	return s.finishCall(err)
 }
 
 // messagePointer is the pointer type of a generated message.

@@ -25,8 +25,8 @@ const (
 	// Linearizable is etcd's contract: writes are accepted, and a read consults the
 	// leader unless it is marked serializable.
 	Linearizable Mode = "linearizable"
-	// Cache answers every read from the local state. It refuses writes, so that no
-	// client can write and then read an older value at one endpoint.
+	// Cache answers a linearizable read from the local state if the node is cut off. It refuses
+	// writes, so that no client can write and then read an older value at one endpoint.
 	Cache Mode = "cache"
 )
 

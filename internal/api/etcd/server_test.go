@@ -173,7 +173,7 @@ func TestModesWithoutLeader(t *testing.T) {
 	linearizable := f.newClient(servicetest.AdminToken)
 	cache := startServer(t, node, Config{Service: isolated, Mode: Cache}).newClient(servicetest.AdminToken)
 
-	requireStatus(t, getError(linearizable.Put(f.ctx, "a", "1")), codes.Unknown, "outcome_unknown")
+	requireStatus(t, getError(linearizable.Put(f.ctx, "a", "1")), codes.DataLoss, "outcome_unknown")
 	requireError(t, getError(linearizable.Txn(f.ctx).Then(clientv3.OpGet("a")).Commit()), rpctypes.ErrNoLeader)
 	requireError(t, getError(linearizable.Get(f.ctx, "a", clientv3.WithSerializable())), nil)
 	for path, expected := range map[string]int{

@@ -7,7 +7,6 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
@@ -70,7 +69,7 @@ func (c *call) serveTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	}
 	response, err := c.describeCommit(request, summary, result)
 	if err != nil {
-		return nil, status.Errorf(codes.Unknown,
+		return nil, status.Errorf(codeMayHaveCommitted,
 			"epilog: the request was applied at revision %d, but its response is unavailable: %v", result.Index, err)
 	}
 	return response, nil
@@ -170,8 +169,9 @@ func (c *call) describeCommit(request *pb.TxnRequest, summary *txnSummary, resul
 	branch := selectBranch(request, !result.ConditionFailed)
 	readsState := func(op *pb.RequestOp) bool { return op.GetRequestPut() == nil || op.GetRequestPut().PrevKv }
 	if !summary.needsPlanning && !slices.ContainsFunc(branch, readsState) {
-		// The response is known even if this node fails to apply the commit in time.
-		_ = c.service.CheckRead(c.ctx, c.caller, &options)
+		if err := c.service.CheckRead(c.ctx, c.caller, &options); err != nil {
+			return nil, err
+		}
 		header := c.server.newHeader(result.Index)
 		put := &pb.ResponseOp{Response: &pb.ResponseOp_ResponsePut{ResponsePut: &pb.PutResponse{Header: header}}}
 		return &pb.TxnResponse{

@@ -30,6 +30,8 @@ const (
 	// reconnectDelay holds back the failure of a stream, because older clients reopen
 	// it at once, without backoff.
 	reconnectDelay = 100 * time.Millisecond
+	// leaderCheckInterval is how soon a stream that requires a leader notices that the node is cut off.
+	leaderCheckInterval = time.Second
 )
 
 // watchStream multiplexes watches, each with its own goroutine, over one stream.
@@ -64,8 +66,16 @@ func (c *call) serveWatch() error {
 	defer context.AfterFunc(c.server.stopping, func() { s.abort(rpctypes.ErrGRPCStopped) })()
 	requests := make(chan *pb.WatchRequest)
 	go s.receiveRequests(requests)
+	var leaderChecks <-chan time.Time
+	if c.requiresLeader {
+		leaderChecks = time.Tick(leaderCheckInterval)
+	}
 	for s.ctx.Err() == nil {
 		select {
+		case <-leaderChecks:
+			if err := c.checkLeader(); err != nil {
+				s.abort(err)
+			}
 		case request := <-requests:
 			s.handleRequest(request)
 		case <-s.ctx.Done():

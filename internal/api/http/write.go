@@ -3,6 +3,7 @@ package http
 import (
 	"cmp"
 	"context"
+	"strconv"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
@@ -50,6 +51,7 @@ func (x *exchange) commitRequest(request *txn.Request) error {
 	}
 	result, err := x.service.Write(ctx, x.caller, request)
 	if err == nil && result.ConditionFailed {
+		x.writer.Header().Set(apitypes.HeaderIndex, strconv.FormatUint(result.Index, 10))
 		return errcode.New(errcode.ConditionFailed,
 			"a condition is false at index %d; nothing was applied", result.Index)
 	}

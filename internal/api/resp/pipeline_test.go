@@ -40,7 +40,9 @@ func runWrites(t *testing.T, commands []string, isPipelined bool) (results []str
 	f.putPairs("frozen/a", "1", "shares/a", "1", "shares/b", "1", "marked/a", "1")
 	f.CommitOps(system.Freezes.Put("frozen/", system.Freeze{}), versions.BuildMarkOp([]byte("marked/")),
 		system.Guards.Put("small/", system.Guard{Prefix: "small/", MaxValueSize: 1}),
-		system.Guards.Put("shares/", system.Guard{Prefix: "shares/", MaxDeletePercent: new(50), MaxAddPercent: new(50)}))
+		system.Guards.Put("shares/", system.Guard{
+			Prefix: "shares/", MaxDeletePercent: new(50), MaxAddPercent: new(50),
+		}))
 	c := f.connect()
 	c.runScript(authenticate)
 	var requests strings.Builder

@@ -79,7 +79,8 @@ type writePlan struct {
 func newWritePlan(commands []writeCommand, isPipeline bool) *writePlan {
 	first := &commands[0]
 	return &writePlan{
-		commands: commands, isPipeline: isPipeline, counts: make([]int64, len(commands)), keys: map[string]*plannedKey{},
+		commands: commands, isPipeline: isPipeline, counts: make([]int64, len(commands)),
+		keys: map[string]*plannedKey{},
 		isAssumed: len(commands) == 1 && len(first.names) == 1 && (first.effect == effectPutIfAbsent ||
 			first.effect == effectPutIfPresent && !isPlainName(first.names[0])),
 	}
