@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/wire"
@@ -41,7 +43,9 @@ type testCluster struct {
 	slowVoters string
 	// Half of the datagrams to or from a voter in lossyVoters are lost.
 	lossyVoters string
-	isIdle      bool
+	// The stores of the voters in isolatedStores get nothing through gossip and catch-up.
+	isolatedStores string
+	isIdle         bool
 	// isReordering also reorders and loses the messages that the transport would
 	// deliver in order.
 	isReordering bool
@@ -54,9 +58,11 @@ type testCluster struct {
 
 	// committed[i] has the sequence genesis.Sequence+1+i, and committedAt[i] is
 	// when a voter first reported it.
-	genesis         block.Position
-	committed       []*block.Block
-	committedAt     []time.Duration
+	genesis     block.Position
+	committed   []*block.Block
+	committedAt []time.Duration
+	// replaced holds the committed blocks of earlier histories.
+	replaced        []*block.Block
 	leaders         map[uint64]string
 	trafficChecksum uint32
 	// appliedTerms, if not nil, holds the term of each applied Raft index. Vouching and restores change those.
@@ -83,6 +89,12 @@ type testVoter struct {
 	proposed                 block.Position
 	inboundEntryCount        int
 	confirmedRound           uint64
+	// branch is the first block of the branch that the store has prepared, or nil.
+	branch *block.Block
+}
+
+func encodeRaftMessage(history uint64, message *raftpb.Message) []byte {
+	return appendRaftMessage([]byte{kindRaft}, history, message)
 }
 
 func buildTestMember(name string) Member {
@@ -177,7 +189,7 @@ func (c *testCluster) startVoters(names string) {
 		c.schedulePeriodically(voter, TickInterval, func() { voter.core.Tick(c.now) })
 		c.schedulePeriodically(voter, 40*time.Millisecond, func() { c.proposeBlock(voter) })
 		c.schedulePeriodically(voter, 300*time.Millisecond, func() { // Gossip and catch-up.
-			if len(c.committed) > 0 && !voter.store.Failing {
+			if len(c.committed) > 0 && !voter.store.Failing && !strings.Contains(c.isolatedStores, voter.name) {
 				voter.store.Head = c.committed[len(c.committed)-1].Position()
 			}
 			voter.core.ReportStore(c.now, voter.store)
@@ -271,7 +283,8 @@ func (c *testCluster) syncDisk(voter *testVoter) {
 
 func (c *testCluster) completeWrites(voter *testVoter, count int) {
 	for _, write := range voter.writes[:count] {
-		if write.Snapshot != nil && write.Snapshot.Position.Compare(voter.store.Durable) > 0 {
+		if write.Snapshot != nil && !write.IsVouched && !c.isBranchStart(write.Snapshot.Position) &&
+			write.Snapshot.Position.Compare(voter.store.Durable) > 0 {
 			c.t.Fatalf(
 				"%s: snapshot at block %d, store durable at %d",
 				voter.name,
@@ -326,7 +339,18 @@ func (c *testCluster) sendMessage(from *testVoter, message Message) {
 
 func (c *testCluster) handleEvent(voter *testVoter, event Event) {
 	switch {
+	case event.Branch != nil:
+		c.prepareBranch(voter, event.Branch)
+	case event.Committed != nil && event.Committed.History < c.genesis.History:
+		// A voter that returns replays its log.
+		isReplayed := func(old *block.Block) bool { return old.Hash() == event.Committed.Hash() }
+		if !slices.ContainsFunc(c.replaced, isReplayed) {
+			c.t.Fatalf("%s extended the replaced history %d", voter.name, event.Committed.History)
+		}
 	case event.Committed != nil:
+		if event.Committed.History > c.genesis.History {
+			c.recordBranch(event.Committed)
+		}
 		offset := int(event.Committed.Sequence - c.genesis.Sequence - 1)
 		if offset == len(c.committed) {
 			c.committed, c.committedAt = append(c.committed, event.Committed), append(c.committedAt, c.now)

@@ -97,8 +97,10 @@ func (c *Core) receiveSnapshot(message *raftpb.Message) error {
 	return nil
 }
 
+// acceptPendingSnapshot lets a vouched voter skip the wait: no store need ever reach that
+// position, and the branch will replace the store's state.
 func (c *Core) acceptPendingSnapshot() {
-	if pending := c.log.pendingSnapshot; pending != nil && c.isStoreDurableAt(pending.position) {
+	if pending := c.log.pendingSnapshot; pending != nil && (c.isVouched() || c.isStoreDurableAt(pending.position)) {
 		c.log.pendingSnapshot = nil
 		c.stepPeerMessage(pending.message)
 	}

@@ -51,6 +51,8 @@ type CoreConfig struct {
 type StoreState struct {
 	// Head is the applied position and Durable the result of the last Sync.
 	Head, Durable block.Position
+	// KnownHistory is the highest history of which the node has a block, applied or not. It may be 0.
+	KnownHistory uint64
 	// Failing is set while the store cannot apply the next committed block.
 	Failing bool
 	// IsImpaired is set while the store applies blocks but cannot write checkpoints.
@@ -73,6 +75,7 @@ type Event struct {
 	Committed    *block.Block
 	Leadership   *Leadership
 	Confirmation *Confirmation
+	Branch       *BranchRequest
 }
 
 // Leadership starts or ends the period in which Propose accepts blocks. A term
@@ -205,11 +208,16 @@ func (c *Core) Receive(now time.Duration, from string, payload []byte) error {
 	c.now = now
 	var err error
 	reader := wire.NewReader(payload)
-	switch kind := reader.Byte(); {
+	kind := reader.Byte()
+	isSenderVouched := kind == kindVouched
+	if isSenderVouched {
+		kind = reader.Byte()
+	}
+	switch {
 	case from == c.config.Name:
 		err = errors.New("the sender has this voter's name")
 	case kind == kindRaft:
-		err = c.receiveRaftMessage(from, reader)
+		err = c.receiveRaftMessage(from, isSenderVouched, reader)
 	case kind == kindProbe:
 		err = c.receiveProbe(from, reader)
 	case kind == kindAcknowledgement:
@@ -217,7 +225,7 @@ func (c *Core) Receive(now time.Duration, from string, payload []byte) error {
 	case kind == kindFetchRequest:
 		err = c.receiveFetchRequest(from, reader)
 	case kind == kindFetchResponse:
-		err = c.receiveFetchResponse(from, reader)
+		err = c.receiveFetchResponse(from, isSenderVouched, reader)
 	default:
 		err = fmt.Errorf("unknown kind %d", kind)
 	}
@@ -234,8 +242,8 @@ func (c *Core) ReportStore(now time.Duration, state StoreState) {
 	if c.log == nil {
 		return
 	}
-	if history := c.log.applied.Configuration.History; state.Head.History > history {
-		c.startRejoin(fmt.Errorf("the store is in history %d, the Raft log in history %d", state.Head.History, history))
+	if history := max(state.Head.History, state.KnownHistory); history > c.log.applied.Configuration.History {
+		c.followHistory(history, "the newest block")
 		return
 	}
 	c.compactLog()

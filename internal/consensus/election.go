@@ -90,7 +90,7 @@ func (c *Core) tickElection() {
 }
 
 func (c *Core) canCampaign() bool {
-	if c.log == nil || c.isStopping || c.isDiskStalled() {
+	if c.log == nil || c.isStopping || c.isDiskStalled() || c.isVouchNeedless() {
 		return false
 	}
 	return c.log.isVoter() || c.log.findPendingConfiguration().isVoter(c.log.id)
@@ -98,7 +98,7 @@ func (c *Core) canCampaign() bool {
 
 func (c *Core) isStoreUsable() bool {
 	head, applied := c.store.Head, c.log.applied.Position
-	hasDiverged := head.Compare(applied) == 0 && head != applied
+	hasDiverged := head.Compare(applied) == 0 && head != applied && !c.isVouched()
 	return !c.store.Failing && !hasDiverged && head.Compare(c.log.compacted) >= 0 &&
 		c.log.retainedBytes <= maxRetainedBytes
 }

@@ -120,7 +120,7 @@ func (c *Core) receiveFetchRequest(from string, reader *wire.Reader) error {
 		}
 	}
 	payload := appendRaftMessage(
-		wire.AppendUvarints([]byte{kindFetchResponse}, last.term, last.index),
+		wire.AppendUvarints(c.encodeKind(kindFetchResponse), last.term, last.index),
 		history,
 		message,
 	)
@@ -128,7 +128,7 @@ func (c *Core) receiveFetchRequest(from string, reader *wire.Reader) error {
 	return nil
 }
 
-func (c *Core) receiveFetchResponse(from string, reader *wire.Reader) error {
+func (c *Core) receiveFetchResponse(from string, isSenderVouched bool, reader *wire.Reader) error {
 	sourceLast := entryID{term: reader.Uvarint(), index: reader.Uvarint()}
 	history, message, err := decodeRaftMessage(reader)
 	if _, isFetching := c.findFetchSource(); err != nil || !isFetching {
@@ -143,6 +143,9 @@ func (c *Core) receiveFetchResponse(from string, reader *wire.Reader) error {
 	}
 	if sourceLast.compare(c.log.getLastEntry()) <= 0 {
 		return nil
+	}
+	if isSenderVouched {
+		c.inheritVouch(from)
 	}
 	// Only entries from a leader prove that this voter is current.
 	c.recovery.startIndex = max(c.recovery.startIndex, sourceLast.index)

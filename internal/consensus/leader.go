@@ -65,6 +65,9 @@ type leaderState struct {
 	writeShares WriteShares
 	// isTransferRequested is set if the transfer in progress is to an operator's choice.
 	isTransferRequested bool
+	// A vouched leader waits until branchDeadline for a successor whose store has more blocks.
+	branchDeadline    time.Duration
+	isBranchRequested bool
 }
 
 type followerState struct {
@@ -94,7 +97,7 @@ func (p *progressTimer) measureStall(now time.Duration, sequence, target uint64)
 
 func newLeaderState(now time.Duration) *leaderState {
 	return &leaderState{
-		electedAt: now, storeUsableAt: now,
+		electedAt: now, storeUsableAt: now, branchDeadline: now + progressTimeout,
 		commits: progressTimer{advancedAt: now}, store: progressTimer{advancedAt: now},
 	}
 }
@@ -165,12 +168,11 @@ func (c *Core) BeginShutdown(now time.Duration) bool {
 }
 
 // announceLeadership continues from the store's head. The store is ahead of the
-// log if this leader is already deposed, and then nothing it proposes commits;
-// or after Vouch, and then it holds committed blocks that every Raft log lost.
+// log only if this leader is already deposed, and then nothing it proposes commits.
 func (c *Core) announceLeadership() {
 	applied := c.log.applied
-	if c.leader.phase == leaderElected && applied.Term == c.election.term &&
-		c.store.Head.Compare(applied.Position) >= 0 && c.isStoreUsable() {
+	if c.leader.phase == leaderElected && applied.Term == c.election.term && !c.isVouched() &&
+		c.store.Head.Compare(applied.Position) >= 0 && c.isStoreUsable() && !c.isBranchUnreplicated() {
 		c.leader.phase, c.leader.initial, c.leader.proposed = leaderAccepting, c.store.Head, c.store.Head
 		c.leader.lagSamples = [2]uint64{applied.Index, applied.Index}
 		c.emitEvent(Event{Leadership: &Leadership{Term: c.election.term, Leading: true}})
@@ -256,15 +258,18 @@ func (c *Core) tickLeader() {
 		}
 		return
 	}
-	if fault := c.detectLeaderFault(); fault != "" {
+	switch fault := c.detectLeaderFault(); {
+	case fault != "":
 		c.resignLeadership(fault)
-	} else if c.now-leader.electedAt > probeWindowDuration+margin && c.hasDegradedLinks() {
+	case c.now-leader.electedAt > probeWindowDuration+margin && c.hasDegradedLinks():
 		// A transfer would have to cross the same links, behind every queued entry.
 		c.markDegraded()
 		c.stepDown("another voter has much better links to a majority")
-	} else if c.isLeading() {
+	case c.isLeading():
 		c.advanceMemberChange()
 		c.moveToBetterPlacement()
+	case c.isVouched():
+		c.advanceBranch()
 	}
 }
 
@@ -281,7 +286,7 @@ func (c *Core) detectLeaderFault() string {
 		return "the store cannot apply committed blocks"
 	case c.isDiskStalled() && c.log.hardState.Commit > c.log.getLastEntry().index:
 		return "the disk is stalled while those of a majority are not"
-	case leader.store.measureStall(c.now, c.store.Head.Sequence, committed) > progressTimeout:
+	case !c.isVouched() && leader.store.measureStall(c.now, c.store.Head.Sequence, committed) > progressTimeout:
 		return "the store is stalled"
 	case leader.commits.measureStall(c.now, committed, leader.proposed.Sequence) > progressTimeout:
 		return "no majority makes entries durable"

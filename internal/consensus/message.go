@@ -20,6 +20,8 @@ const (
 	kindAcknowledgement = 3
 	kindFetchRequest    = 4
 	kindFetchResponse   = 5
+	// kindVouched precedes the kind of a vouched voter's Raft message or fetch response.
+	kindVouched = 6
 )
 
 // entryID identifies a Raft entry.
@@ -59,8 +61,9 @@ type probe struct {
 	// acknowledged is what the sender received from the recipient's acknowledgedID.
 	acknowledgedID uint64
 	acknowledged   Acknowledgement
-	genesis        block.Position
-	configuration  Configuration
+	// genesis is the position of a founder's store, or of a vouched voter's.
+	genesis       block.Position
+	configuration Configuration
 }
 
 func encodeProbe(p *probe) []byte {
@@ -95,10 +98,6 @@ func readAcknowledgement(reader *wire.Reader) Acknowledgement {
 	return Acknowledgement{
 		Term: reader.Uvarint(), Vote: reader.Uvarint(), Index: reader.Uvarint(), LogTerm: reader.Uvarint(),
 	}
-}
-
-func encodeRaftMessage(history uint64, message *raftpb.Message) []byte {
-	return appendRaftMessage([]byte{kindRaft}, history, message)
 }
 
 func appendRaftMessage(buffer []byte, history uint64, message *raftpb.Message) []byte {

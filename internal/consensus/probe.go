@@ -133,6 +133,8 @@ func (c *Core) sendProbe(to string, message probe) {
 		message.isFounding, message.genesis = true, c.store.Durable
 	case c.log != nil && !message.isFormed:
 		message.isFounding, message.genesis = true, c.log.applied.Position
+	case c.isVouched():
+		message.genesis = c.store.Head
 	}
 	if c.canCampaign() {
 		message.lastEntry = c.log.getLastEntry()

@@ -144,7 +144,7 @@ func (c *Core) startRaft(log Log) {
 }
 
 func (c *Core) issueWrite(write Write, pending pendingWrite) {
-	pending.issuedAt = c.now
+	pending.issuedAt, write.IsVouched = c.now, c.isVouched()
 	c.pendingWrites = append(c.pendingWrites, pending)
 	c.effects.Writes = append(c.effects.Writes, write)
 }
@@ -245,10 +245,15 @@ func (c *Core) isBacklogged(message *raftpb.Message) bool {
 }
 
 func (c *Core) applyEntries(message *raftpb.Message) {
+	log := c.log
 	for _, entry := range message.GetEntries() {
 		if err := c.applyEntry(entry); err != nil {
 			// The log is complete, and the next start finds this entry again if the cause remains.
 			c.startRejoin(fmt.Errorf("committed entry %d is invalid: %w", entry.GetIndex(), err))
+			return
+		}
+		if history := log.applied.Position.History; history > log.applied.Configuration.History {
+			c.followHistory(history, "a committed block")
 			return
 		}
 	}
@@ -267,7 +272,7 @@ func (c *Core) applyEntry(entry *raftpb.Entry) error {
 	case members != nil:
 		c.applyMembers(entry.GetIndex(), members)
 	case committed != nil:
-		// A block may skip ahead: see announceLeadership.
+		// The first block of a branch skips ahead, as did a leader of an earlier release after a vouch.
 		if previous := committed.Previous(); previous != log.applied.Position &&
 			previous.Compare(log.applied.Position) <= 0 {
 			return fmt.Errorf("block %d does not follow block %d", committed.Sequence, log.applied.Position.Sequence)

@@ -20,7 +20,7 @@ func (c *Core) verifySender(name string, history, id uint64) error {
 	return nil
 }
 
-func (c *Core) receiveRaftMessage(from string, reader *wire.Reader) error {
+func (c *Core) receiveRaftMessage(from string, isSenderVouched bool, reader *wire.Reader) error {
 	history, message, err := decodeRaftMessage(reader)
 	if err != nil || c.recovery.phase != phaseActive {
 		return err
@@ -30,6 +30,9 @@ func (c *Core) receiveRaftMessage(from string, reader *wire.Reader) error {
 	}
 	if message.GetTo() != c.log.id {
 		return fmt.Errorf("recipient ID %d, expected %d", message.GetTo(), c.log.id)
+	}
+	if !c.admitRaftMessage(from, isSenderVouched, message) {
+		return nil
 	}
 	c.recordContact(from, message)
 
@@ -103,7 +106,7 @@ func (c *Core) sendRaftMessage(message *raftpb.Message) {
 	}
 	isOrdered := kind == raftpb.MsgApp || kind == raftpb.MsgAppResp ||
 		kind == raftpb.MsgSnap || kind == raftpb.MsgTimeoutNow
-	payload := encodeRaftMessage(c.log.applied.Configuration.History, message)
+	payload := appendRaftMessage(c.encodeKind(kindRaft), c.log.applied.Configuration.History, message)
 	if kind != raftpb.MsgApp || c.admitAppend(message, len(payload)) {
 		c.effects.Messages = append(
 			c.effects.Messages,

@@ -37,12 +37,12 @@ const (
 type recoveryState struct {
 	phase     phase
 	startedAt time.Duration
-	// cause is set in phaseRejoining and phaseFailed, joinID in phaseRejoining.
+	// cause is set in phaseRejoining and phaseFailed, joinID in phaseRejoining and while vouched.
 	cause  error
 	joinID uint64
 	// isFormed: the disk or a peer has shown that this history had an election.
 	isFormed bool
-	// vouched is the Witness of a disk that an operator vouched for, or nil.
+	// vouched is nil unless the log depends on a vouch; see branch.go.
 	vouched *Witness
 	// isCurrent: an entry of the current term beyond startIndex, the last index at
 	// the start, has committed, so the log holds whatever was acknowledged earlier.
@@ -53,7 +53,8 @@ type recoveryState struct {
 // inspectDisk chooses the first phase.
 func (c *Core) inspectDisk(disk DiskState) {
 	log, witness := disk.Log, disk.Witness
-	if log.ID != 0 && log.Snapshot.Configuration.History < c.store.Head.History {
+	if log.ID != 0 && log.Snapshot.Configuration.History < c.store.Head.History &&
+		(witness.Permission != PermissionVouched || findBranch(log.Entries, c.store.Head.History) < 0) {
 		log, disk.Damage = Log{}, nil // A restore has made this log obsolete.
 	}
 	c.newest.History = c.store.Head.History
@@ -65,7 +66,8 @@ func (c *Core) inspectDisk(disk DiskState) {
 		c.recovery.phase = phaseFounding
 	case witness.Permission == PermissionVouched:
 		c.logger.Warn("an operator has vouched for this voter's disk")
-		c.recovery.phase, c.recovery.vouched = phaseAdopting, &witness
+		c.recovery.phase = phaseAdopting
+		c.markVouched(witness)
 		if log.ID != 0 && log.ID == cmp.Or(witness.ID, log.ID) {
 			c.startVouched(log)
 		}
@@ -98,10 +100,14 @@ func (c *Core) startVouched(log Log) {
 // startRejoin stops using the current ID.
 func (c *Core) startRejoin(cause error) {
 	c.logger.Warn("this voter does not vote until it has rejoined under a new ID", "cause", cause)
+	if !c.isVouched() { // Otherwise the leader may have admitted its joinID.
+		c.recovery.joinID = c.drawID()
+	}
 	c.stopRaft(phaseRejoining, cause)
-	c.recovery.joinID = c.config.Rand.Uint64N(maxID) + 1
 	c.stats.Recoveries++
 }
+
+func (c *Core) drawID() uint64 { return c.config.Rand.Uint64N(maxID) + 1 }
 
 // stopRaft discards the Raft instance and enters next.
 func (c *Core) stopRaft(next phase, cause error) {
@@ -127,7 +133,7 @@ func (c *Core) isFormed() bool {
 func (c *Core) isBlank() bool { return c.store.Head == block.Origin && !c.isFormed() }
 
 func (c *Core) checkPeerAcknowledgement(from string, message *probe) {
-	if c.log == nil || message.acknowledgedID != c.log.id || c.recovery.vouched != nil {
+	if c.log == nil || message.acknowledgedID != c.log.id || c.isVouched() {
 		return
 	}
 	// A log that its witness has proved to be of a later term is newer than the
@@ -144,8 +150,8 @@ func (c *Core) checkOwnMembership() {
 	if c.log == nil {
 		return
 	}
-	if history := c.log.applied.Configuration.History; c.newest.History > history {
-		c.startRejoin(fmt.Errorf("the cluster is in history %d, the Raft log in history %d", c.newest.History, history))
+	if c.newest.History > c.log.applied.Configuration.History {
+		c.followHistory(c.newest.History, "the cluster")
 	} else if self, _ := c.newest.findMember(c.config.Name); self.ID != c.log.id {
 		c.startRejoin(fmt.Errorf("ID %d is not the ID of member %s", c.log.id, c.config.Name))
 	}
@@ -183,7 +189,9 @@ func (c *Core) advanceRecovery() {
 			c.activateVoter()
 		}
 	case phaseAdopting:
-		if c.newest.Index > 0 && self.ID != 0 && c.hasAskedAllPeers() {
+		if self.ID == c.recovery.joinID {
+			c.startRejoin(errors.New("a majority has admitted this voter without the vouch"))
+		} else if c.newest.Index > 0 && self.ID != 0 && c.hasAskedAllPeers() {
 			c.startVouched(emptyLog)
 		}
 	case phaseActive, phaseFailed:
@@ -227,7 +235,10 @@ func (c *Core) bootstrapCluster(self Member) {
 
 func (c *Core) activateVoter() {
 	c.logger.Info("Raft starts", "id", c.log.id, "term", c.election.term, "last_index", c.recovery.startIndex)
-	c.recovery.phase, c.recovery.cause, c.recovery.joinID = phaseActive, nil, 0
+	c.recovery.phase, c.recovery.cause = phaseActive, nil
+	if !c.isVouched() {
+		c.recovery.joinID = 0
+	}
 	c.resetElectionTimer(0)
 }
 
@@ -255,6 +266,9 @@ func (c *Core) describeRecovery() string {
 				"stop this voter and run `epilog member vouch`, which can lose acknowledged writes",
 			c.recovery.cause,
 		)
+	case c.isVouched():
+		return "after a vouch, waiting for a majority of voters of this release to start a new history, " +
+			"or for a leader to admit this voter under a new ID"
 	case self.Learner:
 		return "catching up as a learner"
 	case isFetching:

@@ -115,42 +115,6 @@ func TestBareMajorityRestartsAfterPowerLoss(t *testing.T) {
 	}
 }
 
-func TestVouchRestoresMajority(t *testing.T) {
-	for _, keepsLog := range []bool{true, false} {
-		c := startTestCluster(t, 1)
-		c.moveLeadership("d")
-		older := c.getVoter("c").copyDisk()
-		c.advanceTime(time.Second)
-		c.crashVoters("abc")
-		for _, voter := range c.selectVoters("abc") {
-			voter.disk.Log = Log{}
-		}
-		if keepsLog {
-			c.getVoter("c").disk.Log = older.Log
-		}
-		c.startVoters("abc")
-		c.assertNoElection(5 * time.Second)
-		c.crashVoters("c")
-		c.getVoter("c").disk.Witness.Permission = PermissionVouched
-		c.startVoters("c")
-		c.waitForConvergence()
-		if witness := c.getVoter(
-			"c",
-		).disk.Witness; witness.ID != older.Log.ID ||
-			witness.Permission != PermissionNormal {
-			t.Errorf("witness = %+v, expected ID %d and PermissionNormal", witness, older.Log.ID)
-		}
-	}
-}
-
-func TestVouchKeepsBlocksThatOnlyStoresHold(t *testing.T) {
-	c, _ := commitOnBareMajority(t)
-	c.advanceTime(time.Second)
-	c.getVoter("c").disk = DiskState{Witness: Witness{Permission: PermissionVouched}}
-	c.startVoters("c")
-	c.waitForConvergence()
-}
-
 func TestClusterFormsWithMajority(t *testing.T) {
 	c := newTestCluster(t, 1, "abcde")
 	c.startVoters("ae")
@@ -193,6 +157,7 @@ func TestRunningSurvivorsDoNotDisturbRestoredVoters(t *testing.T) {
 }
 
 func (c *testCluster) restoreVoters(names string) {
+	c.replaced = append(c.replaced, c.committed...)
 	c.genesis, c.committed, c.committedAt = block.Position{History: 2, Sequence: 7, Index: 1000}, nil, nil
 	clear(c.leaders)
 	for _, voter := range c.selectVoters(names) {

@@ -28,6 +28,12 @@ type Store interface {
 	// A voter does not lead while CheckIntegrity fails. CheckCheckpoints sets StoreState.IsImpaired.
 	CheckIntegrity() error
 	CheckCheckpoints() error
+	// GetKnownHistory returns StoreState.KnownHistory.
+	GetKnownHistory() uint64
+	// PrepareBranch durably writes the first state of a branch, and returns its first block.
+	PrepareBranch(context.Context, *BranchRequest) (*block.Block, error)
+	// InstallBranch switches to the prepared branch, if it has the given history.
+	InstallBranch(ctx context.Context, history uint64) error
 }
 
 // Config configures a Runner. The callbacks are required. They run in order on
@@ -63,9 +69,10 @@ type Runner struct {
 	network   *network
 	disk      *disk
 
-	// Core bounds both queues: see isBacklogged.
+	// Core bounds the queues: see isBacklogged.
 	writes        *workQueue[Write]
 	blocks        *workQueue[*block.Block]
+	branches      *workQueue[*BranchRequest]
 	effectsSignal signal
 	syncSignal    signal
 	// stopped is closed when Run no longer dispatches effects.
@@ -102,6 +109,7 @@ func NewRunner(config Config) (*Runner, error) {
 		config: config, logger: core.logger, startTime: time.Now(), disk: opened, core: core,
 		network: newNetwork(config.Endpoint, core.logger),
 		writes:  newWorkQueue[Write](), blocks: newWorkQueue[*block.Block](),
+		branches:      newWorkQueue[*BranchRequest](),
 		effectsSignal: newSignal(), syncSignal: newSignal(),
 		stopped: make(chan struct{}), failure: make(chan error, 1),
 		reads: map[uint64]*pendingRead{}, store: storeTracker{head: core.startHead},
@@ -125,7 +133,7 @@ func (r *Runner) Run(ctx context.Context) error {
 	workerContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	var workers sync.WaitGroup
 	for _, runLoop := range []func(context.Context){
-		r.runCore, r.runDisk, r.runApply, r.runStoreSync, r.followAddresses,
+		r.runCore, r.runDisk, r.runApply, r.runStoreSync, r.runBranch, r.followAddresses,
 	} {
 		workers.Go(func() { runLoop(workerContext) })
 	}
@@ -207,6 +215,8 @@ func (r *Runner) dispatchEffects() {
 		case event.Committed != nil:
 			r.config.OnCommit(event.Committed)
 			r.blocks.pushItems(event.Committed)
+		case event.Branch != nil:
+			r.branches.pushItems(event.Branch)
 		case event.Confirmation != nil:
 			r.config.OnConfirm(event.Confirmation.Position, r.startTime.Add(event.Confirmation.AsOf))
 			r.completeReads(event)

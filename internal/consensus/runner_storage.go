@@ -28,6 +28,7 @@ type storeTracker struct {
 	head, durable     block.Position
 	applyErr, syncErr error
 	isImpaired        bool
+	knownHistory      uint64
 }
 
 func (r *Runner) reportStore(update func(*storeTracker)) {
@@ -35,7 +36,7 @@ func (r *Runner) reportStore(update func(*storeTracker)) {
 		update(&r.store)
 		r.core.ReportStore(now, StoreState{
 			Head: r.store.head, Durable: r.store.durable, Failing: r.store.applyErr != nil || r.store.syncErr != nil,
-			IsImpaired: r.store.isImpaired,
+			IsImpaired: r.store.isImpaired, KnownHistory: r.store.knownHistory,
 		})
 	})
 }
@@ -110,8 +111,9 @@ func (r *Runner) runApply(ctx context.Context) {
 			}
 		}
 		head, isImpaired := r.config.Store.Head(), r.config.Store.CheckCheckpoints() != nil
+		knownHistory := r.config.Store.GetKnownHistory()
 		r.reportStore(func(store *storeTracker) {
-			store.head, store.applyErr, store.isImpaired = head, err, isImpaired
+			store.head, store.applyErr, store.isImpaired, store.knownHistory = head, err, isImpaired, knownHistory
 		})
 		r.logTransition("apply a committed block", previous, err)
 		previous = err

@@ -61,6 +61,14 @@ func (s *positionStore) Head() block.Position {
 func (*positionStore) CheckIntegrity() error   { return nil }
 func (*positionStore) CheckCheckpoints() error { return nil }
 
+func (*positionStore) GetKnownHistory() uint64 { return 0 }
+
+func (*positionStore) PrepareBranch(context.Context, *BranchRequest) (*block.Block, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (*positionStore) InstallBranch(context.Context, uint64) error { return nil }
+
 func (s *positionStore) Changed() <-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

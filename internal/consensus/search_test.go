@@ -295,7 +295,7 @@ func searchHistory(t *testing.T, root string, history []int) (stateCount int) {
 		term:    2, entryTerms: []uint64{0, 1}, commitIndex: 1,
 	}
 	v.startProcess(func(state *DiskState) {
-		state.Witness.Permission = PermissionVouched
+		state.Witness = Witness{ID: v.members[0].ID}
 		state.Log = Log{ID: v.members[0].ID, HardState: HardState{Term: 1}, Snapshot: v.buildSnapshotMetadata(1, 1)}
 	})
 	v.sendEntries(1, v.term, v.term)

@@ -125,6 +125,8 @@ type Write struct {
 	HardState HardState
 	// Revoke sets PermissionRevoked.
 	Revoke bool
+	// IsVouched sets PermissionVouched, before the Log changes.
+	IsVouched bool
 }
 
 // DiskState is what a voter finds on its disks when it starts.

@@ -46,13 +46,13 @@ func checkAcknowledgement(acknowledged Acknowledgement, state HardState, contain
 // Permission overrides the comparison of a Witness with its Log.
 type Permission byte
 
-// The permissions. The next Write that sets an ID restores PermissionNormal.
+// The permissions. The next Write that sets an ID restores PermissionNormal, unless it IsVouched.
 const (
 	// PermissionNormal lets the voter vote if its Log matches its Witness.
 	PermissionNormal Permission = iota
 	// PermissionBootstrap lets the voter form a new cluster.
 	PermissionBootstrap
-	// PermissionVouched lets the voter vote with whatever its Log holds.
+	// PermissionVouched lets the voter vote with whatever its Log holds, until a branch commits.
 	PermissionVouched
 	// PermissionRevoked records that a peer proved the Log to be incomplete.
 	PermissionRevoked
@@ -74,6 +74,9 @@ type Witness struct {
 // Retract moves w back to the last entry of log that write leaves in place. Raft
 // replaces only entries that never committed, so no promise is withdrawn.
 func (w *Witness) Retract(write Write, log *Log) {
+	if write.IsVouched {
+		w.Permission = PermissionVouched
+	}
 	keptIndex := w.Acknowledged.Index
 	if write.ID == 0 && len(write.Entries) > 0 {
 		keptIndex = write.Entries[0].GetIndex() - 1
@@ -93,9 +96,12 @@ func (w *Witness) Apply(write Write, log *Log) {
 	if write.ID != 0 {
 		*w = Witness{ID: write.ID}
 	}
+	if write.IsVouched {
+		w.Permission = PermissionVouched
+	}
 	if write.Revoke {
 		w.Permission = PermissionRevoked
-	} else if w.Permission == PermissionNormal {
+	} else if w.Permission == PermissionNormal || w.Permission == PermissionVouched {
 		index := log.getLastIndex()
 		w.Acknowledged = Acknowledgement{
 			Term: log.HardState.Term, Vote: log.HardState.Vote, Index: index, LogTerm: log.getTerm(index),

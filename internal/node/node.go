@@ -66,6 +66,8 @@ type Node struct {
 	// closers release what Open acquired. They run in reverse order.
 	closers []func() error
 
+	// lostWritesFailure is the last result of saveLostWrites.
+	lostWritesFailure atomic.Pointer[error]
 	// hasCaughtUp stays set: a node that is cut off later keeps serving.
 	hasCaughtUp atomic.Bool
 	// confirmedAtStart is when the state was last confirmed before this start, or zero.
@@ -110,7 +112,7 @@ func (n *Node) openStore() (err error) {
 	n.store, err = store.Open(store.Options{
 		Directory: filepath.Join(n.config.DataDirectory, StoreDirectoryName), Retention: n.config.LogRetention,
 		Voter: n.config.Role == peer.Voter, CheckpointJitter: jitter, Logger: n.config.Logger,
-		OnDiverge: n.divergence.recordDivergence,
+		OnDiverge: n.divergence.recordDivergence, BeforeHistoryChange: n.saveLostWrites,
 		OnApply: func(position block.Position) {
 			if n.gossip != nil { // It is nil during recovery.
 				n.gossip.NoteApplied(position)

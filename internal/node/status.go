@@ -65,7 +65,7 @@ func (n *Node) Status() apitypes.Status {
 		AppliedIndex: head.Index, KnownCommitIndex: max(head.Index, n.gossip.KnownHead().Index), StalenessMs: staleness,
 		SnapshotsInstalled: stats.Catchup.Receiver.SnapshotsInstalled, ChildCount: stats.Gossip.ChildCount,
 		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats),
-		Alarms:                 n.clones.ListAlarms(),
+		Alarms:                 append(n.clones.ListAlarms(), n.listLostWritesAlarms()...),
 		CredentialsFingerprint: n.credentials.Fingerprint(),
 	}
 	for _, parent := range stats.Gossip.Parents[:min(len(stats.Gossip.Parents), maxReportedParents)] {

@@ -50,7 +50,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	}
 	v.consensus, err = consensus.NewRunner(consensus.Config{
 		Name: v.name, Paths: n.config.buildConsensusPaths(),
-		InitialMembers: members, Endpoint: v.endpoint, Store: raftStateMachine{n.store, n.applier},
+		InitialMembers: members, Endpoint: v.endpoint, Store: raftStateMachine{n.store, n.applier, n.credentials},
 		PreferredRegion: n.config.PreferredLeaderRegion,
 		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		FindAddresses: n.peerRegistry.TrackRaftMembers,
@@ -218,6 +218,15 @@ func (v *voter) classifyError(err error) error {
 type raftStateMachine struct {
 	*store.Store
 	applier *applier.Applier
+	signer  block.Signer
 }
 
 func (m raftStateMachine) Apply(committed *block.Block) error { return m.applier.Apply(committed) }
+
+func (m raftStateMachine) GetKnownHistory() uint64 { return m.applier.GetHistory() }
+
+func (m raftStateMachine) PrepareBranch(ctx context.Context, request *consensus.BranchRequest) (*block.Block, error) {
+	return m.Store.PrepareBranch(ctx, store.BranchOptions{
+		Pending: request.Pending, Term: request.Term, Now: time.Now(), Signer: m.signer,
+	})
+}

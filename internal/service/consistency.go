@@ -240,15 +240,7 @@ func (s *Service) checkHistory(view *store.View, index uint64) error {
 		list = &restoreList{history, restores}
 		s.restores.Store(list) // The first state of a history already has all of its records.
 	}
-	for _, restore := range list.restores {
-		if restore.BackupIndex < index && index < restore.FirstIndex {
-			return errcode.New(errcode.HistoryMismatch,
-				"index %d was lost when the cluster was restored from a backup at index %d; the new history "+
-					"starts at index %d",
-				index, restore.BackupIndex, restore.FirstIndex)
-		}
-	}
-	return nil
+	return system.CheckIndex(list.restores, index)
 }
 
 // checkIntact fails if reading view has detected damage.

@@ -68,6 +68,11 @@ func (n *Installer) resume() error {
 	return n.verifyChunks()
 }
 
+// encode returns the content of a file for readEnvelope and readCheckpoint.
+func (c Checkpoint) encode() []byte {
+	return sealEnvelope(formatVersion, append(c.Manifest.Encode(), c.Certificate.Bytes()...))
+}
+
 func readCheckpoint(reader *wire.Reader) (Checkpoint, error) {
 	manifest := readManifest(reader)
 	certificate, err := block.Parse(reader.Rest())
@@ -143,7 +148,7 @@ func (n *Installer) SetTarget(target Checkpoint) error {
 	}
 	// Writing the target may need the space of the previous one's chunks.
 	n.replaceTarget(target)
-	encoded := sealEnvelope(formatVersion, append(target.Manifest.Encode(), target.Certificate.Bytes()...))
+	encoded := target.encode()
 	return errors.Join(disk.removeChunksExcept(n.chunkDirectory, n.received), disk.writeFile(n.targetPath, encoded),
 		n.adoptLocalChunks())
 }

@@ -75,9 +75,20 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 	if err := next.rollForward(ctx, current, source); err != nil {
 		return err
 	}
+	replaced := current.view.Load().isolate()
+	isHistoryChange := replaced.position.History < next.head.History && s.options.BeforeHistoryChange != nil
+	if isHistoryChange {
+		if err := s.options.BeforeHistoryChange(replaced, next.view.Load()); err != nil {
+			return err
+		}
+	}
 	return s.changeFiles(current, func() error {
 		s.applyMutex.Lock()
 		defer s.applyMutex.Unlock()
+		if isHistoryChange && current.head.Index != replaced.position.Index {
+			return fmt.Errorf("the replaced history has advanced from index %d to %d during the switch",
+				replaced.position.Index, current.head.Index)
+		}
 		if err := next.rollForward(ctx, current, source); err != nil {
 			return err
 		}

@@ -55,7 +55,10 @@ type Options struct {
 	OnApply func(block.Position)
 	// OnDiverge, if not nil, receives the head whenever Apply returns ErrDiverged. It must not block.
 	OnDiverge func(head block.Position)
-	Logger    *slog.Logger
+	// BeforeHistoryChange, if not nil, is called before the state next replaces one of a lower
+	// history. An error keeps the old state.
+	BeforeHistoryChange func(replaced, next *View) error
+	Logger              *slog.Logger
 
 	// beforeWrite lets tests fail or observe each change to the disk.
 	beforeWrite func() error
@@ -72,10 +75,11 @@ type Options struct {
 type Store struct {
 	options Options
 	disk    disk
-	// generation is replaced while holding all three mutexes below.
+	// generation is replaced while holding rebuildMutex, filesMutex and applyMutex.
 	generation atomic.Pointer[generation]
 
 	// The mutexes are acquired in this order.
+	branchMutex  sync.Mutex // Held while a branch is prepared or installed.
 	rebuildMutex sync.Mutex // Held while the next generation is built.
 	filesMutex   sync.Mutex // Held while the catalog or chunk files change.
 	applyMutex   sync.Mutex // Guards the mutable fields of the generation.

@@ -107,12 +107,27 @@ func TestWitnessDirectoryKeepsBundleUnchanged(t *testing.T) {
 	}
 }
 
-// Vouching for an older directory loses a write that the replica has applied.
+// saveMachineImage returns a function that rolls the stopped voter back to its present data and
+// witness. It keeps the identity file, whose inode an image would preserve.
+func saveMachineImage(t *testing.T, voter *devcluster.Node) (restoreImage func()) {
+	image, witnessPath := t.TempDir(), filepath.Join(filepath.Dir(getConfigPath(voter)), "witness.current")
+	witness, err := os.ReadFile(witnessPath)
+	testutil.RequireNoError(t, errors.Join(err, os.CopyFS(filepath.Join(image, "data"), os.DirFS(voter.DataDirectory))))
+	return func() {
+		const identityPath = "raft/identity"
+		testutil.RequireNoError(t, errors.Join(
+			os.Rename(filepath.Join(voter.DataDirectory, identityPath), filepath.Join(image, "data", identityPath)),
+			os.RemoveAll(voter.DataDirectory), os.Rename(filepath.Join(image, "data"), voter.DataDirectory),
+			os.WriteFile(witnessPath, witness, 0o600),
+		))
+	}
+}
+
+// An older image of the only voter's machine loses a write that the replica has applied.
 func TestDivergedReplicaStopsAnswering(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 1)
 	voter, replica := cluster.Nodes[0], cluster.Nodes[1]
-	backup := filepath.Join(t.TempDir(), "backup")
 	waitForBody := func(expected string) {
 		t.Helper()
 		testcluster.WaitUntil(t, "the replica answers with "+expected, func() bool {
@@ -128,21 +143,12 @@ func TestDivergedReplicaStopsAnswering(t *testing.T) {
 		})
 	}
 	voter.Kill()
-	testutil.RequireNoError(t, os.CopyFS(backup, os.DirFS(voter.DataDirectory)))
+	restoreImage := saveMachineImage(t, voter)
 	testcluster.StartNodes(t, voter)
 	index := cluster.RequireCommit("put", "key", "lost", "--endpoints", voter.HTTP)
 	cluster.RequireSuccess("get", "key", "--endpoints", replica.HTTP, "--min-index", index)
 	voter.Kill()
-	testutil.RequireNoError(t, errors.Join(os.RemoveAll(voter.DataDirectory), os.Rename(backup, voter.DataDirectory)))
-	cluster.RequireSuccess(
-		"member",
-		"vouch",
-		"--yes",
-		"--config",
-		getConfigPath(voter),
-		"--data-dir",
-		voter.DataDirectory,
-	)
+	restoreImage()
 	// A node that returns with fewer blocks would fetch the lost ones from the replica.
 	replica.Kill()
 	testcluster.StartNodes(t, voter)

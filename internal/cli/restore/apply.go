@@ -113,7 +113,7 @@ func (p *Plan) checkExistingState(view *store.View, directory string) error {
 	if head != p.computePosition() && (head.History >= p.History || head.Index >= p.FirstIndex) {
 		return fmt.Errorf("%s has reached index %d of history %d, and the plan starts at index %d of history %d; "+
 			"create a new plan with --after-index %d",
-			directory, head.Index, head.History, p.FirstIndex, p.History, head.Index+laggingIndexMargin)
+			directory, head.Index, head.History, p.FirstIndex, p.History, head.Index+system.LaggingIndexMargin)
 	}
 	state, err := readViewAccess(view, filepath.Dir(directory))
 	if err != nil {
@@ -121,9 +121,6 @@ func (p *Plan) checkExistingState(view *store.View, directory string) error {
 	}
 	return p.checkRevocations(state)
 }
-
-// laggingIndexMargin is how far the lost leader may have been ahead of this voter.
-const laggingIndexMargin = 1_000_000_000
 
 // updateGenesis lets the voter find the new voters even after it loses its disk.
 func (p *Plan) updateGenesis(path string) error {

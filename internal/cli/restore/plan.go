@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/backup"
@@ -76,10 +75,11 @@ func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, er
 	plan = &Plan{CreatedAt: now.UTC(), Backup: summary, CompressionTable: saved.compressionTable}
 	plan.chooseLaterState(saved, options.LaterStates)
 	newest := cmp.Or(plan.LaterState, saved)
-	if plan.History, err = chooseHistory(newest.Header, options.AfterIndex, plan.CreatedAt); err != nil {
+	if plan.History, err = system.ChooseHistory(system.HistorySource(newest.Header), options.AfterIndex,
+		plan.CreatedAt); err != nil {
 		return nil, err
 	}
-	plan.FirstIndex = plan.History * indexesPerHistory
+	plan.FirstIndex = plan.History * system.IndexesPerHistory
 	for _, voter := range newest.voters {
 		plan.FormerVoters = append(plan.FormerVoters, voter.Address)
 	}
@@ -107,7 +107,7 @@ func LoadPlan(path string, now time.Time) (*Plan, error) {
 	if err := json.NewDecoder(file).Decode(plan); err != nil || plan.ID != plan.computeID() {
 		return nil, fmt.Errorf("%s is not an unmodified file from `epilog restore plan` of this release", path)
 	}
-	if age := now.Sub(plan.CreatedAt); age > planLifetime || age < -maxClockSkew {
+	if age := now.Sub(plan.CreatedAt); age > planLifetime || age < -system.MaxClockSkew {
 		return nil, fmt.Errorf(
 			"%s is valid for %v from %s, and this host's clock reads %s; create a new plan for all voters, or "+
 				"correct the clock",
@@ -128,12 +128,14 @@ func (p *Plan) computeID() string { return fmt.Sprintf("%.12s", p.computePositio
 
 // buildRecords returns the system records that the plan sets, ordered by key.
 func (p *Plan) buildRecords() []kv.Item {
+	restore := system.Restore{BackupIndex: p.Backup.Index, FirstIndex: p.FirstIndex, Voters: p.Voters}
+	if p.LaterState != nil {
+		restore.DiscardedIndex = p.LaterState.Index
+	}
 	ops := []kv.Op{
 		// Without a leader's name, no node is ready before the new cluster has formed.
 		system.VoterSets.Put("", system.VoterSet{Voters: p.Voters}),
-		system.Restores.Put(strconv.FormatUint(p.History, 10), system.Restore{
-			BackupIndex: p.Backup.Index, FirstIndex: p.FirstIndex, Voters: p.Voters,
-		}),
+		system.PutRestore(p.History, restore),
 	}
 	for _, token := range p.Tokens {
 		ops = append(ops, system.Tokens.Put(token.SecretHash, token))

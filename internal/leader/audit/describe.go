@@ -217,6 +217,12 @@ func DescribeVoterSet(state kv.Reader, next system.VoterSet) *Draft {
 
 // DescribeRestore returns the entry for the start of a history whose first state is state.
 func DescribeRestore(state kv.Reader, restore system.Restore) (*Draft, error) {
+	if restore.IsVouch {
+		return newClusterDraft(system.AuditChange{
+			Action: "vouch", Subject: fmt.Sprint("state at index ", restore.BackupIndex),
+			Detail: "voters=" + formatVoters(restore.Voters), Prefixes: []string{""},
+		}), nil
+	}
 	draft := newClusterDraft(system.AuditChange{
 		Action: "restore", Subject: fmt.Sprint("backup at index ", restore.BackupIndex),
 		Detail: "voters=" + formatVoters(restore.Voters), Prefixes: []string{""},

@@ -50,7 +50,7 @@ func (c *Core) startHistory() (err error) {
 	// revoked tokens and retired sites valid again.
 	if restore, isRestored, err := system.FindRestore(&c.state, c.head.History); err != nil {
 		return err
-	} else if isRestored {
+	} else if isRestored && (!restore.IsVouch || c.lastCheckpointRequest.History != 0) { // A vouch may precede genesis.
 		draft, err := audit.DescribeRestore(&c.state, restore)
 		if err != nil {
 			return err

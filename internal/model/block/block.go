@@ -42,7 +42,7 @@ type Verifier interface {
 
 // Position identifies the state after one block.
 type Position struct {
-	// History grows with each restore from a backup. The higher one wins.
+	// History grows with each restore from a backup, and each vouch. The higher one wins.
 	History uint64
 	// Sequence counts blocks.
 	Sequence uint64

@@ -2,7 +2,6 @@ package system
 
 import (
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -17,7 +16,7 @@ const (
 	// Revocations holds, by name, the revocations of nodes that are not on the
 	// roster: voters and former voters. No certificate of a former voter is valid.
 	Revocations Table[Revocation] = "revocation/"
-	// Restores has one record for each restore, by its History in decimal.
+	// Restores has one record for each restore or vouch, by its History in decimal.
 	Restores Table[Restore] = "restore/"
 )
 
@@ -78,20 +77,6 @@ type VoterSet struct {
 // Contains reports whether s has a voter called name.
 func (s VoterSet) Contains(name string) bool {
 	return slices.ContainsFunc(s.Voters, func(voter Site) bool { return voter.Name == name })
-}
-
-// Restore records that the indexes in (BackupIndex, FirstIndex) belong to a
-// history that was lost.
-type Restore struct {
-	BackupIndex uint64 `json:"backup_index"`
-	FirstIndex  uint64 `json:"first_index"`
-	// Voters found the new history.
-	Voters []Site `json:"voters,omitempty"`
-}
-
-// FindRestore returns the restore that began history, if one did.
-func FindRestore(state kv.Reader, history uint64) (Restore, bool, error) {
-	return Restores.Get(state, strconv.FormatUint(history, 10))
 }
 
 // Genesis is a bundle's genesis.json. Every node takes its first peers from it,

@@ -55,7 +55,7 @@ func writeStatus(w sampleWriter, status *apitypes.Status) {
 	}
 	w.addGauge("staleness_estimate_seconds", "That bound, or an estimate from the wall clock while it is unknown.",
 		staleness)
-	w.addGauge("history", "Number of the applied history, which only a restore changes.", float64(status.History))
+	w.addGauge("history", "Number of the applied history, which a restore or a vouch changes.", float64(status.History))
 	w.addGauge("applied_index", "Index of the applied state.", float64(status.AppliedIndex))
 	w.addGauge("known_commit_index", "Highest committed index that the node has heard of.",
 		float64(status.KnownCommitIndex))

@@ -192,6 +192,12 @@ func removeSegments(segments ...*spoolSegment) {
 	}
 }
 
+func (s *spool) getHistory() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.history
+}
+
 func (s *spool) isEmpty() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

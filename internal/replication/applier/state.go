@@ -33,6 +33,11 @@ func (a *Applier) GetState() State {
 	return state
 }
 
+// GetHistory returns State.History alone.
+func (a *Applier) GetHistory() uint64 {
+	return max(a.spool.getHistory(), a.config.Store.Head().History)
+}
+
 // ReadBlocks returns consecutive blocks, applied or spooled, or none if block from is not held.
 func (a *Applier) ReadBlocks(from uint64, maxBytes int) []*block.Block {
 	// The spool is read first, because blocks move from it to the store.

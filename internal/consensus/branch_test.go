@@ -1,0 +1,197 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+)
+
+// prepareBranch models a store that writes the first state of a branch.
+func (c *testCluster) prepareBranch(voter *testVoter, request *BranchRequest) {
+	position := voter.store.Head
+	for _, pending := range request.Pending {
+		if pending.Follows(position) {
+			position = pending.Position()
+		}
+	}
+	position.History = uint64(c.now/time.Millisecond) + request.Term
+	voter.branch = block.Seal(position, request.Term, int64(c.now), &block.Body{}, blocktest.Key{})
+	first := voter.branch
+	c.scheduleInput(voter, c.drawDuration(time.Second), func() {
+		voter.core.ProposeBranch(c.now, request.Term, first, nil)
+	})
+}
+
+// recordBranch replaces the record of the committed blocks when a voter reports the first of a branch.
+func (c *testCluster) recordBranch(first *block.Block) {
+	c.replaced = append(c.replaced, c.committed...)
+	c.genesis, c.committed, c.committedAt = first.Previous(), nil, nil
+	clear(c.leaders)
+	for _, holder := range c.voters {
+		if holder.branch != nil && holder.branch.Position() == first.Position() {
+			holder.store.Head, holder.store.Durable = first.Position(), first.Position()
+		}
+	}
+}
+
+func (c *testCluster) isBranchStart(position block.Position) bool {
+	return slices.ContainsFunc(c.voters, func(voter *testVoter) bool {
+		return voter.branch != nil && voter.branch.Position() == position
+	})
+}
+
+func (c *testCluster) vouchFor(names string) {
+	c.crashVoters(names)
+	for _, voter := range c.selectVoters(names) {
+		voter.disk.Witness.Permission = PermissionVouched
+	}
+	c.startVoters(names)
+}
+
+// loseMajority returns a cluster in which d and e lack blocks that a, b and c committed before their crash.
+func loseMajority(t *testing.T, seed uint64) *testCluster {
+	c := startTestCluster(t, seed)
+	c.moveLeadership("a")
+	c.isolatedStores = "de"
+	c.partitionVoters("abc", "de")
+	c.advanceTime(time.Second)
+	c.crashVoters("abc")
+	clear(c.blockedLinks)
+	return c
+}
+
+func (c *testCluster) waitForBranch() {
+	c.t.Helper()
+	history := c.genesis.History
+	c.waitUntil(30*time.Second, "a new history", func() bool { return c.genesis.History > history })
+}
+
+func TestVouchRestoresMajority(t *testing.T) {
+	for _, keepsLog := range []bool{true, false} {
+		c := startTestCluster(t, 1)
+		c.moveLeadership("d")
+		older := c.getVoter("c").copyDisk()
+		c.advanceTime(time.Second)
+		c.crashVoters("abc")
+		for _, voter := range c.selectVoters("abc") {
+			voter.disk.Log = Log{}
+		}
+		if keepsLog {
+			c.getVoter("c").disk.Log = older.Log
+		}
+		c.startVoters("abc")
+		c.assertNoElection(5 * time.Second)
+		c.crashVoters("c")
+		c.getVoter("c").disk.Witness.Permission = PermissionVouched
+		c.startVoters("c")
+		c.waitForConvergence()
+		if witness := c.getVoter(
+			"c",
+		).disk.Witness; witness.ID != older.Log.ID ||
+			witness.Permission != PermissionNormal {
+			t.Errorf("witness = %+v, expected ID %d and PermissionNormal", witness, older.Log.ID)
+		}
+	}
+}
+
+func TestVouchKeepsBlocksThatOnlyStoresHold(t *testing.T) {
+	c, _ := commitOnBareMajority(t)
+	c.advanceTime(time.Second)
+	c.getVoter("c").disk = DiskState{Witness: Witness{Permission: PermissionVouched}}
+	c.startVoters("c")
+	c.waitForConvergence()
+}
+
+func TestVouchNeverExtendsTheLostHistory(t *testing.T) {
+	for seed := range uint64(10) {
+		c := loseMajority(t, seed)
+		c.getVoter("c").disk.Log, c.getVoter("c").store = Log{}, c.getVoter("d").store
+		c.isolatedStores = "cde"
+		c.vouchFor("c")
+		c.waitForBranch()
+		c.isolatedStores = ""
+		c.waitForConvergence()
+		// Their logs are longer than the one that the branch continues.
+		c.startVoters("ab")
+		c.assertVoters("abcde")
+	}
+}
+
+func TestBranchAcceptsNoBlockUntilMajorityStoresIt(t *testing.T) {
+	c := loseMajority(t, 1)
+	c.getVoter("c").disk.Log, c.getVoter("c").store = Log{}, c.getVoter("d").store
+	c.isolatedStores = "cde"
+	c.vouchFor("c")
+	c.waitForBranch()
+	c.assertNoElection(20 * time.Second)
+	c.isolatedStores = ""
+	c.waitForConvergence()
+}
+
+func TestBranchStartsFromTheNewestStore(t *testing.T) {
+	c := loseMajority(t, 1)
+	c.isolatedStores = "cde"
+	c.getVoter("c").disk.Log = Log{}
+	expected := c.committed[len(c.committed)-1].Position()
+	c.getVoter("c").store = StoreState{Head: expected, Durable: expected}
+	c.vouchFor("c")
+	c.waitForBranch()
+	if c.genesis.Hash != expected.Hash {
+		t.Errorf("the branch starts from block %d, expected %d", c.genesis.Sequence, expected.Sequence)
+	}
+}
+
+func TestVouchForEveryVoter(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.vouchFor("abcde")
+	c.waitForBranch()
+	c.assertVoters("abcde")
+}
+
+func TestNeedlessVouchKeepsTheHistory(t *testing.T) {
+	for _, stopped := range []string{"c", "abcde"} {
+		c := startTestCluster(t, 1)
+		previousID := c.getVoter("c").disk.Log.ID
+		c.crashVoters(stopped)
+		c.getVoter("c").disk.Log = Log{}
+		c.vouchFor("c")
+		c.startVoters(stopped)
+		c.assertVoters("abcde")
+		if id := c.getVoter("c").disk.Log.ID; c.genesis != block.Origin || id == previousID {
+			t.Errorf("after stopping %s: history %d and ID %d, expected history 1 and a new ID", stopped,
+				c.genesis.History, id)
+		}
+	}
+}
+
+// The vouched voter may vanish at any moment, and the lost voters may return with their logs.
+func TestRandomFaultsDuringBranch(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			c := loseMajority(t, seed)
+			c.isBatching, c.isReordering, c.loss = true, seed%2 == 0, 0.05
+			c.getVoter("c").disk.Log, c.getVoter("c").store = Log{}, c.getVoter("d").store
+			c.isolatedStores = "cde"
+			c.vouchFor("c")
+			for range 10 {
+				c.advanceTime(c.drawDuration(2 * time.Second))
+				name := c.voters[c.random.IntN(len(c.voters))].name
+				c.crashVoters(name)
+				if name > "b" || seed%3 == 0 {
+					c.startVoters(name)
+				}
+				if c.genesis != block.Origin {
+					c.isolatedStores = ""
+				}
+			}
+			c.isolatedStores, c.isReordering = "", false
+			c.startVoters("abcde")
+			c.waitUntil(time.Minute, "a leader", func() bool { return c.findLeader() != nil })
+			c.assertVoters("abcde")
+		})
+	}
+}

@@ -1,0 +1,92 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/model/backup"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// The name of a backup in the data directory has the index of its state between these.
+const lostWritesPrefix, lostWritesSuffix = "lost-writes-", ".backup"
+
+// saveLostWrites writes a backup of replaced if it may be the only copy of writes that the
+// history of next has lost. A restore discards writes on purpose, so then only a voter saves
+// them: it may have acknowledged some that the operator could not know of.
+func (n *Node) saveLostWrites(replaced, next *store.View) error {
+	position := replaced.Position()
+	var restores []system.Restore
+	if err := next.Guard(func() (err error) { restores, err = system.Restores.List(next); return err }); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(restores, func(restore system.Restore) bool {
+		return restore.HasLost(position.Index) && position.Index > restore.DiscardedIndex &&
+			(restore.IsVouch || n.config.Role == peer.Voter)
+	}) {
+		return nil
+	}
+	path := filepath.Join(n.config.DataDirectory, fmt.Sprint(lostWritesPrefix, position.Index, lostWritesSuffix))
+	err := writeBackupFile(path, replaced)
+	switch {
+	case replaced.Err() != nil:
+		n.config.Logger.Error("cannot save the writes that the cluster has lost", "error", replaced.Err())
+		err = nil
+	case err != nil:
+		err = fmt.Errorf("save the writes that the cluster has lost: %w; free disk space, or save them with "+
+			"`epilog backup --allow-stale` and empty the data directory", err)
+	default:
+		n.config.Logger.Warn("saved the writes that the cluster has lost", "path", path)
+	}
+	n.lostWritesFailure.Store(&err)
+	return err
+}
+
+func writeBackupFile(path string, view *store.View) error {
+	// A crash leaves no temporary file under another name.
+	temporaryPath := filepath.Join(filepath.Dir(path), "."+lostWritesPrefix+"incomplete")
+	file, err := os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(temporaryPath)
+	header := backup.Header{
+		History: view.Position().History, Index: view.Position().Index, Time: time.Unix(0, view.Time()),
+	}
+	err = view.Guard(func() error { return backup.Write(file, header, view) })
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return err
+	}
+	return fsutil.SyncDirectory(filepath.Dir(path))
+}
+
+// listLostWritesAlarms names each backup of saveLostWrites until an operator moves it away.
+func (n *Node) listLostWritesAlarms() (alarms []string) {
+	if failure := n.lostWritesFailure.Load(); failure != nil && *failure != nil {
+		alarms = append(alarms, (*failure).Error())
+	}
+	if n.store.Head().History == block.Origin.History {
+		return alarms
+	}
+	entries, _ := os.ReadDir(n.config.DataDirectory) // The store reports an unreadable directory.
+	for _, entry := range entries {
+		name := entry.Name()
+		if strings.HasPrefix(name, lostWritesPrefix) && strings.HasSuffix(name, lostWritesSuffix) {
+			alarms = append(alarms, fmt.Sprintf("%s holds writes that the cluster has lost; move it elsewhere or "+
+				"delete it", filepath.Join(n.config.DataDirectory, name)))
+		}
+	}
+	return alarms
+}

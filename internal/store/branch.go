@@ -1,0 +1,176 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// A branch is a new history whose first state is a copy of this store's. PrepareBranch
+// writes it beside the current state, where nothing reads it. Once the voters have
+// committed its first block, InstallBranch switches to it, and peers fetch it as a snapshot.
+const (
+	branchName           = "branch"
+	branchCheckpointName = "checkpoint"
+)
+
+// BranchOptions describes a branch.
+type BranchOptions struct {
+	// Pending are consecutive blocks of the Raft log. The branch includes those that continue the
+	// store. Their indexes count as lost, because the lost voters may have committed other blocks instead.
+	Pending []*block.Block
+	// Term is that of the leader. It makes the history differ from that of any other leader's branch.
+	Term   uint64
+	Now    time.Time
+	Signer block.Signer
+}
+
+// PrepareBranch durably writes a branch in place of an earlier one. It returns the branch's
+// first block, which certifies the checkpoint that it follows.
+func (s *Store) PrepareBranch(ctx context.Context, options BranchOptions) (*block.Block, error) {
+	s.branchMutex.Lock()
+	defer s.branchMutex.Unlock()
+	directory := s.disk.getPath(branchName)
+	if err := s.disk.removeAll(directory); err != nil {
+		return nil, err
+	}
+	first, err := s.writeBranch(ctx, directory, options)
+	if err != nil {
+		return nil, fmt.Errorf("prepare a new history: %w", errors.Join(err, s.disk.removeAll(directory)))
+	}
+	return first, nil
+}
+
+func (s *Store) writeBranch(ctx context.Context, directory string, options BranchOptions) (*block.Block, error) {
+	view, history, err := s.buildBranchView(ctx, filepath.Join(directory, replayName), options)
+	if err != nil {
+		return nil, err
+	}
+	// Sequences continue, because they order the request records.
+	position := view.position
+	position.History, position.Index = history, history*system.IndexesPerHistory
+	writer := newChunkWriter(s.disk, 0, position, view.time, s.options.layout.chunkSize)
+	writer.directory, writer.userTable, writer.onChunk = filepath.Join(directory, chunksName), view.GetTable(), ctx.Err
+	if err := s.disk.makeDirectory(writer.directory); err != nil {
+		return nil, err
+	}
+	for _, space := range []kv.Space{kv.User, kv.System, requestSpace} {
+		err := view.Guard(func() error { return writer.addRange(view, space, kv.Range{}, math.MinInt64) })
+		if err != nil {
+			return nil, err
+		}
+	}
+	manifest, err := writer.finish()
+	if err != nil {
+		return nil, err
+	}
+	first := block.Seal(position, options.Term, view.time, &block.Body{
+		Certificate: &block.CheckpointAttestation{Sequence: position.Sequence, ManifestHash: manifest.Hash()},
+	}, options.Signer)
+	encoded := Checkpoint{Manifest: manifest, Certificate: first}.encode()
+	return first, s.disk.writeFile(filepath.Join(directory, branchCheckpointName), encoded)
+}
+
+// buildBranchView returns the first state of a branch, and the number of its history.
+func (s *Store) buildBranchView(
+	ctx context.Context, deltaDirectory string, options BranchOptions,
+) (view *View, history uint64, err error) {
+	current := s.lockGeneration()
+	files := catalog{number: current.number, checkpoints: []*Manifest{current.getNewestCheckpoint()}}
+	head := current.head
+	s.applyMutex.Unlock()
+	g, err := s.newGeneration(files, deltaDirectory, nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	// The mappings outlive the names of the temporary delta files.
+	defer func() { err = errors.Join(err, g.close(), s.disk.removeAll(deltaDirectory)) }()
+	g.markApplied, g.values.MemoryLimit = nil, 0
+	if err := g.replayBlocks(ctx, current.log, math.MaxUint64); err != nil {
+		return nil, 0, err
+	} else if g.head.Compare(head) < 0 {
+		return nil, 0, fmt.Errorf("the log ends at block %d, expected %d: %w", g.head.Sequence, head.Sequence, ErrGap)
+	}
+	restore := system.Restore{BackupIndex: g.head.Index, IsVouch: true}
+	for _, pending := range options.Pending {
+		if !pending.Follows(g.head) {
+			continue
+		}
+		if err := g.applyBlock(pending); err != nil {
+			return nil, 0, err
+		}
+	}
+	if history, err = chooseBranchHistory(g.head, time.Unix(0, g.headTime), options); err != nil {
+		return nil, 0, err
+	}
+	g.publishView()
+	view = g.view.Load()
+	if err := view.Guard(func() error {
+		voterSet, _, err := system.VoterSets.Get(view, "")
+		restore.FirstIndex, restore.Voters = history*system.IndexesPerHistory, voterSet.Voters
+		return err
+	}); err != nil {
+		return nil, 0, err
+	}
+	body := &block.Body{Transactions: []block.Transaction{{Ops: []kv.Op{system.PutRestore(history, restore)}}}}
+	err = g.applyBlock(block.Seal(g.head, options.Term, g.headTime, body, options.Signer))
+	g.publishView()
+	return g.view.Load(), history, err
+}
+
+func chooseBranchHistory(head block.Position, headTime time.Time, options BranchOptions) (uint64, error) {
+	var afterIndex uint64
+	if options.Now.Before(headTime) { // The clock cannot tell how long the lost leader went on.
+		afterIndex = head.Index + system.LaggingIndexMargin
+	}
+	source := system.HistorySource{History: head.History, Index: head.Index, Time: headTime}
+	history, err := system.ChooseHistory(source, afterIndex, options.Now)
+	return history + options.Term, err
+}
+
+// InstallBranch switches the store to the prepared branch if that has the given history, and
+// then removes it. Any other prepared branch of a lower history is obsolete, and is removed too.
+func (s *Store) InstallBranch(ctx context.Context, history uint64) error {
+	s.branchMutex.Lock()
+	defer s.branchMutex.Unlock()
+	directory := s.disk.getPath(branchName)
+	var prepared Checkpoint
+	_, payload, err := readEnvelope(filepath.Join(directory, branchCheckpointName))
+	if err == nil {
+		prepared, err = readCheckpoint(payload)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return s.disk.removeAll(directory) // It is absent or incomplete.
+	case err != nil:
+		return fmt.Errorf("read the prepared history: %w", err)
+	case prepared.Certificate.History > history:
+		return nil
+	case prepared.Certificate.History == history && s.Head().History < history:
+		s.rebuildMutex.Lock()
+		defer s.rebuildMutex.Unlock()
+		err := s.rebuildGeneration(ctx, prepared.Manifest, filepath.Join(directory, chunksName),
+			singleBlockSource{prepared.Certificate})
+		if err != nil {
+			return fmt.Errorf("install history %d: %w", history, err)
+		}
+	}
+	return s.disk.removeAll(directory)
+}
+
+type singleBlockSource struct{ held *block.Block }
+
+func (s singleBlockSource) ReadBlocks(from uint64, _ int) ([]*block.Block, error) {
+	if from != s.held.Sequence {
+		return nil, nil
+	}
+	return []*block.Block{s.held}, nil
+}

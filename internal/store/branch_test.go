@@ -1,0 +1,79 @@
+package store
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+var branchTime = time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
+
+func sealPut(previous block.Position, time int64, key string) *block.Block {
+	return block.Seal(previous, 1, time, &block.Body{Transactions: []block.Transaction{
+		{Modifies: true, Ops: []kv.Op{{Kind: kv.Put, Key: []byte(key), Value: []byte("value")}}},
+	}}, blocktest.Key{})
+}
+
+func TestPreparedBranchSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
+	disk, m := powerloss.NewDisk(t), newModel(1)
+	s := openStore(t, Options{Directory: filepath.Join(disk.Root, "store"), Voter: true})
+	addCertifiedCheckpoint(t, s, m, 20)
+	m.extendLog(10, false)
+	applyLog(t, s, m)
+	head, view := s.Head(), s.Acquire()
+	pending := sealPut(head, view.Time(), "pending")
+	first, err := s.PrepareBranch(t.Context(), BranchOptions{
+		Pending: []*block.Block{pending, sealPut(head, view.Time(), "of another chain")},
+		Term:    3, Now: branchTime, Signer: blocktest.Key{},
+	})
+	requireNoError(t, err)
+	requireNoError(t, s.InstallBranch(t.Context(), head.History))
+	checkHead(t, s, m)
+
+	image := disk.TakeSnapshot().WriteImage(t, powerloss.KeepSynced)
+	branched := openStore(t, Options{Directory: filepath.Join(image, "store"), Voter: true})
+	requireNoError(t, branched.InstallBranch(t.Context(), first.History))
+	branched = reopenStore(t, branched)
+	requireEqual(t, "head", branched.Head(), first.Position())
+	restore, _, err := system.FindRestore(branched.Acquire(), first.History)
+	requireNoError(t, err)
+	requireEqual(t, "the head's index is lost", restore.HasLost(head.Index), false)
+	requireEqual(t, "the pending block's index is lost", restore.HasLost(pending.Index), true)
+
+	requireNoError(t, s.Apply(pending))
+	expected := slices.Collect(s.Acquire().Scan(kv.User, kv.Range{}))
+	requireItems(t, "the branch", slices.Collect(branched.Acquire().Scan(kv.User, kv.Range{})), expected)
+
+	// A peer fetches it as a snapshot, and keeps its own state until that is saved.
+	failure := errors.New("the disk is full")
+	s.options.BeforeHistoryChange = func(*View, *View) error { return failure }
+	checkpoint, _ := branched.CertifiedCheckpoint()
+	installer, _, err := transferChunks(branched, s, checkpoint, nil)
+	requireNoError(t, err)
+	requireEqual(t, "Finish reports the failure", errors.Is(installer.Finish(t.Context(), nil), failure), true)
+	requireEqual(t, "head", s.Head(), pending.Position())
+	failure = nil
+	requireNoError(t, installer.Finish(t.Context(), nil))
+	requireItems(t, "the snapshot", slices.Collect(s.Acquire().Scan(kv.User, kv.Range{})), expected)
+}
+
+func TestBranchOfAnotherLeaderIsNotInstalled(t *testing.T) {
+	t.Parallel()
+	s, m := openStore(t, Options{Directory: t.TempDir(), Voter: true}), newModel(1)
+	m.extendLog(5, false)
+	applyLog(t, s, m)
+	first, err := s.PrepareBranch(t.Context(), BranchOptions{Term: 3, Now: branchTime, Signer: blocktest.Key{}})
+	requireNoError(t, err)
+	requireNoError(t, s.InstallBranch(t.Context(), first.History+1))
+	requireNoError(t, s.InstallBranch(t.Context(), first.History))
+	checkHead(t, s, m)
+}
