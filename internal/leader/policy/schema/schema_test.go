@@ -49,7 +49,7 @@ func TestExtremeValuesGetShortErrors(t *testing.T) {
 		{"digits", `{"multipleOf": 3}`, strings.Repeat("7", 1<<20), "length or exponent"},
 		{"largest numbers", `{"items": {"minimum": 0}}`, `[1e1000, 1e-1000, 1.7976931348623157e308]`, ""},
 		{"elements", `{}`, repeatElement("0", maxElementCount), "more JSON elements"},
-		{"depth", `{}`, nestArrays(maxDepth+1), "nested deeper"},
+		{"depth", `{}`, nestArrays(maxDepth + 1), "nested deeper"},
 		{"greatest depth", `{"items": {"$ref": "#"}}`, nestArrays(maxDepth), ""},
 		{"many failures", `{"items": {"type": "string"}}`, repeatElement("0", 50_000), "at '/0': got number"},
 		{
