@@ -2,12 +2,13 @@
 //
 // A Budget has a Share for writes and one for everything else, because reads need no token on
 // loopback and may wait long. Each Share has tiers by size, so that an urgent change or a rule set
-// never queues behind a bulk import.
+// never queues behind a bulk import. One token cannot fill a tier, so it cannot keep out the others.
 package budget
 
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -41,20 +42,41 @@ func New() Budget {
 	}
 }
 
-// Share is a list of tiers. It is safe for concurrent use.
+// Share is a list of tiers, as one token may use them. It is safe for concurrent use.
 type Share struct {
 	tiers []*tier
-	// ReservedBytes and RefusalCount are statistics.
-	ReservedBytes, RefusalCount atomic.Int64
+	*sharedState
 }
 
-// NewShare takes tiers in ascending order of MaxSize.
+// sharedState is what the Shares of all tokens have in common.
+type sharedState struct {
+	// ReservedBytes and RefusalCount are statistics.
+	ReservedBytes, RefusalCount atomic.Int64
+	// byTokenName holds a *Share for each name.
+	byTokenName sync.Map
+}
+
+// NewShare returns the Share of the clients without a token. It takes tiers in ascending order of MaxSize.
 func NewShare(tiers ...Tier) *Share {
-	share := &Share{}
+	share := &Share{sharedState: &sharedState{}}
 	for _, limits := range tiers {
-		share.tiers = append(share.tiers, &tier{Tier: limits, head: make(chan struct{}, 1)})
+		share.tiers = append(share.tiers, newTier(limits, newPool(limits.Capacity+limits.Capacity/headroomDivisor)))
 	}
+	share.byTokenName.Store("", share)
 	return share
+}
+
+// GetTokenShare returns the same memory as s, as the token called name may use it.
+func (s *Share) GetTokenShare(name string) *Share {
+	found, exists := s.byTokenName.Load(name)
+	if !exists {
+		added := &Share{sharedState: s.sharedState}
+		for _, existing := range s.tiers {
+			added.tiers = append(added.tiers, newTier(existing.Tier, existing.total))
+		}
+		found, _ = s.byTokenName.LoadOrStore(name, added)
+	}
+	return found.(*Share)
 }
 
 // Reservation is a part of Share, and is empty at first. It is not safe for concurrent use.
@@ -122,7 +144,7 @@ func (r *Reservation) resizeWithinTier(ctx context.Context, size int) (isResized
 	switch {
 	case increase <= 0:
 		held.release(-increase)
-	case held.tryAcquire(increase) == nil:
+	case held.tryAcquire(increase, false):
 	case r.tierIndex < len(r.Share.tiers)-1 || !held.acquire(ctx, increase, false):
 		return false
 	}

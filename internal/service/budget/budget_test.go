@@ -126,3 +126,21 @@ func TestRandomResizesStayWithinTheCapacityAndReleaseEverything(t *testing.T) {
 		t.Errorf("%d bytes stay reserved or unavailable, expected none", reserved)
 	}
 }
+
+func TestOneTokenLeavesRoomInEachTier(t *testing.T) {
+	for _, size := range []int{SmallSize, kv.MaxValueSize, 4 * kv.MaxValueSize} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			share := New().Writes
+			ownCount := len(fillTier(share.GetTokenShare("importer"), size))
+			waiter := Reservation{Share: share.GetTokenShare("importer")}
+			result := make(chan error)
+			go func() { result <- waiter.Resize(t.Context(), size) }()
+			time.Sleep(time.Second)
+			otherCount := len(fillTier(share.GetTokenShare("a"), size)) + len(fillTier(share.GetTokenShare("b"), size))
+			if err := <-result; err == nil || otherCount != ownCount/headroomDivisor {
+				t.Errorf("size %d: others got %d reservations beside %d, and the waiter got the error %v",
+					size, otherCount, ownCount, err)
+			}
+		})
+	}
+}

@@ -38,7 +38,7 @@ func (r *Reservation) AbortOnStall(clock *ProgressClock, stallTimeout time.Durat
 	held, stopped, finished := r.Share.tiers[r.tierIndex], make(chan struct{}), make(chan struct{})
 	isStalled := func() bool {
 		pause := time.Since(clockOrigin) - time.Duration(clock.sinceOrigin.Load())
-		return pause >= TransferTimeout || pause >= stallTimeout && held.waiterCount.Load() > 0
+		return pause >= TransferTimeout || pause >= stallTimeout && held.hasWaiter()
 	}
 	timer := time.AfterFunc(stallTimeout, func() {
 		defer close(finished)

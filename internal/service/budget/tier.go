@@ -2,65 +2,53 @@ package budget
 
 import (
 	"context"
-	"sync"
-	"sync/atomic"
 	"time"
 )
 
 const (
 	// waitTimeout lets a burst queue, and refuses a sustained overload well before clients time out.
-	waitTimeout       = 10 * time.Second
-	maxWaitersPerTier = 2048
+	waitTimeout = 10 * time.Second
+	// All tokens together may exceed the Capacity of a Tier by this fraction of it.
+	headroomDivisor = 4
 )
 
-// Tier admits reservations of up to MaxSize bytes, each counted as at least MinCharge, until they fill Capacity.
+// Tier admits reservations of up to MaxSize bytes, each counted as at least MinCharge, until those
+// of one token fill Capacity.
 type Tier struct{ MaxSize, MinCharge, Capacity int }
 
-// tier admits new reservations in the order of arrival. One that grows does not queue
-// behind them, because they may be waiting for its memory.
+// tier is a Tier for one token. A reservation takes from own first, so a token at its limit
+// does not queue ahead of others in total, which all tokens share.
 type tier struct {
 	Tier
-	waiterCount atomic.Int64
-	// head has an element while a new reservation is first in the queue.
-	head chan struct{}
-
-	mutex    sync.Mutex
-	usedSize int
-	// released is closed at the next release. It is nil until someone waits for that.
-	released chan struct{}
+	own, total *pool
 }
 
-// tryAcquire returns nil if it succeeds, and otherwise when to try again.
-func (t *tier) tryAcquire(size int) (released <-chan struct{}) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.usedSize+size <= t.Capacity {
-		t.usedSize += size
-		return nil
-	}
-	if t.released == nil {
-		t.released = make(chan struct{})
-	}
-	return t.released
+func newTier(limits Tier, total *pool) *tier {
+	return &tier{Tier: limits, own: newPool(limits.Capacity), total: total}
 }
+
+func (t *tier) hasWaiter() bool { return t.own.hasWaiter() || t.total.hasWaiter() }
 
 func (t *tier) release(size int) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.usedSize -= size
-	if t.released != nil {
-		close(t.released)
-		t.released = nil
+	t.total.release(size)
+	t.own.release(size)
+}
+
+// tryAcquire does not wait. Only a new reservation keeps the order of arrival.
+func (t *tier) tryAcquire(size int, isNew bool) (isAcquired bool) {
+	if isNew && t.hasWaiter() || t.own.tryAcquire(size) != nil {
+		return false
 	}
+	if t.total.tryAcquire(size) != nil {
+		t.own.release(size)
+		return false
+	}
+	return true
 }
 
 func (t *tier) acquire(ctx context.Context, size int, isNew bool) (isAcquired bool) {
-	if (!isNew || t.waiterCount.Load() == 0) && t.tryAcquire(size) == nil {
+	if t.tryAcquire(size, isNew) {
 		return true
-	}
-	defer t.waiterCount.Add(-1)
-	if t.waiterCount.Add(1) > maxWaitersPerTier {
-		return false
 	}
 	timeout := waitTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -69,20 +57,12 @@ func (t *tier) acquire(ctx context.Context, size int, isNew bool) (isAcquired bo
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if isNew {
-		select {
-		case t.head <- struct{}{}:
-			defer func() { <-t.head }()
-		case <-ctx.Done():
-			return false
-		}
+	if !t.own.acquire(ctx, size, isNew) {
+		return false
 	}
-	for released := t.tryAcquire(size); released != nil; released = t.tryAcquire(size) {
-		select {
-		case <-released:
-		case <-ctx.Done():
-			return false
-		}
+	if !t.total.acquire(ctx, size, isNew) {
+		t.own.release(size)
+		return false
 	}
 	return true
 }
