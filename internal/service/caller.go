@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -19,6 +20,7 @@ const (
 	// tokenLookupTimeout covers a round trip to the leader from any region, and
 	// bounds how long a cut-off node takes to refuse an unknown token.
 	tokenLookupTimeout = time.Second
+	tokenCheckInterval = 500 * time.Millisecond
 )
 
 type secretHash [sha256.Size]byte
@@ -108,6 +110,9 @@ func (c *Caller) CheckWriteKey(key []byte) error {
 	return errcode.New(errcode.Forbidden, "token %q may not write %q", c.token.Name, string(key))
 }
 
+// CheckReadKey refuses a caller that may not read key.
+func (c *Caller) CheckReadKey(key []byte) error { return c.checkKey(key) }
+
 // CheckAdmin refuses a caller that is not an administrator.
 func (c *Caller) CheckAdmin() error {
 	switch {
@@ -185,6 +190,23 @@ func (s *Service) CheckCaller(caller *Caller) error {
 	view := s.store.Acquire()
 	defer view.Release()
 	return caller.checkValid(view, view.Position().Index)
+}
+
+// LimitToToken returns a context that ends within tokenCheckInterval of an Unauthenticated error
+// from CheckCaller, which is then its cause.
+func (s *Service) LimitToToken(ctx context.Context, caller *Caller) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(tokenCheckInterval, func() {
+		for isRunning := true; isRunning; isRunning = syncutil.Sleep(ctx, tokenCheckInterval) {
+			if err := s.CheckCaller(caller); errcode.Of(err) == errcode.Unauthenticated {
+				cancel(err)
+			}
+		}
+	})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
 }
 
 // Authenticate returns the Caller whose token has this secret.

@@ -34,7 +34,7 @@ func passMessage(serve func(*exchange) error) func(*exchange) error {
 // passBody gives the strictly decoded request body to serve.
 func passBody[T any](serve func(*exchange, T) error) func(*exchange) error {
 	return func(x *exchange) error {
-		body, err := readJSON[T](x)
+		body, err := readJSON[T](x, "JSON array element count")
 		if err != nil {
 			return err
 		}

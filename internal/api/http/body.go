@@ -40,6 +40,11 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 		return 0, io.EOF // A deadline set now would cancel the request's context.
 	}
 	if r.size >= r.renewalSize {
+		if r.size > 0 {
+			if err := x.checkCaller(); err != nil {
+				return 0, err
+			}
+		}
 		r.renewalSize = r.size + minBodyProgress
 		// Only test recorders lack deadlines.
 		_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(bodyProgressTimeout))
@@ -79,10 +84,11 @@ func (x *exchange) openBody(subject string, limit, memoryPerByte int64) (body io
 			size = int64(len(head))
 		}
 	}
-	x.reservation.Share = x.service.Budget.Writes
+	share := x.service.Budget.Writes
 	if x.access == AccessReader {
-		x.reservation.Share = x.service.Budget.Reads
+		share = x.service.Budget.Reads
 	}
+	x.reservation.Share = share.GetTokenShare(x.caller.Name())
 	x.maxBodyMemory = int(min(size*memoryPerByte, budget.MaxSize))
 	return body, x.reserveBodyMemory(int(max(size, 1)))
 }
@@ -110,13 +116,29 @@ const maxJSONBodySize = 4 << 20
 
 const bodySizeSubject = "request body size in bytes"
 
-// readJSON decodes the request body strictly.
-func readJSON[T any](x *exchange) (decoded T, err error) {
+// readJSON decodes the request body strictly. elementSubject names the count of its array elements in an error.
+func readJSON[T any](x *exchange, elementSubject string) (decoded T, err error) {
 	data, err := x.readBody(bodySizeSubject, maxJSONBodySize)
+	if err != nil {
+		return decoded, err
+	}
+	elementCount, err := countElements(data, elementSubject)
+	if err == nil {
+		err = x.reservation.Resize(x.request.Context(), max(len(data)+elementCount*elementMemory, 1))
+	}
 	if err == nil {
 		err = decodeStrictly(data, &decoded)
 	}
 	return decoded, err
+}
+
+// skipBody reads the body of a request that needs none. The server would otherwise wait for it without a deadline.
+func (x *exchange) skipBody() error {
+	if x.request.ContentLength == 0 {
+		return nil
+	}
+	_, err := io.Copy(io.Discard, &bodyReader{exchange: x, subject: bodySizeSubject, limit: budget.SmallSize})
+	return err
 }
 
 func decodeStrictly(data []byte, target any) error {

@@ -1,6 +1,7 @@
 package http
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"slices"
@@ -87,6 +88,9 @@ func New(config Config) *Handler {
 	}
 	for _, mount := range config.Mounts {
 		serve := func(x *exchange) error {
+			if mount.Access != AccessAdmin { // A profile takes as long as the administrator asks for.
+				x.renewWriteDeadline()
+			}
 			mount.Handler.ServeHTTP(x.writer, x.request)
 			return nil
 		}
@@ -166,7 +170,39 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 			return err
 		}
 	}
+	if matched.method == http.MethodGet || matched.method == http.MethodDelete {
+		if err := x.skipBody(); err != nil {
+			return err
+		}
+	}
+	// The leader ends a write, and only it knows the outcome.
+	if x.access != AccessWriter && x.query.Has("timeout") {
+		return x.serveWhileTokenIsValid(matched.serve)
+	}
 	return matched.serve(x)
+}
+
+// serveWhileTokenIsValid ends the waits of serve with the caller's token.
+func (x *exchange) serveWhileTokenIsValid(serve func(*exchange) error) error {
+	ctx, cancel := x.service.LimitToToken(x.request.Context(), x.caller)
+	defer cancel()
+	x.request = x.request.WithContext(ctx)
+	err := serve(x)
+	if cause := context.Cause(ctx); err != nil && errcode.Of(cause) == errcode.Unauthenticated {
+		return cause
+	}
+	return err
+}
+
+// checkCaller fails once the caller's token has been revoked or has expired.
+func (x *exchange) checkCaller() error {
+	if x.caller == nil {
+		return nil
+	}
+	if err := x.service.CheckCaller(x.caller); errcode.Of(err) == errcode.Unauthenticated {
+		return err
+	}
+	return nil
 }
 
 func (h *Handler) findRoute(x *exchange) (*route, error) {

@@ -371,7 +371,7 @@ func BenchmarkDecodeTxn(b *testing.B) {
 func TestWaitingReadsDoNotBlockWrites(t *testing.T) {
 	f := newFixture(t)
 	const readCount = 32 << 20 / budget.SmallSize
-	body := fmt.Sprintf("%*s", budget.SmallSize, `{"keys":["a"]}`)
+	body := fmt.Sprintf("%*s", budget.SmallSize-2*elementMemory, `{"keys":["a"]}`)
 	var reads sync.WaitGroup
 	for range readCount {
 		reads.Go(func() { f.expectResponse("", "POST /v1/read?min_index=2&timeout=30s "+body, 200, `"value":"1"`) })

@@ -12,6 +12,10 @@ func serveRuleSetCheck(x *exchange) error {
 	if !x.caller.HasToken() {
 		maxBodySize = maxJSONBodySize
 	}
+	options, err := x.waitBeforeBody()
+	if err != nil {
+		return err
+	}
 	decoded, ops, err := x.readTxn(maxBodySize)
 	if err != nil {
 		return err
@@ -20,7 +24,6 @@ func serveRuleSetCheck(x *exchange) error {
 		decoded.KeepVersions != nil || decoded.KeepPermanent {
 		return errcode.New(errcode.InvalidRequest, `expected only the members "rule_set" and "ops"`)
 	}
-	options := x.query.getReadOptions()
 	read, err := x.openRead(&options)
 	if err != nil {
 		return err

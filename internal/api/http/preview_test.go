@@ -48,7 +48,7 @@ func TestTransactionIsChargedForItsOperations(t *testing.T) {
 		op := `{"op":"put","key":"k","value":"` + strings.Repeat("v", test.valueSize) + `"}`
 		body := `{"ops":[` + strings.Repeat(op+",", test.opCount-1) + op + `]}`
 		x := exchange{
-			service: f.Service, access: AccessWriter, writer: httptest.NewRecorder(),
+			service: f.Service, caller: f.Admin, access: AccessWriter, writer: httptest.NewRecorder(),
 			request: httptest.NewRequest(http.MethodPost, "/v1/txn", strings.NewReader(body)),
 		}
 		_, _, err := x.readTxn(maxTxnBodySize)

@@ -14,9 +14,8 @@ import (
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
-
-const maxReadKeyCount = 100_000
 
 // keyNotFoundBody is prepared once, because many edge reads are misses.
 var keyNotFoundBody = encodeError(errcode.New(errcode.NotFound, "the key does not exist"))
@@ -41,6 +40,19 @@ func (x *exchange) openRange(keys kv.Range) (service.Read, error) {
 	options := x.query.getReadOptions()
 	options.Keys = keys
 	return x.openRead(&options)
+}
+
+// waitBeforeBody returns the query's options. Unless the request body is small, it first waits for
+// the state that they select, so that the wait holds none of the memory budget.
+func (x *exchange) waitBeforeBody() (service.ReadOptions, error) {
+	options, size := x.query.getReadOptions(), x.request.ContentLength
+	if x.query.err != nil || size >= 0 && size <= budget.SmallSize {
+		return options, x.query.err
+	}
+	awaited := options
+	awaited.MinIndex, awaited.Index = max(options.MinIndex, options.Index), 0
+	options.Linearizable = false // Each later state also holds the writes that were acknowledged before.
+	return options, x.service.CheckRead(x.request.Context(), x.caller, &awaited)
 }
 
 func serveGet(x *exchange) error {
@@ -99,17 +111,21 @@ func (x *exchange) describeValue(item *kv.Item) {
 }
 
 func serveRead(x *exchange) error {
+	options, err := x.waitBeforeBody()
+	if err != nil {
+		return err
+	}
 	keys, err := readKeys(x)
 	if err != nil {
 		return err
 	}
-	span := kv.KeyRange(nil)
+	options.Keys = kv.KeyRange(nil)
 	if len(keys) > 0 {
-		span = kv.Range{
+		options.Keys = kv.Range{
 			Start: slices.MinFunc(keys, bytes.Compare), End: kv.KeyRange(slices.MaxFunc(keys, bytes.Compare)).End,
 		}
 	}
-	read, err := x.openRange(span)
+	read, err := x.openRead(&options)
 	if err != nil {
 		return err
 	}
@@ -125,15 +141,13 @@ func serveRead(x *exchange) error {
 }
 
 func readKeys(x *exchange) ([][]byte, error) {
-	request, err := readJSON[apitypes.ReadRequest](x)
+	request, err := readJSON[apitypes.ReadRequest](x, "key count")
 	keyCount := len(request.Keys) + len(request.KeysBase64)
 	switch {
 	case err != nil:
 		return nil, err
 	case request.Keys == nil && request.KeysBase64 == nil:
 		return nil, errcode.New(errcode.InvalidRequest, `member "keys" is missing`)
-	case keyCount > maxReadKeyCount:
-		return nil, newLimitError("key count", int64(keyCount), maxReadKeyCount)
 	}
 	keys := make([][]byte, 0, keyCount)
 	for _, key := range request.Keys {
@@ -141,7 +155,8 @@ func readKeys(x *exchange) ([][]byte, error) {
 	}
 	keys = append(keys, request.KeysBase64...)
 	for _, key := range keys {
-		if err := validateKey(key); err != nil {
+		// Once the response has started, it can no longer report an error.
+		if err := cmp.Or(validateKey(key), x.caller.CheckReadKey(key)); err != nil {
 			return nil, err
 		}
 	}

@@ -67,10 +67,14 @@ func (x *exchange) setContentType(contentType []string) {
 	header["Content-Type"], header["Cache-Control"] = contentType, noStore
 }
 
+func (x *exchange) renewWriteDeadline() {
+	// Only test recorders lack deadlines.
+	_ = http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+}
+
 func (x *exchange) writeBytes(data []byte) error {
-	controller := http.NewResponseController(x.writer)
 	for piece := range slices.Chunk(data, 2*writeSize) {
-		_ = controller.SetWriteDeadline(time.Now().Add(writeTimeout)) // Only test recorders lack deadlines.
+		x.renewWriteDeadline()
 		if _, err := x.writer.Write(piece); err != nil {
 			return err
 		}
@@ -156,6 +160,7 @@ func (s *stream) spill(buffer []byte) []byte {
 		return buffer
 	}
 	s.write(buffer)
+	s.err = cmp.Or(s.err, s.exchange.checkCaller())
 	return buffer[:0]
 }
 

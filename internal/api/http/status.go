@@ -77,8 +77,8 @@ func serveFleetWait(x *exchange) error {
 
 func serveFleetVerify(x *exchange) error {
 	selector, timeout := x.query.getSelector(), cmp.Or(x.query.getTimeout(), defaultVerifyTimeout)
-	if x.query.err != nil {
-		return x.query.err
+	if err := cmp.Or(x.query.err, x.skipBody()); err != nil {
+		return err
 	}
 	return x.sendResult(x.service.VerifyFleet(x.request.Context(), x.caller, selector, timeout))
 }

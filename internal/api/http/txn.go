@@ -22,7 +22,11 @@ const (
 	// The decoder buffers each JSON value whole, so the parts of the body have
 	// limits too. An escape takes up to six bytes for one.
 	maxOpJSONSize     = 6*(kv.MaxValueSize+kv.MaxKeySize) + maxReadAhead
-	maxMemberJSONSize = 8 << 20
+	maxMemberJSONSize = 1 << 20
+	// Past unmeteredMemberSize, a byte outside "ops" may take memberMemoryPerByte, as the name of a
+	// member that the decoder keeps in order to find repetitions.
+	unmeteredMemberSize, memberMemoryPerByte = 8 << 10, 8
+	maxFreezeCount                           = 10_000
 	// maxReadAhead keeps the decoder from reading one part on another's allowance.
 	maxReadAhead = 64 << 10
 	// The size of the first sampledOpCount operations predicts the total count.
@@ -43,6 +47,55 @@ type opDecoder struct {
 	ops                 []kv.Op
 	size                int
 	isPresent           bool
+	// listMemory is what the conditions and the freezes take.
+	listMemory int
+}
+
+// listDecoder decodes an array beside "ops" element by element, so each is a part of its own.
+type listDecoder[T any] struct {
+	body          *opDecoder
+	subject       string
+	maxCount      int
+	decodeElement func(*jsontext.Decoder) (T, error)
+	elements      []T
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (l *listDecoder[T]) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if token, err := decoder.ReadToken(); err != nil || token.Kind() == 'n' {
+		return err
+	} else if token.Kind() != '[' {
+		return errors.New("expected an array")
+	}
+	for d := l.body; decoder.PeekKind() != ']'; d.partSize = 0 {
+		startOffset := decoder.InputOffset()
+		element, err := l.decodeElement(decoder)
+		if err != nil {
+			return err
+		}
+		if l.elements = append(l.elements, element); len(l.elements) > l.maxCount {
+			return newLimitError(l.subject, int64(len(l.elements)), int64(l.maxCount))
+		}
+		d.listMemory += int(decoder.InputOffset()-startOffset) + budget.OpMemory
+		if err := d.reserveMemory(d.measureMemory(len(d.ops))); err != nil {
+			return err
+		}
+	}
+	_, err := decoder.ReadToken()
+	return err
+}
+
+func decodeCondition(decoder *jsontext.Decoder) (condition apitypes.Condition, err error) {
+	err = condition.UnmarshalJSONFrom(decoder)
+	return condition, err
+}
+
+func decodeFreeze(decoder *jsontext.Decoder) (system.Freeze, error) {
+	encoded, err := decoder.ReadValue()
+	if err != nil {
+		return system.Freeze{}, err
+	}
+	return decodePolicy[system.Freeze](encoded)
 }
 
 // readTxn leaves the reservation at the size of the result.
@@ -55,7 +108,7 @@ func (x *exchange) readTxn(maxBodySize int64) (apitypes.Txn, []kv.Op, error) {
 	decoded, ops, err := decodeTxn(body, x.request.ContentLength, x.reserveBodyMemory)
 	if err == nil {
 		size := max(int(x.request.ContentLength), kv.SumSizes(ops), 1) +
-			budget.OpMemory*(len(ops)+len(decoded.Conditions))
+			budget.OpMemory*(len(ops)+len(decoded.Conditions)+len(decoded.Freeze))
 		err = x.reservation.Resize(x.request.Context(), min(size, x.reservation.Size()))
 	}
 	return decoded, ops, err
@@ -65,28 +118,39 @@ func (x *exchange) readTxn(maxBodySize int64) (apitypes.Txn, []kv.Op, error) {
 func decodeTxn(body io.Reader, bodySize int64, reserveMemory func(size int) error) (apitypes.Txn, []kv.Op, error) {
 	var decoded struct {
 		apitypes.Txn
-		Decoder        opDecoder        `json:"ops"`
-		EncodedFreezes []jsontext.Value `json:"freeze"`
+		Decoder          opDecoder                       `json:"ops"`
+		ConditionDecoder listDecoder[apitypes.Condition] `json:"conditions"`
+		FreezeDecoder    listDecoder[system.Freeze]      `json:"freeze"`
 	}
 	decoded.Decoder = opDecoder{
 		body: body, bodySize: bodySize, reserveMemory: reserveMemory, partLimit: maxMemberJSONSize,
+	}
+	decoded.ConditionDecoder = listDecoder[apitypes.Condition]{
+		body: &decoded.Decoder, subject: "condition count", maxCount: txn.MaxConditions, decodeElement: decodeCondition,
+	}
+	decoded.FreezeDecoder = listDecoder[system.Freeze]{
+		body: &decoded.Decoder, subject: "freeze count", maxCount: maxFreezeCount, decodeElement: decodeFreeze,
 	}
 	err := convertJSONError(json.UnmarshalRead(&decoded.Decoder, &decoded, json.RejectUnknownMembers(true)))
 	if err == nil && !decoded.Decoder.isPresent {
 		err = errcode.New(errcode.InvalidRequest, `member "ops" is missing`)
 	}
-	for i := 0; i < len(decoded.EncodedFreezes) && err == nil; i++ {
-		var freeze system.Freeze
-		freeze, err = decodePolicy[system.Freeze](decoded.EncodedFreezes[i])
-		decoded.Freeze = append(decoded.Freeze, freeze)
-	}
+	decoded.Conditions, decoded.Freeze = decoded.ConditionDecoder.elements, decoded.FreezeDecoder.elements
 	return decoded.Txn, decoded.Decoder.ops, err
+}
+
+func (d *opDecoder) measureMemory(opCount int) int {
+	return d.size + budget.OpMemory*opCount + d.listMemory
 }
 
 func (d *opDecoder) Read(buffer []byte) (int, error) {
 	if d.partSize > d.partLimit {
-		return 0, newLimitError("JSON size in bytes of one operation, or of the members beside ops,", d.partSize,
-			d.partLimit)
+		return 0, newLimitError("JSON size in bytes of one operation or of one other member", d.partSize, d.partLimit)
+	}
+	if d.partLimit == maxMemberJSONSize && d.partSize > unmeteredMemberSize {
+		if err := d.reserveMemory(d.measureMemory(len(d.ops)) + memberMemoryPerByte*int(d.partSize)); err != nil {
+			return 0, err
+		}
 	}
 	count, err := d.body.Read(buffer[:min(len(buffer), maxReadAhead)])
 	d.partSize += int64(count)
@@ -115,7 +179,7 @@ func (d *opDecoder) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 			estimate := d.bodySize*sampledOpCount/decoder.InputOffset() + sampledOpCount
 			opCount = int(min(max(estimate, sampledOpCount), kv.MaxTransactionOps+sampledOpCount))
 		}
-		if err := d.reserveMemory(d.size + budget.OpMemory*opCount); err != nil {
+		if err := d.reserveMemory(d.measureMemory(opCount)); err != nil {
 			return err
 		}
 		d.ops = slices.Grow(d.ops, opCount-len(d.ops))

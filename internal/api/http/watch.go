@@ -2,6 +2,7 @@ package http
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"net/http"
@@ -47,7 +48,7 @@ func serveWatch(x *exchange) error {
 			err = output.writeEvents(ctx, events)
 		}
 		if err != nil {
-			output.write(encodeError(err))
+			output.write(encodeError(cmp.Or(context.Cause(ctx), err)))
 			return nil
 		}
 		if len(events) == 0 {

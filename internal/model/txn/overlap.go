@@ -12,6 +12,17 @@ import (
 // maxConditionOverlap bounds the distinct conditions on one key, and so how often a request reads it.
 const maxConditionOverlap = 64
 
+// countConditions counts the two halves of "unchanged since" as one, as clients do.
+func countConditions(conditions []Condition) int {
+	keyCountCount := 0
+	for i := range conditions {
+		if conditions[i].Target == KeyCount {
+			keyCountCount++
+		}
+	}
+	return max(keyCountCount, len(conditions)-keyCountCount)
+}
+
 // ListDistinctConditions returns the conditions of r without repetitions, in the order of their keys.
 func (r *Request) ListDistinctConditions() []Condition {
 	if len(r.Conditions) < 2 {

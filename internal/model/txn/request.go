@@ -78,7 +78,7 @@ func (r *Request) Validate() error {
 	}{
 		{"request_id size in bytes", len(r.ID), MaxIDSize},
 		{"message size in bytes", len(r.Message), MaxMessageSize},
-		{"condition count", len(r.Conditions), MaxConditions},
+		{"condition count", countConditions(r.Conditions), MaxConditions},
 		{"operation count", len(r.Ops) + len(r.ElseOps) - systemOpCount - impliedOpCount, kv.MaxTransactionOps},
 		{"system operation count", systemOpCount, kv.MaxSystemOps},
 		{"transaction size in bytes", r.Size(), kv.MaxTransactionSize},

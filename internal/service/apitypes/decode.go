@@ -32,7 +32,6 @@ const (
 // decoded without reflection because one body can hold a million of them.
 type record struct {
 	present                            memberSet
-	unknownName                        string
 	kind                               OpKind
 	key, end, prefix                   string
 	value                              []byte
@@ -41,7 +40,9 @@ type record struct {
 	modIndex, unchangedSince, keyCount uint64
 }
 
-func (r *record) decode(decoder *jsontext.Decoder) error {
+// decode skips an unknown member only if isLenient. Skipping keeps each name within it, so a
+// request could take many times its size.
+func (r *record) decode(decoder *jsontext.Decoder, isLenient bool) error {
 	if token, err := decoder.ReadToken(); err != nil {
 		return err
 	} else if token.Kind() != '{' {
@@ -56,8 +57,8 @@ func (r *record) decode(decoder *jsontext.Decoder) error {
 		if r.present&member != 0 {
 			return fmt.Errorf("member %q repeats an earlier member", name)
 		}
-		if member == 0 {
-			r.unknownName = fmt.Sprintf("%.64q", name)
+		if member == 0 && !isLenient {
+			return fmt.Errorf("unknown member %.64q", name)
 		}
 		r.present |= member
 		if err := r.decodeMember(decoder, member, isBase64); err != nil {
@@ -156,7 +157,7 @@ func readValue(decoder *jsontext.Decoder, isBase64 bool) ([]byte, error) {
 }
 
 func readString(decoder *jsontext.Decoder, isBase64 bool) (text []byte, isCopy bool, err error) {
-	quoted, err := decoder.ReadValue()
+	quoted, err := readScalar(decoder)
 	if err != nil {
 		return nil, false, err
 	}
@@ -174,8 +175,17 @@ func readString(decoder *jsontext.Decoder, isBase64 bool) (text []byte, isCopy b
 	return text, isCopy || isBase64, err
 }
 
+// readScalar reads the next value. For an object or an array, which may be large, it returns only
+// the opening bracket, and the caller must fail.
+func readScalar(decoder *jsontext.Decoder) (jsontext.Value, error) {
+	if kind := decoder.PeekKind(); kind == '{' || kind == '[' {
+		return jsontext.Value{byte(kind)}, nil
+	}
+	return decoder.ReadValue()
+}
+
 func readUint(decoder *jsontext.Decoder) (uint64, error) {
-	text, err := decoder.ReadValue()
+	text, err := readScalar(decoder)
 	if err != nil {
 		return 0, err
 	}
@@ -189,10 +199,7 @@ func readUint(decoder *jsontext.Decoder) (uint64, error) {
 // checkMembers fails unless r has every required member and otherwise only
 // optional ones. expected describes them.
 func (r *record) checkMembers(required, optional memberSet, expected string) error {
-	switch {
-	case r.unknownName != "":
-		return fmt.Errorf("unknown member %s: %s", r.unknownName, expected)
-	case r.present&^optional != required:
+	if r.present&^optional != required {
 		return errors.New(expected)
 	}
 	return nil
@@ -201,7 +208,7 @@ func (r *record) checkMembers(required, optional memberSet, expected string) err
 // UnmarshalJSONFrom decodes an item and ignores unknown members.
 func (i *Item) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	var r record
-	if err := r.decode(decoder); err != nil {
+	if err := r.decode(decoder, true); err != nil {
 		return err
 	}
 	if r.present&memberKey == 0 || r.present&memberValue == 0 {
@@ -215,7 +222,7 @@ func (i *Item) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 // delete every key, nor a misspelled value store an empty one.
 func (op *Op) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	var r record
-	if err := r.decode(decoder); err != nil {
+	if err := r.decode(decoder, false); err != nil {
 		return err
 	}
 	*op = Op{Kind: r.kind, Key: r.key, Value: r.value, End: r.end, TTL: r.ttl, ExpiresAt: r.expiresAt}
@@ -237,7 +244,7 @@ func (op *Op) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 func (c *Condition) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	const expected = `a condition takes "key" and "mod_index", or "prefix", a positive "unchanged_since" and optionally "key_count"`
 	var r record
-	if err := r.decode(decoder); err != nil {
+	if err := r.decode(decoder, false); err != nil {
 		return err
 	}
 	*c = Condition{Key: r.key, ModIndex: r.modIndex, Prefix: r.prefix, UnchangedSince: r.unchangedSince}
