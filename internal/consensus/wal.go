@@ -41,7 +41,7 @@ func createWAL(directory string, log *Log) (*walWriter, error) {
 		return nil, err
 	}
 	setSegmentSize()
-	created, err := wal.Create(nil, directory, []byte(walMetadata))
+	created, err := createEmptyWAL(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -52,6 +52,23 @@ func createWAL(directory string, log *Log) (*walWriter, error) {
 		return nil, errors.Join(err, writer.Close(), os.RemoveAll(directory))
 	}
 	return writer, nil
+}
+
+// createEmptyWAL is wal.Create, which mishandles a failed sync of the parent directory: it
+// returns neither a WAL nor an error, or panics if it cannot close or rename the new one.
+func createEmptyWAL(directory string) (created *wal.WAL, err error) {
+	// Such a failure also leaks an open segment, so a lasting one must not reach wal.Create.
+	if err := fsutil.SyncDirectory(filepath.Dir(directory)); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("create %s: %v", directory, cause)
+		} else if created == nil && err == nil {
+			err = fmt.Errorf("create %s: the sync of its parent directory failed", directory)
+		}
+	}()
+	return wal.Create(nil, directory, []byte(walMetadata))
 }
 
 // saveEntries appends entries and state. It syncs unless only Commit changed.

@@ -33,8 +33,9 @@ var harnessPattern = regexp.MustCompile(`/(bench|harness|sim|test|powerloss|devc
 
 // redundantSyncs holds the calls whose removal no test needs to notice, with the reason.
 var redundantSyncs = map[string]string{
-	"membership.savePeers:fsutil.CreateDirectory": "the list of peers is only a hint",
-	"membership.savePeers:fsutil.WriteFileAtomic": "the list of peers is only a hint",
+	"consensus.createEmptyWAL:fsutil.SyncDirectory": "it only tests whether the directory can be synced",
+	"membership.savePeers:fsutil.CreateDirectory":   "the list of peers is only a hint",
+	"membership.savePeers:fsutil.WriteFileAtomic":   "the list of peers is only a hint",
 	"render.prepareCandidate:candidate.Sync": "the rename syncs again; this call only shortens the time " +
 		"under the lock",
 }
