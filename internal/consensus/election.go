@@ -41,6 +41,8 @@ type electionState struct {
 	requestedTerm uint64
 	// degradedUntil ends the period in which other voters should lead instead.
 	degradedUntil time.Duration
+	// outdatedUntil ends the period in which this voter must not campaign: see checkPeerConfiguration.
+	outdatedUntil time.Duration
 }
 
 func (c *Core) resetElectionTimer(maxJitter time.Duration) {
@@ -81,7 +83,7 @@ func (c *Core) tickElection() {
 	if !c.isStoreUsable() || c.store.IsImpaired || c.isDegraded() {
 		timeout += impairedCampaignDelay
 	}
-	if elapsed >= timeout && c.canCampaign() {
+	if elapsed >= timeout && c.canCampaign() && c.now >= election.outdatedUntil {
 		c.resetElectionTimer(campaignStagger)
 		c.activatePendingConfiguration()
 		mustSucceed(c.log.node.Campaign())

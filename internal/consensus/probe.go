@@ -164,6 +164,7 @@ func (c *Core) receiveProbe(from string, reader *wire.Reader) error {
 	if message.configuration.History >= c.newest.History {
 		c.recovery.isFormed = c.recovery.isFormed || message.isFormed
 		c.checkPeerAcknowledgement(from, message)
+		c.checkPeerConfiguration(from, message)
 	} else {
 		// A log of another history is not comparable with this one.
 		message.lastEntry, message.isLeader, message.canLead = entryID{}, false, false

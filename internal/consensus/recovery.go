@@ -180,7 +180,9 @@ func (c *Core) advanceRecovery() {
 	case phaseVerifying:
 		hasLeader := c.countResponses(func(response *probe) bool { return response.isLeader }) > 0
 		// Half of an even number is a majority after a removal that this voter may not know of.
-		if c.hasAskedAllPeers() && (hasLeader || 2*c.newest.countMembers(c.isReachable) >= c.newest.countVoters()) {
+		// If all known members may have been rolled back, the current ones need the time to send a probe.
+		hasAskedAll := c.hasAskedAllPeers() && (len(c.newest.Members) > maxRolledBackCount || c.hasWaitedForProbes())
+		if hasAskedAll && (hasLeader || 2*c.newest.countMembers(c.isReachable) >= c.newest.countVoters()) {
 			c.activateVoter()
 		}
 	case phaseRejoining:
@@ -200,8 +202,11 @@ func (c *Core) advanceRecovery() {
 
 // hasAskedAllPeers reports whether each peer has answered or had the time to.
 func (c *Core) hasAskedAllPeers() bool {
-	return c.newest.countMembers(c.isReachable) == len(c.newest.Members) ||
-		c.now-c.recovery.startedAt >= probeTimeout+c.scheduling.margin
+	return c.newest.countMembers(c.isReachable) == len(c.newest.Members) || c.hasWaitedForProbes()
+}
+
+func (c *Core) hasWaitedForProbes() bool {
+	return c.now-c.recovery.startedAt >= probeTimeout+c.scheduling.margin
 }
 
 // bootstrapCluster creates the Raft log once a majority, and no reachable peer to

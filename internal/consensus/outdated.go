@@ -1,0 +1,46 @@
+package consensus
+
+import "fmt"
+
+// A voter that restarts from an old machine image may be a majority of the member list in
+// that image, alone or with another such voter. Raft then has no reason to ask the current
+// voters. Only their probes, which carry the current list, reveal the rollback.
+
+// maxRolledBackCount is how many voters may start from old images at once.
+const maxRolledBackCount = 2
+
+// lacksConfiguration reports whether l cannot hold the entry that committed configuration.
+func (l *raftLog) lacksConfiguration(configuration Configuration) bool {
+	if applied := l.applied.Configuration; configuration.History != applied.History ||
+		configuration.Index <= applied.Index {
+		return false
+	}
+	return configuration.Index <= l.applied.Index ||
+		configuration.Index > max(l.getLastEntry().index, l.hardState.Commit)
+}
+
+// checkPeerConfiguration keeps this voter from leading if message has a committed member
+// list that its log lacks.
+func (c *Core) checkPeerConfiguration(from string, message *probe) {
+	newer := message.configuration
+	if c.log == nil || c.recovery.vouched != nil || !c.log.lacksConfiguration(newer) {
+		return
+	}
+	applied := c.log.applied.Configuration
+	sender, _ := newer.findMember(from)
+	// After a vouch, no voter's log may hold the list. Raft's own rules cover a known voter.
+	isHeldByNewVoter := message.lastEntry.index >= newer.Index && !applied.isVoter(sender.ID)
+	// No list can follow that of an only voter without its acknowledgement.
+	isOnlyVoter := c.log.isVoter() && applied.countVoters() == 1
+	cause := fmt.Errorf("the Raft log lacks the member list that %s knows to be committed at entry %d",
+		from, newer.Index)
+	switch {
+	case isOnlyVoter || isHeldByNewVoter && newer.Index <= c.log.applied.Index:
+		c.revokeID(cause)
+	case isHeldByNewVoter:
+		c.election.outdatedUntil = c.now + probeTimeout + c.scheduling.margin
+		if c.leader != nil {
+			c.stepDown(cause.Error())
+		}
+	}
+}
