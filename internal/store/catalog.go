@@ -25,7 +25,7 @@ type catalog struct {
 	// earlierCertificates holds those that precede the base in the log, which recovery does not replay.
 	earlierCertificates []loggedCertificate
 	// isProvisional marks a generation that started empty beside unreadable ones. The catalog
-	// file names it only from its first checkpoint, so until then each start tries those again.
+	// file names it only from its first checkpoint, so until then the store keeps trying those.
 	isProvisional bool
 }
 

@@ -114,6 +114,18 @@ func (g *generation) readBlocks(from uint64, maxBytes int) ([]*block.Block, erro
 	return blocks, err
 }
 
+// readBlock returns one block of the log. A sequence beyond the head is ErrGap: the
+// catalog can name a certificate whose block recovery has discarded.
+func (g *generation) readBlock(sequence uint64) (*block.Block, error) {
+	blocks, err := g.readBlocks(sequence, 1)
+	if err != nil {
+		return nil, err
+	} else if len(blocks) == 0 {
+		return nil, fmt.Errorf("read block %d: %w", sequence, ErrGap)
+	}
+	return blocks[0], nil
+}
+
 // classifyNonSuccessor returns the result of applying a block that does not follow the head.
 func (g *generation) classifyNonSuccessor(offered *block.Block) error {
 	switch {

@@ -217,6 +217,9 @@ func (n *Installer) AddChunk(hash block.Hash, data []byte) error {
 	}
 	err := n.store.disk.writeChunk(n.chunkDirectory, hash, data)
 	n.setReceived(hash, err == nil)
+	if IsDiskFull(err) && n.store.generation.Load().isSuperseded.Load() {
+		n.store.unmapRemovedFiles() // Readers may have held them until now.
+	}
 	return err
 }
 

@@ -63,37 +63,49 @@ func (s *Store) loadCatalog() (files catalog, err error) {
 	if err := s.disk.makeDirectory(s.disk.root); err != nil {
 		return files, err
 	}
-	version, payload, err := readEnvelope(s.disk.getPath(catalogName))
+	files, damage := s.readCatalogFile()
+	if !isDamage(damage) {
+		return files, damage
+	}
+	files, err = s.disk.inferCatalog()
 	switch {
 	case err != nil:
+		return files, err
+	case files.number == 0:
+		return s.disk.writeFirstCatalog(firstGeneration, &Manifest{Position: block.Origin})
+	case files.checkpoints == nil:
+		return s.buildProvisionalCatalog(files.number, damage), nil
+	}
+	// Without a catalog, a crash during the next rebuild would leave several generations. A full disk
+	// must not fail the start, and the next checkpoint writes the catalog again.
+	damage = errors.Join(damage, s.disk.writeCatalog(files))
+	s.options.Logger.Warn("store catalog is damaged; continuing from its manifests", "error", damage)
+	return files, nil
+}
+
+func (s *Store) readCatalogFile() (catalog, error) {
+	switch version, payload, err := readEnvelope(s.disk.getPath(catalogName)); {
+	case err != nil:
+		return catalog{}, err
 	case version == format1.Version:
-		files, err = s.migrateStore(payload)
+		return s.migrateStore(payload)
 	default:
-		files, err = s.disk.readCatalog(payload)
+		return s.disk.readCatalog(payload)
 	}
-	if !isDamage(err) {
+}
+
+// inferCatalog returns the number of the newest generation, or 0 if there is none. It adds
+// the intact manifests only of a single generation: of several, any may be incomplete.
+func (d disk) inferCatalog() (files catalog, err error) {
+	generations, err := d.listGenerations()
+	if err != nil || len(generations) == 0 {
 		return files, err
 	}
-	damage, origin := err, &Manifest{Position: block.Origin}
-	generations, err := s.disk.listGenerations()
-	if err != nil {
-		return files, err
-	} else if len(generations) == 0 {
-		return s.disk.writeFirstCatalog(firstGeneration, origin)
+	files.number = slices.Max(slices.Collect(maps.Keys(generations)))
+	if len(generations) == 1 {
+		files.checkpoints, _ = d.readManifests(files.number, generations[files.number])
 	}
-	number := slices.Max(slices.Collect(maps.Keys(generations)))
-	files = catalog{number: number}
-	// Of several generations, any may be incomplete.
-	if files.checkpoints, err = s.disk.readManifests(number, generations[number]); err == nil && len(generations) == 1 {
-		// Without a catalog, a crash during the next rebuild would leave several generations. A full disk
-		// must not fail the start, and the next checkpoint writes the catalog again.
-		damage = errors.Join(damage, s.disk.writeCatalog(files))
-		s.options.Logger.Warn("store catalog is damaged; continuing from its manifests", "error", damage)
-		return files, nil
-	}
-	s.options.Logger.Error("store is damaged; starting empty, and keeping its files until peers have replaced them. "+
-		"Each start tries to read them again", "error", damage)
-	return catalog{number: number + 1, checkpoints: []*Manifest{origin}, isProvisional: true}, nil
+	return files, nil
 }
 
 // listGenerations returns the hashes of the manifests of each generation that has a manifest or a chunk.

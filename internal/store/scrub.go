@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/hulvane/epilog/internal/model/block"
 )
@@ -12,6 +13,9 @@ import (
 // 1 GB base in 16 minutes.
 const scrubbedChunkBytesPerStep = 1 << 20
 
+// maxSkippedStepCount bounds the time from the end of a disk fault until its repair.
+const maxSkippedStepCount = 7
+
 // scrubber finds damage in data that nobody reads, and attempts local repairs.
 type scrubber struct {
 	store *Store
@@ -19,9 +23,12 @@ type scrubber struct {
 	chunkIndex int
 	// chunkBudget is negative while earlier steps have verified more than their share.
 	chunkBudget int
-	// generation is the number that the fields above and needsSnapshot refer to.
-	generation    uint64
+	// generation is the number that the other fields refer to.
+	generation uint64
+	// needsSnapshot is set if repeating the local repair cannot succeed.
 	needsSnapshot bool
+	// After a failed attempt, skippedStepCount steps pass before the next. backoff is its initial value.
+	skippedStepCount, backoff int
 }
 
 func (c *scrubber) runStep(ctx context.Context) error {
@@ -29,20 +36,57 @@ func (c *scrubber) runStep(ctx context.Context) error {
 	if g.number != c.generation {
 		*c = scrubber{store: c.store, generation: g.number}
 	}
-	if g.view.Load().Err() == nil {
+	switch {
+	case g.isSuperseded.Load() || c.needsSnapshot:
+		return nil
+	case c.skippedStepCount > 0:
+		c.skippedStepCount--
+		return nil
+	case g.isUncommitted():
+		return c.attemptResume(ctx, g)
+	case g.view.Load().Err() == nil:
+		c.backoff = 0
 		return c.verifyChunks(g)
+	default:
+		return c.attemptRepair(ctx, g)
 	}
-	if c.needsSnapshot || g.isSuperseded.Load() || g.chunkDamage.Load() != nil {
+}
+
+func (c *scrubber) postponeNextAttempt() {
+	c.skippedStepCount, c.backoff = c.backoff, min(2*c.backoff+1, maxSkippedStepCount)
+}
+
+// attemptResume leaves the kept files as they are while they are still damaged.
+func (c *scrubber) attemptResume(ctx context.Context, g *generation) error {
+	err := c.store.resumeKeptGeneration(ctx, g)
+	if err == nil {
+		return nil
+	}
+	c.store.options.Logger.Debug("the kept files of the store are still unusable", "error", err)
+	c.postponeNextAttempt()
+	if g.view.Load().Err() != nil {
+		return c.attemptRepair(ctx, g)
+	}
+	return nil
+}
+
+// attemptRepair asks peers for what the local files lack, but keeps trying those: an
+// I/O error may be transient, and there may be no peer.
+func (c *scrubber) attemptRepair(ctx context.Context, g *generation) error {
+	if damaged := c.store.ListDamagedChunks(); len(damaged) > 0 &&
+		verifyChunkFile(c.store.disk.getChunkDirectory(g.number), damaged[0].Hash) != nil {
+		c.postponeNextAttempt()
 		return nil
 	}
 	err := c.store.repairLocally(ctx, g)
-	c.needsSnapshot = isDamage(err) || errors.Is(err, ErrGap) || errors.Is(err, ErrDiverged)
-	if c.needsSnapshot {
-		c.store.options.Logger.Warn("store needs a snapshot from peers", "reason", err)
-		g.health.reportDamage(err)
-		return nil
+	if !isDamage(err) && !errors.Is(err, ErrGap) && !errors.Is(err, ErrDiverged) {
+		return err
 	}
-	return err
+	c.store.options.Logger.Warn("store needs a snapshot from peers", "reason", err)
+	g.health.reportDamage(err)
+	c.needsSnapshot = !errors.Is(err, syscall.EIO)
+	c.postponeNextAttempt()
+	return nil
 }
 
 func (c *scrubber) verifyChunks(g *generation) error {

@@ -94,8 +94,8 @@ func (s *Store) findCertified(isSelected func(manifestHash block.Hash) bool) (Ch
 				certificate.ManifestHash != manifest.Hash() {
 				continue
 			}
-			if blocks, err := g.readBlocks(certificate.blockSequence, 1); err == nil {
-				return Checkpoint{Manifest: manifest, Certificate: blocks[0]}, true
+			if logged, err := g.readBlock(certificate.blockSequence); err == nil {
+				return Checkpoint{Manifest: manifest, Certificate: logged}, true
 			}
 		}
 	}

@@ -3,7 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
-	"os"
+	"math"
 	"runtime"
 	"slices"
 	"syscall"
@@ -63,8 +63,7 @@ func (s *Store) removeCheckpointsExcept(g *generation, kept []*Manifest) (err er
 			err = errors.Join(err, s.disk.removeAll(getChunkPath(s.disk.getChunkDirectory(g.number), hash)))
 		}
 	}
-	s.history.expireViews(time.Now().Add(retainedViewMaxAge))
-	runtime.GC() // A removed file keeps its space until the collector unmaps it.
+	s.unmapRemovedFiles()
 	return err
 }
 
@@ -123,22 +122,29 @@ func (s *Store) supersede(g *generation, target block.Position) error {
 	return errors.Join(g.log.Reset(), s.removeCheckpointsExcept(g, []*Manifest{g.getNewestCheckpoint()}))
 }
 
-// discardState frees the files of a superseded generation's view, except the chunks in kept.
-// It truncates them, because views have them mapped. The caller holds filesMutex.
+// discardState frees the files of a superseded generation's view, except the chunks in kept. Bytes
+// that a reader still holds stay valid, and keep their space until then. The caller holds filesMutex.
 func (s *Store) discardState(g *generation, kept chunkSizes) (err error) {
 	g.health.reportDamage(errors.New("the outdated state was removed to make room for a snapshot"))
 	s.applyMutex.Lock()
-	paths := g.values.ListFiles()
+	g.base = newBase(&Manifest{Position: g.base.position, Time: g.base.time})
+	g.layers, g.activeLayer = nil, nil
+	clear(g.stagings)
+	g.values.Release(math.MaxUint64)
+	g.publishView()
 	s.applyMutex.Unlock()
 	for hash := range listChunks(g.getNewestCheckpoint()) {
 		if kept[hash] == 0 {
-			paths = append(paths, getChunkPath(s.disk.getChunkDirectory(g.number), hash))
+			err = errors.Join(err, s.disk.removeAll(getChunkPath(s.disk.getChunkDirectory(g.number), hash)))
 		}
 	}
-	for _, path := range paths {
-		if failure := s.disk.runWrite(func() error { return os.Truncate(path, 0) }); !isDamage(failure) {
-			err = errors.Join(err, failure)
-		}
-	}
+	s.unmapRemovedFiles()
 	return err
+}
+
+// unmapRemovedFiles frees the space of the removed files that no reader uses. A file keeps it until
+// the collector unmaps it.
+func (s *Store) unmapRemovedFiles() {
+	s.history.expireViews(time.Now().Add(retainedViewMaxAge))
+	runtime.GC()
 }

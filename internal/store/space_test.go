@@ -137,3 +137,17 @@ func TestFullDiskDropsHistoryButKeepsTheCertifiedCheckpoint(t *testing.T) {
 	requireEqual(t, "certified manifest", actual.Manifest.Hash(), certified.Manifest.Hash())
 	requireEqual(t, "failed reads", countFailedReads(t, s, load), 0)
 }
+
+func TestHeldValueOutlivesDiscardedState(t *testing.T) {
+	t.Parallel()
+	s, load := openLoadedStore(t, Options{Voter: true})
+	requireNoError(t, s.Apply(load.sealPuts(1, func() int { return 1 }, false)))
+	view, g := s.Acquire(), s.generation.Load()
+	inChunk, _, _ := view.Get(appendWorkloadKey(nil, 0))
+	inValueFile, _, _ := view.Get(appendWorkloadKey(nil, 1))
+	expected := inValueFile.AppendTo(inChunk.AppendTo(nil))
+	requireNoError(t, s.changeFiles(g, func() error { return s.discardState(g, nil) }))
+	var actual []byte
+	requireNoError(t, view.CatchFault(func() { actual = inValueFile.AppendTo(inChunk.AppendTo(nil)) }))
+	requireEqual(t, "held values", actual, expected)
+}

@@ -192,10 +192,13 @@ func (s *Store) notifyApplied(position block.Position) {
 	}
 }
 
-// Sync makes the applied blocks durable and returns the position that it covered.
+// Sync makes the applied blocks durable and returns the position that every later start recovers.
 func (s *Store) Sync() (position block.Position, err error) {
 	err = s.useGeneration(func(g *generation) error {
 		position = g.view.Load().position
+		if g.isUncommitted() {
+			position = block.Origin // A start that can read the kept files removes this generation.
+		}
 		if err := g.syncLog(); err != nil || !g.hasUnknownCatalog.Load() {
 			return err
 		}

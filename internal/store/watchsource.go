@@ -115,18 +115,18 @@ func (g *generation) loadBlock(sequence uint64) (*watch.Block, error) {
 	if cached, found := g.oldBlocks.get(sequence); found {
 		return cached, nil
 	}
-	blocks, err := g.readBlocks(sequence, 1)
+	logged, err := g.readBlock(sequence)
 	if errors.Is(err, blocklog.ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrCompacted, err) // The remedy is the same: list again.
 	}
 	if err != nil {
 		return nil, err
 	}
-	body, err := blocks[0].DecodeBody()
+	body, err := logged.DecodeBody()
 	if err != nil {
 		return nil, err
 	}
-	decoded := newDecodedBlock(blocks[0], body)
+	decoded := newDecodedBlock(logged, body)
 	g.oldBlocks.add(sequence, decoded, estimateBodySize(body))
 	return decoded, nil
 }

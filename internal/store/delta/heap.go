@@ -165,13 +165,3 @@ func (h *Heap) GetSizes() (memorySize, fileSize int64) {
 	}
 	return memorySize, fileSize
 }
-
-// ListFiles returns the paths of the extents that are files.
-func (h *Heap) ListFiles() (paths []string) {
-	for _, next := range h.extents {
-		if next.path != "" {
-			paths = append(paths, next.path)
-		}
-	}
-	return paths
-}

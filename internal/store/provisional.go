@@ -1,0 +1,60 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/store/blocklog"
+)
+
+// buildProvisionalCatalog returns an empty generation after the unreadable one, keptNumber.
+func (s *Store) buildProvisionalCatalog(keptNumber uint64, damage error) catalog {
+	s.options.Logger.Error("store is damaged; starting empty, and keeping its files until they are readable again "+
+		"or peers have replaced them", "error", damage)
+	return catalog{number: keptNumber + 1, checkpoints: []*Manifest{{Position: block.Origin}}, isProvisional: true}
+}
+
+// isUncommitted reports whether g is provisional, and the catalog file does not name it yet.
+func (g *generation) isUncommitted() bool {
+	return g.isProvisional && g.view.Load().base.position == block.Origin
+}
+
+// resumeKeptGeneration replaces provisional by the generation that the start could not read,
+// rolled forward with the logs of both.
+func (s *Store) resumeKeptGeneration(ctx context.Context, provisional *generation) error {
+	s.rebuildMutex.Lock()
+	defer s.rebuildMutex.Unlock()
+	if s.generation.Load() != provisional || !provisional.isUncommitted() {
+		return nil
+	}
+	kept, err := s.readKeptCatalog()
+	if err != nil {
+		return err
+	}
+	log, err := blocklog.Open(s.disk.getGenerationPath(kept.number, logName))
+	if err != nil {
+		return err
+	}
+	err = s.rebuildGeneration(ctx, kept.getNewestCheckpoint(), s.disk.getChunkDirectory(kept.number), log)
+	if err == nil {
+		s.options.Logger.Info("the kept files of the store are readable again", "index", s.Head().Index)
+	}
+	return errors.Join(err, log.Close())
+}
+
+// readKeptCatalog is loadCatalog without any change to the files, and so without a migration.
+func (s *Store) readKeptCatalog() (kept catalog, err error) {
+	version, payload, err := readEnvelope(s.disk.getPath(catalogName))
+	if err == nil && version != formatVersion {
+		return kept, ErrUnknownVersion
+	} else if err == nil {
+		kept, err = s.disk.readCatalog(payload)
+	}
+	if err != nil {
+		if kept, _ = s.disk.inferCatalog(); kept.checkpoints == nil {
+			return kept, err
+		}
+	}
+	return kept, nil
+}

@@ -1,0 +1,80 @@
+package store
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
+)
+
+// runScrubSteps runs enough steps to outlast the longest backoff.
+func runScrubSteps(t *testing.T, scrub *scrubber) {
+	for range maxSkippedStepCount + 1 {
+		_ = scrub.runStep(t.Context()) // Run logs the error and continues.
+	}
+}
+
+func TestStoreRepairsItselfAfterTransientErrors(t *testing.T) {
+	for name, isFailed := range map[string]func(powerloss.Call) bool{
+		"every sync": func(call powerloss.Call) bool { return call.Name == "sync" },
+		"each read of a chunk": func(call powerloss.Call) bool {
+			return call.Name == "read" && strings.HasSuffix(call.Path, ".chunk")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, s := newModel(3), openStore(t, Options{Directory: t.TempDir()})
+			addCertifiedCheckpoint(t, s, m, 10)
+			scrub := &scrubber{store: s}
+			powerloss.InjectErrors(t, func() {
+				_, _ = s.Sync()
+				runScrubSteps(t, scrub)
+			}, func(call powerloss.Call, _ func() []string) syscall.Errno {
+				if isFailed(call) {
+					return syscall.EIO
+				}
+				return 0
+			})
+			requireEqual(t, "is damaged during the fault", s.CheckIntegrity() != nil, true)
+			runScrubSteps(t, scrub)
+			_, err := s.Sync()
+			requireNoError(t, errors.Join(err, s.CheckIntegrity()))
+			requireEqual(t, "NeedsSnapshot", s.NeedsSnapshot(), false)
+			checkHead(t, s, m)
+		})
+	}
+}
+
+func TestProvisionalStoreReportsOnlyWhatARestartRecovers(t *testing.T) {
+	t.Parallel()
+	m, s := newModel(3), openStore(t, Options{Directory: t.TempDir()})
+	restore := damageFiles(t, s.options.Directory, "*/manifests/*", damageByName["unreadable"])
+	s = reopenStore(t, s)
+	m.extendLog(3, false)
+	applyLog(t, s, m)
+	durable, err := s.Sync()
+	requireNoError(t, err)
+	restore()
+	if recovered := reopenStore(t, s).Head(); recovered.Compare(durable) < 0 {
+		t.Errorf("recovered sequence %d, expected at least the synced %d", recovered.Sequence, durable.Sequence)
+	}
+}
+
+func TestProvisionalStoreResumesWhenItsFilesAreReadable(t *testing.T) {
+	t.Parallel()
+	m, s := newModel(3), openStore(t, Options{Directory: t.TempDir()})
+	addCertifiedCheckpoint(t, s, m, 10)
+	restore := damageFiles(t, s.options.Directory, "*/manifests/*", damageByName["unreadable"])
+	s = reopenStore(t, s)
+	scrub := &scrubber{store: s}
+	runScrubSteps(t, scrub)
+	requireEqual(t, "sequence during the fault", s.Head().Sequence, 0)
+	restore()
+	runScrubSteps(t, scrub)
+	durable, err := s.Sync()
+	requireNoError(t, err)
+	requireEqual(t, "durable position", durable, m.chain.Head)
+	checkHead(t, s, m)
+	checkHead(t, reopenStore(t, s), m)
+}
