@@ -81,7 +81,9 @@ func isCurrent(site *client.SiteStatus) bool { return site.State == client.SiteC
 
 // isHealthy needs more than isCurrent: a voter that does not vote is current, yet a
 // rolling restart must wait for it.
-func isHealthy(site *client.SiteStatus) bool { return isCurrent(site) && len(site.Report.Alarms) == 0 }
+func isHealthy(site *client.SiteStatus) bool {
+	return isCurrent(site) && len(site.Report.Alarms) == 0 && site.Report.Disk.Error == ""
+}
 
 func (c *statusCommand) printFleet(streams *console, fleet client.FleetStatus) error {
 	summary := summarizeFleet(&fleet)

@@ -117,6 +117,10 @@ type Status struct {
 	// Recovering reports that this node does not vote, and Reason says why.
 	Recovering bool
 	Reason     string
+	// DiskStall is the age of the oldest Write that is not durable yet.
+	DiskStall time.Duration
+	// LeaderSilence is the time since a leader's last message, or since the start. It is 0 on a leader.
+	LeaderSilence time.Duration
 }
 
 // Stats holds a voter's counters and gauges.
@@ -271,6 +275,12 @@ func (c *Core) TakeEffects() Effects {
 func (c *Core) Status() Status {
 	status := Status{IsLeader: c.isLeading(), Members: slices.Clone(c.newest.Members), Reason: c.describeRecovery()}
 	status.Recovering = status.Reason != ""
+	if len(c.pendingWrites) > 0 {
+		status.DiskStall = c.now - c.pendingWrites[0].issuedAt
+	}
+	if c.leader == nil {
+		status.LeaderSilence = c.now - max(c.election.leaderContactAt, c.recovery.startedAt)
+	}
 	if c.log != nil {
 		status.Term = c.election.term
 		status.Leader, _ = c.findID(c.election.leaderID)

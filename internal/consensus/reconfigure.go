@@ -17,6 +17,15 @@ func (c *Core) ChangeMembers(now time.Duration, removedName string, added *Membe
 	if !c.isLeading() {
 		return ErrNotLeader
 	}
+	return c.changeMembers(removedName, added, c.now-quorumTimeout-c.scheduling.margin, c.leader.lagSamples[0])
+}
+
+// changeMembers requires that a majority of the remaining voters has responded after
+// since, and has made entry minIndex durable.
+func (c *Core) changeMembers(removedName string, added *Member, since time.Duration, minIndex uint64) error {
+	if !c.isLeading() {
+		return ErrNotLeader
+	}
 	if c.HasPendingChange() {
 		return ErrChangePending
 	}
@@ -24,15 +33,18 @@ func (c *Core) ChangeMembers(now time.Duration, removedName string, added *Membe
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
 	}
-	if !next.hasQuorum(c.isResponsive) {
+	progress := c.log.node.Status().Progress
+	if !next.hasQuorum(func(voter Member) bool {
+		return c.hasRespondedAfter(voter, since) && progress[voter.ID].Match >= minIndex
+	}) {
 		return fmt.Errorf(
-			"%w: fewer than %d reachable voters would remain",
+			"%w: fewer than %d voters that acknowledge writes would remain",
 			errVoterUnavailable,
 			next.computeQuorumSize(),
 		)
 	}
 	if removedName == c.config.Name {
-		if err := c.TransferLeadership(now, ""); err != nil {
+		if err := c.TransferLeadership(c.now, ""); err != nil {
 			return err
 		}
 		return ErrNotLeader

@@ -118,3 +118,30 @@ func TestReadsAreConfirmedAfterRemovalOfLastFollower(t *testing.T) {
 	requireNoError(t, err)
 	c.waitUntil(time.Second, "a confirmation", func() bool { return leader.confirmedRound >= round })
 }
+
+func TestRemovalDoesNotCountVoterWithFailedDisk(t *testing.T) {
+	c := newTestCluster(t, 1, "abc")
+	c.startVoters("abc")
+	c.waitForConvergence()
+	c.moveLeadership("a")
+	c.getVoter("c").isDiskStalled = true
+	c.advanceTime(2 * time.Second)
+	if err := c.findLeader().core.ChangeMembers(c.now, "b", nil); !errors.Is(err, ErrInvalidChange) {
+		t.Errorf("error = %v, expected ErrInvalidChange", err)
+	}
+}
+
+func TestStatusShowsWhyAVoterAcknowledgesNothing(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.moveLeadership("a")
+	c.getVoter("b").isDiskStalled = true
+	c.partitionVoters("c", "abde")
+	c.advanceTime(5 * time.Second)
+	for _, voter := range c.voters {
+		status := voter.core.Status()
+		if (status.DiskStall > 4*time.Second) != (voter.name == "b") ||
+			(status.LeaderSilence > 4*time.Second) != (voter.name == "c") {
+			t.Errorf("%s: DiskStall = %v, LeaderSilence = %v", voter.name, status.DiskStall, status.LeaderSilence)
+		}
+	}
+}

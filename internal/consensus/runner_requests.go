@@ -97,10 +97,14 @@ func (r *Runner) ReplaceMember(ctx context.Context, name string, member Member) 
 }
 
 func (r *Runner) changeMembers(ctx context.Context, removedName string, added *Member) error {
-	var term uint64
+	// Only responses after the request count, so that a voter that has just failed does not.
+	var term, requestIndex uint64
+	var requestTime time.Duration
 	err := r.startChange(ctx, func(now time.Duration) error {
-		term = r.core.election.term
-		return r.core.ChangeMembers(now, removedName, added)
+		if r.core.now = now; r.core.isLeading() && term != r.core.election.term {
+			term, requestTime, requestIndex = r.core.election.term, now, r.core.log.getLastEntry().index
+		}
+		return r.core.changeMembers(removedName, added, requestTime+heartbeatInterval, requestIndex)
 	})
 	if err != nil {
 		return err
@@ -132,6 +136,15 @@ func (r *Runner) TransferLeadership(ctx context.Context, name string) error {
 		return fmt.Errorf("transfer leadership to %s: %s was elected instead", name, successor)
 	}
 	return nil
+}
+
+// Resign ends this voter's leadership if it leads term, also if no other voter can take it.
+func (r *Runner) Resign(term uint64, reason string) {
+	r.updateCore(func(now time.Duration) {
+		if r.core.now = now; r.core.isLeading() && r.core.election.term == term {
+			r.core.resignLeadership(reason)
+		}
+	})
 }
 
 // startChange repeats start while its refusal may be transient.

@@ -38,3 +38,8 @@ func (n *Node) ReportWallTime(wallTime time.Time) {
 			return binary.LittleEndian.AppendUint64(nil, uint64(wallTime.UnixNano())), nil
 		})
 }
+
+// RemoveRaftMember is the part of a member change that has committed when its request is cancelled.
+func (n *Node) RemoveRaftMember(ctx context.Context, name string) error {
+	return n.voter.consensus.RemoveMember(ctx, name)
+}

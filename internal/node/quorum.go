@@ -18,13 +18,14 @@ func (v *voter) serveQuorumQueries() {
 		})
 	}
 	serveChannel(transport.ChannelCheckpoint, v.attester.EncodeDigest)
-	serveChannel(transport.ChannelClock, logtime.EncodeWallTime)
+	serveChannel(transport.ChannelClock, func() []byte { return logtime.EncodeTime(v.sequencer.EstimateTime()) })
 }
 
-// listPeerCalls returns, for each other voting member, a function that calls it on channel.
+// listPeerCalls returns a function that calls on channel for each other member that counts toward the
+// size of a majority. That includes a learner while it replaces a voter.
 func listPeerCalls[Call ~func(context.Context) ([]byte, error)](v *voter, channel transport.Channel) (calls []Call) {
 	for _, member := range v.consensus.Status().Members {
-		if member.Learner || member.Name == v.name {
+		if member.Learner && member.RetiredID == 0 || member.Name == v.name {
 			continue
 		}
 		calls = append(calls, func(ctx context.Context) ([]byte, error) {
@@ -34,8 +35,14 @@ func listPeerCalls[Call ~func(context.Context) ([]byte, error)](v *voter, channe
 	return calls
 }
 
-func (v *voter) fetchMajorityTime() time.Time {
+func (v *voter) fetchMajorityTime() (time.Time, bool) {
 	return logtime.FetchMajorityTime(listPeerCalls[logtime.Peer](v, transport.ChannelClock), v.logger)
+}
+
+// isFollowing reports whether another voter is known to lead term now.
+func (v *voter) isFollowing(term uint64) bool {
+	status := v.consensus.Status()
+	return status.Term == term && status.Leader.Name != "" && status.Leader.Name != v.name
 }
 
 func (v *voter) listDigestPeers() []attestation.Peer {

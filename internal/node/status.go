@@ -92,13 +92,37 @@ func (n *Node) Status() apitypes.Status {
 				status.VoterCount++
 			}
 		}
-		status.IsVoting, status.Admission = !raft.Recovering, n.voter.describeAdmission()
+		fault := describeVotingFault(&raft, staleness)
+		status.IsVoting, status.Admission = fault == "", n.voter.describeAdmission()
 		status.IsLeader, status.Leader, status.Term = raft.IsLeader, raft.Leader.Name, raft.Term
-		if raft.Recovering {
-			status.Alarms = append(status.Alarms, "not voting: "+raft.Reason)
+		if fault != "" {
+			status.Alarms = append(status.Alarms, "not voting: "+fault)
+		}
+		if raft.DiskStall > votingFaultDelay {
+			status.Disk.Error = cmp.Or(status.Disk.Error, stalledRaftLog)
 		}
 	}
 	return status
+}
+
+// votingFaultDelay exceeds an election and a slow sync.
+const votingFaultDelay = 3 * time.Second
+
+const stalledRaftLog = "writes to the Raft log or the witness file fail or hang"
+
+// describeVotingFault returns why a voter acknowledges no writes, or "". Such a voter can be
+// current, because gossip brings it the log.
+func describeVotingFault(raft *consensus.Status, stalenessMs *int64) string {
+	switch {
+	case raft.Recovering:
+		return raft.Reason
+	case raft.DiskStall > votingFaultDelay:
+		return stalledRaftLog
+	case stalenessMs != nil && raft.LeaderSilence > time.Duration(*stalenessMs)*time.Millisecond+votingFaultDelay:
+		return "the cluster has a leader, but its messages do not reach this voter's consensus port"
+	default:
+		return ""
+	}
 }
 
 func (n *Node) describeDisk(stats *Stats) apitypes.Disk {

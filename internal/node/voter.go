@@ -13,8 +13,6 @@ import (
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
-	"github.com/hulvane/epilog/internal/model/kv"
-	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/node/roster"
@@ -22,9 +20,6 @@ import (
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
 )
-
-// memberChangeTimeout covers an election and a few commits.
-const memberChangeTimeout = 15 * time.Second
 
 // voter is what a voter has beyond a replica. It implements forward.LocalLeader.
 type voter struct {
@@ -65,7 +60,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	}
 	v.sequencer = sequencer.NewRunner(sequencer.Config{
 		Store: n.store, Propose: v.consensus.Propose, GetVoterSet: v.getVoterSet,
-		FetchMajorityTime: v.fetchMajorityTime, Logger: n.config.Logger,
+		FetchMajorityTime: v.fetchMajorityTime, IsFollowing: v.isFollowing, Logger: n.config.Logger,
 		Settings: sequencer.Settings{
 			Signer: n.credentials, Genesis: n.genesis, CheckpointInterval: n.config.LogRetention,
 			MaxLogBytesPerSecond: n.config.MaxLogBytesPerSecond, MaxKeysPerSecond: n.config.MaxKeysPerSecond,
@@ -99,15 +94,11 @@ func (v *voter) getVoterSet() system.VoterSet {
 	return voterSet
 }
 
-// transferLeadershipIfSequencerStopped passes the leadership on when the sequencer
-// has given up a term that Raft still grants it, as it does after reading damaged data.
-func (v *voter) transferLeadershipIfSequencerStopped(ctx context.Context) error {
-	if status := v.consensus.Status(); !status.IsLeader || status.Term != v.sequencer.GetEndedTerm() {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
-	defer cancel()
-	return v.consensus.TransferLeadership(ctx, "")
+// transferLeadershipIfSequencerStopped ends a term that the sequencer has given up although Raft
+// still grants it, as it does after reading damaged data. Without a successor, an election follows.
+func (v *voter) transferLeadershipIfSequencerStopped(context.Context) error {
+	v.consensus.Resign(v.sequencer.GetEndedTerm(), "the sequencer has stopped")
+	return nil
 }
 
 // IsLeading implements forward.LocalLeader.
@@ -126,77 +117,6 @@ func (v *voter) ReadPosition(ctx context.Context) (block.Position, error) {
 		err = errcode.New(errcode.NoQuorum, "voter %s could not confirm its leadership: %v", v.name, err)
 	}
 	return position, err
-}
-
-// ChangeMembers implements forward.Leader.
-func (v *voter) ChangeMembers(ctx context.Context, change peer.MemberChange) ([]peer.Member, error) {
-	if change.Action != peer.MemberList {
-		if err := v.applyMemberChange(ctx, change); err != nil {
-			return nil, v.classifyError(err)
-		}
-		if err := v.revokeFormerVoter(ctx, change); err != nil {
-			return nil, err
-		}
-	}
-	status := v.consensus.Status()
-	members := make([]peer.Member, len(status.Members))
-	for i, member := range status.Members {
-		members[i] = peer.Member{
-			Name: member.Name, ID: member.ID, Address: member.Address, Region: member.Region,
-			Learner: member.Learner, IsLeader: member.Name == status.Leader.Name,
-		}
-	}
-	return members, nil
-}
-
-func (v *voter) applyMemberChange(ctx context.Context, change peer.MemberChange) error {
-	view := v.store.Acquire()
-	token, err := system.Authenticate(view, change.Token)
-	view.Release()
-	if err != nil {
-		return err
-	}
-	if err := token.CheckExpiry(time.Now()); err != nil {
-		return err
-	}
-	if !token.Admin {
-		return errcode.New(errcode.Forbidden, "token %q may not change the voters", token.Name)
-	}
-	ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
-	defer cancel()
-	member := consensus.Member{Name: change.Member.Name, Address: change.Member.Address, Region: change.Member.Region}
-	switch change.Action {
-	case peer.MemberAdd:
-		return v.consensus.AddMember(ctx, member)
-	case peer.MemberRemove:
-		return v.consensus.RemoveMember(ctx, change.Name)
-	case peer.MemberReplace:
-		return v.consensus.ReplaceMember(ctx, change.Name, member)
-	case peer.MemberTransfer:
-		return v.consensus.TransferLeadership(ctx, change.Name)
-	default:
-		return errcode.New(errcode.InvalidRequest, "unknown member action %q", change.Action)
-	}
-}
-
-// revokeFormerVoter revokes the certificates of the voter that change has removed.
-// They would still let their holder send Raft probes and signed blocks.
-func (v *voter) revokeFormerVoter(ctx context.Context, change peer.MemberChange) error {
-	if change.Action != peer.MemberRemove &&
-		(change.Action != peer.MemberReplace || change.Name == change.Member.Name) {
-		return nil
-	}
-	revocation := system.Revocations.Put(change.Name, system.Revocation{
-		Name: change.Name, IssuedBefore: time.Now().UTC(),
-	})
-	if _, err := v.Write(ctx, &txn.Request{
-		Token: change.Token, Message: "revoke certificates of " + change.Name, Ops: []kv.Op{revocation},
-	}); err != nil {
-		return errcode.New(errcode.OutcomeUnknown,
-			"%[1]s is no longer a voter, but its certificates may still be valid (%[2]v); "+
-				"run `epilog cert renew %[1]s`, then `epilog cert revoke %[1]s`", change.Name, err)
-	}
-	return nil
 }
 
 func (v *voter) classifyError(err error) error {

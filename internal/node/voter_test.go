@@ -24,7 +24,7 @@ import (
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
-// voterCluster is three voters in the test's process.
+// voterCluster is voters in the test's process.
 type voterCluster struct {
 	t          *testing.T
 	configs    []node.Config
@@ -33,11 +33,13 @@ type voterCluster struct {
 	stopNodes  func()
 }
 
-func startVoters(t *testing.T) *voterCluster {
+func startVoters(t *testing.T) *voterCluster { return startVoterCount(t, 3) }
+
+func startVoterCount(t *testing.T, count int) *voterCluster {
 	t.Parallel()
 	c, directory, basePort := &voterCluster{t: t}, t.TempDir(), testcluster.ReservePorts(t)
 	var voters []system.Site
-	for i := range 3 {
+	for i := range count {
 		voter := system.Site{Name: fmt.Sprint("voter-", i), Address: testcluster.FormatAddress(basePort + 2*i)}
 		voters = append(voters, voter)
 		c.configs = append(c.configs, node.Config{
@@ -133,4 +135,38 @@ func TestBlockTimeResumesFromMajorityTime(t *testing.T) {
 	if lag := time.Since(time.Unix(0, view.Time())); lag < downtime/3 {
 		t.Errorf("block time is %v behind the leader's clock, expected about %v", lag, downtime)
 	}
+}
+
+func TestInterruptedRemovalRevokesAndCanBeRepeated(t *testing.T) {
+	c := startVoters(t)
+	leader := c.commitOp(blocktest.Put("key", "value"))
+	name := fmt.Sprint("voter-", (slices.Index(c.nodes, leader)+1)%len(c.nodes))
+	testutil.RequireNoError(t, leader.RemoveRaftMember(t.Context(), name))
+	testutil.WaitUntil(t, "the removed voter is revoked", func() bool {
+		_, isRevoked, _ := system.Revocations.Get(leader.GetStore().Acquire(), name)
+		return isRevoked
+	})
+	_, err := leader.GetLeaderInterface().ChangeMembers(t.Context(),
+		peer.MemberChange{Action: peer.MemberRemove, Name: name, Token: c.adminToken})
+	testutil.RequireNoError(t, err)
+}
+
+func TestVoterCannotTakeTheNameOfARetiredSite(t *testing.T) {
+	c := startVoters(t)
+	leader := c.commitOp(system.Sites.Put("site", system.Site{Name: "site", Retired: true}))
+	_, err := leader.GetLeaderInterface().ChangeMembers(t.Context(), peer.MemberChange{
+		Action: peer.MemberAdd, Member: peer.Member{Name: "site", Address: c.configs[0].Address}, Token: c.adminToken,
+	})
+	if errcode.Of(err) != errcode.InvalidRequest {
+		t.Errorf("error = %v, expected %v", err, errcode.InvalidRequest)
+	}
+}
+
+func TestOnlyVoterResumesAfterItsSequencerStops(t *testing.T) {
+	c := startVoterCount(t, 1)
+	leader := c.commitOp(blocktest.Put("key", "before"))
+	term := leader.GetTerm()
+	_ = leader.ProposeForeignBlock()
+	testutil.WaitUntil(t, "another term begins", func() bool { return leader.GetTerm() > term })
+	c.commitOp(blocktest.Put("key", "after"))
 }

@@ -45,10 +45,11 @@ func TestTestsDetectMutations(t *testing.T) {
 			"node", "SequencerStops", "another term begins",
 		},
 		"a new leader does not ask for the majority's time": {
-			returnEarly("node", "fetchMajorityTime", "time.Now()"), "node", "MajorityTime", "behind the leader's clock",
+			returnEarly("node", "fetchMajorityTime", "time.Now(), true"),
+			"node", "MajorityTime", "behind the leader's clock",
 		},
 		"the sequencer ignores the majority's time": {
-			mutation{"sequencer", `r\.config\.FetchMajorityTime\(\)`, "time.Now()"},
+			mutation{"sequencer", `r\.config\.FetchMajorityTime\(\)`, "time.Now(), true"},
 			"node", "MajorityTime", "behind the leader's clock",
 		},
 		"any token changes the voters": {

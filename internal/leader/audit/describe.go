@@ -203,16 +203,20 @@ func formatVoters(voters []system.Site) string {
 }
 
 // DescribeVoterSet returns the entry for replacing the voters in state, or nil if they stay
-// the same or are the first.
-func DescribeVoterSet(state kv.Reader, next system.VoterSet) *Draft {
+// the same or are the first. revocations are those of the voters that leave.
+func DescribeVoterSet(state kv.Reader, next system.VoterSet, revocations []kv.Op) *Draft {
 	previous, found, _ := system.VoterSets.Get(state, "")
 	before, after := formatVoters(previous.Voters), formatVoters(next.Voters)
 	if !found || before == after {
 		return nil
 	}
-	return newClusterDraft(system.AuditChange{
+	draft := newClusterDraft(system.AuditChange{
 		Action: "voters change", Subject: "voters", Detail: before + " -> " + after,
 	})
+	for i := range revocations {
+		draft.addChange(describeRecord(state, &revocations[i], system.Revocations, describeRevocation))
+	}
+	return draft
 }
 
 // DescribeRestore returns the entry for the start of a history whose first state is state.

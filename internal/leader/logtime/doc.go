@@ -5,5 +5,5 @@
 // toward the past: a minority of voters whose clocks are ahead cannot advance it.
 //
 // The package has no goroutine or state of its own. The sequencer calls
-// FetchMajorityTime when a term begins, and each voter answers with EncodeWallTime.
+// FetchMajorityTime when a term begins, and each voter answers with EncodeTime.
 package logtime

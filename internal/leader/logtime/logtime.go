@@ -14,17 +14,18 @@ import (
 // also bounds the wait for them, and so the error that a slow response adds.
 const clockTolerance = time.Second
 
-// Peer returns the result of EncodeWallTime on another voter.
+// Peer returns the result of EncodeTime on another voter.
 type Peer func(context.Context) ([]byte, error)
 
-// EncodeWallTime returns the local wall time as the response to a Peer call.
-func EncodeWallTime() []byte {
-	return binary.LittleEndian.AppendUint64(nil, uint64(time.Now().UnixNano()))
+// EncodeTime returns the response to a Peer call. now is the voter's block time if it
+// knows that, and otherwise its wall time.
+func EncodeTime(now time.Time) []byte {
+	return binary.LittleEndian.AppendUint64(nil, uint64(now.UnixNano()))
 }
 
-// FetchMajorityTime returns the local wall time, or an earlier one if a majority of
-// the voters' clocks has not reached it. peers are all other voting members.
-func FetchMajorityTime(peers []Peer, logger *slog.Logger) time.Time {
+// FetchMajorityTime returns the local wall time, or an earlier one if a majority of the voters' clocks
+// has not reached it. It returns false unless a majority answers. peers are all other voters.
+func FetchMajorityTime(peers []Peer, logger *slog.Logger) (time.Time, bool) {
 	ctx, cancel := context.WithTimeout(context.Background(), clockTolerance)
 	defer cancel()
 	offsets := make(chan time.Duration, len(peers))
@@ -39,33 +40,32 @@ func FetchMajorityTime(peers []Peer, logger *slog.Logger) time.Time {
 		}()
 	}
 	voterCount := len(peers) + 1
-	offset := selectClockOffset(ctx, offsets, voterCount/2+1)
+	offset, isKnown := selectClockOffset(ctx, offsets, voterCount/2+1)
 	if offset != 0 {
 		logger.Warn("this voter's wall clock is ahead of other voters', so block time starts from theirs",
 			"offset", -offset)
 	}
-	return time.Now().Add(offset)
+	return time.Now().Add(offset), isKnown
 }
 
 // selectClockOffset receives the peers' offsets from the local clock. It returns 0
 // once quorumSize clocks agree or are ahead. When ctx ends, it returns the highest
-// offset that quorumSize clocks, or else all known ones, have reached.
-func selectClockOffset(ctx context.Context, offsets <-chan time.Duration, quorumSize int) time.Duration {
+// offset that quorumSize clocks have reached, or false if fewer are known.
+func selectClockOffset(ctx context.Context, offsets <-chan time.Duration, quorumSize int) (time.Duration, bool) {
 	known := []time.Duration{0}
 	for {
-		selected := known[max(0, len(known)-quorumSize)]
-		if selected > -clockTolerance {
-			selected = 0
-		}
-		if selected == 0 && len(known) >= quorumSize {
-			return 0
+		selected, hasQuorum := time.Duration(0), len(known) >= quorumSize
+		if hasQuorum {
+			if selected = known[len(known)-quorumSize]; selected > -clockTolerance {
+				return 0, true
+			}
 		}
 		select {
 		case offset := <-offsets:
 			known = append(known, offset)
 			slices.Sort(known)
 		case <-ctx.Done():
-			return selected
+			return selected, hasQuorum
 		}
 	}
 }

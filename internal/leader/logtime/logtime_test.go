@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"log/slog"
+	"math"
 	"testing"
 	"time"
 
@@ -20,10 +21,11 @@ func TestFetchMajorityTime(t *testing.T) {
 	var (
 		ahead, behind = newPeerWithOffset(time.Hour), newPeerWithOffset(-time.Hour)
 		nearby        = newPeerWithOffset(-80 * time.Millisecond)
-		equal         = func(context.Context) ([]byte, error) { return EncodeWallTime(), nil }
+		equal         = func(context.Context) ([]byte, error) { return EncodeTime(time.Now()), nil }
 		malformed     = func(context.Context) ([]byte, error) { return []byte{1}, nil }
 		silent        = func(ctx context.Context) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() }
 	)
+	const unknown = time.Duration(math.MinInt64)
 	tests := map[string]struct {
 		peers                         []Peer
 		expectedOffset, expectedDelay time.Duration
@@ -35,13 +37,17 @@ func TestFetchMajorityTime(t *testing.T) {
 		"two of four voters are ahead": {[]Peer{equal, behind, behind}, -time.Hour, clockTolerance},
 		"two peers are behind":         {[]Peer{behind, behind, equal, equal}, 0, 0},
 		"two peers are ahead":          {[]Peer{ahead, ahead, silent, silent}, 0, 0},
-		"no majority answers":          {[]Peer{behind, silent, silent, silent}, -time.Hour, clockTolerance},
-		"malformed responses":          {[]Peer{malformed, malformed}, 0, clockTolerance},
+		"no majority answers":          {[]Peer{behind, silent, silent, silent}, unknown, clockTolerance},
+		"nobody answers":               {[]Peer{silent, silent}, unknown, clockTolerance},
+		"malformed responses":          {[]Peer{malformed, malformed}, unknown, clockTolerance},
 	}
 	for name, test := range tests {
 		virtualtime.RunTest(t, func(t *testing.T) {
 			start := time.Now()
-			offset := time.Until(FetchMajorityTime(test.peers, slog.New(slog.DiscardHandler)))
+			offset := unknown
+			if majorityTime, isKnown := FetchMajorityTime(test.peers, slog.New(slog.DiscardHandler)); isKnown {
+				offset = time.Until(majorityTime)
+			}
 			if delay := time.Since(start); offset != test.expectedOffset || delay != test.expectedDelay {
 				t.Errorf("%s: offset %v after %v, expected %v after %v",
 					name, offset, delay, test.expectedOffset, test.expectedDelay)

@@ -8,6 +8,8 @@ const (
 	clockSampleInterval = 2 * time.Second
 	// clockSlewDivisor lets block time gain or lose 10% to approach the wall clock.
 	clockSlewDivisor = 10
+	// clockSlewThreshold exceeds the jitter between two readings of the wall and the monotonic clock.
+	clockSlewThreshold = time.Millisecond
 )
 
 // Clock produces block time. Expiry, request IDs and log retention depend on it,
@@ -28,25 +30,35 @@ type Clock struct {
 // ObserveLog follows the time of another leader's blocks while it advances at
 // the rate of real time, which it does not during a replay or an outage.
 func (c *Clock) ObserveLog(now time.Duration, logTime int64) {
+	if c.isSet && logTime > c.unixTime+int64(now-c.updatedAt) {
+		c.setTime(now, logTime)
+	}
 	elapsed := now - c.sampledAt
 	if elapsed < clockSampleInterval {
 		return
 	}
 	if (time.Duration(logTime-c.sampledLogTime) - elapsed).Abs() < clockSampleInterval/4 {
-		c.isSet, c.unixTime, c.updatedAt = true, logTime, now
+		c.setTime(now, logTime)
 	}
 	c.sampledLogTime, c.sampledAt = logTime, now
+}
+
+func (c *Clock) setTime(now time.Duration, unixTime int64) {
+	c.isSet, c.unixTime, c.updatedAt = true, unixTime, now
 }
 
 // ReadTime returns the block time at the monotonic time now, in Unix nanoseconds.
 func (c *Clock) ReadTime(now time.Duration, wallTime int64) int64 {
 	if !c.isSet {
-		c.isSet, c.unixTime, c.updatedAt = true, wallTime, now
+		c.setTime(now, wallTime)
 	}
 	elapsed := int64(now - c.updatedAt)
 	c.unixTime, c.updatedAt = c.unixTime+elapsed, now
-	maxSlew := elapsed / clockSlewDivisor
-	c.unixTime += min(max(wallTime-c.unixTime, -maxSlew), maxSlew)
+	// A leader reads the time at each heartbeat. A longer interval is one in which it did not lead.
+	maxSlew := min(elapsed, int64(heartbeatInterval)) / clockSlewDivisor
+	if difference := wallTime - c.unixTime; time.Duration(difference).Abs() > clockSlewThreshold {
+		c.unixTime += min(max(difference, -maxSlew), maxSlew)
+	}
 	return c.unixTime
 }
 

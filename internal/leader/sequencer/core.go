@@ -109,6 +109,8 @@ type Core struct {
 	deferred  deferredQueue
 	expiries  expirySchedule
 
+	clockSteps clockSteps
+
 	lastCheckpointRequest checkpointRequest
 	// splitSequence is the last checkpoint on whose manifest no majority of the voters agreed.
 	splitSequence uint64
@@ -128,6 +130,9 @@ func NewCore(settings Settings, log Log, term uint64, state State, now time.Dura
 		expiries:        expirySchedule{current: newExpiryQueue(), nextScanTime: now},
 	}
 	c.admission = admission{accounts: map[string]*account{}, fleet: pacing.NewController(time.Duration(c.blockTime))}
+	if err := c.startClockSteps(state.Time()); err != nil {
+		return nil, err
+	}
 	if err := c.startHistory(); err != nil {
 		return nil, err
 	}
@@ -137,6 +142,7 @@ func NewCore(settings Settings, log Log, term uint64, state State, now time.Dura
 
 // SetTime advances the clocks that later calls use.
 func (c *Core) SetTime(now time.Duration, unixTime int64) {
+	c.clockSteps.unloggedSize += max(0, time.Duration(unixTime-c.blockTime)-(now-c.now))
 	c.now, c.blockTime = now, max(c.blockTime, unixTime)
 }
 
@@ -153,6 +159,7 @@ func (c *Core) Tick() Effects {
 	if c.hasSteppedDown {
 		c.abandonInFlight()
 	} else {
+		c.logClockStepIfDue()
 		c.dropCancelled()
 		c.resumeDeferred()
 		c.requestExpiryScanIfDue()

@@ -272,7 +272,7 @@ func TestClockIgnoresWallClockJumps(t *testing.T) {
 	}
 	if actual := time.Duration(
 		blockClock.ReadTime(20*time.Second, logStart+int64(time.Hour)) - logStart,
-	); actual != 21*time.Second {
-		t.Errorf("block time after 20 s = %v, expected 21 s under a wall clock one hour ahead", actual)
+	); actual != 20*time.Second+heartbeatInterval/clockSlewDivisor {
+		t.Errorf("block time after 20 s = %v, expected it to gain only the slew of one heartbeat", actual)
 	}
 }

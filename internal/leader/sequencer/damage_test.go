@@ -68,7 +68,8 @@ func TestRunnerProposesNothingFromDamagedStore(t *testing.T) {
 	var proposed sync.Map
 	runner := sequencer.NewRunner(sequencer.Config{
 		Settings: sequencer.Settings{Signer: blocktest.Key{}, CheckpointInterval: time.Hour},
-		Store:    state, FetchMajorityTime: time.Now, Logger: slog.New(slog.DiscardHandler),
+		Store:    state, FetchMajorityTime: func() (time.Time, bool) { return time.Now(), true },
+		Logger:      slog.New(slog.DiscardHandler),
 		GetVoterSet: func() system.VoterSet { return system.VoterSet{Leader: "voter"} },
 		Propose: func(_ uint64, proposal *block.Block) error {
 			proposed.Store(proposal.Index, true)

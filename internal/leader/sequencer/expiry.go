@@ -87,6 +87,10 @@ func (c *Core) expireKeys() {
 		if !found || item.ExpiresAt == 0 || item.ExpiresAt > c.blockTime || isDeleted[string(due.key)] {
 			continue
 		}
+		if due.unixTime = item.ExpiresAt + int64(c.clockSteps.computeDelay(item.ModIndex)); due.unixTime > c.blockTime {
+			c.expiries.current.addEntries([]expiry{due})
+			continue
+		}
 		if holder := c.jobs.findKeyLockHolder(due.key); holder != nil {
 			holder.deferredExpiries.entries = append(holder.deferredExpiries.entries, due)
 			continue

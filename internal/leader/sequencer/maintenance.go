@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
@@ -96,13 +95,4 @@ func (c *Core) NoteSplit(sequence uint64) { c.splitSequence = sequence }
 // AddCertificate logs that a majority of voters agree on a checkpoint.
 func (c *Core) AddCertificate(certificate block.CheckpointAttestation) {
 	c.open.body.Certificate = &certificate
-}
-
-// SetVoterSet logs voters, if the log holds a different set.
-func (c *Core) SetVoterSet(voters system.VoterSet) {
-	op := system.VoterSets.Put("", voters)
-	if item, _ := c.state.GetItem(op.Space, op.Key); !c.hasSteppedDown && !bytes.Equal(item.Value, op.Value) {
-		auditOps := audit.DescribeVoterSet(&c.state, voters).BuildOps(&c.state, c.getLastIndex(), c.blockTime)
-		c.appendMaintenance(append(auditOps, op)...)
-	}
 }

@@ -32,10 +32,12 @@ type Config struct {
 	Propose func(term uint64, proposal *block.Block) error
 	// GetVoterSet returns Raft's current configuration.
 	GetVoterSet func() system.VoterSet
-	// FetchMajorityTime returns a wall time that a majority of voters has reached. It
-	// may block briefly, and is called only if this voter leads before seeing a live log.
-	FetchMajorityTime func() time.Time
-	Logger            *slog.Logger
+	// FetchMajorityTime returns a time that a majority of voters has reached, if a majority answers.
+	// It may block briefly, and is called only if this voter leads before seeing a live log.
+	FetchMajorityTime func() (time.Time, bool)
+	// IsFollowing, if not nil, reports whether another voter leads term now.
+	IsFollowing func(term uint64) bool
+	Logger      *slog.Logger
 }
 
 // Runner drives a Core for each term in which this voter leads.
@@ -49,6 +51,8 @@ type Runner struct {
 	leadershipChanged chan struct{}
 	// clockOffset is block time minus monotonic time, or 0 while no Core leads.
 	clockOffset atomic.Int64
+	// knownOffset is clockOffset whichever voter leads, or 0 until this one has seen a live log.
+	knownOffset atomic.Int64
 	endedTerm   atomic.Uint64
 	submissions submissionQueue
 	pacingState atomic.Pointer[pacing.State]
@@ -91,6 +95,14 @@ func (r *Runner) GetEndedTerm() uint64 { return r.endedTerm.Load() }
 
 // IsLeading reports, without a lock, whether the Runner sequences writes.
 func (r *Runner) IsLeading() bool { return r.leadingTerm.Load() != 0 && r.clockOffset.Load() != 0 }
+
+// EstimateTime returns the block time, or the wall time until this voter has seen a live log.
+func (r *Runner) EstimateTime() time.Time {
+	if offset := r.knownOffset.Load(); offset != 0 {
+		return time.Unix(0, offset+int64(time.Since(r.startTime)))
+	}
+	return time.Now()
+}
 
 // FollowFleet makes admission follow the reports that listReports returns. Call it before Run.
 func (r *Runner) FollowFleet(listReports func() []lag.Report) { r.listLagReports = listReports }
@@ -247,12 +259,27 @@ func (r *Runner) updateTime() time.Duration {
 	} else {
 		r.endedTerm.Store(r.coreTerm)
 		r.clock.ObserveLog(now, r.view.Time())
+		if !r.clock.isSet && r.isLogLive() {
+			r.clock.setTime(now, r.view.Time())
+		}
+	}
+	if r.clock.isSet {
+		r.knownOffset.Store(r.clock.unixTime - int64(r.clock.updatedAt))
 	}
 	r.clockOffset.Store(clockOffset)
 	if r.core != nil {
 		r.core.SetTime(now, unixTime)
 	}
 	return now
+}
+
+// isLogLive reports whether the last applied block is one of the current leader.
+func (r *Runner) isLogLive() bool {
+	if r.config.IsFollowing == nil {
+		return false
+	}
+	blocks, _ := r.config.Store.ReadBlocks(r.view.Position().Sequence, 1)
+	return len(blocks) > 0 && r.config.IsFollowing(blocks[0].Term)
 }
 
 func (r *Runner) updateLeadership() {
@@ -277,7 +304,13 @@ func (r *Runner) updateLeadership() {
 	// An empty store uses the local clock. It has no key that could expire early, and no
 	// log time to serve as a lower bound if the peers' clocks are slow.
 	if !r.clock.isSet && r.view.Time() != 0 {
-		wallTime, now = r.config.FetchMajorityTime(), time.Since(r.startTime)
+		var isKnown bool
+		if wallTime, isKnown = r.config.FetchMajorityTime(); !isKnown {
+			term = 0 // The next turn of the loop asks again, if this voter still leads.
+			syncutil.Notify(r.leadershipChanged)
+			return
+		}
+		now = time.Since(r.startTime)
 	}
 	unixTime := r.clock.ReadTime(now, wallTime.UnixNano())
 	core, err := NewCore(r.config.Settings, r.config.Store, term, r.view, now, unixTime)
@@ -352,7 +385,7 @@ func (r *Runner) runMaintenance(now time.Duration) {
 	}
 	if now >= r.nextMaintenanceTime {
 		r.nextMaintenanceTime = now + maintenanceInterval
-		core.SetVoterSet(r.config.GetVoterSet())
+		core.SetVoterSet(r.config.GetVoterSet(), time.Now())
 		r.considerTraining(now)
 		core.SetBacklogged(r.config.Store.IsBacklogged())
 		var newestSequence uint64

@@ -33,6 +33,8 @@ func writeNode(w sampleWriter, localNode *node.Node) {
 	writeMembership(w, &stats.Membership)
 	writeTransport(w, &stats.Transport, "peer")
 	if peer.Role(status.Role) == peer.Voter {
+		w.addFlag("consensus_voting", "0 while the voter is recovering, is a learner or cannot acknowledge.",
+			status.IsVoting)
 		writeConsensus(w, &stats.Consensus, &stats.ConsensusStatus)
 		writeTransport(w, &stats.ConsensusTransport, "consensus")
 		for _, name := range localNode.Service().ListSitesInMaintenance() {
@@ -174,7 +176,6 @@ func writeTransport(w sampleWriter, stats *transport.Stats, socket string) {
 func writeConsensus(w sampleWriter, stats *consensus.Stats, status *consensus.Status) {
 	w.addFlag("consensus_is_leader", "1 on the leader.", status.IsLeader)
 	w.addFlag("consensus_has_leader", "1 if the voter knows a leader.", status.Leader.Name != "")
-	w.addFlag("consensus_voting", "0 while the voter is recovering or is a learner.", !status.Recovering)
 	w.addGauge("consensus_members", "Voters and learners in the configuration.", float64(len(status.Members)))
 	w.addGauge("consensus_term", "The Raft term.", float64(status.Term))
 	w.addCounter("consensus_leader_changes_total", "Terms in which the voter saw a leader.", stats.LeaderChanges)

@@ -84,7 +84,7 @@ func Start(t testing.TB, options Options) *Node {
 		t.Fatal(err)
 	}
 	n := &Node{Store: opened, t: t, directory: options.Directory, Runner: sequencer.NewRunner(sequencer.Config{
-		FetchMajorityTime: time.Now,
+		FetchMajorityTime: func() (time.Time, bool) { return time.Now(), true },
 		Settings: sequencer.Settings{
 			Signer: blocktest.Key{}, CheckpointInterval: options.Retention, MaxLogBytesPerSecond: 1 << 30,
 			MaxKeysPerSecond: 1 << 30,

@@ -191,7 +191,7 @@ func (v *voterDriver) runLeaderMaintenance() {
 		voterSet.Voters = append(voterSet.Voters, system.Site{Name: member.Name})
 	}
 	v.updateTime()
-	l.core.SetVoterSet(voterSet)
+	l.core.SetVoterSet(voterSet, time.Unix(0, l.blockTime))
 	l.core.ConsiderCheckpoint(v.store.getNewestCheckpoint(), false)
 	if v.store.getNewestCheckpoint() > l.certified {
 		v.certifyCheckpoint(status.Members)

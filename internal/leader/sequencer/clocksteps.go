@@ -1,0 +1,89 @@
+package sequencer
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// Block time can advance faster than real time: at the start of a term, when no monotonic clock may
+// have measured the gap, and while it slews toward a wall clock. The log records each such step, and
+// a key that was put before it expires later by its size. So no wall clock makes a key expire early.
+
+const (
+	// clockStepRecords has one record, called "": the steps, oldest first.
+	clockStepRecords system.Table[[]clockStep] = "clock-steps"
+	// maxClockStepCount bounds the record. Merged steps only delay expiry.
+	maxClockStepCount = 32
+	// clockStepInterval paces the records of a slew. The next leader misses at most a tenth of it.
+	clockStepInterval = time.Second
+)
+
+// clockStep is an advance of block time, beyond real time, after the transaction at Index.
+type clockStep struct {
+	Index uint64        `json:"index"`
+	Size  time.Duration `json:"size"`
+}
+
+type clockSteps struct {
+	logged []clockStep
+	// unloggedSize is the sum of the later steps.
+	unloggedSize time.Duration
+	nextLogTime  time.Duration
+}
+
+// computeDelay returns how much of the block time since modIndex may not have passed.
+func (s *clockSteps) computeDelay(modIndex uint64) time.Duration {
+	delay := s.unloggedSize
+	for i := len(s.logged) - 1; i >= 0 && s.logged[i].Index >= modIndex; i-- {
+		delay += s.logged[i].Size
+	}
+	return delay
+}
+
+// addStep appends a step. Past the limit it merges one into its successor, which delays the keys
+// between the two. It chooses the step that is smallest relative to those keys' delay.
+func (s *clockSteps) addStep(added clockStep) {
+	if last := len(s.logged) - 1; last >= 0 && s.logged[last].Index == added.Index {
+		s.logged[last].Size += added.Size
+		return
+	}
+	if s.logged = append(s.logged, added); len(s.logged) <= maxClockStepCount {
+		return
+	}
+	merged, minRatio, laterSize := 0, math.Inf(1), added.Size
+	for i, step := range slices.Backward(s.logged[:len(s.logged)-1]) {
+		if ratio := float64(step.Size) / float64(laterSize); ratio < minRatio {
+			merged, minRatio = i, ratio
+		}
+		laterSize += step.Size
+	}
+	s.logged[merged+1].Size += s.logged[merged].Size
+	s.logged = slices.Delete(s.logged, merged, merged+1)
+}
+
+// startClockSteps counts the time since the previous leader's last block, at logTime, as a step.
+// After a restore, keys that have passed their expiry since the backup are deleted instead.
+func (c *Core) startClockSteps(logTime int64) (err error) {
+	if c.clockSteps.logged, _, err = clockStepRecords.Get(&c.state, ""); err != nil {
+		return err
+	}
+	last, _, lastErr := checkpointRequests.Get(&c.state, "")
+	_, isRestored, err := system.FindRestore(&c.state, c.head.History)
+	if logTime != 0 && (!isRestored || last.History == c.head.History) {
+		c.clockSteps.unloggedSize = time.Duration(c.blockTime - logTime)
+		c.logClockStepIfDue()
+	}
+	return errors.Join(lastErr, err)
+}
+
+func (c *Core) logClockStepIfDue() {
+	if s := &c.clockSteps; s.unloggedSize > 0 && c.now >= s.nextLogTime {
+		s.addStep(clockStep{Index: c.getLastIndex(), Size: s.unloggedSize})
+		s.unloggedSize, s.nextLogTime = 0, c.now+clockStepInterval
+		c.appendMaintenance(clockStepRecords.Put("", s.logged))
+	}
+}

@@ -1,0 +1,46 @@
+package sequencer
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/audit"
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// SetVoterSet logs voters, if the log holds a different set. The same transaction revokes the certificates
+// that each voter that has left was issued before wallTime, so whichever voter leads completes a removal.
+func (c *Core) SetVoterSet(voters system.VoterSet, wallTime time.Time) {
+	op := system.VoterSets.Put("", voters)
+	if item, _ := c.state.GetItem(op.Space, op.Key); c.hasSteppedDown || bytes.Equal(item.Value, op.Value) {
+		return
+	}
+	revocations := c.buildRevocations(voters, wallTime)
+	// Verification compares the revocations at an index, so they take one.
+	transaction, index := block.Transaction{}, c.getLastIndex()
+	if len(revocations) > 0 {
+		transaction = block.Transaction{Modifies: true, Author: audit.ClusterAuthor, Message: "revoke former voters"}
+		index++
+	}
+	auditOps := audit.DescribeVoterSet(&c.state, voters, revocations).BuildOps(&c.state, index, c.blockTime)
+	transaction.Ops = append(append(auditOps, revocations...), op)
+	c.appendTransaction(transaction, nil, writeset.New(transaction.Ops))
+}
+
+// buildRevocations ignores read errors: the leader proposes no block that has read a damaged state.
+func (c *Core) buildRevocations(next system.VoterSet, wallTime time.Time) (ops []kv.Op) {
+	previous, _, _ := system.VoterSets.Get(&c.state, "")
+	for _, voter := range previous.Voters {
+		if next.Contains(voter.Name) {
+			continue
+		}
+		if existing, _, _ := system.Revocations.Get(&c.state, voter.Name); wallTime.After(existing.IssuedBefore) {
+			revocation := system.Revocation{Name: voter.Name, IssuedBefore: wallTime.UTC()}
+			ops = append(ops, system.Revocations.Put(voter.Name, revocation))
+		}
+	}
+	return ops
+}

@@ -1,0 +1,108 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+// memberChangeTimeout covers an election and a few commits.
+const memberChangeTimeout = 15 * time.Second
+
+// ChangeMembers implements forward.Leader.
+func (v *voter) ChangeMembers(ctx context.Context, change peer.MemberChange) ([]peer.Member, error) {
+	if change.Action != peer.MemberList {
+		ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
+		defer cancel()
+		if err := v.applyMemberChange(ctx, change); err != nil {
+			return nil, v.classifyError(err)
+		}
+		if change.Action != peer.MemberTransfer && !v.waitForVoterRecord(ctx) {
+			return nil, errcode.New(errcode.OutcomeUnknown,
+				"the voters have changed, and the sites learn of it as soon as writes commit again")
+		}
+	}
+	status := v.consensus.Status()
+	members := make([]peer.Member, len(status.Members))
+	for i, member := range status.Members {
+		members[i] = peer.Member{
+			Name: member.Name, ID: member.ID, Address: member.Address, Region: member.Region,
+			Learner: member.Learner, IsLeader: member.Name == status.Leader.Name,
+		}
+	}
+	return members, nil
+}
+
+func (v *voter) applyMemberChange(ctx context.Context, change peer.MemberChange) error {
+	view := v.store.Acquire()
+	isFormerVoter, err := v.isFormerVoter(view, change.Name), checkMemberChange(view, change)
+	view.Release()
+	if err != nil {
+		return err
+	}
+	member := consensus.Member{Name: change.Member.Name, Address: change.Member.Address, Region: change.Member.Region}
+	switch {
+	case change.Action == peer.MemberRemove && isFormerVoter:
+		// A repetition. Only a confirmed leader knows that the name has not been added again.
+		_, err := v.consensus.ReadPosition(ctx)
+		return err
+	case change.Action == peer.MemberRemove:
+		return v.consensus.RemoveMember(ctx, change.Name)
+	case change.Action == peer.MemberAdd,
+		change.Action == peer.MemberReplace && isFormerVoter && v.getVoterSet().Contains(member.Name):
+		return v.consensus.AddMember(ctx, member)
+	case change.Action == peer.MemberReplace:
+		return v.consensus.ReplaceMember(ctx, change.Name, member)
+	case change.Action == peer.MemberTransfer:
+		return v.consensus.TransferLeadership(ctx, change.Name)
+	default:
+		return errcode.New(errcode.InvalidRequest, "unknown member action %q", change.Action)
+	}
+}
+
+// checkMemberChange checks the caller's rights, and that peers would accept an added voter.
+func checkMemberChange(state kv.Reader, change peer.MemberChange) error {
+	token, err := system.Authenticate(state, change.Token)
+	if err != nil {
+		return err
+	}
+	if err := token.CheckExpiry(time.Now()); err != nil {
+		return err
+	}
+	if !token.Admin {
+		return errcode.New(errcode.Forbidden, "token %q may not change the voters", token.Name)
+	}
+	if _, isSite, err := system.Sites.Get(state, change.Member.Name); err != nil || !isSite {
+		return err
+	}
+	return errcode.New(errcode.InvalidRequest, "%q is or was the name of a site; a voter needs another name",
+		change.Member.Name)
+}
+
+// isFormerVoter reports whether Raft has removed the voter called name.
+func (v *voter) isFormerVoter(state kv.Reader, name string) bool {
+	recorded, _, _ := system.VoterSets.Get(state, "")
+	_, isRevoked := state.GetItem(kv.System, system.Revocations.Key(name))
+	return (isRevoked || recorded.Contains(name)) && !v.getVoterSet().Contains(name)
+}
+
+// waitForVoterRecord waits until the log lists Raft's members, and so has revoked the former ones.
+func (v *voter) waitForVoterRecord(ctx context.Context) bool {
+	for {
+		changed, view := v.store.Changed(), v.store.Acquire()
+		recorded, _, _ := system.VoterSets.Get(view, "")
+		view.Release()
+		if slices.Equal(recorded.Voters, v.getVoterSet().Voters) {
+			return true
+		} else if !syncutil.Wait(ctx, changed) {
+			return false
+		}
+	}
+}
