@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/hulvane/epilog/client"
@@ -132,49 +133,29 @@ type publication struct {
 	// PreviousIndex is an index to roll back to.
 	PreviousIndex uint64 `json:"previous_index"`
 	RestoredIndex uint64 `json:"restored_index,omitzero"`
-	ruleset.Summary
+	txn.Summary
 	waitRecord
 }
 
-// publishPlan commits plan, together with freezes.
-func (f *publishFlags) publishPlan(
-	ctx context.Context, streams *console, connection *client.Client, plan *ruleset.Plan, freezes []client.Freeze,
+// reportPublication prints what the leader has committed under prefix.
+func (f *publishFlags) reportPublication(
+	ctx context.Context, streams *console, connection *client.Client, prefix string, result client.PublishResult,
 ) error {
-	if consequence := describeLoss(plan); consequence != "" {
-		if err := f.confirm(ctx, streams, consequence); err != nil {
-			return err
-		}
+	for _, notice := range result.Notices {
+		streams.printNotice("%s", notice)
 	}
-	progress := terminal.StartSpinner(streams.stderr, "committing "+plural.FormatCount(len(plan.Changes), "change"))
-	index, isCommitted, err := plan.Commit(ctx, connection, f.annotateTxn(client.Txn{Freeze: freezes}))
-	progress.Stop()
-	if err != nil {
-		return err
+	record := &publication{Index: result.Index, PreviousIndex: result.Index, RestoredIndex: result.RestoredIndex}
+	if result.Committed {
+		record.PreviousIndex--
 	}
-	result := &publication{Index: index, PreviousIndex: index, RestoredIndex: plan.RestoredIndex, Summary: plan.Summary}
-	if isCommitted {
-		result.PreviousIndex--
+	summary := "done by an earlier attempt"
+	if result.Summary != nil {
+		record.Summary, summary = *result.Summary, result.Summary.String()
 	}
-	summary := plan.String()
-	if plan.RestoredIndex != 0 {
-		summary += fmt.Sprintf("; restored index %d", plan.RestoredIndex)
+	if result.RestoredIndex != 0 {
+		summary += fmt.Sprintf("; restored index %d", result.RestoredIndex)
 	}
-	return f.reportCommit(ctx, streams, connection, index, plan.Prefix, summary, result)
-}
-
-// describeLoss returns the consequence of plan that needs confirmation, or "". A
-// rollback has no input that could be truncated, and must not wait in an incident.
-func describeLoss(plan *ruleset.Plan) string {
-	switch {
-	case plan.EmptiesRuleSet() && plan.Deleted == 1:
-		return fmt.Sprintf("delete the only key of the rule set %q", plan.Prefix)
-	case plan.EmptiesRuleSet():
-		return fmt.Sprintf("delete all %d keys of the rule set %q", plan.Deleted, plan.Prefix)
-	case plan.LooksTruncated() && plan.RestoredIndex == 0:
-		return fmt.Sprintf("delete %d of the %d keys of the rule set %q, so the input may be truncated",
-			plan.OwnDeleteCount, plan.OwnKeyCount, plan.Prefix)
-	}
-	return ""
+	return f.reportCommit(ctx, streams, connection, result.Index, prefix, summary, record)
 }
 
 // versionTag is refused before the input is read.
@@ -204,41 +185,39 @@ Examples:
 func (c *applyCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	options := c.buildOptions()
 	options.Tag, options.UnchangedSince = string(c.Tag), c.IfUnchangedSince
-	options.DeletesAdditions = c.DeleteAdded || c.Yes
 	plan, err := c.buildPlan(ctx, streams, connection, options, c.confirm)
 	if err != nil {
 		return err
 	}
-	if err := c.confirmRemovedAdditions(ctx, streams, plan); err != nil {
+	confirmed, err := c.askForConfirmation(ctx, streams, plan)
+	if err != nil {
 		return err
 	}
-	return c.publishPlan(ctx, streams, connection, plan, nil)
+	progress := terminal.StartSpinner(streams.stderr, "committing "+plural.FormatCount(len(plan.Changes), "change"))
+	result, err := plan.Commit(ctx, connection, c.annotateTxn(client.Txn{}), confirmed)
+	progress.Stop()
+	if err != nil {
+		return err
+	}
+	return c.reportPublication(ctx, streams, connection, plan.Prefix, result)
 }
 
-// confirmRemovedAdditions names plan.RemovedAdditions, and asks unless a flag has confirmed it.
-func (c *applyCommand) confirmRemovedAdditions(ctx context.Context, streams *console, plan *ruleset.Plan) error {
-	consequence := describeRemovedAdditions(plan)
-	switch {
-	case consequence == "":
-	case plan.DeletesAdditions:
-		streams.printNotice("This will %s.", consequence)
-	case streams.isInteractive():
-		return c.confirm(ctx, streams, consequence)
-	default:
-		return newExitError(exitRefused, "this would %s; add them to the input, or pass --delete-added", consequence)
+// askForConfirmation returns what the flags and the user accept. Without a terminal it asks nothing,
+// because the leader refuses whatever else the commit would do.
+func (c *applyCommand) askForConfirmation(
+	ctx context.Context, streams *console, plan *ruleset.Plan,
+) (confirmed client.Confirmation, err error) {
+	if confirmed.All = c.Yes; c.DeleteAdded {
+		confirmed.AddedIndex = math.MaxInt64
 	}
-	return nil
-}
-
-// describeRemovedAdditions returns the consequence for plan.RemovedAdditions, or "".
-func describeRemovedAdditions(plan *ruleset.Plan) string {
-	if len(plan.RemovedAdditions) == 0 {
-		return ""
+	if !streams.isInteractive() {
+		return confirmed, nil
 	}
-	quotedKeys := make([]string, len(plan.RemovedAdditions))
-	for i, key := range plan.RemovedAdditions {
-		quotedKeys[i] = fmt.Sprintf("%.200q", key)
+	if consequence := plan.Planner.DescribeRemovedAdditions(confirmed.AddedIndex); consequence != "" {
+		confirmed.AddedIndex, err = plan.BaseIndex, c.confirm(ctx, streams, consequence)
 	}
-	return fmt.Sprintf("delete or expire %s added since the last apply: %s",
-		plural.FormatCount(len(quotedKeys), "permanent key"), joinNames(quotedKeys))
+	if consequence := plan.Planner.DescribeLoss(); consequence != "" && err == nil {
+		confirmed.Loss, err = true, c.confirm(ctx, streams, consequence)
+	}
+	return confirmed, err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/ruleset"
 	"github.com/hulvane/epilog/internal/cli/terminal"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 type diffCommand struct {
@@ -33,10 +34,10 @@ func (c *diffCommand) Run(ctx context.Context, streams *console, connection *cli
 	if err != nil {
 		return err
 	}
-	if err := printPlan(streams.stdout, plan, c.outputFlags, c.Summary); err != nil {
+	if err := printPlan(streams.stdout, describePlan(plan, c.Summary), c.outputFlags); err != nil {
 		return err
 	}
-	for _, consequence := range []string{describeRemovedAdditions(plan), describeLoss(plan)} {
+	for _, consequence := range []string{plan.Planner.DescribeRemovedAdditions(0), plan.Planner.DescribeLoss()} {
 		if consequence != "" {
 			_ = announceConfirmation(ctx, streams, consequence)
 		}
@@ -61,7 +62,7 @@ func announceConfirmation(_ context.Context, streams *console, consequence strin
 // planRecord is the JSON form of a ruleset.Plan.
 type planRecord struct {
 	Index uint64 `json:"index"`
-	ruleset.Summary
+	txn.Summary
 	Changes []changeRecord `json:"changes,omitzero"`
 }
 
@@ -85,8 +86,8 @@ func describeChange(change *ruleset.Change, now time.Time) changeRecord {
 	return record
 }
 
-func printPlan(destination io.Writer, plan *ruleset.Plan, flags outputFlags, summaryOnly bool) error {
-	record := planRecord{Index: plan.BaseIndex, Summary: plan.Summary}
+func describePlan(plan *ruleset.Plan, summaryOnly bool) planRecord {
+	record := planRecord{Index: plan.BaseIndex, Summary: plan.Planner.Summary}
 	if !summaryOnly {
 		now := time.Now()
 		record.Changes = make([]changeRecord, len(plan.Changes))
@@ -94,6 +95,10 @@ func printPlan(destination io.Writer, plan *ruleset.Plan, flags outputFlags, sum
 			record.Changes[i] = describeChange(&plan.Changes[i], now)
 		}
 	}
+	return record
+}
+
+func printPlan(destination io.Writer, record planRecord, flags outputFlags) error {
 	if flags.JSON {
 		return printJSON(destination, record)
 	}
@@ -102,7 +107,7 @@ func printPlan(destination io.Writer, plan *ruleset.Plan, flags outputFlags, sum
 		printDiffLine(output, '-', change.Old)
 		printDiffLine(output, '+', change.New)
 	}
-	fmt.Fprintf(output, "compared with index %d: %s\n", plan.BaseIndex, plan.Summary)
+	fmt.Fprintf(output, "compared with index %d: %s\n", record.Index, record.Summary)
 	return output.Flush()
 }
 

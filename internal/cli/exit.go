@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/client"
-	"github.com/hulvane/epilog/internal/cli/ruleset"
 	"github.com/hulvane/epilog/internal/cli/ruleset/input"
 	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 )
@@ -71,8 +70,6 @@ func chooseExitCode(err error) int {
 		return exitInterrupted
 	case errors.Is(err, notation.ErrWrongType):
 		return exitRefused
-	case errors.Is(err, ruleset.ErrCommitted):
-		return exitCheckFailed
 	case isExplicit:
 		return explicit.exitCode
 	case isInput:

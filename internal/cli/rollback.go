@@ -1,19 +1,23 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/ruleset"
 	"github.com/hulvane/epilog/internal/cli/terminal"
+	"github.com/hulvane/epilog/internal/model/requestid"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 type rollbackCommand struct {
 	scopeFlags
-	To     string `required:"" placeholder:"VERSION" help:"previous, a tag, or an index from 'epilog history'."`
-	Freeze bool   `help:"Also freeze the prefix, in the same commit, so that automation cannot overwrite it."`
-	DryRun bool   `help:"Print the difference and change nothing."`
+	To        string `required:"" placeholder:"VERSION" help:"previous, a tag, or an index from 'epilog history'."`
+	Freeze    bool   `help:"Also freeze the prefix, in the same commit, so that automation cannot overwrite it."`
+	DryRun    bool   `help:"Print the difference and change nothing."`
+	RequestID string `name:"request-id" placeholder:"ID" help:"Roll back at most once, however often the command is repeated within 10 minutes."`
 	publishFlags
 }
 
@@ -28,29 +32,74 @@ Examples:
 }
 
 func (c *rollbackCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
+	if txn.ValidateTarget(c.To) != nil {
+		return newExitError(exitUsage, "--to is %.200q, expected previous, a tag, or an index from `epilog history`", c.To)
+	}
+	if c.DryRun {
+		return c.printPreview(ctx, streams, connection)
+	}
+	c.RequestID = cmp.Or(c.RequestID, new(requestid.Generator).GenerateID())
+	result, err := c.commitRollback(ctx, streams, connection, client.Confirmation{All: c.Yes})
+	if client.CodeOf(err) == client.GuardFailed && !c.Yes && streams.isInteractive() {
+		result, err = c.confirmAndRetry(ctx, streams, connection, err)
+	}
+	if client.CodeOf(err) == client.OutcomeUnknown {
+		return fmt.Errorf("%w; repeat the command with --request-id %s, or it may roll back twice", err, c.RequestID)
+	} else if err != nil {
+		return err
+	}
+	return c.reportPublication(ctx, streams, connection, string(c.Prefix), result)
+}
+
+func (c *rollbackCommand) commitRollback(
+	ctx context.Context, streams *console, connection *client.Client, confirmed client.Confirmation,
+) (client.PublishResult, error) {
+	defer terminal.StartSpinner(streams.stderr, "rolling back").Stop()
+	request := c.annotateTxn(client.Txn{RequestID: c.RequestID})
+	if c.Freeze {
+		request.Freeze = []client.Freeze{{Prefix: string(c.Prefix), Reason: c.Message}}
+	}
+	return ruleset.CommitRollback(ctx, connection, c.buildOptions(), c.To, request, confirmed)
+}
+
+// confirmAndRetry follows a refusal, which it returns unless the rollback needs confirmation.
+func (c *rollbackCommand) confirmAndRetry(
+	ctx context.Context, streams *console, connection *client.Client, refusal error,
+) (client.PublishResult, error) {
+	preview, err := connection.PreviewRollback(ctx, string(c.Prefix), c.To, c.Prune, client.WithLinearizable())
+	if err != nil || len(preview.Rollback.Consequences) == 0 {
+		return client.PublishResult{}, refusal
+	}
+	for _, consequence := range preview.Rollback.Consequences {
+		if err := c.confirm(ctx, streams, consequence); err != nil {
+			return client.PublishResult{}, err
+		}
+	}
+	return c.commitRollback(ctx, streams, connection, preview.Rollback.Confirmation)
+}
+
+func (c *rollbackCommand) printPreview(ctx context.Context, streams *console, connection *client.Client) error {
 	progress := terminal.StartSpinner(streams.stderr, "comparing")
-	rollback, err := ruleset.PlanRollback(ctx, connection, c.buildOptions(), c.To)
+	preview, err := connection.PreviewRollback(ctx, string(c.Prefix), c.To, c.Prune, client.WithLinearizable(),
+		client.WithChanges())
 	progress.Stop()
 	if err != nil {
 		return err
 	}
-	if c.DryRun {
-		return printPlan(streams.stdout, rollback.Plan, c.outputFlags, false)
+	for _, notice := range preview.Rollback.Notices {
+		streams.printNotice("%s", notice)
 	}
-	if rollback.FollowsRollback {
-		consequence := fmt.Sprintf("go back one more version, to index %d, because prefix %q is already rolled back",
-			rollback.RestoredIndex, rollback.Prefix)
-		if err := c.confirm(ctx, streams, consequence); err != nil {
-			return err
+	record := planRecord{
+		Index: preview.Index, Summary: *cmp.Or(preview.Rollback.Summary, &txn.Summary{}),
+		Changes: make([]changeRecord, len(preview.Changes)),
+	}
+	for i, change := range preview.Changes {
+		record.Changes[i] = changeRecord{Action: ruleset.Update, Old: change.Old, New: change.New}
+		if change.Old == nil {
+			record.Changes[i].Action = ruleset.Add
+		} else if change.New == nil {
+			record.Changes[i].Action = ruleset.Delete
 		}
 	}
-	if c.Message != "" {
-		c.Message = ": " + c.Message
-	}
-	c.Message = fmt.Sprintf("rollback to index %d%s", rollback.RestoredIndex, c.Message)
-	var freezes []client.Freeze
-	if c.Freeze {
-		freezes = []client.Freeze{{Prefix: rollback.Prefix, Reason: c.Message}}
-	}
-	return c.publishPlan(ctx, streams, connection, rollback.Plan, freezes)
+	return printPlan(streams.stdout, record, c.outputFlags)
 }

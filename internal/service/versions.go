@@ -83,14 +83,10 @@ func (r *Read) DescribeRuleSet(prefix []byte, removedSince uint64, removedStart 
 	for _, nested := range scope.NestedPrefixes {
 		ruleSet.NestedPrefixes = append(ruleSet.NestedPrefixes, []byte(nested))
 	}
-	for i := range kept {
-		// Format 1 stored edits like applied versions, but without a size, and they did not put the mark.
-		if kept[i].IsApplied() && (kept[i].UndoSize > 0 || kept[i].Index <= scope.MarkIndex) {
-			ruleSet.Versions = append(ruleSet.Versions, summarizeVersion(&kept[i]))
-		} else if i == 0 {
-			ruleSet.Edited = true
-		}
+	for _, version := range scope.SelectApplied(kept) {
+		ruleSet.Versions = append(ruleSet.Versions, summarizeVersion(&version))
 	}
+	ruleSet.Edited = len(kept) > 0 && (len(ruleSet.Versions) == 0 || ruleSet.Versions[0].Index != kept[0].Index)
 	return ruleSet, cmp.Or(r.Err(), scopeErr, listErr, retiredErr, removedErr)
 }
 

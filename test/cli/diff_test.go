@@ -88,7 +88,7 @@ func TestDiffRefusesExactlyWhatApplyRefuses(t *testing.T) {
 	}
 }
 
-// A complete transaction writes more than the changes: it deletes the whole prefix, or renews unchanged deadlines.
+// A complete transaction can delete the whole prefix instead of its keys, but renews no unchanged deadline.
 func TestDiffChecksWhatACompleteTransactionWrites(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
@@ -103,8 +103,8 @@ func TestDiffChecksWhatACompleteTransactionWrites(t *testing.T) {
 		{freeze, "a,1,\nb,1,\n", "c,1,\n", 6},
 		{freeze, "a,1,\nb,1,\n", "a,1,\nc,1,\n", 0},
 		{freeze, "a,1,\n", "c,1,\n", 0},
-		{freeze, expiring, expiring + unchanged, 6},
-		{guard, expiring, expiring + unchanged, 6},
+		{freeze, expiring, expiring + unchanged, 0},
+		{guard, expiring, expiring + unchanged, 0},
 		{freeze, expiring + unchanged, expiring + unchanged + "d,1,\n", 0},
 	} {
 		prefix, header := fmt.Sprint(i, "/"), "key,value,expires_at\n"

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 type modelKey struct {
 	Kind  keyKind
 	Value string
+	// putIndex tells equal temporary blocks apart.
+	putIndex uint64
 }
 
 type modelState map[string]modelKey
@@ -47,9 +50,14 @@ type ownerModel struct {
 	keys       modelState
 	// commits holds the state after every commit, and applied that after each applied version.
 	commits, applied []modelSnapshot
-	// removalIndexes holds, by key, the applied version that last removed its temporary block,
+	// removals holds, by key, the last temporary block that an applied version removed,
 	// unless an edit has superseded that removal.
-	removalIndexes map[string]uint64
+	removals map[string]modelRemoval
+}
+
+type modelRemoval struct {
+	index uint64
+	block modelKey
 }
 
 const modelKeyCount = 8
@@ -66,8 +74,8 @@ func (m *ownerModel) cloneBlocks(isPruned bool) modelState {
 
 func (m *ownerModel) recordVersion(index uint64, tag string, keys modelState) {
 	for name, key := range m.keys {
-		if key.Kind == temporaryBlock && keys[name].Kind != temporaryBlock {
-			m.removalIndexes[name] = index
+		if key.Kind == temporaryBlock && keys[name] != key {
+			m.removals[name] = modelRemoval{index, key}
 		}
 	}
 	m.keys = keys
@@ -91,22 +99,26 @@ func (m *ownerModel) applyRandomInput(tag string) string {
 		default:
 			continue
 		}
-		entries, keys[entry.Key] = append(entries, entry), modelKey{kind, entry.Value}
+		entries, keys[entry.Key] = append(entries, entry), modelKey{Kind: kind, Value: entry.Value}
 	}
 	var expectedAdditions []string
 	for _, name := range slices.Sorted(maps.Keys(m.keys)) {
 		if m.keys[name].Kind == permanentKey && keys[name].Kind != permanentKey &&
 			m.applied[len(m.applied)-1].keys[name].Kind != permanentKey {
-			expectedAdditions = append(expectedAdditions, name)
+			expectedAdditions = append(expectedAdditions, strconv.Quote(name))
 		}
 	}
 	plan, err := ruleset.BuildPlan(m.t.Context(), m.connection, options,
 		func() ([]ruleset.Entry, error) { return entries, nil })
 	testutil.RequireNoError(m.t, err)
-	requireEqual(m.t, "removed additions", fmt.Sprint(plan.RemovedAdditions), fmt.Sprint(expectedAdditions))
-	index, _, err := plan.Commit(m.t.Context(), m.connection, client.Txn{})
+	result, err := plan.Commit(m.t.Context(), m.connection, client.Txn{}, client.Confirmation{All: true})
 	testutil.RequireNoError(m.t, err)
-	m.recordVersion(index, tag, keys)
+	requireEqual(m.t, "committed counts", *result.Summary, plan.Planner.Summary)
+	for _, text := range []string{plan.Planner.DescribeRemovedAdditions(0), strings.Join(result.Notices, "")} {
+		_, names, _ := strings.Cut(strings.TrimSuffix(text, "."), ": ")
+		requireEqual(m.t, "removed additions", names, strings.Join(expectedAdditions, ", "))
+	}
+	m.recordVersion(result.Index, tag, keys)
 	return fmt.Sprintf("apply %+v", options)
 }
 
@@ -118,11 +130,22 @@ func (m *ownerModel) rollBackToRandomTarget() string {
 		target.tag = ""
 	}
 	keys := m.cloneBlocks(options.Prune)
-	for name, key := range target.keys {
-		isKept := keys[name].Kind == temporaryBlock && key.Kind != permanentKey
-		isLifted := target.tag != "" && key.Kind == temporaryBlock && m.keys[name].Kind != temporaryBlock &&
-			m.removalIndexes[name] <= target.index
-		if !isKept && !isLifted {
+	desired := maps.Clone(target.keys)
+	if target.tag != "" {
+		maps.DeleteFunc(desired, func(_ string, key modelKey) bool { return key.Kind == temporaryBlock })
+		for i := range modelKeyCount {
+			name := m.prefix + strconv.Itoa(i)
+			switch kind := target.keys[name].Kind; {
+			case kind == permanentKey || options.Prune && kind != temporaryBlock:
+			case m.keys[name].Kind == temporaryBlock:
+				desired[name] = m.keys[name]
+			case m.removals[name].index > target.index:
+				desired[name] = m.removals[name].block
+			}
+		}
+	}
+	for name, key := range desired {
+		if keys[name].Kind != temporaryBlock || key.Kind == permanentKey {
 			keys[name] = key
 		}
 	}
@@ -130,12 +153,14 @@ func (m *ownerModel) rollBackToRandomTarget() string {
 	if argument == "" {
 		argument = strconv.FormatUint(target.index, 10)
 	}
-	rollback, err := ruleset.PlanRollback(m.t.Context(), m.connection, options, argument)
+	preview, err := m.connection.PreviewRollback(m.t.Context(), m.prefix, argument, options.Prune)
 	testutil.RequireNoError(m.t, err)
-	index, isCommitted, err := rollback.Commit(m.t.Context(), m.connection, client.Txn{})
+	result, err := ruleset.CommitRollback(m.t.Context(), m.connection, options, argument, client.Txn{},
+		preview.Rollback.Confirmation)
 	testutil.RequireNoError(m.t, err)
-	if isCommitted {
-		m.recordVersion(index, "", keys)
+	requireEqual(m.t, "committed counts", *result.Summary, *preview.Rollback.Summary)
+	if result.Committed {
+		m.recordVersion(result.Index, "", keys)
 	}
 	m.keys = keys
 	return fmt.Sprintf("rollback to %s %+v", argument, options)
@@ -158,10 +183,10 @@ func (m *ownerModel) editKey(key string, kind keyKind) string {
 	}
 	testutil.RequireNoError(m.t, err)
 	_, isInVersion := m.applied[len(m.applied)-1].keys[op.Key]
-	if stored, isStored := m.keys[op.Key]; isStored && (isInVersion || kind == "" && stored.Kind == temporaryBlock) {
-		delete(m.removalIndexes, op.Key)
+	if _, isStored := m.keys[op.Key]; isStored && (isInVersion || kind == "") {
+		delete(m.removals, op.Key)
 	}
-	if m.keys[op.Key] = (modelKey{kind, string(op.Value)}); kind == "" {
+	if m.keys[op.Key] = (modelKey{kind, string(op.Value), index}); kind == "" {
 		delete(m.keys, op.Key)
 	}
 	m.commits = append(m.commits, modelSnapshot{index: index, keys: maps.Clone(m.keys)})
@@ -173,13 +198,13 @@ func (m *ownerModel) readKeys() modelState {
 	keys := modelState{}
 	for item, err := range m.connection.Scan(m.t.Context(), m.prefix, client.WithLinearizable()) {
 		testutil.RequireNoError(m.t, err)
-		keys[item.Key] = modelKey{temporaryBlock, string(item.Value)}
+		keys[item.Key] = modelKey{Kind: temporaryBlock, Value: string(item.Value)}
 	}
 	plan, err := ruleset.BuildPlan(m.t.Context(), m.connection, ruleset.Options{Prefix: m.prefix},
 		func() ([]ruleset.Entry, error) { return nil, nil })
 	testutil.RequireNoError(m.t, err)
 	for _, change := range plan.Changes {
-		key := modelKey{ownExpiringKey, string(change.Stored.Value)}
+		key := modelKey{Kind: ownExpiringKey, Value: string(change.Stored.Value)}
 		if change.Stored.ExpiresAt.IsZero() {
 			key.Kind = permanentKey
 		}
@@ -198,7 +223,7 @@ func TestOwnersMatchTheModel(t *testing.T) {
 			m := &ownerModel{
 				t: t, connection: cluster.NewClient(), random: rand.New(rand.NewPCG(seed, 0)),
 				prefix: fmt.Sprintf("seed-%d/", seed), deadline: time.Now().Add(time.Hour),
-				keys: modelState{}, removalIndexes: map[string]uint64{},
+				keys: modelState{}, removals: map[string]modelRemoval{},
 			}
 			for step := range stepCount {
 				var description string
@@ -218,7 +243,8 @@ func TestOwnersMatchTheModel(t *testing.T) {
 					description = m.editKey(m.pickKey(), permanentKey)
 				}
 				t.Logf("step %d: %s: %v", step, description, m.keys)
-				if actual := m.readKeys(); !maps.Equal(actual, m.keys) {
+				isSame := func(a, b modelKey) bool { return a.Kind == b.Kind && a.Value == b.Value }
+				if actual := m.readKeys(); !maps.EqualFunc(actual, m.keys, isSame) {
 					t.Fatalf("keys = %v, expected %v", actual, m.keys)
 				}
 			}

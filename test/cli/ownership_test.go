@@ -14,7 +14,6 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
-	"github.com/hulvane/epilog/internal/cli/ruleset"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/test/testcluster"
@@ -121,33 +120,6 @@ func TestApplyAsksAboutAddedPermanentKeys(t *testing.T) {
 	requireKeys(t, cluster, "b/", "a=1 b=1 c=1 edited=1")
 }
 
-func TestApplyKeepsAPermanentKeyThatIsAddedWhileItRuns(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, 1, 0)
-	connection := cluster.NewClient()
-	for _, test := range []struct {
-		options      ruleset.Options
-		putKey       string
-		expectedCode client.Code
-		expectedKeys string
-	}{
-		{ruleset.Options{Prefix: "added/"}, "manual", client.ConditionFailed, "a=1 b=1 manual=x"},
-		{ruleset.Options{Prefix: "confirmed/", DeletesAdditions: true}, "manual", "", "a=2"},
-		{ruleset.Options{Prefix: "updated/"}, "a", "", "a=2"},
-		{ruleset.Options{Prefix: "deleted/"}, "b", "", "a=2"},
-	} {
-		prefix := test.options.Prefix
-		applyText(cluster, prefix, "a: 1\nb: 1\n")
-		plan, err := ruleset.BuildPlan(t.Context(), connection, test.options,
-			func() ([]ruleset.Entry, error) { return []ruleset.Entry{{Key: prefix + "a", Value: "2"}}, nil })
-		testutil.RequireNoError(t, err)
-		cluster.RequireSuccess("put", prefix+test.putKey, "x")
-		_, _, err = plan.Commit(t.Context(), connection, client.Txn{})
-		requireEqual(t, "error code under "+prefix, client.CodeOf(err), test.expectedCode)
-		requireKeys(t, cluster, prefix, test.expectedKeys)
-	}
-}
-
 func TestRollbackDoesNotReviveALiftedBlock(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
@@ -182,21 +154,17 @@ func TestRollbackDoesNotReviveAPrunedBlockThatWasPutAgainAndLifted(t *testing.T)
 	requireKeys(t, cluster, "b/", "a=1 pruned=block")
 }
 
-func TestOuterRollbackRefusesToRestoreANestedExpiringKey(t *testing.T) {
+func TestOuterRollbackRestoresTheOwnersOfNestedExpiringKeys(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
 	applyText(cluster, "team/eu/", "x: 1\n", "--ttl", "1h")
-	index := applyText(cluster, "team/", "a: 1\n")
-	applyText(cluster, "team/", "a: 2\nb: 2\n", "--prune")
-	cluster.RequireExit(2, `epilog rollback --prefix "team/eu/" --to `+index,
-		"rollback", "--prefix", "team/", "--to", "previous", "--prune")
-	requireKeys(t, cluster, "team/", "a=2 b=2")
-
-	cluster.RequireSuccess("rollback", "--prefix", "team/eu/", "--to", index)
-	cluster.RequireSuccess("rollback", "--prefix", "team/", "--to", "previous")
-	requireKeys(t, cluster, "team/", "a=1 eu/x=1")
+	cluster.RequireSuccess("put", "team/eu/ban", "1", "--ttl", "1h")
+	applyText(cluster, "team/", "a: 1\n")
+	applyText(cluster, "team/", "a: 2\nb: 2\neu/z: 2\n", "--prune")
+	cluster.RequireSuccess("rollback", "--prefix", "team/", "--to", "previous", "--prune")
+	requireKeys(t, cluster, "team/", "a=1 eu/ban=1 eu/x=1")
 	applyText(cluster, "team/eu/", "y: 1\n")
-	requireKeys(t, cluster, "team/", "a=1 eu/y=1")
+	requireKeys(t, cluster, "team/", "a=1 eu/ban=1 eu/y=1")
 }
 
 // startProxy returns the URL of a proxy for the first node. It passes each request to intercept
@@ -220,43 +188,18 @@ func startProxy(
 	return server.URL
 }
 
-func TestApplyNamesAPermanentKeyThatItsSecondAttemptRemoved(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, 1, 0)
-	applyText(cluster, "b/", "a: 1\nb: 1\n")
-	connection, keys := cluster.NewClient(), make(chan string, 2)
-	keys <- "b/a"
-	keys <- "b/manual"
-	endpoint := startProxy(t, cluster, func(request *http.Request) {
-		if request.URL.Path == "/v1/txn" {
-			if _, err := connection.Put(t.Context(), <-keys, []byte("x")); err != nil {
-				t.Error(err)
-			}
-		}
-	}, bytes.Clone)
-	cluster.RequireExit(9, `is committed, but: it removed the permanent key "b/manual"`,
-		"apply", "--prefix", "b/", cluster.WriteFile("next.yaml", "a: 2\nb: 1\n"), "--endpoints", endpoint)
-}
-
-// A node of the previous release has neither retired_indexes nor the check of a rule set.
-func TestCommandsAtANodeWithoutOwnerRecords(t *testing.T) {
+// A node of the second release has neither the check of a rule set nor host_keys.
+func TestCommandsSendNothingNeedlessToAnOlderNode(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
 	endpoint := startProxy(t, cluster, func(request *http.Request) {
 		if request.URL.Path == "/v1/ruleset/check" {
 			t.Error("diff sent its changes although no guard or freeze applies")
 		}
-	}, func(body []byte) []byte { return bytes.ReplaceAll(body, []byte("retired_"), []byte("unknown_")) })
+	}, bytes.Clone)
 	cluster.RequireSuccess("freeze", "--prefix", "other/")
-	index := cluster.RequireCommit("apply", "--prefix", "b/", "--ttl", "1h",
-		cluster.WriteFile("first.yaml", "a: 1\nb: 1\n"))
-	applyText(cluster, "b/", "a: 2\n")
 	applyText(cluster, "b/", "a: 3\n")
-	cluster.RequireSuccess("diff", "--prefix", "b/", "first.yaml", "--endpoints", endpoint)
-	cluster.RequireExit(2, "does not record who owned",
-		"rollback", "--prefix", "b/", "--to", index, "--endpoints", endpoint)
-	cluster.RequireSuccess("rollback", "--prefix", "b/", "--to", "previous", "--endpoints", endpoint)
-	requireKeys(t, cluster, "b/", "a=2")
+	cluster.RequireSuccess("diff", "--prefix", "b/", cluster.WriteFile("next.yaml", "a: 1\n"), "--endpoints", endpoint)
 	if encoded := apitypes.Marshal(client.Guard{NetworkKeys: true}); bytes.Contains(encoded, []byte("host_keys")) {
 		t.Errorf("guard %s has a member that the previous release refuses", encoded)
 	}

@@ -21,7 +21,7 @@ func serveRuleSetCheck(x *exchange) error {
 		return err
 	}
 	if decoded.RuleSet == nil || len(decoded.Conditions)+len(decoded.Freeze) > 0 || decoded.Override ||
-		decoded.KeepVersions != nil || decoded.KeepPermanent {
+		decoded.KeepVersions != nil || decoded.KeepPermanent || decoded.RuleSet.RollbackTo != "" {
 		return errcode.New(errcode.InvalidRequest, `expected only the members "rule_set" and "ops"`)
 	}
 	read, err := x.openRead(&options)

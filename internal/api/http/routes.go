@@ -30,6 +30,7 @@ func buildRoutes() []route {
 	add("GET /v1/watch", AccessReader, read+"prefix from_index progress_only", serveWatch)
 	add("GET /v1/ruleset", AccessReader, read+"prefix removed_since removed_start", serveRuleSet)
 	add("POST /v1/ruleset/check", AccessReader, read, serveRuleSetCheck)
+	add("GET /v1/ruleset/rollback", AccessReader, read+"prefix to prune changes", serveRollbackPreview)
 	add("GET /v1/audit", AccessAdmin, read+"since prefix author", serveAudit)
 	add("GET /v1/history", AccessReader, read+"index prefix limit key_limit count_deleted", serveHistory)
 	add("GET /v1/keys", AccessReader, read+"index prefix limit after before", serveKeys)

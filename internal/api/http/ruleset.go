@@ -1,6 +1,8 @@
 package http
 
 import (
+	"cmp"
+	"net/http"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
@@ -21,12 +23,62 @@ func serveRuleSet(x *exchange) error {
 	return x.sendResult(read.DescribeRuleSet(prefix, removedSince, []byte(x.query.Get("removed_start"))))
 }
 
+// serveRollbackPreview streams an apitypes.RollbackPreview.
+func serveRollbackPreview(x *exchange) error {
+	options, listsChanges := x.query.getReadOptions(), x.query.getBool("changes")
+	rollback := &txn.Publication{
+		Prefix: x.query.getPrefix(), Prune: x.query.getBool("prune"), Intent: &txn.Intent{Target: x.query.Get("to")},
+	}
+	read, err := x.openRead(&options)
+	if err != nil {
+		return err
+	}
+	defer read.Release()
+	x.reservation.Share = x.service.Budget.Reads
+	output, separator := &stream{exchange: x, checkIntact: read.Err}, ""
+	defer output.borrowBuffer()()
+	x.setContentType(typeJSON)
+	output.buffer = append(appendIndexMember(output.buffer, read.Index), `,"changes":[`...)
+	appendChange := func(stored *kv.Item, op *kv.Op) bool {
+		if listsChanges {
+			encoded := apitypes.Marshal(describeChange(stored, op))
+			output.buffer, separator = output.spill(append(append(output.buffer, separator...), encoded...)), ","
+		}
+		return output.err == nil
+	}
+	preview, err := x.service.PreviewRollback(x.request.Context(), &read, rollback, &x.reservation, appendChange)
+	if err = cmp.Or(err, output.err); err != nil && output.isStarted {
+		panic(http.ErrAbortHandler) // The status is sent, so only a broken response can report the failure.
+	} else if err == nil {
+		output.write(slices.Concat(output.buffer, []byte(`],"rollback":`), apitypes.Marshal(preview), []byte("}\n")))
+	}
+	return err
+}
+
+func describeChange(stored *kv.Item, op *kv.Op) (change apitypes.KeyChange) {
+	if stored != nil {
+		change.Old = &apitypes.Item{
+			Key: string(stored.Key), Value: stored.Value, ModIndex: stored.ModIndex,
+			ExpiresAt: apitypes.ConvertExpiry(stored.ExpiresAt),
+		}
+	}
+	if op.Kind == kv.Put {
+		change.New = &apitypes.Item{
+			Key: string(op.Key), Value: op.Value, ExpiresAt: apitypes.ConvertExpiry(op.ExpiresAt),
+		}
+	}
+	return change
+}
+
 // addPublication makes request the publication that decoded describes.
 func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Publication) error {
 	if (decoded.Prefix == "") == (len(decoded.PrefixBase64) == 0) {
 		return errcode.New(errcode.InvalidRequest, `rule_set needs one nonempty "prefix" or "prefix_base64"`)
 	}
-	for _, index := range []uint64{decoded.RestoredIndex, decoded.NotPublishedSince, decoded.UnchangedSince} {
+	for _, index := range []uint64{
+		decoded.RestoredIndex, decoded.NotPublishedSince, decoded.UnchangedSince, decoded.OmittedIndex,
+		txn.ParseTargetIndex(decoded.RollbackTo),
+	} {
 		if err := x.service.CheckIndex(index); err != nil {
 			return err
 		}
@@ -34,13 +86,22 @@ func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Public
 	}
 	prefix := slices.Concat(decoded.PrefixBase64, []byte(decoded.Prefix))
 	request.Publication = &txn.Publication{
-		Prefix: prefix, IsComplete: decoded.Complete, Prune: decoded.Prune, Tag: decoded.Tag,
-		RestoredIndex: decoded.RestoredIndex, NotPublishedSince: decoded.NotPublishedSince,
+		Prefix: prefix, IsComplete: decoded.Complete || decoded.RollbackTo != "", Prune: decoded.Prune,
+		Tag: decoded.Tag, RestoredIndex: decoded.RestoredIndex, NotPublishedSince: decoded.NotPublishedSince,
 		UnchangedSince: decoded.UnchangedSince, PermanentKeyCount: decoded.PermanentKeyCount,
 		OtherWriterOpCount: decoded.OtherWriterOpCount,
 	}
+	if decoded.Confirmed != nil || decoded.RollbackTo != "" || decoded.OmittedIndex|decoded.OmittedHash != 0 {
+		request.Publication.Intent = &txn.Intent{
+			Target: decoded.RollbackTo, OmittedIndex: decoded.OmittedIndex, OmittedHash: decoded.OmittedHash,
+			Confirmed: *cmp.Or(decoded.Confirmed, &txn.Confirmation{}),
+		}
+	}
+	for i := range request.Ops {
+		request.Ops[i].ExpiresAt = versions.TruncateDeadline(request.Ops[i].ExpiresAt)
+	}
 	request.Ops = append(request.Ops, versions.BuildMarkOp(prefix))
-	if decoded.Complete {
+	if request.Publication.IsComplete {
 		request.Ops = slices.Insert(request.Ops, 0, kv.DeletePrefix(kv.User, prefix))
 	}
 	return nil

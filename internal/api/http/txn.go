@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -201,10 +202,12 @@ func (d *opDecoder) addOp(decoded *apitypes.Op) error {
 	case apitypes.OpDeleteRange:
 		op.Kind, op.End = kv.DeleteRange, []byte(decoded.End)
 	}
+	if !decoded.ExpiresAt.IsZero() {
+		// Sub saturates, and a deadline before 1970 has passed like any other.
+		op.ExpiresAt = max(int64(decoded.ExpiresAt.Sub(time.Unix(0, 0))), 1)
+	}
 	d.size += op.Size()
 	switch {
-	case !decoded.ExpiresAt.IsZero():
-		return errcode.New(errcode.InvalidRequest, `a request sets an expiry with "ttl", not "expires_at"`)
 	case len(d.ops) == kv.MaxTransactionOps:
 		return newLimitError("operation count", kv.MaxTransactionOps+1, kv.MaxTransactionOps)
 	case d.size > kv.MaxTransactionSize:

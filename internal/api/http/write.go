@@ -49,11 +49,15 @@ func (x *exchange) commitRequest(request *txn.Request) error {
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	result, err := x.service.Write(ctx, x.caller, request)
+	result, err := x.service.Publish(ctx, x.caller, request, &x.reservation)
 	if err == nil && result.ConditionFailed {
 		x.writer.Header().Set(apitypes.HeaderIndex, strconv.FormatUint(result.Index, 10))
 		return errcode.New(errcode.ConditionFailed,
 			"a condition is false at index %d; nothing was applied", result.Index)
+	}
+	if err == nil && result.Outcome != nil {
+		published := apitypes.PublishResult{Index: result.Index, Committed: result.Modified, Outcome: *result.Outcome}
+		return x.sendResult(published, nil)
 	}
 	return x.sendIndex(result.Index, err)
 }

@@ -9,7 +9,6 @@ import (
 	"sort"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/leader/policy"
@@ -28,7 +27,7 @@ func (p *Plan) CheckRules(ctx context.Context, connection *client.Client) error 
 		// A rule that refuses the first changes also refuses all of them.
 		for count := 0; count < len(changes); {
 			count = min(len(changes), max(firstCheckCount, 8*count))
-			txn := client.Txn{RuleSet: p.buildPublication(), Ops: buildChangeOps(changes[:count], time.Now())}
+			txn := client.Txn{RuleSet: p.buildPublication(), Ops: buildChangeOps(changes[:count])}
 			timeout := client.WithTimeout(p.estimateTimeout(txn.Ops))
 			if err := connection.CheckRuleSet(ctx, txn, client.WithLinearizable(), timeout); err != nil {
 				if count < len(changes) {
@@ -43,24 +42,17 @@ func (p *Plan) CheckRules(ctx context.Context, connection *client.Client) error 
 
 // listRefusableChanges returns parts of what Commit writes. If a rule refuses the whole, it refuses one of them.
 func (p *Plan) listRefusableChanges(guards []client.Guard, freezes []client.Freeze) (parts [][]Change) {
-	writes := [][]Change{p.Changes}
-	if p.prefersCompleteTxn() {
-		writes = append(writes, p.renewals)
-	}
-	storedCount := p.Deleted + p.Updated + p.Unchanged + p.KeptExpiring + p.KeptNested
+	counts := p.Planner.Summary
+	storedCount := counts.Deleted + counts.Updated + counts.Unchanged + counts.KeptExpiring + counts.KeptNested
 	for _, freeze := range freezes {
-		for _, changes := range writes {
-			changes = selectChanges(changes, freeze.Prefix)
-			parts = append(parts, changes[:min(1, len(changes))])
-		}
-		if strings.HasPrefix(freeze.Prefix, p.Prefix) && policy.DeletesWholePrefix(&p.scope, storedCount, p.Deleted) {
+		changes := selectChanges(p.Changes, freeze.Prefix)
+		parts = append(parts, changes[:min(1, len(changes))])
+		if strings.HasPrefix(freeze.Prefix, p.Prefix) && p.Planner.DeletesWholePrefix() {
 			parts = append(parts, []Change{{Action: Delete, Stored: &client.Item{Key: freeze.Prefix}}})
 		}
 	}
 	for _, guard := range guards {
-		for _, changes := range writes {
-			parts = append(parts, findInvalidPuts(guard, selectChanges(changes, guard.Prefix)))
-		}
+		parts = append(parts, findInvalidPuts(guard, selectChanges(p.Changes, guard.Prefix)))
 		if storedCount == 0 && strings.HasPrefix(guard.Prefix, p.Prefix) {
 			continue // No percentage applies to an empty prefix.
 		}
@@ -116,8 +108,10 @@ func (p *Plan) selectExcess(prefix string, maxPercent *int, isCounted func(Chang
 			selected = append(selected, change)
 		}
 	}
-	// A guard counts at least the permanent keys under its prefix.
-	if strings.HasPrefix(p.Prefix, prefix) && 100*len(selected) <= *maxPercent*int(p.permanentKeyCount) {
+	// A guard counts at least the permanent keys of the rule set, unless that is new or spans several.
+	isOneRuleSet := p.Planner.AppliedIndex != 0 && (!p.Prune || len(p.Planner.Scope.NestedPrefixes) == 0) &&
+		strings.HasPrefix(p.Prefix, prefix)
+	if isOneRuleSet && 100*len(selected) <= *maxPercent*int(p.permanentKeyCount) {
 		return nil
 	}
 	return selected

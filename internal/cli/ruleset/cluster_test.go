@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -76,41 +75,5 @@ func TestImportRefusesTwoValuesOfOneKey(t *testing.T) {
 	_, err := Import(t.Context(), nil, source, client.Txn{})
 	if err == nil || !strings.Contains(err.Error(), "first on line 1") {
 		t.Errorf("error = %v, expected the lines of the duplicate", err)
-	}
-}
-
-func TestRollbackPlanRespectsExpiry(t *testing.T) {
-	// The leader's clock is an hour ahead of the local one.
-	leaderTime := time.Now().Add(time.Hour)
-	past, future := leaderTime.Add(-time.Minute), leaderTime.Add(time.Minute)
-	connection := startServer(t, func(request *http.Request) (int, any) {
-		switch {
-		case request.URL.Path == "/v1/ruleset":
-			return http.StatusOK, client.RuleSet{Index: 9}
-		case request.URL.Path == "/v1/history":
-			return http.StatusOK, client.History{
-				Entries: []client.HistoryEntry{{Commit: client.Commit{Index: 9, Time: leaderTime}}},
-			}
-		case request.URL.Query().Get("index") == "5":
-			return http.StatusOK, client.Page{Index: 5, Items: []client.Item{
-				{Key: "deleted", ExpiresAt: future}, {Key: "expired", ExpiresAt: past},
-				{Key: "made-permanent", ExpiresAt: future}, {Key: "same", ExpiresAt: future},
-			}}
-		}
-		return http.StatusOK, client.Page{
-			Index: 9, Items: []client.Item{{Key: "added"}, {Key: "made-permanent"}, {Key: "same", ExpiresAt: future}},
-		}
-	})
-	plan, err := PlanRollback(t.Context(), connection, Options{Prune: true}, "5")
-	if err != nil {
-		t.Fatal(err)
-	}
-	var actual []string
-	for _, op := range plan.buildTxn(client.Txn{}, false, leaderTime).Ops {
-		actual = append(actual, fmt.Sprint(op.Kind, " ", op.Key, " ", op.TTL))
-	}
-	expected := []string{"put deleted 1m0s", "put made-permanent 1m0s", "delete added 0s"}
-	if !slices.Equal(actual, expected) {
-		t.Errorf("operations = %q, expected %q", actual, expected)
 	}
 }

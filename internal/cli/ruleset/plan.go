@@ -11,25 +11,21 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/cli/ruleset/input"
+	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/versions"
-	"github.com/hulvane/epilog/internal/model/errcode"
 )
-
-// expiryTolerance is how far two deadlines may differ and still be equal. A
-// deadline is written as a time to live, so it moves by the commit's latency.
-const expiryTolerance = 5 * time.Second
 
 // Entry is one key of a rule set.
 type Entry = input.Entry
 
 // Action is what a Change does to its key.
-type Action string
+type Action = policy.Action
 
 // The actions.
 const (
-	Add    Action = "add"
-	Update Action = "update"
-	Delete Action = "delete"
+	Add    = policy.Add
+	Update = policy.Update
+	Delete = policy.Delete
 )
 
 // Change is one difference between the stored and the desired rule set.
@@ -47,29 +43,6 @@ func (c *Change) getKey() string {
 	return c.Desired.Key
 }
 
-// Summary counts the keys of a Plan by what happens to them.
-type Summary struct {
-	Added     int `json:"added"`
-	Updated   int `json:"updated"`
-	Deleted   int `json:"deleted"`
-	Unchanged int `json:"unchanged"`
-	// KeptExpiring counts other writers' expiring keys, and KeptNested the keys of
-	// nested rule sets.
-	KeptExpiring int `json:"kept_expiring"`
-	KeptNested   int `json:"kept_nested"`
-}
-
-func (s Summary) String() string {
-	text := fmt.Sprintf("%d added, %d updated, %d deleted, %d unchanged", s.Added, s.Updated, s.Deleted, s.Unchanged)
-	if s.KeptExpiring > 0 {
-		text += fmt.Sprintf(", %d kept (expiring keys of other writers)", s.KeptExpiring)
-	}
-	if s.KeptNested > 0 {
-		text += fmt.Sprintf(", %d kept (nested rule sets)", s.KeptNested)
-	}
-	return text
-}
-
 // Options select the keys that a Plan may change, and its conditions.
 type Options struct {
 	Prefix string
@@ -80,45 +53,25 @@ type Options struct {
 	// UnchangedSince, unless 0, is the index to compare with, instead of the newest.
 	// The commit then fails if the rule set has changed since.
 	UnchangedSince uint64
-	// DeletesAdditions lets the commit remove permanent keys that are added after the plan was built.
-	DeletesAdditions bool
 }
 
-// Plan is the changes, in key order, that make the rule set under Prefix at
-// BaseIndex equal to a desired one.
+// Plan is the changes, in key order, that make the rule set under Prefix at BaseIndex equal to a desired one.
+// It serves diff and the questions to the user. The leader plans again at the commit.
 type Plan struct {
 	Options
 	BaseIndex uint64
-	// RestoredIndex is the target of a rollback, and otherwise 0.
-	RestoredIndex uint64
-	Changes       []Change
-	Summary
-	// OwnKeyCount counts the stored keys that belong to the rule set without Prune,
-	// and OwnDeleteCount those of them that the plan deletes.
-	OwnKeyCount, OwnDeleteCount int
-	// RemovedAdditions holds, in order, the permanent keys that other writers have added since the
-	// newest applied version, and that the plan deletes or gives an expiry. A rollback has none.
-	RemovedAdditions []string
+	Changes   []Change
+	Planner   policy.Planner
 
-	ruleSet client.RuleSet
-	scope   versions.Scope
-	// desired is every key of the resulting rule set.
-	desired []*Entry
-	// renewals holds the unchanged keys with a deadline, which a complete transaction puts again.
-	renewals []Change
-	// otherWriterKeys holds the desired keys of a rollback that were another writer's at its target.
-	otherWriterKeys map[string]bool
+	// desired is the whole input.
+	desired []Entry
+	// nestedEntries holds the desired keys of nested rule sets, which must stay as they are.
+	nestedEntries []*Entry
+	// unchangedHash is the sum of policy.HashKey over the unchanged keys.
+	unchangedHash uint64
 	// permanentKeyCount counts the stored permanent keys that the plan may change.
 	permanentKeyCount uint64
-}
-
-// EmptiesRuleSet reports whether keys are deleted and none remains.
-func (p *Plan) EmptiesRuleSet() bool { return p.Deleted > 0 && len(p.desired) == 0 }
-
-// LooksTruncated reports whether p deletes more than half of the rule set's own
-// keys and leaves fewer than before, as an input that was cut short does.
-func (p *Plan) LooksTruncated() bool {
-	return 2*p.OwnDeleteCount > p.OwnKeyCount && len(p.desired) < p.OwnKeyCount
+	startTime         time.Time
 }
 
 // BuildPlan compares the rule set that options select with the result of loadEntries, which must
@@ -131,57 +84,71 @@ func BuildPlan(
 	const pageCount = 100
 	// Most of what a plan allocates stays live. This ballast is never resident, and delays the useless collections.
 	defer runtime.KeepAlive(make([]byte, 192<<20))
-	plan := &Plan{Options: options}
+	plan := &Plan{Options: options, Planner: policy.Planner{Prefix: options.Prefix, Prune: options.Prune}}
 	pages, stop := syncutil.ReadAhead(ctx, pageCount, func(ctx context.Context) iter.Seq2[client.Page, error] {
-		if err := plan.loadRuleSet(ctx, connection); err != nil {
-			return func(yield func(client.Page, error) bool) { yield(client.Page{}, err) }
+		if options.UnchangedSince == 0 {
+			return connection.ScanPages(ctx, options.Prefix, client.WithLinearizable())
 		}
-		return plan.scanStoredKeys(ctx, connection)
+		return connection.ScanPages(ctx, options.Prefix,
+			client.WithIndex(options.UnchangedSince), client.WithVersions())
 	})
 	defer stop()
 	desired, err := loadEntries()
 	if err != nil {
 		return nil, err
 	}
-	if err := plan.compareEntries(pages, desired); err != nil {
+	plan.startTime = time.Now()
+	desired = slices.DeleteFunc(desired, func(entry Entry) bool { return entry.HasExpired(plan.startTime) })
+	plan.desired = desired
+	for page, err := range pages {
+		if err == nil && plan.BaseIndex == 0 {
+			plan.BaseIndex, err = page.Index, plan.loadOwners(ctx, connection, page.Index)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read prefix %q: %w", options.Prefix, err)
+		}
+		for i := range page.Items {
+			if desired, err = plan.mergeItem(&page.Items[i], desired); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if err := plan.addEntries(desired); err != nil {
 		return nil, err
 	}
-	return plan, plan.findRemovedAdditions(ctx, connection)
+	return plan, plan.excludeEditedKeys(ctx, connection)
 }
 
-func (p *Plan) loadRuleSet(ctx context.Context, connection *client.Client) (err error) {
-	p.ruleSet, err = connection.GetRuleSet(ctx, p.Prefix, client.WithLinearizable())
-	p.scope = versions.Scope{OwnerIndexes: p.ruleSet.OwnerIndexes, RestoredDeadlines: p.ruleSet.RestoredDeadlines}
-	for _, nested := range p.ruleSet.NestedPrefixes {
-		p.scope.NestedPrefixes = append(p.scope.NestedPrefixes, string(nested))
+// loadOwners prepares Planner for the keys at index. The node describes a later state.
+func (p *Plan) loadOwners(ctx context.Context, connection *client.Client, index uint64) error {
+	ruleSet, err := connection.GetRuleSet(ctx, p.Prefix, client.WithMinIndex(index))
+	scope := versions.Scope{OwnerIndexes: ruleSet.OwnerIndexes, RestoredDeadlines: ruleSet.RestoredDeadlines}
+	for _, nested := range ruleSet.NestedPrefixes {
+		scope.NestedPrefixes = append(scope.NestedPrefixes, string(nested))
+	}
+	p.Planner.Scope = scope.Extend(ruleSet.RetiredIndexes, ruleSet.RetiredDeadlines)
+	for _, version := range ruleSet.Versions {
+		if version.Index <= index {
+			p.Planner.AppliedIndex = version.Index
+			break
+		}
 	}
 	return err
 }
 
-func (p *Plan) scanStoredKeys(ctx context.Context, connection *client.Client) iter.Seq2[client.Page, error] {
-	if p.UnchangedSince != 0 {
-		return connection.ScanPages(ctx, p.Prefix, client.WithIndex(p.UnchangedSince), client.WithVersions())
-	}
-	return connection.ScanPages(ctx, p.Prefix, client.WithLinearizable())
-}
-
-// compareEntries uses the result of loadRuleSet only once pages has yielded.
-func (p *Plan) compareEntries(pages iter.Seq2[client.Page, error], desired []Entry) error {
-	now := time.Now()
-	desired = slices.DeleteFunc(desired, func(entry Entry) bool { return entry.HasExpired(now) })
-	p.desired = make([]*Entry, 0, len(desired))
-	for page, err := range pages {
-		if err != nil {
-			return fmt.Errorf("read prefix %q: %w", p.Prefix, err)
-		}
-		p.BaseIndex = page.Index
-		for i := range page.Items {
-			if desired, err = p.mergeItem(&page.Items[i], desired); err != nil {
-				return err
+func (p *Plan) excludeEditedKeys(ctx context.Context, connection *client.Client) error {
+	return p.Planner.ExcludeEditedKeys(func(visit func(key string) bool) error {
+		index := p.Planner.AppliedIndex
+		for item, err := range connection.Scan(ctx, p.Prefix, client.WithIndex(index), client.WithVersions()) {
+			if err != nil {
+				return fmt.Errorf("read prefix %q at index %d: %w", p.Prefix, index, err)
+			}
+			if item.ExpiresAt.IsZero() && !visit(item.Key) {
+				break
 			}
 		}
-	}
-	return p.addEntries(desired)
+		return nil
+	})
 }
 
 // mergeItem plans every key up to that of stored, and returns the later entries.
@@ -195,107 +162,50 @@ func (p *Plan) mergeItem(stored *client.Item, desired []Entry) ([]Entry, error) 
 	}
 	desired = desired[addedCount:]
 	if len(desired) == 0 || desired[0].Key != stored.Key {
-		return desired, p.planStoredKey(stored, nil)
+		return desired, p.planKey(stored.Key, stored, nil)
 	}
-	return desired[1:], p.planStoredKey(stored, &desired[0])
-}
-
-// planStoredKey plans the key of stored. entry is nil if that key is not desired.
-func (p *Plan) planStoredKey(stored *client.Item, entry *Entry) error {
-	owner := p.findOwner(stored)
-	// Only a put changes the owner of an expiring key.
-	keepsOwner := owner == versions.OwnerNestedRuleSet ||
-		(owner == versions.OwnerOtherWriter) == p.otherWriterKeys[stored.Key]
-	isUnchanged := entry != nil && keepsOwner && isStoredAs(entry, stored)
-	switch {
-	case owner == versions.OwnerRuleSet:
-		p.OwnKeyCount++
-	case p.Prune:
-	case owner == versions.OwnerNestedRuleSet:
-		p.KeptNested++
-		if entry == nil || isUnchanged {
-			return nil
-		}
-		return p.checkNestedChange(stored.Key)
-	// A rollback does not undo another writer's renewal of a key.
-	case entry == nil || p.RestoredIndex != 0 && entry.ExpiresAt != 0:
-		p.KeptExpiring++
-		return nil
-	}
-	if stored.ExpiresAt.IsZero() {
-		p.permanentKeyCount++
-	}
-	switch {
-	case entry == nil:
-		p.planDelete(new(*stored))
-		return nil
-	case isUnchanged:
-		p.Unchanged++
-		if entry.ExpiresAt != 0 {
-			p.renewals = append(p.renewals, Change{Action: Update, Desired: entry})
-		}
-	default:
-		p.Updated++
-		p.Changes = append(p.Changes, Change{Action: Update, Stored: new(*stored), Desired: entry})
-	}
-	p.desired = append(p.desired, entry)
-	return nil
-}
-
-func (p *Plan) findOwner(stored *client.Item) versions.Owner {
-	return p.scope.FindOwner(stored.Key, stored.ModIndex, getDeadline(stored))
-}
-
-// planDelete retains stored.
-func (p *Plan) planDelete(stored *client.Item) {
-	p.Deleted++
-	p.Changes = append(p.Changes, Change{Action: Delete, Stored: stored})
-	if p.findOwner(stored) == versions.OwnerRuleSet {
-		p.OwnDeleteCount++
-	}
+	return desired[1:], p.planKey(stored.Key, stored, &desired[0])
 }
 
 func (p *Plan) addEntries(entries []Entry) error {
 	p.Changes = slices.Grow(p.Changes, len(entries))
 	for i := range entries {
-		if _, isNested := p.scope.FindNestedPrefix(entries[i].Key); isNested && !p.Prune {
-			if err := p.checkNestedChange(entries[i].Key); err != nil {
-				return err
-			}
-			continue
+		if err := p.planKey(entries[i].Key, nil, &entries[i]); err != nil {
+			return err
 		}
-		p.Added++
-		p.Changes = append(p.Changes, Change{Action: Add, Desired: &entries[i]})
-		p.desired = append(p.desired, &entries[i])
 	}
 	return nil
 }
 
-// checkNestedChange refuses an input that would change key in a nested rule set,
-// because skipping the entry would drop it silently. A rollback skips it.
-func (p *Plan) checkNestedChange(key string) error {
-	if p.RestoredIndex != 0 {
-		return nil
+// planKey plans one key. item is nil if it is not stored, and entry if it is not desired.
+func (p *Plan) planKey(key string, item *client.Item, entry *Entry) error {
+	var stored, desired *policy.KeyState
+	if item != nil {
+		stored = &policy.KeyState{ModIndex: item.ModIndex}
+		if !item.ExpiresAt.IsZero() {
+			stored.ExpiresAt = item.ExpiresAt.UnixNano()
+			stored.IsTemporary = p.Planner.Scope.IsTemporary(item.ModIndex, stored.ExpiresAt)
+		}
 	}
-	nested, _ := p.scope.FindNestedPrefix(key)
-	return errcode.New(errcode.InvalidRequest, "the input would change key %.200q of the nested rule set %q; "+
-		"apply it there, pass --prune to replace that rule set too, or end its separation with `epilog history unmark`",
-		key, nested)
-}
-
-// isStoredAs reports whether writing entry would leave stored as it is. An entry
-// with a TTL always renews its key.
-func isStoredAs(entry *Entry, stored *client.Item) bool {
-	if entry.Value != string(stored.Value) || entry.TTL != 0 || (entry.ExpiresAt == 0) != stored.ExpiresAt.IsZero() {
-		return false
+	if entry != nil {
+		if desired = (&policy.KeyState{ExpiresAt: entry.ExpiresAt}); entry.TTL != 0 {
+			desired.ExpiresAt = p.startTime.Add(entry.TTL).UnixNano()
+		}
 	}
-	return entry.ExpiresAt == 0 || stored.ExpiresAt.Sub(time.Unix(0, entry.ExpiresAt)).Abs() <= expiryTolerance
-}
-
-// getDeadline returns the ExpiresAt of item as kv.Item has it.
-func getDeadline(item *client.Item) int64 {
-	if item.ExpiresAt.IsZero() {
-		return 0
+	hasSameValue := item != nil && entry != nil && entry.Value == string(item.Value)
+	action, err := p.Planner.PlanKey(key, stored, desired, hasSameValue)
+	if action != policy.Keep && item != nil && stored.ExpiresAt == 0 {
+		p.permanentKeyCount++
 	}
-	return item.ExpiresAt.UnixNano()
+	switch {
+	case action == policy.Keep && entry != nil:
+		p.nestedEntries = append(p.nestedEntries, entry)
+	case action == policy.Unchanged:
+		p.unchangedHash += policy.HashKey(key)
+	case action == Add:
+		p.Changes = append(p.Changes, Change{Action: Add, Desired: entry})
+	case action != policy.Keep:
+		p.Changes = append(p.Changes, Change{Action: action, Stored: new(*item), Desired: entry})
+	}
+	return err
 }

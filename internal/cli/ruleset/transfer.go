@@ -67,8 +67,17 @@ func commitImport(ctx context.Context, connection *client.Client, txn client.Txn
 		}
 	}
 	result.KeyCount = len(txn.Ops) - result.KeptPermanentCount
-	result.Index, err = commitWhenAdmitted(ctx, connection, txn)
+	result.Index, err = commitWhenAdmitted(ctx, connection.Txn, txn)
 	return result, err
+}
+
+// buildOp returns the put of entry, which has not expired at now.
+func buildOp(entry *Entry, now time.Time) client.Op {
+	op := client.Op{Kind: client.OpPut, Key: entry.Key, Value: []byte(entry.Value), TTL: entry.TTL}
+	if entry.ExpiresAt != 0 {
+		op.TTL = time.Unix(0, entry.ExpiresAt).Sub(now)
+	}
+	return op
 }
 
 // countPermanentKeys returns how many of ops would give an expiry to a permanent

@@ -61,10 +61,13 @@ func (l remoteLeader) Write(ctx context.Context, request *txn.Request) (result t
 	// The capacity is an upper bound, because growing would copy up to 256 MiB.
 	const maxOverhead = 24
 	size := len(request.ID) + len(request.Token) + len(request.Message) + request.Size() +
-		maxOverhead*(1+len(request.Ops)+len(request.ElseOps)+len(request.Conditions))
+		maxOverhead*(1+len(request.Ops)+len(request.ElseOps)+len(request.Conditions)+len(request.ListPastItems()))
 	encoded := l.startRequest(methodWrite, size)
 	err = l.sendCall(ctx, txn.AppendRequest(encoded, request), func(response *wire.Reader) {
 		result = txn.Result{Index: response.Uvarint(), Modified: response.Bool(), ConditionFailed: response.Bool()}
+		if response.Len() > 0 {
+			readJSON(response, &result.Outcome)
+		}
 	})
 	return result, err
 }

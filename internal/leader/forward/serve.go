@@ -61,7 +61,11 @@ func (r *Router) answerCall(ctx context.Context, method byte, arguments *wire.Re
 		if request := txn.ReadRequest(arguments); arguments.Finish() == nil {
 			result, err := r.local.Write(ctx, request)
 			response := wire.AppendBool(wire.AppendUvarints(nil, result.Index), result.Modified)
-			return wire.AppendBool(response, result.ConditionFailed), err
+			if response = wire.AppendBool(response, result.ConditionFailed); err != nil || result.Outcome == nil {
+				return response, err
+			}
+			outcome, err := json.Marshal(result.Outcome)
+			return append(response, outcome...), err
 		}
 	case methodReadPosition:
 		if arguments.Finish() == nil {

@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
@@ -32,12 +31,9 @@ func expiresPermanentKey(state kv.Reader, op *kv.Op) bool {
 // checkPermanentKeys refuses to give an expiry to a permanent key of the rule set under keys,
 // unless writes publishes a prefix of that key. Otherwise a temporary block would lift a permanent one.
 func checkPermanentKeys(state kv.Reader, writes *writeset.Set, keys kv.Range) error {
-	publishedPrefixes := slices.Collect(versions.ScanNewMarks(writes))
+	isPublished := versions.MatchPublishedKeys(writes)
 	for op := range writes.ScanPuts(kv.User, keys) {
-		isPublished := slices.ContainsFunc(publishedPrefixes, func(prefix []byte) bool {
-			return bytes.HasPrefix(op.Key, prefix)
-		})
-		if !isPublished && expiresPermanentKey(state, op) {
+		if !isPublished(op.Key) && expiresPermanentKey(state, op) {
 			return errcode.New(errcode.GuardFailed, "key %q is permanent in the rule set %q, and a ttl would "+
 				"remove it; change it with `epilog apply`, or delete it first", op.Key, keys.Start)
 		}

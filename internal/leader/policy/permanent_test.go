@@ -16,7 +16,7 @@ import (
 )
 
 // parseOps reads operations such as "a=1" (a put), "a~1" (a put with an
-// expiry), "-a" (a delete), "-a*" (a prefix delete) and "@a" (a mark).
+// expiry), "-a" (a delete), "-a*" (a prefix delete), "@a" (a mark) and "!a" (the records of a publication).
 func parseOps(text string) (ops []kv.Op) {
 	for field := range strings.FieldsSeq(text) {
 		var op kv.Op
@@ -27,6 +27,9 @@ func parseOps(text string) (ops []kv.Op) {
 			}
 		} else if field[0] == '@' {
 			op = versions.BuildMarkOp([]byte(field[1:]))
+		} else if field[0] == '!' {
+			ops = append(ops, new(versions.Scope).NewOwners().BuildOps(kvtest.Model{}, []byte(field[1:]), nil)...)
+			continue
 		} else if prefix, isPrefix := strings.CutSuffix(field[1:], "*"); isPrefix {
 			op = kv.DeletePrefix(kv.User, []byte(prefix))
 		} else {
@@ -99,10 +102,11 @@ func TestOnlyAPublicationMakesARuleSetsPermanentKeyExpire(t *testing.T) {
 	for ops, expected := range map[string]string{
 		"r/a~1":         `key "r/a" is permanent in the rule set "r/"`,
 		"-r/* r/a~1":    `key "r/a" is permanent`,
-		"@r/n/ r/a~1":   `key "r/a" is permanent`,
+		"!r/n/ r/a~1":   `key "r/a" is permanent`,
 		"r/n/a~1":       `key "r/n/a" is permanent`,
-		"@r/ r/a~1":     "",
-		"@r/n/ r/n/a~1": "",
+		"@r/ r/a~1":     `key "r/a" is permanent`,
+		"!r/ r/a~1":     "",
+		"!r/n/ r/n/a~1": "",
 		"r/a~1 r/a=2":   "",
 		"r/new~1":       "",
 		"r/own~1":       "",

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"reflect"
 	"slices"
@@ -20,6 +21,8 @@ type Rule struct {
 	IsVersioned bool
 	guard       *compiledGuard
 	freeze      *system.Freeze
+	// guardedWrites, if set, is the part of a rollback that guard judges.
+	guardedWrites *writeset.Set
 }
 
 // Rules is a list of rules, one for each prefix.
@@ -107,7 +110,7 @@ func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64, read
 	if r.guard == nil {
 		return nil
 	}
-	if err := r.guard.check(state, writes, r.Keys, unixTime, readGrant); err != nil {
+	if err := r.guard.check(state, cmp.Or(r.guardedWrites, writes), r.Keys, unixTime, readGrant); err != nil {
 		return errcode.New(errcode.GuardFailed, "guard on prefix %q: %v", r.Keys.Start, err)
 	}
 	return nil

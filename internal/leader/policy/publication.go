@@ -2,114 +2,243 @@ package policy
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // ErrPublicationConflict reports that a condition of a txn.Publication is false.
 var ErrPublicationConflict = errors.New("the rule set has changed")
 
-// ruleSet is the keys that a publication may change.
-type ruleSet struct {
-	*txn.Publication
-	scope versions.Scope
-	keys  kv.Range
-	state kv.Reader
+// Resolution is what a publication does in one state. It holds no reference into that state.
+type Resolution struct {
+	// Ops is empty if the rule set is already as desired.
+	Ops     []kv.Op
+	Outcome txn.Outcome
+
+	publication *txn.Publication
+	// nestedTargets holds, by prefix, the index to which a rollback restores a nested rule set.
+	nestedTargets map[string]uint64
+	// undoneChanges is that of a rollback to a Target.
+	undoneChanges []undoneChange
+	hasPastState  bool
 }
 
-func (r *ruleSet) containsItem(item *kv.Item) bool {
-	return r.Prune || r.scope.FindOwner(string(item.Key), item.ModIndex, item.ExpiresAt) == versions.OwnerRuleSet
+// LabelVersion completes the version that the publication makes of the marked prefix.
+func (r *Resolution) LabelVersion(prefix []byte, version *versions.Version) {
+	if version.RestoredIndex = r.nestedTargets[string(prefix)]; bytes.Equal(prefix, r.publication.Prefix) {
+		version.Tag, version.RestoredIndex = r.publication.Tag, r.Outcome.RestoredIndex
+		version.Summary = r.Outcome.Summary
+	}
 }
 
-// ResolvePublication returns the operations that carry out publication in state.
-// ops is those of its request, and writes their net effect. The result holds no
-// reference into state.
+// ResolvePublication decides what publication does in state at unixTime. ops is those of its
+// request, and writes their net effect.
 func ResolvePublication(
-	state kv.Reader, publication *txn.Publication, ops []kv.Op, writes *writeset.Set,
-) ([]kv.Op, error) {
-	scope, err := versions.LoadScope(state, publication.Prefix)
+	state kv.Reader, publication *txn.Publication, ops []kv.Op, writes *writeset.Set, unixTime int64,
+) (*Resolution, error) {
+	r, err := newResolver(state, publication, unixTime)
+	if err == nil {
+		err = r.checkConditions()
+	}
 	if err != nil {
 		return nil, err
 	}
-	set := ruleSet{Publication: publication, scope: scope, keys: kv.PrefixRange(publication.Prefix), state: state}
-	owners := scope.NewOwners()
-	if !set.meetsConditions(owners) {
-		return nil, ErrPublicationConflict
-	}
-	systemOps := owners.BuildOps(state, publication.Prefix, publication.SelectOtherWriterOps(ops))
 	if !publication.IsComplete {
-		return slices.Concat(ops, systemOps), nil
+		r.Ops = slices.Concat(ops, r.buildOwnerOps(r.ownership.Root, publication.SelectOtherWriterOps(ops)))
+		return r.Resolution, r.ownership.Err()
 	}
-	var requestedOps []kv.Op
+	var entries []entry
+	if r.intent.Target != "" {
+		entries, err = r.listTargetEntries()
+	} else {
+		entries = listRequestEntries(writes, r.keys, publication.SelectOtherWriterOps(ops))
+	}
+	var changes []entry
+	if err == nil {
+		err = r.planKeys(entries, func(_ *kv.Item, change entry) bool {
+			changes = append(changes, change)
+			return true
+		})
+	}
+	if err == nil && publication.Intent != nil {
+		err = r.checkConfirmation()
+	}
+	if err != nil {
+		return nil, err
+	}
+	var systemOps []kv.Op
 	for i := range ops {
 		if ops[i].Space == kv.System {
-			requestedOps = append(requestedOps, ops[i])
+			systemOps = append(systemOps, ops[i])
 		}
 	}
-	return set.buildDifference(writes, append(requestedOps, systemOps...)), nil
+	// One of systemOps is the mark.
+	if len(changes) == 0 && len(systemOps) == 1 && publication.Intent != nil {
+		if isCurrent, err := r.isCurrentVersion(); isCurrent || err != nil {
+			return r.Resolution, err
+		}
+	}
+	if r.intent.Target != "" {
+		if err := r.describeFreeze(systemOps); err != nil {
+			return nil, err
+		}
+	}
+	r.buildOps(changes, systemOps)
+	return r.Resolution, r.ownership.Err()
 }
 
-// meetsConditions ignores the deletion of an expiring key, so expiry is no conflict.
-// If they hold, it has added every stored item to owners, in the same scan.
-func (r *ruleSet) meetsConditions(owners *versions.Owners) bool {
-	if r.NotPublishedSince != 0 && r.scope.MarkIndex > r.NotPublishedSince {
-		return false
+// checkConditions ignores expiry.
+func (r *resolver) checkConditions() error {
+	p, scope := r.publication, r.planner.Scope
+	if p.NotPublishedSince != 0 && scope.MarkIndex > p.NotPublishedSince {
+		return ErrPublicationConflict
+	}
+	if p.UnchangedSince == 0 {
+		return nil
 	}
 	var permanentKeyCount uint64
 	for item := range r.state.Scan(kv.User, r.keys) {
-		owners.AddItem(&item)
-		if r.UnchangedSince == 0 || !r.containsItem(&item) {
+		if !r.mayChange(&item) {
 			continue
 		}
-		if item.ModIndex > r.UnchangedSince {
-			return false
+		if item.ModIndex > p.UnchangedSince {
+			return ErrPublicationConflict
 		}
 		if item.ExpiresAt == 0 {
 			permanentKeyCount++
 		}
 	}
-	return r.UnchangedSince == 0 || permanentKeyCount == r.PermanentKeyCount
+	hasLostKey, err := scope.HasLostExpiringKey(r.state, p.Prefix, p.UnchangedSince, r.unixTime)
+	if hasLostKey || permanentKeyCount != p.PermanentKeyCount {
+		return ErrPublicationConflict
+	}
+	return err
 }
 
-// buildDifference returns the deletes and puts that make the rule set equal to the
-// puts of writes, followed by systemOps. A put with an expiry always renews its key.
-func (r *ruleSet) buildDifference(writes *writeset.Set, systemOps []kv.Op) []kv.Op {
-	var deletedKeys [][]byte
-	var puts []*kv.Op
-	storedCount := 0
-	for pair := range joinKeys(r.state, writes, r.keys) {
-		if pair.stored != nil {
-			storedCount++
+// checkConfirmation refuses the first consequence that the user has not accepted.
+func (r *resolver) checkConfirmation() error {
+	err := r.planner.ExcludeEditedKeys(func(visit func(key string) bool) error {
+		scan, err := versions.ScanAt(r.state, r.keys, r.planner.AppliedIndex)
+		if err != nil {
+			return err
 		}
-		if pair.put == nil && r.containsItem(pair.stored) {
-			deletedKeys = append(deletedKeys, bytes.Clone(pair.stored.Key))
-		} else if pair.put != nil && !pair.isUnchanged() {
-			if _, isNested := r.scope.FindNestedPrefix(string(pair.put.Key)); r.Prune || !isNested {
-				puts = append(puts, pair.put)
+		return scan(func(item kv.Item) bool { return item.ExpiresAt != 0 || visit(string(item.Key)) })
+	})
+	if err != nil {
+		return err
+	}
+	if consequence := r.planner.DescribeRemovedAdditions(0); consequence != "" {
+		r.Outcome.Notices = append(r.Outcome.Notices, "This had to "+consequence+".")
+	}
+	confirmed := r.intent.Confirmed
+	if confirmed.All {
+		return nil
+	}
+	if consequence := r.planner.DescribeRemovedAdditions(confirmed.AddedIndex); consequence != "" {
+		return errcode.New(errcode.GuardFailed, "this would %s; add them to the input, or pass --delete-added",
+			consequence)
+	}
+	var consequence string
+	if confirmed.RestoredIndex != r.Outcome.RestoredIndex {
+		consequence = r.describeFurtherRollback()
+	}
+	if !confirmed.Loss {
+		consequence = cmp.Or(consequence, r.planner.DescribeLoss())
+	}
+	if consequence != "" {
+		return errcode.New(errcode.GuardFailed, "this would %s; pass --yes to confirm", consequence)
+	}
+	return nil
+}
+
+// isCurrentVersion reports whether a publication that changes no key would add nothing. Edits may have produced
+// the desired keys, as when a manual fix is then added to the file. They must become a version that a rollback
+// can return to. A rollback to the previous version always counts, so that the next one goes further.
+func (r *resolver) isCurrentVersion() (bool, error) {
+	if tag := r.publication.Tag; len(r.applied) == 0 || tag != "" && tag != r.applied[0].Tag ||
+		r.intent.Target == txn.PreviousVersion {
+		return false, nil
+	}
+	return versions.IsUnedited(r.state, r.publication.Prefix)
+}
+
+// describeFreeze adds the restored index to the reason of a freeze of the prefix among ops.
+func (r *resolver) describeFreeze(ops []kv.Op) error {
+	prefix := string(r.publication.Prefix)
+	for i := range ops {
+		if ops[i].Kind != kv.Put || !bytes.Equal(ops[i].Key, system.Freezes.Key(prefix)) {
+			continue
+		}
+		freeze, err := system.Freezes.Decode(kv.Item{Key: ops[i].Key, Value: ops[i].Value})
+		if err != nil {
+			return err
+		}
+		freeze.Reason = txn.FormatRollbackMessage(r.Outcome.RestoredIndex, freeze.Reason)
+		ops[i] = system.Freezes.Put(prefix, freeze)
+	}
+	return nil
+}
+
+// buildOps sets Ops to the deletes and puts of changes, systemOps, and the records of the owners.
+func (r *resolver) buildOps(changes []entry, systemOps []kv.Op) {
+	root, isRollback := r.ownership.Root, r.intent.Target != ""
+	r.Ops = make([]kv.Op, 0, len(changes)+len(systemOps)+4)
+	var puts []*kv.Op
+	sets, temporaryOps := []*versions.RuleSet{root}, map[*versions.RuleSet][]kv.Op{root: nil}
+	for _, change := range changes {
+		if op := change.op; isRollback || op.Kind == kv.Delete || change.isTemporary {
+			change.op = &kv.Op{
+				Kind: op.Kind, Key: bytes.Clone(op.Key), Value: bytes.Clone(op.Value), ExpiresAt: op.ExpiresAt,
 			}
 		}
+		set := root
+		if isRollback {
+			r.undoneChanges = append(r.undoneChanges, undoneChange{change.op, change.undoneIndex})
+			set = r.ownership.FindRuleSet(change.op.Key)
+		}
+		if _, isListed := temporaryOps[set]; !isListed {
+			sets, temporaryOps[set] = append(sets, set), nil
+			r.nestedTargets[string(set.Prefix)] = cmp.Or(change.nestedTarget, r.Outcome.RestoredIndex)
+			systemOps = append(systemOps, versions.BuildMarkOp(set.Prefix))
+		}
+		if change.isTemporary {
+			change.op.ExpiresAt = versions.AdjustRestoredDeadline(change.op.ExpiresAt)
+			temporaryOps[set] = append(temporaryOps[set], kv.Op{ExpiresAt: change.op.ExpiresAt})
+		}
+		if change.op.Kind == kv.Put {
+			puts = append(puts, change.op)
+		} else {
+			r.Ops = append(r.Ops, *change.op)
+		}
 	}
-	var ops []kv.Op
-	if DeletesWholePrefix(&r.scope, storedCount, len(deletedKeys)) {
-		ops, deletedKeys = []kv.Op{kv.DeletePrefix(kv.User, r.Prefix)}, nil
-	}
-	ops = slices.Grow(ops, len(deletedKeys)+len(puts)+len(systemOps))
-	for _, key := range deletedKeys {
-		ops = append(ops, kv.Op{Kind: kv.Delete, Key: key})
+	if r.planner.DeletesWholePrefix() {
+		r.Ops = append(r.Ops[:0], kv.DeletePrefix(kv.User, root.Prefix))
 	}
 	for _, put := range puts {
-		ops = append(ops, *put)
+		r.Ops = append(r.Ops, *put)
 	}
-	return append(ops, systemOps...)
+	r.Ops = append(r.Ops, systemOps...)
+	for _, set := range sets {
+		r.Ops = append(r.Ops, r.buildOwnerOps(set, temporaryOps[set])...)
+	}
 }
 
-// DeletesWholePrefix reports whether one prefix delete replaces the single deletes of a complete publication.
-// It does not if there is a nested rule set: even an empty one's guard or freeze would apply to it.
-func DeletesWholePrefix(scope *versions.Scope, storedCount, deletedCount int) bool {
-	return storedCount > 1 && deletedCount == storedCount && len(scope.NestedPrefixes) == 0
+// buildOwnerOps returns the operations that make the transaction a publication of set.
+func (r *resolver) buildOwnerOps(set *versions.RuleSet, temporaryOps []kv.Op) []kv.Op {
+	owners := r.rootOwners
+	if set != r.ownership.Root || owners == nil {
+		owners = r.ownership.GetScope(set).NewOwners()
+		for item := range r.state.Scan(kv.User, kv.PrefixRange(set.Prefix)) {
+			owners.AddItem(&item)
+		}
+	}
+	return owners.BuildOps(r.state, set.Prefix, temporaryOps)
 }

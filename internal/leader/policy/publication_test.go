@@ -36,17 +36,17 @@ func (f *fixture) commitOps(ops ...kv.Op) uint64 {
 }
 
 // resolvePuts returns the operations of a complete publication of puts.
-func (f *fixture) resolvePuts(publication *txn.Publication, puts string) ([]kv.Op, error) {
+func (f *fixture) resolvePuts(publication *txn.Publication, puts string) (*Resolution, error) {
 	publication.Prefix, publication.IsComplete = testPrefix, true
 	ops := parseOps("-r/* " + puts + " @r/")
-	return ResolvePublication(f.state, publication, ops, writeset.New(ops))
+	return ResolvePublication(f.state, publication, ops, writeset.New(ops), 0)
 }
 
 func (f *fixture) publishPuts(puts string) uint64 {
 	f.t.Helper()
-	ops, err := f.resolvePuts(&txn.Publication{}, puts)
+	resolution, err := f.resolvePuts(&txn.Publication{}, puts)
 	testutil.RequireNoError(f.t, err)
-	return f.commitOps(ops...)
+	return f.commitOps(resolution.Ops...)
 }
 
 // newOwnersFixture has a key of each owner. Its publication is at index 2, and the others' keys at 3.
@@ -70,9 +70,9 @@ func TestPublicationChangesOnlyItsOwnKeys(t *testing.T) {
 		{"r/n/b=2", true, "r/n/b=2"},
 	} {
 		f := newOwnersFixture(t)
-		ops, err := f.resolvePuts(&txn.Publication{Prune: test.isPruned}, test.puts)
+		resolution, err := f.resolvePuts(&txn.Publication{Prune: test.isPruned}, test.puts)
 		testutil.RequireNoError(t, err)
-		if f.commitOps(ops...); formatState(f.state) != test.expected {
+		if f.commitOps(resolution.Ops...); formatState(f.state) != test.expected {
 			t.Errorf("keys after %+v = %q", test, formatState(f.state))
 		}
 	}
@@ -85,7 +85,9 @@ func TestPublicationConditions(t *testing.T) {
 		edit        string
 		isConflict  bool
 	}{
-		{unchanged, "r/next~1 r/n/a=2 -r/own", false},
+		{unchanged, "r/next~1 r/n/a=2 -r/block", false},
+		{unchanged, "-r/own", true},
+		{unchanged, "r/own~1", true},
 		{unchanged, "r/a=1", true},
 		{unchanged, "-r/a", true},
 		{unchanged, "-r/a r/c=1", true},
@@ -126,12 +128,12 @@ func TestRollbackIsExemptOnlyIfItRestoresItsTarget(t *testing.T) {
 			f.commitOps(system.Guards.Put("r/", system.Guard{MaxDeletePercent: new(1)}))
 		}
 		rollback := &txn.Publication{RestoredIndex: test.restoredIndex}
-		ops, err := f.resolvePuts(rollback, test.puts)
+		resolution, err := f.resolvePuts(rollback, test.puts)
 		testutil.RequireNoError(t, err)
 		rules, err := Load(f.state)
 		testutil.RequireNoError(t, err)
-		writes := writeset.New(ops)
-		rules, err = rules.Match(writes).ExemptRollback(f.state, rollback, writes, false)
+		writes := writeset.New(resolution.Ops)
+		rules, err = rules.Match(writes).ExemptRollback(f.state, resolution, writes, false)
 		testutil.RequireNoError(t, err)
 		if err := rules[0].Check(f.state, writes, 0, nil); (err == nil) != test.expectedToBeExempt {
 			t.Errorf("error of %+v = %v", test, err)

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/policy/schema"
@@ -30,7 +31,7 @@ func (r *Rule) CheckSchema(writes *writeset.Set, budget *kv.Budget, matched Matc
 		matchedIDs = map[valueID]struct{}{}
 		matched[r.guard.Schema] = matchedIDs
 	}
-	for op := range writes.ScanPuts(kv.User, r.Keys) {
+	for op := range cmp.Or(r.guardedWrites, writes).ScanPuts(kv.User, r.Keys) {
 		id := valueID{size: len(op.Value)}
 		if id.size > 0 {
 			id.address = &op.Value[0]

@@ -2,7 +2,10 @@ package policy
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -14,68 +17,84 @@ import (
 
 // changeCount counts the keys that a transaction adds, deletes or gives another value.
 // Temporary keys are as in versions.Scope.
-type changeCount struct{ ruleSet, temporary int }
-
-func (c *changeCount) addKey(isTemporary bool) {
-	if isTemporary {
-		c.temporary++
-	} else {
-		c.ruleSet++
-	}
+type changeCount struct {
+	// byRuleSet is the part of ruleSets that is also measured against the keys of its own rule set.
+	byRuleSet           map[*versions.RuleSet]int
+	ruleSets, temporary int
 }
 
-// checkShares enforces the percentages of g. Changes to the rule set are measured against
-// the rule set alone, so that a flood of temporary blocks does not weaken its guard.
+// addKey counts a key of set, which may be nil.
+func (c *changeCount) addKey(set *versions.RuleSet, isTemporary bool) {
+	if isTemporary {
+		c.temporary++
+		return
+	}
+	if c.ruleSets++; set == nil {
+		return
+	}
+	if c.byRuleSet == nil {
+		c.byRuleSet = map[*versions.RuleSet]int{}
+	}
+	c.byRuleSet[set]++
+}
+
+// shareCheck measures one transaction under one guard.
+type shareCheck struct {
+	state     kv.Reader
+	keys      kv.Range
+	unixTime  int64
+	ownership *versions.Ownership
+	// appliedTimes caches, in Unix nanoseconds, when each rule set was last applied.
+	appliedTimes map[*versions.RuleSet]int64
+	err          error
+}
+
+// checkShares enforces the percentages of g. Changes to a rule set are measured against that rule set
+// alone, so that neither another one nor a flood of temporary blocks weakens its guard.
 func (g *compiledGuard) checkShares(
 	state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64, mayReadKeys bool,
 ) error {
-	scope, err := versions.LoadScope(state, keys.Start)
-	if err != nil {
-		return err
-	}
+	ownership := versions.LoadStoredOwnership(state, keys.Start)
+	c := shareCheck{state: state, keys: keys, unixTime: unixTime, ownership: ownership}
 	var added, deleted, changed changeCount
 	for change := range writes.Diff(state, kv.User, keys) {
 		if change.Deleted {
-			deleted.addKey(scope.IsTemporary(change.Previous.ModIndex, change.Previous.ExpiresAt))
+			deleted.addKey(ownership.FindRuleSet(change.Key), ownership.IsTemporary(&change.Previous))
 		}
 	}
-	deleteVerb := "deletes"
-	isPublication := versions.IsPublication(writes, keys.Start)
+	deleteVerb, isPublished := "deletes", versions.MatchPublishedKeys(writes)
 	for op := range writes.ScanPuts(kv.User, keys) {
+		set := ownership.FindRuleSet(op.Key)
 		item, found := state.GetItem(kv.User, op.Key)
 		if !found {
-			added.addKey(op.ExpiresAt != 0 && !isPublication)
+			if set != ownership.Root && !isPublished(op.Key) {
+				set = nil // Automation could never add the second key of its nested rule set.
+			}
+			added.addKey(set, op.ExpiresAt != 0 && !isPublished(op.Key))
 			continue
 		}
-		isTemporary := scope.IsTemporary(item.ModIndex, item.ExpiresAt)
-		if !isTemporary && hastensExpiry(&item, op, unixTime) {
-			deleted.addKey(false) // No guard is checked when the key expires.
+		isTemporary := ownership.IsTemporary(&item)
+		if !isTemporary && c.hastensExpiry(set, &item, op) {
+			deleted.addKey(set, false) // No guard is checked when the key expires.
 			deleteVerb = "deletes or sets an expiry on"
 		}
 		if !bytes.Equal(item.Value, op.Value) {
-			changed.addKey(isTemporary)
+			changed.addKey(set, isTemporary)
 		}
 	}
-	isInRuleSet := func(item *kv.Item) bool { return !scope.IsTemporary(item.ModIndex, item.ExpiresAt) }
 	for _, limit := range [...]struct {
 		verb       string
-		count      changeCount
+		count      *changeCount
 		maxPercent *int
 	}{
-		{deleteVerb, deleted, g.MaxDeletePercent},
-		{"adds", added, g.MaxAddPercent},
-		{"changes the values of", changed, g.MaxChangePercent},
+		{deleteVerb, &deleted, g.MaxDeletePercent},
+		{"adds", &added, g.MaxAddPercent},
+		{"changes the values of", &changed, g.MaxChangePercent},
 	} {
 		if limit.maxPercent == nil {
 			continue
 		}
-		count := limit.count.ruleSet
-		keyCount, isOver := measureShare(state, keys, isInRuleSet, count, *limit.maxPercent)
-		if !isOver && limit.count.temporary > 0 {
-			count += limit.count.temporary
-			keyCount, isOver = measureShare(state, keys, func(*kv.Item) bool { return true }, count, *limit.maxPercent)
-		}
-		if isOver {
+		if count, keyCount := c.findExcess(limit.count, *limit.maxPercent); count > 0 {
 			counts := plural.FormatCount(count, "key")
 			if mayReadKeys {
 				counts += " where " + english.Plural(keyCount, "exists", "exist")
@@ -83,13 +102,57 @@ func (g *compiledGuard) checkShares(
 			return fmt.Errorf("transaction %s %s, over the limit of %d%%", limit.verb, counts, *limit.maxPercent)
 		}
 	}
-	return nil
+	return cmp.Or(c.err, ownership.Err())
 }
 
-// hastensExpiry reports whether op makes a permanent item expire, or takes over half of the lifetime
-// that item has left at unixTime. A smaller change may be only the latency of a commit.
-func hastensExpiry(item *kv.Item, op *kv.Op, unixTime int64) bool {
-	return op.ExpiresAt != 0 && (item.ExpiresAt == 0 || op.ExpiresAt-unixTime < (item.ExpiresAt-unixTime)/2)
+// findExcess returns the first count that is over maxPercent of its keyCount, or 0.
+func (c *shareCheck) findExcess(changes *changeCount, maxPercent int) (count, keyCount int) {
+	isOver := func(keys kv.Range, isCounted func(*kv.Item) bool, measuredCount int) (isOver bool) {
+		count = measuredCount
+		keyCount, isOver = measureShare(c.state, keys, isCounted, count, maxPercent)
+		return isOver
+	}
+	sets := slices.SortedFunc(maps.Keys(changes.byRuleSet), func(a, b *versions.RuleSet) int {
+		return bytes.Compare(a.Prefix, b.Prefix)
+	})
+	isCovered := len(sets) == 1 && changes.byRuleSet[sets[0]] == changes.ruleSets
+	for _, set := range sets {
+		isOwn := func(item *kv.Item) bool {
+			return c.ownership.FindRuleSet(item.Key) == set && !c.ownership.IsTemporary(item)
+		}
+		if isOver(kv.PrefixRange(set.Prefix).Intersect(c.keys), isOwn, changes.byRuleSet[set]) {
+			return count, keyCount
+		}
+		isCovered = isCovered && keyCount > 0
+	}
+	isInRuleSet := func(item *kv.Item) bool { return !c.ownership.IsTemporary(item) }
+	if !isCovered && isOver(c.keys, isInRuleSet, changes.ruleSets) || changes.temporary > 0 &&
+		isOver(c.keys, func(*kv.Item) bool { return true }, changes.ruleSets+changes.temporary) {
+		return count, keyCount
+	}
+	return 0, 0
+}
+
+// hastensExpiry reports whether op makes a permanent item of set expire, or moves its deadline earlier by more than
+// half of its remaining lifetime or than the time since set was last applied. A smaller step may be the rounding of
+// a feed that counts its lifetimes down, and repeating such steps at most halves a lifetime.
+func (c *shareCheck) hastensExpiry(set *versions.RuleSet, item *kv.Item, op *kv.Op) bool {
+	step := item.ExpiresAt - op.ExpiresAt
+	if op.ExpiresAt == 0 || item.ExpiresAt == 0 || step <= 0 || versions.IsSameDeadline(item.ExpiresAt, op.ExpiresAt) {
+		return op.ExpiresAt != 0 && item.ExpiresAt == 0
+	}
+	appliedTime, isCached := c.appliedTimes[set]
+	if !isCached {
+		kept, err := versions.List(c.state, set.Prefix)
+		if applied := c.ownership.GetScope(set).SelectApplied(kept); len(applied) > 0 {
+			appliedTime = applied[0].Time.UnixNano()
+		}
+		if c.appliedTimes == nil {
+			c.appliedTimes = map[*versions.RuleSet]int64{}
+		}
+		c.appliedTimes[set], c.err = appliedTime, cmp.Or(c.err, err)
+	}
+	return step > min((item.ExpiresAt-c.unixTime)/2, c.unixTime-appliedTime)
 }
 
 // measureShare reports whether count is over maxPercent of the keys that isCounted selects, if
@@ -100,7 +163,8 @@ func measureShare(
 	if count == 0 {
 		return 0, false
 	}
-	for item := range state.Scan(kv.User, keys) {
+	var item kv.Item
+	for item = range state.Scan(kv.User, keys) {
 		if !isCounted(&item) {
 			continue
 		}

@@ -61,6 +61,8 @@ type decision struct {
 	size            int
 	writes          []*writeset.Set
 	expiries        Expiries
+	// resolution is set for a publication.
+	resolution *policy.Resolution
 	// auditDraft is nil for an ordinary write.
 	auditDraft *audit.Draft
 }
@@ -104,7 +106,6 @@ func (e *Evaluation) Run(state State) {
 // decide evaluates an authorized request.
 func (e *Evaluation) decide(state kv.Reader) {
 	defer e.refuseAfterPanic()
-	request := e.submission.Request
 	var chosen branch
 	var rules policy.Rules
 	if !e.isOutcomeReused {
@@ -135,7 +136,7 @@ func (e *Evaluation) decide(state kv.Reader) {
 		e.ops, e.writes = slices.Concat(e.ops, versionOps), append(e.writes, writeset.New(versionOps))
 	}
 	e.size = measureOps(e.ops)
-	e.auditDraft = audit.DescribeCommit(state, request, e.writer.Name, chosen.ops,
+	e.auditDraft = audit.DescribeCommit(state, e.getResolvedRequest(), e.writer.Name, chosen.ops,
 		audit.DescribeDeletions(state, rules, chosen.ops, chosen.writes)...)
 	for i := range chosen.ops {
 		e.expiries.addKey(chosen.ops[i].Key, chosen.ops[i].ExpiresAt, e.blockTime)
@@ -159,7 +160,7 @@ func (e *Evaluation) refuseAfterPanic() {
 func (e *Evaluation) enforceRules(
 	state kv.Reader, rules policy.Rules, writes *writeset.Set,
 ) (versionOps []kv.Op, err error) {
-	request := e.submission.Request
+	request := e.getResolvedRequest()
 	if !request.Override {
 		if err := e.checkRules(state, rules, writes); err != nil {
 			return nil, err
@@ -177,8 +178,8 @@ func (e *Evaluation) enforceRules(
 			Time: time.Unix(0, e.blockTime).UTC(), Author: e.writer.Name, Message: request.Message,
 			Override: request.Override, UndoID: e.undoID,
 		}
-		if publication := request.Publication; publication != nil {
-			version.Tag, version.RestoredIndex = publication.Tag, publication.RestoredIndex
+		if e.resolution != nil {
+			e.resolution.LabelVersion(rule.Keys.Start, &version)
 		}
 		versionOps, err = versions.AppendOps(versionOps, state, rule.Keys.Start, writes, version, reserveMemory)
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // resolveOps returns what a request whose conditions hold does in state, and the
@@ -17,7 +18,12 @@ func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 	var err error
 	switch {
 	case request.Publication != nil:
-		ops, err = policy.ResolvePublication(state, request.Publication, submitted.ops, submitted.writes)
+		// Each evaluation of a job uses the same time, so that expiry does not outdate what it has staged.
+		e.resolution, err = policy.ResolvePublication(state, request.Publication, submitted.ops, submitted.writes,
+			e.submission.unixTime)
+		if err == nil {
+			ops = e.resolution.Ops
+		}
 	case request.KeepsPermanentKeys:
 		ops = policy.DropExpiringOverwrites(state, submitted.ops)
 	case e.submission.hasReplacement:
@@ -34,8 +40,29 @@ func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 	}
 	resolved := branch{ops: ops, writes: writeset.New(ops)}
 	rules := e.thenRules.Match(resolved.writes)
-	if request.Publication != nil && request.Publication.RestoredIndex != 0 {
-		rules, err = rules.ExemptRollback(state, request.Publication, resolved.writes, e.writer.Admin)
+	if e.resolution != nil && e.resolution.Outcome.RestoredIndex != 0 {
+		rules, err = rules.ExemptRollback(state, e.resolution, resolved.writes, e.writer.Admin)
 	}
 	return resolved, rules, err
+}
+
+// getResolvedRequest returns the request as the log and the audit record it. A rollback names the index it restores.
+func (e *Evaluation) getResolvedRequest() *txn.Request {
+	request := e.submission.Request
+	if intent := request.GetIntent(); intent == nil || intent.Target == "" || e.resolution == nil {
+		return request
+	}
+	resolved, publication := *request, *request.Publication
+	publication.RestoredIndex = e.resolution.Outcome.RestoredIndex
+	resolved.Publication = &publication
+	resolved.Message = txn.FormatRollbackMessage(publication.RestoredIndex, request.Message)
+	return &resolved
+}
+
+// getOutcome returns the Outcome of a txn.Result.
+func (e *Evaluation) getOutcome() *txn.Outcome {
+	if e.refusal != nil || e.resolution == nil || e.submission.Request.GetIntent() == nil {
+		return nil
+	}
+	return new(e.resolution.Outcome)
 }

@@ -30,6 +30,7 @@ type Submission struct {
 	size            int
 	then, otherwise branch
 	hasReplacement  bool
+	unixTime        int64
 	// conditions is those of Request without repetitions, and conditionReads their keys.
 	conditions     []txn.Condition
 	conditionReads *writeset.Set
@@ -52,11 +53,11 @@ func Prepare(request *txn.Request, unixTime int64) (*Submission, error) {
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
-	partCount := len(request.Ops) + len(request.ElseOps) + len(request.Conditions)
+	partCount := len(request.Ops) + len(request.ElseOps) + len(request.Conditions) + len(request.ListPastItems())
 	submission := &Submission{
 		Request: request, size: request.Size() + recordOverhead*partCount,
 		then: prepareBranch(request.Ops, unixTime), otherwise: prepareBranch(request.ElseOps, unixTime),
-		hasReplacement: request.HasReplacement(), conditions: request.ListDistinctConditions(),
+		hasReplacement: request.HasReplacement(), conditions: request.ListDistinctConditions(), unixTime: unixTime,
 	}
 	submission.conditionReads = listConditionReads(submission.conditions)
 	if submission.hasReplacement {

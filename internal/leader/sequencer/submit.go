@@ -117,7 +117,7 @@ func (c *Core) decideInline(evaluation *Evaluation) bool {
 // the current state, and answers submissions with it. staged, if not nil, holds
 // its operations.
 func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedReference, submissions ...*Submission) {
-	request := evaluation.submission.Request
+	request := evaluation.getResolvedRequest()
 	result := txn.Result{Index: c.getLastIndex(), ConditionFailed: evaluation.conditionFailed}
 	if evaluation.isFinalFailure() {
 		result.Index = evaluation.index
@@ -147,6 +147,7 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 			evaluation.writer.chargeWriteRate(c.now, len(evaluation.ops))
 		}
 	}
+	result.Outcome = evaluation.getOutcome()
 	for _, submission := range submissions {
 		c.replyAfterCommit(submission, result, evaluation.refusal)
 	}

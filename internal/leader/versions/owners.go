@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -81,6 +82,39 @@ func LoadRetiredOwners(
 	return indexes, deadlines, nil
 }
 
+// findFirstKnownIndex returns the oldest index whose keys LoadRetiredOwners can classify.
+func findFirstKnownIndex(state kv.Reader, prefix []byte) (uint64, error) {
+	records, recordCount := getRetirementRange(prefix), 0
+	var oldestName []byte
+	for item := range state.Scan(kv.System, records) {
+		if recordCount++; oldestName == nil {
+			oldestName = item.Key[len(records.Start):]
+		}
+	}
+	if recordCount < maxAppliedCount {
+		return 0, nil
+	}
+	return strconv.ParseUint(string(oldestName), 16, 64)
+}
+
+// deadlinePrecision is that of the deadlines in a request, in nanoseconds. A restored temporary block never has a
+// multiple of it, so Scope.RestoredDeadlines cannot match a key that a publication has given that block's deadline.
+const deadlinePrecision = 1000
+
+// TruncateDeadline returns the ExpiresAt to store for one that a request names.
+func TruncateDeadline(deadline int64) int64 {
+	if deadline < deadlinePrecision {
+		return deadline
+	}
+	return deadline - deadline%deadlinePrecision
+}
+
+// AdjustRestoredDeadline returns the ExpiresAt with which a rollback restores a temporary block.
+func AdjustRestoredDeadline(deadline int64) int64 { return max(deadline, TruncateDeadline(deadline)+1) }
+
+// IsSameDeadline reports whether two values of ExpiresAt differ by no more than those functions make them.
+func IsSameDeadline(a, b int64) bool { return TruncateDeadline(a) == TruncateDeadline(b) }
+
 // Owners collects what a publication must record of the expiring keys under its prefix.
 type Owners struct {
 	scope       *Scope
@@ -138,3 +172,20 @@ func selectAbsent[T comparable](values []T, isPresent map[T]bool) []T {
 func IsPublication(writes *writeset.Set, prefix []byte) bool {
 	return writes.ContainsKey(kv.System, ownerIndexes.Key(string(prefix)))
 }
+
+// MatchPublishedKeys returns a function that reports whether writes is a publication of a prefix of key.
+func MatchPublishedKeys(writes *writeset.Set) func(key []byte) bool {
+	var outermost [][]byte
+	for op := range writes.ScanPuts(kv.System, ownerIndexesRange) {
+		prefix := op.Key[len(ownerIndexes):]
+		if outermost == nil || !bytes.HasPrefix(prefix, outermost[len(outermost)-1]) {
+			outermost = append(outermost, prefix)
+		}
+	}
+	return func(key []byte) bool {
+		index, isEqual := slices.BinarySearchFunc(outermost, key, bytes.Compare)
+		return isEqual || index > 0 && bytes.HasPrefix(key, outermost[index-1])
+	}
+}
+
+var ownerIndexesRange = ownerIndexes.Range()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 
@@ -78,30 +79,57 @@ func retainsIndex(versions []Version, index uint64) bool {
 	return false
 }
 
+// listUndoPrefixes returns the key prefixes of the undo records that can hold an item of the state at index.
+func listUndoPrefixes(versions []Version, index uint64) (keyPrefixes [][]byte) {
+	for _, version := range versions {
+		if version.Index > index && version.hasChanges() {
+			keyPrefixes = append(keyPrefixes, version.formatUndoPrefix())
+		}
+		if !version.IsApplied() {
+			continue
+		}
+		keyPrefixes = append(keyPrefixes, formatEditPrefix(version.prefix, version.Index))
+		if version.Index <= index {
+			break
+		}
+	}
+	return keyPrefixes
+}
+
 func scanState(state kv.Reader, versions []Version, keys kv.Range, index uint64, visit func(kv.Item) bool) error {
 	var failure error
 	items := state.Scan(kv.User, keys)
-	mergeRecords := func(keyPrefix []byte) {
+	for _, keyPrefix := range listUndoPrefixes(versions, index) {
 		entries := scanUndoEntries(state, keyPrefix, keys, &failure)
 		items = kv.Merge(items, entries, func(entry undoEntry, item kv.Item, found bool) (kv.Item, bool) {
-			if entry.Existed && entry.Previous.ModIndex <= index && index < entry.index {
+			if entry.wasLiveAt(index) {
 				return entry.Previous, true
 			}
 			return item, found
 		})
 	}
-	for _, version := range versions {
-		if version.Index > index && version.hasChanges() {
-			mergeRecords(version.formatUndoPrefix())
-		}
-		if !version.IsApplied() {
-			continue
-		}
-		mergeRecords(formatEditPrefix(version.prefix, version.Index))
-		if version.Index <= index {
-			break
-		}
-	}
 	items(func(item kv.Item) bool { return failure == nil && (item.ModIndex > index || visit(item)) })
 	return failure
+}
+
+// Replaced is an item, and the index of the version that overwrote or deleted it.
+type Replaced struct {
+	kv.Item
+	Index uint64
+}
+
+// ScanReplaced yields, in no order, the items of keys at index that versions have since replaced.
+// At a malformed record it sets *failure.
+func ScanReplaced(
+	state kv.Reader, versions []Version, keys kv.Range, index uint64, failure *error,
+) iter.Seq[Replaced] {
+	return func(yield func(Replaced) bool) {
+		for _, keyPrefix := range listUndoPrefixes(versions, index) {
+			for _, entry := range scanUndoEntries(state, keyPrefix, keys, failure) {
+				if entry.wasLiveAt(index) && !yield(Replaced{Item: entry.Previous, Index: entry.index}) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -63,10 +63,10 @@ func (w *undoWriter) addChange(change *writeset.Change) {
 	}
 }
 
-// isFirstLift reports whether an edit deletes an expiring key that has no base record yet,
+// isFirstLift reports whether an edit deletes a key that has no base record yet,
 // while a rollback could restore an earlier block of that key.
 func (w *undoWriter) isFirstLift(change *writeset.Change) bool {
-	if !change.Deleted || change.Previous.ExpiresAt == 0 || w.version.Time.UnixNano() >= w.version.RemovedDeadline {
+	if !change.Deleted || w.version.Time.UnixNano() >= w.version.RemovedDeadline {
 		return false
 	}
 	_, found := w.state.GetItem(kv.System, w.formatBaseKey(change.Key))
@@ -140,6 +140,11 @@ func readUndoEntry(reader *wire.Reader, recordIndex uint64) undoEntry {
 type undoEntry struct {
 	writeset.Change
 	index uint64
+}
+
+// wasLiveAt reports whether the previous item of e was stored at index.
+func (e *undoEntry) wasLiveAt(index uint64) bool {
+	return e.Existed && e.Previous.ModIndex <= index && index < e.index
 }
 
 // scanUndoEntries yields the entries within keys of the records under keyPrefix.

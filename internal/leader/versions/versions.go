@@ -10,6 +10,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 const (
@@ -47,6 +48,12 @@ type Version struct {
 	// RemovedDeadline is the latest ExpiresAt of the items that applied versions up to this one have
 	// deleted or replaced. Until then a rollback may restore one, so it must know which were lifted.
 	RemovedDeadline int64 `json:"removed_deadline,omitempty"`
+	// IsDeletion is set for an applied version that deletes the whole prefix, and does not put its mark.
+	IsDeletion bool `json:"deletion,omitempty"`
+	// IsRepeat is set for an applied version without changes whose rule set is that of the preceding one.
+	IsRepeat bool `json:"repeat,omitempty"`
+	// Summary is that of a complete publication.
+	Summary *txn.Summary `json:"summary,omitempty"`
 
 	prefix []byte
 	number uint64
@@ -136,8 +143,6 @@ func linkVersion(state kv.Reader, version *Version, isApplied bool) error {
 	}
 	if isApplied {
 		version.BaseIndex = 0
-	} else {
-		version.Tag, version.RestoredIndex = "", 0 // They describe the rule set of another prefix.
 	}
 	return err
 }
@@ -151,8 +156,9 @@ func AppendOps(
 ) ([]kv.Op, error) {
 	version.prefix = prefix
 	keys := kv.PrefixRange(prefix)
-	isApplied := writes.ContainsKey(kv.System, Marks.Key(string(prefix))) || writes.DeletesRange(kv.User, keys)
-	if err := linkVersion(state, &version, isApplied); err != nil {
+	putsMark := writes.ContainsKey(kv.System, Marks.Key(string(prefix)))
+	version.IsDeletion = !putsMark && writes.DeletesRange(kv.User, keys)
+	if err := linkVersion(state, &version, putsMark || version.IsDeletion); err != nil {
 		return nil, err
 	}
 	undo := newUndoWriter(state, &version, ops)
@@ -177,6 +183,12 @@ func AppendOps(
 	// A publication without changes still names the state, which may be the result of edits.
 	if version.number > 1 && !version.hasChanges() && !IsPublication(writes, prefix) {
 		return undo.ops, nil
+	}
+	if !version.hasChanges() {
+		var err error
+		if version.IsRepeat, err = IsUnedited(state, prefix); err != nil {
+			return nil, err
+		}
 	}
 	if version.IsApplied() {
 		version.UndoSize += undo.totalSize

@@ -25,6 +25,17 @@ func (s *Set) ScanPuts(space kv.Space, keys kv.Range) iter.Seq[*kv.Op] {
 	}
 }
 
+// ScanPoints yields, in key order, the last put or delete of each of keys that no later range deletion covers.
+func (s *Set) ScanPoints(space kv.Space, keys kv.Range) iter.Seq[*kv.Op] {
+	return func(yield func(*kv.Op) bool) {
+		for _, p := range s.spaces[space].selectPoints(keys) {
+			if !yield(p.op) {
+				return
+			}
+		}
+	}
+}
+
 // Diff yields, in key order, each key within keys that s puts, or deletes from state.
 func (s *Set) Diff(state kv.Reader, space kv.Space, keys kv.Range) iter.Seq[Change] {
 	set := &s.spaces[space]

@@ -22,6 +22,10 @@ type extension struct {
 
 // extensions is in the order of the tags.
 var extensions = []extension{
+	{tag: 1, isSet: hasIntent, appendTo: appendIntent, readInto: readIntent},
+	{tag: 2, isDerived: true, isSet: hasIntent, appendTo: appendIntentAdditions, readInto: readIntentAdditions},
+	{tag: 3, isSet: hasDeadlines, appendTo: appendDeadlines, readInto: readDeadlines},
+
 	stepsExtension,
 }
 

@@ -27,9 +27,10 @@ type Publication struct {
 	// NotPublishedSince, unless 0, is the condition that Prefix has had no publication
 	// after that index.
 	NotPublishedSince uint64
-	// UnchangedSince, unless 0, is the condition that no key of the rule set was put
-	// after that index, and that it still has PermanentKeyCount keys that do not expire.
+	// UnchangedSince, unless 0, is the condition that no key of the rule set was put after that index, that it has
+	// lost an expiring key only by expiry, and that it still has PermanentKeyCount keys that do not expire.
 	UnchangedSince, PermanentKeyCount uint64
+	Intent                            *Intent
 }
 
 // PreviousVersion names the applied version before the current one, so it is not a tag.
@@ -91,8 +92,8 @@ func (r *Request) validatePublication() error {
 		return errcode.New(errcode.InvalidRequest,
 			"other_writer_op_count is %d, but fewer leading operations are puts with a ttl", p.OtherWriterOpCount)
 	}
-	if p.Tag == "" {
-		return nil
+	if err := r.validateIntent(); err != nil || p.Tag == "" {
+		return err
 	}
 	return ValidateTag(p.Tag)
 }

@@ -54,6 +54,8 @@ type Result struct {
 	// Modified is set if the request changed anything, and so created Index.
 	Modified        bool
 	ConditionFailed bool
+	// Outcome is set in the first answer to a request with an Intent.
+	Outcome *Outcome
 }
 
 // HasReplacement reports whether one of r.Ops has IsReplacement.
@@ -65,6 +67,9 @@ func (r *Request) Size() int {
 	for i := range r.Conditions {
 		condition := &r.Conditions[i]
 		size += len(condition.Keys.Start) + len(condition.Keys.End) + len(condition.Value)
+	}
+	for _, item := range r.ListPastItems() {
+		size += len(item.Key) + len(item.Value)
 	}
 	return size
 }
@@ -92,6 +97,9 @@ func (r *Request) Validate() error {
 		for i := range ops {
 			if err := ValidateOp(&ops[i]); err != nil {
 				return err
+			} else if ops[i].ExpiresAt != 0 && r.Publication == nil {
+				return errcode.New(errcode.InvalidRequest,
+					`the put of key %q has "expires_at", expected "ttl" in a request without "rule_set"`, ops[i].Key)
 			}
 		}
 	}
@@ -125,8 +133,8 @@ func ValidateOp(op *kv.Op) error {
 	case len(op.Value) > kv.MaxValueSize:
 		return errcode.New(errcode.TooLarge, "value size in bytes of key %q is %d, over the limit of %d", op.Key,
 			len(op.Value), kv.MaxValueSize)
-	case op.ExpiresAt != 0:
-		return errcode.New(errcode.InvalidRequest, "the put of key %q has an expiry time, expected a ttl", op.Key)
+	case op.ExpiresAt < 0 || op.ExpiresAt != 0 && (op.TTL != 0 || op.Kind != kv.Put):
+		return errcode.New(errcode.InvalidRequest, "expires_at of key %q is out of range, or beside a ttl", op.Key)
 	case op.TTL < 0 || op.TTL > maxTTLYears*nanosecondsPerYear:
 		return errcode.New(errcode.InvalidRequest, "ttl of key %q is negative or over %d years", op.Key, maxTTLYears)
 	}

@@ -85,7 +85,7 @@ type Op struct {
 	End string
 	// TTL, in a request, makes a put expire.
 	TTL time.Duration
-	// ExpiresAt, in an Event, is when a put expires.
+	// ExpiresAt, in an Event or in a Txn with a RuleSet, is when a put expires.
 	ExpiresAt time.Time
 }
 

@@ -1,5 +1,7 @@
 package apitypes
 
+import "github.com/hulvane/epilog/internal/model/txn"
+
 // Publication makes a Txn an applied version of the rule set under a prefix. Its
 // operations must be puts and deletes of keys under that prefix.
 type Publication struct {
@@ -22,6 +24,35 @@ type Publication struct {
 	// that PermanentKeyCount of them do not expire.
 	UnchangedSince    uint64 `json:"unchanged_since,omitzero"`
 	PermanentKeyCount uint64 `json:"permanent_key_count,omitzero"`
+	// Confirmed, if set, makes a complete publication or a rollback fail on any other consequence that
+	// the commands ask about, and on a change to a nested rule set. The response is a PublishResult.
+	Confirmed *txn.Confirmation `json:"confirmed,omitzero"`
+	// RollbackTo makes the leader restore "previous", a tag or an index. It excludes operations.
+	RollbackTo string `json:"rollback_to,omitempty"`
+	// OmittedIndex and OmittedHash are as in txn.Intent.
+	OmittedIndex uint64 `json:"omitted_index,omitzero"`
+	OmittedHash  uint64 `json:"omitted_hash,omitzero"`
+}
+
+// PublishResult is the response to a Publication with Confirmed or RollbackTo.
+type PublishResult struct {
+	// Index is an index at which the rule set is as desired. Committed is set if the request created it.
+	Index     uint64 `json:"index"`
+	Committed bool   `json:"committed"`
+	txn.Outcome
+}
+
+// RollbackPreview is the response of GET /v1/ruleset/rollback.
+type RollbackPreview struct {
+	Index    uint64              `json:"index"`
+	Changes  []KeyChange         `json:"changes"`
+	Rollback txn.RollbackPreview `json:"rollback"`
+}
+
+// KeyChange is what a rollback would do to one key. Old is nil for a new key, and New for a deletion.
+type KeyChange struct {
+	Old *Item `json:"old,omitzero"`
+	New *Item `json:"new,omitzero"`
 }
 
 // RuleSet is the response of GET /v1/ruleset.

@@ -1,0 +1,123 @@
+package versions
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+// SelectApplied returns the applied versions among kept, which is the result of List for the prefix of s.
+func (s *Scope) SelectApplied(kept []Version) []Version {
+	// Format 1 stored edits like applied versions, but without a size, and they did not put the mark.
+	return slices.DeleteFunc(slices.Clone(kept), func(version Version) bool {
+		return !version.IsApplied() || version.UndoSize == 0 && version.Index > s.MarkIndex
+	})
+}
+
+// FindTarget returns the index that the name of a version means. applied is the result of SelectApplied.
+// followsRollback is set if name is txn.PreviousVersion, and the version in effect was restored by a rollback.
+func FindTarget(prefix []byte, applied []Version, name string) (index uint64, followsRollback bool, err error) {
+	if name == txn.PreviousVersion {
+		if index, followsRollback = findPreviousIndex(applied); index == 0 {
+			err = errcode.New(errcode.NotFound,
+				"prefix %q has no previous applied version; pass an index from `epilog history`", prefix)
+		}
+		return index, followsRollback, err
+	}
+	for i := range applied {
+		if applied[i].Tag == name {
+			return applied[i].Index, false, nil
+		}
+	}
+	return 0, false, errcode.New(errcode.NotFound,
+		"no kept version of prefix %q has the tag %q; `epilog history --applied` lists them", prefix, name)
+}
+
+// findPreviousIndex returns the index of the state before the version in effect, or 0. After a rollback the
+// restored version is in effect, so the result is never the version that was rolled back.
+func findPreviousIndex(applied []Version) (previousIndex uint64, followsRollback bool) {
+	var restoredIndex uint64
+	for i := range applied {
+		version, isOldest := &applied[i], i+1 == len(applied)
+		switch {
+		case followsRollback && version.Index > restoredIndex:
+		case version.RestoredIndex != 0:
+			restoredIndex, followsRollback = version.RestoredIndex, true
+		case !version.hasChanges() && (isOldest || version.IsRepeat || applied[i+1].number+1 == version.number):
+		case isOldest || version.IsDeletion:
+			return version.Index - 1, followsRollback
+		default:
+			return applied[i+1].Index, followsRollback
+		}
+	}
+	return 0, followsRollback
+}
+
+// IsUnedited reports whether the keys of the rule set of prefix are those of its newest applied version.
+func IsUnedited(state kv.Reader, prefix []byte) (bool, error) {
+	scope, err := LoadScope(state, prefix)
+	if err != nil {
+		return false, err
+	}
+	kept, err := List(state, prefix)
+	applied := scope.SelectApplied(kept)
+	if err != nil || len(applied) == 0 {
+		return false, err
+	}
+	if index := applied[0].Index; kept[0].Index == index || kept[0].BaseIndex != index {
+		return kept[0].Index == index, nil
+	}
+	isOwn := func(item *kv.Item) bool {
+		return scope.FindOwner(string(item.Key), item.ModIndex, item.ExpiresAt) == OwnerRuleSet
+	}
+	keys, rewrittenCount := kv.PrefixRange(prefix), 0
+	for _, entry := range scanUndoEntries(state, formatEditPrefix(prefix, applied[0].Index), keys, &err) {
+		if entry.Previous.ModIndex > applied[0].Index || !isOwn(&entry.Previous) {
+			continue
+		}
+		item, found := state.GetItem(kv.User, entry.Key)
+		if !found || item.ExpiresAt|entry.Previous.ExpiresAt != 0 || !bytes.Equal(item.Value, entry.Previous.Value) {
+			return false, nil
+		}
+		rewrittenCount++
+	}
+	for item := range state.Scan(kv.User, keys) {
+		if item.ModIndex > applied[0].Index && isOwn(&item) {
+			rewrittenCount--
+		}
+	}
+	return rewrittenCount == 0, err
+}
+
+// HasLostExpiringKey reports whether a transaction after index has deleted or overwritten an expiring key of
+// the rule set that would still be live at unixTime. prefix must have had no publication since index.
+func (s *Scope) HasLostExpiringKey(state kv.Reader, prefix []byte, index uint64, unixTime int64) (bool, error) {
+	kept, err := List(state, prefix)
+	for replaced := range ScanReplaced(state, kept, kv.PrefixRange(prefix), index, &err) {
+		if replaced.ExpiresAt > unixTime &&
+			s.FindOwner(string(replaced.Key), replaced.ModIndex, replaced.ExpiresAt) == OwnerRuleSet {
+			return true, nil
+		}
+	}
+	return false, err
+}
+
+// FindNestedChange returns the newest applied version among kept that follows index and changed the rule set
+// under nestedPrefix, or nil. isLast is set if nothing has changed that rule set since.
+func FindNestedChange(
+	state kv.Reader, kept []Version, nestedPrefix []byte, index uint64,
+) (version *Version, isLast bool, err error) {
+	for i := 0; i < len(kept) && kept[i].Index > index; i++ {
+		if version = &kept[i]; !version.IsApplied() || !version.hasChanges() {
+			continue
+		}
+		for range scanUndoEntries(state, version.formatUndoPrefix(), kv.PrefixRange(nestedPrefix), &err) {
+			counter, _ := state.GetItem(kv.System, lastNumbers.Key(string(nestedPrefix)))
+			return version, counter.ModIndex == version.Index, nil
+		}
+	}
+	return nil, false, err
+}

@@ -1,0 +1,123 @@
+package versions
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// RuleSet is one rule set of an Ownership.
+type RuleSet struct {
+	Prefix []byte
+	// outer is the rule set that contains this one.
+	outer *RuleSet
+	// The scopes are loaded on first use. pastScope classifies the states from firstKnownIndex on.
+	scope, pastScope *Scope
+	firstKnownIndex  uint64
+}
+
+// Ownership tells the owner of each key under a prefix, also within nested rule sets.
+// Check Err after the last call.
+type Ownership struct {
+	// Root has the keys that no marked prefix below the prefix holds.
+	Root   *RuleSet
+	nested []*RuleSet
+	state  kv.Reader
+	err    error
+}
+
+// LoadOwnership returns the Ownership of a publication of prefix, which need not be marked.
+func LoadOwnership(state kv.Reader, prefix []byte) *Ownership {
+	o := &Ownership{Root: &RuleSet{Prefix: prefix}, state: state}
+	for item := range state.Scan(kv.System, kv.PrefixRange(Marks.Key(string(prefix)))) {
+		if marked := item.Key[len(Marks):]; len(marked) > len(prefix) {
+			o.nested = append(o.nested, &RuleSet{Prefix: marked, outer: o.FindRuleSet(marked)})
+		}
+	}
+	return o
+}
+
+// LoadStoredOwnership is LoadOwnership, except that Root is the innermost marked prefix that covers prefix, if any.
+func LoadStoredOwnership(state kv.Reader, prefix []byte) *Ownership {
+	o := LoadOwnership(state, prefix)
+	for candidates := (kv.Range{Start: Marks.Key(""), End: kv.KeyRange(Marks.Key(string(prefix))).End}); ; {
+		var marked []byte
+		found := false
+		for item := range state.Scan(kv.System, candidates) {
+			marked, found = item.Key[len(Marks):], true
+			break
+		}
+		if !found {
+			return o
+		}
+		if bytes.HasPrefix(prefix, marked) {
+			o.Root.Prefix = marked
+		}
+		// Any further prefix of prefix is longer than what marked shares with it.
+		length := len(kv.FindCommonPrefix(prefix, marked)) + 1
+		if length > len(prefix) {
+			return o
+		}
+		candidates.Start = Marks.Key(string(prefix[:length]))
+	}
+}
+
+// Err returns the first failure to decode a record.
+func (o *Ownership) Err() error { return o.err }
+
+// FindRuleSet returns the innermost rule set that covers key.
+func (o *Ownership) FindRuleSet(key []byte) *RuleSet {
+	index, isEqual := slices.BinarySearchFunc(o.nested, key, func(set *RuleSet, key []byte) int {
+		return bytes.Compare(set.Prefix, key)
+	})
+	if !isEqual {
+		index--
+	}
+	if index < 0 {
+		return o.Root
+	}
+	set := o.nested[index]
+	for set != o.Root && !bytes.HasPrefix(key, set.Prefix) {
+		set = set.outer
+	}
+	return set
+}
+
+// GetScope returns the Scope of set.
+func (o *Ownership) GetScope(set *RuleSet) *Scope {
+	if set.scope == nil {
+		scope, err := LoadScope(o.state, set.Prefix)
+		set.scope, o.err = &scope, cmp.Or(o.err, err)
+	}
+	return set.scope
+}
+
+// IsTemporary reports whether a stored item expires, and the rule set that covers it did not write it.
+func (o *Ownership) IsTemporary(item *kv.Item) bool {
+	return item.ExpiresAt != 0 && o.GetScope(o.FindRuleSet(item.Key)).IsTemporary(item.ModIndex, item.ExpiresAt)
+}
+
+// WasTemporary is IsTemporary for an item that was stored at index. It fails if that is no longer known.
+func (o *Ownership) WasTemporary(item *kv.Item, index uint64) (bool, error) {
+	if item.ExpiresAt == 0 {
+		return false, nil
+	}
+	set := o.FindRuleSet(item.Key)
+	if set.pastScope == nil {
+		kept, listErr := List(o.state, set.Prefix)
+		indexes, deadlines, retiredErr := LoadRetiredOwners(o.state, set.Prefix, kept)
+		firstKnownIndex, indexErr := findFirstKnownIndex(o.state, set.Prefix)
+		set.pastScope, set.firstKnownIndex = o.GetScope(set).Extend(indexes, deadlines), firstKnownIndex
+		o.err = cmp.Or(o.err, listErr, retiredErr, indexErr)
+	}
+	if index < set.firstKnownIndex {
+		return false, errcode.New(errcode.NotFound, "the owner of the expiring key %.200q at index %d is no longer "+
+			"known, because prefix %q has had over %d applied versions since; roll back to index %d or later, or "+
+			"apply the output of `epilog export --index %d`",
+			item.Key, index, set.Prefix, maxAppliedCount, set.firstKnownIndex, index)
+	}
+	return set.pastScope.IsTemporary(item.ModIndex, item.ExpiresAt), o.err
+}

@@ -1,0 +1,153 @@
+package service
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/policy"
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/budget"
+)
+
+// Publish is Write for a request that may have a txn.Intent. The result then has an Outcome unless a
+// condition failed. It resizes reservation if the leader needs the keys at a past index.
+func (s *Service) Publish(
+	ctx context.Context, caller *Caller, request *txn.Request, reservation *budget.Reservation,
+) (txn.Result, error) {
+	result, err := s.Write(ctx, caller, request)
+	if request.GetIntent() == nil {
+		return result, err
+	}
+	// The first attempt omits the keys that are still stored. It fails if one of them changes meanwhile.
+	for _, omitsStoredKeys := range []bool{true, false} {
+		if !isPastStateNeeded(err) {
+			break
+		}
+		var past *txn.PastState
+		if past, err = s.fetchPastState(ctx, caller, request.Publication, omitsStoredKeys, reservation); err == nil {
+			// The leader may still hold the refused request.
+			publication, intent := *request.Publication, *request.GetIntent()
+			request, intent.PastState = new(*request), past
+			request.Publication, publication.Intent = &publication, &intent
+			result, err = s.Write(ctx, caller, request)
+		}
+	}
+	if err == nil && !result.ConditionFailed && result.Outcome == nil {
+		result.Outcome = s.rebuildOutcome(ctx, caller, request.Publication.Prefix, result)
+	}
+	return result, err
+}
+
+func isPastStateNeeded(err error) bool {
+	return err != nil && *errcode.From(err) == *txn.ErrPastStateNeeded
+}
+
+// rebuildOutcome returns what the kept versions say about the result of an earlier attempt.
+// That result stands even if this node cannot read them.
+func (s *Service) rebuildOutcome(ctx context.Context, caller *Caller, prefix []byte, result txn.Result) *txn.Outcome {
+	outcome := &txn.Outcome{}
+	read, err := s.OpenRead(ctx, caller, &ReadOptions{MinIndex: result.Index})
+	if err != nil {
+		return outcome
+	}
+	defer read.Release()
+	_ = read.Guard(func() error {
+		kept, err := versions.List(read.view, prefix)
+		for _, version := range kept {
+			if result.Modified && version.Index == result.Index {
+				outcome.Summary, outcome.RestoredIndex = version.Summary, version.RestoredIndex
+			}
+		}
+		return err
+	})
+	return outcome
+}
+
+func (s *Service) fetchPastState(
+	ctx context.Context, caller *Caller, rollback *txn.Publication, omitsStoredKeys bool,
+	reservation *budget.Reservation,
+) (*txn.PastState, error) {
+	current, err := s.OpenRead(ctx, caller, &ReadOptions{Linearizable: true})
+	if err != nil {
+		return nil, err
+	}
+	defer current.Release()
+	return s.readPastState(ctx, &current, rollback, omitsStoredKeys, reservation)
+}
+
+// readPastState returns the keys at the index that is the Target of rollback, from the log.
+func (s *Service) readPastState(
+	ctx context.Context, current *Read, rollback *txn.Publication, omitsStoredKeys bool,
+	reservation *budget.Reservation,
+) (*txn.PastState, error) {
+	const voterBatchSize = 10_000
+	index, keys := txn.ParseTargetIndex(rollback.Intent.Target), kv.PrefixRange(rollback.Prefix)
+	var scan ScanFunc
+	read, err := s.OpenRead(ctx, current.caller, &ReadOptions{Index: index, Keys: keys})
+	if err == nil {
+		defer read.Release()
+		scan = func(visit func(kv.Item) bool) error {
+			return read.Guard(func() error { return read.Scan(keys, visit) })
+		}
+	} else if errcode.Of(err) == errcode.Compacted {
+		scan, err = s.FindVersion(ctx, current, keys, index, voterBatchSize)
+	}
+	if err != nil {
+		return nil, err
+	}
+	past, size := &txn.PastState{}, 0
+	return past, current.Guard(func() error {
+		scope, failure := versions.LoadScope(current.view, rollback.Prefix)
+		err := scan(func(item kv.Item) bool {
+			if _, isNested := scope.FindNestedPrefix(string(item.Key)); isNested && !rollback.Prune {
+				return true
+			}
+			if omitsStoredKeys && item.ExpiresAt == 0 {
+				if stored, found := current.view.GetItem(kv.User, item.Key); found && stored.ModIndex <= index {
+					past.OmittedCount++
+					return true
+				}
+			}
+			if size += budget.OpMemory + len(item.Key) + len(item.Value); size > reservation.Size() {
+				failure = cmp.Or(failure, reservation.Resize(ctx, max(size, min(2*size, budget.MaxSize))))
+			}
+			item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
+			past.Items = append(past.Items, item)
+			return failure == nil
+		})
+		return cmp.Or(failure, err, current.Err())
+	})
+}
+
+// PreviewRollback passes each change that rollback would make in the state of read to visit, until that returns
+// false. stored is nil for a new key. It resizes reservation to the memory that it needs.
+func (s *Service) PreviewRollback(
+	ctx context.Context, read *Read, rollback *txn.Publication, reservation *budget.Reservation,
+	visit func(stored *kv.Item, op *kv.Op) bool,
+) (preview txn.RollbackPreview, err error) {
+	index := txn.ParseTargetIndex(rollback.Intent.Target)
+	err = cmp.Or(read.caller.checkPrefix(rollback.Prefix), txn.ValidateTarget(rollback.Intent.Target),
+		s.checkHistory(read.view, index))
+	if err == nil && index > read.Index {
+		err = errcode.New(errcode.InvalidRequest, "to is index %d, but the newest index is %d", index, read.Index)
+	}
+	if err != nil {
+		return preview, err
+	}
+	reserveMemory := func(size int) error { return reservation.Resize(ctx, max(size, reservation.Size())) }
+	runPreview := func() (err error) {
+		preview, err = policy.PreviewRollback(read.view, rollback, time.Now().UnixNano(), reserveMemory, visit)
+		return cmp.Or(read.Err(), err)
+	}
+	if err = read.Guard(runPreview); isPastStateNeeded(err) {
+		if rollback.Intent.PastState, err = s.readPastState(ctx, read, rollback, true, reservation); err == nil {
+			err = read.Guard(runPreview)
+		}
+	}
+	return preview, err
+}
