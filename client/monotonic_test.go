@@ -17,7 +17,7 @@ func TestEveryAnswerFromTheStateRaisesHighestIndex(t *testing.T) {
 		"GetHistory": func() (any, error) { return c.GetHistory(ctx, "a/") },
 		"GetRuleSet": func() (any, error) { return c.GetRuleSet(ctx, "a/") },
 		"CheckRuleSet": func() (any, error) {
-			return nil, c.CheckRuleSet(ctx, client.Txn{RuleSet: &client.Publication{Prefix: "a/"}, Ops: ops})
+			return ops, c.CheckRuleSet(ctx, client.Txn{RuleSet: &client.Publication{Prefix: "a/"}, Ops: ops})
 		},
 		"Backup": func() (any, error) { return c.Backup(ctx, func() (io.Writer, error) { return io.Discard, nil }) },
 		"failed condition": func() (any, error) {

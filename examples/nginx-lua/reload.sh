@@ -4,10 +4,18 @@
 # that, and also if the master then rejects the configuration, for example because a port is in use.
 set -e
 master=$(cat "$1")
+# A reload that another caller started may have read the files too early, so callers take turns.
+exec 9<"$1"
+flock 9
 shift
-old_workers=$(pgrep -P "$master")
+list_accepting_workers() {
+  pgrep -P "$master" -f '^nginx: worker process *$'
+}
+until old_workers=$(list_accepting_workers); do
+  sleep 0.1
+done
 nginx "$@" -s reload
 # The master gives no sign of a rejection, so this loop then runs until the --command-timeout of epilog render.
-until pgrep -P "$master" | grep -qvxF "$old_workers"; do
+while list_accepting_workers | grep -qxF "$old_workers"; do
   sleep 0.1
 done

@@ -263,8 +263,13 @@ func foldASCIICase(text string) string {
 
 // drawNetworks returns nested networks of both families, and addresses in and around them.
 func (m *mapTest) drawNetworks() (keys, subjects []string) {
-	keys = strings.Fields("::/1 ::/8 ::/80 ::1 ::fffe:0:0/96 64.0.0.0/2 255.255.255.255 10.9.9.9 10.9.9.9/32 " +
+	keys = strings.Fields("::/1 ::/8 ::/80 ::1 ::fffe:0:0/96 64.0.0.0/2 10.9.9.9 10.9.9.9/32 " +
 		"2001:db8::9 2001:db8::9/128")
+	// The special-purpose ranges of RFC 6890.
+	keys = append(keys, strings.Fields("0.0.0.0/8 10.0.0.0/8 100.64.0.0/10 127.0.0.0/8 169.254.0.0/16 172.16.0.0/12 "+
+		"192.0.0.0/24 192.0.0.0/29 192.0.2.0/24 192.88.99.0/24 192.168.0.0/16 198.18.0.0/15 198.51.100.0/24 "+
+		"203.0.113.0/24 224.0.0.0/4 240.0.0.0/4 255.255.255.255/32 ::/128 ::1/128 64:ff9b::/96 100::/64 2001::/23 "+
+		"2001::/32 2001:2::/48 2001:db8::/32 2001:10::/28 2002::/16 fc00::/7 fe80::/10 ff00::/8")...)
 	subjects = strings.Fields("::1 ::2 ::fffe:1:1 ::1:0:0:1 100::1 8000::1 ::ffff:9.9.9.9 9.9.9.9 0.0.0.0 65.1.1.1 " +
 		"255.255.255.255 255.255.255.254 10.9.9.9 ::ffff:10.9.9.9 2001:db8::9 2001:DB8:0::9")
 	drawAddress := func() netip.Addr {

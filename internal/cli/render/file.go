@@ -1,7 +1,9 @@
 package render
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +11,8 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
+
+	"github.com/google/renameio/v2"
 
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -89,18 +93,28 @@ func (f *File) applyMode(file *os.File) error {
 	return file.Chmod(f.Mode)
 }
 
-// commitCandidate records the index of snapshot and renames candidate, under a lock
-// on the directory that orders it with other processes that render the same file.
+// lockDirectory orders the caller with other processes that render the file at path.
+func lockDirectory(path string) (*os.File, error) {
+	directory, err := os.Open(filepath.Dir(path))
+	if err == nil {
+		// Some network file systems cannot lock a directory. One process needs no lock.
+		_ = syscall.Flock(int(directory.Fd()), syscall.LOCK_EX)
+	}
+	return directory, err
+}
+
+func unlockDirectory(directory *os.File) {
+	_ = syscall.Flock(int(directory.Fd()), syscall.LOCK_UN)
+	directory.Close()
+}
+
+// commitCandidate records the index of snapshot and renames candidate.
 func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, supersededIndex uint64) error {
-	directory, err := os.Open(filepath.Dir(candidate.path))
+	directory, err := lockDirectory(candidate.path)
 	if err != nil {
 		return err
 	}
-	defer directory.Close()
-	// Some network file systems cannot lock a directory. One process needs no lock.
-	_ = syscall.Flock(int(directory.Fd()), syscall.LOCK_EX)
-	defer func() { _ = syscall.Flock(int(directory.Fd()), syscall.LOCK_UN) }()
-
+	defer unlockDirectory(directory)
 	state, err := readFileState(candidate.path)
 	if err != nil {
 		return err
@@ -117,10 +131,11 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 	if !candidate.isChanged {
 		return nil
 	}
-	if f.ReloadCommand != "" {
-		if err := os.WriteFile(buildSiblingPath(candidate.path, reloadMarkerSuffix), nil, 0o600); err != nil {
-			return err
-		}
+	// Also without a ReloadCommand, because a later run may have one.
+	markerPath := buildSiblingPath(candidate.path, reloadMarkerSuffix)
+	err = renameio.WriteFile(markerPath, []byte(rand.Text()), 0o644, renameio.WithTempDir(directory.Name()))
+	if err != nil {
+		return err
 	}
 	if err := candidate.CloseAtomicallyReplace(); err != nil {
 		return err
@@ -130,16 +145,45 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 
 // reloadIfPending runs the reload command if the file at resolvedPath awaits it.
 func (f *File) reloadIfPending(ctx context.Context, resolvedPath string) error {
-	markerPath := buildSiblingPath(resolvedPath, reloadMarkerSuffix)
-	if _, err := os.Stat(markerPath); f.ReloadCommand == "" || errors.Is(err, fs.ErrNotExist) {
+	if f.ReloadCommand == "" {
 		return nil
+	}
+	var marker []byte
+	err := useReloadMarker(resolvedPath, func(_ string, content []byte) error {
+		marker = content
+		return nil
+	})
+	if marker == nil {
+		return err
 	}
 	if err := runCommand(ctx, f.ReloadCommand, f.Path, f.CommandTimeout); err != nil {
 		return stepError{
 			apitypes.RenderReload, fmt.Errorf("%s is current, but the reload command failed: %w", f.Path, err),
 		}
 	}
-	return os.RemoveAll(markerPath) // Another process may have removed it.
+	return useReloadMarker(resolvedPath, func(markerPath string, content []byte) error {
+		if !bytes.Equal(content, marker) {
+			return nil // Another process has replaced the file during the reload.
+		}
+		return os.Remove(markerPath)
+	})
+}
+
+// useReloadMarker calls use under the directory's lock, if the file at resolvedPath awaits a reload.
+func useReloadMarker(resolvedPath string, use func(markerPath string, content []byte) error) error {
+	directory, err := lockDirectory(resolvedPath)
+	if err != nil {
+		return err
+	}
+	defer unlockDirectory(directory)
+	markerPath := buildSiblingPath(resolvedPath, reloadMarkerSuffix)
+	content, err := os.ReadFile(markerPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return use(markerPath, content)
 }
 
 // readState returns the recorded state of the file, and whether it has content. A

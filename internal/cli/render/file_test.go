@@ -59,7 +59,9 @@ func TestInstallChecksRenamesAndReloads(t *testing.T) {
 		{"failed reload", "bc", "false", "bc", "a", true},
 		{"repeated reload", "bc", reload, "bc", "abc", false},
 		{"shorter content", "b", reload, "b", "abcb", false},
-		{"longer content", "bd", reload, "bd", "abcbbd", false},
+		{"no reload command", "c", "", "c", "abcb", false},
+		{"same content with one", "c", reload, "c", "abcbc", false},
+		{"longer content", "bd", reload, "bd", "abcbcbd", false},
 	}
 	for _, step := range steps {
 		file.ReloadCommand = step.reloadCommand

@@ -88,6 +88,10 @@ func TestNetworkFormatsOmitKeysThatNeverMatch(t *testing.T) {
 	}
 }
 
+func TestNginxGeoWritesTheBroadcastNetworkAsAnAddress(t *testing.T) {
+	checkFormat(t, FormatNginxGeo, `255.255.255.255 "x";`, Item{"255.255.255.255/32", "x"})
+}
+
 func TestHAProxyNetworksExcludeMappedIPv4Addresses(t *testing.T) {
 	checkFormat(t, FormatHAProxyMap, "::fffc:0:0/95 inner\n::fff8:0:0/94 outer\n::fffe:0:0/96 outer",
 		Item{"::fff8:0:0/93", "outer"}, Item{"::fffc:0:0/95", "inner"})

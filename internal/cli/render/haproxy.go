@@ -102,8 +102,11 @@ func writeHAProxyLine(output *Output, item Item) error {
 	return checkPrintable(item.Value)
 }
 
-// quoteHAProxy returns one argument of an HAProxy configuration line. Nothing
-// is interpreted between single quotes.
+// quoteHAProxy returns one argument of an HAProxy configuration line. Nothing is interpreted
+// between single quotes, except that a log-format argument then expands % as a sample or variable.
 func quoteHAProxy(text string) (string, error) {
+	if strings.IndexByte(text, '%') >= 0 {
+		return "", fmt.Errorf("%.200q contains %%, which HAProxy expands in some arguments and not in others", text)
+	}
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'", checkPrintable(text)
 }

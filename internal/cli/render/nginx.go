@@ -122,6 +122,9 @@ func FormatNginxGeo(output *Output, snapshot *Snapshot) error {
 		if err != nil {
 			return snapshot.wrapItemError(item, err)
 		}
+		if item.Key == "255.255.255.255/32" { // nginx takes this address for a parse error, unless it stands alone.
+			item.Key = "255.255.255.255"
+		}
 		output.writeStrings(item.Key, ` "`, value, "\";\n")
 	}
 	return nil

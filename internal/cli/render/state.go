@@ -16,7 +16,7 @@ const (
 	// stateSuffix names the file that holds a fileState.
 	stateSuffix = ".state"
 	// reloadMarkerSuffix names a file that exists from before the rename until the
-	// reload succeeds, so that a restart repeats a failed or interrupted reload.
+	// reload succeeds, so that a restart repeats a failed or interrupted reload. Each rename gives it new content.
 	reloadMarkerSuffix = ".reload-pending"
 )
 

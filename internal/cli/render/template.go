@@ -1,10 +1,10 @@
 package render
 
 import (
-	"bytes"
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"regexp"
 	"strings"
 	"text/template"
@@ -50,6 +50,50 @@ var templateFunctions = template.FuncMap{
 	"haproxy":  func(value any) (string, error) { return quoteHAProxy(unwrapText(value)) },
 	"json":     encodeJSON,
 	"fromJSON": decodeJSON,
+	// These replace the built-in functions.
+	"index":    indexValue,
+	"print":    refuseUnescaped(fmt.Sprint),
+	"println":  refuseUnescaped(fmt.Sprintln),
+	"html":     refuseUnescaped(template.HTMLEscaper),
+	"js":       refuseUnescaped(template.JSEscaper),
+	"urlquery": refuseUnescaped(template.URLQueryEscaper),
+	"printf": func(format string, arguments ...any) (string, error) {
+		return fmt.Sprintf(format, arguments...), checkEscaped(fmt.Sprint(arguments...))
+	},
+}
+
+// refuseUnescaped makes convert fail on a marker, which its caller could otherwise cut or encode.
+func refuseUnescaped(convert func(...any) string) func(...any) (string, error) {
+	return func(arguments ...any) (string, error) {
+		return convert(arguments...), checkEscaped(fmt.Sprint(arguments...))
+	}
+}
+
+func checkEscaped(text string) error {
+	if parts := strings.SplitN(text, unescapedMarker, 3); len(parts) > 1 {
+		return fmt.Errorf("prints %.500s unescaped; pipe it through nginx, haproxy, json or raw", parts[1])
+	}
+	return nil
+}
+
+// indexValue gives null for a missing member, where the built-in index gives a nil that prints as text.
+func indexValue(value any, keys ...any) (any, error) {
+	for _, key := range keys {
+		container, index := reflect.ValueOf(value), reflect.ValueOf(key)
+		members, isObject := value.(map[string]any)
+		switch {
+		case isObject && index.Kind() == reflect.String:
+			if value = members[index.String()]; value == nil {
+				value = storedNull("")
+			}
+		case (container.Kind() == reflect.Slice || container.Kind() == reflect.String) && index.CanInt() &&
+			0 <= index.Int() && index.Int() < int64(container.Len()):
+			value = container.Index(int(index.Int())).Interface()
+		default:
+			return nil, fmt.Errorf("the value has no element %.200q", unwrapText(key))
+		}
+	}
+	return value, nil
 }
 
 // ParseTemplate returns a Formatter that executes a text/template. Stored text
@@ -66,15 +110,14 @@ func ParseTemplate(name, text string) (Formatter, error) {
 			fullKey := snapshot.Prefix + item.Key
 			data.Items[i] = templateItem{storedText(item.Key), storedText(fullKey), storedText(item.Value)}
 		}
-		var content bytes.Buffer
+		var content strings.Builder
 		if err := parsed.Execute(&content, data); err != nil {
 			return err
 		}
-		if parts := bytes.SplitN(content.Bytes(), []byte(unescapedMarker), 3); len(parts) > 1 {
-			return fmt.Errorf("template %s prints %.500s unescaped; pipe it through nginx, haproxy, json or raw",
-				name, parts[1])
+		if err := checkEscaped(content.String()); err != nil {
+			return fmt.Errorf("template %s %w", name, err)
 		}
-		_, err := content.WriteTo(output)
+		_, err := output.WriteString(content.String())
 		return err
 	}, nil
 }
@@ -110,6 +153,12 @@ func wrapStrings(value any) (_ any, err error) {
 		return storedNull(""), nil
 	case string:
 		return storedText(value), nil
+	case json.Number: // As text, 0 would be true in a condition and 10 below 9.
+		if integer, err := value.Int64(); err == nil {
+			return integer, nil
+		} else if number, err := value.Float64(); err == nil && number == 0 {
+			return int64(0), nil
+		}
 	case []any:
 		for i := 0; i < len(value) && err == nil; i++ {
 			value[i], err = wrapStrings(value[i])

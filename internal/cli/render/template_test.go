@@ -20,6 +20,18 @@ func TestTemplatesRequireEscaping(t *testing.T) {
 		{"{{range $name, $_ := fromJSON .Value}}{{$name}}{{end}}", `{"a;b":1}`, ""},
 		{"{{(fromJSON .Value).host}}", `{}`, ""},
 		{"{{(fromJSON .Value).host}}", `{"host":null}`, ""},
+		{"{{.Value | haproxy}}", "%[req.hdr(cookie)]", ""},
+		{`{{printf "%.12s" .Value | nginx}}`, "credential stuffing", ""},
+		{`{{slice (print .Value) 0 5}}`, "a b", ""},
+		{`{{printf "%.3s" (raw .Value) | nginx}}`, "a b c", `"a b"`},
+		{"{{if (fromJSON .Value).weight}}on{{else}}off{{end}}", `{"weight":0}`, "off"},
+		{"{{if (fromJSON .Value).weight}}on{{else}}off{{end}}", `{"weight":0.0}`, "off"},
+		{"{{if gt (fromJSON .Value).weight 9}}{{(fromJSON .Value).x}}{{end}}", `{"weight":10,"x":1.50}`, "1.50"},
+		{`{{index (fromJSON .Value) "a-b" | nginx}}`, `{}`, ""},
+		{`{{index (fromJSON .Value) "a-b"}}`, `{}`, ""},
+		{`{{or (index (fromJSON .Value) "a-b") "none"}}`, `{}`, "none"},
+		{`{{index (fromJSON .Value) "a-b" 1}}`, `{"a-b":["x","y"]}`, "y"},
+		{`{{index (fromJSON .Value) 2}}`, `["x","y"]`, ""},
 	}
 	for _, test := range tests {
 		format, err := ParseTemplate(test.action, "{{range .Items}}"+test.action+"{{end}}")

@@ -67,12 +67,36 @@ func (r *recordReader) readRow(visitComment func(line int, text []byte) error) (
 	if !IsText(text) {
 		err = ErrEncoding
 	} else if bytes.IndexByte(text, '"') >= 0 {
-		row.isQuoted, err = r.findQuotedFields(text, fields)
+		if row.isQuoted, err = r.findQuotedFields(text, fields); err == nil {
+			row.restoreLineEnds(text)
+		}
 	}
 	if err != nil {
 		return row, &LineError{Line: row.Line, Err: err}
 	}
 	return row, nil
+}
+
+// restoreLineEnds puts back each CR that csv.Reader removed from a field of the record text. If the
+// record itself does not end in a plain LF, an editor or Git may have added them, so they stay removed.
+func (r *Row) restoreLineEnds(text []byte) {
+	if !bytes.Contains(bytes.TrimSuffix(text, []byte("\n")), []byte("\r\n")) {
+		return
+	}
+	if !bytes.HasSuffix(text, []byte("\n")) || bytes.HasSuffix(text, []byte("\r\n")) {
+		r.HasConvertedLineEnds = true
+		return
+	}
+	for i, field := range r.fields {
+		lines := strings.Split(field, "\n")
+		for j := range len(lines) - 1 {
+			var original []byte
+			if original, text, _ = bytes.Cut(text, []byte("\n")); bytes.HasSuffix(original, []byte("\r")) {
+				lines[j] += "\r"
+			}
+		}
+		r.fields[i] = strings.Join(lines, "\n")
+	}
 }
 
 // findQuotedFields compares fields with the text that they were parsed from.

@@ -41,8 +41,10 @@ type Table struct {
 
 // Row is one record of a Table.
 type Row struct {
-	Line   int
-	fields []string
+	Line int
+	// HasConvertedLineEnds is set if a CRLF inside a field was read as LF.
+	HasConvertedLineEnds bool
+	fields               []string
 	// isQuoted is empty if no field is quoted.
 	isQuoted []bool
 }

@@ -97,6 +97,9 @@ func FuzzRecordReader(f *testing.F) {
 				}
 				return
 			}
+			for i := 0; i < len(row.fields) && !row.HasConvertedLineEnds; i++ {
+				row.fields[i] = strings.ReplaceAll(row.fields[i], "\r\n", "\n")
+			}
 			if line, _ := strict.FieldPos(0); err != nil || row.Line != line || !slices.Equal(row.fields, expected) {
 				t.Fatalf("row = %+v, error = %v, expected %q on line %d", row, err, expected, line)
 			}

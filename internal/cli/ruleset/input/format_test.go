@@ -92,6 +92,10 @@ var recordCases = []fileCase{
 }
 
 var documentCases = []fileCase{
+	{name: "numbers.yaml", expected: "p/+49=2027_01 p/0x1F=True", options: Options{KeyColumn: "id"},
+		content: "- id: +49\n  value: 2027_01\n- id: 0x1F\n  value: True\n"},
+	{name: "nested-numbers.yaml", expected: "p/a/n=0x1F", options: Options{KeyColumn: "id", Flatten: true},
+		content: "- id: a\n  value: {n: 0x1F}\n"},
 	{name: "key-member.json", content: "{\n \"key\": 1,\n \"other\": 2\n}", expected: "p/key=1 p/other=2"},
 	{name: "empty.json", content: "\n"},
 	{name: "object.json", content: `{"b": 12345678901234567890, "a": "x\n", "c": [true], "a": "x\n"}`,
@@ -159,6 +163,12 @@ var documentCases = []fileCase{
 }
 
 var tableCases = []fileCase{
+	{name: "inner-crlf.csv", content: "key,value\na,\"x\r\ny\nz\"\n", expected: "p/a=x\r\ny\nz"},
+	{name: "all-crlf.csv", content: "key,value\r\na,\"x\r\ny\"\r\n", expected: "p/a=x\ny", notice: "stored as LF"},
+	{name: "german.csv", content: "key;value\na;#BEZUG!\n", refusal: "spreadsheet's error"},
+	{name: "russian.csv", content: "key;value\na;#ДЕЛ/0!\n", refusal: "spreadsheet's error"},
+	{name: "colour.csv", content: "key,value\na,#FFF\n", expected: "p/a=#FFF"},
+	{name: "round.csv", content: "key,value\n2E+11,a\n", refusal: "key 2E+11 was rounded"},
 	{name: "TABLE.CSV", content: "Value;Key;TTL\n\"x;y\"; a ;\n;b;1s\n", expected: "p/a=x;y p/b=@1s"},
 	{name: "columns.csv", content: "host,backend,owner,unused,Comment\na,b,c,,d\n", expected: "p/a=b",
 		options: Options{KeyColumn: "Host", ValueColumn: "backend", IgnoredColumns: []string{"owner"}}},

@@ -13,9 +13,9 @@ import (
 )
 
 var (
-	cellErrorPattern = regexp.MustCompile(`^#(N/A|(REF|VALUE|DIV/0|NULL|NUM|SPILL|ERROR)!|NAME\?|#{3,})$`)
+	cellErrorPattern = regexp.MustCompile(`^#([¡¿]?\p{Lu}[\p{Lu}/0._]+[!?]|\p{Lu}/\p{Lu}|NV|#{3,})$`)
 	// roundedNumberPattern matches what a spreadsheet makes of a long number.
-	roundedNumberPattern = regexp.MustCompile(`^\d[.,]\d+E\+\d\d$`)
+	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
 )
 
 // parseCSV reads a table in which each row is a record.
@@ -35,6 +35,10 @@ func (p *parser) parseCSV(input io.Reader) error {
 	return table.ScanRows(func(row textfile.Row) error {
 		if err := checkUnknownColumns(table, row, unknownColumns); err != nil {
 			return err
+		}
+		if row.HasConvertedLineEnds {
+			p.addNotice(row.Line, "the file's lines end in CRLF, so a CRLF between quotes is stored as LF; "+
+				"use the column value_base64 to keep it")
 		}
 		var fields record
 		for column, role := range roles {

@@ -60,7 +60,10 @@ func (p *parser) addYAMLDocument(root *yaml.Node) error {
 	} else if root.Kind == yaml.ScalarNode {
 		return textfile.Errorf(root.Line, `expected "key: value" or "- key"`)
 	}
-	converter := &yamlConverter{parser: p, isFlattened: p.Flatten && root.Kind == yaml.MappingNode}
+	converter := &yamlConverter{parser: p, entryDepth: 1}
+	if root.Kind == yaml.SequenceNode {
+		converter.entryDepth = 2 // The fields of its records.
+	}
 	if err := converter.appendNode(root, 0); err != nil {
 		return err
 	}

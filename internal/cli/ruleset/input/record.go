@@ -125,7 +125,7 @@ func (p *parser) addRecord(r *record, from origin) error {
 	if keySource == namedKeyRole {
 		from.isFull = false
 	}
-	if keySource == keyBase64Role && foreignRoles[p.Format] == nil || r.fields[exactRole] == "true" {
+	if keySource == keyBase64Role && foreignRoles[p.Format] == nil || strings.EqualFold(r.fields[exactRole], "true") {
 		from.kind, from.isUnescaped = exactKey, false
 	}
 	entry := Entry{Key: key, Value: value, TTL: ttl, ExpiresAt: expiresAt}

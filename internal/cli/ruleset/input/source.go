@@ -24,7 +24,8 @@ const StandardInput = "-"
 const maxDirectoryDepth = 32
 
 var ignoredFilePattern = regexp.MustCompile(
-	`(?i)^(\.|~\$|readme(\.|$)|thumbs\.db$|desktop\.ini$)|(~|\.bak|\.orig|\.swp)$`)
+	`(?i)^(\.|~\$|thumbs\.db$|desktop\.ini$)|(~|\.bak|\.orig|\.swp)$|` +
+		`^readme(\.txt|\.html|(\..*)?\.(md|markdown|rst|adoc))?$`)
 
 // Error reports a file that cannot be read or is not a valid rule set.
 type Error struct {
@@ -91,7 +92,7 @@ func (s *Source) addPath(path string, depth int) error {
 	for i := 0; i < len(children) && err == nil; i++ {
 		if name := children[i].Name(); !ignoredFilePattern.MatchString(name) {
 			err = s.addPath(filepath.Join(path, name), depth+1)
-		} else if s.options.Format == Files && !strings.HasPrefix(name, ".git") && !strings.HasPrefix(name, "..") {
+		} else if !strings.HasPrefix(name, ".git") && !strings.HasPrefix(name, "..") {
 			s.skippedPaths = append(s.skippedPaths, filepath.Join(path, name))
 		}
 	}

@@ -69,6 +69,15 @@ func TestLoadReadsDirectories(t *testing.T) {
 	}
 }
 
+func TestDirectorySkipsOnlyReadmesAndSaysSo(t *testing.T) {
+	var notices string
+	directory := writeFiles(t, map[string]string{"readme.com.yaml": "a: 1", "README.de.md": "x", "README": "x"})
+	actual, err := loadPairs(directory, Options{Notify: func(notice string) { notices += notice }})
+	if err != nil || actual != "p/a=1" || !strings.Contains(notices, "README or backup is left out") {
+		t.Errorf("entries = %q, error = %v, notices = %q, expected p/a=1 and a notice", actual, err, notices)
+	}
+}
+
 func TestLoadSortsConcurrently(t *testing.T) {
 	const keyCount = 48 << 10
 	var input strings.Builder

@@ -33,9 +33,10 @@ var (
 // yamlConverter converts one document to JSON. It resolves aliases and merge keys, and keeps the order of members.
 type yamlConverter struct {
 	*parser
-	// isFlattened is set if the scalars at every depth are values of entries.
-	isFlattened bool
-	nodeCount   int
+	// entryDepth is the depth of the scalars that are keys or values of entries. Deeper ones are
+	// parts of a nested value, unless that is flattened.
+	entryDepth int
+	nodeCount  int
 	// output has each node on a line of its own, and sourceLines the line of that node in the file.
 	output      []byte
 	sourceLines []int
@@ -134,7 +135,7 @@ func (c *yamlConverter) appendNode(node *yaml.Node, depth int) error {
 		c.output = append(bytes.TrimSuffix(c.output, []byte(",")), ']')
 	case node.Tag == "!!null":
 		c.output = append(c.output, "null"...)
-	case depth > 1 && !c.isFlattened && (node.Tag == "!!bool" || node.Tag == "!!int" || node.Tag == "!!float"):
+	case depth > c.entryDepth && !c.Flatten && (node.Tag == "!!bool" || node.Tag == "!!int" || node.Tag == "!!float"):
 		c.appendLiteral(node)
 	default:
 		c.appendString(node.Value)
