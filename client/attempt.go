@@ -62,7 +62,9 @@ func (c *Client) sendAttempt(ctx context.Context, position int, request *call) e
 	response, err := c.transport.RoundTrip(httpRequest)
 	if err == nil {
 		defer response.Body.Close()
-		err = c.checkResponseFreshness(ctx, position, request, response)
+		if err = c.checkCluster(request, response); err == nil {
+			err = c.checkResponseFreshness(ctx, position, request, response)
+		}
 	}
 	if err == nil {
 		if request.isStream && response.StatusCode == http.StatusOK {

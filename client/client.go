@@ -70,6 +70,7 @@ type Client struct {
 	// preferred is the position in endpoints at which calls start.
 	preferred    atomic.Int64
 	highestIndex atomic.Uint64
+	clusterID    atomic.Value
 	freshness    freshnessTracker
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,8 @@ type call struct {
 	requestID     string
 	minIndex      uint64
 	serverTimeout time.Duration
+	// clusterID is that of the cluster whose indexes the call presents, or "" if any may answer.
+	clusterID string
 	// accept, if set, is the media type to ask for.
 	accept string
 	// isStream exempts the response body from the attempt timeout.
@@ -97,6 +100,7 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 	var deadline time.Time
 	var reported error
 	var hasTransientRefusal bool
+	request.clusterID = cmp.Or(request.clusterID, c.getClusterID())
 	isTried, backoff := make([]bool, len(c.endpoints)), minBackoff
 	for attemptCount := 1; ; attemptCount++ {
 		// Each round tries every endpoint once, from the one that is preferred by then.

@@ -19,6 +19,8 @@ type watch struct {
 	yield  func(Event, error) bool
 	// nextIndex is the first index not yet yielded, or 0 before a node chose one.
 	nextIndex uint64
+	// clusterID is that of the cluster to which nextIndex belongs.
+	clusterID string
 	isStopped bool
 }
 
@@ -30,14 +32,16 @@ type watch struct {
 func (c *Client) Watch(
 	ctx context.Context, prefix string, fromIndex uint64, options ...Option,
 ) iter.Seq2[Event, error] {
+	clusterID := c.getClusterID()
 	return func(yield func(Event, error) bool) {
-		w := &watch{client: c, yield: yield, nextIndex: fromIndex}
+		w := &watch{client: c, yield: yield, nextIndex: fromIndex, clusterID: clusterID}
 		for {
 			request := newCall(kindRead, http.MethodGet, "/v1/watch", nil, options...)
 			request.query.Set("prefix", prefix)
 			withNumber("from_index", w.nextIndex)(request)
-			request.isStream = true
+			request.isStream, request.clusterID = true, w.clusterID
 			request.receive = func(response *http.Response) error {
+				w.clusterID = request.clusterID
 				return w.receiveStream(response, c.startStreamMonitor(request.position, response))
 			}
 			if err := c.execute(ctx, request); err != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 // stalenessPollInterval is how often WaitUntilCurrent looks at the node's staleness.
@@ -77,4 +79,9 @@ func (s *Service) WaitUntilCurrent(ctx context.Context) {
 func (s *Service) IsConnected() bool {
 	staleness, isKnown := s.node.Staleness()
 	return isKnown && staleness <= DefaultReadTimeout
+}
+
+// ReadLeaderPosition returns a position that includes every block that was committed before the call.
+func (s *Service) ReadLeaderPosition(ctx context.Context) (block.Position, error) {
+	return s.leader.ReadPosition(ctx)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"net/netip"
+	"time"
 
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/store"
@@ -40,6 +41,12 @@ func (r *Read) Guard(use func() error) error {
 		return cmp.Or(r.Err(), err)
 	}
 	return nil
+}
+
+// MeasureLifetime returns how long a key that expires at expiresAt had left when the state was committed.
+// Both times are the log's, because the node's wall clock may be wrong.
+func (r *Read) MeasureLifetime(expiresAt int64) time.Duration {
+	return time.Duration(expiresAt - r.view.Time())
 }
 
 // CheckRange fails unless the caller may read every key of keys.

@@ -45,6 +45,8 @@ type Config struct {
 	Node   Node
 	Leader forward.Leader
 	Fleet  Fleet
+	// ClusterID is the same at every node of a cluster, also after a restore.
+	ClusterID string
 	// MaxStaleness, if positive, applies to every read and to CheckReady.
 	MaxStaleness time.Duration
 	// AnonymousRead lists the prefixes that loopback clients may read without a
@@ -56,6 +58,8 @@ type Config struct {
 type Service struct {
 	// Budget is shared by all protocols. An adapter authenticates a request, reserves, and then reads it.
 	Budget budget.Budget
+	// ClusterID is that of the Config.
+	ClusterID string
 
 	store        *store.Store
 	node         Node
@@ -84,6 +88,7 @@ func New(config Config) *Service {
 	s := &Service{
 		store: config.Store, node: config.Node, leader: config.Leader, fleet: config.Fleet,
 		maxStaleness:   config.MaxStaleness,
+		ClusterID:      config.ClusterID,
 		loopbackCaller: newLoopbackCaller(config.AnonymousRead),
 		callers:        map[secretHash]*Caller{},
 		tokenLookups:   rate.NewLimiter(tokenLookupsPerSecond, tokenLookupsPerSecond),

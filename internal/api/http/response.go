@@ -51,7 +51,7 @@ var statusByCode = map[errcode.Code]int{
 }
 
 func (x *exchange) setFreshness(freshness service.Freshness) {
-	values := []string{strconv.FormatUint(freshness.Index, 10), "unknown"}
+	values := []string{strconv.FormatUint(freshness.Index, 10), "unknown", x.service.ClusterID}
 	if milliseconds := apitypes.ToMilliseconds(freshness.Staleness, freshness.IsStalenessKnown); milliseconds != nil {
 		values[1] = strconv.FormatInt(*milliseconds, 10)
 	} else if estimate := apitypes.ToMilliseconds(x.service.EstimateStaleness()); estimate != nil &&
@@ -59,7 +59,8 @@ func (x *exchange) setFreshness(freshness service.Freshness) {
 		x.writer.Header().Set(apitypes.HeaderStalenessEstimate, strconv.FormatInt(*estimate, 10))
 	}
 	header := x.writer.Header()
-	header[apitypes.HeaderIndex], header[apitypes.HeaderStaleness] = values[:1:1], values[1:]
+	header[apitypes.HeaderIndex], header[apitypes.HeaderStaleness] = values[:1:1], values[1:2:2]
+	header[apitypes.HeaderCluster] = values[2:]
 }
 
 func (x *exchange) setContentType(contentType []string) {

@@ -42,6 +42,7 @@ func executeMinIndex(s *session, arguments [][]byte) error {
 	if index == 0 {
 		s.lastWriteIndex = 0
 	}
+	s.requestedMinIndex = index
 	s.options.MinIndex, s.options.Timeout = max(index, s.lastWriteIndex), time.Duration(timeout)*time.Millisecond
 	s.reply.writeOK()
 	return nil

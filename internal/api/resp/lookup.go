@@ -93,7 +93,8 @@ func (s *session) writeTTL(key []byte, unit time.Duration) error {
 	case item.ExpiresAt == 0:
 		s.reply.writeInteger(noExpiry)
 	default:
-		s.reply.writeInteger(int64(max(0, time.Until(time.Unix(0, item.ExpiresAt)).Round(unit)/unit)))
+		remaining := s.read.MeasureLifetime(item.ExpiresAt) - s.read.Staleness
+		s.reply.writeInteger(int64(max(0, remaining.Round(unit)/unit)))
 	}
 	return err
 }

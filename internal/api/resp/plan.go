@@ -304,7 +304,7 @@ func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 		// The value is still mapped. Only a command that depends on it makes a copy.
 		key.isKnown, key.exists, key.value, key.modIndex = true, found, item.Value, item.ModIndex
 		if item.ExpiresAt != 0 {
-			key.ttl = max(time.Until(time.Unix(0, item.ExpiresAt)), time.Nanosecond)
+			key.ttl = max(p.read.MeasureLifetime(item.ExpiresAt), time.Nanosecond)
 		}
 	}
 	if !key.exists {

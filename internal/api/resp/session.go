@@ -37,11 +37,12 @@ type session struct {
 	// commandName is that of the running command. It points into the input.
 	commandName []byte
 	// sharedCaller lets another goroutine see caller once that has a token.
-	sharedCaller   atomic.Pointer[service.Caller]
-	lastWriteIndex uint64
-	id             int64
-	name           string
-	keyBuffer      []byte
+	sharedCaller atomic.Pointer[service.Caller]
+	// options.MinIndex is at least lastWriteIndex, and the requestedMinIndex of EPILOG.MININDEX.
+	lastWriteIndex, requestedMinIndex uint64
+	id                                int64
+	name                              string
+	keyBuffer                         []byte
 }
 
 func (s *Server) newSession() *session {
@@ -171,6 +172,9 @@ func (s *session) finishReply(start int, err error) {
 	}
 	s.server.errorCount.Add(1)
 	s.reply.replaceWithError(start, err)
+	if errcode.Of(err) == errcode.HistoryMismatch { // A restore lost the last write, which one error reports.
+		s.lastWriteIndex, s.options.MinIndex = 0, s.requestedMinIndex
+	}
 	if errcode.Of(err) == errcode.Unauthenticated && s.caller != nil &&
 		errcode.Of(s.server.service.CheckCaller(s.caller)) == errcode.Unauthenticated {
 		s.isClosing = true

@@ -1,0 +1,35 @@
+package client_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+func TestWatchDoesNotResumeInAnotherCluster(t *testing.T) {
+	old, serveOld := startNode(t)
+	rebuilt, serveRebuilt := startNode(t)
+	old.Service.ClusterID, rebuilt.Service.ClusterID = "old", "rebuilt"
+	var isRebuilt atomic.Bool
+	c := connectClient(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+		if isRebuilt.Load() {
+			serveRebuilt(w, r)
+		} else {
+			serveOld(w, r)
+		}
+	})
+	page := requireSuccess(c.ScanPage(t.Context(), "", ""))
+	rebuilt.CommitOps(kv.Op{Key: []byte("a")})
+	isRebuilt.Store(true)
+	for event, err := range c.Watch(t.Context(), "", page.Index+1) {
+		if client.CodeOf(err) != client.HistoryMismatch {
+			t.Fatalf("event = %+v, error = %v, expected history_mismatch", event, err)
+		}
+	}
+	if _, err := c.Get(t.Context(), "a"); err != nil {
+		t.Errorf("the next read failed: %v", err)
+	}
+}

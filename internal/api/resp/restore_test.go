@@ -1,0 +1,66 @@
+package resp
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service/servicetest"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+// startRestoredSession returns an administrator's session at a node whose restore lost the indexes 11 to 99.
+// Its log's time is logTime, and it has the key k with an hour to live.
+func startRestoredSession(t *testing.T, logTime time.Time) *session {
+	directory := filepath.Join(t.TempDir(), "store")
+	records := []kv.Op{
+		system.Restores.Put("2", system.Restore{BackupIndex: 10, FirstIndex: 100}),
+		system.Tokens.Put(system.HashSecret(servicetest.AdminToken), system.Token{Name: "admin", Admin: true}),
+	}
+	testutil.RequireNoError(t, store.Create(directory, block.Position{History: 2, Sequence: 1, Index: 100},
+		logTime.UnixNano(), func(yield func(kv.Space, kv.Item) bool) {
+			yield(kv.User, kv.Item{
+				Key: []byte("k"), ModIndex: 5, CreateIndex: 5, Version: 1, ExpiresAt: logTime.Add(time.Hour).UnixNano(),
+			})
+			for _, record := range records {
+				yield(kv.System, kv.Item{Key: record.Key, Value: record.Value})
+			}
+		}))
+	node := servicetest.Start(t, servicetest.Options{Directory: directory})
+	server := New(Config{Service: node.Service})
+	t.Cleanup(func() { server.Close() })
+	started := server.newSession()
+	started.caller = node.Admin
+	return started
+}
+
+func requireReply(t *testing.T, s *session, command, expectedPrefix string) {
+	t.Helper()
+	s.executeRequests([]byte(command + "\r\n"))
+	if actual := string(s.reply.data); !strings.HasPrefix(actual, expectedPrefix) {
+		t.Errorf("%s = %q, expected %q", command, actual, expectedPrefix)
+	}
+	s.reply.discardAll()
+}
+
+func TestLostWriteFailsOneReadOfItsConnection(t *testing.T) {
+	s := startRestoredSession(t, time.Now())
+	s.lastWriteIndex, s.options.MinIndex = 50, 50
+	requireReply(t, s, "EXISTS k", "-ERR history_mismatch")
+	requireReply(t, s, "EXISTS k", ":1")
+	requireReply(t, s, "EPILOG.MININDEX 50", "+OK")
+	for range 2 {
+		requireReply(t, s, "EXISTS k", "-ERR history_mismatch")
+	}
+}
+
+func TestLifetimesUseTheTimeOfTheLog(t *testing.T) {
+	s := startRestoredSession(t, time.Now().Add(2*time.Hour))
+	requireReply(t, s, "TTL k", ":3")
+	requireReply(t, s, "EXPIRE k 7200 LT", ":0")
+}

@@ -1,0 +1,4 @@
+package apitypes
+
+// HeaderCluster identifies the cluster to which HeaderIndex belongs.
+const HeaderCluster = "Epilog-Cluster"

@@ -1,0 +1,16 @@
+# Templates rendered wrong text, and let a value be HAProxy syntax
+
+**Found by** an independent tester (a model).
+
+**How it showed.** `haproxy` passed `%[req.hdr(cookie)]`, which HAProxy expanded. `printf "%.12s"` printed random letters. A weight of 0 was true. `index` of a
+missing member printed `<nil>`.
+
+**Cause.** HAProxy expands `%` in log-format arguments, also between quotes. Unescaped text prints as a random marker, which `printf` could cut before the final
+search for it. JSON numbers were strings. The built-in `index` returns nil.
+
+**Fix.** `haproxy` refuses `%`, as `nginx` refuses `$`; doubling it would be wrong in other arguments. The built-in functions that print refuse a marker at
+once. Integers and zero are numbers. `index` gives null.
+
+**Cost.** A template that compares a JSON integer with a string now fails, and one that needs `%` must use `raw`.
+
+**Test.** `TestTemplatesRequireEscaping`.
