@@ -136,7 +136,7 @@ func (l *Layer) addTombstone(added version, keys kv.Range) {
 	*l.versions.get(id) = added
 	l.deletedRanges = append(l.deletedRanges, keys)
 	l.tombstones[added.space].add(keys, id)
-	const tombstoneOverhead = 256
+	const tombstoneOverhead = 320
 	l.tombstoneSize += int64(tombstoneOverhead + len(keys.Start) + len(keys.End))
 }
 

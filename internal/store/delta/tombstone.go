@@ -28,11 +28,23 @@ type span struct {
 // spanTree holds disjoint spans by their Start.
 type spanTree = btree.Map[string, span]
 
-// tombstoneSet maps each key to the newest range deletion that covers it. It
-// supports one writer and lock-free readers.
+// maxSearchDepth bounds the later deletions that a search passes before it turns to pastSpans.
+const maxSearchDepth = 32
+
+// tombstoneSet maps each key to the newest range deletion that covers it. It supports one writer, and
+// readers that take no lock unless more than maxSearchDepth deletions of their key follow their snapshot.
 type tombstoneSet struct {
 	spans     *spanTree
-	published atomic.Pointer[spanTree] // An immutable copy of spans, or nil.
+	deletions []span
+	published atomic.Pointer[publishedTombstones] // It is nil before the first deletion.
+	past      pastSpans
+}
+
+// publishedTombstones is immutable.
+type publishedTombstones struct {
+	spans *spanTree
+	// deletions holds the whole range of each tombstone, oldest first.
+	deletions []span
 }
 
 // aliasString returns key as a string without copying it.
@@ -43,21 +55,36 @@ func (t *tombstoneSet) add(keys kv.Range, versionID uint32) {
 		const degree = 8 // Small nodes, because each deletion copies a path.
 		t.spans = btree.NewMap[string, span](degree)
 	}
+	added := span{keys, &tombstone{versionID: versionID, replaced: t.findOverlaps(keys)}}
+	insertSpan(t.spans, added, added.tombstone.replaced)
+	t.deletions = append(t.deletions, added)
+	t.published.Store(&publishedTombstones{spans: t.spans.Copy(), deletions: t.deletions})
+}
+
+// insertSpan puts added in the place of the parts of overlaps that it covers.
+func insertSpan(spans *spanTree, added span, overlaps []span) {
 	setSpan := func(start, end []byte, owner *tombstone) {
-		t.spans.Set(aliasString(start), span{kv.Range{Start: start, End: end}, owner})
+		spans.Set(aliasString(start), span{kv.Range{Start: start, End: end}, owner})
 	}
-	added := &tombstone{versionID: versionID, replaced: t.findOverlaps(keys)}
-	for _, old := range added.replaced {
-		t.spans.Delete(aliasString(old.Start))
-		if bytes.Compare(old.Start, keys.Start) < 0 {
-			setSpan(old.Start, keys.Start, old.tombstone)
+	for _, old := range overlaps {
+		spans.Delete(aliasString(old.Start))
+		if bytes.Compare(old.Start, added.Start) < 0 {
+			setSpan(old.Start, added.Start, old.tombstone)
 		}
-		if len(keys.End) > 0 && old.EndsAfter(keys.End) {
-			setSpan(keys.End, old.End, old.tombstone)
+		if len(added.End) > 0 && old.EndsAfter(added.End) {
+			setSpan(added.End, old.End, old.tombstone)
 		}
 	}
-	setSpan(keys.Start, keys.End, added)
-	t.published.Store(t.spans.Copy())
+	setSpan(added.Start, added.End, added.tombstone)
+}
+
+// searchSpans returns the one of the disjoint, ordered spans that contains key, or the zero span.
+func searchSpans(spans []span, key []byte) span {
+	i := sort.Search(len(spans), func(i int) bool { return spans[i].EndsAfter(key) })
+	if i == len(spans) || !spans[i].Contains(key) {
+		return span{}
+	}
+	return spans[i]
 }
 
 // findContaining returns the span that contains key, or the zero span.
@@ -72,11 +99,15 @@ func findContaining(spans *spanTree, key []byte) (found span) {
 }
 
 // findOverlaps returns the newest spans that overlap keys, in key order.
-func (t *tombstoneSet) findOverlaps(keys kv.Range) (overlaps []span) {
-	spans, start := t.published.Load(), keys.Start
-	if spans == nil {
-		return nil
+func (t *tombstoneSet) findOverlaps(keys kv.Range) []span {
+	if published := t.published.Load(); published != nil {
+		return listOverlaps(published.spans, keys)
 	}
+	return nil
+}
+
+func listOverlaps(spans *spanTree, keys kv.Range) (overlaps []span) {
+	start := keys.Start
 	if first := findContaining(spans, start); first.tombstone != nil {
 		start = first.Start
 	}
@@ -93,18 +124,16 @@ func (t *tombstoneSet) findOverlaps(keys kv.Range) (overlaps []span) {
 // findSpan returns a span of the newest deletion of key whose version ID is at
 // most limit, or the zero span.
 func (t *tombstoneSet) findSpan(key []byte, limit uint32) span {
-	spans := t.published.Load()
-	if spans == nil {
+	published := t.published.Load()
+	if published == nil {
 		return span{}
 	}
-	found := findContaining(spans, key)
-	for found.tombstone != nil && found.tombstone.versionID > limit {
-		older := found.tombstone.replaced
-		i := sort.Search(len(older), func(i int) bool { return older[i].EndsAfter(key) })
-		if i == len(older) || !older[i].Contains(key) {
-			return span{}
+	found := findContaining(published.spans, key)
+	for depth := 0; found.tombstone != nil && found.tombstone.versionID > limit; depth++ {
+		if depth == maxSearchDepth {
+			return t.past.findSpan(published.deletions, key, limit)
 		}
-		found = older[i]
+		found = searchSpans(found.tombstone.replaced, key)
 	}
 	return found
 }
