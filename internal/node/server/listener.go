@@ -61,12 +61,8 @@ func openListener(row protocol, tlsConfig *tls.Config) (*listener, error) {
 	} else if !address.IP.IsLoopback() && tlsConfig == nil {
 		return nil, fmt.Errorf("address %s is not loopback, so it needs a TLS certificate and key", row.address)
 	}
-	var config net.ListenConfig
-	// A Redis client may send a whole pipeline before it reads, so its replies need the full buffer.
-	if row.name != respProtocol {
-		config.Control = limitUnsentBytes
-		config.SetMultipathTCP(false) // Plain connections do not inherit the limit from Go's default listener.
-	}
+	config := net.ListenConfig{Control: limitUnsentBytes}
+	config.SetMultipathTCP(false) // Plain connections do not inherit the limit from Go's default listener.
 	socket, err := config.Listen(context.Background(), "tcp", address.String())
 	if err != nil {
 		return nil, err
@@ -75,8 +71,8 @@ func openListener(row protocol, tlsConfig *tls.Config) (*listener, error) {
 }
 
 // limitUnsentBytes makes a write to an accepted connection block once maxUnsentSize bytes wait for the
-// client's receive window. Otherwise the kernel takes megabytes for each watcher that has stopped
-// reading, and encoding and copying them delays the other watchers.
+// client's receive window. Otherwise the kernel takes megabytes for each client that has stopped
+// reading, outside the memory budget, and encoding and copying them delays the other clients.
 func limitUnsentBytes(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(descriptor uintptr) { // A kernel without the option only buffers more.
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentSize)

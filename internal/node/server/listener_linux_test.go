@@ -10,7 +10,13 @@ import (
 )
 
 func TestAcceptedConnectionLimitsItsUnsentBytes(t *testing.T) {
-	opened, err := openListener(protocol{name: "http", address: "127.0.0.1:0"}, nil)
+	for _, name := range []string{"http", respProtocol} {
+		t.Run(name, func(t *testing.T) { requireUnsentLimit(t, name) })
+	}
+}
+
+func requireUnsentLimit(t *testing.T, protocolName string) {
+	opened, err := openListener(protocol{name: protocolName, address: "127.0.0.1:0"}, nil)
 	testutil.RequireNoError(t, err)
 	defer opened.Close()
 	client, err := net.Dial("tcp", opened.Addr().String())
