@@ -147,10 +147,10 @@ type Stats struct {
 
 // Stats returns the current gauges and counters.
 func (s *Service) Stats() Stats {
-	reads, writes := s.Budget.Reads, s.Budget.Writes
-	return Stats{
-		OpenWatches: s.watchCount.Load(), AuthenticationFailures: s.authenticationFailures.Load(),
-		ReservedBytes:  reads.ReservedBytes.Load() + writes.ReservedBytes.Load(),
-		BudgetRefusals: reads.RefusalCount.Load() + writes.RefusalCount.Load(),
+	stats := Stats{OpenWatches: s.watchCount.Load(), AuthenticationFailures: s.authenticationFailures.Load()}
+	for _, share := range []*budget.Share{s.Budget.Reads, s.Budget.Writes, s.Budget.WriteBuffers} {
+		stats.ReservedBytes += share.ReservedBytes.Load()
+		stats.BudgetRefusals += share.RefusalCount.Load()
 	}
+	return stats
 }

@@ -24,7 +24,7 @@ import (
 // startServerWithBudget returns a loopback server whose reads and writes each have one tier of size bytes.
 func startServerWithBudget(t *testing.T, size int) *fixture {
 	node, tier := servicetest.Start(t, servicetest.Options{}), budget.Tier{MaxSize: size, Capacity: size}
-	node.Service.Budget = budget.Budget{Reads: budget.NewShare(tier), Writes: budget.NewShare(tier)}
+	node.Service.Budget.Reads, node.Service.Budget.Writes = budget.NewShare(tier), budget.NewShare(tier)
 	return startServer(t, node, Config{IsLoopback: true})
 }
 

@@ -63,6 +63,27 @@ func (c *call) readMetadata() (err error) {
 	return c.checkLeader()
 }
 
+func (c *call) getReadShare() *budget.Share {
+	return c.service.Budget.Reads.GetTokenShare(c.caller.Name())
+}
+
+// chargeAsRead moves the reservation of a request that turns out not to write.
+func (c *call) chargeAsRead() error {
+	moved := budget.Reservation{Share: c.getReadShare()}
+	if moved.Share == c.reservation.Share {
+		return nil
+	}
+	// It does not wait, because reads would then delay the writes that need its memory.
+	ended, cancel := context.WithCancel(c.ctx)
+	cancel()
+	if err := moved.Resize(ended, c.reservation.Size()); err != nil {
+		return err
+	}
+	c.reservation.Release()
+	c.reservation = moved
+	return nil
+}
+
 func getMetadata(ctx context.Context, key string) string {
 	if values := metadata.ValueFromIncomingContext(ctx, key); len(values) > 0 {
 		return values[len(values)-1]

@@ -66,7 +66,7 @@ func (s *Server) newGRPCServer(methods []method) *grpc.Server {
 		descriptions[m.service] = append(descriptions[m.service], grpc.StreamDesc{
 			StreamName: m.name, ClientStreams: true, ServerStreams: true,
 			Handler: func(_ any, serverStream grpc.ServerStream) error {
-				return s.serveCall(serverStream.Context(), &m, &grpcStream{serverStream})
+				return s.serveCall(serverStream.Context(), &m, &grpcStream{stream: serverStream})
 			},
 		})
 	}
@@ -98,7 +98,12 @@ type messageReader interface {
 }
 
 // grpcStream is the stream of a gRPC call.
-type grpcStream struct{ stream grpc.ServerStream }
+type grpcStream struct {
+	stream grpc.ServerStream
+	// hasSent is set after the first small message, for which flow control always has room.
+	hasSent    bool
+	stallTimer *time.Timer
+}
 
 func (g *grpcStream) getEncoding() encoding { return protobufEncoding{} }
 
@@ -203,7 +208,7 @@ func (g *grpcStream) sendResponse(parts [][]byte, held *budget.Reservation) erro
 		for _, part := range parts {
 			message = append(message, mem.SliceBuffer(part))
 		}
-		return g.stream.SendMsg(message)
+		return g.sendUnmetered(message)
 	}
 	tracker := newWriteTracker()
 	for _, part := range parts {
@@ -217,6 +222,21 @@ func (g *grpcStream) sendResponse(parts [][]byte, held *budget.Reservation) erro
 		return err
 	}
 	return tracker.waitUntilWritten(g.stream.Context())
+}
+
+// sendUnmetered closes the connection if the client does not make room for message in time.
+func (g *grpcStream) sendUnmetered(message mem.BufferSlice) error {
+	if !g.hasSent {
+		g.hasSent = true
+		return g.stream.SendMsg(message)
+	}
+	if g.stallTimer == nil {
+		g.stallTimer = time.AfterFunc(budget.PauseTimeout, g.getConnection().abort)
+	} else {
+		g.stallTimer.Reset(budget.PauseTimeout)
+	}
+	defer g.stallTimer.Stop()
+	return g.stream.SendMsg(message)
 }
 
 // writeTracker is a mem.BufferPool that only observes: grpc-go returns each buffer to its

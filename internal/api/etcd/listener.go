@@ -88,9 +88,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	return size, nil
 }
 
-// Write fails after budget.TransferTimeout. Its callers write at most budget.PieceSize bytes at once.
+// Write fails after budget.PauseTimeout. Its callers write at most budget.PieceSize bytes at once.
 func (c *connection) Write(data []byte) (int, error) {
-	if err := c.SetWriteDeadline(time.Now().Add(budget.TransferTimeout)); err != nil {
+	if err := c.SetWriteDeadline(time.Now().Add(budget.PauseTimeout)); err != nil {
 		return 0, err
 	}
 	return c.Conn.Write(data)

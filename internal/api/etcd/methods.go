@@ -61,9 +61,10 @@ func (s *Server) serveCall(ctx context.Context, m *method, stream stream) error 
 		if err := c.readMetadata(); err != nil {
 			return s.finishCall(err)
 		}
+		c.reservation.Share = c.getReadShare()
 	}
 	if m.kind == kindWrite && c.caller.CheckWriter() == nil {
-		c.reservation.Share = c.service.Budget.Writes
+		c.reservation.Share = c.service.Budget.Writes.GetTokenShare(c.caller.Name())
 	}
 	if err := stream.startCall(c); err != nil {
 		return s.finishCall(err)

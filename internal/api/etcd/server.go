@@ -16,6 +16,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 // Mode selects the consistency contract of a Server.
@@ -82,6 +83,8 @@ func New(config Config) *Server {
 	s.gateway = &http.Server{
 		Handler: s.newGateway(methods), ReadHeaderTimeout: handshakeTimeout, IdleTimeout: idleTimeout,
 		MaxHeaderBytes: maxHeaderSize, ErrorLog: slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+		// It covers a body that no handler reads, and ends once a body is complete.
+		ReadTimeout: handshakeTimeout + budget.TransferTimeout,
 	}
 	return s
 }

@@ -51,6 +51,9 @@ func (c *call) serveTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 		return nil, err
 	}
 	if !summary.hasWrite {
+		if err := c.chargeAsRead(); err != nil {
+			return nil, err
+		}
 		// Comparisons alone have no way to ask for a serializable read.
 		isSerializable := !summary.hasLinearizableRead && len(request.Success)+len(request.Failure) > 0
 		read, err := c.openRead(isSerializable, summary.maxRevision)

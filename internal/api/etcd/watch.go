@@ -102,7 +102,7 @@ func (s *watchStream) receiveRequests(requests chan<- *pb.WatchRequest) {
 var oversizedWatchRequest = &pb.WatchRequest{}
 
 func (s *watchStream) receiveRequest(requests chan<- *pb.WatchRequest) error {
-	request, held := &pb.WatchRequest{}, budget.Reservation{Share: s.call.service.Budget.Reads}
+	request, held := &pb.WatchRequest{}, budget.Reservation{Share: s.call.getReadShare()}
 	err := s.call.stream.receiveRequest(request, &held)
 	held.Release()
 	if err != nil {

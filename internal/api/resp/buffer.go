@@ -29,14 +29,24 @@ type buffer struct {
 }
 
 // reserveSpace makes room to append size bytes to data.
-func (b *buffer) reserveSpace(size int) error {
+func (b *buffer) reserveSpace(size int) error { return b.waitForSpace(noWait, size) }
+
+// waitForSpace is reserveSpace that waits for the budget, unless ctx has ended.
+func (b *buffer) waitForSpace(ctx context.Context, size int) error {
 	if size <= cap(b.data)-len(b.data) {
 		return nil
 	}
-	return b.growTo(len(b.data) + size)
+	return b.growTo(ctx, len(b.data)+size)
 }
 
-func (b *buffer) growTo(size int) error {
+// useShare selects what b is charged to, unless it is charged already.
+func (b *buffer) useShare(share *budget.Share) {
+	if b.reservation.Size() == 0 {
+		b.reservation.Share = share
+	}
+}
+
+func (b *buffer) growTo(ctx context.Context, size int) error {
 	if size > maxBufferSize {
 		return errcode.New(errcode.TooLarge, "the request, the pipeline or the reply is over the limit of %d bytes",
 			maxBufferSize)
@@ -44,7 +54,7 @@ func (b *buffer) growTo(size int) error {
 	capacity := min(max(size+size/8, 2*cap(b.data)), maxBufferSize)
 	if size <= unmeteredBufferSize {
 		capacity = min(capacity, unmeteredBufferSize)
-	} else if err := b.reservation.Resize(noWait, capacity); err != nil {
+	} else if err := b.reservation.Resize(ctx, capacity); err != nil {
 		return err
 	}
 	b.data = append(make([]byte, 0, capacity), b.data...)

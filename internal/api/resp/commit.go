@@ -110,7 +110,7 @@ func (s *session) commitPlan(plan *writePlan, minIndex uint64) (txn.Result, erro
 	for i := range plan.commands {
 		size += plan.commands[i].measureSize() + budget.OpMemory*len(plan.commands[i].names)
 	}
-	reservation := budget.Reservation{Share: s.server.service.Budget.Writes}
+	reservation := budget.Reservation{Share: s.server.service.Budget.Writes.GetTokenShare(s.caller.Name())}
 	if err := reservation.Resize(s.server.ctx, max(size, 1)); err != nil {
 		return txn.Result{}, err
 	}

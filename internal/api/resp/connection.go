@@ -118,7 +118,7 @@ func (c *connection) interruptAtTokenEnd(current socket) (stop func()) {
 
 // receiveInput adds to c.input. It returns false if the connection must close.
 func (c *connection) receiveInput() bool {
-	err := c.input.reserveSpace(minReadSize)
+	err := c.growInput(c.server.draining)
 	if c.caller == nil && len(c.input.data) > maxHandshakeSize {
 		err = errcode.New(errcode.Unauthenticated, "a request before AUTH is limited to %d bytes", maxHandshakeSize)
 	}
@@ -133,6 +133,14 @@ func (c *connection) receiveInput() bool {
 	return c.readInput()
 }
 
+// growInput makes room for the next read.
+func (c *connection) growInput(ctx context.Context) error {
+	if len(c.input.data)+minReadSize > unmeteredBufferSize {
+		c.input.useShare(c.selectShare(c.input.data))
+	}
+	return c.input.waitForSpace(ctx, minReadSize)
+}
+
 // readInput reads once into the free capacity of c.input. It returns false after an error.
 func (c *connection) readInput() bool {
 	data := c.input.data
@@ -140,7 +148,7 @@ func (c *connection) readInput() bool {
 	c.input.data = data[:len(data)+size]
 	if len(c.input.data) == cap(data) && cap(data) < unmeteredBufferSize {
 		// The client pipelines. The more of its writes are read at once, the fewer commits they take.
-		_ = c.input.growTo(unmeteredBufferSize)
+		_ = c.input.growTo(noWait, unmeteredBufferSize)
 	}
 	return size > 0 || err == nil
 }

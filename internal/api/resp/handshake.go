@@ -27,6 +27,7 @@ func (s *session) authenticateToken(secret []byte) error {
 	} else if err == nil {
 		s.caller, s.reply.mayWrite = caller, s.reply.mayWrite || caller.CheckWriter() == nil
 		s.sharedCaller.Store(caller)
+		s.readShare = s.server.service.Budget.Reads.GetTokenShare(caller.Name())
 	}
 	return err
 }

@@ -41,6 +41,7 @@ func (s *session) endMulti() {
 func (s *session) queueCommand(selected *command, encoded []byte, lookupErr error) error {
 	err := lookupErr
 	if err == nil {
+		s.multi.requests.useShare(s.selectShare(encoded))
 		err = s.multi.addRequest(selected.class, encoded, len(s.parser.arguments))
 	}
 	if err != nil {
@@ -83,7 +84,7 @@ func executeExec(s *session, _ [][]byte) error {
 		return redisError("EXECABORT Transaction discarded because of previous errors.")
 	}
 	s.reply.writeArray(block.commandCount)
-	queued := s.server.newParser()
+	queued := parser{selectShare: s.selectShare}
 	defer queued.argumentCharge.Release()
 	for requests := block.requests.data; len(requests) > 0 && s.reply.overflow == nil; {
 		size, err := queued.parseRequest(requests)

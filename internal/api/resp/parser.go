@@ -35,8 +35,9 @@ type parser struct {
 	arguments [][]byte
 	// In an incomplete array, missingCount elements start at resumeOffset.
 	resumeOffset, missingCount int
-	// argumentCharge covers arguments.
+	// argumentCharge covers arguments. selectShare, if set, chooses its Share for a request.
 	argumentCharge budget.Reservation
+	selectShare    func(request []byte) *budget.Share
 }
 
 // parseRequest returns the size of the request at the start of input, or 0 if it
@@ -67,6 +68,10 @@ func (p *parser) parseRequest(input []byte) (size int, err error) {
 		if !isResumed { // Nothing is allocated until the request is complete.
 			p.resumeOffset, p.missingCount = offset, count
 			return p.parseRequest(input)
+		}
+		if p.selectShare != nil {
+			p.argumentCharge.Release()
+			p.argumentCharge.Share = p.selectShare(input)
 		}
 		if err := p.argumentCharge.Resize(noWait, count*argumentOverhead); err != nil {
 			return 0, err
@@ -123,6 +128,17 @@ func parseLength(input []byte, offset int) (length, next int, err error) {
 		}
 	}
 	return 0, 0, nil
+}
+
+// isWriteRequest reports whether input starts with the name of a command that writes.
+func isWriteRequest(input []byte) bool {
+	if len(input) == 0 || input[0] != '*' {
+		return false
+	}
+	_, offset, _ := parseLength(input, 1) // The parser reports an error.
+	name, _, _ := parseBulkString(input, offset)
+	found := commands[parseKeyword(name)]
+	return found != nil && found.class == classWrite
 }
 
 // parseInline reads a line of words, as health checks send it.

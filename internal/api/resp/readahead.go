@@ -41,7 +41,7 @@ func (c *connection) readAhead(stopped <-chan struct{}) (overflow error) {
 		if c.server.draining.Err() != nil {
 			return nil
 		}
-		if overflow = c.input.reserveSpace(minReadSize); overflow == nil && !c.readInput() {
+		if overflow = c.growInput(noWait); overflow == nil && !c.readInput() {
 			return nil
 		}
 	}

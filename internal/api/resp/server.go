@@ -70,8 +70,6 @@ func (s *Server) newBuffer() buffer {
 	return buffer{reservation: budget.Reservation{Share: s.service.Budget.Reads}}
 }
 
-func (s *Server) newParser() parser { return parser{argumentCharge: s.newBuffer().reservation} }
-
 // Serve accepts connections until Shutdown or Close, and then returns net.ErrClosed.
 func (s *Server) Serve(listener net.Listener) error {
 	context.AfterFunc(s.draining, func() { listener.Close() })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 // flushSize is the size of the pending replies at which a pipeline pauses to send them.
@@ -20,6 +21,8 @@ type session struct {
 	// caller is nil until a connection that needs a token has authenticated.
 	caller  *service.Caller
 	options service.ReadOptions
+	// readShare is the memory budget of reads, as caller may use it.
+	readShare *budget.Share
 	// read is shared by the commands of one call of executeRequests. All of them
 	// were received before it was opened.
 	read       service.Read
@@ -47,14 +50,24 @@ type session struct {
 
 func (s *Server) newSession() *session {
 	created := &session{
-		server: s, id: s.acceptedCount.Add(1), parser: s.newParser(), reply: replyWriter{buffer: s.newBuffer()},
+		server: s, id: s.acceptedCount.Add(1), reply: replyWriter{buffer: s.newBuffer()},
+		readShare: s.service.Budget.Reads,
 	}
+	created.parser.selectShare = created.selectShare
 	if s.config.IsUnixSocket {
 		created.caller = service.LocalReader
 	} else if s.config.IsLoopback {
 		created.caller = s.service.GetLoopbackCaller()
 	}
 	return created
+}
+
+// selectShare returns what the first request of input, which may be incomplete, is charged to.
+func (s *session) selectShare(input []byte) *budget.Share {
+	if s.caller == nil || s.caller.CheckWriter() != nil || !isWriteRequest(input) {
+		return s.readShare
+	}
+	return s.server.service.Budget.WriteBuffers.GetTokenShare(s.caller.Name())
 }
 
 func (s *session) releaseBuffers() {
@@ -66,6 +79,7 @@ func (s *session) releaseBuffers() {
 // the replies reach flushSize. It returns the number of bytes consumed.
 func (s *session) executeRequests(input []byte) (consumed int) {
 	totalCount := 0
+	s.reply.useShare(s.readShare) // An event loop lends its buffer to each session in turn.
 	for consumed < len(input) && !s.isClosing && len(s.reply.data) < flushSize {
 		size, count := s.executeGets(input[consumed:])
 		s.quickCommandCount += count

@@ -30,7 +30,12 @@ const (
 )
 
 // Budget is the memory of a node's clients.
-type Budget struct{ Reads, Writes *Share }
+type Budget struct {
+	Reads, Writes *Share
+	// WriteBuffers holds large Redis writes while they arrive and then wait for Writes. Their size is
+	// unknown until the end, and in Writes they would wait for each other.
+	WriteBuffers *Share
+}
 
 // New returns an empty Budget.
 func New() Budget {
@@ -39,6 +44,7 @@ func New() Budget {
 			Tier{MaxSize, 0, MaxSize}),
 		Writes: NewShare(Tier{SmallSize, minCharge, 32 << 20}, Tier{kv.MaxValueSize, minLargeWriteCharge, 64 << 20},
 			Tier{MaxSize, minLargeWriteCharge, MaxSize}),
+		WriteBuffers: NewShare(Tier{kv.MaxValueSize, 0, 128 << 20}, Tier{128 << 20, 0, 128 << 20}),
 	}
 }
 

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// TransferTimeout bounds any pause of a transfer that holds a Reservation.
+	// TransferTimeout bounds the arrival of a request that holds a Reservation.
 	TransferTimeout = time.Minute
+	// PauseTimeout bounds any pause of a transfer.
+	PauseTimeout = 30 * time.Second
 	// RequestStallTimeout bounds a pause in a request while another client waits for its memory. It is
 	// long, because a disconnection leaves the outcome of the client's other writes unknown.
 	RequestStallTimeout = 9 * time.Second
@@ -29,7 +31,7 @@ type ProgressClock struct{ sinceOrigin atomic.Int64 }
 func (c *ProgressClock) RecordProgress() { c.sinceOrigin.Store(int64(time.Since(clockOrigin))) }
 
 // AbortOnStall calls abort if, before stop is called, the transfer that clock observes pauses for
-// TransferTimeout, or for stallTimeout while another client waits for the memory of r.
+// PauseTimeout, or for stallTimeout while another client waits for the memory of r.
 func (r *Reservation) AbortOnStall(clock *ProgressClock, stallTimeout time.Duration, abort func()) (stop func()) {
 	if r.size == 0 {
 		return func() {}
@@ -38,7 +40,7 @@ func (r *Reservation) AbortOnStall(clock *ProgressClock, stallTimeout time.Durat
 	held, stopped, finished := r.Share.tiers[r.tierIndex], make(chan struct{}), make(chan struct{})
 	isStalled := func() bool {
 		pause := time.Since(clockOrigin) - time.Duration(clock.sinceOrigin.Load())
-		return pause >= TransferTimeout || pause >= stallTimeout && held.hasWaiter()
+		return pause >= PauseTimeout || pause >= stallTimeout && held.hasWaiter()
 	}
 	timer := time.AfterFunc(stallTimeout, func() {
 		defer close(finished)

@@ -1,0 +1,49 @@
+package resp
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service/budget"
+)
+
+// fillShare reserves all that one token may take of the tiers of share above the first.
+func fillShare(t *testing.T, share *budget.Share) {
+	for _, size := range []int{budget.MaxSize, kv.MaxValueSize} {
+		for held := (&budget.Reservation{Share: share}); held.Resize(noWait, size) == nil; {
+			t.Cleanup(held.Release)
+			held = &budget.Reservation{Share: share}
+		}
+	}
+}
+
+func TestReadsDoNotRefuseALargeWrite(t *testing.T) {
+	f := startFixture(t, Config{IsLoopback: true})
+	fillShare(t, f.Service.Budget.Reads)
+	fillShare(t, f.Service.Budget.Reads.GetTokenShare(f.Admin.Name()))
+	c, large := f.connect(), strings.Repeat("v", 2*unmeteredBufferSize)
+	c.runScript(authenticate + "SET k " + large + " => +OK")
+	c.runScript("MSET" + strings.Repeat(" k v", unmeteredArgumentCount) + " => +OK")
+	c.runScript("MULTI => +OK\nSET k " + large + " => +QUEUED\nDISCARD => +OK")
+}
+
+func TestAnonymousReadsDoNotRefuseATokensReply(t *testing.T) {
+	runInBothModes(t, func(t *testing.T, f *fixture, c *testClient) {
+		large := strings.Repeat("v", 2*unmeteredBufferSize)
+		f.putPairs("k", large)
+		fillShare(t, f.Service.Budget.Reads)
+		c.runScript(authenticate + "GET k => " + large)
+	})
+}
+
+func TestLargeRequestWaitsForTheBudget(t *testing.T) {
+	f := startFixture(t, Config{IsLoopback: true})
+	f.Service.Budget.Reads = budget.NewShare(budget.Tier{MaxSize: 1 << 20, Capacity: 1 << 20})
+	held := budget.Reservation{Share: f.Service.Budget.Reads}
+	testutil.RequireNoError(t, held.Resize(noWait, 1<<20))
+	// A stalled transfer gives way only to a waiter.
+	defer held.AbortOnStall(&budget.ProgressClock{}, 0, held.Release)()
+	f.connect().runScript("EXISTS" + strings.Repeat(" "+strings.Repeat("k", 1000), 100) + " => :0")
+}
