@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/store/codec"
 )
@@ -13,13 +14,15 @@ import (
 // that mapping alive while it is reachable, so it is valid for as long as any Go
 // value. Like a View it then occupies disk space: copy what you store.
 //
-// If the disk fails while the bytes are read, the replica starts a repair. WriteTo and
-// Borrow then return an error, and the other methods panic with it.
+// Each use verifies the bytes. If the disk has failed or changed them, the replica starts
+// a repair. WriteTo and Borrow then return an error, and the other methods panic with it.
 //
 // The zero Bytes is empty.
 type Bytes struct {
 	data  codec.Value
 	owner *store.View
+	// checksum is that of data.Data at the lookup.
+	checksum uint32
 }
 
 // decodeBuffers is per processor, so Borrow takes no lock and does not allocate.
@@ -63,7 +66,14 @@ func (b Bytes) WriteTo(writer io.Writer) (int64, error) {
 // Borrow calls use with the bytes, for a decoder, and returns its error. They are the mapped bytes
 // themselves, or a reused buffer if they are stored compressed. Modifying them, or retaining any
 // part after the call, can crash the program.
-func (b Bytes) Borrow(use func(data []byte) error) (err error) {
+func (b Bytes) Borrow(use func(data []byte) error) error {
+	if err := b.access(func() {}); err != nil { // use may act on the bytes before it returns.
+		return err
+	}
+	return b.borrowDecoded(use)
+}
+
+func (b Bytes) borrowDecoded(use func(data []byte) error) (err error) {
 	decoded := func() []byte { return b.data.Data }
 	if b.data.IsCompressed() {
 		buffer := decodeBuffers.Get().(*codec.Buffer)
@@ -78,7 +88,7 @@ func (b Bytes) Borrow(use func(data []byte) error) (err error) {
 }
 
 func (b Bytes) mustBorrow(use func(data []byte)) {
-	err := b.Borrow(func(data []byte) error {
+	err := b.borrowDecoded(func(data []byte) error {
 		use(data)
 		return nil
 	})
@@ -87,14 +97,21 @@ func (b Bytes) mustBorrow(use func(data []byte)) {
 	}
 }
 
-// access calls use while the mapping is alive, and returns any fault on it.
+// access calls use while the mapping is alive, and returns any fault on it or change of the bytes.
 func (b Bytes) access(use func()) error {
 	if b.owner == nil {
 		use()
 		return nil
 	}
 	defer b.owner.Release()
-	return b.owner.CatchFault(use)
+	var actual uint32
+	if err := b.owner.CatchFault(func() {
+		use()
+		actual = wire.Checksum(b.data.Data)
+	}); err != nil {
+		return err
+	}
+	return b.owner.VerifyChecksum(actual, b.checksum)
 }
 
 func (b Bytes) mustAccess(use func()) {

@@ -22,3 +22,17 @@ func TestDiskErrorWhileReadingBytesIsRecoverable(t *testing.T) {
 	}()
 	t.Log(value.String())
 }
+
+func TestHeldBytesReportLaterDamage(t *testing.T) {
+	r, node := startReplica(t)
+	value, _, err := requireView(t, r).Get("route/a.com/api")
+	if err != nil {
+		t.Fatal(err)
+	}
+	node.CorruptText("green")
+	var output bytes.Buffer
+	if _, err := value.WriteTo(&output); err == nil || output.Len() > 0 || node.Store.CheckIntegrity() == nil {
+		t.Errorf("WriteTo wrote %q with error %v and damage %v, expected no bytes and both errors", output.String(),
+			err, node.Store.CheckIntegrity())
+	}
+}

@@ -60,7 +60,10 @@ func (v View) Staleness() (bound time.Duration, isKnown bool) {
 	return v.read.Staleness, v.read.IsStalenessKnown
 }
 
-func (v View) wrapBytes(data codec.Value) Bytes { return Bytes{data, v.read.Owner()} }
+func (v View) wrapBytes(data codec.Value) Bytes {
+	owner := v.read.Owner()
+	return Bytes{data, owner, owner.ComputeChecksum(data.Data)}
+}
 
 // borrowString converts without a copy, for a callee that only reads.
 func borrowString(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }

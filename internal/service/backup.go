@@ -1,7 +1,6 @@
 package service
 
 import (
-	"cmp"
 	"io"
 	"time"
 
@@ -22,6 +21,5 @@ func (s *Service) WriteBackup(read *Read, output io.Writer) error {
 	header := backup.Header{
 		History: read.view.Position().History, Index: read.Index, Time: time.Unix(0, read.view.Time()),
 	}
-	err := backup.Write(output, header, read.view)
-	return cmp.Or(read.Err(), err)
+	return read.Guard(func() error { return backup.Write(output, header, read.view) })
 }

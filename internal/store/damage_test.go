@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
@@ -124,4 +125,25 @@ func TestOpenRefusesNewerFormat(t *testing.T) {
 		t.Errorf("Open error = %v, expected ErrUnknownVersion", err)
 	}
 	requireEqual(t, "files", listFiles(t, s.options.Directory, "*/*/*"), expected)
+}
+
+func TestSystemRecordsOutliveTheirFile(t *testing.T) {
+	t.Parallel()
+	s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
+	expected := kv.Op{Kind: kv.Put, Space: kv.System, Key: []byte("token/a"), Value: []byte("record")}
+	applyOps(t, s, chain, []kv.Op{expected}, true)
+	writePendingCheckpoint(t, s)
+	view := s.Acquire()
+	found, _ := view.GetItem(kv.System, expected.Key)
+	items := append(slices.Collect(view.Scan(kv.System, kv.Range{})), found)
+	for _, path := range listFiles(t, s.options.Directory, "*/chunks/*") {
+		requireNoError(t, os.Truncate(path, 0))
+	}
+	var actual string
+	requireNoError(t, view.CatchFault(func() {
+		for _, item := range items {
+			actual += string(item.Key) + string(item.Value)
+		}
+	}))
+	requireEqual(t, "records", actual, "token/arecordtoken/arecord")
 }

@@ -13,7 +13,7 @@ import (
 
 // Scan implements kv.Reader.
 func (v *View) Scan(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
-	return v.decodeRecords(v.ScanRecords(space, keys))
+	return v.decodeRecords(space, v.ScanRecords(space, keys))
 }
 
 // ScanRecords is Scan without decoding the values. The record is overwritten by the next one, but
@@ -24,37 +24,37 @@ func (v *View) ScanRecords(space kv.Space, keys kv.Range) iter.Seq[*chunk.Record
 
 // ScanWithBudget implements kv.BudgetedScanner.
 func (v *View) ScanWithBudget(space kv.Space, keys kv.Range, budget *kv.Budget) iter.Seq[kv.Item] {
-	return v.decodeRecords(scanner{view: v, space: space, budget: budget}.scan(keys))
+	return v.decodeRecords(space, scanner{view: v, space: space, budget: budget}.scan(keys))
 }
 
 // ScanReverse yields the items of keys in descending key order.
 func (v *View) ScanReverse(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
-	return v.decodeRecords(scanner{view: v, space: space, reverse: true}.scan(keys))
+	return v.decodeRecords(space, scanner{view: v, space: space, reverse: true}.scan(keys))
 }
 
 // ScanExpiring yields the user items that have an expiry, in key order.
 func (v *View) ScanExpiring() iter.Seq[kv.Item] {
-	return v.decodeRecords(scanner{view: v, space: kv.User, expiringOnly: true}.scan(kv.Range{}))
+	return v.decodeRecords(kv.User, scanner{view: v, space: kv.User, expiringOnly: true}.scan(kv.Range{}))
 }
 
-func (v *View) decodeRecords(records iter.Seq[*chunk.Record]) iter.Seq[kv.Item] {
+func (v *View) decodeRecords(space kv.Space, records iter.Seq[*chunk.Record]) iter.Seq[kv.Item] {
 	return func(yield func(kv.Item) bool) {
 		var buffer codec.Buffer
 		for record := range records {
-			value, isIntact := record.Value.Data, true
-			if record.Value.IsCompressed() {
-				value, isIntact = v.decodeValue(&buffer, record.Value)
+			item, isIntact := record.BuildItem(record.Value.Data), true
+			if record.Value.IsCompressed() || space == kv.System {
+				item, isIntact = v.decodeRecord(&buffer, space, record)
 			}
-			if !isIntact || !yield(record.BuildItem(value)) {
+			if !isIntact || !yield(item) {
 				return
 			}
 		}
 	}
 }
 
-func (v *View) decodeValue(buffer *codec.Buffer, value codec.Value) (decoded []byte, isIntact bool) {
+func (v *View) decodeRecord(buffer *codec.Buffer, space kv.Space, record *chunk.Record) (item kv.Item, isIntact bool) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
-	return buffer.Decode(value), true
+	return buildItem(space, record, buffer.Decode(record.Value)), true
 }
 
 // scanner merges the layers and the base of a view, one shard at a time.

@@ -221,6 +221,16 @@ func (s *Store) Acquire() *View {
 
 func (s *Store) getSharedView() *View { return s.generation.Load().view.Load() }
 
+// CatchFault is View.CatchFault for a function that outlasts views.
+func (s *Store) CatchFault(use func()) error {
+	err := mapped.Guard(func() error {
+		use()
+		return nil
+	})
+	s.getSharedView().health.reportDamage(err)
+	return err
+}
+
 // Head returns the position of the newest view.
 func (s *Store) Head() block.Position { return s.getSharedView().position }
 

@@ -1,12 +1,15 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
+	"fmt"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
 	"github.com/hulvane/epilog/internal/store/delta"
@@ -17,8 +20,9 @@ import (
 // View is the immutable state at one position. It is safe for concurrent use.
 //
 // The keys and values that it returns point into memory mappings. They must not
-// be modified, nor used after Release. A read that meets damage finds nothing,
-// so check Err after reading and before using the result.
+// be modified, nor used after Release or outside Guard. Only the items of kv.System
+// are copies. A read that meets damage finds nothing, so check Err after reading and
+// before using the result.
 type View struct {
 	layers   []viewLayer // Newest first.
 	base     *base
@@ -76,6 +80,23 @@ func (v *View) Guard(use func() error) (err error) {
 	return cmp.Or(v.Err(), err)
 }
 
+// ComputeChecksum is for bytes that a read has just verified, and that are used much later. The
+// kernel may read their page from the disk again meanwhile, so pass the result to VerifyChecksum.
+func (v *View) ComputeChecksum(data []byte) uint32 {
+	defer v.recoverFault(debug.SetPanicOnFault(true))
+	return wire.Checksum(data)
+}
+
+// VerifyChecksum records and returns damage unless the checksum of some bytes is still as expected.
+func (v *View) VerifyChecksum(actual, expected uint32) error {
+	if actual == expected {
+		return nil
+	}
+	err := fmt.Errorf("bytes with checksum %08x have changed to checksum %08x: %w", expected, actual, ErrCorrupt)
+	v.health.reportDamage(err)
+	return err
+}
+
 // Get returns the value of a user key without decoding it. It does not allocate.
 func (v *View) Get(key []byte) (value codec.Value, modIndex uint64, found bool) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
@@ -107,11 +128,20 @@ func (v *View) finishLookup(key []byte, hash uint64, source *shard) (value codec
 	return record.Value, record.ModIndex, true
 }
 
-// GetItem implements kv.Reader. The item's Key is key itself. It allocates a compressed value's copy.
+// GetItem implements kv.Reader. It allocates the copy of a compressed value or of a system record.
 func (v *View) GetItem(space kv.Space, key []byte) (kv.Item, bool) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
 	record, found := v.GetRecord(space, key)
-	return record.BuildItem(record.Value.Decode()), found
+	return buildItem(space, &record, record.Value.Decode()), found
+}
+
+// buildItem copies a system record, so that its many readers need no Guard. The caller recovers faults.
+func buildItem(space kv.Space, record *chunk.Record, value []byte) kv.Item {
+	item := record.BuildItem(value)
+	if space == kv.System {
+		item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
+	}
+	return item
 }
 
 // GetRecord is GetItem without decoding the value.

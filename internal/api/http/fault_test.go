@@ -36,3 +36,15 @@ func TestDiskErrorDuringAResponseAbortsOnlyThatResponse(t *testing.T) {
 		})
 	}
 }
+
+func TestValueThatChangesDuringAResponseAbortsIt(t *testing.T) {
+	f := newFixture(t)
+	f.CommitOps(blocktest.Put("a", strings.Repeat("v", 8*writeSize)+"end of the value"))
+	defer func() {
+		if recovered := recover(); recovered != any(http.ErrAbortHandler) {
+			t.Errorf("panic = %v, expected an abort", recovered)
+		}
+	}()
+	writer := hookedRecorder{httptest.NewRecorder(), func([]byte) { f.CorruptText("end of the value") }}
+	f.handler.ServeHTTP(writer, httptest.NewRequest(http.MethodGet, "http://localhost/v1/kv/a", nil))
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/budget"
@@ -77,15 +78,20 @@ func serveGet(x *exchange) error {
 }
 
 // sendValue copies the value through a buffer, because HTTP/2 reads what it is given on
-// another goroutine, which read.Guard does not cover.
+// another goroutine, which read.Guard does not cover. A slow client can outlast the value's pages
+// in memory, so the last piece is sent only if the copies match the value as the lookup verified it.
 func (x *exchange) sendValue(read *service.Read, item *kv.Item) error {
 	output := &stream{exchange: x}
 	defer output.borrowBuffer()()
+	expected, actual := read.Owner().ComputeChecksum(item.Value), uint32(0)
 	for rest := item.Value; output.err == nil && (len(rest) > 0 || !output.isStarted); {
 		piece := output.buffer[:min(len(rest), cap(output.buffer))]
 		err := read.Guard(func() error {
-			rest = rest[copy(piece, rest):]
-			return nil
+			rest, actual = rest[copy(piece, rest):], wire.ExtendChecksum(actual, piece)
+			if len(rest) > 0 {
+				return nil
+			}
+			return read.Owner().VerifyChecksum(actual, expected)
 		})
 		switch {
 		case err != nil && output.isStarted:

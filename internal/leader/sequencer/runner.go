@@ -180,7 +180,6 @@ func (r *Runner) runInLoop(function func()) {
 
 // Run sequences writes until ctx ends.
 func (r *Runner) Run(ctx context.Context) error {
-	storeChanged := r.config.Store.Changed()
 	r.view = r.config.Store.Acquire()
 	defer func() {
 		close(r.stopped)
@@ -188,11 +187,23 @@ func (r *Runner) Run(ctx context.Context) error {
 		r.background.Wait()
 		r.view.Release()
 	}()
-	timer := time.NewTimer(maintenanceInterval)
+	for ctx.Err() == nil {
+		// A fault may have interrupted the Core in the middle of a change.
+		if err := r.config.Store.CatchFault(func() { r.runLoop(ctx) }); err != nil {
+			r.discardCore()
+		}
+	}
+	return nil
+}
+
+func (r *Runner) runLoop(ctx context.Context) {
+	storeChanged := r.config.Store.Changed()
+	r.refreshView()
+	timer := time.NewTimer(0)
 	for {
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-timer.C:
 		case <-r.leadershipChanged:
 			r.updateLeadership()
@@ -220,14 +231,20 @@ func (r *Runner) submitQueued(maxCount int) {
 	}
 }
 
-// answerRemaining replies to every submission when the loop has ended.
-func (r *Runner) answerRemaining() {
+// discardCore ends the term, and replies to the submissions that the Core holds.
+func (r *Runner) discardCore() {
 	r.clockOffset.Store(0)
 	if r.core != nil {
 		r.core.StepDown(nil)
 		r.core.failInFlight(0, errOutcomeUnknown)
 		sendReplies(r.core.Tick().Replies)
+		r.core = nil
 	}
+}
+
+// answerRemaining replies to every submission when the loop has ended.
+func (r *Runner) answerRemaining() {
+	r.discardCore()
 	r.submissions.close()
 	r.submitQueued(maxQueuedCount)
 }
@@ -402,7 +419,8 @@ func (r *Runner) readInBackground(read func(*store.View) func()) {
 	core := r.core
 	r.background.Go(func() {
 		view := r.config.Store.Acquire()
-		handleResult := read(view)
+		var handleResult func()
+		_ = view.CatchFault(func() { handleResult = read(view) }) // Err reports it.
 		if view.Err() != nil {
 			handleResult = func() { core.StepDown(nil) }
 		}

@@ -173,4 +173,9 @@ func ReadListInto[T any](buffer []T, r *Reader, minElementSize int, readElement 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Checksum returns the CRC-32C of data.
-func Checksum(data []byte) uint32 { return crc32.Update(0, castagnoliTable, data) }
+func Checksum(data []byte) uint32 { return ExtendChecksum(0, data) }
+
+// ExtendChecksum returns the Checksum of the bytes that have checksum, followed by data.
+func ExtendChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, castagnoliTable, data)
+}

@@ -53,7 +53,7 @@ func (p *pastReader) readState(ctx context.Context, index uint64, keys kv.Range,
 		return err
 	}
 	defer view.Release()
-	read(view)
+	_ = view.CatchFault(func() { read(view) }) // Err reports it.
 	return cmp.Or(ctx.Err(), view.Err())
 }
 
