@@ -1,6 +1,7 @@
 package reliable
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,14 @@ const maxDecodingSize = 128 << 20
 // for concurrent use.
 type Budget struct {
 	decodingSize atomic.Int64
+	// classes is in ascending order of maxSize. A request keeps its memory until it is answered, which
+	// can take minutes for a large one, so each class has memory of its own.
+	classes [3]sizeClass
+}
+
+// sizeClass admits the transfers of up to maxSize bytes that no smaller class takes.
+type sizeClass struct {
+	maxSize int
 
 	mutex     sync.Mutex
 	available int
@@ -20,29 +29,40 @@ type Budget struct {
 	waiting []*Reservation
 }
 
-// NewBudget returns a Budget that admits size bytes of transfers at a time.
-func NewBudget(size int) *Budget { return &Budget{available: size} }
+// NewBudget returns a Budget that admits size bytes of large transfers at a time, and
+// five sixteenths of that in much smaller ones.
+func NewBudget(size int) *Budget {
+	return &Budget{classes: [...]sizeClass{
+		{maxSize: size / 512, available: size / 16}, {maxSize: size / 30, available: size / 4},
+		{maxSize: math.MaxInt, available: size},
+	}}
+}
 
 // Reservation is a transfer's claim on a Budget.
 type Reservation struct {
-	budget    *Budget
+	class     *sizeClass
 	size      int
 	isGranted atomic.Bool
 }
 
 func (b *Budget) reserveMemory(size int) *Reservation {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	reservation := &Reservation{budget: b, size: size}
-	b.waiting = append(b.waiting, reservation)
-	b.grantWaiting()
+	index := 0
+	for size > b.classes[index].maxSize {
+		index++
+	}
+	c := &b.classes[index]
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	reservation := &Reservation{class: c, size: size}
+	c.waiting = append(c.waiting, reservation)
+	c.grantWaiting()
 	return reservation
 }
 
-func (b *Budget) grantWaiting() {
-	for len(b.waiting) > 0 && b.waiting[0].size <= b.available {
-		reservation := popFront(&b.waiting)
-		b.available -= reservation.size
+func (c *sizeClass) grantWaiting() {
+	for len(c.waiting) > 0 && c.waiting[0].size <= c.available {
+		reservation := popFront(&c.waiting)
+		c.available -= reservation.size
 		reservation.isGranted.Store(true)
 	}
 }
@@ -52,15 +72,15 @@ func (r *Reservation) Release() {
 	if r == nil {
 		return
 	}
-	b := r.budget
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+	c := r.class
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if r.isGranted.Swap(false) {
-		b.available += r.size
+		c.available += r.size
 	} else {
-		removeElement(&b.waiting, r)
+		removeElement(&c.waiting, r)
 	}
-	b.grantWaiting()
+	c.grantWaiting()
 }
 
 // popFront removes the first element. An emptied queue frees its array, which

@@ -64,9 +64,12 @@ func forwardFrames(t *testing.T, from, to *testPeer, random *rand.Rand, now time
 
 func checkBudgetIsUnused(t *testing.T, budget *Budget) {
 	t.Helper()
-	if budget.available != testBudgetSize || len(budget.waiting) > 0 || budget.decodingSize.Load() != 0 {
-		t.Errorf("budget has %d bytes available, %d waiters and %d decoding bytes, expected %d, 0 and 0",
-			budget.available, len(budget.waiting), budget.decodingSize.Load(), testBudgetSize)
+	for i := range budget.classes {
+		class, expected := &budget.classes[i], NewBudget(testBudgetSize).classes[i].available
+		if class.available != expected || len(class.waiting) > 0 || budget.decodingSize.Load() != 0 {
+			t.Errorf("class %d has %d bytes available, %d waiters and %d decoding bytes, expected %d, 0 and 0",
+				i, class.available, len(class.waiting), budget.decodingSize.Load(), expected)
+		}
 	}
 }
 
