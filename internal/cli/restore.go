@@ -153,6 +153,11 @@ func (c *restoreApplyCommand) Run(ctx context.Context, streams *console) error {
 	if errors.Is(err, restore.ErrClusterRuns) {
 		streams.printNotice("%v. Stop every voter first, or rehearse with bundles from a new `epilog init`.", err)
 		err = c.confirm(ctx, streams, "replace the data of that running cluster at every site")
+	} else if errors.Is(err, restore.ErrClusterMayRun) {
+		streams.printNotice("%v. Make sure that they have stopped. For a drill, use bundles from a new `epilog init`.",
+			err)
+		err = c.confirm(ctx, streams, "replace the data of every node that trusts this voter's certificate, "+
+			"whenever it becomes reachable")
 	}
 	if err != nil {
 		return err

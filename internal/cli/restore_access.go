@@ -147,6 +147,16 @@ func describeRevocations(plan *restore.Plan) string {
 		retiredNames = append(retiredNames, site.Name)
 	}
 	tokens := "  Revoked tokens: " + cmp.Or(strings.Join(plan.RevokedTokens, ", "), "none") + "\n"
+	if len(plan.RotatedTokens) > 0 {
+		tokens += "  Newer secrets:  " + strings.Join(plan.RotatedTokens, ", ") + "\n"
+	}
+	if len(plan.DroppedVoters) > 0 {
+		var names []string
+		for _, voter := range plan.DroppedVoters {
+			names = append(names, voter.Name)
+		}
+		tokens += "  Revoked voters: " + strings.Join(names, ", ") + "\n"
+	}
 	switch later := plan.LaterState; {
 	case plan.TrustsBackup:
 		return tokens + "Sites and certificates that were revoked after the backup become valid again."

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/model/block"
+
 	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
 )
 
@@ -13,7 +15,7 @@ import (
 // those, so this test makes the sync fail. It must not be parallel; see powerloss.InjectErrors.
 func TestIdentityIsSyncedBeforeTheWitnessRecordsIt(t *testing.T) {
 	for name, writeWitness := range map[string]func(Paths) error{
-		"bootstrap": PrepareBootstrap,
+		"bootstrap": func(paths Paths) error { return PrepareBootstrap(paths, block.Origin) },
 		"first write": func(paths Paths) error {
 			d, _, err := openDisk(paths)
 			if err != nil {

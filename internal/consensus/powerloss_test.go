@@ -10,13 +10,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 func TestNewDirectoriesSurvivePowerLoss(t *testing.T) {
 	device := powerloss.NewDisk(t)
 	requireNoError(t, PrepareBootstrap(Paths{
 		Directory: filepath.Join(device.Root, "data", "raft"), Witness: filepath.Join(device.Root, "state", "witness"),
-	}))
+	}, block.Origin))
 	if paths := device.TakeSnapshot().ListUnsynced(); len(paths) > 0 {
 		t.Errorf("unsynced paths = %q, expected none", paths)
 	}

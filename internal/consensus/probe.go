@@ -130,7 +130,7 @@ func (c *Core) sendProbe(to string, message probe) {
 	message.isFormed, message.isLeader, message.joinID = c.isFormed(), c.leader != nil, c.recovery.joinID
 	switch {
 	case c.recovery.phase == phaseFounding:
-		message.isFounding, message.genesis = true, c.store.Durable
+		message.isFounding, message.genesis = c.isStoreAtGenesis(), c.store.Durable
 	case c.log != nil && !message.isFormed:
 		message.isFounding, message.genesis = true, c.log.applied.Position
 	case c.isVouched():

@@ -40,6 +40,8 @@ type recoveryState struct {
 	// cause is set in phaseRejoining and phaseFailed, joinID in phaseRejoining and while vouched.
 	cause  error
 	joinID uint64
+	// genesis is Witness.Genesis, in phaseFounding.
+	genesis block.Position
 	// isFormed: the disk or a peer has shown that this history had an election.
 	isFormed bool
 	// vouched is nil unless the log depends on a vouch; see branch.go.
@@ -63,7 +65,7 @@ func (c *Core) inspectDisk(disk DiskState) {
 
 	switch {
 	case witness.Permission == PermissionBootstrap && isFounder && !c.recovery.isFormed && disk.Damage == nil:
-		c.recovery.phase = phaseFounding
+		c.recovery.phase, c.recovery.genesis = phaseFounding, witness.Genesis
 	case witness.Permission == PermissionVouched:
 		c.logger.Warn("an operator has vouched for this voter's disk")
 		c.recovery.phase = phaseAdopting
@@ -216,6 +218,9 @@ func (c *Core) bootstrapCluster(self Member) {
 		c.revokeID(errors.New("the cluster was formed without this data directory"))
 		return
 	}
+	if !c.isStoreAtGenesis() {
+		return
+	}
 	genesis := c.store.Durable
 	founderCount := 1 + c.countResponses(
 		func(response *probe) bool { return response.isFounding && response.genesis == genesis },
@@ -238,6 +243,10 @@ func (c *Core) bootstrapCluster(self Member) {
 	c.activateVoter()
 }
 
+func (c *Core) isStoreAtGenesis() bool {
+	return c.recovery.genesis == block.Position{} || c.recovery.genesis == c.store.Durable
+}
+
 func (c *Core) activateVoter() {
 	c.logger.Info("Raft starts", "id", c.log.id, "term", c.election.term, "last_index", c.recovery.startIndex)
 	c.recovery.phase, c.recovery.cause = phaseActive, nil
@@ -256,6 +265,9 @@ func (c *Core) describeRecovery() string {
 		return c.recovery.cause.Error()
 	case !isMember:
 		return fmt.Sprintf("%s is not a member; add it with `epilog member add`", c.config.Name)
+	case phase == phaseFounding && !c.isStoreAtGenesis():
+		return fmt.Sprintf("the store is at index %d, but this voter may form a cluster only at index %d; "+
+			"if a restart does not help, run `epilog restore` again", c.store.Durable.Index, c.recovery.genesis.Index)
 	case phase == phaseFounding:
 		return fmt.Sprintf("waiting for %d of %d voters to start with the same data and form the cluster",
 			c.newest.computeQuorumSize(), len(c.newest.Members))

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -241,6 +242,19 @@ func (r *Runner) Status() Status {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.core.Status()
+}
+
+// EncodeHistoryNotice returns a datagram that makes a voter of a lower history stop voting.
+func (r *Runner) EncodeHistoryNotice() []byte {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// One member keeps it small. Its recipient answers no response.
+	configuration := r.core.newest
+	index := slices.IndexFunc(configuration.Members, func(member Member) bool { return !member.Learner })
+	if index >= 0 {
+		configuration.Members = configuration.Members[index : index+1]
+	}
+	return encodeProbe(&probe{isResponse: true, configuration: configuration})
 }
 
 // ReportWriteShares is Core.ReportWriteShares.

@@ -422,5 +422,5 @@ func parseConsensusAddresses(configured []string) (addresses []netip.AddrPort) {
 }
 
 func (v *runnerVoter) prepareBootstrap() error {
-	return PrepareBootstrap(Paths{Directory: v.directory, Witness: v.witnessPath})
+	return PrepareBootstrap(Paths{Directory: v.directory, Witness: v.witnessPath}, block.Origin)
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 // Acknowledgement is what a voter may have told others to be durable on its disk.
@@ -69,7 +71,14 @@ type Witness struct {
 	ID         uint64
 	// Acknowledged is the term, the vote and the last entry of the Log.
 	Acknowledged Acknowledgement
+	// Genesis is the only position at which PermissionBootstrap applies. An earlier release left it zero, for any.
+	Genesis block.Position
+	// Reached outlasts the Log and the ID, so that a restore can start beyond it.
+	Reached Progress
 }
+
+// Progress is the highest history in which a voter has seen an election, and an index that it has reached.
+type Progress struct{ History, Index uint64 }
 
 // Retract moves w back to the last entry of log that write leaves in place. Raft
 // replaces only entries that never committed, so no promise is withdrawn.
@@ -94,7 +103,11 @@ func (w *Witness) Retract(write Write, log *Log) {
 // Apply records log, which has made write durable.
 func (w *Witness) Apply(write Write, log *Log) {
 	if write.ID != 0 {
-		*w = Witness{ID: write.ID}
+		*w = Witness{ID: write.ID, Reached: w.Reached}
+	}
+	if log.HardState.Term > foundingTerm {
+		w.Reached.History = max(w.Reached.History, log.Snapshot.Configuration.History)
+		w.Reached.Index = max(w.Reached.Index, log.Snapshot.Position.Index)
 	}
 	if write.IsVouched {
 		w.Permission = PermissionVouched

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
@@ -39,9 +40,12 @@ type fileIdentity struct{ inode, birthTime uint64 }
 
 func encodeWitnessRecord(record witnessRecord) []byte {
 	acknowledged := record.Acknowledged
-	return encodeFrame(wire.AppendUvarints([]byte{byte(record.Permission)},
+	frame := encodeFrame(wire.AppendUvarints([]byte{byte(record.Permission)},
 		record.ID, acknowledged.Term, acknowledged.Vote, acknowledged.Index,
 		record.sequence, record.identity.inode, record.identity.birthTime, acknowledged.LogTerm))
+	// Earlier releases ignore a second frame.
+	reached := wire.AppendUvarints(nil, record.Reached.History, record.Reached.Index)
+	return append(frame, encodeFrame(block.AppendPosition(reached, record.Genesis))...)
 }
 
 func decodeWitnessRecord(slot []byte) (witnessRecord, error) {
@@ -60,6 +64,11 @@ func decodeWitnessRecord(slot []byte) (witnessRecord, error) {
 	}
 	if !record.isVersion1 {
 		record.Acknowledged.LogTerm = reader.Uvarint()
+	}
+	if reached, _, err := decodeFrame(slot[len(encodeFrame(content)):]); err == nil {
+		fields := wire.NewReader(reached)
+		record.Reached = Progress{History: fields.Uvarint(), Index: fields.Uvarint()}
+		record.Genesis = block.ReadPosition(fields)
 	}
 	return record, reader.Finish()
 }
@@ -163,9 +172,9 @@ func (w *witnessFile) closeFile() error {
 }
 
 // PrepareBootstrap replaces the witness of a stopped voter by one that permits it to form
-// a cluster once. The permission applies only to paths.Directory as it exists now, so
-// a copy of the witness permits nothing.
-func PrepareBootstrap(paths Paths) error {
+// a cluster once, with its store at genesis. The permission applies only to paths.Directory
+// as it exists now, so a copy of the witness permits nothing.
+func PrepareBootstrap(paths Paths, genesis block.Position) error {
 	lock, err := lockDirectory(paths.Directory)
 	if err != nil {
 		return err
@@ -175,8 +184,19 @@ func PrepareBootstrap(paths Paths) error {
 	if err := errors.Join(err, lock.Sync(), fsutil.SyncDirectory(paths.Directory)); err != nil {
 		return err
 	}
-	return replaceWitness(paths.Witness,
-		witnessRecord{Witness: Witness{Permission: PermissionBootstrap}, identity: identity})
+	reached, err := ReadProgress(paths)
+	if err != nil {
+		return err
+	}
+	return replaceWitness(paths.Witness, witnessRecord{
+		Witness: Witness{Permission: PermissionBootstrap, Genesis: genesis, Reached: reached}, identity: identity,
+	})
+}
+
+// ReadProgress returns Witness.Reached of a stopped voter, which is zero without a witness.
+func ReadProgress(paths Paths) (Progress, error) {
+	record, err := readWitness(paths.Witness)
+	return record.Reached, err
 }
 
 // HasJoined reports whether the files of a stopped voter show that it was a member of a cluster.

@@ -24,11 +24,15 @@ func LockDataDirectory(directory string) (io.Closer, error) {
 	if err := fsutil.CreateDirectory(directory); err != nil {
 		return nil, err
 	}
-	lock := flock.New(directory, flock.SetFlag(os.O_RDONLY))
+	return lockPath(directory, os.O_RDONLY, "data directory "+directory)
+}
+
+func lockPath(path string, openFlags int, description string) (io.Closer, error) {
+	lock := flock.New(path, flock.SetFlag(openFlags), flock.SetPermissions(0o644))
 	if isLocked, err := lock.TryLock(); err != nil {
-		return nil, fmt.Errorf("lock data directory %s: %w", directory, err)
+		return nil, fmt.Errorf("lock %s: %w", description, err)
 	} else if !isLocked {
-		return nil, fmt.Errorf("data directory %s is in use by a running node; stop it first", directory)
+		return nil, fmt.Errorf("%s is in use by a running node; stop it first", description)
 	}
 	return lock, nil
 }
@@ -45,6 +49,12 @@ func (n *Node) claimDataDirectory() error {
 		return err
 	}
 	n.closers = append(n.closers, lock.Close)
+	if n.config.Role == peer.Voter {
+		if lock, err = LockWitness(n.config); err != nil {
+			return err
+		}
+		n.closers = append(n.closers, lock.Close)
+	}
 	return checkCluster(n.config.DataDirectory, n.credentials.ClusterID())
 }
 

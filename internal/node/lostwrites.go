@@ -20,20 +20,26 @@ import (
 // The name of a backup in the data directory has the index of its state between these.
 const lostWritesPrefix, lostWritesSuffix = "lost-writes-", ".backup"
 
-// saveLostWrites writes a backup of replaced if it may be the only copy of writes that the
-// history of next has lost. A restore discards writes on purpose, so then only a voter saves
-// them: it may have acknowledged some that the operator could not know of.
-func (n *Node) saveLostWrites(replaced, next *store.View) error {
-	position := replaced.Position()
-	var restores []system.Restore
-	if err := next.Guard(func() (err error) { restores, err = system.Restores.List(next); return err }); err != nil {
-		return err
+// holdsLostWrites reports whether the state at position may be the only copy of writes that next
+// lacks. A restore discards writes on purpose, so then only a voter's state counts: it may have
+// acknowledged some that the operator could not know of.
+func (n *Node) holdsLostWrites(position block.Position, next *store.View) (bool, error) {
+	if isDiverged := n.divergence.hasDiverged(n.store); isDiverged || position.History == next.Position().History {
+		return isDiverged, nil
 	}
-	if !slices.ContainsFunc(restores, func(restore system.Restore) bool {
+	var restores []system.Restore
+	err := next.Guard(func() (err error) { restores, err = system.Restores.List(next); return err })
+	return slices.ContainsFunc(restores, func(restore system.Restore) bool {
 		return restore.HasLost(position.Index) && position.Index > restore.DiscardedIndex &&
 			(restore.IsVouch || n.config.Role == peer.Voter)
-	}) {
-		return nil
+	}), err
+}
+
+// saveLostWrites writes a backup of replaced if it holds lost writes.
+func (n *Node) saveLostWrites(replaced, next *store.View) error {
+	position := replaced.Position()
+	if isLost, err := n.holdsLostWrites(position, next); err != nil || !isLost {
+		return err
 	}
 	path := filepath.Join(n.config.DataDirectory, fmt.Sprint(lostWritesPrefix, position.Index, lostWritesSuffix))
 	err := writeBackupFile(path, replaced)
@@ -76,9 +82,6 @@ func writeBackupFile(path string, view *store.View) error {
 func (n *Node) listLostWritesAlarms() (alarms []string) {
 	if failure := n.lostWritesFailure.Load(); failure != nil && *failure != nil {
 		alarms = append(alarms, (*failure).Error())
-	}
-	if n.store.Head().History == block.Origin.History {
-		return alarms
 	}
 	entries, _ := os.ReadDir(n.config.DataDirectory) // The store reports an unreadable directory.
 	for _, entry := range entries {

@@ -50,6 +50,7 @@ type Node struct {
 	membership *membership.Membership
 	service    *service.Service
 	fleet      *fleet.Fleet
+	leader     checkedLeader
 
 	genesis        system.Genesis
 	peerRegistry   *roster.Registry
@@ -112,7 +113,7 @@ func (n *Node) openStore() (err error) {
 	n.store, err = store.Open(store.Options{
 		Directory: filepath.Join(n.config.DataDirectory, StoreDirectoryName), Retention: n.config.LogRetention,
 		Voter: n.config.Role == peer.Voter, CheckpointJitter: jitter, Logger: n.config.Logger,
-		OnDiverge: n.divergence.recordDivergence, BeforeHistoryChange: n.saveLostWrites,
+		OnDiverge: n.divergence.recordDivergence, BeforeReplace: n.saveLostWrites,
 		OnApply: func(position block.Position) {
 			if n.gossip != nil { // It is nil during recovery.
 				n.gossip.NoteApplied(position)
@@ -168,7 +169,7 @@ func (n *Node) openService() error {
 	if n.voter != nil {
 		routing.Local, routing.Endpoint, routing.GetRoute = n.voter, n.voter.endpoint, n.voter.getRoute
 	}
-	router := forward.NewRouter(routing)
+	n.leader = checkedLeader{Router: forward.NewRouter(routing), node: n}
 	// Only the service's status includes readiness, and a peer may poll before it exists.
 	isOpen := make(chan struct{})
 	defer close(isOpen)
@@ -179,7 +180,7 @@ func (n *Node) openService() error {
 	})
 	n.closers = append(n.closers, func() error { n.fleet.Close(); return nil })
 	n.service = service.New(service.Config{
-		Store: n.store, Node: n, Leader: router, Fleet: n.fleet,
+		Store: n.store, Node: n, Leader: n.leader, Fleet: n.fleet,
 		MaxStaleness: n.config.MaxStaleness, AnonymousRead: n.config.AnonymousRead,
 	})
 	err := n.service.LoadRenderers(filepath.Join(n.config.DataDirectory, "renderers.json"))

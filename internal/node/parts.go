@@ -30,6 +30,7 @@ func (n *Node) listParts() []part {
 	parts := []part{
 		n.store.Run, n.capacity.Run, n.applier.Run, n.gossip.Run, n.catchup.Run, n.membership.Run, n.recordCatchUp,
 		n.repeatTaskOnEvent("record a divergence", settingsInterval, n.divergence.changed, n.divergence.savePosition),
+		n.repeatTask("compare the log with the leader's", leaderInterval, n.buildMismatchCheck()),
 		n.peerRegistry.Run, n.fleet.Run, lagReports.Run,
 		func(ctx context.Context) error { return n.publishPeers(ctx, lagReports) },
 		func(ctx context.Context) error { return n.clones.Run(ctx, n.endpoint, n.config.Logger) },
@@ -47,6 +48,9 @@ func (n *Node) listParts() []part {
 			n.repeatTask("replace untrusted checkpoint", settingsInterval, n.replaceUntrustedCheckpoint),
 			n.repeatTask("report where writes come from", originInterval, n.voter.reportWriteShares),
 			n.repeatTask("resign", leaderInterval, n.voter.transferLeadershipIfSequencerStopped))
+		if notifier := n.voter.droppedVoters; notifier != nil {
+			parts = append(parts, n.repeatTask("notify dropped voters", droppedVoterInterval, notifier.notifyVoters))
+		}
 	} else {
 		parts = append(parts, n.repeatTask("sync the log", logSyncInterval, n.syncLog))
 	}

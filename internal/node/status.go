@@ -62,6 +62,7 @@ func (n *Node) Status() apitypes.Status {
 		Name: n.self.Name, Role: string(n.self.Role), Region: n.self.Region, Version: buildinfo.GetVersion(),
 		StartedAt: n.startTime, LogFormat: block.FormatVersion,
 		Leader: n.peerRegistry.GetLeader().Name, Term: stats.Applier.Term, History: head.History,
+		KnownHistory: n.getKnownHistory(),
 		AppliedIndex: head.Index, KnownCommitIndex: max(head.Index, n.gossip.KnownHead().Index), StalenessMs: staleness,
 		SnapshotsInstalled: stats.Catchup.Receiver.SnapshotsInstalled, ChildCount: stats.Gossip.ChildCount,
 		Disk: n.describeDisk(&stats), Catchup: n.describeCatchup(), Counters: n.sumCounters(&stats),

@@ -31,7 +31,9 @@ type voter struct {
 	sequencer    *sequencer.Runner
 	attester     *attestation.Attester
 	origins      originCounter
-	logger       *slog.Logger
+	// droppedVoters may be nil.
+	droppedVoters *droppedVoterNotifier
+	logger        *slog.Logger
 }
 
 func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
@@ -70,7 +72,8 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		Store: n.store, ListPeers: v.listDigestPeers, Propose: v.proposeCertificate, OnSplit: v.sequencer.NoteSplit,
 	})
 	v.serveQuorumQueries()
-	return v, nil
+	v.droppedVoters, err = openDroppedVoterNotifier(n, v.consensus)
+	return v, err
 }
 
 func (v *voter) getRoute() forward.Route {

@@ -3,9 +3,11 @@ package node
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store"
@@ -46,12 +48,34 @@ func (c Config) buildConsensusPaths() consensus.Paths {
 }
 
 // Vouch lets a stopped voter vote again with the disk that it has.
-func Vouch(config Config) error { return consensus.Vouch(config.buildConsensusPaths()) }
+func Vouch(config Config) error {
+	lock, err := LockWitness(config)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return consensus.Vouch(config.buildConsensusPaths())
+}
 
-// PermitFounding lets a stopped voter form a cluster with the store that it has. It
+// LockWitness keeps every other process from using the voter's witness, whatever its data
+// directory, until the result is closed. The witness itself is replaced, so it cannot hold the lock.
+func LockWitness(config Config) (io.Closer, error) {
+	path := config.GetWitnessPath()
+	if err := fsutil.CreateDirectory(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	return lockPath(path+".lock", os.O_RDONLY|os.O_CREATE, "witness "+path)
+}
+
+// ReadProgress returns how far the witness of a stopped voter shows that it has come.
+func ReadProgress(config Config) (consensus.Progress, error) {
+	return consensus.ReadProgress(config.buildConsensusPaths())
+}
+
+// PermitFounding lets a stopped voter form a cluster while its store is at genesis. It
 // replaces the voter's witness.
-func PermitFounding(config Config) error {
-	return consensus.PrepareBootstrap(config.buildConsensusPaths())
+func PermitFounding(config Config, genesis block.Position) error {
+	return consensus.PrepareBootstrap(config.buildConsensusPaths(), genesis)
 }
 
 // Found is PermitFounding for a voter that has never been part of a cluster. It refuses any other.
@@ -78,5 +102,5 @@ func Found(config Config) (err error) {
 		return fmt.Errorf("data directory %s or witness %s shows that this voter was part of a cluster; start it to "+
 			"let it rejoin, or run `epilog restore`", config.DataDirectory, config.GetWitnessPath())
 	}
-	return PermitFounding(config)
+	return PermitFounding(config, block.Origin)
 }

@@ -33,6 +33,7 @@ type ReadOptions struct {
 	Index uint64
 	Keys  kv.Range
 	// AllowDiverged lets a diverged node answer, unless another option requires something of the state.
+	// Without MaxStaleness it also lifts the node's own maximum. Such a node may hold the only copy.
 	AllowDiverged bool
 }
 
@@ -85,7 +86,10 @@ func (s *Service) OpenRead(ctx context.Context, caller *Caller, options *ReadOpt
 	read := Read{Freshness: Freshness{view.Position().Index, staleness, known}, view: view, caller: caller}
 	err := caller.checkValid(view, read.Index)
 	if err == nil && s.maxStaleness|options.MaxStaleness != 0 {
-		err = cmp.Or(read.checkStaleness(options.MaxStaleness, "max_staleness"), s.checkOwnMaxStaleness(read.Freshness))
+		err = read.checkStaleness(options.MaxStaleness, "max_staleness")
+		if err == nil && (!options.AllowDiverged || options.MaxStaleness != 0) {
+			err = s.checkOwnMaxStaleness(read.Freshness)
+		}
 	}
 	if err == nil && options.MinIndex|options.Index != 0 {
 		err = s.checkIndexes(&read, options)
@@ -203,7 +207,10 @@ func (s *Service) syncWithLeader(ctx context.Context, timeout time.Duration) err
 	for {
 		// Comparing indexes, not sequences, avoids waiting for a heartbeat block.
 		changed, head := s.store.Changed(), s.store.Head()
-		if head.History > target.History || head.History == target.History && head.Index >= target.Index {
+		if head.History > target.History {
+			return errcode.New(errcode.NoQuorum, "history %d has replaced the leader's history %d", head.History,
+				target.History)
+		} else if head.History == target.History && head.Index >= target.Index {
 			return nil
 		}
 		if !syncutil.Wait(ctx, changed) {

@@ -35,21 +35,25 @@ func (s *Service) WaitFleet(
 			return apitypes.WaitResult{}, err
 		}
 	}
-	read, err := s.OpenRead(ctx, caller, &ReadOptions{})
-	if err == nil {
-		err = s.checkHistory(read.view, query.Index)
-		read.Release()
-	}
-	if err != nil {
+	if err := s.CheckRead(ctx, caller, &ReadOptions{}); err != nil {
 		return apitypes.WaitResult{}, err
 	}
 	ctx, cancel := s.limitWait(ctx, timeout)
 	defer cancel()
-	result, err := s.fleet.WaitIndex(ctx, query)
-	if !result.Complete && s.draining.Err() != nil {
-		err = errDraining
+	for {
+		history := s.store.Head().History
+		if err := s.CheckIndex(query.Index); err != nil {
+			return apitypes.WaitResult{}, err
+		}
+		result, err := s.fleet.WaitIndex(ctx, query)
+		if s.store.Head().History != history {
+			continue // The new history may have lost the index, and other sites count in it.
+		}
+		if !result.Complete && s.draining.Err() != nil {
+			err = errDraining
+		}
+		return result, err
 	}
-	return result, err
 }
 
 // VerifyFleet compares the state of the selected sites. It makes each of them read

@@ -55,7 +55,7 @@ func TestPreparedBranchSurvivesPowerLoss(t *testing.T) {
 
 	// A peer fetches it as a snapshot, and keeps its own state until that is saved.
 	failure := errors.New("the disk is full")
-	s.options.BeforeHistoryChange = func(*View, *View) error { return failure }
+	s.options.BeforeReplace = func(*View, *View) error { return failure }
 	checkpoint, _ := branched.CertifiedCheckpoint()
 	installer, _, err := transferChunks(branched, s, checkpoint, nil)
 	requireNoError(t, err)

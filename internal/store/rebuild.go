@@ -76,16 +76,15 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 		return err
 	}
 	replaced := current.view.Load().isolate()
-	isHistoryChange := replaced.position.History < next.head.History && s.options.BeforeHistoryChange != nil
-	if isHistoryChange {
-		if err := s.options.BeforeHistoryChange(replaced, next.view.Load()); err != nil {
+	if s.options.BeforeReplace != nil && next.head.Compare(replaced.position) > 0 {
+		if err := s.options.BeforeReplace(replaced, next.view.Load()); err != nil {
 			return err
 		}
 	}
 	return s.changeFiles(current, func() error {
 		s.applyMutex.Lock()
 		defer s.applyMutex.Unlock()
-		if isHistoryChange && current.head.Index != replaced.position.Index {
+		if current.head.History < next.head.History && current.head.Index != replaced.position.Index {
 			return fmt.Errorf("the replaced history has advanced from index %d to %d during the switch",
 				replaced.position.Index, current.head.Index)
 		}

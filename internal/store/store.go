@@ -55,10 +55,10 @@ type Options struct {
 	OnApply func(block.Position)
 	// OnDiverge, if not nil, receives the head whenever Apply returns ErrDiverged. It must not block.
 	OnDiverge func(head block.Position)
-	// BeforeHistoryChange, if not nil, is called before the state next replaces one of a lower
-	// history. An error keeps the old state.
-	BeforeHistoryChange func(replaced, next *View) error
-	Logger              *slog.Logger
+	// BeforeReplace, if not nil, is called before the later state of a snapshot or a branch
+	// replaces the current one. An error keeps the current one.
+	BeforeReplace func(replaced, next *View) error
+	Logger        *slog.Logger
 
 	// beforeWrite lets tests fail or observe each change to the disk.
 	beforeWrite func() error

@@ -231,10 +231,25 @@ func TestRestoreOnOtherVotersSupersedesARunningMajority(t *testing.T) {
 	r.Environment = append(r.Environment, "EPILOG_TOKEN_FILE=new-token")
 	index := r.RequireCommit("put", "other", "1")
 	r.RequireSuccess("verify")
-	for _, node := range r.Nodes {
-		if actual := r.scanItems(node, index); !strings.Contains(actual, "saved") {
-			t.Errorf("%s holds %s, expected the restored value", node.Name, actual)
+	for _, node := range []*devcluster.Node{added, replica} {
+		r.RequireExit(0, "saved", "get", "key", "--endpoints", node.HTTP, "--min-index", index)
+	}
+	// The plan has revoked the other voters. They must learn that also after a restart has ended their sessions.
+	dropped := r.Nodes[:3]
+	for _, voter := range dropped {
+		voter.Kill()
+		if !plan.RevokedBefore.IsRevoked(voter.Name, plan.CreatedAt.Add(-1)) {
+			t.Errorf("the plan does not revoke %s", voter.Name)
 		}
+	}
+	for _, voter := range dropped {
+		testutil.RequireNoError(t, voter.Start())
+	}
+	for _, voter := range dropped {
+		testcluster.WaitUntil(t, voter.Name+" stops voting", func() bool {
+			_, body := fetchPage(t, voter.HTTP, "/v1/status", "")
+			return strings.Contains(body, "is not a member")
+		})
 	}
 }
 
@@ -248,7 +263,8 @@ func TestRestoreFromASurvivingReplicaOnANewHost(t *testing.T) {
 
 	r.RequireSuccess("backup", "--output", backupFile, "--allow-stale")
 	plan := r.createPlan("plan.json", "--voters", r.WriteFile("voters.csv", "name,address\n"+voter.Name+","+address))
-	r.RequireSuccess(r.buildRestoreCommand("plan.json", voter)...)
+	r.RequireExit(6, "may still accept writes", r.buildRestoreCommand("plan.json", voter)...)
+	r.RequireSuccess(r.buildRestoreCommand("plan.json", voter, "--yes")...)
 	testcluster.StartNodes(t, voter)
 	r.waitForHistory(plan.History, replica)
 	r.RequireExit(0, "saved", "get", "key", "--endpoints", replica.HTTP, "--linearizable")

@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -24,7 +26,7 @@ func getConfigPath(node *devcluster.Node) string {
 func writeFoundingWitness(t *testing.T, voter *devcluster.Node) {
 	testutil.RequireNoError(t, consensus.PrepareBootstrap(consensus.Paths{
 		Directory: t.TempDir(), Witness: filepath.Join(filepath.Dir(getConfigPath(voter)), "witness"),
-	}))
+	}, block.Origin))
 }
 
 func TestCopyingBundlesAgainIsHarmless(t *testing.T) {
@@ -179,4 +181,35 @@ func TestDivergedReplicaStopsAnswering(t *testing.T) {
 	testutil.RequireNoError(t, os.RemoveAll(replica.DataDirectory))
 	testcluster.StartNodes(t, voter, replica)
 	cluster.RequireExit(0, "current", "get", "key", "--endpoints", replica.HTTP)
+}
+
+// The cluster's log stays shorter than the replica's, so no block ever contradicts that.
+func TestReplicaFarAheadOfTheClusterHasDiverged(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1)
+	voter, replica := cluster.Nodes[0], cluster.Nodes[1]
+	voter.Kill()
+	restoreImage := saveMachineImage(t, voter)
+	testcluster.StartNodes(t, voter)
+	var index uint64
+	for connection := cluster.NewClient(voter); index < 600; {
+		var err error
+		index, err = connection.Put(t.Context(), "key", []byte("lost"))
+		testutil.RequireNoError(t, err)
+	}
+	cluster.RequireSuccess("wait", strconv.FormatUint(index, 10))
+	voter.Kill()
+	replica.Stop()
+	restoreImage()
+	testcluster.StartNodes(t, voter)
+	current := cluster.RequireCommit("put", "key", "current", "--endpoints", voter.HTTP)
+	testutil.RequireNoError(t, replica.Start())
+	testcluster.WaitUntil(t, "the replica reports its divergence", func() bool {
+		result := cluster.RunCommand("get", "key", "--endpoints", replica.HTTP, "--min-index", current,
+			"--retry-timeout", "100ms")
+		if result.ExitCode == 0 {
+			t.Fatalf("the replica answers index %s with %q", current, result.Stdout)
+		}
+		return strings.Contains(result.Stderr, "differs from the cluster's")
+	})
 }

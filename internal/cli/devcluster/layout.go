@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/base/plural"
 	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	epilognode "github.com/hulvane/epilog/internal/node"
@@ -117,7 +118,7 @@ func (l *layout) createDeployment(directory string) error {
 	for _, voter := range sites[:l.VoterCount] {
 		if err := epilognode.PermitFounding(epilognode.Config{
 			BundleDirectory: bundle.BuildPath(staging, voter.Name), DataDirectory: buildDataPath(directory, voter.Name),
-		}); err != nil {
+		}, block.Origin); err != nil {
 			return err
 		}
 	}

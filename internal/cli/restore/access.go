@@ -108,6 +108,15 @@ func (s *AccessState) acceptsToken(token system.Token) bool {
 	return slices.ContainsFunc(s.tokens, func(other system.Token) bool { return reflect.DeepEqual(other, token) })
 }
 
+// listSecrets returns the records of s that have the name and the rights of token. A rotation changes the rest.
+func (s *AccessState) listSecrets(token system.Token) []system.Token {
+	return slices.DeleteFunc(slices.Clone(s.tokens), func(other system.Token) bool {
+		other.SecretHash, other.IsPrevious = token.SecretHash, token.IsPrevious
+		other.CreatedAt, other.ExpiresAt = token.CreatedAt, token.ExpiresAt
+		return !reflect.DeepEqual(other, token)
+	})
+}
+
 // acceptsVoter reports whether a node with the state s accepts a new certificate of voter.
 func (s *AccessState) acceptsVoter(voter system.Site) bool {
 	_, hasRevocation := s.revokedBefore[voter.Name]

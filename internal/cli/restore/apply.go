@@ -43,8 +43,18 @@ func (p *Plan) Apply(input io.Reader, config node.Config, overwrite bool) (resul
 		return result, err
 	}
 	defer lock.Close()
+	witnessLock, err := node.LockWitness(config)
+	if err != nil {
+		return result, err
+	}
+	defer witnessLock.Close()
 	if err := p.checkExistingStore(filepath.Join(config.DataDirectory, node.StoreDirectoryName),
 		overwrite); err != nil {
+		return result, err
+	}
+	if reached, err := node.ReadProgress(config); err != nil {
+		return result, err
+	} else if err := p.checkStartsBeyond(reached.History, reached.Index, config.GetWitnessPath()); err != nil {
 		return result, err
 	}
 	stagingDirectory := filepath.Join(config.DataDirectory, stagingDirectoryName)
@@ -61,8 +71,7 @@ func (p *Plan) Apply(input io.Reader, config node.Config, overwrite bool) (resul
 	if result.ReplacedDirectory, err = replaceData(config.DataDirectory, stagingDirectory); err != nil {
 		return result, err
 	}
-	// This comes last: with any other store, the permission would found another cluster.
-	return result, node.PermitFounding(config)
+	return result, node.PermitFounding(config, p.computePosition())
 }
 
 // loadVoterCredentials returns the credentials of the voter of config, if the plan applies to it.
@@ -107,13 +116,23 @@ func (p *Plan) checkExistingStore(directory string, overwrite bool) error {
 	return refusal // An unreadable store is a reason to restore.
 }
 
+// checkStartsBeyond fails unless the planned history outranks the one that source has reached. Starting
+// a history twice would give one position two blocks, and every node would ignore a lower one.
+func (p *Plan) checkStartsBeyond(history, index uint64, source string) error {
+	if history < p.History && index < p.FirstIndex {
+		return nil
+	}
+	index = max(index, history*system.IndexesPerHistory)
+	return fmt.Errorf("%s has reached index %d of history %d, and the plan starts at index %d of history %d; "+
+		"create a new plan with --after-index %d",
+		source, index, history, p.FirstIndex, p.History, index+system.LaggingIndexMargin)
+}
+
 func (p *Plan) checkExistingState(view *store.View, directory string) error {
-	// Starting a history twice would give two different blocks at one position.
-	head := view.Position()
-	if head != p.computePosition() && (head.History >= p.History || head.Index >= p.FirstIndex) {
-		return fmt.Errorf("%s has reached index %d of history %d, and the plan starts at index %d of history %d; "+
-			"create a new plan with --after-index %d",
-			directory, head.Index, head.History, p.FirstIndex, p.History, head.Index+system.LaggingIndexMargin)
+	if head := view.Position(); head != p.computePosition() {
+		if err := p.checkStartsBeyond(head.History, head.Index, directory); err != nil {
+			return err
+		}
 	}
 	state, err := readViewAccess(view, filepath.Dir(directory))
 	if err != nil {

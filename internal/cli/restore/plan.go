@@ -29,6 +29,8 @@ type Plan struct {
 	Voters     []system.Site  `json:"voters"`
 	// FormerVoters holds the addresses of the last known voters, which must have stopped.
 	FormerVoters []string `json:"former_voters,omitempty"`
+	// DroppedVoters are the last known voters whose names Voters lacks. Their certificates are revoked.
+	DroppedVoters []system.Site `json:"dropped_voters,omitempty"`
 	// LaterState is the state whose revocations the plan keeps, or nil.
 	LaterState *AccessState `json:"later_state,omitempty"`
 	// IgnoredStates says why each other state could not serve as LaterState.
@@ -39,8 +41,10 @@ type Plan struct {
 	Tokens []system.Token `json:"tokens"`
 	// KeptTokens names the tokens for which the operator vouches, and RevokedTokens
 	// those of the backup that are left out.
-	KeptTokens    []string               `json:"kept_tokens,omitempty"`
-	RevokedTokens []string               `json:"revoked_tokens,omitempty"`
+	KeptTokens    []string `json:"kept_tokens,omitempty"`
+	RevokedTokens []string `json:"revoked_tokens,omitempty"`
+	// RotatedTokens names those whose secrets are the later state's.
+	RotatedTokens []string               `json:"rotated_tokens,omitempty"`
 	RetiredSites  []system.Site          `json:"retired_sites,omitempty"`
 	RevokedBefore system.RevocationTimes `json:"revoked_before,omitempty"`
 	// CompressionTable is that of the backup, which has it only after the items that it compresses.
@@ -128,7 +132,9 @@ func (p *Plan) computeID() string { return fmt.Sprintf("%.12s", p.computePositio
 
 // buildRecords returns the system records that the plan sets, ordered by key.
 func (p *Plan) buildRecords() []kv.Item {
-	restore := system.Restore{BackupIndex: p.Backup.Index, FirstIndex: p.FirstIndex, Voters: p.Voters}
+	restore := system.Restore{
+		BackupIndex: p.Backup.Index, FirstIndex: p.FirstIndex, Voters: p.Voters, DroppedVoters: p.DroppedVoters,
+	}
 	if p.LaterState != nil {
 		restore.DiscardedIndex = p.LaterState.Index
 	}

@@ -41,13 +41,24 @@ func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
 		p.RevokedBefore.AddRevocation(system.AllNodes, p.CreatedAt)
 	}
 	if len(options.Voters) > 0 {
-		p.Voters = options.Voters
+		p.dropVoters(options.Voters)
 		if newest := cmp.Or(p.LaterState, saved); !slices.ContainsFunc(p.Voters, newest.acceptsVoter) {
 			return fmt.Errorf("every voter of --voters was removed from the cluster, so the sites would refuse them; "+
 				"include a voter that %s lists, at any address", newest.Source)
 		}
 	}
 	return p.chooseTokens(saved.tokens, options)
+}
+
+// dropVoters replaces the voters by kept, and revokes the others as `epilog member remove` does.
+func (p *Plan) dropVoters(kept []system.Site) {
+	for _, voter := range p.Voters {
+		if !(system.VoterSet{Voters: kept}).Contains(voter.Name) {
+			p.DroppedVoters = append(p.DroppedVoters, voter)
+			p.RevokedBefore.AddRevocation(voter.Name, p.CreatedAt)
+		}
+	}
+	p.Voters = kept
 }
 
 func (p *Plan) chooseTokens(saved []system.Token, options Options) error {
@@ -57,21 +68,31 @@ func (p *Plan) chooseTokens(saved []system.Token, options Options) error {
 		}
 	}
 	secretHash, isSecretKnown := system.HashSecret(options.AdminSecret), false
+	hasSecret := func(token system.Token) bool { return token.SecretHash == secretHash }
 	for _, token := range saved {
-		isSecretKnown = isSecretKnown || token.SecretHash == secretHash
-		isValid := p.TrustsBackup || token.SecretHash == secretHash
-		if p.LaterState != nil {
-			isValid = p.LaterState.acceptsToken(token)
-		}
+		isSecretKnown = isSecretKnown || hasSecret(token)
+		var secrets []system.Token
 		switch {
 		case slices.Contains(options.RevokedTokens, token.Name):
-			p.RevokedTokens = append(p.RevokedTokens, token.Name)
 		case slices.Contains(options.KeptTokens, token.Name):
-			p.Tokens, p.KeptTokens = append(p.Tokens, token), append(p.KeptTokens, token.Name)
-		case isValid:
-			p.Tokens = append(p.Tokens, token)
-		default:
+			secrets, p.KeptTokens = []system.Token{token}, append(p.KeptTokens, token.Name)
+		case p.LaterState != nil:
+			secrets = p.LaterState.listSecrets(token)
+		case p.TrustsBackup || hasSecret(token):
+			secrets = []system.Token{token}
+		}
+		if len(secrets) == 0 {
 			p.RevokedTokens = append(p.RevokedTokens, token.Name)
+		}
+		for _, secret := range secrets {
+			isSame := func(other system.Token) bool { return other.SecretHash == secret.SecretHash }
+			if slices.ContainsFunc(p.Tokens, isSame) {
+				continue
+			}
+			p.Tokens, isSecretKnown = append(p.Tokens, secret), isSecretKnown || hasSecret(secret)
+			if !slices.ContainsFunc(saved, isSame) && !slices.Contains(p.RotatedTokens, token.Name) {
+				p.RotatedTokens = append(p.RotatedTokens, token.Name)
+			}
 		}
 	}
 	if options.AdminSecret != "" && !isSecretKnown {
@@ -83,6 +104,7 @@ func (p *Plan) chooseTokens(saved []system.Token, options Options) error {
 	}
 	slices.SortFunc(p.Tokens, func(a, b system.Token) int { return cmp.Compare(a.Name, b.Name) })
 	slices.Sort(p.RevokedTokens)
+	slices.Sort(p.RotatedTokens)
 	if !slices.ContainsFunc(p.Tokens, system.Token.IsPermanentAdmin) {
 		return ErrNoAdministrator
 	}

@@ -72,6 +72,29 @@ func TestPlanChoosesTokens(t *testing.T) {
 	}
 }
 
+func TestPlanKeepsBothSecretsOfARotatedToken(t *testing.T) {
+	content, saved := readVersion1Backup(t)
+	later := *saved
+	later.tokens = slices.Clone(saved.tokens)
+	isBot := func(token system.Token) bool { return token.Name == "bot" }
+	previous := &later.tokens[slices.IndexFunc(later.tokens, isBot)]
+	rotated := *previous
+	rotated.SecretHash, rotated.CreatedAt = system.HashSecret("rotated"), saved.Time
+	previous.IsPrevious, previous.ExpiresAt = true, saved.Time.AddDate(0, 0, 1)
+	later.tokens = append(later.tokens, rotated)
+	expected := slices.Clone(later.tokens)
+	later.tokens = append(later.tokens, system.Token{Name: "newer", SecretHash: system.HashSecret("newer")})
+
+	plan, err := CreatePlan(bytes.NewReader(content), Options{LaterStates: []*AccessState{&later}}, saved.Time)
+	testutil.RequireNoError(t, err)
+	planned := AccessState{tokens: plan.Tokens}
+	if len(plan.Tokens) != len(expected) || !slices.Equal(plan.RotatedTokens, []string{"bot"}) ||
+		slices.ContainsFunc(expected, func(token system.Token) bool { return !planned.acceptsToken(token) }) {
+		t.Errorf("tokens = %+v with %q rotated, expected %+v with bot rotated", plan.Tokens, plan.RotatedTokens,
+			expected)
+	}
+}
+
 func TestVersion1BackupRestoresBeyondTheLaterState(t *testing.T) {
 	content, later := readVersion1Backup(t)
 	later.History, later.Index = 1e12, 5e13+1000 // An earlier restore had a clock in the future.

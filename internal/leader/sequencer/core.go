@@ -111,6 +111,8 @@ type Core struct {
 
 	clockSteps clockSteps
 
+	// restores is nil until checkHistory has read them.
+	restores              []system.Restore
 	lastCheckpointRequest checkpointRequest
 	// splitSequence is the last checkpoint on whose manifest no majority of the voters agreed.
 	splitSequence uint64

@@ -97,7 +97,7 @@ func (c *Core) checkFirstAttempt(request *txn.Request) error {
 		return errcode.New(errcode.InvalidRequest,
 			"a condition refers to index %d, but the newest index is %d", request.BaseIndex, c.getLastIndex())
 	default:
-		return nil
+		return c.checkHistory(request)
 	}
 }
 

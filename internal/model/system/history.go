@@ -63,6 +63,8 @@ type Restore struct {
 	DiscardedIndex uint64 `json:"discarded_index,omitempty"`
 	// Voters found the new history.
 	Voters []Site `json:"voters,omitempty"`
+	// DroppedVoters are those of the lost history that the restore has left out.
+	DroppedVoters []Site `json:"dropped_voters,omitempty"`
 	// IsVouch is set if the first state is that of a leader after a vouch, and no backup's.
 	IsVouch bool `json:"vouch,omitempty"`
 }

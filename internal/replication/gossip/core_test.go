@@ -103,6 +103,24 @@ func TestStalenessCountsFromProbeAndWaitsForStore(t *testing.T) {
 	}
 }
 
+func TestConfirmationOfAShorterLogBoundsNoStaleness(t *testing.T) {
+	blocks := sealBlocks(5)
+	for _, test := range []struct {
+		asOf               time.Duration
+		isKnown, isDenying bool
+	}{{-time.Minute, true, false}, {-time.Millisecond, false, false}, {time.Second, false, true}} {
+		core := NewCore(CoreConfig{
+			Self: peer.Info{Name: "self", Role: peer.Replica}, Applied: blocks[4].Position(),
+			Random: rand.New(rand.NewPCG(1, 1)),
+		}, 0)
+		core.Confirm(time.Second, blocks[1].Position(), test.asOf)
+		if _, isKnown := core.Staleness(time.Second); isKnown != test.isKnown ||
+			core.counters.HashMismatches > 0 != test.isDenying {
+			t.Errorf("%+v: isKnown = %v with %d mismatches", test, isKnown, core.counters.HashMismatches)
+		}
+	}
+}
+
 func TestReplyAfterPauseDoesNotPostponeRetries(t *testing.T) {
 	var n neighbor
 	n.addRoundTrip(7 * time.Second)

@@ -43,6 +43,10 @@ type stalenessTracker struct {
 	// appliedAsOf are minTime while unknown.
 	newest      confirmation
 	appliedAsOf time.Duration
+	// The window has had the head heldHead since heldAt. isHeldFromStart is set if that is the store's at the start.
+	heldHead        block.Position
+	heldAt          time.Duration
+	isHeldFromStart bool
 
 	// target was the newest head of this node and its peers at targetAt.
 	// claimant is the peer that reported it, or nil.
@@ -57,6 +61,7 @@ func newStalenessTracker(e *environment) *stalenessTracker {
 	return &stalenessTracker{
 		environment: e,
 		newest:      confirmation{asOf: minTime}, appliedAsOf: minTime, targetAt: minTime, reachedTargetAt: minTime,
+		heldHead: e.window.head, heldAt: e.now, isHeldFromStart: true,
 	}
 }
 
@@ -74,18 +79,35 @@ func (s *stalenessTracker) addConfirmation(added confirmation) {
 // verifyConfirmations accepts the confirmations that the head has reached. Only
 // those are passed on, so a position that does not exist spreads no further.
 func (s *stalenessTracker) verifyConfirmations() {
+	if s.window.head != s.heldHead {
+		s.heldHead, s.heldAt, s.isHeldFromStart = s.window.head, s.now, false
+	}
 	s.unverified = slices.DeleteFunc(s.unverified, func(candidate confirmation) bool {
 		if candidate.position.Compare(s.window.head) > 0 {
 			return false
 		}
 		if candidate.asOf > s.newest.asOf && candidate.position.History == s.window.head.History &&
-			!s.window.contradicts(candidate.position) {
+			!s.window.contradicts(candidate.position) && !s.deniesHead(candidate) {
 			s.newest = candidate
 			s.unapplied = append(s.unapplied[:min(len(s.unapplied), maxConfirmations-1)], candidate)
 		}
 		return true
 	})
 	s.noteApplied(s.window.applied)
+}
+
+// deniesHead reports whether candidate says that the head was not committed at a time when this
+// node held it. Only that reveals a cluster whose log is shorter than the window reaches back.
+func (s *stalenessTracker) deniesHead(candidate confirmation) bool {
+	if candidate.position.Sequence >= s.heldHead.Sequence {
+		return false
+	}
+	if candidate.asOf > s.heldAt {
+		s.counters.HashMismatches++
+		return true
+	}
+	// The head is older than the start by an unknown time, and a newer confirmation will tell.
+	return s.isHeldFromStart && candidate.asOf > s.heldAt-freshnessTimeout
 }
 
 func (s *stalenessTracker) noteApplied(applied block.Position) {

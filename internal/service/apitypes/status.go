@@ -18,6 +18,9 @@ type Status struct {
 	History          uint64 `json:"history"`
 	AppliedIndex     uint64 `json:"applied_index"`
 	KnownCommitIndex uint64 `json:"known_commit_index"`
+	// KnownHistory exceeds History while the node downloads the history that has replaced its own.
+	// It is 0 in the report of an earlier release.
+	KnownHistory uint64 `json:"-"`
 	// StalenessMs is nil while the staleness is unknown; see ToMilliseconds.
 	StalenessMs *int64 `json:"staleness_ms"`
 	// StalenessEstimateMs is set only while StalenessMs is nil. It comes from the wall clock.

@@ -55,6 +55,8 @@ type Fleet struct {
 	stop     context.CancelFunc
 	tasks    sync.WaitGroup
 	past     pastReader
+	// countHandshakes returns how many sessions the node has opened.
+	countHandshakes func() uint64
 
 	// mutex guards the fields below and the mutable fields of each site.
 	mutex  sync.Mutex
@@ -68,7 +70,8 @@ func New(config Config) *Fleet {
 	f := &Fleet{
 		config: config, limiter: rate.NewLimiter(callsPerSecond, callBurst),
 		unanswered: make(chan struct{}, maxUnansweredCalls), roster: &roster{},
-		verifications: map[string]*verification{},
+		verifications:   map[string]*verification{},
+		countHandshakes: func() uint64 { return config.Endpoint.Stats().Handshakes },
 	}
 	f.lifetime, f.stop = context.WithCancel(context.Background())
 	f.past.store, f.past.slots = config.Store, make(chan struct{}, maxPastReads)

@@ -32,6 +32,8 @@ type testNode struct {
 	renderers   atomic.Pointer[[]apitypes.Renderer]
 	isDiskFull  atomic.Bool
 	reportCount atomic.Int32
+	// adjustReport, if set, changes each report.
+	adjustReport atomic.Pointer[func(*apitypes.Status)]
 }
 
 // testFleet is one voter, nodes[0], and replicas, on an in-memory network.
@@ -68,6 +70,9 @@ func startFleet(t testing.TB, nodeCount, storeCount int) *testFleet {
 				if renderers := node.renderers.Load(); renderers != nil {
 					status.Renderers = *renderers
 				}
+				if adjust := node.adjustReport.Load(); adjust != nil {
+					(*adjust)(&status)
+				}
 				return status
 			},
 		})
@@ -94,8 +99,8 @@ func buildReport(name string, index uint64) apitypes.Status {
 	}
 	return apitypes.Status{
 		Name: name, Role: "replica", Region: "singapore", Version: "v1.0.0", Ready: true, Leader: "node-0",
-		StartedAt:    time.Now(),
-		AppliedIndex: index, StalenessMs: new(int64(100)), Parents: parents,
+		StartedAt: time.Now(),
+		History:   block.Origin.History, AppliedIndex: index, StalenessMs: new(int64(100)), Parents: parents,
 		Disk:                   apitypes.Disk{UsedBytes: 5 << 30, FreeBytes: 50 << 30},
 		CredentialsFingerprint: fmt.Sprintf("%x%x", random.Uint64(), random.Uint64()),
 	}
@@ -185,6 +190,26 @@ func TestStatusDoesNotBlameSitesForItsOwnQueue(t *testing.T) {
 	}
 }
 
+func TestStatusDoesNotBlameSitesForItsOwnHandshakes(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 2, 1)
+	remote := f.nodes[1].config.Endpoint
+	remote.SetIsolated(true)
+	// The site's handshake gets its turn once the first poll has timed out.
+	start := time.Now()
+	f.nodes[0].countHandshakes = func() uint64 {
+		if time.Since(start) < pollTimeout {
+			return 0
+		}
+		remote.SetIsolated(false)
+		return minBacklogHandshakes
+	}
+	status, err := f.nodes[0].GetStatus(t.Context(), apitypes.StatusQuery{})
+	if err != nil || status.Sites[1].State != apitypes.SiteCurrent {
+		t.Errorf("status %+v, %v, expected a current site", status, err)
+	}
+}
+
 func TestSiteCannotAnswerForAnother(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, 2, 2)
@@ -227,6 +252,54 @@ func TestWaitNamesSitesBehindAndSharesPolls(t *testing.T) {
 	requesters.Wait()
 	if f.nodes[2].reportCount.Load() >= requesterCount/2 {
 		t.Errorf("%d requesters caused %d polls of one site", requesterCount, f.nodes[2].reportCount.Load())
+	}
+}
+
+func TestWaitCountsOnlyReadySitesOfTheCurrentHistory(t *testing.T) {
+	t.Parallel()
+	for name, adjust := range map[string]func(*apitypes.Status){
+		"later history":    func(report *apitypes.Status) { report.History, report.AppliedIndex = 2, 1000 },
+		"replaced history": func(report *apitypes.Status) { report.KnownHistory = 2 },
+		"diverged":         func(report *apitypes.Status) { report.Ready = false },
+	} {
+		f := startFleet(t, 2, 2)
+		f.nodes[1].adjustReport.Store(&adjust)
+		query := apitypes.WaitQuery{Index: f.chain.Head.Index}
+		for result := (apitypes.WaitResult{}); len(result.Behind) != 1 || !result.Behind[0].HasAnswered(); {
+			var err error
+			result, err = f.nodes[0].WaitIndex(f.withTimeout(waitRoundDuration), query)
+			if err != nil || result.Complete {
+				t.Fatalf("%s: result %+v, %v, expected node-1 behind", name, result, err)
+			}
+		}
+	}
+}
+
+func TestVerifyCoversTheIndexAtItsOwnStart(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 2, 2)
+	first, second := f.chain.SealOps(blocktest.Put("a", "1")), f.chain.SealOps(blocktest.Put("a", "2"))
+	f.applyBlock(first, f.nodes[0])
+	current, err := f.nodes[0].loadRoster()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, applied := range []*block.Block{first, second} {
+		f.applyBlock(applied, f.nodes[0])
+		// Each run waits for node-1, which lacks its index.
+		if run, err := f.nodes[0].joinVerification(current.sites); err != nil || run.index != applied.Index {
+			t.Fatalf("joined a run at index %d with error %v, expected index %d", run.index, err, applied.Index)
+		}
+	}
+}
+
+func TestVerifyDoesNotPassADivergedSite(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, 2, 2)
+	f.nodes[1].adjustReport.Store(new(func(report *apitypes.Status) { report.Ready = false }))
+	if result, err := f.nodes[0].VerifyState(t.Context(), everySite); err != nil ||
+		result.Verdict != apitypes.VerdictIncomplete {
+		t.Fatalf("result %+v, %v, expected the verdict incomplete", result, err)
 	}
 }
 

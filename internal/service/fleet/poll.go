@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	pollTimeout = 2 * time.Second
 	// minPollInterval paces the repeated polls of a site that fails at once.
 	minPollInterval = 250 * time.Millisecond
+	// minBacklogHandshakes is far more sessions than a node opens during a poll once it knows the
+	// fleet. A poll that times out beside so many may have waited for this node's own handshakes.
+	minBacklogHandshakes = 32
 	// maxFailureGap is the longest time between two failed polls of one outage.
 	maxFailureGap = time.Minute
 )
@@ -106,8 +110,12 @@ func (f *Fleet) pollOnce(target *site) (nextPollAt time.Time, shouldRepeat bool)
 	ctx, cancel := context.WithTimeout(f.lifetime, timeout)
 	defer cancel()
 	var result observation
-	sentAt := time.Now()
+	sentAt, handshakeCount := time.Now(), f.countHandshakes()
 	response, err := f.callSite(ctx, target, request{method: methodStatus, index: index})
+	if err != nil && isAnswerExpected && errors.Is(ctx.Err(), context.DeadlineExceeded) &&
+		f.countHandshakes()-handshakeCount >= minBacklogHandshakes {
+		return nextPollAt, true
+	}
 	if err == nil {
 		result, err = decodeReport(response, sentAt)
 	}

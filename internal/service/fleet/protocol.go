@@ -79,7 +79,12 @@ func (f *Fleet) handleCall(ctx context.Context, _ transport.Identity, encoded []
 	case methodStatus:
 		return f.appendStatus(ctx, response, decoded.index), nil
 	case methodDigest:
-		return f.past.appendDigest(ctx, response, decoded.index)
+		response, err := f.past.appendDigest(ctx, response, decoded.index)
+		// A diverged node can equal the cluster at the index, and hold other writes after it.
+		if status := f.config.Status(); err == nil && !status.Ready {
+			err = errcode.New(errcode.NotReady, "%s", status.NotReadyReason)
+		}
+		return response, err
 	case methodCheckToken:
 		return response, f.checkLocalToken(decoded.secretHash)
 	default:

@@ -50,6 +50,7 @@ func codeReport(c *codec, s *apitypes.Status) {
 		codeFlags(c, &admission.IsLimiting)
 	})
 	codeIntegers(c, &s.LogFormat)
+	codeIntegers(c, &s.KnownHistory)
 }
 
 // appendReport encodes status, which a site built after holding a poll for held.

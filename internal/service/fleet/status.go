@@ -154,7 +154,7 @@ func describeSite(enrolled enrolment, observed observation, oldest time.Time) ap
 		return status
 	}
 	status.State, status.StalenessMs = apitypes.SiteCurrent, report.StalenessMs
-	if !report.Ready || report.CutOffMs > 0 || !isConfirmedWithin(report, freshnessLimit) {
+	if !servesHistory(report, report.History) || report.CutOffMs > 0 || !isConfirmedWithin(report, freshnessLimit) {
 		status.State, status.Reason = apitypes.SiteBehind, explainLag(report)
 		if report.StalenessMs != nil {
 			status.FailingForMs = *report.StalenessMs
@@ -176,6 +176,9 @@ func explainLag(report *apitypes.Status) string {
 	var causes []string
 	if report.Disk.Error != "" {
 		causes = append(causes, "disk: "+report.Disk.Error)
+	}
+	if report.KnownHistory > report.History {
+		causes = append(causes, "a restore or a vouch has replaced its history")
 	}
 	if transfer := report.Catchup; transfer != nil {
 		causes = append(causes,

@@ -13,7 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
-// verification is one comparison, shared by everyone who asks while it runs.
+// verification is one comparison, shared by everyone who asks while it runs and its index is the newest.
 type verification struct {
 	// key identifies sites in Fleet.verifications.
 	key   string
@@ -57,14 +57,14 @@ func (f *Fleet) joinVerification(sites []*site) (*verification, error) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	run := f.verifications[key.String()]
-	if run == nil {
+	run, index := f.verifications[key.String()], f.config.Store.Head().Index
+	if run == nil || run.index != index {
 		if !f.addTaskLocked() {
 			return nil, errClosed
 		}
 		ctx, cancel := context.WithCancel(f.lifetime)
 		run = &verification{
-			key: key.String(), index: f.config.Store.Head().Index, sites: sites,
+			key: key.String(), index: index, sites: sites,
 			digests: make([]apitypes.SiteDigest, len(sites)), cancel: cancel, done: make(chan struct{}),
 		}
 		f.verifications[run.key] = run

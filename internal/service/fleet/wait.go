@@ -6,6 +6,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -22,12 +23,13 @@ const (
 )
 
 // WaitIndex returns once enough of the selected sites have reported the index of
-// query, once too many renderers have failed on it, or when ctx ends.
+// query, once too many renderers have failed on it, when the store's history changes, or when ctx ends.
 func (f *Fleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apitypes.WaitResult, error) {
 	start := time.Now()
 	// The roster that counts is the one at the index, which may itself add sites. An
 	// index that does not exist yet must not prolong the polls that others share.
 	isCommitted := f.config.Store.WaitIndex(ctx, query.Index) == nil
+	history := f.config.Store.Head().History
 	current, selected, err := f.loadSelection(query.SiteSelector)
 	if err != nil {
 		return apitypes.WaitResult{}, err
@@ -39,13 +41,14 @@ func (f *Fleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apityp
 		Maintenance: selected.exemptNames,
 	}
 	hasIndex := func(s *site) bool {
-		return s.isRecent(oldest) && s.report.AppliedIndex >= query.Index &&
+		return s.isRecent(oldest) && servesHistory(s.report, history) && s.report.AppliedIndex >= query.Index &&
 			findPendingRenderer(s.report, &query) == nil
 	}
 	updateResult := func() {
 		pending, result.RenderFailureCount = f.omitSites(pending, hasIndex), 0
 		result.ReachedCount = result.SiteCount - len(pending)
-		result.Complete = isCommitted && result.ReachedCount >= result.NeededCount
+		result.Complete = isCommitted && result.ReachedCount >= result.NeededCount &&
+			f.config.Status().KnownHistory <= history
 		f.visitSites(pending, func(s *site) {
 			if s.isRecent(start.Add(-reportReuse)) && hasRenderFailed(s.report, &query) {
 				result.RenderFailureCount++
@@ -58,9 +61,11 @@ func (f *Fleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apityp
 				f.startPollLocked(s)
 			}
 		})
-		for isFirst := true; isFirst || !result.Complete && !result.IsRejected() && ctx.Err() == nil; isFirst = false {
+		for isPending := true; isPending; {
 			f.pollForLease(ctx, pending, query.Index, hasIndex)
 			updateResult()
+			isPending = !result.Complete && !result.IsRejected() && f.config.Store.Head().History == history &&
+				ctx.Err() == nil && (len(pending) > 0 || syncutil.Sleep(ctx, waitRoundDuration))
 		}
 	} else {
 		f.pollSites(context.WithoutCancel(ctx), pending, oldest) // It shows which other sites have the index.
@@ -70,10 +75,15 @@ func (f *Fleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apityp
 	result.Behind = f.describeSites(current, pending, oldest, &self)
 	for i := range result.Behind {
 		if behind := &result.Behind[i]; behind.State == apitypes.SiteCurrent {
-			behind.State, behind.Reason = apitypes.SiteBehind, explainPending(behind.Report, &query)
+			behind.State, behind.Reason = apitypes.SiteBehind, explainPending(behind.Report, &query, history)
 		}
 	}
 	return result, nil
+}
+
+// servesHistory reports whether the site of report answers reads from history, and knows no later one.
+func servesHistory(report *apitypes.Status, history uint64) bool {
+	return report.Ready && report.History == history && report.KnownHistory <= history
 }
 
 // listRenderers yields the renderers of report that query waits for. One that ran
@@ -115,7 +125,10 @@ func hasRenderFailed(report *apitypes.Status, query *apitypes.WaitQuery) bool {
 
 // explainPending says why a current site does not count yet. The alarms of report
 // give the cause of a renderer's failure.
-func explainPending(report *apitypes.Status, query *apitypes.WaitQuery) string {
+func explainPending(report *apitypes.Status, query *apitypes.WaitQuery, history uint64) string {
+	if report.History != history {
+		return fmt.Sprintf("it is in history %d, the asked node in history %d", report.History, history)
+	}
 	if renderer := findPendingRenderer(report, query); renderer != nil && report.AppliedIndex >= query.Index {
 		return fmt.Sprintf("index %d is applied but not rendered to %s", query.Index, renderer.Output)
 	}

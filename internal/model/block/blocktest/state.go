@@ -31,6 +31,12 @@ func NewState() State { return State{position: block.Origin} }
 // Position returns the position after the last applied block.
 func (s State) Position() block.Position { return s.position }
 
+// StartHistory returns s at the first position of another history.
+func (s State) StartHistory(position block.Position) State {
+	s.position = position
+	return s
+}
+
 // Time returns the Time of the last applied block.
 func (s State) Time() int64 { return s.time }
 

@@ -64,7 +64,7 @@ func (s system) Preload(ctx context.Context, nodes []plan.Node) error {
 		}
 		if err := epilognode.PermitFounding(epilognode.Config{
 			BundleDirectory: s.getBundleDirectory(node), DataDirectory: s.GetDataDirectory(node),
-		}); err != nil {
+		}, initialPosition); err != nil {
 			return fmt.Errorf("permit %s to found the cluster: %w", node.Name, err)
 		}
 	}

@@ -1,0 +1,37 @@
+package sequencer
+
+import (
+	"testing"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+)
+
+func TestLeaderRefusesConditionsOnLostIndexes(t *testing.T) {
+	const backupIndex, lostIndex, firstIndex = 10, 50, 100
+	h := newHarness(t)
+	h.writeOps(blocktest.Put("app/a", "1"), system.PutRestore(2, system.Restore{
+		BackupIndex: backupIndex, FirstIndex: firstIndex,
+	}))
+	h.state = h.state.StartHistory(block.Position{History: 2, Sequence: h.state.Position().Sequence, Index: firstIndex})
+	h.electLeader(2)
+	requireUnchanged := func(indexes ...uint64) txn.Request {
+		request := txn.Request{Ops: []kv.Op{blocktest.Put("other", "1")}}
+		for _, index := range indexes {
+			request.Conditions = append(request.Conditions, txn.Condition{
+				Keys: kv.PrefixRange([]byte("app/")), Target: txn.ModIndex, Comparison: txn.Less, Number: index + 1,
+			})
+		}
+		return request
+	}
+	h.expectCode(requireUnchanged(lostIndex), errcode.HistoryMismatch)
+	h.expectCode(requireUnchanged(lostIndex, firstIndex), errcode.HistoryMismatch)
+	h.expectCode(txn.Request{Ops: []kv.Op{blocktest.Put("other", "1")}, BaseIndex: lostIndex}, errcode.HistoryMismatch)
+	if result := h.expectCode(requireUnchanged(backupIndex, firstIndex), ""); result.ConditionFailed {
+		t.Error("a condition on indexes of this history failed")
+	}
+}
