@@ -47,6 +47,7 @@ func (n *Node) listParts() []part {
 		parts = append(parts, n.voter.sequencer.Run, n.voter.attester.Run,
 			n.repeatTask("replace untrusted checkpoint", settingsInterval, n.replaceUntrustedCheckpoint),
 			n.repeatTask("report where writes come from", originInterval, n.voter.reportWriteShares),
+			n.repeatTask("fetch a confirmation", confirmationInterval, n.fetchConfirmationIfStale),
 			n.repeatTask("resign", leaderInterval, n.voter.transferLeadershipIfSequencerStopped))
 		if notifier := n.voter.droppedVoters; notifier != nil {
 			parts = append(parts, n.repeatTask("notify dropped voters", droppedVoterInterval, notifier.notifyVoters))
