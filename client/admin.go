@@ -51,31 +51,50 @@ func (c *Client) RevokeCertificates(
 		newPost("/v1/sites/"+url.PathEscape(name)+"/revoke", apitypes.Revocation{IssuedBefore: issuedBefore}, options))
 }
 
-// CreateToken creates a token. Its secret is generated here, only its hash is
-// sent, and it cannot be retrieved later.
+// CreateToken creates a token. Its secret is generated here, only its hash is sent, and it
+// cannot be retrieved later. With OutcomeUnknown the result has the secret too, and no index.
 func (c *Client) CreateToken(ctx context.Context, token Token, options ...Option) (CreatedToken, error) {
-	secret := system.GenerateSecret()
-	index, err := c.commitWrite(ctx,
-		newPost("/v1/tokens", apitypes.TokenRequest{Token: token, SecretHash: system.HashSecret(secret)}, options))
-	if err != nil {
-		return CreatedToken{}, err
-	}
-	return CreatedToken{Index: index, Name: token.Name, Secret: secret}, nil
+	request := newPost("/v1/tokens", nil, append([]Option{WithSecret(GenerateSecret())}, options...))
+	request.body = apitypes.Marshal(
+		apitypes.TokenRequest{Token: token, SecretHash: system.HashSecret(request.newSecret)})
+	return c.commitSecret(ctx, token.Name, request)
 }
 
-// RotateToken gives a token a new secret with the same rights, generated as in CreateToken.
-// The previous secret stays valid for rotation.Grace.
+// RotateToken gives a token a new secret with the same rights, which it returns as CreateToken
+// does. The previous secret stays valid for rotation.Grace.
 func (c *Client) RotateToken(
 	ctx context.Context, name string, rotation Rotation, options ...Option,
 ) (CreatedToken, error) {
-	secret := system.GenerateSecret()
-	rotation.SecretHash = system.HashSecret(secret)
-	index, err := c.commitWrite(ctx, newPost("/v1/tokens/"+url.PathEscape(name)+"/rotate", rotation, options))
-	if err != nil {
+	request := newPost("/v1/tokens/"+url.PathEscape(name)+"/rotate", nil,
+		append([]Option{WithSecret(GenerateSecret())}, options...))
+	rotation.SecretHash = system.HashSecret(request.newSecret)
+	request.body = apitypes.Marshal(rotation)
+	created, err := c.commitSecret(ctx, name, request)
+	if CodeOf(err) == OutcomeUnknown && ctx.Err() == nil {
+		// If the client has rotated its own token, only the new secret may be left to ask with.
+		request.token = request.newSecret
+		if settled, err := c.commitSecret(ctx, name, request); err == nil {
+			return settled, nil
+		}
+	}
+	return created, err
+}
+
+// commitSecret sends a request that makes request.newSecret a secret of the token called name.
+func (c *Client) commitSecret(ctx context.Context, name string, request *call) (CreatedToken, error) {
+	index, err := c.commitWrite(ctx, request)
+	if err != nil && CodeOf(err) != OutcomeUnknown {
 		return CreatedToken{}, err
 	}
-	return CreatedToken{Index: index, Name: name, Secret: secret}, nil
+	return CreatedToken{Index: index, Name: name, Secret: request.newSecret}, err
 }
+
+// GenerateSecret returns a random secret for WithSecret.
+func GenerateSecret() string { return system.GenerateSecret() }
+
+// WithSecret gives CreateToken or RotateToken the new secret, so that a program can store it before
+// the call. A repeated call with the same secret succeeds without a second change.
+func WithSecret(secret string) Option { return func(c *call) { c.newSecret = secret } }
 
 // RevokePreviousSecrets ends the grace period of a rotated token.
 func (c *Client) RevokePreviousSecrets(ctx context.Context, name string, options ...Option) (uint64, error) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,7 +103,7 @@ func (c *Client) observeResponse(request *call, response *http.Response) {
 }
 
 func (c *Client) buildRequest(ctx context.Context, endpoint string, request *call) (*http.Request, error) {
-	token := strings.TrimSpace(c.getToken())
+	token := strings.TrimSpace(cmp.Or(request.token, c.getToken()))
 	if !httpguts.ValidHeaderFieldValue(token) || !httpguts.ValidHeaderFieldValue(request.requestID) {
 		return nil, errors.New("the token or the request ID contains a control character")
 	}

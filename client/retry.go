@@ -51,6 +51,8 @@ type call struct {
 	serverTimeout time.Duration
 	// clusterID is that of the cluster whose indexes the call presents, or "" if any may answer.
 	clusterID string
+	// token, if set, replaces that of the client. newSecret is the secret that the call creates.
+	token, newSecret string
 	// accept, if set, is the media type to ask for.
 	accept string
 	// isStream exempts the response body from the attempt timeout.

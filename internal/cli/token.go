@@ -1,13 +1,16 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 type tokenCommand struct {
@@ -54,10 +57,7 @@ func (c *tokenCreateCommand) Run(ctx context.Context, streams *console, connecti
 		Name: c.Name, Admin: c.Admin, ReadPrefixes: c.Read, WritePrefixes: c.Write, WriteRate: c.WriteRate,
 		ExpiresIn: formatOptionalDuration(c.ExpiresIn),
 	}, c.withMessage())
-	if err != nil {
-		return err
-	}
-	return c.printResult(streams, created, "%s", created.Secret)
+	return (&secretPrinter{streams: streams, isJSON: c.JSON}).finishOutput(created, err)
 }
 
 // formatOptionalDuration returns "" for a flag that was not given.
@@ -87,15 +87,61 @@ Examples:
 
 func (c *tokenRotateCommand) Run(ctx context.Context, streams *console, connection *client.Client) error {
 	rotation := client.Rotation{Grace: formatOptionalDuration(c.Grace), ExpiresIn: formatOptionalDuration(c.ExpiresIn)}
-	created, err := connection.RotateToken(ctx, c.Name, rotation, c.withMessage())
-	if err != nil {
-		return err
+	secret, printer := client.GenerateSecret(), &secretPrinter{streams: streams, isJSON: c.JSON}
+	// Nobody may be left to replace a lost secret of an administrator, so it is printed before the commit.
+	if c.Grace != nil && time.Duration(*c.Grace) < apitypes.DefaultGracePeriod {
+		tokens, err := connection.ListTokens(ctx, client.WithLinearizable())
+		if slices.ContainsFunc(tokens, func(token client.Token) bool { return token.Name == c.Name && token.Admin }) {
+			err = printer.printSecret(c.Name, secret)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if c.Grace == nil {
+	created, err := connection.RotateToken(ctx, c.Name, rotation, c.withMessage(), client.WithSecret(secret))
+	if err == nil && c.Grace == nil {
 		streams.printNotice("The previous secret stays valid for up to 24 hours. "+
 			"`epilog token revoke %s --previous` ends it now.", c.Name)
 	}
-	return c.printResult(streams, created, "%s", created.Secret)
+	return printer.finishOutput(created, err)
+}
+
+// secretPrinter prints a new secret once, alone or in the JSON of a client.CreatedToken.
+type secretPrinter struct {
+	streams            *console
+	isJSON, hasPrinted bool
+}
+
+// printSecret prints everything but the index, so it can precede the commit.
+func (p *secretPrinter) printSecret(name, secret string) error {
+	text := secret + "\n"
+	if p.isJSON {
+		text = fmt.Sprintf(`{"name":%s,"secret":%s`, apitypes.Marshal(name), apitypes.Marshal(secret))
+	}
+	_, err := io.WriteString(p.streams.stdout, text)
+	p.hasPrinted = true
+	return err
+}
+
+// finishOutput prints the rest of created, whose commit has returned commitErr.
+func (p *secretPrinter) finishOutput(created client.CreatedToken, commitErr error) error {
+	var err error
+	if !p.hasPrinted && created.Secret != "" {
+		err = p.printSecret(created.Name, created.Secret)
+	}
+	if p.hasPrinted && p.isJSON && err == nil {
+		_, err = fmt.Fprintf(p.streams.stdout, `,"index":%d}`+"\n", created.Index)
+	}
+	switch {
+	case err != nil:
+		return cmp.Or(commitErr, fmt.Errorf("token %s was changed, but its secret could not be printed: %w; "+
+			"`epilog token rotate` gives it another", created.Name, err))
+	case client.CodeOf(commitErr) == client.OutcomeUnknown:
+		return fmt.Errorf("%w\nKeep the printed secret: it is valid if the write commits", commitErr)
+	case commitErr != nil && p.hasPrinted:
+		return fmt.Errorf("%w\nThe printed secret is not valid", commitErr)
+	}
+	return commitErr
 }
 
 type tokenListCommand struct{ clientFlags }
