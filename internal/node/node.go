@@ -181,7 +181,7 @@ func (n *Node) openService() error {
 	n.closers = append(n.closers, func() error { n.fleet.Close(); return nil })
 	n.service = service.New(service.Config{
 		Store: n.store, Node: n, Leader: n.leader, Fleet: n.fleet,
-		MaxStaleness: n.config.MaxStaleness, AnonymousRead: n.config.AnonymousRead,
+		MaxStaleness: n.config.MaxStaleness, AnonymousRead: n.config.AnonymousRead, ClusterID: n.credentials.ClusterID(),
 	})
 	err := n.service.LoadRenderers(filepath.Join(n.config.DataDirectory, "renderers.json"))
 	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
