@@ -292,7 +292,7 @@ func (c *Core) detectLeaderFault() string {
 	case leader.commits.measureStall(c.now, committed, leader.proposed.Sequence) > progressTimeout:
 		return "no majority makes entries durable"
 	case c.store.IsImpaired && slices.ContainsFunc(c.log.applied.Configuration.Members, c.isEligibleSuccessor):
-		return "the store cannot write checkpoints"
+		return "the store cannot write checkpoints, or the sequencer has hung"
 	default:
 		return ""
 	}

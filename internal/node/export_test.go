@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/replication/lag"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -42,4 +43,12 @@ func (n *Node) ReportWallTime(wallTime time.Time) {
 // RemoveRaftMember is the part of a member change that has committed when its request is cancelled.
 func (n *Node) RemoveRaftMember(ctx context.Context, name string) error {
 	return n.voter.consensus.RemoveMember(ctx, name)
+}
+
+// InterceptPacing makes the sequencer's loop call intercept regularly while it leads sites.
+func (n *Node) InterceptPacing(intercept func()) {
+	n.voter.sequencer.FollowFleet(func() []lag.Report {
+		intercept()
+		return nil
+	})
 }

@@ -95,6 +95,9 @@ func (n *Node) Status() apitypes.Status {
 		}
 		fault := describeVotingFault(&raft, staleness)
 		status.IsVoting, status.Admission = fault == "", n.voter.describeAdmission()
+		if n.voter.sequencer.IsStalled() {
+			status.Alarms = append(status.Alarms, apitypes.AlarmSequencerStalled)
+		}
 		status.IsLeader, status.Leader, status.Term = raft.IsLeader, raft.Leader.Name, raft.Term
 		if fault != "" {
 			status.Alarms = append(status.Alarms, "not voting: "+fault)

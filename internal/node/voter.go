@@ -47,7 +47,8 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	}
 	v.consensus, err = consensus.NewRunner(consensus.Config{
 		Name: v.name, Paths: n.config.buildConsensusPaths(),
-		InitialMembers: members, Endpoint: v.endpoint, Store: raftStateMachine{n.store, n.applier, n.credentials},
+		InitialMembers: members, Endpoint: v.endpoint,
+		Store:           raftStateMachine{n.store, n.applier, n.credentials, v},
 		PreferredRegion: n.config.PreferredLeaderRegion,
 		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		FindAddresses: n.peerRegistry.TrackRaftMembers,
@@ -142,6 +143,7 @@ type raftStateMachine struct {
 	*store.Store
 	applier *applier.Applier
 	signer  block.Signer
+	voter   *voter
 }
 
 func (m raftStateMachine) Apply(committed *block.Block) error { return m.applier.Apply(committed) }

@@ -54,8 +54,10 @@ type Runner struct {
 	// knownOffset is clockOffset whichever voter leads, or 0 until this one has seen a live log.
 	knownOffset atomic.Int64
 	endedTerm   atomic.Uint64
-	submissions submissionQueue
-	pacingState atomic.Pointer[pacing.State]
+	// progressTime is when the loop last read the monotonic clock, or 0 before Run.
+	progressTime atomic.Int64
+	submissions  submissionQueue
+	pacingState  atomic.Pointer[pacing.State]
 	// results carries the outcomes of background work to the loop.
 	results chan func()
 	stopped chan struct{}
@@ -117,11 +119,11 @@ func (r *Runner) GetPacing() (state pacing.State, isActive bool) {
 
 // Write commits request. Its error is ErrNotLeader or has an errcode.Code.
 func (r *Runner) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
-	clockOffset := r.clockOffset.Load()
-	if clockOffset == 0 {
+	clockOffset, now := r.clockOffset.Load(), time.Since(r.startTime)
+	if clockOffset == 0 || r.isStalledAt(now) {
 		return txn.Result{}, ErrNotLeader
 	}
-	submission, err := Prepare(request, clockOffset+int64(time.Since(r.startTime)))
+	submission, err := Prepare(request, clockOffset+int64(now))
 	if err != nil {
 		return txn.Result{}, err
 	}
@@ -268,6 +270,7 @@ func (r *Runner) refreshView() {
 func (r *Runner) updateTime() time.Duration {
 	wallTime := time.Now()
 	now := wallTime.Sub(r.startTime)
+	r.progressTime.Store(int64(now))
 	var unixTime, clockOffset int64
 	if r.core != nil && !r.core.hasSteppedDown {
 		unixTime = max(r.clock.ReadTime(now, wallTime.UnixNano()), r.core.blockTime)

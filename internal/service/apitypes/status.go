@@ -2,6 +2,9 @@ package apitypes
 
 import "time"
 
+// AlarmSequencerStalled is among the Alarms of a voter that can sequence no write.
+const AlarmSequencerStalled = "the write path has hung, so this voter cannot lead; restart it if that lasts"
+
 // Status is a node's report on itself: the response of GET /v1/status.
 type Status struct {
 	Name    string `json:"name"`

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -41,8 +42,13 @@ func assessWrites(voters []apitypes.SiteStatus, self *apitypes.Status) (_ apityp
 	case isConfirmedWithin(self, quorumProofAge):
 		leader = self.Leader // The node cannot poll all of the voters, but follows their log.
 	}
-	writes.Available = leader != ""
+	isStalled := claimant != nil && claimant.Name == leader &&
+		slices.Contains(claimant.Alarms, apitypes.AlarmSequencerStalled)
+	writes.Available = leader != "" && !isStalled
 	switch {
+	case isStalled:
+		writes.Message = fmt.Sprintf("Writes are unavailable: %s, but the write path of the leader %s has hung",
+			counts, leader)
 	case writes.Available:
 		writes.Message = "Writes are available: " + counts
 	case self.CutOffMs > 0:

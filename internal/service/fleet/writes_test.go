@@ -56,3 +56,14 @@ func TestWriteAvailability(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesAreUnavailableUnderAStalledLeader(t *testing.T) {
+	report := &apitypes.Status{
+		Name: "v0", VoterCount: 1, StalenessMs: new(int64(10)), IsLeader: true, IsVoting: true,
+		Alarms: []string{apitypes.AlarmSequencerStalled},
+	}
+	writes, _ := assessWrites([]apitypes.SiteStatus{{State: apitypes.SiteCurrent, Report: report}}, report)
+	if writes.Available {
+		t.Errorf("writes = %+v, expected them to be unavailable", writes)
+	}
+}
