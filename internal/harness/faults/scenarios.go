@@ -181,6 +181,12 @@ func listFamilies() []family {
 		{"restore", []Scenario{
 			newScenario("backup-restore", "A backup taken under load is restored while replicas run or are cut off",
 				restoreBackup, network),
+			newScenario("repeated-restore", "One backup is restored twice, and a replica misses the first restore",
+				restoreRepeatedly),
+		}},
+		{"vouch", []Scenario{
+			newScenario("vouch", "Three disks are lost and one is vouched for, with replicas behind, ahead and cut off",
+				vouchForEmptyVoter, network),
 		}},
 		{"random", []Scenario{
 			newScenario("random-power-loss", "The same, and every crash loses unsynced writes",
