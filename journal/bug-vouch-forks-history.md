@@ -52,7 +52,8 @@ need ever reach it. A vouched voter now accepts the snapshot at once.
 - Blocks that a voter held but had not applied are kept, but their indexes count as lost, since nothing shows that they were the committed ones.
 - A vouched voter's Raft messages have a new kind. Voters of earlier releases form no majority with it.
 - If the leader's disk is lost after the first block has committed and before any node has the state, only a restore helps.
-- A node whose disk cannot hold the old state beside the new one still gives up the old, and so cannot save it.
+- A node with lost writes whose disk has no room for their backup waits for an operator. One that must free its old state before the download first asks other
+  nodes what was lost; the first version overlooked that case.
 
 ## Tests
 

@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +16,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -24,24 +27,49 @@ const lostWritesPrefix, lostWritesSuffix = "lost-writes-", ".backup"
 // lacks. A restore discards writes on purpose, so then only a voter's state counts: it may have
 // acknowledged some that the operator could not know of.
 func (n *Node) holdsLostWrites(position block.Position, next *store.View) (bool, error) {
-	if isDiverged := n.divergence.hasDiverged(n.store); isDiverged || position.History == next.Position().History {
-		return isDiverged, nil
+	if n.divergence.hasDiverged(n.store) {
+		return true, nil
 	}
-	var restores []system.Restore
-	err := next.Guard(func() (err error) { restores, err = system.Restores.List(next); return err })
+	restores, err := n.listLaterRestores(position.History, next)
 	return slices.ContainsFunc(restores, func(restore system.Restore) bool {
 		return restore.HasLost(position.Index) && position.Index > restore.DiscardedIndex &&
 			(restore.IsVouch || n.config.Role == peer.Voter)
 	}), err
 }
 
-// saveLostWrites writes a backup of replaced if it holds lost writes.
+// listLaterRestores returns the restores that led to next, unless that is in history. If next is
+// nil, it asks other nodes for those of the highest known history.
+func (n *Node) listLaterRestores(history uint64, next *store.View) (restores []system.Restore, err error) {
+	if next != nil && next.Position().History > history {
+		err = next.Guard(func() (err error) { restores, err = system.Restores.List(next); return err })
+	}
+	if next != nil || n.getKnownHistory() == history {
+		return restores, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), service.DefaultReadTimeout)
+	defer cancel()
+	var addresses []netip.AddrPort
+	for _, voter := range n.peerRegistry.ListVoters() {
+		if address, err := n.peerRegistry.ResolveAddress(ctx, voter.Address, time.Minute); err == nil {
+			addresses = append(addresses, address)
+		}
+	}
+	for _, parent := range n.gossip.Stats().Parents { // A restore may have moved the voters.
+		addresses = append(addresses, parent.Address)
+	}
+	return n.fleet.FetchRestores(ctx, n.getKnownHistory(), addresses)
+}
+
+// saveLostWrites is store.Options.BeforeReplace. It writes a backup of replaced if that holds lost writes.
 func (n *Node) saveLostWrites(replaced, next *store.View) error {
 	position := replaced.Position()
 	if isLost, err := n.holdsLostWrites(position, next); err != nil || !isLost {
 		return err
 	}
 	path := filepath.Join(n.config.DataDirectory, fmt.Sprint(lostWritesPrefix, position.Index, lostWritesSuffix))
+	if _, err := os.Stat(path); err == nil {
+		return nil
+	}
 	err := writeBackupFile(path, replaced)
 	switch {
 	case replaced.Err() != nil:

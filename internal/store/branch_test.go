@@ -77,3 +77,21 @@ func TestBranchOfAnotherLeaderIsNotInstalled(t *testing.T) {
 	requireNoError(t, s.InstallBranch(t.Context(), first.History))
 	checkHead(t, s, m)
 }
+
+func TestStateIsSavedBeforeItMakesRoomForAnotherHistory(t *testing.T) {
+	t.Parallel()
+	source := openStore(t, Options{Directory: t.TempDir(), Voter: true})
+	first, err := source.PrepareBranch(t.Context(), BranchOptions{Term: 3, Now: branchTime, Signer: blocktest.Key{}})
+	requireNoError(t, err)
+	requireNoError(t, source.InstallBranch(t.Context(), first.History))
+	checkpoint, _ := source.CertifiedCheckpoint()
+
+	failure := errors.New("the disk is full")
+	s, load := openLoadedStore(t, Options{
+		freeSpace: func() int64 { return 0 }, BeforeReplace: func(*View, *View) error { return failure },
+	})
+	installer, err := s.OpenInstaller()
+	requireNoError(t, err)
+	requireEqual(t, "SetTarget reports the failure", errors.Is(installer.SetTarget(checkpoint), failure), true)
+	requireEqual(t, "failed reads", countFailedReads(t, reopenStore(t, s), load), 0)
+}

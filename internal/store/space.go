@@ -89,6 +89,16 @@ func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
 	if err != nil || shortage <= 0 {
 		return err
 	}
+	if isAhead && s.options.BeforeReplace != nil {
+		if err := s.options.BeforeReplace(g.view.Load().isolate(), nil); err != nil {
+			return err
+		}
+		remainingSize, err := s.disk.measureFreeSpace() // The call may have saved the state on this disk.
+		if err != nil {
+			return err
+		}
+		shortage += freeSize - remainingSize
+	}
 	historySize := g.log.SizeFrom(0) + liveChunks.sumSizesExcept(baseChunks)
 	obsoleteStateSize := valueFileSize + baseChunks.sumSizesExcept(targetChunks)
 	switch {

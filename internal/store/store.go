@@ -56,7 +56,8 @@ type Options struct {
 	// OnDiverge, if not nil, receives the head whenever Apply returns ErrDiverged. It must not block.
 	OnDiverge func(head block.Position)
 	// BeforeReplace, if not nil, is called before the later state of a snapshot or a branch
-	// replaces the current one. An error keeps the current one.
+	// replaces the current one. An error keeps the current one. next is nil if the current
+	// one must make room before the snapshot arrives.
 	BeforeReplace func(replaced, next *View) error
 	Logger        *slog.Logger
 

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -61,4 +62,29 @@ func parseIndex(t *testing.T, text string) uint64 {
 	index, err := strconv.ParseUint(text, 10, 64)
 	testutil.RequireNoError(t, err)
 	return index
+}
+
+func TestVouchKeepsARevocationThatOnlyAReplicaHolds(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1)
+	voter, replica := cluster.Nodes[0], cluster.Nodes[1]
+	secret := strings.TrimSpace(cluster.RequireSuccess("token", "create", "leaked", "--write", "app/"))
+	voter.Kill()
+	restoreImage := saveMachineImage(t, voter)
+	testcluster.StartNodes(t, voter)
+	cluster.RequireSuccess("token", "revoke", "leaked")
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "lost"))
+	killNodes(cluster)
+	restoreImage()
+	cluster.RequireSuccess("member", "vouch", "--yes", "--config", getConfigPath(voter),
+		"--data-dir", voter.DataDirectory)
+	testcluster.StartNodes(t, voter)
+	testcluster.StartNodes(t, replica)
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "current"))
+	testutil.ExpectFailure(t, "a vouch or a restore can lose a revocation", func() error {
+		if cluster.RunCommand("put", "app/key", "1", "--token", secret).ExitCode == 0 {
+			return errors.New("the revoked token writes again, although the replica had applied its revocation")
+		}
+		return nil
+	})
 }

@@ -41,6 +41,9 @@ func ChooseHistory(source HistorySource, afterIndex uint64, now time.Time) (uint
 				"an index that the lost history never reached",
 			now.Format(time.RFC3339), source.Time.Format(time.RFC3339))
 	}
+	if source.Time.Before(historyEpoch) { // An empty store has no time.
+		source.Time = historyEpoch
+	}
 	countMillisecondsSince := func(start time.Time) uint64 { return uint64(max(now.Sub(start).Milliseconds(), 0)) }
 	// The second term prevails only if the source's history ran ahead of the clock.
 	sourceHistory := min(max(source.History, source.Index/IndexesPerHistory), maxFirstIndex)

@@ -26,6 +26,8 @@ const (
 	methodScan
 	// methodCheckToken fails unless secretHash is that of a valid token.
 	methodCheckToken
+	// methodRestores returns the records of restores as JSON, if the history is at least index.
+	methodRestores
 )
 
 type request struct {
@@ -49,7 +51,7 @@ func decodeRequest(encoded []byte) (request, error) {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
 	}
 	decoded := request{
-		method: method(reader.Enum(byte(methodCheckToken))), index: reader.Uvarint(), limit: reader.Uvarint(),
+		method: method(reader.Enum(byte(methodRestores))), index: reader.Uvarint(), limit: reader.Uvarint(),
 		keys: kv.Range{Start: reader.Bytes(), End: reader.Bytes()}, secretHash: reader.Text(), relayTo: reader.Text(),
 	}
 	return decoded, reader.Finish()
@@ -85,6 +87,8 @@ func (f *Fleet) handleCall(ctx context.Context, _ transport.Identity, encoded []
 			err = errcode.New(errcode.NotReady, "%s", status.NotReadyReason)
 		}
 		return response, err
+	case methodRestores:
+		return f.appendRestores(response, decoded.index)
 	case methodCheckToken:
 		return response, f.checkLocalToken(decoded.secretHash)
 	default:
