@@ -3,12 +3,12 @@ package node
 import (
 	"context"
 	"encoding/binary"
+	"log/slog"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
-	"github.com/hulvane/epilog/internal/replication/lag"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -45,10 +45,5 @@ func (n *Node) RemoveRaftMember(ctx context.Context, name string) error {
 	return n.voter.consensus.RemoveMember(ctx, name)
 }
 
-// InterceptPacing makes the sequencer's loop call intercept regularly while it leads sites.
-func (n *Node) InterceptPacing(intercept func()) {
-	n.voter.sequencer.FollowFleet(func() []lag.Report {
-		intercept()
-		return nil
-	})
-}
+// SetSequencerLoopLogger replaces the logger with which the sequencer's loop reports a clock that is ahead.
+func (n *Node) SetSequencerLoopLogger(logger *slog.Logger) { n.voter.logger = logger }

@@ -1,31 +1,41 @@
 package node_test
 
 import (
+	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
-	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
+
+type writeHook func()
+
+func (hook writeHook) Write(data []byte) (int, error) {
+	hook()
+	return len(data), nil
+}
 
 func TestLeaderWhoseSequencerHangsIsReplacedAndReported(t *testing.T) {
 	c, resumed := startVoters(t), make(chan struct{})
 	resume := sync.OnceFunc(func() { close(resumed) })
 	defer resume()
-	c.commitOp(system.Sites.Put("site", system.Site{Name: "site", Address: c.configs[0].Address}))
+	c.commitOp(blocktest.Put("key", "before"))
 	c.stopNodes()
 	var hung atomic.Pointer[node.Node]
 	c.startNodes(func(prepared *node.Node) {
-		prepared.InterceptPacing(func() {
+		// The first leader warns that its clock is ahead, and that write blocks.
+		prepared.ReportWallTime(time.Now().Add(-time.Hour))
+		prepared.SetSequencerLoopLogger(slog.New(slog.NewTextHandler(writeHook(func() {
 			if hung.CompareAndSwap(nil, prepared) {
 				<-resumed
 			}
-		})
+		}), nil)))
 	})
 	testutil.WaitUntil(t, "another voter sequences", func() bool {
 		return hung.Load() != nil && slices.ContainsFunc(c.nodes, func(other *node.Node) bool {
