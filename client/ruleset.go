@@ -37,7 +37,8 @@ func (c *Client) GetRuleSet(ctx context.Context, prefix string, options ...Optio
 	return fetchJSON[RuleSet](ctx, c, request)
 }
 
-// PublishRuleSet is Txn for a RuleSet with Confirmed or RollbackTo, and also returns what was committed.
+// PublishRuleSet is Txn for a RuleSet with Confirmed or RollbackTo, or for CountSkipped.
+// It also returns what was committed.
 func (c *Client) PublishRuleSet(ctx context.Context, txn Txn, options ...Option) (PublishResult, error) {
 	options = append([]Option{WithRequestID(txn.RequestID)}, options...)
 	request := newCall(kindWrite, http.MethodPost, "/v1/txn", apitypes.EncodeTxn(txn), options...)

@@ -94,6 +94,11 @@ func suggestRemedy(err error) string {
 		return "\nSet --endpoints or EPILOG_ENDPOINTS to a running node, or start a local cluster with `epilog dev`."
 	case client.Unauthenticated:
 		return "\nPass a token with --token, --token-file or EPILOG_TOKEN."
+	case client.InvalidRequest:
+		if strings.Contains(err.Error(), "unknown object member name") {
+			return "\nThe node runs an older release. Use that release's epilog command until " +
+				"the node and the voters are upgraded."
+		}
 	case client.Compacted:
 		return "\n`epilog history` lists the indexes that are still retained."
 	}

@@ -125,7 +125,26 @@ func (s *Service) SetGuard(ctx context.Context, caller *Caller, guard system.Gua
 			return 0, errcode.New(errcode.InvalidRequest, "schema: %s", errcode.From(err).Message)
 		}
 	}
+	if err := s.checkVotersEnforce(ctx, caller, &guard); err != nil {
+		return 0, err
+	}
 	return setPolicy(ctx, s, caller, system.Guards, "guard", guard.Prefix, guard)
+}
+
+// checkVotersEnforce refuses a guard with a rule that one of the voters would ignore once it leads.
+func (s *Service) checkVotersEnforce(ctx context.Context, caller *Caller, guard *system.Guard) error {
+	if !guard.HostKeys && guard.MinPrefixLength == [2]int{} && len(guard.Protect) == 0 {
+		return nil
+	}
+	if err := cmp.Or(caller.CheckAdmin(), s.node.CheckReady()); err != nil {
+		return err
+	}
+	names, err := s.fleet.ListSecondReleaseVoters(ctx)
+	if len(names) > 0 {
+		return errcode.New(errcode.InvalidRequest, "the voters %q run an older release, which ignores host_keys, "+
+			"min_prefix_length and protect; upgrade them first", names)
+	}
+	return err
 }
 
 // DeleteGuard removes the guard of prefix.

@@ -61,7 +61,7 @@ func (s *Service) ListHistory(ctx context.Context, read *Read, query HistoryQuer
 	}
 	if err == nil && history.Compacted {
 		history.CompactedIndex = history.NextIndex
-		history.Entries, err = appendVersions(history.Entries, read, keys, history.NextIndex, keyLimit)
+		history.Entries, err = appendVersions(history.Entries, read, prefix, history.NextIndex, keyLimit)
 	}
 	if len(history.Entries) >= limit {
 		history.Entries, history.NextIndex = history.Entries[:limit], history.Entries[limit-1].Index-1
@@ -177,15 +177,17 @@ func summarizeEvent(ctx context.Context, event *watch.Event, keyLimit int) (apit
 	return entry, err
 }
 
-// appendVersions appends the kept changes within keys up to lastIndex.
+// appendVersions appends the kept changes under prefix up to lastIndex.
 func appendVersions(
-	entries []apitypes.HistoryEntry, read *Read, keys kv.Range, lastIndex uint64, keyLimit int,
+	entries []apitypes.HistoryEntry, read *Read, prefix []byte, lastIndex uint64, keyLimit int,
 ) ([]apitypes.HistoryEntry, error) {
-	kept, err := versions.ListChanges(read.view, keys, keyLimit)
+	kept, err := versions.ListChanges(read.view, prefix, keyLimit)
 	for i := range kept {
 		if kept[i].Index <= lastIndex {
 			entry := summarizeVersion(&kept[i].Version)
-			entry.Keys = kept[i].Keys
+			if entry.Keys = kept[i].Keys; !kept[i].IsOfPrefix {
+				entry.Applied, entry.Tag, entry.RestoredIndex = false, "", 0
+			}
 			entries = append(entries, entry)
 		}
 	}

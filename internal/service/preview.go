@@ -12,7 +12,10 @@ import (
 
 // CheckPublication returns the error with which guards and freezes would refuse request, which has a
 // Publication. It needs only the right to read that prefix. It resizes reservation to the memory that it needs.
-func (r *Read) CheckPublication(ctx context.Context, request *txn.Request, reservation *budget.Reservation) error {
+// It adds request to shares, which holds the earlier parts of the same check.
+func (r *Read) CheckPublication(
+	ctx context.Context, request *txn.Request, shares *[]txn.ShareCount, reservation *budget.Reservation,
+) error {
 	keys := kv.PrefixRange(request.Publication.Prefix)
 	if err := r.caller.checkRange(keys); err != nil {
 		return err
@@ -29,7 +32,7 @@ func (r *Read) CheckPublication(ctx context.Context, request *txn.Request, reser
 		if err := reservation.Resize(ctx, size); err != nil {
 			return err
 		}
-		return sequencer.PreviewRules(ctx, r.view, request, time.Now().UnixNano(), r.caller.readGrant,
+		return sequencer.PreviewRules(ctx, r.view, request, time.Now().UnixNano(), r.caller.readGrant, shares,
 			func(schemaSize int) error { return reservation.Resize(ctx, min(size+schemaSize, budget.MaxSize)) })
 	})
 }

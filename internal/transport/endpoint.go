@@ -122,6 +122,8 @@ type Endpoint struct {
 	sendFailure atomic.Pointer[SendFailure]
 	// sessionAddresses maps the name of a peer to the address of its newest session.
 	sessionAddresses sync.Map
+	// peerVersions maps the name of a peer to the PeerMaxVersion of its newest session.
+	peerVersions sync.Map
 	// warnings keeps a misconfigured peer from flooding the log.
 	warnings rate.Sometimes
 

@@ -173,6 +173,7 @@ func (h *handshaker) establishSession(a *attempt, packet []byte, announce func(s
 	}
 	e.counters.handshakes.Add(1)
 	e.sessionAddresses.Store(s.identity.Name, l.address)
+	e.peerVersions.Store(s.identity.Name, s.PeerMaxVersion)
 	announce(s, finish)
 	l.sendPendingLocked(s)
 	return nil

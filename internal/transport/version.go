@@ -42,3 +42,14 @@ func (m *mismatchLog) inspectPacket(packet udp.Packet, logger *slog.Logger) {
 	logger.Warn("a peer uses another protocol version, so the two cannot communicate; upgrade the older node",
 		"peer", packet.From, "peer_version", version, "own_version", secure.Version)
 }
+
+// ThirdReleaseVersion is the protocol version that the third release was the first to announce.
+const ThirdReleaseVersion = 3
+
+// GetPeerVersion returns the newest protocol version that the peer called name announced in its
+// last session with e, even if that has ended.
+func (e *Endpoint) GetPeerVersion(name string) (version byte, found bool) {
+	stored, _ := e.peerVersions.Load(name)
+	version, found = stored.(byte)
+	return version, found
+}

@@ -321,3 +321,73 @@ func TestKeepVersionsDoesNotLetAPermanentKeyExpire(t *testing.T) {
 	cluster.RequireExit(6, "is permanent in the rule set", "txn", cluster.WriteFile("txn.json",
 		`{"keep_versions": "b/", "ops": [{"op": "put", "key": "b/a", "value": "1", "ttl": "1s"}]}`))
 }
+
+func TestImportStoresDeadlinesExactlyAndCountsWhatItCommitted(t *testing.T) {
+	t.Parallel()
+	cluster, deadline := testcluster.Start(t, 1, 0), time.Now().Add(time.Hour).Truncate(time.Second)
+	cluster.RequireSuccess("put", "b/old", "1", "--ttl", "1h")
+	rows := "key,value,expires_at\nold,feed,2020-01-01T00:00:00Z\n"
+	for _, key := range []string{"a", "b", "c"} {
+		rows += key + ",feed," + deadline.Format(time.RFC3339) + "\n"
+	}
+	cluster.RequireExit(0, "2 keys imported, 1 kept as they are", "import", "--prefix", "b/",
+		cluster.WriteFile("feed.csv", rows), "--endpoints", startRacingProxy(t, cluster, "put b/a permanent"))
+	requireKeys(t, cluster, "b/", "a=permanent b=feed c=feed old=1")
+	cluster.RequireExit(0, "0 added, 3 updated, 1 deleted", "apply", "--prefix", "b/", "--prune", "feed.csv")
+	for item, err := range cluster.NewClient().Scan(t.Context(), "b/", client.WithLinearizable()) {
+		if err != nil || !item.ExpiresAt.Equal(deadline) {
+			t.Errorf("item = %+v, error = %v, expected the deadline %s", item, err, deadline)
+		}
+	}
+}
+
+func TestAuditListsTheDeletionOfARuleSetBesideKeptKeys(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyText(cluster, "b/", "a: 1\nb: 1\n")
+	applyText(cluster, "b/n/", "x: 1\n")
+	cluster.RequireSuccess("put", "b/ban", "1", "--ttl", "1h")
+	cluster.RequireSuccess("txn", cluster.WriteFile("txn.json",
+		`{"ops": [{"op": "delete", "key": "b/a"}, {"op": "delete", "key": "b/b"}]}`))
+	cluster.RequireExit(0, "rule set delete", "audit", "--prefix", "b/")
+}
+
+func TestHistoryNamesBinaryKeysAndWaitsForItsIndex(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	connection := cluster.NewClient()
+	index, err := connection.Txn(t.Context(), client.Txn{Ops: []client.Op{
+		{Kind: client.OpPut, Key: "h/a"}, {Kind: client.OpPut, Key: "h/\xff"},
+		{Kind: client.OpDeletePrefix, Key: "h/п"},
+	}})
+	testutil.RequireNoError(t, err)
+	history, err := connection.GetHistory(t.Context(), "h/")
+	testutil.RequireNoError(t, err)
+	entry := history.Entries[0]
+	requireEqual(t, "keys", strings.Join(entry.Keys, " "), "h/a h/\xff h/п")
+	requireEqual(t, "range", entry.DeletedRanges[0].Start+" "+entry.DeletedRanges[0].End, "h/п h/\xd0\xc0")
+	_, err = connection.GetHistory(t.Context(), "h/", client.WithIndex(index+10), client.WithTimeout(time.Millisecond))
+	requireEqual(t, "error code of a future page", client.CodeOf(err), client.IndexNotReached)
+}
+
+func TestDiffAddsUpThePartsOfALargeCheck(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	cluster.RequireSuccess("apply", "--prefix", "b/", writeBlocklist(cluster, "list.txt", 0, 2), "--ttl", "1h")
+	var maxBodySize atomic.Int64
+	endpoint := startProxy(t, cluster, func(request *http.Request) {
+		maxBodySize.Store(max(maxBodySize.Load(), request.ContentLength))
+	}, bytes.Clone)
+	var rows strings.Builder
+	for i := range 20 {
+		fmt.Fprintf(&rows, `{"key":"b/%d","value":"%s"}`+"\n", i, strings.Repeat("v", 1<<20))
+	}
+	diff := []string{"diff", "--prefix", "b/", cluster.WriteFile("large.jsonl", rows.String()), "--summary"}
+	for percent, exitCode := range map[string]int{"950": 6, "1000": 0} {
+		cluster.RequireSuccess("guard", "set", "--prefix", "b/", "--max-add-percent", percent)
+		cluster.RequireExit(exitCode, "20 added", append(diff, "--endpoints", endpoint)...)
+	}
+	if size := maxBodySize.Load(); size > 18<<20 {
+		t.Errorf("a request has %d bytes, expected parts of about 16 MiB", size)
+	}
+}

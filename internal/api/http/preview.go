@@ -4,6 +4,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
 // serveRuleSetCheck answers the body of a publication as the guards and freezes would, and applies nothing.
@@ -21,8 +22,9 @@ func serveRuleSetCheck(x *exchange) error {
 		return err
 	}
 	if decoded.RuleSet == nil || len(decoded.Conditions)+len(decoded.Freeze) > 0 || decoded.Override ||
-		decoded.KeepVersions != nil || decoded.KeepPermanent || decoded.RuleSet.RollbackTo != "" {
-		return errcode.New(errcode.InvalidRequest, `expected only the members "rule_set" and "ops"`)
+		decoded.KeepVersions != nil || decoded.KeepPermanent || decoded.CountSkipped ||
+		decoded.RuleSet.RollbackTo != "" {
+		return errcode.New(errcode.InvalidRequest, `expected only the members "rule_set", "ops" and "counts"`)
 	}
 	read, err := x.openRead(&options)
 	if err != nil {
@@ -33,5 +35,7 @@ func serveRuleSetCheck(x *exchange) error {
 	if err := x.addPublication(request, decoded.RuleSet); err != nil {
 		return err
 	}
-	return x.sendIndex(read.Index, read.CheckPublication(x.request.Context(), request, &x.reservation))
+	result := apitypes.CheckResult{Index: read.Index, Counts: decoded.Counts}
+	err = read.CheckPublication(x.request.Context(), request, &result.Counts, &x.reservation)
+	return x.sendResult(result, err)
 }

@@ -97,9 +97,6 @@ func (x *exchange) addPublication(request *txn.Request, decoded *apitypes.Public
 			Confirmed: *cmp.Or(decoded.Confirmed, &txn.Confirmation{}),
 		}
 	}
-	for i := range request.Ops {
-		request.Ops[i].ExpiresAt = versions.TruncateDeadline(request.Ops[i].ExpiresAt)
-	}
 	request.Ops = append(request.Ops, versions.BuildMarkOp(prefix))
 	if request.Publication.IsComplete {
 		request.Ops = slices.Insert(request.Ops, 0, kv.DeletePrefix(kv.User, prefix))

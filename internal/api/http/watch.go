@@ -127,7 +127,7 @@ func serveHistory(x *exchange) error {
 		KeyLimit:      int(min(x.query.getUint("key_limit"), math.MaxInt32)),
 		CountsDeleted: x.query.getBool("count_deleted"),
 	}
-	options.Index = 0
+	options.MinIndex, options.Index = max(options.MinIndex, options.Index), 0
 	read, err := x.openRead(&options)
 	if err != nil {
 		return err

@@ -71,6 +71,9 @@ func serveTxn(x *exchange) error {
 	if headerID != "" && decoded.RequestID != "" && headerID != decoded.RequestID {
 		return errcode.New(errcode.InvalidRequest, "request_id differs from the header %s", apitypes.HeaderRequestID)
 	}
+	if decoded.Counts != nil {
+		return errcode.New(errcode.InvalidRequest, `member "counts" is only for a check`)
+	}
 	for _, freeze := range decoded.Freeze {
 		ops = append(ops, system.Freezes.Put(freeze.Prefix, freeze))
 	}
@@ -79,7 +82,7 @@ func serveTxn(x *exchange) error {
 	}
 	request := &txn.Request{
 		ID: cmp.Or(decoded.RequestID, headerID), Message: decoded.Message, Ops: ops, Override: decoded.Override,
-		KeepsPermanentKeys: decoded.KeepPermanent,
+		KeepsPermanentKeys: decoded.KeepPermanent, CountsSkipped: decoded.CountSkipped,
 	}
 	if decoded.RuleSet != nil {
 		if err := x.addPublication(request, decoded.RuleSet); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/leader/policy"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // CheckRules returns the error with which the current guards and freezes would refuse Commit.
@@ -22,22 +23,37 @@ func (p *Plan) CheckRules(ctx context.Context, connection *client.Client) error 
 	}
 	guards, guardErr := connection.ListGuards(ctx, client.WithMinIndex(p.BaseIndex))
 	freezes, freezeErr := connection.ListFreezes(ctx, client.WithMinIndex(p.BaseIndex))
-	const firstCheckCount = 20_000
 	for _, changes := range p.listRefusableChanges(guards, freezes) {
-		// A rule that refuses the first changes also refuses all of them.
-		for count := 0; count < len(changes); {
-			count = min(len(changes), max(firstCheckCount, 8*count))
-			txn := client.Txn{RuleSet: p.buildPublication(), Ops: buildChangeOps(changes[:count])}
-			timeout := client.WithTimeout(p.estimateTimeout(txn.Ops))
-			if err := connection.CheckRuleSet(ctx, txn, client.WithLinearizable(), timeout); err != nil {
-				if count < len(changes) {
-					err = fmt.Errorf("in the first %d of %d such changes: %w", count, len(changes), err)
-				}
-				return err
-			}
+		if err := p.checkChanges(ctx, connection, changes); err != nil {
+			return err
 		}
 	}
 	return cmp.Or(guardErr, freezeErr)
+}
+
+// checkChanges sends changes in parts that fit a node's memory budget. A rule that refuses
+// the first parts also refuses all of them, so the first is small.
+func (p *Plan) checkChanges(ctx context.Context, connection *client.Client, changes []Change) error {
+	const firstPartCount, maxPartCount, maxPartSize = 20_000, 160_000, 16 << 20
+	request := client.Txn{RuleSet: p.buildPublication()}
+	for start, end, partCount := 0, 0, firstPartCount; end < len(changes); start, partCount = end, maxPartCount {
+		for size := 0; end < min(len(changes), start+partCount) && size < maxPartSize; end++ {
+			if size += len(changes[end].getKey()); changes[end].Desired != nil {
+				size += len(changes[end].Desired.Value)
+			}
+		}
+		request.Ops = buildChangeOps(changes[start:end])
+		result, err := connection.CheckRuleSetPart(ctx, request, client.WithLinearizable(),
+			client.WithTimeout(p.estimateTimeout(request.Ops)))
+		if err != nil && end < len(changes) {
+			return fmt.Errorf("in the first %d of %d such changes: %w", end, len(changes), err)
+		} else if err != nil {
+			return err
+		}
+		// Even an empty list is sent, so that a node that cannot add up the parts refuses the next.
+		request.Counts = append([]txn.ShareCount{}, result.Counts...)
+	}
+	return nil
 }
 
 // listRefusableChanges returns parts of what Commit writes. If a rule refuses the whole, it refuses one of them.

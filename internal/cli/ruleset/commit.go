@@ -19,7 +19,7 @@ func (p *Plan) Commit(
 	ctx context.Context, connection *client.Client, txn client.Txn, confirmed client.Confirmation,
 ) (result client.PublishResult, err error) {
 	for _, omitsKeys := range []bool{true, false} {
-		if omitsKeys && p.Planner.Unchanged <= len(p.Changes) {
+		if omitsKeys && p.Planner.Unchanged <= len(p.Changes)+len(p.undecidedEntries) {
 			continue
 		}
 		txn = p.buildTxn(txn, omitsKeys)
@@ -64,7 +64,7 @@ func (p *Plan) buildTxn(txn client.Txn, omitsKeys bool) client.Txn {
 	if omitsKeys {
 		txn.RuleSet.OmittedIndex, txn.RuleSet.OmittedHash = p.BaseIndex, p.unchangedHash
 		txn.Ops = buildChangeOps(p.Changes)
-		for _, entry := range p.nestedEntries {
+		for _, entry := range p.undecidedEntries {
 			txn.Ops = append(txn.Ops, buildPut(entry))
 		}
 		return txn

@@ -65,8 +65,9 @@ type Plan struct {
 
 	// desired is the whole input.
 	desired []Entry
-	// nestedEntries holds the desired keys of nested rule sets, which must stay as they are.
-	nestedEntries []*Entry
+	// undecidedEntries holds the entries that only the leader can judge: those that seem to
+	// have expired, and those of nested rule sets, which must stay as they are.
+	undecidedEntries []*Entry
 	// unchangedHash is the sum of policy.HashKey over the unchanged keys.
 	unchangedHash uint64
 	// permanentKeyCount counts the stored permanent keys that the plan may change.
@@ -98,7 +99,6 @@ func BuildPlan(
 		return nil, err
 	}
 	plan.startTime = time.Now()
-	desired = slices.DeleteFunc(desired, func(entry Entry) bool { return entry.HasExpired(plan.startTime) })
 	plan.desired = desired
 	for page, err := range pages {
 		if err == nil && plan.BaseIndex == 0 {
@@ -187,6 +187,9 @@ func (p *Plan) planKey(key string, item *client.Item, entry *Entry) error {
 			stored.IsTemporary = p.Planner.Scope.IsTemporary(item.ModIndex, stored.ExpiresAt)
 		}
 	}
+	if entry != nil && entry.HasExpired(p.startTime) {
+		p.undecidedEntries, entry = append(p.undecidedEntries, entry), nil
+	}
 	if entry != nil {
 		if desired = (&policy.KeyState{ExpiresAt: entry.ExpiresAt}); entry.TTL != 0 {
 			desired.ExpiresAt = p.startTime.Add(entry.TTL).UnixNano()
@@ -199,7 +202,7 @@ func (p *Plan) planKey(key string, item *client.Item, entry *Entry) error {
 	}
 	switch {
 	case action == policy.Keep && entry != nil:
-		p.nestedEntries = append(p.nestedEntries, entry)
+		p.undecidedEntries = append(p.undecidedEntries, entry)
 	case action == policy.Unchanged:
 		p.unchangedHash += policy.HashKey(key)
 	case action == Add:

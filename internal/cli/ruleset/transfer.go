@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/plural"
@@ -39,11 +38,8 @@ func Import(
 	ctx context.Context, connection *client.Client, source *input.Source, template client.Txn,
 ) (Transfer, error) {
 	entries, err := source.Load()
-	now := time.Now()
 	for i := range entries {
-		if !entries[i].HasExpired(now) {
-			template.Ops = append(template.Ops, buildOp(&entries[i], now))
-		}
+		template.Ops = append(template.Ops, buildPut(&entries[i]))
 	}
 	if err != nil || len(template.Ops) == 0 {
 		return Transfer{}, err
@@ -56,52 +52,17 @@ func Import(
 	return result, err
 }
 
-// commitImport commits txn, and counts its keys.
+// commitImport commits txn, and counts its keys. The leader decides which entries to skip, by its clock and state.
 func commitImport(ctx context.Context, connection *client.Client, txn client.Txn) (Transfer, error) {
-	var result Transfer
-	var err error
-	if txn.KeepPermanent {
-		txn.KeepPermanent = slices.ContainsFunc(txn.Ops, func(op client.Op) bool { return op.TTL != 0 })
-		if result.KeptPermanentCount, err = countPermanentKeys(ctx, connection, txn.Ops); err != nil {
-			return Transfer{}, err
-		}
-	}
-	result.KeyCount = len(txn.Ops) - result.KeptPermanentCount
-	result.Index, err = commitWhenAdmitted(ctx, connection.Txn, txn)
-	return result, err
-}
-
-// buildOp returns the put of entry, which has not expired at now.
-func buildOp(entry *Entry, now time.Time) client.Op {
-	op := client.Op{Kind: client.OpPut, Key: entry.Key, Value: []byte(entry.Value), TTL: entry.TTL}
-	if entry.ExpiresAt != 0 {
-		op.TTL = time.Unix(0, entry.ExpiresAt).Sub(now)
-	}
-	return op
-}
-
-// countPermanentKeys returns how many of ops would give an expiry to a permanent
-// key. It is for the report only: the leader decides which of them to skip.
-func countPermanentKeys(ctx context.Context, connection *client.Client, ops []client.Op) (keyCount int, err error) {
-	const keysPerRead = 10_000
-	var expiringKeys []string
-	for i := range ops {
-		if ops[i].TTL != 0 {
-			expiringKeys = append(expiringKeys, ops[i].Key)
-		}
-	}
-	for keys := range slices.Chunk(expiringKeys, keysPerRead) {
-		page, err := connection.Read(ctx, keys, client.WithLinearizable())
-		if err != nil {
-			return 0, fmt.Errorf("look for permanent keys: %w", err)
-		}
-		for i := range page.Items {
-			if page.Items[i].ExpiresAt.IsZero() {
-				keyCount++
-			}
-		}
-	}
-	return keyCount, nil
+	txn.CountSkipped = slices.ContainsFunc(txn.Ops, func(op client.Op) bool {
+		return op.TTL != 0 || !op.ExpiresAt.IsZero()
+	})
+	txn.KeepPermanent = txn.KeepPermanent && txn.CountSkipped
+	result, err := commitWhenAdmitted(ctx, connection.PublishRuleSet, txn)
+	return Transfer{
+		Index: result.Index, KeyCount: len(txn.Ops) - result.SkippedExpired - result.SkippedPermanent,
+		KeptPermanentCount: result.SkippedPermanent,
+	}, err
 }
 
 // batch is one transaction of a non-atomic import.
@@ -137,12 +98,7 @@ func ImportNonAtomic(
 		txn.Ops = ops
 		return commitImport(ctx, connection, txn)
 	}}
-	err := source.Scan(func(entry Entry) error {
-		if now := time.Now(); !entry.HasExpired(now) {
-			return p.addOp(buildOp(&entry, now))
-		}
-		return nil
-	})
+	err := source.Scan(func(entry Entry) error { return p.addOp(buildPut(&entry)) })
 	if err == nil {
 		err = p.sendBatch()
 	}

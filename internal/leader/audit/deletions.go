@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -29,25 +30,36 @@ func DescribeDeletions(
 	return changes
 }
 
+// describeDeletion counts the keys of the rule set, so that neither a temporary block nor a nested
+// rule set hides their deletion. Without such keys, it counts all of them.
 func describeDeletion(state kv.Reader, keys kv.Range, writes *writeset.Set) (change system.AuditChange, found bool) {
-	var keyCount, putCount, deleteCount int
+	ownership := versions.LoadOwnership(state, keys.Start)
+	isOwn := func(item *kv.Item) bool {
+		return ownership.FindRuleSet(item.Key) == ownership.Root && !ownership.IsTemporary(item)
+	}
+	var putCount, deleteCount, ownDeleteCount int
+	for difference := range writes.Diff(state, kv.User, keys) {
+		if !difference.Deleted {
+			putCount++
+		} else if deleteCount++; isOwn(&difference.Previous) {
+			ownDeleteCount++
+		}
+	}
+	keyCount := 0
 	for item := range state.Scan(kv.User, keys) {
+		if ownDeleteCount > 0 && !isOwn(&item) {
+			continue
+		}
 		if !writes.ContainsKey(kv.User, item.Key) {
 			return change, false
 		}
 		keyCount++
-	}
-	for difference := range writes.Diff(state, kv.User, keys) {
-		if difference.Deleted {
-			deleteCount++
-		} else {
-			putCount++
-		}
 	}
 	action := "rule set delete"
 	if putCount > 0 {
 		action = "rule set replace"
 	}
 	change = describePrefixChange(action, string(keys.Start), fmt.Sprintf("puts=%d deletes=%d", putCount, deleteCount))
-	return change, keyCount > 0 && (deleteCount == keyCount || writes.DeletesRange(kv.User, keys))
+	isWhole := cmp.Or(ownDeleteCount, deleteCount) == keyCount || writes.DeletesRange(kv.User, keys)
+	return change, keyCount > 0 && isWhole
 }

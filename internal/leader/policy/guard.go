@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 type compiledGuard struct {
@@ -55,6 +56,7 @@ func (g *compiledGuard) checkPut(name string, value []byte) error {
 
 func (g *compiledGuard) check(
 	state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64, readGrant system.Grant,
+	carriedShares *[]txn.ShareCount,
 ) error {
 	for op := range writes.ScanPuts(kv.User, keys) {
 		if err := g.checkPut(string(op.Key[len(keys.Start):]), op.Value); err != nil {
@@ -64,7 +66,7 @@ func (g *compiledGuard) check(
 	if !g.limitsShares() {
 		return nil
 	}
-	return g.checkShares(state, writes, keys, unixTime, readGrant.AllowsRange(keys))
+	return g.checkShares(state, writes, keys, unixTime, readGrant.AllowsRange(keys), carriedShares)
 }
 
 func (g *compiledGuard) checkValue(value []byte) error {

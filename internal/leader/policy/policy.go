@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // Rule is the immutable policy of one prefix.
@@ -23,6 +24,8 @@ type Rule struct {
 	freeze      *system.Freeze
 	// guardedWrites, if set, is the part of a rollback that guard judges.
 	guardedWrites *writeset.Set
+	// carriedShares is set by CarryShares.
+	carriedShares *[]txn.ShareCount
 }
 
 // Rules is a list of rules, one for each prefix.
@@ -110,7 +113,8 @@ func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64, read
 	if r.guard == nil {
 		return nil
 	}
-	if err := r.guard.check(state, cmp.Or(r.guardedWrites, writes), r.Keys, unixTime, readGrant); err != nil {
+	err := r.guard.check(state, cmp.Or(r.guardedWrites, writes), r.Keys, unixTime, readGrant, r.carriedShares)
+	if err != nil {
 		return errcode.New(errcode.GuardFailed, "guard on prefix %q: %v", r.Keys.Start, err)
 	}
 	return nil

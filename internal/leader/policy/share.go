@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // changeCount counts the keys that a transaction adds, deletes or gives another value.
@@ -29,13 +30,16 @@ func (c *changeCount) addKey(set *versions.RuleSet, isTemporary bool) {
 		c.temporary++
 		return
 	}
-	if c.ruleSets++; set == nil {
-		return
+	if c.ruleSets++; set != nil {
+		c.addOwnKeys(set, 1)
 	}
+}
+
+func (c *changeCount) addOwnKeys(set *versions.RuleSet, keyCount int) {
 	if c.byRuleSet == nil {
 		c.byRuleSet = map[*versions.RuleSet]int{}
 	}
-	c.byRuleSet[set]++
+	c.byRuleSet[set] += keyCount
 }
 
 // shareCheck measures one transaction under one guard.
@@ -53,6 +57,7 @@ type shareCheck struct {
 // alone, so that neither another one nor a flood of temporary blocks weakens its guard.
 func (g *compiledGuard) checkShares(
 	state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64, mayReadKeys bool,
+	carriedShares *[]txn.ShareCount,
 ) error {
 	ownership := versions.LoadStoredOwnership(state, keys.Start)
 	c := shareCheck{state: state, keys: keys, unixTime: unixTime, ownership: ownership}
@@ -83,16 +88,19 @@ func (g *compiledGuard) checkShares(
 		}
 	}
 	for _, limit := range [...]struct {
-		verb       string
+		kind, verb string
 		count      *changeCount
 		maxPercent *int
 	}{
-		{deleteVerb, &deleted, g.MaxDeletePercent},
-		{"adds", &added, g.MaxAddPercent},
-		{"changes the values of", &changed, g.MaxChangePercent},
+		{"delete", deleteVerb, &deleted, g.MaxDeletePercent},
+		{"add", "adds", &added, g.MaxAddPercent},
+		{"change", "changes the values of", &changed, g.MaxChangePercent},
 	} {
 		if limit.maxPercent == nil {
 			continue
+		}
+		if carriedShares != nil {
+			limit.count.carryCount(carriedShares, keys.Start, limit.kind, ownership)
 		}
 		if count, keyCount := c.findExcess(limit.count, *limit.maxPercent); count > 0 {
 			counts := plural.FormatCount(count, "key")

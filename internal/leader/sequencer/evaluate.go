@@ -63,6 +63,8 @@ type decision struct {
 	expiries        Expiries
 	// resolution is set for a publication.
 	resolution *policy.Resolution
+	// skippedPermanentCount counts the puts that KeepsPermanentKeys drops.
+	skippedPermanentCount int
 	// auditDraft is nil for an ordinary write.
 	auditDraft *audit.Draft
 }

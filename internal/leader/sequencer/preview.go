@@ -14,9 +14,10 @@ import (
 // PreviewRules returns the error with which the guards and freezes of state would refuse
 // request, which has no Conditions, at unixTime. It changes nothing, so any node can run it.
 // It first passes what its schema checks may hold to reserveMemory. It ends early with ctx.
+// shares is as in policy.Rules.CarryShares.
 func PreviewRules(
 	ctx context.Context, state kv.Reader, request *txn.Request, unixTime int64, readGrant system.Grant,
-	reserveMemory func(size int) error,
+	shares *[]txn.ShareCount, reserveMemory func(size int) error,
 ) error {
 	submission, err := Prepare(request, unixTime)
 	if err != nil {
@@ -41,5 +42,5 @@ func PreviewRules(
 	if err != nil || !resolved.writes.Modifies(state) {
 		return err
 	}
-	return evaluation.checkRules(state, rules, resolved.writes)
+	return evaluation.checkRules(state, rules.CarryShares(shares), resolved.writes)
 }

@@ -26,6 +26,7 @@ func (e *Evaluation) resolveOps(state kv.Reader) (branch, policy.Rules, error) {
 		}
 	case request.KeepsPermanentKeys:
 		ops = policy.DropExpiringOverwrites(state, submitted.ops)
+		e.skippedPermanentCount = len(submitted.ops) - len(ops)
 	case e.submission.hasReplacement:
 		ops = policy.ResolveReplacements(state, submitted.ops, submitted.writes)
 	default:
@@ -61,8 +62,14 @@ func (e *Evaluation) getResolvedRequest() *txn.Request {
 
 // getOutcome returns the Outcome of a txn.Result.
 func (e *Evaluation) getOutcome() *txn.Outcome {
-	if e.refusal != nil || e.resolution == nil || e.submission.Request.GetIntent() == nil {
-		return nil
+	switch request := e.submission.Request; {
+	case e.refusal != nil || e.conditionFailed:
+	case request.GetIntent() != nil:
+		return new(e.resolution.Outcome)
+	case request.CountsSkipped:
+		return &txn.Outcome{
+			SkippedExpired: len(request.Ops) - len(e.submission.then.ops), SkippedPermanent: e.skippedPermanentCount,
+		}
 	}
-	return new(e.resolution.Outcome)
+	return nil
 }

@@ -54,9 +54,14 @@ func Prepare(request *txn.Request, unixTime int64) (*Submission, error) {
 		return nil, err
 	}
 	partCount := len(request.Ops) + len(request.ElseOps) + len(request.Conditions) + len(request.ListPastItems())
+	ops, hasExpired := request.Ops, func(op kv.Op) bool { return op.ExpiresAt != 0 && op.ExpiresAt <= unixTime }
+	// For a publication, such a put says that its key is not desired.
+	if request.Publication == nil && len(request.StepOpCounts) == 0 && slices.ContainsFunc(ops, hasExpired) {
+		ops = slices.DeleteFunc(slices.Clone(ops), hasExpired)
+	}
 	submission := &Submission{
 		Request: request, size: request.Size() + recordOverhead*partCount,
-		then: prepareBranch(request.Ops, unixTime), otherwise: prepareBranch(request.ElseOps, unixTime),
+		then: prepareBranch(ops, unixTime), otherwise: prepareBranch(request.ElseOps, unixTime),
 		hasReplacement: request.HasReplacement(), conditions: request.ListDistinctConditions(), unixTime: unixTime,
 	}
 	submission.conditionReads = listConditionReads(submission.conditions)

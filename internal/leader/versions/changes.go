@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -12,37 +13,57 @@ type Changes struct {
 	Version
 	// Keys holds the first changed keys.
 	Keys []string
+	// IsOfPrefix is set if Version is one of exactly the listed prefix.
+	IsOfPrefix bool
 }
 
-// ListChanges returns what the retained versions of all marked prefixes changed
-// within keys, newest first, each with at most maxKeyCount of its keys.
-func ListChanges(state kv.Reader, keys kv.Range, maxKeyCount int) ([]Changes, error) {
-	prefixes, err := Marks.List(state)
+// ListChanges returns what the retained versions of all marked prefixes changed under prefix, newest first,
+// each with at most maxKeyCount of its keys. Only a version of prefix itself counts as applied.
+func ListChanges(state kv.Reader, prefix []byte, maxKeyCount int) ([]Changes, error) {
+	markedPrefixes, err := Marks.List(state)
 	if err != nil {
 		return nil, err
 	}
-	var listed []Changes
-	for _, prefix := range prefixes {
-		if !kv.PrefixRange(prefix).Overlaps(keys) {
+	keys, byIndex := kv.PrefixRange(prefix), map[uint64]*Changes{}
+	// lastPrefixes holds, by index, the last marked prefix that was counted. One that follows may be nested in it.
+	lastPrefixes := map[uint64][]byte{}
+	for _, marked := range markedPrefixes {
+		if !kv.PrefixRange(marked).Overlaps(keys) {
 			continue
 		}
-		versions, err := List(state, prefix)
+		versions, err := List(state, marked)
 		if err != nil {
 			return nil, err
 		}
+		isExact := bytes.Equal(marked, prefix)
 		for i := range versions {
+			index := versions[i].Index
+			total := byIndex[index]
+			if total != nil && !isExact && bytes.HasPrefix(marked, lastPrefixes[index]) {
+				continue
+			}
 			changes, err := describeChanges(state, versions, &versions[i], keys, maxKeyCount)
-			if err != nil {
+			switch {
+			case err != nil:
 				return nil, err
+			case !isExact && !changes.hasChanges():
+				continue
+			case isExact || total == nil:
+				changes.IsOfPrefix, byIndex[index] = isExact, &changes
+			default:
+				total.PutCount += changes.PutCount
+				total.DeleteCount += changes.DeleteCount
+				total.Keys = append(total.Keys, changes.Keys[:min(len(changes.Keys), maxKeyCount-len(total.Keys))]...)
 			}
-			if changes.hasChanges() || keys.Covers(kv.PrefixRange(prefix)) {
-				listed = append(listed, changes)
-			}
+			lastPrefixes[index] = marked
 		}
 	}
-	// Nested prefixes list one transaction twice. The outer one is first, and covers the inner.
-	slices.SortStableFunc(listed, func(a, b Changes) int { return cmp.Compare(b.Index, a.Index) })
-	return slices.CompactFunc(listed, func(a, b Changes) bool { return a.Index == b.Index }), nil
+	listed := make([]Changes, 0, len(byIndex))
+	for _, changes := range byIndex {
+		listed = append(listed, *changes)
+	}
+	slices.SortFunc(listed, func(a, b Changes) int { return cmp.Compare(b.Index, a.Index) })
+	return listed, nil
 }
 
 func describeChanges(
@@ -57,13 +78,15 @@ func describeChanges(
 		keyPrefixes = append(keyPrefixes, formatEditPrefix(version.prefix, version.BaseIndex))
 	}
 	var failure error
-	changeCount := 0
+	changeCount, addedCount := 0, 0
 	for _, keyPrefix := range keyPrefixes {
 		for key, entry := range scanUndoEntries(state, keyPrefix, keys, &failure) {
 			if entry.index != version.Index {
 				continue
 			}
-			changeCount++
+			if changeCount++; !entry.Existed {
+				addedCount++
+			}
 			if len(changes.Keys) < maxKeyCount {
 				changes.Keys = append(changes.Keys, string(key))
 			}
@@ -72,16 +95,20 @@ func describeChanges(
 	if isWhole || failure != nil {
 		return changes, failure
 	}
-	// An undo entry does not say whether its key was put or deleted, but the resulting state does.
+	// An undo entry does not say whether an existing key was put or deleted, but the resulting state does,
+	// unless the key has expired since.
 	changes.PutCount = min(changeCount, version.PutCount)
 	if changes.PutCount > 0 && version.DeleteCount > 0 {
-		changes.PutCount = 0
+		var putCount, updateCount int
 		failure = scanState(state, versions, keys, version.Index, func(item kv.Item) bool {
 			if item.ModIndex == version.Index {
-				changes.PutCount++
+				if putCount++; item.CreateIndex < version.Index {
+					updateCount++
+				}
 			}
 			return true
 		})
+		changes.PutCount = max(putCount, addedCount+updateCount, changeCount-version.DeleteCount)
 	}
 	changes.DeleteCount = changeCount - changes.PutCount
 	return changes, failure

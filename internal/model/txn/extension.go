@@ -25,6 +25,11 @@ var extensions = []extension{
 	{tag: 1, isSet: hasIntent, appendTo: appendIntent, readInto: readIntent},
 	{tag: 2, isDerived: true, isSet: hasIntent, appendTo: appendIntentAdditions, readInto: readIntentAdditions},
 	{tag: 3, isSet: hasDeadlines, appendTo: appendDeadlines, readInto: readDeadlines},
+	{
+		tag: 4, isSet: func(r *Request) bool { return r.CountsSkipped },
+		appendTo: func(buffer []byte, _ *Request) []byte { return buffer },
+		readInto: func(_ *wire.Reader, r *Request) { r.CountsSkipped = true },
+	},
 
 	stepsExtension,
 }

@@ -71,13 +71,16 @@ func (s Summary) String() string {
 	return text
 }
 
-// Outcome is what the leader made of an Intent.
+// Outcome is what the leader made of an Intent, or of a request with CountsSkipped.
 type Outcome struct {
 	// Summary is nil only in the answer to a retry whose first answer cannot be rebuilt.
 	Summary       *Summary `json:"summary,omitzero"`
 	RestoredIndex uint64   `json:"restored_index,omitzero"`
 	// Notices holds sentences for the user.
 	Notices []string `json:"notices,omitempty"`
+	// SkippedExpired and SkippedPermanent count the puts that Request.CountsSkipped names.
+	SkippedExpired   int `json:"skipped_expired,omitzero"`
+	SkippedPermanent int `json:"skipped_permanent,omitzero"`
 }
 
 // RollbackPreview is what a rollback would do.
@@ -206,9 +209,9 @@ func readIntentAdditions(reader *wire.Reader, r *Request) {
 	intent.PastState = &PastState{Items: items, OmittedCount: reader.Uvarint()}
 }
 
-func hasDeadlines(r *Request) bool {
-	return r.Publication != nil && slices.ContainsFunc(r.Ops, func(op kv.Op) bool { return op.ExpiresAt != 0 })
-}
+func hasDeadline(op kv.Op) bool { return op.ExpiresAt != 0 }
+
+func hasDeadlines(r *Request) bool { return slices.ContainsFunc(r.Ops, hasDeadline) }
 
 func appendDeadlines(buffer []byte, r *Request) []byte {
 	for i := range r.Ops {
@@ -222,6 +225,6 @@ func readDeadlines(reader *wire.Reader, r *Request) {
 		r.Ops[i].ExpiresAt = int64(reader.Uvarint())
 	}
 	if !hasDeadlines(r) {
-		reader.Failf("deadlines without a publication that has one")
+		reader.Failf("a list of deadlines without one")
 	}
 }

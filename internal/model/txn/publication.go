@@ -72,8 +72,8 @@ func (r *Request) validatePublication() error {
 	if p == nil {
 		return nil
 	}
-	if r.KeepsPermanentKeys {
-		return errcode.New(errcode.InvalidRequest, "keep_permanent cannot be combined with rule_set")
+	if r.KeepsPermanentKeys || r.CountsSkipped {
+		return errcode.New(errcode.InvalidRequest, "keep_permanent and count_skipped cannot be combined with rule_set")
 	}
 	keys := kv.PrefixRange(p.Prefix)
 	for i := p.countImpliedOps(); i < len(ops); i++ {
@@ -118,4 +118,16 @@ func readPublication(reader *wire.Reader) *Publication {
 		RestoredIndex: reader.Uvarint(), NotPublishedSince: reader.Uvarint(),
 		UnchangedSince: reader.Uvarint(), PermanentKeyCount: reader.Uvarint(), OtherWriterOpCount: reader.Uvarint(),
 	}
+}
+
+// ShareCount is what the percentages of one guard have counted in the earlier parts of a check.
+type ShareCount struct {
+	Guard []byte `json:"guard_base64"`
+	// Kind is "delete", "add" or "change".
+	Kind string `json:"kind"`
+	// RuleSets counts the keys of all rule sets, Temporary the temporary blocks, and Own the keys of RuleSet.
+	RuleSets  int    `json:"rule_sets,omitzero"`
+	Temporary int    `json:"temporary,omitzero"`
+	RuleSet   []byte `json:"rule_set_base64,omitempty"`
+	Own       int    `json:"own,omitzero"`
 }

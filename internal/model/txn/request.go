@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"slices"
+
 	"cmp"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -39,6 +41,8 @@ type Request struct {
 	Publication *Publication
 	// KeepsPermanentKeys skips each put of Ops that would make a permanent key expire.
 	KeepsPermanentKeys bool
+	// CountsSkipped asks for an Outcome that counts those puts, and the ones whose ExpiresAt has passed.
+	CountsSkipped bool
 	// BaseIndex is the highest index whose state a condition refers to. The leader
 	// refuses the request if that index does not exist yet.
 	BaseIndex uint64
@@ -54,7 +58,7 @@ type Result struct {
 	// Modified is set if the request changed anything, and so created Index.
 	Modified        bool
 	ConditionFailed bool
-	// Outcome is set in the first answer to a request with an Intent.
+	// Outcome is set in the first answer to a request with an Intent or CountsSkipped.
 	Outcome *Outcome
 }
 
@@ -97,14 +101,14 @@ func (r *Request) Validate() error {
 		for i := range ops {
 			if err := ValidateOp(&ops[i]); err != nil {
 				return err
-			} else if ops[i].ExpiresAt != 0 && r.Publication == nil {
-				return errcode.New(errcode.InvalidRequest,
-					`the put of key %q has "expires_at", expected "ttl" in a request without "rule_set"`, ops[i].Key)
 			}
 		}
 	}
 	if err := r.validateSteps(); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(r.ElseOps, hasDeadline) {
+		return errcode.New(errcode.InvalidRequest, "a put for a false condition has an expiry time, expected a ttl")
 	}
 	if r.KeepsPermanentKeys && r.HasReplacement() {
 		return errcode.New(errcode.InvalidRequest, "keep_permanent cannot be combined with replace_prefix")

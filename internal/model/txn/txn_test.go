@@ -53,7 +53,8 @@ func TestValidateEnforcesLimits(t *testing.T) {
 		{"at the limits", Request{Ops: []kv.Op{largest}}, ""},
 		{"empty key", Request{ElseOps: []kv.Op{{}}}, errcode.InvalidRequest},
 		{"negative ttl", Request{Ops: []kv.Op{{Key: []byte("a"), TTL: -1}}}, errcode.InvalidRequest},
-		{"expiry time", Request{Ops: []kv.Op{{Key: []byte("a"), ExpiresAt: 1}}}, errcode.InvalidRequest},
+		{"two expiries", Request{Ops: []kv.Op{{Key: []byte("a"), ExpiresAt: 1, TTL: 1}}}, errcode.InvalidRequest},
+		{"else deadline", Request{ElseOps: []kv.Op{{Key: []byte("a"), ExpiresAt: 1}}}, errcode.InvalidRequest},
 		{"long key", Request{Ops: []kv.Op{{Key: make([]byte, kv.MaxKeySize+1)}}}, errcode.TooLarge},
 		{"long value", Request{Ops: []kv.Op{{Key: []byte("a"), Value: append(largest.Value, 0)}}}, errcode.TooLarge},
 		{"long ID", Request{ID: strings.Repeat("a", MaxIDSize+1)}, errcode.TooLarge},
@@ -66,6 +67,7 @@ func TestValidateEnforcesLimits(t *testing.T) {
 }
 
 func FuzzReadRequest(f *testing.F) {
+	f.Add(AppendRequest(nil, buildIntentRequest()))
 	f.Add(AppendRequest(nil, &Request{
 		ID: "id", Token: "secret", Conditions: []Condition{RequireModIndex(kv.User, []byte("a"), 3)},
 		Ops: []kv.Op{{Key: []byte("a"), Value: []byte("b")}}, ElseOps: []kv.Op{kv.DeletePrefix(kv.System, []byte("c"))},

@@ -66,8 +66,10 @@ interface CallerRights {
 }
 
 interface DeletedRange {
-  start: string;
-  end: string;
+  start?: string;
+  start_base64?: string;
+  end?: string;
+  end_base64?: string;
   is_prefix?: boolean;
   key_count?: number;
 }
@@ -81,7 +83,8 @@ interface HistoryEntry {
   put_count: number;
   delete_count: number;
   delete_range_count: number;
-  keys: string[];
+  keys?: string[];
+  keys_base64?: string[];
   key_ops?: ("put" | "delete" | "delete_range")[];
   deleted_ranges?: DeletedRange[];
   tag?: string;

@@ -5,6 +5,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // The headers of the HTTP API.
@@ -85,7 +86,7 @@ type Op struct {
 	End string
 	// TTL, in a request, makes a put expire.
 	TTL time.Duration
-	// ExpiresAt, in an Event or in a Txn with a RuleSet, is when a put expires.
+	// ExpiresAt is when a put expires. A request may have it instead of TTL.
 	ExpiresAt time.Time
 }
 
@@ -119,6 +120,10 @@ type Txn struct {
 	RuleSet *Publication `json:"rule_set,omitzero"`
 	// KeepPermanent skips each put with a TTL whose key exists without an expiry.
 	KeepPermanent bool `json:"keep_permanent,omitzero"`
+	// CountSkipped makes the response a PublishResult that counts the skipped puts.
+	CountSkipped bool `json:"count_skipped,omitzero"`
+	// Counts is only for a check. It is that of the CheckResult of its preceding part.
+	Counts []txn.ShareCount `json:"counts,omitzero"`
 }
 
 // WriteResult is the response to every write.
@@ -154,7 +159,7 @@ type HistoryEntry struct {
 	DeleteCount      int `json:"delete_count"`
 	DeleteRangeCount int `json:"delete_range_count"`
 	// Keys holds the keys of the first operations, for display.
-	Keys []string `json:"keys"`
+	Keys []string `json:"-"`
 	// KeyOps holds "put", "delete" or "delete_range" for each of Keys. A kept version that has left the log lacks it.
 	KeyOps []string `json:"key_ops,omitempty"`
 	// DeletedRanges holds the first deletions of a range or a prefix.
@@ -168,8 +173,8 @@ type HistoryEntry struct {
 // DeletedRange is the part of a deleted range that lies under the prefix of a history.
 type DeletedRange struct {
 	// End is exclusive, and empty if unbounded. IsPrefix says that Start is a prefix that ends there.
-	Start    string `json:"start"`
-	End      string `json:"end"`
+	Start    string `json:"-"`
+	End      string `json:"-"`
 	IsPrefix bool   `json:"is_prefix,omitzero"`
 	// KeyCount is the number of keys that the range had before, if they were counted.
 	KeyCount *int `json:"key_count,omitempty"`

@@ -34,7 +34,7 @@ type Publication struct {
 	OmittedHash  uint64 `json:"omitted_hash,omitzero"`
 }
 
-// PublishResult is the response to a Publication with Confirmed or RollbackTo.
+// PublishResult is the response to a Publication with Confirmed or RollbackTo, and to Txn.CountSkipped.
 type PublishResult struct {
 	// Index is an index at which the rule set is as desired. Committed is set if the request created it.
 	Index     uint64 `json:"index"`
@@ -76,4 +76,10 @@ type RuleSet struct {
 	// parameter removed_since deleted or replaced. It continues at NextRemovedKey, if that is set.
 	RemovedKeys    [][]byte `json:"removed_keys_base64,omitempty"`
 	NextRemovedKey []byte   `json:"next_removed_key_base64,omitempty"`
+}
+
+// CheckResult is the response of POST /v1/ruleset/check.
+type CheckResult struct {
+	Index  uint64           `json:"index"`
+	Counts []txn.ShareCount `json:"counts,omitempty"`
 }

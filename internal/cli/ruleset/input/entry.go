@@ -123,7 +123,8 @@ func (p *parser) addKeys(entry Entry, from origin) error {
 	if entry.TTL == 0 && entry.ExpiresAt == 0 {
 		entry.TTL = p.TTL
 	} else if entry.HasExpired(p.now) {
-		p.addNotice(from.line, "key %.200q has already expired, and is left out", entry.Key)
+		p.addNotice(from.line, "key %.200q has already expired by this host's clock; an expired key is left out",
+			entry.Key)
 	}
 	for _, entry.Key = range keys {
 		if (from.kind == listEntry || from.kind == hostName) && coversAllAddresses(entry.Key) &&

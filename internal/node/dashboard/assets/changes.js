@@ -7,7 +7,7 @@ import { formatCount, formatQuantity, formatTime } from "./format.js";
 import { explainMissingPrefix, getReadablePrefix } from "./keys.js";
 import { Resource } from "./resource.js";
 import { createButtonLink, createLink, getParameter } from "./route.js";
-import { showKey, showText } from "./text.js";
+import { formatKey, showKey, showText } from "./text.js";
 
 const changesPerPage = 10;
 // The node's limit on the keys of one page.
@@ -109,11 +109,12 @@ function createEffects(entry) {
   if (moreRanges > 0) lines.push(createElement("div", "effects", `and ${formatQuantity(moreRanges, "more range")}`));
   const { put_count: putCount, delete_count: deleteCount } = entry;
   const [puts, deletions] = [`${formatQuantity(putCount, "key")} put`, `${formatQuantity(deleteCount, "key")} deleted`];
+  const keys = entry.keys ?? entry.keys_base64?.map(formatKey) ?? [];
   if (!entry.key_ops && putCount > 0 && deleteCount > 0) {
     const summary = `${puts}, ${deletions}. Which is which is no longer known`;
-    return [...lines, createKeyLine(entry, summary, entry.keys, putCount + deleteCount)];
+    return [...lines, createKeyLine(entry, summary, keys, putCount + deleteCount)];
   }
-  const selectKeys = (/** @type {string} */ op) => entry.keys.filter((_, i) => (entry.key_ops?.[i] ?? op) === op);
+  const selectKeys = (/** @type {string} */ op) => keys.filter((_, i) => (entry.key_ops?.[i] ?? op) === op);
   if (putCount > 0) lines.push(createKeyLine(entry, puts, selectKeys("put"), putCount));
   if (deleteCount > 0) lines.push(createKeyLine(entry, deletions, selectKeys("delete"), deleteCount));
   return lines;
@@ -135,7 +136,10 @@ function createKeyLine(entry, summary, keys, keyCount) {
 }
 
 /** @param {DeletedRange} range */
-function createRangeLine({ start, end, is_prefix: isPrefix, key_count: keyCount }) {
+function createRangeLine(range) {
+  const { is_prefix: isPrefix, key_count: keyCount } = range;
+  const start = range.start ?? formatKey(range.start_base64 ?? "");
+  const end = range.end ?? formatKey(range.end_base64 ?? "");
   const amount = keyCount === undefined ? "Every key" : formatQuantity(keyCount, "key");
   const upperBound = end ? ["up to ", showKey(end)] : ["on"];
   const bounds = isPrefix ? ["under ", showKey(start)] : ["from ", showKey(start), ...upperBound];
