@@ -8,8 +8,13 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
-// stalenessPollInterval is how often WaitUntilCurrent looks at the node's staleness.
-const stalenessPollInterval = 20 * time.Millisecond
+const (
+	// stalenessPollInterval is how often WaitUntilCurrent looks at the node's staleness.
+	stalenessPollInterval = 20 * time.Millisecond
+	// maxSilence is how long WaitUntilCurrent waits while neither the leader nor gossip confirms
+	// anything. It exceeds a round trip with one loss, and is half the timeout of a DNS client.
+	maxSilence = time.Second
+)
 
 // sharedBarrier lets concurrent reads share one round trip to the leader.
 type sharedBarrier struct {
@@ -17,6 +22,34 @@ type sharedBarrier struct {
 	isRunning bool
 	// next belongs to the round trip that has not started. It is closed if that succeeds.
 	next chan struct{}
+	// silentSince is the start of the first round trip that the leader has not answered, or zero.
+	// It is forgotten after a pause of DefaultReadTimeout from stoppedAt.
+	silentSince, stoppedAt time.Time
+}
+
+func (b *sharedBarrier) isLeaderSilent() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return !b.silentSince.IsZero() && time.Since(b.silentSince) > maxSilence
+}
+
+// startRound returns nil if no read waits for another round trip.
+func (b *sharedBarrier) startRound() (reached chan struct{}) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	reached, b.next = b.next, nil
+	if reached == nil {
+		b.isRunning, b.stoppedAt = false, time.Now()
+	} else if b.silentSince.IsZero() {
+		b.silentSince = time.Now()
+	}
+	return reached
+}
+
+func (b *sharedBarrier) recordAnswer() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.silentSince = time.Time{}
 }
 
 // joinBarrier returns a channel that is closed once the store holds every write that was acknowledged
@@ -29,29 +62,29 @@ func (s *Service) joinBarrier() <-chan struct{} {
 		b.next = make(chan struct{})
 	}
 	if !b.isRunning {
-		b.isRunning = true
+		if b.isRunning = true; time.Since(b.stoppedAt) > DefaultReadTimeout {
+			b.silentSince = time.Time{}
+		}
 		go s.runBarriers()
 	}
 	return b.next
 }
 
 func (s *Service) runBarriers() {
-	for b := &s.barrier; ; {
-		b.mutex.Lock()
-		reached := b.next
-		b.next, b.isRunning = nil, reached != nil
-		b.mutex.Unlock()
-		if reached == nil {
-			return
+	for reached := s.barrier.startRound(); reached != nil; reached = s.barrier.startRound() {
+		ctx, cancel := context.WithTimeout(s.draining, DefaultReadTimeout)
+		if target, err := s.leader.ReadPosition(ctx); err == nil {
+			s.barrier.recordAnswer()
+			if s.waitForPosition(ctx, target, DefaultReadTimeout) == nil {
+				close(reached)
+			}
 		}
-		if s.syncWithLeader(s.draining, DefaultReadTimeout) == nil {
-			close(reached)
-		}
+		cancel()
 	}
 }
 
 // WaitUntilCurrent returns once the store holds every write that was acknowledged before the call, as the
-// leader or the node's staleness proves. It gives up when ctx ends or the node is not connected.
+// leader or the node's staleness proves. It gives up when ctx ends or the node appears to be cut off.
 func (s *Service) WaitUntilCurrent(ctx context.Context) {
 	start := time.Now()
 	mustWait := func() bool {
@@ -64,7 +97,7 @@ func (s *Service) WaitUntilCurrent(ctx context.Context) {
 	}
 	reached, ticker := s.joinBarrier(), time.NewTicker(stalenessPollInterval)
 	defer ticker.Stop()
-	for mustWait() {
+	for mustWait() && !s.isUnconfirmed() {
 		select {
 		case <-ticker.C:
 		case <-reached:
@@ -73,6 +106,12 @@ func (s *Service) WaitUntilCurrent(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// isUnconfirmed reports whether neither the leader nor gossip has confirmed anything for maxSilence.
+func (s *Service) isUnconfirmed() bool {
+	staleness, _ := s.node.Staleness()
+	return staleness > maxSilence && s.barrier.isLeaderSilent()
 }
 
 // IsConnected reports whether the node is known to be within the freshness promise.

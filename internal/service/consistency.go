@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -204,6 +205,11 @@ func (s *Service) syncWithLeader(ctx context.Context, timeout time.Duration) err
 	if err != nil {
 		return err
 	}
+	return s.waitForPosition(ctx, target, timeout)
+}
+
+// waitForPosition waits until ctx ends, which is after timeout, for a position that the leader has confirmed.
+func (s *Service) waitForPosition(ctx context.Context, target block.Position, timeout time.Duration) error {
 	for {
 		// Comparing indexes, not sequences, avoids waiting for a heartbeat block.
 		changed, head := s.store.Changed(), s.store.Head()

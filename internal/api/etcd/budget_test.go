@@ -176,3 +176,15 @@ func TestShutdownFinishesOpenCalls(t *testing.T) {
 	f.putKeys(1, "a")
 	requireError(t, group.Wait(), nil)
 }
+
+func TestValuesThatOnlySortAreChargedToTheBudget(t *testing.T) {
+	t.Parallel()
+	f := startServerWithBudget(t, 4<<20)
+	f.putKeys(1, listKeys("a", 8)...)
+	f.putKeys(1<<20, listKeys("b", 8)...)
+	for _, option := range []clientv3.OpOption{clientv3.WithLimit(0), clientv3.WithLimit(8)} {
+		err := getError(f.newClient("").Get(f.ctx, "a", clientv3.WithFromKey(), clientv3.WithKeysOnly(), option,
+			clientv3.WithSort(clientv3.SortByValue, clientv3.SortAscend)))
+		requireStatus(t, err, codes.InvalidArgument, "memory budget")
+	}
+}

@@ -154,29 +154,31 @@ func (c *call) selectItems(source state, request *pb.RangeRequest) (rangeResult,
 	var result rangeResult
 	var sizeErr error
 	var values codec.Buffer
-	isScanOrder, chargedSize := hasScanOrder(request), 0
+	isScanOrder, needsValues := hasScanOrder(request), !request.KeysOnly || request.SortTarget == pb.RangeRequest_VALUE
+	var heldSize, chargedSize int
 	err := visitRecords(source, request.Key, request.RangeEnd, func(record *chunk.Record) bool {
 		result.count++
 		if !isSelected(request, record) {
 			return true
 		}
-		if request.Limit <= 0 || int64(len(result.items)) < request.Limit {
-			size := len(record.Key)
-			if !request.KeysOnly {
-				size += record.Value.Size
-			}
-			chargedSize, sizeErr = chargedSize+size, c.growResponse(itemOverhead+size)
-		} else {
+		if request.Limit > 0 && int64(len(result.items)) >= request.Limit {
 			result.hasMore = true
 			if isScanOrder {
 				return true
 			}
 			if int64(len(result.items)/2) >= request.Limit {
 				result.items = sortAndLimit(result.items, request)
+				heldSize = result.estimateSize(itemOverhead)
 			}
 		}
+		if heldSize += itemOverhead + len(record.Key); needsValues {
+			heldSize += record.Value.Size
+		}
+		if heldSize > chargedSize {
+			chargedSize, sizeErr = heldSize, c.growResponse(heldSize-chargedSize)
+		}
 		item := record.BuildItem(nil)
-		if sizeErr == nil && (!request.KeysOnly || request.SortTarget == pb.RangeRequest_VALUE) {
+		if sizeErr == nil && needsValues {
 			item.Value = values.Decode(record.Value)
 		}
 		result.items = append(result.items, item)
@@ -193,7 +195,7 @@ func (c *call) selectItems(source state, request *pb.RangeRequest) (rangeResult,
 			result.items[i].Value = nil
 		}
 	}
-	if err := c.growResponse(result.estimateSize(0) - chargedSize); err != nil {
+	if err := c.growResponse(result.estimateSize(0) + itemOverhead*len(result.items) - chargedSize); err != nil {
 		return rangeResult{}, err
 	}
 	return result, nil
@@ -232,7 +234,7 @@ func sortAndLimit(items []kv.Item, request *pb.RangeRequest) []kv.Item {
 		return bytes.Compare(a.Key, b.Key)
 	})
 	if request.Limit > 0 && int64(len(items)) > request.Limit {
-		return items[:request.Limit]
+		return slices.Delete(items, int(request.Limit), len(items))
 	}
 	return items
 }

@@ -234,7 +234,12 @@ func (s *watchStream) handleWatchError(w *rangeWatch, err error) {
 	}
 	switch errcode.Of(err) {
 	case errcode.Compacted, errcode.HistoryMismatch:
-		s.cancelWatchLocked(w, &pb.WatchResponse{CompactRevision: int64(s.call.service.GetFreshness().Index)})
+		// A client may resume at CompactRevision, so that must not be the revision that has just failed.
+		index := s.call.service.GetFreshness().Index
+		if index == w.sentIndex+1 {
+			index++
+		}
+		s.cancelWatchLocked(w, &pb.WatchResponse{CompactRevision: int64(index)})
 	case errcode.TooLarge:
 		// The remedy is the same: read everything again. A client that instead resumes at
 		// CompactRevision must start after the revision, which is at most the current one.

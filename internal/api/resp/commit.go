@@ -111,10 +111,11 @@ func (s *session) commitPlan(plan *writePlan, minIndex uint64) (txn.Result, erro
 		size += plan.commands[i].measureSize() + budget.OpMemory*len(plan.commands[i].names)
 	}
 	reservation := budget.Reservation{Share: s.server.service.Budget.Writes.GetTokenShare(s.caller.Name())}
-	if err := reservation.Resize(s.server.ctx, max(size, 1)); err != nil {
+	defer reservation.Release()
+	plan.reserveMemory = func(size int) error { return reservation.Resize(s.server.ctx, reservation.Size()+size) }
+	if err := plan.reserveMemory(max(size, 1)); err != nil {
 		return txn.Result{}, err
 	}
-	defer reservation.Release()
 	if err := s.completePlan(plan, minIndex); err != nil {
 		return txn.Result{}, err
 	}

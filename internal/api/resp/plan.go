@@ -13,6 +13,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store/chunk"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // memberValue is the value of a key that SADD creates. A list file gives the same.
@@ -37,6 +38,8 @@ type plannedKey struct {
 	isInStep bool
 	exists   bool
 	value    []byte
+	// storedValue is still mapped and encoded. Only a command that depends on it makes a copy.
+	storedValue codec.Value
 	// ttl is 0 for a permanent key.
 	ttl time.Duration
 	// modIndex is that of the stored key, and checked what the conditions require of it.
@@ -71,6 +74,8 @@ type writePlan struct {
 	deferredCounts []deferredCount
 	// read is nil if no command depends on the state, or if isAssumed.
 	read *service.Read
+	// reserveMemory adds to the memory that the request holds.
+	reserveMemory func(size int) error
 	// isAssumed is set if the only command has one key whose existence decides it. The plan
 	// assumes that it applies, so a failed condition is its result and not a conflict.
 	isAssumed bool
@@ -297,12 +302,11 @@ func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 		return nil
 	}
 	if !key.isKnown {
-		item, found, err := p.read.GetItem(key.key)
+		item, found, err := p.read.GetRecord(key.key)
 		if err != nil {
 			return err
 		}
-		// The value is still mapped. Only a command that depends on it makes a copy.
-		key.isKnown, key.exists, key.value, key.modIndex = true, found, item.Value, item.ModIndex
+		key.isKnown, key.exists, key.storedValue, key.modIndex = true, found, item.Value, item.ModIndex
 		if item.ExpiresAt != 0 {
 			key.ttl = max(p.read.MeasureLifetime(item.ExpiresAt), time.Nanosecond)
 		}
@@ -313,13 +317,18 @@ func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 	if key.checked >= needed {
 		return nil
 	}
+	if needed >= dependsOnValue && key.checked < dependsOnValue {
+		if err := p.reserveMemory(2 * key.storedValue.Size); err != nil { // For the condition and for the put.
+			return err
+		}
+		key.value = key.storedValue.AppendTo(nil)
+	}
 	key.checked = needed
 	condition := txn.RequireModIndex(kv.User, key.key, 0)
 	switch {
 	case needed == dependsOnExpiry:
-		key.value, condition.Number = bytes.Clone(key.value), key.modIndex
+		condition.Number = key.modIndex
 	case needed == dependsOnValue:
-		key.value = bytes.Clone(key.value)
 		condition.Target, condition.Value = txn.Value, key.value
 	case key.exists:
 		condition = requireExistence(key.key)

@@ -64,3 +64,10 @@ func TestLifetimesUseTheTimeOfTheLog(t *testing.T) {
 	requireReply(t, s, "TTL k", ":3")
 	requireReply(t, s, "EXPIRE k 7200 LT", ":0")
 }
+
+func TestLostMinIndexIsReportedAfterALaterWrite(t *testing.T) {
+	s := startRestoredSession(t, time.Now())
+	requireReply(t, s, "SET other 1", "+OK")
+	requireReply(t, s, "EPILOG.MININDEX 50", "+OK")
+	requireReply(t, s, "EXISTS k", "-ERR history_mismatch")
+}

@@ -207,6 +207,11 @@ func (s *session) failConnection(err error) {
 // openRead makes s.read valid.
 func (s *session) openRead() (err error) {
 	if !s.isReadOpen {
+		if 0 < s.requestedMinIndex && s.requestedMinIndex < s.options.MinIndex {
+			if err := s.server.service.CheckIndex(s.requestedMinIndex); err != nil {
+				return err
+			}
+		}
 		s.read, err = s.server.service.OpenRead(s.server.ctx, s.caller, &s.options)
 		s.isReadOpen = err == nil
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 // runPipeline is runScript with every command sent before the first reply is read.
@@ -172,4 +173,12 @@ func TestIdleConnectionEndsWithItsToken(t *testing.T) {
 			t.Errorf("replies = %q, expected the expiry and a closed connection", replies)
 		}
 	}
+}
+
+func TestStoredValuesOfAWriteAreChargedToTheBudget(t *testing.T) {
+	const size = 1 << 20
+	f := startFixture(t, Config{})
+	f.Service.Budget.Writes = budget.NewShare(budget.Tier{MaxSize: size, Capacity: size})
+	f.putPairs("s/large", strings.Repeat("v", 2*size))
+	f.connect().runScript(authenticate + "EXPIRE s/large 100 => -ERR too_large...\nSADD s large b => :1")
 }

@@ -32,6 +32,7 @@ type Region struct{ Data []byte }
 // MapFile maps size bytes of file read-only. The size may exceed that of a file
 // that will grow. The mapping outlives the file's descriptor and name.
 func MapFile(file *os.File, size int) (*Region, error) {
+	countFileMapping()
 	data, err := unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("map %d bytes of %s: %w", size, file.Name(), err)
