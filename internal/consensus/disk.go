@@ -85,8 +85,12 @@ func openDisk(paths Paths) (*disk, DiskState, error) {
 	if err != nil {
 		return nil, DiskState{}, errors.Join(err, lock.Close())
 	}
-	d.log, d.witness, d.retracted = state.Log.Clone(), state.Witness, state.Witness
+	d.setState(state)
 	return d, state, nil
+}
+
+func (d *disk) setState(state DiskState) {
+	d.log, d.witness, d.retracted = state.Log.Clone(), state.Witness, state.Witness
 }
 
 func (d *disk) readState(paths Paths) (state DiskState, err error) {

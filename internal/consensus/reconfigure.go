@@ -156,11 +156,22 @@ func (c *Core) admitLearner(name string, request *probe) {
 // that concurrent recoveries shrink the voter set by at most one.
 func (c *Core) promoteLearner() {
 	current := c.log.applied.Configuration
-	var learner Member
+	var learner, lagging Member
 	for _, member := range current.Members {
-		if member.Learner && c.leader.followers[member.ID].isCaughtUp && (learner.ID == 0 || member.RetiredID == 0) {
-			learner = member
+		switch {
+		case !member.Learner || member.ID == 0:
+		case c.leader.followers[member.ID].isCaughtUp:
+			if learner.ID == 0 || member.RetiredID == 0 {
+				learner = member
+			}
+		case member.RetiredID == 0:
+			lagging = member
 		}
+	}
+	// A learner that has stalled between its two steps takes the second, if a first step would
+	// otherwise lower the size of a majority. Its own promotion does not raise that size.
+	if learner.RetiredID != 0 && lagging.ID != 0 && current.countVoters()%2 == 0 {
+		learner = lagging
 	}
 	if learner.ID != 0 {
 		learner.Learner, learner.RetiredID = learner.RetiredID != 0, 0

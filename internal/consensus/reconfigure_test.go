@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 )
@@ -144,4 +145,32 @@ func TestStatusShowsWhyAVoterAcknowledgesNothing(t *testing.T) {
 			t.Errorf("%s: DiskStall = %v, LeaderSilence = %v", voter.name, status.DiskStall, status.LeaderSilence)
 		}
 	}
+}
+
+func TestTwoRejoinsKeepTheQuorumSize(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.moveLeadership("a")
+	c.crashVoters("de")
+	for _, voter := range c.selectVoters("de") {
+		voter.disk.Log = Log{}
+	}
+	c.startVoters("de")
+	leader := c.getVoter("a").core
+	var stalled Member
+	if !c.stepUntil(10*time.Second, func() bool {
+		members := leader.log.applied.Configuration.Members
+		index := slices.IndexFunc(members, func(member Member) bool { return member.Learner && member.RetiredID == 0 })
+		stalled = members[max(index, 0)]
+		return index >= 0
+	}) {
+		t.Fatal("no learner has taken its first step")
+	}
+	// The next leader has not seen that learner catch up.
+	c.crashVoters("a" + stalled.Name)
+	c.startVoters("a")
+	if c.stepUntil(20*time.Second, func() bool { return c.getVoter("b").core.newest.computeQuorumSize() < 3 }) {
+		t.Errorf("a majority of %+v is below three", c.getVoter("b").core.newest.Members)
+	}
+	c.startVoters(stalled.Name)
+	c.assertVoters("abcde")
 }

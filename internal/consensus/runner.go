@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -69,6 +70,8 @@ type Runner struct {
 	startTime time.Time
 	network   *network
 	disk      *disk
+	// isLogUnread is set if an I/O error kept the start from reading the Raft log.
+	isLogUnread bool
 
 	// Core bounds the queues: see isBacklogged.
 	writes        *workQueue[Write]
@@ -113,7 +116,8 @@ func NewRunner(config Config) (*Runner, error) {
 		branches:      newWorkQueue[*BranchRequest](),
 		effectsSignal: newSignal(), syncSignal: newSignal(),
 		stopped: make(chan struct{}), failure: make(chan error, 1),
-		reads: map[uint64]*pendingRead{}, store: storeTracker{head: core.startHead},
+		isLogUnread: errors.Is(state.Damage, syscall.EIO),
+		reads:       map[uint64]*pendingRead{}, store: storeTracker{head: core.startHead},
 	}
 	r.syncStore()
 	return r, nil

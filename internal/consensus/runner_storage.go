@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"context"
+	"errors"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -44,6 +46,9 @@ func (r *Runner) reportStore(update func(*storeTracker)) {
 // runDisk makes all queued Writes durable with one sync.
 func (r *Runner) runDisk(ctx context.Context) {
 	slowWrites := rate.Sometimes{Interval: 5 * time.Second}
+	if r.isLogUnread {
+		r.rereadLog(ctx)
+	}
 	for r.writes.signal.wait(ctx, nil) {
 		writes := r.writes.takeItems()
 		if len(writes) == 0 {
@@ -64,6 +69,22 @@ func (r *Runner) runDisk(ctx context.Context) {
 			r.core.stats.DiskWrites++
 			r.core.stats.DiskWriteTime += duration
 			r.core.CompleteWrites(now, len(writes))
+		})
+	}
+}
+
+// rereadLog repeats a read that failed at the start, until it succeeds or the voter has begun a new
+// log. The error may be transient, and no majority may be left that could admit a new ID.
+func (r *Runner) rereadLog(ctx context.Context) {
+	for isDone := false; !isDone && syncutil.Sleep(ctx, diskRetryInterval); {
+		state, err := r.disk.readState(r.config.Paths)
+		r.updateCore(func(now time.Duration) {
+			isDone = r.core.recovery.phase != phaseRejoining || len(r.core.pendingWrites) > 0
+			if !isDone && err == nil && !errors.Is(state.Damage, syscall.EIO) {
+				r.disk.setState(state)
+				r.core.now, r.core.recovery, isDone = now, recoveryState{startedAt: now}, true
+				r.core.inspectDisk(state)
+			}
 		})
 	}
 }

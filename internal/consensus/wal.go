@@ -58,7 +58,8 @@ func createWAL(directory string, log *Log) (*walWriter, error) {
 // returns neither a WAL nor an error, or panics if it cannot close or rename the new one.
 func createEmptyWAL(directory string) (created *wal.WAL, err error) {
 	// Such a failure also leaks an open segment, so a lasting one must not reach wal.Create.
-	if err := fsutil.SyncDirectory(filepath.Dir(directory)); err != nil {
+	// That call creates a parent that was removed.
+	if err := fsutil.SyncDirectory(filepath.Dir(directory)); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	defer func() {

@@ -47,3 +47,6 @@ func (n *Node) RemoveRaftMember(ctx context.Context, name string) error {
 
 // SetSequencerLoopLogger replaces the logger with which the sequencer's loop reports a clock that is ahead.
 func (n *Node) SetSequencerLoopLogger(logger *slog.Logger) { n.voter.logger = logger }
+
+// RequestCheckpoint sends what a node with a full disk sends.
+func (n *Node) RequestCheckpoint() { n.requestCheckpoint() }

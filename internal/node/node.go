@@ -84,6 +84,9 @@ func Open(config Config) (*Node, error) {
 		n.openService,
 	} {
 		if err := openPart(); err != nil {
+			if n.voter != nil {
+				err = errors.Join(err, n.voter.consensus.Close())
+			}
 			return nil, errors.Join(err, n.closeParts())
 		}
 	}

@@ -35,6 +35,7 @@ func (n *Node) listParts() []part {
 		func(ctx context.Context) error { return n.publishPeers(ctx, lagReports) },
 		func(ctx context.Context) error { return n.clones.Run(ctx, n.endpoint, n.config.Logger) },
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),
+		n.repeatTask("ask for a checkpoint", checkpointRequestInterval, n.requestCheckpointIfDiskIsFull),
 		n.repeatTask("observe connectivity", settingsInterval, n.observeConnectivity),
 		n.repeatTask("reload credentials", settingsInterval, func(context.Context) error {
 			return n.credentials.Reload()
@@ -44,7 +45,7 @@ func (n *Node) listParts() []part {
 		parts = append(parts, n.repeatTask("poll the isolation file", isolationInterval, n.pollIsolationFile))
 	}
 	if n.voter != nil {
-		parts = append(parts, n.voter.sequencer.Run, n.voter.attester.Run,
+		parts = append(parts, n.voter.sequencer.Run, n.voter.attester.Run, n.serveCheckpointRequests(),
 			n.repeatTask("replace untrusted checkpoint", settingsInterval, n.replaceUntrustedCheckpoint),
 			n.repeatTask("report where writes come from", originInterval, n.voter.reportWriteShares),
 			n.repeatTask("fetch a confirmation", confirmationInterval, n.fetchConfirmationIfStale),

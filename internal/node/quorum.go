@@ -64,12 +64,16 @@ func (n *Node) replaceUntrustedCheckpoint(context.Context) error {
 	if !n.voter.consensus.Status().IsLeader {
 		return nil
 	}
-	var newest block.Position
-	if manifest, found := n.store.NewestCheckpoint(); found {
-		newest = manifest.Position
-	}
-	if newest.Compare(n.catchup.Source.FindLastUntrustedBlock()) < 0 {
+	if newest := n.getNewestCheckpoint(); newest.Compare(n.catchup.Source.FindLastUntrustedBlock()) < 0 {
 		n.voter.sequencer.RequestCheckpoint(newest.Sequence)
 	}
 	return nil
+}
+
+// getNewestCheckpoint returns the zero Position if there is none.
+func (n *Node) getNewestCheckpoint() (position block.Position) {
+	if manifest, found := n.store.NewestCheckpoint(); found {
+		position = manifest.Position
+	}
+	return position
 }

@@ -170,3 +170,14 @@ func TestOnlyVoterResumesAfterItsSequencerStops(t *testing.T) {
 	testutil.WaitUntil(t, "another term begins", func() bool { return leader.GetTerm() > term })
 	c.commitOp(blocktest.Put("key", "after"))
 }
+
+func TestLeaderMarksACheckpointForAFullDisk(t *testing.T) {
+	c := startVoters(t)
+	leader := c.commitOp(blocktest.Put("key", "value"))
+	follower := c.nodes[(slices.Index(c.nodes, leader)+1)%len(c.nodes)]
+	testutil.WaitUntil(t, "a checkpoint is certified", func() bool {
+		follower.RequestCheckpoint()
+		_, found := leader.GetStore().CertifiedCheckpoint()
+		return found
+	})
+}

@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"errors"
+	"io/fs"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -58,6 +60,16 @@ func (g *generation) applyBlock(next *block.Block) error {
 		g.blocks.add(next.Sequence, newDecodedBlock(next, body), estimateBodySize(body))
 	}
 	return nil
+}
+
+// classifyApplyError recognizes the failures of applyBlock that a repair cures.
+func (g *generation) classifyApplyError(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		g.health.reportDamage(err) // A directory was removed. The open files still hold its content.
+	} else if damage := g.readHealth.getError(); damage != nil && errors.Is(err, ErrDiverged) {
+		return damage // The staging that the block commits is unreadable, not different.
+	}
+	return err
 }
 
 // appendToLog appends next unless it is being replayed from the log.

@@ -87,7 +87,7 @@ func (s *Store) buildBranchView(
 	files := catalog{number: current.number, checkpoints: []*Manifest{current.getNewestCheckpoint()}}
 	head := current.head
 	s.applyMutex.Unlock()
-	g, err := s.newGeneration(files, deltaDirectory, nil)
+	g, err := s.newGeneration(files, deltaDirectory, nil, s.options.Logger)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,7 @@ type generation struct {
 	hasUnknownCatalog atomic.Bool
 	// isSuperseded is set once only a snapshot can continue the generation; see Store.supersede.
 	isSuperseded atomic.Bool
+	shortage     atomic.Pointer[diskShortage]
 	// checkpointFailure is nil unless the last attempt to write a checkpoint failed.
 	checkpointFailure atomic.Pointer[checkpointFailure]
 
@@ -91,10 +93,10 @@ func (g *generation) close() error {
 	return g.log.Close()
 }
 
-// syncLog treats a failed fsync as damage: the kernel may have dropped the
+// syncLog treats a removed file or a failed fsync as damage: the kernel may have dropped the
 // unwritten pages, so only a new log can be trusted.
 func (g *generation) syncLog() error {
-	err := g.log.Sync()
+	err := errors.Join(g.log.Sync(), g.log.CheckLastSegment())
 	if !g.isClosed() {
 		g.health.reportDamage(err)
 	}

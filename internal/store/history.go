@@ -127,7 +127,7 @@ func (s *Store) replayInterval(ctx context.Context, index uint64, keys kv.Range)
 		return nil, err
 	}
 	g, err := s.newGeneration(catalog{number: current.number, checkpoints: checkpoints[len(checkpoints)-1:]},
-		directory, nil)
+		directory, nil, nil) // A full disk may remove the checkpoint meanwhile, which is no damage.
 	if err != nil {
 		return nil, err
 	}

@@ -74,7 +74,7 @@ func (s *Store) alignRanges(old *format1.Catalog, converted *Manifest) (aligned 
 	}
 	defer func() { err = errors.Join(err, log.Close()) }()
 	g, err := s.newGeneration(catalog{number: old.Generation, checkpoints: []*Manifest{converted}},
-		s.disk.getPath(replayName), nil)
+		s.disk.getPath(replayName), nil, s.options.Logger)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"syscall"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/blocklog"
@@ -13,6 +15,12 @@ func (s *Store) buildProvisionalCatalog(keptNumber uint64, damage error) catalog
 	s.options.Logger.Error("store is damaged; starting empty, and keeping its files until they are readable again "+
 		"or peers have replaced them", "error", damage)
 	return catalog{number: keptNumber + 1, checkpoints: []*Manifest{{Position: block.Origin}}, isProvisional: true}
+}
+
+// isReadFailure reports whether err is an I/O error while reading, which an empty store avoids.
+func isReadFailure(err error) bool {
+	failure, found := errors.AsType[*fs.PathError](err)
+	return found && (failure.Op == "read" || failure.Op == "open") && errors.Is(failure, syscall.EIO)
 }
 
 // isUncommitted reports whether g is provisional, and the catalog file does not name it yet.

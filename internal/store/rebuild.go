@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"syscall"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
@@ -117,17 +118,23 @@ func (g *generation) rollForward(ctx context.Context, current *generation, sourc
 	if current.view.Load().position.History == g.head.History {
 		sources = append(sources, current.log)
 	}
+	var ioError error
 	for hasAdvanced := true; hasAdvanced; {
 		hasAdvanced = false
 		for i, candidate := range sources {
 			start := g.head
 			err := g.replayBlocks(ctx, candidate, math.MaxUint64)
-			if err != nil && !errors.Is(err, ErrCompacted) && !errors.Is(err, blocklog.ErrCorrupt) {
+			if errors.Is(err, syscall.EIO) {
+				ioError = err
+			} else if err != nil && !errors.Is(err, ErrCompacted) && !errors.Is(err, blocklog.ErrCorrupt) {
 				return err
 			}
 			// Only a later source can close the gap before an earlier one.
 			hasAdvanced = i > 0 && g.head != start
 		}
+	}
+	if ioError != nil && g.head.Compare(current.view.Load().position) < 0 {
+		return ioError // Otherwise another source has supplied the unreadable block.
 	}
 	return errors.Join(g.log.Sync(), g.readHealth.getError())
 }

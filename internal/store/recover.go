@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"math"
 	"os"
@@ -35,6 +36,14 @@ func (s *Store) recoverGeneration() (*generation, error) {
 	if err != nil {
 		return nil, err
 	}
+	g, err := s.loadGeneration(files)
+	if isReadFailure(err) && !files.isProvisional {
+		return s.loadGeneration(s.buildProvisionalCatalog(files.number, err))
+	}
+	return g, err
+}
+
+func (s *Store) loadGeneration(files catalog) (*generation, error) {
 	g, err := s.openGeneration(files)
 	if err != nil {
 		return nil, err
@@ -143,8 +152,11 @@ func (d disk) removeObsoleteFiles(keptGeneration uint64) error {
 	})
 }
 
-// newGeneration returns a generation at its newest checkpoint, without a log.
-func (s *Store) newGeneration(files catalog, deltaDirectory string, requests *requestIndex) (*generation, error) {
+// newGeneration returns a generation at its newest checkpoint, without a log. It reports
+// damage to logger, which may be nil.
+func (s *Store) newGeneration(
+	files catalog, deltaDirectory string, requests *requestIndex, logger *slog.Logger,
+) (*generation, error) {
 	manifest := files.getNewestCheckpoint()
 	g := &generation{
 		catalog: files, base: newBase(manifest), head: manifest.Position, headTime: manifest.Time, requests: requests,
@@ -154,11 +166,11 @@ func (s *Store) newGeneration(files catalog, deltaDirectory string, requests *re
 			MemoryLimit: cmp.Or(s.options.ValueMemoryLimit, defaultValueMemoryLimit), Directory: deltaDirectory,
 			RunWrite: s.disk.runWrite,
 		},
-		health: &health{logger: s.options.Logger}, closed: make(chan struct{}),
+		health: &health{logger: logger}, closed: make(chan struct{}),
 		minMemoryLimit:    cmp.Or(s.options.minMemoryLimit, defaultMinMemoryLimit),
 		minStackedOpCount: cmp.Or(s.options.minStackedOpCount, defaultMinStackedOpCount),
 	}
-	g.hub, g.readHealth = watch.NewHub(watchedLog{g}), g.health.newChild(s.options.Logger)
+	g.hub, g.readHealth = watch.NewHub(watchedLog{g}), g.health.newChild(logger)
 	// The files of an earlier run are of no use.
 	if err := errors.Join(s.disk.removeAll(deltaDirectory), s.disk.makeDirectory(deltaDirectory)); err != nil {
 		return nil, err
@@ -184,7 +196,7 @@ func (s *Store) openGeneration(files catalog) (*generation, error) {
 			return nil, err
 		}
 	}
-	g, err := s.newGeneration(files, s.disk.getGenerationPath(files.number, "delta"), requests)
+	g, err := s.newGeneration(files, s.disk.getGenerationPath(files.number, "delta"), requests, s.options.Logger)
 	if err == nil {
 		g.log, err = blocklog.Open(s.disk.getGenerationPath(files.number, logName))
 	}

@@ -11,13 +11,34 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 )
 
-// chunkRepairTimeout is how long peers may take to supply a damaged chunk before the store asks for a snapshot.
-const chunkRepairTimeout = 10 * time.Second
+const (
+	// chunkRepairTimeout is how long peers may take to supply a damaged chunk before the store asks for a snapshot.
+	chunkRepairTimeout = 10 * time.Second
+	// refusedRepairTimeout replaces it once a peer lacks a chunk: the others then have usually dropped it too.
+	refusedRepairTimeout = time.Second
+)
 
 // chunkDamage lists the damaged chunks of a generation's base. It is immutable.
 type chunkDamage struct {
-	chunks    []ChunkInfo
+	chunks []ChunkInfo
+	// updatedAt is the time of the last repaired chunk, or of the discovery.
 	updatedAt time.Time
+	// isRefused is set if a peer has since answered that it lacks one of chunks.
+	isRefused bool
+}
+
+func (d *chunkDamage) isOverdue() bool {
+	elapsed := time.Since(d.updatedAt)
+	return elapsed > chunkRepairTimeout || d.isRefused && elapsed > refusedRepairTimeout
+}
+
+// NoteRefusedRepair reports that a current peer lacks one of the damaged chunks.
+func (s *Store) NoteRefusedRepair() {
+	g := s.generation.Load()
+	if damage := g.chunkDamage.Load(); damage != nil {
+		g.chunkDamage.CompareAndSwap(damage,
+			&chunkDamage{chunks: damage.chunks, updatedAt: damage.updatedAt, isRefused: true})
+	}
 }
 
 // ListDamagedChunks returns the chunks that RepairChunk needs. Any peer whose
@@ -29,13 +50,12 @@ func (s *Store) ListDamagedChunks() []ChunkInfo {
 	return nil
 }
 
-// NeedsSnapshot reports damage that is not confined to some chunks, chunks of which none
-// has been repaired for ten seconds, or that the log has made room for a snapshot.
+// NeedsSnapshot reports damage that is not confined to some chunks, chunks that peers
+// do not supply, or that the log has made room for a snapshot.
 func (s *Store) NeedsSnapshot() bool {
 	g := s.generation.Load()
 	damage := g.chunkDamage.Load()
-	return g.health.getError() != nil || g.isSuperseded.Load() ||
-		damage != nil && time.Since(damage.updatedAt) > chunkRepairTimeout
+	return g.health.getError() != nil || g.isSuperseded.Load() || damage != nil && damage.isOverdue()
 }
 
 // RepairChunk replaces a damaged chunk, and does nothing for any other. It returns
@@ -51,7 +71,11 @@ func (s *Store) RepairChunk(hash block.Hash, data []byte) error {
 		if len(remaining) == len(damaged) {
 			return nil
 		}
-		if err := s.disk.writeFile(getChunkPath(s.disk.getChunkDirectory(g.number), hash), data); err != nil {
+		directory := s.disk.getChunkDirectory(g.number)
+		if err := s.disk.makeDirectory(directory); err != nil {
+			return err
+		}
+		if err := s.disk.writeFile(getChunkPath(directory, hash), data); err != nil {
 			return err
 		}
 		if len(remaining) > 0 {

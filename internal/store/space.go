@@ -99,13 +99,16 @@ func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
 		}
 		shortage += freeSize - remainingSize
 	}
+	isLasting := g.recordShortage(s.options.Retention)
 	historySize := g.log.SizeFrom(0) + liveChunks.sumSizesExcept(baseChunks)
 	obsoleteStateSize := valueFileSize + baseChunks.sumSizesExcept(targetChunks)
 	switch {
 	case isAhead && shortage <= historySize:
 		return s.changeFiles(g, func() error { return s.supersede(g, target.Position) })
-	// Reads fail until the snapshot is installed. That is justified only if the old state itself fills the disk.
-	case isAhead && shortage <= historySize+obsoleteStateSize && obsoleteStateSize > targetChunks.sumSizes():
+	// Reads fail until the snapshot is installed. Unless the old state itself fills the
+	// disk, another program may, so the node first serves that state for a while.
+	case isAhead && shortage <= historySize+obsoleteStateSize &&
+		(obsoleteStateSize > targetChunks.sumSizes() || isLasting):
 		return s.changeFiles(g, func() error {
 			if err := s.supersede(g, target.Position); err != nil {
 				return err
@@ -115,6 +118,22 @@ func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
 	}
 	return fmt.Errorf("checkpoint %d needs %d more bytes than the disk has free: %w", target.Position.Sequence,
 		shortage, syscall.ENOSPC)
+}
+
+// diskShortage is the first time at which no snapshot fitted, while the generation was at head.
+type diskShortage struct {
+	head  block.Position
+	since time.Time
+}
+
+// recordShortage reports whether g has applied nothing for want of space since at least duration ago.
+func (g *generation) recordShortage(duration time.Duration) (isLasting bool) {
+	head, shortage := g.view.Load().position, g.shortage.Load()
+	if shortage == nil || shortage.head != head {
+		shortage = &diskShortage{head: head, since: time.Now()}
+		g.shortage.Store(shortage)
+	}
+	return time.Since(shortage.since) >= duration
 }
 
 // supersede removes all but the files of the newest view, which reads go on using. The generation applies

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -150,4 +151,40 @@ func TestHeldValueOutlivesDiscardedState(t *testing.T) {
 	var actual []byte
 	requireNoError(t, view.CatchFault(func() { actual = inValueFile.AppendTo(inChunk.AppendTo(nil)) }))
 	requireEqual(t, "held values", actual, expected)
+}
+
+func TestLargerStateReplacesTheOldOneAfterALastingShortage(t *testing.T) {
+	t.Parallel()
+	const keyCount = 40_000
+	directory, diskSize := t.TempDir(), int64(1<<40)
+	source := openStore(t, Options{Directory: t.TempDir(), layout: smallLayout})
+	s := openStore(t, Options{
+		Directory: directory, layout: smallLayout, Retention: 50 * time.Millisecond,
+		freeSpace: func() int64 { return diskSize - measureDirectory(t, directory) },
+	})
+	load := newWorkload(keyCount*11/10, 100)
+	putKeys := func(count int, targets ...*Store) {
+		number := -1
+		for range 4 {
+			next := load.sealPuts(count/4, func() int { number++; return number }, true)
+			for _, target := range targets {
+				requireNoError(t, target.Apply(next))
+			}
+		}
+	}
+	putKeys(keyCount, source, s)
+	writePendingCheckpoint(t, s)
+	requireNoError(t, errors.Join(s.dropHistory(), s.generation.Load().log.Reset()))
+	diskSize = measureDirectory(t, directory)*3/2 + installReserve
+	putKeys(load.keyCount, source)
+	target := certifyCheckpoint(t, source, load.chain)
+
+	_, _, err := transferChunks(source, s, target, nil)
+	requireEqual(t, "the first attempt fails and the state is served",
+		[]bool{IsDiskFull(err), s.CheckIntegrity() == nil}, []bool{true, true})
+	time.Sleep(s.options.Retention)
+	installer, _, err := transferChunks(source, s, target, nil)
+	requireNoError(t, err)
+	requireNoError(t, installer.Finish(t.Context(), source))
+	requireEqual(t, "failed reads", countFailedReads(t, s, load), 0)
 }

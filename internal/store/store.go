@@ -175,6 +175,7 @@ func (s *Store) Apply(committed *block.Block) error {
 			g.publishView()
 			s.notifyApplied(g.head)
 		}
+		err = g.classifyApplyError(err)
 	}
 	s.requestSpaceAfter(err)
 	if errors.Is(err, ErrDiverged) && s.options.OnDiverge != nil {

@@ -80,3 +80,19 @@ func TestLeaderThatCannotWriteCheckpointsResignsAndRaisesAnAlarm(t *testing.T) {
 	testutil.RequireNoError(t, os.Remove(manifests))
 	testcluster.WaitUntil(t, "the alarm ends", func() bool { return len(getStatus(leader).Alarms) == 0 })
 }
+
+func TestVerifyWaitsForTheRepairOfDamagedChunks(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1, func(options *devcluster.Options) { options.LogRetention = 2 * time.Second })
+	replica := cluster.Nodes[1]
+	listChunks := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(replica.DataDirectory, "store", "*", "chunks", "*")) // It is valid.
+		return paths
+	}
+	cluster.RequireCommit("put", "key", "value")
+	testcluster.WaitUntil(t, "the replica has a checkpoint", func() bool { return len(listChunks()) > 1 })
+	for _, path := range listChunks() {
+		_ = os.Truncate(path, 0) // The next checkpoint may have removed it.
+	}
+	cluster.RequireExit(0, "all 2 nodes are equal", "verify")
+}

@@ -3,17 +3,39 @@ package recovery_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
+// failReads makes the first file of pattern, which need not exist, fail with EIO until restore is called.
+func failReads(t *testing.T, node *devcluster.Node, pattern string) (restore func()) {
+	path, savedPath := filepath.Join(node.DataDirectory, pattern), filepath.Join(t.TempDir(), "saved")
+	paths, _ := filepath.Glob(path) // The pattern is valid.
+	if len(paths) > 0 {
+		path = paths[0]
+		testutil.RequireNoError(t, os.Rename(path, savedPath))
+	}
+	// Offset 0 is not mapped, so a read of this file fails with EIO.
+	testutil.RequireNoError(t, os.Symlink("/proc/self/mem", path))
+	return func() {
+		if len(paths) > 0 {
+			testutil.RequireNoError(t, os.Rename(savedPath, path))
+		} else {
+			testutil.RequireNoError(t, os.Remove(path))
+		}
+	}
+}
+
 // The cluster has one voter, so no peer can replace what it discards.
-func TestReadErrorAtStartLosesNothing(t *testing.T) {
+func TestReadErrorAtStartLosesNothingAndNeedsNoRestart(t *testing.T) {
 	t.Parallel()
 	for _, pattern := range []string{
 		"store/catalog", "store/*/manifests/*", "store/*/log/*.log", "cluster-id", "diverged", "renderers.json",
+		"raft/marker",
 	} {
 		t.Run(pattern, func(t *testing.T) {
 			t.Parallel()
@@ -21,28 +43,39 @@ func TestReadErrorAtStartLosesNothing(t *testing.T) {
 			voter := cluster.Nodes[0]
 			cluster.RequireCommit("put", "key", "only copy")
 			voter.Kill()
-			path, savedPath := filepath.Join(voter.DataDirectory, pattern), filepath.Join(t.TempDir(), "saved")
-			paths, _ := filepath.Glob(path) // The pattern is valid.
-			if len(paths) > 0 {
-				path = paths[0]
-				testutil.RequireNoError(t, os.Rename(path, savedPath))
-			}
-			// Offset 0 is not mapped, so a read of this file fails with EIO.
-			testutil.RequireNoError(t, os.Symlink("/proc/self/mem", path))
-			if pattern == "store/catalog" || pattern == "store/*/manifests/*" {
+			restore := failReads(t, voter, pattern)
+			if strings.HasPrefix(pattern, "store/") { // The Raft log still has every block.
 				testcluster.StartNodes(t, voter)
 				cluster.RequireExit(0, "only copy", "get", "key", "--linearizable")
-				voter.Kill()
 			} else {
-				cluster.RequireExit(1, "input/output error", voter.Command[1:]...)
+				testutil.RequireNoError(t, voter.Start())
+				testcluster.WaitUntil(t, "the voter logs the error", func() bool {
+					return strings.Contains(voter.ReadLogTail(), "input/output error")
+				})
 			}
-
-			testutil.RequireNoError(t, os.Remove(path))
-			if len(paths) > 0 {
-				testutil.RequireNoError(t, os.Rename(savedPath, path))
+			if pattern != "store/catalog" { // The store has written that file again.
+				restore()
 			}
+			testcluster.WaitUntil(t, "the voter accepts a write", func() bool {
+				return cluster.RunCommand("put", "other", "value").ExitCode == 0
+			})
+			cluster.RequireExit(0, "only copy", "get", "key", "--linearizable")
+			voter.Kill()
 			testcluster.StartNodes(t, voter)
 			cluster.RequireExit(0, "only copy", "get", "key", "--linearizable")
+			cluster.RequireExit(0, "value", "get", "other", "--linearizable")
 		})
 	}
+}
+
+func TestReplicaReplacesALogThatStaysUnreadable(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1)
+	replica := cluster.Nodes[1]
+	index := cluster.RequireCommit("put", "key", "value")
+	cluster.RequireSuccess("wait", index)
+	replica.Kill()
+	failReads(t, replica, "store/*/log/*.log")
+	testcluster.StartNodes(t, replica)
+	cluster.RequireExit(0, "value", "get", "key", "--endpoints", replica.HTTP, "--min-index", index)
 }

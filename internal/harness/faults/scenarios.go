@@ -72,6 +72,8 @@ func listFamilies() []family {
 		{"lost data", []Scenario{
 			newScenario("rolled-back-machine", "A voter with a write is rolled back together with its witness",
 				rollBackMachine),
+			newScenario("old-image", "A voter is rolled back to a machine image from when it was the only voter",
+				rollBackAcrossMemberChanges),
 			newScenario("emptied-voter", "The only running voter with a write has its data directory emptied",
 				emptyWriteHolder),
 			newScenario("two-emptied-voters", "Two voters with a write are emptied while the third is down",

@@ -126,6 +126,37 @@ func rollBackMachine(r *run) {
 	r.startNodes(holders[0])
 }
 
+// rollBackAcrossMemberChanges gives a voter the image of a time at which it was the only one.
+func rollBackAcrossMemberChanges(r *run) {
+	voters := r.listVotersFromLeader()
+	first, others := voters[0], voters[1:]
+	r.markDisturbed(r.listNodes()...)
+	for _, n := range others {
+		r.runEpilog("member", "remove", n.Name)
+		r.killNodes(n)
+		r.requireNoError(os.RemoveAll(n.directory))
+	}
+	r.killNodes(first)
+	r.requireNoError(copyDirectory(first.directory, r.getOldCopyPath(first)))
+	r.startNodes(first)
+	r.waitForCommit(first)
+	for _, n := range others {
+		r.runEpilog("member", "add", n.Name, "--address", n.Peer, "--dir", r.getDeploymentDirectory())
+		r.copyBundle(n)
+		r.startNodes(n)
+	}
+	r.waitForFullMembership()
+	r.waitForRecovery(r.listNodes()...)
+	r.runLoad(observationDuration)
+
+	r.killNodes(first)
+	r.waitForCommit(others[0])
+	r.logEvent("roll back the data directory and witness of %s", first)
+	r.requireNoError(copyDirectory(r.getOldCopyPath(first), first.directory))
+	r.startNodes(first)
+	r.runLoad(observationDuration)
+}
+
 // expectProgressWithout requires the other nodes to commit and stay fresh while the disk of n is faulty.
 func (r *run) expectProgressWithout(n *node) {
 	r.waitForLeader()
@@ -269,16 +300,11 @@ func damageCatalogs(r *run) {
 	}
 }
 
-// waitForEveryKey reads every key at n, so that the checker sees any damage that it serves, until that succeeds.
-func (r *run) waitForEveryKey(n *node) {
+// expectRepair reads every key at n, so that the checker sees any damage that it serves, until that succeeds.
+func (r *run) expectRepair(n *node) {
 	r.waitUntil(recoveryTimeout, n.Name+" serves every key", func() bool {
 		return r.workload.Read(n.getEndpoint(), checker.Query{Prefix: r.workload.GetPrefix()}).ErrorCode == ""
 	})
-}
-
-// expectRepair waits until n has replaced its damaged files.
-func (r *run) expectRepair(n *node) {
-	r.waitForEveryKey(n)
 	r.runLoad(2 * shortRetention) // The next checkpoint reads the old one.
 	r.waitForRecovery(n)
 	r.waitForFullMembership()

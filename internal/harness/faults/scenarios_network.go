@@ -195,12 +195,14 @@ func moveLeaderClock(r *run) {
 // restartWithMovedClocks models hardware clocks that are set to local time.
 func restartWithMovedClocks(r *run) {
 	repeatRequest := r.commitRepeatableRequest()
+	r.runEpilog("put", "expiry/long", "value", "--ttl", "30m")
 	for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 		r.setClockOffset(offset, r.voters...)
 		r.killNodes(r.voters...)
 		r.startNodes(r.voters...)
 		r.waitForRecovery(r.listNodes()...)
 		r.expectFreshReads(observationDuration, r.listNodes()...)
+		r.runEpilog("get", "expiry/long", "--linearizable")
 		repeatRequest()
 	}
 }

@@ -43,10 +43,6 @@ func injectRandomFaults(r *run) {
 		r.waitForRecovery(r.listNodes()...)
 		r.waitForFullMembership()
 	}
-	// A node with damaged chunks serves new writes while it is still fetching those chunks.
-	for _, n := range r.listNodes() {
-		r.waitForEveryKey(n)
-	}
 }
 
 // crashHosts is a power loss if the nodes have volumes, and otherwise SIGKILL.

@@ -98,8 +98,8 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	localNode, err := node.Open(config.Node)
-	if err != nil {
+	localNode, err := openNode(ctx, config.Node, logger)
+	if localNode == nil {
 		return err
 	}
 

@@ -110,6 +110,11 @@ func (s *spool) addBlock(added *block.Block) (err error) {
 		if err = s.segments[index-1].log.Append(added); err == nil {
 			s.segments[index-1].span.Last++
 		}
+		if !errors.Is(err, os.ErrNotExist) { // After the removal of its directory, a new segment follows.
+			return err
+		}
+	}
+	if err := os.MkdirAll(s.directory, 0o700); err != nil {
 		return err
 	}
 	created := &spoolSegment{span: block.Span{First: added.Sequence, Last: added.Sequence}}

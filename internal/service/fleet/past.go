@@ -8,6 +8,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -22,6 +23,8 @@ const (
 	// indexTimeout is how long a request waits for its index: far beyond the
 	// freshness promise, so only a site that is behind fails.
 	indexTimeout = 10 * time.Second
+	// repairTimeout is how long a digest waits for the node to repair its files.
+	repairTimeout = 30 * time.Second
 	// maxPageSize is one second of a slow bulk transfer.
 	maxPageSize = 2 << 20
 )
@@ -64,8 +67,30 @@ var digestedTables = []kv.Range{
 	system.Tokens.Range(),
 }
 
-// appendDigest hashes every user key and digestedTables, with values and metadata.
+// appendDigest waits for the repair of any damage that it meets, which it may be the first to find.
 func (p *pastReader) appendDigest(ctx context.Context, response []byte, index uint64) ([]byte, error) {
+	repairContext, cancel := context.WithTimeout(ctx, repairTimeout)
+	defer cancel()
+	for {
+		extended, err := p.hashState(ctx, response, index)
+		if !errors.Is(err, store.ErrCorrupt) || !p.waitForRepair(repairContext) {
+			return extended, err
+		}
+	}
+}
+
+func (p *pastReader) waitForRepair(ctx context.Context) bool {
+	const pollInterval = 100 * time.Millisecond
+	for syncutil.Sleep(ctx, pollInterval) {
+		if p.store.CheckIntegrity() == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// hashState hashes every user key and digestedTables, with values and metadata.
+func (p *pastReader) hashState(ctx context.Context, response []byte, index uint64) ([]byte, error) {
 	const cancellationCheckInterval = 4096
 	hash, keyCount := sha256.New(), uint64(0)
 	err := p.readState(ctx, index, kv.Range{}, func(view *store.View) {

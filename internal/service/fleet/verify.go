@@ -9,9 +9,14 @@ import (
 	"sync"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
+
+// maxVerifyAttempts allows one repetition at a newer index, for a site that has repaired itself
+// with a snapshot beyond the first.
+const maxVerifyAttempts = 2
 
 // verification is one comparison, shared by everyone who asks while it runs and its index is the newest.
 type verification struct {
@@ -21,10 +26,11 @@ type verification struct {
 	// sites holds the selected sites and the voters, which are the reference.
 	sites []*site
 	// digests parallels sites. An entry without a Digest is not comparable.
-	digests        []apitypes.SiteDigest
-	requesterCount int
-	cancel         context.CancelFunc
-	done           chan struct{}
+	digests          []apitypes.SiteDigest
+	isIndexCompacted bool
+	requesterCount   int
+	cancel           context.CancelFunc
+	done             chan struct{}
 }
 
 // VerifyState compares the digests of the selected sites' states at one index with
@@ -34,20 +40,25 @@ func (f *Fleet) VerifyState(ctx context.Context, selector apitypes.SiteSelector)
 	if err != nil {
 		return apitypes.VerifyResult{}, err
 	}
-	run, err := f.joinVerification(mergeSites(current.voters, selected.required))
-	if err != nil {
-		return apitypes.VerifyResult{}, err
+	for attempt := 1; ; attempt++ {
+		run, err := f.joinVerification(mergeSites(current.voters, selected.required))
+		if err != nil {
+			return apitypes.VerifyResult{}, err
+		}
+		syncutil.Wait(ctx, run.done)
+		f.mutex.Lock()
+		run.requesterCount--
+		if run.requesterCount == 0 {
+			f.endVerificationLocked(run)
+		}
+		result := run.compareDigests(selected.required, selector.CountNeeded(len(selected.required)))
+		isRepeatable := run.isIndexCompacted && result.Verdict == apitypes.VerdictIncomplete
+		f.mutex.Unlock()
+		if !isRepeatable || attempt == maxVerifyAttempts || ctx.Err() != nil {
+			result.Maintenance = selected.exemptNames
+			return result, nil
+		}
 	}
-	syncutil.Wait(ctx, run.done)
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	run.requesterCount--
-	if run.requesterCount == 0 {
-		f.endVerificationLocked(run)
-	}
-	result := run.compareDigests(selected.required, selector.CountNeeded(len(selected.required)))
-	result.Maintenance = selected.exemptNames
-	return result, nil
 }
 
 func (f *Fleet) joinVerification(sites []*site) (*verification, error) {
@@ -88,10 +99,13 @@ func (f *Fleet) collectDigests(ctx context.Context, run *verification) {
 		finishCall := f.waitForTurn(ctx, true)
 		calls.Go(func() {
 			defer finishCall()
-			digest := f.fetchDigest(ctx, run.sites[i], run.index)
+			digest, err := f.fetchDigest(ctx, run.sites[i], run.index)
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
-			run.digests[i] = digest
+			if err != nil {
+				digest = apitypes.SiteDigest{Reason: describeFailure(err)}
+			}
+			run.digests[i], run.isIndexCompacted = digest, run.isIndexCompacted || errcode.Of(err) == errcode.Compacted
 		})
 	}
 	calls.Wait()
@@ -101,17 +115,13 @@ func (f *Fleet) collectDigests(ctx context.Context, run *verification) {
 	close(run.done)
 }
 
-func (f *Fleet) fetchDigest(ctx context.Context, target *site, index uint64) apitypes.SiteDigest {
+func (f *Fleet) fetchDigest(ctx context.Context, target *site, index uint64) (apitypes.SiteDigest, error) {
 	response, err := f.callSite(ctx, target, request{method: methodDigest, index: index})
-	if err == nil {
-		digest := apitypes.SiteDigest{
-			KeyCount: response.Uvarint(), Digest: hex.EncodeToString(response.Fixed(sha256.Size)),
-		}
-		if err = response.Finish(); err == nil {
-			return digest
-		}
+	if err != nil {
+		return apitypes.SiteDigest{}, err
 	}
-	return apitypes.SiteDigest{Reason: describeFailure(err)}
+	digest := apitypes.SiteDigest{KeyCount: response.Uvarint(), Digest: hex.EncodeToString(response.Fixed(sha256.Size))}
+	return digest, response.Finish()
 }
 
 // compareDigests tolerates sites that could not be compared, beyond neededCount of

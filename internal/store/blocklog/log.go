@@ -148,6 +148,17 @@ func (l *Log) Sync() error {
 	return nil
 }
 
+// CheckLastSegment fails if the file that receives appends has lost its name. Appends and
+// syncs then succeed, although no later Open finds their blocks.
+func (l *Log) CheckLastSegment() (err error) {
+	l.maintenanceMutex.Lock()
+	defer l.maintenanceMutex.Unlock()
+	if current := l.current.Load(); current != nil {
+		_, err = os.Stat(current.active.file.Name())
+	}
+	return err
+}
+
 // evictOldPages frees as many pages as the appends since its last call have taken, so the next
 // appends reuse them. In a virtual machine, a page that has been free for long is slow to write.
 // Pages further back stay if a reader has loaded them again.

@@ -46,6 +46,9 @@ func (r *Runner) performAction(ctx context.Context, action Action) Result {
 	default:
 		err = r.sendRequest(ctx, action, &result)
 	}
+	if action.IsRepair && result.Outcome == Unavailable {
+		r.config.Store.NoteRefusedRepair()
+	}
 	switch {
 	case errors.Is(err, errLocal):
 		result.Outcome = FailedLocally

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+// A node with a full disk can replace its log only by a checkpoint beyond its head. With few
+// writes the leader would mark none for a whole log-retention, so the node asks for one.
+
+const (
+	checkpointRequestInterval = 2 * time.Second
+	// minRequestedCheckpointInterval bounds the work that such requests cause at every other node.
+	minRequestedCheckpointInterval = 30 * time.Second
+)
+
+func (n *Node) requestCheckpointIfDiskIsFull(context.Context) error {
+	if store.IsDiskFull(n.applier.Stats().Failure) {
+		n.requestCheckpoint()
+	}
+	return nil
+}
+
+func (n *Node) requestCheckpoint() {
+	if address := n.peerRegistry.GetConsensusAddress(n.peerRegistry.GetLeader().Address); address.IsValid() {
+		payload := wire.AppendUvarints(nil, n.store.Head().Sequence)
+		n.endpoint.SendDatagrams(address, transport.ChannelCheckpoint, payload)
+	}
+}
+
+// serveCheckpointRequests returns the part that marks a checkpoint, on the leader, unless the
+// newest one is beyond the head of a node that asks.
+func (n *Node) serveCheckpointRequests() part {
+	heads := make(chan uint64, 1) // A request that does not fit is repeated.
+	n.voter.endpoint.HandleDatagrams(transport.ChannelCheckpoint, func(_ transport.Identity, payload []byte) {
+		reader := wire.NewReader(payload)
+		if head := reader.Uvarint(); reader.Err() == nil {
+			select {
+			case heads <- head:
+			default:
+			}
+		}
+	})
+	return func(ctx context.Context) error {
+		for {
+			select {
+			case <-ctx.Done():
+				return nil
+			case head := <-heads:
+				if newest := n.getNewestCheckpoint().Sequence; newest <= head && n.voter.IsLeading() {
+					n.voter.sequencer.RequestCheckpoint(newest)
+					syncutil.Sleep(ctx, minRequestedCheckpointInterval)
+				}
+			}
+		}
+	}
+}
