@@ -34,6 +34,26 @@ type retainedView struct {
 	createdAt, usedAt time.Time
 }
 
+func (r *retainedView) reachesIndex(newest *View, index uint64) bool {
+	// Blocks after the view may have staged more at its last index.
+	return r.position.History == newest.position.History && r.canRewind(index) && index < r.position.Index
+}
+
+// chooseReplayRange returns keys, or all keys if readers of other ranges around index would evict each
+// other's views. It drops the views that the replay will replace.
+func (h *history) chooseReplayRange(newest *View, index uint64, keys kv.Range) kv.Range {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if len(h.views) < maxRetainedViews {
+		return keys
+	}
+	h.views = slices.DeleteFunc(h.views, func(r retainedView) bool { return r.reachesIndex(newest, index) })
+	if len(h.views) == maxRetainedViews {
+		return keys
+	}
+	return kv.Range{}
+}
+
 func (h *history) retainView(view *View, keys kv.Range, usedAt time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -57,10 +77,7 @@ func (h *history) findView(newest *View, index uint64, keys kv.Range) *View {
 	defer h.mutex.Unlock()
 	for i := range h.views {
 		retained := &h.views[i]
-		// Blocks after the view may have staged more at its last index.
-		if retained.position.History == newest.position.History && retained.canRewind(index) &&
-			index < retained.position.Index &&
-			retained.keys.Covers(keys) && retained.Err() == nil {
+		if retained.reachesIndex(newest, index) && retained.keys.Covers(keys) && retained.Err() == nil {
 			retained.usedAt = time.Now()
 			return retained.rewind(index)
 		}
@@ -97,6 +114,7 @@ func (s *Store) AcquireAt(ctx context.Context, index uint64, keys kv.Range) (*Vi
 	if view := s.history.findView(s.Acquire(), index, keys); view != nil {
 		return view, nil
 	}
+	keys = s.history.chooseReplayRange(s.Acquire(), index, keys)
 	replayed, err := s.replayInterval(ctx, index, keys)
 	if isDamage(err) || errors.Is(err, blocklog.ErrCorrupt) {
 		err = fmt.Errorf("%w (%s)", ErrCompacted, err.Error()) // The current state does not depend on those files.
