@@ -60,6 +60,7 @@ type Core struct {
 	staleness  *stalenessTracker
 	voter      voterState
 	leaf       *leafMode
+	suspension *pushSuspension
 
 	maintenanceAt time.Duration
 	// hasDiverged is set once the divergence of the window has been reported.
@@ -93,6 +94,7 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 		voter: voterState{isSource: config.Self.Role == peer.Voter, published: config.Applied},
 	}
 	c.repairer = &repairer{environment: e, gaps: c.gaps, upstream: c.upstream, sender: c.sender}
+	c.suspension = &pushSuspension{environment: e, gaps: c.gaps, upstream: c.upstream}
 	c.jumper = &jumper{environment: e, gaps: c.gaps, progressAt: now, availableAt: now}
 	c.downstream = &downstream{environment: e, sender: c.sender, leaf: leaf, depths: c.getDepths()}
 	c.prober = &prober{
@@ -117,7 +119,12 @@ func (c *Core) SetLeader(isLeader bool) { c.voter.isLeader = isLeader }
 
 // SetPaused makes a replica leave the live log to catch-up, whose transfers cost much less for
 // each byte. A paused replica has no parents, and only jumps to a peer's head every few seconds.
-func (c *Core) SetPaused(isPaused bool) { c.isPaused = isPaused && c.config.Self.Role != peer.Voter }
+func (c *Core) SetPaused(isPaused bool) {
+	if c.isPaused && !isPaused {
+		c.jumper.noteProgress() // Another jump would leave those seconds to a new catch-up.
+	}
+	c.isPaused = isPaused && c.config.Self.Role != peer.Voter
+}
 
 // NoteSpare records the latest measurement of the host.
 func (c *Core) NoteSpare(spare capacity.Spare) { c.leaf.spare = spare }
@@ -165,6 +172,8 @@ func (c *Core) Tick(now time.Duration) {
 		if c.config.Self.Role == peer.Voter {
 			c.window.releaseOverdueBlocks(now - raftLagTimeout)
 			c.voter.update(now, c.window.received)
+		} else {
+			c.suspension.update()
 		}
 		c.maintainLinks()
 		c.considerJump()
@@ -184,6 +193,9 @@ func (c *Core) Tick(now time.Duration) {
 func (c *Core) extendTimeouts(pause time.Duration) {
 	extend := func(startedAt *time.Duration) { *startedAt = min(*startedAt+pause, c.now) }
 	extend(&c.jumper.progressAt)
+	for _, g := range c.gaps.byID {
+		extend(&g.openedAt)
+	}
 	for _, n := range c.neighbors.all {
 		extend(&n.unansweredSince)
 	}
@@ -198,12 +210,12 @@ func (c *Core) extendTimeouts(pause time.Duration) {
 func (c *Core) maintainLinks() {
 	wasLeaf := c.leaf.isLeaf
 	if c.topology.getGroupSize() > 1 || wasLeaf {
-		c.leaf.maintain(max(c.window.getBacklog(c.now), c.inbound.queueingDelay),
+		c.leaf.maintain(c.isPushSuspended || max(c.window.getBacklog(c.now), c.inbound.queueingDelay) > maxBacklog,
 			!c.hasDiverged && !c.isPaused && c.downstream.getCapacity() >= max(c.topology.getGroupSize(), stripeCount))
 	}
 	c.prober.retryProbes()
 	c.upstream.maintain(upstreamInput{
-		needsParents:  !c.config.DisablePush && !c.voter.isSource && !c.isPaused,
+		needsParents:  !c.config.DisablePush && !c.voter.isSource && !c.isPaused && !c.isPushSuspended,
 		servedStripes: c.downstream.servedTo[audienceMesh],
 	})
 	c.downstream.maintain()

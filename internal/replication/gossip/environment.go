@@ -26,6 +26,8 @@ type environment struct {
 	now time.Duration
 	// isPaused is set by Core.SetPaused.
 	isPaused bool
+	// isPushSuspended is set by pushSuspension.
+	isPushSuspended bool
 
 	window    window
 	topology  topology

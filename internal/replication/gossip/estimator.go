@@ -65,6 +65,12 @@ type inboundEstimator struct {
 	intervalBytes, recentIntervalBytes, meanIntervalBytes int
 	burstUntil                                            time.Duration
 
+	// arrivedBytes counts the pushed and pulled shards since updatedAt. arrivalRate is their bytes per second
+	// over about 0.2 s, and peakArrivalRate the highest of those, which decays within seconds.
+	arrivedBytes                 int
+	arrivalRate, peakArrivalRate float64
+	updatedAt                    time.Duration
+
 	// assemblyTime is the time from the arrival of half of a block to its completion.
 	assemblyTime  durationEstimator
 	meanBlockSize int
@@ -97,7 +103,9 @@ func (e *inboundEstimator) update(now time.Duration) {
 	}
 	e.recentIntervalBytes += (e.intervalBytes - e.recentIntervalBytes) / 8
 	e.meanIntervalBytes += (e.intervalBytes - e.meanIntervalBytes) / 128
-	e.intervalBytes = 0
+	e.arrivalRate += (float64(e.arrivedBytes)/max(now-e.updatedAt, maintenanceInterval).Seconds() - e.arrivalRate) / 4
+	e.peakArrivalRate = max(e.arrivalRate, e.peakArrivalRate*127/128)
+	e.intervalBytes, e.arrivedBytes, e.updatedAt = 0, 0, now
 	if now-e.sampledAt < lossSampleInterval || e.expectedCount < minLossSampleCount {
 		return
 	}

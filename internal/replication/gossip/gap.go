@@ -29,6 +29,7 @@ type gap struct {
 	// relayed has the shards that were forwarded to the children.
 	relayed shardSet
 
+	openedAt time.Duration
 	// progressAt is the time of the latest needed shard, or else of the creation. pushedAt
 	// counts pushed shards only. halfAt is when half of the block had arrived, or never.
 	progressAt, pushedAt, halfAt time.Duration
@@ -56,7 +57,7 @@ type gapTable struct {
 func (t *gapTable) openGap(id blockID, delay time.Duration) *gap {
 	g := t.byID[id]
 	if g == nil {
-		g = &gap{halfAt: never, progressAt: t.now, pushedAt: minTime, retryAt: never}
+		g = &gap{openedAt: t.now, halfAt: never, progressAt: t.now, pushedAt: minTime, retryAt: never}
 		t.byID[id] = g
 	}
 	if g.attemptCount == 0 {

@@ -58,8 +58,8 @@ func (j *jumper) findJump() *block.Block {
 		timeout = initialUnavailableTimeout
 	}
 	// A claim of several holders gets longer: a largest block may be in transit. On a congested
-	// link the pulls only compete with the push.
-	if j.inbound.isCongested(j.now) {
+	// link the pulls only compete with the push, and a paused node sends none.
+	if j.isPaused || j.inbound.isCongested(j.now) {
 		holderCount = 1
 	}
 	isStalled := j.now-j.progressAt > stallTimeout*time.Duration(min(max(holderCount, 1), 3))

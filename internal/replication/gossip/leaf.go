@@ -77,14 +77,14 @@ type leafMode struct {
 	isShort, isBacklogged bool
 }
 
-// maintain takes the longest wait in the node's own queues, and whether it is able to relay.
-func (l *leafMode) maintain(backlog time.Duration, canRelay bool) {
+// maintain takes whether blocks wait in the node's own queues, and whether it is able to relay.
+func (l *leafMode) maintain(isBacklogged, canRelay bool) {
 	l.countMembers()
 	isReviewDue := l.now >= l.reviewAt
 	if isReviewDue {
 		l.reviewAt = l.now + l.drawDuration(reviewInterval)
 	}
-	l.isBacklogged = backlog > maxBacklog
+	l.isBacklogged = isBacklogged
 	if l.isShort = l.isShortOfCPU() || l.isBacklogged; l.isShort {
 		l.heldUntil = min(max(l.heldUntil, l.now)+holdFactor*maintenanceInterval, l.now+maxHoldTime)
 	}

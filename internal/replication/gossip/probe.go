@@ -108,7 +108,7 @@ func (p *prober) matchReply(from *neighbor, nonce uint64) (sentAt time.Duration,
 	sentAt = slot.sentAt
 	*slot = sentProbe{}
 	from.addRoundTrip(p.now - sentAt)
-	if from.isParent() {
+	if from.isParent() || p.isPushSuspended {
 		p.inbound.addQueueingDelay(p.now - sentAt - from.minRoundTrip)
 	}
 	return sentAt, true

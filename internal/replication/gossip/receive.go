@@ -126,6 +126,7 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 	if c.now > from.solicitedUntil || c.now < from.bannedUntil {
 		return
 	}
+	c.inbound.arrivedBytes += len(s.data)
 	isFromParent := s.kind == kindPushedShard && c.upstream.notePushedShard(from, s)
 	if !c.window.isMissing(s.id) || (c.window.isDiverged() && s.id.history == c.window.head.History) {
 		return

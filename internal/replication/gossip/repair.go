@@ -15,6 +15,9 @@ const (
 	// congestedRequestedBytes applies instead while pulled shards would displace
 	// pushed ones from a full link.
 	congestedRequestedBytes = 16 << 10
+	// While push is suspended, a node paces its pulls at pullRateGain times the peak rate at which shards
+	// arrive. That grows until the link is full, and a burst of responses would overflow its queue.
+	pullRateGain, minPullRate = 1.2, 64 << 10
 	// claimDelay is how long push may take to bring a block that a peer already
 	// holds. It exceeds the difference in delay between any two regions.
 	claimDelay = 300 * time.Millisecond
@@ -47,6 +50,8 @@ type repairer struct {
 	sender   *sender
 	// parked holds the pulls of peers for blocks that have not arrived yet.
 	parked []parkedPull
+	// nextPullAt is when the pace next allows a pull.
+	nextPullAt time.Duration
 }
 
 // requestRepairs pulls the gaps that push has stopped filling, oldest first.
@@ -65,7 +70,7 @@ func (r *repairer) requestRepairs(jumpTarget blockID) {
 		// this one may still be queued behind it.
 		pushedAt = max(pushedAt, g.pushedAt)
 		// Shards may also wait in the queue of this node's link, where a pull would only duplicate them.
-		dueAt := max(g.retryAt, max(pushedAt, g.progressAt)+r.getIdleTimeout(g)+r.inbound.queueingDelay)
+		dueAt := max(g.retryAt, r.nextPullAt, max(pushedAt, g.progressAt)+r.getIdleTimeout(g)+r.inbound.queueingDelay)
 		if r.now >= dueAt {
 			r.pullGap(id, g)
 			dueAt = g.retryAt
@@ -103,6 +108,10 @@ func (r *repairer) pullGap(id blockID, g *gap) {
 		return
 	}
 	r.sendPull(holder, id, g)
+	if r.isPushSuspended {
+		seconds := float64(g.requestedBytes) / max(pullRateGain*r.inbound.peakArrivalRate, minPullRate)
+		r.nextPullAt = max(r.nextPullAt, r.now-minRepairDelay) + time.Duration(seconds*float64(time.Second))
+	}
 	timeout := r.getRetryTimeout(holder)
 	if g.requestedBytes <= maxHedgedBytes && r.upstream.hasPush() && !r.inbound.isCongested(r.now) {
 		for _, n := range r.selectHedges(id, g, holder) {

@@ -1,0 +1,56 @@
+package overlay
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/harness/sim/simnet"
+)
+
+// forEachNarrowLink runs test with a replica whose link carries a quarter more than it receives.
+func forEachNarrowLink(t *testing.T, test func(t *testing.T, fleet *Fleet, site *Node)) {
+	for _, size := range []struct{ replicaCount, regionCount int }{{2, 1}, {6, simnet.RegionCount}, {12, 1}} {
+		for _, loss := range []float64{0, 0.05} {
+			t.Run(fmt.Sprint(size, loss), func(t *testing.T) {
+				t.Parallel()
+				config := buildConfig(size.replicaCount, size.regionCount)
+				config.Conditions.Loss = loss
+				fleet := startLoadedFleet(config)
+				site := fleet.Replicas[size.replicaCount-1]
+				initialBytes := site.Host.BytesReceived
+				fleet.RunFor(2 * time.Second)
+				site.Host.LinkRate = (site.Host.BytesReceived - initialBytes) / 2 * 5 / 4
+				test(t, fleet, site)
+			})
+		}
+	}
+}
+
+// The burst is what admission lets through before it has a report, and the load after it is the floor.
+func TestNarrowLinkRecoversFromBurstInOrder(t *testing.T) {
+	forEachNarrowLink(t, func(t *testing.T, fleet *Fleet, site *Node) {
+		fleet.Load.BytesPerSecond = 3 * ReferenceLoad.BytesPerSecond
+		fleet.ScheduleAfter(700*time.Millisecond, func() {
+			fleet.Load.BytesPerSecond = ReferenceLoad.BytesPerSecond * 11 / 10
+		})
+		report := measureFleet(t, fleet, 6*time.Second)
+		requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
+		requireAtMost(t, "jumps", report.JumpCount, 0)
+
+		site.Host.LinkRate = simnet.ReplicaLinkRate
+		fleet.RunFor(3 * time.Second)
+		requireAtMost(t, "latency on a wide link", measureFleet(t, fleet, time.Second).P50, 200*time.Millisecond)
+	})
+}
+
+// A new process asks for more parity than a link without loss has room for.
+func TestNarrowLinkRecoversFromRestart(t *testing.T) {
+	forEachNarrowLink(t, func(t *testing.T, fleet *Fleet, site *Node) {
+		restartNode(fleet, site, 2*time.Second)
+		fleet.RunFor(10 * time.Second)
+		report := measureFleet(t, fleet, 5*time.Second)
+		requireAtMost(t, "latency", report.Max, freshnessPromise)
+		requireAtMost(t, "jumps", site.Core.Stats().Jumps, 0)
+	})
+}
