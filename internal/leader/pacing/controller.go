@@ -15,10 +15,12 @@ const UpdateInterval = 20 * time.Millisecond
 
 // Rates, in multiples of the rated load.
 const (
-	// BaseWriteLimit and minStagingLimit apply while no replica reports, or one has no spare CPU.
-	// Only a queue lowers the first, and nothing the second. Their ratio holds for higher limits too,
-	// and lets a single token, which gets only a share of the limit, raise the capacity.
-	BaseWriteLimit, minStagingLimit = 2.25, 1.75
+	// BaseWriteLimit and baseStagingLimit apply while no replica reports, or one has no spare CPU.
+	// Only a queue lowers them. Their ratio holds for higher limits too, and lets a single token,
+	// which gets only a share of the limit, raise the capacity.
+	BaseWriteLimit, baseStagingLimit = 2.25, 1.75
+	// Staging gets baseStagingReserve beside any rate of writes. A queue lowers that to minStagingReserve.
+	baseStagingReserve, minStagingReserve = 0.75, 0.03
 	// minWriteLimit keeps the debt of a write finite. The sequencer's floor is apart from it.
 	minWriteLimit = 0.25
 	// Up to lightRate the log is not the cause of any lag.
@@ -26,7 +28,10 @@ const (
 	// maxHeadroom is the most by which the capacity exceeds the rate that the fleet has applied,
 	// because spare CPU says nothing of a link or a disk. A queue removes the headroom, which
 	// then returns with the time constant headroomRecoveryDuration.
-	maxHeadroom, headroomRecoveryDuration = 2.5, 10 * time.Second
+	maxHeadroom, headroomRecoveryDuration = 1.0, 10 * time.Second
+	// maxUnreportedCost, in seconds of the rated load, bounds the log that is sealed before the leader can
+	// learn that a replica has slowed down. One that still applies the floor then stays within 3 s.
+	maxUnreportedCost = 3.5
 )
 
 // MaxBurstDuration covers, at BaseWriteLimit, the writes that queue up during an election, after
@@ -46,8 +51,8 @@ const (
 	// Queueing delay up to minQueueDelay is noise. Each limit falls linearly with the delay,
 	// and would reach zero at its own constant.
 	minQueueDelay        = 100 * time.Millisecond
-	stagingMaxQueueDelay = 500 * time.Millisecond
-	writeMaxQueueDelay   = time.Second
+	stagingMaxQueueDelay = 400 * time.Millisecond
+	writeMaxQueueDelay   = 500 * time.Millisecond
 
 	// maxPathDelay covers a commit and a round trip around the globe. Lag beyond it is a queue.
 	maxPathDelay = 600 * time.Millisecond
@@ -59,8 +64,8 @@ const (
 // State is a Controller's decision, and the reason for it.
 type State struct {
 	// WriteLimit is the rate past which writes are refused. StagingLimit is the rate up to
-	// which background work fills the log.
-	WriteLimit, StagingLimit float64
+	// which background work fills the log, and StagingReserve the least rate of staging.
+	WriteLimit, StagingLimit, StagingReserve float64
 	// SlowestReplica has the longest QueueDelay. It is empty while no replica reports.
 	SlowestReplica string
 	QueueDelay     time.Duration
@@ -102,7 +107,7 @@ type path struct {
 // NewController returns a Controller that has no feedback yet.
 func NewController(now time.Duration) *Controller {
 	c := &Controller{
-		capacity: minStagingLimit, headroom: maxHeadroom,
+		capacity: baseStagingLimit, headroom: maxHeadroom,
 		history: history{{time: now, fleetTime: now}}, paths: map[string]path{},
 	}
 	c.Update(now, nil)
@@ -122,9 +127,10 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 	c.history.addPoint(historyPoint{time: now, totalCost: c.totalCost, fleetTime: fleetTime})
 
 	state := &c.state
-	state.WriteLimit, state.StagingLimit, state.CPUShortage = BaseWriteLimit, minStagingLimit, 0
+	state.WriteLimit, state.StagingLimit, state.CPUShortage = BaseWriteLimit, baseStagingLimit, 0
+	state.StagingReserve = baseStagingReserve
 	if state.SlowestReplica == "" {
-		c.capacity, c.sustainedRate = minStagingLimit, 0
+		c.capacity, c.sustainedRate = baseStagingLimit, 0
 		return
 	}
 	c.sustainedRate += (c.history.measureRate(fleetTime-rateWindow, fleetTime) - c.sustainedRate) *
@@ -133,6 +139,9 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 	state.CPUShortage = min(max(capacity.AmpleCores-busiest.SpareCores, 0)/(capacity.AmpleCores-reservedCores), 1)
 	cpuLimit := c.sustainedRate + (busiest.SpareCores-reservedCores)/coresPerRatedLoad
 	c.updateCapacity(now, elapsed, fleetTime, cpuLimit)
+	feedbackDelay := now - fleetTime - state.QueueDelay + lag.MaxDetectionDelay
+	maxWriteLimit := max(maxUnreportedCost/feedbackDelay.Seconds(), BaseWriteLimit)
+	c.capacity = min(c.capacity, maxWriteLimit)
 
 	// QueueDelay is that of blocks that were sealed a round of feedback ago. The limits follow
 	// the delay that the next block will have, which keeps them from oscillating. A stalled
@@ -142,9 +151,12 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 	computeGain := func(maxDelay time.Duration) float64 {
 		return min(float64(maxDelay-predictedDelay)/float64(maxDelay-minQueueDelay), 1)
 	}
-	writeCapacity := BaseWriteLimit * max(c.capacity/minStagingLimit, 1)
+	writeCapacity := min(BaseWriteLimit*max(c.capacity/baseStagingLimit, 1), maxWriteLimit)
 	state.WriteLimit = max(minWriteLimit, writeCapacity*computeGain(writeMaxQueueDelay))
-	state.StagingLimit = max(minStagingLimit, min(cpuLimit, c.capacity*computeGain(stagingMaxQueueDelay)))
+	stagingGain := computeGain(stagingMaxQueueDelay)
+	stagingCapacity := max(baseStagingLimit, min(cpuLimit, c.capacity, writeCapacity*baseStagingLimit/BaseWriteLimit))
+	state.StagingLimit = max(minWriteLimit, stagingCapacity*stagingGain)
+	state.StagingReserve = max(minStagingReserve, baseStagingReserve*stagingGain)
 }
 
 // readReports finds the slowest replica, and returns the block time up to which the reports
@@ -186,7 +198,7 @@ func (c *Controller) updateCapacity(now, elapsed, fleetTime time.Duration, cpuLi
 		lastingRate := min(appliedRate, c.history.measureRate(fleetTime-half, fleetTime),
 			c.history.measureRate(fleetTime-rateWindow, fleetTime-half))
 		headroom := c.headroom * float64(minQueueDelay-c.state.QueueDelay) / float64(minQueueDelay)
-		target := max(min(lastingRate+headroom, cpuLimit), lastingRate, minStagingLimit)
+		target := max(min(lastingRate+headroom, cpuLimit), lastingRate, baseStagingLimit)
 		c.capacity = max(target, c.capacity+(target-c.capacity)*weight)
 	case c.history.measureRate(fleetTime-rateWindow, now) > lightRate:
 		// A replica that applies less than the rated load is stalled, and a slower log gains it little.

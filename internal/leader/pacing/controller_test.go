@@ -7,6 +7,9 @@ import (
 	"time"
 )
 
+// maxAcceptedRate is what maxUnreportedCost allows with oneWayDelay.
+const maxAcceptedRate = 4.6
+
 func TestOverloadIsRefusedBeforeAnyCommitIsLate(t *testing.T) {
 	for _, slowestRate := range []float64{2.3, 3, 6, 12} {
 		for _, offeredRate := range []float64{1.3 * slowestRate, 3 * slowestRate, 100} {
@@ -15,7 +18,7 @@ func TestOverloadIsRefusedBeforeAnyCommitIsLate(t *testing.T) {
 			peakLag := f.maxLag
 			f.maxLag = 0
 			acceptedRate := offeredRate * f.offerLoad(5*time.Minute, offeredRate)
-			if peakLag > 2*time.Second || f.maxLag > time.Second/2 || acceptedRate < 0.9*slowestRate {
+			if peakLag > 2*time.Second || f.maxLag > time.Second/2 || acceptedRate < 0.9*min(slowestRate, maxAcceptedRate) {
 				t.Errorf("offered %.1f to a replica that applies %.1f: accepted %.2f with a lag of %v, later %v",
 					offeredRate, slowestRate, acceptedRate, peakLag, f.maxLag)
 			}
@@ -25,12 +28,12 @@ func TestOverloadIsRefusedBeforeAnyCommitIsLate(t *testing.T) {
 
 func TestFleetWithRoomAcceptsWhatItApplies(t *testing.T) {
 	f := newFleet(t, 20)
-	if share := f.offerLoad(2*time.Second, 4); share != 1 {
-		t.Errorf("accepted %.2f of a step to four times the rated load, expected all", share)
+	if share := f.offerLoad(2*time.Second, 2.5); share != 1 {
+		t.Errorf("accepted %.2f of a step to 2.5 times the rated load, expected all", share)
 	}
-	f.offerLoad(2*time.Second, 15)
-	if share := f.offerLoad(time.Minute, 15); share != 1 || f.maxLag > 300*time.Millisecond {
-		t.Errorf("accepted %.2f of 15 times the rated load with a lag of %v, expected all and 300ms", share, f.maxLag)
+	f.offerLoad(2*time.Second, maxAcceptedRate)
+	if share := f.offerLoad(time.Minute, maxAcceptedRate); share != 1 || f.maxLag > 300*time.Millisecond {
+		t.Errorf("accepted %.2f of maxAcceptedRate with a lag of %v, expected all and 300ms", share, f.maxLag)
 	}
 	f.offerLoad(5*time.Minute, 1)
 	if capacity := f.capacity; capacity > 1.1+maxHeadroom {
@@ -44,11 +47,11 @@ func TestRuleSetIsStagedAtThePaceOfTheFleet(t *testing.T) {
 		rate, cost          float64
 		maxDuration, maxLag time.Duration
 	}{
-		{20, compressible, 1100 * time.Millisecond, 150 * time.Millisecond},
-		{20, incompressible, 2400 * time.Millisecond, 150 * time.Millisecond},
-		{3, compressible, 1500 * time.Millisecond, 500 * time.Millisecond},
-		{3, incompressible, 6 * time.Second, 700 * time.Millisecond},
-		{5, incompressible, 3 * time.Second, 600 * time.Millisecond},
+		{20, compressible, 1700 * time.Millisecond, 150 * time.Millisecond},
+		{20, incompressible, 4700 * time.Millisecond, 150 * time.Millisecond},
+		{3, compressible, 1700 * time.Millisecond, 500 * time.Millisecond},
+		{3, incompressible, 6300 * time.Millisecond, 700 * time.Millisecond},
+		{5, incompressible, 4700 * time.Millisecond, 600 * time.Millisecond},
 	} {
 		f := newFleet(t, test.rate)
 		for range 3 {
@@ -66,7 +69,7 @@ func TestStagingWithinSpareCPUCausesNoQueue(t *testing.T) {
 	for _, test := range []struct {
 		rate, busyCores float64
 		maxDuration     time.Duration
-	}{{2, 0.8, 4200 * time.Millisecond}, {5, 0.4, 2400 * time.Millisecond}, {12, 0.15, 1200 * time.Millisecond}} {
+	}{{2, 0.8, 4200 * time.Millisecond}, {5, 0.4, 2400 * time.Millisecond}, {12, 0.15, 1700 * time.Millisecond}} {
 		f := newFleet(t, 200, test.rate)
 		f.replicas[1].limitByCPU(test.busyCores)
 		f.offerLoad(15*time.Second, 1)
@@ -134,12 +137,12 @@ func TestOnlyAReplicaThatKeepsUpCostsHeadroom(t *testing.T) {
 			test.applyFault(f, f.replicas[1])
 			f.floorRate = 1
 			f.offerLoad(3*time.Second, 1)
-			share := f.offerLoad(5*time.Second, 3)
+			share := f.offerLoad(5*time.Second, 2.5)
 			if test.isLimiting && (f.state.WriteLimit > f.floorRate || f.state.SlowestReplica != "site-1") {
 				t.Errorf("state = %+v, expected the floor because of site-1", f.state)
 			}
 			if f.state.IsLimiting() != test.isLimiting || (share < 1) != test.isLimiting {
-				t.Errorf("accepted %.2f of three times the rated load in state %+v", share, f.state)
+				t.Errorf("accepted %.2f of 2.5 times the rated load in state %+v", share, f.state)
 			}
 		})
 	}
@@ -149,5 +152,20 @@ func TestBaseLimitAppliesWithoutFeedback(t *testing.T) {
 	f := newFleet(t)
 	if acceptedRate := 10 * f.offerLoad(time.Minute, 10); math.Abs(acceptedRate-BaseWriteLimit) > 0.05 {
 		t.Errorf("accepted %.2f times the rated load, expected %.2f", acceptedRate, BaseWriteLimit)
+	}
+}
+
+// The report's staleness exceeds the lag, so the limit leaves some room below the promise.
+func TestReplicaThatAppliesTheFloorStaysFreshInAnyFlood(t *testing.T) {
+	const slowRate, floorRate, maxLag = 1.25, 1.1, 2700 * time.Millisecond
+	for name, initialRate := range map[string]float64{"always slow": slowRate, "slows down during the flood": 50} {
+		f := newFleet(t, 200, initialRate)
+		f.floorRate = floorRate
+		f.offerLoad(20*time.Second, 100)
+		f.replicas[1].rate = slowRate
+		f.offerLoad(time.Minute, 100)
+		if f.maxLag > maxLag {
+			t.Errorf("%s: lag reached %v, expected at most %v", name, f.maxLag, maxLag)
+		}
 	}
 }

@@ -29,9 +29,6 @@ const (
 	// fullBlockSize, before compression, ends a block before its interval has passed. It does not
 	// depend on the fleet's lag, because more blocks would add work at a site that is behind.
 	fullBlockSize = 192 << 10
-	// A fragment has at least minFragmentSize, and takes what the limits allow in one block
-	// interval, or in minFragmentInterval if that is longer.
-	minFragmentSize, minFragmentInterval = 16 << 10, 10 * time.Millisecond
 
 	// tokenShare is the part of the capacity that one token can take.
 	tokenShare = 0.9
@@ -40,11 +37,6 @@ const (
 	floorKeysPerSecond, floorBytesPerSecond, floorBurst = 3300, 2_500_000, 750 * time.Millisecond
 	// writeRateBurst is how far a token may run ahead of its own WriteRate.
 	writeRateBurst = time.Second
-	// Staging and expiry fill the log up to backgroundFillShare of the byte limit.
-	// The rest stays unused, because a queue at any relay would delay urgent writes.
-	backgroundFillShare = 0.6
-	// minBackgroundShare of the lowest limits is reserved for staging and expiry under any other load.
-	minBackgroundShare = 1.0 / 3
 	// rangeDeleteKeyCount is the cost of a range tombstone, in keys. Applying one
 	// does not visit the keys that it covers.
 	rangeDeleteKeyCount = 20
@@ -66,12 +58,10 @@ type admission struct {
 	// compressionRatio is that of the last block that was not small.
 	compressionRatio float64
 
-	// total is the whole log, and background its staging and expiry.
-	total, background account
-	// fill is the whole log at the rate up to which background work adds to it, and
-	// backgroundReserve is background work at its least rate.
-	fill, backgroundReserve bucket
-	accounts                map[string]*account
+	// total is the whole log, which includes staging and expiry.
+	total, staging, expiry account
+	backgroundBuckets
+	accounts map[string]*account
 	// chargedAccounts lists the accounts with usage in the open block.
 	chargedAccounts []*account
 }
@@ -87,6 +77,8 @@ func addDebt(debtor *bucket, now time.Duration, seconds float64) {
 type account struct {
 	// One bucket for each limit. The floors pay only for the writes that exceed fleet.
 	fixed, fleet, floorKeys, floorBytes, writeRate bucket
+	// writeRateTokenCreatedAt identifies the token that owes writeRate, since a name can be created again.
+	writeRateTokenCreatedAt time.Time
 	// size and keyCount are the usage in the open block.
 	size, keyCount int
 }
@@ -165,6 +157,9 @@ func (a *admission) admit(now time.Duration, w *writer, submission *Submission) 
 		return a.describeOverload(open.fixed > now)
 	}
 	if w.WriteRate > 0 {
+		if !w.IsPrevious && !w.CreatedAt.Equal(w.account.writeRateTokenCreatedAt) {
+			w.account.writeRate, w.account.writeRateTokenCreatedAt = now, w.CreatedAt
+		}
 		if w.account.writeRate-now >= writeRateBurst {
 			return errcode.New(errcode.Overloaded, "token %q exceeds its write rate of %d keys/s; retry later", w.Name,
 				w.WriteRate)
@@ -177,6 +172,9 @@ func (a *admission) admit(now time.Duration, w *writer, submission *Submission) 
 	}
 	if open.fleet > now {
 		a.chargeFloor(now, w.account, submission)
+	}
+	if submission.size <= maxInlineSize {
+		a.chargeFillFloor(now, float64(submission.countOps()), float64(submission.size))
 	}
 	return nil
 }
@@ -218,10 +216,7 @@ func (w *writer) chargeWriteRate(now time.Duration, keyCount int) {
 func (a *admission) addUsage(chargedAccount *account, size int, ops []kv.Op) {
 	keyCount := 0
 	for i := range ops {
-		keyCount++
-		if ops[i].Kind == kv.DeleteRange {
-			keyCount += rangeDeleteKeyCount - 1
-		}
+		keyCount += weighOp(&ops[i])
 	}
 	a.total.size, a.total.keyCount = a.total.size+size, a.total.keyCount+keyCount
 	if chargedAccount != nil {
@@ -246,7 +241,6 @@ func (a *admission) takeUsages() []usage {
 // chargeBlock charges the result of takeUsages, now that its compressed size is known.
 func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compressedSize int) {
 	fleet := a.fleet.GetState()
-	// No write is refused for fill or background, so their debts need other bounds.
 	for _, used := range usages {
 		compressedBytes := float64(compressedSize) * float64(used.size) / float64(max(size, 1))
 		keySeconds := float64(used.keyCount) / a.keysPerSecond
@@ -259,11 +253,17 @@ func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compres
 		case &a.total:
 			a.fleet.AddCost(cost)
 			a.chargeAccount(&a.total, now, seconds, cost/fleet.WriteLimit)
-			a.fill = min(a.fill, now+pacing.MaxBurstDuration)
-			addDebt(&a.fill, now, max(compressedBytes/a.fillBytesPerSecond, keySeconds, cost/fleet.StagingLimit))
-		case &a.background:
-			a.backgroundReserve = min(a.backgroundReserve, now+a.getBlockInterval())
-			addDebt(&a.backgroundReserve, now, max(seconds, cost/pacing.BaseWriteLimit)/minBackgroundShare)
+			addBoundedDebt(&a.fillFixed, now, pacing.MaxBurstDuration,
+				max(compressedBytes/a.fillBytesPerSecond, keySeconds))
+			addBoundedDebt(&a.fillFleet, now, pacing.MaxBurstDuration, cost/fleet.StagingLimit)
+		case &a.staging:
+			addBoundedDebt(&a.stagingReserve, now, a.getBlockInterval(),
+				max(seconds/minStagingShare, cost/fleet.StagingReserve))
+		case &a.expiry:
+			floorSeconds := tokenShare * max(float64(used.keyCount)/floorKeysPerSecond,
+				float64(used.size)/floorBytesPerSecond)
+			addBoundedDebt(&a.expiryReserve, now, a.getBlockInterval(),
+				max(seconds/expiryShare, min(cost/fleet.WriteLimit/expiryShare, floorSeconds)))
 		default:
 			a.chargeAccount(used.account, now, seconds/tokenShare, cost/fleet.WriteLimit/tokenShare)
 		}
@@ -276,40 +276,5 @@ func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compres
 func (a *admission) chargeAccount(charged *account, now time.Duration, fixedSeconds, fleetSeconds float64) {
 	addDebt(&charged.fixed, now, fixedSeconds)
 	// The floor admits writes beyond the fleet's limit, so their debt needs a bound.
-	charged.fleet = min(charged.fleet, now+2*a.fleet.GetState().GetBurstDuration())
-	addDebt(&charged.fleet, now, fleetSeconds)
-}
-
-// getBackgroundRates returns, in uncompressed bytes a second, the rates of fill and of backgroundReserve.
-func (a *admission) getBackgroundRates() (fillRate, reserveRate float64) {
-	compressionRatio := max(a.compressionRatio, 1)
-	fillRate, reserveRate = a.fillBytesPerSecond*compressionRatio, a.bytesPerSecond*compressionRatio
-	if a.hasSites {
-		costPerByte := pacing.ComputeCost(1/compressionRatio, 1, 0)
-		fillRate = min(fillRate, a.fleet.GetState().StagingLimit/costPerByte)
-		reserveRate = min(reserveRate, pacing.BaseWriteLimit/costPerByte)
-	}
-	return fillRate, reserveRate * minBackgroundShare
-}
-
-// getBackgroundInterval returns the least time from a block to one with background work. That work
-// travels in the blocks that ordinary writes need anyway, unless it would overfill them.
-func (a *admission) getBackgroundInterval() time.Duration {
-	fillRate, _ := a.getBackgroundRates()
-	return min(a.getBlockInterval(), time.Duration(fullBlockSize/fillRate*float64(time.Second)))
-}
-
-// getFragmentSize returns the uncompressed size that ends a fragment which is staged now.
-func (a *admission) getFragmentSize(now time.Duration) int {
-	end := now + max(a.getBlockInterval(), minFragmentInterval)
-	fillRate, reserveRate := a.getBackgroundRates()
-	size := max(fillRate*(end-max(a.fill, now)).Seconds(), reserveRate*(end-max(a.backgroundReserve, now)).Seconds())
-	return int(min(max(size, minFragmentSize), fullBlockSize))
-}
-
-// getBackgroundTime returns when the limits next allow staging or expiry. That is a block interval
-// before their debt is paid off, so that waiting for a block costs them nothing.
-func (a *admission) getBackgroundTime() time.Duration {
-	interval := a.getBackgroundInterval()
-	return min(a.fill-max(interval, minFragmentInterval/2), a.backgroundReserve-interval)
+	addBoundedDebt(&charged.fleet, now, 2*a.fleet.GetState().GetBurstDuration(), fleetSeconds)
 }

@@ -176,26 +176,13 @@ func (c *Core) Tick() Effects {
 }
 
 func (c *Core) sealDueBlock() {
-	if c.hasBackgroundWork() && c.now >= c.nextBackgroundTime() {
-		c.expireKeys()
-		c.stageFragment()
-	}
+	usedShare := c.addBackgroundWork()
 	c.advanceJobs()
-	if c.admission.background.size > 0 {
-		c.sealBlock()
+	if c.admission.staging.size+c.admission.expiry.size > 0 {
+		c.sealBackgroundBlock(usedShare)
 	} else if c.now >= c.nextSealTime() {
 		c.effects.Drafts = append(c.effects.Drafts, c.closeBatch())
 	}
-}
-
-// hasBackgroundWork leaves most of the in-flight limit to ordinary writes, which
-// also bounds how long they queue behind fragments for the disks.
-func (c *Core) hasBackgroundWork() bool {
-	return c.inFlightSize < maxInFlightSize/8 && (c.jobs.findStaging() != nil || c.findDueExpiries() != nil)
-}
-
-func (c *Core) nextBackgroundTime() time.Duration {
-	return max(c.backgroundBlockTime, c.admission.getBackgroundTime())
 }
 
 func (c *Core) nextSealTime() time.Duration {
@@ -218,8 +205,11 @@ func (c *Core) NextDeadline() time.Duration {
 		return c.now
 	}
 	deadline := c.nextSealTime()
-	if c.hasBackgroundWork() {
-		deadline = min(deadline, c.nextBackgroundTime())
+	if expiryTime, hasWork := c.nextExpiryTime(); hasWork {
+		deadline = min(deadline, expiryTime)
+	}
+	if stagingTime, hasWork := c.nextStagingTime(); hasWork {
+		deadline = min(deadline, stagingTime)
 	}
 	if resumeTime, isPossible := c.nextResumeTime(); isPossible {
 		deadline = min(deadline, max(resumeTime, c.now))

@@ -217,7 +217,7 @@ func TestAdmissionLimitsRunawayWriterAndSparesOperator(t *testing.T) {
 
 func TestStagingLeavesSlackAndAlwaysProgresses(t *testing.T) {
 	for _, test := range []struct{ ordinaryShare, expectedShare float64 }{
-		{0.01, backgroundFillShare}, {0.2, backgroundFillShare}, {0.6, 0.6 + minBackgroundShare},
+		{0.01, backgroundFillShare}, {0.2, backgroundFillShare}, {0.6, 0.6 + minStagingShare},
 	} {
 		h := newHarness(t)
 		h.submitRequest(txn.Request{Ops: buildPuts("set/", 4000, 700)})

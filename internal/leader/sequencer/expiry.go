@@ -72,11 +72,11 @@ func (c *Core) findDueExpiries() *expiryQueue {
 }
 
 // expireKeys adds one transaction that deletes keys whose time has come. A key under a
-// job's lock waits for that job.
-func (c *Core) expireKeys() {
+// job's lock waits for that job. It reports whether it left keys whose time has come.
+func (c *Core) expireKeys() (hasMore bool) {
 	var ops []kv.Op
 	budget, size, isDeleted := kv.NewBudget(maxExpiryStepCount), 0, map[string]bool{}
-	for size < maxInlineSize && !budget.IsExhausted() {
+	for size < maxInlineSize && len(ops) < c.admission.getMaxFragmentKeyCount() && !budget.IsExhausted() {
 		queue := c.findDueExpiries()
 		if queue == nil {
 			break
@@ -101,6 +101,7 @@ func (c *Core) expireKeys() {
 	}
 	if len(ops) > 0 {
 		transaction := block.Transaction{Modifies: true, Author: ExpiryAuthor, Ops: ops}
-		c.appendTransaction(transaction, &c.admission.background, writeset.New(ops))
+		c.appendTransaction(transaction, &c.admission.expiry, writeset.New(ops))
 	}
+	return c.findDueExpiries() != nil
 }

@@ -16,18 +16,18 @@ type staging struct {
 }
 
 // takeFragment returns the next fragment of ops, which must extend those already staged.
-func (s *staging) takeFragment(ops []kv.Op, fragmentSize int) (fragment block.Fragment, size int) {
+func (s *staging) takeFragment(ops []kv.Op, limit fragmentLimit) (fragment block.Fragment, size int) {
 	fragment.StagingID = s.reference.ID
-	for s.opCount < len(ops) && size < fragmentSize {
+	for keyCount := 0; s.opCount < len(ops) && size < limit.size && keyCount < limit.keyCount; {
 		op := ops[s.opCount]
 		op.Value = op.Value[s.valueOffset:]
-		if space := fragmentSize - size; op.Kind == kv.Put && len(op.Value) > max(space, fragmentSize/2) {
-			fragment.PartialValue, size = op.Value[:space], fragmentSize
+		if space := limit.size - size; op.Kind == kv.Put && len(op.Value) > max(space, limit.size/2) {
+			fragment.PartialValue, size = op.Value[:space], limit.size
 			s.valueOffset += space
 			break
 		}
 		fragment.Ops = append(fragment.Ops, op)
-		size += op.Size() + recordOverhead
+		size, keyCount = size+op.Size()+recordOverhead, keyCount+weighOp(&op)
 		s.opCount, s.valueOffset = s.opCount+1, 0
 	}
 	s.reference.FragmentCount++
@@ -81,19 +81,32 @@ func (q *jobQueue) findStaging() (next *job) {
 // memory of every node during an import. Small writes continue.
 func (c *Core) SetBacklogged(isBacklogged bool) { c.jobs.isPaused = isBacklogged }
 
-// stageFragment adds at most one fragment to the open block.
-func (c *Core) stageFragment() {
+// getFloorShare returns the part of a decision's stagedAmount, in bytes or keys, that the floor pays for.
+// A previous version is free up to the request's own amount, as it is for a small write.
+func getFloorShare(requestAmount, stagedAmount int) float64 {
+	return 1 - float64(max(min(requestAmount, stagedAmount-requestAmount), 0))/float64(max(stagedAmount, 1))
+}
+
+// stageFragment adds one fragment to the open block. usedShare is the part of its limit that it has filled,
+// or 1 if no work is left for the rest.
+func (c *Core) stageFragment() (usedShare float64) {
 	j := c.jobs.findStaging()
-	if j == nil {
-		return
-	}
 	j.staging.lastSequence = c.head.Sequence + 1
 	if j.staging.reference == nil {
 		// A fragment ends its block, so this ID is unique.
 		j.staging.reference = &block.StagedReference{ID: j.staging.lastSequence}
 	}
-	fragment, size := j.staging.takeFragment(j.getStageableOps(), c.admission.getFragmentSize(c.now))
+	submission := j.submissions[0]
+	byteShare := getFloorShare(submission.size, j.evaluation.size)
+	keyShare := getFloorShare(submission.countOps(), len(j.evaluation.ops))
+	limit := c.admission.getFragmentLimit(c.now, byteShare)
+	fragment, size := j.staging.takeFragment(j.getStageableOps(), limit)
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
-	c.admission.addUsage(&c.admission.background, size, fragment.Ops)
+	c.admission.addUsage(&c.admission.staging, size, fragment.Ops)
+	c.admission.chargeFillFloor(c.now, keyShare*float64(len(fragment.Ops)), byteShare*float64(size))
+	if j.hasOpsToStage() || c.jobs.findStaging() == nil {
+		return 1
+	}
+	return min(float64(size)/float64(limit.size), 1)
 }

@@ -9,6 +9,8 @@ import (
 const (
 	// maxBlockGap exceeds the leader's heartbeat interval. After it, log time stops.
 	maxBlockGap = 300 * time.Millisecond
+	// MaxDetectionDelay is how long a replica that has stopped applying may report no lag, beyond SampleInterval.
+	MaxDetectionDelay = maxBlockGap + SampleInterval
 	// A replica that learns of no new block for cutOffTimeout is cut off or was paused.
 	cutOffTimeout = time.Second
 	// A replica that applies nothing for stallTimeout has failed, and a slower log would not help it.
@@ -16,10 +18,9 @@ const (
 	// backlogLag is added to the lag while checkpoints are backlogged. It takes a leader of any
 	// release to its lowest limits.
 	backlogLag = 2 * time.Second
-	// A replica starts to count once its staleness has been at most maxCurrentStaleness
-	// for minCurrentDuration, so the end of its recovery is not taken for an overload.
-	maxCurrentStaleness = time.Second
-	minCurrentDuration  = time.Second
+	// A replica starts to count once it is within the freshness promise. With a stricter test, one that
+	// was interrupted during a flood would never count again, and nothing would slow the log for it.
+	maxCurrentStaleness = 3 * time.Second
 )
 
 // Progress is the state of the local replica.
@@ -41,9 +42,8 @@ type Progress struct {
 
 // meter measures the local log time, and decides whether the replica is keeping up.
 type meter struct {
-	knownHead        block.Position
-	headAdvancedAt   time.Duration
-	lastNotCurrentAt time.Duration
+	knownHead      block.Position
+	headAdvancedAt time.Duration
 	// isKeepingUp stays set however far the replica falls behind, while it follows the live log.
 	isKeepingUp bool
 	// offsets holds the last two samples of log time minus monotonic time.
@@ -57,10 +57,8 @@ func (m *meter) addSample(now time.Duration, progress Progress) {
 	if progress.KnownHead != m.knownHead {
 		m.knownHead, m.headAdvancedAt = progress.KnownHead, now
 	}
-	if !isFollowing || !progress.IsStalenessKnown || progress.Staleness > maxCurrentStaleness {
-		m.lastNotCurrentAt = now
-	}
-	m.isKeepingUp = isFollowing && (m.isKeepingUp || now-m.lastNotCurrentAt >= minCurrentDuration)
+	isCurrent := progress.IsStalenessKnown && progress.Staleness <= maxCurrentStaleness
+	m.isKeepingUp = isFollowing && (m.isKeepingUp || isCurrent)
 	offset := time.Duration(progress.BlockTime) - max(progress.AppliedAt, now-maxBlockGap)
 	if progress.IsBacklogged {
 		offset -= backlogLag

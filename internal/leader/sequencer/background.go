@@ -1,0 +1,134 @@
+package sequencer
+
+import (
+	"math"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/pacing"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+const (
+	// A fragment has at least minFragmentSize, and takes what the limits allow in one block
+	// interval, or in minFragmentInterval if that is longer.
+	minFragmentSize, minFragmentInterval = 16 << 10, 10 * time.Millisecond
+	// maxFragmentDuration bounds the part of the limit on keys that one fragment or expiry takes.
+	// It is far below the burst, so neither causes the refusal of a write.
+	maxFragmentDuration = pacing.MaxBurstDuration / 10
+
+	// Staging and expiry fill the log up to backgroundFillShare of the byte limit.
+	// The rest stays unused, because a queue at any relay would delay urgent writes.
+	backgroundFillShare = 0.6
+	// minStagingShare of the fixed limits is reserved for staging under any other load.
+	minStagingShare = 1.0 / 3
+	// expiryShare of each limit is reserved for expiry. A delete costs no more than the put that
+	// it follows, so expiry outpaces any admitted rate of puts.
+	expiryShare = 2.0 / 3
+)
+
+// backgroundBuckets paces staging and expiry. They wait instead of being refused, so every debt is bounded.
+type backgroundBuckets struct {
+	// The fill buckets hold the whole log, at the rates up to which background work adds to it. As for
+	// a write, there must be room in fillFixed, and in either fillFleet or both floors.
+	fillFixed, fillFleet, fillFloorKeys, fillFloorBytes bucket
+	// The reserves hold staging and expiry at their least rates.
+	stagingReserve, expiryReserve bucket
+}
+
+// addBoundedDebt first forgives the debt beyond maxDebt.
+func addBoundedDebt(debtor *bucket, now, maxDebt time.Duration, seconds float64) {
+	*debtor = min(*debtor, now+maxDebt)
+	addDebt(debtor, now, seconds)
+}
+
+// chargeFillFloor takes changes as the floor counts them: in the keys and bytes of requests.
+func (b *backgroundBuckets) chargeFillFloor(now time.Duration, keyCount, size float64) {
+	addBoundedDebt(&b.fillFloorKeys, now, pacing.MaxBurstDuration, keyCount/floorKeysPerSecond*tokenShare)
+	addBoundedDebt(&b.fillFloorBytes, now, pacing.MaxBurstDuration, size/floorBytesPerSecond*tokenShare)
+}
+
+// getFillRates returns the rates of fillFixed and fillFleet, in uncompressed bytes a second.
+func (a *admission) getFillRates() (fixedRate, fleetRate float64) {
+	return a.fillBytesPerSecond * max(a.compressionRatio, 1), a.convertToBytes(a.fleet.GetState().StagingLimit)
+}
+
+// convertToBytes returns the uncompressed bytes a second that cost multiple times the rated load.
+func (a *admission) convertToBytes(multiple float64) float64 {
+	if !a.hasSites {
+		return math.MaxInt64
+	}
+	return multiple / pacing.ComputeCost(1/max(a.compressionRatio, 1), 1, 0)
+}
+
+// getBackgroundInterval returns the least time from a block to one with background work. That work
+// travels in the blocks that ordinary writes need anyway, unless it would overfill them.
+func (a *admission) getBackgroundInterval() time.Duration {
+	return min(a.getBlockInterval(), time.Duration(fullBlockSize/min(a.getFillRates())*float64(time.Second)))
+}
+
+// fragmentLimit is the uncompressed size and the weighted key count that end a fragment.
+type fragmentLimit struct{ size, keyCount int }
+
+// getFragmentLimit returns the limit of a fragment that is staged now. The floor pays for floorShare of its bytes.
+func (a *admission) getFragmentLimit(now time.Duration, floorShare float64) fragmentLimit {
+	end := now + max(a.getBlockInterval(), minFragmentInterval)
+	getRoom := func(debtor bucket, rate float64) float64 { return rate * (end - max(debtor, now)).Seconds() }
+	fixedRate, fleetRate := a.getFillRates()
+	floorRoom := getRoom(max(a.fillFloorKeys, a.fillFloorBytes), floorBytesPerSecond/tokenShare/floorShare)
+	reserveRate := min(a.bytesPerSecond*max(a.compressionRatio, 1)*minStagingShare,
+		a.convertToBytes(a.fleet.GetState().StagingReserve))
+	size := max(min(getRoom(a.fillFixed, fixedRate), max(getRoom(a.fillFleet, fleetRate), floorRoom)),
+		getRoom(a.stagingReserve, reserveRate))
+	return fragmentLimit{size: int(min(max(size, minFragmentSize), fullBlockSize)), keyCount: a.getMaxFragmentKeyCount()}
+}
+
+func (a *admission) getMaxFragmentKeyCount() int {
+	return max(int(a.keysPerSecond*maxFragmentDuration.Seconds()), 1)
+}
+
+// getBackgroundTime returns when the limits next allow the work that has reserve. That is a block
+// interval before its debt is paid off, so that waiting for a block costs it nothing.
+func (a *admission) getBackgroundTime(reserve bucket) time.Duration {
+	interval := a.getBackgroundInterval()
+	fill := max(a.fillFixed, min(a.fillFleet, max(a.fillFloorKeys, a.fillFloorBytes)))
+	return min(fill-max(interval, minFragmentInterval/2), reserve-interval)
+}
+
+func (c *Core) nextExpiryTime() (at time.Duration, hasWork bool) {
+	return max(c.backgroundBlockTime, c.admission.getBackgroundTime(c.admission.expiryReserve)),
+		c.inFlightSize <= maxInFlightSize && c.findDueExpiries() != nil
+}
+
+// nextStagingTime leaves most of the in-flight limit to ordinary writes, which
+// also bounds how long they queue behind fragments for the disks.
+func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
+	return max(c.backgroundBlockTime, c.admission.getBackgroundTime(c.admission.stagingReserve)),
+		c.inFlightSize < maxInFlightSize/8 && c.jobs.findStaging() != nil
+}
+
+// addBackgroundWork adds the expiry and the fragment that are due to the open block. usedShare is
+// the part of the block's interval that they have taken, which is below 1 if more work did not fit.
+func (c *Core) addBackgroundWork() (usedShare float64) {
+	usedShare = 1
+	if at, hasWork := c.nextExpiryTime(); hasWork && c.now >= at && c.expireKeys() {
+		usedShare = 0
+	}
+	if at, hasWork := c.nextStagingTime(); hasWork && c.now >= at {
+		usedShare = min(usedShare, c.stageFragment())
+	}
+	return usedShare
+}
+
+// sealBackgroundBlock takes the result of addBackgroundWork.
+func (c *Core) sealBackgroundBlock(usedShare float64) {
+	c.sealBlock()
+	c.backgroundBlockTime = c.now + time.Duration(usedShare*float64(c.backgroundBlockTime-c.now))
+}
+
+// weighOp returns the cost of op in keys.
+func weighOp(op *kv.Op) int {
+	if op.Kind == kv.DeleteRange {
+		return rangeDeleteKeyCount
+	}
+	return 1
+}

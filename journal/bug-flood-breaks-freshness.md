@@ -1,0 +1,53 @@
+# A flood of writes left a connected site more than 3 s behind
+
+**Found by** the model that designed [admission](admission-spare-cpu.md), which documented it as a limit. A later review listed it as a broken promise.
+
+## How it showed
+
+The new scenario `narrow-link-flood` gives one site a link with a quarter more than it receives at the rated load: 6.8 Mbit/s, or 9.5 with 5% loss.
+At 9de40e7 that site passed 3 s about three seconds into a flood of eight times the load. It did so again beside one transaction of 7 MB.
+
+## Causes
+
+1. **A real link drops packets, and the model of admission queued them.** An overflow took a part of every block. The push of new blocks then kept most of the link,
+   so the old ones were repaired only with the spare part. In the overlay simulator a burst of 0.7 s left the site up to 5.5 s behind.
+2. **The limit started at 4.5 times the rated load,** and reached the floor only at a queue of 1 s.
+3. **Nothing bounded the log that is sealed before a report can arrive.** In the model, a site that slowed down from 50 to 1.25 times the load in a flood fell 43 s behind.
+4. **Staging never went below 1.75 times the rated load.**
+5. **A site that missed blocks for a second stopped counting** until it had been current for a second. In a flood it never would be.
+
+## Fix
+
+- A replica whose link is full [suspends push](../docs/design/gossip.md#a-full-link) and pulls in order. The simulated burst now peaks at 0.8 to 1.8 s.
+- The headroom is 1 instead of 2.5, and writes reach the floor at 500 ms of queue. Both had been measured before, and rejected for speed.
+- The write limit is at most 3.5 s of the rated load divided by the delay of the feedback.
+- Staging falls to [what small writes leave of the floor](bug-rated-load-in-batches-refused.md).
+- A site counts whenever it follows the log within 3 s.
+
+| Highest staleness on real processes, one run each | No loss | 5% loss |
+|---|---|---|
+| A cold flood | 1.8 s | 1.0 s |
+| The link narrows from unlimited during a flood | 2.2 s | 1.5 s |
+| A transaction of 7 MB beside the rated load | 1.1 s | 1.0 s |
+
+## What failed
+
+- Pulls were first limited by a window. Each summary released five blocks at once, which overflowed a queue of 50 ms, and a distant site stayed 1 to 2 s behind. They are paced now.
+- Pacing by the mean arrival rate never let a site on a wide link return to push. It uses the recent peak.
+- A leaf whose process kept pausing suspended push when its feeders died, and fell 3 s behind. Suspension now needs working parents, and pauses do not count.
+- A bound of 2.2 s of the rated load allowed only 2.9 times that load, for a lag of 1.2 s in the model.
+
+## Cost
+
+With sites on the roster, the peak write rate is about 4.6 times the rated load at a round trip of 260 ms, and under 7 in one region. It was up to the fixed limit, about 17.
+In the model a rule set of 7 MB on an idle fleet takes 1.7 s instead of 1.1, and an incompressible one 4.7 s instead of 2.4. The unit tests of these rates were changed to the new ones.
+A site that returns, or is briefly 0.5 s behind, holds writes at the floor for that time. A distant site with only a quarter to spare can alternate between push and pulls, about 1 s behind.
+
+## What cannot be fixed
+
+A site whose link or core cannot carry the floor falls behind, because the floor is always accepted and no site may stop the others' writes.
+
+## Tests
+
+`narrow-link-flood`, `lossy-narrow-link-flood`, `TestNarrowLinkRecoversFromBurstInOrder`, `TestReplicaThatAppliesTheFloorStaysFreshInAnyFlood` and
+`TestStagingLeavesALaggingSiteOnlyTheFloor`. Each failed at 9de40e7.
