@@ -157,8 +157,8 @@ A node that has just started waits no longer than it has run, because the wait w
 | Emptied, about 50 MB of chunks | Three not within 420-500 | 228, 283 |
 | The same, with gossip paused for as long as the missing data shrinks | 369; one still replaying at 500 | not run |
 
-At ca4a3d0, one of three restarts with a quarter to spare had ended after 50 s, and none of three now. So the manual asks for half. The last row's change is in
-`experiments/longer-gossip-pause.patch`; two runs did not justify it.
+At ca4a3d0, one of three restarts with a quarter to spare had ended after 50 s, and none of three now. So the manual asks for half. The last row's change was in
+`experiments/longer-gossip-pause.patch`; two runs did not justify it. It was [taken later](bug-catch-up-never-ends.md).
 
 ## Not solved
 

@@ -43,7 +43,7 @@ func (s *Store) selectCheckpoints(checkpoints []*Manifest, now int64) []*Manifes
 
 const (
 	// leaseDuration outlasts a pause between a receiver's requests, and maxLeaseAge any download that can end.
-	leaseDuration, maxLeaseAge = 5 * time.Minute, time.Hour
+	leaseDuration, maxLeaseAge = 5 * time.Minute, 6 * time.Hour
 	// maxLeaseCount bounds the disk space that receivers can hold.
 	maxLeaseCount = 2
 )
@@ -60,7 +60,7 @@ type checkpointLease struct {
 }
 
 // RetainCheckpoint keeps a checkpoint that the store has, and the log after it, for five more
-// minutes and an hour in all. It does nothing while two others are retained. Without it, a
+// minutes and six hours in all. It does nothing while two others are retained. Without it, a
 // download that is slower than compaction would never end.
 func (s *Store) RetainCheckpoint(manifestHash block.Hash) {
 	l, now := &s.leases, time.Now()

@@ -59,6 +59,16 @@ func (e *Endpoint) SetPeerBulkRateLimit(to netip.AddrPort, bytesPerSecond float6
 	}
 }
 
+// SetPeerMinBulkRate sets the rate below which the bulk responses to one peer that has a session do not yield
+// to congestion, in the same unit. Both limits override it.
+func (e *Endpoint) SetPeerMinBulkRate(to netip.AddrPort, bytesPerSecond float64) {
+	if l := e.findLink(to); l != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.path.MinBackgroundRate = min(bytesPerSecond, reliable.MaxUnyieldingRate)
+	}
+}
+
 // CallBulk is Call with a response that uses only spare bandwidth.
 func (e *Endpoint) CallBulk(ctx context.Context, to netip.AddrPort, channel Channel, request []byte) ([]byte, error) {
 	return e.performCall(ctx, to, reliable.Header{Kind: reliable.KindBulkRequest, Channel: uint8(channel)}, request)

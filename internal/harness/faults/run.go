@@ -92,7 +92,6 @@ type run struct {
 	token            string
 	workload         *load.Workload
 	feedBatchSize    int
-	ruleSetTimeout   time.Duration
 	// isImpaired is set during a fault that leaves every node healthy, such as a broken link.
 	isImpaired bool
 }
@@ -163,8 +162,7 @@ func (r *run) startCluster(scenario Scenario) {
 	r.foundCluster()
 	r.startNodes(r.listNodes()...)
 	r.waitForFullMembership()
-	r.workload = r.startWorkload(r.ctx,
-		load.Config{Endpoints: endpoints, FeedBatchSize: r.feedBatchSize, RuleSetTimeout: r.ruleSetTimeout})
+	r.workload = r.startWorkload(r.ctx, load.Config{Endpoints: endpoints, FeedBatchSize: r.feedBatchSize})
 	r.waitForRecovery(r.listNodes()...)
 	r.enableVersions()
 	r.runLoad(warmUpDuration)

@@ -50,6 +50,7 @@ type family struct {
 func listFamilies() []family {
 	network, retention := (*run).requireNetwork, (*run).useShortRetention
 	disks, clocks := (*run).mountDiskVolumes, (*run).useMovableClocks
+	lossless := (*run).removePacketLoss
 	return []family{
 		{"crash", []Scenario{
 			newScenario("kill-three-voters", "SIGKILL of a majority, with and without the leader",
@@ -152,6 +153,9 @@ func listFamilies() []family {
 			newScenario("overload", "Ten times the admitted write rate", exceedWriteRate, (*run).limitWriteRate),
 			newScenario("floor", "Incompressible writes at the floor, with a site whose link cannot carry them",
 				writeAtFloor, network),
+			newScenario("narrow-link-flood", "A flood and a large transaction, with a quarter to spare at one site",
+				floodNarrowLink, network, lossless),
+			newScenario("lossy-narrow-link-flood", "The same with packet loss", floodNarrowLink, network),
 			newScenario("idle", "No writes for 10 s", stopWrites),
 		}},
 		{"catch-up", []Scenario{
@@ -159,7 +163,13 @@ func listFamilies() []family {
 				rejoinManyReplicas, retention).withReplicaCount(9),
 			newScenario("snapshot", "Watched nodes fall behind the retained log", exceedRetention, retention),
 			newScenario("interrupted-download", "Faults hit a replica and its sources while its gossip is paused",
-				interruptDownload, network, retention, (*run).mountReceiverVolume),
+				interruptDownload, network, retention, disks),
+			newScenario("narrow-link-catch-up", "A site with a quarter to spare on its link is stopped, then emptied",
+				catchUpOnNarrowLink, network, retention, lossless),
+			newScenario("lossy-narrow-link-catch-up", "The same with packet loss",
+				catchUpOnNarrowLink, network, retention),
+			newScenario("catch-up-beside-tcp", "The same on a wide link that TCP flows fill",
+				catchUpBesideTCP, network, retention, lossless),
 			newScenario("short-outages", "Outages during transactions of many operations, while watches come and go",
 				interruptWithoutWatchers, network).withReplicaCount(5),
 		}},

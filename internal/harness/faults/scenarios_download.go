@@ -2,13 +2,11 @@ package faults
 
 import "time"
 
-func (r *run) mountReceiverVolume() { r.mountDiskVolume(r.replicas[1]) }
-
 // interruptDownload injects one fault after another while a replica downloads a snapshot
 // in place of the live log. The checks cover the old state that it serves meanwhile.
 func interruptDownload(r *run) {
-	// Gossip alone needs half of linkRate, and the download would take 40 s.
-	const dataSize, randomPercent, linkRate = 120_000_000, 100, 20_000_000
+	// Gossip alone needs most of linkRate, and the download would take over a minute.
+	const dataSize, randomPercent, linkRate = 120_000_000, 100, 12_000_000
 	receiver, peers := r.replicas[1], excludeNodes(r.replicas, r.replicas[1])
 	r.pauseNodes(receiver)
 	r.runLoad(signalDelay)

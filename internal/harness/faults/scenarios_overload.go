@@ -19,16 +19,12 @@ const (
 	overloadWriteBits   = overloadPaddingSize * 47 / 10
 	overloadRate        = 10 * admittedMegabits * 1_000_000 / overloadWriteBits
 	overloadDuration    = 30 * time.Second
-	// limitedRuleSetTimeout replaces the workload's timeout of 1 s, in which a rule set and its
-	// previous version do not fit into admittedMegabits.
-	limitedRuleSetTimeout = 3 * time.Second
 	// maxMemoryGrowth is below the 250 MB that the overload offers, so a node that queues it all exceeds it.
 	maxMemoryGrowth = 200 << 20
 )
 
 func (r *run) limitWriteRate() {
 	appendFlags(r.voters, "--max-log-mbit", strconv.Itoa(admittedMegabits))
-	r.ruleSetTimeout = limitedRuleSetTimeout
 }
 
 func exceedWriteRate(r *run) {

@@ -134,6 +134,7 @@ func (h *Host) deliverPackets() {
 		}
 		if _, err := h.device.Write(p.data[:p.size]); err == nil {
 			h.delivered.Add(1)
+			h.receivedBytes.Add(uint64(p.size))
 		}
 		packetPool.Put(p)
 	}

@@ -21,7 +21,7 @@ type Host struct {
 	// wake signals that the earliest packet of inbound has changed.
 	wake chan struct{}
 
-	delivered, lost, overflowed, late atomic.Uint64
+	delivered, lost, overflowed, late, receivedBytes atomic.Uint64
 }
 
 // Address returns the address at which the other hosts reach h.
@@ -29,6 +29,9 @@ func (h *Host) Address() netip.Addr { return GetAddress(h.index) }
 
 // SetLinkRate limits each direction of the host's link. 0 removes the limit.
 func (h *Host) SetLinkRate(bitsPerSecond int64) { h.bitsPerSecond.Store(bitsPerSecond) }
+
+// CountReceivedBytes returns the size of all packets that have reached the host.
+func (h *Host) CountReceivedBytes() uint64 { return h.receivedBytes.Load() }
 
 // RunInside calls action in the host's namespace. The sockets that it opens and
 // the processes that it starts stay there, as in RunInside(command.Start).

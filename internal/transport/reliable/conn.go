@@ -72,7 +72,7 @@ func NewConn(path *Path, budget *Budget, uplink *Uplink, downlink *Downlink, han
 	foreground, background := &c.senders[classForeground], &c.senders[classBackground]
 	*foreground = sender{class: classForeground, conn: c, rate: newRateController(&foregroundProfile)}
 	*background = sender{class: classBackground, conn: c, rate: newRateController(&backgroundProfile)}
-	background.rate.maxRate = &path.MaxBackgroundRate
+	background.rate.maxRate, background.rate.requiredRate = &path.MaxBackgroundRate, &path.MinBackgroundRate
 	c.small = lane{sender: foreground, maxQueuedSize: maxSmallQueueSize}
 	c.large = lane{sender: foreground, maxQueuedSize: maxLargeQueueSize}
 	c.bulk = lane{sender: background, maxQueuedSize: maxBulkQueueSize}

@@ -16,6 +16,8 @@ const (
 	minReorderWindow = 25 * time.Millisecond
 	// minLossSampleCount is how many packets make a loss measurement.
 	minLossSampleCount = 32
+	// MaxUnyieldingRate bounds Path.MinBackgroundRate, which a peer chooses. It exceeds the floor of admission.
+	MaxUnyieldingRate = 4e6
 )
 
 // Path holds the measurements of the way to one peer.
@@ -28,6 +30,8 @@ type Path struct {
 	HasLargeMTU bool
 	// MaxBackgroundRate is the bytes per second that the peer accepts as background traffic, or zero for any.
 	MaxBackgroundRate float64
+	// MinBackgroundRate is the bytes per second that the peer needs, whatever the congestion.
+	MinBackgroundRate float64
 
 	latest, least, deviation time.Duration
 	isMeasured               bool

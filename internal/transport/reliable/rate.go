@@ -70,6 +70,8 @@ type rateController struct {
 	capacity, drainFraction float64
 	// maxRate, unless it is nil or zero, overrides every other rate.
 	maxRate *float64
+	// requiredRate, unless it is nil, overrides the signals of congestion.
+	requiredRate *float64
 
 	// share is the latest from the receiver's Downlink, or zero. lastSentAt is the time of the last packet.
 	share      float64
@@ -133,7 +135,14 @@ func (c *rateController) getRate() float64 {
 	if c.current != nil {
 		return c.current.rate
 	}
-	return c.limitRate(max(c.capacity*(1-c.drainFraction), c.minRate))
+	return c.limitRate(max(c.capacity*(1-c.drainFraction), c.minRate, c.getRequiredRate()))
+}
+
+func (c *rateController) getRequiredRate() float64 {
+	if c.requiredRate == nil {
+		return 0
+	}
+	return *c.requiredRate
 }
 
 func (c *rateController) limitRate(rate float64) float64 {
@@ -145,7 +154,7 @@ func (c *rateController) limitRate(rate float64) float64 {
 
 func (c *rateController) getWindow(roundTrip time.Duration) int {
 	return 2*ackPacketCount*fullPacketSize + c.burst.size +
-		int(1.5*c.capacity*(roundTrip+maxAckDelay+intervalDuration).Seconds())
+		int(1.5*max(c.capacity, c.getRequiredRate())*(roundTrip+maxAckDelay+intervalDuration).Seconds())
 }
 
 // canSend reports whether the pacer admits a packet that may borrow allowance bytes.

@@ -75,13 +75,26 @@ func (w *Workload) probeExpiry(endpoint Endpoint, key string) (probes []checker.
 // PutBulk puts size bytes under the feed's prefix in one transaction, which the history omits.
 // randomPercent of them are random letters, and the rest compresses to nothing.
 func (w *Workload) PutBulk(endpoint Endpoint, size, valueSize, randomPercent int, timeout time.Duration) checker.Call {
+	return w.sendTransaction(endpoint,
+		w.generatePuts(w.getFeedPrefix()+"bulk/", 0, size/valueSize, valueSize, randomPercent), timeout)
+}
+
+// PutValues is like PutBulk, for keyCount keys from number firstKey under a prefix that keeps no versions.
+func (w *Workload) PutValues(
+	endpoint Endpoint, firstKey, keyCount, valueSize, randomPercent int, timeout time.Duration,
+) checker.Call {
+	prefix := "epilog-check/" + w.runID + "-values/"
+	return w.sendTransaction(endpoint, w.generatePuts(prefix, firstKey, keyCount, valueSize, randomPercent), timeout)
+}
+
+func (w *Workload) generatePuts(prefix string, firstKey, keyCount, valueSize, randomPercent int) []map[string]string {
 	random, randomSize := w.newRandom(), valueSize*randomPercent/100
-	ops := make([]map[string]string, size/valueSize)
+	ops := make([]map[string]string, keyCount)
 	for i := range ops {
 		value := generatePadding(random, randomSize) + strings.Repeat("-", valueSize-randomSize)
-		ops[i] = map[string]string{"op": "put", "key": fmt.Sprint(w.getFeedPrefix(), "bulk/", i), "value": value}
+		ops[i] = map[string]string{"op": "put", "key": fmt.Sprint(prefix, firstKey+i), "value": value}
 	}
-	return w.sendTransaction(endpoint, ops, timeout)
+	return ops
 }
 
 // sendTransaction requires an HTTP endpoint.

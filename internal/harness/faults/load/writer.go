@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -136,7 +135,6 @@ func (w *Workload) replaceRuleSet(random *rand.Rand) {
 	w.writeGate.RLock()
 	defer w.writeGate.RUnlock()
 	request := w.newMarkedRequest()
-	request.Timeout = cmp.Or(w.config.RuleSetTimeout, serverTimeout)
 	request.Ops = append(request.Ops, checker.Op{Kind: checker.DeletePrefix, Key: w.getRulePrefix()})
 	for i := range ruleCount {
 		if random.IntN(5) > 0 {

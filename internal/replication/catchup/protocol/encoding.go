@@ -18,10 +18,19 @@ const (
 	maxOfferedSpans = 512
 )
 
+// getArgument returns the field that is encoded after the span. A source that does not know of
+// MinBytesPerSecond ignores that of a Poll.
+func (r *Request) getArgument() *uint64 {
+	if r.Kind == Poll {
+		return &r.MinBytesPerSecond
+	}
+	return &r.BaseIndex
+}
+
 // EncodeRequest returns the payload of a call.
 func EncodeRequest(request Request) []byte {
 	buffer := wire.AppendUvarints([]byte{version, byte(request.Kind)}, request.History, request.Span.First,
-		request.Span.Last, request.BaseIndex, request.MaxBytesPerSecond)
+		request.Span.Last, *request.getArgument(), request.MaxBytesPerSecond)
 	return append(buffer, request.Hash[:]...)
 }
 
@@ -33,9 +42,10 @@ func DecodeRequest(encoded []byte) (Request, error) {
 	}
 	request := Request{
 		Kind: Kind(reader.Enum(byte(FetchLog))), History: reader.Uvarint(),
-		Span:      block.Span{First: reader.Uvarint(), Last: reader.Uvarint()},
-		BaseIndex: reader.Uvarint(), MaxBytesPerSecond: reader.Uvarint(), Hash: block.ReadHash(reader),
+		Span: block.Span{First: reader.Uvarint(), Last: reader.Uvarint()},
 	}
+	*request.getArgument(), request.MaxBytesPerSecond = reader.Uvarint(), reader.Uvarint()
+	request.Hash = block.ReadHash(reader)
 	return request, reader.Finish()
 }
 

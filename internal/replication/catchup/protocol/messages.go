@@ -47,6 +47,9 @@ type Request struct {
 	// MaxBytesPerSecond limits all of the source's responses to this receiver, including
 	// those in progress, until its next request. Zero means no limit.
 	MaxBytesPerSecond uint64
+	// MinBytesPerSecond, in a Poll, is the rate below which those responses do not yield to other
+	// traffic, until the next Poll. The source's own limits still apply.
+	MinBytesPerSecond uint64
 }
 
 // Status is the first byte of a response.

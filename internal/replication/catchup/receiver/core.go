@@ -40,15 +40,16 @@ type Core struct {
 
 // attempt is the state of one catch-up, from falling behind until current.
 type attempt struct {
-	windows windows
-	guard   linkGuard
-	meter   progressMeter
-	pause   gossipPause
+	windows  windows
+	guard    linkGuard
+	meter    progressMeter
+	pause    gossipPause
+	arrivals arrivalMeter
 	// hasFollowedNeighbor is set once the target was changed to that of another receiver.
 	hasFollowedNeighbor bool
 	// Each time is when its condition was last false.
 	lacksReplicaSince, lacksHolderSince time.Duration
-	rotatedAt                           time.Duration
+	startedAt, rotatedAt                time.Duration
 }
 
 // NewCore returns a Core for a node whose link carries linkBytesPerSecond. Zero means unknown.
@@ -89,12 +90,14 @@ func (c *Core) Advance(now time.Duration) []Action {
 	if c.attempt == nil {
 		c.attempt = &attempt{
 			windows: newWindows(now, c.linkBytesPerSecond), meter: progressMeter{sampledAt: now},
-			lacksReplicaSince: now, lacksHolderSince: now, rotatedAt: now,
+			lacksReplicaSince: now, lacksHolderSince: now, startedAt: now, rotatedAt: now,
+			arrivals: arrivalMeter{sampledAt: now, sampledBytes: c.local.ReceivedBytes},
 		}
 	}
 	c.updatePieces()
 	c.updateRepairs()
 	c.advanceMeters(now)
+	c.attempt.arrivals.addSample(now, c.local.ReceivedBytes)
 	c.updateGossipPause(now)
 	c.yieldToLiveLog(now)
 	if now >= c.pausedUntil {

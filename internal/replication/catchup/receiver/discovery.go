@@ -37,7 +37,10 @@ func (c *Core) maintainSources(now time.Duration) {
 	c.sources.fillTier(now, farTier)
 	c.maintainVoters(now)
 
-	request := protocol.Request{Kind: protocol.Poll, History: c.local.History}
+	request := protocol.Request{
+		Kind: protocol.Poll, History: c.local.History,
+		MinBytesPerSecond: c.getMinRate(), MaxBytesPerSecond: c.attempt.guard.getRateLimit(),
+	}
 	if len(c.missing.gaps) > 0 {
 		request.Span.First = c.missing.gaps[0].First
 	}
@@ -45,8 +48,8 @@ func (c *Core) maintainSources(now time.Duration) {
 		request.Hash = c.installation.Target.ManifestHash
 	}
 	for polled := range c.sources.scan(allSlots) {
-		if polled.poll.ID == 0 && (now >= polled.nextPollAt || polled.offerRequest.Hash != request.Hash) {
-			request.MaxBytesPerSecond = c.attempt.guard.getRateLimit()
+		isOutdated := polled.offerRequest.Hash != request.Hash || polled.hasOutdatedMinRate(&request)
+		if polled.poll.ID == 0 && (now >= polled.nextPollAt || isOutdated) {
 			polled.poll = c.outbox.startAction(Action{Peer: polled.info, Request: request})
 		}
 	}

@@ -57,6 +57,13 @@ type workList struct {
 	repairs, pieces, chunks []*item
 }
 
+func (l *workList) countBlocks() (count uint64) {
+	for _, gap := range l.gaps {
+		count += gap.CountBlocks()
+	}
+	return count
+}
+
 func (l *workList) isEmpty() bool { return len(l.repairs)+len(l.pieces)+len(l.chunks) == 0 }
 
 // scan yields all items by urgency. It starts the pieces at pieceOffset, a fraction in [0, 1).

@@ -72,13 +72,9 @@ func (c *Core) Progress() Progress {
 	if c.attempt == nil {
 		return Progress{Phase: PhaseIdle}
 	}
-	var blockCount uint64
-	for _, gap := range c.missing.gaps {
-		blockCount += gap.CountBlocks()
-	}
 	chunkBytes := sumSizes(c.missing.chunks) + sumSizes(c.missing.repairs)
 	measured := &c.attempt.meter
-	missingBytes := measured.log.estimateBytes(blockCount, assumedBlockSize) +
+	missingBytes := measured.log.estimateBytes(c.missing.countBlocks(), assumedBlockSize) +
 		measured.chunks.estimateBytes(chunkBytes, 1)
 	progress := Progress{
 		Phase: c.getPhase(), ReceivedBytes: measured.log.bytes + measured.chunks.bytes,

@@ -97,6 +97,7 @@ func (s *Server) ServeCall(ctx context.Context, from transport.Identity, encoded
 	var response []byte
 	switch request.Kind {
 	case protocol.Poll:
+		s.config.Endpoint.SetPeerMinBulkRate(from.Address, float64(request.MinBytesPerSecond))
 		return protocol.AppendOffer([]byte{byte(protocol.Succeeded)}, s.buildOffer(request)), nil
 	case protocol.FetchCheckpoint:
 		response = s.buildCheckpointResponse(request)
