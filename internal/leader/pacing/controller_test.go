@@ -18,7 +18,8 @@ func TestOverloadIsRefusedBeforeAnyCommitIsLate(t *testing.T) {
 			peakLag := f.maxLag
 			f.maxLag = 0
 			acceptedRate := offeredRate * f.offerLoad(5*time.Minute, offeredRate)
-			if peakLag > 2*time.Second || f.maxLag > time.Second/2 || acceptedRate < 0.9*min(slowestRate, maxAcceptedRate) {
+			if peakLag > 2*time.Second || f.maxLag > time.Second/2 ||
+				acceptedRate < 0.9*min(slowestRate, maxAcceptedRate) {
 				t.Errorf("offered %.1f to a replica that applies %.1f: accepted %.2f with a lag of %v, later %v",
 					offeredRate, slowestRate, acceptedRate, peakLag, f.maxLag)
 			}

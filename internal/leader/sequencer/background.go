@@ -79,7 +79,7 @@ func (a *admission) getFragmentLimit(now time.Duration, floorShare float64) frag
 		a.convertToBytes(a.fleet.GetState().StagingReserve))
 	size := max(min(getRoom(a.fillFixed, fixedRate), max(getRoom(a.fillFleet, fleetRate), floorRoom)),
 		getRoom(a.stagingReserve, reserveRate))
-	return fragmentLimit{size: int(min(max(size, minFragmentSize), fullBlockSize)), keyCount: a.getMaxFragmentKeyCount()}
+	return fragmentLimit{int(min(max(size, minFragmentSize), fullBlockSize)), a.getMaxFragmentKeyCount()}
 }
 
 func (a *admission) getMaxFragmentKeyCount() int {
