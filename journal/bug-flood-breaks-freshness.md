@@ -20,7 +20,7 @@ At 9de40e7 that site passed 3 s about three seconds into a flood of eight times 
 
 - A replica whose link is full [suspends push](../docs/design/gossip.md#a-full-link) and pulls in order. The simulated burst now peaks at 0.8 to 1.8 s.
 - The headroom is 1 instead of 2.5, and writes reach the floor at 500 ms of queue. Both had been measured before, and rejected for speed.
-- The write limit is at most 3.5 s of the rated load divided by the delay of the feedback.
+- The write limit is at most 3 s of the rated load divided by the delay of the feedback.
 - Staging falls to [what small writes leave of the floor](bug-rated-load-in-batches-refused.md).
 - A site counts whenever it follows the log within 3 s.
 
@@ -35,12 +35,14 @@ At 9de40e7 that site passed 3 s about three seconds into a flood of eight times 
 - Pulls were first limited by a window. Each summary released five blocks at once, which overflowed a queue of 50 ms, and a distant site stayed 1 to 2 s behind. They are paced now.
 - Pacing by the mean arrival rate never let a site on a wide link return to push. It uses the recent peak.
 - A leaf whose process kept pausing suspended push when its feeders died, and fell 3 s behind. Suspension now needs working parents, and pauses do not count.
+- That peak was then still the one from before the link narrowed, and a real run passed 3 s. It now starts again at each suspension, and the bound went from 3.5 to 3 s.
+  `TestLinkThatNarrowsDuringBurstStaysFresh` fell from 1.8-4.1 s to 1.3-2.6 s over six seeds.
 - A bound of 2.2 s of the rated load allowed only 2.9 times that load, for a lag of 1.2 s in the model.
 
 ## Cost
 
-With sites on the roster, the peak write rate is about 4.6 times the rated load at a round trip of 260 ms, and under 7 in one region. It was up to the fixed limit, about 17.
-In the model a rule set of 7 MB on an idle fleet takes 1.7 s instead of 1.1, and an incompressible one 4.7 s instead of 2.4. The unit tests of these rates were changed to the new ones.
+With sites on the roster, the peak write rate is about 3.9 times the rated load at a round trip of 260 ms, and under 6 in one region. It was up to the fixed limit, about 17.
+In the model a rule set of 7 MB on an idle fleet takes 1.8 s instead of 1.1, and an incompressible one 5.5 s instead of 2.4. The unit tests of these rates were changed to the new ones.
 A site that returns, or is briefly 0.5 s behind, holds writes at the floor for that time. A distant site with only a quarter to spare can alternate between push and pulls, about 1 s behind.
 
 ## What cannot be fixed

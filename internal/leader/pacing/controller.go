@@ -31,7 +31,7 @@ const (
 	maxHeadroom, headroomRecoveryDuration = 1.0, 10 * time.Second
 	// maxUnreportedCost, in seconds of the rated load, bounds the log that is sealed before the leader can
 	// learn that a replica has slowed down. One that still applies the floor then stays within 3 s.
-	maxUnreportedCost = 3.5
+	maxUnreportedCost = 3
 )
 
 // MaxBurstDuration covers, at BaseWriteLimit, the writes that queue up during an election, after

@@ -8,7 +8,7 @@ import (
 )
 
 // maxAcceptedRate is what maxUnreportedCost allows with oneWayDelay.
-const maxAcceptedRate = 4.6
+const maxAcceptedRate = 3.9
 
 func TestOverloadIsRefusedBeforeAnyCommitIsLate(t *testing.T) {
 	for _, slowestRate := range []float64{2.3, 3, 6, 12} {
@@ -48,11 +48,11 @@ func TestRuleSetIsStagedAtThePaceOfTheFleet(t *testing.T) {
 		rate, cost          float64
 		maxDuration, maxLag time.Duration
 	}{
-		{20, compressible, 1700 * time.Millisecond, 150 * time.Millisecond},
-		{20, incompressible, 4700 * time.Millisecond, 150 * time.Millisecond},
-		{3, compressible, 1700 * time.Millisecond, 500 * time.Millisecond},
+		{20, compressible, 1800 * time.Millisecond, 150 * time.Millisecond},
+		{20, incompressible, 5500 * time.Millisecond, 150 * time.Millisecond},
+		{3, compressible, 1800 * time.Millisecond, 500 * time.Millisecond},
 		{3, incompressible, 6300 * time.Millisecond, 700 * time.Millisecond},
-		{5, incompressible, 4700 * time.Millisecond, 600 * time.Millisecond},
+		{5, incompressible, 5500 * time.Millisecond, 600 * time.Millisecond},
 	} {
 		f := newFleet(t, test.rate)
 		for range 3 {
@@ -70,7 +70,7 @@ func TestStagingWithinSpareCPUCausesNoQueue(t *testing.T) {
 	for _, test := range []struct {
 		rate, busyCores float64
 		maxDuration     time.Duration
-	}{{2, 0.8, 4200 * time.Millisecond}, {5, 0.4, 2400 * time.Millisecond}, {12, 0.15, 1700 * time.Millisecond}} {
+	}{{2, 0.8, 4200 * time.Millisecond}, {5, 0.4, 2400 * time.Millisecond}, {12, 0.15, 1800 * time.Millisecond}} {
 		f := newFleet(t, 200, test.rate)
 		f.replicas[1].limitByCPU(test.busyCores)
 		f.offerLoad(15*time.Second, 1)

@@ -140,7 +140,7 @@ func (a *admission) getOpenTimes(token *account, tokenBurstShare, totalBurstShar
 			ofTotal-time.Duration(totalBurstShare*float64(burst)))
 	}
 	return openTimes{
-		fixed: getOpenTime(token.fixed, a.total.fixed, pacing.MaxBurstDuration),
+		fixed: getOpenTime(token.fixed, a.total.fixed-a.backgroundBurst, pacing.MaxBurstDuration),
 		fleet: getOpenTime(token.fleet, a.total.fleet, a.fleet.GetState().GetBurstDuration()),
 		floor: getOpenTime(max(token.floorKeys, token.floorBytes), max(a.total.floorKeys, a.total.floorBytes),
 			floorBurst),
@@ -253,7 +253,7 @@ func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compres
 		case &a.total:
 			a.fleet.AddCost(cost)
 			a.chargeAccount(&a.total, now, seconds, cost/fleet.WriteLimit)
-			addBoundedDebt(&a.fillFixed, now, pacing.MaxBurstDuration,
+			addBoundedDebt(&a.fillFixed, now, pacing.MaxBurstDuration+a.backgroundBurst,
 				max(compressedBytes/a.fillBytesPerSecond, keySeconds))
 			addBoundedDebt(&a.fillFleet, now, pacing.MaxBurstDuration, cost/fleet.StagingLimit)
 		case &a.staging:

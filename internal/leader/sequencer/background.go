@@ -19,6 +19,8 @@ const (
 	// Staging and expiry fill the log up to backgroundFillShare of the byte limit.
 	// The rest stays unused, because a queue at any relay would delay urgent writes.
 	backgroundFillShare = 0.6
+	// defaultBackgroundBurst is about the bytes of one token's burst, at that share.
+	defaultBackgroundBurst = time.Second
 	// minStagingShare of the fixed limits is reserved for staging under any other load.
 	minStagingShare = 1.0 / 3
 	// expiryShare of each limit is reserved for expiry. A delete costs no more than the put that
@@ -31,6 +33,9 @@ type backgroundBuckets struct {
 	// The fill buckets hold the whole log, at the rates up to which background work adds to it. As for
 	// a write, there must be room in fillFixed, and in either fillFleet or both floors.
 	fillFixed, fillFleet, fillFloorKeys, fillFloorBytes bucket
+	// backgroundBurst is how far fillFixed may run ahead, so that a low limit delays a rule set no more than the
+	// same bytes in small writes. The burst of all writes together is that much longer.
+	backgroundBurst time.Duration
 	// The reserves hold staging and expiry at their least rates.
 	stagingReserve, expiryReserve bucket
 }
@@ -77,7 +82,8 @@ func (a *admission) getFragmentLimit(now time.Duration, floorShare float64) frag
 	floorRoom := getRoom(max(a.fillFloorKeys, a.fillFloorBytes), floorBytesPerSecond/tokenShare/floorShare)
 	reserveRate := min(a.bytesPerSecond*max(a.compressionRatio, 1)*minStagingShare,
 		a.convertToBytes(a.fleet.GetState().StagingReserve))
-	size := max(min(getRoom(a.fillFixed, fixedRate), max(getRoom(a.fillFleet, fleetRate), floorRoom)),
+	fixedRoom := getRoom(a.fillFixed, fixedRate) + fixedRate*a.backgroundBurst.Seconds()
+	size := max(min(fixedRoom, max(getRoom(a.fillFleet, fleetRate), floorRoom)),
 		getRoom(a.stagingReserve, reserveRate))
 	return fragmentLimit{int(min(max(size, minFragmentSize), fullBlockSize)), a.getMaxFragmentKeyCount()}
 }
@@ -90,7 +96,7 @@ func (a *admission) getMaxFragmentKeyCount() int {
 // interval before its debt is paid off, so that waiting for a block costs it nothing.
 func (a *admission) getBackgroundTime(reserve bucket) time.Duration {
 	interval := a.getBackgroundInterval()
-	fill := max(a.fillFixed, min(a.fillFleet, max(a.fillFloorKeys, a.fillFloorBytes)))
+	fill := max(a.fillFixed-a.backgroundBurst, min(a.fillFleet, max(a.fillFloorKeys, a.fillFloorBytes)))
 	return min(fill-max(interval, minFragmentInterval/2), reserve-interval)
 }
 

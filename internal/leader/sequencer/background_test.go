@@ -106,3 +106,15 @@ func TestTokenCreatedAgainOwesNoWriteRate(t *testing.T) {
 	h.expectCode(second, "")
 	h.expectCode(second, errcode.Overloaded)
 }
+
+func TestRuleSetUsesTheBurstOfAFixedLimitWithoutRefusingWrites(t *testing.T) {
+	h := newHarness(t)
+	h.core.admission.backgroundBurst = defaultBackgroundBurst
+	staged := h.submitRequest(txn.Request{Ops: buildPuts("set/", 10, fixedLogBytesPerSecond/20)})
+	for ; !h.hasReply(staged); h.runFor(10 * time.Millisecond) {
+		h.expectCode(txn.Request{Token: writerSecret, Ops: buildPuts("app/", 1, 1)}, "")
+	}
+	if h.now > 100*time.Millisecond {
+		t.Errorf("half a second of the limit took %v, expected at most 100ms", h.now)
+	}
+}

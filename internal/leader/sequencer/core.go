@@ -135,6 +135,7 @@ func NewCore(settings Settings, log Log, term uint64, state State, now time.Dura
 	if err := c.startClockSteps(state.Time()); err != nil {
 		return nil, err
 	}
+	c.admission.backgroundBurst = defaultBackgroundBurst
 	if err := c.startHistory(); err != nil {
 		return nil, err
 	}

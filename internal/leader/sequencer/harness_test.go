@@ -63,6 +63,7 @@ func (h *harness) electLeader(term uint64) {
 		h.Fatal(err)
 	}
 	core.admission.hasSites = h.logBytesPerSecond == 0
+	core.admission.backgroundBurst = 0 // Tests interleave writes with a staging at a steady pace.
 	h.core = core
 }
 

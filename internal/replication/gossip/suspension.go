@@ -33,6 +33,7 @@ func (s *pushSuspension) update() {
 		s.isPushSuspended, s.startedAt = true, s.now
 		// Loss is not measured on a full link, and the parity for an outdated estimate may be what fills it.
 		s.inbound.loss /= 2
+		s.inbound.peakArrivalRate = s.inbound.arrivalRate // The link may just have narrowed.
 	}
 }
 

@@ -44,6 +44,20 @@ func TestNarrowLinkRecoversFromBurstInOrder(t *testing.T) {
 	})
 }
 
+// Admission allows this burst once the link has carried it.
+func TestLinkThatNarrowsDuringBurstStaysFresh(t *testing.T) {
+	forEachNarrowLink(t, func(t *testing.T, fleet *Fleet, site *Node) {
+		narrowRate := site.Host.LinkRate
+		site.Host.LinkRate, fleet.Load.BytesPerSecond = simnet.ReplicaLinkRate, 5*ReferenceLoad.BytesPerSecond
+		fleet.RunFor(time.Second)
+		site.Host.LinkRate = narrowRate
+		fleet.ScheduleAfter(600*time.Millisecond, func() { fleet.Load = ReferenceLoad })
+		report := measureFleet(t, fleet, 5*time.Second)
+		requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
+		requireAtMost(t, "jumps", report.JumpCount, 0)
+	})
+}
+
 // A new process asks for more parity than a link without loss has room for.
 func TestNarrowLinkRecoversFromRestart(t *testing.T) {
 	forEachNarrowLink(t, func(t *testing.T, fleet *Fleet, site *Node) {
