@@ -85,13 +85,14 @@ type run struct {
 	cleanups []func() error
 
 	// executable creates the cluster and runs commands.
-	executable       string
-	network          *netem.Network // nil on loopback.
-	hostCount        int
-	voters, replicas []*node
-	token            string
-	workload         *load.Workload
-	feedBatchSize    int
+	executable           string
+	network              *netem.Network // nil on loopback.
+	hostCount            int
+	voters, replicas     []*node
+	token                string
+	workload             *load.Workload
+	feedBatchSize        int
+	isRuleSetUnversioned bool
 	// isImpaired is set during a fault that leaves every node healthy, such as a broken link.
 	isImpaired bool
 }
@@ -179,7 +180,7 @@ func (r *run) foundCluster() {
 }
 
 func (r *run) enableVersions() {
-	for _, prefix := range r.workload.ListVersionedPrefixes() {
+	for _, prefix := range r.workload.ListVersionedPrefixes(!r.isRuleSetUnversioned) {
 		r.waitUntil(recoveryTimeout, prefix+" is versioned", func() bool {
 			input := map[string]string{"prefix": prefix}
 			_, err := r.replicas[0].http.ExchangeJSON(r.ctx, http.MethodPost, "/v1/versioned", input, new(any))

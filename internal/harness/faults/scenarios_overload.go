@@ -25,6 +25,8 @@ const (
 
 func (r *run) limitWriteRate() {
 	appendFlags(r.voters, "--max-log-mbit", strconv.Itoa(admittedMegabits))
+	// With its previous version, a rule set has more bytes than that limit admits in the timeout of 1 s.
+	r.isRuleSetUnversioned = true
 }
 
 func exceedWriteRate(r *run) {

@@ -23,8 +23,12 @@ func (w *Workload) getFeedPrefix() string { return "epilog-check/" + w.runID + "
 
 // ListVersionedPrefixes returns the prefixes that an administrator should make versioned.
 // They receive large transactions, small ones and expiry.
-func (w *Workload) ListVersionedPrefixes() []string {
-	return []string{w.getRulePrefix(), w.GetPrefix() + "group/", w.getFeedPrefix()}
+func (w *Workload) ListVersionedPrefixes(includesRuleSet bool) []string {
+	prefixes := []string{w.GetPrefix() + "group/", w.getFeedPrefix()}
+	if includesRuleSet {
+		return append([]string{w.getRulePrefix()}, prefixes...)
+	}
+	return prefixes
 }
 
 // runFeed puts expiring keys as a blocklist feed does. The load is open-loop, so a slow

@@ -1,0 +1,19 @@
+# The overload scenario's timeout was raised after it failed
+
+**Found by** a model's review of changed fault tests. `overload` limits the log to 4 Mbit/s, and gave rule sets 3 s instead of the workload's 1 s.
+
+**Causes.** There were two.
+
+- Staging had no burst. A rule set of 410 KB took over a second at 60% of the limit, although the same bytes in small writes would have passed sooner.
+- The test had become impossible. Just before the timeout was raised, the rule set's prefix had been made versioned. Its letters do not compress in the log, so each
+  rule set became 820 KB. The limit admits 500 KB in a second, and a burst of 250 KB.
+
+**Fix.** Staging may run a second ahead of its share of a fixed limit, and writes do not lose their own burst to it. The first rule set now commits in 0.4 s.
+The scenario has its timeout of 1 s again, and its rule set is unversioned, as it first was. That asks for 410 KB a second, where the timeout of 3 s asked for 273.
+
+With 1 s and versions, 9de40e7 passed one run. The new admission failed one without the burst, and passed three with it. Those passes prove little: almost every later rule set
+timed out, and the check of availability needs six calls in a period.
+
+**Cost.** Under a fixed limit, all writes together may run 1.5 s ahead of it instead of 0.5 s.
+
+**Tests.** `overload` and `TestRuleSetUsesTheBurstOfAFixedLimitWithoutRefusingWrites`.
