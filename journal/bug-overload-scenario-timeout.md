@@ -8,12 +8,14 @@
 - The test had become impossible. Just before the timeout was raised, the rule set's prefix had been made versioned. Its letters do not compress in the log, so each
   rule set became 820 KB. The limit admits 500 KB in a second, and a burst of 250 KB.
 
-**Fix.** Staging may run a second ahead of its share of a fixed limit, and writes do not lose their own burst to it. The first rule set now commits in 0.4 s.
+**Fix.** Staging fills a fixed limit, since the sites' reports now guard their queues. It may run a second ahead, and writes do not lose their own burst to it. The first rule set now commits in 0.4 s.
 The scenario has its timeout of 1 s again, and its rule set is unversioned, as it first was. That asks for 410 KB a second, where the timeout of 3 s asked for 273.
 
 With 1 s and versions, 9de40e7 passed one run. The new admission failed one without the burst, and passed three with it. Those passes prove little: almost every later rule set
-timed out, and the check of availability needs six calls in a period.
+timed out, and the check of availability needs six calls in a period. Without versions, but still at 60% of the limit, about half timed out.
 
 **Cost.** Under a fixed limit, all writes together may run 1.5 s ahead of it instead of 0.5 s.
 
 **Tests.** `overload` and `TestRuleSetUsesTheBurstOfAFixedLimitWithoutRefusingWrites`.
+
+In two runs of the final form, no write got `outcome_unknown`.

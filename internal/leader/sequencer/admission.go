@@ -46,8 +46,6 @@ const (
 // A write must be within the fixed limits, and within either the fleet's limit or the floor.
 type admission struct {
 	bytesPerSecond, keysPerSecond float64
-	// fillBytesPerSecond is the log rate up to which background work adds to it.
-	fillBytesPerSecond float64
 	// fleet supplies further limits if hasSites.
 	fleet    *pacing.Controller
 	hasSites bool
@@ -91,12 +89,11 @@ type usage struct {
 
 func (a *admission) setLimits(settings Settings, siteCount int) {
 	a.hasSites = siteCount > 0
-	bytesPerSecond, fillShare := fleetLogBytesPerSecond, backgroundFillShare
+	bytesPerSecond := fleetLogBytesPerSecond
 	if !a.hasSites {
-		bytesPerSecond, fillShare = votersOnlyLogBytesPerSecond, 1
+		bytesPerSecond = votersOnlyLogBytesPerSecond
 	}
 	a.bytesPerSecond = float64(cmp.Or(settings.MaxLogBytesPerSecond, bytesPerSecond))
-	a.fillBytesPerSecond = a.bytesPerSecond * fillShare
 	a.keysPerSecond = float64(cmp.Or(settings.MaxKeysPerSecond, defaultKeysPerSecond))
 	a.rosterInterval = max(minBlockInterval, maxBlockInterval*time.Duration(siteCount)/LargeFleetSiteCount)
 }
@@ -253,8 +250,7 @@ func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compres
 		case &a.total:
 			a.fleet.AddCost(cost)
 			a.chargeAccount(&a.total, now, seconds, cost/fleet.WriteLimit)
-			addBoundedDebt(&a.fillFixed, now, pacing.MaxBurstDuration+a.backgroundBurst,
-				max(compressedBytes/a.fillBytesPerSecond, keySeconds))
+			addBoundedDebt(&a.fillFixed, now, pacing.MaxBurstDuration+a.backgroundBurst, seconds)
 			addBoundedDebt(&a.fillFleet, now, pacing.MaxBurstDuration, cost/fleet.StagingLimit)
 		case &a.staging:
 			addBoundedDebt(&a.stagingReserve, now, a.getBlockInterval(),

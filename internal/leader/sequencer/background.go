@@ -16,10 +16,7 @@ const (
 	// It is far below the burst, so neither causes the refusal of a write.
 	maxFragmentDuration = pacing.MaxBurstDuration / 10
 
-	// Staging and expiry fill the log up to backgroundFillShare of the byte limit.
-	// The rest stays unused, because a queue at any relay would delay urgent writes.
-	backgroundFillShare = 0.6
-	// defaultBackgroundBurst is about the bytes of one token's burst, at that share.
+	// defaultBackgroundBurst lets a rule set commit within a short timeout under a low fixed limit.
 	defaultBackgroundBurst = time.Second
 	// minStagingShare of the fixed limits is reserved for staging under any other load.
 	minStagingShare = 1.0 / 3
@@ -33,8 +30,7 @@ type backgroundBuckets struct {
 	// The fill buckets hold the whole log, at the rates up to which background work adds to it. As for
 	// a write, there must be room in fillFixed, and in either fillFleet or both floors.
 	fillFixed, fillFleet, fillFloorKeys, fillFloorBytes bucket
-	// backgroundBurst is how far fillFixed may run ahead, so that a low limit delays a rule set no more than the
-	// same bytes in small writes. The burst of all writes together is that much longer.
+	// backgroundBurst is how far fillFixed may run ahead. The burst of all writes together is that much longer.
 	backgroundBurst time.Duration
 	// The reserves hold staging and expiry at their least rates.
 	stagingReserve, expiryReserve bucket
@@ -54,7 +50,7 @@ func (b *backgroundBuckets) chargeFillFloor(now time.Duration, keyCount, size fl
 
 // getFillRates returns the rates of fillFixed and fillFleet, in uncompressed bytes a second.
 func (a *admission) getFillRates() (fixedRate, fleetRate float64) {
-	return a.fillBytesPerSecond * max(a.compressionRatio, 1), a.convertToBytes(a.fleet.GetState().StagingLimit)
+	return a.bytesPerSecond * max(a.compressionRatio, 1), a.convertToBytes(a.fleet.GetState().StagingLimit)
 }
 
 // convertToBytes returns the uncompressed bytes a second that cost multiple times the rated load.

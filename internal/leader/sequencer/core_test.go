@@ -215,12 +215,12 @@ func TestAdmissionLimitsRunawayWriterAndSparesOperator(t *testing.T) {
 	}
 }
 
-func TestStagingLeavesSlackAndAlwaysProgresses(t *testing.T) {
+func TestStagingFillsTheLimitAndAlwaysProgresses(t *testing.T) {
 	for _, test := range []struct{ ordinaryShare, expectedShare float64 }{
-		{0.01, backgroundFillShare}, {0.2, backgroundFillShare}, {0.6, 0.6 + minStagingShare},
+		{0.01, 1}, {0.2, 1}, {0.8, 0.8 + minStagingShare},
 	} {
 		h := newHarness(t)
-		h.submitRequest(txn.Request{Ops: buildPuts("set/", 4000, 700)})
+		h.submitRequest(txn.Request{Ops: buildPuts("set/", 6000, 700)})
 		ordinaryOps := buildPuts("app/", 1, int(test.ordinaryShare*fixedLogBytesPerSecond/1000))
 		for h.now < time.Second {
 			h.submitRequest(txn.Request{Token: writerSecret, Ops: ordinaryOps})

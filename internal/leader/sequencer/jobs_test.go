@@ -127,9 +127,9 @@ func TestLockDelaysNothingOutsideItsKeys(t *testing.T) {
 
 func TestKeyUnderALockExpiresAfterIt(t *testing.T) {
 	h := newHarness(t)
-	h.writeOps(buildExpiringPut("app/ban", 2*time.Second))
+	h.writeOps(buildExpiringPut("app/ban", 1500*time.Millisecond))
 	large := startLockedJob(h)
-	if len(h.listItems("app/ban")) != 1 || h.awaitReply(large).Err != nil || h.now < 2*time.Second {
+	if len(h.listItems("app/ban")) != 1 || h.awaitReply(large).Err != nil || h.now < 1500*time.Millisecond {
 		t.Fatalf("the lock ended at %v, expected it to span the key's expiry", h.now)
 	}
 	h.runFor(100 * time.Millisecond)
