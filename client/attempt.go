@@ -121,6 +121,9 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	if token != "" {
 		httpRequest.Header.Set("Authorization", "Bearer "+token)
 	}
+	if request.fileID != "" {
+		httpRequest.Header.Set(apitypes.HeaderFileID, request.fileID)
+	}
 	if request.accept != "" {
 		httpRequest.Header.Set("Accept", request.accept)
 	}

@@ -51,18 +51,22 @@ func (c *Client) SetMaintenance(ctx context.Context, name string, isEnabled bool
 // ReportRenderer tells the first endpoint, which is taken to be the program's own site,
 // how far a program that renders a prefix has got. It makes one attempt.
 func (c *Client) ReportRenderer(ctx context.Context, report RendererReport) error {
-	request := newCall(kindQuery, http.MethodPut, "/v1/renderers", apitypes.Marshal(report))
+	request := newCall(kindQuery, http.MethodPut, "/v1/renderers", apitypes.Marshal(report), WithFileID(report.FileID))
 	receiveJSON(request, &struct{}{})
 	return c.sendAttempt(ctx, 0, request)
 }
 
 // RemoveRenderer ends the registration of a RendererReport's Output at the first endpoint.
 // It makes one attempt.
-func (c *Client) RemoveRenderer(ctx context.Context, output string) error {
-	request := newCall(kindQuery, http.MethodDelete, "/v1/renderers", nil, withParameter("output", output))
+func (c *Client) RemoveRenderer(ctx context.Context, output string, options ...Option) error {
+	request := newCall(kindQuery, http.MethodDelete, "/v1/renderers", nil, options...)
+	request.query.Set("output", output)
 	receiveJSON(request, &struct{}{})
 	return c.sendAttempt(ctx, 0, request)
 }
+
+// WithFileID limits RemoveRenderer to the registration with that RendererReport.FileID.
+func WithFileID(fileID string) Option { return func(c *call) { c.fileID = fileID } }
 
 // WithSites selects the nodes of GetFleetStatus, WaitFleet and VerifyFleet.
 func WithSites(selector SiteSelector) Option {

@@ -114,7 +114,7 @@ type forgetRenderCommand struct {
 }
 
 func (*forgetRenderCommand) Help() string {
-	return `Stop the render first, or it registers again. The first endpoint must be the node that lists the file.
+	return `Stop the render first, or it registers again. The first endpoint must be the node that lists the file. It needs the token of that render, or one that may write the prefix.
 
 Example:
 

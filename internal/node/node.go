@@ -177,20 +177,26 @@ func (n *Node) openService() error {
 	isOpen := make(chan struct{})
 	defer close(isOpen)
 	getStatus := func() apitypes.Status { <-isOpen; return n.service.GetStatus() }
+	var rendererDirectory string
+	if n.voter != nil {
+		rendererDirectory = filepath.Join(n.config.DataDirectory, "renderer-copies")
+	}
 	n.fleet = fleet.New(fleet.Config{
 		Name: n.self.Name, Endpoint: n.endpoint, Store: n.store, Status: getStatus, Liveness: n.getLiveness,
 		ListVoters: n.peerRegistry.ListVoters, ResolveAddress: n.peerRegistry.ResolveAddress,
+		RendererDirectory: rendererDirectory,
 	})
 	n.closers = append(n.closers, func() error { n.fleet.Close(); return nil })
 	n.service = service.New(service.Config{
 		Store: n.store, Node: n, Leader: n.leader, Fleet: n.fleet,
-		MaxStaleness: n.config.MaxStaleness, AnonymousRead: n.config.AnonymousRead, ClusterID: n.credentials.ClusterID(),
+		MaxStaleness: n.config.MaxStaleness, AnonymousRead: n.config.AnonymousRead,
+		ClusterID: n.credentials.ClusterID(),
 	})
 	err := n.service.LoadRenderers(filepath.Join(n.config.DataDirectory, "renderers.json"))
 	if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
 		return err
 	} else if err != nil {
-		n.config.Logger.Error("cannot parse the registered renderers; only running ones will be known", "error", err)
+		n.config.Logger.Error("cannot parse the registered renderers; taking the copy at the voters", "error", err)
 	}
 	return nil
 }

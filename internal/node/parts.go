@@ -34,6 +34,7 @@ func (n *Node) listParts() []part {
 		n.peerRegistry.Run, n.fleet.Run, lagReports.Run,
 		func(ctx context.Context) error { return n.publishPeers(ctx, lagReports) },
 		func(ctx context.Context) error { return n.clones.Run(ctx, n.endpoint, n.config.Logger) },
+		func(ctx context.Context) error { n.fleet.ReplicateRenderers(ctx, n.service); return nil },
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),
 		n.repeatTask("ask for a checkpoint", checkpointRequestInterval, n.requestCheckpointIfDiskIsFull),
 		n.repeatTask("observe connectivity", settingsInterval, n.observeConnectivity),

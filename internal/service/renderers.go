@@ -1,16 +1,12 @@
 package service
 
 import (
+	"bytes"
 	"cmp"
-	"encoding/json"
-	"errors"
-	"io/fs"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -20,8 +16,13 @@ const (
 	// maxRendererCount and maxOutputSize bound a node's status, which peers poll.
 	maxRendererCount = 128
 	maxOutputSize    = 512
+	maxFileIDSize    = 64
 	// rendererSilence is how long after its last report a renderer counts as failed.
 	rendererSilence = 10 * apitypes.RendererReportInterval
+	// successionSilence is how long a renderer must have been silent before a later one can succeed it.
+	successionSilence = 3 * apitypes.RendererReportInterval
+	// overflowOutput names the one record that stands for every renderer past maxRendererCount.
+	overflowOutput = "untracked-files"
 )
 
 // RecordRenderer stores the report of a program that renders keys which caller may
@@ -34,121 +35,190 @@ func (s *Service) RecordRenderer(caller *Caller, report apitypes.RendererReport)
 	case len(report.Prefix) > kv.MaxKeySize:
 		return errcode.New(errcode.TooLarge, "prefix has %d bytes, over the limit of %d",
 			len(report.Prefix), kv.MaxKeySize)
+	case len(report.FileID) > maxFileIDSize || report.Output == overflowOutput:
+		return errcode.New(errcode.InvalidRequest, "the file ID exceeds %d bytes, or the output is the reserved %q",
+			maxFileIDSize, overflowOutput)
 	case !report.Failure.IsValid():
 		return errcode.New(errcode.InvalidRequest, "failure %.64q is unknown", report.Failure)
 	}
 	return s.renderers.recordReport(caller, report, time.Now())
 }
 
-// RemoveRenderer ends the registration of the renderer of output, whose prefix caller must be able to read.
-func (s *Service) RemoveRenderer(caller *Caller, output string) error {
-	return s.renderers.removeRenderer(caller, output)
+// RemoveRenderer ends the registration of output with fileID, or with any if that is empty. caller must
+// have registered it, or be able to write its prefix.
+func (s *Service) RemoveRenderer(caller *Caller, output, fileID string) error {
+	return s.renderers.removeRenderer(caller, output, fileID, time.Now())
 }
-
-// LoadRenderers reads the registered renderers from the file at path, and keeps that file current from
-// then on, also after an error. Each of them is failing until it reports.
-func (s *Service) LoadRenderers(path string) error { return s.renderers.loadFile(path, time.Now()) }
 
 // rendererTable holds the last report of each registered renderer. No time limit and no restart ends a
 // registration, because the proxy keeps running the last file. It is safe for concurrent use.
 type rendererTable struct {
 	mutex sync.Mutex
-	// path is empty if the table is in memory only.
-	path     string
-	byOutput map[string]rendererRecord
-	// isUnsaved is set while the file at path lacks a change.
-	isUnsaved bool
+	// records is in the order of registration.
+	records []*rendererRecord
+	rendererStorage
 }
 
 type rendererRecord struct {
 	apitypes.RendererReport
+	// owner is the name of the token that sent the report, or "".
+	owner                    string
 	receivedAt, failingSince time.Time
+	// registeredAt is zero once the record can no longer succeed another.
+	registeredAt time.Time
 	// secretExpiresAt is that of the token that sent the report, or zero.
 	secretExpiresAt time.Time
 }
 
-func (t *rendererTable) loadFile(path string, now time.Time) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.path, t.byOutput = path, map[string]rendererRecord{}
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	var reports []apitypes.RendererReport
-	err = cmp.Or(err, json.Unmarshal(content, &reports))
-	for _, report := range reports {
-		t.byOutput[report.Output] = rendererRecord{RendererReport: report, receivedAt: now, failingSince: now}
-	}
-	return err
+// isRepeated reports whether further reports are expected.
+func (r *rendererRecord) isRepeated() bool { return !r.Once && r.Output != overflowOutput }
+
+// isSameFile does not compare the owners of a file ID, which only a program on the file's host can know.
+func (r *rendererRecord) isSameFile(other *rendererRecord) bool {
+	return r.Output == other.Output && r.FileID == other.FileID && (r.FileID != "" || r.owner == other.owner)
 }
 
-// saveLocked writes each renderer as the next start must see it: unconfirmed.
-func (t *rendererTable) saveLocked() error {
-	if !t.isUnsaved || t.path == "" {
-		return nil
-	}
-	var reports []apitypes.RendererReport
-	for _, record := range t.byOutput {
-		if !record.Once {
-			record.Index, record.Failure = 0, apitypes.RenderSilent
-		}
-		reports = append(reports, record.RendererReport)
-	}
-	err := fsutil.WriteFileAtomic(t.path, apitypes.Marshal(reports), 0o600)
-	t.isUnsaved = err != nil
-	return err
+// isSameJob reports whether other, which may be at another file ID, can stand in for r.
+func (r *rendererRecord) isSameJob(other *rendererRecord) bool {
+	isUnowned := r.owner == "" && r.FileID == "" && slices.Equal(r.Prefix, other.Prefix)
+	return r.isSameFile(other) || r.Output == other.Output && (r.owner == other.owner || isUnowned)
 }
 
-// recordReport needs the right to read the prefix of report, and that of the one it replaces.
+// recordReport needs the right to read the prefix of report.
 func (t *rendererTable) recordReport(caller *Caller, report apitypes.RendererReport, now time.Time) error {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	previous, found := t.byOutput[report.Output]
 	if err := caller.checkPrefix(report.Prefix); err != nil {
 		return err
 	}
-	switch {
-	case found && caller.checkPrefix(previous.Prefix) != nil:
-		return errcode.New(errcode.Forbidden, "a renderer of another prefix has reported the output %q", report.Output)
-	case found && report.Once && !previous.Once:
-		return nil // A single run does not show that the registered renderer works.
-	case report.Once && report.Failure == "":
-		delete(t.byOutput, report.Output)
-		t.isUnsaved = t.isUnsaved || found
-		return t.saveLocked()
-	case !found && len(t.byOutput) >= maxRendererCount:
-		return errcode.New(errcode.Overloaded, "the node is at its limit of %d renderers", maxRendererCount)
-	}
-	record := rendererRecord{RendererReport: report, receivedAt: now, failingSince: now}
-	if previous.Failure != "" {
-		record.failingSince = previous.failingSince
+	record := &rendererRecord{
+		RendererReport: report, owner: caller.Name(), receivedAt: now, failingSince: now, registeredAt: now,
 	}
 	if caller.HasToken() {
 		record.secretExpiresAt = caller.record.Load().ExpiresAt
 	}
-	if t.byOutput == nil {
-		t.byOutput = map[string]rendererRecord{}
-	}
-	t.byOutput[report.Output] = record
-	t.isUnsaved = t.isUnsaved || !found || report.Once != previous.Once || !slices.Equal(report.Prefix, previous.Prefix)
-	return t.saveLocked()
-}
-
-func (t *rendererTable) removeRenderer(caller *Caller, output string) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	record, found := t.byOutput[output]
-	if !found {
-		return errcode.New(errcode.NotFound, "no renderer of the output %.600q is registered at this node", output)
-	} else if caller.checkPrefix(record.Prefix) != nil {
-		return errcode.New(errcode.Forbidden, "this token may not read the prefix that is rendered to %q", output)
+	position := slices.IndexFunc(t.records, func(r *rendererRecord) bool {
+		return r.isSameFile(record) || r.Once && r.isSameJob(record)
+	})
+	switch {
+	case position >= 0 && report.Once && !t.records[position].Once:
+		return nil // A single run does not show that the registered renderer works.
+	case report.Once && report.Failure == "":
+		t.deleteLocked(func(r *rendererRecord) bool { return r.Once && r.isSameJob(record) })
+		return t.saveLocked()
+	case position >= 0:
+		t.replaceLocked(position, record)
+	default:
+		t.records, t.isUnsaved = append(t.records, record), true
 	}
-	delete(t.byOutput, output)
-	t.isUnsaved = true
+	t.removePredecessorsLocked(report.Output, now)
+	t.enforceLimitLocked(now)
+	if err := t.saveLocked(); err != nil || slices.Contains(t.records, record) {
+		return err
+	}
+	return errcode.New(errcode.Overloaded, "the node is at its limit of %d renderers", maxRendererCount)
+}
+
+func (t *rendererTable) replaceLocked(position int, record *rendererRecord) {
+	previous := t.records[position]
+	if previous.Failure != "" {
+		record.failingSince = previous.failingSince
+	}
+	if !previous.Once {
+		record.registeredAt = previous.registeredAt
+	}
+	t.records[position] = record
+	t.isUnsaved = t.isUnsaved || record.Once != previous.Once || record.owner != previous.owner ||
+		record.FileID != previous.FileID || !slices.Equal(record.Prefix, previous.Prefix)
+}
+
+func (t *rendererTable) deleteLocked(isDeleted func(*rendererRecord) bool) {
+	count := len(t.records)
+	t.records = slices.DeleteFunc(t.records, isDeleted)
+	t.isUnsaved = t.isUnsaved || len(t.records) < count
+}
+
+// removePredecessorsLocked lets each new renderer of output succeed one that had stopped before it
+// started, because a reboot or a new container changes a file's ID. Two that have run at the same
+// time keep a record each.
+func (t *rendererTable) removePredecessorsLocked(output string, now time.Time) {
+	for _, successor := range slices.Clone(t.records) {
+		if successor.Output != output || successor.Once || successor.registeredAt.IsZero() {
+			continue
+		}
+		earlier := t.records[:max(slices.Index(t.records, successor), 0)]
+		position := slices.IndexFunc(earlier, func(r *rendererRecord) bool {
+			return r.isSameJob(successor) && !r.receivedAt.After(successor.registeredAt) &&
+				now.Sub(r.receivedAt) >= successionSilence
+		})
+		if position >= 0 {
+			t.records, t.isUnsaved = slices.Delete(t.records, position, position+1), true
+			successor.registeredAt = time.Time{}
+		}
+	}
+}
+
+// enforceLimitLocked drops records of the token that has the most: the failures of single runs, and then
+// its newest renderers. The overflow record then fails every wait that one of those would have joined.
+func (t *rendererTable) enforceLimitLocked(now time.Time) {
+	for len(t.records) > maxRendererCount {
+		byOwner, largest, overflow := map[string][]*rendererRecord{}, "", (*rendererRecord)(nil)
+		for _, record := range t.records {
+			if record.Output == overflowOutput {
+				overflow = record
+				continue
+			}
+			byOwner[record.owner] = append(byOwner[record.owner], record)
+			if len(byOwner[record.owner]) >= len(byOwner[largest]) {
+				largest = record.owner
+			}
+		}
+		if overflow != nil && len(t.records) == maxRendererCount+1 {
+			return
+		}
+		owned := byOwner[largest]
+		dropped := owned[len(owned)-1]
+		if position := slices.IndexFunc(owned, func(r *rendererRecord) bool { return r.Once }); position >= 0 {
+			dropped = owned[position]
+		}
+		t.deleteLocked(func(r *rendererRecord) bool { return r == dropped })
+		if dropped.Once {
+			continue
+		}
+		if overflow == nil {
+			overflow = &rendererRecord{failingSince: now, RendererReport: apitypes.RendererReport{
+				Output: overflowOutput, Prefix: dropped.Prefix, Failure: apitypes.RenderLimit,
+			}}
+			t.records = append(t.records, overflow)
+		}
+		for !bytes.HasPrefix(dropped.Prefix, overflow.Prefix) {
+			overflow.Prefix = overflow.Prefix[:len(overflow.Prefix)-1]
+		}
+	}
+}
+
+func (t *rendererTable) removeRenderer(caller *Caller, output, fileID string, now time.Time) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isNamed := func(r *rendererRecord) bool { return r.Output == output && (fileID == "" || r.FileID == fileID) }
+	isRemoved := func(r *rendererRecord) bool {
+		isOwner := (fileID != "" || r.owner == caller.Name()) && r.Output != overflowOutput
+		return isNamed(r) && (isOwner && caller.checkPrefix(r.Prefix) == nil || caller.writeGrant.AllowsKey(r.Prefix))
+	}
+	if !slices.ContainsFunc(t.records, isNamed) {
+		return errcode.New(errcode.NotFound, "no renderer of the output %.600q is registered at this node", output)
+	} else if !slices.ContainsFunc(t.records, isRemoved) {
+		return errcode.New(errcode.Forbidden,
+			"unregistering %q needs the token that registered it, or one that may write its prefix", output)
+	}
+	if fileID != "" {
+		t.removePredecessorsLocked(output, now.Add(successionSilence)) // One that still runs registers again.
+	}
+	previous := slices.Clone(t.records)
+	t.deleteLocked(isRemoved)
 	err := t.saveLocked()
 	if err != nil {
-		t.byOutput[output] = record
+		t.records = previous
 	}
 	return err
 }
@@ -157,7 +227,7 @@ func (t *rendererTable) removeRenderer(caller *Caller, output string) error {
 func (t *rendererTable) listSecretExpiries() (expiries []time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, record := range t.byOutput {
+	for _, record := range t.records {
 		expiries = append(expiries, record.secretExpiresAt)
 	}
 	return expiries
@@ -167,12 +237,12 @@ func (t *rendererTable) listSecretExpiries() (expiries []time.Time) {
 func (t *rendererTable) listRenderers(now time.Time) (renderers []apitypes.Renderer) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, record := range t.byOutput {
+	for _, record := range t.records {
 		renderer := apitypes.Renderer{
 			Output: record.Output, Prefix: record.Prefix, Index: record.Index, Failure: record.Failure,
 			Once: record.Once,
 		}
-		if !record.Once && now.Sub(record.receivedAt) > rendererSilence {
+		if record.isRepeated() && now.Sub(record.receivedAt) > rendererSilence {
 			renderer.Failure = apitypes.RenderSilent
 		}
 		if renderer.Failure != "" {
@@ -180,6 +250,6 @@ func (t *rendererTable) listRenderers(now time.Time) (renderers []apitypes.Rende
 		}
 		renderers = append(renderers, renderer)
 	}
-	slices.SortFunc(renderers, func(a, b apitypes.Renderer) int { return cmp.Compare(a.Output, b.Output) })
+	slices.SortStableFunc(renderers, func(a, b apitypes.Renderer) int { return cmp.Compare(a.Output, b.Output) })
 	return renderers
 }

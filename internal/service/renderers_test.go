@@ -1,14 +1,18 @@
 package service
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -43,10 +47,11 @@ func TestRendererFailsUntilItConfirmsOrIsRemoved(t *testing.T) {
 	recordReport(apitypes.RendererReport{Index: 9})
 	requireState(0, "a/ 9 ")
 
-	if err := table.removeRenderer(newLoopbackCaller([]string{"b/"}), "host:/a"); errcode.Of(err) != errcode.Forbidden {
+	err := table.removeRenderer(newLoopbackCaller([]string{"b/"}), "host:/a", "", start)
+	if errcode.Of(err) != errcode.Forbidden {
 		t.Errorf("removal by a reader of another prefix: %v, expected forbidden", err)
 	}
-	testutil.RequireNoError(t, table.removeRenderer(LocalReader, "host:/a"))
+	testutil.RequireNoError(t, table.removeRenderer(LocalReader, "host:/a", "", start))
 	restartNode()
 	requireState(0, "")
 
@@ -63,7 +68,8 @@ func TestRendererRegistrationIsSavedAfterADiskFailure(t *testing.T) {
 	path, report := filepath.Join(t.TempDir(), "absent", "renderers.json"), apitypes.RendererReport{Output: "host:/a"}
 	testutil.RequireNoError(t, table.loadFile(path, time.Now()))
 	if table.recordReport(LocalReader, report, time.Now()) == nil ||
-		table.removeRenderer(LocalReader, "host:/a") == nil || len(table.listRenderers(time.Now())) != 1 {
+		table.removeRenderer(LocalReader, "host:/a", "", time.Now()) == nil ||
+		len(table.listRenderers(time.Now())) != 1 {
 		t.Fatal("a failed write was not reported, or the renderer is not listed")
 	}
 	testutil.RequireNoError(t, os.Mkdir(filepath.Dir(path), 0o700))
@@ -74,20 +80,136 @@ func TestRendererRegistrationIsSavedAfterADiskFailure(t *testing.T) {
 	}
 }
 
-func TestRendererReportsAreAuthorizedAndLimited(t *testing.T) {
-	var table rendererTable
-	recordReport := func(readable, prefix, output string) errcode.Code {
-		report := apitypes.RendererReport{Output: output, Prefix: []byte(prefix)}
-		return errcode.Of(table.recordReport(newLoopbackCaller([]string{readable}), report, time.Now()))
-	}
-	for i := range maxRendererCount {
-		if code := recordReport("a/", "a/", fmt.Sprint(i)); code != "" {
-			t.Fatalf("renderer %d was refused with %s", i, code)
+// newTokenCaller returns the caller of a token that is not stored.
+func newTokenCaller(token system.Token) *Caller {
+	caller := &Caller{secret: token.Name, token: token, readGrant: token.ReadGrant(), writeGrant: token.WriteGrant()}
+	caller.record.Store(&tokenRecord{})
+	return caller
+}
+
+func newReader(name, prefix string) *Caller {
+	return newTokenCaller(system.Token{Name: name, ReadPrefixes: []string{prefix}})
+}
+
+func requireRenderers(t *testing.T, table *rendererTable, now time.Time, expected ...string) {
+	t.Helper()
+	var actual []string
+	for _, renderer := range table.listRenderers(now) {
+		if !strings.HasPrefix(renderer.Output, "filler") {
+			actual = append(actual, fmt.Sprint(renderer.Output, " ", string(renderer.Prefix), " ", renderer.Failure))
 		}
 	}
-	actual := fmt.Sprint(recordReport("a/", "a/", "new"), " ", recordReport("b/", "b/", "0"), " ",
-		recordReport("b/", "a/", "0"), " ", recordReport("a/", "a/", "0"))
-	if expected := "overloaded forbidden unauthenticated "; actual != expected {
-		t.Errorf("codes %q, expected %q", actual, expected)
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("renderers = %q, expected %q", actual, expected)
 	}
+}
+
+func TestRenderersThatShareANameAreTrackedApart(t *testing.T) {
+	var table rendererTable
+	now := time.Now()
+	runRenderers := func(seconds int, caller *Caller, fileIDs ...string) {
+		for range seconds {
+			for _, fileID := range fileIDs {
+				now = now.Add(time.Second)
+				report := apitypes.RendererReport{Output: "host:/a", FileID: fileID, Prefix: []byte("a/")}
+				testutil.RequireNoError(t, table.recordReport(caller, report, now))
+			}
+		}
+	}
+	const healthy, silent = "host:/a a/ ", "host:/a a/ silent"
+	proxy := newReader("proxy", "a/")
+	runRenderers(20, proxy, "first")
+	for _, fileID := range []string{"short-1", "short-2", "short-3"} {
+		runRenderers(1, proxy, fileID)
+	}
+	runRenderers(20, proxy, "rebooted")
+	requireRenderers(t, &table, now, healthy)
+	runRenderers(2, proxy, "rebooted", "twin")
+	runRenderers(20, proxy, "twin")
+	requireRenderers(t, &table, now, silent, healthy)
+	runRenderers(20, proxy, "twin", "replacement")
+	requireRenderers(t, &table, now, healthy, healthy)
+	testutil.RequireNoError(t, table.removeRenderer(proxy, "host:/a", "twin", now))
+	requireRenderers(t, &table, now, healthy)
+
+	runRenderers(20, newReader("renamed", "a/"), "replacement")
+	requireRenderers(t, &table, now, healthy)
+	runRenderers(20, newReader("stranger", "a/"), "")
+	requireRenderers(t, &table, now, silent, healthy)
+}
+
+func TestOnlyItsOwnerOrAWriterRemovesARenderer(t *testing.T) {
+	owner := newReader("proxy", "a/")
+	for caller, expected := range map[*Caller]errcode.Code{
+		owner: "", newReader("stranger", "a/"): errcode.Forbidden, LocalReader: errcode.Forbidden,
+		newTokenCaller(system.Token{Name: "writer", WritePrefixes: []string{"a/"}}): "",
+		newTokenCaller(system.Token{Name: "admin", Admin: true}):                    "",
+	} {
+		var table rendererTable
+		report := apitypes.RendererReport{Output: "host:/a", FileID: "id", Prefix: []byte("a/")}
+		testutil.RequireNoError(t, table.recordReport(owner, report, time.Now()))
+		if code := errcode.Of(table.removeRenderer(caller, "host:/a", "", time.Now())); code != expected {
+			t.Errorf("removal by %q: code %q, expected %q", caller.Name(), code, expected)
+		}
+	}
+}
+
+func TestNoTokenDisplacesTheRenderersOfAnother(t *testing.T) {
+	for _, isOnce := range []bool{true, false} {
+		var table rendererTable
+		now, other := time.Now(), newReader("other", "other/")
+		for i := range 2 * maxRendererCount {
+			report := apitypes.RendererReport{
+				Output: fmt.Sprint("filler", i), Prefix: fmt.Append(nil, "other/", i), Once: isOnce,
+				Failure: apitypes.RenderEmpty,
+			}
+			isRefused := errcode.Of(table.recordReport(other, report, now)) == errcode.Overloaded
+			if isRefused != (!isOnce && i >= maxRendererCount) {
+				t.Fatalf("renderer %d: refused = %t", i, isRefused)
+			}
+		}
+		report := apitypes.RendererReport{Output: "host:/a", Prefix: []byte("a/")}
+		if code := errcode.Of(table.recordReport(other, report, now)); code != errcode.Forbidden {
+			t.Errorf("report of an unreadable prefix: code %q, expected forbidden", code)
+		}
+		testutil.RequireNoError(t, table.recordReport(newReader("proxy", "a/"), report, now))
+		expected := []string{"host:/a a/ "}
+		if !isOnce {
+			expected = append(expected, "untracked-files other/ limit")
+		}
+		requireRenderers(t, &table, now, expected...)
+		if count := len(table.listRenderers(now)); count != maxRendererCount+len(expected)-1 {
+			t.Errorf("%d renderers are listed, expected %d and the overflow record", count, maxRendererCount)
+		}
+	}
+}
+
+func TestRenderersAreMergedOnlyFromANewerCopy(t *testing.T) {
+	path, now := filepath.Join(t.TempDir(), "renderers.json"), time.Now()
+	startNode := func(content []byte, copies ...[]byte) *rendererTable {
+		table := &rendererTable{}
+		testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
+		_ = table.loadFile(path, now) // A damaged file is one of the cases.
+		if isNew := !bytes.HasSuffix(content, []byte("}")); table.isIncomplete() != isNew {
+			t.Errorf("incomplete = %t after loading %q", !isNew, content)
+		}
+		testutil.RequireNoError(t, table.mergeCopies(copies))
+		return table
+	}
+	const silent = "host:/a a/ silent"
+	table := startNode([]byte(`[{"output":"host:/a","prefix_base64":"YS8=","index":0,"failure":"silent"}]`))
+	requireRenderers(t, table, now, silent)
+	withOne := table.exportCopy()
+	report := apitypes.RendererReport{Output: "host:/a", FileID: "id", Prefix: []byte("a/")}
+	testutil.RequireNoError(t, table.recordReport(newReader("proxy", "a/"), report, now.Add(time.Minute)))
+	requireRenderers(t, table, now, "host:/a a/ ")
+	withOwner := table.exportCopy()
+	testutil.RequireNoError(t, table.removeRenderer(LocalReader, "host:/a", "id", now))
+	withNone := table.exportCopy()
+
+	requireRenderers(t, startNode(nil, nil, []byte("{"), withOne, withOwner), now, silent)
+	requireRenderers(t, startNode([]byte("{damaged"), withOwner), now, silent)
+	requireRenderers(t, startNode(nil, withOwner, withNone), now)
+	requireRenderers(t, startNode(withNone, withOwner), now)
+	requireRenderers(t, startNode([]byte(`{"revision":1}`), withOwner), now, silent)
 }

@@ -128,6 +128,7 @@ func (s *Service) CheckReady() error {
 func (s *Service) GetStatus() apitypes.Status {
 	status := s.node.Status()
 	status.StalenessEstimateMs = apitypes.ToMilliseconds(s.EstimateStaleness())
+	status.RenderersIncomplete = s.renderers.isIncomplete()
 	status.Renderers = s.renderers.listRenderers(time.Now())
 	for _, renderer := range status.Renderers {
 		if renderer.Failure != "" {

@@ -3,6 +3,8 @@ package cli_test
 import (
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -13,7 +15,7 @@ import (
 
 func TestRendererThatCannotConfirmFailsWaitAcrossRestarts(t *testing.T) {
 	t.Parallel()
-	for _, cause := range []string{"revoked token", "SIGTERM"} {
+	for _, cause := range []string{"revoked token", "SIGTERM", "lost data directory"} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
 			cluster := testcluster.Start(t, 1, 1)
@@ -28,12 +30,22 @@ func TestRendererThatCannotConfirmFailsWaitAcrossRestarts(t *testing.T) {
 				match = regexp.MustCompile(`Rendered: +(.*) at index [1-9]`).FindStringSubmatch(status)
 				return match != nil
 			})
-			if cause == "SIGTERM" {
+			if cause != "revoked token" {
 				renderer.Terminate()
 			} else {
 				cluster.RequireSuccess("wait", strings.Fields(cluster.RequireSuccess("token", "revoke", "proxy"))[1])
 			}
+			if cause == "lost data directory" {
+				testcluster.WaitUntil(t, "the voter has a copy", func() bool {
+					directory := filepath.Join(cluster.Nodes[0].DataDirectory, "renderer-copies")
+					_, err := os.Stat(filepath.Join(directory, site.Name+".json"))
+					return err == nil
+				})
+			}
 			site.Kill()
+			if cause == "lost data directory" {
+				testutil.RequireNoError(t, os.RemoveAll(site.DataDirectory))
+			}
 			testcluster.StartNodes(t, site)
 
 			cluster.RequireExit(9, "not rendered to", "apply", "--prefix", "r/",

@@ -129,7 +129,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			"service", "DivergedNode", "MinIndex:1",
 		},
 		"any reader removes a renderer": {
-			mutation{"service", `caller\.checkPrefix\(record\.Prefix\) != nil`, "false"},
+			mutation{"service", `caller\.checkPrefix\(r\.Prefix\) == nil`, "true"},
 			"service", "ConfirmsOrIsRemoved", "forbidden",
 		},
 		"making room truncates the snapshot's chunks": {

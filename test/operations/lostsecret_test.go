@@ -54,7 +54,7 @@ func TestSecretSurvivesALostResponse(t *testing.T) {
 		var created client.CreatedToken
 		testutil.RequireNoError(t, json.Unmarshal([]byte(result.Stdout), &created))
 		if created.Secret == "" || created.Secret == secret || (created.Index != 0) != (step.exitCode == 0) {
-			t.Fatalf("token %s printed %q, expected a new secret, and an index on success", step.arguments, result.Stdout)
+			t.Fatalf("token %s printed %q, expected a secret, and an index on success", step.arguments, result.Stdout)
 		}
 		secret = created.Secret
 		cluster.RequireSuccess("token", "list", "--token", secret)

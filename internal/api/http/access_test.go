@@ -54,8 +54,8 @@ var accessTable = []struct {
 	{accesstest.Read, "POST /v1/ruleset/check " + ownRuleSet},
 	{accesstest.ReadAll, `POST /v1/ruleset/check {"rule_set":{"prefix":"own","complete":true},"ops":[]}`},
 	{accesstest.Read, `PUT /v1/renderers {"output":"host:/own","prefix_base64":"b3duLw==","index":2}`},
-	{accesstest.ReadAll, `PUT /v1/renderers {"output":"host:/other","prefix_base64":"b3duLw==","index":2}`},
-	{accesstest.ReadAll, "DELETE /v1/renderers?output=host:/other"},
+	{accesstest.ReadAll, `PUT /v1/renderers {"output":"host:/wide","prefix_base64":"b3du","index":2}`},
+	{accesstest.WriteAll, "DELETE /v1/renderers?output=host:/other"},
 
 	{accesstest.Write, "PUT /v1/kv/own/key 2"},
 	{accesstest.Write, "DELETE /v1/kv/own/key"},

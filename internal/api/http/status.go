@@ -91,9 +91,11 @@ func serveSetMaintenance(x *exchange, maintenance apitypes.Maintenance) error {
 }
 
 func serveRendererReport(x *exchange, report apitypes.RendererReport) error {
+	report.FileID = x.request.Header.Get(apitypes.HeaderFileID)
 	return x.sendResult(healthy, x.service.RecordRenderer(x.caller, report))
 }
 
 func serveRemoveRenderer(x *exchange) error {
-	return x.sendResult(healthy, x.service.RemoveRenderer(x.caller, x.query.Get("output")))
+	fileID := x.request.Header.Get(apitypes.HeaderFileID)
+	return x.sendResult(healthy, x.service.RemoveRenderer(x.caller, x.query.Get("output"), fileID))
 }

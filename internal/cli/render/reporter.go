@@ -1,10 +1,15 @@
 package render
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/hulvane/epilog/client"
@@ -29,8 +34,9 @@ type reporter struct {
 	renderer *Renderer
 	output   string
 	changed  chan struct{}
-	// hasWarned belongs to the goroutine that sends.
+	// hasWarned and fileID belong to the goroutine that sends.
 	hasWarned bool
+	fileID    string
 
 	mutex sync.Mutex
 	// The last installation was of source at index.
@@ -42,6 +48,18 @@ type reporter struct {
 func newReporter(renderer *Renderer) *reporter {
 	host, _ := os.Hostname() // The path alone still identifies the file.
 	return &reporter{renderer: renderer, output: host + ":" + renderer.File.Path, changed: make(chan struct{}, 1)}
+}
+
+// identifyFile returns an ID that differs between all existing files with that path, on any host and in
+// any container, or "" if the directory is missing. It can change at a reboot.
+func identifyFile(path string) string {
+	path, linkErr := resolveLinks(path)
+	var directory syscall.Stat_t
+	if linkErr != nil || syscall.Stat(filepath.Dir(path), &directory) != nil {
+		return ""
+	}
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Only Linux has one.
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(bootID, directory.Dev, directory.Ino)))
 }
 
 // recordInstallation notes the outcome err of installing source at index.
@@ -103,7 +121,8 @@ func (r *reporter) sendSingleReport(ctx context.Context) {
 func (r *Renderer) Unregister(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reportTimeout)
 	defer cancel()
-	if err := r.Client.RemoveRenderer(ctx, r.reporter.output); err != nil && client.CodeOf(err) != client.NotFound {
+	err := r.Client.RemoveRenderer(ctx, r.reporter.output, client.WithFileID(r.reporter.fileID))
+	if err != nil && client.CodeOf(err) != client.NotFound {
 		r.Logger.Warn("cannot unregister the file; run `epilog site forget-render`",
 			"output", r.reporter.output, "error", err)
 	}
@@ -112,6 +131,8 @@ func (r *Renderer) Unregister(ctx context.Context) {
 func (r *reporter) sendReport(ctx context.Context, report client.RendererReport) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
+	r.fileID = cmp.Or(identifyFile(r.renderer.File.Path), r.fileID)
+	report.FileID = r.fileID
 	err := r.renderer.Client.ReportRenderer(ctx, report)
 	if err != nil && !r.hasWarned && !report.Once {
 		r.renderer.Logger.Warn("cannot report to the first endpoint, so it cannot confirm this file", "error", err)

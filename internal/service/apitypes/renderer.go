@@ -8,11 +8,14 @@ import (
 // RendererReportInterval is how often a running renderer repeats its report.
 const RendererReportInterval = time.Second
 
+// HeaderFileID carries RendererReport.FileID, also in the request that ends a registration.
+const HeaderFileID = "Epilog-File-Id"
+
 // RenderFailure is the step at which a renderer fails. It replaces the error's text,
 // which can hold keys and values, while a node's status must not.
 type RenderFailure string
 
-// The failures. A node itself sets RenderSilent.
+// The failures. A node itself sets RenderSilent and RenderLimit.
 const (
 	RenderRead    RenderFailure = "read"
 	RenderEmpty   RenderFailure = "empty"
@@ -21,6 +24,7 @@ const (
 	RenderInstall RenderFailure = "install"
 	RenderReload  RenderFailure = "reload"
 	RenderSilent  RenderFailure = "silent"
+	RenderLimit   RenderFailure = "limit"
 )
 
 var renderFailureDescriptions = map[RenderFailure]string{
@@ -31,6 +35,7 @@ var renderFailureDescriptions = map[RenderFailure]string{
 	RenderInstall: "it cannot replace the file",
 	RenderReload:  "its reload command fails",
 	RenderSilent:  "it has stopped or its token is refused; if it is gone for good, run `epilog site forget-render`",
+	RenderLimit:   "the node has more renderers than it can track; stop some, and run `epilog site forget-render`",
 }
 
 // IsValid reports whether f is empty or one of the failures.
@@ -38,8 +43,10 @@ func (f RenderFailure) IsValid() bool { return f == "" || renderFailureDescripti
 
 // RendererReport is the body of PUT /v1/renderers.
 type RendererReport struct {
-	// Output identifies the renderer, as host:path.
+	// Output names the file, as host:path.
 	Output string `json:"output"`
+	// FileID, which is optional, tells apart the files with one Output.
+	FileID string `json:"-"`
 	Prefix []byte `json:"prefix_base64"`
 	// Index is the newest index at which the prefix is as in the last attempt, and
 	// Failure is set if that attempt failed.
@@ -49,7 +56,7 @@ type RendererReport struct {
 	Once bool `json:"once,omitzero"`
 }
 
-// Renderer is a node's record of the last RendererReport of one Output.
+// Renderer is a node's record of the last RendererReport of one file.
 type Renderer struct {
 	Output string `json:"output"`
 	// Prefix is known only to nodes, because a status holds no keys.

@@ -42,6 +42,8 @@ type Config struct {
 	Liveness func() map[string]bool
 	// ListVoters, if set, returns the voters even while the store has no roster.
 	ListVoters func() []system.Site
+	// RendererDirectory, on a voter, holds a copy of each other node's registered renderers.
+	RendererDirectory string
 }
 
 // Fleet is both sides of the protocol. It is safe for concurrent use.
@@ -57,6 +59,9 @@ type Fleet struct {
 	past     pastReader
 	// countHandshakes returns how many sessions the node has opened.
 	countHandshakes func() uint64
+
+	// copyMutex guards the files of Config.RendererDirectory.
+	copyMutex sync.Mutex
 
 	// mutex guards the fields below and the mutable fields of each site.
 	mutex  sync.Mutex

@@ -28,6 +28,9 @@ const (
 	methodCheckToken
 	// methodRestores returns the records of restores as JSON, if the history is at least index.
 	methodRestores
+	// methodLoadRenderers returns the caller's copy of its registered renderers, which methodStoreRenderers replaces.
+	methodLoadRenderers
+	methodStoreRenderers
 )
 
 type request struct {
@@ -37,12 +40,18 @@ type request struct {
 	secretHash   string
 	// relayTo, if set, names the site to which the receiver passes the request.
 	relayTo string
+	// content is encoded only for methodStoreRenderers.
+	content []byte
 }
 
 func encodeRequest(r request) []byte {
 	buffer := wire.AppendUvarints([]byte{formatVersion, byte(r.method)}, r.index, r.limit)
 	buffer = wire.AppendBytes(wire.AppendBytes(buffer, r.keys.Start), r.keys.End)
-	return wire.AppendBytes(wire.AppendBytes(buffer, r.secretHash), r.relayTo)
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, r.secretHash), r.relayTo)
+	if r.method == methodStoreRenderers {
+		buffer = wire.AppendBytes(buffer, r.content)
+	}
+	return buffer
 }
 
 func decodeRequest(encoded []byte) (request, error) {
@@ -51,13 +60,16 @@ func decodeRequest(encoded []byte) (request, error) {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
 	}
 	decoded := request{
-		method: method(reader.Enum(byte(methodRestores))), index: reader.Uvarint(), limit: reader.Uvarint(),
+		method: method(reader.Enum(byte(methodStoreRenderers))), index: reader.Uvarint(), limit: reader.Uvarint(),
 		keys: kv.Range{Start: reader.Bytes(), End: reader.Bytes()}, secretHash: reader.Text(), relayTo: reader.Text(),
+	}
+	if decoded.method == methodStoreRenderers {
+		decoded.content = reader.Bytes()
 	}
 	return decoded, reader.Finish()
 }
 
-func (f *Fleet) handleCall(ctx context.Context, _ transport.Identity, encoded []byte) ([]byte, error) {
+func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encoded []byte) ([]byte, error) {
 	decoded, err := decodeRequest(encoded)
 	if err != nil {
 		return nil, errcode.New(errcode.InvalidRequest, "decode fleet request: %v", err)
@@ -73,10 +85,12 @@ func (f *Fleet) handleCall(ctx context.Context, _ transport.Identity, encoded []
 	defer cancel()
 	defer context.AfterFunc(f.lifetime, cancel)()
 
-	if decoded.relayTo != "" {
+	response := wire.AppendBytes(nil, f.config.Name)
+	if decoded.method == methodLoadRenderers || decoded.method == methodStoreRenderers {
+		return f.serveCopy(response, caller.Name, decoded) // A relay would pass for the owner.
+	} else if decoded.relayTo != "" {
 		return f.relayRequest(ctx, decoded)
 	}
-	response := wire.AppendBytes(nil, f.config.Name)
 	switch decoded.method {
 	case methodStatus:
 		return f.appendStatus(ctx, response, decoded.index), nil

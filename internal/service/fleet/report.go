@@ -51,6 +51,7 @@ func codeReport(c *codec, s *apitypes.Status) {
 	})
 	codeIntegers(c, &s.LogFormat)
 	codeIntegers(c, &s.KnownHistory)
+	codeFlags(c, &s.RenderersIncomplete)
 }
 
 // appendReport encodes status, which a site built after holding a poll for held.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
-	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 )
 
@@ -19,10 +18,7 @@ func (f *Fleet) CheckToken(ctx context.Context, secret string) error {
 	verdicts := make(chan error, len(voters))
 	for _, voter := range voters {
 		go func() {
-			target := &site{enrolment: enrolment{name: voter.Name, address: voter.Address, role: peer.Voter}}
-			_, err := f.callDirectly(ctx, target, request{
-				method: methodCheckToken, secretHash: system.HashSecret(secret),
-			})
+			_, err := f.callVoter(ctx, voter, request{method: methodCheckToken, secretHash: system.HashSecret(secret)})
 			verdicts <- err
 		}()
 	}

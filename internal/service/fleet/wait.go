@@ -42,7 +42,7 @@ func (f *Fleet) WaitIndex(ctx context.Context, query apitypes.WaitQuery) (apityp
 	}
 	hasIndex := func(s *site) bool {
 		return s.isRecent(oldest) && servesHistory(s.report, history) && s.report.AppliedIndex >= query.Index &&
-			findPendingRenderer(s.report, &query) == nil
+			findPendingRenderer(s.report, &query) == nil && (query.RenderPrefix == nil || !s.report.RenderersIncomplete)
 	}
 	updateResult := func() {
 		pending, result.RenderFailureCount = f.omitSites(pending, hasIndex), 0
@@ -131,6 +131,9 @@ func explainPending(report *apitypes.Status, query *apitypes.WaitQuery, history 
 	}
 	if renderer := findPendingRenderer(report, query); renderer != nil && report.AppliedIndex >= query.Index {
 		return fmt.Sprintf("index %d is applied but not rendered to %s", query.Index, renderer.Output)
+	}
+	if report.RenderersIncomplete && report.AppliedIndex >= query.Index {
+		return "its data directory is new, and a majority of the voters has yet to tell it which files it renders"
 	}
 	return fmt.Sprintf("applied index is %d", report.AppliedIndex)
 }

@@ -1,0 +1,25 @@
+package fleet
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/wire"
+)
+
+func TestCopyOfRenderersSurvivesPowerLoss(t *testing.T) {
+	disk := powerloss.NewDisk(t)
+	before := &Fleet{config: Config{RendererDirectory: filepath.Join(disk.Root, "copies")}}
+	_, err := before.serveCopy(nil, "site", request{method: methodStoreRenderers, content: []byte("content")})
+	testutil.RequireNoError(t, err)
+	image := disk.TakeSnapshot().WriteImage(t, powerloss.KeepSynced)
+	after := &Fleet{config: Config{RendererDirectory: filepath.Join(image, "copies")}}
+	for owner, expected := range map[string]string{"site": "content", "other": ""} {
+		response, err := after.serveCopy(nil, owner, request{method: methodLoadRenderers})
+		if actual := wire.NewReader(response).Text(); err != nil || actual != expected {
+			t.Errorf("copy of %s = %q, %v, expected %q", owner, actual, err, expected)
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package service
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+// rendererStorage keeps a rendererTable in a file, of which the voters hold copies.
+type rendererStorage struct {
+	// path is empty if the table is in memory only.
+	path string
+	// isUnsaved is set while the records may differ from saved, the content of the file.
+	isUnsaved bool
+	saved     []byte
+	// revision counts the changes of the file. It is 0 until the voters' copies have been merged into a new one.
+	revision uint64
+	// loadedRevision is that of the file at loadedAt.
+	loadedRevision uint64
+	loadedAt       time.Time
+	// exported is set before the file is written, so that the copies need not wait for the disk.
+	exported atomic.Pointer[[]byte]
+	changed  chan struct{}
+}
+
+// rendererFile is the content of the file and of its copies.
+type rendererFile struct {
+	Revision  uint64           `json:"revision"`
+	Renderers []storedRenderer `json:"renderers"`
+}
+
+type storedRenderer struct {
+	apitypes.RendererReport
+	ID    string `json:"file_id,omitempty"`
+	Owner string `json:"owner,omitempty"`
+}
+
+func decodeRendererFile(content []byte) (file rendererFile, err error) {
+	if bytes.HasPrefix(content, []byte("{")) {
+		err = json.Unmarshal(content, &file)
+	} else {
+		err = json.Unmarshal(content, &file.Renderers) // Version 1 has only the list.
+	}
+	if err != nil {
+		return rendererFile{}, err
+	}
+	return file, nil
+}
+
+// LoadRenderers reads the registered renderers from the file at path, and keeps that file current from
+// then on, also after an error. Each of them is failing until it reports.
+func (s *Service) LoadRenderers(path string) error { return s.renderers.loadFile(path, time.Now()) }
+
+// MergeRenderers adds the renderers of the newest of copies, if the file that was loaded is older.
+func (s *Service) MergeRenderers(copies [][]byte) error { return s.renderers.mergeCopies(copies) }
+
+// ExportRenderers returns what the voters must hold, or nil if no renderer was ever registered, and
+// a channel that signals each change.
+func (s *Service) ExportRenderers() (content []byte, changed <-chan struct{}) {
+	return s.renderers.exportCopy(), s.renderers.changed
+}
+
+func (t *rendererTable) loadFile(path string, now time.Time) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.path, t.loadedAt, t.changed = path, now, make(chan struct{}, 1)
+	content, err := fsutil.ReadOptionalFile(path)
+	if err != nil || content == nil {
+		return err
+	}
+	file, err := decodeRendererFile(content)
+	t.saved, t.revision, t.loadedRevision = content, file.Revision, file.Revision
+	t.addStoredLocked(file.Renderers)
+	return err
+}
+
+// addStoredLocked puts renderers before those that have registered since the start.
+func (t *rendererTable) addStoredLocked(renderers []storedRenderer) {
+	var added []*rendererRecord
+	for _, stored := range renderers {
+		stored.FileID = stored.ID
+		record := &rendererRecord{
+			RendererReport: stored.RendererReport, owner: stored.Owner,
+			receivedAt: t.loadedAt, failingSince: t.loadedAt,
+		}
+		if position := slices.IndexFunc(t.records, record.isSameFile); position >= 0 {
+			t.records[position].registeredAt = time.Time{}
+		} else {
+			added = append(added, record)
+		}
+	}
+	t.records = append(added, t.records...)
+}
+
+func (t *rendererTable) mergeCopies(copies [][]byte) error {
+	var newest rendererFile
+	for _, content := range copies {
+		// A damaged copy counts as a missing one.
+		if file, _ := decodeRendererFile(content); file.Revision > newest.Revision {
+			newest = file
+		}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if newest.Revision > t.loadedRevision {
+		t.addStoredLocked(newest.Renderers)
+		t.enforceLimitLocked(t.loadedAt)
+	}
+	if newest.Revision > t.loadedRevision || t.revision == 0 {
+		t.revision = max(t.revision, newest.Revision) + 1
+	}
+	t.isUnsaved = true
+	return t.saveLocked()
+}
+
+func (t *rendererTable) exportCopy() []byte {
+	if content := t.exported.Load(); content != nil {
+		return *content
+	}
+	return nil
+}
+
+// isIncomplete reports whether renderers may be missing that only the voters know.
+func (t *rendererTable) isIncomplete() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.path != "" && t.revision == 0
+}
+
+// saveLocked writes each renderer as the next start must see it: unconfirmed.
+func (t *rendererTable) saveLocked() error {
+	if !t.isUnsaved || t.path == "" {
+		return nil
+	}
+	file := rendererFile{Revision: t.revision}
+	for _, record := range t.records {
+		stored := storedRenderer{record.RendererReport, record.FileID, record.owner}
+		if record.isRepeated() {
+			stored.Index, stored.Failure = 0, apitypes.RenderSilent
+		}
+		file.Renderers = append(file.Renderers, stored)
+	}
+	content := apitypes.Marshal(file)
+	previous, _ := decodeRendererFile(t.saved) // A damaged file has revision 0.
+	if file.Revision > 0 && file.Revision == previous.Revision && !bytes.Equal(content, t.saved) {
+		file.Revision++
+		content = apitypes.Marshal(file)
+	}
+	if file.Revision > 1 || len(file.Renderers) > 0 {
+		t.exported.Store(&content)
+		syncutil.Notify(t.changed)
+	}
+	if !bytes.Equal(content, t.saved) {
+		if err := fsutil.WriteFileAtomic(t.path, content, 0o600); err != nil {
+			return err
+		}
+	}
+	t.saved, t.revision, t.isUnsaved = content, file.Revision, false
+	return nil
+}

@@ -1,0 +1,18 @@
+# A live `render` hid a dead one with the same host name and path
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Two containers with one host name each rendered their own copy of a path. After one `render` was killed, `status --stale` and `apply --wait` exited with 0.
+
+**Cause.** A registration was keyed by `host:path` alone, and each report replaced the last.
+
+**Fix.** A report carries a file ID: a hash of the boot ID and of the directory's device and inode. The ID changes at a reboot or in a new container, so a new ID succeeds one
+registration of the same name and token, if that has been silent for 3 s and since before the new one began. Two that ever ran together keep two registrations.
+
+The ID is a header, because a node of the third release refuses unknown JSON members, and `render` may be upgraded first.
+
+**Rejected.** An ID for each process: two processes on one file would leave a dead entry. An ID in the state file: an image that was built with `render --once` would give it to every container.
+
+**Cost.** After a reboot, `--wait` can take up to 3 s longer. If one container dies before its twin first starts, the node cannot tell that from a replacement.
+
+**Test.** `TestRenderersThatShareANameAreTrackedApart`.
