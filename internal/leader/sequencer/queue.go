@@ -67,6 +67,33 @@ func (q *submissionQueue) takeSubmissions(maxCount int) []*Submission {
 	return taken
 }
 
+// returnSubmissions puts back taken submissions, after the token with secret has used up a turn of
+// the loop. Every other token's submissions then precede its own. It returns those of that token that
+// no longer fit, because a quarter of the queue stays free for the others.
+func (q *submissionQueue) returnSubmissions(returned []*Submission, secret string) (refused []*Submission) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var others, own []*Submission
+	q.size = 0
+	ownSize := 0
+	for _, submission := range slices.Concat(returned, q.submissions) {
+		size := submission.measureMemory()
+		switch {
+		case submission.Request.Token != secret:
+			others = append(others, submission)
+		case len(own) < maxQueuedCount*3/4 && ownSize+size <= maxQueuedSize*3/4:
+			own, ownSize = append(own, submission), ownSize+size
+		default:
+			refused = append(refused, submission)
+			continue
+		}
+		q.size += size
+	}
+	q.submissions = slices.Concat(others, own)
+	syncutil.Notify(q.added)
+	return refused
+}
+
 // close refuses further submissions. The queued ones can still be taken.
 func (q *submissionQueue) close() {
 	q.mutex.Lock()

@@ -21,6 +21,9 @@ import (
 // maintenanceInterval bounds the delay of a checkpoint request or a new voter set.
 const maintenanceInterval = 250 * time.Millisecond
 
+// maxTurnDuration is several times what a turn of ordinary submissions takes.
+const maxTurnDuration = 10 * time.Millisecond
+
 // The inline read budget must include the deleted keys that a scan of the store skips.
 var _ kv.BudgetedScanner = (*store.View)(nil)
 
@@ -223,12 +226,20 @@ func (r *Runner) runLoop(ctx context.Context) {
 	}
 }
 
+// submitQueued ends early after maxTurnDuration, so that expensive requests delay neither blocks nor other tokens.
 func (r *Runner) submitQueued(maxCount int) {
-	for _, submission := range r.submissions.takeSubmissions(maxCount) {
+	taken, deadline := r.submissions.takeSubmissions(maxCount), time.Since(r.startTime)+maxTurnDuration
+	for i, submission := range taken {
 		if r.core == nil || r.core.hasSteppedDown {
 			submission.replies <- Reply{Err: ErrNotLeader}
-		} else {
-			r.core.Submit(submission)
+			continue
+		}
+		secret := submission.Request.Token
+		if r.core.Submit(submission); time.Since(r.startTime) > deadline {
+			for _, refused := range r.submissions.returnSubmissions(taken[i+1:], secret) {
+				refused.replies <- Reply{Err: errQueueFull}
+			}
+			return
 		}
 	}
 }
