@@ -79,9 +79,9 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 		return Evaluation{}, err
 	}
 	evaluation := Evaluation{submission: submission, writer: writer, blockTime: c.blockTime}
-	evaluation.thenRules = rules.Match(submission.then.writes)
+	evaluation.thenRules = rules.MatchSorted(submission.then.writes)
 	if len(submission.otherwise.ops) > 0 {
-		evaluation.elseRules = rules.Match(submission.otherwise.writes)
+		evaluation.elseRules = rules.MatchSorted(submission.otherwise.writes)
 	}
 	return evaluation, nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -80,7 +81,7 @@ func Authenticate(state kv.Reader, secret string) (Token, error) {
 	return token, err
 }
 
-// Grant is the user keys that a token may access in one way.
+// Grant is the user keys that a token may access in one way. Its ranges are disjoint prefixes, in order.
 type Grant []kv.Range
 
 // ReadGrant returns the keys that t may read, which include those it may write.
@@ -95,19 +96,31 @@ func (t *Token) buildGrant(prefixes []string) Grant {
 	if t.Admin {
 		return Grant{{}}
 	}
-	grant := make(Grant, len(prefixes))
-	for i, prefix := range prefixes {
-		grant[i] = kv.PrefixRange([]byte(prefix))
+	var grant Grant
+	for _, prefix := range slices.Sorted(slices.Values(prefixes)) {
+		if !grant.AllowsKey([]byte(prefix)) {
+			grant = append(grant, kv.PrefixRange([]byte(prefix)))
+		}
 	}
 	return grant
 }
 
+// findRange returns the first range of g that ends after key, or nil.
+func (g Grant) findRange(key []byte) *kv.Range {
+	if index := sort.Search(len(g), func(i int) bool { return g[i].EndsAfter(key) }); index < len(g) {
+		return &g[index]
+	}
+	return nil
+}
+
 // AllowsKey reports whether g includes key.
 func (g Grant) AllowsKey(key []byte) bool {
-	return slices.ContainsFunc(g, func(granted kv.Range) bool { return granted.Contains(key) })
+	granted := g.findRange(key)
+	return granted != nil && granted.Contains(key)
 }
 
 // AllowsRange reports whether one prefix of g includes all of keys.
 func (g Grant) AllowsRange(keys kv.Range) bool {
-	return slices.ContainsFunc(g, func(granted kv.Range) bool { return granted.Covers(keys) })
+	granted := g.findRange(keys.Start)
+	return granted != nil && granted.Covers(keys)
 }
