@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/store/watch"
@@ -44,13 +45,21 @@ type HistoryQuery struct {
 	CountsDeleted bool
 }
 
+func (q *HistoryQuery) getKeyLimit() int {
+	return min(cmp.Or(q.KeyLimit, defaultHistoryKeyLimit), maxHistoryKeyCount/q.Limit)
+}
+
+// EstimateSize returns the most bytes that the keys and messages of the page can have.
+func (q *HistoryQuery) EstimateSize() int {
+	return q.Limit * (q.getKeyLimit()*kv.MaxKeySize + txn.MaxMessageSize)
+}
+
 // ListHistory returns the newest transactions that changed keys under the prefix of
 // query: from the log, then from the kept versions. Fewer entries than its limit, or
 // none, mean the end only if NextIndex is 0.
 func (s *Service) ListHistory(ctx context.Context, read *Read, query HistoryQuery) (apitypes.History, error) {
 	prefix, lastIndex, limit := query.Prefix, query.LastIndex, query.Limit
-	keys, keyLimit := kv.PrefixRange(prefix),
-		min(cmp.Or(query.KeyLimit, defaultHistoryKeyLimit), maxHistoryKeyCount/limit)
+	keys, keyLimit := kv.PrefixRange(prefix), query.getKeyLimit()
 	if err := cmp.Or(read.caller.checkRange(keys), s.checkHistory(read.view, lastIndex)); err != nil {
 		return apitypes.History{}, err
 	}

@@ -105,13 +105,16 @@ func (r *Read) ScanRecords(keys kv.Range, visit func(*chunk.Record) bool) error 
 }
 
 // ScanBorrowed is Scan for a visit that retains no value, so that all are decoded into one buffer.
-// It must be called inside Guard.
-func (r *Read) ScanBorrowed(keys kv.Range, visit func(kv.Item) bool) error {
+// It first passes each value to admitValue, and ends at its error. It must be called inside Guard.
+func (r *Read) ScanBorrowed(keys kv.Range, admitValue func(codec.Value) error, visit func(kv.Item) bool) error {
 	var values codec.Buffer
-	return r.ScanRecords(keys, func(record *chunk.Record) bool {
+	var refusal error
+	err := r.ScanRecords(keys, func(record *chunk.Record) bool {
 		values.Reset()
-		return visit(record.BuildItem(values.Decode(record.Value)))
+		refusal = admitValue(record.Value)
+		return refusal == nil && visit(record.BuildItem(values.Decode(record.Value)))
 	})
+	return cmp.Or(err, refusal)
 }
 
 // ScanReverse is Scan in descending order.

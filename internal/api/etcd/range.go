@@ -178,7 +178,11 @@ func (c *call) selectItems(source state, request *pb.RangeRequest) (rangeResult,
 			chargedSize, sizeErr = heldSize, c.growResponse(heldSize-chargedSize)
 		}
 		item := record.BuildItem(nil)
-		if sizeErr == nil && needsValues {
+		switch {
+		case sizeErr != nil || !needsValues:
+		case result.hasMore: // In a shared buffer, one item that stays would retain those that are dropped.
+			item.Value = record.Value.Decode()
+		default:
 			item.Value = values.Decode(record.Value)
 		}
 		result.items = append(result.items, item)

@@ -88,7 +88,7 @@ func (x *exchange) openBody(subject string, limit, memoryPerByte int64) (body io
 	if x.access == AccessReader {
 		share = x.service.Budget.Reads
 	}
-	x.reservation.Share = share.GetTokenShare(x.caller.Name())
+	x.useShare(share)
 	x.maxBodyMemory = int(min(size*memoryPerByte, budget.MaxSize))
 	return body, x.reserveBodyMemory(int(max(size, 1)))
 }

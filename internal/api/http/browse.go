@@ -23,5 +23,8 @@ func serveKeys(x *exchange) error {
 		return err
 	}
 	defer read.Release()
+	if err := x.reserveResponse(limit * kv.MaxKeySize); err != nil {
+		return err
+	}
 	return x.sendResult(read.PreviewKeys(keys, boundary, isBackward, limit))
 }

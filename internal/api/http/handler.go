@@ -133,6 +133,8 @@ type exchange struct {
 	reservation budget.Reservation
 	// maxBodyMemory is the most that the decoded body can take.
 	maxBodyMemory int
+	// responseMemory is the part of reservation that reserveResponse has added.
+	responseMemory int
 	// isBodyConsumed is set once the request body has been read to its end.
 	isBodyConsumed bool
 }

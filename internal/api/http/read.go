@@ -66,7 +66,7 @@ func serveGet(x *exchange) error {
 		return err
 	}
 	defer read.Release()
-	item, found, err := read.GetItem(key)
+	item, found, err := x.getItem(&read, key)
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func serveRead(x *exchange) error {
 	defer read.Release()
 	return x.sendPage(&read, func(page *pageWriter) error {
 		for _, key := range keys {
-			if item, found, err := read.GetItem(key); err != nil || found && !page.addItem(item) {
+			if item, found, err := x.getItem(&read, key); err != nil || found && !page.addItem(item) {
 				return err
 			}
 		}
@@ -204,8 +204,10 @@ func serveMatch(x *exchange, findSuffix func(read *service.Read, prefix []byte) 
 		if err != nil || !found {
 			return err
 		}
-		item, _, err := read.GetItem(slices.Concat(prefix, suffix))
-		page.addItem(item)
+		item, _, err := x.getItem(&read, slices.Concat(prefix, suffix))
+		if err == nil {
+			page.addItem(item)
+		}
 		return err
 	})
 }

@@ -74,6 +74,9 @@ func (x *exchange) renewWriteDeadline() {
 }
 
 func (x *exchange) writeBytes(data []byte) error {
+	if x.responseMemory > 0 {
+		return x.writeReserved(data)
+	}
 	for piece := range slices.Chunk(data, 2*writeSize) {
 		x.renewWriteDeadline()
 		if _, err := x.writer.Write(piece); err != nil {
@@ -92,10 +95,17 @@ func (x *exchange) sendBytes(status int, contentType []string, body []byte) {
 
 // sendResult sends result as JSON unless err is set, and returns err.
 func (x *exchange) sendResult(result any, err error) error {
-	if err == nil {
-		x.sendBytes(http.StatusOK, typeJSON, append(apitypes.Marshal(result), '\n'))
+	if err != nil {
+		return err
 	}
-	return err
+	body := append(apitypes.Marshal(result), '\n')
+	if x.request.Method == http.MethodGet { // Any other request has had its effect, so it must not be refused.
+		if err := x.reserveResponse(len(body)); err != nil {
+			return err
+		}
+	}
+	x.sendBytes(http.StatusOK, typeJSON, body)
+	return nil
 }
 
 // sendIndex is sendResult for an apitypes.WriteResult.

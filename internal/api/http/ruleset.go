@@ -34,7 +34,7 @@ func serveRollbackPreview(x *exchange) error {
 		return err
 	}
 	defer read.Release()
-	x.reservation.Share = x.service.Budget.Reads
+	x.useShare(x.service.Budget.Reads)
 	output, separator := &stream{exchange: x, checkIntact: read.Err}, ""
 	defer output.borrowBuffer()()
 	x.setContentType(typeJSON)

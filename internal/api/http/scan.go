@@ -70,7 +70,7 @@ func serveScan(x *exchange) error {
 	}
 	defer read.Release()
 	return x.sendPage(&read, func(page *pageWriter) error {
-		return read.ScanBorrowed(options.Keys, page.limitItems(read.Index, options))
+		return read.ScanBorrowed(options.Keys, x.reserveValue, page.limitItems(read.Index, options))
 	})
 }
 

@@ -133,5 +133,8 @@ func serveHistory(x *exchange) error {
 		return err
 	}
 	defer read.Release()
+	if err := x.reserveResponse(query.EstimateSize()); err != nil {
+		return err
+	}
 	return x.sendResult(x.service.ListHistory(x.request.Context(), &read, query))
 }

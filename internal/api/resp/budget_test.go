@@ -6,6 +6,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/budget"
 )
 
@@ -46,4 +47,19 @@ func TestLargeRequestWaitsForTheBudget(t *testing.T) {
 	// A stalled transfer gives way only to a waiter.
 	defer held.AbortOnStall(&budget.ProgressClock{}, 0, held.Release)()
 	f.connect().runScript("EXISTS" + strings.Repeat(" "+strings.Repeat("k", 1000), 100) + " => :0")
+}
+
+func TestScansOfAnOpenReadEndWithTheToken(t *testing.T) {
+	f := startFixture(t, Config{IsLoopback: true})
+	s := f.server.newSession()
+	testutil.RequireNoError(t, s.authenticateToken([]byte(
+		f.CreateToken(apitypes.Token{Name: "reader", ReadPrefixes: []string{""}}))))
+	defer s.closeRead()
+	scan := []byte(encodeRequest("DBSIZE"))
+	s.executeRequest(scan)
+	_, err := f.Service.RevokeToken(t.Context(), f.Admin, "reader")
+	testutil.RequireNoError(t, err)
+	if s.executeRequest(scan); !s.isClosing {
+		t.Errorf("replies = %q, expected the end of the connection", s.reply.data)
+	}
 }

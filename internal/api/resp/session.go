@@ -159,6 +159,11 @@ func (s *session) mustWaitToRead() bool {
 func (s *session) runCommand(selected *command, request [][]byte) (err error) {
 	arguments := request[1:]
 	s.commandName = request[0]
+	if selected.class == classRange { // Thousands of them can share one read, and each may take a second.
+		if err := s.checkToken(); err != nil {
+			return err
+		}
+	}
 	if selected.class == classLookup || selected.class == classRange {
 		err = s.openRead()
 	} else {

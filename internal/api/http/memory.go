@@ -1,0 +1,75 @@
+package http
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/budget"
+	"github.com/hulvane/epilog/internal/store/codec"
+)
+
+// useShare makes the reservation a part of what the caller may take of share.
+func (x *exchange) useShare(share *budget.Share) {
+	if x.caller != nil {
+		share = share.GetTokenShare(x.caller.Name())
+	}
+	x.reservation.Share = share
+}
+
+// reserveResponse makes the reservation of a read cover size bytes of its response, beside its
+// request. A size within the buffer of a stream needs nothing.
+func (x *exchange) reserveResponse(size int) error {
+	if size <= max(writeSize, x.responseMemory) {
+		return nil
+	}
+	if x.reservation.Share == nil {
+		x.useShare(x.service.Budget.Reads)
+	}
+	total := min(x.reservation.Size()-x.responseMemory+size, budget.MaxSize)
+	err := x.reservation.Resize(x.request.Context(), total)
+	if err == nil {
+		x.responseMemory = size
+	}
+	return err
+}
+
+// reserveValue precedes the decoding of value. One that is not compressed is sent from the store's mapping.
+func (x *exchange) reserveValue(value codec.Value) error {
+	if !value.IsCompressed() {
+		return nil
+	}
+	return x.reserveResponse(value.Size)
+}
+
+// getItem is read.GetItem within the memory budget.
+func (x *exchange) getItem(read *service.Read, key []byte) (item kv.Item, found bool, err error) {
+	record, found, err := read.GetRecord(key)
+	if err != nil || !record.Value.IsCompressed() {
+		return record.BuildItem(record.Value.Data), found, err
+	}
+	if err := x.reserveValue(record.Value); err != nil {
+		return kv.Item{}, false, err
+	}
+	err = read.Guard(func() error {
+		item = record.BuildItem(record.Value.Decode())
+		return nil
+	})
+	return item, found, err
+}
+
+// writeReserved is writeBytes for a response that holds memory. It ends the connection of a client
+// that pauses while another waits for that memory.
+func (x *exchange) writeReserved(data []byte) error {
+	abort := func() { _ = http.NewResponseController(x.writer).SetWriteDeadline(time.Now()) }
+	return x.reservation.WriteResponse(deadlineWriter{x}, abort, data)
+}
+
+// deadlineWriter gives each write of a response writeTimeout.
+type deadlineWriter struct{ *exchange }
+
+func (w deadlineWriter) Write(data []byte) (int, error) {
+	w.renewWriteDeadline()
+	return w.writer.Write(data)
+}
