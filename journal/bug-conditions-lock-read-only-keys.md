@@ -1,0 +1,22 @@
+# Conditions blocked writes to a prefix that their token could only read
+
+Found by an independent tester (a model).
+
+A transaction with 2,400 conditions on a prefix of 500,000 keys and `timeout=1h` blocked every write under it, overrides too. Four of them took all evaluation slots.
+
+**Cause.** A background evaluation locked all that it read, and scanned once for each condition.
+
+**Fix.** No lock covers a condition. If one of its keys changes, the leader checks the conditions again: in its loop if that is cheap, and otherwise in another evaluation without the lock.
+A false condition without an else branch is final at the index that was read. Repeated conditions are read once, also where a node counts their keys, and at most 64 different ones may cover a key.
+A token without a running evaluation or with few jobs may use reserved slots, and a job ends when its token does.
+
+| Option | Outcome |
+|---|---|
+| Break a lock after a second | Overlapping readers would still starve a writer |
+| Lock only the keys that the token may write | A writer could still hold off an administrator's override, for as long as its conditions take |
+| **Lock no condition** | Adopted |
+
+**Tests.** `TestConditionBlocksNoWriteAndSeesIt`, `TestConditionsEndUnderConstantWrites`, `TestRepeatedConditionsAreReadOnce`, `TestJobsOfOneTokenLeaveRoomAndEndWithIt`.
+
+**Cost.** An etcd comparison over more than about 2,000 keys that stays true while they keep changing now gets `overloaded` after 16 evaluations. With a request ID, the index in
+`condition_failed` of such a large condition can be later than the one at which it was false.
