@@ -37,14 +37,14 @@ var (
 )
 
 // sendAttempt sends request to the endpoint at position. Every error it returns has a Code.
-func (c *Client) sendAttempt(ctx context.Context, position int, request *call) error {
+func (c *Client) sendAttempt(callContext context.Context, position int, request *call) error {
 	if request.kind == kindFleet {
-		if err := c.checkEndpointFreshness(ctx, position); err != nil {
+		if err := c.checkEndpointFreshness(callContext, position); err != nil {
 			return err
 		}
 	}
 	endpoint := c.endpoints[position]
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := context.WithCancelCause(callContext)
 	defer cancel(nil)
 	timeout := baseAttemptTimeout + request.serverTimeout +
 		time.Duration(len(request.body)/minBytesPerSecond)*time.Second
@@ -56,6 +56,11 @@ func (c *Client) sendAttempt(ctx context.Context, position int, request *call) e
 	// resends by itself if a reused connection fails, so there can be several.
 	var unansweredCount atomic.Int32
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { unansweredCount.Add(1) }}
+	// A node checks the history of one index. The caller's comes first, because a later write would hide its loss.
+	highestIndex := c.HighestIndex()
+	if minIndex := cmp.Or(request.minIndex, highestIndex); minIndex > 0 && request.kind == kindRead {
+		request.query.Set("min_index", strconv.FormatUint(minIndex, 10))
+	}
 	httpRequest, err := c.buildRequest(httptrace.WithClientTrace(ctx, trace), endpoint, request)
 	if err != nil {
 		return errcode.New(InvalidRequest, "%v", err)
@@ -66,6 +71,12 @@ func (c *Client) sendAttempt(ctx context.Context, position int, request *call) e
 		if err = c.checkCluster(request, response); err == nil {
 			err = c.checkResponseFreshness(ctx, position, request, response)
 		}
+	}
+	if err == nil && request.kind == kindRead && 0 < request.minIndex && request.minIndex < highestIndex &&
+		isAnswerFromState(response) && parseIndex(response.Header) < highestIndex {
+		cancel(nil)
+		request.minIndex = highestIndex
+		return c.sendAttempt(callContext, position, request)
 	}
 	if err == nil {
 		if request.isStream && response.StatusCode == http.StatusOK {
@@ -91,14 +102,20 @@ func (c *Client) sendAttempt(ctx context.Context, position int, request *call) e
 	return err
 }
 
-// observeResponse raises HighestIndex to the state from which response answers. Other errors
-// only report how far the node is.
+// isAnswerFromState reports whether response depends on the state at its index. Other errors only
+// report how far the node is.
+func isAnswerFromState(response *http.Response) bool {
+	return response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNotFound ||
+		response.StatusCode == http.StatusUnprocessableEntity
+}
+
+// observeResponse raises HighestIndex to the index of response. A conflict is a false condition,
+// or an index that a restore has lost, which is below every index of the new history.
 func (c *Client) observeResponse(request *call, response *http.Response) {
-	switch response.StatusCode {
-	case http.StatusOK, http.StatusNotFound, http.StatusConflict, http.StatusUnprocessableEntity:
-		if request.path != statusPath {
-			c.ObserveIndex(parseIndex(response.Header))
-		}
+	index := parseIndex(response.Header)
+	request.hasConflictIndex = response.StatusCode == http.StatusConflict && index != 0
+	if request.hasConflictIndex || isAnswerFromState(response) && request.path != statusPath {
+		c.ObserveIndex(index)
 	}
 }
 
@@ -106,9 +123,6 @@ func (c *Client) buildRequest(ctx context.Context, endpoint string, request *cal
 	token := strings.TrimSpace(cmp.Or(request.token, c.getToken()))
 	if !httpguts.ValidHeaderFieldValue(token) || !httpguts.ValidHeaderFieldValue(request.requestID) {
 		return nil, errors.New("the token or the request ID contains a control character")
-	}
-	if minIndex := max(request.minIndex, c.HighestIndex()); minIndex > 0 && request.kind == kindRead {
-		request.query.Set("min_index", strconv.FormatUint(minIndex, 10))
 	}
 	target := endpoint + request.path
 	if len(request.query) > 0 {

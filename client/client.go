@@ -126,7 +126,7 @@ func parseEndpoint(endpoint string, hasTLSConfig bool) (string, error) {
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 // HighestIndex returns the highest index that c has written or read. Every read
-// presents it as min_index. It is reset when a call returns HistoryMismatch.
+// presents it as min_index. After HistoryMismatch it is an index of the new history, or 0.
 func (c *Client) HighestIndex() uint64 { return c.highestIndex.Load() }
 
 // ObserveIndex raises HighestIndex, for example to an index from another process.

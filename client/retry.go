@@ -66,6 +66,8 @@ type call struct {
 	// header is that of the last response, and position that of its endpoint.
 	header   http.Header
 	position int
+	// hasConflictIndex is set if the last response was a conflict that raised the highest index.
+	hasConflictIndex bool
 	// unknownCause is the first failure after which a write may still commit.
 	unknownCause error
 }
@@ -157,7 +159,7 @@ func canFailOver(code Code) bool {
 // finishCall returns the error of a call whose last relevant attempt returned err.
 func (c *Client) finishCall(request *call, err error) error {
 	code := errcode.Of(err)
-	if code == HistoryMismatch {
+	if code == HistoryMismatch && !request.hasConflictIndex {
 		c.highestIndex.Store(0)
 	}
 	// Only a committed result settles an unknown outcome: a refusal says nothing
