@@ -28,7 +28,8 @@ func TestTestsDetectMutations(t *testing.T) {
 		testPackage, testPattern, expectedText string
 	}{
 		"every linearizable read gets no_quorum": {
-			returnEarly("node", "ReadPosition", noQuorum), "test", "UnderFaults/kill-leader", "VIOLATED availability",
+			returnEarly("node", `\(v \*voter\) ReadPosition`, noQuorum),
+			"test", "UnderFaults/kill-leader", "VIOLATED availability",
 		},
 		"no key expires": {
 			returnEarly("sequencer", "findDueExpiries", "nil"), "test", "UnderFaults/kill-leader", "VIOLATED expiry",
@@ -192,6 +193,13 @@ func TestTestsDetectMutations(t *testing.T) {
 		"candidates with a pending member change have equal ranks": {
 			mutation{"consensus", `\|\| c\.log\.findPendingConfiguration\(\)\.hasQuorum\(c\.isReachable\)`, ""},
 			"consensus", "CampaignInOrder", "term = ",
+		},
+		"a vouch does not spread to the voters that depend on it": {
+			returnEarly("consensus", "inheritVouch", ""), "consensus", "VouchNeverExtends", "VouchNeverExtends",
+		},
+		"a branch accepts blocks before a majority stores it": {
+			returnEarly("consensus", "isBranchUnreplicated", "false"),
+			"consensus", "UntilMajorityStores", "expected none",
 		},
 		"a voter with a store founds a cluster": {
 			mutation{"node", `view\.Position\(\) != block\.Origin`, "$0 && false"},
