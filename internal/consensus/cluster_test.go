@@ -87,8 +87,10 @@ type testVoter struct {
 	pausedUntil              time.Duration
 	leadingTerm              uint64
 	proposed                 block.Position
-	inboundEntryCount        int
-	confirmedRound           uint64
+	// isStoreSlow leaves the store to the test.
+	isStoreSlow       bool
+	inboundEntryCount int
+	confirmedRound    uint64
 	// branch is the first block of the branch that the store has prepared, or nil.
 	branch *block.Block
 }
@@ -189,7 +191,8 @@ func (c *testCluster) startVoters(names string) {
 		c.schedulePeriodically(voter, TickInterval, func() { voter.core.Tick(c.now) })
 		c.schedulePeriodically(voter, 40*time.Millisecond, func() { c.proposeBlock(voter) })
 		c.schedulePeriodically(voter, 300*time.Millisecond, func() { // Gossip and catch-up.
-			if len(c.committed) > 0 && !voter.store.Failing && !strings.Contains(c.isolatedStores, voter.name) {
+			if len(c.committed) > 0 && !voter.store.Failing && !voter.isStoreSlow &&
+				!strings.Contains(c.isolatedStores, voter.name) {
 				voter.store.Head = c.committed[len(c.committed)-1].Position()
 			}
 			voter.core.ReportStore(c.now, voter.store)
@@ -358,7 +361,7 @@ func (c *testCluster) handleEvent(voter *testVoter, event Event) {
 		if c.committed[offset].Hash() != event.Committed.Hash() {
 			c.t.Fatalf("%s committed a second block %d", voter.name, event.Committed.Sequence)
 		}
-		if event.Committed.Follows(voter.store.Head) && !voter.store.Failing {
+		if event.Committed.Follows(voter.store.Head) && !voter.store.Failing && !voter.isStoreSlow {
 			voter.store.Head = event.Committed.Position()
 		}
 	case event.Confirmation != nil:

@@ -117,6 +117,8 @@ type Status struct {
 	// Recovering reports that this node does not vote, and Reason says why.
 	Recovering bool
 	Reason     string
+	// IsVerifying reports that this voter has just started, and asks its peers whether its disk is outdated.
+	IsVerifying bool
 	// DiskStall is the age of the oldest Write that is not durable yet.
 	DiskStall time.Duration
 	// LeaderSilence is the time since a leader's last message, or since the start. It is 0 on a leader.
@@ -154,6 +156,7 @@ type Core struct {
 	election   electionState
 	fetch      fetchState
 	scheduling schedulingMonitor
+	storeLag   storeLagMeter
 	// newest is the newest Configuration applied here or reported by a peer.
 	newest Configuration
 	// pendingWrites are the Writes that CompleteWrites has not reported yet.
@@ -183,6 +186,7 @@ func NewCore(config CoreConfig, disk DiskState, head block.Position, now time.Du
 		recovery:   recoveryState{startedAt: now},
 		probes:     probeState{nonce: config.Rand.Uint64(), nextAt: now, peers: map[string]*peerState{}},
 		scheduling: schedulingMonitor{lastTickAt: now},
+		storeLag:   storeLagMeter{committedAt: now},
 	}
 	c.inspectDisk(disk)
 	return c, nil
@@ -195,8 +199,10 @@ func (c *Core) Tick(now time.Duration) {
 	c.sendProbes()
 	c.advanceRecovery()
 	if c.recovery.phase != phaseActive {
+		c.storeLag = storeLagMeter{committedAt: now}
 		return
 	}
+	c.storeLag.recordTick(now, c.store.Head, c.log.applied.Position)
 	if c.leader != nil {
 		c.tickLeader()
 	} else {
@@ -274,7 +280,7 @@ func (c *Core) TakeEffects() Effects {
 // Status returns the voter's view of the cluster.
 func (c *Core) Status() Status {
 	status := Status{IsLeader: c.isLeading(), Members: slices.Clone(c.newest.Members), Reason: c.describeRecovery()}
-	status.Recovering = status.Reason != ""
+	status.Recovering, status.IsVerifying = status.Reason != "", c.recovery.phase == phaseVerifying
 	if len(c.pendingWrites) > 0 {
 		status.DiskStall = c.now - c.pendingWrites[0].issuedAt
 	}

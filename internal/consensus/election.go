@@ -110,7 +110,8 @@ func (c *Core) computeRank() int {
 	self, _ := c.newest.findMember(c.config.Name)
 	return c.newest.countMembers(func(member Member) bool {
 		response := c.getRecentResponse(member.Name)
-		return response != nil && response.canLead && !response.isLeader && c.compareCandidates(member, self) < 0
+		return response != nil && response.canLead && !response.isLeader &&
+			(c.compareCandidates(member, self) < 0 || c.isStoreLagAbove(maxCandidateStoreLag))
 	})
 }
 

@@ -293,6 +293,9 @@ func (c *Core) detectLeaderFault() string {
 		return "no majority makes entries durable"
 	case c.store.IsImpaired && slices.ContainsFunc(c.log.applied.Configuration.Members, c.isEligibleSuccessor):
 		return "the store cannot write checkpoints, or the sequencer has hung"
+	case c.isStoreLagAbove(maxLeaderStoreLag) &&
+		slices.ContainsFunc(c.log.applied.Configuration.Members, c.isEligibleSuccessor):
+		return "the store lags while that of another voter does not"
 	default:
 		return ""
 	}

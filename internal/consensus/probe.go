@@ -139,7 +139,7 @@ func (c *Core) sendProbe(to string, message probe) {
 	if c.canCampaign() {
 		message.lastEntry = c.log.getLastEntry()
 		message.canLead = c.recovery.phase == phaseActive && c.isStoreUsable() && !c.isDegraded() &&
-			!c.store.IsImpaired &&
+			!c.store.IsImpaired && !c.isStoreLagAbove(maxCandidateStoreLag) &&
 			(c.newest.hasQuorum(c.isReachable) || c.log.findPendingConfiguration().hasQuorum(c.isReachable))
 		message.quorumQuality = c.probes.quorumQualities[0]
 	}

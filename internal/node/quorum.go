@@ -19,6 +19,7 @@ func (v *voter) serveQuorumQueries() {
 	}
 	serveChannel(transport.ChannelCheckpoint, v.attester.EncodeDigest)
 	serveChannel(transport.ChannelClock, func() []byte { return logtime.EncodeTime(v.sequencer.EstimateTime()) })
+	serveChannel(transport.ChannelLogAge, v.logAge.EncodeAge)
 }
 
 // listPeerCalls returns a function that calls on channel for each other member that counts toward the

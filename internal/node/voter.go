@@ -5,11 +5,14 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
+	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/leader/attestation"
 	"github.com/hulvane/epilog/internal/leader/forward"
+	"github.com/hulvane/epilog/internal/leader/logtime"
 	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -31,6 +34,9 @@ type voter struct {
 	sequencer    *sequencer.Runner
 	attester     *attestation.Attester
 	origins      originCounter
+	logAge       *logtime.AgeTracker
+	// isOpen is set once consensus exists.
+	isOpen atomic.Bool
 	// droppedVoters may be nil.
 	droppedVoters *droppedVoterNotifier
 	logger        *slog.Logger
@@ -38,7 +44,7 @@ type voter struct {
 
 func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v = &voter{name: n.self.Name, store: n.store, peerRegistry: n.peerRegistry, logger: n.config.Logger}
-	if v.endpoint, err = n.openEndpoint(listenAddress, n.peerRegistry.IsRevoked); err != nil {
+	if v.endpoint, err = n.openEndpoint(listenAddress, v.isRefused); err != nil {
 		return nil, err
 	}
 	var members []consensus.Member
@@ -61,9 +67,12 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	if err != nil {
 		return nil, err
 	}
+	v.isOpen.Store(true)
+	v.logAge = logtime.OpenAgeTracker(filepath.Join(n.config.DataDirectory, logAgeFileName))
 	v.sequencer = sequencer.NewRunner(sequencer.Config{
 		Store: n.store, Propose: v.consensus.Propose, GetVoterSet: v.getVoterSet,
-		FetchMajorityTime: v.fetchMajorityTime, IsFollowing: v.isFollowing, Logger: n.config.Logger,
+		FetchMajorityTime: v.fetchMajorityTime, IsFollowing: v.isFollowing, FetchSealTime: v.fetchSealTime,
+		Logger: n.config.Logger,
 		Settings: sequencer.Settings{
 			Signer: n.credentials, Genesis: n.genesis, CheckpointInterval: n.config.LogRetention,
 			MaxLogBytesPerSecond: n.config.MaxLogBytesPerSecond, MaxKeysPerSecond: n.config.MaxKeysPerSecond,
@@ -75,6 +84,15 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v.serveQuorumQueries()
 	v.droppedVoters, err = openDroppedVoterNotifier(n, v.consensus)
 	return v, err
+}
+
+// isRefused lets a voter that may have started from an old machine image hear from the voters
+// that its log has as removed. Those that were added again know the current members.
+func (v *voter) isRefused(identity transport.Identity) bool {
+	if !v.peerRegistry.IsRevoked(identity) {
+		return false
+	}
+	return v.peerRegistry.IsCertificateRevoked(identity) || v.isOpen.Load() && !v.consensus.Status().IsVerifying
 }
 
 func (v *voter) getRoute() forward.Route {

@@ -181,3 +181,22 @@ func TestLeaderMarksACheckpointForAFullDisk(t *testing.T) {
 		return found
 	})
 }
+
+func TestOutageOfRunningHostsDoesNotDelayExpiry(t *testing.T) {
+	const ttl = 5 * time.Second
+	c := startVoters(t)
+	c.commitOp(kv.Op{Key: []byte("key"), TTL: ttl})
+	time.Sleep(time.Second) // The voters record the term.
+	c.stopNodes()
+	time.Sleep(ttl)
+	c.startNodes(func(*node.Node) {})
+	state := c.commitOp(blocktest.Put("other", "value")).GetStore()
+	resumedAt := state.Acquire().Time()
+	testutil.WaitUntil(t, "the key expires", func() bool {
+		_, _, found := state.Acquire().Get([]byte("key"))
+		return !found
+	})
+	if delay := time.Duration(state.Acquire().Time() - resumedAt); delay > ttl/2 {
+		t.Errorf("the key expired %v after writes resumed, expected no delay", delay)
+	}
+}

@@ -183,6 +183,9 @@ func (s *Service) ChangeMembers(
 		if err := cmp.Or(caller.CheckAdmin(), validateMemberChange(&change)); err != nil {
 			return nil, err
 		}
+		if err := s.checkVoterReleases(ctx, &change); err != nil {
+			return nil, err
+		}
 		s.recordMemberRequest(ctx, caller, &change)
 		timeout = memberChangeTimeout
 	}
@@ -190,6 +193,21 @@ func (s *Service) ChangeMembers(
 	defer cancel()
 	change.Token = caller.secret
 	return s.leader.ChangeMembers(ctx, change)
+}
+
+// checkVoterReleases refuses to change the members beside a voter of the second release, unless it is
+// the one that leaves. Such a voter can leave nobody electable, as the leader or as a source of entries.
+func (s *Service) checkVoterReleases(ctx context.Context, change *peer.MemberChange) error {
+	if change.Action == peer.MemberTransfer {
+		return nil
+	}
+	// Without a leader or a roster the poll may fail, and the change then does too.
+	names, _ := s.fleet.ListSecondReleaseVoters(ctx)
+	if names = slices.DeleteFunc(names, func(name string) bool { return name == change.Name }); len(names) > 0 {
+		return errcode.New(errcode.InvalidRequest,
+			"the voters %q run an older release, which cannot change the members safely; upgrade them first", names)
+	}
+	return nil
 }
 
 func validateMemberChange(change *peer.MemberChange) error {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/servicetest"
@@ -35,5 +36,14 @@ func TestGuardRuleIsRefusedWhileAVoterWouldIgnoreIt(t *testing.T) {
 		fleet.oldVoters = nil
 		_, err = node.Service.SetGuard(t.Context(), node.Admin, guard)
 		expectCode(t, "set the guard after the upgrade", err, "")
+	}
+}
+
+func TestMemberChangeIsRefusedBesideAVoterOfTheSecondRelease(t *testing.T) {
+	node := servicetest.Start(t, servicetest.Options{Fleet: &mixedFleet{oldVoters: []string{"voter-2"}}})
+	for name, expected := range map[string]errcode.Code{"voter-1": errcode.InvalidRequest, "voter-2": ""} {
+		change := peer.MemberChange{Action: peer.MemberRemove, Name: name}
+		_, err := node.Service.ChangeMembers(t.Context(), node.Admin, change)
+		expectCode(t, "remove "+name, err, expected)
 	}
 }

@@ -44,6 +44,7 @@ const (
 	ChannelInstance
 	ChannelClock
 	ChannelLag
+	ChannelLogAge
 )
 
 // Payload limits in bytes.

@@ -1,9 +1,7 @@
-// Package logtime chooses the time from which a new leader continues block time,
-// when that leader has not seen a live log, as after a restart of every voter.
+// Package logtime tells a new leader the time from which it continues block time, and how much of
+// the gap since the log's last block has certainly passed.
 //
-// Block time never decreases and an expiry cannot be undone, so the result errs
-// toward the past: a minority of voters whose clocks are ahead cannot advance it.
-//
-// The package has no goroutine or state of its own. The sequencer calls
-// FetchMajorityTime when a term begins, and each voter answers with EncodeTime.
+// Block time never decreases and an expiry cannot be undone, so both results err toward the past.
+// A minority of voters whose clocks are ahead cannot advance FetchMajorityTime, which the sequencer
+// calls if it has not seen a live log. No wall clock affects an AgeTracker.
 package logtime

@@ -14,7 +14,7 @@ import (
 // also bounds the wait for them, and so the error that a slow response adds.
 const clockTolerance = time.Second
 
-// Peer returns the result of EncodeTime on another voter.
+// Peer returns the result of EncodeTime, or of AgeTracker.EncodeAge, on another voter.
 type Peer func(context.Context) ([]byte, error)
 
 // EncodeTime returns the response to a Peer call. now is the voter's block time if it

@@ -1,13 +1,16 @@
 package sequencer
 
-import "time"
+import (
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/logtime"
+)
 
 const (
 	// clockSampleInterval spans several heartbeats, so that network jitter is a
 	// small part of it.
 	clockSampleInterval = 2 * time.Second
-	// clockSlewDivisor lets block time gain or lose 10% to approach the wall clock.
-	clockSlewDivisor = 10
+	clockSlewDivisor    = logtime.SlewDivisor
 	// clockSlewThreshold exceeds the jitter between two readings of the wall and the monotonic clock.
 	clockSlewThreshold = time.Millisecond
 )

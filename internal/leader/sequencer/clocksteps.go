@@ -18,7 +18,7 @@ const (
 	clockStepRecords system.Table[[]clockStep] = "clock-steps"
 	// maxClockStepCount bounds the record. Merged steps only delay expiry.
 	maxClockStepCount = 32
-	// clockStepInterval paces the records of a slew. The next leader misses at most a tenth of it.
+	// clockStepInterval paces the records of a slew.
 	clockStepInterval = time.Second
 )
 
@@ -75,9 +75,14 @@ func (c *Core) startClockSteps(logTime int64) (err error) {
 	_, isRestored, err := system.FindRestore(&c.state, c.head.History)
 	if logTime != 0 && (!isRestored || last.History == c.head.History) {
 		c.clockSteps.unloggedSize = time.Duration(c.blockTime - logTime)
-		c.logClockStepIfDue()
 	}
 	return errors.Join(lastErr, err)
+}
+
+// ProveLogAge states that at least age has passed since the previous leader's last block, which is
+// then no step. It adds the last slew of that leader, which may be unlogged. Call it before the first Tick.
+func (c *Core) ProveLogAge(age time.Duration) {
+	c.clockSteps.unloggedSize = max(0, c.clockSteps.unloggedSize-age) + clockStepInterval/clockSlewDivisor
 }
 
 func (c *Core) logClockStepIfDue() {

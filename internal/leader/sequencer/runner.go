@@ -38,6 +38,8 @@ type Config struct {
 	// FetchMajorityTime returns a time that a majority of voters has reached, if a majority answers.
 	// It may block briefly, and is called only if this voter leads before seeing a live log.
 	FetchMajorityTime func() (time.Time, bool)
+	// FetchSealTime, if not nil, returns a time by which the last applied block was sealed. It may block briefly.
+	FetchSealTime func() time.Time
 	// IsFollowing, if not nil, reports whether another voter leads term now.
 	IsFollowing func(term uint64) bool
 	Logger      *slog.Logger
@@ -320,7 +322,7 @@ func (r *Runner) updateLeadership() {
 	}
 	defer func() { r.coreTerm = term }()
 	r.refreshView()
-	now := r.updateTime()
+	r.updateTime()
 	if r.core != nil {
 		r.core.StepDown(nil)
 	}
@@ -331,7 +333,12 @@ func (r *Runner) updateLeadership() {
 		r.core.failInFlight(0, errOutcomeUnknown)
 		r.tickCore()
 	}
+	sealTime := time.Now()
+	if r.config.FetchSealTime != nil {
+		sealTime = r.config.FetchSealTime()
+	}
 	wallTime := time.Now()
+	now := wallTime.Sub(r.startTime)
 	// An empty store uses the local clock. It has no key that could expire early, and no
 	// log time to serve as a lower bound if the peers' clocks are slow.
 	if !r.clock.isSet && r.view.Time() != 0 {
@@ -349,6 +356,7 @@ func (r *Runner) updateLeadership() {
 		r.config.Logger.Error("cannot sequence writes", "term", term, "error", err)
 		return
 	}
+	core.ProveLogAge(now - sealTime.Sub(r.startTime))
 	r.core, r.nextMaintenanceTime, r.training = core, now, newTrainingSchedule(r.view, now)
 }
 

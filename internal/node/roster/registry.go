@@ -147,9 +147,15 @@ func (r *Registry) reloadSnapshot() error {
 // IsRevoked reports whether identity is a retired site or a removed voter, whenever its
 // certificate was issued, or has a revoked certificate.
 func (r *Registry) IsRevoked(identity transport.Identity) bool {
+	return r.IsCertificateRevoked(identity) ||
+		identity.Role == peer.Voter && r.snapshot.Load().isFormerVoter[identity.Name]
+}
+
+// IsCertificateRevoked is IsRevoked, except for a removed voter whose certificate was issued after
+// the removal. The local log may predate its return.
+func (r *Registry) IsCertificateRevoked(identity transport.Identity) bool {
 	current := r.snapshot.Load()
-	return current.isRetired[identity.Name] || identity.Role == peer.Voter && current.isFormerVoter[identity.Name] ||
-		current.revokedBefore.IsRevoked(identity.Name, identity.IssuedAt)
+	return current.isRetired[identity.Name] || current.revokedBefore.IsRevoked(identity.Name, identity.IssuedAt)
 }
 
 // ListVoters returns the voters, learners included. The caller must not modify them.
