@@ -1,0 +1,13 @@
+# An interrupted member removal left the voter trusted
+
+An independent tester (a model) found it. After Ctrl-C or a leader crash during `member remove`, peers accepted the removed voter for good, and a repetition said that there was no such member.
+
+**Cause.** The revocation was a second commit, on the request's context.
+
+**Fix.** The leader already keeps a record of the voters equal to Raft's list. The transaction that changes that record now revokes each name that leaves it, so any leader completes the removal. The command returns once that has committed, and a repetition succeeds. The transaction takes an index, because `verify` compares revocations at an index.
+
+A voter that is replaced under its own name had the same two steps in the command. It now revokes the old key first, after checking that the other voters are a majority. An interruption then leaves the old key refused, and repeating the command completes the change.
+
+**Tests.** `TestNextLeaderRevokesRemovedVoter`, `TestInterruptedRemovalRevokesAndCanBeRepeated`.
+
+**Cost.** A member change returns up to 250 ms later. The audit attributes the revocation to `(cluster)`, after the administrator's request.

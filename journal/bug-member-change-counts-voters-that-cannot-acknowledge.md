@@ -1,0 +1,11 @@
+# Member changes and status counted voters that could not acknowledge
+
+Independent testers (models) found it in three places. With three voters and one failed disk, removing another voter stopped writes. `status --stale` passed while two of five voters had a failed disk or a blocked consensus port. A hung disk raised no alert.
+
+**Cause.** Such a voter answers heartbeats and follows the log by gossip, and the checks asked for no more. A voter that had just crashed also counted for 600 ms.
+
+**Fix.** A member change needs a majority that has responded after the request, and has synced the entries before it. A voter reports that it does not vote, with an alarm, if a Raft write has been pending for 3 s, or if it has heard no leader for 3 s longer than its staleness. `status --stale` also fails for any node's disk error.
+
+**Tests.** `TestRemovalDoesNotCountVoterWithFailedDisk`, `TestStatusShowsWhyAVoterAcknowledgesNothing`.
+
+**Cost.** A member change waits for one more heartbeat.
