@@ -52,10 +52,8 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 	defer stopMonitor()
 	defer time.AfterFunc(c.probeTimeout, func() { c.monitorAttempt(monitorContext, endpoint, timeout, cancel) }).Stop()
 
-	// Each connection that the request got may have delivered it. net/http
-	// resends by itself if a reused connection fails, so there can be several.
 	var unansweredCount atomic.Int32
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { unansweredCount.Add(1) }}
+	trace := c.traceAttempt(ctx, request, &unansweredCount, cancel)
 	// A node checks the history of one index. The caller's comes first, because a later write would hide its loss.
 	highestIndex := c.HighestIndex()
 	if minIndex := cmp.Or(request.minIndex, highestIndex); minIndex > 0 && request.kind == kindRead {

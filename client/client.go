@@ -66,6 +66,7 @@ type Client struct {
 	logger       *slog.Logger
 	retryTimeout time.Duration
 	probeTimeout time.Duration
+	resendWindow time.Duration
 	transport    *http.Transport
 	// preferred is the position in endpoints at which calls start.
 	preferred    atomic.Int64
@@ -87,6 +88,7 @@ func New(config Config) (*Client, error) {
 		logger:       cmp.Or(config.Logger, slog.Default()),
 		retryTimeout: min(cmp.Or(config.RetryTimeout, defaultRetryTimeout), maxRetryTimeout),
 		probeTimeout: cmp.Or(config.ProbeTimeout, defaultProbeTimeout),
+		resendWindow: defaultResendWindow,
 		transport: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			TLSClientConfig:     config.TLS,

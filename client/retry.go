@@ -68,6 +68,7 @@ type call struct {
 	position int
 	// hasConflictIndex is set if the last response was a conflict that raised the highest index.
 	hasConflictIndex bool
+	delivery         deliveryTracker
 	// unknownCause is the first failure after which a write may still commit.
 	unknownCause error
 }
@@ -124,6 +125,9 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 			}
 			return c.finishCall(request, err)
 		}
+		if c.isTooLateToResend(request) {
+			return c.finishCall(request, err)
+		}
 		// A node's refusal explains more than another node's closed port.
 		if reported == nil || code != Unreachable || errcode.Of(reported) == Unreachable && ctx.Err() == nil {
 			reported = err
@@ -171,7 +175,9 @@ func (c *Client) finishCall(request *call, err error) error {
 	if !errors.Is(err, request.unknownCause) {
 		message += "; a later attempt: " + err.Error()
 	}
-	if request.requestID != "" {
+	if c.isTooLateToResend(request) {
+		message += "; " + errResendTooLate.Error() + ", so read the keys before you repeat the write"
+	} else if request.requestID != "" {
 		message += fmt.Sprintf("; retry with request ID %q", request.requestID)
 	}
 	return &Error{Code: OutcomeUnknown, Message: message}
