@@ -8,6 +8,7 @@
 
 **Fix.** The node waits for `index` as for `min_index`.
 
-**Not changed.** The tester also noted that a read with `index` below `min_index` returns the older state. The released Go client adds `min_index` to every read, so a refusal would break each of its reads of a past state. The manual now says that `index` wins.
+The tester also saw that a read with `index` below `min_index` returned the older state. That is now `invalid_request`, as it was for a scan's cursor. A first guess was that the released
+Go client sends both, but it omits `min_index` from a read of a past state.
 
-**Test.** `TestHistoryNamesBinaryKeysAndWaitsForItsIndex`.
+**Tests.** `TestHistoryNamesBinaryKeysAndWaitsForItsIndex` and `TestReadRefusesAnIndexBelowItsMinIndex`.

@@ -95,7 +95,16 @@ func (q *query) getPrefix() []byte {
 	return []byte(prefix)
 }
 
+// getReadOptions refuses to read a state older than min_index.
 func (q *query) getReadOptions() service.ReadOptions {
+	options := q.parseReadOptions()
+	if options.Index != 0 && options.Index < options.MinIndex {
+		q.rejectParameter("index", "at least min_index")
+	}
+	return options
+}
+
+func (q *query) parseReadOptions() service.ReadOptions {
 	if q.Values == nil {
 		return service.ReadOptions{}
 	}

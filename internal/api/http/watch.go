@@ -120,7 +120,7 @@ func describeOp(op *kv.Op) apitypes.Op {
 }
 
 func serveHistory(x *exchange) error {
-	options := x.query.getReadOptions()
+	options := x.query.parseReadOptions()
 	query := service.HistoryQuery{
 		Prefix: x.query.getPrefix(), LastIndex: options.Index,
 		Limit:         x.query.getLimit(defaultHistoryLimit, maxHistoryLimit),
