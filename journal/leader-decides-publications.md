@@ -37,3 +37,16 @@ the voters were upgraded, and it then rolled back a version that the old release
 - An `apply` that changes nothing is now a request to the leader, so it needs the right to write.
 - A change to any unchanged key during an `apply`, expiry included, costs a second request with the whole input.
 - Deadlines are now exact. The first `apply` after the upgrade rewrites the keys with `expires_at` once, because the stored ones had drifted.
+
+One run of each, with 1,000,000 keys, one voter and one site, on a shared machine at a load average near 47. The times are in seconds, and rough.
+
+| Command | 9de40e7 | Now |
+|---|---|---|
+| First `apply` | 7.5 | 8.6 |
+| `apply` without changes | 1.2 | 2.0 |
+| `apply` of one change, and its rollback | 1.8, 2.0 | 1.9, 0.5 |
+| `apply` of all values, and its rollback | 8.0, 10.7 | 9.8, 7.4 |
+| That rollback with `--dry-run` | 3.1 | 6.1 |
+| Rollback of `del --prefix` | 8.7 | 6.1 |
+
+The voter's peak memory was 1.2 GiB in both. `TestOwnersMatchTheModel` also passed 80 seeds.
