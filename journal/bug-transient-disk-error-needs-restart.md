@@ -12,6 +12,6 @@ The same mistake was in three more places, which reading the code found:
 |---|---|---|
 | `EIO` on the Raft log at a start | The voter waited to rejoin, which a single voter cannot | It also reads the log again |
 | A single voter's sequencer stops after damage | It tried to transfer the leadership, for good | It steps down and is elected again |
-| A lasting `EIO` on a block of the old log | Any snapshot whose roll forward read that block failed | The error counts only if no other source has the block |
+| A lasting `EIO` on a block of the old log | Any snapshot whose roll forward read that block failed | It is a gap, so the blocks are fetched from peers |
 
-**Tests.** `TestStoreRepairsItselfAfterTransientErrors`, `TestReadErrorAtStartLosesNothingAndNeedsNoRestart`, `TestOnlyVoterResumesAfterItsSequencerStops`. The last row has no test of its own.
+**Tests.** `TestStoreRepairsItselfAfterTransientErrors`, `TestReadErrorAtStartLosesNothingAndNeedsNoRestart`, `TestOnlyVoterResumesAfterItsSequencerStops`, `TestUnreadableLogIsAGapForASnapshot`. The first attempt at the last row only ignored the error when another source had the block, which nothing then fetched.

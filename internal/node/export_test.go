@@ -49,4 +49,4 @@ func (n *Node) RemoveRaftMember(ctx context.Context, name string) error {
 func (n *Node) SetSequencerLoopLogger(logger *slog.Logger) { n.voter.logger = logger }
 
 // RequestCheckpoint sends what a node with a full disk sends.
-func (n *Node) RequestCheckpoint() { n.requestCheckpoint() }
+func (n *Node) RequestCheckpoint() { n.requestCheckpoint(n.store.Head().Sequence) }

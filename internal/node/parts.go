@@ -36,7 +36,7 @@ func (n *Node) listParts() []part {
 		func(ctx context.Context) error { return n.clones.Run(ctx, n.endpoint, n.config.Logger) },
 		func(ctx context.Context) error { n.fleet.ReplicateRenderers(ctx, n.service); return nil },
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),
-		n.repeatTask("ask for a checkpoint", checkpointRequestInterval, n.requestCheckpointIfDiskIsFull),
+		n.repeatTask("ask for a checkpoint", checkpointRequestInterval, n.requestCheckpointIfNeeded),
 		n.repeatTask("observe connectivity", settingsInterval, n.observeConnectivity),
 		n.repeatTask("reload credentials", settingsInterval, func(context.Context) error {
 			return n.credentials.Reload()

@@ -134,7 +134,7 @@ func (g *generation) rollForward(ctx context.Context, current *generation, sourc
 		}
 	}
 	if ioError != nil && g.head.Compare(current.view.Load().position) < 0 {
-		return ioError // Otherwise another source has supplied the unreadable block.
+		return fmt.Errorf("%w: %w", ErrGap, ioError) // Otherwise another source has supplied the unreadable block.
 	}
 	return errors.Join(g.log.Sync(), g.readHealth.getError())
 }

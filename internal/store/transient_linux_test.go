@@ -78,3 +78,29 @@ func TestProvisionalStoreResumesWhenItsFilesAreReadable(t *testing.T) {
 	checkHead(t, s, m)
 	checkHead(t, reopenStore(t, s), m)
 }
+
+// After ErrGap, the applier fetches the blocks that it had counted as local.
+func TestUnreadableLogIsAGapForASnapshot(t *testing.T) {
+	m, source := newModel(3), openStore(t, Options{Directory: t.TempDir()})
+	checkpoint := addCertifiedCheckpoint(t, source, m, 10)
+	s := openStore(t, Options{Directory: t.TempDir()})
+	applyLog(t, s, m)
+	installer, _, err := transferChunks(source, s, checkpoint, nil)
+	requireNoError(t, err)
+	var localErr error
+	oldLog := s.disk.getGenerationPath(1, logName)
+	powerloss.InjectErrors(t, func() {
+		localErr = installer.Finish(t.Context(), nil)
+		err = installer.Finish(t.Context(), m)
+	}, func(call powerloss.Call, _ func() []string) syscall.Errno {
+		if call.Name == "read" && strings.HasPrefix(call.Path, oldLog) {
+			return syscall.EIO
+		}
+		return 0
+	})
+	if !errors.Is(localErr, ErrGap) {
+		t.Errorf("Finish from the local log: error %v, expected ErrGap", localErr)
+	}
+	requireNoError(t, err)
+	checkHead(t, s, m)
+}

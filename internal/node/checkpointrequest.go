@@ -10,8 +10,8 @@ import (
 	"github.com/hulvane/epilog/internal/transport"
 )
 
-// A node with a full disk can replace its log only by a checkpoint beyond its head. With few
-// writes the leader would mark none for a whole log-retention, so the node asks for one.
+// A node with a full disk can replace its log only by a checkpoint beyond its head, and a damaged one needs
+// any. With few writes the leader would mark none for a whole log-retention, so the node asks for one.
 
 const (
 	checkpointRequestInterval = 2 * time.Second
@@ -19,17 +19,19 @@ const (
 	minRequestedCheckpointInterval = 30 * time.Second
 )
 
-func (n *Node) requestCheckpointIfDiskIsFull(context.Context) error {
+func (n *Node) requestCheckpointIfNeeded(context.Context) error {
 	if store.IsDiskFull(n.applier.Stats().Failure) {
-		n.requestCheckpoint()
+		n.requestCheckpoint(n.store.Head().Sequence)
+	} else if n.store.NeedsSnapshot() {
+		n.requestCheckpoint(0)
 	}
 	return nil
 }
 
-func (n *Node) requestCheckpoint() {
+// requestCheckpoint asks for a checkpoint beyond sequence.
+func (n *Node) requestCheckpoint(sequence uint64) {
 	if address := n.peerRegistry.GetConsensusAddress(n.peerRegistry.GetLeader().Address); address.IsValid() {
-		payload := wire.AppendUvarints(nil, n.store.Head().Sequence)
-		n.endpoint.SendDatagrams(address, transport.ChannelCheckpoint, payload)
+		n.endpoint.SendDatagrams(address, transport.ChannelCheckpoint, wire.AppendUvarints(nil, sequence))
 	}
 }
 
