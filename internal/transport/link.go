@@ -101,6 +101,7 @@ func (l *link) prepareSendLocked(now time.Duration) *session {
 	if now >= s.rekeyAt || s.NeedsRekey() {
 		l.requestHandshakeLocked()
 	}
+	l.mtu.prepareSend(now)
 	return s
 }
 

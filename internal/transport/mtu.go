@@ -17,6 +17,9 @@ const (
 
 	// confirmationTimeout is how long a large packet may stay unconfirmed before the first probe.
 	confirmationTimeout = 500 * time.Millisecond
+	// maxIdleDuration without a large frame ends the use of large packets until the next probe. Otherwise each hop
+	// of a write would find a smaller MTU only after the hop before it. It is below the time to find one.
+	maxIdleDuration = confirmationTimeout
 	// probeTimeoutMargin is added to the round trip to wait for the answer to a probe.
 	probeTimeoutMargin = 100 * time.Millisecond
 	// maxProbeCount unanswered probes end the use of large packets. Later probes back off
@@ -45,13 +48,23 @@ type mtuDiscovery struct {
 	probeCount int
 	// probeAt is when the next probe is due, or zero if nothing awaits confirmation.
 	probeAt time.Duration
+	// sendTime is that of the latest frames, and usedAt that of the latest large frame or confirmation.
+	sendTime, usedAt time.Duration
+}
+
+// prepareSend precedes each series of frames.
+func (m *mtuDiscovery) prepareSend(now time.Duration) {
+	if m.isLarge && now-m.usedAt > maxIdleDuration {
+		*m = mtuDiscovery{receivedExcess: m.receivedExcess}
+	}
+	m.sendTime = now
 }
 
 func (m *mtuDiscovery) recordFrame(size int) {
 	if !m.isLarge {
 		m.isInUse = m.isInUse || size >= minDiscoveryFrameSize
 	} else if size > maxBaseFrameSize {
-		m.unconfirmedExcess = max(m.unconfirmedExcess, byte(size-maxBaseFrameSize))
+		m.unconfirmedExcess, m.usedAt = max(m.unconfirmedExcess, byte(size-maxBaseFrameSize)), m.sendTime
 	}
 }
 
@@ -78,7 +91,7 @@ func isLargePacket(packet udp.Packet) bool {
 }
 
 func (m *mtuDiscovery) confirmLargePackets() {
-	*m = mtuDiscovery{isLarge: true, receivedExcess: m.receivedExcess}
+	*m = mtuDiscovery{isLarge: true, receivedExcess: m.receivedExcess, sendTime: m.sendTime, usedAt: m.sendTime}
 }
 
 // startProbe reports whether a probe must follow the frames recorded since the last call.

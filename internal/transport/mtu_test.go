@@ -70,6 +70,21 @@ func TestDatagramsFollowPathMTU(t *testing.T) {
 	})
 }
 
+func TestNothingIsLostAfterTheMTUShrankWhileIdle(t *testing.T) {
+	filter := &mtuFilter{}
+	filter.maxSize.Store(udp.MaxPacketSize)
+	runPair(t, transporttest.Conditions{Drop: filter.dropPacket}, func(t *testing.T, p *pair) {
+		if _, packetCount := streamDatagrams(t, p.client, p.server, 3*time.Second); packetCount > 1.5 {
+			t.Fatalf("%.2f packets for each datagram, expected large ones", packetCount)
+		}
+		time.Sleep(time.Second)
+		filter.maxSize.Store(udp.BasePacketSize)
+		if delivered, _ := streamDatagrams(t, p.client, p.server, time.Second); delivered != 1 {
+			t.Errorf("delivered %.2f of the datagrams, expected all", delivered)
+		}
+	})
+}
+
 // Packets that still fit must not confirm the larger ones that the path drops.
 func TestMixedSizesFallBackFromEveryMTU(t *testing.T) {
 	const (
