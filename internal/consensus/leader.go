@@ -59,8 +59,11 @@ type leaderState struct {
 	lagSamples      [2]uint64
 	nextLagSampleAt time.Duration
 	storeUsableAt   time.Duration
-	commits, store  progressTimer
-	reads           readState
+	// diskLevelAt is the last time at which a majority was not committing ahead of the leader's disk. When
+	// all disks stall together, a transfer would only add an election, which needs them too.
+	diskLevelAt                 time.Duration
+	commitIndex, commits, store progressTimer
+	reads                       readState
 	// writeShares is the last argument of ReportWriteShares.
 	writeShares WriteShares
 	// isTransferRequested is set if the transfer in progress is to an operator's choice.
@@ -280,12 +283,17 @@ func (c *Core) detectLeaderFault() string {
 	if c.isStoreUsable() {
 		leader.storeUsableAt = c.now
 	}
+	// Heartbeat blocks advance the commit index more often than this timeout.
+	if commitIndex := c.log.hardState.Commit; commitIndex <= c.log.getLastEntry().index ||
+		leader.commitIndex.measureStall(c.now, commitIndex, commitIndex+1) > diskStallTimeout/2 {
+		leader.diskLevelAt = c.now
+	}
 	switch {
 	case c.isStopping:
 		return "the voter is stopping"
 	case c.now-leader.storeUsableAt > storeFailureTimeout:
 		return "the store cannot apply committed blocks"
-	case c.isDiskStalled() && c.log.hardState.Commit > c.log.getLastEntry().index:
+	case c.isDiskStalled() && c.now-leader.diskLevelAt > diskStallTimeout/2:
 		return "the disk is stalled while those of a majority are not"
 	case !c.isVouched() && leader.store.measureStall(c.now, c.store.Head.Sequence, committed) > progressTimeout:
 		return "the store is stalled"

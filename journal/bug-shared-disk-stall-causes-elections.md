@@ -1,0 +1,13 @@
+# A stall of every voter's disk caused elections
+
+**Found by** the model of [a fault check](release-3-fault-check.md). It saw two elections beside a large transaction with every node on a loop device, and took the devices out of the scenario.
+
+**How it showed again.** With those devices back, `interrupted-download` failed: its transaction got `no_quorum`. All voters wrote a checkpoint at once, and their shared disk stalled for over 2 s.
+The leader resigned because "the disk is stalled while those of a majority are not". Its successor's disk was stalled too, so writes returned only after 2.8 s and two more terms.
+
+**Cause.** The leader took one entry that a majority had synced before it as proof that their disks worked. Stalls never start or end at the same instant.
+
+**Fix.** The majority must have kept committing ahead of the leader's disk for 400 ms. A leader whose disk stalls alone still resigns after 800 ms, so it costs nothing.
+The first attempt watched the applied sequence, which stops with the leader's own disk, and delayed that resignation to 5 s. It watches the commit index now.
+
+**Test.** `TestStallOfEveryDiskCausesNoElection` failed without the fix on each seed.
