@@ -1,9 +1,11 @@
 package faults
 
 import (
+	"bytes"
+	"fmt"
+	"math/big"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -19,11 +21,26 @@ func (r *run) listSlowReplicas() []*node { return r.replicas[len(r.replicas)-slo
 
 func (r *run) listFastReplicas() []*node { return excludeNodes(r.replicas, r.listSlowReplicas()...) }
 
+// listAllowedCores returns the cores of this process's affinity mask.
+func (r *run) listAllowedCores() (cores []int) {
+	output, err := exec.Command("taskset", "--pid", strconv.Itoa(os.Getpid())).Output()
+	r.skipOnError(err)
+	var mask big.Int
+	_, err = fmt.Sscanf(string(output[bytes.LastIndexByte(output, ':')+1:]), "%x", &mask)
+	r.requireNoError(err)
+	for core := range mask.BitLen() {
+		if mask.Bit(core) == 1 {
+			cores = append(cores, core)
+		}
+	}
+	return cores
+}
+
 // pinToBusyCore confines n to one core, beside a process of normal priority that never sleeps.
 func (r *run) pinToBusyCore(n *node) {
-	core := (os.Getpid()*slowReplicaCount + int(pinnedCount.Add(1))) % runtime.NumCPU()
+	cores := r.listAllowedCores()
+	core := cores[(os.Getpid()*slowReplicaCount+int(pinnedCount.Add(1)))%len(cores)]
 	prefix := []string{"taskset", "--cpu-list", strconv.Itoa(core)}
-	r.skipOnError(runCommand(prefix[0], append(prefix[1:], "true")...))
 	n.Command = slices.Concat(prefix, n.Command)
 	// The loop also ends if this process is killed.
 	busy := exec.Command(prefix[0], append(prefix[1:], "sh", "-c", "while kill -0 $PPID; do :; done")...)
