@@ -179,6 +179,7 @@ func (c *Core) Tick(now time.Duration) {
 		c.considerJump()
 		c.gaps.expireGaps()
 		c.repairer.expireParkedPulls()
+		c.sender.dropBlockedShards()
 		c.window.trim(now - c.sender.pushes.getBacklog(now))
 		c.staleness.updateFreshness()
 	}

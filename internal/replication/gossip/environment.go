@@ -33,6 +33,7 @@ type environment struct {
 	topology  topology
 	neighbors neighborTable
 	inbound   inboundEstimator
+	uplink    uplinkWindow
 
 	counters Counters
 	outbox   []Datagram

@@ -14,9 +14,9 @@ const (
 )
 
 type sentProbe struct {
-	nonce  uint64
-	to     *neighbor
-	sentAt time.Duration
+	nonce uint64
+	to    *neighbor
+	uplinkMark
 }
 
 // prober sends probes, matches their replies, and detects silent peers.
@@ -45,7 +45,7 @@ func (p *prober) sendProbe(to *neighbor) {
 		message.subscription.distance += uint8(2 * hopCost / distanceUnit)
 	}
 	p.nextNonce++
-	*p.getSlot(message.nonce) = sentProbe{message.nonce, to, p.now}
+	*p.getSlot(message.nonce) = sentProbe{message.nonce, to, p.uplink.getMark(p.now)}
 	if message.subscription.stripeRequest != to.requested {
 		to.requested, to.requestNonce = message.subscription.stripeRequest, message.nonce
 	}
@@ -106,6 +106,7 @@ func (p *prober) matchReply(from *neighbor, nonce uint64) (sentAt time.Duration,
 		return 0, false
 	}
 	sentAt = slot.sentAt
+	p.uplink.confirmMark(p.now, slot.uplinkMark)
 	*slot = sentProbe{}
 	from.addRoundTrip(p.now - sentAt)
 	if from.isParent() || p.isPushSuspended {

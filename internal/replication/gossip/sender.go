@@ -30,6 +30,8 @@ const (
 	maxQueuedResponsesPerPeer = 256
 	// maxResponseBacklog is the queueing delay at which pulls are dropped.
 	maxResponseBacklog = 100 * time.Millisecond
+	// maxBlockedDuration exceeds the time from one reply to a probe to the next.
+	maxBlockedDuration = 3 * refreshInterval
 )
 
 // getEgressRate returns the bytes per second of uplink that shards may take. The rest
@@ -104,8 +106,28 @@ type sender struct {
 
 func (s *sender) isIdle() bool { return len(s.pushes)+len(s.repairs)+len(s.wholeBlocks) == 0 }
 
+// hasShardToSend leaves the uplink of a voter to its configuration, since a leader sends no probes.
+func (s *sender) hasShardToSend() bool {
+	return !s.isIdle() && (s.config.Self.Role == peer.Voter || !s.uplink.isFull())
+}
+
+// dropBlockedShards discards what has waited for the uplink's window for too long to be of use.
+func (s *sender) dropBlockedShards() {
+	if s.isIdle() || s.hasShardToSend() {
+		return
+	}
+	for ; s.pushes.getBacklog(s.now) > maxBlockedDuration; s.counters.PushesDropped++ {
+		s.removeFirstPush()
+	}
+	for _, queue := range [...]*sendQueue[response]{&s.repairs, &s.wholeBlocks} {
+		for ; queue.getBacklog(s.now) > maxBlockedDuration; s.counters.PullsDropped++ {
+			queue.removeFirst()
+		}
+	}
+}
+
 func (s *sender) getDeadline() time.Duration {
-	if s.isIdle() {
+	if !s.hasShardToSend() {
 		return never
 	}
 	return s.busyUntil + pacingQuantum
@@ -178,7 +200,7 @@ func (s *sender) enqueueResponse(to *neighbor, requested *block.Block, request p
 
 // flushShards sends queued shards as far as the egress rate allows.
 func (s *sender) flushShards() {
-	for !s.isIdle() && s.busyUntil <= s.now {
+	for s.hasShardToSend() && s.busyUntil <= s.now {
 		s.busyUntil = max(s.busyUntil, s.now-min(pacingBurst, s.getSendTime(maxBurstBytes)))
 		if len(s.repairs) > 0 && s.sendRepairStep(s.repairs[0].value) {
 			s.repairs.removeFirst()
@@ -194,6 +216,7 @@ func (s *sender) flushShards() {
 
 func (s *sender) sendShard(to *neighbor, payload []byte) {
 	s.sendDatagram(to, payload)
+	s.uplink.sentBytes += int64(len(payload))
 	s.busyUntil += s.getSendTime(len(payload))
 }
 

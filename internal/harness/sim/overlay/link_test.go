@@ -68,3 +68,19 @@ func TestNarrowLinkRecoversFromRestart(t *testing.T) {
 		requireAtMost(t, "jumps", site.Core.Stats().Jumps, 0)
 	})
 }
+
+// The uplink is not configured, so the replica starts as a relay.
+func TestRelayWithNarrowUplinkStaysFresh(t *testing.T) {
+	t.Parallel()
+	for _, queueDelay := range []time.Duration{50 * time.Millisecond, 20 * time.Second} {
+		fleet := NewFleet(buildConfig(10, 1))
+		for _, site := range fleet.Replicas[:2] {
+			site.Host.UplinkRate, site.Host.UplinkQueueDelay = 500_000/8, queueDelay
+		}
+		fleet.RunFor(3 * time.Second)
+		fleet.Load = ReferenceLoad
+		report := measureFleet(t, fleet, 12*time.Second)
+		requireAtMost(t, "latency", report.Max, freshnessPromise)
+		requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
+	}
+}

@@ -2,6 +2,7 @@ package simnet
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -58,6 +59,9 @@ type Host struct {
 	Region  Region
 	// LinkRate is in bytes per second, each way.
 	LinkRate int64
+	// UplinkRate and UplinkQueueDelay, unless zero, replace LinkRate and the length of the queue for what it sends.
+	UplinkRate       int64
+	UplinkQueueDelay time.Duration
 	// Costs and the work of Compute take Slowdown times as long on this host.
 	Costs    Costs
 	Slowdown float64
@@ -127,11 +131,15 @@ func (h *Host) Send(address netip.AddrPort, payloads ...[]byte) {
 // enqueuePacket advances freeAt by the packet's time on the link, or reports that
 // the queue is full.
 func (h *Host) enqueuePacket(now time.Duration, freeAt *time.Duration, payload []byte) bool {
-	if *freeAt-now > maxQueueDelay {
+	rate, queueDelay := h.LinkRate, maxQueueDelay
+	if freeAt == &h.egressFreeAt {
+		rate, queueDelay = cmp.Or(h.UplinkRate, rate), cmp.Or(h.UplinkQueueDelay, queueDelay)
+	}
+	if *freeAt-now > queueDelay {
 		h.OverflowCount++
 		return false
 	}
-	*freeAt = max(*freeAt, now) + time.Duration(int64(len(payload)+PacketOverhead)*int64(time.Second)/h.LinkRate)
+	*freeAt = max(*freeAt, now) + time.Duration(int64(len(payload)+PacketOverhead)*int64(time.Second)/rate)
 	return true
 }
 
