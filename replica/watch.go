@@ -79,6 +79,7 @@ func (r *Replica) followChanges(ctx context.Context, options store.WatchOptions,
 func copyEvent(ctx context.Context, source *watch.Event) (Event, error) {
 	event := Event{Commit: service.DescribeCommit(source)}
 	err := source.VisitChanges(ctx, func(change *watch.Change) bool {
+		change.DecodeValues(false)
 		copied := Change{Key: string(change.Item.Key), Value: bytes.Clone(change.Item.Value), Deleted: change.Deleted}
 		event.Changes = append(event.Changes, copied)
 		return true

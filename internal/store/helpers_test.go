@@ -262,6 +262,7 @@ func checkChanges(t testingT, m *model, event *watch.Event, keys kv.Range) error
 		}
 		var changedKeys []string
 		err := visitChanges(t.Context(), func(change *watch.Change) bool {
+			change.DecodeValues(true)
 			item, key := change.Item, string(change.Item.Key)
 			previous, found := state[kv.User][key]
 			if found != (change.Previous != nil) || found && !areItemsEqual(previous, *change.Previous) ||

@@ -133,9 +133,9 @@ func (w *rangeWatch) sendEventsLocked(events []watch.Event) error {
 func (w *rangeWatch) appendRevision(buffer []byte, event *watch.Event) (extended []byte, isLarge bool, err error) {
 	extended, size := buffer, 0
 	err = event.VisitChanges(w.ctx, func(change *watch.Change) bool {
-		size += maxEnvelopeSize + len(change.Item.Key) + len(change.Item.Value)
+		size += maxEnvelopeSize + len(change.Item.Key) + change.MeasureValues(w.format.includesPrevious)
 		if w.format.includesPrevious && change.Previous != nil {
-			size += maxEnvelopeSize + len(change.Previous.Key) + len(change.Previous.Value)
+			size += maxEnvelopeSize + len(change.Previous.Key)
 		}
 		isLarge = size > maxPrivateSize
 		if !isLarge {

@@ -33,6 +33,7 @@ func (f *eventFormat) appendChange(buffer []byte, change *watch.Change) []byte {
 	if change.Deleted && f.omitsDeletes || !change.Deleted && f.omitsPuts {
 		return buffer
 	}
+	change.DecodeValues(f.includesPrevious)
 	return f.encoding.appendEvent(buffer, change, f.includesPrevious)
 }
 

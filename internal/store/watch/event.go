@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/codec"
 )
 
 // Event is one transaction with operations on the watched keys. Its methods read the
@@ -28,13 +29,32 @@ type Event struct {
 }
 
 // Change is the net effect of a transaction on one key. It and its bytes are valid only
-// during the call that receives it.
+// during the call that receives it. Its items have no Value until DecodeValues.
 type Change struct {
 	// Item has only Key and ModIndex if Deleted is set.
 	Item kv.Item
 	// Previous is nil if the key was absent.
 	Previous *kv.Item
 	Deleted  bool
+
+	value, previousValue codec.Value
+}
+
+// MeasureValues returns the size of the values that DecodeValues sets.
+func (c *Change) MeasureValues(includesPrevious bool) int {
+	if includesPrevious {
+		return c.value.Size + c.previousValue.Size
+	}
+	return c.value.Size
+}
+
+// DecodeValues sets the Value of Item, and that of Previous if includesPrevious. It allocates
+// those that are stored compressed, so many watches must not call it for a large one.
+func (c *Change) DecodeValues(includesPrevious bool) {
+	c.Item.Value = c.value.Decode()
+	if includesPrevious && c.Previous != nil {
+		c.Previous.Value = c.previousValue.Decode()
+	}
 }
 
 // VisitOps visits the operations on kv.User that overlap the watched range. A DeleteRange
@@ -94,7 +114,7 @@ func (e *Event) VisitChanges(ctx context.Context, visit func(*Change) bool) erro
 			if op.Kind != kv.DeleteRange {
 				return visitKey(op.Key)
 			}
-			for item := range states.before.Scan(kv.User, op.Range()) {
+			for item := range states.before.ScanRecords(kv.User, op.Range()) {
 				if !visitKey(item.Key) {
 					return false
 				}
@@ -146,7 +166,7 @@ func mergeKeys(keys [][]byte, ranges []kv.Range, state State) iter.Seq[[]byte] {
 			if !deleted.EndsAfter(unscanned.Start) {
 				continue
 			}
-			for item := range state.Scan(kv.User, deleted.Intersect(unscanned)) {
+			for item := range state.ScanRecords(kv.User, deleted.Intersect(unscanned)) {
 				for ; len(keys) > 0 && bytes.Compare(keys[0], item.Key) <= 0; keys = keys[1:] {
 					if !bytes.Equal(keys[0], item.Key) && !yield(keys[0]) {
 						return
@@ -174,12 +194,15 @@ type comparison struct {
 
 // findChange sets c.change, unless key is absent from both states.
 func (c *comparison) findChange(key []byte) (found bool) {
-	previous, wasPresent := c.before.GetItem(kv.User, key)
-	current, isPresent := c.after.GetItem(kv.User, key)
+	previous, wasPresent := c.before.GetRecord(kv.User, key)
+	current, isPresent := c.after.GetRecord(kv.User, key)
 	if !isPresent {
-		current = kv.Item{Key: key, ModIndex: c.after.Position().Index}
+		current.Key, current.ModIndex = key, c.after.Position().Index
 	}
-	c.change, c.previous = Change{Item: current, Deleted: !isPresent}, previous
+	c.change = Change{
+		Item: current.BuildItem(nil), Deleted: !isPresent, value: current.Value, previousValue: previous.Value,
+	}
+	c.previous = previous.BuildItem(nil)
 	if wasPresent {
 		c.change.Previous = &c.previous
 	}

@@ -2,9 +2,11 @@ package watch
 
 import (
 	"context"
+	"iter"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/chunk"
 )
 
 // Store is what a Watcher needs of a store. It is safe for concurrent use.
@@ -41,7 +43,8 @@ type Block struct {
 
 // State is the immutable state at one index. Its bytes may be memory-mapped.
 type State interface {
-	kv.Reader
+	GetRecord(space kv.Space, key []byte) (chunk.Record, bool)
+	ScanRecords(space kv.Space, keys kv.Range) iter.Seq[*chunk.Record]
 	Position() block.Position
 	// Guard calls use, and fails if it faults on the state's bytes or the state is damaged.
 	Guard(use func() error) error
