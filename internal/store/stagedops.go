@@ -19,6 +19,8 @@ type stagedOps struct {
 	index    uint64
 	staged   block.StagedReference
 	keys     kv.Range
+	// hasOtherOps is set if the transaction also has operations on keys that were not staged.
+	hasOtherOps bool
 	// logged is the result of searchLog, once isLogSearched is set.
 	logged        []loggedFragment
 	isLogSearched bool
@@ -35,9 +37,13 @@ type fragmentID struct{ index, number uint64 }
 
 // VisitFragments has two sources. The fragments are in the state just before the commit,
 // which is cheaper unless it takes a replay, and in the log unless they were trimmed.
+// A watch of a small part of a recent transaction needs neither.
 func (s *stagedOps) VisitFragments(ctx context.Context, visit func([]kv.Op) bool) error {
 	g := s.store.generation.Load()
 	if err := watch.CheckHistory(g.view.Load().position, s.position.History); err != nil {
+		return err
+	}
+	if isVisited, err := s.visitLayers(g, visit); isVisited {
 		return err
 	}
 	visitSelected := func(ops []kv.Op) bool {
@@ -52,6 +58,45 @@ func (s *stagedOps) VisitFragments(ctx context.Context, visit func([]kv.Op) bool
 		}
 	}
 	return s.visitState(ctx, g, visitSelected)
+}
+
+// visitLayers finds the operations on s.keys in the layers of the current state, if they are few.
+// Otherwise each of many narrow watches would read the whole transaction.
+func (s *stagedOps) visitLayers(g *generation, visit func([]kv.Op) bool) (isVisited bool, err error) {
+	// Each watch has its own copy of a batch. Larger values are shared through the fragments.
+	const maxValueSize, maxBatchSize = 256 << 10, 64 << 10
+	view := g.view.Load()
+	defer view.Release()
+	if s.hasOtherOps || !view.canRewind(s.index-1) || !view.canRewind(s.index) {
+		return false, nil
+	}
+	// The staged operations come first, so the oldest layer with the index has all of them.
+	i := len(view.layers) - 1
+	for i >= 0 && !view.layers[i].HasIndex(s.index) {
+		i--
+	}
+	if i < 0 {
+		return false, nil
+	}
+	selected, isSelective := view.layers[i].SelectOps(s.index, s.keys, maxValueSize)
+	if !isSelective {
+		return false, nil
+	}
+	for next := 0; next < selected.Len(); {
+		var batch []kv.Op
+		err := view.Guard(func() error {
+			for size := 0; next < selected.Len() && size < maxBatchSize; next++ {
+				op, err := selected.CopyOp(next)
+				view.health.reportDamage(err)
+				batch, size = append(batch, op), size+estimateDecodedSize(op.Size(), 1)
+			}
+			return nil
+		})
+		if err != nil || !visit(batch) {
+			return true, err
+		}
+	}
+	return true, nil
 }
 
 func (s *stagedOps) visitState(ctx context.Context, g *generation, visit func([]kv.Op) bool) error {

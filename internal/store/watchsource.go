@@ -47,6 +47,7 @@ func (w watchedStore) OpenStagedOps(
 ) watch.StagedOps {
 	return &stagedOps{
 		store: w.store, position: position, index: transaction.Index, staged: *transaction.Staged, keys: keys,
+		hasOtherOps: len(watch.SelectOps(transaction.Ops, keys)) > 0,
 	}
 }
 

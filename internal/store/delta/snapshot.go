@@ -49,18 +49,24 @@ func (s Snapshot) Rewind(index uint64) Snapshot {
 
 func (s *Snapshot) getIndex(v *version) uint64 { return cmp.Or(s.layer.commitIndex, v.index) }
 
-// findPut returns the visible put of key, or else Unchanged or Deleted.
-func (s *Snapshot) findPut(space kv.Space, key []byte, keyID uint32) (*version, State) {
-	var id uint32
-	if keyID != 0 {
-		id = s.layer.keys.getHead(keyID).Load()
-	}
-	for id > s.limit {
-		if newer := s.layer.versions.get(id); newer.jump > s.limit && newer.jump != id {
+// findNewestVersion returns the newest version of a key whose ID is at most limit, or 0.
+func (l *Layer) findNewestVersion(keyID, limit uint32) uint32 {
+	id := l.keys.getHead(keyID).Load()
+	for id > limit {
+		if newer := l.versions.get(id); newer.jump > limit && newer.jump != id {
 			id = newer.jump
 		} else {
 			id = newer.previous
 		}
+	}
+	return id
+}
+
+// findPut returns the visible put of key, or else Unchanged or Deleted.
+func (s *Snapshot) findPut(space kv.Space, key []byte, keyID uint32) (*version, State) {
+	var id uint32
+	if keyID != 0 {
+		id = s.layer.findNewestVersion(keyID, s.limit)
 	}
 	if s.layer.tombstones[space].findVersion(key, s.limit) > id {
 		return nil, Deleted
