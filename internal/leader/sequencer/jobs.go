@@ -73,10 +73,12 @@ type job struct {
 	reads          []*writeset.Set
 	hasConflict    bool
 	// outcome is that of the conditions, unless hasConditionConflict: one of their keys may have
-	// changed since. conditionScanCount counts the evaluations that have had to find it.
+	// changed since. conditionScanCount counts the evaluations that have had to find it, apart from
+	// those that interrupt staging, for which isRechecking is set.
 	outcome              conditionOutcome
 	hasConditionConflict bool
 	conditionScanCount   int
+	isRechecking         bool
 	// needsSchemaCheck is set while schema checks remain that are too expensive for the lock.
 	needsSchemaCheck bool
 	matchedValues    policy.MatchedValues
@@ -200,7 +202,7 @@ func (c *Core) advanceEvaluatedJob(j *job) {
 		c.finishJob(j)
 	case j.lock != lockHeld && j.hasOpsToStage():
 		if j.isRecheckDue(c.now) {
-			j.phase = phaseQueued
+			j.phase, j.isRechecking = phaseQueued, true
 		}
 	case !c.jobs.acquireLock(j):
 	case j.hasConflict:
@@ -248,12 +250,12 @@ func (c *Core) startEvaluation(j *job) {
 		c.releaseLock(j) // Other rules read other keys.
 	}
 	evaluation, err := c.newEvaluation(j.submissions[0])
-	if outcome == outcomeUnknown {
+	if outcome == outcomeUnknown && !j.isRechecking {
 		if j.conditionScanCount++; j.conditionScanCount > maxConditionScanCount {
 			err = errConditionsKeepChanging
 		}
 	}
-	if err != nil {
+	if j.isRechecking = false; err != nil {
 		c.refuseJob(j, err)
 		return
 	}
