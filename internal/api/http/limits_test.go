@@ -70,6 +70,7 @@ func TestNullIsNeverTheEmptyPrefix(t *testing.T) {
 		`POST /v1/txn {"ops":[{"op":"delete_prefix","key":null}]}`,
 		`POST /v1/txn {"ops":[{"op":"replace_prefix","key_base64":null}]}`,
 		`POST /v1/txn {"ops":[{"op":"delete_range","key":"a","end":null}]}`,
+		`POST /v1/txn {"ops":[{"op":"delete_range","key":"a","end":""}]}`,
 		`POST /v1/txn {"ops":[],"conditions":[{"prefix":null,"unchanged_since":1}]}`,
 		`POST /v1/txn {"ops":[],"freeze":[{"prefix":null}]}`,
 		`POST /v1/txn {"ops":[],"freeze":[null]}`,

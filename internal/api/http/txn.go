@@ -209,6 +209,8 @@ func (d *opDecoder) addOp(decoded *apitypes.Op) error {
 	}
 	d.size += op.Size()
 	switch {
+	case decoded.Kind == apitypes.OpDeleteRange && decoded.End == "": // The store takes that for no bound.
+		return errcode.New(errcode.InvalidRequest, `"end" is empty, expected the first key that is not deleted`)
 	case len(d.ops) == kv.MaxTransactionOps:
 		return newLimitError("operation count", kv.MaxTransactionOps+1, kv.MaxTransactionOps)
 	case d.size > kv.MaxTransactionSize:

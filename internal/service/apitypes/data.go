@@ -82,7 +82,7 @@ type Op struct {
 	// Key is the prefix of OpDeletePrefix and OpReplacePrefix, and the first key of OpDeleteRange.
 	Key   string
 	Value []byte
-	// End is the exclusive bound of OpDeleteRange. Empty means unbounded.
+	// End is the exclusive bound of OpDeleteRange. In an Event, empty means unbounded. A request must set it.
 	End string
 	// TTL, in a request, makes a put expire.
 	TTL time.Duration
