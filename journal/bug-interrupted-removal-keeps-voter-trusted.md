@@ -8,6 +8,6 @@ An independent tester (a model) found it. After Ctrl-C or a leader crash during 
 
 A voter that is replaced under its own name had the same two steps in the command. It now revokes the old key first, after checking that the other voters are a majority. An interruption then leaves the old key refused, and repeating the command completes the change.
 
-**Tests.** `TestNextLeaderRevokesRemovedVoter`, `TestInterruptedRemovalRevokesAndCanBeRepeated`.
+**Tests.** `TestNextLeaderRevokesRemovedVoter`, `TestInterruptedRemovalRevokesAndCanBeRepeated`, `TestReplacementUnderTheSameNameKeepsTheMajority`.
 
 **Cost.** A member change returns up to 250 ms later. The audit attributes the revocation to `(cluster)`, after the administrator's request.

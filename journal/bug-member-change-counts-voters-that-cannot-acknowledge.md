@@ -6,6 +6,6 @@ Independent testers (models) found it in three places. With three voters and one
 
 **Fix.** A member change needs a majority that has responded after the request, and has synced the entries before it. A voter reports that it does not vote, with an alarm, if a Raft write has been pending for 3 s, or if it has heard no leader for 3 s longer than its staleness. `status --stale` also fails for any node's disk error.
 
-**Tests.** `TestRemovalDoesNotCountVoterWithFailedDisk`, `TestStatusShowsWhyAVoterAcknowledgesNothing`.
+**Tests.** `TestRemovalDoesNotCountVoterWithFailedDisk`, `TestRunnerRefusesRemovalRightAfterACrash`, `TestStatusShowsWhyAVoterAcknowledgesNothing`.
 
 **Cost.** A member change waits for one more heartbeat.

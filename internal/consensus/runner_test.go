@@ -424,3 +424,18 @@ func parseConsensusAddresses(configured []string) (addresses []netip.AddrPort) {
 func (v *runnerVoter) prepareBootstrap() error {
 	return PrepareBootstrap(Paths{Directory: v.directory, Witness: v.witnessPath}, block.Origin)
 }
+
+func TestRunnerRefusesRemovalRightAfterACrash(t *testing.T) {
+	t.Parallel()
+	c := newRunnerCluster(t, 3)
+	c.startVoters(c.voters...)
+	c.waitForVoters(c.voters...)
+	leader := c.commitBlocks(1, 100)
+	followers := slices.DeleteFunc(slices.Clone(c.voters), func(voter *runnerVoter) bool { return voter == leader })
+	followers[0].stopRunner()
+	// A starved host may end the leadership, which is a refusal too.
+	err := leader.RemoveMember(t.Context(), followers[1].member.Name)
+	if !errors.Is(err, ErrInvalidChange) && !errors.Is(err, ErrNotLeader) {
+		t.Errorf("error = %v, expected a refusal", err)
+	}
+}

@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -94,4 +95,17 @@ func receivesWrites(cluster *testcluster.Cluster, node *devcluster.Node) bool {
 	index := cluster.RequireCommit("put", "key", "value")
 	return cluster.RunCommand("get", "key", "--endpoints", node.HTTP, "--min-index", index, "--retry-timeout",
 		"5s").ExitCode == 0
+}
+
+func TestReplacementUnderTheSameNameKeepsTheMajority(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 3, 0)
+	cluster.Environment = append(cluster.Environment, "EPILOG_DIR="+devcluster.BuildDeploymentPath(cluster.Directory),
+		"EPILOG_ENDPOINTS="+cluster.Nodes[0].HTTP)
+	cluster.Nodes[2].Stop()
+	needed := cluster.Nodes[1]
+	cluster.RequireExit(2, "writes need 2", "member", "replace", needed.Name, needed.Name, "--address", needed.Peer)
+	if audit := cluster.RequireSuccess("audit"); strings.Contains(audit, "cert revoke") {
+		t.Errorf("the refused replacement has revoked a certificate:\n%s", audit)
+	}
 }
