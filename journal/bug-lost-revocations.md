@@ -1,6 +1,6 @@
 # A restore, a vouch or a downgrade can revive revoked credentials
 
-[The design of restores](restore-revocations.md) and the changelog's steps for going back recorded these limits. Two causes were bugs, and are fixed:
+[The design of restores](restore-revocations.md) and the changelog's steps for going back recorded these limits. Three causes were bugs, and are fixed: a vouch [did not wait](bug-vouch-forks-history.md) for the writes that reachable sites held,
 [dropped voters](bug-restore-keeps-dropped-voters-trusted.md) stayed trusted, and [keeping a rotated token](bug-restore-revokes-rotated-token.md) was possible
 only with its previous secret and no grace limit. The rest is open:
 
@@ -12,4 +12,4 @@ only with its previous secret and no grace limit. The rest is open:
 
 After a vouch, a node with such a state [saves it](bug-vouch-forks-history.md) and raises an alarm. That file can serve as `--later-state`.
 
-`TestVouchKeepsARevocationThatOnlyAReplicaHolds` shows the second case, and is expected to fail.
+`TestVouchKeepsARevocationThatOnlyAStoppedReplicaHolds` shows the second case, and is expected to fail.

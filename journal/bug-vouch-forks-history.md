@@ -42,6 +42,9 @@ These options were rejected by reasoning, and not built:
 | Found the new history with one voter, and add the others | Writes would have fewer copies than a majority of five until all had joined. |
 | Let the leader switch its store first | Two leaders in turn could each start a history, and the unused one could outrank the used one. So the state is prepared, Raft commits one first block, and only then is it installed. |
 
+The first version started the history within a second of the election, from the voters' stores, although reachable sites had more. The leader now catches up with
+them first; `TestVouchKeepsWhatAReachableReplicaHolds` shows that. It costs at least 2 s, and 30 s if the holder of a newer block disappears.
+
 One attempt failed. An emptied voter waited for its store to reach the position of the leader's Raft snapshot, but vouched voters apply no blocks, so no store
 need ever reach it. A vouched voter now accepts the snapshot at once.
 
@@ -50,6 +53,7 @@ need ever reach it. A vouched voter now accepts the snapshot at once.
 - The leader writes its state once more, and writes stay refused until a majority of the voters has downloaded it. Every site downloads it too. Watches end.
 - A vouch that loses nothing costs the same, unless a majority of intact voters is reachable.
 - Blocks that a voter held but had not applied are kept, but their indexes count as lost, since nothing shows that they were the committed ones.
+- Such a block can hold a write that its leader later refused, when it saw another block commit in its place. Nothing that survives tells it from an acknowledged one.
 - A vouched voter's Raft messages have a new kind. Voters of earlier releases form no majority with it.
 - If the leader's disk is lost after the first block has committed and before any node has the state, only a restore helps.
 - A node with lost writes whose disk has no room for their backup waits for an operator. One that must free its old state before the download first asks other
@@ -58,5 +62,7 @@ need ever reach it. A vouched voter now accepts the snapshot at once.
 ## Tests
 
 `TestVouchStartsAHistoryThatOutranksTheLostWrites` runs real processes; before the fix it acknowledged index 3 after the lost index 32. `consensus/branch_test.go`
-has the protocol's cases; `TestRandomFaultsDuringBranch` passed 600 seeds. The fault scenario is `vouch`. The whole-cluster simulator models one history, and
-was not extended.
+has the protocol's cases; `TestRandomFaultsDuringBranch` passed 600 seeds. The fault scenario is `vouch`.
+
+The simulator now keeps several histories. 2,000 seeds passed, with 565 vouches and 369 restores. Its first version failed one seed of 200: the disaster came
+while the only survivor was still a learner in its own log, which is a documented limit that needs a restore. Disasters now wait until the members have settled.

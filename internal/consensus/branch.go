@@ -31,7 +31,8 @@ import (
 
 var errBranched = errors.New("a new history has started")
 
-// BranchRequest asks for the first block of a branch. Pass it to ProposeBranch.
+// BranchRequest asks for the first block of a branch, once the store has caught up with the
+// reachable nodes. Pass it to ProposeBranch.
 type BranchRequest struct {
 	Term uint64
 	// Pending are the blocks of the Raft log beyond the store's head.
@@ -93,30 +94,30 @@ func (c *Core) inheritVouch(from string) {
 	}
 }
 
-// advanceBranch has a vouched leader request a branch, unless another voter's store has more.
+// advanceBranch has a vouched leader request a branch. Until it has proposed one, it passes the
+// leadership to a voter whose store has more blocks.
 func (c *Core) advanceBranch() {
 	leader := c.leader
-	if c.log.applied.Term != c.election.term || !c.isStoreUsable() {
-		leader.branchDeadline = c.now + progressTimeout
+	if c.log.applied.Term != c.election.term || !c.isStoreUsable() || leader.isBranchProposed {
 		return
 	}
-	if leader.isBranchRequested {
-		return
-	}
-	isAhead := func(member Member) bool {
+	if successor, found := c.findSuccessor(func(member Member) bool {
 		response := c.getRecentResponse(member.Name)
 		return response != nil && response.genesis.Compare(c.store.Head) > 0
-	}
-	if successor, found := c.findSuccessor(isAhead); found {
+	}); found {
 		c.startTransfer(successor, "another voter's store has more blocks")
-		return
-	}
-	// Each follower has answered a probe as a vouched voter by then.
-	hasProbed := c.now >= leader.branchDeadline-progressTimeout+2*probeInterval
-	if hasProbed && (c.newest.countMembers(isAhead) == 0 || c.now >= leader.branchDeadline) {
+	} else if !leader.isBranchRequested {
 		leader.isBranchRequested = true
 		c.emitEvent(Event{Branch: &BranchRequest{Term: c.election.term, Pending: c.listPendingBlocks()}})
 	}
+}
+
+// GetHistory returns the highest history that this voter knows to have begun.
+func (c *Core) GetHistory() uint64 { return c.newest.History }
+
+// IsBranchNeeded reports whether ProposeBranch would still accept the answer to the BranchRequest of term.
+func (c *Core) IsBranchNeeded(term uint64) bool {
+	return c.leader != nil && c.leader.phase == leaderElected && c.isVouched() && term == c.election.term
 }
 
 func (c *Core) listPendingBlocks() (pending []*block.Block) {
@@ -145,9 +146,10 @@ func (l *raftLog) listEntries() []*raftpb.Entry {
 // or with the error that kept the store from preparing one.
 func (c *Core) ProposeBranch(now time.Duration, term uint64, first *block.Block, err error) {
 	c.now = now
-	if c.leader == nil || c.leader.phase != leaderElected || !c.isVouched() || term != c.election.term {
+	if !c.IsBranchNeeded(term) {
 		return
 	}
+	c.leader.isBranchProposed = true
 	if err == nil {
 		err = c.log.node.Propose(first.Bytes())
 	}

@@ -21,7 +21,7 @@ func (c *testCluster) prepareBranch(voter *testVoter, request *BranchRequest) {
 	position.History = uint64(c.now/time.Millisecond) + request.Term
 	voter.branch = block.Seal(position, request.Term, int64(c.now), &block.Body{}, blocktest.Key{})
 	first := voter.branch
-	c.scheduleInput(voter, c.drawDuration(time.Second), func() {
+	c.scheduleInput(voter, time.Second+c.drawDuration(time.Second), func() {
 		voter.core.ProposeBranch(c.now, request.Term, first, nil)
 	})
 }

@@ -68,9 +68,8 @@ type leaderState struct {
 	writeShares WriteShares
 	// isTransferRequested is set if the transfer in progress is to an operator's choice.
 	isTransferRequested bool
-	// A vouched leader waits until branchDeadline for a successor whose store has more blocks.
-	branchDeadline    time.Duration
-	isBranchRequested bool
+	// A vouched leader sets these in turn.
+	isBranchRequested, isBranchProposed bool
 }
 
 type followerState struct {
@@ -100,7 +99,7 @@ func (p *progressTimer) measureStall(now time.Duration, sequence, target uint64)
 
 func newLeaderState(now time.Duration) *leaderState {
 	return &leaderState{
-		electedAt: now, storeUsableAt: now, branchDeadline: now + progressTimeout,
+		electedAt: now, storeUsableAt: now,
 		commits: progressTimer{advancedAt: now}, store: progressTimer{advancedAt: now},
 	}
 }

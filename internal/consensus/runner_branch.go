@@ -17,12 +17,10 @@ func (r *Runner) runBranch(ctx context.Context) {
 	var previous error
 	for r.branches.signal.wait(ctx, ticker.C) {
 		for _, request := range r.branches.takeItems() {
-			r.logger.Warn("writing the first state of a new history", "term", request.Term)
-			first, err := r.config.Store.PrepareBranch(ctx, request)
-			r.updateCore(func(now time.Duration) { r.core.ProposeBranch(now, request.Term, first, err) })
+			r.prepareBranch(ctx, request)
 		}
 		r.mutex.Lock()
-		history := r.core.newest.History
+		history := r.core.GetHistory()
 		r.mutex.Unlock()
 		if history == settledHistory {
 			continue
@@ -35,4 +33,19 @@ func (r *Runner) runBranch(ctx context.Context) {
 			syncutil.Sleep(ctx, diskRetryInterval)
 		}
 	}
+}
+
+// prepareBranch answers request, unless its leadership ends first.
+func (r *Runner) prepareBranch(ctx context.Context, request *BranchRequest) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for isNeeded := true; isNeeded && syncutil.Sleep(ctx, TickInterval); {
+			r.updateCore(func(time.Duration) { isNeeded = r.core.IsBranchNeeded(request.Term) })
+		}
+	}()
+	r.logger.Warn("preparing a new history from the newest reachable state", "term", request.Term)
+	first, err := r.config.Store.PrepareBranch(ctx, request)
+	r.updateCore(func(now time.Duration) { r.core.ProposeBranch(now, request.Term, first, err) })
 }

@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/leader/attestation"
@@ -54,7 +53,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v.consensus, err = consensus.NewRunner(consensus.Config{
 		Name: v.name, Paths: n.config.buildConsensusPaths(),
 		InitialMembers: members, Endpoint: v.endpoint,
-		Store:           raftStateMachine{n.store, n.applier, n.credentials, v},
+		Store:           raftStateMachine{n.store, n.applier, n, v},
 		PreferredRegion: n.config.PreferredLeaderRegion,
 		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		FindAddresses: n.peerRegistry.TrackRaftMembers,
@@ -160,7 +159,7 @@ func (v *voter) classifyError(err error) error {
 type raftStateMachine struct {
 	*store.Store
 	applier *applier.Applier
-	signer  block.Signer
+	node    *Node
 	voter   *voter
 }
 
@@ -169,7 +168,5 @@ func (m raftStateMachine) Apply(committed *block.Block) error { return m.applier
 func (m raftStateMachine) GetKnownHistory() uint64 { return m.applier.GetHistory() }
 
 func (m raftStateMachine) PrepareBranch(ctx context.Context, request *consensus.BranchRequest) (*block.Block, error) {
-	return m.Store.PrepareBranch(ctx, store.BranchOptions{
-		Pending: request.Pending, Term: request.Term, Now: time.Now(), Signer: m.signer,
-	})
+	return m.node.prepareBranch(ctx, request)
 }

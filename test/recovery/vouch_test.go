@@ -64,20 +64,38 @@ func parseIndex(t *testing.T, text string) uint64 {
 	return index
 }
 
-func TestVouchKeepsARevocationThatOnlyAReplicaHolds(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, 1, 1)
-	voter, replica := cluster.Nodes[0], cluster.Nodes[1]
-	secret := strings.TrimSpace(cluster.RequireSuccess("token", "create", "leaked", "--write", "app/"))
+// loseRevocation stops a cluster in which only the replica has applied the revocation of secret,
+// and vouches for the voter.
+func loseRevocation(t *testing.T) (cluster *testcluster.Cluster, secret string) {
+	cluster = testcluster.Start(t, 1, 1)
+	voter := cluster.Nodes[0]
+	secret = strings.TrimSpace(cluster.RequireSuccess("token", "create", "leaked", "--write", "app/"))
 	voter.Kill()
 	restoreImage := saveMachineImage(t, voter)
 	testcluster.StartNodes(t, voter)
 	cluster.RequireSuccess("token", "revoke", "leaked")
-	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "lost"))
-	killNodes(cluster)
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "newest"))
+	voter.Kill()
 	restoreImage()
 	cluster.RequireSuccess("member", "vouch", "--yes", "--config", getConfigPath(voter),
 		"--data-dir", voter.DataDirectory)
+	return cluster, secret
+}
+
+func TestVouchKeepsWhatAReachableReplicaHolds(t *testing.T) {
+	t.Parallel()
+	cluster, secret := loseRevocation(t)
+	voter := cluster.Nodes[0]
+	testcluster.StartNodes(t, voter)
+	cluster.RequireExit(0, "newest", "get", "key", "--endpoints", voter.HTTP, "--linearizable")
+	cluster.RequireExit(5, "revoked", "put", "app/key", "1", "--token", secret, "--endpoints", voter.HTTP)
+}
+
+func TestVouchKeepsARevocationThatOnlyAStoppedReplicaHolds(t *testing.T) {
+	t.Parallel()
+	cluster, secret := loseRevocation(t)
+	voter, replica := cluster.Nodes[0], cluster.Nodes[1]
+	replica.Kill()
 	testcluster.StartNodes(t, voter)
 	testcluster.StartNodes(t, replica)
 	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "current"))

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/harness/sim/installer"
@@ -40,12 +39,13 @@ func (p *process) startCatchup() {
 	p.scheduleAfter(0, p.advanceCatchup)
 }
 
-func (s *simulation) summarizeCheckpoint(sequence uint64) protocol.CheckpointSummary {
+func (s *simulation) summarizeCheckpoint(id uint64) protocol.CheckpointSummary {
+	h, sequence := s.decodeCheckpointID(id)
 	if sequence == 0 {
 		return protocol.CheckpointSummary{}
 	}
 	return protocol.CheckpointSummary{
-		Position: s.history.commits[sequence].state.Position(), ManifestHash: installer.EncodeHash(sequence, 0),
+		Position: h.commits[sequence].state.Position(), ManifestHash: installer.EncodeHash(id, 0),
 		Size: chunkCount * chunkSize,
 	}
 }
@@ -61,14 +61,15 @@ func (p *process) deliverBlock(delivered *block.Block) bool {
 	if len(p.store.spool) == 0 {
 		p.scheduleAfter(0, p.advanceCatchup)
 	}
-	p.recordSpooledBlock(delivered.Sequence)
-	p.store.spoolBlocks(delivered.Sequence, 1)
+	p.recordSpooledBlock(delivered.Position())
+	p.store.spoolBlocks(p.findHistory(delivered.History), delivered.Sequence, 1)
 	return true
 }
 
 func (p *process) applySpooledBlocks() {
 	store := &p.store
-	for !store.isDamaged && !p.isStoreFull() && len(store.spool) > 0 && store.spool[0].First <= store.head+1 {
+	for store.spoolHistory == store.history && !store.isDamaged && !p.isStoreFull() &&
+		len(store.spool) > 0 && store.spool[0].First <= store.head+1 {
 		store.head, store.spool = max(store.head, store.spool[0].Last), store.spool[1:]
 		p.notifyStoreChanged()
 	}
@@ -77,7 +78,8 @@ func (p *process) applySpooledBlocks() {
 func (p *process) advanceCatchup() {
 	p.applySpooledBlocks()
 	core := p.catchup.core
-	held := applier.State{Head: p.getState().Position(), History: block.Origin.History, Log: p.store.listLog()}
+	known := p.store.spoolHistory
+	held := applier.State{Head: p.getState().Position(), History: known.number, Log: p.store.listLog(known)}
 	core.SetLocalState(receiver.LocalState{State: held, IsDamaged: p.store.isDamaged})
 	for _, action := range core.Advance(p.readClock()) {
 		p.startAction(action)
@@ -122,7 +124,7 @@ func (p *process) finishAction(action receiver.Action, result receiver.Result) {
 		result.Outcome = receiver.FailedLocally
 	case action.Request.Kind == protocol.FetchLog:
 		p.countEvent("log ranges fetched")
-		p.store.spoolBlocks(action.Request.Span.First, result.BlockCount)
+		p.store.spoolBlocks(p.findHistory(action.Request.History), action.Request.Span.First, result.BlockCount)
 	default:
 		p.store.installer.ApplyAction(action)
 	}
@@ -136,9 +138,10 @@ func (p *process) serveRequest(request protocol.Request, respond func(receiver.R
 	admission := p.catchup.admission
 	if request.Kind == protocol.Poll {
 		respond(receiver.Result{Offer: protocol.Offer{
-			Head: p.getState().Position(), Log: p.store.listLog(), BytesPerSecond: admission.GetOfferedRate(),
-			Checkpoint: p.summarizeCheckpoint(p.findCertifiedCheckpoint()),
-			Chunks:     p.store.installer.BuildBitmap(request.Hash, p.store.hasChunk),
+			Head: p.getState().Position(), Log: p.store.listLog(p.findHistory(request.History)),
+			BytesPerSecond: admission.GetOfferedRate(),
+			Checkpoint:     p.summarizeCheckpoint(p.store.history.encodeCheckpointID(p.findCertifiedCheckpoint())),
+			Chunks:         p.store.installer.BuildBitmap(request.Hash, p.store.hasChunk),
 		}})
 		return
 	}
@@ -159,16 +162,17 @@ func (p *process) serveRequest(request protocol.Request, respond func(receiver.R
 
 // buildTransfer returns no Bytes if the data is not here.
 func (p *process) buildTransfer(request protocol.Request) (result receiver.Result) {
-	sequence, index := installer.DecodeHash(request.Hash)
-	span, hasLog := p.store.listLog().FindSpan(request.Span.First)
+	id, index := installer.DecodeHash(request.Hash)
+	h := p.findHistory(request.History)
+	span, hasLog := p.store.listLog(h).FindSpan(request.Span.First)
 	switch {
-	case request.Kind == protocol.FetchCheckpoint && slices.Contains(p.store.checkpoints, sequence):
+	case request.Kind == protocol.FetchCheckpoint && p.store.hasCheckpoint(id):
 		result.Bytes = manifestSize
-	case request.Kind == protocol.FetchChunk && p.store.hasChunk(sequence, index):
+	case request.Kind == protocol.FetchChunk && p.store.hasChunk(id, index):
 		result.Bytes = chunkSize
 	case request.Kind == protocol.FetchLog && hasLog:
 		result.BlockCount = min(min(span.Last, request.Span.Last)+1-request.Span.First, maxResponseBlockCount)
-		for _, served := range p.history.commits[request.Span.First:][:result.BlockCount] {
+		for _, served := range h.commits[request.Span.First:][:result.BlockCount] {
 			result.Bytes += uint64(len(served.block.Bytes()))
 		}
 	}

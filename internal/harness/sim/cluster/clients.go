@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/sequencer"
-	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
@@ -25,9 +25,11 @@ const (
 type clientState struct {
 	// writes is keyed by Request.Message, which is unique and equals any Request.ID.
 	writes map[string]*write
-	// lastAcknowledged is the highest sequence of an acknowledged write.
+	// lastAcknowledged is the highest sequence of an acknowledged write in the current history.
 	lastAcknowledged uint64
 	isStopped        bool
+	// startCount ends the requests of an earlier startClients.
+	startCount int
 }
 
 // write is one request with all of its attempts.
@@ -37,17 +39,18 @@ type write struct {
 	minIndex uint64
 	// unrefusedCount counts the attempts that have no definite refusal.
 	unrefusedCount int
-	// sequence is the block that holds record, or 0.
+	// sequence is the last block that committed it, or 0. It omits a block that only a branch has applied.
 	sequence uint64
-	record   block.RequestRecord
 }
 
 func (s *simulation) startClients() {
-	s.clients.writes = map[string]*write{}
+	s.clients.isStopped = false
+	s.clients.startCount++
+	startCount := s.clients.startCount
 	maxInterval := drawElement(s, 40*time.Millisecond, 120*time.Millisecond, time.Second)
 	var sendRequest func()
 	sendRequest = func() {
-		if s.clients.isStopped {
+		if s.clients.isStopped || s.clients.startCount != startCount {
 			return
 		}
 		if entry := drawElement(s, s.nodes...).running; entry != nil {
@@ -128,7 +131,7 @@ func (p *process) sendAttempt(w *write, retryCount int) {
 		}
 	}
 	w.unrefusedCount++
-	leaderName := p.history.commits[p.store.head].leaderName
+	leaderName := p.getHeadCommit().leaderName
 	if p.voter != nil {
 		leaderName = p.voter.core.Status().Leader.Name
 	}
@@ -165,21 +168,39 @@ func (s *simulation) checkReply(w *write, reply sequencer.Reply) {
 
 func (s *simulation) checkResult(w *write, result txn.Result) {
 	name := w.request.Message
+	answering := s.findAnsweringHistory(w, result)
+	logged := answering.loggedWrites[w]
 	switch expected := (txn.Result{
-		Index: w.record.Index, Modified: w.record.Modifies, ConditionFailed: w.record.ConditionFailed,
+		Index: logged.record.Index, Modified: logged.record.Modifies, ConditionFailed: logged.record.ConditionFailed,
 	}); {
-	case w.sequence != 0 && result != expected:
-		s.failCheck(checkResults, "%s returned %+v, but block %d records %+v", name, result, w.sequence, expected)
-	case w.sequence != 0:
-		s.clients.lastAcknowledged = max(s.clients.lastAcknowledged, w.sequence)
-	case result.Modified || w.request.ID != "" || result.Index > s.history.getHead().Index:
+	case logged.sequence != 0 && result != expected:
+		s.failCheck(checkResults, "%s returned %+v, but block %d records %+v", name, result, logged.sequence, expected)
+	case logged.sequence != 0:
+		if answering == s.history {
+			s.clients.lastAcknowledged = max(s.clients.lastAcknowledged, logged.sequence)
+		}
+	case result.Modified || w.request.ID != "" || result.Index > answering.getHead().Index:
 		s.failCheck(checkDurability, "%s returned %+v, but is not committed", name, result)
 	default: // A request that has no ID and changes nothing is not logged.
-		ops, conditionFailed := evaluateRequest(&w.request, s.history.modelsByIndex[result.Index])
+		ops, conditionFailed := evaluateRequest(&w.request, answering.modelsByIndex[result.Index])
 		if result.Index < w.minIndex || len(ops) > 0 || conditionFailed != result.ConditionFailed {
 			s.failCheck(checkResults,
 				"%s started at index %d and returned %+v, which the state at that index contradicts", name, w.minIndex,
 				result)
 		}
 	}
+}
+
+// findAnsweringHistory returns the history that has the index of result, or a later one that has
+// inherited that result from a block which the former did not commit. A reply may outlast its history.
+func (s *simulation) findAnsweringHistory(w *write, result txn.Result) *history {
+	for _, h := range slices.Backward(s.histories) {
+		logged := h.loggedWrites[w]
+		if result.Index >= h.commits[h.genesisSequence].state.Position().Index ||
+			logged.sequence != 0 && logged.record.Index == result.Index &&
+				logged.record.ConditionFailed == result.ConditionFailed {
+			return h
+		}
+	}
+	return s.histories[0]
 }

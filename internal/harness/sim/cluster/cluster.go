@@ -85,9 +85,14 @@ type simulation struct {
 	maxSyncDelay    time.Duration
 
 	transport transportState
-	history   history
-	clients   clientState
-	faults    faultState
+	// history is the last of histories, and the only one that may grow.
+	history   *history
+	histories []*history
+	// preparedHistories also holds the branches that have not committed, by number.
+	preparedHistories map[uint64]*history
+	isVouchPending    bool
+	clients           clientState
+	faults            faultState
 }
 
 // Run injects faults under load, heals them and waits for convergence.
@@ -110,8 +115,11 @@ func Run(config Config) (report Report) {
 		s.ScheduleAfter(s.drawDuration(100*time.Millisecond), n.startProcess)
 	}
 	s.startClients()
-	s.injectFaults(cmp.Or(config.FaultDuration, defaultFaultDuration))
+	s.injectFaults(cmp.Or(config.FaultDuration, defaultFaultDuration), allFaults)
 	s.awaitConvergence()
+	if config.Seed%disasterSeedInterval == disasterSeedInterval-1 {
+		s.runDisasters()
+	}
 	return s.report
 }
 
@@ -120,8 +128,10 @@ func newSimulation(config Config) *simulation {
 		Network: simnet.NewNetwork(config.Seed), config: config, digest: xxhash.New(),
 		report:      Report{Counts: map[string]int{}},
 		nodesByName: map[string]*node{}, transport: transportState{messages: map[uint64]*message{}},
-		history: newHistory(),
+		history: newHistory(), preparedHistories: map[uint64]*history{},
+		clients: clientState{writes: map[string]*write{}},
 	}
+	s.histories = []*history{s.history}
 	s.random, s.logger = s.NewRandom(), s.newLogger("simulator")
 	s.isRaftUnordered = s.drawChance(3)
 	s.maxSyncDelay = drawElement(s, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond)
@@ -179,8 +189,8 @@ func (s *simulation) addNode(role peer.Role, region simnet.Region, linkRate int6
 		Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)}),
 			7000),
 	}
-	added := &node{simulation: s, info: info, host: s.AddHost(info.Address, region, linkRate), store: newStoreModel()}
-	added.backup.store = newStoreModel()
+	added := &node{simulation: s, info: info, host: s.AddHost(info.Address, region, linkRate)}
+	added.store, added.backup.store = s.newStoreModel(), s.newStoreModel()
 	s.nodes, s.peers, s.nodesByName[info.Name] = append(s.nodes, added), append(s.peers, info), added
 	return added
 }

@@ -56,6 +56,25 @@ func TestFixedSeedsPass(t *testing.T) {
 	}
 }
 
+func TestDisasterSeedsPass(t *testing.T) {
+	t.Parallel()
+	total := summary{counts: map[string]int{}}
+	for i := range uint64(10) {
+		report := Run(Config{Seed: (i+6)*disasterSeedInterval - 1, FaultDuration: time.Second})
+		total.addReport(report)
+		if report.Violation != nil {
+			t.Error(report.Violation)
+		}
+	}
+	for _, event := range []string{
+		"histories started by a vouch", "histories started by a restore", "nodes ahead of a vouch",
+	} {
+		if total.counts[event] == 0 {
+			t.Errorf("the count of %q is 0, expected the seeds to cover it", event)
+		}
+	}
+}
+
 func TestFleetWithRelaysPasses(t *testing.T) {
 	t.Parallel()
 	if report := Run(Config{Seed: 1, ReplicaCount: 40, FaultDuration: 8 * time.Second}); report.Violation != nil {

@@ -23,9 +23,12 @@ const (
 // node up to date under load, and then to delete the keys that have expired.
 func (s *simulation) awaitConvergence() {
 	s.logger.Info("every fault has ended")
-	healedSequence := s.history.getHead().Sequence
+	healed, healedSequence := s.history, s.history.getHead().Sequence
 	isBehind := func(n *node) bool { return !n.hasConverged(healedSequence) }
 	if !s.RunUntil(convergenceTimeout, func() bool {
+		if healed != s.history { // A vouch may take effect only now.
+			healed, healedSequence = s.history, s.history.getHead().Sequence
+		}
 		leader := s.findLeader()
 		return leader != nil && s.clients.lastAcknowledged > healedSequence &&
 			!slices.ContainsFunc(s.nodes, isBehind) &&
@@ -58,7 +61,8 @@ func (s *simulation) isRecovering(member consensus.Member) bool {
 }
 
 func (n *node) hasConverged(healedSequence uint64) bool {
-	if n.running == nil || !n.running.readiness.isReady || n.store.isDamaged || n.store.head <= healedSequence {
+	if n.running == nil || !n.running.readiness.isReady || n.store.isDamaged || n.store.history != n.history ||
+		n.store.head <= healedSequence {
 		return false
 	}
 	staleness, isKnown := n.running.gossip.Staleness(n.running.readClock())

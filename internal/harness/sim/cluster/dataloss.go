@@ -75,7 +75,8 @@ func (n *node) crashWithDataLoss(duration time.Duration) {
 }
 
 func (n *node) emptyDisk() {
-	n.store, n.raftDisk = newStoreModel(), consensus.DiskState{Witness: n.raftDisk.Witness}
+	n.preparedBranch = nil
+	n.store, n.raftDisk = n.newStoreModel(), consensus.DiskState{Witness: n.raftDisk.Witness}
 }
 
 func (n *node) saveBackup() {

@@ -30,6 +30,9 @@ type fault struct {
 	inject func(target *node, duration time.Duration)
 }
 
+// recoverableFaultCount is how many of allFaults come before those that destroy data or change the members.
+const recoverableFaultCount = 14
+
 var allFaults = []fault{
 	{"loss", func(n *node, duration time.Duration) {
 		setTemporarily(n, &n.Conditions.Loss, n.random.Float64()/2, duration)
@@ -86,25 +89,26 @@ var allFaults = []fault{
 
 // injectFaults runs for duration. Each seed uses a random subset of the kinds,
 // which reaches states that a uniform mix does not.
-func (s *simulation) injectFaults(duration time.Duration) {
+func (s *simulation) injectFaults(duration time.Duration, faults []fault) {
+	end := s.Now() + duration
 	s.Conditions = simnet.Conditions{Loss: drawElement(s, 0, 0.01, 0.05), Jitter: drawElement(s, 0, 5*time.Millisecond)}
 	s.IsBlocked = func(from, to *simnet.Host) bool {
 		return from != to &&
 			slices.ContainsFunc(s.faults.partitions, func(p *partition) bool { return p.isBlocked(from, to) })
 	}
-	enabled := s.random.Perm(len(allFaults))[:2+s.random.IntN(len(allFaults)-1)]
+	enabled := s.random.Perm(len(faults))[:2+s.random.IntN(len(faults)-1)]
 	maxInterval := drawElement(s, 500*time.Millisecond, 1500*time.Millisecond, 3*time.Second)
 	const minFaultDuration = 10 * time.Millisecond
 	for {
-		s.RunFor(min(s.drawDuration(maxInterval), duration-s.Now()))
-		remaining := duration - s.Now()
+		s.RunFor(min(s.drawDuration(maxInterval), end-s.Now()))
+		remaining := end - s.Now()
 		if remaining < minFaultDuration {
 			s.RunFor(remaining)
 			return
 		}
 		s.updateLostData()
 		s.drawTarget().saveBackup()
-		injected, target := allFaults[drawElement(s, enabled...)], s.drawTarget()
+		injected, target := faults[drawElement(s, enabled...)], s.drawTarget()
 		faultDuration := min(minFaultDuration+s.drawDuration(maxFaultDuration)>>s.random.IntN(5), remaining)
 		s.logger.Info("fault", "kind", injected.name, "target", target.info.Name, "duration", faultDuration, "head",
 			s.history.getHead().Sequence)

@@ -32,13 +32,21 @@ const (
 	checkNoPanic          = "no panic"
 )
 
-// history is the one log that the cluster may have. It only grows, so a cluster
+// history is the one log that the cluster may have, until a disaster. It only grows, so a cluster
 // that loses a committed block fails when it commits another in its stead.
 type history struct {
-	// commits is indexed by sequence. The first element is the empty store.
+	// number is that of its blocks, and ordinal its index in simulation.histories.
+	number  uint64
+	ordinal int
+	// lastKeptIndex is the last index of the previous history that stays valid.
+	genesisSequence, lastKeptIndex uint64
+	isReplaced                     bool
+	replacedAt                     time.Duration
+	loggedWrites                   map[*write]loggedWrite
+	// commits is indexed by sequence, and nil before the first state, at genesisSequence.
 	commits []*commit
 	// modelsByIndex is indexed by transaction index.
-	modelsByIndex []kvtest.Model
+	modelsByIndex map[uint64]kvtest.Model
 	// certifiedAt maps a checkpoint's sequence to that of its first certificate.
 	certifiedAt map[uint64]uint64
 	leaders     map[uint64]*node
@@ -57,9 +65,16 @@ type commit struct {
 	leaderName string
 }
 
-func newHistory() history {
-	return history{
-		commits: []*commit{{state: blocktest.NewState()}}, modelsByIndex: make([]kvtest.Model, block.Origin.Index+1),
+// loggedWrite is the record of a write in the block at sequence.
+type loggedWrite struct {
+	sequence uint64
+	record   block.RequestRecord
+}
+
+func newHistory() *history {
+	return &history{
+		number: block.Origin.History, commits: []*commit{{state: blocktest.NewState()}},
+		modelsByIndex: map[uint64]kvtest.Model{}, loggedWrites: map[*write]loggedWrite{},
 		certifiedAt: map[uint64]uint64{}, leaders: map[uint64]*node{},
 	}
 }
@@ -69,19 +84,34 @@ func (h *history) getLastCommit() *commit { return h.commits[len(h.commits)-1] }
 func (h *history) getHead() block.Position { return h.getLastCommit().state.Position() }
 
 func (h *history) containsPosition(position block.Position) bool {
-	return position.Sequence < uint64(len(h.commits)) && h.commits[position.Sequence].state.Position() == position
+	return h != nil && h.genesisSequence <= position.Sequence && position.Sequence < uint64(len(h.commits)) &&
+		h.commits[position.Sequence].state.Position() == position
+}
+
+// findHistory returns nil unless the history with number has begun.
+func (s *simulation) findHistory(number uint64) *history {
+	if index := slices.IndexFunc(s.histories, func(h *history) bool { return h.number == number }); index >= 0 {
+		return s.histories[index]
+	}
+	return nil
 }
 
 // requireCommitted returns the history's copy of a block that the node received.
 func (n *node) requireCommitted(received *block.Block) *block.Block {
-	if !n.history.containsPosition(received.Position()) {
+	h := n.findHistory(received.History)
+	if !h.containsPosition(received.Position()) {
 		n.failCheck(checkCommittedPrefix, "%s received block %d of term %d, which is not committed", n.info.Name,
 			received.Sequence, received.Term)
 	}
-	return n.history.commits[received.Sequence].block
+	return h.commits[received.Sequence].block
 }
 
 func (n *node) recordLeadership(term uint64) {
+	if n.store.history != n.history {
+		n.failCheck(checkOneHistory, "%s leads history %d, which has been replaced", n.info.Name,
+			n.store.history.number)
+	}
+	n.checkBranchCopies()
 	if other := n.history.leaders[term]; other != nil {
 		n.failCheck(checkOneHistory, "%s leads term %d, which %s has led", n.info.Name, term, other.info.Name)
 	}
@@ -91,8 +121,11 @@ func (n *node) recordLeadership(term uint64) {
 
 // recordCommit checks a block that this voter reports as committed.
 func (n *node) recordCommit(committed *block.Block) {
-	h := &n.history
-	if h.containsPosition(committed.Position()) {
+	h := n.history
+	if n.findHistory(committed.History).containsPosition(committed.Position()) {
+		return
+	} else if committed.History > h.number {
+		n.recordBranch(committed)
 		return
 	}
 	previous := h.getLastCommit()
@@ -120,7 +153,7 @@ func (n *node) recordCommit(committed *block.Block) {
 	for _, transaction := range transactions {
 		n.checkTransaction(committed, &transaction)
 		if transaction.Modifies {
-			h.modelsByIndex = append(h.modelsByIndex, transaction.After)
+			h.modelsByIndex[transaction.Index] = transaction.After
 		} else if len(transaction.Ops) > 0 {
 			// Without a valid record, no node becomes ready.
 			voterSet, _, _ := system.VoterSets.Get(transaction.After, "")
@@ -173,8 +206,8 @@ func (s *simulation) checkClientTransaction(w *write, sequence uint64, transacti
 	name := w.request.Message
 	ops, conditionFailed := evaluateRequest(&w.request, transaction.Before)
 	switch {
-	case w.sequence != 0:
-		s.failCheck(checkRetries, "%s is in blocks %d and %d", name, w.sequence, sequence)
+	case s.history.loggedWrites[w].sequence != 0:
+		s.failCheck(checkRetries, "%s is in blocks %d and %d", name, s.history.loggedWrites[w].sequence, sequence)
 	case w.unrefusedCount == 0:
 		s.failCheck(checkRefusedWrites, "%s is in block %d, but every attempt was refused", name, sequence)
 	case conditionFailed != transaction.ConditionFailed || transaction.Modifies != (len(ops) > 0) ||
@@ -185,7 +218,7 @@ func (s *simulation) checkClientTransaction(w *write, sequence uint64, transacti
 	case transaction.Staged != nil:
 		s.countEvent("staged transactions committed")
 	}
-	w.sequence, w.record = sequence, transaction.RequestRecord()
+	w.sequence, s.history.loggedWrites[w] = sequence, loggedWrite{sequence, transaction.RequestRecord()}
 }
 
 // evaluateRequest returns the operations that request must log on state. It shares

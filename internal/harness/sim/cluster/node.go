@@ -29,6 +29,8 @@ type node struct {
 
 	store    storeModel
 	raftDisk consensus.DiskState
+	// preparedBranch is in the data directory, and may be nil.
+	preparedBranch *history
 	// intactWitness is what the witness file would hold without faults.
 	intactWitness consensus.Witness
 	// backup is an older copy of the data directory.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 // maxReadyLag is the freshness promise, with a margin for clock drift.
@@ -19,30 +20,37 @@ type readinessState struct {
 }
 
 type spooledBlock struct {
-	sequence uint64
+	position block.Position
 	time     time.Duration
 }
 
-// pendingRead is a linearizable read that started when minSequence had committed.
-type pendingRead struct{ round, minSequence uint64 }
+// pendingRead is a linearizable read that started when minPosition had committed.
+type pendingRead struct {
+	round       uint64
+	minPosition block.Position
+}
 
 // checkReads runs after every step of a process, and checks what it would tell a reader.
 func (p *process) checkReads() {
 	now := p.readClock()
-	if reported, isKnown := p.gossip.Staleness(now); isKnown && p.store.head+1 < uint64(len(p.history.commits)) {
-		if actual := p.Now() - p.history.commits[p.store.head+1].time; reported < actual {
+	outdatedAt, isOutdated := p.store.history.replacedAt, p.store.history.isReplaced
+	if commits := p.store.history.commits; p.store.head+1 < uint64(len(commits)) {
+		outdatedAt, isOutdated = commits[p.store.head+1].time, true
+	}
+	if reported, isKnown := p.gossip.Staleness(now); isKnown && isOutdated {
+		if actual := p.Now() - outdatedAt; reported < actual {
 			p.failCheck(checkStaleness, "%s at block %d reports %v, actual %v", p.info.Name, p.store.head, reported,
 				actual)
 		}
 	}
-	if !p.readiness.isReady && p.history.commits[p.store.head].leaderName != "" && p.gossip.IsCurrent(now) {
+	if !p.readiness.isReady && p.getHeadCommit().leaderName != "" && p.gossip.IsCurrent(now) {
 		p.becomeReady()
 	}
 }
 
-func (p *process) recordSpooledBlock(sequence uint64) {
+func (p *process) recordSpooledBlock(position block.Position) {
 	if !p.readiness.isReady {
-		p.readiness.spooled = append(p.readiness.spooled, spooledBlock{sequence, p.Now()})
+		p.readiness.spooled = append(p.readiness.spooled, spooledBlock{position, p.Now()})
 	}
 }
 
@@ -51,9 +59,10 @@ func (p *process) becomeReady() {
 		p.failCheck(checkReadiness, "%s is ready, but no leader's confirmation can have reached it", p.info.Name)
 	}
 	for _, spooled := range p.readiness.spooled {
-		if age := p.Now() - spooled.time; spooled.sequence > p.store.head && age > maxReadyLag {
+		age := p.Now() - spooled.time
+		if spooled.position.Compare(p.getState().Position()) > 0 && age > maxReadyLag {
 			p.failCheck(checkReadiness, "%s is ready at block %d, but received block %d %v ago", p.info.Name,
-				p.store.head, spooled.sequence, age)
+				p.store.head, spooled.position.Sequence, age)
 		}
 	}
 	p.logger.Info("node is ready", "head", p.store.head)
@@ -62,7 +71,7 @@ func (p *process) becomeReady() {
 
 func (v *voterDriver) startRead() {
 	if round, err := v.core.RequestRead(v.readClock()); err == nil {
-		v.reads = append(v.reads, pendingRead{round, v.history.getHead().Sequence})
+		v.reads = append(v.reads, pendingRead{round, v.history.getHead()})
 		v.dispatchEffects()
 	}
 }
@@ -71,9 +80,9 @@ func (v *voterDriver) completeReads(confirmation *consensus.Confirmation) {
 	for ; len(v.reads) > 0 && v.reads[0].round <= confirmation.Round; v.reads = v.reads[1:] {
 		v.countEvent("linearizable reads")
 		position := confirmation.Position
-		if position.Sequence < v.reads[0].minSequence || !v.history.containsPosition(position) {
+		if position.Compare(v.reads[0].minPosition) < 0 || !v.history.containsPosition(position) {
 			v.failCheck(checkLinearizableRead, "%s read at block %d, expected a committed block from %d on",
-				v.info.Name, position.Sequence, v.reads[0].minSequence)
+				v.info.Name, position.Sequence, v.reads[0].minPosition.Sequence)
 		}
 	}
 }

@@ -22,6 +22,8 @@ var errNotInLog = errors.New("the block is not in the log")
 // storeModel is a node's store and catch-up directory. It holds sequences only:
 // each block that enters it is compared with the history, which has the content.
 type storeModel struct {
+	// history is that of the log, and spoolHistory the highest one of which a block was spooled.
+	history, spoolHistory *history
 	// The log holds the blocks from first to head, and is synced up to durable. base
 	// is the checkpoint that the state is built on.
 	// Invariant: first-1 <= base <= durable <= head.
@@ -33,8 +35,39 @@ type storeModel struct {
 	installer   installer.Model
 }
 
-func newStoreModel() storeModel {
-	return storeModel{first: 1, checkpoints: []uint64{0}, installer: installer.New(chunkCount)}
+func (s *simulation) newStoreModel() storeModel {
+	return storeModel{
+		history: s.histories[0], spoolHistory: s.histories[0], first: 1, checkpoints: []uint64{0},
+		installer: installer.New(chunkCount),
+	}
+}
+
+// checkpointSequenceBits splits a checkpoint's ID into the ordinal of its history and its sequence.
+const checkpointSequenceBits = 32
+
+func (h *history) encodeCheckpointID(sequence uint64) uint64 {
+	return uint64(h.ordinal)<<checkpointSequenceBits | sequence
+}
+
+func (s *simulation) decodeCheckpointID(id uint64) (h *history, sequence uint64) {
+	return s.histories[id>>checkpointSequenceBits], id & (1<<checkpointSequenceBits - 1)
+}
+
+// switchTo replaces the state by the checkpoint of h at base, and the log after it up to head.
+func (m *storeModel) switchTo(h *history, base, head uint64) {
+	m.raiseSpoolHistory(h)
+	*m = storeModel{
+		history: h, first: base + 1, base: base, durable: head, head: head, checkpoints: []uint64{base},
+		spoolHistory: m.spoolHistory, spool: m.spool, installer: installer.New(chunkCount),
+	}
+}
+
+// raiseSpoolHistory empties the spool for a higher history, and returns false for a lower one.
+func (m *storeModel) raiseSpoolHistory(h *history) bool {
+	if h.number > m.spoolHistory.number {
+		m.spoolHistory, m.spool = h, nil
+	}
+	return h == m.spoolHistory
 }
 
 func (m *storeModel) clone() storeModel {
@@ -57,29 +90,44 @@ func (m *storeModel) getNewestCheckpoint() uint64 {
 	return m.checkpoints[len(m.checkpoints)-1]
 }
 
-func (m *storeModel) listLog() block.Spans {
+// listLog returns the blocks of h that the store and the spool offer.
+func (m *storeModel) listLog(h *history) block.Spans {
+	if h != m.spoolHistory {
+		return nil
+	} else if h != m.history {
+		return slices.Clone(m.spool)
+	}
 	return block.MergeSpans(append([]block.Span{{First: m.first, Last: m.head}}, m.spool...))
 }
 
-func (m *storeModel) spoolBlocks(first, count uint64) {
-	m.spool = block.MergeSpans(append(m.spool, block.Span{First: first, Last: first + count - 1}))
+func (m *storeModel) spoolBlocks(h *history, first, count uint64) {
+	if m.raiseSpoolHistory(h) {
+		m.spool = block.MergeSpans(append(m.spool, block.Span{First: first, Last: first + count - 1}))
+	}
 }
 
 // hasChunk treats the first chunk of a damaged store as unreadable.
-func (m *storeModel) hasChunk(sequence uint64, index int) bool {
-	return m.installer.HasChunk(sequence, index) ||
-		slices.Contains(m.checkpoints, sequence) && (index > 0 || !m.isDamaged)
+func (m *storeModel) hasChunk(id uint64, index int) bool {
+	return m.installer.HasChunk(id, index) || m.hasCheckpoint(id) && (index > 0 || !m.isDamaged)
 }
 
+func (m *storeModel) hasCheckpoint(id uint64) bool {
+	return slices.ContainsFunc(m.checkpoints, func(sequence uint64) bool {
+		return m.history.encodeCheckpointID(sequence) == id
+	})
+}
+
+func (n *node) getHeadCommit() *commit { return n.store.history.commits[n.store.head] }
+
 // getState returns what a reader of the store sees.
-func (n *node) getState() *blocktest.State { return &n.history.commits[n.store.head].state }
+func (n *node) getState() *blocktest.State { return &n.getHeadCommit().state }
 
 func (n *node) isStoreFull() bool { return n.Now() < n.storeFullUntil }
 
 // findCertifiedCheckpoint returns 0 if the log certifies none of the checkpoints.
 func (n *node) findCertifiedCheckpoint() uint64 {
 	for _, sequence := range slices.Backward(n.store.checkpoints) {
-		if certifiedAt, found := n.history.certifiedAt[sequence]; found && certifiedAt <= n.store.head {
+		if certifiedAt, found := n.store.history.certifiedAt[sequence]; found && certifiedAt <= n.store.head {
 			return sequence
 		}
 	}
@@ -91,23 +139,23 @@ func (n *node) ReadBlocks(from uint64, _ int) ([]*block.Block, error) {
 	if from < n.store.first || from > n.store.head {
 		return nil, errNotInLog
 	}
-	return []*block.Block{n.history.commits[from].block}, nil
+	return []*block.Block{n.store.history.commits[from].block}, nil
 }
 
 // FindRequest implements sequencer.Log.
 func (n *node) FindRequest(requestKey string) (block.RequestRecord, bool) {
 	// The clients share one token.
-	found := n.clients.writes[requestKey[strings.IndexByte(requestKey, 0)+1:]]
+	found := n.store.history.loggedWrites[n.clients.writes[requestKey[strings.IndexByte(requestKey, 0)+1:]]]
 	return found.record, found.sequence != 0 && found.sequence <= n.store.head
 }
 
 // applyBlock reports whether the store has the block afterwards.
 func (p *process) applyBlock(committed *block.Block) bool {
-	if p.requireCommitted(committed).Sequence == p.store.head+1 && !p.store.isDamaged && !p.isStoreFull() {
+	if p.requireCommitted(committed).Follows(p.getState().Position()) && !p.store.isDamaged && !p.isStoreFull() {
 		p.store.head++
 		p.notifyStoreChanged()
 	}
-	return committed.Sequence <= p.store.head
+	return committed.Position().Compare(p.getState().Position()) <= 0
 }
 
 func (p *process) notifyStoreChanged() {
@@ -118,7 +166,7 @@ func (p *process) notifyStoreChanged() {
 
 // maintainStore writes checkpoints and trims the log, by the rules of store.Run.
 func (p *process) maintainStore() {
-	store, commits := &p.store, p.history.commits
+	store, commits := &p.store, p.store.history.commits
 	if store.isDamaged || p.isStoreFull() {
 		return
 	}
@@ -152,16 +200,13 @@ func (p *process) installSnapshot() bool {
 		p.failCheck(checkCommittedPrefix, "%s installs a snapshot with the chunks %v", p.info.Name,
 			store.installer.IsReceived)
 	}
-	target := store.installer.Target
-	span, _ := store.listLog().FindSpan(target + 1)
+	h, target := p.decodeCheckpointID(store.installer.Target)
+	span, _ := store.listLog(h).FindSpan(target + 1)
 	head := max(span.Last, target)
-	if head < store.head {
+	if h.commits[head].state.Position().Compare(p.getState().Position()) < 0 {
 		return false
 	}
-	*store = storeModel{
-		first: target + 1, base: target, durable: head, head: head, checkpoints: []uint64{target}, spool: store.spool,
-		installer: installer.New(chunkCount),
-	}
+	store.switchTo(h, target, head)
 	p.logger.Info("installed a snapshot", "checkpoint", target, "head", head)
 	p.countEvent("snapshots installed")
 	p.notifyStoreChanged()

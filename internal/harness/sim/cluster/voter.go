@@ -80,6 +80,8 @@ func (v *voterDriver) handleEvent(event consensus.Event) {
 		v.gossip.Publish(v.readClock(), event.Committed)
 		v.unappliedBlocks = append(v.unappliedBlocks, event.Committed)
 		v.scheduleApply()
+	case event.Branch != nil:
+		v.prepareBranch(event.Branch)
 	case event.Confirmation != nil:
 		v.completeReads(event.Confirmation)
 		v.readiness.isInformed = true
@@ -124,10 +126,19 @@ func (v *voterDriver) syncWAL() {
 	})
 }
 
+func (n *node) getDurablePosition() block.Position {
+	return block.Position{History: n.store.history.number, Sequence: n.store.durable}
+}
+
+func (s *simulation) isBranchStart(position block.Position) bool {
+	h := s.findHistory(position.History)
+	return h != nil && h.genesisSequence > 1 && position.Sequence == h.genesisSequence+1
+}
+
 func (v *voterDriver) saveWrite(write consensus.Write) {
 	log := &v.raftDisk.Log
-	if snapshot := write.Snapshot; snapshot != nil &&
-		snapshot.Position.Sequence > max(log.Snapshot.Position.Sequence, v.store.durable) {
+	if snapshot := write.Snapshot; snapshot != nil && !write.IsVouched && !v.isBranchStart(snapshot.Position) &&
+		snapshot.Position.Compare(log.Snapshot.Position) > 0 && snapshot.Position.Compare(v.getDurablePosition()) > 0 {
 		v.failCheck(checkDurability, "%s compacts its Raft log to block %d, but its store is synced to block %d",
 			v.info.Name, snapshot.Position.Sequence, v.store.durable)
 	}
@@ -143,7 +154,7 @@ func (v *voterDriver) saveWrite(write consensus.Write) {
 	if isComplete && acknowledged.Index > log.Snapshot.Index {
 		isComplete = log.Entries[acknowledged.Index-log.Snapshot.Index-1].GetTerm() == acknowledged.LogTerm
 	}
-	if log.ID == v.intactWitness.ID && !isComplete {
+	if log.ID == v.intactWitness.ID && !isComplete && !v.isBranchStart(log.Snapshot.Position) {
 		v.failCheck(checkDurability, "%s keeps its ID at term %d and index %d, but acknowledged %+v",
 			v.info.Name, log.HardState.Term, lastIndex, acknowledged)
 	}
@@ -158,7 +169,9 @@ func (v *voterDriver) tearWrites() {
 	}
 	if lost := v.unsyncedWrites[savedCount:]; len(lost) > 0 && lost[0].ID == 0 {
 		v.countEvent("torn WAL writes")
-		v.saveWrite(consensus.Write{Entries: lost[0].Entries[:v.random.IntN(len(lost[0].Entries)+1)]})
+		v.saveWrite(consensus.Write{
+			Entries: lost[0].Entries[:v.random.IntN(len(lost[0].Entries)+1)], IsVouched: lost[0].IsVouched,
+		})
 	}
 }
 
@@ -170,10 +183,11 @@ func (v *voterDriver) scheduleApply() {
 }
 
 func (v *voterDriver) applyBlocks() {
+	v.installBranch()
 	for len(v.unappliedBlocks) > 0 && v.applyBlock(v.unappliedBlocks[0]) {
 		v.unappliedBlocks = v.unappliedBlocks[1:]
 	}
-	v.isApplyScheduled = false
+	v.isApplyScheduled, v.reportedStore.KnownHistory = false, v.store.spoolHistory.number
 	v.reportedStore.Head, v.reportedStore.Failing = v.getState().Position(),
 		v.store.isDamaged || len(v.unappliedBlocks) > 0
 	v.reportStore()
@@ -183,7 +197,7 @@ func (v *voterDriver) applyBlocks() {
 func (v *voterDriver) syncStore() {
 	synced := v.getState().Position()
 	v.scheduleAfter(v.drawDuration(v.maxSyncDelay), func() {
-		if synced.Compare(v.reportedStore.Durable) > 0 {
+		if synced.Compare(v.reportedStore.Durable) > 0 && synced.History == v.store.history.number {
 			v.store.durable, v.reportedStore.Durable = max(v.store.durable, synced.Sequence), synced
 			v.reportStore()
 		}

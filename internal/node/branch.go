@@ -1,0 +1,50 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/store"
+)
+
+const (
+	// branchDiscoveryDuration lets gossip open its sessions and fetch the newest block of its peers.
+	branchDiscoveryDuration = 2 * time.Second
+	// branchStallTimeout ends the wait for blocks whose holders have gone. It exceeds the
+	// time in which catch-up replaces a silent source.
+	branchStallTimeout = 30 * time.Second
+)
+
+// prepareBranch writes the first state of the history that follows a vouch. It first lets the
+// store fetch what reachable nodes hold, since every later write is lost, revocations included.
+func (n *Node) prepareBranch(ctx context.Context, request *consensus.BranchRequest) (*block.Block, error) {
+	type progress struct {
+		head          block.Position
+		receivedBytes uint64
+	}
+	var last progress
+	for startTime, progressTime := time.Now(), time.Now(); ; {
+		if !syncutil.Sleep(ctx, readinessInterval) {
+			return nil, ctx.Err()
+		}
+		current := progress{n.store.Head(), n.catchup.Progress().ReceivedBytes}
+		if current != last {
+			last, progressTime = current, time.Now()
+		}
+		known := n.gossip.KnownHead()
+		if known.Compare(current.head) <= 0 && time.Since(startTime) >= branchDiscoveryDuration {
+			break
+		}
+		if time.Since(progressTime) >= branchStallTimeout {
+			n.config.Logger.Error("no node supplies the newest known writes, so the new history loses them",
+				"index", current.head.Index, "known_index", known.Index)
+			break
+		}
+	}
+	return n.store.PrepareBranch(ctx, store.BranchOptions{
+		Pending: request.Pending, Term: request.Term, Now: time.Now(), Signer: n.credentials,
+	})
+}
