@@ -170,7 +170,7 @@ func parseConfig(text []byte) (document *yaml.Node, config Config, err error) {
 }
 
 // writeConfig creates a configuration file, or updates the keys that describe
-// site and keeps the file's other keys and comments.
+// site. It keeps the file's other keys and comments, and each setting for which it has no value.
 func writeConfig(path string, site system.Site, role peer.Role, leaderRegion string) error {
 	document, existing, err := readConfigDocument(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -189,7 +189,7 @@ func writeConfig(path string, site system.Site, role peer.Role, leaderRegion str
 		{"address", site.Address}, {"region", site.Region}, {"failure-domain", site.FailureDomain},
 		{"leader-region", leaderRegion},
 	} {
-		if current, _ := existing.FindValue(setting[0]); current != setting[1] {
+		if current, _ := existing.FindValue(setting[0]); setting[1] != "" && current != setting[1] {
 			setMember(document.Content[0], setting[0], setting[1])
 			isChanged = true
 		}

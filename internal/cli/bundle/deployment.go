@@ -121,7 +121,7 @@ func (d *Deployment) writeReplicas(sites, voters, roster []system.Site) error {
 // writeJoiningVoter writes the bundle of a voter that joins the running cluster
 // of others, without the witness of an earlier voter of that name.
 func (d *Deployment) writeJoiningVoter(voter system.Site, others []system.Site) error {
-	var leaderRegion string
+	leaderRegion := d.readConfig(voter.Name).LeaderRegion
 	for _, other := range others {
 		leaderRegion = cmp.Or(leaderRegion, d.readConfig(other.Name).LeaderRegion)
 	}

@@ -34,9 +34,12 @@ func (d *Deployment) AddSites(
 	}
 	var accepted, changed []system.Site
 	for _, site := range sites {
+		// A label that is not given stays as it is, in the bundle and on the roster.
+		configured := d.readSite(site.Name)
+		bundled := inheritLabels(site, configured)
 		index := slices.IndexFunc(roster, func(existing system.Site) bool { return existing.Name == site.Name })
 		if index >= 0 {
-			site = inheritLabels(site, roster[index])
+			site, bundled = inheritLabels(site, roster[index]), inheritLabels(bundled, roster[index])
 		}
 		switch {
 		case index < 0:
@@ -45,14 +48,15 @@ func (d *Deployment) AddSites(
 		case roster[index].Retired:
 			result.Retired = append(result.Retired, site.Name)
 			continue
-		case roster[index].Address == site.Address && roster[index].Region == site.Region &&
-			roster[index].FailureDomain == site.FailureDomain:
-			result.Unchanged++
-		default:
+		case !hasSameSettings(site, roster[index]):
 			result.Updated++
 			roster[index], changed = site, append(changed, site)
+		case configured.Address != "" && !hasSameSettings(bundled, configured):
+			result.Updated++
+		default:
+			result.Unchanged++
 		}
-		accepted = append(accepted, site)
+		accepted = append(accepted, bundled)
 	}
 	roster = removeRetired(roster)
 	if err := validateSites(voters, roster); err != nil {
@@ -64,6 +68,16 @@ func (d *Deployment) AddSites(
 		}
 	}
 	return result, d.writeReplicas(accepted, voters, roster)
+}
+
+// readSite returns the address and the labels in the bundle called name.
+func (d *Deployment) readSite(name string) system.Site {
+	config := d.readConfig(name)
+	return system.Site{Address: config.Address, Region: config.Region, FailureDomain: config.FailureDomain}
+}
+
+func hasSameSettings(a, b system.Site) bool {
+	return a.Address == b.Address && a.Region == b.Region && a.FailureDomain == b.FailureDomain
 }
 
 // inheritLabels returns site with each label that it omits taken from existing.
