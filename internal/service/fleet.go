@@ -3,16 +3,37 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
+// writePathTimeout covers a search for a path to the leader through another voter, and the call itself.
+const writePathTimeout = 2500 * time.Millisecond
+
 // GetFleetStatus returns the status of the selected nodes. It works on a node that is
 // not ready too, because that is when an operator needs it.
 func (s *Service) GetFleetStatus(ctx context.Context, query apitypes.StatusQuery) (apitypes.FleetStatus, error) {
-	return s.fleet.GetStatus(ctx, query)
+	// Polls use the gossip port, so they do not show that the path of a write is open.
+	probeContext, cancel := context.WithTimeout(ctx, writePathTimeout)
+	defer cancel()
+	probeResult := make(chan error, 1)
+	go func() {
+		_, err := s.leader.ReadPosition(probeContext)
+		probeResult <- err
+	}()
+	status, err := s.fleet.GetStatus(ctx, query)
+	if writes := &status.Writes; err == nil && writes.Available {
+		if err := <-probeResult; errcode.Of(err) == errcode.NoQuorum || errors.Is(err, context.DeadlineExceeded) {
+			writes.Available = false
+			writes.Message = fmt.Sprintf("Writes are unavailable at %s: the leader %s does not answer it on the "+
+				"voters' second UDP port, so they may work at other nodes", status.Node.Name, status.Leader)
+		}
+	}
+	return status, err
 }
 
 // CheckTokenAtVoters authenticates secret for a node that is catching up, and so
