@@ -4,8 +4,11 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
+	"unicode/utf8"
 
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
@@ -22,6 +25,27 @@ func newPost(path string, body any, options []Option) *call {
 
 func newDelete(path string, options []Option) *call {
 	return newCall(kindWrite, http.MethodDelete, path, nil, options...)
+}
+
+// requireUTF8 refuses texts that JSON would change, so that they would mean other keys.
+func requireUTF8(texts ...string) error {
+	for _, text := range texts {
+		if !utf8.ValidString(text) {
+			return errcode.New(InvalidRequest,
+				"%.200q is not UTF-8, which the prefixes and rules of guards, freezes, marks and tokens must be", text)
+		}
+	}
+	return nil
+}
+
+// setPolicy commits policy, whose texts select or judge keys.
+func (c *Client) setPolicy(
+	ctx context.Context, path string, policy any, options []Option, texts ...string,
+) (uint64, error) {
+	if err := requireUTF8(texts...); err != nil {
+		return 0, err
+	}
+	return c.commitWrite(ctx, newPost(path, policy, options))
 }
 
 func (c *Client) deletePolicy(ctx context.Context, path, prefix string, options []Option) (uint64, error) {
@@ -54,6 +78,9 @@ func (c *Client) RevokeCertificates(
 // CreateToken creates a token. Its secret is generated here, only its hash is sent, and it
 // cannot be retrieved later. With OutcomeUnknown the result has the secret too, and no index.
 func (c *Client) CreateToken(ctx context.Context, token Token, options ...Option) (CreatedToken, error) {
+	if err := requireUTF8(slices.Concat(token.ReadPrefixes, token.WritePrefixes)...); err != nil {
+		return CreatedToken{}, err
+	}
 	request := newPost("/v1/tokens", nil, append([]Option{WithSecret(GenerateSecret())}, options...))
 	request.body = apitypes.Marshal(
 		apitypes.TokenRequest{Token: token, SecretHash: system.HashSecret(request.newSecret)})
@@ -113,7 +140,7 @@ func (c *Client) RevokeToken(ctx context.Context, name string, options ...Option
 
 // SetGuard creates or replaces the guard of guard.Prefix.
 func (c *Client) SetGuard(ctx context.Context, guard Guard, options ...Option) (uint64, error) {
-	return c.commitWrite(ctx, newPost("/v1/guards", guard, options))
+	return c.setPolicy(ctx, "/v1/guards", guard, options, guard.Prefix, guard.Schema)
 }
 
 // ListGuards returns every guard.
@@ -128,7 +155,7 @@ func (c *Client) DeleteGuard(ctx context.Context, prefix string, options ...Opti
 
 // SetFreeze refuses every change under freeze.Prefix, short of an override.
 func (c *Client) SetFreeze(ctx context.Context, freeze Freeze, options ...Option) (uint64, error) {
-	return c.commitWrite(ctx, newPost("/v1/freezes", freeze, options))
+	return c.setPolicy(ctx, "/v1/freezes", freeze, options, freeze.Prefix)
 }
 
 // ListFreezes returns every freeze.
@@ -143,7 +170,7 @@ func (c *Client) DeleteFreeze(ctx context.Context, prefix string, options ...Opt
 
 // MarkVersioned starts keeping the last versions of prefix, however old.
 func (c *Client) MarkVersioned(ctx context.Context, prefix string, options ...Option) (uint64, error) {
-	return c.commitWrite(ctx, newPost("/v1/versioned", VersionedPrefix{Prefix: prefix}, options))
+	return c.setPolicy(ctx, "/v1/versioned", VersionedPrefix{Prefix: prefix}, options, prefix)
 }
 
 // ListVersioned returns the prefixes whose versions are kept.

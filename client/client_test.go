@@ -274,6 +274,13 @@ func TestAdministration(t *testing.T) {
 		t.Errorf("tokens, guards, freezes and marks numbered %v, then %v", before, after)
 	}
 
+	const latin1Prefix = "m\xfcnchen/"
+	expectCode(client.InvalidRequest)(c.SetFreeze(ctx, client.Freeze{Prefix: latin1Prefix}))
+	expectCode(client.InvalidRequest)(c.SetGuard(ctx, client.Guard{Prefix: latin1Prefix, NoEmptyValues: true}))
+	expectCode(client.InvalidRequest)(c.MarkVersioned(ctx, latin1Prefix))
+	_, createErr := c.CreateToken(ctx, client.Token{Name: "latin1", ReadPrefixes: []string{latin1Prefix}})
+	expectCode(client.InvalidRequest)(0, createErr)
+
 	expectCode(client.InvalidRequest)(c.RevokeCertificates(ctx, "edge-1", time.Now().Add(time.Hour)))
 	expectCode("")(c.RevokeCertificates(ctx, "edge-1", time.Now()))
 	expectCode("")(c.AddSites(ctx, sites))

@@ -84,6 +84,18 @@ func TestEntriesDescribeCommits(t *testing.T) {
 	}
 }
 
+func TestOverriddenKeysAreNamedAndSelectedExactly(t *testing.T) {
+	log := &testLog{}
+	for _, key := range []string{"block/a", "block/ab/1", "m\xfc/1"} {
+		log.commitRequest("oncall", txn.Request{Override: true, Ops: []kv.Op{{Key: []byte(key)}}})
+	}
+	for prefix, expected := range map[string]string{"block/ab/": "2 put|block/ab/1|", "m\xfc": `3 put|"m\xfc/1"|`} {
+		if actual := log.listChanges(t, system.AuditFilter{Prefix: prefix}); !slices.Equal(actual, []string{expected}) {
+			t.Errorf("changes under %q = %q, expected %q", prefix, actual, expected)
+		}
+	}
+}
+
 func TestEachClassKeepsItsOwnSize(t *testing.T) {
 	log := &testLog{}
 	log.commitOps(system.Freezes.Put("block/", system.Freeze{}))

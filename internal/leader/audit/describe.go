@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 
@@ -26,6 +27,9 @@ const (
 // bounded: too many prefixes are replaced by the one that covers them.
 func (d *Draft) addChange(change system.AuditChange) {
 	const changeOverhead, prefixOverhead, maxTextLength = 48, 3, 32 << 10
+	if !utf8.ValidString(change.Subject) {
+		change.Subject = strconv.Quote(change.Subject) // JSON would replace its bytes.
+	}
 	change.Subject = fmt.Sprintf("%.*s", maxTextLength, change.Subject)
 	change.Detail = fmt.Sprintf("%.*s", maxTextLength, change.Detail)
 	prefixesSize := 0

@@ -76,6 +76,10 @@ func matchesEntry(f *system.AuditFilter, entry *system.AuditEntry) bool {
 		return strings.HasPrefix(prefix, f.Prefix) || strings.HasPrefix(f.Prefix, prefix)
 	}
 	return f.Prefix == "" || slices.ContainsFunc(entry.Changes, func(change system.AuditChange) bool {
+		isOneKey := change.Action == opNames[kv.Put] || change.Action == opNames[kv.Delete]
+		if isOneKey && slices.Contains(change.Prefixes, change.Subject) { // A binary key has only its start there.
+			return strings.HasPrefix(change.Subject, f.Prefix)
+		}
 		return slices.ContainsFunc(change.Prefixes, overlapsFilter)
 	})
 }
