@@ -1,6 +1,9 @@
 package operations
 
 import (
+	"bufio"
+	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"regexp"
@@ -83,5 +86,28 @@ func TestMetricsAndProfiles(t *testing.T) {
 		requirePage(t, voter.HTTP, path, "", http.StatusUnauthorized)
 		requirePage(t, voter.HTTP, path, reader, http.StatusForbidden)
 		requirePage(t, voter.HTTP, path, cluster.AdminToken, http.StatusOK)
+	}
+}
+
+func TestRedisRefusalsCountAsOverloaded(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	secret := cluster.RequireSuccess("token", "create", "slow", "--write", "a/", "--write-rate", "1")
+	connection, err := net.Dial("tcp", cluster.Nodes[0].RESP)
+	testutil.RequireNoError(t, err)
+	defer connection.Close()
+	replies := bufio.NewScanner(connection)
+	command := "AUTH " + strings.TrimSpace(secret)
+	testcluster.WaitUntil(t, "a write is refused", func() bool {
+		fmt.Fprint(connection, command, "\r\n")
+		command = "MSET"
+		for i := range 100 {
+			command += fmt.Sprintf(" a/%d value", i)
+		}
+		return replies.Scan() && strings.Contains(replies.Text(), "overloaded")
+	})
+	const expected = `epilog_client_errors_total{code="overloaded",protocol="resp"} 1`
+	if page := requirePage(t, cluster.Nodes[0].HTTP, "/metrics", "", http.StatusOK); !strings.Contains(page, expected) {
+		t.Errorf("the metrics lack %s", expected)
 	}
 }

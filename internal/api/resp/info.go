@@ -25,7 +25,7 @@ func executeInfo(s *session, arguments [][]byte) error {
 		{
 			"Stats",
 			fmt.Sprintf("total_connections_received:%d\ntotal_commands_processed:%d\ntotal_error_replies:%d\n",
-				stats.AcceptedConnections, stats.Commands, stats.Errors),
+				stats.AcceptedConnections, stats.Commands, stats.Errors+stats.Overloads),
 		},
 		// Every node accepts writes, which is what clients conclude from this role.
 		{"Replication", "role:master\n"},

@@ -55,6 +55,7 @@ type Server struct {
 
 	openCount, acceptedCount, refusedCount       atomic.Int64
 	commandCount, errorCount, protocolErrorCount atomic.Int64
+	overloadCount                                atomic.Int64
 }
 
 // New returns a Server.
@@ -129,11 +130,14 @@ type Stats struct {
 	OpenConnections, AcceptedConnections, RefusedConnections int64
 	// Errors counts error replies, and ProtocolErrors the connections closed for invalid input.
 	Commands, Errors, ProtocolErrors int64
+	// Overloads counts the error replies with the code Overloaded, which Errors leaves out.
+	Overloads int64
 }
 
 // Stats returns the current gauges and counters.
 func (s *Server) Stats() Stats {
 	return Stats{
+		Overloads:       s.overloadCount.Load(),
 		OpenConnections: s.openCount.Load(), AcceptedConnections: s.acceptedCount.Load(),
 		RefusedConnections: s.refusedCount.Load(),
 		Commands:           s.commandCount.Load(), Errors: s.errorCount.Load(),

@@ -189,7 +189,11 @@ func (s *session) finishReply(start int, err error) {
 			return
 		}
 	}
-	s.server.errorCount.Add(1)
+	if errcode.Of(err) == errcode.Overloaded {
+		s.server.overloadCount.Add(1)
+	} else {
+		s.server.errorCount.Add(1)
+	}
 	s.reply.replaceWithError(start, err)
 	if errcode.Of(err) == errcode.HistoryMismatch { // A restore lost the last write, which one error reports.
 		s.lastWriteIndex, s.options.MinIndex = 0, s.requestedMinIndex

@@ -28,6 +28,7 @@ func (r *Registry) AddRESP(protocol string, server *respapi.Server) {
 		stats := server.Stats()
 		writeRequests(output, protocol, uint64(stats.Commands), map[string]uint64{
 			"error_reply": uint64(stats.Errors), "protocol_error": uint64(stats.ProtocolErrors),
+			"overloaded": uint64(stats.Overloads),
 		})
 		output.addGauge("client_connections", "Open connections of the Redis protocol.", float64(stats.OpenConnections),
 			"protocol", protocol)
