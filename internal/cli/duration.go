@@ -36,3 +36,15 @@ func (t *pastTime) UnmarshalText(text []byte) error {
 	}
 	return fmt.Errorf("%.64q is not an age such as 30d or 12h, a date such as 2027-01-31, or a time in RFC 3339", text)
 }
+
+// timeToLive is a flag's time to live. Its zero value, which means no expiry, cannot be given.
+type timeToLive time.Duration
+
+func (t *timeToLive) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	if err != nil || parsed <= 0 {
+		return fmt.Errorf("%.64q is not a positive duration such as 30s or 1h; omit the flag for no expiry", text)
+	}
+	*t = timeToLive(parsed)
+	return nil
+}

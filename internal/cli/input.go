@@ -22,7 +22,7 @@ type inputFlags struct {
 	IgnoreColumn []string      `group:"Input:" placeholder:"NAME" help:"Columns or members to leave out. Any other unknown one is an error."`
 	NoHeader     bool          `group:"Input:" help:"The first row of a CSV file is data. Column 1 holds the keys and column 2 the values."`
 	SkipInvalid  bool          `group:"Input:" help:"Leave out, and count, the entries that cannot be stored as they are meant."`
-	TTL          time.Duration `group:"Input:" name:"ttl" help:"Time to live of each key that has none of its own."`
+	TTL          timeToLive    `group:"Input:" name:"ttl" placeholder:"DURATION" help:"Time to live of each key that has none of its own."`
 	KeyFlags     keyFlags      `group:"Input:" embed:""`
 }
 
@@ -45,7 +45,7 @@ func (f *inputFlags) openSource(
 	source, err := input.OpenSource(path, stdin, input.Options{
 		Prefix: prefix, Format: f.Format, Keys: f.Keys, Notation: rules, Flatten: f.Flatten,
 		ListValue: f.Value, KeyColumn: f.KeyColumn, ValueColumn: f.ValueColumn, IgnoredColumns: f.IgnoreColumn,
-		NoHeader: f.NoHeader, SkipInvalid: f.SkipInvalid, TTL: f.TTL,
+		NoHeader: f.NoHeader, SkipInvalid: f.SkipInvalid, TTL: time.Duration(f.TTL),
 		Notify: func(notice string) {
 			if terminal.IsTerminal(streams.stderr) {
 				fmt.Fprint(streams.stderr, "\r\x1b[K") // Erases the progress bar, which then redraws itself.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/ruleset/input"
@@ -44,6 +45,7 @@ func resolveKey(streams *console, resolve func(string) ([]string, error), key st
 func resolveTxnKeys(streams *console, rules notation.Rules, txn *client.Txn) error {
 	ops, conditions := txn.Ops, txn.Conditions
 	txn.Ops, txn.Conditions = nil, nil
+	isDeletionOnly := !slices.ContainsFunc(ops, func(op client.Op) bool { return op.Kind == client.OpPut })
 	for _, op := range ops {
 		keys := []string{op.Key}
 		var err error
@@ -51,7 +53,10 @@ func resolveTxnKeys(streams *console, rules notation.Rules, txn *client.Txn) err
 		case client.OpPut:
 			keys, err = resolveKey(streams, rules.ResolveNewKey, op.Key)
 		case client.OpDelete:
-			keys, err = resolveKey(streams, rules.ResolveKey, op.Key)
+			// Beside a put, the other spelling may be the key that replaces this one.
+			if keys, err = resolveKey(streams, rules.ResolveKey, op.Key); isDeletionOnly {
+				keys = rules.AddHostSpellings(keys)
+			}
 		}
 		if err != nil {
 			return err

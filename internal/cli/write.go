@@ -47,11 +47,11 @@ func buildSingleOpTxn(op client.Op, modIndex *uint64) client.Txn {
 }
 
 type putCommand struct {
-	Key        string        `arg:"" help:"Key to set."`
-	Value      *string       `arg:"" optional:"" help:"Its value (default: standard input). Put -- before a value that starts with a dash."`
-	File       string        `short:"f" placeholder:"FILE" help:"Read the value from this file."`
-	TTL        time.Duration `name:"ttl" help:"Delete the key after this time."`
-	IfModIndex *uint64       `placeholder:"INDEX" help:"Fail unless the key was last set at this index; 0 means that it is absent."`
+	Key        string     `arg:"" help:"Key to set."`
+	Value      *string    `arg:"" optional:"" help:"Its value (default: standard input). Put -- before a value that starts with a dash."`
+	File       string     `short:"f" placeholder:"FILE" help:"Read the value from this file."`
+	TTL        timeToLive `name:"ttl" placeholder:"DURATION" help:"Delete the key after this time."`
+	IfModIndex *uint64    `placeholder:"INDEX" help:"Fail unless the key was last set at this index; 0 means that it is absent."`
 	commitFlags
 }
 
@@ -70,8 +70,8 @@ func (c *putCommand) Run(ctx context.Context, streams *console, connection *clie
 	if err != nil {
 		return err
 	}
-	return c.commitTxn(ctx, streams, connection,
-		buildSingleOpTxn(client.Op{Kind: client.OpPut, Key: c.Key, Value: value, TTL: c.TTL}, c.IfModIndex))
+	op := client.Op{Kind: client.OpPut, Key: c.Key, Value: value, TTL: time.Duration(c.TTL)}
+	return c.commitTxn(ctx, streams, connection, buildSingleOpTxn(op, c.IfModIndex))
 }
 
 func (c *putCommand) readValue(ctx context.Context, streams *console) (value []byte, err error) {

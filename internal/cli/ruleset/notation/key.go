@@ -72,6 +72,20 @@ func (r Rules) ResolveKey(key string) ([]string, error) {
 	return keys, nil
 }
 
+// AddHostSpellings returns keys, which are resolved, and the other spelling of each single address
+// under a network guard. Lookups find both 192.0.2.7 and 192.0.2.7/32.
+func (r Rules) AddHostSpellings(keys []string) []string {
+	for _, key := range keys {
+		prefix, keyType := r.FindKeyType(key)
+		name := key[len(prefix):]
+		if network, isValid := match.ParseNetworkName(name); isValid && network.IsSingleIP() && keyType&Networks != 0 {
+			other := match.Network{Network: network, IsBareAddress: strings.Contains(name, "/")}
+			keys = append(keys, string(other.AppendName([]byte(prefix))))
+		}
+	}
+	return keys
+}
+
 // ResolveNewKey is ResolveKey for a key that is put. Without a key type, it refuses a key that
 // ends in a misspelled network: converted it may replace another key, and as written no lookup finds it.
 func (r Rules) ResolveNewKey(key string) ([]string, error) {
