@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -177,4 +178,39 @@ func TestTokenThatAStaleEndpointLacksFailsOver(t *testing.T) {
 		}
 		oldNode.SetStaleness(time.Minute)
 	}
+}
+
+func TestWatchLeavesASilentEndpointBeforeItsProbeTimeout(t *testing.T) {
+	_, serveOld := startNodeWithValues(t, 0, "old")
+	_, serveNew := startNodeWithValues(t, 0, "old", "new")
+	var isPaused atomic.Bool
+	servePausable := func(w http.ResponseWriter, r *http.Request) {
+		if isPaused.Swap(true) {
+			blockUntilCanceled(w, r)
+			return
+		}
+		serveOld(pausingWriter{w, r.Context().Done()}, r)
+	}
+	config, _ := newLoggedConfig()
+	config.ProbeTimeout = time.Hour
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for event, err := range connectClient(t, config, servePausable, serveNew).Watch(ctx, "a", 0) {
+		if err != nil {
+			t.Fatalf("error = %v, expected the new value from the second endpoint", err)
+		} else if !event.Progress {
+			break
+		}
+	}
+}
+
+// pausingWriter sends nothing after its first flush.
+type pausingWriter struct {
+	http.ResponseWriter
+	resumed <-chan struct{}
+}
+
+func (w pausingWriter) Flush() {
+	w.ResponseWriter.(http.Flusher).Flush()
+	<-w.resumed
 }

@@ -42,7 +42,7 @@ func (c *Client) Watch(
 			request.isStream, request.clusterID = true, w.clusterID
 			request.receive = func(response *http.Response) error {
 				w.clusterID = request.clusterID
-				return w.receiveStream(response, c.startStreamMonitor(request.position, response))
+				return w.receiveStream(response, request.position)
 			}
 			if err := c.execute(ctx, request); err != nil {
 				yield(Event{}, err)
@@ -58,9 +58,14 @@ func (c *Client) Watch(
 
 // receiveStream yields events until the stream ends. A stream that delivered
 // anything counts as a success, so that the next one has a full retry timeout.
-func (w *watch) receiveStream(response *http.Response, monitor streamMonitor) error {
+func (w *watch) receiveStream(response *http.Response, position int) error {
+	monitor := w.client.startStreamMonitor(position, response)
 	idleTimeout := apitypes.WatchProgressInterval + 2*w.client.probeTimeout
 	body := &idleTimeoutReader{response: response, timeout: idleTimeout}
+	body.isReplaceable = func() bool {
+		state := endpointState{position: position, index: w.client.HighestIndex()}
+		return w.client.failOverIfFresher(response.Request.Context(), state) != nil
+	}
 	decoder := jsontext.NewDecoder(body, jsontext.AllowDuplicateNames(true))
 	for lineCount := 0; !w.isStopped; lineCount++ {
 		event, err := readEvent(decoder)
@@ -99,13 +104,22 @@ func readEvent(decoder *jsontext.Decoder) (Event, error) {
 	return line.Event, nil
 }
 
-// idleTimeoutReader fails a Read that blocks for timeout.
+// idleTimeoutReader fails a Read that blocks for timeout, or for FreshnessLimit if isReplaceable then holds.
 type idleTimeoutReader struct {
 	response *http.Response
 	timeout  time.Duration
+	// isReplaceable, if set, reports whether another endpoint can take over.
+	isReplaceable func() bool
 }
 
 func (r *idleTimeoutReader) Read(buffer []byte) (int, error) {
 	defer time.AfterFunc(r.timeout, func() { r.response.Body.Close() }).Stop()
+	if r.isReplaceable != nil {
+		defer time.AfterFunc(FreshnessLimit, func() {
+			if r.isReplaceable() {
+				r.response.Body.Close()
+			}
+		}).Stop()
+	}
 	return r.response.Body.Read(buffer)
 }
