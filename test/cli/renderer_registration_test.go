@@ -85,3 +85,19 @@ func TestMetricGivesTheNextExpiryOfAToken(t *testing.T) {
 	cluster.RequireSuccess("token", "create", "ci", "--write", "r/", "--expires-in", "3d")
 	requireEqual(t, "an expiry of a token with a lifetime", hasExpiry(), true)
 }
+
+func TestWaitFailsWhileARenderedFileLacksANetwork(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	cluster.RequireSuccess("put", "b/192.0.2.1", "1")
+	cluster.StartCommand("", "render", "--prefix", "b/", "--format", "nginx-geo", "--output", "b.geo")
+	testcluster.WaitUntil(t, "the file is registered", func() bool {
+		return strings.Contains(cluster.RequireSuccess("status", "--site", cluster.Nodes[0].Name), "Rendered")
+	})
+	cluster.RequireSuccess("put", "b/2001:DB8::1", "1", "--exact-keys")
+	cluster.RequireExit(9, "format", "wait", cluster.RequireCommit("put", "b/192.0.2.2", "1"), "--prefix", "b/")
+	if content := cluster.ReadFile("b.geo"); !strings.Contains(content, "192.0.2.2") {
+		t.Errorf("file = %q, expected the later rule", content)
+	}
+	cluster.RequireSuccess("wait", cluster.RequireCommit("del", "b/2001:DB8::1", "--exact-keys"), "--prefix", "b/")
+}

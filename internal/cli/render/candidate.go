@@ -32,6 +32,7 @@ type candidate struct {
 	isChanged        bool
 	comparisonBuffer []byte
 	warnings         []string
+	omission         error
 }
 
 // writeCandidate formats snapshot into a private temporary file beside path. It
@@ -64,7 +65,7 @@ func writeCandidate(path string, format Formatter, snapshot *Snapshot) (*candida
 		_, err := existing.Read(make([]byte, 1))
 		c.isChanged = !errors.Is(err, io.EOF)
 	}
-	c.warnings = output.Warnings
+	c.warnings, c.omission = output.Warnings, output.omission
 	return c, nil
 }
 

@@ -63,7 +63,12 @@ func (f *File) install(
 		return result, err
 	}
 	result.isChanged = candidate.isChanged
-	return result, f.reloadIfPending(ctx, path)
+	if err := f.reloadIfPending(ctx, path); err != nil || candidate.omission == nil {
+		return result, err
+	}
+	return result, stepError{
+		apitypes.RenderFormat, fmt.Errorf("%s is installed, but lacks a rule: %w", f.Path, candidate.omission),
+	}
 }
 
 // prepareCandidate sets the metadata of the file that will be in use, and checks

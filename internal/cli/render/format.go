@@ -36,6 +36,9 @@ type Output struct {
 	*bufio.Writer
 	// Warnings tells the operator what to change. The file is correct regardless.
 	Warnings []string
+	// omission, if set, fails the rendering once the file is installed. Keeping the last file
+	// would let one such key hold back every later rule.
+	omission error
 }
 
 func (o *Output) addWarning(format string, arguments ...any) {

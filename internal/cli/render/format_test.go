@@ -24,6 +24,9 @@ func checkFormat(t *testing.T, format Formatter, expected string, items ...Item)
 		t.Errorf("items %.200q: content = %s, error = %v, expected %s",
 			items, actual, err, cmp.Or(expected, "an error"))
 	}
+	if output.omission != nil {
+		return "error: " + output.omission.Error() + "\n" + strings.Join(output.Warnings, "\n")
+	}
 	return strings.Join(output.Warnings, "\n")
 }
 
@@ -82,8 +85,8 @@ func TestNetworkFormatsOmitKeysThatNeverMatch(t *testing.T) {
 		checkFormat(t, FormatNginxGeo, "10.0.0.0/8 \"a $b\";\n10.0.0.1 \"bare\";", items...),
 		checkFormat(t, FormatHAProxyIPMap, "10.0.0.0/8 a $b\n10.0.0.1 bare", items...),
 	} {
-		if !strings.Contains(warnings, "omitted 4 keys") || !strings.Contains(warnings, "p/10.0.0.1/8") {
-			t.Errorf("warnings = %q, expected 4 omitted keys and the first of them", warnings)
+		if !strings.HasPrefix(warnings, `error: key "p/10.0.0.1/8"`) || !strings.Contains(warnings, "omitted 1 key") {
+			t.Errorf("warnings = %q, expected an error for the first network and a warning for the word", warnings)
 		}
 	}
 }

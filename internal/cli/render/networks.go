@@ -1,11 +1,13 @@
 package render
 
 import (
+	"fmt"
 	"iter"
 	"net/netip"
 	"strings"
 
 	"github.com/hulvane/epilog/internal/base/plural"
+	"github.com/hulvane/epilog/internal/cli/ruleset/notation"
 	"github.com/hulvane/epilog/internal/store/match"
 )
 
@@ -13,15 +15,22 @@ import (
 var ipv4MappedRange = netip.MustParsePrefix("::ffff:0:0/96")
 
 // listNetworks yields each item that a CIDR lookup can return, with its network.
-// It omits the others, which match no address in Epilog either, and warns of those
-// that are not networks.
+// It omits the others, which match no address in Epilog either. A network in another
+// spelling is a rule that has no effect, so it sets Output.omission. Other keys get a warning.
 func listNetworks(output *Output, snapshot *Snapshot) iter.Seq2[netip.Prefix, Item] {
 	return func(yield func(netip.Prefix, Item) bool) {
 		var invalidCount int
 		var firstInvalidKey string
 		for _, item := range snapshot.Items {
 			network, isValid := match.ParseNetworkName(item.Key)
-			if !isValid {
+			if !isValid && notation.IsNetwork(item.Key) {
+				if output.omission == nil {
+					output.omission = fmt.Errorf("key %.200q is not in the form that lookups match; write it as "+
+						"`epilog put` would under a guard with --network-keys, and delete it with --exact-keys",
+						snapshot.Prefix+item.Key)
+				}
+				continue
+			} else if !isValid {
 				if invalidCount == 0 {
 					firstInvalidKey = snapshot.Prefix + item.Key
 				}
@@ -38,7 +47,7 @@ func listNetworks(output *Output, snapshot *Snapshot) iter.Seq2[netip.Prefix, It
 			}
 		}
 		if invalidCount > 0 {
-			output.addWarning("omitted %s, such as %.200q: only an address or network in canonical form can match",
+			output.addWarning("omitted %s, such as %.200q: only an address or network can match",
 				plural.FormatCount(invalidCount, "key"), firstInvalidKey)
 		}
 	}

@@ -1,0 +1,15 @@
+# `--wait` passed although a rendered file lacked a network
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A key such as `block/2001:DB8::1`, written over HTTP or Redis, was left out of the file with one line in the log. `--wait` and `status` passed, and the address was not blocked.
+
+**Cause.** The omission was only a warning, because Epilog's own lookups do not match that key either.
+
+**Fix.** The file is installed and reloaded without the key, and the rendering then counts as failed.
+
+**Rejected.** Keeping the last file: one bad key from any writer would hold back every later block. Converting the key: the proxy would match what Epilog does not.
+
+**Cost.** `render --once` exits with 1 while such a key exists.
+
+**Test.** `TestWaitFailsWhileARenderedFileLacksANetwork`.
