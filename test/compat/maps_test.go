@@ -15,6 +15,7 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/store/match"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -234,13 +235,16 @@ func findLongestMatch(values map[string]string, isMatch func(subject, key string
 func TestNginxMapAgreesWithLookups(t *testing.T) {
 	m := startMapTest(t, "nginx")
 	keys, subjects := m.drawRoutes("a b", "#a", "")
+	for _, key := range keys {
+		subjects = append(subjects, strings.ToUpper(key))
+	}
 	values := m.storeKeys("routes/", keys)
 	findExpected := func(subject string) string {
-		// nginx ignores ASCII case, unless that would make two keys equal.
+		// nginx ignores the ASCII case of a host name, unless that would make two keys equal.
 		variants := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(keys))), func(key string) bool {
 			return len(key) != len(subject) || foldASCIICase(key) != foldASCIICase(subject)
 		})
-		if _, isKey := values[subject]; !isKey && len(variants) == 1 {
+		if _, isKey := values[subject]; !isKey && len(variants) == 1 && match.IsHostName(variants[0]) {
 			subject = variants[0]
 		}
 		return m.lookUpExactKey(subject)
@@ -309,6 +313,19 @@ func TestHAProxyIPMapAgreesWithLookups(t *testing.T) {
 	m.renderExitCode = 1
 	path, _ = m.renderPrefix("block/", "haproxy-ip-map")
 	m.compareAnswers("haproxy-ip-map", m.startHAProxy("map_ip", path), subjects, m.lookUpAddress)
+}
+
+func TestHAProxyIPMapIgnoresEmbeddedIPv4Addresses(t *testing.T) {
+	m := startMapTest(t, "haproxy")
+	m.storeKeys("block/", []string{"2001:db8::/32", "192.0.2.0/24", "10.0.0.1"})
+	m.storeKeys("all/", []string{"2001:db8::/32", "0.0.0.0/0"})
+	subjects := strings.Fields("192.0.2.7 ::ffff:192.0.2.7 2002:c000:207::1 ::192.0.2.7 10.0.0.1 ::a00:1 9.9.9.9")
+	for _, prefix := range []string{"block/", "all/"} {
+		path, _ := m.renderPrefix(prefix, "haproxy-ip-map")
+		m.compareAnswers(prefix, m.startHAProxy("map_ip", path), subjects, func(subject string) string {
+			return m.getPageValue(m.client.MatchCIDR(t.Context(), prefix, netip.MustParseAddr(subject)))
+		})
+	}
 }
 
 func TestNginxGeoAgreesWithLookups(t *testing.T) {

@@ -3,8 +3,11 @@ package render
 import (
 	"bufio"
 	"cmp"
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
 // checkFormat compares the lines after the header with expected, which is empty
@@ -41,8 +44,8 @@ func TestMapsEscapeOrRefuseSyntax(t *testing.T) {
 		{Item{"default", "x"}, `"\\default" "x";`, "default x"},
 		{Item{"~.*", "x"}, `"\\~.*" "x";`, "~.* x"},
 		{Item{"a", "$http_cookie"}, "", "a $http_cookie"},
-		{Item{"a b", "x"}, `"a b" "x";`, ""},
-		{Item{"#a", "x"}, `"#a" "x";`, ""},
+		{Item{"a b", "x"}, `"~^a b\\z" "x";`, ""},
+		{Item{"#a", "x"}, `"~^#a\\z" "x";`, ""},
 		{Item{"a", " x"}, `"a" " x";`, ""},
 		{Item{"a", "x\nb y"}, "", ""},
 		{Item{"a\tb", "x"}, "", ""},
@@ -72,8 +75,30 @@ func TestNginxMapAvoidsWhatItsHashTableRefuses(t *testing.T) {
 		t.Errorf("warnings = %q, expected map_hash_bucket_size 128", warnings)
 	}
 	checkFormat(t, NewNginxMapFormatter(128), `"`+long+`" "x";`, Item{long, "x"})
-	checkFormat(t, NewNginxMapFormatter(64), `"~^A\\.\\z" "1";`+"\n"+`"B" "2";`+"\n"+`"~^a\\.\\z" "3";`,
+	checkFormat(t, NewNginxMapFormatter(64), `"~^A\\.\\z" "1";`+"\n"+`"~^B\\z" "2";`+"\n"+`"~^a\\.\\z" "3";`,
 		Item{"A.", "1"}, Item{"B", "2"}, Item{"a.", "3"})
+}
+
+func TestNginxMapMatchesCase(t *testing.T) {
+	checkFormat(t, NewNginxMapFormatter(64), `"/404" "1";`+"\n"+`"~^/sale\\z" "2";`, Item{"/404", "1"}, Item{"/sale", "2"})
+}
+
+func TestNginxMapMatchesTheCaseOfEveryKey(t *testing.T) {
+	manyPaths := make([]Item, maxExactKeyCount+1)
+	for i := range manyPaths {
+		manyPaths[i].Key = fmt.Sprintf("/sale/%05d", i)
+	}
+	for _, items := range [][]Item{{{Key: "shop.example"}}, manyPaths} {
+		testutil.ExpectFailure(t, "nginx ignores the case of host names, and of the keys of a large map", func() error {
+			var content strings.Builder
+			output := &Output{Writer: bufio.NewWriter(&content)}
+			testutil.RequireNoError(t, cmp.Or(NewNginxMapFormatter(64)(output, &Snapshot{Items: items}), output.Flush()))
+			if strings.Contains(content.String(), `"`+items[0].Key+`"`) {
+				return fmt.Errorf("key %q is in the hash table", items[0].Key)
+			}
+			return nil
+		})
+	}
 }
 
 func TestNetworkFormatsOmitKeysThatNeverMatch(t *testing.T) {
@@ -83,7 +108,7 @@ func TestNetworkFormatsOmitKeysThatNeverMatch(t *testing.T) {
 	}
 	for _, warnings := range []string{
 		checkFormat(t, FormatNginxGeo, "10.0.0.0/8 \"a $b\";\n10.0.0.1 \"bare\";", items...),
-		checkFormat(t, FormatHAProxyIPMap, "10.0.0.0/8 a $b\n10.0.0.1 bare", items...),
+		checkFormat(t, FormatHAProxyIPMap, "::ffff:10.0.0.0/104 a $b\n::ffff:10.0.0.1/128 bare", items...),
 	} {
 		if !strings.HasPrefix(warnings, `error: key "p/10.0.0.1/8"`) || !strings.Contains(warnings, "omitted 1 key") {
 			t.Errorf("warnings = %q, expected an error for the first network and a warning for the word", warnings)
