@@ -77,8 +77,9 @@ export function renderHealth() {
     const age = `The sites were last polled ${formatDuration(performance.now() - fleetStatus.valueTimeMs)} ago.`;
     banners.unshift(createBanner("stale", fleetStatus.value ? age : "The sites cannot be polled.", fleetStatus.error));
   }
-  if (writeOutage) banners.unshift(createBanner("unreachable", writeOutage, ""));
-  if (problem) banners.unshift(createBanner("unreachable pinned", problem.headline, problem.detail));
+  const pinned = problem ? [createBanner("unreachable", problem.headline, problem.detail)] : [];
+  if (writeOutage) pinned.push(createBanner("unreachable", writeOutage, ""));
+  if (pinned.length > 0) banners.unshift(createElement("div", "pinned", ...pinned));
   updateChildren("banners", banners);
 
   const label = problem?.label ?? (writeOutage && "No writes");

@@ -97,6 +97,9 @@ testPage("without a majority, writes are unavailable and nobody leads", async (p
   await requireNotice(page, context, "Writes are unavailable: 2 of 5 voters reachable, 3 needed");
   await waitForText(page, "#term", "No leader is known");
   await checkLayouts(page, "no-majority");
+  await page.setViewportSize(phoneViewport);
+  await page.evaluate(() => scrollTo(0, document.body.scrollHeight));
+  await waitUntilInView(page, "#banners .banner:has-text('Writes are unavailable')");
   resume();
   await waitForHealth(page);
 });
