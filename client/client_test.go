@@ -287,6 +287,8 @@ func TestAdministration(t *testing.T) {
 	expectCode(client.InvalidRequest)(c.RetireSite(ctx, servicetest.Name))
 	expectCode("")(c.RetireSite(ctx, "edge-1"))
 	expectCode(client.InvalidRequest)(c.AddSites(ctx, sites))
+	sites[0].RevokedBefore = time.Now().Add(time.Minute)
+	expectCode(client.InvalidRequest)(c.AddSites(ctx, sites))
 	if listed := requireSuccess(c.ListSites(ctx)); len(listed) != 1 || !listed[0].Retired ||
 		listed[0].RevokedBefore.IsZero() {
 		t.Errorf("sites are %+v, expected one that stays retired and revoked", listed)

@@ -57,7 +57,9 @@ func (c *importCommand) Run(ctx context.Context, streams *console, connection *c
 	}
 	result, err := importSource(ctx, connection, source, c.annotateTxn(client.Txn{KeepPermanent: !c.ExpirePermanent}))
 	progress.Stop()
-	if err != nil {
+	if err != nil && result.Index != 0 && chooseExitCode(err) == exitUnavailable {
+		return newExitError(exitOutcomeUnknown, "%w", err) // The other code says that nothing was applied.
+	} else if err != nil {
 		return err
 	}
 	if result.Index == 0 {

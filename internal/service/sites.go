@@ -94,12 +94,10 @@ func mergeSite(site *system.Site, existing system.Site) error {
 	switch {
 	case site.Retired && !existing.Retired:
 		return errcode.New(errcode.InvalidRequest, "site %s cannot be retired by adding it", site.Name)
+	case existing.Retired && !site.Retired:
+		return errcode.New(errcode.InvalidRequest, "site %s is retired; enrol it under a new name", site.Name)
 	case site.RevokedBefore.After(existing.RevokedBefore):
 		return validateRevocationTime(site.RevokedBefore)
-	case existing.Retired && !site.Retired:
-		return errcode.New(errcode.InvalidRequest,
-			"site %s is retired; enrol it under a new name, or set revoked_before so that its old "+
-				"certificates stay revoked", site.Name)
 	}
 	site.RevokedBefore = existing.RevokedBefore
 	return nil

@@ -103,7 +103,7 @@ func ImportNonAtomic(
 		err = p.sendBatch()
 	}
 	for len(p.pending) > 0 {
-		if waitErr := p.waitOldest(); err == nil {
+		if waitErr := p.waitOldest(); err == nil || client.CodeOf(waitErr) == client.OutcomeUnknown {
 			err = waitErr
 		}
 	}
