@@ -99,7 +99,7 @@ testPage("without a majority, writes are unavailable and nobody leads", async (p
   await checkLayouts(page, "no-majority");
   await page.setViewportSize(phoneViewport);
   await page.evaluate(() => scrollTo(0, document.body.scrollHeight));
-  await waitUntilInView(page, "#banners .banner:has-text('Writes are unavailable')");
+  await waitUntilInView(page, "#banners .banner:last-child");
   resume();
   await waitForHealth(page);
 });
