@@ -92,7 +92,8 @@ func TestNginxMapMatchesTheCaseOfEveryKey(t *testing.T) {
 		testutil.ExpectFailure(t, "nginx ignores the case of host names, and of the keys of a large map", func() error {
 			var content strings.Builder
 			output := &Output{Writer: bufio.NewWriter(&content)}
-			testutil.RequireNoError(t, cmp.Or(NewNginxMapFormatter(64)(output, &Snapshot{Items: items}), output.Flush()))
+			err := NewNginxMapFormatter(64)(output, &Snapshot{Items: items})
+			testutil.RequireNoError(t, cmp.Or(err, output.Flush()))
 			if strings.Contains(content.String(), `"`+items[0].Key+`"`) {
 				return fmt.Errorf("key %q is in the hash table", items[0].Key)
 			}

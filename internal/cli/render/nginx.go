@@ -42,7 +42,7 @@ func NewNginxMapFormatter(bucketSize int) Formatter {
 		caseConflicts := findCaseConflicts(snapshot)
 		exactKeyCount := countCaseSensitiveKeys(snapshot)
 		if exactKeyCount > maxExactKeyCount {
-			output.addWarning("nginx ignores the case of every key, because %d are not host names, over the limit of %d",
+			output.addWarning("nginx ignores the case of every key: %d are not host names, over the limit of %d",
 				exactKeyCount, maxExactKeyCount)
 		}
 		var longKeyCount, requiredBucketSize, totalEntrySize int

@@ -22,6 +22,8 @@ async function fetchHistory() {
   const previous = changePage.value;
   const isPast = index !== "" && Number(index) <= (previous?.nodeIndex ?? 0);
   if (previous && (isPast || previous.nodeIndex === nodeIndex)) return previous;
+  // The node would wait for an index that it lacks.
+  if (change && Number(change) > (nodeIndex ?? 0)) return { entries: [], nodeIndex };
   /** @type {Record<string, string>} */
   const limits = change ? { limit: "1", key_limit: String(maxKeyCount) } : { limit: String(changesPerPage) };
   const parameters = { prefix: getReadablePrefix() ?? "", index, count_deleted: "true", ...limits };
@@ -42,7 +44,7 @@ export function renderChanges() {
     createButtonLink("Older", page?.next_index ? { until: String(page.next_index), change: null } : undefined),
   ]);
   const sites = listSites(fleetStatus);
-  // For an index that it lacks, the node returns the next older change.
+  // For an index that changed nothing here, the node returns the next older change.
   const entries = page?.entries.filter((entry) => !change || entry.index === Number(change)) ?? [];
   const rows = entries.map((entry) => createChangeRow(entry, sites));
   const limits = page && change && !entries[0] ? explainMissingChange(page, Number(change)) : describeLimits(page);
