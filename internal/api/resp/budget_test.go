@@ -41,9 +41,9 @@ func TestAnonymousReadsDoNotRefuseATokensReply(t *testing.T) {
 
 func TestLargeRequestWaitsForTheBudget(t *testing.T) {
 	f := startFixture(t, Config{IsLoopback: true})
-	f.Service.Budget.Reads = budget.NewShare(budget.Tier{MaxSize: 1 << 20, Capacity: 1 << 20})
 	held := budget.Reservation{Share: f.Service.Budget.Reads}
-	testutil.RequireNoError(t, held.Resize(noWait, 1<<20))
+	testutil.RequireNoError(t, held.Resize(noWait, kv.MaxValueSize))
+	fillShare(t, held.Share)
 	// A stalled transfer gives way only to a waiter.
 	defer held.AbortOnStall(&budget.ProgressClock{}, 0, held.Release)()
 	f.connect().runScript("EXISTS" + strings.Repeat(" "+strings.Repeat("k", 1000), 100) + " => :0")
