@@ -10,6 +10,9 @@ That alone would have made a surviving majority worse. It learned of the new his
 have acknowledged writes for good. Each restored voter therefore sends the dropped ones its history number every second, from a socket that accepts any
 certificate of the authority and has no handler. Voters of earlier releases understand that message.
 
-**Cost.** A dropped voter no longer follows the new history as if it were a replica; add it again with `member add`. The messages go on until the next history.
+The first version read only the newest restore's record, at the start. A tester (a model) then restored twice, and the voters that the first restore had dropped
+acknowledged writes for good, which was worse than before. Every voter now reads all records each time, and a plan carries over those of its later state.
 
-**Test.** `TestRestoreOnOtherVotersSupersedesARunningMajority`, which now restarts the dropped voters and requires them to stop voting.
+**Cost.** A dropped voter no longer follows the new history as if it were a replica; add it again with `member add`. The messages go on for good.
+
+**Test.** `TestRestoreOnOtherVotersSupersedesARunningMajority`, which now restarts the dropped voters and requires them to stop voting, and `TestDroppedVotersStopAfterASecondRestore`.

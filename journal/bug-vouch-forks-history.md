@@ -50,7 +50,8 @@ need ever reach it. A vouched voter now accepts the snapshot at once.
 
 ## Cost
 
-- The leader writes its state once more, and writes stay refused until a majority of the voters has downloaded it. Every site downloads it too. Watches end.
+- The leader writes a checkpoint, and writes stay refused until a majority of the voters has installed it. Every site installs it too. Watches end. The first
+  version rewrote every chunk, and with 20 MB on a 20 Mbit/s link one run had no write for 30 s; the checkpoint now shares the unchanged chunks.
 - A vouch that loses nothing costs the same, unless a majority of intact voters is reachable.
 - Blocks that a voter held but had not applied are kept, but their indexes count as lost, since nothing shows that they were the committed ones.
 - Such a block can hold a write that its leader later refused, when it saw another block commit in its place. Nothing that survives tells it from an acknowledged one.

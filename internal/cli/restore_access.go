@@ -14,6 +14,7 @@ import (
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/restore"
 	"github.com/hulvane/epilog/internal/cli/terminal"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 const laterStateAdvice = "nothing shows what was revoked after the backup " +
@@ -150,11 +151,13 @@ func describeRevocations(plan *restore.Plan) string {
 	if len(plan.RotatedTokens) > 0 {
 		tokens += "  Newer secrets:  " + strings.Join(plan.RotatedTokens, ", ") + "\n"
 	}
-	if len(plan.DroppedVoters) > 0 {
-		var names []string
-		for _, voter := range plan.DroppedVoters {
+	var names []string
+	for _, voter := range plan.DroppedVoters {
+		if !(system.VoterSet{Voters: plan.Voters}).Contains(voter.Name) {
 			names = append(names, voter.Name)
 		}
+	}
+	if len(names) > 0 {
 		tokens += "  Revoked voters: " + strings.Join(names, ", ") + "\n"
 	}
 	switch later := plan.LaterState; {

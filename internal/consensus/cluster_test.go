@@ -342,6 +342,10 @@ func (c *testCluster) sendMessage(from *testVoter, message Message) {
 
 func (c *testCluster) handleEvent(voter *testVoter, event Event) {
 	switch {
+	case event.IsLogIncomplete:
+		if voter.store.KnownHead == (block.Position{}) {
+			c.t.Fatalf("%s has found its log incomplete", voter.name)
+		}
 	case event.Branch != nil:
 		c.prepareBranch(voter, event.Branch)
 	case event.Committed != nil && event.Committed.History < c.genesis.History:

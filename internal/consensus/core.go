@@ -51,8 +51,8 @@ type CoreConfig struct {
 type StoreState struct {
 	// Head is the applied position and Durable the result of the last Sync.
 	Head, Durable block.Position
-	// KnownHistory is the highest history of which the node has a block, applied or not. It may be 0.
-	KnownHistory uint64
+	// KnownHead is the newest block that the node knows to be committed, applied or not. It may be zero.
+	KnownHead block.Position
 	// Failing is set while the store cannot apply the next committed block.
 	Failing bool
 	// IsImpaired is set while the store applies blocks but cannot write checkpoints.
@@ -76,6 +76,8 @@ type Event struct {
 	Leadership   *Leadership
 	Confirmation *Confirmation
 	Branch       *BranchRequest
+	// IsLogIncomplete reports that other nodes hold committed blocks which this leader lacks.
+	IsLogIncomplete bool
 }
 
 // Leadership starts or ends the period in which Propose accepts blocks. A term
@@ -252,7 +254,7 @@ func (c *Core) ReportStore(now time.Duration, state StoreState) {
 	if c.log == nil {
 		return
 	}
-	if history := max(state.Head.History, state.KnownHistory); history > c.log.applied.Configuration.History {
+	if history := max(state.Head.History, state.KnownHead.History); history > c.log.applied.Configuration.History {
 		c.followHistory(history, "the newest block")
 		return
 	}
@@ -265,6 +267,9 @@ func (c *Core) TakeEffects() Effects {
 	c.startReadRound()
 	for c.log != nil && c.log.node.HasReady() {
 		c.handleReady(c.log.node.Ready())
+	}
+	if c.leader != nil {
+		c.checkLogCompleteness()
 	}
 	if c.leader != nil {
 		c.announceLeadership()

@@ -180,5 +180,6 @@ func (c *Core) observeRole() {
 	}
 	if c.leader == nil && isLeader {
 		c.leader = newLeaderState(c.now)
+		c.leader.knownAtElection = c.store.KnownHead
 	}
 }

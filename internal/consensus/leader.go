@@ -68,6 +68,8 @@ type leaderState struct {
 	writeShares WriteShares
 	// isTransferRequested is set if the transfer in progress is to an operator's choice.
 	isTransferRequested bool
+	// knownAtElection is the StoreState.KnownHead of then.
+	knownAtElection block.Position
 	// A vouched leader sets these in turn.
 	isBranchRequested, isBranchProposed bool
 }

@@ -1,6 +1,10 @@
 package consensus
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/hulvane/epilog/internal/model/block"
+)
 
 // A voter that restarts from an old machine image may be a majority of the member list in
 // that image, alone or with another such voter. Raft then has no reason to ask the current
@@ -42,5 +46,26 @@ func (c *Core) checkPeerConfiguration(from string, message *probe) {
 		if c.leader != nil {
 			c.stepDown(cause.Error())
 		}
+	}
+}
+
+// checkLogCompleteness stops a leader whose whole majority has lost committed blocks, as when the
+// only voter returns to an old image, or a restore plan runs twice. Once a majority has answered
+// the leader, its log must hold every block that had committed before it asked.
+func (c *Core) checkLogCompleteness() {
+	leader := c.leader
+	var known, last block.Position
+	switch rounds := leader.reads.rounds; {
+	case c.isVouched():
+		return
+	case leader.phase == leaderElected && c.log.applied.Term == c.election.term:
+		known, last = leader.knownAtElection, c.log.applied.Position
+	case len(rounds) > 0 && rounds[0].commitIndex != 0:
+		known, last = rounds[0].known, rounds[0].proposed
+	}
+	if known.History == last.History && known.Sequence >= last.Sequence && known != last {
+		c.emitEvent(Event{IsLogIncomplete: true})
+		c.revokeID(fmt.Errorf("the voters' log ends at index %d of block %d, but other nodes hold index %d of block %d",
+			last.Index, last.Sequence, known.Index, known.Sequence))
 	}
 }

@@ -34,6 +34,8 @@ type readRound struct {
 	// proposed is the last block before startedAt. A follower may have reported it as
 	// committed by then, although commitIndex does not cover it.
 	proposed block.Position
+	// known is the StoreState.KnownHead of startedAt.
+	known block.Position
 }
 
 // RequestRead asks for a linearizable position. The first Confirmation whose
@@ -58,7 +60,7 @@ func (c *Core) startReadRound() {
 		reads.isRequested, reads.startedAt = false, c.now
 		reads.rounds = append(
 			reads.rounds,
-			readRound{number: c.readRound, startedAt: c.now, proposed: c.leader.proposed},
+			readRound{number: c.readRound, startedAt: c.now, proposed: c.leader.proposed, known: c.store.KnownHead},
 		)
 		c.log.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, c.readRound))
 	}

@@ -218,7 +218,8 @@ func (c *Core) bootstrapCluster(self Member) {
 		c.revokeID(errors.New("the cluster was formed without this data directory"))
 		return
 	}
-	if !c.isStoreAtGenesis() {
+	// If the plan has run before, the sites' blocks must arrive first: see checkLogCompleteness.
+	if !c.isStoreAtGenesis() || c.store.Durable.History > block.Origin.History && !c.hasWaitedForProbes() {
 		return
 	}
 	genesis := c.store.Durable

@@ -123,3 +123,23 @@ func TestOutdatedTailAfterSnapshotIsNotTrusted(t *testing.T) {
 		t.Errorf("entries %v after a snapshot of term 3 are trusted", state.Log.Entries)
 	}
 }
+
+func TestLeaderStopsAtACommittedBlockThatItLacks(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		c := newTestCluster(t, 1, "a")
+		c.startVoters("a")
+		c.waitForConvergence()
+		voter := c.getVoter("a")
+		voter.store.KnownHead = voter.store.Head
+		c.assertNoElection(time.Second)
+		if isRestarted {
+			c.crashVoters("a")
+			c.startVoters("a")
+		}
+		voter.store.KnownHead.Sequence += 1000
+		c.assertNoElection(5 * time.Second)
+		if c.findLeader() != nil || voter.disk.Witness.Permission != PermissionRevoked {
+			t.Errorf("isRestarted = %v: status %+v, expected a revoked ID", isRestarted, voter.core.Status())
+		}
+	}
+}

@@ -30,8 +30,8 @@ type Store interface {
 	// A voter does not lead while CheckIntegrity fails. CheckCheckpoints sets StoreState.IsImpaired.
 	CheckIntegrity() error
 	CheckCheckpoints() error
-	// GetKnownHistory returns StoreState.KnownHistory.
-	GetKnownHistory() uint64
+	// GetKnownHead returns StoreState.KnownHead.
+	GetKnownHead() block.Position
 	// PrepareBranch durably writes the first state of a branch, and returns its first block.
 	PrepareBranch(context.Context, *BranchRequest) (*block.Block, error)
 	// InstallBranch switches to the prepared branch, if it has the given history.
@@ -56,6 +56,8 @@ type Config struct {
 	// OnLeadership reports true, at most once per term, when the store has applied
 	// all earlier terms, and false when that leadership ends.
 	OnLeadership func(term uint64, leading bool)
+	// OnLogIncomplete, which may be nil, is called for Event.IsLogIncomplete.
+	OnLogIncomplete func()
 	// FindAddresses returns the consensus address for each Member.Address, or an invalid
 	// one while it is unknown. It is required, has its own goroutine, and must not block.
 	FindAddresses func(configured []string) []netip.AddrPort
@@ -220,6 +222,10 @@ func (r *Runner) dispatchEffects() {
 		case event.Committed != nil:
 			r.config.OnCommit(event.Committed)
 			r.blocks.pushItems(event.Committed)
+		case event.IsLogIncomplete:
+			if r.config.OnLogIncomplete != nil {
+				r.config.OnLogIncomplete()
+			}
 		case event.Branch != nil:
 			r.branches.pushItems(event.Branch)
 		case event.Confirmation != nil:

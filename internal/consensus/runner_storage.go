@@ -30,7 +30,7 @@ type storeTracker struct {
 	head, durable     block.Position
 	applyErr, syncErr error
 	isImpaired        bool
-	knownHistory      uint64
+	knownHead         block.Position
 }
 
 func (r *Runner) reportStore(update func(*storeTracker)) {
@@ -38,7 +38,7 @@ func (r *Runner) reportStore(update func(*storeTracker)) {
 		update(&r.store)
 		r.core.ReportStore(now, StoreState{
 			Head: r.store.head, Durable: r.store.durable, Failing: r.store.applyErr != nil || r.store.syncErr != nil,
-			IsImpaired: r.store.isImpaired, KnownHistory: r.store.knownHistory,
+			IsImpaired: r.store.isImpaired, KnownHead: r.store.knownHead,
 		})
 	})
 }
@@ -132,9 +132,9 @@ func (r *Runner) runApply(ctx context.Context) {
 			}
 		}
 		head, isImpaired := r.config.Store.Head(), r.config.Store.CheckCheckpoints() != nil
-		knownHistory := r.config.Store.GetKnownHistory()
+		knownHead := r.config.Store.GetKnownHead()
 		r.reportStore(func(store *storeTracker) {
-			store.head, store.applyErr, store.isImpaired, store.knownHistory = head, err, isImpaired, knownHistory
+			store.head, store.applyErr, store.isImpaired, store.knownHead = head, err, isImpaired, knownHead
 		})
 		r.logTransition("apply a committed block", previous, err)
 		previous = err

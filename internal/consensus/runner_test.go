@@ -61,7 +61,7 @@ func (s *positionStore) Head() block.Position {
 func (*positionStore) CheckIntegrity() error   { return nil }
 func (*positionStore) CheckCheckpoints() error { return nil }
 
-func (*positionStore) GetKnownHistory() uint64 { return 0 }
+func (*positionStore) GetKnownHead() block.Position { return block.Position{} }
 
 func (*positionStore) PrepareBranch(context.Context, *BranchRequest) (*block.Block, error) {
 	return nil, errors.ErrUnsupported

@@ -18,6 +18,9 @@ import (
 // the cluster's ID on two lines, which tells another cluster from a damaged file.
 const ClusterFileName = "cluster-id"
 
+// ErrInUse reports files that another process has locked.
+var ErrInUse = errors.New("in use by a running node; stop it first")
+
 // LockDataDirectory creates directory if needed, and keeps every other node and
 // restore out of it until the result is closed.
 func LockDataDirectory(directory string) (io.Closer, error) {
@@ -32,7 +35,7 @@ func lockPath(path string, openFlags int, description string) (io.Closer, error)
 	if isLocked, err := lock.TryLock(); err != nil {
 		return nil, fmt.Errorf("lock %s: %w", description, err)
 	} else if !isLocked {
-		return nil, fmt.Errorf("%s is in use by a running node; stop it first", description)
+		return nil, fmt.Errorf("%s is %w", description, ErrInUse)
 	}
 	return lock, nil
 }

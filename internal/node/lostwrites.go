@@ -31,9 +31,11 @@ func (n *Node) holdsLostWrites(position block.Position, next *store.View) (bool,
 		return true, nil
 	}
 	restores, err := n.listLaterRestores(position.History, next)
-	return slices.ContainsFunc(restores, func(restore system.Restore) bool {
-		return restore.HasLost(position.Index) && position.Index > restore.DiscardedIndex &&
-			(restore.IsVouch || n.config.Role == peer.Voter)
+	isDiscarded := slices.ContainsFunc(restores, func(restore system.Restore) bool {
+		return position.History == restore.DiscardedHistory && position.Index <= restore.DiscardedIndex
+	})
+	return !isDiscarded && slices.ContainsFunc(restores, func(restore system.Restore) bool {
+		return restore.HasLost(position.Index) && (restore.IsVouch || n.config.Role == peer.Voter)
 	}), err
 }
 
@@ -63,6 +65,10 @@ func (n *Node) listLaterRestores(history uint64, next *store.View) (restores []s
 // saveLostWrites is store.Options.BeforeReplace. It writes a backup of replaced if that holds lost writes.
 func (n *Node) saveLostWrites(replaced, next *store.View) error {
 	position := replaced.Position()
+	if n.voter != nil && n.voter.consensus.Status().IsLeader {
+		// It is about to find that it is deposed, or that its log is incomplete.
+		return errors.New("the leader's state cannot be behind a snapshot")
+	}
 	if isLost, err := n.holdsLostWrites(position, next); err != nil || !isLost {
 		return err
 	}

@@ -52,9 +52,7 @@ func (n *Node) listParts() []part {
 			n.repeatTask("report where writes come from", originInterval, n.voter.reportWriteShares),
 			n.repeatTask("fetch a confirmation", confirmationInterval, n.fetchConfirmationIfStale),
 			n.repeatTask("resign", leaderInterval, n.voter.transferLeadershipIfSequencerStopped))
-		if notifier := n.voter.droppedVoters; notifier != nil {
-			parts = append(parts, n.repeatTask("notify dropped voters", droppedVoterInterval, notifier.notifyVoters))
-		}
+		parts = append(parts, n.notifyDroppedVoters(n.binding.Listen.Addr()))
 	} else {
 		parts = append(parts, n.repeatTask("sync the log", logSyncInterval, n.syncLog))
 	}

@@ -36,9 +36,7 @@ type voter struct {
 	logAge       *logtime.AgeTracker
 	// isOpen is set once consensus exists.
 	isOpen atomic.Bool
-	// droppedVoters may be nil.
-	droppedVoters *droppedVoterNotifier
-	logger        *slog.Logger
+	logger *slog.Logger
 }
 
 func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
@@ -56,7 +54,8 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		Store:           raftStateMachine{n.store, n.applier, n, v},
 		PreferredRegion: n.config.PreferredLeaderRegion,
 		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
-		FindAddresses: n.peerRegistry.TrackRaftMembers,
+		FindAddresses:   n.peerRegistry.TrackRaftMembers,
+		OnLogIncomplete: func() { n.divergence.recordDivergence(n.store.Head()) },
 		OnLeadership: func(term uint64, isLeading bool) {
 			n.gossip.SetLeader(isLeading)
 			v.sequencer.SetLeadership(term, isLeading)
@@ -81,8 +80,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		Store: n.store, ListPeers: v.listDigestPeers, Propose: v.proposeCertificate, OnSplit: v.sequencer.NoteSplit,
 	})
 	v.serveQuorumQueries()
-	v.droppedVoters, err = openDroppedVoterNotifier(n, v.consensus)
-	return v, err
+	return v, nil
 }
 
 // isRefused lets a voter that may have started from an old machine image hear from the voters
@@ -165,7 +163,13 @@ type raftStateMachine struct {
 
 func (m raftStateMachine) Apply(committed *block.Block) error { return m.applier.Apply(committed) }
 
-func (m raftStateMachine) GetKnownHistory() uint64 { return m.applier.GetHistory() }
+func (m raftStateMachine) GetKnownHead() block.Position {
+	known := m.node.gossip.KnownHead()
+	if history := m.applier.GetHistory(); history > known.History { // The spool outlasts a restart.
+		return block.Position{History: history}
+	}
+	return known
+}
 
 func (m raftStateMachine) PrepareBranch(ctx context.Context, request *consensus.BranchRequest) (*block.Block, error) {
 	return m.node.prepareBranch(ctx, request)

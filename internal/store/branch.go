@@ -14,7 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/system"
 )
 
-// A branch is a new history whose first state is a copy of this store's. PrepareBranch
+// A branch is a new history whose first state is this store's. PrepareBranch
 // writes it beside the current state, where nothing reads it. Once the voters have
 // committed its first block, InstallBranch switches to it, and peers fetch it as a snapshot.
 const (
@@ -57,18 +57,7 @@ func (s *Store) writeBranch(ctx context.Context, directory string, options Branc
 	// Sequences continue, because they order the request records.
 	position := view.position
 	position.History, position.Index = history, history*system.IndexesPerHistory
-	writer := newChunkWriter(s.disk, 0, position, view.time, s.options.layout.chunkSize)
-	writer.directory, writer.userTable, writer.onChunk = filepath.Join(directory, chunksName), view.GetTable(), ctx.Err
-	if err := s.disk.makeDirectory(writer.directory); err != nil {
-		return nil, err
-	}
-	for _, space := range []kv.Space{kv.User, kv.System, requestSpace} {
-		err := view.Guard(func() error { return writer.addRange(view, space, kv.Range{}, math.MinInt64) })
-		if err != nil {
-			return nil, err
-		}
-	}
-	manifest, err := writer.finish()
+	manifest, err := s.writeBranchCheckpoint(ctx, filepath.Join(directory, chunksName), view, position)
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +67,42 @@ func (s *Store) writeBranch(ctx context.Context, directory string, options Branc
 	encoded := Checkpoint{Manifest: manifest, Certificate: first}.encode()
 	return first, s.disk.writeFile(filepath.Join(directory, branchCheckpointName), encoded)
 }
+
+// writeBranchCheckpoint derives the checkpoint of view from the store's, so that peers have most of its chunks.
+func (s *Store) writeBranchCheckpoint(
+	ctx context.Context, chunkDirectory string, view *View, position block.Position,
+) (*Manifest, error) {
+	c := checkpointWriter{
+		chunkWriter: newChunkWriter(s.disk, 0, position, view.time, s.options.layout.chunkSize),
+		layout:      s.options.layout, mark: checkpointMark{position: position, blockTime: view.time},
+		pacer: noPacer{}, view: view, requestCutoff: view.getRequestCutoff(view.time),
+	}
+	c.directory, c.userTable, c.onChunk = chunkDirectory, view.GetTable(), ctx.Err
+	if err := s.disk.makeDirectory(chunkDirectory); err != nil {
+		return nil, err
+	}
+	if err := c.writeSpaces(); err != nil {
+		return nil, err
+	}
+	currentDirectory := s.disk.getChunkDirectory(s.generation.Load().number)
+	for hash, size := range listChunks(&c.manifest) {
+		if c.unsynced[hash] > 0 {
+			continue
+		}
+		if err := s.disk.linkChunk(currentDirectory, chunkDirectory, hash); err != nil {
+			return nil, err
+		}
+		c.unsynced[hash] = size
+	}
+	return c.finish()
+}
+
+// noPacer writes at full speed, because no write commits meanwhile.
+type noPacer struct{}
+
+func (noPacer) runStep(step func()) { step() }
+
+func (noPacer) restAfterWork(context.Context) {}
 
 // buildBranchView returns the first state of a branch, and the number of its history.
 func (s *Store) buildBranchView(

@@ -57,8 +57,9 @@ func TestPreparedBranchSurvivesPowerLoss(t *testing.T) {
 	failure := errors.New("the disk is full")
 	s.options.BeforeReplace = func(*View, *View) error { return failure }
 	checkpoint, _ := branched.CertifiedCheckpoint()
-	installer, _, err := transferChunks(branched, s, checkpoint, nil)
+	installer, count, err := transferChunks(branched, s, checkpoint, nil)
 	requireNoError(t, err)
+	requireEqual(t, "the peer had some of the chunks", count < len(checkpoint.Manifest.Chunks), true)
 	requireEqual(t, "Finish reports the failure", errors.Is(installer.Finish(t.Context(), nil), failure), true)
 	requireEqual(t, "head", s.Head(), pending.Position())
 	failure = nil

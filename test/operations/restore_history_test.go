@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/test/testcluster"
 )
@@ -60,11 +62,16 @@ func TestSurvivingVoterSavesWritesThatThePlanDidNotSee(t *testing.T) {
 	r := startRecovery(t, 3, 0)
 	restored, survivor := r.Nodes[1:], r.Nodes[0]
 	r.RequireSuccess("backup", "--output", backupFile, "--min-index", r.RequireCommit("put", "key", "saved"))
-	plan := r.createPlan("plan.json")
+	r.createPlan("plan.json")
 	lostIndex := r.RequireCommit("put", "key", "acknowledged after the plan")
 	r.RequireSuccess("wait", lostIndex)
+	survivor.Kill()
 	r.restoreVoters("plan.json", restored...)
 	testcluster.StartNodes(t, restored...)
+	// The second plan reads a higher index, but of another history.
+	plan := r.createPlan("second.json")
+	r.restoreVoters("second.json", restored...)
+	testcluster.StartNodes(t, r.Nodes...)
 	r.scanItems(survivor, strconv.FormatUint(plan.FirstIndex, 10))
 	r.RequireExit(0, "at index "+lostIndex, "backup", "verify",
 		filepath.Join(survivor.DataDirectory, "lost-writes-"+lostIndex+".backup"))
@@ -118,4 +125,59 @@ func TestRestoredVoterFoundsOnlyThePlannedHistory(t *testing.T) {
 	r.restoreVoters("plan.json", voter)
 	testcluster.StartNodes(t, voter)
 	r.waitForHistory(plan.History, voter)
+}
+
+func TestDroppedVotersStopAfterASecondRestore(t *testing.T) {
+	r := startRecovery(t, 3, 0)
+	kept, dropped := r.Nodes[0], r.Nodes[1:]
+	r.RequireSuccess("backup", "--output", backupFile)
+	voters := r.WriteFile("voters.csv", "name,address\n"+kept.Name+","+kept.Peer)
+	for _, planFile := range []string{"first.json", "second.json"} {
+		r.createPlan(planFile, "--voters", voters, "--endpoints", kept.HTTP)
+		for _, voter := range dropped {
+			voter.Kill()
+		}
+		r.restoreVoters(planFile, kept)
+		testcluster.StartNodes(t, kept)
+	}
+	for _, voter := range dropped {
+		testutil.RequireNoError(t, voter.Start())
+	}
+	for _, voter := range dropped {
+		testcluster.WaitUntil(t, voter.Name+" stops voting", func() bool {
+			_, body := fetchPage(t, voter.HTTP, "/v1/status", "")
+			return strings.Contains(body, "is not a member")
+		})
+	}
+}
+
+func TestSiteRefusesAPlanThatItHasPassed(t *testing.T) {
+	r := startRecovery(t, 1, 1)
+	voter := r.Nodes[0]
+	r.RequireSuccess("backup", "--output", backupFile)
+	plan := r.createPlan("plan.json")
+	r.restoreVoters("plan.json", voter)
+	testcluster.StartNodes(t, voter)
+	r.waitForHistory(plan.History, r.Nodes...)
+	voter.Kill()
+	testutil.RequireNoError(t, errors.Join(os.RemoveAll(voter.DataDirectory),
+		os.Remove(filepath.Join(filepath.Dir(r.getConfigPath(voter.Name)), "witness.current"))))
+	r.RequireExit(1, r.Nodes[1].Name+" has reached index", r.buildRestoreCommand("plan.json", voter)...)
+}
+
+func TestRestoreAsksAboutVotersThatOnlyTheReplacedDataLists(t *testing.T) {
+	r := startRecovery(t, 1, 0)
+	voter := r.Nodes[0]
+	r.RequireSuccess("backup", "--output", backupFile)
+	r.createPlan("plan.json", "--trust-backup")
+	for _, name := range []string{"voter-2", "voter-3"} {
+		r.RequireSuccess("member", "add", name, "--address", testcluster.FormatAddress(testcluster.ReservePorts(t)),
+			"--dir", devcluster.BuildDeploymentPath(r.Directory))
+	}
+	testcluster.WaitUntil(t, "the log lists the new voters", func() bool {
+		return strings.Contains(r.RunCommand("status", "--json").Stdout, `"voter-3"`)
+	})
+	r.RequireCommit("put", "key", "later")
+	voter.Stop()
+	r.RequireExit(6, "may still accept writes", r.buildRestoreCommand("plan.json", voter, "--overwrite")...)
 }

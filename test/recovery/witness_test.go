@@ -204,12 +204,47 @@ func TestReplicaFarAheadOfTheClusterHasDiverged(t *testing.T) {
 	testcluster.StartNodes(t, voter)
 	current := cluster.RequireCommit("put", "key", "current", "--endpoints", voter.HTTP)
 	testutil.RequireNoError(t, replica.Start())
-	testcluster.WaitUntil(t, "the replica reports its divergence", func() bool {
+	testcluster.WaitUntil(t, "a node reports the divergence", func() bool {
 		result := cluster.RunCommand("get", "key", "--endpoints", replica.HTTP, "--min-index", current,
 			"--retry-timeout", "100ms")
 		if result.ExitCode == 0 {
 			t.Fatalf("the replica answers index %s with %q", current, result.Stdout)
 		}
-		return strings.Contains(result.Stderr, "differs from the cluster's")
+		// Either one may find it first, and the replica cannot ask a voter that has stopped.
+		return strings.Contains(result.Stderr, "differs from the cluster's") || hasIncompleteLog(t, voter)
 	})
+}
+
+func hasIncompleteLog(t *testing.T, voter *devcluster.Node) bool {
+	response, err := http.Get("http://" + voter.HTTP + "/v1/status")
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	testutil.RequireNoError(t, err)
+	return strings.Contains(string(body), "but other nodes hold index")
+}
+
+func TestOnlyVoterStopsIfAReplicaHasPassedItsImage(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1)
+	voter := cluster.Nodes[0]
+	voter.Kill()
+	restoreImage := saveMachineImage(t, voter)
+	testcluster.StartNodes(t, voter)
+	var index uint64
+	for connection := cluster.NewClient(voter); index < 300; {
+		var err error
+		index, err = connection.Put(t.Context(), "key", []byte("value"))
+		testutil.RequireNoError(t, err)
+	}
+	cluster.RequireSuccess("wait", strconv.FormatUint(index, 10))
+	voter.Kill()
+	restoreImage()
+	testutil.RequireNoError(t, voter.Start())
+	testcluster.WaitUntil(t, "the voter stops voting", func() bool { return hasIncompleteLog(t, voter) })
+	if result := cluster.RunCommand("put", "key", "forked", "--retry-timeout", "1s"); result.ExitCode == 0 {
+		t.Errorf("the voter acknowledges writes: %s", result.Stdout)
+	}
 }

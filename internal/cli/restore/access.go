@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/backup"
@@ -23,17 +25,22 @@ type AccessState struct {
 	Source string `json:"source"`
 	backup.Header
 
-	tokens        []system.Token
-	voters        []system.Site
-	retiredSites  []system.Site
-	revokedBefore system.RevocationTimes
+	tokens              []system.Token
+	voters              []system.Site
+	sites, retiredSites []system.Site
+	restores            map[uint64]system.Restore
+	revokedBefore       system.RevocationTimes
 	// compressionTable is set only for a backup; see Plan.CompressionTable.
 	compressionTable []byte
 }
 
+func newAccessState(source string) *AccessState {
+	return &AccessState{Source: source, revokedBefore: system.RevocationTimes{}, restores: map[uint64]system.Restore{}}
+}
+
 // ReadBackupAccess verifies the backup in input and returns its AccessState.
 func ReadBackupAccess(input io.Reader, source string) (*AccessState, backup.Summary, error) {
-	state := &AccessState{Source: source, revokedBefore: system.RevocationTimes{}}
+	state := newAccessState(source)
 	summary, err := backup.Read(input, state.collectRecord)
 	state.Header = summary.Header
 	return state, summary, err
@@ -59,12 +66,13 @@ func ReadDirectoryAccess(dataDirectory string) (state *AccessState, err error) {
 }
 
 func readViewAccess(view *store.View, source string) (*AccessState, error) {
-	state := &AccessState{Source: source, revokedBefore: system.RevocationTimes{}}
+	state := newAccessState(source)
 	state.History, state.Index = view.Position().History, view.Position().Index
 	state.Time = time.Unix(0, view.Time()).UTC()
 	var err error
 	for _, keys := range []kv.Range{
 		system.Tokens.Range(), system.VoterSets.Range(), system.Sites.Range(), system.Revocations.Range(),
+		system.Restores.Range(),
 	} {
 		for item := range view.Scan(kv.System, keys) {
 			err = errors.Join(err, state.collectRecord(kv.System, item))
@@ -93,8 +101,15 @@ func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 		s.revokedBefore.AddRevocation(site.Name, site.RevokedBefore)
 		if site.Retired {
 			s.retiredSites = append(s.retiredSites, site)
+		} else {
+			s.sites = append(s.sites, site)
 		}
 		return err
+	case system.Restores.Contains(item.Key):
+		restore, err := system.Restores.Decode(item)
+		history, parseErr := strconv.ParseUint(strings.TrimPrefix(string(item.Key), string(system.Restores)), 10, 64)
+		s.restores[history] = restore
+		return errors.Join(err, parseErr)
 	case system.Revocations.Contains(item.Key):
 		revocation, err := system.Revocations.Decode(item)
 		s.revokedBefore.AddRevocation(revocation.Name, revocation.IssuedBefore)

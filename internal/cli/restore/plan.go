@@ -20,6 +20,9 @@ import (
 // next one, where its history would no longer be the highest.
 const planLifetime = 24 * time.Hour
 
+// maxSampledSiteCount keeps a plan small, and is enough unless nearly every site is down.
+const maxSampledSiteCount = 32
+
 // Plan describes the start of a new history. It holds no secret.
 type Plan struct {
 	CreatedAt  time.Time      `json:"created_at"`
@@ -29,7 +32,11 @@ type Plan struct {
 	Voters     []system.Site  `json:"voters"`
 	// FormerVoters holds the addresses of the last known voters, which must have stopped.
 	FormerVoters []string `json:"former_voters,omitempty"`
-	// DroppedVoters are the last known voters whose names Voters lacks. Their certificates are revoked.
+	// SampledSites holds the addresses of some sites, which may know a later history.
+	SampledSites []string `json:"sampled_sites,omitempty"`
+	// LaterRestores holds, by history, the records of LaterState that the backup lacks.
+	LaterRestores map[uint64]system.Restore `json:"later_restores,omitempty"`
+	// DroppedVoters are the last known voters that Voters leaves out or moves.
 	DroppedVoters []system.Site `json:"dropped_voters,omitempty"`
 	// LaterState is the state whose revocations the plan keeps, or nil.
 	LaterState *AccessState `json:"later_state,omitempty"`
@@ -76,7 +83,10 @@ func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, er
 	if err != nil {
 		return nil, err
 	}
-	plan = &Plan{CreatedAt: now.UTC(), Backup: summary, CompressionTable: saved.compressionTable}
+	plan = &Plan{
+		CreatedAt: now.UTC(), Backup: summary, CompressionTable: saved.compressionTable,
+		LaterRestores: map[uint64]system.Restore{},
+	}
 	plan.chooseLaterState(saved, options.LaterStates)
 	newest := cmp.Or(plan.LaterState, saved)
 	if plan.History, err = system.ChooseHistory(system.HistorySource(newest.Header), options.AfterIndex,
@@ -84,8 +94,16 @@ func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, er
 		return nil, err
 	}
 	plan.FirstIndex = plan.History * system.IndexesPerHistory
-	for _, voter := range newest.voters {
-		plan.FormerVoters = append(plan.FormerVoters, voter.Address)
+	plan.FormerVoters = listAddresses(newest.voters)
+	for sites := range slices.Chunk(newest.sites, len(newest.sites)/maxSampledSiteCount+1) {
+		plan.SampledSites = append(plan.SampledSites, sites[0].Address)
+	}
+	for history, restore := range newest.restores {
+		if history > saved.History {
+			// The backup may hold writes that it had lost, and its indexes are valid again.
+			restore.BackupIndex = max(restore.BackupIndex, saved.Index)
+			plan.LaterRestores[history] = restore
+		}
 	}
 	if err := plan.chooseAccess(saved, options); err != nil {
 		return plan, err
@@ -136,12 +154,15 @@ func (p *Plan) buildRecords() []kv.Item {
 		BackupIndex: p.Backup.Index, FirstIndex: p.FirstIndex, Voters: p.Voters, DroppedVoters: p.DroppedVoters,
 	}
 	if p.LaterState != nil {
-		restore.DiscardedIndex = p.LaterState.Index
+		restore.DiscardedHistory, restore.DiscardedIndex = p.LaterState.History, p.LaterState.Index
 	}
 	ops := []kv.Op{
 		// Without a leader's name, no node is ready before the new cluster has formed.
 		system.VoterSets.Put("", system.VoterSet{Voters: p.Voters}),
 		system.PutRestore(p.History, restore),
+	}
+	for history, later := range p.LaterRestores {
+		ops = append(ops, system.PutRestore(history, later))
 	}
 	for _, token := range p.Tokens {
 		ops = append(ops, system.Tokens.Put(token.SecretHash, token))

@@ -53,8 +53,11 @@ func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
 // dropVoters replaces the voters by kept, and revokes the others as `epilog member remove` does.
 func (p *Plan) dropVoters(kept []system.Site) {
 	for _, voter := range p.Voters {
-		if !(system.VoterSet{Voters: kept}).Contains(voter.Name) {
+		isKept := system.VoterSet{Voters: kept}.Contains(voter.Name)
+		if !isKept || !slices.Contains(listAddresses(kept), voter.Address) {
 			p.DroppedVoters = append(p.DroppedVoters, voter)
+		}
+		if !isKept {
 			p.RevokedBefore.AddRevocation(voter.Name, p.CreatedAt)
 		}
 	}

@@ -9,9 +9,12 @@ import (
 	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/forward"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/node"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+	"github.com/hulvane/epilog/internal/service/fleet"
 	"github.com/hulvane/epilog/internal/transport"
 )
 
@@ -22,50 +25,103 @@ var (
 	ErrClusterMayRun = errors.New("the cluster may still accept writes")
 )
 
-// CheckClusterStopped returns ErrClusterRuns if a leader of an earlier history accepts
-// the certificate of config. Restoring with it would replace that cluster's data. Silence
-// does not show that there is no leader, so the result is otherwise that of checkFormerMajority.
+// CheckClusterStopped asks the nodes that accept the certificate of config. It fails if a site has
+// passed the plan. It returns ErrClusterRuns if an earlier history has a leader, whose data a restore
+// would replace. Silence does not show that there is none, so the rest is checkFormerMajority.
 func (p *Plan) CheckClusterStopped(ctx context.Context, config node.Config) error {
 	credentials, err := p.loadVoterCredentials(config)
 	if err != nil {
 		return err
-	}
-	var voters []netip.AddrPort
-	for _, address := range p.FormerVoters {
-		// A lost voter may have lost its name too. Apply checks that this voter has stopped.
-		if resolved, err := peer.Resolve(ctx, address); err == nil && address != config.Address {
-			voters = append(voters, peer.ConsensusAddress(resolved))
-		}
-	}
-	if len(voters) == 0 {
-		return p.checkFormerMajority()
 	}
 	endpoint, err := transport.Listen(transport.Config{Address: ":0", Credentials: credentials})
 	if err != nil {
 		return err
 	}
 	defer endpoint.Close()
-	position, err := forward.NewRouter(forward.Config{
+	reports := make(chan []*apitypes.Status, 1)
+	go func() { reports <- fleet.FetchReports(ctx, endpoint, p.SampledSites) }()
+
+	former, planned := p.FormerVoters, listAddresses(p.Voters)
+	own, ownErr := ReadDirectoryAccess(config.DataDirectory)
+	if ownErr == nil && own.History < p.History && own.Index > p.getNewestIndex() {
+		former = listAddresses(own.voters)
+	}
+	asked := slices.Concat(former, planned)
+	// A host without the voter's data or address may only have a copy of its bundle.
+	if ownErr == nil || errors.Is(ownErr, node.ErrInUse) || hasAddress(ctx, config.Address) {
+		asked = removeAddress(asked, config.Address) // Apply checks that this voter has stopped.
+	} else {
+		planned = removeAddress(planned, config.Address)
+	}
+	position, leaderErr := readLeaderPosition(ctx, endpoint, asked)
+	for _, report := range <-reports {
+		if leaderErr == nil && position.History == p.History {
+			break // The other voters have formed the cluster, and this one will join it.
+		}
+		if err := p.checkStartsBeyond(max(report.History, report.KnownHistory), report.AppliedIndex,
+			report.Name); err != nil {
+			return err
+		}
+	}
+	if leaderErr == nil && position.History < p.History {
+		return fmt.Errorf("%w: its voters %q have a leader, at index %d", ErrClusterRuns, former, position.Index)
+	}
+	return cmp.Or(ctx.Err(), checkFormerMajority(former, planned, len(p.Voters)))
+}
+
+func (p *Plan) getNewestIndex() uint64 {
+	if p.LaterState != nil {
+		return p.LaterState.Index
+	}
+	return p.Backup.Index
+}
+
+func listAddresses(sites []system.Site) (addresses []string) {
+	for _, site := range sites {
+		addresses = append(addresses, site.Address)
+	}
+	return addresses
+}
+
+func removeAddress(addresses []string, removed string) []string {
+	return slices.DeleteFunc(addresses, func(address string) bool { return address == removed })
+}
+
+// isLocalAddress is a variable for tests, which have only loopback.
+var isLocalAddress = peer.IsLocalAddress
+
+func hasAddress(ctx context.Context, address string) bool {
+	resolved, err := peer.Resolve(ctx, address)
+	return err == nil && isLocalAddress(resolved.Addr())
+}
+
+func readLeaderPosition(ctx context.Context, endpoint *transport.Endpoint, addresses []string) (block.Position, error) {
+	var voters []netip.AddrPort
+	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
+		// A lost voter may have lost its name too.
+		if resolved, err := peer.Resolve(ctx, address); err == nil {
+			voters = append(voters, peer.ConsensusAddress(resolved))
+		}
+	}
+	if len(voters) == 0 {
+		return block.Position{}, errors.New("there is no other voter")
+	}
+	return forward.NewRouter(forward.Config{
 		Endpoint: endpoint, GetRoute: func() forward.Route { return forward.Route{} },
 		ListVoters: func() []netip.AddrPort { return voters },
 	}).ReadPosition(ctx)
-	if err == nil && position.History < p.History {
-		return fmt.Errorf("%w: its voters %q have a leader, at index %d", ErrClusterRuns, p.FormerVoters,
-			position.Index)
-	}
-	return cmp.Or(ctx.Err(), p.checkFormerMajority())
 }
 
-// checkFormerMajority returns ErrClusterMayRun if the new cluster can form while a majority of the
-// former voters runs. A restored voter has taken the place of the former one at its address.
-func (p *Plan) checkFormerMajority() error {
-	others := slices.DeleteFunc(slices.Clone(p.FormerVoters), func(address string) bool {
-		return slices.ContainsFunc(p.Voters, func(voter system.Site) bool { return voter.Address == address })
+// checkFormerMajority returns ErrClusterMayRun if a new cluster of voterCount can form while a
+// majority of the former voters runs. A restored voter stops the former one at a replaced address.
+func checkFormerMajority(former, replaced []string, voterCount int) error {
+	others := slices.DeleteFunc(slices.Clone(former), func(address string) bool {
+		return slices.Contains(replaced, address)
 	})
-	plannedCount, unneededCount := len(p.FormerVoters)-len(others), (len(p.Voters)-1)/2
-	if len(others)+min(plannedCount, unneededCount) <= len(p.FormerVoters)/2 {
+	replacedCount, unneededCount := len(former)-len(others), (voterCount-1)/2
+	if len(others)+min(replacedCount, unneededCount) <= len(former)/2 {
 		return nil
 	}
-	return fmt.Errorf("%w: the new cluster can form while a majority of its voters runs, since the plan leaves "+
-		"out those at %q", ErrClusterMayRun, others)
+	return fmt.Errorf("%w: the new cluster can form while a majority of its voters runs, since nothing shows "+
+		"that those at %q are replaced", ErrClusterMayRun, others)
 }

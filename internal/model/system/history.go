@@ -62,11 +62,12 @@ func ChooseHistory(source HistorySource, afterIndex uint64, now time.Time) (uint
 type Restore struct {
 	BackupIndex uint64 `json:"backup_index"`
 	FirstIndex  uint64 `json:"first_index"`
-	// DiscardedIndex is the highest lost index of which the operator knew, or 0.
-	DiscardedIndex uint64 `json:"discarded_index,omitempty"`
+	// The operator knew of the lost writes of DiscardedHistory up to DiscardedIndex, if that is set.
+	DiscardedHistory uint64 `json:"discarded_history,omitempty"`
+	DiscardedIndex   uint64 `json:"discarded_index,omitempty"`
 	// Voters found the new history.
 	Voters []Site `json:"voters,omitempty"`
-	// DroppedVoters are those of the lost history that the restore has left out.
+	// DroppedVoters are those of the lost history that the restore has left out or moved.
 	DroppedVoters []Site `json:"dropped_voters,omitempty"`
 	// IsVouch is set if the first state is that of a leader after a vouch, and no backup's.
 	IsVouch bool `json:"vouch,omitempty"`

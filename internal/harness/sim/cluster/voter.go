@@ -80,6 +80,8 @@ func (v *voterDriver) handleEvent(event consensus.Event) {
 		v.gossip.Publish(v.readClock(), event.Committed)
 		v.unappliedBlocks = append(v.unappliedBlocks, event.Committed)
 		v.scheduleApply()
+	case event.IsLogIncomplete:
+		v.failCheck(checkOneHistory, "%s leads without a committed block", v.info.Name)
 	case event.Branch != nil:
 		v.prepareBranch(event.Branch)
 	case event.Confirmation != nil:
@@ -187,7 +189,10 @@ func (v *voterDriver) applyBlocks() {
 	for len(v.unappliedBlocks) > 0 && v.applyBlock(v.unappliedBlocks[0]) {
 		v.unappliedBlocks = v.unappliedBlocks[1:]
 	}
-	v.isApplyScheduled, v.reportedStore.KnownHistory = false, v.store.spoolHistory.number
+	v.isApplyScheduled, v.reportedStore.KnownHead = false, v.gossip.KnownHead()
+	if history := v.store.spoolHistory.number; history > v.reportedStore.KnownHead.History {
+		v.reportedStore.KnownHead = block.Position{History: history}
+	}
 	v.reportedStore.Head, v.reportedStore.Failing = v.getState().Position(),
 		v.store.isDamaged || len(v.unappliedBlocks) > 0
 	v.reportStore()
