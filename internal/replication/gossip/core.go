@@ -194,9 +194,7 @@ func (c *Core) Tick(now time.Duration) {
 func (c *Core) extendTimeouts(pause time.Duration) {
 	extend := func(startedAt *time.Duration) { *startedAt = min(*startedAt+pause, c.now) }
 	extend(&c.jumper.progressAt)
-	for _, g := range c.gaps.byID {
-		extend(&g.openedAt)
-	}
+	c.suspension.notePause()
 	for _, n := range c.neighbors.all {
 		extend(&n.unansweredSince)
 	}
