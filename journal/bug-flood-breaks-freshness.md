@@ -34,7 +34,7 @@ At 9de40e7 that site passed 3 s about three seconds into a flood of eight times 
 
 - Pulls were first limited by a window. Each summary released five blocks at once, which overflowed a queue of 50 ms, and a distant site stayed 1 to 2 s behind. They are paced now.
 - Pacing by the mean arrival rate never let a site on a wide link return to push. It uses the recent peak.
-- A leaf whose process kept pausing suspended push when its feeders died, and fell 3 s behind. Suspension now needs working parents, and pauses do not count.
+- A leaf whose process kept pausing suspended push when its feeders died, and fell 3 s behind. Suspension now needs working parents, and a process that does not pause.
 - That peak was then still the one from before the link narrowed, and a real run passed 3 s. It now starts again at each suspension, and the bound went from 3.5 to 3 s.
   `TestLinkThatNarrowsDuringBurstStaysFresh` fell from 1.8-4.1 s to 1.3-2.6 s over six seeds.
 - A bound of 2.2 s of the rated load allowed only 2.9 times that load, for a lag of 1.2 s in the model.

@@ -14,6 +14,9 @@ import (
 // pacing, which have their own deadlines.
 const maintenanceInterval = 50 * time.Millisecond
 
+// starvationHoldTime bridges the moments in which a starved host runs without a pause.
+const starvationHoldTime = time.Second
+
 // CoreConfig configures a Core.
 type CoreConfig struct {
 	Self peer.Info
@@ -194,7 +197,7 @@ func (c *Core) Tick(now time.Duration) {
 func (c *Core) extendTimeouts(pause time.Duration) {
 	extend := func(startedAt *time.Duration) { *startedAt = min(*startedAt+pause, c.now) }
 	extend(&c.jumper.progressAt)
-	c.suspension.notePause()
+	c.starvedUntil = c.now + starvationHoldTime
 	for _, n := range c.neighbors.all {
 		extend(&n.unansweredSince)
 	}

@@ -28,6 +28,8 @@ type environment struct {
 	isPaused bool
 	// isPushSuspended is set by pushSuspension.
 	isPushSuspended bool
+	// starvedUntil follows a pause of this process, which then explains delays and gaps better than its link.
+	starvedUntil time.Duration
 
 	window    window
 	topology  topology

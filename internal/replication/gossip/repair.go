@@ -58,7 +58,7 @@ type repairer struct {
 func (r *repairer) requestRepairs(jumpTarget blockID) {
 	r.gaps.repairAt = never
 	budget, pushedAt := maxRequestedBytes, minTime
-	if r.inbound.isCongested(r.now) && r.upstream.hasPush() {
+	if r.inbound.isCongested(r.now) && r.upstream.hasPush() && r.now >= r.starvedUntil {
 		budget = max(congestedRequestedBytes, 2*r.inbound.meanBlockSize)
 	}
 	visitGap := func(id blockID) {

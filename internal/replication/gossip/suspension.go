@@ -19,16 +19,12 @@ type pushSuspension struct {
 	gaps      *gapTable
 	upstream  *upstream
 	startedAt time.Duration
-	// blockedUntil follows a pause of this process, which then explains the gaps better than its link.
-	blockedUntil time.Duration
 }
-
-func (s *pushSuspension) notePause() { s.blockedUntil = s.now + minSuspensionDuration }
 
 // update runs once in each maintenance interval.
 func (s *pushSuspension) update() {
 	next := s.gaps.byID[s.window.getNextID()]
-	if s.now < s.blockedUntil {
+	if s.now < s.starvedUntil {
 		s.isPushSuspended = false
 		return
 	}

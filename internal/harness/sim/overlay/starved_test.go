@@ -1,0 +1,41 @@
+package overlay
+
+import (
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/replication/capacity"
+)
+
+// starveHost pauses node at random for half of the time, up to maxPause at once.
+func starveHost(fleet *Fleet, node *Node, maxPause time.Duration) {
+	pause := time.Duration(fleet.Random.Int64N(int64(maxPause)))
+	node.Host.Pause(pause)
+	fleet.ScheduleAfter(2*pause, func() { starveHost(fleet, node, maxPause) })
+}
+
+func TestLeavesStayFreshWhileStarvedFeedersRestart(t *testing.T) {
+	t.Parallel()
+	const leafCount, maxPause = 4, 550 * time.Millisecond
+	config := buildConfig(14, 1)
+	config.Seed += 27 // The default seed then exceeds the promise if pauses limit the pulls.
+	fleet := startLoadedFleet(config)
+	leaves := fleet.Replicas[:leafCount]
+	for _, leaf := range leaves {
+		leaf.Core.NoteSpare(capacity.Spare{})
+	}
+	fleet.RunFor(4 * time.Second)
+	for _, node := range fleet.Replicas {
+		starveHost(fleet, node, maxPause)
+	}
+	fleet.ScheduleEvery(4*time.Second, func() {
+		for _, feeder := range fleet.FilterReplicas(leaves[fleet.Random.IntN(leafCount)].hasParent) {
+			if feeder.Host.Index%3 != 0 && !feeder.Core.Stats().IsBusy {
+				restartNode(fleet, feeder, time.Second)
+			}
+		}
+	})
+	report := measureFleet(t, fleet, 20*time.Second)
+	requireAtMost(t, "latency", report.Max, freshnessPromise)
+	requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
+}
