@@ -294,3 +294,10 @@ func TestAdministration(t *testing.T) {
 		t.Errorf("sites are %+v, expected one that stays retired and revoked", listed)
 	}
 }
+
+func TestInternalErrorOfAWriteIsAnUnknownOutcome(t *testing.T) {
+	c := connectClient(t, client.Config{}, refuseWith(client.Internal))
+	if _, err := c.Put(t.Context(), "a", nil); client.CodeOf(err) != client.OutcomeUnknown {
+		t.Errorf("error = %v, expected %s", err, client.OutcomeUnknown)
+	}
+}

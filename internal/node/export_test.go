@@ -20,6 +20,12 @@ func (n *Node) GetLeaderInterface() forward.Leader { return n.voter }
 
 func (n *Node) GetStore() *store.Store { return n.store }
 
+// GetSigner returns the key with which the voter signs blocks.
+func (n *Node) GetSigner() block.Signer { return n.credentials }
+
+// GetVerifier returns what gossip and catch-up check blocks with.
+func (n *Node) GetVerifier() block.Verifier { return n.credentials }
+
 func (n *Node) IsSequencing() bool { return n.voter.sequencer.IsLeading() }
 
 func (n *Node) GetTerm() uint64 { return n.voter.consensus.Status().Term }

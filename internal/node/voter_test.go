@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/bundle"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -149,6 +151,25 @@ func TestInterruptedRemovalRevokesAndCanBeRepeated(t *testing.T) {
 	_, err := leader.GetLeaderInterface().ChangeMembers(t.Context(),
 		peer.MemberChange{Action: peer.MemberRemove, Name: name, Token: c.adminToken})
 	testutil.RequireNoError(t, err)
+}
+
+func TestRemovedVotersSignaturesAreRefused(t *testing.T) {
+	c := startVoters(t)
+	leader := c.commitOp(blocktest.Put("key", "value"))
+	index := (slices.Index(c.nodes, leader) + 1) % len(c.nodes)
+	name := fmt.Sprint("voter-", index)
+	testutil.RequireNoError(t, leader.RemoveRaftMember(t.Context(), name))
+	testutil.WaitUntil(t, "the removed voter is revoked", func() bool {
+		_, isRevoked, _ := system.Revocations.Get(leader.GetStore().Acquire(), name)
+		return isRevoked
+	})
+	testutil.ExpectFailure(t, "a removed voter's key still signs blocks", func() error {
+		hash := block.Hash{1}
+		if leader.GetVerifier().Verify(hash, c.nodes[index].GetSigner().Sign(hash)) == nil {
+			return errors.New("a signature from after the removal is valid")
+		}
+		return nil
+	})
 }
 
 func TestVoterCannotTakeTheNameOfARetiredSite(t *testing.T) {

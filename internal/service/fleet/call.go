@@ -30,8 +30,8 @@ func (f *Fleet) callDirectly(ctx context.Context, target *site, r request) (*wir
 	return openResponse(target, response)
 }
 
-// openResponse checks the responder's name. Otherwise one node could answer for
-// every site that has its address.
+// openResponse checks the name that the responder gives. A relay of the third release does not
+// check its certificate.
 func openResponse(target *site, response []byte) (*wire.Reader, error) {
 	reader := wire.NewReader(response)
 	if name := reader.Text(); name != target.name {
@@ -68,14 +68,13 @@ func (f *Fleet) sendRequest(ctx context.Context, target *site, r request) (respo
 			return nil, err
 		}
 	}
-	return f.callAddress(ctx, address, r)
+	return f.callAddress(ctx, target.name, address, r)
 }
 
-func (f *Fleet) callAddress(ctx context.Context, address netip.AddrPort, r request) ([]byte, error) {
-	if r.method == methodScan {
-		return f.config.Endpoint.CallBulk(ctx, address, transport.ChannelFleet, encodeRequest(r))
-	}
-	return f.config.Endpoint.Call(ctx, address, transport.ChannelFleet, encodeRequest(r))
+// callAddress accepts any responder if name is empty.
+func (f *Fleet) callAddress(ctx context.Context, name string, address netip.AddrPort, r request) ([]byte, error) {
+	return f.config.Endpoint.CallNode(ctx, name, address, transport.ChannelFleet, encodeRequest(r),
+		r.method == methodScan)
 }
 
 // resolveAddress returns the enrolled address of target.

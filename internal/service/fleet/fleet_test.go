@@ -399,3 +399,17 @@ func FuzzDecoders(f *testing.F) {
 		apitypes.Marshal(observed.report) // It panics on a value that JSON cannot hold.
 	})
 }
+
+func TestSiteCannotAnswerInAnothersName(t *testing.T) {
+	f := startFleet(t, 2, 1)
+	impostor := f.nodes[1]
+	impostor.config.Name = "node-2"
+	address := impostor.config.Endpoint.LocalAddress().String()
+	f.applyBlock(f.chain.SealOps(system.Sites.Put("node-2", system.Site{Name: "node-2", Address: address})), f.nodes[0])
+	status, err := f.nodes[0].GetStatus(t.Context(),
+		apitypes.StatusQuery{SiteSelector: apitypes.SiteSelector{Sites: []string{"node-2"}}})
+	if err != nil || status.Sites[0].State != apitypes.SiteUnreachable ||
+		!strings.Contains(status.Sites[0].Reason, `is called "node-1"`) {
+		t.Errorf("sites = %+v, %v, expected that node-2 is unreachable", status.Sites, err)
+	}
+}

@@ -189,8 +189,9 @@ func (f *Fleet) relayRequest(ctx context.Context, r request) ([]byte, error) {
 		return nil, errNoSession
 	}
 	defer f.waitForTurn(ctx, false)()
+	name := r.relayTo
 	r.relayTo = ""
-	response, err := f.callAddress(ctx, address, r)
+	response, err := f.callAddress(ctx, name, address, r)
 	if _, isRefusal := errors.AsType[*errcode.Error](err); err != nil && !isRefusal {
 		return nil, errNoSession
 	}

@@ -26,7 +26,7 @@ func (f *Fleet) FetchRestores(
 	for _, address := range addresses {
 		go func() {
 			var fetched result
-			response, err := f.callAddress(ctx, address, request{method: methodRestores, index: history})
+			response, err := f.callAddress(ctx, "", address, request{method: methodRestores, index: history})
 			if fetched.err = err; err == nil {
 				reader := wire.NewReader(response)
 				reader.Text() // Any node of the history will do.
