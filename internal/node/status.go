@@ -24,6 +24,12 @@ const maxReportedParents = 5
 // connected node hears several heartbeats and probes in that time.
 const cutOffSilence = 1200 * time.Millisecond
 
+// cutOffReplySilence is the same for a node that hears peers, but gets no reply. It is below
+// the timeout of a status poll, so that the node does not blame those that it polls.
+const cutOffReplySilence = 1800 * time.Millisecond
+
+const unansweredCause = "packets arrive, but no peer replies; check that UDP from this node passes"
+
 // Stats holds the counters and gauges of every part.
 type Stats struct {
 	Store      store.Stats
@@ -83,6 +89,9 @@ func (n *Node) Status() apitypes.Status {
 	}
 	// Silence alone is not enough: a sole voter whose sites are down receives nothing, but is current.
 	silence, cause := n.connectivity.MeasureSilence(n.buildObservation())
+	if silence < cutOffSilence && stats.Gossip.ReplySilence >= cutOffReplySilence {
+		silence, cause = stats.Gossip.ReplySilence, unansweredCause
+	}
 	if silence >= cutOffSilence && (staleness == nil || *staleness >= cutOffSilence.Milliseconds()) {
 		status.CutOffMs, status.CutOffCause = silence.Milliseconds(), cause
 	}

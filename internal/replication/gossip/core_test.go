@@ -103,6 +103,20 @@ func TestStalenessCountsFromProbeAndWaitsForStore(t *testing.T) {
 	}
 }
 
+func TestReplySilenceOutlastsPacketsThatAnswerNothing(t *testing.T) {
+	core := newTestCore(peer.Replica)
+	response := reply{nonce: core.prober.nextNonce}
+	core.prober.sendProbe(core.getNeighbor(testPeer))
+	core.HandleDatagram(2*time.Second, testPeer, encodeOnlyShard(sealBlocks(1)[0]))
+	if silence := core.Stats().ReplySilence; silence != 2*time.Second {
+		t.Errorf("reply silence after a pushed shard = %v, expected 2s", silence)
+	}
+	core.HandleDatagram(3*time.Second, testPeer, appendReply(nil, &response))
+	if silence := core.Stats().ReplySilence; silence != 0 {
+		t.Errorf("reply silence after a reply = %v, expected 0", silence)
+	}
+}
+
 func TestConfirmationOfAShorterLogBoundsNoStaleness(t *testing.T) {
 	blocks := sealBlocks(5)
 	for _, test := range []struct {

@@ -29,6 +29,9 @@ type prober struct {
 	nextNonce uint64
 	// sent has the recent probes at their nonce modulo its length.
 	sent [512]sentProbe
+	// While isUnanswered, no probe has had a reply since unansweredSince, when one was sent.
+	isUnanswered    bool
+	unansweredSince time.Duration
 }
 
 func (p *prober) getSlot(nonce uint64) *sentProbe { return &p.sent[nonce%uint64(len(p.sent))] }
@@ -46,6 +49,9 @@ func (p *prober) sendProbe(to *neighbor) {
 	}
 	p.nextNonce++
 	*p.getSlot(message.nonce) = sentProbe{message.nonce, to, p.uplink.getMark(p.now)}
+	if !p.isUnanswered {
+		p.isUnanswered, p.unansweredSince = true, p.now
+	}
 	if message.subscription.stripeRequest != to.requested {
 		to.requested, to.requestNonce = message.subscription.stripeRequest, message.nonce
 	}
@@ -107,7 +113,7 @@ func (p *prober) matchReply(from *neighbor, nonce uint64) (sentAt time.Duration,
 	}
 	sentAt = slot.sentAt
 	p.uplink.confirmMark(p.now, slot.uplinkMark)
-	*slot = sentProbe{}
+	*slot, p.isUnanswered = sentProbe{}, false
 	from.addRoundTrip(p.now - sentAt)
 	if from.isParent() || p.isPushSuspended {
 		p.inbound.addQueueingDelay(p.now - sentAt - from.minRoundTrip)

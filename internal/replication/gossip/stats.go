@@ -58,6 +58,8 @@ type Stats struct {
 	// Loss is the measured fraction of pushed shards that were lost at random. It
 	// is zero until the first measurement.
 	Loss float64
+	// ReplySilence is how long no peer has replied to any probe.
+	ReplySilence time.Duration
 	// BufferedBytes is the memory of held and partly received blocks.
 	BufferedBytes int
 }
@@ -67,6 +69,9 @@ func (c *Core) Stats() Stats {
 	stats := Stats{
 		Counters: c.counters, ChildCount: len(c.sender.children), IsBusy: c.leaf.isLeaf,
 		IsDiverged: c.window.isDiverged(), BufferedBytes: c.window.byteCount + c.gaps.assemblyBytes,
+	}
+	if c.prober.isUnanswered {
+		stats.ReplySilence = c.now - c.prober.unansweredSince
 	}
 	if c.inbound.sampleCount > 0 {
 		stats.Loss = c.inbound.loss
