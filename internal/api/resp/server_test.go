@@ -127,7 +127,7 @@ func TestStalledClientsHoldBoundedMemoryAndDelayNobody(t *testing.T) {
 			stalled = append(stalled, c)
 		}
 	}
-	f.WaitUntil("the budget refuses replies", func() bool { return f.server.Stats().Errors > 100 })
+	f.WaitUntil("the budget refuses replies", func() bool { return f.server.Stats().Overloads > 100 })
 	active.enterEventLoop()
 	f.putPairs("k", "1")
 	active.runScript("GET k => 1\n" + authenticate + "SET k 2 => +OK\nGET k => 2")
