@@ -28,7 +28,7 @@ type generation struct {
 	chunkDamage atomic.Pointer[chunkDamage] // nil unless the base awaits chunks from peers.
 	closed      chan struct{}
 	blocks      boundedCache[uint64, *watch.Block]
-	fragments   boundedCache[fragmentID, []kv.Op]
+	fragments   fragmentCache
 	// oldBlocks holds blocks that were read from the log, for watchers that lag together.
 	oldBlocks boundedCache[uint64, *watch.Block]
 	hub       *watch.Hub

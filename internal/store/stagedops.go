@@ -30,10 +30,9 @@ type stagedOps struct {
 type loggedFragment struct {
 	sequence uint64
 	ordinal  int
+	// number is its position in the staging, from 1.
+	number uint64
 }
-
-// fragmentID names a fragment by the index at which it was committed.
-type fragmentID struct{ index, number uint64 }
 
 // VisitFragments has two sources. The fragments are in the state just before the commit,
 // which is cheaper unless it takes a replay, and in the log unless they were trimmed.
@@ -107,10 +106,10 @@ func (s *stagedOps) visitState(ctx context.Context, g *generation, visit func([]
 	}
 	defer view.Release()
 	for number := uint64(1); number <= s.staged.FragmentCount; number++ {
-		ops, err := g.fragments.getOrLoad(fragmentID{s.index, number}, func() ([]kv.Op, int, error) {
+		canContinue, err := g.fragments.visitFragment(fragmentID{s.index, number}, func() ([]kv.Op, int, error) {
 			return loadFragment(view, getFragmentKey(s.staged.ID, number))
-		})
-		if err != nil || !visit(ops) {
+		}, visit)
+		if !canContinue {
 			return err
 		}
 	}
@@ -147,7 +146,7 @@ func (s *stagedOps) searchLog(ctx context.Context, g *generation) error {
 			}
 			count++
 			if needsPartialValue || len(watch.SelectOps(fragment.Ops, s.keys)) > 0 {
-				found = append(found, loggedFragment{sequence, ordinal})
+				found = append(found, loggedFragment{sequence, ordinal, s.staged.FragmentCount - count + 1})
 			}
 			if len(fragment.Ops) > 0 {
 				needsPartialValue = len(watch.SelectOps(fragment.Ops[:1], s.keys)) > 0
@@ -160,17 +159,49 @@ func (s *stagedOps) searchLog(ctx context.Context, g *generation) error {
 }
 
 func (s *stagedOps) visitLog(g *generation, visit func([]kv.Op) bool) error {
-	var ops []kv.Op
-	var pending []byte
-	for _, location := range s.logged {
-		source, err := g.loadBlock(location.sequence)
+	// The fragments from partIndex on hold the start of the next operation's value, if hasParts.
+	partIndex, hasParts := 0, false
+	for i, location := range s.logged {
+		fragment, err := location.load(g)
 		if err != nil {
 			return err
 		}
-		ops, pending = source.Fragments[location.ordinal].Assemble(pending)
-		if !visit(ops) {
-			break
+		if len(fragment.Ops) == 0 {
+			hasParts = true
+			continue
 		}
+		var canContinue bool
+		if hasParts && len(watch.SelectOps(fragment.Ops[:1], s.keys)) > 0 {
+			canContinue, err = g.fragments.visitFragment(fragmentID{s.index, location.number},
+				func() ([]kv.Op, int, error) { return assembleLogged(g, s.logged[partIndex:i+1]) }, visit)
+		} else {
+			canContinue = visit(fragment.Ops)
+		}
+		if !canContinue {
+			return err
+		}
+		partIndex, hasParts = i, len(fragment.PartialValue) > 0
 	}
 	return nil
+}
+
+func (l loggedFragment) load(g *generation) (*block.Fragment, error) {
+	source, err := g.loadBlock(l.sequence)
+	if err != nil {
+		return nil, err
+	}
+	return &source.Fragments[l.ordinal], nil
+}
+
+// assembleLogged returns the complete operations of the last of consecutive fragments, and their size.
+func assembleLogged(g *generation, locations []loggedFragment) (ops []kv.Op, size int, err error) {
+	var pending []byte
+	for _, location := range locations {
+		fragment, err := location.load(g)
+		if err != nil {
+			return nil, 0, err
+		}
+		ops, pending = fragment.Assemble(pending)
+	}
+	return ops, estimateDecodedSize(kv.SumSizes(ops), len(ops)), nil
 }
