@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -61,5 +62,29 @@ func TestScansOfAnOpenReadEndWithTheToken(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	if s.executeRequest(scan); !s.isClosing {
 		t.Errorf("replies = %q, expected the end of the connection", s.reply.data)
+	}
+}
+
+func TestScansOfOneTokenExpireNoCursorOfAnother(t *testing.T) {
+	f := startFixture(t, Config{IsLoopback: true})
+	var pairs []string
+	for i := range minScanCount + 1 {
+		pairs = append(pairs, fmt.Sprintf("k%04d", i), "")
+	}
+	f.putPairs(pairs...)
+	startScan := func(s *session) (cursor string) {
+		defer s.reply.discardAll()
+		s.executeRequests([]byte(encodeRequest("SCAN", "0", "MATCH", "k*x")))
+		return strings.Fields(string(s.reply.data))[2]
+	}
+	anonymous, admin := f.server.newSession(), f.server.newSession()
+	admin.caller = f.Admin
+	cursor := startScan(admin)
+	for range 2 * cursorsPerGeneration {
+		startScan(anonymous)
+	}
+	admin.executeRequests([]byte(encodeRequest("SCAN", cursor)))
+	if !strings.Contains(string(admin.reply.data), "k1000") {
+		t.Errorf("reply = %q, expected the last key", admin.reply.data)
 	}
 }

@@ -31,13 +31,19 @@ type scanCursor struct {
 	previousID uint64
 }
 
-// cursorTable maps the integers that clients expect to cursors. Connections share
+// cursorTable maps the integers that clients expect to cursors. The connections of one token share
 // it, because a client's pool may send each page on another one. IDs are random, so
 // that a cursor of another node or of an earlier process is an error.
 type cursorTable struct {
 	mutex sync.Mutex
 	// When newer is full it replaces older.
 	newer, older map[uint64]scanCursor
+}
+
+// getCursorTable returns that of the caller's token, so that no other caller can expire its cursors.
+func (s *session) getCursorTable() *cursorTable {
+	table, _ := s.server.cursorTables.LoadOrStore(s.caller.Name(), &cursorTable{})
+	return table.(*cursorTable)
 }
 
 func (t *cursorTable) addCursor(cursor scanCursor) uint64 {
@@ -133,10 +139,10 @@ func (s *session) scanKeys(collection []byte, arguments [][]byte, includesValues
 	if request.cursorID == 0 {
 		return s.writeScanPage(&s.read, keys, &request)
 	}
-	cursor, found := s.server.cursors.useCursor(request.cursorID)
+	cursor, found := s.getCursorTable().useCursor(request.cursorID)
 	if !found {
 		return errcode.New(errcode.Compacted,
-			"cursor %d has expired or belongs to another node; start again at cursor 0", request.cursorID)
+			"cursor %d has expired or belongs to another node or token; start again at cursor 0", request.cursorID)
 	}
 	if !keys.Contains(cursor.nextKey) {
 		return errcode.New(errcode.InvalidRequest, "cursor %d continues a scan with another name or MATCH pattern",
@@ -164,7 +170,7 @@ func (s *session) writeScanPage(read *service.Read, keys kv.Range, request *scan
 	}
 	var nextID uint64
 	if nextKey != nil {
-		nextID = s.server.cursors.addCursor(scanCursor{
+		nextID = s.getCursorTable().addCursor(scanCursor{
 			index: read.Index, nextKey: nextKey, previousID: request.cursorID,
 		})
 	}

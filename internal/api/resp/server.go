@@ -51,7 +51,8 @@ type Server struct {
 	startMutex sync.Mutex
 
 	eventLoops eventLoopGroup
-	cursors    cursorTable
+	// cursorTables holds a *cursorTable for each token name.
+	cursorTables sync.Map
 
 	openCount, acceptedCount, refusedCount       atomic.Int64
 	commandCount, errorCount, protocolErrorCount atomic.Int64
