@@ -11,5 +11,7 @@ only with its previous secret and no grace limit. The rest is open:
 | Going back to the first release | That release's `restore` cannot read a later state, and cannot be changed. |
 
 After a vouch, a node with such a state [saves it](bug-vouch-forks-history.md) and raises an alarm. That file can serve as `--later-state`.
+A tester (a model) found that the plan then dropped it for any state of the new history, whose index is higher. The plan now merges the revocations of the newest
+state of each history; see the case "lost state" of `TestPlanChoosesTokens`.
 
 `TestVouchKeepsARevocationThatOnlyAStoppedReplicaHolds` shows the second case, and is expected to fail.

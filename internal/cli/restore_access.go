@@ -168,6 +168,9 @@ func describeRevocations(plan *restore.Plan) string {
 			`Every certificate is revoked: run "epilog cert renew --all" and distribute the bundles first. ` +
 			`The roster is empty: run "epilog site add" afterwards.`
 	default:
+		for _, lost := range plan.LostStates {
+			tokens += fmt.Sprintf("  Also read:      %s, at the lost index %d\n", lost.Source, lost.Index)
+		}
 		return fmt.Sprintf("%s  Retired sites:  %s\nRevocations are those that %s knew at index %d, as of %s.", tokens,
 			cmp.Or(strings.Join(retiredNames, ", "), "none"), later.Source, later.Index, formatTime(later.Time))
 	}

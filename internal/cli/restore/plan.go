@@ -40,6 +40,8 @@ type Plan struct {
 	DroppedVoters []system.Site `json:"dropped_voters,omitempty"`
 	// LaterState is the state whose revocations the plan keeps, or nil.
 	LaterState *AccessState `json:"later_state,omitempty"`
+	// LostStates are of earlier histories, and have writes that LaterState lacks. Their revocations count too.
+	LostStates []*AccessState `json:"lost_states,omitempty"`
 	// IgnoredStates says why each other state could not serve as LaterState.
 	IgnoredStates []string `json:"ignored_states,omitempty"`
 	// TrustsBackup keeps the access rights of the backup as they are.
@@ -64,7 +66,7 @@ type Plan struct {
 type Options struct {
 	// Voters replace those of the newest state.
 	Voters []system.Site
-	// LaterStates show what was revoked after the backup. The newest one counts.
+	// LaterStates show what was revoked after the backup. The newest of each history counts.
 	LaterStates []*AccessState
 	// TrustBackup replaces LaterStates: the backup's access rights are to return.
 	TrustBackup bool
@@ -87,7 +89,7 @@ func CreatePlan(input io.Reader, options Options, now time.Time) (plan *Plan, er
 		CreatedAt: now.UTC(), Backup: summary, CompressionTable: saved.compressionTable,
 		LaterRestores: map[uint64]system.Restore{},
 	}
-	plan.chooseLaterState(saved, options.LaterStates)
+	plan.chooseLaterStates(saved, options.LaterStates)
 	newest := cmp.Or(plan.LaterState, saved)
 	if plan.History, err = system.ChooseHistory(system.HistorySource(newest.Header), options.AfterIndex,
 		plan.CreatedAt); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -18,25 +19,77 @@ var ErrNoAdministrator = errors.New("no administrator's token would remain")
 // tokens that the operator named.
 func (p *Plan) RevokesAll() bool { return p.LaterState == nil && !p.TrustsBackup }
 
-// chooseLaterState selects the newest of candidates that follows saved.
-func (p *Plan) chooseLaterState(saved *AccessState, candidates []*AccessState) {
+// chooseLaterStates selects the newest of candidates that follows saved, and the newest of each other
+// history if a restore or a vouch has lost it. No such state holds the revocations of another.
+func (p *Plan) chooseLaterStates(saved *AccessState, candidates []*AccessState) {
+	newest := map[uint64]*AccessState{}
 	for _, later := range candidates {
 		if err := later.checkFollows(saved); err != nil {
 			p.IgnoredStates = append(p.IgnoredStates, err.Error())
-		} else if p.LaterState == nil || later.Index > p.LaterState.Index {
-			p.LaterState = later
+		} else if other := newest[later.History]; other == nil || later.Index > other.Index {
+			newest[later.History] = later
 		}
 	}
+	for _, history := range slices.Backward(slices.Sorted(maps.Keys(newest))) {
+		if p.LaterState == nil {
+			p.LaterState = newest[history]
+		} else if isLost(p.LaterState.restores, newest[history].Index) {
+			p.LostStates = append(p.LostStates, newest[history])
+		}
+	}
+}
+
+func isLost(restores map[uint64]system.Restore, index uint64) bool {
+	return system.CheckIndex(slices.Collect(maps.Values(restores)), index) != nil
+}
+
+// listLaterStates returns LaterState and LostStates.
+func (p *Plan) listLaterStates() []*AccessState {
+	if p.LaterState == nil {
+		return nil
+	}
+	return append([]*AccessState{p.LaterState}, p.LostStates...)
+}
+
+// listLaterSecrets returns the secrets of token in the later states, without those that one of them
+// has revoked. The secrets of saved are known to all, so one that a state lacks is revoked.
+func (p *Plan) listLaterSecrets(token system.Token, saved []system.Token) (secrets []system.Token) {
+	states := p.listLaterStates()
+	for _, state := range states {
+		held := state.listSecrets(token)
+		if len(held) == 0 {
+			return nil
+		}
+		secrets = append(secrets, held...)
+	}
+	// The record with the earliest end comes first, and counts.
+	slices.SortStableFunc(secrets, func(a, b system.Token) int {
+		never := p.CreatedAt.AddDate(1000, 0, 0)
+		return cmp.Or(a.ExpiresAt, never).Compare(cmp.Or(b.ExpiresAt, never))
+	})
+	return slices.DeleteFunc(secrets, func(secret system.Token) bool {
+		isSame := func(other system.Token) bool { return other.SecretHash == secret.SecretHash }
+		return slices.ContainsFunc(saved, isSame) && slices.ContainsFunc(states, func(state *AccessState) bool {
+			return !slices.ContainsFunc(state.tokens, isSame)
+		})
+	})
 }
 
 // chooseAccess sets the voters, revocations and tokens from the state of the backup and LaterState.
 func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
 	p.Voters, p.RevokedBefore, p.TrustsBackup = saved.voters, saved.revokedBefore, options.TrustBackup
-	if later := p.LaterState; later != nil {
-		p.Voters, p.RetiredSites = later.voters, later.retiredSites
+	for _, later := range p.listLaterStates() {
+		for _, site := range later.retiredSites {
+			if !slices.ContainsFunc(p.RetiredSites, func(other system.Site) bool { return other.Name == site.Name }) {
+				p.RetiredSites = append(p.RetiredSites, site)
+			}
+		}
 		for name, issuedBefore := range later.revokedBefore {
 			p.RevokedBefore.AddRevocation(name, issuedBefore)
 		}
+	}
+	if p.LaterState != nil {
+		p.Voters = p.LaterState.voters
 	} else if p.RevokesAll() {
 		p.RevokedBefore.AddRevocation(system.AllNodes, p.CreatedAt)
 	}
@@ -80,7 +133,7 @@ func (p *Plan) chooseTokens(saved []system.Token, options Options) error {
 		case slices.Contains(options.KeptTokens, token.Name):
 			secrets, p.KeptTokens = []system.Token{token}, append(p.KeptTokens, token.Name)
 		case p.LaterState != nil:
-			secrets = p.LaterState.listSecrets(token)
+			secrets = p.listLaterSecrets(token, saved)
 		case p.TrustsBackup || hasSecret(token):
 			secrets = []system.Token{token}
 		}
@@ -118,7 +171,9 @@ func (p *Plan) chooseTokens(saved []system.Token, options Options) error {
 // something that p accepts. That state may be newer than the one that p is based on.
 func (p *Plan) checkRevocations(existing *AccessState) error {
 	planned := &AccessState{Header: p.Backup.Header, tokens: p.Tokens, voters: p.Voters}
-	if p.LaterState != nil {
+	// A lost state has a lower index than LaterState, and lacks the secrets of later rotations.
+	isLostState := isLost(p.LaterRestores, existing.Index)
+	if p.LaterState != nil && !isLostState {
 		planned.Index = p.LaterState.Index + 1
 	}
 	if isLater := existing.checkFollows(planned) == nil; p.TrustsBackup || !isLater {
@@ -126,7 +181,8 @@ func (p *Plan) checkRevocations(existing *AccessState) error {
 	}
 	var revoked []string
 	for _, token := range p.Tokens {
-		if !existing.acceptsToken(token) && !slices.Contains(p.KeptTokens, token.Name) {
+		isAccepted := existing.acceptsToken(token) || isLostState && len(existing.listSecrets(token)) > 0
+		if !isAccepted && !slices.Contains(p.KeptTokens, token.Name) {
 			revoked = append(revoked, "token "+token.Name)
 		}
 	}

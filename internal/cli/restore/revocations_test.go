@@ -42,6 +42,11 @@ func TestPlanChoosesTokens(t *testing.T) {
 	for i := range recreated.tokens {
 		recreated.tokens[i].WritePrefixes = nil
 	}
+	// A vouch has lost the revocation of bot.
+	branched := deriveState(1000, "admin", "bot", "keep")
+	branched.History, branched.restores = 20, map[uint64]system.Restore{
+		20: {BackupIndex: saved.Index, FirstIndex: branched.Index, IsVouch: true},
+	}
 	tests := []struct {
 		name     string
 		options  Options
@@ -52,6 +57,7 @@ func TestPlanChoosesTokens(t *testing.T) {
 		{"trusted", Options{TrustBackup: true, RevokedTokens: []string{"keep"}}, []string{"admin", "bot"}},
 		{"newest counts", Options{LaterStates: []*AccessState{saved, revoked, saved}}, []string{"admin", "keep"}},
 		{"same secret with fewer rights", Options{LaterStates: []*AccessState{recreated}}, []string{"admin", "keep"}},
+		{"lost state", Options{LaterStates: []*AccessState{revoked, branched}}, []string{"admin", "keep"}},
 		{"older state", Options{LaterStates: []*AccessState{deriveState(-1, "admin")}}, nil},
 		{"other cluster", Options{LaterStates: []*AccessState{unrelated, revoked}}, []string{"admin", "keep"}},
 	}
