@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -36,6 +37,13 @@ func requireUTF8(texts ...string) error {
 		}
 	}
 	return nil
+}
+
+func requireUTF8Freezes(txn Txn) (err error) {
+	for _, freeze := range txn.Freeze {
+		err = cmp.Or(err, requireUTF8(freeze.Prefix))
+	}
+	return err
 }
 
 // setPolicy commits policy, whose texts select or judge keys.

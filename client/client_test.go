@@ -278,6 +278,9 @@ func TestAdministration(t *testing.T) {
 	expectCode(client.InvalidRequest)(c.SetFreeze(ctx, client.Freeze{Prefix: latin1Prefix}))
 	expectCode(client.InvalidRequest)(c.SetGuard(ctx, client.Guard{Prefix: latin1Prefix, NoEmptyValues: true}))
 	expectCode(client.InvalidRequest)(c.MarkVersioned(ctx, latin1Prefix))
+	expectCode(client.InvalidRequest)(c.Txn(ctx, client.Txn{
+		Ops: []client.Op{{Kind: client.OpDelete, Key: "a"}}, Freeze: []client.Freeze{{Prefix: latin1Prefix}},
+	}))
 	_, createErr := c.CreateToken(ctx, client.Token{Name: "latin1", ReadPrefixes: []string{latin1Prefix}})
 	expectCode(client.InvalidRequest)(0, createErr)
 

@@ -40,6 +40,9 @@ func (c *Client) GetRuleSet(ctx context.Context, prefix string, options ...Optio
 // PublishRuleSet is Txn for a RuleSet with Confirmed or RollbackTo, or for CountSkipped.
 // It also returns what was committed.
 func (c *Client) PublishRuleSet(ctx context.Context, txn Txn, options ...Option) (PublishResult, error) {
+	if err := requireUTF8Freezes(txn); err != nil {
+		return PublishResult{}, err
+	}
 	options = append([]Option{WithRequestID(txn.RequestID)}, options...)
 	request := newCall(kindWrite, http.MethodPost, "/v1/txn", apitypes.EncodeTxn(txn), options...)
 	if request.requestID == "" {

@@ -6,7 +6,7 @@
 
 **Cause.** The client's JSON encoder replaced invalid bytes with U+FFFD.
 
-**Fix.** The client refuses such a prefix. The audit quotes a subject that is not UTF-8, with escapes.
+**Fix.** The client refuses such a prefix, also in `rollback --freeze`, which the first fix missed. The audit quotes a subject that is not UTF-8, with escapes.
 
 **Rejected.** Base64 members: the stored records hold their prefix as JSON text, so an older leader would enforce another prefix without a word.
 
