@@ -213,6 +213,16 @@ func (c *Client) ReplaceMember(ctx context.Context, name string, member Member, 
 		options)
 }
 
+// ReplaceMemberAndRevoke is ReplaceMember for a member that keeps its name. If the leader
+// accepts the change, it first revokes the certificates that were issued before issuedBefore.
+func (c *Client) ReplaceMemberAndRevoke(
+	ctx context.Context, member Member, issuedBefore time.Time, options ...Option,
+) ([]Member, error) {
+	return c.changeMembers(ctx, peer.MemberChange{
+		Action: peer.MemberReplace, Name: member.Name, Member: member, RevokeBefore: issuedBefore,
+	}, options)
+}
+
 // TransferLeadership makes the voter called name the leader.
 func (c *Client) TransferLeadership(ctx context.Context, name string, options ...Option) ([]Member, error) {
 	return c.changeMembers(ctx, peer.MemberChange{Action: peer.MemberTransfer, Name: name}, options)

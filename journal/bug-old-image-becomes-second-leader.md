@@ -10,8 +10,10 @@ An independent tester (a model) found it. A cluster grew from one voter to five,
 
 **The first fix was incomplete.** The new scenario `old-image` shrinks the cluster, takes the image, and adds the same names again. It lost 13,492 writes: the image had those names as removed, and refused their probes. A voter now accepts, only while it verifies its disk, a removed name whose certificate is newer than the removal.
 
-**What cannot be fixed.** If no current voter reaches the image within a second of its start, it cannot tell itself from a healthy single voter that restarted. It leads until a probe arrives. If every current voter has a name that the image has as removed, it refuses that later probe too.
+A tester then removed the first voter before it returned from its image. Nobody probes a removed voter, so it led again, and 525 writes were lost. Its revocation now records its address, and the leader sends it the member list five times a second. That notice had held only one member, which a current voter at that address would have taken for its own removal, so it now holds all.
 
-**Tests.** `TestOldImageOfSmallerClusterDoesNotLead`, `TestOldImageStopsLeadingOnceItHearsTheCurrentVoters`, `old-image`.
+**What cannot be fixed.** If no current voter reaches the image within a second of its start, it cannot tell itself from a healthy single voter that restarted. It leads until a probe arrives. If every current voter has a name that the image has as removed, it refuses that later probe too. A voter that an earlier release removed has no recorded address.
 
-**Cost.** A cluster of one or two voters elects 1 s later after a restart.
+**Tests.** `TestOldImageOfSmallerClusterDoesNotLead`, `TestOldImageStopsLeadingOnceItHearsTheCurrentVoters`, `TestOldImageOfARemovedVoterDoesNotLead`, `old-image`.
+
+**Cost.** A cluster of one or two voters elects 1 s later after a restart. The leader sends handshakes to each removed voter's address for good.

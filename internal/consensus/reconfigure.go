@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"time"
@@ -17,40 +18,41 @@ func (c *Core) ChangeMembers(now time.Duration, removedName string, added *Membe
 	if !c.isLeading() {
 		return ErrNotLeader
 	}
-	return c.changeMembers(removedName, added, c.now-quorumTimeout-c.scheduling.margin, c.leader.lagSamples[0])
+	next, err := c.checkChange(removedName, added, c.now-quorumTimeout-c.scheduling.margin, c.leader.lagSamples[0])
+	if err == nil {
+		c.proposeConfiguration(next)
+	}
+	return err
 }
 
-// changeMembers requires that a majority of the remaining voters has responded after
-// since, and has made entry minIndex durable.
-func (c *Core) changeMembers(removedName string, added *Member, since time.Duration, minIndex uint64) error {
+// checkChange returns the list to propose. It requires that a majority of the remaining
+// voters has responded after since, and has made entry minIndex durable.
+func (c *Core) checkChange(
+	removedName string, added *Member, since time.Duration, minIndex uint64,
+) (next Configuration, err error) {
 	if !c.isLeading() {
-		return ErrNotLeader
+		return next, ErrNotLeader
 	}
 	if c.HasPendingChange() {
-		return ErrChangePending
+		return next, ErrChangePending
 	}
-	next, err := planChange(c.log.applied.Configuration, removedName, added)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidChange, err)
+	if next, err = planChange(c.log.applied.Configuration, removedName, added); err != nil {
+		return next, fmt.Errorf("%w: %w", ErrInvalidChange, err)
 	}
 	progress := c.log.node.Status().Progress
 	if !next.hasQuorum(func(voter Member) bool {
 		return c.hasRespondedAfter(voter, since) && progress[voter.ID].Match >= minIndex
 	}) {
-		return fmt.Errorf(
+		return next, fmt.Errorf(
 			"%w: fewer than %d voters that acknowledge writes would remain",
 			errVoterUnavailable,
 			next.computeQuorumSize(),
 		)
 	}
 	if removedName == c.config.Name {
-		if err := c.TransferLeadership(c.now, ""); err != nil {
-			return err
-		}
-		return ErrNotLeader
+		return next, cmp.Or(c.TransferLeadership(c.now, ""), ErrNotLeader)
 	}
-	c.proposeConfiguration(next)
-	return nil
+	return next, nil
 }
 
 // HasPendingChange reports whether this leader's last member change is uncommitted.

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -254,17 +253,12 @@ func (r *Runner) Status() Status {
 	return r.core.Status()
 }
 
-// EncodeHistoryNotice returns a datagram that makes a voter of a lower history stop voting.
+// EncodeHistoryNotice returns a payload that stops a voter of a lower history, or one that is no
+// longer a member. It holds the whole member list, so it is harmless to a member.
 func (r *Runner) EncodeHistoryNotice() []byte {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	// One member keeps it small. Its recipient answers no response.
-	configuration := r.core.newest
-	index := slices.IndexFunc(configuration.Members, func(member Member) bool { return !member.Learner })
-	if index >= 0 {
-		configuration.Members = configuration.Members[index : index+1]
-	}
-	return encodeProbe(&probe{isResponse: true, configuration: configuration})
+	return encodeProbe(&probe{isResponse: true, configuration: r.core.newest}) // Nobody answers a response.
 }
 
 // ReportWriteShares is Core.ReportWriteShares.

@@ -96,16 +96,34 @@ func (r *Runner) ReplaceMember(ctx context.Context, name string, member Member) 
 	return r.changeMembers(ctx, name, &member)
 }
 
-func (r *Runner) changeMembers(ctx context.Context, removedName string, added *Member) error {
-	// Only responses after the request count, so that a voter that has just failed does not.
-	var term, requestIndex uint64
+// CheckReplacement returns what ReplaceMember would refuse now. It too transfers the leadership if name leads.
+func (r *Runner) CheckReplacement(ctx context.Context, name string, member Member) error {
+	_, err := r.checkChange(ctx, name, &member, func(Configuration) {})
+	return err
+}
+
+// checkChange calls accept, under the mutex, once the leader of term accepts the change. Only
+// responses after the request count, so that a voter that has just failed does not.
+func (r *Runner) checkChange(
+	ctx context.Context, removedName string, added *Member, accept func(next Configuration),
+) (term uint64, err error) {
+	var requestIndex uint64
 	var requestTime time.Duration
-	err := r.startChange(ctx, func(now time.Duration) error {
+	err = r.startChange(ctx, func(now time.Duration) error {
 		if r.core.now = now; r.core.isLeading() && term != r.core.election.term {
 			term, requestTime, requestIndex = r.core.election.term, now, r.core.log.getLastEntry().index
 		}
-		return r.core.changeMembers(removedName, added, requestTime+heartbeatInterval, requestIndex)
+		next, err := r.core.checkChange(removedName, added, requestTime+heartbeatInterval, requestIndex)
+		if err == nil {
+			accept(next)
+		}
+		return err
 	})
+	return term, err
+}
+
+func (r *Runner) changeMembers(ctx context.Context, removedName string, added *Member) error {
+	term, err := r.checkChange(ctx, removedName, added, r.core.proposeConfiguration)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // memberChangeTimeout covers an election and a few commits.
@@ -58,6 +59,8 @@ func (v *voter) applyMemberChange(ctx context.Context, change peer.MemberChange)
 	case change.Action == peer.MemberAdd,
 		change.Action == peer.MemberReplace && isFormerVoter && v.getVoterSet().Contains(member.Name):
 		return v.consensus.AddMember(ctx, member)
+	case change.Action == peer.MemberReplace && !change.RevokeBefore.IsZero():
+		return v.revokeAndReplace(ctx, change, member)
 	case change.Action == peer.MemberReplace:
 		return v.consensus.ReplaceMember(ctx, change.Name, member)
 	case change.Action == peer.MemberTransfer:
@@ -65,6 +68,40 @@ func (v *voter) applyMemberChange(ctx context.Context, change peer.MemberChange)
 	default:
 		return errcode.New(errcode.InvalidRequest, "unknown member action %q", change.Action)
 	}
+}
+
+// revokeAndReplace replaces a voter under its own name. The revocation comes after the check, because it can
+// cost the majority. It comes before the change, so that no failure leaves a replaced voter trusted.
+func (v *voter) revokeAndReplace(ctx context.Context, change peer.MemberChange, member consensus.Member) error {
+	if err := v.consensus.CheckReplacement(ctx, change.Name, member); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), memberChangeTimeout)
+	defer cancel()
+	view := v.store.Acquire()
+	revocation, _, err := system.Revocations.Get(view, change.Name)
+	view.Release()
+	if err != nil {
+		return err
+	}
+	replaced := system.Site{Name: change.Name, Address: revocation.FormerAddress}
+	for _, voter := range v.getVoterSet().Voters {
+		if voter.Name == change.Name && voter.Address != member.Address {
+			replaced = voter
+		}
+	}
+	if _, err := v.Write(ctx, &txn.Request{
+		Token: change.Token, Message: "revoke certificates of " + change.Name,
+		Ops: []kv.Op{revocation.Extend(replaced, change.RevokeBefore)},
+	}); err != nil {
+		return err
+	}
+	if err := v.consensus.ReplaceMember(ctx, change.Name, member); err != nil {
+		return errcode.New(errcode.OutcomeUnknown,
+			"the old certificates of %s are revoked, but it may not be replaced yet (%v); repeat the request",
+			change.Name, err)
+	}
+	return nil
 }
 
 // checkMemberChange checks the caller's rights, and that peers would accept an added voter.

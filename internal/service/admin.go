@@ -211,6 +211,13 @@ func (s *Service) checkVoterReleases(ctx context.Context, change *peer.MemberCha
 }
 
 func validateMemberChange(change *peer.MemberChange) error {
+	if !change.RevokeBefore.IsZero() {
+		if change.Action != peer.MemberReplace || change.Name != change.Member.Name {
+			return errcode.New(errcode.InvalidRequest, "revoke_before needs a replacement under the same name")
+		} else if err := validateRevocationTime(change.RevokeBefore); err != nil {
+			return err
+		}
+	}
 	switch change.Action {
 	case peer.MemberAdd:
 		return validateNode(change.Member.Name, change.Member.Address)

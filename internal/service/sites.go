@@ -192,8 +192,6 @@ func (s *Service) RevokeCertificates(
 		if err != nil || !issuedBefore.After(existing.IssuedBefore) {
 			return nil, err
 		}
-		return []kv.Op{
-			system.Revocations.Put(name, system.Revocation{Name: name, IssuedBefore: issuedBefore.UTC()}),
-		}, nil
+		return []kv.Op{existing.Extend(system.Site{Name: name, Address: existing.FormerAddress}, issuedBefore)}, nil
 	})
 }

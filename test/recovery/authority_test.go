@@ -1,6 +1,8 @@
 package recovery_test
 
 import (
+	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -102,10 +104,70 @@ func TestReplacementUnderTheSameNameKeepsTheMajority(t *testing.T) {
 	cluster := testcluster.Start(t, 3, 0)
 	cluster.Environment = append(cluster.Environment, "EPILOG_DIR="+devcluster.BuildDeploymentPath(cluster.Directory),
 		"EPILOG_ENDPOINTS="+cluster.Nodes[0].HTTP)
-	cluster.Nodes[2].Stop()
+	cluster.RequireSuccess("member", "transfer", cluster.Nodes[0].Name)
+	cluster.Nodes[2].Kill()
 	needed := cluster.Nodes[1]
-	cluster.RequireExit(2, "writes need 2", "member", "replace", needed.Name, needed.Name, "--address", needed.Peer)
+	cluster.RequireExit(2, "fewer than 2 voters", "member", "replace", needed.Name, needed.Name, "--address",
+		needed.Peer)
 	if audit := cluster.RequireSuccess("audit"); strings.Contains(audit, "cert revoke") {
 		t.Errorf("the refused replacement has revoked a certificate:\n%s", audit)
+	}
+}
+
+func TestOldImageOfARemovedVoterDoesNotLead(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 2, 0)
+	first, second := cluster.Nodes[0], cluster.Nodes[1]
+	deployment := devcluster.BuildDeploymentPath(cluster.Directory)
+	cluster.Environment = append(cluster.Environment, "EPILOG_DIR="+deployment, "EPILOG_ENDPOINTS="+first.HTTP)
+	cluster.RequireSuccess("member", "remove", second.Name)
+	second.Kill()
+	testutil.RequireNoError(t, os.RemoveAll(second.DataDirectory))
+	first.Stop()
+	restoreImage := takeImage(t, first.DataDirectory, bundle.BuildPath(deployment, first.Name))
+	testcluster.StartNodes(t, first)
+	cluster.RequireSuccess("member", "add", second.Name, "--address", second.Peer)
+	testcluster.StartNodes(t, second)
+	testcluster.WaitUntil(t, "the first voter is removed", func() bool {
+		return cluster.RunCommand("member", "remove", first.Name, "--endpoints", second.HTTP).ExitCode == 0
+	})
+	first.Kill()
+	restoreImage()
+	testutil.RequireNoError(t, first.Start())
+	testcluster.WaitUntil(t, "the old image learns of its removal", func() bool {
+		status, err := cluster.NewClient(first).GetStatus(t.Context())
+		return err == nil && strings.Contains(strings.Join(status.Alarms, ""), "is not a member")
+	})
+}
+
+// takeImage returns a function that rolls directories back. The files that still exist keep their inodes.
+func takeImage(t *testing.T, directories ...string) (restore func()) {
+	contents := map[string][]byte{}
+	walkFiles := func(visit func(path string) error) {
+		for _, directory := range directories {
+			err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+				if err != nil || entry.IsDir() {
+					return err
+				}
+				return visit(path)
+			})
+			testutil.RequireNoError(t, err)
+		}
+	}
+	walkFiles(func(path string) (err error) {
+		contents[path], err = os.ReadFile(path)
+		return err
+	})
+	return func() {
+		walkFiles(func(path string) error {
+			if _, isInImage := contents[path]; isInImage {
+				return nil
+			}
+			return os.Remove(path)
+		})
+		for path, content := range contents {
+			testutil.RequireNoError(t,
+				errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
+		}
 	}
 }

@@ -110,59 +110,30 @@ func (d *Deployment) AddVoter(
 	}
 	// An existing bundle may hold the key of an earlier voter of that name, even one renewed since its removal.
 	reusesName := voter.Name == replacedName || !isMember && pathExists(BuildPath(d.directory, voter.Name))
-	if reusesName && isMember {
-		if err := checkMajorityWithout(ctx, connection, voter.Name); err != nil {
-			return nil, err
-		}
-	}
 	if err := d.writeJoiningVoter(voter, others); err != nil {
 		return nil, err
 	}
+	member := client.Member{Name: voter.Name, Address: voter.Address, Region: voter.Region}
 	// The leader revokes a name that leaves, but cannot tell two certificates of one name apart.
-	// This comes first, so that no interruption leaves a member that an earlier key can act as.
 	if reusesName {
-		if err := d.replaceVoterKey(ctx, connection, voter.Name, options); err != nil {
+		if err := d.issueCredentials(voter.Name, peer.Voter); err != nil {
+			return nil, err
+		}
+		issuedAt, err := d.ReadIssueTime(voter.Name)
+		if err != nil {
+			return nil, err
+		} else if voter.Name == replacedName {
+			return connection.ReplaceMemberAndRevoke(ctx, member, issuedAt, options...)
+		}
+		// This comes first, so that no interruption leaves a member that an earlier key can act as.
+		if _, err := connection.RevokeCertificates(ctx, voter.Name, issuedAt, options...); err != nil {
 			return nil, err
 		}
 	}
-	member := client.Member{Name: voter.Name, Address: voter.Address, Region: voter.Region}
 	if replacedName == "" {
 		return connection.AddMember(ctx, member, options...)
 	}
 	return connection.ReplaceMember(ctx, replacedName, member, options...)
-}
-
-// replaceVoterKey issues new credentials for the voter called name, and revokes its earlier ones.
-func (d *Deployment) replaceVoterKey(
-	ctx context.Context, connection *client.Client, name string, options []client.Option,
-) error {
-	if err := d.issueCredentials(name, peer.Voter); err != nil {
-		return err
-	}
-	issuedAt, err := d.ReadIssueTime(name)
-	if err == nil {
-		_, err = connection.RevokeCertificates(ctx, name, issuedAt, options...)
-	}
-	return err
-}
-
-// checkMajorityWithout fails unless writes continue once peers refuse the voter called name.
-func checkMajorityWithout(ctx context.Context, connection *client.Client, name string) error {
-	fleet, err := connection.GetFleetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	votingCount := 0
-	for _, site := range fleet.Sites {
-		if site.Name != name && site.HasAnswered() && site.Report.IsVoting {
-			votingCount++
-		}
-	}
-	if votingCount < fleet.Writes.NeededVoters {
-		return errcode.New(errcode.InvalidRequest, "%d voters other than %s vote, but writes need %d",
-			votingCount, name, fleet.Writes.NeededVoters)
-	}
-	return nil
 }
 
 // ExplainOutdatedCredentials returns "" if site currently reports the credentials of

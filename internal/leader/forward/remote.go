@@ -27,6 +27,8 @@ const (
 	methodReadPosition
 	methodChangeMembers
 	methodProbe
+	// methodChangeMembersAndRevoke is methodChangeMembers with RevokeBefore, which an older leader would ignore.
+	methodChangeMembersAndRevoke
 )
 
 // decodeFailure starts the message with which every release refuses a method or a part of a
@@ -86,7 +88,11 @@ func (l remoteLeader) ChangeMembers(
 	if err != nil {
 		return nil, err
 	}
-	request := append(l.startRequest(methodChangeMembers, len(encoded)), encoded...)
+	method := methodChangeMembers
+	if !change.RevokeBefore.IsZero() {
+		method = methodChangeMembersAndRevoke
+	}
+	request := append(l.startRequest(method, len(encoded)), encoded...)
 	err = l.sendCall(ctx, request, func(response *wire.Reader) {
 		readJSON(response, &members)
 	})

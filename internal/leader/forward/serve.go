@@ -20,7 +20,7 @@ func (r *Router) serveCall(ctx context.Context, from transport.Identity, request
 	if version := reader.Byte(); version != formatVersion {
 		reader.Failf("format version %d, expected %d", version, formatVersion)
 	}
-	mayRelay, method := reader.Bool(), reader.Enum(methodProbe)
+	mayRelay, method := reader.Bool(), reader.Enum(methodChangeMembersAndRevoke)
 	if mayRelay && reader.Err() == nil && !r.local.IsLeading() {
 		response, err = r.relayCall(ctx, method, request)
 	} else {
@@ -72,7 +72,7 @@ func (r *Router) answerCall(ctx context.Context, method byte, arguments *wire.Re
 			position, err := r.local.ReadPosition(ctx)
 			return block.AppendPosition(nil, position), err
 		}
-	case methodChangeMembers:
+	case methodChangeMembers, methodChangeMembersAndRevoke:
 		var change peer.MemberChange
 		readJSON(arguments, &change)
 		if arguments.Finish() == nil {

@@ -37,10 +37,8 @@ func (c *Core) buildRevocations(next system.VoterSet, wallTime time.Time) (ops [
 		if next.Contains(voter.Name) {
 			continue
 		}
-		if existing, _, _ := system.Revocations.Get(&c.state, voter.Name); wallTime.After(existing.IssuedBefore) {
-			revocation := system.Revocation{Name: voter.Name, IssuedBefore: wallTime.UTC()}
-			ops = append(ops, system.Revocations.Put(voter.Name, revocation))
-		}
+		revocation, _, _ := system.Revocations.Get(&c.state, voter.Name)
+		ops = append(ops, revocation.Extend(voter, wallTime))
 	}
 	return ops
 }

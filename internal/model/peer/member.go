@@ -1,5 +1,7 @@
 package peer
 
+import "time"
+
 // Member is a voter, or a learner that is becoming one.
 type Member struct {
 	Name     string `json:"name"`
@@ -29,6 +31,8 @@ type MemberChange struct {
 	Name string `json:"name,omitempty"`
 	// Member is the new voter of MemberAdd and MemberReplace.
 	Member Member `json:"member,omitzero"`
+	// RevokeBefore, if MemberReplace keeps the name, revokes its certificates that were issued earlier.
+	RevokeBefore time.Time `json:"revoke_before,omitzero"`
 	// Token is the caller's secret. The service sets it from the request's
 	// credentials, and the leader authorizes every action but MemberList with it.
 	Token string `json:"token,omitempty"`

@@ -51,6 +51,17 @@ const AllNodes = "*"
 type Revocation struct {
 	Name         string    `json:"name"`
 	IssuedBefore time.Time `json:"issued_before"`
+	// FormerAddress is where a voter ran when it was removed or replaced.
+	FormerAddress string `json:"former_address,omitempty"`
+}
+
+// Extend returns the operation that makes r, which may be the zero Revocation, also cover the certificates
+// of voter that were issued before issuedBefore, and records that voter's address.
+func (r Revocation) Extend(voter Site, issuedBefore time.Time) kv.Op {
+	if r.Name, r.FormerAddress = voter.Name, voter.Address; issuedBefore.After(r.IssuedBefore) {
+		r.IssuedBefore = issuedBefore.UTC()
+	}
+	return Revocations.Put(r.Name, r)
 }
 
 // RevocationTimes holds, by node name, the time before which certificates are revoked.
