@@ -15,7 +15,8 @@ A value of 18 KB that repeated `1e999999` stopped every write for over 45 s. No 
 
 **Fix.** Each compiled subschema is wrapped in a meter that charges its work first, and aborts the library with a panic of its own. Patterns charge the same meter, and `uniqueItems` uses a sound hash.
 A check that needs more than the inline budget continues in the background, never under a lock, and ends with its request. A repeated evaluation skips the values that have matched.
-A value may take a million steps and 16 for each byte.
+A value may take ten million steps and 16 for each byte. The first limit was a million, and a second tester (a model) showed that it refused 2,000 integers
+under an `enum` of 500, which the library compares one by one. An `enum` is now a hash set.
 
 | Option | Outcome |
 |---|---|

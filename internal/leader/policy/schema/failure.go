@@ -42,6 +42,16 @@ func (m *meter) addFailure(ctx *jsonschema.ValidatorContext, err error, earlierC
 	ctx.AddErr(failure)
 }
 
+// addOwnFailure reports the failure of a keyword that this package checks itself.
+func (m *meter) addOwnFailure(ctx *jsonschema.ValidatorContext, failure jsonschema.ErrorKind) {
+	if m.failureCount >= maxFailureCount {
+		ctx.AddErr(omittedFailure)
+		return
+	}
+	m.failureCount++
+	ctx.AddError(failure)
+}
+
 // describeFailure lists the first innermost causes of failure.
 func describeFailure(failure *jsonschema.ValidationError) string {
 	printer := message.NewPrinter(language.English)

@@ -22,8 +22,11 @@ const (
 	maxTextSize         = 1 << 20
 	maxTextElementCount = 50_000
 	// The check of a value may take baseStepLimit steps, and stepLimitPerByte for each of its bytes.
-	baseStepLimit    = 1_000_000
+	// The base is about what fits into the default timeout of a write.
+	baseStepLimit    = 10_000_000
 	stepLimitPerByte = 16
+	// compileStepLimit, and two steps for each byte, bound the size of the patterns of a schema.
+	compileStepLimit = 1_000_000
 	// compiledBytesPerStep is what compiling is charged.
 	compiledBytesPerStep = 2
 	// memoryPerByte bounds what a byte of JSON takes once decoded. Nested objects take the most.
@@ -116,7 +119,7 @@ type validator struct {
 // compileValidator refuses references to files and URLs, which would be resolved on the leader's host.
 func compileValidator(text string, elementLimit int) (*validator, error) {
 	const location = "epilog:///guard"
-	compiled := &validator{meter: &meter{stepLimit: baseStepLimit + 2*int64(len(text))}}
+	compiled := &validator{meter: &meter{stepLimit: compileStepLimit + 2*int64(len(text))}}
 	engine := &regexpEngine{meter: compiled.meter}
 	return compiled, catchAbort(func() error {
 		document, err := decodeDocument([]byte(text), elementLimit, compiled.meter)

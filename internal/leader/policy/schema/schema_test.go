@@ -57,17 +57,23 @@ func TestExtremeValuesGetShortErrors(t *testing.T) {
 			"[" + strings.Repeat("1,", 1000) + "0]", "at '/1000': minimum",
 		},
 		{"long string", `{"pattern": "^b"}`, `"` + strings.Repeat("a", 1<<20) + `"`, "aaa"},
-		{"exponential schema", exponential, nestArrays(100), "steps"},
-		{"exponential $dynamicRef", dynamic, nestArrays(100), "steps"},
+		{"exponential schema", exponential, nestArrays(100), "cancelled"},
+		{"exponential $dynamicRef", dynamic, nestArrays(100), "cancelled"},
 		{"colliding elements", `{"uniqueItems": true}`, listSignVariants(13), ""},
 		{"equal elements", `{"uniqueItems": true}`, `[{"a": 1, "b": [10]}, {"b": [1e1], "a": 1.0}]`, "0 and 1 are equal"},
 		{"costly pattern", `{"pattern": "` + strings.Repeat("a{999}", 20) + `b"}`, `"` + strings.Repeat("c", 1<<20) + `"`, "steps"},
 		{"costly regex", `{"format": "regex"}`, `"(?i)` + strings.Repeat(`[B-\\x{1e942}]`, 4000) + `"`, "steps"},
+		{"long enum", `{"items": {"enum": ` + listSignVariants(10) + `}}`, repeatElement(`[1,1,1,1,1,1,1,1,1,1.0]`, 2000), ""},
+		{"value outside an enum", `{"enum": [1, [2], "a"]}`, `[3]`, "enum"},
 		{"trailing text", `{}`, `1 2`, "is not JSON"},
 		{"empty", `{}`, ``, "is not JSON"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			err := New(test.schema).CheckValue([]byte(test.value), nil)
+			var budget *kv.Budget
+			if test.expected == "cancelled" { // Reaching the limit of steps would take seconds.
+				budget = kv.NewBudget(500_000)
+			}
+			err := New(test.schema).CheckValue([]byte(test.value), budget)
 			if message := fmt.Sprint(err); (err == nil) != (test.expected == "") ||
 				!strings.Contains(message, test.expected) || len(message) > 4000 {
 				t.Errorf("error of %d bytes = %.500v, expected a short one with %q", len(message), err, test.expected)

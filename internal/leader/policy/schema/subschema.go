@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"math/big"
 	"reflect"
-	"slices"
 
 	"github.com/santhosh-tekuri/jsonschema/v6"
+	"github.com/santhosh-tekuri/jsonschema/v6/kind"
 )
 
 // maxSubschemaDepth bounds the stack of a check.
@@ -17,10 +17,11 @@ const maxSubschemaDepth = 8 * maxDepth
 type meteredSubschema struct {
 	inner *jsonschema.Schema
 	meter *meter
-	// fixedStepCount is the work of inner for any value. comparedCount counts the operands of its
-	// enum and const that are not strings, and comparedStepCount is the sum of their countSteps.
-	fixedStepCount, comparedCount, comparedStepCount int
-	hasUniqueItems                                   bool
+	// fixedStepCount is the work of inner for any value.
+	fixedStepCount int
+	// enum and hasUniqueItems replace those keywords of inner.
+	enum           *enumSet
+	hasUniqueItems bool
 }
 
 // addMeters wraps each subschema that root can reach, in place, so every reference leads to a wrapper.
@@ -71,22 +72,13 @@ func collectSubschemas(value reflect.Value, reached map[*jsonschema.Schema]bool)
 func newMeteredSubschema(inner *jsonschema.Schema, m *meter) *meteredSubschema {
 	metered := &meteredSubschema{inner: inner, meter: m, fixedStepCount: 1, hasUniqueItems: inner.UniqueItems}
 	inner.UniqueItems = false
-	var operands []any
 	if inner.Enum != nil {
-		operands = slices.Clip(inner.Enum.Values)
+		metered.enum, inner.Enum = newEnumSet(inner.Enum.Values, m), nil
 	}
 	if inner.Const != nil {
-		operands = append(operands, *inner.Const)
+		metered.fixedStepCount += countSteps(*inner.Const)
 	}
 	lookupCount := len(inner.Required) + len(inner.DependentSchemas)
-	for _, operand := range operands {
-		if _, isString := operand.(string); isString {
-			lookupCount += countSteps(operand)
-		} else {
-			metered.comparedCount++
-			metered.comparedStepCount += countSteps(operand)
-		}
-	}
 	for _, names := range inner.DependentRequired {
 		lookupCount += 1 + len(names)
 	}
@@ -119,7 +111,9 @@ func (s *meteredSubschema) Validate(ctx *jsonschema.ValidatorContext, value any)
 		return
 	}
 	m.failureCount = earlierFailureCount
-	if elements, isArray := value.([]any); isArray && s.hasUniqueItems {
+	if s.enum != nil && !s.enum.containsValue(ctx, value, m) {
+		m.addOwnFailure(ctx, &kind.Enum{Got: value, Want: s.enum.operands})
+	} else if elements, isArray := value.([]any); isArray && s.hasUniqueItems {
 		checkUniqueItems(ctx, elements, m)
 	}
 }
@@ -131,7 +125,7 @@ func (s *meteredSubschema) countValueSteps(value any) (stepCount int) {
 		if s.inner.Format != nil {
 			stepCount = len(value) / digitsPerStep // Some formats split their text at each character.
 		}
-		return stepCount + len(value)/bytesPerStep + s.comparedCount/lookupsPerStep
+		return stepCount + len(value)/bytesPerStep
 	case json.Number:
 		stepCount = countSteps(value)
 	case []any:
@@ -142,8 +136,8 @@ func (s *meteredSubschema) countValueSteps(value any) (stepCount int) {
 		}
 		stepCount /= bytesPerStep
 	}
-	if s.comparedCount > 0 {
-		stepCount += s.comparedStepCount + s.comparedCount*countSteps(value)
+	if s.inner.Const != nil && reflect.TypeOf(value) == reflect.TypeOf(*s.inner.Const) {
+		stepCount += countSteps(value)
 	}
 	return stepCount
 }

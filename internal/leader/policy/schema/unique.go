@@ -19,11 +19,7 @@ func checkUniqueItems(ctx *jsonschema.ValidatorContext, elements []any, m *meter
 		hash := hashValue(element, m)
 		for _, earlierIndex := range indexesByHash[hash] {
 			if isEqual, _ := ctx.Equals(element, elements[earlierIndex]); isEqual { // Only a non-JSON type is an error.
-				if m.failureCount++; m.failureCount > maxFailureCount {
-					ctx.AddErr(omittedFailure)
-				} else {
-					ctx.AddError(&kind.UniqueItems{Duplicates: [2]int{earlierIndex, index}})
-				}
+				m.addOwnFailure(ctx, &kind.UniqueItems{Duplicates: [2]int{earlierIndex, index}})
 				return
 			}
 		}
