@@ -9,10 +9,11 @@ import (
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
-// A condition needs only the right to read, so no lock covers its keys. A job instead checks its
-// conditions again if one of those keys has changed: in the loop if that is cheap, and otherwise in
-// another evaluation, at most maxConditionScanCount times.
-const maxConditionScanCount = 16
+// A condition needs only the right to read, so at first no lock covers its keys. A job instead checks
+// its conditions again if one of those keys has changed: in the loop if that is cheap, and otherwise in
+// another evaluation. After maxUnlockedScanCount of those it locks the keys, if its token may write
+// all of them. Otherwise it gives up after maxConditionScanCount.
+const maxUnlockedScanCount, maxConditionScanCount = 2, 16
 
 var errConditionsKeepChanging = errcode.New(errcode.Overloaded,
 	"the keys of the conditions changed during each of %d evaluations; nothing was applied", maxConditionScanCount)
@@ -74,4 +75,17 @@ func (c *Core) hasCurrentOutcome(j *job) bool { return c.findCurrentOutcome(j) =
 // nothing to do in that case. The request then takes effect at e.index, whatever has changed since.
 func (e *Evaluation) isFinalFailure() bool {
 	return e.index != 0 && !e.isOutcomeReused && e.outcome == outcomeFalse && len(e.submission.otherwise.ops) == 0
+}
+
+// lockConditionsIfStarved adds the keys of the conditions of j to its next lock, if it may and has to.
+func (c *Core) lockConditionsIfStarved(j *job) {
+	if j.locksConditions || j.conditionScanCount != maxUnlockedScanCount {
+		return
+	}
+	author := j.evaluation.writer
+	isReadOnly := func(condition txn.Condition) bool { return !author.writeGrant.AllowsRange(condition.Keys) }
+	if !slices.ContainsFunc(j.submissions[0].conditions, isReadOnly) {
+		c.releaseLock(j)
+		j.locksConditions, j.reads = true, append(j.reads, j.submissions[0].conditionReads)
+	}
 }

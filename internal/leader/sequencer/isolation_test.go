@@ -73,6 +73,10 @@ func TestConditionsEndUnderConstantWrites(t *testing.T) {
 	cheap := txn.Request{Ops: buildPuts("app/", 2, largeValueSize), Conditions: []txn.Condition{
 		{Keys: kv.KeyRange([]byte("block/00000")), Target: txn.Version, Comparison: txn.Greater},
 	}}
+	writable := buildBlocklistRequest(txn.Greater, 1)
+	writable.Token = adminSecret
+	large := writable
+	large.Ops = cheap.Ops
 	for name, test := range map[string]struct {
 		request  txn.Request
 		isFailed bool
@@ -80,7 +84,9 @@ func TestConditionsEndUnderConstantWrites(t *testing.T) {
 	}{
 		"cheap and true":      {request: cheap},
 		"expensive and false": {request: buildBlocklistRequest(txn.Equal, 1), isFailed: true},
-		"expensive and true":  {request: buildBlocklistRequest(txn.Greater, 1), expected: errcode.Overloaded},
+		"writable and true":   {request: writable},
+		"writable and large":  {request: large},
+		"read-only and true":  {request: buildBlocklistRequest(txn.Greater, 1), expected: errcode.Overloaded},
 	} {
 		h := newBlocklistHarness(t)
 		conditional := h.submitRequest(test.request)

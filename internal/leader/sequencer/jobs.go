@@ -53,8 +53,8 @@ var (
 //
 // A small request takes the lock before step 1, so the writes behind it wait instead of
 // repeating the same expensive reads. A job that finds much left to stage after an
-// evaluation releases its lock and returns to step 2. Expensive conditions and schema checks
-// never run under the lock.
+// evaluation releases its lock and returns to step 2. Expensive schema checks never run under
+// the lock, and expensive conditions only after lockConditionsIfStarved.
 type job struct {
 	// submissions is the request, then its retries.
 	submissions []*Submission
@@ -79,6 +79,8 @@ type job struct {
 	hasConditionConflict bool
 	conditionScanCount   int
 	isRechecking         bool
+	// locksConditions is set once reads includes the keys of the conditions.
+	locksConditions bool
 	// needsSchemaCheck is set while schema checks remain that are too expensive for the lock.
 	needsSchemaCheck bool
 	matchedValues    policy.MatchedValues
@@ -232,25 +234,30 @@ func (c *Core) hasCurrentInputs(j *job) bool {
 // startEvaluation issues the evaluation of j against the current state.
 func (c *Core) startEvaluation(j *job) {
 	hasFreeSlot := c.jobs.canStartEvaluation(j.evaluation.writer.Name)
-	if j.lock != lockHeld && (!hasFreeSlot || j.blocker != nil && j.submissions[0].size <= maxInlineSize) {
+	isSmall := j.submissions[0].size <= maxInlineSize
+	if j.lock != lockHeld && (!hasFreeSlot || j.blocker != nil && (isSmall || j.locksConditions)) {
 		return
 	}
 	outcome := c.findCurrentOutcome(j)
+	needsScan := outcome == outcomeUnknown && !j.isRechecking
+	if needsScan {
+		c.lockConditionsIfStarved(j)
+	}
 	switch {
-	case outcome == outcomeUnknown || j.needsSchemaCheck:
+	case outcome == outcomeUnknown && (!needsScan || !j.locksConditions) || j.needsSchemaCheck:
 		if j.lock != lockUnneeded {
 			c.releaseLock(j)
 		}
 		if !hasFreeSlot {
 			return
 		}
-	case j.submissions[0].size <= maxInlineSize && !c.jobs.acquireLock(j):
+	case (isSmall || needsScan) && !c.jobs.acquireLock(j):
 		return
 	case j.lock == lockHeld && !c.hasCurrentInputs(j):
 		c.releaseLock(j) // Other rules read other keys.
 	}
 	evaluation, err := c.newEvaluation(j.submissions[0])
-	if outcome == outcomeUnknown && !j.isRechecking {
+	if needsScan {
 		if j.conditionScanCount++; j.conditionScanCount > maxConditionScanCount {
 			err = errConditionsKeepChanging
 		}
@@ -271,6 +278,9 @@ func (c *Core) startEvaluation(j *job) {
 	evaluation.isElseStaged = j.evaluation.conditionFailed
 	j.phase, j.evaluation, j.evaluationTime = phaseEvaluating, &evaluation, c.now
 	j.reads, j.hasConflict, j.hasConditionConflict = evaluation.listReads(), false, false
+	if j.locksConditions {
+		j.reads = append(j.reads, j.submissions[0].conditionReads)
+	}
 	c.jobs.running = append(c.jobs.running, j.evaluation)
 	c.effects.Evaluations = append(c.effects.Evaluations, j.evaluation)
 }
