@@ -144,7 +144,7 @@ func TestTestsDetectMutations(t *testing.T) {
 			mutation{"delta", `t\.getHead\(keyID\)\.Store\(0\)`, ""}, "delta", "ReusedMemory", "expected 3 and 1",
 		},
 		"DEL trusts the local state that a set is empty": {
-			mutation{"api/resp", `p\.conditions = append\(p\.conditions, txn\.Condition\{Keys: members.*`, ""},
+			mutation{"api/resp", `p\.request\.Conditions = append\(p\.request\.Conditions, condition\) return false`, "return false"},
 			"api/resp", "LocalStateLacks", "expected a failed condition",
 		},
 		"a reservation that changes its tier leaks the first": {
