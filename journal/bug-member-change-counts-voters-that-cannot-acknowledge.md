@@ -6,6 +6,8 @@ Independent testers (models) found it in three places. With three voters and one
 
 **Fix.** A member change needs a majority that has responded after the request, and has synced the entries before it. A voter reports that it does not vote, with an alarm, if a Raft write has been pending for 3 s, or if it has heard no leader for 3 s longer than its staleness. `status --stale` also fails for any node's disk error.
 
-**Tests.** `TestRemovalDoesNotCountVoterWithFailedDisk`, `TestRunnerRefusesRemovalRightAfterACrash`, `TestStatusShowsWhyAVoterAcknowledgesNothing`.
+That missed a voter with a full disk, which acknowledges until its preallocated segment ends. A tester stopped writes that way. A change that takes away a voter that could lead now counts only such voters. Removing a failed voter stays possible beside an impaired one.
+
+**Tests.** `TestRemovalDoesNotCountVoterWithFailingStore`, `TestRemovalDoesNotCountVoterWithFailedDisk`, `TestRunnerRefusesRemovalRightAfterACrash`, `TestStatusShowsWhyAVoterAcknowledgesNothing`.
 
 **Cost.** A member change waits for one more heartbeat.

@@ -40,8 +40,14 @@ func (c *Core) checkChange(
 		return next, fmt.Errorf("%w: %w", ErrInvalidChange, err)
 	}
 	progress := c.log.node.Status().Progress
+	// A voter whose store fails will soon stop acknowledging, so it cannot stand in for a healthy one.
+	isHealthy := func(name string) bool {
+		response := c.getRecentResponse(name)
+		return name == c.config.Name && c.isStoreUsable() || response != nil && response.canLead
+	}
 	if !next.hasQuorum(func(voter Member) bool {
-		return c.hasRespondedAfter(voter, since) && progress[voter.ID].Match >= minIndex
+		return c.hasRespondedAfter(voter, since) && progress[voter.ID].Match >= minIndex &&
+			(isHealthy(voter.Name) || !isHealthy(removedName))
 	}) {
 		return next, fmt.Errorf(
 			"%w: fewer than %d voters that acknowledge writes would remain",

@@ -174,3 +174,18 @@ func TestTwoRejoinsKeepTheQuorumSize(t *testing.T) {
 	c.startVoters(stalled.Name)
 	c.assertVoters("abcde")
 }
+
+// Its Raft log has preallocated space, so it acknowledges for a while after its disk has filled.
+func TestRemovalDoesNotCountVoterWithFailingStore(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.moveLeadership("a")
+	c.crashVoters("e")
+	c.getVoter("d").store.Failing = true
+	c.advanceTime(2 * time.Second)
+	if err := c.findLeader().core.ChangeMembers(c.now, "b", nil); !errors.Is(err, ErrInvalidChange) {
+		t.Errorf("removal of a healthy voter: error = %v, expected ErrInvalidChange", err)
+	}
+	c.getVoter("c").store.Failing = true
+	c.advanceTime(2 * time.Second)
+	requireNoError(t, c.findLeader().core.ChangeMembers(c.now, "e", nil))
+}
