@@ -17,6 +17,11 @@ of a set now uses the planned state, and the leader confirms it both ways.
 - Checking the steps at the node. Its guards may be old, so each pipeline would need a linearizable read first.
 
 **Cost.** A pipeline under a rule is checked twice. A watch now sees each write of a pipeline. The forwarded request has a new extension. While the leader is
-of the previous release, a pipeline that repeats a key is halved until it does not, and the percentages are checked only for each whole commit.
+of the previous release, each pipeline is sent twice, and the node checks the steps on its own state.
 
-**Tests.** `TestRandomPipelinesEqualTheirCommandsInOrder` (11 of 40 seeds failed before) and `TestPipelinedTTLDoesNotRemoveAPermanentKeyOfARuleSet`.
+**Faults of the fix,** which another tester (a model) found:
+- Steps called the rules themselves, and missed the schema check when that moved. Invalid values were acknowledged and reached watchers. Steps and transactions now share `checkRules`.
+- Beside an older leader, a pipeline that repeated a key was halved down to single commands: 1,600 commits instead of 4.
+
+**Tests.** `TestRandomPipelinesEqualTheirCommandsInOrder` (11 of 40 seeds failed before), `TestPipelinedTTLDoesNotRemoveAPermanentKeyOfARuleSet`,
+`TestPipelineChecksTheSchemaOfAnOverwrittenValue` and `TestPipelineSharesCommitsAndIsCheckedBesideAnOlderLeader`.

@@ -13,6 +13,9 @@ from the stored keys is right for both. A first version looked for members under
 `EXISTS block:2001:db8::` true beside `block:2001:db8::1`, which would misroute programs that use no set. A record of each name that `SADD` has used would miss every existing set,
 and every set that `apply` fills. So names with those characters stay keys.
 
+**A fault of the fix.** `SETNX` gained a second condition, so a `MULTI` of 6,000 was refused. Another tester (a model) found that. Past the limit of conditions, only the node's own state
+is now checked for members (`TestMultiOfSETNXMayDependOnAsManyKeysAsTheLimit`).
+
 **Cost.** One seek for each lookup of an absent name without those characters. `GET routes` beside `routes/api` is now `WRONGTYPE`; `MGET` still gives null.
 
 **Test.** `TestCommandsOnKeysSeeASetWithMembers`.

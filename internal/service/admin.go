@@ -1,6 +1,7 @@
 package service
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -128,7 +129,15 @@ func (s *Service) SetGuard(ctx context.Context, caller *Caller, guard system.Gua
 	if err := s.checkVotersEnforce(ctx, caller, &guard); err != nil {
 		return 0, err
 	}
-	return setPolicy(ctx, s, caller, system.Guards, "guard", guard.Prefix, guard)
+	message := "set guard " + guard.Prefix
+	return updateTable(ctx, s, caller, system.Guards, message, func(state kv.Reader) ([]kv.Op, error) {
+		// A guard exempts the rollback of what it has accepted since its record was written.
+		op := system.Guards.Put(guard.Prefix, guard)
+		if stored, found := state.GetItem(kv.System, op.Key); found && bytes.Equal(stored.Value, op.Value) {
+			return nil, nil
+		}
+		return []kv.Op{op}, nil
+	})
 }
 
 // checkVotersEnforce refuses a guard with a rule that one of the voters would ignore once it leads.

@@ -100,7 +100,8 @@ func TestDiffChecksWhatACompleteTransactionWrites(t *testing.T) {
 		stored, desired string
 		exitCode        int
 	}{
-		{freeze, "a,1,\nb,1,\n", "c,1,\n", 6},
+		{freeze, "a,1,\nb,1,\n", "c,1,\n", 0},
+		{freeze, "a,1,\nn/b,1,\n", "c,1,\n", 6},
 		{freeze, "a,1,\nb,1,\n", "a,1,\nc,1,\n", 0},
 		{freeze, "a,1,\n", "c,1,\n", 0},
 		{freeze, expiring, expiring + unchanged, 0},

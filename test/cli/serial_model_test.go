@@ -442,9 +442,6 @@ func (m *serialModel) planRollback(commit *serialCommit) serialOutcome {
 	outcome.IsVersion = outcome.IsVersion || isPrevious || !m.isNewestVersion(prefix, before)
 
 	isEmptied := outcome.Deleted > 0 && len(commit.after.selectOwned(prefix)) == 0
-	if command.isPruned {
-		isEmptied = isEmptied && len(commit.after.selectOwned(serialNestedPrefix)) == 0
-	}
 	if (followsRollback || isEmptied) && !command.isConfirmed && !command.isPreview {
 		return serialOutcome{ExitCode: serialExitRefused}
 	}
@@ -463,7 +460,7 @@ func (c *serialCommit) classifyChanges(key string) (kinds []serialChangeKind) {
 		return []serialChangeKind{serialDeletion}
 	}
 	expiresEarlier := after.lifetime != serialPermanent && (before.isPermanent() || after.lifetime < before.lifetime)
-	if expiresEarlier && !before.isBlock() {
+	if expiresEarlier {
 		kinds = append(kinds, serialDeletion)
 	}
 	if before.value != after.value {

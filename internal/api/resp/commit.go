@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
@@ -119,14 +118,7 @@ func (s *session) commitPlan(plan *writePlan, minIndex uint64) (txn.Result, erro
 	if err := s.completePlan(plan, minIndex); err != nil {
 		return txn.Result{}, err
 	}
-	result, err := s.server.service.Write(s.server.ctx, s.caller, &plan.request)
-	if errors.Is(err, forward.ErrLeaderOutdated) && len(plan.request.Ops) == plan.changedKeyCount {
-		// During a rolling upgrade. No step hides another, so the leader checks every write.
-		request := plan.request
-		request.StepOpCounts = nil
-		return s.server.service.Write(s.server.ctx, s.caller, &request)
-	}
-	return result, err
+	return s.server.service.WriteSteps(s.server.ctx, s.caller, &plan.request, plan.reserveMemory)
 }
 
 func (s *session) completePlan(plan *writePlan, minIndex uint64) error {

@@ -1,13 +1,19 @@
 package resp
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/budget"
+	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
 // generateWrites returns commands on few keys. No two have the same ttl, which GT and LT would compare by latency.
@@ -23,7 +29,7 @@ func generateWrites(seed uint64, count int) (commands []string) {
 		"SADD {set} {member} c", "SREM {set} {member}", "HSET {set} {member} {value}", "SREM {set} a b c",
 		"DEL {set}", "SETNX {set} {value}", "SET {set} {value} XX", "EXPIRE {set} {ttl}",
 	}
-	sets := choose("plain frozen small marked shares") + " " + choose("plain marked shares")
+	sets := choose("plain frozen small marked shares schema schema") + " " + choose("plain marked shares")
 	for _, ttlStep := range random.Perm(count) {
 		set, member := choose(sets), choose("a b c")
 		commands = append(commands, strings.NewReplacer(
@@ -39,6 +45,7 @@ func runWrites(t *testing.T, commands []string, isPipelined bool) (results []str
 	f := startFixture(t, Config{})
 	f.putPairs("frozen/a", "1", "shares/a", "1", "shares/b", "1", "marked/a", "1")
 	f.CommitOps(system.Freezes.Put("frozen/", system.Freeze{}), versions.BuildMarkOp([]byte("marked/")),
+		system.Guards.Put("schema/", system.Guard{Prefix: "schema/", Schema: `{"const": 1}`}),
 		system.Guards.Put("small/", system.Guard{Prefix: "small/", MaxValueSize: 1}),
 		system.Guards.Put("shares/", system.Guard{
 			Prefix: "shares/", MaxDeletePercent: new(50), MaxAddPercent: new(50),
@@ -76,6 +83,12 @@ func TestRandomPipelinesEqualTheirCommandsInOrder(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestPipelineChecksTheSchemaOfAnOverwrittenValue(t *testing.T) {
+	f := startFixture(t, Config{})
+	f.CommitOps(system.Guards.Put("s/", system.Guard{Prefix: "s/", Schema: `{"const": 1}`}))
+	f.connect().runPipeline(authenticate + "SET s/a 2 => -ERR guard_failed...\nSET s/a 1 => +OK")
 }
 
 func TestPipelinedTTLDoesNotRemoveAPermanentKeyOfARuleSet(t *testing.T) {
@@ -139,8 +152,9 @@ func TestClientMayWriteALargePipelineBeforeItReads(t *testing.T) {
 func TestPipelineOverTheLimitEndsWithAnError(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, Config{IsLoopback: true})
+	f.Service.Budget.Reads = budget.NewShare(budget.Tier{MaxSize: 1 << 20, Capacity: 1 << 20})
 	c, message := f.connect(), strings.Repeat("m", 1000)
-	c.sendText(strings.Repeat(encodeRequest("ECHO", message), 2*maxBufferSize/len(message)))
+	c.sendText(strings.Repeat(encodeRequest("ECHO", message), maxBufferSize/len(message))) // Over any socket buffers.
 	reply := c.readReply()
 	for reply == message {
 		reply = c.readReply()
@@ -148,4 +162,41 @@ func TestPipelineOverTheLimitEndsWithAnError(t *testing.T) {
 	if next := c.readReply(); !strings.HasPrefix(reply, "-ERR too_large") || next != "closed" {
 		t.Errorf("last replies = %q and %q, expected too_large and a closed connection", reply, next)
 	}
+}
+
+func TestMultiOfSETNXMayDependOnAsManyKeysAsTheLimit(t *testing.T) {
+	script := strings.Repeat("SETNX k%d 1 => +QUEUED\n", txn.MaxConditions)
+	numbers := make([]any, txn.MaxConditions)
+	for i := range numbers {
+		numbers[i] = i
+	}
+	startFixture(t, Config{}).connect().runPipeline(authenticate + "MULTI => +OK\n" + fmt.Sprintf(script, numbers...) +
+		"EXEC => *[:1 :1 ...")
+}
+
+// outdatedLeader is a leader of the previous release, which knows no steps.
+type outdatedLeader struct{ *servicetest.Node }
+
+func (l outdatedLeader) Write(ctx context.Context, request *txn.Request) (txn.Result, error) {
+	if len(request.StepOpCounts) > 0 {
+		return txn.Result{}, forward.ErrLeaderOutdated
+	}
+	return l.Node.Write(ctx, request)
+}
+
+func TestPipelineSharesCommitsAndIsCheckedBesideAnOlderLeader(t *testing.T) {
+	const memberCount = 100
+	f := startFixture(t, Config{})
+	f.server.service = service.New(service.Config{Store: f.Store, Node: f.Node, Leader: outdatedLeader{f.Node}})
+	start := f.CommitOps(versions.BuildMarkOp([]byte("marked/")))
+	var script strings.Builder
+	for i := range memberCount {
+		fmt.Fprintf(&script, "SADD s %[1]d => :1\nEXPIRE s/%[1]d 100 => :1\n", i)
+	}
+	c := f.connect()
+	c.runPipeline(authenticate + script.String())
+	if commitCount := f.Store.Head().Index - start; commitCount > memberCount/5 {
+		t.Errorf("%d writes took %d commits", 2*memberCount, commitCount)
+	}
+	c.runPipeline("SADD marked a => :1\nEXPIRE marked/a 100 => -ERR guard_failed...")
 }

@@ -67,8 +67,8 @@ type writePlan struct {
 	stepKeys []*plannedKey
 	// putKeys holds the keys that the commands have put, and not deleted since.
 	putKeys btree.Set[string]
-	// changedKeyCount counts the keys that have isChanged.
-	changedKeyCount int
+	// emptySetConditions confirm that the names which SETNX takes are no sets. They are sent if they fit.
+	emptySetConditions []txn.Condition
 	// counts holds the replyCount of each command, apart from deferredCounts.
 	counts         []int64
 	deferredCounts []deferredCount
@@ -124,6 +124,8 @@ func (p *writePlan) planCommands(caller *service.Caller) error {
 	if count := len(p.request.Conditions); count > txn.MaxConditions {
 		return errcode.New(errcode.TooLarge, "the command or MULTI block depends on %d stored keys, over the limit "+
 			"of %d; send fewer members at once", count, txn.MaxConditions)
+	} else if count+len(p.emptySetConditions) <= txn.MaxConditions {
+		p.request.Conditions = append(p.request.Conditions, p.emptySetConditions...)
 	}
 	return nil
 }
@@ -181,9 +183,12 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 			if mustExist {
 				return p.refuseCollection(key)
 			}
+			count := len(p.request.Conditions)
 			if hasMembers, err := p.requireMembers(key.key); hasMembers || err != nil {
 				return err
 			}
+			p.emptySetConditions = append(p.emptySetConditions, p.request.Conditions[count:]...)
+			p.request.Conditions = p.request.Conditions[:count]
 		}
 		if key.exists != mustExist {
 			return nil
@@ -203,9 +208,6 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 }
 
 func (p *writePlan) recordChange(key *plannedKey) {
-	if !key.isChanged {
-		p.changedKeyCount++
-	}
 	if !key.isInStep {
 		p.stepKeys = append(p.stepKeys, key)
 	}

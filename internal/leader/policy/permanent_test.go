@@ -149,7 +149,7 @@ func TestShorteningALifetimeCountsAsADeletion(t *testing.T) {
 		{buildPut("r/own", lifetime/2-1), true},
 		{buildPut("r/own", lifetime/2), false},
 		{buildPut("r/own", 2*lifetime), false},
-		{buildPut("r/temporary", 1), false},
+		{buildPut("r/temporary", 1), true},
 	} {
 		if err := rules[0].Check(state, writeset.New([]kv.Op{test.op}), unixTime, nil); (err != nil) != test.isRefused {
 			t.Errorf("error of %s until %d = %v, expected refusal = %t", test.op.Key, test.op.ExpiresAt, err,

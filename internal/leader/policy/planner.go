@@ -99,7 +99,7 @@ func (p *Planner) PlanKey(key string, stored, desired *KeyState, hasSameValue bo
 		(desired == nil || desired.ExpiresAt != 0) {
 		p.removedAdditions = append(p.removedAdditions, addition{strings.Clone(key), stored.ModIndex})
 	}
-	if desired != nil && !desired.IsTemporary {
+	if desired != nil && !desired.IsTemporary && (!isNested || !p.isRollback) {
 		p.desiredCount++
 	}
 	switch {

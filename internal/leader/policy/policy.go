@@ -97,12 +97,14 @@ func (rules Rules) Equal(other Rules) bool {
 }
 
 // ReadsState reports whether enforcing r depends on the keys under its prefix.
-func (r *Rule) ReadsState() bool { return r.IsVersioned || r.guard != nil && r.guard.limitsShares() }
+func (r *Rule) ReadsState() bool {
+	return r.IsVersioned || r.freeze != nil || r.guard != nil && r.guard.limitsShares()
+}
 
 // Check returns a GuardFailed error if applying writes to state at unixTime violates r.
 // The error counts the stored keys only if readGrant allows all of them.
 func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64, readGrant system.Grant) error {
-	if r.freeze != nil {
+	if r.freeze != nil && r.isChangedBy(state, writes) {
 		return errcode.New(errcode.GuardFailed, "prefix %q is frozen (reason: %.1000q)", r.Keys.Start, r.freeze.Reason)
 	}
 	if r.IsVersioned {
@@ -118,4 +120,15 @@ func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64, read
 		return errcode.New(errcode.GuardFailed, "guard on prefix %q: %v", r.Keys.Start, err)
 	}
 	return nil
+}
+
+// isChangedBy reports whether writes puts a key of r or deletes a stored one.
+func (r *Rule) isChangedBy(state kv.Reader, writes *writeset.Set) bool {
+	for range writes.ScanPuts(kv.User, r.Keys) {
+		return true
+	}
+	for range writes.Diff(state, kv.User, r.Keys) {
+		return true
+	}
+	return false
 }

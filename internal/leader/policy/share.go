@@ -79,8 +79,8 @@ func (g *compiledGuard) checkShares(
 			continue
 		}
 		isTemporary := ownership.IsTemporary(&item)
-		if !isTemporary && c.hastensExpiry(set, &item, op) {
-			deleted.addKey(set, false) // No guard is checked when the key expires.
+		if c.hastensExpiry(set, &item, op) {
+			deleted.addKey(set, isTemporary) // No guard is checked when the key expires.
 			deleteVerb = "deletes or sets an expiry on"
 		}
 		if !bytes.Equal(item.Value, op.Value) {

@@ -19,10 +19,8 @@ func (e *Evaluation) checkSteps(state kv.Reader) error {
 		if ops = ops[opCount:]; !writes.Modifies(before) {
 			continue
 		}
-		for _, rule := range e.thenRules.Match(writes) {
-			if err := rule.Check(before, writes, e.blockTime, e.writer.readGrant); err != nil {
-				return err
-			}
+		if err := e.checkRules(before, e.thenRules.Match(writes), writes); err != nil {
+			return err
 		}
 		before.Push(writeset.Layer{Set: writes, Index: stepIndex})
 	}
