@@ -21,6 +21,8 @@ of the previous release, each pipeline is sent twice, and the node checks the st
 
 **Faults of the fix,** which another tester (a model) found:
 - Steps called the rules themselves, and missed the schema check when that moved. Invalid values were acknowledged and reached watchers. Steps and transactions now share `checkRules`.
+- Under a percentage guard each step scanned the prefix again, past 200,000 temporary blocks, and held its lock for over 10 s. Steps now share a lower bound of each count
+  (`TestStepsShareTheScansOfAPercentageGuard`).
 - Beside an older leader, a pipeline that repeated a key was halved down to single commands: 1,600 commits instead of 4.
 
 **Tests.** `TestRandomPipelinesEqualTheirCommandsInOrder` (11 of 40 seeds failed before), `TestPipelinedTTLDoesNotRemoveAPermanentKeyOfARuleSet`,

@@ -6,7 +6,10 @@
 
 **Cause.** The remaining lifetime was a deadline in the log's time minus the site's wall clock.
 
-**Fix.** Both use the time of the state's last block. `TTL` also subtracts the staleness. `GT` and `LT` do not, so that any error makes a key expire later,
-never earlier.
+**Fix.** Both use the time of the state's last block, and `TTL` also subtracts the staleness. The lifetime that is left lies between those two values. `GT` does nothing below
+that range, and within it sets the upper end, so the key outlasts both deadlines.
 
-**Test.** `TestLifetimesUseTheTimeOfTheLog`.
+**A wrong guess.** The first fix compared only with the upper end, and claimed that any error made a key expire later. Another tester (a model) showed that `GT` then dropped an
+extension at a site that lagged.
+
+**Tests.** `TestLifetimesUseTheTimeOfTheLog` and `TestExpireGTAtALaggingNodeNeverEndsAKeyEarly`.

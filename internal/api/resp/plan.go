@@ -16,6 +16,9 @@ import (
 	"github.com/hulvane/epilog/internal/store/codec"
 )
 
+// maxBlockInterval is how long after its last block an idle leader can still confirm it.
+const maxBlockInterval = 250 * time.Millisecond
+
 // memberValue is the value of a key that SADD creates. A list file gives the same.
 var memberValue = []byte("1")
 
@@ -40,8 +43,8 @@ type plannedKey struct {
 	value    []byte
 	// storedValue is still mapped and encoded. Only a command that depends on it makes a copy.
 	storedValue codec.Value
-	// ttl is 0 for a permanent key.
-	ttl time.Duration
+	// ttl is 0 for a permanent key. That of a stored key is too long by up to maxTTLError.
+	ttl, maxTTLError time.Duration
 	// modIndex is that of the stored key, and checked what the conditions require of it.
 	modIndex uint64
 	checked  dependency
@@ -197,9 +200,12 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 		if isApplied, err := p.decideExpiry(command, key); !isApplied {
 			return err
 		}
+		if command.rules.ifLater {
+			ttl = max(ttl, key.ttl) // If it is unknown which is later, the key must outlast both.
+		}
 		exists, value = command.effect == effectPersist || ttl > 0, key.value
 	}
-	key.exists, key.value, key.ttl = exists, value, ttl
+	key.exists, key.value, key.ttl, key.maxTTLError = exists, value, ttl, 0
 	p.recordChange(key)
 	if isCounted {
 		p.counts[commandIndex]++
@@ -235,7 +241,7 @@ func (p *writePlan) decideExpiry(command *writeCommand, key *plannedKey) (isAppl
 	}
 	isPermanent := key.ttl == 0
 	isRefused := rules.ifPermanent && !isPermanent || rules.ifExpiring && isPermanent ||
-		rules.ifLater && (isPermanent || command.ttl <= key.ttl) ||
+		rules.ifLater && (isPermanent || command.ttl <= key.ttl-key.maxTTLError) ||
 		rules.ifEarlier && !isPermanent && command.ttl >= key.ttl
 	return key.exists && !isRefused, nil
 }
@@ -311,6 +317,9 @@ func (p *writePlan) requireState(key *plannedKey, needed dependency) error {
 		key.isKnown, key.exists, key.storedValue, key.modIndex = true, found, item.Value, item.ModIndex
 		if item.ExpiresAt != 0 {
 			key.ttl = max(p.read.MeasureLifetime(item.ExpiresAt), time.Nanosecond)
+			if key.maxTTLError = key.ttl; p.read.IsStalenessKnown {
+				key.maxTTLError = min(key.ttl, p.read.Staleness+maxBlockInterval)
+			}
 		}
 	}
 	if !key.exists {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -181,4 +182,15 @@ func TestStoredValuesOfAWriteAreChargedToTheBudget(t *testing.T) {
 	f.Service.Budget.Writes = budget.NewShare(budget.Tier{MaxSize: size, Capacity: size})
 	f.putPairs("s/large", strings.Repeat("v", 2*size))
 	f.connect().runScript(authenticate + "EXPIRE s/large 100 => -ERR too_large...\nSADD s large b => :1")
+}
+
+// The node's state may be up to its staleness old, so the key may have anything from 40 to 100 s left.
+func TestExpireGTAtALaggingNodeNeverEndsAKeyEarly(t *testing.T) {
+	f := startFixture(t, Config{})
+	c := f.connect()
+	c.runScript(authenticate + "SET k v EX 100 => +OK")
+	f.SetStaleness(time.Minute)
+	c.runScript("EXPIRE k 30 GT => :0\nEXPIRE k 70 GT => :1")
+	f.SetStaleness(0)
+	c.runScript("EXPIRE k 90 GT => :0")
 }

@@ -56,7 +56,7 @@ func (g *compiledGuard) checkPut(name string, value []byte) error {
 
 func (g *compiledGuard) check(
 	state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64, readGrant system.Grant,
-	carriedShares *[]txn.ShareCount,
+	carriedShares *[]txn.ShareCount, stepCounts *StepCounts,
 ) error {
 	for op := range writes.ScanPuts(kv.User, keys) {
 		if err := g.checkPut(string(op.Key[len(keys.Start):]), op.Value); err != nil {
@@ -66,7 +66,7 @@ func (g *compiledGuard) check(
 	if !g.limitsShares() {
 		return nil
 	}
-	return g.checkShares(state, writes, keys, unixTime, readGrant.AllowsRange(keys), carriedShares)
+	return g.checkShares(state, writes, keys, unixTime, readGrant.AllowsRange(keys), carriedShares, stepCounts)
 }
 
 func (g *compiledGuard) checkValue(value []byte) error {

@@ -26,6 +26,8 @@ type Rule struct {
 	guardedWrites *writeset.Set
 	// carriedShares is set by CarryShares.
 	carriedShares *[]txn.ShareCount
+	// stepCounts is set by ShareCounts.
+	stepCounts *StepCounts
 }
 
 // Rules is a list of rules, one for each prefix.
@@ -115,7 +117,8 @@ func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64, read
 	if r.guard == nil {
 		return nil
 	}
-	err := r.guard.check(state, cmp.Or(r.guardedWrites, writes), r.Keys, unixTime, readGrant, r.carriedShares)
+	err := r.guard.check(state, cmp.Or(r.guardedWrites, writes), r.Keys, unixTime, readGrant, r.carriedShares,
+		r.stepCounts)
 	if err != nil {
 		return errcode.New(errcode.GuardFailed, "guard on prefix %q: %v", r.Keys.Start, err)
 	}

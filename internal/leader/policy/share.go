@@ -44,10 +44,11 @@ func (c *changeCount) addOwnKeys(set *versions.RuleSet, keyCount int) {
 
 // shareCheck measures one transaction under one guard.
 type shareCheck struct {
-	state     kv.Reader
-	keys      kv.Range
-	unixTime  int64
-	ownership *versions.Ownership
+	state      kv.Reader
+	keys       kv.Range
+	unixTime   int64
+	ownership  *versions.Ownership
+	stepCounts *StepCounts
 	// appliedTimes caches, in Unix nanoseconds, when each rule set was last applied.
 	appliedTimes map[*versions.RuleSet]int64
 	err          error
@@ -57,10 +58,10 @@ type shareCheck struct {
 // alone, so that neither another one nor a flood of temporary blocks weakens its guard.
 func (g *compiledGuard) checkShares(
 	state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64, mayReadKeys bool,
-	carriedShares *[]txn.ShareCount,
+	carriedShares *[]txn.ShareCount, stepCounts *StepCounts,
 ) error {
 	ownership := versions.LoadStoredOwnership(state, keys.Start)
-	c := shareCheck{state: state, keys: keys, unixTime: unixTime, ownership: ownership}
+	c := shareCheck{state: state, keys: keys, unixTime: unixTime, ownership: ownership, stepCounts: stepCounts}
 	var added, deleted, changed changeCount
 	for change := range writes.Diff(state, kv.User, keys) {
 		if change.Deleted {
@@ -115,9 +116,9 @@ func (g *compiledGuard) checkShares(
 
 // findExcess returns the first count that is over maxPercent of its keyCount, or 0.
 func (c *shareCheck) findExcess(changes *changeCount, maxPercent int) (count, keyCount int) {
-	isOver := func(keys kv.Range, isCounted func(*kv.Item) bool, measuredCount int) (isOver bool) {
-		count = measuredCount
-		keyCount, isOver = measureShare(c.state, keys, isCounted, count, maxPercent)
+	isOver := func(name measure, keys kv.Range, isCounted func(*kv.Item) bool, measuredCount int) (isOver bool) {
+		count, name.guardPrefix = measuredCount, string(c.keys.Start)
+		keyCount, isOver = c.stepCounts.measureShare(name, c.state, keys, isCounted, count, maxPercent)
 		return isOver
 	}
 	sets := slices.SortedFunc(maps.Keys(changes.byRuleSet), func(a, b *versions.RuleSet) int {
@@ -128,14 +129,16 @@ func (c *shareCheck) findExcess(changes *changeCount, maxPercent int) (count, ke
 		isOwn := func(item *kv.Item) bool {
 			return c.ownership.FindRuleSet(item.Key) == set && !c.ownership.IsTemporary(item)
 		}
-		if isOver(kv.PrefixRange(set.Prefix).Intersect(c.keys), isOwn, changes.byRuleSet[set]) {
+		name := measure{ruleSetPrefix: string(set.Prefix), isOneSet: true}
+		if isOver(name, kv.PrefixRange(set.Prefix).Intersect(c.keys), isOwn, changes.byRuleSet[set]) {
 			return count, keyCount
 		}
 		isCovered = isCovered && keyCount > 0
 	}
 	isInRuleSet := func(item *kv.Item) bool { return !c.ownership.IsTemporary(item) }
-	if !isCovered && isOver(c.keys, isInRuleSet, changes.ruleSets) || changes.temporary > 0 &&
-		isOver(c.keys, func(*kv.Item) bool { return true }, changes.ruleSets+changes.temporary) {
+	isAny := func(*kv.Item) bool { return true }
+	if !isCovered && isOver(measure{}, c.keys, isInRuleSet, changes.ruleSets) || changes.temporary > 0 &&
+		isOver(measure{hasTemporary: true}, c.keys, isAny, changes.ruleSets+changes.temporary) {
 		return count, keyCount
 	}
 	return 0, 0
@@ -161,25 +164,4 @@ func (c *shareCheck) hastensExpiry(set *versions.RuleSet, item *kv.Item, op *kv.
 		c.appliedTimes[set], c.err = appliedTime, cmp.Or(c.err, err)
 	}
 	return step > min((item.ExpiresAt-c.unixTime)/2, c.unixTime-appliedTime)
-}
-
-// measureShare reports whether count is over maxPercent of the keys that isCounted selects, if
-// there are any. It stops counting keys once count is within the limit, so a small change scans little.
-func measureShare(
-	state kv.Reader, keys kv.Range, isCounted func(*kv.Item) bool, count, maxPercent int,
-) (keyCount int, isOver bool) {
-	if count == 0 {
-		return 0, false
-	}
-	var item kv.Item
-	for item = range state.Scan(kv.User, keys) {
-		if !isCounted(&item) {
-			continue
-		}
-		keyCount++
-		if count*100 <= maxPercent*keyCount {
-			return keyCount, false
-		}
-	}
-	return keyCount, keyCount > 0
 }

@@ -10,18 +10,21 @@ import (
 // checkSteps returns the first refusal that the steps of the request would get as transactions of their own.
 func (e *Evaluation) checkSteps(state kv.Reader) error {
 	const stepIndex = math.MaxInt64 // Above every stored index.
-	if len(e.thenRules) == 0 {
+	if len(e.thenRules) == 0 || len(e.submission.Request.StepOpCounts) == 0 {
 		return nil
 	}
 	ops, before := e.submission.then.ops, &writeset.Stack{Base: state}
+	rules, counts := e.thenRules.ShareCounts(len(ops))
 	for _, opCount := range e.submission.Request.StepOpCounts {
-		writes := writeset.New(ops[:opCount])
+		step := ops[:opCount]
+		writes := writeset.New(step)
 		if ops = ops[opCount:]; !writes.Modifies(before) {
 			continue
 		}
-		if err := e.checkRules(before, e.thenRules.Match(writes), writes); err != nil {
+		if err := e.checkRules(before, rules.Match(writes), writes); err != nil {
 			return err
 		}
+		counts.FinishStep(step)
 		before.Push(writeset.Layer{Set: writes, Index: stepIndex})
 	}
 	return nil

@@ -1,0 +1,69 @@
+package policy
+
+import (
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// measure names the keys against which a guard measures a change.
+type measure struct {
+	guardPrefix string
+	// ruleSetPrefix is set for the keys of one rule set.
+	ruleSetPrefix          string
+	isOneSet, hasTemporary bool
+}
+
+// StepCounts lets the consecutive steps of one request share the scans of their percentages.
+type StepCounts struct {
+	// opCount is that of the remaining steps. A scan counts that many more keys than it needs.
+	opCount     int
+	lowerBounds map[measure]int
+}
+
+// ShareCounts returns rules for checking the steps of a request of opCount operations, in order.
+func (rules Rules) ShareCounts(opCount int) (Rules, *StepCounts) {
+	counts, sharing := &StepCounts{opCount: opCount, lowerBounds: map[measure]int{}}, make(Rules, len(rules))
+	for i, rule := range rules {
+		sharing[i] = new(*rule)
+		sharing[i].stepCounts = counts
+	}
+	return sharing, counts
+}
+
+// FinishStep allows for the keys that ops, which are puts and deletes, may have taken out of any measure.
+func (s *StepCounts) FinishStep(ops []kv.Op) {
+	s.opCount -= len(ops)
+	for i := range ops {
+		if ops[i].Kind != kv.Put || ops[i].ExpiresAt != 0 {
+			for name := range s.lowerBounds {
+				s.lowerBounds[name]--
+			}
+		}
+	}
+}
+
+// measureShare reports whether count is over maxPercent of the keys that isCounted selects, if there are
+// any. It stops counting keys soon after count is within the limit, so a small change scans little. s may be nil.
+func (s *StepCounts) measureShare(
+	name measure, state kv.Reader, keys kv.Range, isCounted func(*kv.Item) bool, count, maxPercent int,
+) (keyCount int, isOver bool) {
+	isWithinLimit, spareCount := func(keyCount int) bool { return count*100 <= maxPercent*keyCount }, 0
+	if count == 0 {
+		return 0, false
+	}
+	if s != nil {
+		if spareCount = s.opCount; isWithinLimit(s.lowerBounds[name]) {
+			return s.lowerBounds[name], false
+		}
+		defer func() { s.lowerBounds[name] = keyCount }()
+	}
+	var item kv.Item
+	for item = range state.Scan(kv.User, keys) {
+		if !isCounted(&item) {
+			continue
+		}
+		if keyCount++; isWithinLimit(keyCount - spareCount) {
+			break
+		}
+	}
+	return keyCount, keyCount > 0 && !isWithinLimit(keyCount)
+}
