@@ -30,6 +30,8 @@ At 9de40e7 that site passed 3 s about three seconds into a flood of eight times 
 | The link narrows from unlimited during a flood | 2.2 s | 1.5 s |
 | A transaction of 7 MB beside the rated load | 1.1 s | 1.0 s |
 
+A second experiment stopped a site's process for 98 of every 100 ms, in the middle of a flood. Its staleness peaked at 4.4 s at 9de40e7, and at 1.1 s now. With 8% of its core left, neither build passed 1 s.
+
 ## What failed
 
 - Pulls were first limited by a window. Each summary released five blocks at once, which overflowed a queue of 50 ms, and a distant site stayed 1 to 2 s behind. They are paced now.
@@ -42,6 +44,7 @@ At 9de40e7 that site passed 3 s about three seconds into a flood of eight times 
 ## Cost
 
 With sites on the roster, the peak write rate is about 3.9 times the rated load at a round trip of 260 ms, and under 6 in one region. It was up to the fixed limit, about 17.
+The flood of the second experiment was admitted at 18,500 changes a second instead of 66,000, in two runs each.
 In the model a rule set of 7 MB on an idle fleet takes 1.8 s instead of 1.1, and an incompressible one 5.5 s instead of 2.4. The unit tests of these rates were changed to the new ones.
 A site that returns, or is briefly 0.5 s behind, holds writes at the floor for that time. A distant site with only a quarter to spare can alternate between push and pulls, about 1 s behind.
 

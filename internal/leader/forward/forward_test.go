@@ -176,8 +176,8 @@ func TestRefusedWritesStopBeingForwarded(t *testing.T) {
 			return txn.Result{}, errcode.New(errcode.Overloaded, "refused")
 		})
 		counts := offerWrites(t.Context(), router)
-		if len(counts) != 1 || refusedCount.Load() < 10 || refusedCount.Load() > 15 {
-			t.Errorf("codes = %v with %d writes forwarded, expected only overloaded and 4 a second", counts,
+		if len(counts) != 1 || refusedCount.Load() < 7 || refusedCount.Load() > 9 {
+			t.Errorf("codes = %v with %d writes forwarded, expected only overloaded and 2.5 a second", counts,
 				refusedCount.Load())
 		}
 		for _, request := range []*txn.Request{buildRequest("operator", 16<<10), buildRequest("runaway", 1)} {

@@ -72,6 +72,11 @@ type sender struct {
 	throttleEnd    time.Time
 	refusal        error
 	minRefusedSize int
+	// backoff is the least duration of the next throttle. It doubles with each round of refusals and halves
+	// with each commit, so that what all nodes forward together stays near what the leader admits.
+	backoff time.Duration
+	// backoffAt is when backoff last doubled.
+	backoffAt time.Time
 }
 
 type limitedCall struct {
@@ -148,13 +153,20 @@ func (l *limiter) finishWrite(call limitedCall, err error) {
 	if errcode.Of(err) == errcode.Overloaded &&
 		(call.size > maxUnthrottledSize || *errcode.From(err) != *txn.ErrKeysLocked) {
 		s.throttleWrites(now, call.size, err)
+		if !call.startTime.Before(s.backoffAt) {
+			s.backoff, s.backoffAt = s.throttleEnd.Sub(now)*2, now
+		}
+	} else if err == nil {
+		s.backoff /= 2
 	}
 }
 
-// throttleWrites refuses writes with refusal for as long as size bytes take at throttledBytesPerSecond.
+// throttleWrites refuses writes with refusal for as long as size bytes take at throttledBytesPerSecond,
+// and for s.backoff at least.
 func (s *sender) throttleWrites(now time.Time, size int, refusal error) {
 	duration := time.Duration(size)*time.Second/throttledBytesPerSecond + max(s.throttleEnd.Sub(now), 0)
-	s.throttleEnd, s.refusal, s.minRefusedSize = now.Add(min(duration, maxThrottleDuration)), refusal, size/2
+	s.throttleEnd = now.Add(min(max(duration, s.backoff), maxThrottleDuration))
+	s.refusal, s.minRefusedSize = refusal, size/2
 }
 
 // resizeWindow takes a write that could have committed at earliestTime without a queue.

@@ -150,3 +150,34 @@ func TestLockedKeysDoNotThrottleOtherWrites(t *testing.T) {
 		}
 	})
 }
+
+// The leader admits this node's share of the rated load, if 900 nodes forward a flood.
+func TestNodeForwardsLittleMoreThanTheLeaderAdmits(t *testing.T) {
+	const admittedRate, secondCount = 3, 10
+	virtualtime.RunTest(t, func(t *testing.T) {
+		var mutex sync.Mutex
+		var forwardedCount, admittedCount int
+		start := time.Now()
+		router := startRouter(t, func(context.Context, *txn.Request) (txn.Result, error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			elapsed := time.Since(start).Seconds()
+			if elapsed >= secondCount {
+				return txn.Result{}, nil
+			}
+			if forwardedCount++; float64(admittedCount) > admittedRate*elapsed {
+				return txn.Result{}, errcode.New(errcode.Overloaded, "refused")
+			}
+			admittedCount++
+			return txn.Result{}, nil
+		})
+		counts := offerSmallWrites(t.Context(), router, secondCount+2)
+		if admittedCount < admittedRate*secondCount*9/10 || forwardedCount > 8*admittedCount {
+			t.Errorf("forwarded %d writes for %d commits, expected at most 8 for each of about %d", forwardedCount,
+				admittedCount, admittedRate*secondCount)
+		}
+		if counts[secondCount+1] != smallWriteRate {
+			t.Errorf("commits by second = %v, expected %d a second after the flood", counts, smallWriteRate)
+		}
+	})
+}
