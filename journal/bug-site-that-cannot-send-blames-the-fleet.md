@@ -8,4 +8,4 @@
 
 **Fix.** Gossip notes how long none of its probes has had a reply. A stale node is also cut off after 1.8 s of that, and names the cause.
 
-**Test.** `TestReplySilenceOutlastsPacketsThatAnswerNothing`. The fault itself needs a packet filter, and was checked with one on real processes.
+**Test.** `TestReplySilenceOutlastsPacketsThatAnswerNothing`. On real processes with a packet filter, `TestStatusAtASiteBehindAFirewall`.
