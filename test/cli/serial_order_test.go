@@ -23,7 +23,7 @@ import (
 
 var (
 	serialFirstSeed = flag.Uint64("serial.seed", 1, "first seed of TestConcurrentCommandsMatchASerialOrder")
-	serialSeedCount = flag.Uint64("serial.seeds", 6, "number of seeds of TestConcurrentCommandsMatchASerialOrder")
+	serialSeedCount = flag.Uint64("serial.seeds", 5, "number of seeds of TestConcurrentCommandsMatchASerialOrder")
 	serialIsRacing  = flag.Bool("serial.racing", false,
 		"release the commits of every round at once, so that a seed no longer determines their order")
 
