@@ -18,4 +18,4 @@ is now checked for members (`TestMultiOfSETNXMayDependOnAsManyKeysAsTheLimit`).
 
 **Cost.** One seek for each lookup of an absent name without those characters. `GET routes` beside `routes/api` is now `WRONGTYPE`; `MGET` still gives null.
 
-**Test.** `TestCommandsOnKeysSeeASetWithMembers`.
+**Test.** `TestCommandsOnKeysSeeASetWithMembers`. `TestExistsOfASetWithASeparatorInItsName` is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -199,4 +200,15 @@ func TestPipelineSharesCommitsAndIsCheckedBesideAnOlderLeader(t *testing.T) {
 		t.Errorf("%d writes took %d commits", 2*memberCount, commitCount)
 	}
 	c.runPipeline("SADD marked a => :1\nEXPIRE marked/a 100 => -ERR guard_failed...")
+}
+
+func TestExistsOfASetWithASeparatorInItsName(t *testing.T) {
+	c := startFixture(t, Config{}).connect()
+	c.runScript(authenticate + "SADD app:blocklist a => :1")
+	testutil.ExpectFailure(t, "Redis commands on keys miss a set with a separator in its name", func() error {
+		if reply := c.call("EXISTS app:blocklist"); reply == ":0" {
+			return fmt.Errorf("EXISTS = %s, expected :1", reply)
+		}
+		return nil
+	})
 }

@@ -1,0 +1,29 @@
+package etcd
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+)
+
+func TestWatchOfALargeRevisionWithGRPCsDefaultLimit(t *testing.T) {
+	t.Parallel()
+	f := startLoopbackServer(t)
+	revision := f.putKeys(1<<20, listKeys("a", 5)...)
+	connection, err := grpc.NewClient(f.address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	requireError(t, err, nil)
+	defer connection.Close()
+	stream, err := pb.NewWatchClient(connection).Watch(f.ctx)
+	requireError(t, err, nil)
+	requireError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
+		CreateRequest: &pb.WatchCreateRequest{Key: []byte("a"), RangeEnd: []byte("b"), StartRevision: revision},
+	}}), nil)
+	requireError(t, getError(stream.Recv()), nil)
+	testutil.ExpectFailure(t, "an etcd client with a 4 MiB limit cannot pass a larger revision", func() error {
+		return getError(stream.Recv())
+	})
+}

@@ -1,0 +1,17 @@
+# An etcd client with a 4 MiB limit loops on a larger revision
+
+**Found by** an independent tester (a model), in the manual's limits.
+
+**How it showed.** npm's `etcd3`, with gRPC's default limit, reconnects again and again at a revision of over 4 MiB. It skips nothing, but makes no progress.
+
+**Cause.** The client refuses the message. Its request does not state the limit, and its reset of the stream gives no reason.
+
+**Fix.** None. Each option was worse:
+
+- Splitting the revision without being asked. A client that does not know `fragment` applies each part, so it acts on half of a rule set, and resumes after the
+revision with the rest lost.
+- Canceling the watch as compacted after a few reconnections. The client then reads the prefix again, and that response is larger still.
+
+etcd avoids it only by refusing transactions of over 1.5 MiB.
+
+**Test.** `TestWatchOfALargeRevisionWithGRPCsDefaultLimit` is expected to fail. `TestNoClientSkipsARevisionOverGRPCsDefaultLimit` shows that nothing is skipped.
