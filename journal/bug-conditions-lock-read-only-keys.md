@@ -7,7 +7,7 @@ A transaction with 2,400 conditions on a prefix of 500,000 keys and `timeout=1h`
 **Cause.** A background evaluation locked all that it read, and scanned once for each condition.
 
 **Fix.** At first no lock covers a condition. If one of its keys changes, the leader checks the conditions again: in its loop if that is cheap, and otherwise in another evaluation without the lock.
-A false condition without an else branch is final at the index that was read. Repeated conditions are read once, also where a node counts their keys, and at most 64 different ones may cover a key.
+A false one is first checked again at the key that made it false. Repeated conditions are read once, also where a node counts their keys, and at most 64 different ones may cover a key.
 A token without a running evaluation or with few jobs may use reserved slots, and a job ends when its token does.
 
 | Option | Outcome |
@@ -20,5 +20,5 @@ A token without a running evaluation or with few jobs may use reserved slots, an
 
 **Tests.** `TestConditionBlocksNoWriteAndSeesIt`, `TestConditionsEndUnderConstantWrites`, `TestRepeatedConditionsAreReadOnce`, `TestJobsOfOneTokenLeaveRoomAndEndWithIt`.
 
-**Cost.** An etcd comparison over more than about 2,000 keys that the token may only read, and that stays true while they keep changing, now gets `overloaded` after 16 evaluations. With a request ID, the index in
-`condition_failed` of such a large condition can be later than the one at which it was false.
+**Cost.** A condition over more than about 2,000 keys that the token may only read gets `overloaded` after 16 evaluations if they keep changing, unless one key keeps it false.
+The first fix also caused [a wrong answer](bug-etcd-success-without-write.md).

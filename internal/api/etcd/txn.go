@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -194,7 +195,12 @@ func (c *call) describeCommit(request *pb.TxnRequest, summary *txnSummary, resul
 		return nil, err
 	}
 	defer read.Release()
-	return c.newEvaluation(&read).evaluateRequest(request)
+	response, err := c.newEvaluation(&read).evaluateRequest(request)
+	if err == nil && !summary.needsPlanning && response.Succeeded == result.ConditionFailed {
+		return nil, fmt.Errorf("the comparisons yield %t at this node, but %t at the leader", response.Succeeded,
+			!result.ConditionFailed)
+	}
+	return response, err
 }
 
 func selectBranch(request *pb.TxnRequest, succeeded bool) []*pb.RequestOp {

@@ -12,7 +12,8 @@ import (
 // A condition needs only the right to read, so at first no lock covers its keys. A job instead checks
 // its conditions again if one of those keys has changed: in the loop if that is cheap, and otherwise in
 // another evaluation. After maxUnlockedScanCount of those it locks the keys, if its token may write
-// all of them. Otherwise it gives up after maxConditionScanCount.
+// all of them. Otherwise it gives up after maxConditionScanCount. A false outcome is checked again
+// too, because callers rely on the outcome at the index of the result.
 const maxUnlockedScanCount, maxConditionScanCount = 2, 16
 
 var errConditionsKeepChanging = errcode.New(errcode.Overloaded,
@@ -30,11 +31,42 @@ const (
 // decideConditions sets e.outcome, or else e.refusal.
 func (e *Evaluation) decideConditions(state kv.Reader) {
 	defer e.refuseAfterPanic()
-	isFalse := func(condition txn.Condition) bool { return !condition.Holds(state) }
-	if slices.ContainsFunc(e.submission.conditions, isFalse) {
+	for i := range e.submission.conditions {
+		condition := &e.submission.conditions[i]
+		if holds, key := condition.Evaluate(state); !holds {
+			e.outcome, e.counterexample = outcomeFalse, counterexample{condition, key}
+			return
+		}
+	}
+	e.outcome = outcomeTrue
+}
+
+// counterexample is a false condition, and the key that made it false, if one did. It usually
+// outlasts other changes, and is cheap to check again.
+type counterexample struct {
+	condition *txn.Condition
+	key       []byte
+}
+
+// isValid reports whether x still proves a condition false in state.
+func (x counterexample) isValid(state kv.Reader) bool {
+	switch {
+	case x.condition == nil:
+		return false
+	case x.key == nil:
+		return x.condition.Keys.IsSingleKey() && !x.condition.Holds(state)
+	}
+	item, found := state.GetItem(x.condition.Space, x.key)
+	return found && !x.condition.HoldsForItem(item)
+}
+
+// recheckConditions is decideConditions that first tries known.
+func (e *Evaluation) recheckConditions(state kv.Reader, known counterexample) {
+	defer e.refuseAfterPanic()
+	if known.isValid(state) {
 		e.outcome = outcomeFalse
 	} else {
-		e.outcome = outcomeTrue
+		e.decideConditions(state)
 	}
 }
 
@@ -59,7 +91,7 @@ func (c *Core) findCurrentOutcome(j *job) conditionOutcome {
 	budget := kv.NewBudget(maxInlineStepCount)
 	trial := Evaluation{submission: j.submissions[0]}
 	c.state.Budget = budget
-	trial.decideConditions(&c.state)
+	trial.recheckConditions(&c.state, j.counterexample)
 	c.state.Budget = nil
 	if budget.IsExhausted() || trial.outcome == outcomeUnknown {
 		return outcomeUnknown
@@ -70,12 +102,6 @@ func (c *Core) findCurrentOutcome(j *job) conditionOutcome {
 
 // hasCurrentOutcome reports whether the conditions of j are known to yield what they did in its evaluation.
 func (c *Core) hasCurrentOutcome(j *job) bool { return c.findCurrentOutcome(j) == j.evaluation.outcome }
-
-// isFinalFailure reports whether a job's evaluation has itself found a false condition, and there is
-// nothing to do in that case. The request then takes effect at e.index, whatever has changed since.
-func (e *Evaluation) isFinalFailure() bool {
-	return e.index != 0 && !e.isOutcomeReused && e.outcome == outcomeFalse && len(e.submission.otherwise.ops) == 0
-}
 
 // lockConditionsIfStarved adds the keys of the conditions of j to its next lock, if it may and has to.
 func (c *Core) lockConditionsIfStarved(j *job) {

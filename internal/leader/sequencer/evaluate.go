@@ -29,8 +29,7 @@ type Evaluation struct {
 	// outcome is that of the conditions. If isOutcomeReused, the Core has supplied it.
 	outcome         conditionOutcome
 	isOutcomeReused bool
-	// index is that of the state that a job's evaluation reads.
-	index uint64
+	counterexample  counterexample
 	// undoMemory is nil for an inline evaluation, whose budget bounds its undo records.
 	undoMemory *undoReservation
 	// undoID is that of the job, or empty for an inline evaluation.
@@ -91,7 +90,7 @@ func (c *Core) newEvaluation(submission *Submission) (Evaluation, error) {
 func (e *Evaluation) Run(state State) {
 	defer e.refuseAfterPanic()
 	e.sequenced.Rebase(state, state.Position().Sequence)
-	e.sequenced.Budget, e.index = e.budget, max(e.index, state.Position().Index)
+	e.sequenced.Budget = e.budget
 	e.refusal = e.writer.authorize(e.submission.Request)
 	if e.refusal == nil {
 		e.decide(&e.sequenced)

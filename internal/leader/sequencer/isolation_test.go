@@ -71,29 +71,34 @@ func TestConditionBlocksNoWriteAndSeesIt(t *testing.T) {
 
 func TestConditionsEndUnderConstantWrites(t *testing.T) {
 	cheap := txn.Request{Ops: buildPuts("app/", 2, largeValueSize), Conditions: []txn.Condition{
-		{Keys: kv.KeyRange([]byte("block/00000")), Target: txn.Version, Comparison: txn.Greater},
+		{Keys: kv.KeyRange([]byte("block/late")), Target: txn.Version, Comparison: txn.Greater},
 	}}
 	writable := buildBlocklistRequest(txn.Greater, 1)
 	writable.Token = adminSecret
 	large := writable
 	large.Ops = cheap.Ops
+	miscounted := buildBlocklistRequest(txn.Equal, 1)
+	miscounted.Token = adminSecret
+	outdated := newBlocklistHarness(t).buildUnchangedRequest()
 	for name, test := range map[string]struct {
 		request  txn.Request
 		isFailed bool
 		expected errcode.Code
 	}{
 		"cheap and true":      {request: cheap},
-		"expensive and false": {request: buildBlocklistRequest(txn.Equal, 1), isFailed: true},
+		"read-only and false": {request: outdated, isFailed: true},
+		"writable and false":  {request: miscounted, isFailed: true},
 		"writable and true":   {request: writable},
 		"writable and large":  {request: large},
 		"read-only and true":  {request: buildBlocklistRequest(txn.Greater, 1), expected: errcode.Overloaded},
 	} {
 		h := newBlocklistHarness(t)
+		h.writeOps(blocktest.Put("block/late", ""))
 		conditional := h.submitRequest(test.request)
 		for deadline := h.now + time.Second; !h.hasReply(conditional) && h.now < deadline; h.now += time.Millisecond {
 			h.core.SetTime(h.now, int64(h.now))
 			held := h.holdEvaluations()
-			h.submitRequest(txn.Request{Ops: buildPuts("block/", 1, 1)})
+			h.submitRequest(txn.Request{Ops: []kv.Op{blocktest.Put("block/late", "")}})
 			h.tickCore()
 			h.finishEvaluations(held)
 		}
@@ -101,6 +106,32 @@ func TestConditionsEndUnderConstantWrites(t *testing.T) {
 		if !found || errcode.Of(reply.Err) != test.expected || reply.Result.ConditionFailed != test.isFailed {
 			t.Errorf("%s: reply = %+v, expected code %q and ConditionFailed = %t",
 				name, reply, test.expected, test.isFailed)
+		}
+	}
+}
+
+// buildUnchangedRequest returns a request whose condition is that no key under block/ is put after now.
+func (h *harness) buildUnchangedRequest() txn.Request {
+	request := buildBlocklistRequest(txn.Less, h.state.Position().Index+1)
+	request.Conditions[0].Target = txn.ModIndex
+	return request
+}
+
+// etcd builds its response from the state at the index of the result, and a retry gets the logged one.
+func TestConditionsHaveTheirOutcomeAtTheIndexOfTheResult(t *testing.T) {
+	for _, id := range []string{"", "id"} {
+		h := newBlocklistHarness(t)
+		request := h.buildUnchangedRequest()
+		request.ID = id
+		h.writeOps(blocktest.Put("block/late", ""))
+		conditional := h.submitRequest(request)
+		held := h.holdEvaluations()
+		held[0].Run(h.state)
+		h.writeOps(kv.Op{Kind: kv.Delete, Key: []byte("block/late")})
+		h.core.FinishEvaluation(held[0])
+		result := h.awaitReply(conditional).Result
+		if request.Conditions[0].Holds(h.findTransaction(result.Index).After) == result.ConditionFailed {
+			t.Errorf("request ID %q: result = %+v, but the condition has the other outcome at that index", id, result)
 		}
 	}
 }

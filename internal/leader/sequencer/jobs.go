@@ -79,6 +79,8 @@ type job struct {
 	hasConditionConflict bool
 	conditionScanCount   int
 	isRechecking         bool
+	// counterexample is from the last evaluation that has found the conditions false.
+	counterexample counterexample
 	// locksConditions is set once reads includes the keys of the conditions.
 	locksConditions bool
 	// needsSchemaCheck is set while schema checks remain that are too expensive for the lock.
@@ -200,8 +202,6 @@ func (c *Core) advanceEvaluatedJob(j *job) {
 		j.phase = phaseQueued
 	case j.evaluation.refusal != nil: // It was true when it was evaluated, and it is not logged.
 		c.finishJob(j)
-	case j.evaluation.isFinalFailure():
-		c.finishJob(j)
 	case j.lock != lockHeld && j.hasOpsToStage():
 		if j.isRecheckDue(c.now) {
 			j.phase, j.isRechecking = phaseQueued, true
@@ -266,7 +266,7 @@ func (c *Core) startEvaluation(j *job) {
 		c.refuseJob(j, err)
 		return
 	}
-	evaluation.sequenced, evaluation.index = c.state.CloneLayers(), c.getLastIndex()
+	evaluation.sequenced = c.state.CloneLayers()
 	evaluation.budget = kv.NewBudget(math.MaxInt64)
 	evaluation.schemaBudget, evaluation.matchedValues = evaluation.budget, j.matchedValues
 	if j.lock == lockHeld {
@@ -295,6 +295,9 @@ func (c *Core) FinishEvaluation(evaluation *Evaluation) {
 	}
 	j := c.jobs.list[index]
 	j.phase, j.outcome, j.needsSchemaCheck = phaseEvaluated, evaluation.outcome, evaluation.schemaBudget.IsExhausted()
+	if evaluation.counterexample.condition != nil {
+		j.counterexample = evaluation.counterexample
+	}
 	if j.needsSchemaCheck {
 		// The staged operations stay, for the next evaluation to continue.
 		evaluation.decision = decision{ops: evaluation.stagedOps, conditionFailed: evaluation.isElseStaged}

@@ -119,9 +119,6 @@ func (c *Core) decideInline(evaluation *Evaluation) bool {
 func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedReference, submissions ...*Submission) {
 	request := evaluation.getResolvedRequest()
 	result := txn.Result{Index: c.getLastIndex(), ConditionFailed: evaluation.conditionFailed}
-	if evaluation.isFinalFailure() {
-		result.Index = evaluation.index
-	}
 	if evaluation.panicStack != nil {
 		c.effects.Panics = append(c.effects.Panics, fmt.Errorf("%w\n%s", evaluation.refusal, evaluation.panicStack))
 	}

@@ -55,26 +55,33 @@ func RequireModIndex(space kv.Space, key []byte, modIndex uint64) Condition {
 
 // Holds evaluates c against state.
 func (c *Condition) Holds(state kv.Reader) bool {
+	holds, _ := c.Evaluate(state)
+	return holds
+}
+
+// Evaluate is Holds. If a key of a range makes c false, it also returns a copy of that key.
+func (c *Condition) Evaluate(state kv.Reader) (holds bool, failedKey []byte) {
 	var keyCount uint64
 	if c.Keys.IsSingleKey() && c.Target != KeyCount {
 		if item, found := state.GetItem(c.Space, c.Keys.Start); found {
-			return c.holdsForItem(item)
+			return c.HoldsForItem(item), nil
 		}
 	} else {
 		for item := range state.Scan(c.Space, c.Keys) {
 			keyCount++
-			if c.Target != KeyCount && !c.holdsForItem(item) {
-				return false
+			if c.Target != KeyCount && !c.HoldsForItem(item) {
+				return false, bytes.Clone(item.Key)
 			}
 		}
 	}
 	if keyCount > 0 && c.Target != KeyCount {
-		return true
+		return true, nil
 	}
-	return c.Target != Value && c.acceptsOrder(cmp.Compare(keyCount, c.Number))
+	return c.Target != Value && c.acceptsOrder(cmp.Compare(keyCount, c.Number)), nil
 }
 
-func (c *Condition) holdsForItem(item kv.Item) bool {
+// HoldsForItem evaluates c, whose Target is not KeyCount, for one of its keys.
+func (c *Condition) HoldsForItem(item kv.Item) bool {
 	switch c.Target {
 	case ModIndex:
 		return c.acceptsOrder(cmp.Compare(item.ModIndex, c.Number))
