@@ -16,6 +16,7 @@ The delay was then 0.3 s, against 22.6 s for the earlier build on the same cores
 | **The delta's key order** | Adopted. It needs no memory |
 
 A watch that lags until a checkpoint has replaced that delta still reads every fragment. So does one that selects a value over 256 KiB, since those are shared.
+The former is still open, and `TestNarrowWatchBehindACheckpointReadsOnlyItsPart` is marked as expected to fail. A shared replay of the log would serve it and was not tried.
 
 **Test.** `TestNarrowWatchReadsOnlyItsPartOfALargeTransaction`, and the store's model test.
 

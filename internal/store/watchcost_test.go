@@ -7,54 +7,71 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
-func TestNarrowWatchReadsOnlyItsPartOfALargeTransaction(t *testing.T) {
+// checkNarrowWatch commits a large transaction for many tenants, and calls prepare. It returns an
+// error if a watch of one tenant then reads much more than its own operations.
+func checkNarrowWatch(t *testing.T, minStackedOpCount int, prepare func(*Store)) error {
 	const tenantCount, fragmentCount, valueSize = 200, 100, 750
-	for _, minStackedOpCount := range []int{1, 1 << 30} {
-		s, chain := openStore(t, Options{Directory: t.TempDir()}), blocktest.NewChain()
-		s.generation.Load().minStackedOpCount = minStackedOpCount
-		keys, reference := kv.PrefixRange([]byte("007/")), block.StagedReference{ID: 1, FragmentCount: fragmentCount}
-		var expected []kv.Op
-		for number := range fragmentCount {
-			fragment := block.Fragment{StagingID: reference.ID}
-			for tenant := range tenantCount {
-				op := kv.Op{Key: fmt.Appendf(nil, "%03d/%d", tenant, number*37%50), Value: make([]byte, valueSize)}
-				if number%10 == 0 {
-					op = kv.DeletePrefix(kv.User, op.Key)
-				}
-				if fragment.Ops = append(fragment.Ops, op); op.Overlaps(keys) {
-					expected = append(expected, op)
-				}
+	s := openStore(t, Options{Directory: t.TempDir(), Voter: true, Retention: 100 * 365 * 24 * time.Hour})
+	s.generation.Load().minStackedOpCount = minStackedOpCount
+	keys, reference := kv.PrefixRange([]byte("007/")), block.StagedReference{ID: 1, FragmentCount: fragmentCount}
+	chain := blocktest.NewChain()
+	var expected []kv.Op
+	for number := range fragmentCount {
+		fragment := block.Fragment{StagingID: reference.ID}
+		for tenant := range tenantCount {
+			op := kv.Op{Key: fmt.Appendf(nil, "%03d/%d", tenant, number*37%50), Value: make([]byte, valueSize)}
+			if number%10 == 0 {
+				op = kv.DeletePrefix(kv.User, op.Key)
 			}
-			reference.Hash = fragment.ExtendHash(reference.Hash)
-			requireNoError(t, s.Apply(chain.SealBody(&block.Body{Fragments: []block.Fragment{fragment}})))
+			if fragment.Ops = append(fragment.Ops, op); op.Overlaps(keys) {
+				expected = append(expected, op)
+			}
 		}
-		requireNoError(t, s.Apply(chain.SealBody(&block.Body{
-			Transactions: []block.Transaction{{Modifies: true, Staged: &reference}},
-		})))
-		watcher, err := s.Watch(WatchOptions{Range: keys, FromIndex: chain.Head.Index})
-		requireNoError(t, err)
-		requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("007/1", "later"))))
-		events, _, err := watcher.Next(t.Context())
-		requireNoError(t, err)
-		var actual []kv.Op
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		requireNoError(t, events[0].VisitOps(t.Context(), func(op *kv.Op) bool {
-			actual = append(actual, *op)
-			return true
-		}))
-		runtime.ReadMemStats(&after)
-		watcher.Close()
-		requireEqual(t, "operations", kv.AppendOps(nil, actual), kv.AppendOps(nil, expected))
-		if size := after.TotalAlloc - before.TotalAlloc; size > tenantCount*fragmentCount*valueSize/10 {
-			t.Errorf("reading %d operations allocated %d bytes", len(actual), size)
-		}
+		reference.Hash = fragment.ExtendHash(reference.Hash)
+		requireNoError(t, s.Apply(chain.SealBody(&block.Body{Fragments: []block.Fragment{fragment}})))
 	}
+	requireNoError(t, s.Apply(chain.SealBody(&block.Body{
+		Transactions: []block.Transaction{{Modifies: true, Staged: &reference}},
+	})))
+	watcher, err := s.Watch(WatchOptions{Range: keys, FromIndex: chain.Head.Index})
+	requireNoError(t, err)
+	defer watcher.Close()
+	requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("007/1", "later"))))
+	requireNoError(t, s.Apply(chain.SealBody(&block.Body{Checkpoint: true})))
+	prepare(s)
+	events, _, err := watcher.Next(t.Context())
+	requireNoError(t, err)
+	var actual []kv.Op
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	requireNoError(t, events[0].VisitOps(t.Context(), func(op *kv.Op) bool {
+		actual = append(actual, *op)
+		return true
+	}))
+	runtime.ReadMemStats(&after)
+	requireEqual(t, "operations", kv.AppendOps(nil, actual), kv.AppendOps(nil, expected))
+	if size := after.TotalAlloc - before.TotalAlloc; size > tenantCount*fragmentCount*valueSize/10 {
+		return fmt.Errorf("reading %d operations allocated %d bytes", len(actual), size)
+	}
+	return nil
+}
+
+func TestNarrowWatchReadsOnlyItsPartOfALargeTransaction(t *testing.T) {
+	for _, minStackedOpCount := range []int{1, 1 << 30} {
+		requireNoError(t, checkNarrowWatch(t, minStackedOpCount, func(*Store) {}))
+	}
+}
+
+func TestNarrowWatchBehindACheckpointReadsOnlyItsPart(t *testing.T) {
+	testutil.ExpectFailure(t, "narrow watches that resume before a large transaction catch up slowly", func() error {
+		return checkNarrowWatch(t, 1, func(s *Store) { writePendingCheckpoint(t, s) })
+	})
 }
 
 func TestStalledWatchesShareALargeValue(t *testing.T) {
