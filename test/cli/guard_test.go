@@ -2,6 +2,7 @@ package cli_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/test/testcluster"
 )
@@ -45,4 +46,20 @@ func TestPruningRollbackAsksAlthoughANestedRuleSetStays(t *testing.T) {
 	applyText(cluster, "b/eu/", "a: 1\n")
 	applyText(cluster, "b/", "a: 1\nb: 1\n")
 	cluster.RequireExit(6, "delete all 2 keys", "rollback", "--prefix", "b/", "--to", "previous", "--prune")
+}
+
+func TestEachImportMayShortenAFeedOnlyByTheTimeSinceTheLastWrite(t *testing.T) {
+	t.Parallel()
+	cluster, deadline := testcluster.Start(t, 1, 0), time.Now().Add(time.Hour)
+	cluster.RequireSuccess("apply", "--prefix", "b/", writeFeed(cluster, deadline, "a b c"))
+	cluster.RequireSuccess("guard", "set", "--prefix", "b/", "--max-delete-percent", "20")
+	start := time.Now()
+	time.Sleep(2 * time.Second)
+	for shortening := 2 * time.Second; shortening < time.Since(start)+10*time.Second; shortening += 2 * time.Second {
+		feed := writeFeed(cluster, deadline.Add(-shortening), "a b c")
+		if cluster.RunCommand("import", "--prefix", "b/", feed).ExitCode == 6 {
+			return
+		}
+	}
+	t.Error("imports took 10 s more from the lifetimes than had passed")
 }

@@ -42,6 +42,12 @@ func (c *changeCount) addOwnKeys(set *versions.RuleSet, keyCount int) {
 	c.byRuleSet[set] += keyCount
 }
 
+// versionKind selects the applied versions of set, or all of them.
+type versionKind struct {
+	set       *versions.RuleSet
+	isApplied bool
+}
+
 // shareCheck measures one transaction under one guard.
 type shareCheck struct {
 	state      kv.Reader
@@ -49,8 +55,8 @@ type shareCheck struct {
 	unixTime   int64
 	ownership  *versions.Ownership
 	stepCounts *StepCounts
-	// appliedTimes caches, in Unix nanoseconds, when each rule set was last applied.
-	appliedTimes map[*versions.RuleSet]int64
+	// versionTimes caches, in Unix nanoseconds, the time of the newest version of each kind.
+	versionTimes map[versionKind]int64
 	err          error
 }
 
@@ -80,7 +86,7 @@ func (g *compiledGuard) checkShares(
 			continue
 		}
 		isTemporary := ownership.IsTemporary(&item)
-		if c.hastensExpiry(set, &item, op) {
+		if c.hastensExpiry(versionKind{set, isPublished(op.Key)}, &item, op) {
 			deleted.addKey(set, isTemporary) // No guard is checked when the key expires.
 			deleteVerb = "deletes or sets an expiry on"
 		}
@@ -144,24 +150,27 @@ func (c *shareCheck) findExcess(changes *changeCount, maxPercent int) (count, ke
 	return 0, 0
 }
 
-// hastensExpiry reports whether op makes a permanent item of set expire, or moves its deadline earlier by more than
-// half of its remaining lifetime or than the time since set was last applied. A smaller step may be the rounding of
-// a feed that counts its lifetimes down, and repeating such steps at most halves a lifetime.
-func (c *shareCheck) hastensExpiry(set *versions.RuleSet, item *kv.Item, op *kv.Op) bool {
+// hastensExpiry reports whether op makes a permanent item expire, or moves its deadline earlier by more than half
+// of its remaining lifetime or than the time since the last version of op's kind. A smaller step may be the rounding
+// of a feed that counts its lifetimes down, and repeating such steps at most halves a lifetime.
+func (c *shareCheck) hastensExpiry(kind versionKind, item *kv.Item, op *kv.Op) bool {
 	step := item.ExpiresAt - op.ExpiresAt
 	if op.ExpiresAt == 0 || item.ExpiresAt == 0 || step <= 0 || versions.IsSameDeadline(item.ExpiresAt, op.ExpiresAt) {
 		return op.ExpiresAt != 0 && item.ExpiresAt == 0
 	}
-	appliedTime, isCached := c.appliedTimes[set]
+	versionTime, isCached := c.versionTimes[kind]
 	if !isCached {
-		kept, err := versions.List(c.state, set.Prefix)
-		if applied := c.ownership.GetScope(set).SelectApplied(kept); len(applied) > 0 {
-			appliedTime = applied[0].Time.UnixNano()
+		kept, err := versions.List(c.state, kind.set.Prefix)
+		if kind.isApplied {
+			kept = c.ownership.GetScope(kind.set).SelectApplied(kept)
 		}
-		if c.appliedTimes == nil {
-			c.appliedTimes = map[*versions.RuleSet]int64{}
+		if len(kept) > 0 {
+			versionTime = kept[0].Time.UnixNano()
 		}
-		c.appliedTimes[set], c.err = appliedTime, cmp.Or(c.err, err)
+		if c.versionTimes == nil {
+			c.versionTimes = map[versionKind]int64{}
+		}
+		c.versionTimes[kind], c.err = versionTime, cmp.Or(c.err, err)
 	}
-	return step > min((item.ExpiresAt-c.unixTime)/2, c.unixTime-appliedTime)
+	return step > min((item.ExpiresAt-c.unixTime)/2, c.unixTime-versionTime)
 }
