@@ -189,6 +189,7 @@ func (c *connection) answerInput(sendReplies func() bool) (canContinue bool) {
 
 // sendReplies returns false if the connection must close.
 func (c *connection) sendReplies() bool {
+	hasOverflowed := false
 	for len(c.reply.data) > 0 {
 		if c.socket.SetWriteDeadline(time.Now().Add(transferTimeout)) != nil {
 			return false
@@ -201,7 +202,11 @@ func (c *connection) sendReplies() bool {
 		c.reply.discardAll()
 		if overflow != nil {
 			c.failConnection(overflow)
+			hasOverflowed = true
 		}
+	}
+	if hasOverflowed {
+		c.discardInput()
 	}
 	return !c.isClosing
 }

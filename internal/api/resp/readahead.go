@@ -55,3 +55,16 @@ func (c *connection) readAhead(stopped <-chan struct{}) (overflow error) {
 	_, _ = io.Copy(io.Discard, c.socket)
 	return overflow
 }
+
+// discardInput reads until the client pauses. Closing a socket with unread input resets the
+// connection, which drops the replies that the client has not received.
+func (c *connection) discardInput() {
+	const maxPause = time.Second
+	buffer := make([]byte, unmeteredBufferSize)
+	for deadline := time.Now().Add(transferTimeout); time.Now().Before(deadline) && c.server.draining.Err() == nil; {
+		_ = c.socket.SetReadDeadline(time.Now().Add(maxPause)) // If that fails, so does the read.
+		if _, err := c.socket.Read(buffer); err != nil {
+			return
+		}
+	}
+}
