@@ -50,11 +50,7 @@ func (r *Rule) CheckSchema(writes *writeset.Set, budget *kv.Budget, matched Matc
 }
 
 // EstimateSchemaMemory returns the most that CheckSchema holds at once for any of rules.
-func (rules Rules) EstimateSchemaMemory(ops []kv.Op) (size int) {
-	maxValueSize := 0
-	for i := range ops {
-		maxValueSize = max(maxValueSize, len(ops[i].Value))
-	}
+func (rules Rules) EstimateSchemaMemory(maxValueSize int) (size int) {
 	for _, rule := range rules {
 		if rule.guard != nil && rule.guard.schema != nil {
 			size = max(size, rule.guard.schema.EstimateMemory(maxValueSize))

@@ -26,6 +26,8 @@ type Evaluation struct {
 	// schemaBudget is budget, unless the evaluation keeps other writes waiting.
 	schemaBudget  *kv.Budget
 	matchedValues policy.MatchedValues
+	// schemaMemory is what the schema checks of a job may hold. It is 0 if schemaBudget keeps that small.
+	schemaMemory int
 	// outcome is that of the conditions. If isOutcomeReused, the Core has supplied it.
 	outcome         conditionOutcome
 	isOutcomeReused bool
@@ -203,6 +205,11 @@ func (e *Evaluation) checkRules(state kv.Reader, rules policy.Rules, writes *wri
 		}
 	}
 	return nil
+}
+
+func (e *Evaluation) estimateSchemaMemory() int {
+	size := e.submission.maxValueSize
+	return max(e.thenRules.EstimateSchemaMemory(size), e.elseRules.EstimateSchemaMemory(size))
 }
 
 func buildRangeOp(space kv.Space, keys kv.Range) kv.Op {

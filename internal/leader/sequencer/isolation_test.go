@@ -205,6 +205,30 @@ func TestExpensiveSchemaCheckBlocksNoWrite(t *testing.T) {
 	}
 }
 
+func TestSchemaChecksOfLargeValuesTakeTurns(t *testing.T) {
+	h := newHarnessWithLimit(t, 1<<30)
+	h.writeOps(system.Guards.Put("app/", system.Guard{Schema: `{"type": "string"}`}))
+	large := []kv.Op{blocktest.Put("app/large", `"`+strings.Repeat("a", 5<<20)+`"`)}
+	var submissions []*Submission
+	for _, request := range []txn.Request{
+		{Ops: large}, {Ops: large}, {Ops: large, Token: writerSecret},
+		{Ops: []kv.Op{blocktest.Put("app/small", `"`+strings.Repeat("a", largeValueSize)+`"`)}},
+		{Ops: buildPuts("other/", 1, 5<<20)},
+	} {
+		submissions = append(submissions, h.submitRequest(request))
+	}
+	held := h.holdEvaluations()
+	if len(held) != 3 {
+		t.Errorf("%d evaluations run, expected one large schema check and the two other requests", len(held))
+	}
+	h.finishEvaluations(held)
+	for _, submission := range submissions {
+		if err := h.awaitReply(submission).Err; err != nil {
+			t.Error(err)
+		}
+	}
+}
+
 func TestCompiledSchemaOutlastsReloadOfRules(t *testing.T) {
 	h := newHarness(t)
 	h.writeOps(system.Guards.Put("app/", system.Guard{Schema: `{"title": "` + strings.Repeat("a", 100_000) + `"}`}))

@@ -23,6 +23,8 @@ const (
 	maxDecisionsSize = kv.MaxTransactionSize * 4
 	// maxEvaluationCount bounds the cores and the memory that jobs without a lock use.
 	maxEvaluationCount = 4
+	// maxSchemaMemory bounds the decoded values of their schema checks. It holds the largest beside small ones.
+	maxSchemaMemory = 512 << 20
 	// So that no token can keep out the others, one without a running evaluation may use a reserved
 	// one, and one with fewer than reservedJobsPerToken may use the reserved jobs.
 	reservedEvaluationCount = 4
@@ -144,8 +146,16 @@ func (q *jobQueue) hasCapacityFor(submission *Submission, tokenName string) bool
 	return len(q.list) < maxJobCount && size <= maxJobsSize
 }
 
-func (q *jobQueue) canStartEvaluation(tokenName string) bool {
-	isOwn := func(running *Evaluation) bool { return running.writer.Name == tokenName }
+// canStartEvaluation reports whether there is room for another evaluation like previous, without a lock.
+func (q *jobQueue) canStartEvaluation(previous *Evaluation) bool {
+	usedMemory, neededMemory := 0, previous.estimateSchemaMemory()
+	for _, running := range q.running {
+		usedMemory += running.schemaMemory
+	}
+	if min(usedMemory, neededMemory) > 0 && usedMemory+neededMemory > maxSchemaMemory {
+		return false
+	}
+	isOwn := func(running *Evaluation) bool { return running.writer.Name == previous.writer.Name }
 	return len(q.running) < maxEvaluationCount ||
 		len(q.running) < maxEvaluationCount+reservedEvaluationCount && !slices.ContainsFunc(q.running, isOwn)
 }
@@ -233,7 +243,7 @@ func (c *Core) hasCurrentInputs(j *job) bool {
 
 // startEvaluation issues the evaluation of j against the current state.
 func (c *Core) startEvaluation(j *job) {
-	hasFreeSlot := c.jobs.canStartEvaluation(j.evaluation.writer.Name)
+	hasFreeSlot := c.jobs.canStartEvaluation(j.evaluation)
 	isSmall := j.submissions[0].size <= maxInlineSize
 	if j.lock != lockHeld && (!hasFreeSlot || j.blocker != nil && (isSmall || j.locksConditions)) {
 		return
@@ -271,6 +281,8 @@ func (c *Core) startEvaluation(j *job) {
 	evaluation.schemaBudget, evaluation.matchedValues = evaluation.budget, j.matchedValues
 	if j.lock == lockHeld {
 		evaluation.schemaBudget = kv.NewBudget(maxInlineSchemaStepCount)
+	} else {
+		evaluation.schemaMemory = evaluation.estimateSchemaMemory()
 	}
 	evaluation.outcome, evaluation.isOutcomeReused = outcome, outcome != outcomeUnknown
 	evaluation.undoMemory = &undoReservation{sharedSize: &c.jobs.undoSize, decisionsSize: c.jobs.measureDecisions()}

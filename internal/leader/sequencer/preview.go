@@ -32,7 +32,7 @@ func PreviewRules(
 		blockTime: unixTime, schemaBudget: kv.NewBudget(math.MaxInt64),
 	}
 	defer context.AfterFunc(ctx, evaluation.schemaBudget.Cancel)()
-	if err := reserveMemory(evaluation.thenRules.EstimateSchemaMemory(request.Ops)); err != nil {
+	if err := reserveMemory(evaluation.thenRules.EstimateSchemaMemory(submission.maxValueSize)); err != nil {
 		return err
 	}
 	resolved, rules, err := evaluation.resolveOps(state)

@@ -30,6 +30,7 @@ type Submission struct {
 	size            int
 	then, otherwise branch
 	hasReplacement  bool
+	maxValueSize    int
 	unixTime        int64
 	// conditions is those of Request without repetitions, and conditionReads their keys.
 	conditions     []txn.Condition
@@ -63,6 +64,11 @@ func Prepare(request *txn.Request, unixTime int64) (*Submission, error) {
 		Request: request, size: request.Size() + recordOverhead*partCount,
 		then: prepareBranch(ops, unixTime), otherwise: prepareBranch(request.ElseOps, unixTime),
 		hasReplacement: request.HasReplacement(), conditions: request.ListDistinctConditions(), unixTime: unixTime,
+	}
+	for _, ops := range [...][]kv.Op{request.Ops, request.ElseOps} {
+		for i := range ops {
+			submission.maxValueSize = max(submission.maxValueSize, len(ops[i].Value))
+		}
 	}
 	submission.conditionReads = listConditionReads(submission.conditions)
 	if submission.hasReplacement {
