@@ -23,7 +23,8 @@ type fixture struct {
 	address string
 }
 
-func startFixture(t testing.TB, config Config) *fixture {
+// startFixture calls preparations before any other goroutine uses the server.
+func startFixture(t testing.TB, config Config, preparations ...func(*fixture)) *fixture {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -32,6 +33,9 @@ func startFixture(t testing.TB, config Config) *fixture {
 	f := &fixture{Node: servicetest.Start(t, servicetest.Options{}), t: t, address: listener.Addr().String()}
 	config.Service = f.Service
 	f.server = New(config)
+	for _, prepare := range preparations {
+		prepare(f)
+	}
 	go func() { _ = f.server.Serve(listener) }()
 	t.Cleanup(func() {
 		f.server.Close()

@@ -152,8 +152,9 @@ func TestClientMayWriteALargePipelineBeforeItReads(t *testing.T) {
 
 func TestPipelineOverTheLimitEndsWithAnError(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, Config{IsLoopback: true})
-	f.Service.Budget.Reads = budget.NewShare(budget.Tier{MaxSize: 1 << 20, Capacity: 1 << 20})
+	f := startFixture(t, Config{IsLoopback: true}, func(f *fixture) {
+		f.Service.Budget.Reads = budget.NewShare(budget.Tier{MaxSize: 1 << 20, Capacity: 1 << 20})
+	})
 	c, message := f.connect(), strings.Repeat("m", 1000)
 	c.sendText(strings.Repeat(encodeRequest("ECHO", message), maxBufferSize/len(message))) // Over any socket buffers.
 	reply := c.readReply()
@@ -187,8 +188,9 @@ func (l outdatedLeader) Write(ctx context.Context, request *txn.Request) (txn.Re
 
 func TestPipelineSharesCommitsAndIsCheckedBesideAnOlderLeader(t *testing.T) {
 	const memberCount = 100
-	f := startFixture(t, Config{})
-	f.server.service = service.New(service.Config{Store: f.Store, Node: f.Node, Leader: outdatedLeader{f.Node}})
+	f := startFixture(t, Config{}, func(f *fixture) {
+		f.server.service = service.New(service.Config{Store: f.Store, Node: f.Node, Leader: outdatedLeader{f.Node}})
+	})
 	start := f.CommitOps(versions.BuildMarkOp([]byte("marked/")))
 	var script strings.Builder
 	for i := range memberCount {

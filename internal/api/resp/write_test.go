@@ -178,8 +178,9 @@ func TestIdleConnectionEndsWithItsToken(t *testing.T) {
 
 func TestStoredValuesOfAWriteAreChargedToTheBudget(t *testing.T) {
 	const size = 1 << 20
-	f := startFixture(t, Config{})
-	f.Service.Budget.Writes = budget.NewShare(budget.Tier{MaxSize: size, Capacity: size})
+	f := startFixture(t, Config{}, func(f *fixture) {
+		f.Service.Budget.Writes = budget.NewShare(budget.Tier{MaxSize: size, Capacity: size})
+	})
 	f.putPairs("s/large", strings.Repeat("v", 2*size))
 	f.connect().runScript(authenticate + "EXPIRE s/large 100 => -ERR too_large...\nSADD s large b => :1")
 }
