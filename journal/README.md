@@ -154,3 +154,149 @@ entries cite, and `reports/` the full output of their runs.
 - [library-use](library-use.md): Checking the use of libraries and system calls
 - [layout](layout.md): A directory tree that follows the data
 - [product-size](product-size.md): What made the product smaller, and what did not
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test.
+
+- [apply-deletes-just-added-key](bug-apply-deletes-just-added-key.md): `apply` deleted a permanent key that was put just before its commit
+- [audit-misses-rule-set-deletion](bug-audit-misses-rule-set-deletion.md): The audit missed the deletion of a rule set beside a temporary block
+- [audit-prefix-matches-shorter-keys](bug-audit-prefix-matches-shorter-keys.md): `audit --prefix` listed overrides of shorter keys
+- [binary-prefix-of-policy](bug-binary-prefix-of-policy.md): A freeze of a prefix that is not UTF-8 froze other keys
+- [burst-simulation-exceeds-promise](bug-burst-simulation-exceeds-promise.md): The burst simulations passed 3 s on some seeds
+- [callers-share-cursors-and-copy-values](bug-callers-share-cursors-and-copy-values.md): One caller could expire another's Redis cursors, and each stalled watch held its own copy of a value
+- [catch-up-never-ends](bug-catch-up-never-ends.md): A catch-up never ended on a link with a quarter to spare
+- [certificate-beyond-head-panics](bug-certificate-beyond-head-panics.md): A peer's poll crashed a node with a damaged manifest and log
+- [chunk-repair-waits-without-source](bug-chunk-repair-waits-without-source.md): A damaged node waited 10 s for chunks that no peer had
+- [condition-limit](bug-condition-limit.md): Transactions within the limit of conditions were too large
+- [condition-on-lost-index](bug-condition-on-lost-index.md): A condition on a lost index passed after a restore
+- [conditions-lock-read-only-keys](bug-conditions-lock-read-only-keys.md): Conditions blocked writes to a prefix that their token could only read
+- [container-has-no-tmp](bug-container-has-no-tmp.md): `restore --overwrite` could not run in the container
+- [damaged-staging-reported-as-divergence](bug-damaged-staging-reported-as-divergence.md): A damaged chunk was reported as a divergence
+- [delete-beside-unchanged-replacement](bug-delete-beside-unchanged-replacement.md): A delete beside an unchanged `replace_prefix` was skipped
+- [delete-leaves-other-spelling](bug-delete-leaves-other-spelling.md): `del` of an address left it blocked as a /32
+- [diff-too-large](bug-diff-too-large.md): `diff` failed with `too_large` where `apply` succeeded
+- [disk-error-stops-starting-node](bug-disk-error-stops-starting-node.md): A read error or a full disk stopped a starting node
+- [embedded-bytes-fault-or-change](bug-embedded-bytes-fault-or-change.md): An embedding program panicked on a full disk, and could read a damaged value
+- [empty-first-apply-leaves-no-mark](bug-empty-first-apply-leaves-no-mark.md): An empty first `apply` did not create its rule set
+- [empty-keys-memory](bug-empty-keys-memory.md): Reads of many empty keys exhausted a replica's memory
+- [etcd-client-loops-on-large-revision](bug-etcd-client-loops-on-large-revision.md): An etcd client with a 4 MiB limit loops on a larger revision
+- [etcd-put-before-local-apply](bug-etcd-put-before-local-apply.md): An etcd put was acknowledged, and then read back old
+- [etcd-require-leader-ignored](bug-etcd-require-leader-ignored.md): An etcd watch that required a leader stayed silent
+- [etcd-sort-by-value-exhausts-memory](bug-etcd-sort-by-value-exhausts-memory.md): An etcd range that sorts keys by value ended the node
+- [etcd-success-without-write](bug-etcd-success-without-write.md): An etcd transaction reported a put that was never committed
+- [etcd-watch-at-current-revision](bug-etcd-watch-at-current-revision.md): An etcd watch at the current revision is canceled as compacted
+- [expiry-late-under-write-limits](bug-expiry-late-under-write-limits.md): Keys expired ever later while writes were limited
+- [first-status-blames-sites](bug-first-status-blames-sites.md): A first `status` on a loaded node called healthy sites unreachable
+- [flood-breaks-freshness](bug-flood-breaks-freshness.md): A flood of writes left a connected site more than 3 s behind
+- [forbidden-key-in-large-read](bug-forbidden-key-in-large-read.md): A forbidden key late in a large read broke the connection
+- [forwarding-nodes-overload-leader](bug-forwarding-nodes-overload-leader.md): Many forwarding nodes could overload a leader that refused their writes
+- [freeze-of-empty-prefix-blocks-rollback](bug-freeze-of-empty-prefix-blocks-rollback.md): A freeze of an empty prefix refused an outer rollback
+- [go-client-hides-lost-index](bug-go-client-hides-lost-index.md): After a restore, the Go client hid a lost index and forgot a valid one
+- [go-client-reads-backward](bug-go-client-reads-backward.md): The Go client read backward after `GetHistory`
+- [go-redis-repeats-pipeline](bug-go-redis-repeats-pipeline.md): go-redis applied a write four times, and reported that it failed
+- [grown-state-never-replaces-old-one](bug-grown-state-never-replaces-old-one.md): A site stayed stale although the new state fitted on its disk
+- [guard-counts-across-rule-sets](bug-guard-counts-across-rule-sets.md): A nested rule set diluted a guard, and an expiry passed a guard on another prefix
+- [guard-reveals-key-count](bug-guard-reveals-key-count.md): A narrow token can estimate the number of keys under a wider guard
+- [history-page-skips-commits](bug-history-page-skips-commits.md): A page of history skipped commits at a lagging node
+- [history-wrong-keys-and-counts](bug-history-wrong-keys-and-counts.md): History reported wrong keys, ranges, counts and tags
+- [hung-sequencer-keeps-leading](bug-hung-sequencer-keeps-leading.md): A leader whose sequencer had hung kept leading, unreported
+- [import-moves-deadlines](bug-import-moves-deadlines.md): `import` moved `expires_at` by its host's clock error and by its wait
+- [input-changed-without-notice](bug-input-changed-without-notice.md): Input files were changed or skipped without a notice
+- [interrupted-removal-keeps-voter-trusted](bug-interrupted-removal-keeps-voter-trusted.md): An interrupted member removal left the voter trusted
+- [keep-versions-expires-permanent-key](bug-keep-versions-expires-permanent-key.md): `keep_versions` let a transaction put a `ttl` on a rule set's permanent key
+- [lagging-store-leads](bug-lagging-store-leads.md): A voter whose store lagged led, and writes stopped
+- [large-pipeline-deadlock](bug-large-pipeline-deadlock.md): A large Redis pipeline deadlocked
+- [late-retry-applies-write-twice](bug-late-retry-applies-write-twice.md): The Go client retried after its request ID had expired
+- [leader-behind-sites](bug-leader-behind-sites.md): A leader that was behind the sites acknowledged writes, and then lost them
+- [leader-gossip-port-blocked](bug-leader-gossip-port-blocked.md): One blocked port at the leader made every site stale
+- [lost-revocations](bug-lost-revocations.md): A restore, a vouch or a downgrade can revive revoked credentials
+- [lost-rotation-response](bug-lost-rotation-response.md): A lost response to a rotation locked every administrator out
+- [max-staleness-blocks-backup](bug-max-staleness-blocks-backup.md): A site's `max-staleness` blocked the emergency backup
+- [member-change-beside-second-release](bug-member-change-beside-second-release.md): Member changes were unsafe beside voters of the second release
+- [member-change-counts-voters-that-cannot-acknowledge](bug-member-change-counts-voters-that-cannot-acknowledge.md): Member changes and status counted voters that could not acknowledge
+- [mtu-drop-delays-each-hop](bug-mtu-drop-delays-each-hop.md): After a silent drop of the MTU, each hop of a write found it in turn
+- [narrow-uplink-makes-relay-stale](bug-narrow-uplink-makes-relay-stale.md): A site with a narrow uplink fell behind for good
+- [narrow-watches-read-whole-transaction](bug-narrow-watches-read-whole-transaction.md): After one large transaction, 1,000 narrow watches were 25 s behind
+- [nested-marks-memory](bug-nested-marks-memory.md): Nested version marks exhausted the leader's memory
+- [nginx-geo-broadcast-network](bug-nginx-geo-broadcast-network.md): A bogon list stopped nginx from starting
+- [null-prefix](bug-null-prefix.md): A null among a token's prefixes granted every key
+- [old-image-becomes-second-leader](bug-old-image-becomes-second-leader.md): An old machine image became a second leader
+- [old-voter-ignores-guard-rules](bug-old-voter-ignores-guard-rules.md): A voter of the second release ignored the newer guard rules
+- [one-token-fills-the-loop](bug-one-token-fills-the-loop.md): One token's expensive small writes made all other writes time out
+- [overload-alert-ignores-redis](bug-overload-alert-ignores-redis.md): `EpilogOverloaded` never fired for writers that use the Redis protocol
+- [overload-scenario-timeout](bug-overload-scenario-timeout.md): The overload scenario's timeout was raised after it failed
+- [partial-import-exits-7](bug-partial-import-exits-7.md): A partly written import exited with the code for "not applied"
+- [past-reads-after-range-deletes](bug-past-reads-after-range-deletes.md): A past read walked every later range deletion of each key
+- [past-reads-exhaust-mappings](bug-past-reads-exhaust-mappings.md): Reads at a past index used up the memory mappings
+- [pipeline-removes-permanent-block](bug-pipeline-removes-permanent-block.md): A Redis pipeline removed a permanent block
+- [poll-trusts-claimed-name](bug-poll-trusts-claimed-name.md): A poll trusted the name that its responder claimed
+- [provisional-store-counted-as-durable](bug-provisional-store-counted-as-durable.md): A start deleted the writes that followed an unreadable manifest
+- [proxies-match-other-keys](bug-proxies-match-other-keys.md): nginx and HAProxy matched keys that Epilog does not
+- [pruning-rollback-does-not-ask](bug-pruning-rollback-does-not-ask.md): `rollback --prune` emptied a rule set without asking
+- [publication-deletes-concurrent-blocks](bug-publication-deletes-concurrent-blocks.md): `apply` and `rollback` deleted temporary blocks that arrived while they ran
+- [raft-directory-sync-panics](bug-raft-directory-sync-panics.md): One failed sync of the Raft directory crashed a voter
+- [range-deletes-refuse-other-writes](bug-range-deletes-refuse-other-writes.md): Staged range deletes made the leader refuse other tokens' puts
+- [rated-load-in-batches-refused](bug-rated-load-in-batches-refused.md): The rated load was refused when it came in large transactions
+- [reader-changes-result-of-wait](bug-reader-changes-result-of-wait.md): A read-only token made another team's `--wait` pass
+- [reads-and-writes-share-cells](bug-reads-and-writes-share-cells.md): etcd reads took the memory of writes, and Redis writes that of reads
+- [recreated-token-inherits-debt](bug-recreated-token-inherits-debt.md): A token that was created again could not write
+- [redis-connection-fails-after-restore](bug-redis-connection-fails-after-restore.md): After a restore, a Redis connection failed every read
+- [redis-exists-misses-set](bug-redis-exists-misses-set.md): `EXISTS` said that a set with members was absent
+- [redis-expire-exhausts-memory](bug-redis-expire-exhausts-memory.md): `EXPIRE` of a large value ended the node
+- [redis-expire-gt-uses-wall-clock](bug-redis-expire-gt-uses-wall-clock.md): `EXPIRE GT` shortened a block at a site with a fast clock
+- [redis-send-buffers](bug-redis-send-buffers.md): The kernel's send buffers of Redis connections were outside the memory budget
+- [removed-directory-stops-applying](bug-removed-directory-stops-applying.md): A node applied nothing after its log's directory was removed
+- [render-mixes-two-clusters](bug-render-mixes-two-clusters.md): A rendered file mixed two clusters
+- [render-never-reloads-after-once](bug-render-never-reloads-after-once.md): A proxy kept its old rules after `render --once`
+- [render-omits-network-and-wait-passes](bug-render-omits-network-and-wait-passes.md): `--wait` passed although a rendered file lacked a network
+- [render-stays-at-paused-endpoint](bug-render-stays-at-paused-endpoint.md): `render` took 8 s to leave a paused endpoint
+- [renderer-lost-with-data-directory](bug-renderer-lost-with-data-directory.md): `--wait` passed with a dead `render` after its node lost its data
+- [renderers-share-a-name](bug-renderers-share-a-name.md): A live `render` hid a dead one with the same host name and path
+- [repeated-guard-set-blocks-rollback](bug-repeated-guard-set-blocks-rollback.md): Repeating `guard set` made the guard refuse a rollback
+- [repeated-halving-passes-guard](bug-repeated-halving-passes-guard.md): Repeated halving of a `ttl` emptied a guarded feed
+- [repeated-rollback-goes-too-far](bug-repeated-rollback-goes-too-far.md): A rollback that was repeated after an unknown outcome went back twice
+- [repeated-site-add-erases-labels](bug-repeated-site-add-erases-labels.md): A repeated `site add` erased labels in a bundle
+- [restore-beside-unreachable-majority](bug-restore-beside-unreachable-majority.md): A restore took silence for a stopped cluster
+- [restore-keeps-dropped-voters-trusted](bug-restore-keeps-dropped-voters-trusted.md): Voters that a restore left out stayed trusted
+- [restore-repeats-history](bug-restore-repeats-history.md): A restore could repeat a history, or start below one
+- [restore-replaces-running-witness](bug-restore-replaces-running-witness.md): `restore` into another directory replaced a running voter's witness
+- [restore-revokes-rotated-token](bug-restore-revokes-rotated-token.md): A restore revoked a token that had only been rotated
+- [restored-voter-founds-empty-cluster](bug-restored-voter-founds-empty-cluster.md): A restored voter with an unreadable store founded an empty cluster
+- [resumed-watches-fall-behind](bug-resumed-watches-fall-behind.md): Watches that resumed before the last checkpoint never caught up
+- [retired-site-enrolled-again](bug-retired-site-enrolled-again.md): The API could enrol a site that was retired for good
+- [rollback-beside-apply-deletes-keys](bug-rollback-beside-apply-deletes-keys.md): A rollback beside a feed's apply left 1 of 20,000 keys
+- [rollback-guesses-owners](bug-rollback-guesses-owners.md): A rollback over 200 applies gave a key the wrong owner
+- [rollback-passes-later-guard](bug-rollback-passes-later-guard.md): A rollback put a protected network back
+- [rollback-previous-skips-version](bug-rollback-previous-skips-version.md): `rollback --to previous` went back two versions
+- [rollback-restores-wrong-blocks](bug-rollback-restores-wrong-blocks.md): Undoing `apply --prune` or `del --prefix` lost recent keys and revived a lifted block
+- [schema-check-stall](bug-schema-check-stall.md): The schema check of one small value stopped all writes
+- [schema-error-memory](bug-schema-error-memory.md): A value that failed its schema exhausted a node's memory
+- [schema-exponent-crash](bug-schema-exponent-crash.md): One number crashed a majority of the voters
+- [shared-disk-stall-causes-elections](bug-shared-disk-stall-causes-elections.md): A stall of every voter's disk caused elections
+- [shorter-log-confirms-lost-writes](bug-shorter-log-confirms-lost-writes.md): A node far ahead of the cluster's log served lost writes as current
+- [site-that-cannot-send-blames-the-fleet](bug-site-that-cannot-send-blames-the-fleet.md): A site that could not send called every other node unreachable
+- [slow-uploads-fill-budget](bug-slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others
+- [starved-leaf-pulls-too-little](bug-starved-leaf-pulls-too-little.md): A leaf on a starved host fell more than 3 s behind
+- [status-says-writes-work-at-blocked-site](bug-status-says-writes-work-at-blocked-site.md): `status` said that writes work at a site where each one failed
+- [stolen-keys](bug-stolen-keys.md): Two powers of a stolen key that remain
+- [template-changes-stored-text](bug-template-changes-stored-text.md): Templates rendered wrong text, and let a value be HAProxy syntax
+- [traefik-keeps-old-route](bug-traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
+- [transient-disk-error-needs-restart](bug-transient-disk-error-needs-restart.md): Four seconds of fsync errors stopped a cluster until a restart
+- [two-imports-expire-guarded-feed](bug-two-imports-expire-guarded-feed.md): Two writes with a `ttl` emptied a guarded feed
+- [two-rejoins-shrink-quorum](bug-two-rejoins-shrink-quorum.md): Two rejoins at once could shrink five voters to three
+- [unguarded-read-of-truncated-chunk](bug-unguarded-read-of-truncated-chunk.md): A truncated chunk crashed a node during verify
+- [unreserved-responses](bug-unreserved-responses.md): Large HTTP responses were outside the memory budget
+- [unsent-body](bug-unsent-body.md): A body that was never sent held its connection for good
+- [verify-joins-older-run](bug-verify-joins-older-run.md): `verify` reported an index from before its own start
+- [voter-takes-name-of-retired-site](bug-voter-takes-name-of-retired-site.md): A voter could be replaced by one that can never join
+- [vouch-forks-history](bug-vouch-forks-history.md): A vouch forked the log within one history
+- [wait-counts-other-history](bug-wait-counts-other-history.md): `wait` confirmed an index that a restore had lost
+- [wait-passes-before-nginx-reloads](bug-wait-passes-before-nginx-reloads.md): `--wait` passed before nginx had reloaded
+- [waiting-import-blocks-forwarded-writes](bug-waiting-import-blocks-forwarded-writes.md): A waiting import blocked forwarded writes from all nodes
+- [waiting-reads-hold-memory](bug-waiting-reads-hold-memory.md): Waiting reads held the memory of all readers, even after their token was revoked
+- [wall-clocks-expire-keys-early](bug-wall-clocks-expire-keys-early.md): Wrong wall clocks expired keys early
+- [watches-decode-unsent-values](bug-watches-decode-unsent-values.md): One small put ended a replica whose etcd watches followed a large value
+- [write-outage-banner-scrolls-away](bug-write-outage-banner-scrolls-away.md): The dashboard's banner for a write outage scrolled out of view
+- [yaml-records-change-numbers](bug-yaml-records-change-numbers.md): YAML records changed keys and values that look like numbers
+- [zero-ttl-is-permanent](bug-zero-ttl-is-permanent.md): `put --ttl 0s` stored a permanent key

@@ -1,0 +1,45 @@
+package docs
+
+import (
+	"io/fs"
+	"maps"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+)
+
+var (
+	knownIssuePattern      = regexp.MustCompile(`(?m)^- \*\*(.+?)\.\*\*`)
+	expectedFailurePattern = regexp.MustCompile(`testutil\.ExpectFailure\(t,\s+"([^"]+)"`)
+)
+
+func TestKnownIssuesMatchTheExpectedFailures(t *testing.T) {
+	repository := os.DirFS("../..")
+	readme, err := fs.ReadFile(repository, "README.md")
+	testutil.RequireNoError(t, err)
+	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	listed, tested := map[string]bool{}, map[string]bool{}
+	addMatches := func(titles map[string]bool, pattern *regexp.Regexp, text string) {
+		for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+			titles[strings.ToLower(strings.ReplaceAll(match[1], "`", ""))] = true
+		}
+	}
+	addMatches(listed, knownIssuePattern, section)
+	testutil.RequireNoError(t, fs.WalkDir(repository, ".", func(name string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(name, "_test.go") {
+			return err
+		}
+		text, err := fs.ReadFile(repository, name)
+		addMatches(tested, expectedFailurePattern, string(text))
+		return err
+	}))
+	if !maps.Equal(listed, tested) {
+		t.Errorf("README.md lists the known issues %q, but the expected failures are %q",
+			slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(tested)))
+	}
+}
