@@ -8,7 +8,22 @@ import (
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
 )
 
-// forEachNarrowLink runs test with a replica whose link carries a quarter more than it receives.
+// narrowLink leaves the link of site a quarter more than it receives.
+func narrowLink(fleet *Fleet, site *Node) {
+	initialBytes := site.Host.BytesReceived
+	fleet.RunFor(2 * time.Second)
+	site.Host.LinkRate = (site.Host.BytesReceived - initialBytes) / 2 * 5 / 4
+}
+
+// runAdmittedBurst commits what admission lets through before it has a report, and then the floor.
+func runAdmittedBurst(fleet *Fleet) {
+	fleet.Load.BytesPerSecond = 3 * ReferenceLoad.BytesPerSecond
+	fleet.ScheduleAfter(700*time.Millisecond, func() {
+		fleet.Load.BytesPerSecond = ReferenceLoad.BytesPerSecond * 11 / 10
+	})
+}
+
+// forEachNarrowLink runs test in fleets of several shapes, after narrowLink.
 func forEachNarrowLink(t *testing.T, test func(t *testing.T, fleet *Fleet, site *Node)) {
 	for _, size := range []struct{ replicaCount, regionCount int }{{2, 1}, {6, simnet.RegionCount}, {12, 1}} {
 		for _, loss := range []float64{0, 0.05} {
@@ -18,22 +33,16 @@ func forEachNarrowLink(t *testing.T, test func(t *testing.T, fleet *Fleet, site 
 				config.Conditions.Loss = loss
 				fleet := startLoadedFleet(config)
 				site := fleet.Replicas[size.replicaCount-1]
-				initialBytes := site.Host.BytesReceived
-				fleet.RunFor(2 * time.Second)
-				site.Host.LinkRate = (site.Host.BytesReceived - initialBytes) / 2 * 5 / 4
+				narrowLink(fleet, site)
 				test(t, fleet, site)
 			})
 		}
 	}
 }
 
-// The burst is what admission lets through before it has a report, and the load after it is the floor.
 func TestNarrowLinkRecoversFromBurstInOrder(t *testing.T) {
 	forEachNarrowLink(t, func(t *testing.T, fleet *Fleet, site *Node) {
-		fleet.Load.BytesPerSecond = 3 * ReferenceLoad.BytesPerSecond
-		fleet.ScheduleAfter(700*time.Millisecond, func() {
-			fleet.Load.BytesPerSecond = ReferenceLoad.BytesPerSecond * 11 / 10
-		})
+		runAdmittedBurst(fleet)
 		report := measureFleet(t, fleet, 6*time.Second)
 		requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
 		requireAtMost(t, "jumps", report.JumpCount, 0)
