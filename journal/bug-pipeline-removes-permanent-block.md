@@ -23,6 +23,9 @@ of the previous release, each pipeline is sent twice, and the node checks the st
 - Steps called the rules themselves, and missed the schema check when that moved. Invalid values were acknowledged and reached watchers. Steps and transactions now share `checkRules`.
 - Under a percentage guard each step scanned the prefix again, past 200,000 temporary blocks, and held its lock for over 10 s. Steps now share a lower bound of each count
   (`TestStepsShareTheScansOfAPercentageGuard`).
+  At first every expiring put lowered those bounds, so a small rule set was still scanned at each step (`TestTemporaryBlocksDoNotMakeStepsScanAgain`).
+- Each `EXPIRE` of one large value put it again, outside the memory budget, and 40 short pipelines ended a replica. A pipeline is now divided once it repeats 64 KiB
+  (`TestPipelineDoesNotRepeatALargeValueInOneCommit`).
 - Beside an older leader, a pipeline that repeated a key was halved down to single commands: 1,600 commits instead of 4.
 
 **Tests.** `TestRandomPipelinesEqualTheirCommandsInOrder` (11 of 40 seeds failed before), `TestPipelinedTTLDoesNotRemoveAPermanentKeyOfARuleSet`,

@@ -214,3 +214,12 @@ func TestExistsOfASetWithASeparatorInItsName(t *testing.T) {
 		return nil
 	})
 }
+
+func TestPipelineDoesNotRepeatALargeValueInOneCommit(t *testing.T) {
+	f := startFixture(t, Config{})
+	start := f.putPairs("k", strings.Repeat("v", 2*maxPipelinedSize))
+	f.connect().runPipeline(authenticate + strings.Repeat("EXPIRE k 100 => :1\n", 8))
+	if commitCount := f.Store.Head().Index - start; commitCount != 8 {
+		t.Errorf("8 copies of the value took %d commits, expected one each", commitCount)
+	}
+}

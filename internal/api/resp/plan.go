@@ -22,6 +22,10 @@ const maxBlockInterval = 250 * time.Millisecond
 // memberValue is the value of a key that SADD creates. A list file gives the same.
 var memberValue = []byte("1")
 
+// errRepeatedValues divides a pipeline. No client sees it.
+var errRepeatedValues = errcode.New(errcode.TooLarge, "the commands put over %d bytes of values again",
+	maxPipelinedSize)
+
 // dependency is the property of a stored key that a command depends on. Each value includes the previous one.
 type dependency uint8
 
@@ -70,6 +74,8 @@ type writePlan struct {
 	stepKeys []*plannedKey
 	// putKeys holds the keys that the commands have put, and not deleted since.
 	putKeys btree.Set[string]
+	// repeatedSize counts the bytes of the values that steps put again, which no reservation covers.
+	repeatedSize int
 	// emptySetConditions confirm that the names which SETNX takes are no sets. They are sent if they fit.
 	emptySetConditions []txn.Condition
 	// counts holds the replyCount of each command, apart from deferredCounts.
@@ -202,6 +208,11 @@ func (p *writePlan) planKey(commandIndex int, key *plannedKey, value []byte) (er
 		}
 		if command.rules.ifLater {
 			ttl = max(ttl, key.ttl) // If it is unknown which is later, the key must outlast both.
+		}
+		if key.isChanged && p.isPipeline {
+			if p.repeatedSize += len(key.value); p.repeatedSize > maxPipelinedSize {
+				return errRepeatedValues
+			}
 		}
 		exists, value = command.effect == effectPersist || ttl > 0, key.value
 	}

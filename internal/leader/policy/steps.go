@@ -12,16 +12,23 @@ type measure struct {
 	isOneSet, hasTemporary bool
 }
 
+// lowerBound says that isCounted selects at least keyCount of keys.
+type lowerBound struct {
+	keys      kv.Range
+	isCounted func(*kv.Item) bool
+	keyCount  int
+}
+
 // StepCounts lets the consecutive steps of one request share the scans of their percentages.
 type StepCounts struct {
 	// opCount is that of the remaining steps. A scan counts that many more keys than it needs.
 	opCount     int
-	lowerBounds map[measure]int
+	lowerBounds map[measure]*lowerBound
 }
 
 // ShareCounts returns rules for checking the steps of a request of opCount operations, in order.
 func (rules Rules) ShareCounts(opCount int) (Rules, *StepCounts) {
-	counts, sharing := &StepCounts{opCount: opCount, lowerBounds: map[measure]int{}}, make(Rules, len(rules))
+	counts, sharing := &StepCounts{opCount: opCount, lowerBounds: map[measure]*lowerBound{}}, make(Rules, len(rules))
 	for i, rule := range rules {
 		sharing[i] = new(*rule)
 		sharing[i].stepCounts = counts
@@ -29,13 +36,17 @@ func (rules Rules) ShareCounts(opCount int) (Rules, *StepCounts) {
 	return sharing, counts
 }
 
-// FinishStep allows for the keys that ops, which are puts and deletes, may have taken out of any measure.
-func (s *StepCounts) FinishStep(ops []kv.Op) {
+// FinishStep allows for the keys of before that ops, which are puts and deletes, may take out of a measure.
+func (s *StepCounts) FinishStep(before kv.Reader, ops []kv.Op) {
 	s.opCount -= len(ops)
 	for i := range ops {
-		if ops[i].Kind != kv.Put || ops[i].ExpiresAt != 0 {
-			for name := range s.lowerBounds {
-				s.lowerBounds[name]--
+		if len(s.lowerBounds) == 0 || ops[i].Kind == kv.Put && ops[i].ExpiresAt == 0 {
+			continue
+		}
+		item, found := before.GetItem(kv.User, ops[i].Key)
+		for _, bound := range s.lowerBounds {
+			if found && bound.keys.Contains(item.Key) && bound.isCounted(&item) {
+				bound.keyCount--
 			}
 		}
 	}
@@ -51,10 +62,11 @@ func (s *StepCounts) measureShare(
 		return 0, false
 	}
 	if s != nil {
-		if spareCount = s.opCount; isWithinLimit(s.lowerBounds[name]) {
-			return s.lowerBounds[name], false
+		if bound := s.lowerBounds[name]; bound != nil && isWithinLimit(bound.keyCount) {
+			return bound.keyCount, false
 		}
-		defer func() { s.lowerBounds[name] = keyCount }()
+		spareCount = s.opCount
+		defer func() { s.lowerBounds[name] = &lowerBound{keys, isCounted, keyCount} }()
 	}
 	var item kv.Item
 	for item = range state.Scan(kv.User, keys) {

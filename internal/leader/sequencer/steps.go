@@ -24,7 +24,7 @@ func (e *Evaluation) checkSteps(state kv.Reader) error {
 		if err := e.checkRules(before, rules.Match(writes), writes); err != nil {
 			return err
 		}
-		counts.FinishStep(step)
+		counts.FinishStep(before, step)
 		before.Push(writeset.Layer{Set: writes, Index: stepIndex})
 	}
 	return nil

@@ -47,3 +47,21 @@ func TestStepsShareTheScansOfAPercentageGuard(t *testing.T) {
 		t.Errorf("%d steps scanned %d keys, of %d", 2*pairCount, state.keyCount, len(stored))
 	}
 }
+
+func TestTemporaryBlocksDoNotMakeStepsScanAgain(t *testing.T) {
+	const pairCount, blockCount = 40, 200
+	stored := []kv.Op{system.Guards.Put("b/", system.Guard{MaxChangePercent: new(100)}), {Key: []byte("b/own")}}
+	request := &txn.Request{StepOpCounts: slices.Repeat([]uint64{1}, 2*pairCount)}
+	for i := range blockCount {
+		block := fmt.Appendf(nil, "b/block%d", i)
+		if stored = append(stored, kv.Op{Key: block, ExpiresAt: 1 << 40}); i < pairCount {
+			request.Ops = append(request.Ops, kv.Op{Key: []byte("b/own"), Value: []byte{byte(i)}})
+			request.Ops = append(request.Ops, kv.Op{Key: block, TTL: 1 << 41})
+		}
+	}
+	state := &scanCounter{Reader: kvtest.Model{}.ApplyOps(2, stored)}
+	testutil.RequireNoError(t, PreviewRules(t.Context(), state, request, 1, nil, nil, func(int) error { return nil }))
+	if state.keyCount > 5*len(stored) {
+		t.Errorf("%d steps scanned %d keys, of %d", 2*pairCount, state.keyCount, len(stored))
+	}
+}
