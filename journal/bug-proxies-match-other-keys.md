@@ -8,7 +8,7 @@
 
 **Fix.** `haproxy-ip-map` writes IPv4 networks in their mapped IPv6 form. HAProxy tries that form for an IPv4 client, and its second lookup finds no IPv4 entry.
 
-In nginx only a regular expression respects case, and those are tried one by one. A file inside the `map` block cannot name the source variable, so it cannot check a match from the hash table.
+**Failed attempt, for nginx.** Only a regular expression respects case, and those are tried one by one. A file inside the `map` block cannot name the source variable, so it cannot check a match from the hash table.
 CPU time of a request that misses, in nginx 1.22, as the mean of 300:
 
 | Keys | Hash table | Regular expressions |
@@ -18,11 +18,10 @@ CPU time of a request that misses, in nginx 1.22, as the mean of 300:
 | 10,000 | 38 µs | 706 µs |
 | 100,000 | 68 µs | 8,071 µs |
 
-So up to 10,000 keys that are not host names are now exact.
+So up to 10,000 keys that are not host names were written as regular expressions. A second tester (a model) showed that this misroutes traffic, because a match also resets `$1`.
+With the key `shop.example:8443` and `proxy_pass http://$pool/$1`, which the released manual allows, the backend got `/` for `/api/orders/7` after an upgrade of `render`, and `--wait` passed.
+That is worse than the bug, so the change was undone.
 
-**Still open.** Larger maps and host names ignore case, which `TestNginxMapMatchesTheCaseOfEveryKey` shows. At 8 ms a request an upgrade would take a proxy down, and a refusal would freeze its rules.
-A regular expression also resets `$1`, which would misroute the common `proxy_pass http://$pool/$1`, while `$host` is in lower case already.
+**Still open.** `nginx-map` ignores case, which `TestNginxMapMatchesTheCaseOfEveryKey` shows. A `map` has only these two kinds of key, so no file both matches exactly and keeps `$1`.
 
-**Cost.** The times above, and `$1` after a match of such a key.
-
-**Test.** `TestNginxMapMatchesCase`, and on the real programs `TestNginxMapAgreesWithLookups` and `TestHAProxyIPMapIgnoresEmbeddedIPv4Addresses`.
+**Test.** `TestNginxMapKeepsShortKeysInItsHashTable`, and on the real programs `TestNginxMapAgreesWithLookups` and `TestHAProxyIPMapIgnoresEmbeddedIPv4Addresses`.

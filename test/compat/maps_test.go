@@ -15,7 +15,6 @@ import (
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
-	"github.com/hulvane/epilog/internal/store/match"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -240,11 +239,11 @@ func TestNginxMapAgreesWithLookups(t *testing.T) {
 	}
 	values := m.storeKeys("routes/", keys)
 	findExpected := func(subject string) string {
-		// nginx ignores the ASCII case of a host name, unless that would make two keys equal.
+		// nginx ignores ASCII case, unless that would make two keys equal.
 		variants := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(keys))), func(key string) bool {
 			return len(key) != len(subject) || foldASCIICase(key) != foldASCIICase(subject)
 		})
-		if _, isKey := values[subject]; !isKey && len(variants) == 1 && match.IsHostName(variants[0]) {
+		if _, isKey := values[subject]; !isKey && len(variants) == 1 {
 			subject = variants[0]
 		}
 		return m.lookUpExactKey(subject)

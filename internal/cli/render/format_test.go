@@ -3,7 +3,7 @@ package render
 import (
 	"bufio"
 	"cmp"
-	"fmt"
+	"errors"
 	"strings"
 	"testing"
 
@@ -44,8 +44,8 @@ func TestMapsEscapeOrRefuseSyntax(t *testing.T) {
 		{Item{"default", "x"}, `"\\default" "x";`, "default x"},
 		{Item{"~.*", "x"}, `"\\~.*" "x";`, "~.* x"},
 		{Item{"a", "$http_cookie"}, "", "a $http_cookie"},
-		{Item{"a b", "x"}, `"~^a b\\z" "x";`, ""},
-		{Item{"#a", "x"}, `"~^#a\\z" "x";`, ""},
+		{Item{"a b", "x"}, `"a b" "x";`, ""},
+		{Item{"#a", "x"}, `"#a" "x";`, ""},
 		{Item{"a", " x"}, `"a" " x";`, ""},
 		{Item{"a", "x\nb y"}, "", ""},
 		{Item{"a\tb", "x"}, "", ""},
@@ -75,31 +75,27 @@ func TestNginxMapAvoidsWhatItsHashTableRefuses(t *testing.T) {
 		t.Errorf("warnings = %q, expected map_hash_bucket_size 128", warnings)
 	}
 	checkFormat(t, NewNginxMapFormatter(128), `"`+long+`" "x";`, Item{long, "x"})
-	checkFormat(t, NewNginxMapFormatter(64), `"~^A\\.\\z" "1";`+"\n"+`"~^B\\z" "2";`+"\n"+`"~^a\\.\\z" "3";`,
+	checkFormat(t, NewNginxMapFormatter(64), `"~^A\\.\\z" "1";`+"\n"+`"B" "2";`+"\n"+`"~^a\\.\\z" "3";`,
 		Item{"A.", "1"}, Item{"B", "2"}, Item{"a.", "3"})
 }
 
-func TestNginxMapMatchesCase(t *testing.T) {
-	checkFormat(t, NewNginxMapFormatter(64), `"/404" "1";`+"\n"+`"~^/sale\\z" "2";`, Item{"/404", "1"}, Item{"/sale", "2"})
+// A regular expression in a map would reset the captures of the request's location.
+func TestNginxMapKeepsShortKeysInItsHashTable(t *testing.T) {
+	for _, key := range []string{"shop.example:8443", "/sale", "Tenant1", "2001:db8::1"} {
+		checkFormat(t, NewNginxMapFormatter(64), `"`+key+`" "x";`, Item{key, "x"})
+	}
 }
 
 func TestNginxMapMatchesTheCaseOfEveryKey(t *testing.T) {
-	manyPaths := make([]Item, maxExactKeyCount+1)
-	for i := range manyPaths {
-		manyPaths[i].Key = fmt.Sprintf("/sale/%05d", i)
-	}
-	for _, items := range [][]Item{{{Key: "shop.example"}}, manyPaths} {
-		testutil.ExpectFailure(t, "nginx ignores the case of host names, and of the keys of a large map", func() error {
-			var content strings.Builder
-			output := &Output{Writer: bufio.NewWriter(&content)}
-			err := NewNginxMapFormatter(64)(output, &Snapshot{Items: items})
-			testutil.RequireNoError(t, cmp.Or(err, output.Flush()))
-			if strings.Contains(content.String(), `"`+items[0].Key+`"`) {
-				return fmt.Errorf("key %q is in the hash table", items[0].Key)
-			}
-			return nil
-		})
-	}
+	testutil.ExpectFailure(t, "nginx ignores the case of a map's keys", func() error {
+		var content strings.Builder
+		output, snapshot := &Output{Writer: bufio.NewWriter(&content)}, &Snapshot{Items: []Item{{Key: "/sale"}}}
+		testutil.RequireNoError(t, cmp.Or(NewNginxMapFormatter(64)(output, snapshot), output.Flush()))
+		if strings.Contains(content.String(), `"/sale"`) {
+			return errors.New("the key /sale is in the hash table, so it also matches /SALE")
+		}
+		return nil
+	})
 }
 
 func TestNetworkFormatsOmitKeysThatNeverMatch(t *testing.T) {

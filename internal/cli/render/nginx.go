@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/hulvane/epilog/internal/base/plural"
-	"github.com/hulvane/epilog/internal/store/match"
 )
 
 const (
@@ -22,9 +21,6 @@ const (
 	// map_hash_max_size hold at 4 KiB each. A lookup scans one bucket, and nginx
 	// refuses to start if any exceeds 64 KiB.
 	nginxDefaultHashCapacity = 2048 * 4096
-	// maxExactKeyCount bounds the keys that are regular expressions for the sake of their case.
-	// Each adds about 70 ns to every request that misses the hash table.
-	maxExactKeyCount = 10_000
 )
 
 var nginxEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
@@ -35,23 +31,17 @@ var nginxEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 //
 // nginx refuses to start if a key does not fit a bucket, or if two keys differ only
 // in case. Such keys are written as regular expressions, which it tries one by one.
-// Its hash table also ignores case, so the same goes for other keys whose case matters.
 func NewNginxMapFormatter(bucketSize int) Formatter {
 	return func(output *Output, snapshot *Snapshot) error {
 		output.writeStrings(fileHeader)
 		caseConflicts := findCaseConflicts(snapshot)
-		exactKeyCount := countCaseSensitiveKeys(snapshot)
-		if exactKeyCount > maxExactKeyCount {
-			output.addWarning("nginx ignores the case of every key: %d are not host names, over the limit of %d",
-				exactKeyCount, maxExactKeyCount)
-		}
 		var longKeyCount, requiredBucketSize, totalEntrySize int
 		for _, item := range snapshot.Items {
 			entrySize := computeNginxEntrySize(item.Key)
 			totalEntrySize += entrySize
 			var pattern string
 			switch {
-			case caseConflicts[item.Key], exactKeyCount <= maxExactKeyCount && isCaseSensitive(item.Key):
+			case caseConflicts[item.Key]:
 				pattern = `~^` + regexp.QuoteMeta(item.Key) + `\z`
 			case entrySize+nginxPointerSize > bucketSize:
 				pattern = `~*^` + regexp.QuoteMeta(item.Key) + `\z`
@@ -78,23 +68,6 @@ func NewNginxMapFormatter(bucketSize int) Formatter {
 		}
 		return nil
 	}
-}
-
-// isCaseSensitive reports whether key has an ASCII letter and is not a host name, which nginx's $host
-// has in lower case.
-func isCaseSensitive(key string) bool {
-	return !match.IsHostName(key) && strings.ContainsFunc(key, func(character rune) bool {
-		return 'a' <= toLowerASCII(character) && toLowerASCII(character) <= 'z'
-	})
-}
-
-func countCaseSensitiveKeys(snapshot *Snapshot) (count int) {
-	for _, item := range snapshot.Items {
-		if isCaseSensitive(item.Key) {
-			count++
-		}
-	}
-	return count
 }
 
 // computeNginxEntrySize returns the size of key in a hash bucket: a pointer, a
