@@ -10,6 +10,9 @@
 
 **Rejected.** Keeping the last file: one bad key from any writer would hold back every later block. Converting the key: the proxy would match what Epilog does not.
 
-**Cost.** `render --once` exits with 1 while such a key exists.
+**Regression.** At first `render --once` also exited with 1. A second tester (a model) showed that one such key then kept the examples' start scripts from starting the proxy.
+It now logs a warning, reports the failure to the site, and exits with 0.
 
-**Test.** `TestWaitFailsWhileARenderedFileLacksANetwork`.
+**Cost.** `--wait` for the prefix and `status --stale` fail while such a key exists.
+
+**Tests.** `TestWaitFailsWhileARenderedFileLacksANetwork` and `TestSingleRenderingThatLacksANetworkLetsTheProxyStart`.

@@ -101,3 +101,12 @@ func TestWaitFailsWhileARenderedFileLacksANetwork(t *testing.T) {
 	}
 	cluster.RequireSuccess("wait", cluster.RequireCommit("del", "b/2001:DB8::1", "--exact-keys"), "--prefix", "b/")
 }
+
+func TestSingleRenderingThatLacksANetworkLetsTheProxyStart(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	cluster.RequireSuccess("put", "b/2001:DB8::1", "1", "--exact-keys")
+	cluster.RequireExit(0, "lacks a rule",
+		"render", "--once", "--prefix", "b/", "--format", "nginx-geo", "--output", "b.geo")
+	cluster.RequireExit(9, "", "status", "--stale")
+}

@@ -52,15 +52,13 @@ type mapTest struct {
 	t      *testing.T
 	client *client.Client
 	random *rand.Rand
-	// renderExitCode is 1 once a key is a network that lookups cannot match.
-	renderExitCode int
 }
 
 func startMapTest(t *testing.T, program string) *mapTest {
 	requireProgram(t, program)
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)
-	return &mapTest{cluster, t, cluster.NewClient(), rand.New(rand.NewPCG(1, 2)), 0}
+	return &mapTest{cluster, t, cluster.NewClient(), rand.New(rand.NewPCG(1, 2))}
 }
 
 // drawText joins from 1 to maxCount random parts.
@@ -93,7 +91,7 @@ func (m *mapTest) storeKeys(prefix string, keys []string) map[string]string {
 func (m *mapTest) renderPrefix(prefix, format string, arguments ...string) (path, log string) {
 	path = filepath.Join(m.t.TempDir(), "rendered.map")
 	command := []string{"render", "--once", "--prefix", prefix, "--format", format, "--output", path}
-	return path, m.RequireExit(m.renderExitCode, "", append(command, arguments...)...).Stderr
+	return path, m.RequireExit(0, "", append(command, arguments...)...).Stderr
 }
 
 func (m *mapTest) startHAProxy(converter, mapPath string) (address string) {
@@ -309,7 +307,6 @@ func TestHAProxyIPMapAgreesWithLookups(t *testing.T) {
 	path, _ := m.renderPrefix("block/", "haproxy-map")
 	m.compareAnswers("haproxy-map", m.startHAProxy("map_ip", path), subjects, m.lookUpAddress)
 	m.storeKeys("block/", invalidNetworkKeys)
-	m.renderExitCode = 1
 	path, _ = m.renderPrefix("block/", "haproxy-ip-map")
 	m.compareAnswers("haproxy-ip-map", m.startHAProxy("map_ip", path), subjects, m.lookUpAddress)
 }
@@ -331,7 +328,6 @@ func TestNginxGeoAgreesWithLookups(t *testing.T) {
 	m := startMapTest(t, "nginx")
 	keys, subjects := m.drawNetworks()
 	m.storeKeys("block/", append(keys, invalidNetworkKeys...))
-	m.renderExitCode = 1
 	_, err := m.client.Put(t.Context(), "block/10.9.9.9", []byte("$remote_addr"))
 	testutil.RequireNoError(t, err)
 	path, _ := m.renderPrefix("block/", "nginx-geo")

@@ -20,6 +20,9 @@ import (
 // errFileIsNewer reports that another process has rendered a later index.
 var errFileIsNewer = errors.New("the file is newer")
 
+// errRuleOmitted reports that the file is installed and reloaded without a key that cannot match.
+var errRuleOmitted = errors.New("lacks a rule")
+
 // File is an output file and the shell commands that validate and activate it.
 type File struct {
 	// Path may be a symbolic link, whose target is then replaced.
@@ -67,7 +70,7 @@ func (f *File) install(
 		return result, err
 	}
 	return result, stepError{
-		apitypes.RenderFormat, fmt.Errorf("%s is installed, but lacks a rule: %w", f.Path, candidate.omission),
+		apitypes.RenderFormat, fmt.Errorf("%s is installed, but %w: %w", f.Path, errRuleOmitted, candidate.omission),
 	}
 }
 

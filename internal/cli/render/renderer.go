@@ -62,6 +62,10 @@ func (r *Renderer) RenderOnce(ctx context.Context) error {
 	if errors.Is(err, errFileIsNewer) {
 		r.Logger.Info("another process has rendered a later index", "path", r.File.Path)
 		return nil
+	} else if errors.Is(err, errRuleOmitted) {
+		// The site's status has the failure. An exit code would keep a start script from starting the proxy.
+		r.Logger.Warn(err.Error())
+		return nil
 	}
 	return err
 }
