@@ -10,6 +10,9 @@ found the file current and never reloaded. `--wait` passed.
 **Fix.** Every rename writes the marker. It has random content, and a reload removes it only if that is unchanged, so a rename by another process during the
 reload is not forgotten either.
 
+**A second case.** Another tester (a model) let `render --once` overtake a running `render` during its `--check`. The running one found the file newer and confirmed its index,
+but reloaded only at its retry 5 s later. It now runs the pending reload first.
+
 **Cost.** One more reload when a service starts that way, and one more sync for each rename.
 
-**Test.** `TestInstallChecksRenamesAndReloads`.
+**Tests.** `TestInstallChecksRenamesAndReloads` and `TestInstallReloadsANewerFile`.

@@ -2,6 +2,7 @@ package render
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -62,7 +63,10 @@ func (f *File) install(
 	if err := f.prepareCandidate(ctx, candidate); err != nil {
 		return result, fmt.Errorf("%s is unchanged: %w", f.Path, err)
 	}
-	if err := f.commitCandidate(candidate, snapshot, supersededIndex); err != nil {
+	if err := f.commitCandidate(candidate, snapshot, supersededIndex); errors.Is(err, errFileIsNewer) {
+		// The other process may have no reload command.
+		return result, cmp.Or(f.reloadIfPending(ctx, path), err)
+	} else if err != nil {
 		return result, err
 	}
 	result.isChanged = candidate.isChanged

@@ -89,6 +89,19 @@ func TestInstallRefusesAnOlderIndex(t *testing.T) {
 	}
 }
 
+func TestInstallReloadsANewerFile(t *testing.T) {
+	file := newTestFile(t)
+	testutil.RequireNoError(t, installContent(t, file, 12, "newer"))
+	file.ReloadCommand = "false"
+	if err := installContent(t, file, 11, "older"); err == nil || errors.Is(err, errFileIsNewer) {
+		t.Errorf("error = %v, expected the failure of the reload", err)
+	}
+	file.ReloadCommand = `cat "$EPILOG_RENDER_FILE" >> reloads`
+	if err := installContent(t, file, 11, "older"); !errors.Is(err, errFileIsNewer) || readFile("reloads") != "newer" {
+		t.Errorf("error = %v, reloads = %q, expected one reload of the newer file", err, readFile("reloads"))
+	}
+}
+
 func TestInstallSetsTheMode(t *testing.T) {
 	file := newTestFile(t)
 	testutil.RequireNoError(t, installContent(t, file, 1, "secret"))
