@@ -11,6 +11,9 @@ search for it. JSON numbers were strings. The built-in `index` returns nil.
 **Fix.** `haproxy` refuses `%`, as `nginx` refuses `$`; doubling it would be wrong in other arguments. The built-in functions that print refuse a marker at
 once. Integers and zero are numbers. `index` gives null.
 
+**Regression.** A second tester (a model) showed that `printf "%s"` of a JSON integer, which had worked, then installed `%!s(int64=8080)`. An integer now also prints
+as text, and `printf` fails on any verb that does not fit.
+
 **Cost.** A template that compares a JSON integer with a string now fails, and one that needs `%` must use `raw`.
 
 **Test.** `TestTemplatesRequireEscaping`.

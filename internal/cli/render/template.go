@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"reflect"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"text/template"
 )
@@ -36,6 +38,19 @@ func (storedNull) String() string { return unescapedMarker + "null" + unescapedM
 
 func (storedNull) MarshalJSON() ([]byte, error) { return []byte("null"), nil }
 
+// storedInteger is a JSON integer: a number in a condition or comparison, which also prints as text.
+type storedInteger int64
+
+func (i storedInteger) String() string { return strconv.FormatInt(int64(i), 10) }
+
+func (i storedInteger) Format(state fmt.State, verb rune) {
+	var operand any = int64(i)
+	if verb == 's' || verb == 'q' {
+		operand = i.String()
+	}
+	fmt.Fprintf(state, fmt.FormatString(state, verb), operand)
+}
+
 type templateItem struct{ Key, FullKey, Value storedText }
 
 type templateData struct {
@@ -57,14 +72,36 @@ var templateFunctions = template.FuncMap{
 	"html":     refuseUnescaped(template.HTMLEscaper),
 	"js":       refuseUnescaped(template.JSEscaper),
 	"urlquery": refuseUnescaped(template.URLQueryEscaper),
-	"printf": func(format string, arguments ...any) (string, error) {
-		return fmt.Sprintf(format, arguments...), checkEscaped(fmt.Sprint(arguments...))
-	},
+	"printf":   formatText,
+}
+
+// formatText is printf, which fails where fmt would describe a wrong verb or operand count in its result.
+func formatText(format string, arguments ...any) (string, error) {
+	// Without the operands' text and the literal percent signs, only such a description has "%!".
+	blanked := slices.Clone(arguments)
+	for i, argument := range blanked {
+		if value := reflect.ValueOf(argument); value.Kind() == reflect.String {
+			blanked[i] = reflect.Zero(value.Type()).Interface()
+		}
+	}
+	if err := checkEscaped(fmt.Sprint(arguments...)); err != nil {
+		return "", err
+	}
+	text := fmt.Sprintf(format, arguments...)
+	if strings.Contains(fmt.Sprintf(strings.ReplaceAll(format, "%%", ""), blanked...), "%!") {
+		return "", fmt.Errorf("the format %.200q does not fit its operands: %.200q", format, text)
+	}
+	return text, nil
 }
 
 // refuseUnescaped makes convert fail on a marker, which its caller could otherwise cut or encode.
 func refuseUnescaped(convert func(...any) string) func(...any) (string, error) {
 	return func(arguments ...any) (string, error) {
+		for i, argument := range arguments {
+			if integer, ok := argument.(storedInteger); ok {
+				arguments[i] = integer.String() // fmt.Sprint would put a space between two numbers.
+			}
+		}
 		return convert(arguments...), checkEscaped(fmt.Sprint(arguments...))
 	}
 }
@@ -155,9 +192,9 @@ func wrapStrings(value any) (_ any, err error) {
 		return storedText(value), nil
 	case json.Number: // As text, 0 would be true in a condition and 10 below 9.
 		if integer, err := value.Int64(); err == nil {
-			return integer, nil
+			return storedInteger(integer), nil
 		} else if number, err := value.Float64(); err == nil && number == 0 {
-			return int64(0), nil
+			return storedInteger(0), nil
 		}
 	case []any:
 		for i := 0; i < len(value) && err == nil; i++ {

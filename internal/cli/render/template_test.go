@@ -31,6 +31,16 @@ func TestTemplatesRequireEscaping(t *testing.T) {
 		{`{{index (fromJSON .Value) "a-b"}}`, `{}`, ""},
 		{`{{or (index (fromJSON .Value) "a-b") "none"}}`, `{}`, "none"},
 		{`{{index (fromJSON .Value) "a-b" 1}}`, `{"a-b":["x","y"]}`, "y"},
+		{`{{with fromJSON .Value}}{{printf "%s:%s %q" .a .b .b}}{{end}}`, `{"a":"h","b":80}`, `h:80 "80"`},
+		{`{{printf "%05d %[1]v %4[1]s" (fromJSON .Value)}}`, "80", "00080 80   80"},
+		{`{{printf "%s" (fromJSON .Value)}}`, "[80,443]", "[80 443]"},
+		{`{{printf "%d" (fromJSON .Value)}}`, "1.5", ""},
+		{`{{with fromJSON .Value}}{{print .a .b}} {{json .}}{{end}}`, `{"a":1,"b":2}`, `12 {"a":1,"b":2}`},
+		{`{{printf "%d" .Value}}`, "80", ""},
+		{`{{printf "%s %s" .Value}}`, "x", ""},
+		{`{{printf "%s" .Key .Value}}`, "x", ""},
+		{`{{printf "%s" (raw .Value)}}`, "5%!d(x)", "5%!d(x)"},
+		{`{{index (fromJSON .Value) (index (fromJSON .Value) 0)}}`, `[1,"y"]`, "y"},
 		{`{{index (fromJSON .Value) 2}}`, `["x","y"]`, ""},
 	}
 	for _, test := range tests {
