@@ -11,8 +11,11 @@ registration of the same name and token, if that has been silent for 3 s and sin
 
 The ID is a header, because a node of the third release refuses unknown JSON members, and `render` may be upgraded first.
 
+**Regression.** A second tester (a model) restarted the node within those 3 s, and the old registration stayed `silent` for good, because the order of the two was only in memory.
+The file now marks both sides of a pending succession, and loses the marks if the old one reports again.
+
 **Rejected.** An ID for each process: two processes on one file would leave a dead entry. An ID in the state file: an image that was built with `render --once` would give it to every container.
 
 **Cost.** After a reboot, `--wait` can take up to 3 s longer. If one container dies before its twin first starts, the node cannot tell that from a replacement.
 
-**Test.** `TestRenderersThatShareANameAreTrackedApart`.
+**Tests.** `TestRenderersThatShareANameAreTrackedApart` and `TestSuccessionOfARendererSurvivesARestart`.

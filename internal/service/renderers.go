@@ -84,6 +84,11 @@ func (r *rendererRecord) isSameJob(other *rendererRecord) bool {
 	return r.isSameFile(other) || r.Output == other.Output && (r.owner == other.owner || isUnowned)
 }
 
+// canSucceed reports whether r can be the replacement of earlier, which has not reported since r registered.
+func (r *rendererRecord) canSucceed(earlier *rendererRecord) bool {
+	return !r.Once && !r.registeredAt.IsZero() && earlier.isSameJob(r) && !earlier.receivedAt.After(r.registeredAt)
+}
+
 // recordReport needs the right to read the prefix of report.
 func (t *rendererTable) recordReport(caller *Caller, report apitypes.RendererReport, now time.Time) error {
 	if err := caller.checkPrefix(report.Prefix); err != nil {
@@ -127,9 +132,15 @@ func (t *rendererTable) replaceLocked(position int, record *rendererRecord) {
 	if !previous.Once {
 		record.registeredAt = previous.registeredAt
 	}
-	t.records[position] = record
 	t.isUnsaved = t.isUnsaved || record.Once != previous.Once || record.owner != previous.owner ||
-		record.FileID != previous.FileID || !slices.Equal(record.Prefix, previous.Prefix)
+		record.FileID != previous.FileID || !slices.Equal(record.Prefix, previous.Prefix) ||
+		t.hasSuccessorLocked(position)
+	t.records[position] = record
+}
+
+func (t *rendererTable) hasSuccessorLocked(position int) bool {
+	earlier := t.records[position]
+	return slices.ContainsFunc(t.records[position+1:], func(r *rendererRecord) bool { return r.canSucceed(earlier) })
 }
 
 func (t *rendererTable) deleteLocked(isDeleted func(*rendererRecord) bool) {
@@ -143,13 +154,12 @@ func (t *rendererTable) deleteLocked(isDeleted func(*rendererRecord) bool) {
 // time keep a record each.
 func (t *rendererTable) removePredecessorsLocked(output string, now time.Time) {
 	for _, successor := range slices.Clone(t.records) {
-		if successor.Output != output || successor.Once || successor.registeredAt.IsZero() {
+		if successor.Output != output {
 			continue
 		}
 		earlier := t.records[:max(slices.Index(t.records, successor), 0)]
 		position := slices.IndexFunc(earlier, func(r *rendererRecord) bool {
-			return r.isSameJob(successor) && !r.receivedAt.After(successor.registeredAt) &&
-				now.Sub(r.receivedAt) >= successionSilence
+			return successor.canSucceed(r) && now.Sub(r.receivedAt) >= successionSilence
 		})
 		if position >= 0 {
 			t.records, t.isUnsaved = slices.Delete(t.records, position, position+1), true

@@ -138,6 +138,26 @@ func TestRenderersThatShareANameAreTrackedApart(t *testing.T) {
 	requireRenderers(t, &table, now, silent, healthy)
 }
 
+func TestSuccessionOfARendererSurvivesARestart(t *testing.T) {
+	const healthy, silent = "host:/a a/ ", "host:/a a/ silent"
+	for fileIDs, expected := range map[string][]string{
+		"old new": {healthy}, "old short new": {healthy}, "twin new twin": {silent, healthy},
+	} {
+		path, now := filepath.Join(t.TempDir(), "renderers.json"), time.Now()
+		var table *rendererTable
+		for _, reportedIDs := range []string{fileIDs, "new", strings.Repeat("new ", 20)} {
+			table = &rendererTable{}
+			testutil.RequireNoError(t, table.loadFile(path, now))
+			for fileID := range strings.FieldsSeq(reportedIDs) {
+				now = now.Add(time.Second)
+				report := apitypes.RendererReport{Output: "host:/a", FileID: fileID, Prefix: []byte("a/")}
+				testutil.RequireNoError(t, table.recordReport(LocalReader, report, now))
+			}
+		}
+		requireRenderers(t, table, now, expected...)
+	}
+}
+
 func TestOnlyItsOwnerOrAWriterRemovesARenderer(t *testing.T) {
 	owner := newReader("proxy", "a/")
 	for caller, expected := range map[*Caller]errcode.Code{

@@ -39,6 +39,9 @@ type storedRenderer struct {
 	apitypes.RendererReport
 	ID    string `json:"file_id,omitempty"`
 	Owner string `json:"owner,omitempty"`
+	// IsPredecessor and IsSuccessor mark the two sides of a succession that awaits successionSilence.
+	IsPredecessor bool `json:"is_predecessor,omitzero"`
+	IsSuccessor   bool `json:"is_successor,omitzero"`
 }
 
 func decodeRendererFile(content []byte) (file rendererFile, err error) {
@@ -83,14 +86,21 @@ func (t *rendererTable) loadFile(path string, now time.Time) error {
 // addStoredLocked puts renderers before those that have registered since the start.
 func (t *rendererTable) addStoredLocked(renderers []storedRenderer) {
 	var added []*rendererRecord
+	beforeLoad := t.loadedAt.Add(-time.Nanosecond)
 	for _, stored := range renderers {
 		stored.FileID = stored.ID
 		record := &rendererRecord{
 			RendererReport: stored.RendererReport, owner: stored.Owner,
 			receivedAt: t.loadedAt, failingSince: t.loadedAt,
 		}
+		if stored.IsPredecessor {
+			record.receivedAt = beforeLoad
+		}
+		if stored.IsSuccessor {
+			record.registeredAt = beforeLoad
+		}
 		if position := slices.IndexFunc(t.records, record.isSameFile); position >= 0 {
-			t.records[position].registeredAt = time.Time{}
+			t.records[position].registeredAt = record.registeredAt
 		} else {
 			added = append(added, record)
 		}
@@ -139,8 +149,12 @@ func (t *rendererTable) saveLocked() error {
 		return nil
 	}
 	file := rendererFile{Revision: t.revision}
-	for _, record := range t.records {
-		stored := storedRenderer{record.RendererReport, record.FileID, record.owner}
+	for position, record := range t.records {
+		stored := storedRenderer{
+			RendererReport: record.RendererReport, ID: record.FileID, Owner: record.owner,
+			IsPredecessor: t.hasSuccessorLocked(position),
+			IsSuccessor:   slices.ContainsFunc(t.records[:position], record.canSucceed),
+		}
 		if record.isRepeated() {
 			stored.Index, stored.Failure = 0, apitypes.RenderSilent
 		}
