@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
@@ -63,6 +64,17 @@ func newTestCluster(t *testing.T) *testCluster {
 		})
 		requireNoError(t, err)
 		return endpoint
+	})
+}
+
+// runInVirtualTime is for a test whose outcome depends on a timeout of the nodes, which a busy machine could exceed.
+func runInVirtualTime(t *testing.T, test func(t *testing.T, cluster *testCluster)) {
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(t)
+		test(t, newClusterOnNetwork(t, func(info peer.Info) *transport.Endpoint {
+			return network.Listen(info.Name, info.Role)
+		}))
 	})
 }
 

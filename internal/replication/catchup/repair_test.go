@@ -28,34 +28,35 @@ func (c *testCluster) commitRandomValues(keyCount int) {
 }
 
 func TestDamagedChunkCostsOneChunkWhileCheckpointTrails(t *testing.T) {
-	cluster := newTestCluster(t)
-	source, damaged := cluster.addNode(peer.Voter), cluster.addNode(peer.Replica)
-	cluster.commitRandomValues(48)
-	cluster.compactLog(source, damaged)
-	manifest, _ := damaged.store.NewestCheckpoint()
-	damagedChunk := manifest.Chunks[len(manifest.Chunks)/2]
-	damageFiles(t, filepath.Join(damaged.directory, "store"), damagedChunk.Hash.String())
-	cluster.waitUntil("a read meets the damage", func() bool {
-		view := damaged.store.Acquire()
-		defer view.Release()
-		_ = slices.Collect(view.Scan(kv.User, kv.Range{}))
-		return len(damaged.store.ListDamagedChunks()) == 1
-	})
-	// The damaged node cannot write this checkpoint, which rewrites its chunk.
-	cluster.commitWrites(10)
-	cluster.commitRandomValues(1)
-	cluster.commitCheckpoint(source)
+	runInVirtualTime(t, func(t *testing.T, cluster *testCluster) {
+		source, damaged := cluster.addNode(peer.Voter), cluster.addNode(peer.Replica)
+		cluster.commitRandomValues(48)
+		cluster.compactLog(source, damaged)
+		manifest, _ := damaged.store.NewestCheckpoint()
+		damagedChunk := manifest.Chunks[len(manifest.Chunks)/2]
+		damageFiles(t, filepath.Join(damaged.directory, "store"), damagedChunk.Hash.String())
+		cluster.waitUntil("a read meets the damage", func() bool {
+			view := damaged.store.Acquire()
+			defer view.Release()
+			_ = slices.Collect(view.Scan(kv.User, kv.Range{}))
+			return len(damaged.store.ListDamagedChunks()) == 1
+		})
+		// The damaged node cannot write this checkpoint, which rewrites its chunk.
+		cluster.commitWrites(10)
+		cluster.commitRandomValues(1)
+		cluster.commitCheckpoint(source)
 
-	view := damaged.store.Acquire()
-	if _, _, found := view.Get([]byte("large/000")); !found || view.Err() != nil {
-		t.Errorf("read of an intact range: found = %v, error %v, expected the value", found, view.Err())
-	}
-	view.Release()
-	damaged.useSources(source)
-	cluster.waitUntilCurrent(damaged, 0)
-	if actual := damaged.Stats().Receiver.ReceivedBytes; actual != uint64(1+damagedChunk.Size) {
-		t.Errorf("received %d bytes, expected one chunk of %d", actual, damagedChunk.Size)
-	}
+		view := damaged.store.Acquire()
+		if _, _, found := view.Get([]byte("large/000")); !found || view.Err() != nil {
+			t.Errorf("read of an intact range: found = %v, error %v, expected the value", found, view.Err())
+		}
+		view.Release()
+		damaged.useSources(source)
+		cluster.waitUntilCurrent(damaged, 0)
+		if actual := damaged.Stats().Receiver.ReceivedBytes; actual != uint64(1+damagedChunk.Size) {
+			t.Errorf("received %d bytes, expected one chunk of %d", actual, damagedChunk.Size)
+		}
+	})
 }
 
 func TestSnapshotReplacesChunksThatNoPeerHas(t *testing.T) {

@@ -197,14 +197,15 @@ func TestInvalidSourceIsReplaced(t *testing.T) {
 }
 
 func TestVoterReplacesReplicaThatIsAlwaysBusy(t *testing.T) {
-	cluster := newTestCluster(t)
-	voter, busy := cluster.addNode(peer.Voter), cluster.addNode(peer.Replica)
-	cluster.commitWrites(100)
-	cluster.compactLog(voter, busy)
-	busy.refuseRequests(func(request protocol.Request) bool { return request.Kind != protocol.Poll })
-	receiver := cluster.addNode(peer.Replica)
-	receiver.useSources(voter, busy)
-	cluster.waitUntilCurrent(receiver, 1)
+	runInVirtualTime(t, func(t *testing.T, cluster *testCluster) {
+		voter, busy := cluster.addNode(peer.Voter), cluster.addNode(peer.Replica)
+		cluster.commitWrites(100)
+		cluster.compactLog(voter, busy)
+		busy.refuseRequests(func(request protocol.Request) bool { return request.Kind != protocol.Poll })
+		receiver := cluster.addNode(peer.Replica)
+		receiver.useSources(voter, busy)
+		cluster.waitUntilCurrent(receiver, 1)
+	})
 }
 
 func TestHigherHistoryReplacesLongerLog(t *testing.T) {
