@@ -14,3 +14,9 @@ A fixed limit that an operator sets below the floor still wins, as a token's wri
 **Cost.** An incompressible transaction now reaches a lagging site at up to 2.8 MB/s, which that site must carry. There can be up to twice as many blocks.
 
 **Test.** `TestFloorIsCommittedHoweverItIsBatched` failed at 9de40e7 in each of its five cases.
+
+**A regression,** found by an independent tester (a model): one incompressible transaction of 29 MB then ran at the floor too, and left a site with 2.3 times the rated link 7 s behind.
+While a site lags, only a transaction within a second of the floor now uses it. Larger ones fall to 1.2 times the rated cost. `TestAdmissionFollowsTheReportedLag` has that case.
+
+**What cannot all hold.** On a link with a quarter to spare, the floor, freshness and three quarters of the rated load for staging add up to more than the link. Staging yields, and
+`TestStagingGetsThreeQuartersOfTheRatedLoadWhileASiteLags` is expected to fail.

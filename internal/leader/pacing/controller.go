@@ -21,6 +21,8 @@ const (
 	BaseWriteLimit, baseStagingLimit = 2.25, 1.75
 	// Staging gets baseStagingReserve beside any rate of writes. A queue lowers that to minStagingReserve.
 	baseStagingReserve, minStagingReserve = 0.75, 0.03
+	// minStagingLimit is the cost of the floor of all tokens, in values that compress as the rated load does.
+	minStagingLimit = 1.2
 	// minWriteLimit keeps the debt of a write finite. The sequencer's floor is apart from it.
 	minWriteLimit = 0.25
 	// Up to lightRate the log is not the cause of any lag.
@@ -155,7 +157,7 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 	state.WriteLimit = max(minWriteLimit, writeCapacity*computeGain(writeMaxQueueDelay))
 	stagingGain := computeGain(stagingMaxQueueDelay)
 	stagingCapacity := max(baseStagingLimit, min(cpuLimit, c.capacity, writeCapacity*baseStagingLimit/BaseWriteLimit))
-	state.StagingLimit = max(minWriteLimit, stagingCapacity*stagingGain)
+	state.StagingLimit = max(minStagingLimit, stagingCapacity*stagingGain)
 	state.StagingReserve = max(minStagingReserve, baseStagingReserve*stagingGain)
 }
 

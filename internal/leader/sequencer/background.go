@@ -70,12 +70,16 @@ func (a *admission) getBackgroundInterval() time.Duration {
 // fragmentLimit is the uncompressed size and the weighted key count that end a fragment.
 type fragmentLimit struct{ size, keyCount int }
 
-// getFragmentLimit returns the limit of a fragment that is staged now. The floor pays for floorShare of its bytes.
-func (a *admission) getFragmentLimit(now time.Duration, floorShare float64) fragmentLimit {
+// getFragmentLimit returns the limit of a fragment that is staged now. If mayUseFloor,
+// the floor pays for floorShare of its bytes.
+func (a *admission) getFragmentLimit(now time.Duration, mayUseFloor bool, floorShare float64) fragmentLimit {
 	end := now + max(a.getBlockInterval(), minFragmentInterval)
 	getRoom := func(debtor bucket, rate float64) float64 { return rate * (end - max(debtor, now)).Seconds() }
 	fixedRate, fleetRate := a.getFillRates()
-	floorRoom := getRoom(max(a.fillFloorKeys, a.fillFloorBytes), floorBytesPerSecond/tokenShare/floorShare)
+	var floorRoom float64
+	if mayUseFloor {
+		floorRoom = getRoom(max(a.fillFloorKeys, a.fillFloorBytes), floorBytesPerSecond/tokenShare/floorShare)
+	}
 	reserveRate := min(a.bytesPerSecond*max(a.compressionRatio, 1)*minStagingShare,
 		a.convertToBytes(a.fleet.GetState().StagingReserve))
 	fixedRoom := getRoom(a.fillFixed, fixedRate) + fixedRate*a.backgroundBurst.Seconds()
@@ -90,23 +94,37 @@ func (a *admission) getMaxFragmentKeyCount() int {
 
 // getBackgroundTime returns when the limits next allow the work that has reserve. That is a block
 // interval before its debt is paid off, so that waiting for a block costs it nothing.
-func (a *admission) getBackgroundTime(reserve bucket) time.Duration {
-	interval := a.getBackgroundInterval()
-	fill := max(a.fillFixed-a.backgroundBurst, min(a.fillFleet, max(a.fillFloorKeys, a.fillFloorBytes)))
+func (a *admission) getBackgroundTime(reserve bucket, mayUseFloor bool) time.Duration {
+	interval, fill := a.getBackgroundInterval(), a.fillFleet
+	if mayUseFloor {
+		fill = min(fill, max(a.fillFloorKeys, a.fillFloorBytes))
+	}
+	fill = max(fill, a.fillFixed-a.backgroundBurst)
 	return min(fill-max(interval, minFragmentInterval/2), reserve-interval)
 }
 
 func (c *Core) nextExpiryTime() (at time.Duration, hasWork bool) {
-	return max(c.backgroundBlockTime, c.admission.getBackgroundTime(c.admission.expiryReserve)),
+	return max(c.backgroundBlockTime, c.admission.getBackgroundTime(c.admission.expiryReserve, true)),
 		c.inFlightSize <= maxInFlightSize && c.findDueExpiries() != nil
 }
 
 // nextStagingTime leaves most of the in-flight limit to ordinary writes, which
 // also bounds how long they queue behind fragments for the disks.
 func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
-	return max(c.backgroundBlockTime, c.admission.getBackgroundTime(c.admission.stagingReserve)),
-		c.inFlightSize < maxInFlightSize/8 && c.jobs.findStaging() != nil
+	mayUseFloor := c.jobs.findStaging(c.mayUseFloor) != nil
+	return max(c.backgroundBlockTime, c.admission.getBackgroundTime(c.admission.stagingReserve, mayUseFloor)),
+		c.inFlightSize < maxInFlightSize/8 && c.jobs.findStaging(isAnyJob) != nil
 }
+
+// mayUseFloor reports whether j is staged at the floor, whatever it compresses to. While a site lags, that holds only
+// for a second of the floor. A larger transaction is a burst above the rated load, and can wait.
+func (c *Core) mayUseFloor(j *job) bool {
+	submission := j.submissions[0]
+	return !c.admission.fleet.GetState().IsLimiting() ||
+		submission.size <= floorBytesPerSecond && submission.countOps() <= floorKeysPerSecond
+}
+
+func isAnyJob(*job) bool { return true }
 
 // addBackgroundWork adds the expiry and the fragment that are due to the open block. usedShare is
 // the part of the block's interval that they have taken, which is below 1 if more work did not fit.

@@ -2,9 +2,11 @@ package sequencer
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
@@ -117,4 +119,23 @@ func TestRuleSetUsesTheBurstOfAFixedLimitWithoutRefusingWrites(t *testing.T) {
 	if h.now > 100*time.Millisecond {
 		t.Errorf("half a second of the limit took %v, expected at most 100ms", h.now)
 	}
+}
+
+func TestStagingGetsThreeQuartersOfTheRatedLoadWhileASiteLags(t *testing.T) {
+	const seconds, expectedKeyCount = 2, 2 * 2250
+	h, ops, ruleSet := newHarnessWithLimit(t, 0), buildPuts("app/", 6000, 740), buildPuts("set/", 10_000, 740)
+	for _, op := range slices.Concat(ops, ruleSet) {
+		clear(op.Value[len(op.Value)/4:])
+	}
+	h.submitRequest(txn.Request{Ops: ruleSet})
+	for ; h.now < seconds*time.Second; h.runWithBusySite(10 * time.Millisecond) {
+		h.submitRequest(txn.Request{Token: writerSecret, Ops: ops[:30]})
+		ops = ops[30:]
+	}
+	testutil.ExpectFailure(t, "A lagging site slows large transactions below their reserved rate", func() error {
+		if count := h.core.jobs.list[0].staging.opCount; count < expectedKeyCount {
+			return fmt.Errorf("staged %d keys in %d s, expected %d", count, seconds, expectedKeyCount)
+		}
+		return nil
+	})
 }

@@ -67,10 +67,11 @@ func (c *Core) abortStaging(j *job) {
 
 // findStaging returns the job that sends the next fragment, or nil. Jobs take turns, so a
 // rule set does not wait for an import.
-func (q *jobQueue) findStaging() (next *job) {
+func (q *jobQueue) findStaging(isEligible func(*job) bool) (next *job) {
 	for _, j := range q.list {
 		isPaused := q.isPaused && j.staging.reference == nil && j.lock != lockHeld
-		if j.hasOpsToStage() && !isPaused && (next == nil || j.staging.lastSequence < next.staging.lastSequence) {
+		if j.hasOpsToStage() && !isPaused && isEligible(j) &&
+			(next == nil || j.staging.lastSequence < next.staging.lastSequence) {
 			next = j
 		}
 	}
@@ -90,7 +91,10 @@ func getFloorShare(requestAmount, stagedAmount int) float64 {
 // stageFragment adds one fragment to the open block. usedShare is the part of its limit that it has filled,
 // or 1 if no work is left for the rest.
 func (c *Core) stageFragment() (usedShare float64) {
-	j := c.jobs.findStaging()
+	j := c.jobs.findStaging(isAnyJob)
+	if c.now < c.admission.getBackgroundTime(c.admission.stagingReserve, false) {
+		j = c.jobs.findStaging(c.mayUseFloor)
+	}
 	j.staging.lastSequence = c.head.Sequence + 1
 	if j.staging.reference == nil {
 		// A fragment ends its block, so this ID is unique.
@@ -99,13 +103,13 @@ func (c *Core) stageFragment() (usedShare float64) {
 	submission := j.submissions[0]
 	byteShare := getFloorShare(submission.size, j.evaluation.size)
 	keyShare := getFloorShare(submission.countOps(), len(j.evaluation.ops))
-	limit := c.admission.getFragmentLimit(c.now, byteShare)
+	limit := c.admission.getFragmentLimit(c.now, c.mayUseFloor(j), byteShare)
 	fragment, size := j.staging.takeFragment(j.getStageableOps(), limit)
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
 	c.admission.addUsage(&c.admission.staging, size, fragment.Ops)
 	c.admission.chargeFillFloor(c.now, keyShare*float64(len(fragment.Ops)), byteShare*float64(size))
-	if j.hasOpsToStage() || c.jobs.findStaging() == nil {
+	if j.hasOpsToStage() || c.jobs.findStaging(isAnyJob) == nil {
 		return 1
 	}
 	return min(float64(size)/float64(limit.size), 1)
