@@ -11,7 +11,7 @@ The short queue that remains makes it a leaf. With a second and 64 KiB, the real
 
 **Cost.** The first large block after a start can wait one or two probes, of 100 ms each, at each relay.
 
-**What remains.** An uplink with a deep queue that narrows later takes the whole window once: half a second of the old rate. The site is then stale for 8 to 10 s, and recovers.
+**What remains.** An uplink with a deep queue that narrows later takes the whole window once: half a second of the old rate. In the simulator the site recovers after 8 to 10 s. On real processes, an independent tester (a model) found that it does not recover.
 A window that is small enough for that would stall every healthy relay. `TestRelayStaysFreshWhenItsUplinkNarrows` is expected to fail.
 
 **Test.** `TestRelayWithNarrowUplinkStaysFresh` gave a staleness of 15.8 s at 9de40e7.

@@ -20,7 +20,7 @@ func TestRelayStaysFreshWhenItsUplinkNarrows(t *testing.T) {
 	fleet := startLoadedFleet(buildConfig(10, 1))
 	site := fleet.Replicas[0]
 	site.Host.UplinkRate, site.Host.UplinkQueueDelay = 500_000/8, 20*time.Second
-	testutil.ExpectFailure(t, "A site whose uplink collapses into a deep queue is stale for a while", func() error {
+	testutil.ExpectFailure(t, "A site whose uplink collapses into a deep queue falls behind", func() error {
 		return checkFreshness(measureFleet(t, fleet, 5*time.Second))
 	})
 }
