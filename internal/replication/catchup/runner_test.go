@@ -197,7 +197,7 @@ func TestInvalidSourceIsReplaced(t *testing.T) {
 }
 
 func TestVoterReplacesReplicaThatIsAlwaysBusy(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T, cluster *testCluster) {
+	runInVirtualTime(t, func(_ *testing.T, cluster *testCluster) {
 		voter, busy := cluster.addNode(peer.Voter), cluster.addNode(peer.Replica)
 		cluster.commitWrites(100)
 		cluster.compactLog(voter, busy)
