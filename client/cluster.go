@@ -7,8 +7,8 @@ import (
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
-// getClusterID returns the ID of the cluster that HighestIndex belongs to, or "" before the first read.
-func (c *Client) getClusterID() string {
+// ClusterID returns the ID of the cluster that HighestIndex belongs to, or "" before the first read.
+func (c *Client) ClusterID() string {
 	id, _ := c.clusterID.Load().(string)
 	return id
 }
@@ -20,7 +20,7 @@ func (c *Client) checkCluster(request *call, response *http.Response) error {
 	if actual == "" || request.path == statusPath {
 		return nil
 	}
-	if actual != c.getClusterID() {
+	if actual != c.ClusterID() {
 		c.clusterID.Store(actual)
 	}
 	if request.clusterID != "" && request.clusterID != actual {

@@ -107,7 +107,7 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 	var deadline time.Time
 	var reported error
 	var hasTransientRefusal bool
-	request.clusterID = cmp.Or(request.clusterID, c.getClusterID())
+	request.clusterID = cmp.Or(request.clusterID, c.ClusterID())
 	isTried, backoff := make([]bool, len(c.endpoints)), minBackoff
 	for attemptCount := 1; ; attemptCount++ {
 		// Each round tries every endpoint once, from the one that is preferred by then.

@@ -32,7 +32,7 @@ type watch struct {
 func (c *Client) Watch(
 	ctx context.Context, prefix string, fromIndex uint64, options ...Option,
 ) iter.Seq2[Event, error] {
-	clusterID := c.getClusterID()
+	clusterID := c.ClusterID()
 	return func(yield func(Event, error) bool) {
 		w := &watch{client: c, yield: yield, nextIndex: fromIndex, clusterID: clusterID}
 		for {

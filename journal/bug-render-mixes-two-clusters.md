@@ -10,6 +10,9 @@ keys of both. `--wait` passed.
 **Fix.** Every read response has the header `Epilog-Cluster`. The Go client remembers it, and a call or a watch that meets another gets `HistoryMismatch`, after
 which `render` scans again. A watch keeps its own copy, because another call may have seen the change first.
 
+**Regression.** A second tester (a model) showed that a running `render` then emptied its file if it reached the rebuilt cluster before the routes did, because it still knew that the prefix had had keys.
+The state file now names the cluster, and that knowledge ends with another cluster or a lower index, in a running process as after a restart.
+
 **Cost.** One more header in each HTTP read. A node of the previous release sends none, so it is not checked.
 
-**Test.** `TestWatchDoesNotResumeInAnotherCluster`.
+**Tests.** `TestWatchDoesNotResumeInAnotherCluster` and `TestEmptyPrefixOfAnotherClusterKeepsTheFile`.

@@ -137,7 +137,8 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 	if !candidate.isChanged && !candidate.isExistingInstalled() {
 		return fmt.Errorf("another process has replaced %s meanwhile", f.Path)
 	}
-	if err := writeFileState(candidate.path, fileState{[]byte(snapshot.Prefix), snapshot.Index}); err != nil {
+	state = fileState{[]byte(snapshot.Prefix), snapshot.Index, snapshot.clusterID}
+	if err := writeFileState(candidate.path, state); err != nil {
 		return err
 	}
 	if !candidate.isChanged {

@@ -17,6 +17,8 @@ type Snapshot struct {
 	Prefix string
 	Index  uint64
 	Items  []Item
+	// clusterID is that of the cluster to which Index belongs, or "".
+	clusterID string
 }
 
 func (s *Snapshot) hasKey(key string) bool {

@@ -19,7 +19,7 @@ import (
 // mirror is a copy of the keys under a prefix at one index. It is safe for
 // concurrent use.
 type mirror struct {
-	prefix string
+	prefix, clusterID string
 	// changed is signaled after the scan, and after each event that changes a key or a value.
 	changed chan struct{}
 
@@ -50,7 +50,7 @@ func scanPrefix(
 			m.values.Load(item.Key, item.Value)
 		}
 	}
-	m.hasHeldKeys = m.values.Len() > 0
+	m.clusterID, m.hasHeldKeys = connection.ClusterID(), m.values.Len() > 0
 	syncutil.Notify(m.changed)
 	return m, nil
 }
@@ -163,6 +163,6 @@ func (m *mirror) copyTo(snapshot *Snapshot) (hasHeldKeys bool) {
 		return true
 	})
 	clear(items[len(items):cap(items)]) // Deleted keys must not stay reachable.
-	*snapshot = Snapshot{Prefix: m.prefix, Index: m.index, Items: items}
+	*snapshot = Snapshot{Prefix: m.prefix, Index: m.index, Items: items, clusterID: m.clusterID}
 	return m.hasHeldKeys
 }

@@ -41,7 +41,7 @@ type Renderer struct {
 
 	// snapshot keeps its memory between renderings.
 	snapshot Snapshot
-	// isPrefixKnown is set once Prefix has had keys, or File was rendered from it.
+	// isPrefixKnown is set once Prefix has had keys, or File was rendered from it, in this cluster.
 	isPrefixKnown bool
 	// supersededIndex is a recorded index that the cluster's history does not contain.
 	supersededIndex uint64
@@ -138,7 +138,9 @@ func (r *Renderer) loadMirror(ctx context.Context) (*mirror, error) {
 	case m == nil:
 		return nil, err
 	case m.index < state.Index:
-		r.supersededIndex = state.Index
+		r.supersededIndex, r.isPrefixKnown = state.Index, false
+	case state.isFromOtherCluster(m.clusterID):
+		r.isPrefixKnown = false
 	case state.Index != 0 && string(state.Prefix) == r.Prefix:
 		r.isPrefixKnown = true
 	}

@@ -178,9 +178,38 @@ func TestFileFollowsAReplacedCluster(t *testing.T) {
 	node, path := startNode(t), filepath.Join(t.TempDir(), "map")
 	node.CommitOps(blocktest.Put("p/a", "new"))
 	testutil.RequireNoError(t, os.WriteFile(path, []byte("a old\n"), 0o600))
-	testutil.RequireNoError(t, writeFileState(path, fileState{[]byte("p/"), 1_000_000}))
+	testutil.RequireNoError(t, writeFileState(path, fileState{[]byte("p/"), 1_000_000, ""}))
 	testutil.RequireNoError(t, node.newRenderer(path).RenderOnce(t.Context()))
 	waitForLines(t, path, "a new\n")
+}
+
+func TestEmptyPrefixOfAnotherClusterKeepsTheFile(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		rebuiltID         string
+		rebuiltTxnCount   int
+		isRenderRestarted bool
+	}{{"", 0, false}, {"rebuilt", 0, false}, {"rebuilt", 5, false}, {"rebuilt", 5, true}} {
+		old, rebuilt, path := startNode(t), startNode(t), filepath.Join(t.TempDir(), "map")
+		old.Service.ClusterID, rebuilt.Service.ClusterID = "old", test.rebuiltID
+		old.CommitOps(blocktest.Put("p/a", "old"))
+		renderer := old.newRenderer(path)
+		testutil.RequireNoError(t, renderer.RenderOnce(t.Context()))
+		for range test.rebuiltTxnCount {
+			rebuilt.CommitOps(blocktest.Put("other", ""))
+		}
+		if renderer.Client = rebuilt.newRenderer(path).Client; test.isRenderRestarted {
+			renderer = rebuilt.newRenderer(path)
+		}
+		if err := renderer.RenderOnce(t.Context()); err == nil || readFile(path) != fileHeader+"a old\n" {
+			t.Errorf("%+v: error = %v, file = %q, expected a refusal", test, err, readFile(path))
+		}
+		rebuilt.CommitOps(blocktest.Put("p/a", "new"))
+		testutil.RequireNoError(t, renderer.RenderOnce(t.Context()))
+		rebuilt.CommitOps(deleteKey("p/a"))
+		testutil.RequireNoError(t, renderer.RenderOnce(t.Context()))
+		waitForLines(t, path, "")
+	}
 }
 
 // BenchmarkRenderOneChangeInAMillion measures from an event to the renamed file.

@@ -26,6 +26,13 @@ type fileState struct {
 	// Prefix is a byte slice because it need not be UTF-8.
 	Prefix []byte `json:"prefix_base64"`
 	Index  uint64 `json:"index"`
+	// ClusterID is empty if the node or the program that wrote the file is of the third release.
+	ClusterID string `json:"cluster_id,omitempty"`
+}
+
+// isFromOtherCluster is false if either ID is unknown.
+func (s fileState) isFromOtherCluster(clusterID string) bool {
+	return s.ClusterID != "" && clusterID != "" && s.ClusterID != clusterID
 }
 
 func buildSiblingPath(path, suffix string) string {
