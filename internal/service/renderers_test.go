@@ -233,3 +233,27 @@ func TestRenderersAreMergedOnlyFromANewerCopy(t *testing.T) {
 	requireRenderers(t, startNode(withNone, withOwner), now)
 	requireRenderers(t, startNode([]byte(`{"revision":1}`), withOwner), now, silent)
 }
+
+func TestOnlyANewDataDirectoryAwaitsTheCopiesOfItsRenderers(t *testing.T) {
+	for _, test := range []struct {
+		content               string
+		hasData, isIncomplete bool
+	}{{"", false, true}, {"", true, false}, {"[]", true, false}, {`{"revision":0}`, true, true}} {
+		path, hasData := filepath.Join(t.TempDir(), "renderers.json"), test.hasData
+		if test.content != "" {
+			testutil.RequireNoError(t, os.WriteFile(path, []byte(test.content), 0o600))
+		}
+		for start := range 3 {
+			var table rendererTable
+			testutil.RequireNoError(t, table.loadFile(path, time.Now()))
+			testutil.RequireNoError(t, table.recordOrigin(hasData))
+			if table.isIncomplete() != test.isIncomplete {
+				t.Errorf("%+v, start %d: incomplete = %t", test, start, !test.isIncomplete)
+			}
+			if hasData = true; start == 1 {
+				report := apitypes.RendererReport{Output: "host:/a"}
+				testutil.RequireNoError(t, table.recordReport(LocalReader, report, time.Now()))
+			}
+		}
+	}
+}

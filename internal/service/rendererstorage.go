@@ -58,7 +58,12 @@ func decodeRendererFile(content []byte) (file rendererFile, err error) {
 
 // LoadRenderers reads the registered renderers from the file at path, and keeps that file current from
 // then on, also after an error. Each of them is failing until it reports.
-func (s *Service) LoadRenderers(path string) error { return s.renderers.loadFile(path, time.Now()) }
+func (s *Service) LoadRenderers(path string) error {
+	if err := s.renderers.loadFile(path, time.Now()); err != nil {
+		return err
+	}
+	return s.renderers.recordOrigin(s.store.Head().Index > 0)
+}
 
 // MergeRenderers adds the renderers of the newest of copies, if the file that was loaded is older.
 func (s *Service) MergeRenderers(copies [][]byte) error { return s.renderers.mergeCopies(copies) }
@@ -81,6 +86,21 @@ func (t *rendererTable) loadFile(path string, now time.Time) error {
 	t.saved, t.revision, t.loadedRevision = content, file.Revision, file.Revision
 	t.addStoredLocked(file.Renderers)
 	return err
+}
+
+// recordOrigin tells a new data directory from one of the third release, whose table is complete although its
+// file has version 1 or is absent. A new one gets its file at once, because at its next start hasData is set too.
+func (t *rendererTable) recordOrigin(hasData bool) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if bytes.HasPrefix(t.saved, []byte("{")) {
+		return nil
+	} else if hasData {
+		t.revision = 1
+		return nil
+	}
+	t.isUnsaved = true
+	return t.saveLocked()
 }
 
 // addStoredLocked puts renderers before those that have registered since the start.
