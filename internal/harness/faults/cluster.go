@@ -216,10 +216,14 @@ func (r *run) runOnHost(n *node, action func() error) error {
 
 // captureEpilog runs a command as a client of the first replica, and returns its output.
 func (r *run) captureEpilog(arguments ...string) (string, error) {
+	return r.captureEpilogOnHost(r.replicas[0], arguments...)
+}
+
+func (r *run) captureEpilogOnHost(n *node, arguments ...string) (string, error) {
 	var output []byte
 	command := exec.CommandContext(r.ctx, r.executable, arguments...)
 	command.Env = []string{"HOME=" + r.Directory, "EPILOG_ENDPOINTS=" + r.replicas[0].HTTP, "EPILOG_TOKEN=" + r.token}
-	err := r.runOnHost(r.replicas[0], func() (err error) {
+	err := r.runOnHost(n, func() (err error) {
 		output, err = command.CombinedOutput()
 		return err
 	})

@@ -91,6 +91,7 @@ func restoreRepeatedly(r *run) {
 	for round := range 2 {
 		lostIndexes = append(lostIndexes, r.waitForCommit(r.replicas[0]))
 		resumeWrites := r.settleWrites()
+		defer resumeWrites() // An aborted run must not leave the writers blocked.
 		restore := checker.Restore{Start: r.workload.GetTime()}
 		r.killNodes(r.voters...)
 		planPath := filepath.Join(r.Directory, fmt.Sprintf("plan-%d.json", round))
@@ -100,8 +101,12 @@ func restoreRepeatedly(r *run) {
 			if round > 0 {
 				r.emptyData(n)
 			}
-			r.runEpilog(append([]string{"restore", backupPath, "--plan", planPath, "--overwrite"},
-				n.listStateFlags()...)...)
+			// On another host, the command would take the bundle for a copy, and ask.
+			arguments := append([]string{"restore", backupPath, "--plan", planPath, "--overwrite"},
+				n.listStateFlags()...)
+			if output, err := r.captureEpilogOnHost(n, arguments...); err != nil {
+				r.abortRun("restore %s: %v: %s", n, err, output)
+			}
 		}
 		restore.End = r.workload.GetTime()
 		r.workload.InspectHistory(func(h *checker.History) { h.Restores = append(h.Restores, restore) })
