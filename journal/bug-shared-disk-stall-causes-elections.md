@@ -11,7 +11,8 @@ The leader resigned because "the disk is stalled while those of a majority are n
 The first attempt watched the applied sequence, which stops with the leader's own disk, and delayed that resignation to 5 s. It watches the commit index now.
 
 **Test.** `TestStallOfEveryDiskCausesNoElection` failed without the fix on each seed.
-`interrupted-download` then passed with its loop devices, in one run.
+`interrupted-download` then passed one run with its loop devices. In a second, the transaction committed, but the harness could not mount a disk again within a minute after its power loss,
+probably because another mount namespace of the machine held it.
 
 **Not repeated.** An [earlier measurement](large-transaction-locks.md) lost 2 to 3% of the rated load beside 80 MB, at load averages of 100 to 300. In one run of `backlog` on six idle cores,
 every write of the feed committed beside its 80 MB. A needless election would explain that loss, but nothing shows that it did.
