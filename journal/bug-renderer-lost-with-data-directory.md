@@ -13,6 +13,7 @@ The first version sent changes on a 250 ms timer, and the tester's script killed
 
 **Regression.** At first every directory without a current file counted as new, including each one of the third release. A second tester (a model) upgraded a site that reaches two of five voters,
 and every `--wait` then failed. A new directory now gets its file before any data, so a store without one is known to be complete.
+The first attempt took any index above 0 for data, but an empty store is at index 1; only a test with real processes showed that.
 
 **Rejected.** A record in the log: a read-only token, or a site's key, would cause commits. A copy beside the bundle: that directory is often read-only.
 The union of all copies without a revision number: a `render` stopped with Ctrl-C just before its node would come back as failed.
@@ -22,4 +23,4 @@ so after a downgrade a node knows only running renderers. Voters of the third re
 A registration can still be lost if it never reached a voter.
 
 **Tests.** `TestRendererThatCannotConfirmFailsWaitAcrossRestarts`, `TestRenderersAreMergedOnlyFromANewerCopy`,
-`TestOnlyANewDataDirectoryAwaitsTheCopiesOfItsRenderers` and `TestCopyOfRenderersSurvivesPowerLoss`.
+`TestOnlyANewDataDirectoryAwaitsTheCopiesOfItsRenderers`, `TestWaitCountsANewDataDirectoryOnlyAfterTheVotersAnswer` and `TestCopyOfRenderersSurvivesPowerLoss`.

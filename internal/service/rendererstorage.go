@@ -9,6 +9,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
@@ -62,7 +63,7 @@ func (s *Service) LoadRenderers(path string) error {
 	if err := s.renderers.loadFile(path, time.Now()); err != nil {
 		return err
 	}
-	return s.renderers.recordOrigin(s.store.Head().Index > 0)
+	return s.renderers.recordOrigin(s.store.Head().Index > block.Origin.Index)
 }
 
 // MergeRenderers adds the renderers of the newest of copies, if the file that was loaded is older.

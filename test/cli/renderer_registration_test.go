@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -109,4 +110,25 @@ func TestSingleRenderingThatLacksANetworkLetsTheProxyStart(t *testing.T) {
 	cluster.RequireExit(0, "lacks a rule",
 		"render", "--once", "--prefix", "b/", "--format", "nginx-geo", "--output", "b.geo")
 	cluster.RequireExit(9, "", "status", "--stale")
+}
+
+func TestWaitCountsANewDataDirectoryOnlyAfterTheVotersAnswer(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 1)
+	site := cluster.Nodes[1]
+	site.Kill()
+	// The voter cannot read a directory as the site's copy.
+	copyPath := filepath.Join(cluster.Nodes[0].DataDirectory, "renderer-copies", site.Name+".json")
+	testutil.RequireNoError(t, errors.Join(os.MkdirAll(copyPath, 0o700), os.RemoveAll(site.DataDirectory)))
+	index := cluster.RequireCommit("put", "r/a", "1")
+	for range 2 {
+		testcluster.StartNodes(t, site)
+		cluster.RequireSuccess("wait", index)
+		cluster.RequireExit(9, "data directory is new", "wait", index, "--prefix", "r/", "--timeout", "2s")
+		site.Kill()
+	}
+	// The third release has no file where nothing renders.
+	testutil.RequireNoError(t, os.Remove(filepath.Join(site.DataDirectory, "renderers.json")))
+	testcluster.StartNodes(t, site)
+	cluster.RequireSuccess("wait", index, "--prefix", "r/")
 }
