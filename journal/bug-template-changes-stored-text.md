@@ -9,11 +9,14 @@ missing member printed `<nil>`.
 search for it. JSON numbers were strings. The built-in `index` returns nil.
 
 **Fix.** `haproxy` refuses `%`, as `nginx` refuses `$`; doubling it would be wrong in other arguments. The built-in functions that print refuse a marker at
-once. Integers and zero are numbers. `index` gives null.
+once. Integers and zero are numbers. The nil of `index` cannot be printed.
 
-**Regression.** A second tester (a model) showed that `printf "%s"` of a JSON integer, which had worked, then installed `%!s(int64=8080)`. An integer now also prints
+**Regressions.** A second tester (a model) showed that `printf "%s"` of a JSON integer, which had worked, then installed `%!s(int64=8080)`. An integer now also prints
 as text, and `printf` fails on any verb that does not fit.
 
-**Cost.** A template that compares a JSON integer with a string now fails, and one that needs `%` must use `raw`.
+The first fix also replaced `index` with one that gave a null string. That tester showed that `ne (index $pool "drain") nil` then became true, and that `range` and `eq` failed.
+The built-in is back, and each action that prints gets a last step that refuses nil, as html/template adds its escapers.
+
+**Cost.** A template that compares a JSON integer with a string now fails, and one that needs `%` must use `raw`. One that uses `index` makes one more call for each action.
 
 **Test.** `TestTemplatesRequireEscaping`.

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"text/template"
+	"text/template/parse"
 )
 
 // unescapedMarker encloses the description of a storedText that a template
@@ -59,14 +60,17 @@ type templateData struct {
 	Items  []templateItem
 }
 
+// replaceNilName is the function that guardActions adds to a template.
+const replaceNilName = "_replaceNil"
+
 var templateFunctions = template.FuncMap{
-	"raw":      unwrapText,
-	"nginx":    func(value any) (string, error) { return quoteNginx(unwrapText(value)) },
-	"haproxy":  func(value any) (string, error) { return quoteHAProxy(unwrapText(value)) },
-	"json":     encodeJSON,
-	"fromJSON": decodeJSON,
+	"raw":          unwrapText,
+	"nginx":        func(value any) (string, error) { return quoteNginx(unwrapText(value)) },
+	"haproxy":      func(value any) (string, error) { return quoteHAProxy(unwrapText(value)) },
+	"json":         encodeJSON,
+	"fromJSON":     decodeJSON,
+	replaceNilName: replaceNil,
 	// These replace the built-in functions.
-	"index":    indexValue,
 	"print":    refuseUnescaped(fmt.Sprint),
 	"println":  refuseUnescaped(fmt.Sprintln),
 	"html":     refuseUnescaped(template.HTMLEscaper),
@@ -84,7 +88,7 @@ func formatText(format string, arguments ...any) (string, error) {
 			blanked[i] = reflect.Zero(value.Type()).Interface()
 		}
 	}
-	if err := checkEscaped(fmt.Sprint(arguments...)); err != nil {
+	if err := checkOperands(arguments); err != nil {
 		return "", err
 	}
 	text := fmt.Sprintf(format, arguments...)
@@ -102,7 +106,7 @@ func refuseUnescaped(convert func(...any) string) func(...any) (string, error) {
 				arguments[i] = integer.String() // fmt.Sprint would put a space between two numbers.
 			}
 		}
-		return convert(arguments...), checkEscaped(fmt.Sprint(arguments...))
+		return convert(arguments...), checkOperands(arguments)
 	}
 }
 
@@ -113,24 +117,47 @@ func checkEscaped(text string) error {
 	return nil
 }
 
-// indexValue gives null for a missing member, where the built-in index gives a nil that prints as text.
-func indexValue(value any, keys ...any) (any, error) {
-	for _, key := range keys {
-		container, index := reflect.ValueOf(value), reflect.ValueOf(key)
-		members, isObject := value.(map[string]any)
-		switch {
-		case isObject && index.Kind() == reflect.String:
-			if value = members[index.String()]; value == nil {
-				value = storedNull("")
-			}
-		case (container.Kind() == reflect.Slice || container.Kind() == reflect.String) && index.CanInt() &&
-			0 <= index.Int() && index.Int() < int64(container.Len()):
-			value = container.Index(int(index.Int())).Interface()
-		default:
-			return nil, fmt.Errorf("the value has no element %.200q", unwrapText(key))
+func checkOperands(arguments []any) error {
+	for _, argument := range arguments {
+		if err := checkEscaped(fmt.Sprint(replaceNil(argument))); err != nil {
+			return err
 		}
 	}
-	return value, nil
+	return nil
+}
+
+// replaceNil makes nil, which index gives for a missing member, unprintable.
+func replaceNil(value any) any {
+	if value == nil {
+		return storedNull("")
+	}
+	return value
+}
+
+// guardActions ends each pipeline in list that prints with replaceNil.
+func guardActions(list *parse.ListNode) {
+	if list == nil {
+		return
+	}
+	for _, node := range list.Nodes {
+		var branch parse.BranchNode
+		switch node := node.(type) {
+		case *parse.ActionNode:
+			if len(node.Pipe.Decl) == 0 {
+				node.Pipe.Cmds = append(node.Pipe.Cmds, &parse.CommandNode{
+					NodeType: parse.NodeCommand, Args: []parse.Node{parse.NewIdentifier(replaceNilName)},
+				})
+			}
+		case *parse.IfNode:
+			branch = node.BranchNode
+		case *parse.RangeNode:
+			branch = node.BranchNode
+		case *parse.WithNode:
+			branch = node.BranchNode
+		}
+		guardActions(branch.List)
+		guardActions(branch.ElseList)
+	}
 }
 
 // ParseTemplate returns a Formatter that executes a text/template. Stored text
@@ -139,6 +166,11 @@ func ParseTemplate(name, text string) (Formatter, error) {
 	parsed, err := template.New(name).Funcs(templateFunctions).Option("missingkey=error").Parse(text)
 	if err != nil {
 		return nil, err
+	}
+	if strings.Contains(text, "index") { // Other templates are spared a call for each action.
+		for _, definition := range parsed.Templates() {
+			guardActions(definition.Root)
+		}
 	}
 	return func(output *Output, snapshot *Snapshot) error {
 		data := templateData{Prefix: snapshot.Prefix, Index: snapshot.Index}
@@ -163,7 +195,7 @@ func unwrapText(value any) string {
 	if text, ok := value.(storedText); ok {
 		return string(text)
 	}
-	return fmt.Sprint(value)
+	return fmt.Sprint(replaceNil(value))
 }
 
 func encodeJSON(value any) (string, error) {

@@ -41,6 +41,13 @@ func TestTemplatesRequireEscaping(t *testing.T) {
 		{`{{printf "%s" .Key .Value}}`, "x", ""},
 		{`{{printf "%s" (raw .Value)}}`, "5%!d(x)", "5%!d(x)"},
 		{`{{index (fromJSON .Value) (index (fromJSON .Value) 0)}}`, `[1,"y"]`, "y"},
+		{`{{if ne (index (fromJSON .Value) "a") nil}}set{{else}}unset{{end}}`, `{}`, "unset"},
+		{`{{if eq (index (fromJSON .Value) "a") true}}on{{else}}off{{end}}`, `{}`, "off"},
+		{`{{range index (fromJSON .Value) "a"}}{{.}}{{else}}none{{end}}`, `{}`, "none"},
+		{`{{$a := index (fromJSON .Value) "a"}}{{if $a}}{{else}}{{with .Key}}{{$a}}{{end}}{{end}}`, `{}`, ""},
+		{`{{printf "%v" (index (fromJSON .Value) "a")}}`, `{}`, ""},
+		{`{{print (index (fromJSON .Value) "a")}}`, `{}`, ""},
+		{`{{index (fromJSON .Value) "a" | raw}}`, `{}`, ""},
 		{`{{index (fromJSON .Value) 2}}`, `["x","y"]`, ""},
 	}
 	for _, test := range tests {
