@@ -13,6 +13,9 @@ reload is not forgotten either.
 **A second case.** Another tester (a model) let `render --once` overtake a running `render` during its `--check`. The running one found the file newer and confirmed its index,
 but reloaded only at its retry 5 s later. It now runs the pending reload first.
 
+**A third case.** That tester also gave two proxies one file, each with its own `render --reload`. The first reload removed the marker, so the second never ran. A process now also reloads
+when the file is not the one that it last saw. It knows nothing of that at its start, when a pending reload still runs only once.
+
 **Cost.** One more reload when a service starts that way, and one more sync for each rename.
 
-**Tests.** `TestInstallChecksRenamesAndReloads` and `TestInstallReloadsANewerFile`.
+**Tests.** `TestInstallChecksRenamesAndReloads`, `TestInstallReloadsANewerFile` and `TestEachRendererOfASharedFileReloads`.

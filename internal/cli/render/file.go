@@ -35,6 +35,9 @@ type File struct {
 	CheckCommand, ReloadCommand string
 	// CommandTimeout bounds each command, so that one that hangs cannot stop updates.
 	CommandTimeout time.Duration
+
+	// reloaded is the version of the file that last needed no further reload, or nil.
+	reloaded fs.FileInfo
 }
 
 // installResult describes an installation, also one that failed at the reload.
@@ -156,24 +159,36 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 	return directory.Sync()
 }
 
-// reloadIfPending runs the reload command if the file at resolvedPath awaits it.
+// reloadIfPending runs the reload command if the file at resolvedPath awaits it, or if another process
+// has replaced the file since the last call. The reload of that process may have been for another program.
 func (f *File) reloadIfPending(ctx context.Context, resolvedPath string) error {
 	if f.ReloadCommand == "" {
 		return nil
 	}
+	current, err := os.Stat(resolvedPath)
+	if err != nil {
+		return err
+	}
+	// The time tells two versions apart that got the same inode.
+	isReplaced := f.reloaded != nil &&
+		(!os.SameFile(f.reloaded, current) || !f.reloaded.ModTime().Equal(current.ModTime()))
 	var marker []byte
-	err := useReloadMarker(resolvedPath, func(_ string, content []byte) error {
+	err = useReloadMarker(resolvedPath, func(_ string, content []byte) error {
 		marker = content
 		return nil
 	})
-	if marker == nil {
+	if err != nil {
 		return err
+	} else if marker == nil && !isReplaced {
+		f.reloaded = current
+		return nil
 	}
 	if err := runCommand(ctx, f.ReloadCommand, f.Path, f.CommandTimeout); err != nil {
 		return stepError{
 			apitypes.RenderReload, fmt.Errorf("%s is current, but the reload command failed: %w", f.Path, err),
 		}
 	}
+	f.reloaded = current
 	return useReloadMarker(resolvedPath, func(markerPath string, content []byte) error {
 		if !bytes.Equal(content, marker) {
 			return nil // Another process has replaced the file during the reload.

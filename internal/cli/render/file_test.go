@@ -102,6 +102,19 @@ func TestInstallReloadsANewerFile(t *testing.T) {
 	}
 }
 
+func TestEachRendererOfASharedFileReloads(t *testing.T) {
+	first := newTestFile(t)
+	second := *first
+	first.ReloadCommand, second.ReloadCommand = "cat routes.map >> first", "cat routes.map >> second"
+	for _, content := range []string{"a", "b", "b", "c"} {
+		testutil.RequireNoError(t, installContent(t, first, 1, content))
+		testutil.RequireNoError(t, installContent(t, &second, 1, content))
+	}
+	if readFile("first") != "abc" || readFile("second") != "bc" {
+		t.Errorf("reloads = %q and %q, expected abc and bc", readFile("first"), readFile("second"))
+	}
+}
+
 func TestInstallSetsTheMode(t *testing.T) {
 	file := newTestFile(t)
 	testutil.RequireNoError(t, installContent(t, file, 1, "secret"))
