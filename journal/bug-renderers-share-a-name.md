@@ -14,8 +14,12 @@ The ID is a header, because a node of the third release refuses unknown JSON mem
 **Regression.** A second tester (a model) restarted the node within those 3 s, and the old registration stayed `silent` for good, because the order of the two was only in memory.
 The file now marks both sides of a pending succession, and loses the marks if the old one reports again.
 
+**A second case.** That tester also restarted the live twin with SIGINT. It unregistered, came back as new, and succeeded the dead one. A registration now remembers the last eight file IDs
+that were unregistered beside it, and none of them succeeds it.
+
 **Rejected.** An ID for each process: two processes on one file would leave a dead entry. An ID in the state file: an image that was built with `render --once` would give it to every container.
 
 **Cost.** After a reboot, `--wait` can take up to 3 s longer. If one container dies before its twin first starts, the node cannot tell that from a replacement.
+A `render` of the third release sends no file ID, so if it changes to a token of another name, the node cannot tell it from a stranger, and the old registration stays `silent`.
 
-**Tests.** `TestRenderersThatShareANameAreTrackedApart` and `TestSuccessionOfARendererSurvivesARestart`.
+**Tests.** `TestRenderersThatShareANameAreTrackedApart`, `TestSuccessionOfARendererSurvivesARestart` and `TestRestartedRendererDoesNotSucceedItsTwin`.

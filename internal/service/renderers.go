@@ -17,6 +17,8 @@ const (
 	maxRendererCount = 128
 	maxOutputSize    = 512
 	maxFileIDSize    = 64
+	// maxTwinCount bounds rendererRecord.twinIDs.
+	maxTwinCount = 8
 	// rendererSilence is how long after its last report a renderer counts as failed.
 	rendererSilence = 10 * apitypes.RendererReportInterval
 	// successionSilence is how long a renderer must have been silent before a later one can succeed it.
@@ -66,6 +68,8 @@ type rendererRecord struct {
 	receivedAt, failingSince time.Time
 	// registeredAt is zero once the record can no longer succeed another.
 	registeredAt time.Time
+	// twinIDs are the last file IDs that were unregistered beside this one. They cannot succeed it.
+	twinIDs []string
 	// secretExpiresAt is that of the token that sent the report, or zero.
 	secretExpiresAt time.Time
 }
@@ -86,7 +90,8 @@ func (r *rendererRecord) isSameJob(other *rendererRecord) bool {
 
 // canSucceed reports whether r can be the replacement of earlier, which has not reported since r registered.
 func (r *rendererRecord) canSucceed(earlier *rendererRecord) bool {
-	return !r.Once && !r.registeredAt.IsZero() && earlier.isSameJob(r) && !earlier.receivedAt.After(r.registeredAt)
+	return !r.Once && !r.registeredAt.IsZero() && earlier.isSameJob(r) &&
+		!earlier.receivedAt.After(r.registeredAt) && !slices.Contains(earlier.twinIDs, r.FileID)
 }
 
 // recordReport needs the right to read the prefix of report.
@@ -130,7 +135,7 @@ func (t *rendererTable) replaceLocked(position int, record *rendererRecord) {
 		record.failingSince = previous.failingSince
 	}
 	if !previous.Once {
-		record.registeredAt = previous.registeredAt
+		record.registeredAt, record.twinIDs = previous.registeredAt, previous.twinIDs
 	}
 	t.isUnsaved = t.isUnsaved || record.Once != previous.Once || record.owner != previous.owner ||
 		record.FileID != previous.FileID || !slices.Equal(record.Prefix, previous.Prefix) ||
@@ -223,6 +228,11 @@ func (t *rendererTable) removeRenderer(caller *Caller, output, fileID string, no
 	}
 	if fileID != "" {
 		t.removePredecessorsLocked(output, now.Add(successionSilence)) // One that still runs registers again.
+		for _, r := range t.records {
+			if r.Output == output && r.FileID != fileID && !slices.Contains(r.twinIDs, fileID) {
+				r.twinIDs = append(r.twinIDs[max(len(r.twinIDs)+1-maxTwinCount, 0):], fileID)
+			}
+		}
 	}
 	previous := slices.Clone(t.records)
 	t.deleteLocked(isRemoved)

@@ -158,6 +158,36 @@ func TestSuccessionOfARendererSurvivesARestart(t *testing.T) {
 	}
 }
 
+func TestRestartedRendererDoesNotSucceedItsTwin(t *testing.T) {
+	path, now := filepath.Join(t.TempDir(), "renderers.json"), time.Now()
+	var table *rendererTable
+	restartAndReport := func(fileIDs ...string) {
+		table = &rendererTable{}
+		testutil.RequireNoError(t, table.loadFile(path, now))
+		for _, fileID := range slices.Repeat(fileIDs, 20) {
+			now = now.Add(time.Second)
+			report := apitypes.RendererReport{Output: "host:/a", FileID: fileID, Prefix: []byte("a/")}
+			testutil.RequireNoError(t, table.recordReport(LocalReader, report, now))
+		}
+	}
+	restartAndReport("restarted", "dead")
+	testutil.RequireNoError(t, table.removeRenderer(LocalReader, "host:/a", "restarted", now))
+	restartAndReport("dead")
+	restartAndReport("restarted")
+	requireRenderers(t, table, now, "host:/a a/ silent", "host:/a a/ ")
+	restartAndReport("restarted", "replacement")
+	requireRenderers(t, table, now, "host:/a a/ ", "host:/a a/ ")
+}
+
+func TestReportWithoutAFileIDConfirmsOnlyItsOwnToken(t *testing.T) {
+	var table rendererTable
+	now, report := time.Now(), apitypes.RendererReport{Output: "host:/a", Prefix: []byte("a/")}
+	testutil.RequireNoError(t, table.recordReport(newReader("proxy", "a/"), report, now))
+	now = now.Add(time.Minute)
+	testutil.RequireNoError(t, table.recordReport(newReader("stranger", "a/"), report, now))
+	requireRenderers(t, &table, now, "host:/a a/ silent", "host:/a a/ ")
+}
+
 func TestOnlyItsOwnerOrAWriterRemovesARenderer(t *testing.T) {
 	owner := newReader("proxy", "a/")
 	for caller, expected := range map[*Caller]errcode.Code{
@@ -188,6 +218,8 @@ func TestNoTokenDisplacesTheRenderersOfAnother(t *testing.T) {
 				t.Fatalf("renderer %d: refused = %t", i, isRefused)
 			}
 		}
+		registered := apitypes.RendererReport{Output: "filler0", Prefix: []byte("other/0")}
+		testutil.RequireNoError(t, table.recordReport(other, registered, now))
 		report := apitypes.RendererReport{Output: "host:/a", Prefix: []byte("a/")}
 		if code := errcode.Of(table.recordReport(other, report, now)); code != errcode.Forbidden {
 			t.Errorf("report of an unreadable prefix: code %q, expected forbidden", code)

@@ -38,8 +38,9 @@ type rendererFile struct {
 
 type storedRenderer struct {
 	apitypes.RendererReport
-	ID    string `json:"file_id,omitempty"`
-	Owner string `json:"owner,omitempty"`
+	ID      string   `json:"file_id,omitempty"`
+	Owner   string   `json:"owner,omitempty"`
+	TwinIDs []string `json:"twin_ids,omitempty"`
 	// IsPredecessor and IsSuccessor mark the two sides of a succession that awaits successionSilence.
 	IsPredecessor bool `json:"is_predecessor,omitzero"`
 	IsSuccessor   bool `json:"is_successor,omitzero"`
@@ -111,7 +112,7 @@ func (t *rendererTable) addStoredLocked(renderers []storedRenderer) {
 	for _, stored := range renderers {
 		stored.FileID = stored.ID
 		record := &rendererRecord{
-			RendererReport: stored.RendererReport, owner: stored.Owner,
+			RendererReport: stored.RendererReport, owner: stored.Owner, twinIDs: stored.TwinIDs,
 			receivedAt: t.loadedAt, failingSince: t.loadedAt,
 		}
 		if stored.IsPredecessor {
@@ -172,7 +173,7 @@ func (t *rendererTable) saveLocked() error {
 	file := rendererFile{Revision: t.revision}
 	for position, record := range t.records {
 		stored := storedRenderer{
-			RendererReport: record.RendererReport, ID: record.FileID, Owner: record.owner,
+			RendererReport: record.RendererReport, ID: record.FileID, Owner: record.owner, TwinIDs: record.twinIDs,
 			IsPredecessor: t.hasSuccessorLocked(position),
 			IsSuccessor:   slices.ContainsFunc(t.records[:position], record.canSucceed),
 		}
