@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/store/chunk"
 	"github.com/hulvane/epilog/internal/store/codec"
@@ -43,10 +44,11 @@ func (r *Read) Guard(use func() error) error {
 	return nil
 }
 
-// MeasureLifetime returns how long a key that expires at expiresAt had left when the state was committed.
-// Both times are the log's, because the node's wall clock may be wrong.
-func (r *Read) MeasureLifetime(expiresAt int64) time.Duration {
-	return time.Duration(expiresAt - r.view.Time())
+// MeasureLifetime returns how long a key that was put at modIndex with expiresAt had left when the state was
+// committed. Both times are the log's, because the node's wall clock may be wrong. It must be called inside Guard.
+func (r *Read) MeasureLifetime(expiresAt int64, modIndex uint64) (time.Duration, error) {
+	steps, err := system.LoadClockSteps(r.view)
+	return time.Duration(steps.ComputeDeadline(expiresAt, modIndex) - r.view.Time()), cmp.Or(r.Err(), err)
 }
 
 // CheckRange fails unless the caller may read every key of keys.

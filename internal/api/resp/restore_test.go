@@ -1,7 +1,9 @@
 package resp
 
 import (
+	"bytes"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,12 +18,13 @@ import (
 
 // startRestoredSession returns an administrator's session at a node whose restore lost the indexes 11 to 99.
 // Its log's time is logTime, and it has the key k with an hour to live.
-func startRestoredSession(t *testing.T, logTime time.Time) *session {
+func startRestoredSession(t *testing.T, logTime time.Time, records ...kv.Op) *session {
 	directory := filepath.Join(t.TempDir(), "store")
-	records := []kv.Op{
+	records = append([]kv.Op{
 		system.Restores.Put("2", system.Restore{BackupIndex: 10, FirstIndex: 100}),
 		system.Tokens.Put(system.HashSecret(servicetest.AdminToken), system.Token{Name: "admin", Admin: true}),
-	}
+	}, records...)
+	slices.SortFunc(records, func(a, b kv.Op) int { return bytes.Compare(a.Key, b.Key) })
 	testutil.RequireNoError(t, store.Create(directory, block.Position{History: 2, Sequence: 1, Index: 100},
 		logTime.UnixNano(), func(yield func(kv.Space, kv.Item) bool) {
 			yield(kv.User, kv.Item{
@@ -63,6 +66,14 @@ func TestLifetimesUseTheTimeOfTheLog(t *testing.T) {
 	s := startRestoredSession(t, time.Now().Add(2*time.Hour))
 	requireReply(t, s, "TTL k", ":3")
 	requireReply(t, s, "EXPIRE k 7200 LT", ":0")
+}
+
+func TestLifetimesIncludeLaterClockSteps(t *testing.T) {
+	s := startRestoredSession(t, time.Now(), system.ClockStepRecords.Put("", system.ClockSteps{
+		{Index: 4, Size: 100 * time.Hour}, {Index: 5, Size: time.Hour},
+	}))
+	requireReply(t, s, "TTL k", ":7")
+	requireReply(t, s, "EXPIRE k 5400 GT", ":0")
 }
 
 func TestLostMinIndexIsReportedAfterALaterWrite(t *testing.T) {

@@ -20,8 +20,9 @@ const entryMemory = 160
 // targetEntries collects the entries of a rollback.
 type targetEntries struct {
 	*resolver
-	entries []entry
-	size    int
+	clockSteps system.ClockSteps
+	entries    []entry
+	size       int
 }
 
 // listTargetEntries returns, in key order, the entries that restore the Target. A stored key
@@ -37,6 +38,9 @@ func (r *resolver) listTargetEntries() (_ []entry, err error) {
 	}
 	r.Outcome.RestoredIndex, r.omittedIndex = index, index
 	t := targetEntries{resolver: r}
+	if t.clockSteps, err = system.LoadClockSteps(r.state); err != nil {
+		return nil, err
+	}
 	if err := t.addReplacedKeys(index, isVersion); err != nil {
 		return nil, err
 	}
@@ -57,12 +61,14 @@ func (t *targetEntries) sortEntries() {
 
 // addEntry adds a put of replaced, which was stored at index, unless it has expired.
 func (t *targetEntries) addEntry(replaced *versions.Replaced, index, nestedTarget uint64) error {
-	if replaced.ExpiresAt != 0 && replaced.ExpiresAt <= t.unixTime {
+	// The put gets a new mod_index, so its deadline must include the steps since the old one.
+	deadline := t.clockSteps.ComputeDeadline(replaced.ExpiresAt, replaced.ModIndex)
+	if deadline != 0 && deadline <= t.unixTime {
 		return nil
 	}
 	isTemporary, err := t.ownership.WasTemporary(&replaced.Item, index)
 	t.entries = append(t.entries, entry{
-		op:          &kv.Op{Key: replaced.Key, Value: replaced.Value, ExpiresAt: replaced.ExpiresAt},
+		op:          &kv.Op{Key: replaced.Key, Value: replaced.Value, ExpiresAt: deadline},
 		undoneIndex: replaced.Index, nestedTarget: nestedTarget, isTemporary: isTemporary,
 	})
 	if t.size += len(replaced.Key) + len(replaced.Value); t.size > versions.MaxUndoSize ||
@@ -154,7 +160,8 @@ func (t *targetEntries) replaceTemporaryBlocks(index uint64) (failure error) {
 		position, isNamed := slices.BinarySearchFunc(versionEntries, block.Key, func(e entry, key []byte) int {
 			return bytes.Compare(e.op.Key, key)
 		})
-		if block.ExpiresAt <= t.unixTime || isNamed && t.entries[position].op.ExpiresAt == 0 ||
+		if t.clockSteps.ComputeDeadline(block.ExpiresAt, block.ModIndex) <= t.unixTime ||
+			isNamed && t.entries[position].op.ExpiresAt == 0 ||
 			t.publication.Prune && (!isNamed || !t.entries[position].isTemporary) {
 			continue
 		}

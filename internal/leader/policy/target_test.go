@@ -4,11 +4,13 @@ import (
 	"errors"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/kv/kvtest"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
@@ -30,6 +32,21 @@ func TestRollbackRestoresNoKeyWhoseDeadlineHasPassed(t *testing.T) {
 		if f.commitOps(resolution.Ops...); formatState(f.state) != expected {
 			t.Errorf("keys at time %d = %q, expected %q", unixTime, formatState(f.state), expected)
 		}
+	}
+}
+
+func TestRollbackAddsLaterClockStepsToADeadline(t *testing.T) {
+	f := &fixture{t: t, index: 1}
+	index := f.publishPuts("r/a=1 r/b~1")
+	f.publishPuts("r/a=2")
+	f.commitOps(system.ClockStepRecords.Put("", system.ClockSteps{
+		{Index: index - 1, Size: time.Minute}, {Index: index, Size: time.Hour},
+	}))
+	resolution, err := f.resolveRollback(index, nil, int64(time.Hour))
+	testutil.RequireNoError(t, err)
+	f.commitOps(resolution.Ops...)
+	if item, _ := f.state.GetItem(kv.User, []byte("r/b")); item.ExpiresAt != int64(time.Hour)+1 {
+		t.Errorf("deadline of r/b = %d, expected an hour after 1", item.ExpiresAt)
 	}
 }
 

@@ -14,22 +14,14 @@ import (
 // a key that was put before it expires later by its size. So no wall clock makes a key expire early.
 
 const (
-	// clockStepRecords has one record, called "": the steps, oldest first.
-	clockStepRecords system.Table[[]clockStep] = "clock-steps"
 	// maxClockStepCount bounds the record. Merged steps only delay expiry.
 	maxClockStepCount = 32
 	// clockStepInterval paces the records of a slew.
 	clockStepInterval = time.Second
 )
 
-// clockStep is an advance of block time, beyond real time, after the transaction at Index.
-type clockStep struct {
-	Index uint64        `json:"index"`
-	Size  time.Duration `json:"size"`
-}
-
 type clockSteps struct {
-	logged []clockStep
+	logged system.ClockSteps
 	// unloggedSize is the sum of the later steps.
 	unloggedSize time.Duration
 	nextLogTime  time.Duration
@@ -37,16 +29,12 @@ type clockSteps struct {
 
 // computeDelay returns how much of the block time since modIndex may not have passed.
 func (s *clockSteps) computeDelay(modIndex uint64) time.Duration {
-	delay := s.unloggedSize
-	for i := len(s.logged) - 1; i >= 0 && s.logged[i].Index >= modIndex; i-- {
-		delay += s.logged[i].Size
-	}
-	return delay
+	return s.unloggedSize + s.logged.ComputeDelay(modIndex)
 }
 
 // addStep appends a step. Past the limit it merges one into its successor, which delays the keys
 // between the two. It chooses the step that is smallest relative to those keys' delay.
-func (s *clockSteps) addStep(added clockStep) {
+func (s *clockSteps) addStep(added system.ClockStep) {
 	if last := len(s.logged) - 1; last >= 0 && s.logged[last].Index == added.Index {
 		s.logged[last].Size += added.Size
 		return
@@ -66,14 +54,14 @@ func (s *clockSteps) addStep(added clockStep) {
 }
 
 // startClockSteps counts the time since the previous leader's last block, at logTime, as a step.
-// After a restore, keys that have passed their expiry since the backup are deleted instead.
+// After a restore from a backup, keys that have passed their expiry since then are deleted instead.
 func (c *Core) startClockSteps(logTime int64) (err error) {
-	if c.clockSteps.logged, _, err = clockStepRecords.Get(&c.state, ""); err != nil {
+	if c.clockSteps.logged, err = system.LoadClockSteps(&c.state); err != nil {
 		return err
 	}
 	last, _, lastErr := checkpointRequests.Get(&c.state, "")
-	_, isRestored, err := system.FindRestore(&c.state, c.head.History)
-	if logTime != 0 && (!isRestored || last.History == c.head.History) {
+	restore, isRestored, err := system.FindRestore(&c.state, c.head.History)
+	if logTime != 0 && (!isRestored || restore.IsVouch || last.History == c.head.History) {
 		c.clockSteps.unloggedSize = time.Duration(c.blockTime - logTime)
 	}
 	return errors.Join(lastErr, err)
@@ -87,8 +75,8 @@ func (c *Core) ProveLogAge(age time.Duration) {
 
 func (c *Core) logClockStepIfDue() {
 	if s := &c.clockSteps; s.unloggedSize > 0 && c.now >= s.nextLogTime {
-		s.addStep(clockStep{Index: c.getLastIndex(), Size: s.unloggedSize})
+		s.addStep(system.ClockStep{Index: c.getLastIndex(), Size: s.unloggedSize})
 		s.unloggedSize, s.nextLogTime = 0, c.now+clockStepInterval
-		c.appendMaintenance(clockStepRecords.Put("", s.logged))
+		c.appendMaintenance(system.ClockStepRecords.Put("", s.logged))
 	}
 }

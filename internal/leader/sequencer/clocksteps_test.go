@@ -4,6 +4,10 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 )
 
 // measureLifetime returns the real time until key is deleted, while block time is offset
@@ -47,11 +51,32 @@ func TestWrongClockExpiresNoKeyEarly(t *testing.T) {
 	}
 }
 
+func TestOnlyARestoreFromABackupExpiresKeysByTheWallClock(t *testing.T) {
+	const ttl, jump, firstIndex = 10 * time.Second, 2 * time.Hour, 100
+	for isVouch, expected := range map[bool]time.Duration{true: ttl, false: 0} {
+		h := newHarness(t)
+		h.runFor(time.Second)
+		h.writeOps(buildExpiringPut("ban", ttl),
+			system.PutRestore(2, system.Restore{BackupIndex: 10, FirstIndex: firstIndex, IsVouch: isVouch}))
+		h.state = h.state.StartHistory(
+			block.Position{History: 2, Sequence: h.state.Position().Sequence, Index: firstIndex})
+		core, err := NewCore(h.core.settings, h, 2, h.state, h.now, int64(h.now+jump))
+		if h.core = core; err != nil {
+			t.Fatal(err)
+		}
+		h.tickCore()
+		h.core.AddExpiries(CollectExpiries(h.state.Scan(kv.User, kv.Range{}), int64(h.now+jump)))
+		if lifetime := h.measureLifetime("ban", jump, 0); (lifetime - expected).Abs() > 20*time.Millisecond {
+			t.Errorf("with IsVouch %t the key lived for %v, expected %v", isVouch, lifetime, expected)
+		}
+	}
+}
+
 func TestMergedClockStepsNeverShortenADelay(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var merged, exact clockSteps
 	for index := range uint64(2000) {
-		step := clockStep{Index: index, Size: time.Millisecond << random.IntN(22)}
+		step := system.ClockStep{Index: index, Size: time.Millisecond << random.IntN(22)}
 		merged.addStep(step)
 		exact.logged = append(exact.logged, step)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
@@ -95,9 +96,13 @@ func IsUnedited(state kv.Reader, prefix []byte) (bool, error) {
 // HasLostExpiringKey reports whether a transaction after index has deleted or overwritten an expiring key of
 // the rule set that would still be live at unixTime. prefix must have had no publication since index.
 func (s *Scope) HasLostExpiringKey(state kv.Reader, prefix []byte, index uint64, unixTime int64) (bool, error) {
+	steps, err := system.LoadClockSteps(state)
+	if err != nil {
+		return false, err
+	}
 	kept, err := List(state, prefix)
 	for replaced := range ScanReplaced(state, kept, kv.PrefixRange(prefix), index, &err) {
-		if replaced.ExpiresAt > unixTime &&
+		if steps.ComputeDeadline(replaced.ExpiresAt, replaced.ModIndex) > unixTime &&
 			s.FindOwner(string(replaced.Key), replaced.ModIndex, replaced.ExpiresAt) == OwnerRuleSet {
 			return true, nil
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
@@ -35,6 +36,8 @@ type undoWriter struct {
 	entries, lastKey []byte
 	// editPrefix is the result of formatEditPrefix, once needed.
 	editPrefix []byte
+	// mayRestoreBlock is the result of checkRemovedDeadline, once needed.
+	mayRestoreBlock *bool
 }
 
 func newUndoWriter(state kv.Reader, version *Version, ops []kv.Op) undoWriter {
@@ -63,10 +66,23 @@ func (w *undoWriter) addChange(change *writeset.Change) {
 	}
 }
 
+// checkRemovedDeadline reports whether RemovedDeadline may be in the future. It counts every
+// clock step, because the mod_index of that item is unknown.
+func (w *undoWriter) checkRemovedDeadline() bool {
+	steps, err := system.LoadClockSteps(w.state)
+	return err != nil || w.version.Time.UnixNano() < steps.ComputeDeadline(w.version.RemovedDeadline, 0)
+}
+
 // isFirstLift reports whether an edit deletes a key that has no base record yet,
 // while a rollback could restore an earlier block of that key.
 func (w *undoWriter) isFirstLift(change *writeset.Change) bool {
-	if !change.Deleted || w.version.Time.UnixNano() >= w.version.RemovedDeadline {
+	if !change.Deleted || w.version.RemovedDeadline == 0 {
+		return false
+	}
+	if w.mayRestoreBlock == nil {
+		w.mayRestoreBlock = new(w.checkRemovedDeadline())
+	}
+	if !*w.mayRestoreBlock {
 		return false
 	}
 	_, found := w.state.GetItem(kv.System, w.formatBaseKey(change.Key))
