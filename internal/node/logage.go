@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/leader/logtime"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/transport"
@@ -11,9 +13,23 @@ import (
 
 const (
 	logAgeFileName = "log-age"
-	// logAgeInterval is how long after the start of a term a voter must run to prove a later outage.
+	// logAgeInterval paces the records within a term. The first block of each term is recorded at once.
 	logAgeInterval = 250 * time.Millisecond
 )
+
+// termSignal notifies changed when the term of the applied blocks changes.
+type termSignal struct {
+	term    atomic.Uint64
+	changed chan struct{}
+}
+
+func newTermSignal() *termSignal { return &termSignal{changed: make(chan struct{}, 1)} }
+
+func (s *termSignal) noteTerm(term uint64) {
+	if s.term.Swap(term) != term {
+		syncutil.Notify(s.changed)
+	}
+}
 
 func (v *voter) readLastHeader() (header block.Header, found bool) {
 	blocks, _ := v.store.ReadBlocks(v.store.Head().Sequence, 1) // The log may be empty.

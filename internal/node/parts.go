@@ -48,7 +48,8 @@ func (n *Node) listParts() []part {
 	if n.voter != nil {
 		parts = append(parts, n.voter.sequencer.Run, n.voter.attester.Run, n.serveCheckpointRequests(),
 			n.repeatTask("replace untrusted checkpoint", settingsInterval, n.replaceUntrustedCheckpoint),
-			n.repeatTask("record the age of the log", logAgeInterval, n.voter.recordLogAge),
+			n.repeatTaskOnEvent("record the age of the log", logAgeInterval, n.voter.appliedTerms.changed,
+				n.voter.recordLogAge),
 			n.repeatTask("report where writes come from", originInterval, n.voter.reportWriteShares),
 			n.repeatTask("fetch a confirmation", confirmationInterval, n.fetchConfirmationIfStale),
 			n.repeatTask("resign", leaderInterval, n.voter.transferLeadershipIfSequencerStopped))

@@ -34,6 +34,7 @@ type voter struct {
 	attester     *attestation.Attester
 	origins      originCounter
 	logAge       *logtime.AgeTracker
+	appliedTerms *termSignal
 	// isOpen is set once consensus exists.
 	isOpen atomic.Bool
 	logger *slog.Logger
@@ -41,6 +42,7 @@ type voter struct {
 
 func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	v = &voter{name: n.self.Name, store: n.store, peerRegistry: n.peerRegistry, logger: n.config.Logger}
+	v.appliedTerms = newTermSignal()
 	if v.endpoint, err = n.openEndpoint(listenAddress, v.isRefused); err != nil {
 		return nil, err
 	}
@@ -161,7 +163,13 @@ type raftStateMachine struct {
 	voter   *voter
 }
 
-func (m raftStateMachine) Apply(committed *block.Block) error { return m.applier.Apply(committed) }
+func (m raftStateMachine) Apply(committed *block.Block) error {
+	err := m.applier.Apply(committed)
+	if err == nil {
+		m.voter.appliedTerms.noteTerm(committed.Term)
+	}
+	return err
+}
 
 func (m raftStateMachine) GetKnownHead() block.Position {
 	known := m.node.gossip.KnownHead()
