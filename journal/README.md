@@ -168,15 +168,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [catch-up-never-ends](bug-catch-up-never-ends.md): A catch-up never ended on a link with a quarter to spare
 - [certificate-beyond-head-panics](bug-certificate-beyond-head-panics.md): A peer's poll crashed a node with a damaged manifest and log
 - [chunk-repair-waits-without-source](bug-chunk-repair-waits-without-source.md): A damaged node waited 10 s for chunks that no peer had
+- [clock-steps-count-only-for-expiry](bug-clock-steps-count-only-for-expiry.md): A rollback, `EXPIRE GT` and a vouch ignored clock steps
 - [condition-limit](bug-condition-limit.md): Transactions within the limit of conditions were too large
 - [condition-on-lost-index](bug-condition-on-lost-index.md): A condition on a lost index passed after a restore
 - [conditions-lock-read-only-keys](bug-conditions-lock-read-only-keys.md): Conditions blocked writes to a prefix that their token could only read
 - [container-has-no-tmp](bug-container-has-no-tmp.md): `restore --overwrite` could not run in the container
+- [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
 - [damaged-staging-reported-as-divergence](bug-damaged-staging-reported-as-divergence.md): A damaged chunk was reported as a divergence
 - [delete-beside-unchanged-replacement](bug-delete-beside-unchanged-replacement.md): A delete beside an unchanged `replace_prefix` was skipped
 - [delete-leaves-other-spelling](bug-delete-leaves-other-spelling.md): `del` of an address left it blocked as a /32
 - [diff-too-large](bug-diff-too-large.md): `diff` failed with `too_large` where `apply` succeeded
 - [disk-error-stops-starting-node](bug-disk-error-stops-starting-node.md): A read error or a full disk stopped a starting node
+- [disk-faults-that-still-needed-a-restart](bug-disk-faults-that-still-needed-a-restart.md): Four disk faults still needed a restart
 - [embedded-bytes-fault-or-change](bug-embedded-bytes-fault-or-change.md): An embedding program panicked on a full disk, and could read a damaged value
 - [empty-first-apply-leaves-no-mark](bug-empty-first-apply-leaves-no-mark.md): An empty first `apply` did not create its rule set
 - [empty-keys-memory](bug-empty-keys-memory.md): Reads of many empty keys exhausted a replica's memory

@@ -129,6 +129,20 @@ func listSegments(directory string) ([]string, error) {
 	return paths, err
 }
 
+// segmentReader is a fileutil.FileReader whose FileInfo cannot fail, because wal.NewDecoder panics if it does.
+type segmentReader struct {
+	io.Reader
+	info os.FileInfo
+}
+
+func newSegmentReader(file *os.File) (segmentReader, error) {
+	info, err := file.Stat()
+	return segmentReader{Reader: file, info: info}, err
+}
+
+// FileInfo implements fileutil.FileReader.
+func (r segmentReader) FileInfo() (os.FileInfo, error) { return r.info, nil }
+
 // readWAL adds the records in directory to log, up to the first invalid one. A
 // torn tail is no error: the witness shows whether it was acknowledged. Unlike
 // wal.ReadAll, it modifies no file, keeps the valid prefix and does not panic.
@@ -144,7 +158,11 @@ func readWAL(directory string, log *Log) error {
 			return err
 		}
 		defer func() { _ = file.Close() }()
-		segments = append(segments, fileutil.NewFileReader(file))
+		segment, err := newSegmentReader(file)
+		if err != nil {
+			return err
+		}
+		segments = append(segments, segment)
 	}
 	decoder, record := wal.NewDecoder(segments...), &walpb.Record{}
 	for err == nil {

@@ -71,8 +71,10 @@ type Node struct {
 	lostWritesFailure atomic.Pointer[error]
 	// hasCaughtUp stays set: a node that is cut off later keeps serving.
 	hasCaughtUp atomic.Bool
-	// confirmedAtStart is when the state was last confirmed before this start, or zero.
-	confirmedAtStart time.Time
+	// confirmedAtStart is when the state was last confirmed before this start, or nil.
+	confirmedAtStart atomic.Pointer[time.Time]
+	// isCaughtUpRecordPending is set while a read error postpones loadCaughtUpRecord.
+	isCaughtUpRecordPending bool
 }
 
 // Open loads the node's state and binds its peer ports. The caller must then

@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
@@ -63,8 +65,11 @@ func (n *Node) checkCaughtUp() bool {
 // EstimateStaleness returns how long ago the state was last confirmed before this
 // start. It is no bound, because only the wall clock runs while the node is down.
 func (n *Node) EstimateStaleness() (estimate time.Duration, isKnown bool) {
-	estimate = time.Since(n.confirmedAtStart)
-	if n.confirmedAtStart.IsZero() || estimate < 0 { // A host without a hardware clock starts in the past.
+	confirmedAt := n.confirmedAtStart.Load()
+	if confirmedAt == nil {
+		return 0, false
+	}
+	if estimate = time.Since(*confirmedAt); estimate < 0 { // A host without a hardware clock starts in the past.
 		return 0, false
 	}
 	return max(estimate, time.Since(n.startTime)), true
@@ -76,6 +81,9 @@ func (n *Node) recordCatchUp(ctx context.Context) error {
 	for !n.checkCaughtUp() {
 		if !syncutil.Sleep(ctx, readinessInterval) {
 			return nil
+		}
+		if n.isCaughtUpRecordPending {
+			n.loadCaughtUpRecord()
 		}
 	}
 	completePosition := n.store.Head()
@@ -106,6 +114,9 @@ func (n *Node) saveCaughtUpRecord(completePosition block.Position) error {
 // first replay of the log leaves a state that is consistent but nearly empty.
 func (n *Node) loadCaughtUpRecord() {
 	encoded, err := os.ReadFile(filepath.Join(n.config.DataDirectory, caughtUpFileName))
+	if n.isCaughtUpRecordPending = errors.Is(err, syscall.EIO) || n.store.IsProvisional(); n.isCaughtUpRecordPending {
+		return
+	}
 	reader := wire.NewReader(encoded)
 	completePosition := block.ReadPosition(reader)
 	view := n.store.Acquire()
@@ -113,10 +124,12 @@ func (n *Node) loadCaughtUpRecord() {
 	if err != nil || reader.Err() != nil || view.Position().Compare(completePosition) < 0 {
 		return
 	}
-	n.hasCaughtUp.Store(n.config.ServeStaleOnStart)
 	confirmedPosition, confirmedAt := block.ReadPosition(reader), int64(reader.Uint64())
 	if reader.Finish() != nil || view.Position().Compare(confirmedPosition) < 0 {
 		confirmedAt = view.Time() // The leader's time of the last block is the next best.
 	}
-	n.confirmedAtStart = time.Unix(0, confirmedAt)
+	n.confirmedAtStart.Store(new(time.Unix(0, confirmedAt)))
+	if n.config.ServeStaleOnStart {
+		n.hasCaughtUp.Store(true)
+	}
 }

@@ -35,6 +35,9 @@ func (d disk) measureFreeSpace() (int64, error) {
 	if d.freeSpace != nil {
 		return d.freeSpace(), nil
 	}
+	if err := d.makeDirectory(d.root); err != nil { // It may have been removed.
+		return 0, err
+	}
 	return fsutil.MeasureFreeSpace(d.root)
 }
 

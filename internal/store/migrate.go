@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -11,6 +12,15 @@ import (
 	"github.com/hulvane/epilog/internal/store/blocklog"
 	"github.com/hulvane/epilog/internal/store/format1"
 )
+
+// errVoterMigration marks damage that must fail the start.
+var errVoterMigration = errors.New("migrate the store")
+
+// isUnmigratedVoter reports whether this is a voter whose generation has the layout of format 1, without manifests.
+func (s *Store) isUnmigratedVoter(generation uint64) bool {
+	_, err := os.Stat(s.disk.getGenerationPath(generation, manifestsName))
+	return s.options.Voter && errors.Is(err, os.ErrNotExist)
+}
 
 // migrateStore converts a store of format 1, whose catalog is in reader, and keeps its log.
 //
@@ -39,8 +49,9 @@ func (s *Store) migrateStore(reader *wire.Reader) (catalog, error) {
 	}
 	if isDamage(err) && s.options.Voter {
 		// Unlike a replica, a voter may hold the only copy, so it must not start empty.
-		return catalog{}, fmt.Errorf("migrate the store: %s; let the previous release repair it, "+
-			"or restore a backup, or empty the data directory if a majority of voters is intact", err.Error())
+		return catalog{}, fmt.Errorf("%w: %w; let the previous release repair it, "+
+			"or restore a backup, or empty the data directory if a majority of voters is intact",
+			errVoterMigration, err)
 	}
 	if err != nil {
 		return catalog{}, fmt.Errorf("migrate the store: %w", err)

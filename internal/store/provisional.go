@@ -28,6 +28,10 @@ func (g *generation) isUncommitted() bool {
 	return g.isProvisional && g.view.Load().base.position == block.Origin
 }
 
+// IsProvisional reports whether the store has started empty beside unreadable files, and has yet to
+// resume those or to install a checkpoint.
+func (s *Store) IsProvisional() bool { return s.generation.Load().isUncommitted() }
+
 // resumeKeptGeneration replaces provisional by the generation that the start could not read,
 // rolled forward with the logs of both.
 func (s *Store) resumeKeptGeneration(ctx context.Context, provisional *generation) error {

@@ -43,6 +43,9 @@ func (s *Store) rebuildGeneration(
 
 // removeNextGeneration removes what a failed rebuild has left, once the catalog on disk cannot name it.
 func (s *Store) removeNextGeneration(current *generation) error {
+	if err := s.disk.makeDirectory(s.disk.root); err != nil { // Its removal may be the damage.
+		return err
+	}
 	if err := s.changeFiles(current, func() error { return s.restoreCatalog(current) }); err != nil {
 		return err
 	}

@@ -73,7 +73,7 @@ func (s *Store) loadCatalog() (files catalog, err error) {
 		return files, err
 	}
 	files, damage := s.readCatalogFile()
-	if !isDamage(damage) {
+	if !isDamage(damage) || errors.Is(damage, errVoterMigration) {
 		return files, damage
 	}
 	files, err = s.disk.inferCatalog()
@@ -82,6 +82,8 @@ func (s *Store) loadCatalog() (files catalog, err error) {
 		return files, err
 	case files.number == 0:
 		return s.disk.writeFirstCatalog(firstGeneration, &Manifest{Position: block.Origin})
+	case files.checkpoints == nil && isReadFailure(damage) && s.isUnmigratedVoter(files.number):
+		return files, damage // Only a start can migrate, so the caller must repeat it.
 	case files.checkpoints == nil:
 		return s.buildProvisionalCatalog(files.number, damage), nil
 	}

@@ -46,6 +46,25 @@ func TestStoreRepairsItselfAfterTransientErrors(t *testing.T) {
 	}
 }
 
+func TestReadErrorBeforeAVotersMigrationAsksForAnotherStart(t *testing.T) {
+	fixture := loadFormat1Fixture(t)
+	for _, suffix := range []string{catalogName, ".chunk"} {
+		options := fixture.extractStore(t, "voter", t.TempDir())
+		var err error
+		powerloss.InjectErrors(t, func() { _, err = Open(options) },
+			func(call powerloss.Call, _ func() []string) syscall.Errno {
+				if call.Name == "open" && strings.HasSuffix(call.Path, suffix) {
+					return syscall.EIO
+				}
+				return 0
+			})
+		if !errors.Is(err, syscall.EIO) {
+			t.Fatalf("Open with an unreadable %s: error %v, expected EIO", suffix, err)
+		}
+		fixture.checkItems(t, "voter", openStore(t, options))
+	}
+}
+
 func TestProvisionalStoreReportsOnlyWhatARestartRecovers(t *testing.T) {
 	t.Parallel()
 	m, s := newModel(3), openStore(t, Options{Directory: t.TempDir()})

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -64,6 +65,36 @@ func TestReadErrorAtStartLosesNothingAndNeedsNoRestart(t *testing.T) {
 			testcluster.StartNodes(t, voter)
 			cluster.RequireExit(0, "only copy", "get", "key", "--linearizable")
 			cluster.RequireExit(0, "value", "get", "other", "--linearizable")
+		})
+	}
+}
+
+func TestCutOffReplicaServesItsStateAfterAReadErrorAtStart(t *testing.T) {
+	t.Parallel()
+	for _, pattern := range []string{"store/*/manifests/*", "caught-up"} {
+		t.Run(pattern, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, 1, 1)
+			replica := cluster.Nodes[1]
+			cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "value"))
+			testcluster.WaitUntil(t, "the replica records that it has caught up", func() bool {
+				_, err := os.Stat(filepath.Join(replica.DataDirectory, "caught-up"))
+				return err == nil
+			})
+			replica.Stop()
+			cluster.Nodes[0].Kill()
+			restore := failReads(t, replica, pattern)
+			replica.Command = append(replica.Command, "--serve-stale-on-start")
+			testutil.RequireNoError(t, replica.Start())
+			waitForStatus := func(expected int) {
+				testcluster.WaitUntil(t, "the replica responds with "+http.StatusText(expected), func() bool {
+					response, err := http.Get("http://" + replica.HTTP + "/v1/kv/key")
+					return err == nil && response.Body.Close() == nil && response.StatusCode == expected
+				})
+			}
+			waitForStatus(http.StatusServiceUnavailable)
+			restore()
+			waitForStatus(http.StatusOK)
 		})
 	}
 }
