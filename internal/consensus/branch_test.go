@@ -195,3 +195,31 @@ func TestRandomFaultsDuringBranch(t *testing.T) {
 		})
 	}
 }
+
+// If the leader took these responses for a majority, it would retire the ID that the operator has vouched for.
+func TestDelayedResponsesDoNotUndoAVouch(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.moveLeadership("a")
+	var delayed []Message
+	c.isDropped = func(from *testVoter, message Message) bool {
+		if from.name == "c" && message.To == "a" {
+			delayed = append(delayed, message)
+		}
+		return false
+	}
+	c.advanceTime(200 * time.Millisecond)
+	c.isDropped = nil
+	c.crashVoters("cde")
+	for _, voter := range c.selectVoters("cde") {
+		voter.disk.Log = Log{}
+	}
+	c.vouchFor("e")
+	for range 20 {
+		c.advanceTime(100 * time.Millisecond)
+		for _, message := range delayed {
+			_ = c.getVoter("a").core.Receive(c.now, "c", message.Payload) // It may reject any of them.
+		}
+	}
+	c.startVoters("cd")
+	c.waitForConvergence()
+}

@@ -126,6 +126,14 @@ func (c *Core) proposeConfChange(change *raftpb.ConfChange) {
 	c.leader.isChangePending = true
 }
 
+// wasIntactAfter reports whether member has answered a probe that was sent after since, and did not ask to rejoin.
+// A Raft response proves less: it may have been delayed beyond a crash of its sender.
+func (c *Core) wasIntactAfter(member Member, since time.Duration) bool {
+	peer := c.probes.peers[member.Name]
+	return member.ID == c.log.id ||
+		peer != nil && peer.response != nil && peer.response.sentAt > since && peer.response.joinID == 0
+}
+
 // admitLearner gives the member called name the new ID that request asks for.
 func (c *Core) admitLearner(name string, request *probe) {
 	if !c.isLeading() || c.HasPendingChange() {
@@ -145,7 +153,8 @@ func (c *Core) admitLearner(name string, request *probe) {
 		requester.joinID, requester.joinRequestedAt = request.joinID, c.now
 	}
 	if !current.hasQuorum(func(voter Member) bool {
-		return voter.Name != name && c.hasRespondedAfter(voter, requester.joinRequestedAt+probeInterval)
+		return voter.Name != name && c.hasRespondedAfter(voter, requester.joinRequestedAt+probeInterval) &&
+			c.wasIntactAfter(voter, requester.joinRequestedAt)
 	}) {
 		return
 	}
