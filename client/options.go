@@ -78,3 +78,12 @@ func WithMessage(message string) Option {
 // WithRequestID replaces the generated request ID of a Put or Delete, so that a
 // later call can settle an OutcomeUnknown.
 func WithRequestID(requestID string) Option { return func(c *call) { c.requestID = requestID } }
+
+// WithUnchangedSince makes SetGuard and DeleteGuard fail with ConditionFailed
+// rather than replace a guard that was set after index. Index 0 sets no condition.
+func WithUnchangedSince(index uint64) Option {
+	if index == 0 {
+		return func(*call) {}
+	}
+	return withNumber("unchanged_since", index)
+}

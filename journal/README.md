@@ -175,6 +175,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [container-has-no-tmp](bug-container-has-no-tmp.md): `restore --overwrite` could not run in the container
 - [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
 - [damaged-staging-reported-as-divergence](bug-damaged-staging-reported-as-divergence.md): A damaged chunk was reported as a divergence
+- [delayed-response-undoes-vouch](bug-delayed-response-undoes-vouch.md): A delayed Raft response undid a vouch
 - [delete-beside-unchanged-replacement](bug-delete-beside-unchanged-replacement.md): A delete beside an unchanged `replace_prefix` was skipped
 - [delete-leaves-other-spelling](bug-delete-leaves-other-spelling.md): `del` of an address left it blocked as a /32
 - [diff-too-large](bug-diff-too-large.md): `diff` failed with `too_large` where `apply` succeeded
@@ -201,6 +202,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [grown-state-never-replaces-old-one](bug-grown-state-never-replaces-old-one.md): A site stayed stale although the new state fitted on its disk
 - [guard-counts-across-rule-sets](bug-guard-counts-across-rule-sets.md): A nested rule set diluted a guard, and an expiry passed a guard on another prefix
 - [guard-reveals-key-count](bug-guard-reveals-key-count.md): A narrow token can estimate the number of keys under a wider guard
+- [guard-set-drops-concurrent-rule](bug-guard-set-drops-concurrent-rule.md): `guard set` dropped a rule that was set while it ran
 - [history-page-skips-commits](bug-history-page-skips-commits.md): A page of history skipped commits at a lagging node
 - [history-wrong-keys-and-counts](bug-history-wrong-keys-and-counts.md): History reported wrong keys, ranges, counts and tags
 - [hung-sequencer-keeps-leading](bug-hung-sequencer-keeps-leading.md): A leader whose sequencer had hung kept leading, unreported

@@ -83,7 +83,7 @@ func (c *guardSetCommand) Run(ctx context.Context, streams *console, connection 
 	if err != nil {
 		return err
 	}
-	index, err := connection.SetGuard(ctx, guard, c.withMessage())
+	index, err := connection.SetGuard(ctx, guard, c.withMessage(), c.withConfirmedGuard(connection))
 	return c.reportWrite(streams, index, err)
 }
 
@@ -95,6 +95,14 @@ func findGuard(ctx context.Context, connection *client.Client, prefix string) (c
 		return client.Guard{}, false, err
 	}
 	return guards[index], true, nil
+}
+
+// withConfirmedGuard limits a change to the guard that findGuard has read, unless --yes confirms any.
+func (f confirmFlags) withConfirmedGuard(connection *client.Client) client.Option {
+	if f.Yes {
+		return client.WithUnchangedSince(0)
+	}
+	return client.WithUnchangedSince(connection.HighestIndex())
 }
 
 type guardListCommand struct{ clientFlags }
@@ -164,7 +172,7 @@ func (c *guardRemoveCommand) Run(ctx context.Context, streams *console, connecti
 	if err != nil {
 		return err
 	}
-	index, err := connection.DeleteGuard(ctx, c.Prefix, c.withMessage())
+	index, err := connection.DeleteGuard(ctx, c.Prefix, c.withMessage(), c.withConfirmedGuard(connection))
 	return c.reportWrite(streams, index, err)
 }
 

@@ -27,6 +27,11 @@ const memberChangeTimeout = 20 * time.Second
 // planFunc returns the operations that an administrative change needs in state.
 type planFunc func(state kv.Reader) ([]kv.Op, error)
 
+// planOps returns a plan that does not depend on the state.
+func planOps(ops ...kv.Op) planFunc {
+	return func(kv.Reader) ([]kv.Op, error) { return ops, nil }
+}
+
 // updateTable commits the result of plan, provided that table is still as plan
 // saw it. Plans describe a target state, so repeating an update is harmless.
 func updateTable[T any](
@@ -89,19 +94,17 @@ func listPolicies[T any](read *Read, table system.Table[T], getPrefix func(T) st
 func setPolicy[T any](
 	ctx context.Context, s *Service, caller *Caller, table system.Table[T], noun, prefix string, record T,
 ) (uint64, error) {
-	return updateTable(ctx, s, caller, table, "set "+noun+" "+prefix, func(kv.Reader) ([]kv.Op, error) {
-		return []kv.Op{table.Put(prefix, record)}, nil
-	})
+	return updateTable(ctx, s, caller, table, "set "+noun+" "+prefix, planOps(table.Put(prefix, record)))
 }
 
 func deletePolicy[T any](
-	ctx context.Context, s *Service, caller *Caller, table system.Table[T], noun, prefix string, ops ...kv.Op,
+	ctx context.Context, s *Service, caller *Caller, table system.Table[T], noun, prefix string, plan planFunc,
 ) (uint64, error) {
 	return updateTable(ctx, s, caller, table, "delete "+noun+" "+prefix, func(state kv.Reader) ([]kv.Op, error) {
 		if _, found := state.GetItem(kv.System, table.Key(prefix)); !found {
 			return nil, errcode.New(errcode.NotFound, "prefix %q has no %s", prefix, noun)
 		}
-		return ops, nil
+		return plan(state)
 	})
 }
 
@@ -110,8 +113,10 @@ func (r *Read) ListGuards() ([]system.Guard, error) {
 	return listPolicies(r, system.Guards, func(guard system.Guard) string { return guard.Prefix })
 }
 
-// SetGuard creates or replaces a guard.
-func (s *Service) SetGuard(ctx context.Context, caller *Caller, guard system.Guard) (uint64, error) {
+// SetGuard creates or replaces a guard. Unless unchangedSince is 0, it keeps one that was set after that index.
+func (s *Service) SetGuard(
+	ctx context.Context, caller *Caller, guard system.Guard, unchangedSince uint64,
+) (uint64, error) {
 	isNegative := func(limit *int) bool { return limit != nil && *limit < 0 }
 	limits := []*int{&guard.MaxValueSize, guard.MaxDeletePercent, guard.MaxAddPercent, guard.MaxChangePercent}
 	if slices.ContainsFunc(limits, isNegative) {
@@ -136,8 +141,20 @@ func (s *Service) SetGuard(ctx context.Context, caller *Caller, guard system.Gua
 		if stored, found := state.GetItem(kv.System, op.Key); found && bytes.Equal(stored.Value, op.Value) {
 			return nil, nil
 		}
-		return []kv.Op{op}, nil
+		return []kv.Op{op}, s.checkGuardUnchanged(state, guard.Prefix, unchangedSince)
 	})
+}
+
+// checkGuardUnchanged fails if prefix has a guard that was set after index. Index 0 checks nothing.
+func (s *Service) checkGuardUnchanged(state kv.Reader, prefix string, index uint64) error {
+	if index == 0 {
+		return nil
+	}
+	if stored, found := state.GetItem(kv.System, system.Guards.Key(prefix)); found && stored.ModIndex > index {
+		return errcode.New(errcode.ConditionFailed, "the guard of prefix %q was set at index %d, after it was read at "+
+			"index %d; nothing was changed", prefix, stored.ModIndex, index)
+	}
+	return s.CheckIndex(index)
 }
 
 // checkVotersEnforce refuses a guard with a rule that one of the voters would ignore once it leads.
@@ -156,9 +173,13 @@ func (s *Service) checkVotersEnforce(ctx context.Context, caller *Caller, guard 
 	return err
 }
 
-// DeleteGuard removes the guard of prefix.
-func (s *Service) DeleteGuard(ctx context.Context, caller *Caller, prefix string) (uint64, error) {
-	return deletePolicy(ctx, s, caller, system.Guards, "guard", prefix, system.Guards.Delete(prefix))
+// DeleteGuard removes the guard of prefix. Unless unchangedSince is 0, it keeps one that was set after that index.
+func (s *Service) DeleteGuard(
+	ctx context.Context, caller *Caller, prefix string, unchangedSince uint64,
+) (uint64, error) {
+	return deletePolicy(ctx, s, caller, system.Guards, "guard", prefix, func(state kv.Reader) ([]kv.Op, error) {
+		return []kv.Op{system.Guards.Delete(prefix)}, s.checkGuardUnchanged(state, prefix, unchangedSince)
+	})
 }
 
 // ListFreezes returns the freezes of keys that the caller may read.
@@ -180,7 +201,7 @@ func (s *Service) SetFreeze(ctx context.Context, caller *Caller, freeze system.F
 
 // DeleteFreeze removes the freeze of prefix.
 func (s *Service) DeleteFreeze(ctx context.Context, caller *Caller, prefix string) (uint64, error) {
-	return deletePolicy(ctx, s, caller, system.Freezes, "freeze", prefix, system.Freezes.Delete(prefix))
+	return deletePolicy(ctx, s, caller, system.Freezes, "freeze", prefix, planOps(system.Freezes.Delete(prefix)))
 }
 
 // ChangeMembers lists or changes the voters, and returns them.

@@ -31,10 +31,10 @@ func TestGuardRuleIsRefusedWhileAVoterWouldIgnoreIt(t *testing.T) {
 			expected = ""
 		}
 		fleet.oldVoters = []string{"voter-2"}
-		_, err := node.Service.SetGuard(t.Context(), node.Admin, guard)
+		_, err := node.Service.SetGuard(t.Context(), node.Admin, guard, 0)
 		expectCode(t, "set the guard beside an old voter", err, expected)
 		fleet.oldVoters = nil
-		_, err = node.Service.SetGuard(t.Context(), node.Admin, guard)
+		_, err = node.Service.SetGuard(t.Context(), node.Admin, guard, 0)
 		expectCode(t, "set the guard after the upgrade", err, "")
 	}
 }

@@ -98,5 +98,5 @@ func (s *Service) MarkVersioned(ctx context.Context, caller *Caller, marked apit
 // UnmarkVersioned stops keeping the versions of prefix and deletes those kept.
 func (s *Service) UnmarkVersioned(ctx context.Context, caller *Caller, prefix string) (uint64, error) {
 	return deletePolicy(ctx, s, caller, versions.Marks, "version mark", prefix,
-		versions.BuildUnmarkOps([]byte(prefix))...)
+		planOps(versions.BuildUnmarkOps([]byte(prefix))...))
 }

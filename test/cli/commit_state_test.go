@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -389,5 +390,37 @@ func TestDiffAddsUpThePartsOfALargeCheck(t *testing.T) {
 	}
 	if size := maxBodySize.Load(); size > 18<<20 {
 		t.Errorf("a request has %d bytes, expected parts of about 16 MiB", size)
+	}
+}
+
+func TestGuardCommandsKeepARuleThatArrivesJustBeforeTheirCommit(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	var racingPrefix atomic.Value
+	endpoint := startProxy(t, cluster, func(request *http.Request) {
+		if request.URL.Path == "/v1/guards" && request.Method != http.MethodGet {
+			cluster.RunCommand("guard", "set", "--prefix", racingPrefix.Load().(string), "--protect", "10.0.0.0/8")
+		}
+	}, bytes.Clone)
+	for _, test := range []struct {
+		prefix, command  string
+		expectedExitCode int
+		isRuleKept       bool
+	}{
+		{"a/", "set --prefix a/ --no-empty-values", 4, true},
+		{"b/", "remove --prefix b/", 4, true},
+		{"c/", "set --prefix c/ --protect 10.0.0.0/8", 0, true},
+		{"d/", "set --prefix d/ --no-empty-values --yes", 0, false},
+		{"other/", "set --prefix e/ --protect 10.0.0.0/8", 0, true},
+	} {
+		racingPrefix.Store(test.prefix)
+		result := cluster.RunCommand(strings.Fields("guard " + test.command + " --endpoints " + endpoint)...)
+		requireEqual(t, "exit code of guard "+test.command, result.ExitCode, test.expectedExitCode)
+		guards, err := cluster.NewClient().ListGuards(t.Context(), client.WithLinearizable())
+		testutil.RequireNoError(t, err)
+		isRuleKept := slices.ContainsFunc(guards, func(guard client.Guard) bool {
+			return guard.Prefix == test.prefix && len(guard.Protect) > 0
+		})
+		requireEqual(t, "rule is kept after guard "+test.command, isRuleKept, test.isRuleKept)
 	}
 }

@@ -42,6 +42,22 @@ func passBody[T any](serve func(*exchange, T) error) func(*exchange) error {
 	}
 }
 
+// passUnchangedSince serves a change that also takes the parameter "unchanged_since".
+func passUnchangedSince[T any](
+	serve func(changeFunc[T]) func(*exchange) error,
+	change func(*service.Service, context.Context, *service.Caller, T, uint64) (uint64, error),
+) func(*exchange) error {
+	return func(x *exchange) error {
+		index := x.query.getUint("unchanged_since")
+		if x.query.err != nil {
+			return x.query.err
+		}
+		return serve(func(s *service.Service, ctx context.Context, caller *service.Caller, subject T) (uint64, error) {
+			return change(s, ctx, caller, subject, index)
+		})(x)
+	}
+}
+
 func serveList[T any](list func(*service.Read) ([]T, error)) func(*exchange) error {
 	return func(x *exchange) error {
 		read, err := x.openRange(kv.Range{})

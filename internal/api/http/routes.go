@@ -57,8 +57,9 @@ func buildRoutes() []route {
 	addChange("DELETE /v1/tokens/*/previous", "", serveDeleteByName((*service.Service).RevokePreviousSecrets))
 	addChange("DELETE /v1/tokens/*", "", serveDeleteByName((*service.Service).RevokeToken))
 	add("GET /v1/guards", AccessReader, read, serveList((*service.Read).ListGuards))
-	addChange("POST /v1/guards", "", serveSetPolicy((*service.Service).SetGuard))
-	addChange("DELETE /v1/guards", "prefix", serveDeleteByPrefix((*service.Service).DeleteGuard))
+	addChange("POST /v1/guards", "unchanged_since", passUnchangedSince(serveSetPolicy, (*service.Service).SetGuard))
+	addChange("DELETE /v1/guards", "prefix unchanged_since",
+		passUnchangedSince(serveDeleteByPrefix, (*service.Service).DeleteGuard))
 	add("GET /v1/freezes", AccessReader, read, serveList((*service.Read).ListFreezes))
 	addChange("POST /v1/freezes", "", serveSetPolicy((*service.Service).SetFreeze))
 	addChange("DELETE /v1/freezes", "prefix", serveDeleteByPrefix((*service.Service).DeleteFreeze))
