@@ -3,13 +3,12 @@ package policy
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"sync"
 
 	"github.com/hulvane/epilog/internal/leader/policy/schema"
-	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
-	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 type compiledGuard struct {
@@ -54,19 +53,13 @@ func (g *compiledGuard) checkPut(name string, value []byte) error {
 	return cmp.Or(g.checkValue(value), keyRules.checkName(name))
 }
 
-func (g *compiledGuard) check(
-	state kv.Reader, writes *writeset.Set, keys kv.Range, unixTime int64, readGrant system.Grant,
-	carriedShares *[]txn.ShareCount, stepCounts *StepCounts,
-) error {
-	for op := range writes.ScanPuts(kv.User, keys) {
-		if err := g.checkPut(string(op.Key[len(keys.Start):]), op.Value); err != nil {
+func (g *compiledGuard) checkPuts(puts iter.Seq[*kv.Op], prefix []byte) error {
+	for op := range puts {
+		if err := g.checkPut(string(op.Key[len(prefix):]), op.Value); err != nil {
 			return fmt.Errorf("key %q: %w", op.Key, err)
 		}
 	}
-	if !g.limitsShares() {
-		return nil
-	}
-	return g.checkShares(state, writes, keys, unixTime, readGrant.AllowsRange(keys), carriedShares, stepCounts)
+	return nil
 }
 
 func (g *compiledGuard) checkValue(value []byte) error {

@@ -3,6 +3,7 @@ package policy
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"maps"
 	"reflect"
 	"slices"
@@ -117,17 +118,36 @@ func (r *Rule) Check(state kv.Reader, writes *writeset.Set, unixTime int64, read
 	if r.guard == nil {
 		return nil
 	}
-	err := r.guard.check(state, cmp.Or(r.guardedWrites, writes), r.Keys, unixTime, readGrant, r.carriedShares,
-		r.stepCounts)
+	err := r.guard.checkPuts(r.scanGuardedPuts(writes), r.Keys.Start)
+	if err == nil && r.guard.limitsShares() {
+		err = r.guard.checkShares(state, cmp.Or(r.guardedWrites, writes), r.Keys, unixTime,
+			readGrant.AllowsRange(r.Keys), r.carriedShares, r.stepCounts)
+	}
 	if err != nil {
 		return errcode.New(errcode.GuardFailed, "guard on prefix %q: %v", r.Keys.Start, err)
 	}
 	return nil
 }
 
+// scanGuardedPuts yields the puts of writes that the guard of r judges. Those include
+// each overridden put, because watchers receive it and it restores no version.
+func (r *Rule) scanGuardedPuts(writes *writeset.Set) iter.Seq[*kv.Op] {
+	return func(yield func(*kv.Op) bool) {
+		for op := range cmp.Or(r.guardedWrites, writes).ScanPuts(kv.User, r.Keys) {
+			if !yield(op) {
+				return
+			}
+		}
+		writes.ScanOverriddenPuts(kv.User, r.Keys)(yield)
+	}
+}
+
 // isChangedBy reports whether writes puts a key of r or deletes a stored one.
 func (r *Rule) isChangedBy(state kv.Reader, writes *writeset.Set) bool {
 	for range writes.ScanPuts(kv.User, r.Keys) {
+		return true
+	}
+	for range writes.ScanOverriddenPuts(kv.User, r.Keys) {
 		return true
 	}
 	for range writes.Diff(state, kv.User, r.Keys) {

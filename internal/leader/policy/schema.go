@@ -1,7 +1,6 @@
 package policy
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/leader/policy/schema"
@@ -31,7 +30,7 @@ func (r *Rule) CheckSchema(writes *writeset.Set, budget *kv.Budget, matched Matc
 		matchedIDs = map[valueID]struct{}{}
 		matched[r.guard.Schema] = matchedIDs
 	}
-	for op := range cmp.Or(r.guardedWrites, writes).ScanPuts(kv.User, r.Keys) {
+	for op := range r.scanGuardedPuts(writes) {
 		id := valueID{size: len(op.Value)}
 		if id.size > 0 {
 			id.address = &op.Value[0]

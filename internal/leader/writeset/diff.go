@@ -25,6 +25,18 @@ func (s *Set) ScanPuts(space kv.Space, keys kv.Range) iter.Seq[*kv.Op] {
 	}
 }
 
+// ScanOverriddenPuts yields the puts within keys that a later operation replaces or deletes.
+func (s *Set) ScanOverriddenPuts(space kv.Space, keys kv.Range) iter.Seq[*kv.Op] {
+	return func(yield func(*kv.Op) bool) {
+		overridden := spaceSet{points: s.spaces[space].overriddenPuts}
+		for _, p := range overridden.selectPoints(keys) {
+			if !yield(p.op) {
+				return
+			}
+		}
+	}
+}
+
 // ScanPoints yields, in key order, the last put or delete of each of keys that no later range deletion covers.
 func (s *Set) ScanPoints(space kv.Space, keys kv.Range) iter.Seq[*kv.Op] {
 	return func(yield func(*kv.Op) bool) {

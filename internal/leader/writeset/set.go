@@ -21,6 +21,8 @@ type Set struct {
 type spaceSet struct {
 	deletedRanges []kv.Range // Sorted and disjoint.
 	points        []point    // Sorted, one for each key.
+	// overriddenPuts is sorted, and holds the puts that a later operation replaces or deletes. A merged Layer has none.
+	overriddenPuts []point
 }
 
 // point is the net effect on one key.
@@ -60,7 +62,30 @@ func New(ops []kv.Op) *Set {
 			points:        foldPoints(dropDeletedPoints(set.spaces[space].points, rangeOps[space])),
 		}
 	}
+	set.collectOverriddenPuts(ops)
 	return set
+}
+
+// collectOverriddenPuts records the puts among ops that are no point of s.
+func (s *Set) collectOverriddenPuts(ops []kv.Op) {
+	if len(s.spaces[kv.User].points)+len(s.spaces[kv.System].points) == len(ops) {
+		return
+	}
+	isPoint := make([]bool, len(ops))
+	for space := range s.spaces {
+		for _, p := range s.spaces[space].points {
+			isPoint[p.opIndex] = true
+		}
+	}
+	for i := range ops {
+		if op := &ops[i]; op.Kind == kv.Put && !isPoint[i] {
+			list := &s.spaces[op.Space].overriddenPuts
+			*list = append(*list, point{op: op, opIndex: int32(i)})
+		}
+	}
+	for space := range s.spaces {
+		slices.SortFunc(s.spaces[space].overriddenPuts, comparePoints)
+	}
 }
 
 func comparePoints(a, b point) int {
