@@ -8,6 +8,6 @@
 
 **Fix.** Before it sets such a guard, a node polls the voters, and refuses if one announced packet version 2 in its last session. That was checked beside a real voter of ca4a3d0, before and after its upgrade.
 
-**What remains.** A voter with which the node has never had a session is not counted. Counting it would forbid `--protect` in an upgraded cluster whenever a voter is down.
+At first, a voter with which the node had never had a session was not counted. It now [counts as old unless the log records its upgrade](bug-member-change-beside-second-release.md).
 
 **Test.** `TestGuardRuleIsRefusedWhileAVoterWouldIgnoreIt`.

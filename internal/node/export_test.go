@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/service/fleet"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
 )
@@ -19,6 +20,8 @@ import (
 func (n *Node) GetLeaderInterface() forward.Leader { return n.voter }
 
 func (n *Node) GetStore() *store.Store { return n.store }
+
+func (n *Node) GetFleet() *fleet.Fleet { return n.fleet }
 
 // GetSigner returns the key with which the voter signs blocks.
 func (n *Node) GetSigner() block.Signer { return n.credentials }

@@ -106,11 +106,14 @@ func (v *voter) getRoute() forward.Route {
 }
 
 func (v *voter) getVoterSet() system.VoterSet {
-	voterSet := system.VoterSet{Leader: v.name}
+	voterSet := system.VoterSet{Leader: v.name, ProtocolVersions: map[string]byte{}}
 	for _, member := range v.consensus.Status().Members {
 		voterSet.Voters = append(voterSet.Voters, system.Site{
 			Name: member.Name, Address: member.Address, Region: member.Region,
 		})
+		if version, found := v.endpoint.GetPeerVersion(member.Name); found {
+			voterSet.ProtocolVersions[member.Name] = version
+		}
 	}
 	return voterSet
 }

@@ -165,12 +165,21 @@ func (s *Service) checkVotersEnforce(ctx context.Context, caller *Caller, guard 
 	if err := cmp.Or(caller.CheckAdmin(), s.node.CheckReady()); err != nil {
 		return err
 	}
-	names, err := s.fleet.ListSecondReleaseVoters(ctx)
-	if len(names) > 0 {
-		return errcode.New(errcode.InvalidRequest, "the voters %q run an older release, which ignores host_keys, "+
-			"min_prefix_length and protect; upgrade them first", names)
+	running, unreachable, err := s.fleet.ListSecondReleaseVoters(ctx)
+	return cmp.Or(err, refuseOlderVoters(running, unreachable, "ignores host_keys, min_prefix_length and protect"))
+}
+
+// refuseOlderVoters fails if a result of Fleet.ListSecondReleaseVoters has a name. defect describes that release.
+func refuseOlderVoters(running, unreachable []string, defect string) error {
+	switch {
+	case len(running) > 0:
+		return errcode.New(errcode.InvalidRequest, "the voters %q run an older release, which %s; upgrade them first",
+			running, defect)
+	case len(unreachable) > 0:
+		return errcode.New(errcode.InvalidRequest, "the voters %q are unreachable and may run an older release, "+
+			"which %s; first start them with this release, or remove or replace them", unreachable, defect)
 	}
-	return err
+	return nil
 }
 
 // DeleteGuard removes the guard of prefix. Unless unchangedSince is 0, it keeps one that was set after that index.
@@ -225,19 +234,21 @@ func (s *Service) ChangeMembers(
 	return s.leader.ChangeMembers(ctx, change)
 }
 
-// checkVoterReleases refuses to change the members beside a voter of the second release, unless it is
-// the one that leaves. Such a voter can leave nobody electable, as the leader or as a source of entries.
+// checkVoterReleases refuses to change the members beside a voter that may run the second release, unless
+// it is the one that leaves. Such a voter can leave nobody electable, as the leader or as a source of entries.
 func (s *Service) checkVoterReleases(ctx context.Context, change *peer.MemberChange) error {
 	if change.Action == peer.MemberTransfer {
 		return nil
 	}
 	// Without a leader or a roster the poll may fail, and the change then does too.
-	names, _ := s.fleet.ListSecondReleaseVoters(ctx)
-	if names = slices.DeleteFunc(names, func(name string) bool { return name == change.Name }); len(names) > 0 {
-		return errcode.New(errcode.InvalidRequest,
-			"the voters %q run an older release, which cannot change the members safely; upgrade them first", names)
+	running, unreachable, _ := s.fleet.ListSecondReleaseVoters(ctx)
+	if change.Action != peer.MemberAdd {
+		running = slices.DeleteFunc(running, func(name string) bool { return name == change.Name })
+		if slices.Contains(unreachable, change.Name) {
+			unreachable = nil // Otherwise each of two lost voters would prevent the replacement of the other.
+		}
 	}
-	return nil
+	return refuseOlderVoters(running, unreachable, "cannot change the members safely")
 }
 
 func validateMemberChange(change *peer.MemberChange) error {

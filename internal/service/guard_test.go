@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -13,11 +14,11 @@ import (
 
 type mixedFleet struct {
 	service.Fleet
-	oldVoters []string
+	oldVoters, unreachableVoters []string
 }
 
-func (f *mixedFleet) ListSecondReleaseVoters(context.Context) ([]string, error) {
-	return f.oldVoters, nil
+func (f *mixedFleet) ListSecondReleaseVoters(context.Context) (running, unreachable []string, err error) {
+	return slices.Clone(f.oldVoters), slices.Clone(f.unreachableVoters), nil
 }
 
 func TestGuardRuleIsRefusedWhileAVoterWouldIgnoreIt(t *testing.T) {
@@ -33,7 +34,10 @@ func TestGuardRuleIsRefusedWhileAVoterWouldIgnoreIt(t *testing.T) {
 		fleet.oldVoters = []string{"voter-2"}
 		_, err := node.Service.SetGuard(t.Context(), node.Admin, guard, 0)
 		expectCode(t, "set the guard beside an old voter", err, expected)
-		fleet.oldVoters = nil
+		fleet.oldVoters, fleet.unreachableVoters = nil, []string{"voter-2"}
+		_, err = node.Service.SetGuard(t.Context(), node.Admin, guard, 0)
+		expectCode(t, "set the guard beside a voter of unknown release", err, expected)
+		fleet.unreachableVoters = nil
 		_, err = node.Service.SetGuard(t.Context(), node.Admin, guard, 0)
 		expectCode(t, "set the guard after the upgrade", err, "")
 	}
@@ -46,4 +50,20 @@ func TestMemberChangeIsRefusedBesideAVoterOfTheSecondRelease(t *testing.T) {
 		_, err := node.Service.ChangeMembers(t.Context(), node.Admin, change)
 		expectCode(t, "remove "+name, err, expected)
 	}
+}
+
+func TestOnlyVotersOfUnknownReleaseCanLeaveWhileOneIsUnreachable(t *testing.T) {
+	fleet := &mixedFleet{unreachableVoters: []string{"voter-2", "voter-3"}}
+	node := servicetest.Start(t, servicetest.Options{Fleet: fleet})
+	changeMembers := func(action peer.MemberAction, name string) error {
+		_, err := node.Service.ChangeMembers(t.Context(), node.Admin, peer.MemberChange{
+			Action: action, Name: name, Member: peer.Member{Name: "voter-6", Address: "voter-6.invalid:7000"},
+		})
+		return err
+	}
+	expectCode(t, "add", changeMembers(peer.MemberAdd, "voter-2"), errcode.InvalidRequest)
+	expectCode(t, "remove an upgraded voter", changeMembers(peer.MemberRemove, "voter-1"), errcode.InvalidRequest)
+	expectCode(t, "replace an unreachable voter", changeMembers(peer.MemberReplace, "voter-2"), "")
+	fleet.oldVoters = []string{"voter-4"}
+	expectCode(t, "replace it beside an old one", changeMembers(peer.MemberReplace, "voter-2"), errcode.InvalidRequest)
 }

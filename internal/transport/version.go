@@ -47,8 +47,11 @@ func (m *mismatchLog) inspectPacket(packet udp.Packet, logger *slog.Logger) {
 const ThirdReleaseVersion = 3
 
 // GetPeerVersion returns the newest protocol version that the peer called name announced in its
-// last session with e, even if that has ended.
+// last session with e, even if that has ended. For e's own name it returns the version that e announces.
 func (e *Endpoint) GetPeerVersion(name string) (version byte, found bool) {
+	if name == e.config.Credentials.Name() {
+		return secure.MaxVersion, true
+	}
 	stored, _ := e.peerVersions.Load(name)
 	version, found = stored.(byte)
 	return version, found

@@ -46,7 +46,9 @@ var extremeTexts = []string{
 // emptyFleet has no voter of an older release, which would refuse some guards.
 type emptyFleet struct{ service.Fleet }
 
-func (emptyFleet) ListSecondReleaseVoters(context.Context) ([]string, error) { return nil, nil }
+func (emptyFleet) ListSecondReleaseVoters(context.Context) (_, _ []string, _ error) {
+	return nil, nil, nil
+}
 
 // The requests reach guards, schemas and the leader, where a panic has the status 500.
 func TestMutatedBodiesFailCleanly(t *testing.T) {

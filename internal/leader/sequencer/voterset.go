@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/hulvane/epilog/internal/leader/audit"
@@ -14,11 +15,14 @@ import (
 // SetVoterSet logs voters, if the log holds a different set. The same transaction revokes the certificates
 // that each voter that has left was issued before wallTime, so whichever voter leads completes a removal.
 func (c *Core) SetVoterSet(voters system.VoterSet, wallTime time.Time) {
+	// Read errors are ignored: the leader proposes no block that has read a damaged state.
+	previous, _, _ := system.VoterSets.Get(&c.state, "")
+	voters.ProtocolVersions = mergeProtocolVersions(previous, voters)
 	op := system.VoterSets.Put("", voters)
 	if item, _ := c.state.GetItem(op.Space, op.Key); c.hasSteppedDown || bytes.Equal(item.Value, op.Value) {
 		return
 	}
-	revocations := c.buildRevocations(voters, wallTime)
+	revocations := c.buildRevocations(previous, voters, wallTime)
 	// Verification compares the revocations at an index, so they take one.
 	transaction, index := block.Transaction{}, c.getLastIndex()
 	if len(revocations) > 0 {
@@ -30,9 +34,23 @@ func (c *Core) SetVoterSet(voters system.VoterSet, wallTime time.Time) {
 	c.appendTransaction(transaction, nil, writeset.New(transaction.Ops))
 }
 
-// buildRevocations ignores read errors: the leader proposes no block that has read a damaged state.
-func (c *Core) buildRevocations(next system.VoterSet, wallTime time.Time) (ops []kv.Op) {
-	previous, _, _ := system.VoterSets.Get(&c.state, "")
+// mergeProtocolVersions returns the versions of next, and the previous ones of the voters that had no session with
+// this leader. A voter that joins has the leader's version until its first session, which precedes its promotion.
+func mergeProtocolVersions(previous, next system.VoterSet) map[string]byte {
+	merged := map[string]byte{}
+	for _, voter := range next.Voters {
+		version := cmp.Or(next.ProtocolVersions[voter.Name], previous.ProtocolVersions[voter.Name])
+		if version == 0 && len(previous.Voters) > 0 && !previous.Contains(voter.Name) {
+			version = next.ProtocolVersions[next.Leader]
+		}
+		if version != 0 {
+			merged[voter.Name] = version
+		}
+	}
+	return merged
+}
+
+func (c *Core) buildRevocations(previous, next system.VoterSet, wallTime time.Time) (ops []kv.Op) {
 	for _, voter := range previous.Voters {
 		if next.Contains(voter.Name) {
 			continue

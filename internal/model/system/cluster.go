@@ -83,6 +83,9 @@ func (r RevocationTimes) IsRevoked(name string, issuedAt time.Time) bool {
 type VoterSet struct {
 	Leader string `json:"leader"`
 	Voters []Site `json:"voters"`
+	// ProtocolVersions holds, by name, the newest protocol version that each voter announced in its last
+	// session with a leader. A leader of the second or third release, which would not update it, removes it.
+	ProtocolVersions map[string]byte `json:"protocol_versions,omitempty"`
 }
 
 // Contains reports whether s has a voter called name.
