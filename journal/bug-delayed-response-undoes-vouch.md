@@ -3,7 +3,7 @@
 **Found by** the simulator, in a run of 10,000 seeds.
 
 **How it showed.** In seed 5051 of the simulator, three voters lost their disks and one was vouched for a second later. No leader was elected in the following
-minute. No answer was wrong.
+minute. No answer was wrong. Seed 9755 of the same run had this cause too: with only this fix added to that commit, it passes.
 
 **Cause.** The old leader still led. It admits a voter under a new ID only if the others prove a majority after the request, but it dated their responses by
 arrival. One from a voter that had crashed arrived almost a second late. The leader appended the admission, which committed after the vouch and retired the ID

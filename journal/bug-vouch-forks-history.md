@@ -53,7 +53,7 @@ need ever reach it. A vouched voter now accepts the snapshot at once.
 - The leader writes a checkpoint, and writes stay refused until a majority of the voters has installed it. Every site installs it too. Watches end. The first
   version rewrote every chunk, and with 20 MB on a 20 Mbit/s link one run had no write for 30 s; the checkpoint now shares the unchanged chunks.
 - A vouch that loses nothing costs the same, unless a majority of intact voters is reachable.
-- Blocks that a voter held but had not applied are kept, but their indexes count as lost, since nothing shows that they were the committed ones.
+- Blocks that a voter held without knowing of their commit are kept, but [their indexes count as lost](bug-vouch-loses-kept-index.md).
 - Such a block can hold a write that its leader later refused, when it saw another block commit in its place. Nothing that survives tells it from an acknowledged one.
 - A vouched voter's Raft messages have a new kind. Voters of earlier releases form no majority with it.
 - If the leader's disk is lost after the first block has committed and before any node has the state, only a restore helps.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/wire"
 )
 
 // A vouched log may lack committed entries, and other nodes may hold their blocks. Extending
@@ -20,14 +22,17 @@ import (
 //  1. A voter becomes vouched, durably, before it counts the vote or stores the entries of
 //     a vouched voter. A vouched voter follows only a vouched leader. So a majority that
 //     depends on a vouch consists of vouched voters.
-//  2. A vouched voter reports no block as committed, and as the leader accepts no proposal
-//     but the first block of a branch.
+//  2. A vouched voter reports only the blocks that it knew to be committed before the vouch, and as
+//     the leader accepts no proposal but the first block of a branch.
 //  3. Once that block has committed, each voter whose log holds it continues from there in the
 //     new history, and is no longer vouched. Any other voter rejoins, as after a restore.
 //  4. A leader accepts blocks once a majority of the stores has the branch.
 //
 // A vouched voter also asks to rejoin. While a majority of intact voters is reachable
 // it does nothing else, so a needless vouch loses nothing.
+
+// lostTermMargin exceeds the number of elections that a majority holds without a surviving voter.
+const lostTermMargin = 100
 
 var errBranched = errors.New("a new history has started")
 
@@ -37,6 +42,16 @@ type BranchRequest struct {
 	Term uint64
 	// Pending are the blocks of the Raft log beyond the store's head.
 	Pending []*block.Block
+	// LogHead is the position of the last block in the Raft log.
+	LogHead block.Position
+}
+
+// Branch answers a BranchRequest.
+type Branch struct {
+	First *block.Block
+	// Members are those that the state records, if it is beyond LogHead. The Raft log's list may then be
+	// outdated. Only Name, Address and Region are used.
+	Members []Member
 }
 
 func (c *Core) isVouched() bool { return c.recovery.vouched != nil }
@@ -44,6 +59,20 @@ func (c *Core) isVouched() bool { return c.recovery.vouched != nil }
 // markVouched starts the vouched state with the term and vote of witness.
 func (c *Core) markVouched(witness Witness) {
 	c.recovery.vouched, c.recovery.joinID = &witness, c.drawID()
+}
+
+// isCommitFinal reports whether Raft's commit of the entry at index does not depend on a vouch.
+func (c *Core) isCommitFinal(index uint64) bool {
+	return !c.isVouched() || index <= c.log.finalCommitIndex
+}
+
+// skipLostTerms prepares the campaign of a vouched voter. The lost voters may have held elections that
+// no surviving log or witness records, and entries of a reused term would pass for theirs.
+func (c *Core) skipLostTerms() {
+	if term := c.log.getLastEntry().term + lostTermMargin; c.isVouched() && c.election.term < term {
+		c.election.leaderTerm += term - c.election.term // These terms add no backoff.
+		c.raiseTerm(term)
+	}
 }
 
 // isVouchNeedless reports whether this voter is vouched, and a majority can do without it.
@@ -69,8 +98,10 @@ func (c *Core) admitRaftMessage(from string, isSenderVouched bool, message *raft
 		return !c.isVouchNeedless()
 	case raftpb.MsgVoteResp:
 		if isSenderVouched && !message.GetReject() && message.GetTerm() == c.election.term &&
-			c.log.node.BasicStatus().RaftState == raft.StateCandidate {
+			c.log.node.BasicStatus().RaftState == raft.StateCandidate && !c.isVouched() {
 			c.inheritVouch(from)
+			c.startCampaign()
+			return false
 		}
 	case raftpb.MsgApp, raftpb.MsgSnap, raftpb.MsgHeartbeat, raftpb.MsgTimeoutNow:
 		if isSenderVouched && message.GetTerm() >= c.election.term {
@@ -79,17 +110,58 @@ func (c *Core) admitRaftMessage(from string, isSenderVouched bool, message *raft
 		return isSenderVouched || !c.isVouched()
 	case raftpb.MsgAppResp:
 		// A voter that returns may report committed entries that a vouched leader lacks.
-		return !c.isVouched() || message.GetReject() ||
-			c.log.containsEntry(entryID{term: message.GetLogTerm(), index: message.GetIndex()}) ||
-			message.GetLogTerm() == c.election.term
+		entry := entryID{term: message.GetLogTerm(), index: message.GetIndex()}
+		if c.isVouched() && !message.GetReject() && !c.log.containsEntry(entry) && entry.term != c.election.term {
+			c.reportConflict(from, entry)
+			return false
+		}
 	}
 	return true
+}
+
+// reportConflict tells a follower that this vouched leader lacks entry. Raft never replaces
+// an entry that the follower counts as committed, so that one could acknowledge nothing.
+func (c *Core) reportConflict(to string, entry entryID) {
+	if c.leader != nil {
+		payload := wire.AppendUvarints([]byte{kindConflict},
+			c.log.applied.Configuration.History, c.log.id, c.election.term, entry.term, entry.index)
+		c.effects.Messages = append(c.effects.Messages, Message{To: to, Payload: payload, Datagram: true})
+	}
+}
+
+// receiveConflict discards a log that has forked from the vouched leader's. That log cannot hold a committed first
+// block of a branch, since the leader's would then have the same prefix.
+func (c *Core) receiveConflict(from string, reader *wire.Reader) error {
+	history, id, term := reader.Uvarint(), reader.Uvarint(), reader.Uvarint()
+	entry := entryID{term: reader.Uvarint(), index: reader.Uvarint()}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode conflict: %w", err)
+	}
+	if c.recovery.phase != phaseActive || !c.isVouched() {
+		return nil
+	}
+	err := c.verifySender(from, history, id)
+	if err == nil && term == c.election.term && id == c.election.leaderID && entry.term != 0 &&
+		entry.term == c.log.getTerm(entry.index) {
+		c.discardVouchedLog(fmt.Errorf("leader %s lacks entry %d of term %d", from, entry.index, entry.term))
+	}
+	return err
+}
+
+// discardVouchedLog continues like a voter that was vouched for with an empty disk: under
+// the ID in the newest member list, and with its present term and vote.
+func (c *Core) discardVouchedLog(cause error) {
+	c.logger.Warn("this vouched voter continues with an empty Raft log", "cause", cause)
+	status := c.log.node.BasicStatus()
+	c.stopRaft(phaseAdopting, cause)
+	c.recovery.vouched = &Witness{Acknowledged: Acknowledgement{Term: status.GetTerm(), Vote: status.GetVote()}}
 }
 
 func (c *Core) inheritVouch(from string) {
 	if !c.isVouched() {
 		c.logger.Warn("the majority depends on a vouch, so its leader will start a new history", "voter", from)
 		c.markVouched(Witness{})
+		c.log.finalCommitIndex = c.log.node.BasicStatus().GetCommit()
 		c.issueWrite(Write{}, pendingWrite{})
 	}
 }
@@ -108,7 +180,9 @@ func (c *Core) advanceBranch() {
 		c.startTransfer(successor, "another voter's store has more blocks")
 	} else if !leader.isBranchRequested {
 		leader.isBranchRequested = true
-		c.emitEvent(Event{Branch: &BranchRequest{Term: c.election.term, Pending: c.listPendingBlocks()}})
+		c.emitEvent(Event{Branch: &BranchRequest{
+			Term: c.election.term, Pending: c.listPendingBlocks(), LogHead: c.log.applied.Position,
+		}})
 	}
 }
 
@@ -142,16 +216,20 @@ func (l *raftLog) listEntries() []*raftpb.Entry {
 	return entries
 }
 
-// ProposeBranch answers the BranchRequest of term with the first block of the branch,
-// or with the error that kept the store from preparing one.
-func (c *Core) ProposeBranch(now time.Duration, term uint64, first *block.Block, err error) {
+// ProposeBranch answers the BranchRequest of term with branch, or with the error that
+// kept the store from preparing one.
+func (c *Core) ProposeBranch(now time.Duration, term uint64, branch Branch, err error) {
 	c.now = now
 	if !c.IsBranchNeeded(term) {
 		return
 	}
 	c.leader.isBranchProposed = true
+	next := c.log.applied.Configuration.reconcileMembers(branch.Members)
+	if err = cmp.Or(err, validateMembers(next.Members)); err == nil && !next.isVoter(c.log.id) {
+		err = fmt.Errorf("the newest state does not list %s as a voter", c.config.Name)
+	}
 	if err == nil {
-		err = c.log.node.Propose(first.Bytes())
+		err = c.log.node.Propose(encodeBranchEntry(next.Members, branch.First))
 	}
 	if err != nil {
 		c.logger.Error("cannot start a new history after the vouch", "error", err)
@@ -159,11 +237,27 @@ func (c *Core) ProposeBranch(now time.Duration, term uint64, first *block.Block,
 	}
 }
 
+// reconcileMembers returns c with the names and addresses of recorded, unless that is empty.
+// The members that c lacks become learners.
+func (c Configuration) reconcileMembers(recorded []Member) Configuration {
+	if len(recorded) == 0 {
+		return c
+	}
+	var next Configuration
+	for _, expected := range recorded {
+		member, found := c.findMember(expected.Name)
+		member.Name, member.Address, member.Region = expected.Name, expected.Address, expected.Region
+		member.Learner = member.Learner || !found
+		next = next.replaceMember(member.Name, member)
+	}
+	return next
+}
+
 // findBranch returns the index in entries of the first block of history, or -1.
 func findBranch(entries []*raftpb.Entry, history uint64) int {
 	return slices.IndexFunc(entries, func(entry *raftpb.Entry) bool {
-		held, _, _ := decodeEntry(entry)
-		return held != nil && held.History == history
+		first, _, _ := decodeBranchEntry(entry)
+		return first != nil && first.History == history
 	})
 }
 
@@ -173,19 +267,14 @@ func (c *Core) followHistory(history uint64, source string) {
 	if c.isVouched() {
 		entries = c.log.listEntries()
 	}
-	offset, members := findBranch(entries, history), c.log.applied.Configuration.Members
+	offset := findBranch(entries, history)
 	if offset < 0 {
 		c.startRejoin(fmt.Errorf("%s is in history %d, the Raft log in history %d",
 			source, history, c.log.applied.Configuration.History))
 		return
 	}
-	for _, entry := range entries[:offset] {
-		if _, changed, _ := decodeEntry(entry); changed != nil {
-			members = changed
-		}
-	}
 	entry := entries[offset]
-	first, _, _ := decodeEntry(entry)
+	first, members, _ := decodeBranchEntry(entry)
 	// Terms, votes and indexes continue, so the witness stays valid throughout the Write.
 	log := Log{ID: c.log.id, HardState: HardState{Term: c.log.hardState.Term, Vote: c.log.hardState.Vote}}
 	log.Snapshot = SnapshotMetadata{

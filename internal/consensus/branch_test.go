@@ -22,7 +22,7 @@ func (c *testCluster) prepareBranch(voter *testVoter, request *BranchRequest) {
 	voter.branch = block.Seal(position, request.Term, int64(c.now), &block.Body{}, blocktest.Key{})
 	first := voter.branch
 	c.scheduleInput(voter, time.Second+c.drawDuration(time.Second), func() {
-		voter.core.ProposeBranch(c.now, request.Term, first, nil)
+		voter.core.ProposeBranch(c.now, request.Term, Branch{First: first}, nil)
 	})
 }
 

@@ -238,6 +238,8 @@ func (c *Core) Receive(now time.Duration, from string, payload []byte) error {
 		err = c.receiveFetchRequest(from, reader)
 	case kind == kindFetchResponse:
 		err = c.receiveFetchResponse(from, isSenderVouched, reader)
+	case kind == kindConflict:
+		err = c.receiveConflict(from, reader)
 	default:
 		err = fmt.Errorf("unknown kind %d", kind)
 	}

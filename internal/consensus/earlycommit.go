@@ -75,7 +75,7 @@ func (c *Core) reportEarlyCommits() {
 
 // reportCommit reports the block of the entry at index once. It may be nil.
 func (c *Core) reportCommit(index uint64, committed *block.Block) {
-	if index > c.log.reportedIndex && committed != nil && !c.isVouched() &&
+	if index > c.log.reportedIndex && committed != nil && c.isCommitFinal(index) &&
 		committed.Position().Compare(c.startHead) > 0 {
 		c.stats.CommittedBlocks++
 		c.emitEvent(Event{Committed: committed})

@@ -84,11 +84,16 @@ func (c *Core) tickElection() {
 		timeout += impairedCampaignDelay
 	}
 	if elapsed >= timeout && c.canCampaign() && c.now >= election.outdatedUntil {
-		c.resetElectionTimer(campaignStagger)
-		c.activatePendingConfiguration()
-		mustSucceed(c.log.node.Campaign())
-		c.observeRole()
+		c.startCampaign()
 	}
+}
+
+func (c *Core) startCampaign() {
+	c.skipLostTerms()
+	c.resetElectionTimer(campaignStagger)
+	c.activatePendingConfiguration()
+	mustSucceed(c.log.node.Campaign())
+	c.observeRole()
 }
 
 func (c *Core) canCampaign() bool {

@@ -197,9 +197,11 @@ func (c *Core) stopLeading(reason string) {
 // message of the next term has this effect, and raising a term is always safe.
 func (c *Core) stepDown(reason string) {
 	c.stopLeading(reason)
-	c.stepMessage(
-		&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(c.log.id), Term: new(c.election.term + 1)},
-	)
+	c.raiseTerm(c.election.term + 1)
+}
+
+func (c *Core) raiseTerm(term uint64) {
+	c.stepMessage(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(c.log.id), Term: &term})
 }
 
 func (c *Core) startTransfer(successor Member, reason string) {

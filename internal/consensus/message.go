@@ -21,8 +21,12 @@ const (
 	kindFetchRequest    = 4
 	kindFetchResponse   = 5
 	// kindVouched precedes the kind of a vouched voter's Raft message or fetch response.
-	kindVouched = 6
+	kindVouched  = 6
+	kindConflict = 7
 )
+
+// branchEntryMarker starts the entry that holds the first block of a branch. No block starts with it.
+const branchEntryMarker = 0
 
 // entryID identifies a Raft entry.
 type entryID struct{ term, index uint64 }
@@ -167,9 +171,31 @@ func decodeEntry(entry *raftpb.Entry) (*block.Block, []Member, error) {
 		return nil, nil, fmt.Errorf("unexpected entry type %s", entry.GetType())
 	case len(entry.GetData()) == 0:
 		return nil, nil, nil
+	case entry.GetData()[0] == branchEntryMarker:
+		first, _, err := decodeBranchEntry(entry)
+		return first, nil, err
 	}
 	parsed, err := block.Parse(entry.GetData())
 	return parsed, nil, err
+}
+
+func encodeBranchEntry(members []Member, first *block.Block) []byte {
+	return append(appendMembers([]byte{branchEntryMarker}, members), first.Bytes()...)
+}
+
+// decodeBranchEntry returns the first block and the members of the history that entry starts, if it starts one.
+func decodeBranchEntry(entry *raftpb.Entry) (*block.Block, []Member, error) {
+	data := entry.GetData()
+	if entry.GetType() != raftpb.EntryNormal || len(data) == 0 || data[0] != branchEntryMarker {
+		return nil, nil, nil
+	}
+	reader := wire.NewReader(data[1:])
+	members := readMembers(reader)
+	if err := reader.Err(); err != nil {
+		return nil, nil, err
+	}
+	first, err := block.Parse(reader.Rest())
+	return first, members, err
 }
 
 // mustSucceed panics on an error that only a violated invariant can cause.

@@ -27,7 +27,7 @@ func (l *raftLog) lacksConfiguration(configuration Configuration) bool {
 // list that its log lacks.
 func (c *Core) checkPeerConfiguration(from string, message *probe) {
 	newer := message.configuration
-	if c.log == nil || c.recovery.vouched != nil || !c.log.lacksConfiguration(newer) {
+	if c.log == nil || !c.log.lacksConfiguration(newer) {
 		return
 	}
 	applied := c.log.applied.Configuration
@@ -38,8 +38,11 @@ func (c *Core) checkPeerConfiguration(from string, message *probe) {
 	isOnlyVoter := c.log.isVoter() && applied.countVoters() == 1
 	cause := fmt.Errorf("the Raft log lacks the member list that %s knows to be committed at entry %d",
 		from, newer.Index)
+	hasForked := isHeldByNewVoter && newer.Index <= c.log.applied.Index
 	switch {
-	case isOnlyVoter || isHeldByNewVoter && newer.Index <= c.log.applied.Index:
+	case c.isVouched() && hasForked:
+		c.discardVouchedLog(cause)
+	case !c.isVouched() && (isOnlyVoter || hasForked):
 		c.revokeID(cause)
 	case isHeldByNewVoter:
 		c.election.outdatedUntil = c.now + probeTimeout + c.scheduling.margin

@@ -44,6 +44,8 @@ type raftLog struct {
 	// reported as committed, which may be beyond applied.
 	shared        entryID
 	reportedIndex uint64
+	// finalCommitIndex is the commit index from before a vouch. A vouched voter stores no higher one.
+	finalCommitIndex uint64
 	// retained has one element for each applied entry that is not compacted.
 	retained      []retainedEntry
 	retainedBytes int
@@ -117,6 +119,7 @@ func (c *Core) startRaft(log Log) {
 	c.log = &raftLog{
 		MemoryStorage: raft.NewMemoryStorage(), id: log.ID, hardState: log.HardState,
 		applied: log.Snapshot, active: log.Snapshot.Configuration, compacted: log.Snapshot.Position,
+		finalCommitIndex: log.HardState.Commit,
 	}
 	if log.Snapshot.Index > 0 {
 		mustSucceed(c.log.ApplySnapshot(log.Snapshot.buildSnapshot()))
@@ -181,6 +184,9 @@ func (c *Core) appendToLog(message *raftpb.Message) {
 		log.hardState = HardState{Term: message.GetTerm(), Vote: message.GetVote(), Commit: message.GetCommit()}
 	}
 	write := Write{Entries: message.GetEntries(), HardState: log.hardState}
+	if !c.isCommitFinal(write.HardState.Commit) {
+		write.HardState.Commit = log.finalCommitIndex
+	}
 	if snapshot := message.GetSnapshot(); snapshot != nil {
 		write.ID, write.Snapshot = log.id, c.installSnapshot(snapshot)
 	}

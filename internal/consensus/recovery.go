@@ -155,7 +155,12 @@ func (c *Core) checkOwnMembership() {
 	if c.newest.History > c.log.applied.Configuration.History {
 		c.followHistory(c.newest.History, "the cluster")
 	} else if self, _ := c.newest.findMember(c.config.Name); self.ID != c.log.id {
-		c.startRejoin(fmt.Errorf("ID %d is not the ID of member %s", c.log.id, c.config.Name))
+		cause := fmt.Errorf("ID %d is not the ID of member %s", c.log.id, c.config.Name)
+		if c.isVouched() && self.ID != c.recovery.joinID {
+			c.discardVouchedLog(cause)
+		} else {
+			c.startRejoin(cause)
+		}
 	}
 }
 

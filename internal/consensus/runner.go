@@ -31,8 +31,8 @@ type Store interface {
 	CheckCheckpoints() error
 	// GetKnownHead returns StoreState.KnownHead.
 	GetKnownHead() block.Position
-	// PrepareBranch durably writes the first state of a branch, and returns its first block.
-	PrepareBranch(context.Context, *BranchRequest) (*block.Block, error)
+	// PrepareBranch durably writes the first state of a branch.
+	PrepareBranch(context.Context, *BranchRequest) (Branch, error)
 	// InstallBranch switches to the prepared branch, if it has the given history.
 	InstallBranch(ctx context.Context, history uint64) error
 }

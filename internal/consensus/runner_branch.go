@@ -46,6 +46,6 @@ func (r *Runner) prepareBranch(ctx context.Context, request *BranchRequest) {
 		}
 	}()
 	r.logger.Warn("preparing a new history from the newest reachable state", "term", request.Term)
-	first, err := r.config.Store.PrepareBranch(ctx, request)
-	r.updateCore(func(now time.Duration) { r.core.ProposeBranch(now, request.Term, first, err) })
+	branch, err := r.config.Store.PrepareBranch(ctx, request)
+	r.updateCore(func(now time.Duration) { r.core.ProposeBranch(now, request.Term, branch, err) })
 }

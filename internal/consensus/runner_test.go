@@ -63,8 +63,8 @@ func (*positionStore) CheckCheckpoints() error { return nil }
 
 func (*positionStore) GetKnownHead() block.Position { return block.Position{} }
 
-func (*positionStore) PrepareBranch(context.Context, *BranchRequest) (*block.Block, error) {
-	return nil, errors.ErrUnsupported
+func (*positionStore) PrepareBranch(context.Context, *BranchRequest) (Branch, error) {
+	return Branch{}, errors.ErrUnsupported
 }
 
 func (*positionStore) InstallBranch(context.Context, uint64) error { return nil }

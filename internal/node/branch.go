@@ -7,6 +7,7 @@ import (
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
 )
 
@@ -20,7 +21,9 @@ const (
 
 // prepareBranch writes the first state of the history that follows a vouch. It first lets the
 // store fetch what reachable nodes hold, since every later write is lost, revocations included.
-func (n *Node) prepareBranch(ctx context.Context, request *consensus.BranchRequest) (*block.Block, error) {
+func (n *Node) prepareBranch(
+	ctx context.Context, request *consensus.BranchRequest,
+) (branch consensus.Branch, err error) {
 	type progress struct {
 		head          block.Position
 		receivedBytes uint64
@@ -28,7 +31,7 @@ func (n *Node) prepareBranch(ctx context.Context, request *consensus.BranchReque
 	var last progress
 	for startTime, progressTime := time.Now(), time.Now(); ; {
 		if !syncutil.Sleep(ctx, readinessInterval) {
-			return nil, ctx.Err()
+			return branch, ctx.Err()
 		}
 		current := progress{n.store.Head(), n.catchup.Progress().ReceivedBytes}
 		if current != last {
@@ -44,7 +47,26 @@ func (n *Node) prepareBranch(ctx context.Context, request *consensus.BranchReque
 			break
 		}
 	}
-	return n.store.PrepareBranch(ctx, store.BranchOptions{
+	if branch.Members, err = n.listMembersAfter(request.LogHead); err != nil {
+		return branch, err
+	}
+	branch.First, err = n.store.PrepareBranch(ctx, store.BranchOptions{
 		Pending: request.Pending, Term: request.Term, Now: time.Now(), Signer: n.credentials,
 	})
+	return branch, err
+}
+
+// listMembersAfter returns the voters that the store records, if it is beyond position.
+func (n *Node) listMembersAfter(position block.Position) (members []consensus.Member, err error) {
+	view := n.store.Acquire()
+	defer view.Release()
+	if view.Position().Compare(position) <= 0 {
+		return nil, nil
+	}
+	err = view.Guard(func() error {
+		voterSet, _, err := system.VoterSets.Get(view, "")
+		members = convertToMembers(voterSet.Voters)
+		return err
+	})
+	return members, err
 }

@@ -46,13 +46,9 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	if v.endpoint, err = n.openEndpoint(listenAddress, v.isRefused); err != nil {
 		return nil, err
 	}
-	var members []consensus.Member
-	for _, site := range n.peerRegistry.ListFounders() {
-		members = append(members, consensus.Member{Name: site.Name, Address: site.Address, Region: site.Region})
-	}
 	v.consensus, err = consensus.NewRunner(consensus.Config{
 		Name: v.name, Paths: n.config.buildConsensusPaths(),
-		InitialMembers: members, Endpoint: v.endpoint,
+		InitialMembers: convertToMembers(n.peerRegistry.ListFounders()), Endpoint: v.endpoint,
 		Store:           raftStateMachine{n.store, n.applier, n, v},
 		PreferredRegion: n.config.PreferredLeaderRegion,
 		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
@@ -83,6 +79,13 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 	})
 	v.serveQuorumQueries()
 	return v, nil
+}
+
+func convertToMembers(voters []system.Site) (members []consensus.Member) {
+	for _, site := range voters {
+		members = append(members, consensus.Member{Name: site.Name, Address: site.Address, Region: site.Region})
+	}
+	return members
 }
 
 // isRefused lets a voter that may have started from an old machine image hear from the voters
@@ -182,6 +185,8 @@ func (m raftStateMachine) GetKnownHead() block.Position {
 	return known
 }
 
-func (m raftStateMachine) PrepareBranch(ctx context.Context, request *consensus.BranchRequest) (*block.Block, error) {
+func (m raftStateMachine) PrepareBranch(
+	ctx context.Context, request *consensus.BranchRequest,
+) (consensus.Branch, error) {
 	return m.node.prepareBranch(ctx, request)
 }

@@ -96,6 +96,9 @@ func (s *simulation) loseMajorityAndVouch(members []*node) {
 		n.crashFor(s.drawDuration(time.Second))
 		n.emptyDisk()
 		n.hasLostData = true
+		if s.drawChance(2) { // The whole host is lost.
+			n.raftDisk.Witness = consensus.Witness{}
+		}
 		if i < vouchedCount || s.drawChance(3) {
 			n.raftDisk.Witness.Permission, n.intactWitness = consensus.PermissionVouched, consensus.Witness{}
 		}
@@ -119,7 +122,8 @@ func (v *voterDriver) prepareBranch(request *consensus.BranchRequest) {
 			branch := v.buildHistory(v.store.history, v.store.head, request)
 			v.preparedBranch = branch
 			v.scheduleAfter(v.drawDuration(time.Second), func() {
-				v.core.ProposeBranch(v.readClock(), request.Term, branch.getLastCommit().block, nil)
+				first := branch.getLastCommit().block
+				v.core.ProposeBranch(v.readClock(), request.Term, consensus.Branch{First: first}, nil)
 				v.dispatchEffects()
 			})
 		}

@@ -172,7 +172,8 @@ func (s *simulation) checkDurableCopies(committed *block.Block) {
 	for _, voter := range s.voters {
 		if voter.hasLostData ||
 			slices.ContainsFunc(voter.raftDisk.Log.Entries, func(entry *raftpb.Entry) bool {
-				return bytes.Equal(entry.GetData(), committed.Bytes())
+				// The members precede the first block of a branch.
+				return bytes.HasSuffix(entry.GetData(), committed.Bytes())
 			}) {
 			copyCount++
 		}

@@ -1,0 +1,104 @@
+package recovery_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+func vouchFor(cluster *testcluster.Cluster, voters ...*devcluster.Node) {
+	for _, voter := range voters {
+		cluster.RequireSuccess("member", "vouch", "--yes", "--config", getConfigPath(voter),
+			"--data-dir", voter.DataDirectory)
+	}
+}
+
+func waitForVoters(t *testing.T, cluster *testcluster.Cluster, voters ...*devcluster.Node) {
+	t.Helper()
+	for _, voter := range voters {
+		testcluster.WaitUntil(t, voter.Name+" votes", func() bool {
+			status, err := cluster.NewClient(voter).GetStatus(t.Context())
+			return err == nil && len(status.Alarms) == 0
+		})
+	}
+	testcluster.WaitUntil(t, "no learner is left", func() bool {
+		result := cluster.RunCommand("member", "list")
+		return result.ExitCode == 0 && !strings.Contains(result.Stdout, "learner")
+	})
+}
+
+// The store is behind the Raft log, as after a power loss.
+func TestVouchKeepsTheIndexOfACommittedWrite(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	voter := cluster.Nodes[0]
+	voter.Kill()
+	restoreStore := takeImage(t, filepath.Join(voter.DataDirectory, "store"))
+	testcluster.StartNodes(t, voter)
+	index := cluster.RequireCommit("put", "key", "kept")
+	cluster.RequireCommit("put", "other", "value") // Its entry stores the commit index of the first.
+	voter.Kill()
+	restoreStore()
+	vouchFor(cluster, voter)
+	testcluster.StartNodes(t, voter)
+	cluster.RequireExit(0, "kept", "get", "key", "--min-index", index)
+}
+
+func TestVouchForAnImageWithARetiredID(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 3, 0)
+	survivor, vouched := cluster.Nodes[0], cluster.Nodes[1]
+	waitForVoters(t, cluster, cluster.Nodes...)
+	vouched.Kill()
+	restoreImage := takeImage(t, vouched.DataDirectory, filepath.Dir(getConfigPath(vouched)))
+	testutil.RequireNoError(t, os.RemoveAll(vouched.DataDirectory))
+	testcluster.StartNodes(t, vouched)
+	waitForVoters(t, cluster, vouched)
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "kept"))
+	killNodes(cluster)
+	restoreImage()
+	vouchFor(cluster, vouched)
+	testcluster.StartNodes(t, survivor, vouched)
+	cluster.RequireExit(0, "kept", "get", "key", "--linearizable", "--endpoints", vouched.HTTP)
+}
+
+// Only the replica knows that the third voter was removed and the fourth added.
+func TestVouchKeepsMemberChangesThatNoRaftLogHas(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 4, 1)
+	cluster.Environment = append(cluster.Environment, "EPILOG_DIR="+devcluster.BuildDeploymentPath(cluster.Directory))
+	survivor, vouched, removed, added := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2], cluster.Nodes[3]
+	cluster.RequireSuccess("member", "remove", added.Name)
+	added.Kill()
+	testutil.RequireNoError(t, os.RemoveAll(added.DataDirectory))
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "value"))
+	survivor.Kill()
+	changeMembers := func(arguments ...string) {
+		testcluster.WaitUntil(t, "the members change", func() bool {
+			return cluster.RunCommand(append(arguments, "--endpoints", vouched.HTTP)...).ExitCode == 0
+		})
+	}
+	changeMembers("member", "add", added.Name, "--address", added.Peer)
+	testcluster.StartNodes(t, added)
+	changeMembers("member", "remove", removed.Name)
+	cluster.RequireSuccess("get", "key", "--endpoints", cluster.Nodes[4].HTTP,
+		"--min-index", cluster.RequireCommit("put", "key", "newest", "--endpoints", vouched.HTTP))
+	for _, voter := range []*devcluster.Node{vouched, removed, added} {
+		voter.Kill()
+		testutil.RequireNoError(t, os.RemoveAll(voter.DataDirectory))
+	}
+	vouchFor(cluster, vouched)
+	testcluster.StartNodes(t, survivor, vouched)
+	cluster.RequireCommit("put", "key", "current", "--endpoints", survivor.HTTP, "--retry-timeout", "1m")
+	members := cluster.RequireSuccess("member", "list", "--endpoints", survivor.HTTP)
+	if strings.Contains(members, removed.Name) || !strings.Contains(members, added.Name) {
+		t.Fatalf("expected %s and not %s among the members:\n%s", added.Name, removed.Name, members)
+	}
+	testcluster.StartNodes(t, added)
+	waitForVoters(t, cluster, added)
+}
