@@ -14,8 +14,12 @@ reload is not forgotten either.
 but reloaded only at its retry 5 s later. It now runs the pending reload first.
 
 **A third case.** That tester also gave two proxies one file, each with its own `render --reload`. The first reload removed the marker, so the second never ran. A process now also reloads
-when the file is not the one that it last saw. It knows nothing of that at its start, when a pending reload still runs only once.
+when the file is not the one that it last saw. It knew nothing of that at its start, so one that had been down for a change never reloaded.
 
-**Cost.** One more reload when a service starts that way, and one more sync for each rename.
+**A fourth case.** A new tester (a model) killed the second `render`, or let its HAProxy reject the reload, and `--wait` passed: both processes had one registration, which the healthy one kept overwriting.
+The marker is now a list of the proxies that have loaded the current version, and the file ID names the proxy too. A proxy is known by its reload command with variables expanded, the working directory and the PID namespace.
+An ID for each process would leave a dead registration after every restart that overlaps its predecessor.
 
-**Tests.** `TestInstallChecksRenamesAndReloads`, `TestInstallReloadsANewerFile` and `TestEachRendererOfASharedFileReloads`.
+**Cost.** One more reload when a service starts that way, or with a new command, and two more syncs for each rename.
+
+**Tests.** `TestInstallChecksRenamesAndReloads`, `TestInstallReloadsANewerFile`, `TestEachRendererOfASharedFileReloads` and `TestEachRendererOfASharedFileMustConfirm`.

@@ -17,6 +17,8 @@ as text, and `printf` fails on any verb that does not fit.
 The first fix also replaced `index` with one that gave a null string. That tester showed that `ne (index $pool "drain") nil` then became true, and that `range` and `eq` failed.
 The built-in is back, and each action that prints gets a last step that refuses nil, as html/template adds its escapers.
 
+A third tester (a model) showed that `range` counts up to an integer, so `{"servers": 3}` installed three invented servers, and a timestamp exhausted the memory. Each `range` now refuses a stored number.
+
 **Cost.** A template that compares a JSON integer with a string now fails, and one that needs `%` must use `raw`. One that uses `index` makes one more call for each action.
 
 **Test.** `TestTemplatesRequireEscaping`.

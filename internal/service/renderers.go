@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -78,8 +79,14 @@ type rendererRecord struct {
 func (r *rendererRecord) isRepeated() bool { return !r.Once && r.Output != overflowOutput }
 
 // isSameFile does not compare the owners of a file ID, which only a program on the file's host can know.
+// A single run stands for the file, whichever proxy loads it.
 func (r *rendererRecord) isSameFile(other *rendererRecord) bool {
-	return r.Output == other.Output && r.FileID == other.FileID && (r.FileID != "" || r.owner == other.owner)
+	fileID, otherID := r.FileID, other.FileID
+	if r.Once || other.Once {
+		fileID, _, _ = strings.Cut(fileID, apitypes.ProxySeparator)
+		otherID, _, _ = strings.Cut(otherID, apitypes.ProxySeparator)
+	}
+	return r.Output == other.Output && fileID == otherID && (fileID != "" || r.owner == other.owner)
 }
 
 // isSameJob reports whether other, which may be at another file ID, can stand in for r.

@@ -188,6 +188,17 @@ func TestReportWithoutAFileIDConfirmsOnlyItsOwnToken(t *testing.T) {
 	requireRenderers(t, &table, now, "host:/a a/ silent", "host:/a a/ ")
 }
 
+func TestRendererEndsTheFailureOfASingleRunForAnyProxy(t *testing.T) {
+	var table rendererTable
+	now := time.Now()
+	report := apitypes.RendererReport{Output: "host:/a", FileID: "file/proxy", Prefix: []byte("a/")}
+	singleRun := report
+	singleRun.FileID, singleRun.Once, singleRun.Failure = "file/none", true, apitypes.RenderEmpty
+	testutil.RequireNoError(t, table.recordReport(newReader("setup", "a/"), singleRun, now))
+	testutil.RequireNoError(t, table.recordReport(newReader("proxy", "a/"), report, now))
+	requireRenderers(t, &table, now, "host:/a a/ ")
+}
+
 func TestOnlyItsOwnerOrAWriterRemovesARenderer(t *testing.T) {
 	owner := newReader("proxy", "a/")
 	for caller, expected := range map[*Caller]errcode.Code{

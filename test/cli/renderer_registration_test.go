@@ -59,6 +59,28 @@ func TestRendererThatCannotConfirmFailsWaitAcrossRestarts(t *testing.T) {
 	}
 }
 
+func TestEachRendererOfASharedFileMustConfirm(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	cluster.RequireSuccess("put", "r/a", "first")
+	render := []string{"render", "--prefix", "r/", "--format", "haproxy-map", "--output", "r.map", "--reload"}
+	cluster.StartCommand("", append(render, "cp r.map first")...)
+	second := cluster.StartCommand("", append(render, "cp r.map second")...)
+	// Each has then reported since the other one registered.
+	for _, value := range []string{"second", "third"} {
+		testcluster.WaitUntil(t, "both are registered", func() bool {
+			return strings.Count(cluster.RequireSuccess("status", "--site", cluster.Nodes[0].Name), "r.map") == 2
+		})
+		cluster.RequireSuccess("wait", cluster.RequireCommit("put", "r/a", value), "--prefix", "r/")
+	}
+	second.Terminate()
+	index := cluster.RequireCommit("put", "r/a", "last")
+	cluster.RequireExit(9, "not rendered to", "wait", index, "--prefix", "r/", "--timeout", "5s")
+	cluster.StartCommand("", append(render, "cp r.map second")...)
+	cluster.RequireSuccess("wait", index, "--prefix", "r/")
+	requireEqual(t, "the rules of the second proxy", cluster.ReadFile("second"), cluster.ReadFile("r.map"))
+}
+
 // fetchMetrics returns those of the first voter.
 func fetchMetrics(t *testing.T, cluster *testcluster.Cluster) string {
 	response, err := http.Get("http://" + cluster.Nodes[0].HTTP + "/metrics")

@@ -1,7 +1,6 @@
 package render
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -12,8 +11,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"time"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
@@ -36,8 +33,8 @@ type File struct {
 	// CommandTimeout bounds each command, so that one that hangs cannot stop updates.
 	CommandTimeout time.Duration
 
-	// reloaded is the version of the file that last needed no further reload, or nil.
-	reloaded fs.FileInfo
+	// loadedVersion is the version of the reloadRecord that last needed no further reload, or nil.
+	loadedVersion *string
 }
 
 // installResult describes an installation, also one that failed at the reload.
@@ -148,70 +145,13 @@ func (f *File) commitCandidate(candidate *candidate, snapshot *Snapshot, superse
 		return nil
 	}
 	// Also without a ReloadCommand, because a later run may have one.
-	markerPath := buildSiblingPath(candidate.path, reloadMarkerSuffix)
-	err = renameio.WriteFile(markerPath, []byte(rand.Text()), 0o644, renameio.WithTempDir(directory.Name()))
-	if err != nil {
+	if err := writeReloadRecord(candidate.path, reloadRecord{version: rand.Text()}); err != nil {
 		return err
 	}
 	if err := candidate.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
 	return directory.Sync()
-}
-
-// reloadIfPending runs the reload command if the file at resolvedPath awaits it, or if another process
-// has replaced the file since the last call. The reload of that process may have been for another program.
-func (f *File) reloadIfPending(ctx context.Context, resolvedPath string) error {
-	if f.ReloadCommand == "" {
-		return nil
-	}
-	current, err := os.Stat(resolvedPath)
-	if err != nil {
-		return err
-	}
-	// The time tells two versions apart that got the same inode.
-	isReplaced := f.reloaded != nil &&
-		(!os.SameFile(f.reloaded, current) || !f.reloaded.ModTime().Equal(current.ModTime()))
-	var marker []byte
-	err = useReloadMarker(resolvedPath, func(_ string, content []byte) error {
-		marker = content
-		return nil
-	})
-	if err != nil {
-		return err
-	} else if marker == nil && !isReplaced {
-		f.reloaded = current
-		return nil
-	}
-	if err := runCommand(ctx, f.ReloadCommand, f.Path, f.CommandTimeout); err != nil {
-		return stepError{
-			apitypes.RenderReload, fmt.Errorf("%s is current, but the reload command failed: %w", f.Path, err),
-		}
-	}
-	f.reloaded = current
-	return useReloadMarker(resolvedPath, func(markerPath string, content []byte) error {
-		if !bytes.Equal(content, marker) {
-			return nil // Another process has replaced the file during the reload.
-		}
-		return os.Remove(markerPath)
-	})
-}
-
-// useReloadMarker calls use under the directory's lock, if the file at resolvedPath awaits a reload.
-func useReloadMarker(resolvedPath string, use func(markerPath string, content []byte) error) error {
-	directory, err := lockDirectory(resolvedPath)
-	if err != nil {
-		return err
-	}
-	defer unlockDirectory(directory)
-	markerPath := buildSiblingPath(resolvedPath, reloadMarkerSuffix)
-	content, err := os.ReadFile(markerPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return use(markerPath, content)
 }
 
 // readState returns the recorded state of the file, and whether it has content. A

@@ -71,8 +71,9 @@ func TestInstallChecksRenamesAndReloads(t *testing.T) {
 			t.Fatalf("file = %q, reloads = %q, error = %v, expected %+v", content, reloads, err, step)
 		}
 	}
-	if hidden, _ := filepath.Glob(".*"); !slices.Equal(hidden, []string{".routes.map.state"}) {
-		t.Errorf("hidden files = %q, expected only the state", hidden)
+	hidden, _ := filepath.Glob(".*")
+	if !slices.Equal(hidden, []string{".routes.map.reloaded", ".routes.map.state"}) {
+		t.Errorf("hidden files = %q, expected only the two records", hidden)
 	}
 	file.CheckCommand, file.CommandTimeout = "sleep 600", 10*time.Millisecond
 	if err := installContent(t, file, 1, "c"); err == nil || !strings.Contains(err.Error(), "timeout") {
@@ -108,10 +109,24 @@ func TestEachRendererOfASharedFileReloads(t *testing.T) {
 	first.ReloadCommand, second.ReloadCommand = "cat routes.map >> first", "cat routes.map >> second"
 	for _, content := range []string{"a", "b", "b", "c"} {
 		testutil.RequireNoError(t, installContent(t, first, 1, content))
+		restarted := second
+		testutil.RequireNoError(t, installContent(t, &restarted, 1, content))
+	}
+	if readFile("first") != "abc" || readFile("second") != "abc" {
+		t.Errorf("reloads = %q and %q, expected abc and abc", readFile("first"), readFile("second"))
+	}
+}
+
+func TestRunningRenderersWithOneCommandEachReload(t *testing.T) {
+	first := newTestFile(t)
+	first.ReloadCommand = "cat routes.map >> reloads"
+	second := *first
+	for _, content := range []string{"a", "b", "b"} {
+		testutil.RequireNoError(t, installContent(t, first, 1, content))
 		testutil.RequireNoError(t, installContent(t, &second, 1, content))
 	}
-	if readFile("first") != "abc" || readFile("second") != "bc" {
-		t.Errorf("reloads = %q and %q, expected abc and bc", readFile("first"), readFile("second"))
+	if readFile("reloads") != "abb" {
+		t.Errorf("reloads = %q, expected abb", readFile("reloads"))
 	}
 }
 

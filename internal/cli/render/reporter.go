@@ -33,6 +33,7 @@ func (e stepError) Unwrap() error { return e.error }
 type reporter struct {
 	renderer *Renderer
 	output   string
+	proxyID  string
 	changed  chan struct{}
 	// hasWarned and fileID belong to the goroutine that sends.
 	hasWarned bool
@@ -47,19 +48,23 @@ type reporter struct {
 
 func newReporter(renderer *Renderer) *reporter {
 	host, _ := os.Hostname() // The path alone still identifies the file.
-	return &reporter{renderer: renderer, output: host + ":" + renderer.File.Path, changed: make(chan struct{}, 1)}
+	return &reporter{
+		renderer: renderer, output: host + ":" + renderer.File.Path, proxyID: renderer.File.identifyProxy(),
+		changed: make(chan struct{}, 1),
+	}
 }
 
 // identifyFile returns an ID that differs between all existing files with that path, on any host and in
-// any container, or "" if the directory is missing. It can change at a reboot.
-func identifyFile(path string) string {
+// any container, and between their proxies, or "" if the directory is missing. It can change at a reboot.
+func identifyFile(path, proxyID string) string {
 	path, linkErr := resolveLinks(path)
 	var directory syscall.Stat_t
 	if linkErr != nil || syscall.Stat(filepath.Dir(path), &directory) != nil {
 		return ""
 	}
 	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Only Linux has one.
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(bootID, directory.Dev, directory.Ino)))
+	return fmt.Sprintf("%.16x%s%s", sha256.Sum256(fmt.Append(bootID, directory.Dev, directory.Ino)),
+		apitypes.ProxySeparator, proxyID)
 }
 
 // recordInstallation notes the outcome err of installing source at index.
@@ -131,7 +136,7 @@ func (r *Renderer) Unregister(ctx context.Context) {
 func (r *reporter) sendReport(ctx context.Context, report client.RendererReport) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	r.fileID = cmp.Or(identifyFile(r.renderer.File.Path), r.fileID)
+	r.fileID = cmp.Or(identifyFile(r.renderer.File.Path, r.proxyID), r.fileID)
 	report.FileID = r.fileID
 	err := r.renderer.Client.ReportRenderer(ctx, report)
 	if err != nil && !r.hasWarned && !report.Once {

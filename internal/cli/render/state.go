@@ -15,9 +15,8 @@ import (
 const (
 	// stateSuffix names the file that holds a fileState.
 	stateSuffix = ".state"
-	// reloadMarkerSuffix names a file that exists from before the rename until the
-	// reload succeeds, so that a restart repeats a failed or interrupted reload. Each rename gives it new content.
-	reloadMarkerSuffix = ".reload-pending"
+	// reloadSuffix names the file that holds a reloadRecord.
+	reloadSuffix = ".reloaded"
 )
 
 // fileState records what an output file was last rendered from. It is written

@@ -60,16 +60,20 @@ type templateData struct {
 	Items  []templateItem
 }
 
-// replaceNilName is the function that guardActions adds to a template.
-const replaceNilName = "_replaceNil"
+// The functions that guardActions adds to a template.
+const (
+	replaceNilName    = "_replaceNil"
+	refuseIntegerName = "_refuseInteger"
+)
 
 var templateFunctions = template.FuncMap{
-	"raw":          unwrapText,
-	"nginx":        func(value any) (string, error) { return quoteNginx(unwrapText(value)) },
-	"haproxy":      func(value any) (string, error) { return quoteHAProxy(unwrapText(value)) },
-	"json":         encodeJSON,
-	"fromJSON":     decodeJSON,
-	replaceNilName: replaceNil,
+	"raw":             unwrapText,
+	"nginx":           func(value any) (string, error) { return quoteNginx(unwrapText(value)) },
+	"haproxy":         func(value any) (string, error) { return quoteHAProxy(unwrapText(value)) },
+	"json":            encodeJSON,
+	"fromJSON":        decodeJSON,
+	replaceNilName:    replaceNil,
+	refuseIntegerName: refuseInteger,
 	// These replace the built-in functions.
 	"print":    refuseUnescaped(fmt.Sprint),
 	"println":  refuseUnescaped(fmt.Sprintln),
@@ -134,8 +138,23 @@ func replaceNil(value any) any {
 	return value
 }
 
-// guardActions ends each pipeline in list that prints with replaceNil.
-func guardActions(list *parse.ListNode) {
+// refuseInteger keeps range from counting up to a stored number where the template expects a list.
+func refuseInteger(value any) (any, error) {
+	if integer, ok := value.(storedInteger); ok {
+		return nil, fmt.Errorf("range cannot iterate over the JSON number %d", integer)
+	}
+	return value, nil
+}
+
+func appendFunction(pipeline *parse.PipeNode, name string) {
+	pipeline.Cmds = append(pipeline.Cmds, &parse.CommandNode{
+		NodeType: parse.NodeCommand, Args: []parse.Node{parse.NewIdentifier(name)},
+	})
+}
+
+// guardActions ends each pipeline of a range in list with refuseInteger, and if mayBeNil, each
+// that prints with replaceNil.
+func guardActions(list *parse.ListNode, mayBeNil bool) {
 	if list == nil {
 		return
 	}
@@ -143,20 +162,19 @@ func guardActions(list *parse.ListNode) {
 		var branch parse.BranchNode
 		switch node := node.(type) {
 		case *parse.ActionNode:
-			if len(node.Pipe.Decl) == 0 {
-				node.Pipe.Cmds = append(node.Pipe.Cmds, &parse.CommandNode{
-					NodeType: parse.NodeCommand, Args: []parse.Node{parse.NewIdentifier(replaceNilName)},
-				})
+			if mayBeNil && len(node.Pipe.Decl) == 0 {
+				appendFunction(node.Pipe, replaceNilName)
 			}
 		case *parse.IfNode:
 			branch = node.BranchNode
 		case *parse.RangeNode:
+			appendFunction(node.Pipe, refuseIntegerName)
 			branch = node.BranchNode
 		case *parse.WithNode:
 			branch = node.BranchNode
 		}
-		guardActions(branch.List)
-		guardActions(branch.ElseList)
+		guardActions(branch.List, mayBeNil)
+		guardActions(branch.ElseList, mayBeNil)
 	}
 }
 
@@ -167,10 +185,9 @@ func ParseTemplate(name, text string) (Formatter, error) {
 	if err != nil {
 		return nil, err
 	}
-	if strings.Contains(text, "index") { // Other templates are spared a call for each action.
-		for _, definition := range parsed.Templates() {
-			guardActions(definition.Root)
-		}
+	for _, definition := range parsed.Templates() {
+		// A template without index is spared a call for each action.
+		guardActions(definition.Root, strings.Contains(text, "index"))
 	}
 	return func(output *Output, snapshot *Snapshot) error {
 		data := templateData{Prefix: snapshot.Prefix, Index: snapshot.Index}

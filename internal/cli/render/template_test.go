@@ -48,6 +48,9 @@ func TestTemplatesRequireEscaping(t *testing.T) {
 		{`{{printf "%v" (index (fromJSON .Value) "a")}}`, `{}`, ""},
 		{`{{print (index (fromJSON .Value) "a")}}`, `{}`, ""},
 		{`{{index (fromJSON .Value) "a" | raw}}`, `{}`, ""},
+		{`{{range (fromJSON .Value).servers}}server {{.}};{{end}}`, `{"servers":3}`, ""},
+		{`{{range $_ := index (fromJSON .Value) 0}}x{{end}}`, `[3]`, ""},
+		{`{{range 2}}x{{end}}{{range $i, $v := fromJSON .Value}}{{$i}}{{$v}}{{end}}`, `[7]`, "xx07"},
 		{`{{index (fromJSON .Value) 2}}`, `["x","y"]`, ""},
 	}
 	for _, test := range tests {

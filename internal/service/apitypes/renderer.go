@@ -11,6 +11,9 @@ const RendererReportInterval = time.Second
 // HeaderFileID carries RendererReport.FileID, also in the request that ends a registration.
 const HeaderFileID = "Epilog-File-Id"
 
+// ProxySeparator starts the optional part of a file ID that tells apart the proxies which load one file.
+const ProxySeparator = "/"
+
 // RenderFailure is the step at which a renderer fails. It replaces the error's text,
 // which can hold keys and values, while a node's status must not.
 type RenderFailure string
