@@ -31,6 +31,8 @@ type generation struct {
 	fragments   fragmentCache
 	// oldBlocks holds blocks that were read from the log, for watchers that lag together.
 	oldBlocks boundedCache[uint64, *watch.Block]
+	// summaries outlasts oldBlocks, for watchers that lag far apart.
+	summaries boundedCache[uint64, blockSummary]
 	hub       *watch.Hub
 
 	minStackedOpCount int

@@ -26,6 +26,8 @@ type history struct {
 	replaySlot chan struct{}
 	mutex      sync.Mutex
 	views      []retainedView
+	// stagedLayers expires with views.
+	stagedLayers stagedLayerCache
 }
 
 type retainedView struct {
@@ -87,6 +89,7 @@ func (h *history) findView(newest *View, index uint64, keys kv.Range) *View {
 
 // expireViews drops the views that have expired at now.
 func (h *history) expireViews(now time.Time) {
+	h.stagedLayers.expireLayers(now)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.views = slices.DeleteFunc(h.views, func(retained retainedView) bool {

@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/delta"
+	"github.com/hulvane/epilog/internal/store/mapped"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
 
@@ -34,17 +37,29 @@ type loggedFragment struct {
 	number uint64
 }
 
-// VisitFragments has two sources. The fragments are in the state just before the commit,
-// which is cheaper unless it takes a replay, and in the log unless they were trimmed.
-// A watch of a small part of a recent transaction needs neither.
-func (s *stagedOps) VisitFragments(ctx context.Context, visit func([]kv.Op) bool) error {
+// VisitFragments selects the operations from a layer if they are a small part of the transaction.
+// Otherwise each of many narrow watches would read all of it.
+func (s *stagedOps) VisitFragments(ctx context.Context, visit func([]kv.Op) bool) (err error) {
 	g := s.store.generation.Load()
-	if err := watch.CheckHistory(g.view.Load().position, s.position.History); err != nil {
+	view := g.view.Load()
+	if err := watch.CheckHistory(view.position, s.position.History); err != nil {
 		return err
 	}
-	if isVisited, err := s.visitLayers(g, visit); isVisited {
+	var isVisited bool
+	if view.canRewind(s.index - 1) {
+		isVisited, err = s.visitCurrentLayers(view, visit)
+	} else {
+		isVisited, err = s.visitRebuiltLayer(ctx, g, visit)
+	}
+	if isVisited {
 		return err
 	}
+	return s.visitAllFragments(ctx, g, visit)
+}
+
+// visitAllFragments has two sources. The fragments are in the state just before the commit,
+// which is cheaper unless it takes a replay, and in the log unless they were trimmed.
+func (s *stagedOps) visitAllFragments(ctx context.Context, g *generation, visit func([]kv.Op) bool) error {
 	visitSelected := func(ops []kv.Op) bool {
 		selected := watch.SelectOps(ops, s.keys)
 		return len(selected) == 0 || visit(selected)
@@ -59,34 +74,66 @@ func (s *stagedOps) VisitFragments(ctx context.Context, visit func([]kv.Op) bool
 	return s.visitState(ctx, g, visitSelected)
 }
 
-// visitLayers finds the operations on s.keys in the layers of the current state, if they are few.
-// Otherwise each of many narrow watches would read the whole transaction.
-func (s *stagedOps) visitLayers(g *generation, visit func([]kv.Op) bool) (isVisited bool, err error) {
-	// Each watch has its own copy of a batch. Larger values are shared through the fragments.
-	const maxValueSize, maxBatchSize = 256 << 10, 64 << 10
-	view := g.view.Load()
+func (s *stagedOps) visitCurrentLayers(view *View, visit func([]kv.Op) bool) (isVisited bool, err error) {
 	defer view.Release()
-	if s.hasOtherOps || !view.canRewind(s.index-1) || !view.canRewind(s.index) {
+	if s.hasOtherOps || !view.canRewind(s.index) {
 		return false, nil
 	}
 	// The staged operations come first, so the oldest layer with the index has all of them.
-	i := len(view.layers) - 1
-	for i >= 0 && !view.layers[i].HasIndex(s.index) {
-		i--
+	for i := range slices.Backward(view.layers) {
+		if view.layers[i].HasIndex(s.index) {
+			return s.visitLayer(&view.layers[i].Snapshot, visit, func(read func() error) error {
+				return view.Guard(func() error {
+					view.health.reportDamage(read())
+					return nil
+				})
+			})
+		}
 	}
-	if i < 0 {
+	return false, nil
+}
+
+func (s *stagedOps) visitRebuiltLayer(
+	ctx context.Context, g *generation, visit func([]kv.Op) bool,
+) (isVisited bool, err error) {
+	if s.staged.FragmentCount < minRebuiltFragmentCount {
 		return false, nil
 	}
-	selected, isSelective := view.layers[i].SelectOps(s.index, s.keys, maxValueSize)
+	cache, id := &s.store.history.stagedLayers, transactionID{s.position.History, s.index}
+	build := func() (*stagedLayer, error) { return s.buildLayer(ctx, g) }
+	layer := cache.acquireLayer(ctx, id, !s.isLogSearched, build)
+	if layer == nil {
+		return false, nil
+	}
+	if !layer.HasIndex(s.index) {
+		return true, nil // Only system records were staged.
+	}
+	isVisited, err = s.visitLayer(&layer.Snapshot, visit, mapped.Guard)
+	if err != nil {
+		cache.dropLayer(id)
+		err = fmt.Errorf("%w (%s)", ErrCompacted, err.Error()) // The current state does not depend on that file.
+	}
+	return isVisited, err
+}
+
+// visitLayer finds the operations on s.keys in layer, if they are few. guard runs each read of its values.
+func (s *stagedOps) visitLayer(
+	layer *delta.Snapshot, visit func([]kv.Op) bool, guard func(read func() error) error,
+) (isVisited bool, err error) {
+	// Each watch has its own copy of a batch. Larger values are shared through the fragments.
+	const maxValueSize, maxBatchSize = 256 << 10, 64 << 10
+	selected, isSelective := layer.SelectOps(s.index, s.keys, maxValueSize)
 	if !isSelective {
 		return false, nil
 	}
 	for next := 0; next < selected.Len(); {
 		var batch []kv.Op
-		err := view.Guard(func() error {
+		err := guard(func() error {
 			for size := 0; next < selected.Len() && size < maxBatchSize; next++ {
 				op, err := selected.CopyOp(next)
-				view.health.reportDamage(err)
+				if err != nil {
+					return err
+				}
 				batch, size = append(batch, op), size+estimateDecodedSize(op.Size(), 1)
 			}
 			return nil

@@ -112,7 +112,7 @@ func Open(options Options) (*Store, error) {
 		disk:        disk{root: options.Directory, beforeWrite: options.beforeWrite, freeSpace: options.freeSpace},
 		markApplied: make(chan struct{}, 1), baseChanged: make(chan struct{}, 1),
 	}
-	s.history.replaySlot = make(chan struct{}, 1)
+	s.history.replaySlot, s.history.stagedLayers.buildSlot = make(chan struct{}, 1), make(chan struct{}, 1)
 	recovered, err := s.recoverGeneration()
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", options.Directory, err)

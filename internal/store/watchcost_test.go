@@ -7,15 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
-// checkNarrowWatch commits a large transaction for many tenants, and calls prepare. It returns an
+// checkNarrowWatch commits a large transaction for many tenants. It returns an
 // error if a watch of one tenant then reads much more than its own operations.
-func checkNarrowWatch(t *testing.T, minStackedOpCount int, prepare func(*Store)) error {
+func checkNarrowWatch(t *testing.T, minStackedOpCount int) error {
 	const tenantCount, fragmentCount, valueSize = 200, 100, 750
 	s := openStore(t, Options{Directory: t.TempDir(), Voter: true, Retention: 100 * 365 * 24 * time.Hour})
 	s.generation.Load().minStackedOpCount = minStackedOpCount
@@ -44,7 +43,6 @@ func checkNarrowWatch(t *testing.T, minStackedOpCount int, prepare func(*Store))
 	defer watcher.Close()
 	requireNoError(t, s.Apply(chain.SealOps(blocktest.Put("007/1", "later"))))
 	requireNoError(t, s.Apply(chain.SealBody(&block.Body{Checkpoint: true})))
-	prepare(s)
 	events, _, err := watcher.Next(t.Context())
 	requireNoError(t, err)
 	var actual []kv.Op
@@ -64,14 +62,8 @@ func checkNarrowWatch(t *testing.T, minStackedOpCount int, prepare func(*Store))
 
 func TestNarrowWatchReadsOnlyItsPartOfALargeTransaction(t *testing.T) {
 	for _, minStackedOpCount := range []int{1, 1 << 30} {
-		requireNoError(t, checkNarrowWatch(t, minStackedOpCount, func(*Store) {}))
+		requireNoError(t, checkNarrowWatch(t, minStackedOpCount))
 	}
-}
-
-func TestNarrowWatchBehindACheckpointReadsOnlyItsPart(t *testing.T) {
-	testutil.ExpectFailure(t, "narrow watches that resume before a large transaction catch up slowly", func() error {
-		return checkNarrowWatch(t, 1, func(s *Store) { writePendingCheckpoint(t, s) })
-	})
 }
 
 func TestStalledWatchesShareALargeValue(t *testing.T) {

@@ -65,11 +65,13 @@ func (w watchedLog) LoadBlock(sequence uint64) (*watch.Block, error) { return w.
 
 func (w watchedLog) Closed() <-chan struct{} { return w.g.closed }
 
-// FindPossibleChange uses the layers to rule out blocks between the base and the head.
+// FindPossibleChange rules out blocks up to the base by their cached summaries, and later ones by the layers.
 func (w watchedLog) FindPossibleChange(keys kv.Range, sequence uint64) uint64 {
 	view := w.g.view.Load()
-	if sequence <= view.base.position.Sequence {
-		return sequence
+	for ; sequence <= view.base.position.Sequence; sequence++ {
+		if summary, found := w.g.summaries.get(sequence); !found || summary.mayChange(keys) {
+			return sequence
+		}
 	}
 	defer view.Release()
 	for i, layer := range slices.Backward(view.layers) {
@@ -129,5 +131,9 @@ func (g *generation) loadBlock(sequence uint64) (*watch.Block, error) {
 	}
 	decoded := newDecodedBlock(logged, body)
 	g.oldBlocks.add(sequence, decoded, estimateBodySize(body))
+	if _, found := g.summaries.get(sequence); !found {
+		summary, size := summarizeBlock(body)
+		g.summaries.add(sequence, summary, size)
+	}
 	return decoded, nil
 }

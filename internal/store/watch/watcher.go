@@ -168,16 +168,15 @@ func (w *Watcher) readEvents(ctx context.Context, log Log, head block.Position) 
 	if head.Index <= max(w.position.Index, w.options.FromIndex-1) {
 		w.position = head // No block in between matters, even if it was trimmed.
 	}
-	isCovered := w.subscription.skipBlocks(&w.position)
-	if !isCovered && w.position.Sequence+minSkippedBlockCount < head.Sequence {
-		// The last block without a change is still read, to learn its index.
-		lastUnchanged := min(head.Sequence, log.FindPossibleChange(w.options.Range, w.position.Sequence+1)-1)
-		w.position.Sequence = max(w.position.Sequence+1, lastUnchanged) - 1
-	}
-	size := 0
+	isCovered, size := w.subscription.skipBlocks(&w.position), 0
 	for range maxBatchBlockCount {
 		if size >= maxBatchSize || w.position.Sequence >= head.Sequence || w.isFinished() {
 			break
+		}
+		if !isCovered && w.position.Sequence+minSkippedBlockCount < head.Sequence {
+			// The last block without a change is still read, to learn its index.
+			lastUnchanged := min(head.Sequence, log.FindPossibleChange(w.options.Range, w.position.Sequence+1)-1)
+			w.position.Sequence = max(w.position.Sequence+1, lastUnchanged) - 1
 		}
 		source, err := log.LoadBlock(w.position.Sequence + 1)
 		if err != nil {
@@ -194,7 +193,7 @@ func (w *Watcher) readEvents(ctx context.Context, log Log, head block.Position) 
 			}
 		}
 		events, w.position = append(events, added...), source.Position
-		w.subscription.skipBlocks(&w.position)
+		isCovered = w.subscription.skipBlocks(&w.position)
 	}
 	return events, nil
 }

@@ -1,0 +1,159 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/store/delta"
+)
+
+const (
+	// A transaction with fewer fragments is cheap to read whole.
+	minRebuiltFragmentCount = 16
+	// maxUnsharedReadCount watchers read a transaction's fragments before its layer is rebuilt, which costs about
+	// as much as their reads. So a single watcher never pays for it, and evictions cost at most a constant factor.
+	maxUnsharedReadCount = 3
+	// The rebuilt layers stay within these sizes, apart from the newest one.
+	maxRebuiltMemorySize, maxRebuiltFileSize = 128 << 20, 1 << 30
+)
+
+// stagedLayerCache holds layers of large transactions that a checkpoint has replaced, rebuilt from their
+// fragments. Otherwise each of many narrow watchers would read the whole transaction. It is safe for concurrent use.
+type stagedLayerCache struct {
+	// buildSlot admits one build at a time.
+	buildSlot chan struct{}
+	// mutex also guards the fields of each entry.
+	mutex   sync.Mutex
+	entries map[transactionID]*stagedLayerEntry
+}
+
+type transactionID struct{ history, index uint64 }
+
+type stagedLayerEntry struct {
+	readCount int
+	usedAt    time.Time
+	// layer is nil until a build has succeeded.
+	layer     *stagedLayer
+	hasFailed bool
+}
+
+// stagedLayer holds the staged operations of one transaction. Its values are in files that have no name.
+type stagedLayer struct {
+	delta.Snapshot
+	memorySize, fileSize int64
+}
+
+// acquireLayer returns nil if the caller must read the fragments itself. isFullRead is set if it would read all.
+func (c *stagedLayerCache) acquireLayer(
+	ctx context.Context, id transactionID, isFullRead bool, build func() (*stagedLayer, error),
+) *stagedLayer {
+	entry := c.recordRead(id, isFullRead)
+	if layer, needsBuild := c.getLayer(entry); !needsBuild {
+		return layer
+	}
+	select {
+	case c.buildSlot <- struct{}{}:
+		defer func() { <-c.buildSlot }()
+	case <-ctx.Done():
+		return nil
+	}
+	if layer, needsBuild := c.getLayer(entry); !needsBuild {
+		return layer
+	}
+	layer, err := build() // After an error, such as a full disk, the fragments still serve.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	entry.layer, entry.hasFailed, entry.usedAt = layer, err != nil && ctx.Err() == nil, time.Now()
+	c.evictLayersLocked()
+	return layer
+}
+
+func (c *stagedLayerCache) recordRead(id transactionID, isFullRead bool) *stagedLayerEntry {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.entries == nil {
+		c.entries = map[transactionID]*stagedLayerEntry{}
+	}
+	if c.entries[id] == nil {
+		c.entries[id] = &stagedLayerEntry{}
+	}
+	entry := c.entries[id]
+	if entry.usedAt = time.Now(); isFullRead {
+		entry.readCount++
+	}
+	return entry
+}
+
+func (c *stagedLayerCache) getLayer(entry *stagedLayerEntry) (layer *stagedLayer, needsBuild bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return entry.layer, entry.layer == nil && !entry.hasFailed && entry.readCount > maxUnsharedReadCount
+}
+
+// evictLayersLocked drops the least recently used layers that exceed the size limits.
+func (c *stagedLayerCache) evictLayersLocked() {
+	ids := slices.SortedFunc(maps.Keys(c.entries), func(a, b transactionID) int {
+		return c.entries[b].usedAt.Compare(c.entries[a].usedAt)
+	})
+	var memorySize, fileSize int64
+	for i, id := range ids {
+		if layer := c.entries[id].layer; layer != nil {
+			memorySize, fileSize = memorySize+layer.memorySize, fileSize+layer.fileSize
+			if i > 0 && (memorySize > maxRebuiltMemorySize || fileSize > maxRebuiltFileSize) {
+				delete(c.entries, id)
+			}
+		}
+	}
+}
+
+func (c *stagedLayerCache) dropLayer(id transactionID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.entries, id)
+}
+
+// expireLayers drops the layers that have expired at now.
+func (c *stagedLayerCache) expireLayers(now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	maps.DeleteFunc(c.entries, func(_ transactionID, entry *stagedLayerEntry) bool {
+		return now.Sub(entry.usedAt) > retainedViewIdleTimeout
+	})
+}
+
+// buildLayer reads the staged operations on every user key into a new layer.
+func (s *stagedOps) buildLayer(ctx context.Context, g *generation) (*stagedLayer, error) {
+	layer, values := delta.NewLayer(), delta.Heap{Directory: g.values.Directory, RunWrite: s.store.disk.runWrite}
+	defer values.Release(math.MaxUint64)
+	var data []byte
+	var writeErr error
+	all := stagedOps{store: s.store, position: s.position, index: s.index, staged: s.staged}
+	err := all.visitAllFragments(ctx, g, func(ops []kv.Op) bool {
+		data = data[:0]
+		for i := range ops {
+			data = append(data, ops[i].Value...)
+		}
+		var stored delta.StoredValue
+		if stored, writeErr = values.Write(0, data); writeErr != nil {
+			return false
+		}
+		values.Commit(stored)
+		for i, rest := 0, stored.Data; i < len(ops); i++ {
+			layer.Add(&ops[i], s.index, stored.Slice(rest[:len(ops[i].Value)]))
+			rest = rest[len(ops[i].Value):]
+		}
+		return ctx.Err() == nil
+	})
+	if err := cmp.Or(err, writeErr, ctx.Err()); err != nil {
+		return nil, err
+	}
+	built := &stagedLayer{Snapshot: layer.Snapshot(), memorySize: layer.MemorySize()}
+	_, built.fileSize = values.GetSizes()
+	return built, nil
+}
