@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -56,8 +55,12 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 	trace := c.traceAttempt(ctx, request, &unansweredCount, cancel)
 	// A node checks the history of one index. The caller's comes first, because a later write would hide its loss.
 	highestIndex := c.HighestIndex()
-	if minIndex := cmp.Or(request.minIndex, highestIndex); minIndex > 0 && request.kind == kindRead {
-		request.query.Set("min_index", strconv.FormatUint(minIndex, 10))
+	var minIndex uint64
+	if request.kind == kindRead {
+		minIndex = cmp.Or(request.minIndex, highestIndex)
+	}
+	if minIndex > 0 {
+		withNumber("min_index", minIndex)(request)
 	}
 	httpRequest, err := c.buildRequest(httptrace.WithClientTrace(ctx, trace), endpoint, request)
 	if err != nil {
@@ -81,7 +84,12 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 			stopMonitor()
 		}
 		request.position = position
-		c.observeResponse(request, response)
+		c.observeResponse(request, response, minIndex)
+		if request.kind == kindRead && isAnswerFromState(response) {
+			if err := c.checkGaps(ctx, position, parseIndex(response.Header)); err != nil {
+				return err
+			}
+		}
 		if err = receiveResponse(request, response); err == nil {
 			return nil
 		}
@@ -108,12 +116,12 @@ func isAnswerFromState(response *http.Response) bool {
 }
 
 // observeResponse raises HighestIndex to the index of response. A conflict is a false condition,
-// or an index that a restore has lost, which is below every index of the new history.
-func (c *Client) observeResponse(request *call, response *http.Response) {
+// or an index that a restore has lost, which is below every index of the new history. The node has checked minIndex.
+func (c *Client) observeResponse(request *call, response *http.Response, minIndex uint64) {
 	index := parseIndex(response.Header)
 	request.hasConflictIndex = response.StatusCode == http.StatusConflict && index != 0
 	if request.hasConflictIndex || isAnswerFromState(response) && request.path != statusPath {
-		c.ObserveIndex(index)
+		c.raiseIndex(index, minIndex)
 	}
 }
 

@@ -71,6 +71,7 @@ type Client struct {
 	// preferred is the position in endpoints at which calls start.
 	preferred    atomic.Int64
 	highestIndex atomic.Uint64
+	unchecked    gapList
 	clusterID    atomic.Value
 	freshness    freshnessTracker
 }
@@ -132,11 +133,4 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 func (c *Client) HighestIndex() uint64 { return c.highestIndex.Load() }
 
 // ObserveIndex raises HighestIndex, for example to an index from another process.
-func (c *Client) ObserveIndex(index uint64) {
-	for {
-		current := c.highestIndex.Load()
-		if index <= current || c.highestIndex.CompareAndSwap(current, index) {
-			return
-		}
-	}
-}
+func (c *Client) ObserveIndex(index uint64) { c.raiseIndex(index, 0) }

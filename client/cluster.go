@@ -20,8 +20,8 @@ func (c *Client) checkCluster(request *call, response *http.Response) error {
 	if actual == "" || request.path == statusPath {
 		return nil
 	}
-	if actual != c.ClusterID() {
-		c.clusterID.Store(actual)
+	if previous := c.ClusterID(); actual != previous && c.clusterID.Swap(actual) != actual && previous != "" {
+		c.highestIndex.Store(0)
 	}
 	if request.clusterID != "" && request.clusterID != actual {
 		return errcode.New(HistoryMismatch, "the endpoint belongs to cluster %.100q, but earlier answers came from %q",

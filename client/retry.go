@@ -119,6 +119,9 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 		isTried[position] = true
 		err := c.sendAttempt(ctx, position, request)
 		code := errcode.Of(err)
+		if code == HistoryMismatch {
+			c.forgetLostIndexes(ctx, position, request)
+		}
 		if !canFailOver(code) {
 			if position != first {
 				c.preferred.Store(int64(position))
@@ -163,9 +166,6 @@ func canFailOver(code Code) bool {
 // finishCall returns the error of a call whose last relevant attempt returned err.
 func (c *Client) finishCall(request *call, err error) error {
 	code := errcode.Of(err)
-	if code == HistoryMismatch && !request.hasConflictIndex {
-		c.highestIndex.Store(0)
-	}
 	// Only a committed result settles an unknown outcome: a refusal says nothing
 	// about an earlier attempt that is still on its way.
 	if request.unknownCause == nil || err == nil || code == ConditionFailed {

@@ -14,3 +14,22 @@ highest index to the node's instead of resetting it, since every lost index is b
 **Cost.** A second request if `WithMinIndex` names an old index and the node is behind the client.
 
 **Test.** `TestLostIndexIsReportedAndAValidOneIsKept` and `TestLostMinIndexIsReportedAfterALaterWrite`.
+
+## Two faults of that fix
+
+Another independent tester (a model) found both.
+
+1. A read with a valid `WithMinIndex` replaced the client's own lost index unchecked, so it read the backup's value without any `HistoryMismatch`. The third release reported
+   that loss. A write or a past read hid it in the same way, also in that release.
+2. A `HistoryMismatch` without an index, from a condition or an open watch, still reset the highest index. The client then read older than its own put in the new history.
+
+**Fix.** Indexes jump at a restore, by 50 for each millisecond of the lost history. When the highest index rises by 10,000 or more and no node has checked the old one,
+the client remembers it, and presents it after its next read, in a read of no keys. It keeps the four widest such gaps. After a mismatch without an index it presents its highest
+index in the same way, and replaces it only if that is lost.
+
+A response header with the lost ranges was rejected: a replica that has not switched yet forwards a write into the new history without knowing them.
+
+**Cost.** One small request after such a mismatch, and for the first read after a write that found the cluster 10,000 commits further. A program that
+writes first after a restore now gets its one `HistoryMismatch` at the next read.
+
+**Tests.** `TestNoCallHidesALostIndex` and `TestMismatchWithoutAnIndexForgetsOnlyALostOne`.
