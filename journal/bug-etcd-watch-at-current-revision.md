@@ -7,9 +7,18 @@
 
 **Cause.** The node has the state at that revision, but not the transaction or the state before it.
 
-**Fix.** Only in part. `compact_revision` now names the next revision in that case, which can be watched.
+etcd serves a watch at its compaction revision, and keeps that revision's tombstones for it; it once omitted them, and fixed that as a critical bug (its issue 18089).
+Its Go client sends such a watch by itself: one that began without a revision, and has had no response since, reconnects at the revision of `created`.
+npm's `etcd3` always adds one.
 
-**Still open.** The watch at the revision itself is canceled. Its puts could be read from the state, but its deletes are unknown, and a watch that silently
-omits them would leave a client with deleted keys.
+**Fix.** The first revision of a restore or vouch changes no key, and no client can have read the revision before it. So a watch there now starts at the next one, and omits nothing.
+In the other cases `compact_revision` names the next revision, which can be watched.
 
-**Test.** `TestWatchCanResumeAtCompactRevision`. `TestWatchAtTheRevisionOfASnapshot` is expected to fail.
+**Still open.** The watch is canceled if the node has the revision only as a checkpoint: after a large import has left the log, or after a snapshot. No option was safe:
+
+- Its puts could be read from the state, but its deletes are unknown. A client that resumes from the revision before would keep deleted keys.
+- Keeping the log until the next write has no bound in an idle cluster, and does nothing for a node that installed a snapshot.
+- Tombstones in the checkpoint change its hash, which voters of two releases must agree on.
+- An empty commit after each checkpoint makes the current revision watchable. But each checkpoint of an idle cluster would then compact the revision at which correct clients resume.
+
+**Test.** `TestWatchAtTheFirstRevisionOfARestore` and `TestWatchCanResumeAtCompactRevision`. `TestWatchAtTheRevisionOfASnapshot` is expected to fail.

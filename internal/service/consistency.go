@@ -240,20 +240,29 @@ func (s *Service) CheckIndex(index uint64) error {
 
 // checkHistory fails if index belongs to a history that a restore discarded.
 func (s *Service) checkHistory(view *store.View, index uint64) error {
+	restores, err := s.listRestores(view)
+	if err != nil {
+		return err
+	}
+	return system.CheckIndex(restores, index)
+}
+
+// listRestores returns the restores that led to the history of view. The result is shared.
+func (s *Service) listRestores(view *store.View) ([]system.Restore, error) {
 	history := view.Position().History
 	if history == 1 {
-		return nil
+		return nil, nil
 	}
 	list := s.restores.Load()
 	if list == nil || list.history != history {
 		restores, err := system.Restores.List(view)
 		if err = cmp.Or(checkIntact(view), err); err != nil {
-			return err
+			return nil, err
 		}
 		list = &restoreList{history, restores}
 		s.restores.Store(list) // The first state of a history already has all of its records.
 	}
-	return system.CheckIndex(list.restores, index)
+	return list.restores, nil
 }
 
 // checkIntact fails if reading view has detected damage.

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/store/watch"
@@ -50,6 +52,12 @@ func (s *Service) OpenWatch(
 	}
 	defer read.Release()
 	options.FromIndex = cmp.Or(options.FromIndex, read.Index+1)
+	// The first index of a history changes no key, and no client can have read the index before it.
+	if restores, err := s.listRestores(read.view); err != nil {
+		return nil, err
+	} else if slices.ContainsFunc(restores, func(r system.Restore) bool { return r.FirstIndex == options.FromIndex }) {
+		options.FromIndex++
+	}
 	if err := cmp.Or(caller.checkRange(options.Range), s.checkHistory(read.view, options.FromIndex-1),
 		s.checkHistory(read.view, options.FromIndex)); err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -19,11 +20,14 @@ import (
 const snapshotIndex = 100
 
 // watchSnapshot returns the first response to a watch from revision, at a node that has only a snapshot
-// at snapshotIndex. If the watch stays open, that is a progress notification.
-func watchSnapshot(t *testing.T, revision int64) clientv3.WatchResponse {
+// at snapshotIndex. If the watch stays open, that is a progress notification. restores is the records of its history.
+func watchSnapshot(t *testing.T, revision int64, restores ...kv.Op) clientv3.WatchResponse {
 	directory := filepath.Join(t.TempDir(), "store")
-	requireError(t, store.Create(directory, block.Position{History: 1, Sequence: 1, Index: snapshotIndex},
+	requireError(t, store.Create(directory, block.Position{History: 2, Sequence: 1, Index: snapshotIndex},
 		time.Now().UnixNano(), func(yield func(kv.Space, kv.Item) bool) {
+			for _, restore := range restores {
+				yield(kv.System, kv.Item{Key: restore.Key, Value: restore.Value})
+			}
 			yield(kv.System, kv.Item{Key: system.VoterSets.Key(""), Value: []byte("{}")})
 		}), nil)
 	opened, err := store.Open(store.Options{Directory: directory, Retention: time.Hour})
@@ -41,6 +45,15 @@ func TestWatchCanResumeAtCompactRevision(t *testing.T) {
 	t.Parallel()
 	response := watchSnapshot(t, watchSnapshot(t, snapshotIndex).CompactRevision)
 	requireError(t, response.Err(), nil)
+}
+
+func TestWatchAtTheFirstRevisionOfARestore(t *testing.T) {
+	t.Parallel()
+	restore := system.PutRestore(2, system.Restore{BackupIndex: 10, FirstIndex: snapshotIndex})
+	requireError(t, new(watchSnapshot(t, snapshotIndex, restore)).Err(), nil)
+	for _, revision := range []int64{10, 11, snapshotIndex - 1} {
+		requireError(t, new(watchSnapshot(t, revision, restore)).Err(), rpctypes.ErrCompacted)
+	}
 }
 
 func TestWatchAtTheRevisionOfASnapshot(t *testing.T) {
