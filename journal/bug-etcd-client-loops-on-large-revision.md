@@ -11,7 +11,8 @@
 - Splitting the revision without being asked. A client that does not know `fragment` applies each part, so it acts on half of a rule set, and resumes after the
 revision with the rest lost.
 - Canceling the watch as compacted after a few reconnections. The client then reads the prefix again, and that response is larger still.
+- Compressing the message. gRPC applies its limit to the decompressed size.
 
-etcd avoids it only by refusing transactions of over 1.5 MiB.
+etcd 3.7 has the same limit. It refuses requests of over 1.5 MiB, but a `DeleteRange` of five values of 1 MB failed a watch with `prev_kv` and a limit of 4 MiB in the same way.
 
 **Test.** `TestWatchOfALargeRevisionWithGRPCsDefaultLimit` is expected to fail. `TestNoClientSkipsARevisionOverGRPCsDefaultLimit` shows that nothing is skipped.

@@ -13,6 +13,9 @@ from the stored keys is right for both. A first version looked for members under
 `EXISTS block:2001:db8::` true beside `block:2001:db8::1`, which would misroute programs that use no set. A record of each name that `SADD` has used would miss every existing set,
 and every set that `apply` fills. So names with those characters stay keys.
 
+A second review agreed for stored data. That record would still make the sets that `SADD` creates from then on exact, so it is a partial fix, and was not built: it is a new system
+record that every writer may put, which a leader of the third release refuses during an upgrade, and the leader would have to remove it with the set's last member, also at an expiry.
+
 **A fault of the fix.** `SETNX` gained a second condition, so a `MULTI` of 6,000 was refused. Another tester (a model) found that. Past the limit of conditions, only the node's own state
 is now checked for members (`TestMultiOfSETNXMayDependOnAsManyKeysAsTheLimit`).
 
