@@ -9,6 +9,7 @@ import (
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/service/fleet"
 	"github.com/hulvane/epilog/internal/store"
 	"github.com/hulvane/epilog/internal/transport"
@@ -27,7 +28,9 @@ func (n *Node) GetFleet() *fleet.Fleet { return n.fleet }
 func (n *Node) GetSigner() block.Signer { return n.credentials }
 
 // GetVerifier returns what gossip and catch-up check blocks with.
-func (n *Node) GetVerifier() block.Verifier { return n.credentials }
+func (n *Node) GetVerifier() block.Verifier { return n.verifier }
+
+func (n *Node) GetGossip() *gossip.Runner { return n.gossip }
 
 func (n *Node) IsSequencing() bool { return n.voter.sequencer.IsLeading() }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/node/revocation"
 	"github.com/hulvane/epilog/internal/node/roster"
 	"github.com/hulvane/epilog/internal/replication/applier"
 	"github.com/hulvane/epilog/internal/replication/capacity"
@@ -39,6 +40,7 @@ type Node struct {
 	self        peer.Info
 	startTime   time.Time
 	credentials *auth.Credentials
+	verifier    *revocation.Verifier
 
 	capacity   capacity.Meter
 	store      *store.Store
@@ -149,13 +151,17 @@ func (n *Node) openReplication() (err error) {
 		return err
 	}
 	roster.ServeInstanceID(n.endpoint, n.self.Name)
+	n.verifier = revocation.NewVerifier(revocation.Config{
+		Credentials: n.credentials, Store: n.store, Endpoint: n.endpoint, IsRevoked: n.peerRegistry.IsRevoked,
+		ListVoterAddresses: n.listVoterGossipAddresses, Logger: n.config.Logger,
+	})
 	uplink, logger := cmp.Or(int64(n.config.UplinkBytesPerSecond), n.self.GetDefaultUplink()), n.config.Logger
 	n.catchup = catchup.NewRunner(catchup.Config{
-		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Store: n.store, Applier: n.applier,
+		Self: n.self, Endpoint: n.endpoint, Verifier: n.verifier, Store: n.store, Applier: n.applier,
 		Capacity: &n.capacity, LinkBytesPerSecond: uplink, Logger: logger,
 	})
 	n.gossip = gossip.NewRunner(gossip.Config{
-		Self: n.self, Endpoint: n.endpoint, Verifier: n.credentials, Log: n.store,
+		Self: n.self, Endpoint: n.endpoint, Verifier: n.verifier, Log: n.store,
 		Deliver: n.applier.Deliver, OnDiverge: n.divergence.recordDivergence, UplinkBytesPerSecond: uplink,
 		Logger: logger, GetSpare: n.capacity.GetSpare, IsPaused: n.catchup.Receiver.IsGossipPaused,
 	})

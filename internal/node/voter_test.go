@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/bundle"
-	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -28,8 +26,10 @@ import (
 
 // voterCluster is voters in the test's process.
 type voterCluster struct {
-	t          *testing.T
-	configs    []node.Config
+	t       *testing.T
+	configs []node.Config
+	// directory is the deployment, with the authority.
+	directory  string
 	adminToken string
 	nodes      []*node.Node
 	stopNodes  func()
@@ -40,6 +40,7 @@ func startVoters(t *testing.T) *voterCluster { return startVoterCount(t, 3) }
 func startVoterCount(t *testing.T, count int) *voterCluster {
 	t.Parallel()
 	c, directory, basePort := &voterCluster{t: t}, t.TempDir(), testcluster.ReservePorts(t)
+	c.directory = directory
 	var voters []system.Site
 	for i := range count {
 		voter := system.Site{Name: fmt.Sprint("voter-", i), Address: testcluster.FormatAddress(basePort + 2*i)}
@@ -151,25 +152,6 @@ func TestInterruptedRemovalRevokesAndCanBeRepeated(t *testing.T) {
 	_, err := leader.GetLeaderInterface().ChangeMembers(t.Context(),
 		peer.MemberChange{Action: peer.MemberRemove, Name: name, Token: c.adminToken})
 	testutil.RequireNoError(t, err)
-}
-
-func TestRemovedVotersSignaturesAreRefused(t *testing.T) {
-	c := startVoters(t)
-	leader := c.commitOp(blocktest.Put("key", "value"))
-	index := (slices.Index(c.nodes, leader) + 1) % len(c.nodes)
-	name := fmt.Sprint("voter-", index)
-	testutil.RequireNoError(t, leader.RemoveRaftMember(t.Context(), name))
-	testutil.WaitUntil(t, "the removed voter is revoked", func() bool {
-		_, isRevoked, _ := system.Revocations.Get(leader.GetStore().Acquire(), name)
-		return isRevoked
-	})
-	testutil.ExpectFailure(t, "a removed voter's key still signs blocks", func() error {
-		hash := block.Hash{1}
-		if leader.GetVerifier().Verify(hash, c.nodes[index].GetSigner().Sign(hash)) == nil {
-			return errors.New("a signature from after the removal is valid")
-		}
-		return nil
-	})
 }
 
 func TestVoterCannotTakeTheNameOfARetiredSite(t *testing.T) {

@@ -38,7 +38,15 @@ func (e *Endpoint) HandleCalls(channel Channel, handler CallHandler) {
 // the response, for the end of ctx, or until the peer is unreachable. Calls are
 // unordered. The error wraps ErrNotSent if the handler certainly never runs.
 func (e *Endpoint) Call(ctx context.Context, to netip.AddrPort, channel Channel, request []byte) ([]byte, error) {
-	return e.performCall(ctx, "", to, reliable.Header{Kind: reliable.KindRequest, Channel: uint8(channel)}, request)
+	return e.performCall(ctx, nil, to, reliable.Header{Kind: reliable.KindRequest, Channel: uint8(channel)}, request)
+}
+
+// CallChecked is Call that fails with the error of checkResponder, which sees who has sent the result.
+func (e *Endpoint) CallChecked(
+	ctx context.Context, checkResponder func(Identity) error, to netip.AddrPort, channel Channel, request []byte,
+) ([]byte, error) {
+	header := reliable.Header{Kind: reliable.KindRequest, Channel: uint8(channel)}
+	return e.performCall(ctx, checkResponder, to, header, request)
 }
 
 // CallNode is Call, or CallBulk if isBulk, that accepts a result only from the certificate of the node called name.
@@ -49,7 +57,12 @@ func (e *Endpoint) CallNode(
 	if isBulk {
 		header.Kind = reliable.KindBulkRequest
 	}
-	return e.performCall(ctx, name, to, header, request)
+	return e.performCall(ctx, func(responder Identity) error {
+		if name != "" && responder.Name != name {
+			return fmt.Errorf("the node at %v is called %.128q", to, responder.Name)
+		}
+		return nil
+	}, to, header, request)
 }
 
 // SetBulkRateLimit limits this endpoint's bulk responses, to all peers together, in the unit of
@@ -82,7 +95,8 @@ func (e *Endpoint) SetPeerMinBulkRate(to netip.AddrPort, bytesPerSecond float64)
 
 // CallBulk is Call with a response that uses only spare bandwidth.
 func (e *Endpoint) CallBulk(ctx context.Context, to netip.AddrPort, channel Channel, request []byte) ([]byte, error) {
-	return e.performCall(ctx, "", to, reliable.Header{Kind: reliable.KindBulkRequest, Channel: uint8(channel)}, request)
+	header := reliable.Header{Kind: reliable.KindBulkRequest, Channel: uint8(channel)}
+	return e.performCall(ctx, nil, to, header, request)
 }
 
 func getMaxCallSize(channel Channel) int {
@@ -109,9 +123,9 @@ func (c *pendingCall) requiresVoter() bool {
 }
 
 type callResult struct {
-	message       reliable.Incoming
-	responderName string
-	err           error
+	message   reliable.Incoming
+	responder Identity
+	err       error
 }
 
 // classifyError adds ErrNotSent to cause if it applies. The request must have
@@ -123,9 +137,9 @@ func (c *pendingCall) classifyError(cause error) error {
 	return fmt.Errorf("%w: %w", ErrNotSent, cause)
 }
 
-// performCall accepts any responder if name is empty.
+// performCall accepts any responder if checkResponder is nil.
 func (e *Endpoint) performCall(
-	ctx context.Context, name string, to netip.AddrPort, header reliable.Header, request []byte,
+	ctx context.Context, checkResponder func(Identity) error, to netip.AddrPort, header reliable.Header, request []byte,
 ) ([]byte, error) {
 	call := &pendingCall{request: reliable.Outgoing{Header: header, Payload: request}, done: make(chan callResult, 1)}
 	var result callResult
@@ -140,11 +154,15 @@ func (e *Endpoint) performCall(
 		}
 	}
 	defer result.message.Reservation.Release()
+	var responderErr error
+	if result.err == nil && checkResponder != nil {
+		responderErr = checkResponder(result.responder)
+	}
 	switch payload := result.message.TakePayload(); {
 	case result.err != nil:
 		return nil, fmt.Errorf("call %v: %w", to, result.err)
-	case name != "" && result.responderName != name:
-		return nil, fmt.Errorf("the node at %v is called %.128q", to, result.responderName)
+	case responderErr != nil:
+		return nil, responderErr
 	case result.message.Kind == reliable.KindRejection:
 		return nil, fmt.Errorf("call %v: %w: %s", to, ErrNotSent, payload)
 	case result.message.Kind == reliable.KindError:
@@ -197,7 +215,7 @@ func (x *exchange) receiveResult(message reliable.Incoming) {
 		return
 	}
 	delete(x.calls, message.ID)
-	call.done <- callResult{message: message, responderName: x.sender.Name}
+	call.done <- callResult{message: message, responder: *x.sender}
 }
 
 func getHandlerCharge(request *reliable.Incoming) int {

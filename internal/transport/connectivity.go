@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/transport/udp"
+
+	"github.com/hulvane/epilog/internal/transport/auth"
 )
 
 // SendFailure is a send that the kernel refused for another reason than congestion.
@@ -63,4 +65,13 @@ func (e *Endpoint) FindSessionAddress(name string) (address netip.AddrPort, foun
 	address, _ = stored.(netip.AddrPort)
 	_, found = e.PathStats(address)
 	return address, found
+}
+
+// ListVoterSubjects returns the certificate of each voter's last session with e, even if that has ended.
+func (e *Endpoint) ListVoterSubjects() (subjects []auth.Subject) {
+	for _, stored := range e.voterSubjects.Range {
+		subject, _ := stored.(auth.Subject)
+		subjects = append(subjects, subject)
+	}
+	return subjects
 }

@@ -90,7 +90,8 @@ type Identity struct {
 	Role    peer.Role
 	Address netip.AddrPort
 	// IssuedAt is when the peer's certificate was issued.
-	IssuedAt time.Time
+	IssuedAt  time.Time
+	PublicKey auth.PublicKey
 }
 
 // Config configures an Endpoint.
@@ -125,6 +126,8 @@ type Endpoint struct {
 	sessionAddresses sync.Map
 	// peerVersions maps the name of a peer to the PeerMaxVersion of its newest session.
 	peerVersions sync.Map
+	// voterSubjects maps the name of a voter to the auth.Subject of its newest session.
+	voterSubjects sync.Map
 	// warnings keeps a misconfigured peer from flooding the log.
 	warnings rate.Sometimes
 

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport/secure"
 	"github.com/hulvane/epilog/internal/transport/udp"
 )
@@ -156,6 +157,7 @@ func (h *handshaker) establishSession(a *attempt, packet []byte, announce func(s
 	if err == nil {
 		s = &session{Session: keys, establishedAt: e.now(), rekeyAt: e.now() + rekeyAge, identity: Identity{
 			Name: keys.Peer.Name, Role: keys.Peer.Role, Address: l.address, IssuedAt: keys.Peer.IssuedAt,
+			PublicKey: keys.Peer.PublicKey,
 		}}
 		if !e.isTrusted(s, time.Now()) {
 			err = fmt.Errorf("certificate of %q is revoked", keys.Peer.Name)
@@ -174,6 +176,9 @@ func (h *handshaker) establishSession(a *attempt, packet []byte, announce func(s
 	e.counters.handshakes.Add(1)
 	e.sessionAddresses.Store(s.identity.Name, l.address)
 	e.peerVersions.Store(s.identity.Name, s.PeerMaxVersion)
+	if s.identity.Role == peer.Voter {
+		e.voterSubjects.Store(s.identity.Name, s.Peer.Subject)
+	}
 	announce(s, finish)
 	l.sendPendingLocked(s)
 	return nil

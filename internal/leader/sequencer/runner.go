@@ -35,6 +35,8 @@ type Config struct {
 	Propose func(term uint64, proposal *block.Block) error
 	// GetVoterSet returns Raft's current configuration.
 	GetVoterSet func() system.VoterSet
+	// ListVoterKeys, if not nil, returns the key that Signer has now, and those of the voters that it has met.
+	ListVoterKeys func() (own system.VoterKey, others []system.VoterKey)
 	// FetchMajorityTime returns a time that a majority of voters has reached, if a majority answers.
 	// It may block briefly, and is called only if this voter leads before seeing a live log.
 	FetchMajorityTime func() (time.Time, bool)
@@ -425,6 +427,9 @@ func (r *Runner) runMaintenance(now time.Duration) {
 	if now >= r.nextMaintenanceTime {
 		r.nextMaintenanceTime = now + maintenanceInterval
 		core.SetVoterSet(r.config.GetVoterSet(), time.Now())
+		if r.config.ListVoterKeys != nil {
+			core.RecordVoterKeys(r.config.ListVoterKeys())
+		}
 		r.considerTraining(now)
 		core.SetBacklogged(r.config.Store.IsBacklogged())
 		var newestSequence uint64

@@ -35,9 +35,9 @@ func ReadHash(reader *wire.Reader) (hash Hash) {
 // Signer signs block hashes with a voter's key.
 type Signer interface{ Sign(hash Hash) []byte }
 
-// Verifier checks that a voter of this cluster signed a block hash.
+// Verifier checks that a voter of this cluster signed a block.
 type Verifier interface {
-	Verify(hash Hash, signature []byte) error
+	VerifyBlock(signed *Block) error
 }
 
 // Position identifies the state after one block.
@@ -175,6 +175,9 @@ func (b *Block) Bytes() []byte { return b.encoded[:len(b.encoded):len(b.encoded)
 // Hash returns the digest of everything but the signature.
 func (b *Block) Hash() Hash { return b.hash }
 
+// Signature returns what the Signer has appended. Callers must not modify it.
+func (b *Block) Signature() []byte { return b.signature }
+
 // Position returns the position of a store that has applied b.
 func (b *Block) Position() Position {
 	return Position{History: b.History, Sequence: b.Sequence, Index: b.Index, Hash: b.hash}
@@ -190,7 +193,7 @@ func (h Header) Follows(position Position) bool { return h.Previous() == positio
 
 // Verify checks the signature.
 func (b *Block) Verify(verifier Verifier) error {
-	if err := verifier.Verify(b.hash, b.signature); err != nil {
+	if err := verifier.VerifyBlock(b); err != nil {
 		return fmt.Errorf("verify block %d: %w", b.Sequence, err)
 	}
 	return nil

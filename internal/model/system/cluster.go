@@ -16,6 +16,8 @@ const (
 	// Revocations holds, by name, the revocations of nodes that are not on the
 	// roster: voters and former voters. No certificate of a former voter is valid.
 	Revocations Table[Revocation] = "revocation/"
+	// VoterKeys holds, by PublicKey, each key that a leader has seen in a voter's certificate.
+	VoterKeys Table[VoterKey] = "voter-key/"
 	// Restores has one record for each restore or vouch, by its History in decimal.
 	Restores Table[Restore] = "restore/"
 )
@@ -91,6 +93,16 @@ type VoterSet struct {
 // Contains reports whether s has a voter called name.
 func (s VoterSet) Contains(name string) bool {
 	return slices.ContainsFunc(s.Voters, func(voter Site) bool { return voter.Name == name })
+}
+
+// VoterKey names the certificate of a key that signs blocks, which a signature does not.
+type VoterKey struct {
+	// PublicKey is in hexadecimal.
+	PublicKey string    `json:"public_key"`
+	Name      string    `json:"name"`
+	IssuedAt  time.Time `json:"issued_at"`
+	// IsRevoked makes the nodes refuse the later blocks that the key signs. Only a leader with another key sets it.
+	IsRevoked bool `json:"revoked,omitempty"`
 }
 
 // Genesis is a bundle's genesis.json. Every node takes its first peers from it,

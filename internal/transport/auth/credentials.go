@@ -134,6 +134,9 @@ func (c *Credentials) Save(directory string) error {
 	return writeCertificates(directory, NodeFile, m.certificate)
 }
 
+// GetSubject returns what the current certificate states.
+func (c *Credentials) GetSubject() Subject { return c.current.Load().subject }
+
 // Name returns the node's name.
 func (c *Credentials) Name() string { return c.current.Load().subject.Name }
 

@@ -37,7 +37,15 @@ func (c *Credentials) Sign(hash block.Hash) []byte {
 		ed25519.Sign(m.key, buildBlockMessage(hash)))
 }
 
-// Verify implements block.Verifier. Its errors wrap ErrUntrusted.
+// VerifyBlock implements block.Verifier. It accepts the key of any voter, revoked or not.
+func (c *Credentials) VerifyBlock(signed *block.Block) error {
+	return c.Verify(signed.Hash(), signed.Signature())
+}
+
+// GetSigningKey returns the key in the signature of a block that VerifyBlock has accepted.
+func GetSigningKey(verified *block.Block) PublicKey { return PublicKey(verified.Signature()) }
+
+// Verify checks that a voter's key has signed hash. Its errors wrap ErrUntrusted.
 func (c *Credentials) Verify(hash block.Hash, signature []byte) error {
 	if len(signature) != SignatureSize {
 		return fmt.Errorf("signature has %d bytes, expected %d: %w", len(signature), SignatureSize, ErrUntrusted)

@@ -1,9 +1,11 @@
 package auth
 
 import (
+	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/url"
@@ -21,11 +23,18 @@ const attributeScheme = "epilog"
 // MaxNameSize admits any DNS name and keeps a handshake flight within one packet.
 const MaxNameSize = 253
 
+// PublicKey is a node's key. A voter signs blocks with it too.
+type PublicKey [ed25519.PublicKeySize]byte
+
+// String returns the key in hexadecimal, as in system.VoterKey.
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
 // Subject is what a node certificate states about its holder.
 type Subject struct {
-	Name     string
-	Role     peer.Role
-	IssuedAt time.Time
+	Name      string
+	Role      peer.Role
+	IssuedAt  time.Time
+	PublicKey PublicKey
 }
 
 func encodeAttributes(issuedAt time.Time, endorsement []byte) *url.URL {
@@ -45,6 +54,8 @@ func parseSubject(certificate *x509.Certificate) (subject Subject, endorsement [
 	case len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != attributeScheme:
 		return Subject{}, nil, fmt.Errorf("certificate of %q has no %s URI", subject.Name, attributeScheme)
 	}
+	publicKey, _ := certificate.PublicKey.(ed25519.PublicKey) // No key of another type can sign a block.
+	copy(subject.PublicKey[:], publicKey)
 	attributes, err := base64.RawURLEncoding.DecodeString(certificate.URIs[0].Opaque)
 	reader := wire.NewReader(attributes)
 	subject.IssuedAt, endorsement = time.Unix(0, int64(reader.Uint64())), reader.Rest()

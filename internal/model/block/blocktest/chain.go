@@ -17,9 +17,9 @@ type Key struct{}
 // Sign implements block.Signer.
 func (Key) Sign(hash block.Hash) []byte { return hash[:] }
 
-// Verify implements block.Verifier.
-func (Key) Verify(hash block.Hash, signature []byte) error {
-	if !bytes.Equal(hash[:], signature) {
+// VerifyBlock implements block.Verifier.
+func (k Key) VerifyBlock(signed *block.Block) error {
+	if !bytes.Equal(k.Sign(signed.Hash()), signed.Signature()) {
 		return errors.New("signature does not match the block hash")
 	}
 	return nil

@@ -117,6 +117,11 @@ func DecodeCheckpoint(encoded []byte, expected CheckpointSummary, verifier block
 	if err := errors.Join(attestation.Verify(verifier), checkpoint.Check()); err != nil {
 		return checkpoint, err
 	}
+	// A revoked key stays valid for earlier blocks, which therefore must not attest a later state.
+	if attestation.Position().Compare(manifest.Position) <= 0 {
+		return checkpoint, fmt.Errorf("block %d of history %d attests checkpoint %d of history %d, but is not later",
+			attestation.Sequence, attestation.History, manifest.Position.Sequence, manifest.Position.History)
+	}
 	if actual := SummarizeCheckpoint(checkpoint); actual != expected {
 		return checkpoint, fmt.Errorf("received checkpoint %v, expected %v", actual, expected)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 func FuzzDecodeRequest(f *testing.F) {
@@ -65,6 +66,21 @@ func TestLastSignatureCoversEveryBlock(t *testing.T) {
 			if accepted.Hash() != expected[index] {
 				t.Errorf("accepted a different block %d after a change at offset %d", index+1, offset)
 			}
+		}
+	}
+}
+
+func TestOnlyALaterBlockAttestsACheckpoint(t *testing.T) {
+	manifest := &store.Manifest{Position: block.Position{History: 2, Sequence: 5}}
+	body := &block.Body{Certificate: &block.CheckpointAttestation{Sequence: 5, ManifestHash: manifest.Hash()}}
+	for previous, expected := range map[block.Position]bool{
+		{History: 2, Sequence: 5}: true, {History: 2, Sequence: 4}: false, {History: 1, Sequence: 9}: false,
+	} {
+		attestation := block.Seal(previous, 1, 0, body, blocktest.Key{})
+		checkpoint := store.Checkpoint{Manifest: manifest, Certificate: attestation}
+		_, err := DecodeCheckpoint(AppendCheckpoint(nil, checkpoint), SummarizeCheckpoint(checkpoint), blocktest.Key{})
+		if (err == nil) != expected {
+			t.Errorf("the block after %v: error = %v, expected acceptance to be %v", previous, err, expected)
 		}
 	}
 }

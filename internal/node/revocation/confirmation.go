@@ -1,0 +1,110 @@
+package revocation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/wire"
+	"github.com/hulvane/epilog/internal/replication/catchup/protocol"
+	"github.com/hulvane/epilog/internal/transport"
+)
+
+const (
+	// minQueryInterval bounds the calls that forged blocks cause.
+	minQueryInterval = time.Second
+	// queryTimeout lets a large block cross a narrow link. The transport gives up on a dead voter sooner.
+	queryTimeout = time.Minute
+)
+
+// Run asks the voters for the refused blocks until ctx ends.
+func (v *Verifier) Run(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case refused := <-v.refusedBlocks:
+			v.confirmTerm(ctx, refused)
+			syncutil.Sleep(ctx, minQueryInterval)
+		}
+	}
+}
+
+// confirmTerm accepts the key of refused for its term, if more voters have that block than another one.
+func (v *Verifier) confirmTerm(ctx context.Context, refused *block.Block) {
+	if v.checkSigningKey(refused) == nil {
+		return
+	}
+	equalCount, differentCount := 0, 0
+	for _, encoded := range v.fetchVoterBlocks(ctx, refused.Position()) {
+		// The hash alone would also match a committed block whose signature a peer has replaced.
+		if bytes.Equal(encoded, refused.Bytes()) {
+			equalCount++
+		} else {
+			differentCount++
+		}
+	}
+	if equalCount <= differentCount {
+		return
+	}
+	signer := getSigningTerm(refused)
+	v.config.Logger.Warn("the voters' log has a block that a revoked key signed; accepting that key for this term",
+		"key", signer.key, "history", signer.history, "term", signer.term)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.confirmedTerms[signer] = true
+}
+
+// fetchVoterBlocks returns, by name, the encoded block at position of each trusted voter that has one.
+func (v *Verifier) fetchVoterBlocks(ctx context.Context, position block.Position) map[string][]byte {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	blocks := map[string][]byte{}
+	for _, address := range v.config.ListVoterAddresses() {
+		group.Go(func() {
+			if name, encoded, found := v.fetchVoterBlock(ctx, address, position); found {
+				mutex.Lock()
+				defer mutex.Unlock()
+				blocks[name] = encoded
+			}
+		})
+	}
+	group.Wait()
+	return blocks
+}
+
+// fetchVoterBlock uses a request of catch-up, which voters of every release answer.
+func (v *Verifier) fetchVoterBlock(
+	ctx context.Context, address netip.AddrPort, position block.Position,
+) (name string, encoded []byte, found bool) {
+	request := protocol.EncodeRequest(protocol.Request{
+		Kind: protocol.FetchLog, History: position.History,
+		Span: block.Span{First: position.Sequence, Last: position.Sequence},
+	})
+	response, err := v.config.Endpoint.CallChecked(ctx, func(responder transport.Identity) error {
+		name = responder.Name
+		return v.checkVoter(responder)
+	}, address, transport.ChannelCatchup, request)
+	reader := wire.NewReader(response)
+	outcome, encoded := reader.Byte(), reader.Bytes()
+	return name, encoded, err == nil && outcome == byte(protocol.Succeeded) && reader.Finish() == nil
+}
+
+// checkVoter is needed because the session of a revoked voter can outlast the revocation by seconds.
+func (v *Verifier) checkVoter(responder transport.Identity) error {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	_, isKeyRevoked := v.revokedKeys[responder.PublicKey.String()]
+	if responder.Role != peer.Voter || isKeyRevoked || v.config.IsRevoked(responder) {
+		return fmt.Errorf("%s is not a trusted voter", responder.Name)
+	}
+	return nil
+}
