@@ -18,7 +18,9 @@ The first fix also replaced `index` with one that gave a null string. That teste
 The built-in is back, and each action that prints gets a last step that refuses nil, as html/template adds its escapers.
 
 A third tester (a model) showed that `range` counts up to an integer, so `{"servers": 3}` installed three invented servers, and a timestamp exhausted the memory. Each `range` now refuses a stored number.
+That tester found two more, both in the third release. An array printed as several unquoted words, so a value could add keywords to a line. And `haproxy` quoted empty text as `''`, after which HAProxy drops the rest of the line
+without a warning, so later entries of an ACL were not blocked. Both now fail the rendering.
 
-**Cost.** A template that compares a JSON integer with a string now fails, and one that needs `%` must use `raw`. One that uses `index` makes one more call for each action.
+**Cost.** A template that compares a JSON integer with a string now fails, and one that needs `%` must use `raw`. One that uses `fromJSON` makes one more call for each action.
 
 **Test.** `TestTemplatesRequireEscaping`.

@@ -1,6 +1,7 @@
 package render
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -119,7 +120,9 @@ func writeHAProxyLine(output *Output, item Item) error {
 // quoteHAProxy returns one argument of an HAProxy configuration line. Nothing is interpreted
 // between single quotes, except that a log-format argument then expands % as a sample or variable.
 func quoteHAProxy(text string) (string, error) {
-	if strings.IndexByte(text, '%') >= 0 {
+	if text == "" {
+		return "", errors.New("the text is empty, and HAProxy ignores the rest of a line after an empty argument")
+	} else if strings.IndexByte(text, '%') >= 0 {
 		return "", fmt.Errorf("%.200q contains %%, which HAProxy expands in some arguments and not in others", text)
 	}
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'", checkPrintable(text)

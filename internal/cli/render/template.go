@@ -62,18 +62,18 @@ type templateData struct {
 
 // The functions that guardActions adds to a template.
 const (
-	replaceNilName    = "_replaceNil"
-	refuseIntegerName = "_refuseInteger"
+	markUnprintableName = "_markUnprintable"
+	refuseIntegerName   = "_refuseInteger"
 )
 
 var templateFunctions = template.FuncMap{
-	"raw":             unwrapText,
-	"nginx":           func(value any) (string, error) { return quoteNginx(unwrapText(value)) },
-	"haproxy":         func(value any) (string, error) { return quoteHAProxy(unwrapText(value)) },
-	"json":            encodeJSON,
-	"fromJSON":        decodeJSON,
-	replaceNilName:    replaceNil,
-	refuseIntegerName: refuseInteger,
+	"raw":               unwrapText,
+	"nginx":             func(value any) (string, error) { return quoteNginx(unwrapText(value)) },
+	"haproxy":           func(value any) (string, error) { return quoteHAProxy(unwrapText(value)) },
+	"json":              encodeJSON,
+	"fromJSON":          decodeJSON,
+	markUnprintableName: markUnprintable,
+	refuseIntegerName:   refuseInteger,
 	// These replace the built-in functions.
 	"print":    refuseUnescaped(fmt.Sprint),
 	"println":  refuseUnescaped(fmt.Sprintln),
@@ -123,7 +123,7 @@ func checkEscaped(text string) error {
 
 func checkOperands(arguments []any) error {
 	for _, argument := range arguments {
-		if err := checkEscaped(fmt.Sprint(replaceNil(argument))); err != nil {
+		if err := checkEscaped(fmt.Sprint(markUnprintable(argument))); err != nil {
 			return err
 		}
 	}
@@ -136,6 +136,15 @@ func replaceNil(value any) any {
 		return storedNull("")
 	}
 	return value
+}
+
+// markUnprintable replaces nil, and the arrays and objects that would print as several words.
+func markUnprintable(value any) any {
+	switch value.(type) {
+	case []any, map[string]any:
+		return unescapedMarker + "a JSON array or object" + unescapedMarker
+	}
+	return replaceNil(value)
 }
 
 // refuseInteger keeps range from counting up to a stored number where the template expects a list.
@@ -152,9 +161,9 @@ func appendFunction(pipeline *parse.PipeNode, name string) {
 	})
 }
 
-// guardActions ends each pipeline of a range in list with refuseInteger, and if mayBeNil, each
-// that prints with replaceNil.
-func guardActions(list *parse.ListNode, mayBeNil bool) {
+// guardActions ends each pipeline of a range in list with refuseInteger, and if guardsOutput, each
+// that prints with markUnprintable.
+func guardActions(list *parse.ListNode, guardsOutput bool) {
 	if list == nil {
 		return
 	}
@@ -162,8 +171,8 @@ func guardActions(list *parse.ListNode, mayBeNil bool) {
 		var branch parse.BranchNode
 		switch node := node.(type) {
 		case *parse.ActionNode:
-			if mayBeNil && len(node.Pipe.Decl) == 0 {
-				appendFunction(node.Pipe, replaceNilName)
+			if guardsOutput && len(node.Pipe.Decl) == 0 {
+				appendFunction(node.Pipe, markUnprintableName)
 			}
 		case *parse.IfNode:
 			branch = node.BranchNode
@@ -173,8 +182,8 @@ func guardActions(list *parse.ListNode, mayBeNil bool) {
 		case *parse.WithNode:
 			branch = node.BranchNode
 		}
-		guardActions(branch.List, mayBeNil)
-		guardActions(branch.ElseList, mayBeNil)
+		guardActions(branch.List, guardsOutput)
+		guardActions(branch.ElseList, guardsOutput)
 	}
 }
 
@@ -186,8 +195,8 @@ func ParseTemplate(name, text string) (Formatter, error) {
 		return nil, err
 	}
 	for _, definition := range parsed.Templates() {
-		// A template without index is spared a call for each action.
-		guardActions(definition.Root, strings.Contains(text, "index"))
+		// A template without fromJSON is spared a call for each action.
+		guardActions(definition.Root, strings.Contains(text, "fromJSON"))
 	}
 	return func(output *Output, snapshot *Snapshot) error {
 		data := templateData{Prefix: snapshot.Prefix, Index: snapshot.Index}
