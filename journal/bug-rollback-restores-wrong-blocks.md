@@ -16,3 +16,6 @@ Letting `rollback --prune` return every removed block made a repeat bring back w
 The guarantee said that a lifted block always stays lifted, and the manual that `--to INDEX` restores it. The guarantee now names the targets. An index asks for a whole state, and it is the only way to undo a mistaken `del` of blocks.
 
 **Test.** `TestRollbackRestoresWhatTheUndoneVersionRemoved`, `TestRollbackRestoresThePrunedBlockAndNotAnEarlierLiftedOne`, `TestOuterRollbackRestoresTheOwnersOfNestedExpiringKeys` and `TestOwnersMatchTheModel`.
+
+**Across the upgrade.** Another tester (a model) undid a `del --prefix` that a leader of the third release had recorded, and the keys put since the last `apply` stayed deleted. That record
+does not say that it is a deletion. An applied version that is newer than the mark is now taken for one (`TestPreviousUndoesADeletionThatTheThirdReleaseRecorded`).

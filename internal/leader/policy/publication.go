@@ -75,13 +75,14 @@ func ResolvePublication(
 		return nil, err
 	}
 	var systemOps []kv.Op
+	mark := versions.BuildMarkOp(publication.Prefix)
 	for i := range ops {
-		if ops[i].Space == kv.System {
+		if ops[i].Space == kv.System && (!r.isEdit || !bytes.Equal(ops[i].Key, mark.Key)) {
 			systemOps = append(systemOps, ops[i])
 		}
 	}
-	// One of systemOps is the mark.
-	if len(changes) == 0 && len(systemOps) == 1 && publication.Intent != nil {
+	// One of systemOps is the mark, except in an edit.
+	if len(changes) == 0 && len(systemOps) == 1 && publication.Intent != nil && !r.isEdit {
 		if isCurrent, err := r.isCurrentVersion(); isCurrent || err != nil {
 			return r.Resolution, err
 		}
@@ -220,12 +221,15 @@ func (r *resolver) buildOps(changes []entry, systemOps []kv.Op) {
 		}
 	}
 	if r.planner.DeletesWholePrefix() {
-		r.Ops = append(r.Ops[:0], kv.DeletePrefix(kv.User, root.Prefix))
+		r.Ops = append(r.Ops[:0], kv.DeletePrefix(kv.User, r.publication.Prefix))
 	}
 	for _, put := range puts {
 		r.Ops = append(r.Ops, *put)
 	}
 	r.Ops = append(r.Ops, systemOps...)
+	if r.isEdit {
+		sets = sets[1:]
+	}
 	for _, set := range sets {
 		r.Ops = append(r.Ops, r.buildOwnerOps(set, temporaryOps[set])...)
 	}

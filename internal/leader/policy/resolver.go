@@ -6,6 +6,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
@@ -39,6 +40,9 @@ type resolver struct {
 	// Stored keys up to omittedIndex need no entry. omittedHash and omittedCount sum those that have none.
 	omittedIndex, omittedHash, omittedCount uint64
 	followsRollback                         bool
+	// isEdit is set for a rollback of an unmarked prefix within a rule set, which is then the Root of ownership.
+	// It makes no applied version, because that would adopt the edits elsewhere in the rule set.
+	isEdit bool
 	// reserveMemory, if set, gets the total that the entries of a rollback need.
 	reserveMemory func(size int) error
 }
@@ -55,9 +59,16 @@ func newResolver(state kv.Reader, publication *txn.Publication, unixTime int64) 
 	if publication.Intent != nil {
 		r.intent = *publication.Intent
 	}
+	scope := *r.ownership.GetScope(r.ownership.Root)
+	if r.intent.Target != "" && scope.MarkIndex == 0 {
+		nestedPrefixes := scope.NestedPrefixes
+		r.ownership = versions.LoadStoredOwnership(state, publication.Prefix)
+		scope = *r.ownership.GetScope(r.ownership.Root)
+		scope.NestedPrefixes, r.isEdit = nestedPrefixes, scope.MarkIndex != 0
+	}
 	r.omittedIndex = r.intent.OmittedIndex
 	r.planner = Planner{
-		Prefix: string(publication.Prefix), Prune: publication.Prune, Scope: r.ownership.GetScope(r.ownership.Root),
+		Prefix: string(publication.Prefix), Prune: publication.Prune, Scope: &scope,
 		isRollback: r.intent.Target != "" || publication.RestoredIndex != 0,
 	}
 	r.planner.skipsNestedChanges = r.planner.isRollback || publication.Intent == nil
@@ -156,6 +167,11 @@ func (r *resolver) planKey(item *kv.Item, named entry) (change entry, isChange b
 	action, err := r.planner.PlanKey(string(key), stored, desired, hasSameValue)
 	if action == Delete {
 		named = entry{op: &kv.Op{Kind: kv.Delete, Key: key}, undoneIndex: findAddedIndex(item, r.Outcome.RestoredIndex)}
+	}
+	if r.isEdit && (action == Add || action == Update) && desired.ExpiresAt != 0 && !desired.IsTemporary &&
+		r.ownership.FindRuleSet(key) == r.ownership.Root {
+		err = errcode.New(errcode.InvalidRequest, "key %.200q expires, so only an applied version of its rule set "+
+			"can restore it; roll back %q as a whole", key, r.ownership.Root.Prefix)
 	}
 	return named, action != Keep && action != Unchanged, err
 }

@@ -13,9 +13,14 @@ import (
 // SelectApplied returns the applied versions among kept, which is the result of List for the prefix of s.
 func (s *Scope) SelectApplied(kept []Version) []Version {
 	// Format 1 stored edits like applied versions, but without a size, and they did not put the mark.
-	return slices.DeleteFunc(slices.Clone(kept), func(version Version) bool {
+	applied := slices.DeleteFunc(slices.Clone(kept), func(version Version) bool {
 		return !version.IsApplied() || version.UndoSize == 0 && version.Index > s.MarkIndex
 	})
+	// The third release did not store IsDeletion. Any other applied version puts the mark.
+	for i := 0; i < len(applied) && applied[i].Index > s.MarkIndex; i++ {
+		applied[i].IsDeletion = true
+	}
+	return applied
 }
 
 // FindTarget returns the index that the name of a version means. applied is the result of SelectApplied.
