@@ -23,9 +23,11 @@ Review found three ways around the first draft, each of which has a test. An ear
 | Only the keys of current voters | A node that is behind could not join the live log of a new voter, and one missing record would stop every site. |
 | Each node derives the marks from the revocations | It would refuse the committed blocks of a leader that has just revoked itself. |
 
+A restore plan carries the keys that only the later states name, or it would forget one that came into use after the backup.
+
 **What remains.** Nothing says whose a key is if its last use preceded this release. A node without the mark cannot know of it. A damaged store accepts an earlier checkpoint. The manual therefore still advises to replace the authority.
 
-**Tests.** `TestRemovedVotersSignaturesAreRefused`, `TestLeaderMarksEveryRevokedKeyButItsOwn`, `TestOnlyALaterBlockAttestsACheckpoint`, and those of `node/revocation`. A fleet of five voters and three sites also rolled from 9de40e7 under writes, and kept one voter and one site of that release. Its leader revoked itself and was removed, and two voters were renewed and revoked. No node refused a block, and a site that had missed all of it caught up.
+**Tests.** `TestRemovedVotersSignaturesAreRefused`, `TestLeaderMarksEveryRevokedKeyButItsOwn`, `TestOnlyALaterBlockAttestsACheckpoint`, `TestRestoreKeepsRevokingAKeyThatTheBackupLacks`, and those of `node/revocation`. A fleet of five voters and three sites also rolled from 9de40e7 under writes, and kept one voter and one site of that release. Its leader revoked itself and was removed, and two voters were renewed and revoked. No node refused a block, and a site that had missed all of it caught up.
 
 **Cost.** One record for each certificate of a voter. After such a restore, a site may ignore the peers that sent the refused block for up to a minute, and needs a path to one other voter.
 

@@ -10,6 +10,9 @@ import (
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
+// keyMark is in the record of each revoked key.
+const keyMark = `"revoked":true`
+
 // The site has applied the revocation of a key that signs the blocks of the new history.
 func TestSiteFollowsARemovedVoterThatARestoreHasRevived(t *testing.T) {
 	r := startRecovery(t, 3, 1)
@@ -17,7 +20,7 @@ func TestSiteFollowsARemovedVoterThatARestoreHasRevived(t *testing.T) {
 	r.Environment = append(r.Environment, "EPILOG_ENDPOINTS="+voters[0].HTTP)
 	r.RequireSuccess("backup", "--output", backupFile)
 	r.RequireSuccess("member", "remove", revived.Name)
-	testcluster.WaitUntil(t, "the site has the mark of the key", func() bool { return r.hasRevokedKey(site) })
+	testcluster.WaitUntil(t, "the site has the mark", func() bool { return r.countInState(site, keyMark) > 0 })
 	for _, node := range r.Nodes {
 		node.Stop()
 	}
@@ -33,8 +36,29 @@ func TestSiteFollowsARemovedVoterThatARestoreHasRevived(t *testing.T) {
 	r.RequireSuccess("get", "key", "--endpoints", site.HTTP, "--min-index", index)
 }
 
-// hasRevokedKey reports whether the state of node marks a voter's key.
-func (r *recovery) hasRevokedKey(node *devcluster.Node) bool {
+func TestRestoreKeepsRevokingAKeyThatTheBackupLacks(t *testing.T) {
+	r := startRecovery(t, 1, 0)
+	voter := r.Nodes[0]
+	r.Environment = append(r.Environment, "EPILOG_DIR="+devcluster.BuildDeploymentPath(r.Directory))
+	renewCertificate := func(expectedKeyCount int) {
+		r.RequireSuccess("cert", "renew", voter.Name)
+		testcluster.WaitUntil(t, "the log has the new key", func() bool {
+			return r.countInState(voter, `"public_key"`) == expectedKeyCount
+		})
+	}
+	testcluster.WaitUntil(t, "the log has a key", func() bool { return r.countInState(voter, `"public_key"`) > 0 })
+	r.RequireSuccess("backup", "--output", backupFile)
+	renewCertificate(2)
+	renewCertificate(3)
+	r.RequireSuccess("cert", "revoke", voter.Name)
+	r.createPlan("plan.json")
+	r.restoreVoters("plan.json", voter)
+	testcluster.StartNodes(t, voter)
+	testcluster.WaitUntil(t, "two keys are marked", func() bool { return r.countInState(voter, keyMark) == 2 })
+}
+
+// countInState returns how often the records of node hold text.
+func (r *recovery) countInState(node *devcluster.Node, text string) int {
 	content := requirePage(r.t, node.HTTP, "/v1/backup", r.AdminToken, http.StatusOK)
-	return strings.Contains(decompressBackup(r.t, content), `"revoked":true`)
+	return strings.Count(decompressBackup(r.t, content), text)
 }

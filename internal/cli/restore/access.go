@@ -28,6 +28,7 @@ type AccessState struct {
 	tokens              []system.Token
 	voters              []system.Site
 	sites, retiredSites []system.Site
+	voterKeys           []system.VoterKey
 	restores            map[uint64]system.Restore
 	revokedBefore       system.RevocationTimes
 	// compressionTable is set only for a backup; see Plan.CompressionTable.
@@ -72,7 +73,7 @@ func readViewAccess(view *store.View, source string) (*AccessState, error) {
 	var err error
 	for _, keys := range []kv.Range{
 		system.Tokens.Range(), system.VoterSets.Range(), system.Sites.Range(), system.Revocations.Range(),
-		system.Restores.Range(),
+		system.Restores.Range(), system.VoterKeys.Range(),
 	} {
 		for item := range view.Scan(kv.System, keys) {
 			err = errors.Join(err, state.collectRecord(kv.System, item))
@@ -95,6 +96,10 @@ func (s *AccessState) collectRecord(space kv.Space, item kv.Item) error {
 	case system.VoterSets.Contains(item.Key):
 		voterSet, err := system.VoterSets.Decode(item)
 		s.voters = voterSet.Voters
+		return err
+	case system.VoterKeys.Contains(item.Key):
+		key, err := system.VoterKeys.Decode(item)
+		s.voterKeys = append(s.voterKeys, key)
 		return err
 	case system.Sites.Contains(item.Key):
 		site, err := system.Sites.Decode(item)

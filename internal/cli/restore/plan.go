@@ -56,6 +56,8 @@ type Plan struct {
 	RotatedTokens []string               `json:"rotated_tokens,omitempty"`
 	RetiredSites  []system.Site          `json:"retired_sites,omitempty"`
 	RevokedBefore system.RevocationTimes `json:"revoked_before,omitempty"`
+	// LaterVoterKeys are the keys that only the later states name. The leader marks those that are revoked.
+	LaterVoterKeys []system.VoterKey `json:"later_voter_keys,omitempty"`
 	// CompressionTable is that of the backup, which has it only after the items that it compresses.
 	CompressionTable []byte `json:"compression_table,omitempty"`
 	// ID is a prefix of the hash of the other fields.
@@ -168,6 +170,9 @@ func (p *Plan) buildRecords() []kv.Item {
 	}
 	for _, token := range p.Tokens {
 		ops = append(ops, system.Tokens.Put(token.SecretHash, token))
+	}
+	for _, key := range p.LaterVoterKeys {
+		ops = append(ops, system.VoterKeys.Put(key.PublicKey, key))
 	}
 	for _, site := range p.RetiredSites {
 		ops = append(ops, system.Sites.Put(site.Name, site))

@@ -84,6 +84,13 @@ func (p *Plan) chooseAccess(saved *AccessState, options Options) error {
 				p.RetiredSites = append(p.RetiredSites, site)
 			}
 		}
+		for _, key := range later.voterKeys {
+			isSame := func(other system.VoterKey) bool { return other.PublicKey == key.PublicKey }
+			if !slices.ContainsFunc(saved.voterKeys, isSame) && !slices.ContainsFunc(p.LaterVoterKeys, isSame) {
+				key.IsRevoked = false
+				p.LaterVoterKeys = append(p.LaterVoterKeys, key)
+			}
+		}
 		for name, issuedBefore := range later.revokedBefore {
 			p.RevokedBefore.AddRevocation(name, issuedBefore)
 		}
