@@ -33,6 +33,19 @@ A restore plan carries the keys that only the later states name, or it would for
 
 ## A replica can make others understate their staleness
 
-A confirmation is a peer's claim about an age. Proof needs a signature of the leader over something that the asking node chose recently. Merging all nodes' nonces into a hash tree on the way to the leader would do that,
-but it is a new gossip protocol, and a node would have to accept unsigned claims while any peer runs an older release. The signed time in a block is no substitute: the bound would then depend on wall clocks, and an honest
-site with a fast clock would refuse reads. `TestReplicaCannotInventAConfirmation` shows it.
+This stays open, and `TestReplicaCannotInventAConfirmation` shows it. A confirmation is a peer's claim about an age. Two small fixes were built and dropped. Each ran against the overlay simulator's tests, and against a replica that claims an age of zero once a second for an hour, either for one block or for the next old block each time.
+
+| Prototype | False bounds under 3 s, of 3,600: one block | Old blocks, one a second | Honest fleets |
+|---|---|---|---|
+| None | 3,600 | 3,600 | All tests pass |
+| Only a voter's confirmation counts, and a node probes the voters once its own is 700 ms old | 0 | 0 | A replica that reaches half of the fleet but no voter is current, yet its reported staleness grows without end: 5.4 to 5.6 s after 5 s in `TestHalfConnectedReplicaSurvivesLossOfParents`. After a restart it could never become ready. |
+| A confirmation is at most 1 s newer than the arrival of the node's head | 4 | 3,600 | All tests pass |
+
+The first turns an ordinary partition into refused reads. Accepting replicas again when no voter answers would restore the bug for exactly the nodes that are cut off. The second would make the test pass and fix nothing: at the rated load, the blocks of one minute last for a lie of 50 minutes.
+
+**Why nothing small exists.** Take a node that has just started and reaches only replicas. An honest neighbor with the live log and one that replays yesterday's log at its original pace send the same signed bytes. The node must trust the first, so it needs something that a replay lacks:
+
+- A wall clock, to compare with the signed time in a block. An honest site with a fast clock would then refuse reads, and one with a slow clock would be deceived. Comparing only the progress of that time needs a trusted start, which a restart loses.
+- A voter's signature over something that the node chose recently. Merging all nodes' nonces into a hash tree on the way to a voter would do that. It is a new protocol with a signature check for each confirmation, and a second trip up the tree in every bound. Each bound of the fleet would depend on it, and a node would have to accept unsigned claims while any peer runs an older release.
+
+The lie changes no data, and no `min_index` or linearizable read. That did not justify the risk of the new protocol. A test of a real fix needs the replay, and a peer with a replica's role; the present test's peer has a voter's.
