@@ -17,8 +17,9 @@ but reloaded only at its retry 5 s later. It now runs the pending reload first.
 when the file is not the one that it last saw. It knew nothing of that at its start, so one that had been down for a change never reloaded.
 
 **A fourth case.** A new tester (a model) killed the second `render`, or let its HAProxy reject the reload, and `--wait` passed: both processes had one registration, which the healthy one kept overwriting.
-The marker is now a list of the proxies that have loaded the current version, and the file ID names the proxy too. A proxy is known by its reload command with variables expanded, the working directory and the PID namespace.
-An ID for each process would leave a dead registration after every restart that overlaps its predecessor.
+The marker is now a list of the proxies that have loaded the current version, and the file ID names the proxy too. A proxy is known by its reload command, with variables expanded.
+A first version also hashed the working directory and the PID namespace. That tester then started a container before its predecessor stopped, which left a `silent` registration for good. A node cannot tell that from
+two proxies with one command, of which one has died. So those two now count only in the list, where a mistake costs one reload.
 
 **Cost.** One more reload when a service starts that way, or with a new command, and two more syncs for each rename.
 

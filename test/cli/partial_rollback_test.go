@@ -44,3 +44,14 @@ func TestRollbackOfAPartOfAFeedKeepsItsOwners(t *testing.T) {
 	cluster.RequireSuccess("rollback", "--prefix", "f/", "--to", "previous")
 	requireKeys(t, cluster, "f/", "eu/a=good eu/b=good us/a=good")
 }
+
+func TestRollbackOfAnUnmarkedParentNamesTheRuleSetsThatStayEmpty(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	index := applyText(cluster, "edge/routes/", goodRegions)
+	cluster.RequireSuccess("del", "--prefix", "edge/", "--yes")
+	cluster.RequireExit(0, `epilog rollback --prefix "edge/routes/" --to `+index,
+		"rollback", "--prefix", "edge/", "--to", index)
+	cluster.RequireSuccess("rollback", "--prefix", "edge/routes/", "--to", index)
+	requireKeys(t, cluster, "edge/routes/", "eu/a=good eu/b=good us/a=good")
+}

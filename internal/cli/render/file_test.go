@@ -130,6 +130,16 @@ func TestRunningRenderersWithOneCommandEachReload(t *testing.T) {
 	}
 }
 
+func TestRegistrationDependsOnTheReloadCommandButNotOnTheDirectory(t *testing.T) {
+	buildProxyID := func(command string) string {
+		t.Chdir(t.TempDir())
+		return newReporter(&Renderer{File: File{ReloadCommand: command}}).proxyID
+	}
+	if first := buildProxyID("reload a"); first != buildProxyID("reload a") || first == buildProxyID("reload b") {
+		t.Error("the proxy ID must be equal exactly for equal commands")
+	}
+}
+
 func TestInstallSetsTheMode(t *testing.T) {
 	file := newTestFile(t)
 	testutil.RequireNoError(t, installContent(t, file, 1, "secret"))

@@ -45,12 +45,10 @@ func useReloadRecord(path string, use func(reloadRecord) error) error {
 	return use(reloadRecord{version: fields[0], proxyIDs: fields[1:]})
 }
 
-// identifyProxy tells apart the processes that render one file for different programs. The same
-// command can reach another program from another directory or container.
-func (f *File) identifyProxy() string {
-	namespace, _ := os.Readlink("/proc/self/ns/pid") // Only Linux has one.
-	directory, _ := os.Getwd()
-	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendln(nil, namespace, directory, os.ExpandEnv(f.ReloadCommand))))
+// identifyProxy tells apart the processes that render one file for different programs, by their
+// commands and qualifiers.
+func (f *File) identifyProxy(qualifiers ...string) string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendln(nil, os.ExpandEnv(f.ReloadCommand), qualifiers)))
 }
 
 // reloadIfPending runs the reload command, unless it has succeeded for the file that is now at resolvedPath.
@@ -58,7 +56,10 @@ func (f *File) reloadIfPending(ctx context.Context, resolvedPath string) error {
 	if f.ReloadCommand == "" {
 		return nil
 	}
-	proxyID := f.identifyProxy()
+	// The same command may reach another program from another container or directory.
+	namespace, _ := os.Readlink("/proc/self/ns/pid") // Only Linux has one.
+	workingDirectory, _ := os.Getwd()
+	proxyID := f.identifyProxy(namespace, workingDirectory)
 	var pending reloadRecord
 	err := useReloadRecord(resolvedPath, func(record reloadRecord) error {
 		pending = record

@@ -183,14 +183,19 @@ func (t *targetEntries) addEmptiedRuleSets(index uint64) error {
 	for _, prefix := range t.planner.Scope.NestedPrefixes {
 		keys := kv.PrefixRange([]byte(prefix))
 		version, isRestored, failure := versions.FindNestedChange(t.state, t.kept, keys.Start, index)
+		isEmpty := true
+		for range t.state.Scan(kv.User, keys) {
+			isEmpty, isRestored = false, false
+			break
+		}
+		if version == nil && failure == nil && isEmpty {
+			// Nothing else would mention it. An unmarked prefix has no version that shows who emptied it.
+			version, failure = versions.FindLastDeletion(t.state, keys.Start, index)
+		}
 		if failure != nil {
 			return failure
 		} else if version == nil {
 			continue
-		}
-		for range t.state.Scan(kv.User, keys) {
-			isRestored = false
-			break
 		}
 		if _, isFrozen := t.state.GetItem(kv.System, system.Freezes.Key(prefix)); isFrozen || !isRestored {
 			if version.RestoredIndex == 0 && len(t.Outcome.Notices) < maxNoticeCount {

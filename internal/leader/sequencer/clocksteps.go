@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -25,6 +26,8 @@ type clockSteps struct {
 	// unloggedSize is the sum of the later steps.
 	unloggedSize time.Duration
 	nextLogTime  time.Duration
+	// heldSince is the block time at which the unlogged step became due, or 0.
+	heldSince int64
 }
 
 // computeDelay returns how much of the block time since modIndex may not have passed.
@@ -73,10 +76,37 @@ func (c *Core) ProveLogAge(age time.Duration) {
 	c.clockSteps.unloggedSize = max(0, c.clockSteps.unloggedSize-age) + clockStepInterval/clockSlewDivisor
 }
 
+// logClockStepIfDue holds a step until the submissions that it concerns are sequenced, because a
+// logged step delays only the keys before it. The first step of a term precedes every submission.
 func (c *Core) logClockStepIfDue() {
-	if s := &c.clockSteps; s.unloggedSize > 0 && c.now >= s.nextLogTime {
-		s.addStep(system.ClockStep{Index: c.getLastIndex(), Size: s.unloggedSize})
-		s.unloggedSize, s.nextLogTime = 0, c.now+clockStepInterval
-		c.appendMaintenance(system.ClockStepRecords.Put("", s.logged))
+	s := &c.clockSteps
+	if s.unloggedSize == 0 || c.now < s.nextLogTime {
+		return
 	}
+	if s.heldSince = cmp.Or(s.heldSince, c.blockTime); s.nextLogTime != 0 && c.hasWaitingDeadline(s.heldSince) {
+		return
+	}
+	s.addStep(system.ClockStep{Index: c.getLastIndex(), Size: s.unloggedSize})
+	s.unloggedSize, s.nextLogTime, s.heldSince = 0, c.now+clockStepInterval, 0
+	c.appendMaintenance(system.ClockStepRecords.Put("", s.logged))
+}
+
+// hasWaitingDeadline reports whether a submission that may compute a deadline from a block time
+// before unixTime has yet to be sequenced.
+func (c *Core) hasWaitingDeadline(unixTime int64) bool {
+	isEarlier := func(s *Submission) bool { return s.hasDeadline && s.unixTime < unixTime }
+	isDeferredEarlier := func(s deferredSubmission) bool { return isEarlier(s.Submission) }
+	return slices.ContainsFunc(c.deferred.released, isDeferredEarlier) ||
+		slices.ContainsFunc(c.jobs.list, func(j *job) bool {
+			return isEarlier(j.submissions[0]) || slices.ContainsFunc(j.deferred, isDeferredEarlier)
+		})
+}
+
+// ReadClock returns the block time that clock gives c at the monotonic time now. It does not slew
+// forward while a step is held, so that a crash loses no more slew than ProveLogAge adds.
+func (c *Core) ReadClock(clock *Clock, now time.Duration, wallTime int64) int64 {
+	if c.clockSteps.heldSince != 0 {
+		wallTime = min(wallTime, clock.unixTime+int64(now-clock.updatedAt))
+	}
+	return clock.ReadTime(now, wallTime)
 }

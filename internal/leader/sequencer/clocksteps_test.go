@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/model/txn"
 )
 
 // measureLifetime returns the real time until key is deleted, while block time is offset
@@ -48,6 +49,40 @@ func TestWrongClockExpiresNoKeyEarly(t *testing.T) {
 				t.Errorf("the key lived for %v, expected its ttl of %v", lifetime, ttl)
 			}
 		})
+	}
+}
+
+func TestSlewExpiresNoKeyOfASlowTransactionEarly(t *testing.T) {
+	const ttl = 20 * time.Second
+	h := newHarness(t)
+	h.runFor(time.Second)
+	var clock Clock
+	clock.setTime(h.now, int64(h.now))
+	advanceTime := func() {
+		h.now += time.Millisecond
+		h.core.SetTime(h.now, h.core.ReadClock(&clock, h.now, int64(h.now+time.Hour)))
+	}
+	start := h.now
+	h.submitRequest(txn.Request{Ops: append(buildPuts("bulk/", 20_000, 100), buildExpiringPut("ban", ttl))})
+	held := h.holdEvaluations()
+	for h.now < start+10*time.Second {
+		advanceTime()
+		h.tickCore()
+	}
+	h.finishEvaluations(held)
+	for wasStored := false; h.now < start+time.Minute; h.tickCore() {
+		isStored := len(h.listItems("ban")) > 0
+		if wasStored && !isStored {
+			break
+		}
+		wasStored = isStored
+		advanceTime()
+	}
+	if lifetime := h.now - start; lifetime < ttl || lifetime > ttl+time.Second {
+		t.Errorf("the key was deleted %v after its submission, expected its ttl of %v", lifetime, ttl)
+	}
+	if slew := time.Duration(h.core.blockTime) - h.now; slew < 500*time.Millisecond {
+		t.Errorf("block time has gained %v, expected the slew to resume after the commit", slew)
 	}
 }
 

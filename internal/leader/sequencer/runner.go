@@ -288,7 +288,7 @@ func (r *Runner) updateTime() time.Duration {
 	r.progressTime.Store(int64(now))
 	var unixTime, clockOffset int64
 	if r.core != nil && !r.core.hasSteppedDown {
-		unixTime = max(r.clock.ReadTime(now, wallTime.UnixNano()), r.core.blockTime)
+		unixTime = max(r.core.ReadClock(&r.clock, now, wallTime.UnixNano()), r.core.blockTime)
 		clockOffset = unixTime - int64(now)
 		r.clock.AdvanceTo(unixTime)
 	} else {

@@ -32,6 +32,8 @@ type Submission struct {
 	hasReplacement  bool
 	maxValueSize    int
 	unixTime        int64
+	// hasDeadline is set if a key's expiry may count from unixTime.
+	hasDeadline bool
 	// conditions is those of Request without repetitions, and conditionReads their keys.
 	conditions     []txn.Condition
 	conditionReads *writeset.Set
@@ -64,10 +66,12 @@ func Prepare(request *txn.Request, unixTime int64) (*Submission, error) {
 		Request: request, size: request.Size() + recordOverhead*partCount,
 		then: prepareBranch(ops, unixTime), otherwise: prepareBranch(request.ElseOps, unixTime),
 		hasReplacement: request.HasReplacement(), conditions: request.ListDistinctConditions(), unixTime: unixTime,
+		hasDeadline: request.Publication != nil,
 	}
 	for _, ops := range [...][]kv.Op{request.Ops, request.ElseOps} {
 		for i := range ops {
 			submission.maxValueSize = max(submission.maxValueSize, len(ops[i].Value))
+			submission.hasDeadline = submission.hasDeadline || ops[i].TTL != 0 || ops[i].ExpiresAt != 0
 		}
 	}
 	submission.conditionReads = listConditionReads(submission.conditions)

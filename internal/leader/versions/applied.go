@@ -131,3 +131,12 @@ func FindNestedChange(
 	}
 	return nil, false, err
 }
+
+// FindLastDeletion returns the newest version of prefix, if that follows index and deletes keys, or nil.
+func FindLastDeletion(state kv.Reader, prefix []byte, index uint64) (*Version, error) {
+	kept, err := List(state, prefix)
+	if err != nil || len(kept) == 0 || kept[0].Index <= index || kept[0].DeleteCount == 0 {
+		return nil, err
+	}
+	return &kept[0], nil
+}
