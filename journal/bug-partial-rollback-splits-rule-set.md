@@ -15,4 +15,7 @@ exited with 0 and kept the bad values, which no later `apply` could remove.
 | An applied version of the enclosing set | It would adopt keys that were added by hand elsewhere, so the next `apply` would delete them without asking. A token for the part could also shift `previous`. |
 | **An edit** | Adopted. An edit's expiring keys are temporary blocks, so restoring a feed's key is refused instead of changing its owner. |
 
-**Tests.** `TestRollbackOfAPartLeavesTheRuleSetWhole` and `TestRollbackOfAPartOfAFeedKeepsItsOwners`.
+**A fault of the fix.** The rule for the request's mark outlived that mark, so a version of the unmarked part was stored. That tester showed that a much later `rollback --to previous` then deleted live keys.
+Such a rule now follows the resolved operations.
+
+**Tests.** `TestRollbackOfAPartLeavesTheRuleSetWhole`, `TestRollbackOfAPartStoresNoVersionOfThatPart` and `TestRollbackOfAPartOfAFeedKeepsItsOwners`.

@@ -31,6 +31,18 @@ func TestRollbackOfAPartLeavesTheRuleSetWhole(t *testing.T) {
 	requireKeys(t, cluster, "r/", "eu/block=1")
 }
 
+func TestRollbackOfAPartStoresNoVersionOfThatPart(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	goodIndex := applyText(cluster, "r/", goodRegions)
+	applyText(cluster, "r/", badRegions)
+	cluster.RequireSuccess("rollback", "--prefix", "r/eu/", "--to", goodIndex)
+	applyText(cluster, "r/", "eu/a: later\neu/b: later\nus/a: later\n")
+	applyText(cluster, "r/eu/", "a: nested\nb: nested\n")
+	cluster.RequireSuccess("rollback", "--prefix", "r/eu/", "--to", "previous", "--yes")
+	requireKeys(t, cluster, "r/eu/", "a=later b=later")
+}
+
 func TestRollbackOfAPartOfAFeedKeepsItsOwners(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, 1, 0)

@@ -21,8 +21,10 @@ type Rule struct {
 	// Keys is the range of the prefix, which is Keys.Start.
 	Keys        kv.Range
 	IsVersioned bool
-	guard       *compiledGuard
-	freeze      *system.Freeze
+	// isNewMark is set if the rule exists only because the matched writes put its mark.
+	isNewMark bool
+	guard     *compiledGuard
+	freeze    *system.Freeze
 	// guardedWrites, if set, is the part of a rollback that guard judges.
 	guardedWrites *writeset.Set
 	// carriedShares is set by CarryShares.
@@ -77,14 +79,14 @@ func Load(state kv.Reader) (Rules, error) {
 func (rules Rules) Match(writes *writeset.Set) Rules {
 	var matched Rules
 	for _, rule := range rules {
-		if writes.Overlaps(kv.User, rule.Keys) {
+		if !rule.isNewMark && writes.Overlaps(kv.User, rule.Keys) {
 			matched = append(matched, rule)
 		}
 	}
 	for prefix := range versions.ScanNewMarks(writes) {
 		isMarked := func(rule *Rule) bool { return rule.IsVersioned && bytes.Equal(rule.Keys.Start, prefix) }
 		if !slices.ContainsFunc(matched, isMarked) {
-			matched = append(matched, &Rule{Keys: kv.PrefixRange(prefix), IsVersioned: true})
+			matched = append(matched, &Rule{Keys: kv.PrefixRange(prefix), IsVersioned: true, isNewMark: true})
 		}
 	}
 	return matched

@@ -80,13 +80,15 @@ func (v *voterDriver) updateLeadership() {
 }
 
 func (v *voterDriver) readBlockTime() int64 {
-	return v.leadership.clock.ReadTime(v.readClock(), int64(startUnixTime+v.Now()+v.wallClockOffset))
+	return v.leadership.clock.ReadTime(v.readClock(), v.readWallClock())
 }
+
+func (v *voterDriver) readWallClock() int64 { return int64(startUnixTime + v.Now() + v.wallClockOffset) }
 
 func (v *voterDriver) updateTime() {
 	l := &v.leadership
 	if l.isSequencing() {
-		l.blockTime = max(l.blockTime, v.readBlockTime())
+		l.blockTime = max(l.blockTime, l.core.ReadClock(&l.clock, v.readClock(), v.readWallClock()))
 		l.clock.AdvanceTo(l.blockTime)
 	} else {
 		l.clock.ObserveLog(v.readClock(), v.getState().Time())
