@@ -83,7 +83,9 @@ func (v *voterDriver) readBlockTime() int64 {
 	return v.leadership.clock.ReadTime(v.readClock(), v.readWallClock())
 }
 
-func (v *voterDriver) readWallClock() int64 { return int64(startUnixTime + v.Now() + v.wallClockOffset) }
+func (v *voterDriver) readWallClock() int64 {
+	return int64(startUnixTime + v.Now() + v.wallClockOffset)
+}
 
 func (v *voterDriver) updateTime() {
 	l := &v.leadership
