@@ -3,6 +3,7 @@ package pacing
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 	// Only a queue lowers them. Their ratio holds for higher limits too, and lets a single token,
 	// which gets only a share of the limit, raise the capacity.
 	BaseWriteLimit, baseStagingLimit = 2.25, 1.75
-	// Staging gets baseStagingReserve beside any rate of writes. A queue lowers that to minStagingReserve.
+	// Staging gets baseStagingReserve beside any rate of writes. A long queue lowers that to minStagingReserve.
 	baseStagingReserve, minStagingReserve = 0.75, 0.03
 	// minStagingLimit is the cost of the floor of all tokens, in values that compress as the rated load does.
 	minStagingLimit = 1.2
@@ -55,6 +56,11 @@ const (
 	minQueueDelay        = 100 * time.Millisecond
 	stagingMaxQueueDelay = 400 * time.Millisecond
 	writeMaxQueueDelay   = 500 * time.Millisecond
+	// The staging reserve falls to its minimum over reserveLagRange below a limit on the lag, which includes the
+	// path's delay. A burst may use what the measurement of staleness leaves of the promised 3 s. A queue that
+	// outlasts maxBurstQueueDuration gains nothing by its length, and must leave room for a further fault.
+	maxBurstLag, maxSustainedLag, reserveLagRange = 1900 * time.Millisecond, 1500 * time.Millisecond, time.Second / 4
+	maxBurstQueueDuration                         = 4 * time.Second
 
 	// maxPathDelay covers a commit and a round trip around the globe. Lag beyond it is a queue.
 	maxPathDelay = 600 * time.Millisecond
@@ -68,6 +74,8 @@ type State struct {
 	// WriteLimit is the rate past which writes are refused. StagingLimit is the rate up to
 	// which background work fills the log, and StagingReserve the least rate of staging.
 	WriteLimit, StagingLimit, StagingReserve float64
+	// FloorLimit is the highest rate at which a transaction of more than a second of the floor may use the floor.
+	FloorLimit float64
 	// SlowestReplica has the longest QueueDelay. It is empty while no replica reports.
 	SlowestReplica string
 	QueueDelay     time.Duration
@@ -96,6 +104,8 @@ type Controller struct {
 	sustainedRate float64
 	totalCost     float64
 	history       history
+	// queueEmptyAt is when reports last showed no queue.
+	queueEmptyAt time.Duration
 	// paths holds the delays between the leader and each sender's subtree, by sender.
 	paths map[string]path
 }
@@ -130,7 +140,7 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 
 	state := &c.state
 	state.WriteLimit, state.StagingLimit, state.CPUShortage = BaseWriteLimit, baseStagingLimit, 0
-	state.StagingReserve = baseStagingReserve
+	state.StagingReserve, state.FloorLimit = baseStagingReserve, math.Inf(1)
 	if state.SlowestReplica == "" {
 		c.capacity, c.sustainedRate = baseStagingLimit, 0
 		return
@@ -140,25 +150,50 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 	busiest := slices.MinFunc(reports, func(a, b lag.Report) int { return cmp.Compare(a.SpareCores, b.SpareCores) })
 	state.CPUShortage = min(max(capacity.AmpleCores-busiest.SpareCores, 0)/(capacity.AmpleCores-reservedCores), 1)
 	cpuLimit := c.sustainedRate + (busiest.SpareCores-reservedCores)/coresPerRatedLoad
-	c.updateCapacity(now, elapsed, fleetTime, cpuLimit)
-	feedbackDelay := now - fleetTime - state.QueueDelay + lag.MaxDetectionDelay
+	earlier := c.history[c.history.findIndex(now-rateWindow)]
+	appliedRate := c.history.sumCost(earlier.fleetTime, fleetTime) / max(now-earlier.time, rateWindow).Seconds()
+	c.updateCapacity(now, elapsed, fleetTime, appliedRate, cpuLimit)
+	pathDelay := now - fleetTime - state.QueueDelay
+	feedbackDelay := pathDelay + lag.MaxDetectionDelay
 	maxWriteLimit := max(maxUnreportedCost/feedbackDelay.Seconds(), BaseWriteLimit)
 	c.capacity = min(c.capacity, maxWriteLimit)
 
 	// QueueDelay is that of blocks that were sealed a round of feedback ago. The limits follow
 	// the delay that the next block will have, which keeps them from oscillating. A stalled
 	// replica applies less than capacity, so no improvement counts before it is reported.
-	backlog := time.Duration(c.history.sumCost(fleetTime, now) / c.capacity * float64(time.Second))
-	predictedDelay := max(backlog-(now-fleetTime-state.QueueDelay), state.QueueDelay)
-	computeGain := func(maxDelay time.Duration) float64 {
-		return min(float64(maxDelay-predictedDelay)/float64(maxDelay-minQueueDelay), 1)
+	predictDelay := func(rate float64) time.Duration {
+		backlog := time.Duration(c.history.sumCost(fleetTime, now) / rate * float64(time.Second))
+		return max(backlog-pathDelay, state.QueueDelay)
 	}
+	predictedDelay := predictDelay(c.capacity)
 	writeCapacity := min(BaseWriteLimit*max(c.capacity/baseStagingLimit, 1), maxWriteLimit)
-	state.WriteLimit = max(minWriteLimit, writeCapacity*computeGain(writeMaxQueueDelay))
-	stagingGain := computeGain(stagingMaxQueueDelay)
+	state.WriteLimit = max(minWriteLimit, writeCapacity*computeGain(predictedDelay, minQueueDelay, writeMaxQueueDelay))
 	stagingCapacity := max(baseStagingLimit, min(cpuLimit, c.capacity, writeCapacity*baseStagingLimit/BaseWriteLimit))
-	state.StagingLimit = max(minStagingLimit, stagingCapacity*stagingGain)
-	state.StagingReserve = max(minStagingReserve, baseStagingReserve*stagingGain)
+	state.StagingLimit = max(minStagingLimit,
+		stagingCapacity*computeGain(predictedDelay, minQueueDelay, stagingMaxQueueDelay))
+	if !state.IsLimiting() {
+		c.queueEmptyAt = now
+		return
+	}
+	// The reserve leaves little margin, so it cannot wait for the capacity to fall.
+	c.limitReserve(now, pathDelay+max(predictedDelay, predictDelay(max(appliedRate, 1))))
+}
+
+// limitReserve lowers what large transactions get regardless of a short queue.
+func (c *Controller) limitReserve(now, predictedLag time.Duration) {
+	maxLag := maxBurstLag
+	if now-c.queueEmptyAt > maxBurstQueueDuration {
+		maxLag = maxSustainedLag
+	}
+	c.state.StagingReserve = max(minStagingReserve,
+		baseStagingReserve*computeGain(predictedLag, maxLag-reserveLagRange, maxLag))
+	// A replica that applies minStagingLimit reaches maxLag no sooner than it can report that.
+	c.state.FloorLimit = minStagingLimit * (1 + float64(maxLag-predictedLag)/float64(lag.MaxDetectionDelay))
+}
+
+// computeGain returns 1 up to minDelay, and then falls linearly to 0 at maxDelay.
+func computeGain(delay, minDelay, maxDelay time.Duration) float64 {
+	return min(float64(maxDelay-delay)/float64(maxDelay-minDelay), 1)
 }
 
 // readReports finds the slowest replica, and returns the block time up to which the reports
@@ -187,10 +222,7 @@ func (c *Controller) readReports(now, elapsed time.Duration, reports []lag.Repor
 	return now - c.state.QueueDelay - longestPathDelay - lag.SampleInterval
 }
 
-func (c *Controller) updateCapacity(now, elapsed, fleetTime time.Duration, cpuLimit float64) {
-	earlier := c.history[c.history.findIndex(now-rateWindow)]
-	appliedRate := c.history.sumCost(earlier.fleetTime, fleetTime) / max(now-earlier.time, rateWindow).Seconds()
-
+func (c *Controller) updateCapacity(now, elapsed, fleetTime time.Duration, appliedRate, cpuLimit float64) {
 	weight := computeWeight(elapsed, rateWindow)
 	switch {
 	case !c.state.IsLimiting():

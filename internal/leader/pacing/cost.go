@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// RatedLogBytesPerSecond is the rated load after compression.
+const RatedLogBytesPerSecond = 550_000
+
 // ComputeCost returns the work that a replica has with a part of the log, in seconds of the
 // rated load: 3,000 keys and 2.3 MB a second, which compress to 0.55 MB. Receiving and relaying
 // grow with compressedSize, and take most of a small host's time. Decoding and storing grow
@@ -13,6 +16,11 @@ import (
 func ComputeCost(compressedSize float64, size, keyCount int) float64 {
 	const secondsPerCompressedByte, secondsPerByte, secondsPerKey = 1.4e-6, 1e-6 / 16, 15e-6
 	return secondsPerCompressedByte*compressedSize + secondsPerByte*float64(size) + secondsPerKey*float64(keyCount)
+}
+
+// ComputeLinkCost returns the cost of as much of the rated load as has compressedSize. On a link, any log costs that.
+func ComputeLinkCost(compressedSize float64) float64 {
+	return ComputeCost(RatedLogBytesPerSecond, 2_300_000, 3000) * compressedSize / RatedLogBytesPerSecond
 }
 
 // historyDuration exceeds the lag at which a replica leaves the live log.

@@ -170,9 +170,6 @@ func (a *admission) admit(now time.Duration, w *writer, submission *Submission) 
 	if open.fleet > now {
 		a.chargeFloor(now, w.account, submission)
 	}
-	if submission.size <= maxInlineSize {
-		a.chargeFillFloor(now, float64(submission.countOps()), float64(submission.size))
-	}
 	return nil
 }
 
@@ -251,6 +248,9 @@ func (a *admission) chargeBlock(now time.Duration, usages []usage, size, compres
 			a.fleet.AddCost(cost)
 			a.chargeAccount(&a.total, now, seconds, cost/fleet.WriteLimit)
 			addBoundedDebt(&a.fillFixed, now, pacing.MaxBurstDuration+a.backgroundBurst, seconds)
+			if fleet.IsLimiting() {
+				cost = max(cost, pacing.ComputeLinkCost(compressedBytes))
+			}
 			addBoundedDebt(&a.fillFleet, now, pacing.MaxBurstDuration, cost/fleet.StagingLimit)
 		case &a.staging:
 			addBoundedDebt(&a.stagingReserve, now, a.getBlockInterval(),

@@ -23,6 +23,8 @@ const (
 	// expiryShare of each limit is reserved for expiry. A delete costs no more than the put that
 	// it follows, so expiry outpaces any admitted rate of puts.
 	expiryShare = 2.0 / 3
+	// versionFloorFactor covers a previous value and two copies of its key for each change of the floor.
+	versionFloorFactor = 2
 )
 
 // backgroundBuckets paces staging and expiry. They wait instead of being refused, so every debt is bounded.
@@ -42,10 +44,24 @@ func addBoundedDebt(debtor *bucket, now, maxDebt time.Duration, seconds float64)
 	addDebt(debtor, now, seconds)
 }
 
-// chargeFillFloor takes changes as the floor counts them: in the keys and bytes of requests.
-func (b *backgroundBuckets) chargeFillFloor(now time.Duration, keyCount, size float64) {
-	addBoundedDebt(&b.fillFloorKeys, now, pacing.MaxBurstDuration, keyCount/floorKeysPerSecond*tokenShare)
-	addBoundedDebt(&b.fillFloorBytes, now, pacing.MaxBurstDuration, size/floorBytesPerSecond*tokenShare)
+// floorUsage is the seconds of each floor that a decision takes.
+type floorUsage struct{ keySeconds, byteSeconds float64 }
+
+// computeFloorUsage takes the number and the size of a decision's changes. Its version records are
+// free up to versionFloorFactor times the floor, which paces a small request that replaces much data.
+func computeFloorUsage(changeCount, changeSize, versionSize int) floorUsage {
+	return floorUsage{
+		keySeconds:  float64(changeCount) / floorKeysPerSecond * tokenShare,
+		byteSeconds: float64(max(changeSize, versionSize/versionFloorFactor)) / floorBytesPerSecond * tokenShare,
+	}
+}
+
+func (u floorUsage) getSeconds() float64 { return max(u.keySeconds, u.byteSeconds) }
+
+// chargeFillFloor charges the given share of used.
+func (b *backgroundBuckets) chargeFillFloor(now time.Duration, used floorUsage, share float64) {
+	addBoundedDebt(&b.fillFloorKeys, now, pacing.MaxBurstDuration, used.keySeconds*share)
+	addBoundedDebt(&b.fillFloorBytes, now, pacing.MaxBurstDuration, used.byteSeconds*share)
 }
 
 // getFillRates returns the rates of fillFixed and fillFleet, in uncompressed bytes a second.
@@ -70,22 +86,18 @@ func (a *admission) getBackgroundInterval() time.Duration {
 // fragmentLimit is the uncompressed size and the weighted key count that end a fragment.
 type fragmentLimit struct{ size, keyCount int }
 
-// getFragmentLimit returns the limit of a fragment that is staged now. If mayUseFloor,
-// the floor pays for floorShare of its bytes.
-func (a *admission) getFragmentLimit(now time.Duration, mayUseFloor bool, floorShare float64) fragmentLimit {
+// getFragmentRoom returns the uncompressed bytes that may be staged in the block interval that starts now.
+// floorRate is the bytes a second at which the floor stages the job, or 0.
+func (a *admission) getFragmentRoom(now time.Duration, floorRate float64) float64 {
 	end := now + max(a.getBlockInterval(), minFragmentInterval)
 	getRoom := func(debtor bucket, rate float64) float64 { return rate * (end - max(debtor, now)).Seconds() }
 	fixedRate, fleetRate := a.getFillRates()
-	var floorRoom float64
-	if mayUseFloor {
-		floorRoom = getRoom(max(a.fillFloorKeys, a.fillFloorBytes), floorBytesPerSecond/tokenShare/floorShare)
-	}
+	floorRoom := getRoom(max(a.fillFloorKeys, a.fillFloorBytes), floorRate)
 	reserveRate := min(a.bytesPerSecond*max(a.compressionRatio, 1)*minStagingShare,
 		a.convertToBytes(a.fleet.GetState().StagingReserve))
 	fixedRoom := getRoom(a.fillFixed, fixedRate) + fixedRate*a.backgroundBurst.Seconds()
-	size := max(min(fixedRoom, max(getRoom(a.fillFleet, fleetRate), floorRoom)),
-		getRoom(a.stagingReserve, reserveRate))
-	return fragmentLimit{int(min(max(size, minFragmentSize), fullBlockSize)), a.getMaxFragmentKeyCount()}
+	return max(min(fixedRoom, max(getRoom(a.fillFleet, fleetRate), floorRoom)),
+		getRoom(a.stagingReserve, reserveRate), minFragmentSize)
 }
 
 func (a *admission) getMaxFragmentKeyCount() int {
@@ -116,12 +128,23 @@ func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 		c.inFlightSize < maxInFlightSize/8 && c.jobs.findStaging(isAnyJob) != nil
 }
 
-// mayUseFloor reports whether j is staged at the floor, whatever it compresses to. While a site lags, that holds only
-// for a second of the floor. A larger transaction is a burst above the rated load, and can wait.
+// mayUseFloor reports whether j is staged at the floor, whatever it compresses to. A transaction of more than
+// a second of the floor is a burst above the rated load, and waits instead of making a site stale.
 func (c *Core) mayUseFloor(j *job) bool {
-	submission := j.submissions[0]
-	return !c.admission.fleet.GetState().IsLimiting() ||
-		submission.size <= floorBytesPerSecond && submission.countOps() <= floorKeysPerSecond
+	return j.isWithinFloor() || j.getFloorRate() <= c.admission.convertToBytes(c.admission.fleet.GetState().FloorLimit)
+}
+
+func (j *job) isWithinFloor() bool { return j.evaluation.floorUsage.getSeconds() <= 1 }
+
+// hasPaidFloor reports whether j is within the floor and has only version records left, which are free.
+func (j *job) hasPaidFloor() bool { return j.isWithinFloor() && j.unpaidFloorShare == 0 }
+
+// getFloorRate returns the uncompressed bytes a second at which the floor stages j.
+func (j *job) getFloorRate() float64 {
+	if seconds := j.evaluation.floorUsage.getSeconds(); seconds > 0 && !j.hasPaidFloor() {
+		return float64(j.evaluation.size) / seconds
+	}
+	return math.MaxInt64
 }
 
 func isAnyJob(*job) bool { return true }

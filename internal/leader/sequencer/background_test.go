@@ -39,11 +39,7 @@ func TestFloorIsCommittedHoweverItIsBatched(t *testing.T) {
 				}
 			}
 			h.runWithBusySite(maxLatency)
-			for i, write := range writes {
-				if !h.hasReply(write) || h.replies[write].Err != nil {
-					t.Fatalf("write %d of %d has not committed: %v", i, len(writes), h.replies[write].Err)
-				}
-			}
+			h.requireCommitted(writes)
 		})
 	}
 }
@@ -132,7 +128,7 @@ func TestStagingGetsThreeQuartersOfTheRatedLoadWhileASiteLags(t *testing.T) {
 		h.submitRequest(txn.Request{Token: writerSecret, Ops: ops[:30]})
 		ops = ops[30:]
 	}
-	testutil.ExpectFailure(t, "A lagging site slows large transactions below their reserved rate", func() error {
+	testutil.ExpectFailure(t, "A site that stays behind slows long imports below their reserved rate", func() error {
 		if count := h.core.jobs.list[0].staging.opCount; count < expectedKeyCount {
 			return fmt.Errorf("staged %d keys in %d s, expected %d", count, seconds, expectedKeyCount)
 		}

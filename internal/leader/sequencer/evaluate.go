@@ -60,6 +60,7 @@ type decision struct {
 	// they outlast most conflicts: those of the request, and the undo records.
 	unlockedOpCount int
 	size            int
+	floorUsage      floorUsage
 	writes          []*writeset.Set
 	expiries        Expiries
 	// resolution is set for a publication.
@@ -139,6 +140,7 @@ func (e *Evaluation) decide(state kv.Reader) {
 		e.ops, e.writes = slices.Concat(e.ops, versionOps), append(e.writes, writeset.New(versionOps))
 	}
 	e.size = measureOps(e.ops)
+	e.floorUsage = computeFloorUsage(len(chosen.ops), measureOps(chosen.ops), measureOps(versionOps))
 	e.auditDraft = audit.DescribeCommit(state, e.getResolvedRequest(), e.writer.Name, chosen.ops,
 		audit.DescribeDeletions(state, rules, chosen.ops, chosen.writes)...)
 	for i := range chosen.ops {

@@ -89,6 +89,8 @@ type job struct {
 	needsSchemaCheck bool
 	matchedValues    policy.MatchedValues
 	staging          staging
+	// unpaidFloorShare is the part of its floorUsage not charged yet. It is 0 after the first round of staging.
+	unpaidFloorShare float64
 	// roundSize is what the job last set out to stage without its lock, or math.MaxInt.
 	roundSize int
 
@@ -171,9 +173,11 @@ func (c *Core) addJob(evaluation Evaluation) {
 		submissions:     []*Submission{submission},
 		startTime:       c.now,
 		lastAwaitedTime: c.now,
+		staging:         staging{lastSequence: c.head.Sequence},
 		roundSize:       math.MaxInt,
 		matchedValues:   policy.MatchedValues{},
 
+		unpaidFloorShare:     1,
 		hasConditionConflict: true,
 		needsSchemaCheck:     evaluation.schemaBudget.IsExhausted(),
 	}

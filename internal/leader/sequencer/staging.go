@@ -11,7 +11,7 @@ type staging struct {
 	opCount, valueOffset int
 	// reference covers the fragments so far. It is nil before the first.
 	reference *block.StagedReference
-	// lastSequence is the block of the last fragment.
+	// lastSequence is the block of the last fragment, or else the last before the job.
 	lastSequence uint64
 }
 
@@ -62,16 +62,19 @@ func (c *Core) abortStaging(j *job) {
 	if reference := j.staging.reference; reference != nil {
 		c.open.body.AbortedStagings = append(c.open.body.AbortedStagings, reference.ID)
 	}
-	j.staging = staging{}
+	j.staging = staging{lastSequence: j.staging.lastSequence}
 }
 
-// findStaging returns the job that sends the next fragment, or nil. Jobs take turns, so a
-// rule set does not wait for an import.
+// findStaging returns the job that sends the next fragment, or nil. Jobs take turns, so a rule set does
+// not wait for an import. One that is about to commit goes first, since that outdates what others stage.
 func (q *jobQueue) findStaging(isEligible func(*job) bool) (next *job) {
 	for _, j := range q.list {
 		isPaused := q.isPaused && j.staging.reference == nil && j.lock != lockHeld
-		if j.hasOpsToStage() && !isPaused && isEligible(j) &&
-			(next == nil || j.staging.lastSequence < next.staging.lastSequence) {
+		switch {
+		case !j.hasOpsToStage() || isPaused || !isEligible(j):
+		case j.hasPaidFloor():
+			return j
+		case next == nil || j.staging.lastSequence < next.staging.lastSequence:
 			next = j
 		}
 	}
@@ -82,14 +85,8 @@ func (q *jobQueue) findStaging(isEligible func(*job) bool) (next *job) {
 // memory of every node during an import. Small writes continue.
 func (c *Core) SetBacklogged(isBacklogged bool) { c.jobs.isPaused = isBacklogged }
 
-// getFloorShare returns the part of a decision's stagedAmount, in bytes or keys, that the floor pays for.
-// A previous version is free up to the request's own amount, as it is for a small write.
-func getFloorShare(requestAmount, stagedAmount int) float64 {
-	return 1 - float64(max(min(requestAmount, stagedAmount-requestAmount), 0))/float64(max(stagedAmount, 1))
-}
-
-// stageFragment adds one fragment to the open block. usedShare is the part of its limit that it has filled,
-// or 1 if no work is left for the rest.
+// stageFragment adds one fragment to the open block. usedShare is the part of the block interval that it has
+// used, which is below 1 if it has ended before its room did.
 func (c *Core) stageFragment() (usedShare float64) {
 	j := c.jobs.findStaging(isAnyJob)
 	if c.now < c.admission.getBackgroundTime(c.admission.stagingReserve, false) {
@@ -100,17 +97,24 @@ func (c *Core) stageFragment() (usedShare float64) {
 		// A fragment ends its block, so this ID is unique.
 		j.staging.reference = &block.StagedReference{ID: j.staging.lastSequence}
 	}
-	submission := j.submissions[0]
-	byteShare := getFloorShare(submission.size, j.evaluation.size)
-	keyShare := getFloorShare(submission.countOps(), len(j.evaluation.ops))
-	limit := c.admission.getFragmentLimit(c.now, c.mayUseFloor(j), byteShare)
+	var floorRate float64
+	if c.mayUseFloor(j) {
+		floorRate = j.getFloorRate()
+	}
+	room := c.admission.getFragmentRoom(c.now, floorRate)
+	limit := fragmentLimit{int(min(room, fullBlockSize)), c.admission.getMaxFragmentKeyCount()}
 	fragment, size := j.staging.takeFragment(j.getStageableOps(), limit)
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
 	c.admission.addUsage(&c.admission.staging, size, fragment.Ops)
-	c.admission.chargeFillFloor(c.now, keyShare*float64(len(fragment.Ops)), byteShare*float64(size))
-	if j.hasOpsToStage() || c.jobs.findStaging(isAnyJob) == nil {
+	floorShare := j.unpaidFloorShare
+	if j.hasOpsToStage() {
+		floorShare = min(floorShare, float64(size)/float64(j.evaluation.size))
+	}
+	j.unpaidFloorShare -= floorShare
+	c.admission.chargeFillFloor(c.now, j.evaluation.floorUsage, floorShare)
+	if j.hasOpsToStage() && size < fullBlockSize {
 		return 1
 	}
-	return min(float64(size)/float64(limit.size), 1)
+	return min(float64(size)/room, 1)
 }

@@ -1,0 +1,162 @@
+package sequencer
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/leader/pacing"
+	"github.com/hulvane/epilog/internal/leader/versions"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/replication/lag"
+)
+
+func TestFloorIsCommittedOnAVersionedPrefix(t *testing.T) {
+	const duration, maxLatency = 3 * time.Second, 200 * time.Millisecond
+	for _, test := range []struct {
+		batchSize, valueSize, keyCount int
+		kind                           kv.OpKind
+	}{
+		{65, 745, 10_000, kv.Put}, {100, 745, 10_000, kv.Put}, {100, 745, 100, kv.Put}, {150, 745, 10_000, kv.Put},
+		{150, 745, 150, kv.Put}, {1000, 745, 10_000, kv.Put}, {1000, 745, 1000, kv.Put}, {1000, 20, 10_000, kv.Put},
+		{1, 60_000, 100, kv.Put}, {1, 100_000, 1, kv.Put}, {150, 745, 10_000, kv.Delete},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			h, ops := newHarnessWithLimit(t, 0), buildPuts("app/", test.keyCount, test.valueSize)
+			h.core.admission.backgroundBurst = defaultBackgroundBurst
+			h.writeOps(ops...)
+			h.writeOps(versions.BuildMarkOp([]byte("app/")))
+			h.runWithBusySite(time.Second)
+			interval := time.Duration(float64(test.batchSize) * float64(time.Second) *
+				max(1.0/floorKeysPerSecond, float64(ops[0].Size())/floorBytesPerSecond))
+			var writes []*Submission
+			for start := h.now; h.now < start+duration; {
+				batch := make([]kv.Op, test.batchSize)
+				for i := range batch {
+					op := ops[(len(writes)*test.batchSize+i)%len(ops)]
+					if batch[i] = (kv.Op{Kind: test.kind, Key: op.Key}); test.kind == kv.Put {
+						batch[i].Value = slices.Clone(op.Value)
+						batch[i].Value[0] += byte(len(writes) + 1)
+					}
+				}
+				writes = append(writes, h.submitRequest(txn.Request{Token: writerSecret, Ops: batch}))
+				h.runWithBusySite(start + time.Duration(len(writes))*interval - h.now)
+			}
+			h.runWithBusySite(maxLatency)
+			h.requireCommitted(writes)
+		})
+	}
+}
+
+func (h *harness) requireCommitted(writes []*Submission) {
+	h.Helper()
+	for i, write := range writes {
+		if !h.hasReply(write) || h.replies[write].Err != nil {
+			h.Fatalf("write %d of %d has not committed: %v", i, len(writes), h.replies[write].Err)
+		}
+	}
+}
+
+// simulatedSite receives the log of a harness at rate times the rated load, and reports its progress.
+type simulatedSite struct {
+	*harness
+	rate float64
+	// oneWayDelay applies to blocks and to reports.
+	oneWayDelay time.Duration
+	// appliedTimes has the time at which the site has applied each block.
+	appliedTimes []time.Duration
+	maxLag       time.Duration
+}
+
+// runBesideWrites writes writeCount keys with ordinary values every 10 ms, until isDone.
+func (s *simulatedSite) runBesideWrites(writeCount int, isDone func() bool) {
+	s.core.admission.setLimits(Settings{}, LargeFleetSiteCount)
+	ops := buildOrdinaryPuts("app/", 3000)
+	var writes []*Submission
+	for ; !isDone(); s.runFor(time.Millisecond) {
+		if s.now%(10*time.Millisecond) == 0 && writeCount > 0 {
+			batch := ops[len(writes)*writeCount%len(ops):][:writeCount]
+			writes = append(writes, s.submitRequest(txn.Request{Token: writerSecret, Ops: batch}))
+		}
+		s.reportProgress()
+	}
+	s.runFor(2 * maxBlockInterval)
+	s.requireCommitted(writes)
+}
+
+func (s *simulatedSite) reportProgress() {
+	for _, next := range s.log[len(s.appliedTimes):] {
+		start := time.Duration(next.Time) + s.oneWayDelay
+		if len(s.appliedTimes) > 0 {
+			start = max(start, s.appliedTimes[len(s.appliedTimes)-1])
+		}
+		end := start + time.Duration(float64(len(next.Bytes()))/pacing.RatedLogBytesPerSecond/s.rate*
+			float64(time.Second))
+		s.appliedTimes, s.maxLag = append(s.appliedTimes, end), max(s.maxLag, end-time.Duration(next.Time))
+	}
+	sampledAt := (s.now - s.oneWayDelay).Truncate(lag.SampleInterval) - lag.SampleInterval
+	if index, _ := slices.BinarySearch(s.appliedTimes, sampledAt); index > 0 && s.now%pacing.UpdateInterval == 0 {
+		logTime := s.log[index-1].Time + int64(s.now-s.oneWayDelay-s.appliedTimes[index-1])
+		s.core.UpdatePacing([]lag.Report{{Sender: "a", Replica: "a", LogTime: logTime, SpareCores: 4}})
+	}
+}
+
+// buildOrdinaryPuts returns puts of the size of the rated load's, which compress as those do.
+func buildOrdinaryPuts(prefix string, count int) []kv.Op {
+	ops := buildPuts(prefix, count, 740)
+	for _, op := range ops {
+		clear(op.Value[170:])
+	}
+	return ops
+}
+
+// stageBesideWrites returns the changes a second at which ops commit after 3 s of the writes.
+func (s *simulatedSite) stageBesideWrites(writeCount int, ops []kv.Op) float64 {
+	start := s.now + 3*time.Second
+	s.runBesideWrites(writeCount, func() bool { return s.now >= start })
+	staged := s.submitRequest(txn.Request{Ops: ops})
+	s.runBesideWrites(writeCount, func() bool { return s.hasReply(staged) })
+	s.requireCommitted([]*Submission{staged})
+	return float64(len(ops)) / (s.now - start).Seconds()
+}
+
+func TestStagingKeepsItsRateAndTheSiteFresh(t *testing.T) {
+	// The reported staleness exceeds the lag by up to a second.
+	const maxLag, reservedRate = 2 * time.Second, 0.9 * 2250
+	const near, far = 130 * time.Millisecond, 450 * time.Millisecond
+	for name, test := range map[string]struct {
+		siteRate    float64
+		oneWayDelay time.Duration
+		writeCount  int
+		ops         []kv.Op
+		minRate     float64
+		isVersioned bool
+	}{
+		"rule set, quarter to spare":       {1.25, near, 30, buildOrdinaryPuts("set/", 9500), reservedRate, false},
+		"import, quarter to spare":         {1.25, near, 15, buildOrdinaryPuts("set/", 30_000), reservedRate, false},
+		"import beside the rated load":     {1.25, near, 30, buildOrdinaryPuts("set/", 15_000), 750, false},
+		"incompressible, quarter to spare": {1.25, near, 0, buildPuts("set/", 30_000, 740), 750, false},
+		"versioned, quarter to spare":      {1.25, near, 0, buildOrdinaryPuts("set/", 15_000), 1500, true},
+		"versioned, distant site":          {20, far, 0, buildOrdinaryPuts("set/", 15_000), reservedRate, true},
+		"import, distant site":             {20, far, 30, buildOrdinaryPuts("set/", 20_000), reservedRate, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			site := simulatedSite{rate: test.siteRate, oneWayDelay: test.oneWayDelay}
+			site.harness = newHarnessWithLimit(t, 0)
+			if test.isVersioned {
+				site.writeOps(test.ops...)
+				site.writeOps(versions.BuildMarkOp([]byte("set/")))
+				site.appliedTimes = make([]time.Duration, len(site.log))
+			}
+			rate := site.stageBesideWrites(test.writeCount, test.ops)
+			if rate < test.minRate || site.maxLag > maxLag {
+				t.Errorf("staged %.0f changes/s with a lag of %v, expected at least %.0f and at most %v",
+					rate, site.maxLag, test.minRate, maxLag)
+			}
+		})
+	}
+}
