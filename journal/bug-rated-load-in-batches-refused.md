@@ -16,7 +16,6 @@ A fixed limit that an operator sets below the floor still wins, as a token's wri
 **Test.** `TestFloorIsCommittedHoweverItIsBatched` failed at 9de40e7 in each of its five cases.
 
 **A regression,** found by an independent tester (a model): one incompressible transaction of 29 MB then ran at the floor too, and left a site with 2.3 times the rated link 7 s behind.
-While a site lags, only a transaction within a second of the floor now uses it. Larger ones fall to 1.2 times the rated cost. `TestAdmissionFollowsTheReportedLag` has that case.
+While a site lags, only a transaction within a second of the floor then used it. Larger ones fall to 1.2 times the rated cost. `TestAdmissionFollowsTheReportedLag` has that case.
 
-**What cannot all hold.** On a link with a quarter to spare, the floor, freshness and three quarters of the rated load for staging add up to more than the link. Staging yields, and
-`TestStagingGetsThreeQuartersOfTheRatedLoadWhileASiteLags` is expected to fail.
+**Later.** The fix missed [versioned prefixes](bug-floor-refused-on-versioned-prefix.md), and it [cut the staging reserve](bug-lagging-site-cuts-staging-reserve.md) sooner than freshness needs.
