@@ -15,4 +15,4 @@ That error had the code `Unknown`, like `outcome_unknown`. The source of npm's `
 
 **Cost.** A program that matches `Unknown` must match `DataLoss`.
 
-**Tests.** `TestPutIsNotAcknowledgedBeforeItsLocalApply` and `TestModesWithoutLeader`.
+**Tests.** `TestPutIsNotAcknowledgedBeforeItsLocalApply` and `TestModesWithoutLeader`. In `TestEtcd3DoesNotRepeatAnAppliedPut`, npm's `etcd3` applies the put three times if the code is `Unknown`.

@@ -15,4 +15,4 @@ It would also stop blocks from being written at a stale site.
 
 **Cost.** A program with a writer's token that matches `LOADING` or `MASTERDOWN` must match the error code instead.
 
-**Test.** `TestWriterGetsNoErrorThatRepeatsItsPipeline`.
+**Test.** `TestWriterGetsNoErrorThatRepeatsItsPipeline`, and with go-redis itself `TestGoRedisDoesNotRepeatAPipelineWhoseReadFails`.

@@ -14,4 +14,4 @@ reset sometimes dropped that error, which a run of CI showed.
 
 **Cost.** One timer for each write of replies outside the event loops.
 
-**Tests.** `TestClientMayWriteALargePipelineBeforeItReads` and `TestPipelineOverTheLimitEndsWithAnError`.
+**Tests.** `TestClientMayWriteALargePipelineBeforeItReads` and `TestPipelineOverTheLimitEndsWithAnError`. `TestGoRedisWritesALargePipelineBeforeItReads` uses go-redis itself.

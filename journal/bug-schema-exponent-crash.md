@@ -14,5 +14,6 @@ A fault in mapped memory is passed on to the store.
 Decoding numbers as `float64` was the alternative. It would have changed which 64-bit integers a schema accepts.
 
 **Tests.** `TestExtremeValuesGetShortErrors`, `TestExtremeSchemasAreRefused`, `TestPanicFailsOnlyItsRequest`, `FuzzCheckValue`, and `TestMutatedBodiesFailCleanly`, a seeded run of 2,000 altered requests.
+`TestRandomCommandsFailCleanly` and `TestRandomRequestsFailCleanly` do the same for the Redis and etcd protocols. They found nothing.
 
 **Cost.** One more pass over each value under a schema. A value with such a number is refused even where the schema does not look at it.

@@ -21,4 +21,4 @@ A `serializable` read costs nothing more.
 
 **Left.** If one of a client's endpoints is cut off, it still answers with old values. It cannot know of the write, and must keep serving.
 
-**Test.** `TestCacheReadIsCurrentUnlessTheSiteIsCutOff`.
+**Test.** `TestCacheReadIsCurrentUnlessTheSiteIsCutOff`, and with Traefik itself `TestTraefikWithTwoEndpointsKeepsNoOldRoute`.

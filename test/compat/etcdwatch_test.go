@@ -17,17 +17,22 @@ import (
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
-// startEtcd3Watcher runs etcd3/watch.js, and returns a function that waits for a line
-// that starts with a text. It fails at any other line that reports events.
-func startEtcd3Watcher(t *testing.T, address string, maxMessageSize int) (requireLine func(expected string)) {
+// newEtcd3Command returns the command that runs a program under etcd3/. arguments starts with its name.
+func newEtcd3Command(t *testing.T, arguments ...string) *exec.Cmd {
 	requireProgram(t, "node")
 	directory := filepath.Join(repositoryRoot, "test", "compat", "etcd3")
 	if _, err := os.Stat(filepath.Join(directory, "node_modules", "etcd3")); err != nil {
 		reportMissingClient(t, "npm's etcd3")
 	}
-	command := exec.CommandContext(newEtcdContext(t), "node", "watch.js", address, "rules/",
-		strconv.Itoa(maxMessageSize))
+	command := exec.CommandContext(newEtcdContext(t), "node", arguments...)
 	command.Dir = directory
+	return command
+}
+
+// startEtcd3Watcher runs etcd3/watch.js, and returns a function that waits for a line
+// that starts with a text. It fails at any other line that reports events.
+func startEtcd3Watcher(t *testing.T, address string, maxMessageSize int) (requireLine func(expected string)) {
+	command := newEtcd3Command(t, "watch.js", address, "rules/", strconv.Itoa(maxMessageSize))
 	output, err := command.StdoutPipe()
 	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, command.Start())

@@ -12,6 +12,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
@@ -91,5 +92,48 @@ func TestGoRedisReadsItsOwnWritesOverAUnixSocket(t *testing.T) {
 		if err := client.Get(ctx, keys[0]).Err(); !errors.Is(err, redis.Nil) {
 			t.Fatalf("GET of a deleted key failed with %v, expected redis.Nil", err)
 		}
+	}
+}
+
+func TestGoRedisDoesNotRepeatAPipelineWhoseReadFails(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := t.Context(), testcluster.Start(t, 1, 1)
+	replica := cluster.Nodes[1]
+	client := redis.NewClient(&redis.Options{
+		Addr: replica.RESP, Password: cluster.AdminToken, ReadTimeout: testcluster.Timeout,
+	})
+	defer client.Close()
+	replica.Stop()
+	replica.Command = append(replica.Command, "--max-staleness", "1ns")
+	testutil.RequireNoError(t, replica.Start())
+	testcluster.WaitUntil(t, "the replica forwards writes and refuses reads as too stale", func() bool {
+		return client.Set(ctx, "a", "1", 0).Err() == nil &&
+			strings.Contains(fmt.Sprint(client.Get(ctx, "a").Err()), "too_stale")
+	})
+	pipeline := client.Pipeline()
+	read, write := pipeline.Get(ctx, "a"), pipeline.SetNX(ctx, "block/192.0.2.1", "1", 0)
+	_, _ = pipeline.Exec(ctx) // Each command holds its own error.
+	if read.Err() == nil || !write.Val() {
+		t.Errorf("replies = %v and %v, expected an error and true", read, write)
+	}
+}
+
+func TestGoRedisWritesALargePipelineBeforeItReads(t *testing.T) {
+	t.Parallel()
+	const commandCount = 300_000
+	ctx, cluster, text := t.Context(), testcluster.Start(t, 1, 0), strings.Repeat("a", 100)
+	client := redis.NewClient(&redis.Options{
+		Addr: cluster.Nodes[0].RESP, Password: cluster.AdminToken, MaxRetries: -1,
+		ReadTimeout: testcluster.Timeout, WriteTimeout: testcluster.Timeout,
+	})
+	defer client.Close()
+	testutil.RequireNoError(t, client.Set(ctx, text, text, 0).Err())
+	pipeline := client.Pipeline()
+	var last *redis.StringCmd
+	for range commandCount {
+		last = pipeline.Get(ctx, text)
+	}
+	if _, err := pipeline.Exec(ctx); err != nil || last.Val() != text {
+		t.Errorf("last reply = %v, error = %v, expected the value", last, err)
 	}
 }

@@ -23,7 +23,7 @@ import (
 
 // preparePool starts a backend that answers with its name, and returns the path of
 // the example's rule set with that backend's address.
-func preparePool(t *testing.T, cluster *testcluster.Cluster, name string) string {
+func preparePool(t *testing.T, shell *testcluster.Shell, name string) string {
 	backend := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprint(writer, name)
 	}))
@@ -32,7 +32,7 @@ func preparePool(t *testing.T, cluster *testcluster.Cluster, name string) string
 	if err != nil {
 		t.Fatal(err)
 	}
-	return cluster.WriteFile(name+".yaml",
+	return shell.WriteFile(name+".yaml",
 		regexp.MustCompile(`http://\S+`).ReplaceAllString(string(rules), backend.URL))
 }
 
@@ -81,7 +81,9 @@ func TestTraefikRoutesThroughSwapsAndRestarts(t *testing.T) {
 	requireProgram(t, "traefik")
 	cluster := testcluster.Start(t, 1, 1, func(options *devcluster.Options) { options.LogRetention = time.Second })
 	replica, address := cluster.Nodes[1], testcluster.FormatAddress(testcluster.ReservePorts(t))
-	ruleSets := map[string]string{"blue": preparePool(t, cluster, "blue"), "green": preparePool(t, cluster, "green")}
+	ruleSets := map[string]string{
+		"blue": preparePool(t, cluster.Shell, "blue"), "green": preparePool(t, cluster.Shell, "green"),
+	}
 	active, standby := "green", "blue"
 	swapPools := func() {
 		active, standby = standby, active

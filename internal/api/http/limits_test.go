@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -32,14 +31,6 @@ func joinFormatted(format string, count int) string {
 	return strings.Join(parts, ",")
 }
 
-func measureAllocation(run func()) int {
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	run()
-	runtime.ReadMemStats(&after)
-	return int(after.TotalAlloc - before.TotalAlloc)
-}
-
 func TestBodyOfTinyElementsIsRefusedBeforeItIsDecoded(t *testing.T) {
 	f, members := newFixture(t), "{"+joinFormatted(`"%x":0`, 350_000)+"}"
 	for request, status := range map[string]int{
@@ -51,7 +42,8 @@ func TestBodyOfTinyElementsIsRefusedBeforeItIsDecoded(t *testing.T) {
 		`POST /v1/txn {"ops":[{"op":"put","key":` + members + `}]}`:                      400,
 		`POST /v1/txn {"ops":[],"conditions":[{"key":"k","mod_index":` + members + `}]}`: 400,
 	} {
-		if size := measureAllocation(func() { f.expectResponse(admin, request, status, "") }); size > 3*len(request) {
+		size := testutil.MeasureAllocation(func() { f.expectResponse(admin, request, status, "") })
+		if size > 3*len(request) {
 			t.Errorf("%.50s...: %d bytes were allocated for a body of %d", request, size, len(request))
 		}
 	}

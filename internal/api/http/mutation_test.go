@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
@@ -68,7 +69,7 @@ func TestMutatedBodiesFailCleanly(t *testing.T) {
 		request := httptest.NewRequestWithContext(ctx, "POST", valid.path, strings.NewReader(body))
 		request.Header.Set("Authorization", "Bearer "+admin)
 		response := httptest.NewRecorder()
-		size := measureAllocation(func() { handler.ServeHTTP(response, request) })
+		size := testutil.MeasureAllocation(func() { handler.ServeHTTP(response, request) })
 		cancel()
 		statusCounts[response.Code]++
 		if response.Code == 500 || errors.Is(ctx.Err(), context.DeadlineExceeded) ||

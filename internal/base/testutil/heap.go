@@ -10,3 +10,13 @@ func MeasureHeapSize() int {
 	runtime.ReadMemStats(&stats)
 	return int(stats.HeapAlloc)
 }
+
+// MeasureAllocation returns the bytes that the process allocates during run. A test that
+// calls it must not run in parallel with others.
+func MeasureAllocation(run func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
+}
