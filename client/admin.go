@@ -83,6 +83,14 @@ func (c *Client) RevokeCertificates(
 		newPost("/v1/sites/"+url.PathEscape(name)+"/revoke", apitypes.Revocation{IssuedBefore: issuedBefore}, options))
 }
 
+// Revocation revokes the certificates of a voter or a former voter, or of every node if Name is "*".
+type Revocation = system.Revocation
+
+// ListRevocations returns the revocations that are not part of a Site. Older releases answer NotFound.
+func (c *Client) ListRevocations(ctx context.Context, options ...Option) ([]Revocation, error) {
+	return fetchList[Revocation](ctx, c, "/v1/revocations", options)
+}
+
 // CreateToken creates a token. Its secret is generated here, only its hash is sent, and it
 // cannot be retrieved later. With OutcomeUnknown the result has the secret too, and no index.
 func (c *Client) CreateToken(ctx context.Context, token Token, options ...Option) (CreatedToken, error) {

@@ -39,6 +39,11 @@ func validateNode(name, address string) error {
 // ListSites returns the roster, retired sites included.
 func (r *Read) ListSites() ([]system.Site, error) { return listRecords(r, system.Sites) }
 
+// ListRevocations returns those of voters, former voters and system.AllNodes.
+func (r *Read) ListRevocations() ([]system.Revocation, error) {
+	return listRecords(r, system.Revocations)
+}
+
 // ListSitesInMaintenance returns their names, whether or not the node is ready.
 func (s *Service) ListSitesInMaintenance() (names []string) {
 	view := s.store.Acquire()

@@ -77,6 +77,7 @@ var accessTable = []struct {
 	{accesstest.Admin, `POST /v1/sites/site-1/maintenance {"enabled":true}`},
 	{accesstest.Admin, `POST /v1/sites/site-1/revoke {"issued_before":"2020-01-01T00:00:00Z"}`},
 	{accesstest.Admin, "DELETE /v1/sites/site-1"},
+	{accesstest.Admin, "GET /v1/revocations"},
 	{accesstest.Admin, "GET /v1/tokens"},
 	{accesstest.Admin, `POST /v1/tokens {"name":"new","admin":true}`},
 	{accesstest.Admin, "POST /v1/tokens/new/rotate {}"},

@@ -5,13 +5,18 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/hulvane/epilog/client"
+	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/transport/auth"
 )
+
+// maxIssueDelay is the longest that AddVoter waits for a revocation time to pass.
+const maxIssueDelay = time.Minute
 
 // Enrolment is the result of AddSites.
 type Enrolment struct {
@@ -108,8 +113,15 @@ func (d *Deployment) AddVoter(
 	if err := validateSites(append(slices.Clone(others), voter), removeRetired(roster)); err != nil {
 		return nil, errcode.New(errcode.InvalidRequest, "%v", err)
 	}
-	// An existing bundle may hold the key of an earlier voter of that name, even one renewed since its removal.
-	reusesName := voter.Name == replacedName || !isMember && pathExists(BuildPath(d.directory, voter.Name))
+	reusesName := voter.Name == replacedName
+	if reusesName || !isMember {
+		hasRevocation, err := waitForRevocationTime(ctx, connection, voter.Name)
+		if err != nil {
+			return nil, err
+		}
+		// An existing bundle may hold the key of an earlier voter of that name, even one renewed since its removal.
+		reusesName = reusesName || hasRevocation || pathExists(BuildPath(d.directory, voter.Name))
+	}
 	if err := d.writeJoiningVoter(voter, others); err != nil {
 		return nil, err
 	}
@@ -134,6 +146,29 @@ func (d *Deployment) AddVoter(
 		return connection.AddMember(ctx, member, options...)
 	}
 	return connection.ReplaceMember(ctx, replacedName, member, options...)
+}
+
+// waitForRevocationTime returns once the cluster would accept a certificate for name that this host issues, and
+// reports whether name has a revocation. A removal is dated by the leader's clock, which may be ahead.
+func waitForRevocationTime(ctx context.Context, connection *client.Client, name string) (found bool, err error) {
+	revocations, err := connection.ListRevocations(ctx, client.WithLinearizable())
+	if err != nil && errcode.Of(err) != errcode.NotFound { // An older release has no such list.
+		return false, err
+	}
+	for _, revocation := range revocations {
+		if revocation.Name != name && revocation.Name != system.AllNodes {
+			continue
+		}
+		found = found || revocation.Name == name
+		if delay := time.Until(revocation.IssuedBefore); delay > maxIssueDelay {
+			return false, errcode.New(errcode.InvalidRequest, "the cluster refuses certificates of %s from before %s, "+
+				"and this host's clock reads %s; correct the clock, wait until then, or choose another name",
+				name, revocation.IssuedBefore.Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
+		} else if !syncutil.Sleep(ctx, delay) {
+			return false, ctx.Err()
+		}
+	}
+	return found, nil
 }
 
 // ExplainOutdatedCredentials returns "" if site currently reports the credentials of
