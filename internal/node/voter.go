@@ -64,6 +64,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		return nil, err
 	}
 	v.isOpen.Store(true)
+	n.store.SetRepairSource(v.consensus)
 	v.logAge = logtime.OpenAgeTracker(filepath.Join(n.config.DataDirectory, logAgeFileName))
 	v.sequencer = sequencer.NewRunner(sequencer.Config{
 		Store: n.store, Propose: v.consensus.Propose, GetVoterSet: v.getVoterSet,

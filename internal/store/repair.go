@@ -137,10 +137,35 @@ func (s *Store) repairLocally(ctx context.Context, damaged *generation) error {
 			return nil
 		})
 	}
-	if err := s.rebuildGeneration(ctx, manifest, directory, nil); err != nil {
+	err := s.rebuildGeneration(ctx, manifest, directory, nil)
+	if source := s.repairSource.Load(); errors.Is(err, ErrGap) && source != nil {
+		err = s.rebuildGeneration(ctx, manifest, directory, boundedSource{*source, s.Head()})
+	}
+	if err != nil {
 		return fmt.Errorf("repair store: %w", err)
 	}
 	s.localRepairs.Add(1)
 	s.options.Logger.Info("repaired the store from its own checkpoint and log")
 	return nil
+}
+
+// SetRepairSource names another local copy of recent blocks, for those that the log has lost.
+func (s *Store) SetRepairSource(source BlockSource) { s.repairSource.Store(&source) }
+
+// boundedSource supplies only blocks up to head, so that a repair cannot replace the store's state by another.
+type boundedSource struct {
+	source BlockSource
+	head   block.Position
+}
+
+// ReadBlocks implements BlockSource.
+func (b boundedSource) ReadBlocks(from uint64, maxBytes int) ([]*block.Block, error) {
+	blocks, err := b.source.ReadBlocks(from, maxBytes)
+	blocks = slices.DeleteFunc(slices.Clone(blocks), func(next *block.Block) bool {
+		return next.Sequence > b.head.Sequence
+	})
+	if n := len(blocks); n > 0 && blocks[n-1].Sequence == b.head.Sequence && blocks[n-1].Position() != b.head {
+		return nil, fmt.Errorf("repair block %d: %w", b.head.Sequence, ErrDiverged)
+	}
+	return blocks, err
 }

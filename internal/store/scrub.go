@@ -84,7 +84,8 @@ func (c *scrubber) attemptRepair(ctx context.Context, g *generation) error {
 	}
 	c.store.options.Logger.Warn("store needs a snapshot from peers", "reason", err)
 	g.health.reportDamage(err)
-	c.needsSnapshot = !errors.Is(err, syscall.EIO)
+	// The fault behind a failed fsync may have delayed the repair source too.
+	c.needsSnapshot = !errors.Is(err, syscall.EIO) && (c.store.repairSource.Load() == nil || !g.log.HasSyncFailed())
 	c.postponeNextAttempt()
 	return nil
 }

@@ -85,9 +85,10 @@ type Store struct {
 	filesMutex   sync.Mutex // Held while the catalog or chunk files change.
 	applyMutex   sync.Mutex // Guards the mutable fields of the generation.
 
-	installer atomic.Pointer[Installer]
-	history   history
-	leases    checkpointLeases
+	installer    atomic.Pointer[Installer]
+	repairSource atomic.Pointer[BlockSource]
+	history      history
+	leases       checkpointLeases
 
 	// These wake the tasks of Run.
 	markApplied, baseChanged chan struct{}

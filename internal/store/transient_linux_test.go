@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -44,6 +46,27 @@ func TestStoreRepairsItselfAfterTransientErrors(t *testing.T) {
 			checkHead(t, s, m)
 		})
 	}
+}
+
+func TestLostLogPagesComeFromTheRepairSource(t *testing.T) {
+	m, s := newModel(3), openStore(t, Options{Directory: t.TempDir()})
+	addCertifiedCheckpoint(t, s, m, 10)
+	powerloss.InjectErrors(t, func() { _, _ = s.Sync() }, func(powerloss.Call, func() []string) syscall.Errno {
+		return syscall.EIO
+	})
+	paths, _ := filepath.Glob(filepath.Join(s.disk.getGenerationPath(1, logName), "*.log"))
+	content, err := os.ReadFile(paths[len(paths)-1])
+	requireNoError(t, err)
+	clear(content[len(content)-16:])
+	requireNoError(t, os.WriteFile(paths[len(paths)-1], content, 0o600))
+	scrub := &scrubber{store: s}
+	for _, source := range []BlockSource{newModel(4), m} {
+		requireEqual(t, "is damaged before a source has the blocks", s.CheckIntegrity() != nil, true)
+		s.SetRepairSource(source)
+		runScrubSteps(t, scrub)
+	}
+	requireNoError(t, s.CheckIntegrity())
+	checkHead(t, s, m)
 }
 
 func TestReadErrorBeforeAVotersMigrationAsksForAnotherStart(t *testing.T) {

@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -95,4 +96,28 @@ func TestVerifyWaitsForTheRepairOfDamagedChunks(t *testing.T) {
 		_ = os.Truncate(path, 0) // The next checkpoint may have removed it.
 	}
 	cluster.RequireExit(0, "all 2 nodes are equal", "verify")
+}
+
+// The store's next sync finds that the segment is gone, and its open file has lost the last blocks.
+func TestOnlyVoterRepairsItsStoreFromItsRaftLog(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0, func(options *devcluster.Options) { options.LogRetention = 3 * time.Second })
+	voter := cluster.Nodes[0]
+	cluster.RequireCommit("put", "key", "only copy")
+	paths, _ := filepath.Glob(filepath.Join(voter.DataDirectory, "store/*/log/*.log"))
+	segment, err := os.OpenFile(paths[len(paths)-1], os.O_WRONLY, 0)
+	testutil.RequireNoError(t, err)
+	defer segment.Close()
+	status, err := segment.Stat()
+	testutil.RequireNoError(t, err)
+	_, err = segment.WriteAt(make([]byte, 16), status.Size()-16)
+	testutil.RequireNoError(t, errors.Join(err, os.Remove(segment.Name())))
+	testcluster.WaitUntil(t, "the voter repairs its store", func() bool {
+		cluster.RunCommand("put", "other", "value")
+		return strings.Contains(voter.ReadLogTail(), "repaired the store")
+	})
+	testcluster.WaitUntil(t, "the voter accepts a write", func() bool {
+		return cluster.RunCommand("put", "other", "value").ExitCode == 0
+	})
+	cluster.RequireExit(0, "only copy", "get", "key", "--linearizable")
 }

@@ -148,6 +148,13 @@ func (l *Log) Sync() error {
 	return nil
 }
 
+// HasSyncFailed reports whether the kernel may have dropped appended blocks.
+func (l *Log) HasSyncFailed() bool {
+	l.maintenanceMutex.Lock()
+	defer l.maintenanceMutex.Unlock()
+	return l.syncError != nil
+}
+
 // CheckLastSegment fails if the file that receives appends has lost its name. Appends and
 // syncs then succeed, although no later Open finds their blocks.
 func (l *Log) CheckLastSegment() (err error) {
