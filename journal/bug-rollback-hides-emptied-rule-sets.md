@@ -9,4 +9,6 @@
 **Fix.** The command names each nested rule set that has been emptied since the target, with the command that restores it. It does not restore it: without a version of the parent,
 that deletion cannot be told from one that the set's own team meant, and a rollback promises to keep their work unless `--prune` is given.
 
+A first version named only sets that were still empty. The tester put one temporary block after the deletion, and the blocklist went unnamed.
+
 **Test.** `TestRollbackOfAnUnmarkedParentNamesTheRuleSetsThatStayEmpty`.

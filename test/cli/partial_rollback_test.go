@@ -62,8 +62,9 @@ func TestRollbackOfAnUnmarkedParentNamesTheRuleSetsThatStayEmpty(t *testing.T) {
 	cluster := testcluster.Start(t, 1, 0)
 	index := applyText(cluster, "edge/routes/", goodRegions)
 	cluster.RequireSuccess("del", "--prefix", "edge/", "--yes")
+	cluster.RequireSuccess("put", "edge/routes/block", "1", "--ttl", "1h")
 	cluster.RequireExit(0, `epilog rollback --prefix "edge/routes/" --to `+index,
 		"rollback", "--prefix", "edge/", "--to", index)
 	cluster.RequireSuccess("rollback", "--prefix", "edge/routes/", "--to", index)
-	requireKeys(t, cluster, "edge/routes/", "eu/a=good eu/b=good us/a=good")
+	requireKeys(t, cluster, "edge/routes/", "block=1 eu/a=good eu/b=good us/a=good")
 }

@@ -188,9 +188,9 @@ func (t *targetEntries) addEmptiedRuleSets(index uint64) error {
 			isEmpty, isRestored = false, false
 			break
 		}
-		if version == nil && failure == nil && isEmpty {
+		if version == nil && failure == nil {
 			// Nothing else would mention it. An unmarked prefix has no version that shows who emptied it.
-			version, failure = versions.FindLastDeletion(t.state, keys.Start, index)
+			version, failure = versions.FindLastDeletion(t.state, keys.Start, index, isEmpty)
 		}
 		if failure != nil {
 			return failure

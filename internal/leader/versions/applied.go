@@ -132,11 +132,16 @@ func FindNestedChange(
 	return nil, false, err
 }
 
-// FindLastDeletion returns the newest version of prefix, if that follows index and deletes keys, or nil.
-func FindLastDeletion(state kv.Reader, prefix []byte, index uint64) (*Version, error) {
+// FindLastDeletion returns the version after index that has emptied the rule set of prefix, or nil: a deletion of
+// the prefix that no applied version follows, or if isEmpty, the last one that deletes keys.
+func FindLastDeletion(state kv.Reader, prefix []byte, index uint64, isEmpty bool) (*Version, error) {
 	kept, err := List(state, prefix)
-	if err != nil || len(kept) == 0 || kept[0].Index <= index || kept[0].DeleteCount == 0 {
-		return nil, err
+	for i := 0; i < len(kept) && kept[i].Index > index; i++ {
+		if version := &kept[i]; version.IsDeletion || isEmpty && version.DeleteCount > 0 {
+			return version, err
+		} else if version.IsApplied() {
+			break
+		}
 	}
-	return &kept[0], nil
+	return nil, err
 }
