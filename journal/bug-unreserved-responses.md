@@ -12,3 +12,22 @@ In the Redis protocol, thousands of `DBSIZE` or `KEYS` in one pipeline shared a 
 **Tests.** `TestLargeResponseHoldsItsMemoryInTheBudget`, `TestScansOfAnOpenReadEndWithTheToken`. No node was driven out of memory this way.
 
 **Cost.** These requests can now wait for memory, or get `overloaded`.
+
+## Reads that this missed
+
+An independent tester (a model) ran a node out of memory at 3 GiB with a read-only token and 100 to 400 clients, in five ways: etcd's `RangeStream`, a `Txn` with one range,
+the rollback preview with and without `changes`, and a scan with `versions=true`.
+
+**Cause.** Each decoded a value or copied an undo record first, and waited for memory afterwards or never. So each of up to 2,048 waiters held its copies. The preview also reserved only
+for the count of its entries, and encoded both values of a change whole.
+
+**Fix.** A view can ask before it decodes or copies a value, and `Read.MeterMemory` turns that into a reservation. So the code that reads kept versions needs no knowledge of the budget.
+History, pages of keys, `GET /v1/ruleset`, `ruleset/check` and a rollback to an unkept index had the same fault, and use it too. The preview reserves the bytes that it restores and streams
+its changes. `RangeStream` reserves each message before it builds it. Redis's `TTL` no longer decodes the value.
+
+**Result.** The five cases peaked at 0.4 to 1.1 GiB.
+
+**Tests.** `TestRefusedReadCopiesNoLargeValue`, `TestRollbackPreviewReservesTheValuesThatItRestores` and `TestRefusedReadDecodesNoLargeValue`.
+
+**Cost.** These reads can wait for memory, or get `overloaded`. Undo records over 64 KiB count for the whole request, even once they are garbage, so such reads of a rule set with hundreds of
+megabytes of large values run one at a time. One token can have about 180 large `RangeStream`s at once.

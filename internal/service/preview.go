@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -11,11 +12,9 @@ import (
 )
 
 // CheckPublication returns the error with which guards and freezes would refuse request, which has a
-// Publication. It needs only the right to read that prefix. It resizes reservation to the memory that it needs.
+// Publication. It needs only the right to read that prefix. The total of MeterMemory includes request.
 // It adds request to shares, which holds the earlier parts of the same check.
-func (r *Read) CheckPublication(
-	ctx context.Context, request *txn.Request, shares *[]txn.ShareCount, reservation *budget.Reservation,
-) error {
+func (r *Read) CheckPublication(ctx context.Context, request *txn.Request, shares *[]txn.ShareCount) error {
 	keys := kv.PrefixRange(request.Publication.Prefix)
 	if err := r.caller.checkRange(keys); err != nil {
 		return err
@@ -23,16 +22,17 @@ func (r *Read) CheckPublication(
 	return r.Guard(func() error {
 		size := MeasureMemory(request)
 		if request.Publication.IsComplete { // Each stored key may become a delete.
-			for item := range r.view.Scan(kv.User, keys) {
-				if size += budget.OpMemory + len(item.Key); size > budget.MaxSize {
+			for record := range r.view.ScanRecords(kv.User, keys) {
+				if size += budget.OpMemory + len(record.Key); size > budget.MaxSize {
 					break
 				}
 			}
 		}
-		if err := reservation.Resize(ctx, size); err != nil {
+		if err := r.meter.reserveRetained(size); err != nil {
 			return err
 		}
-		return sequencer.PreviewRules(ctx, r.view, request, time.Now().UnixNano(), r.caller.readGrant, shares,
-			func(schemaSize int) error { return reservation.Resize(ctx, min(size+schemaSize, budget.MaxSize)) })
+		err := sequencer.PreviewRules(ctx, r.view, request, time.Now().UnixNano(), r.caller.readGrant, shares,
+			func(schemaSize int) error { return r.meter.reserveRetained(min(size+schemaSize, budget.MaxSize)) })
+		return cmp.Or(r.Err(), err)
 	})
 }

@@ -77,13 +77,13 @@ func (s *Service) fetchPastState(
 		return nil, err
 	}
 	defer current.Release()
-	return s.readPastState(ctx, &current, rollback, omitsStoredKeys, reservation)
+	current.MeterMemory(func(size int) error { return reservation.Resize(ctx, max(size, reservation.Size())) })
+	return s.readPastState(ctx, &current, rollback, omitsStoredKeys)
 }
 
 // readPastState returns the keys at the index that is the Target of rollback, from the log.
 func (s *Service) readPastState(
 	ctx context.Context, current *Read, rollback *txn.Publication, omitsStoredKeys bool,
-	reservation *budget.Reservation,
 ) (*txn.PastState, error) {
 	const voterBatchSize = 10_000
 	index, keys := txn.ParseTargetIndex(rollback.Intent.Target), kv.PrefixRange(rollback.Prefix)
@@ -91,6 +91,7 @@ func (s *Service) readPastState(
 	read, err := s.OpenRead(ctx, current.caller, &ReadOptions{Index: index, Keys: keys})
 	if err == nil {
 		defer read.Release()
+		read.useMeter(current.meter)
 		scan = func(visit func(kv.Item) bool) error {
 			return read.Guard(func() error { return read.Scan(keys, visit) })
 		}
@@ -100,7 +101,7 @@ func (s *Service) readPastState(
 	if err != nil {
 		return nil, err
 	}
-	past, size := &txn.PastState{}, 0
+	past, size, reservedSize := &txn.PastState{}, 0, 0
 	return past, current.Guard(func() error {
 		scope, failure := versions.LoadScope(current.view, rollback.Prefix)
 		err := scan(func(item kv.Item) bool {
@@ -113,22 +114,22 @@ func (s *Service) readPastState(
 					return true
 				}
 			}
-			if size += budget.OpMemory + len(item.Key) + len(item.Value); size > reservation.Size() {
-				failure = cmp.Or(failure, reservation.Resize(ctx, max(size, min(2*size, budget.MaxSize))))
+			if size += budget.OpMemory + len(item.Key) + len(item.Value); size > reservedSize {
+				reservedSize = max(size, min(2*size, budget.MaxSize))
+				failure = cmp.Or(failure, current.meter.reserveRetained(reservedSize))
 			}
 			item.Key, item.Value = bytes.Clone(item.Key), bytes.Clone(item.Value)
 			past.Items = append(past.Items, item)
 			return failure == nil
 		})
-		return cmp.Or(failure, err, current.Err())
+		return cmp.Or(current.Err(), failure, err)
 	})
 }
 
 // PreviewRollback passes each change that rollback would make in the state of read to visit, until that returns
-// false. stored is nil for a new key. It resizes reservation to the memory that it needs.
+// false. stored is nil for a new key.
 func (s *Service) PreviewRollback(
-	ctx context.Context, read *Read, rollback *txn.Publication, reservation *budget.Reservation,
-	visit func(stored *kv.Item, op *kv.Op) bool,
+	ctx context.Context, read *Read, rollback *txn.Publication, visit func(stored *kv.Item, op *kv.Op) bool,
 ) (preview txn.RollbackPreview, err error) {
 	index := txn.ParseTargetIndex(rollback.Intent.Target)
 	err = cmp.Or(read.caller.checkPrefix(rollback.Prefix), txn.ValidateTarget(rollback.Intent.Target),
@@ -139,13 +140,13 @@ func (s *Service) PreviewRollback(
 	if err != nil {
 		return preview, err
 	}
-	reserveMemory := func(size int) error { return reservation.Resize(ctx, max(size, reservation.Size())) }
 	runPreview := func() (err error) {
-		preview, err = policy.PreviewRollback(read.view, rollback, time.Now().UnixNano(), reserveMemory, visit)
+		preview, err = policy.PreviewRollback(read.view, rollback, time.Now().UnixNano(), read.meter.reserveRetained,
+			visit)
 		return cmp.Or(read.Err(), err)
 	}
 	if err = read.Guard(runPreview); isPastStateNeeded(err) {
-		if rollback.Intent.PastState, err = s.readPastState(ctx, read, rollback, true, reservation); err == nil {
+		if rollback.Intent.PastState, err = s.readPastState(ctx, read, rollback, true); err == nil {
 			err = read.Guard(runPreview)
 		}
 	}

@@ -21,6 +21,8 @@ type Read struct {
 	Freshness
 	view   *store.View
 	caller *Caller
+	// meter is nil unless MeterMemory was called.
+	meter *memoryMeter
 }
 
 // Release ends the read.
@@ -30,9 +32,14 @@ func (r *Read) Release() { r.view.Release() }
 // without a Release.
 func (r *Read) Owner() *store.View { return r.view }
 
-// Err fails once any read of the state has detected damage. An adapter that sends
+// Err fails once any read of the state has detected damage, or was refused memory. An adapter that sends
 // part of a scan before the scan returns must call it first.
-func (r *Read) Err() error { return checkIntact(r.view) }
+func (r *Read) Err() error {
+	if r.meter != nil && r.meter.err != nil {
+		return r.meter.err
+	}
+	return checkIntact(r.view)
+}
 
 // Guard calls use, which must contain every access to the returned bytes. They are
 // memory-mapped, so a disk error while reading them again would end the process. Guard

@@ -41,6 +41,9 @@ func (v *View) decodeRecords(space kv.Space, records iter.Seq[*chunk.Record]) it
 	return func(yield func(kv.Item) bool) {
 		var buffer codec.Buffer
 		for record := range records {
+			if v.isCopyRefused(space, record.Value) {
+				return
+			}
 			item, isIntact := record.BuildItem(record.Value.Data), true
 			if record.Value.IsCompressed() || space == kv.System {
 				item, isIntact = v.decodeRecord(&buffer, space, record)

@@ -31,6 +31,20 @@ type View struct {
 	time     int64
 	// replaced is closed when the next view is published. It is nil in a past view.
 	replaced chan struct{}
+	// admitCopy is set by WithCopyAdmission.
+	admitCopy func(space kv.Space, size int) bool
+}
+
+// WithCopyAdmission returns v with a function that GetItem and the scans of items call before they decode
+// or copy a value of size bytes. If it returns false, GetItem finds nothing and the scan ends.
+func (v *View) WithCopyAdmission(admitCopy func(space kv.Space, size int) bool) *View {
+	admitting := *v
+	admitting.admitCopy = admitCopy
+	return &admitting
+}
+
+func (v *View) isCopyRefused(space kv.Space, value codec.Value) bool {
+	return v.admitCopy != nil && (value.IsCompressed() || space == kv.System) && !v.admitCopy(space, value.Size)
 }
 
 type viewLayer struct {
@@ -132,6 +146,9 @@ func (v *View) finishLookup(key []byte, hash uint64, source *shard) (value codec
 func (v *View) GetItem(space kv.Space, key []byte) (kv.Item, bool) {
 	defer v.recoverFault(debug.SetPanicOnFault(true))
 	record, found := v.GetRecord(space, key)
+	if v.isCopyRefused(space, record.Value) {
+		return kv.Item{}, false
+	}
 	return buildItem(space, &record, record.Value.Decode()), found
 }
 

@@ -10,9 +10,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/service"
+	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -48,5 +50,27 @@ func TestRangeDecodesOnlyWhatItReturns(t *testing.T) {
 	}), nil)
 	if actual, limit := after.TotalAlloc-before.TotalAlloc, uint64(keyCount*5*repetitionCount/2); actual > limit {
 		t.Errorf("a range with a limit of 1 allocated %d bytes, expected at most %d", actual, limit)
+	}
+}
+
+// The test is not parallel, because it counts the allocations of the process.
+func TestRefusedReadDecodesNoLargeValue(t *testing.T) {
+	const valueSize, text = 8 << 20, "origin=blue;"
+	f := startServerWithBudget(t, valueSize/2)
+	f.Service.Budget.Writes = budget.New().Writes
+	f.CommitOps(blocktest.Put("a", strings.Repeat(text, valueSize/len(text))))
+	f.CommitCompressed(blocktest.Put("sample", strings.Repeat(text, 20)))
+	for path, body := range map[string]string{
+		"range": `{"key":"YQ=="}`, "rangestream": `{"key":"YQ=="}`,
+		"txn": `{"success":[{"request_range":{"key":"YQ=="}}]}`,
+	} {
+		var response *httptest.ResponseRecorder
+		size := testutil.MeasureAllocation(func() {
+			response = f.callGateway(f.ctx, "POST", "/v3/kv/"+path, servicetest.AdminToken, body)
+		})
+		if size > valueSize/2 || !strings.Contains(response.Body.String(), "memory budget") {
+			t.Errorf("%s allocated %d bytes and responded %.200s, expected a refusal within %d", path, size,
+				response.Body, valueSize/2)
+		}
 	}
 }

@@ -47,6 +47,12 @@ type evaluation struct {
 func (c *call) newEvaluation(read *service.Read) *evaluation {
 	e := &evaluation{call: c, base: userReader{read: read}, index: read.Index}
 	e.stack.Base = &e.base
+	chargedSize := 0
+	read.MeterMemory(func(size int) error {
+		increase := size - chargedSize
+		chargedSize = size
+		return c.growResponse(increase)
+	})
 	return e
 }
 

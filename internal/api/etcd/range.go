@@ -22,6 +22,8 @@ const (
 	maxResponseSize = kv.MaxTransactionSize + kv.MaxTransactionOps*itemOverhead
 	// chunkSize is the target size of a streamed message.
 	chunkSize = 1 << 20
+	// chunkCopyCount counts the decoded values of a streamed message, and the two copies of the JSON encoder.
+	chunkCopyCount = 3
 	// itemOverhead approximates the memory of an item apart from its key and value.
 	itemOverhead = 128
 )
@@ -142,8 +144,13 @@ func (r *rangeResult) buildResponse(header *pb.ResponseHeader) *pb.RangeResponse
 // copyItem returns a KeyValue that outlives the state of item.
 func copyItem(item kv.Item) *mvccpb.KeyValue {
 	buffer := slices.Concat(item.Key, item.Value)
+	item.Key, item.Value = buffer[:len(item.Key)], buffer[len(item.Key):]
+	return convertItem(item)
+}
+
+func convertItem(item kv.Item) *mvccpb.KeyValue {
 	return &mvccpb.KeyValue{
-		Key: buffer[:len(item.Key)], Value: buffer[len(item.Key):],
+		Key: item.Key, Value: item.Value,
 		CreateRevision: int64(item.CreateIndex), ModRevision: int64(item.ModIndex), Version: int64(item.Version),
 	}
 }
@@ -257,6 +264,20 @@ func (c *call) growResponse(size int) error {
 	return c.reservation.Resize(c.ctx, (c.responseSize/budget.PieceSize+1)*budget.PieceSize)
 }
 
+// growChunk is growResponse for size more bytes of a streamed message. Past the first tier it reserves
+// a whole chunk at once, because streams that grow together would wait for each other.
+func (c *call) growChunk(size int) error {
+	const chunkMemory = chunkCopyCount * (chunkSize + budget.PieceSize)
+	size *= chunkCopyCount
+	if total := c.responseSize + size; total > budget.SmallSize && total < chunkMemory &&
+		c.reservation.Size() < chunkMemory {
+		if err := c.reservation.Resize(c.ctx, chunkMemory); err != nil {
+			return err
+		}
+	}
+	return c.growResponse(size)
+}
+
 // serveRangeStream sends a range of any size from one state, in bounded memory.
 func (c *call) serveRangeStream(request *pb.RangeRequest) error {
 	return c.useRangeState(request, func(read *service.Read, currentIndex uint64) error {
@@ -271,7 +292,6 @@ func (c *call) streamItems(read *service.Read, request *pb.RangeRequest, header 
 	// Only the last message has the header and the totals.
 	last := &pb.RangeResponse{Header: header}
 	var selectedCount int64
-	pendingSize := 0
 	var values codec.Buffer
 	err := visitRecords(read, request.Key, request.RangeEnd, func(record *chunk.Record) bool {
 		last.Count++
@@ -283,18 +303,19 @@ func (c *call) streamItems(read *service.Read, request *pb.RangeRequest, header 
 			last.More = true
 			return true
 		}
-		item := record.BuildItem(nil)
+		var value codec.Value
 		if !request.KeysOnly {
-			values.Reset()
-			item.Value = values.Decode(record.Value)
+			value = record.Value
 		}
-		last.Kvs = append(last.Kvs, copyItem(item))
-		pendingSize += itemOverhead + len(item.Key) + len(item.Value)
-		if pendingSize >= chunkSize {
+		if sendErr = c.growChunk(itemOverhead + len(record.Key) + value.Size); sendErr != nil {
+			return false
+		}
+		last.Kvs = append(last.Kvs, convertItem(record.BuildItem(values.Decode(value))))
+		if c.responseSize >= chunkCopyCount*chunkSize {
 			if sendErr = read.Err(); sendErr == nil {
 				sendErr = c.sendMessage(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: last.Kvs}})
 			}
-			last.Kvs, pendingSize = nil, 0
+			last.Kvs, c.responseSize = nil, 0 // The reservation stays for the next message.
 		}
 		return sendErr == nil
 	})

@@ -26,5 +26,6 @@ func serveKeys(x *exchange) error {
 	if err := x.reserveResponse(limit * kv.MaxKeySize); err != nil {
 		return err
 	}
+	read.MeterMemory(func(size int) error { return x.reserveResponse(limit*kv.MaxKeySize + size) })
 	return x.sendResult(read.PreviewKeys(keys, boundary, isBackward, limit))
 }

@@ -7,9 +7,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service/budget"
 )
 
 // observedRecorder calls observe before each write.
@@ -49,5 +52,48 @@ func TestLargeResponseHoldsItsMemoryInTheBudget(t *testing.T) {
 			t.Errorf("%s: status %d, and a response of %d bytes had reserved %d", target, response.Code,
 				response.Body.Len(), reservedSize)
 		}
+	}
+}
+
+// The test is not parallel, because it counts the allocations of the process.
+func TestRefusedReadCopiesNoLargeValue(t *testing.T) {
+	const valueSize = 8 << 20
+	f := newFixture(t)
+	publish := func(text string) uint64 {
+		return f.CommitOps(blocktest.Put("rule/a", strings.Repeat(text, valueSize/len(text))),
+			versions.BuildMarkOp([]byte("rule/")))
+	}
+	index := publish("origin=blue;")
+	publish("origin=green;")
+	f.CommitCompressed(blocktest.Put("sample", strings.Repeat("origin=green;", 20)))
+	f.Service.Budget.Reads = budget.NewShare(budget.Tier{MaxSize: valueSize / 2, Capacity: valueSize / 2})
+	for _, request := range []string{
+		"GET /v1/ruleset/rollback?prefix=rule/&to=previous&changes=true",
+		fmt.Sprint("GET /v1/ruleset?prefix=rule/&removed_since=", index),
+		`POST /v1/ruleset/check {"rule_set":{"prefix":"rule/","complete":true},"ops":[]}`,
+		"GET /v1/keys?prefix=rule/",
+	} {
+		size := testutil.MeasureAllocation(func() { f.expectResponse(admin, request, 413, "memory budget") })
+		if size > valueSize/2 {
+			t.Errorf("%s allocated %d bytes, expected under half of the value's %d", request, size, valueSize)
+		}
+	}
+}
+
+func TestRollbackPreviewReservesTheValuesThatItRestores(t *testing.T) {
+	const keyCount, valueSize = 1000, 1000
+	f, ops := newFixture(t), []kv.Op{versions.BuildMarkOp([]byte("rule/"))}
+	for i := range keyCount {
+		ops = append(ops, kv.Op{Key: fmt.Append(nil, "rule/", i), Value: make([]byte, valueSize)})
+	}
+	f.CommitOps(ops...)
+	f.CommitOps(ops[0], kv.DeletePrefix(kv.User, []byte("rule/")))
+	var reservedSize int64
+	response := observedRecorder{httptest.NewRecorder(), func() { reservedSize = f.Service.Stats().ReservedBytes }}
+	f.handler.ServeHTTP(response,
+		httptest.NewRequest("GET", "http://localhost/v1/ruleset/rollback?prefix=rule/&to=previous", nil))
+	if response.Code != http.StatusOK || reservedSize < keyCount*valueSize {
+		t.Errorf("status %d with %d bytes reserved, expected 200 with %d", response.Code, reservedSize,
+			keyCount*valueSize)
 	}
 }

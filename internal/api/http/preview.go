@@ -36,6 +36,7 @@ func serveRuleSetCheck(x *exchange) error {
 		return err
 	}
 	result := apitypes.CheckResult{Index: read.Index, Counts: decoded.Counts}
-	err = read.CheckPublication(x.request.Context(), request, &result.Counts, &x.reservation)
+	read.MeterMemory(func(size int) error { return x.reservation.Resize(x.request.Context(), size) })
+	err = read.CheckPublication(x.request.Context(), request, &result.Counts)
 	return x.sendResult(result, err)
 }

@@ -20,6 +20,7 @@ func serveRuleSet(x *exchange) error {
 		return err
 	}
 	defer read.Release()
+	read.MeterMemory(x.reserveResponse)
 	return x.sendResult(read.DescribeRuleSet(prefix, removedSince, []byte(x.query.Get("removed_start"))))
 }
 
@@ -34,19 +35,19 @@ func serveRollbackPreview(x *exchange) error {
 		return err
 	}
 	defer read.Release()
-	x.useShare(x.service.Budget.Reads)
+	read.MeterMemory(x.reserveResponse)
 	output, separator := &stream{exchange: x, checkIntact: read.Err}, ""
 	defer output.borrowBuffer()()
 	x.setContentType(typeJSON)
 	output.buffer = append(appendIndexMember(output.buffer, read.Index), `,"changes":[`...)
 	appendChange := func(stored *kv.Item, op *kv.Op) bool {
 		if listsChanges {
-			encoded := apitypes.Marshal(describeChange(stored, op))
-			output.buffer, separator = output.spill(append(append(output.buffer, separator...), encoded...)), ","
+			output.buffer = streamChange(append(output.buffer, separator...), stored, op, output.spill)
+			separator = ","
 		}
 		return output.err == nil
 	}
-	preview, err := x.service.PreviewRollback(x.request.Context(), &read, rollback, &x.reservation, appendChange)
+	preview, err := x.service.PreviewRollback(x.request.Context(), &read, rollback, appendChange)
 	if err = cmp.Or(err, output.err); err != nil && output.isStarted {
 		panic(http.ErrAbortHandler) // The status is sent, so only a broken response can report the failure.
 	} else if err == nil {
@@ -55,19 +56,18 @@ func serveRollbackPreview(x *exchange) error {
 	return err
 }
 
-func describeChange(stored *kv.Item, op *kv.Op) (change apitypes.KeyChange) {
+// streamChange appends the JSON of an apitypes.KeyChange.
+func streamChange(buffer []byte, stored *kv.Item, op *kv.Op, spill apitypes.SpillFunc) []byte {
+	buffer, separator := append(buffer, '{'), ""
 	if stored != nil {
-		change.Old = &apitypes.Item{
-			Key: string(stored.Key), Value: stored.Value, ModIndex: stored.ModIndex,
-			ExpiresAt: apitypes.ConvertExpiry(stored.ExpiresAt),
-		}
+		buffer, separator = apitypes.StreamItem(append(buffer, `"old":`...), stored.Key, stored.Value, stored.ModIndex,
+			apitypes.ConvertExpiry(stored.ExpiresAt), spill), ","
 	}
 	if op.Kind == kv.Put {
-		change.New = &apitypes.Item{
-			Key: string(op.Key), Value: op.Value, ExpiresAt: apitypes.ConvertExpiry(op.ExpiresAt),
-		}
+		buffer = apitypes.StreamItem(append(append(buffer, separator...), `"new":`...), op.Key, op.Value, 0,
+			apitypes.ConvertExpiry(op.ExpiresAt), spill)
 	}
-	return change
+	return spill(append(buffer, '}'))
 }
 
 // addPublication makes request the publication that decoded describes.

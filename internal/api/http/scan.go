@@ -80,6 +80,7 @@ func serveVersionScan(x *exchange, options *scanRequest) error {
 		return err
 	}
 	defer current.Release()
+	current.MeterMemory(x.reserveResponse)
 	scan, err := x.service.FindVersion(x.request.Context(), &current, options.Keys, options.Index, options.limit+1)
 	if err != nil {
 		return err

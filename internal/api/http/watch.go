@@ -136,5 +136,6 @@ func serveHistory(x *exchange) error {
 	if err := x.reserveResponse(query.EstimateSize()); err != nil {
 		return err
 	}
+	read.MeterMemory(func(size int) error { return x.reserveResponse(query.EstimateSize() + size) })
 	return x.sendResult(x.service.ListHistory(x.request.Context(), &read, query))
 }

@@ -85,7 +85,7 @@ func executePTTL(s *session, arguments [][]byte) error {
 
 func (s *session) writeTTL(key []byte, unit time.Duration) error {
 	const noExpiry, noKey = -1, -2
-	item, found, err := s.read.GetItem(key)
+	item, found, err := s.read.GetRecord(key)
 	isCollection, err := s.findCollection(key, found, err)
 	switch {
 	case !found && !isCollection:

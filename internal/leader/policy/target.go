@@ -14,7 +14,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
-// entryMemory is what an entry of a rollback takes. Its key and value are those of the state.
+// entryMemory is what an entry of a rollback takes, beside the copy of its key and value.
 const entryMemory = 160
 
 // targetEntries collects the entries of a rollback.
@@ -22,7 +22,8 @@ type targetEntries struct {
 	*resolver
 	clockSteps system.ClockSteps
 	entries    []entry
-	size       int
+	// size counts the keys and values of entries.
+	size, reservedSize int
 }
 
 // listTargetEntries returns, in key order, the entries that restore the Target. A stored key
@@ -76,18 +77,15 @@ func (t *targetEntries) addEntry(replaced *versions.Replaced, index, nestedTarge
 		return errcode.New(errcode.TooLarge, "the rollback of prefix %q would restore over %d keys or %d bytes; "+
 			"roll back longer prefixes one by one", t.publication.Prefix, maxRestoredCount, versions.MaxUndoSize)
 	}
-	if count := len(t.entries); err == nil && t.reserveMemory != nil && count%reservedEntryCount == 0 {
-		err = t.reserveMemory((count + reservedEntryCount) * entryMemory)
+	if size := t.size + len(t.entries)*entryMemory; err == nil && t.reserveMemory != nil && size > t.reservedSize {
+		t.reservedSize = size + size/4
+		err = t.reserveMemory(t.reservedSize)
 	}
 	return err
 }
 
-const (
-	// maxRestoredCount covers the largest rule set and as many temporary blocks.
-	maxRestoredCount = 2 * kv.MaxTransactionOps
-	// reservedEntryCount is how many entries one reservation adds.
-	reservedEntryCount = 4096
-)
+// maxRestoredCount covers the largest rule set and as many temporary blocks.
+const maxRestoredCount = 2 * kv.MaxTransactionOps
 
 // isOutOfScope reports whether key belongs to a nested rule set, and the rollback keeps those.
 func (r *resolver) isOutOfScope(key []byte) bool {

@@ -1,0 +1,59 @@
+package service
+
+import (
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/service/budget"
+)
+
+// memoryMeter totals the memory that one read holds. A nil memoryMeter counts nothing.
+type memoryMeter struct {
+	// reserve gets each total that exceeds reservedSize.
+	reserve      func(size int) error
+	reservedSize int
+	// systemSize sums the large system records, because a scan of the kept versions holds one of each
+	// version. userSize is the largest decoded user value. retainedSize is set by reserveRetained.
+	systemSize, userSize, retainedSize int
+	// err is the first refusal.
+	err error
+}
+
+// MeterMemory makes r call reserve before it decodes or copies a large value, with the total bytes that it
+// then holds. After a refusal that value is missing, and Err returns the refusal.
+// r is then not safe for concurrent use.
+func (r *Read) MeterMemory(reserve func(size int) error) { r.useMeter(&memoryMeter{reserve: reserve}) }
+
+func (r *Read) useMeter(meter *memoryMeter) {
+	if meter != nil {
+		r.meter, r.view = meter, r.view.WithCopyAdmission(meter.admitCopy)
+	}
+}
+
+func (m *memoryMeter) admitCopy(space kv.Space, size int) bool {
+	switch {
+	case size <= budget.SmallSize:
+		return true
+	case space == kv.System:
+		m.systemSize += size
+	default:
+		m.userSize = max(m.userSize, size)
+	}
+	return m.reserveTotal() == nil
+}
+
+// reserveRetained makes the total include size bytes that the reader keeps.
+func (m *memoryMeter) reserveRetained(size int) error {
+	if m == nil {
+		return nil
+	}
+	m.retainedSize = max(m.retainedSize, size)
+	return m.reserveTotal()
+}
+
+// reserveTotal lets copies take the whole last tier, but only retainedSize can exceed it.
+func (m *memoryMeter) reserveTotal() error {
+	total := max(m.retainedSize, min(m.retainedSize+m.systemSize+m.userSize, budget.MaxSize))
+	if m.err == nil && total > m.reservedSize {
+		m.reservedSize, m.err = total, m.reserve(total)
+	}
+	return m.err
+}
