@@ -57,3 +57,17 @@ func (m *memoryMeter) reserveTotal() error {
 	}
 	return m.err
 }
+
+// reserveLargestValue makes the total include the decoding of any user value within keys. Err reports a refusal.
+func (r *Read) reserveLargestValue(keys kv.Range) {
+	if r.meter == nil {
+		return
+	}
+	size := 0
+	for record := range r.view.ScanRecords(kv.User, keys) {
+		if record.Value.IsCompressed() {
+			size = max(size, record.Value.Size)
+		}
+	}
+	r.meter.admitCopy(kv.User, size)
+}

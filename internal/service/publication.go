@@ -140,6 +140,7 @@ func (s *Service) PreviewRollback(
 	if err != nil {
 		return preview, err
 	}
+	read.reserveLargestValue(kv.PrefixRange(rollback.Prefix)) // A refusal must precede the first call of visit.
 	runPreview := func() (err error) {
 		preview, err = policy.PreviewRollback(read.view, rollback, time.Now().UnixNano(), read.meter.reserveRetained,
 			visit)

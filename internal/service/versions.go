@@ -28,7 +28,7 @@ func (s *Service) FindVersion(
 		return func(visit func(kv.Item) bool) error { return s.scanVoter(ctx, keys, index, batchSize, visit) }, nil
 	}
 	return func(visit func(kv.Item) bool) error {
-		err := scan(visit)
+		err := scan(func(item kv.Item) bool { return current.Err() == nil && visit(item) })
 		return cmp.Or(current.Err(), err)
 	}, err
 }

@@ -43,6 +43,20 @@ func (x *exchange) reserveValue(value codec.Value) error {
 	return x.reserveResponse(value.Size)
 }
 
+// reserveLargestValue precedes a response with the values of keys, which cannot report a refusal once it has started.
+func (x *exchange) reserveLargestValue(read *service.Read, keys [][]byte) error {
+	var largest codec.Value
+	for _, key := range keys {
+		value, _, _, err := read.Get(key)
+		if err != nil {
+			return err
+		} else if value.IsCompressed() && value.Size > largest.Size {
+			largest = value
+		}
+	}
+	return x.reserveValue(largest)
+}
+
 // getItem is read.GetItem within the memory budget.
 func (x *exchange) getItem(read *service.Read, key []byte) (item kv.Item, found bool, err error) {
 	record, found, err := read.GetRecord(key)

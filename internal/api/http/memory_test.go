@@ -1,6 +1,9 @@
 package http
 
 import (
+	"bytes"
+	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +15,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/service/apitypes"
 	"github.com/hulvane/epilog/internal/service/budget"
 )
 
@@ -95,5 +99,49 @@ func TestRollbackPreviewReservesTheValuesThatItRestores(t *testing.T) {
 	if response.Code != http.StatusOK || reservedSize < keyCount*valueSize {
 		t.Errorf("status %d with %d bytes reserved, expected 200 with %d", response.Code, reservedSize,
 			keyCount*valueSize)
+	}
+}
+
+func TestRefusedValueBreaksNoResponse(t *testing.T) {
+	const smallCount, text = 200, "origin=blue;"
+	f, keys, ops := newFixture(t), []string{}, []kv.Op{versions.BuildMarkOp([]byte("rule/"))}
+	f.CommitOps(ops...)
+	for i := range smallCount + 1 {
+		keys = append(keys, fmt.Sprintf("rule/%03d", i))
+		ops = append(ops, blocktest.Put(keys[i], strings.Repeat(text, 100)))
+	}
+	ops[smallCount+1].Value = []byte(strings.Repeat(text, 100_000))
+	f.CommitOps(ops...)
+	f.CommitCompressed(blocktest.Put("sample", strings.Repeat(text, 20)))
+	// The tier has no capacity for the value, and a request whose context has ended does not wait.
+	f.Service.Budget.Reads = budget.NewShare(budget.Tier{MaxSize: budget.MaxSize, Capacity: 1 << 20})
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	sendRequest := func(method, target string, body []byte) (status int, page apitypes.Page) {
+		response := httptest.NewRecorder()
+		f.handler.ServeHTTP(response,
+			httptest.NewRequestWithContext(ended, method, "http://localhost"+target, bytes.NewReader(body)))
+		testutil.RequireNoError(t, json.Unmarshal(response.Body.Bytes(), &page))
+		return response.Code, page
+	}
+	status, page := sendRequest("GET", "/v1/scan?prefix=rule/", nil)
+	if status != http.StatusOK || len(page.Items) != smallCount {
+		t.Fatalf("scan: status %d with %d items, expected 200 with %d", status, len(page.Items), smallCount)
+	}
+	for _, request := range []struct {
+		method, target string
+		body           []byte
+	}{
+		{"GET", "/v1/scan?cursor=" + page.Cursor, nil},
+		{"POST", "/v1/read", apitypes.Marshal(apitypes.ReadRequest{Keys: keys})},
+		{"GET", "/v1/ruleset/rollback?prefix=rule/&to=previous&changes=true", nil},
+	} {
+		if status, _ := sendRequest(request.method, request.target, request.body); status != 429 {
+			t.Errorf("%s: status %d, expected 429", request.target, status)
+		}
+	}
+	f.Service.Budget.Reads = budget.New().Reads
+	if _, rest := sendRequest("GET", "/v1/scan?cursor="+page.Cursor, nil); len(rest.Items) != 1 {
+		t.Errorf("the next page has %d items, expected the large one", len(rest.Items))
 	}
 }

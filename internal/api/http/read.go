@@ -136,6 +136,9 @@ func serveRead(x *exchange) error {
 		return err
 	}
 	defer read.Release()
+	if err := x.reserveLargestValue(&read, keys); err != nil {
+		return err
+	}
 	return x.sendPage(&read, func(page *pageWriter) error {
 		for _, key := range keys {
 			if item, found, err := x.getItem(&read, key); err != nil || found && !page.addItem(item) {

@@ -36,7 +36,7 @@ func (r *scanRequest) applyCursor(cursor string) error {
 	reader := wire.NewReader(decoded)
 	index, prefixLength, key := reader.Uvarint(), reader.Uvarint(), reader.Bytes()
 	switch {
-	case err != nil || reader.Finish() != nil || index == 0 || len(key) > kv.MaxKeySize ||
+	case err != nil || reader.Finish() != nil || index == 0 || len(key) > kv.MaxKeySize+1 ||
 		prefixLength > uint64(len(key)):
 		return errcode.New(errcode.InvalidRequest, "cursor was not returned by a scan")
 	case len(r.prefix) > 0 && !bytes.Equal(r.prefix, key[:prefixLength]):
@@ -70,7 +70,9 @@ func serveScan(x *exchange) error {
 	}
 	defer read.Release()
 	return x.sendPage(&read, func(page *pageWriter) error {
-		return read.ScanBorrowed(options.Keys, x.reserveValue, page.limitItems(read.Index, options))
+		return page.fillFromScan(read.Index, options, func(visit func(kv.Item) bool) error {
+			return read.ScanBorrowed(options.Keys, x.reserveValue, visit)
+		})
 	})
 }
 
@@ -80,25 +82,32 @@ func serveVersionScan(x *exchange, options *scanRequest) error {
 		return err
 	}
 	defer current.Release()
-	current.MeterMemory(x.reserveResponse)
-	scan, err := x.service.FindVersion(x.request.Context(), &current, options.Keys, options.Index, options.limit+1)
+	metered := current // A refusal of memory fails only this copy, so the page can still end.
+	metered.MeterMemory(x.reserveResponse)
+	scan, err := x.service.FindVersion(x.request.Context(), &metered, options.Keys, options.Index, options.limit+1)
 	if err != nil {
 		return err
 	}
 	current.Freshness = service.Freshness{Index: options.Index}
 	x.setFreshness(current.Freshness)
-	return x.sendPage(&current, func(page *pageWriter) error { return scan(page.limitItems(options.Index, options)) })
+	return x.sendPage(&current, func(page *pageWriter) error { return page.fillFromScan(options.Index, options, scan) })
 }
 
-// limitItems returns a visitor that fills the page, then sets its cursor.
-func (p *pageWriter) limitItems(index uint64, options *scanRequest) func(kv.Item) bool {
+// fillFromScan adds the items of scan until the page is full or the memory for the next one
+// is refused, and then sets its cursor.
+func (p *pageWriter) fillFromScan(index uint64, options *scanRequest, scan service.ScanFunc) error {
+	var lastKey []byte
 	size := 0
-	return func(item kv.Item) bool {
+	err := scan(func(item kv.Item) bool {
 		if p.itemCount == options.limit || size >= maxPageSize {
 			p.cursor = encodeCursor(index, len(options.prefix), item.Key)
 			return false
 		}
-		size += len(item.Key) + len(item.Value)
+		size, lastKey = size+len(item.Key)+len(item.Value), append(lastKey[:0], item.Key...)
 		return p.addItem(item)
+	})
+	if errcode.Of(err) == errcode.Overloaded && p.itemCount > 0 {
+		p.cursor, err = encodeCursor(index, len(options.prefix), kv.KeyRange(lastKey).End), nil
 	}
+	return err
 }

@@ -29,6 +29,27 @@ func TestReadsDoNotRefuseALargeWrite(t *testing.T) {
 	c.runScript(authenticate + "SET k " + large + " => +OK")
 	c.runScript("MSET" + strings.Repeat(" k v", unmeteredArgumentCount) + " => +OK")
 	c.runScript("MULTI => +OK\nSET k " + large + " => +QUEUED\nDISCARD => +OK")
+	const commandCount = 3000
+	c.runPipeline("MULTI => +OK\n" + strings.Repeat("SET k v => +QUEUED\n", commandCount) + "EXEC => *[+OK +OK...")
+}
+
+func TestLargeMultiWaitsForTheBudgetAndReturnsItWhenAborted(t *testing.T) {
+	f := startFixture(t, Config{})
+	c, value := f.connect(), strings.Repeat("v", unmeteredBufferSize/2)
+	c.runScript(authenticate + "MULTI => +OK\nSET a " + value + " => +QUEUED")
+	share := f.Service.Budget.WriteBuffers.GetTokenShare(f.Admin.Name())
+	held := budget.Reservation{Share: share}
+	testutil.RequireNoError(t, held.Resize(noWait, kv.MaxValueSize))
+	fillShare(t, share)
+	fillerSize := share.ReservedBytes.Load() - kv.MaxValueSize
+	// A stalled transfer gives way only to a waiter.
+	defer held.AbortOnStall(&budget.ProgressClock{}, 0, held.Release)()
+	c.runScript("SET b " + value + " => +QUEUED\nGET a => -ERR invalid_request...")
+	c.runScript(strings.Repeat("SET c "+value+" => +QUEUED\n", 3))
+	if size := share.ReservedBytes.Load() - fillerSize; size != 0 {
+		t.Errorf("the aborted block holds %d bytes, expected none", size)
+	}
+	c.runScript("EXEC => -EXECABORT...")
 }
 
 func TestAnonymousReadsDoNotRefuseATokensReply(t *testing.T) {

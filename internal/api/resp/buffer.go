@@ -12,7 +12,7 @@ const (
 	// budget, so that large requests and replies cannot starve ordinary ones.
 	unmeteredBufferSize = 64 << 10
 	// maxBufferSize bounds one request, one MULTI block, one reply, and a pipeline whose client does not read.
-	maxBufferSize = 64 << 20
+	maxBufferSize = budget.MaxBufferSize
 )
 
 // noWait has ended, because neither an event loop nor an open read may wait for the budget.

@@ -78,7 +78,9 @@ func (s *session) commitPipeline(commands []writeCommand, waitsForAdmission bool
 // If isDivisible, it leaves a repeated conflict to the caller.
 func (s *session) commitWrites(commands []writeCommand, isDivisible, waitsForAdmission bool) error {
 	// After the commit, a refusal for lack of memory would claim that nothing was applied.
-	if err := s.reply.reserveSpace(len(commands) * maxHeaderSize); err != nil {
+	s.reply.useShare(s.getWriteShare())
+	defer s.reply.useShare(s.readShare)
+	if err := s.reply.waitForSpace(s.server.draining, len(commands)*maxHeaderSize); err != nil {
 		return err
 	}
 	minIndex, conflictCount := s.lastWriteIndex, 0

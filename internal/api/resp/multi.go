@@ -1,6 +1,10 @@
 package resp
 
-import "github.com/hulvane/epilog/internal/model/errcode"
+import (
+	"context"
+
+	"github.com/hulvane/epilog/internal/model/errcode"
+)
 
 // multiBlock is the commands between MULTI and EXEC. They are either all reads,
 // which see one index, or all writes, which commit as one transaction.
@@ -42,17 +46,22 @@ func (s *session) queueCommand(selected *command, encoded []byte, lookupErr erro
 	err := lookupErr
 	if err == nil {
 		s.multi.requests.useShare(s.selectShare(encoded))
-		err = s.multi.addRequest(selected.class, encoded, len(s.parser.arguments))
+		ctx := noWait
+		if selected.class == classWrite { // No event loop runs a write.
+			ctx = s.server.draining
+		}
+		err = s.multi.addRequest(ctx, selected.class, encoded, len(s.parser.arguments))
 	}
 	if err != nil {
 		s.multi.isAborted = true
+		s.multi.requests.discardAll()
 		return err
 	}
 	s.reply.writeLine("+QUEUED")
 	return nil
 }
 
-func (m *multiBlock) addRequest(class commandClass, encoded []byte, argumentCount int) error {
+func (m *multiBlock) addRequest(ctx context.Context, class commandClass, encoded []byte, argumentCount int) error {
 	switch {
 	case class != classLookup && class != classRange && class != classWrite:
 		return errcode.New(errcode.InvalidRequest, "only commands that read or write keys are allowed inside MULTI")
@@ -61,8 +70,10 @@ func (m *multiBlock) addRequest(class commandClass, encoded []byte, argumentCoun
 			"a MULTI block cannot mix reads and writes; use POST /v1/txn for a conditional transaction")
 	case m.argumentCount+argumentCount > maxArgumentCount:
 		return errcode.New(errcode.TooLarge, "the MULTI block is over the limit of %d arguments", maxArgumentCount)
+	case m.isAborted:
+		return nil
 	}
-	if err := m.requests.reserveSpace(len(encoded)); err != nil {
+	if err := m.requests.waitForSpace(ctx, len(encoded)); err != nil {
 		return err
 	}
 	m.requests.data, m.isWrite = append(m.requests.data, encoded...), class == classWrite

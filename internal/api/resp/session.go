@@ -67,6 +67,10 @@ func (s *session) selectShare(input []byte) *budget.Share {
 	if s.caller == nil || s.caller.CheckWriter() != nil || !isWriteRequest(input) {
 		return s.readShare
 	}
+	return s.getWriteShare()
+}
+
+func (s *session) getWriteShare() *budget.Share {
 	return s.server.service.Budget.WriteBuffers.GetTokenShare(s.caller.Name())
 }
 
@@ -76,7 +80,7 @@ func (s *session) releaseBuffers() {
 }
 
 // executeRequests executes the complete requests at the start of input, until
-// the replies reach flushSize. It returns the number of bytes consumed.
+// the replies reach flushSize or are charged to a budget. It returns the number of bytes consumed.
 func (s *session) executeRequests(input []byte) (consumed int) {
 	totalCount := 0
 	s.reply.useShare(s.readShare) // An event loop lends its buffer to each session in turn.
@@ -93,6 +97,9 @@ func (s *session) executeRequests(input []byte) (consumed int) {
 		totalCount += count
 		if s.writes.isFull() {
 			s.flushWrites()
+		}
+		if s.reply.reservation.Size() > 0 {
+			break // The next reply may belong to another share.
 		}
 	}
 	s.flushWrites()

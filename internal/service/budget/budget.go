@@ -20,6 +20,8 @@ const (
 	SmallSize = 64 << 10
 	// MaxSize is the largest reservation. It holds the largest transaction with the overhead of its items.
 	MaxSize = 384 << 20
+	// MaxBufferSize is the largest reservation in WriteBuffers.
+	MaxBufferSize = 64 << 20
 	// OpMemory is what an operation or a condition of a request takes, beside its key and value.
 	OpMemory = 320
 	// minCharge accounts for the fixed cost of a request.
@@ -44,7 +46,9 @@ func New() Budget {
 			Tier{MaxSize, 0, MaxSize}),
 		Writes: NewShare(Tier{SmallSize, minCharge, 32 << 20}, Tier{kv.MaxValueSize, minLargeWriteCharge, 64 << 20},
 			Tier{MaxSize, minLargeWriteCharge, MaxSize}),
-		WriteBuffers: NewShare(Tier{kv.MaxValueSize, 0, 128 << 20}, Tier{128 << 20, 0, 128 << 20}),
+		// A buffer that cannot grow in the second tier moves to the last, where it never waits again.
+		WriteBuffers: NewShare(Tier{kv.MaxValueSize, 0, 128 << 20}, Tier{MaxBufferSize, 0, 4 * MaxBufferSize},
+			Tier{MaxBufferSize, MaxBufferSize, 2 * MaxBufferSize}),
 	}
 }
 

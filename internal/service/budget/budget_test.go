@@ -144,3 +144,28 @@ func TestOneTokenLeavesRoomInEachTier(t *testing.T) {
 		})
 	}
 }
+
+func TestWriteBuffersThatGrowTogetherAllFinish(t *testing.T) {
+	for _, writerCount := range []int{4, 8, 16, 32} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			share, results := New().WriteBuffers, make(chan error)
+			for range writerCount {
+				go func() {
+					held := Reservation{Share: share}
+					var err error
+					for size := SmallSize; size <= MaxBufferSize && err == nil; size *= 2 {
+						err = held.Resize(t.Context(), size)
+						time.Sleep(50 * time.Millisecond)
+					}
+					held.Release()
+					results <- err
+				}()
+			}
+			for range writerCount {
+				if err := <-results; err != nil {
+					t.Errorf("one of %d writers: %v", writerCount, err)
+				}
+			}
+		})
+	}
+}
