@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,30 +24,39 @@ import (
 // The name of a backup in the data directory has the index of its state between these.
 const lostWritesPrefix, lostWritesSuffix = "lost-writes-", ".backup"
 
-// holdsLostWrites reports whether the state at position may be the only copy of writes that next
+// holdsLostWrites reports whether replaced may be the only copy of writes that next
 // lacks. A restore discards writes on purpose, so then only a voter's state counts: it may have
 // acknowledged some that the operator could not know of.
-func (n *Node) holdsLostWrites(position block.Position, next *store.View) (bool, error) {
-	if n.divergence.hasDiverged(n.store) {
+func (n *Node) holdsLostWrites(replaced, next *store.View) (bool, error) {
+	position := replaced.Position()
+	// A damaged state proves nothing, and saveLostWrites reports it.
+	local, localErr := loadLineage(replaced)
+	later, err := n.fetchLaterLineage(position, next)
+	if n.divergence.hasDiverged(n.store) && !local.IsContainedIn(position.Index, position.Hash.String(), later) ||
+		localErr == nil && len(later.TermStarts) > 0 && local.HasForked(position.Index, later) {
 		return true, nil
 	}
-	restores, err := n.listLaterRestores(position.History, next)
-	isDiscarded := slices.ContainsFunc(restores, func(restore system.Restore) bool {
+	isDiscarded := slices.ContainsFunc(later.Restores, func(restore system.Restore) bool {
 		return position.History == restore.DiscardedHistory && position.Index <= restore.DiscardedIndex
 	})
-	return !isDiscarded && slices.ContainsFunc(restores, func(restore system.Restore) bool {
+	return !isDiscarded && slices.ContainsFunc(later.Restores, func(restore system.Restore) bool {
 		return restore.HasLost(position.Index) && (restore.IsVouch || n.config.Role == peer.Voter)
 	}), err
 }
 
-// listLaterRestores returns the restores that led to next, unless that is in history. If next is
-// nil, it asks other nodes for those of the highest known history.
-func (n *Node) listLaterRestores(history uint64, next *store.View) (restores []system.Restore, err error) {
-	if next != nil && next.Position().History > history {
-		err = next.Guard(func() (err error) { restores, err = system.Restores.List(next); return err })
+func loadLineage(view *store.View) (lineage system.Lineage, err error) {
+	err = view.Guard(func() (err error) { lineage, err = system.LoadLineage(view); return err })
+	if err = cmp.Or(err, view.Err()); err != nil {
+		return system.Lineage{}, err
 	}
-	if next != nil || n.getKnownHistory() == history {
-		return restores, err
+	return lineage, nil
+}
+
+// fetchLaterLineage returns the Lineage of next. If next is nil, it asks other nodes for that of
+// the highest known history, beyond position.
+func (n *Node) fetchLaterLineage(position block.Position, next *store.View) (system.Lineage, error) {
+	if next != nil {
+		return loadLineage(next)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), service.DefaultReadTimeout)
 	defer cancel()
@@ -59,7 +69,12 @@ func (n *Node) listLaterRestores(history uint64, next *store.View) (restores []s
 	for _, parent := range n.gossip.Stats().Parents { // A restore may have moved the voters.
 		addresses = append(addresses, parent.Address)
 	}
-	return n.fleet.FetchRestores(ctx, n.getKnownHistory(), addresses)
+	history := n.getKnownHistory()
+	lineage, err := n.fleet.FetchLineage(ctx, history, position.Index+1, addresses)
+	if history == position.History {
+		return lineage, nil // A repair must not wait for a node with a later index, which may not exist.
+	}
+	return lineage, err
 }
 
 // saveLostWrites is store.Options.BeforeReplace. It writes a backup of replaced if that holds lost writes.
@@ -69,7 +84,7 @@ func (n *Node) saveLostWrites(replaced, next *store.View) error {
 		// It is about to find that it is deposed, or that its log is incomplete.
 		return errors.New("the leader's state cannot be behind a snapshot")
 	}
-	if isLost, err := n.holdsLostWrites(position, next); err != nil || !isLost {
+	if isLost, err := n.holdsLostWrites(replaced, next); err != nil || !isLost {
 		return err
 	}
 	path := filepath.Join(n.config.DataDirectory, fmt.Sprint(lostWritesPrefix, position.Index, lostWritesSuffix))

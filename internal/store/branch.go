@@ -125,6 +125,7 @@ func (s *Store) buildBranchView(
 		return nil, 0, fmt.Errorf("the log ends at block %d, expected %d: %w", g.head.Sequence, head.Sequence, ErrGap)
 	}
 	restore := system.Restore{BackupIndex: g.head.Index, IsVouch: true}
+	start := system.TermStart{Index: g.head.Index, BlockHash: g.head.Hash.String(), Time: options.Now.UnixNano()}
 	for _, pending := range options.Pending {
 		if !pending.Follows(g.head) {
 			continue
@@ -138,14 +139,16 @@ func (s *Store) buildBranchView(
 	}
 	g.publishView()
 	view = g.view.Load()
+	var ops []kv.Op
 	if err := view.Guard(func() error {
 		voterSet, _, err := system.VoterSets.Get(view, "")
 		restore.FirstIndex, restore.Voters = history*system.IndexesPerHistory, voterSet.Voters
+		ops = append(start.BuildOps(view), system.PutRestore(history, restore))
 		return err
 	}); err != nil {
 		return nil, 0, err
 	}
-	body := &block.Body{Transactions: []block.Transaction{{Ops: []kv.Op{system.PutRestore(history, restore)}}}}
+	body := &block.Body{Transactions: []block.Transaction{{Ops: ops}}}
 	err = g.applyBlock(block.Seal(g.head, options.Term, g.headTime, body, options.Signer))
 	g.publishView()
 	return g.view.Load(), history, err

@@ -26,8 +26,8 @@ const (
 	methodScan
 	// methodCheckToken fails unless secretHash is that of a valid token.
 	methodCheckToken
-	// methodRestores returns the records of restores as JSON, if the history is at least index.
-	methodRestores
+	// methodLineage returns the system.Lineage as JSON, if the history is at least index, and the index at least limit.
+	methodLineage
 	// methodLoadRenderers returns the caller's copy of its registered renderers, which methodStoreRenderers replaces.
 	methodLoadRenderers
 	methodStoreRenderers
@@ -101,8 +101,8 @@ func (f *Fleet) handleCall(ctx context.Context, caller transport.Identity, encod
 			err = errcode.New(errcode.NotReady, "%s", status.NotReadyReason)
 		}
 		return response, err
-	case methodRestores:
-		return f.appendRestores(response, decoded.index)
+	case methodLineage:
+		return f.appendLineage(response, decoded.index, decoded.limit)
 	case methodCheckToken:
 		return response, f.checkLocalToken(decoded.secretHash)
 	default:

@@ -11,26 +11,27 @@ import (
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
-// FetchRestores returns the restores that led to history, from the first of the nodes at
-// addresses that has it. Otherwise it returns none if a node of an earlier release has refused.
-func (f *Fleet) FetchRestores(
-	ctx context.Context, history uint64, addresses []netip.AddrPort,
-) ([]system.Restore, error) {
+// FetchLineage returns the Lineage of the first of the nodes at addresses that has reached history
+// and minIndex. Otherwise it returns an empty one if a node of an earlier release has refused.
+func (f *Fleet) FetchLineage(
+	ctx context.Context, history, minIndex uint64, addresses []netip.AddrPort,
+) (system.Lineage, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	type result struct {
-		restores []system.Restore
-		err      error
+		lineage system.Lineage
+		err     error
 	}
 	results := make(chan result, len(addresses))
 	for _, address := range addresses {
 		go func() {
 			var fetched result
-			response, err := f.callAddress(ctx, "", address, request{method: methodRestores, index: history})
+			response, err := f.callAddress(ctx, "", address,
+				request{method: methodLineage, index: history, limit: minIndex})
 			if fetched.err = err; err == nil {
 				reader := wire.NewReader(response)
 				reader.Text() // Any node of the history will do.
-				fetched.err = json.Unmarshal(reader.Rest(), &fetched.restores)
+				fetched.err = json.Unmarshal(reader.Rest(), &fetched.lineage)
 			}
 			results <- fetched
 		}()
@@ -39,25 +40,27 @@ func (f *Fleet) FetchRestores(
 	for range addresses {
 		fetched := <-results
 		if fetched.err == nil {
-			return fetched.restores, nil
+			return fetched.lineage, nil
 		}
 		isUnknownMethod = isUnknownMethod || errcode.Of(fetched.err) == errcode.InvalidRequest
 	}
 	if isUnknownMethod {
-		return nil, nil
+		return system.Lineage{}, nil
 	}
-	return nil, fmt.Errorf("none of %d nodes has reported which indexes history %d has lost", len(addresses), history)
+	return system.Lineage{}, fmt.Errorf("none of %d nodes has reported which indexes history %d has lost",
+		len(addresses), history)
 }
 
-func (f *Fleet) appendRestores(response []byte, history uint64) ([]byte, error) {
+func (f *Fleet) appendLineage(response []byte, history, minIndex uint64) ([]byte, error) {
 	view := f.config.Store.Acquire()
 	defer view.Release()
-	if actual := view.Position().History; actual < history {
-		return nil, errcode.New(errcode.NotReady, "%s is in history %d, expected %d", f.config.Name, actual, history)
+	if actual := view.Position(); actual.History < history || actual.Index < minIndex {
+		return nil, errcode.New(errcode.NotReady, "%s is at index %d of history %d, expected index %d of history %d",
+			f.config.Name, actual.Index, actual.History, minIndex, history)
 	}
 	err := view.Guard(func() error {
-		restores, err := system.Restores.List(view)
-		encoded, _ := json.Marshal(restores) // It has no value that JSON lacks.
+		lineage, err := system.LoadLineage(view)
+		encoded, _ := json.Marshal(lineage) // It has no value that JSON lacks.
 		response = append(response, encoded...)
 		return err
 	})

@@ -1,0 +1,85 @@
+package system
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+const (
+	// TermStarts holds the newest maxTermStartCount records, ordered by index and time. They show
+	// where two states have forked, after the blocks between them are trimmed.
+	TermStarts        Table[TermStart] = "term-start/"
+	maxTermStartCount                  = 1024
+)
+
+// TermStart identifies the state from which a leader continued. A voter that returns to an old
+// machine image starts a term there, so the two sides of a fork have different records.
+type TermStart struct {
+	// Index and BlockHash are those of the state's position.
+	Index     uint64 `json:"index"`
+	BlockHash string `json:"block_hash"`
+	// Time is the block time of the term's first block.
+	Time int64 `json:"time"`
+}
+
+// BuildOps returns the operations that add s to state, and delete the record that it displaces.
+func (s TermStart) BuildOps(state kv.Reader) []kv.Op {
+	ops := []kv.Op{TermStarts.Put(fmt.Sprintf("%020d/%020d", s.Index, s.Time), s)}
+	var oldestKey []byte
+	count := 0
+	for item := range state.Scan(kv.System, TermStarts.Range()) {
+		if count++; count == 1 {
+			oldestKey = slices.Clone(item.Key)
+		}
+	}
+	if count >= maxTermStartCount {
+		ops = append(ops, kv.Op{Kind: kv.Delete, Space: kv.System, Key: oldestKey})
+	}
+	return ops
+}
+
+func (s TermStart) compare(other TermStart) int {
+	return cmp.Or(cmp.Compare(s.Index, other.Index), cmp.Compare(s.Time, other.Time))
+}
+
+// Lineage is what a state records about the leaders, restores and vouches that led to it.
+type Lineage struct {
+	Restores   []Restore   `json:"restores"`
+	TermStarts []TermStart `json:"term_starts"`
+}
+
+// LoadLineage returns the Lineage of state.
+func LoadLineage(state kv.Reader) (Lineage, error) {
+	restores, restoreErr := Restores.List(state)
+	termStarts, termErr := TermStarts.List(state)
+	return Lineage{Restores: restores, TermStarts: termStarts}, errors.Join(restoreErr, termErr)
+}
+
+// HasForked reports whether the records prove that the state of l, at index, has a write that the state of later
+// lacks. It ignores the writes that a restore or a vouch has recorded as lost. later must have reached index.
+func (l Lineage) HasForked(index uint64, later Lineage) bool {
+	restores := slices.Concat(l.Restores, later.Restores)
+	isDeleted := func(start TermStart, from []TermStart) bool {
+		return len(from) >= maxTermStartCount && start.compare(from[0]) < 0
+	}
+	hasUnsharedStart := func(starts, others []TermStart) bool {
+		return slices.ContainsFunc(starts, func(start TermStart) bool {
+			return start.Index < index && CheckIndex(restores, start.Index+1) == nil &&
+				!isDeleted(start, others) && !slices.Contains(others, start)
+		})
+	}
+	return hasUnsharedStart(l.TermStarts, later.TermStarts) || hasUnsharedStart(later.TermStarts, l.TermStarts)
+}
+
+// IsContainedIn reports whether the records prove that the state of later has every write of the state
+// of l, whose position has index and blockHash: a term of later has started from a block of l with that index.
+func (l Lineage) IsContainedIn(index uint64, blockHash string, later Lineage) bool {
+	return slices.ContainsFunc(later.TermStarts, func(start TermStart) bool {
+		hasSameBlock := func(own TermStart) bool { return own.BlockHash == start.BlockHash }
+		return start.Index == index && (start.BlockHash == blockHash || slices.ContainsFunc(l.TermStarts, hasSameBlock))
+	})
+}

@@ -1,0 +1,103 @@
+package recovery_test
+
+import (
+	"crypto/rand"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/devcluster"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+// startWithImage starts a voter and a replica that retain little log. restoreImage rolls the stopped voter back.
+func startWithImage(t *testing.T) (cluster *testcluster.Cluster, restoreImage func()) {
+	cluster = testcluster.Start(t, 1, 1)
+	cluster.RequireCommit("put", "key", "kept")
+	killNodes(cluster)
+	for _, node := range cluster.Nodes {
+		node.Command = testcluster.ReplaceFlags(node.Command, "--log-retention", "1s")
+	}
+	restoreImage = saveMachineImage(t, cluster.Nodes[0])
+	testcluster.StartNodes(t, cluster.Nodes...)
+	return cluster, restoreImage
+}
+
+// trimLog writes until node has removed the segment of its log that holds the next write.
+func trimLog(t *testing.T, cluster *testcluster.Cluster, node *devcluster.Node) {
+	index := cluster.RequireCommit("put", "key", "current", "--endpoints", cluster.Nodes[0].HTTP)
+	cluster.RequireSuccess("get", "key", "--min-index", index, "--endpoints", node.HTTP)
+	segments, err := filepath.Glob(filepath.Join(node.DataDirectory, "store", "*", "log", "*.log"))
+	testutil.RequireNoError(t, err)
+	connection, value := cluster.NewClient(cluster.Nodes[0]), make([]byte, 256<<10)
+	testcluster.WaitUntil(t, node.Name+" trims its log", func() bool {
+		_, _ = rand.Read(value) // It never fails.
+		_, err := connection.Put(t.Context(), "key", value)
+		testutil.RequireNoError(t, err)
+		_, err = os.Stat(segments[len(segments)-1])
+		return errors.Is(err, os.ErrNotExist)
+	})
+	node.Stop() // Gossip keeps the recent blocks in memory.
+	testcluster.StartNodes(t, node)
+}
+
+func waitForSnapshot(t *testing.T, cluster *testcluster.Cluster, node *devcluster.Node) {
+	testcluster.WaitUntil(t, node.Name+" installs a snapshot", func() bool {
+		status, err := cluster.NewClient(node).GetStatus(t.Context())
+		return err == nil && status.SnapshotsInstalled > 0
+	})
+}
+
+func listLostWrites(t *testing.T, node *devcluster.Node) []string {
+	backups, err := filepath.Glob(filepath.Join(node.DataDirectory, "lost-writes-*"))
+	testutil.RequireNoError(t, err)
+	return backups
+}
+
+func TestReplicaThatWasDownThroughoutAForkSavesItsWrites(t *testing.T) {
+	t.Parallel()
+	for name, isForked := range map[string]bool{"fork": true, "no fork": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, restoreImage := startWithImage(t)
+			voter, replica := cluster.Nodes[0], cluster.Nodes[1]
+			lostIndex := cluster.RequireCommit("put", "other", "lost")
+			cluster.RequireSuccess("wait", lostIndex)
+			killNodes(cluster)
+			if isForked {
+				restoreImage()
+			}
+			testcluster.StartNodes(t, voter)
+			trimLog(t, cluster, voter)
+			testutil.RequireNoError(t, replica.Start())
+			waitForSnapshot(t, cluster, replica)
+			backups := listLostWrites(t, replica)
+			if isSaved := len(backups) > 0; isSaved != isForked {
+				t.Fatalf("backups = %q, expected one only after a fork", backups)
+			} else if isSaved {
+				cluster.RequireExit(0, "2 keys at index "+lostIndex, "backup", "verify", backups[0])
+			}
+		})
+	}
+}
+
+func TestRolledBackVoterWithoutWritesOfItsOwnSavesNothing(t *testing.T) {
+	t.Parallel()
+	cluster, restoreImage := startWithImage(t)
+	voter, replica := cluster.Nodes[0], cluster.Nodes[1]
+	trimLog(t, cluster, replica)
+	voter.Kill()
+	restoreImage()
+	testutil.RequireNoError(t, voter.Start())
+	waitForSnapshot(t, cluster, voter)
+	testcluster.WaitUntil(t, "the voter stops voting", func() bool { return hasIncompleteLog(t, voter) })
+	voter.Stop()
+	vouchFor(cluster, voter)
+	testcluster.StartNodes(t, voter)
+	cluster.RequireCommit("put", "key", "after", "--retry-timeout", "1m")
+	if backups := listLostWrites(t, voter); len(backups) > 0 {
+		t.Errorf("backups = %q, expected none", backups)
+	}
+}
