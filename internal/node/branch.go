@@ -6,6 +6,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/store"
@@ -24,26 +25,23 @@ const (
 func (n *Node) prepareBranch(
 	ctx context.Context, request *consensus.BranchRequest,
 ) (branch consensus.Branch, err error) {
-	type progress struct {
-		head          block.Position
-		receivedBytes uint64
-	}
-	var last progress
+	var head block.Position
 	for startTime, progressTime := time.Now(), time.Now(); ; {
 		if !syncutil.Sleep(ctx, readinessInterval) {
 			return branch, ctx.Err()
 		}
-		current := progress{n.store.Head(), n.catchup.Progress().ReceivedBytes}
-		if current != last {
-			last, progressTime = current, time.Now()
+		// A full disk says nothing about the holders, and has an alarm of its own.
+		isWorking := n.catchup.Progress().IsWorking() || store.IsDiskFull(n.applier.Stats().Failure)
+		if current := n.store.Head(); current != head || isWorking {
+			head, progressTime = current, time.Now()
 		}
 		known := n.gossip.KnownHead()
-		if known.Compare(current.head) <= 0 && time.Since(startTime) >= branchDiscoveryDuration {
+		if known.Compare(head) <= 0 && time.Since(startTime) >= branchDiscoveryDuration {
 			break
 		}
 		if time.Since(progressTime) >= branchStallTimeout {
 			n.config.Logger.Error("no node supplies the newest known writes, so the new history loses them",
-				"index", current.head.Index, "known_index", known.Index)
+				"index", head.Index, "known_index", known.Index)
 			break
 		}
 	}
@@ -52,6 +50,7 @@ func (n *Node) prepareBranch(
 	}
 	branch.First, err = n.store.PrepareBranch(ctx, store.BranchOptions{
 		Pending: request.Pending, Term: request.Term, Now: time.Now(), Signer: n.credentials,
+		IsIndexRecorded: sequencer.IsIndexRecorded,
 	})
 	return branch, err
 }

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -26,7 +27,10 @@ const (
 type BranchOptions struct {
 	// Pending are consecutive blocks of the Raft log. The branch includes those that continue the
 	// store. Their indexes count as lost, because the lost voters may have committed other blocks instead.
+	// So their transactions take indexes of the new history, after the last block that IsIndexRecorded.
 	Pending []*block.Block
+	// IsIndexRecorded reports whether the values of system records may name the index of a transaction.
+	IsIndexRecorded func(block.Transaction) bool
 	// Term is that of the leader. It makes the history differ from that of any other leader's branch.
 	Term   uint64
 	Now    time.Time
@@ -56,7 +60,7 @@ func (s *Store) writeBranch(ctx context.Context, directory string, options Branc
 	}
 	// Sequences continue, because they order the request records.
 	position := view.position
-	position.History, position.Index = history, history*system.IndexesPerHistory
+	position.History, position.Index = history, max(position.Index, history*system.IndexesPerHistory)
 	manifest, err := s.writeBranchCheckpoint(ctx, filepath.Join(directory, chunksName), view, position)
 	if err != nil {
 		return nil, err
@@ -126,15 +130,7 @@ func (s *Store) buildBranchView(
 	}
 	restore := system.Restore{BackupIndex: g.head.Index, IsVouch: true}
 	start := system.TermStart{Index: g.head.Index, BlockHash: g.head.Hash.String(), Time: options.Now.UnixNano()}
-	for _, pending := range options.Pending {
-		if !pending.Follows(g.head) {
-			continue
-		}
-		if err := g.applyBlock(pending); err != nil {
-			return nil, 0, err
-		}
-	}
-	if history, err = chooseBranchHistory(g.head, time.Unix(0, g.headTime), options); err != nil {
+	if history, err = g.applyPendingBlocks(options); err != nil {
 		return nil, 0, err
 	}
 	g.publishView()
@@ -152,6 +148,39 @@ func (s *Store) buildBranchView(
 	err = g.applyBlock(block.Seal(g.head, options.Term, g.headTime, body, options.Signer))
 	g.publishView()
 	return g.view.Load(), history, err
+}
+
+// applyPendingBlocks applies those of options.Pending that continue g, and returns the history of the branch.
+func (g *generation) applyPendingBlocks(options BranchOptions) (history uint64, err error) {
+	var blocks []*block.Block
+	var bodies []*block.Body
+	head, headTime, unchangedCount := g.head, g.headTime, 0
+	for _, pending := range options.Pending {
+		if !pending.Follows(head) {
+			continue
+		}
+		body, err := pending.DecodeBody()
+		if err != nil {
+			return 0, err
+		}
+		blocks, bodies, head, headTime = append(blocks, pending), append(bodies, body), pending.Position(), pending.Time
+		if slices.ContainsFunc(body.Transactions, options.IsIndexRecorded) {
+			unchangedCount = len(blocks)
+		}
+	}
+	if history, err = chooseBranchHistory(head, time.Unix(0, headTime), options); err != nil {
+		return 0, err
+	}
+	for i, pending := range blocks {
+		if previous := g.head; i >= unchangedCount {
+			previous.Index = max(previous.Index, history*system.IndexesPerHistory)
+			pending = block.Seal(previous, pending.Term, pending.Time, bodies[i], options.Signer)
+		}
+		if err := g.applyBlock(pending); err != nil {
+			return 0, err
+		}
+	}
+	return history, nil
 }
 
 func chooseBranchHistory(head block.Position, headTime time.Time, options BranchOptions) (uint64, error) {

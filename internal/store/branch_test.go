@@ -34,6 +34,7 @@ func TestPreparedBranchSurvivesPowerLoss(t *testing.T) {
 	first, err := s.PrepareBranch(t.Context(), BranchOptions{
 		Pending: []*block.Block{pending, sealPut(head, view.Time(), "of another chain")},
 		Term:    3, Now: branchTime, Signer: blocktest.Key{},
+		IsIndexRecorded: func(block.Transaction) bool { return true },
 	})
 	requireNoError(t, err)
 	requireNoError(t, s.InstallBranch(t.Context(), head.History))
@@ -65,6 +66,31 @@ func TestPreparedBranchSurvivesPowerLoss(t *testing.T) {
 	failure = nil
 	requireNoError(t, installer.Finish(t.Context(), nil))
 	requireItems(t, "the snapshot", slices.Collect(s.Acquire().Scan(kv.User, kv.Range{})), expected)
+}
+
+func TestPendingWritesTakeIndexesOfTheBranch(t *testing.T) {
+	t.Parallel()
+	s, m := openStore(t, Options{Directory: t.TempDir(), Voter: true}), newModel(1)
+	addCertifiedCheckpoint(t, s, m, 20)
+	var pending []*block.Block
+	previous, keys := s.Head(), []string{"pending-1", "recorded", "pending-2", "pending-3"}
+	for i, key := range keys {
+		pending = append(pending, sealPut(previous, s.Acquire().Time(), key))
+		previous = pending[i].Position()
+	}
+	first, err := s.PrepareBranch(t.Context(), BranchOptions{
+		Pending: pending, Term: 3, Now: branchTime, Signer: blocktest.Key{},
+		IsIndexRecorded: func(transaction block.Transaction) bool { return string(transaction.Ops[0].Key) == "recorded" },
+	})
+	requireNoError(t, err)
+	requireNoError(t, s.InstallBranch(t.Context(), first.History))
+	view, firstIndex := reopenStore(t, s).Acquire(), first.History*system.IndexesPerHistory
+	for i, expected := range []uint64{pending[0].Index, pending[1].Index, firstIndex + 1, firstIndex + 2} {
+		item, _ := view.GetItem(kv.User, []byte(keys[i]))
+		requireEqual(t, "ModIndex of "+keys[i], item.ModIndex, expected)
+		requireEqual(t, "CreateIndex of "+keys[i], item.CreateIndex, expected)
+	}
+	requireEqual(t, "index", view.Position().Index, firstIndex+2)
 }
 
 func TestBranchOfAnotherLeaderIsNotInstalled(t *testing.T) {

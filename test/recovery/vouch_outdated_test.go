@@ -1,9 +1,14 @@
 package recovery_test
 
 import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -101,4 +106,48 @@ func TestVouchKeepsMemberChangesThatNoRaftLogHas(t *testing.T) {
 	}
 	testcluster.StartNodes(t, added)
 	waitForVoters(t, cluster, added)
+}
+
+// The write is in the Raft log of a leader without a majority, at an index that the majority may have used otherwise.
+func TestVouchGivesAnUncommittedWriteANewIndex(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 2, 0)
+	survivor, vouched := cluster.Nodes[0], cluster.Nodes[1]
+	var lastIndex string
+	testcluster.WaitUntil(t, "the leader has proposed a write that cannot commit", func() bool {
+		if cluster.RunCommand("member", "transfer", survivor.Name).ExitCode != 0 {
+			return false
+		}
+		lastIndex = cluster.RequireCommit("put", "key", "committed", "--retry-timeout", "1m")
+		vouched.Signal(syscall.SIGSTOP)
+		// The command would repeat the request, and report the last attempt's refusal.
+		request, err := http.NewRequest(http.MethodPut, "http://"+survivor.HTTP+"/v1/kv/key?timeout=5s",
+			strings.NewReader("uncommitted"))
+		testutil.RequireNoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+cluster.AdminToken)
+		response, err := http.DefaultClient.Do(request)
+		testutil.RequireNoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		testutil.RequireNoError(t, errors.Join(err, response.Body.Close()))
+		isProposed := strings.Contains(string(body), "after proposing the write")
+		if !isProposed {
+			vouched.Signal(syscall.SIGCONT)
+		}
+		return isProposed
+	})
+	vouched.Kill()
+	testutil.RequireNoError(t, os.RemoveAll(vouched.DataDirectory))
+	vouchFor(cluster, vouched)
+	testcluster.StartNodes(t, vouched)
+	cluster.RequireCommit("put", "other", "value", "--retry-timeout", "1m")
+	cluster.RequireExit(0, "uncommitted", "get", "key", "--linearizable")
+	var item struct {
+		ModIndex json.Number `json:"mod_index"`
+	}
+	testutil.RequireNoError(t,
+		json.Unmarshal([]byte(cluster.RequireSuccess("get", "key", "--linearizable", "--json")), &item))
+	if parseIndex(t, item.ModIndex.String()) == parseIndex(t, lastIndex)+1 {
+		t.Errorf("mod_index = %s, expected an index of the new history", item.ModIndex)
+	}
+	cluster.RequireSuccess("get", "key", "--min-index", item.ModIndex.String())
 }

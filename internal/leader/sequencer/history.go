@@ -2,8 +2,11 @@ package sequencer
 
 import (
 	"cmp"
+	"slices"
 
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
@@ -33,6 +36,29 @@ func (c *Core) checkHistory(request *txn.Request) (err error) {
 		if condition.Target == txn.ModIndex && condition.Comparison == txn.Less && condition.Number > 0 {
 			checkIndex(condition.Number - 1)
 		}
+		if c.matchesLostIndex(condition) {
+			checkIndex(condition.Number)
+		}
 	}
 	return err
+}
+
+// matchesLostIndex reports whether condition names a lost index that its key still has after a vouch.
+// The caller may have that index from another write, which the lost voters acknowledged.
+func (c *Core) matchesLostIndex(condition *txn.Condition) bool {
+	if condition.Space != kv.User ||
+		!slices.ContainsFunc(c.restores, func(restore system.Restore) bool { return restore.HasLost(condition.Number) }) {
+		return false
+	}
+	item, _ := c.state.GetItem(kv.User, condition.Keys.Start)
+	return condition.Target == txn.ModIndex && condition.Number == item.ModIndex ||
+		condition.Target == txn.CreateIndex && condition.Number == item.CreateIndex
+}
+
+// IsIndexRecorded reports whether the values of system records, of transaction or of later ones, may
+// name its index or an earlier one in a way that decides a later result. A vouch must then keep these indexes.
+func IsIndexRecorded(transaction block.Transaction) bool {
+	return transaction.Staged != nil || slices.ContainsFunc(transaction.Ops, func(op kv.Op) bool {
+		return !versions.IsEditOp(&op)
+	})
 }

@@ -35,3 +35,25 @@ func TestLeaderRefusesConditionsOnLostIndexes(t *testing.T) {
 		t.Error("a condition on indexes of this history failed")
 	}
 }
+
+// A vouch has kept the key with its lost index, which the lost voters may have given to another write.
+func TestLeaderRefusesConditionThatMatchesALostIndex(t *testing.T) {
+	const firstIndex = 100
+	h := newHarness(t)
+	backupIndex := h.state.Position().Index
+	h.writeOps(blocktest.Put("lock", "1"), system.PutRestore(2, system.Restore{
+		BackupIndex: backupIndex, FirstIndex: firstIndex, IsVouch: true,
+	}))
+	lostIndex := h.state.Position().Index
+	h.state = h.state.StartHistory(block.Position{History: 2, Sequence: h.state.Position().Sequence, Index: firstIndex})
+	h.electLeader(2)
+	swap := txn.Request{
+		Conditions: []txn.Condition{txn.RequireModIndex(kv.User, []byte("lock"), lostIndex)},
+		Ops:        []kv.Op{blocktest.Put("lock", "2")},
+	}
+	h.expectCode(swap, errcode.HistoryMismatch)
+	h.writeOps(blocktest.Put("lock", "3"))
+	if result := h.expectCode(swap, ""); !result.ConditionFailed {
+		t.Error("the condition on the lost index holds after the key was written again")
+	}
+}

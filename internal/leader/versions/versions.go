@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"iter"
@@ -117,6 +118,15 @@ var marksRange = Marks.Range()
 
 // CounterRange returns the system key that every new version of prefix changes.
 func CounterRange(prefix []byte) kv.Range { return kv.KeyRange(lastNumbers.Key(string(prefix))) }
+
+// IsEditOp reports whether op can be part of an ordinary write and its version records. Each applied version,
+// whose index later records name, has another op too: it puts a mark or deletes a range.
+func IsEditOp(op *kv.Op) bool {
+	if op.Space == kv.User {
+		return op.Kind != kv.DeleteRange
+	}
+	return records.Contains(op.Key) || lastNumbers.Contains(op.Key) || bytes.HasPrefix(op.Key, []byte(undoPrefix))
+}
 
 // getVersion returns the version of prefix with number, if it is retained.
 func getVersion(state kv.Reader, prefix []byte, number uint64) (Version, bool, error) {

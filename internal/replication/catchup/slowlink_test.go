@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil/virtualtime"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/transport"
@@ -104,5 +106,44 @@ func TestCatchUpEndsOnLinkWithQuarterToSpare(t *testing.T) {
 			t.Error("gossip alone closed the gap, expected a catch-up")
 		}
 		t.Logf("current after %v at %.1f Mbit/s of live traffic", time.Since(healedAt), liveBitsPerSecond/1e6)
+	})
+}
+
+// The leader after a vouch gives up on a holder's writes once catch-up has not been working for 30 s.
+func TestCatchUpIsWorkingOnlyWhileASourceSends(t *testing.T) {
+	const sampleInterval, maxIdleDuration = 100 * time.Millisecond, 30 * time.Second
+	t.Parallel()
+	virtualtime.RunTest(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(t)
+		cluster := newClusterOnNetwork(t, func(info peer.Info) *transport.Endpoint {
+			return network.Listen(info.Name, info.Role)
+		})
+		source, value := cluster.addNode(peer.Replica), make([]byte, 3<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		cluster.commitBody(&block.Body{Transactions: []block.Transaction{
+			{Modifies: true, Ops: []kv.Op{blocktest.Put("key", string(value))}},
+		}})
+		cluster.compactLog(source)
+		slow := cluster.addNode(peer.Voter)
+		network.SetLink(slow.info.Address, transporttest.Link{BitsPerSecond: 200e3, Buffer: 200 * time.Millisecond})
+		slow.useSources(source)
+		cluster.commitWrites(1)
+		measureLongestIdleTime := func(duration time.Duration) (longest time.Duration) {
+			for start, workingAt := time.Now(), time.Now(); time.Since(start) < duration; time.Sleep(sampleInterval) {
+				if slow.Progress().IsWorking() {
+					workingAt = time.Now()
+				}
+				longest = max(longest, time.Since(workingAt))
+			}
+			return longest
+		}
+		if idle := measureLongestIdleTime(2 * maxIdleDuration); idle > maxIdleDuration/3 ||
+			slow.Progress().ReceivedBytes > 1<<20 {
+			t.Errorf("idle for %v with %+v, expected work on one incomplete chunk", idle, slow.Progress())
+		}
+		source.endpoint.SetIsolated(true)
+		if idle := measureLongestIdleTime(3 * maxIdleDuration); idle < maxIdleDuration {
+			t.Errorf("idle for %v without a source, expected at least %v", idle, maxIdleDuration)
+		}
 	})
 }

@@ -110,7 +110,7 @@ func (v *voterDriver) prepareBranch(request *consensus.BranchRequest) {
 	startedAt, progressAt, lastHead := v.Now(), v.Now(), v.getState().Position()
 	var pollStore func()
 	pollStore = func() {
-		if head := v.getState().Position(); head != lastHead {
+		if head := v.getState().Position(); head != lastHead || v.catchup.core.Progress().IsWorking() {
 			lastHead, progressAt = head, v.Now()
 		}
 		isCaughtUp := v.gossip.KnownHead().Compare(lastHead) <= 0 && v.Now()-startedAt >= branchDiscoveryDuration

@@ -26,6 +26,10 @@ type Progress struct {
 	SourceCount int
 }
 
+// IsWorking reports whether a transfer or an installation is in progress. ReceivedBytes counts only
+// complete chunks, so on a slow link it can stay the same for minutes.
+func (p Progress) IsWorking() bool { return p.SourceCount > 0 || p.Phase == PhaseInstalling }
+
 const (
 	rateSampleInterval = 500 * time.Millisecond
 	// rateSampleWeight averages the rate over about three seconds.
