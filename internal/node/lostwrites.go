@@ -84,14 +84,18 @@ func (n *Node) saveLostWrites(replaced, next *store.View) error {
 		// It is about to find that it is deposed, or that its log is incomplete.
 		return errors.New("the leader's state cannot be behind a snapshot")
 	}
-	if isLost, err := n.holdsLostWrites(replaced, next); err != nil || !isLost {
+	isLost, err := n.holdsLostWrites(replaced, next)
+	if err == nil && (isLost || next != nil || n.getKnownHistory() > position.History) {
+		err = n.saveLostRevocations(replaced, next)
+	}
+	if err != nil || !isLost {
 		return err
 	}
 	path := filepath.Join(n.config.DataDirectory, fmt.Sprint(lostWritesPrefix, position.Index, lostWritesSuffix))
 	if _, err := os.Stat(path); err == nil {
 		return nil
 	}
-	err := writeBackupFile(path, replaced)
+	err = writeBackupFile(path, replaced)
 	switch {
 	case replaced.Err() != nil:
 		n.config.Logger.Error("cannot save the writes that the cluster has lost", "error", replaced.Err())
@@ -129,8 +133,10 @@ func writeBackupFile(path string, view *store.View) error {
 
 // listLostWritesAlarms names each backup of saveLostWrites until an operator moves it away.
 func (n *Node) listLostWritesAlarms() (alarms []string) {
-	if failure := n.lostWritesFailure.Load(); failure != nil && *failure != nil {
-		alarms = append(alarms, (*failure).Error())
+	for _, failure := range []*error{n.lostWritesFailure.Load(), n.lostRevocationsFailure.Load()} {
+		if failure != nil && *failure != nil {
+			alarms = append(alarms, (*failure).Error())
+		}
 	}
 	entries, _ := os.ReadDir(n.config.DataDirectory) // The store reports an unreadable directory.
 	for _, entry := range entries {

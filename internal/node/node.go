@@ -71,6 +71,8 @@ type Node struct {
 
 	// lostWritesFailure is the last result of saveLostWrites.
 	lostWritesFailure atomic.Pointer[error]
+	// lostRevocationsFailure is the result of the last submitLostRevocations.
+	lostRevocationsFailure atomic.Pointer[error]
 	// hasCaughtUp stays set: a node that is cut off later keeps serving.
 	hasCaughtUp atomic.Bool
 	// confirmedAtStart is when the state was last confirmed before this start, or nil.

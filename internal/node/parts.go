@@ -38,6 +38,7 @@ func (n *Node) listParts() []part {
 		func(ctx context.Context) error { n.fleet.ReplicateRenderers(ctx, n.service); return nil },
 		n.repeatTask("follow the node's own address", settingsInterval, n.followOwnAddress),
 		n.repeatTask("ask for a checkpoint", checkpointRequestInterval, n.requestCheckpointIfNeeded),
+		n.repeatTask("repeat lost revocations", receiptInterval, n.submitLostRevocations),
 		n.repeatTask("observe connectivity", settingsInterval, n.observeConnectivity),
 		n.repeatTask("reload credentials", settingsInterval, func(context.Context) error {
 			return n.credentials.Reload()
@@ -47,6 +48,7 @@ func (n *Node) listParts() []part {
 		parts = append(parts, n.repeatTask("poll the isolation file", isolationInterval, n.pollIsolationFile))
 	}
 	if n.voter != nil {
+		n.serveReceipts()
 		parts = append(parts, n.voter.sequencer.Run, n.voter.attester.Run, n.serveCheckpointRequests(),
 			n.repeatTask("replace untrusted checkpoint", settingsInterval, n.replaceUntrustedCheckpoint),
 			n.repeatTaskOnEvent("record the age of the log", logAgeInterval, n.voter.appliedTerms.changed,

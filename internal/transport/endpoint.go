@@ -45,6 +45,7 @@ const (
 	ChannelClock
 	ChannelLag
 	ChannelLogAge
+	ChannelReceipt
 )
 
 // Payload limits in bytes.

@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -99,10 +98,9 @@ func TestVouchKeepsARevocationThatOnlyAStoppedReplicaHolds(t *testing.T) {
 	testcluster.StartNodes(t, voter)
 	testcluster.StartNodes(t, replica)
 	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "current"))
-	testutil.ExpectFailure(t, "a vouch or a restore can lose a revocation", func() error {
-		if cluster.RunCommand("put", "app/key", "1", "--token", secret).ExitCode == 0 {
-			return errors.New("the revoked token writes again, although the replica had applied its revocation")
-		}
-		return nil
+	testcluster.WaitUntil(t, "the leader repeats the revocation", func() bool {
+		return !strings.Contains(cluster.RequireSuccess("token", "list", "--endpoints", voter.HTTP), "leaked")
 	})
+	cluster.RequireExit(5, "revoked", "put", "app/key", "1", "--token", secret, "--endpoints", voter.HTTP)
+	cluster.RequireExit(0, "repeat the revocation of token leaked", "audit", "--endpoints", voter.HTTP)
 }

@@ -156,6 +156,7 @@ func (p *Plan) computeID() string { return fmt.Sprintf("%.12s", p.computePositio
 func (p *Plan) buildRecords() []kv.Item {
 	restore := system.Restore{
 		BackupIndex: p.Backup.Index, FirstIndex: p.FirstIndex, Voters: p.Voters, DroppedVoters: p.DroppedVoters,
+		KeptTokens: p.KeptTokens, TrustsBackup: p.TrustsBackup,
 	}
 	if p.LaterState != nil {
 		restore.DiscardedHistory, restore.DiscardedIndex = p.LaterState.History, p.LaterState.Index

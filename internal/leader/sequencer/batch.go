@@ -8,6 +8,7 @@ import (
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/model/txn"
 )
 
@@ -67,10 +68,15 @@ func (c *Core) appendTransaction(
 	if transaction.RequestID != "" {
 		c.pendingRequests[transaction.RequestKey()] = transaction.RequestRecord()
 	}
+	var revoked []system.RevokedCredential
 	for _, set := range writes {
+		revoked = append(revoked, listRevokedCredentials(&c.state, set)...)
 		c.state.Push(writeset.Layer{Set: set, Sequence: c.head.Sequence + 1, Index: transaction.Index})
 		c.invalidateRecords(set)
 		c.jobs.markConflicts(set)
+	}
+	if len(revoked) > 0 && transaction.Modifies {
+		c.appendReceipt(revoked)
 	}
 	return transaction.RequestRecord()
 }

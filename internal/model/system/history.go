@@ -69,6 +69,9 @@ type Restore struct {
 	Voters []Site `json:"voters,omitempty"`
 	// DroppedVoters are those of the lost history that the restore has left out or moved.
 	DroppedVoters []Site `json:"dropped_voters,omitempty"`
+	// The operator has kept KeptTokens, or with TrustsBackup every credential, whatever was revoked.
+	KeptTokens   []string `json:"kept_tokens,omitempty"`
+	TrustsBackup bool     `json:"trusts_backup,omitempty"`
 	// IsVouch is set if the first state is that of a leader after a vouch, and no backup's.
 	IsVouch bool `json:"vouch,omitempty"`
 }

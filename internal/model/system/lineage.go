@@ -28,18 +28,7 @@ type TermStart struct {
 
 // BuildOps returns the operations that add s to state, and delete the record that it displaces.
 func (s TermStart) BuildOps(state kv.Reader) []kv.Op {
-	ops := []kv.Op{TermStarts.Put(fmt.Sprintf("%020d/%020d", s.Index, s.Time), s)}
-	var oldestKey []byte
-	count := 0
-	for item := range state.Scan(kv.System, TermStarts.Range()) {
-		if count++; count == 1 {
-			oldestKey = slices.Clone(item.Key)
-		}
-	}
-	if count >= maxTermStartCount {
-		ops = append(ops, kv.Op{Kind: kv.Delete, Space: kv.System, Key: oldestKey})
-	}
-	return ops
+	return TermStarts.putBounded(state, fmt.Sprintf("%020d/%020d", s.Index, s.Time), s, maxTermStartCount)
 }
 
 func (s TermStart) compare(other TermStart) int {

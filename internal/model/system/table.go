@@ -52,6 +52,21 @@ func (t Table[T]) Put(name string, record T) kv.Op {
 	return kv.Op{Kind: kv.Put, Space: kv.System, Key: t.Key(name), Value: value}
 }
 
+// putBounded is Put, but also deletes the first record if state has maxCount.
+func (t Table[T]) putBounded(state kv.Reader, name string, record T, maxCount int) []kv.Op {
+	ops, count := []kv.Op{t.Put(name, record)}, 0
+	var firstKey []byte
+	for item := range state.Scan(kv.System, t.Range()) {
+		if count++; count == 1 {
+			firstKey = bytes.Clone(item.Key)
+		}
+	}
+	if count >= maxCount {
+		ops = append(ops, kv.Op{Kind: kv.Delete, Space: kv.System, Key: firstKey})
+	}
+	return ops
+}
+
 // Delete returns the operation that removes the record called name.
 func (t Table[T]) Delete(name string) kv.Op {
 	return kv.Op{Kind: kv.Delete, Space: kv.System, Key: t.Key(name)}

@@ -1,0 +1,68 @@
+package sequencer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+)
+
+func TestEachRevocationHasAReceiptThatRepeatsIt(t *testing.T) {
+	now := time.Unix(1000, 0).UTC()
+	token := system.Token{Name: "t", SecretHash: "hash", ReadPrefixes: []string{""}, CreatedAt: now}
+	rotated, site := token, system.Site{Name: "s", Address: "127.0.0.1:1"}
+	rotated.ExpiresAt = now.Add(time.Hour)
+	retired, renewed := site, site
+	retired.Retired, renewed.RevokedBefore = true, now
+	for name, revocation := range map[string]kv.Op{
+		"deletion":             system.Tokens.Delete(token.SecretHash),
+		"rotation":             system.Tokens.Put(token.SecretHash, rotated),
+		"retirement":           system.Sites.Put(site.Name, retired),
+		"certificates of site": system.Sites.Put(site.Name, renewed),
+		"former voter":         system.Revocation{}.Extend(system.Site{Name: "v"}, now),
+	} {
+		t.Run(name, func(t *testing.T) {
+			original, branch := newHarness(t), newHarness(t)
+			for _, h := range []*harness{original, branch} {
+				h.writeOps(system.Tokens.Put(token.SecretHash, token), system.Sites.Put(site.Name, site))
+			}
+			original.writeOps(revocation)
+			receipts, err := system.RevocationReceipts.List(original.state)
+			if err != nil || len(receipts) != 1 || len(receipts[0].Credentials) != 1 {
+				t.Fatalf("receipts = %+v (error %v), expected one with one credential", receipts, err)
+			}
+			index := branch.state.Position().Index
+			for range 2 {
+				branch.core.RepeatRevocation(receipts[0].Credentials[0], receipts[0].Index)
+				branch.runFor(time.Second)
+			}
+			actual, _ := branch.state.GetItem(kv.System, revocation.Key)
+			if !slices.Equal(actual.Value, revocation.Value) || branch.state.Position().Index != index+1 {
+				t.Errorf("record = %s at index %d, expected %s at index %d", actual.Value,
+					branch.state.Position().Index, revocation.Value, index+1)
+			}
+		})
+	}
+}
+
+func TestRepeatedRevocationSparesALaterTokenAndTheLastAdministrator(t *testing.T) {
+	h := newHarness(t)
+	h.writeOps(system.Tokens.Put("hash", system.Token{Name: "t", SecretHash: "hash", CreatedAt: time.Unix(2000, 0)}))
+	h.core.RepeatRevocation(system.RevokedCredential{Name: "t", SecretHash: "hash", CreatedAt: time.Unix(1000, 0)}, 1)
+	tokens, err := system.Tokens.List(h.state)
+	testutil.RequireNoError(t, err)
+	for _, token := range tokens {
+		if token.Admin {
+			h.core.RepeatRevocation(system.RevokedCredential{SecretHash: token.SecretHash, CreatedAt: token.CreatedAt}, 1)
+		}
+	}
+	h.runFor(time.Second)
+	tokens, err = system.Tokens.List(h.state)
+	if _, found, _ := system.Tokens.Get(h.state, "hash"); err != nil || !found ||
+		!slices.ContainsFunc(tokens, system.Token.IsPermanentAdmin) {
+		t.Errorf("tokens = %+v (error %v), expected t and an administrator's", tokens, err)
+	}
+}

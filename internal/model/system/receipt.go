@@ -1,0 +1,126 @@
+package system
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+const (
+	// RevocationReceipts holds the newest maxReceiptCount records, by index.
+	RevocationReceipts Table[RevocationReceipt] = "revocation-receipt/"
+	maxReceiptCount                             = 1024
+	// MaxReceiptCredentialCount keeps a receipt far below the size of a block.
+	MaxReceiptCredentialCount = 2000
+)
+
+// RevocationReceipt is a leader's signed statement of what one transaction has revoked. If a vouch or a
+// restore loses that transaction, any node that holds the receipt can have the new leader repeat it.
+type RevocationReceipt struct {
+	Index       uint64              `json:"index"`
+	Credentials []RevokedCredential `json:"credentials"`
+	// Signature signs ComputeHash.
+	Signature []byte `json:"signature,omitempty"`
+}
+
+// RevokedCredential is one secret of a token if SecretHash is set, and otherwise certificates of a node.
+type RevokedCredential struct {
+	Name string `json:"name"`
+	// CreatedAt tells the revoked token from a later one with the same secret.
+	SecretHash string    `json:"secret_hash,omitempty"`
+	CreatedAt  time.Time `json:"created_at,omitzero"`
+	// ExpiresAt is the end of a rotation's grace period, or zero if the secret was deleted.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// IssuedBefore is as in Revocation. IsRetired is set for a retired site.
+	IssuedBefore time.Time `json:"issued_before,omitzero"`
+	IsRetired    bool      `json:"retired,omitempty"`
+}
+
+// ComputeHash returns the digest of everything but Signature. No block has the same prefix.
+func (r RevocationReceipt) ComputeHash() [sha256.Size]byte {
+	r.Signature = nil
+	content, _ := json.Marshal(r) // Its times come from JSON records.
+	return sha256.Sum256(append([]byte("epilog revocation receipt\n"), content...))
+}
+
+// BuildOps returns the operations that add r to state, and delete the record that it displaces.
+func (r RevocationReceipt) BuildOps(state kv.Reader) []kv.Op {
+	return RevocationReceipts.putBounded(state, fmt.Sprintf("%020d", r.Index), r, maxReceiptCount)
+}
+
+// ListLost returns the credentials of r that state accepts, except those that a later restore has kept on purpose.
+func (r RevocationReceipt) ListLost(state kv.Reader) (lost []RevokedCredential, err error) {
+	restores, err := Restores.List(state)
+	for _, revoked := range r.Credentials {
+		isKept := slices.ContainsFunc(restores, func(restore Restore) bool {
+			return restore.FirstIndex > r.Index &&
+				(restore.TrustsBackup || revoked.SecretHash != "" && slices.Contains(restore.KeptTokens, revoked.Name))
+		})
+		_, isNeeded, opErr := revoked.BuildOp(state)
+		if err = cmp.Or(err, opErr); isNeeded && !isKept {
+			lost = append(lost, revoked)
+		}
+	}
+	return lost, err
+}
+
+// BuildOp returns the operation that revokes c in state, unless state already refuses it.
+func (c RevokedCredential) BuildOp(state kv.Reader) (op kv.Op, isNeeded bool, err error) {
+	if c.SecretHash != "" {
+		token, found, err := Tokens.Get(state, c.SecretHash)
+		isNeeded = found && token.CreatedAt.Equal(c.CreatedAt)
+		if c.ExpiresAt.IsZero() {
+			return Tokens.Delete(c.SecretHash), isNeeded, err
+		}
+		isNeeded = isNeeded && (token.ExpiresAt.IsZero() || token.ExpiresAt.After(c.ExpiresAt))
+		token.ExpiresAt = c.ExpiresAt
+		return Tokens.Put(c.SecretHash, token), isNeeded, err
+	}
+	site, isSite, siteErr := Sites.Get(state, c.Name)
+	revocation, _, revocationErr := Revocations.Get(state, c.Name)
+	isNeeded = !site.Retired &&
+		(c.IsRetired || c.IssuedBefore.After(site.RevokedBefore) && c.IssuedBefore.After(revocation.IssuedBefore))
+	switch {
+	case c.IsRetired:
+		site.Name, site.Retired = c.Name, true
+		op = Sites.Put(c.Name, site)
+	case isSite:
+		site.RevokedBefore = c.IssuedBefore
+		op = Sites.Put(c.Name, site)
+	default:
+		op = revocation.Extend(Site{Name: c.Name, Address: revocation.FormerAddress}, c.IssuedBefore)
+	}
+	return op, isNeeded, errors.Join(siteErr, revocationErr)
+}
+
+// CheckAdministrator fails if revoking c would leave state without a permanent administrator's token.
+func (c RevokedCredential) CheckAdministrator(state kv.Reader) error {
+	if token, _, err := Tokens.Get(state, c.SecretHash); err != nil || !token.IsPermanentAdmin() {
+		return err
+	}
+	tokens, err := Tokens.List(state)
+	if err == nil && !slices.ContainsFunc(tokens, func(other Token) bool {
+		return other.IsPermanentAdmin() && other.SecretHash != c.SecretHash
+	}) {
+		err = fmt.Errorf("%v is the last administrator's token that does not expire; create another", c)
+	}
+	return err
+}
+
+// String names c for an operator.
+func (c RevokedCredential) String() string {
+	switch {
+	case c.SecretHash != "":
+		return "token " + c.Name
+	case c.IsRetired:
+		return "site " + c.Name
+	default:
+		return "the certificates of " + c.Name
+	}
+}

@@ -1,0 +1,202 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/model/errcode"
+	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store"
+	"github.com/hulvane/epilog/internal/transport"
+	"github.com/hulvane/epilog/internal/transport/auth"
+)
+
+// Before a node replaces its state, it saves the receipts of the revocations that the next state lacks. It then
+// sends them to the leader until its state has them again. A receipt is signed, so a site cannot invent one.
+
+const (
+	lostRevocationsFileName = "lost-revocations.json"
+	receiptInterval         = time.Second
+	// voterCallTimeout is how long a voter has to show that it runs. A site waits for several such calls.
+	voterCallTimeout, receiptTimeout = 2 * time.Second, 30 * time.Second
+)
+
+func (n *Node) getLostRevocationsPath() string {
+	return filepath.Join(n.config.DataDirectory, lostRevocationsFileName)
+}
+
+func (n *Node) readSavedReceipts() (receipts []system.RevocationReceipt, err error) {
+	content, err := fsutil.ReadOptionalFile(n.getLostRevocationsPath())
+	if err == nil && len(content) > 0 {
+		err = json.Unmarshal(content, &receipts)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", n.getLostRevocationsPath(), err)
+	}
+	return receipts, nil
+}
+
+// saveLostRevocations adds the receipts of replaced that next lacks to the file. If next is nil, it
+// adds all. A damaged state or file has none to keep.
+func (n *Node) saveLostRevocations(replaced, next *store.View) error {
+	var held []system.RevocationReceipt
+	if replaced.Guard(func() (err error) { held, err = system.RevocationReceipts.List(replaced); return err }) != nil {
+		return nil //nolint:nilerr // The snapshot repairs that damage.
+	}
+	saved, _ := n.readSavedReceipts()
+	savedCount := len(saved)
+	for _, receipt := range held {
+		isSame := func(other system.RevocationReceipt) bool { return slices.Equal(other.Signature, receipt.Signature) }
+		if next != nil {
+			if lost, err := listLostCredentials(receipt, next); err != nil {
+				return err
+			} else if len(lost) == 0 {
+				continue
+			}
+		}
+		if !slices.ContainsFunc(saved, isSame) {
+			saved = append(saved, receipt)
+		}
+	}
+	if len(saved) == savedCount {
+		return nil
+	}
+	content, err := json.Marshal(saved)
+	if err != nil {
+		return err
+	}
+	return fsutil.WriteFileAtomic(n.getLostRevocationsPath(), content, 0o600)
+}
+
+func listLostCredentials(receipt system.RevocationReceipt, view *store.View) (lost []system.RevokedCredential, err error) {
+	err = view.Guard(func() (err error) { lost, err = receipt.ListLost(view); return err })
+	return lost, err
+}
+
+// submitLostRevocations sends the saved receipts that the current state lacks. The file stays, for a later restore.
+func (n *Node) submitLostRevocations(ctx context.Context) error {
+	receipts, failure := n.readSavedReceipts()
+	for _, receipt := range receipts {
+		view := n.store.Acquire()
+		lost, err := listLostCredentials(receipt, view)
+		view.Release()
+		if err != nil || len(lost) == 0 { // A damaged state has an alarm of its own.
+			continue
+		}
+		if err := n.sendReceipt(ctx, receipt); err != nil && failure == nil {
+			failure = fmt.Errorf("the cluster has lost the revocation of %v at index %d, and has not repeated it (%s); "+
+				"revoke it again, or delete %s", lost[0], receipt.Index, errcode.From(err).Message,
+				n.getLostRevocationsPath())
+		}
+	}
+	n.lostRevocationsFailure.Store(&failure)
+	return failure
+}
+
+func (n *Node) sendReceipt(ctx context.Context, receipt system.RevocationReceipt) error {
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+	defer cancel()
+	if n.voter != nil && n.voter.IsLeading() {
+		return n.repeatRevocations(ctx, receipt)
+	}
+	address := n.peerRegistry.GetConsensusAddress(n.peerRegistry.GetLeader().Address)
+	if !address.IsValid() {
+		return errors.New("no leader is known")
+	}
+	request, err := json.Marshal(receipt)
+	if err == nil {
+		_, err = n.endpoint.Call(ctx, address, transport.ChannelReceipt, request)
+	}
+	return err
+}
+
+func (n *Node) serveReceipts() {
+	n.voter.endpoint.HandleCalls(transport.ChannelReceipt,
+		func(ctx context.Context, _ transport.Identity, request []byte) ([]byte, error) {
+			var receipt system.RevocationReceipt
+			if err := json.Unmarshal(request, &receipt); err != nil {
+				return nil, errcode.New(errcode.InvalidRequest, "decode receipt: %v", err)
+			}
+			return nil, n.repeatRevocations(ctx, receipt)
+		})
+}
+
+// repeatRevocations has this leader revoke what receipt names. Its error says what it has left out.
+func (n *Node) repeatRevocations(ctx context.Context, receipt system.RevocationReceipt) error {
+	if !n.voter.IsLeading() {
+		return errcode.New(errcode.NoQuorum, "voter %s does not lead", n.self.Name)
+	}
+	var lost []system.RevokedCredential
+	var refusal error
+	view := n.store.Acquire()
+	err := view.Guard(func() (err error) {
+		if err := verifyReceipt(receipt, n.credentials, view); err != nil {
+			return err
+		}
+		lost, err = receipt.ListLost(view)
+		for _, credential := range lost {
+			refusal = cmp.Or(refusal, credential.CheckAdministrator(view))
+		}
+		return err
+	})
+	view.Release()
+	if err != nil {
+		return errcode.New(errcode.InvalidRequest, "%v", err)
+	}
+	for _, credential := range lost {
+		if n.wouldStopVoter(ctx, credential) {
+			refusal = fmt.Errorf("voter %s runs with such a certificate; renew it, or remove that voter", credential.Name)
+		} else {
+			n.voter.sequencer.RepeatRevocation(credential, receipt.Index)
+		}
+	}
+	if refusal != nil {
+		return errcode.New(errcode.InvalidRequest, "%v", refusal)
+	}
+	return nil
+}
+
+// verifyReceipt refuses the key of a revoked voter too, since its thief could sign any receipt.
+func verifyReceipt(receipt system.RevocationReceipt, credentials *auth.Credentials, state kv.Reader) error {
+	if err := credentials.Verify(receipt.ComputeHash(), receipt.Signature); err != nil {
+		return fmt.Errorf("verify its receipt: %w", err)
+	}
+	key, _, err := system.VoterKeys.Get(state, auth.PublicKey(receipt.Signature).String())
+	if key.IsRevoked {
+		return fmt.Errorf("the key of %s that signed its receipt is revoked", key.Name)
+	}
+	return err
+}
+
+// wouldStopVoter reports whether a member that runs may depend on credential. The operator
+// has recovered the cluster with that voter, so the majority may need it.
+func (n *Node) wouldStopVoter(ctx context.Context, credential system.RevokedCredential) bool {
+	voters := n.voter.getVoterSet().Voters
+	index := slices.IndexFunc(voters, func(voter system.Site) bool { return voter.Name == credential.Name })
+	if credential.SecretHash != "" || index < 0 {
+		return false
+	}
+	if credential.IsRetired {
+		return true
+	}
+	if credential.Name == n.self.Name {
+		return n.credentials.GetSubject().IssuedAt.Before(credential.IssuedBefore)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), voterCallTimeout)
+	defer cancel()
+	address := n.peerRegistry.GetConsensusAddress(voters[index].Address)
+	if _, err := n.voter.endpoint.Call(ctx, address, transport.ChannelClock, nil); err != nil {
+		return false
+	}
+	return !slices.ContainsFunc(n.voter.endpoint.ListVoterSubjects(), func(subject auth.Subject) bool {
+		return subject.Name == credential.Name && !subject.IssuedAt.Before(credential.IssuedBefore)
+	})
+}

@@ -1,0 +1,51 @@
+package operations
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+// The plan reads a replica that was stopped before the revocations. The other replica returns after the restore.
+func TestReturningReplicaRepeatsTheRevocationsThatARestoreLost(t *testing.T) {
+	r := startRecovery(t, 1, 3)
+	voter, outdated, returning, retired := r.Nodes[0], r.Nodes[1], r.Nodes[2], r.Nodes[3]
+	secrets := map[string]string{}
+	for _, name := range []string{"leaked", "kept"} {
+		secrets[name] = strings.TrimSpace(r.RequireSuccess("token", "create", name, "--write", "app/"))
+	}
+	r.RequireSuccess("wait", r.RequireCommit("put", "key", "saved"))
+	r.RequireSuccess("backup", "--output", backupFile, "--endpoints", voter.HTTP)
+	outdated.Stop()
+	r.Environment = append(r.Environment, "EPILOG_ENDPOINTS="+voter.HTTP)
+	for name := range secrets {
+		r.RequireSuccess("token", "revoke", name)
+	}
+	r.RequireSuccess("site", "retire", retired.Name)
+	r.RequireSuccess("get", "key", "--endpoints", returning.HTTP, "--min-index", r.RequireCommit("put", "key", "lost"))
+	returning.Stop()
+	retired.Stop()
+	voter.Kill()
+	testutil.RequireNoError(t, os.RemoveAll(voter.DataDirectory))
+
+	plan := r.createPlan("plan.json", "--later-state", outdated.DataDirectory, "--keep-token", "kept")
+	r.restoreVoters("plan.json", voter)
+	testcluster.StartNodes(t, voter)
+	r.RequireCommit("put", "app/key", "1", "--token", secrets["leaked"])
+	testcluster.StartNodes(t, returning)
+	testcluster.WaitUntil(t, "the leader repeats both revocations", func() bool {
+		return strings.Count(r.RequireSuccess("audit"), "repeat the revocation of") >= 2
+	})
+	r.RequireExit(5, "revoked", "put", "app/key", "2", "--token", secrets["leaked"])
+	r.RequireExit(0, "repeat the revocation of site "+retired.Name, "audit")
+	r.RequireCommit("put", "app/key", "3", "--token", secrets["kept"])
+	r.waitForHistory(plan.History, returning)
+	saved, err := os.ReadFile(filepath.Join(returning.DataDirectory, "lost-revocations.json"))
+	if err != nil || strings.Contains(string(saved), `"kept"`) {
+		t.Errorf("saved receipts = %s (error %v), expected none for the kept token", saved, err)
+	}
+}
