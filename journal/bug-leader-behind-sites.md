@@ -13,9 +13,8 @@ and counts as diverged, so its state is saved before a snapshot replaces it. A l
 Starting a new history without an operator was rejected. If both sides have acknowledged writes, one of them loses, and an old image or a wrongly founded cluster
 could replace the data of every site.
 
-**What cannot be fixed.** Until a site that is ahead answers, the voter cannot know, and acknowledges writes with indexes that were used before. If that site stays down until the
-cluster has trimmed its log past the fork, it takes a snapshot and saves nothing, since no node still has a block to compare. A rolled-back voter saves its state
-even if it has acknowledged nothing since, because after a restart it cannot tell.
+**What cannot be fixed.** Until a site that is ahead answers, the voter cannot know, and acknowledges writes with indexes that were used before. A site that returns only after
+the log is trimmed [finds the fork too](bug-fork-beyond-the-log.md).
 
 **Cost.** The only voter needs a vouch after it has returned to an image, also where it used to catch up in time by chance. Restored voters wait 1 s before they found
 the cluster. The check itself compares two positions for each ReadIndex round.

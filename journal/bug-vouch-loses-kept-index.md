@@ -11,7 +11,7 @@
 
 **What cannot be fixed.** The last entries of a log are beyond its commit index. Take one with index N, and two runs. In the first, it committed and the majority was lost. In the second,
 the majority elected another leader, acknowledged another write as N, and was lost. The surviving disks are the same. Accepting `min_index=N` would answer the second run's client without its
-write, so the index must be refused in both. The write itself is kept, its request ID stays known, and a condition on its `mod_index` holds.
+write, so the index must be refused in both. The write itself is kept, [under a new index](bug-vouch-reuses-index.md).
 
 **Cost.** None.
 
