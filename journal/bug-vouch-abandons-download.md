@@ -11,4 +11,8 @@ The site followed it and dropped every key.
 
 **Cost.** Writes stay refused for the whole download: 140 s in the tester's script. To give up on a slow site, stop it.
 
-**Test.** `TestCatchUpIsWorkingOnlyWhileASourceSends` checks the signal in virtual time, with and without a source. The tester's script passes.
+**A second cause,** from the same tester. The voters had spooled live blocks that began beyond the site's head. Catch-up takes a snapshot only from a source that reaches the spool,
+so no byte flowed, and every key was lost again. While it prepares a branch, the leader now takes any later state once no such source has answered for 3 s. It also drops a target that
+nobody holds for an older one. Other nodes do not, since a brief partition would then cost them a download in progress.
+
+**Tests.** `TestCatchUpIsWorkingOnlyWhileASourceSends` and `TestReceiverTakesTheStateOfAnOutdatedSourceAfterAVouch` run in virtual time. Both of the tester's scripts pass.

@@ -25,6 +25,8 @@ const (
 func (n *Node) prepareBranch(
 	ctx context.Context, request *consensus.BranchRequest,
 ) (branch consensus.Branch, err error) {
+	n.catchup.Receiver.AcceptOutdatedSources(true)
+	defer n.catchup.Receiver.AcceptOutdatedSources(false)
 	var head block.Position
 	for startTime, progressTime := time.Now(), time.Now(); ; {
 		if !syncutil.Sleep(ctx, readinessInterval) {

@@ -76,7 +76,9 @@ func (n *Node) saveLostRevocations(replaced, next *store.View) error {
 	return fsutil.WriteFileAtomic(n.getLostRevocationsPath(), content, 0o600)
 }
 
-func listLostCredentials(receipt system.RevocationReceipt, view *store.View) (lost []system.RevokedCredential, err error) {
+func listLostCredentials(
+	receipt system.RevocationReceipt, view *store.View,
+) (lost []system.RevokedCredential, err error) {
 	err = view.Guard(func() (err error) { lost, err = receipt.ListLost(view); return err })
 	return lost, err
 }
@@ -92,8 +94,8 @@ func (n *Node) submitLostRevocations(ctx context.Context) error {
 			continue
 		}
 		if err := n.sendReceipt(ctx, receipt); err != nil && failure == nil {
-			failure = fmt.Errorf("the cluster has lost the revocation of %v at index %d, and has not repeated it (%s); "+
-				"revoke it again, or delete %s", lost[0], receipt.Index, errcode.From(err).Message,
+			failure = fmt.Errorf("the cluster has lost the revocation of %v at index %d, and has not repeated "+
+				"it (%s); revoke it again, or delete %s", lost[0], receipt.Index, errcode.From(err).Message,
 				n.getLostRevocationsPath())
 		}
 	}
@@ -153,7 +155,7 @@ func (n *Node) repeatRevocations(ctx context.Context, receipt system.RevocationR
 	}
 	for _, credential := range lost {
 		if n.wouldStopVoter(ctx, credential) {
-			refusal = fmt.Errorf("voter %s runs with such a certificate; renew it, or remove that voter", credential.Name)
+			refusal = fmt.Errorf("voter %s uses such a certificate; renew it, or remove the voter", credential.Name)
 		} else {
 			n.voter.sequencer.RepeatRevocation(credential, receipt.Index)
 		}

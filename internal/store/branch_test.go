@@ -80,7 +80,9 @@ func TestPendingWritesTakeIndexesOfTheBranch(t *testing.T) {
 	}
 	first, err := s.PrepareBranch(t.Context(), BranchOptions{
 		Pending: pending, Term: 3, Now: branchTime, Signer: blocktest.Key{},
-		IsIndexRecorded: func(transaction block.Transaction) bool { return string(transaction.Ops[0].Key) == "recorded" },
+		IsIndexRecorded: func(transaction block.Transaction) bool {
+			return string(transaction.Ops[0].Key) == "recorded"
+		},
 	})
 	requireNoError(t, err)
 	requireNoError(t, s.InstallBranch(t.Context(), first.History))

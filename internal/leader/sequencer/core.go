@@ -140,7 +140,8 @@ func NewCore(settings Settings, log Log, term uint64, state State, now time.Dura
 		return nil, err
 	}
 	c.updateLimits()
-	start := system.TermStart{Index: state.Position().Index, BlockHash: state.Position().Hash.String(), Time: c.blockTime}
+	position := state.Position()
+	start := system.TermStart{Index: position.Index, BlockHash: position.Hash.String(), Time: c.blockTime}
 	c.appendMaintenance(start.BuildOps(&c.state)...)
 	return c, nil
 }

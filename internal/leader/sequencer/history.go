@@ -46,8 +46,7 @@ func (c *Core) checkHistory(request *txn.Request) (err error) {
 // matchesLostIndex reports whether condition names a lost index that its key still has after a vouch.
 // The caller may have that index from another write, which the lost voters acknowledged.
 func (c *Core) matchesLostIndex(condition *txn.Condition) bool {
-	if condition.Space != kv.User ||
-		!slices.ContainsFunc(c.restores, func(restore system.Restore) bool { return restore.HasLost(condition.Number) }) {
+	if condition.Space != kv.User || system.CheckIndex(c.restores, condition.Number) == nil {
 		return false
 	}
 	item, _ := c.state.GetItem(kv.User, condition.Keys.Start)

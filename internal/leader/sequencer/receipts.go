@@ -34,7 +34,9 @@ func listRevokedCredentials(state kv.Reader, writes *writeset.Set) (revoked []sy
 	}
 	for op := range writes.ScanPuts(kv.System, system.Sites.Range()) {
 		site, _ := system.Sites.Decode(kv.Item{Value: op.Value})
-		addIfNeeded(system.RevokedCredential{Name: site.Name, IssuedBefore: site.RevokedBefore, IsRetired: site.Retired})
+		addIfNeeded(system.RevokedCredential{
+			Name: site.Name, IssuedBefore: site.RevokedBefore, IsRetired: site.Retired,
+		})
 	}
 	for op := range writes.ScanPuts(kv.System, system.Revocations.Range()) {
 		revocation, _ := system.Revocations.Decode(kv.Item{Value: op.Value})
@@ -63,7 +65,8 @@ func (c *Core) RepeatRevocation(credential system.RevokedCredential, lostIndex u
 		Modifies: true, Author: audit.ClusterAuthor, Ops: []kv.Op{op},
 		Message: fmt.Sprintf("repeat the revocation of %v at lost index %d", credential, lostIndex),
 	}
-	draft := audit.DescribeCommit(&c.state, &txn.Request{Message: transaction.Message}, transaction.Author, transaction.Ops)
+	request := &txn.Request{Message: transaction.Message}
+	draft := audit.DescribeCommit(&c.state, request, transaction.Author, transaction.Ops)
 	transaction.Ops = append(transaction.Ops, draft.BuildOps(&c.state, c.getLastIndex()+1, c.blockTime)...)
 	c.appendTransaction(transaction, nil, writeset.New(transaction.Ops))
 	c.sealIfFull()

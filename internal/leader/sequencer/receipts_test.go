@@ -56,7 +56,8 @@ func TestRepeatedRevocationSparesALaterTokenAndTheLastAdministrator(t *testing.T
 	testutil.RequireNoError(t, err)
 	for _, token := range tokens {
 		if token.Admin {
-			h.core.RepeatRevocation(system.RevokedCredential{SecretHash: token.SecretHash, CreatedAt: token.CreatedAt}, 1)
+			revoked := system.RevokedCredential{SecretHash: token.SecretHash, CreatedAt: token.CreatedAt}
+			h.core.RepeatRevocation(revoked, 1)
 		}
 	}
 	h.runFor(time.Second)

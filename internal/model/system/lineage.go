@@ -9,12 +9,11 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
-const (
-	// TermStarts holds the newest maxTermStartCount records, ordered by index and time. They show
-	// where two states have forked, after the blocks between them are trimmed.
-	TermStarts        Table[TermStart] = "term-start/"
-	maxTermStartCount                  = 1024
-)
+// TermStarts holds the newest maxTermStartCount records, ordered by index and time. They show
+// where two states have forked, after the blocks between them are trimmed.
+const TermStarts Table[TermStart] = "term-start/"
+
+const maxTermStartCount = 1024
 
 // TermStart identifies the state from which a leader continued. A voter that returns to an old
 // machine image starts a term there, so the two sides of a fork have different records.

@@ -12,6 +12,7 @@ func buildTermStart(index uint64, time int64) TermStart {
 }
 
 func TestLineageRevealsForks(t *testing.T) {
+	type starts = []TermStart
 	first, own, other := buildTermStart(1, 1), buildTermStart(10, 2), buildTermStart(10, 3)
 	var full []TermStart
 	for time := range int64(maxTermStartCount) {
@@ -23,19 +24,19 @@ func TestLineageRevealsForks(t *testing.T) {
 		restores              []Restore
 		isForked, isContained bool
 	}{
-		"one chain":                {index: 15, local: []TermStart{first, own}, later: []TermStart{first, own}},
-		"a later term":             {index: 5, local: []TermStart{first}, later: []TermStart{first, other}},
-		"before the first record":  {index: 1, later: []TermStart{first}, isContained: true},
-		"writes after the image":   {index: 11, local: []TermStart{first}, later: []TermStart{first, other}, isForked: true},
-		"writes in a lost term":    {index: 11, local: []TermStart{first, own}, later: []TermStart{first}, isForked: true},
-		"an own term has no write": {index: 10, local: []TermStart{own}, later: []TermStart{other}, isContained: true},
-		"deleted records":          {index: 15, local: []TermStart{first, own}, later: full},
+		"one chain":                {index: 15, local: starts{first, own}, later: starts{first, own}},
+		"a later term":             {index: 5, local: starts{first}, later: starts{first, other}},
+		"before the first record":  {index: 1, later: starts{first}, isContained: true},
+		"writes after the image":   {index: 11, local: starts{first}, later: starts{first, other}, isForked: true},
+		"writes in a lost term":    {index: 11, local: starts{first, own}, later: starts{first}, isForked: true},
+		"an own term has no write": {index: 10, local: starts{own}, later: starts{other}, isContained: true},
+		"deleted records":          {index: 15, local: starts{first, own}, later: full},
 		"a restore has lost the term": {
-			index: 15, local: []TermStart{first, own}, later: []TermStart{first},
+			index: 15, local: starts{first, own}, later: starts{first},
 			restores: []Restore{{BackupIndex: 10, FirstIndex: 100}},
 		},
 		"a restore has kept the other side": {
-			index: 15, local: []TermStart{first, own}, later: []TermStart{first, other},
+			index: 15, local: starts{first, own}, later: starts{first, other},
 			restores: []Restore{{BackupIndex: 30, FirstIndex: 100}}, isForked: true,
 		},
 	} {

@@ -12,10 +12,11 @@ import (
 	"github.com/hulvane/epilog/internal/model/kv"
 )
 
+// RevocationReceipts holds the newest maxReceiptCount records, by index.
+const RevocationReceipts Table[RevocationReceipt] = "revocation-receipt/"
+
 const (
-	// RevocationReceipts holds the newest maxReceiptCount records, by index.
-	RevocationReceipts Table[RevocationReceipt] = "revocation-receipt/"
-	maxReceiptCount                             = 1024
+	maxReceiptCount = 1024
 	// MaxReceiptCredentialCount keeps a receipt far below the size of a block.
 	MaxReceiptCredentialCount = 2000
 )

@@ -292,3 +292,30 @@ func TestWholeChunkReplacesUnusableDifference(t *testing.T) {
 		t.Errorf("InvalidResponses = %d, expected 0", count)
 	}
 }
+
+// The voter that wrote the receiver's target and its spooled blocks is lost, and the replica is behind both.
+func TestReceiverTakesTheStateOfAnOutdatedSourceAfterAVouch(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, cluster *testCluster) {
+		lost, outdated := cluster.addNode(peer.Voter), cluster.addNode(peer.Replica)
+		cluster.commitWrites(300)
+		cluster.compactLog(lost, outdated)
+		cluster.commitWrites(100)
+		expected := cluster.chain.Head
+		outdated.stop()
+		cluster.commitWrites(300)
+		cluster.compactLog(lost)
+		receiver := cluster.startStalledReceiver(lost.withholdLastChunk(), lost)
+		lost.stop()
+		cluster.startNode(outdated)
+		receiver.useSources(lost, outdated)
+		time.Sleep(time.Minute)
+		if head := receiver.store.Head(); head != block.Origin {
+			t.Fatalf("head = %v, expected the origin while a current source may return", head)
+		}
+		receiver.Receiver.AcceptOutdatedSources(true)
+		time.Sleep(15 * time.Second)
+		if head := receiver.store.Head(); head != expected {
+			t.Errorf("head = %v with progress %+v, expected %v", head, receiver.Progress(), expected)
+		}
+	})
+}

@@ -80,7 +80,10 @@ func (p *process) advanceCatchup() {
 	core := p.catchup.core
 	known := p.store.spoolHistory
 	held := applier.State{Head: p.getState().Position(), History: known.number, Log: p.store.listLog(known)}
-	core.SetLocalState(receiver.LocalState{State: held, IsDamaged: p.store.isDamaged})
+	core.SetLocalState(receiver.LocalState{
+		State: held, IsDamaged: p.store.isDamaged,
+		AcceptsOutdatedSources: p.voter != nil && p.voter.core.IsBranchNeeded(p.voter.branchTerm),
+	})
 	for _, action := range core.Advance(p.readClock()) {
 		p.startAction(action)
 	}

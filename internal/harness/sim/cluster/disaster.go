@@ -108,6 +108,7 @@ func (s *simulation) loseMajorityAndVouch(members []*node) {
 // prepareBranch is the model of node.prepareBranch.
 func (v *voterDriver) prepareBranch(request *consensus.BranchRequest) {
 	startedAt, progressAt, lastHead := v.Now(), v.Now(), v.getState().Position()
+	v.branchTerm = request.Term
 	var pollStore func()
 	pollStore = func() {
 		if head := v.getState().Position(); head != lastHead || v.catchup.core.Progress().IsWorking() {

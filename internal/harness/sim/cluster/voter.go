@@ -26,6 +26,8 @@ type voterDriver struct {
 	reportedStore               consensus.StoreState
 	reads                       []pendingRead
 	leadership                  leadershipState
+	// branchTerm is that of the last BranchRequest.
+	branchTerm uint64
 }
 
 func (p *process) startVoter() {

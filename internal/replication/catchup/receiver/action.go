@@ -18,6 +18,9 @@ type LocalState struct {
 	DamagedChunks []Chunk
 	// ReceivedBytes counts all that this node has received from its peers.
 	ReceivedBytes uint64
+	// AcceptsOutdatedSources is set if the newest blocks may be lost, as after a vouch. The node then
+	// takes any later state, once no source has reached its spool for targetLossTimeout.
+	AcceptsOutdatedSources bool
 }
 
 // Chunk is a file of a checkpoint.

@@ -47,9 +47,11 @@ type attempt struct {
 	arrivals arrivalMeter
 	// hasFollowedNeighbor is set once the target was changed to that of another receiver.
 	hasFollowedNeighbor bool
+	// usesOutdatedSources: see LocalState.AcceptsOutdatedSources.
+	usesOutdatedSources bool
 	// Each time is when its condition was last false.
-	lacksReplicaSince, lacksHolderSince time.Duration
-	startedAt, rotatedAt                time.Duration
+	lacksReplicaSince, lacksHolderSince, lacksCurrentSince time.Duration
+	startedAt, rotatedAt                                   time.Duration
 }
 
 // NewCore returns a Core for a node whose link carries linkBytesPerSecond. Zero means unknown.
@@ -90,10 +92,14 @@ func (c *Core) Advance(now time.Duration) []Action {
 	if c.attempt == nil {
 		c.attempt = &attempt{
 			windows: newWindows(now, c.linkBytesPerSecond), meter: progressMeter{sampledAt: now},
-			lacksReplicaSince: now, lacksHolderSince: now, startedAt: now, rotatedAt: now,
+			lacksReplicaSince: now, lacksHolderSince: now, lacksCurrentSince: now, startedAt: now, rotatedAt: now,
 			arrivals: arrivalMeter{sampledAt: now, sampledBytes: c.local.ReceivedBytes},
 		}
 	}
+	if !c.local.AcceptsOutdatedSources || c.sources.find(c.reachesSpool) != nil {
+		c.attempt.lacksCurrentSince = now
+	}
+	c.attempt.usesOutdatedSources = now-c.attempt.lacksCurrentSince >= targetLossTimeout
 	c.updatePieces()
 	c.updateRepairs()
 	c.advanceMeters(now)

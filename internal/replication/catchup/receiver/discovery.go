@@ -126,9 +126,16 @@ func (c *Core) finishPoll(now time.Duration, polled *source, result Result) {
 	}
 }
 
-// isCurrent reports whether the source's applied log reaches the newest range
-// held here. Only then can its checkpoint be rolled forward to the live log.
+// isCurrent reports whether the source's state is worth a download.
 func (c *Core) isCurrent(s *source) bool {
+	head := s.offer.Head
+	return c.reachesSpool(s) || c.attempt != nil && c.attempt.usesOutdatedSources && head.History == c.local.History &&
+		head.Compare(c.local.Head) > 0 && head.Compare(s.offer.Checkpoint.Position) >= 0
+}
+
+// reachesSpool reports whether the source's applied log reaches the newest range
+// held here. Only then can its checkpoint be rolled forward to the live log.
+func (c *Core) reachesSpool(s *source) bool {
 	return s.offer.Head.History == c.local.History && s.offer.Head.Sequence+1 >= c.local.Log.GetLast().First
 }
 

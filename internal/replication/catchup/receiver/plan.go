@@ -58,10 +58,13 @@ func (c *Core) planInstallation(now time.Duration) {
 // lacksHolder reports whether current sources have answered, and none offers the
 // next log piece or any of the missing chunks.
 func (c *Core) lacksHolder() bool {
-	pieces, chunks := c.missing.pieces, c.missing.chunks
+	pieces := c.missing.pieces
+	return c.sources.find(c.isCurrent) != nil && (len(pieces) > 0 && pieces[0].holders == 0 || c.lacksChunkHolder())
+}
+
+func (c *Core) lacksChunkHolder() bool {
 	isHeld := func(missing *item) bool { return missing.holders != 0 }
-	return c.sources.find(c.isCurrent) != nil &&
-		(len(pieces) > 0 && !isHeld(pieces[0]) || len(chunks) > 0 && !slices.ContainsFunc(chunks, isHeld))
+	return len(c.missing.chunks) > 0 && !slices.ContainsFunc(c.missing.chunks, isHeld)
 }
 
 // getSpliceSequence returns the least sequence at which the installation can
@@ -89,11 +92,12 @@ func (c *Core) isSnapshotCheaper(s *source) bool {
 }
 
 // offersNewerCheckpoint reports whether the source's checkpoint would advance the store or the target.
+// An outdated source's older one can replace a target that no source holds.
 func (c *Core) offersNewerCheckpoint(s *source) bool {
 	switch offered := s.offer.Checkpoint.Position; {
 	case offered.History != c.local.History:
 		return false
-	case c.installation != nil:
+	case c.installation != nil && (!c.attempt.usesOutdatedSources || !c.lacksChunkHolder()):
 		return offered.Compare(c.installation.Target.Position) > 0
 	default:
 		return c.local.IsDamaged || offered.Compare(c.local.Head) > 0

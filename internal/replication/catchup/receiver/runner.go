@@ -60,7 +60,7 @@ type Runner struct {
 	mutex sync.Mutex
 	core  *Core
 
-	isGossipPaused                                      atomic.Bool
+	isGossipPaused, acceptsOutdatedSources              atomic.Bool
 	snapshotsInstalled, receivedBytes, invalidResponses atomic.Uint64
 }
 
@@ -88,6 +88,9 @@ func (r *Runner) SetPeers(peers []peer.Info) {
 func (r *Runner) SetAlivePeers(names []string) {
 	r.useCore(func(core *Core, _ time.Duration) { core.SetAlivePeers(names) })
 }
+
+// AcceptOutdatedSources sets LocalState.AcceptsOutdatedSources.
+func (r *Runner) AcceptOutdatedSources(isEnabled bool) { r.acceptsOutdatedSources.Store(isEnabled) }
 
 // Progress describes the catch-up in progress. Its Phase is PhaseIdle if there is none.
 func (r *Runner) Progress() (progress Progress) {
@@ -165,7 +168,7 @@ func (r *Runner) advanceCore() (actions []Action, progress Progress) {
 	local := LocalState{
 		State: r.config.Applier.GetState(), IsDamaged: r.config.Store.NeedsSnapshot(),
 		IsDiskFull:    store.IsDiskFull(r.config.Applier.Stats().Failure),
-		ReceivedBytes: r.config.Endpoint.Stats().BytesReceived,
+		ReceivedBytes: r.config.Endpoint.Stats().BytesReceived, AcceptsOutdatedSources: r.acceptsOutdatedSources.Load(),
 	}
 	if !local.IsDamaged {
 		for _, info := range r.config.Store.ListDamagedChunks() {
