@@ -152,35 +152,48 @@ func (s *Store) buildBranchView(
 
 // applyPendingBlocks applies those of options.Pending that continue g, and returns the history of the branch.
 func (g *generation) applyPendingBlocks(options BranchOptions) (history uint64, err error) {
-	var blocks []*block.Block
-	var bodies []*block.Body
-	head, headTime, unchangedCount := g.head, g.headTime, 0
+	head, headTime := g.head, g.headTime
 	for _, pending := range options.Pending {
-		if !pending.Follows(head) {
-			continue
-		}
-		body, err := pending.DecodeBody()
-		if err != nil {
-			return 0, err
-		}
-		blocks, bodies, head, headTime = append(blocks, pending), append(bodies, body), pending.Position(), pending.Time
-		if slices.ContainsFunc(body.Transactions, options.IsIndexRecorded) {
-			unchangedCount = len(blocks)
+		if pending.Follows(head) {
+			head, headTime = pending.Position(), pending.Time
 		}
 	}
 	if history, err = chooseBranchHistory(head, time.Unix(0, headTime), options); err != nil {
 		return 0, err
 	}
-	for i, pending := range blocks {
-		if previous := g.head; i >= unchangedCount {
-			previous.Index = max(previous.Index, history*system.IndexesPerHistory)
-			pending = block.Seal(previous, pending.Term, pending.Time, bodies[i], options.Signer)
+	blocks, err := options.ReindexPending(g.head, history*system.IndexesPerHistory)
+	for i := 0; err == nil && i < len(blocks); i++ {
+		err = g.applyBlock(blocks[i])
+	}
+	return history, err
+}
+
+// ReindexPending returns the blocks of Pending that continue head. After the last one
+// that IsIndexRecorded, their transactions have the indexes that follow firstIndex.
+func (o BranchOptions) ReindexPending(head block.Position, firstIndex uint64) (blocks []*block.Block, err error) {
+	var bodies []*block.Body
+	unchangedCount := 0
+	for _, pending := range o.Pending {
+		if !pending.Follows(head) {
+			continue
 		}
-		if err := g.applyBlock(pending); err != nil {
-			return 0, err
+		body, err := pending.DecodeBody()
+		if err != nil {
+			return nil, err
+		}
+		blocks, bodies, head = append(blocks, pending), append(bodies, body), pending.Position()
+		if slices.ContainsFunc(body.Transactions, o.IsIndexRecorded) {
+			unchangedCount = len(blocks)
 		}
 	}
-	return history, nil
+	for i := unchangedCount; i < len(blocks); i++ {
+		previous := blocks[i].Previous()
+		if previous.Index = firstIndex; i > unchangedCount {
+			previous = blocks[i-1].Position()
+		}
+		blocks[i] = block.Seal(previous, blocks[i].Term, blocks[i].Time, bodies[i], o.Signer)
+	}
+	return blocks, nil
 }
 
 func chooseBranchHistory(head block.Position, headTime time.Time, options BranchOptions) (uint64, error) {

@@ -155,7 +155,9 @@ func (s *simulation) checkReply(w *write, reply sequencer.Reply) {
 		s.checkResult(w, reply.Result)
 	case code == errcode.OutcomeUnknown:
 		s.countEvent("writes with an unknown outcome")
-	case code == errcode.Overloaded || errors.Is(reply.Err, sequencer.ErrNotLeader):
+	case code == errcode.Overloaded || errors.Is(reply.Err, sequencer.ErrNotLeader) ||
+		code == errcode.HistoryMismatch && len(w.request.Conditions) > 0 &&
+			s.keptLostIndexes[w.request.Conditions[0].Number]:
 		s.countEvent("writes refused")
 		w.unrefusedCount--
 		if w.unrefusedCount == 0 && w.sequence != 0 {

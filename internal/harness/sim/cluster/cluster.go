@@ -90,9 +90,11 @@ type simulation struct {
 	histories []*history
 	// preparedHistories also holds the branches that have not committed, by number.
 	preparedHistories map[uint64]*history
-	isVouchPending    bool
-	clients           clientState
-	faults            faultState
+	// keptLostIndexes are those that a vouch has lost, although keys still have them.
+	keptLostIndexes map[uint64]bool
+	isVouchPending  bool
+	clients         clientState
+	faults          faultState
 }
 
 // Run injects faults under load, heals them and waits for convergence.
@@ -128,7 +130,7 @@ func newSimulation(config Config) *simulation {
 		Network: simnet.NewNetwork(config.Seed), config: config, digest: xxhash.New(),
 		report:      Report{Counts: map[string]int{}},
 		nodesByName: map[string]*node{}, transport: transportState{messages: map[uint64]*message{}},
-		history: newHistory(), preparedHistories: map[uint64]*history{},
+		history: newHistory(), preparedHistories: map[uint64]*history{}, keptLostIndexes: map[uint64]bool{},
 		clients: clientState{writes: map[string]*write{}},
 	}
 	s.histories = []*history{s.history}

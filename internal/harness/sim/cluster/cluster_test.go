@@ -4,6 +4,7 @@ import (
 	"flag"
 	"io"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,17 +60,18 @@ func TestFixedSeedsPass(t *testing.T) {
 func TestDisasterSeedsPass(t *testing.T) {
 	t.Parallel()
 	total := summary{counts: map[string]int{}}
-	for i := range uint64(10) {
+	events := []string{"histories started by a vouch", "histories started by a restore", "nodes ahead of a vouch"}
+	isUncovered := func(event string) bool { return total.counts[event] == 0 }
+	// Any change to the protocols changes what a seed covers.
+	for i := uint64(0); i < 10 || i < 100 && slices.ContainsFunc(events, isUncovered); i++ {
 		report := Run(Config{Seed: (i+6)*disasterSeedInterval - 1, FaultDuration: time.Second})
 		total.addReport(report)
 		if report.Violation != nil {
 			t.Error(report.Violation)
 		}
 	}
-	for _, event := range []string{
-		"histories started by a vouch", "histories started by a restore", "nodes ahead of a vouch",
-	} {
-		if total.counts[event] == 0 {
+	for _, event := range events {
+		if isUncovered(event) {
 			t.Errorf("the count of %q is 0, expected the seeds to cover it", event)
 		}
 	}

@@ -7,11 +7,13 @@ import (
 
 	"github.com/hulvane/epilog/internal/consensus"
 	"github.com/hulvane/epilog/internal/harness/sim/simnet"
+	"github.com/hulvane/epilog/internal/leader/sequencer"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/system"
+	"github.com/hulvane/epilog/internal/store"
 )
 
 // A disaster loses a majority of the voters, and an operator then vouches or restores.
@@ -22,6 +24,8 @@ const (
 	maxDisasterCount     = 3
 	// disasterFaultDuration is how long other faults accompany each recovery.
 	disasterFaultDuration = 8 * time.Second
+	// No history commits indexesPerHistory transactions.
+	indexesPerHistory = 1_000_000
 	// These are the durations of package node.
 	branchDiscoveryDuration = 2 * time.Second
 	branchStallTimeout      = 30 * time.Second
@@ -135,8 +139,6 @@ func (v *voterDriver) prepareBranch(request *consensus.BranchRequest) {
 // buildHistory returns a history that starts from the state of parent at sequence: the branch
 // of request with its first block or, without a request, a restore.
 func (s *simulation) buildHistory(parent *history, sequence uint64, request *consensus.BranchRequest) *history {
-	// No history commits indexesPerHistory transactions.
-	const indexesPerHistory = 1_000_000
 	h := newHistory()
 	h.number = uint64(s.Now() / time.Microsecond)
 	state := parent.commits[sequence].state
@@ -156,11 +158,18 @@ func (s *simulation) buildHistory(parent *history, sequence uint64, request *con
 				h.loggedWrites[w] = logged
 			}
 		}
-		for _, pending := range request.Pending {
-			if !pending.Follows(state.Position()) {
-				continue
-			}
+		blocks, err := store.BranchOptions{
+			Pending: request.Pending, IsIndexRecorded: sequencer.IsIndexRecorded, Signer: blocktest.Key{},
+		}.ReindexPending(state.Position(), restore.FirstIndex)
+		if err != nil {
+			s.failCheck(checkOneHistory, "the pending blocks cannot start a history: %v", err)
+		}
+		for _, pending := range blocks {
+			state = state.StartHistory(pending.Previous()) // Its index may jump.
 			for _, transaction := range applyBlock(pending) {
+				if transaction.Modifies && transaction.Index < restore.FirstIndex {
+					s.keptLostIndexes[transaction.Index] = true
+				}
 				if w := s.clients.writes[transaction.Message]; w != nil {
 					h.loggedWrites[w] = loggedWrite{pending.Sequence, transaction.RequestRecord()}
 				}
@@ -172,7 +181,7 @@ func (s *simulation) buildHistory(parent *history, sequence uint64, request *con
 		{Ops: []kv.Op{system.VoterSets.Put("", system.VoterSet{}), system.PutRestore(h.number, restore)}},
 	}}, blocktest.Key{}))
 	genesis := state.Position()
-	genesis.History, genesis.Index = h.number, restore.FirstIndex
+	genesis.History, genesis.Index = h.number, max(genesis.Index, restore.FirstIndex)
 	if request == nil {
 		genesis.Sequence = 1
 	}

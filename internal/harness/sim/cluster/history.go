@@ -216,10 +216,16 @@ func (s *simulation) checkClientTransaction(w *write, sequence uint64, transacti
 		s.failCheck(checkResults,
 			"%s in block %d has ConditionFailed %t and %d operations, expected %t and the request's %d",
 			name, sequence, transaction.ConditionFailed, len(transaction.Ops), conditionFailed, len(ops))
+	case !conditionFailed && slices.ContainsFunc(w.request.Conditions, s.history.hasLostIndex):
+		s.failCheck(checkResults, "%s in block %d has passed a condition on a lost index", name, sequence)
 	case transaction.Staged != nil:
 		s.countEvent("staged transactions committed")
 	}
 	w.sequence, s.history.loggedWrites[w] = sequence, loggedWrite{sequence, transaction.RequestRecord()}
+}
+
+func (h *history) hasLostIndex(condition txn.Condition) bool {
+	return h.ordinal > 0 && h.lastKeptIndex < condition.Number && condition.Number < h.number*indexesPerHistory
 }
 
 // evaluateRequest returns the operations that request must log on state. It shares
