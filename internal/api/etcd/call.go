@@ -58,7 +58,7 @@ func (c *call) readMetadata() (err error) {
 				maxStalenessKey, text)
 		}
 	}
-	c.requiresLeader = c.server.config.Mode != Cache &&
+	c.requiresLeader = !c.server.config.Mode.isReadOnly() &&
 		getMetadata(c.ctx, rpctypes.MetadataRequireLeaderKey) == rpctypes.MetadataHasLeader
 	return c.checkLeader()
 }
@@ -131,9 +131,9 @@ func (s *Server) newCurrentHeader() *pb.ResponseHeader {
 // maxRevision, and reports its staleness in the response metadata.
 func (c *call) openRead(isSerializable bool, maxRevision int64) (service.Read, error) {
 	options := service.ReadOptions{MinIndex: c.minIndex, MaxStaleness: c.maxStaleness}
-	if c.server.config.Mode != Cache {
+	if mode := c.server.config.Mode; !mode.isReadOnly() {
 		options.Linearizable = !isSerializable
-	} else if !isSerializable {
+	} else if mode == Cache && !isSerializable {
 		c.waitUntilCurrent()
 	}
 	if !options.Linearizable && maxRevision > 0 {

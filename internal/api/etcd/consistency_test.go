@@ -61,6 +61,19 @@ func TestCacheReadIsCurrentUnlessTheSiteIsCutOff(t *testing.T) {
 	}
 }
 
+func TestLocalModeNeverWaitsForTheLeader(t *testing.T) {
+	t.Parallel()
+	f := startLaggingServer(t, Local)
+	client := f.newClient(servicetest.AdminToken)
+	f.SetStaleness(3 * time.Second)
+	response, err := client.Get(f.ctx, "a")
+	requireError(t, err, nil)
+	if actual := string(response.Kvs[0].Value); actual != "old" {
+		t.Errorf("value = %q, expected the local one", actual)
+	}
+	requireStatus(t, getError(client.Put(f.ctx, "a", "new")), codes.FailedPrecondition, "read-only cache")
+}
+
 func TestPutIsNotAcknowledgedBeforeItsLocalApply(t *testing.T) {
 	t.Parallel()
 	f := startLaggingServer(t, Linearizable)
@@ -70,7 +83,7 @@ func TestPutIsNotAcknowledgedBeforeItsLocalApply(t *testing.T) {
 
 func TestRequireLeaderEndsAWatchThatIsCutOff(t *testing.T) {
 	t.Parallel()
-	for mode, expected := range map[Mode]error{Linearizable: rpctypes.ErrNoLeader, Cache: nil} {
+	for mode, expected := range map[Mode]error{Linearizable: rpctypes.ErrNoLeader, Cache: nil, Local: nil} {
 		f := startServer(t, servicetest.Start(t, servicetest.Options{}), Config{Mode: mode})
 		responses := f.newClient(servicetest.AdminToken).Watch(clientv3.WithRequireLeader(f.ctx), "a",
 			clientv3.WithCreatedNotify(), clientv3.WithProgressNotify())

@@ -36,7 +36,7 @@ func (s *Server) addHealthRoutes(mux *http.ServeMux) {
 	// A node that is catching up is alive: a restart would only delay it.
 	mux.Handle("GET /livez", newProbeHandler(nil))
 	checks := []healthCheck{{"serializable_read", func(context.Context) error { return s.config.Service.CheckReady() }}}
-	if s.config.Mode != Cache {
+	if !s.config.Mode.isReadOnly() {
 		checks = append(checks, healthCheck{"linearizable_read", s.checkLinearizableRead})
 	}
 	mux.Handle("GET /readyz", newProbeHandler(checks))

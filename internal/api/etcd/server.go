@@ -29,7 +29,12 @@ const (
 	// Cache answers a linearizable read from the local state if the node is cut off. It refuses
 	// writes, so that no client can write and then read an older value at one endpoint.
 	Cache Mode = "cache"
+	// Local is Cache that answers every read from the local state at once.
+	Local Mode = "local"
 )
+
+// isReadOnly reports whether m refuses writes, and serves without a leader.
+func (m Mode) isReadOnly() bool { return m == Cache || m == Local }
 
 const (
 	// handshakeTimeout allows a TLS handshake and a header across the world at 20% loss.

@@ -83,7 +83,7 @@ func (c *call) serveTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 // could not compute or the caller may not see.
 func (c *call) checkWrite(summary *txnSummary) error {
 	switch {
-	case c.server.config.Mode == Cache:
+	case c.server.config.Mode.isReadOnly():
 		return c.newReadOnlyError()
 	case !c.caller.HasToken():
 		return rpctypes.ErrGRPCUserEmpty

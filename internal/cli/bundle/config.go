@@ -44,7 +44,7 @@ type Config struct {
 	TLSKey   string `yaml:"tls-key,omitempty" name:"tls-key" group:"Clients:" type:"path" placeholder:"FILE" help:"Private key of --tls-cert."`
 	RESP     string `yaml:"resp,omitempty" name:"resp" group:"Clients:" placeholder:"HOST:PORT" help:"Address of the Redis protocol (default: off)."`
 	Etcd     string `yaml:"etcd,omitempty" group:"Clients:" placeholder:"HOST:PORT" help:"Address of the etcd v3 protocol (default: off)."`
-	EtcdMode string `yaml:"etcd-mode,omitempty" group:"Clients:" enum:",cache,linearizable" default:"" placeholder:"MODE" help:"Contract of --etcd: cache (local reads, no writes) or linearizable (etcd's own; a voter's default). A replica must choose."`
+	EtcdMode string `yaml:"etcd-mode,omitempty" group:"Clients:" enum:",local,cache,linearizable" default:"" placeholder:"MODE" help:"Contract of --etcd: local (local reads, no writes), cache (the same, but current while connected) or linearizable (etcd's own; a voter's default). A replica must choose."`
 
 	Metrics    string `yaml:"metrics,omitempty" group:"Clients:" placeholder:"HOST:PORT" help:"Address that serves only /metrics, without TLS or a token. It reveals no keys (default: off)."`
 	RESPSocket string `yaml:"resp-socket,omitempty" name:"resp-socket" group:"Clients:" type:"path" placeholder:"FILE" help:"Unix socket of the Redis protocol, open to the node's user and group (default: off)."`
