@@ -126,7 +126,11 @@ func (c *Client) observeResponse(request *call, response *http.Response, minInde
 }
 
 func (c *Client) buildRequest(ctx context.Context, endpoint string, request *call) (*http.Request, error) {
-	token := strings.TrimSpace(cmp.Or(request.token, c.getToken()))
+	// Request IDs are scoped to a token's name, so another token could apply a write again.
+	if request.unknownCause == nil {
+		request.clientToken = c.getToken()
+	}
+	token := strings.TrimSpace(cmp.Or(request.token, request.clientToken))
 	if !httpguts.ValidHeaderFieldValue(token) || !httpguts.ValidHeaderFieldValue(request.requestID) {
 		return nil, errors.New("the token or the request ID contains a control character")
 	}

@@ -42,7 +42,7 @@ type Config struct {
 	Endpoints []string
 	Token     string
 	// GetToken, if set, replaces Token. It is called for each request, possibly
-	// concurrently, so that a token can be rotated.
+	// concurrently, so that a token can be rotated. A write that may have committed keeps its token.
 	GetToken func() string
 	// TLS overrides the default TLS configuration, such as the trusted roots.
 	TLS *tls.Config

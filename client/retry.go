@@ -53,6 +53,8 @@ type call struct {
 	clusterID string
 	// token, if set, replaces that of the client. newSecret is the secret that the call creates.
 	token, newSecret string
+	// clientToken is that of the client at the last attempt that had no unknownCause.
+	clientToken string
 	// fileID, if set, identifies a rendered file.
 	fileID string
 	// accept, if set, is the media type to ask for.
