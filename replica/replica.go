@@ -20,7 +20,11 @@ import (
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
-const readinessPollInterval = 10 * time.Millisecond
+const (
+	readinessPollInterval = 10 * time.Millisecond
+	// divergenceTimeout lets a leader that has lost blocks find them at this replica before it stops.
+	divergenceTimeout = 10 * time.Second
+)
 
 type (
 	// Code classifies an error. It is the same type as client.Code.
@@ -31,7 +35,7 @@ type (
 
 // The codes of a failed read or watch.
 const (
-	// NotReady means that the replica is catching up, repairing its data, or closed.
+	// NotReady means that the replica is catching up, repairing its data, diverged, or closed.
 	NotReady = errcode.NotReady
 	// TooStale means that the staleness is over the requested maximum, or unknown.
 	TooStale = errcode.TooStale
@@ -90,7 +94,7 @@ func openNode(config Config) (*node.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodeConfig.Logger = config.Logger
+	nodeConfig.Logger, nodeConfig.DivergenceTimeout = config.Logger, divergenceTimeout
 	return node.Open(nodeConfig)
 }
 

@@ -44,6 +44,8 @@ type Config struct {
 	MaxStaleness time.Duration
 	// ServeStaleOnStart serves a complete local state before reaching any peer.
 	ServeStaleOnStart bool
+	// DivergenceTimeout, if positive, makes Run fail that long after the node has found a divergence.
+	DivergenceTimeout time.Duration
 	// AnonymousRead lists the prefixes that loopback clients may read without a token.
 	AnonymousRead []string
 	// IsolationFile, if set, drops all peer traffic while that file exists.

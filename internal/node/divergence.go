@@ -4,10 +4,12 @@ import (
 	"context"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/store"
 )
@@ -23,6 +25,8 @@ type divergenceGuard struct {
 	// position is nil until a divergence. saved belongs to savePosition.
 	position atomic.Pointer[block.Position]
 	saved    *block.Position
+	// isDetected is set if this process has found a divergence, and has not merely loaded one.
+	isDetected atomic.Bool
 	// changed signals a new position.
 	changed chan struct{}
 }
@@ -41,6 +45,7 @@ func loadDivergenceGuard(dataDirectory string) (*divergenceGuard, error) {
 
 // recordDivergence notes that the cluster's log does not contain position.
 func (g *divergenceGuard) recordDivergence(position block.Position) {
+	g.isDetected.Store(true)
 	if recorded := g.position.Load(); recorded == nil || position.Compare(*recorded) > 0 {
 		g.position.Store(&position)
 		syncutil.Notify(g.changed)
@@ -61,5 +66,24 @@ func (g *divergenceGuard) savePosition(context.Context) error {
 		return err
 	}
 	g.saved = position
+	return nil
+}
+
+var errStoppedByDivergence = errcode.New(errcode.NotReady,
+	"the replica has stopped, because it holds writes that the cluster's log does not; to save them, run "+
+		"`epilog replica` on its data directory and `epilog backup --allow-stale`, and then empty that directory")
+
+// failAfterDivergence is the part that enforces Config.DivergenceTimeout. It leaves a node running that can
+// still recover: one that has a new history to load, and one that no peer has contradicted since its start.
+func (n *Node) failAfterDivergence(ctx context.Context) error {
+	interval := min(settingsInterval, n.config.DivergenceTimeout)
+	for startTime := time.Now(); syncutil.Sleep(ctx, interval); {
+		if !n.divergence.isDetected.Load() || !n.divergence.hasDiverged(n.store) ||
+			n.getKnownHistory() > n.store.Head().History {
+			startTime = time.Now()
+		} else if time.Since(startTime) >= n.config.DivergenceTimeout {
+			return errStoppedByDivergence
+		}
+	}
 	return nil
 }

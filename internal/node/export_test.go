@@ -32,6 +32,8 @@ func (n *Node) GetVerifier() block.Verifier { return n.verifier }
 
 func (n *Node) GetGossip() *gossip.Runner { return n.gossip }
 
+func (n *Node) RecordDivergence() { n.divergence.recordDivergence(n.store.Head()) }
+
 func (n *Node) IsSequencing() bool { return n.voter.sequencer.IsLeading() }
 
 func (n *Node) GetTerm() uint64 { return n.voter.consensus.Status().Term }

@@ -44,6 +44,9 @@ func (n *Node) listParts() []part {
 			return n.credentials.Reload()
 		}),
 	}
+	if n.config.DivergenceTimeout > 0 {
+		parts = append(parts, n.failAfterDivergence)
+	}
 	if n.config.IsolationFile != "" {
 		parts = append(parts, n.repeatTask("poll the isolation file", isolationInterval, n.pollIsolationFile))
 	}
