@@ -51,7 +51,7 @@ func buildRoutes() []route {
 	addChange("DELETE /v1/sites/*", "", serveDeleteByName((*service.Service).RetireSite))
 	addChange("POST /v1/sites/*/maintenance", "", passBody(serveSetMaintenance))
 	addChange("POST /v1/sites/*/revoke", "", passBody(serveRevokeCertificates))
-	add("GET /v1/revocations", AccessAdmin, read, serveList((*service.Read).ListRevocations))
+	add("GET /v1/revocations", AccessRoster, read, serveList((*service.Read).ListRevocations))
 	add("GET /v1/tokens", AccessAdmin, read, serveList((*service.Read).ListTokens))
 	addChange("POST /v1/tokens", "", passBody(serveCreateToken))
 	addChange("POST /v1/tokens/*/rotate", "", passBody(serveRotateToken))
