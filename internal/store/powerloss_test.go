@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -60,6 +61,32 @@ func TestPowerLossBeforeEverySync(t *testing.T) {
 			syncedSequence = scenario.model.chain.Head.Sequence
 			checkImages(disk.TakeSnapshot())
 		})
+	}
+}
+
+// The restarted store reads unsynced files from the page cache. Its first Sync must cover them too.
+func TestPowerLossAfterACrashBeforeEverySync(t *testing.T) {
+	t.Parallel()
+	scenario, disk, random := newFaultScenario(t), powerloss.NewDisk(t), rand.New(rand.NewPCG(1, 2))
+	options := Options{Directory: filepath.Join(disk.Root, "store"), Voter: true, Retention: time.Minute}
+	s := openStore(t, options)
+	for i, step := range scenario.listSteps(t, s, new(uint64)) {
+		snapshots := disk.RecordSyncs(func() {
+			requireNoError(t, errors.Join(writeCheckpoints(t.Context(), s), step()))
+		})
+		for j, snapshot := range append(snapshots, disk.TakeSnapshot()) {
+			t.Run(fmt.Sprintf("step %d, sync %d", i, j), func(t *testing.T) {
+				restartedDisk := snapshot.CrashProcess(t)
+				options.Directory = filepath.Join(restartedDisk.Root, "store")
+				restarted := openStore(t, options)
+				durable, err := restarted.Sync()
+				requireNoError(t, err)
+				for image := range restartedDisk.TakeSnapshot().ScanImages(t, random, 1) {
+					options.Directory = filepath.Join(image, "store")
+					checkRecovery(t, options, scenario.model, durable.Sequence, 0)
+				}
+			})
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -55,5 +56,43 @@ func TestOnlySyncedChangesAreDurable(t *testing.T) {
 		if unsynced := snapshot.ListUnsynced(); !slices.Equal(unsynced, step.unsynced) {
 			t.Errorf("%s: unsynced paths are %v, expected %v", step.name, unsynced, step.unsynced)
 		}
+	}
+}
+
+func syncPaths(t *testing.T, paths ...string) {
+	for _, path := range paths {
+		file, err := os.Open(path)
+		testutil.RequireNoError(t, errors.Join(err, file.Sync(), file.Close()))
+	}
+}
+
+func TestTornImageMixesSectors(t *testing.T) {
+	const sectorCount = 64
+	disk := NewDisk(t)
+	path, oldSector, newSector := filepath.Join(disk.Root, "a"), strings.Repeat("o", 512), strings.Repeat("n", 512)
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(strings.Repeat(oldSector, sectorCount)), 0o600))
+	syncPaths(t, path)
+	testutil.RequireNoError(t, os.WriteFile(path, []byte(strings.Repeat(newSector, sectorCount)), 0o600))
+	content, err := os.ReadFile(filepath.Join(disk.TakeSnapshot().WriteTornImage(t, 1), "a"))
+	oldCount, newCount := strings.Count(string(content), oldSector), strings.Count(string(content), newSector)
+	if err != nil || oldCount == 0 || newCount == 0 || oldCount+newCount != sectorCount {
+		t.Errorf("%d old and %d new sectors (error %v), expected a mix of %d", oldCount, newCount, err, sectorCount)
+	}
+}
+
+func TestChangesStayUnsyncedAcrossACrash(t *testing.T) {
+	disk := NewDisk(t)
+	removed := filepath.Join(disk.Root, "a")
+	testutil.RequireNoError(t, os.WriteFile(removed, []byte("1"), 0o600))
+	syncPaths(t, removed, disk.Root)
+	testutil.RequireNoError(t,
+		errors.Join(os.Remove(removed), os.WriteFile(filepath.Join(disk.Root, "b"), []byte("2"), 0o600)))
+	restarted := disk.TakeSnapshot().CrashProcess(t)
+	if actual := describeImage(t, restarted.TakeSnapshot(), KeepSynced); actual != "[a=1]" {
+		t.Errorf("image = %s, expected [a=1]", actual)
+	}
+	syncPaths(t, filepath.Join(restarted.Root, "b"), restarted.Root)
+	if actual := describeImage(t, restarted.TakeSnapshot(), KeepSynced); actual != "[b=2]" {
+		t.Errorf("image after the syncs = %s, expected [b=2]", actual)
 	}
 }

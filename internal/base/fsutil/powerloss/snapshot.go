@@ -50,7 +50,7 @@ func (s *Snapshot) WriteImage(t testing.TB, survives Survival) (directory string
 }
 
 // ScanImages yields the images of KeepSynced, of KeepEntries and of randomCount
-// random choices. It removes each directory before it builds the next.
+// random choices, and then a torn one. It removes each directory before it builds the next.
 func (s *Snapshot) ScanImages(t testing.TB, random *rand.Rand, randomCount int) iter.Seq[string] {
 	survivals := append(slices.Repeat([]Survival{KeepRandomly(random)}, randomCount), KeepSynced, KeepEntries)
 	return func(yield func(string) bool) {
@@ -59,6 +59,13 @@ func (s *Snapshot) ScanImages(t testing.TB, random *rand.Rand, randomCount int) 
 			if !yield(directory) {
 				return
 			}
+			testutil.RequireNoError(t, os.RemoveAll(directory))
+		}
+		var totalSize uint64
+		for _, state := range s.states {
+			totalSize += uint64(state.current.size)
+		}
+		if directory := s.WriteTornImage(t, totalSize); yield(directory) {
 			testutil.RequireNoError(t, os.RemoveAll(directory))
 		}
 	}
@@ -123,10 +130,7 @@ func (s *Snapshot) appendUnsynced(paths []string, path string, directory *inode)
 	entries := s.states[directory].current.entries
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		child, childPath := entries[name], filepath.Join(path, name)
-		state := s.states[child]
-		isContentDurable := state.durable.size == state.current.size &&
-			maps.Equal(state.durable.extents, state.current.extents)
-		if !isContentDurable || s.states[directory].durable.entries[name] != child {
+		if !s.states[child].isContentDurable() || s.states[directory].durable.entries[name] != child {
 			paths = append(paths, childPath)
 		}
 		paths = s.appendUnsynced(paths, childPath, child)
