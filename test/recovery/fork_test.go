@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
@@ -100,4 +102,40 @@ func TestRolledBackVoterWithoutWritesOfItsOwnSavesNothing(t *testing.T) {
 	if backups := listLostWrites(t, voter); len(backups) > 0 {
 		t.Errorf("backups = %q, expected none", backups)
 	}
+}
+
+// The voter is down, so only the diverged replica could supply the emptied one.
+func TestDivergedReplicaSuppliesNoOtherReplica(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 2)
+	voter, diverged, emptied := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	voter.Kill()
+	restoreImage := saveMachineImage(t, voter)
+	testcluster.StartNodes(t, voter)
+	cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "lost", "--endpoints", voter.HTTP))
+	killNodes(cluster)
+	restoreImage()
+	testcluster.StartNodes(t, voter)
+	connection := cluster.NewClient(voter)
+	for range 300 {
+		_, err := connection.Put(t.Context(), "key", []byte("current"))
+		testutil.RequireNoError(t, err)
+	}
+	testutil.RequireNoError(t, diverged.Start())
+	testcluster.WaitUntil(t, "the replica records the divergence", func() bool {
+		_, err := os.Stat(filepath.Join(diverged.DataDirectory, "diverged"))
+		return err == nil
+	})
+	killNodes(cluster)
+	testutil.RequireNoError(t, errors.Join(os.RemoveAll(emptied.DataDirectory), diverged.Start(), emptied.Start()))
+	var status client.Status
+	testcluster.WaitUntil(t, "the emptied replica knows of the diverged one's blocks", func() bool {
+		status, _ = cluster.NewClient(emptied).GetStatus(t.Context()) // It fails until the replica listens.
+		return status.KnownCommitIndex > 1
+	})
+	time.Sleep(3 * time.Second) // A shorter wait could only hide a download.
+	testcluster.StartNodes(t, voter)
+	index := cluster.RequireCommit("put", "other", "value", "--endpoints", voter.HTTP)
+	cluster.RequireExit(0, "current", "get", "key", "--endpoints", emptied.HTTP, "--min-index", index,
+		"--retry-timeout", "30s")
 }

@@ -16,6 +16,7 @@ import (
 // restoreBackup restores a bare majority of voters. The other voters, the running
 // replicas and one that is cut off meanwhile must leave the old history by themselves.
 func restoreBackup(r *run) {
+	defer r.startFleetChecks()()
 	backupPath, planPath := filepath.Join(r.Directory, "state.backup"), filepath.Join(r.Directory, "plan.json")
 	r.runEpilog("backup", "--output", backupPath)
 	r.runLoad(warmUpDuration)

@@ -128,6 +128,7 @@ func rollBackMachine(r *run) {
 
 // rollBackAcrossMemberChanges gives a voter the image of a time at which it was the only one.
 func rollBackAcrossMemberChanges(r *run) {
+	defer r.startFleetChecks()()
 	voters := r.listVotersFromLeader()
 	first, others := voters[0], voters[1:]
 	r.markDisturbed(r.listNodes()...)

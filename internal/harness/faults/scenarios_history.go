@@ -13,6 +13,7 @@ import (
 // vouchForEmptyVoter loses a majority of the disks while the other voters are behind. Of the
 // replicas, one is behind those voters, one is ahead and reachable, and one is ahead and cut off.
 func vouchForEmptyVoter(r *run) {
+	defer r.startFleetChecks()()
 	behind, isolated := r.replicas[1], r.replicas[2]
 	r.killNodes(behind)
 	r.runLoad(warmUpDuration)
@@ -83,6 +84,7 @@ func (r *run) expectOneHistory() {
 // restoreRepeatedly restores one backup twice, the second time onto empty disks. One replica
 // misses the first restore, and returns in the third history.
 func restoreRepeatedly(r *run) {
+	defer r.startFleetChecks()()
 	backupPath, absent := filepath.Join(r.Directory, "state.backup"), r.replicas[1]
 	r.runEpilog("backup", "--output", backupPath)
 	r.runLoad(warmUpDuration)

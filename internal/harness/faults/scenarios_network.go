@@ -194,6 +194,7 @@ func moveLeaderClock(r *run) {
 
 // restartWithMovedClocks models hardware clocks that are set to local time.
 func restartWithMovedClocks(r *run) {
+	defer r.startFleetChecks()()
 	repeatRequest := r.commitRepeatableRequest()
 	r.runEpilog("put", "expiry/long", "value", "--ttl", "30m")
 	for _, offset := range []time.Duration{time.Hour, -time.Hour} {

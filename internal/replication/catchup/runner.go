@@ -31,7 +31,9 @@ type Config struct {
 	// LinkBytesPerSecond is the configured rate of the node's link, or zero if unknown.
 	LinkBytesPerSecond int64
 	Capacity           *capacity.Meter
-	Logger             *slog.Logger
+	// HasDiverged is as in source.Config.
+	HasDiverged func() bool
+	Logger      *slog.Logger
 }
 
 // Stats holds the counters of both parts.
@@ -58,7 +60,7 @@ func NewRunner(config Config) *Runner {
 	r.Source = source.NewServer(source.Config{
 		Role: config.Self.Role, Endpoint: config.Endpoint, Verifier: config.Verifier, Store: config.Store,
 		Applier: config.Applier, UplinkBytesPerSecond: config.LinkBytesPerSecond, Capacity: config.Capacity,
-		IsCatchingUp: func() bool { return r.Progress().Phase != PhaseIdle },
+		IsCatchingUp: func() bool { return r.Progress().Phase != PhaseIdle }, HasDiverged: config.HasDiverged,
 	})
 	config.Endpoint.HandleCalls(transport.ChannelCatchup, r.Source.ServeCall)
 	return r

@@ -30,6 +30,9 @@ type Config struct {
 	UplinkBytesPerSecond int64
 	Capacity             *capacity.Meter
 	IsCatchingUp         func() bool
+	// HasDiverged, which may be nil, reports whether the cluster's log contradicts the store. The node then
+	// serves only voters, for which it may hold the last copy after a vouch.
+	HasDiverged func() bool
 }
 
 // Stats holds a Server's counters since the start.
@@ -92,6 +95,9 @@ func (s *Server) ServeCall(ctx context.Context, from transport.Identity, encoded
 	request, err := protocol.DecodeRequest(encoded)
 	if err != nil {
 		return nil, err
+	}
+	if from.Role != peer.Voter && s.config.HasDiverged != nil && s.config.HasDiverged() {
+		return []byte{byte(protocol.Unavailable)}, nil
 	}
 	s.config.Endpoint.SetPeerBulkRateLimit(from.Address, float64(request.MaxBytesPerSecond))
 	var response []byte
