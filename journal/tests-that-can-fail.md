@@ -36,8 +36,10 @@ Wrong guesses:
 - A test for a directory's creation passed without the sync, because a later step synced the same parent. Such masking is why
   every sync is mutated instead of being trusted to a test that looks right.
 
-Not modelled: torn writes, inode metadata, and a process crash followed later by a power loss, where the restarted process
-takes what it finds in the page cache for durable.
+The first model had no torn writes, and no process crash followed later by a power loss, where the restarted process takes what it
+finds in the page cache for durable. Each scan of images now ends with one that has half of the unsynced sectors, and
+`TestPowerLossAfterACrashBeforeEverySync` restarts the store at each sync before it cuts the power. Neither found a bug. A voter's Raft
+files have no test of the second kind, since a voter refuses a copied directory; each start writes its log and witness anew. Inode metadata is not modelled.
 
 ## Mutations
 
