@@ -23,6 +23,9 @@ func TestEachDiskCallFails(t *testing.T) {
 			opened, err := Open(directory)
 			if err == nil {
 				log, opened.segmentSize = opened, testSegmentSize
+				if log.HasSyncFailed() { // Sync reports a failed write of Open.
+					return log.Sync()
+				}
 			}
 			return err
 		}

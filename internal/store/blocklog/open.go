@@ -114,6 +114,7 @@ func (l *Log) recoverSegment(source segmentFile, buffer *[]byte) (accepted bool,
 			return false, err
 		}
 		scanned.entries = scanRecords(*buffer, source.firstSequence)
+		l.rewriteRecords(&scanned, *buffer)
 	}
 	if len(scanned.entries) == 0 {
 		return false, nil
@@ -136,6 +137,17 @@ func (l *Log) recoverSegment(source segmentFile, buffer *[]byte) (accepted bool,
 	}
 	l.discardedBytes += source.size - scanned.size()
 	return true, truncateFile(file, scanned.size())
+}
+
+// rewriteRecords makes the pages of a segment without an index dirty. If an earlier process failed to
+// sync them, they are readable but clean, and no fsync would write them. A failure fails each Sync.
+func (l *Log) rewriteRecords(scanned *segment, content []byte) {
+	if len(scanned.entries) == 0 {
+		return
+	}
+	if _, err := l.writeAt(scanned.file, content[:scanned.size()], 0); err != nil {
+		l.syncError = fmt.Errorf("sync log: %w", err)
+	}
 }
 
 // scanRecords indexes a segment's content up to its first invalid record.
