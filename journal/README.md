@@ -173,6 +173,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [condition-on-lost-index](bug-condition-on-lost-index.md): A condition on a lost index passed after a restore
 - [conditions-lock-read-only-keys](bug-conditions-lock-read-only-keys.md): Conditions blocked writes to a prefix that their token could only read
 - [container-has-no-tmp](bug-container-has-no-tmp.md): `restore --overwrite` could not run in the container
+- [coredns-waits-in-cache-mode](bug-coredns-waits-in-cache-mode.md): CoreDNS waited for the leader at every query
 - [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
 - [damaged-staging-reported-as-divergence](bug-damaged-staging-reported-as-divergence.md): A damaged chunk was reported as a divergence
 - [delayed-response-undoes-vouch](bug-delayed-response-undoes-vouch.md): A delayed Raft response undid a vouch
@@ -181,6 +182,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [diff-too-large](bug-diff-too-large.md): `diff` failed with `too_large` where `apply` succeeded
 - [disk-error-stops-starting-node](bug-disk-error-stops-starting-node.md): A read error or a full disk stopped a starting node
 - [disk-faults-that-still-needed-a-restart](bug-disk-faults-that-still-needed-a-restart.md): Four disk faults still needed a restart
+- [diverged-embedded-replica-keeps-running](bug-diverged-embedded-replica-keeps-running.md): An embedded replica that had diverged never closed `Done()`
+- [diverged-site-supplies-others](bug-diverged-site-supplies-others.md): An emptied site downloaded the lost side of a fork again
 - [embedded-bytes-fault-or-change](bug-embedded-bytes-fault-or-change.md): An embedding program panicked on a full disk, and could read a damaged value
 - [empty-first-apply-leaves-no-mark](bug-empty-first-apply-leaves-no-mark.md): An empty first `apply` did not create its rule set
 - [empty-keys-memory](bug-empty-keys-memory.md): Reads of many empty keys exhausted a replica's memory
@@ -193,9 +196,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [expiry-late-under-write-limits](bug-expiry-late-under-write-limits.md): Keys expired ever later while writes were limited
 - [first-status-blames-sites](bug-first-status-blames-sites.md): A first `status` on a loaded node called healthy sites unreachable
 - [flood-breaks-freshness](bug-flood-breaks-freshness.md): A flood of writes left a connected site more than 3 s behind
+- [floor-refused-on-versioned-prefix](bug-floor-refused-on-versioned-prefix.md): The floor was refused on a versioned prefix
 - [forbidden-key-in-large-read](bug-forbidden-key-in-large-read.md): A forbidden key late in a large read broke the connection
+- [fork-beyond-the-log](bug-fork-beyond-the-log.md): Without a common block, a node could not tell whether it held lost writes
 - [forwarding-nodes-overload-leader](bug-forwarding-nodes-overload-leader.md): Many forwarding nodes could overload a leader that refused their writes
 - [freeze-of-empty-prefix-blocks-rollback](bug-freeze-of-empty-prefix-blocks-rollback.md): A freeze of an empty prefix refused an outer rollback
+- [full-read-budget-breaks-pages](bug-full-read-budget-breaks-pages.md): A full read budget refused a Redis write, and broke a scan in mid-page
 - [go-client-hides-lost-index](bug-go-client-hides-lost-index.md): After a restore, the Go client hid a lost index and forgot a valid one
 - [go-client-reads-backward](bug-go-client-reads-backward.md): The Go client read backward after `GetHistory`
 - [go-redis-repeats-pipeline](bug-go-redis-repeats-pipeline.md): go-redis applied a write four times, and reported that it failed
@@ -210,13 +216,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [input-changed-without-notice](bug-input-changed-without-notice.md): Input files were changed or skipped without a notice
 - [interrupted-removal-keeps-voter-trusted](bug-interrupted-removal-keeps-voter-trusted.md): An interrupted member removal left the voter trusted
 - [keep-versions-expires-permanent-key](bug-keep-versions-expires-permanent-key.md): `keep_versions` let a transaction put a `ttl` on a rule set's permanent key
+- [lagging-site-cuts-staging-reserve](bug-lagging-site-cuts-staging-reserve.md): A lagging site took the reserved rate from large transactions
 - [lagging-store-leads](bug-lagging-store-leads.md): A voter whose store lagged led, and writes stopped
 - [large-pipeline-deadlock](bug-large-pipeline-deadlock.md): A large Redis pipeline deadlocked
+- [large-redis-writes-wait-for-each-other](bug-large-redis-writes-wait-for-each-other.md): A few large Redis writes at once were refused at an idle node
 - [late-retry-applies-write-twice](bug-late-retry-applies-write-twice.md): The Go client retried after its request ID had expired
 - [leader-behind-sites](bug-leader-behind-sites.md): A leader that was behind the sites acknowledged writes, and then lost them
 - [leader-gossip-port-blocked](bug-leader-gossip-port-blocked.md): One blocked port at the leader made every site stale
-- [lost-revocations](bug-lost-revocations.md): A restore, a vouch or a downgrade can revive revoked credentials
+- [lost-log-pages-need-restart](bug-lost-log-pages-need-restart.md): A failed fsync that lost its pages stopped a cluster until a restart
+- [lost-revocations](bug-lost-revocations.md): A restore, a vouch or a downgrade revived revoked credentials
 - [lost-rotation-response](bug-lost-rotation-response.md): A lost response to a rotation locked every administrator out
+- [many-marks-slow-every-write](bug-many-marks-slow-every-write.md): Many version marks slowed every write
 - [max-staleness-blocks-backup](bug-max-staleness-blocks-backup.md): A site's `max-staleness` blocked the emergency backup
 - [member-change-beside-second-release](bug-member-change-beside-second-release.md): Member changes were unsafe beside voters of the second release
 - [member-change-counts-voters-that-cannot-acknowledge](bug-member-change-counts-voters-that-cannot-acknowledge.md): Member changes and status counted voters that could not acknowledge
@@ -232,6 +242,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [overload-alert-ignores-redis](bug-overload-alert-ignores-redis.md): `EpilogOverloaded` never fired for writers that use the Redis protocol
 - [overload-scenario-timeout](bug-overload-scenario-timeout.md): The overload scenario's timeout was raised after it failed
 - [partial-import-exits-7](bug-partial-import-exits-7.md): A partly written import exited with the code for "not applied"
+- [partial-rollback-splits-rule-set](bug-partial-rollback-splits-rule-set.md): A rollback of part of a rule set split that part off
 - [past-reads-after-range-deletes](bug-past-reads-after-range-deletes.md): A past read walked every later range deletion of each key
 - [past-reads-exhaust-mappings](bug-past-reads-exhaust-mappings.md): Reads at a past index used up the memory mappings
 - [pipeline-removes-permanent-block](bug-pipeline-removes-permanent-block.md): A Redis pipeline removed a permanent block
@@ -243,6 +254,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [raft-directory-sync-panics](bug-raft-directory-sync-panics.md): One failed sync of the Raft directory crashed a voter
 - [range-deletes-refuse-other-writes](bug-range-deletes-refuse-other-writes.md): Staged range deletes made the leader refuse other tokens' puts
 - [rated-load-in-batches-refused](bug-rated-load-in-batches-refused.md): The rated load was refused when it came in large transactions
+- [readded-voter-stays-revoked](bug-readded-voter-stays-revoked.md): A voter that was added again stayed revoked if the leader's clock was ahead
 - [reader-changes-result-of-wait](bug-reader-changes-result-of-wait.md): A read-only token made another team's `--wait` pass
 - [reads-and-writes-share-cells](bug-reads-and-writes-share-cells.md): etcd reads took the memory of writes, and Redis writes that of reads
 - [recreated-token-inherits-debt](bug-recreated-token-inherits-debt.md): A token that was created again could not write
@@ -262,6 +274,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [repeated-halving-passes-guard](bug-repeated-halving-passes-guard.md): Repeated halving of a `ttl` emptied a guarded feed
 - [repeated-rollback-goes-too-far](bug-repeated-rollback-goes-too-far.md): A rollback that was repeated after an unknown outcome went back twice
 - [repeated-site-add-erases-labels](bug-repeated-site-add-erases-labels.md): A repeated `site add` erased labels in a bundle
+- [restart-forgets-failed-fsync](bug-restart-forgets-failed-fsync.md): A restart forgot a failed fsync, and a later power loss destroyed acknowledged writes
 - [restore-beside-unreachable-majority](bug-restore-beside-unreachable-majority.md): A restore took silence for a stopped cluster
 - [restore-keeps-dropped-voters-trusted](bug-restore-keeps-dropped-voters-trusted.md): Voters that a restore left out stayed trusted
 - [restore-repeats-history](bug-restore-repeats-history.md): A restore could repeat a history, or start below one
@@ -272,6 +285,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [retired-site-enrolled-again](bug-retired-site-enrolled-again.md): The API could enrol a site that was retired for good
 - [rollback-beside-apply-deletes-keys](bug-rollback-beside-apply-deletes-keys.md): A rollback beside a feed's apply left 1 of 20,000 keys
 - [rollback-guesses-owners](bug-rollback-guesses-owners.md): A rollback over 200 applies gave a key the wrong owner
+- [rollback-hides-emptied-rule-sets](bug-rollback-hides-emptied-rule-sets.md): A rollback of an unmarked parent left its rule sets empty, and said nothing
 - [rollback-passes-later-guard](bug-rollback-passes-later-guard.md): A rollback put a protected network back
 - [rollback-previous-skips-version](bug-rollback-previous-skips-version.md): `rollback --to previous` went back two versions
 - [rollback-restores-wrong-blocks](bug-rollback-restores-wrong-blocks.md): Undoing `apply --prune` or `del --prefix` lost recent keys and revived a lifted block
@@ -281,11 +295,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [shared-disk-stall-causes-elections](bug-shared-disk-stall-causes-elections.md): A stall of every voter's disk caused elections
 - [shorter-log-confirms-lost-writes](bug-shorter-log-confirms-lost-writes.md): A node far ahead of the cluster's log served lost writes as current
 - [site-that-cannot-send-blames-the-fleet](bug-site-that-cannot-send-blames-the-fleet.md): A site that could not send called every other node unreachable
+- [slow-transaction-expires-early](bug-slow-transaction-expires-early.md): A key of a slow transaction expired early while the clock slewed
 - [slow-uploads-fill-budget](bug-slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others
 - [starved-leaf-pulls-too-little](bug-starved-leaf-pulls-too-little.md): A leaf on a starved host fell more than 3 s behind
 - [status-says-writes-work-at-blocked-site](bug-status-says-writes-work-at-blocked-site.md): `status` said that writes work at a site where each one failed
-- [stolen-keys](bug-stolen-keys.md): Two powers of a stolen key that remain
+- [stolen-keys](bug-stolen-keys.md): Two powers of a stolen key
 - [template-changes-stored-text](bug-template-changes-stored-text.md): Templates rendered wrong text, and let a value be HAProxy syntax
+- [token-change-repeats-write](bug-token-change-repeats-write.md): The Go client applied a write twice after its token changed
 - [traefik-keeps-old-route](bug-traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
 - [transient-disk-error-needs-restart](bug-transient-disk-error-needs-restart.md): Four seconds of fsync errors stopped a cluster until a restart
 - [two-imports-expire-guarded-feed](bug-two-imports-expire-guarded-feed.md): Two writes with a `ttl` emptied a guarded feed
@@ -295,12 +311,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [unsent-body](bug-unsent-body.md): A body that was never sent held its connection for good
 - [verify-joins-older-run](bug-verify-joins-older-run.md): `verify` reported an index from before its own start
 - [voter-takes-name-of-retired-site](bug-voter-takes-name-of-retired-site.md): A voter could be replaced by one that can never join
+- [vouch-abandons-download](bug-vouch-abandons-download.md): A vouch gave up on a site that held the writes
+- [vouch-beside-returning-voters](bug-vouch-beside-returning-voters.md): A vouch never finished after a lost voter had returned
 - [vouch-forks-history](bug-vouch-forks-history.md): A vouch forked the log within one history
+- [vouch-loses-kept-index](bug-vouch-loses-kept-index.md): A vouch kept a write, but counted its index as lost
+- [vouch-reuses-index](bug-vouch-reuses-index.md): After a vouch, one index named two writes
+- [vouch-with-outdated-members](bug-vouch-with-outdated-members.md): A vouch with an outdated member list
 - [wait-counts-other-history](bug-wait-counts-other-history.md): `wait` confirmed an index that a restore had lost
 - [wait-passes-before-nginx-reloads](bug-wait-passes-before-nginx-reloads.md): `--wait` passed before nginx had reloaded
 - [waiting-import-blocks-forwarded-writes](bug-waiting-import-blocks-forwarded-writes.md): A waiting import blocked forwarded writes from all nodes
 - [waiting-reads-hold-memory](bug-waiting-reads-hold-memory.md): Waiting reads held the memory of all readers, even after their token was revoked
 - [wall-clocks-expire-keys-early](bug-wall-clocks-expire-keys-early.md): Wrong wall clocks expired keys early
+- [watchers-receive-unchecked-put](bug-watchers-receive-unchecked-put.md): Watchers received a put that a guard forbids
 - [watches-decode-unsent-values](bug-watches-decode-unsent-values.md): One small put ended a replica whose etcd watches followed a large value
 - [write-outage-banner-scrolls-away](bug-write-outage-banner-scrolls-away.md): The dashboard's banner for a write outage scrolled out of view
 - [yaml-records-change-numbers](bug-yaml-records-change-numbers.md): YAML records changed keys and values that look like numbers

@@ -24,3 +24,6 @@ A registration can still be lost if it never reached a voter.
 
 **Tests.** `TestRendererThatCannotConfirmFailsWaitAcrossRestarts`, `TestRenderersAreMergedOnlyFromANewerCopy`,
 `TestOnlyANewDataDirectoryAwaitsTheCopiesOfItsRenderers`, `TestWaitCountsANewDataDirectoryOnlyAfterTheVotersAnswer` and `TestCopyOfRenderersSurvivesPowerLoss`.
+
+**Going back.** A tester (a model) showed that a node of the third release, started on the new `renderers.json`, forgets a dead `render`. That release cannot be changed, and a second copy of the file
+would exist only for it. The changelog's steps for going back therefore start with a check that no `render` is dead.
