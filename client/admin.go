@@ -39,7 +39,13 @@ func requireUTF8(texts ...string) error {
 	return nil
 }
 
-func requireUTF8Freezes(txn Txn) (err error) {
+func requireUTF8Prefixes(txn Txn) (err error) {
+	if txn.KeepVersions != nil {
+		err = requireUTF8(*txn.KeepVersions)
+	}
+	if txn.RuleSet != nil {
+		err = cmp.Or(err, requireUTF8(txn.RuleSet.Prefix))
+	}
 	for _, freeze := range txn.Freeze {
 		err = cmp.Or(err, requireUTF8(freeze.Prefix))
 	}

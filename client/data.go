@@ -44,7 +44,7 @@ func (c *Client) Delete(ctx context.Context, key string, options ...Option) (uin
 // Txn commits txn atomically and returns its index. A false condition is a
 // ConditionFailed error.
 func (c *Client) Txn(ctx context.Context, txn Txn, options ...Option) (uint64, error) {
-	if err := requireUTF8Freezes(txn); err != nil {
+	if err := requireUTF8Prefixes(txn); err != nil {
 		return 0, err
 	}
 	options = append([]Option{WithRequestID(txn.RequestID)}, options...)

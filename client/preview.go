@@ -19,6 +19,9 @@ func (c *Client) CheckRuleSet(ctx context.Context, txn Txn, options ...Option) e
 
 // CheckRuleSetPart is CheckRuleSet for one part of a transaction. The next part takes the Counts of the result.
 func (c *Client) CheckRuleSetPart(ctx context.Context, txn Txn, options ...Option) (CheckResult, error) {
+	if err := requireUTF8Prefixes(txn); err != nil {
+		return CheckResult{}, err
+	}
 	request := newCall(kindRead, http.MethodPost, "/v1/ruleset/check", apitypes.EncodeTxn(txn), options...)
 	return fetchJSON[CheckResult](ctx, c, request)
 }

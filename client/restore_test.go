@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -121,5 +122,26 @@ func TestMismatchWithoutAnIndexForgetsOnlyALostOne(t *testing.T) {
 			}
 			requireSuccess(c.Get(t.Context(), "a"))
 		}
+	}
+}
+
+func TestUnknownOutcomeHidesNoLostIndex(t *testing.T) {
+	_, serve := startRestoredNode(t)
+	var attemptCount atomic.Int64
+	c := connectClient(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path != "/v1/txn":
+			serve(w, r)
+		case attemptCount.Add(1) == 1:
+			http.Error(w, `{"error":{"code":"outcome_unknown","message":"no leader"}}`, http.StatusGatewayTimeout)
+		default:
+			http.Error(w, `{"error":{"code":"history_mismatch","message":"restored"}}`, http.StatusConflict)
+		}
+	})
+	c.ObserveIndex(lostIndex)
+	_, writeErr := c.Txn(t.Context(), client.Txn{})
+	_, readErr := c.Get(t.Context(), "a")
+	if client.CodeOf(writeErr) != client.OutcomeUnknown || client.CodeOf(readErr) != client.HistoryMismatch {
+		t.Errorf("errors = %v and %v, expected outcome_unknown and history_mismatch", writeErr, readErr)
 	}
 }

@@ -121,7 +121,7 @@ func (c *Client) execute(ctx context.Context, request *call) error {
 		isTried[position] = true
 		err := c.sendAttempt(ctx, position, request)
 		code := errcode.Of(err)
-		if code == HistoryMismatch {
+		if code == HistoryMismatch && request.unknownCause == nil { // Otherwise the caller gets OutcomeUnknown.
 			c.forgetLostIndexes(ctx, position, request)
 		}
 		if !canFailOver(code) {

@@ -40,7 +40,7 @@ func (c *Client) GetRuleSet(ctx context.Context, prefix string, options ...Optio
 // PublishRuleSet is Txn for a RuleSet with Confirmed or RollbackTo, or for CountSkipped.
 // It also returns what was committed.
 func (c *Client) PublishRuleSet(ctx context.Context, txn Txn, options ...Option) (PublishResult, error) {
-	if err := requireUTF8Freezes(txn); err != nil {
+	if err := requireUTF8Prefixes(txn); err != nil {
 		return PublishResult{}, err
 	}
 	options = append([]Option{WithRequestID(txn.RequestID)}, options...)

@@ -33,3 +33,6 @@ A response header with the lost ranges was rejected: a replica that has not swit
 writes first after a restore now gets its one `HistoryMismatch` at the next read.
 
 **Tests.** `TestNoCallHidesALostIndex` and `TestMismatchWithoutAnIndexForgetsOnlyALostOne`.
+
+A further tester found that the client also forgot the lost index if the mismatch answered a retry, although the caller then gets `OutcomeUnknown`.
+It now forgets only what it reports (`TestUnknownOutcomeHidesNoLostIndex`).

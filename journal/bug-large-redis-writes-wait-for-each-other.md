@@ -12,8 +12,9 @@ A block of writes waits for memory, and an aborted block releases its buffer.
 
 Charging the largest size in the only large tier was rejected: it admits six slow uploads of 20 MiB, where the third release admitted twelve.
 
-**Left.** If about eight more buffers of 16 MiB wait behind those, a running write can lack memory for its next command. One of them then gets `overloaded`, within 10 s.
+**A fault of the fix.** A block waited for a reservation of its own while its connection held one for the input. Another tester (a model) showed that eight blocks with one value
+of 9 MiB then deadlock. A connection's input, block and replies now share one reservation, and the last tier charges the most that they can need together.
 
-**Tests.** `TestWriteBuffersThatGrowTogetherAllFinish`, with up to 32 writers, and `TestLargeMultiWaitsForTheBudgetAndReturnsItWhenAborted`.
+**Tests.** `TestWriteBuffersThatGrowTogetherAllFinish`, with up to 32 writers, `TestLargeMultiWaitsForTheBudgetAndReturnsItWhenAborted` and `TestMultiDoesNotWaitForTheMemoryOfItsOwnInput`.
 
-**Cost.** Large Redis writes may take 640 MiB instead of 320 MiB.
+**Cost.** Large Redis writes may take 650 MiB instead of 320 MiB.

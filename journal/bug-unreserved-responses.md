@@ -31,3 +31,7 @@ its changes. `RangeStream` reserves each message before it builds it. Redis's `T
 
 **Cost.** These reads can wait for memory, or get `overloaded`. Undo records over 64 KiB count for the whole request, even once they are garbage, so such reads of a rule set with hundreds of
 megabytes of large values run one at a time. One token can have about 180 large `RangeStream`s at once.
+
+**A fault of that fix.** etcd's evaluation decoded every value that it visited, which now took memory. So a delete of one key with a compressed value of 130 KB committed,
+and then waited behind imports to count it. Another tester (a model) found that. The evaluation now decodes only a value that it returns, copies or compares
+(`TestWriteThatReturnsNoValueReservesNone`).

@@ -74,3 +74,29 @@ func TestRefusedReadDecodesNoLargeValue(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteThatReturnsNoValueReservesNone(t *testing.T) {
+	t.Parallel()
+	const text = "origin=blue;"
+	f, value := startLoopbackServer(t), strings.Repeat(text, budget.SmallSize)
+	f.CommitOps(blocktest.Put("a", value), blocktest.Put("b", value), blocktest.Put("c", value))
+	f.CommitCompressed(blocktest.Put("sample", strings.Repeat(text, 20)))
+	client := f.newClient(servicetest.AdminToken)
+	response, err := client.Txn(f.ctx).Then(clientv3.OpPut("d", "1"), clientv3.OpGet("c", clientv3.WithRange("e")),
+		clientv3.OpPut("c", "", clientv3.WithIgnoreValue()), clientv3.OpGet("c")).Commit()
+	requireError(t, err, nil)
+	before, after := response.Responses[1].GetResponseRange().Kvs, response.Responses[3].GetResponseRange().Kvs
+	if len(before) != 2 || string(before[0].Value) != value || string(after[0].Value) != value {
+		t.Errorf("the Txn read %d keys, expected 2 and the whole value of c", len(before))
+	}
+
+	limited := service.New(service.Config{Store: f.Store, Node: f.Node, Leader: f.Node})
+	limited.Budget.Writes = budget.NewShare(budget.Tier{MaxSize: budget.SmallSize, Capacity: 1 << 20})
+	client = startServer(t, f.Node, Config{Service: limited}).newClient(servicetest.AdminToken)
+	requireError(t, getError(client.Delete(f.ctx, "a")), nil)
+	response, err = client.Txn(f.ctx).If(clientv3.Compare(clientv3.Version("b"), "=", 1)).
+		Then(clientv3.OpDelete("b"), clientv3.OpDelete("a", clientv3.WithRange("d"))).Commit()
+	if err != nil || response.Responses[1].GetResponseDeleteRange().Deleted != 1 {
+		t.Errorf("response = %v, error = %v, expected that the second delete finds one key", response, err)
+	}
+}

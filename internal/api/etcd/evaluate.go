@@ -9,6 +9,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
+	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/service"
 	"github.com/hulvane/epilog/internal/store/chunk"
 )
@@ -16,17 +17,34 @@ import (
 // userReader is a kv.Reader of the user keys of a read. It keeps the first error.
 type userReader struct {
 	read *service.Read
-	err  error
+	// Without decodesValues its items have no Value, and so need no memory.
+	decodesValues bool
+	err           error
 }
 
-func (r *userReader) GetItem(_ kv.Space, key []byte) (kv.Item, bool) {
-	item, found, err := r.read.GetItem(key)
+func (r *userReader) GetItem(_ kv.Space, key []byte) (item kv.Item, found bool) {
+	var err error
+	if r.decodesValues {
+		item, found, err = r.read.GetItem(key)
+	} else {
+		var record chunk.Record
+		record, found, err = r.read.GetRecord(key)
+		item = record.BuildItem(nil)
+	}
 	r.err = cmp.Or(r.err, err)
 	return item, found
 }
 
 func (r *userReader) Scan(_ kv.Space, keys kv.Range) iter.Seq[kv.Item] {
-	return func(yield func(kv.Item) bool) { r.err = cmp.Or(r.err, r.read.Scan(keys, yield)) }
+	return func(yield func(kv.Item) bool) {
+		var err error
+		if r.decodesValues {
+			err = r.read.Scan(keys, yield)
+		} else {
+			err = r.read.ScanRecords(keys, func(record *chunk.Record) bool { return yield(record.BuildItem(nil)) })
+		}
+		r.err = cmp.Or(r.err, err)
+	}
 }
 
 // evaluation runs a Txn on an immutable base, without committing it. It implements
@@ -64,25 +82,36 @@ func (e *evaluation) updateStack() {
 	}
 }
 
-func (e *evaluation) GetItem(key []byte) (kv.Item, bool, error) {
+func (e *evaluation) GetRecord(key []byte) (chunk.Record, bool, error) {
 	e.updateStack()
 	item, found := e.stack.GetItem(kv.User, key)
-	return item, found, e.base.err
+	if !found {
+		return chunk.Record{}, false, e.base.err
+	}
+	record, err := e.findRecord(&item)
+	return record, true, cmp.Or(e.base.err, err)
 }
 
-func (e *evaluation) GetRecord(key []byte) (chunk.Record, bool, error) {
-	item, found, err := e.GetItem(key)
-	return chunk.NewRecord(&item), found, err
-}
-
-func (e *evaluation) ScanRecords(keys kv.Range, visit func(*chunk.Record) bool) error {
+func (e *evaluation) ScanRecords(keys kv.Range, visit func(*chunk.Record) bool) (err error) {
+	if len(e.ops) == 0 {
+		return e.base.read.ScanRecords(keys, visit)
+	}
 	e.updateStack()
 	var record chunk.Record
 	e.stack.Scan(kv.User, keys)(func(item kv.Item) bool {
-		record = chunk.NewRecord(&item)
-		return visit(&record)
+		record, err = e.findRecord(&item)
+		return err == nil && visit(&record)
 	})
-	return e.base.err
+	return cmp.Or(e.base.err, err)
+}
+
+// findRecord returns an item of the stack with its value, which is not decoded if it is that of the base.
+func (e *evaluation) findRecord(item *kv.Item) (chunk.Record, error) {
+	if item.ModIndex > e.base.read.Index {
+		return chunk.NewRecord(item), nil
+	}
+	record, _, err := e.base.read.GetRecord(item.Key)
+	return record, err
 }
 
 // evaluateRequest is evaluateTxn for the outermost Txn. Its response holds no bytes of the store.
@@ -100,8 +129,9 @@ func (e *evaluation) evaluateTxn(request *pb.TxnRequest) (*pb.TxnResponse, error
 	response := &pb.TxnResponse{Succeeded: true}
 	for i := 0; i < len(request.Compare) && response.Succeeded; i++ {
 		condition := convertComparison(request.Compare[i])
-		response.Succeeded, e.inputs = condition.Holds(&e.base), append(e.inputs, condition.Keys)
-		if err := cmp.Or(e.base.err, e.call.ctx.Err()); err != nil {
+		compared := userReader{read: e.base.read, decodesValues: condition.Target == txn.Value}
+		response.Succeeded, e.inputs = condition.Holds(&compared), append(e.inputs, condition.Keys)
+		if err := cmp.Or(compared.err, e.call.ctx.Err()); err != nil {
 			return nil, err
 		}
 	}
@@ -160,16 +190,16 @@ func (e *evaluation) evaluatePut(request *pb.PutRequest) (*pb.PutResponse, error
 		}
 	}
 	if requiresKey(request) {
-		previous, found, err := e.GetItem(request.Key)
+		previous, found, err := e.GetRecord(request.Key)
 		if err != nil || !found {
 			return nil, cmp.Or(err, rpctypes.ErrGRPCKeyNotFound)
 		}
 		e.inputs = append(e.inputs, op.Range())
 		if request.IgnoreValue {
-			if err := e.call.growResponse(len(previous.Value)); err != nil {
+			if err := e.call.growResponse(previous.Value.Size); err != nil {
 				return nil, err
 			}
-			op.Value = copyItem(previous).Value
+			op.Value = previous.Value.AppendTo(nil)
 		}
 	}
 	e.ops, e.index = append(e.ops, op), e.base.read.Index+1

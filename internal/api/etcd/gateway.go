@@ -52,6 +52,8 @@ func convertHeaders(request *http.Request) context.Context {
 	for _, key := range []string{rpctypes.TokenFieldNameSwagger, minIndexKey, maxStalenessKey} {
 		incoming.Set(key, request.Header.Values(key)...)
 	}
+	incoming.Set(rpctypes.MetadataRequireLeaderKey,
+		request.Header.Values(runtime.MetadataHeaderPrefix+rpctypes.MetadataRequireLeaderKey)...)
 	return metadata.NewIncomingContext(request.Context(), incoming)
 }
 

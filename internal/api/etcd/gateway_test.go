@@ -109,6 +109,18 @@ func TestGatewayWatchStreamsLines(t *testing.T) {
 	requireLine(`{"error":`, `"http_code":503`)
 }
 
+func TestGatewayCallCanRequireALeader(t *testing.T) {
+	t.Parallel()
+	f, response := startLoopbackServer(t), httptest.NewRecorder()
+	f.SetStaleness(time.Minute)
+	request := httptest.NewRequest("POST", "http://localhost/v3/kv/range",
+		strings.NewReader(`{"key":"YQ==","serializable":true}`))
+	request.Header.Set("Grpc-Metadata-Hasleader", "true")
+	if f.server.gateway.Handler.ServeHTTP(response, request); !strings.Contains(response.Body.String(), "no leader") {
+		t.Errorf("response = %d %s, expected etcd's error for no leader", response.Code, response.Body)
+	}
+}
+
 // FuzzGateway requires that any body gets JSON in response, and no internal error.
 func FuzzGateway(f *testing.F) {
 	server := startLoopbackServer(f)

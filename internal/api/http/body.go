@@ -46,8 +46,7 @@ func (r *bodyReader) Read(buffer []byte) (int, error) {
 			}
 		}
 		r.renewalSize = r.size + minBodyProgress
-		// Only test recorders lack deadlines.
-		_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(bodyProgressTimeout))
+		x.setBodyDeadline(time.Now().Add(bodyProgressTimeout))
 	}
 	count, err := x.request.Body.Read(buffer)
 	r.size += int64(count)
@@ -93,7 +92,18 @@ func (x *exchange) openBody(subject string, limit, memoryPerByte int64) (body io
 	return body, x.reserveBodyMemory(int(max(size, 1)))
 }
 
+func (x *exchange) setBodyDeadline(deadline time.Time) {
+	x.bodyDeadline = deadline
+	_ = http.NewResponseController(x.writer).SetReadDeadline(deadline) // Only test recorders lack deadlines.
+}
+
+// reserveBodyMemory suspends the deadline of the body, because a wait for memory is not the client's delay.
 func (x *exchange) reserveBodyMemory(size int) error {
+	if size > x.reservation.Size() && !x.bodyDeadline.IsZero() && !x.isBodyConsumed {
+		remaining := time.Until(x.bodyDeadline)
+		x.setBodyDeadline(time.Time{})
+		defer func() { x.setBodyDeadline(time.Now().Add(remaining)) }()
+	}
 	return x.reservation.Grow(x.request.Context(), size, x.maxBodyMemory)
 }
 

@@ -137,6 +137,7 @@ type exchange struct {
 	responseMemory int
 	// isBodyConsumed is set once the request body has been read to its end.
 	isBodyConsumed bool
+	bodyDeadline   time.Time
 }
 
 // ServeHTTP implements http.Handler.

@@ -8,7 +8,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/iotest"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/versions"
@@ -143,5 +146,39 @@ func TestRefusedValueBreaksNoResponse(t *testing.T) {
 	f.Service.Budget.Reads = budget.New().Reads
 	if _, rest := sendRequest("GET", "/v1/scan?cursor="+page.Cursor, nil); len(rest.Items) != 1 {
 		t.Errorf("the next page has %d items, expected the large one", len(rest.Items))
+	}
+}
+
+// deadlineRecorder records whether the request's body has a deadline.
+type deadlineRecorder struct {
+	*httptest.ResponseRecorder
+	hasDeadline atomic.Bool
+}
+
+func (r *deadlineRecorder) SetReadDeadline(deadline time.Time) error {
+	r.hasDeadline.Store(!deadline.IsZero())
+	return nil
+}
+
+func TestWaitForMemorySuspendsTheDeadlineOfTheBody(t *testing.T) {
+	f, response := newFixture(t), &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
+	f.Service.Budget.Writes = budget.NewShare(budget.Tier{MaxSize: budget.SmallSize, Capacity: budget.SmallSize},
+		budget.Tier{MaxSize: budget.MaxSize, Capacity: budget.MaxSize})
+	held := budget.Reservation{Share: f.Service.Budget.Writes.GetTokenShare(f.Admin.Name())}
+	testutil.RequireNoError(t, held.Resize(t.Context(), budget.MaxSize))
+	// A stalled transfer gives way only to a waiter.
+	defer held.AbortOnStall(&budget.ProgressClock{}, 0, func() {
+		if response.hasDeadline.Load() {
+			t.Error("the body has a deadline while the request waits for memory, expected none")
+		}
+		held.Release()
+	})()
+	// The body fits in the first tier, but its operations do not.
+	body := `{"ops":[` + strings.Repeat(`{"op":"delete","key":"k"},`, 2000) + `{"op":"delete","key":"k"}]}`
+	request := httptest.NewRequest("POST", "http://localhost/v1/txn", iotest.OneByteReader(strings.NewReader(body)))
+	request.ContentLength = int64(len(body))
+	request.Header.Set("Authorization", "Bearer "+admin)
+	if f.handler.ServeHTTP(response, request); response.Code != http.StatusOK {
+		t.Errorf("response = %d %s, expected 200", response.Code, response.Body)
 	}
 }

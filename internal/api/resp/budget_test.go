@@ -52,6 +52,21 @@ func TestLargeMultiWaitsForTheBudgetAndReturnsItWhenAborted(t *testing.T) {
 	c.runScript("EXEC => -EXECABORT...")
 }
 
+func TestMultiDoesNotWaitForTheMemoryOfItsOwnInput(t *testing.T) {
+	f := startFixture(t, Config{})
+	share := f.Service.Budget.WriteBuffers.GetTokenShare(f.Admin.Name())
+	fillers := make([]budget.Reservation, 8)
+	for i := range fillers {
+		fillers[i].Share = share
+		testutil.RequireNoError(t, fillers[i].Resize(noWait, kv.MaxValueSize))
+		defer fillers[i].Release()
+	}
+	// The first tier now has space for the input, but not also for its copy in the block.
+	testutil.RequireNoError(t, fillers[0].Resize(noWait, kv.MaxValueSize-2*unmeteredBufferSize))
+	f.connect().runScript(authenticate + "MULTI => +OK\nSET a " + strings.Repeat("v", unmeteredBufferSize) +
+		" => +QUEUED\nEXEC => *[+OK]")
+}
+
 func TestAnonymousReadsDoNotRefuseATokensReply(t *testing.T) {
 	runInBothModes(t, func(t *testing.T, f *fixture, c *testClient) {
 		large := strings.Repeat("v", 2*unmeteredBufferSize)

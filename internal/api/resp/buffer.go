@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -25,7 +26,19 @@ var noWait = func() context.Context {
 // buffer is a byte slice whose growth is charged to a budget.
 type buffer struct {
 	data        []byte
+	chargedSize int
+	// The charge is a part of joint if that is set, and otherwise all of reservation.
 	reservation budget.Reservation
+	joint       *budget.Reservation
+}
+
+func (b *buffer) resizeCharge(ctx context.Context, size int) error {
+	charged := cmp.Or(b.joint, &b.reservation)
+	err := charged.Resize(ctx, charged.Size()-b.chargedSize+size)
+	if err == nil {
+		b.chargedSize = size
+	}
+	return err
 }
 
 // reserveSpace makes room to append size bytes to data.
@@ -39,10 +52,17 @@ func (b *buffer) waitForSpace(ctx context.Context, size int) error {
 	return b.growTo(ctx, len(b.data)+size)
 }
 
-// useShare selects what b is charged to, unless it is charged already.
-func (b *buffer) useShare(share *budget.Share) {
-	if b.reservation.Size() == 0 {
-		b.reservation.Share = share
+// useShare selects what b is charged to, unless it is charged already. The buffers of a connection's
+// writes have one reservation, because a connection that held one while it waited for another could deadlock.
+func (s *session) useShare(b *buffer, share *budget.Share) {
+	switch {
+	case b.chargedSize > 0:
+	case share == s.readShare:
+		b.reservation.Share, b.joint = share, nil
+	default:
+		if b.joint = &s.writeMemory; b.joint.Size() == 0 {
+			b.joint.Share = share
+		}
 	}
 }
 
@@ -54,7 +74,7 @@ func (b *buffer) growTo(ctx context.Context, size int) error {
 	capacity := min(max(size+size/8, 2*cap(b.data)), maxBufferSize)
 	if size <= unmeteredBufferSize {
 		capacity = min(capacity, unmeteredBufferSize)
-	} else if err := b.reservation.Resize(ctx, capacity); err != nil {
+	} else if err := b.resizeCharge(ctx, capacity); err != nil {
 		return err
 	}
 	b.data = append(make([]byte, 0, capacity), b.data...)
@@ -65,8 +85,8 @@ func (b *buffer) growTo(ctx context.Context, size int) error {
 // budget once the rest is small.
 func (b *buffer) discardPrefix(size int) {
 	rest := b.data[size:]
-	if b.reservation.Size() > 0 && len(rest) < unmeteredBufferSize/2 {
-		b.reservation.Release()
+	if b.chargedSize > 0 && len(rest) < unmeteredBufferSize/2 {
+		_ = b.resizeCharge(noWait, 0) // A decrease cannot fail.
 		b.data = append([]byte(nil), rest...)
 	} else if size > 0 {
 		b.data = b.data[:copy(b.data, rest)]

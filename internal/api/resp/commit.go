@@ -78,8 +78,8 @@ func (s *session) commitPipeline(commands []writeCommand, waitsForAdmission bool
 // If isDivisible, it leaves a repeated conflict to the caller.
 func (s *session) commitWrites(commands []writeCommand, isDivisible, waitsForAdmission bool) error {
 	// After the commit, a refusal for lack of memory would claim that nothing was applied.
-	s.reply.useShare(s.getWriteShare())
-	defer s.reply.useShare(s.readShare)
+	s.useShare(&s.reply.buffer, s.getWriteShare())
+	defer s.useShare(&s.reply.buffer, s.readShare)
 	if err := s.reply.waitForSpace(s.server.draining, len(commands)*maxHeaderSize); err != nil {
 		return err
 	}

@@ -136,7 +136,7 @@ func (c *connection) receiveInput() bool {
 // growInput makes room for the next read.
 func (c *connection) growInput(ctx context.Context) error {
 	if len(c.input.data)+minReadSize > unmeteredBufferSize {
-		c.input.useShare(c.selectShare(c.input.data))
+		c.useShare(&c.input, c.selectShare(c.input.data))
 	}
 	return c.input.waitForSpace(ctx, minReadSize)
 }
@@ -154,8 +154,8 @@ func (c *connection) readInput() bool {
 }
 
 func (c *connection) updateReadDeadline() error {
-	needsDeadline := c.caller == nil || c.input.reservation.Size() > 0 ||
-		c.multi != nil && c.multi.requests.reservation.Size() > 0
+	needsDeadline := c.caller == nil || c.input.chargedSize > 0 ||
+		c.multi != nil && c.multi.requests.chargedSize > 0
 	switch {
 	case needsDeadline != c.readDeadline.IsZero():
 		return nil
@@ -181,7 +181,7 @@ func (c *connection) answerInput(sendReplies func() bool) (canContinue bool) {
 		}
 	}
 	c.input.discardPrefix(offset)
-	if offset > 0 && c.input.reservation.Size() > 0 {
+	if offset > 0 && c.input.chargedSize > 0 {
 		c.readDeadline = time.Time{} // The next large request gets its own.
 	}
 	return true

@@ -45,7 +45,7 @@ func (s *session) endMulti() {
 func (s *session) queueCommand(selected *command, encoded []byte, lookupErr error) error {
 	err := lookupErr
 	if err == nil {
-		s.multi.requests.useShare(s.selectShare(encoded))
+		s.useShare(&s.multi.requests, s.selectShare(encoded))
 		ctx := noWait
 		if selected.class == classWrite { // No event loop runs a write.
 			ctx = s.server.draining

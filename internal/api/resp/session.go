@@ -23,6 +23,8 @@ type session struct {
 	options service.ReadOptions
 	// readShare is the memory budget of reads, as caller may use it.
 	readShare *budget.Share
+	// writeMemory covers the buffers of writes; see useShare.
+	writeMemory budget.Reservation
 	// read is shared by the commands of one call of executeRequests. All of them
 	// were received before it was opened.
 	read       service.Read
@@ -83,7 +85,7 @@ func (s *session) releaseBuffers() {
 // the replies reach flushSize or are charged to a budget. It returns the number of bytes consumed.
 func (s *session) executeRequests(input []byte) (consumed int) {
 	totalCount := 0
-	s.reply.useShare(s.readShare) // An event loop lends its buffer to each session in turn.
+	s.useShare(&s.reply.buffer, s.readShare) // An event loop lends its buffer to each session in turn.
 	for consumed < len(input) && !s.isClosing && len(s.reply.data) < flushSize {
 		size, count := s.executeGets(input[consumed:])
 		s.quickCommandCount += count
@@ -98,7 +100,7 @@ func (s *session) executeRequests(input []byte) (consumed int) {
 		if s.writes.isFull() {
 			s.flushWrites()
 		}
-		if s.reply.reservation.Size() > 0 {
+		if s.reply.chargedSize > 0 {
 			break // The next reply may belong to another share.
 		}
 	}

@@ -20,8 +20,10 @@ const (
 	SmallSize = 64 << 10
 	// MaxSize is the largest reservation. It holds the largest transaction with the overhead of its items.
 	MaxSize = 384 << 20
-	// MaxBufferSize is the largest reservation in WriteBuffers.
-	MaxBufferSize = 64 << 20
+	// MaxBufferSize is the largest Redis request or MULTI block. A connection reserves one of each,
+	// and their replies, together.
+	MaxBufferSize     = 64 << 20
+	maxConnectionSize = 2*MaxBufferSize + 8<<20
 	// OpMemory is what an operation or a condition of a request takes, beside its key and value.
 	OpMemory = 320
 	// minCharge accounts for the fixed cost of a request.
@@ -46,9 +48,9 @@ func New() Budget {
 			Tier{MaxSize, 0, MaxSize}),
 		Writes: NewShare(Tier{SmallSize, minCharge, 32 << 20}, Tier{kv.MaxValueSize, minLargeWriteCharge, 64 << 20},
 			Tier{MaxSize, minLargeWriteCharge, MaxSize}),
-		// A buffer that cannot grow in the second tier moves to the last, where it never waits again.
-		WriteBuffers: NewShare(Tier{kv.MaxValueSize, 0, 128 << 20}, Tier{MaxBufferSize, 0, 4 * MaxBufferSize},
-			Tier{MaxBufferSize, MaxBufferSize, 2 * MaxBufferSize}),
+		// A reservation that cannot grow in the second tier moves to the last, where it never waits again.
+		WriteBuffers: NewShare(Tier{kv.MaxValueSize, 0, 128 << 20}, Tier{maxConnectionSize, 0, 256 << 20},
+			Tier{maxConnectionSize, maxConnectionSize, maxConnectionSize}),
 	}
 }
 
