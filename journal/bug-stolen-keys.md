@@ -15,6 +15,8 @@
 - A leader never marks its own key. One that revokes itself signs for about two more seconds, and its successor sets the mark.
 - A node asks the voters for each block that it refuses. If more trusted voters have exactly that block than another one, it accepts the key for that term. This covers a restore that revives a removed voter, and an older leader that loads a revoked key. Without it, the site in `TestSiteFollowsARemovedVoterThatARestoreHasRevived` had not followed after 90 s.
 
+An independent tester (a model) then found a site that reached only replicas, and stayed in the lost history even after the leadership had moved: the revived voter had attested the first checkpoint. Such a site now accepts the key for the terms of a new history that another leader has ended. It followed 80 s after the transfer. Until it has that history, it is as exposed as a node with an empty disk. `TestNodeWithoutVotersAcceptsTheEndedTermsOfANewHistory` shows it.
+
 Review found three ways around the first draft, each of which has a test. An earlier block could attest a later checkpoint. A committed block with a replaced signature has the same hash, so the voters would have confirmed it. And the revoked voter, whose session lasts up to 2 s longer, could confirm its own block.
 
 | Rejected without building it | Reason |
@@ -29,7 +31,7 @@ A restore plan carries the keys that only the later states name, or it would for
 
 **Tests.** `TestRemovedVotersSignaturesAreRefused`, `TestLeaderMarksEveryRevokedKeyButItsOwn`, `TestOnlyALaterBlockAttestsACheckpoint`, `TestRestoreKeepsRevokingAKeyThatTheBackupLacks`, and those of `node/revocation`. A fleet of five voters and three sites also rolled from 9de40e7 under writes, and kept one voter and one site of that release. Its leader revoked itself and was removed, and two voters were renewed and revoked. No node refused a block, and a site that had missed all of it caught up.
 
-**Cost.** One record for each certificate of a voter. After such a restore, a site may ignore the peers that sent the refused block for up to a minute, and needs a path to one other voter.
+**Cost.** One record for each certificate of a voter. After such a restore, a site may ignore the peers that sent the refused block for up to a minute, and needs a path to one other voter or a new leader. If an older leader signs with a revoked key in the same history, a site without that path may wait for the next checkpoint.
 
 ## A replica can make others understate their staleness
 

@@ -37,31 +37,42 @@ func (v *Verifier) Run(ctx context.Context) error {
 }
 
 // confirmTerm accepts the key of refused for its term, if more voters have that block than another one.
+// If no voter answers, isInEndedTermOfNewHistory decides.
 func (v *Verifier) confirmTerm(ctx context.Context, refused *block.Block) {
 	if v.checkSigningKey(refused) == nil {
 		return
 	}
 	equalCount, differentCount := 0, 0
-	for _, encoded := range v.fetchVoterBlocks(ctx, refused.Position()) {
+	answers := v.fetchVoterBlocks(ctx, refused.Position())
+	for _, encoded := range answers {
 		// The hash alone would also match a committed block whose signature a peer has replaced.
 		if bytes.Equal(encoded, refused.Bytes()) {
 			equalCount++
-		} else {
+		} else if encoded != nil {
 			differentCount++
 		}
 	}
-	if equalCount <= differentCount {
+	signer := getSigningTerm(refused)
+	if equalCount <= differentCount && (len(answers) > 0 || !v.isInEndedTermOfNewHistory(signer)) {
 		return
 	}
-	signer := getSigningTerm(refused)
-	v.config.Logger.Warn("the voters' log has a block that a revoked key signed; accepting that key for this term",
+	v.config.Logger.Warn("a revoked key has signed blocks of the cluster's log; accepting that key for this term",
 		"key", signer.key, "history", signer.history, "term", signer.term)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.confirmedTerms[signer] = true
 }
 
-// fetchVoterBlocks returns, by name, the encoded block at position of each trusted voter that has one.
+// isInEndedTermOfNewHistory reports whether a later leader has continued the history of signer, and that has
+// replaced the history of the marks. The node needs its first checkpoint, whichever key has attested it.
+func (v *Verifier) isInEndedTermOfNewHistory(signer signingTerm) bool {
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	return signer.history > v.loadedPosition.History && signer.history == v.newestTerm.history &&
+		signer.isBefore(v.newestTerm)
+}
+
+// fetchVoterBlocks returns, by name, the encoded block at position or nil, for each trusted voter that answers.
 func (v *Verifier) fetchVoterBlocks(ctx context.Context, position block.Position) map[string][]byte {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
@@ -70,7 +81,7 @@ func (v *Verifier) fetchVoterBlocks(ctx context.Context, position block.Position
 	blocks := map[string][]byte{}
 	for _, address := range v.config.ListVoterAddresses() {
 		group.Go(func() {
-			if name, encoded, found := v.fetchVoterBlock(ctx, address, position); found {
+			if name, encoded, err := v.fetchVoterBlock(ctx, address, position); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				blocks[name] = encoded
@@ -84,7 +95,7 @@ func (v *Verifier) fetchVoterBlocks(ctx context.Context, position block.Position
 // fetchVoterBlock uses a request of catch-up, which voters of every release answer.
 func (v *Verifier) fetchVoterBlock(
 	ctx context.Context, address netip.AddrPort, position block.Position,
-) (name string, encoded []byte, found bool) {
+) (name string, encoded []byte, err error) {
 	request := protocol.EncodeRequest(protocol.Request{
 		Kind: protocol.FetchLog, History: position.History,
 		Span: block.Span{First: position.Sequence, Last: position.Sequence},
@@ -95,7 +106,10 @@ func (v *Verifier) fetchVoterBlock(
 	}, address, transport.ChannelCatchup, request)
 	reader := wire.NewReader(response)
 	outcome, encoded := reader.Byte(), reader.Bytes()
-	return name, encoded, err == nil && outcome == byte(protocol.Succeeded) && reader.Finish() == nil
+	if outcome != byte(protocol.Succeeded) || reader.Finish() != nil {
+		encoded = nil
+	}
+	return name, encoded, err
 }
 
 // checkVoter is needed because the session of a revoked voter can outlast the revocation by seconds.

@@ -38,6 +38,10 @@ func getSigningTerm(verified *block.Block) signingTerm {
 	return signingTerm{key: auth.GetSigningKey(verified), history: verified.History, term: verified.Term}
 }
 
+func (t signingTerm) isBefore(other signingTerm) bool {
+	return cmp.Or(cmp.Compare(t.history, other.history), cmp.Compare(t.term, other.term)) < 0
+}
+
 // Verifier is the block.Verifier of a node. It is safe for concurrent use.
 type Verifier struct {
 	config Config
@@ -50,6 +54,8 @@ type Verifier struct {
 	loadedPosition block.Position
 	// confirmedTerms holds the terms in which the voters' log has a block of a revoked key.
 	confirmedTerms map[signingTerm]bool
+	// newestTerm is the newest term with a block that VerifyBlock has accepted.
+	newestTerm signingTerm
 }
 
 // NewVerifier returns a Verifier with the revoked keys of the store's current state.
@@ -64,14 +70,19 @@ func (v *Verifier) VerifyBlock(signed *block.Block) error {
 	if err := v.config.Credentials.VerifyBlock(signed); err != nil {
 		return err
 	}
-	err := v.checkSigningKey(signed)
-	if err != nil {
+	if err := v.checkSigningKey(signed); err != nil {
 		select {
 		case v.refusedBlocks <- signed:
 		default: // A block of the voters' log arrives again.
 		}
+		return err
 	}
-	return err
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if accepted := getSigningTerm(signed); v.newestTerm.isBefore(accepted) {
+		v.newestTerm = accepted
+	}
+	return nil
 }
 
 func (v *Verifier) checkSigningKey(verified *block.Block) error {
@@ -120,7 +131,6 @@ func (v *Verifier) deleteEndedTerms(sequence uint64) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	maps.DeleteFunc(v.confirmedTerms, func(confirmed signingTerm, _ bool) bool {
-		head := applied[0]
-		return cmp.Or(cmp.Compare(confirmed.history, head.History), cmp.Compare(confirmed.term, head.Term)) < 0
+		return confirmed.isBefore(signingTerm{history: applied[0].History, term: applied[0].Term})
 	})
 }

@@ -121,3 +121,24 @@ func TestConfirmedKeyIsValidUntilItsTermEnds(t *testing.T) {
 		f.expectValidity("a successor in the confirmed term", f.sealNext(2, f.revokedVoter), term == 2)
 	}
 }
+
+func TestNodeWithoutVotersAcceptsTheEndedTermsOfANewHistory(t *testing.T) {
+	f := newFixture(t)
+	sealRestored := func(history, term uint64, signer block.Signer) *block.Block {
+		return block.Seal(block.Position{History: history, Sequence: 5}, term, 0, &block.Body{}, signer)
+	}
+	expectConfirmation := func(description string, refused *block.Block, expected bool) {
+		t.Helper()
+		f.confirmTerm(t.Context(), refused)
+		f.expectValidity(description, refused, expected)
+	}
+	f.expectValidity("a later leader of the same history", f.sealNext(9, f.chain.Signer), true)
+	expectConfirmation("the history of the marks", f.sealNext(2, f.revokedVoter), false)
+	expectConfirmation("before another leader", sealRestored(3, 2, f.revokedVoter), false)
+	f.expectValidity("another leader", sealRestored(3, 4, f.chain.Signer), true)
+	expectConfirmation("an earlier term", sealRestored(3, 2, f.revokedVoter), true)
+	expectConfirmation("that leader's term", sealRestored(3, 4, f.revokedVoter), false)
+	expectConfirmation("another history", sealRestored(2, 2, f.revokedVoter), false)
+	f.serveBlock(f.network.Credentials("voter-1", peer.Voter), sealRestored(3, 3, f.chain.Signer))
+	expectConfirmation("against a voter", sealRestored(3, 3, f.revokedVoter), false)
+}
