@@ -9,6 +9,6 @@
 **Fix.** Callers take turns on a lock, and each waits until every worker that accepted connections before its signal has stopped doing so. Waiting for the first
 new worker under the lock is not enough, because the previous reload may still be starting the others.
 
-**Left.** A reload that is started without the script, at the same moment, can still be taken for the script's own.
+**Sequel.** A reload in progress without the lock was still taken for the script's own. That is [fixed too](bug-wait-passes-after-interrupted-nginx-reload.md).
 
 **Test.** `TestNginxReloadScriptIgnoresAnEarlierReload`.

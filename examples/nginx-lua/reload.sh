@@ -11,6 +11,10 @@ shift
 list_accepting_workers() {
   pgrep -P "$master" -f '^nginx: worker process *$'
 }
+# So may a load that is in progress without that lock. The master blocks signals except while it is idle.
+while grep -q '^SigBlk:.*[1-9a-f]' "/proc/$master/status"; do
+  sleep 0.1
+done
 until old_workers=$(list_accepting_workers); do
   sleep 0.1
 done

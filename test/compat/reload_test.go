@@ -31,6 +31,13 @@ http {
 func TestNginxReloadScriptIgnoresAnEarlierReload(t *testing.T) {
 	requireProgram(t, "nginx")
 	t.Parallel()
+	t.Run("by the script", func(t *testing.T) { checkOverlappingReload(t, true) })
+	// A script that is killed after its signal leaves the same state: a load without the lock.
+	t.Run("by a signal", func(t *testing.T) { checkOverlappingReload(t, false) })
+}
+
+func checkOverlappingReload(t *testing.T, isFirstByScript bool) {
+	t.Helper()
 	directory, address := t.TempDir(), testcluster.FormatAddress(testcluster.ReservePorts(t))
 	writeFile := func(name, content string) {
 		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(content), 0o600))
@@ -58,7 +65,11 @@ func TestNginxReloadScriptIgnoresAnEarlierReload(t *testing.T) {
 	testcluster.WaitUntil(t, "nginx answers", func() bool { return fetchAnswer() == "old" })
 
 	reload := formatNginxReload(directory, []string{"-e", "stderr", "-p", directory, "-c", "signal.conf"})
-	first := exec.CommandContext(t.Context(), "sh", "-c", reload)
+	first := exec.CommandContext(t.Context(), "nginx", "-e", "stderr", "-p", directory, "-c", "signal.conf",
+		"-s", "reload")
+	if isFirstByScript {
+		first = exec.CommandContext(t.Context(), "sh", "-c", reload)
+	}
 	testutil.RequireNoError(t, first.Start())
 	time.Sleep(150 * time.Millisecond) // With any other timing, the test passes without overlapping reloads.
 	writeFile("routes.map", "a new;")
