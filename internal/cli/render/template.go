@@ -11,6 +11,8 @@ import (
 	"strings"
 	"text/template"
 	"text/template/parse"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // unescapedMarker encloses the description of a storedText that a template
@@ -19,6 +21,9 @@ var unescapedMarker = rand.Text()
 
 // wordPattern matches text that no configuration syntax splits or interprets.
 var wordPattern = regexp.MustCompile(`^[\pL\pN_.:/@+\[\]-]+$`)
+
+// yamlUnprintablePattern matches the characters that json.Marshal copies, but that YAML refuses or changes.
+var yamlUnprintablePattern = regexp.MustCompile(`[\x{7f}-\x{9f}\x{feff}\x{fffe}\x{ffff}]`)
 
 // storedText is a key or value as a template sees it.
 type storedText string
@@ -225,8 +230,18 @@ func unwrapText(value any) string {
 }
 
 func encodeJSON(value any) (string, error) {
-	text, err := json.Marshal(value)
-	return string(text), err
+	encoded, err := json.Marshal(value)
+	text := string(encoded)
+	// json.Marshal writes this escape only for an invalid byte. It copies a stored U+FFFD.
+	if strings.Contains(strings.ReplaceAll(text, `\\`, ""), `\ufffd`) {
+		return "", fmt.Errorf("%.200s replaces invalid UTF-8, which JSON cannot hold", text)
+	}
+	if classifyBytes(text)&classUnusual == 0 {
+		return text, err
+	}
+	return yamlUnprintablePattern.ReplaceAllStringFunc(text, func(character string) string {
+		return fmt.Sprintf(`\u%04x`, []rune(character)[0])
+	}), err
 }
 
 func decodeJSON(value any) (any, error) {
@@ -234,7 +249,8 @@ func decodeJSON(value any) (any, error) {
 	decoder := json.NewDecoder(strings.NewReader(text))
 	decoder.UseNumber()
 	var decoded any
-	if !json.Valid([]byte(text)) || decoder.Decode(&decoded) != nil {
+	// Unlike json.Valid, this refuses invalid UTF-8 and unpaired surrogates, which would decode as U+FFFD.
+	if !jsontext.Value(text).IsValid(jsontext.AllowDuplicateNames(true)) || decoder.Decode(&decoded) != nil {
 		return nil, fmt.Errorf("value %.200q is not JSON", text)
 	}
 	return wrapStrings(decoded)
