@@ -7,8 +7,13 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/cli/render"
@@ -18,7 +23,7 @@ const maxTemplateSize = 16 << 20
 
 type renderCommand struct {
 	requiredPrefix
-	Output          string        `short:"o" required:"" type:"path" placeholder:"FILE" help:"File to keep current."`
+	Output          string        `short:"o" required:"" placeholder:"FILE" help:"File to keep current."`
 	Format          *string       `xor:"format" required:"" enum:"nginx-map,nginx-geo,haproxy-map,haproxy-ip-map" placeholder:"FORMAT" help:"One of ${enum}."`
 	Template        string        `xor:"format" required:"" placeholder:"FILE" help:"Go text/template to render instead of a --format."`
 	Mode            fileMode      `placeholder:"OCTAL" help:"Permissions of the file (default: those that it has, or 0600 if it is new)."`
@@ -73,7 +78,7 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 		Client: connection, Prefix: string(c.Prefix), Format: format, Logger: logger,
 		AllowEmpty: c.AllowEmpty, MinInterval: c.MinInterval, IsTokenRotated: c.TokenFile != "",
 		File: render.File{
-			Path: c.Output, Mode: c.Mode.permissions,
+			Path: expandOutputPath(c.Output), Mode: c.Mode.permissions,
 			CheckCommand: c.Check, ReloadCommand: c.Reload, CommandTimeout: c.CommandTimeout,
 		},
 	}
@@ -89,6 +94,27 @@ func (c *renderCommand) Run(ctx context.Context, streams *console) error {
 		renderer.Unregister(ctx)
 	}
 	return err
+}
+
+// expandOutputPath is kong.ExpandPath, except that it keeps a ".." whose lexical removal would select
+// another directory, as after a symbolic link.
+func expandOutputPath(path string) string {
+	cleaned := kong.ExpandPath(path)
+	if filepath.IsAbs(path) || !slices.Contains(strings.Split(path, "/"), "..") {
+		return cleaned
+	}
+	base := "."
+	if rest, isInHome := strings.CutPrefix(path, "~/"); isInHome {
+		base, path = "~/", rest
+	}
+	path = strings.TrimSuffix(kong.ExpandPath(base), "/") + "/" + path
+	directory, _ := filepath.Split(path)
+	actual, actualErr := os.Stat(directory)
+	lexical, lexicalErr := os.Stat(filepath.Dir(cleaned))
+	if actualErr == nil && lexicalErr == nil && os.SameFile(actual, lexical) {
+		return cleaned // The file's name in the site's status.
+	}
+	return path
 }
 
 func (c *renderCommand) chooseFormatter(ctx context.Context, streams *console) (render.Formatter, error) {

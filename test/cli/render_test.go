@@ -92,3 +92,14 @@ func TestRenderKeepsALinkAndADaemon(t *testing.T) {
 	cluster.RequireSuccess(buildRenderCommand("--once", "--mode", "640")...)
 	requireTargetMode(0o640)
 }
+
+func TestRenderResolvesALinkBeforeItsParentDirectory(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	testutil.RequireNoError(t, os.MkdirAll(filepath.Join(cluster.WorkingDirectory, "releases", "1"), 0o700))
+	testutil.RequireNoError(t, os.Symlink("releases/1", filepath.Join(cluster.WorkingDirectory, "current")))
+	cluster.RequireSuccess("put", "r/a", "1")
+	cluster.RequireSuccess("render", "--prefix", "r/", "--format", "haproxy-map", "--output", "current/../r.map",
+		"--once")
+	requireEqual(t, "the file has the key", strings.HasSuffix(cluster.ReadFile("releases/r.map"), "a 1\n"), true)
+}
