@@ -13,6 +13,9 @@
 **Regression.** At first `render --once` also exited with 1. A second tester (a model) showed that one such key then kept the examples' start scripts from starting the proxy.
 It now logs a warning, reports the failure to the site, and exits with 0.
 
+**Sequel.** Another tester (a model) noticed that `192.0.2.1:80`, `10/8` and `192.0.2.0/33` still got only the warning. Whoever wrote them meant a rule, so they now fail too
+(`TestNetworkFormatsFailForMalformedNetworks`). A word or a host name still gets a warning, because one prefix may hold both kinds of key.
+
 **Cost.** `--wait` for the prefix and `status --stale` fail while such a key exists.
 
 **Tests.** `TestWaitFailsWhileARenderedFileLacksANetwork` and `TestSingleRenderingThatLacksANetworkLetsTheProxyStart`.

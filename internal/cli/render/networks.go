@@ -15,15 +15,15 @@ import (
 var ipv4MappedRange = netip.MustParsePrefix("::ffff:0:0/96")
 
 // listNetworks yields each item that a CIDR lookup can return, with its network.
-// It omits the others, which match no address in Epilog either. A network in another
-// spelling is a rule that has no effect, so it sets Output.omission. Other keys get a warning.
+// It omits the others, which match no address in Epilog either. A malformed or misspelled
+// network is a rule that has no effect, so it sets Output.omission. Other keys get a warning.
 func listNetworks(output *Output, snapshot *Snapshot) iter.Seq2[netip.Prefix, Item] {
 	return func(yield func(netip.Prefix, Item) bool) {
 		var invalidCount int
 		var firstInvalidKey string
 		for _, item := range snapshot.Items {
 			network, isValid := match.ParseNetworkName(item.Key)
-			if !isValid && notation.IsNetwork(item.Key) {
+			if !isValid && notation.ResemblesNetwork(item.Key) {
 				if output.omission == nil {
 					output.omission = fmt.Errorf("key %.200q is not in the form that lookups match; write it as "+
 						"`epilog put` would under a guard with --network-keys, and delete it with --exact-keys",

@@ -21,6 +21,8 @@ const mappedPrefixBits = 96
 var (
 	dottedQuadPattern = regexp.MustCompile(`^\d{1,3}(\.\d{1,3}){3}$`)
 	wildcardPattern   = regexp.MustCompile(`^((?:\d{1,3}\.){1,3})(?:\*|[xX]{1,3})(?:\.(?:\*|[xX]{1,3})){0,2}$`)
+	// malformedIPv4Pattern matches an abbreviated network such as 10/8, and three or more dotted numbers.
+	malformedIPv4Pattern = regexp.MustCompile(`^\d{1,3}((\.\d+)*/\d+|(\.\d+){2,})$`)
 	// hardwareIDPattern matches an EUI-64 or a World Wide Name, which also parses as IPv6.
 	hardwareIDPattern = regexp.MustCompile(`^[[:xdigit:]]{2}(:[[:xdigit:]]{2}){7}$`)
 
@@ -32,6 +34,13 @@ var (
 func IsNetwork(text string) bool {
 	names, err := Rules{}.convertNetwork(cleanName(text))
 	return names != nil || err != nil
+}
+
+// ResemblesNetwork is IsNetwork, but also accepts a port, a URL, an invalid mask, and wrong or missing octets.
+func ResemblesNetwork(text string) bool {
+	whole, _ := splitPartialName(cleanName(text))
+	address, _, _ := strings.Cut(whole, "/")
+	return IsNetwork(address) || malformedIPv4Pattern.MatchString(whole)
 }
 
 // convertNetwork returns the canonical networks that text denotes. It returns
