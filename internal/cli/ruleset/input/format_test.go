@@ -92,6 +92,9 @@ var recordCases = []fileCase{
 }
 
 var documentCases = []fileCase{
+	{name: "phone.yaml", content: "a: {phone: +4930123, id: 1_0, port: 80}",
+		expected: `p/a={"phone":4930123,"id":10,"port":80}`,
+		notice:   "+4930123 is stored as 4930123; write it between quotes to keep it as text (and 1 more"},
 	{name: "numbers.yaml", expected: "p/+49=2027_01 p/0x1F=True", options: Options{KeyColumn: "id"},
 		content: "- id: +49\n  value: 2027_01\n- id: 0x1F\n  value: True\n"},
 	{name: "nested-numbers.yaml", expected: "p/a/n=0x1F", options: Options{KeyColumn: "id", Flatten: true},
@@ -206,6 +209,8 @@ var tableCases = []fileCase{
 	{name: "until.csv", content: "key,value,Valid Until\na,b,c\n", refusal: `unknown field "valid_until"`},
 	{name: "zone.csv", content: "key,value,expires_at\na,b,2200-01-01 00:00\n", refusal: "line 2: expires_at is"},
 	{name: "sorted.csv", content: "a,1\nkey,value\nz,2\n", refusal: "line 1: a row is above the header"},
+	{name: "calc.csv", content: "key,value\na,Err:502\n", refusal: "line 2: Err:502 is a spreadsheet's error"},
+	{name: "calc-quoted.csv", content: "key,value\na,\"Err:502\"\n", expected: "p/a=Err:502"},
 	{name: "formula.csv", content: "key,value\na,#N/A\n", refusal: "line 2: #N/A is a spreadsheet's error"},
 	{name: "rounded.csv", content: "key,value\n1.92169E+11,a\n", refusal: "line 2: key 1.92169E+11 was rounded"},
 	{name: "headerless.csv", content: "a,b\n", refusal: "pass --no-header"},

@@ -14,6 +14,8 @@ import (
 
 var (
 	cellErrorPattern = regexp.MustCompile(`^#([¡¿]?\p{Lu}[\p{Lu}/0._]+[!?]|\p{Lu}/\p{Lu}|NV|#{3,})$`)
+	// calcErrorPattern matches LibreOffice's numbered errors.
+	calcErrorPattern = regexp.MustCompile(`^(Err|Errore|Erro|Fehler|Fout) ?:5[0-4]\d$`)
 	// roundedNumberPattern matches what a spreadsheet makes of a long number.
 	roundedNumberPattern = regexp.MustCompile(`^\d([.,]\d+)?E\+\d\d$`)
 )
@@ -145,7 +147,8 @@ func (p *parser) readCell(row textfile.Row, column int, role role) (string, erro
 		return text, nil
 	case row.IsQuoted(column) && (isKey || isValue):
 		return text, nil
-	case strings.HasPrefix(trimmed, "#") && cellErrorPattern.MatchString(trimmed):
+	case strings.HasPrefix(trimmed, "#") && cellErrorPattern.MatchString(trimmed),
+		strings.Contains(trimmed, ":5") && calcErrorPattern.MatchString(trimmed):
 		return "", fmt.Errorf("%s is a spreadsheet's error; correct the cell, or write it between quotes", trimmed)
 	case isKey && strings.Contains(trimmed, "E+") && roundedNumberPattern.MatchString(trimmed):
 		return "", fmt.Errorf("key %s was rounded by a spreadsheet; format the column as text", trimmed)

@@ -153,6 +153,8 @@ func (c *yamlConverter) appendLiteral(node *yaml.Node) {
 	if literal == "" {
 		c.addNotice(node.Line, "%s is not a JSON number, and is stored as the string %[1]q", node.Value)
 		c.appendString(node.Value)
+	} else if literal != node.Value {
+		c.addNotice(node.Line, "%s is stored as %s; write it between quotes to keep it as text", node.Value, literal)
 	}
 	c.output = append(c.output, literal...)
 }
