@@ -9,8 +9,11 @@ groups:
         expr: >-
           group by (job, instance, name) (epilog_node_info or on (job, instance) epilog:node_name)
           and on (job, instance) up
+      # A voter that is cut off exports an old list of sites, so only the one with the highest index counts.
       - record: epilog:node_maintenance
-        expr: epilog:node_name and on (job, name) epilog_site_maintenance
+        expr: >-
+          epilog:node_name and on (job, name) (epilog_site_maintenance and on (job, instance)
+          topk by (job) (1, epilog_applied_index and on (job, instance) epilog_consensus_is_leader))
 
   - name: epilog-cluster
     rules:

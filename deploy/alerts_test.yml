@@ -64,6 +64,7 @@ tests:
       - {series: 'up{job="epilog", instance="a"}', values: 1+0x4 0+0x75}
       - {series: 'up{job="epilog", instance="b"}', values: 1+0x4 0+0x75}
       - {series: 'epilog_consensus_is_leader{job="epilog", instance="voter"}', values: 1+0x80}
+      - {series: 'epilog_applied_index{job="epilog", instance="voter"}', values: 1+1x80}
       - {series: 'epilog_node_info{job="epilog", instance="a", name="fra-1"}', values: 1+0x4 stale}
       - {series: 'epilog_node_info{job="epilog", instance="b", name="fra-2"}', values: 1+0x4 stale}
       - {series: 'epilog_site_maintenance{job="epilog", instance="voter", name="fra-1"}', values: _x20 1+0x39 stale}
@@ -77,3 +78,23 @@ tests:
         exp_samples:
           - {labels: '{instance="a"}', value: 1}
           - {labels: '{instance="b"}', value: 1}
+  - name: a voter is cut off at minute 5, and misses the end of a maintenance at minute 20
+    interval: 1m
+    input_series:
+      - {series: 'up{job="epilog", instance="a"}', values: 1+0x4 0+0x35}
+      - {series: 'epilog_node_info{job="epilog", instance="a", name="fra-1"}', values: 1+0x4 stale}
+      - {series: 'epilog_consensus_is_leader{job="epilog", instance="voter"}', values: 1+0x40}
+      - {series: 'epilog_consensus_is_leader{job="epilog", instance="cut-off"}', values: 0+0x40}
+      - {series: 'epilog_applied_index{job="epilog", instance="voter"}', values: 5+0x19 6+0x20}
+      - {series: 'epilog_applied_index{job="epilog", instance="cut-off"}', values: 5+0x40}
+      - {series: 'epilog_applied_index{job="epilog", instance="site"}', values: 7+0x40}
+      - {series: 'epilog_site_maintenance{job="epilog", instance="voter", name="fra-1"}', values: 1+0x19 stale}
+      - {series: 'epilog_site_maintenance{job="epilog", instance="cut-off", name="fra-1"}', values: 1+0x40}
+    promql_expr_test:
+      - expr: *instances
+        eval_time: 19m
+        exp_samples: []
+      - expr: *instances
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{instance="a"}', value: 1}
