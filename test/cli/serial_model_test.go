@@ -354,10 +354,30 @@ func (m *serialModel) findPrevious(prefix string, index uint64) (previousIndex u
 		return current.index - 1, false
 	}
 	preceding := versions[len(versions)-2].index
-	if !hasChanges && maps.Equal(current.after.selectOwned(prefix), m.getState(preceding).selectOwned(prefix)) {
+	if (!hasChanges || current.isRenewalOf(&versions[len(versions)-2])) &&
+		maps.Equal(current.before.selectOwned(prefix), m.getState(preceding).selectOwned(prefix)) {
 		return m.findPrevious(prefix, preceding)
 	}
 	return preceding, false
+}
+
+// selectTTLEntries returns the entries of the input that are sent with a ttl.
+func (c *serialCommand) selectTTLEntries() map[string]serialContent {
+	entries := map[string]serialContent{}
+	for key, content := range c.entries {
+		if content.lifetime == serialShortTTL || content.lifetime == serialLongTTL {
+			entries[key] = serialContent{value: content.value, lifetime: content.lifetime}
+		}
+	}
+	return entries
+}
+
+// isRenewalOf reports whether c changes only entries with a ttl, and preceding applied the same ones.
+func (c *serialCommit) isRenewalOf(preceding *serialCommit) bool {
+	entries := c.command.selectTTLEntries()
+	isOtherChange := func(key string) bool { return entries[key].value == "" && c.before[key] != c.after[key] }
+	return preceding.command.name == "apply" && maps.Equal(entries, preceding.command.selectTTLEntries()) &&
+		!slices.ContainsFunc(listSerialKeys("", c.before, c.after), isOtherChange)
 }
 
 // findRemovedBlock returns the temporary block that returns to key when the versions after index are undone.

@@ -31,11 +31,13 @@ type Resolution struct {
 	hasPastState  bool
 }
 
-// LabelVersion completes the version that the publication makes of the marked prefix.
-func (r *Resolution) LabelVersion(prefix []byte, version *versions.Version) {
+// LabelVersion completes the version that the publication makes of the marked prefix. requestOps still
+// have their times to live.
+func (r *Resolution) LabelVersion(prefix []byte, requestOps []kv.Op, version *versions.Version) {
 	if version.RestoredIndex = r.nestedTargets[string(prefix)]; bytes.Equal(prefix, r.publication.Prefix) {
 		version.Tag, version.RestoredIndex = r.publication.Tag, r.Outcome.RestoredIndex
 		version.Summary = r.Outcome.Summary
+		version.SetTTLDigest(requestOps)
 	}
 }
 

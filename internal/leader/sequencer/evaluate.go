@@ -184,7 +184,7 @@ func (e *Evaluation) enforceRules(
 			Override: request.Override, UndoID: e.undoID,
 		}
 		if e.resolution != nil {
-			e.resolution.LabelVersion(rule.Keys.Start, &version)
+			e.resolution.LabelVersion(rule.Keys.Start, e.submission.Request.Ops, &version)
 		}
 		versionOps, err = versions.AppendOps(versionOps, state, rule.Keys.Start, writes, version, reserveMemory)
 		if err != nil {

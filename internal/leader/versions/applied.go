@@ -52,7 +52,7 @@ func findPreviousIndex(applied []Version) (previousIndex uint64, followsRollback
 		case followsRollback && version.Index > restoredIndex:
 		case version.RestoredIndex != 0:
 			restoredIndex, followsRollback = version.RestoredIndex, true
-		case !version.hasChanges() && (isOldest || version.IsRepeat || applied[i+1].number+1 == version.number):
+		case version.IsRepeat, !version.hasChanges() && (isOldest || applied[i+1].number+1 == version.number):
 		case isOldest || version.IsDeletion:
 			return version.Index - 1, followsRollback
 		default:

@@ -43,6 +43,14 @@ func LoadOwnership(state kv.Reader, prefix []byte) *Ownership {
 // LoadStoredOwnership is LoadOwnership, except that Root is the innermost marked prefix that covers prefix, if any.
 func LoadStoredOwnership(state kv.Reader, prefix []byte) *Ownership {
 	o := LoadOwnership(state, prefix)
+	if marked, found := findInnermostMark(state, prefix); found {
+		o.Root.Prefix = marked
+	}
+	return o
+}
+
+// findInnermostMark returns the longest marked prefix of prefix, which may be prefix itself.
+func findInnermostMark(state kv.Reader, prefix []byte) (innermost []byte, isCovered bool) {
 	for candidates := (kv.Range{Start: Marks.Key(""), End: kv.KeyRange(Marks.Key(string(prefix))).End}); ; {
 		var marked []byte
 		found := false
@@ -51,15 +59,15 @@ func LoadStoredOwnership(state kv.Reader, prefix []byte) *Ownership {
 			break
 		}
 		if !found {
-			return o
+			return innermost, isCovered
 		}
 		if bytes.HasPrefix(prefix, marked) {
-			o.Root.Prefix = marked
+			innermost, isCovered = marked, true
 		}
 		// Any further prefix of prefix is longer than what marked shares with it.
 		length := len(kv.FindCommonPrefix(prefix, marked)) + 1
 		if length > len(prefix) {
-			return o
+			return innermost, isCovered
 		}
 		candidates.Start = Marks.Key(string(prefix[:length]))
 	}

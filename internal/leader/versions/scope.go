@@ -36,15 +36,35 @@ func LoadScope(state kv.Reader, prefix []byte) (scope Scope, err error) {
 			return scope, err
 		}
 		lastOwnerIndex = item.ModIndex
+	} else if err := scope.inheritOwners(state, prefix); err != nil {
+		return scope, err
 	}
 	if lastOwnerIndex != 0 {
 		scope.OwnerIndexes = append(scope.OwnerIndexes, lastOwnerIndex)
 	}
-	encoded, _, err := restoredDeadlines.Get(state, string(prefix))
-	if err == nil {
+	encoded, found, err := restoredDeadlines.Get(state, string(prefix))
+	if err == nil && found {
 		scope.RestoredDeadlines, err = decodeDeadlines(encoded)
 	}
 	return scope, err
+}
+
+// inheritOwners gives a prefix that has had no publication the expiring keys that the enclosing rule set
+// wrote before the prefix was marked. It takes over the permanent keys in the same way.
+func (s *Scope) inheritOwners(state kv.Reader, prefix []byte) error {
+	if len(prefix) == 0 {
+		return nil
+	}
+	outerPrefix, found := findInnermostMark(state, prefix[:len(prefix)-1])
+	if !found {
+		return nil
+	}
+	outer, err := LoadScope(state, outerPrefix)
+	s.RestoredDeadlines = outer.RestoredDeadlines
+	s.OwnerIndexes = slices.DeleteFunc(outer.OwnerIndexes, func(index uint64) bool {
+		return s.MarkIndex != 0 && index >= s.MarkIndex
+	})
+	return err
 }
 
 // Extend returns a Scope that also classifies the keys of earlier states. Its

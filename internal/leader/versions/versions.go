@@ -7,6 +7,8 @@ import (
 	"iter"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -51,13 +53,18 @@ type Version struct {
 	RemovedDeadline int64 `json:"removed_deadline,omitempty"`
 	// IsDeletion is set for an applied version that deletes the whole prefix, and does not put its mark.
 	IsDeletion bool `json:"deletion,omitempty"`
-	// IsRepeat is set for an applied version without changes whose rule set is that of the preceding one.
+	// IsRepeat is set for an applied version whose rule set is that of the preceding one. It has no
+	// changes, or only renews the entries with a ttl.
 	IsRepeat bool `json:"repeat,omitempty"`
+	// TTLDigest identifies the keys, values and times to live of a publication's puts with a ttl.
+	TTLDigest uint64 `json:"ttl_digest,omitempty"`
 	// Summary is that of a complete publication.
 	Summary *txn.Summary `json:"summary,omitempty"`
 
 	prefix []byte
 	number uint64
+	// ttlKeyHash is the sum of the hashes of the keys of TTLDigest.
+	ttlKeyHash uint64
 }
 
 // IsApplied reports whether v is an applied version, and not an edit.
@@ -172,6 +179,7 @@ func AppendOps(
 		return nil, err
 	}
 	undo := newUndoWriter(state, &version, ops)
+	var changedKeyHash uint64
 	for change := range writes.Diff(state, kv.User, keys) {
 		if reserveMemory != nil {
 			if err := reserveMemory(len(change.Key) + len(change.Previous.Value)); err != nil {
@@ -179,6 +187,9 @@ func AppendOps(
 			}
 		}
 		undo.addChange(&change)
+		if version.TTLDigest != 0 {
+			changedKeyHash += xxhash.Sum64(change.Key)
+		}
 		if undo.totalSize > MaxUndoSize {
 			return nil, errcode.New(errcode.TooLarge, "the previous version of prefix %q is over the limit "+
 				"of %d bytes; change it in parts, or stop keeping its versions", prefix, MaxUndoSize)
@@ -194,11 +205,9 @@ func AppendOps(
 	if version.number > 1 && !version.hasChanges() && !IsPublication(writes, prefix) {
 		return undo.ops, nil
 	}
-	if !version.hasChanges() {
-		var err error
-		if version.IsRepeat, err = IsUnedited(state, prefix); err != nil {
-			return nil, err
-		}
+	var err error
+	if version.IsRepeat, err = version.checkRepeat(state, changedKeyHash); err != nil {
+		return nil, err
 	}
 	if version.IsApplied() {
 		version.UndoSize += undo.totalSize

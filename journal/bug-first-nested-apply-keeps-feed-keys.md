@@ -1,0 +1,13 @@
+# The first nested `apply` kept the outer feed's keys
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After `apply --prefix feed/ --ttl 1h`, the first `apply --prefix feed/eu/` kept the feed's keys under `feed/eu/` until they expired. No later `apply` of either prefix deleted them.
+
+**Cause.** The new rule set had no publications, so it took every expiring key for a temporary block.
+
+**Fix.** Until its first publication, a prefix inherits the owner indexes of the enclosing rule set, from before its own mark. Temporary blocks stay such.
+
+**Cost.** That `apply` asks before it deletes most of those keys, as it does for permanent ones.
+
+**Test.** `TestFirstNestedApplyReplacesTheKeysOfTheOuterFeed`.

@@ -1,0 +1,15 @@
+# `--to previous` restored a bad file that had been applied twice
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A file with a `ttl` entry was applied twice, as a cron job does. `rollback --to previous` restored the first of those applies.
+
+**Cause.** A renewal changes deadlines, so it counted as a version of its own.
+
+**Fix.** A version stores a digest of its request's keys, values and times to live, for the puts that have one. It is a repeat, which `previous` skips, if it changes only those keys, the preceding applied version has the same digest, and no edit of the rule set lies between them.
+
+**Rejected.** Comparing with the stored keys: they lack their `ttl`, and may have expired. Not counting renewals among the 20 kept versions: every unchanged feed would hold up to 200 copies, or 1 GiB, on every node. So after 20 renewals `previous` exits with code 3.
+
+**Cost.** The leader hashes each entry with a `ttl`. A version that the third release wrote has no digest, so the first renewal after the upgrade counts as a version.
+
+**Tests.** `TestPreviousVersionSkipsRenewals`. The model of `TestConcurrentCommandsMatchASerialOrder` has the new rule.

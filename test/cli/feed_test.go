@@ -1,0 +1,64 @@
+package cli_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+func TestPreviousVersionSkipsRenewals(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyRows := func(prefix string, files ...string) {
+		for _, rows := range files {
+			cluster.RequireSuccess("apply", "--prefix", prefix, cluster.WriteFile("feed.csv", "key,value,ttl\n"+rows))
+		}
+	}
+	rollBack := func(prefix, expected string) {
+		t.Helper()
+		cluster.RequireSuccess("rollback", "--prefix", prefix, "--to", "previous", "--yes")
+		requireKeys(t, cluster, prefix, expected)
+	}
+	const old, good, bad = "a,old,\nb,1,1h\n", "a,good,\nb,1,1h\n", "a,bad,\nb,1,1h\n"
+	applyRows("renewed/", old, good, good, bad, bad, bad)
+	rollBack("renewed/", "a=good b=1")
+	rollBack("renewed/", "a=old b=1")
+
+	applyRows("expired/", good)
+	for range 2 {
+		applyRows("expired/", "a,bad,\nb,1,100ms\n")
+		testcluster.WaitUntil(t, "the key has expired", func() bool {
+			return !strings.Contains(cluster.RequireSuccess("list", "expired/", "--keys-only"), "expired/b")
+		})
+	}
+	rollBack("expired/", "a=good b=1")
+
+	// Another ttl or value, and an adopted edit, are versions of their own.
+	applyRows("ttl/", old, good, "a,good,\nb,1,2h\n")
+	rollBack("ttl/", "a=good b=1")
+	applyRows("value/", old, good, "a,good,\nb,2,1h\n")
+	rollBack("value/", "a=good b=1")
+	applyRows("edited/", old, good)
+	cluster.RequireSuccess("put", "edited/a", "bad")
+	applyRows("edited/", bad)
+	rollBack("edited/", "a=good b=1")
+}
+
+func TestFirstNestedApplyReplacesTheKeysOfTheOuterFeed(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	for prefix, isMarked := range map[string]bool{"unmarked/": false, "marked/": true} {
+		applyText(cluster, prefix, "a: 1\nn/old: 1\n", "--ttl", "1h")
+		cluster.RequireSuccess("put", prefix+"n/ban", "1", "--ttl", "1h")
+		if isMarked {
+			cluster.RequireSuccess("history", "mark", "--prefix", prefix+"n/")
+		}
+		applyText(cluster, prefix+"n/", "new: 1\n")
+		requireKeys(t, cluster, prefix, "a=1 n/ban=1 n/new=1")
+		cluster.RequireSuccess("rollback", "--prefix", prefix+"n/", "--to", "previous")
+		requireKeys(t, cluster, prefix, "a=1 n/ban=1 n/old=1")
+		applyText(cluster, prefix+"n/", "new: 2\n")
+		requireKeys(t, cluster, prefix, "a=1 n/ban=1 n/new=2")
+	}
+}
