@@ -25,8 +25,11 @@ the revocations of the newest state of each history; see the case "lost state" o
 | The key that signed the receipt is revoked, or its authority replaced | A thief of that key can sign the same receipt. The node raises an alarm. |
 | A leader of an earlier release committed it, or the cluster goes back to the first release | Those programs write no receipt, and the first one's `restore` cannot read a later state. |
 
-By choice, the leader also refuses to revoke the last permanent administrator's token, or the certificate of a voter that runs: either could end the cluster that
+By choice, the leader also refuses to revoke the last permanent administrator's token, or the certificate of a voter that has connected to it: either could end the cluster that
 the operator has just recovered. The node raises an alarm then too. A removed voter whose removal was lost gets its certificates revoked, and stays listed until it is removed again.
+
+The first version asked whether that voter answered a call. An independent tester (a model) restarted it for 0.3 s, the next resent receipt revoked it, and the majority was gone.
+`TestRestartOfAVoterDoesNotRepeatItsLostRemoval` shows that.
 
 **Cost.** A signature and about 300 bytes for each revocation, for the last 1,024. A receipt names at most 2,000 credentials. If a rotation was lost, the old secret gets its grace period
 back, and the new one stays lost.

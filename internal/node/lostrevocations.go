@@ -25,8 +25,7 @@ import (
 const (
 	lostRevocationsFileName = "lost-revocations.json"
 	receiptInterval         = time.Second
-	// voterCallTimeout is how long a voter has to show that it runs. A site waits for several such calls.
-	voterCallTimeout, receiptTimeout = 2 * time.Second, 30 * time.Second
+	receiptTimeout          = 10 * time.Second
 )
 
 func (n *Node) getLostRevocationsPath() string {
@@ -107,7 +106,7 @@ func (n *Node) sendReceipt(ctx context.Context, receipt system.RevocationReceipt
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
 	if n.voter != nil && n.voter.IsLeading() {
-		return n.repeatRevocations(ctx, receipt)
+		return n.repeatRevocations(receipt)
 	}
 	address := n.peerRegistry.GetConsensusAddress(n.peerRegistry.GetLeader().Address)
 	if !address.IsValid() {
@@ -122,17 +121,17 @@ func (n *Node) sendReceipt(ctx context.Context, receipt system.RevocationReceipt
 
 func (n *Node) serveReceipts() {
 	n.voter.endpoint.HandleCalls(transport.ChannelReceipt,
-		func(ctx context.Context, _ transport.Identity, request []byte) ([]byte, error) {
+		func(_ context.Context, _ transport.Identity, request []byte) ([]byte, error) {
 			var receipt system.RevocationReceipt
 			if err := json.Unmarshal(request, &receipt); err != nil {
 				return nil, errcode.New(errcode.InvalidRequest, "decode receipt: %v", err)
 			}
-			return nil, n.repeatRevocations(ctx, receipt)
+			return nil, n.repeatRevocations(receipt)
 		})
 }
 
 // repeatRevocations has this leader revoke what receipt names. Its error says what it has left out.
-func (n *Node) repeatRevocations(ctx context.Context, receipt system.RevocationReceipt) error {
+func (n *Node) repeatRevocations(receipt system.RevocationReceipt) error {
 	if !n.voter.IsLeading() {
 		return errcode.New(errcode.NoQuorum, "voter %s does not lead", n.self.Name)
 	}
@@ -154,7 +153,7 @@ func (n *Node) repeatRevocations(ctx context.Context, receipt system.RevocationR
 		return errcode.New(errcode.InvalidRequest, "%v", err)
 	}
 	for _, credential := range lost {
-		if n.wouldStopVoter(ctx, credential) {
+		if n.wouldStopVoter(credential) {
 			refusal = fmt.Errorf("voter %s uses such a certificate; renew it, or remove the voter", credential.Name)
 		} else {
 			n.voter.sequencer.RepeatRevocation(credential, receipt.Index)
@@ -178,27 +177,15 @@ func verifyReceipt(receipt system.RevocationReceipt, credentials *auth.Credentia
 	return err
 }
 
-// wouldStopVoter reports whether a member that runs may depend on credential. The operator
-// has recovered the cluster with that voter, so the majority may need it.
-func (n *Node) wouldStopVoter(ctx context.Context, credential system.RevokedCredential) bool {
-	voters := n.voter.getVoterSet().Voters
-	index := slices.IndexFunc(voters, func(voter system.Site) bool { return voter.Name == credential.Name })
-	if credential.SecretHash != "" || index < 0 {
+// wouldStopVoter reports whether credential covers the certificate of a member that has had a session with this
+// process. The operator has recovered the cluster with that voter, so the majority may need it, even if it is
+// down now. Any other member has no part in this leader's majority.
+func (n *Node) wouldStopVoter(credential system.RevokedCredential) bool {
+	if credential.SecretHash != "" || !n.voter.getVoterSet().Contains(credential.Name) {
 		return false
 	}
-	if credential.IsRetired {
-		return true
-	}
-	if credential.Name == n.self.Name {
-		return n.credentials.GetSubject().IssuedAt.Before(credential.IssuedBefore)
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), voterCallTimeout)
-	defer cancel()
-	address := n.peerRegistry.GetConsensusAddress(voters[index].Address)
-	if _, err := n.voter.endpoint.Call(ctx, address, transport.ChannelClock, nil); err != nil {
-		return false
-	}
-	return !slices.ContainsFunc(n.voter.endpoint.ListVoterSubjects(), func(subject auth.Subject) bool {
-		return subject.Name == credential.Name && !subject.IssuedAt.Before(credential.IssuedBefore)
+	subjects := append(n.voter.endpoint.ListVoterSubjects(), n.credentials.GetSubject())
+	return credential.IsRetired || slices.ContainsFunc(subjects, func(subject auth.Subject) bool {
+		return subject.Name == credential.Name && subject.IssuedAt.Before(credential.IssuedBefore)
 	})
 }
