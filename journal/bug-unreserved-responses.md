@@ -35,3 +35,7 @@ megabytes of large values run one at a time. One token can have about 180 large 
 **A fault of that fix.** etcd's evaluation decoded every value that it visited, which now took memory. So a delete of one key with a compressed value of 130 KB committed,
 and then waited behind imports to count it. Another tester (a model) found that. The evaluation now decodes only a value that it returns, copies or compares
 (`TestWriteThatReturnsNoValueReservesNone`).
+
+That tester also found that 32 `RangeStream`s over values of rising size waited for each other, since each kept its reservation while it asked for a larger one.
+A stream now sends what it has and releases its memory first (`TestRangeStreamHoldsNoMemoryWhileItWaits`). Concurrent `Range`s, and reads of kept versions, still grow in place:
+if together they outgrow the last tier, some wait 10 s and get `overloaded`.

@@ -188,3 +188,26 @@ func TestValuesThatOnlySortAreChargedToTheBudget(t *testing.T) {
 		requireStatus(t, err, codes.InvalidArgument, "memory budget")
 	}
 }
+
+// Streams that kept a reservation while they waited for a larger one would wait for each other.
+func TestRangeStreamHoldsNoMemoryWhileItWaits(t *testing.T) {
+	t.Parallel()
+	const capacity = 8 * chunkSize
+	f := startServerWithBudget(t, capacity)
+	f.putKeys(chunkSize/2, "a")
+	f.putKeys(2*chunkSize, "b")
+	held := budget.Reservation{Share: f.Service.Budget.Reads}
+	requireError(t, held.Resize(f.ctx, capacity/2), nil)
+	// A stalled transfer gives way only to a waiter.
+	defer held.AbortOnStall(&budget.ProgressClock{}, 0, func() {
+		if size := f.Service.Stats().ReservedBytes - capacity/2; size != 0 {
+			t.Errorf("the waiting stream holds %d bytes, expected none", size)
+		}
+		held.Release()
+	})()
+	response := f.callGateway(f.ctx, "POST", "http://localhost/v3/kv/rangestream", "",
+		`{"key":"YQ==","range_end":"AA=="}`)
+	if text := response.Body.String(); strings.Count(text, `"key"`) != 2 || !strings.Contains(text, `"count":"2"`) {
+		t.Errorf("response = %.200s, expected 2 keys", text)
+	}
+}

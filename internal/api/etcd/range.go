@@ -24,6 +24,8 @@ const (
 	chunkSize = 1 << 20
 	// chunkCopyCount counts the decoded values of a streamed message, and the two copies of the JSON encoder.
 	chunkCopyCount = 3
+	// chunkMemory covers a streamed message, unless that is one larger item.
+	chunkMemory = chunkCopyCount * (chunkSize + budget.PieceSize)
 	// itemOverhead approximates the memory of an item apart from its key and value.
 	itemOverhead = 128
 )
@@ -264,13 +266,13 @@ func (c *call) growResponse(size int) error {
 	return c.reservation.Resize(c.ctx, (c.responseSize/budget.PieceSize+1)*budget.PieceSize)
 }
 
-// growChunk is growResponse for size more bytes of a streamed message. Past the first tier it reserves
-// a whole chunk at once, because streams that grow together would wait for each other.
+// growChunk is growResponse for size more bytes of a streamed message, which is empty unless they fit in
+// chunkMemory. It waits with no reservation beyond the first tier, because streams would wait for each other.
 func (c *call) growChunk(size int) error {
-	const chunkMemory = chunkCopyCount * (chunkSize + budget.PieceSize)
-	size *= chunkCopyCount
-	if total := c.responseSize + size; total > budget.SmallSize && total < chunkMemory &&
-		c.reservation.Size() < chunkMemory {
+	total := c.responseSize + size
+	if total > chunkMemory {
+		c.reservation.Release()
+	} else if total > budget.SmallSize && c.reservation.Size() < chunkMemory {
 		if err := c.reservation.Resize(c.ctx, chunkMemory); err != nil {
 			return err
 		}
@@ -293,6 +295,17 @@ func (c *call) streamItems(read *service.Read, request *pb.RangeRequest, header 
 	last := &pb.RangeResponse{Header: header}
 	var selectedCount int64
 	var values codec.Buffer
+	sendChunk := func() error {
+		err := read.Err()
+		if err == nil {
+			err = c.sendMessage(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: last.Kvs}})
+		}
+		last.Kvs, values, c.responseSize = nil, codec.Buffer{}, 0
+		if c.reservation.Size() > chunkMemory { // An ordinary one stays for the next message.
+			c.reservation.Release()
+		}
+		return err
+	}
 	err := visitRecords(read, request.Key, request.RangeEnd, func(record *chunk.Record) bool {
 		last.Count++
 		if !isSelected(request, record) {
@@ -307,15 +320,19 @@ func (c *call) streamItems(read *service.Read, request *pb.RangeRequest, header 
 		if !request.KeysOnly {
 			value = record.Value
 		}
-		if sendErr = c.growChunk(itemOverhead + len(record.Key) + value.Size); sendErr != nil {
+		size := chunkCopyCount * (itemOverhead + len(record.Key) + value.Size)
+		if len(last.Kvs) > 0 && c.responseSize+size > chunkMemory {
+			sendErr = sendChunk()
+		}
+		if sendErr == nil {
+			sendErr = c.growChunk(size)
+		}
+		if sendErr != nil {
 			return false
 		}
 		last.Kvs = append(last.Kvs, convertItem(record.BuildItem(values.Decode(value))))
 		if c.responseSize >= chunkCopyCount*chunkSize {
-			if sendErr = read.Err(); sendErr == nil {
-				sendErr = c.sendMessage(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: last.Kvs}})
-			}
-			last.Kvs, c.responseSize = nil, 0 // The reservation stays for the next message.
+			sendErr = sendChunk()
 		}
 		return sendErr == nil
 	})
