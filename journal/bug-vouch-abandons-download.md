@@ -15,4 +15,8 @@ The site followed it and dropped every key.
 so no byte flowed, and every key was lost again. While it prepares a branch, the leader now takes any later state once no such source has answered for 3 s. It also drops a target that
 nobody holds for an older one. Other nodes do not, since a brief partition would then cost them a download in progress.
 
-**Tests.** `TestCatchUpIsWorkingOnlyWhileASourceSends` and `TestReceiverTakesTheStateOfAnOutdatedSourceAfterAVouch` run in virtual time. Both of the tester's scripts pass.
+**A third cause,** from another tester. The site was enrolled after the survivor had stopped. It told the leader its head by gossip, but was on neither the leader's roster nor its membership list, so
+catch-up never asked it. While it prepares a branch, the leader now asks every peer that has a session with it.
+
+**Tests.** `TestCatchUpIsWorkingOnlyWhileASourceSends` and `TestReceiverTakesTheStateOfAnOutdatedSourceAfterAVouch` run in virtual time. `TestPeerWithASessionBecomesACatchUpCandidate` covers only the list
+of peers; the third cause needs a minute and chance on real processes. The testers' three scripts pass.

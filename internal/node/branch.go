@@ -25,8 +25,13 @@ const (
 func (n *Node) prepareBranch(
 	ctx context.Context, request *consensus.BranchRequest,
 ) (branch consensus.Branch, err error) {
-	n.catchup.Receiver.AcceptOutdatedSources(true)
-	defer n.catchup.Receiver.AcceptOutdatedSources(false)
+	setPreparing := func(isPreparing bool) {
+		n.isPreparingBranch.Store(isPreparing)
+		n.catchup.Receiver.AcceptOutdatedSources(isPreparing)
+		syncutil.Notify(n.membersChanged)
+	}
+	setPreparing(true)
+	defer setPreparing(false)
 	var head block.Position
 	for startTime, progressTime := time.Now(), time.Now(); ; {
 		if !syncutil.Sleep(ctx, readinessInterval) {

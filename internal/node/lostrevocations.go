@@ -50,10 +50,8 @@ func (n *Node) saveLostRevocations(replaced, next *store.View) error {
 	if replaced.Guard(func() (err error) { held, err = system.RevocationReceipts.List(replaced); return err }) != nil {
 		return nil //nolint:nilerr // The snapshot repairs that damage.
 	}
-	saved, _ := n.readSavedReceipts()
-	savedCount := len(saved)
+	var added []system.RevocationReceipt
 	for _, receipt := range held {
-		isSame := func(other system.RevocationReceipt) bool { return slices.Equal(other.Signature, receipt.Signature) }
 		if next != nil {
 			if lost, err := listLostCredentials(receipt, next); err != nil {
 				return err
@@ -61,18 +59,36 @@ func (n *Node) saveLostRevocations(replaced, next *store.View) error {
 				continue
 			}
 		}
-		if !slices.ContainsFunc(saved, isSame) {
-			saved = append(saved, receipt)
+		added = append(added, receipt)
+	}
+	_, _ = n.updateReceipts(added) // submitLostRevocations repeats a failed write, and reports it.
+	return nil
+}
+
+// updateReceipts adds receipts to the file, and returns all. Until that succeeds they stay
+// in memory, because a node with a full disk must replace its state to make room.
+func (n *Node) updateReceipts(added []system.RevocationReceipt) (receipts []system.RevocationReceipt, err error) {
+	n.receiptsMutex.Lock()
+	defer n.receiptsMutex.Unlock()
+	receipts, err = n.readSavedReceipts()
+	savedCount := len(receipts)
+	for _, receipt := range slices.Concat(n.unsavedReceipts, added) {
+		isSame := func(other system.RevocationReceipt) bool { return slices.Equal(other.Signature, receipt.Signature) }
+		if !slices.ContainsFunc(receipts, isSame) {
+			receipts = append(receipts, receipt)
 		}
 	}
-	if len(saved) == savedCount {
-		return nil
+	if n.unsavedReceipts = receipts[savedCount:]; len(n.unsavedReceipts) == 0 {
+		return receipts, err
 	}
-	content, err := json.Marshal(saved)
-	if err != nil {
-		return err
+	content, err := json.Marshal(receipts)
+	if err == nil {
+		err = fsutil.WriteFileAtomic(n.getLostRevocationsPath(), content, 0o600)
 	}
-	return fsutil.WriteFileAtomic(n.getLostRevocationsPath(), content, 0o600)
+	if err == nil {
+		n.unsavedReceipts = nil
+	}
+	return receipts, err
 }
 
 func listLostCredentials(
@@ -84,7 +100,7 @@ func listLostCredentials(
 
 // submitLostRevocations sends the saved receipts that the current state lacks. The file stays, for a later restore.
 func (n *Node) submitLostRevocations(ctx context.Context) error {
-	receipts, failure := n.readSavedReceipts()
+	receipts, failure := n.updateReceipts(nil)
 	for _, receipt := range receipts {
 		view := n.store.Acquire()
 		lost, err := listLostCredentials(receipt, view)

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -73,6 +74,11 @@ type Node struct {
 	lostWritesFailure atomic.Pointer[error]
 	// lostRevocationsFailure is the result of the last submitLostRevocations.
 	lostRevocationsFailure atomic.Pointer[error]
+	// unsavedReceipts wait for room on the disk. receiptsMutex also guards their file.
+	receiptsMutex   sync.Mutex
+	unsavedReceipts []system.RevocationReceipt
+	// isPreparingBranch is set during prepareBranch.
+	isPreparingBranch atomic.Bool
 	// hasCaughtUp stays set: a node that is cut off later keeps serving.
 	hasCaughtUp atomic.Bool
 	// confirmedAtStart is when the state was last confirmed before this start, or nil.

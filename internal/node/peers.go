@@ -145,7 +145,7 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 		case <-n.peerRegistry.Changed():
 		case <-n.membersChanged:
 		case <-ticks:
-			if !n.isHistorySuperseded() {
+			if !n.isHistorySuperseded() && !n.isPreparingBranch.Load() {
 				continue
 			}
 		}
@@ -156,10 +156,24 @@ func (n *Node) publishPeers(ctx context.Context, lagReports *lag.Runner) error {
 		}
 		n.publishLagPeers(lagReports, peers)
 		n.gossip.SetPeers(slices.Collect(maps.Values(peers)))
-		n.catchup.Receiver.SetPeers(slices.Collect(maps.Values(peers)))
 		liveness := n.getLiveness()
+		if n.isPreparingBranch.Load() {
+			addSessionPeers(n.endpoint, peers, liveness)
+		}
+		n.catchup.Receiver.SetPeers(slices.Collect(maps.Values(peers)))
 		maps.DeleteFunc(liveness, func(_ string, isAlive bool) bool { return !isAlive })
 		n.catchup.Receiver.SetAlivePeers(slices.Sorted(maps.Keys(liveness)))
+	}
+}
+
+// addSessionPeers marks each peer that has a session as alive, and adds those that peers lacks. After a vouch, the
+// site that holds the newest state may be on no roster that the leader has, and membership takes minutes to meet it.
+func addSessionPeers(endpoint *transport.Endpoint, peers map[string]peer.Info, liveness map[string]bool) {
+	for name, address := range endpoint.ListSessionAddresses() {
+		if _, isKnown := peers[name]; !isKnown {
+			peers[name] = peer.Info{Name: name, Role: peer.Replica, Address: address}
+		}
+		liveness[name] = true
 	}
 }
 

@@ -67,6 +67,18 @@ func (e *Endpoint) FindSessionAddress(name string) (address netip.AddrPort, foun
 	return address, found
 }
 
+// ListSessionAddresses returns the result of FindSessionAddress for each peer with an open session.
+func (e *Endpoint) ListSessionAddresses() map[string]netip.AddrPort {
+	addresses := map[string]netip.AddrPort{}
+	for key := range e.sessionAddresses.Range {
+		name, _ := key.(string)
+		if address, found := e.FindSessionAddress(name); found {
+			addresses[name] = address
+		}
+	}
+	return addresses
+}
+
 // ListVoterSubjects returns the certificate of each voter's last session with e, even if that has ended.
 func (e *Endpoint) ListVoterSubjects() (subjects []auth.Subject) {
 	for _, stored := range e.voterSubjects.Range {
