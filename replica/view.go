@@ -36,7 +36,7 @@ type ViewOptions struct {
 	MaxStaleness time.Duration
 }
 
-// View returns the current state. It never blocks.
+// View returns the current state. It never waits for replication.
 func (r *Replica) View() (View, error) { return r.ViewWith(context.Background(), ViewOptions{}) }
 
 // ViewWith returns the current state once it meets options.

@@ -15,6 +15,8 @@ const (
 	minClockStep = time.Millisecond
 	// clockSampleInterval bounds how long a slew goes unnoticed.
 	clockSampleInterval = 100 * time.Millisecond
+	// clockRefreshAge plus maintenanceInterval is less than clockSampleInterval.
+	clockRefreshAge = clockSampleInterval / 3
 	// A slewed clock loses at most 1/maxSlewDivisor of the time that it shows. Linux
 	// allows a rate of 90%, and chrony by default uses 91.7% until its error is gone.
 	maxSlewDivisor = 8
@@ -58,9 +60,19 @@ func newClock(readSuspendedSinceBoot func() time.Duration) *clock {
 }
 
 // readTime returns the time since startedAt.
-func (c *clock) readTime() time.Duration {
+func (c *clock) readTime() time.Duration { return c.addMissedTime(c.readElapsedTimes()) }
+
+func (c *clock) readElapsedTimes() (awake, wallElapsed time.Duration) {
 	now := time.Now()
-	return c.addMissedTime(now.Sub(c.startedAt), time.Duration(now.UnixNano()-c.startedAt.UnixNano()))
+	return now.Sub(c.startedAt), time.Duration(now.UnixNano() - c.startedAt.UnixNano())
+}
+
+// refreshSample replaces the sample before it expires. If it is called in each maintenanceInterval,
+// readTime takes no lock, makes no system call and does not allocate.
+func (c *clock) refreshSample(awake, wallElapsed time.Duration) {
+	if awake-c.sample.Load().takenAt >= clockRefreshAge {
+		c.takeSample(awake, wallElapsed)
+	}
 }
 
 func (c *clock) addMissedTime(awake, wallElapsed time.Duration) time.Duration {

@@ -44,3 +44,18 @@ func TestStalenessIsNotUnderstatedWhileTheClockIsSlewed(t *testing.T) {
 		}
 	}
 }
+
+func TestTicksSpareReadersTheSamples(t *testing.T) {
+	for tickInterval := time.Millisecond; tickInterval <= maintenanceInterval; tickInterval += time.Millisecond {
+		c := newClock(func() time.Duration { return 0 })
+		for awake := time.Duration(0); awake < time.Second; awake += time.Millisecond {
+			sample := c.sample.Load()
+			if c.addMissedTime(awake, awake); c.sample.Load() != sample {
+				t.Fatalf("with a tick every %v, a reader took a sample at %v", tickInterval, awake)
+			}
+			if awake%tickInterval == 0 {
+				c.refreshSample(awake, awake)
+			}
+		}
+	}
+}

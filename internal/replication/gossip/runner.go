@@ -120,6 +120,7 @@ func (r *Runner) Run(ctx context.Context) error {
 }
 
 func (r *Runner) runTick() {
+	r.clock.refreshSample(r.clock.readElapsedTimes())
 	// A block is published before it is applied. Reading applied first keeps that
 	// order, without which the Core would skip the block.
 	applied, confirmed := r.applied.Load(), r.confirmed.Swap(nil)
