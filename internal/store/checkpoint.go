@@ -58,7 +58,7 @@ func (s *Store) writeCheckpoint(ctx context.Context, pacer pacer) error {
 		layout:      s.options.layout, mark: mark, pacer: pacer, view: &view,
 		requestCutoff: view.getRequestCutoff(mark.blockTime),
 	}
-	c.userTable = view.GetTable()
+	c.userTable, c.durable = view.GetTable(), *g.liveChunks.Load()
 	c.onChunk = func() error {
 		pacer.restAfterWork(ctx)
 		if g.isClosed() {

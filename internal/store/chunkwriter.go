@@ -2,6 +2,8 @@ package store
 
 import (
 	"crypto/sha256"
+	"errors"
+	"os"
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -26,6 +28,8 @@ type chunkWriter struct {
 	builder  chunk.Builder
 	pending  ChunkInfo // Describes the items in builder.
 	unsynced chunkSizes
+	// durable holds the chunks in directory that a catalog lists. A checkpoint may produce one again.
+	durable chunkSizes
 	// buffer keeps the builder's memory mapped. The next checkpoint reuses its pages.
 	buffer *mapped.Region
 }
@@ -108,5 +112,9 @@ func (w *chunkWriter) finish() (*Manifest, error) {
 	if err := w.flushChunk(); err != nil {
 		return nil, err
 	}
-	return new(w.manifest), w.disk.syncChunks(w.directory, w.unsynced)
+	err := w.disk.syncChunks(w.directory, w.unsynced)
+	if failed, found := errors.AsType[chunkSyncError](err); found && w.durable[failed.hash] == 0 {
+		err = errors.Join(err, os.Remove(getChunkPath(w.directory, failed.hash)))
+	}
+	return new(w.manifest), err
 }

@@ -87,6 +87,15 @@ func (d disk) writeChunk(directory string, hash block.Hash, data []byte) error {
 	})
 }
 
+// chunkSyncError is the failed sync of one chunk. Unless that was durable before, the page cache may hold
+// bytes that never reached the disk, so whoever wrote the file must remove it before a retry.
+type chunkSyncError struct {
+	hash block.Hash
+	error
+}
+
+func (e chunkSyncError) Unwrap() error { return e.error }
+
 // syncChunks makes chunks and their names durable. Syncing them together, after all
 // are written, takes one commit of the file system's journal instead of one for each.
 func (d disk) syncChunks(directory string, chunks chunkSizes) error {
@@ -97,8 +106,7 @@ func (d disk) syncChunks(directory string, chunks chunkSizes) error {
 				return err
 			}
 			if err := errors.Join(file.Sync(), file.Close()); err != nil {
-				// The page cache may hold bytes that never reached the disk, so a retry must not find the file.
-				return errors.Join(err, os.Remove(file.Name()))
+				return chunkSyncError{hash, err}
 			}
 		}
 		return fsutil.SyncDirectory(directory)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 
@@ -236,6 +237,10 @@ func (n *Installer) Finish(ctx context.Context, source BlockSource) error {
 	n.store.rebuildMutex.Lock()
 	err := n.store.rebuildGeneration(ctx, n.target.Manifest, n.chunkDirectory, source)
 	n.store.rebuildMutex.Unlock()
+	if failed, found := errors.AsType[chunkSyncError](err); found {
+		n.setReceived(failed.hash, false)
+		err = errors.Join(err, os.Remove(getChunkPath(n.chunkDirectory, failed.hash)))
+	}
 	if isDamage(err) {
 		err = errors.Join(err, n.verifyChunks())
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 // runScrubSteps runs enough steps to outlast the longest backoff.
@@ -46,6 +47,39 @@ func TestStoreRepairsItselfAfterTransientErrors(t *testing.T) {
 			checkHead(t, s, m)
 		})
 	}
+}
+
+func failChunkSyncs(call powerloss.Call, _ func() []string) syscall.Errno {
+	if call.Name == "sync" && strings.HasSuffix(call.Path, ".chunk") {
+		return syscall.EIO
+	}
+	return 0
+}
+
+// The second of two full checkpoints of one state writes the chunks that the first lists.
+func TestFailedSyncKeepsTheChunksOfTheCurrentCheckpoint(t *testing.T) {
+	s, load := openLoadedStore(t, Options{})
+	full := &block.Body{Checkpoint: true, IsFullCheckpoint: true}
+	requireNoError(t, s.Apply(load.chain.SealBody(full)))
+	writePendingCheckpoint(t, s)
+	requireNoError(t, s.Apply(load.chain.SealBody(full)))
+	var err error
+	powerloss.InjectErrors(t, func() { err = writeCheckpoints(t.Context(), s) }, failChunkSyncs)
+	requireEqual(t, "the checkpoint fails", errors.Is(err, syscall.EIO), true)
+	requireNoError(t, reopenStore(t, s).CheckIntegrity())
+}
+
+func TestSnapshotFetchesAChunkAgainAfterItsSyncFails(t *testing.T) {
+	m, source := newModel(3), openStore(t, Options{Directory: t.TempDir()})
+	checkpoint, s := addCertifiedCheckpoint(t, source, m, 10), openStore(t, Options{Directory: t.TempDir()})
+	installer, _, err := transferChunks(source, s, checkpoint, nil)
+	requireNoError(t, err)
+	powerloss.InjectErrors(t, func() { err = installer.Finish(t.Context(), m) }, failChunkSyncs)
+	requireEqual(t, "the installation fails", errors.Is(err, syscall.EIO), true)
+	installer, count, err := transferChunks(source, s, checkpoint, nil)
+	requireEqual(t, "chunks fetched again", count, 1)
+	requireNoError(t, errors.Join(err, installer.Finish(t.Context(), m)))
+	checkHead(t, s, m)
 }
 
 func TestLostLogPagesComeFromTheRepairSource(t *testing.T) {
