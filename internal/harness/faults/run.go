@@ -93,6 +93,7 @@ type run struct {
 	workload             *load.Workload
 	feedBatchSize        int
 	isRuleSetUnversioned bool
+	ruleSetTimeout       time.Duration
 	// isImpaired is set during a fault that leaves every node healthy, such as a broken link.
 	isImpaired bool
 }
@@ -163,7 +164,8 @@ func (r *run) startCluster(scenario Scenario) {
 	r.foundCluster()
 	r.startNodes(r.listNodes()...)
 	r.waitForFullMembership()
-	r.workload = r.startWorkload(r.ctx, load.Config{Endpoints: endpoints, FeedBatchSize: r.feedBatchSize})
+	r.workload = r.startWorkload(r.ctx,
+		load.Config{Endpoints: endpoints, FeedBatchSize: r.feedBatchSize, RuleSetTimeout: r.ruleSetTimeout})
 	r.waitForRecovery(r.listNodes()...)
 	r.enableVersions()
 	r.runLoad(warmUpDuration)

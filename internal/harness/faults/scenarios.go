@@ -150,7 +150,10 @@ func listFamilies() []family {
 				createBacklogs, (*run).sendFeedAsSinglePuts),
 		}},
 		{"load", []Scenario{
-			newScenario("overload", "Ten times the admitted write rate", exceedWriteRate, (*run).limitWriteRate),
+			newScenario("overload", "Ten times the admitted write rate", exceedWriteRate,
+				(*run).limitWriteRate, (*run).extendRuleSetTimeout),
+			newScenario("unversioned-overload", "The same with a timeout of 1 s for rule sets, which keep no versions",
+				exceedWriteRate, (*run).limitWriteRate, (*run).disableRuleSetVersions),
 			newScenario("floor", "Incompressible writes at the floor, with a site whose link cannot carry them",
 				writeAtFloor, network),
 			newScenario("narrow-link-flood", "A flood and a large transaction, with a quarter to spare at one site",

@@ -25,9 +25,12 @@ const (
 
 func (r *run) limitWriteRate() {
 	appendFlags(r.voters, "--max-log-mbit", strconv.Itoa(admittedMegabits))
-	// With its previous version, a rule set has more bytes than that limit admits in the timeout of 1 s.
-	r.isRuleSetUnversioned = true
 }
+
+// With its previous version, a rule set has more bytes than admittedMegabits allows in the
+// workload's timeout of 1 s. So it gets either no versions or a longer timeout.
+func (r *run) disableRuleSetVersions() { r.isRuleSetUnversioned = true }
+func (r *run) extendRuleSetTimeout()   { r.ruleSetTimeout = 3 * time.Second }
 
 func exceedWriteRate(r *run) {
 	r.setImpaired(true)

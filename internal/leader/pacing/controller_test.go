@@ -138,12 +138,13 @@ func TestOnlyAReplicaThatKeepsUpCostsHeadroom(t *testing.T) {
 			test.applyFault(f, f.replicas[1])
 			f.floorRate = 1
 			f.offerLoad(3*time.Second, 1)
-			share := f.offerLoad(5*time.Second, 2.5)
+			f.offerLoad(time.Second, 3) // The limit rises by at most maxHeadroom in each round of feedback.
+			share := f.offerLoad(5*time.Second, 3)
 			if test.isLimiting && (f.state.WriteLimit > f.floorRate || f.state.SlowestReplica != "site-1") {
 				t.Errorf("state = %+v, expected the floor because of site-1", f.state)
 			}
 			if f.state.IsLimiting() != test.isLimiting || (share < 1) != test.isLimiting {
-				t.Errorf("accepted %.2f of 2.5 times the rated load in state %+v", share, f.state)
+				t.Errorf("accepted %.2f of three times the rated load in state %+v", share, f.state)
 			}
 		})
 	}

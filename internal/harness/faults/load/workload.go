@@ -26,6 +26,8 @@ type Config struct {
 	WriteRate, ReadRate int
 	// FeedRate is the number of expiring keys that are put each second, FeedBatchSize in each request.
 	FeedRate, FeedBatchSize int
+	// RuleSetTimeout is the server's timeout for a rule set. 0 selects that of the other writes.
+	RuleSetTimeout time.Duration
 }
 
 // Workload is a running set of clients. It is safe for concurrent use.

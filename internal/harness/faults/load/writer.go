@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -135,6 +136,7 @@ func (w *Workload) replaceRuleSet(random *rand.Rand) {
 	w.writeGate.RLock()
 	defer w.writeGate.RUnlock()
 	request := w.newMarkedRequest()
+	request.Timeout = cmp.Or(w.config.RuleSetTimeout, serverTimeout)
 	request.Ops = append(request.Ops, checker.Op{Kind: checker.DeletePrefix, Key: w.getRulePrefix()})
 	for i := range ruleCount {
 		if random.IntN(5) > 0 {
