@@ -84,6 +84,7 @@ func NewCore(config CoreConfig, now time.Duration) *Core {
 		config: config, labels: hashLabels(config.Self), now: now, window: newWindow(config.Applied),
 		neighbors: neighborTable{byName: map[string]*neighbor{}},
 		inbound:   inboundEstimator{loss: initialLoss, sampledAt: now},
+		uplink:    uplinkWindow{isDisabled: config.Self.Role == peer.Voter},
 	}
 	leaf := &leafMode{environment: e, spare: capacity.Spare{Recent: 1, Sustained: 1}}
 	c := &Core{
@@ -190,6 +191,7 @@ func (c *Core) Tick(now time.Duration) {
 		c.repairer.requestRepairs(c.jumper.target)
 	}
 	c.sender.flushShards()
+	c.prober.probeUplink()
 }
 
 // extendTimeouts keeps a pause of this process from counting as silence of its peers. A timeout

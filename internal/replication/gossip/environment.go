@@ -78,6 +78,12 @@ func (e *environment) getRetryTimeout(n *neighbor) time.Duration {
 	return max(measured, n.minRoundTrip+e.inbound.queueingDelay*3/2) + time.Millisecond
 }
 
+// estimateResponseTime ranks n for a request. Its random factor spreads requests over peers at similar distances.
+func (e *environment) estimateResponseTime(n *neighbor) time.Duration {
+	timeout := e.getRetryTimeout(n) + time.Duration((1-n.summary.getSpare())*float64(busyHolderPenalty))
+	return timeout + e.drawDuration(timeout)
+}
+
 func (e *environment) isInGroup(n *neighbor) bool {
 	return n.member != nil && n.member.groupIndex == e.topology.self.groupIndex
 }

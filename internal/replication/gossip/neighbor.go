@@ -83,6 +83,9 @@ type neighbor struct {
 	audience          audience
 	subscriptionNonce uint64
 	subscribedAt      time.Duration
+	// The latest reply was sent at repliedAt, to a probe for repliedRequest.
+	repliedAt      time.Duration
+	repliedRequest stripeRequest
 }
 
 func (n *neighbor) isParent() bool { return n.requested.stripes != 0 }

@@ -48,7 +48,8 @@ func (p *prober) sendProbe(to *neighbor) {
 		message.subscription.distance += uint8(2 * hopCost / distanceUnit)
 	}
 	p.nextNonce++
-	*p.getSlot(message.nonce) = sentProbe{message.nonce, to, p.uplink.getMark(p.now)}
+	mark := p.uplink.addMark(p.now, p.getRetryTimeout(to)+uplinkProbeAllowance)
+	*p.getSlot(message.nonce) = sentProbe{message.nonce, to, mark}
 	if !p.isUnanswered {
 		p.isUnanswered, p.unansweredSince = true, p.now
 	}
@@ -64,6 +65,21 @@ func (p *prober) sendProbe(to *neighbor) {
 	to.unansweredCount++
 	to.probedAt, to.reportedLoss = p.now, message.subscription.loss
 	p.sendControl(to, appendProbe(make([]byte, 0, maxControlSize), &message))
+}
+
+// probeUplink asks a near peer to confirm the shards that a replica has sent.
+func (p *prober) probeUplink() {
+	if !p.uplink.needsProbe(p.now) {
+		return
+	}
+	if selected, _ := p.neighbors.findLowestCost(func(n *neighbor) time.Duration {
+		if !p.isUsable(n) || n.unansweredCount > 0 {
+			return never
+		}
+		return p.estimateResponseTime(n)
+	}); selected != nil {
+		p.sendProbe(selected)
+	}
 }
 
 // syncSubscriptions tells each neighbor whose stripes have changed.
@@ -99,7 +115,8 @@ func (p *prober) retryProbes() {
 			} else if p.upstream.isPending(n) {
 				p.sendProbe(n)
 			}
-		case waited > retryTimeout && p.now < n.solicitedUntil && !n.isUnreachable:
+		case waited > retryTimeout && p.now < n.solicitedUntil && !n.isUnreachable &&
+			!p.uplink.isQueued(p.now, n.probedAt):
 			p.sendProbe(n)
 		}
 	}

@@ -37,6 +37,7 @@ func (c *Core) HandleDatagram(now time.Duration, from peer.Info, payload []byte)
 	}
 	c.sender.flushShards()
 	c.prober.syncSubscriptions()
+	c.prober.probeUplink()
 }
 
 func (c *Core) dispatchMessage(from *neighbor, payload []byte) error {
@@ -67,6 +68,10 @@ func (c *Core) dispatchMessage(from *neighbor, payload []byte) error {
 func (c *Core) handleProbe(from *neighbor, message *probe) {
 	c.handleSummary(from, &message.summary)
 	offered := c.downstream.updateSubscription(from, message)
+	if c.isReplyQueued(from, message.subscription.stripeRequest) {
+		return
+	}
+	from.repliedAt, from.repliedRequest = c.now, message.subscription.stripeRequest
 	response := reply{
 		nonce: message.nonce, summary: c.buildSummary(), granted: from.subscription.stripes, offered: offered,
 		canFeed: c.leaf.canFeed(c.downstream.countServedStripes(from), c.downstream.getCapacity()),
@@ -75,6 +80,12 @@ func (c *Core) handleProbe(from *neighbor, message *probe) {
 		response.confirmed, response.confirmedAge = newest.position, addDriftMargin(c.now-newest.asOf)
 	}
 	c.sendControl(from, appendReply(make([]byte, 0, maxControlSize), &response))
+}
+
+// isReplyQueued reports whether a reply to the same request probably still waits in the queue of the
+// uplink. The children repeat their probes meanwhile, and a reply to each would keep that queue full.
+func (c *Core) isReplyQueued(to *neighbor, request stripeRequest) bool {
+	return request == to.repliedRequest && c.uplink.isQueued(c.now, to.repliedAt)
 }
 
 func (c *Core) handleReply(from *neighbor, message *reply) {

@@ -140,9 +140,7 @@ func (r *repairer) selectHolder(id blockID, g *gap, avoided *neighbor) *neighbor
 		case g.attemptCount > 0 && !n.holdsBlock(id):
 			return never - 2
 		}
-		// The random factor spreads pulls over holders at similar distances.
-		timeout := r.getRetryTimeout(n) + time.Duration((1-n.summary.getSpare())*float64(busyHolderPenalty))
-		return timeout + r.drawDuration(timeout)
+		return r.estimateResponseTime(n)
 	})
 	return holder
 }

@@ -106,10 +106,7 @@ type sender struct {
 
 func (s *sender) isIdle() bool { return len(s.pushes)+len(s.repairs)+len(s.wholeBlocks) == 0 }
 
-// hasShardToSend leaves the uplink of a voter to its configuration, since a leader sends no probes.
-func (s *sender) hasShardToSend() bool {
-	return !s.isIdle() && (s.config.Self.Role == peer.Voter || !s.uplink.isFull())
-}
+func (s *sender) hasShardToSend() bool { return !s.isIdle() && !s.uplink.isFull(s.now) }
 
 // dropBlockedShards discards what has waited for the uplink's window for too long to be of use.
 func (s *sender) dropBlockedShards() {

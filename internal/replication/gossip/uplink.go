@@ -1,32 +1,62 @@
 package gossip
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A replica has at most uplinkWindowDuration of its proven rate in flight. Before any proof it
 	// has minUplinkWindow, which takes half a second at 500 kbit/s.
 	uplinkWindowDuration = 500 * time.Millisecond
 	minUplinkWindow      = 32 << 10
+	// While a reply is overdue, it has at most overdueUplinkWindow, whatever it has proven. That
+	// takes 1.3 s at 500 kbit/s.
+	overdueUplinkWindow = 80 << 10
+	// A probe follows each uplinkProbeSpacing bytes, so one lost probe does not close that window.
+	uplinkProbeSpacing, minUplinkProbeInterval = overdueUplinkWindow / 2, 25 * time.Millisecond
+	// uplinkProbeAllowance covers a burst of work at the peer, beyond its usual round trip.
+	uplinkProbeAllowance = 20 * time.Millisecond
 )
 
 // uplinkMark is the total size of the shards that were sent before a probe.
 type uplinkMark struct {
 	sentBytes int64
-	sentAt    time.Duration
+	// The reply is overdue from dueAt.
+	sentAt, dueAt time.Duration
 }
 
 // uplinkWindow keeps a replica's shards from filling the queue of an uplink that is slower than
 // configured. Its own probes and pulls would wait there, and its staleness with them. The reply
 // to a probe shows that the shards before it have left that queue.
 type uplinkWindow struct {
-	sentBytes int64
-	// confirmed is the mark of the newest answered probe.
-	confirmed uplinkMark
+	// isDisabled leaves the uplink of a voter to its configuration, since a leader sends no probes.
+	isDisabled bool
+	sentBytes  int64
+	// confirmed is the mark of the newest answered probe, and latest that of the newest probe.
+	confirmed, latest uplinkMark
+	// confirmedDelay is how long after its dueAt confirmed was answered.
+	confirmedDelay time.Duration
+	// pending has the marks after confirmed. Invariant: sentBytes ascends strictly.
+	pending []uplinkMark
 	// provenRate is the highest measured lower bound of the uplink, in bytes per second.
 	provenRate float64
 }
 
-func (w *uplinkWindow) getMark(now time.Duration) uplinkMark { return uplinkMark{w.sentBytes, now} }
+// addMark records a probe that is sent now, and whose reply takes at most timeout.
+func (w *uplinkWindow) addMark(now, timeout time.Duration) uplinkMark {
+	mark := uplinkMark{w.sentBytes, now, now + timeout}
+	if mark.sentBytes > w.latest.sentBytes {
+		w.pending = append(w.pending, mark)
+	}
+	w.latest = mark
+	return mark
+}
+
+func (w *uplinkWindow) needsProbe(now time.Duration) bool {
+	return !w.isDisabled && w.sentBytes-w.latest.sentBytes >= uplinkProbeSpacing &&
+		now-w.latest.sentAt >= minUplinkProbeInterval
+}
 
 // confirmMark takes the mark of a probe that was answered now.
 func (w *uplinkWindow) confirmMark(now time.Duration, mark uplinkMark) {
@@ -37,10 +67,26 @@ func (w *uplinkWindow) confirmMark(now time.Duration, mark uplinkMark) {
 		w.provenRate = 0 // The uplink has narrowed.
 	}
 	w.provenRate = max(w.provenRate, float64(mark.sentBytes-w.confirmed.sentBytes)/(now-w.confirmed.sentAt).Seconds())
-	w.confirmed = mark
+	w.confirmed, w.confirmedDelay = mark, now-mark.dueAt
+	w.pending = slices.DeleteFunc(w.pending, func(other uplinkMark) bool { return other.sentBytes <= mark.sentBytes })
 }
 
-func (w *uplinkWindow) isFull() bool {
-	size := max(w.provenRate*uplinkWindowDuration.Seconds(), minUplinkWindow)
-	return float64(w.sentBytes-w.confirmed.sentBytes) >= size
+func (w *uplinkWindow) isFull(now time.Duration) bool {
+	if w.isDisabled {
+		return false
+	}
+	size := w.sentBytes - w.confirmed.sentBytes
+	return float64(size) >= max(w.provenRate*uplinkWindowDuration.Seconds(), minUplinkWindow) ||
+		size >= overdueUplinkWindow && w.isOverdue(now)
+}
+
+// isOverdue reports whether a probe that followed shards should have been answered at the given time.
+func (w *uplinkWindow) isOverdue(at time.Duration) bool {
+	return slices.ContainsFunc(w.pending, func(mark uplinkMark) bool { return at >= mark.dueAt })
+}
+
+// isQueued reports whether a datagram that was sent at sentAt probably still waits in a long queue.
+func (w *uplinkWindow) isQueued(now, sentAt time.Duration) bool {
+	return !w.isDisabled && sentAt > w.confirmed.sentAt && now-sentAt < uplinkWindowDuration &&
+		(w.isOverdue(now-refreshInterval) || w.confirmedDelay > silenceTimeout)
 }

@@ -15,16 +15,6 @@ func checkFreshness(report Report) error {
 	return nil
 }
 
-func TestRelayStaysFreshWhenItsUplinkNarrows(t *testing.T) {
-	t.Parallel()
-	fleet := startLoadedFleet(buildConfig(10, 1))
-	site := fleet.Replicas[0]
-	site.Host.UplinkRate, site.Host.UplinkQueueDelay = 500_000/8, 20*time.Second
-	testutil.ExpectFailure(t, "A site whose uplink collapses into a deep queue falls behind", func() error {
-		return checkFreshness(measureFleet(t, fleet, 5*time.Second))
-	})
-}
-
 func TestPausingReplicaOnNarrowLinkStaysFreshInBurst(t *testing.T) {
 	t.Parallel()
 	config := buildConfig(12, 1)

@@ -93,3 +93,21 @@ func TestRelayWithNarrowUplinkStaysFresh(t *testing.T) {
 		requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
 	}
 }
+
+func TestRelayStaysFreshWhenItsUplinkNarrows(t *testing.T) {
+	for _, replicaCount := range []int{5, 10, 40} {
+		for _, loss := range []float64{0, 0.05} {
+			t.Run(fmt.Sprint(replicaCount, loss), func(t *testing.T) {
+				t.Parallel()
+				config := buildConfig(replicaCount, 1)
+				config.Conditions.Loss = loss
+				fleet := startLoadedFleet(config)
+				site := fleet.Replicas[0]
+				site.Host.UplinkRate, site.Host.UplinkQueueDelay = 500_000/8, 20*time.Second
+				report := measureFleet(t, fleet, 8*time.Second)
+				requireAtMost(t, "latency", report.Max, freshnessPromise)
+				requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
+			})
+		}
+	}
+}
