@@ -199,7 +199,9 @@ func (c *Core) Tick(now time.Duration) {
 func (c *Core) extendTimeouts(pause time.Duration) {
 	extend := func(startedAt *time.Duration) { *startedAt = min(*startedAt+pause, c.now) }
 	extend(&c.jumper.progressAt)
-	c.starvedUntil = c.now + starvationHoldTime
+	c.starvedUntil, c.linkQueue.sampledAt = c.now+starvationHoldTime, c.now
+	// The answers to its pulls may wait in the socket.
+	c.repairer.nextPullAt = max(c.repairer.nextPullAt, c.now+minRepairDelay)
 	for _, n := range c.neighbors.all {
 		extend(&n.unansweredSince)
 	}

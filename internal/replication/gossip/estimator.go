@@ -65,11 +65,11 @@ type inboundEstimator struct {
 	intervalBytes, recentIntervalBytes, meanIntervalBytes int
 	burstUntil                                            time.Duration
 
-	// arrivedBytes counts the pushed and pulled shards since updatedAt. arrivalRate is their bytes per second
-	// over about 0.2 s, and peakArrivalRate the highest of those, which decays within seconds.
+	// arrivedBytes counts the pushed and pulled shards since arrivalSampledAt. arrivalRate is their bytes
+	// per second over about 0.2 s, and peakArrivalRate the highest of those, which decays within seconds.
 	arrivedBytes                 int
 	arrivalRate, peakArrivalRate float64
-	updatedAt                    time.Duration
+	arrivalSampledAt, updatedAt  time.Duration
 
 	// assemblyTime is the time from the arrival of half of a block to its completion.
 	assemblyTime  durationEstimator
@@ -103,9 +103,14 @@ func (e *inboundEstimator) update(now time.Duration) {
 	}
 	e.recentIntervalBytes += (e.intervalBytes - e.recentIntervalBytes) / 8
 	e.meanIntervalBytes += (e.intervalBytes - e.meanIntervalBytes) / 128
-	e.arrivalRate += (float64(e.arrivedBytes)/max(now-e.updatedAt, maintenanceInterval).Seconds() - e.arrivalRate) / 4
+	// The shards that arrived during a pause of the process may still be in its socket, so that sample lasts longer.
+	if now-e.updatedAt < 2*maintenanceInterval || e.updatedAt != e.arrivalSampledAt {
+		elapsed := max(now-e.arrivalSampledAt, maintenanceInterval)
+		e.arrivalRate += (float64(e.arrivedBytes)/elapsed.Seconds() - e.arrivalRate) / 4
+		e.arrivedBytes, e.arrivalSampledAt = 0, now
+	}
 	e.peakArrivalRate = max(e.arrivalRate, e.peakArrivalRate*127/128)
-	e.intervalBytes, e.arrivedBytes, e.updatedAt = 0, 0, now
+	e.intervalBytes, e.updatedAt = 0, now
 	if now-e.sampledAt < lossSampleInterval || e.expectedCount < minLossSampleCount {
 		return
 	}

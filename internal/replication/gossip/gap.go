@@ -33,9 +33,9 @@ type gap struct {
 	// progressAt is the time of the latest needed shard, or else of the creation. pushedAt
 	// counts pushed shards only. halfAt is when half of the block had arrived, or never.
 	progressAt, pushedAt, halfAt time.Duration
-	// retryAt is the earliest time of the next pull.
-	retryAt      time.Duration
-	attemptCount int
+	// pulledAt is the time of the latest pull, and retryAt the earliest time of the next.
+	pulledAt, retryAt time.Duration
+	attemptCount      int
 	// requestedBytes estimates the size of the response to the latest pull.
 	requestedBytes int
 	lastHolder     *neighbor
@@ -48,6 +48,8 @@ type gapTable struct {
 	*environment
 	byID          map[blockID]*gap
 	assemblyBytes int
+	// recentBlockSize follows the sizes that the first shards of the last few blocks have stated.
+	recentBlockSize int
 	// repairAt is no later than the time at which any gap needs a pull.
 	repairAt time.Duration
 }
@@ -118,6 +120,7 @@ func (t *gapTable) findAssembly(from *neighbor, s *shard) (*gap, *assembly) {
 	}
 	from.assemblyBytes += charge
 	t.assemblyBytes += charge
+	t.recentBlockSize += (s.blockSize - t.recentBlockSize) / 2
 	g := t.openGap(s.id, t.inbound.getRepairDelay()+relayAllowance)
 	created := newAssembly(s.blockSize, from, g.rejected != nil)
 	g.assemblies = append(g.assemblies, created)

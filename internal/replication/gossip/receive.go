@@ -93,6 +93,10 @@ func (c *Core) handleReply(from *neighbor, message *reply) {
 	if !isMatched {
 		return
 	}
+	// A later reply has waited for a pause of the process, which Tick has yet to notice.
+	if c.now <= c.maintenanceAt+maintenanceInterval {
+		c.linkQueue.addSample(c.now, c.now-sentAt-from.minRoundTrip)
+	}
 	c.handleSummary(from, &message.summary)
 	if message.confirmed.History != 0 && c.isUsable(from) {
 		// The peer measured the age after sentAt, so this time is not too late.

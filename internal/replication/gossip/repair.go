@@ -16,8 +16,8 @@ const (
 	// pushed ones from a full link.
 	congestedRequestedBytes = 16 << 10
 	// While push is suspended, a node paces its pulls at pullRateGain times the peak rate at which shards
-	// arrive. That grows until the link is full, and a burst of responses would overflow its queue.
-	pullRateGain, minPullRate = 1.2, 64 << 10
+	// arrive. That grows until the link queues for maxPullQueueDelay. A burst of responses would overflow it.
+	pullRateGain, minPullRate, maxPullQueueDelay = 1.2, 64 << 10, 10 * time.Millisecond
 	// claimDelay is how long push may take to bring a block that a peer already
 	// holds. It exceeds the difference in delay between any two regions.
 	claimDelay = 300 * time.Millisecond
@@ -52,13 +52,15 @@ type repairer struct {
 	parked []parkedPull
 	// nextPullAt is when the pace next allows a pull.
 	nextPullAt time.Duration
+	// latestHolder was the target of the latest pull, or is nil.
+	latestHolder *neighbor
 }
 
 // requestRepairs pulls the gaps that push has stopped filling, oldest first.
 func (r *repairer) requestRepairs(jumpTarget blockID) {
 	r.gaps.repairAt = never
 	budget, pushedAt := maxRequestedBytes, minTime
-	if r.inbound.isCongested(r.now) && r.upstream.hasPush() && r.now >= r.starvedUntil {
+	if r.inbound.isCongested(r.now) && r.upstream.hasPush() && r.mayBlameLink() {
 		budget = max(congestedRequestedBytes, 2*r.inbound.meanBlockSize)
 	}
 	visitGap := func(id blockID) {
@@ -102,14 +104,20 @@ func (r *repairer) getIdleTimeout(g *gap) time.Duration {
 }
 
 func (r *repairer) pullGap(id blockID, g *gap) {
-	holder := r.selectHolder(id, g, g.lastHolder)
+	holder := r.latestHolder
+	if !r.isPushSuspended || !r.isLatestHolderWorking(id, g) {
+		holder = r.selectHolder(id, g, g.lastHolder)
+	}
 	if holder == nil {
 		g.retryAt, g.requestedBytes = r.now+maintenanceInterval, 0
 		return
 	}
 	r.sendPull(holder, id, g)
+	// The backoff keeps repairs from adding to the congestion that caused them, unless the pace does.
+	backoff := minRepairDelay << min(g.attemptCount, 6)
 	if r.isPushSuspended {
-		seconds := float64(g.requestedBytes) / max(pullRateGain*r.inbound.peakArrivalRate, minPullRate)
+		backoff = minRepairDelay
+		seconds := float64(g.requestedBytes) / r.getPullRate()
 		r.nextPullAt = max(r.nextPullAt, r.now-minRepairDelay) + time.Duration(seconds*float64(time.Second))
 	}
 	timeout := r.getRetryTimeout(holder)
@@ -119,10 +127,25 @@ func (r *repairer) pullGap(id blockID, g *gap) {
 			timeout = min(timeout, r.getRetryTimeout(n))
 		}
 	}
-	// The backoff keeps repairs from adding to the congestion that caused them.
-	g.retryAt = r.now + timeout + minRepairDelay<<min(g.attemptCount, 6)
+	g.pulledAt, g.retryAt = r.now, r.now+timeout+backoff
 	g.attemptCount++
-	g.lastHolder = holder
+	g.lastHolder, r.latestHolder = holder, holder
+}
+
+// isLatestHolderWorking reports whether the pull for g can go to the same peer as the previous pull.
+// The responses of peers at different distances would lose their pace, and overflow a full link.
+func (r *repairer) isLatestHolderWorking(id blockID, g *gap) bool {
+	n := r.latestHolder
+	return n != nil && r.isUsable(n) && n.holdsBlock(id) && (n != g.lastHolder || g.progressAt > g.pulledAt)
+}
+
+// getPullRate returns the bytes a second that a node pulls while push is suspended.
+func (r *repairer) getPullRate() float64 {
+	rate := r.inbound.peakArrivalRate
+	if r.inbound.queueingDelay <= maxPullQueueDelay {
+		rate *= pullRateGain
+	}
+	return max(rate, minPullRate)
 }
 
 // selectHolder returns a near neighbor that holds id. It returns avoided only if
@@ -165,7 +188,7 @@ func (r *repairer) selectHedges(id blockID, g *gap, holder *neighbor) []*neighbo
 
 func (r *repairer) sendPull(to *neighbor, id blockID, g *gap) {
 	request := pull{id: id, loss: r.inbound.getLossRate()}
-	g.requestedBytes = max(r.inbound.meanBlockSize, maxShardSize)
+	g.requestedBytes = max(r.gaps.recentBlockSize, maxShardSize)
 	usable := slices.DeleteFunc(slices.Clone(g.assemblies), func(a *assembly) bool {
 		return a.isExclusive && a.creator != to
 	})

@@ -24,16 +24,12 @@ type pushSuspension struct {
 // update runs once in each maintenance interval.
 func (s *pushSuspension) update() {
 	next := s.gaps.byID[s.window.getNextID()]
-	if s.now < s.starvedUntil {
-		s.isPushSuspended = false
-		return
-	}
 	if s.isPushSuspended {
 		s.isPushSuspended = s.now-s.startedAt < minSuspensionDuration || s.isOverdue(next, suspensionDelay/2)
 		return
 	}
 	if len(s.gaps.byID) >= minSuspensionGapCount && s.isOverdue(next, suspensionDelay) && s.upstream.hasPush() &&
-		s.isHeldByMostPeers(next) {
+		s.isHeldByMostPeers(next) && s.mayBlameLink() {
 		s.isPushSuspended, s.startedAt = true, s.now
 		// Loss is not measured on a full link, and the parity for an outdated estimate may be what fills it.
 		s.inbound.loss /= 2
