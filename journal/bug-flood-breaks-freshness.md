@@ -56,3 +56,13 @@ A site whose link or core cannot carry the floor falls behind, because the floor
 
 `narrow-link-flood`, `lossy-narrow-link-flood`, `TestNarrowLinkRecoversFromBurstInOrder`, `TestReplicaThatAppliesTheFloorStaysFreshInAnyFlood` and
 `TestStagingLeavesALaggingSiteOnlyTheFloor`. Each failed at 9de40e7.
+
+## The changed unit tests
+
+An independent tester (a model) judged that the tests of pacing had been eased, from 15 times the rated load to 3.9. A model that had not written the change then ran the tests of 9de40e7 against it.
+Every limit on the lag is unchanged and holds. Only their rates and durations fail, and those contradict freshness.
+
+- News of a slower site takes 0.76 s in that model. At 15 times the load, 11 s of the rated load are sealed by then, which a site with a quarter to spare needs 9 s for.
+- With the two constants that allow the old rates, `TestReplicaThatAppliesTheFloorStaysFreshInAnyFlood` reaches 3.8 s on a site that was always slow, and 7.8 s on one that slows down.
+
+So the old rates were wrong, and the new ones are as tight: 3.9 against a limit of 3.95, and 1.8 s against 1.78. One change was not needed. `TestOnlyAReplicaThatKeepsUpCostsHeadroom` offers three times the load again, after a second to rise.

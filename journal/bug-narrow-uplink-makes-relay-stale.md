@@ -11,8 +11,6 @@ The short queue that remains makes it a leaf. With a second and 64 KiB, the real
 
 **Cost.** The first large block after a start can wait one or two probes, of 100 ms each, at each relay.
 
-**What remains.** An uplink with a deep queue that narrows later takes the whole window once: half a second of the old rate. In the simulator the site recovers after 8 to 10 s. On real processes, an independent tester (a model) found that it does not recover.
-Sending only a quarter of the probes and pulls while none is answered changed nothing there, so other traffic, perhaps handshakes, keeps the queue full.
-A window that is small enough for that would stall every healthy relay. `TestRelayStaysFreshWhenItsUplinkNarrows` is expected to fail.
-
 **Test.** `TestRelayWithNarrowUplinkStaysFresh` gave a staleness of 15.8 s at 9de40e7.
+
+**Later.** An uplink that narrows while the replica relays was [another bug](bug-uplink-collapse-makes-relay-stale.md).

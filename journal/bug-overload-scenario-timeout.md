@@ -19,3 +19,6 @@ timed out, and the check of availability needs six calls in a period. Without ve
 **Tests.** `overload` and `TestRuleSetUsesTheBurstOfAFixedLimitWithoutRefusingWrites`.
 
 In two runs of the final form, no write got `outcome_unknown`.
+
+**A second review.** An independent tester (a model) judged that dropping the versions had eased the scenario too, and it had: no scenario staged version records under overload any more.
+Both earlier forms now run. `overload` is as at 9de40e7, with versions and 3 s. `unversioned-overload` is the first form, with 1 s. Each passed once.

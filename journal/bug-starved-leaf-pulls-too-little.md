@@ -13,8 +13,8 @@ suspend their push for the same reason, so nothing carried the log.
 **What failed.** A limit that grew with the queueing delay left one seed at 3.7 s. The same test showed that the new [suspension of push](bug-flood-breaks-freshness.md) made starved hosts worse,
 2.8 s against 1.6 with pauses of up to 300 ms, so a pause now prevents that too.
 
-**What remains.** A host that both pauses and has a full link gets neither protection of that link. A burst leaves it 2.4 to 5.5 s stale, against 2.4 to 6.0 at 9de40e7, and
-`TestPausingReplicaOnNarrowLinkStaysFreshInBurst` is expected to fail. Three signs of a full link were tried, to suspend push despite the pauses: a rise of the pushed bytes, gaps with shards of nearly every stripe, and both.
+**What remained.** A host that both pauses and has a full link got neither protection of that link, until [a later fix](bug-flood-delays-pausing-site.md). A burst left it 2.4 to 5.5 s stale, against 2.4 to 6.0 at 9de40e7.
+ Three signs of a full link were tried, to suspend push despite the pauses: a rise of the pushed bytes, gaps with shards of nearly every stripe, and both.
 They brought most such runs under 3 s, but each put starved leaves over it again, on 8 of 24, 1 of 48 and 2 of 96 seeds.
 
 **Test.** `TestLeavesStayFreshWhileStarvedFeedersRestart`, on a seed that failed at 9de40e7.

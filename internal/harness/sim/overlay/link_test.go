@@ -112,11 +112,14 @@ func TestRelayStaysFreshWhenItsUplinkNarrows(t *testing.T) {
 	}
 }
 
+func measureBurstWithPauses(t *testing.T, fleet *Fleet, site *Node) Report {
+	fleet.ScheduleEvery(800*time.Millisecond, func() { site.Host.Pause(200 * time.Millisecond) })
+	runAdmittedBurst(fleet)
+	return measureFleet(t, fleet, 6*time.Second)
+}
+
 func TestPausingReplicaOnNarrowLinkStaysFreshInBurst(t *testing.T) {
 	forEachNarrowLink(t, func(t *testing.T, fleet *Fleet, site *Node) {
-		fleet.ScheduleEvery(800*time.Millisecond, func() { site.Host.Pause(200 * time.Millisecond) })
-		runAdmittedBurst(fleet)
-		report := measureFleet(t, fleet, 6*time.Second)
-		requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
+		requireAtMost(t, "staleness", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
 	})
 }
