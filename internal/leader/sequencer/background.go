@@ -45,15 +45,24 @@ func addBoundedDebt(debtor *bucket, now, maxDebt time.Duration, seconds float64)
 }
 
 // floorUsage is the seconds of each floor that a decision takes.
-type floorUsage struct{ keySeconds, byteSeconds float64 }
+type floorUsage struct {
+	keySeconds, byteSeconds float64
+	// hasExcessVersions is set if its version records take longer than its changes.
+	hasExcessVersions bool
+}
 
 // computeFloorUsage takes the number and the size of a decision's changes. Its version records are
 // free up to versionFloorFactor times the floor, which paces a small request that replaces much data.
 func computeFloorUsage(changeCount, changeSize, versionSize int) floorUsage {
-	return floorUsage{
+	used := floorUsage{
 		keySeconds:  float64(changeCount) / floorKeysPerSecond * tokenShare,
-		byteSeconds: float64(max(changeSize, versionSize/versionFloorFactor)) / floorBytesPerSecond * tokenShare,
+		byteSeconds: float64(changeSize) / floorBytesPerSecond * tokenShare,
 	}
+	versionSeconds := float64(versionSize) / versionFloorFactor / floorBytesPerSecond * tokenShare
+	if versionSeconds > used.getSeconds() {
+		used.byteSeconds, used.hasExcessVersions = versionSeconds, true
+	}
+	return used
 }
 
 func (u floorUsage) getSeconds() float64 { return max(u.keySeconds, u.byteSeconds) }
@@ -129,19 +138,19 @@ func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 }
 
 // mayUseFloor reports whether j is staged at the floor, whatever it compresses to. A transaction of more than
-// a second of the floor is a burst above the rated load, and waits instead of making a site stale.
+// a second of the floor, or one that replaces much more than it writes, is a burst above the rated load.
+// It waits instead of making a site stale.
 func (c *Core) mayUseFloor(j *job) bool {
 	return j.isWithinFloor() || j.getFloorRate() <= c.admission.convertToBytes(c.admission.fleet.GetState().FloorLimit)
 }
 
-func (j *job) isWithinFloor() bool { return j.evaluation.floorUsage.getSeconds() <= 1 }
-
-// hasPaidFloor reports whether j is within the floor and has only version records left, which are free.
-func (j *job) hasPaidFloor() bool { return j.isWithinFloor() && j.unpaidFloorShare == 0 }
+func (j *job) isWithinFloor() bool {
+	return j.evaluation.floorUsage.getSeconds() <= 1 && !j.evaluation.floorUsage.hasExcessVersions
+}
 
 // getFloorRate returns the uncompressed bytes a second at which the floor stages j.
 func (j *job) getFloorRate() float64 {
-	if seconds := j.evaluation.floorUsage.getSeconds(); seconds > 0 && !j.hasPaidFloor() {
+	if seconds := j.evaluation.floorUsage.getSeconds(); seconds > 0 {
 		return float64(j.evaluation.size) / seconds
 	}
 	return math.MaxInt64

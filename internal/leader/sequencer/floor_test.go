@@ -160,3 +160,51 @@ func TestStagingKeepsItsRateAndTheSiteFresh(t *testing.T) {
 		})
 	}
 }
+
+// startVersionedSite returns a site with a quarter to spare, which has applied ops under the versioned prefix "set/".
+func startVersionedSite(t *testing.T, ops []kv.Op) *simulatedSite {
+	site := &simulatedSite{harness: newHarnessWithLimit(t, 0), rate: 1.25, oneWayDelay: 10 * time.Millisecond}
+	site.core.admission.backgroundBurst = defaultBackgroundBurst
+	site.writeOps(ops...)
+	site.writeOps(versions.BuildMarkOp([]byte("set/")))
+	site.appliedTimes = make([]time.Duration, len(site.log))
+	start := site.now + 3*time.Second
+	site.runBesideWrites(0, func() bool { return site.now >= start })
+	return site
+}
+
+func TestVersionRecordsOfDeletedRangesFollowTheSite(t *testing.T) {
+	t.Parallel()
+	const rangeCount = 6
+	var ops []kv.Op
+	for i := range rangeCount {
+		ops = append(ops, buildOrdinaryPuts(fmt.Sprint("set/", i, "/"), 4000)...)
+	}
+	site := startVersionedSite(t, ops)
+	for i := range rangeCount {
+		deletion := site.submitRequest(txn.Request{Ops: []kv.Op{kv.DeletePrefix(kv.User, fmt.Append(nil, "set/", i))}})
+		site.runBesideWrites(0, func() bool { return site.hasReply(deletion) })
+		site.requireCommitted([]*Submission{deletion})
+	}
+	if site.maxLag > 2*time.Second {
+		t.Errorf("lag = %v, expected at most 2s", site.maxLag)
+	}
+}
+
+func TestTransactionsOnTheSameKeysStageTheirVersionsOnce(t *testing.T) {
+	t.Parallel()
+	const transactionCount = 8
+	ops := buildOrdinaryPuts("set/", 1500)
+	site := startVersionedSite(t, ops)
+	initialSize, _ := site.measureLog()
+	var writes []*Submission
+	for range transactionCount {
+		writes = append(writes, site.submitRequest(txn.Request{Ops: ops}))
+	}
+	site.runBesideWrites(0, func() bool { return len(site.core.jobs.list) == 0 })
+	site.requireCommitted(writes)
+	size, _ := site.measureLog()
+	if ratio := float64(size-initialSize) / float64(transactionCount*initialSize); ratio > 2.2 {
+		t.Errorf("the log is %.1f times that of the changes, expected at most 2.2", ratio)
+	}
+}

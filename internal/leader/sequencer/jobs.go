@@ -89,8 +89,8 @@ type job struct {
 	needsSchemaCheck bool
 	matchedValues    policy.MatchedValues
 	staging          staging
-	// unpaidFloorShare is the part of its floorUsage not charged yet. It is 0 after the first round of staging.
-	unpaidFloorShare float64
+	// predecessor is a job that must end before this one is evaluated, or nil. See findPredecessor.
+	predecessor *job
 	// roundSize is what the job last set out to stage without its lock, or math.MaxInt.
 	roundSize int
 
@@ -177,7 +177,6 @@ func (c *Core) addJob(evaluation Evaluation) {
 		roundSize:       math.MaxInt,
 		matchedValues:   policy.MatchedValues{},
 
-		unpaidFloorShare:     1,
 		hasConditionConflict: true,
 		needsSchemaCheck:     evaluation.schemaBudget.IsExhausted(),
 	}
@@ -193,6 +192,7 @@ func (c *Core) addJob(evaluation Evaluation) {
 	}
 	evaluation.decision = decision{}
 	added.evaluation, added.reads = &evaluation, evaluation.listReads()
+	added.predecessor = c.jobs.findPredecessor(added)
 	c.jobs.list = append(c.jobs.list, added)
 	c.startEvaluation(added)
 }
@@ -247,6 +247,10 @@ func (c *Core) hasCurrentInputs(j *job) bool {
 
 // startEvaluation issues the evaluation of j against the current state.
 func (c *Core) startEvaluation(j *job) {
+	if slices.Contains(c.jobs.list, j.predecessor) {
+		return
+	}
+	j.predecessor = nil
 	hasFreeSlot := c.jobs.canStartEvaluation(j.evaluation)
 	isSmall := j.submissions[0].size <= maxInlineSize
 	if j.lock != lockHeld && (!hasFreeSlot || j.blocker != nil && (isSmall || j.locksConditions)) {

@@ -1,6 +1,9 @@
 package sequencer
 
 import (
+	"slices"
+
+	"github.com/hulvane/epilog/internal/leader/policy"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/kv"
 )
@@ -72,13 +75,30 @@ func (q *jobQueue) findStaging(isEligible func(*job) bool) (next *job) {
 		isPaused := q.isPaused && j.staging.reference == nil && j.lock != lockHeld
 		switch {
 		case !j.hasOpsToStage() || isPaused || !isEligible(j):
-		case j.hasPaidFloor():
+		case j.lock == lockHeld && j.isWithinFloor():
 			return j
 		case next == nil || j.staging.lastSequence < next.staging.lastSequence:
 			next = j
 		}
 	}
 	return next
+}
+
+// findPredecessor returns the newest job whose commit would outdate the version records of added, or nil.
+// Only transactions within a second of the floor wait for each other, and a small one takes its lock instead.
+func (q *jobQueue) findPredecessor(added *job) *job {
+	isShort := func(s *Submission) bool { return s.size <= floorBytesPerSecond && s.countOps() <= floorKeysPerSecond }
+	submission := added.submissions[0]
+	if submission.size <= maxInlineSize || !isShort(submission) ||
+		!slices.ContainsFunc(added.evaluation.thenRules, func(rule *policy.Rule) bool { return rule.IsVersioned }) {
+		return nil
+	}
+	for _, other := range slices.Backward(q.list) {
+		if isShort(other.submissions[0]) && submission.then.writes.Intersects(other.submissions[0].then.writes) {
+			return other
+		}
+	}
+	return nil
 }
 
 // SetBacklogged delays large transactions while checkpoints lag, which bounds the
@@ -107,12 +127,7 @@ func (c *Core) stageFragment() (usedShare float64) {
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
 	c.admission.addUsage(&c.admission.staging, size, fragment.Ops)
-	floorShare := j.unpaidFloorShare
-	if j.hasOpsToStage() {
-		floorShare = min(floorShare, float64(size)/float64(j.evaluation.size))
-	}
-	j.unpaidFloorShare -= floorShare
-	c.admission.chargeFillFloor(c.now, j.evaluation.floorUsage, floorShare)
+	c.admission.chargeFillFloor(c.now, j.evaluation.floorUsage, float64(size)/float64(j.evaluation.size))
 	if j.hasOpsToStage() && size < fullBlockSize {
 		return 1
 	}

@@ -25,6 +25,8 @@ type pushSuspension struct {
 func (s *pushSuspension) update() {
 	next := s.gaps.byID[s.window.getNextID()]
 	if s.isPushSuspended {
+		// When push resumes, it shares the link with the last pulls.
+		s.inbound.congestedUntil = max(s.inbound.congestedUntil, s.now+minSuspensionDuration)
 		s.isPushSuspended = s.now-s.startedAt < minSuspensionDuration || s.isOverdue(next, suspensionDelay/2)
 		return
 	}
