@@ -26,7 +26,11 @@ func (s *pushSuspension) update() {
 	next := s.gaps.byID[s.window.getNextID()]
 	if s.isPushSuspended {
 		// When push resumes, it shares the link with the last pulls.
-		s.inbound.congestedUntil = max(s.inbound.congestedUntil, s.now+minSuspensionDuration)
+		holdTime := suspensionDelay
+		if s.inbound.queueingDelay > maxPullQueueDelay {
+			holdTime = minSuspensionDuration
+		}
+		s.inbound.congestedUntil = max(s.inbound.congestedUntil, s.now+holdTime)
 		s.isPushSuspended = s.now-s.startedAt < minSuspensionDuration || s.isOverdue(next, suspensionDelay/2)
 		return
 	}
