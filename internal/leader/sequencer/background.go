@@ -47,21 +47,18 @@ func addBoundedDebt(debtor *bucket, now, maxDebt time.Duration, seconds float64)
 // floorUsage is the seconds of each floor that a decision takes.
 type floorUsage struct {
 	keySeconds, byteSeconds float64
-	// hasExcessVersions is set if its version records take longer than its changes.
+	// hasExcessVersions is set if its version records are more than its changes account for, as after
+	// the deletion of a range. The floor does not cover such a decision.
 	hasExcessVersions bool
 }
 
-// computeFloorUsage takes the number and the size of a decision's changes. Its version records are
-// free up to versionFloorFactor times the floor, which paces a small request that replaces much data.
+// computeFloorUsage takes the number and the size of a decision's changes, and the size of its version records.
 func computeFloorUsage(changeCount, changeSize, versionSize int) floorUsage {
 	used := floorUsage{
 		keySeconds:  float64(changeCount) / floorKeysPerSecond * tokenShare,
 		byteSeconds: float64(changeSize) / floorBytesPerSecond * tokenShare,
 	}
-	versionSeconds := float64(versionSize) / versionFloorFactor / floorBytesPerSecond * tokenShare
-	if versionSeconds > used.getSeconds() {
-		used.byteSeconds, used.hasExcessVersions = versionSeconds, true
-	}
+	used.hasExcessVersions = float64(versionSize) > versionFloorFactor*floorBytesPerSecond*used.getSeconds()/tokenShare
 	return used
 }
 
@@ -138,10 +135,10 @@ func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 }
 
 // mayUseFloor reports whether j is staged at the floor, whatever it compresses to. A transaction of more than
-// a second of the floor, or one that replaces much more than it writes, is a burst above the rated load.
-// It waits instead of making a site stale.
+// a second of the floor is a burst above the rated load, and waits instead of making a site stale.
 func (c *Core) mayUseFloor(j *job) bool {
-	return j.isWithinFloor() || j.getFloorRate() <= c.admission.convertToBytes(c.admission.fleet.GetState().FloorLimit)
+	return !j.evaluation.floorUsage.hasExcessVersions &&
+		(j.isWithinFloor() || j.getFloorRate() <= c.admission.convertToBytes(c.admission.fleet.GetState().FloorLimit))
 }
 
 func (j *job) isWithinFloor() bool {

@@ -186,8 +186,8 @@ func TestVersionRecordsOfDeletedRangesFollowTheSite(t *testing.T) {
 		site.runBesideWrites(0, func() bool { return site.hasReply(deletion) })
 		site.requireCommitted([]*Submission{deletion})
 	}
-	if site.maxLag > 2*time.Second {
-		t.Errorf("lag = %v, expected at most 2s", site.maxLag)
+	if site.maxLag > time.Second {
+		t.Errorf("lag = %v, expected at most 1s", site.maxLag)
 	}
 }
 

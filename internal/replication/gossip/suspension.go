@@ -25,7 +25,7 @@ type pushSuspension struct {
 func (s *pushSuspension) update() {
 	next := s.gaps.byID[s.window.getNextID()]
 	if s.isPushSuspended {
-		// When push resumes, it shares the link with the last pulls.
+		// When push resumes, it shares the link with the last pulls, which take longer if it is full.
 		holdTime := suspensionDelay
 		if s.inbound.queueingDelay > maxPullQueueDelay {
 			holdTime = minSuspensionDuration
