@@ -22,8 +22,10 @@ Each change was added to those above it. The table counts the runs past 3 s, of 
 **What failed.** Suspending regardless of pauses put starved leaves past 3 s on 4 of 8 seeds. Two late replies as proof did so on 22 of 48, or 10 of 64 if they had to be similar.
 Three without that similarity did on 2 of 64. The final rule does on none of 64.
 
-**What remains.** Those last 2 runs reach 3.1 and 3.5 s. Push resumes while a round trip of pulls is still due, and both overflow the link again. Ignoring the loss of that time did not help, and slowed the return to push.
-Sites with near peers stayed within 2.8 s in 192 runs.
+**Resuming push.** It overflowed the link beside the last pulls, and that loss raised the parity. `TestCongestionDoesNotRaiseParity` failed on 10 of 48 seeds before these changes, and on 18 after them.
+The link now counts as congested for 300 ms after a suspension, or a second if it has a queue, and no seed fails. Always a second kept a distant site on pulls after its link had widened, on 17 seeds.
+
+**What remains.** One of the 96 runs with pauses still passes 3 s, by about half a second. `TestNarrowLinkRecoversFromBurstInOrder` is fresh on all 48 seeds, but on one a distant site with loss returns to push too late for it.
 
 **Cost.** One peer serves all pulls of a site whose link is full.
 

@@ -18,6 +18,12 @@ All transactions of 65, 100, 150, 1,000 and 5,000 changes then committed, with m
 **What failed.** Correct charges alone passed 8 of the 11 cases of the test. The three that rewrite the same keys needed the last cause removed.
 Transactions of 5,000 were still refused until [the lag that staging may cause](bug-lagging-site-cuts-staging-reserve.md) was raised.
 
-**Cost.** A lagging site receives the floor and its versions, which is twice the log, or three times while transactions overlap on the same keys.
+**Two regressions,** found by an independent tester (a model) on a link with 1.4 times the rated load.
 
-**Test.** `TestFloorIsCommittedOnAVersionedPrefix` failed in 10 of its 11 cases.
+- Deleting versioned rule sets of 4 MB counted as the floor, and left the site 5 s behind, or 8 s without compression. A decision whose records exceed twice what its changes account for
+  now gets no floor, and those runs reach 0.8 and 0.6 s. Letting it use the floor within the margin of the lag still gave 2.7 and 4.7 s.
+- Eight transactions on the same keys staged their outdated records without a pace, and left it 6.7 s behind. That exception is gone. Such a transaction now waits for the one before it, and the lag is 2.3 s.
+
+**Cost.** A lagging site receives the floor and its versions, which is twice the log. Transactions of 96 KiB to 2.5 MB on the same versioned keys no longer overlap.
+
+**Tests.** `TestFloorIsCommittedOnAVersionedPrefix` failed in 10 of its 11 cases. The regressions have `TestVersionRecordsOfDeletedRangesFollowTheSite` and `TestTransactionsOnTheSameKeysStageTheirVersionsOnce`.
