@@ -13,3 +13,6 @@
 **Cost.** The leader hashes each entry with a `ttl`. A version that the third release wrote has no digest, so the first renewal after the upgrade counts as a version.
 
 **Tests.** `TestPreviousVersionSkipsRenewals`. The model of `TestConcurrentCommandsMatchASerialOrder` has the new rule.
+
+**After a rollback.** A second tester (a model) let the job renew the file that a rollback had restored, and `previous` restored the same keys again. A rollback now takes the digest of the version that it restores.
+The reference model had copied that gap, and now follows the manual.

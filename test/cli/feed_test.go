@@ -25,6 +25,11 @@ func TestPreviousVersionSkipsRenewals(t *testing.T) {
 	rollBack("renewed/", "a=good b=1")
 	rollBack("renewed/", "a=old b=1")
 
+	applyRows("reverted/", old, good, bad)
+	rollBack("reverted/", "a=good b=1")
+	applyRows("reverted/", good)
+	rollBack("reverted/", "a=old b=1")
+
 	applyRows("expired/", good)
 	for range 2 {
 		applyRows("expired/", "a,bad,\nb,1,100ms\n")
@@ -61,4 +66,33 @@ func TestFirstNestedApplyReplacesTheKeysOfTheOuterFeed(t *testing.T) {
 		applyText(cluster, prefix+"n/", "new: 2\n")
 		requireKeys(t, cluster, prefix, "a=1 n/ban=1 n/new=2")
 	}
+}
+
+func TestRollbackKnowsTheFeedsKeysFromBeforeANestedRuleSet(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	splitFeed := func(prefix string) (goodIndex string) {
+		goodIndex = applyText(cluster, prefix, "a: good\nn/a: 1\n", "--ttl", "1h")
+		for range 2 {
+			applyText(cluster, prefix, "a: bad\nn/a: 1\n", "--ttl", "1h")
+		}
+		applyText(cluster, prefix+"n/", "a: 1\n", "--ttl", "1h")
+		return goodIndex
+	}
+	splitFeed("outer/")
+	cluster.RequireSuccess("rollback", "--prefix", "outer/", "--to", "previous", "--prune")
+	requireKeys(t, cluster, "outer/", "a=good n/a=1")
+
+	cluster.RequireSuccess("rollback", "--prefix", "inner/n/", "--to", splitFeed("inner/"), "--yes")
+	applyText(cluster, "inner/n/", "b: 1\n")
+	requireKeys(t, cluster, "inner/", "a=bad n/b=1")
+}
+
+func TestFirstNestedApplyNoticesADeletionSinceItsReview(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	index := applyText(cluster, "f/", "n/a: 1\nn/b: 1\n", "--ttl", "1h")
+	cluster.RequireSuccess("del", "f/n/a")
+	cluster.RequireExit(4, "", "apply", "--prefix", "f/n/", cluster.WriteFile("n.yaml", "a: 1\nb: 1\n"),
+		"--ttl", "1h", "--if-unchanged-since", index)
 }

@@ -354,11 +354,21 @@ func (m *serialModel) findPrevious(prefix string, index uint64) (previousIndex u
 		return current.index - 1, false
 	}
 	preceding := versions[len(versions)-2].index
-	if (!hasChanges || current.isRenewalOf(&versions[len(versions)-2])) &&
+	if (!hasChanges || current.isRenewalOf(findRestoredVersion(versions[:len(versions)-1], prefix))) &&
 		maps.Equal(current.before.selectOwned(prefix), m.getState(preceding).selectOwned(prefix)) {
 		return m.findPrevious(prefix, preceding)
 	}
 	return preceding, false
+}
+
+// findRestoredVersion returns the last of versions, or the one that it restores if it is a rollback of prefix.
+func findRestoredVersion(versions []serialCommit, prefix string) *serialCommit {
+	last := &versions[len(versions)-1]
+	position := slices.IndexFunc(versions, func(c serialCommit) bool { return c.index == last.restoredIndex })
+	if last.command.name != "rollback" || last.command.prefix != prefix || position < 0 {
+		return last
+	}
+	return findRestoredVersion(versions[:position+1], prefix)
 }
 
 // selectTTLEntries returns the entries of the input that are sent with a ttl.

@@ -29,6 +29,8 @@ type Resolution struct {
 	// undoneChanges is that of a rollback to a Target.
 	undoneChanges []undoneChange
 	hasPastState  bool
+	// restoredTTLDigest is that of the version that a rollback restores, which a later apply may renew.
+	restoredTTLDigest uint64
 }
 
 // LabelVersion completes the version that the publication makes of the marked prefix. requestOps still
@@ -37,6 +39,7 @@ func (r *Resolution) LabelVersion(prefix []byte, requestOps []kv.Op, version *ve
 	if version.RestoredIndex = r.nestedTargets[string(prefix)]; bytes.Equal(prefix, r.publication.Prefix) {
 		version.Tag, version.RestoredIndex = r.publication.Tag, r.Outcome.RestoredIndex
 		version.Summary = r.Outcome.Summary
+		version.TTLDigest = r.restoredTTLDigest
 		version.SetTTLDigest(requestOps)
 	}
 }

@@ -38,6 +38,11 @@ func (r *resolver) listTargetEntries() (_ []entry, err error) {
 		}
 	}
 	r.Outcome.RestoredIndex, r.omittedIndex = index, index
+	for i := range r.applied {
+		if r.applied[i].Index == index {
+			r.restoredTTLDigest = r.applied[i].TTLDigest
+		}
+	}
 	t := targetEntries{resolver: r}
 	if t.clockSteps, err = system.LoadClockSteps(r.state); err != nil {
 		return nil, err

@@ -105,7 +105,11 @@ func (s *Scope) HasLostExpiringKey(state kv.Reader, prefix []byte, index uint64,
 	if err != nil {
 		return false, err
 	}
-	kept, err := List(state, prefix)
+	markedPrefix := prefix
+	if outer, found := findInnermostMark(state, prefix); found {
+		markedPrefix = outer // It has the versions until the first publication of prefix.
+	}
+	kept, err := List(state, markedPrefix)
 	for replaced := range ScanReplaced(state, kept, kv.PrefixRange(prefix), index, &err) {
 		if steps.ComputeDeadline(replaced.ExpiresAt, replaced.ModIndex) > unixTime &&
 			s.FindOwner(string(replaced.Key), replaced.ModIndex, replaced.ExpiresAt) == OwnerRuleSet {

@@ -3,6 +3,7 @@ package versions
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -17,6 +18,8 @@ type RuleSet struct {
 	// The scopes are loaded on first use. pastScope classifies the states from firstKnownIndex on.
 	scope, pastScope *Scope
 	firstKnownIndex  uint64
+	// createIndex is that of the mark, or math.MaxUint64 without one. It is nil until findWriter loads it.
+	createIndex *uint64
 }
 
 // Ownership tells the owner of each key under a prefix, also within nested rule sets.
@@ -108,12 +111,39 @@ func (o *Ownership) IsTemporary(item *kv.Item) bool {
 	return item.ExpiresAt != 0 && o.GetScope(o.FindRuleSet(item.Key)).IsTemporary(item.ModIndex, item.ExpiresAt)
 }
 
+// findWriter returns the innermost rule set that covers item and existed when it was written.
+func (o *Ownership) findWriter(item *kv.Item) *RuleSet {
+	innermost := o.FindRuleSet(item.Key)
+	for set := innermost; set != nil; set = set.outer {
+		if set.createIndex == nil {
+			o.loadOrigin(set)
+		}
+		if *set.createIndex <= item.ModIndex {
+			return set
+		}
+	}
+	return innermost
+}
+
+// loadOrigin sets the createIndex of set, and its outer if that lies outside the Ownership.
+func (o *Ownership) loadOrigin(set *RuleSet) {
+	set.createIndex = new(uint64(math.MaxUint64))
+	if mark, found := o.state.GetItem(kv.System, Marks.Key(string(set.Prefix))); found {
+		set.createIndex = new(mark.CreateIndex)
+	}
+	if set.outer == nil && len(set.Prefix) > 0 {
+		if prefix, found := findInnermostMark(o.state, set.Prefix[:len(set.Prefix)-1]); found {
+			set.outer = &RuleSet{Prefix: prefix}
+		}
+	}
+}
+
 // WasTemporary is IsTemporary for an item that was stored at index. It fails if that is no longer known.
 func (o *Ownership) WasTemporary(item *kv.Item, index uint64) (bool, error) {
 	if item.ExpiresAt == 0 {
 		return false, nil
 	}
-	set := o.FindRuleSet(item.Key)
+	set := o.findWriter(item)
 	if set.pastScope == nil {
 		kept, listErr := List(o.state, set.Prefix)
 		indexes, deadlines, retiredErr := LoadRetiredOwners(o.state, set.Prefix, kept)
