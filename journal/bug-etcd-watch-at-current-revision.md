@@ -22,3 +22,6 @@ In the other cases `compact_revision` names the next revision, which can be watc
 - An empty commit after each checkpoint makes the current revision watchable. But each checkpoint of an idle cluster would then compact the revision at which correct clients resume.
 
 **Test.** `TestWatchAtTheFirstRevisionOfARestore` and `TestWatchCanResumeAtCompactRevision`. `TestWatchAtTheRevisionOfASnapshot` is expected to fail.
+
+**A fault of the fix for restores.** It assumes that nobody has read the index just before a history's first. A tester (a model) saw in the code that one `--after-index` in fifty chose exactly the next index,
+so a watch that resumed there would have missed its `history_mismatch`. That was not run on real processes. A new history now leaves a gap (`TestNewHistoryLeavesAGapAfterTheLastLostIndex`).

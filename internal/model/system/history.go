@@ -33,7 +33,7 @@ type HistorySource struct {
 }
 
 // ChooseHistory returns the number of a history that begins at now, and whose
-// first index exceeds that of source and afterIndex.
+// first index exceeds that of source and afterIndex+1, at which a watch may resume.
 func ChooseHistory(source HistorySource, afterIndex uint64, now time.Time) (uint64, error) {
 	if source.Time.Sub(now) > MaxClockSkew && afterIndex == 0 {
 		return 0, fmt.Errorf(
@@ -49,7 +49,7 @@ func ChooseHistory(source HistorySource, afterIndex uint64, now time.Time) (uint
 	sourceHistory := min(max(source.History, source.Index/IndexesPerHistory), maxFirstIndex)
 	history := 1 +
 		max(countMillisecondsSince(historyEpoch), sourceHistory+countMillisecondsSince(source.Time),
-			afterIndex/IndexesPerHistory)
+			(min(afterIndex, maxFirstIndex)+1)/IndexesPerHistory)
 	if history > maxFirstIndex/IndexesPerHistory {
 		return 0, fmt.Errorf("the new history would start beyond index %d; check the clock (%s) and --after-index",
 			uint64(maxFirstIndex), now.Format(time.RFC3339))

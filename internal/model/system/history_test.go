@@ -51,3 +51,14 @@ func TestChooseHistoryChecksTheClockAndTheIndexLimit(t *testing.T) {
 		}
 	}
 }
+
+// A watch that resumes at the first index of a history is taken to have read nothing of the lost one.
+func TestNewHistoryLeavesAGapAfterTheLastLostIndex(t *testing.T) {
+	const firstAfterIndex = 50_000_000_000_000
+	for afterIndex := uint64(firstAfterIndex); afterIndex < firstAfterIndex+IndexesPerHistory; afterIndex++ {
+		history, err := ChooseHistory(HistorySource{}, afterIndex, historyEpoch)
+		if firstIndex := history * IndexesPerHistory; err != nil || firstIndex <= afterIndex+1 {
+			t.Errorf("first index = %d, error = %v, expected an index above %d", firstIndex, err, afterIndex+1)
+		}
+	}
+}
