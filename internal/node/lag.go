@@ -29,6 +29,7 @@ func (n *Node) getProgress() (lag.Progress, time.Time) {
 	progress := lag.Progress{
 		BlockTime: view.Time(), KnownHead: n.gossip.KnownHead(), IsCatchingUp: n.describeCatchup() != nil,
 		IsBacklogged: n.store.NeedsSlowerLog(), SpareCores: n.capacity.GetSpare().Sustained,
+		ShardCount: n.gossip.Stats().ShardsAdded,
 	}
 	progress.Staleness, progress.IsStalenessKnown = n.Staleness()
 	return progress, appliedAt

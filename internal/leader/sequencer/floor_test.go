@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/leader/pacing"
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -207,4 +208,17 @@ func TestTransactionsOnTheSameKeysStageTheirVersionsOnce(t *testing.T) {
 	if ratio := float64(size-initialSize) / float64(transactionCount*initialSize); ratio > 2.2 {
 		t.Errorf("the log is %.1f times that of the changes, expected at most 2.2", ratio)
 	}
+}
+
+func TestVersionedIncompressibleTransactionLeavesTheSiteFresh(t *testing.T) {
+	t.Parallel()
+	site := startVersionedSite(t, buildPuts("set/", 8000, 740))
+	site.oneWayDelay = 130 * time.Millisecond
+	site.stageBesideWrites(0, buildPuts("set/", 8000, 739))
+	testutil.ExpectFailure(t, "Versioned values that do not compress can delay a site with a narrow link", func() error {
+		if site.maxLag > 3*time.Second {
+			return fmt.Errorf("lag = %v, expected at most 3s", site.maxLag)
+		}
+		return nil
+	})
 }

@@ -160,6 +160,7 @@ func (c *Core) handleShard(from *neighbor, s *shard, payload []byte) {
 		return
 	}
 	g.progressAt = c.now
+	c.counters.ShardsAdded++
 	if 2*len(a.contributions)*len(s.data) > a.blockSize || a.incompleteCount == 0 {
 		g.halfAt = min(g.halfAt, c.now)
 		c.gaps.openGap(s.id, c.inbound.getRepairDelay())

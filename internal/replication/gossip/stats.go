@@ -19,6 +19,8 @@ type Counters struct {
 	// total. A pull completed BlocksRepaired of them.
 	BlocksReceived, BlockBytesReceived, BlocksRepaired uint64
 	PullsSent                                          uint64
+	// ShardsAdded counts the shards that brought a missing block closer to completion.
+	ShardsAdded uint64
 	// PullsDropped and PushesDropped count transfers beyond the egress rate.
 	PullsDropped, PushesDropped uint64
 	// Grafts and ParentsLost count stripes.

@@ -11,7 +11,7 @@ const (
 	maxBlockGap = 300 * time.Millisecond
 	// MaxDetectionDelay is how long a replica that has stopped applying may report no lag, beyond SampleInterval.
 	MaxDetectionDelay = maxBlockGap + SampleInterval
-	// A replica that learns of no new block for cutOffTimeout is cut off or was paused.
+	// A replica that receives no part of a new block for cutOffTimeout is cut off or was paused.
 	cutOffTimeout = time.Second
 	// A replica that applies nothing for stallTimeout has failed, and a slower log would not help it.
 	stallTimeout = 3 * time.Second
@@ -30,6 +30,8 @@ type Progress struct {
 	AppliedAt time.Duration
 	// KnownHead is the newest block that the replica has heard of.
 	KnownHead block.Position
+	// ShardCount rises while parts of missing blocks arrive. On a full link, KnownHead can stand still meanwhile.
+	ShardCount uint64
 	// Staleness is valid if IsStalenessKnown.
 	Staleness        time.Duration
 	IsStalenessKnown bool
@@ -42,8 +44,10 @@ type Progress struct {
 
 // meter measures the local log time, and decides whether the replica is keeping up.
 type meter struct {
-	knownHead      block.Position
-	headAdvancedAt time.Duration
+	knownHead  block.Position
+	shardCount uint64
+	// receivedAt is when either of those last changed.
+	receivedAt time.Duration
 	// isKeepingUp stays set however far the replica falls behind, while it follows the live log.
 	isKeepingUp bool
 	// offsets holds the last two samples of log time minus monotonic time.
@@ -52,10 +56,10 @@ type meter struct {
 }
 
 func (m *meter) addSample(now time.Duration, progress Progress) {
-	isFollowing := now-m.headAdvancedAt <= cutOffTimeout && now-progress.AppliedAt <= stallTimeout &&
+	isFollowing := now-m.receivedAt <= cutOffTimeout && now-progress.AppliedAt <= stallTimeout &&
 		!progress.IsCatchingUp
-	if progress.KnownHead != m.knownHead {
-		m.knownHead, m.headAdvancedAt = progress.KnownHead, now
+	if progress.KnownHead != m.knownHead || progress.ShardCount != m.shardCount {
+		m.knownHead, m.shardCount, m.receivedAt = progress.KnownHead, progress.ShardCount, now
 	}
 	isCurrent := progress.IsStalenessKnown && progress.Staleness <= maxCurrentStaleness
 	m.isKeepingUp = isFollowing && (m.isKeepingUp || isCurrent)
