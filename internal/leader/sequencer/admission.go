@@ -173,12 +173,23 @@ func (a *admission) admit(now time.Duration, w *writer, submission *Submission) 
 	return nil
 }
 
-// chargeFloor leaves the rest of tokenShare to other tokens when one takes the whole floor.
 func (a *admission) chargeFloor(now time.Duration, token *account, submission *Submission) {
 	keyCount, size := submission.countOps(), submission.Request.Size()+len(submission.Request.Message)
 	if submission.size > maxInlineSize { // Its staging is paced as background work.
 		keyCount, size = 1, maxInlineSize
 	}
+	a.addFloorDebt(now, token, keyCount, size)
+}
+
+// chargeExcessVersions takes the excessVersionSize of a decision that was not staged.
+func (a *admission) chargeExcessVersions(now time.Duration, token *account, size int) {
+	if size > 0 && a.getOpenTimes(token, 1, 1).fleet > now {
+		a.addFloorDebt(now, token, 0, size)
+	}
+}
+
+// addFloorDebt leaves the rest of tokenShare to other tokens when one takes the whole floor.
+func (a *admission) addFloorDebt(now time.Duration, token *account, keyCount, size int) {
 	keySeconds, byteSeconds := float64(keyCount)/floorKeysPerSecond, float64(size)/floorBytesPerSecond
 	addDebt(&token.floorKeys, now, keySeconds)
 	addDebt(&token.floorBytes, now, byteSeconds)

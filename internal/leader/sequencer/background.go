@@ -47,9 +47,9 @@ func addBoundedDebt(debtor *bucket, now, maxDebt time.Duration, seconds float64)
 // floorUsage is the seconds of each floor that a decision takes.
 type floorUsage struct {
 	keySeconds, byteSeconds float64
-	// hasExcessVersions is set if its version records are more than its changes account for, as after
-	// the deletion of a range. The floor does not cover such a decision.
-	hasExcessVersions bool
+	// excessVersionSize is the bytes of its version records that its changes do not account for, as after
+	// the deletion of a range or of a large value. They are not free, and the floor does not stage them.
+	excessVersionSize int
 }
 
 // computeFloorUsage takes the number and the size of a decision's changes, and the size of its version records.
@@ -58,7 +58,8 @@ func computeFloorUsage(changeCount, changeSize, versionSize int) floorUsage {
 		keySeconds:  float64(changeCount) / floorKeysPerSecond * tokenShare,
 		byteSeconds: float64(changeSize) / floorBytesPerSecond * tokenShare,
 	}
-	used.hasExcessVersions = float64(versionSize) > versionFloorFactor*floorBytesPerSecond*used.getSeconds()/tokenShare
+	freeSize := versionFloorFactor * floorBytesPerSecond * used.getSeconds() / tokenShare
+	used.excessVersionSize = max(versionSize-int(freeSize), 0)
 	return used
 }
 
@@ -137,12 +138,12 @@ func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
 // mayUseFloor reports whether j is staged at the floor, whatever it compresses to. A transaction of more than
 // a second of the floor is a burst above the rated load, and waits instead of making a site stale.
 func (c *Core) mayUseFloor(j *job) bool {
-	return !j.evaluation.floorUsage.hasExcessVersions &&
+	return j.evaluation.floorUsage.excessVersionSize == 0 &&
 		(j.isWithinFloor() || j.getFloorRate() <= c.admission.convertToBytes(c.admission.fleet.GetState().FloorLimit))
 }
 
 func (j *job) isWithinFloor() bool {
-	return j.evaluation.floorUsage.getSeconds() <= 1 && !j.evaluation.floorUsage.hasExcessVersions
+	return j.evaluation.floorUsage.getSeconds() <= 1 && j.evaluation.floorUsage.excessVersionSize == 0
 }
 
 // getFloorRate returns the uncompressed bytes a second at which the floor stages j.

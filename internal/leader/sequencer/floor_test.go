@@ -88,6 +88,15 @@ func (s *simulatedSite) runBesideWrites(writeCount int, isDone func() bool) {
 	s.requireCommitted(writes)
 }
 
+// preloadVersioned commits ops under the versioned prefix "set/", which the site applies without a queue.
+func (s *simulatedSite) preloadVersioned(ops []kv.Op) {
+	s.writeOps(ops...)
+	s.writeOps(versions.BuildMarkOp([]byte("set/")))
+	for _, applied := range s.log {
+		s.appliedTimes = append(s.appliedTimes, time.Duration(applied.Time)+s.oneWayDelay)
+	}
+}
+
 func (s *simulatedSite) reportProgress() {
 	for _, next := range s.log[len(s.appliedTimes):] {
 		start := time.Duration(next.Time) + s.oneWayDelay
@@ -149,9 +158,7 @@ func TestStagingKeepsItsRateAndTheSiteFresh(t *testing.T) {
 			site := simulatedSite{rate: test.siteRate, oneWayDelay: test.oneWayDelay}
 			site.harness = newHarnessWithLimit(t, 0)
 			if test.isVersioned {
-				site.writeOps(test.ops...)
-				site.writeOps(versions.BuildMarkOp([]byte("set/")))
-				site.appliedTimes = make([]time.Duration, len(site.log))
+				site.preloadVersioned(test.ops)
 			}
 			rate := site.stageBesideWrites(test.writeCount, test.ops)
 			if rate < test.minRate || site.maxLag > maxLag {
@@ -164,11 +171,9 @@ func TestStagingKeepsItsRateAndTheSiteFresh(t *testing.T) {
 
 // startVersionedSite returns a site with a quarter to spare, which has applied ops under the versioned prefix "set/".
 func startVersionedSite(t *testing.T, ops []kv.Op) *simulatedSite {
-	site := &simulatedSite{harness: newHarnessWithLimit(t, 0), rate: 1.25, oneWayDelay: 10 * time.Millisecond}
+	site := &simulatedSite{harness: newHarnessWithLimit(t, 0), rate: 1.25, oneWayDelay: 100 * time.Millisecond}
 	site.core.admission.backgroundBurst = defaultBackgroundBurst
-	site.writeOps(ops...)
-	site.writeOps(versions.BuildMarkOp([]byte("set/")))
-	site.appliedTimes = make([]time.Duration, len(site.log))
+	site.preloadVersioned(ops)
 	start := site.now + 3*time.Second
 	site.runBesideWrites(0, func() bool { return site.now >= start })
 	return site
@@ -213,11 +218,51 @@ func TestTransactionsOnTheSameKeysStageTheirVersionsOnce(t *testing.T) {
 func TestVersionedIncompressibleTransactionLeavesTheSiteFresh(t *testing.T) {
 	t.Parallel()
 	site := startVersionedSite(t, buildPuts("set/", 8000, 740))
-	site.oneWayDelay = 130 * time.Millisecond
 	site.stageBesideWrites(0, buildPuts("set/", 8000, 739))
-	testutil.ExpectFailure(t, "Versioned values that do not compress can delay a site with a narrow link", func() error {
+	testutil.ExpectFailure(t, "Incompressible versioned values can delay a site with a narrow link", func() error {
 		if site.maxLag > 3*time.Second {
 			return fmt.Errorf("lag = %v, expected at most 3s", site.maxLag)
+		}
+		return nil
+	})
+}
+
+func TestSmallDeletesOfLargeVersionedValuesFollowTheSite(t *testing.T) {
+	t.Parallel()
+	ops := buildPuts("set/", 600, 64_000)
+	for _, op := range ops {
+		clear(op.Value[15_000:])
+	}
+	site := startVersionedSite(t, ops)
+	for _, op := range ops {
+		site.submitRequest(txn.Request{Ops: []kv.Op{{Kind: kv.Delete, Key: op.Key}}})
+		for range 8 {
+			site.runFor(time.Millisecond)
+			site.reportProgress()
+		}
+	}
+	if site.maxLag > 2500*time.Millisecond {
+		t.Errorf("lag = %v, expected at most 2.5s", site.maxLag)
+	}
+}
+
+func TestRuleSetKeepsItsReserveBesideStagedVersionedWrites(t *testing.T) {
+	t.Parallel()
+	const duration, expectedKeyCount = 2 * time.Second, 2 * 2250
+	ops := buildOrdinaryPuts("set/", 300)
+	h := startVersionedSite(t, ops).harness
+	ruleSet := h.submitRequest(txn.Request{Ops: buildOrdinaryPuts("other/", 9500)})
+	for step := range int(duration / time.Millisecond) {
+		if step%50 == 0 {
+			h.submitRequest(txn.Request{Ops: ops[step/50%2*150:][:150]})
+		}
+		// The site is current, but has no spare CPU.
+		h.core.UpdatePacing([]lag.Report{{Sender: "a", Replica: "a", LogTime: int64(h.now)}})
+		h.runFor(time.Millisecond)
+	}
+	testutil.ExpectFailure(t, "Batches on a versioned prefix take the reserved rate of a rule set", func() error {
+		if j := h.core.jobs.list[0]; j.submissions[0] == ruleSet && j.staging.opCount < expectedKeyCount {
+			return fmt.Errorf("staged %d keys in %v, expected %d", j.staging.opCount, duration, expectedKeyCount)
 		}
 		return nil
 	})

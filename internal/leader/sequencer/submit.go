@@ -133,6 +133,7 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 		if staged == nil {
 			transaction.Ops = evaluation.ops
 			c.admission.chargeFillFloor(c.now, evaluation.floorUsage, 1)
+			c.admission.chargeExcessVersions(c.now, evaluation.writer.account, evaluation.floorUsage.excessVersionSize)
 		}
 		writes := evaluation.writes
 		if auditOps := evaluation.auditDraft.BuildOps(&c.state, result.Index+1, c.blockTime); len(auditOps) > 0 {
