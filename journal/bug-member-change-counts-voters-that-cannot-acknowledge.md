@@ -11,3 +11,6 @@ That missed a voter with a full disk, which acknowledges until its preallocated 
 **Tests.** `TestRemovalDoesNotCountVoterWithFailingStore`, `TestRemovalDoesNotCountVoterWithFailedDisk`, `TestRunnerRefusesRemovalRightAfterACrash`, `TestStatusShowsWhyAVoterAcknowledgesNothing`.
 
 **Cost.** A member change waits for one more heartbeat.
+
+**Delayed responses.** `TestRunnerRefusesRemovalRightAfterACrash` failed once on a starved host: a response that the crashed voter had sent earlier arrived after the request, and the removal left no majority.
+A voter now also must have answered a probe that was sent after the request (`TestDelayedResponsesDoNotJustifyARemoval`). A member change takes up to 250 ms longer.

@@ -9,3 +9,6 @@ An independent tester (a model) found it, by failing `fsync` on that directory f
 **Test.** `TestRewriteSurvivesEachFailedCall` fails each system call of a rewrite, alone and with all later ones.
 
 **Cost.** One more directory sync at each start and each rewrite.
+
+**A leaked goroutine.** `TestRewriteSurvivesEachFailedCall` failed once on a starved host with "directory not empty". By etcd's source, a `wal.Create` that fails after its rename leaves the goroutine that
+preallocates one segment. The removal is now repeated once after that error. No test forces this timing.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -197,6 +198,29 @@ func TestRandomFaultsDuringBranch(t *testing.T) {
 }
 
 // If the leader took these responses for a majority, it would retire the ID that the operator has vouched for.
+func TestDelayedResponsesDoNotJustifyARemoval(t *testing.T) {
+	c := startTestCluster(t, 1)
+	c.moveLeadership("a")
+	var delayed []Message
+	c.isDropped = func(from *testVoter, message Message) bool {
+		if from.name == "c" && message.To == "a" {
+			delayed = append(delayed, message)
+		}
+		return false
+	}
+	c.advanceTime(200 * time.Millisecond)
+	c.isDropped = nil
+	c.crashVoters("cd")
+	leader, requestTime := c.getVoter("a").core, c.now
+	c.advanceTime(100 * time.Millisecond)
+	for _, message := range delayed {
+		_ = leader.Receive(c.now, "c", message.Payload) // It may reject any of them.
+	}
+	if _, err := leader.checkChange("e", nil, requestTime+heartbeatInterval, 0); !errors.Is(err, errVoterUnavailable) {
+		t.Errorf("error = %v, expected errVoterUnavailable", err)
+	}
+}
+
 func TestDelayedResponsesDoNotUndoAVouch(t *testing.T) {
 	c := startTestCluster(t, 1)
 	c.moveLeadership("a")

@@ -268,7 +268,7 @@ func (d *disk) removeOldGenerations() error {
 			entry.Name(),
 		); strings.HasPrefix(entry.Name(), walDirectoryPrefix) &&
 			path != d.getWALDirectory() {
-			err = errors.Join(err, os.RemoveAll(path))
+			err = errors.Join(err, removeWAL(path))
 		}
 	}
 	return err

@@ -46,8 +46,8 @@ func (c *Core) checkChange(
 		return name == c.config.Name && c.isStoreUsable() || response != nil && response.canLead
 	}
 	if !next.hasQuorum(func(voter Member) bool {
-		return c.hasRespondedAfter(voter, since) && progress[voter.ID].Match >= minIndex &&
-			(isHealthy(voter.Name) || !isHealthy(removedName))
+		return c.hasRespondedAfter(voter, since) && c.wasIntactAfter(voter, since) &&
+			progress[voter.ID].Match >= minIndex && (isHealthy(voter.Name) || !isHealthy(removedName))
 	}) {
 		return next, fmt.Errorf(
 			"%w: fewer than %d voters that acknowledge writes would remain",

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -37,7 +38,7 @@ type walWriter struct {
 
 // createWAL durably writes log to directory, replacing any content.
 func createWAL(directory string, log *Log) (*walWriter, error) {
-	if err := os.RemoveAll(directory); err != nil {
+	if err := removeWAL(directory); err != nil {
 		return nil, err
 	}
 	setSegmentSize()
@@ -52,6 +53,14 @@ func createWAL(directory string, log *Log) (*walWriter, error) {
 		return nil, errors.Join(err, writer.Close(), os.RemoveAll(directory))
 	}
 	return writer, nil
+}
+
+// removeWAL removes directory. A failed wal.Create can leave a goroutine that creates one more file in it.
+func removeWAL(directory string) error {
+	if err := os.RemoveAll(directory); !errors.Is(err, syscall.ENOTEMPTY) {
+		return err
+	}
+	return os.RemoveAll(directory)
 }
 
 // createEmptyWAL is wal.Create, which mishandles a failed sync of the parent directory: it
