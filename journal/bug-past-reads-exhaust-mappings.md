@@ -10,3 +10,6 @@ exited.
 **Fix.** Package `mapped` starts a collection after every 8,192 mapped files.
 
 **Test.** `TestUnreachableMappingsAreCollectedWithoutHeapGrowth`, whose process died without the fix.
+
+**In the tests.** Under the race detector, the store's tests also reached that limit, at 62,770 mappings, once the crash tests had grown. Each test's cleanup kept every store that it had opened reachable.
+It now holds a weak reference, and the peak is 7,800.

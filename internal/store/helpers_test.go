@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -60,7 +61,13 @@ func openStore(t testingT, options Options) *Store {
 	}
 	s, err := Open(options)
 	requireNoError(t, err)
-	t.Cleanup(func() { s.Close() })
+	// Some tests open thousands of stores, whose mappings would together exceed the kernel's limit.
+	reference := weak.Make(s)
+	t.Cleanup(func() {
+		if s := reference.Value(); s != nil {
+			s.Close()
+		}
+	})
 	return s
 }
 

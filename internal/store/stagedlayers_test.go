@@ -28,7 +28,9 @@ type tenantLog struct {
 }
 
 func openTenantLog(t *testing.T) *tenantLog {
-	l := &tenantLog{Store: openStore(t, Options{Directory: t.TempDir(), Retention: 100 * 365 * 24 * time.Hour})}
+	l := &tenantLog{Store: openStore(t, Options{
+		Directory: t.TempDir(), Retention: 100 * 365 * 24 * time.Hour, layout: smallLayout,
+	})}
 	chain, reference := blocktest.NewChain(), block.StagedReference{ID: 1, FragmentCount: testFragmentCount}
 	var staged []kv.Op
 	var pending []byte
