@@ -175,6 +175,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [container-has-no-tmp](bug-container-has-no-tmp.md): `restore --overwrite` could not run in the container
 - [coredns-waits-in-cache-mode](bug-coredns-waits-in-cache-mode.md): CoreDNS waited for the leader at every query
 - [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
+- [cut-off-voter-silences-site-alerts](bug-cut-off-voter-silences-site-alerts.md): A cut-off voter silenced a site's alerts
 - [damaged-staging-reported-as-divergence](bug-damaged-staging-reported-as-divergence.md): A damaged chunk was reported as a divergence
 - [delayed-response-undoes-vouch](bug-delayed-response-undoes-vouch.md): A delayed Raft response undid a vouch
 - [delete-beside-unchanged-replacement](bug-delete-beside-unchanged-replacement.md): A delete beside an unchanged `replace_prefix` was skipped
@@ -194,14 +195,20 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [etcd-success-without-write](bug-etcd-success-without-write.md): An etcd transaction reported a put that was never committed
 - [etcd-watch-at-current-revision](bug-etcd-watch-at-current-revision.md): An etcd watch at the current revision is canceled as compacted
 - [expiry-late-under-write-limits](bug-expiry-late-under-write-limits.md): Keys expired ever later while writes were limited
+- [failed-fsync-deletes-live-chunk](bug-failed-fsync-deletes-live-chunk.md): A failed fsync deleted a chunk of the current checkpoint
+- [first-nested-apply-keeps-feed-keys](bug-first-nested-apply-keeps-feed-keys.md): The first nested `apply` kept the outer feed's keys
 - [first-status-blames-sites](bug-first-status-blames-sites.md): A first `status` on a loaded node called healthy sites unreachable
 - [flood-breaks-freshness](bug-flood-breaks-freshness.md): A flood of writes left a connected site more than 3 s behind
+- [flood-delays-pausing-site](bug-flood-delays-pausing-site.md): A flood delayed a site that kept pausing and had a narrow link
 - [floor-refused-on-versioned-prefix](bug-floor-refused-on-versioned-prefix.md): The floor was refused on a versioned prefix
 - [forbidden-key-in-large-read](bug-forbidden-key-in-large-read.md): A forbidden key late in a large read broke the connection
 - [fork-beyond-the-log](bug-fork-beyond-the-log.md): Without a common block, a node could not tell whether it held lost writes
 - [forwarding-nodes-overload-leader](bug-forwarding-nodes-overload-leader.md): Many forwarding nodes could overload a leader that refused their writes
 - [freeze-of-empty-prefix-blocks-rollback](bug-freeze-of-empty-prefix-blocks-rollback.md): A freeze of an empty prefix refused an outer rollback
+- [full-link-withdraws-lag-report](bug-full-link-withdraws-lag-report.md): A site with a full link stopped reporting its lag
 - [full-read-budget-breaks-pages](bug-full-read-budget-breaks-pages.md): A full read budget refused a Redis write, and broke a scan in mid-page
+- [gateway-ignores-require-leader](bug-gateway-ignores-require-leader.md): etcd's JSON gateway ignored require-leader
+- [go-client-changes-binary-prefix](bug-go-client-changes-binary-prefix.md): The Go client changed a prefix that is not UTF-8
 - [go-client-hides-lost-index](bug-go-client-hides-lost-index.md): After a restore, the Go client hid a lost index and forgot a valid one
 - [go-client-reads-backward](bug-go-client-reads-backward.md): The Go client read backward after `GetHistory`
 - [go-redis-repeats-pipeline](bug-go-redis-repeats-pipeline.md): go-redis applied a write four times, and reported that it failed
@@ -223,6 +230,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [late-retry-applies-write-twice](bug-late-retry-applies-write-twice.md): The Go client retried after its request ID had expired
 - [leader-behind-sites](bug-leader-behind-sites.md): A leader that was behind the sites acknowledged writes, and then lost them
 - [leader-gossip-port-blocked](bug-leader-gossip-port-blocked.md): One blocked port at the leader made every site stale
+- [libreoffice-error-and-yaml-number-pass-silently](bug-libreoffice-error-and-yaml-number-pass-silently.md): LibreOffice's errors were stored, and nested numbers changed without a notice
 - [lost-log-pages-need-restart](bug-lost-log-pages-need-restart.md): A failed fsync that lost its pages stopped a cluster until a restart
 - [lost-revocations](bug-lost-revocations.md): A restore, a vouch or a downgrade revived revoked credentials
 - [lost-rotation-response](bug-lost-rotation-response.md): A lost response to a rotation locked every administrator out
@@ -247,6 +255,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [past-reads-exhaust-mappings](bug-past-reads-exhaust-mappings.md): Reads at a past index used up the memory mappings
 - [pipeline-removes-permanent-block](bug-pipeline-removes-permanent-block.md): A Redis pipeline removed a permanent block
 - [poll-trusts-claimed-name](bug-poll-trusts-claimed-name.md): A poll trusted the name that its responder claimed
+- [previous-restores-renewed-bad-file](bug-previous-restores-renewed-bad-file.md): `--to previous` restored a bad file that had been applied twice
 - [provisional-store-counted-as-durable](bug-provisional-store-counted-as-durable.md): A start deleted the writes that followed an unreadable manifest
 - [proxies-match-other-keys](bug-proxies-match-other-keys.md): nginx and HAProxy matched keys that Epilog does not
 - [pruning-rollback-does-not-ask](bug-pruning-rollback-does-not-ask.md): `rollback --prune` emptied a rule set without asking
@@ -267,6 +276,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [render-mixes-two-clusters](bug-render-mixes-two-clusters.md): A rendered file mixed two clusters
 - [render-never-reloads-after-once](bug-render-never-reloads-after-once.md): A proxy kept its old rules after `render --once`
 - [render-omits-network-and-wait-passes](bug-render-omits-network-and-wait-passes.md): `--wait` passed although a rendered file lacked a network
+- [render-output-through-link-parent-writes-other-file](bug-render-output-through-link-parent-writes-other-file.md): `--output LINK/../FILE` rendered another file
 - [render-stays-at-paused-endpoint](bug-render-stays-at-paused-endpoint.md): `render` took 8 s to leave a paused endpoint
 - [renderer-lost-with-data-directory](bug-renderer-lost-with-data-directory.md): `--wait` passed with a dead `render` after its node lost its data
 - [renderers-share-a-name](bug-renderers-share-a-name.md): A live `render` hid a dead one with the same host name and path
@@ -297,10 +307,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [site-that-cannot-send-blames-the-fleet](bug-site-that-cannot-send-blames-the-fleet.md): A site that could not send called every other node unreachable
 - [slow-transaction-expires-early](bug-slow-transaction-expires-early.md): A key of a slow transaction expired early while the clock slewed
 - [slow-uploads-fill-budget](bug-slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others
+- [small-versioned-deletes-bypass-admission](bug-small-versioned-deletes-bypass-admission.md): Small deletes of large versioned values made a site stale
 - [starved-leaf-pulls-too-little](bug-starved-leaf-pulls-too-little.md): A leaf on a starved host fell more than 3 s behind
 - [status-says-writes-work-at-blocked-site](bug-status-says-writes-work-at-blocked-site.md): `status` said that writes work at a site where each one failed
 - [stolen-keys](bug-stolen-keys.md): Two powers of a stolen key
 - [template-changes-stored-text](bug-template-changes-stored-text.md): Templates rendered wrong text, and let a value be HAProxy syntax
+- [template-json-changes-text-or-breaks-yaml](bug-template-json-changes-text-or-breaks-yaml.md): A template's `json` changed text or broke YAML
 - [token-change-repeats-write](bug-token-change-repeats-write.md): The Go client applied a write twice after its token changed
 - [traefik-keeps-old-route](bug-traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
 - [transient-disk-error-needs-restart](bug-transient-disk-error-needs-restart.md): Four seconds of fsync errors stopped a cluster until a restart
@@ -309,7 +321,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [unguarded-read-of-truncated-chunk](bug-unguarded-read-of-truncated-chunk.md): A truncated chunk crashed a node during verify
 - [unreserved-responses](bug-unreserved-responses.md): Large HTTP responses were outside the memory budget
 - [unsent-body](bug-unsent-body.md): A body that was never sent held its connection for good
+- [uplink-collapse-makes-relay-stale](bug-uplink-collapse-makes-relay-stale.md): A relay went stale when its uplink collapsed into a deep queue
 - [verify-joins-older-run](bug-verify-joins-older-run.md): `verify` reported an index from before its own start
+- [view-samples-clocks](bug-view-samples-clocks.md): `View()` locked, made system calls and allocated ten times a second
 - [voter-takes-name-of-retired-site](bug-voter-takes-name-of-retired-site.md): A voter could be replaced by one that can never join
 - [vouch-abandons-download](bug-vouch-abandons-download.md): A vouch gave up on a site that held the writes
 - [vouch-beside-returning-voters](bug-vouch-beside-returning-voters.md): A vouch never finished after a lost voter had returned
@@ -318,6 +332,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-reuses-index](bug-vouch-reuses-index.md): After a vouch, one index named two writes
 - [vouch-with-outdated-members](bug-vouch-with-outdated-members.md): A vouch with an outdated member list
 - [wait-counts-other-history](bug-wait-counts-other-history.md): `wait` confirmed an index that a restore had lost
+- [wait-for-memory-fails-upload](bug-wait-for-memory-fails-upload.md): A wait for memory could fail an upload as too slow
+- [wait-passes-after-interrupted-nginx-reload](bug-wait-passes-after-interrupted-nginx-reload.md): `--wait` passed early after an interrupted nginx reload
 - [wait-passes-before-nginx-reloads](bug-wait-passes-before-nginx-reloads.md): `--wait` passed before nginx had reloaded
 - [waiting-import-blocks-forwarded-writes](bug-waiting-import-blocks-forwarded-writes.md): A waiting import blocked forwarded writes from all nodes
 - [waiting-reads-hold-memory](bug-waiting-reads-hold-memory.md): Waiting reads held the memory of all readers, even after their token was revoked

@@ -13,5 +13,5 @@
 **Test.** `TestFirstNestedApplyReplacesTheKeysOfTheOuterFeed`.
 
 **Two more cases.** A second tester (a model) rolled back across that first `apply`. The feed's older keys again counted as temporary blocks, so `--prune` deleted live keys that the target had.
-The owner of a past key is now asked of the rule set that existed when it was written. And that first `apply --if-unchanged-since` missed a deletion, because only the enclosing rule set had versions.
+The owner of a past key is now asked of the rule set that existed at the target. A first version asked the one that had written the key, and failed once that had had 200 later versions. And that first `apply --if-unchanged-since` missed a deletion, because only the enclosing rule set had versions.
 `TestRollbackKnowsTheFeedsKeysFromBeforeANestedRuleSet` and `TestFirstNestedApplyNoticesADeletionSinceItsReview` show them.

@@ -14,5 +14,5 @@
 
 **Tests.** `TestPreviousVersionSkipsRenewals`. The model of `TestConcurrentCommandsMatchASerialOrder` has the new rule.
 
-**After a rollback.** A second tester (a model) let the job renew the file that a rollback had restored, and `previous` restored the same keys again. A rollback now takes the digest of the version that it restores.
+**After a rollback.** A second tester (a model) let the job renew the file that a rollback had restored, and `previous` restored the same keys again. A rollback now takes the digest of the version in effect at its target.
 The reference model had copied that gap, and now follows the manual.

@@ -30,6 +30,13 @@ func TestPreviousVersionSkipsRenewals(t *testing.T) {
 	applyRows("reverted/", good)
 	rollBack("reverted/", "a=old b=1")
 
+	applyRows("index/", old, good)
+	index := cluster.RequireCommit("put", "unrelated", "1")
+	applyRows("index/", bad)
+	cluster.RequireSuccess("rollback", "--prefix", "index/", "--to", index)
+	applyRows("index/", good)
+	rollBack("index/", "a=old b=1")
+
 	applyRows("expired/", good)
 	for range 2 {
 		applyRows("expired/", "a,bad,\nb,1,100ms\n")
@@ -95,4 +102,17 @@ func TestFirstNestedApplyNoticesADeletionSinceItsReview(t *testing.T) {
 	cluster.RequireSuccess("del", "f/n/a")
 	cluster.RequireExit(4, "", "apply", "--prefix", "f/n/", cluster.WriteFile("n.yaml", "a: 1\nb: 1\n"),
 		"--ttl", "1h", "--if-unchanged-since", index)
+}
+
+func TestNestedRollbackDoesNotDependOnLaterOuterVersions(t *testing.T) {
+	t.Parallel()
+	const knownVersionCount = 200
+	cluster := testcluster.Start(t, 1, 0)
+	applyText(cluster, "f/", "a: 1\nn/a: good\n", "--ttl", "1h")
+	applyText(cluster, "f/n/", "a: bad\n", "--ttl", "1h")
+	for range knownVersionCount + 1 {
+		applyText(cluster, "f/", "a: 1\n", "--ttl", "1h")
+	}
+	cluster.RequireSuccess("rollback", "--prefix", "f/n/", "--to", "previous")
+	requireKeys(t, cluster, "f/n/", "a=good")
 }

@@ -361,10 +361,10 @@ func (m *serialModel) findPrevious(prefix string, index uint64) (previousIndex u
 	return preceding, false
 }
 
-// findRestoredVersion returns the last of versions, or the one that it restores if it is a rollback of prefix.
+// findRestoredVersion returns the last of versions, or the one in effect at its target if it is a rollback of prefix.
 func findRestoredVersion(versions []serialCommit, prefix string) *serialCommit {
 	last := &versions[len(versions)-1]
-	position := slices.IndexFunc(versions, func(c serialCommit) bool { return c.index == last.restoredIndex })
+	position := slices.IndexFunc(versions, func(c serialCommit) bool { return c.index > last.restoredIndex }) - 1
 	if last.command.name != "rollback" || last.command.prefix != prefix || position < 0 {
 		return last
 	}

@@ -39,8 +39,9 @@ func (r *resolver) listTargetEntries() (_ []entry, err error) {
 	}
 	r.Outcome.RestoredIndex, r.omittedIndex = index, index
 	for i := range r.applied {
-		if r.applied[i].Index == index {
+		if r.applied[i].Index <= index {
 			r.restoredTTLDigest = r.applied[i].TTLDigest
+			break
 		}
 	}
 	t := targetEntries{resolver: r}

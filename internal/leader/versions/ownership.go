@@ -18,7 +18,7 @@ type RuleSet struct {
 	// The scopes are loaded on first use. pastScope classifies the states from firstKnownIndex on.
 	scope, pastScope *Scope
 	firstKnownIndex  uint64
-	// createIndex is that of the mark, or math.MaxUint64 without one. It is nil until findWriter loads it.
+	// createIndex is that of the mark, or math.MaxUint64 without one. It is nil until loadOrigin loads it.
 	createIndex *uint64
 }
 
@@ -111,14 +111,15 @@ func (o *Ownership) IsTemporary(item *kv.Item) bool {
 	return item.ExpiresAt != 0 && o.GetScope(o.FindRuleSet(item.Key)).IsTemporary(item.ModIndex, item.ExpiresAt)
 }
 
-// findWriter returns the innermost rule set that covers item and existed when it was written.
-func (o *Ownership) findWriter(item *kv.Item) *RuleSet {
-	innermost := o.FindRuleSet(item.Key)
+// findPastRuleSet returns the innermost rule set that covered key at index. One that was created
+// at the next index counts, because it has inherited the owners of that state.
+func (o *Ownership) findPastRuleSet(key []byte, index uint64) *RuleSet {
+	innermost := o.FindRuleSet(key)
 	for set := innermost; set != nil; set = set.outer {
 		if set.createIndex == nil {
 			o.loadOrigin(set)
 		}
-		if *set.createIndex <= item.ModIndex {
+		if *set.createIndex <= index+1 {
 			return set
 		}
 	}
@@ -143,7 +144,7 @@ func (o *Ownership) WasTemporary(item *kv.Item, index uint64) (bool, error) {
 	if item.ExpiresAt == 0 {
 		return false, nil
 	}
-	set := o.findWriter(item)
+	set := o.findPastRuleSet(item.Key, index)
 	if set.pastScope == nil {
 		kept, listErr := List(o.state, set.Prefix)
 		indexes, deadlines, retiredErr := LoadRetiredOwners(o.state, set.Prefix, kept)
