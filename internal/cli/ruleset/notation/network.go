@@ -36,11 +36,15 @@ func IsNetwork(text string) bool {
 	return names != nil || err != nil
 }
 
+// malformedIPv6Pattern matches hexadecimal groups that have a prefix length or a double colon.
+var malformedIPv6Pattern = regexp.MustCompile(`^[[:xdigit:]:]*(:[[:xdigit:]]+/\d+|::[[:xdigit:]:]*(/\d+)?)$`)
+
 // ResemblesNetwork is IsNetwork, but also accepts a port, a URL, an invalid mask, and wrong or missing octets.
 func ResemblesNetwork(text string) bool {
 	whole, _ := splitPartialName(cleanName(text))
 	address, _, _ := strings.Cut(whole, "/")
-	return IsNetwork(address) || malformedIPv4Pattern.MatchString(whole)
+	return IsNetwork(strings.TrimSuffix(address, ".")) || malformedIPv4Pattern.MatchString(whole) ||
+		malformedIPv6Pattern.MatchString(text)
 }
 
 // convertNetwork returns the canonical networks that text denotes. It returns
