@@ -232,7 +232,9 @@ func (n *node) recordBranch(first *block.Block) {
 func (v *voterDriver) installBranch() {
 	if branch := v.preparedBranch; branch != nil && branch.number == v.core.GetHistory() && !v.isStoreFull() {
 		if v.preparedBranch = nil; v.store.history.number < branch.number {
+			download := v.store.installer // A branch leaves it to catch-up, which may be installing it.
 			v.store.switchTo(branch, branch.genesisSequence, branch.genesisSequence+1)
+			v.store.installer = download
 		}
 	}
 }

@@ -127,6 +127,8 @@ func (n *node) recordCommit(committed *block.Block) {
 	} else if committed.History > h.number {
 		n.recordBranch(committed)
 		return
+	} else if n.isLateCommit(committed) {
+		h = n.findHistory(committed.History)
 	}
 	previous := h.getLastCommit()
 	state, transactions, err := previous.state.ApplyBlock(committed)
@@ -151,7 +153,9 @@ func (n *node) recordCommit(committed *block.Block) {
 		h.certifiedAt[certificate.Sequence] = committed.Sequence
 	}
 	for _, transaction := range transactions {
-		n.checkTransaction(committed, &transaction)
+		if !h.isReplaced { // Otherwise the current history has decided the write's outcome.
+			n.checkTransaction(committed, &transaction)
+		}
 		if transaction.Modifies {
 			h.modelsByIndex[transaction.Index] = transaction.After
 		} else if len(transaction.Ops) > 0 {
@@ -162,6 +166,14 @@ func (n *node) recordCommit(committed *block.Block) {
 	}
 	n.countEvent("blocks committed")
 	h.commits = append(h.commits, added)
+}
+
+// isLateCommit reports whether a delayed message has completed the majority of a block in a replaced history.
+// The voter is still in the term of that block, whose leader was elected without a vouch.
+func (n *node) isLateCommit(committed *block.Block) bool {
+	h := n.findHistory(committed.History)
+	return h != nil && h.isReplaced && h.leaders[committed.Term] != nil &&
+		n.running.voter.core.Status().Term == committed.Term
 }
 
 // checkDurableCopies requires the smallest quorum of any simulated configuration.
