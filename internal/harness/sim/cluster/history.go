@@ -127,7 +127,8 @@ func (n *node) recordCommit(committed *block.Block) {
 	} else if committed.History > h.number {
 		n.recordBranch(committed)
 		return
-	} else if n.isLateCommit(committed) {
+	}
+	if n.isLateCommit(committed) {
 		h = n.findHistory(committed.History)
 	}
 	previous := h.getLastCommit()
