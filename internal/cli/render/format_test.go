@@ -116,7 +116,7 @@ func TestNetworkFormatsOmitKeysThatNeverMatch(t *testing.T) {
 func TestNetworkFormatsFailForMalformedNetworks(t *testing.T) {
 	for key, isFailure := range map[string]bool{
 		"1.2.3.4:80": true, "[2001:db8::1]:80": true, "10/8": true, "172.16/12": true, "1.2.3.0/33": true,
-		"2001:db8::/129": true, "1.2.3.256": true, "1.2.3": true,
+		"2001:db8::/129": true, "1.2.3.256": true, "1.2.3": true, "2001:db8:/32": true, "10.0.0./24": true,
 		"2001:db8/32": true, "2001:db8::1::2": true, "192.0.2.1.": true, "12:30:45": false, "std::vector": false,
 		"ads.example": false, "ads.example:80": false, "1.example": false, "2027/01": false, "7": false,
 	} {

@@ -22,7 +22,7 @@ var (
 	dottedQuadPattern = regexp.MustCompile(`^\d{1,3}(\.\d{1,3}){3}$`)
 	wildcardPattern   = regexp.MustCompile(`^((?:\d{1,3}\.){1,3})(?:\*|[xX]{1,3})(?:\.(?:\*|[xX]{1,3})){0,2}$`)
 	// malformedIPv4Pattern matches an abbreviated network such as 10/8, and three or more dotted numbers.
-	malformedIPv4Pattern = regexp.MustCompile(`^\d{1,3}((\.\d+)*/\d+|(\.\d+){2,})$`)
+	malformedIPv4Pattern = regexp.MustCompile(`^\d{1,3}((\.\d*)*/\d+|(\.\d+){2,})$`)
 	// hardwareIDPattern matches an EUI-64 or a World Wide Name, which also parses as IPv6.
 	hardwareIDPattern = regexp.MustCompile(`^[[:xdigit:]]{2}(:[[:xdigit:]]{2}){7}$`)
 
@@ -37,7 +37,7 @@ func IsNetwork(text string) bool {
 }
 
 // malformedIPv6Pattern matches hexadecimal groups that have a prefix length or a double colon.
-var malformedIPv6Pattern = regexp.MustCompile(`^[[:xdigit:]:]*(:[[:xdigit:]]+/\d+|::[[:xdigit:]:]*(/\d+)?)$`)
+var malformedIPv6Pattern = regexp.MustCompile(`^[[:xdigit:]:]*(:[[:xdigit:]]*/\d+|::[[:xdigit:]:]*(/\d+)?)$`)
 
 // ResemblesNetwork is IsNetwork, but also accepts a port, a URL, an invalid mask, and wrong or missing octets.
 func ResemblesNetwork(text string) bool {
