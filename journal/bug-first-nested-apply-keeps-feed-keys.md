@@ -13,5 +13,7 @@
 **Test.** `TestFirstNestedApplyReplacesTheKeysOfTheOuterFeed`.
 
 **Two more cases.** A second tester (a model) rolled back across that first `apply`. The feed's older keys again counted as temporary blocks, so `--prune` deleted live keys that the target had.
-The owner of a past key is now asked of the rule set that existed at the target. A first version asked the one that had written the key, and failed once that had had 200 later versions. And that first `apply --if-unchanged-since` missed a deletion, because only the enclosing rule set had versions.
+The owner of a past key is now asked of the rule set that recorded it: the one that wrote it, or whose first publication inherited it. A first version asked only the writer, and failed once that had had 200 later versions.
+A second asked whichever prefix was marked at the target. A third tester (a model) showed that `history mark` records no owners, so `--prune` again dropped live keys (`TestRollbackKnowsTheFeedsKeysUnderAMarkedPrefix`).
+And that first `apply --if-unchanged-since` missed a deletion, because only the enclosing rule set had versions.
 `TestRollbackKnowsTheFeedsKeysFromBeforeANestedRuleSet` and `TestFirstNestedApplyNoticesADeletionSinceItsReview` show them.

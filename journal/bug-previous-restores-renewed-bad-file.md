@@ -16,3 +16,7 @@
 
 **After a rollback.** A second tester (a model) let the job renew the file that a rollback had restored, and `previous` restored the same keys again. A rollback now takes the digest of the version in effect at its target.
 The reference model had copied that gap, and now follows the manual.
+
+**A bug in that fix.** A third tester (a model) rolled back to the index of a manual fix of an expiring key. The rollback took the digest although the fix had replaced one of its entries, so the feed's next `apply`
+counted as a renewal, and `previous` skipped the fix. The digest is now dropped if an edit up to the target replaced one of the version's expiring keys, and an `apply` that changes a permanent key is never a renewal
+(`TestApplyThatUndoesARestoredEditIsNoRenewal`). The reference model had the same error.

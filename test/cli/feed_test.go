@@ -116,3 +116,43 @@ func TestNestedRollbackDoesNotDependOnLaterOuterVersions(t *testing.T) {
 	cluster.RequireSuccess("rollback", "--prefix", "f/n/", "--to", "previous")
 	requireKeys(t, cluster, "f/n/", "a=good")
 }
+
+func TestRollbackKnowsTheFeedsKeysUnderAMarkedPrefix(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyText(cluster, "f/", "a: good\nn/a: 1\n", "--ttl", "1h")
+	cluster.RequireSuccess("history", "mark", "--prefix", "f/n/")
+	applyText(cluster, "f/", "a: good\n", "--ttl", "1h", "--tag", "good")
+	for range 2 { // The second apply removes the index of the first version from the current owners.
+		applyText(cluster, "f/", "a: bad\n", "--ttl", "1h", "--prune")
+	}
+	cluster.RequireSuccess("rollback", "--prefix", "f/", "--to", "good", "--prune", "--yes")
+	requireKeys(t, cluster, "f/", "a=good n/a=1")
+	applyText(cluster, "f/n/", "b: 1\n")
+	requireKeys(t, cluster, "f/", "a=good n/b=1")
+}
+
+func TestApplyThatUndoesARestoredEditIsNoRenewal(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	for prefix, test := range map[string]struct {
+		ttl, expected string
+		edit          []string
+	}{
+		"put/":     {"1h", "a=1 b=fix", []string{"put", "put/b", "fix"}},
+		"deleted/": {"1h", "a=1", []string{"del", "deleted/b"}},
+		"expired/": {"100ms", "a=1 b=fix", []string{"put", "expired/b", "fix"}},
+	} {
+		feed := cluster.WriteFile("feed.csv", "key,value,ttl\na,1,\nb,1,"+test.ttl+"\n")
+		cluster.RequireSuccess("apply", "--prefix", prefix, feed)
+		testcluster.WaitUntil(t, "expired/b is absent", func() bool {
+			return !strings.Contains(cluster.RequireSuccess("list", prefix, "--keys-only"), "expired/b")
+		})
+		editIndex := cluster.RequireCommit(test.edit...)
+		applyText(cluster, prefix, "a: bad\n", "--yes")
+		cluster.RequireSuccess("rollback", "--prefix", prefix, "--to", editIndex, "--yes")
+		cluster.RequireSuccess("apply", "--prefix", prefix, feed, "--yes")
+		cluster.RequireSuccess("rollback", "--prefix", prefix, "--to", "previous", "--yes")
+		requireKeys(t, cluster, prefix, test.expected)
+	}
+}

@@ -354,21 +354,30 @@ func (m *serialModel) findPrevious(prefix string, index uint64) (previousIndex u
 		return current.index - 1, false
 	}
 	preceding := versions[len(versions)-2].index
-	if (!hasChanges || current.isRenewalOf(findRestoredVersion(versions[:len(versions)-1], prefix))) &&
+	if (!hasChanges || current.isRenewalOf(m.findRestoredVersion(versions[:len(versions)-1], prefix))) &&
 		maps.Equal(current.before.selectOwned(prefix), m.getState(preceding).selectOwned(prefix)) {
 		return m.findPrevious(prefix, preceding)
 	}
 	return preceding, false
 }
 
-// findRestoredVersion returns the last of versions, or the one in effect at its target if it is a rollback of prefix.
-func findRestoredVersion(versions []serialCommit, prefix string) *serialCommit {
+// findRestoredVersion returns the last of versions, or the one in effect at its target if it is a rollback
+// of prefix and no edit up to the target changed that version's entries with a ttl.
+func (m *serialModel) findRestoredVersion(versions []serialCommit, prefix string) *serialCommit {
 	last := &versions[len(versions)-1]
 	position := slices.IndexFunc(versions, func(c serialCommit) bool { return c.index > last.restoredIndex }) - 1
 	if last.command.name != "rollback" || last.command.prefix != prefix || position < 0 {
 		return last
 	}
-	return findRestoredVersion(versions[:position+1], prefix)
+	restored := m.findRestoredVersion(versions[:position+1], prefix)
+	applied := m.getState(versions[position].index).selectOwned(prefix)
+	target := m.getState(last.restoredIndex).selectOwned(prefix)
+	for key := range restored.command.selectTTLEntries() {
+		if applied[key] != target[key] {
+			return last
+		}
+	}
+	return restored
 }
 
 // selectTTLEntries returns the entries of the input that are sent with a ttl.

@@ -38,11 +38,8 @@ func (r *resolver) listTargetEntries() (_ []entry, err error) {
 		}
 	}
 	r.Outcome.RestoredIndex, r.omittedIndex = index, index
-	for i := range r.applied {
-		if r.applied[i].Index <= index {
-			r.restoredTTLDigest = r.applied[i].TTLDigest
-			break
-		}
+	if r.restoredTTLDigest, err = r.ownership.FindTTLDigest(r.applied, index); err != nil {
+		return nil, err
 	}
 	t := targetEntries{resolver: r}
 	if t.clockSteps, err = system.LoadClockSteps(r.state); err != nil {

@@ -18,8 +18,9 @@ type RuleSet struct {
 	// The scopes are loaded on first use. pastScope classifies the states from firstKnownIndex on.
 	scope, pastScope *Scope
 	firstKnownIndex  uint64
-	// createIndex is that of the mark, or math.MaxUint64 without one. It is nil until loadOrigin loads it.
-	createIndex *uint64
+	// The indexes of its first mark and first publication are 0 until loadOrigin loads them,
+	// and math.MaxUint64 if it has had none.
+	firstMarkIndex, firstPublicationIndex uint64
 }
 
 // Ownership tells the owner of each key under a prefix, also within nested rule sets.
@@ -111,27 +112,31 @@ func (o *Ownership) IsTemporary(item *kv.Item) bool {
 	return item.ExpiresAt != 0 && o.GetScope(o.FindRuleSet(item.Key)).IsTemporary(item.ModIndex, item.ExpiresAt)
 }
 
-// findPastRuleSet returns the innermost rule set that covered key at index. One that was created
-// at the next index counts, because it has inherited the owners of that state.
-func (o *Ownership) findPastRuleSet(key []byte, index uint64) *RuleSet {
-	innermost := o.FindRuleSet(key)
+// findPastRuleSet returns the innermost rule set that has recorded the owner of an item that was stored at index:
+// it was marked when item was written, or its first publication inherited item.
+func (o *Ownership) findPastRuleSet(item *kv.Item, index uint64) *RuleSet {
+	innermost := o.FindRuleSet(item.Key)
 	for set := innermost; set != nil; set = set.outer {
-		if set.createIndex == nil {
+		if set.firstMarkIndex == 0 {
 			o.loadOrigin(set)
 		}
-		if *set.createIndex <= index+1 {
+		if set.firstMarkIndex <= item.ModIndex || set.firstPublicationIndex <= index+1 {
 			return set
 		}
 	}
 	return innermost
 }
 
-// loadOrigin sets the createIndex of set, and its outer if that lies outside the Ownership.
+// loadOrigin sets the first indexes of set, and its outer if that lies outside the Ownership.
 func (o *Ownership) loadOrigin(set *RuleSet) {
-	set.createIndex = new(uint64(math.MaxUint64))
-	if mark, found := o.state.GetItem(kv.System, Marks.Key(string(set.Prefix))); found {
-		set.createIndex = new(mark.CreateIndex)
+	getCreateIndex := func(key []byte) uint64 {
+		if record, found := o.state.GetItem(kv.System, key); found {
+			return record.CreateIndex
+		}
+		return math.MaxUint64
 	}
+	set.firstMarkIndex = getCreateIndex(Marks.Key(string(set.Prefix)))
+	set.firstPublicationIndex = getCreateIndex(ownerIndexes.Key(string(set.Prefix)))
 	if set.outer == nil && len(set.Prefix) > 0 {
 		if prefix, found := findInnermostMark(o.state, set.Prefix[:len(set.Prefix)-1]); found {
 			set.outer = &RuleSet{Prefix: prefix}
@@ -144,7 +149,7 @@ func (o *Ownership) WasTemporary(item *kv.Item, index uint64) (bool, error) {
 	if item.ExpiresAt == 0 {
 		return false, nil
 	}
-	set := o.findPastRuleSet(item.Key, index)
+	set := o.findPastRuleSet(item, index)
 	if set.pastScope == nil {
 		kept, listErr := List(o.state, set.Prefix)
 		indexes, deadlines, retiredErr := LoadRetiredOwners(o.state, set.Prefix, kept)

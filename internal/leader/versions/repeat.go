@@ -23,11 +23,32 @@ func (v *Version) SetTTLDigest(requestOps []kv.Op) {
 	}
 }
 
+// FindTTLDigest returns the TTLDigest of the Root's version in effect at index, or 0 if edits
+// up to index replaced one of its expiring keys. applied is the result of SelectApplied.
+func (o *Ownership) FindTTLDigest(applied []Version, index uint64) (digest uint64, failure error) {
+	position := slices.IndexFunc(applied, func(version Version) bool { return version.Index <= index })
+	if position < 0 || applied[position].TTLDigest == 0 {
+		return 0, nil
+	}
+	version, prefix := &applied[position], o.Root.Prefix
+	edits := scanUndoEntries(o.state, formatEditPrefix(prefix, version.Index), kv.PrefixRange(prefix), &failure)
+	for _, entry := range edits {
+		if entry.index > index || !entry.wasLiveAt(version.Index) || entry.Previous.ExpiresAt == 0 ||
+			o.FindRuleSet(entry.Key) != o.Root {
+			continue
+		}
+		if isTemporary, err := o.WasTemporary(&entry.Previous, version.Index); !isTemporary {
+			return 0, err
+		}
+	}
+	return version.TTLDigest, failure
+}
+
 // checkRepeat returns the IsRepeat of v, which follows the versions in state. changedKeyHash is the
-// sum of the hashes of the keys that v changes.
-func (v *Version) checkRepeat(state kv.Reader, changedKeyHash uint64) (bool, error) {
+// sum of the hashes of the keys that v changes, and changesPermanentKey is set if one had no expiry.
+func (v *Version) checkRepeat(state kv.Reader, changedKeyHash uint64, changesPermanentKey bool) (bool, error) {
 	if v.hasChanges() {
-		if v.TTLDigest == 0 || v.DeleteCount > 0 || changedKeyHash != v.ttlKeyHash {
+		if v.TTLDigest == 0 || v.DeleteCount > 0 || changesPermanentKey || changedKeyHash != v.ttlKeyHash {
 			return false, nil
 		}
 		kept, err := List(state, v.prefix)

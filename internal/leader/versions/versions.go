@@ -180,6 +180,7 @@ func AppendOps(
 	}
 	undo := newUndoWriter(state, &version, ops)
 	var changedKeyHash uint64
+	changesPermanentKey := false
 	for change := range writes.Diff(state, kv.User, keys) {
 		if reserveMemory != nil {
 			if err := reserveMemory(len(change.Key) + len(change.Previous.Value)); err != nil {
@@ -189,6 +190,7 @@ func AppendOps(
 		undo.addChange(&change)
 		if version.TTLDigest != 0 {
 			changedKeyHash += xxhash.Sum64(change.Key)
+			changesPermanentKey = changesPermanentKey || change.Existed && change.Previous.ExpiresAt == 0
 		}
 		if undo.totalSize > MaxUndoSize {
 			return nil, errcode.New(errcode.TooLarge, "the previous version of prefix %q is over the limit "+
@@ -206,7 +208,7 @@ func AppendOps(
 		return undo.ops, nil
 	}
 	var err error
-	if version.IsRepeat, err = version.checkRepeat(state, changedKeyHash); err != nil {
+	if version.IsRepeat, err = version.checkRepeat(state, changedKeyHash, changesPermanentKey); err != nil {
 		return nil, err
 	}
 	if version.IsApplied() {
