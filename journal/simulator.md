@@ -68,5 +68,6 @@ Before that fix, seeds 1 to 14000 passed, as did 20 with 995 replicas, 200 with 
 Two of 10,000 seeds failed at d828f0e. Both were traced, and neither was a fault of the product.
 
 - **Seed 3703.** An append of term 6 reached a voter five seconds late, after a vouch had replaced the history. Two other voters had acknowledged that entry in term 6, before any vouch, so it was committed, and
-  the new history kept it. The check had refused all growth of a replaced history. It now allows a block that follows that history's head, if the voter is still in the block's term and that term's leader was elected without a vouch.
+  the new history kept it. The check had refused all growth of a replaced history. It now allows a block that follows that history's head, if it was proposed before the replacement and the voter is still in its term.
+  A first version allowed any block of such a term. An independent tester (a model) found that too broad: an old leader could have gone on committing new writes.
 - **Seed 3247.** The model's installation of a branch emptied a completed download while catch-up was installing it. The real store leaves the download alone and refuses to move backward, and the model now does the same.

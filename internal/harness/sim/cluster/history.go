@@ -50,6 +50,8 @@ type history struct {
 	// certifiedAt maps a checkpoint's sequence to that of its first certificate.
 	certifiedAt map[uint64]uint64
 	leaders     map[uint64]*node
+	// lastProposed holds, by term, the last sequence that was proposed before the history was replaced.
+	lastProposed map[uint64]uint64
 	// newestTerm is the highest key of leaders.
 	newestTerm uint64
 }
@@ -75,7 +77,7 @@ func newHistory() *history {
 	return &history{
 		number: block.Origin.History, commits: []*commit{{state: blocktest.NewState()}},
 		modelsByIndex: map[uint64]kvtest.Model{}, loggedWrites: map[*write]loggedWrite{},
-		certifiedAt: map[uint64]uint64{}, leaders: map[uint64]*node{},
+		certifiedAt: map[uint64]uint64{}, leaders: map[uint64]*node{}, lastProposed: map[uint64]uint64{},
 	}
 }
 
@@ -170,10 +172,10 @@ func (n *node) recordCommit(committed *block.Block) {
 }
 
 // isLateCommit reports whether a delayed message has completed the majority of a block in a replaced history.
-// The voter is still in the term of that block, whose leader was elected without a vouch.
+// The block was proposed before the replacement, and the voter is still in its term.
 func (n *node) isLateCommit(committed *block.Block) bool {
 	h := n.findHistory(committed.History)
-	return h != nil && h.isReplaced && h.leaders[committed.Term] != nil &&
+	return h != nil && h.isReplaced && committed.Sequence <= h.lastProposed[committed.Term] &&
 		n.running.voter.core.Status().Term == committed.Term
 }
 

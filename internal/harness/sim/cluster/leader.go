@@ -171,6 +171,9 @@ func (v *voterDriver) tickSequencer() {
 func (v *voterDriver) proposeBlocks(proposals []*block.Block) bool {
 	for _, proposal := range proposals {
 		err := v.core.Propose(v.readClock(), proposal.Term, proposal)
+		if err == nil && proposal.History == v.history.number {
+			v.history.lastProposed[proposal.Term] = proposal.Sequence
+		}
 		v.dispatchEffects()
 		if err != nil {
 			v.leadership.stepDown(proposal)
