@@ -1,0 +1,47 @@
+# What the bug fixes since the third release cost
+
+The third release, 9de40e7, and a later commit ran alternately, three times each, on a 32-core EPYC virtual machine that ran nothing else. Each run was:
+
+    epilog-bench local --scenario FILE      # 25 s of steady load with random kills
+    epilog-bench throughput --duration 4s
+    epilog-bench reads --keys 200000 --initial-changes 30000 --cores 4 --rounds 1 --duration 2s --cases 'get32-uniform|range-skewed|embedded'
+
+Every run passed its check of the answers.
+
+## Commit 42d85cf
+
+| Measure | 9de40e7 | 42d85cf |
+|---|---|---|
+| Publish-to-fleet p99, ms | 225, 166, 166 | 165, 165, 165 |
+| Durable writes/s | 40,014, 53,156, 41,597 | 45,038, 38,221, 48,437 |
+| RESP reads, 1,000/s | 1,907, 2,071, 1,962 | 1,663, 1,840, 2,061 |
+| etcd reads, 1,000/s | 82.5, 90.9, 75.4 | 78.5, 79.4, 89.2 |
+| Embedded skewed reads, 1,000/s, one in each view | 7,495, 8,749, 8,249 | 6,081, 5,605, 6,604 |
+| The same with 16 in each view | 10,598, 12,597, 12,176 | 8,238, 7,178, 9,079 |
+
+## Commit 25a0d0e
+
+The host was disturbed. The runs waited for a processor for 5, 2 and 432 s at 9de40e7, and for 4, 370 and 58 s at 25a0d0e. So only the first run of 25a0d0e compares with the first two of 9de40e7.
+
+| Measure | 9de40e7 | 25a0d0e |
+|---|---|---|
+| Publish-to-fleet p99, ms | 183, 165, 318 | 165, 314, 167 |
+| Durable writes/s | 51,172, 50,176, 21,866 | 44,084, 42,312, 27,449 |
+| RESP reads, 1,000/s | 1,979, 1,968, 1,252 | 2,047, 815, 1,469 |
+| etcd reads, 1,000/s | 85.2, 84.7, 55.2 | 98.5, 23.2, 64.4 |
+| Embedded skewed reads, 1,000/s, one in each view | 8,616, 6,749, 7,462 | 6,756, 4,114, 5,142 |
+| The same with 16 in each view | 12,607, 9,029, 11,989 | 8,881, 5,071, 6,859 |
+
+## Result
+
+Latency did not change, and the ranges of the writes and of the network reads overlap. Embedded reads are a quarter to a third slower, because they verify more checksums.
+
+The bugs' own entries have the costs that this benchmark does not show:
+
+| Cost | Before | After |
+|---|---|---|
+| A fleet's peak of changes/s | 66,000 | 18,500 |
+| `apply` of a million keys | 8.0 s | 9.8 s |
+| A linearizable etcd read in `cache` mode at a connected site | Local | One or two round trips to the leader |
+| A member change | | 250 ms longer |
+| A vouch | | Waits for the whole download from a site that is ahead |
