@@ -16,8 +16,8 @@ Every run passed its check of the answers.
 | Durable writes/s | 40,014, 53,156, 41,597 | 45,038, 38,221, 48,437 |
 | RESP reads, 1,000/s | 1,907, 2,071, 1,962 | 1,663, 1,840, 2,061 |
 | etcd reads, 1,000/s | 82.5, 90.9, 75.4 | 78.5, 79.4, 89.2 |
-| Embedded skewed reads, 1,000/s, one in each view | 7,495, 8,749, 8,249 | 6,081, 5,605, 6,604 |
-| The same with 16 in each view | 10,598, 12,597, 12,176 | 8,238, 7,178, 9,079 |
+| Embedded skewed reads, 1,000/s, one at a time | 7,495, 8,749, 8,249 | 6,081, 5,605, 6,604 |
+| The same, 16 at a time | 10,598, 12,597, 12,176 | 8,238, 7,178, 9,079 |
 
 ## Commit 25a0d0e
 
@@ -29,8 +29,8 @@ The host was disturbed. The runs waited for a processor for 5, 2 and 432 s at 9d
 | Durable writes/s | 51,172, 50,176, 21,866 | 44,084, 42,312, 27,449 |
 | RESP reads, 1,000/s | 1,979, 1,968, 1,252 | 2,047, 815, 1,469 |
 | etcd reads, 1,000/s | 85.2, 84.7, 55.2 | 98.5, 23.2, 64.4 |
-| Embedded skewed reads, 1,000/s, one in each view | 8,616, 6,749, 7,462 | 6,756, 4,114, 5,142 |
-| The same with 16 in each view | 12,607, 9,029, 11,989 | 8,881, 5,071, 6,859 |
+| Embedded skewed reads, 1,000/s, one at a time | 8,616, 6,749, 7,462 | 6,756, 4,114, 5,142 |
+| The same, 16 at a time | 12,607, 9,029, 11,989 | 8,881, 5,071, 6,859 |
 
 ## Result
 
