@@ -306,6 +306,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [shared-disk-stall-causes-elections](bug-shared-disk-stall-causes-elections.md): A stall of every voter's disk caused elections
 - [shorter-log-confirms-lost-writes](bug-shorter-log-confirms-lost-writes.md): A node far ahead of the cluster's log served lost writes as current
 - [site-that-cannot-send-blames-the-fleet](bug-site-that-cannot-send-blames-the-fleet.md): A site that could not send called every other node unreachable
+- [slow-link-prevents-election](bug-slow-link-prevents-election.md): With a round trip over 600 ms, no leader ever committed
 - [slow-transaction-expires-early](bug-slow-transaction-expires-early.md): A key of a slow transaction expired early while the clock slewed
 - [slow-uploads-fill-budget](bug-slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others
 - [small-versioned-deletes-bypass-admission](bug-small-versioned-deletes-bypass-admission.md): Small deletes of large versioned values made a site stale

@@ -39,6 +39,8 @@ type testCluster struct {
 
 	config CoreConfig
 	loss   float64
+	// extraRoundTrip is added to that of every link.
+	extraRoundTrip time.Duration
 	// Each message to or from a voter in slowVoters is delayed by up to slowLinkJitter.
 	slowVoters string
 	// Half of the datagrams to or from a voter in lossyVoters are lost.
@@ -311,7 +313,7 @@ func (c *testCluster) sendMessage(from *testVoter, message Message) {
 	if c.blockedLinks[link] || c.isDropped != nil && c.isDropped(from, message) {
 		return
 	}
-	delay := wanRoundTrips[from.index%5][to.index%5] * time.Millisecond / 2
+	delay := (wanRoundTrips[from.index%5][to.index%5]*time.Millisecond + c.extraRoundTrip) / 2
 	if strings.ContainsAny(c.slowVoters, from.name+to.name) {
 		delay += c.drawDuration(slowLinkJitter)
 	}

@@ -293,3 +293,16 @@ func TestLeaderCountsItselfOnlyAfterItsSync(t *testing.T) {
 	leader.isDiskStalled = false
 	c.waitUntil(time.Second, "the commit", func() bool { return len(c.committed) > committedCount })
 }
+
+func TestElectionWithARoundTripAboveTheQuorumTimeout(t *testing.T) {
+	for _, roundTrip := range []time.Duration{quorumTimeout, 900 * time.Millisecond, 2 * time.Second} {
+		for seed := range uint64(3) {
+			c := startTestCluster(t, seed)
+			c.extraRoundTrip = roundTrip
+			c.crashVoters(c.findLeader().name)
+			c.waitUntil(time.Minute, "a leader", func() bool { return c.findLeader() != nil })
+			c.waitForConvergence()
+			c.assertNoElection(10 * time.Second)
+		}
+	}
+}

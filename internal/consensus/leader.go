@@ -250,7 +250,8 @@ func (c *Core) isDiskStalled() bool {
 func (c *Core) tickLeader() {
 	leader, margin := c.leader, c.scheduling.margin
 	c.election.leaderContactAt = c.now
-	if c.now-leader.electedAt >= quorumTimeout+margin && !c.log.active.hasQuorum(c.isResponsive) {
+	firstResponseAt := leader.electedAt + c.probes.quorumRoundTrip
+	if c.now-firstResponseAt >= quorumTimeout+margin && !c.log.active.hasQuorum(c.isResponsive) {
 		c.stepDown("no majority responds")
 		return
 	}
