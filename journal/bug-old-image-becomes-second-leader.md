@@ -12,7 +12,7 @@ An independent tester (a model) found it. A cluster grew from one voter to five,
 
 A tester then removed the first voter before it returned from its image. Nobody probes a removed voter, so it led again, and 525 writes were lost. Its revocation now records its address, and the leader sends it the member list five times a second. That notice had held only one member, which a current voter at that address would have taken for its own removal, so it now holds all.
 
-**What cannot be fixed.** If no current voter reaches the image within a second of its start, it cannot tell itself from a healthy single voter that restarted. It leads until a probe arrives. If every current voter has a name that the image has as removed, it refuses that later probe too. A voter that an earlier release removed has no recorded address.
+**What cannot be fixed.** If no current voter reaches the image within a second of its start, it cannot tell itself from a healthy single voter that restarted. It leads until a probe arrives. If every current voter has a name that the image has as removed, it refuses that later probe too, unless a certificate [records the return](bug-readded-voter-refused-by-outdated-node.md). A voter that an earlier release removed has no recorded address.
 
 **Tests.** `TestOldImageOfSmallerClusterDoesNotLead`, `TestOldImageStopsLeadingOnceItHearsTheCurrentVoters`, `TestOldImageOfARemovedVoterDoesNotLead`, `old-image`.
 

@@ -90,7 +90,8 @@ func convertToMembers(voters []system.Site) (members []consensus.Member) {
 }
 
 // isRefused lets a voter that may have started from an old machine image hear from the voters
-// that its log has as removed. Those that were added again know the current members.
+// that its log has as removed. Those that were added again know the current members, and
+// have no ReadmittedAfter if an earlier release added them.
 func (v *voter) isRefused(identity transport.Identity) bool {
 	if !v.peerRegistry.IsRevoked(identity) {
 		return false

@@ -93,6 +93,8 @@ type Identity struct {
 	// IssuedAt is when the peer's certificate was issued.
 	IssuedAt  time.Time
 	PublicKey auth.PublicKey
+	// ReadmittedAfter is as in auth.Subject.
+	ReadmittedAfter time.Time
 }
 
 // Config configures an Endpoint.

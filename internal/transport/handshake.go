@@ -157,7 +157,7 @@ func (h *handshaker) establishSession(a *attempt, packet []byte, announce func(s
 	if err == nil {
 		s = &session{Session: keys, establishedAt: e.now(), rekeyAt: e.now() + rekeyAge, identity: Identity{
 			Name: keys.Peer.Name, Role: keys.Peer.Role, Address: l.address, IssuedAt: keys.Peer.IssuedAt,
-			PublicKey: keys.Peer.PublicKey,
+			PublicKey: keys.Peer.PublicKey, ReadmittedAfter: keys.Peer.ReadmittedAfter,
 		}}
 		if !e.isTrusted(s, time.Now()) {
 			err = fmt.Errorf("certificate of %q is revoked", keys.Peer.Name)

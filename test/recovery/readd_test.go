@@ -1,7 +1,12 @@
 package recovery_test
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,4 +46,96 @@ func TestAddedVoterGetsACertificateFromAfterItsRevocation(t *testing.T) {
 	_, err := connection.RevokeCertificates(t.Context(), "other", time.Now().Add(4*time.Minute))
 	testutil.RequireNoError(t, err)
 	cluster.RequireExit(2, "refuses certificates of other", "member", "add", "other", "--address", "127.0.0.1:1")
+}
+
+// The outdated nodes have applied the removal, and only the voter that was added again can tell them of its return.
+func TestOutdatedNodesAcceptAReaddedVoter(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"crash", "partition"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, 4, 1)
+			outdated, readded, site := cluster.Nodes[0], cluster.Nodes[3], cluster.Nodes[4]
+			failed, removed := cluster.Nodes[1], cluster.Nodes[2]
+			cluster.Environment = append(cluster.Environment, "EPILOG_ENDPOINTS="+failed.HTTP,
+				"EPILOG_DIR="+devcluster.BuildDeploymentPath(cluster.Directory))
+			changeMembers := func(arguments ...string) {
+				testcluster.WaitUntil(t, "the members change", func() bool {
+					return cluster.RunCommand(arguments...).ExitCode == 0
+				})
+			}
+			changeMembers("member", "remove", readded.Name)
+			readded.Kill()
+			testutil.RequireNoError(t, os.RemoveAll(readded.DataDirectory))
+			cluster.RequireSuccess("wait", cluster.RequireCommit("put", "key", "before"))
+			site.Stop()
+			if fault == "crash" {
+				outdated.Kill()
+			} else {
+				testutil.RequireNoError(t, cluster.SetIsolated(outdated.Name, true))
+			}
+			changeMembers("member", "add", readded.Name, "--address", readded.Peer)
+			cluster.RequireSuccess("cert", "renew", readded.Name)
+			testcluster.StartNodes(t, readded)
+			waitForVoters(t, cluster)
+			changeMembers("member", "remove", removed.Name)
+			removed.Kill()
+			index := cluster.RequireCommit("put", "key", "added")
+			cluster.RequireSuccess("get", "key", "--endpoints", readded.HTTP, "--min-index", index)
+			failed.Kill()
+
+			testutil.RequireNoError(t, site.Start())
+			cluster.RequireSuccess("get", "key", "--endpoints", site.HTTP, "--min-index", index,
+				"--retry-timeout", "1m")
+			site.Kill()
+			if fault == "crash" {
+				testutil.RequireNoError(t, outdated.Start())
+			} else {
+				testutil.RequireNoError(t, cluster.SetIsolated(outdated.Name, false))
+			}
+			cluster.RequireCommit("put", "key", "after", "--endpoints", readded.HTTP, "--retry-timeout", "1m")
+		})
+	}
+}
+
+func TestRefusedAdditionLeavesAVoterRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 3, 0)
+	leader, former := cluster.Nodes[0], cluster.Nodes[2]
+	deployment := devcluster.BuildDeploymentPath(cluster.Directory)
+	cluster.Environment = append(cluster.Environment, "EPILOG_DIR="+deployment, "EPILOG_ENDPOINTS="+leader.HTTP)
+	cluster.RequireSuccess("member", "remove", former.Name)
+	former.Kill()
+	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: leader.HTTP})
+	// The addition is refused, or commits without a response, and is then repeated.
+	for _, isCommitted := range []bool{false, true} {
+		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Method == http.MethodGet || !strings.HasPrefix(request.URL.Path, "/v1/members") {
+				forwarder.ServeHTTP(writer, request)
+				return
+			} else if isCommitted {
+				forwarder.ServeHTTP(httptest.NewRecorder(), request)
+			}
+			http.Error(writer, "refused", http.StatusBadRequest)
+		}))
+		result := cluster.RunCommand("member", "add", former.Name, "--address", former.Peer, "--endpoints", proxy.URL,
+			"--retry-timeout", "5s")
+		proxy.Close()
+		if actual := readSubject(t, deployment, former.Name).ReadmittedAfter; result.ExitCode == 0 || !actual.IsZero() {
+			t.Fatalf("exit code = %d, ReadmittedAfter = %v, expected a failure and none", result.ExitCode, actual)
+		}
+	}
+	expected := readSubject(t, deployment, former.Name)
+	expected.ReadmittedAfter = expected.IssuedAt
+	cluster.RequireSuccess("member", "add", former.Name, "--address", former.Peer)
+	if actual := readSubject(t, deployment, former.Name); actual != expected {
+		t.Errorf("subject = %+v after the repetition, expected %+v", actual, expected)
+	}
+}
+
+func readSubject(t *testing.T, deployment, name string) auth.Subject {
+	t.Helper()
+	credentials, err := auth.LoadCredentials(bundle.BuildPath(deployment, name))
+	testutil.RequireNoError(t, err)
+	return credentials.GetSubject()
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
-	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport/auth"
 )
 
@@ -83,12 +82,12 @@ func listBundles(directory string) ([]string, error) {
 	return names, err
 }
 
-func (d *Deployment) issueCredentials(name string, role peer.Role) error {
-	credentials, err := d.authority.Issue(name, role)
+func (d *Deployment) issueCredentials(subject auth.Subject) error {
+	credentials, err := d.authority.Renew(subject)
 	if err != nil {
 		return err
 	}
-	return credentials.Save(BuildPath(d.directory, name))
+	return credentials.Save(BuildPath(d.directory, subject.Name))
 }
 
 // RenewCertificates replaces the keys and certificates in the bundles of names,
@@ -108,12 +107,27 @@ func (d *Deployment) RenewCertificates(names []string) (int, error) {
 		}
 	}
 	return len(names), runConcurrently(names, func(name string) error {
-		current, err := readCertificates(filepath.Join(BuildPath(d.directory, name), auth.NodeFile))
+		subject, err := auth.ReadSubject(BuildPath(d.directory, name))
 		if err != nil {
 			return err
+		} else if subject.Name != name { // The bundle is a copy of another node's.
+			subject = auth.Subject{Name: name, Role: subject.Role}
 		}
-		return d.issueCredentials(name, peer.Role(current[0].Role))
+		return d.issueCredentials(subject)
 	})
+}
+
+// certifyReadmission records, in the certificate of the current voter called name, that no removal up to
+// revokedBefore applies to it. The key and the issue time stay the same.
+func (d *Deployment) certifyReadmission(name string, revokedBefore time.Time) error {
+	credentials, err := auth.LoadCredentials(BuildPath(d.directory, name))
+	if err != nil || !revokedBefore.After(credentials.GetSubject().ReadmittedAfter) {
+		return err
+	}
+	if credentials, err = d.authority.CertifyReadmission(credentials, revokedBefore); err != nil {
+		return err
+	}
+	return credentials.Save(BuildPath(d.directory, name))
 }
 
 // ReadIssueTime returns when the certificate in the bundle of name was issued.

@@ -146,7 +146,7 @@ func (d *Deployment) writeBundle(site system.Site, role peer.Role, genesis syste
 	existing, err := auth.LoadCredentials(directory)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		err = d.issueCredentials(site.Name, role)
+		err = d.issueCredentials(auth.Subject{Name: site.Name, Role: role})
 	case err == nil && (existing.Role() != role || existing.Name() != site.Name):
 		err = fmt.Errorf("bundle %s is that of %s %q, expected %s %q", directory, existing.Role(), existing.Name(),
 			role, site.Name)

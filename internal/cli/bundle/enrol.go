@@ -113,62 +113,75 @@ func (d *Deployment) AddVoter(
 	if err := validateSites(append(slices.Clone(others), voter), removeRetired(roster)); err != nil {
 		return nil, errcode.New(errcode.InvalidRequest, "%v", err)
 	}
-	reusesName := voter.Name == replacedName
-	if reusesName || !isMember {
-		hasRevocation, err := waitForRevocationTime(ctx, connection, voter.Name)
-		if err != nil {
-			return nil, err
-		}
-		// An existing bundle may hold the key of an earlier voter of that name, even one renewed since its removal.
-		reusesName = reusesName || hasRevocation || pathExists(BuildPath(d.directory, voter.Name))
+	revokedBefore, err := waitForRevocationTime(ctx, connection, voter.Name)
+	if err != nil {
+		return nil, err
 	}
+	// An existing bundle may hold the key of an earlier voter of that name, even one renewed since its removal.
+	reusesName := voter.Name == replacedName ||
+		!isMember && (!revokedBefore.IsZero() || pathExists(BuildPath(d.directory, voter.Name)))
 	if err := d.writeJoiningVoter(voter, others); err != nil {
 		return nil, err
 	}
-	member := client.Member{Name: voter.Name, Address: voter.Address, Region: voter.Region}
 	// The leader revokes a name that leaves, but cannot tell two certificates of one name apart.
 	if reusesName {
-		if err := d.issueCredentials(voter.Name, peer.Voter); err != nil {
+		if err := d.issueCredentials(auth.Subject{Name: voter.Name, Role: peer.Voter}); err != nil {
 			return nil, err
 		}
-		issuedAt, err := d.ReadIssueTime(voter.Name)
-		if err != nil {
-			return nil, err
-		} else if voter.Name == replacedName {
-			return connection.ReplaceMemberAndRevoke(ctx, member, issuedAt, options...)
-		}
-		// This comes first, so that no interruption leaves a member that an earlier key can act as.
-		if _, err := connection.RevokeCertificates(ctx, voter.Name, issuedAt, options...); err != nil {
+		if revokedBefore, err = d.ReadIssueTime(voter.Name); err != nil {
 			return nil, err
 		}
 	}
-	if replacedName == "" {
-		return connection.AddMember(ctx, member, options...)
+	// This comes first, so that no interruption leaves a member that an earlier key can act as.
+	if reusesName && voter.Name != replacedName {
+		if _, err := connection.RevokeCertificates(ctx, voter.Name, revokedBefore, options...); err != nil {
+			return nil, err
+		}
 	}
-	return connection.ReplaceMember(ctx, replacedName, member, options...)
+	var members []client.Member
+	switch member := (client.Member{Name: voter.Name, Address: voter.Address, Region: voter.Region}); replacedName {
+	case "":
+		members, err = connection.AddMember(ctx, member, options...)
+	case voter.Name:
+		members, err = connection.ReplaceMemberAndRevoke(ctx, member, revokedBefore, options...)
+	default:
+		members, err = connection.ReplaceMember(ctx, replacedName, member, options...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// This comes last, so that a refused change leaves a removed voter without a certificate that peers accept.
+	if err := d.certifyReadmission(voter.Name, revokedBefore); err != nil {
+		return nil, fmt.Errorf("%s is a member, but its bundle is incomplete; repeat the command: %w", voter.Name, err)
+	}
+	return members, nil
 }
 
-// waitForRevocationTime returns once the cluster would accept a certificate for name that this host issues, and
-// reports whether name has a revocation. A removal is dated by the leader's clock, which may be ahead.
-func waitForRevocationTime(ctx context.Context, connection *client.Client, name string) (found bool, err error) {
+// waitForRevocationTime returns once the cluster would accept a certificate for name that this host issues. Its
+// result is zero unless name has a revocation. A removal is dated by the leader's clock, which may be ahead.
+func waitForRevocationTime(
+	ctx context.Context, connection *client.Client, name string,
+) (revokedBefore time.Time, err error) {
 	revocations, err := connection.ListRevocations(ctx, client.WithLinearizable())
 	if err != nil && errcode.Of(err) != errcode.NotFound { // An older release has no such list.
-		return false, err
+		return time.Time{}, err
 	}
 	for _, revocation := range revocations {
-		if revocation.Name != name && revocation.Name != system.AllNodes {
+		if revocation.Name == name {
+			revokedBefore = revocation.IssuedBefore
+		} else if revocation.Name != system.AllNodes {
 			continue
 		}
-		found = found || revocation.Name == name
 		if delay := time.Until(revocation.IssuedBefore); delay > maxIssueDelay {
-			return false, errcode.New(errcode.InvalidRequest, "the cluster refuses certificates of %s from before %s, "+
-				"and this host's clock reads %s; correct the clock, wait until then, or choose another name",
+			return time.Time{}, errcode.New(errcode.InvalidRequest,
+				"the cluster refuses certificates of %s from before %s, "+
+					"and this host's clock reads %s; correct the clock, wait until then, or choose another name",
 				name, revocation.IssuedBefore.Format(time.RFC3339), time.Now().UTC().Format(time.RFC3339))
 		} else if !syncutil.Sleep(ctx, delay) {
-			return false, ctx.Err()
+			return time.Time{}, ctx.Err()
 		}
 	}
-	return found, nil
+	return revokedBefore, nil
 }
 
 // ExplainOutdatedCredentials returns "" if site currently reports the credentials of

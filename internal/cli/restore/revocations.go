@@ -118,7 +118,7 @@ func (p *Plan) dropVoters(kept []system.Site) {
 			p.DroppedVoters = append(p.DroppedVoters, voter)
 		}
 		if !isKept {
-			p.RevokedBefore.AddRevocation(voter.Name, p.CreatedAt)
+			p.RevokedBefore[voter.Name] = system.ComputeRemovalTime(p.RevokedBefore[voter.Name], p.CreatedAt)
 		}
 	}
 	p.Voters = kept

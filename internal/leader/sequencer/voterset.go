@@ -56,7 +56,7 @@ func (c *Core) buildRevocations(previous, next system.VoterSet, wallTime time.Ti
 			continue
 		}
 		revocation, _, _ := system.Revocations.Get(&c.state, voter.Name)
-		ops = append(ops, revocation.Extend(voter, wallTime))
+		ops = append(ops, revocation.Extend(voter, system.ComputeRemovalTime(revocation.IssuedBefore, wallTime)))
 	}
 	return ops
 }

@@ -26,6 +26,17 @@ func TestNextLeaderRevokesRemovedVoter(t *testing.T) {
 	}
 }
 
+func TestRemovalAdvancesARevocationThatIsAheadOfTheClock(t *testing.T) {
+	h, wallTime, previous := newHarness(t), time.Unix(1000, 0), time.Unix(2000, 0)
+	h.writeOps(system.Revocation{}.Extend(system.Site{Name: "b"}, previous))
+	h.core.SetVoterSet(system.VoterSet{Leader: "a", Voters: []system.Site{{Name: "a"}, {Name: "b"}}}, wallTime)
+	h.core.SetVoterSet(system.VoterSet{Leader: "a", Voters: []system.Site{{Name: "a"}}}, wallTime)
+	h.runFor(time.Second)
+	if revocation, _, err := system.Revocations.Get(h.state, "b"); !revocation.IssuedBefore.After(previous) {
+		t.Errorf("IssuedBefore = %v (error %v), expected a time after %v", revocation.IssuedBefore, err, previous)
+	}
+}
+
 func TestProtocolVersionsOutlastTheLeader(t *testing.T) {
 	h := newHarness(t)
 	for term, step := range []struct {

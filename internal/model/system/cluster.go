@@ -66,6 +66,15 @@ func (r Revocation) Extend(voter Site, issuedBefore time.Time) kv.Op {
 	return Revocations.Put(r.Name, r)
 }
 
+// ComputeRemovalTime returns the IssuedBefore for a voter that is removed at wallTime. It is after the previous
+// one whatever the clock reads, because a certificate may state that its voter returned after previous.
+func ComputeRemovalTime(previous, wallTime time.Time) time.Time {
+	if wallTime.After(previous) {
+		return wallTime
+	}
+	return previous.Add(time.Nanosecond)
+}
+
 // RevocationTimes holds, by node name, the time before which certificates are revoked.
 type RevocationTimes map[string]time.Time
 

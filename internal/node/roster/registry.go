@@ -145,10 +145,12 @@ func (r *Registry) reloadSnapshot() error {
 }
 
 // IsRevoked reports whether identity is a retired site or a removed voter, whenever its
-// certificate was issued, or has a revoked certificate.
+// certificate was issued, or has a revoked certificate. A removal no longer applies if
+// identity.ReadmittedAfter shows a return that the store has not applied yet.
 func (r *Registry) IsRevoked(identity transport.Identity) bool {
-	return r.IsCertificateRevoked(identity) ||
-		identity.Role == peer.Voter && r.snapshot.Load().isFormerVoter[identity.Name]
+	current := r.snapshot.Load()
+	return r.IsCertificateRevoked(identity) || identity.Role == peer.Voter && current.isFormerVoter[identity.Name] &&
+		identity.ReadmittedAfter.Before(current.revokedBefore[identity.Name])
 }
 
 // IsCertificateRevoked is IsRevoked, except for a removed voter whose certificate was issued after

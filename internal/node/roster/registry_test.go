@@ -77,6 +77,28 @@ func TestRevocationsApplyWhileTheNameServiceHangs(t *testing.T) {
 	}
 }
 
+func TestReadmissionOverridesOnlyEarlierRemovals(t *testing.T) {
+	removedAt := time.Unix(1e9, 0)
+	registry, _ := newRegistry(t, "192.0.2.1:1", resolveFrom(nil),
+		system.Revocation{}.Extend(system.Site{Name: "former"}, removedAt))
+	for _, test := range []struct {
+		issuedAt, readmittedAfter time.Time
+		isRevoked                 bool
+	}{
+		{removedAt.Add(9), time.Time{}, true},
+		{removedAt.Add(9), removedAt.Add(-1), true},
+		{removedAt.Add(9), removedAt, false},
+		{removedAt.Add(9), removedAt.Add(1), false},
+		{removedAt.Add(-1), removedAt, true},
+	} {
+		if actual := registry.IsRevoked(transport.Identity{
+			Name: "former", Role: peer.Voter, IssuedAt: test.issuedAt, ReadmittedAfter: test.readmittedAfter,
+		}); actual != test.isRevoked {
+			t.Errorf("%+v: IsRevoked = %t", test, actual)
+		}
+	}
+}
+
 func TestFailedLookupKeepsThePreviousAddress(t *testing.T) {
 	records := map[string]string{}
 	registry, _ := newRegistry(t, "192.0.2.1:1", resolveFrom(records))

@@ -91,20 +91,38 @@ func (a *Authority) Save(directory string) error {
 
 // Issue creates a key and a certificate for one node.
 func (a *Authority) Issue(name string, role peer.Role) (*Credentials, error) {
-	publicKey, key, err := ed25519.GenerateKey(nil)
+	return a.Renew(Subject{Name: name, Role: role})
+}
+
+// Renew issues credentials that differ from subject in their key and issue time.
+func (a *Authority) Renew(subject Subject) (*Credentials, error) {
+	_, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
+	subject.IssuedAt = time.Now()
+	return a.certifyKey(subject, key)
+}
+
+// CertifyReadmission returns a copy of credentials whose Subject.ReadmittedAfter is revokedBefore.
+func (a *Authority) CertifyReadmission(credentials *Credentials, revokedBefore time.Time) (*Credentials, error) {
+	current := credentials.current.Load()
+	subject := current.subject
+	subject.ReadmittedAfter = revokedBefore
+	return a.certifyKey(subject, current.key)
+}
+
+func (a *Authority) certifyKey(subject Subject, key ed25519.PrivateKey) (*Credentials, error) {
+	publicKey, _ := key.Public().(ed25519.PublicKey)
 	var endorsement []byte
-	if role == peer.Voter {
+	if subject.Role == peer.Voter {
 		endorsement = ed25519.Sign(a.key, buildEndorsementMessage(publicKey))
 	}
-	now := time.Now()
 	certificate, err := createCertificate(&x509.Certificate{
-		Subject:   pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}},
-		NotBefore: now, NotAfter: now.AddDate(nodeLifetimeYears, 0, 0),
+		Subject:   pkix.Name{CommonName: subject.Name, OrganizationalUnit: []string{string(subject.Role)}},
+		NotBefore: subject.IssuedAt, NotAfter: subject.IssuedAt.AddDate(nodeLifetimeYears, 0, 0),
 		KeyUsage: x509.KeyUsageDigitalSignature,
-		URIs:     []*url.URL{encodeAttributes(now, endorsement)},
+		URIs:     []*url.URL{encodeAttributes(subject, endorsement)},
 	}, a.certificate, publicKey, a.key)
 	if err != nil {
 		return nil, err

@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -17,7 +19,8 @@ import (
 )
 
 // attributeScheme is the scheme of the URI name that carries what X.509 has no
-// field for: the issue time in nanoseconds, and a voter's endorsement.
+// field for: the issue time in nanoseconds, and a voter's endorsement. Its query, which
+// earlier releases ignore, holds Subject.ReadmittedAfter.
 const attributeScheme = "epilog"
 
 // MaxNameSize admits any DNS name and keeps a handshake flight within one packet.
@@ -35,11 +38,44 @@ type Subject struct {
 	Role      peer.Role
 	IssuedAt  time.Time
 	PublicKey PublicKey
+	// ReadmittedAfter is zero, or the time in a revocation of Name after which Name was a voter again.
+	// It lets a node whose state predates that return accept the voter. A renewal keeps it.
+	ReadmittedAfter time.Time
 }
 
-func encodeAttributes(issuedAt time.Time, endorsement []byte) *url.URL {
-	attributes := append(binary.LittleEndian.AppendUint64(nil, uint64(issuedAt.UnixNano())), endorsement...)
-	return &url.URL{Scheme: attributeScheme, Opaque: base64.RawURLEncoding.EncodeToString(attributes)}
+func encodeAttributes(subject Subject, endorsement []byte) *url.URL {
+	attributes := &url.URL{Scheme: attributeScheme, Opaque: encodeAttribute(subject.IssuedAt, endorsement)}
+	if !subject.ReadmittedAfter.IsZero() {
+		attributes.RawQuery = encodeAttribute(subject.ReadmittedAfter, nil)
+	}
+	return attributes
+}
+
+func encodeAttribute(timestamp time.Time, suffix []byte) string {
+	encoded := binary.LittleEndian.AppendUint64(nil, uint64(timestamp.UnixNano()))
+	return base64.RawURLEncoding.EncodeToString(append(encoded, suffix...))
+}
+
+func decodeAttribute(text string) (timestamp time.Time, suffix []byte, err error) {
+	encoded, err := base64.RawURLEncoding.DecodeString(text)
+	reader := wire.NewReader(encoded)
+	timestamp, suffix = time.Unix(0, int64(reader.Uint64())), reader.Rest()
+	return timestamp, suffix, errors.Join(err, reader.Err())
+}
+
+// ReadSubject returns what the node certificate in directory states, even if it is expired or untrusted.
+func ReadSubject(directory string) (Subject, error) {
+	path := filepath.Join(directory, NodeFile)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return Subject{}, err
+	}
+	certificates, err := ParseCertificates(content)
+	if err != nil {
+		return Subject{}, fmt.Errorf("parse %s: %w", path, err)
+	}
+	subject, _, err := parseSubject(certificates[0])
+	return subject, err
 }
 
 func parseSubject(certificate *x509.Certificate) (subject Subject, endorsement []byte, err error) {
@@ -56,10 +92,12 @@ func parseSubject(certificate *x509.Certificate) (subject Subject, endorsement [
 	}
 	publicKey, _ := certificate.PublicKey.(ed25519.PublicKey) // No key of another type can sign a block.
 	copy(subject.PublicKey[:], publicKey)
-	attributes, err := base64.RawURLEncoding.DecodeString(certificate.URIs[0].Opaque)
-	reader := wire.NewReader(attributes)
-	subject.IssuedAt, endorsement = time.Unix(0, int64(reader.Uint64())), reader.Rest()
-	if err := errors.Join(err, reader.Err()); err != nil {
+	attributes := certificate.URIs[0]
+	subject.IssuedAt, endorsement, err = decodeAttribute(attributes.Opaque)
+	if err == nil && attributes.RawQuery != "" {
+		subject.ReadmittedAfter, _, err = decodeAttribute(attributes.RawQuery)
+	}
+	if err != nil {
 		return Subject{}, nil, fmt.Errorf("decode certificate attributes of %q: %w", subject.Name, err)
 	}
 	return subject, endorsement, nil

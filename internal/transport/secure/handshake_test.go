@@ -5,8 +5,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/transport/auth"
 )
@@ -43,6 +45,20 @@ func runHandshake(
 	}
 	server, _, err = second.Complete(modify(finish))
 	return client, server, err
+}
+
+func TestLargestCertificateFitsInAFlight(t *testing.T) {
+	authority, err := auth.NewAuthority()
+	testutil.RequireNoError(t, err)
+	credentials, err := authority.Issue(strings.Repeat("n", auth.MaxNameSize), peer.Voter)
+	testutil.RequireNoError(t, err)
+	credentials, err = authority.CertifyReadmission(credentials, credentials.IssuedAt())
+	testutil.RequireNoError(t, err)
+	client, _, err := runHandshake(credentials, credentials, bytes.Clone)
+	testutil.RequireNoError(t, err)
+	if actual := client.Peer.ReadmittedAfter; !actual.Equal(credentials.IssuedAt()) {
+		t.Errorf("ReadmittedAfter = %v, expected %v", actual, credentials.IssuedAt())
+	}
 }
 
 func TestResponderRejectsInitiatorOfOtherCluster(t *testing.T) {
