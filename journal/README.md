@@ -184,6 +184,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [diff-too-large](bug-diff-too-large.md): `diff` failed with `too_large` where `apply` succeeded
 - [disk-error-stops-starting-node](bug-disk-error-stops-starting-node.md): A read error or a full disk stopped a starting node
 - [disk-faults-that-still-needed-a-restart](bug-disk-faults-that-still-needed-a-restart.md): Four disk faults still needed a restart
+- [distant-site-gets-no-session](bug-distant-site-gets-no-session.md): From a round trip of 1.5 s, a starting site got no session
 - [diverged-embedded-replica-keeps-running](bug-diverged-embedded-replica-keeps-running.md): An embedded replica that had diverged never closed `Done()`
 - [diverged-site-supplies-others](bug-diverged-site-supplies-others.md): An emptied site downloaded the lost side of a fork again
 - [embedded-bytes-fault-or-change](bug-embedded-bytes-fault-or-change.md): An embedding program panicked on a full disk, and could read a damaged value

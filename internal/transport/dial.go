@@ -76,7 +76,8 @@ func (h *handshaker) startDial(l *link) {
 }
 
 func (h *handshaker) sendFlight(d *dial, flight []byte) {
-	d.flight, d.repeatAt = flight, h.endpoint.now()+firstRepeatDelay
+	now := h.endpoint.now()
+	d.flight, d.repeatAt, d.deadline = flight, now+firstRepeatDelay, now+handshakeTimeout
 	h.sendPacket(d.link.address, flight, firstCopyCount)
 }
 

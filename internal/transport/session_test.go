@@ -266,3 +266,10 @@ func TestFinishOfForgottenHandshakeIsNotRejected(t *testing.T) {
 		})
 	}
 }
+
+func TestEachFlightOfAHandshakeHasItsOwnTimeout(t *testing.T) {
+	runPair(t, transporttest.Conditions{}, func(t *testing.T, p *pair) {
+		p.SetConditions(transporttest.Conditions{Delay: time.Second})
+		p.checkEcho(t, 10)
+	})
+}
