@@ -259,6 +259,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [poll-trusts-claimed-name](bug-poll-trusts-claimed-name.md): A poll trusted the name that its responder claimed
 - [previous-restores-renewed-bad-file](bug-previous-restores-renewed-bad-file.md): `--to previous` restored a bad file that had been applied twice
 - [provisional-store-counted-as-durable](bug-provisional-store-counted-as-durable.md): A start deleted the writes that followed an unreadable manifest
+- [provisional-store-overwrites-catalog](bug-provisional-store-overwrites-catalog.md): A provisional store overwrote the catalog of its kept files
 - [proxies-match-other-keys](bug-proxies-match-other-keys.md): nginx and HAProxy matched keys that Epilog does not
 - [pruning-rollback-does-not-ask](bug-pruning-rollback-does-not-ask.md): `rollback --prune` emptied a rule set without asking
 - [publication-deletes-concurrent-blocks](bug-publication-deletes-concurrent-blocks.md): `apply` and `rollback` deleted temporary blocks that arrived while they ran
@@ -320,6 +321,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [token-change-repeats-write](bug-token-change-repeats-write.md): The Go client applied a write twice after its token changed
 - [traefik-keeps-old-route](bug-traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
 - [transient-disk-error-needs-restart](bug-transient-disk-error-needs-restart.md): Four seconds of fsync errors stopped a cluster until a restart
+- [transient-log-read-errors-delete-acknowledged-writes](bug-transient-log-read-errors-delete-acknowledged-writes.md): A log sector that was unreadable for seconds made the store delete the rest of its log
 - [two-imports-expire-guarded-feed](bug-two-imports-expire-guarded-feed.md): Two writes with a `ttl` emptied a guarded feed
 - [two-rejoins-shrink-quorum](bug-two-rejoins-shrink-quorum.md): Two rejoins at once could shrink five voters to three
 - [unguarded-read-of-truncated-chunk](bug-unguarded-read-of-truncated-chunk.md): A truncated chunk crashed a node during verify

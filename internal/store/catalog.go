@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
@@ -100,7 +99,7 @@ func (d disk) writeCatalog(c catalog) error {
 	})
 	path, sealed := d.getPath(catalogName), sealEnvelope(formatVersion, buffer)
 	if existing, _ := os.ReadFile(path); bytes.Equal(existing, sealed) {
-		return d.runWrite(func() error { return fsutil.SyncDirectory(d.root) })
+		return d.syncRoot()
 	}
 	return d.writeFile(path, sealed)
 }
@@ -151,12 +150,28 @@ func (s *Store) changeFiles(g *generation, change func() error) error {
 	return change()
 }
 
+// commitCatalog writes next while g is current. restoreCatalog undoes a failed call. The caller holds filesMutex.
+func (s *Store) commitCatalog(g *generation, next catalog) error {
+	if g.isUncommitted() {
+		if err := s.restoreCatalog(g); err != nil {
+			return err
+		}
+		if err := s.disk.linkKeptCatalog(); err != nil {
+			return err
+		}
+	}
+	err := s.disk.writeCatalog(next)
+	g.hasUnknownCatalog.Store(err != nil)
+	if err == nil && g.isUncommitted() {
+		_ = s.disk.removeAll(s.disk.getPath(keptCatalogName)) // Otherwise the next start removes it.
+	}
+	return err
+}
+
 // replaceCatalog makes next durable, publishes it with its opened base, and removes
 // the files that it made obsolete. The caller holds filesMutex.
 func (s *Store) replaceCatalog(g *generation, next catalog, nextBase *base) error {
-	err := s.disk.writeCatalog(next)
-	g.hasUnknownCatalog.Store(err != nil)
-	if err != nil {
+	if err := s.commitCatalog(g, next); err != nil {
 		return err
 	}
 	g.liveChunks.Store(new(listChunks(next.checkpoints...)))
@@ -177,12 +192,17 @@ func (s *Store) replaceCatalog(g *generation, next catalog, nextBase *base) erro
 	return s.disk.removeUnlistedFiles(next)
 }
 
-// restoreCatalog ensures that the catalog on disk is that of g. The caller holds filesMutex.
-func (s *Store) restoreCatalog(g *generation) error {
-	if !g.hasUnknownCatalog.Load() {
+// restoreCatalog ensures that the catalog on disk is that of g, or of the kept generation while g is
+// uncommitted. The caller holds filesMutex.
+func (s *Store) restoreCatalog(g *generation) (err error) {
+	switch {
+	case !g.hasUnknownCatalog.Load():
 		return nil
+	case g.isUncommitted():
+		err = s.disk.restoreKeptCatalog()
+	default:
+		err = s.disk.writeCatalog(g.catalog)
 	}
-	err := s.disk.writeCatalog(g.catalog)
 	g.hasUnknownCatalog.Store(err != nil)
 	return err
 }

@@ -17,6 +17,8 @@ const (
 	generationPrefix = "generation-"
 	installName      = "install"
 	replayName       = "replay"
+	// keptCatalogName is a temporary file; see linkKeptCatalog and removeObsoleteFiles.
+	keptCatalogName = "." + catalogName + ".kept"
 	// These are directories of a generation.
 	chunksName, manifestsName, logName = "chunks", "manifests", "log"
 
@@ -63,6 +65,10 @@ func (d disk) runWrite(write func() error) error {
 // writeFile replaces path atomically and durably.
 func (d disk) writeFile(path string, data []byte) error {
 	return d.runWrite(func() error { return fsutil.WriteFileAtomic(path, data, 0o600) })
+}
+
+func (d disk) syncRoot() error {
+	return d.runWrite(func() error { return fsutil.SyncDirectory(d.root) })
 }
 
 // writeChunk stores data, which has hash, and starts writing it to the disk. A catalog may

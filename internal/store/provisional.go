@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"syscall"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -40,6 +41,9 @@ func (s *Store) resumeKeptGeneration(ctx context.Context, provisional *generatio
 	if s.generation.Load() != provisional || !provisional.isUncommitted() {
 		return nil
 	}
+	if err := s.removeNextGeneration(provisional); err != nil { // The catalog may name a failed attempt.
+		return err
+	}
 	kept, err := s.readKeptCatalog()
 	if err != nil {
 		return err
@@ -48,7 +52,8 @@ func (s *Store) resumeKeptGeneration(ctx context.Context, provisional *generatio
 	if err != nil {
 		return err
 	}
-	err = s.rebuildGeneration(ctx, kept.getNewestCheckpoint(), s.disk.getChunkDirectory(kept.number), log)
+	resumed := catalog{checkpoints: []*Manifest{kept.getNewestCheckpoint()}}
+	err = s.replaceGeneration(ctx, resumed, s.disk.getChunkDirectory(kept.number), log)
 	if err == nil {
 		s.options.Logger.Info("the kept files of the store are readable again", "index", s.Head().Index)
 	}
@@ -63,10 +68,32 @@ func (s *Store) readKeptCatalog() (kept catalog, err error) {
 	} else if err == nil {
 		kept, err = s.disk.readCatalog(payload)
 	}
-	if err != nil {
-		if kept, _ = s.disk.inferCatalog(); kept.checkpoints == nil {
-			return kept, err
+	if isDamage(err) {
+		if kept, _ = s.disk.inferCatalog(); kept.checkpoints != nil {
+			return kept, nil
 		}
 	}
-	return kept, nil
+	return kept, err
+}
+
+// linkKeptCatalog gives the catalog a second name, which works even if the file is unreadable.
+func (d disk) linkKeptCatalog() error {
+	keptPath := d.getPath(keptCatalogName)
+	if err := d.removeAll(keptPath); err != nil {
+		return err
+	}
+	err := d.runWrite(func() error { return os.Link(d.getPath(catalogName), keptPath) })
+	if errors.Is(err, fs.ErrNotExist) {
+		return d.writeFile(keptPath, nil) // Recovery treats an empty catalog as a missing one.
+	}
+	return err
+}
+
+// restoreKeptCatalog durably restores the catalog that linkKeptCatalog has linked.
+func (d disk) restoreKeptCatalog() error {
+	err := d.runWrite(func() error { return os.Rename(d.getPath(keptCatalogName), d.getPath(catalogName)) })
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // An earlier call may have failed after the rename.
+		return err
+	}
+	return d.syncRoot()
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/blocklog"
 )
 
@@ -18,11 +19,19 @@ import (
 func (s *Store) rebuildGeneration(
 	ctx context.Context, manifest *Manifest, chunkDirectory string, source BlockSource,
 ) error {
+	// A generation without a checkpoint may be behind the kept one, so it cannot replace that.
+	isProvisional := s.IsProvisional() && manifest.Position == block.Origin
+	return s.replaceGeneration(ctx, catalog{checkpoints: []*Manifest{manifest}, isProvisional: isProvisional},
+		chunkDirectory, source)
+}
+
+// replaceGeneration is rebuildGeneration for the only checkpoint of files. It assigns files.number.
+func (s *Store) replaceGeneration(ctx context.Context, files catalog, chunkDirectory string, source BlockSource) error {
 	current := s.generation.Load()
 	if err := s.removeNextGeneration(current); err != nil {
 		return err
 	}
-	files := catalog{number: current.number + 1, checkpoints: []*Manifest{manifest}}
+	files.number = current.number + 1
 	next, err := s.prepareGeneration(files, chunkDirectory)
 	if err == nil {
 		if err = s.switchGeneration(ctx, next, source); err != nil {
@@ -32,7 +41,12 @@ func (s *Store) rebuildGeneration(
 	if err != nil {
 		return errors.Join(err, s.removeNextGeneration(current))
 	}
-	if err := s.disk.removeGenerationsBefore(files.number); err != nil {
+	if files.isProvisional {
+		err = s.disk.removeAll(s.disk.getGenerationPath(current.number, ""))
+	} else {
+		err = s.disk.removeGenerationsBefore(files.number)
+	}
+	if err != nil {
 		s.options.Logger.Warn("the replaced generation stays on disk until the next start", "error", err)
 	}
 	s.history.expireViews(time.Now().Add(retainedViewMaxAge))
@@ -53,6 +67,9 @@ func (s *Store) removeNextGeneration(current *generation) error {
 }
 
 func (s *Store) prepareGeneration(files catalog, chunkDirectory string) (*generation, error) {
+	if files.isProvisional { // With a manifest, inferCatalog would count it.
+		return s.openGeneration(files)
+	}
 	target := s.disk.getChunkDirectory(files.number)
 	err := s.disk.makeDirectory(target)
 	if err != nil {
@@ -99,8 +116,11 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 			return fmt.Errorf("block %d of history %d is not available: %w", next.head.Sequence+1, next.head.History,
 				ErrGap)
 		}
-		if err := s.disk.writeCatalog(next.catalog); err != nil {
-			current.hasUnknownCatalog.Store(true)
+		if next.isProvisional {
+			if !current.isUncommitted() || current.hasUnknownCatalog.Load() {
+				return fmt.Errorf("provisional generation %d has written a catalog during the switch", current.number)
+			}
+		} else if err := s.commitCatalog(current, next.catalog); err != nil {
 			return err
 		}
 		next.publishView()
@@ -112,7 +132,8 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 	})
 }
 
-// rollForward durably applies every block that source, or the log of current, can add.
+// rollForward durably applies every block that source, or the log of current, can add. It fails if an I/O
+// error has stopped it: the caller removes the sources, which may hold the only copy of the remaining blocks.
 func (g *generation) rollForward(ctx context.Context, current *generation, source BlockSource) error {
 	var sources []BlockSource
 	if source != nil {
@@ -122,13 +143,14 @@ func (g *generation) rollForward(ctx context.Context, current *generation, sourc
 		sources = append(sources, current.log)
 	}
 	var ioError error
+	var ioErrorPosition block.Position
 	for hasAdvanced := true; hasAdvanced; {
 		hasAdvanced = false
 		for i, candidate := range sources {
 			start := g.head
 			err := g.replayBlocks(ctx, candidate, math.MaxUint64)
 			if errors.Is(err, syscall.EIO) {
-				ioError = err
+				ioError, ioErrorPosition = err, g.head
 			} else if err != nil && !errors.Is(err, ErrCompacted) && !errors.Is(err, blocklog.ErrCorrupt) {
 				return err
 			}
@@ -136,7 +158,7 @@ func (g *generation) rollForward(ctx context.Context, current *generation, sourc
 			hasAdvanced = i > 0 && g.head != start
 		}
 	}
-	if ioError != nil && g.head.Compare(current.view.Load().position) < 0 {
+	if ioError != nil && (g.head == ioErrorPosition || g.head.Compare(current.view.Load().position) < 0) {
 		return fmt.Errorf("%w: %w", ErrGap, ioError) // Otherwise another source has supplied the unreadable block.
 	}
 	return errors.Join(g.log.Sync(), g.readHealth.getError())
