@@ -314,6 +314,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [slow-uploads-fill-budget](bug-slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others
 - [small-versioned-deletes-bypass-admission](bug-small-versioned-deletes-bypass-admission.md): Small deletes of large versioned values made a site stale
 - [starved-leaf-pulls-too-little](bug-starved-leaf-pulls-too-little.md): A leaf on a starved host fell more than 3 s behind
+- [stat-error-at-start-exits-with-file-exists](bug-stat-error-at-start-exits-with-file-exists.md): Two failed stat calls made a starting node exit with "file exists"
+- [stat-error-at-start-stops-voter](bug-stat-error-at-start-stops-voter.md): One failed stat at a voter's start stopped it voting until a restart
 - [status-says-writes-work-at-blocked-site](bug-status-says-writes-work-at-blocked-site.md): `status` said that writes work at a site where each one failed
 - [stolen-keys](bug-stolen-keys.md): Two powers of a stolen key
 - [template-changes-stored-text](bug-template-changes-stored-text.md): Templates rendered wrong text, and let a value be HAProxy syntax
@@ -325,6 +327,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [two-imports-expire-guarded-feed](bug-two-imports-expire-guarded-feed.md): Two writes with a `ttl` emptied a guarded feed
 - [two-rejoins-shrink-quorum](bug-two-rejoins-shrink-quorum.md): Two rejoins at once could shrink five voters to three
 - [unguarded-read-of-truncated-chunk](bug-unguarded-read-of-truncated-chunk.md): A truncated chunk crashed a node during verify
+- [unreadable-manifest-drops-log](bug-unreadable-manifest-drops-log.md): A transient error on a manifest, or in a migration, was taken for lasting damage
 - [unreserved-responses](bug-unreserved-responses.md): Large HTTP responses were outside the memory budget
 - [unsent-body](bug-unsent-body.md): A body that was never sent held its connection for good
 - [uplink-collapse-makes-relay-stale](bug-uplink-collapse-makes-relay-stale.md): A relay went stale when its uplink collapsed into a deep queue

@@ -198,7 +198,10 @@ func (f *stoppedVoterFlags) loadNodeConfig() (config node.Config, err error) {
 	if err != nil {
 		return config, newExitError(exitUsage, "%w", err)
 	}
-	return config, checkOwner(config.DataDirectory, filepath.Dir(config.GetWitnessPath()))
+	if config.WitnessPath, err = config.GetWitnessPath(); err != nil {
+		return config, err
+	}
+	return config, checkOwner(config.DataDirectory, filepath.Dir(config.WitnessPath))
 }
 
 // checkOwner keeps root from creating files in the directories of another user's node.

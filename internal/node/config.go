@@ -66,6 +66,5 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.LogRetention = cmp.Or(c.LogRetention, DefaultLogRetention)
-	c.WitnessPath = c.GetWitnessPath()
 	return c
 }

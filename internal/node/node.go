@@ -90,6 +90,11 @@ type Node struct {
 // Open loads the node's state and binds its peer ports. The caller must then
 // call Run, which releases them.
 func Open(config Config) (*Node, error) {
+	if config.Role == peer.Voter {
+		if err := config.resolveWitnessPath(); err != nil {
+			return nil, err
+		}
+	}
 	n := &Node{config: config.withDefaults(), startTime: time.Now()}
 	for _, openPart := range []func() error{
 		n.loadIdentity, n.claimDataDirectory, n.openStore, n.openApplier, n.openRoster, n.openReplication,

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/consensus"
@@ -26,29 +27,43 @@ const (
 // DataDirectory-witness if that exists, as the package arranges, and otherwise in
 // BundleDirectory. The voter does not create that directory, because beside a mounted
 // volume it would not outlive the container.
-func (c Config) GetWitnessPath() string {
+func (c Config) GetWitnessPath() (string, error) {
 	if c.WitnessPath != "" {
-		return c.WitnessPath
+		return c.WitnessPath, nil
 	}
 	dataDirectory, err := filepath.Abs(c.DataDirectory)
 	if err == nil {
 		_, err = os.Stat(dataDirectory + witnessDirectorySuffix)
 	}
-	if err != nil {
-		return filepath.Join(c.BundleDirectory, WitnessFileName)
+	switch {
+	case err == nil:
+		return filepath.Join(dataDirectory+witnessDirectorySuffix, WitnessFileName), nil
+	case errors.Is(err, os.ErrNotExist), errors.Is(err, os.ErrPermission), errors.Is(err, syscall.ENAMETOOLONG):
+		return filepath.Join(c.BundleDirectory, WitnessFileName), nil
+	default:
+		return "", fmt.Errorf("find the witness directory: %w", err)
 	}
-	return filepath.Join(dataDirectory+witnessDirectorySuffix, WitnessFileName)
 }
 
+// resolveWitnessPath sets WitnessPath, so that the lock and every later access use the same file.
+func (c *Config) resolveWitnessPath() (err error) {
+	c.WitnessPath, err = c.GetWitnessPath()
+	return err
+}
+
+// buildConsensusPaths must follow resolveWitnessPath.
 func (c Config) buildConsensusPaths() consensus.Paths {
 	return consensus.Paths{
-		Directory: filepath.Join(c.DataDirectory, RaftDirectoryName), Witness: c.GetWitnessPath(),
+		Directory: filepath.Join(c.DataDirectory, RaftDirectoryName), Witness: c.WitnessPath,
 		InitialWitness: filepath.Join(c.BundleDirectory, InitialWitnessFileName),
 	}
 }
 
 // Vouch lets a stopped voter vote again with the disk that it has.
 func Vouch(config Config) error {
+	if err := config.resolveWitnessPath(); err != nil {
+		return err
+	}
 	lock, err := LockWitness(config)
 	if err != nil {
 		return err
@@ -60,7 +75,10 @@ func Vouch(config Config) error {
 // LockWitness keeps every other process from using the voter's witness, whatever its data
 // directory, until the result is closed. The witness itself is replaced, so it cannot hold the lock.
 func LockWitness(config Config) (io.Closer, error) {
-	path := config.GetWitnessPath()
+	path, err := config.GetWitnessPath()
+	if err != nil {
+		return nil, err
+	}
 	if err := fsutil.CreateDirectory(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
@@ -69,17 +87,26 @@ func LockWitness(config Config) (io.Closer, error) {
 
 // ReadProgress returns how far the witness of a stopped voter shows that it has come.
 func ReadProgress(config Config) (consensus.Progress, error) {
+	if err := config.resolveWitnessPath(); err != nil {
+		return consensus.Progress{}, err
+	}
 	return consensus.ReadProgress(config.buildConsensusPaths())
 }
 
 // PermitFounding lets a stopped voter form a cluster while its store is at genesis. It
 // replaces the voter's witness.
 func PermitFounding(config Config, genesis block.Position) error {
+	if err := config.resolveWitnessPath(); err != nil {
+		return err
+	}
 	return consensus.PrepareBootstrap(config.buildConsensusPaths(), genesis)
 }
 
 // Found is PermitFounding for a voter that has never been part of a cluster. It refuses any other.
 func Found(config Config) (err error) {
+	if err := config.resolveWitnessPath(); err != nil {
+		return err
+	}
 	n := &Node{config: config}
 	defer func() { err = errors.Join(err, n.closeParts()) }()
 	if err := n.loadIdentity(); err != nil {
@@ -100,7 +127,7 @@ func Found(config Config) (err error) {
 		return err
 	} else if hasState {
 		return fmt.Errorf("data directory %s or witness %s shows that this voter was part of a cluster; start it to "+
-			"let it rejoin, or run `epilog restore`", config.DataDirectory, config.GetWitnessPath())
+			"let it rejoin, or run `epilog restore`", config.DataDirectory, config.WitnessPath)
 	}
 	return PermitFounding(config, block.Origin)
 }

@@ -26,6 +26,9 @@ type catalog struct {
 	// isProvisional marks a generation that started empty beside unreadable ones. The catalog
 	// file names it only from its first checkpoint, so until then the store keeps trying those.
 	isProvisional bool
+	// manifestReadError is the I/O error for which recovery has skipped a manifest. That may be the newest
+	// one and intact, so nothing is removed unless the log continues from the base to its own end.
+	manifestReadError error
 }
 
 func (c *catalog) getNewestCheckpoint() *Manifest { return c.checkpoints[len(c.checkpoints)-1] }
@@ -117,27 +120,29 @@ func (d disk) readCatalog(reader *wire.Reader) (catalog, error) {
 	if err := reader.Finish(); err != nil {
 		return files, fmt.Errorf("decode catalog: %w: %w", ErrCorrupt, err)
 	}
-	var err error
-	files.checkpoints, err = d.readManifests(files.number, hashes)
-	return files, err
+	return d.readManifests(files, hashes)
 }
 
-// readManifests returns at least one manifest, oldest first. It skips a damaged one:
+// readManifests adds at least one manifest to files, oldest first. It skips a damaged one:
 // the log reaches back to the oldest checkpoint, so any of them can be the base.
-func (d disk) readManifests(generation uint64, hashes []block.Hash) (manifests []*Manifest, err error) {
+func (d disk) readManifests(files catalog, hashes []block.Hash) (catalog, error) {
+	var manifests []*Manifest
 	damage := ErrCorrupt
 	for _, hash := range hashes {
-		if manifest, err := d.readManifest(generation, hash); err == nil {
+		if manifest, err := d.readManifest(files.number, hash); err == nil {
 			manifests = append(manifests, manifest)
 		} else if damage = err; !isDamage(err) {
-			return nil, err
+			return files, err
+		} else if isReadFailure(err) {
+			files.manifestReadError = err
 		}
 	}
 	if len(manifests) == 0 {
-		return nil, fmt.Errorf("none of %d manifests is intact: %w", len(hashes), damage)
+		return files, fmt.Errorf("none of %d manifests is intact: %w", len(hashes), damage)
 	}
 	slices.SortFunc(manifests, func(a, b *Manifest) int { return a.Position.Compare(b.Position) })
-	return manifests, nil
+	files.checkpoints = manifests
+	return files, nil
 }
 
 // changeFiles calls change while holding filesMutex, unless g was closed.

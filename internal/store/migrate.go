@@ -17,9 +17,10 @@ import (
 var errVoterMigration = errors.New("migrate the store")
 
 // isUnmigratedVoter reports whether this is a voter whose generation has the layout of format 1, without manifests.
+// After an I/O error, it may have.
 func (s *Store) isUnmigratedVoter(generation uint64) bool {
 	_, err := os.Stat(s.disk.getGenerationPath(generation, manifestsName))
-	return s.options.Voter && errors.Is(err, os.ErrNotExist)
+	return s.options.Voter && err != nil
 }
 
 // migrateStore converts a store of format 1, whose catalog is in reader, and keeps its log.
@@ -41,7 +42,7 @@ func (s *Store) migrateStore(reader *wire.Reader) (catalog, error) {
 	err = errors.Join(s.disk.removeAll(s.disk.getGenerationPath(old.Generation, "delta")),
 		s.disk.removeAll(s.disk.getPath(installName)), s.disk.makeDirectory(s.disk.getChunkDirectory(old.Generation)))
 	if err != nil {
-		return catalog{}, err
+		return catalog{}, s.wrapMigrationError(err)
 	}
 	manifest, err := s.convertChunks(old)
 	if err == nil && old.Oldest != old.Newest {
@@ -54,13 +55,22 @@ func (s *Store) migrateStore(reader *wire.Reader) (catalog, error) {
 			errVoterMigration, err)
 	}
 	if err != nil {
-		return catalog{}, fmt.Errorf("migrate the store: %w", err)
+		return catalog{}, s.wrapMigrationError(err)
 	}
 	files, err := s.disk.writeFirstCatalog(old.Generation, manifest)
-	if err == nil {
-		s.options.Logger.Info("migrated the store", "bytes", manifest.Size(), "duration", time.Since(startedAt))
+	if err != nil {
+		return files, s.wrapMigrationError(err)
 	}
-	return files, err
+	s.options.Logger.Info("migrated the store", "bytes", manifest.Size(), "duration", time.Since(startedAt))
+	return files, nil
+}
+
+// wrapMigrationError makes err fail a voter's start: a provisional store cannot resume files of format 1.
+func (s *Store) wrapMigrationError(err error) error {
+	if s.options.Voter {
+		return fmt.Errorf("%w: %w", errVoterMigration, err)
+	}
+	return fmt.Errorf("migrate the store: %w", err)
 }
 
 // convertChunks writes the items of every old range in the current format.

@@ -149,6 +149,9 @@ func (g *generation) rollForward(ctx context.Context, current *generation, sourc
 		for i, candidate := range sources {
 			start := g.head
 			err := g.replayBlocks(ctx, candidate, math.MaxUint64)
+			if err != nil && g.manifestReadError != nil {
+				return errors.Join(g.manifestReadError, err)
+			}
 			if errors.Is(err, syscall.EIO) {
 				ioError, ioErrorPosition = err, g.head
 			} else if err != nil && !errors.Is(err, ErrCompacted) && !errors.Is(err, blocklog.ErrCorrupt) {

@@ -48,6 +48,11 @@ func (s *Store) loadGeneration(files catalog) (*generation, error) {
 	if err != nil {
 		return nil, err
 	}
+	if files.manifestReadError != nil {
+		if err := g.replayBlocks(context.Background(), g.log, math.MaxUint64); err != nil {
+			return nil, errors.Join(files.manifestReadError, err, g.close())
+		}
+	}
 	// A crash may have come between the catalog's rename and the sync of its directory.
 	if err = fsutil.SyncDirectory(s.disk.root); err == nil && !files.isProvisional {
 		err = errors.Join(s.disk.removeObsoleteFiles(files.number), s.disk.removeUnlistedFiles(files))
@@ -114,7 +119,7 @@ func (d disk) inferCatalog() (files catalog, err error) {
 	}
 	files.number = slices.Max(slices.Collect(maps.Keys(generations)))
 	if len(generations) == 1 {
-		files.checkpoints, _ = d.readManifests(files.number, generations[files.number])
+		files, _ = d.readManifests(files, generations[files.number])
 	}
 	return files, nil
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -179,4 +180,50 @@ func TestUnreadableLogIsAGapForASnapshot(t *testing.T) {
 	}
 	requireNoError(t, err)
 	checkHead(t, s, m)
+}
+
+// Only a start can migrate, so a provisional store would never resume these files.
+func TestFailedMigrationAsksForAnotherStart(t *testing.T) {
+	fixture := loadFormat1Fixture(t)
+	for name, isFailed := range map[string]func(powerloss.Call) bool{
+		"removal": func(call powerloss.Call) bool {
+			return call.Name == "unlink" && !strings.Contains(call.Path, generationPrefix)
+		},
+		"manifest write": func(call powerloss.Call) bool {
+			return call.Name == "write" && strings.Contains(call.Path, "/"+manifestsName+"/")
+		},
+		"catalog read and stat": func(call powerloss.Call) bool {
+			return strings.HasSuffix(call.Path, catalogName) ||
+				strings.HasSuffix(call.Path, generationPrefix+"1/"+manifestsName)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := fixture.extractStore(t, "voter", t.TempDir())
+			var err error
+			powerloss.InjectErrors(t, func() { _, err = Open(options) },
+				func(call powerloss.Call, _ func() []string) syscall.Errno {
+					if isFailed(call) {
+						return syscall.EIO
+					}
+					return 0
+				})
+			requireEqual(t, "Open returns EIO", errors.Is(err, syscall.EIO), true)
+			fixture.checkItems(t, "voter", openStore(t, options))
+		})
+	}
+}
+
+// A damaged block before the newest checkpoint is harmless, unless recovery starts from an older one.
+func TestUnreadableManifestStaysIfTheLogCannotReplaceIt(t *testing.T) {
+	t.Parallel()
+	m, s := newModel(3), openStore(t, Options{Directory: t.TempDir(), Retention: 1000 * time.Hour})
+	checkpoint := addCertifiedCheckpoint(t, s, m, 10)
+	log := s.generation.Load().log
+	requireNoError(t, errors.Join(log.Reset(), log.Append(m.blocks[len(m.blocks)-1]))) // As after such damage.
+	restore := damageFiles(t, s.options.Directory, "*/manifests/"+checkpoint.Manifest.Hash().String(),
+		damageByName["unreadable"])
+	s = reopenStore(t, s)
+	runScrubSteps(t, &scrubber{store: s})
+	restore()
+	checkKeptGeneration(t, s, m)
 }

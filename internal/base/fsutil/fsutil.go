@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
@@ -39,7 +40,25 @@ func CreateDirectory(path string) error {
 	if err := CreateDirectory(parent); err != nil {
 		return err
 	}
-	return errors.Join(os.MkdirAll(path, 0o700), SyncDirectory(parent))
+	return errors.Join(CreateUnsyncedDirectory(path), SyncDirectory(parent))
+}
+
+// CreateUnsyncedDirectory is CreateDirectory for a directory that a power loss may remove.
+func CreateUnsyncedDirectory(path string) error {
+	// os.MkdirAll would report a failed stat of an existing directory as EEXIST.
+	err := os.Mkdir(path, 0o700)
+	if parent := filepath.Dir(strings.TrimRight(path, "/")); errors.Is(err, os.ErrNotExist) && parent != path {
+		if err = CreateUnsyncedDirectory(parent); err != nil {
+			return err
+		}
+		err = os.Mkdir(path, 0o700)
+	}
+	if errors.Is(err, os.ErrExist) {
+		if status, err := os.Stat(path); err != nil || status.IsDir() {
+			return err
+		}
+	}
+	return err
 }
 
 // MeasureFreeSpace returns the bytes that an unprivileged user may still write to the file system of path.

@@ -43,6 +43,9 @@ func (p *Plan) Apply(input io.Reader, config node.Config, overwrite bool) (resul
 		return result, err
 	}
 	defer lock.Close()
+	if config.WitnessPath, err = config.GetWitnessPath(); err != nil {
+		return result, err
+	}
 	witnessLock, err := node.LockWitness(config)
 	if err != nil {
 		return result, err
@@ -54,7 +57,7 @@ func (p *Plan) Apply(input io.Reader, config node.Config, overwrite bool) (resul
 	}
 	if reached, err := node.ReadProgress(config); err != nil {
 		return result, err
-	} else if err := p.checkStartsBeyond(reached.History, reached.Index, config.GetWitnessPath()); err != nil {
+	} else if err := p.checkStartsBeyond(reached.History, reached.Index, config.WitnessPath); err != nil {
 		return result, err
 	}
 	stagingDirectory := filepath.Join(config.DataDirectory, stagingDirectoryName)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/blocklog"
 )
@@ -48,7 +49,7 @@ type spoolState struct {
 
 // openSpool keeps the readable segments of the highest history and removes the rest.
 func openSpool(directory string, maxSize int64) (*spool, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := fsutil.CreateUnsyncedDirectory(directory); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(directory)
@@ -114,7 +115,7 @@ func (s *spool) addBlock(added *block.Block) (err error) {
 			return err
 		}
 	}
-	if err := os.MkdirAll(s.directory, 0o700); err != nil {
+	if err := fsutil.CreateUnsyncedDirectory(s.directory); err != nil {
 		return err
 	}
 	created := &spoolSegment{span: block.Span{First: added.Sequence, Last: added.Sequence}}
