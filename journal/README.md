@@ -264,6 +264,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [pruning-rollback-does-not-ask](bug-pruning-rollback-does-not-ask.md): `rollback --prune` emptied a rule set without asking
 - [publication-deletes-concurrent-blocks](bug-publication-deletes-concurrent-blocks.md): `apply` and `rollback` deleted temporary blocks that arrived while they ran
 - [raft-directory-sync-panics](bug-raft-directory-sync-panics.md): One failed sync of the Raft directory crashed a voter
+- [raft-log-open-error-counts-as-damage](bug-raft-log-open-error-counts-as-damage.md): A lack of file descriptors at a start counted as damage to the Raft log
 - [range-deletes-refuse-other-writes](bug-range-deletes-refuse-other-writes.md): Staged range deletes made the leader refuse other tokens' puts
 - [rated-load-in-batches-refused](bug-rated-load-in-batches-refused.md): The rated load was refused when it came in large transactions
 - [readded-voter-refused-by-outdated-node](bug-readded-voter-refused-by-outdated-node.md): A node that missed the return of a removed voter refused it for good

@@ -102,7 +102,7 @@ func (d *disk) readState(paths Paths) (state DiskState, err error) {
 		return state, err
 	}
 	state.Log, err = d.readLog()
-	if errors.Is(err, errUnsupportedVersion) || errors.Is(err, fs.ErrPermission) {
+	if errors.Is(err, errUnsupportedVersion) || errors.Is(err, fs.ErrPermission) || fsutil.IsUnavailable(err) {
 		return state, err
 	} else if err != nil {
 		state.Damage = fmt.Errorf("the Raft log is damaged: %w", err)

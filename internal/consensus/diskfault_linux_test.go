@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
 )
 
@@ -37,4 +38,32 @@ func TestRewriteSurvivesEachFailedCall(t *testing.T) {
 		}
 	}
 	d.assertRecoversLog()
+}
+
+func TestFailedCallLeavesTheLogToBeReadAgain(t *testing.T) {
+	d := createTestDisk(t)
+	requireNoError(t, d.Close())
+	for errno, failsOpen := range map[syscall.Errno]bool{
+		syscall.ENFILE: true, syscall.EMFILE: true, syscall.ENOMEM: true, syscall.EIO: false, syscall.EUCLEAN: false,
+	} {
+		for _, suffix := range []string{snapshotFileName, ".wal"} {
+			var opened *disk
+			var state DiskState
+			var err error
+			powerloss.InjectErrors(t, func() { opened, state, err = openDisk(d.getPaths()) },
+				func(call powerloss.Call, _ func() []string) syscall.Errno {
+					if strings.HasSuffix(call.Path, suffix) {
+						return errno
+					}
+					return 0
+				})
+			if err == nil {
+				requireNoError(t, opened.Close())
+			}
+			if fsutil.IsTransient(err) != failsOpen || isFailedCall(state.Damage) == failsOpen {
+				t.Errorf("%v on %s: error %v and damage %v, expected failsOpen = %t", errno, suffix, err, state.Damage,
+					failsOpen)
+			}
+		}
+	}
 }

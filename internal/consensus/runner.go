@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/hulvane/epilog/internal/model/block"
@@ -117,7 +116,7 @@ func NewRunner(config Config) (*Runner, error) {
 		branches:      newWorkQueue[*BranchRequest](),
 		effectsSignal: newSignal(), syncSignal: newSignal(),
 		stopped: make(chan struct{}), failure: make(chan error, 1),
-		isLogUnread: errors.Is(state.Damage, syscall.EIO),
+		isLogUnread: isFailedCall(state.Damage),
 		reads:       map[uint64]*pendingRead{}, store: storeTracker{head: core.startHead},
 	}
 	r.syncStore()

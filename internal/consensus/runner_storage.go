@@ -73,6 +73,12 @@ func (r *Runner) runDisk(ctx context.Context) {
 	}
 }
 
+// isFailedCall reports whether damage is a failed system call, as opposed to invalid content or a missing file.
+func isFailedCall(damage error) bool {
+	errno, found := errors.AsType[syscall.Errno](damage)
+	return found && errno != syscall.ENOENT
+}
+
 // rereadLog repeats a read that failed at the start, until it succeeds or the voter has begun a new
 // log. The error may be transient, and no majority may be left that could admit a new ID.
 func (r *Runner) rereadLog(ctx context.Context) {
@@ -80,7 +86,7 @@ func (r *Runner) rereadLog(ctx context.Context) {
 		state, err := r.disk.readState(r.config.Paths)
 		r.updateCore(func(now time.Duration) {
 			isDone = r.core.recovery.phase != phaseRejoining || len(r.core.pendingWrites) > 0
-			if !isDone && err == nil && !errors.Is(state.Damage, syscall.EIO) {
+			if !isDone && err == nil && !isFailedCall(state.Damage) {
 				r.disk.setState(state)
 				r.core.now, r.core.recovery, isDone = now, recoveryState{startedAt: now}, true
 				r.core.inspectDisk(state)

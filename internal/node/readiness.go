@@ -3,10 +3,8 @@ package node
 import (
 	"context"
 	"encoding/binary"
-	"errors"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
@@ -114,7 +112,7 @@ func (n *Node) saveCaughtUpRecord(completePosition block.Position) error {
 // first replay of the log leaves a state that is consistent but nearly empty.
 func (n *Node) loadCaughtUpRecord() {
 	encoded, err := os.ReadFile(filepath.Join(n.config.DataDirectory, caughtUpFileName))
-	if n.isCaughtUpRecordPending = errors.Is(err, syscall.EIO) || n.store.IsProvisional(); n.isCaughtUpRecordPending {
+	if n.isCaughtUpRecordPending = fsutil.IsTransient(err) || n.store.IsProvisional(); n.isCaughtUpRecordPending {
 		return
 	}
 	reader := wire.NewReader(encoded)

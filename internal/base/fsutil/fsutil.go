@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -78,3 +79,13 @@ func ReadOptionalFile(path string) ([]byte, error) {
 	}
 	return content, err
 }
+
+// IsUnavailable reports whether err is a lack of kernel resources, or a network file system that does not
+// respond. Such an error says nothing about the file.
+func IsUnavailable(err error) bool {
+	errnos := []error{unix.ENFILE, unix.EMFILE, unix.ENOMEM, unix.ESTALE, unix.ETIMEDOUT, unix.ENOTCONN}
+	return slices.ContainsFunc(errnos, func(errno error) bool { return errors.Is(err, errno) })
+}
+
+// IsTransient reports whether the call that returned err may succeed later, with the same files.
+func IsTransient(err error) bool { return errors.Is(err, unix.EIO) || IsUnavailable(err) }

@@ -2,13 +2,12 @@ package server
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/node"
 	"github.com/hulvane/epilog/internal/store"
@@ -21,7 +20,7 @@ func openNode(ctx context.Context, config node.Config, logger *slog.Logger) (*no
 	failures := rate.Sometimes{Interval: 30 * time.Second}
 	for {
 		opened, err := node.Open(config)
-		if !errors.Is(err, syscall.EIO) && !store.IsDiskFull(err) {
+		if !fsutil.IsTransient(err) && !store.IsDiskFull(err) {
 			return opened, err
 		}
 		failures.Do(func() { logger.Error("the node keeps trying to start until its disk works", "error", err) })
