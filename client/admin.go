@@ -20,12 +20,19 @@ func fetchList[T any](ctx context.Context, c *Client, path string, options []Opt
 	return list.Items, err
 }
 
+// newChange returns an administrative call with a request ID, so that a delayed attempt cannot undo a later call.
+func newChange(method, path string, body []byte, options []Option) *call {
+	request := newCall(kindWrite, method, path, body, options...)
+	request.requestID, request.isAdministrative = cmp.Or(request.requestID, requestIDs.GenerateID()), true
+	return request
+}
+
 func newPost(path string, body any, options []Option) *call {
-	return newCall(kindWrite, http.MethodPost, path, apitypes.Marshal(body), options...)
+	return newChange(http.MethodPost, path, apitypes.Marshal(body), options)
 }
 
 func newDelete(path string, options []Option) *call {
-	return newCall(kindWrite, http.MethodDelete, path, nil, options...)
+	return newChange(http.MethodDelete, path, nil, options)
 }
 
 // requireUTF8 refuses texts that JSON would change, so that they would mean other keys.

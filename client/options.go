@@ -75,7 +75,7 @@ func WithMessage(message string) Option {
 	return withParameter("message", message)
 }
 
-// WithRequestID replaces the generated request ID of a Put or Delete, so that a
+// WithRequestID replaces the generated request ID of a Put, a Delete or an administrative change, so that a
 // later call can settle an OutcomeUnknown.
 func WithRequestID(requestID string) Option { return func(c *call) { c.requestID = requestID } }
 

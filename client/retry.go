@@ -61,6 +61,8 @@ type call struct {
 	accept string
 	// isStream exempts the response body from the attempt timeout.
 	isStream bool
+	// isAdministrative marks a change whose ConditionFailed is not recorded under requestID.
+	isAdministrative bool
 	// isProbe marks the status request that finds out whether an endpoint is stale.
 	isProbe bool
 	// receive consumes a successful response. If it fails, the attempt has failed.
@@ -170,7 +172,7 @@ func (c *Client) finishCall(request *call, err error) error {
 	code := errcode.Of(err)
 	// Only a committed result settles an unknown outcome: a refusal says nothing
 	// about an earlier attempt that is still on its way.
-	if request.unknownCause == nil || err == nil || code == ConditionFailed {
+	if request.unknownCause == nil || err == nil || code == ConditionFailed && !request.isAdministrative {
 		return err
 	}
 	message := "the write may still commit: " + errcode.From(request.unknownCause).Message
@@ -179,7 +181,7 @@ func (c *Client) finishCall(request *call, err error) error {
 	}
 	if c.isTooLateToResend(request) {
 		message += "; " + errResendTooLate.Error() + ", so read the keys before you repeat the write"
-	} else if request.requestID != "" {
+	} else if request.requestID != "" && !request.isAdministrative {
 		message += fmt.Sprintf("; retry with request ID %q", request.requestID)
 	}
 	return &Error{Code: OutcomeUnknown, Message: message}

@@ -268,6 +268,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [range-deletes-refuse-other-writes](bug-range-deletes-refuse-other-writes.md): Staged range deletes made the leader refuse other tokens' puts
 - [rated-load-in-batches-refused](bug-rated-load-in-batches-refused.md): The rated load was refused when it came in large transactions
 - [readded-voter-refused-by-outdated-node](bug-readded-voter-refused-by-outdated-node.md): A node that missed the return of a removed voter refused it for good
+- [delayed-administrative-request](bug-delayed-administrative-request.md): A resumed node executed an old administrative request, and brought back a revoked token
 - [readded-voter-stays-revoked](bug-readded-voter-stays-revoked.md): A voter that was added again stayed revoked if the leader's clock was ahead
 - [reader-changes-result-of-wait](bug-reader-changes-result-of-wait.md): A read-only token made another team's `--wait` pass
 - [reads-and-writes-share-cells](bug-reads-and-writes-share-cells.md): etcd reads took the memory of writes, and Redis writes that of reads

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hulvane/epilog/internal/base/syncutil"
 	"github.com/hulvane/epilog/internal/consensus"
+	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/peer"
@@ -22,7 +23,7 @@ func (v *voter) ChangeMembers(ctx context.Context, change peer.MemberChange) ([]
 	if change.Action != peer.MemberList {
 		ctx, cancel := context.WithTimeout(ctx, memberChangeTimeout)
 		defer cancel()
-		if err := v.applyMemberChange(ctx, change); err != nil {
+		if err := v.applyMemberChangeOnce(ctx, change); err != nil {
 			return nil, v.classifyError(err)
 		}
 		if change.Action != peer.MemberTransfer && !v.waitForVoterRecord(ctx) {
@@ -39,6 +40,29 @@ func (v *voter) ChangeMembers(ctx context.Context, change peer.MemberChange) ([]
 		}
 	}
 	return members, nil
+}
+
+// applyMemberChangeOnce skips a change whose RequestID is recorded, and otherwise records it after the change.
+func (v *voter) applyMemberChangeOnce(ctx context.Context, change peer.MemberChange) error {
+	if change.RequestID == "" {
+		return v.applyMemberChange(ctx, change)
+	}
+	view := v.store.Acquire()
+	token, _ := system.Authenticate(view, change.Token) // Both Write and applyMemberChange refuse an invalid token.
+	view.Release()
+	record := &txn.Request{Token: change.Token, ID: change.RequestID, ChangeDigest: change.ChangeDigest}
+	if _, isRecorded := v.store.FindRequest(block.BuildRequestKey(token.Name, change.RequestID)); isRecorded {
+		_, err := v.Write(ctx, record) // It fails if the ID is that of a different request.
+		return err
+	}
+	if err := v.applyMemberChange(ctx, change); err != nil || change.Action == peer.MemberTransfer {
+		return err
+	}
+	if _, err := v.Write(ctx, record); err != nil {
+		return errcode.New(errcode.OutcomeUnknown,
+			"the voters have changed, but the request ID is not recorded (%v); repeat the request", err)
+	}
+	return nil
 }
 
 func (v *voter) applyMemberChange(ctx context.Context, change peer.MemberChange) error {

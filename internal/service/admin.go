@@ -33,7 +33,8 @@ func planOps(ops ...kv.Op) planFunc {
 }
 
 // updateTable commits the result of plan, provided that table is still as plan
-// saw it. Plans describe a target state, so repeating an update is harmless.
+// saw it. The request ID of ctx is recorded even if plan has nothing to change, so that
+// a delayed attempt cannot undo a later update.
 func updateTable[T any](
 	ctx context.Context, s *Service, caller *Caller, table system.Table[T], message string, plan planFunc,
 ) (uint64, error) {
@@ -45,11 +46,15 @@ func updateTable[T any](
 			return 0, err
 		}
 		request, index, err := s.planUpdate(table.Range(), plan)
-		if err != nil || len(request.Ops) == 0 {
+		if err != nil {
+			// An earlier attempt may have caused the state that plan refuses.
+			if recorded, _ := s.writeChange(ctx, caller, &txn.Request{IsRetryOnly: true}); recorded.Index != 0 {
+				return recorded.Index, nil
+			}
 			return index, err
 		}
 		request.Message = getMessage(ctx, message)
-		result, err := s.Write(ctx, caller, request)
+		result, err := s.writeChange(ctx, caller, request)
 		if err != nil {
 			return 0, err
 		}
@@ -57,7 +62,7 @@ func updateTable[T any](
 			// The change is committed either way. Waiting lets the caller's next
 			// request to this node see it.
 			_ = s.waitForIndex(ctx, result.Index, DefaultReadTimeout)
-			return result.Index, nil
+			return cmp.Or(result.Index, index), nil
 		}
 	}
 	return 0, errcode.New(errcode.Overloaded, "%s: %d attempts conflicted with concurrent changes", message,
@@ -225,13 +230,21 @@ func (s *Service) ChangeMembers(
 		if err := s.checkVoterReleases(ctx, &change); err != nil {
 			return nil, err
 		}
+		change.RequestID, change.ChangeDigest = identifyChange(ctx)
 		s.recordMemberRequest(ctx, caller, &change)
 		timeout = memberChangeTimeout
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	change.Token = caller.secret
-	return s.leader.ChangeMembers(ctx, change)
+	members, err := s.leader.ChangeMembers(ctx, change)
+	if err == nil && change.Action == peer.MemberTransfer {
+		// The former leader cannot record the request ID. Without the record, a delayed attempt only moves the leader.
+		ctx, cancel := context.WithTimeout(ctx, memberRequestTimeout)
+		defer cancel()
+		_, _ = s.writeChange(ctx, caller, &txn.Request{})
+	}
+	return members, err
 }
 
 // checkVoterReleases refuses to change the members beside a voter that may run the second release, unless

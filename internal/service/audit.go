@@ -3,7 +3,10 @@ package service
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/hulvane/epilog/internal/leader/audit"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -47,6 +50,9 @@ func (s *Service) recordMemberRequest(ctx context.Context, caller *Caller, chang
 		Action: string(change.Action), Name: change.Name,
 		Added: system.Site{Name: change.Member.Name, Address: change.Member.Address},
 	})
-	message := getMessage(ctx, "member "+string(change.Action))
-	_, _ = s.Write(ctx, caller, &txn.Request{Message: message, Ops: []kv.Op{op}})
+	request := &txn.Request{Message: getMessage(ctx, "member "+string(change.Action)), Ops: []kv.Op{op}}
+	if change.RequestID != "" { // That ID itself marks the completed change.
+		request.ID = fmt.Sprintf("audit-%x-%x", xxhash.Sum64String(change.RequestID), change.ChangeDigest)
+	}
+	_, _ = s.Write(ctx, caller, request)
 }

@@ -19,6 +19,7 @@ func (s *Service) RotateToken(
 ) (created apitypes.CreatedToken, err error) {
 	created.Name = name
 	created.Secret, request.SecretHash = chooseSecret(request.SecretHash)
+	ctx = WithArguments(ctx, request.SecretHash) // An attempt with another generated secret is another change.
 	gracePeriod, graceErr := parseLifetime("grace", request.Grace, apitypes.DefaultGracePeriod)
 	lifetime, lifetimeErr := parseLifetime("expires_in", request.ExpiresIn, 0)
 	if err := cmp.Or(graceErr, lifetimeErr); err != nil {

@@ -82,6 +82,7 @@ func (s *Service) CreateToken(
 ) (created apitypes.CreatedToken, err error) {
 	created.Name = request.Name
 	created.Secret, request.SecretHash = chooseSecret(request.SecretHash)
+	ctx = WithArguments(ctx, request.SecretHash) // An attempt with another generated secret is another change.
 	token := system.Token{
 		Name: request.Name, SecretHash: request.SecretHash, Admin: request.Admin, WriteRate: request.WriteRate,
 		ReadPrefixes: request.ReadPrefixes, WritePrefixes: request.WritePrefixes,

@@ -18,7 +18,7 @@ import (
 // changeFunc is a method of service.Service that commits an administrative change.
 type changeFunc[T any] func(*service.Service, context.Context, *service.Caller, T) (uint64, error)
 
-// passMessage gives the parameter message to the administrative change that serve commits.
+// passMessage gives the parameter message and the request ID to the administrative change that serve commits.
 func passMessage(serve func(*exchange) error) func(*exchange) error {
 	return func(x *exchange) error {
 		message := x.query.Get("message")
@@ -26,7 +26,13 @@ func passMessage(serve func(*exchange) error) func(*exchange) error {
 			return errcode.New(errcode.TooLarge, "message has %d bytes, over the limit of %d", len(message),
 				txn.MaxMessageSize)
 		}
-		x.request = x.request.WithContext(service.WithMessage(x.request.Context(), message))
+		requestID := x.request.Header.Get(apitypes.HeaderRequestID)
+		if err := (&txn.Request{ID: requestID}).Validate(); err != nil {
+			return err
+		}
+		ctx := service.WithRequestID(service.WithMessage(x.request.Context(), message), requestID)
+		x.request = x.request.WithContext(
+			service.WithArguments(ctx, x.request.Method, x.request.URL.EscapedPath(), x.request.URL.Query().Encode()))
 		return serve(x)
 	}
 }
@@ -38,6 +44,7 @@ func passBody[T any](serve func(*exchange, T) error) func(*exchange) error {
 		if err != nil {
 			return err
 		}
+		x.request = x.request.WithContext(service.WithArguments(x.request.Context(), body))
 		return serve(x, body)
 	}
 }

@@ -124,7 +124,7 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 	}
 	if evaluation.refusal != nil {
 		result = txn.Result{}
-	} else if len(evaluation.ops) > 0 || request.ID != "" {
+	} else if len(evaluation.ops) > 0 || request.ID != "" && (request.ChangeDigest == 0 || !result.ConditionFailed) {
 		transaction := block.Transaction{
 			Modifies: len(evaluation.ops) > 0, ConditionFailed: evaluation.conditionFailed, Override: request.Override,
 			RequestID: request.ID, IsRequestIDScoped: request.ID != "", RequestDigest: evaluation.submission.digest,

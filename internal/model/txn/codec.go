@@ -59,6 +59,9 @@ func appendIndexes(buffer []byte, indexes []uint64) []byte {
 // Digest fingerprints what the client sent, apart from ID and Token. Digests are stored,
 // so the result for a request must never change.
 func (r *Request) Digest() uint64 {
+	if r.ChangeDigest != 0 {
+		return r.ChangeDigest
+	}
 	var digest xxhash.Digest
 	digest.Reset()
 	buffer := r.appendPreamble(make([]byte, 0, 128), func(buffer []byte, c *Condition) []byte {

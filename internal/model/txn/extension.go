@@ -32,6 +32,11 @@ var extensions = []extension{
 	},
 
 	stepsExtension,
+	{
+		tag: 51, isSet: func(r *Request) bool { return r.ChangeDigest != 0 },
+		appendTo: func(buffer []byte, r *Request) []byte { return wire.AppendUvarints(buffer, r.ChangeDigest) },
+		readInto: func(reader *wire.Reader, r *Request) { r.ChangeDigest = reader.Uvarint() },
+	},
 }
 
 func (r *Request) appendExtensions(buffer []byte, includesDerived bool) []byte {

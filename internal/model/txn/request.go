@@ -49,6 +49,9 @@ type Request struct {
 	// IsRetryOnly asks for the recorded result of ID. Without one the error is NotFound,
 	// and nothing is applied.
 	IsRetryOnly bool
+	// ChangeDigest, unless 0, is the Digest of an administrative change, whose Ops and Conditions a node derives
+	// from its state at each attempt. A false condition is then not recorded under ID.
+	ChangeDigest uint64
 }
 
 // Result is the committed outcome of a Request.

@@ -1,0 +1,53 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/hulvane/epilog/internal/leader/forward"
+	"github.com/hulvane/epilog/internal/model/txn"
+	"github.com/hulvane/epilog/internal/service/apitypes"
+)
+
+type (
+	requestIDKey struct{}
+	argumentsKey struct{}
+)
+
+// WithRequestID returns a context whose administrative change applies at most once under requestID, unless
+// that is empty. WithArguments must describe the change.
+func WithRequestID(ctx context.Context, requestID string) context.Context {
+	return context.WithValue(ctx, requestIDKey{}, requestID)
+}
+
+// WithArguments adds arguments to what every attempt under the request ID of ctx must repeat.
+func WithArguments(ctx context.Context, arguments ...any) context.Context {
+	previous, _ := ctx.Value(argumentsKey{}).([]any)
+	return context.WithValue(ctx, argumentsKey{}, slices.Concat(previous, arguments))
+}
+
+// identifyChange returns the ID and the ChangeDigest for a txn.Request, which are zero if ctx has no request ID.
+func identifyChange(ctx context.Context) (requestID string, digest uint64) {
+	if requestID, _ = ctx.Value(requestIDKey{}).(string); requestID == "" {
+		return "", 0
+	}
+	return requestID, max(1, xxhash.Sum64(apitypes.Marshal(ctx.Value(argumentsKey{}))))
+}
+
+// writeChange is Write under the request ID of ctx. A leader of an earlier release gets request without that ID.
+// Without an ID and without Ops nothing is sent, and the result is zero.
+func (s *Service) writeChange(ctx context.Context, caller *Caller, request *txn.Request) (txn.Result, error) {
+	identified := *request
+	if identified.ID, identified.ChangeDigest = identifyChange(ctx); identified.ID != "" {
+		if result, err := s.Write(ctx, caller, &identified); !errors.Is(err, forward.ErrLeaderOutdated) {
+			return result, err
+		}
+	}
+	if len(request.Ops) == 0 {
+		return txn.Result{}, nil
+	}
+	return s.Write(ctx, caller, request)
+}
