@@ -24,7 +24,7 @@ const (
 	// defaultProbeTimeout allows a TLS handshake across the world with a lost packet.
 	defaultProbeTimeout = 2 * time.Second
 	// The attempt timeout is the backstop for a dead connection to a healthy node.
-	// It exceeds the server's own timeouts, and grows with the request's size.
+	// It exceeds the server's own timeouts, grows with the request's size, and restarts while the response arrives.
 	baseAttemptTimeout = 30 * time.Second
 	minBytesPerSecond  = 256 << 10
 	maxErrorBodySize   = 1 << 20
@@ -49,7 +49,10 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 		time.Duration(len(request.body)/minBytesPerSecond)*time.Second
 	monitorContext, stopMonitor := context.WithCancel(ctx)
 	defer stopMonitor()
-	defer time.AfterFunc(c.probeTimeout, func() { c.monitorAttempt(monitorContext, endpoint, timeout, cancel) }).Stop()
+	body := &monitoredBody{}
+	defer time.AfterFunc(c.probeTimeout, func() {
+		c.monitorAttempt(monitorContext, endpoint, timeout, &body.receivedSize, cancel)
+	}).Stop()
 
 	var unansweredCount atomic.Int32
 	trace := c.traceAttempt(ctx, request, &unansweredCount, cancel)
@@ -69,6 +72,7 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 	response, err := c.transport.RoundTrip(httpRequest)
 	if err == nil {
 		defer response.Body.Close()
+		body.ReadCloser, response.Body = response.Body, body
 		if err = c.checkCluster(request, response); err == nil {
 			err = c.checkResponseFreshness(ctx, position, request, response)
 		}
@@ -175,23 +179,41 @@ func receiveResponse(request *call, response *http.Response) error {
 	return decoded.Error
 }
 
-// monitorAttempt aborts a slow attempt once its endpoint stops answering health
-// checks, or at timeout. A fixed timeout alone would either abort large
-// transactions or fail over late.
+// monitoredBody counts the bytes that are read from a response.
+type monitoredBody struct {
+	io.ReadCloser
+	receivedSize atomic.Int64
+}
+
+func (b *monitoredBody) Read(buffer []byte) (int, error) {
+	size, err := b.ReadCloser.Read(buffer)
+	b.receivedSize.Add(int64(size))
+	return size, err
+}
+
+// monitorAttempt aborts an attempt whose receivedSize does not grow during an unanswered health check, or
+// for timeout. A fixed timeout alone would either abort large transactions or fail over late.
 func (c *Client) monitorAttempt(
-	ctx context.Context, endpoint string, timeout time.Duration, abort context.CancelCauseFunc,
+	ctx context.Context, endpoint string, timeout time.Duration, receivedSize *atomic.Int64,
+	abort context.CancelCauseFunc,
 ) {
-	expired := time.After(timeout)
+	expired, sizeAtRestart := time.After(timeout), int64(0)
 	for {
-		if c.isHung(ctx, endpoint) {
+		size := receivedSize.Load()
+		if size > sizeAtRestart {
+			expired, sizeAtRestart = time.After(timeout), size
+		}
+		if c.isHung(ctx, endpoint) && receivedSize.Load() == size {
 			abort(errEndpointHung)
 			return
 		}
 		select {
 		case <-time.After(c.probeTimeout):
 		case <-expired:
-			abort(errAttemptTimeout)
-			return
+			if receivedSize.Load() == sizeAtRestart {
+				abort(errAttemptTimeout)
+				return
+			}
 		case <-ctx.Done():
 			return
 		}
