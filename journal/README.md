@@ -210,6 +210,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [full-link-withdraws-lag-report](bug-full-link-withdraws-lag-report.md): A site with a full link stopped reporting its lag
 - [full-read-budget-breaks-pages](bug-full-read-budget-breaks-pages.md): A full read budget refused a Redis write, and broke a scan in mid-page
 - [gateway-ignores-require-leader](bug-gateway-ignores-require-leader.md): etcd's JSON gateway ignored require-leader
+- [go-client-aborts-slow-download](bug-go-client-aborts-slow-download.md): The Go client aborted a response that was still arriving
 - [go-client-changes-binary-prefix](bug-go-client-changes-binary-prefix.md): The Go client changed a prefix that is not UTF-8
 - [go-client-hides-lost-index](bug-go-client-hides-lost-index.md): After a restore, the Go client hid a lost index and forgot a valid one
 - [go-client-reads-backward](bug-go-client-reads-backward.md): The Go client read backward after `GetHistory`
@@ -311,6 +312,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [shared-disk-stall-causes-elections](bug-shared-disk-stall-causes-elections.md): A stall of every voter's disk caused elections
 - [shorter-log-confirms-lost-writes](bug-shorter-log-confirms-lost-writes.md): A node far ahead of the cluster's log served lost writes as current
 - [site-that-cannot-send-blames-the-fleet](bug-site-that-cannot-send-blames-the-fleet.md): A site that could not send called every other node unreachable
+- [slow-disks-split-every-vote](bug-slow-disks-split-every-vote.md): While every disk was slow, each election split its votes
 - [slow-link-prevents-election](bug-slow-link-prevents-election.md): With a round trip over 600 ms, no leader ever committed
 - [slow-transaction-expires-early](bug-slow-transaction-expires-early.md): A key of a slow transaction expired early while the clock slewed
 - [slow-uploads-fill-budget](bug-slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others

@@ -39,8 +39,8 @@ type testCluster struct {
 
 	config CoreConfig
 	loss   float64
-	// extraRoundTrip is added to that of every link.
-	extraRoundTrip time.Duration
+	// extraRoundTrip is added to that of every link, and extraSyncTime to every sync.
+	extraRoundTrip, extraSyncTime time.Duration
 	// Each message to or from a voter in slowVoters is delayed by up to slowLinkJitter.
 	slowVoters string
 	// Half of the datagrams to or from a voter in lossyVoters are lost.
@@ -283,7 +283,8 @@ func (c *testCluster) syncDisk(voter *testVoter) {
 		return
 	}
 	voter.isSyncing = true
-	c.scheduleInput(voter, c.drawDuration(4*time.Millisecond), func() { c.completeWrites(voter, count) })
+	syncTime := c.drawDuration(4*time.Millisecond) + c.extraSyncTime
+	c.scheduleInput(voter, syncTime, func() { c.completeWrites(voter, count) })
 }
 
 func (c *testCluster) completeWrites(voter *testVoter, count int) {

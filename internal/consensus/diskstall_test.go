@@ -29,3 +29,16 @@ func TestStallOfEveryDiskCausesNoElection(t *testing.T) {
 		}
 	}
 }
+
+func TestElectionEndsWhileEveryDiskIsSlow(t *testing.T) {
+	for _, syncTime := range []time.Duration{700 * time.Millisecond, 1200 * time.Millisecond} {
+		for seed := range uint64(5) {
+			c := startTestCluster(t, seed)
+			c.extraSyncTime = syncTime
+			c.advanceTime(10 * time.Second)
+			c.crashVoters(c.findLeader().name)
+			c.waitUntil(2*time.Minute, "a leader", func() bool { return c.findLeader() != nil })
+			c.waitForConvergence()
+		}
+	}
+}

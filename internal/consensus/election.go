@@ -78,8 +78,10 @@ func (c *Core) tickElection() {
 		mustSucceed(c.log.node.ForgetLeader())
 		c.observeRole()
 	}
-	timeout += election.jitter + time.Duration(c.computeRank())*campaignStagger
-	timeout += time.Duration(min(max(election.term-election.leaderTerm, 1)-1, maxElectionBackoff)) * electionTimeout
+	// Votes split unless campaigns are further apart than a sync and a round trip, so the jitter grows too.
+	backoff := min(max(election.term-election.leaderTerm, 1)-1, maxElectionBackoff)
+	timeout += time.Duration(backoff)*electionTimeout + time.Duration(1+backoff*backoff)*election.jitter
+	timeout += time.Duration(c.computeRank()) * campaignStagger
 	if !c.isStoreUsable() || c.store.IsImpaired || c.isDegraded() {
 		timeout += impairedCampaignDelay
 	}
