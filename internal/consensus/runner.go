@@ -61,6 +61,8 @@ type Config struct {
 	FindAddresses func(configured []string) []netip.AddrPort
 	// Logger may be nil.
 	Logger *slog.Logger
+	// StoreReadError is the I/O error for which Store has started empty, or nil.
+	StoreReadError error
 }
 
 // Runner runs a Core on a real network and disk. It is safe for concurrent use.
@@ -102,6 +104,9 @@ func NewRunner(config Config) (*Runner, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open Raft directory: %w", err)
 	}
+	if err := checkVouchedFiles(state, config.StoreReadError); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
 	core, err := NewCore(CoreConfig{
 		Name: config.Name, InitialMembers: config.InitialMembers, PreferredRegion: config.PreferredRegion,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: config.Logger,
@@ -121,6 +126,20 @@ func NewRunner(config Config) (*Runner, error) {
 	}
 	r.syncStore()
 	return r, nil
+}
+
+// checkVouchedFiles fails if a read error hides a part of a vouched disk. That part may
+// be the only copy of acknowledged writes, which the new history would replace.
+func checkVouchedFiles(state DiskState, storeReadError error) error {
+	err := storeReadError
+	if isFailedCall(state.Damage) {
+		err = state.Damage
+	}
+	if err == nil || state.Witness.Permission != PermissionVouched {
+		return nil
+	}
+	return fmt.Errorf("read the files of a vouched voter: %w; if the error lasts, move that file out of the data "+
+		"directory, which loses the writes that only this voter holds in it and after it", err)
 }
 
 // Close releases the files of a Runner whose Run was never called.

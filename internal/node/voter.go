@@ -50,6 +50,7 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		Name: v.name, Paths: n.config.buildConsensusPaths(),
 		InitialMembers: convertToMembers(n.peerRegistry.ListFounders()), Endpoint: v.endpoint,
 		Store:           raftStateMachine{n.store, n.applier, n, v},
+		StoreReadError:  n.store.GetStartReadError(),
 		PreferredRegion: n.config.PreferredLeaderRegion,
 		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		FindAddresses:   n.peerRegistry.TrackRaftMembers,

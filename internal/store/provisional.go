@@ -15,8 +15,14 @@ import (
 func (s *Store) buildProvisionalCatalog(keptNumber uint64, damage error) catalog {
 	s.options.Logger.Error("store is damaged; starting empty, and keeping its files until they are readable again "+
 		"or peers have replaced them", "error", damage)
+	if isReadFailure(damage) {
+		s.startReadError = damage
+	}
 	return catalog{number: keptNumber + 1, checkpoints: []*Manifest{{Position: block.Origin}}, isProvisional: true}
 }
+
+// GetStartReadError returns the I/O error for which the store has started empty, or nil.
+func (s *Store) GetStartReadError() error { return s.startReadError }
 
 // isReadFailure reports whether err is an I/O error while reading, which an empty store avoids.
 func isReadFailure(err error) bool {

@@ -90,6 +90,9 @@ type Store struct {
 	history      history
 	leases       checkpointLeases
 
+	// startReadError is constant after Open; see GetStartReadError.
+	startReadError error
+
 	// These wake the tasks of Run.
 	markApplied, baseChanged chan struct{}
 	// needsSpace is set from a write to a full disk until Run drops the history.
