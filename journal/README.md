@@ -178,6 +178,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
 - [cut-off-voter-silences-site-alerts](bug-cut-off-voter-silences-site-alerts.md): A cut-off voter silenced a site's alerts
 - [damaged-staging-reported-as-divergence](bug-damaged-staging-reported-as-divergence.md): A damaged chunk was reported as a divergence
+- [delayed-administrative-request](bug-delayed-administrative-request.md): A resumed node executed an old administrative request
 - [delayed-response-undoes-vouch](bug-delayed-response-undoes-vouch.md): A delayed Raft response undid a vouch
 - [delete-beside-unchanged-replacement](bug-delete-beside-unchanged-replacement.md): A delete beside an unchanged `replace_prefix` was skipped
 - [delete-leaves-other-spelling](bug-delete-leaves-other-spelling.md): `del` of an address left it blocked as a /32
@@ -269,7 +270,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [range-deletes-refuse-other-writes](bug-range-deletes-refuse-other-writes.md): Staged range deletes made the leader refuse other tokens' puts
 - [rated-load-in-batches-refused](bug-rated-load-in-batches-refused.md): The rated load was refused when it came in large transactions
 - [readded-voter-refused-by-outdated-node](bug-readded-voter-refused-by-outdated-node.md): A node that missed the return of a removed voter refused it for good
-- [delayed-administrative-request](bug-delayed-administrative-request.md): A resumed node executed an old administrative request, and brought back a revoked token
 - [readded-voter-stays-revoked](bug-readded-voter-stays-revoked.md): A voter that was added again stayed revoked if the leader's clock was ahead
 - [reader-changes-result-of-wait](bug-reader-changes-result-of-wait.md): A read-only token made another team's `--wait` pass
 - [reads-and-writes-share-cells](bug-reads-and-writes-share-cells.md): etcd reads took the memory of writes, and Redis writes that of reads
@@ -313,6 +313,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [shorter-log-confirms-lost-writes](bug-shorter-log-confirms-lost-writes.md): A node far ahead of the cluster's log served lost writes as current
 - [site-that-cannot-send-blames-the-fleet](bug-site-that-cannot-send-blames-the-fleet.md): A site that could not send called every other node unreachable
 - [slow-disks-split-every-vote](bug-slow-disks-split-every-vote.md): While every disk was slow, each election split its votes
+- [slow-link-blocks-writes-after-restart](bug-slow-link-blocks-writes-after-restart.md): With a round trip over 1 s, a restarted cluster never committed
 - [slow-link-prevents-election](bug-slow-link-prevents-election.md): With a round trip over 600 ms, no leader ever committed
 - [slow-transaction-expires-early](bug-slow-transaction-expires-early.md): A key of a slow transaction expired early while the clock slewed
 - [slow-uploads-fill-budget](bug-slow-uploads-fill-budget.md): One token's slow uploads kept out the writes of all others

@@ -10,9 +10,13 @@ import (
 	"github.com/hulvane/epilog/internal/model/wire"
 )
 
-// clockTolerance is how far two voters' wall clocks may differ and still agree. It
-// also bounds the wait for them, and so the error that a slow response adds.
-const clockTolerance = time.Second
+const (
+	// clockTolerance is how far two voters' wall clocks may differ and still agree. It
+	// also bounds the wait for more of them than a majority.
+	clockTolerance = time.Second
+	// majorityTimeout bounds the wait for a majority. A slow response only makes its clock look earlier.
+	majorityTimeout = 3 * time.Second
+)
 
 // Peer returns the result of EncodeTime, or of AgeTracker.EncodeAge, on another voter.
 type Peer func(context.Context) ([]byte, error)
@@ -26,7 +30,7 @@ func EncodeTime(now time.Time) []byte {
 // FetchMajorityTime returns the local wall time, or an earlier one if a majority of the voters' clocks
 // has not reached it. It returns false unless a majority answers. peers are all other voters.
 func FetchMajorityTime(peers []Peer, logger *slog.Logger) (time.Time, bool) {
-	ctx, cancel := context.WithTimeout(context.Background(), clockTolerance)
+	ctx, cancel := context.WithTimeout(context.Background(), majorityTimeout)
 	defer cancel()
 	offsets := make(chan time.Duration, len(peers))
 	for _, fetchWallTime := range peers {
@@ -49,21 +53,25 @@ func FetchMajorityTime(peers []Peer, logger *slog.Logger) (time.Time, bool) {
 }
 
 // selectClockOffset receives the peers' offsets from the local clock. It returns 0
-// once quorumSize clocks agree or are ahead. When ctx ends, it returns the highest
-// offset that quorumSize clocks have reached, or false if fewer are known.
+// once quorumSize clocks agree or are ahead. After clockTolerance, it returns the highest
+// offset that quorumSize clocks have reached, or false if fewer are known when ctx ends.
 func selectClockOffset(ctx context.Context, offsets <-chan time.Duration, quorumSize int) (time.Duration, bool) {
-	known := []time.Duration{0}
+	known, toleranceTimer := []time.Duration{0}, time.After(clockTolerance)
 	for {
 		selected, hasQuorum := time.Duration(0), len(known) >= quorumSize
 		if hasQuorum {
 			if selected = known[len(known)-quorumSize]; selected > -clockTolerance {
 				return 0, true
+			} else if toleranceTimer == nil {
+				return selected, true
 			}
 		}
 		select {
 		case offset := <-offsets:
 			known = append(known, offset)
 			slices.Sort(known)
+		case <-toleranceTimer:
+			toleranceTimer = nil
 		case <-ctx.Done():
 			return selected, hasQuorum
 		}

@@ -25,6 +25,15 @@ func TestFetchMajorityTime(t *testing.T) {
 		malformed     = func(context.Context) ([]byte, error) { return []byte{1}, nil }
 		silent        = func(ctx context.Context) ([]byte, error) { <-ctx.Done(); return nil, ctx.Err() }
 	)
+	const roundTrip = 2 * clockTolerance
+	distant := func(ctx context.Context) ([]byte, error) {
+		select {
+		case <-time.After(roundTrip):
+			return EncodeTime(time.Now().Add(-roundTrip / 2)), nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
 	const unknown = time.Duration(math.MinInt64)
 	tests := map[string]struct {
 		peers                         []Peer
@@ -37,9 +46,10 @@ func TestFetchMajorityTime(t *testing.T) {
 		"two of four voters are ahead": {[]Peer{equal, behind, behind}, -time.Hour, clockTolerance},
 		"two peers are behind":         {[]Peer{behind, behind, equal, equal}, 0, 0},
 		"two peers are ahead":          {[]Peer{ahead, ahead, silent, silent}, 0, 0},
-		"no majority answers":          {[]Peer{behind, silent, silent, silent}, unknown, clockTolerance},
-		"nobody answers":               {[]Peer{silent, silent}, unknown, clockTolerance},
-		"malformed responses":          {[]Peer{malformed, malformed}, unknown, clockTolerance},
+		"distant peers":                {[]Peer{distant, distant, silent, silent}, -roundTrip / 2, roundTrip},
+		"no majority answers":          {[]Peer{behind, silent, silent, silent}, unknown, majorityTimeout},
+		"nobody answers":               {[]Peer{silent, silent}, unknown, majorityTimeout},
+		"malformed responses":          {[]Peer{malformed, malformed}, unknown, majorityTimeout},
 	}
 	for name, test := range tests {
 		virtualtime.RunTest(t, func(t *testing.T) {
