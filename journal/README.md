@@ -347,6 +347,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-reuses-index](bug-vouch-reuses-index.md): After a vouch, one index named two writes
 - [vouch-starts-empty-history-from-provisional-store](bug-vouch-starts-empty-history-from-provisional-store.md): A vouch started an empty history from a provisional store
 - [vouch-with-outdated-members](bug-vouch-with-outdated-members.md): A vouch with an outdated member list
+- [vouch-without-raft-log](bug-vouch-without-raft-log.md): Vouched voters elect no leader if none has a Raft log (open)
 - [wait-counts-other-history](bug-wait-counts-other-history.md): `wait` confirmed an index that a restore had lost
 - [wait-for-memory-fails-upload](bug-wait-for-memory-fails-upload.md): A wait for memory could fail an upload as too slow
 - [wait-passes-after-interrupted-nginx-reload](bug-wait-passes-after-interrupted-nginx-reload.md): `--wait` passed early after an interrupted nginx reload

@@ -280,7 +280,8 @@ func (c *Core) describeRecovery() string {
 	case phase == phaseVerifying:
 		return "waiting for a majority of voters to report what this voter has acknowledged"
 	case phase == phaseAdopting:
-		return "waiting for a voter with a Raft log to report this voter's ID"
+		return "waiting for a voter with a Raft log to report this voter's ID. If no voter has one, " +
+			"back up the newest node and run `epilog restore`"
 	case phase == phaseRejoining && c.isBlank():
 		return "this voter has no data, and reaches no running cluster. " + foundingAdvice
 	case phase == phaseRejoining:
