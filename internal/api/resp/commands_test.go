@@ -104,6 +104,7 @@ func TestWriteCommands(t *testing.T) {
 			EXEC => -ERR EXEC without MULTI
 			KEYS * => *[f]
 			GET f => 6`)
+		c.runScript("EPILOG.MININDEX 0 => +OK")
 		c.runScript(fmt.Sprint("EPILOG.WRITEINDEX => :", f.Store.Head().Index))
 	})
 }

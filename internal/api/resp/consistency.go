@@ -39,9 +39,6 @@ func executeMinIndex(s *session, arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
-	if index == 0 {
-		s.lastWriteIndex = 0
-	}
 	s.requestedMinIndex = index
 	s.options.MinIndex, s.options.Timeout = max(index, s.lastWriteIndex), time.Duration(timeout)*time.Millisecond
 	s.reply.writeOK()
