@@ -220,6 +220,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [guard-counts-across-rule-sets](bug-guard-counts-across-rule-sets.md): A nested rule set diluted a guard, and an expiry passed a guard on another prefix
 - [guard-reveals-key-count](bug-guard-reveals-key-count.md): A narrow token can estimate the number of keys under a wider guard
 - [guard-set-drops-concurrent-rule](bug-guard-set-drops-concurrent-rule.md): `guard set` dropped a rule that was set while it ran
+- [haproxy-map-rewrites-networks](bug-haproxy-map-rewrites-networks.md): `haproxy-map` changed its keys if every one was a network
 - [history-page-skips-commits](bug-history-page-skips-commits.md): A page of history skipped commits at a lagging node
 - [history-wrong-keys-and-counts](bug-history-wrong-keys-and-counts.md): History reported wrong keys, ranges, counts and tags
 - [hung-sequencer-keeps-leading](bug-hung-sequencer-keeps-leading.md): A leader whose sequencer had hung kept leading, unreported
@@ -242,6 +243,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [max-staleness-blocks-backup](bug-max-staleness-blocks-backup.md): A site's `max-staleness` blocked the emergency backup
 - [member-change-beside-second-release](bug-member-change-beside-second-release.md): Member changes were unsafe beside voters of the second release
 - [member-change-counts-voters-that-cannot-acknowledge](bug-member-change-counts-voters-that-cannot-acknowledge.md): Member changes and status counted voters that could not acknowledge
+- [min-index-zero-forgets-write](bug-min-index-zero-forgets-write.md): `EPILOG.MININDEX 0` made a Redis connection forget its last write
 - [mtu-drop-delays-each-hop](bug-mtu-drop-delays-each-hop.md): After a silent drop of the MTU, each hop of a write found it in turn
 - [narrow-uplink-makes-relay-stale](bug-narrow-uplink-makes-relay-stale.md): A site with a narrow uplink fell behind for good
 - [narrow-watches-read-whole-transaction](bug-narrow-watches-read-whole-transaction.md): After one large transaction, 1,000 narrow watches were 25 s behind
@@ -347,7 +349,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-reuses-index](bug-vouch-reuses-index.md): After a vouch, one index named two writes
 - [vouch-starts-empty-history-from-provisional-store](bug-vouch-starts-empty-history-from-provisional-store.md): A vouch started an empty history from a provisional store
 - [vouch-with-outdated-members](bug-vouch-with-outdated-members.md): A vouch with an outdated member list
-- [vouch-without-raft-log](bug-vouch-without-raft-log.md): Vouched voters elect no leader if none has a Raft log (open)
+- [vouch-without-raft-log](bug-vouch-without-raft-log.md): Vouched voters elect no leader if none has a Raft log
 - [wait-counts-other-history](bug-wait-counts-other-history.md): `wait` confirmed an index that a restore had lost
 - [wait-for-memory-fails-upload](bug-wait-for-memory-fails-upload.md): A wait for memory could fail an upload as too slow
 - [wait-passes-after-interrupted-nginx-reload](bug-wait-passes-after-interrupted-nginx-reload.md): `--wait` passed early after an interrupted nginx reload

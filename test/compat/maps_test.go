@@ -215,6 +215,17 @@ func TestHAProxyWordMapsReturnTheLongestKey(t *testing.T) {
 	}
 }
 
+func TestHAProxyMapTreatsNetworksAsText(t *testing.T) {
+	m := startMapTest(t, "haproxy")
+	keys := []string{"192.0.2.1", "192.0.2.1/32", "192.0.2.15", "::/8"}
+	values := m.storeKeys("text/", keys)
+	path, _ := m.renderPrefix("text/", "haproxy-map")
+	for _, converter := range []string{"map_str", "map_sub"} {
+		m.compareAnswers(converter, m.startHAProxy(converter, path), append([]string{"192.0.2.2"}, keys...),
+			findLongestMatch(values, strings.Contains))
+	}
+}
+
 // findLongestMatch returns a lookup of the longest matching key, or the lowest of
 // several. It stands in for the match types that Epilog does not have.
 func findLongestMatch(values map[string]string, isMatch func(subject, key string) bool) func(string) string {
@@ -304,10 +315,8 @@ func TestHAProxyIPMapAgreesWithLookups(t *testing.T) {
 	m := startMapTest(t, "haproxy")
 	keys, subjects := m.drawNetworks()
 	m.storeKeys("block/", keys)
-	path, _ := m.renderPrefix("block/", "haproxy-map")
-	m.compareAnswers("haproxy-map", m.startHAProxy("map_ip", path), subjects, m.lookUpAddress)
 	m.storeKeys("block/", invalidNetworkKeys)
-	path, _ = m.renderPrefix("block/", "haproxy-ip-map")
+	path, _ := m.renderPrefix("block/", "haproxy-ip-map")
 	m.compareAnswers("haproxy-ip-map", m.startHAProxy("map_ip", path), subjects, m.lookUpAddress)
 }
 

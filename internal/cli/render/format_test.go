@@ -63,6 +63,7 @@ func TestHAProxyMapPutsSpecificKeysFirst(t *testing.T) {
 	checkFormat(t, FormatHAProxyMap, "shop.example.com shop\na.example.com a\nb.example.com b\nexample.com root",
 		Item{"a.example.com", "a"}, Item{"b.example.com", "b"}, Item{"example.com", "root"},
 		Item{"shop.example.com", "shop"})
+	checkFormat(t, FormatHAProxyMap, "192.0.2.1/32 b\n192.0.2.1 a", Item{"192.0.2.1", "a"}, Item{"192.0.2.1/32", "b"})
 }
 
 func TestNginxMapAvoidsWhatItsHashTableRefuses(t *testing.T) {
@@ -132,6 +133,6 @@ func TestNginxGeoWritesTheBroadcastNetworkAsAnAddress(t *testing.T) {
 }
 
 func TestHAProxyNetworksExcludeMappedIPv4Addresses(t *testing.T) {
-	checkFormat(t, FormatHAProxyMap, "::fffc:0:0/95 inner\n::fff8:0:0/94 outer\n::fffe:0:0/96 outer",
+	checkFormat(t, FormatHAProxyIPMap, "::fffc:0:0/95 inner\n::fff8:0:0/94 outer\n::fffe:0:0/96 outer",
 		Item{"::fff8:0:0/93", "outer"}, Item{"::fffc:0:0/95", "inner"})
 }

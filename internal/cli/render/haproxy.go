@@ -6,8 +6,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-
-	"github.com/hulvane/epilog/internal/store/match"
 )
 
 // maxHAProxyLineSize is below the buffer into which HAProxy reads a line,
@@ -16,12 +14,8 @@ import (
 const maxHAProxyLineSize = 16000
 
 // FormatHAProxyMap writes an HAProxy map file with the longest keys first, because
-// map_end, map_sub, map_dir and map_dom return the first match. If every key is a
-// network, the file also suits map_ip, as far as it can while each key keeps its spelling.
+// map_end, map_sub, map_dir and map_dom return the first match.
 func FormatHAProxyMap(output *Output, snapshot *Snapshot) error {
-	if !slices.ContainsFunc(snapshot.Items, func(item Item) bool { return !match.IsNetworkName(item.Key) }) {
-		return writeHAProxyNetworks(output, snapshot, false)
-	}
 	output.writeStrings(fileHeader)
 	for _, position := range orderByDescendingKeyLength(snapshot.Items) {
 		item := snapshot.Items[position]
@@ -60,21 +54,16 @@ func orderByDescendingKeyLength(items []Item) []int32 {
 // If no IPv6 network matches an address in 2002::/16 or ::/96, HAProxy looks up the IPv4 address
 // embedded in it among the IPv4 networks. So those are written as mapped IPv6 networks, which only
 // an IPv4 address matches.
-func FormatHAProxyIPMap(output *Output, snapshot *Snapshot) error {
-	return writeHAProxyNetworks(output, snapshot, true)
-}
-
-// writeHAProxyNetworks writes the items that a CIDR lookup can return.
 //
 // HAProxy looks up an IPv4 address among the IPv6 networks too, in its mapped form,
 // so that ::/8 in a list of bogons would block every IPv4 client. A network that
 // contains the mapped range is therefore written as its parts outside that range.
-func writeHAProxyNetworks(output *Output, snapshot *Snapshot, mapsIPv4 bool) error {
+func FormatHAProxyIPMap(output *Output, snapshot *Snapshot) error {
 	output.writeStrings(fileHeader)
 	enclosingItemsByBits := map[int]Item{}
 	for network, item := range listNetworks(output, snapshot) {
 		written := item
-		if mapsIPv4 && network.Addr().Is4() {
+		if network.Addr().Is4() {
 			written.Key = netip.PrefixFrom(netip.AddrFrom16(network.Addr().As16()),
 				ipv4MappedRange.Bits()+network.Bits()).String()
 		}
