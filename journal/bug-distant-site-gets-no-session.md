@@ -8,4 +8,6 @@
 
 **Fix.** Each flight has that timeout. A site whose round trip exceeds it could not report a staleness under 3 s anyway.
 
-**Test.** `TestEachFlightOfAHandshakeHasItsOwnTimeout`.
+**Sequel.** A second tester (a model) showed that at 2.6 s the site then stalled in its catch-up, whose polls timed out after 2.5 s. They now have 3 s too, so a dead source is noticed half a second later.
+
+**Tests.** `TestEachFlightOfAHandshakeHasItsOwnTimeout` and `TestCatchUpWithTheLongestRoundTripOfAHandshake`.

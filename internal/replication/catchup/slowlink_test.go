@@ -147,3 +147,20 @@ func TestCatchUpIsWorkingOnlyWhileASourceSends(t *testing.T) {
 		}
 	})
 }
+
+func TestCatchUpWithTheLongestRoundTripOfAHandshake(t *testing.T) {
+	virtualtime.RunTest(t, func(t *testing.T) {
+		network := transporttest.NewNetwork(t)
+		network.SetConditions(transporttest.Conditions{Delay: 1400 * time.Millisecond})
+		cluster := newClusterOnNetwork(t, func(info peer.Info) *transport.Endpoint {
+			return network.Listen(info.Name, info.Role)
+		})
+		source := cluster.addNode(peer.Replica)
+		cluster.commitWrites(10)
+		cluster.compactLog(source)
+		receiver := cluster.addNode(peer.Replica)
+		receiver.useSources(source)
+		time.Sleep(time.Minute)
+		cluster.waitUntilCurrent(receiver, 1)
+	})
+}

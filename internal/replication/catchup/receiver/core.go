@@ -12,8 +12,9 @@ const (
 	// TickInterval is the longest time between calls to Core.Advance during a catch-up.
 	TickInterval = 50 * time.Millisecond
 	// PollTimeout is how long a Poll may take: a handshake and a call, with
-	// retransmissions, on the longest path. It detects dead sources.
-	PollTimeout = 2500 * time.Millisecond
+	// retransmissions, on the longest path. It detects dead sources. It is no
+	// shorter than the longest round trip at which the transport completes a handshake.
+	PollTimeout = 3 * time.Second
 	// localRetryDelay keeps a full disk from turning into a download loop.
 	localRetryDelay = time.Second
 )
