@@ -10,10 +10,12 @@ groups:
           group by (job, instance, name) (epilog_node_info or on (job, instance) epilog:node_name)
           and on (job, instance) up
       # A voter that is cut off exports an old list of sites, so only the one with the highest index counts.
+      # While no voter answers scrapes, the rule keeps its last result.
       - record: epilog:node_maintenance
         expr: >-
           epilog:node_name and on (job, name) (epilog_site_maintenance and on (job, instance)
           topk by (job) (1, epilog_applied_index and on (job, instance) epilog_consensus_is_leader))
+          or (epilog:node_name and epilog:node_maintenance unless on (job) epilog_consensus_is_leader)
 
   - name: epilog-cluster
     rules:

@@ -78,6 +78,22 @@ tests:
         exp_samples:
           - {labels: '{instance="a"}', value: 1}
           - {labels: '{instance="b"}', value: 1}
+  - name: every voter is down from minute 10 to 30, and a maintenance ends at minute 40
+    interval: 1m
+    input_series:
+      - {series: 'up{job="epilog", instance="a"}', values: 1+0x4 0+0x45}
+      - {series: 'epilog_node_info{job="epilog", instance="a", name="fra-1"}', values: 1+0x4 stale}
+      - {series: 'epilog_consensus_is_leader{job="epilog", instance="voter"}', values: 1+0x9 stale _x19 1+0x20}
+      - {series: 'epilog_applied_index{job="epilog", instance="voter"}', values: 5+0x9 stale _x19 6+0x20}
+      - {series: 'epilog_site_maintenance{job="epilog", instance="voter", name="fra-1"}', values: 1+0x9 stale _x19 1+0x9 stale}
+    promql_expr_test:
+      - expr: &site_alerts group by (alertname) (ALERTS{instance="a"})
+        eval_time: 29m
+        exp_samples: []
+      - expr: *site_alerts
+        eval_time: 45m
+        exp_samples:
+          - {labels: '{alertname="EpilogNodeDown"}', value: 1}
   - name: a voter is cut off at minute 5, and misses the end of a maintenance at minute 20
     interval: 1m
     input_series:
