@@ -199,6 +199,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [etcd-watch-at-current-revision](bug-etcd-watch-at-current-revision.md): An etcd watch at the current revision is canceled as compacted
 - [expiry-late-under-write-limits](bug-expiry-late-under-write-limits.md): Keys expired ever later while writes were limited
 - [failed-fsync-deletes-live-chunk](bug-failed-fsync-deletes-live-chunk.md): A failed fsync deleted a chunk of the current checkpoint
+- [first-nested-apply-deletes-added-key](bug-first-nested-apply-deletes-added-key.md): The first nested `apply` deleted an added key without asking
 - [first-nested-apply-keeps-feed-keys](bug-first-nested-apply-keeps-feed-keys.md): The first nested `apply` kept the outer feed's keys
 - [first-status-blames-sites](bug-first-status-blames-sites.md): A first `status` on a loaded node called healthy sites unreachable
 - [flood-breaks-freshness](bug-flood-breaks-freshness.md): A flood of writes left a connected site more than 3 s behind
@@ -239,6 +240,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [lost-log-pages-need-restart](bug-lost-log-pages-need-restart.md): A failed fsync that lost its pages stopped a cluster until a restart
 - [lost-revocations](bug-lost-revocations.md): A restore, a vouch or a downgrade revived revoked credentials
 - [lost-rotation-response](bug-lost-rotation-response.md): A lost response to a rotation locked every administrator out
+- [maintenance-alerts-without-voters](bug-maintenance-alerts-without-voters.md): A site in maintenance alerted while every voter was down
 - [many-marks-slow-every-write](bug-many-marks-slow-every-write.md): Many version marks slowed every write
 - [max-staleness-blocks-backup](bug-max-staleness-blocks-backup.md): A site's `max-staleness` blocked the emergency backup
 - [member-change-beside-second-release](bug-member-change-beside-second-release.md): Member changes were unsafe beside voters of the second release
@@ -266,6 +268,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [provisional-store-overwrites-catalog](bug-provisional-store-overwrites-catalog.md): A provisional store overwrote the catalog of its kept files
 - [proxies-match-other-keys](bug-proxies-match-other-keys.md): nginx and HAProxy matched keys that Epilog does not
 - [pruning-rollback-does-not-ask](bug-pruning-rollback-does-not-ask.md): `rollback --prune` emptied a rule set without asking
+- [pruning-rollback-keeps-bad-nested-value](bug-pruning-rollback-keeps-bad-nested-value.md): `rollback --prune` kept a bad expiring value in a nested rule set
 - [publication-deletes-concurrent-blocks](bug-publication-deletes-concurrent-blocks.md): `apply` and `rollback` deleted temporary blocks that arrived while they ran
 - [raft-directory-sync-panics](bug-raft-directory-sync-panics.md): One failed sync of the Raft directory crashed a voter
 - [raft-log-open-error-counts-as-damage](bug-raft-log-open-error-counts-as-damage.md): A lack of file descriptors at a start counted as damage to the Raft log
@@ -306,6 +309,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-guesses-owners](bug-rollback-guesses-owners.md): A rollback over 200 applies gave a key the wrong owner
 - [rollback-hides-emptied-rule-sets](bug-rollback-hides-emptied-rule-sets.md): A rollback of an unmarked parent left its rule sets empty, and said nothing
 - [rollback-passes-later-guard](bug-rollback-passes-later-guard.md): A rollback put a protected network back
+- [rollback-previous-keeps-bad-feed-across-upgrade](bug-rollback-previous-keeps-bad-feed-across-upgrade.md): `--to previous` kept a bad feed that was renewed after an upgrade
+- [rollback-previous-keeps-reapplied-bad-file](bug-rollback-previous-keeps-reapplied-bad-file.md): `--to previous` kept a bad file that was applied again over a manual fix
 - [rollback-previous-skips-version](bug-rollback-previous-skips-version.md): `rollback --to previous` went back two versions
 - [rollback-restores-wrong-blocks](bug-rollback-restores-wrong-blocks.md): Undoing `apply --prune` or `del --prefix` lost recent keys and revived a lifted block
 - [schema-check-stall](bug-schema-check-stall.md): The schema check of one small value stopped all writes

@@ -133,6 +133,9 @@ func (p *Plan) loadOwners(ctx context.Context, connection *client.Client, index 
 			break
 		}
 	}
+	if ruleSet.InheritedIndex != 0 && ruleSet.InheritedIndex <= index {
+		p.Planner.AppliedIndex = ruleSet.InheritedIndex
+	}
 	return err
 }
 

@@ -49,7 +49,7 @@ type Planner struct {
 	Prefix string
 	Prune  bool
 	Scope  *versions.Scope
-	// AppliedIndex is that of the newest applied version, or 0.
+	// AppliedIndex is the result of versions.FindInheritedIndex, or else that of the newest applied version, or 0.
 	AppliedIndex uint64
 	txn.Summary
 

@@ -194,6 +194,7 @@ func (r *resolver) describeFreeze(ops []kv.Op) error {
 }
 
 // buildOps sets Ops to the deletes and puts of changes, systemOps, and the records of the owners.
+// The transaction is also a publication of each nested rule set that it changes.
 func (r *resolver) buildOps(changes []entry, systemOps []kv.Op) {
 	root, isRollback := r.ownership.Root, r.intent.Target != ""
 	r.Ops = make([]kv.Op, 0, len(changes)+len(systemOps)+4)
@@ -205,11 +206,10 @@ func (r *resolver) buildOps(changes []entry, systemOps []kv.Op) {
 				Kind: op.Kind, Key: bytes.Clone(op.Key), Value: bytes.Clone(op.Value), ExpiresAt: op.ExpiresAt,
 			}
 		}
-		set := root
 		if isRollback {
 			r.undoneChanges = append(r.undoneChanges, undoneChange{change.op, change.undoneIndex})
-			set = r.ownership.FindRuleSet(change.op.Key)
 		}
+		set := r.ownership.FindRuleSet(change.op.Key)
 		if _, isListed := temporaryOps[set]; !isListed {
 			sets, temporaryOps[set] = append(sets, set), nil
 			r.nestedTargets[string(set.Prefix)] = cmp.Or(change.nestedTarget, r.Outcome.RestoredIndex)

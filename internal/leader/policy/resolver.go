@@ -76,6 +76,11 @@ func newResolver(state kv.Reader, publication *txn.Publication, unixTime int64) 
 	if r.applied = r.planner.Scope.SelectApplied(r.kept); len(r.applied) > 0 && publication.Intent != nil {
 		r.planner.AppliedIndex = r.applied[0].Index
 	}
+	if err == nil && publication.Intent != nil {
+		var inheritedIndex uint64
+		inheritedIndex, err = versions.FindInheritedIndex(state, publication.Prefix)
+		r.planner.AppliedIndex = cmp.Or(inheritedIndex, r.planner.AppliedIndex)
+	}
 	return r, cmp.Or(err, r.ownership.Err())
 }
 

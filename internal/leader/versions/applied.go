@@ -2,6 +2,8 @@ package versions
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/hulvane/epilog/internal/model/errcode"
@@ -23,11 +25,14 @@ func (s *Scope) SelectApplied(kept []Version) []Version {
 	return applied
 }
 
-// FindTarget returns the index that the name of a version means. applied is the result of SelectApplied.
+// FindTarget returns the index that the name of a version of prefix means at unixTime. kept is the result of List.
 // followsRollback is set if name is txn.PreviousVersion, and the version in effect was restored by a rollback.
-func FindTarget(prefix []byte, applied []Version, name string) (index uint64, followsRollback bool, err error) {
+func (o *Ownership) FindTarget(
+	prefix []byte, kept []Version, name string, unixTime int64,
+) (index uint64, followsRollback bool, err error) {
+	applied := o.GetScope(o.Root).SelectApplied(kept)
 	if name == txn.PreviousVersion {
-		if index, followsRollback = findPreviousIndex(applied); index == 0 {
+		if index, followsRollback, err = o.findPreviousIndex(kept, applied, unixTime); index == 0 && err == nil {
 			err = errcode.New(errcode.NotFound,
 				"prefix %q has no previous applied version; pass an index from `epilog history`", prefix)
 		}
@@ -44,7 +49,10 @@ func FindTarget(prefix []byte, applied []Version, name string) (index uint64, fo
 
 // findPreviousIndex returns the index of the state before the version in effect, or 0. After a rollback the
 // restored version is in effect, so the result is never the version that was rolled back.
-func findPreviousIndex(applied []Version) (previousIndex uint64, followsRollback bool) {
+// A version that repeats the preceding one counts as that one.
+func (o *Ownership) findPreviousIndex(
+	kept, applied []Version, unixTime int64,
+) (previousIndex uint64, followsRollback bool, err error) {
 	var restoredIndex uint64
 	for i := range applied {
 		version, isOldest := &applied[i], i+1 == len(applied)
@@ -54,12 +62,44 @@ func findPreviousIndex(applied []Version) (previousIndex uint64, followsRollback
 			restoredIndex, followsRollback = version.RestoredIndex, true
 		case version.IsRepeat, !version.hasChanges() && (isOldest || applied[i+1].number+1 == version.number):
 		case isOldest || version.IsDeletion:
-			return version.Index - 1, followsRollback
+			return version.Index - 1, followsRollback, nil
 		default:
-			return applied[i+1].Index, followsRollback
+			pair := versionPair{Ownership: o, older: &applied[i+1], newer: version, unixTime: unixTime}
+			if isRepeat, err := pair.isRepeat(kept); !isRepeat || err != nil {
+				return pair.older.Index, followsRollback, err
+			}
 		}
 	}
-	return 0, followsRollback
+	return 0, followsRollback, nil
+}
+
+// FindInheritedIndex returns the last applied version of an enclosing rule set that included the keys under prefix.
+// It returns 0 if none is kept, or if prefix has an applied version other than its mark.
+func FindInheritedIndex(state kv.Reader, prefix []byte) (inheritedIndex uint64, err error) {
+	markIndex := uint64(math.MaxUint64)
+	for current, found := prefix, true; found; current, found = findInnermostMark(state, current[:len(current)-1]) {
+		scope, scopeErr := LoadScope(state, current)
+		kept, listErr := List(state, current)
+		if err := cmp.Or(scopeErr, listErr); err != nil {
+			return 0, err
+		}
+		applied := scope.SelectApplied(kept)
+		if i := slices.IndexFunc(applied, func(version Version) bool { return version.Index < markIndex }); i >= 0 {
+			version := &applied[i]
+			if len(current) < len(prefix) {
+				inheritedIndex = version.Index
+			}
+			owners, isPublished := state.GetItem(kv.System, ownerIndexes.Key(string(current)))
+			if version.hasChanges() || isPublished && owners.CreateIndex <= version.Index {
+				break
+			}
+			markIndex = version.Index
+		}
+		if len(current) == 0 {
+			break
+		}
+	}
+	return inheritedIndex, nil
 }
 
 // IsUnedited reports whether the keys of the rule set of prefix are those of its newest applied version.

@@ -28,7 +28,12 @@ type fixture struct {
 
 func (f *fixture) commitOps(ops ...kv.Op) {
 	f.t.Helper()
-	allOps, err := AppendOps(slices.Clip(ops), f.state, testPrefix, writeset.New(ops), Version{}, nil)
+	f.commitVersion(Version{}, ops...)
+}
+
+func (f *fixture) commitVersion(version Version, ops ...kv.Op) {
+	f.t.Helper()
+	allOps, err := AppendOps(slices.Clip(ops), f.state, testPrefix, writeset.New(ops), version, nil)
 	testutil.RequireNoError(f.t, err)
 	f.index++
 	f.state = f.state.ApplyOps(f.index, allOps)

@@ -62,6 +62,9 @@ type RuleSet struct {
 	Versions []HistoryEntry `json:"versions"`
 	// Edited is set if another write has changed the prefix since the first of Versions.
 	Edited bool `json:"edited,omitzero"`
+	// InheritedIndex is set until the first publication of a prefix within a rule set. It is the last
+	// applied version of that rule set that included the keys under the prefix.
+	InheritedIndex uint64 `json:"inherited_index,omitzero"`
 	// NestedPrefixes holds the outermost rule sets below the prefix, in order.
 	NestedPrefixes [][]byte `json:"nested_prefixes_base64"`
 	// OwnerIndexes holds, in order, each mod_index that the rule set's own expiring keys can have.

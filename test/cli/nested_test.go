@@ -1,0 +1,51 @@
+package cli_test
+
+import (
+	"testing"
+
+	"github.com/hulvane/epilog/internal/base/testutil"
+	"github.com/hulvane/epilog/internal/cli/ruleset"
+	"github.com/hulvane/epilog/test/testcluster"
+)
+
+func TestFirstNestedApplyAsksBeforeDeletingAnAddedKey(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	for prefix, marks := range map[string][]string{"unmarked/": nil, "marked/": {"n/"}, "twice/": {"n", "n/"}} {
+		applyText(cluster, prefix, "a: 1\nn/a: 1\nn/b: 1\nn/edited: 1\n")
+		cluster.RequireSuccess("put", prefix+"n/added", "1")
+		cluster.RequireSuccess("put", prefix+"n/edited", "2")
+		for _, mark := range marks {
+			cluster.RequireSuccess("history", "mark", "--prefix", prefix+mark)
+			applyText(cluster, prefix, "a: 2\n")
+		}
+		plan, err := ruleset.BuildPlan(t.Context(), cluster.NewClient(), ruleset.Options{Prefix: prefix + "n/"},
+			func() ([]ruleset.Entry, error) { return nil, nil })
+		testutil.RequireNoError(t, err)
+		requireEqual(t, "consequence", plan.Planner.DescribeRemovedAdditions(0),
+			`delete or expire 1 permanent key added since the last apply: "`+prefix+`n/added"`)
+
+		const input = "a: 1\nb: 1\n"
+		cluster.RequireExit(6, "n/added", "apply", "--prefix", prefix+"n/", cluster.WriteFile("n.yaml", input))
+		applyText(cluster, prefix+"n/", input+"added: 1\n")
+		requireKeys(t, cluster, prefix+"n/", "a=1 added=1 b=1")
+		applyText(cluster, prefix+"n/", input)
+	}
+}
+
+func TestPruningApplyIsAVersionOfTheNestedRuleSet(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	for _, prefix := range []string{"outer/", "inner/", "apply/"} {
+		cluster.RequireSuccess("history", "mark", "--prefix", prefix+"n/")
+		for _, value := range []string{"good", "bad", "bad"} {
+			applyText(cluster, prefix, "a: "+value+"\nn/a: "+value+"\n", "--ttl", "1h", "--prune")
+		}
+	}
+	cluster.RequireSuccess("rollback", "--prefix", "outer/", "--to", "previous", "--prune")
+	requireKeys(t, cluster, "outer/", "a=good n/a=good")
+	cluster.RequireSuccess("rollback", "--prefix", "inner/n/", "--to", "previous")
+	requireKeys(t, cluster, "inner/", "a=bad n/a=good")
+	applyText(cluster, "apply/n/", "b: 1\n")
+	requireKeys(t, cluster, "apply/", "a=bad n/b=1")
+}
