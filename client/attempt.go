@@ -24,7 +24,7 @@ const (
 	// defaultProbeTimeout allows a TLS handshake across the world with a lost packet.
 	defaultProbeTimeout = 2 * time.Second
 	// The attempt timeout is the backstop for a dead connection to a healthy node.
-	// It exceeds the server's own timeouts, grows with the request's size, and restarts while the response arrives.
+	// It exceeds the server's own timeouts, grows with the request's size, and restarts while bytes move.
 	baseAttemptTimeout = 30 * time.Second
 	minBytesPerSecond  = 256 << 10
 	maxErrorBodySize   = 1 << 20
@@ -49,9 +49,9 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 		time.Duration(len(request.body)/minBytesPerSecond)*time.Second
 	monitorContext, stopMonitor := context.WithCancel(ctx)
 	defer stopMonitor()
-	body := &monitoredBody{}
+	var transferredSize atomic.Int64
 	defer time.AfterFunc(c.probeTimeout, func() {
-		c.monitorAttempt(monitorContext, endpoint, timeout, &body.receivedSize, cancel)
+		c.monitorAttempt(monitorContext, endpoint, timeout, &transferredSize, cancel)
 	}).Stop()
 
 	var unansweredCount atomic.Int32
@@ -69,10 +69,13 @@ func (c *Client) sendAttempt(callContext context.Context, position int, request 
 	if err != nil {
 		return errcode.New(InvalidRequest, "%v", err)
 	}
+	if len(request.body) > minBytesPerSecond { // The transport sends only an unwrapped body with its header.
+		httpRequest.Body = monitoredBody{httpRequest.Body, &transferredSize}
+	}
 	response, err := c.transport.RoundTrip(httpRequest)
 	if err == nil {
 		defer response.Body.Close()
-		body.ReadCloser, response.Body = response.Body, body
+		response.Body = monitoredBody{response.Body, &transferredSize}
 		if err = c.checkCluster(request, response); err == nil {
 			err = c.checkResponseFreshness(ctx, position, request, response)
 		}
@@ -179,38 +182,38 @@ func receiveResponse(request *call, response *http.Response) error {
 	return decoded.Error
 }
 
-// monitoredBody counts the bytes that are read from a response.
+// monitoredBody counts the bytes that are read from a request or a response.
 type monitoredBody struct {
 	io.ReadCloser
-	receivedSize atomic.Int64
+	transferredSize *atomic.Int64
 }
 
-func (b *monitoredBody) Read(buffer []byte) (int, error) {
+func (b monitoredBody) Read(buffer []byte) (int, error) {
 	size, err := b.ReadCloser.Read(buffer)
-	b.receivedSize.Add(int64(size))
+	b.transferredSize.Add(int64(size))
 	return size, err
 }
 
-// monitorAttempt aborts an attempt whose receivedSize does not grow during an unanswered health check, or
+// monitorAttempt aborts an attempt whose transferredSize does not grow during an unanswered health check, or
 // for timeout. A fixed timeout alone would either abort large transactions or fail over late.
 func (c *Client) monitorAttempt(
-	ctx context.Context, endpoint string, timeout time.Duration, receivedSize *atomic.Int64,
+	ctx context.Context, endpoint string, timeout time.Duration, transferredSize *atomic.Int64,
 	abort context.CancelCauseFunc,
 ) {
 	expired, sizeAtRestart := time.After(timeout), int64(0)
 	for {
-		size := receivedSize.Load()
+		size := transferredSize.Load()
 		if size > sizeAtRestart {
 			expired, sizeAtRestart = time.After(timeout), size
 		}
-		if c.isHung(ctx, endpoint) && receivedSize.Load() == size {
+		if c.isHung(ctx, endpoint) && transferredSize.Load() == size {
 			abort(errEndpointHung)
 			return
 		}
 		select {
 		case <-time.After(c.probeTimeout):
 		case <-expired:
-			if receivedSize.Load() == sizeAtRestart {
+			if transferredSize.Load() == sizeAtRestart {
 				abort(errAttemptTimeout)
 				return
 			}

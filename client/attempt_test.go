@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +13,8 @@ import (
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
+
+const uploadBytesPerSecond = 64 << 10
 
 // slowLink delivers one byte of a value each second. It is too congested for a health check if dropsProbes is set.
 type slowLink struct {
@@ -25,6 +29,14 @@ func (l slowLink) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, ctx.Err()
 	} else if request.Method == http.MethodHead {
 		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+	}
+	for request.Method == http.MethodPut {
+		time.Sleep(time.Second)
+		if _, err := io.CopyN(io.Discard, request.Body, uploadBytesPerSecond); ctx.Err() != nil {
+			return nil, ctx.Err()
+		} else if errors.Is(err, io.EOF) {
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"index":1}`))}, nil
+		}
 	}
 	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
@@ -59,6 +71,18 @@ func TestAttemptLastsWhileItsResponseArrives(t *testing.T) {
 			if link.stalls && CodeOf(err) != Unreachable || !link.stalls && len(result.Item.Value) != size {
 				t.Errorf("link %+v: got %d bytes and error %v", link, len(result.Item.Value), err)
 			}
+		})
+	}
+}
+
+func TestAttemptLastsWhileItsRequestLeaves(t *testing.T) {
+	for _, link := range []slowLink{{}, {dropsProbes: true}} {
+		virtualtime.RunTest(t, func(t *testing.T) {
+			c, err := New(Config{Endpoints: []string{"http://127.0.0.1:1"}})
+			testutil.RequireNoError(t, err)
+			c.transport.RegisterProtocol("http", link)
+			_, err = c.Put(t.Context(), "a", make([]byte, 200*uploadBytesPerSecond))
+			testutil.RequireNoError(t, err)
 		})
 	}
 }
