@@ -8,4 +8,6 @@
 
 **Fix.** It clears only the bound that it sets.
 
-**Test.** `TestWriteCommands`.
+**Sequel.** A second tester (a model) showed that this error also cleared a valid last write when only the requested index was lost, and that a higher requested index hid a lost write. Each bound is now checked by itself.
+
+**Tests.** `TestWriteCommands` and `TestEachBoundOfAConnectionIsLostByItself`.

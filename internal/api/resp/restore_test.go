@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -81,4 +82,18 @@ func TestLostMinIndexIsReportedAfterALaterWrite(t *testing.T) {
 	requireReply(t, s, "SET other 1", "+OK")
 	requireReply(t, s, "EPILOG.MININDEX 50", "+OK")
 	requireReply(t, s, "EXISTS k", "-ERR history_mismatch")
+}
+
+func TestEachBoundOfAConnectionIsLostByItself(t *testing.T) {
+	s := startRestoredSession(t, time.Now())
+	requireReply(t, s, "SET other 1", "+OK")
+	validIndex := strconv.FormatUint(s.lastWriteIndex, 10)
+	requireReply(t, s, "EPILOG.MININDEX 50", "+OK")
+	requireReply(t, s, "EXISTS k", "-ERR history_mismatch")
+	requireReply(t, s, "EPILOG.WRITEINDEX", ":"+validIndex)
+
+	s.lastWriteIndex = 50
+	requireReply(t, s, "EPILOG.MININDEX "+validIndex, "+OK")
+	requireReply(t, s, "EXISTS k", "-ERR history_mismatch")
+	requireReply(t, s, "EXISTS k", ":1")
 }

@@ -204,7 +204,8 @@ func (s *session) finishReply(start int, err error) {
 		s.server.errorCount.Add(1)
 	}
 	s.reply.replaceWithError(start, err)
-	if errcode.Of(err) == errcode.HistoryMismatch { // A restore lost the last write, which one error reports.
+	// One error reports that a restore has lost the last write.
+	if errcode.Of(err) == errcode.HistoryMismatch && s.server.service.CheckIndex(s.lastWriteIndex) != nil {
 		s.lastWriteIndex, s.options.MinIndex = 0, s.requestedMinIndex
 	}
 	if errcode.Of(err) == errcode.Unauthenticated && s.caller != nil &&
@@ -225,8 +226,8 @@ func (s *session) failConnection(err error) {
 // openRead makes s.read valid.
 func (s *session) openRead() (err error) {
 	if !s.isReadOpen {
-		if 0 < s.requestedMinIndex && s.requestedMinIndex < s.options.MinIndex {
-			if err := s.server.service.CheckIndex(s.requestedMinIndex); err != nil {
+		if lowerIndex := min(s.requestedMinIndex, s.lastWriteIndex); lowerIndex > 0 {
+			if err := s.server.service.CheckIndex(lowerIndex); err != nil {
 				return err
 			}
 		}
