@@ -24,8 +24,7 @@ Transactions of 5,000 were still refused until [the lag that staging may cause](
   now gets no floor, and those runs reach 0.8 and 0.6 s. Letting it use the floor within the margin of the lag still gave 2.7 and 4.7 s.
 - Eight transactions on the same keys staged their outdated records without a pace, and left it 6.7 s behind. That exception is gone. Such a transaction now waits for the one before it, and the lag is 2.3 s.
 
-**What remains.** The same tester found that such staged writes spend the reserve of staging. Beside them and a busy site, a rule set of 7 MB takes 8 s, as it did before this fix.
-They would need their own fragment in each block, and there was no time for that. `TestRuleSetKeepsItsReserveBesideStagedVersionedWrites` is expected to fail.
+**Later.** The same tester found that such staged writes [spent the reserve of staging](bug-batches-take-staging-reserve.md).
 
 **Cost.** A lagging site receives the floor and its versions, which is twice the log. Transactions of 96 KiB to 2.5 MB on the same versioned keys no longer overlap.
 

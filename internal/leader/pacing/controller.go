@@ -134,9 +134,13 @@ func (c *Controller) AddCost(cost float64) { c.totalCost += cost }
 
 // Update recomputes the limits from the current report of each sender.
 func (c *Controller) Update(now time.Duration, reports []lag.Report) {
-	elapsed := now - c.history[len(c.history)-1].time
+	previous := c.history[len(c.history)-1]
+	elapsed := now - previous.time
 	fleetTime := c.readReports(now, elapsed, reports)
-	c.history.addPoint(historyPoint{time: now, totalCost: c.totalCost, fleetTime: fleetTime})
+	c.history.addPoint(historyPoint{
+		time: now, totalCost: c.totalCost, fleetTime: fleetTime,
+		confirmedTime: max(previous.confirmedTime, fleetTime+lag.SampleInterval-lag.MaxDetectionDelay),
+	})
 
 	state := &c.state
 	state.WriteLimit, state.StagingLimit, state.CPUShortage = BaseWriteLimit, baseStagingLimit, 0
@@ -171,12 +175,16 @@ func (c *Controller) Update(now time.Duration, reports []lag.Report) {
 	stagingCapacity := max(baseStagingLimit, min(cpuLimit, c.capacity, writeCapacity*baseStagingLimit/BaseWriteLimit))
 	state.StagingLimit = max(minStagingLimit,
 		stagingCapacity*computeGain(predictedDelay, minQueueDelay, stagingMaxQueueDelay))
-	if !state.IsLimiting() {
+	if state.IsLimiting() {
+		// The reserve leaves little margin, so it cannot wait for the capacity to fall.
+		c.limitReserve(now, pathDelay+max(predictedDelay, predictDelay(max(appliedRate, 1))))
+	} else {
 		c.queueEmptyAt = now
-		return
 	}
-	// The reserve leaves little margin, so it cannot wait for the capacity to fall.
-	c.limitReserve(now, pathDelay+max(predictedDelay, predictDelay(max(appliedRate, 1))))
+	// The floor can be eight times the rated load, and make a replica stale before it has reported a queue.
+	if c.history.predictDrainTime() > maxBurstLag {
+		state.FloorLimit = 0
+	}
 }
 
 // limitReserve lowers what large transactions get regardless of a short queue.

@@ -35,6 +35,9 @@ type historyPoint struct {
 	totalCost float64
 	// fleetTime is the block time up to which the reports at time cover the fleet.
 	fleetTime time.Duration
+	// confirmedTime is the block time up to which the fleet has certainly applied the log. fleetTime can
+	// be ahead of that, because a replica's log time continues while it waits for a block.
+	confirmedTime time.Duration
 }
 
 func (h *history) addPoint(point historyPoint) {
@@ -57,4 +60,13 @@ func (h history) sumCost(start, end time.Duration) float64 {
 // measureRate returns the mean cost per second between two block times.
 func (h history) measureRate(start, end time.Duration) float64 {
 	return h.sumCost(start, end) / (end - start).Seconds()
+}
+
+// predictDrainTime returns how long the fleet needs for the log after confirmedTime, at the
+// rate that it has confirmed in the last second, or at the rated load if that is higher.
+func (h history) predictDrainTime() time.Duration {
+	latest := h[len(h)-1]
+	earlier := h[h.findIndex(latest.time-time.Second)]
+	rate := max(h.sumCost(earlier.confirmedTime, latest.confirmedTime), 1)
+	return time.Duration(h.sumCost(latest.confirmedTime, latest.time) / rate * float64(time.Second))
 }

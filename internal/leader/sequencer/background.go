@@ -111,28 +111,35 @@ func (a *admission) getMaxFragmentKeyCount() int {
 	return max(int(a.keysPerSecond*maxFragmentDuration.Seconds()), 1)
 }
 
-// getBackgroundTime returns when the limits next allow the work that has reserve. That is a block
-// interval before its debt is paid off, so that waiting for a block costs it nothing.
-func (a *admission) getBackgroundTime(reserve bucket, mayUseFloor bool) time.Duration {
-	interval, fill := a.getBackgroundInterval(), a.fillFleet
-	if mayUseFloor {
-		fill = min(fill, max(a.fillFloorKeys, a.fillFloorBytes))
-	}
-	fill = max(fill, a.fillFixed-a.backgroundBurst)
-	return min(fill-max(interval, minFragmentInterval/2), reserve-interval)
+// getFillTime returns when fill and fillFixed next allow background work. That is a block
+// interval before their debt is paid off, so that waiting for a block costs the work nothing.
+func (a *admission) getFillTime(fill bucket) time.Duration {
+	return max(fill, a.fillFixed-a.backgroundBurst) - max(a.getBackgroundInterval(), minFragmentInterval/2)
+}
+
+// getFloorTime returns when the floor next allows a fragment.
+func (a *admission) getFloorTime() time.Duration {
+	return a.getFillTime(max(a.fillFloorKeys, a.fillFloorBytes))
+}
+
+// getBackgroundTime returns when the fleet's limit or reserve next allows the work that has reserve.
+func (a *admission) getBackgroundTime(reserve bucket) time.Duration {
+	return min(a.getFillTime(a.fillFleet), reserve-a.getBackgroundInterval())
 }
 
 func (c *Core) nextExpiryTime() (at time.Duration, hasWork bool) {
-	return max(c.backgroundBlockTime, c.admission.getBackgroundTime(c.admission.expiryReserve, true)),
+	return max(c.backgroundBlockTime, c.admission.getBackgroundTime(c.admission.expiryReserve)),
 		c.inFlightSize <= maxInFlightSize && c.findDueExpiries() != nil
 }
 
 // nextStagingTime leaves most of the in-flight limit to ordinary writes, which
 // also bounds how long they queue behind fragments for the disks.
 func (c *Core) nextStagingTime() (at time.Duration, hasWork bool) {
-	mayUseFloor := c.jobs.findStaging(c.mayUseFloor) != nil
-	return max(c.backgroundBlockTime, c.admission.getBackgroundTime(c.admission.stagingReserve, mayUseFloor)),
-		c.inFlightSize < maxInFlightSize/8 && c.jobs.findStaging(isAnyJob) != nil
+	at = c.admission.getBackgroundTime(c.admission.stagingReserve)
+	if c.jobs.findStaging(c.mayUseFloor) != nil {
+		at = min(at, c.admission.getFloorTime())
+	}
+	return max(c.backgroundBlockTime, at), c.inFlightSize < maxInFlightSize/8 && c.jobs.findStaging(isAnyJob) != nil
 }
 
 // mayUseFloor reports whether j is staged at the floor, whatever it compresses to. A transaction of more than
@@ -164,7 +171,7 @@ func (c *Core) addBackgroundWork() (usedShare float64) {
 		usedShare = 0
 	}
 	if at, hasWork := c.nextStagingTime(); hasWork && c.now >= at {
-		usedShare = min(usedShare, c.stageFragment())
+		usedShare = min(usedShare, c.stageFragments())
 	}
 	return usedShare
 }

@@ -182,7 +182,7 @@ func (c *Core) Tick() Effects {
 func (c *Core) sealDueBlock() {
 	usedShare := c.addBackgroundWork()
 	c.advanceJobs()
-	if c.admission.staging.size+c.admission.expiry.size > 0 {
+	if len(c.open.body.Fragments) > 0 || c.admission.expiry.size > 0 {
 		c.sealBackgroundBlock(usedShare)
 	} else if c.now >= c.nextSealTime() {
 		c.effects.Drafts = append(c.effects.Drafts, c.closeBatch())

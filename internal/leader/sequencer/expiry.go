@@ -76,7 +76,9 @@ func (c *Core) findDueExpiries() *expiryQueue {
 func (c *Core) expireKeys() (hasMore bool) {
 	var ops []kv.Op
 	budget, size, isDeleted := kv.NewBudget(maxExpiryStepCount), 0, map[string]bool{}
-	for size < maxInlineSize && len(ops) < c.admission.getMaxFragmentKeyCount() && !budget.IsExhausted() {
+	// A block of much more than its interval's share of the limits would overflow the queue of a narrow link.
+	maxSize := int(min(c.admission.getFragmentRoom(c.now, 0), maxInlineSize))
+	for size < maxSize && len(ops) < c.admission.getMaxFragmentKeyCount() && !budget.IsExhausted() {
 		queue := c.findDueExpiries()
 		if queue == nil {
 			break

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"testing"
@@ -216,15 +217,61 @@ func TestTransactionsOnTheSameKeysStageTheirVersionsOnce(t *testing.T) {
 }
 
 func TestVersionedIncompressibleTransactionLeavesTheSiteFresh(t *testing.T) {
+	for _, test := range []struct {
+		siteRate    float64
+		oneWayDelay time.Duration
+	}{{1.25, 100 * time.Millisecond}, {1.6, 10 * time.Millisecond}, {1.6, 130 * time.Millisecond}} {
+		t.Run(fmt.Sprint(test.siteRate, test.oneWayDelay), func(t *testing.T) {
+			t.Parallel()
+			site := startVersionedSite(t, buildPuts("set/", 8000, 740))
+			site.rate, site.oneWayDelay = test.siteRate, test.oneWayDelay
+			site.stageBesideWrites(0, buildPuts("set/", 8000, 739))
+			if site.maxLag > 2200*time.Millisecond {
+				t.Errorf("lag = %v, expected at most 2.2s", site.maxLag)
+			}
+		})
+	}
+}
+
+func TestVersionedIncompressibleFloorLeavesTheSiteFresh(t *testing.T) {
 	t.Parallel()
-	site := startVersionedSite(t, buildPuts("set/", 8000, 740))
-	site.stageBesideWrites(0, buildPuts("set/", 8000, 739))
-	testutil.ExpectFailure(t, "Incompressible versioned values can delay a site with a narrow link", func() error {
+	site := startVersionedSite(t, buildPuts("set/", 3000, 740))
+	site.stageBesideWrites(0, buildPuts("set/", 3000, 739))
+	testutil.ExpectFailure(t, "Incompressible values within the floor can overfill a narrow link", func() error {
 		if site.maxLag > 3*time.Second {
 			return fmt.Errorf("lag = %v, expected at most 3s", site.maxLag)
 		}
 		return nil
 	})
+}
+
+func TestFloorIsCommittedInLongTransactionsWhileTheSiteHasRoom(t *testing.T) {
+	t.Parallel()
+	const batchSize, transactionCount = 4000, 6
+	ops := buildPuts("set/", 2*batchSize, 740)
+	site := startVersionedSite(t, ops)
+	site.rate = 20
+	var writes []*Submission
+	for i := range transactionCount {
+		writes = append(writes, site.submitRequest(txn.Request{Ops: ops[i%2*batchSize:][:batchSize]}))
+		end := site.now + batchSize*time.Second/floorKeysPerSecond - 2*maxBlockInterval
+		site.runBesideWrites(0, func() bool { return site.now >= end })
+		site.requireCommitted(writes[:i])
+	}
+}
+
+func TestExpiryOfManyKeysFollowsTheSite(t *testing.T) {
+	t.Parallel()
+	const ttl, maxExpiryDuration = 8 * time.Second, 7 * time.Second
+	ops := buildPuts("", 30_000, 50)
+	for i, op := range ops {
+		ops[i] = buildExpiringPut("app/"+hex.EncodeToString(op.Value), ttl)
+	}
+	site := startVersionedSite(t, ops)
+	site.runBesideWrites(0, func() bool { return site.now >= ttl+maxExpiryDuration })
+	if count := len(site.listItems("app/")); count > 0 || site.maxLag > time.Second {
+		t.Errorf("%d keys remain with a lag of %v, expected none and at most 1s", count, site.maxLag)
+	}
 }
 
 func TestSmallDeletesOfLargeVersionedValuesFollowTheSite(t *testing.T) {
@@ -247,23 +294,30 @@ func TestSmallDeletesOfLargeVersionedValuesFollowTheSite(t *testing.T) {
 }
 
 func TestRuleSetKeepsItsReserveBesideStagedVersionedWrites(t *testing.T) {
-	t.Parallel()
-	const duration, expectedKeyCount = 2 * time.Second, 2 * 2250
-	ops := buildOrdinaryPuts("set/", 300)
-	h := startVersionedSite(t, ops).harness
-	ruleSet := h.submitRequest(txn.Request{Ops: buildOrdinaryPuts("other/", 9500)})
-	for step := range int(duration / time.Millisecond) {
-		if step%50 == 0 {
-			h.submitRequest(txn.Request{Ops: ops[step/50%2*150:][:150]})
-		}
-		// The site is current, but has no spare CPU.
-		h.core.UpdatePacing([]lag.Report{{Sender: "a", Replica: "a", LogTime: int64(h.now)}})
-		h.runFor(time.Millisecond)
+	const ratedKeysPerMillisecond, reservedKeysPerSecond = 3, 2250
+	for _, test := range []struct{ batchSize, ruleSetSize, importSize int }{
+		{65, 4500, 0}, {150, 4500, 0}, {1000, 4500, 0}, {65, 2250, 9000},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			ops := buildOrdinaryPuts("set/", 2*test.batchSize)
+			h := startVersionedSite(t, ops).harness
+			stepCount := 1000 * test.ruleSetSize / reservedKeysPerSecond
+			if test.importSize > 0 {
+				h.submitRequest(txn.Request{Ops: buildOrdinaryPuts("import/", test.importSize)})
+				stepCount *= 2 // They share the reserve.
+			}
+			writes := []*Submission{h.submitRequest(txn.Request{Ops: buildOrdinaryPuts("other/", test.ruleSetSize)})}
+			for step := range stepCount {
+				if step*ratedKeysPerMillisecond >= (len(writes)-1)*test.batchSize {
+					batch := ops[len(writes)%2*test.batchSize:][:test.batchSize]
+					writes = append(writes, h.submitRequest(txn.Request{Ops: batch}))
+				}
+				// The site is current, but has no spare CPU.
+				h.core.UpdatePacing([]lag.Report{{Sender: "a", Replica: "a", LogTime: int64(h.now)}})
+				h.runFor(time.Millisecond)
+			}
+			h.requireCommitted(writes[:len(writes)-3])
+		})
 	}
-	testutil.ExpectFailure(t, "Batches on a versioned prefix take the reserved rate of a rule set", func() error {
-		if j := h.core.jobs.list[0]; j.submissions[0] == ruleSet && j.staging.opCount < expectedKeyCount {
-			return fmt.Errorf("staged %d keys in %v, expected %d", j.staging.opCount, duration, expectedKeyCount)
-		}
-		return nil
-	})
 }

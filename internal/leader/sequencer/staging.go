@@ -105,20 +105,41 @@ func (q *jobQueue) findPredecessor(added *job) *job {
 // memory of every node during an import. Small writes continue.
 func (c *Core) SetBacklogged(isBacklogged bool) { c.jobs.isPaused = isBacklogged }
 
-// stageFragment adds one fragment to the open block. usedShare is the part of the block interval that it has
+// stageFragments adds the fragments that are due to the open block, and returns their least usedShare.
+// Beside a longer job, those within the floor are ordinary writes: the floor pays for a fragment
+// of their own, so they take neither the turn nor the reserve of the others.
+func (c *Core) stageFragments() (usedShare float64) {
+	a := &c.admission
+	isFloorOpen, isLimitOpen := c.now >= a.getFloorTime(), c.now >= a.getBackgroundTime(a.stagingReserve)
+	shortJob := c.jobs.findStaging((*job).isWithinFloor)
+	hasLongJob := c.jobs.findStaging(func(j *job) bool { return !j.isWithinFloor() }) != nil
+	switch {
+	case isFloorOpen && shortJob != nil && hasLongJob:
+		usedShare = c.stageFragment(shortJob, nil, true)
+		if isLimitOpen {
+			otherJob := c.jobs.findStaging(func(j *job) bool { return j != shortJob })
+			usedShare = min(usedShare, c.stageFragment(otherJob, &a.staging, false))
+		}
+		return usedShare
+	case isLimitOpen:
+		return c.stageFragment(c.jobs.findStaging(isAnyJob), &a.staging, isFloorOpen)
+	default:
+		return c.stageFragment(c.jobs.findStaging(c.mayUseFloor), &a.staging, true)
+	}
+}
+
+// stageFragment adds one fragment of j to the open block. usedShare is the part of the block interval that it has
 // used, which is below 1 if it has ended before its room did.
-func (c *Core) stageFragment() (usedShare float64) {
-	j := c.jobs.findStaging(isAnyJob)
-	if c.now < c.admission.getBackgroundTime(c.admission.stagingReserve, false) {
-		j = c.jobs.findStaging(c.mayUseFloor)
+func (c *Core) stageFragment(j *job, chargedAccount *account, isFloorOpen bool) (usedShare float64) {
+	if j.staging.reference == nil {
+		if len(c.open.body.Fragments) > 0 {
+			c.sealBlock() // Only a block's first fragment starts a staging, so this ID is unique.
+		}
+		j.staging.reference = &block.StagedReference{ID: c.head.Sequence + 1}
 	}
 	j.staging.lastSequence = c.head.Sequence + 1
-	if j.staging.reference == nil {
-		// A fragment ends its block, so this ID is unique.
-		j.staging.reference = &block.StagedReference{ID: j.staging.lastSequence}
-	}
 	var floorRate float64
-	if c.mayUseFloor(j) {
+	if isFloorOpen && c.mayUseFloor(j) {
 		floorRate = j.getFloorRate()
 	}
 	room := c.admission.getFragmentRoom(c.now, floorRate)
@@ -126,8 +147,10 @@ func (c *Core) stageFragment() (usedShare float64) {
 	fragment, size := j.staging.takeFragment(j.getStageableOps(), limit)
 	c.open.body.Fragments = append(c.open.body.Fragments, fragment)
 	c.open.size += size
-	c.admission.addUsage(&c.admission.staging, size, fragment.Ops)
-	c.admission.chargeFillFloor(c.now, j.evaluation.floorUsage, float64(size)/float64(j.evaluation.size))
+	c.admission.addUsage(chargedAccount, size, fragment.Ops)
+	if floorRate > 0 {
+		c.admission.chargeFillFloor(c.now, j.evaluation.floorUsage, float64(size)/float64(j.evaluation.size))
+	}
 	if j.hasOpsToStage() && size < fullBlockSize {
 		return 1
 	}
