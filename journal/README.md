@@ -163,6 +163,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [apply-deletes-just-added-key](bug-apply-deletes-just-added-key.md): `apply` deleted a permanent key that was put just before its commit
 - [audit-misses-rule-set-deletion](bug-audit-misses-rule-set-deletion.md): The audit missed the deletion of a rule set beside a temporary block
 - [audit-prefix-matches-shorter-keys](bug-audit-prefix-matches-shorter-keys.md): `audit --prefix` listed overrides of shorter keys
+- [batches-take-staging-reserve](bug-batches-take-staging-reserve.md): Batches on a versioned prefix took the reserved rate of a rule set
 - [binary-prefix-of-policy](bug-binary-prefix-of-policy.md): A freeze of a prefix that is not UTF-8 froze other keys
 - [burst-simulation-exceeds-promise](bug-burst-simulation-exceeds-promise.md): The burst simulations passed 3 s on some seeds
 - [callers-share-cursors-and-copy-values](bug-callers-share-cursors-and-copy-values.md): One caller could expire another's Redis cursors, and each stalled watch held its own copy of a value
@@ -197,6 +198,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [etcd-sort-by-value-exhausts-memory](bug-etcd-sort-by-value-exhausts-memory.md): An etcd range that sorts keys by value ended the node
 - [etcd-success-without-write](bug-etcd-success-without-write.md): An etcd transaction reported a put that was never committed
 - [etcd-watch-at-current-revision](bug-etcd-watch-at-current-revision.md): An etcd watch at the current revision is canceled as compacted
+- [expiry-bypasses-admission](bug-expiry-bypasses-admission.md): The expiry of many keys made a site stale
 - [expiry-late-under-write-limits](bug-expiry-late-under-write-limits.md): Keys expired ever later while writes were limited
 - [failed-fsync-deletes-live-chunk](bug-failed-fsync-deletes-live-chunk.md): A failed fsync deleted a chunk of the current checkpoint
 - [first-nested-apply-deletes-added-key](bug-first-nested-apply-deletes-added-key.md): The first nested `apply` deleted an added key without asking
@@ -204,6 +206,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [first-status-blames-sites](bug-first-status-blames-sites.md): A first `status` on a loaded node called healthy sites unreachable
 - [flood-breaks-freshness](bug-flood-breaks-freshness.md): A flood of writes left a connected site more than 3 s behind
 - [flood-delays-pausing-site](bug-flood-delays-pausing-site.md): A flood delayed a site that kept pausing and had a narrow link
+- [floor-outruns-lag-reports](bug-floor-outruns-lag-reports.md): A long transaction of incompressible versioned values delayed a site with a narrow link
 - [floor-refused-on-versioned-prefix](bug-floor-refused-on-versioned-prefix.md): The floor was refused on a versioned prefix
 - [forbidden-key-in-large-read](bug-forbidden-key-in-large-read.md): A forbidden key late in a large read broke the connection
 - [fork-beyond-the-log](bug-fork-beyond-the-log.md): Without a common block, a node could not tell whether it held lost writes
@@ -231,6 +234,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [keep-versions-expires-permanent-key](bug-keep-versions-expires-permanent-key.md): `keep_versions` let a transaction put a `ttl` on a rule set's permanent key
 - [lagging-site-cuts-staging-reserve](bug-lagging-site-cuts-staging-reserve.md): A lagging site took the reserved rate from large transactions
 - [lagging-store-leads](bug-lagging-store-leads.md): A voter whose store lagged led, and writes stopped
+- [large-blocks-slow-pulls](bug-large-blocks-slow-pulls.md): Blocks larger than the queue of a narrow link left that link half idle
 - [large-pipeline-deadlock](bug-large-pipeline-deadlock.md): A large Redis pipeline deadlocked
 - [large-redis-writes-wait-for-each-other](bug-large-redis-writes-wait-for-each-other.md): A few large Redis writes at once were refused at an idle node
 - [late-retry-applies-write-twice](bug-late-retry-applies-write-twice.md): The Go client retried after its request ID had expired

@@ -18,6 +18,12 @@ const (
 	// While push is suspended, a node paces its pulls at pullRateGain times the peak rate at which shards
 	// arrive. That grows until the link queues for maxPullQueueDelay. A burst of responses would overflow it.
 	pullRateGain, minPullRate, maxPullQueueDelay = 1.2, 64 << 10, 10 * time.Millisecond
+	// maxPullInterval is the length of a short queue, which drops the rest of a larger response. Waiting
+	// for those bytes would leave the link idle, which lowers the arrival rate and then the pace.
+	maxPullInterval = 50 * time.Millisecond
+	// maxPullInterval applies once responses have been truncated for minTruncationDuration, at most
+	// truncationTimeout apart. It would overflow the link during the few large blocks of a burst.
+	minTruncationDuration, truncationTimeout = 1500 * time.Millisecond, time.Second
 	// claimDelay is how long push may take to bring a block that a peer already
 	// holds. It exceeds the difference in delay between any two regions.
 	claimDelay = 300 * time.Millisecond
@@ -54,6 +60,8 @@ type repairer struct {
 	nextPullAt time.Duration
 	// latestHolder was the target of the latest pull, or is nil.
 	latestHolder *neighbor
+	// The latest series of truncated responses began at truncatedSince, and times out at truncatedUntil.
+	truncatedSince, truncatedUntil time.Duration
 }
 
 // requestRepairs pulls the gaps that push has stopped filling, oldest first.
@@ -117,8 +125,7 @@ func (r *repairer) pullGap(id blockID, g *gap) {
 	backoff := minRepairDelay << min(g.attemptCount, 6)
 	if r.isPushSuspended {
 		backoff = minRepairDelay
-		seconds := float64(g.requestedBytes) / r.getPullRate()
-		r.nextPullAt = max(r.nextPullAt, r.now-minRepairDelay) + time.Duration(seconds*float64(time.Second))
+		r.scheduleNextPull(g)
 	}
 	timeout := r.getRetryTimeout(holder)
 	if g.requestedBytes <= maxHedgedBytes && r.upstream.hasPush() && !r.inbound.isCongested(r.now) {
@@ -130,6 +137,22 @@ func (r *repairer) pullGap(id blockID, g *gap) {
 	g.pulledAt, g.retryAt = r.now, r.now+timeout+backoff
 	g.attemptCount++
 	g.lastHolder, r.latestHolder = holder, holder
+}
+
+// scheduleNextPull advances nextPullAt after a pull for g, before g.pulledAt records that pull.
+func (r *repairer) scheduleNextPull(g *gap) {
+	wasTruncated := g.attemptCount > 0 && g.progressAt > g.pulledAt && g.requestedBytes > maxHedgedBytes
+	if wasTruncated {
+		if r.now > r.truncatedUntil {
+			r.truncatedSince = r.now
+		}
+		r.truncatedUntil = r.now + truncationTimeout
+	}
+	interval := time.Duration(float64(g.requestedBytes) / r.getPullRate() * float64(time.Second))
+	if r.now < r.truncatedUntil && r.now-r.truncatedSince > minTruncationDuration {
+		interval = min(interval, maxPullInterval)
+	}
+	r.nextPullAt = max(r.nextPullAt, r.now-minRepairDelay) + interval
 }
 
 // isLatestHolderWorking reports whether the pull for g can go to the same peer as the previous pull.

@@ -3,23 +3,36 @@ package overlay
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
-	"github.com/hulvane/epilog/internal/harness/sim/simnet"
 )
 
-func TestDistantPausingReplicaOnNarrowLinkStaysFreshInBurst(t *testing.T) {
-	t.Parallel()
-	config := buildConfig(simnet.RegionCount, simnet.RegionCount)
-	config.Seed, config.Conditions.Loss = 9, 0 // Most seeds pass.
-	fleet := startLoadedFleet(config)
-	site := fleet.Replicas[config.ReplicaCount-1]
-	narrowLink(fleet, site)
-	report := measureBurstWithPauses(t, fleet, site)
-	testutil.ExpectFailure(t, "A flood can delay a distant, pausing site with a narrow link", func() error {
-		if report.MaxStaleness > freshnessPromise {
-			return fmt.Errorf("staleness = %v, expected at most %v", report.MaxStaleness, freshnessPromise)
+// expectAboveLimit expects the known issue to raise the duration called name above limit.
+func expectAboveLimit(t *testing.T, name string, actual, limit time.Duration) {
+	t.Helper()
+	testutil.ExpectFailure(t, "A flood can delay a distant site with a narrow link", func() error {
+		if actual > limit {
+			return fmt.Errorf("%s = %v, expected at most %v", name, actual, limit)
 		}
 		return nil
 	})
+}
+
+func TestDistantPausingReplicaOnNarrowLinkStaysFreshInBurst(t *testing.T) {
+	t.Parallel()
+	fleet, site := startDistantSite(52, 0) // Most seeds pass.
+	expectAboveLimit(t, "staleness", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
+}
+
+func TestDistantLossyLinkThatNarrowsDuringBurstStaysFresh(t *testing.T) {
+	t.Parallel()
+	fleet, site := startDistantSite(127, 0.05) // Most seeds pass.
+	expectAboveLimit(t, "staleness", measureBurstOnNarrowingLink(t, fleet, site).MaxStaleness, freshnessPromise)
+}
+
+func TestDistantLossyLinkReturnsToPushAfterBurst(t *testing.T) {
+	t.Parallel()
+	fleet, site := startDistantSite(42, 0.05) // Most seeds pass.
+	expectAboveLimit(t, "latency on a wide link", measureRecoveryFromBurst(t, fleet, site), maxWideLinkLatency)
 }

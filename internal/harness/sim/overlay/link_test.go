@@ -40,28 +40,65 @@ func forEachNarrowLink(t *testing.T, test func(t *testing.T, fleet *Fleet, site 
 	}
 }
 
+// startDistantSite returns a site that is alone in its region, after narrowLink.
+func startDistantSite(seed uint64, loss float64) (*Fleet, *Node) {
+	config := buildConfig(simnet.RegionCount, simnet.RegionCount)
+	config.Seed, config.Conditions.Loss = seed, loss
+	fleet := startLoadedFleet(config)
+	site := fleet.Replicas[config.ReplicaCount-1]
+	narrowLink(fleet, site)
+	return fleet, site
+}
+
+// measureRecoveryFromBurst checks freshness in a burst, and returns the median latency once the link has widened.
+func measureRecoveryFromBurst(t *testing.T, fleet *Fleet, site *Node) time.Duration {
+	runAdmittedBurst(fleet)
+	report := measureFleet(t, fleet, 6*time.Second)
+	requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
+	requireAtMost(t, "jumps", report.JumpCount, 0)
+
+	site.Host.LinkRate = simnet.ReplicaLinkRate
+	fleet.RunFor(3 * time.Second)
+	return measureFleet(t, fleet, time.Second).P50
+}
+
+const maxWideLinkLatency = 200 * time.Millisecond
+
 func TestNarrowLinkRecoversFromBurstInOrder(t *testing.T) {
 	forEachNarrowLink(t, func(t *testing.T, fleet *Fleet, site *Node) {
-		runAdmittedBurst(fleet)
-		report := measureFleet(t, fleet, 6*time.Second)
-		requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
-		requireAtMost(t, "jumps", report.JumpCount, 0)
-
-		site.Host.LinkRate = simnet.ReplicaLinkRate
-		fleet.RunFor(3 * time.Second)
-		requireAtMost(t, "latency on a wide link", measureFleet(t, fleet, time.Second).P50, 200*time.Millisecond)
+		requireAtMost(t, "latency on a wide link", measureRecoveryFromBurst(t, fleet, site), maxWideLinkLatency)
 	})
 }
 
+func TestPushStaysSuspendedWhilePullsAreBacklogged(t *testing.T) {
+	t.Parallel()
+	fleet, site := startDistantSite(9, 0)
+	requireAtMost(t, "staleness", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
+}
+
+func TestNarrowLinkCarriesBlocksLargerThanItsQueue(t *testing.T) {
+	t.Parallel()
+	config := buildConfig(2, 1)
+	config.Conditions.Loss = 0
+	fleet := startLoadedFleet(config)
+	narrowLink(fleet, fleet.Replicas[1])
+	fleet.Load.BlockInterval = 200 * time.Millisecond
+	requireAtMost(t, "staleness", measureFleet(t, fleet, 15*time.Second).MaxStaleness, freshnessPromise)
+}
+
 // Admission allows this burst once the link has carried it.
+func measureBurstOnNarrowingLink(t *testing.T, fleet *Fleet, site *Node) Report {
+	narrowRate := site.Host.LinkRate
+	site.Host.LinkRate, fleet.Load.BytesPerSecond = simnet.ReplicaLinkRate, 5*ReferenceLoad.BytesPerSecond
+	fleet.RunFor(time.Second)
+	site.Host.LinkRate = narrowRate
+	fleet.ScheduleAfter(600*time.Millisecond, func() { fleet.Load = ReferenceLoad })
+	return measureFleet(t, fleet, 5*time.Second)
+}
+
 func TestLinkThatNarrowsDuringBurstStaysFresh(t *testing.T) {
 	forEachNarrowLink(t, func(t *testing.T, fleet *Fleet, site *Node) {
-		narrowRate := site.Host.LinkRate
-		site.Host.LinkRate, fleet.Load.BytesPerSecond = simnet.ReplicaLinkRate, 5*ReferenceLoad.BytesPerSecond
-		fleet.RunFor(time.Second)
-		site.Host.LinkRate = narrowRate
-		fleet.ScheduleAfter(600*time.Millisecond, func() { fleet.Load = ReferenceLoad })
-		report := measureFleet(t, fleet, 5*time.Second)
+		report := measureBurstOnNarrowingLink(t, fleet, site)
 		requireAtMost(t, "staleness", report.MaxStaleness, freshnessPromise)
 		requireAtMost(t, "jumps", report.JumpCount, 0)
 	})
