@@ -11,7 +11,8 @@ A version that deleted a temporary block or a nested key is not skipped, because
 
 **Rejected.** Removing the flag that a commit stores: the records lack the keys that have expired, and the predecessor of the oldest kept version.
 
-**Limit.** An `apply` that reverts an edit and also renews entries that had already expired still counts as a version. The records cannot tell those entries from new ones with an `expires_at`.
+**Still open.** An `apply` that reverts an edit and also renews entries that had already expired still counts as a version. The records cannot tell those entries from new ones with an `expires_at`.
+`TestPreviousSkipsAnApplyThatRevertsAnEditAndRenewsExpiredKeys` is expected to fail.
 
 **Cost.** A rollback scans the prefix up to once more for each pair of versions that it compares. That was not measured.
 
