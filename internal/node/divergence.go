@@ -52,9 +52,12 @@ func (g *divergenceGuard) recordDivergence(position block.Position) {
 	}
 }
 
-func (g *divergenceGuard) hasDiverged(local *store.Store) bool {
+func (g *divergenceGuard) hasDiverged(local *store.Store) bool { return g.coversPosition(local.Head()) }
+
+// coversPosition reports whether head is at or before the contradicted position.
+func (g *divergenceGuard) coversPosition(head block.Position) bool {
 	position := g.position.Load()
-	return position != nil && local.Head().Compare(*position) <= 0
+	return position != nil && head.Compare(*position) <= 0
 }
 
 func (g *divergenceGuard) savePosition(context.Context) error {

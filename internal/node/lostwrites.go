@@ -32,7 +32,7 @@ func (n *Node) holdsLostWrites(replaced, next *store.View) (bool, error) {
 	// A damaged state proves nothing, and saveLostWrites reports it.
 	local, localErr := loadLineage(replaced)
 	later, err := n.fetchLaterLineage(position, next)
-	if n.divergence.hasDiverged(n.store) && !local.IsContainedIn(position.Index, position.Hash.String(), later) ||
+	if n.divergence.coversPosition(position) && !local.IsContainedIn(position.Index, position.Hash.String(), later) ||
 		localErr == nil && len(later.TermStarts) > 0 && local.HasForked(position.Index, later) {
 		return true, nil
 	}
@@ -77,13 +77,18 @@ func (n *Node) fetchLaterLineage(position block.Position, next *store.View) (sys
 	return lineage, err
 }
 
-// saveLostWrites is store.Options.BeforeReplace. It writes a backup of replaced if that holds lost writes.
+// saveLostWrites is store.Options.BeforeReplace.
 func (n *Node) saveLostWrites(replaced, next *store.View) error {
-	position := replaced.Position()
 	if n.voter != nil && n.voter.consensus.Status().IsLeader {
 		// It is about to find that it is deposed, or that its log is incomplete.
 		return errors.New("the leader's state cannot be behind a snapshot")
 	}
+	return n.saveReplacedState(replaced, next)
+}
+
+// saveReplacedState is store.Options.BeforeDiscard. It writes a backup of replaced if that holds lost writes.
+func (n *Node) saveReplacedState(replaced, next *store.View) error {
+	position := replaced.Position()
 	isLost, err := n.holdsLostWrites(replaced, next)
 	if err == nil && (isLost || next != nil || n.getKnownHistory() > position.History) {
 		err = n.saveLostRevocations(replaced, next)
@@ -137,6 +142,9 @@ func (n *Node) listLostWritesAlarms() (alarms []string) {
 		if failure != nil && *failure != nil {
 			alarms = append(alarms, (*failure).Error())
 		}
+	}
+	if err := n.store.GetRetainedFilesError(); err != nil {
+		alarms = append(alarms, err.Error())
 	}
 	entries, _ := os.ReadDir(n.config.DataDirectory) // The store reports an unreadable directory.
 	for _, entry := range entries {

@@ -161,6 +161,9 @@ func (s *Store) commitCatalog(g *generation, next catalog) error {
 		if err := s.restoreCatalog(g); err != nil {
 			return err
 		}
+		if err := s.disk.visitGenerationsBefore(g.number, s.disk.retainGeneration); err != nil {
+			return err
+		}
 		if err := s.disk.linkKeptCatalog(); err != nil {
 			return err
 		}

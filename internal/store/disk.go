@@ -20,7 +20,7 @@ const (
 	// keptCatalogName is a temporary file; see linkKeptCatalog and removeObsoleteFiles.
 	keptCatalogName = "." + catalogName + ".kept"
 	// These are directories of a generation.
-	chunksName, manifestsName, logName = "chunks", "manifests", "log"
+	chunksName, manifestsName, logName, deltaName = "chunks", "manifests", "log", "delta"
 
 	firstGeneration = 1
 )

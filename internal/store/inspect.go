@@ -47,6 +47,8 @@ func copyStore(source, target string) error {
 		switch {
 		case err != nil:
 			return err
+		case isRetainedDirectory(path, entry):
+			return fs.SkipDir
 		case entry.IsDir():
 			return os.MkdirAll(targetPath, 0o700)
 		case filepath.Base(filepath.Dir(path)) == chunksName:

@@ -38,6 +38,9 @@ func (s *Store) Run(ctx context.Context) error {
 	})
 	scrub := scrubber{store: s}
 	startBackgroundTask(scrubInterval, nil, func() error { return scrub.runStep(ctx) })
+	group.Go(func() { // It holds rebuildMutex, so a low priority would delay snapshots.
+		s.repeatTask(ctx, retainedCheckInterval, nil, func() error { return s.checkRetainedGenerations(ctx) })
+	})
 	startBackgroundTask(maintenanceInterval, nil, func() error {
 		s.prepareMemory()
 		s.sortNewKeys()

@@ -62,6 +62,7 @@ func (s *Store) resumeKeptGeneration(ctx context.Context, provisional *generatio
 	err = s.replaceGeneration(ctx, resumed, s.disk.getChunkDirectory(kept.number), log)
 	if err == nil {
 		s.options.Logger.Info("the kept files of the store are readable again", "index", s.Head().Index)
+		_ = s.disk.removeAll(s.disk.getRetainedDisk(kept.number).root) // Otherwise Run removes it.
 	}
 	return errors.Join(err, log.Close())
 }

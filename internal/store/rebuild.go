@@ -102,6 +102,11 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 			return err
 		}
 	}
+	if replaced.Err() != nil && replaced.position.History < next.head.History && !current.isSuperseded.Load() {
+		if err := s.disk.retainGeneration(current.number); err != nil {
+			return err
+		}
+	}
 	return s.changeFiles(current, func() error {
 		s.applyMutex.Lock()
 		defer s.applyMutex.Unlock()

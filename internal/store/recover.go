@@ -127,7 +127,10 @@ func (d disk) inferCatalog() (files catalog, err error) {
 // listGenerations returns the hashes of the manifests of each generation that has a manifest or a chunk.
 func (d disk) listGenerations() (map[uint64][]block.Hash, error) {
 	generations := map[uint64][]block.Hash{}
-	return generations, fs.WalkDir(os.DirFS(d.root), ".", func(path string, _ fs.DirEntry, err error) error {
+	return generations, fs.WalkDir(os.DirFS(d.root), ".", func(path string, entry fs.DirEntry, err error) error {
+		if isRetainedDirectory(path, entry) {
+			return fs.SkipDir
+		}
 		var number uint64
 		var name string
 		var hash []byte
@@ -143,20 +146,21 @@ func (d disk) listGenerations() (map[uint64][]block.Hash, error) {
 
 // removeGenerationsBefore removes a replaced generation, and those that loadCatalog has kept.
 func (d disk) removeGenerationsBefore(firstKept uint64) error {
-	return d.removeEntries(d.root, func(path string) bool {
-		var number uint64
-		_, err := fmt.Sscanf(filepath.Base(path), generationPrefix+"%d", &number)
-		return err == nil && number < firstKept
-	})
+	return d.visitGenerationsBefore(firstKept, d.removeGeneration)
 }
 
 // removeObsoleteFiles removes temporary files and every generation but keptGeneration.
 func (d disk) removeObsoleteFiles(keptGeneration uint64) error {
-	return d.removeEntries(d.root, func(path string) bool {
-		name := filepath.Base(path)
-		return name == replayName || strings.HasPrefix(name, "."+catalogName) ||
-			strings.HasPrefix(name, generationPrefix) && path != d.getGenerationPath(keptGeneration, "")
+	err := d.visitGenerationsBefore(math.MaxUint64, func(number uint64) error {
+		if number == keptGeneration {
+			return nil
+		}
+		return d.removeGeneration(number)
 	})
+	return errors.Join(err, d.removeEntries(d.root, func(path string) bool {
+		name := filepath.Base(path)
+		return name == replayName || strings.HasPrefix(name, "."+catalogName)
+	}))
 }
 
 // newGeneration returns a generation at its newest checkpoint, without a log. It reports
@@ -203,7 +207,7 @@ func (s *Store) openGeneration(files catalog) (*generation, error) {
 			return nil, err
 		}
 	}
-	g, err := s.newGeneration(files, s.disk.getGenerationPath(files.number, "delta"), requests, s.options.Logger)
+	g, err := s.newGeneration(files, s.disk.getGenerationPath(files.number, deltaName), requests, s.options.Logger)
 	if err == nil {
 		g.log, err = blocklog.Open(s.disk.getGenerationPath(files.number, logName))
 	}

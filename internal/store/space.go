@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -26,7 +27,11 @@ func IsDiskFull(err error) bool {
 
 // requestSpaceAfter has Run drop the history if err is a lack of disk space.
 func (s *Store) requestSpaceAfter(err error) {
-	if IsDiskFull(err) && !s.needsSpace.Swap(true) {
+	if !IsDiskFull(err) {
+		return
+	}
+	s.wasDiskFull.Store(true)
+	if !s.needsSpace.Swap(true) {
 		syncutil.Notify(s.markApplied)
 	}
 }
@@ -79,8 +84,11 @@ func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
 	s.applyMutex.Unlock()
 	targetChunks, liveChunks := listChunks(target), *g.liveChunks.Load()
 	freeSize, err := s.disk.measureFreeSpace()
-	if g.isProvisional && isAhead && err == nil && freeSize < installReserve+targetChunks.sumSizesExcept(received) {
-		removalErr := s.disk.removeGenerationsBefore(g.number)
+	if err == nil && freeSize < installReserve+targetChunks.sumSizesExcept(received) {
+		s.rebuildMutex.Lock()
+		removalErr := s.discardRetainedGenerations(context.Background(),
+			successor{position: target.Position, needsSpace: true})
+		s.rebuildMutex.Unlock()
 		freeSize, err = s.disk.measureFreeSpace()
 		err = errors.Join(removalErr, err)
 	}

@@ -59,6 +59,9 @@ type Options struct {
 	// replaces the current one. An error keeps the current one. next is nil if the current
 	// one must make room before the snapshot arrives.
 	BeforeReplace func(replaced, next *View) error
+	// BeforeDiscard, if not nil, is BeforeReplace for a state that was unreadable when it was replaced.
+	// It is called once that state is readable. An error keeps its files.
+	BeforeDiscard func(replaced, next *View) error
 	Logger        *slog.Logger
 
 	// beforeWrite lets tests fail or observe each change to the disk.
@@ -97,6 +100,9 @@ type Store struct {
 	markApplied, baseChanged chan struct{}
 	// needsSpace is set from a write to a full disk until Run drops the history.
 	needsSpace atomic.Bool
+	// wasDiskFull is set from a write to a full disk until Run checks the retained generations.
+	wasDiskFull        atomic.Bool
+	retainedFilesError atomic.Pointer[error]
 	// hasPreloaded belongs to preloadBase.
 	hasPreloaded atomic.Bool
 

@@ -1,0 +1,218 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/hulvane/epilog/internal/base/fsutil"
+	"github.com/hulvane/epilog/internal/base/syncutil"
+	"github.com/hulvane/epilog/internal/model/block"
+	"github.com/hulvane/epilog/internal/store/blocklog"
+)
+
+// A generation that is replaced while it is unreadable is retained until Options.BeforeDiscard has received its state.
+// Before the catalog changes, it gets an empty directory with retainedPrefix and its number. removeGeneration
+// then moves it into that directory.
+const (
+	retainedPrefix        = "retained-"
+	retainedCheckInterval = 2 * time.Second
+	// retainedBackoffFactor is the pause after a check, as a multiple of its duration. A check may replay a whole log.
+	retainedBackoffFactor = 20
+)
+
+// getRetainedDisk returns the root that holds generation number after its move.
+func (d disk) getRetainedDisk(number uint64) disk {
+	d.root = d.getPath(fmt.Sprint(retainedPrefix, number))
+	return d
+}
+
+// isRetainedDirectory takes a path relative to the root. Walks skip such a directory, which may be unreadable.
+func isRetainedDirectory(path string, entry fs.DirEntry) bool {
+	return strings.HasPrefix(path, retainedPrefix) && entry.IsDir()
+}
+
+// listNumbers returns the numbers that follow prefix in the names of the root's entries.
+func (d disk) listNumbers(prefix string) (numbers []uint64, err error) {
+	entries, err := os.ReadDir(d.root)
+	for _, entry := range entries {
+		var number uint64
+		if _, err := fmt.Sscanf(entry.Name(), prefix+"%d", &number); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers, err
+}
+
+func (d disk) retainGeneration(number uint64) error {
+	return d.makeDirectory(d.getRetainedDisk(number).root)
+}
+
+// visitGenerationsBefore calls visit for each generation in the root whose number is below end.
+func (d disk) visitGenerationsBefore(end uint64, visit func(number uint64) error) error {
+	numbers, err := d.listNumbers(generationPrefix)
+	for _, number := range numbers {
+		if number < end {
+			err = errors.Join(err, visit(number))
+		}
+	}
+	return err
+}
+
+// removeGeneration removes an obsolete generation from the root. It deletes the files unless they are retained.
+func (d disk) removeGeneration(number uint64) error {
+	path, retained := d.getGenerationPath(number, ""), d.getRetainedDisk(number)
+	entries, err := os.ReadDir(retained.root)
+	if errors.Is(err, fs.ErrNotExist) || len(entries) > 0 { // Numbers repeat after the loss of every generation.
+		return d.removeAll(path)
+	} else if err != nil {
+		return err
+	}
+	return d.runWrite(func() error { return os.Rename(path, retained.getGenerationPath(number, "")) })
+}
+
+// GetRetainedFilesError returns why the store cannot read retained files of an earlier history, or nil.
+func (s *Store) GetRetainedFilesError() error {
+	if failure := s.retainedFilesError.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// checkRetainedGenerations is the task of Run that calls discardRetainedGenerations.
+func (s *Store) checkRetainedGenerations(ctx context.Context) error {
+	s.rebuildMutex.Lock()
+	startTime, next := time.Now(), s.getSharedView().isolate()
+	err := s.discardRetainedGenerations(ctx, successor{next.position, next, s.wasDiskFull.Swap(false)})
+	s.rebuildMutex.Unlock()
+	syncutil.Sleep(ctx, retainedBackoffFactor*time.Since(startTime))
+	return err
+}
+
+// successor is the state that replaces the retained generations.
+type successor struct {
+	position block.Position
+	// view is nil for a snapshot that has yet to arrive.
+	view       *View
+	needsSpace bool
+}
+
+// discardRetainedGenerations deletes the retained generations that next makes obsolete. For a snapshot that
+// has yet to arrive, these include the ones that a provisional store could resume. The caller holds rebuildMutex.
+func (s *Store) discardRetainedGenerations(ctx context.Context, next successor) error {
+	var readError error
+	discardGeneration := func(source disk, number uint64) error {
+		view, history, err := s.loadRetainedState(ctx, source, number)
+		switch {
+		case err != nil && history < next.position.History:
+			readError = fmt.Errorf("%s may hold writes that the cluster has lost, and stays until it is readable "+
+				"or you delete it: %w", source.getGenerationPath(number, ""), err)
+			return nil
+		case err != nil && !next.needsSpace:
+			return nil
+		case view != nil && view.position != next.position:
+			if isSaved, err := s.saveRetainedState(view, next); !isSaved {
+				return err
+			}
+		}
+		if err := source.removeAll(source.getGenerationPath(number, "")); err != nil {
+			return err
+		}
+		return s.disk.removeAll(s.disk.getRetainedDisk(number).root)
+	}
+	g := s.generation.Load()
+	numbers, err := s.disk.listNumbers(retainedPrefix)
+	for _, number := range numbers {
+		source := s.disk.getRetainedDisk(number)
+		switch entries, listErr := os.ReadDir(source.root); {
+		case listErr != nil:
+			err = errors.Join(err, listErr)
+		case len(entries) > 0:
+			err = errors.Join(err, discardGeneration(source, number))
+		case number < g.number && !g.isUncommitted():
+			err = errors.Join(err, discardGeneration(s.disk, number))
+		}
+	}
+	if next.view == nil && g.isUncommitted() {
+		err = errors.Join(err, s.disk.visitGenerationsBefore(g.number,
+			func(number uint64) error { return discardGeneration(s.disk, number) }))
+	}
+	if next.view == nil || !g.isUncommitted() { // Otherwise this call has skipped the kept generations.
+		s.retainedFilesError.Store(&readError)
+	}
+	return err
+}
+
+// retainedState is the newest state of a retained generation.
+type retainedState struct {
+	*View
+	hasDamagedChunk bool
+}
+
+// hasReadFault reports whether a read of intact chunks has failed, which a later one may not.
+func (r *retainedState) hasReadFault() bool { return !r.hasDamagedChunk && r.Err() != nil }
+
+// saveRetainedState passes state to Options.BeforeDiscard, once next is beyond it.
+func (s *Store) saveRetainedState(state *retainedState, next successor) (isSaved bool, err error) {
+	if next.position.Compare(state.position) <= 0 {
+		return false, nil
+	}
+	if s.options.BeforeDiscard != nil {
+		err = s.options.BeforeDiscard(state.View, next.view)
+	}
+	return err == nil && !state.hasReadFault(), err
+}
+
+// loadRetainedState returns the state of generation number in source, or nil if it has no intact manifest.
+// After an error, history is a lower bound.
+func (s *Store) loadRetainedState(
+	ctx context.Context, source disk, number uint64,
+) (state *retainedState, history uint64, err error) {
+	history = block.Origin.History
+	generations, err := source.listGenerations()
+	if err != nil {
+		return nil, history, err
+	}
+	files, err := source.readManifests(catalog{number: number}, generations[number])
+	if isDamage(err) {
+		return nil, history, files.manifestReadError
+	} else if err != nil {
+		return nil, history, err
+	}
+	state, history = &retainedState{}, files.getNewestCheckpoint().Position.History
+	log, err := blocklog.Open(source.getGenerationPath(number, logName))
+	if err != nil {
+		return nil, history, err
+	}
+	defer log.Close()
+	for hash := range listChunks(files.getNewestCheckpoint()) {
+		err := cmp.Or(ctx.Err(), verifyChunkFile(source.getChunkDirectory(number), hash))
+		if err != nil && (fsutil.IsTransient(err) || !isDamage(err)) {
+			return nil, history, err
+		}
+		state.hasDamagedChunk = state.hasDamagedChunk || err != nil
+	}
+	reader := &Store{options: s.options, disk: source}
+	g, err := reader.newGeneration(files, source.getGenerationPath(number, deltaName), nil, nil)
+	if err != nil {
+		return nil, history, err
+	}
+	err = errors.Join(g.replayBlocks(ctx, log, math.MaxUint64), g.close())
+	isLogDamaged := errors.Is(err, ErrCompacted) || errors.Is(err, blocklog.ErrCorrupt) ||
+		errors.Is(err, ErrDiverged) || errors.Is(err, ErrCorrupt)
+	if err != nil && (!isLogDamaged || files.manifestReadError != nil) {
+		return nil, history, errors.Join(files.manifestReadError, err)
+	}
+	g.publishView()
+	if state.View = g.view.Load(); state.hasReadFault() {
+		return nil, history, state.Err()
+	}
+	state.View = state.isolate()
+	return state, history, nil
+}
