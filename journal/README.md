@@ -184,6 +184,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [delete-beside-unchanged-replacement](bug-delete-beside-unchanged-replacement.md): A delete beside an unchanged `replace_prefix` was skipped
 - [delete-leaves-other-spelling](bug-delete-leaves-other-spelling.md): `del` of an address left it blocked as a /32
 - [diff-too-large](bug-diff-too-large.md): `diff` failed with `too_large` where `apply` succeeded
+- [directory-sync-is-not-repeated](bug-directory-sync-is-not-repeated.md): A failed sync of a new directory was not repeated
 - [disk-error-stops-starting-node](bug-disk-error-stops-starting-node.md): A read error or a full disk stopped a starting node
 - [disk-faults-that-still-needed-a-restart](bug-disk-faults-that-still-needed-a-restart.md): Four disk faults still needed a restart
 - [distant-site-gets-no-session](bug-distant-site-gets-no-session.md): From a round trip of 1.5 s, a starting site got no session

@@ -121,10 +121,11 @@ func (d disk) syncChunks(directory string, chunks chunkSizes) error {
 
 // makeDirectory durably creates path and its missing parents.
 func (d disk) makeDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
+	create := func() error { return fsutil.CreateDirectory(path) }
+	if _, err := os.Stat(path); err == nil {
+		return create() // It changes nothing, but may repeat a sync.
 	}
-	return d.runWrite(func() error { return fsutil.CreateDirectory(path) })
+	return d.runWrite(create)
 }
 
 func (d disk) removeAll(path string) error {

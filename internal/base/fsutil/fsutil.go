@@ -3,6 +3,7 @@ package fsutil
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,15 +34,42 @@ func SyncDirectory(path string) error {
 }
 
 // CreateDirectory durably creates path and its missing parents, for this user only.
+// It also syncs the name of an existing empty directory, which a failed or interrupted call may have left.
 func CreateDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
 	parent := filepath.Dir(filepath.Clean(path))
-	if err := CreateDirectory(parent); err != nil {
+	isEmpty, err := isEmptyDirectory(path)
+	if errors.Is(err, os.ErrNotExist) && parent != path {
+		if err = CreateDirectory(parent); err == nil {
+			err = CreateUnsyncedDirectory(path)
+		}
+	} else if !isEmpty {
 		return err
 	}
-	return errors.Join(CreateUnsyncedDirectory(path), SyncDirectory(parent))
+	if err == nil {
+		err = SyncDirectory(parent)
+	}
+	// An operator's directory, such as a mount point, may be in a parent that this user cannot sync.
+	if isEmpty && (errors.Is(err, os.ErrPermission) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EROFS) ||
+		errors.Is(err, errors.ErrUnsupported)) {
+		return nil
+	}
+	return err
+}
+
+// isEmptyDirectory returns false for a file, and for a directory that this user may not list.
+func isEmptyDirectory(path string) (bool, error) {
+	if status, err := os.Stat(path); err != nil || !status.IsDir() {
+		return false, err
+	}
+	directory, err := os.Open(path)
+	if err == nil {
+		defer directory.Close()
+		_, err = directory.Readdirnames(1)
+	}
+	if isEmpty := errors.Is(err, io.EOF); isEmpty || errors.Is(err, os.ErrPermission) {
+		return isEmpty, nil
+	}
+	return false, err
 }
 
 // CreateUnsyncedDirectory is CreateDirectory for a directory that a power loss may remove.

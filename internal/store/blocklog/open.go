@@ -36,7 +36,7 @@ type segmentFile struct {
 
 func (l *Log) recoverSegments() error {
 	files, err := listSegmentFiles(l.directory)
-	if errors.Is(err, os.ErrNotExist) {
+	if errors.Is(err, os.ErrNotExist) || err == nil && len(files) == 0 {
 		err = fsutil.CreateDirectory(l.directory)
 	}
 	if err != nil {
