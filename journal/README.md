@@ -345,6 +345,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [two-imports-expire-guarded-feed](bug-two-imports-expire-guarded-feed.md): Two writes with a `ttl` emptied a guarded feed
 - [two-rejoins-shrink-quorum](bug-two-rejoins-shrink-quorum.md): Two rejoins at once could shrink five voters to three
 - [unguarded-read-of-truncated-chunk](bug-unguarded-read-of-truncated-chunk.md): A truncated chunk crashed a node during verify
+- [unreadable-index-truncates-log](bug-unreadable-index-truncates-log.md): A read error on a segment index truncated a damaged log
 - [unreadable-manifest-drops-log](bug-unreadable-manifest-drops-log.md): A transient error on a manifest, or in a migration, was taken for lasting damage
 - [unreserved-responses](bug-unreserved-responses.md): Large HTTP responses were outside the memory budget
 - [unsent-body](bug-unsent-body.md): A body that was never sent held its connection for good

@@ -3,6 +3,7 @@ package blocklog
 import (
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"syscall"
 	"testing"
@@ -74,6 +75,40 @@ func TestEachDiskCallFails(t *testing.T) {
 		})
 		if callCount < failedNumber {
 			return
+		}
+	}
+}
+
+// A scan would discard everything after the damaged record. This test must not be parallel.
+func TestFailedCallOfOpenKeepsTheBlocksAfterADamagedRecord(t *testing.T) {
+	blocks, directory := sealBlocks(20), t.TempDir()
+	log := openLog(t, directory)
+	for _, appended := range blocks {
+		requireNoError(t, errors.Join(log.Append(appended), log.Sync()))
+	}
+	damaged := log.current.Load().sealed[0]
+	_, err := damaged.file.WriteAt([]byte("damage"), damaged.getOffset(2))
+	requireNoError(t, err)
+	for failedNumber, callCount := 1, 1; failedNumber <= callCount; failedNumber++ {
+		for _, failedCount := range []int{math.MaxInt, 2, 1, 0} {
+			callCount = 0
+			powerloss.InjectErrors(t, func() { log, err = Open(directory) },
+				func(call powerloss.Call, _ func() []string) syscall.Errno {
+					if strings.HasPrefix(call.Path, directory) {
+						if callCount++; callCount >= failedNumber && callCount-failedNumber < failedCount {
+							return syscall.EIO
+						}
+					}
+					return 0
+				})
+			if err != nil && failedCount > 0 {
+				continue
+			}
+			requireNoError(t, err)
+			if last, _ := log.Last(); last.Sequence != 20 {
+				t.Fatalf("call %d failed: last sequence = %d, expected 20", failedNumber, last.Sequence)
+			}
+			requireNoError(t, log.Close())
 		}
 	}
 }

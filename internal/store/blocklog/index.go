@@ -28,27 +28,30 @@ func (s *segment) writeIndex() {
 
 // loadIndex sets the entries of a segment of size bytes, if an intact index describes
 // its length and its first and last records. Damage to the others shows when they are read.
-func (s *segment) loadIndex(size int64) (isLoaded bool) {
+func (s *segment) loadIndex(size int64) (isLoaded bool, err error) {
 	const minEntrySize = 3
-	encoded, _ := os.ReadFile(s.getIndexPath())
+	encoded, err := os.ReadFile(s.getIndexPath())
+	if err != nil {
+		return false, err
+	}
 	reader := wire.NewReader(encoded)
 	if checksum := reader.Uint32(); reader.Err() != nil || checksum != wire.Checksum(encoded[4:]) {
-		return false
+		return false, nil
 	}
 	s.entries = wire.ReadList(reader, minEntrySize, func(reader *wire.Reader) entry {
 		return entry{endOffset: int64(reader.Uvarint()), index: reader.Uvarint(), time: int64(reader.Uvarint())}
 	})
 	if reader.Finish() != nil || len(s.entries) == 0 || s.size() != size {
-		return false
+		return false, nil
 	}
 	for _, sequence := range []uint64{s.firstSequence, s.endSequence() - 1} {
 		actual, err := s.readBlock(sequence)
 		expected := s.entries[sequence-s.firstSequence]
 		if err != nil || actual.Index != expected.index || actual.Time != expected.time {
-			return false
+			return false, err
 		}
 	}
-	return true
+	return true, nil
 }
 
 func removeIndex(segmentPath string) { _ = os.Remove(segmentPath + indexSuffix) }

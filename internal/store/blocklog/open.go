@@ -32,6 +32,7 @@ type segmentFile struct {
 	path          string
 	firstSequence uint64
 	size          int64
+	hasIndex      bool
 }
 
 func (l *Log) recoverSegments() error {
@@ -75,7 +76,9 @@ func listSegmentFiles(directory string) (files []segmentFile, err error) {
 		if err = errors.Join(err, checkVersion(path)); err != nil {
 			return nil, err
 		}
-		files = append(files, segmentFile{path: path, firstSequence: sequence, size: info.Size()})
+		_, hasIndex := slices.BinarySearchFunc(directoryEntries, directoryEntry.Name()+indexSuffix,
+			func(other os.DirEntry, name string) int { return strings.Compare(other.Name(), name) })
+		files = append(files, segmentFile{path: path, firstSequence: sequence, size: info.Size(), hasIndex: hasIndex})
 	}
 	return files, err
 }
@@ -106,14 +109,17 @@ func (l *Log) recoverSegment(source segmentFile, buffer *[]byte) (accepted bool,
 		}
 	}()
 	scanned := segment{file: file, firstSequence: source.firstSequence}
-	if !scanned.loadIndex(source.size) {
-		removeIndex(source.path)
+	if isLoaded, indexError := scanned.loadIndex(source.size); !isLoaded {
 		size := int(min(source.size, maxSegmentSize))
 		*buffer = slices.Grow((*buffer)[:0], size)[:size]
 		if _, err := io.ReadFull(file, *buffer); err != nil {
 			return false, err
 		}
 		scanned.entries = scanRecords(*buffer, source.firstSequence)
+		if source.hasIndex && fsutil.IsTransient(indexError) && scanned.size() < source.size {
+			return false, indexError // The index may locate the records after the damaged one.
+		}
+		removeIndex(source.path)
 		l.rewriteRecords(&scanned, *buffer)
 	}
 	if len(scanned.entries) == 0 {
