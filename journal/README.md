@@ -279,6 +279,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [raft-log-open-error-counts-as-damage](bug-raft-log-open-error-counts-as-damage.md): A lack of file descriptors at a start counted as damage to the Raft log
 - [range-deletes-refuse-other-writes](bug-range-deletes-refuse-other-writes.md): Staged range deletes made the leader refuse other tokens' puts
 - [rated-load-in-batches-refused](bug-rated-load-in-batches-refused.md): The rated load was refused when it came in large transactions
+- [read-error-forgets-peers](bug-read-error-forgets-peers.md): A read error at the start made a node forget its peers
 - [readded-voter-refused-by-outdated-node](bug-readded-voter-refused-by-outdated-node.md): A node that missed the return of a removed voter refused it for good
 - [readded-voter-stays-revoked](bug-readded-voter-stays-revoked.md): A voter that was added again stayed revoked if the leader's clock was ahead
 - [reader-changes-result-of-wait](bug-reader-changes-result-of-wait.md): A read-only token made another team's `--wait` pass

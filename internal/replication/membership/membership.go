@@ -99,7 +99,7 @@ func New(config Config) (*Membership, error) {
 	m := &Membership{config: config, table: newTable(config.Self), addressChanged: make(chan struct{}, 1)}
 	m.address.Store(&config.Self.Address)
 	if err := m.table.loadPeers(config.Directory); err != nil {
-		config.Logger.Warn("ignoring the remembered peers", "error", err)
+		config.Logger.Warn("cannot load the remembered peers", "error", err)
 	}
 	return m, nil
 }
@@ -189,6 +189,7 @@ func (m *Membership) buildListConfig(adapter *transportAdapter) *memberlist.Conf
 // memberlist never does, and exchanges tables with those that answer.
 func (m *Membership) rejoinMissingPeers(ctx context.Context, list *memberlist.Memberlist, adapter *transportAdapter) {
 	for joined := true; ; {
+		m.table.retryLoadPeers(m.config.Directory)
 		missing, aliveCount := m.table.listMissingPeers()
 		// One success suggests a healed partition, so the next attempt is certain.
 		isSelected := len(missing) > 0 && (joined || rand.IntN(aliveCount) < rejoinFanIn*len(missing))

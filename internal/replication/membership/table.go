@@ -25,12 +25,19 @@ const (
 	// because they are how an island finds the fleet again.
 	maxMemberCount = 16384
 	peersFileName  = "peers.json"
+	// unreadFileName is an earlier peersFileName that an I/O error has kept from being loaded.
+	unreadFileName = "peers.unread.json"
 )
 
 // table mirrors memberlist's events and keeps the members that memberlist forgets.
 type table struct {
 	// membersChanged signals any change, and peersChanged one that is stored on disk.
 	membersChanged, peersChanged chan struct{}
+
+	// fileMutex guards the files and pendingFiles. It is acquired before mutex.
+	fileMutex sync.Mutex
+	// pendingFiles holds the names of the files that loadPeers has yet to read.
+	pendingFiles []string
 
 	mutex sync.Mutex
 	// members always holds this node, alive.
@@ -42,7 +49,8 @@ type table struct {
 func newTable(self peer.Info) *table {
 	return &table{
 		membersChanged: make(chan struct{}, 1), peersChanged: make(chan struct{}, 1),
-		members: map[string]Member{self.Name: {Info: self, Alive: true}},
+		members:      map[string]Member{self.Name: {Info: self, Alive: true}},
+		pendingFiles: []string{peersFileName, unreadFileName},
 	}
 }
 
@@ -142,13 +150,42 @@ func (t *table) recordMember(node *memberlist.Node, alive bool) {
 	syncutil.Notify(t.membersChanged)
 }
 
-// loadPeers adds the remembered peers as dead members. It runs before the table is shared.
-func (t *table) loadPeers(directory string) error {
+// loadPeers adds the remembered peers as dead members. A later call reads only the files that had a transient error.
+func (t *table) loadPeers(directory string) (err error) {
+	t.fileMutex.Lock()
+	defer t.fileMutex.Unlock()
+	t.pendingFiles = slices.DeleteFunc(t.pendingFiles, func(name string) bool {
+		loadErr := t.loadPeersFile(filepath.Join(directory, name))
+		err = errors.Join(err, loadErr)
+		return !fsutil.IsTransient(loadErr)
+	})
+	return err
+}
+
+// retryLoadPeers is loadPeers for a running node. It signals a change once a file is no longer pending.
+func (t *table) retryLoadPeers(directory string) {
+	pendingCount := t.countPendingFiles()
+	_ = t.loadPeers(directory) // New has logged the error.
+	if t.countPendingFiles() < pendingCount {
+		syncutil.Notify(t.peersChanged)
+		syncutil.Notify(t.membersChanged)
+	}
+}
+
+func (t *table) countPendingFiles() int {
+	t.fileMutex.Lock()
+	defer t.fileMutex.Unlock()
+	return len(t.pendingFiles)
+}
+
+func (t *table) loadPeersFile(path string) error {
 	var peers []peer.Info
-	err := fsutil.ReadJSON(filepath.Join(directory, peersFileName), &peers)
+	err := fsutil.ReadJSON(path, &peers)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	for _, info := range peers {
 		if _, isKnown := t.members[info.Name]; !isKnown && info.Address.IsValid() && len(t.members) < maxMemberCount {
 			t.members[info.Name] = Member{Info: info}
@@ -158,6 +195,18 @@ func (t *table) loadPeers(directory string) error {
 }
 
 func (t *table) savePeers(directory string) error {
+	t.fileMutex.Lock()
+	defer t.fileMutex.Unlock()
+	path, unreadPath := filepath.Join(directory, peersFileName), filepath.Join(directory, unreadFileName)
+	if slices.Contains(t.pendingFiles, peersFileName) {
+		if slices.Contains(t.pendingFiles, unreadFileName) {
+			return fmt.Errorf("both %s and %s are unreadable", path, unreadPath)
+		}
+		if err := os.Rename(path, unreadPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		t.pendingFiles = []string{unreadFileName}
+	}
 	var peers []peer.Info
 	for _, member := range t.listMembers() {
 		peers = append(peers, member.Info)
@@ -166,7 +215,10 @@ func (t *table) savePeers(directory string) error {
 	if err = errors.Join(err, fsutil.CreateDirectory(directory)); err != nil {
 		return err
 	}
-	return fsutil.WriteFileAtomic(filepath.Join(directory, peersFileName), data, 0o600)
+	if err = fsutil.WriteFileAtomic(path, data, 0o600); err == nil && len(t.pendingFiles) == 0 {
+		_ = os.Remove(unreadPath) // If it stays, the next start loads it again.
+	}
+	return err
 }
 
 func encodeMetadata(info peer.Info) []byte {
