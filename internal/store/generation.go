@@ -46,6 +46,8 @@ type generation struct {
 	// isSuperseded is set once only a snapshot can continue the generation; see Store.supersede.
 	isSuperseded atomic.Bool
 	shortage     atomic.Pointer[diskShortage]
+	// chunkReadError is the last result of Store.requireReadableBase.
+	chunkReadError atomic.Pointer[error]
 	// checkpointFailure is nil unless the last attempt to write a checkpoint failed.
 	checkpointFailure atomic.Pointer[checkpointFailure]
 

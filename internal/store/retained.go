@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil"
@@ -79,8 +80,10 @@ func (d disk) removeGeneration(number uint64) error {
 
 // GetRetainedFilesError returns why the store cannot read retained files of an earlier history, or nil.
 func (s *Store) GetRetainedFilesError() error {
-	if failure := s.retainedFilesError.Load(); failure != nil {
-		return *failure
+	for _, failure := range []*error{s.retainedFilesError.Load(), s.generation.Load().chunkReadError.Load()} {
+		if failure != nil && *failure != nil {
+			return *failure
+		}
 	}
 	return nil
 }
@@ -111,8 +114,7 @@ func (s *Store) discardRetainedGenerations(ctx context.Context, next successor) 
 		view, history, err := s.loadRetainedState(ctx, source, number)
 		switch {
 		case err != nil && history < next.position.History:
-			readError = fmt.Errorf("%s may hold writes that the cluster has lost, and stays until it is readable "+
-				"or you delete it: %w", source.getGenerationPath(number, ""), err)
+			readError = wrapRetainedFilesError(source.getGenerationPath(number, ""), err)
 			return nil
 		case err != nil && !next.needsSpace:
 			return nil
@@ -191,12 +193,8 @@ func (s *Store) loadRetainedState(
 		return nil, history, err
 	}
 	defer log.Close()
-	for hash := range listChunks(files.getNewestCheckpoint()) {
-		err := cmp.Or(ctx.Err(), verifyChunkFile(source.getChunkDirectory(number), hash))
-		if err != nil && (fsutil.IsTransient(err) || !isDamage(err)) {
-			return nil, history, err
-		}
-		state.hasDamagedChunk = state.hasDamagedChunk || err != nil
+	if state.hasDamagedChunk, err = source.hasDamagedChunk(ctx, number, files.getNewestCheckpoint()); err != nil {
+		return nil, history, err
 	}
 	reader := &Store{options: s.options, disk: source}
 	g, err := reader.newGeneration(files, source.getGenerationPath(number, deltaName), nil, nil)
@@ -215,4 +213,42 @@ func (s *Store) loadRetainedState(
 	}
 	state.View = state.isolate()
 	return state, history, nil
+}
+
+// hasDamagedChunk reports whether a chunk of manifest is corrupt or missing. It fails if one is unreadable.
+func (d disk) hasDamagedChunk(ctx context.Context, generation uint64, manifest *Manifest) (isDamaged bool, err error) {
+	for hash := range listChunks(manifest) {
+		err := cmp.Or(ctx.Err(), verifyChunkFile(d.getChunkDirectory(generation), hash))
+		if err != nil && (fsutil.IsTransient(err) || !isDamage(err)) {
+			return false, err
+		}
+		isDamaged = isDamaged || err != nil
+	}
+	return isDamaged, nil
+}
+
+// requireReadableBase precedes the removal of g's files for a later history, which retains nothing. It fails
+// while a chunk of base is unreadable, and reopens the chunks once that error has ended.
+func (s *Store) requireReadableBase(g *generation, base *Manifest) error {
+	var readError error
+	defer g.chunkReadError.Store(&readError)
+	if g.view.Load().Err() == nil || g.isSuperseded.Load() {
+		return nil
+	}
+	isDamaged, err := s.disk.hasDamagedChunk(context.Background(), g.number, base)
+	if err == nil && !isDamaged && !g.log.HasSyncFailed() {
+		err = g.health.getError() // The replay has met the read error, so the state needs repairLocally.
+	}
+	if err != nil {
+		readError = wrapRetainedFilesError(s.disk.getChunkDirectory(g.number), err)
+		return fmt.Errorf("%s: %w", readError.Error(), syscall.ENOSPC)
+	} else if isDamaged || g.health.getError() != nil {
+		return nil
+	}
+	return s.changeFiles(g, func() error { return s.reopenBase(g) })
+}
+
+func wrapRetainedFilesError(path string, err error) error {
+	return fmt.Errorf("%s may hold writes that the cluster has lost, and stays until it is readable or you "+
+		"delete it: %w", path, err)
 }

@@ -114,6 +114,29 @@ func TestUnreadableStateIsSavedBeforeItMakesRoomForAnotherHistory(t *testing.T) 
 	f.checkSavedState(t)
 }
 
+func TestStateWithUnreadableChunksIsSavedBeforeItMakesRoom(t *testing.T) {
+	t.Parallel()
+	f := newLostWritesFixture(t, "*/chunks/*")
+	checkpoint, _ := f.source.CertifiedCheckpoint()
+	missingSize := listChunks(checkpoint.Manifest).sumSizesExcept(*f.store.generation.Load().liveChunks.Load())
+	f.store.disk.freeSpace = func() int64 { return installReserve + missingSize - 1 }
+	requireEqual(t, "the installation fails", IsDiskFull(f.installBranch(t)), true)
+	requireNoError(t, f.discardGenerations(t))
+	requireEqual(t, "the error is EIO", errors.Is(f.store.GetRetainedFilesError(), syscall.EIO), true)
+	f.restoreFiles()
+	requireEqual(t, "the installation fails before the repair", IsDiskFull(f.installBranch(t)), true)
+	requireNoError(t, f.store.repairLocally(t.Context(), f.store.generation.Load()))
+	f.store.generation.Load().readHealth.reportDamage(syscall.EIO) // This needs no repair.
+	f.store.options.BeforeReplace = func(replaced, next *View) error {
+		if next == nil {
+			return f.store.options.BeforeDiscard(replaced, nil)
+		}
+		return nil
+	}
+	requireNoError(t, f.installBranch(t))
+	f.checkSavedState(t)
+}
+
 // This test must not be parallel; see powerloss.InjectErrors.
 func TestUnreadableStateIsSavedAfterAFailedMove(t *testing.T) {
 	for _, restarts := range []bool{false, true} {

@@ -79,7 +79,8 @@ func (s *Store) removeCheckpointsExcept(g *generation, kept []*Manifest) (err er
 // checkpoint, so it replaces everything that this store holds.
 func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
 	g := s.lockGeneration()
-	baseChunks, isAhead := listChunks(g.getNewestCheckpoint()), target.Position.Compare(g.head) > 0
+	base := g.getNewestCheckpoint()
+	baseChunks, isAhead := listChunks(base), target.Position.Compare(g.head) > 0
 	_, valueFileSize := g.values.GetSizes()
 	s.applyMutex.Unlock()
 	targetChunks, liveChunks := listChunks(target), *g.liveChunks.Load()
@@ -96,6 +97,11 @@ func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
 		received.sumSizesExcept(targetChunks, liveChunks)
 	if err != nil || shortage <= 0 {
 		return err
+	}
+	if base.Position.History < target.Position.History {
+		if err := s.requireReadableBase(g, base); err != nil {
+			return err
+		}
 	}
 	if isAhead && s.options.BeforeReplace != nil {
 		if err := s.options.BeforeReplace(g.view.Load().isolate(), nil); err != nil {
