@@ -246,6 +246,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [lost-revocations](bug-lost-revocations.md): A restore, a vouch or a downgrade revived revoked credentials
 - [lost-rotation-response](bug-lost-rotation-response.md): A lost response to a rotation locked every administrator out
 - [maintenance-alerts-without-voters](bug-maintenance-alerts-without-voters.md): A site in maintenance alerted while every voter was down
+- [manifest-read-error-deletes-newest-checkpoint](bug-manifest-read-error-deletes-newest-checkpoint.md): One read error on the newest manifest deleted its checkpoint
 - [many-marks-slow-every-write](bug-many-marks-slow-every-write.md): Many version marks slowed every write
 - [max-staleness-blocks-backup](bug-max-staleness-blocks-backup.md): A site's `max-staleness` blocked the emergency backup
 - [member-change-beside-second-release](bug-member-change-beside-second-release.md): Member changes were unsafe beside voters of the second release

@@ -4,7 +4,7 @@ A developer (a model) found both while looking for the mistake behind [the delet
 
 **Cause.** A start that could not read the newest manifest removed it, and used the checkpoint before it. If the log between the two was damaged or gone, recovery dropped every later block too. And a failed write or removal during a voter's migration from format 1 made its store provisional, which cannot resume that format.
 
-**Fix.** After a read error on a manifest, a start or a resume removes nothing until it has replayed the whole log. Otherwise the store is provisional. Every error in a voter's migration fails the start, which the node repeats after an I/O error.
+**Fix.** After a read error on a manifest, a start or a resume removes nothing until it has replayed the whole log, which [was not enough](bug-manifest-read-error-deletes-newest-checkpoint.md). Otherwise the store is provisional. Every error in a voter's migration fails the start, which the node repeats after an I/O error.
 
 **Tests.** `TestUnreadableManifestStaysIfTheLogCannotReplaceIt`, `TestFailedMigrationAsksForAnotherStart`.
 

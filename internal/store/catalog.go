@@ -29,6 +29,8 @@ type catalog struct {
 	// manifestReadError is the I/O error for which recovery has skipped a manifest. That may be the newest
 	// one and intact, so nothing is removed unless the log continues from the base to its own end.
 	manifestReadError error
+	// unreadManifests holds those of the skipped manifests that may be newer than the base.
+	unreadManifests []block.Hash
 }
 
 func (c *catalog) getNewestCheckpoint() *Manifest { return c.checkpoints[len(c.checkpoints)-1] }
@@ -120,7 +122,11 @@ func (d disk) readCatalog(reader *wire.Reader) (catalog, error) {
 	if err := reader.Finish(); err != nil {
 		return files, fmt.Errorf("decode catalog: %w: %w", ErrCorrupt, err)
 	}
-	return d.readManifests(files, hashes)
+	files, err := d.readManifests(files, hashes)
+	files.unreadManifests = slices.DeleteFunc(files.unreadManifests, func(hash block.Hash) bool {
+		return err == nil && slices.Index(hashes, hash) < slices.Index(hashes, files.getNewestCheckpoint().Hash())
+	})
+	return files, err
 }
 
 // readManifests adds at least one manifest to files, oldest first. It skips a damaged one:
@@ -134,7 +140,7 @@ func (d disk) readManifests(files catalog, hashes []block.Hash) (catalog, error)
 		} else if damage = err; !isDamage(err) {
 			return files, err
 		} else if isReadFailure(err) {
-			files.manifestReadError = err
+			files.manifestReadError, files.unreadManifests = err, append(files.unreadManifests, hash)
 		}
 	}
 	if len(manifests) == 0 {
@@ -143,6 +149,20 @@ func (d disk) readManifests(files catalog, hashes []block.Hash) (catalog, error)
 	slices.SortFunc(manifests, func(a, b *Manifest) int { return a.Position.Compare(b.Position) })
 	files.checkpoints = manifests
 	return files, nil
+}
+
+// checkUnreadManifests returns manifestReadError unless certificates prove that g has passed all unreadManifests.
+// The end of the log proves nothing: damage that a checkpoint covers may have shortened it.
+func (g *generation) checkUnreadManifests() error {
+	for _, hash := range g.unreadManifests {
+		isPassed := func(logged loggedCertificate) bool {
+			return logged.ManifestHash == hash && logged.Sequence <= g.head.Sequence
+		}
+		if hash != (&Manifest{Position: block.Origin}).Hash() && !slices.ContainsFunc(g.certificates, isPassed) {
+			return g.manifestReadError
+		}
+	}
+	return nil
 }
 
 // changeFiles calls change while holding filesMutex, unless g was closed.

@@ -58,7 +58,10 @@ func (s *Store) resumeKeptGeneration(ctx context.Context, provisional *generatio
 	if err != nil {
 		return err
 	}
-	resumed := catalog{checkpoints: []*Manifest{kept.getNewestCheckpoint()}, manifestReadError: kept.manifestReadError}
+	resumed := catalog{
+		checkpoints:       []*Manifest{kept.getNewestCheckpoint()},
+		manifestReadError: kept.manifestReadError, unreadManifests: kept.unreadManifests,
+	}
 	err = s.replaceGeneration(ctx, resumed, s.disk.getChunkDirectory(kept.number), log)
 	if err == nil {
 		s.options.Logger.Info("the kept files of the store are readable again", "index", s.Head().Index)

@@ -169,5 +169,5 @@ func (g *generation) rollForward(ctx context.Context, current *generation, sourc
 	if ioError != nil && (g.head == ioErrorPosition || g.head.Compare(current.view.Load().position) < 0) {
 		return fmt.Errorf("%w: %w", ErrGap, ioError) // Otherwise another source has supplied the unreadable block.
 	}
-	return errors.Join(g.log.Sync(), g.readHealth.getError())
+	return errors.Join(g.checkUnreadManifests(), g.log.Sync(), g.readHealth.getError())
 }

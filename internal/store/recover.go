@@ -49,9 +49,13 @@ func (s *Store) loadGeneration(files catalog) (*generation, error) {
 		return nil, err
 	}
 	if files.manifestReadError != nil {
-		if err := g.replayBlocks(context.Background(), g.log, math.MaxUint64); err != nil {
+		err := g.replayBlocks(context.Background(), g.log, math.MaxUint64)
+		if err != nil || g.checkUnreadManifests() != nil {
 			return nil, errors.Join(files.manifestReadError, err, g.close())
 		}
+		// A failed write is harmless, as in loadCatalog.
+		s.options.Logger.Warn("the log has replaced an unreadable manifest",
+			"error", errors.Join(files.manifestReadError, s.disk.writeCatalog(files)))
 	}
 	// A crash may have come between the catalog's rename and the sync of its directory.
 	if err = fsutil.SyncDirectory(s.disk.root); err == nil && !files.isProvisional {
@@ -94,7 +98,9 @@ func (s *Store) loadCatalog() (files catalog, err error) {
 	}
 	// Without a catalog, a crash during the next rebuild would leave several generations. A full disk
 	// must not fail the start, and the next checkpoint writes the catalog again.
-	damage = errors.Join(damage, s.disk.writeCatalog(files))
+	if files.manifestReadError == nil { // Otherwise loadGeneration decides whether to omit that manifest.
+		damage = errors.Join(damage, s.disk.writeCatalog(files))
+	}
 	s.options.Logger.Warn("store catalog is damaged; continuing from its manifests", "error", damage)
 	return files, nil
 }

@@ -204,7 +204,7 @@ func (s *Store) loadRetainedState(
 	err = errors.Join(g.replayBlocks(ctx, log, math.MaxUint64), g.close())
 	isLogDamaged := errors.Is(err, ErrCompacted) || errors.Is(err, blocklog.ErrCorrupt) ||
 		errors.Is(err, ErrDiverged) || errors.Is(err, ErrCorrupt)
-	if err != nil && (!isLogDamaged || files.manifestReadError != nil) {
+	if err != nil && (!isLogDamaged || files.manifestReadError != nil) || g.checkUnreadManifests() != nil {
 		return nil, history, errors.Join(files.manifestReadError, err)
 	}
 	g.publishView()

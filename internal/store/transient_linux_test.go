@@ -227,3 +227,39 @@ func TestUnreadableManifestStaysIfTheLogCannotReplaceIt(t *testing.T) {
 	restore()
 	checkKeptGeneration(t, s, m)
 }
+
+func TestUnreadableManifestStaysIfTheLogEndsBeforeIt(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"truncated log", "empty log", "empty log and unreadable catalog"} {
+		t.Run(fault, func(t *testing.T) {
+			m, s := newModel(3), openStore(t, Options{Directory: t.TempDir(), Retention: 1000 * time.Hour})
+			manifest, log := addCertifiedCheckpoint(t, s, m, 10).Manifest, s.generation.Load().log
+			if requireNoError(t, log.TruncateAfter(2)); fault != "truncated log" {
+				requireNoError(t, log.Reset())
+			}
+			if fault == "empty log and unreadable catalog" {
+				damageFiles(t, s.options.Directory, catalogName, damageByName["unreadable"])
+			}
+			restore := damageFiles(t, s.options.Directory, "*/manifests/"+manifest.Hash().String(),
+				damageByName["unreadable"])
+			s = reopenStore(t, s)
+			runScrubSteps(t, &scrubber{store: s})
+			restore()
+			runScrubSteps(t, &scrubber{store: s})
+			requireEqual(t, "head", s.Head(), manifest.Position)
+			checkHead(t, reopenStore(t, s), m)
+		})
+	}
+}
+
+func TestIntactLogReplacesAnUnreadableManifest(t *testing.T) {
+	t.Parallel()
+	for index := range 3 {
+		m, s := newModel(3), openStore(t, Options{Directory: t.TempDir(), Retention: 1000 * time.Hour, Voter: true})
+		addCertifiedCheckpoint(t, s, m, 10)
+		addCertifiedCheckpoint(t, s, m, 10)
+		damageFiles(t, s.options.Directory, "*/manifests/"+s.generation.Load().checkpoints[index].Hash().String(),
+			damageByName["unreadable"])
+		requireEqual(t, "head", reopenStore(t, s).Head(), m.chain.Head)
+	}
+}
