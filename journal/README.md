@@ -167,6 +167,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [binary-prefix-of-policy](bug-binary-prefix-of-policy.md): A freeze of a prefix that is not UTF-8 froze other keys
 - [burst-simulation-exceeds-promise](bug-burst-simulation-exceeds-promise.md): The burst simulations passed 3 s on some seeds
 - [callers-share-cursors-and-copy-values](bug-callers-share-cursors-and-copy-values.md): One caller could expire another's Redis cursors, and each stalled watch held its own copy of a value
+- [catalog-link-error-blocks-repair](bug-catalog-link-error-blocks-repair.md): A catalog that could not be linked blocked a repair
 - [catch-up-never-ends](bug-catch-up-never-ends.md): A catch-up never ended on a link with a quarter to spare
 - [certificate-beyond-head-panics](bug-certificate-beyond-head-panics.md): A peer's poll crashed a node with a damaged manifest and log
 - [chunk-repair-waits-without-source](bug-chunk-repair-waits-without-source.md): A damaged node waited 10 s for chunks that no peer had
@@ -176,6 +177,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [conditions-lock-read-only-keys](bug-conditions-lock-read-only-keys.md): Conditions blocked writes to a prefix that their token could only read
 - [container-has-no-tmp](bug-container-has-no-tmp.md): `restore --overwrite` could not run in the container
 - [coredns-waits-in-cache-mode](bug-coredns-waits-in-cache-mode.md): CoreDNS waited for the leader at every query
+- [corrupt-catalog-hides-read-error-from-vouch](bug-corrupt-catalog-hides-read-error-from-vouch.md): Other damage hid a read error from a vouched voter
 - [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
 - [cut-off-voter-silences-site-alerts](bug-cut-off-voter-silences-site-alerts.md): A cut-off voter silenced a site's alerts
 - [damaged-staging-reported-as-divergence](bug-damaged-staging-reported-as-divergence.md): A damaged chunk was reported as a divergence

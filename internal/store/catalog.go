@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -144,7 +145,8 @@ func (d disk) readManifests(files catalog, hashes []block.Hash) (catalog, error)
 		}
 	}
 	if len(manifests) == 0 {
-		return files, fmt.Errorf("none of %d manifests is intact: %w", len(hashes), damage)
+		return files, fmt.Errorf("none of %d manifests is intact: %w", len(hashes),
+			cmp.Or(files.manifestReadError, damage))
 	}
 	slices.SortFunc(manifests, func(a, b *Manifest) int { return a.Position.Compare(b.Position) })
 	files.checkpoints = manifests

@@ -7,6 +7,7 @@ import (
 	"os"
 	"syscall"
 
+	"github.com/hulvane/epilog/internal/base/fsutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/store/blocklog"
 )
@@ -87,16 +88,21 @@ func (s *Store) readKeptCatalog() (kept catalog, err error) {
 }
 
 // linkKeptCatalog gives the catalog a second name, which works even if the file is unreadable.
+// If the link fails, it copies the file.
 func (d disk) linkKeptCatalog() error {
 	keptPath := d.getPath(keptCatalogName)
 	if err := d.removeAll(keptPath); err != nil {
 		return err
 	}
 	err := d.runWrite(func() error { return os.Link(d.getPath(catalogName), keptPath) })
-	if errors.Is(err, fs.ErrNotExist) {
-		return d.writeFile(keptPath, nil) // Recovery treats an empty catalog as a missing one.
+	if err == nil {
+		return nil
 	}
-	return err
+	content, readErr := fsutil.ReadOptionalFile(d.getPath(catalogName))
+	if readErr != nil {
+		return errors.Join(err, readErr)
+	}
+	return d.writeFile(keptPath, content) // Recovery treats an empty catalog as a missing one.
 }
 
 // restoreKeptCatalog durably restores the catalog that linkKeptCatalog has linked.

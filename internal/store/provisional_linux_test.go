@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
 	"github.com/hulvane/epilog/internal/model/block"
@@ -121,4 +122,36 @@ func TestRepairOfAProvisionalStoreKeepsTheKeptGeneration(t *testing.T) {
 	requireEqual(t, "durable position", durable, block.Origin)
 	requireEqual(t, "generation count", len(listFiles(t, s.options.Directory, "generation-*")), 2)
 	checkKeptGeneration(t, s, m)
+}
+
+func TestOtherDamageDoesNotHideTheReadErrorOfAManifest(t *testing.T) {
+	for _, isCatalogCorrupt := range []bool{false, true} {
+		s := openStore(t, Options{Directory: t.TempDir(), Voter: true, Retention: 1000 * time.Hour})
+		newest := addCertifiedCheckpoint(t, s, newModel(3), 10).Manifest
+		for _, manifest := range s.generation.Load().checkpoints {
+			if path := s.disk.getManifestPath(firstGeneration, manifest.Hash()); manifest.Hash() == newest.Hash() {
+				damageByName["corrupt"](t, path)
+			} else {
+				damageByName["unreadable"](t, path)
+			}
+		}
+		if isCatalogCorrupt {
+			damageByName["corrupt"](t, s.disk.getPath(catalogName))
+		}
+		requireEqual(t, "the error is EIO", errors.Is(reopenStore(t, s).GetStartReadError(), syscall.EIO), true)
+	}
+}
+
+func TestProvisionalStoreCopiesACatalogThatItCannotLink(t *testing.T) {
+	s, m := openProvisionalStore(t)
+	var err error
+	powerloss.InjectErrors(t, func() { err = s.resumeKeptGeneration(t.Context(), s.generation.Load()) },
+		func(call powerloss.Call, _ func() []string) syscall.Errno {
+			if call == (powerloss.Call{Name: "link", Path: s.disk.getPath(catalogName)}) {
+				return syscall.EPERM
+			}
+			return 0
+		})
+	requireNoError(t, err)
+	checkHead(t, s, m)
 }

@@ -94,7 +94,7 @@ func (s *Store) loadCatalog() (files catalog, err error) {
 	case files.checkpoints == nil && isReadFailure(damage) && s.isUnmigratedVoter(files.number):
 		return files, damage // Only a start can migrate, so the caller must repeat it.
 	case files.checkpoints == nil:
-		return s.buildProvisionalCatalog(files.number, damage), nil
+		return s.buildProvisionalCatalog(files.number, cmp.Or(files.manifestReadError, damage)), nil
 	}
 	// Without a catalog, a crash during the next rebuild would leave several generations. A full disk
 	// must not fail the start, and the next checkpoint writes the catalog again.
@@ -125,7 +125,9 @@ func (d disk) inferCatalog() (files catalog, err error) {
 	}
 	files.number = slices.Max(slices.Collect(maps.Keys(generations)))
 	if len(generations) == 1 {
-		files, _ = d.readManifests(files, generations[files.number])
+		if files, err = d.readManifests(files, generations[files.number]); !isDamage(err) {
+			return files, err
+		}
 	}
 	return files, nil
 }
