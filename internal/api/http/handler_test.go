@@ -122,6 +122,8 @@ func TestInvalidRequestsApplyNothing(t *testing.T) {
 		`POST /v1/freezes {}`:                                "prefix is missing",
 		`POST /v1/guards {"prefix":"a","schema":"{"}`:        "schema",
 		`POST /v1/members {"action":"x"}`:                    "action is",
+		`POST /v1/members {"request_id":"x"}`:                "unknown object member",
+		`POST /v1/members {"change_digest":1}`:               "unknown object member",
 		`POST /v1/read {}`:                                   "is missing",
 		`POST /v1/txn`:                                       "invalid JSON",
 		`POST /v1/txn {}`:                                    "is missing",

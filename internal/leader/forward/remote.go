@@ -81,10 +81,17 @@ func (l remoteLeader) ReadPosition(ctx context.Context) (position block.Position
 	return position, err
 }
 
+// memberChangeMessage adds the fields that the JSON of a peer.MemberChange omits. Earlier releases ignore them.
+type memberChangeMessage struct {
+	peer.MemberChange
+	RequestID    string `json:"request_id,omitempty"`
+	ChangeDigest uint64 `json:"change_digest,omitzero"`
+}
+
 func (l remoteLeader) ChangeMembers(
 	ctx context.Context, change peer.MemberChange,
 ) (members []peer.Member, err error) {
-	encoded, err := json.Marshal(change)
+	encoded, err := json.Marshal(memberChangeMessage{change, change.RequestID, change.ChangeDigest})
 	if err != nil {
 		return nil, err
 	}

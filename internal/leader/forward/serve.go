@@ -7,7 +7,6 @@ import (
 
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/errcode"
-	"github.com/hulvane/epilog/internal/model/peer"
 	"github.com/hulvane/epilog/internal/model/txn"
 	"github.com/hulvane/epilog/internal/model/wire"
 	"github.com/hulvane/epilog/internal/transport"
@@ -73,8 +72,10 @@ func (r *Router) answerCall(ctx context.Context, method byte, arguments *wire.Re
 			return block.AppendPosition(nil, position), err
 		}
 	case methodChangeMembers, methodChangeMembersAndRevoke:
-		var change peer.MemberChange
-		readJSON(arguments, &change)
+		var message memberChangeMessage
+		readJSON(arguments, &message)
+		change := message.MemberChange
+		change.RequestID, change.ChangeDigest = message.RequestID, message.ChangeDigest
 		if arguments.Finish() == nil {
 			members, err := r.local.ChangeMembers(ctx, change)
 			if err != nil {

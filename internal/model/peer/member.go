@@ -36,7 +36,7 @@ type MemberChange struct {
 	// Token is the caller's secret. The service sets it from the request's
 	// credentials, and the leader authorizes every action but MemberList with it.
 	Token string `json:"token,omitempty"`
-	// RequestID and ChangeDigest are as in txn.Request, and set by the service. Earlier releases ignore them.
-	RequestID    string `json:"request_id,omitempty"`
-	ChangeDigest uint64 `json:"change_digest,omitzero"`
+	// RequestID and ChangeDigest are as in txn.Request, and set by the service. They are not part of the HTTP body.
+	RequestID    string `json:"-"`
+	ChangeDigest uint64 `json:"-"`
 }
