@@ -251,6 +251,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [manifest-read-error-deletes-newest-checkpoint](bug-manifest-read-error-deletes-newest-checkpoint.md): One read error on the newest manifest deleted its checkpoint
 - [many-marks-slow-every-write](bug-many-marks-slow-every-write.md): Many version marks slowed every write
 - [max-staleness-blocks-backup](bug-max-staleness-blocks-backup.md): A site's `max-staleness` blocked the emergency backup
+- [member-body-ignores-request-id](bug-member-body-ignores-request-id.md): `POST /v1/members` accepted and ignored `request_id` in its body
 - [member-change-beside-second-release](bug-member-change-beside-second-release.md): Member changes were unsafe beside voters of the second release
 - [member-change-counts-voters-that-cannot-acknowledge](bug-member-change-counts-voters-that-cannot-acknowledge.md): Member changes and status counted voters that could not acknowledge
 - [min-index-zero-forgets-write](bug-min-index-zero-forgets-write.md): `EPILOG.MININDEX 0` made a Redis connection forget its last write
@@ -286,6 +287,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [readded-voter-refused-by-outdated-node](bug-readded-voter-refused-by-outdated-node.md): A node that missed the return of a removed voter refused it for good
 - [readded-voter-stays-revoked](bug-readded-voter-stays-revoked.md): A voter that was added again stayed revoked if the leader's clock was ahead
 - [reader-changes-result-of-wait](bug-reader-changes-result-of-wait.md): A read-only token made another team's `--wait` pass
+- [readmission-outlives-membership](bug-readmission-outlives-membership.md): A removed voter was accepted after a restore or a vouch had lost its return
 - [reads-and-writes-share-cells](bug-reads-and-writes-share-cells.md): etcd reads took the memory of writes, and Redis writes that of reads
 - [recreated-token-inherits-debt](bug-recreated-token-inherits-debt.md): A token that was created again could not write
 - [redis-connection-fails-after-restore](bug-redis-connection-fails-after-restore.md): After a restore, a Redis connection failed every read

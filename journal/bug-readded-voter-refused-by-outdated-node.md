@@ -26,4 +26,4 @@ leave the statement valid.
 **Cost.** Such a certificate is 12 bytes longer. The bundle is complete only when the command has succeeded.
 
 **What remains.** A certificate lacks the statement if an earlier release added or renewed it, or if the command was interrupted and not repeated. Repeating `member add` supplies it.
-A leader of the third release does not advance a revocation that is ahead of its clock.
+This fix caused [another bug](bug-readmission-outlives-membership.md).

@@ -93,8 +93,9 @@ type Identity struct {
 	// IssuedAt is when the peer's certificate was issued.
 	IssuedAt  time.Time
 	PublicKey auth.PublicKey
-	// ReadmittedAfter is as in auth.Subject.
-	ReadmittedAfter time.Time
+	// ReadmittedAfter and ReadmissionIndex are as in auth.Subject.
+	ReadmittedAfter  time.Time
+	ReadmissionIndex uint64
 }
 
 // Config configures an Endpoint.

@@ -158,6 +158,7 @@ func (h *handshaker) establishSession(a *attempt, packet []byte, announce func(s
 		s = &session{Session: keys, establishedAt: e.now(), rekeyAt: e.now() + rekeyAge, identity: Identity{
 			Name: keys.Peer.Name, Role: keys.Peer.Role, Address: l.address, IssuedAt: keys.Peer.IssuedAt,
 			PublicKey: keys.Peer.PublicKey, ReadmittedAfter: keys.Peer.ReadmittedAfter,
+			ReadmissionIndex: keys.Peer.ReadmissionIndex,
 		}}
 		if !e.isTrusted(s, time.Now()) {
 			err = fmt.Errorf("certificate of %q is revoked", keys.Peer.Name)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/client"
 	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/bundle"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
@@ -128,6 +129,9 @@ func TestRefusedAdditionLeavesAVoterRemoved(t *testing.T) {
 	expected := readSubject(t, deployment, former.Name)
 	expected.ReadmittedAfter = expected.IssuedAt
 	cluster.RequireSuccess("member", "add", former.Name, "--address", former.Peer)
+	page, err := cluster.NewClient(leader).Read(t.Context(), []string{"key"}, client.WithLinearizable())
+	testutil.RequireNoError(t, err)
+	expected.ReadmissionIndex = page.Index
 	if actual := readSubject(t, deployment, former.Name); actual != expected {
 		t.Errorf("subject = %+v after the repetition, expected %+v", actual, expected)
 	}
@@ -138,4 +142,47 @@ func readSubject(t *testing.T, deployment, name string) auth.Subject {
 	credentials, err := auth.LoadCredentials(bundle.BuildPath(deployment, name))
 	testutil.RequireNoError(t, err)
 	return credentials.GetSubject()
+}
+
+// The new history continues from a state that has the removal of a voter and lacks its return.
+func TestLostAdditionLeavesAVoterRemoved(t *testing.T) {
+	t.Parallel()
+	for _, recovery := range []string{"restore", "vouch"} {
+		t.Run(recovery, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, 2, 0)
+			kept, former := cluster.Nodes[0], cluster.Nodes[1]
+			cluster.Environment = append(cluster.Environment, "EPILOG_ENDPOINTS="+kept.HTTP,
+				"EPILOG_DIR="+devcluster.BuildDeploymentPath(cluster.Directory))
+			cluster.RequireSuccess("member", "remove", former.Name)
+			former.Kill()
+			testutil.RequireNoError(t, os.RemoveAll(former.DataDirectory))
+			index := cluster.RequireCommit("put", "key", "before")
+			cluster.RequireSuccess("backup", "--output", "state.backup", "--min-index", index)
+			kept.Stop()
+			restoreImage := takeImage(t, kept.DataDirectory)
+			testcluster.StartNodes(t, kept)
+			cluster.RequireSuccess("member", "add", former.Name, "--address", former.Peer)
+			kept.Kill()
+			if recovery == "vouch" {
+				restoreImage()
+				vouchFor(cluster, kept)
+			} else {
+				cluster.RequireSuccess("restore", "plan", "state.backup", "--output", "plan.json", "--trust-backup")
+				cluster.RequireSuccess("restore", "state.backup", "--plan", "plan.json", "--overwrite", "--yes",
+					"--config", getConfigPath(kept), "--data-dir", kept.DataDirectory)
+			}
+			testcluster.StartNodes(t, kept)
+			cluster.RequireCommit("put", "key", "after")
+			testutil.RequireNoError(t, former.Start())
+			testcluster.WaitUntil(t, former.Name+" is refused", func() bool {
+				result := cluster.RunCommand("get", "key", "--endpoints", former.HTTP, "--retry-timeout", "1s")
+				if result.ExitCode == 0 {
+					t.Fatalf("the removed %s read %q", former.Name, result.Stdout)
+				}
+				log, _ := os.ReadFile(kept.LogPath)
+				return strings.Contains(string(log), former.Name+`\" is revoked`)
+			})
+		})
+	}
 }

@@ -118,13 +118,13 @@ func (d *Deployment) RenewCertificates(names []string) (int, error) {
 }
 
 // certifyReadmission records, in the certificate of the current voter called name, that no removal up to
-// revokedBefore applies to it. The key and the issue time stay the same.
-func (d *Deployment) certifyReadmission(name string, revokedBefore time.Time) error {
+// revokedBefore applies to it at index. The key and the issue time stay the same.
+func (d *Deployment) certifyReadmission(name string, revokedBefore time.Time, index uint64) error {
 	credentials, err := auth.LoadCredentials(BuildPath(d.directory, name))
 	if err != nil || !revokedBefore.After(credentials.GetSubject().ReadmittedAfter) {
 		return err
 	}
-	if credentials, err = d.authority.CertifyReadmission(credentials, revokedBefore); err != nil {
+	if credentials, err = d.authority.CertifyReadmission(credentials, revokedBefore, index); err != nil {
 		return err
 	}
 	return credentials.Save(BuildPath(d.directory, name))

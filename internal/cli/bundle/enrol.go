@@ -147,14 +147,24 @@ func (d *Deployment) AddVoter(
 	default:
 		members, err = connection.ReplaceMember(ctx, replacedName, member, options...)
 	}
-	if err != nil {
-		return nil, err
+	if err != nil || revokedBefore.IsZero() {
+		return members, err
 	}
 	// This comes last, so that a refused change leaves a removed voter without a certificate that peers accept.
-	if err := d.certifyReadmission(voter.Name, revokedBefore); err != nil {
+	if err := d.certifyReadmission(voter.Name, revokedBefore, fetchCommittedIndex(ctx, connection)); err != nil {
 		return nil, fmt.Errorf("%s is a member, but its bundle is incomplete; repeat the command: %w", voter.Name, err)
 	}
 	return members, nil
+}
+
+// fetchCommittedIndex returns the index of the cluster, or that of an earlier response if the read fails, as it
+// does at a voter that was just replaced. A lower ReadmissionIndex only makes fewer states accept a certificate.
+func fetchCommittedIndex(ctx context.Context, connection *client.Client) uint64 {
+	const readTimeout = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	_, _ = connection.ListRevocations(ctx, client.WithLinearizable())
+	return connection.HighestIndex()
 }
 
 // waitForRevocationTime returns once the cluster would accept a certificate for name that this host issues. Its

@@ -51,6 +51,8 @@ type Registry struct {
 
 // snapshot is an immutable copy of the site, voter and revocation records.
 type snapshot struct {
+	// index is that of the newest state in which the records had this fingerprint.
+	index         uint64
 	fingerprint   uint64
 	voters, sites []system.Site
 	isRetired     map[string]bool
@@ -113,8 +115,13 @@ func (r *Registry) reloadSnapshot() error {
 			fingerprint += xxhash.Sum64(item.Value)
 		}
 	}
-	if !hasVoters || fingerprint == r.snapshot.Load().fingerprint || view.Err() != nil {
+	if !hasVoters || view.Err() != nil {
 		return view.Err()
+	}
+	if current := *r.snapshot.Load(); fingerprint == current.fingerprint {
+		current.index = view.Position().Index
+		r.snapshot.Store(&current)
+		return nil
 	}
 	voterSet, voterErr := system.VoterSets.Decode(voterItem)
 	sites, siteErr := system.Sites.List(view)
@@ -123,7 +130,7 @@ func (r *Registry) reloadSnapshot() error {
 		return err
 	}
 	loaded := &snapshot{
-		fingerprint: fingerprint, voters: voterSet.Voters,
+		index: view.Position().Index, fingerprint: fingerprint, voters: voterSet.Voters,
 		isRetired: map[string]bool{}, isFormerVoter: map[string]bool{}, revokedBefore: system.RevocationTimes{},
 	}
 	for _, site := range sites {
@@ -146,11 +153,14 @@ func (r *Registry) reloadSnapshot() error {
 
 // IsRevoked reports whether identity is a retired site or a removed voter, whenever its
 // certificate was issued, or has a revoked certificate. A removal no longer applies if
-// identity.ReadmittedAfter shows a return that the store has not applied yet.
+// identity shows a return that the store has not applied yet. A store beyond ReadmissionIndex
+// has applied that return, or is in a history that has lost it.
 func (r *Registry) IsRevoked(identity transport.Identity) bool {
 	current := r.snapshot.Load()
-	return r.IsCertificateRevoked(identity) || identity.Role == peer.Voter && current.isFormerVoter[identity.Name] &&
-		identity.ReadmittedAfter.Before(current.revokedBefore[identity.Name])
+	isReadmissionPending := current.index <= identity.ReadmissionIndex &&
+		!identity.ReadmittedAfter.Before(current.revokedBefore[identity.Name])
+	return r.IsCertificateRevoked(identity) ||
+		identity.Role == peer.Voter && current.isFormerVoter[identity.Name] && !isReadmissionPending
 }
 
 // IsCertificateRevoked is IsRevoked, except for a removed voter whose certificate was issued after

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -93,9 +94,28 @@ func TestReadmissionOverridesOnlyEarlierRemovals(t *testing.T) {
 	} {
 		if actual := registry.IsRevoked(transport.Identity{
 			Name: "former", Role: peer.Voter, IssuedAt: test.issuedAt, ReadmittedAfter: test.readmittedAfter,
+			ReadmissionIndex: math.MaxUint64,
 		}); actual != test.isRevoked {
 			t.Errorf("%+v: IsRevoked = %t", test, actual)
 		}
+	}
+}
+
+// A leader of the third release may date a second removal before the return, or leave the revocation unchanged.
+func TestReadmissionDoesNotApplyBeyondItsIndex(t *testing.T) {
+	removedAt := time.Unix(1e9, 0)
+	revocation := system.Revocation{}.Extend(system.Site{Name: "former"}, removedAt)
+	registry, node := newRegistry(t, "192.0.2.1:1", resolveFrom(nil), revocation)
+	identity := transport.Identity{
+		Name: "former", Role: peer.Voter, IssuedAt: removedAt.Add(9), ReadmittedAfter: removedAt.Add(9),
+		ReadmissionIndex: node.Store.Head().Index,
+	}
+	if registry.IsRevoked(identity) {
+		t.Error("IsRevoked = true at ReadmissionIndex")
+	}
+	node.CommitOps(revocation)
+	if err := registry.reloadSnapshot(); err != nil || !registry.IsRevoked(identity) {
+		t.Errorf("IsRevoked = false beyond ReadmissionIndex (error %v)", err)
 	}
 }
 

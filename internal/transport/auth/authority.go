@@ -104,11 +104,13 @@ func (a *Authority) Renew(subject Subject) (*Credentials, error) {
 	return a.certifyKey(subject, key)
 }
 
-// CertifyReadmission returns a copy of credentials whose Subject.ReadmittedAfter is revokedBefore.
-func (a *Authority) CertifyReadmission(credentials *Credentials, revokedBefore time.Time) (*Credentials, error) {
+// CertifyReadmission returns a copy of credentials with revokedBefore as ReadmittedAfter and index as ReadmissionIndex.
+func (a *Authority) CertifyReadmission(
+	credentials *Credentials, revokedBefore time.Time, index uint64,
+) (*Credentials, error) {
 	current := credentials.current.Load()
 	subject := current.subject
-	subject.ReadmittedAfter = revokedBefore
+	subject.ReadmittedAfter, subject.ReadmissionIndex = revokedBefore, index
 	return a.certifyKey(subject, current.key)
 }
 

@@ -20,7 +20,7 @@ import (
 
 // attributeScheme is the scheme of the URI name that carries what X.509 has no
 // field for: the issue time in nanoseconds, and a voter's endorsement. Its query, which
-// earlier releases ignore, holds Subject.ReadmittedAfter.
+// earlier releases ignore, holds Subject.ReadmittedAfter and Subject.ReadmissionIndex.
 const attributeScheme = "epilog"
 
 // MaxNameSize admits any DNS name and keeps a handshake flight within one packet.
@@ -41,12 +41,15 @@ type Subject struct {
 	// ReadmittedAfter is zero, or the time in a revocation of Name after which Name was a voter again.
 	// It lets a node whose state predates that return accept the voter. A renewal keeps it.
 	ReadmittedAfter time.Time
+	// ReadmissionIndex is the index of the cluster at that return. ReadmittedAfter does not apply to a later state.
+	ReadmissionIndex uint64
 }
 
 func encodeAttributes(subject Subject, endorsement []byte) *url.URL {
 	attributes := &url.URL{Scheme: attributeScheme, Opaque: encodeAttribute(subject.IssuedAt, endorsement)}
 	if !subject.ReadmittedAfter.IsZero() {
-		attributes.RawQuery = encodeAttribute(subject.ReadmittedAfter, nil)
+		encodedIndex := binary.AppendUvarint(nil, subject.ReadmissionIndex)
+		attributes.RawQuery = encodeAttribute(subject.ReadmittedAfter, encodedIndex)
 	}
 	return attributes
 }
@@ -95,7 +98,9 @@ func parseSubject(certificate *x509.Certificate) (subject Subject, endorsement [
 	attributes := certificate.URIs[0]
 	subject.IssuedAt, endorsement, err = decodeAttribute(attributes.Opaque)
 	if err == nil && attributes.RawQuery != "" {
-		subject.ReadmittedAfter, _, err = decodeAttribute(attributes.RawQuery)
+		var encodedIndex []byte
+		subject.ReadmittedAfter, encodedIndex, err = decodeAttribute(attributes.RawQuery)
+		subject.ReadmissionIndex, _ = binary.Uvarint(encodedIndex) // A failure yields 0, which overrides no removal.
 	}
 	if err != nil {
 		return Subject{}, nil, fmt.Errorf("decode certificate attributes of %q: %w", subject.Name, err)

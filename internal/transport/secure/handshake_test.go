@@ -3,6 +3,7 @@ package secure
 import (
 	"bytes"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -52,12 +53,15 @@ func TestLargestCertificateFitsInAFlight(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	credentials, err := authority.Issue(strings.Repeat("n", auth.MaxNameSize), peer.Voter)
 	testutil.RequireNoError(t, err)
-	credentials, err = authority.CertifyReadmission(credentials, credentials.IssuedAt())
+	credentials, err = authority.CertifyReadmission(credentials, credentials.IssuedAt(), math.MaxUint64)
 	testutil.RequireNoError(t, err)
 	client, _, err := runHandshake(credentials, credentials, bytes.Clone)
 	testutil.RequireNoError(t, err)
 	if actual := client.Peer.ReadmittedAfter; !actual.Equal(credentials.IssuedAt()) {
 		t.Errorf("ReadmittedAfter = %v, expected %v", actual, credentials.IssuedAt())
+	}
+	if actual := client.Peer.ReadmissionIndex; actual != math.MaxUint64 {
+		t.Errorf("ReadmissionIndex = %d, expected math.MaxUint64", actual)
 	}
 }
 
