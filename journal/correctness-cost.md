@@ -32,9 +32,20 @@ The host was disturbed. The runs waited for a processor for 5, 2 and 432 s at 9d
 | Embedded skewed reads, 1,000/s, one at a time | 8,616, 6,749, 7,462 | 6,756, 4,114, 5,142 |
 | The same, 16 at a time | 12,607, 9,029, 11,989 | 8,881, 5,071, 6,859 |
 
+## Commit 0d2cf35
+
+| Measure | 9de40e7 | 0d2cf35 |
+|---|---|---|
+| Publish-to-fleet p99, ms | 177, 165, 166 | 166, 165, 169 |
+| Durable writes/s | 51,835, 55,247, 49,976 | 46,715, 45,278, 44,893 |
+| RESP reads, 1,000/s | 1,955, 2,110, 2,023 | 1,899, 1,983, 2,124 |
+| etcd reads, 1,000/s | 86.0, 92.6, 82.2 | 91.9, 83.2, 91.3 |
+| Embedded skewed reads, 1,000/s, one at a time | 7,967, 9,139, 7,734 | 6,128, 6,251, 5,835 |
+| The same, 16 at a time | 10,090, 12,356, 11,627 | 8,779, 8,670, 7,429 |
+
 ## Result
 
-Latency did not change, and the ranges of the writes and of the network reads overlap. Embedded reads are a quarter to a third slower, because they verify more checksums.
+Latency and network reads did not change. Durable writes are 13% slower; which fix causes that was not measured. Embedded reads are a quarter slower, because they verify more checksums.
 
 The bugs' own entries have the costs that this benchmark does not show:
 
