@@ -6,9 +6,6 @@
 
 **Cause.** A renewal was recognized by a digest that the versions of the third release lack.
 
-**Fix.** The [comparison of consecutive versions](bug-rollback-previous-keeps-reapplied-bad-file.md) needs no digest. It takes a key's `ttl` from its deadline and the time of its version,
-so it also skips renewals from before the upgrade.
+**Still open.** A [comparison of consecutive versions](bug-rollback-previous-keeps-reapplied-bad-file.md) needed no digest, but caused worse bugs and was removed. The bug ends with the first changed feed after the upgrade.
 
-**Limit.** Without a digest, two values of `ttl` count as equal if they differ by at most a tenth and at most `maxCommitDelay`. A renewal of keys that had already expired is not recognized.
-
-**Test.** `TestPreviousSkipsRenewalsOfAVersionWithoutADigest`.
+**Test.** `TestPreviousSkipsRenewalsOfAVersionWithoutADigest` is expected to fail.

@@ -6,16 +6,14 @@
 
 **Cause.** A repeat was recognized only at its commit, from what it changed. An `apply` that reverts an edit changes keys, although its result is the preceding version.
 
-**Fix.** The rollback compares the rule sets of consecutive applied versions from their undo records, and skips a version with the same keys, values and lifetimes as the preceding one.
-A version that deleted a temporary block or a nested key is not skipped, because `previous` must be able to undo that alone.
+**Failed attempt.** In commit c149d16, the rollback compared the rule sets of consecutive versions from their undo records, and skipped equal ones. A second tester (a model) found three new bugs in it, all in plain use:
 
-**Rejected.** Removing the flag that a commit stores: the records lack the keys that have expired, and the predecessor of the oldest kept version.
+- It scanned the prefix for each pair of versions while it held the prefix's lock. With 300,000 keys that took 53 s, and writes under the prefix failed meanwhile.
+- The records lack the keys that have expired. So a version that had only added such a key counted as equal, and `previous` went back two versions without asking.
+- It had to guess each `ttl` from a deadline, and took 9m20s for 10m.
 
-**Still open.** An `apply` that reverts an edit and also renews entries that had already expired still counts as a version. The records cannot tell those entries from new ones with an `expires_at`.
-`TestPreviousSkipsAnApplyThatRevertsAnEditAndRenewsExpiredKeys` is expected to fail.
+Those are worse than a rollback that reports no change and can be repeated, so the comparison was removed.
 
-**Cost.** A rollback scans the prefix up to once more for each pair of versions that it compares. That was not measured.
+**Still open.** Not yet tried: each version could store a digest of its whole input, as it does for its `ttl` entries. That needs no scan and no guess.
 
-**Tests.** `TestPreviousSkipsAnApplyThatOnlyRevertsEdits`. The model of `TestConcurrentCommandsMatchASerialOrder` has the new rule.
-One of 40 seeds failed on the first attempt: the model did not count an `apply` as a repeat of the rollback before it, although the rule sets were equal.
-The model and the comparison now both accept that case even if the restored version had other `ttl` entries.
+**Test.** `TestPreviousSkipsAnApplyThatOnlyRevertsEdits` is expected to fail.

@@ -354,40 +354,11 @@ func (m *serialModel) findPrevious(prefix string, index uint64) (previousIndex u
 		return current.index - 1, false
 	}
 	preceding := versions[len(versions)-2].index
-	restored := m.findRestoredVersion(versions[:len(versions)-1], prefix)
-	ruleSet := m.getState(preceding).selectOwned(prefix)
-	isRenewal := (!hasChanges || current.isRenewalOf(restored)) &&
-		maps.Equal(current.before.selectOwned(prefix), ruleSet)
-	if isRenewal || current.repeatsRuleSet(prefix, &versions[len(versions)-2], restored) {
+	if (!hasChanges || current.isRenewalOf(m.findRestoredVersion(versions[:len(versions)-1], prefix))) &&
+		maps.Equal(current.before.selectOwned(prefix), m.getState(preceding).selectOwned(prefix)) {
 		return m.findPrevious(prefix, preceding)
 	}
 	return preceding, false
-}
-
-// repeatsRuleSet reports whether c gives prefix the entries that it had after preceding,
-// and deletes no key of another owner. restored is the result of findRestoredVersion for preceding.
-func (c *serialCommit) repeatsRuleSet(prefix string, preceding, restored *serialCommit) bool {
-	for _, key := range listSerialKeys(prefix, c.before) {
-		if c.before[key].owner != prefix && !c.after[key].isPresent() {
-			return false
-		}
-	}
-	selectTTLEntries := func(commit *serialCommit) map[string]serialContent {
-		if commit.command.prefix != prefix {
-			return nil
-		}
-		return commit.command.selectTTLEntries()
-	}
-	after, entries, precedingEntries := c.after, selectTTLEntries(c), selectTTLEntries(restored)
-	if maps.Equal(entries, precedingEntries) {
-		after = after.cloneUnexpired()
-	} else if len(entries) > 0 && len(precedingEntries) > 0 && preceding.command.name == "apply" {
-		return false
-	}
-	ruleSet := preceding.after.cloneUnexpired().selectOwned(prefix)
-	return maps.EqualFunc(after.selectOwned(prefix), ruleSet, func(a, b serialContent) bool {
-		return a.value == b.value && a.lifetime == b.lifetime
-	})
 }
 
 // findRestoredVersion returns the last of versions, or the one in effect at its target if it is a rollback

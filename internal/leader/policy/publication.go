@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sort"
 
 	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
@@ -31,6 +32,8 @@ type Resolution struct {
 	hasPastState  bool
 	// restoredTTLDigest is that of the version that a rollback restores, which a later apply may renew.
 	restoredTTLDigest uint64
+	// sortedTTLOps holds the requested puts with a ttl in key order, once a nested version has needed them.
+	sortedTTLOps []kv.Op
 }
 
 // LabelVersion completes the version that the publication makes of the marked prefix. requestOps still
@@ -41,7 +44,25 @@ func (r *Resolution) LabelVersion(prefix []byte, requestOps []kv.Op, version *ve
 		version.Summary = r.Outcome.Summary
 		version.TTLDigest = r.restoredTTLDigest
 		version.SetTTLDigest(requestOps)
+	} else if bytes.HasPrefix(prefix, r.publication.Prefix) {
+		version.SetTTLDigest(r.selectTTLOps(requestOps, prefix))
 	}
+}
+
+// selectTTLOps returns the puts with a ttl under prefix. requestOps must be the same in each call.
+func (r *Resolution) selectTTLOps(requestOps []kv.Op, prefix []byte) []kv.Op {
+	if r.sortedTTLOps == nil {
+		r.sortedTTLOps = []kv.Op{}
+		for i := range requestOps {
+			if requestOps[i].TTL != 0 {
+				r.sortedTTLOps = append(r.sortedTTLOps, requestOps[i])
+			}
+		}
+		slices.SortFunc(r.sortedTTLOps, func(a, b kv.Op) int { return bytes.Compare(a.Key, b.Key) })
+	}
+	ops := r.sortedTTLOps
+	ops = ops[sort.Search(len(ops), func(i int) bool { return bytes.Compare(ops[i].Key, prefix) >= 0 }):]
+	return ops[:sort.Search(len(ops), func(i int) bool { return !bytes.HasPrefix(ops[i].Key, prefix) })]
 }
 
 // ResolvePublication decides what publication does in state at unixTime. ops is those of its

@@ -32,8 +32,7 @@ func (r *resolver) listTargetEntries() (_ []entry, err error) {
 	index := txn.ParseTargetIndex(r.intent.Target)
 	isVersion := index == 0
 	if isVersion {
-		index, r.followsRollback, err = r.ownership.FindTarget(
-			r.publication.Prefix, r.kept, r.intent.Target, r.unixTime)
+		index, r.followsRollback, err = versions.FindTarget(r.publication.Prefix, r.applied, r.intent.Target)
 		if err != nil {
 			return nil, err
 		}

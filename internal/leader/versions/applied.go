@@ -25,14 +25,11 @@ func (s *Scope) SelectApplied(kept []Version) []Version {
 	return applied
 }
 
-// FindTarget returns the index that the name of a version of prefix means at unixTime. kept is the result of List.
+// FindTarget returns the index that the name of a version means. applied is the result of SelectApplied.
 // followsRollback is set if name is txn.PreviousVersion, and the version in effect was restored by a rollback.
-func (o *Ownership) FindTarget(
-	prefix []byte, kept []Version, name string, unixTime int64,
-) (index uint64, followsRollback bool, err error) {
-	applied := o.GetScope(o.Root).SelectApplied(kept)
+func FindTarget(prefix []byte, applied []Version, name string) (index uint64, followsRollback bool, err error) {
 	if name == txn.PreviousVersion {
-		if index, followsRollback, err = o.findPreviousIndex(kept, applied, unixTime); index == 0 && err == nil {
+		if index, followsRollback = findPreviousIndex(applied); index == 0 {
 			err = errcode.New(errcode.NotFound,
 				"prefix %q has no previous applied version; pass an index from `epilog history`", prefix)
 		}
@@ -49,10 +46,7 @@ func (o *Ownership) FindTarget(
 
 // findPreviousIndex returns the index of the state before the version in effect, or 0. After a rollback the
 // restored version is in effect, so the result is never the version that was rolled back.
-// A version that repeats the preceding one counts as that one.
-func (o *Ownership) findPreviousIndex(
-	kept, applied []Version, unixTime int64,
-) (previousIndex uint64, followsRollback bool, err error) {
+func findPreviousIndex(applied []Version) (previousIndex uint64, followsRollback bool) {
 	var restoredIndex uint64
 	for i := range applied {
 		version, isOldest := &applied[i], i+1 == len(applied)
@@ -62,15 +56,12 @@ func (o *Ownership) findPreviousIndex(
 			restoredIndex, followsRollback = version.RestoredIndex, true
 		case version.IsRepeat, !version.hasChanges() && (isOldest || applied[i+1].number+1 == version.number):
 		case isOldest || version.IsDeletion:
-			return version.Index - 1, followsRollback, nil
+			return version.Index - 1, followsRollback
 		default:
-			pair := versionPair{Ownership: o, older: &applied[i+1], newer: version, unixTime: unixTime}
-			if isRepeat, err := pair.isRepeat(kept); !isRepeat || err != nil {
-				return pair.older.Index, followsRollback, err
-			}
+			return applied[i+1].Index, followsRollback
 		}
 	}
-	return 0, followsRollback, nil
+	return 0, followsRollback
 }
 
 // FindInheritedIndex returns the last applied version of an enclosing rule set that included the keys under prefix.

@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -14,36 +15,23 @@ func buildDeadlinePut(key, value string, deadline time.Duration) kv.Op {
 }
 
 func TestPreviousSkipsRenewalsOfAVersionWithoutADigest(t *testing.T) {
-	const goodIndex, lastBadIndex = 2, 4
-	for name, test := range map[string]struct {
-		last          Version
-		value         string
-		ttl           time.Duration
-		expectedIndex uint64
-	}{
-		"before the upgrade": {Version{}, "bad", time.Hour, goodIndex},
-		"after the upgrade":  {Version{TTLDigest: 1, Summary: &txn.Summary{}}, "bad", time.Hour, goodIndex},
-		"different value":    {Version{}, "worse", time.Hour, lastBadIndex},
-		"different ttl":      {Version{}, "bad", 2 * time.Hour, lastBadIndex},
-		"absolute deadline":  {Version{Summary: &txn.Summary{}}, "bad", time.Hour, lastBadIndex},
-	} {
-		f := &fixture{t: t, index: 1}
-		applyValue := func(version Version, value string, ttl time.Duration) {
-			elapsed := time.Duration(f.index) * 5 * time.Minute
-			version.Time = time.Unix(0, int64(elapsed))
-			f.commitVersion(version, BuildMarkOp(testPrefix), buildDeadlinePut("r/a", value, elapsed+ttl))
+	const goodIndex = 2
+	f := &fixture{t: t, index: 1}
+	f.commitOps(BuildMarkOp(testPrefix), buildDeadlinePut("r/a", "good", time.Hour))
+	f.commitOps(BuildMarkOp(testPrefix), buildDeadlinePut("r/a", "bad", time.Hour))
+	renewal := Version{Time: time.Time{}.Add(time.Minute)}
+	renewal.SetTTLDigest([]kv.Op{{Key: []byte("r/a"), Value: []byte("bad"), TTL: time.Hour}})
+	f.commitVersion(renewal, BuildMarkOp(testPrefix), buildDeadlinePut("r/a", "bad", time.Hour+time.Minute))
+	kept, err := List(f.state, testPrefix)
+	testutil.RequireNoError(t, err)
+	index, _, err := FindTarget(testPrefix, kept, txn.PreviousVersion)
+	testutil.RequireNoError(t, err)
+	testutil.ExpectFailure(t, "A rollback can stop at a file that was applied twice", func() error {
+		if index != goodIndex {
+			return fmt.Errorf("previous = %d, expected %d", index, goodIndex)
 		}
-		for _, value := range []string{"good", "bad", "bad"} {
-			applyValue(Version{}, value, time.Hour)
-		}
-		applyValue(test.last, test.value, test.ttl)
-		kept, err := List(f.state, testPrefix)
-		testutil.RequireNoError(t, err)
-		index, _, err := LoadOwnership(f.state, testPrefix).FindTarget(testPrefix, kept, txn.PreviousVersion, 0)
-		if index != test.expectedIndex || err != nil {
-			t.Errorf("%s: previous = %d, error = %v, expected %d", name, index, err, test.expectedIndex)
-		}
-	}
+		return nil
+	})
 }
 
 func TestTTLDigestIsDroppedOnlyAfterAnEditOfItsEntries(t *testing.T) {
