@@ -165,6 +165,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [audit-prefix-matches-shorter-keys](bug-audit-prefix-matches-shorter-keys.md): `audit --prefix` listed overrides of shorter keys
 - [batches-take-staging-reserve](bug-batches-take-staging-reserve.md): Batches on a versioned prefix took the reserved rate of a rule set
 - [binary-prefix-of-policy](bug-binary-prefix-of-policy.md): A freeze of a prefix that is not UTF-8 froze other keys
+- [bulk-overshoot-delays-live-log](bug-bulk-overshoot-delays-live-log.md): A download on a slow link sometimes delayed the live log by over 50 ms
 - [burst-simulation-exceeds-promise](bug-burst-simulation-exceeds-promise.md): The burst simulations passed 3 s on some seeds
 - [callers-share-cursors-and-copy-values](bug-callers-share-cursors-and-copy-values.md): One caller could expire another's Redis cursors, and each stalled watch held its own copy of a value
 - [catalog-link-error-blocks-repair](bug-catalog-link-error-blocks-repair.md): A catalog that could not be linked blocked a repair

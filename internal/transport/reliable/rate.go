@@ -36,7 +36,7 @@ const (
 	// additive growthStep makes competing senders converge on equal shares.
 	growthFactor    = 1.03
 	growthStep      = 30e3
-	maxGrowthFactor = 1.05
+	maxGrowthFactor = 1.04
 	// backoffFactor leaves the queue empty now and then, which keeps every
 	// sender's base delay true.
 	backoffFactor    = 0.93
