@@ -25,18 +25,19 @@ Three without that similarity did on 2 of 64. The final rule does on none of 64.
 **Resuming push.** It overflowed the link beside the last pulls, and that loss raised the parity. `TestCongestionDoesNotRaiseParity` failed on 10 of 48 seeds before these changes, and on 18 after them.
 The link now counts as congested for 300 ms after a suspension, or a second if it has a queue, and no seed fails. Always a second kept a distant site on pulls after its link had widened, on 17 seeds.
 
-**Resuming too early.** Pauses lengthened the retry timeouts, so on seed 9 push resumed with 34 blocks missing, and the site reached 3.5 s. It now stays suspended while a block waits for its pull.
-Of 288 runs with pauses, half of them with 5% loss, one passes 3 s instead of three.
+**Resuming too early.** Pauses lengthened the retry timeouts, so on seed 9 push resumed with 34 blocks missing, and the site reached 3.5 s. Commit 0d2cf35 kept it suspended while a block waited for its pull.
+Of 288 runs with pauses, half of them with 5% loss, one then passed 3 s instead of three. But 2 of the cluster simulator's 10,000 seeds, 4572 and 5977, left a replica 7 and 15 s behind a minute after the last fault.
+Probably the pulls of small blocks at the lowest pace were slower than the log, so push never resumed. Both seeds pass without that rule, so it was removed.
 
 Suspending sooner while the link has a queue left 5 of 576 runs past 3 s instead of 7, and was not kept. A slower decay of the pace helped a pausing site, and harmed a link that narrows.
 
 **What remains.** Each has a test that is expected to fail.
 
-- `TestDistantPausingReplicaOnNarrowLinkStaysFreshInBurst`: seed 52 reaches 3.11 s. An earlier build also reached 3.15 s on one of four seeds with a queue of 200 ms instead of 50. Neither was traced.
+- `TestDistantPausingReplicaOnNarrowLinkStaysFreshInBurst`: seed 9 reaches 3.5 s, and seed 52 3.11 s. An earlier build also reached 3.15 s on one of four seeds with a queue of 200 ms instead of 50. Neither was traced.
 - `TestDistantLossyLinkThatNarrowsDuringBurstStaysFresh`: seed 127 reaches 3.1 s, since [the bound on the pace](bug-large-blocks-slow-pulls.md).
 - `TestDistantLossyLinkReturnsToPushAfterBurst`: on seed 42, repeated suspensions halve the estimate of the loss from 5% to 0.1%. Without parity, that loss suspends push again, even on a wide link. The site stays fresh.
   Stopping at half of the last measurement fixed that, but put 3 of 144 runs with pauses and loss past 3 s instead of none, so it was not kept. Not lowering it at all put one of 48 past 3 s.
 
 **Cost.** One peer serves all pulls of a site whose link is full.
 
-**Tests.** `TestPausingReplicaOnNarrowLinkStaysFreshInBurst` and `TestPushStaysSuspendedWhilePullsAreBacklogged` failed before.
+**Tests.** `TestPausingReplicaOnNarrowLinkStaysFreshInBurst` failed before.

@@ -31,8 +31,7 @@ func (s *pushSuspension) update() {
 			holdTime = minSuspensionDuration
 		}
 		s.inbound.congestedUntil = max(s.inbound.congestedUntil, s.now+holdTime)
-		s.isPushSuspended = s.now-s.startedAt < minSuspensionDuration || s.isOverdue(next, suspensionDelay/2) ||
-			s.hasPullBacklog()
+		s.isPushSuspended = s.now-s.startedAt < minSuspensionDuration || s.isOverdue(next, suspensionDelay/2)
 		return
 	}
 	if len(s.gaps.byID) >= minSuspensionGapCount && s.isOverdue(next, suspensionDelay) && s.upstream.hasPush() &&
@@ -42,17 +41,6 @@ func (s *pushSuspension) update() {
 		s.inbound.loss /= 2
 		s.inbound.peakArrivalRate = s.inbound.arrivalRate // The link may just have narrowed.
 	}
-}
-
-// hasPullBacklog reports whether a gap has waited for the pace of the pulls. isOverdue can miss
-// that, because pauses of this process lengthen the retry timeouts.
-func (s *pushSuspension) hasPullBacklog() bool {
-	for _, g := range s.gaps.byID {
-		if g.attemptCount == 0 && s.now-g.openedAt > suspensionDelay/2 {
-			return true
-		}
-	}
-	return false
 }
 
 // isOverdue reports whether g, which may be nil, has outlasted a pull by delay.

@@ -21,8 +21,10 @@ func expectAboveLimit(t *testing.T, name string, actual, limit time.Duration) {
 
 func TestDistantPausingReplicaOnNarrowLinkStaysFreshInBurst(t *testing.T) {
 	t.Parallel()
-	fleet, site := startDistantSite(52, 0) // Most seeds pass.
-	expectAboveLimit(t, "staleness", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
+	for _, seed := range []uint64{9, 52} { // Most seeds pass.
+		fleet, site := startDistantSite(seed, 0)
+		expectAboveLimit(t, "staleness", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
+	}
 }
 
 func TestDistantLossyLinkThatNarrowsDuringBurstStaysFresh(t *testing.T) {

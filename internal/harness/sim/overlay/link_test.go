@@ -70,12 +70,6 @@ func TestNarrowLinkRecoversFromBurstInOrder(t *testing.T) {
 	})
 }
 
-func TestPushStaysSuspendedWhilePullsAreBacklogged(t *testing.T) {
-	t.Parallel()
-	fleet, site := startDistantSite(9, 0)
-	requireAtMost(t, "staleness", measureBurstWithPauses(t, fleet, site).MaxStaleness, freshnessPromise)
-}
-
 func TestNarrowLinkCarriesBlocksLargerThanItsQueue(t *testing.T) {
 	t.Parallel()
 	config := buildConfig(2, 1)
