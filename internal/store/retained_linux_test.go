@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/fsutil/powerloss"
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -157,4 +158,26 @@ func TestUnreadableStateIsSavedAfterAFailedMove(t *testing.T) {
 		f.restoreFiles()
 		f.checkSavedState(t)
 	}
+}
+
+func TestOlderSnapshotDoesNotRemoveAnUnreadableStateToMakeRoom(t *testing.T) {
+	t.Parallel()
+	m, s := newModel(3), openStore(t, Options{Directory: t.TempDir()})
+	source := openStore(t, Options{Directory: t.TempDir()})
+	addCertifiedCheckpoint(t, source, m, 10)
+	m.extendLog(5, false)
+	applyLog(t, s, m)
+	requireNoError(t, s.Close())
+	damageFiles(t, s.options.Directory, "*/log/*", damageByName["unreadable"])
+	s = reopenStore(t, s)
+	statGeneration := func() error {
+		_, err := os.Stat(s.disk.getGenerationPath(firstGeneration, ""))
+		return err
+	}
+	requireNoError(t, statGeneration())
+	s.disk.freeSpace = func() int64 { return 0 }
+	checkpoint, _ := source.CertifiedCheckpoint()
+	_, _, err := transferChunks(source, s, checkpoint, nil)
+	requireEqual(t, "the installation fails", IsDiskFull(err), true)
+	testutil.ExpectFailure(t, "A full disk deletes a store that a read error hides", statGeneration)
 }
