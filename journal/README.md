@@ -182,6 +182,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
 - [cut-off-voter-silences-site-alerts](bug-cut-off-voter-silences-site-alerts.md): A cut-off voter silenced a site's alerts
 - [damaged-staging-reported-as-divergence](bug-damaged-staging-reported-as-divergence.md): A damaged chunk was reported as a divergence
+- [deferred-writes-pay-floor-twice](bug-deferred-writes-pay-floor-twice.md): Writes that wait for a lock pay the floor twice
 - [delayed-administrative-request](bug-delayed-administrative-request.md): A resumed node executed an old administrative request
 - [delayed-response-undoes-vouch](bug-delayed-response-undoes-vouch.md): A delayed Raft response undid a vouch
 - [delete-beside-unchanged-replacement](bug-delete-beside-unchanged-replacement.md): A delete beside an unchanged `replace_prefix` was skipped
@@ -325,11 +326,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-previous-keeps-bad-feed-across-upgrade](bug-rollback-previous-keeps-bad-feed-across-upgrade.md): `--to previous` kept a bad feed that was renewed after an upgrade
 - [rollback-previous-keeps-reapplied-bad-file](bug-rollback-previous-keeps-reapplied-bad-file.md): `--to previous` kept a bad file that was applied again over a manual fix
 - [rollback-previous-skips-version](bug-rollback-previous-skips-version.md): `rollback --to previous` went back two versions
+- [rollback-restores-expired-key](bug-rollback-restores-expired-key.md): A large rollback restores a key that has just expired
 - [rollback-restores-wrong-blocks](bug-rollback-restores-wrong-blocks.md): Undoing `apply --prune` or `del --prefix` lost recent keys and revived a lifted block
 - [schema-check-stall](bug-schema-check-stall.md): The schema check of one small value stopped all writes
 - [schema-error-memory](bug-schema-error-memory.md): A value that failed its schema exhausted a node's memory
 - [schema-exponent-crash](bug-schema-exponent-crash.md): One number crashed a majority of the voters
 - [shared-disk-stall-causes-elections](bug-shared-disk-stall-causes-elections.md): A stall of every voter's disk caused elections
+- [short-transaction-delays-site](bug-short-transaction-delays-site.md): A short incompressible transaction beside the rated load delays a narrow site
 - [shorter-log-confirms-lost-writes](bug-shorter-log-confirms-lost-writes.md): A node far ahead of the cluster's log served lost writes as current
 - [site-that-cannot-send-blames-the-fleet](bug-site-that-cannot-send-blames-the-fleet.md): A site that could not send called every other node unreachable
 - [slow-disks-split-every-vote](bug-slow-disks-split-every-vote.md): While every disk was slow, each election split its votes
