@@ -53,9 +53,9 @@ func TestRollbackOmitsAKeyThatExpiresDuringItsStaging(t *testing.T) {
 	deadline := time.Duration(h.listItems("app/block")[0].ExpiresAt)
 	publish(buildPublication(txn.Publication{}, buildPuts("app/", 2000, 1)...))
 	h.runFor(deadline - h.now - 20*time.Millisecond)
-	prefix := []byte("app/")
+	prefix, intent := []byte("app/"), &txn.Intent{Target: txn.PreviousVersion}
 	publish(txn.Request{
-		Publication: &txn.Publication{Prefix: prefix, IsComplete: true, Intent: &txn.Intent{Target: txn.PreviousVersion}},
+		Publication: &txn.Publication{Prefix: prefix, IsComplete: true, Intent: intent},
 		Ops:         []kv.Op{kv.DeletePrefix(kv.User, prefix), versions.BuildMarkOp(prefix)},
 	})
 	if h.now <= deadline {
