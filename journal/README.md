@@ -181,6 +181,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [corrupt-catalog-hides-read-error-from-vouch](bug-corrupt-catalog-hides-read-error-from-vouch.md): Other damage hid a read error from a vouched voter
 - [crash-after-election-delays-expiry](bug-crash-after-election-delays-expiry.md): A crash just after an election added the outage to every `ttl`
 - [cut-off-voter-silences-site-alerts](bug-cut-off-voter-silences-site-alerts.md): A cut-off voter silenced a site's alerts
+- [damage-test-races-expiry-scan](bug-damage-test-races-expiry-scan.md): The test of a damaged store could pass without the check that it tests
 - [damaged-staging-reported-as-divergence](bug-damaged-staging-reported-as-divergence.md): A damaged chunk was reported as a divergence
 - [deferred-writes-pay-floor-twice](bug-deferred-writes-pay-floor-twice.md): Writes that wait for a lock pay the floor twice
 - [delayed-administrative-request](bug-delayed-administrative-request.md): A resumed node executed an old administrative request

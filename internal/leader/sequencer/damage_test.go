@@ -52,6 +52,7 @@ func TestRunnerProposesNothingFromDamagedStore(t *testing.T) {
 		items[i] = kv.Item{Key: fmt.Appendf(nil, "key-%03d", i), Value: make([]byte, 1000), ModIndex: 2, Version: 1}
 		_, _ = random.Read(items[i].Value) // It never fails.
 	}
+	items[0].ExpiresAt = 1
 	token := system.Token{Name: "admin", SecretHash: system.HashSecret(secret), Admin: true}
 	record := system.Tokens.Put(token.SecretHash, token)
 	scanItems := func(yield func(kv.Space, kv.Item) bool) {
@@ -85,7 +86,13 @@ func TestRunnerProposesNothingFromDamagedStore(t *testing.T) {
 		return runner.Write(ctx, &txn.Request{Token: secret, Ops: []kv.Op{blocktest.Put("unrelated", value)}})
 	}
 	runner.SetLeadership(1, true)
-	testutil.WaitUntil(t, "the runner leads", runner.IsLeading)
+	// A scan that met the damage would end the term before the write, whatever precedes a proposal.
+	testutil.WaitUntil(t, "the term's scan for expiring keys ends", func() bool {
+		view := state.Acquire()
+		defer view.Release()
+		_, _, exists := view.Get(items[0].Key)
+		return !exists
+	})
 	intact, err := putValue("intact")
 	testutil.RequireNoError(t, err)
 
