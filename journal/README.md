@@ -160,6 +160,7 @@ entries cite, and `reports/` the full output of their runs.
 
 Each entry says who found the bug, how it showed, its cause, its fix and its test.
 
+- [alarm-advises-deleting-retained-writes](bug-alarm-advises-deleting-retained-writes.md): An alarm's advice would have destroyed retained lost writes
 - [apply-deletes-just-added-key](bug-apply-deletes-just-added-key.md): `apply` deleted a permanent key that was put just before its commit
 - [audit-misses-rule-set-deletion](bug-audit-misses-rule-set-deletion.md): The audit missed the deletion of a rule set beside a temporary block
 - [audit-prefix-matches-shorter-keys](bug-audit-prefix-matches-shorter-keys.md): `audit --prefix` listed overrides of shorter keys
@@ -218,7 +219,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [fork-beyond-the-log](bug-fork-beyond-the-log.md): Without a common block, a node could not tell whether it held lost writes
 - [forwarding-nodes-overload-leader](bug-forwarding-nodes-overload-leader.md): Many forwarding nodes could overload a leader that refused their writes
 - [freeze-of-empty-prefix-blocks-rollback](bug-freeze-of-empty-prefix-blocks-rollback.md): A freeze of an empty prefix refused an outer rollback
-- [full-disk-deletes-unread-store](bug-full-disk-deletes-unread-store.md): A full disk deletes a store that a read error hides
+- [full-disk-deletes-unread-store](bug-full-disk-deletes-unread-store.md): A full disk deleted a store that a read error hid
 - [full-link-withdraws-lag-report](bug-full-link-withdraws-lag-report.md): A site with a full link stopped reporting its lag
 - [full-read-budget-breaks-pages](bug-full-read-budget-breaks-pages.md): A full read budget refused a Redis write, and broke a scan in mid-page
 - [gateway-ignores-require-leader](bug-gateway-ignores-require-leader.md): etcd's JSON gateway ignored require-leader
@@ -267,6 +268,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [null-prefix](bug-null-prefix.md): A null among a token's prefixes granted every key
 - [old-image-becomes-second-leader](bug-old-image-becomes-second-leader.md): An old machine image became a second leader
 - [old-voter-ignores-guard-rules](bug-old-voter-ignores-guard-rules.md): A voter of the second release ignored the newer guard rules
+- [older-snapshot-hides-retained-store](bug-older-snapshot-hides-retained-store.md): Voters did not return to their files after an older snapshot
 - [one-token-fills-the-loop](bug-one-token-fills-the-loop.md): One token's expensive small writes made all other writes time out
 - [overload-alert-ignores-redis](bug-overload-alert-ignores-redis.md): `EpilogOverloaded` never fired for writers that use the Redis protocol
 - [overload-scenario-timeout](bug-overload-scenario-timeout.md): The overload scenario's timeout was raised after it failed
@@ -357,8 +359,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [two-imports-expire-guarded-feed](bug-two-imports-expire-guarded-feed.md): Two writes with a `ttl` emptied a guarded feed
 - [two-rejoins-shrink-quorum](bug-two-rejoins-shrink-quorum.md): Two rejoins at once could shrink five voters to three
 - [unguarded-read-of-truncated-chunk](bug-unguarded-read-of-truncated-chunk.md): A truncated chunk crashed a node during verify
+- [unreadable-fork-is-deleted](bug-unreadable-fork-is-deleted.md): A snapshot deleted a diverged state whose chunks were unreadable
 - [unreadable-index-truncates-log](bug-unreadable-index-truncates-log.md): A read error on a segment index truncated a damaged log
 - [unreadable-manifest-drops-log](bug-unreadable-manifest-drops-log.md): A transient error on a manifest, or in a migration, was taken for lasting damage
+- [unreadable-site-stays-behind-restore](bug-unreadable-site-stays-behind-restore.md): A site with a full disk and unreadable files stayed behind after a restore
 - [unreserved-responses](bug-unreserved-responses.md): Large HTTP responses were outside the memory budget
 - [unsent-body](bug-unsent-body.md): A body that was never sent held its connection for good
 - [uplink-collapse-makes-relay-stale](bug-uplink-collapse-makes-relay-stale.md): A relay went stale when its uplink collapsed into a deep queue

@@ -9,6 +9,8 @@ import (
 	"github.com/hulvane/epilog/internal/leader/forward"
 	"github.com/hulvane/epilog/internal/model/block"
 	"github.com/hulvane/epilog/internal/model/block/blocktest"
+	"github.com/hulvane/epilog/internal/model/peer"
+	"github.com/hulvane/epilog/internal/model/system"
 	"github.com/hulvane/epilog/internal/replication/gossip"
 	"github.com/hulvane/epilog/internal/service/fleet"
 	"github.com/hulvane/epilog/internal/store"
@@ -64,3 +66,15 @@ func (n *Node) SetSequencerLoopLogger(logger *slog.Logger) { n.voter.logger = lo
 
 // RequestCheckpoint sends what a node with a full disk sends.
 func (n *Node) RequestCheckpoint() { n.requestCheckpoint(n.store.Head().Sequence) }
+
+func (n *Node) CheckRedundancy(ctx context.Context, minPosition block.Position) error {
+	return n.checkRedundancy(ctx, minPosition)
+}
+
+func (n *Node) SaveRetainedState(replaced, next *store.View) error {
+	return n.saveRetainedState(replaced, next)
+}
+
+func SavesWritesAfter(role peer.Role, index uint64, restores ...system.Restore) bool {
+	return (&Node{config: Config{Role: role}}).savesWritesAfter(index, system.Lineage{Restores: restores})
+}

@@ -40,8 +40,12 @@ func (n *Node) holdsLostWrites(replaced, next *store.View) (bool, error) {
 		return position.History == restore.DiscardedHistory && position.Index <= restore.DiscardedIndex
 	})
 	return !isDiscarded && slices.ContainsFunc(later.Restores, func(restore system.Restore) bool {
-		return restore.HasLost(position.Index) && (restore.IsVouch || n.config.Role == peer.Voter)
+		return restore.HasLost(position.Index) && n.savesWritesLostBy(restore)
 	}), err
+}
+
+func (n *Node) savesWritesLostBy(restore system.Restore) bool {
+	return restore.IsVouch || n.config.Role == peer.Voter
 }
 
 func loadLineage(view *store.View) (lineage system.Lineage, err error) {
@@ -60,7 +64,16 @@ func (n *Node) fetchLaterLineage(position block.Position, next *store.View) (sys
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), service.DefaultReadTimeout)
 	defer cancel()
-	var addresses []netip.AddrPort
+	history := n.getKnownHistory()
+	lineage, err := n.fleet.FetchLineage(ctx, history, position.Index+1, n.listUpstreamAddresses(ctx))
+	if history == position.History {
+		return lineage, nil // A repair must not wait for a node with a later index, which may not exist.
+	}
+	return lineage, err
+}
+
+// listUpstreamAddresses returns the peer addresses of the voters and of the gossip parents.
+func (n *Node) listUpstreamAddresses(ctx context.Context) (addresses []netip.AddrPort) {
 	for _, voter := range n.peerRegistry.ListVoters() {
 		if address, err := n.peerRegistry.ResolveAddress(ctx, voter.Address, time.Minute); err == nil {
 			addresses = append(addresses, address)
@@ -69,12 +82,7 @@ func (n *Node) fetchLaterLineage(position block.Position, next *store.View) (sys
 	for _, parent := range n.gossip.Stats().Parents { // A restore may have moved the voters.
 		addresses = append(addresses, parent.Address)
 	}
-	history := n.getKnownHistory()
-	lineage, err := n.fleet.FetchLineage(ctx, history, position.Index+1, addresses)
-	if history == position.History {
-		return lineage, nil // A repair must not wait for a node with a later index, which may not exist.
-	}
-	return lineage, err
+	return addresses
 }
 
 // saveLostWrites is store.Options.BeforeReplace.
@@ -83,11 +91,17 @@ func (n *Node) saveLostWrites(replaced, next *store.View) error {
 		// It is about to find that it is deposed, or that its log is incomplete.
 		return errors.New("the leader's state cannot be behind a snapshot")
 	}
-	return n.saveReplacedState(replaced, next)
+	return n.saveReplacedState(replaced, next,
+		"free disk space, or save them with `epilog backup --allow-stale` and empty the data directory")
 }
 
-// saveReplacedState is store.Options.BeforeDiscard. It writes a backup of replaced if that holds lost writes.
-func (n *Node) saveReplacedState(replaced, next *store.View) error {
+// saveRetainedState is store.Options.BeforeDiscard. The node no longer serves replaced, so `epilog backup` omits it.
+func (n *Node) saveRetainedState(replaced, next *store.View) error {
+	return n.saveReplacedState(replaced, next, "free disk space, and keep the data directory, which holds the writes")
+}
+
+// saveReplacedState writes a backup of replaced if that holds lost writes. The alarm of a failure ends with advice.
+func (n *Node) saveReplacedState(replaced, next *store.View, advice string) error {
 	position := replaced.Position()
 	isLost, err := n.holdsLostWrites(replaced, next)
 	if err == nil && (isLost || next != nil || n.getKnownHistory() > position.History) {
@@ -106,8 +120,7 @@ func (n *Node) saveReplacedState(replaced, next *store.View) error {
 		n.config.Logger.Error("cannot save the writes that the cluster has lost", "error", replaced.Err())
 		err = nil
 	case err != nil:
-		err = fmt.Errorf("save the writes that the cluster has lost: %w; free disk space, or save them with "+
-			"`epilog backup --allow-stale` and empty the data directory", err)
+		err = fmt.Errorf("save the writes that the cluster has lost: %w; %s", err, advice)
 	default:
 		n.config.Logger.Warn("saved the writes that the cluster has lost", "path", path)
 	}

@@ -133,7 +133,8 @@ func (n *Node) openStore() (err error) {
 	n.store, err = store.Open(store.Options{
 		Directory: filepath.Join(n.config.DataDirectory, StoreDirectoryName), Retention: n.config.LogRetention,
 		Voter: n.config.Role == peer.Voter, CheckpointJitter: jitter, Logger: n.config.Logger,
-		OnDiverge: n.divergence.recordDivergence, BeforeReplace: n.saveLostWrites, BeforeDiscard: n.saveReplacedState,
+		OnDiverge: n.divergence.recordDivergence, BeforeReplace: n.saveLostWrites, BeforeDiscard: n.saveRetainedState,
+		HasDiverged: n.divergence.coversPosition, CheckRedundancy: n.checkRedundancy,
 		OnApply: func(position block.Position) {
 			if n.gossip != nil { // It is nil during recovery.
 				n.gossip.NoteApplied(position)

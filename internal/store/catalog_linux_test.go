@@ -1,10 +1,13 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+
+	"github.com/hulvane/epilog/internal/model/block"
 )
 
 var damageByName = map[string]func(t *testing.T, path string){
@@ -63,6 +66,7 @@ func TestStoreWithoutIntactManifestKeepsItsFilesUntilReplaced(t *testing.T) {
 					}
 					return 1 << 30
 				}
+				options.CheckRedundancy = func(context.Context, block.Position) error { return nil }
 				restore := damageFiles(t, oldPath, "manifests/*", damage)
 				s := openStore(t, options)
 				requireNoError(t, s.Apply(m.blocks[0]))

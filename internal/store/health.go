@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 )
 
+// errCertificateMismatch is damage that persists although every file is intact.
+var errCertificateMismatch = fmt.Errorf("%w", ErrCorrupt)
+
 // health holds the first damage found. It never recovers, because a reader checks
 // it only after the read that met the damage.
 //

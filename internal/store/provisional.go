@@ -55,7 +55,15 @@ func (s *Store) resumeKeptGeneration(ctx context.Context, provisional *generatio
 	if err != nil {
 		return err
 	}
-	log, err := blocklog.Open(s.disk.getGenerationPath(kept.number, logName))
+	if err = s.resumeGeneration(ctx, s.disk, kept); err == nil {
+		_ = s.disk.removeAll(s.disk.getRetainedDisk(kept.number).root) // Otherwise Run removes it.
+	}
+	return err
+}
+
+// resumeGeneration switches to a copy of the generation in source that kept describes. The caller holds rebuildMutex.
+func (s *Store) resumeGeneration(ctx context.Context, source disk, kept catalog) error {
+	log, err := blocklog.Open(source.getGenerationPath(kept.number, logName))
 	if err != nil {
 		return err
 	}
@@ -63,10 +71,9 @@ func (s *Store) resumeKeptGeneration(ctx context.Context, provisional *generatio
 		checkpoints:       []*Manifest{kept.getNewestCheckpoint()},
 		manifestReadError: kept.manifestReadError, unreadManifests: kept.unreadManifests,
 	}
-	err = s.replaceGeneration(ctx, resumed, s.disk.getChunkDirectory(kept.number), log)
+	err = s.replaceGeneration(ctx, resumed, source.getChunkDirectory(kept.number), log)
 	if err == nil {
 		s.options.Logger.Info("the kept files of the store are readable again", "index", s.Head().Index)
-		_ = s.disk.removeAll(s.disk.getRetainedDisk(kept.number).root) // Otherwise Run removes it.
 	}
 	return errors.Join(err, log.Close())
 }

@@ -97,12 +97,15 @@ func (s *Store) switchGeneration(ctx context.Context, next *generation, source B
 		return err
 	}
 	replaced := current.view.Load().isolate()
-	if s.options.BeforeReplace != nil && next.head.Compare(replaced.position) > 0 {
+	isAhead := next.head.Compare(replaced.position) > 0
+	if s.options.BeforeReplace != nil && isAhead {
 		if err := s.options.BeforeReplace(replaced, next.view.Load()); err != nil {
 			return err
 		}
 	}
-	if replaced.Err() != nil && replaced.position.History < next.head.History && !current.isSuperseded.Load() {
+	isLocalRepair := next.base.position == replaced.base.position
+	// A state of the same history may have forked, which only its unreadable records would show.
+	if replaced.Err() != nil && isAhead && !isLocalRepair && !current.isSuperseded.Load() {
 		if err := s.disk.retainGeneration(current.number); err != nil {
 			return err
 		}

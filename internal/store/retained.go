@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -78,7 +79,7 @@ func (d disk) removeGeneration(number uint64) error {
 	return d.runWrite(func() error { return os.Rename(path, retained.getGenerationPath(number, "")) })
 }
 
-// GetRetainedFilesError returns why the store cannot read retained files of an earlier history, or nil.
+// GetRetainedFilesError returns why the store cannot read retained files that may be the only copy, or nil.
 func (s *Store) GetRetainedFilesError() error {
 	for _, failure := range []*error{s.retainedFilesError.Load(), s.generation.Load().chunkReadError.Load()} {
 		if failure != nil && *failure != nil {
@@ -111,13 +112,17 @@ type successor struct {
 func (s *Store) discardRetainedGenerations(ctx context.Context, next successor) error {
 	var readError error
 	discardGeneration := func(source disk, number uint64) error {
-		view, history, err := s.loadRetainedState(ctx, source, number)
+		view, minPosition, err := s.loadRetainedState(ctx, source, number)
 		switch {
-		case err != nil && history < next.position.History:
-			readError = wrapRetainedFilesError(source.getGenerationPath(number, ""), err)
+		case err != nil && next.needsSpace && s.isRedundant(ctx, minPosition):
+			s.options.Logger.Warn("the disk is full; removing unreadable files that other nodes replace", "error", err)
+		case err != nil:
+			if next.needsSpace || s.mayHoldLostWrites(minPosition, next.position) {
+				readError = wrapRetainedFilesError(source.getGenerationPath(number, ""), err)
+			}
 			return nil
-		case err != nil && !next.needsSpace:
-			return nil
+		case view != nil && next.view != nil && s.canResume(view):
+			return s.resumeGeneration(ctx, source, view.files) // The next call removes the original.
 		case view != nil && view.position != next.position:
 			if isSaved, err := s.saveRetainedState(view, next); !isSaved {
 				return err
@@ -151,14 +156,48 @@ func (s *Store) discardRetainedGenerations(ctx context.Context, next successor) 
 	return err
 }
 
+// mayHoldLostWrites reports whether a state at or beyond minPosition may have writes that next will never get.
+func (s *Store) mayHoldLostWrites(minPosition, next block.Position) bool {
+	return minPosition.History < next.History || s.options.HasDiverged != nil && s.options.HasDiverged(minPosition)
+}
+
+// isRedundant reports whether Options.CheckRedundancy permits the removal of an unreadable state.
+func (s *Store) isRedundant(ctx context.Context, minPosition block.Position) bool {
+	if s.options.CheckRedundancy == nil {
+		return false
+	}
+	err := s.options.CheckRedundancy(ctx, minPosition)
+	if err != nil {
+		s.options.Logger.Warn("the disk is full, but its unreadable files may be the only copy", "reason", err)
+	}
+	return err == nil
+}
+
 // retainedState is the newest state of a retained generation.
 type retainedState struct {
 	*View
+	files           catalog
 	hasDamagedChunk bool
 }
 
+// canResume reports whether state is beyond the store, and the repair source proves that it is no fork. A lagging
+// peer's snapshot has then replaced it, and no other node may have the blocks between the two.
+func (s *Store) canResume(state *retainedState) bool {
+	head, source := s.Head(), s.repairSource.Load()
+	if source == nil || state.hasDamagedChunk || state.position.History != head.History ||
+		state.position.Compare(head) <= 0 {
+		return false
+	}
+	return slices.ContainsFunc([]uint64{state.position.Sequence, state.position.Sequence + 1}, func(from uint64) bool {
+		blocks, _ := (*source).ReadBlocks(from, 1) // The next check repeats a failed read.
+		return len(blocks) > 0 && (blocks[0].Position() == state.position || blocks[0].Follows(state.position))
+	})
+}
+
 // hasReadFault reports whether a read of intact chunks has failed, which a later one may not.
-func (r *retainedState) hasReadFault() bool { return !r.hasDamagedChunk && r.Err() != nil }
+func (r *retainedState) hasReadFault() bool {
+	return !r.hasDamagedChunk && r.Err() != nil && !errors.Is(r.Err(), errCertificateMismatch)
+}
 
 // saveRetainedState passes state to Options.BeforeDiscard, once next is beyond it.
 func (s *Store) saveRetainedState(state *retainedState, next successor) (isSaved bool, err error) {
@@ -172,47 +211,53 @@ func (s *Store) saveRetainedState(state *retainedState, next successor) (isSaved
 }
 
 // loadRetainedState returns the state of generation number in source, or nil if it has no intact manifest.
-// After an error, history is a lower bound.
+// After an error, minPosition is a lower bound of its position.
 func (s *Store) loadRetainedState(
 	ctx context.Context, source disk, number uint64,
-) (state *retainedState, history uint64, err error) {
-	history = block.Origin.History
+) (state *retainedState, minPosition block.Position, err error) {
+	minPosition = block.Origin
 	generations, err := source.listGenerations()
 	if err != nil {
-		return nil, history, err
+		return nil, minPosition, err
 	}
-	files, err := source.readManifests(catalog{number: number}, generations[number])
-	if isDamage(err) {
-		return nil, history, files.manifestReadError
-	} else if err != nil {
-		return nil, history, err
+	files, manifestErr := source.readManifests(catalog{number: number}, generations[number])
+	if manifestErr == nil {
+		minPosition = files.getNewestCheckpoint().Position
+	} else if isDamage(manifestErr) && files.manifestReadError == nil {
+		return nil, minPosition, nil
 	}
-	state, history = &retainedState{}, files.getNewestCheckpoint().Position.History
 	log, err := blocklog.Open(source.getGenerationPath(number, logName))
 	if err != nil {
-		return nil, history, err
+		return nil, minPosition, cmp.Or(manifestErr, err)
 	}
 	defer log.Close()
+	if head, found := log.Head(); found && head.Compare(minPosition) > 0 {
+		minPosition = head
+	}
+	if manifestErr != nil {
+		return nil, minPosition, manifestErr
+	}
+	state = &retainedState{files: files}
 	if state.hasDamagedChunk, err = source.hasDamagedChunk(ctx, number, files.getNewestCheckpoint()); err != nil {
-		return nil, history, err
+		return nil, minPosition, err
 	}
 	reader := &Store{options: s.options, disk: source}
 	g, err := reader.newGeneration(files, source.getGenerationPath(number, deltaName), nil, nil)
 	if err != nil {
-		return nil, history, err
+		return nil, minPosition, err
 	}
 	err = errors.Join(g.replayBlocks(ctx, log, math.MaxUint64), g.close())
 	isLogDamaged := errors.Is(err, ErrCompacted) || errors.Is(err, blocklog.ErrCorrupt) ||
 		errors.Is(err, ErrDiverged) || errors.Is(err, ErrCorrupt)
 	if err != nil && (!isLogDamaged || files.manifestReadError != nil) || g.checkUnreadManifests() != nil {
-		return nil, history, errors.Join(files.manifestReadError, err)
+		return nil, minPosition, errors.Join(files.manifestReadError, err)
 	}
 	g.publishView()
 	if state.View = g.view.Load(); state.hasReadFault() {
-		return nil, history, state.Err()
+		return nil, minPosition, state.Err()
 	}
 	state.View = state.isolate()
-	return state, history, nil
+	return state, minPosition, nil
 }
 
 // hasDamagedChunk reports whether a chunk of manifest is corrupt or missing. It fails if one is unreadable.
@@ -227,8 +272,8 @@ func (d disk) hasDamagedChunk(ctx context.Context, generation uint64, manifest *
 	return isDamaged, nil
 }
 
-// requireReadableBase precedes the removal of g's files for a later history, which retains nothing. It fails
-// while a chunk of base is unreadable, and reopens the chunks once that error has ended.
+// requireReadableBase precedes the removal of g's files, which retains nothing, if they may hold lost writes. It
+// fails while a chunk of base is unreadable and g is not redundant, and reopens the chunks once that error has ended.
 func (s *Store) requireReadableBase(g *generation, base *Manifest) error {
 	var readError error
 	defer g.chunkReadError.Store(&readError)
@@ -240,6 +285,9 @@ func (s *Store) requireReadableBase(g *generation, base *Manifest) error {
 		err = g.health.getError() // The replay has met the read error, so the state needs repairLocally.
 	}
 	if err != nil {
+		if s.isRedundant(context.Background(), g.view.Load().position) {
+			return nil
+		}
 		readError = wrapRetainedFilesError(s.disk.getChunkDirectory(g.number), err)
 		return fmt.Errorf("%s: %w", readError.Error(), syscall.ENOSPC)
 	} else if isDamaged || g.health.getError() != nil {

@@ -53,8 +53,8 @@ func (g *generation) addCertificate(added loggedCertificate) {
 func (g *generation) checkCertificate(certificate loggedCertificate) {
 	for _, manifest := range g.checkpoints {
 		if manifest.Position.Sequence == certificate.Sequence && manifest.Hash() != certificate.ManifestHash {
-			g.health.reportDamage(fmt.Errorf("checkpoint %d has manifest hash %s, but the voters certified %s",
-				certificate.Sequence, manifest.Hash(), certificate.ManifestHash))
+			g.health.reportDamage(fmt.Errorf("checkpoint %d has manifest hash %s, but the voters certified %s: %w",
+				certificate.Sequence, manifest.Hash(), certificate.ManifestHash, errCertificateMismatch))
 		}
 	}
 }

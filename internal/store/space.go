@@ -98,7 +98,7 @@ func (s *Store) makeRoom(target *Manifest, received chunkSizes) error {
 	if err != nil || shortage <= 0 {
 		return err
 	}
-	if base.Position.History < target.Position.History {
+	if s.mayHoldLostWrites(g.view.Load().position, target.Position) {
 		if err := s.requireReadableBase(g, base); err != nil {
 			return err
 		}

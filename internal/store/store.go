@@ -62,7 +62,12 @@ type Options struct {
 	// BeforeDiscard, if not nil, is BeforeReplace for a state that was unreadable when it was replaced.
 	// It is called once that state is readable. An error keeps its files.
 	BeforeDiscard func(replaced, next *View) error
-	Logger        *slog.Logger
+	// HasDiverged, if not nil, reports whether a state at or beyond position is known to contradict the cluster's log.
+	HasDiverged func(position block.Position) bool
+	// CheckRedundancy fails unless other nodes hold all that is needed of an unreadable state, which is at or beyond
+	// minPosition. Only then does a full disk remove its files. If CheckRedundancy is nil, they stay.
+	CheckRedundancy func(ctx context.Context, minPosition block.Position) error
+	Logger          *slog.Logger
 
 	// beforeWrite lets tests fail or observe each change to the disk.
 	beforeWrite func() error
