@@ -329,7 +329,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [rollback-previous-keeps-bad-feed-across-upgrade](bug-rollback-previous-keeps-bad-feed-across-upgrade.md): `--to previous` kept a bad feed that was renewed after an upgrade
 - [rollback-previous-keeps-reapplied-bad-file](bug-rollback-previous-keeps-reapplied-bad-file.md): `--to previous` kept a bad file that was applied again over a manual fix
 - [rollback-previous-skips-version](bug-rollback-previous-skips-version.md): `rollback --to previous` went back two versions
-- [rollback-restores-expired-key](bug-rollback-restores-expired-key.md): A large rollback restores a key that has just expired
+- [rollback-restores-expired-key](bug-rollback-restores-expired-key.md): A large rollback restored a key that had just expired
 - [rollback-restores-wrong-blocks](bug-rollback-restores-wrong-blocks.md): Undoing `apply --prune` or `del --prefix` lost recent keys and revived a lifted block
 - [schema-check-stall](bug-schema-check-stall.md): The schema check of one small value stopped all writes
 - [schema-error-memory](bug-schema-error-memory.md): A value that failed its schema exhausted a node's memory

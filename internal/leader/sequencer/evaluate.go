@@ -63,6 +63,8 @@ type decision struct {
 	floorUsage      floorUsage
 	writes          []*writeset.Set
 	expiries        Expiries
+	// restoredExpiries holds, in time order, the expiring puts of a rollback that have no expiry operation.
+	restoredExpiries []expiry
 	// resolution is set for a publication.
 	resolution *policy.Resolution
 	// skippedPermanentCount counts the puts that KeepsPermanentKeys drops.
@@ -102,6 +104,7 @@ func (e *Evaluation) Run(state State) {
 	stagedCount := 0
 	if e.startsWithStagedOps {
 		stagedCount = min(len(e.stagedOps), e.unlockedOpCount)
+		e.adoptStagedExpiryOps()
 	}
 	e.unstagedSize = measureOps(e.ops[stagedCount:e.unlockedOpCount])
 	e.sequenced = writeset.Stack{}
@@ -147,6 +150,9 @@ func (e *Evaluation) decide(state kv.Reader) {
 		e.expiries.addKey(chosen.ops[i].Key, chosen.ops[i].ExpiresAt, e.blockTime)
 	}
 	e.expiries.sortEntries()
+	if e.resolution != nil && e.resolution.Outcome.RestoredIndex != 0 {
+		e.restoredExpiries = listRestoredExpiries(chosen.ops)
+	}
 }
 
 // refuseAfterPanic makes a panic fail only the request, which is safe because an evaluation

@@ -220,6 +220,7 @@ func (c *Core) advanceEvaluatedJob(j *job) {
 		if j.isRecheckDue(c.now) {
 			j.phase, j.isRechecking = phaseQueued, true
 		}
+	case !j.hasOpsToStage() && c.queueExpiryOps(j):
 	case !c.jobs.acquireLock(j):
 	case j.hasConflict:
 		j.phase = phaseQueued

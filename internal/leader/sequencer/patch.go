@@ -50,6 +50,9 @@ func buildPatch(staged, desired []kv.Op, revertOp func(*kv.Op) ([]kv.Op, bool)) 
 	unmatched := make(map[opKey]*kv.Op, len(staged))
 	for i := range staged {
 		op := &staged[i]
+		if isExpiryOp(op) {
+			continue // It stays valid with its put, which cannot be reverted.
+		}
 		key := opKey{op.Space, string(op.Key)}
 		if op.Kind == kv.DeleteRange || op.Space == kv.User && unmatched[key] != nil {
 			return nil, false

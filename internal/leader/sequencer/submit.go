@@ -135,6 +135,9 @@ func (c *Core) commitDecision(evaluation *Evaluation, staged *block.StagedRefere
 			c.admission.chargeFillFloor(c.now, evaluation.floorUsage, 1)
 			c.admission.chargeExcessVersions(c.now, evaluation.writer.account, evaluation.floorUsage.excessVersionSize)
 		}
+		if expiryOps := c.takeExpiryOps(&evaluation.decision); len(expiryOps) > 0 {
+			transaction.Ops = slices.Concat(transaction.Ops, expiryOps)
+		}
 		writes := evaluation.writes
 		if auditOps := evaluation.auditDraft.BuildOps(&c.state, result.Index+1, c.blockTime); len(auditOps) > 0 {
 			transaction.Ops = slices.Concat(transaction.Ops, auditOps)

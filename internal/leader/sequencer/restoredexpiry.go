@@ -1,0 +1,98 @@
+package sequencer
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/hulvane/epilog/internal/leader/writeset"
+	"github.com/hulvane/epilog/internal/model/kv"
+)
+
+// A deadline can pass between the resolution of a rollback and its commit, and a staged put cannot be
+// withdrawn. The transaction then also deletes that key, so no index holds it. Such an expiry operation is
+// no part of the version, like any other expiry. It has the ExpiresAt of its put, which the log omits.
+
+// maxLockedExpiryCount bounds the expiry operations that a job sets out to stage under its lock.
+const maxLockedExpiryCount = 4 * maxExpiryStepCount
+
+func isExpiryOp(op *kv.Op) bool { return op.Kind == kv.Delete && op.ExpiresAt != 0 }
+
+// listRestoredExpiries returns the expiring puts among ops, in time order.
+func listRestoredExpiries(ops []kv.Op) (expiries []expiry) {
+	for i := range ops {
+		if ops[i].ExpiresAt != 0 {
+			expiries = append(expiries, expiry{unixTime: ops[i].ExpiresAt, key: ops[i].Key})
+		}
+	}
+	slices.SortStableFunc(expiries, func(a, b expiry) int { return cmp.Compare(a.unixTime, b.unixTime) })
+	return expiries
+}
+
+// adoptStagedExpiryOps adds the expiry operations among e.stagedOps to the decision of a repeated evaluation.
+func (e *Evaluation) adoptStagedExpiryOps() {
+	var ops []kv.Op
+	isDeleted := map[string]bool{}
+	for i := range e.stagedOps {
+		if op := &e.stagedOps[i]; isExpiryOp(op) {
+			ops, isDeleted[string(op.Key)] = append(ops, *op), true
+		}
+	}
+	if len(ops) > 0 {
+		e.writes = append(e.writes, writeset.New(ops))
+		e.restoredExpiries = slices.DeleteFunc(e.restoredExpiries, func(restored expiry) bool {
+			return isDeleted[string(restored.key)]
+		})
+	}
+}
+
+// listExpiryOps returns the operations for the first of the dueCount restoredExpiries
+// of d whose time has come, up to the limits of an expiry transaction.
+func (c *Core) listExpiryOps(d *decision) (ops []kv.Op, dueCount int) {
+	if len(d.restoredExpiries) == 0 {
+		return nil, 0
+	}
+	dueTime := c.blockTime - int64(c.clockSteps.computeDelay(c.getLastIndex()+1))
+	isLater := func(i int) bool { return d.restoredExpiries[i].unixTime > dueTime }
+	dueCount = sort.Search(len(d.restoredExpiries), isLater)
+	for size := 0; len(ops) < min(dueCount, maxExpiryStepCount) && size < maxInlineSize; {
+		due := d.restoredExpiries[len(ops)]
+		ops, size = append(ops, kv.Op{Kind: kv.Delete, Key: due.key, ExpiresAt: due.unixTime}), size+len(due.key)
+	}
+	return ops, dueCount
+}
+
+// recordExpiryOps adds a result of listExpiryOps to the net effect of d.
+func (d *decision) recordExpiryOps(ops []kv.Op) {
+	d.restoredExpiries, d.writes = d.restoredExpiries[len(ops):], append(d.writes, writeset.New(ops))
+}
+
+// takeExpiryOps returns the expiry operations that the commit of d must carry, and records them.
+func (c *Core) takeExpiryOps(d *decision) (allOps []kv.Op) {
+	for ops, _ := c.listExpiryOps(d); len(ops) > 0; ops, _ = c.listExpiryOps(d) {
+		d.recordExpiryOps(ops)
+		allOps = append(allOps, ops...)
+	}
+	return allOps
+}
+
+// queueExpiryOps reports whether more expiry operations are due than the commit of j may carry.
+// If so, the first become the next operations to stage. j must have staged its getStageableOps.
+func (c *Core) queueExpiryOps(j *job) bool {
+	d := &j.evaluation.decision
+	// The keys of a job without a staging fit in a block. No operation may interrupt a partly staged value.
+	if j.staging.reference == nil || j.staging.valueOffset > 0 {
+		return false
+	}
+	ops, dueCount := c.listExpiryOps(d)
+	if len(ops) == dueCount {
+		return false
+	}
+	if dueCount > maxLockedExpiryCount && j.lock != lockUnneeded {
+		c.releaseLock(j)
+	}
+	d.recordExpiryOps(ops)
+	d.ops = slices.Insert(d.ops, j.staging.opCount, ops...)
+	d.unlockedOpCount, d.size = j.staging.opCount+len(ops), d.size+measureOps(ops)
+	return true
+}
