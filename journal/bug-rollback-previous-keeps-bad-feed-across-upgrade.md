@@ -6,6 +6,10 @@
 
 **Cause.** A renewal was recognized by a digest that the versions of the third release lack.
 
-**Still open.** A [comparison of consecutive versions](bug-rollback-previous-keeps-reapplied-bad-file.md) needed no digest, but caused worse bugs and was removed. The bug ends with the first changed feed after the upgrade.
+**Failed attempt.** A [comparison of consecutive versions](bug-rollback-previous-keeps-reapplied-bad-file.md) at the rollback needed no digest, but caused worse bugs and was removed.
 
-**Test.** `TestPreviousSkipsRenewalsOfAVersionWithoutADigest` is expected to fail.
+**Fix.** If the preceding `apply` has no digest, the renewal compares each entry with the stored one. The values must be equal, and the lifetimes, counted from each version's time, must agree within 1%.
+
+**Limits.** A renewal that the third release itself committed stays a version, as it was there. So does one whose earlier entries had already expired, because nothing records them.
+
+**Test.** `TestPreviousSkipsRenewalsOfAVersionWithoutADigest`.

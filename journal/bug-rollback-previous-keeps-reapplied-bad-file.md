@@ -14,6 +14,14 @@
 
 Those are worse than a rollback that reports no change and can be repeated, so the comparison was removed.
 
-**Still open.** Not yet tried: each version could store a digest of its whole input, as it does for its `ttl` entries. That needs no scan and no guess.
+**Fix.** At its commit, an `apply` compares its result with the preceding applied version. Only the keys that it or an edit has changed can differ, and the edits' undo records hold their applied values.
+Entries with a `ttl` are compared by their digest. A rollback only reads the stored flag, and an added key is seen before it can expire.
 
-**Test.** `TestPreviousSkipsAnApplyThatOnlyRevertsEdits` is expected to fail.
+**Rejected.** A digest of the whole input. It changes when an `expires_at` entry of the same file lapses, and neither a rollback to an index nor a version of the third release has one.
+
+**Two more cases.** The reference model now applies files again, and its pruning applies put nested keys. In 2 of 250 seeds it showed that a rollback did not take the digest of the version that it restored:
+for a nested rule set, and if an edit had replaced an `expires_at` entry. It now does. To tell those entries apart, the deadline of a `ttl` entry is never a whole microsecond.
+
+**Cost.** After edits, an `apply` reads one undo record for each edited or missing key that it changes, up to the first difference. After an `apply` that reverts a bad edit, `previous` goes back one version, as it does before that `apply`.
+
+**Tests.** `TestPreviousSkipsAnApplyThatOnlyRevertsEdits`, `TestApplyIsARepeatExactlyIfItRestoresThePrecedingVersion`, `TestPreviousSkipsANestedRenewalAfterAnOuterRollback` and `TestTTLDigestIsDroppedOnlyAfterAnEditOfItsEntries`.

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -55,6 +56,42 @@ func TestPreviousVersionSkipsRenewals(t *testing.T) {
 	cluster.RequireSuccess("put", "edited/a", "bad")
 	applyRows("edited/", bad)
 	rollBack("edited/", "a=good b=1")
+}
+
+func TestPreviousSkipsAnApplyThatOnlyRevertsEdits(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	for i, test := range []struct{ edit, flags string }{
+		{"put PREFIX/a fix", ""},
+		{"del PREFIX/a", ""},
+		{"put PREFIX/added 1", "--delete-added"},
+		{"put PREFIX/a fix", "--ttl 1h"},
+		{"del PREFIX/a", "--ttl 1h"},
+	} {
+		prefix, flags := strconv.Itoa(i)+"/", strings.Fields(test.flags)
+		for _, value := range []string{"old", "good", "bad"} {
+			applyText(cluster, prefix, "b: 1\nc: 1\na: "+value, flags...)
+		}
+		cluster.RequireSuccess(strings.Fields(strings.ReplaceAll(test.edit, "PREFIX/", prefix))...)
+		applyText(cluster, prefix, "b: 1\nc: 1\na: bad", flags...)
+		for _, expected := range []string{"a=good b=1 c=1", "a=old b=1 c=1"} {
+			cluster.RequireSuccess("rollback", "--prefix", prefix, "--to", "previous", "--yes")
+			requireKeys(t, cluster, prefix, expected)
+		}
+	}
+}
+
+func TestPreviousSkipsANestedRenewalAfterAnOuterRollback(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, 1, 0)
+	applyText(cluster, "f/", "a: 1\n")
+	applyText(cluster, "f/n/", "a: old\n", "--ttl", "1h")
+	applyText(cluster, "f/n/", "a: new\n", "--ttl", "1h")
+	cluster.RequireSuccess("del", "--prefix", "f/", "--yes")
+	cluster.RequireSuccess("rollback", "--prefix", "f/", "--to", "previous")
+	applyText(cluster, "f/n/", "a: new\n", "--ttl", "1h")
+	cluster.RequireSuccess("rollback", "--prefix", "f/n/", "--to", "previous", "--yes")
+	requireKeys(t, cluster, "f/", "a=1 n/a=old")
 }
 
 func TestFirstNestedApplyReplacesTheKeysOfTheOuterFeed(t *testing.T) {

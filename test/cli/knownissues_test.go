@@ -10,22 +10,6 @@ import (
 	"github.com/hulvane/epilog/test/testcluster"
 )
 
-func TestPreviousSkipsAnApplyThatOnlyRevertsEdits(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, 1, 0)
-	applyText(cluster, "f/", "a: good\n")
-	applyText(cluster, "f/", "a: bad\n")
-	cluster.RequireSuccess("put", "f/a", "fix")
-	applyText(cluster, "f/", "a: bad\n")
-	cluster.RequireSuccess("rollback", "--prefix", "f/", "--to", "previous", "--yes")
-	testutil.ExpectFailure(t, "A rollback can stop at a file that was applied twice", func() error {
-		if value := cluster.RequireSuccess("get", "f/a"); !strings.HasPrefix(value, "good") {
-			return fmt.Errorf("f/a is %q, expected good", value)
-		}
-		return nil
-	})
-}
-
 func TestFirstNestedApplyAsksAfterTheOuterVersionsAreDropped(t *testing.T) {
 	t.Parallel()
 	const keptVersionCount = 20

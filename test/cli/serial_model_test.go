@@ -284,8 +284,9 @@ func (m *serialModel) planApply(commit *serialCommit, startIndex uint64) serialO
 	target := maps.Clone(before)
 	maps.DeleteFunc(target, func(_ string, entry serialEntry) bool { return command.isPruned || entry.owner == prefix })
 	for key := range command.entries {
-		target[key] = serialEntry{serialContent: commit.resolveEntry(key, prefix)}
-		if findSerialRuleSet(key) != prefix && target[key].serialContent != before[key].serialContent {
+		ruleSet := findSerialRuleSet(key)
+		target[key] = serialEntry{serialContent: commit.resolveEntry(key, ruleSet)}
+		if ruleSet != prefix && !command.isPruned && target[key].serialContent != before[key].serialContent {
 			return serialOutcome{ExitCode: serialExitInvalid}
 		}
 	}
@@ -333,6 +334,14 @@ func (m *serialModel) hasChangedSince(prefix string, index uint64) bool {
 	return false
 }
 
+// getRestoredIndex returns the index to which the rollback c restores the rule set of prefix.
+func (c *serialCommit) getRestoredIndex(prefix string) uint64 {
+	if prefix == serialNestedPrefix && c.emptiedIndex != 0 {
+		return c.emptiedIndex
+	}
+	return c.restoredIndex
+}
+
 // findPrevious returns the index that `--to previous` restores if the current state is that of index, or 0.
 func (m *serialModel) findPrevious(prefix string, index uint64) (previousIndex uint64, followsRollback bool) {
 	versions := slices.DeleteFunc(m.listVersions(prefix), func(c serialCommit) bool { return c.index > index })
@@ -343,10 +352,7 @@ func (m *serialModel) findPrevious(prefix string, index uint64) (previousIndex u
 	hasChanges := !maps.Equal(current.before, current.after)
 	switch {
 	case current.command.name == "rollback":
-		if prefix == serialNestedPrefix && current.emptiedIndex != 0 {
-			current.restoredIndex = current.emptiedIndex
-		}
-		previousIndex, _ = m.findPrevious(prefix, current.restoredIndex)
+		previousIndex, _ = m.findPrevious(prefix, current.getRestoredIndex(prefix))
 		return previousIndex, true
 	case len(versions) == 1 && !hasChanges:
 		return 0, false
@@ -354,25 +360,28 @@ func (m *serialModel) findPrevious(prefix string, index uint64) (previousIndex u
 		return current.index - 1, false
 	}
 	preceding := versions[len(versions)-2].index
-	if (!hasChanges || current.isRenewalOf(m.findRestoredVersion(versions[:len(versions)-1], prefix))) &&
-		maps.Equal(current.before.selectOwned(prefix), m.getState(preceding).selectOwned(prefix)) {
+	ttlEntries := current.command.selectTTLEntries(prefix)
+	precedingTTLEntries := m.findRestoredVersion(versions[:len(versions)-1], prefix).command.selectTTLEntries(prefix)
+	if (!hasChanges || maps.Equal(ttlEntries, precedingTTLEntries)) &&
+		current.isRepeatOf(m.getState(preceding), prefix) {
 		return m.findPrevious(prefix, preceding)
 	}
 	return preceding, false
 }
 
 // findRestoredVersion returns the last of versions, or the one in effect at its target if it is a rollback
-// of prefix and no edit up to the target changed that version's entries with a ttl.
+// and no edit up to the target changed that version's entries with a ttl.
 func (m *serialModel) findRestoredVersion(versions []serialCommit, prefix string) *serialCommit {
 	last := &versions[len(versions)-1]
-	position := slices.IndexFunc(versions, func(c serialCommit) bool { return c.index > last.restoredIndex }) - 1
-	if last.command.name != "rollback" || last.command.prefix != prefix || position < 0 {
+	restoredIndex := last.getRestoredIndex(prefix)
+	position := slices.IndexFunc(versions, func(c serialCommit) bool { return c.index > restoredIndex }) - 1
+	if last.command.name != "rollback" || position < 0 {
 		return last
 	}
 	restored := m.findRestoredVersion(versions[:position+1], prefix)
 	applied := m.getState(versions[position].index).selectOwned(prefix)
-	target := m.getState(last.restoredIndex).selectOwned(prefix)
-	for key := range restored.command.selectTTLEntries() {
+	target := m.getState(restoredIndex).selectOwned(prefix)
+	for key := range restored.command.selectTTLEntries(prefix) {
 		if applied[key] != target[key] {
 			return last
 		}
@@ -380,23 +389,33 @@ func (m *serialModel) findRestoredVersion(versions []serialCommit, prefix string
 	return restored
 }
 
-// selectTTLEntries returns the entries of the input that are sent with a ttl.
-func (c *serialCommand) selectTTLEntries() map[string]serialContent {
+// selectTTLEntries returns the entries of the input under prefix that are sent with a ttl.
+func (c *serialCommand) selectTTLEntries(prefix string) map[string]serialContent {
 	entries := map[string]serialContent{}
 	for key, content := range c.entries {
-		if content.lifetime == serialShortTTL || content.lifetime == serialLongTTL {
+		hasTTL := content.lifetime == serialShortTTL || content.lifetime == serialLongTTL
+		if hasTTL && strings.HasPrefix(key, prefix) {
 			entries[key] = serialContent{value: content.value, lifetime: content.lifetime}
 		}
 	}
 	return entries
 }
 
-// isRenewalOf reports whether c changes only entries with a ttl, and preceding applied the same ones.
-func (c *serialCommit) isRenewalOf(preceding *serialCommit) bool {
-	entries := c.command.selectTTLEntries()
-	isOtherChange := func(key string) bool { return entries[key].value == "" && c.before[key] != c.after[key] }
-	return preceding.command.name == "apply" && maps.Equal(entries, preceding.command.selectTTLEntries()) &&
-		!slices.ContainsFunc(listSerialKeys("", c.before, c.after), isOtherChange)
+// isRepeatOf reports whether the apply c leaves the rule set as in preceding, apart from the entries
+// with a ttl, and deletes no key of another owner.
+func (c *serialCommit) isRepeatOf(preceding serialState, prefix string) bool {
+	ttlEntries := c.command.selectTTLEntries(prefix)
+	return !slices.ContainsFunc(listSerialKeys(prefix, preceding, c.before, c.after), func(key string) bool {
+		past, before, after := preceding[key], c.before[key], c.after[key]
+		switch {
+		case ttlEntries[key].value != "":
+			return past.isPermanent()
+		case before.isPresent() && !after.isPresent() && before.owner != prefix:
+			return true
+		}
+		isCompared := past.owner == prefix || after.owner == prefix || after.modIndex == c.index
+		return isCompared && past.serialContent != after.serialContent
+	})
 }
 
 // findRemovedBlock returns the temporary block that returns to key when the versions after index are undone.

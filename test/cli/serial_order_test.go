@@ -69,6 +69,8 @@ type serialScenario struct {
 	isRacing   bool // A round releases all its commits at once.
 	tagCount   int
 	transcript []string
+	// inputRandom varies the input of an apply without changing the other choices of a seed.
+	inputRandom *rand.Rand
 }
 
 // Each round starts up to four commands, and holds back their commits until all have read the same state. Their exit
@@ -82,6 +84,7 @@ func TestConcurrentCommandsMatchASerialOrder(t *testing.T) {
 			s := &serialScenario{
 				t: t, cluster: cluster, connection: connection, random: rand.New(rand.NewPCG(seed, 0)),
 				root: fmt.Sprintf("s%d/", seed), startTime: time.Now().Truncate(time.Second), isRacing: *serialIsRacing,
+				inputRandom: rand.New(rand.NewPCG(seed, 1)),
 			}
 			s.startProxies()
 			s.runRounds()
@@ -179,7 +182,19 @@ func (s *serialScenario) generateCommand() *serialCommand {
 	switch choice := s.random.IntN(100); {
 	case choice < 30:
 		command.name, command.entries, command.deleteAdded = "apply", s.generateInput(prefix), s.random.IntN(2) == 0
-		command.isPruned = command.isPruned && command.isConfirmed && command.entries["t/n/a"].value != "outer"
+		command.isPruned = command.isPruned && command.isConfirmed
+		if command.isPruned && prefix == serialOuterPrefix && command.entries != nil && s.inputRandom.IntN(2) == 0 {
+			nested := serialScenario{model: s.model, random: s.inputRandom}
+			maps.Copy(command.entries, nested.generateInput(serialNestedPrefix))
+		}
+		if versions := model.listVersions(prefix); len(versions) > 0 && s.inputRandom.IntN(4) == 0 {
+			if last := versions[len(versions)-1].command; last.name == "apply" && last.prefix == prefix {
+				command.entries = maps.Clone(last.entries) // A job applies its file again.
+				maps.DeleteFunc(command.entries, func(_ string, content serialContent) bool {
+					return content.lifetime == serialShortTTL
+				})
+			}
+		}
 		if command.isPreview {
 			command.isConfirmed, command.deleteAdded = false, false
 			break

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sort"
 
@@ -30,8 +31,8 @@ type Resolution struct {
 	// undoneChanges is that of a rollback to a Target.
 	undoneChanges []undoneChange
 	hasPastState  bool
-	// restoredTTLDigest is that of the version that a rollback restores, which a later apply may renew.
-	restoredTTLDigest uint64
+	// restoredTTLDigests holds, by prefix, that of the version that a rollback restores, which an apply may renew.
+	restoredTTLDigests map[string]uint64
 	// sortedTTLOps holds the requested puts with a ttl in key order, once a nested version has needed them.
 	sortedTTLOps []kv.Op
 }
@@ -39,10 +40,10 @@ type Resolution struct {
 // LabelVersion completes the version that the publication makes of the marked prefix. requestOps still
 // have their times to live.
 func (r *Resolution) LabelVersion(prefix []byte, requestOps []kv.Op, version *versions.Version) {
+	version.TTLDigest = r.restoredTTLDigests[string(prefix)]
 	if version.RestoredIndex = r.nestedTargets[string(prefix)]; bytes.Equal(prefix, r.publication.Prefix) {
 		version.Tag, version.RestoredIndex = r.publication.Tag, r.Outcome.RestoredIndex
 		version.Summary = r.Outcome.Summary
-		version.TTLDigest = r.restoredTTLDigest
 		version.SetTTLDigest(requestOps)
 	} else if bytes.HasPrefix(prefix, r.publication.Prefix) {
 		version.SetTTLDigest(r.selectTTLOps(requestOps, prefix))
@@ -119,7 +120,26 @@ func ResolvePublication(
 		}
 	}
 	r.buildOps(changes, systemOps)
-	return r.Resolution, r.ownership.Err()
+	if r.intent.Target != "" {
+		err = r.findRestoredTTLDigests()
+	}
+	return r.Resolution, cmp.Or(err, r.ownership.Err())
+}
+
+// findRestoredTTLDigests sets restoredTTLDigests, after buildOps.
+func (r *resolver) findRestoredTTLDigests() error {
+	targets := maps.Clone(r.nestedTargets)
+	targets[string(r.publication.Prefix)], r.restoredTTLDigests = r.Outcome.RestoredIndex, map[string]uint64{}
+	for prefix, index := range targets {
+		ownership := versions.LoadOwnership(r.state, []byte(prefix))
+		kept, listErr := versions.List(r.state, ownership.Root.Prefix)
+		digest, err := ownership.FindTTLDigest(ownership.GetScope(ownership.Root).SelectApplied(kept), index)
+		if err := cmp.Or(listErr, err, ownership.Err()); err != nil {
+			return err
+		}
+		r.restoredTTLDigests[prefix] = digest
+	}
+	return nil
 }
 
 // checkConditions ignores expiry.

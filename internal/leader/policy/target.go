@@ -38,9 +38,6 @@ func (r *resolver) listTargetEntries() (_ []entry, err error) {
 		}
 	}
 	r.Outcome.RestoredIndex, r.omittedIndex = index, index
-	if r.restoredTTLDigest, err = r.ownership.FindTTLDigest(r.applied, index); err != nil {
-		return nil, err
-	}
 	t := targetEntries{resolver: r}
 	if t.clockSteps, err = system.LoadClockSteps(r.state); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/hulvane/epilog/internal/leader/versions"
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -64,7 +65,8 @@ func Prepare(request *txn.Request, unixTime int64) (*Submission, error) {
 	}
 	submission := &Submission{
 		Request: request, size: request.Size() + recordOverhead*partCount,
-		then: prepareBranch(ops, unixTime), otherwise: prepareBranch(request.ElseOps, unixTime),
+		then:           prepareBranch(ops, unixTime, request.Publication != nil),
+		otherwise:      prepareBranch(request.ElseOps, unixTime, false),
 		hasReplacement: request.HasReplacement(), conditions: request.ListDistinctConditions(), unixTime: unixTime,
 		hasDeadline: request.Publication != nil,
 	}
@@ -92,7 +94,7 @@ func Prepare(request *txn.Request, unixTime int64) (*Submission, error) {
 
 var emptyWrites = writeset.New(nil)
 
-func prepareBranch(ops []kv.Op, unixTime int64) branch {
+func prepareBranch(ops []kv.Op, unixTime int64, isPublication bool) branch {
 	if len(ops) == 0 {
 		return branch{writes: emptyWrites}
 	}
@@ -101,6 +103,9 @@ func prepareBranch(ops []kv.Op, unixTime int64) branch {
 		for i := range ops {
 			if ops[i].TTL != 0 {
 				ops[i].ExpiresAt, ops[i].TTL = unixTime+int64(ops[i].TTL), 0
+				if isPublication {
+					ops[i].ExpiresAt = versions.AdjustTTLDeadline(ops[i].ExpiresAt)
+				}
 			}
 		}
 	}

@@ -100,16 +100,23 @@ func IsUnedited(state kv.Reader, prefix []byte) (bool, error) {
 		return false, err
 	}
 	kept, err := List(state, prefix)
-	applied := scope.SelectApplied(kept)
-	if err != nil || len(applied) == 0 {
+	if err != nil {
 		return false, err
+	}
+	return scope.isUnedited(state, kept, func(*kv.Item) bool { return false })
+}
+
+// isUnedited is IsUnedited, apart from the items that isIgnored selects. kept is the result of List.
+func (s *Scope) isUnedited(state kv.Reader, kept []Version, isIgnored func(*kv.Item) bool) (_ bool, err error) {
+	applied := s.SelectApplied(kept)
+	if len(applied) == 0 {
+		return false, nil
 	}
 	if index := applied[0].Index; kept[0].Index == index || kept[0].BaseIndex != index {
 		return kept[0].Index == index, nil
 	}
-	isOwn := func(item *kv.Item) bool {
-		return scope.FindOwner(string(item.Key), item.ModIndex, item.ExpiresAt) == OwnerRuleSet
-	}
+	isOwn := func(item *kv.Item) bool { return s.findItemOwner(item) == OwnerRuleSet && !isIgnored(item) }
+	prefix := applied[0].prefix
 	keys, rewrittenCount := kv.PrefixRange(prefix), 0
 	for _, entry := range scanUndoEntries(state, formatEditPrefix(prefix, applied[0].Index), keys, &err) {
 		if entry.Previous.ModIndex > applied[0].Index || !isOwn(&entry.Previous) {

@@ -112,6 +112,12 @@ func TruncateDeadline(deadline int64) int64 {
 // AdjustRestoredDeadline returns the ExpiresAt with which a rollback restores a temporary block.
 func AdjustRestoredDeadline(deadline int64) int64 { return max(deadline, TruncateDeadline(deadline)+1) }
 
+// AdjustTTLDeadline returns the ExpiresAt of a publication's put with a ttl, for which isNamedDeadline is false.
+func AdjustTTLDeadline(deadline int64) int64 { return AdjustRestoredDeadline(deadline) }
+
+// isNamedDeadline reports whether deadline is 0 or a result of TruncateDeadline.
+func isNamedDeadline(deadline int64) bool { return deadline%deadlinePrecision == 0 }
+
 // IsSameDeadline reports whether two values of ExpiresAt differ by no more than those functions make them.
 func IsSameDeadline(a, b int64) bool { return TruncateDeadline(a) == TruncateDeadline(b) }
 

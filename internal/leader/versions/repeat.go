@@ -1,10 +1,14 @@
 package versions
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/kv"
 	"github.com/hulvane/epilog/internal/model/wire"
 )
@@ -24,7 +28,7 @@ func (v *Version) SetTTLDigest(requestOps []kv.Op) {
 }
 
 // FindTTLDigest returns the TTLDigest of the Root's version in effect at index, or 0 if edits
-// up to index replaced one of its expiring keys. applied is the result of SelectApplied.
+// up to index replaced one of its entries with a ttl. applied is the result of SelectApplied.
 func (o *Ownership) FindTTLDigest(applied []Version, index uint64) (digest uint64, failure error) {
 	position := slices.IndexFunc(applied, func(version Version) bool { return version.Index <= index })
 	if position < 0 || applied[position].TTLDigest == 0 {
@@ -33,7 +37,7 @@ func (o *Ownership) FindTTLDigest(applied []Version, index uint64) (digest uint6
 	version, prefix := &applied[position], o.Root.Prefix
 	edits := scanUndoEntries(o.state, formatEditPrefix(prefix, version.Index), kv.PrefixRange(prefix), &failure)
 	for _, entry := range edits {
-		if entry.index > index || !entry.wasLiveAt(version.Index) || entry.Previous.ExpiresAt == 0 ||
+		if entry.index > index || !entry.wasLiveAt(version.Index) || isNamedDeadline(entry.Previous.ExpiresAt) ||
 			o.FindRuleSet(entry.Key) != o.Root {
 			continue
 		}
@@ -44,18 +48,104 @@ func (o *Ownership) FindTTLDigest(applied []Version, index uint64) (digest uint6
 	return version.TTLDigest, failure
 }
 
-// checkRepeat returns the IsRepeat of v, which follows the versions in state. changedKeyHash is the
-// sum of the hashes of the keys that v changes, and changesPermanentKey is set if one had no expiry.
-func (v *Version) checkRepeat(state kv.Reader, changedKeyHash uint64, changesPermanentKey bool) (bool, error) {
-	if v.hasChanges() {
-		if v.TTLDigest == 0 || v.DeleteCount > 0 || changesPermanentKey || changedKeyHash != v.ttlKeyHash {
-			return false, nil
-		}
-		kept, err := List(state, v.prefix)
-		index := slices.IndexFunc(kept, func(version Version) bool { return version.IsApplied() })
-		if err != nil || index < 0 || kept[index].TTLDigest != v.TTLDigest {
-			return false, err
+// repeatCheck decides the IsRepeat of an apply, by comparing its result with the preceding applied version.
+// Only the keys that the apply or an edit has changed can differ.
+type repeatCheck struct {
+	state              kv.Reader
+	writes             *writeset.Set
+	scope              Scope
+	kept               []Version
+	version, preceding *Version
+	// editPrefix is the result of formatEditPrefix for preceding.
+	editPrefix []byte
+	// renewedKeyHash is the sum of the hashes of the keys that get a new deadline.
+	renewedKeyHash uint64
+	// hasDifference is set once a change rules out a repeat.
+	hasDifference bool
+	err           error
+}
+
+// newRepeatCheck returns nil unless version is an apply that follows an applied version.
+func newRepeatCheck(state kv.Reader, writes *writeset.Set, version *Version) (*repeatCheck, error) {
+	if !version.IsApplied() || version.RestoredIndex != 0 || !IsPublication(writes, version.prefix) {
+		return nil, nil
+	}
+	scope, scopeErr := LoadScope(state, version.prefix)
+	kept, listErr := List(state, version.prefix)
+	applied := scope.SelectApplied(kept)
+	if err := cmp.Or(scopeErr, listErr); err != nil || len(applied) == 0 {
+		return nil, err
+	}
+	return &repeatCheck{
+		state: state, writes: writes, scope: scope, kept: kept, version: version, preceding: &applied[0],
+		editPrefix: formatEditPrefix(version.prefix, applied[0].Index),
+	}, nil
+}
+
+// addChange takes each change of the apply.
+func (c *repeatCheck) addChange(change *writeset.Change) {
+	if c.hasDifference {
+		return
+	}
+	applied, wasApplied := c.findAppliedItem(change)
+	var put *kv.Op
+	for put = range c.writes.ScanPuts(kv.User, kv.KeyRange(change.Key)) {
+		break
+	}
+	switch {
+	case change.Deleted: // A rollback can undo the pruning of another owner's key.
+		c.hasDifference = wasApplied || c.scope.findItemOwner(&change.Previous) != OwnerRuleSet
+	case wasApplied && IsSameDeadline(applied.ExpiresAt, put.ExpiresAt):
+		c.hasDifference = !bytes.Equal(applied.Value, put.Value)
+	case put.ExpiresAt == 0 || wasApplied && applied.ExpiresAt == 0:
+		c.hasDifference = true
+	default:
+		c.renewedKeyHash += xxhash.Sum64(change.Key)
+		c.hasDifference = c.preceding.mayLackTTLDigest() && (!wasApplied || !c.isRenewal(&applied, put))
+	}
+}
+
+// findAppliedItem returns the item that the key of change had in the preceding version,
+// unless that was a temporary block or has reached its deadline.
+func (c *repeatCheck) findAppliedItem(change *writeset.Change) (item kv.Item, found bool) {
+	item, found = change.Previous, change.Existed && change.Previous.ModIndex <= c.preceding.Index
+	if !found && c.kept[0].Index != c.preceding.Index {
+		if record, isEdited := c.state.GetItem(kv.System, slices.Concat(c.editPrefix, change.Key)); isEdited {
+			reader := wire.NewReader(record.Value)
+			entry := readUndoEntry(reader, record.ModIndex)
+			item, found, c.err = entry.Previous, entry.wasLiveAt(c.preceding.Index), cmp.Or(c.err, reader.Err())
 		}
 	}
-	return IsUnedited(state, v.prefix)
+	return item, found && !c.hasExpired(&item) && c.scope.findItemOwner(&item) != OwnerOtherWriter
+}
+
+func (c *repeatCheck) hasExpired(item *kv.Item) bool {
+	return item.ExpiresAt != 0 && !c.version.Time.Before(time.Unix(0, item.ExpiresAt))
+}
+
+// mayLackTTLDigest reports whether v may be an apply of the third release, which stored no TTLDigest.
+func (v *Version) mayLackTTLDigest() bool { return v.TTLDigest|v.RestoredIndex == 0 && v.Summary == nil }
+
+// isRenewal reports whether put has the value and the ttl of an item of the preceding version.
+// A ttl counts from shortly before the Time of its version, so it is known only approximately.
+func (c *repeatCheck) isRenewal(applied *kv.Item, put *kv.Op) bool {
+	const toleranceDivisor = 100
+	appliedTTL := time.Unix(0, applied.ExpiresAt).Sub(c.preceding.Time)
+	ttl := time.Unix(0, put.ExpiresAt).Sub(c.version.Time)
+	return bytes.Equal(applied.Value, put.Value) && (ttl-appliedTTL).Abs() <= ttl/toleranceDivisor
+}
+
+// isRepeat returns the result, after the last addChange.
+func (c *repeatCheck) isRepeat() (bool, error) {
+	hasSameTTLEntries := c.renewedKeyHash == c.version.ttlKeyHash &&
+		(c.version.TTLDigest == c.preceding.TTLDigest || c.preceding.mayLackTTLDigest())
+	if c.err != nil || c.hasDifference || c.version.hasChanges() && !hasSameTTLEntries {
+		return false, c.err
+	}
+	return c.scope.isUnedited(c.state, c.kept, func(item *kv.Item) bool {
+		for range c.writes.Diff(c.state, kv.User, kv.KeyRange(item.Key)) {
+			return true // addChange has compared it.
+		}
+		return c.hasExpired(item)
+	})
 }

@@ -2,6 +2,8 @@ package versions
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"reflect"
 	"testing"
 	"time"
 
@@ -15,34 +17,72 @@ func buildDeadlinePut(key, value string, deadline time.Duration) kv.Op {
 }
 
 func TestPreviousSkipsRenewalsOfAVersionWithoutADigest(t *testing.T) {
-	const goodIndex = 2
-	f := &fixture{t: t, index: 1}
-	f.commitOps(BuildMarkOp(testPrefix), buildDeadlinePut("r/a", "good", time.Hour))
-	f.commitOps(BuildMarkOp(testPrefix), buildDeadlinePut("r/a", "bad", time.Hour))
-	renewal := Version{Time: time.Time{}.Add(time.Minute)}
-	renewal.SetTTLDigest([]kv.Op{{Key: []byte("r/a"), Value: []byte("bad"), TTL: time.Hour}})
-	f.commitVersion(renewal, BuildMarkOp(testPrefix), buildDeadlinePut("r/a", "bad", time.Hour+time.Minute))
-	kept, err := List(f.state, testPrefix)
-	testutil.RequireNoError(t, err)
-	index, _, err := FindTarget(testPrefix, kept, txn.PreviousVersion)
-	testutil.RequireNoError(t, err)
-	testutil.ExpectFailure(t, "A rollback can stop at a file that was applied twice", func() error {
-		if index != goodIndex {
-			return fmt.Errorf("previous = %d, expected %d", index, goodIndex)
+	const goodIndex, badIndex = 2, 3
+	for _, test := range []struct {
+		key, value    string
+		ttl           time.Duration
+		expectedIndex uint64
+	}{
+		{"r/a", "bad", time.Hour, goodIndex},
+		{"r/a", "bad", 59 * time.Minute, badIndex},
+		{"r/a", "other", time.Hour, badIndex},
+		{"r/added", "bad", time.Hour, badIndex},
+	} {
+		f, old := &fixture{t: t, index: 1}, Version{Time: time.Unix(1, 0)}
+		f.commitVersion(old, BuildMarkOp(testPrefix), buildDeadlinePut("r/a", "good", time.Hour))
+		f.commitVersion(old, BuildMarkOp(testPrefix), buildDeadlinePut("r/a", "bad", time.Hour))
+		renewal := Version{Time: time.Unix(600, 0)}
+		renewal.SetTTLDigest([]kv.Op{{Key: []byte(test.key), Value: []byte(test.value), TTL: test.ttl}})
+		f.commitVersion(renewal, BuildMarkOp(testPrefix), ownerIndexes.Put(string(testPrefix), nil),
+			buildDeadlinePut(test.key, test.value, 10*time.Minute+test.ttl))
+		kept, err := List(f.state, testPrefix)
+		testutil.RequireNoError(t, err)
+		if index, _, err := FindTarget(testPrefix, kept, txn.PreviousVersion); index != test.expectedIndex {
+			t.Errorf("%+v: previous = %d, error = %v", test, index, err)
 		}
-		return nil
-	})
+	}
+}
+
+func TestApplyIsARepeatExactlyIfItRestoresThePrecedingVersion(t *testing.T) {
+	f, random := &fixture{t: t, index: 1}, rand.New(rand.NewPCG(1, 0))
+	drawOps := func() (ops []kv.Op) {
+		for range random.IntN(3) {
+			put := buildPut(fmt.Sprint("r/", random.IntN(2)), fmt.Sprint(random.IntN(2)))
+			choices := []kv.Op{put, put, {Kind: kv.Delete, Key: put.Key}, kv.DeletePrefix(kv.User, put.Key)}
+			ops = append(ops, choices[random.IntN(len(choices))])
+		}
+		return ops
+	}
+	var precedingValues map[string]string
+	for range 200 {
+		if precedingValues != nil {
+			f.commitOps(drawOps()...)
+		}
+		f.commitOps(append(drawOps(), BuildMarkOp(testPrefix), ownerIndexes.Put(string(testPrefix), nil))...)
+		values := map[string]string{}
+		for item := range f.state.Scan(kv.User, kv.Range{}) {
+			values[string(item.Key)] = string(item.Value)
+		}
+		kept, err := List(f.state, testPrefix)
+		testutil.RequireNoError(t, err)
+		if kept[0].IsRepeat != reflect.DeepEqual(values, precedingValues) {
+			t.Fatalf("index %d: IsRepeat = %t for %v after %v", f.index, kept[0].IsRepeat, values, precedingValues)
+		}
+		precedingValues = values
+	}
 }
 
 func TestTTLDigestIsDroppedOnlyAfterAnEditOfItsEntries(t *testing.T) {
 	const digest = 7
-	for key, expectedAfterEdit := range map[string]uint64{"r/entry": 0, "r/block": digest, "r/n/entry": digest} {
+	for key, expectedAfterEdit := range map[string]uint64{
+		"r/entry": 0, "r/dated": digest, "r/block": digest, "r/n/entry": digest,
+	} {
 		f := &fixture{t: t, index: 1}
 		f.commitOps(BuildMarkOp(testPrefix))
-		f.commitOps(BuildMarkOp([]byte("r/n/")), buildDeadlinePut("r/n/entry", "1", time.Hour))
-		f.commitOps(buildDeadlinePut("r/block", "1", time.Hour))
-		f.commitVersion(Version{TTLDigest: digest},
-			BuildMarkOp(testPrefix), buildDeadlinePut("r/entry", "1", time.Hour))
+		f.commitOps(BuildMarkOp([]byte("r/n/")), buildDeadlinePut("r/n/entry", "1", time.Hour+1))
+		f.commitOps(buildDeadlinePut("r/block", "1", time.Hour+1))
+		f.commitVersion(Version{TTLDigest: digest}, BuildMarkOp(testPrefix),
+			buildDeadlinePut("r/entry", "1", time.Hour+1), buildDeadlinePut("r/dated", "1", time.Hour))
 		f.commitOps(buildPut(key, "edited"))
 		kept, err := List(f.state, testPrefix)
 		testutil.RequireNoError(t, err)

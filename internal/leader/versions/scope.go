@@ -111,6 +111,10 @@ func (s *Scope) FindOwner(key string, modIndex uint64, expiresAt int64) Owner {
 	return OwnerRuleSet
 }
 
+func (s *Scope) findItemOwner(item *kv.Item) Owner {
+	return s.FindOwner(string(item.Key), item.ModIndex, item.ExpiresAt)
+}
+
 // IsTemporary reports whether a key expires and was not written as part of the rule set.
 func (s *Scope) IsTemporary(modIndex uint64, expiresAt int64) bool {
 	if expiresAt == 0 {

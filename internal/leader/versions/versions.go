@@ -7,8 +7,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/hulvane/epilog/internal/leader/writeset"
 	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/model/kv"
@@ -53,8 +51,8 @@ type Version struct {
 	RemovedDeadline int64 `json:"removed_deadline,omitempty"`
 	// IsDeletion is set for an applied version that deletes the whole prefix, and does not put its mark.
 	IsDeletion bool `json:"deletion,omitempty"`
-	// IsRepeat is set for an applied version whose rule set is that of the preceding one. It has no
-	// changes, or only renews the entries with a ttl.
+	// IsRepeat is set for an applied version whose rule set is that of the preceding one. It at most
+	// reverts edits and renews the entries with a ttl.
 	IsRepeat bool `json:"repeat,omitempty"`
 	// TTLDigest identifies the keys, values and times to live of a publication's puts with a ttl.
 	TTLDigest uint64 `json:"ttl_digest,omitempty"`
@@ -179,8 +177,10 @@ func AppendOps(
 		return nil, err
 	}
 	undo := newUndoWriter(state, &version, ops)
-	var changedKeyHash uint64
-	changesPermanentKey := false
+	repeat, err := newRepeatCheck(state, writes, &version)
+	if err != nil {
+		return nil, err
+	}
 	for change := range writes.Diff(state, kv.User, keys) {
 		if reserveMemory != nil {
 			if err := reserveMemory(len(change.Key) + len(change.Previous.Value)); err != nil {
@@ -188,9 +188,8 @@ func AppendOps(
 			}
 		}
 		undo.addChange(&change)
-		if version.TTLDigest != 0 {
-			changedKeyHash += xxhash.Sum64(change.Key)
-			changesPermanentKey = changesPermanentKey || change.Existed && change.Previous.ExpiresAt == 0
+		if repeat != nil {
+			repeat.addChange(&change)
 		}
 		if undo.totalSize > MaxUndoSize {
 			return nil, errcode.New(errcode.TooLarge, "the previous version of prefix %q is over the limit "+
@@ -207,9 +206,10 @@ func AppendOps(
 	if version.number > 1 && !version.hasChanges() && !IsPublication(writes, prefix) {
 		return undo.ops, nil
 	}
-	var err error
-	if version.IsRepeat, err = version.checkRepeat(state, changedKeyHash, changesPermanentKey); err != nil {
-		return nil, err
+	if repeat != nil {
+		if version.IsRepeat, err = repeat.isRepeat(); err != nil {
+			return nil, err
+		}
 	}
 	if version.IsApplied() {
 		version.UndoSize += undo.totalSize
