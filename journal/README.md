@@ -255,6 +255,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [maintenance-alerts-without-voters](bug-maintenance-alerts-without-voters.md): A site in maintenance alerted while every voter was down
 - [manifest-read-error-deletes-newest-checkpoint](bug-manifest-read-error-deletes-newest-checkpoint.md): One read error on the newest manifest deleted its checkpoint
 - [many-marks-slow-every-write](bug-many-marks-slow-every-write.md): Many version marks slowed every write
+- [marked-prefix-forgets-added-keys](bug-marked-prefix-forgets-added-keys.md): A prefix that was only marked forgot its older added keys
 - [max-staleness-blocks-backup](bug-max-staleness-blocks-backup.md): A site's `max-staleness` blocked the emergency backup
 - [member-body-ignores-request-id](bug-member-body-ignores-request-id.md): `POST /v1/members` accepted and ignored `request_id` in its body
 - [member-change-beside-second-release](bug-member-change-beside-second-release.md): Member changes were unsafe beside voters of the second release

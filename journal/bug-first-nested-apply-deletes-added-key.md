@@ -9,7 +9,6 @@
 **Fix.** A prefix that has had no publication measures them from the last version of the enclosing rule set that included its keys (`FindInheritedIndex`).
 `GET /v1/ruleset` returns that index, so `diff` and the question on a terminal agree with the leader.
 
-**Still open.** If the prefix was marked, and every outer version from before the mark has been dropped, only the keys added since the mark count.
-The mark would have to record the inherited index, which was not tried. `TestFirstNestedApplyAsksAfterTheOuterVersionsAreDropped` is expected to fail.
+**Sequel.** [A marked prefix forgot its older added keys](bug-marked-prefix-forgets-added-keys.md).
 
 **Test.** `TestFirstNestedApplyAsksBeforeDeletingAnAddedKey`.

@@ -75,7 +75,7 @@ func (r *Read) DescribeRuleSet(prefix []byte, removedSince uint64, removedStart 
 		Index: r.Index, OwnerIndexes: scope.OwnerIndexes, RestoredDeadlines: scope.RestoredDeadlines,
 	}
 	var inheritedErr, retiredErr, removedErr error
-	ruleSet.InheritedIndex, inheritedErr = versions.FindInheritedIndex(r.view, prefix)
+	ruleSet.InheritedIndex, ruleSet.KeptIndex, inheritedErr = versions.FindInheritedIndex(r.view, prefix)
 	ruleSet.RetiredIndexes, ruleSet.RetiredDeadlines, retiredErr = versions.LoadRetiredOwners(r.view, prefix, kept)
 	if removedSince != 0 {
 		ruleSet.RemovedKeys, ruleSet.NextRemovedKey, removedErr = versions.ListRemovedKeys(r.view, kept,

@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/hulvane/epilog/internal/base/testutil"
@@ -31,6 +32,33 @@ func TestFirstNestedApplyAsksBeforeDeletingAnAddedKey(t *testing.T) {
 		requireKeys(t, cluster, prefix+"n/", "a=1 added=1 b=1")
 		applyText(cluster, prefix+"n/", input)
 	}
+}
+
+func TestFirstNestedApplyAsksAfterTheOuterVersionsAreDropped(t *testing.T) {
+	t.Parallel()
+	const keptVersionCount = 20
+	cluster := testcluster.Start(t, 1, 0)
+	applyText(cluster, "f/", "a: 0\n")
+	applyText(cluster, "f/", "a: 0\nn/a: 1\nn/b: 1\nn/c: 1\nn/m/applied: 1\nn/m/edited: 1\n")
+	cluster.RequireSuccess("put", "f/n/m/added", "1")
+	cluster.RequireSuccess("history", "mark", "--prefix", "f/n/")
+	cluster.RequireSuccess("put", "f/n/m/edited", "2")
+	for i := range keptVersionCount + 1 {
+		applyText(cluster, "f/", fmt.Sprintf("a: %d\n", i+1))
+	}
+	requireAddition := func(prefix string) {
+		t.Helper()
+		plan, err := ruleset.BuildPlan(t.Context(), cluster.NewClient(), ruleset.Options{Prefix: prefix},
+			func() ([]ruleset.Entry, error) { return nil, nil })
+		testutil.RequireNoError(t, err)
+		const expected = `delete or expire 1 permanent key added since the last apply: "f/n/m/added"`
+		requireEqual(t, "consequence", plan.Planner.DescribeRemovedAdditions(0), expected)
+		cluster.RequireExit(6, expected, "apply", "--prefix", prefix, cluster.WriteFile("n.yaml", "a: 1\nb: 1\nc: 1\n"))
+	}
+	requireAddition("f/n/")
+	requireAddition("f/n/m/")
+	cluster.RequireSuccess("history", "mark", "--prefix", "f/n/m/")
+	requireAddition("f/n/m/")
 }
 
 func TestPruningApplyIsAVersionOfTheNestedRuleSet(t *testing.T) {

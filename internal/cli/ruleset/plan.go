@@ -134,19 +134,18 @@ func (p *Plan) loadOwners(ctx context.Context, connection *client.Client, index 
 		}
 	}
 	if ruleSet.InheritedIndex != 0 && ruleSet.InheritedIndex <= index {
-		p.Planner.AppliedIndex = ruleSet.InheritedIndex
+		p.Planner.AppliedIndex, p.Planner.KeptIndex = ruleSet.InheritedIndex, ruleSet.KeptIndex
 	}
 	return err
 }
 
 func (p *Plan) excludeEditedKeys(ctx context.Context, connection *client.Client) error {
-	return p.Planner.ExcludeEditedKeys(func(visit func(key string) bool) error {
-		index := p.Planner.AppliedIndex
+	return p.Planner.ExcludeEditedKeys(func(index uint64, visit func(key string, modIndex uint64) bool) error {
 		for item, err := range connection.Scan(ctx, p.Prefix, client.WithIndex(index), client.WithVersions()) {
 			if err != nil {
 				return fmt.Errorf("read prefix %q at index %d: %w", p.Prefix, index, err)
 			}
-			if item.ExpiresAt.IsZero() && !visit(item.Key) {
+			if item.ExpiresAt.IsZero() && !visit(item.Key, item.ModIndex) {
 				break
 			}
 		}

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -51,6 +52,8 @@ type Planner struct {
 	Scope  *versions.Scope
 	// AppliedIndex is the result of versions.FindInheritedIndex, or else that of the newest applied version, or 0.
 	AppliedIndex uint64
+	// KeptIndex is the other result of versions.FindInheritedIndex.
+	KeptIndex uint64
 	txn.Summary
 
 	isRollback, skipsNestedChanges bool
@@ -120,16 +123,18 @@ func (p *Planner) PlanKey(key string, stored, desired *KeyState, hasSameValue bo
 }
 
 // ExcludeEditedKeys must follow the last PlanKey. A permanent key that was put after AppliedIndex is no addition
-// if only its value was edited. scanApplied visits the permanent keys at AppliedIndex in order.
-func (p *Planner) ExcludeEditedKeys(scanApplied func(visit func(key string) bool) error) error {
+// if only its value was edited. scanApplied visits the permanent keys at index in order.
+func (p *Planner) ExcludeEditedKeys(
+	scanApplied func(index uint64, visit func(key string, modIndex uint64) bool) error,
+) error {
 	candidates := p.removedAdditions
 	if len(candidates) == 0 {
 		return nil
 	}
 	p.removedAdditions = nil
-	err := scanApplied(func(key string) bool {
+	err := scanApplied(cmp.Or(p.KeptIndex, p.AppliedIndex), func(key string, modIndex uint64) bool {
 		for ; len(candidates) > 0 && candidates[0].key <= key; candidates = candidates[1:] {
-			if candidates[0].key != key {
+			if candidates[0].key != key || modIndex > p.AppliedIndex {
 				p.removedAdditions = append(p.removedAdditions, candidates[0])
 			}
 		}

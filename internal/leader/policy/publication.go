@@ -172,12 +172,12 @@ func (r *resolver) checkConditions() error {
 
 // checkConfirmation refuses the first consequence that the user has not accepted.
 func (r *resolver) checkConfirmation() error {
-	err := r.planner.ExcludeEditedKeys(func(visit func(key string) bool) error {
-		scan, err := versions.ScanAt(r.state, r.keys, r.planner.AppliedIndex)
+	err := r.planner.ExcludeEditedKeys(func(index uint64, visit func(key string, modIndex uint64) bool) error {
+		scan, err := versions.ScanAt(r.state, r.keys, index)
 		if err != nil {
 			return err
 		}
-		return scan(func(item kv.Item) bool { return item.ExpiresAt != 0 || visit(string(item.Key)) })
+		return scan(func(item kv.Item) bool { return item.ExpiresAt != 0 || visit(string(item.Key), item.ModIndex) })
 	})
 	if err != nil {
 		return err

@@ -78,7 +78,7 @@ func newResolver(state kv.Reader, publication *txn.Publication, unixTime int64) 
 	}
 	if err == nil && publication.Intent != nil {
 		var inheritedIndex uint64
-		inheritedIndex, err = versions.FindInheritedIndex(state, publication.Prefix)
+		inheritedIndex, r.planner.KeptIndex, err = versions.FindInheritedIndex(state, publication.Prefix)
 		r.planner.AppliedIndex = cmp.Or(inheritedIndex, r.planner.AppliedIndex)
 	}
 	return r, cmp.Or(err, r.ownership.Err())

@@ -65,32 +65,41 @@ func findPreviousIndex(applied []Version) (previousIndex uint64, followsRollback
 }
 
 // FindInheritedIndex returns the last applied version of an enclosing rule set that included the keys under prefix.
-// It returns 0 if none is kept, or if prefix has an applied version other than its mark.
-func FindInheritedIndex(state kv.Reader, prefix []byte) (inheritedIndex uint64, err error) {
-	markIndex := uint64(math.MaxUint64)
+// It returns 0 if there is none, or if prefix has an applied version other than its mark.
+// If that version is no longer kept, keptIndex is a later one that is: the mark that separated the keys.
+func FindInheritedIndex(state kv.Reader, prefix []byte) (inheritedIndex, keptIndex uint64, err error) {
+	mark := &Version{Index: math.MaxUint64}
 	for current, found := prefix, true; found; current, found = findInnermostMark(state, current[:len(current)-1]) {
-		scope, scopeErr := LoadScope(state, current)
+		scope, scopeErr := loadOwners(state, current)
 		kept, listErr := List(state, current)
 		if err := cmp.Or(scopeErr, listErr); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		applied := scope.SelectApplied(kept)
-		if i := slices.IndexFunc(applied, func(version Version) bool { return version.Index < markIndex }); i >= 0 {
+		owners, isPublished := state.GetItem(kv.System, ownerIndexes.Key(string(current)))
+		if i := slices.IndexFunc(applied, func(version Version) bool { return version.Index < mark.Index }); i >= 0 {
 			version := &applied[i]
 			if len(current) < len(prefix) {
 				inheritedIndex = version.Index
 			}
-			owners, isPublished := state.GetItem(kv.System, ownerIndexes.Key(string(current)))
 			if version.hasChanges() || isPublished && owners.CreateIndex <= version.Index {
 				break
 			}
-			markIndex = version.Index
+			mark = version
+		} else if outerMark, _ := state.GetItem(kv.System, Marks.Key(string(current))); len(applied) > 0 &&
+			outerMark.CreateIndex < mark.Index {
+			// The mark of an earlier release has no InheritedIndex. A lower one makes more keys count as added.
+			lowerBound := uint64(1)
+			if isPublished && owners.CreateIndex < mark.Index {
+				lowerBound = owners.CreateIndex
+			}
+			return cmp.Or(mark.InheritedIndex, lowerBound), mark.Index, nil
 		}
 		if len(current) == 0 {
 			break
 		}
 	}
-	return inheritedIndex, nil
+	return inheritedIndex, 0, nil
 }
 
 // IsUnedited reports whether the keys of the rule set of prefix are those of its newest applied version.

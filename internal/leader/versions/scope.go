@@ -21,14 +21,21 @@ type Scope struct {
 }
 
 // LoadScope returns the Scope of prefix.
-func LoadScope(state kv.Reader, prefix []byte) (scope Scope, err error) {
+func LoadScope(state kv.Reader, prefix []byte) (Scope, error) {
+	scope, err := loadOwners(state, prefix)
 	for item := range state.Scan(kv.System, kv.PrefixRange(Marks.Key(string(prefix)))) {
 		marked := string(item.Key[len(Marks):])
-		if marked == string(prefix) {
-			scope.MarkIndex = item.ModIndex
-		} else if _, isNested := scope.FindNestedPrefix(marked); !isNested {
+		if _, isNested := scope.FindNestedPrefix(marked); !isNested && len(marked) > len(prefix) {
 			scope.NestedPrefixes = append(scope.NestedPrefixes, marked)
 		}
+	}
+	return scope, err
+}
+
+// loadOwners is LoadScope without NestedPrefixes, so its cost does not grow with them.
+func loadOwners(state kv.Reader, prefix []byte) (scope Scope, err error) {
+	if mark, found := state.GetItem(kv.System, Marks.Key(string(prefix))); found {
+		scope.MarkIndex = mark.ModIndex
 	}
 	lastOwnerIndex := scope.MarkIndex
 	if item, found := state.GetItem(kv.System, ownerIndexes.Key(string(prefix))); found {
@@ -59,7 +66,7 @@ func (s *Scope) inheritOwners(state kv.Reader, prefix []byte) error {
 	if !found {
 		return nil
 	}
-	outer, err := LoadScope(state, outerPrefix)
+	outer, err := loadOwners(state, outerPrefix)
 	s.RestoredDeadlines = outer.RestoredDeadlines
 	s.OwnerIndexes = slices.DeleteFunc(outer.OwnerIndexes, func(index uint64) bool {
 		return s.MarkIndex != 0 && index >= s.MarkIndex

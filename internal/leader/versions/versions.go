@@ -56,6 +56,8 @@ type Version struct {
 	IsRepeat bool `json:"repeat,omitempty"`
 	// TTLDigest identifies the keys, values and times to live of a publication's puts with a ttl.
 	TTLDigest uint64 `json:"ttl_digest,omitempty"`
+	// InheritedIndex is set for a first version that only marks the prefix. It is what FindInheritedIndex returned.
+	InheritedIndex uint64 `json:"inherited_index,omitempty"`
 	// Summary is that of a complete publication.
 	Summary *txn.Summary `json:"summary,omitempty"`
 
@@ -203,8 +205,13 @@ func AppendOps(
 	}
 	undo.flushEntries(len(undo.entries))
 	// A publication without changes still names the state, which may be the result of edits.
-	if version.number > 1 && !version.hasChanges() && !IsPublication(writes, prefix) {
-		return undo.ops, nil
+	if !version.hasChanges() && !IsPublication(writes, prefix) {
+		if version.number > 1 {
+			return undo.ops, nil
+		}
+		if version.InheritedIndex, _, err = FindInheritedIndex(state, prefix); err != nil {
+			return nil, err
+		}
 	}
 	if repeat != nil {
 		if version.IsRepeat, err = repeat.isRepeat(); err != nil {

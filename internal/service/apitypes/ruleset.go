@@ -65,6 +65,8 @@ type RuleSet struct {
 	// InheritedIndex is set until the first publication of a prefix within a rule set. It is the last
 	// applied version of that rule set that included the keys under the prefix.
 	InheritedIndex uint64 `json:"inherited_index,omitzero"`
+	// KeptIndex is set if InheritedIndex is no longer a kept version. It is the mark that separated the prefix.
+	KeptIndex uint64 `json:"kept_index,omitzero"`
 	// NestedPrefixes holds the outermost rule sets below the prefix, in order.
 	NestedPrefixes [][]byte `json:"nested_prefixes_base64"`
 	// OwnerIndexes holds, in order, each mod_index that the rule set's own expiring keys can have.
