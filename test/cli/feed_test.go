@@ -65,7 +65,7 @@ func TestPreviousSkipsAnApplyThatOnlyRevertsEdits(t *testing.T) {
 		{"put PREFIX/a fix", ""},
 		{"del PREFIX/a", ""},
 		{"put PREFIX/added 1", "--delete-added"},
-		{"put PREFIX/a fix", "--ttl 1h"},
+		{"put PREFIX/a fix", "--ttl 1h --delete-added"},
 		{"del PREFIX/a", "--ttl 1h"},
 	} {
 		prefix, flags := strconv.Itoa(i)+"/", strings.Fields(test.flags)

@@ -124,7 +124,9 @@ func (c *repeatCheck) hasExpired(item *kv.Item) bool {
 }
 
 // mayLackTTLDigest reports whether v may be an apply of the third release, which stored no TTLDigest.
-func (v *Version) mayLackTTLDigest() bool { return v.TTLDigest|v.RestoredIndex == 0 && v.Summary == nil }
+func (v *Version) mayLackTTLDigest() bool {
+	return v.TTLDigest|v.RestoredIndex == 0 && v.Summary == nil
+}
 
 // isRenewal reports whether put has the value and the ttl of an item of the preceding version.
 // A ttl counts from shortly before the Time of its version, so it is known only approximately.
