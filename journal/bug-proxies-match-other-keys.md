@@ -22,6 +22,14 @@ So up to 10,000 keys that are not host names were written as regular expressions
 With the key `shop.example:8443` and `proxy_pass http://$pool/$1`, which the released manual allows, the backend got `/` for `/api/orders/7` after an upgrade of `render`, and `--wait` passed.
 That is worse than the bug, so the change was undone.
 
-**Still open.** `nginx-map` ignores case, which `TestNginxMapMatchesTheCaseOfEveryKey` shows. A `map` has only these two kinds of key, so no file both matches exactly and keeps `$1`.
+**Fix, for nginx.** With `--nginx-source`, the file holds whole blocks. One hash table gives the value, a second the key as it is spelled, and one regular expression matches if that differs from the source.
+That match would reset `$1`, so its subject also holds `$1` to `$9`, and it captures them again. The separator is `$request_id`, because a client can put any fixed one into a capture.
+The manual and the example use this form.
 
-**Test.** `TestNginxMapKeepsShortKeysInItsHashTable`, and on the real programs `TestNginxMapAgreesWithLookups` and `TestHAProxyIPMapIgnoresEmbeddedIPv4Addresses`.
+**Rejected.** An `if` in each `server` that compares the two: one that is forgotten misroutes silently. Refusing keys with letters in the old form: it would stop every map of host names, which is exact.
+
+**Cost.** With 100,000 keys, in three alternating runs, a request that matches takes 32 to 33 µs of CPU time instead of 21 to 23. nginx starts in 0.18 s instead of 0.07, and peaks at 45 MiB instead of 29.
+
+**Still open.** A file of entries for the user's own block ignores case, which `TestNginxMapMatchesTheCaseOfEveryKey` shows. A `map` has only those two kinds of key, so no such file both matches exactly and keeps `$1`.
+
+**Tests.** `TestNginxMapKeepsShortKeysInItsHashTable`, and on the real programs `TestNginxMapAgreesWithLookups`, `TestNginxBlocksMatchTheCaseOfEveryKey`, `TestNginxBlocksKeepTheCapturesOfALocation` and `TestHAProxyIPMapIgnoresEmbeddedIPv4Addresses`.

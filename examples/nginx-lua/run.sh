@@ -14,7 +14,7 @@ done
 
 nginx=(nginx -e stderr -p "$directory" -c nginx.conf)
 render=(epilog render --prefix edge/redirects/ --format nginx-map --nginx-bucket-size 256 --allow-empty
-  --output "$directory/redirects.map")
+  --nginx-source "\$uri" --nginx-variable redirect --output "$directory/redirects.map")
 "${render[@]}" --once
 "${nginx[@]}" &
 "${render[@]}" --reload "$(printf '%q ' "$(dirname "$0")/reload.sh" "$directory/nginx.pid" "${nginx[@]:1}")" &

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -28,6 +29,9 @@ type renderCommand struct {
 	Template        string        `xor:"format" required:"" placeholder:"FILE" help:"Go text/template to render instead of a --format."`
 	Mode            fileMode      `placeholder:"OCTAL" help:"Permissions of the file (default: those that it has, or 0600 if it is new)."`
 	NginxBucketSize int           `default:"64" help:"The map_hash_bucket_size of the nginx that loads an nginx-map."`
+	NginxSource     *string       `placeholder:"TEXT" help:"Make an nginx-map whole map blocks that look up this text, such as '$$uri', and respect case."`
+	NginxVariable   string        `placeholder:"NAME" help:"The variable that those blocks set."`
+	NginxDefault    string        `placeholder:"VALUE" help:"Its value if no key matches."`
 	Check           string        `placeholder:"COMMAND" help:"Shell command that must accept the new file before it is installed. EPILOG_RENDER_FILE holds its path."`
 	Reload          string        `placeholder:"COMMAND" help:"Shell command to run after the file has changed."`
 	CommandTimeout  time.Duration `default:"1m" help:"Time limit of each command."`
@@ -57,6 +61,7 @@ The file is registered at the first endpoint, and --wait waits for it from then 
 Examples:
 
 	epilog render --prefix routes/ --format nginx-map \
+	    --nginx-source '$uri' --nginx-variable pool --nginx-default none \
 	    --output /etc/nginx/routes.map --reload './reload.sh /run/nginx.pid'
 	epilog render --prefix block/ --format haproxy-ip-map --allow-empty \
 	    --output block.map --mode 0640 --reload ./reload.sh
@@ -120,6 +125,13 @@ func expandOutputPath(path string) string {
 func (c *renderCommand) chooseFormatter(ctx context.Context, streams *console) (render.Formatter, error) {
 	if c.NginxBucketSize <= 0 {
 		return nil, fmt.Errorf("--nginx-bucket-size is %d, expected a positive number", c.NginxBucketSize)
+	}
+	if c.NginxSource != nil || c.NginxVariable+c.NginxDefault != "" {
+		if c.NginxSource == nil || c.Format == nil || *c.Format != "nginx-map" {
+			return nil, errors.New("whole map blocks need --format nginx-map, --nginx-source and --nginx-variable")
+		}
+		return render.NewNginxBlocksFormatter(c.NginxBucketSize,
+			render.NginxLookup{Source: *c.NginxSource, Variable: c.NginxVariable, Default: c.NginxDefault})
 	}
 	if c.Format != nil {
 		return map[string]render.Formatter{

@@ -40,8 +40,7 @@ http {
     access_log off;
     client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp; uwsgi_temp_path temp; scgi_temp_path temp;
     %s
-    %s $http_subject $answer { default ` + noMatch + `; include %s; }
-    server { listen %s; return 200 $answer; }
+    server { listen %s; %s }
 }
 `
 )
@@ -101,8 +100,13 @@ func (m *mapTest) startHAProxy(converter, mapPath string) (address string) {
 }
 
 func (m *mapTest) startNginx(settings, block, mapPath string) (address string) {
+	lookup := fmt.Sprintf("%s $http_subject $answer { default %s; include %s; }", block, noMatch, mapPath)
+	return m.startNginxWithDirectives(settings+lookup, "return 200 $answer;")
+}
+
+func (m *mapTest) startNginxWithDirectives(httpDirectives, serverDirectives string) (address string) {
 	address = testcluster.FormatAddress(testcluster.ReservePorts(m.t))
-	config := m.WriteFile("nginx.conf", fmt.Sprintf(nginxMapConfig, settings, block, mapPath, address))
+	config := m.WriteFile("nginx.conf", fmt.Sprintf(nginxMapConfig, httpDirectives, address, serverDirectives))
 	return m.startProxy(address, "nginx", "-e", "stderr", "-p", m.t.TempDir(), "-c", config)
 }
 
@@ -129,7 +133,7 @@ func (m *mapTest) compareAnswers(name, address string, subjects []string, findEx
 		response.Body.Close()
 		testutil.RequireNoError(m.t, err)
 		expected := findExpected(subject)
-		if expected != noMatch {
+		if !strings.Contains(expected, noMatch) {
 			matchCount++
 		}
 		if string(actual) != expected {
@@ -269,6 +273,36 @@ func TestNginxMapAgreesWithLookups(t *testing.T) {
 		t.Errorf("log = %q, expected no warning after following the advice", log)
 	}
 	m.compareAnswers("map with "+advice[0], m.startNginx(advice[0], "map", path), subjects, findExpected)
+}
+
+func (m *mapTest) renderNginxBlocks(source, bucketSize string) (httpDirectives string) {
+	path, _ := m.renderPrefix("routes/", "nginx-map", "--nginx-bucket-size", bucketSize,
+		"--nginx-source", source, "--nginx-variable", "answer", "--nginx-default", noMatch)
+	return fmt.Sprintf("map_hash_bucket_size %s; include %s;", bucketSize, path)
+}
+
+func TestNginxBlocksMatchTheCaseOfEveryKey(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	keys, subjects := m.drawRoutes("a b", "#a", "")
+	for _, key := range keys {
+		subjects = append(subjects, strings.ToUpper(key), strings.ToLower(key))
+	}
+	m.storeKeys("routes/", keys)
+	for _, bucketSize := range []string{"64", "4096"} {
+		address := m.startNginxWithDirectives(m.renderNginxBlocks("$http_subject", bucketSize), "return 200 $answer;")
+		m.compareAnswers("blocks with buckets of "+bucketSize, address, subjects, m.lookUpExactKey)
+	}
+}
+
+func TestNginxBlocksKeepTheCapturesOfALocation(t *testing.T) {
+	m := startMapTest(t, "nginx")
+	m.storeKeys("routes/", []string{"empty", "/sale", "Tenant1"})
+	address := m.startNginxWithDirectives(m.renderNginxBlocks("$http_subject", "64"),
+		`location ~ ^/([^/]*)/(x)?(3)(4)(5)(6)(7)(8)([^/]*) { return 200 "$1,$9 $answer $1,$2,$3$4$5$6$7$8$9"; }`)
+	subjects := []string{"/sale", "/SALE", "Tenant1", "tenant1", "empty", "EMPTY", "other", ""}
+	m.compareAnswers("blocks", address+"/a%0Ab/3456789%0A", subjects, func(subject string) string {
+		return "a\nb,9\n " + m.lookUpExactKey(subject) + " a\nb,,3456789\n"
+	})
 }
 
 func foldASCIICase(text string) string {

@@ -110,6 +110,7 @@ func TestNginxRoutesWithLuaAndARenderedMap(t *testing.T) {
 	p.checkEdgeRules()
 
 	p.requireAnswer("shop.test/sale", "https://shop.test/offers")
+	p.requireAnswer("shop.test/SALE", "blue")
 	const location = `https://shop.test/"; include other; #`
 	p.RequireSuccess("put", "edge/redirects//sale", location)
 	p.waitForAnswer("shop.test/sale", location, "https://shop.test/offers")

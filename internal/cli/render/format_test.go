@@ -99,6 +99,17 @@ func TestNginxMapMatchesTheCaseOfEveryKey(t *testing.T) {
 	})
 }
 
+func TestNginxBlocksRefuseParametersThatWouldBeSyntax(t *testing.T) {
+	for _, lookup := range []NginxLookup{
+		{"", "pool", ""}, {"uri", "pool", ""}, {"$uri\n", "pool", ""}, {"$uri", "", ""}, {"$uri", "a;b", ""},
+		{"$uri", strings.Repeat("v", 33), ""}, {"$uri", "pool", "$host"},
+	} {
+		if _, err := NewNginxBlocksFormatter(64, lookup); err == nil {
+			t.Errorf("%+v is accepted, expected an error", lookup)
+		}
+	}
+}
+
 func TestNetworkFormatsOmitKeysThatNeverMatch(t *testing.T) {
 	items := []Item{
 		{"10.0.0.0/8", "a $b"}, {"10.0.0.1", "bare"}, {"10.0.0.1/32", "shadowed"}, {"10.0.0.1/8", "host bits"},

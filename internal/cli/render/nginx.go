@@ -27,47 +27,63 @@ var nginxEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
 
 // NewNginxMapFormatter returns a Formatter of lines to include in an nginx map
 // block, for an nginx whose map_hash_bucket_size is at least bucketSize. Every key
-// matches only itself, whatever it would mean to nginx.
+// matches only itself, apart from ASCII case, whatever it would mean to nginx.
 //
 // nginx refuses to start if a key does not fit a bucket, or if two keys differ only
 // in case. Such keys are written as regular expressions, which it tries one by one.
 func NewNginxMapFormatter(bucketSize int) Formatter {
 	return func(output *Output, snapshot *Snapshot) error {
 		output.writeStrings(fileHeader)
-		caseConflicts := findCaseConflicts(snapshot)
-		var longKeyCount, requiredBucketSize, totalEntrySize int
-		for _, item := range snapshot.Items {
-			entrySize := computeNginxEntrySize(item.Key)
-			totalEntrySize += entrySize
-			var pattern string
-			switch {
-			case caseConflicts[item.Key]:
-				pattern = `~^` + regexp.QuoteMeta(item.Key) + `\z`
-			case entrySize+nginxPointerSize > bucketSize:
-				pattern = `~*^` + regexp.QuoteMeta(item.Key) + `\z`
-				longKeyCount++
-				requiredBucketSize = max(requiredBucketSize, roundUpToPowerOfTwo(entrySize+nginxPointerSize))
-			default:
-				pattern = protectNginxKey(item.Key)
-			}
-			key, keyErr := escapeNginxLiteral(pattern)
-			value, valueErr := escapeNginxValue(item.Value)
-			if keyErr != nil || valueErr != nil {
-				return snapshot.wrapItemError(item, cmp.Or(keyErr, valueErr))
-			}
-			output.writeStrings(`"`, key, `" "`, value, "\";\n")
-		}
-		if longKeyCount > 0 {
-			output.addWarning("nginx tries keys that are too long for its hash table one by one (%s); "+
-				"put 'map_hash_bucket_size %d;' before the first map block, then pass --nginx-bucket-size %[2]d",
-				plural.FormatCount(longKeyCount, "key"), requiredBucketSize)
-		}
-		if totalEntrySize > nginxDefaultHashCapacity {
-			output.addWarning("a map of this size needs 'map_hash_max_size %d;' or more before the first map block",
-				roundUpToPowerOfTwo(len(snapshot.Items)))
-		}
-		return nil
+		_, err := writeNginxEntries(output, snapshot, bucketSize, false)
+		return err
 	}
+}
+
+// writeNginxEntries writes the lines of a map block. If isCaseSensitive, it returns the keys that it has left to the
+// hash table, whose case the caller must check. Each is valid as a value.
+func writeNginxEntries(
+	output *Output, snapshot *Snapshot, bucketSize int, isCaseSensitive bool,
+) (hashedKeys []string, err error) {
+	longKeyOperator := `~*^`
+	if isCaseSensitive {
+		longKeyOperator = `~^`
+	}
+	caseConflicts := findCaseConflicts(snapshot)
+	var longKeyCount, requiredBucketSize, totalEntrySize int
+	for _, item := range snapshot.Items {
+		entrySize := computeNginxEntrySize(item.Key)
+		totalEntrySize += entrySize
+		var pattern string
+		switch {
+		case caseConflicts[item.Key], isCaseSensitive && strings.Contains(item.Key, "$"):
+			pattern = `~^` + regexp.QuoteMeta(item.Key) + `\z`
+		case entrySize+nginxPointerSize > bucketSize:
+			pattern = longKeyOperator + regexp.QuoteMeta(item.Key) + `\z`
+			longKeyCount++
+			requiredBucketSize = max(requiredBucketSize, roundUpToPowerOfTwo(entrySize+nginxPointerSize))
+		default:
+			pattern = protectNginxKey(item.Key)
+			if isCaseSensitive {
+				hashedKeys = append(hashedKeys, item.Key)
+			}
+		}
+		key, keyErr := escapeNginxLiteral(pattern)
+		value, valueErr := escapeNginxValue(item.Value)
+		if keyErr != nil || valueErr != nil {
+			return nil, snapshot.wrapItemError(item, cmp.Or(keyErr, valueErr))
+		}
+		output.writeStrings(`"`, key, `" "`, value, "\";\n")
+	}
+	if longKeyCount > 0 {
+		output.addWarning("nginx tries keys that are too long for its hash table one by one (%s); "+
+			"put 'map_hash_bucket_size %d;' before the first map block, then pass --nginx-bucket-size %[2]d",
+			plural.FormatCount(longKeyCount, "key"), requiredBucketSize)
+	}
+	if totalEntrySize > nginxDefaultHashCapacity {
+		output.addWarning("a map of this size needs 'map_hash_max_size %d;' or more before the first map block",
+			roundUpToPowerOfTwo(len(snapshot.Items)))
+	}
+	return hashedKeys, nil
 }
 
 // computeNginxEntrySize returns the size of key in a hash bucket: a pointer, a

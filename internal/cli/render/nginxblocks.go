@@ -1,0 +1,65 @@
+package render
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// NginxLookup holds the parameters of an nginx map block.
+type NginxLookup struct {
+	// Source is the text to look up, such as $uri. Variable gets the value of that key, or else Default.
+	Source, Variable, Default string
+}
+
+// nginxVariablePattern leaves room for the prefixes of the derived names in nginx's hash table of variables.
+var nginxVariablePattern = regexp.MustCompile(`^\$?([A-Za-z_]\w{0,31})$`)
+
+// nginxComparedText joins the key that the hash table found, the source, and the request's captures.
+// No client can put the random $request_id into a field.
+const nginxComparedText = `${request_id}${epilog_key_%s}\n%s${request_id}` +
+	`$1${request_id}$2${request_id}$3${request_id}$4${request_id}$5${request_id}` +
+	`$6${request_id}$7${request_id}$8${request_id}$9`
+
+// nginxMismatchPattern matches an nginxComparedText whose key is neither empty nor the source. A match replaces
+// the request's captures, so groups 1 to 9 capture them again. Groups are numbered from the left, so the second
+// alternative runs first: it sets the separator (10) and the key (11).
+var nginxMismatchPattern = `~(?s)^(?:(?(10)` + strings.Repeat(`(.*?)\g{10}`, 8) + `(.*)` +
+	`|(.{32})([^\n]++)\n(?!\g{11}\g{10}).*?\g{10})){2}`
+
+// NewNginxBlocksFormatter returns a Formatter of whole map blocks to include in an nginx http block.
+// Unlike the lines of NewNginxMapFormatter, they respect case: one map finds the value, a second
+// the key as it is spelled, and a third compares that with the source.
+func NewNginxBlocksFormatter(bucketSize int, lookup NginxLookup) (Formatter, error) {
+	match := nginxVariablePattern.FindStringSubmatch(lookup.Variable)
+	if match == nil {
+		return nil, fmt.Errorf("--nginx-variable is %q, expected a name of up to 32 letters, digits and underscores",
+			lookup.Variable)
+	}
+	if !strings.Contains(lookup.Source, "$") {
+		return nil, fmt.Errorf("--nginx-source is %q, expected text with a variable, such as '$uri'", lookup.Source)
+	}
+	source, sourceErr := escapeNginxLiteral(lookup.Source)
+	defaultValue, defaultErr := quoteNginx(lookup.Default)
+	if err := cmp.Or(sourceErr, defaultErr); err != nil {
+		return nil, fmt.Errorf("quote --nginx-source and --nginx-default: %w", err)
+	}
+	name := match[1]
+	return func(output *Output, snapshot *Snapshot) error {
+		output.writeStrings(fileHeader, `map "`, source, `" $epilog_value_`, name, " {\ndefault ", defaultValue, ";\n")
+		hashedKeys, err := writeNginxEntries(output, snapshot, bucketSize, true)
+		if err != nil {
+			return err
+		}
+		output.writeStrings("}\n", `map "`, source, `" $epilog_key_`, name, " {\n")
+		for _, key := range hashedKeys {
+			pattern := nginxEscaper.Replace(protectNginxKey(key))
+			output.writeStrings(`"`, pattern, `" "`, nginxEscaper.Replace(key), "\";\n")
+		}
+		output.writeStrings("}\n", `map "`, fmt.Sprintf(nginxComparedText, name, source), `" $`, name, " {\n",
+			"default $epilog_value_", name, ";\n",
+			`"`, nginxEscaper.Replace(nginxMismatchPattern), `" `, defaultValue, ";\n}\n")
+		return nil
+	}, nil
+}
