@@ -14,7 +14,7 @@
 It now logs a warning, reports the failure to the site, and exits with 0.
 
 **Sequel.** Another tester (a model) noticed that `192.0.2.1:80`, `10/8` and `192.0.2.0/33` still got only the warning. Whoever wrote them meant a rule, so they now fail too
-(`TestNetworkFormatsFailForMalformedNetworks`). So do `2001:db8/32` and `2001:db8::1::2`, which a third tester (a model) tried, and a fourth one's `2001:db8:/32` and `10.0.0./24`. A word or a host name still gets a warning, because one prefix may hold both kinds of key.
+(`TestNetworkFormatsFailForMalformedNetworks`). So do `2001:db8/32` and `2001:db8::1::2`, which a third tester (a model) tried, and a fourth one's `2001:db8:/32` and `10.0.0./24`. So do `10.0.0.`, and an address in quotes or before a comma or a comment. A word or a host name still gets a warning, because one prefix may hold both kinds of key.
 
 **Cost.** `--wait` for the prefix and `status --stale` fail while such a key exists.
 

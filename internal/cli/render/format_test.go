@@ -131,6 +131,8 @@ func TestNetworkFormatsFailForMalformedNetworks(t *testing.T) {
 		"2001:db8::/129": true, "1.2.3.256": true, "1.2.3": true, "2001:db8:/32": true, "10.0.0./24": true,
 		"2001:db8/32": true, "2001:db8::1::2": true, "192.0.2.1.": true, "12:30:45": false, "std::vector": false,
 		"ads.example": false, "ads.example:80": false, "1.example": false, "2027/01": false, "7": false,
+		"10.0.0.": true, "10.0.": true, "1.2.3.4,": true, "1.2.3.0/24;": true, `"1.2.3.4"`: true, "1.": false,
+		"1.2.3.4,5.6.7.8": true, "1.2.3.4 # scanner": true, "2001:db8::1,": true, "ads.example,": false, ",": false,
 	} {
 		warnings := checkFormat(t, FormatNginxGeo, `192.0.2.1 "x";`, Item{"192.0.2.1", "x"}, Item{key, "x"})
 		if strings.HasPrefix(warnings, "error: ") != isFailure {

@@ -21,8 +21,8 @@ const mappedPrefixBits = 96
 var (
 	dottedQuadPattern = regexp.MustCompile(`^\d{1,3}(\.\d{1,3}){3}$`)
 	wildcardPattern   = regexp.MustCompile(`^((?:\d{1,3}\.){1,3})(?:\*|[xX]{1,3})(?:\.(?:\*|[xX]{1,3})){0,2}$`)
-	// malformedIPv4Pattern matches an abbreviated network such as 10/8, and three or more dotted numbers.
-	malformedIPv4Pattern = regexp.MustCompile(`^\d{1,3}((\.\d*)*/\d+|(\.\d+){2,})$`)
+	// malformedIPv4Pattern matches an abbreviated network such as 10/8 or 10.0., and three or more dotted numbers.
+	malformedIPv4Pattern = regexp.MustCompile(`^\d{1,3}((\.\d*)*/\d+|(\.\d+)+\.\d*)$`)
 	// hardwareIDPattern matches an EUI-64 or a World Wide Name, which also parses as IPv6.
 	hardwareIDPattern = regexp.MustCompile(`^[[:xdigit:]]{2}(:[[:xdigit:]]{2}){7}$`)
 
@@ -40,7 +40,17 @@ func IsNetwork(text string) bool {
 var malformedIPv6Pattern = regexp.MustCompile(`^[[:xdigit:]:]*(:[[:xdigit:]]*/\d+|::[[:xdigit:]:]*(/\d+)?)$`)
 
 // ResemblesNetwork is IsNetwork, but also accepts a port, a URL, an invalid mask, and wrong or missing octets.
+// It also accepts such a network in quotes, or before a separator or a comment.
 func ResemblesNetwork(text string) bool {
+	const separators = " \t,;#|\"'"
+	field := strings.TrimLeft(text, separators)
+	if end := strings.IndexAny(field, separators); end >= 0 {
+		field = field[:end]
+	}
+	return resemblesOneNetwork(text) || field != text && resemblesOneNetwork(field)
+}
+
+func resemblesOneNetwork(text string) bool {
 	whole, _ := splitPartialName(cleanName(text))
 	address, _, _ := strings.Cut(whole, "/")
 	return IsNetwork(strings.TrimSuffix(address, ".")) || malformedIPv4Pattern.MatchString(whole) ||
