@@ -112,7 +112,8 @@ func readStacks(includesAll bool) string {
 func waitForCall(listener uintptr) bool {
 	for {
 		events := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}
-		if _, err := unix.Poll(events, -1); !errors.Is(err, unix.EINTR) {
+		// The kernel reports POLLERR if a signal interrupts its wait for the listener's lock.
+		if _, err := unix.Poll(events, -1); !errors.Is(err, unix.EINTR) && events[0].Revents != unix.POLLERR {
 			return events[0].Revents&unix.POLLIN != 0
 		}
 	}
