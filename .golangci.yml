@@ -78,6 +78,8 @@ linters:
       forbid:
         - pattern: ^synctest\.Test$
           msg: it can crash under -race; call virtualtime.RunTest
+        - pattern: ^http\.(DefaultClient|DefaultTransport|Get|Post)$
+          msg: closing an httptest.Server can fail its requests; use testutil.HTTPClient
   exclusions:
     presets:
       - std-error-handling

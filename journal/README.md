@@ -199,6 +199,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [embedded-bytes-fault-or-change](bug-embedded-bytes-fault-or-change.md): An embedding program panicked on a full disk, and could read a damaged value
 - [empty-first-apply-leaves-no-mark](bug-empty-first-apply-leaves-no-mark.md): An empty first `apply` did not create its rule set
 - [empty-keys-memory](bug-empty-keys-memory.md): Reads of many empty keys exhausted a replica's memory
+- [error-injection-hangs-on-signal](bug-error-injection-hangs-on-signal.md): A test of disk errors could hang
 - [etcd-client-loops-on-large-revision](bug-etcd-client-loops-on-large-revision.md): An etcd client with a 4 MiB limit loops on a larger revision
 - [etcd-put-before-local-apply](bug-etcd-put-before-local-apply.md): An etcd put was acknowledged, and then read back old
 - [etcd-require-leader-ignored](bug-etcd-require-leader-ignored.md): An etcd watch that required a leader stayed silent
@@ -353,6 +354,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [stolen-keys](bug-stolen-keys.md): Two powers of a stolen key
 - [template-changes-stored-text](bug-template-changes-stored-text.md): Templates rendered wrong text, and let a value be HAProxy syntax
 - [template-json-changes-text-or-breaks-yaml](bug-template-json-changes-text-or-breaks-yaml.md): A template's `json` changed text or broke YAML
+- [tests-share-default-transport](bug-tests-share-default-transport.md): A test's HTTP request failed when another test closed its server
 - [token-change-repeats-write](bug-token-change-repeats-write.md): The Go client applied a write twice after its token changed
 - [traefik-keeps-old-route](bug-traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
 - [transient-disk-error-needs-restart](bug-transient-disk-error-needs-restart.md): Four seconds of fsync errors stopped a cluster until a restart

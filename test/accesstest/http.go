@@ -18,7 +18,7 @@ func (c *Caller) SendHTTP(t *testing.T, baseURL, request string) (Outcome, strin
 	if c.Secret != "" {
 		sent.Header.Set("Authorization", "Bearer "+c.Secret)
 	}
-	response, err := http.DefaultClient.Do(sent)
+	response, err := testutil.HTTPClient.Do(sent)
 	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	text := fmt.Sprint(ReadResponse(response.Body, strings.HasSuffix(sent.URL.Path, "/watch")), response.Header)

@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"io"
-	"net/http"
 	"os"
 	"strings"
 	"testing"
@@ -103,7 +102,7 @@ func TestRenderFailureReachesStatusMetricsAndWait(t *testing.T) {
 	apply(0, "at all 2 nodes", "other/", "a: b")
 	cluster.RequireExit(9, "alarms at: replica-1", "status", "--stale")
 	for path, expected := range map[string]string{"/metrics": "epilog_renderers_failing 1", "/v1/status": `"check"`} {
-		response, err := http.Get("http://" + site.HTTP + path)
+		response, err := testutil.HTTPClient.Get("http://" + site.HTTP + path)
 		testutil.RequireNoError(t, err)
 		body, _ := io.ReadAll(response.Body)
 		response.Body.Close()

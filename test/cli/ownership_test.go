@@ -173,6 +173,7 @@ func startProxy(
 	t *testing.T, cluster *testcluster.Cluster, intercept func(*http.Request), rewrite func([]byte) []byte,
 ) string {
 	server := httptest.NewServer(&httputil.ReverseProxy{
+		Transport: testutil.HTTPClient.Transport,
 		Rewrite: func(request *httputil.ProxyRequest) {
 			intercept(request.In)
 			request.SetURL(&url.URL{Scheme: "http", Host: cluster.Nodes[0].HTTP})

@@ -3,7 +3,6 @@ package cli_test
 import (
 	"errors"
 	"io"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -83,7 +82,7 @@ func TestEachRendererOfASharedFileMustConfirm(t *testing.T) {
 
 // fetchMetrics returns those of the first voter.
 func fetchMetrics(t *testing.T, cluster *testcluster.Cluster) string {
-	response, err := http.Get("http://" + cluster.Nodes[0].HTTP + "/metrics")
+	response, err := testutil.HTTPClient.Get("http://" + cluster.Nodes[0].HTTP + "/metrics")
 	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)

@@ -3,7 +3,6 @@ package compat
 import (
 	"context"
 	"net"
-	"net/http"
 	"os"
 	"strings"
 	"sync"
@@ -96,7 +95,7 @@ func TestTraefikWithTwoEndpointsKeepsNoOldRoute(t *testing.T) {
 	}, getExamplePath("traefik/run.sh"))
 	waitForPool := func(expected string) {
 		testcluster.WaitUntil(t, "Traefik routes to "+expected, func() bool {
-			pool, _ := fetchPool(http.DefaultClient, address)
+			pool, _ := fetchPool(testutil.HTTPClient, address)
 			return pool == expected
 		})
 	}

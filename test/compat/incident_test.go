@@ -137,7 +137,7 @@ func (i *incidentTest) fetchAnswer(program, first, second string, isNew bool) (s
 		return "", err
 	}
 	request.Header, request.Close = http.Header{"First": {first}, "Second": {second}}, isNew
-	response, err := http.DefaultClient.Do(request)
+	response, err := testutil.HTTPClient.Do(request)
 	if err != nil {
 		return "", err
 	}

@@ -127,7 +127,7 @@ func (m *mapTest) compareAnswers(name, address string, subjects []string, findEx
 		request, err := http.NewRequestWithContext(m.t.Context(), http.MethodGet, "http://"+address, nil)
 		testutil.RequireNoError(m.t, err)
 		request.Header.Set("Subject", subject)
-		response, err := http.DefaultClient.Do(request)
+		response, err := testutil.HTTPClient.Do(request)
 		testutil.RequireNoError(m.t, err)
 		actual, err := io.ReadAll(response.Body)
 		response.Body.Close()

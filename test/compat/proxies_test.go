@@ -54,7 +54,7 @@ func (p *exampleProxy) fetchAnswer(target string) string {
 		return err.Error()
 	}
 	request.Host, request.Close = host, true
-	response, err := http.DefaultTransport.RoundTrip(request)
+	response, err := testutil.HTTPClient.Transport.RoundTrip(request)
 	if err != nil {
 		return err.Error()
 	}

@@ -45,7 +45,7 @@ func checkOverlappingReload(t *testing.T, isFirstByScript bool) {
 	fetchAnswer := func() string {
 		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address, nil)
 		request.Close = true
-		response, err := http.DefaultClient.Do(request)
+		response, err := testutil.HTTPClient.Do(request)
 		if err != nil {
 			return err.Error()
 		}

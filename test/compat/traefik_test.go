@@ -17,6 +17,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
 )
@@ -91,7 +92,7 @@ func TestTraefikRoutesThroughSwapsAndRestarts(t *testing.T) {
 	}
 	waitForActivePool := func() {
 		testcluster.WaitUntil(t, "Traefik routes to "+active, func() bool {
-			pool, _ := fetchPool(http.DefaultClient, address)
+			pool, _ := fetchPool(testutil.HTTPClient, address)
 			return pool == active
 		})
 	}
@@ -107,7 +108,7 @@ func TestTraefikRoutesThroughSwapsAndRestarts(t *testing.T) {
 			waitForActivePool()
 		}
 		stopReplica()
-		if pool, err := fetchPool(http.DefaultClient, address); pool != active {
+		if pool, err := fetchPool(testutil.HTTPClient, address); pool != active {
 			t.Fatalf("pool without a replica = %q, %v, expected %q", pool, err, active)
 		}
 		swapPools()

@@ -53,7 +53,7 @@ func fetchFirstLine(t *testing.T, url, body string) string {
 	}
 	request, err := http.NewRequestWithContext(t.Context(), method, url, strings.NewReader(body))
 	testutil.RequireNoError(t, err)
-	response, err := (&http.Client{Timeout: testcluster.Timeout}).Do(request)
+	response, err := (&http.Client{Transport: testutil.HTTPClient.Transport, Timeout: testcluster.Timeout}).Do(request)
 	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	line, _ := bufio.NewReader(response.Body).ReadString('\n') // The last line may have no terminator.

@@ -22,6 +22,7 @@ func startLossyProxy(t *testing.T, address string, lostCount int64) string {
 	t.Helper()
 	var postCount atomic.Int64
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	proxy.Transport = testutil.HTTPClient.Transport
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if request.Method == http.MethodPost && postCount.Add(1) <= lostCount {
 			proxy.ServeHTTP(httptest.NewRecorder(), request)

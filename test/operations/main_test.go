@@ -24,7 +24,7 @@ func fetchPage(t *testing.T, address, path, token string) (status int, body stri
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := (&http.Client{Timeout: testcluster.Timeout}).Do(request)
+	response, err := (&http.Client{Transport: testutil.HTTPClient.Transport, Timeout: testcluster.Timeout}).Do(request)
 	if err != nil {
 		return 0, err.Error()
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/cli/devcluster"
 	"github.com/hulvane/epilog/test/testcluster"
 )
@@ -19,6 +20,7 @@ import (
 func startReplayProxy(t *testing.T, address string) (proxyURL string, replayChanges func()) {
 	t.Helper()
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	proxy.Transport = testutil.HTTPClient.Transport
 	copies := make(chan *http.Request, 1000)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if body, err := io.ReadAll(request.Body); err == nil && request.Method != http.MethodGet {

@@ -108,6 +108,7 @@ func TestRefusedAdditionLeavesAVoterRemoved(t *testing.T) {
 	cluster.RequireSuccess("member", "remove", former.Name)
 	former.Kill()
 	forwarder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: leader.HTTP})
+	forwarder.Transport = testutil.HTTPClient.Transport
 	// The addition is refused, or commits without a response, and is then repeated.
 	for _, isCommitted := range []bool{false, true} {
 		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

@@ -88,7 +88,7 @@ func TestCutOffReplicaServesItsStateAfterAReadErrorAtStart(t *testing.T) {
 			testutil.RequireNoError(t, replica.Start())
 			waitForStatus := func(expected int) {
 				testcluster.WaitUntil(t, "the replica responds with "+http.StatusText(expected), func() bool {
-					response, err := http.Get("http://" + replica.HTTP + "/v1/kv/key")
+					response, err := testutil.HTTPClient.Get("http://" + replica.HTTP + "/v1/kv/key")
 					return err == nil && response.Body.Close() == nil && response.StatusCode == expected
 				})
 			}

@@ -125,7 +125,7 @@ func TestVouchGivesAnUncommittedWriteANewIndex(t *testing.T) {
 			strings.NewReader("uncommitted"))
 		testutil.RequireNoError(t, err)
 		request.Header.Set("Authorization", "Bearer "+cluster.AdminToken)
-		response, err := http.DefaultClient.Do(request)
+		response, err := testutil.HTTPClient.Do(request)
 		testutil.RequireNoError(t, err)
 		body, err := io.ReadAll(response.Body)
 		testutil.RequireNoError(t, errors.Join(err, response.Body.Close()))

@@ -78,7 +78,7 @@ func TestVoterThatStartedTooEarlyCanFound(t *testing.T) {
 		"EPILOG_ENDPOINTS="+address, "EPILOG_TOKEN_FILE=d/admin-token")
 	voter := shell.StartCommand("", "voter", "--http", address)
 	testcluster.WaitUntil(t, "the voter's status names the missing step", func() bool {
-		response, err := http.Get("http://" + address + "/v1/status")
+		response, err := testutil.HTTPClient.Get("http://" + address + "/v1/status")
 		if err != nil {
 			return false
 		}
@@ -135,7 +135,7 @@ func TestDivergedReplicaStopsAnswering(t *testing.T) {
 		testcluster.WaitUntil(t, "the replica answers with "+expected, func() bool {
 			request, err := http.NewRequest(http.MethodGet, "http://"+replica.HTTP+"/readyz", nil)
 			testutil.RequireNoError(t, err)
-			response, err := http.DefaultClient.Do(request)
+			response, err := testutil.HTTPClient.Do(request)
 			if err != nil {
 				return false
 			}
@@ -216,7 +216,7 @@ func TestReplicaFarAheadOfTheClusterHasDiverged(t *testing.T) {
 }
 
 func hasIncompleteLog(t *testing.T, voter *devcluster.Node) bool {
-	response, err := http.Get("http://" + voter.HTTP + "/v1/status")
+	response, err := testutil.HTTPClient.Get("http://" + voter.HTTP + "/v1/status")
 	if err != nil {
 		return false
 	}

@@ -61,7 +61,7 @@ func TestOversizedRequestsAreRefusedInBoundedMemory(t *testing.T) {
 			request, _ := http.NewRequestWithContext(t.Context(), test.method, "http://"+node.HTTP+test.path,
 				repeatText(test.head, test.text, test.count, test.tail))
 			request.Header.Set("Authorization", "Bearer "+cluster.AdminToken)
-			response, err := http.DefaultClient.Do(request)
+			response, err := testutil.HTTPClient.Do(request)
 			if err != nil {
 				t.Errorf("%s: %v", test.limitName, err)
 				return

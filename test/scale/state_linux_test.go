@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"os/exec"
 	"sync/atomic"
 	"testing"
@@ -42,7 +41,7 @@ func trackPeakMemory(node *devcluster.Node) *atomic.Uint64 {
 
 func readMetric(t *testing.T, node *devcluster.Node, name string) (value float64) {
 	t.Helper()
-	response, err := http.Get("http://" + node.HTTP + "/metrics")
+	response, err := testutil.HTTPClient.Get("http://" + node.HTTP + "/metrics")
 	testutil.RequireNoError(t, err)
 	defer response.Body.Close()
 	for lines := bufio.NewScanner(response.Body); lines.Scan(); {

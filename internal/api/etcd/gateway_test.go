@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hulvane/epilog/internal/base/testutil"
 	"github.com/hulvane/epilog/internal/service/servicetest"
 )
 
@@ -89,7 +90,7 @@ func TestGateway(t *testing.T) {
 func TestGatewayWatchStreamsLines(t *testing.T) {
 	t.Parallel()
 	f := startLoopbackServer(t)
-	response, err := http.Post("http://"+f.address+"/v3/watch", "",
+	response, err := testutil.HTTPClient.Post("http://"+f.address+"/v3/watch", "",
 		strings.NewReader(`{"create_request":{"key":"YQ=="}}`))
 	requireError(t, err, nil)
 	defer response.Body.Close()

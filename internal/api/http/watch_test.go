@@ -33,7 +33,7 @@ func (f *fixture) openWatch(query string) (readLine func() watchLine) {
 	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, server.URL+"/v1/watch?"+query, nil)
 	testutil.RequireNoError(f.t, err)
 	request.Header.Set("Authorization", "Bearer "+servicetest.AdminToken)
-	response, err := http.DefaultClient.Do(request)
+	response, err := testutil.HTTPClient.Do(request)
 	testutil.RequireNoError(f.t, err)
 	f.t.Cleanup(func() { response.Body.Close() })
 	lines := bufio.NewReader(response.Body)
