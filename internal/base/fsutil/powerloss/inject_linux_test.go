@@ -27,7 +27,7 @@ func TestInjectErrorsContinuesAfterSignals(t *testing.T) {
 	})
 	InjectErrors(t, func() {
 		for range callCount {
-			if _, err := os.Stat("."); err != nil {
+			if unix.Statfs(".", new(unix.Statfs_t)) != nil {
 				failureCount++
 			}
 		}
