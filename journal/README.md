@@ -164,6 +164,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [apply-deletes-just-added-key](bug-apply-deletes-just-added-key.md): `apply` deleted a permanent key that was put just before its commit
 - [audit-misses-rule-set-deletion](bug-audit-misses-rule-set-deletion.md): The audit missed the deletion of a rule set beside a temporary block
 - [audit-prefix-matches-shorter-keys](bug-audit-prefix-matches-shorter-keys.md): `audit --prefix` listed overrides of shorter keys
+- [background-tab-title-is-late](bug-background-tab-title-is-late.md): The title of a dashboard in a background tab was 20 s late
 - [batches-take-staging-reserve](bug-batches-take-staging-reserve.md): Batches on a versioned prefix took the reserved rate of a rule set
 - [binary-prefix-of-policy](bug-binary-prefix-of-policy.md): A freeze of a prefix that is not UTF-8 froze other keys
 - [bulk-overshoot-delays-live-log](bug-bulk-overshoot-delays-live-log.md): A download on a slow link sometimes delayed the live log by over 50 ms

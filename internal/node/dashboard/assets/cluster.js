@@ -15,12 +15,14 @@ const statusTimeoutMs = 5000;
 export const nodeStatus = new Resource(
   () => fetchJSON("status", {}, { timeoutMs: statusTimeoutMs }),
   () => quickPauseMs,
+  { isHealthSource: true },
 );
 
 /** @type {Resource<Fleet>} */
 export const voterStatus = new Resource(
   () => fetchJSON("fleet/status", { reuse: "true", role: "voter" }),
   () => quickPauseMs,
+  { isHealthSource: true },
 );
 
 /** @type {Resource<Fleet>} */

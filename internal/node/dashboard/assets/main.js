@@ -39,6 +39,7 @@ function renderPage() {
 }
 
 function scheduleRender() {
+  if (document.hidden && !isSignedOut) renderHealth(); // A browser delays the timers of a hidden tab.
   if (!isRenderScheduled) setTimeout(renderPage, renderDelayMs);
   isRenderScheduled = true;
 }

@@ -37,12 +37,15 @@ export class Resource {
   #timer;
   #fetchValue;
   #computePauseMs;
+  #isHealthSource;
 
   /**
    * @param {() => Promise<T>} fetchValue
    * @param {(durationMs: number) => number} computePauseMs given the duration of the last request
+   * @param {{isHealthSource?: boolean}} [options] isHealthSource keeps the rate in a hidden tab, for its title
    */
-  constructor(fetchValue, computePauseMs) {
+  constructor(fetchValue, computePauseMs, { isHealthSource = false } = {}) {
+    this.#isHealthSource = isHealthSource;
     this.#fetchValue = fetchValue;
     this.#computePauseMs = computePauseMs;
     document.addEventListener("visibilitychange", () => document.hidden || this.#refresh());
@@ -76,7 +79,8 @@ export class Resource {
     if (outcome.status === "fulfilled") [this.value, this.valueTimeMs, this.error] = [outcome.value, startMs, ""];
     else this.error = outcome.reason.message;
     const pauseMs = this.#computePauseMs(performance.now() - startMs);
-    this.#timer = setTimeout(() => this.#refresh(), Math.max(pauseMs, document.hidden ? hiddenPauseMs : 0));
+    const minPauseMs = document.hidden && !this.#isHealthSource ? hiddenPauseMs : 0;
+    this.#timer = setTimeout(() => this.#refresh(), Math.max(pauseMs, minPauseMs));
     resourceEvents.dispatchEvent(new Event("change"));
   }
 }

@@ -59,6 +59,18 @@ function pauseNodes(context, nodes) {
   return () => sendSignal("SIGCONT");
 }
 
+testPage("a hidden tab keeps polling the health in its title, but not the fleet", async (page) => {
+  const pollCount = 5;
+  let fleetPollCount = 0;
+  await page.addInitScript(() => Object.defineProperty(document, "hidden", { value: true }));
+  page.on("request", (request) => (fleetPollCount += Number(request.url().endsWith("fleet/status?reuse=true"))));
+  await page.goto(`http://${site.http}/`);
+  await Promise.all([/v1\/status/, /role=voter/].map(async (pattern) => {
+    for (let count = 0; count < pollCount && fleetPollCount < 3; count++) await page.waitForRequest(pattern);
+  }));
+  assert.ok(fleetPollCount > 0 && fleetPollCount < 3, `the fleet was polled ${fleetPollCount} times`);
+});
+
 testPage("a node that is cut off says so, and blames no other", async (page, context) => {
   await commitOps([{ op: "put", key: "routes/a", value: "1" }], "first route");
   await openHealthySite(page);
