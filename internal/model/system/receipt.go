@@ -85,8 +85,10 @@ func (c RevokedCredential) BuildOp(state kv.Reader) (op kv.Op, isNeeded bool, er
 	}
 	site, isSite, siteErr := Sites.Get(state, c.Name)
 	revocation, _, revocationErr := Revocations.Get(state, c.Name)
-	isNeeded = !site.Retired &&
-		(c.IsRetired || c.IssuedBefore.After(site.RevokedBefore) && c.IssuedBefore.After(revocation.IssuedBefore))
+	all, _, allErr := Revocations.Get(state, AllNodes)
+	revokedBefore := slices.MaxFunc(
+		[]time.Time{site.RevokedBefore, revocation.IssuedBefore, all.IssuedBefore}, time.Time.Compare)
+	isNeeded = !site.Retired && (c.IsRetired || c.IssuedBefore.After(revokedBefore))
 	switch {
 	case c.IsRetired:
 		site.Name, site.Retired = c.Name, true
@@ -97,7 +99,7 @@ func (c RevokedCredential) BuildOp(state kv.Reader) (op kv.Op, isNeeded bool, er
 	default:
 		op = revocation.Extend(Site{Name: c.Name, Address: revocation.FormerAddress}, c.IssuedBefore)
 	}
-	return op, isNeeded, errors.Join(siteErr, revocationErr)
+	return op, isNeeded, errors.Join(siteErr, revocationErr, allErr)
 }
 
 // CheckAdministrator fails if revoking c would leave state without a permanent administrator's token.
