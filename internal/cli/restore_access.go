@@ -20,7 +20,7 @@ import (
 const laterStateAdvice = "nothing shows what was revoked after the backup " +
 	"(pass --endpoints of a surviving site, --later-state with a data directory or a newer backup, or --trust-backup)"
 
-// readLaterStates returns the states in --later-state, and the newest one at --endpoints.
+// readLaterStates returns the states in --later-state, and the newest one of each history at --endpoints.
 func (c *restorePlanCommand) readLaterStates(ctx context.Context, streams *console) ([]*restore.AccessState, error) {
 	if c.TrustBackup {
 		return nil, nil
@@ -34,12 +34,16 @@ func (c *restorePlanCommand) readLaterStates(ctx context.Context, streams *conso
 		states = append(states, state)
 	}
 	nodes, err := c.listRunningNodes(ctx, streams)
+	isRead := map[uint64]bool{}
 	for _, running := range nodes {
-		state, err := running.fetchAccessState(ctx, streams)
-		if err == nil {
-			return append(states, state), nil
+		if isRead[running.history] {
+			continue
 		}
-		streams.printNotice("Cannot read the state at %s: %v", running.endpoint, err)
+		if state, err := running.fetchAccessState(ctx, streams); err == nil {
+			states, isRead[state.History] = append(states, state), true
+		} else {
+			streams.printNotice("Cannot read the state at %s: %v", running.endpoint, err)
+		}
 	}
 	return states, cmp.Or(err, ctx.Err())
 }
@@ -58,6 +62,7 @@ func readAccessState(ctx context.Context, streams *console, path string) (*resto
 type runningNode struct {
 	endpoint   string
 	connection *client.Client
+	history    uint64
 	index      uint64
 }
 
@@ -82,7 +87,7 @@ func (c *restorePlanCommand) listRunningNodes(ctx context.Context, streams *cons
 	for i := range nodes {
 		group.Go(func() {
 			status, err := nodes[i].connection.GetStatus(ctx)
-			nodes[i].index, failures[i] = status.AppliedIndex, err
+			nodes[i].history, nodes[i].index, failures[i] = status.History, status.AppliedIndex, err
 		})
 	}
 	group.Wait()
