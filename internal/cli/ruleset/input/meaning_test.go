@@ -120,3 +120,10 @@ func TestResavedFilesGiveTheSameEntries(t *testing.T) {
 		}
 	}
 }
+
+func TestConcatenatedYAMLFilesLoseTheirByteOrderMarks(t *testing.T) {
+	checkFiles(t, []fileCase{
+		{name: "keys.yaml", content: "\ufeffa: 1\r\n\ufeffb: 2\r\n", expected: "p/a=1 p/b=2"},
+		{name: "documents.yaml", content: "\ufeff---\na: 1\n\ufeff---\nb: 2\n", expected: "p/a=1 p/b=2"},
+	})
+}

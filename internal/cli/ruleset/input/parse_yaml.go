@@ -21,6 +21,8 @@ func (p *parser) parseYAML(input io.Reader) error {
 	if err != nil {
 		return err
 	}
+	// Concatenating files leaves their byte-order marks at the start of lines, where they would join a key.
+	text = bytes.ReplaceAll(text, []byte("\n\ufeff"), []byte("\n"))
 	if bytes.Contains(text, []byte("%YAML")) {
 		text = versionDirectivePattern.ReplaceAll(text, []byte("${1}1"))
 	}
