@@ -86,6 +86,10 @@ var templateFunctions = template.FuncMap{
 	"js":       refuseUnescaped(template.JSEscaper),
 	"urlquery": refuseUnescaped(template.URLQueryEscaper),
 	"printf":   formatText,
+	"lt":       buildComparison(-1),
+	"le":       buildComparison(-1, 0),
+	"gt":       buildComparison(1),
+	"ge":       buildComparison(0, 1),
 }
 
 // formatText is printf, which fails where fmt would describe a wrong verb or operand count in its result.

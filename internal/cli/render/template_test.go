@@ -62,6 +62,14 @@ func TestTemplatesRequireEscaping(t *testing.T) {
 		{`{{range (fromJSON .Value).servers}}server {{.}};{{end}}`, `{"servers":3}`, ""},
 		{`{{range $_ := index (fromJSON .Value) 0}}x{{end}}`, `[3]`, ""},
 		{`{{range 2}}x{{end}}{{range $i, $v := fromJSON .Value}}{{$i}}{{$v}}{{end}}`, `[7]`, "xx07"},
+		{`{{with fromJSON .Value}}{{lt .a .b}} {{ge .a .b}}{{end}}`, `{"a":10.0,"b":9.5}`, "false true"},
+		{`{{with fromJSON .Value}}{{gt . 0}} {{le . 0.1}} {{lt . 0.1}}{{end}}`, `1e-1`, "true true false"},
+		{`{{gt (fromJSON .Value) 9223372036854775807}}`, `9223372036854775808`, "true"},
+		{`{{gt (fromJSON .Value) 1}}`, `1e9999999`, "true"},
+		{`{{lt (fromJSON .Value) "9"}}`, `10.5`, ""},
+		{`{{lt .Value "9"}} {{lt (len .Value) 9}}`, `10`, "true true"},
+		{`{{lt .Value 9}}`, `10`, ""},
+		{`{{lt (index (fromJSON .Value) "a") 9}}`, `{}`, ""},
 		{`{{index (fromJSON .Value) 2}}`, `["x","y"]`, ""},
 	}
 	for _, test := range tests {
