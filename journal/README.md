@@ -319,12 +319,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [restart-forgets-failed-fsync](bug-restart-forgets-failed-fsync.md): A restart forgot a failed fsync, and a later power loss destroyed acknowledged writes
 - [restore-beside-unreachable-majority](bug-restore-beside-unreachable-majority.md): A restore took silence for a stopped cluster
 - [restore-keeps-dropped-voters-trusted](bug-restore-keeps-dropped-voters-trusted.md): Voters that a restore left out stayed trusted
+- [restore-plan-ignores-lost-endpoint](bug-restore-plan-ignores-lost-endpoint.md): `restore plan` ignored a named site of a lost history
 - [restore-repeats-history](bug-restore-repeats-history.md): A restore could repeat a history, or start below one
 - [restore-replaces-running-witness](bug-restore-replaces-running-witness.md): `restore` into another directory replaced a running voter's witness
 - [restore-revokes-rotated-token](bug-restore-revokes-rotated-token.md): A restore revoked a token that had only been rotated
 - [restored-voter-founds-empty-cluster](bug-restored-voter-founds-empty-cluster.md): A restored voter with an unreadable store founded an empty cluster
 - [resumed-watches-fall-behind](bug-resumed-watches-fall-behind.md): Watches that resumed before the last checkpoint never caught up
 - [retired-site-enrolled-again](bug-retired-site-enrolled-again.md): The API could enrol a site that was retired for good
+- [revoke-all-raises-false-alarm](bug-revoke-all-raises-false-alarm.md): A restore that revoked every certificate raised a false alarm
 - [rollback-beside-apply-deletes-keys](bug-rollback-beside-apply-deletes-keys.md): A rollback beside a feed's apply left 1 of 20,000 keys
 - [rollback-guesses-owners](bug-rollback-guesses-owners.md): A rollback over 200 applies gave a key the wrong owner
 - [rollback-hides-emptied-rule-sets](bug-rollback-hides-emptied-rule-sets.md): A rollback of an unmarked parent left its rule sets empty, and said nothing
@@ -355,6 +357,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [stolen-keys](bug-stolen-keys.md): Two powers of a stolen key
 - [template-changes-stored-text](bug-template-changes-stored-text.md): Templates rendered wrong text, and let a value be HAProxy syntax
 - [template-json-changes-text-or-breaks-yaml](bug-template-json-changes-text-or-breaks-yaml.md): A template's `json` changed text or broke YAML
+- [template-orders-decimals-as-text](bug-template-orders-decimals-as-text.md): A template took 10.0 for less than 9.5
 - [tests-share-default-transport](bug-tests-share-default-transport.md): A test's HTTP request failed when another test closed its server
 - [token-change-repeats-write](bug-token-change-repeats-write.md): The Go client applied a write twice after its token changed
 - [traefik-keeps-old-route](bug-traefik-keeps-old-route.md): Traefik with two cache endpoints kept an old route
@@ -392,5 +395,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [watchers-receive-unchecked-put](bug-watchers-receive-unchecked-put.md): Watchers received a put that a guard forbids
 - [watches-decode-unsent-values](bug-watches-decode-unsent-values.md): One small put ended a replica whose etcd watches followed a large value
 - [write-outage-banner-scrolls-away](bug-write-outage-banner-scrolls-away.md): The dashboard's banner for a write outage scrolled out of view
+- [yaml-byte-order-mark-joins-key](bug-yaml-byte-order-mark-joins-key.md): A byte-order mark in concatenated YAML became part of a key
 - [yaml-records-change-numbers](bug-yaml-records-change-numbers.md): YAML records changed keys and values that look like numbers
 - [zero-ttl-is-permanent](bug-zero-ttl-is-permanent.md): `put --ttl 0s` stored a permanent key
