@@ -47,6 +47,28 @@ func (r *userReader) Scan(_ kv.Space, keys kv.Range) iter.Seq[kv.Item] {
 	}
 }
 
+// undeletedReader is the Base of stack. It does not scan the ranges that stack has deleted,
+// so overlapping deletes visit each key once.
+type undeletedReader struct {
+	kv.Reader
+	stack *writeset.Stack
+}
+
+func (r undeletedReader) Scan(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
+	return func(yield func(kv.Item) bool) {
+		for _, part := range r.stack.SubtractDeletedRanges(space, keys) {
+			isStopped := false
+			r.Reader.Scan(space, part)(func(item kv.Item) bool {
+				isStopped = !yield(item)
+				return !isStopped
+			})
+			if isStopped {
+				return
+			}
+		}
+	}
+}
+
 // evaluation runs a Txn on an immutable base, without committing it. It implements
 // state for the point that it has reached.
 type evaluation struct {
@@ -64,7 +86,7 @@ type evaluation struct {
 
 func (c *call) newEvaluation(read *service.Read) *evaluation {
 	e := &evaluation{call: c, base: userReader{read: read}, index: read.Index}
-	e.stack.Base = &e.base
+	e.stack.Base = undeletedReader{&e.base, &e.stack}
 	chargedSize := 0
 	read.MeterMemory(func(size int) error {
 		increase := size - chargedSize

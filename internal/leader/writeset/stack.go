@@ -120,6 +120,34 @@ func (s *Stack) Scan(space kv.Space, keys kv.Range) iter.Seq[kv.Item] {
 	return items
 }
 
+// SubtractDeletedRanges returns, in order, the parts of keys that no pushed range delete covers.
+// The other items of Base affect no read.
+func (s *Stack) SubtractDeletedRanges(space kv.Space, keys kv.Range) []kv.Range {
+	s.mergeQueued()
+	parts := []kv.Range{keys}
+	for _, layer := range slices.Backward(s.layers) {
+		var remaining []kv.Range
+		for _, part := range parts {
+			remaining = layer.spaces[space].appendUndeletedRanges(remaining, part)
+		}
+		parts = remaining
+	}
+	return parts
+}
+
+func (s *spaceSet) appendUndeletedRanges(parts []kv.Range, keys kv.Range) []kv.Range {
+	for _, deleted := range s.selectRanges(keys) {
+		if bytes.Compare(keys.Start, deleted.Start) < 0 {
+			parts = append(parts, kv.Range{Start: keys.Start, End: deleted.Start})
+		}
+		if len(deleted.End) == 0 || !keys.EndsAfter(deleted.End) {
+			return parts
+		}
+		keys.Start = deleted.End
+	}
+	return append(parts, keys)
+}
+
 func (s *spaceSet) skipDeletedRanges(items iter.Seq[kv.Item]) iter.Seq[kv.Item] {
 	return func(yield func(kv.Item) bool) {
 		for item := range items {
