@@ -7,7 +7,7 @@ import (
 	"github.com/hulvane/epilog/internal/service/apitypes"
 )
 
-// ClusterID returns the ID of the cluster that HighestIndex belongs to, or "" before the first read.
+// ClusterID returns the ID of the cluster that HighestIndex belongs to, or "" before the first read or write.
 func (c *Client) ClusterID() string {
 	id, _ := c.clusterID.Load().(string)
 	return id
@@ -18,6 +18,11 @@ func (c *Client) ClusterID() string {
 func (c *Client) checkCluster(request *call, response *http.Response) error {
 	actual := response.Header.Get(apitypes.HeaderCluster)
 	if actual == "" || request.path == statusPath {
+		return nil
+	}
+	// A write has had its effect, so it must not fail. The next read reports another cluster.
+	if response.Header.Get(apitypes.HeaderStaleness) == "" {
+		c.clusterID.CompareAndSwap(nil, actual)
 		return nil
 	}
 	if previous := c.ClusterID(); actual != previous && c.clusterID.Swap(actual) != actual && previous != "" {

@@ -33,3 +33,28 @@ func TestWatchDoesNotResumeInAnotherCluster(t *testing.T) {
 		t.Errorf("the next read failed: %v", err)
 	}
 }
+
+func TestClientThatHasOnlyWrittenNoticesAnotherCluster(t *testing.T) {
+	old, serveOld := startNode(t)
+	rebuilt, serveRebuilt := startNode(t)
+	old.Service.ClusterID, rebuilt.Service.ClusterID = "old", "rebuilt"
+	var isRebuilt atomic.Bool
+	c := connectClient(t, client.Config{}, func(w http.ResponseWriter, r *http.Request) {
+		if isRebuilt.Load() {
+			serveRebuilt(w, r)
+		} else {
+			serveOld(w, r)
+		}
+	})
+	requireSuccess(c.Put(t.Context(), "a", nil))
+	isRebuilt.Store(true)
+	if _, err := c.Put(t.Context(), "b", nil); err != nil {
+		t.Fatalf("a write that the new cluster applied returned %v", err)
+	}
+	if _, err := c.Get(t.Context(), "a"); client.CodeOf(err) != client.HistoryMismatch {
+		t.Errorf("the first read returned %v, expected history_mismatch", err)
+	}
+	if _, err := c.Get(t.Context(), "b"); err != nil || c.ClusterID() != "rebuilt" {
+		t.Errorf("the second read returned %v in cluster %q, expected success in the rebuilt one", err, c.ClusterID())
+	}
+}

@@ -168,6 +168,9 @@ func (h *Handler) serveRoute(x *exchange, matched *route) (err error) {
 	if err := h.authorize(x); err != nil {
 		return err
 	}
+	if matched.method != http.MethodGet { // The index of a write belongs to this cluster, as does that of a read.
+		x.writer.Header().Set(apitypes.HeaderCluster, h.service.ClusterID)
+	}
 	if !matched.isMount {
 		if x.query, err = parseQuery(x.request.URL.RawQuery, matched.parameters); err != nil {
 			return err

@@ -1,4 +1,4 @@
 package apitypes
 
-// HeaderCluster identifies the cluster to which HeaderIndex belongs.
+// HeaderCluster identifies the cluster to which the indexes of a response belong.
 const HeaderCluster = "Epilog-Cluster"
