@@ -17,6 +17,8 @@ const (
 	// eventLoopThreshold is the number of consecutive quick commands that save the ten system calls of
 	// moving to an event loop and back.
 	eventLoopThreshold = 32
+	// maxCompactionRatio bounds the bytes of input that are moved to free one that has been executed.
+	maxCompactionRatio = 64
 	// maxHandshakeSize bounds a request before authentication.
 	maxHandshakeSize = 8 << 10
 	// handshakeTimeout allows TLS and AUTH across the world at 20% loss.
@@ -39,8 +41,9 @@ type socket interface {
 type connection struct {
 	*session
 	socket socket
-	// input holds the received bytes that have not been executed.
-	input buffer
+	// input holds the received bytes. The first executedSize have been executed, and none outside answerInput.
+	input        buffer
+	executedSize int
 	// readDeadline is zero unless a handshake or a large request is in progress.
 	readDeadline    time.Time
 	canUseEventLoop bool
@@ -71,11 +74,14 @@ func (c *connection) serveWithBlockingIO() bool {
 	defer context.AfterFunc(c.server.draining, func() { _ = current.SetReadDeadline(time.Now()) })()
 	defer c.interruptAtTokenEnd(current)()
 	for c.sendReplies() && c.answerInput(c.sendReplies) && c.updateReadDeadline() == nil {
-		if c.canUseEventLoop && c.quickCommandCount >= eventLoopThreshold && len(c.input.data) == 0 && c.multi == nil {
-			return true
-		}
-		if c.receiveInput() {
-			continue
+		// A busy connection can return to an event loop before the first check of interruptAtTokenEnd.
+		if c.checkToken() == nil {
+			if c.canUseEventLoop && c.quickCommandCount >= eventLoopThreshold && len(c.input.data) == 0 && c.multi == nil {
+				return true
+			}
+			if c.receiveInput() {
+				continue
+			}
 		}
 		if err := c.checkToken(); err != nil {
 			c.reply.replaceWithError(len(c.reply.data), err)
@@ -135,6 +141,9 @@ func (c *connection) receiveInput() bool {
 
 // growInput makes room for the next read.
 func (c *connection) growInput(ctx context.Context) error {
+	if data := c.input.data; cap(data)-len(data) < minReadSize && c.executedSize > len(data)/maxCompactionRatio {
+		c.discardExecutedInput()
+	}
 	if len(c.input.data)+minReadSize > unmeteredBufferSize {
 		c.useShare(&c.input, c.selectShare(c.input.data))
 	}
@@ -171,20 +180,25 @@ func (c *connection) updateReadDeadline() error {
 
 // answerInput answers every complete request, unless sendReplies returns false.
 func (c *connection) answerInput(sendReplies func() bool) (canContinue bool) {
-	offset := 0
-	for size := 1; size > 0 && offset < len(c.input.data); {
-		size = c.executeRequests(c.input.data[offset:])
-		offset += size
+	hasExecuted := false
+	for size := 1; size > 0 && c.executedSize < len(c.input.data); {
+		size = c.executeRequests(c.input.data[c.executedSize:])
+		c.executedSize, hasExecuted = c.executedSize+size, hasExecuted || size > 0
 		if !sendReplies() {
-			c.input.discardPrefix(offset)
+			c.discardExecutedInput()
 			return false
 		}
 	}
-	c.input.discardPrefix(offset)
-	if offset > 0 && c.input.chargedSize > 0 {
+	c.discardExecutedInput()
+	if hasExecuted && c.input.chargedSize > 0 {
 		c.readDeadline = time.Time{} // The next large request gets its own.
 	}
 	return true
+}
+
+func (c *connection) discardExecutedInput() {
+	c.input.discardPrefix(c.executedSize)
+	c.executedSize = 0
 }
 
 // sendReplies returns false if the connection must close.
