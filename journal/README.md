@@ -202,6 +202,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [empty-keys-memory](bug-empty-keys-memory.md): Reads of many empty keys exhausted a replica's memory
 - [error-injection-hangs-on-signal](bug-error-injection-hangs-on-signal.md): A test of disk errors could hang
 - [etcd-client-loops-on-large-revision](bug-etcd-client-loops-on-large-revision.md): An etcd client with a 4 MiB limit loops on a larger revision
+- [etcd-overlapping-range-deletes-get-no-response](bug-etcd-overlapping-range-deletes-get-no-response.md): An etcd `Txn` of many overlapping range deletes got no response
 - [etcd-put-before-local-apply](bug-etcd-put-before-local-apply.md): An etcd put was acknowledged, and then read back old
 - [etcd-require-leader-ignored](bug-etcd-require-leader-ignored.md): An etcd watch that required a leader stayed silent
 - [etcd-sort-by-value-exhausts-memory](bug-etcd-sort-by-value-exhausts-memory.md): An etcd range that sorts keys by value ended the node
@@ -228,6 +229,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [go-client-aborts-slow-download](bug-go-client-aborts-slow-download.md): The Go client aborted a response that was still arriving
 - [go-client-changes-binary-prefix](bug-go-client-changes-binary-prefix.md): The Go client changed a prefix that is not UTF-8
 - [go-client-hides-lost-index](bug-go-client-hides-lost-index.md): After a restore, the Go client hid a lost index and forgot a valid one
+- [go-client-misses-rebuild-after-only-writes](bug-go-client-misses-rebuild-after-only-writes.md): A Go client that had only written did not notice a rebuilt cluster
 - [go-client-reads-backward](bug-go-client-reads-backward.md): The Go client read backward after `GetHistory`
 - [go-redis-repeats-pipeline](bug-go-redis-repeats-pipeline.md): go-redis applied a write four times, and reported that it failed
 - [grown-state-never-replaces-old-one](bug-grown-state-never-replaces-old-one.md): A site stayed stale although the new state fitted on its disk
@@ -303,6 +305,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [redis-exists-misses-set](bug-redis-exists-misses-set.md): `EXISTS` said that a set with members was absent
 - [redis-expire-exhausts-memory](bug-redis-expire-exhausts-memory.md): `EXPIRE` of a large value ended the node
 - [redis-expire-gt-uses-wall-clock](bug-redis-expire-gt-uses-wall-clock.md): `EXPIRE GT` shortened a block at a site with a fast clock
+- [redis-pipeline-limit-counts-executed-requests](bug-redis-pipeline-limit-counts-executed-requests.md): Executed requests counted toward the limit of a Redis pipeline
 - [redis-send-buffers](bug-redis-send-buffers.md): The kernel's send buffers of Redis connections were outside the memory budget
 - [removed-directory-stops-applying](bug-removed-directory-stops-applying.md): A node applied nothing after its log's directory was removed
 - [render-mixes-two-clusters](bug-render-mixes-two-clusters.md): A rendered file mixed two clusters
@@ -327,6 +330,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [resumed-watches-fall-behind](bug-resumed-watches-fall-behind.md): Watches that resumed before the last checkpoint never caught up
 - [retired-site-enrolled-again](bug-retired-site-enrolled-again.md): The API could enrol a site that was retired for good
 - [revoke-all-raises-false-alarm](bug-revoke-all-raises-false-alarm.md): A restore that revoked every certificate raised a false alarm
+- [revoked-token-keeps-streams-and-connection](bug-revoked-token-keeps-streams-and-connection.md): A revoked token kept etcd streams and a busy Redis connection
 - [rollback-beside-apply-deletes-keys](bug-rollback-beside-apply-deletes-keys.md): A rollback beside a feed's apply left 1 of 20,000 keys
 - [rollback-guesses-owners](bug-rollback-guesses-owners.md): A rollback over 200 applies gave a key the wrong owner
 - [rollback-hides-emptied-rule-sets](bug-rollback-hides-emptied-rule-sets.md): A rollback of an unmarked parent left its rule sets empty, and said nothing
@@ -344,6 +348,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [shorter-log-confirms-lost-writes](bug-shorter-log-confirms-lost-writes.md): A node far ahead of the cluster's log served lost writes as current
 - [site-that-cannot-send-blames-the-fleet](bug-site-that-cannot-send-blames-the-fleet.md): A site that could not send called every other node unreachable
 - [slow-disks-split-every-vote](bug-slow-disks-split-every-vote.md): While every disk was slow, each election split its votes
+- [slow-etcd-watches-block-other-tokens](bug-slow-etcd-watches-block-other-tokens.md): One token's slow etcd watches delayed those of other tokens
 - [slow-link-blocks-writes-after-restart](bug-slow-link-blocks-writes-after-restart.md): With a round trip over 1 s, a restarted cluster never committed
 - [slow-link-prevents-election](bug-slow-link-prevents-election.md): With a round trip over 600 ms, no leader ever committed
 - [slow-transaction-expires-early](bug-slow-transaction-expires-early.md): A key of a slow transaction expired early while the clock slewed

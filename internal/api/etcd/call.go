@@ -30,6 +30,8 @@ type call struct {
 	server  *Server
 	service *service.Service
 	stream  stream
+	// isStreaming is set in a method of kindStream.
+	isStreaming bool
 	// caller is nil in a public method.
 	caller *service.Caller
 	// minIndex, maxStaleness and requiresLeader come from the metadata.

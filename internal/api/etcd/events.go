@@ -153,12 +153,14 @@ func (w *rangeWatch) appendRevision(buffer []byte, event *watch.Event) (extended
 // asked for them. etcd's Go client drops other responses between fragments.
 func (w *rangeWatch) sendLargeRevisionLocked(event *watch.Event) error {
 	c := w.stream.call
-	revision, err := c.server.revisions.acquireRevision(w.ctx, event, w.keys, w.format)
+	ctx, cancel := c.service.LimitToToken(w.ctx, c.caller)
+	defer cancel()
+	revision, err := c.server.revisions.acquireRevision(ctx, event, w.keys, w.format, c.getReadShare())
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	defer c.server.revisions.releaseRevision(revision)
-	send := func(parts ...[]byte) error { return c.stream.sendResponse(parts, &revision.reservation) }
+	send := func(parts ...[]byte) error { return c.sendResponse(parts, &revision.reservation) }
 	for events := revision.selectEvents(w.keys); len(events) > 0; {
 		count := len(events)
 		if w.request.Fragment {

@@ -118,6 +118,8 @@ func (g *grpcStream) getConnection() *connection {
 	return client.LocalAddr.(connectionAddress).connection
 }
 
+func (g *grpcStream) abort() { g.getConnection().abort() }
+
 func (g *grpcStream) receiveRequest(request proto.Message, held *budget.Reservation) error {
 	ctx := g.stream.Context()
 	transportStream := grpc.ServerTransportStreamFromContext(ctx)

@@ -50,14 +50,19 @@ func (f *fixture) stallGatewayWatch(start string, revision int64) io.Reader {
 	return lines
 }
 
-// stallGRPCWatch watches every key from revision, and reads only the created response.
-func (f *fixture) stallGRPCWatch(revision int64) pb.Watch_WatchClient {
+// dialWithStaticWindow returns a connection that takes a large message only while the client receives it.
+func (f *fixture) dialWithStaticWindow() *grpc.ClientConn {
 	connection, err := grpc.NewClient(f.address,
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(1<<30)))
 	requireError(f.t, err, nil)
 	f.t.Cleanup(func() { connection.Close() })
-	stream, err := pb.NewWatchClient(connection).Watch(f.ctx)
+	return connection
+}
+
+// stallGRPCWatch watches every key from revision, and reads only the created response.
+func (f *fixture) stallGRPCWatch(revision int64) pb.Watch_WatchClient {
+	stream, err := pb.NewWatchClient(f.dialWithStaticWindow()).Watch(f.ctx)
 	requireError(f.t, err, nil)
 	request := &pb.WatchCreateRequest{RangeEnd: []byte{0}, StartRevision: revision}
 	requireError(f.t,

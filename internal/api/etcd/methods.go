@@ -54,7 +54,7 @@ func (s *Server) serveCall(ctx context.Context, m *method, stream stream) error 
 	if s.openCallCount.Add(1) > maxOpenCalls {
 		return s.finishCall(errcode.New(errcode.Overloaded, "the node is at its limit of %d open calls", maxOpenCalls))
 	}
-	c := &call{ctx: ctx, server: s, service: s.config.Service, stream: stream}
+	c := &call{ctx: ctx, server: s, service: s.config.Service, stream: stream, isStreaming: m.kind == kindStream}
 	c.reservation.Share = c.service.Budget.Reads
 	defer c.reservation.Release()
 	if m.kind != kindPublic {

@@ -17,7 +17,7 @@ import (
 
 const (
 	// maxConcurrentEncodings bounds the sorted keys in memory, which no budget covers.
-	// An encoding never waits for a client.
+	// An encoding never waits for a client or for memory.
 	maxConcurrentEncodings = 4
 	// eventOverhead is the memory of an event's entries in eventChunk.keys and offsets.
 	eventOverhead = 32
@@ -39,13 +39,13 @@ func (f *eventFormat) appendChange(buffer []byte, change *watch.Change) []byte {
 
 // revisionCache shares the encoded events of large revisions between the watches that are
 // sending them. A revision is one message, so each watch would otherwise hold a whole copy
-// for as long as its client takes. It is safe for concurrent use.
+// for as long as its client takes. Each token has its own encodedRevision, so it is charged for what its
+// watches retain, and never waits for the memory of another token. It is safe for concurrent use.
 type revisionCache struct {
-	share *budget.Share
 	// encodingSlots has one element for each running encoding.
 	encodingSlots chan struct{}
 
-	// mutex guards revisions and encodedRevision.referenceCount.
+	// mutex guards revisions, and their referenceCount and isShareable.
 	mutex     sync.Mutex
 	revisions map[revisionID][]*encodedRevision
 }
@@ -55,19 +55,27 @@ type revisionID struct {
 	format eventFormat
 }
 
-func newRevisionCache(share *budget.Share) *revisionCache {
+func newRevisionCache() *revisionCache {
 	return &revisionCache{
-		share: share, encodingSlots: make(chan struct{}, maxConcurrentEncodings),
-		revisions: map[revisionID][]*encodedRevision{},
+		encodingSlots: make(chan struct{}, maxConcurrentEncodings),
+		revisions:     map[revisionID][]*encodedRevision{},
 	}
 }
 
 // encodedRevision holds the events of one revision on keys. They are in key order, so it
 // serves every watch whose events are all within keys.
 type encodedRevision struct {
-	id             revisionID
-	keys           kv.Range
+	id   revisionID
+	keys kv.Range
+	// span is a part of keys that has all its events.
+	span           kv.Range
 	referenceCount int
+	// isShareable is set once chunks is complete.
+	isShareable bool
+	// attempted is closed after the first attempt to fill chunks, which does not wait for memory.
+	// predecessor is that channel of the latest earlier revision that covers span, or nil.
+	attempted   chan struct{}
+	predecessor <-chan struct{}
 	// Once encoded is closed, the fields below are constant.
 	encoded     chan struct{}
 	err         error
@@ -87,17 +95,17 @@ type eventChunk struct {
 // TooLarge if that can never fit in the budget. Otherwise it waits until it does. The
 // caller must call releaseRevision.
 func (c *revisionCache) acquireRevision(
-	ctx context.Context, event *watch.Event, keys kv.Range, format eventFormat,
+	ctx context.Context, event *watch.Event, keys kv.Range, format eventFormat, share *budget.Share,
 ) (*encodedRevision, error) {
 	for ctx.Err() == nil {
 		id := revisionID{event.Index, format}
-		revision, isNew := c.referenceRevision(id, keys, nil)
+		revision, isNew := c.referenceRevision(id, share, keys, nil)
 		if revision == nil {
 			span, err := event.FindSpan(ctx)
 			if err != nil {
 				return nil, service.ConvertEventError(event, err)
 			}
-			revision, isNew = c.referenceRevision(id, keys, &span)
+			revision, isNew = c.referenceRevision(id, share, keys, &span)
 		}
 		if isNew {
 			c.encodeRevision(ctx, revision, event)
@@ -108,38 +116,40 @@ func (c *revisionCache) acquireRevision(
 		}
 		c.releaseRevision(revision)
 		// The failure of another watch's encoding may be due to its context or its wider range.
-		switch code := errcode.Of(err); {
-		case code == errcode.Overloaded:
-			syncutil.Sleep(ctx, reconnectDelay)
-		case isNew || code == errcode.TooLarge && keys.Covers(revision.keys):
+		if isNew || errcode.Of(err) == errcode.TooLarge && keys.Covers(revision.keys) {
 			return nil, err
 		}
 	}
 	return nil, ctx.Err()
 }
 
-// referenceRevision finds a revision with every event on keys, or adds one that the caller
+// referenceRevision finds a revision of share with every event on keys, or adds one that the caller
 // must encode. span is the part of keys that has events. It is costly to find, so it may
 // be nil, and the result is then nil if it depends on span.
 func (c *revisionCache) referenceRevision(
-	id revisionID, keys kv.Range, span *kv.Range,
+	id revisionID, share *budget.Share, keys kv.Range, span *kv.Range,
 ) (revision *encodedRevision, isNew bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	needsSpan := false
+	needsSpan, required := false, *cmp.Or(span, &keys)
+	var predecessor <-chan struct{}
 	for _, revision := range c.revisions[id] {
-		if revision.keys.Covers(*cmp.Or(span, &keys)) {
+		switch {
+		case !revision.keys.Covers(required):
+			needsSpan = needsSpan || span == nil && revision.keys.Overlaps(keys)
+		case revision.reservation.Share == share:
 			revision.referenceCount++
 			return revision, false
+		default:
+			predecessor = revision.attempted
 		}
-		needsSpan = needsSpan || span == nil && revision.keys.Overlaps(keys)
 	}
 	if needsSpan {
 		return nil, false
 	}
 	revision = &encodedRevision{
-		id: id, keys: keys, referenceCount: 1, encoded: make(chan struct{}),
-		reservation: budget.Reservation{Share: c.share},
+		id: id, keys: keys, span: required, referenceCount: 1, reservation: budget.Reservation{Share: share},
+		attempted: make(chan struct{}), predecessor: predecessor, encoded: make(chan struct{}),
 	}
 	c.revisions[id] = append(c.revisions[id], revision)
 	return revision, true
@@ -165,18 +175,59 @@ func (c *revisionCache) removeLocked(revision *encodedRevision) {
 
 func (c *revisionCache) encodeRevision(ctx context.Context, revision *encodedRevision, event *watch.Event) {
 	defer close(revision.encoded)
-	select {
-	case c.encodingSlots <- struct{}{}:
-		revision.err = revision.encodeEvents(ctx, event)
-		<-c.encodingSlots
-	case <-ctx.Done():
-		revision.err = ctx.Err()
+	finishAttempt := sync.OnceFunc(func() { close(revision.attempted) })
+	defer finishAttempt()
+	if revision.predecessor != nil {
+		syncutil.Wait(ctx, revision.predecessor)
 	}
-	if revision.err != nil {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
+	for requiredSize := 0; revision.err == nil && !c.shareChunks(revision); {
+		if requiredSize > revision.reservation.Size() {
+			finishAttempt()
+			revision.err = revision.waitForMemory(ctx, requiredSize)
+		} else if requiredSize, revision.err = c.encodeInSlot(ctx, revision, event); requiredSize == 0 {
+			break
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if revision.isShareable = revision.err == nil; !revision.isShareable {
 		c.removeLocked(revision)
 	}
+}
+
+// shareChunks gives revision the chunks of one that has all its events, if its token has the memory for them.
+func (c *revisionCache) shareChunks(revision *encodedRevision) (isShared bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, source := range c.revisions[revision.id] {
+		if source.isShareable && source.keys.Covers(revision.span) &&
+			revision.reservation.TryJoin(&source.reservation) {
+			revision.chunks = source.chunks
+			return true
+		}
+	}
+	return false
+}
+
+func (c *revisionCache) encodeInSlot(
+	ctx context.Context, revision *encodedRevision, event *watch.Event,
+) (requiredSize int, err error) {
+	select {
+	case c.encodingSlots <- struct{}{}:
+		defer func() { <-c.encodingSlots }()
+		return revision.encodeEvents(ctx, event)
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+}
+
+// waitForMemory reserves size bytes. After a timeout it returns nil, and the reservation is unchanged.
+func (r *encodedRevision) waitForMemory(ctx context.Context, size int) error {
+	if err := r.reservation.Resize(ctx, size); errcode.Of(err) != errcode.Overloaded {
+		return err
+	}
+	syncutil.Sleep(ctx, reconnectDelay)
+	return ctx.Err()
 }
 
 func (r *encodedRevision) waitUntilEncoded(ctx context.Context) error {
@@ -188,45 +239,56 @@ func (r *encodedRevision) waitUntilEncoded(ctx context.Context) error {
 	}
 }
 
-func (r *encodedRevision) encodeEvents(ctx context.Context, event *watch.Event) (chunkErr error) {
+// encodeEvents fills r.chunks and returns 0. If their memory is not available at once,
+// it retains none, and returns the size to reserve before the next call.
+func (r *encodedRevision) encodeEvents(ctx context.Context, event *watch.Event) (requiredSize int, err error) {
 	var pending eventChunk
 	var encoded []byte
-	err := event.VisitSortedChanges(ctx, func(change *watch.Change) bool {
+	size, hasMemory := 0, true
+	finishChunk := func() {
+		size += pending.measureMemory()
+		hasMemory = hasMemory && (size <= r.reservation.Size() || r.reservation.TryResize(size))
+		if !hasMemory {
+			r.chunks = nil
+			r.reservation.Release()
+		} else if len(pending.keys) > 0 {
+			r.chunks = append(r.chunks, eventChunk{
+				data: slices.Clone(pending.data), keys: slices.Clone(pending.keys),
+				offsets: slices.Clone(pending.offsets),
+			})
+		}
+		pending = eventChunk{data: pending.data[:0], keys: pending.keys[:0], offsets: pending.offsets[:0]}
+	}
+	err = event.VisitSortedChanges(ctx, func(change *watch.Change) bool {
 		encoded = r.id.format.appendChange(encoded[:0], change)
 		if len(encoded) == 0 {
 			return true
 		}
 		if len(pending.data)+len(encoded) > chunkSize {
-			chunkErr = r.moveToChunks(ctx, &pending)
+			if finishChunk(); ctx.Err() != nil || !hasMemory && size > budget.MaxSize {
+				return false
+			}
 		}
 		pending.keys = append(pending.keys, string(change.Item.Key))
 		pending.offsets = append(pending.offsets, len(pending.data))
 		pending.data = append(pending.data, encoded...)
-		return chunkErr == nil
+		return true
 	})
-	if err != nil || chunkErr != nil {
-		return cmp.Or(chunkErr, service.ConvertEventError(event, err))
+	if err := cmp.Or(ctx.Err(), service.ConvertEventError(event, err)); err != nil {
+		return 0, err
 	}
-	return r.moveToChunks(ctx, &pending)
+	if finishChunk(); hasMemory {
+		return 0, nil
+	}
+	return size, nil
 }
 
-// moveToChunks reserves memory for a copy of pending, appends that to r.chunks, and empties pending.
-func (r *encodedRevision) moveToChunks(ctx context.Context, pending *eventChunk) error {
-	if len(pending.keys) == 0 {
-		return nil
-	}
-	size := r.reservation.Size() + len(pending.data)
-	for _, key := range pending.keys {
+func (c *eventChunk) measureMemory() int {
+	size := len(c.data)
+	for _, key := range c.keys {
 		size += len(key) + eventOverhead
 	}
-	if err := cmp.Or(ctx.Err(), r.reservation.Resize(ctx, size)); err != nil {
-		return err
-	}
-	r.chunks = append(r.chunks, eventChunk{
-		data: slices.Clone(pending.data), keys: slices.Clone(pending.keys), offsets: slices.Clone(pending.offsets),
-	})
-	*pending = eventChunk{data: pending.data[:0], keys: pending.keys[:0], offsets: pending.offsets[:0]}
-	return nil
+	return size
 }
 
 // selectEvents returns the encoded events on keys, as one non-empty slice for each chunk.

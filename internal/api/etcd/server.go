@@ -80,7 +80,7 @@ func New(config Config) *Server {
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{
 		config: config, memberID: computeMemberID(nodeStatus.Name), errorCounts: map[string]uint64{},
-		revisions: newRevisionCache(config.Service.Budget.Reads),
+		revisions: newRevisionCache(),
 	}
 	s.stopping, s.startStop = context.WithCancel(context.Background())
 	methods := listMethods()

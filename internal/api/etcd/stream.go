@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/hulvane/epilog/internal/model/errcode"
 	"github.com/hulvane/epilog/internal/service/budget"
 	"github.com/hulvane/epilog/internal/store/watch"
 )
@@ -40,6 +41,8 @@ type stream interface {
 	sendResponse(parts [][]byte, held *budget.Reservation) error
 	// setStaleness sets the response header stalenessKey.
 	setStaleness(text string)
+	// abort closes the connection.
+	abort()
 }
 
 // encoding is protobuf or JSON. Items and events are encoded straight from the store, which
@@ -87,5 +90,19 @@ func (c *call) sendEncoded(parts ...[]byte) error {
 		}
 		defer c.reservation.Resize(c.ctx, previousSize) //nolint:errcheck // A decrease cannot fail.
 	}
-	return c.stream.sendResponse(parts, &c.reservation)
+	return c.sendResponse(parts, &c.reservation)
+}
+
+// sendResponse ends a streaming call with its token. No error can be sent within a message,
+// so it closes the connection if one is still in transfer at the next check of the token.
+func (c *call) sendResponse(parts [][]byte, held *budget.Reservation) error {
+	if c.isStreaming && c.caller.HasToken() && sumSizes(parts) > unmeteredSize {
+		if err := c.service.CheckCaller(c.caller); errcode.Of(err) == errcode.Unauthenticated {
+			return err
+		}
+		ctx, cancel := c.service.LimitToToken(context.WithoutCancel(c.ctx), c.caller)
+		defer cancel()
+		defer context.AfterFunc(ctx, c.stream.abort)()
+	}
+	return c.stream.sendResponse(parts, held)
 }

@@ -83,6 +83,9 @@ func (c *call) serveWatch() error {
 	}
 	s.workers.Wait()
 	syncutil.Sleep(c.ctx, reconnectDelay)
+	if errcode.Of(context.Cause(s.ctx)) == errcode.Unauthenticated {
+		return rpctypes.ErrGRPCPermissionDenied // A client would retry an invalid token forever.
+	}
 	return context.Cause(s.ctx)
 }
 
@@ -246,8 +249,6 @@ func (s *watchStream) handleWatchError(w *rangeWatch, err error) {
 		s.call.server.config.Logger.Warn("canceled an etcd watch at a revision that is too large for one response",
 			"after_index", w.sentIndex, "error", err)
 		s.cancelWatchLocked(w, &pb.WatchResponse{CompactRevision: int64(s.call.service.GetFreshness().Index + 1)})
-	case errcode.Unauthenticated:
-		s.abort(rpctypes.ErrGRPCPermissionDenied) // A client would retry an invalid token forever.
 	default:
 		s.abort(err)
 	}

@@ -76,7 +76,8 @@ func (c *connection) serveWithBlockingIO() bool {
 	for c.sendReplies() && c.answerInput(c.sendReplies) && c.updateReadDeadline() == nil {
 		// A busy connection can return to an event loop before the first check of interruptAtTokenEnd.
 		if c.checkToken() == nil {
-			if c.canUseEventLoop && c.quickCommandCount >= eventLoopThreshold && len(c.input.data) == 0 && c.multi == nil {
+			if c.canUseEventLoop && c.quickCommandCount >= eventLoopThreshold &&
+				len(c.input.data) == 0 && c.multi == nil {
 				return true
 			}
 			if c.receiveInput() {

@@ -96,6 +96,8 @@ type Reservation struct {
 	Share *Share
 	// charge is what size takes from its tier. It is 0 exactly if size is.
 	size, charge, tierIndex int
+	// holderCount counts the Reservations that cover the same memory. It is nil before TryJoin.
+	holderCount *atomic.Int64
 }
 
 // Size returns the size of the last successful Resize.
@@ -104,6 +106,41 @@ func (r *Reservation) Size() int { return r.size }
 // Resize waits for any increase, unless ctx has ended. It fails with Overloaded after
 // waitTimeout, and with TooLarge if size can never fit. r is then unchanged.
 func (r *Reservation) Resize(ctx context.Context, size int) error {
+	err := r.setSize(ctx, size)
+	if errcode.Of(err) == errcode.Overloaded {
+		r.Share.RefusalCount.Add(1)
+	}
+	return err
+}
+
+// TryResize is Resize that does not wait, for a caller that refuses no client if it fails.
+func (r *Reservation) TryResize(size int) (isResized bool) {
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	return r.setSize(ended, size) == nil
+}
+
+// TryJoin makes r cover the memory of source instead of its own, without waiting. That memory counts for
+// the token of each, and once for all tokens together. Afterwards both may only be released.
+func (r *Reservation) TryJoin(source *Reservation) (isJoined bool) {
+	if source.size == 0 {
+		r.Release()
+		return true
+	}
+	if own := r.Share.tiers[source.tierIndex].own; own.hasWaiter() || own.tryAcquire(source.charge) != nil {
+		return false
+	}
+	r.Release()
+	if source.holderCount == nil {
+		source.holderCount = new(atomic.Int64)
+		source.holderCount.Store(1)
+	}
+	source.holderCount.Add(1)
+	r.size, r.charge, r.tierIndex, r.holderCount = source.size, source.charge, source.tierIndex, source.holderCount
+	return true
+}
+
+func (r *Reservation) setSize(ctx context.Context, size int) error {
 	if size == 0 {
 		r.Release()
 		return nil
@@ -128,7 +165,6 @@ func (r *Reservation) Resize(ctx context.Context, size int) error {
 			return nil
 		}
 	}
-	r.Share.RefusalCount.Add(1)
 	return errcode.New(errcode.Overloaded, "requests and responses already fill their memory budget; retry later")
 }
 
@@ -167,9 +203,14 @@ func (r *Reservation) resizeWithinTier(ctx context.Context, size int) (isResized
 
 // Release empties r. It does nothing for the zero Reservation.
 func (r *Reservation) Release() {
-	if r.size > 0 {
-		r.Share.ReservedBytes.Add(-int64(r.charge))
-		r.Share.tiers[r.tierIndex].release(r.charge)
-		r.size, r.charge = 0, 0
+	if r.size == 0 {
+		return
 	}
+	if held := r.Share.tiers[r.tierIndex]; r.holderCount != nil && r.holderCount.Add(-1) > 0 {
+		held.own.release(r.charge)
+	} else {
+		r.Share.ReservedBytes.Add(-int64(r.charge))
+		held.release(r.charge)
+	}
+	r.size, r.charge, r.holderCount = 0, 0, nil
 }

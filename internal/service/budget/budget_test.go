@@ -169,3 +169,28 @@ func TestWriteBuffersThatGrowTogetherAllFinish(t *testing.T) {
 		})
 	}
 }
+
+func TestJoinedMemoryCountsForEachTokenAndOnceInTotal(t *testing.T) {
+	share := NewShare(Tier{MaxSize: 100, Capacity: 100})
+	canReserve := func(name string, size int) bool {
+		trial := Reservation{Share: share.GetTokenShare(name)}
+		defer trial.Release()
+		return trial.TryResize(size)
+	}
+	source, joined := Reservation{Share: share.GetTokenShare("a")}, Reservation{Share: share.GetTokenShare("b")}
+	if !source.TryResize(100) || !joined.TryJoin(&source) || !canReserve("c", 25) {
+		t.Fatal("a reservation failed, expected the joined memory to count once")
+	}
+	if excess := (Reservation{Share: joined.Share}); excess.TryJoin(&source) {
+		t.Error("token b joined more than its capacity")
+	}
+	source.Release()
+	if !canReserve("a", 25) || canReserve("a", 26) || canReserve("b", 1) {
+		t.Error("after the release of source, expected its memory to count for token b and the total only")
+	}
+	joined.Release()
+	if !canReserve("b", 100) || share.ReservedBytes.Load() != 0 || share.RefusalCount.Load() != 0 {
+		t.Errorf("%d reserved bytes and %d refusals, expected none",
+			share.ReservedBytes.Load(), share.RefusalCount.Load())
+	}
+}
