@@ -370,6 +370,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [transient-log-read-errors-delete-acknowledged-writes](bug-transient-log-read-errors-delete-acknowledged-writes.md): A log sector that was unreadable for seconds made the store delete the rest of its log
 - [two-imports-expire-guarded-feed](bug-two-imports-expire-guarded-feed.md): Two writes with a `ttl` emptied a guarded feed
 - [two-rejoins-shrink-quorum](bug-two-rejoins-shrink-quorum.md): Two rejoins at once could shrink five voters to three
+- [unchanged-since-misses-prefix-deletion](bug-unchanged-since-misses-prefix-deletion.md): `--if-unchanged-since` missed a deletion of the prefix
 - [unguarded-read-of-truncated-chunk](bug-unguarded-read-of-truncated-chunk.md): A truncated chunk crashed a node during verify
 - [unreadable-fork-is-deleted](bug-unreadable-fork-is-deleted.md): A snapshot deleted a diverged state whose chunks were unreadable
 - [unreadable-index-truncates-log](bug-unreadable-index-truncates-log.md): A read error on a segment index truncated a damaged log

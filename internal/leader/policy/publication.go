@@ -151,6 +151,9 @@ func (r *resolver) checkConditions() error {
 	if p.UnchangedSince == 0 {
 		return nil
 	}
+	if len(r.applied) > 0 && r.applied[0].IsDeletion && r.applied[0].Index > p.UnchangedSince {
+		return ErrPublicationConflict
+	}
 	var permanentKeyCount uint64
 	for item := range r.state.Scan(kv.User, r.keys) {
 		if !r.mayChange(&item) {

@@ -103,6 +103,16 @@ func TestPublicationConditions(t *testing.T) {
 	}
 }
 
+func TestPrefixDeletionIsAChangeEvenIfItRestoresTheReviewedKeys(t *testing.T) {
+	f := &fixture{t: t, index: 1}
+	index := f.publishPuts("")
+	f.commitOps(parseOps("r/a=1")...)
+	f.commitOps(parseOps("-r/*")...)
+	if _, err := f.resolvePuts(&txn.Publication{UnchangedSince: index}, ""); !errors.Is(err, ErrPublicationConflict) {
+		t.Errorf("error = %v, expected a conflict", err)
+	}
+}
+
 func TestRollbackIsExemptOnlyIfItRestoresItsTarget(t *testing.T) {
 	f := &fixture{t: t, index: 1}
 	goodIndex := f.publishPuts("r/a=1 r/b=1")
