@@ -157,6 +157,19 @@ func (c *Core) discardVouchedLog(cause error) {
 	c.recovery.vouched = &Witness{Acknowledged: Acknowledgement{Term: status.GetTerm(), Vote: status.GetVote()}}
 }
 
+// discardOutdatedLog is discardVouchedLog for a log that a newer member list contradicts. It first waits for the
+// outcome of a branch in that log: if the branch commits, its majority may need this voter.
+func (c *Core) discardOutdatedLog(cause error) {
+	isBranch := func(entry *raftpb.Entry) bool {
+		first, _, _ := decodeBranchEntry(entry)
+		return first != nil
+	}
+	if c.now-max(c.election.leaderContactAt, c.recovery.startedAt) > progressTimeout ||
+		!slices.ContainsFunc(c.log.listEntries(), isBranch) {
+		c.discardVouchedLog(cause)
+	}
+}
+
 func (c *Core) inheritVouch(from string) {
 	if !c.isVouched() {
 		c.logger.Warn("the majority depends on a vouch, so its leader will start a new history", "voter", from)

@@ -1,14 +1,10 @@
 package consensus
 
 import (
-	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/hulvane/epilog/internal/base/testutil"
 )
 
 // electBehindLostVoters elects a vouched leader whose log lacks entries that a and b have committed.
@@ -85,23 +81,4 @@ func TestVouchedImageOfSmallerClusterDefersToCurrentVoters(t *testing.T) {
 		c.waitForBranch()
 		c.assertVoters("abcde")
 	}
-}
-
-func TestVouchedVotersElectWithoutAnyRaftLog(t *testing.T) {
-	c := startTestCluster(t, 1)
-	c.crashVoters("abcde")
-	for _, voter := range c.selectVoters("abc") {
-		voter.disk.Log = Log{}
-	}
-	c.vouchFor("abc")
-	testutil.ExpectFailure(t, "Vouched voters elect no leader if none has a Raft log", func() error {
-		if c.stepUntil(time.Minute, func() bool { return c.findLeader() != nil }) {
-			return nil
-		}
-		reason := c.getVoter("a").core.Status().Reason
-		if !strings.Contains(reason, "`epilog restore`") {
-			t.Errorf("Reason = %q, expected it to name `epilog restore`", reason)
-		}
-		return errors.New(reason)
-	})
 }

@@ -95,6 +95,8 @@ type testVoter struct {
 	confirmedRound    uint64
 	// branch is the first block of the branch that the store has prepared, or nil.
 	branch *block.Block
+	// recordedMembers are those that the store records.
+	recordedMembers []Member
 }
 
 func encodeRaftMessage(history uint64, message *raftpb.Message) []byte {
@@ -198,6 +200,7 @@ func (c *testCluster) startVoters(names string) {
 				voter.store.Head = c.committed[len(c.committed)-1].Position()
 			}
 			voter.core.ReportStore(c.now, voter.store)
+			voter.core.ReportRecordedMembers(voter.recordedMembers)
 		})
 	}
 }

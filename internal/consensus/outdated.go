@@ -40,8 +40,9 @@ func (c *Core) checkPeerConfiguration(from string, message *probe) {
 		from, newer.Index)
 	hasForked := isHeldByNewVoter && newer.Index <= c.log.applied.Index
 	switch {
-	case c.isVouched() && hasForked:
-		c.discardVouchedLog(cause)
+	// A log that ends later has forked too. This voter could neither lead with it nor vote for the sender.
+	case c.isVouched() && (hasForked || isHeldByNewVoter && c.log.getLastEntry().compare(message.lastEntry) > 0):
+		c.discardOutdatedLog(cause)
 	case !c.isVouched() && (isOnlyVoter || hasForked):
 		c.revokeID(cause)
 	case isHeldByNewVoter:

@@ -46,6 +46,9 @@ type recoveryState struct {
 	isFormed bool
 	// vouched is nil unless the log depends on a vouch; see branch.go.
 	vouched *Witness
+	// hasRecordedMembers is set by ReportRecordedMembers. logRecreationAt is 0 unless canRecreateLog holds.
+	hasRecordedMembers bool
+	logRecreationAt    time.Duration
 	// isCurrent: an entry of the current term beyond startIndex, the last index at
 	// the start, has committed, so the log holds whatever was acknowledged earlier.
 	startIndex uint64
@@ -157,7 +160,7 @@ func (c *Core) checkOwnMembership() {
 	} else if self, _ := c.newest.findMember(c.config.Name); self.ID != c.log.id {
 		cause := fmt.Errorf("ID %d is not the ID of member %s", c.log.id, c.config.Name)
 		if c.isVouched() && self.ID != c.recovery.joinID {
-			c.discardVouchedLog(cause)
+			c.discardOutdatedLog(cause)
 		} else {
 			c.startRejoin(cause)
 		}
@@ -175,6 +178,7 @@ func (c *Core) forgetHistory() {
 
 func (c *Core) advanceRecovery() {
 	c.checkOwnMembership()
+	c.recreateLogIfNeeded()
 	self, _ := c.newest.findMember(c.config.Name)
 	emptyLog := Log{
 		ID:        self.ID,
@@ -280,9 +284,9 @@ func (c *Core) describeRecovery() string {
 	case phase == phaseVerifying:
 		return "waiting for a majority of voters to report what this voter has acknowledged"
 	case phase == phaseAdopting:
-		return "waiting for a voter with a Raft log to report this voter's ID. If no voter has one, " +
-			"back up the newest node and run `epilog restore`"
-	case phase == phaseRejoining && c.isBlank():
+		return "waiting for a voter with a Raft log to report this voter's ID, or else for a vouched majority " +
+			"and a node with data"
+	case phase == phaseRejoining && c.isBlank() && !isFailedCall(c.recovery.cause):
 		return "this voter has no data, and reaches no running cluster. " + foundingAdvice
 	case phase == phaseRejoining:
 		return fmt.Sprintf(

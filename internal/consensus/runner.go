@@ -56,6 +56,8 @@ type Config struct {
 	OnLeadership func(term uint64, leading bool)
 	// OnLogIncomplete, which may be nil, is called for Event.IsLogIncomplete.
 	OnLogIncomplete func()
+	// ListRecordedMembers, which may be nil, returns the argument of Core.ReportRecordedMembers. It may block.
+	ListRecordedMembers func() ([]Member, error)
 	// FindAddresses returns the consensus address for each Member.Address, or an invalid
 	// one while it is unknown. It is required, has its own goroutine, and must not block.
 	FindAddresses func(configured []string) []netip.AddrPort

@@ -20,8 +20,13 @@ func (r *Runner) runBranch(ctx context.Context) {
 			r.prepareBranch(ctx, request)
 		}
 		r.mutex.Lock()
-		history := r.core.GetHistory()
+		history, needsMembers := r.core.GetHistory(), r.core.NeedsRecordedMembers()
 		r.mutex.Unlock()
+		if needsMembers && r.config.ListRecordedMembers != nil {
+			if members, err := r.config.ListRecordedMembers(); err == nil { // The store reports its own damage.
+				r.updateCore(func(time.Duration) { r.core.ReportRecordedMembers(members) })
+			}
+		}
 		if history == settledHistory {
 			continue
 		}

@@ -55,6 +55,9 @@ func openVoter(n *Node, listenAddress netip.AddrPort) (v *voter, err error) {
 		OnCommit:        n.gossip.Publish, OnConfirm: n.gossip.Confirm, Logger: n.config.Logger,
 		FindAddresses:   n.peerRegistry.TrackRaftMembers,
 		OnLogIncomplete: func() { n.divergence.recordDivergence(n.store.Head()) },
+		ListRecordedMembers: func() ([]consensus.Member, error) {
+			return n.listMembersAfter(block.Origin)
+		},
 		OnLeadership: func(term uint64, isLeading bool) {
 			n.gossip.SetLeader(isLeading)
 			v.sequencer.SetLeadership(term, isLeading)

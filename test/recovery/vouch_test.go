@@ -104,3 +104,30 @@ func TestVouchKeepsARevocationThatOnlyAStoppedReplicaHolds(t *testing.T) {
 	cluster.RequireExit(5, "revoked", "put", "app/key", "1", "--token", secret, "--endpoints", voter.HTTP)
 	cluster.RequireExit(0, "repeat the revocation of token leaked", "audit", "--endpoints", voter.HTTP)
 }
+
+func TestVouchResumesWritesWithoutAnyRaftLog(t *testing.T) {
+	t.Parallel()
+	for name, removedPath := range map[string]string{"stores kept": "raft", "only the replica has data": "."} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := testcluster.Start(t, 3, 1)
+			vouched, lost := cluster.Nodes[:2], cluster.Nodes[2]
+			cluster.RequireSuccess("wait", cluster.RequireCommit("put", "kept", "value"))
+			for _, voter := range cluster.Nodes[:3] {
+				voter.Kill()
+			}
+			for _, voter := range vouched {
+				testutil.RequireNoError(t, os.RemoveAll(filepath.Join(voter.DataDirectory, removedPath)))
+				cluster.RequireSuccess("member", "vouch", "--yes", "--config", getConfigPath(voter),
+					"--data-dir", voter.DataDirectory)
+			}
+			testcluster.StartNodes(t, vouched...)
+			index := cluster.RequireCommit("put", "key", "new", "--endpoints", vouched[0].HTTP, "--retry-timeout", "1m")
+			testcluster.StartNodes(t, lost)
+			cluster.RequireSuccess("wait", index, "--timeout", "1m")
+			for _, node := range cluster.Nodes {
+				cluster.RequireExit(0, "value", "get", "kept", "--endpoints", node.HTTP, "--min-index", index)
+			}
+		})
+	}
+}

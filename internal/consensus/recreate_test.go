@@ -1,0 +1,175 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/hulvane/epilog/internal/model/block"
+)
+
+// removeLogs empties the Raft logs of the stopped voters in names, whose stores record recordedNames.
+func (c *testCluster) removeLogs(names, recordedNames string) {
+	for _, voter := range c.selectVoters(names) {
+		voter.disk.Log, voter.recordedMembers = Log{}, nil
+		for _, name := range strings.Split(recordedNames, "") {
+			voter.recordedMembers = append(voter.recordedMembers, buildTestMember(name))
+		}
+	}
+}
+
+func loseLogsOfMajority(t *testing.T) *testCluster {
+	c := startTestCluster(t, 1)
+	c.crashVoters("abcde")
+	c.removeLogs("abc", "abcde")
+	return c
+}
+
+func (c *testCluster) assertNoLog(names string) {
+	c.t.Helper()
+	c.advanceTime(3 * logRecreationDelay)
+	for _, voter := range c.selectVoters(names) {
+		if voter.disk.Log.ID != 0 {
+			c.t.Fatalf("%s has started a Raft log: %+v", voter.name, voter.disk.Log.Snapshot)
+		}
+	}
+}
+
+func TestVouchedVotersElectWithoutAnyRaftLog(t *testing.T) {
+	c := loseLogsOfMajority(t)
+	c.vouchFor("ab")
+	c.startVoters("c")
+	c.assertNoLog("abc")
+	c.vouchFor("c")
+	c.waitForBranch()
+	c.waitForConvergence()
+	c.startVoters("de")
+	c.assertVoters("abcde")
+}
+
+func TestVouchedVotersWithoutDataRecreateNoLog(t *testing.T) {
+	c := loseLogsOfMajority(t)
+	c.isolatedStores = "abc"
+	for _, voter := range c.selectVoters("abc") {
+		voter.store = StoreState{Head: block.Origin, Durable: block.Origin}
+	}
+	c.vouchFor("abc")
+	c.assertNoLog("abc")
+}
+
+func TestVouchedVotersPreferAnySurvivingLog(t *testing.T) {
+	for _, delay := range []time.Duration{0, logRecreationDelay - 2*probeTimeout} {
+		c := loseLogsOfMajority(t)
+		expected := c.getVoter("d").disk.Log.getLastIndex()
+		c.vouchFor("abc")
+		c.advanceTime(delay)
+		c.vouchFor("d")
+		c.waitForBranch()
+		c.waitForConvergence()
+		if actual := c.findLeader().core.newest.Index; actual <= expected {
+			t.Errorf("the branch is at entry %d, expected it after entry %d of the surviving log", actual, expected)
+		}
+	}
+}
+
+func TestVouchedVotersElectAfterTheOnlyLogIsLostToo(t *testing.T) {
+	c := loseLogsOfMajority(t)
+	c.isDropped = func(_ *testVoter, message Message) bool { return message.Payload[0] != kindProbe }
+	c.vouchFor("abcd")
+	c.advanceTime(3 * time.Second)
+	c.crashVoters("d")
+	c.isDropped = nil
+	c.waitForBranch()
+	c.waitForConvergence()
+}
+
+// Voters with the old log, in which some IDs differ, return at any time.
+func TestRandomFaultsWhileALogIsRecreated(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, seed)
+			rejoined := c.drawNames("abcde", c.random.IntN(3))
+			c.destroyDisks(rejoined)
+			c.startVoters(rejoined)
+			c.assertVoters("abcde")
+			c.crashVoters("abcde")
+			vouched := c.drawNames("abcde", 3+c.random.IntN(2))
+			c.removeLogs(vouched, "abcde")
+			c.isReordering = seed%2 == 0
+			c.vouchFor(vouched)
+			c.advanceTime(logRecreationDelay + c.drawDuration(2*time.Second))
+			for range 12 {
+				switch name := c.drawNames("abcde", 1); c.random.IntN(5) {
+				case 0:
+					c.crashVoters(name)
+				case 1:
+					c.partitionVoters(name, "abcde")
+				case 2:
+					c.crashVoters(removeNames("abcde", vouched))
+					c.advanceTime(c.drawDuration(2 * logRecreationDelay))
+				default:
+					clear(c.blockedLinks)
+					c.startVoters(vouched + name)
+				}
+				c.advanceTime(c.drawDuration(time.Second))
+			}
+			clear(c.blockedLinks)
+			c.startVoters("abcde")
+			c.waitUntil(time.Minute, "a new history", func() bool { return c.genesis.History > block.Origin.History })
+			c.assertVoters("abcde")
+		})
+	}
+}
+
+// recreateLogAfterRejoin vouches for a, b and c without logs. In the logs of d and e, a and b have other IDs.
+func recreateLogAfterRejoin(t *testing.T) *testCluster {
+	c := startTestCluster(t, 1)
+	c.destroyDisks("ab")
+	c.startVoters("ab")
+	c.assertVoters("abcde")
+	c.crashVoters("abcde")
+	c.removeLogs("abc", "abcde")
+	c.vouchFor("abc")
+	return c
+}
+
+func (c *testCluster) stepUntilLogsReach(names string, index uint64) {
+	c.t.Helper()
+	isBehind := func(voter *testVoter) bool { return voter.disk.Log.getLastIndex() < index }
+	if !c.stepUntil(time.Minute, func() bool { return !slices.ContainsFunc(c.selectVoters(names), isBehind) }) {
+		c.t.Fatalf("the logs of %s have not reached entry %d", names, index)
+	}
+}
+
+func TestVoterKeepsAnAcknowledgedBranchBesideANewerMemberList(t *testing.T) {
+	const branchIndex = 4
+	c := recreateLogAfterRejoin(t)
+	c.partitionVoters("d", "abc")
+	c.startVoters("d")
+	c.stepUntilLogsReach("abc", branchIndex)
+	payload := encodeProbe(&probe{configuration: c.getVoter("d").core.newest})
+	for _, voter := range c.selectVoters("abc") {
+		requireNoError(t, voter.core.Receive(c.now, "d", payload))
+	}
+	c.waitForBranch()
+	c.crashVoters("d")
+	c.waitForConvergence()
+}
+
+func TestRecreatedLogWithALaterTermYieldsToANewerMemberList(t *testing.T) {
+	const firstEntryIndex = 3
+	c := startTestCluster(t, 1)
+	c.destroyDisks("de")
+	c.startVoters("de")
+	c.assertVoters("abcde")
+	c.crashVoters("abcde")
+	c.removeLogs("abc", "abcde")
+	c.vouchFor("abc")
+	c.stepUntilLogsReach("abc", firstEntryIndex)
+	c.startVoters("de")
+	c.waitForBranch()
+	c.assertVoters("abcde")
+}
