@@ -200,6 +200,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [embedded-bytes-fault-or-change](bug-embedded-bytes-fault-or-change.md): An embedding program panicked on a full disk, and could read a damaged value
 - [empty-first-apply-leaves-no-mark](bug-empty-first-apply-leaves-no-mark.md): An empty first `apply` did not create its rule set
 - [empty-keys-memory](bug-empty-keys-memory.md): Reads of many empty keys exhausted a replica's memory
+- [empty-learner-is-promoted](bug-empty-learner-is-promoted.md): A learner without data was promoted when another voter rejoined
 - [error-injection-hangs-on-signal](bug-error-injection-hangs-on-signal.md): A test of disk errors could hang
 - [etcd-client-loops-on-large-revision](bug-etcd-client-loops-on-large-revision.md): An etcd client with a 4 MiB limit loops on a larger revision
 - [etcd-overlapping-range-deletes-get-no-response](bug-etcd-overlapping-range-deletes-get-no-response.md): An etcd `Txn` of many overlapping range deletes got no response
@@ -390,7 +391,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [vouch-reuses-index](bug-vouch-reuses-index.md): After a vouch, one index named two writes
 - [vouch-starts-empty-history-from-provisional-store](bug-vouch-starts-empty-history-from-provisional-store.md): A vouch started an empty history from a provisional store
 - [vouch-with-outdated-members](bug-vouch-with-outdated-members.md): A vouch with an outdated member list
-- [vouch-without-raft-log](bug-vouch-without-raft-log.md): Vouched voters elect no leader if none has a Raft log
+- [vouch-without-raft-log](bug-vouch-without-raft-log.md): Vouched voters elected no leader if none had a Raft log
 - [wait-counts-other-history](bug-wait-counts-other-history.md): `wait` confirmed an index that a restore had lost
 - [wait-for-memory-fails-upload](bug-wait-for-memory-fails-upload.md): A wait for memory could fail an upload as too slow
 - [wait-passes-after-interrupted-nginx-reload](bug-wait-passes-after-interrupted-nginx-reload.md): `--wait` passed early after an interrupted nginx reload

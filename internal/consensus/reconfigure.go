@@ -185,12 +185,12 @@ func (c *Core) promoteLearner() {
 			lagging = member
 		}
 	}
-	// A learner that has stalled between its two steps takes the second, if a first step would
-	// otherwise lower the size of a majority. Its own promotion does not raise that size.
+	// A lagging learner may have stalled between its two steps, so no first step may lower the size
+	// of a majority. It takes over the RetiredID instead, and the added voter does not raise that size.
 	if learner.RetiredID != 0 && lagging.ID != 0 && current.countVoters()%2 == 0 {
-		learner = lagging
-	}
-	if learner.ID != 0 {
+		lagging.RetiredID, learner.RetiredID, learner.Learner = learner.RetiredID, 0, false
+		c.proposeConfiguration(current.replaceMember(learner.Name, learner).replaceMember(lagging.Name, lagging))
+	} else if learner.ID != 0 {
 		learner.Learner, learner.RetiredID = learner.RetiredID != 0, 0
 		c.proposeConfiguration(current.replaceMember(learner.Name, learner))
 	}
